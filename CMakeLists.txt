@@ -1,0 +1,27 @@
+cmake_minimum_required(VERSION 3.25)
+project(coppice VERSION 0.1.0 LANGUAGES C CXX)
+
+include(cmake/Toolchain.cmake)
+include(cmake/Targets.cmake)
+
+# From the bottom up: each part may use only those before it.
+foreach(part
+    src/base
+    src/pages
+    src/machine
+    guest
+    src/cluster
+    proto
+    src/engine
+    src/store
+    src/tree
+    src/environment
+    src/host
+    src/cli
+    python
+    tests
+    bench)
+  if(EXISTS ${PROJECT_SOURCE_DIR}/${part}/CMakeLists.txt)
+    add_subdirectory(${part})
+  endif()
+endforeach()

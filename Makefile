@@ -1,0 +1,37 @@
+# The front door. CMake does the building; see CMakePresets.json.
+
+JOBS ?= $(shell nproc)
+CTEST = ctest --output-on-failure --no-tests=error -j$(JOBS)
+
+.PHONY: all setup test quick unit sanitize lint format clean
+.NOTPARALLEL:
+
+all: setup  ## Install what is missing, and build build/bin/coppice and build/bin/python.
+	@test -f build/build.ninja || cmake --preset release
+	@cmake --build --preset release -j$(JOBS)
+
+setup:
+	@scripts/install-packages
+
+test: lint unit sanitize  ## Every check.
+
+quick: all  ## The checks that take seconds.
+	$(CTEST) --test-dir build --label-exclude slow
+
+unit: all
+	$(CTEST) --test-dir build
+
+sanitize: setup
+	for preset in asan tsan; do \
+	  cmake --preset $$preset >/dev/null && cmake --build --preset $$preset -j$(JOBS) && \
+	  $(CTEST) --test-dir build/$$preset --label-regex sanitized || exit 1; \
+	done
+
+lint: all
+	scripts/lint
+
+format: setup
+	scripts/lint --fix
+
+clean:
+	rm -rf build

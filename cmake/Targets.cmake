@@ -1,0 +1,37 @@
+# How a part declares its library and its tests.
+
+enable_testing()
+add_custom_target(sanitized_tests)
+
+# coppice_library(NAME SOURCES ... [DEPS ...])
+#
+# The current folder's headers become "NAME/header.h", but only for targets that link NAME. So an
+# include that goes against the layering fails the build.
+function(coppice_library name)
+  cmake_parse_arguments(ARG "" "" "SOURCES;DEPS" ${ARGN})
+  set(include_root ${PROJECT_BINARY_DIR}/include/${name})
+  file(MAKE_DIRECTORY ${include_root})
+  file(CREATE_LINK ${CMAKE_CURRENT_SOURCE_DIR} ${include_root}/${name} SYMBOLIC)
+  add_library(${name} STATIC ${ARG_SOURCES})
+  target_include_directories(${name} PUBLIC ${include_root})
+  target_link_libraries(${name} PUBLIC ${ARG_DEPS})
+endfunction()
+
+# coppice_test(NAME SOURCES ... [DEPS ...] [SLOW] [SANITIZED])
+#
+# SLOW leaves the test out of `make quick`. SANITIZED also runs it under ASan, UBSan and TSan.
+function(coppice_test name)
+  cmake_parse_arguments(ARG "SLOW;SANITIZED" "" "SOURCES;DEPS" ${ARGN})
+  add_executable(${name} ${ARG_SOURCES})
+  set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test)
+  target_link_libraries(${name} PRIVATE ${ARG_DEPS} GTest::gmock GTest::gtest_main)
+  add_test(NAME ${name} COMMAND ${name})
+  set_property(TEST ${name} PROPERTY TIMEOUT 2400)
+  if(ARG_SLOW)
+    set_property(TEST ${name} APPEND PROPERTY LABELS slow)
+  endif()
+  if(ARG_SANITIZED)
+    set_property(TEST ${name} APPEND PROPERTY LABELS sanitized)
+    add_dependencies(sanitized_tests ${name})
+  endif()
+endfunction()

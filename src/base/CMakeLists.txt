@@ -1,0 +1,4 @@
+coppice_library(base
+  SOURCES fault_point.cc invariant.cc
+  DEPS absl::status absl::statusor absl::strings absl::function_ref absl::flat_hash_map fmt::fmt
+       Threads::Threads)

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <array>
+#include <string>
+
+#include "base/status.h"
+#include "machine/state.h"
+
+namespace coppice {
+
+using MacAddress = std::array<uint8_t, 6>;
+
+// What a machine boots. Machines made from one image share its pages.
+struct Image {
+  PageTree kernel;     // A RISC-V Image file.
+  PageTree initramfs;  // May be empty.
+  PageTree disk;       // May be empty.
+};
+
+struct MachineConfig {
+  uint64_t memory_bytes = 0;
+  uint64_t disk_bytes = 0;  // If larger than the image's disk, that is extended with zeros.
+  MacAddress mac = {};
+  uint64_t seed = 0;
+  // Follows the arguments that choose the console and make a panic known to us.
+  std::string kernel_arguments;
+};
+
+// A machine at guest time zero, about to run the kernel's first instruction.
+absl::StatusOr<MachineState> PowerOn(const Image& image, const MachineConfig& config);
+
+}  // namespace coppice

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <limits>
+#include <memory>
+#include <string_view>
+
+#include "base/units.h"
+#include "machine/outbox.h"
+#include "machine/state.h"
+
+namespace coppice {
+
+class CodeCache;
+
+// Why Machine::RunUntil returned. The guest cannot tell where a run was broken off, so to carry on
+// after any of these, call it again.
+enum class Stop {
+  kReachedLimit,
+  kOutboxFull,     // Empty the outbox first.
+  kPageAllowance,  // It has allocated as many pages as it was allowed.
+  kRebooted,       // The guest asked to. The machine is now at the start of its next boot.
+  kPoweredOff,     // Reported once. From then on time passes and nothing runs, until Reset.
+  kPanicked,       // Likewise.
+};
+
+// One emulated computer, running. All that a guest can observe is in its MachineState; the rest is
+// cache. So its future is a function of that state, and of what is delivered to it and when.
+//
+// For one thread at a time. Caches are made on first use, so constructing one is cheap.
+class Machine {
+ public:
+  static constexpr uint64_t kNoPageLimit = std::numeric_limits<uint64_t>::max();
+
+  // With a `code_cache`, hot code is translated to the host's. The guest sees no difference.
+  explicit Machine(MachineState state, CodeCache* code_cache = nullptr);
+  Machine(Machine&&) noexcept;
+  Machine& operator=(Machine&&) noexcept;
+  ~Machine();
+
+  // The whole state at this instant, sharing every page. The machine's future is unchanged.
+  MachineState Clone();
+
+  // Runs until the clock reads exactly `limit`, skipping idle time, or until another Stop.
+  // The page allowance may be passed by one instruction's or one device notification's worth.
+  Stop RunUntil(GuestTime limit, uint64_t page_allowance = kNoPageLimit);
+
+  // What the guest has sent. The caller takes it out.
+  Outbox& outbox();
+
+  // False if the guest has no buffer for the frame yet.
+  bool DeliverFrame(std::string_view frame);
+  // These return how many bytes the guest had room for.
+  size_t DeliverToAgent(std::string_view bytes);
+  size_t DeliverToConsole(std::string_view bytes);
+
+  // Changes what the random number device returns from now on.
+  void Reseed(uint64_t seed);
+  // Cuts the power and boots again. The disk and the clock carry on.
+  void Reset();
+
+  GuestTime now() const;
+  // When it will next run an instruction if nothing is delivered: now(), or later if it is idle.
+  GuestTime next_activity() const;
+  Power power() const;
+  uint64_t instructions_retired() const;
+  // A hash of the registers and clock that takes about a microsecond, to check a replay with.
+  uint64_t fingerprint() const;
+
+  // Host-side figures, which are not part of the state.
+  uint64_t pages_allocated() const;
+  uint64_t cache_bytes() const;
+  void DropCaches();
+
+ private:
+  class Board;
+  std::unique_ptr<Board> board_;
+};
+
+}  // namespace coppice

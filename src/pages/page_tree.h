@@ -1,0 +1,58 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <span>
+
+#include "pages/page.h"
+#include "pages/pool.h"
+
+namespace coppice {
+
+// A fixed-size array of bytes, kept as a radix tree of counted pages. Holes are zero and cost
+// nothing. Copying a tree takes one reference, and the first write to a shared page copies it.
+//
+// One tree is for one thread at a time, or many that only read. Its copies are independent of it.
+class PageTree {
+ public:
+  PageTree(Pool& pool, uint64_t page_count);
+  PageTree(const PageTree&);
+  PageTree(PageTree&&) noexcept;
+  PageTree& operator=(const PageTree&);
+  PageTree& operator=(PageTree&&) noexcept;
+  ~PageTree();
+
+  Pool& pool() const;
+  uint64_t page_count() const;
+  uint64_t size_bytes() const;
+
+  // Raw pointers to one page. They need a Pool::Access, and may block to bring the page into RAM.
+  // Either is good until that page is next replaced: by ShareFrom, Discard, or a WritablePage that
+  // returns another address. Stop writing through one before the page is shared or hashed.
+  const std::byte* ReadablePage(PageIndex index) const;
+  std::byte* WritablePage(PageIndex index);
+
+  // These take their own Pool::Access. The range must lie within the tree.
+  void Read(uint64_t offset_bytes, std::span<std::byte> out) const;
+  void Write(uint64_t offset_bytes, std::span<const std::byte> in);
+
+  // Makes page `to` a shared view of `source`'s page `from`, without reading or copying it.
+  void ShareFrom(const PageTree& source, PageIndex from, PageIndex to);
+  // Turns pages back into holes.
+  void Discard(PageIndex first, uint64_t count);
+  // Extends the tree with holes.
+  void Grow(uint64_t page_count);
+
+  // Hashes depend on the size and bytes alone: a page of zeros is the same as a hole. They are
+  // remembered, so each call costs what changed since the last.
+  Hash RootHash() const;
+  Hash PageHash(PageIndex index) const;
+
+  // Visits, in order, each page whose bytes differ. Shared subtrees are skipped unread.
+  void Diff(const PageTree& other, absl::FunctionRef<void(PageIndex)> visit) const;
+
+  // How many pages this object has had to allocate. A copy starts again from zero.
+  uint64_t pages_allocated() const;
+};
+
+}  // namespace coppice
