@@ -1,0 +1,49 @@
+#include "protocol/identity.h"
+
+#include <charconv>
+#include <ranges>
+
+namespace coppice::protocol {
+namespace {
+
+constexpr std::string_view kMembers = "coppice.members=";
+constexpr std::string_view kIndex = "coppice.index=";
+constexpr std::string_view kEpoch = "coppice.epoch=";
+
+std::string_view ValueOf(std::string_view key, std::string_view arguments) {
+  const size_t at = arguments.find(key);
+  if (at == std::string_view::npos) return {};
+  arguments.remove_prefix(at + key.size());
+  return arguments.substr(0, arguments.find_first_of(" \n"));
+}
+
+bool ParseNumber(std::string_view text, uint64_t& number) {
+  return std::from_chars(text.begin(), text.end(), number).ec == std::errc();
+}
+
+}  // namespace
+
+std::string MemberAddress(size_t index) { return "172.16.0." + std::to_string(10 + index); }
+
+std::string KernelArguments(const Identity& identity) {
+  std::string arguments(kMembers);
+  for (const std::string& member : identity.members) arguments += member + ',';
+  arguments.back() = ' ';
+  arguments.append(kIndex).append(std::to_string(identity.index)).append(" ");
+  return arguments.append(kEpoch).append(std::to_string(identity.epoch_seconds));
+}
+
+std::optional<Identity> ParseKernelArguments(std::string_view arguments) {
+  Identity identity{.members = {}};
+  for (const auto name : std::views::split(ValueOf(kMembers, arguments), ',')) {
+    identity.members.emplace_back(name.begin(), name.end());
+  }
+  if (!ParseNumber(ValueOf(kIndex, arguments), identity.index) ||
+      !ParseNumber(ValueOf(kEpoch, arguments), identity.epoch_seconds) ||
+      identity.index >= identity.members.size()) {
+    return std::nullopt;
+  }
+  return identity;
+}
+
+}  // namespace coppice::protocol
