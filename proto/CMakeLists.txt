@@ -1,0 +1,30 @@
+find_package(Protobuf REQUIRED)
+pkg_check_modules(GRPC REQUIRED IMPORTED_TARGET GLOBAL grpc++)
+find_program(GRPC_CPP_PLUGIN grpc_cpp_plugin REQUIRED)
+
+# coppice_proto(NAME FILE [GRPC] [DEPS ...])
+#
+# A library of the C++ for FILE, which is relative to this folder, as are its generated headers.
+function(coppice_proto name file)
+  cmake_parse_arguments(ARG "GRPC" "" "DEPS" ${ARGN})
+  set(root ${PROJECT_BINARY_DIR}/generated/${name})
+  file(MAKE_DIRECTORY ${root})
+  string(REGEX REPLACE "\\.proto$" "" stem ${root}/${file})
+  set(outputs ${stem}.pb.cc ${stem}.pb.h)
+  set(options --cpp_out=${root})
+  if(ARG_GRPC)
+    list(APPEND outputs ${stem}.grpc.pb.cc ${stem}.grpc.pb.h)
+    list(APPEND options --grpc_out=${root} --plugin=protoc-gen-grpc=${GRPC_CPP_PLUGIN})
+    list(APPEND ARG_DEPS PkgConfig::GRPC)
+  endif()
+  add_custom_command(
+    OUTPUT ${outputs}
+    COMMAND protobuf::protoc -I${CMAKE_CURRENT_SOURCE_DIR} ${options}
+            ${CMAKE_CURRENT_SOURCE_DIR}/${file}
+    DEPENDS ${file})
+  add_library(${name} STATIC ${outputs})
+  target_include_directories(${name} SYSTEM PUBLIC ${root})
+  target_link_libraries(${name} PUBLIC protobuf::libprotobuf ${ARG_DEPS})
+endfunction()
+
+coppice_proto(api coppice/v1/coppice.proto GRPC)
