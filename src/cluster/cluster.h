@@ -1,0 +1,109 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "base/status.h"
+#include "base/units.h"
+#include "cluster/cut.h"
+#include "cluster/messages.pb.h"
+#include "machine/machine.h"
+
+namespace coppice {
+
+class Member;
+
+// Machines, their network and one clock, running: a deterministic function of a cut and of the
+// inputs since. It has no thread, wall clock or file. Its owner moves time, a window at a time:
+//
+//   for (int member : cluster.BeginWindow(limit)) cluster.RunMember(member);
+//   cluster.EndWindow();
+//
+// Windows lie on a fixed grid and are as long as the link latency, so within one the members are
+// independent. RunMember may be called for different members at once; all else is for one thread at
+// a time, and between windows unless it says otherwise.
+class Cluster {
+ public:
+  explicit Cluster(const Cut& cut, CodeCache* code_cache = nullptr);
+  Cluster(Cluster&&) noexcept;
+  Cluster& operator=(Cluster&&) noexcept;
+  ~Cluster();
+
+  // Skips idle windows, and opens the first that is not. Returns the members that have work in it.
+  // If there is none before `limit` (rounded down to the grid), it returns none, and EndWindow moves
+  // the clock to `limit`.
+  std::span<const int> BeginWindow(GuestTime limit);
+  // False if it broke off, having allocated `page_allowance` pages. Call it again to carry on.
+  bool RunMember(int member, uint64_t page_allowance = Machine::kNoPageLimit);
+  // Requires that RunMember has returned true for each. Switches the frames and gathers outputs.
+  void EndWindow();
+
+  // Whole windows on the calling thread, until `limit` (rounded down to the grid).
+  void RunUntil(GuestTime limit);
+  // The same, but it stops at the instant when no command is awaited.
+  void RunWhileAwaited(GuestTime limit = GuestTime::max());
+
+  // The input enters at now(), which the caller stamps on it before logging it. One that is refused
+  // changes nothing, and must not be logged.
+  absl::Status Apply(const Input& input);
+  // For replay: each logged input enters when the clock reaches its stamp. Give them in order.
+  absl::Status Schedule(Input input);
+  // Not OK once a scheduled input has been refused, which shows that the replay has diverged.
+  const absl::Status& replay_status() const { return replay_status_; }
+
+  std::vector<Output> TakeOutputs();
+  bool has_outputs() const { return !outputs_.empty(); }
+
+  // The cluster's future is unchanged. Scheduled inputs that have not entered are not in the cut.
+  absl::StatusOr<Cut> TakeCut();
+  // A hash of the registers, clocks and counters, in some microseconds, to check a replay with.
+  uint64_t Fingerprint();
+
+  // These four may be called within a window, too.
+  GuestTime now() const { return now_; }  // Always on the grid.
+  GuestDuration window() const { return window_; }
+  bool in_window() const { return in_window_; }
+  int size() const { return static_cast<int>(members_.size()); }
+
+  // The end of the first window with work in it, if no input comes; else GuestTime::max().
+  GuestTime next_activity() const;
+  // Running commands that are not `background`. A stepped cluster moves while there are any.
+  int awaited_commands() const;
+
+  const std::string& name(int member) const;
+  std::string_view console(int member) const;
+  const Machine& machine(int member) const;
+
+  // Host-side figures, summed over the members.
+  uint64_t pages_allocated() const;
+  uint64_t cache_bytes() const;
+  void DropCaches();
+
+ private:
+  GuestTime GridInstantAtOrBefore(GuestTime time) const;
+  GuestTime NextWork() const;
+  void RunWindow(GuestTime limit);
+  void ApplyScheduled();
+  void GatherOutputs(int member);
+
+  GuestTime now_;
+  GuestDuration window_;
+  std::vector<std::unique_ptr<Member>> members_;
+
+  bool in_window_ = false;
+  GuestTime window_end_;
+  std::vector<int> busy_;
+
+  std::deque<Input> scheduled_;
+  absl::Status replay_status_;
+  std::vector<Output> outputs_;
+};
+
+// Rebuilds the cut that `log` led to from `from`. A replay that does not end in the `fingerprint`
+// that was recorded the first time is an error.
+absl::StatusOr<Cut> Replay(const Cut& from, std::span<const Input> log, GuestTime instant,
+                           uint64_t fingerprint);
+
+}  // namespace coppice

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "base/units.h"
+#include "cluster/agent_state.h"
+#include "cluster/console_log.h"
+#include "cluster/messages.pb.h"
+#include "cluster/port.h"
+#include "machine/boot.h"
+#include "machine/state.h"
+#include "pages/state_files.h"
+
+namespace coppice {
+
+// A cluster's whole state at one instant of guest time. It shares its pages and queued bytes with
+// the cluster that it was taken from, so taking one costs the same however much that has written.
+struct Cut {
+  struct Member {
+    std::string name;
+    MachineState machine;
+    Port port;  // Includes the frames that were sent to it but not yet delivered.
+    AgentState agent;
+    ConsoleLog console;
+  };
+
+  GuestTime instant;
+  GuestDuration window;
+  std::vector<Member> members;
+};
+
+// A cluster at guest time zero, with every member about to boot `image`.
+absl::StatusOr<Cut> PowerOn(const Image& image, const ClusterConfig& config);
+
+// Every member's clock reads the cut's instant, and on every link, sent = delivered + in flight +
+// dropped.
+absl::Status CheckConsistent(const Cut& cut);
+
+// For each member NAME/memory, disk, clock, registers, network, agent and console; and "cluster".
+// They hold nothing that tells siblings apart. Reading them checks them: they may be anyone's.
+StateFiles ToStateFiles(const Cut& cut);
+absl::StatusOr<Cut> CutFromStateFiles(const StateFiles& files);
+
+// Changes whenever the same cut and inputs could lead to a different future.
+inline constexpr uint32_t kReplayVersion = kMachineVersion * 1000 + 1;
+
+}  // namespace coppice

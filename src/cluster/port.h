@@ -1,0 +1,33 @@
+#pragma once
+
+#include <array>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/units.h"
+
+namespace coppice {
+
+inline constexpr int kMaxMembers = 16;
+
+// Ethernet bytes on their way to one member. The copies in siblings, and those of a broadcast,
+// share the bytes.
+struct Frame {
+  GuestTime sent;
+  int source = 0;
+  std::shared_ptr<const std::string> bytes;
+};
+
+// A member's place on the switch. Each end of a link keeps its own count, as in Mattern's
+// algorithm, so that a cut can be checked for frames that it lost or made up.
+struct Port {
+  using Counts = std::array<uint64_t, kMaxMembers>;
+
+  std::vector<Frame> in_flight;  // To this member, in the order of their arrival.
+  Counts sent_to = {};
+  Counts delivered_from = {};
+  Counts dropped_from = {};
+};
+
+}  // namespace coppice
