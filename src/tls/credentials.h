@@ -1,0 +1,42 @@
+#pragma once
+
+#include <grpcpp/grpcpp.h>
+
+#include <filesystem>
+#include <memory>
+#include <string>
+
+#include "base/status.h"
+
+namespace coppice {
+
+// Clients and hosts share one authority. etcd has another, so a client's key cannot reach it.
+enum class Role {
+  kClient,  // Calls hosts.
+  kHost,    // Serves the API, and calls other hosts.
+  kEtcd,    // Held by etcd's members, and by hosts to call them.
+};
+
+// One role's side of mutual TLS: the files ca.pem, cert.pem and key.pem in a folder named after it.
+// Every certificate is for the name "coppice", so it holds at whatever address a server has.
+class Credentials {
+ public:
+  // Makes `tls_dir`, with every role's folder, unless it exists. It appears whole or not at all.
+  static absl::Status Issue(const std::filesystem::path& tls_dir);
+  static absl::StatusOr<Credentials> Load(const std::filesystem::path& tls_dir, Role role);
+
+  // For a server that accepts only callers with a certificate from its own authority.
+  std::shared_ptr<grpc::ServerCredentials> ForServer() const;
+  // A channel to "address:port" that reconnects promptly and takes messages of any size.
+  std::shared_ptr<grpc::Channel> Connect(const std::string& address) const;
+
+  const std::filesystem::path& dir() const { return dir_; }
+
+ private:
+  std::filesystem::path dir_;
+  std::string authority_;
+  std::string certificate_;
+  std::string key_;
+};
+
+}  // namespace coppice

@@ -1,0 +1,181 @@
+#pragma once
+
+#include <chrono>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "base/units.h"
+#include "tls/credentials.h"
+#include "tree/records.pb.h"
+#include "tree/tree.h"
+
+namespace coppice::tree {
+
+// These keep any one change within what a default etcd accepts in one transaction.
+inline constexpr size_t kMaxGroupSize = 512;
+inline constexpr size_t kMaxLabelBytes = 1_KiB;     // All of one cluster's keys and values.
+inline constexpr size_t kMaxPayloadBytes = 64_KiB;  // Larger inputs go by `blob`.
+inline constexpr size_t kMaxRequestIdBytes = 128;
+
+// Random, so that hosts need not agree on them.
+ClusterId NewClusterId();
+
+struct JournalOptions {
+  std::vector<std::string> etcd;  // Each is "address:port".
+  Credentials credentials;        // Role::kEtcd.
+  Host host;                      // This one. The journal sets its epoch.
+
+  std::chrono::seconds lease{10};
+  // How long etcd may be out of reach before calls fail with Unavailable instead of waiting.
+  std::chrono::milliseconds patience{5000};
+  std::chrono::milliseconds collect_every{1000};
+  std::chrono::milliseconds compact_every{10'000};
+  // A request id is remembered while a member of its group is, and for at least this long.
+  std::chrono::milliseconds remember_requests{600'000};
+
+  // These run on the journal's threads, and may read the journal but not write to it.
+  // A node was added (`before` is null), changed, or collected (`after` is null), by any host.
+  std::function<void(const Node* before, const Node* after)> on_change;
+  // Another process took this host's name or clusters. Every write now fails: drop all clusters.
+  std::function<void()> on_deposed;
+};
+
+struct ForkRequest {
+  struct Member {
+    ClusterId id;
+    std::string owner;  // Empty for this host.
+  };
+  std::string request_id;  // Empty if it will never be retried.
+  ClusterId parent;
+  Position cut;
+  std::vector<Member> members;
+  Settings settings;
+};
+
+struct CreateRequest {
+  std::string request_id;
+  ClusterId id;
+  Environment from;  // Its checkpoint must be in the store already. An import needs no key.
+  Settings settings;
+};
+
+// How to rebuild a cluster: load the checkpoint, and play each segment in turn.
+struct Recipe {
+  struct Segment {
+    ClusterId cluster;
+    std::vector<Input> inputs;
+    Position end;  // Run to here after the inputs, and check the fingerprint if there is one.
+  };
+  Checkpoint checkpoint;
+  std::vector<Segment> segments;  // Oldest first. The last ends at the cluster's horizon.
+};
+
+// One host's handle on the durable record of the fork tree, of who owns each cluster, and of each
+// cluster's inputs. It is thread-safe.
+//
+// Only a cluster's owner may change it (others get FailedPrecondition), and every write is
+// conditional on this host's epoch. A write returns OK once it is durable and visible to Read. An
+// error means that it did not happen and never will, so a write that was on its way when etcd went
+// down blocks until etcd is back to say which. The one exception is a deposed or closing journal:
+// it says Unavailable, and the next owner finds the outcome in etcd.
+//
+// In the background it keeps the host's lease, deletes what no surviving cluster needs, and
+// compacts etcd.
+class Journal {
+ public:
+  // Registers the host under a new epoch, which deposes any earlier process of that name, and
+  // loads the tree. Clusters that the name owned are still its own.
+  static absl::StatusOr<std::unique_ptr<Journal>> Open(JournalOptions options);
+  ~Journal();  // Gives up the lease. Call Sync first to keep what was appended.
+
+  // Calls `read` with the tree, from memory and under a lock, and returns its result.
+  template <typename Reader>
+  auto Read(Reader read) const {
+    Lock lock(tree_mutex());
+    return read(tree());
+  }
+  // NotFound, with a message for the user, if it is unknown or pruned.
+  absl::StatusOr<Node> Get(const ClusterId& id) const;
+  const Host& host() const;
+  // Unavailable while etcd is out of reach. Check it before giving a cluster a new input.
+  absl::Status Health() const;
+
+  // The tree.
+
+  // Both record a whole group in one transaction. If the request id is known, they record nothing
+  // and return the first request's group: compare its members with your own.
+  absl::StatusOr<Group> Create(const CreateRequest& request);
+  // The parent's inputs up to the cut must have been appended; they and the cut's instant become
+  // durable too. Aborted if a later checkpoint of the parent was recorded first: cut again.
+  absl::StatusOr<Group> Fork(const ForkRequest& request);
+
+  // Changes the settings of all of them or none. `edit` must not call the journal.
+  absl::Status Update(std::span<const ClusterId> ids, const std::function<void(Settings&)>& edit);
+
+  struct PruneOptions {
+    bool force = false;      // Without it, one protected cluster refuses the whole request.
+    bool recursive = false;  // Also the descendants that this host owns.
+  };
+  // Returns those that it pruned. Ids that are already gone are passed over, so retries succeed.
+  absl::StatusOr<std::vector<ClusterId>> Prune(std::span<const ClusterId> ids, PruneOptions how);
+  // Prunes this host's unprotected clusters whose time to live is over.
+  absl::StatusOr<std::vector<ClusterId>> PruneExpired();
+
+  // Inputs. Append and Reveal only queue, and never block; Sync makes all that was queued before it
+  // durable, in one write that it shares with other callers. So, before results leave the host:
+  // Reveal each one's instant, then Sync once. What was queued is never dropped or reordered: if
+  // Sync gives up (Unavailable), hold the results back and call it again.
+
+  // `input.sequence` must be the next one. NotFound if the cluster was pruned.
+  absl::Status Append(const ClusterId& id, Input input);
+  // Moves the horizon, the point that recovery runs to before it takes new inputs, up to `instant`.
+  absl::Status Reveal(const ClusterId& id, GuestTime instant);
+  // The same, with a fingerprint for recovery to check.
+  absl::Status Reveal(const ClusterId& id, const Position& position);
+  absl::Status Sync();
+  absl::StatusOr<Position> Horizon(const ClusterId& id);  // Includes what is still queued.
+
+  // Recovery.
+
+  // Reads inputs from etcd. `until`, if given, is an earlier point of the cluster's history that is
+  // still kept, such as a child's origin. DataLoss if a forgotten checkpoint was the only way.
+  absl::StatusOr<Recipe> RecipeFor(const ClusterId& id, std::optional<Position> until = {});
+
+  // The checkpoint must be durable in the store: what it replaces is collected soon afterwards.
+  // Recording one at the same position again replaces it.
+  absl::Status RecordCheckpoint(const ClusterId& id, const Checkpoint& checkpoint);
+  // Removes every record of a damaged checkpoint, so that recipes go round it if they can.
+  absl::Status ForgetCheckpoint(const std::string& manifest);
+  absl::Status RecordEnvironment(const Environment& environment);
+  absl::Status ForgetEnvironment(const std::string& key);
+
+  // Ownership.
+
+  // Takes clusters from a host whose lease has lapsed, and deposes it. FailedPrecondition if the
+  // host is alive, or if someone else was first.
+  absl::Status Adopt(const std::string& from_host, std::span<const ClusterId> ids);
+  // Gives clusters to another host, after making their queued inputs durable.
+  absl::Status HandOver(std::span<const ClusterId> ids, const std::string& to_host);
+
+  // Upkeep.
+
+  // Collects now instead of within `collect_every`.
+  absl::Status Collect();
+  // Reads all of etcd afresh and describes whatever is inconsistent, missing or leaked.
+  absl::StatusOr<std::vector<std::string>> Check();
+
+ private:
+  struct Parts;
+  explicit Journal(std::unique_ptr<Parts> parts);
+  Mutex& tree_mutex() const;
+  const Tree& tree() const;
+
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace coppice::tree

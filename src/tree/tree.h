@@ -1,0 +1,69 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <string_view>
+#include <unordered_map>
+#include <utility>
+#include <vector>
+
+#include "base/mutex.h"
+#include "base/status.h"
+#include "tree/records.pb.h"
+
+namespace coppice::tree {
+
+using ClusterId = std::string;
+
+// Orders the positions of one lineage.
+using PositionKey = std::pair<uint64_t, uint64_t>;
+inline PositionKey KeyOf(const Position& position) {
+  return {position.instant_ns(), position.inputs()};
+}
+
+// The journal as it stood at one etcd revision, in memory, without the input logs.
+class Tree {
+ public:
+  // Null if there is none. A pruned node is found for as long as it has descendants.
+  const Node* Find(const ClusterId& id) const;
+  // NotFound, with a message for the user, if it is unknown or pruned.
+  absl::StatusOr<const Node*> FindLive(const ClusterId& id) const;
+  const Group* FindRequest(const std::string& request_id) const;
+  const Environment* FindEnvironment(const std::string& key) const;
+
+  // These are the references to a node: its record stays until it is pruned and has none.
+  const std::set<ClusterId>& Children(const ClusterId& id) const;
+  // It and all its descendants, pruned or not, parents first.
+  std::vector<const Node*> Subtree(const ClusterId& id) const;
+
+  // The cluster's own latest checkpoint, or its latest that is not after `limit`.
+  const Checkpoint* LatestCheckpoint(const ClusterId& id, PositionKey limit = {-1, -1}) const;
+  // The manifests and blobs that the journal names. The store must keep these.
+  std::set<std::string> StoreRoots() const;
+
+  bool IsAlive(const std::string& host) const { return alive_.contains(host); }
+
+  using Checkpoints = std::map<PositionKey, Checkpoint>;
+  const std::unordered_map<ClusterId, Node>& nodes() const { return nodes_; }
+  const std::unordered_map<ClusterId, Checkpoints>& checkpoints() const { return checkpoints_; }
+  const std::unordered_map<std::string, Group>& requests() const { return requests_; }
+  const std::map<std::string, Environment>& environments() const { return environments_; }
+  const std::map<std::string, Host>& hosts() const { return hosts_; }  // Alive or not.
+
+  // Follow one change in etcd.
+  void Put(std::string_view key, const std::string& value);
+  void Delete(std::string_view key);
+
+ private:
+  std::unordered_map<ClusterId, Node> nodes_;
+  std::unordered_map<ClusterId, std::set<ClusterId>> children_;
+  std::unordered_map<ClusterId, Checkpoints> checkpoints_;
+  std::unordered_map<std::string, Group> requests_;
+  std::map<std::string, Environment> environments_;
+  std::map<std::string, std::string> blobs_;
+  std::map<std::string, Host> hosts_;
+  std::set<std::string> alive_;
+};
+
+}  // namespace coppice::tree
