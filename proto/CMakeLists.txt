@@ -19,7 +19,7 @@ function(coppice_proto name file)
   endif()
   add_custom_command(
     OUTPUT ${outputs}
-    COMMAND protobuf::protoc -I${CMAKE_CURRENT_SOURCE_DIR} ${options}
+    COMMAND protobuf::protoc -I${CMAKE_CURRENT_SOURCE_DIR} -I${PROJECT_SOURCE_DIR}/src ${options}
             ${CMAKE_CURRENT_SOURCE_DIR}/${file}
     DEPENDS ${file})
   add_library(${name} STATIC ${outputs})
@@ -28,3 +28,4 @@ function(coppice_proto name file)
 endfunction()
 
 coppice_proto(api coppice/v1/coppice.proto GRPC)
+coppice_proto(engine_messages coppice/engine.proto DEPS cluster_messages)

@@ -1,0 +1,103 @@
+#include "engine/channel.h"
+
+#include <sys/socket.h>
+
+#include <cerrno>
+#include <cstring>
+
+#include "base/invariant.h"
+
+namespace coppice {
+namespace {
+
+constexpr size_t kBufferBytes = 256_KiB;
+
+}  // namespace
+
+Channel::Channel(FileDescriptor socket)
+    : socket_(std::move(socket)), sender_([this] { SendBacklog(); }) {}
+
+Channel::~Channel() { Shutdown(); }
+
+void Channel::Shutdown() {
+  ::shutdown(socket_.get(), SHUT_RDWR);
+  Lock lock(mutex_);
+  shut_down_ = true;
+  changed_.notify_one();
+}
+
+void Channel::Send(const google::protobuf::MessageLite& message) {
+  const size_t size = message.ByteSizeLong();
+  INVARIANT(size <= kMaxMessageBytes);
+  const uint32_t length = size;
+  std::string bytes(sizeof length + length, '\0');
+  std::memcpy(bytes.data(), &length, sizeof length);
+  message.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(&bytes[sizeof length]));
+
+  Lock lock(mutex_);
+  if (shut_down_) return;
+  std::string_view rest = bytes;
+  if (backlog_bytes() == 0) {
+    // The usual case, in which no other thread has to wake.
+    ssize_t sent = ::send(socket_.get(), rest.data(), rest.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+    if (sent > 0) rest.remove_prefix(sent);
+    if (rest.empty()) return;
+  }
+  backlog_ += rest;
+  backlog_bytes_ += rest.size();
+  changed_.notify_one();
+}
+
+void Channel::SendBacklog() {
+  while (true) {
+    std::string bytes;
+    {
+      Lock lock(mutex_);
+      while (backlog_.empty() && !shut_down_) lock.Wait(changed_);
+      if (shut_down_) return;
+      bytes.swap(backlog_);
+    }
+    for (std::string_view rest = bytes; !rest.empty();) {
+      ssize_t sent = ::send(socket_.get(), rest.data(), rest.size(), MSG_NOSIGNAL);
+      if (sent < 0 && errno == EINTR) continue;
+      if (sent < 0) return Shutdown();
+      rest.remove_prefix(sent);
+    }
+    backlog_bytes_ -= bytes.size();
+  }
+}
+
+absl::Status Channel::Receive(google::protobuf::MessageLite& message) {
+  uint32_t length = 0;
+  RETURN_IF_ERROR(Fill(sizeof length));
+  std::memcpy(&length, &received_[begin_], sizeof length);
+  begin_ += sizeof length;
+  if (length > kMaxMessageBytes) {
+    return absl::DataLossError(fmt::format("a message claims to be {} bytes long", length));
+  }
+  RETURN_IF_ERROR(Fill(length));
+  const bool parsed = message.ParseFromArray(&received_[begin_], length);
+  begin_ += length;
+  if (received_.size() > kBufferBytes && begin_ == end_) {
+    std::string().swap(received_);
+    begin_ = end_ = 0;
+  }
+  return parsed ? absl::OkStatus() : absl::DataLossError("a message could not be parsed");
+}
+
+// Reads until the buffer holds this many bytes.
+absl::Status Channel::Fill(size_t bytes) {
+  if (end_ - begin_ >= bytes) return absl::OkStatus();
+  std::memmove(received_.data(), received_.data() + begin_, end_ - begin_);
+  end_ -= std::exchange(begin_, 0);
+  received_.resize(std::max(bytes, kBufferBytes));
+  while (end_ < bytes) {
+    ssize_t got = ::recv(socket_.get(), &received_[end_], received_.size() - end_, 0);
+    if (got < 0 && errno == EINTR) continue;
+    if (got <= 0) return absl::UnavailableError("the channel has closed");
+    end_ += got;
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace coppice

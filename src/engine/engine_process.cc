@@ -1,0 +1,164 @@
+#include "engine/engine_process.h"
+
+#include <fcntl.h>
+#include <spawn.h>
+#include <sys/socket.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <cstring>
+#include <future>
+
+#include "engine/wire.h"
+
+namespace coppice {
+namespace {
+
+struct SocketPair {
+  FileDescriptor ours;
+  FileDescriptor theirs;
+};
+
+absl::StatusOr<SocketPair> MakeSocketPair() {
+  int ends[2];
+  if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends) != 0) {
+    return absl::ErrnoToStatus(errno, "cannot make a socket for the engine");
+  }
+  // Above the numbers that the child will know them by, so that placing one cannot close another.
+  const FileDescriptor low(ends[1]);
+  return SocketPair{FileDescriptor(ends[0]),
+                    FileDescriptor(::fcntl(low.get(), F_DUPFD_CLOEXEC, kPageSocket + 1))};
+}
+
+// The daemon's environment may hold credentials, so the engine gets only what tests set.
+std::vector<char*> EngineEnvironment() {
+  std::vector<char*> kept;
+  for (char** entry = environ; *entry != nullptr; ++entry) {
+    for (const char* name : {"COPPICE_CRASH_AT=", "COPPICE_PLANT=", "ASAN_", "TSAN_", "UBSAN_"}) {
+      if (std::string_view(*entry).starts_with(name)) kept.push_back(*entry);
+    }
+  }
+  kept.push_back(nullptr);
+  return kept;
+}
+
+absl::StatusOr<int> SpawnChild(const EngineProcess::Options& options, int request_socket) {
+  std::vector<std::string> words = {options.program,
+                                    fmt::format("--budget={}", options.budget_bytes),
+                                    fmt::format("--threads={}", options.threads),
+                                    fmt::format("--translate={}", options.translate)};
+  std::vector<char*> arguments;
+  for (std::string& word : words) arguments.push_back(word.data());
+  arguments.push_back(nullptr);
+
+  posix_spawn_file_actions_t files;
+  ::posix_spawn_file_actions_init(&files);
+  ::posix_spawn_file_actions_adddup2(&files, request_socket, kRequestSocket);
+  ::posix_spawn_file_actions_addclosefrom_np(&files, kRequestSocket + 1);
+  ::posix_spawn_file_actions_addopen(&files, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
+  ::posix_spawn_file_actions_addopen(&files, STDOUT_FILENO, "/dev/null", O_WRONLY, 0);
+  pid_t pid = 0;
+  const int error = ::posix_spawn(&pid, arguments[0], &files, nullptr, arguments.data(),
+                                  EngineEnvironment().data());
+  ::posix_spawn_file_actions_destroy(&files);
+  if (error != 0) return absl::ErrnoToStatus(error, "cannot start " + words[0]);
+  return pid;
+}
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<EngineProcess>> EngineProcess::Spawn(Options options) {
+  if (options.program.empty()) {
+    options.program =
+        std::filesystem::read_symlink("/proc/self/exe").replace_filename("coppice-engine");
+  }
+  ASSIGN_OR_RETURN(SocketPair requests, MakeSocketPair());
+  std::unique_ptr<EngineProcess> process(
+      new EngineProcess(std::move(options), std::move(requests.ours)));
+
+  // The kernel kills the engine when the thread that started it ends, so the receiver starts it.
+  std::promise<absl::Status> started;
+  std::future<absl::Status> outcome = started.get_future();
+  process->receiver_ = std::jthread([self = process.get(), started = std::move(started),
+                                     theirs = std::move(requests.theirs)]() mutable {
+    const absl::StatusOr<int> pid = SpawnChild(self->options_, theirs.get());
+    theirs = {};
+    self->pid_ = pid.value_or(0);
+    started.set_value(pid.status());
+    if (pid.ok()) self->ReceiveReports();
+  });
+  RETURN_IF_ERROR(outcome.get());
+  return process;
+}
+
+EngineProcess::EngineProcess(Options options, FileDescriptor socket)
+    : options_(std::move(options)), channel_(std::move(socket)) {}
+
+EngineProcess::~EngineProcess() {
+  Lock lock(mutex_);
+  closing_ = true;
+  channel_.Shutdown();
+}
+
+void EngineProcess::Call(engine::Request request, Done done) {
+  absl::Status ended;
+  {
+    Lock lock(mutex_);
+    ended = ended_;
+    request.set_id(++last_id_);
+    if (ended.ok() && done) open_.emplace(last_id_, std::exchange(done, nullptr));
+  }
+  if (done) return done(ended);
+  channel_.Send(request);
+}
+
+absl::StatusOr<engine::Reply> EngineProcess::Call(engine::Request request) {
+  auto reply = std::make_shared<std::promise<absl::StatusOr<engine::Reply>>>();
+  Call(std::move(request),
+       [reply](absl::StatusOr<engine::Reply> answer) { reply->set_value(std::move(answer)); });
+  return reply->get_future().get();
+}
+
+void EngineProcess::ReceiveReports() {
+  for (engine::Report report; channel_.Receive(report).ok();) {
+    if (report.has_event()) {
+      if (options_.on_event) options_.on_event(std::move(*report.mutable_event()));
+    } else if (const Done done = TakeCallback(report.reply().id())) {
+      if (absl::Status error = ToStatus(report.reply().error()); !error.ok()) {
+        done(std::move(error));
+      } else {
+        done(std::move(*report.mutable_reply()));
+      }
+    }
+  }
+
+  const absl::Status ended = Reap();
+  std::map<uint64_t, Done> unanswered;
+  bool asked = false;
+  {
+    Lock lock(mutex_);
+    ended_ = ended;
+    unanswered.swap(open_);
+    asked = closing_;
+  }
+  if (!asked && options_.on_exit) options_.on_exit(ended);
+  for (const auto& [id, done] : unanswered) done(ended);
+}
+
+EngineProcess::Done EngineProcess::TakeCallback(uint64_t id) {
+  Lock lock(mutex_);
+  auto entry = open_.extract(id);
+  return entry ? std::move(entry.mapped()) : nullptr;
+}
+
+absl::Status EngineProcess::Reap() {
+  ::kill(pid_, SIGKILL);
+  int status = 0;
+  while (::waitpid(pid_, &status, 0) < 0 && errno == EINTR) continue;
+  return absl::UnavailableError(
+      WIFSIGNALED(status)
+          ? fmt::format("the engine was ended by SIG{}", ::sigabbrev_np(WTERMSIG(status)))
+          : fmt::format("the engine exited with status {}", WEXITSTATUS(status)));
+}
+
+}  // namespace coppice

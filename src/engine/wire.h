@@ -1,0 +1,25 @@
+#pragma once
+
+// What the daemon and the engine agree on, apart from the messages themselves.
+
+#include "base/status.h"
+#include "coppice/engine.pb.h"
+
+namespace coppice {
+
+// The engine starts with these open, its standard error, and nothing else.
+inline constexpr int kRequestSocket = 3;
+inline constexpr int kPageSocket = 4;
+
+inline engine::Error ToError(const absl::Status& status) {
+  engine::Error error;
+  error.set_code(status.raw_code());
+  error.set_message(std::string(status.message()));
+  return error;
+}
+
+inline absl::Status ToStatus(const engine::Error& error) {
+  return {static_cast<absl::StatusCode>(error.code()), error.message()};
+}
+
+}  // namespace coppice
