@@ -15,6 +15,8 @@ namespace coppice {
 // One tree is for one thread at a time, or many that only read. Its copies are independent of it.
 class PageTree {
  public:
+  static constexpr uint64_t kMaxPages = uint64_t{1} << 40;
+
   PageTree(Pool& pool, uint64_t page_count);
   PageTree(const PageTree&);
   PageTree(PageTree&&) noexcept;
@@ -22,13 +24,14 @@ class PageTree {
   PageTree& operator=(PageTree&&) noexcept;
   ~PageTree();
 
-  Pool& pool() const;
-  uint64_t page_count() const;
-  uint64_t size_bytes() const;
+  Pool& pool() const { return *pool_; }
+  uint64_t page_count() const { return page_count_; }
+  uint64_t size_bytes() const { return page_count_ * kPageBytes; }
 
   // Raw pointers to one page. They need a Pool::Access, and may block to bring the page into RAM.
   // Either is good until that page is next replaced: by ShareFrom, Discard, or a WritablePage that
   // returns another address. Stop writing through one before the page is shared or hashed.
+  // Two readable pointers to the same page may differ, so keep track of them by index.
   const std::byte* ReadablePage(PageIndex index) const;
   std::byte* WritablePage(PageIndex index);
 
@@ -48,11 +51,35 @@ class PageTree {
   Hash RootHash() const;
   Hash PageHash(PageIndex index) const;
 
-  // Visits, in order, each page whose bytes differ. Shared subtrees are skipped unread.
+  // Visits, in order, each page whose bytes differ. Shared subtrees are skipped unread. The
+  // shorter tree counts as extended with holes.
   void Diff(const PageTree& other, absl::FunctionRef<void(PageIndex)> visit) const;
 
+  // Visits, in order, each page that is not all zeros.
+  void ForEachPage(absl::FunctionRef<void(PageIndex, std::span<const std::byte>)> visit) const;
+
   // How many pages this object has had to allocate. A copy starts again from zero.
-  uint64_t pages_allocated() const;
+  uint64_t pages_allocated() const { return pages_allocated_; }
+
+  // For the code in this folder. The second constructor takes over a reference to `root`.
+  static int HeightFor(uint64_t page_count);
+  PageTree(Pool& pool, uint64_t page_count, Node* root);
+  Node* root() const { return root_.load(std::memory_order_relaxed); }
+
+ private:
+  using Slot = std::atomic<Node*>;
+
+  Node* FindPage(PageIndex index) const;
+  // These make nodes this tree's alone, copying those that are not.
+  Node& Own(Slot& slot, int level);
+  Slot& OwnPathTo(PageIndex index);
+  void DiscardUnder(Slot& slot, int level, uint64_t first, uint64_t end);
+
+  Pool* pool_;
+  Slot root_;
+  uint64_t page_count_;
+  int height_;
+  uint64_t pages_allocated_ = 0;
 };
 
 }  // namespace coppice

@@ -2,7 +2,10 @@
 
 #include <cstdint>
 
+#include "pages/epochs.h"
+#include "pages/node.h"
 #include "pages/page.h"
+#include "pages/slab.h"
 
 namespace coppice {
 
@@ -16,16 +19,63 @@ class Pool {
 
   // While one of these exists, the pool takes no frame away from a page that the calling thread
   // asks for. Hold one briefly, around any use of a raw pointer from a PageTree. They may nest.
-  class Access {
+  //
+  // Raw pointers from an earlier Access remain good only if that had the same epoch().
+  class Access : public Epochs::Reader {
    public:
-    explicit Access(Pool& pool);
-    ~Access();
-
-    // Raw pointers from an earlier Access remain good only if that had the same epoch.
-    uint64_t epoch() const;
+    explicit Access(Pool& pool) : Reader(pool.epochs_) {}
   };
 
+  // What the trees hold. It is exact whenever no other thread is changing one.
   uint64_t used_bytes() const;
+  uint64_t frame_count() const { return frames_.used_blocks(); }
+  uint64_t node_count() const { return nodes_.used_blocks(); }
+  // What the kernel charges the process for: used_bytes, and the spare memory kept for reuse.
+  uint64_t resident_bytes() const;
+
+  // Faults memory in until `spare_bytes` of pages can be written without waiting for the kernel.
+  void Prefault(uint64_t spare_bytes);
+  // Returns spare memory beyond about `spare_bytes` to the kernel.
+  void Trim(uint64_t spare_bytes);
+
+  // The rest is for the code in this folder.
+
+  // With one reference. A page's bytes are unspecified, and a branch's children are holes.
+  Node* NewNode(int level);
+  static Node* Acquire(Node* node) {
+    if (node != nullptr) node->references.fetch_add(1, std::memory_order_relaxed);
+    return node;
+  }
+  void Release(Node* node);
+
+  // These need an Access, and may block to bring the body into RAM.
+  std::byte* FrameOf(Node& page) { return static_cast<std::byte*>(BodyOf(page)); }
+  Children& ChildrenOf(Node& branch) { return *static_cast<Children*>(BodyOf(branch)); }
+
+ private:
+  void* BodyOf(Node& node) { return node.body.load(std::memory_order_acquire); }
+  void* NewBody(int level);
+  void FreeBody(int level, void* body);
+
+  Slab frames_{kPageBytes};
+  Slab children_{sizeof(Children)};
+  Slab nodes_{sizeof(Node)};
+  Epochs epochs_;
+};
+
+// References to a branch's children, with which a long walk need not hold an Access.
+class HeldChildren {
+ public:
+  HeldChildren(Pool& pool, Node* branch);
+  ~HeldChildren();
+  HeldChildren(const HeldChildren&) = delete;
+  HeldChildren& operator=(const HeldChildren&) = delete;
+
+  Node* operator[](uint64_t slot) const { return children_[slot]; }
+
+ private:
+  Pool& pool_;
+  std::array<Node*, kFanout> children_{};
 };
 
 }  // namespace coppice

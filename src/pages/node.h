@@ -1,0 +1,46 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <cstdint>
+
+#include "pages/page.h"
+
+namespace coppice {
+
+inline constexpr int kFanoutShift = 5;
+inline constexpr uint64_t kFanout = uint64_t{1} << kFanoutShift;
+
+// How many pages lie under a node of this level.
+constexpr uint64_t PagesUnder(int level) { return uint64_t{1} << (level * kFanoutShift); }
+// Which child of a branch of this level leads to the page.
+constexpr uint64_t SlotOf(PageIndex index, int level) {
+  return (static_cast<uint64_t>(index) >> ((level - 1) * kFanoutShift)) % kFanout;
+}
+
+// A page (level 0) or a branch of a tree. It is apart from its body, which is a frame or Children,
+// so that the body can leave RAM and come back without any tree being told. Null is a hole.
+//
+// Only a node's sole owner may change its bytes, and nobody may once it is indexed.
+struct Node {
+  enum Flag : uint8_t {
+    kHashing = 1,  // Some thread has claimed the right to set `hash`.
+    kHashed = 2,   // `hash` is set, here and in all nodes below.
+    kIndexed = 4,  // It is the pool's one node with this hash, and so are all nodes below.
+    kStored = 8,   // The page source has it and all below, so its body may be dropped.
+  };
+
+  bool Is(Flag flag) const { return (flags.load(std::memory_order_acquire) & flag) != 0; }
+
+  std::atomic<uint32_t> references{1};
+  std::atomic<uint8_t> flags{0};
+  std::atomic<bool> recently_used{true};
+  uint8_t level = 0;
+  std::atomic<void*> body{nullptr};
+  Hash hash;
+};
+
+// Each holds a reference.
+using Children = std::array<std::atomic<Node*>, kFanout>;
+
+}  // namespace coppice

@@ -1,0 +1,213 @@
+#include "pages/page_tree.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/invariant.h"
+#include "pages/merkle.h"
+
+namespace coppice {
+namespace {
+
+alignas(kPageBytes) constexpr std::byte kZeroPage[kPageBytes] = {};
+
+// Splits a range of bytes at page boundaries: visit(page, offset in page, offset in range, size).
+void ForEachPiece(uint64_t offset_bytes, uint64_t size_bytes, auto visit) {
+  for (uint64_t done = 0; done < size_bytes;) {
+    const uint64_t within = (offset_bytes + done) % kPageBytes;
+    const uint64_t piece = std::min(size_bytes - done, kPageBytes - within);
+    visit(PageAt(offset_bytes + done), within, done, piece);
+    done += piece;
+  }
+}
+
+Node* CopyOf(Pool& pool, Node* original, int level) {
+  if (level == 0) {
+    const std::byte* bytes = original != nullptr ? pool.FrameOf(*original) : nullptr;
+    Node* page = pool.NewNode(level);
+    if (bytes != nullptr) {
+      std::memcpy(pool.FrameOf(*page), bytes, kPageBytes);
+    } else {
+      std::memset(pool.FrameOf(*page), 0, kPageBytes);
+    }
+    return page;
+  }
+  if (original == nullptr) return pool.NewNode(level);
+  const Children& children = pool.ChildrenOf(*original);
+  Node* branch = pool.NewNode(level);
+  Children& copies = pool.ChildrenOf(*branch);
+  // Each count is in a cache line of its own, and the atomic adds would wait for them one by one.
+  for (const auto& child : children) __builtin_prefetch(child.load(std::memory_order_relaxed), 1);
+  for (uint64_t slot = 0; slot < kFanout; ++slot) {
+    copies[slot].store(Pool::Acquire(children[slot]), std::memory_order_relaxed);
+  }
+  return branch;
+}
+
+}  // namespace
+
+int PageTree::HeightFor(uint64_t page_count) {
+  INVARIANT(page_count <= kMaxPages);
+  int height = 1;
+  while (PagesUnder(height) < page_count) ++height;
+  return height;
+}
+
+PageTree::PageTree(Pool& pool, uint64_t page_count, Node* root)
+    : pool_(&pool), root_(root), page_count_(page_count), height_(HeightFor(page_count)) {}
+
+PageTree::PageTree(Pool& pool, uint64_t page_count) : PageTree(pool, page_count, nullptr) {}
+
+PageTree::PageTree(const PageTree& other)
+    : PageTree(*other.pool_, other.page_count_, Pool::Acquire(other.root())) {}
+
+PageTree::PageTree(PageTree&& other) noexcept
+    : PageTree(*other.pool_, other.page_count_, other.root_.exchange(nullptr)) {
+  pages_allocated_ = other.pages_allocated_;
+}
+
+PageTree& PageTree::operator=(const PageTree& other) { return *this = PageTree(other); }
+
+PageTree& PageTree::operator=(PageTree&& other) noexcept {
+  pool_->Release(root_.exchange(other.root_.exchange(nullptr)));
+  pool_ = other.pool_;
+  page_count_ = other.page_count_;
+  height_ = other.height_;
+  pages_allocated_ = other.pages_allocated_;
+  return *this;
+}
+
+PageTree::~PageTree() { pool_->Release(root()); }
+
+Node* PageTree::FindPage(PageIndex index) const {
+  INVARIANT(static_cast<uint64_t>(index) < page_count_);
+  Node* node = root();
+  for (int level = height_; level > 0 && node != nullptr; --level) {
+    node = pool_->ChildrenOf(*node)[SlotOf(index, level)];
+  }
+  return node;
+}
+
+inline Node& PageTree::Own(Slot& slot, int level) {
+  Node* node = slot.load(std::memory_order_relaxed);
+  // The count is read first: another tree may have set flags just before it let go.
+  if (node != nullptr && node->references.load(std::memory_order_acquire) == 1) {
+    const uint8_t flags = node->flags.load(std::memory_order_relaxed);
+    if ((flags & Node::kIndexed) == 0) {
+      if (flags != 0) node->flags.store(0, std::memory_order_relaxed);
+      return *node;
+    }
+  }
+  Node* copy = CopyOf(*pool_, node, level);
+  slot.store(copy, std::memory_order_relaxed);
+  pool_->Release(node);
+  if (level == 0) ++pages_allocated_;
+  return *copy;
+}
+
+PageTree::Slot& PageTree::OwnPathTo(PageIndex index) {
+  INVARIANT(static_cast<uint64_t>(index) < page_count_);
+  Slot* slot = &root_;
+  for (int level = height_; level > 0; --level) {
+    slot = &pool_->ChildrenOf(Own(*slot, level))[SlotOf(index, level)];
+  }
+  return *slot;
+}
+
+const std::byte* PageTree::ReadablePage(PageIndex index) const {
+  Node* page = FindPage(index);
+  return page != nullptr ? pool_->FrameOf(*page) : kZeroPage;
+}
+
+std::byte* PageTree::WritablePage(PageIndex index) {
+  return pool_->FrameOf(Own(OwnPathTo(index), 0));
+}
+
+void PageTree::Read(uint64_t offset_bytes, std::span<std::byte> out) const {
+  const Pool::Access access(*pool_);
+  ForEachPiece(offset_bytes, out.size(), [&](PageIndex page, auto within, auto done, auto piece) {
+    std::memcpy(out.data() + done, ReadablePage(page) + within, piece);
+  });
+}
+
+void PageTree::Write(uint64_t offset_bytes, std::span<const std::byte> in) {
+  const Pool::Access access(*pool_);
+  ForEachPiece(offset_bytes, in.size(), [&](PageIndex page, auto within, auto done, auto piece) {
+    if (IsAllZero(in.subspan(done, piece)) && FindPage(page) == nullptr) return;
+    std::memcpy(WritablePage(page) + within, in.data() + done, piece);
+  });
+}
+
+void PageTree::ShareFrom(const PageTree& source, PageIndex from, PageIndex to) {
+  INVARIANT(source.pool_ == pool_);
+  const Pool::Access access(*pool_);
+  Node* page = source.FindPage(from);
+  if (page == FindPage(to)) return;
+  Slot& slot = OwnPathTo(to);
+  pool_->Release(slot.exchange(Pool::Acquire(page)));
+}
+
+void PageTree::Discard(PageIndex first, uint64_t count) {
+  const auto start = static_cast<uint64_t>(first);
+  INVARIANT(start <= page_count_ && count <= page_count_ - start);
+  const Pool::Access access(*pool_);
+  if (count != 0) DiscardUnder(root_, height_, start, start + count);
+}
+
+// The range is not empty, and counts from the node's first page.
+void PageTree::DiscardUnder(Slot& slot, int level, uint64_t first, uint64_t end) {
+  if (slot == nullptr) return;
+  if (end - first < PagesUnder(level)) {
+    Children& children = pool_->ChildrenOf(Own(slot, level));
+    const uint64_t span = PagesUnder(level - 1);
+    for (uint64_t start = first / span * span; start < end; start += span) {
+      DiscardUnder(children[start / span], level - 1, std::max(first, start) - start,
+                   std::min(end - start, span));
+    }
+    if (std::ranges::any_of(children, [](const Slot& child) { return child != nullptr; })) return;
+  }
+  pool_->Release(slot.exchange(nullptr));
+}
+
+void PageTree::Grow(uint64_t page_count) {
+  INVARIANT(page_count >= page_count_);
+  page_count_ = page_count;
+  for (; height_ < HeightFor(page_count); ++height_) {
+    if (root() == nullptr) continue;
+    Node* parent = pool_->NewNode(height_ + 1);
+    pool_->ChildrenOf(*parent)[0] = root_.exchange(parent);
+  }
+}
+
+Hash PageTree::RootHash() const {
+  const struct {
+    uint64_t page_count;
+    Hash root;
+  } whole{page_count_, HashOf(*pool_, root())};
+  return Sha256(std::as_bytes(std::span(&whole, 1)));
+}
+
+Hash PageTree::PageHash(PageIndex index) const {
+  const Pool::Access access(*pool_);
+  return HashOf(*pool_, FindPage(index));
+}
+
+void PageTree::Diff(const PageTree& other, absl::FunctionRef<void(PageIndex)> visit) const {
+  if (height_ == other.height_) return DiffNodes(*pool_, root(), other.root(), height_, 0, visit);
+  if (height_ > other.height_) return other.Diff(*this, visit);
+  PageTree grown = *this;
+  grown.Grow(other.page_count_);
+  grown.Diff(other, visit);
+}
+
+void PageTree::ForEachPage(
+    absl::FunctionRef<void(PageIndex, std::span<const std::byte>)> visit) const {
+  Diff(PageTree(*pool_, page_count_), [&](PageIndex index) {
+    // A copy, so that a visitor that blocks holds no Access.
+    std::array<std::byte, kPageBytes> bytes;
+    Read(OffsetOf(index), bytes);
+    visit(index, bytes);
+  });
+}
+
+}  // namespace coppice

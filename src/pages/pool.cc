@@ -1,0 +1,63 @@
+#include "pages/pool.h"
+
+namespace coppice {
+
+Pool::Pool() = default;
+Pool::~Pool() = default;
+
+uint64_t Pool::used_bytes() const {
+  return frames_.used_bytes() + children_.used_bytes() + nodes_.used_bytes();
+}
+
+uint64_t Pool::resident_bytes() const {
+  return frames_.resident_bytes() + children_.resident_bytes() + nodes_.resident_bytes();
+}
+
+// Scattered writes copy up to a branch for each page, but far fewer as a rule.
+void Pool::Prefault(uint64_t spare_bytes) {
+  frames_.Prefault(spare_bytes);
+  nodes_.Prefault(spare_bytes / kPageBytes * sizeof(Node));
+  children_.Prefault(spare_bytes / kPageBytes * sizeof(Children) / 8);
+}
+
+void Pool::Trim(uint64_t spare_bytes) {
+  frames_.Trim(spare_bytes);
+  nodes_.Trim(spare_bytes / 32);
+  children_.Trim(spare_bytes / 32);
+}
+
+Node* Pool::NewNode(int level) {
+  Node* node = new (nodes_.Allocate()) Node;
+  node->level = level;
+  node->body.store(NewBody(level), std::memory_order_relaxed);
+  return node;
+}
+
+void Pool::Release(Node* node) {
+  if (node == nullptr || node->references.fetch_sub(1, std::memory_order_acq_rel) != 1) return;
+  FreeBody(node->level, node->body.load(std::memory_order_acquire));
+  nodes_.Free(node);
+}
+
+void* Pool::NewBody(int level) {
+  return level == 0 ? frames_.Allocate() : new (children_.Allocate()) Children{};
+}
+
+void Pool::FreeBody(int level, void* body) {
+  if (level == 0) return frames_.Free(body);
+  for (const auto& child : *static_cast<Children*>(body)) Release(child);
+  children_.Free(body);
+}
+
+HeldChildren::HeldChildren(Pool& pool, Node* branch) : pool_(pool) {
+  if (branch == nullptr) return;
+  const Pool::Access access(pool);
+  const Children& children = pool.ChildrenOf(*branch);
+  for (uint64_t slot = 0; slot < kFanout; ++slot) children_[slot] = Pool::Acquire(children[slot]);
+}
+
+HeldChildren::~HeldChildren() {
+  for (Node* child : children_) pool_.Release(child);
+}
+
+}  // namespace coppice
