@@ -1,0 +1,51 @@
+#include "base/run_program.h"
+
+#include <absl/strings/ascii.h>
+#include <fcntl.h>
+#include <spawn.h>
+#include <sys/mman.h>
+#include <sys/wait.h>
+
+#include "base/file.h"
+
+namespace coppice {
+namespace {
+
+constexpr size_t kQuotedBytes = 2000;
+
+absl::StatusOr<std::string> ContentOf(const FileDescriptor& file) {
+  return ReadFile(fmt::format("/proc/self/fd/{}", file.get()));
+}
+
+}  // namespace
+
+absl::StatusOr<std::string> RunProgram(const std::vector<std::string>& arguments) {
+  std::vector<char*> argv;
+  argv.reserve(arguments.size() + 1);
+  for (const std::string& argument : arguments) argv.push_back(const_cast<char*>(argument.c_str()));
+  argv.push_back(nullptr);
+
+  // Unlike pipes, files need no reader while the program runs.
+  const FileDescriptor output(::memfd_create("output", MFD_CLOEXEC));
+  const FileDescriptor errors(::memfd_create("errors", MFD_CLOEXEC));
+  if (!output.valid() || !errors.valid()) return absl::ErrnoToStatus(errno, "memfd_create");
+  posix_spawn_file_actions_t files;
+  ::posix_spawn_file_actions_init(&files);
+  ::posix_spawn_file_actions_adddup2(&files, output.get(), STDOUT_FILENO);
+  ::posix_spawn_file_actions_adddup2(&files, errors.get(), STDERR_FILENO);
+  ::posix_spawn_file_actions_addopen(&files, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
+  pid_t pid = 0;
+  const int error = ::posix_spawnp(&pid, argv[0], &files, nullptr, argv.data(), environ);
+  ::posix_spawn_file_actions_destroy(&files);
+  if (error != 0) return absl::ErrnoToStatus(error, "cannot run " + arguments[0]);
+
+  int status = -1;
+  TEMP_FAILURE_RETRY(::waitpid(pid, &status, 0));
+  if (status == 0) return ContentOf(output);
+  std::string complaint = ContentOf(errors).value_or("");
+  if (complaint.size() > kQuotedBytes) complaint.erase(0, complaint.size() - kQuotedBytes);
+  absl::StripAsciiWhitespace(&complaint);
+  return absl::FailedPreconditionError(fmt::format("{} failed:\n{}", arguments[0], complaint));
+}
+
+}  // namespace coppice
