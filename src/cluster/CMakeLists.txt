@@ -1,12 +1,24 @@
-# Apart from the rest, for those who carry inputs and outputs but run no machine.
 find_package(Protobuf REQUIRED)
 set(generated ${CMAKE_CURRENT_BINARY_DIR}/generated)
 file(MAKE_DIRECTORY ${generated})
-add_custom_command(
-  OUTPUT ${generated}/cluster/messages.pb.cc ${generated}/cluster/messages.pb.h
-  COMMAND protobuf::protoc -I ${PROJECT_SOURCE_DIR}/src --cpp_out ${generated}
-          cluster/messages.proto
-  DEPENDS messages.proto)
-add_library(cluster_messages STATIC ${generated}/cluster/messages.pb.cc)
-target_include_directories(cluster_messages SYSTEM PUBLIC ${generated})
-target_link_libraries(cluster_messages PUBLIC protobuf::libprotobuf)
+
+# Libraries of their own, for those who carry inputs and outputs but run no machine.
+foreach(name messages saved)
+  add_custom_command(
+    OUTPUT ${generated}/cluster/${name}.pb.cc ${generated}/cluster/${name}.pb.h
+    COMMAND protobuf::protoc -I ${PROJECT_SOURCE_DIR}/src --cpp_out ${generated}
+            cluster/${name}.proto
+    DEPENDS ${name}.proto)
+  add_library(cluster_${name} STATIC ${generated}/cluster/${name}.pb.cc)
+  target_include_directories(cluster_${name} SYSTEM PUBLIC ${generated})
+  target_link_libraries(cluster_${name} PUBLIC protobuf::libprotobuf)
+endforeach()
+
+if(NOT TARGET machine)
+  return()
+endif()
+
+coppice_library(cluster
+  SOURCES agent_channel.cc byte_queue.cc cluster.cc console_log.cc cut.cc cut_files.cc member.cc
+          planted_bugs.cc request.cc shape.cc switch.cc
+  DEPS base cluster_messages cluster_saved machine pages protocol)

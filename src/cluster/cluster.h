@@ -32,8 +32,8 @@ class Cluster {
   ~Cluster();
 
   // Skips idle windows, and opens the first that is not. Returns the members that have work in it.
-  // If there is none before `limit` (rounded down to the grid), it returns none, and EndWindow moves
-  // the clock to `limit`.
+  // If there is none before `limit` (rounded down to the grid), it returns none, and EndWindow
+  // moves the clock to `limit`.
   std::span<const int> BeginWindow(GuestTime limit);
   // False if it broke off, having allocated `page_allowance` pages. Call it again to carry on.
   bool RunMember(int member, uint64_t page_allowance = Machine::kNoPageLimit);
@@ -76,7 +76,7 @@ class Cluster {
   std::string_view console(int member) const;
   const Machine& machine(int member) const;
 
-  // Host-side figures, summed over the members.
+  // Host-side figures, summed over the members. cache_bytes is all that they hold outside the pool.
   uint64_t pages_allocated() const;
   uint64_t cache_bytes() const;
   void DropCaches();

@@ -9,6 +9,7 @@
 #include "cluster/console_log.h"
 #include "cluster/messages.pb.h"
 #include "cluster/port.h"
+#include "cluster/shape.h"
 #include "machine/boot.h"
 #include "machine/state.h"
 #include "pages/state_files.h"
@@ -34,12 +35,15 @@ struct Cut {
 // A cluster at guest time zero, with every member about to boot `image`.
 absl::StatusOr<Cut> PowerOn(const Image& image, const ClusterConfig& config);
 
+// The `index`th of the unrelated seeds that `seed` gives.
+uint64_t DeriveSeed(uint64_t seed, uint64_t index);
+
 // Every member's clock reads the cut's instant, and on every link, sent = delivered + in flight +
 // dropped.
 absl::Status CheckConsistent(const Cut& cut);
 
-// For each member NAME/memory, disk, clock, registers, network, agent and console; and "cluster".
-// They hold nothing that tells siblings apart. Reading them checks them: they may be anyone's.
+// For each member NAME/memory, disk, clock, registers, network, agent and console; and
+// "cluster.state". They hold nothing that tells siblings apart. Reading trusts nothing in them.
 StateFiles ToStateFiles(const Cut& cut);
 absl::StatusOr<Cut> CutFromStateFiles(const StateFiles& files);
 

@@ -6,10 +6,9 @@
 #include <vector>
 
 #include "base/units.h"
+#include "cluster/shape.h"
 
 namespace coppice {
-
-inline constexpr int kMaxMembers = 16;
 
 // Ethernet bytes on their way to one member. The copies in siblings, and those of a broadcast,
 // share the bytes.
@@ -28,6 +27,7 @@ struct Port {
   Counts sent_to = {};
   Counts delivered_from = {};
   Counts dropped_from = {};
+  uint64_t unsent = 0;  // Frames that it sent but that got onto no link.
 };
 
 }  // namespace coppice

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <string_view>
+#include <vector>
+
+#include "base/status.h"
+#include "base/units.h"
+#include "cluster/agent_state.h"
+#include "cluster/messages.pb.h"
+
+namespace coppice {
+
+// Runs one machine's commands, by speaking to its agent. It trusts nothing that the guest says, and
+// ends every command exactly once, whatever becomes of the agent.
+//
+// What it tells the guest depends only on the inputs and on what the guest has said, never on when
+// outputs are taken. So a slow client can hold a guest up only through an input, which is recorded.
+class AgentChannel {
+ public:
+  static constexpr size_t kMaxCommands = 1000;
+  static constexpr size_t kMaxWaitingBytes = 64_MiB;
+  static constexpr uint64_t kDefaultOutputBytes = 16_MiB;
+
+  explicit AgentChannel(AgentState state) : state_(std::move(state)) {}
+
+  // For the inputs that start a command or name one. One that is refused changes nothing.
+  absl::Status Apply(const Input& input, GuestTime now);
+  void Reseed(std::string seed);
+
+  void Receive(std::string_view bytes);
+  ByteQueue& to_guest() { return state_.to_guest; }
+
+  // The machine has rebooted. Commands that its last agent never saw will go to the next.
+  void Disconnect(std::string_view why);
+  // The machine is off.
+  void EndAll(std::string_view why);
+  // Ends the commands whose deadline is before `instant`. Returns whether there were any.
+  bool Expire(GuestTime instant);
+
+  GuestTime next_deadline() const;
+  int awaited_commands() const;
+  size_t waiting_bytes() const;
+  const AgentState& state() const { return state_; }
+
+  // Without their instant and machine. The caller takes them out.
+  std::vector<Output>& outputs() { return outputs_; }
+  void Report(Output::Change change);
+
+ private:
+  using Command = AgentState::Command;
+
+  absl::Status CheckRoom(size_t bytes) const;
+  absl::Status Start(const Input& input, GuestTime now);
+  absl::Status Write(const Input::Write& write);
+  absl::Status Tell(uint64_t number, protocol::Type type, std::string_view payload);
+  Command* Find(uint64_t number);
+
+  void Greet(const protocol::Frame& hello);
+  void Receive(protocol::Frame frame, Command& command);
+  void ReceiveOutput(protocol::Frame frame, Command& command);
+
+  // Sends the agent whatever it may now have for this command: the request, input and credit.
+  void Advance(uint64_t number, Command& command);
+  void Send(protocol::Type type, uint64_t number, std::string_view payload = {});
+
+  Output& AddOutput(uint64_t number);
+  void End(uint64_t number, Output::Ended ended);
+  void Abort(uint64_t number, Output::Ended::Reason reason, std::string_view why);
+  void EndOpened(Output::Ended::Reason reason, std::string_view why);
+
+  AgentState state_;
+  std::vector<Output> outputs_;
+};
+
+}  // namespace coppice

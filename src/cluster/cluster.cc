@@ -1,0 +1,223 @@
+#include "cluster/cluster.h"
+
+#include <algorithm>
+
+#include "base/invariant.h"
+#include "cluster/member.h"
+#include "cluster/planted_bugs.h"
+#include "cluster/switch.h"
+
+namespace coppice {
+
+Cluster::Cluster(const Cut& cut, CodeCache* code_cache) : now_(cut.instant), window_(cut.window) {
+  members_.reserve(cut.members.size());
+  for (const Cut::Member& member : cut.members) {
+    members_.push_back(std::make_unique<Member>(member, window_, code_cache));
+  }
+}
+
+Cluster::Cluster(Cluster&&) noexcept = default;
+Cluster& Cluster::operator=(Cluster&&) noexcept = default;
+Cluster::~Cluster() = default;
+
+GuestTime Cluster::GridInstantAtOrBefore(GuestTime time) const {
+  time = std::min(time, kEndOfTime);
+  return time - time.time_since_epoch() % window_;
+}
+
+GuestTime Cluster::NextWork() const {
+  GuestTime next = GuestTime::max();
+  for (const auto& member : members_) next = std::min(next, member->NextWork(now_));
+  return next;
+}
+
+GuestTime Cluster::next_activity() const {
+  const GuestTime work = NextWork();
+  const GuestTime end =
+      work < kEndOfTime - window_ ? GridInstantAtOrBefore(work) + window_ : GuestTime::max();
+  return scheduled_.empty() ? end : std::min(end, GuestTimeFromNs(scheduled_.front().instant_ns()));
+}
+
+std::span<const int> Cluster::BeginWindow(GuestTime limit) {
+  INVARIANT(!in_window_);
+  in_window_ = true;
+  busy_.clear();
+  if (!scheduled_.empty())
+    limit = std::min(limit, GuestTimeFromNs(scheduled_.front().instant_ns()));
+  limit = std::max(now_, GridInstantAtOrBefore(limit));
+
+  const GuestTime work = NextWork();
+  if (work >= limit) {
+    window_end_ = limit;
+    return busy_;
+  }
+  const GuestTime start = GridInstantAtOrBefore(work);
+  window_end_ = start + window_;
+  for (int i = 0; i < size(); ++i) {
+    if (members_[i]->NextWork(now_) >= window_end_) continue;
+    members_[i]->BeginWindow(start, window_end_);
+    busy_.push_back(i);
+  }
+  return busy_;
+}
+
+bool Cluster::RunMember(int member, uint64_t page_allowance) {
+  return members_[member]->Run(page_allowance);
+}
+
+void Cluster::EndWindow() {
+  INVARIANT(in_window_);
+  in_window_ = false;
+  now_ = window_end_;
+
+  std::vector<Frame> frames;
+  for (const int i : busy_) {
+    INVARIANT(members_[i]->finished_window());
+    members_[i]->TakeSent(i, frames);
+    GatherOutputs(i);
+  }
+  if (!frames.empty()) {
+    std::array<Port*, kMaxMembers> ports;
+    for (int i = 0; i < size(); ++i) ports[i] = &members_[i]->port();
+    SwitchFrames(frames, std::span(ports).first(members_.size()));
+  }
+  ApplyScheduled();
+}
+
+void Cluster::RunWindow(GuestTime limit) {
+  for (const int member : BeginWindow(limit)) RunMember(member);
+  EndWindow();
+}
+
+void Cluster::RunUntil(GuestTime limit) {
+  while (now_ < GridInstantAtOrBefore(limit)) RunWindow(limit);
+}
+
+void Cluster::RunWhileAwaited(GuestTime limit) {
+  while (awaited_commands() > 0 && now_ < GridInstantAtOrBefore(limit)) {
+    if (limit == GuestTime::max() && next_activity() == GuestTime::max()) return;
+    RunWindow(limit);
+  }
+}
+
+absl::Status Cluster::Apply(const Input& input) {
+  INVARIANT(!in_window_);
+  if (input.has_mark()) return absl::OkStatus();
+  if (input.has_reseed()) {
+    for (int i = 0; i < size(); ++i) {
+      members_[i]->Reseed(DeriveSeed(input.reseed().seed(), i), now_);
+    }
+    return absl::OkStatus();
+  }
+  if (input.machine() >= members_.size()) {
+    return absl::InvalidArgumentError(
+        fmt::format("there is no machine {}: the cluster has {}", input.machine(), size()));
+  }
+  const int member = static_cast<int>(input.machine());
+  RETURN_IF_ERROR(members_[member]->Apply(input, now_));
+  GatherOutputs(member);
+  return absl::OkStatus();
+}
+
+absl::Status Cluster::Schedule(Input input) {
+  INVARIANT(!in_window_);
+  const uint64_t earliest_ns = scheduled_.empty() ? ToNs(now_) : scheduled_.back().instant_ns();
+  const uint64_t instant_ns = input.instant_ns();
+  if (instant_ns < earliest_ns || instant_ns > ToNs(kEndOfTime) ||
+      instant_ns % window_.count() != 0) {
+    return absl::DataLossError(
+        fmt::format("input {} is stamped {} ns, which is off the grid or before {} ns",
+                    input.sequence(), instant_ns, earliest_ns));
+  }
+  scheduled_.push_back(std::move(input));
+  ApplyScheduled();
+  return replay_status_;
+}
+
+void Cluster::ApplyScheduled() {
+  for (; !scheduled_.empty() && scheduled_.front().instant_ns() == ToNs(now_);
+       scheduled_.pop_front()) {
+    const absl::Status status = Apply(scheduled_.front());
+    if (status.ok()) continue;
+    replay_status_.Update(absl::DataLossError(
+        fmt::format("the replay has diverged: input {} was accepted the first time, but now: {}",
+                    scheduled_.front().sequence(), std::string(status.message()))));
+  }
+}
+
+void Cluster::GatherOutputs(int member) {
+  std::vector<Output>& outputs = members_[member]->agent().outputs();
+  for (Output& output : outputs) {
+    output.set_instant_ns(ToNs(now_));
+    output.set_machine(member);
+    outputs_.push_back(std::move(output));
+  }
+  outputs.clear();
+}
+
+std::vector<Output> Cluster::TakeOutputs() { return std::exchange(outputs_, {}); }
+
+absl::StatusOr<Cut> Cluster::TakeCut() {
+  INVARIANT(!in_window_);
+  Cut cut{.instant = now_, .window = window_};
+  cut.members.reserve(members_.size());
+  for (const auto& member : members_) cut.members.push_back(member->Clone(now_));
+  if (AnyCutBugPlanted()) {
+    CommitPlantedBugs(cut);
+  } else {
+    RETURN_IF_ERROR(CheckConsistent(cut));
+  }
+  return cut;
+}
+
+uint64_t Cluster::Fingerprint() {
+  INVARIANT(!in_window_);
+  uint64_t hash = ToNs(now_);
+  for (const auto& member : members_) hash = member->Fingerprint(now_, hash);
+  return hash;
+}
+
+int Cluster::awaited_commands() const {
+  int count = 0;
+  for (const auto& member : members_) count += member->agent().awaited_commands();
+  return count;
+}
+
+const std::string& Cluster::name(int member) const { return members_[member]->name(); }
+std::string_view Cluster::console(int member) const { return members_[member]->console().text(); }
+const Machine& Cluster::machine(int member) const { return members_[member]->machine(); }
+
+uint64_t Cluster::pages_allocated() const {
+  uint64_t pages = 0;
+  for (const auto& member : members_) pages += member->machine().pages_allocated();
+  return pages;
+}
+
+uint64_t Cluster::cache_bytes() const {
+  uint64_t bytes = 0;
+  for (const auto& member : members_) {
+    bytes += member->machine().cache_bytes() + member->agent().waiting_bytes() +
+             BytesOf(member->port().in_flight) + member->console().text().size();
+  }
+  return bytes;
+}
+
+void Cluster::DropCaches() {
+  for (const auto& member : members_) member->machine().DropCaches();
+}
+
+absl::StatusOr<Cut> Replay(const Cut& from, std::span<const Input> log, GuestTime instant,
+                           uint64_t fingerprint) {
+  Cluster cluster(from);
+  for (const Input& input : log) RETURN_IF_ERROR(cluster.Schedule(input));
+  cluster.RunUntil(instant);
+  RETURN_IF_ERROR(cluster.replay_status());
+  if (const uint64_t replayed = cluster.Fingerprint(); replayed != fingerprint) {
+    return absl::DataLossError(
+        fmt::format("the replay has diverged: at {} ns its fingerprint is {:016x}, not {:016x}",
+                    ToNs(cluster.now()), replayed, fingerprint));
+  }
+  return cluster.TakeCut();
+}
+
+}  // namespace coppice

@@ -1,0 +1,72 @@
+#include "cluster/cut.h"
+
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+#include <algorithm>
+
+#include "cluster/switch.h"
+#include "protocol/identity.h"
+
+namespace coppice {
+namespace {
+
+absl::Status CheckLinksTo(const Cut& cut, size_t to) {
+  const Port& port = cut.members[to].port;
+  Port::Counts in_flight = {};
+  for (const Frame& frame : port.in_flight) ++in_flight[frame.source];
+  for (size_t from = 0; from < cut.members.size(); ++from) {
+    const uint64_t sent = cut.members[from].port.sent_to[to];
+    if (sent == port.delivered_from[from] + in_flight[from] + port.dropped_from[from]) continue;
+    return absl::InternalError(fmt::format(
+        "the cut is not consistent: {} sent {} frames to {}, but {} were delivered, {} are in "
+        "flight and {} were dropped",
+        cut.members[from].name, sent, cut.members[to].name, port.delivered_from[from],
+        in_flight[from], port.dropped_from[from]));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+uint64_t DeriveSeed(uint64_t seed, uint64_t index) {
+  const std::array words = {seed, index};
+  return XXH3_64bits(&words, sizeof(words));
+}
+
+absl::StatusOr<Cut> PowerOn(const Image& image, const ClusterConfig& config) {
+  protocol::Identity identity{.members = {}};
+  for (const auto& member : config.members()) identity.members.push_back(member.name());
+  RETURN_IF_ERROR(CheckMemberNames(identity.members));
+  Cut cut{.window = config.window_ns() != 0 ? GuestDuration(config.window_ns()) : kDefaultWindow};
+  RETURN_IF_ERROR(CheckWindow(cut.window));
+
+  for (const ClusterConfig::Member& member : config.members()) {
+    identity.index = cut.members.size();
+    absl::StatusOr<MachineState> machine =
+        PowerOn(image, MachineConfig{.memory_bytes = member.memory_bytes(),
+                                     .disk_bytes = member.disk_bytes(),
+                                     .mac = MemberMac(static_cast<int>(identity.index)),
+                                     .seed = DeriveSeed(config.seed(), identity.index),
+                                     .kernel_arguments = protocol::KernelArguments(identity) + " " +
+                                                         config.kernel_arguments()});
+    RETURN_IF_ERROR(WithContext(machine.status(), member.name()));
+    cut.members.push_back({.name = member.name(), .machine = *std::move(machine)});
+  }
+  return cut;
+}
+
+absl::Status CheckConsistent(const Cut& cut) {
+  for (size_t i = 0; i < cut.members.size(); ++i) {
+    const Cut::Member& member = cut.members[i];
+    if (member.machine.now() != cut.instant) {
+      return absl::InternalError(
+          fmt::format("the cut is not consistent: it is at {} ns, but {} is at {} ns",
+                      ToNs(cut.instant), member.name, ToNs(member.machine.now())));
+    }
+    RETURN_IF_ERROR(CheckLinksTo(cut, i));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace coppice

@@ -1,0 +1,176 @@
+// A cut as files, and back.
+
+#include <algorithm>
+
+#include "cluster/agent_channel.h"
+#include "cluster/cut.h"
+#include "cluster/saved.pb.h"
+#include "cluster/switch.h"
+#include "machine/outbox.h"
+
+namespace coppice {
+namespace {
+
+constexpr char kClusterFile[] = "cluster.state";
+
+absl::Status Damaged(const std::string& name) {
+  return absl::InvalidArgumentError(fmt::format("the file {} is missing or damaged", name));
+}
+
+absl::StatusOr<std::string> Contents(const StateFiles& files, const std::string& name) {
+  const auto found = files.find(name);
+  if (found == files.end() || !std::holds_alternative<std::string>(found->second)) {
+    return Damaged(name);
+  }
+  return std::get<std::string>(found->second);
+}
+
+template <typename Message>
+absl::StatusOr<Message> Parse(const StateFiles& files, const std::string& name) {
+  ASSIGN_OR_RETURN(const std::string bytes, Contents(files, name));
+  Message message;
+  if (!message.ParseFromString(bytes)) return Damaged(name);
+  message.DiscardUnknownFields();
+  return message;
+}
+
+std::string SaveFrames(const std::vector<Frame>& frames) {
+  saved::Network network;
+  for (const Frame& frame : frames) {
+    saved::Network::Frame& saved = *network.add_frames();
+    saved.set_sent_ns(ToNs(frame.sent));
+    saved.set_source(frame.source);
+    saved.set_bytes(*frame.bytes);
+  }
+  return network.SerializeAsString();
+}
+
+absl::StatusOr<std::vector<Frame>> LoadFrames(const StateFiles& files, const std::string& name,
+                                              const saved::Cluster& cluster) {
+  ASSIGN_OR_RETURN(const auto network, Parse<saved::Network>(files, name));
+  std::vector<Frame> frames;
+  for (const saved::Network::Frame& saved : network.frames()) {
+    if (saved.sent_ns() > cluster.instant_ns() || saved.bytes().size() > kMaxFrameBytes ||
+        saved.source() >= static_cast<uint32_t>(cluster.members_size())) {
+      return Damaged(name);
+    }
+    frames.push_back({GuestTimeFromNs(saved.sent_ns()), static_cast<int>(saved.source()),
+                      std::make_shared<const std::string>(saved.bytes())});
+  }
+  if (frames.size() > kMaxQueuedFrames || BytesOf(frames) > kMaxQueuedBytes ||
+      !std::ranges::is_sorted(frames, {}, &Frame::sent)) {
+    return Damaged(name);
+  }
+  return frames;
+}
+
+std::string SaveAgent(const AgentState& agent) {
+  saved::Agent saved;
+  saved.set_greeted(agent.greeted);
+  saved.set_commands_started(agent.commands_started);
+  for (const auto& [number, command] : agent.commands) {
+    saved::Agent::Command& saved_command = *saved.add_commands();
+    saved_command.set_number(number);
+    *saved_command.mutable_progress() = command.progress;
+    saved_command.set_input(command.input.Front(command.input.size()));
+  }
+  saved.set_pending_seed(agent.pending_seed);
+  saved.set_to_guest(agent.to_guest.Front(agent.to_guest.size()));
+  saved.set_from_guest(agent.from_guest.partial);
+  return saved.SerializeAsString();
+}
+
+absl::StatusOr<AgentState> LoadAgent(const StateFiles& files, const std::string& name) {
+  ASSIGN_OR_RETURN(const auto saved, Parse<saved::Agent>(files, name));
+  AgentState agent{.greeted = saved.greeted(),
+                   .commands_started = saved.commands_started(),
+                   .pending_seed = saved.pending_seed(),
+                   .from_guest = {saved.from_guest()}};
+  agent.to_guest.Push(saved.to_guest());
+  for (const saved::Agent::Command& saved_command : saved.commands()) {
+    const saved::CommandProgress& progress = saved_command.progress();
+    if (saved_command.number() > agent.commands_started ||
+        progress.output_received() > progress.output_limit() ||
+        progress.output_limit() > ToNs(kEndOfTime) || progress.deadline_ns() > INT64_MAX) {
+      return Damaged(name);
+    }
+    AgentState::Command& command = agent.commands[saved_command.number()];
+    command.progress = progress;
+    command.input.Push(saved_command.input());
+  }
+  if (agent.commands.size() > AgentChannel::kMaxCommands ||
+      agent.pending_seed.size() > protocol::kMaxPayloadBytes) {
+    return Damaged(name);
+  }
+  return agent;
+}
+
+absl::StatusOr<Cut::Member> LoadMember(const StateFiles& files, const saved::Cluster& cluster,
+                                       const saved::Cluster::Member& saved) {
+  const std::string prefix = saved.name() + "/";
+  ASSIGN_OR_RETURN(MachineState machine, MachineFromStateFiles(files, prefix));
+  Cut::Member member{.name = saved.name(), .machine = std::move(machine)};
+  ASSIGN_OR_RETURN(member.port.in_flight, LoadFrames(files, prefix + "network", cluster));
+  ASSIGN_OR_RETURN(member.agent, LoadAgent(files, prefix + "agent"));
+  ASSIGN_OR_RETURN(const std::string console, Contents(files, prefix + "console"));
+  member.console.Append(console);
+
+  for (const auto& [from, to] : {std::pair(&saved.sent_to(), &member.port.sent_to),
+                                 std::pair(&saved.delivered_from(), &member.port.delivered_from),
+                                 std::pair(&saved.dropped_from(), &member.port.dropped_from)}) {
+    if (from->size() != cluster.members_size()) return Damaged(kClusterFile);
+    std::ranges::copy(*from, to->begin());
+  }
+  member.port.unsent = saved.unsent();
+  return member;
+}
+
+}  // namespace
+
+StateFiles ToStateFiles(const Cut& cut) {
+  StateFiles files;
+  saved::Cluster cluster;
+  cluster.set_instant_ns(ToNs(cut.instant));
+  cluster.set_window_ns(cut.window.count());
+  for (const Cut::Member& member : cut.members) {
+    const std::string prefix = member.name + "/";
+    AddStateFiles(member.machine, prefix, files);
+    files.emplace(prefix + "network", SaveFrames(member.port.in_flight));
+    files.emplace(prefix + "agent", SaveAgent(member.agent));
+    files.emplace(prefix + "console", std::string(member.console.text()));
+
+    saved::Cluster::Member& saved = *cluster.add_members();
+    saved.set_name(member.name);
+    saved.set_unsent(member.port.unsent);
+    for (size_t other = 0; other < cut.members.size(); ++other) {
+      saved.add_sent_to(member.port.sent_to[other]);
+      saved.add_delivered_from(member.port.delivered_from[other]);
+      saved.add_dropped_from(member.port.dropped_from[other]);
+    }
+  }
+  files.emplace(kClusterFile, cluster.SerializeAsString());
+  return files;
+}
+
+absl::StatusOr<Cut> CutFromStateFiles(const StateFiles& files) {
+  ASSIGN_OR_RETURN(const auto cluster, Parse<saved::Cluster>(files, kClusterFile));
+  Cut cut{.instant = GuestTimeFromNs(cluster.instant_ns()),
+          .window = GuestDuration(cluster.window_ns())};
+  std::vector<std::string> names;
+  for (const auto& member : cluster.members()) names.push_back(member.name());
+  if (!CheckMemberNames(names).ok() || !CheckWindow(cut.window).ok() ||
+      cluster.instant_ns() > ToNs(kEndOfTime) || cluster.instant_ns() % cluster.window_ns() != 0) {
+    return Damaged(kClusterFile);
+  }
+
+  for (const saved::Cluster::Member& saved : cluster.members()) {
+    ASSIGN_OR_RETURN(Cut::Member member, LoadMember(files, cluster, saved));
+    cut.members.push_back(std::move(member));
+  }
+  if (const absl::Status status = CheckConsistent(cut); !status.ok()) {
+    return absl::InvalidArgumentError(status.message());
+  }
+  return cut;
+}
+
+}  // namespace coppice

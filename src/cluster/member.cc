@@ -1,0 +1,179 @@
+#include "cluster/member.h"
+
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+#include <algorithm>
+
+#include "base/invariant.h"
+#include "cluster/switch.h"
+
+namespace coppice {
+namespace {
+
+constexpr size_t kAgentBytesPerWindow = 64_KiB;
+
+}  // namespace
+
+Member::Member(const Cut::Member& state, GuestDuration link_latency, CodeCache* code_cache)
+    : name_(state.name),
+      link_latency_(link_latency),
+      machine_(state.machine, code_cache),
+      port_(state.port),
+      agent_(state.agent),
+      console_(state.console) {}
+
+GuestTime Member::NextWork(GuestTime now) const {
+  const bool frame_waits =
+      !port_.in_flight.empty() && port_.in_flight.front().sent + link_latency_ < now;
+  if (!stalled_ && (frame_waits || !agent_.state().to_guest.empty())) return now;
+  return std::max(
+      now, std::min({machine_.next_activity(), FirstArrivalFrom(now), agent_.next_deadline()}));
+}
+
+GuestTime Member::FirstArrivalFrom(GuestTime time) const {
+  const auto frame =
+      std::ranges::lower_bound(port_.in_flight, time - link_latency_, {}, &Frame::sent);
+  return frame == port_.in_flight.end() ? GuestTime::max() : frame->sent + link_latency_;
+}
+
+void Member::BeginWindow(GuestTime start, GuestTime end) {
+  reached_ = start;
+  window_end_ = end;
+  offered_ = false;
+}
+
+bool Member::Run(uint64_t page_allowance) {
+  const uint64_t pages_before = machine_.pages_allocated();
+  if (!offered_) {
+    offered_ = true;
+    stalled_ = true;
+    CatchUp(reached_);
+    OfferAgentBytes();
+    OfferFrames();
+  }
+  while (!finished_window()) {
+    const GuestTime target = std::min(FirstArrivalFrom(reached_ + GuestDuration(1)), window_end_);
+    if (machine_.next_activity() < target) stalled_ = false;
+    const uint64_t spent = std::min(machine_.pages_allocated() - pages_before, page_allowance);
+    const Stop stop = machine_.now() <= target ? machine_.RunUntil(target, page_allowance - spent)
+                                               : Stop::kReachedLimit;
+    EmptyOutbox();
+    NotePower(stop);
+    if (stop == Stop::kPageAllowance) return false;
+    if (stop != Stop::kReachedLimit) continue;
+    reached_ = target;
+    if (!finished_window()) OfferFrames();
+  }
+  if (agent_.Expire(window_end_)) stalled_ = false;
+  return true;
+}
+
+void Member::CatchUp(GuestTime now) {
+  if (machine_.now() < now) INVARIANT(machine_.RunUntil(now) == Stop::kReachedLimit);
+}
+
+void Member::OfferFrames() {
+  auto frame = port_.in_flight.begin();
+  for (; frame != port_.in_flight.end() && frame->sent + link_latency_ <= reached_; ++frame) {
+    if (machine_.power() != Power::kOn) {
+      ++port_.dropped_from[frame->source];
+    } else if (machine_.DeliverFrame(*frame->bytes)) {
+      ++port_.delivered_from[frame->source];
+    } else {
+      break;
+    }
+  }
+  port_.in_flight.erase(port_.in_flight.begin(), frame);
+}
+
+void Member::OfferAgentBytes() {
+  ByteQueue& waiting = agent_.to_guest();
+  if (waiting.empty()) return;
+  const size_t taken = machine_.DeliverToAgent(waiting.Front(kAgentBytesPerWindow));
+  waiting.Pop(taken);
+  if (taken != 0) stalled_ = false;
+}
+
+void Member::EmptyOutbox() {
+  Outbox& outbox = machine_.outbox();
+  for (Outbox::Frame& frame : outbox.frames) {
+    if (sent_.size() == kMaxQueuedFrames || sent_bytes_ + frame.bytes.size() > kMaxQueuedBytes) {
+      ++port_.unsent;
+      continue;
+    }
+    sent_bytes_ += frame.bytes.size();
+    sent_.push_back(
+        {.sent = frame.sent, .bytes = std::make_shared<const std::string>(std::move(frame.bytes))});
+  }
+  agent_.Receive(outbox.agent);
+  console_.Append(outbox.console);
+  outbox.frames.clear();
+  outbox.agent.clear();
+  outbox.console.clear();
+}
+
+void Member::NotePower(Stop stop) {
+  if (stop == Stop::kRebooted) {
+    agent_.Report(Output::REBOOTED);
+    agent_.Disconnect("the machine rebooted while the command was running");
+  } else if (stop == Stop::kPoweredOff) {
+    agent_.Report(Output::POWERED_OFF);
+    agent_.EndAll("the machine powered off");
+  } else if (stop == Stop::kPanicked) {
+    agent_.Report(Output::PANICKED);
+    agent_.EndAll("the machine's kernel panicked: its console says why");
+  }
+}
+
+void Member::TakeSent(int index, std::vector<Frame>& frames) {
+  for (Frame& frame : sent_) {
+    frame.source = index;
+    frames.push_back(std::move(frame));
+  }
+  sent_.clear();
+  sent_bytes_ = 0;
+}
+
+absl::Status Member::Apply(const Input& input, GuestTime now) {
+  stalled_ = false;
+  if (input.has_reset()) {
+    CatchUp(now);
+    machine_.Reset();
+    NotePower(Stop::kRebooted);
+    return absl::OkStatus();
+  }
+  RETURN_IF_ERROR(agent_.Apply(input, now));
+  if (machine_.power() == Power::kOff) {
+    agent_.EndAll("the machine is powered off: reset it first");
+  } else if (machine_.power() == Power::kPanicked) {
+    agent_.EndAll("the machine's kernel has panicked: its console says why; reset it first");
+  }
+  return absl::OkStatus();
+}
+
+void Member::Reseed(uint64_t seed, GuestTime now) {
+  stalled_ = false;
+  CatchUp(now);
+  machine_.Reseed(DeriveSeed(seed, 0));
+  // The kernel would not ask its device again for a minute, so the agent rekeys it at once.
+  const std::array key = {DeriveSeed(seed, 1), DeriveSeed(seed, 2), DeriveSeed(seed, 3),
+                          DeriveSeed(seed, 4)};
+  agent_.Reseed(std::string(AsText(std::as_bytes(std::span(key)))));
+}
+
+Cut::Member Member::Clone(GuestTime now) {
+  CatchUp(now);
+  return {name_, machine_.Clone(), port_, agent_.state(), console_};
+}
+
+uint64_t Member::Fingerprint(GuestTime now, uint64_t seed) {
+  CatchUp(now);
+  const std::array<uint64_t, 5> summary = {machine_.fingerprint(), port_.in_flight.size(),
+                                           agent_.state().commands_started,
+                                           agent_.state().commands.size(), agent_.waiting_bytes()};
+  seed = XXH3_64bits_withSeed(&summary, sizeof(summary), seed);
+  return XXH3_64bits_withSeed(&port_.sent_to, sizeof(port_.sent_to), seed);
+}
+
+}  // namespace coppice

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "cluster/agent_channel.h"
+#include "cluster/cut.h"
+#include "machine/machine.h"
+
+namespace coppice {
+
+// One machine of a running cluster, with its queues to the world. It touches no other member.
+//
+// The rule for what the guest is given, and when: at every grid instant, it is offered the agent's
+// bytes and the frames that have arrived; and at the instant when a frame arrives, the frames
+// again. Offers that are sure to fail are skipped, and an idle machine's clock is left behind until
+// someone needs it, so that an idle member costs nothing. Neither can be seen.
+class Member {
+ public:
+  Member(const Cut::Member& state, GuestDuration link_latency, CodeCache* code_cache);
+
+  // The first instant at which it has anything to do, given that it has done all before `now`.
+  GuestTime NextWork(GuestTime now) const;
+
+  void BeginWindow(GuestTime start, GuestTime end);
+  // False if it broke off before the window's end.
+  bool Run(uint64_t page_allowance);
+  bool finished_window() const { return reached_ == window_end_; }
+
+  // These are for between windows.
+  absl::Status Apply(const Input& input, GuestTime now);
+  void Reseed(uint64_t seed, GuestTime now);
+  Cut::Member Clone(GuestTime now);
+  uint64_t Fingerprint(GuestTime now, uint64_t seed);
+  // Moves out the frames of the last window, which came from member `index`.
+  void TakeSent(int index, std::vector<Frame>& frames);
+
+  const std::string& name() const { return name_; }
+  Machine& machine() { return machine_; }
+  Port& port() { return port_; }
+  AgentChannel& agent() { return agent_; }
+  const ConsoleLog& console() const { return console_; }
+
+ private:
+  GuestTime FirstArrivalFrom(GuestTime time) const;
+  void CatchUp(GuestTime now);
+  void OfferFrames();
+  void OfferAgentBytes();
+  void EmptyOutbox();
+  void NotePower(Stop stop);
+
+  std::string name_;
+  GuestDuration link_latency_;
+  Machine machine_;
+  Port port_;
+  AgentChannel agent_;
+  ConsoleLog console_;
+
+  GuestTime window_end_;
+  GuestTime reached_;  // The last instant of offers in this window, or its end.
+  bool offered_ = false;
+  std::vector<Frame> sent_;
+  size_t sent_bytes_ = 0;
+
+  // Nothing has happened since the guest last refused what is waiting for it.
+  bool stalled_ = false;
+};
+
+}  // namespace coppice
