@@ -1,0 +1,32 @@
+# Assembles the package in build/python, from links to its sources and two generated parts: the
+# API's messages, and the blocking client. build/bin/python can import it.
+
+find_package(Protobuf REQUIRED)
+set(package_root ${PROJECT_BINARY_DIR}/python)
+set(api ${PROJECT_SOURCE_DIR}/proto/coppice/v1/coppice.proto)
+
+file(GLOB_RECURSE sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}
+     coppice/*.py coppice/py.typed)
+foreach(source ${sources})
+  get_filename_component(folder ${package_root}/${source} DIRECTORY)
+  file(MAKE_DIRECTORY ${folder})
+  file(CREATE_LINK ${CMAKE_CURRENT_SOURCE_DIR}/${source} ${package_root}/${source} SYMBOLIC)
+  if(source MATCHES "^coppice/aio/(.*)" AND NOT source MATCHES "/runtime.py$")
+    string(REPLACE /aio/ /blocking/ output ${package_root}/${source})
+    add_custom_command(
+      OUTPUT ${output}
+      COMMAND /usr/bin/python3 ${CMAKE_CURRENT_SOURCE_DIR}/make_blocking.py
+              ${CMAKE_CURRENT_SOURCE_DIR}/${source} ${output}
+      DEPENDS ${source} make_blocking.py)
+    list(APPEND generated ${output})
+  endif()
+endforeach()
+
+add_custom_command(
+  OUTPUT ${package_root}/coppice/v1/coppice_pb2.py
+  COMMAND protobuf::protoc -I${PROJECT_SOURCE_DIR}/proto --python_out=${package_root}
+          --pyi_out=${package_root} ${api}
+  DEPENDS ${api})
+add_custom_target(python_package ALL DEPENDS ${generated} ${package_root}/coppice/v1/coppice_pb2.py)
+
+configure_file(python.sh ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/python COPYONLY)

@@ -1,0 +1,63 @@
+"""Forks running clusters of virtual machines into exact siblings.
+
+    with coppice.connect() as fleet:
+        base = fleet.create("swarm")
+        group = base.fork(48)
+        results = group.exec("docker service ls", machine="m0")
+        group.keep(group[:2])
+
+Any thread may use any of these objects. coppice.aio has the same ones for asyncio.
+"""
+
+from . import aio
+from .blocking import Cluster, Fleet, Forward, Group, Machine, Process, connect
+from .errors import (
+    BadEnvironment,
+    BudgetExceeded,
+    DataLoss,
+    DiskFull,
+    Error,
+    InvalidRequest,
+    MachineDown,
+    NotFound,
+    OutputLimit,
+    Paused,
+    Protected,
+    TaskFailed,
+    Unavailable,
+)
+from .values import Activity, Check, Cut, Difference, Event, Host, Moment, Output, Result, Status
+
+__all__ = [
+    "Activity",
+    "BadEnvironment",
+    "BudgetExceeded",
+    "Check",
+    "Cluster",
+    "Cut",
+    "DataLoss",
+    "Difference",
+    "DiskFull",
+    "Error",
+    "Event",
+    "Fleet",
+    "Forward",
+    "Group",
+    "Host",
+    "InvalidRequest",
+    "Machine",
+    "MachineDown",
+    "Moment",
+    "NotFound",
+    "Output",
+    "OutputLimit",
+    "Paused",
+    "Process",
+    "Protected",
+    "Result",
+    "Status",
+    "TaskFailed",
+    "Unavailable",
+    "aio",
+    "connect",
+]

@@ -1,0 +1,9 @@
+"""The client's handles: a fleet, its clusters, and their machines."""
+
+from .cluster import Cluster, Group
+from .fleet import Fleet, connect
+from .forward import Forward
+from .machine import Machine
+from .process import Process
+
+__all__ = ["Cluster", "Fleet", "Forward", "Group", "Machine", "Process", "connect"]

@@ -1,0 +1,336 @@
+"""Clusters, one at a time and in groups."""
+
+from __future__ import annotations
+
+import os
+from abc import ABC, abstractmethod
+from collections.abc import Iterable, Iterator, Sequence
+from pathlib import Path
+from typing import Any, overload
+
+from .. import arguments, errors, file_chunks, values
+from ..arguments import Clock, Command, Data, Strings
+from ..v1 import coppice_pb2 as api
+from ..values import Moment, Result
+from . import tasks
+from .connection import Channel, Connection, Reply
+from .machine import Machine
+
+
+class Clusters(ABC):
+    """What can be done alike to one cluster or to a group. A change happens to all or to none."""
+
+    _connection: Connection
+
+    @abstractmethod
+    def _members(self) -> Sequence[Cluster]:
+        pass
+
+    async def exec(
+        self,
+        cmd: Command,
+        machine: str | None = None,
+        *,
+        timeout: float | None = None,
+        stdin: Data | None = None,
+        env: Strings | None = None,
+        cwd: str | None = None,
+        max_output: int | None = None,
+        request_id: str | None = None,
+    ) -> list[Result]:
+        """Runs a command at once on every machine, or on each cluster's `machine`.
+
+        The results are in order: the first cluster's machines, then the second's. A machine that
+        gives no exit code doesn't spoil the others' results: its own has an `error`. Otherwise this
+        is like `Machine.exec`.
+        """
+        records = [member._record for member in self._members()]
+        task = arguments.command(cmd, timeout, env, cwd)
+        return await tasks.run(
+            self._connection, records, machine, task, stdin, max_output, request_id
+        )
+
+    async def pause(self) -> None:
+        """Stops guest time, so that no pause, however long, trips a timeout inside."""
+        await self._update(paused=True)
+
+    async def resume(self) -> None:
+        await self._update(paused=False)
+
+    async def advance(self, seconds: float, *, request_id: str | None = None) -> None:
+        """Runs this much guest time as fast as it can. What was paused is paused afterwards."""
+        request = api.AdvanceRequest(
+            request_id=arguments.request_id(request_id),
+            duration_ns=arguments.ticks("the time to advance", seconds or None, 10**9),
+        )
+        await self._call("Advance", request, api.AdvanceReply)
+
+    async def protect(self, *, request_id: str | None = None) -> None:
+        """A protected cluster outlives its TTL, and is pruned only by force."""
+        await self._update(request_id, is_protected=True)
+
+    async def unprotect(self, *, request_id: str | None = None) -> None:
+        await self._update(request_id, is_protected=False)
+
+    async def label(self, labels: Strings) -> None:
+        """Adds or changes labels. An empty value removes one."""
+        await self._update(labels=labels)
+
+    async def expire(self, ttl: float | None) -> None:
+        """Sets the wall seconds from now until it is pruned. None means never."""
+        await self._update(ttl_us=arguments.ticks("ttl", ttl, 10**6))
+
+    async def prune(
+        self,
+        force: bool = False,
+        recursive: bool = False,
+        *,
+        missing_ok: bool = False,
+        request_id: str | None = None,
+    ) -> list[str]:
+        """Ends it for good, and returns the ids pruned. Descendants live on unless `recursive`.
+
+        Raises Protected if one is protected, unless `force`.
+        """
+        request = api.PruneRequest(
+            request_id=arguments.request_id(request_id),
+            force=force,
+            recursive=recursive,
+            missing_ok=missing_ok,
+        )
+        return list((await self._call("Prune", request, api.PruneReply)).pruned)
+
+    async def _update(self, request_id: str | None = None, **changes: Any) -> None:
+        request = api.UpdateRequest(request_id=arguments.request_id(request_id), **changes)
+        reply = await self._call("Update", request, api.UpdateReply)
+        records = {record.id: record for record in reply.clusters}
+        for member in self._members():
+            member._record = records.get(member.id, member._record)
+
+    async def _call(self, method: str, request: Any, reply_type: type[Reply]) -> Reply:
+        """Makes a call about all members. To some calls, naming none would mean naming all."""
+        members = self._members()
+        if not members:
+            return reply_type()
+        request.clusters.extend(member.id for member in members)
+        return await self._connection.call(method, request, reply_type, members[0].host)
+
+
+class Cluster(Clusters):
+    """Machines, their private network and their clock: one node of the tree.
+
+    Its properties are as this handle last heard them. `status` asks again.
+    """
+
+    def __init__(self, connection: Connection, record: api.Cluster) -> None:
+        self._connection = connection
+        self._record = record
+
+    @property
+    def id(self) -> str:
+        return self._record.id
+
+    @property
+    def parent_id(self) -> str | None:
+        return self._record.parent_id or None
+
+    @property
+    def group_id(self) -> str:
+        return self._record.group_id
+
+    @property
+    def generation(self) -> int:
+        return self._record.generation
+
+    @property
+    def host(self) -> str:
+        return self._record.host
+
+    @property
+    def clock(self) -> Clock:
+        return "stepped" if self._record.clock == api.CLOCK_STEPPED else "live"
+
+    @property
+    def paused(self) -> bool:
+        return self._record.paused
+
+    @property
+    def protected(self) -> bool:
+        return self._record.is_protected
+
+    @property
+    def labels(self) -> dict[str, str]:
+        return dict(self._record.labels)
+
+    @property
+    def machines(self) -> list[Machine]:
+        return [Machine(self._connection, self._record, name) for name in self._record.machines]
+
+    def __getitem__(self, machine: str | Machine) -> Machine:
+        """Its machine of that name, or its twin of another cluster's machine."""
+        if (name := str(machine)) not in self._record.machines:
+            known = ", ".join(self._record.machines)
+            raise errors.NotFound(f"cluster {self.id} has no machine {name!r}. It has {known}.")
+        return Machine(self._connection, self._record, name)
+
+    def __iter__(self) -> Iterator[Machine]:
+        return iter(self.machines)
+
+    async def fork(
+        self,
+        n: int = 1,
+        paused: bool = False,
+        clock: Clock | None = None,
+        reseed: bool = False,
+        ttl: float | None = None,
+        labels: Strings | None = None,
+        request_id: str | None = None,
+        *,
+        at: Moment | None = None,
+    ) -> Group:
+        """Makes n exact copies, all or none, and returns when they are saved and can run.
+
+        This cluster carries on. Raises BudgetExceeded if they don't fit.
+
+        Args:
+            paused: Holds them at the cut, until `resume`.
+            clock: "live" or "stepped". By default, this cluster's.
+            reseed: Gives each its own randomness. Otherwise they draw the same random bytes.
+            ttl: Wall seconds after which those that are not protected are pruned.
+            request_id: A fork with an id that was used before returns the same group.
+            at: A moment in this cluster's past, to be recomputed by replay and copied.
+        """
+        if not 0 < n < 2**32:
+            raise errors.InvalidRequest(
+                f"cannot fork into {n} copies: n must be 1 or more, and fit"
+            )
+        request = api.ForkRequest(
+            request_id=arguments.request_id(request_id),
+            cluster=self.id,
+            count=n,
+            settings=arguments.settings(clock, paused, ttl, labels),
+            reseed=reseed,
+            replay_to=api.Moment(**vars(at)) if at else None,
+        )
+        reply = await self._connection.call("Fork", request, api.ForkReply, self.host)
+        group = Group(self._connection, (Cluster(self._connection, r) for r in reply.clusters))
+        group.cut = values.Cut(
+            Moment(reply.cut.instant_ns, reply.cut.input_count),
+            reply.frames_in_flight,
+            reply.parent_pause_us / 1e6,
+        )
+        return group
+
+    async def status(self) -> values.Status:
+        """Asks how it is doing, and brings its properties up to date."""
+        request = api.InspectRequest(cluster=self.id)
+        reply = await self._connection.call("Inspect", request, api.InspectReply, self.host)
+        self._record = reply.cluster
+        return values.Status(
+            values.from_message(Moment, reply.moment),
+            {machine.name: machine.clock_ns for machine in reply.machines},
+            {machine.name: machine.state for machine in reply.machines},
+            values.from_message(values.Activity, reply.activity),
+        )
+
+    async def clock_ns(self) -> dict[str, int]:
+        """Each machine's guest time. It never goes back, even if the host crashes."""
+        return (await self.status()).clock_ns
+
+    async def digest(self) -> str:
+        """A hash of all that `export` would write."""
+        return (await self._call("Digest", api.DigestRequest(), api.DigestReply)).digests[0]
+
+    async def diff(self, other: Cluster) -> list[values.Difference]:
+        """Where the two clusters' exports would differ. Empty if they are identical."""
+        request = api.DiffRequest(cluster=self.id, other=other.id)
+        reply = await self._connection.call("Diff", request, api.DiffReply, self.host)
+        return [
+            values.Difference(
+                file.path,
+                file.differing_bytes,
+                [range(each.offset, each.offset + each.bytes) for each in file.ranges],
+            )
+            for file in reply.files
+        ]
+
+    async def export(self, dir: str | os.PathLike[str]) -> Path:
+        """Writes its whole state at one instant as plain files, in a new or empty folder."""
+
+        async def attempt(channel: Channel) -> Path:
+            with file_chunks.FolderWriter(Path(dir)) as writer:
+                stream = channel.methods["Export"](api.ExportRequest(cluster=self.id))
+                try:
+                    async for chunk in stream:
+                        writer.write(chunk)
+                finally:
+                    stream.cancel()
+            return Path(dir)
+
+        return await self._connection.retry(attempt, Path, self.host)
+
+    def _members(self) -> Sequence[Cluster]:
+        return (self,)
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, Cluster) and self.id == other.id
+
+    def __hash__(self) -> int:
+        return hash(self.id)
+
+    def __repr__(self) -> str:
+        return f"<Cluster {self.id} on {self.host}>"
+
+
+class Group(Clusters, Sequence[Cluster]):
+    """A list of clusters, such as the siblings of one fork. A slice of it is a group too."""
+
+    cut: values.Cut
+    """Where they began. Only the group that `fork` returns has this."""
+
+    def __init__(self, connection: Connection, clusters: Iterable[Cluster]) -> None:
+        self._connection = connection
+        self._clusters = list(clusters)
+
+    async def keep(self, winners: Cluster | Iterable[Cluster]) -> Group:
+        """Protects these and returns them, and prunes the rest."""
+        kept = Group(self._connection, [winners] if isinstance(winners, Cluster) else winners)
+        if strangers := set(kept) - set(self):
+            raise errors.InvalidRequest(f"cannot keep {strangers}: not in this group")
+        await kept.protect()
+        await Group(self._connection, set(self) - set(kept)).prune(missing_ok=True)
+        return kept
+
+    async def digests(self) -> list[str]:
+        return list((await self._call("Digest", api.DigestRequest(), api.DigestReply)).digests)
+
+    def _members(self) -> Sequence[Cluster]:
+        return self._clusters
+
+    @overload
+    def __getitem__(self, index: int) -> Cluster:
+        ...
+
+    @overload
+    def __getitem__(self, index: slice) -> Group:
+        ...
+
+    def __getitem__(self, index: int | slice) -> Cluster | Group:
+        if isinstance(index, slice):
+            return Group(self._connection, self._clusters[index])
+        return self._clusters[index]
+
+    def __iter__(self) -> Iterator[Cluster]:
+        return iter(self._clusters)
+
+    def __len__(self) -> int:
+        return len(self._clusters)
+
+    def __add__(self, others: Iterable[Cluster]) -> Group:
+        return Group(self._connection, [*self, *others])
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, Sequence) and self._clusters == list(other)
+
+    def __repr__(self) -> str:
+        return f"<Group {' '.join(cluster.id for cluster in self)}>"

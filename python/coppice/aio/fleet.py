@@ -1,0 +1,165 @@
+"""The way in: a connection to a fleet of hosts."""
+
+from __future__ import annotations
+
+import builtins
+import os
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator
+from pathlib import Path
+
+from .. import arguments, errors, file_chunks, values
+from ..arguments import Clock, Strings
+from ..fleet_folder import FleetFolder
+from ..v1 import coppice_pb2 as api
+from . import runtime
+from .cluster import Cluster, Group
+from .connection import Channel, Connection
+
+
+def connect(dir: str | os.PathLike[str] | None = None, *, patience: float = 120) -> Fleet:
+    """Connects to the fleet whose folder is `dir`, or else $COPPICE_DIR.
+
+    While no host answers, a call is repeated for `patience` seconds, and then raises Unavailable.
+    However often it was repeated, it happens once.
+    """
+    return Fleet(Connection(FleetFolder(dir), patience))
+
+
+class Fleet(runtime.Awaited):
+    """All hosts, as one service. Closing it leaves its clusters as they are."""
+
+    def __init__(self, connection: Connection) -> None:
+        self._connection = connection
+
+    async def create(
+        self,
+        env: str | os.PathLike[str],
+        clock: Clock = "live",
+        *,
+        paused: bool = False,
+        ttl: float | None = None,
+        labels: Strings | None = None,
+        request_id: str | None = None,
+        progress: Callable[[str], object] | None = None,
+    ) -> Cluster:
+        """Starts a cluster from a bundled environment, or from a folder with an environment.toml.
+
+        An environment is built and booted once, which takes minutes: `progress` is called with a
+        line about each step. Later creates start from its cached cut.
+        """
+        request = api.CreateRequest(
+            request_id=arguments.request_id(request_id),
+            settings=arguments.settings(clock, paused, ttl, labels),
+        )
+        path = Path(env)
+        folder = path.parent if path.name == "environment.toml" else path
+        if (folder / "environment.toml").is_file():
+            request.environment_folder = folder.resolve().name
+            return await self._create(request, folder, progress)
+        if not isinstance(env, str) or os.sep in env:
+            raise errors.BadEnvironment(f"{folder} is not a folder with an environment.toml")
+        request.bundled = env
+        return await self._create(request, None, progress)
+
+    async def import_(
+        self,
+        dir: str | os.PathLike[str],
+        clock: Clock = "live",
+        *,
+        paused: bool = False,
+        ttl: float | None = None,
+        labels: Strings | None = None,
+        request_id: str | None = None,
+    ) -> Cluster:
+        """Starts a cluster from the files that `Cluster.export` wrote."""
+        folder = Path(dir)
+        if not folder.is_dir():
+            raise errors.InvalidRequest(f"{folder} is not a folder")
+        request = api.CreateRequest(
+            request_id=arguments.request_id(request_id),
+            export_folder=folder.resolve().name,
+            settings=arguments.settings(clock, paused, ttl, labels),
+        )
+        return await self._create(request, folder, None)
+
+    async def get(self, id: str) -> Cluster:
+        """Raises NotFound if there is no such cluster, or it was pruned."""
+        return (await self._list(api.ListRequest(clusters=[id])))[0]
+
+    async def list(self, labels: Strings | None = None) -> Group:
+        """Every cluster, oldest first, or those that have all of these labels."""
+        return await self._list(api.ListRequest(labels=labels))
+
+    def group(self, clusters: Iterable[Cluster]) -> Group:
+        """Any clusters, so as to act on them all at once."""
+        return Group(self._connection, clusters)
+
+    async def hosts(self) -> builtins.list[values.Host]:
+        reply = await self._connection.call("Hosts", api.HostsRequest(), api.HostsReply)
+        return [values.from_message(values.Host, host) for host in reply.hosts]
+
+    async def activity(self) -> builtins.list[values.Activity]:
+        """Every cluster's pace and memory, and why it is stalled, if it is."""
+        request = api.HostsRequest(with_activity=True)
+        hosts = (await self._connection.call("Hosts", request, api.HostsReply)).hosts
+        return [values.from_message(values.Activity, each) for h in hosts for each in h.activity]
+
+    async def events(self, after_revision: int = 0) -> AsyncIterator[values.Event]:
+        """Changes to the tree, from now on or after a revision, for ever."""
+        async for event in self._connection.events(after_revision):
+            yield values.from_message(values.Event, event)
+
+    async def check(self) -> values.Check:
+        """Recounts every reference and verifies every stored hash."""
+        reply = await self._connection.call("Check", api.CheckRequest(), api.CheckReply)
+        return values.from_message(values.Check, reply)
+
+    async def close(self) -> None:
+        await self._connection.close()
+
+    async def __aenter__(self) -> Fleet:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    async def _list(self, request: api.ListRequest) -> Group:
+        reply = await self._connection.call("List", request, api.ListReply)
+        return self.group(Cluster(self._connection, record) for record in reply.clusters)
+
+    async def _create(
+        self,
+        first: api.CreateRequest,
+        folder: Path | None,
+        progress: Callable[[str], object] | None,
+    ) -> Cluster:
+        unreadable: builtins.list[OSError] = []
+
+        def requests() -> Iterator[api.CreateRequest]:
+            yield first
+            try:
+                for chunk in file_chunks.read_folder(folder) if folder else ():
+                    yield api.CreateRequest(chunk=chunk)
+            except OSError as error:
+                # gRPC cancels the call, and would hide why.
+                unreadable.append(error)
+                raise
+
+        async def attempt(channel: Channel) -> api.Cluster:
+            stream = channel.methods["Create"](requests())
+            record = None
+            try:
+                async for reply in stream:
+                    if reply.HasField("cluster"):
+                        record = reply.cluster
+                    elif progress:
+                        progress(reply.progress)
+            finally:
+                stream.cancel()
+                if unreadable:
+                    raise unreadable[0] from None
+            if record is None:
+                raise errors.Error(f"the host at {channel.address} ended a create with no cluster")
+            return record
+
+        return Cluster(self._connection, await self._connection.retry(attempt, api.Cluster))

@@ -1,0 +1,54 @@
+"""Waiting, for asyncio. Its twin is blocking/runtime.py: no other module is written twice."""
+
+import asyncio
+import socket
+from collections.abc import Awaitable, Callable, Coroutine, Generator, Iterable
+from typing import Any, TypeVar
+
+import grpc
+
+Item = TypeVar("Item")
+Value = TypeVar("Value")
+
+Lock = asyncio.Lock
+secure_channel = grpc.aio.secure_channel
+sleep = asyncio.sleep
+
+
+class Awaited:
+    """Lets `await connect()` work as well as `async with connect()`."""
+
+    def __await__(self: Value) -> Generator[Any, None, Value]:
+        return asyncio.sleep(0, self).__await__()
+
+
+class Job:
+    """Calls a function in the background."""
+
+    def __init__(self, function: Callable[..., Coroutine[Any, Any, None]], *args: Any) -> None:
+        self._task = asyncio.create_task(function(*args))
+
+    def done(self) -> bool:
+        return self._task.done()
+
+    async def join(self) -> None:
+        await self._task
+
+
+async def map_at_once(
+    function: Callable[[Item], Awaitable[Value]], items: Iterable[Item]
+) -> list[Value]:
+    return await asyncio.gather(*map(function, items))
+
+
+async def accept(listener: socket.socket) -> socket.socket:
+    listener.setblocking(False)
+    return (await asyncio.get_running_loop().sock_accept(listener))[0]
+
+
+async def receive(peer: socket.socket, max_bytes: int) -> bytes:
+    return await asyncio.get_running_loop().sock_recv(peer, max_bytes)
+
+
+async def send(peer: socket.socket, data: bytes) -> None:
+    await asyncio.get_running_loop().sock_sendall(peer, data)

@@ -1,0 +1,50 @@
+"""Turns the arguments that several calls share into the API's messages."""
+
+import math
+import secrets
+from collections.abc import Mapping, Sequence
+from typing import Literal
+
+from .errors import InvalidRequest
+from .v1 import coppice_pb2 as api
+
+Clock = Literal["live", "stepped"]
+Command = str | Sequence[str]
+Data = bytes | str
+Strings = Mapping[str, str]
+
+_CLOCKS = {None: api.CLOCK_DEFAULT, "live": api.CLOCK_LIVE, "stepped": api.CLOCK_STEPPED}
+
+
+def request_id(chosen: str | None = None) -> str:
+    return chosen or secrets.token_hex(12)
+
+
+def to_bytes(data: Data | None) -> bytes:
+    return data.encode() if isinstance(data, str) else bytes(data or b"")
+
+
+def ticks(name: str, seconds: float | None, per_second: int) -> int:
+    """A duration in the API's units, where 0 means none."""
+    if seconds is None:
+        return 0
+    if not 0 < seconds * per_second < 2**62:
+        raise InvalidRequest(f"{name} must be a positive number of seconds, not {seconds}")
+    return max(1, math.floor(seconds * per_second + 0.5))
+
+
+def settings(
+    clock: Clock | None, paused: bool, ttl: float | None, labels: Strings | None
+) -> api.Settings:
+    if clock not in _CLOCKS:
+        raise InvalidRequest(f'clock must be "live" or "stepped", not {clock!r}')
+    ttl_us = ticks("ttl", ttl, 10**6)
+    return api.Settings(clock=_CLOCKS[clock], paused=paused, ttl_us=ttl_us, labels=labels)
+
+
+def command(cmd: Command, timeout: float | None, env: Strings | None, cwd: str | None) -> api.Task:
+    argv = ["sh", "-c", cmd] if isinstance(cmd, str) else cmd
+    return api.Task(
+        command=api.Task.Command(argv=argv, env=env, cwd=cwd or ""),
+        timeout_ns=ticks("timeout", timeout, 10**9),
+    )

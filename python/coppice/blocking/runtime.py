@@ -1,0 +1,55 @@
+"""Waiting, for threads. The rest of this package is made from coppice.aio by the build."""
+
+import socket
+import threading
+import time
+from collections.abc import Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any, TypeVar
+
+import grpc
+
+Item = TypeVar("Item")
+Value = TypeVar("Value")
+
+Lock = threading.Lock
+secure_channel = grpc.secure_channel
+sleep = time.sleep
+
+
+class Awaited:
+    pass
+
+
+class Job:
+    """Calls a function in the background."""
+
+    def __init__(self, function: Callable[..., None], *args: Any) -> None:
+        self._thread = threading.Thread(target=function, args=args, daemon=True)
+        self._thread.start()
+
+    def done(self) -> bool:
+        return not self._thread.is_alive()
+
+    def join(self) -> None:
+        self._thread.join()
+
+
+def map_at_once(function: Callable[[Item], Value], items: Iterable[Item]) -> list[Value]:
+    items = list(items)
+    if len(items) <= 1:
+        return [function(item) for item in items]
+    with ThreadPoolExecutor(len(items)) as threads:
+        return list(threads.map(function, items))
+
+
+def accept(listener: socket.socket) -> socket.socket:
+    return listener.accept()[0]
+
+
+def receive(peer: socket.socket, max_bytes: int) -> bytes:
+    return peer.recv(max_bytes)
+
+
+def send(peer: socket.socket, data: bytes) -> None:
+    peer.sendall(data)

@@ -1,0 +1,90 @@
+"""One exception for each reason that the API gives for an error."""
+
+import grpc
+
+from .v1 import coppice_pb2 as api
+
+
+class Error(Exception):
+    """The base of all of Coppice's errors. A refused request has changed nothing."""
+
+
+class InvalidRequest(Error, ValueError):
+    """An argument makes no sense."""
+
+
+class NotFound(Error, LookupError):
+    """There is no such cluster, machine, process or file. A pruned cluster is not found."""
+
+
+class BudgetExceeded(Error):
+    """The new clusters don't all fit in the fleet's memory, so none was made."""
+
+
+class DiskFull(Error):
+    """A host has no room to record the request."""
+
+
+class Protected(Error):
+    """The cluster is pruned only by force."""
+
+
+class Paused(Error):
+    """The cluster must be resumed first."""
+
+
+class MachineDown(Error):
+    """The machine panicked, powered off or rebooted."""
+
+
+class BadEnvironment(Error):
+    """The environment's file is broken, or its set-up failed."""
+
+
+class OutputLimit(Error):
+    """The command wrote more than its limit, and was killed."""
+
+
+class TaskFailed(Error):
+    """The guest refused, such as a write to its full disk."""
+
+
+class DataLoss(Error):
+    """Stored state is damaged beyond repair, or a replay differed from the first run."""
+
+
+class Unavailable(Error, ConnectionError):
+    """No host answered in time.
+
+    The request may have happened or not. Sent again with the same `request_id`, it happens once.
+    """
+
+
+_BY_REASON: dict[int, type[Error]] = {
+    api.Error.INVALID_REQUEST: InvalidRequest,
+    api.Error.NOT_FOUND: NotFound,
+    api.Error.BUDGET_EXCEEDED: BudgetExceeded,
+    api.Error.DISK_FULL: DiskFull,
+    api.Error.PROTECTED: Protected,
+    api.Error.PAUSED: Paused,
+    api.Error.MACHINE_DOWN: MachineDown,
+    api.Error.BAD_ENVIRONMENT: BadEnvironment,
+    api.Error.OUTPUT_LIMIT: OutputLimit,
+    api.Error.TASK_FAILED: TaskFailed,
+    api.Error.DATA_LOSS: DataLoss,
+    api.Error.FLEET_UNAVAILABLE: Unavailable,
+}
+
+
+def from_message(error: api.Error) -> Error:
+    return _BY_REASON.get(error.reason, Error)(error.message)
+
+
+def from_call(call: grpc.RpcError) -> Error:
+    for key, value in call.trailing_metadata() or ():
+        if key == "coppice-error-bin":
+            return from_message(api.Error.FromString(value))
+    # With no trailer, the error is gRPC's own. A host that shuts down cancels its calls.
+    if call.code() in (grpc.StatusCode.UNAVAILABLE, grpc.StatusCode.CANCELLED):
+        return Unavailable(call.details())
+    return Error(f"{call.code().name}: {call.details()}")

@@ -1,0 +1,85 @@
+"""Folders as streams of chunks, which is how they travel to and from hosts. Holes stay holes."""
+
+import errno
+import os
+import shutil
+import stat
+import tempfile
+from collections.abc import Iterator
+from pathlib import Path, PurePosixPath
+
+from .errors import Error, InvalidRequest
+from .v1 import coppice_pb2 as api
+
+CHUNK_BYTES = 1 << 20
+
+
+def read_folder(folder: Path) -> Iterator[api.FileChunk]:
+    for path in sorted(folder.rglob("*")):
+        info = path.lstat()
+        name = str(path.relative_to(folder))
+        if stat.S_ISLNK(info.st_mode):
+            yield api.FileChunk(path=name, mode=info.st_mode, data=os.fsencode(path.readlink()))
+        elif stat.S_ISDIR(info.st_mode):
+            yield api.FileChunk(path=name, mode=info.st_mode)
+        elif stat.S_ISREG(info.st_mode):
+            for offset, data in _extents(path):
+                yield api.FileChunk(
+                    path=name, file_bytes=info.st_size, mode=info.st_mode, offset=offset, data=data
+                )
+
+
+def _extents(path: Path) -> Iterator[tuple[int, bytes]]:
+    """Yields the file's data, and at least once."""
+    with open(path, "rb", buffering=0) as file:
+        end = 0
+        while True:
+            try:
+                start = file.seek(end, os.SEEK_DATA)
+            except OSError as error:
+                if error.errno != errno.ENXIO:
+                    raise
+                break
+            end = file.seek(start, os.SEEK_HOLE)
+            for offset in range(start, end, CHUNK_BYTES):
+                yield offset, os.pread(file.fileno(), min(CHUNK_BYTES, end - offset), offset)
+        if end == 0:
+            yield 0, b""
+
+
+def below(folder: Path, name: str) -> Path:
+    """The place for a file whose name came from afar, and so might try to leave the folder."""
+    path = PurePosixPath(name)
+    if path.is_absolute() or ".." in path.parts:
+        raise Error(f"refusing to write {name!r} outside {folder}")
+    return folder / path
+
+
+class FolderWriter:
+    """Writes chunks into a folder that is new or empty. They appear all at once or not at all."""
+
+    def __init__(self, folder: Path) -> None:
+        self._folder = folder.resolve()
+        if folder.exists() and (not folder.is_dir() or any(folder.iterdir())):
+            raise InvalidRequest(f"{folder} is not an empty folder. Remove it, or choose another.")
+        self._folder.parent.mkdir(parents=True, exist_ok=True)
+        self._draft = Path(tempfile.mkdtemp(".partial", self._folder.name, self._folder.parent))
+
+    def __enter__(self) -> "FolderWriter":
+        return self
+
+    def write(self, chunk: api.FileChunk) -> None:
+        path = below(self._draft, chunk.path)
+        if not path.exists():
+            path.parent.mkdir(parents=True, exist_ok=True)
+            path.touch()
+            os.truncate(path, chunk.file_bytes)
+        with open(path, "r+b") as file:
+            file.seek(chunk.offset)
+            file.write(chunk.data)
+
+    def __exit__(self, failure: object, *_: object) -> None:
+        if failure:
+            shutil.rmtree(self._draft)
+        else:
+            self._draft.rename(self._folder)

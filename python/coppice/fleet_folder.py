@@ -1,0 +1,53 @@
+"""Where a fleet's clients find its addresses and their credentials."""
+
+import os
+from pathlib import Path
+
+import grpc
+
+from .errors import Unavailable
+
+CHANNEL_OPTIONS = (
+    # Hosts' certificates all carry this name, so that a host may change its address.
+    ("grpc.ssl_target_name_override", "coppice"),
+    ("grpc.max_receive_message_length", 256 << 20),
+    ("grpc.enable_http_proxy", 0),
+    ("grpc.enable_retries", 0),
+    # A restarted host is back within a second or two; gRPC would wait for up to two minutes.
+    ("grpc.initial_reconnect_backoff_ms", 100),
+    ("grpc.max_reconnect_backoff_ms", 100),
+    # A host that is frozen or cut off closes no connection.
+    ("grpc.keepalive_time_ms", 5000),
+    ("grpc.keepalive_timeout_ms", 10000),
+    ("grpc.http2.max_pings_without_data", 0),
+)
+
+
+class FleetFolder:
+    """The folder that `coppice up` made, or a copy of its `endpoints` and `tls/client`."""
+
+    def __init__(self, path: str | os.PathLike[str] | None) -> None:
+        state_home = os.environ.get("XDG_STATE_HOME") or Path.home() / ".local/state"
+        self.path = Path(path or os.environ.get("COPPICE_DIR") or Path(state_home, "coppice"))
+
+    def endpoints(self) -> list[str]:
+        addresses = self._read("endpoints").decode().split()
+        if not addresses:
+            raise Unavailable(f"the fleet in {self.path} has no hosts. Run `coppice up`.")
+        return addresses
+
+    def credentials(self) -> grpc.ChannelCredentials:
+        return grpc.ssl_channel_credentials(
+            root_certificates=self._read("tls/client/ca.pem"),
+            private_key=self._read("tls/client/key.pem"),
+            certificate_chain=self._read("tls/client/cert.pem"),
+        )
+
+    def _read(self, name: str) -> bytes:
+        try:
+            return (self.path / name).read_bytes()
+        except OSError as error:
+            raise Unavailable(
+                f"there is no fleet in {self.path} ({name}: {error.strerror}). "
+                "Run `coppice up`, or set COPPICE_DIR to a fleet's folder."
+            ) from None

@@ -1,0 +1,85 @@
+"""A throwaway fleet on this machine, for tests, benchmarks and experiments."""
+
+import json
+import os
+import shutil
+import subprocess
+import tempfile
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Any
+
+from .blocking import Fleet, connect
+from .errors import Error
+
+BUILD = Path(os.path.abspath(__file__)).parents[2]
+PROGRAM = BUILD / "bin/coppice"
+
+
+class LocalFleet:
+    """Runs `coppice up` in a temporary folder. On the way out it stops the fleet and removes that.
+
+    with LocalFleet(memory="8GiB") as local, local.connect() as fleet:
+        ...
+    """
+
+    def __init__(
+        self,
+        memory: str | None = None,
+        hosts: int = 1,
+        threads: int | None = None,
+        env: Mapping[str, str] | None = None,
+    ) -> None:
+        """`env` is added to the environment of the fleet's processes."""
+        self.dir = Path(tempfile.mkdtemp(prefix="coppice-"))
+        self._env = dict(env or {})
+        options = {"hosts": hosts, "memory": memory, "threads": threads}
+        self._options = [f"--{name}={value}" for name, value in options.items() if value]
+
+    def __enter__(self) -> "LocalFleet":
+        try:
+            self.up()
+        except BaseException:
+            self.__exit__()
+            raise
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        try:
+            # A clean stop would checkpoint these, only for the folder to be removed.
+            with self.connect(patience=0) as fleet:
+                fleet.list().prune(force=True, missing_ok=True)
+        except Error:
+            pass
+        finally:
+            self.run("down")
+            shutil.rmtree(self.dir)
+
+    def connect(self, patience: float = 120) -> Fleet:
+        return connect(self.dir, patience=patience)
+
+    def up(self, env: Mapping[str, str] | None = None) -> None:
+        """Starts whatever is not running, with `env` added to its environment."""
+        self.json("up", *self._options, env=env)
+
+    def down(self) -> None:
+        self.json("down")
+
+    def run(
+        self, *arguments: object, env: Mapping[str, str] | None = None, stdin: str = ""
+    ) -> subprocess.CompletedProcess[str]:
+        """Runs the `coppice` command on this fleet."""
+        return subprocess.run(
+            [PROGRAM, *map(str, arguments)],
+            env={**os.environ, **self._env, **(env or {}), "COPPICE_DIR": str(self.dir)},
+            input=stdin,
+            capture_output=True,
+            text=True,
+        )
+
+    def json(self, command: str, *arguments: object, env: Mapping[str, str] | None = None) -> Any:
+        """Runs a `coppice` command that must succeed, and returns what it reports."""
+        done = self.run(command, "--json", *arguments, env=env)
+        if done.returncode != 0:
+            raise Error(f"`coppice {command}` failed: {done.stderr}{done.stdout}")
+        return json.loads(done.stdout or "null")

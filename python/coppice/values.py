@@ -1,0 +1,163 @@
+"""What calls return, apart from handles. These are plain values, and talk to no host."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass, fields
+from typing import Any, NamedTuple, TypeVar
+
+from google.protobuf.message import Message
+
+from . import errors
+
+Value = TypeVar("Value")
+
+
+@dataclass(frozen=True, slots=True)
+class Result:
+    """How a command ended, and what it wrote."""
+
+    cluster_id: str
+    machine: str
+    exit_code: int
+    """128 + N if signal N killed it, and 127 if it could not be started."""
+    timed_out: bool
+    stdout_bytes: bytes
+    stderr_bytes: bytes
+    ended_ns: int | None = None
+    """The cluster's clock when it ended, for a command run by `exec`."""
+    error: errors.Error | None = None
+    """Why it has no exit code (shown as -1), in the results of several machines."""
+
+    @property
+    def stdout(self) -> str:
+        """Decoded as UTF-8, with U+FFFD for what is not."""
+        return self.stdout_bytes.decode(errors="replace")
+
+    @property
+    def stderr(self) -> str:
+        return self.stderr_bytes.decode(errors="replace")
+
+    @property
+    def ok(self) -> bool:
+        return self.exit_code == 0
+
+    def check(self) -> "Result":
+        """Returns itself if the command succeeded, and else raises an error with its output."""
+        if self.error:
+            raise self.error
+        if not self.ok:
+            end = "timed out" if self.timed_out else f"exited with {self.exit_code}"
+            output = (self.stdout + self.stderr)[-2000:]
+            raise errors.TaskFailed(
+                f"a command on {self.cluster_id}/{self.machine} {end}: {output}"
+            )
+        return self
+
+
+class Output(NamedTuple):
+    """The next piece of what a process wrote."""
+
+    stdout: bytes
+    stderr: bytes
+
+
+@dataclass(frozen=True, order=True)
+class Moment:
+    """A point in a cluster's history: its clock, and how many inputs it had taken."""
+
+    instant_ns: int
+    input_count: int
+
+
+@dataclass(frozen=True)
+class Cut:
+    """The point in its parent's history at which a group was forked."""
+
+    moment: Moment
+    frames_in_flight: int
+    """Network frames that were sent but not yet delivered. Every copy gets each of them once."""
+    parent_pause: float
+    """The wall seconds for which the parent stood still."""
+
+
+@dataclass(frozen=True)
+class Activity:
+    """How a cluster is doing now."""
+
+    cluster: str
+    pace: float
+    """Guest seconds per wall second, lately."""
+    stalled: str
+    """Why it is waiting. Empty if it is not."""
+    recovering: bool
+    private_bytes: int
+    """About what pruning it would free."""
+    touched_bytes: int
+    """About what it would hold if it shared nothing."""
+
+
+@dataclass(frozen=True)
+class Status:
+    moment: Moment
+    clock_ns: dict[str, int]
+    states: dict[str, str]
+    """Each machine's: "running", "powered off" or "panicked"."""
+    activity: Activity
+
+
+@dataclass(frozen=True)
+class Difference:
+    """Where one file of two clusters' exports would differ."""
+
+    path: str
+    differing_bytes: int
+    """Memory and disks are compared by whole pages."""
+    ranges: list[range]
+    """The first 1,000, as byte offsets."""
+
+
+@dataclass(frozen=True)
+class Host:
+    name: str
+    address: str
+    serving: bool
+    pid: int
+    engine_pid: int
+    dir: str
+    budget_bytes: int
+    used_bytes: int
+    reserved_bytes: int
+    store_bytes: int
+    cluster_count: int
+    counters: dict[str, int]
+
+
+@dataclass(frozen=True)
+class Event:
+    """A change to the tree."""
+
+    revision: int
+    time_us: int
+    kind: str
+    clusters: list[str]
+    host: str
+    detail: str
+
+
+@dataclass(frozen=True)
+class Check:
+    """The outcome of recounting every reference and verifying every stored hash."""
+
+    problems: list[str]
+    repaired: list[str]
+    counters: dict[str, int]
+
+
+def from_message(kind: type[Value], message: Message) -> Value:
+    """Fills a dataclass from the message's fields of the same names."""
+
+    def plain(field: Any) -> Any:
+        if isinstance(field, (str, int, float)):
+            return field
+        return dict(field) if isinstance(field, Mapping) else list(field)
+
+    return kind(**{field.name: plain(getattr(message, field.name)) for field in fields(kind)})
