@@ -1,20 +1,13 @@
 #include "pages/merkle.h"
 
-#include <algorithm>
 #include <thread>
 
 namespace coppice {
 namespace {
 
 Hash ComputeHash(Pool& pool, Node& node) {
-  if (node.level == 0) {
-    const Pool::Access access(pool);
-    const std::span bytes(pool.FrameOf(node), kPageBytes);
-    return IsAllZero(bytes) ? kHoleHash : Sha256(bytes);
-  }
-  const BranchBlob blob = BlobOfBranch(pool, node);
-  if (IsAllZero(std::as_bytes(std::span(blob.children)))) return kHoleHash;
-  return Sha256(std::as_bytes(std::span(&blob, 1)));
+  const std::string blob = BlobOf(pool, node);
+  return IsAllZero(BodyOfBlob(blob)) ? kHoleHash : HashOfBlob(blob);
 }
 
 bool IsHashed(const Node* node) { return node == nullptr || node->Is(Node::kHashed); }
@@ -43,12 +36,15 @@ const Hash& HashOf(Pool& pool, Node* node) {
   return node->hash;
 }
 
-BranchBlob BlobOfBranch(Pool& pool, Node& branch) {
-  const HeldChildren children(pool, &branch);
-  BranchBlob blob{.level = branch.level};
-  for (uint64_t slot = 0; slot < kFanout; ++slot)
-    blob.children[slot] = HashOf(pool, children[slot]);
-  return blob;
+std::string BlobOf(Pool& pool, Node& node) {
+  if (node.level == 0) {
+    const Pool::Access access(pool);
+    return NodeBlob(0, {pool.FrameOf(node), kPageBytes});
+  }
+  const HeldChildren children(pool, &node);
+  std::array<Hash, kFanout> hashes;
+  for (uint64_t slot = 0; slot < kFanout; ++slot) hashes[slot] = HashOf(pool, children[slot]);
+  return NodeBlob(node.level, std::as_bytes(std::span(hashes)));
 }
 
 void DiffNodes(Pool& pool, Node* left, Node* right, int level, uint64_t first,

@@ -27,10 +27,11 @@ struct Node {
     kHashing = 1,  // Some thread has claimed the right to set `hash`.
     kHashed = 2,   // `hash` is set, here and in all nodes below.
     kIndexed = 4,  // It is the pool's one node with this hash, and so are all nodes below.
-    kStored = 8,   // The page source has it and all below, so its body may be dropped.
+    kStored = 8,   // The blob store has it and all below, so its body may be dropped.
   };
 
   bool Is(Flag flag) const { return (flags.load(std::memory_order_acquire) & flag) != 0; }
+  bool IsResident() const { return body.load(std::memory_order_relaxed) != nullptr; }
 
   std::atomic<uint32_t> references{1};
   std::atomic<uint8_t> flags{0};

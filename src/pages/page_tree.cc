@@ -63,7 +63,7 @@ PageTree::PageTree(const PageTree& other)
 
 PageTree::PageTree(PageTree&& other) noexcept
     : PageTree(*other.pool_, other.page_count_, other.root_.exchange(nullptr)) {
-  pages_allocated_ = other.pages_allocated_;
+  pages_allocated_ = other.pages_allocated();
 }
 
 PageTree& PageTree::operator=(const PageTree& other) { return *this = PageTree(other); }
@@ -73,19 +73,33 @@ PageTree& PageTree::operator=(PageTree&& other) noexcept {
   pool_ = other.pool_;
   page_count_ = other.page_count_;
   height_ = other.height_;
-  pages_allocated_ = other.pages_allocated_;
+  pages_allocated_ = other.pages_allocated();
   return *this;
 }
 
 PageTree::~PageTree() { pool_->Release(root()); }
 
-Node* PageTree::FindPage(PageIndex index) const {
+inline const Children* PageTree::FindSiblings(PageIndex index) const {
   INVARIANT(static_cast<uint64_t>(index) < page_count_);
   Node* node = root();
-  for (int level = height_; level > 0 && node != nullptr; --level) {
+  for (int level = height_; level > 1 && node != nullptr; --level) {
     node = pool_->ChildrenOf(*node)[SlotOf(index, level)];
   }
-  return node;
+  return node != nullptr ? &pool_->ChildrenOf(*node) : nullptr;
+}
+
+Node* PageTree::FindPage(PageIndex index) const {
+  const Children* siblings = FindSiblings(index);
+  return siblings != nullptr ? (*siblings)[SlotOf(index, 1)].load() : nullptr;
+}
+
+inline const std::byte* PageTree::BytesOfChild(const Children* siblings, PageIndex index) const {
+  Node* page = siblings != nullptr ? (*siblings)[SlotOf(index, 1)].load() : nullptr;
+  if (page == nullptr) return kZeroPage;
+  if (!page->IsResident()) [[unlikely]] {
+    pages_allocated_ += pool_->FetchAround(*page, *siblings);
+  }
+  return pool_->FrameOf(*page);
 }
 
 inline Node& PageTree::Own(Slot& slot, int level) {
@@ -105,22 +119,23 @@ inline Node& PageTree::Own(Slot& slot, int level) {
   return *copy;
 }
 
-PageTree::Slot& PageTree::OwnPathTo(PageIndex index) {
+inline Children& PageTree::OwnPathTo(PageIndex index) {
   INVARIANT(static_cast<uint64_t>(index) < page_count_);
-  Slot* slot = &root_;
-  for (int level = height_; level > 0; --level) {
-    slot = &pool_->ChildrenOf(Own(*slot, level))[SlotOf(index, level)];
+  Children* children = &pool_->ChildrenOf(Own(root_, height_));
+  for (int level = height_; level > 1; --level) {
+    children = &pool_->ChildrenOf(Own((*children)[SlotOf(index, level)], level - 1));
   }
-  return *slot;
+  return *children;
 }
 
 const std::byte* PageTree::ReadablePage(PageIndex index) const {
-  Node* page = FindPage(index);
-  return page != nullptr ? pool_->FrameOf(*page) : kZeroPage;
+  return BytesOfChild(FindSiblings(index), index);
 }
 
 std::byte* PageTree::WritablePage(PageIndex index) {
-  return pool_->FrameOf(Own(OwnPathTo(index), 0));
+  Children& siblings = OwnPathTo(index);
+  BytesOfChild(&siblings, index);  // So that a fetch reads ahead, and is counted.
+  return pool_->FrameOf(Own(siblings[SlotOf(index, 1)], 0));
 }
 
 void PageTree::Read(uint64_t offset_bytes, std::span<std::byte> out) const {
@@ -143,7 +158,7 @@ void PageTree::ShareFrom(const PageTree& source, PageIndex from, PageIndex to) {
   const Pool::Access access(*pool_);
   Node* page = source.FindPage(from);
   if (page == FindPage(to)) return;
-  Slot& slot = OwnPathTo(to);
+  Slot& slot = OwnPathTo(to)[SlotOf(to, 1)];
   pool_->Release(slot.exchange(Pool::Acquire(page)));
 }
 

@@ -12,6 +12,8 @@ namespace coppice {
 // A fixed-size array of bytes, kept as a radix tree of counted pages. Holes are zero and cost
 // nothing. Copying a tree takes one reference, and the first write to a shared page copies it.
 //
+// Anything that reads or writes may have to wait for a Pager, and then may throw PageUnavailable.
+//
 // One tree is for one thread at a time, or many that only read. Its copies are independent of it.
 class PageTree {
  public:
@@ -58,8 +60,9 @@ class PageTree {
   // Visits, in order, each page that is not all zeros.
   void ForEachPage(absl::FunctionRef<void(PageIndex, std::span<const std::byte>)> visit) const;
 
-  // How many pages this object has had to allocate. A copy starts again from zero.
-  uint64_t pages_allocated() const { return pages_allocated_; }
+  // How many pages this object has had to allocate, or bring back into RAM. A copy starts again
+  // from zero.
+  uint64_t pages_allocated() const { return pages_allocated_.load(std::memory_order_relaxed); }
 
   // For the code in this folder. The second constructor takes over a reference to `root`.
   static int HeightFor(uint64_t page_count);
@@ -69,17 +72,19 @@ class PageTree {
  private:
   using Slot = std::atomic<Node*>;
 
+  const Children* FindSiblings(PageIndex index) const;
   Node* FindPage(PageIndex index) const;
+  const std::byte* BytesOfChild(const Children* siblings, PageIndex index) const;
   // These make nodes this tree's alone, copying those that are not.
   Node& Own(Slot& slot, int level);
-  Slot& OwnPathTo(PageIndex index);
+  Children& OwnPathTo(PageIndex index);
   void DiscardUnder(Slot& slot, int level, uint64_t first, uint64_t end);
 
   Pool* pool_;
   Slot root_;
   uint64_t page_count_;
   int height_;
-  uint64_t pages_allocated_ = 0;
+  mutable std::atomic<uint64_t> pages_allocated_ = 0;
 };
 
 }  // namespace coppice

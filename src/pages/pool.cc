@@ -1,16 +1,20 @@
 #include "pages/pool.h"
 
+#include "base/invariant.h"
+#include "pages/pager.h"
+
 namespace coppice {
 
 Pool::Pool() = default;
 Pool::~Pool() = default;
 
 uint64_t Pool::used_bytes() const {
-  return frames_.used_bytes() + children_.used_bytes() + nodes_.used_bytes();
+  return frames_.used_bytes() + children_.used_bytes() + nodes_.used_bytes() + index_.bytes();
 }
 
 uint64_t Pool::resident_bytes() const {
-  return frames_.resident_bytes() + children_.resident_bytes() + nodes_.resident_bytes();
+  return frames_.resident_bytes() + children_.resident_bytes() + nodes_.resident_bytes() +
+         index_.bytes();
 }
 
 // Scattered writes copy up to a branch for each page, but far fewer as a rule.
@@ -35,8 +39,19 @@ Node* Pool::NewNode(int level) {
 
 void Pool::Release(Node* node) {
   if (node == nullptr || node->references.fetch_sub(1, std::memory_order_acq_rel) != 1) return;
+  if (node->Is(Node::kIndexed)) index_.Erase(*node);
   FreeBody(node->level, node->body.load(std::memory_order_acquire));
   nodes_.Free(node);
+}
+
+uint64_t Pool::FetchAround(Node& page, const Children& siblings) {
+  INVARIANT(pager_ != nullptr);
+  return pager_->FetchAround(page, siblings);
+}
+
+void* Pool::Fetch(Node& node) {
+  INVARIANT(pager_ != nullptr);
+  return pager_->Fetch(node);
 }
 
 void* Pool::NewBody(int level) {
@@ -44,6 +59,7 @@ void* Pool::NewBody(int level) {
 }
 
 void Pool::FreeBody(int level, void* body) {
+  if (body == nullptr) return;
   if (level == 0) return frames_.Free(body);
   for (const auto& child : *static_cast<Children*>(body)) Release(child);
   children_.Free(body);

@@ -1,13 +1,17 @@
 #pragma once
 
 #include <cstdint>
+#include <utility>
 
 #include "pages/epochs.h"
 #include "pages/node.h"
+#include "pages/node_index.h"
 #include "pages/page.h"
 #include "pages/slab.h"
 
 namespace coppice {
+
+class Pager;
 
 // The frames and tree nodes of all the page trees on a host. Thread-safe; outlives its trees.
 //
@@ -48,12 +52,24 @@ class Pool {
   }
   void Release(Node* node);
 
+  // Brings a page into RAM, and perhaps some of its siblings. Returns how many.
+  uint64_t FetchAround(Node& page, const Children& siblings);
+
   // These need an Access, and may block to bring the body into RAM.
   std::byte* FrameOf(Node& page) { return static_cast<std::byte*>(BodyOf(page)); }
   Children& ChildrenOf(Node& branch) { return *static_cast<Children*>(BodyOf(branch)); }
 
  private:
-  void* BodyOf(Node& node) { return node.body.load(std::memory_order_acquire); }
+  friend class Pager;
+
+  void* BodyOf(Node& node) {
+    if (!node.recently_used.load(std::memory_order_relaxed)) {
+      node.recently_used.store(true, std::memory_order_relaxed);
+    }
+    void* body = node.body.load();
+    return body != nullptr ? body : Fetch(node);
+  }
+  void* Fetch(Node& node);
   void* NewBody(int level);
   void FreeBody(int level, void* body);
 
@@ -61,6 +77,24 @@ class Pool {
   Slab children_{sizeof(Children)};
   Slab nodes_{sizeof(Node)};
   Epochs epochs_;
+  NodeIndex index_;
+  Pager* pager_ = nullptr;
+};
+
+// One reference to a node, or to a hole.
+class HeldNode {
+ public:
+  HeldNode(Pool& pool, Node* acquired) : pool_(&pool), node_(acquired) {}
+  HeldNode(HeldNode&& other) noexcept : pool_(other.pool_), node_(other.release()) {}
+  ~HeldNode() { pool_->Release(node_); }
+
+  Node* get() const { return node_; }
+  Node* operator->() const { return node_; }
+  Node* release() { return std::exchange(node_, nullptr); }
+
+ private:
+  Pool* pool_;
+  Node* node_;
 };
 
 // References to a branch's children, with which a long walk need not hold an Access.

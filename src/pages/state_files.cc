@@ -5,16 +5,10 @@
 #include <set>
 
 #include "base/units.h"
-#include "pages/hash.h"
+#include "pages/merkle.h"
 
 namespace coppice {
 namespace {
-
-// Strings are compared as trees, so that there is one way to compare.
-PageTree AsTree(Pool& scratch, const StateFile& file) {
-  const auto* tree = std::get_if<PageTree>(&file);
-  return tree != nullptr ? *tree : TreeOfBytes(scratch, std::get<std::string>(file));
-}
 
 uint64_t FirstDifference(const PageTree& left, const PageTree& right, PageIndex index) {
   std::array<std::byte, kPageBytes> lefts{};
@@ -24,16 +18,21 @@ uint64_t FirstDifference(const PageTree& left, const PageTree& right, PageIndex 
   return OffsetOf(index) + (std::ranges::mismatch(lefts, rights).in1 - lefts.begin());
 }
 
-Pool* PoolOf(const StateFile& file) {
-  const auto* tree = std::get_if<PageTree>(&file);
-  return tree != nullptr ? &tree->pool() : nullptr;
+// Strings are hashed and compared as trees. Their pool is a tree's if there is one, since a new
+// pool takes milliseconds to fault in.
+Pool& PoolFor(const StateFiles& files, std::unique_ptr<Pool>& spare) {
+  for (const auto& [name, file] : files) {
+    if (const auto* tree = std::get_if<PageTree>(&file)) return tree->pool();
+  }
+  spare = std::make_unique<Pool>();
+  return *spare;
 }
 
 FileDifference Compare(Pool& pool, const std::string& name, const StateFile& left,
                        const StateFile& right) {
   FileDifference difference{name, 0, std::min(SizeOf(left), SizeOf(right))};
-  const PageTree lefts = AsTree(pool, left);
-  const PageTree rights = AsTree(pool, right);
+  const PageTree lefts = TreeOf(pool, left);
+  const PageTree rights = TreeOf(pool, right);
   lefts.Diff(rights, [&](PageIndex index) {
     if (difference.differing_pages++ != 0) return;
     difference.first_offset_bytes =
@@ -45,35 +44,29 @@ FileDifference Compare(Pool& pool, const std::string& name, const StateFile& lef
 }  // namespace
 
 Hash Digest(const StateFiles& files) {
-  std::string listing;
+  std::unique_ptr<Pool> spare;
+  Pool& pool = PoolFor(files, spare);
+  Manifest manifest;
   for (const auto& [name, file] : files) {
-    const auto* tree = std::get_if<PageTree>(&file);
-    listing += HashBytes(Sha256(AsBytes(name)));
-    listing += tree != nullptr ? 't' : 's';
-    listing += HashBytes(tree != nullptr ? tree->RootHash()
-                                         : Sha256(AsBytes(std::get<std::string>(file))));
+    const PageTree tree = TreeOf(pool, file);
+    manifest.push_back({name, SizeOf(file), HashOf(tree.pool(), tree.root())});
   }
-  return Sha256(AsBytes(listing));
+  return HashOfBlob(ManifestBlob(manifest));
 }
 
 std::vector<FileDifference> Diff(const StateFiles& left, const StateFiles& right) {
   std::set<std::string> names;
-  Pool* pool = nullptr;
-  for (const StateFiles* files : {&left, &right}) {
-    for (const auto& [name, file] : *files) {
-      names.insert(name);
-      if (pool == nullptr) pool = PoolOf(file);
-    }
-  }
-  const auto scratch = pool == nullptr ? std::make_unique<Pool>() : nullptr;
-  if (pool == nullptr) pool = scratch.get();
+  for (const auto& [name, file] : left) names.insert(name);
+  for (const auto& [name, file] : right) names.insert(name);
+  std::unique_ptr<Pool> spare;
+  Pool& pool = PoolFor(left, spare);
 
   std::vector<FileDifference> differences;
   const StateFile missing;
   for (const std::string& name : names) {
     const StateFile& lefts = left.contains(name) ? left.at(name) : missing;
     const StateFile& rights = right.contains(name) ? right.at(name) : missing;
-    FileDifference difference = Compare(*pool, name, lefts, rights);
+    FileDifference difference = Compare(pool, name, lefts, rights);
     if (difference.differing_pages != 0 || SizeOf(lefts) != SizeOf(rights) ||
         left.contains(name) != right.contains(name)) {
       differences.push_back(std::move(difference));
@@ -85,6 +78,19 @@ std::vector<FileDifference> Diff(const StateFiles& left, const StateFiles& right
 uint64_t SizeOf(const StateFile& file) {
   const auto* tree = std::get_if<PageTree>(&file);
   return tree != nullptr ? tree->size_bytes() : std::get<std::string>(file).size();
+}
+
+std::string BytesOf(const StateFile& file) {
+  const auto* tree = std::get_if<PageTree>(&file);
+  if (tree == nullptr) return std::get<std::string>(file);
+  std::string bytes(tree->size_bytes(), '\0');
+  tree->Read(0, std::as_writable_bytes(std::span(bytes)));
+  return bytes;
+}
+
+PageTree TreeOf(Pool& pool, const StateFile& file) {
+  const auto* tree = std::get_if<PageTree>(&file);
+  return tree != nullptr ? *tree : TreeOfBytes(pool, std::get<std::string>(file));
 }
 
 PageTree TreeOfBytes(Pool& pool, std::string_view bytes) {

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "pages/blob.h"
+
+namespace coppice {
+
+// Where blobs live when they are not in a pool: a disk, the daemon as the engine sees it, or
+// another host. Calls block, and may come from many threads at once.
+class BlobStore {
+ public:
+  // Callers keep to these.
+  static constexpr size_t kMaxHashesPerCall = 8192;
+  static constexpr size_t kMaxBlobsPerCall = 1024;
+
+  virtual ~BlobStore() = default;
+
+  // One blob for each hash. One that is missing or damaged comes back empty.
+  virtual absl::StatusOr<std::vector<std::string>> Get(std::span<const Hash> hashes) = 0;
+
+  // For each hash, whether the store has that blob and all that it leads to. To ask is also to say
+  // that they are wanted, so a garbage collection that is under way keeps them.
+  virtual absl::StatusOr<std::vector<bool>> Has(std::span<const Hash> hashes) = 0;
+
+  // They are durable on return. RESOURCE_EXHAUSTED if there is no room.
+  virtual absl::Status Put(std::span<const std::string> blobs) = 0;
+};
+
+}  // namespace coppice

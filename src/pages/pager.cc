@@ -1,0 +1,168 @@
+// The way into a pool, and eviction. The way out is in pager_save.cc.
+
+#include "pages/pager.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+
+#include "base/fault_point.h"
+#include "base/invariant.h"
+
+namespace coppice {
+namespace {
+
+absl::Status Lost(const Hash& hash) {
+  return absl::DataLossError(fmt::format("blob {} is missing or damaged", ToHex(hash)));
+}
+
+}  // namespace
+
+Pager::Pager(Pool& pool, BlobStore& store) : pool_(pool), store_(store) {
+  INVARIANT(pool.pager_ == nullptr);
+  pool.pager_ = this;
+}
+
+Pager::~Pager() { pool_.pager_ = nullptr; }
+
+absl::StatusOr<StateFiles> Pager::Open(const Hash& checkpoint) try {
+  const Epochs::Reader transfer(transfers_);
+  ASSIGN_OR_RETURN(const std::vector<std::string> blobs, store_.Get({&checkpoint, 1}));
+  if (blobs.size() != 1 || HashOfBlob(blobs[0]) != checkpoint) return Lost(checkpoint);
+  ASSIGN_OR_RETURN(const Manifest manifest, ParseManifest(blobs[0]));
+
+  StateFiles files;
+  for (const ManifestFile& file : manifest) {
+    const uint64_t pages = PagesFor(file.size_bytes);
+    PageTree tree(pool_, pages, StoredNode(file.root, PageTree::HeightFor(pages)));
+    if (IsWholePages(file.size_bytes)) {
+      files.emplace(file.name, std::move(tree));
+    } else {
+      std::string bytes(file.size_bytes, '\0');
+      tree.Read(0, std::as_writable_bytes(std::span(bytes)));
+      files.emplace(file.name, std::move(bytes));
+    }
+  }
+  return files;
+} catch (const PageUnavailable& unavailable) {
+  return unavailable.status();
+}
+
+Node* Pager::StoredNode(const Hash& hash, int level) {
+  if (hash == kHoleHash) return nullptr;
+  const HeldNode absent(pool_, new (pool_.nodes_.Allocate()) Node{
+                                   .flags = Node::kHashing | Node::kHashed,
+                                   .recently_used = false,
+                                   .level = static_cast<uint8_t>(level),
+                                   .hash = hash,
+                               });
+  Node* node = pool_.index_.FindOrInsert(*absent.get());
+  node->flags |= Node::kStored;
+  return node;
+}
+
+void* Pager::Fetch(Node& node) { return FetchAll(std::array{&node}); }
+
+uint64_t Pager::FetchAround(Node& page, const Children& siblings) {
+  // The aligned group that it is in, since a guest's own allocator hands pages out in both orders.
+  const uint64_t group = std::clamp<uint64_t>(read_ahead_, 1, kFanout);
+  const uint64_t slot = std::ranges::find(siblings, &page) - siblings.begin();
+  const uint64_t first = slot / group * group;
+  absl::InlinedVector<Node*, kFanout> wanted = {&page};
+  for (uint64_t i = first; i < std::min(first + group, kFanout); ++i) {
+    Node* sibling = siblings[i];
+    if (sibling != nullptr && sibling != &page && !sibling->IsResident()) wanted.push_back(sibling);
+  }
+  FetchAll(wanted);
+  return wanted.size();
+}
+
+void* Pager::FetchAll(std::span<Node* const> nodes) {
+  const Epochs::Reader transfer(transfers_);
+  absl::InlinedVector<Hash, kFanout> hashes;
+  for (const Node* node : nodes) hashes.push_back(node->hash);
+  const auto blobs = store_.Get(hashes);
+  if (!blobs.ok()) throw PageUnavailable(blobs.status());
+
+  void* first_body = nullptr;
+  for (size_t i = 0; i < std::min(nodes.size(), blobs->size()); ++i) {
+    Node& node = *nodes[i];
+    const std::string& blob = (*blobs)[i];
+    if (!IsNodeBlob(blob, node.level) || HashOfBlob(blob) != node.hash) {
+      // Should a replay produce these bytes again, they will be the only copy.
+      node.flags &= ~Node::kStored;
+      continue;
+    }
+    node.flags |= Node::kStored;
+    void* body = Install(node, BodyFromBlob(node.level, blob));
+    if (i == 0) first_body = body;
+    if (node.level == 0) ++counts_.fetched_pages;
+  }
+  if (first_body == nullptr) throw PageUnavailable(Lost(hashes[0]));
+  return first_body;
+}
+
+void* Pager::BodyFromBlob(int level, std::string_view blob) {
+  void* body = pool_.NewBody(level);
+  const std::span<const std::byte> bytes = BodyOfBlob(blob);
+  if (level == 0) return std::memcpy(body, bytes.data(), kPageBytes);
+  for (uint64_t slot = 0; slot < kFanout; ++slot) {
+    Hash hash;
+    std::memcpy(hash.data(), &bytes[slot * sizeof(Hash)], sizeof(Hash));
+    (*static_cast<Children*>(body))[slot] = StoredNode(hash, level - 1);
+  }
+  return body;
+}
+
+void* Pager::Install(Node& node, void* body) {
+  void* present = nullptr;
+  if (node.body.compare_exchange_strong(present, body)) return body;
+  pool_.FreeBody(node.level, body);
+  return present;
+}
+
+uint64_t Pager::Evict(uint64_t bytes) {
+  struct Evicted {
+    int level;
+    void* body;
+  };
+  std::vector<Evicted> evicted;
+  uint64_t freed_bytes = 0;
+
+  // A clock: the hand spares what was used since it last came by. So two turns find everything.
+  for (size_t step = 0; step < 2 * NodeIndex::kShards && freed_bytes < bytes; ++step) {
+    pool_.index_.VisitShard(clock_hand_++ % NodeIndex::kShards, [&](Node& node) {
+      if (!node.IsResident() || !node.Is(Node::kStored)) return;
+      if (node.recently_used.exchange(false, std::memory_order_relaxed)) return;
+      evicted.push_back({node.level, node.body.exchange(nullptr)});
+      freed_bytes += node.level == 0 ? kPageBytes : sizeof(Children);
+      if (node.level == 0) ++counts_.evicted_pages;
+    });
+  }
+  if (evicted.empty()) return 0;
+
+  FaultPoint("spill.evict");
+  if (!BugPlanted("early_free")) pool_.epochs_.Advance();
+  for (const auto& [level, body] : evicted) pool_.FreeBody(level, body);
+  return freed_bytes;
+}
+
+// Whatever the pool comes to rely on after the wait, the store hears of by a Get, Has or Put.
+absl::Status Pager::KeepStored() {
+  transfers_.Advance();
+  std::vector<Hash> hashes;
+  for (size_t shard = 0; shard < NodeIndex::kShards; ++shard) {
+    pool_.index_.VisitShard(shard, [&](Node& node) {
+      if (!node.IsResident() || node.Is(Node::kStored)) hashes.push_back(node.hash);
+    });
+    const bool last = shard + 1 == NodeIndex::kShards;
+    while (hashes.size() > (last ? 0 : BlobStore::kMaxHashesPerCall)) {
+      const size_t count = std::min(hashes.size(), BlobStore::kMaxHashesPerCall);
+      RETURN_IF_ERROR(store_.Has(std::span(hashes).last(count)).status());
+      hashes.resize(hashes.size() - count);
+    }
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace coppice

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <span>
+#include <stdexcept>
+
+#include "base/status.h"
+#include "pages/blob_store.h"
+#include "pages/state_files.h"
+
+namespace coppice {
+
+// Thrown by a PageTree whose page is neither in RAM nor to be had from the blob store. The tree is
+// still sound, but whatever was using it stopped halfway: a cluster must be dropped, and rebuilt by
+// replay. It is the one exception in Coppice, because a load instruction has no way to return an
+// error, and because a caller that forgets it stops the process rather than run on wrong bytes.
+class PageUnavailable : public std::runtime_error {
+ public:
+  explicit PageUnavailable(const absl::Status& status)
+      : std::runtime_error(std::string(status.message())), status_(status) {}
+
+  // DATA_LOSS if the store lacks the page, or else the store's own error.
+  const absl::Status& status() const { return status_; }
+
+ private:
+  absl::Status status_;
+};
+
+// Makes a pool a cache of a blob store. Checkpoints, spilling and remote pages are all this one
+// mechanism: Save gives pages a copy, Evict drops those that have one, and use brings them back.
+//
+// Thread-safe. A pool has at most one, which outlives all use of its trees. Calls block, and the
+// caller must hold no Pool::Access. Nobody may be writing a tree that is passed in: pass a copy.
+class Pager {
+ public:
+  struct Counts {
+    std::atomic<uint64_t> merged_pages{0};
+    std::atomic<uint64_t> saved_pages{0};
+    std::atomic<uint64_t> evicted_pages{0};
+    std::atomic<uint64_t> fetched_pages{0};
+  };
+
+  Pager(Pool& pool, BlobStore& store);
+  ~Pager();
+
+  // Frees the pages that are zero, or equal to one that was merged before, also for the trees that
+  // share them. It costs what changed since the last merge, and needs no disk.
+  absl::Status Merge(const StateFiles& files);
+
+  // Merges, and sends the store what it lacks. Returns the checkpoint's name, which is the Digest.
+  // Even if it fails, the pages that were sent can be evicted.
+  absl::StatusOr<Hash> Save(const StateFiles& files);
+
+  // Reads only the strings. The trees fill as they are used, and share what is already in the pool.
+  absl::StatusOr<StateFiles> Open(const Hash& checkpoint);
+
+  // Frees at least `bytes` of saved pages and branches if there are as many, the coldest first.
+  // Returns how much. It ends an epoch, which empties every TLB, so ask for megabytes at a time.
+  uint64_t Evict(uint64_t bytes);
+
+  // Tells the store of every blob that the pool relies on, as a garbage collection requires.
+  absl::Status KeepStored();
+
+  // How many pages a fault may fetch, up to kFanout. Lower it when memory is short.
+  void set_read_ahead(uint32_t pages) { read_ahead_ = pages; }
+  const Counts& counts() const { return counts_; }
+
+ private:
+  friend class Pool;
+  class Merger;
+  class Saver;
+
+  void* Fetch(Node& node);
+  uint64_t FetchAround(Node& page, const Children& siblings);
+  // Returns the first node's body. The others are only wanted if they come easily.
+  void* FetchAll(std::span<Node* const> nodes);
+  void* BodyFromBlob(int level, std::string_view blob);
+  // Returns the node's body, which is another if it had one already.
+  void* Install(Node& node, void* body);
+  // A reference to the indexed node for something that the store has.
+  Node* StoredNode(const Hash& hash, int level);
+
+  Pool& pool_;
+  BlobStore& store_;
+  // Each operation that learns what the store has is a reader, for KeepStored to wait for.
+  Epochs transfers_;
+  std::atomic<uint32_t> read_ahead_{kFanout};
+  std::atomic<size_t> clock_hand_{0};
+  Counts counts_;
+};
+
+}  // namespace coppice

@@ -1,0 +1,217 @@
+// The way out of a pool: merging and saving.
+
+#include <absl/container/flat_hash_set.h>
+
+#include "base/fault_point.h"
+#include "base/invariant.h"
+#include "pages/merkle.h"
+#include "pages/pager.h"
+
+namespace coppice {
+
+// Points the branches of trees at the pool's one node for each hash, from the bottom up. No byte
+// that any tree shows changes, so it is safe in branches that running machines share.
+class Pager::Merger {
+ public:
+  explicit Merger(Pager& pager) : pager_(pager), pool_(pager.pool_) {}
+  ~Merger() { ReleaseReplaced(); }
+
+  // The indexed node with the same bytes, or a hole.
+  HeldNode Merge(Node* node) {
+    if (node == nullptr || node->Is(Node::kIndexed)) return {pool_, Pool::Acquire(node)};
+    if (node->level > 0) MergeChildren(*node);
+    if (HashOf(pool_, node) == kHoleHash) return {pool_, nullptr};
+    HeldNode indexed(pool_, pool_.index_.FindOrInsert(*node));
+    if (indexed.get() != node) Reconcile(*indexed.get(), *node);
+    return indexed;
+  }
+
+ private:
+  // Each batch costs every machine its TLB.
+  static constexpr size_t kMaxReplaced = 4096;
+
+  void MergeChildren(Node& branch) {
+    const HeldChildren children(pool_, &branch);
+    for (uint64_t slot = 0; slot < kFanout; ++slot) {
+      Node* child = children[slot];
+      HeldNode indexed = Merge(child);
+      if (indexed.get() == child) continue;
+      const Pool::Access access(pool_);
+      if (!pool_.ChildrenOf(branch)[slot].compare_exchange_strong(child, indexed.get())) continue;
+      indexed.release();
+      replaced_.push_back(child);
+      if (child->level == 0) ++pager_.counts_.merged_pages;
+    }
+    if (replaced_.size() >= kMaxReplaced) ReleaseReplaced();
+  }
+
+  // Compares the bytes of two nodes with one hash. If the indexed one is not in RAM, it gets those
+  // of the other, which is how a replay brings back a page that the store has lost.
+  void Reconcile(Node& indexed, Node& twin) {
+    const Pool::Access access(pool_);
+    const void* body = indexed.body.load();
+    if (body == nullptr) {
+      indexed.recently_used = true;
+      body = pager_.Install(indexed, CopyOfBody(twin));
+    }
+    if (twin.level == 0) INVARIANT(std::memcmp(body, pool_.FrameOf(twin), kPageBytes) == 0);
+  }
+
+  void* CopyOfBody(Node& node) {
+    void* body = pool_.NewBody(node.level);
+    if (node.level == 0) return std::memcpy(body, pool_.FrameOf(node), kPageBytes);
+    for (uint64_t slot = 0; slot < kFanout; ++slot) {
+      (*static_cast<Children*>(body))[slot] = Pool::Acquire(pool_.ChildrenOf(node)[slot]);
+    }
+    return body;
+  }
+
+  void ReleaseReplaced() {
+    if (replaced_.empty()) return;
+    pool_.epochs_.Advance();
+    for (Node* node : replaced_) pool_.Release(node);
+    replaced_.clear();
+  }
+
+  Pager& pager_;
+  Pool& pool_;
+  std::vector<Node*> replaced_;  // Each has a reference, since a CPU may still be reading it.
+};
+
+// Sends the store what it lacks of some merged trees. It asks from the top down, a level at a time,
+// and so goes only where something changed; and it sends from the bottom up.
+class Pager::Saver {
+ public:
+  explicit Saver(Pager& pager) : pager_(pager), pool_(pager.pool_) {}
+
+  void Add(Node* node) {
+    if (node == nullptr) return;
+    std::vector<HeldNode>& unasked = unasked_.at(node->level);
+    unasked.emplace_back(pool_, Pool::Acquire(node));
+  }
+
+  absl::Status Send(std::string manifest) {
+    for (int level = kLevels - 1; level >= 0; --level) RETURN_IF_ERROR(Descend(level));
+    for (const std::vector<HeldNode>& level : lacking_) {
+      for (const HeldNode& node : level) RETURN_IF_ERROR(Queue(*node.get()));
+    }
+    blobs_.push_back(std::move(manifest));
+    return Flush();
+  }
+
+ private:
+  static constexpr int kLevels = 9;
+
+  // Asks about a level's nodes, and goes on down whenever the next has enough to fill a call.
+  absl::Status Descend(int level) {
+    const std::vector<HeldNode> nodes = std::exchange(unasked_[level], {});
+    for (size_t first = 0; first < nodes.size(); first += BlobStore::kMaxHashesPerCall) {
+      RETURN_IF_ERROR(Ask(std::span(nodes).subspan(
+          first, std::min(nodes.size() - first, BlobStore::kMaxHashesPerCall))));
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status Ask(std::span<const HeldNode> nodes) {
+    std::vector<Hash> hashes;
+    for (const HeldNode& node : nodes) hashes.push_back(node->hash);
+    ASSIGN_OR_RETURN(const std::vector<bool> has, pager_.store_.Has(hashes));
+    INVARIANT(has.size() == hashes.size());
+    for (size_t i = 0; i < nodes.size(); ++i) {
+      Node& node = *nodes[i].get();
+      if (has[i]) {
+        MarkStored(node);
+      } else if (seen_.insert(&node).second) {
+        RETURN_IF_ERROR(NoteLacking(node));
+      }
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status NoteLacking(Node& node) {
+    node.flags &= ~Node::kStored;
+    lacking_[node.level].emplace_back(pool_, Pool::Acquire(&node));
+    if (node.level == 0) return absl::OkStatus();
+    const HeldChildren children(pool_, &node);
+    for (uint64_t slot = 0; slot < kFanout; ++slot) Add(children[slot]);
+    const bool full = unasked_[node.level - 1].size() + kFanout > BlobStore::kMaxHashesPerCall;
+    return full ? Descend(node.level - 1) : absl::OkStatus();
+  }
+
+  void MarkStored(Node& node) {
+    if (node.Is(Node::kStored)) return;
+    if (node.level > 0 && node.IsResident()) {
+      const HeldChildren children(pool_, &node);
+      for (uint64_t slot = 0; slot < kFanout; ++slot) {
+        if (children[slot] != nullptr) MarkStored(*children[slot]);
+      }
+    }
+    node.flags |= Node::kStored;
+  }
+
+  absl::Status Queue(Node& node) {
+    if (node.Is(Node::kStored)) return absl::OkStatus();  // Another save came first.
+    blobs_.push_back(BlobOf(pool_, node));
+    queued_.push_back(&node);
+    return blobs_.size() == BlobStore::kMaxBlobsPerCall ? Flush() : absl::OkStatus();
+  }
+
+  absl::Status Flush() {
+    RETURN_IF_ERROR(pager_.store_.Put(blobs_));
+    FaultPoint("checkpoint.sent_batch");
+    for (Node* node : queued_) {
+      node->flags |= Node::kStored;
+      if (node->level == 0) ++pager_.counts_.saved_pages;
+    }
+    blobs_.clear();
+    queued_.clear();
+    return absl::OkStatus();
+  }
+
+  Pager& pager_;
+  Pool& pool_;
+  std::array<std::vector<HeldNode>, kLevels> unasked_;
+  std::array<std::vector<HeldNode>, kLevels> lacking_;
+  absl::flat_hash_set<Node*> seen_;
+  std::vector<std::string> blobs_;
+  std::vector<Node*> queued_;
+};
+
+absl::Status Pager::Merge(const StateFiles& files) try {
+  Merger merger(*this);
+  for (const auto& [name, file] : files) {
+    if (const auto* tree = std::get_if<PageTree>(&file)) merger.Merge(tree->root());
+  }
+  return absl::OkStatus();
+} catch (const PageUnavailable& unavailable) {
+  return unavailable.status();
+}
+
+absl::StatusOr<Hash> Pager::Save(const StateFiles& files) try {
+  Manifest manifest;
+  Saver saver(*this);
+  {
+    Merger merger(*this);
+    for (const auto& [name, file] : files) {
+      const PageTree tree = TreeOf(pool_, file);
+      const HeldNode root = merger.Merge(tree.root());
+      manifest.push_back({name, SizeOf(file), HashOf(pool_, root.get())});
+      saver.Add(root.get());
+    }
+  }
+  const std::string blob = ManifestBlob(manifest);
+  RETURN_IF_ERROR(ParseManifest(blob).status());
+  const Hash checkpoint = HashOfBlob(blob);
+
+  const Epochs::Reader transfer(transfers_);
+  RETURN_IF_ERROR(saver.Send(blob));
+  ASSIGN_OR_RETURN(const std::vector<bool> whole, store_.Has({&checkpoint, 1}));
+  if (whole != std::vector{true}) {
+    return absl::AbortedError("the store lost part of a checkpoint as it was written; try again");
+  }
+  return checkpoint;
+} catch (const PageUnavailable& unavailable) {
+  return unavailable.status();
+}
+
+}  // namespace coppice
