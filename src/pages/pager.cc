@@ -66,7 +66,7 @@ void* Pager::Fetch(Node& node) { return FetchAll(std::array{&node}); }
 uint64_t Pager::FetchAround(Node& page, const Children& siblings) {
   // The aligned group that it is in, since a guest's own allocator hands pages out in both orders.
   const uint64_t group = std::clamp<uint64_t>(read_ahead_, 1, kFanout);
-  const uint64_t slot = std::ranges::find(siblings, &page) - siblings.begin();
+  const uint64_t slot = std::find(siblings.begin(), siblings.end(), &page) - siblings.begin();
   const uint64_t first = slot / group * group;
   absl::InlinedVector<Node*, kFanout> wanted = {&page};
   for (uint64_t i = first; i < std::min(first + group, kFanout); ++i) {
