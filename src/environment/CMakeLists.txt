@@ -1,0 +1,10 @@
+find_package(tomlplusplus REQUIRED)
+
+coppice_library(environment
+  SOURCES environment.cc set_up.cc table.cc
+  DEPS base cluster pages tomlplusplus::tomlplusplus)
+
+# Programs find the bundled environments relative to their own path.
+file(MAKE_DIRECTORY ${PROJECT_BINARY_DIR}/share/coppice)
+file(CREATE_LINK ${PROJECT_SOURCE_DIR}/environments ${PROJECT_BINARY_DIR}/share/coppice/environments
+     SYMBOLIC)

@@ -1,0 +1,256 @@
+#include "environment/environment.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "base/file.h"
+#include "cluster/shape.h"
+#include "environment/table.h"
+#include "pages/hash.h"
+
+namespace coppice {
+namespace {
+
+namespace fs = std::filesystem;
+using Step = Environment::Step;
+
+constexpr char kFileName[] = "environment.toml";
+constexpr int64_t kDefaultTimeoutSeconds = 600;
+constexpr int64_t kMaxTimeoutSeconds = 86400;
+constexpr char kImageArchive[] = "/var/tmp/coppice-image.tar";
+
+// A service that failed to start is no reason to stop: the set-up may be about to configure it.
+constexpr char kAwaitBoot[] = R"(
+  until test -S /run/systemd/private; do sleep 0.1; done
+  systemctl is-system-running --wait || true)";
+
+constexpr char kAwaitReady[] = R"(
+  end=$(($(date +%s) + {}))
+  until output=$(sh -ec '{}' 2>&1); do
+    test $(date +%s) -lt $end || {{ echo "$output"; exit 1; }}
+    sleep 0.5
+  done)";
+
+std::vector<std::string> MachineNames(const Environment& environment) {
+  std::vector<std::string> names;
+  for (const auto& member : environment.config.members()) names.push_back(member.name());
+  return names;
+}
+
+absl::Status ReadMachines(const Table& top, ClusterConfig& config) {
+  std::vector<std::string> names;
+  if (const toml::node* machines = top.Find("machines"); machines && machines->is_array()) {
+    ASSIGN_OR_RETURN(names, top.Strings("machines"));
+  } else {
+    ASSIGN_OR_RETURN(const int64_t count, top.Integer("machines", 1, 1, kMaxMembers));
+    for (int i = 0; i < count; ++i) names.push_back(fmt::format("m{}", i));
+  }
+  if (const absl::Status status = CheckMemberNames(names); !status.ok()) {
+    return top.ErrorIn("machines", std::string(status.message()));
+  }
+  ASSIGN_OR_RETURN(const uint64_t memory_bytes, top.Size("memory", 4_GiB, 128_MiB, 64_GiB));
+  ASSIGN_OR_RETURN(const uint64_t disk_bytes, top.Size("disk", 16_GiB, 1_GiB, 1024_GiB));
+  for (const std::string& name : names) {
+    ClusterConfig::Member& member = *config.add_members();
+    member.set_name(name);
+    member.set_memory_bytes(memory_bytes);
+    member.set_disk_bytes(disk_bytes);
+  }
+
+  using std::chrono_literals::operator""us;
+  ASSIGN_OR_RETURN(const int64_t latency_us, top.Integer("link_latency_us", kDefaultWindow / 1us,
+                                                         kMinWindow / 1us, kMaxWindow / 1us));
+  config.set_window_ns(GuestDuration(latency_us * 1us).count());
+  ASSIGN_OR_RETURN(const int64_t seed, top.Integer("seed", 0, 0, INT64_MAX));
+  config.set_seed(seed);
+  ASSIGN_OR_RETURN(*config.mutable_kernel_arguments(), top.String("kernel_arguments", ""));
+  return absl::OkStatus();
+}
+
+absl::StatusOr<std::vector<std::string>> ReadPackages(const Table& top) {
+  ASSIGN_OR_RETURN(std::vector<std::string> packages, top.Strings("packages"));
+  const auto allowed = [](char c) {
+    return absl::ascii_islower(c) || absl::ascii_isdigit(c) || c == '+' || c == '-' || c == '.';
+  };
+  for (size_t i = 0; i < packages.size(); ++i) {
+    if (absl::ascii_isalnum(packages[i][0]) && std::ranges::all_of(packages[i], allowed)) continue;
+    return ErrorAt(*top.List("packages")[i],
+                   fmt::format("\"{}\" is not the name of a Debian package", packages[i]));
+  }
+  std::ranges::sort(packages);
+  packages.erase(std::ranges::unique(packages).begin(), packages.end());
+  return packages;
+}
+
+// What all kinds of step have: where it came from, its machines and its timeout.
+absl::StatusOr<Step> ReadStep(const toml::node& node, const Table& table,
+                              const Environment& environment) {
+  Step step{.origin = OriginOf(node)};
+  const std::vector<std::string> all = MachineNames(environment);
+  ASSIGN_OR_RETURN(const auto chosen, table.Find("on") ? table.Strings("on") : all);
+  for (const std::string& name : chosen) {
+    const auto found = std::ranges::find(all, name);
+    if (found == all.end()) {
+      return table.ErrorIn("on", fmt::format("there is no machine \"{}\": they are {}", name,
+                                             fmt::join(all, ", ")));
+    }
+    step.machines.push_back(static_cast<int>(found - all.begin()));
+  }
+  ASSIGN_OR_RETURN(const int64_t seconds,
+                   table.Integer("timeout", kDefaultTimeoutSeconds, 1, kMaxTimeoutSeconds));
+  step.timeout = std::chrono::seconds(seconds);
+  return step;
+}
+
+absl::Status AddFiles(const toml::node& node, const fs::path& folder, Environment& environment) {
+  ASSIGN_OR_RETURN(const Table table, Table::Of(node, {"from", "to", "mode", "on", "timeout"}));
+  ASSIGN_OR_RETURN(Step step, ReadStep(node, table, environment));
+  ASSIGN_OR_RETURN(const std::string from, table.String("from"));
+  ASSIGN_OR_RETURN(const fs::path to, table.String("to"));
+  ASSIGN_OR_RETURN(const int64_t mode, table.Integer("mode", 0, 1, 07777));
+  if (!to.is_absolute()) return table.ErrorIn("to", "expected a path that starts with /");
+  step.description = "copy " + from;
+
+  const fs::path root = folder / from;
+  const bool is_folder = fs::is_directory(root);
+  if (!is_folder && !fs::is_regular_file(root)) {
+    return table.ErrorIn("from", "there is no file or folder " + root.string());
+  }
+  std::vector<fs::path> sources = {root};
+  if (is_folder) sources.assign(fs::recursive_directory_iterator(root), {});
+  std::ranges::sort(sources);
+  for (const fs::path& source : sources) {
+    if (!fs::is_regular_file(source)) continue;
+    step.source = source;
+    step.target = is_folder ? to / source.lexically_relative(root) : to;
+    // As in git, only this bit is kept, so that the key does not depend on anyone's umask.
+    const bool runs = (fs::status(source).permissions() & fs::perms::owner_exec) != fs::perms::none;
+    step.mode = mode != 0 ? mode : runs ? 0755 : 0644;
+    environment.steps.push_back(step);
+  }
+  return absl::OkStatus();
+}
+
+absl::Status AddImage(const toml::node& node, const fs::path& folder, Environment& environment) {
+  ASSIGN_OR_RETURN(const Table table, Table::Of(node, {"from", "on", "timeout"}, "from"));
+  ASSIGN_OR_RETURN(Step step, ReadStep(node, table, environment));
+  ASSIGN_OR_RETURN(const std::string from, table.String("from"));
+  step.source = folder / from;
+  if (!fs::is_regular_file(step.source)) {
+    return table.ErrorIn("from", "there is no file " + step.source.string());
+  }
+  step.description = "load " + from;
+  step.target = kImageArchive;
+  step.mode = 0600;
+  step.command = fmt::format("docker load --input {0}; rm {0}", kImageArchive);
+  environment.steps.push_back(std::move(step));
+  return absl::OkStatus();
+}
+
+absl::StatusOr<Step> ReadCommand(const toml::node& node, const Environment& environment) {
+  ASSIGN_OR_RETURN(const Table table, Table::Of(node, {"run", "name", "on", "timeout"}, "run"));
+  ASSIGN_OR_RETURN(Step step, ReadStep(node, table, environment));
+  ASSIGN_OR_RETURN(step.command, table.String("run"));
+  ASSIGN_OR_RETURN(step.description,
+                   table.String("name", step.command.substr(0, step.command.find('\n'))));
+  return step;
+}
+
+// The guest does the retrying, and gives up in time to show the last attempt's output.
+Step Retried(Step step) {
+  const auto seconds = std::chrono::duration_cast<std::chrono::seconds>(step.timeout).count();
+  step.command =
+      fmt::format(kAwaitReady, seconds, absl::StrReplaceAll(step.command, {{"'", R"('\'')"}}));
+  step.description = "wait until ready: " + step.description;
+  step.timeout *= 2;
+  return step;
+}
+
+absl::StatusOr<Hash> KeyOf(const Environment& environment) {
+  std::string all;
+  const auto add = [&all](const auto& field) {
+    all += HashBytes(Sha256(AsBytes(fmt::format("{}", field))));
+  };
+  add(environment.config.SerializeAsString());
+  add(environment.packages);
+  for (const Step& step : environment.steps) {
+    add(std::tuple(step.machines, step.timeout.count(), step.mode));
+    add(step.command);
+    add(step.target);
+    if (step.source.empty()) continue;
+    const absl::StatusOr<std::string> content = ReadFile(step.source);
+    RETURN_IF_ERROR(WithContext(content.status(), step.origin));
+    add(*content);
+  }
+  return Sha256(AsBytes(all));
+}
+
+absl::StatusOr<Environment> Read(const toml::table& document, const fs::path& folder) {
+  ASSIGN_OR_RETURN(
+      const Table top,
+      Table::Of(document, {"machines", "memory", "disk", "link_latency_us", "seed",
+                           "kernel_arguments", "packages", "files", "images", "setup", "ready"}));
+  Environment environment{.name = fs::canonical(folder).filename()};
+  RETURN_IF_ERROR(ReadMachines(top, environment.config));
+  ASSIGN_OR_RETURN(environment.packages, ReadPackages(top));
+
+  ASSIGN_OR_RETURN(Step boot, ReadStep(document, top, environment));
+  boot.description = "boot";
+  boot.command = kAwaitBoot;
+  environment.steps.push_back(std::move(boot));
+  for (const auto* node : top.List("files")) RETURN_IF_ERROR(AddFiles(*node, folder, environment));
+  for (const auto* node : top.List("images")) RETURN_IF_ERROR(AddImage(*node, folder, environment));
+  for (const auto* node : top.List("setup")) {
+    ASSIGN_OR_RETURN(Step step, ReadCommand(*node, environment));
+    environment.steps.push_back(std::move(step));
+  }
+  for (const auto* node : top.List("ready")) {
+    ASSIGN_OR_RETURN(Step step, ReadCommand(*node, environment));
+    environment.steps.push_back(Retried(std::move(step)));
+  }
+  ASSIGN_OR_RETURN(environment.key, KeyOf(environment));
+  return environment;
+}
+
+}  // namespace
+
+absl::StatusOr<fs::path> FindEnvironment(const std::string& name_or_path) {
+  std::error_code ignored;
+  const fs::path bundled = fs::read_symlink("/proc/self/exe", ignored).parent_path().parent_path() /
+                           "share/coppice/environments";
+  const fs::path path = name_or_path;
+  if (path == path.filename() && fs::exists(bundled / path / kFileName, ignored)) {
+    return bundled / path;
+  }
+  if (fs::exists(path / kFileName, ignored)) return path;
+  if (path.filename() == kFileName && fs::exists(path, ignored)) {
+    return fs::absolute(path).parent_path();
+  }
+
+  std::vector<std::string> names;
+  for (const auto& entry : fs::directory_iterator(bundled, ignored)) {
+    names.push_back(entry.path().filename());
+  }
+  std::ranges::sort(names);
+  return absl::NotFoundError(fmt::format(
+      "there is no environment \"{}\": name a folder that has an {}, or one of those bundled: {}",
+      name_or_path, kFileName, fmt::join(names, ", ")));
+}
+
+absl::StatusOr<Environment> ReadEnvironment(const fs::path& folder) {
+  const std::string path = folder / kFileName;
+  ASSIGN_OR_RETURN(const std::string text, ReadFile(path));
+  try {
+    return Read(toml::parse(text, path), folder);
+  } catch (const toml::parse_error& error) {
+    return absl::InvalidArgumentError(
+        fmt::format("{}:{}: {}", path, error.source().begin.line, error.description()));
+  } catch (const fs::filesystem_error& error) {
+    return absl::InvalidArgumentError(fmt::format("{}: {}", path, error.what()));
+  }
+}
+
+}  // namespace coppice

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "base/units.h"
+#include "cluster/messages.pb.h"
+#include "pages/page.h"
+
+namespace coppice {
+
+// How to make a ready cluster, as read from a folder's environment.toml (docs/environments.md).
+struct Environment {
+  // Something to do on some machines, all at once.
+  struct Step {
+    std::string description;  // For progress.
+    std::string origin;       // "PATH/environment.toml:LINE", for errors.
+    std::vector<int> machines;
+    std::string command;  // For `sh -c`.
+    GuestDuration timeout;
+    // If it is not empty, this file is copied to `target` before the command, if there is one.
+    std::filesystem::path source;
+    std::string target;
+    uint32_t mode = 0;
+  };
+
+  std::string name;  // The folder's.
+  ClusterConfig config;
+  std::vector<std::string> packages;  // Debian's, sorted, beyond those that every image has.
+  // In order: the boot, the files, the container images, the set-up commands, the readiness check.
+  std::vector<Step> steps;
+
+  // A hash of all the above that can affect the cluster, the files' contents included. A cached cut
+  // also depends on the image and on kReplayVersion.
+  Hash key = {};
+};
+
+// The folder of a bundled environment, or else the path itself: a folder or its environment.toml.
+absl::StatusOr<std::filesystem::path> FindEnvironment(const std::string& name_or_path);
+
+// An error names the line at fault.
+absl::StatusOr<Environment> ReadEnvironment(const std::filesystem::path& folder);
+
+}  // namespace coppice
