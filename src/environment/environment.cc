@@ -94,8 +94,8 @@ absl::StatusOr<Step> ReadStep(const toml::node& node, const Table& table,
   for (const std::string& name : chosen) {
     const auto found = std::ranges::find(all, name);
     if (found == all.end()) {
-      return table.ErrorIn("on", fmt::format("there is no machine \"{}\": they are {}", name,
-                                             fmt::join(all, ", ")));
+      return table.ErrorIn(
+          "on", fmt::format("there is no machine \"{}\": they are {}", name, fmt::join(all, ", ")));
     }
     step.machines.push_back(static_cast<int>(found - all.begin()));
   }

@@ -15,12 +15,13 @@ struct CommandResult {
   std::string output;  // Both streams.
 };
 
-// Gives a stepped cluster these Start inputs at one instant, and returns, in the same order, how each
-// ended. It may run elsewhere: set-up uses no thread of its own.
+// Gives a stepped cluster these Start inputs at one instant, and returns, in the same order, how
+// each ended. It may run elsewhere: set-up uses no thread of its own.
 using RunCommands = std::function<absl::StatusOr<std::vector<CommandResult>>(std::vector<Input>)>;
 
-// Takes a cluster that was just powered on with `environment.config` through the steps. `progress` is
-// told of each before it starts. An error names the step's line and machine, and quotes its output.
+// Takes a cluster that was just powered on with `environment.config` through the steps. `progress`
+// is told of each before it starts. An error names the step's line and machine, and quotes its
+// output.
 absl::Status SetUp(const Environment& environment, const RunCommands& run,
                    const std::function<void(const std::string&)>& progress);
 

@@ -23,7 +23,8 @@ absl::StatusOr<Table> Table::Of(const toml::node& node,
                                 std::string_view short_key) {
   if (node.is_string() && !short_key.empty()) return Table(node, short_key);
   if (!node.is_table()) {
-    return ErrorAt(node, fmt::format("expected a table, with keys from: {}", fmt::join(keys, ", ")));
+    return ErrorAt(node,
+                   fmt::format("expected a table, with keys from: {}", fmt::join(keys, ", ")));
   }
   for (const auto& [key, value] : *node.as_table()) {
     if (std::ranges::find(keys, key.str()) != keys.end()) continue;

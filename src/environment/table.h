@@ -15,7 +15,8 @@ namespace coppice {
 std::string OriginOf(const toml::node& node);
 absl::Status ErrorAt(const toml::node& node, std::string_view message);
 
-// Reads a TOML table strictly, with errors that name the line. It refers to the node it was made of.
+// Reads a TOML table strictly, with errors that name the line. It refers to the node it was made
+// of.
 class Table {
  public:
   // A key that is not among `keys` is an error, so that a misspelling does not pass unnoticed. If
