@@ -12,6 +12,7 @@ namespace coppice {
 namespace {
 
 constexpr char kClusterFile[] = "cluster.state";
+constexpr uint64_t kMaxFileBytes = 4 * AgentChannel::kMaxWaitingBytes;
 
 absl::Status Damaged(const std::string& name) {
   return absl::InvalidArgumentError(fmt::format("the file {} is missing or damaged", name));
@@ -19,10 +20,8 @@ absl::Status Damaged(const std::string& name) {
 
 absl::StatusOr<std::string> Contents(const StateFiles& files, const std::string& name) {
   const auto found = files.find(name);
-  if (found == files.end() || !std::holds_alternative<std::string>(found->second)) {
-    return Damaged(name);
-  }
-  return std::get<std::string>(found->second);
+  if (found == files.end() || SizeOf(found->second) > kMaxFileBytes) return Damaged(name);
+  return BytesOf(found->second);
 }
 
 template <typename Message>
