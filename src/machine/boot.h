@@ -1,14 +1,11 @@
 #pragma once
 
-#include <array>
 #include <string>
 
 #include "base/status.h"
 #include "machine/state.h"
 
 namespace coppice {
-
-using MacAddress = std::array<uint8_t, 6>;
 
 // What a machine boots. Machines made from one image share its pages.
 struct Image {
@@ -28,5 +25,10 @@ struct MachineConfig {
 
 // A machine at guest time zero, about to run the kernel's first instruction.
 absl::StatusOr<MachineState> PowerOn(const Image& image, const MachineConfig& config);
+
+// Puts a machine back at that first instruction. Its disk, clock and random stream carry on.
+void Reboot(MachineState& state);
+
+inline constexpr uint64_t kBootSeedBytes = 32;
 
 }  // namespace coppice

@@ -3,6 +3,7 @@
 #include <limits>
 #include <memory>
 #include <string_view>
+#include <variant>
 
 #include "base/units.h"
 #include "machine/outbox.h"
@@ -10,6 +11,7 @@
 
 namespace coppice {
 
+class Board;
 class CodeCache;
 
 // Why Machine::RunUntil returned. The guest cannot tell where a run was broken off, so to carry on
@@ -72,8 +74,13 @@ class Machine {
   void DropCaches();
 
  private:
-  class Board;
-  std::unique_ptr<Board> board_;
+  MachineState& state();
+  const MachineState& state() const { return const_cast<Machine*>(this)->state(); }
+  Board& board();
+
+  std::unique_ptr<Outbox> outbox_;  // On the heap, since the board refers to it.
+  CodeCache* code_cache_;
+  std::variant<MachineState, std::unique_ptr<Board>> body_;  // Bare until it first has to run.
 };
 
 }  // namespace coppice

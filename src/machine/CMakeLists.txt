@@ -1,0 +1,19 @@
+pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
+
+add_subdirectory(float)
+
+coppice_library(machine
+  SOURCES
+    board.cc boot.cc device_tree.cc machine.cc sbi.cc state.cc
+    cpu/access.cc cpu/compressed.cc cpu/csr.cc cpu/decode.cc cpu/floating_point.cc cpu/hart.cc
+    cpu/interpreter.cc
+    devices/agent_port.cc devices/balloon.cc devices/block.cc devices/net.cc devices/plic.cc
+    devices/rng.cc devices/uart.cc devices/virtio.cc devices/virtqueue.cc
+    memory/mmu.cc memory/tlb.cc
+  DEPS pages machine_float absl::inlined_vector fdt PkgConfig::xxhash)
+
+# Otherwise GCC merges the handlers' indirect jumps back into one.
+set_source_files_properties(cpu/interpreter.cc PROPERTIES COMPILE_OPTIONS
+  "-fno-gcse;-fno-crossjumping;--param=max-goto-duplication-insns=40")
+
+add_subdirectory(testing)

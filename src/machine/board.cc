@@ -1,0 +1,159 @@
+#include "machine/board.h"
+
+#include <utility>
+
+#include "base/fault_point.h"
+#include "machine/boot.h"
+#include "machine/cpu/interpreter.h"
+
+namespace coppice {
+namespace {
+
+constexpr size_t kMaxOutboxFrames = 1024;
+constexpr size_t kMaxOutboxBytes = 1_MiB;
+
+}  // namespace
+
+Board::Board(MachineState state, Outbox& outbox, CodeCache* code_cache)
+    : state_(std::move(state)),
+      outbox_(outbox),
+      code_cache_(code_cache),
+      hart_(registers_.hart, state_.memory, *this),
+      block_(registers_.virtio[kBlockSlot], hart_.mmu(), state_.disk,
+             registers_.disk_capacity_bytes),
+      net_(registers_.virtio[kNetSlot], hart_.mmu(), registers_.hart, registers_.mac, outbox),
+      rng_(registers_.virtio[kRngSlot], hart_.mmu(), registers_.random),
+      balloon_(registers_.virtio[kBalloonSlot], hart_.mmu()),
+      agent_(registers_.virtio[kAgentSlot], hart_.mmu(), outbox) {}
+
+template <typename Work>
+auto Board::WithPages(Work work) {
+  const Pool::Access access(state_.memory.pool());
+  if (std::exchange(pool_epoch_, access.epoch()) != access.epoch()) hart_.mmu().ForgetAll();
+  const auto result = work();
+  RouteInterrupts();
+  return result;
+}
+
+MachineState Board::Clone() {
+  if (!BugPlanted("stale-writable-tlb")) hart_.mmu().ProtectAll();
+  return state_;
+}
+
+Stop Board::RunUntil(uint64_t limit_ns, uint64_t page_allowance) {
+  const uint64_t disk_pages_before = state_.disk.pages_allocated();
+  const uint64_t page_limit =
+      state_.memory.pages_allocated() + std::min(page_allowance, UINT64_MAX / 2);
+  hart_.set_page_limit(page_limit);
+
+  return WithPages([&] {
+    while (const uint64_t count = hart_.Prepare(limit_ns)) {
+      Interpret(hart_, count);
+      if (power_request_ != PowerRequest::kNone) return ObeyPowerRequest();
+      if (registers_.hart.now_ns == limit_ns) break;
+      if (OutboxIsFull()) return Stop::kOutboxFull;
+      const uint64_t disk_pages = state_.disk.pages_allocated() - disk_pages_before;
+      if (state_.memory.pages_allocated() + disk_pages >= page_limit) return Stop::kPageAllowance;
+    }
+    return Stop::kReachedLimit;
+  });
+}
+
+bool Board::DeliverFrame(std::string_view frame) {
+  return WithPages([&] { return net_.Deliver(frame); });
+}
+
+size_t Board::DeliverToAgent(std::string_view bytes) {
+  return WithPages([&] { return agent_.Deliver(bytes); });
+}
+
+size_t Board::DeliverToConsole(std::string_view bytes) {
+  return WithPages([&] { return registers_.uart.Deliver(bytes); });
+}
+
+void Board::Reset() {
+  hart_.mmu().ForgetAll();
+  Reboot(state_);
+}
+
+std::optional<uint64_t> Board::Load(uint64_t physical, unsigned bytes) {
+  const std::optional<uint64_t> value = LoadFromDevice(physical, bytes);
+  RouteInterrupts();
+  return value;
+}
+
+bool Board::Store(uint64_t physical, unsigned bytes, uint64_t value) {
+  const bool answered = StoreToDevice(physical, bytes, value);
+  RouteInterrupts();
+  return answered;
+}
+
+void Board::CallFirmware() {
+  power_request_ = AnswerSbiCall(registers_.hart, hart_.mmu(), outbox_.console);
+}
+
+std::optional<uint64_t> Board::LoadFromDevice(uint64_t physical, unsigned bytes) {
+  if (kVirtioRegion.Contains(physical)) {
+    const uint64_t offset = physical - kVirtioRegion.base;
+    return slots_[offset / kVirtioSlotBytes]->Load(offset % kVirtioSlotBytes, bytes);
+  }
+  if (kPlicRegion.Contains(physical) && bytes == 4 && physical % 4 == 0) {
+    return registers_.plic.Load(physical - kPlicRegion.base, InterruptLines());
+  }
+  if (kUartRegion.Contains(physical)) return registers_.uart.Load(physical - kUartRegion.base);
+  return {};
+}
+
+bool Board::StoreToDevice(uint64_t physical, unsigned bytes, uint64_t value) {
+  if (kVirtioRegion.Contains(physical)) {
+    const uint64_t offset = physical - kVirtioRegion.base;
+    const std::optional<uint64_t> cost_ns =
+        slots_[offset / kVirtioSlotBytes]->Store(offset % kVirtioSlotBytes, bytes, value);
+    if (cost_ns) registers_.hart.stalled_until_ns = registers_.hart.now_ns + *cost_ns;
+    return cost_ns.has_value();
+  }
+  if (kPlicRegion.Contains(physical) && bytes == 4 && physical % 4 == 0) {
+    registers_.plic.Store(physical - kPlicRegion.base, value);
+    return true;
+  }
+  if (kUartRegion.Contains(physical)) {
+    registers_.uart.Store(physical - kUartRegion.base, value, outbox_.console);
+    return true;
+  }
+  return false;
+}
+
+uint32_t Board::InterruptLines() const {
+  uint32_t lines = registers_.uart.interrupting() << kUartInterrupt;
+  for (unsigned slot = 0; slot < kSlotCount; ++slot) {
+    lines |= slots_[slot]->interrupting() << (kFirstVirtioInterrupt + slot);
+  }
+  return lines;
+}
+
+void Board::RouteInterrupts() {
+  uint64_t& sip = registers_.hart.sip;
+  sip = (sip & ~kExternalInterrupt) |
+        (registers_.plic.Interrupting(InterruptLines()) ? kExternalInterrupt : 0);
+}
+
+bool Board::OutboxIsFull() const {
+  return outbox_.frames.size() >= kMaxOutboxFrames ||
+         outbox_.agent.size() + outbox_.console.size() >= kMaxOutboxBytes;
+}
+
+Stop Board::ObeyPowerRequest() {
+  const PowerRequest request = std::exchange(power_request_, PowerRequest::kNone);
+  if (request == PowerRequest::kReboot) {
+    Reset();
+    return Stop::kRebooted;
+  }
+  // A hart that waits with every interrupt masked never runs again.
+  registers_.hart.waiting = true;
+  registers_.hart.sie = 0;
+  registers_.virtio = {};
+  registers_.power = request == PowerRequest::kOff ? Power::kOff : Power::kPanicked;
+  return request == PowerRequest::kOff ? Stop::kPoweredOff : Stop::kPanicked;
+}
+
+}  // namespace coppice

@@ -1,0 +1,62 @@
+#pragma once
+
+#include "machine/cpu/hart.h"
+#include "machine/devices/agent_port.h"
+#include "machine/devices/balloon.h"
+#include "machine/devices/block.h"
+#include "machine/devices/net.h"
+#include "machine/devices/rng.h"
+#include "machine/machine.h"
+#include "machine/sbi.h"
+
+namespace coppice {
+
+// A machine's state, wired up to run: the hart, its TLB and the devices. Beyond the state it holds
+// only caches, so a Machine can take the state back out and drop the board at any instruction.
+class Board final : private Bus {
+ public:
+  Board(MachineState state, Outbox& outbox, CodeCache* code_cache);
+
+  MachineState& state() { return state_; }
+
+  // As in Machine.
+  MachineState Clone();
+  Stop RunUntil(uint64_t limit_ns, uint64_t page_allowance);
+  bool DeliverFrame(std::string_view frame);
+  size_t DeliverToAgent(std::string_view bytes);
+  size_t DeliverToConsole(std::string_view bytes);
+  void Reset();
+
+ private:
+  std::optional<uint64_t> Load(uint64_t physical, unsigned bytes) override;
+  bool Store(uint64_t physical, unsigned bytes, uint64_t value) override;
+  void CallFirmware() override;
+
+  // Runs `work` with the TLB's pointers into the pool known to be good.
+  template <typename Work>
+  auto WithPages(Work work);
+
+  std::optional<uint64_t> LoadFromDevice(uint64_t physical, unsigned bytes);
+  bool StoreToDevice(uint64_t physical, unsigned bytes, uint64_t value);
+  uint32_t InterruptLines() const;
+  void RouteInterrupts();
+  bool OutboxIsFull() const;
+  Stop ObeyPowerRequest();
+
+  MachineState state_;
+  Registers& registers_ = state_.registers;
+  Outbox& outbox_;
+  CodeCache* const code_cache_;
+  Hart hart_;
+  BlockDevice block_;
+  NetDevice net_;
+  RngDevice rng_;
+  BalloonDevice balloon_;
+  AgentPort agent_;
+  const std::array<VirtioDevice*, kSlotCount> slots_ = {&block_, &net_, &rng_, &balloon_, &agent_};
+
+  uint64_t pool_epoch_ = 0;
+  PowerRequest power_request_ = PowerRequest::kNone;  // Obeyed as soon as the ecall is over.
+};
+
+}  // namespace coppice

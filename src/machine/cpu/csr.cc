@@ -1,0 +1,108 @@
+// The control and status registers.
+
+#include "machine/cpu/csr.h"
+
+#include <utility>
+
+#include "machine/cpu/hart.h"
+
+namespace coppice {
+
+using namespace isa;
+
+namespace {
+
+constexpr uint64_t kSv39 = 8;
+// The TLB is never stale, so it has no use for address space ids, and satp has no bits for one.
+constexpr uint64_t kSatpAsid = uint64_t{0xffff} << 44;
+
+}  // namespace
+
+Flow Hart::ExecuteCsr(Word word) {
+  enum { kWrite = 1, kSet = 2, kClear = 3, kImmediate = 4 };
+  const unsigned number = word.csr();
+  const unsigned operation = word.funct3() & ~kImmediate;
+  const bool writes = operation == kWrite || word.rs1() != 0;
+  const std::optional<uint64_t> old = ReadCsr(number);
+  if (!old || (number >> 8 & 3) > static_cast<uint64_t>(state_.privilege) ||
+      (writes && number >> 10 == 3)) {
+    return ExecuteIllegal(word);
+  }
+
+  const uint64_t operand = word.funct3() & kImmediate ? word.rs1() : state_.x[word.rs1()];
+  SetX(word.rd(), *old);
+  if (!writes) return Flow::kNext;
+  return WriteCsr(number, operation == kSet     ? *old | operand
+                          : operation == kClear ? *old & ~operand
+                                                : operand);
+}
+
+std::optional<uint64_t> Hart::ReadCsr(unsigned number) const {
+  const HartState& s = state_;
+  if (number <= kFcsr && !(s.sstatus & kStatusFs)) return {};
+  if (number >= kCycle && s.privilege == Privilege::kUser && !(s.scounteren >> number % 32 & 1)) {
+    return {};
+  }
+  switch (number) {
+    case kFflags: return s.fflags;
+    case kFrm: return s.frm;
+    case kFcsr: return s.frm << 5 | s.fflags;
+    case kSstatus: return s.sstatus;
+    case kSie: return s.sie;
+    case kStvec: return s.stvec;
+    case kScounteren: return s.scounteren;
+    case kSenvcfg: return 0;
+    case kSscratch: return s.sscratch;
+    case kSepc: return s.sepc;
+    case kScause: return s.scause;
+    case kStval: return s.stval;
+    case kSip: return PendingInterrupts(s);
+    case kStimecmp: return s.stimecmp;
+    case kSatp: return s.satp;
+    case kCycle:
+    case kTime: return s.now_ns;
+    case kInstret: return s.now_ns - s.idle_ns;
+    default: return {};
+  }
+}
+
+Flow Hart::WriteCsr(unsigned number, uint64_t value) {
+  HartState& s = state_;
+  switch (number) {
+    case kFcsr: s.frm = value >> 5 & 7; [[fallthrough]];
+    case kFflags:
+      s.fflags = value & 31;
+      s.sstatus |= kStatusFloatDirty;
+      break;
+    case kFrm:
+      s.frm = value & 7;
+      s.sstatus |= kStatusFloatDirty;
+      break;
+    case kSstatus: WriteStatus(value); break;
+    case kSie: s.sie = value & (kSoftwareInterrupt | kTimerInterrupt | kExternalInterrupt); break;
+    case kStvec: s.stvec = value & ~uint64_t{2}; break;
+    case kScounteren: s.scounteren = value & 7; break;
+    case kSscratch: s.sscratch = value; break;
+    case kSepc: s.sepc = value & ~uint64_t{1}; break;
+    case kScause: s.scause = value; break;
+    case kStval: s.stval = value; break;
+    case kSip: s.sip = (s.sip & ~kSoftwareInterrupt) | (value & kSoftwareInterrupt); break;
+    case kStimecmp: s.stimecmp = value; return Flow::kYield;
+    case kSatp:
+      // A write of a mode that is not offered has no effect, which is how a kernel finds that out.
+      if (value >> 60 != 0 && value >> 60 != kSv39) break;
+      mmu_.SatpChanged(std::exchange(s.satp, value & ~kSatpAsid));
+      return Flow::kYield;
+    default: break;
+  }
+  return InterruptDue() ? Flow::kYield : Flow::kNext;
+}
+
+void Hart::WriteStatus(uint64_t value) {
+  constexpr uint64_t kWritable =
+      kStatusSie | kStatusSpie | kStatusSpp | kStatusFs | kStatusSum | kStatusMxr;
+  const uint64_t dirty = (value & kStatusFs) == kStatusFs ? kStatusFloatDirty : 0;
+  mmu_.StatusChanged(std::exchange(state_.sstatus, (value & kWritable) | dirty | kStatusUxl64));
+}
+
+}  // namespace coppice

@@ -1,0 +1,91 @@
+// Time, traps and the privileged instructions.
+
+#include "machine/cpu/hart.h"
+
+namespace coppice {
+namespace {
+
+constexpr uint64_t kInterruptCause = uint64_t{1} << 63;
+
+constexpr uint32_t kEcall = 0x00000073;
+constexpr uint32_t kEbreak = 0x00100073;
+constexpr uint32_t kSret = 0x10200073;
+constexpr uint32_t kWfi = 0x10500073;
+constexpr uint32_t kSfenceVma = 0x12000073;
+constexpr uint32_t kSfenceVmaMask = 0xfe007fff;
+
+}  // namespace
+
+uint64_t Hart::NextActivityNs(const HartState& state) {
+  const uint64_t unstalled_ns = std::max(state.now_ns, state.stalled_until_ns);
+  if (!state.waiting || (state.sip & state.sie)) return unstalled_ns;
+  if (!(state.sie & kTimerInterrupt)) return kNever;
+  return std::max(unstalled_ns, std::min(state.stimecmp, kNever));
+}
+
+uint64_t Hart::Prepare(uint64_t limit_ns) {
+  const uint64_t start_ns = std::min(NextActivityNs(state_), limit_ns);
+  IdleUntil(state_, start_ns);
+  // Nothing happens at the limit itself, so the state there is the same however it was reached.
+  if (start_ns == limit_ns) return 0;
+
+  state_.waiting = false;
+  if (InterruptDue()) {
+    const uint64_t due = PendingInterrupts(state_) & state_.sie;
+    const uint64_t first = due & kExternalInterrupt   ? kExternalInterrupt
+                           : due & kSoftwareInterrupt ? kSoftwareInterrupt
+                                                      : kTimerInterrupt;
+    EnterTrap(kInterruptCause | std::countr_zero(first), 0);
+  }
+  return (start_ns < state_.stimecmp ? std::min(state_.stimecmp, limit_ns) : limit_ns) - start_ns;
+}
+
+bool Hart::InterruptDue() const {
+  return (PendingInterrupts(state_) & state_.sie) &&
+         (state_.privilege == Privilege::kUser || (state_.sstatus & kStatusSie));
+}
+
+void Hart::EnterTrap(uint64_t cause, uint64_t value) {
+  HartState& s = state_;
+  s.sstatus = (s.sstatus & ~(kStatusSie | kStatusSpie | kStatusSpp)) |
+              (s.sstatus & kStatusSie ? kStatusSpie : 0) |
+              (s.privilege == Privilege::kSupervisor ? kStatusSpp : 0);
+  s.privilege = Privilege::kSupervisor;
+  s.reservation = kNoReservation;
+  s.sepc = s.pc;
+  s.scause = cause;
+  s.stval = value;
+  const bool vectored = (s.stvec & 1) && (cause & kInterruptCause);
+  s.pc = (s.stvec & ~uint64_t{3}) + (vectored ? 4 * (cause & ~kInterruptCause) : 0);
+}
+
+Flow Hart::Raise(Exception exception, uint64_t value) {
+  EnterTrap(static_cast<uint64_t>(exception), value);
+  return Flow::kDiverted;
+}
+
+Flow Hart::ReturnFromTrap() {
+  HartState& s = state_;
+  s.privilege = s.sstatus & kStatusSpp ? Privilege::kSupervisor : Privilege::kUser;
+  s.sstatus = (s.sstatus & ~(kStatusSie | kStatusSpp)) | kStatusSpie |
+              (s.sstatus & kStatusSpie ? kStatusSie : 0);
+  s.reservation = kNoReservation;
+  s.pc = s.sepc;
+  return Flow::kDiverted;
+}
+
+Flow Hart::ExecuteSystem(isa::Word word) {
+  if (word.funct3() % 4 != 0) return ExecuteCsr(word);
+  if (word.bits == kEbreak) return Raise(Exception::kBreakpoint, state_.pc);
+  if (state_.privilege == Privilege::kUser) {
+    return word.bits == kEcall ? Raise(Exception::kUserCall, 0) : ExecuteIllegal(word);
+  }
+  switch (word.bits) {
+    case kEcall: bus_.CallFirmware(); return Flow::kYield;
+    case kSret: return ReturnFromTrap();
+    case kWfi: state_.waiting = true; return Flow::kYield;
+    default: return (word.bits & kSfenceVmaMask) == kSfenceVma ? Flow::kNext : ExecuteIllegal(word);
+  }
+}
+
+}  // namespace coppice

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "machine/devices/virtio.h"
+#include "machine/outbox.h"
+
+namespace coppice {
+
+// The byte stream to and from the agent: a virtio console with one named port. It needs nothing of
+// the guest's network, and Linux gives it to the agent without a terminal in between.
+class AgentPort final : public VirtioDevice {
+ public:
+  AgentPort(VirtioState& state, Mmu& mmu, Outbox& outbox);
+
+  // Returns how many bytes the guest took. It takes none while no program has the port open, since
+  // Linux would throw them away.
+  size_t Deliver(std::string_view bytes);
+
+ private:
+  std::string Configuration() const override;
+  uint64_t Notify(unsigned queue) override;
+
+  void ReceiveControl(Request& request);
+  void SendOwedControl();
+
+  Outbox& outbox_;
+};
+
+}  // namespace coppice

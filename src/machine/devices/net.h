@@ -1,0 +1,28 @@
+#pragma once
+
+#include "machine/devices/virtio.h"
+#include "machine/outbox.h"
+
+namespace coppice {
+
+using MacAddress = std::array<uint8_t, 6>;
+
+// The Ethernet card. It holds no frames: one is either in the guest's RAM, or outside the machine.
+class NetDevice final : public VirtioDevice {
+ public:
+  NetDevice(VirtioState& state, Mmu& mmu, const HartState& hart, const MacAddress& mac,
+            Outbox& outbox);
+
+  // False if the guest has no buffer. A frame that is longer than the buffer is taken and lost.
+  bool Deliver(std::string_view frame);
+
+ private:
+  std::string Configuration() const override { return BytesOf(mac_); }
+  uint64_t Notify(unsigned queue) override;
+
+  const HartState& hart_;
+  const MacAddress& mac_;
+  Outbox& outbox_;
+};
+
+}  // namespace coppice

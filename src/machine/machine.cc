@@ -1,0 +1,73 @@
+#include "machine/machine.h"
+
+#include <xxhash.h>
+
+#include "base/invariant.h"
+#include "machine/board.h"
+
+namespace coppice {
+
+Machine::Machine(MachineState state, CodeCache* code_cache)
+    : outbox_(std::make_unique<Outbox>()), code_cache_(code_cache), body_(std::move(state)) {}
+
+Machine::Machine(Machine&&) noexcept = default;
+Machine& Machine::operator=(Machine&&) noexcept = default;
+Machine::~Machine() = default;
+
+MachineState& Machine::state() {
+  auto* bare = std::get_if<MachineState>(&body_);
+  return bare ? *bare : std::get<std::unique_ptr<Board>>(body_)->state();
+}
+
+Board& Machine::board() {
+  if (auto* bare = std::get_if<MachineState>(&body_)) {
+    body_ = std::make_unique<Board>(std::move(*bare), *outbox_, code_cache_);
+  }
+  return *std::get<std::unique_ptr<Board>>(body_);
+}
+
+void Machine::DropCaches() {
+  if (cache_bytes() == 0) return;
+  MachineState bare = std::move(board().state());
+  body_ = std::move(bare);
+}
+
+uint64_t Machine::cache_bytes() const {
+  return std::holds_alternative<MachineState>(body_) ? 0 : sizeof(Board);
+}
+
+MachineState Machine::Clone() { return cache_bytes() == 0 ? state() : board().Clone(); }
+
+Stop Machine::RunUntil(GuestTime limit, uint64_t page_allowance) {
+  INVARIANT(limit >= now());
+  if (next_activity() < limit) return board().RunUntil(ToNs(limit), page_allowance);
+  Hart::IdleUntil(state().registers.hart, ToNs(limit));
+  return Stop::kReachedLimit;
+}
+
+Outbox& Machine::outbox() { return *outbox_; }
+bool Machine::DeliverFrame(std::string_view frame) { return board().DeliverFrame(frame); }
+size_t Machine::DeliverToAgent(std::string_view bytes) { return board().DeliverToAgent(bytes); }
+size_t Machine::DeliverToConsole(std::string_view bytes) { return board().DeliverToConsole(bytes); }
+void Machine::Reseed(uint64_t seed) { state().registers.random.Reseed(seed); }
+void Machine::Reset() { board().Reset(); }
+
+GuestTime Machine::now() const { return state().now(); }
+
+GuestTime Machine::next_activity() const {
+  return GuestTimeFromNs(Hart::NextActivityNs(state().registers.hart));
+}
+
+Power Machine::power() const { return state().registers.power; }
+
+uint64_t Machine::instructions_retired() const {
+  return state().registers.hart.now_ns - state().registers.hart.idle_ns;
+}
+
+uint64_t Machine::fingerprint() const { return XXH3_64bits(&state().registers, sizeof(Registers)); }
+
+uint64_t Machine::pages_allocated() const {
+  return state().memory.pages_allocated() + state().disk.pages_allocated();
+}
+
+}  // namespace coppice

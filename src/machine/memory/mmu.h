@@ -1,0 +1,105 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <optional>
+#include <span>
+
+#include "machine/cpu/hart_state.h"
+#include "machine/memory/tlb.h"
+#include "pages/page_tree.h"
+
+namespace coppice {
+
+inline constexpr uint64_t kRamBase = 0x8000'0000;
+
+constexpr Exception PageFault(Access access) {
+  using enum Exception;
+  return std::array{kLoadPage, kStorePage, kFetchPage}[static_cast<int>(access)];
+}
+constexpr Exception AccessFault(Access access) {
+  using enum Exception;
+  return std::array{kLoadAccess, kStoreAccess, kFetchAccess}[static_cast<int>(access)];
+}
+
+// Every way into a machine's RAM: Sv39 translation for the hart, and physical access for devices.
+//
+// A clone starts with an empty TLB, so the guest must not be able to tell what a TLB holds. This
+// one is therefore never stale: the Mmu watches each page that it has read as a page table, keeps
+// those pages out of the write TLB, and forgets what a store to one invalidates. Every access
+// behaves as if it had walked the tables afresh, and sfence.vma has nothing to do.
+//
+// All calls need a Pool::Access.
+class Mmu {
+ public:
+  // Where a virtual address leads.
+  struct Translation {
+    std::optional<Exception> fault;
+    uint64_t physical = 0;
+    bool borrowed = false;  // See Tlb::Insert.
+  };
+
+  Mmu(const HartState& hart, PageTree& ram) : hart_(hart), ram_(ram) {}
+
+  const Tlb& tlb() const { return tlb_; }
+  const PageTree& ram() const { return ram_; }
+
+  bool IsRam(uint64_t physical, uint64_t bytes = 1) const {
+    return bytes <= ram_bytes_ && physical - kRamBase <= ram_bytes_ - bytes;
+  }
+  static PageIndex PageOf(uint64_t physical) { return PageAt(physical - kRamBase); }
+
+  // Walks the tables, at the hart's privilege. It changes nothing that the guest can see: a clear
+  // accessed or dirty bit is a fault, as in Svade.
+  Translation Translate(uint64_t address, Access access);
+
+  // These follow a Translate that led to RAM, and fill the TLB. The pointer is for one access of
+  // `bytes`, within one page, made at once.
+  const std::byte* OpenForRead(uint64_t address, Access access, const Translation& translation);
+  std::byte* OpenForWrite(uint64_t address, unsigned bytes, const Translation& translation);
+
+  // Physical access. The range must be RAM.
+  void Read(uint64_t physical, std::span<std::byte> out) const;
+  void Write(uint64_t physical, std::span<const std::byte> in);
+  void SharePageFrom(const PageTree& source, PageIndex from, PageIndex page);
+  void SharePageWith(PageTree& target, PageIndex to, PageIndex page);
+  void DiscardPage(PageIndex page);
+
+  // Sends the next write to a page, or to any page, through OpenForWrite. That must be so before a
+  // page is shared or hashed.
+  void Protect(PageIndex page);
+  void ProtectAll() { tlb_.ForgetWrites(); }
+
+  // The hart calls these after it has changed the register.
+  void SatpChanged(uint64_t old_satp);
+  void StatusChanged(uint64_t old_sstatus);
+
+  void ForgetAll();
+
+ private:
+  // A page that some entry of the TLB may have been translated through.
+  struct Table {
+    const std::byte* host;
+    uint64_t first_address;  // Of the range that it maps.
+    uint8_t level;           // 0 for the last.
+    bool aliased = false;    // It has been reached in more than one place.
+    uint8_t stores = 0;      // Since a walk last used it.
+  };
+  using Tables = absl::flat_hash_map<PageIndex, Table>;
+
+  Tables& TablesFor(uint64_t address) { return tables_[address >> 63]; }
+  const std::byte* Watch(PageIndex page, int level, uint64_t address);
+  void Unwatch(Tables& tables, Tables::iterator table);
+  bool NoteWrite(PageIndex page, const std::byte* host, uint64_t offset, uint64_t bytes);
+  bool CarryOverUpperHalf(uint64_t old_satp);
+  void ForgetPage(PageIndex page);
+
+  const HartState& hart_;
+  PageTree& ram_;
+  const uint64_t ram_bytes_ = ram_.size_bytes();
+  // For the lower and upper halves of the address space. Only the upper outlives a change of satp.
+  std::array<Tables, 2> tables_;
+  Tlb tlb_;
+};
+
+}  // namespace coppice

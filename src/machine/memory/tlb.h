@@ -1,0 +1,137 @@
+#pragma once
+
+#include <array>
+#include <bit>
+#include <cstddef>
+#include <cstdint>
+
+#include "machine/cpu/hart_state.h"
+#include "pages/page.h"
+
+namespace coppice {
+
+enum class Access : uint8_t { kRead, kWrite, kFetch };
+
+// Maps virtual pages straight to frames of the pool, with one direct-mapped table for each
+// privilege and kind of access. It can also find entries by the page of RAM that they point to,
+// which is what lets the Mmu keep it exact.
+class Tlb {
+ public:
+  static constexpr unsigned kSlots = 1024;
+
+  struct Entry {
+    uint64_t address;  // Of the virtual page. In an empty slot, of a page that maps to another.
+    std::byte* host;
+  };
+
+  Tlb();
+
+  static constexpr unsigned SlotOf(uint64_t address) { return (address >> kPageShift) % kSlots; }
+
+  const Entry* table(Privilege privilege, Access access) const {
+    return &entries_[IdOf(privilege, access, 0)];
+  }
+
+  // Null unless all `bytes` are on one page that `table` holds.
+  static std::byte* Find(const Entry* table, uint64_t address, unsigned bytes) {
+    const Entry& entry = table[SlotOf(address)];
+    const uint64_t offset = address - entry.address;
+    if (offset > kPageBytes - bytes) [[unlikely]]
+      return nullptr;
+    if (entry.host == nullptr) __builtin_unreachable();  // Spares the caller a second test.
+    return entry.host + offset;
+  }
+
+  // `borrowed` marks a user page that the supervisor may reach only while sstatus.SUM is set.
+  void Insert(Privilege privilege, Access access, uint64_t address, PageIndex page,
+              const std::byte* host, bool borrowed);
+
+  // The page of RAM behind an entry that Find has found.
+  PageIndex PageBehind(Privilege privilege, Access access, uint64_t address) const {
+    return PageIndex{links_[IdOf(privilege, access, address)].page};
+  }
+
+  // Forgets those entries for one page of RAM for which `stale(access, host)` holds.
+  template <typename Predicate>
+  void ForgetPage(PageIndex page, Predicate stale) {
+    for (Id id = links_[ChainOf(page)].next; id < kEntries; id = links_[id].next) {
+      if (PageIndex{links_[id].page} == page && stale(AccessOf(id), entries_[id].host)) Forget(id);
+    }
+  }
+
+  void ForgetRange(uint64_t address, uint64_t bytes);
+  void ForgetLowerHalf() { ForgetEach(lower_half_); }
+  void ForgetBorrowed() { ForgetEach(borrowed_); }
+  void ForgetWrites();
+  void ForgetAll() { ForgetEach(filled_); }
+
+ private:
+  using Id = uint16_t;
+  static constexpr unsigned kEntries = 2 * 3 * kSlots;
+  static constexpr unsigned kChains = 2 * kSlots;
+
+  // A set of entries that can be listed in time that follows its size.
+  class Set {
+   public:
+    void Assign(Id id, bool member) {
+      words_[id / 64] = (words_[id / 64] & ~Bit(id)) | (member ? Bit(id) : 0);
+      if (member) used_words_[id / 64 / 64] |= Bit(id / 64);
+    }
+
+    // `visit` may remove members.
+    template <typename Visit>
+    void ForEach(Visit visit) {
+      for (unsigned group = 0; group < used_words_.size(); ++group) {
+        for (uint64_t used = used_words_[group]; used != 0; used &= used - 1) {
+          const unsigned word = group * 64 + std::countr_zero(used);
+          for (uint64_t bits = words_[word]; bits != 0; bits &= bits - 1) {
+            visit(static_cast<Id>(word * 64 + std::countr_zero(bits)));
+          }
+          if (words_[word] == 0) used_words_[group] &= ~Bit(word);
+        }
+      }
+    }
+
+   private:
+    static constexpr uint64_t Bit(unsigned index) { return uint64_t{1} << index % 64; }
+
+    std::array<uint64_t, kEntries / 64> words_ = {};
+    std::array<uint64_t, (kEntries / 64 + 63) / 64> used_words_ = {};
+  };
+
+  // Entries whose pages hash alike form a ring, with a head at an id past the entries. An entry
+  // stays in its ring when it is forgotten, and moves only when its slot is filled again.
+  struct Link {
+    uint32_t page;
+    Id previous;
+    Id next;
+  };
+
+  static constexpr Id IdOf(Privilege privilege, Access access, uint64_t address) {
+    return (static_cast<unsigned>(privilege) * 3 + static_cast<unsigned>(access)) * kSlots +
+           SlotOf(address);
+  }
+  static constexpr Access AccessOf(Id id) { return static_cast<Access>(id / kSlots % 3); }
+  static constexpr Id ChainOf(PageIndex page) {
+    return kEntries + static_cast<uint64_t>(page) % kChains;
+  }
+  static constexpr uint64_t EmptyAddress(Id id) { return uint64_t{id + 1u} << kPageShift; }
+
+  void Forget(Id id) {
+    entries_[id].address = EmptyAddress(id);
+    filled_.Assign(id, false);
+    lower_half_.Assign(id, false);
+    borrowed_.Assign(id, false);
+  }
+  void ForgetEach(Set& set) {
+    set.ForEach([this](Id id) { Forget(id); });
+  }
+
+  std::array<Entry, kEntries> entries_;
+  std::array<Link, kEntries + kChains> links_;
+  Set filled_;
+  Set lower_half_;
+  Set borrowed_;
+};
+
+}  // namespace coppice

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <string>
+
+#include "machine/memory/mmu.h"
+
+namespace coppice {
+
+enum class PowerRequest { kNone, kOff, kReboot, kPanic };
+
+// Answers the call to the Supervisor Binary Interface that is in the hart's registers. There is no
+// machine mode: the emulator is the firmware.
+PowerRequest AnswerSbiCall(HartState& hart, Mmu& mmu, std::string& console);
+
+}  // namespace coppice

@@ -1,0 +1,89 @@
+#include "machine/state.h"
+
+#include <cstring>
+
+#include "machine/boot.h"
+
+namespace coppice {
+namespace {
+
+constexpr uint64_t kMagic = 0x3436'5652'0000'0000 | kMachineVersion;  // Ends in "RV64".
+
+struct RegistersFile {
+  uint64_t magic;
+  Registers registers;
+};
+
+std::string ClockText(const MachineState& state) { return fmt::format("{}\n", ToNs(state.now())); }
+
+template <typename T>
+absl::StatusOr<T> Find(const StateFiles& files, const std::string& name) {
+  const auto found = files.find(name);
+  if (found == files.end() || !std::holds_alternative<T>(found->second)) {
+    return absl::InvalidArgumentError(fmt::format("{} is missing or of the wrong size", name));
+  }
+  return std::get<T>(found->second);
+}
+
+bool BootPlanFits(const MachineState& state) {
+  const Registers& registers = state.registers;
+  const uint64_t ram_pages = state.memory.page_count();
+  uint64_t disk_pages = PagesFor(registers.disk_capacity_bytes);
+  for (const BootPlan::File& file : registers.boot.files()) {
+    const uint64_t first = (file.address - kRamBase) / kPageBytes;
+    if (first > ram_pages || file.page_count > ram_pages - first) return false;
+    disk_pages += file.page_count;
+  }
+  return registers.disk_capacity_bytes <= kMaxDiskBytes && disk_pages == state.disk.page_count() &&
+         registers.boot.device_tree.address % kPageBytes == 0 &&
+         registers.boot.device_tree.page_count == 1 &&
+         registers.boot.seed_offset <= kPageBytes - kBootSeedBytes;
+}
+
+// Files can come from anywhere. This is all that the emulator takes for granted; whatever a guest
+// could have set to anything, it checks on use.
+bool IsSound(const MachineState& state) {
+  const HartState& hart = state.registers.hart;
+  return hart.x[0] == 0 && hart.pc % 2 == 0 && hart.sepc % 2 == 0 &&
+         hart.privilege <= Privilege::kSupervisor && hart.now_ns < kNever / 2 &&
+         hart.stalled_until_ns < kNever / 2 && state.registers.power <= Power::kPanicked &&
+         state.memory.size_bytes() >= kMinMemoryBytes &&
+         state.memory.size_bytes() <= kMaxMemoryBytes && BootPlanFits(state);
+}
+
+}  // namespace
+
+GuestTime MachineState::now() const { return GuestTimeFromNs(registers.hart.now_ns); }
+
+void AddStateFiles(const MachineState& state, const std::string& prefix, StateFiles& files) {
+  const RegistersFile file = {kMagic, state.registers};
+  files.insert_or_assign(prefix + "memory", state.memory);
+  files.insert_or_assign(prefix + "disk", state.disk);
+  files.insert_or_assign(prefix + "clock", ClockText(state));
+  files.insert_or_assign(prefix + "registers",
+                         std::string(reinterpret_cast<const char*>(&file), sizeof file));
+}
+
+absl::StatusOr<MachineState> MachineFromStateFiles(const StateFiles& files,
+                                                   const std::string& prefix) {
+  ASSIGN_OR_RETURN(PageTree memory, Find<PageTree>(files, prefix + "memory"));
+  ASSIGN_OR_RETURN(PageTree disk, Find<PageTree>(files, prefix + "disk"));
+  ASSIGN_OR_RETURN(const std::string clock, Find<std::string>(files, prefix + "clock"));
+  ASSIGN_OR_RETURN(const std::string bytes, Find<std::string>(files, prefix + "registers"));
+
+  RegistersFile file = {};
+  if (bytes.size() == sizeof file) std::memcpy(&file, bytes.data(), sizeof file);
+  if (file.magic != kMagic) {
+    return absl::InvalidArgumentError(
+        fmt::format("{}registers is not from machine version {}", prefix, kMachineVersion));
+  }
+  MachineState state{std::move(memory), std::move(disk), file.registers};
+  if (!IsSound(state) || clock != ClockText(state)) {
+    return absl::InvalidArgumentError(fmt::format(
+        "{}registers is damaged, or does not belong with the memory, disk and clock beside it",
+        prefix));
+  }
+  return state;
+}
+
+}  // namespace coppice
