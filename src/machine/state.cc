@@ -16,13 +16,23 @@ struct RegistersFile {
 
 std::string ClockText(const MachineState& state) { return fmt::format("{}\n", ToNs(state.now())); }
 
-template <typename T>
-absl::StatusOr<T> Find(const StateFiles& files, const std::string& name) {
+absl::StatusOr<const StateFile*> Find(const StateFiles& files, const std::string& name) {
   const auto found = files.find(name);
-  if (found == files.end() || !std::holds_alternative<T>(found->second)) {
-    return absl::InvalidArgumentError(fmt::format("{} is missing or of the wrong size", name));
-  }
-  return std::get<T>(found->second);
+  if (found == files.end()) return absl::InvalidArgumentError(fmt::format("{} is missing", name));
+  return &found->second;
+}
+
+absl::StatusOr<PageTree> FindTree(const StateFiles& files, const std::string& name) {
+  ASSIGN_OR_RETURN(const StateFile* file, Find(files, name));
+  if (const auto* tree = std::get_if<PageTree>(file)) return *tree;
+  return absl::InvalidArgumentError(
+      fmt::format("{} has {} bytes, which is not a whole number of pages", name, SizeOf(*file)));
+}
+
+// A file that is too long to be one of the small ones counts as empty, and so as damaged.
+absl::StatusOr<std::string> FindBytes(const StateFiles& files, const std::string& name) {
+  ASSIGN_OR_RETURN(const StateFile* file, Find(files, name));
+  return SizeOf(*file) <= sizeof(RegistersFile) ? BytesOf(*file) : "";
 }
 
 bool BootPlanFits(const MachineState& state) {
@@ -66,10 +76,10 @@ void AddStateFiles(const MachineState& state, const std::string& prefix, StateFi
 
 absl::StatusOr<MachineState> MachineFromStateFiles(const StateFiles& files,
                                                    const std::string& prefix) {
-  ASSIGN_OR_RETURN(PageTree memory, Find<PageTree>(files, prefix + "memory"));
-  ASSIGN_OR_RETURN(PageTree disk, Find<PageTree>(files, prefix + "disk"));
-  ASSIGN_OR_RETURN(const std::string clock, Find<std::string>(files, prefix + "clock"));
-  ASSIGN_OR_RETURN(const std::string bytes, Find<std::string>(files, prefix + "registers"));
+  ASSIGN_OR_RETURN(PageTree memory, FindTree(files, prefix + "memory"));
+  ASSIGN_OR_RETURN(PageTree disk, FindTree(files, prefix + "disk"));
+  ASSIGN_OR_RETURN(const std::string clock, FindBytes(files, prefix + "clock"));
+  ASSIGN_OR_RETURN(const std::string bytes, FindBytes(files, prefix + "registers"));
 
   RegistersFile file = {};
   if (bytes.size() == sizeof file) std::memcpy(&file, bytes.data(), sizeof file);

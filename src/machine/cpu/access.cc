@@ -58,9 +58,7 @@ std::optional<Mmu::Translation> Hart::TranslateToRam(uint64_t address, Access ac
   return {};
 }
 
-Flow Hart::AfterSlowStore() const {
-  return mmu_.ram().pages_allocated() < page_limit_ ? Flow::kRefetch : Flow::kYield;
-}
+Flow Hart::AfterSlowStore() const { return OverPageLimit() ? Flow::kYield : Flow::kRefetch; }
 
 std::byte* Hart::Cached(uint64_t address, unsigned bytes, Access access) const {
   return Tlb::Find(mmu_.tlb().table(state_.privilege, access), address, bytes);
@@ -84,7 +82,7 @@ Flow Hart::Load(uint64_t address, unsigned bytes, uint64_t& value) {
   if (translation.fault) return Raise(*translation.fault, address);
   if (mmu_.IsRam(translation.physical)) {
     CopySmall(&value, mmu_.OpenForRead(address, Access::kRead, translation), bytes);
-    return Flow::kNext;
+    return OverPageLimit() ? Flow::kYield : Flow::kNext;
   }
   const std::optional<uint64_t> answer = bus_.Load(translation.physical, bytes);
   if (!answer) return Raise(Exception::kLoadAccess, address);

@@ -81,6 +81,7 @@ class Hart {
   // Translates an address that must lead to RAM. If it does not, traps.
   std::optional<Mmu::Translation> TranslateToRam(uint64_t address, Access access);
   std::byte* Cached(uint64_t address, unsigned bytes, Access access) const;
+  bool OverPageLimit() const { return mmu_.ram().pages_allocated() >= page_limit_; }
   Flow AfterSlowStore() const;
 
   // The physical addresses of the two parts of an access that crosses into another page.
