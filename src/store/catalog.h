@@ -1,0 +1,83 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
+
+#include <atomic>
+#include <memory>
+#include <optional>
+#include <set>
+
+#include "base/mutex.h"
+#include "store/pack.h"
+
+namespace coppice {
+
+// Where each of a store's blobs is, and when it was last wanted. It is only in memory: the packs'
+// tables are read again at each start. Thread-safe.
+class Catalog {
+ public:
+  struct Entry {
+    PackEntry InPack(const Hash& hash) const { return {hash, offset_bytes, size_bytes, is_leaf}; }
+    bool IsAt(uint32_t in_pack, const PackEntry& entry) const {
+      return pack == in_pack && offset_bytes == entry.offset_bytes;
+    }
+
+    uint32_t pack;
+    uint32_t offset_bytes;
+    uint32_t size_bytes : 30;
+    uint32_t is_leaf : 1;
+    uint32_t marked : 1;
+    uint32_t wanted_at;  // A reading of now().
+    uint32_t whole_at;   // The store's count of losses when all below it was last seen to be there.
+  };
+
+  // Adds a blob, or moves it to a newer pack.
+  void Place(uint32_t pack, const PackEntry& placed, bool wanted);
+  // Returns the entry as `change` left it.
+  std::optional<Entry> Update(const Hash& hash, absl::FunctionRef<void(Entry&)> change);
+  std::optional<Entry> Find(const Hash& hash) {
+    return Update(hash, [](Entry&) {});
+  }
+  std::optional<Entry> Want(const Hash& hash) {
+    return Update(hash, [&](Entry& entry) { entry.wanted_at = now_; });
+  }
+  // Unless it has moved. Returns whether it did.
+  bool Forget(uint32_t pack, const PackEntry& forgotten);
+  // Visits all, a few at a time, and keeps those for which `keep` is true.
+  void Filter(absl::FunctionRef<bool(const Hash&, Entry&)> keep);
+
+  // The clock ticks when a hold is taken. What was wanted since the oldest hold began must be kept.
+  using Hold = std::shared_ptr<const void>;
+  Hold TakeHold();
+  uint32_t OldestHold();
+
+  uint64_t size() const { return size_; }
+  uint64_t memory_bytes() const { return capacity_ * (sizeof(Map::value_type) + 1); }
+
+ private:
+  struct FirstBytes {
+    size_t operator()(const Hash& hash) const {
+      size_t bits;
+      std::memcpy(&bits, hash.data(), sizeof(bits));
+      return absl::Hash<size_t>()(bits);
+    }
+  };
+  using Map = absl::flat_hash_map<Hash, Entry, FirstBytes>;
+  // One table would stop every reader, and need half as much memory again, each time that it grew.
+  struct Shard {
+    Mutex mutex;
+    Map entries;
+  };
+  void Change(Shard& shard, absl::FunctionRef<void(Map&)> change);
+
+  std::array<Shard, 256> shards_;
+  std::atomic<uint64_t> size_{0};
+  std::atomic<uint64_t> capacity_{0};
+
+  std::atomic<uint32_t> now_{1};
+  Mutex holds_mutex_;
+  std::set<uint32_t> holds_ ABSL_GUARDED_BY(holds_mutex_);
+};
+
+}  // namespace coppice

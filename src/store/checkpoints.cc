@@ -1,0 +1,123 @@
+#include "store/checkpoints.h"
+
+#include <algorithm>
+
+#include "page_files/page_files.h"
+#include "pages/pager.h"
+
+namespace coppice {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr char kBytesName[] = "bytes";
+
+// A pool that trees pass through on their way to or from a store.
+struct Passage {
+  explicit Passage(BlobStore& store) : pager(pool, store) {}
+
+  BetweenBatches Evicting() {
+    return [this](const PageTree&) {
+      pager.Evict(UINT64_MAX);
+      return absl::OkStatus();
+    };
+  }
+  BetweenBatches Spilling() {
+    return [this](const PageTree& tree) {
+      RETURN_IF_ERROR(pager.Save({{"so far", tree}}).status());
+      return Evicting()(tree);
+    };
+  }
+
+  Pool pool;
+  Pager pager;
+};
+
+// Copies the graph depth first, so that it holds little, and a blob follows those that it names.
+class Copier {
+ public:
+  Copier(BlobStore& from, BlobStore& to) : from_(from), to_(to) {}
+
+  absl::Status Copy(std::span<const Hash> hashes) {
+    ASSIGN_OR_RETURN(const std::vector<bool> has, to_.Has(hashes));
+    std::vector<Hash> lacking;
+    for (size_t i = 0; i < std::min(hashes.size(), has.size()); ++i) {
+      if (!has[i]) lacking.push_back(hashes[i]);
+    }
+    ASSIGN_OR_RETURN(std::vector<std::string> blobs, from_.Get(lacking));
+    blobs.resize(lacking.size());
+    for (size_t i = 0; i < lacking.size(); ++i) {
+      if (HashOfBlob(blobs[i]) != lacking[i]) {
+        return absl::DataLossError(fmt::format("blob {} is missing or damaged", ToHex(lacking[i])));
+      }
+      ASSIGN_OR_RETURN(const std::vector<Hash> references, ReferencesOf(blobs[i]));
+      if (!references.empty()) RETURN_IF_ERROR(Copy(references));
+      queued_.push_back(std::move(blobs[i]));
+      if (queued_.size() == BlobStore::kMaxBlobsPerCall) RETURN_IF_ERROR(Flush());
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status Flush() { return to_.Put(std::exchange(queued_, {})); }
+
+ private:
+  BlobStore& from_;
+  BlobStore& to_;
+  std::vector<std::string> queued_;
+};
+
+}  // namespace
+
+absl::StatusOr<Hash> ImportFiles(BlobStore& store,
+                                 const std::map<std::string, fs::path>& paths) try {
+  Passage passage(store);
+  StateFiles files;
+  for (const auto& [name, path] : paths) {
+    ASSIGN_OR_RETURN(files[name], ReadStateFile(passage.pool, path, passage.Spilling()));
+  }
+  return passage.pager.Save(files);
+} catch (const PageUnavailable& unavailable) {
+  return unavailable.status();
+}
+
+absl::StatusOr<Hash> ImportFolder(BlobStore& store, const fs::path& folder) try {
+  Passage passage(store);
+  ASSIGN_OR_RETURN(const StateFiles files,
+                   ReadStateFiles(passage.pool, folder, passage.Spilling()));
+  return passage.pager.Save(files);
+} catch (const PageUnavailable& unavailable) {
+  return unavailable.status();
+}
+
+absl::Status ExportFolder(BlobStore& store, const Hash& checkpoint, const fs::path& folder) try {
+  Passage passage(store);
+  ASSIGN_OR_RETURN(const StateFiles files, passage.pager.Open(checkpoint));
+  return WriteStateFiles(files, folder, passage.Evicting());
+} catch (const PageUnavailable& unavailable) {
+  return unavailable.status();
+}
+
+absl::StatusOr<Hash> PutBytes(BlobStore& store, std::string bytes) {
+  StateFiles files;
+  files.emplace(kBytesName, std::move(bytes));
+  return Passage(store).pager.Save(files);
+}
+
+absl::StatusOr<std::string> GetBytes(BlobStore& store, const Hash& checkpoint) try {
+  Passage passage(store);
+  ASSIGN_OR_RETURN(const StateFiles files, passage.pager.Open(checkpoint));
+  if (!files.contains(kBytesName)) {
+    return absl::InvalidArgumentError(fmt::format("{} is not a byte string", ToHex(checkpoint)));
+  }
+  return BytesOf(files.at(kBytesName));
+} catch (const PageUnavailable& unavailable) {
+  return unavailable.status();
+}
+
+absl::Status CopyCheckpoint(BlobStore& from, BlobStore& to, const Hash& checkpoint) {
+  Copier copier(from, to);
+  RETURN_IF_ERROR(copier.Copy({&checkpoint, 1}));
+  return copier.Flush();
+}
+
+}  // namespace coppice

@@ -1,0 +1,93 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <map>
+#include <memory>
+#include <shared_mutex>
+
+#include "pages/blob_store.h"
+#include "store/catalog.h"
+
+namespace coppice {
+
+// A host's checkpoints and spilled pages: compressed blobs in a folder of immutable packs. Whatever
+// is read is checked against its hash; what fails is forgotten, so that the next save replaces it.
+//
+// Thread-safe, and every call blocks. One process at a time may write to a folder.
+class Store final : public BlobStore {
+ public:
+  // Makes the folder if need be. Damage does not make it fail.
+  static absl::StatusOr<std::unique_ptr<Store>> Open(const std::filesystem::path& folder);
+
+  absl::StatusOr<std::vector<std::string>> Get(std::span<const Hash> hashes) override;
+  absl::StatusOr<std::vector<bool>> Has(std::span<const Hash> hashes) override;
+  absl::Status Put(std::span<const std::string> blobs) override;
+
+  // OK if a checkpoint is whole as far as is known, which reads no page. Otherwise DATA_LOSS.
+  absl::Status Find(const Hash& checkpoint);
+  // Reads and checks every blob, and returns how many were damaged or lost. Find is then exact, and
+  // the next Collect rewrites the packs that they were in.
+  absl::StatusOr<uint64_t> Scrub();
+
+  // No blob that is put, asked about or read while a hold exists is collected before it ends. Take
+  // one before making a checkpoint, and keep it until `find_roots` would list that.
+  using Hold = Catalog::Hold;
+  Hold TakeHold() { return catalog_.TakeHold(); }
+
+  // Deletes all that is not reachable from a root or kept by a hold. `find_roots` lists the
+  // checkpoints, and must also have each pool that pages from this store run Pager::KeepStored.
+  absl::Status Collect(const std::function<absl::StatusOr<std::vector<Hash>>()>& find_roots);
+
+  struct Usage {
+    uint64_t blobs;
+    uint64_t packs;
+    uint64_t disk_bytes;
+    uint64_t memory_bytes;
+    uint64_t damaged_blobs;  // Found since it was opened.
+  };
+  Usage usage() const;
+
+ private:
+  class Collector;
+  class Cursor;
+
+  struct Pack {
+    uint64_t size_bytes;
+    bool damaged;
+  };
+
+  explicit Store(std::filesystem::path folder) : folder_(std::move(folder)) {}
+  absl::Status LoadPack(uint32_t pack);
+  std::filesystem::path PathOf(uint32_t pack) const;
+  std::map<uint32_t, Pack> ListPacks() const;
+
+  // Empty if it is missing or damaged.
+  absl::StatusOr<std::string> Read(const Hash& hash, Cursor& cursor);
+  // What a blob names, or nothing if it cannot be read.
+  absl::StatusOr<std::optional<std::vector<Hash>>> ReadReferences(const Hash& hash);
+  absl::StatusOr<bool> IsWhole(const Hash& hash, int depth);
+
+  absl::Status CheckRoom(uint64_t bytes) const;
+  absl::Status AddPack(const PackBuilder& builder, bool wanted);
+
+  // Visits the pack's blobs that are in use and sound, and forgets those that are not sound.
+  absl::Status CheckPack(uint32_t pack,
+                         absl::FunctionRef<void(const PackEntry&, std::string_view frame)> visit);
+  std::vector<PackEntry> EntriesInCatalog(uint32_t pack);
+  void NoteDamage(uint32_t pack, uint64_t blobs);
+
+  const std::filesystem::path folder_;
+  Catalog catalog_;
+  std::atomic<uint32_t> last_pack_{0};
+  std::atomic<uint32_t> losses_{1};
+  std::atomic<uint64_t> damaged_blobs_{0};
+
+  Mutex collecting_;
+  // Shared by whatever tells a caller that a blob is here, and exclusive while garbage is swept.
+  std::shared_mutex sweeping_;
+  mutable Mutex packs_mutex_;
+  std::map<uint32_t, Pack> packs_ ABSL_GUARDED_BY(packs_mutex_);
+};
+
+}  // namespace coppice
