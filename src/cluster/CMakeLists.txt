@@ -14,11 +14,16 @@ foreach(name messages saved)
   target_link_libraries(cluster_${name} PUBLIC protobuf::libprotobuf)
 endforeach()
 
-if(NOT TARGET machine)
-  return()
-endif()
-
 coppice_library(cluster
   SOURCES agent_channel.cc byte_queue.cc cluster.cc console_log.cc cut.cc cut_files.cc member.cc
           planted_bugs.cc request.cc shape.cc switch.cc
   DEPS base cluster_messages cluster_saved machine pages protocol)
+
+coppice_bare_metal(restless_guest testing/restless_guest.cc)
+coppice_bare_metal(token_guest testing/token_guest.cc)
+add_library(cluster_testing STATIC testing/clusters.cc)
+target_link_libraries(cluster_testing PUBLIC cluster machine_testing)
+
+coppice_test(cluster_test SOURCES agent_channel_test.cc cluster_test.cc switch_test.cc
+             DEPS cluster_testing restless_guest SANITIZED)
+coppice_test(exactly_once_test SOURCES exactly_once_test.cc DEPS cluster_testing token_guest SLOW)

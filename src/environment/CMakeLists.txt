@@ -1,9 +1,5 @@
 find_package(tomlplusplus REQUIRED)
 
-if(NOT TARGET cluster)
-  return()
-endif()
-
 coppice_library(environment
   SOURCES environment.cc set_up.cc table.cc
   DEPS base cluster pages tomlplusplus::tomlplusplus)

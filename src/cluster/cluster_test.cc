@@ -1,0 +1,217 @@
+#include "cluster/cluster.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "base/test_seed.h"
+#include "cluster/testing/clusters.h"
+
+namespace coppice {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+
+std::string Serialized(const std::vector<Output>& outputs) {
+  std::string text;
+  for (const Output& output : outputs) text += output.ShortDebugString() + "\n";
+  return text;
+}
+
+// One history of restless guests, made the plain way. Each test makes it again in another.
+class SameFuture : public testing::Test {
+ protected:
+  static constexpr GuestTime kEnd = GuestTime(300ms);
+
+  SameFuture() {
+    Cluster cluster(start_);
+    while (cluster.now() < kEnd - 20ms) {
+      cluster.RunUntil(cluster.now() + (random_() % 50) * cluster.window());
+      Input& input = log_.emplace_back(RandomInput());
+      input.set_sequence(log_.size() - 1);
+      input.set_instant_ns(ToNs(cluster.now()));
+      EXPECT_TRUE(cluster.Apply(input).ok());
+    }
+    cluster.RunUntil(kEnd);
+    outputs_ = Serialized(cluster.TakeOutputs());
+    fingerprint_ = cluster.Fingerprint();
+    digest_ = DigestOf(cluster);
+  }
+
+  Input RandomInput() {
+    Input input = ShellInput(static_cast<int>(random_() % 5), "true", 1ms * (random_() % 30));
+    input.mutable_start()->mutable_input()->resize(random_() % 100'000, 'x');
+    if (random_() % 10 == 0) input.mutable_reseed()->set_seed(random_());
+    if (random_() % 10 == 0) input.mutable_cancel()->set_command(1 + random_() % 5);
+    if (random_() % 20 == 0) input.mutable_reset();
+    return input;
+  }
+
+  Cluster Scheduled() {
+    Cluster cluster(start_);
+    for (const Input& input : log_) EXPECT_TRUE(cluster.Schedule(input).ok());
+    return cluster;
+  }
+
+  void ExpectSame(Cluster& cluster, const std::string& earlier_outputs = "") {
+    EXPECT_EQ(earlier_outputs + Serialized(cluster.TakeOutputs()), outputs_);
+    EXPECT_EQ(cluster.Fingerprint(), fingerprint_);
+    EXPECT_EQ(DigestOf(cluster), digest_);
+  }
+
+  // Replaces the cluster at every grid instant, which also undoes all skipping of idle members.
+  void ExpectSameWhenRestarted(const std::function<Cut(Cut)>& carry) {
+    Cluster cluster(start_);
+    std::string outputs;
+    for (auto input = log_.begin(); cluster.now() < kEnd;) {
+      for (; input != log_.end() && input->instant_ns() == ToNs(cluster.now()); ++input) {
+        ASSERT_TRUE(cluster.Apply(*input).ok());
+      }
+      outputs += Serialized(cluster.TakeOutputs());
+      cluster = Cluster(carry(cluster.TakeCut().value()));
+      cluster.RunUntil(cluster.now() + cluster.window());
+    }
+    ExpectSame(cluster, outputs);
+  }
+
+  Pool pool_;
+  std::mt19937_64 random_{TestSeed()};
+  const Cut start_ = PowerOnBareCluster(pool_, "restless_guest", 5, random_());
+  std::vector<Input> log_;
+  std::string outputs_;
+  uint64_t fingerprint_ = 0;
+  Hash digest_ = {};
+};
+
+TEST_F(SameFuture, OnManyThreads) {
+  Cluster cluster = Scheduled();
+  RunOnThreads(cluster, kEnd, [] { return true; });
+  ExpectSame(cluster);
+}
+
+TEST_F(SameFuture, WhenCutAndBrokenOffAllTheTime) {
+  Cluster cluster = Scheduled();
+  int breaks = 0;
+  while (cluster.now() < kEnd) {
+    const Cut shares_every_page = cluster.TakeCut().value();
+    const std::span<const int> busy = cluster.BeginWindow(kEnd);
+    std::vector<int> unfinished(busy.rbegin(), busy.rend());
+    while (!unfinished.empty()) {
+      std::erase_if(unfinished, [&](int member) { return cluster.RunMember(member, 1); });
+      breaks += static_cast<int>(unfinished.size());
+    }
+    cluster.EndWindow();
+  }
+  EXPECT_GT(breaks, 100);
+  ExpectSame(cluster);
+}
+
+TEST_F(SameFuture, InAChainOfForks) {
+  ExpectSameWhenRestarted([](Cut cut) { return cut; });
+}
+
+TEST_F(SameFuture, ThroughStateFiles) {
+  ExpectSameWhenRestarted(
+      [](const Cut& cut) { return CutFromStateFiles(ToStateFiles(cut)).value(); });
+}
+
+TEST_F(SameFuture, InAReplay) {
+  EXPECT_EQ(Digest(ToStateFiles(Replay(start_, log_, kEnd, fingerprint_).value())), digest_);
+}
+
+TEST_F(SameFuture, ButNotIfTheLogIsWrong) {
+  Input& extra = *log_.emplace(log_.begin());
+  extra.mutable_reseed()->set_seed(1);
+  EXPECT_THAT(Replay(start_, log_, kEnd, fingerprint_).status().ToString(), HasSubstr("diverged"));
+  log_.front().set_instant_ns(1);
+  EXPECT_THAT(Replay(start_, log_, kEnd, fingerprint_).status().ToString(), HasSubstr("grid"));
+}
+
+TEST_F(SameFuture, DamagedFilesAreRefusedOrHarmless) {
+  Cluster cluster = Scheduled();
+  cluster.RunUntil(GuestTime(100ms));
+  const StateFiles files = ToStateFiles(cluster.TakeCut().value());
+  for (const char* name : {"cluster.state", "m1/network", "m2/agent"}) {
+    StateFiles damaged = files;
+    damaged.erase(name);
+    EXPECT_THAT(CutFromStateFiles(damaged).status().ToString(), HasSubstr(name));
+    for (int i = 0; i < 200; ++i) {
+      std::string bytes = BytesOf(files.at(name)) + "\x08";
+      bytes[random_() % std::min<size_t>(bytes.size(), 200)] = static_cast<char>(random_());
+      bytes.pop_back();
+      damaged.insert_or_assign(name, bytes);
+      if (const auto cut = CutFromStateFiles(damaged); cut.ok()) {
+        Cluster(*cut).RunUntil(cut->instant + 1ms);
+      }
+    }
+  }
+}
+
+TEST(Cluster, MembersHaveDifferentSeedsAndAReseedChangesThem) {
+  Pool pool;
+  const Cut cut = PowerOnBareCluster(pool, "restless_guest", 2, 1);
+  Cluster plain(cut), reseeded(cut);
+  Input input;
+  input.mutable_reseed()->set_seed(7);
+  ASSERT_TRUE(reseeded.Apply(input).ok());
+  plain.RunUntil(GuestTime(20ms));
+  reseeded.RunUntil(GuestTime(20ms));
+  EXPECT_NE(plain.machine(0).instructions_retired(), plain.machine(1).instructions_retired());
+  EXPECT_NE(plain.machine(1).fingerprint(), reseeded.machine(1).fingerprint());
+}
+
+TEST(Cluster, SkipsIdleTimeInOneWindow) {
+  Pool pool;
+  Cluster cluster(PowerOnBareCluster(pool, "restless_guest", kMaxMembers, 1, "then=sleep"));
+  cluster.RunUntil(GuestTime(1ms));
+  EXPECT_EQ(cluster.next_activity(), GuestTime::max());
+  EXPECT_TRUE(cluster.BeginWindow(GuestTime(1h + 1ns)).empty());
+  cluster.EndWindow();
+  EXPECT_EQ(cluster.TakeCut()->members.back().machine.now(), GuestTime(1h));
+}
+
+TEST(Cluster, StopsAtTheInstantWhenTheLastAwaitedCommandEnds) {
+  Pool pool;
+  Cluster cluster(PowerOnBareCluster(pool, "restless_guest", 2, 1));
+  Input background = ShellInput(0, "never answered");
+  background.mutable_start()->set_background(true);
+  for (const Input& input : {background, ShellInput(0, "a", 3ms), ShellInput(1, "b", 7100us)}) {
+    ASSERT_TRUE(cluster.Apply(input).ok());
+  }
+  cluster.RunWhileAwaited();
+  EXPECT_EQ(cluster.now(), GuestTime(7200us));
+  const Output last = cluster.TakeOutputs().back();
+  EXPECT_EQ(last.ended().reason(), Output::Ended::TIMED_OUT);
+  EXPECT_EQ(last.instant_ns(), ToNs(cluster.now()));
+}
+
+TEST(Cluster, AMachineThatStopsEndsItsCommands) {
+  for (const auto& [then, why] : {std::pair("then=panic", "panicked"), {"then=power-off", "off"}}) {
+    Pool pool;
+    Cluster cluster(PowerOnBareCluster(pool, "restless_guest", 1, 1, then));
+    for (const char* when : {"before", "after"}) {
+      ASSERT_TRUE(cluster.Apply(ShellInput(0, when)).ok());
+      cluster.RunWhileAwaited();
+      const Output::Ended ended = cluster.TakeOutputs().back().ended();
+      EXPECT_EQ(ended.reason(), Output::Ended::MACHINE_STOPPED);
+      EXPECT_THAT(ended.message(), HasSubstr(why));
+    }
+  }
+}
+
+TEST(Cluster, ARefusedInputChangesNothing) {
+  Pool pool;
+  Cluster cluster(PowerOnBareCluster(pool, "restless_guest", 2, 1));
+  const Hash before = DigestOf(cluster);
+  for (const Input& input :
+       {Input(), ShellInput(2, "true"), ShellInput(0, std::string(1_MiB, 'x'))}) {
+    EXPECT_EQ(cluster.Apply(input).code(), absl::StatusCode::kInvalidArgument);
+  }
+  EXPECT_FALSE(cluster.has_outputs());
+  EXPECT_EQ(DigestOf(cluster), before);
+}
+
+}  // namespace
+}  // namespace coppice

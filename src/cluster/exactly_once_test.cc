@@ -1,0 +1,127 @@
+// No cut loses a frame, repeats one or delivers one early, as judged by the guests themselves.
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <atomic>
+#include <random>
+#include <thread>
+
+#include "base/fault_point.h"
+#include "base/test_seed.h"
+#include "cluster/testing/clusters.h"
+#include "cluster/testing/token_guest.h"
+
+namespace coppice {
+namespace {
+
+using testing::HasSubstr;
+using namespace token_guest;
+
+struct Tally {
+  std::atomic<int> cuts = 0;
+  std::atomic<int> cuts_with_frames = 0;
+  std::atomic<int64_t> frames = 0;
+};
+
+// Runs the cluster through the first audit that covers all it has sent. Empty if the guests agree.
+std::string Complaints(Cluster& cluster) {
+  const uint64_t audit = ToNs(cluster.now()) / kAuditPeriodNs + 1;
+  cluster.RunUntil(GuestTimeFromNs((audit + 1) * kAuditPeriodNs));
+  for (int i = 0; i < cluster.size(); ++i) {
+    if (cluster.machine(i).power() != Power::kOn)
+      return "stopped: " + std::string(cluster.console(i));
+  }
+  const absl::StatusOr<Cut> cut = cluster.TakeCut();
+  if (!cut.ok()) return cut.status().ToString();
+  uint64_t last_audit = 0;
+  cut->members[audit % cluster.size()].machine.memory.Read(
+      kLastAuditOffset, std::as_writable_bytes(std::span(&last_audit, 1)));
+  return last_audit == audit ? "" : "the audit did not happen";
+}
+
+// After each cut one side, parent or child, runs through an audit and is dropped. The other goes on
+// to the next cut, and meets its audits on the way.
+std::string CutRepeatedly(uint64_t seed, int members, int cuts, const std::string& arguments,
+                          Tally& tally) {
+  Pool pool;
+  std::mt19937_64 random(seed);
+  Cluster cluster(PowerOnBareCluster(pool, "token_guest", members, seed, arguments));
+  for (int i = 0; i < cuts; ++i) {
+    cluster.RunUntil(cluster.now() + cluster.window() * (random() % 4));
+    const absl::StatusOr<Cut> cut = cluster.TakeCut();
+    if (!cut.ok()) return cut.status().ToString();
+    size_t frames = 0;
+    for (const Cut::Member& member : cut->members) frames += member.port.in_flight.size();
+    ++tally.cuts;
+    tally.cuts_with_frames += frames > 0;
+    tally.frames += static_cast<int64_t>(frames);
+
+    Cluster other(*cut);
+    if (random() % 2 == 0) std::swap(cluster, other);
+    if (std::string complaints = Complaints(other); !complaints.empty()) return complaints;
+  }
+  return Complaints(cluster);
+}
+
+TEST(ExactlyOnce, AMillionCuts) {
+  constexpr int kChains = 200;
+  constexpr int kCutsEach = 5000;
+  const uint64_t seed = TestSeed();
+  Tally tally;
+  std::atomic<int> next_chain = 0;
+  std::vector<std::jthread> threads(std::clamp(std::thread::hardware_concurrency() / 2, 1U, 12U));
+  for (std::jthread& thread : threads) {
+    thread = std::jthread([&] {
+      for (int chain; (chain = next_chain++) < kChains;) {
+        const int members = chain % 20 == 0 ? kMaxMembers : 2 + chain % 4;
+        EXPECT_EQ(CutRepeatedly(seed + chain, members, kCutsEach, "", tally), "") << chain;
+      }
+    });
+  }
+  threads.clear();
+
+  fmt::print("{} cuts; {} had frames in flight, {} frames in all\n", tally.cuts.load(),
+             tally.cuts_with_frames.load(), tally.frames.load());
+  EXPECT_EQ(tally.cuts, 1'000'000);
+  EXPECT_GT(tally.cuts_with_frames, tally.cuts / 2);
+}
+
+class PlantedInTheCut : public testing::TestWithParam<const char*> {
+ protected:
+  static std::string Outcome(const std::string& arguments) {
+    const PlantedBug bug(GetParam());
+    Tally tally;
+    return CutRepeatedly(TestSeed(), 5, 200, arguments, tally);
+  }
+};
+
+TEST_P(PlantedInTheCut, IsCaughtByTheNumbers) {
+  EXPECT_THAT(Outcome("skip=audits"), HasSubstr("packet.number"));
+}
+
+TEST_P(PlantedInTheCut, IsCaughtByTheAudits) {
+  EXPECT_THAT(Outcome("skip=numbers"), HasSubstr("reported_"));
+}
+
+TEST_P(PlantedInTheCut, IsCaughtByTheCountersOrClocks) {
+  Pool pool;
+  Cluster cluster(PowerOnBareCluster(pool, "token_guest", 16, 1));
+  cluster.RunUntil(GuestTimeFromNs(10 * kLatencyNs));
+  ASSERT_TRUE(CheckConsistent(cluster.TakeCut().value()).ok());
+  const PlantedBug bug(GetParam());
+  EXPECT_THAT(CheckConsistent(cluster.TakeCut().value()).ToString(), HasSubstr("not consistent"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Bug, PlantedInTheCut,
+                         testing::Values("drop-frame-at-cut", "double-frame-at-cut",
+                                         "late-member"));
+
+TEST(ExactlyOnce, AStaleWritableTlbEntryIsCaught) {
+  const PlantedBug bug("stale-writable-tlb");
+  Tally tally;
+  EXPECT_NE(CutRepeatedly(TestSeed(), 5, 200, "", tally), "");
+}
+
+}  // namespace
+}  // namespace coppice
