@@ -1,9 +1,6 @@
 #include "machine/testing/bare_metal.h"
 
-#include <fstream>
-#include <iterator>
-
-#include "base/invariant.h"
+#include "base/file.h"
 
 namespace coppice {
 
@@ -12,10 +9,8 @@ std::string BareMetalPath(std::string_view file) {
 }
 
 Image BareMetalImage(Pool& pool, std::string_view name) {
-  std::ifstream file(BareMetalPath(name) + ".bin", std::ios::binary);
-  INVARIANT(file.is_open());
-  const std::string kernel(std::istreambuf_iterator<char>(file), {});
-  return {.kernel = TreeOf(pool, kernel), .initramfs = TreeOf(pool, ""), .disk = TreeOf(pool, "")};
+  const std::string kernel = ReadFile(BareMetalPath(name) + ".bin").value();
+  return {.kernel = TreeOfBytes(pool, kernel), .initramfs = TreeOfBytes(pool, ""), .disk = TreeOfBytes(pool, "")};
 }
 
 MachineState PowerOnBareMetal(Pool& pool, std::string_view name, std::string_view arguments) {
@@ -24,12 +19,6 @@ MachineState PowerOnBareMetal(Pool& pool, std::string_view name, std::string_vie
                                 .mac = {2, 0, 0, 0, 0, 1},
                                 .kernel_arguments = std::string(arguments)};
   return PowerOn(BareMetalImage(pool, name), config).value();
-}
-
-PageTree TreeOf(Pool& pool, std::string_view bytes) {
-  PageTree tree(pool, PagesFor(bytes.size()));
-  tree.Write(0, AsBytes(bytes));
-  return tree;
 }
 
 }  // namespace coppice

@@ -20,7 +20,4 @@ Image BareMetalImage(Pool& pool, std::string_view name);
 // `arguments`, such as "case=paging seed=7", with bare::Argument.
 MachineState PowerOnBareMetal(Pool& pool, std::string_view name, std::string_view arguments = "");
 
-// `bytes`, followed by zeros up to the end of a page.
-PageTree TreeOf(Pool& pool, std::string_view bytes);
-
 }  // namespace coppice
