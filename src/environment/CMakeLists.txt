@@ -8,3 +8,5 @@ coppice_library(environment
 file(MAKE_DIRECTORY ${PROJECT_BINARY_DIR}/share/coppice)
 file(CREATE_LINK ${PROJECT_SOURCE_DIR}/environments ${PROJECT_BINARY_DIR}/share/coppice/environments
      SYMBOLIC)
+
+coppice_test(environment_test SOURCES environment_test.cc DEPS environment)
