@@ -10,6 +10,12 @@ constexpr std::string_view kMembers = "coppice.members=";
 constexpr std::string_view kIndex = "coppice.index=";
 constexpr std::string_view kEpoch = "coppice.epoch=";
 
+// Without these, the kernel zeroes, scans and wakes for things that a machine of ours has no use
+// for.
+constexpr std::string_view kTuning =
+    "quiet init_on_alloc=0 transparent_hugepage=madvise swiotlb=noforce nowatchdog audit=0 "
+    "lsm=landlock,yama cryptomgr.notests ";
+
 std::string_view ValueOf(std::string_view key, std::string_view arguments) {
   const size_t at = arguments.find(key);
   if (at == std::string_view::npos) return {};
@@ -26,7 +32,8 @@ bool ParseNumber(std::string_view text, uint64_t& number) {
 std::string MemberAddress(size_t index) { return "172.16.0." + std::to_string(10 + index); }
 
 std::string KernelArguments(const Identity& identity) {
-  std::string arguments(kMembers);
+  std::string arguments(kTuning);
+  arguments += kMembers;
   for (const std::string& member : identity.members) arguments += member + ',';
   arguments.back() = ' ';
   arguments.append(kIndex).append(std::to_string(identity.index)).append(" ");

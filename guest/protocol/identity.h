@@ -27,6 +27,7 @@ struct Identity {
 // The IPv4 address of a member's eth0, in a /24 that neither Docker nor Swarm picks by default.
 std::string MemberAddress(size_t index);
 
+// All that an image needs to boot with.
 std::string KernelArguments(const Identity& identity);
 // Null if the arguments hold no identity.
 std::optional<Identity> ParseKernelArguments(std::string_view arguments);

@@ -22,7 +22,7 @@ struct TerminalSize {
 // the background lives on, and its later output is discarded.
 struct Command {
   std::vector<std::string> arguments;    // The first is looked up in PATH.
-  std::vector<std::string> environment;  // NAME=value, over defaults for PATH, HOME, USER and LANG.
+  std::vector<std::string> environment;  // NAME=value, over defaults for PATH, HOME and USER.
   std::string directory;                 // Root's home if empty.
   uint64_t timeout_ns = 0;               // Guest time until its process group is killed; 0: never.
   bool has_input = false;                // Else its standard input is empty; send no kInputEnd.

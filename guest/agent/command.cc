@@ -1,0 +1,178 @@
+#include "agent/command.h"
+
+#include <fcntl.h>
+#include <sys/ioctl.h>
+#include <sys/wait.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "agent/spawn.h"
+
+namespace coppice::agent {
+namespace {
+
+using protocol::Outcome;
+using protocol::Type;
+
+// More than a terminal can hold. It cannot say how much it does.
+constexpr int kTerminalBufferBytes = 128 << 10;
+// Longer timeouts are as good as none, and would overflow the clock.
+constexpr uint64_t kMaxTimeoutNs = uint64_t{1} << 62;
+
+// Opened when the agent starts, while /dev is sure to be whole.
+const FileDescriptor kNoInput(open("/dev/null", O_RDONLY | O_CLOEXEC));
+
+// Only the agent's end is non-blocking.
+bool OpenPipe(FileDescriptor& reader, FileDescriptor& writer, const FileDescriptor& own_end) {
+  int ends[2];
+  if (pipe2(ends, O_CLOEXEC) != 0) return false;
+  reader = FileDescriptor(ends[0]);
+  writer = FileDescriptor(ends[1]);
+  return fcntl(own_end.get(), F_SETFL, O_NONBLOCK) == 0;
+}
+
+FileDescriptor Duplicate(const FileDescriptor& file) {
+  return FileDescriptor(fcntl(file.get(), F_DUPFD_CLOEXEC, 0));
+}
+
+}  // namespace
+
+Command::Command(Link& link, uint64_t id, const protocol::Command& command, Drain& drain)
+    : Request(link, id), drain_(drain) {
+  FarEnds far;
+  if (!(command.terminal.rows > 0 ? OpenTerminal(command.terminal, far)
+                                  : OpenPipes(command.has_input, far))) {
+    Fail("open the streams of", command.arguments[0]);
+    return;
+  }
+  if (command.timeout_ns > 0 && command.timeout_ns < kMaxTimeoutNs) {
+    deadline_ = Clock::now() + std::chrono::nanoseconds(command.timeout_ns);
+  }
+
+  const int input = far.input.valid() ? far.input.get() : kNoInput.get();
+  const Spawned spawned = Spawn(command, {input, far.output.get(), far.error.get()});
+  pid_ = spawned.pid;
+  if (spawned.bad_directory) {
+    Fail("enter", command.directory);
+  } else if (pid_ < 0) {
+    Fail("run", command.arguments[0]);
+  }
+}
+
+Command::~Command() {
+  if (terminal_.valid()) return;  // Closing it hangs up on what is left, as any terminal does.
+  for (Output& output : outputs_) {
+    if (output.file.valid()) drain_.Adopt(std::move(output.file));
+  }
+}
+
+bool Command::OpenPipes(bool has_input, FarEnds& far) {
+  return (!has_input || OpenPipe(far.input, input_file_, input_file_)) &&
+         OpenPipe(outputs_[0].file, far.output, outputs_[0].file) &&
+         OpenPipe(outputs_[1].file, far.error, outputs_[1].file);
+}
+
+bool Command::OpenTerminal(protocol::TerminalSize size, FarEnds& far) {
+  constexpr int kFlags = O_RDWR | O_NOCTTY | O_CLOEXEC;
+  terminal_ = FileDescriptor(posix_openpt(kFlags | O_NONBLOCK));
+  if (!terminal_.valid() || unlockpt(terminal_.get()) != 0) return false;
+  Resize(size);
+  input_file_ = Duplicate(terminal_);
+  outputs_[0].file = Duplicate(terminal_);
+  far.input = FileDescriptor(ioctl(terminal_.get(), TIOCGPTPEER, kFlags));
+  far.output = Duplicate(far.input);
+  far.error = Duplicate(far.input);
+  return far.error.valid();
+}
+
+void Command::Resize(protocol::TerminalSize size) {
+  const winsize window{.ws_row = size.rows, .ws_col = size.columns};
+  ioctl(terminal_.get(), TIOCSWINSZ, &window);
+}
+
+void Command::Signal(int signal) {
+  // Once it has ended, its number may be another's.
+  if (!result_) kill(-pid_, signal);
+}
+
+void Command::Receive(const protocol::Frame& frame) {
+  if (frame.type == Type::kSignal) {
+    Signal(static_cast<int>(protocol::Decode<protocol::Count>(frame.payload).value_or(0)));
+  } else if (frame.type == Type::kResize) {
+    if (const auto size = protocol::Decode<protocol::TerminalSize>(frame.payload)) Resize(*size);
+  } else if (frame.type == Type::kCancel) {
+    Signal(SIGKILL);
+  }
+  Request::Receive(frame);
+}
+
+void Command::ChildExited(pid_t pid, int status) {
+  if (pid != pid_ || result_) return;
+  if (WIFEXITED(status)) {
+    End({Outcome::kCompleted, static_cast<uint32_t>(WEXITSTATUS(status))});
+  } else {
+    End({Outcome::kSignalled, static_cast<uint32_t>(WTERMSIG(status))});
+  }
+}
+
+// Background processes may keep its streams open, and write to them for ever. So the command's
+// output is what they hold at this moment.
+void Command::End(protocol::Result result) {
+  result_ = std::move(result);
+  for (Output& output : outputs_) {
+    if (!output.file.valid()) continue;
+    int held_bytes = kTerminalBufferBytes;
+    if (!terminal_.valid()) ioctl(output.file.get(), FIONREAD, &held_bytes);
+    output.owed_bytes = held_bytes;
+  }
+}
+
+void Command::Watch(Poller& poller) const {
+  if (has_input()) poller.Watch(input_file_, POLLOUT);
+  if (deadline_ && !result_) poller.WakeAt(*deadline_);
+  if (!can_send()) return;
+  if (result_) poller.WakeAt(Clock::now());
+  for (const Output& output : outputs_) poller.Watch(output.file, POLLIN);
+}
+
+void Command::Advance(const Poller& poller) {
+  if (deadline_ && !result_ && Clock::now() >= *deadline_) {
+    // It does not wait for the death, which a process stuck in the kernel can put off for ever.
+    Signal(SIGKILL);
+    End({Outcome::kTimedOut});
+  }
+  AdvanceInput();
+  for (Output& output : outputs_) AdvanceOutput(output, poller.Events(output.file));
+
+  const auto sent = [](const Output& out) { return !out.file.valid() || out.owed_bytes <= 0; };
+  if (result_ && std::ranges::all_of(outputs_, sent)) Finish(*result_);
+}
+
+void Command::AdvanceInput() {
+  if (input_file_.valid() && (result_ || !WriteInputTo(input_file_))) input_file_ = {};
+  if (!input_file_.valid()) {
+    DiscardInput();
+  } else if (input_complete()) {
+    constexpr char kEndOfFile = 4;
+    if (terminal_.valid() && write(input_file_.get(), &kEndOfFile, 1) != 1) return;
+    input_file_ = {};
+  }
+}
+
+void Command::AdvanceOutput(Output& output, short events) {
+  bool readable = events != 0;
+  while (output.file.valid() && can_send() && (readable || output.owed_bytes > 0)) {
+    readable = false;
+    const ssize_t size = SendFrom(output.file, output.type);
+    if (size > 0) {
+      output.owed_bytes -= size;
+    } else if (size < 0 && errno == EAGAIN) {
+      output.owed_bytes = 0;
+    } else {
+      output.file = {};
+    }
+  }
+}
+
+}  // namespace coppice::agent

@@ -1,0 +1,78 @@
+#include "agent/connection.h"
+
+#include <net/if.h>
+#include <netinet/tcp.h>
+#include <sys/ioctl.h>
+
+#include <bit>
+#include <cstring>
+
+namespace coppice::agent {
+
+Connection::Connection(Link& link, uint64_t id, uint16_t port) : Request(link, id), port_(port) {
+  Connect({htonl(INADDR_LOOPBACK)});
+}
+
+void Connection::Connect(in_addr address) {
+  socket_ = FileDescriptor(socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!socket_.valid()) return Fail("connect to");
+  const int on = 1;
+  setsockopt(socket_.get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof(on));
+  const sockaddr_in peer{.sin_family = AF_INET, .sin_port = htons(port_), .sin_addr = address};
+  if (connect(socket_.get(), reinterpret_cast<const sockaddr*>(&peer), sizeof(peer)) != 0 &&
+      errno != EINPROGRESS) {
+    NotConnected();
+  }
+}
+
+void Connection::CheckConnected() {
+  int error = 0;
+  socklen_t size = sizeof(error);
+  getsockopt(socket_.get(), SOL_SOCKET, SO_ERROR, &error, &size);
+  errno = error;
+  if (error != 0) return NotConnected();
+  sockaddr_in peer{};
+  size = sizeof(peer);
+  connected_ = getpeername(socket_.get(), reinterpret_cast<sockaddr*>(&peer), &size) == 0;
+}
+
+void Connection::NotConnected() {
+  const int error = errno;
+  ifreq eth0{};
+  strcpy(eth0.ifr_name, "eth0");
+  if (!std::exchange(tried_eth0_, true) && ioctl(socket_.get(), SIOCGIFADDR, &eth0) == 0) {
+    return Connect(std::bit_cast<sockaddr_in>(eth0.ifr_addr).sin_addr);
+  }
+  errno = error;
+  Fail("connect to");
+}
+
+void Connection::Watch(Poller& poller) const {
+  if (!connected_ || has_input()) poller.Watch(socket_, POLLOUT);
+  if (connected_ && reading_ && can_send()) poller.Watch(socket_, POLLIN);
+}
+
+void Connection::Advance(const Poller& poller) {
+  const bool ready = poller.Events(socket_) != 0;
+  if (!connected_ && ready) CheckConnected();
+  if (!connected_) return;
+
+  // A server that stops reading may still have an answer waiting for us.
+  if (writing_ && (!WriteInputTo(socket_) || input_complete())) {
+    shutdown(socket_.get(), SHUT_WR);
+    writing_ = false;
+  }
+  if (!writing_) DiscardInput();
+
+  if (reading_ && ready && can_send()) {
+    const ssize_t size = SendFrom(socket_, protocol::Type::kOutput);
+    if (size < 0 && errno != EAGAIN) return Fail("read from");
+    if (size == 0) {
+      SendEnd();
+      reading_ = false;
+    }
+  }
+  if (!reading_ && !writing_) Finish({});
+}
+
+}  // namespace coppice::agent

@@ -1,0 +1,86 @@
+#include "agent/files.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+namespace coppice::agent {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr int kFlags = O_NONBLOCK | O_NOCTTY | O_CLOEXEC;
+
+}  // namespace
+
+FileRead::FileRead(Link& link, uint64_t id, std::string path)
+    : Request(link, id), path_(std::move(path)), file_(open(path_.c_str(), O_RDONLY | kFlags)) {
+  if (!file_.valid()) Fail("read", path_);
+}
+
+void FileRead::Watch(Poller& poller) const {
+  if (can_send()) poller.Watch(file_, POLLIN);
+}
+
+void FileRead::Advance(const Poller&) {
+  if (!can_send()) return;
+  const ssize_t size = SendFrom(file_, protocol::Type::kOutput);
+  if (size == 0) {
+    struct stat status {};
+    fstat(file_.get(), &status);
+    Finish({.code = status.st_mode & ALLPERMS});
+  } else if (size < 0 && errno != EAGAIN) {
+    Fail("read", path_);
+  }
+}
+
+FileWrite::FileWrite(Link& link, uint64_t id, const protocol::FileTarget& target)
+    : Request(link, id), mode_(target.mode) {
+  std::error_code error;
+  path_ = fs::weakly_canonical(fs::path(".") / target.path, error);
+  if (!error) fs::create_directories(path_.parent_path(), error);
+  errno = error.value();
+
+  struct stat old {};
+  const bool exists = !error && stat(path_.c_str(), &old) == 0;
+  if (!error && (!exists || S_ISREG(old.st_mode))) {
+    file_ = FileDescriptor(open(path_.parent_path().c_str(), O_TMPFILE | O_WRONLY | kFlags, 0600));
+    in_place_ = !file_.valid() && errno == EOPNOTSUPP;
+  } else {
+    in_place_ = exists;
+  }
+  if (in_place_) {
+    file_ = FileDescriptor(open(path_.c_str(), O_WRONLY | O_CREAT | O_TRUNC | kFlags, mode_));
+  }
+  if (!file_.valid() || (!in_place_ && fchown(file_.get(), old.st_uid, old.st_gid) != 0)) {
+    Fail("write", target.path);
+  }
+}
+
+void FileWrite::Watch(Poller& poller) const {
+  if (has_input()) poller.Watch(file_, POLLOUT);
+}
+
+void FileWrite::Advance(const Poller&) {
+  if (!WriteInputTo(file_) || (input_complete() && !in_place_ && !Publish())) {
+    Fail("write", path_.native());
+  } else if (input_complete()) {
+    Finish({});
+  }
+}
+
+// A link cannot replace a file, and a rename needs a name to start from.
+bool FileWrite::Publish() const {
+  const fs::path staged = path_.parent_path() / ".coppice-write";
+  unlink(staged.c_str());
+  if (fchmod(file_.get(), mode_) != 0 ||
+      linkat(file_.get(), "", AT_FDCWD, staged.c_str(), AT_EMPTY_PATH) != 0) {
+    return false;
+  }
+  if (rename(staged.c_str(), path_.c_str()) == 0) return true;
+  const int error = errno;
+  unlink(staged.c_str());
+  errno = error;
+  return false;
+}
+
+}  // namespace coppice::agent

@@ -1,0 +1,74 @@
+#include "init/identity.h"
+
+#include <arpa/inet.h>
+#include <endian.h>
+#include <net/if.h>
+#include <sys/ioctl.h>
+#include <unistd.h>
+
+#include <cstring>
+#include <ctime>
+
+#include "init/system.h"
+
+namespace coppice::init {
+namespace {
+
+uint64_t TimeRegister() {
+  uint64_t ticks = 0;
+  asm volatile("rdtime %0" : "=r"(ticks));
+  return ticks;
+}
+
+void SetInterface(const char* name, unsigned long request, ifreq value) {
+  strcpy(value.ifr_name, name);
+  Expect(ioctl(FileDescriptor(socket(AF_INET, SOCK_DGRAM, 0)).get(), request, &value), name);
+}
+
+ifreq Address(const std::string& text) {
+  const sockaddr_in address{.sin_family = AF_INET, .sin_addr = {inet_addr(text.c_str())}};
+  ifreq value{};
+  memcpy(&value.ifr_addr, &address, sizeof(address));
+  return value;
+}
+
+}  // namespace
+
+void SetClock(const protocol::Identity& identity) {
+  uint32_t big_endian = 0;
+  ReadFile("/sys/firmware/devicetree/base/cpus/timebase-frequency")
+      .copy(reinterpret_cast<char*>(&big_endian), sizeof(big_endian));
+  const uint64_t hertz = be32toh(big_endian);
+
+  // The error is at most the time that the call took, so try again if something interrupted it.
+  for (int attempt = 0; attempt < 100; ++attempt) {
+    const uint64_t ticks = TimeRegister();
+    const timespec now{.tv_sec = static_cast<time_t>(identity.epoch_seconds + ticks / hertz),
+                       .tv_nsec = static_cast<long>(ticks % hertz * 1'000'000'000 / hertz)};
+    Require(clock_settime(CLOCK_REALTIME, &now), "setting the clock");
+    if (TimeRegister() - ticks < hertz / 50'000) return;
+  }
+}
+
+void SetAddress(const protocol::Identity& identity) {
+  // There is no router, and the kernel would go on asking for one for ever.
+  WriteFile("/proc/sys/net/ipv6/conf/eth0/router_solicitations", "0");
+  ifreq up{};
+  up.ifr_flags = IFF_UP | IFF_MULTICAST;
+  SetInterface("lo", SIOCSIFFLAGS, up);
+  SetInterface("eth0", SIOCSIFADDR, Address(protocol::MemberAddress(identity.index)));
+  SetInterface("eth0", SIOCSIFNETMASK, Address("255.255.255.0"));
+  SetInterface("eth0", SIOCSIFFLAGS, up);
+}
+
+void SetNames(const protocol::Identity& identity) {
+  if (access("/etc/hostname", F_OK) == 0) return;
+  std::string hosts = "127.0.0.1\tlocalhost\n::1\tlocalhost ip6-localhost ip6-loopback\n";
+  for (size_t i = 0; i < identity.members.size(); ++i) {
+    hosts += protocol::MemberAddress(i) + '\t' + identity.members[i] + '\n';
+  }
+  WriteFile("/etc/hosts", hosts);
+  WriteFile("/etc/hostname", identity.members[identity.index] + '\n');
+}
+
+}  // namespace coppice::init
