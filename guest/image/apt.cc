@@ -1,0 +1,112 @@
+#include "image/apt.h"
+
+#include <absl/strings/str_split.h>
+
+#include <cstdlib>
+#include <regex>
+
+#include "base/file.h"
+#include "base/run_program.h"
+
+namespace coppice::image {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr char kKeyring[] = "/usr/share/keyrings/debian-archive-keyring.gpg";
+constexpr char kKernelPackage[] = "linux-image-riscv64";
+
+absl::StatusOr<std::string> FindMirror() {
+  if (const char* mirror = std::getenv("COPPICE_MIRROR")) return mirror;
+  // The first knows a Debian mirror for sure, but only once the host has fetched its lists.
+  for (const auto& filter : {std::pair{"--release-info", "Label: Debian"},
+                             {"--no-release-info", "Release: bookworm"},
+                             {"--no-release-info", "Release: trixie"}}) {
+    ASSIGN_OR_RETURN(const std::string mirrors,
+                     RunProgram({"apt-get", "indextargets", "--format", "$(REPO_URI)", filter.first,
+                                 filter.second, "Component: main"}));
+    if (!mirrors.empty()) return mirrors.substr(0, mirrors.find('\n'));
+  }
+  return absl::FailedPreconditionError(
+      "apt's configuration names no Debian mirror; set COPPICE_MIRROR to the address of one");
+}
+
+}  // namespace
+
+absl::StatusOr<Apt> Apt::Open(const fs::path& folder) {
+  ASSIGN_OR_RETURN(FileDescriptor lock, LockFile(folder / "lock"));
+  ASSIGN_OR_RETURN(const std::string mirror, FindMirror());
+  ASSIGN_OR_RETURN(const std::string proxies, RunProgram({"apt-config", "dump", "--no-empty",
+                                                          "Acquire::http", "Acquire::https"}));
+  for (const char* below : {"etc/apt/apt.conf.d", "etc/apt/preferences.d", "debs/partial",
+                            "nothing/partial", "var/cache/apt", "var/lib/apt/lists/partial"}) {
+    std::error_code reported_by_apt;
+    fs::create_directories(folder / below, reported_by_apt);
+  }
+  RETURN_IF_ERROR(WriteFile(folder / "var/lib/dpkg/status", ""));
+  RETURN_IF_ERROR(
+      WriteFile(folder / "etc/apt/sources.list",
+                fmt::format("deb [signed-by={}] {} {} main\n", kKeyring, mirror, kSuite)));
+  RETURN_IF_ERROR(WriteFile(folder / "apt.conf",
+                            fmt::format(R"(
+Dir "{0}";
+Dir::Cache::Archives "{0}/debs";
+APT::Architecture "riscv64";
+APT::Architectures "riscv64";
+APT::Install-Recommends "false";
+APT::Cmd::Pattern-Only "true";
+APT::Get::Assume-Yes "true";
+APT::Sandbox::User "root";
+APT::Update::Error-Mode "any";
+Acquire::Languages "none";
+Acquire::Retries "3";
+{1})",
+                                        folder.string(), proxies),
+                            0600));
+
+  Apt apt(folder, std::move(lock));
+  RETURN_IF_ERROR(apt.Run({"apt-get", "update"}).status());
+  return apt;
+}
+
+absl::StatusOr<std::string> Apt::Run(const std::vector<std::string>& arguments) const {
+  std::vector<std::string> command = {"env", "--chdir", folder_ / "debs", "LC_ALL=C",
+                                      "APT_CONFIG=" + (folder_ / "apt.conf").string()};
+  command.insert(command.end(), arguments.begin(), arguments.end());
+  return RunProgram(command);
+}
+
+absl::StatusOr<std::vector<fs::path>> Apt::Fetch(std::vector<std::string> request) const {
+  RETURN_IF_ERROR(Run(request).status());
+
+  // apt names a file only if it would have to fetch it, so ask again as if we had none.
+  const std::string nothing = folder_ / "nothing";
+  request.insert(request.begin(), {"env", "--chdir", nothing});
+  request.insert(request.end(), {"-qq", "--print-uris", "-oDir::Cache::Archives=" + nothing});
+  ASSIGN_OR_RETURN(const std::string listing, Run(request));
+  std::vector<fs::path> files;
+  for (const auto line : absl::StrSplit(listing, '\n')) {
+    const std::vector<std::string> address_and_name = absl::StrSplit(line, ' ');
+    if (address_and_name.size() > 2) files.push_back(folder_ / "debs" / address_and_name[1]);
+  }
+  return files;
+}
+
+absl::StatusOr<std::vector<fs::path>> Apt::Download(
+    const std::vector<std::string>& packages) const {
+  std::vector<std::string> request = {"apt-get", "install", "--download-only", "?essential"};
+  request.insert(request.end(), packages.begin(), packages.end());
+  return Fetch(std::move(request));
+}
+
+absl::StatusOr<fs::path> Apt::DownloadKernel() const {
+  ASSIGN_OR_RETURN(const std::string depends, Run({"apt-cache", "depends", kKernelPackage}));
+  std::vector<fs::path> files;
+  if (std::smatch name; std::regex_search(depends, name, std::regex("Depends: (linux-\\S+)"))) {
+    ASSIGN_OR_RETURN(files, Fetch({"apt-get", "download", name[1]}));
+  }
+  if (files.empty()) return absl::NotFoundError(fmt::format("{} names no kernel", kKernelPackage));
+  return files[0];
+}
+
+}  // namespace coppice::image

@@ -1,0 +1,72 @@
+#!/bin/sh
+# Runs once, as the first process of a machine whose packages are unpacked, and finishes installing
+# them. The builder follows it on the console.
+set -eu
+export PATH=/usr/sbin:/usr/bin HOME=/root DEBIAN_FRONTEND=noninteractive
+export DEBCONF_NONINTERACTIVE_SEEN=true
+
+# Packages must not think that systemd is running, nor start their services.
+rm -r /run/systemd
+printf '#!/bin/sh\nexit 101\n' >/usr/sbin/policy-rc.d
+chmod +x /usr/sbin/policy-rc.d
+
+preinst() {
+  name=${1##*/}
+  DPKG_MAINTSCRIPT_PACKAGE=${name%%:*} DPKG_MAINTSCRIPT_ARCH=riscv64 DPKG_MAINTSCRIPT_NAME=preinst \
+    DPKG_MAINTSCRIPT_PACKAGE_REFCOUNT=1 DPKG_ADMINDIR=/var/lib/dpkg DPKG_ROOT='' \
+    "/var/lib/dpkg/info/$name.preinst" install
+}
+configure() {
+  dpkg --force-confold --force-unsafe-io --log=/dev/null --configure "$@"
+}
+
+# Every script assumes that there are users, the usual folders, and an awk.
+preinst base-passwd
+configure --force-depends base-passwd base-files mawk 2>/dev/null
+for script in /var/lib/dpkg/info/*.preinst; do
+  case $script in */base-passwd.* | */base-files.*) ;; *) preinst "${script%.preinst}" ;; esac
+done
+configure --pending
+
+# Nothing runs by the calendar, since an idle machine should stay idle. There is no login on the
+# console, no hardware to find, and /tmp is on the disk.
+rm -rf /etc/systemd/system/timers.target.wants
+for unit in systemd-tmpfiles-clean.timer getty.target tmp.mount dev-hugepages.mount \
+  sys-kernel-config.mount sys-kernel-debug.mount sys-kernel-tracing.mount \
+  sys-fs-fuse-connections.mount modprobe@drm.service modprobe@efi_pstore.service \
+  modprobe@configfs.service modprobe@fuse.service systemd-pstore.service systemd-binfmt.service \
+  systemd-random-seed.service systemd-remount-fs.service; do
+  ln -sf /dev/null "/etc/systemd/system/$unit"
+done
+# These still start when something asks for them.
+for unit in dbus.service systemd-logind.service; do
+  ln -sf /dev/null "/etc/systemd/system/multi-user.target.wants/$unit"
+done
+mkdir -p /etc/systemd/system-generators
+for generator in debug getty gpt-auto hibernate-resume run ssh system-update tpm2; do
+  ln -sf /dev/null "/etc/systemd/system-generators/systemd-$generator-generator"
+done
+
+cat >/etc/sysctl.d/50-coppice.conf <<'END'
+# Housekeeping that would wake an idle machine every second.
+vm.compaction_proactiveness = 0
+vm.stat_interval = 60
+END
+
+# Do now what systemd would on every member's first boot.
+ldconfig
+journalctl --update-catalog
+/usr/lib/systemd/systemd-update-done
+
+# What tells members apart is made when they boot.
+rm -f /etc/hostname /etc/hosts /var/lib/dbus/machine-id
+: >/etc/machine-id
+: >/etc/resolv.conf
+: >>/etc/fstab
+
+rm -rf /usr/sbin/policy-rc.d /var/lib/dpkg/*-old /var/cache/debconf/*-old /tmp/*
+sync
+fstrim /
+mount --options-mode ignore -o remount,ro /
+echo o >/proc/sysrq-trigger
+sleep 60

@@ -1,0 +1,18 @@
+#include "image/embedded.h"
+
+// The assembler finds each file on its include path.
+#define EMBED(function, file)                                                             \
+  asm(".pushsection .rodata\n" #function "Begin: .incbin \"" file "\"\n" #function        \
+      "End:\n"                                                                            \
+      ".popsection");                                                                     \
+  extern "C" [[gnu::visibility("hidden")]] const char function##Begin[], function##End[]; \
+  std::string_view function() { return {function##Begin, function##End}; }
+
+namespace coppice::image {
+
+EMBED(InitProgram, "coppice-init")
+EMBED(AgentProgram, "coppice-agent")
+EMBED(AgentUnit, "agent/coppice-agent.service")
+EMBED(ConfigureScript, "image/configure.sh")
+
+}  // namespace coppice::image

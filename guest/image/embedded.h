@@ -1,0 +1,13 @@
+#pragma once
+
+#include <string_view>
+
+// Files that are built into this library, so that its users need find nothing at run time.
+namespace coppice::image {
+
+std::string_view InitProgram();
+std::string_view AgentProgram();
+std::string_view AgentUnit();
+std::string_view ConfigureScript();
+
+}  // namespace coppice::image

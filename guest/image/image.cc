@@ -1,0 +1,169 @@
+#include "image/image.h"
+
+#include <absl/strings/str_join.h>
+
+#include <future>
+#include <regex>
+#include <set>
+
+#include "base/file.h"
+#include "base/run_program.h"
+#include "image/apt.h"
+#include "image/configure.h"
+#include "image/embedded.h"
+#include "image/ext4.h"
+#include "image/kernel.h"
+#include "image/packages.h"
+#include "page_files/page_files.h"
+#include "pages/hash.h"
+
+namespace coppice {
+namespace image {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Changes whenever this folder's C++ would make a different disk from the same packages.
+constexpr std::string_view kRecipeVersion = "1";
+
+constexpr const char* kBasePackages[] = {"dbus",   "iproute2", "iputils-ping",
+                                         "kmod",   "mawk",     "netbase",
+                                         "procps", "systemd",  "systemd-sysv"};
+
+std::string KeyOf(std::initializer_list<std::string_view> inputs) {
+  std::string hashes;
+  for (const std::string_view input : inputs) hashes += HashBytes(Sha256(AsBytes(input)));
+  return ToHex(Sha256(AsBytes(hashes))).substr(0, 24);
+}
+
+// Unless `folder` exists, has `build` fill an empty one, which then appears whole or not at all.
+absl::Status BuildOnce(const fs::path& folder, const Progress& progress,
+                       const std::function<absl::Status(const fs::path&)>& build) {
+  std::error_code error;
+  if (fs::exists(folder, error)) return absl::OkStatus();
+  const fs::path lock_path = folder.string() + ".lock";
+  absl::StatusOr<FileDescriptor> lock = LockFile(lock_path, /*wait=*/false);
+  if (absl::IsUnavailable(lock.status())) {
+    progress("waiting for another build of the same image");
+    lock = LockFile(lock_path);
+  }
+  if (!lock.ok() || fs::exists(folder, error)) return lock.status();
+
+  const fs::path partial = folder.string() + ".partial";
+  fs::remove_all(partial, error);
+  fs::create_directory(partial, error);
+  absl::Status status = build(partial);
+  if (status.ok()) status = RunProgram({"sync", "--file-system", partial}).status();
+  if (status.ok() && ::rename(partial.c_str(), folder.c_str()) != 0) {
+    status = absl::ErrnoToStatus(errno, "cannot make " + folder.string());
+  }
+  fs::remove_all(partial, error);
+  return status;
+}
+
+// `extras` appear in the running system under /run/coppice.
+absl::Status WriteInitramfs(const fs::path& path, const fs::path& root, const Files& extras) {
+  const File folder{.mode = S_IFDIR | 0755};
+  Files files = {{"/init", {std::string(InitProgram()), S_IFREG | 0755}},
+                 {"/coppice", folder},
+                 {"/modules", folder}};
+  for (const auto& [name, file] : extras) files["/coppice/" + name] = file;
+  std::error_code error;
+  for (const fs::path& module : fs::directory_iterator(root / "modules", error)) {
+    ASSIGN_OR_RETURN(files["/modules" / module.filename()].content, ReadFile(module));
+  }
+  if (error) return absl::ErrnoToStatus(error.value(), "cannot list " + root.string());
+  return WriteFile(path, WriteCpio(files));
+}
+
+// Writes "kernel", "modules" and an unconfigured "disk". Returns the number of packages.
+absl::StatusOr<size_t> WriteUnpackedRoot(const std::vector<std::string>& names,
+                                         const fs::path& folder, const Progress& progress) {
+  progress("downloading packages");
+  std::vector<fs::path> debs;
+  fs::path kernel_deb;
+  {
+    ASSIGN_OR_RETURN(const Apt apt, Apt::Open(CacheFolder() / "apt"));
+    ASSIGN_OR_RETURN(debs, apt.Download(names));
+    ASSIGN_OR_RETURN(kernel_deb, apt.DownloadKernel());
+  }
+
+  progress(fmt::format("unpacking {} packages and the kernel", debs.size()));
+  auto reading_kernel = std::async(std::launch::async, ReadKernel, kernel_deb, folder / "scratch");
+  ASSIGN_OR_RETURN(std::vector<Package> packages, ReadPackages(debs));
+  ASSIGN_OR_RETURN(Files files, Unpack(std::move(packages)));
+  ASSIGN_OR_RETURN(Kernel kernel, reading_kernel.get());
+  files.merge(kernel.modules);
+
+  RETURN_IF_ERROR(WriteFile(folder / "kernel", kernel.image));
+  for (const auto& [name, file] : kernel.boot_modules) {
+    RETURN_IF_ERROR(WriteFile(folder.string() + "/modules" + name, file.content));
+  }
+  RETURN_IF_ERROR(WriteExt4(files, folder / "disk"));
+  return debs.size();
+}
+
+absl::Status BuildRoot(const std::vector<std::string>& names, const fs::path& folder,
+                       const Progress& progress) {
+  ASSIGN_OR_RETURN(const size_t package_count, WriteUnpackedRoot(names, folder, progress));
+  RETURN_IF_ERROR(
+      WriteInitramfs(folder / "initramfs", folder,
+                     {{"configure.sh", {std::string(ConfigureScript()), S_IFREG | 0755}}}));
+  RETURN_IF_ERROR(Configure(folder, package_count, progress));
+  std::error_code only_wastes_space;
+  for (const char* name : {"initramfs", "scratch"})
+    fs::remove_all(folder / name, only_wastes_space);
+  return FinishExt4(folder / "disk");
+}
+
+absl::Status AssembleImage(const fs::path& root, const fs::path& folder) {
+  for (const char* name : {"kernel", "disk"}) {
+    if (::link((root / name).c_str(), (folder / name).c_str()) != 0) {
+      return absl::ErrnoToStatus(errno, "cannot link to " + (root / name).string());
+    }
+  }
+  return WriteInitramfs(folder / "initramfs", root,
+                        {{"coppice-agent", {std::string(AgentProgram()), S_IFREG | 0755}},
+                         {"coppice-agent.service", {std::string(AgentUnit())}}});
+}
+
+absl::StatusOr<fs::path> Build(const ImageSpec& spec, const Progress& progress) {
+  std::set<std::string> names(std::begin(kBasePackages), std::end(kBasePackages));
+  for (const std::string& name : spec.packages) {
+    if (!std::regex_match(name, std::regex("[a-z0-9][a-z0-9+.-]{0,100}[a-z0-9+]"))) {
+      return absl::InvalidArgumentError(fmt::format("'{}' is not a Debian package's name", name));
+    }
+    names.insert(name);
+  }
+
+  // The root takes minutes and the rest a moment, so a new agent or init reuses the root.
+  const std::string root_key =
+      KeyOf({kRecipeVersion, kSuite, ConfigureScript(), absl::StrJoin(names, " ")});
+  const fs::path root = CacheFolder() / "roots" / root_key;
+  const fs::path folder =
+      CacheFolder() / "images" / KeyOf({root_key, InitProgram(), AgentProgram(), AgentUnit()});
+  RETURN_IF_ERROR(BuildOnce(folder, progress, [&](const fs::path& partial) {
+    RETURN_IF_ERROR(BuildOnce(root, progress, [&](const fs::path& partial_root) {
+      return BuildRoot({names.begin(), names.end()}, partial_root, progress);
+    }));
+    return AssembleImage(root, partial);
+  }));
+  return folder;
+}
+
+}  // namespace
+}  // namespace image
+
+absl::StatusOr<std::filesystem::path> BuildImage(const ImageSpec& spec, const Progress& progress) {
+  return image::Build(
+      spec, progress ? progress : [](const std::string&) {});
+}
+
+absl::StatusOr<Image> LoadImage(Pool& pool, const std::filesystem::path& folder) {
+  ASSIGN_OR_RETURN(PageTree kernel, LoadTree(pool, folder / "kernel"));
+  ASSIGN_OR_RETURN(PageTree initramfs, LoadTree(pool, folder / "initramfs"));
+  ASSIGN_OR_RETURN(PageTree disk, LoadTree(pool, folder / "disk"));
+  return Image{std::move(kernel), std::move(initramfs), std::move(disk)};
+}
+
+}  // namespace coppice

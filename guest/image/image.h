@@ -1,0 +1,32 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "machine/boot.h"
+
+namespace coppice {
+
+struct ImageSpec {
+  // Debian 13 packages, beyond the base: Debian's essential ones, systemd, dbus, kmod, iproute2,
+  // ping and procps. Services that they enable start at boot.
+  std::vector<std::string> packages;
+};
+
+// Is given one line at a time, for a person who waits.
+using Progress = std::function<void(const std::string&)>;
+
+// Returns a folder of the cache with the files "kernel", "initramfs" and "disk", building it unless
+// it is there. The folder's name identifies the spec and the code that went into it. Callers that
+// want the same image at once, in any process, share one build.
+//
+// Boot it with protocol::KernelArguments. Its file system grows to fill the machine's disk.
+absl::StatusOr<std::filesystem::path> BuildImage(const ImageSpec& spec,
+                                                 const Progress& progress = nullptr);
+
+absl::StatusOr<Image> LoadImage(Pool& pool, const std::filesystem::path& folder);
+
+}  // namespace coppice

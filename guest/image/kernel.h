@@ -1,0 +1,19 @@
+#pragma once
+
+#include <filesystem>
+
+#include "image/files.h"
+
+namespace coppice::image {
+
+struct Kernel {
+  std::string image;
+  Files modules;       // For the root: those that our board has a use for, and their indexes.
+  Files boot_modules;  // For the initramfs: uncompressed, and named in the order to load them in.
+};
+
+// Takes apart Debian's kernel package. `scratch` is a folder to work in.
+absl::StatusOr<Kernel> ReadKernel(const std::filesystem::path& deb,
+                                  const std::filesystem::path& scratch);
+
+}  // namespace coppice::image

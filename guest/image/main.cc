@@ -1,0 +1,29 @@
+// Builds a guest image, or finds it in the cache, and prints its folder.
+
+#include <CLI/CLI.hpp>
+
+#include "image/image.h"
+#include "protocol/identity.h"
+
+int main(int argc, char** argv) {
+  coppice::ImageSpec spec;
+  bool print_arguments = false;
+  CLI::App app(
+      "Builds a kernel, initramfs and disk from Debian packages, and prints their folder.");
+  app.add_option("packages", spec.packages, "Debian 13 packages to add to the base system");
+  app.add_flag("--kernel-arguments", print_arguments,
+               "Instead, print the arguments that boot an image as a lone machine");
+  CLI11_PARSE(app, argc, argv);
+  if (print_arguments) {
+    fmt::print("{}\n", coppice::protocol::KernelArguments({}));
+    return 0;
+  }
+
+  const auto folder =
+      coppice::BuildImage(spec, [](const std::string& line) { fmt::print(stderr, "{}\n", line); });
+  if (!folder.ok()) {
+    fmt::print(stderr, "error: {}\n", std::string(folder.status().message()));
+    return 1;
+  }
+  fmt::print("{}\n", folder->string());
+}
