@@ -170,6 +170,16 @@ absl::StatusOr<Cut> Cluster::TakeCut() {
   return cut;
 }
 
+std::vector<PageTree> Cluster::ClonePages() {
+  std::vector<PageTree> trees;
+  for (const auto& member : members_) {
+    MachineState state = member->CloneMachine();
+    trees.push_back(std::move(state.memory));
+    trees.push_back(std::move(state.disk));
+  }
+  return trees;
+}
+
 uint64_t Cluster::Fingerprint() {
   INVARIANT(!in_window_);
   uint64_t hash = ToNs(now_);

@@ -58,6 +58,8 @@ class Cluster {
 
   // The cluster's future is unchanged. Scheduled inputs that have not entered are not in the cut.
   absl::StatusOr<Cut> TakeCut();
+  // The members' memories and disks, for spilling. It may be called within a window, too.
+  std::vector<PageTree> ClonePages();
   // A hash of the registers, clocks and counters, in some microseconds, to check a replay with.
   uint64_t Fingerprint();
 

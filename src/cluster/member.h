@@ -31,6 +31,7 @@ class Member {
   absl::Status Apply(const Input& input, GuestTime now);
   void Reseed(uint64_t seed, GuestTime now);
   Cut::Member Clone(GuestTime now);
+  MachineState CloneMachine() { return machine_.Clone(); }
   uint64_t Fingerprint(GuestTime now, uint64_t seed);
   // Moves out the frames of the last window, which came from member `index`.
   void TakeSent(int index, std::vector<Frame>& frames);

@@ -1,2 +1,18 @@
-# The daemon's end.
-coppice_library(engine SOURCES channel.cc engine_process.cc DEPS base engine_messages)
+# The daemon's end, and what the two ends share.
+coppice_library(engine
+  SOURCES blob_server.cc channel.cc engine_process.cc
+  DEPS base engine_messages pages)
+
+if(NOT TARGET cluster)
+  return()
+endif()
+
+pkg_check_modules(SECCOMP REQUIRED IMPORTED_TARGET libseccomp)
+add_library(engine_core STATIC
+  blob_client.cc budget.cc confinement.cc engine.cc engine_clusters.cc engine_cuts.cc meter.cc
+  pacer.cc pilot.cc reclaimer.cc scheduler.cc tenant.cc thread_role.cc work_queue.cc)
+target_link_libraries(engine_core PUBLIC engine cluster absl::any_invocable absl::flat_hash_set
+                      PkgConfig::SECCOMP)
+
+add_executable(coppice-engine main.cc)
+target_link_libraries(coppice-engine PRIVATE engine_core)

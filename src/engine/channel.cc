@@ -10,12 +10,21 @@
 namespace coppice {
 namespace {
 
-constexpr size_t kBufferBytes = 256_KiB;
+constexpr size_t kBufferBytes = 64_KiB;
+
+std::string Frame(const google::protobuf::MessageLite& message) {
+  const size_t size = message.ByteSizeLong();
+  INVARIANT(size <= Channel::kMaxMessageBytes);
+  const uint32_t length = size;
+  std::string bytes(sizeof length + length, '\0');
+  std::memcpy(bytes.data(), &length, sizeof length);
+  message.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(&bytes[sizeof length]));
+  return bytes;
+}
 
 }  // namespace
 
-Channel::Channel(FileDescriptor socket)
-    : socket_(std::move(socket)), sender_([this] { SendBacklog(); }) {}
+Channel::Channel(FileDescriptor socket) : socket_(std::move(socket)) {}
 
 Channel::~Channel() { Shutdown(); }
 
@@ -27,13 +36,7 @@ void Channel::Shutdown() {
 }
 
 void Channel::Send(const google::protobuf::MessageLite& message) {
-  const size_t size = message.ByteSizeLong();
-  INVARIANT(size <= kMaxMessageBytes);
-  const uint32_t length = size;
-  std::string bytes(sizeof length + length, '\0');
-  std::memcpy(bytes.data(), &length, sizeof length);
-  message.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(&bytes[sizeof length]));
-
+  const std::string bytes = Frame(message);
   Lock lock(mutex_);
   if (shut_down_) return;
   std::string_view rest = bytes;
@@ -45,7 +48,19 @@ void Channel::Send(const google::protobuf::MessageLite& message) {
   }
   backlog_ += rest;
   backlog_bytes_ += rest.size();
+  if (!sender_.joinable()) sender_ = std::jthread([this] { SendBacklog(); });
   changed_.notify_one();
+}
+
+void Channel::SendAndWait(const google::protobuf::MessageLite& message) { Write(Frame(message)); }
+
+void Channel::Write(std::string_view bytes) {
+  while (!bytes.empty()) {
+    ssize_t sent = ::send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+    if (sent < 0 && errno == EINTR) continue;
+    if (sent < 0) return Shutdown();
+    bytes.remove_prefix(sent);
+  }
 }
 
 void Channel::SendBacklog() {
@@ -57,12 +72,7 @@ void Channel::SendBacklog() {
       if (shut_down_) return;
       bytes.swap(backlog_);
     }
-    for (std::string_view rest = bytes; !rest.empty();) {
-      ssize_t sent = ::send(socket_.get(), rest.data(), rest.size(), MSG_NOSIGNAL);
-      if (sent < 0 && errno == EINTR) continue;
-      if (sent < 0) return Shutdown();
-      rest.remove_prefix(sent);
-    }
+    Write(bytes);
     backlog_bytes_ -= bytes.size();
   }
 }

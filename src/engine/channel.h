@@ -24,6 +24,8 @@ class Channel {
 
   // Once the other side has gone, messages are dropped: the receiver is the one to find that out.
   void Send(const google::protobuf::MessageLite& message);
+  // Instead of Send, where one thread has the channel to itself and can wait.
+  void SendAndWait(const google::protobuf::MessageLite& message);
   // Waits for the next message. UNAVAILABLE once either side has shut down.
   absl::Status Receive(google::protobuf::MessageLite& message);
   void Shutdown();
@@ -33,6 +35,7 @@ class Channel {
 
  private:
   void SendBacklog();
+  void Write(std::string_view bytes);
   absl::Status Fill(size_t bytes);
 
   const FileDescriptor socket_;
@@ -47,7 +50,7 @@ class Channel {
   size_t begin_ = 0;
   size_t end_ = 0;
 
-  std::jthread sender_;
+  std::jthread sender_;  // Started by the first backlog.
 };
 
 }  // namespace coppice

@@ -9,6 +9,7 @@
 #include <cstring>
 #include <future>
 
+#include "base/invariant.h"
 #include "engine/wire.h"
 
 namespace coppice {
@@ -27,7 +28,7 @@ absl::StatusOr<SocketPair> MakeSocketPair() {
   // Above the numbers that the child will know them by, so that placing one cannot close another.
   const FileDescriptor low(ends[1]);
   return SocketPair{FileDescriptor(ends[0]),
-                    FileDescriptor(::fcntl(low.get(), F_DUPFD_CLOEXEC, kPageSocket + 1))};
+                    FileDescriptor(::fcntl(low.get(), F_DUPFD_CLOEXEC, kFirstBlobSocket + kBlobSockets))};
 }
 
 // The daemon's environment may hold credentials, so the engine gets only what tests set.
@@ -42,7 +43,7 @@ std::vector<char*> EngineEnvironment() {
   return kept;
 }
 
-absl::StatusOr<int> SpawnChild(const EngineProcess::Options& options, int request_socket) {
+absl::StatusOr<int> SpawnChild(const EngineProcess::Options& options, std::span<const FileDescriptor> sockets) {
   std::vector<std::string> words = {options.program,
                                     fmt::format("--budget={}", options.budget_bytes),
                                     fmt::format("--threads={}", options.threads),
@@ -53,8 +54,11 @@ absl::StatusOr<int> SpawnChild(const EngineProcess::Options& options, int reques
 
   posix_spawn_file_actions_t files;
   ::posix_spawn_file_actions_init(&files);
-  ::posix_spawn_file_actions_adddup2(&files, request_socket, kRequestSocket);
-  ::posix_spawn_file_actions_addclosefrom_np(&files, kRequestSocket + 1);
+  int number = kRequestSocket;
+  for (const FileDescriptor& socket : sockets) {
+    ::posix_spawn_file_actions_adddup2(&files, socket.get(), number++);
+  }
+  ::posix_spawn_file_actions_addclosefrom_np(&files, number);
   ::posix_spawn_file_actions_addopen(&files, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
   ::posix_spawn_file_actions_addopen(&files, STDOUT_FILENO, "/dev/null", O_WRONLY, 0);
   pid_t pid = 0;
@@ -68,6 +72,7 @@ absl::StatusOr<int> SpawnChild(const EngineProcess::Options& options, int reques
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<EngineProcess>> EngineProcess::Spawn(Options options) {
+  INVARIANT(options.store != nullptr);
   if (options.program.empty()) {
     options.program =
         std::filesystem::read_symlink("/proc/self/exe").replace_filename("coppice-engine");
@@ -75,14 +80,22 @@ absl::StatusOr<std::unique_ptr<EngineProcess>> EngineProcess::Spawn(Options opti
   ASSIGN_OR_RETURN(SocketPair requests, MakeSocketPair());
   std::unique_ptr<EngineProcess> process(
       new EngineProcess(std::move(options), std::move(requests.ours)));
+  std::vector<FileDescriptor> theirs;
+  theirs.push_back(std::move(requests.theirs));
+  for (int i = 0; i < kBlobSockets; ++i) {
+    ASSIGN_OR_RETURN(SocketPair blobs, MakeSocketPair());
+    process->blob_servers_.push_back(
+        std::make_unique<BlobServer>(std::move(blobs.ours), *process->options_.store));
+    theirs.push_back(std::move(blobs.theirs));
+  }
 
   // The kernel kills the engine when the thread that started it ends, so the receiver starts it.
   std::promise<absl::Status> started;
   std::future<absl::Status> outcome = started.get_future();
   process->receiver_ = std::jthread([self = process.get(), started = std::move(started),
-                                     theirs = std::move(requests.theirs)]() mutable {
-    const absl::StatusOr<int> pid = SpawnChild(self->options_, theirs.get());
-    theirs = {};
+                                     theirs = std::move(theirs)]() mutable {
+    const absl::StatusOr<int> pid = SpawnChild(self->options_, theirs);
+    theirs.clear();
     self->pid_ = pid.value_or(0);
     started.set_value(pid.status());
     if (pid.ok()) self->ReceiveReports();

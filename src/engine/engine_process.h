@@ -7,6 +7,7 @@
 
 #include "base/status.h"
 #include "coppice/engine.pb.h"
+#include "engine/blob_server.h"
 #include "engine/channel.h"
 
 namespace coppice {
@@ -25,6 +26,7 @@ class EngineProcess {
     uint64_t budget_bytes = 0;      // For the engine and this process together.
     int threads = 0;                // That run guests. By default, one for each CPU.
     bool translate = true;          // False runs everything in the interpreter.
+    BlobStore* store = nullptr;  // Required, and must outlive this. Called on other threads.
     std::function<void(engine::Event)> on_event;
     // Called once if the engine ends unasked. Every cluster and cut is then gone.
     std::function<void(absl::Status)> on_exit;
@@ -51,6 +53,7 @@ class EngineProcess {
 
   const Options options_;
   Channel channel_;
+  std::vector<std::unique_ptr<BlobServer>> blob_servers_;
   int pid_ = 0;
 
   Mutex mutex_;

@@ -9,7 +9,8 @@ namespace coppice {
 
 // The engine starts with these open, its standard error, and nothing else.
 inline constexpr int kRequestSocket = 3;
-inline constexpr int kPageSocket = 4;
+inline constexpr int kFirstBlobSocket = 4;
+inline constexpr int kBlobSockets = 16;
 
 inline engine::Error ToError(const absl::Status& status) {
   engine::Error error;
@@ -20,6 +21,16 @@ inline engine::Error ToError(const absl::Status& status) {
 
 inline absl::Status ToStatus(const engine::Error& error) {
   return {static_cast<absl::StatusCode>(error.code()), error.message()};
+}
+
+inline void Refuse(const engine::Submit::Tagged& input, const absl::Status& why, engine::Event& event) {
+  engine::Event::Refused& refused = *event.add_refused();
+  refused.set_tag(input.tag());
+  *refused.mutable_error() = ToError(why);
+}
+
+inline std::vector<std::string> TakeBlobs(google::protobuf::RepeatedPtrField<std::string>& blobs) {
+  return {std::make_move_iterator(blobs.begin()), std::make_move_iterator(blobs.end())};
 }
 
 }  // namespace coppice

@@ -1,0 +1,68 @@
+#include "engine/blob_client.h"
+
+#include "engine/scheduler.h"
+#include "engine/wire.h"
+
+namespace coppice {
+namespace {
+
+engine::BlobCall About(engine::BlobCall::Kind kind, std::span<const Hash> hashes) {
+  engine::BlobCall call;
+  call.set_kind(kind);
+  call.set_hashes(hashes.data(), hashes.size_bytes());
+  return call;
+}
+
+}  // namespace
+
+BlobClient::BlobClient(std::vector<FileDescriptor> sockets) {
+  for (size_t i = 0; i < sockets.size(); ++i) {
+    (i % 4 == 0 ? writes_ : reads_).Add(std::make_unique<Channel>(std::move(sockets[i])));
+  }
+}
+
+absl::StatusOr<std::vector<std::string>> BlobClient::Get(std::span<const Hash> hashes) {
+  const Scheduler::Blocked blocked;
+  ASSIGN_OR_RETURN(engine::BlobAnswer answer, reads_.Call(About(engine::BlobCall::GET, hashes)));
+  return TakeBlobs(*answer.mutable_blobs());
+}
+
+absl::StatusOr<std::vector<bool>> BlobClient::Has(std::span<const Hash> hashes) {
+  ASSIGN_OR_RETURN(const engine::BlobAnswer answer,
+                   writes_.Call(About(engine::BlobCall::HAS, hashes)));
+  return std::vector<bool>(answer.has().begin(), answer.has().end());
+}
+
+absl::Status BlobClient::Put(std::span<const std::string> blobs) {
+  engine::BlobCall call;
+  call.set_kind(engine::BlobCall::PUT);
+  call.mutable_blobs()->Add(blobs.begin(), blobs.end());
+  return writes_.Call(call).status();
+}
+
+void BlobClient::Lines::Add(std::unique_ptr<Channel> channel) {
+  Lock lock(mutex_);
+  free_.push_back(std::move(channel));
+  added_.notify_one();
+}
+
+std::unique_ptr<Channel> BlobClient::Lines::Take() {
+  Lock lock(mutex_);
+  while (free_.empty()) lock.Wait(added_);
+  std::unique_ptr<Channel> channel = std::move(free_.back());
+  free_.pop_back();
+  return channel;
+}
+
+absl::StatusOr<engine::BlobAnswer> BlobClient::Lines::Call(const engine::BlobCall& call) {
+  std::unique_ptr<Channel> channel = Take();
+  channel->SendAndWait(call);
+  engine::BlobAnswer answer;
+  const absl::Status received = channel->Receive(answer);
+  Add(std::move(channel));
+  RETURN_IF_ERROR(received);
+  RETURN_IF_ERROR(ToStatus(answer.error()));
+  return answer;
+}
+
+}  // namespace coppice

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "coppice/engine.pb.h"
+#include "engine/channel.h"
+#include "pages/blob_store.h"
+
+namespace coppice {
+
+// In the engine: the daemon's store, over several sockets. A caller has one to itself, so an answer
+// wakes no thread but the one that waits for it. Reads have sockets of their own, since a guest is
+// waiting for them and a write may be waiting for the disk.
+class BlobClient final : public BlobStore {
+ public:
+  explicit BlobClient(std::vector<FileDescriptor> sockets);
+
+  absl::StatusOr<std::vector<std::string>> Get(std::span<const Hash> hashes) override;
+  absl::StatusOr<std::vector<bool>> Has(std::span<const Hash> hashes) override;
+  absl::Status Put(std::span<const std::string> blobs) override;
+
+ private:
+  class Lines {
+   public:
+    void Add(std::unique_ptr<Channel> channel);
+    absl::StatusOr<engine::BlobAnswer> Call(const engine::BlobCall& call);
+
+   private:
+    std::unique_ptr<Channel> Take();
+
+    Mutex mutex_;
+    std::condition_variable added_;
+    std::vector<std::unique_ptr<Channel>> free_ ABSL_GUARDED_BY(mutex_);
+  };
+
+  Lines reads_;
+  Lines writes_;
+};
+
+}  // namespace coppice

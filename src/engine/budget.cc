@@ -1,0 +1,182 @@
+#include "engine/budget.h"
+
+#include <algorithm>
+
+namespace coppice {
+namespace {
+
+constexpr auto kRelaxed = std::memory_order_relaxed;
+
+// Few enough that a member in a write storm comes back within a fraction of a millisecond.
+constexpr uint64_t kAllowancePages = 64;
+// Of what the budget leaves for pages, the rest is for those that clusters share.
+constexpr double kReservablePart = 0.7;
+// After this long without a stall, what clusters allocated earlier no longer counts against them.
+constexpr auto kCalmPeriod = std::chrono::seconds(5);
+
+std::string InMiB(int64_t bytes) { return fmt::format("{:.1f} MiB", bytes / double{1_MiB}); }
+
+}  // namespace
+
+Budget::Need Budget::Need::Of(const Cut& cut) {
+  Need need;
+  for (const Cut::Member& member : cut.members) {
+    need.paused_bytes += 64_KiB;
+    need.running_bytes += std::max(member.machine.memory.size_bytes() / 512, 1_MiB);
+  }
+  return need;
+}
+
+Budget::Budget(uint64_t limit_bytes)
+    : limit_bytes_(limit_bytes), margin_bytes_(limit_bytes / 16), room_bytes_(limit_bytes) {}
+
+absl::StatusOr<Budget::Reservations> Budget::Reserve(int count, Need need, bool running,
+                                                     bool unchecked) {
+  const uint64_t bytes = running ? need.running_bytes : need.paused_bytes;
+  Reservations reservations;
+  Lock lock(mutex_);
+  if (!unchecked) RETURN_IF_ERROR(Admit(count, count * bytes));
+  for (int i = 0; i < count; ++i) {
+    reservations.emplace_back(std::make_unique<Reservation>(*this, need))->Resize(bytes);
+  }
+  return reservations;
+}
+
+absl::Status Budget::ReserveToRun(std::span<Reservation* const> reservations) {
+  Lock lock(mutex_);
+  uint64_t more_bytes = 0;
+  for (const Reservation* each : reservations) more_bytes += each->need_.running_bytes - each->bytes();
+  RETURN_IF_ERROR(Admit(reservations.size(), more_bytes));
+  for (Reservation* each : reservations) each->Resize(each->need_.running_bytes);
+  return absl::OkStatus();
+}
+
+absl::Status Budget::Admit(size_t count, uint64_t bytes) const {
+  if (bytes <= Reservable()) return absl::OkStatus();
+  return absl::ResourceExhaustedError(fmt::format(
+      "{} clusters need {} reserved, and only {} can be: the budget is {}, with {} in use and {} "
+      "reserved{}. Ask for fewer, prune or pause others, or give the host more memory",
+      count, InMiB(bytes), InMiB(Reservable()), InMiB(limit_bytes_),
+      InMiB(usage_.pool_bytes + usage_.other_bytes), InMiB(reserved_bytes_),
+      stuck_.ok() ? "" : fmt::format(" ({})", std::string(stuck_.message()))));
+}
+
+// Pages in use do not count against a new cluster so long as they can be moved out of its way.
+uint64_t Budget::Reservable() const {
+  const int64_t for_pages = limit_bytes_ - static_cast<int64_t>(usage_.other_bytes);
+  int64_t bytes = static_cast<int64_t>(for_pages * kReservablePart) - reserved_bytes_;
+  if (!stuck_.ok()) bytes = std::min(bytes, unpromised_bytes());
+  return std::max<int64_t>(bytes, 0);
+}
+
+int64_t Budget::unpromised_bytes() const {
+  return room_bytes_.load(kRelaxed) - promised_bytes_.load(kRelaxed) - margin_bytes_;
+}
+
+int64_t Budget::excess_bytes() const { return margin_bytes_ - unpromised_bytes(); }
+
+void Budget::NoteUsage(Usage usage) {
+  Lock lock(mutex_);
+  usage_ = usage;
+  const int64_t room = limit_bytes_ - static_cast<int64_t>(usage.pool_bytes + usage.other_bytes);
+  room_bytes_.store(room, kRelaxed);
+  measure_at_bytes_.store(room - std::min<int64_t>(margin_bytes_ / 8, 16_MiB), kRelaxed);
+
+  const auto now = std::chrono::steady_clock::now();
+  if (unpromised_bytes() <= 0) {
+    calm_since_ = now;
+  } else if (now - calm_since_ >= kCalmPeriod) {
+    calm_since_ = now;
+    calm_periods_.fetch_add(1, kRelaxed);
+  }
+}
+
+void Budget::NoteStuck(absl::Status stuck) {
+  Lock lock(mutex_);
+  stuck_ = std::move(stuck);
+}
+
+void Budget::AwaitSpending(std::chrono::steady_clock::time_point deadline) {
+  Lock lock(mutex_);
+  if (room_bytes_.load(kRelaxed) > measure_at_bytes_.load(kRelaxed)) {
+    lock.WaitUntil(spent_, deadline);
+  }
+}
+
+Budget::Usage Budget::usage() const {
+  Lock lock(mutex_);
+  return usage_;
+}
+
+uint64_t Budget::reserved_bytes() const {
+  Lock lock(mutex_);
+  return reserved_bytes_;
+}
+
+uint64_t Budget::reservable_bytes() const {
+  Lock lock(mutex_);
+  return Reservable();
+}
+
+void Budget::Reservation::Resize(int64_t bytes) {
+  budget_.reserved_bytes_ += bytes - bytes_.exchange(bytes);
+  const int64_t promised = std::max<int64_t>(bytes - allocated_bytes_, 0);
+  budget_.promised_bytes_ += promised - promised_bytes_.exchange(promised);
+}
+
+void Budget::Reservation::ShrinkToPaused() {
+  Lock lock(budget_.mutex_);
+  Resize(need_.paused_bytes);
+}
+
+void Budget::Reservation::Release() {
+  Lock lock(budget_.mutex_);
+  Resize(0);
+}
+
+int64_t Budget::Reservation::recent_bytes() const {
+  if (calm_period_.load(kRelaxed) != budget_.calm_periods_.load(kRelaxed)) return 0;
+  return allocated_bytes_.load(kRelaxed) - forgiven_bytes_.load(kRelaxed);
+}
+
+uint64_t Budget::Reservation::Allowance(bool holds_up_request) const {
+  if (budget_.unpromised_bytes() > 0) return kAllowancePages;
+  const bool within = holds_up_request || recent_bytes() < bytes_.load(kRelaxed);
+  return within && budget_.room_bytes_.load(kRelaxed) > 0 ? kAllowancePages : 0;
+}
+
+void Budget::Reservation::Spend(uint64_t pages) {
+  if (pages == 0) return;
+  const int64_t bytes = pages * kPageBytes;
+  const int64_t before = allocated_bytes_.fetch_add(bytes, kRelaxed);
+  const uint64_t period = budget_.calm_periods_.load(kRelaxed);
+  if (calm_period_.exchange(period, kRelaxed) != period) forgiven_bytes_.store(before, kRelaxed);
+
+  int64_t promised = promised_bytes_.load(kRelaxed);
+  while (promised > 0 &&
+         !promised_bytes_.compare_exchange_weak(promised, std::max<int64_t>(promised - bytes, 0))) {
+  }
+  if (promised > 0) budget_.promised_bytes_.fetch_sub(std::min(promised, bytes), kRelaxed);
+
+  const int64_t room = budget_.room_bytes_.fetch_sub(bytes, kRelaxed);
+  const int64_t measure_at = budget_.measure_at_bytes_.load(kRelaxed);
+  if (room > measure_at && room - bytes <= measure_at) {
+    Lock lock(budget_.mutex_);
+    budget_.spent_.notify_one();
+  }
+}
+
+std::string Budget::Reservation::WhyStalled() const {
+  Lock lock(budget_.mutex_);
+  const std::string cause =
+      recent_bytes() < bytes_
+          ? "nothing is left"
+          : fmt::format("it has lately allocated {}, over its reservation of {}",
+                        InMiB(recent_bytes()), InMiB(bytes_));
+  return fmt::format("waiting for memory: the host's budget of {} is full, and {}; {}",
+                     InMiB(budget_.limit_bytes_), cause,
+                     budget_.stuck_.ok() ? "room is being made"
+                                         : std::string(budget_.stuck_.message()));
+}
+
+}  // namespace coppice

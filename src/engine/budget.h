@@ -1,0 +1,113 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "base/mutex.h"
+#include "base/status.h"
+#include "cluster/cut.h"
+
+namespace coppice {
+
+// Decides which clusters may start, and which may allocate more pages. It only keeps the accounts:
+// a Meter measures the memory, and a Reclaimer makes room. Thread-safe.
+//
+// Each cluster reserves some memory. Those that have allocated less than that may go on while any
+// room is left. The others stall sooner, when what is left is promised or is the last margin.
+class Budget {
+ public:
+  // What the two processes hold.
+  struct Usage {
+    uint64_t pool_bytes = 0;
+    uint64_t other_bytes = 0;  // Caches, queues, translated code and the daemon.
+    uint64_t spare_bytes = 0;  // Kept by the pool for reuse.
+  };
+
+  // What a cluster needs reserved.
+  struct Need {
+    static Need Of(const Cut& cut);
+    uint64_t paused_bytes = 0;
+    uint64_t running_bytes = 0;
+  };
+
+  class Reservation;
+  using Reservations = std::vector<std::unique_ptr<Reservation>>;
+
+  explicit Budget(uint64_t limit_bytes);
+
+  // Both are for all of them or none.
+  absl::StatusOr<Reservations> Reserve(int count, Need need, bool running, bool unchecked = false);
+  absl::Status ReserveToRun(std::span<Reservation* const> reservations);
+
+  // For the Meter and the Reclaimer. `stuck` is why no more room can be made, if that is so.
+  void NoteUsage(Usage usage);
+  void NoteStuck(absl::Status stuck);
+  // Waits until enough has been allocated to be worth measuring again, or until the deadline.
+  void AwaitSpending(std::chrono::steady_clock::time_point deadline);
+  // How much should be freed for no one to be near stalling. Less than zero if there is room.
+  int64_t excess_bytes() const;
+
+  uint64_t limit_bytes() const { return limit_bytes_; }
+  Usage usage() const;
+  uint64_t reserved_bytes() const;
+  uint64_t reservable_bytes() const;
+
+ private:
+  absl::Status Admit(size_t count, uint64_t bytes) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  uint64_t Reservable() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  int64_t unpromised_bytes() const;
+
+  const int64_t limit_bytes_;
+  const int64_t margin_bytes_;
+
+  mutable Mutex mutex_;
+  std::condition_variable spent_;
+  Usage usage_ ABSL_GUARDED_BY(mutex_);
+  absl::Status stuck_ ABSL_GUARDED_BY(mutex_);
+  int64_t reserved_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
+
+  // As last measured, less what has been allocated since.
+  alignas(64) std::atomic<int64_t> room_bytes_;
+  std::atomic<int64_t> promised_bytes_ = 0;  // Reserved, and never yet allocated.
+  std::atomic<int64_t> measure_at_bytes_ = 0;
+  // Counts the stretches of time in which no cluster had to stall.
+  std::atomic<uint64_t> calm_periods_ = 0;
+  std::chrono::steady_clock::time_point calm_since_ ABSL_GUARDED_BY(mutex_);
+};
+
+// One cluster's part of the budget. Thread-safe.
+class Budget::Reservation {
+ public:
+  Reservation(Budget& budget, Need need) : budget_(budget), need_(need) {}
+  ~Reservation() { Release(); }
+
+  void ShrinkToPaused();
+  void Release();
+
+  // How many pages a member may allocate before it must ask again. Zero stalls it. One that holds
+  // up a request is treated as if it were within its reservation.
+  uint64_t Allowance(bool holds_up_request) const;
+  void Spend(uint64_t pages);
+  std::string WhyStalled() const;
+
+  uint64_t bytes() const { return bytes_.load(std::memory_order_relaxed); }
+  uint64_t allocated_bytes() const { return allocated_bytes_.load(std::memory_order_relaxed); }
+
+ private:
+  friend class Budget;
+  void Resize(int64_t bytes) ABSL_EXCLUSIVE_LOCKS_REQUIRED(budget_.mutex_);
+  int64_t recent_bytes() const;
+
+  Budget& budget_;
+  const Need need_;
+  std::atomic<int64_t> bytes_ = 0;
+  std::atomic<int64_t> promised_bytes_ = 0;
+  std::atomic<int64_t> allocated_bytes_ = 0;
+  // What it had allocated when it first did so in the latest calm period.
+  std::atomic<int64_t> forgiven_bytes_ = 0;
+  std::atomic<uint64_t> calm_period_ = 0;
+};
+
+}  // namespace coppice

@@ -1,0 +1,183 @@
+// Requests in general, and those about the engine as a whole.
+
+#include "engine/engine.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <list>
+
+#include "pages/recount.h"
+
+namespace coppice {
+namespace {
+
+// Has `queue` send the reply that `job` makes.
+template <typename Job>
+absl::Status Later(WorkQueue& queue, Responder& responder, Job job) {
+  queue.Post([responder = std::move(responder), job = std::move(job)]() mutable {
+    try {
+      responder.Send(job());
+    } catch (const PageUnavailable& unavailable) {
+      responder.Send(unavailable.status());
+    }
+  });
+  return absl::OkStatus();
+}
+
+absl::Status Now(Responder& responder, absl::StatusOr<engine::Reply> reply) {
+  responder.Send(std::move(reply));
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+Engine::Engine(Options options, Channel& channel, BlobStore& store, ResidentMemory resident)
+    : channel_(channel),
+      code_cache_(options.code_cache),
+      pager_(pool_, store),
+      budget_(options.budget_bytes),
+      scheduler_(options.threads),
+      meter_(pool_, budget_, std::move(resident)),
+      reclaimer_(pager_, budget_, meter_, tenants_, cuts_) {}
+
+void Engine::Serve() {
+  TakeRole(ThreadRole::kPrompt);
+  for (engine::Request request; channel_.Receive(request).ok();) {
+    Responder responder(channel_, request.id());
+    if (absl::Status refused = Dispatch(request, responder); !refused.ok()) responder.Send(refused);
+  }
+}
+
+absl::Status Engine::Dispatch(engine::Request& request, Responder& responder) {
+  using engine::Request;
+  switch (request.kind_case()) {
+    case Request::kTakeCut:
+      return TakeCut(std::move(*request.mutable_take_cut()), responder);
+    case Request::kStart:
+      return Now(responder, Start(request.start()));
+    case Request::kControl:
+      return Control(request.control(), responder);
+    case Request::kReadClocks: {
+      engine::Control unchanged;
+      *unchanged.mutable_clusters() = request.read_clocks().clusters();
+      return Control(unchanged, responder);
+    }
+    case Request::kSubmit:
+      Submit(std::move(*request.mutable_submit()));
+      return Now(responder, engine::Reply());
+    case Request::kDrop:
+      Drop(request.drop());
+      return Now(responder, engine::Reply());
+    case Request::kAdvance:
+      return Visit(request.advance().cluster(), responder,
+                   [until_ns = request.advance().until_ns()](Pilot& pilot, Responder responder) {
+                     pilot.Advance(until_ns, std::move(responder));
+                   });
+    case Request::kReplay: {
+      const uint64_t cluster = request.replay().cluster();
+      return Visit(cluster, responder,
+                   [replay = std::move(*request.mutable_replay())](Pilot& pilot, Responder responder) mutable {
+                     pilot.Replay(std::move(replay), std::move(responder));
+                   });
+    }
+    case Request::kReadConsole:
+      return Visit(request.read_console().cluster(), responder,
+                   [machine = request.read_console().machine()](Pilot& pilot, Responder responder) {
+                     responder.Send(pilot.ReadConsole(machine));
+                   });
+    case Request::kWeigh:
+      return Later(errands_, responder, [this, id = request.weigh().cluster()] { return Weigh(id); });
+
+    case Request::kBoot:
+      return Later(errands_, responder, [this, boot = request.boot()] { return Boot(boot); });
+    case Request::kLoad:
+      return Later(loads_, responder, [this, load = request.load()] { return Load(load); });
+    case Request::kSave: {
+      ASSIGN_OR_RETURN(const auto cut, cuts_.Find(request.save().cut()));
+      return Later(request.save().background() ? checkpoints_ : errands_, responder,
+                   [this, cut] { return Save(*cut); });
+    }
+    case Request::kDigestCut: {
+      ASSIGN_OR_RETURN(const auto cut, cuts_.Find(request.digest_cut().cut()));
+      return Later(errands_, responder, [cut] { return Digest(*cut); });
+    }
+    case Request::kDiffCuts: {
+      ASSIGN_OR_RETURN(const auto cut, cuts_.Find(request.diff_cuts().cut()));
+      ASSIGN_OR_RETURN(const auto other, cuts_.Find(request.diff_cuts().other()));
+      return Later(errands_, responder, [cut, other] { return Diff(*cut, *other); });
+    }
+    case Request::kKeepStored:
+      return Later(checkpoints_, responder, [this]() -> Reply {
+        RETURN_IF_ERROR(pager_.KeepStored());
+        return engine::Reply();
+      });
+
+    case Request::kReadStatus:
+      return Now(responder, ReadStatus(request.read_status()));
+    case Request::kRecount:
+      return Now(responder, Recount());
+    case Request::KIND_NOT_SET:
+      break;
+  }
+  return absl::InvalidArgumentError("the engine does not know this request");
+}
+
+Engine::Reply Engine::ReadStatus(const engine::ReadStatus& request) {
+  engine::Reply reply;
+  engine::Status& status = *reply.mutable_status();
+  meter_.Measure();
+  const Budget::Usage usage = budget_.usage();
+  status.set_budget_bytes(budget_.limit_bytes());
+  status.set_used_bytes(usage.pool_bytes + usage.other_bytes);
+  status.set_pool_bytes(usage.pool_bytes);
+  status.set_resident_bytes(status.used_bytes() + usage.spare_bytes);
+  status.set_reserved_bytes(budget_.reserved_bytes());
+  status.set_reservable_bytes(budget_.reservable_bytes());
+  status.set_threads(scheduler_.slots());
+  status.set_wanted_threads(scheduler_.demand());
+  status.set_cluster_count(tenants_.size());
+  status.set_cut_count(cuts_.size());
+  status.set_merged_pages(pager_.counts().merged_pages);
+  status.set_saved_pages(pager_.counts().saved_pages);
+  status.set_evicted_pages(pager_.counts().evicted_pages);
+  status.set_fetched_pages(pager_.counts().fetched_pages);
+
+  if (request.all_clusters()) {
+    for (const auto& tenant : tenants_.All()) *status.add_clusters() = tenant->status();
+  }
+  for (const uint64_t id : request.clusters()) {
+    if (const auto tenant = tenants_.Find(id); tenant.ok()) *status.add_clusters() = (*tenant)->status();
+  }
+  return reply;
+}
+
+// No request is read meanwhile, so once the work in hand has stopped, nothing moves.
+Engine::Reply Engine::Recount() {
+  for (WorkQueue* queue : {&errands_, &loads_, &checkpoints_}) queue->Drain();
+  const Lock no_reclaiming(reclaimer_.working());
+  absl::flat_hash_set<std::shared_ptr<Tenant>> held;
+  std::list<Tenant::Hold> holds;
+  // A fork that was under way adds clusters, and one that was dropped may still have a thread in it.
+  while (tenants_.alive() > held.size()) {
+    for (const auto& tenant : tenants_.All()) {
+      if (held.insert(tenant).second) holds.emplace_back(*tenant);
+    }
+    std::this_thread::sleep_for(std::chrono::microseconds(100));
+  }
+  reaper_.Drain();
+
+  absl::flat_hash_set<const PageTree*> trees;
+  const auto add = [&](const std::vector<const PageTree*>& more) {
+    trees.insert(more.begin(), more.end());
+  };
+  for (const Tenant::Hold& hold : holds) add(hold.pilot().trees());
+  for (const auto& cut : cuts_.All()) add(TreesOf(cut->cut));
+  ASSIGN_OR_RETURN(const Recounted counts,
+                   coppice::Recount(pool_, std::vector(trees.begin(), trees.end())));
+  engine::Reply reply;
+  reply.mutable_recounted()->set_pages(counts.pages);
+  reply.mutable_recounted()->set_nodes(counts.nodes);
+  return reply;
+}
+
+}  // namespace coppice

@@ -1,0 +1,87 @@
+#pragma once
+
+#include "engine/budget.h"
+#include "engine/channel.h"
+#include "engine/held_cut.h"
+#include "engine/meter.h"
+#include "engine/reclaimer.h"
+#include "engine/roster.h"
+#include "engine/scheduler.h"
+#include "engine/tenant.h"
+#include "pages/pager.h"
+
+namespace coppice {
+
+// All of a host's clusters and cuts, and the answers to the requests of proto/coppice/engine.proto.
+//
+// The thread that reads requests does nothing that takes long. What needs a cluster goes to its
+// Tenant as a visit, and what walks a cut's pages goes to a WorkQueue.
+//
+// It is never destroyed: the process ends instead, which frees a pool much faster.
+class Engine {
+ public:
+  struct Options {
+    uint64_t budget_bytes;
+    int threads;
+    CodeCache* code_cache;
+  };
+
+  Engine(Options options, Channel& channel, BlobStore& store, ResidentMemory resident);
+  ~Engine() = delete;
+
+  // Returns when the channel closes.
+  void Serve();
+
+ private:
+  using Reply = absl::StatusOr<engine::Reply>;
+  using Tenants = std::vector<std::shared_ptr<Tenant>>;
+  using Ids = google::protobuf::RepeatedField<uint64_t>;
+
+  absl::Status Dispatch(engine::Request& request, Responder& responder);
+
+  // In engine_clusters.cc. Those that take a responder have moved it away if they return OK.
+  absl::Status TakeCut(engine::TakeCut request, Responder& responder);
+  Reply CutAndStart(const engine::TakeCut& request, Tenant& parent, Pilot& pilot,
+                    Budget::Reservations reservations);
+  Reply Start(const engine::Start& request);
+  absl::StatusOr<Budget::Reservations> Reserve(const engine::Start& request, Budget::Need need);
+  void StartSiblings(const engine::Start& request, const std::shared_ptr<const HeldCut>& cut,
+                     Budget::Reservations reservations);
+  absl::Status Control(const engine::Control& request, Responder& responder);
+  void Submit(engine::Submit request);
+  void Drop(const engine::Drop& request);
+  Reply Weigh(uint64_t cluster);
+  absl::Status Visit(uint64_t cluster, Responder& responder,
+                     absl::AnyInvocable<void(Pilot&, Responder)> visit);
+  absl::StatusOr<Tenants> FindAll(const Ids& clusters) const;
+
+  // In engine_cuts.cc. These run on a WorkQueue.
+  Reply Boot(const engine::Boot& request);
+  Reply Load(const engine::Load& request);
+  Reply KeepCut(uint64_t id, Cut cut, uint64_t input_count);
+  Reply Save(const HeldCut& held);
+  static Reply Digest(const HeldCut& held);
+  static Reply Diff(const HeldCut& left, const HeldCut& right);
+
+  Reply ReadStatus(const engine::ReadStatus& request);
+  Reply Recount();
+
+  Channel& channel_;
+  CodeCache* const code_cache_;
+  Pool pool_;
+  Pager pager_;
+  Budget budget_;
+  Scheduler scheduler_;
+
+  WorkQueue reaper_{2, ThreadRole::kBackground};
+  WorkQueue errands_{4, ThreadRole::kGuests};  // A client is waiting for these.
+  WorkQueue loads_{4, ThreadRole::kPrompt};    // And for these, which are short.
+  WorkQueue checkpoints_{2, ThreadRole::kBackground};
+  Roster<Tenant> tenants_{"cluster", reaper_};
+  Roster<const HeldCut> cuts_{"cut", reaper_};
+
+  Meter meter_;
+  Reclaimer reclaimer_;
+};
+
+}  // namespace coppice

@@ -1,0 +1,178 @@
+// Requests about running clusters. A fork is TakeCut.
+
+#include <absl/container/flat_hash_set.h>
+
+#include "base/fault_point.h"
+#include "engine/engine.h"
+#include "pages/footprint.h"
+
+namespace coppice {
+namespace {
+
+// One reply that several clusters each give a part of, on their own threads.
+class ClockReadings {
+ public:
+  ClockReadings(size_t count, Responder responder)
+      : positions_(count), responder_(std::move(responder)) {}
+
+  ~ClockReadings() {
+    engine::Reply reply;
+    engine::Clocks& clocks = *reply.mutable_clocks();
+    for (const std::optional<engine::Position>& position : positions_) {
+      if (!position) return;  // That cluster was dropped, as the responder will say.
+      *clocks.add_positions() = *position;
+    }
+    responder_.Send(std::move(reply));
+  }
+
+  void Set(size_t index, engine::Position position) { positions_[index] = std::move(position); }
+
+ private:
+  std::vector<std::optional<engine::Position>> positions_;
+  Responder responder_;
+};
+
+}  // namespace
+
+// Room is reserved first, so a fork that is refused never disturbs its parent.
+absl::Status Engine::TakeCut(engine::TakeCut request, Responder& responder) {
+  ASSIGN_OR_RETURN(const std::shared_ptr<Tenant> parent, tenants_.Find(request.cluster()));
+  if (request.cut() != 0) RETURN_IF_ERROR(cuts_.CheckUnused(request.cut()));
+  ASSIGN_OR_RETURN(Budget::Reservations reservations, Reserve(request.start(), parent->need()));
+  if (request.pause()) parent->reservation().ShrinkToPaused();
+  parent->Post([this, &parent = *parent, request = std::move(request),
+                reservations = std::move(reservations),
+                responder = std::move(responder)](Pilot& pilot) mutable {
+    responder.Send(CutAndStart(request, parent, pilot, std::move(reservations)));
+  });
+  return absl::OkStatus();
+}
+
+Engine::Reply Engine::CutAndStart(const engine::TakeCut& request, Tenant& parent, Pilot& pilot,
+                                  Budget::Reservations reservations) {
+  const WallTime began = WallClock::now();
+  if (request.pause()) pilot.Control(engine::Control::PAUSE, engine::CLOCK_UNCHANGED);
+  ASSIGN_OR_RETURN(Cut cut, pilot.TakeCut());
+  const std::shared_ptr<const HeldCut> held = cuts_.Adopt(std::make_unique<HeldCut>(
+      HeldCut{std::move(cut), pilot.position(), parent.replay_cost().ForCut()}));
+  if (request.has_start()) FaultPoint("fork.cut");
+  if (request.cut() != 0) cuts_.Add(request.cut(), held);
+  StartSiblings(request.start(), held, std::move(reservations));
+
+  engine::Reply reply;
+  engine::CutTaken& taken = *reply.mutable_cut_taken();
+  *taken.mutable_position() = held->position;
+  taken.set_replay_cost_ns(held->replay_cost.cost().count());
+  for (const Cut::Member& member : held->cut.members) {
+    taken.set_frames_in_flight(taken.frames_in_flight() + member.port.in_flight.size());
+  }
+  taken.set_pause_wall_ns((WallClock::now() - began).count());
+  return reply;
+}
+
+Engine::Reply Engine::Start(const engine::Start& request) {
+  ASSIGN_OR_RETURN(const std::shared_ptr<const HeldCut> held, cuts_.Find(request.cut()));
+  ASSIGN_OR_RETURN(Budget::Reservations reservations, Reserve(request, Budget::Need::Of(held->cut)));
+  StartSiblings(request, held, std::move(reservations));
+  return engine::Reply();
+}
+
+absl::StatusOr<Budget::Reservations> Engine::Reserve(const engine::Start& request,
+                                                     Budget::Need need) {
+  absl::flat_hash_set<uint64_t> seen;
+  for (const uint64_t id : request.clusters()) {
+    RETURN_IF_ERROR(tenants_.CheckUnused(id));
+    if (!seen.insert(id).second) return absl::InvalidArgumentError("two siblings have one id");
+  }
+  return budget_.Reserve(request.clusters_size(), need, !request.stay_paused(), request.recovering());
+}
+
+void Engine::StartSiblings(const engine::Start& request, const std::shared_ptr<const HeldCut>& cut,
+                           Budget::Reservations reservations) {
+  for (int i = 0; i < request.clusters_size(); ++i) {
+    const uint64_t id = request.clusters(i);
+    tenants_.Add(id, tenants_.Adopt(std::make_unique<Tenant>(
+                         id, cut, request.clock(), std::move(reservations[i]),
+                         Tenant::Surroundings{scheduler_, channel_, code_cache_})));
+  }
+}
+
+absl::Status Engine::Control(const engine::Control& request, Responder& responder) {
+  ASSIGN_OR_RETURN(const Tenants tenants, FindAll(request.clusters()));
+  std::vector<Budget::Reservation*> reservations;
+  for (const auto& tenant : tenants) reservations.push_back(&tenant->reservation());
+  if (request.run() == engine::Control::RESUME) RETURN_IF_ERROR(budget_.ReserveToRun(reservations));
+  if (request.run() == engine::Control::PAUSE) {
+    for (Budget::Reservation* reservation : reservations) reservation->ShrinkToPaused();
+  }
+
+  const auto readings = std::make_shared<ClockReadings>(tenants.size(), std::move(responder));
+  for (size_t i = 0; i < tenants.size(); ++i) {
+    tenants[i]->Post([readings, i, run = request.run(), clock = request.clock()](Pilot& pilot) {
+      pilot.Control(run, clock);
+      readings->Set(i, pilot.position());
+    });
+  }
+  return absl::OkStatus();
+}
+
+void Engine::Submit(engine::Submit request) {
+  for (engine::Submit::Batch& batch : *request.mutable_batches()) {
+    const auto tenant = tenants_.Find(batch.cluster());
+    if (tenant.ok()) {
+      (*tenant)->Post([batch = std::move(batch)](Pilot& pilot) mutable { pilot.Submit(std::move(batch)); });
+      continue;
+    }
+    engine::Report report;
+    report.mutable_event()->set_cluster(batch.cluster());
+    for (const engine::Submit::Tagged& tagged : batch.inputs()) {
+      Refuse(tagged, tenant.status(), *report.mutable_event());
+    }
+    channel_.Send(report);
+  }
+}
+
+void Engine::Drop(const engine::Drop& request) {
+  for (const uint64_t id : request.clusters()) {
+    if (const std::shared_ptr<Tenant> tenant = tenants_.Remove(id)) {
+      tenant->Close();
+      tenant->reservation().Release();
+    }
+  }
+  for (const uint64_t id : request.cuts()) cuts_.Remove(id);
+}
+
+Engine::Reply Engine::Weigh(uint64_t cluster) {
+  ASSIGN_OR_RETURN(const std::shared_ptr<Tenant> tenant, tenants_.Find(cluster));
+  engine::Reply reply;
+  std::vector<PageTree> clones;
+  {
+    const Tenant::Hold hold(*tenant);
+    reply.mutable_weight()->set_private_bytes(hold.pilot().PrivateBytes());
+    clones = hold.pilot().ClonePages();
+  }
+  std::vector<const PageTree*> trees;
+  for (const PageTree& clone : clones) trees.push_back(&clone);
+  reply.mutable_weight()->set_touched_bytes(ReachableBytes(trees));
+  return reply;
+}
+
+absl::Status Engine::Visit(uint64_t cluster, Responder& responder,
+                           absl::AnyInvocable<void(Pilot&, Responder)> visit) {
+  ASSIGN_OR_RETURN(const std::shared_ptr<Tenant> tenant, tenants_.Find(cluster));
+  tenant->Post([visit = std::move(visit), responder = std::move(responder)](Pilot& pilot) mutable {
+    visit(pilot, std::move(responder));
+  });
+  return absl::OkStatus();
+}
+
+absl::StatusOr<Engine::Tenants> Engine::FindAll(const Ids& clusters) const {
+  Tenants tenants;
+  for (const uint64_t id : clusters) {
+    ASSIGN_OR_RETURN(std::shared_ptr<Tenant> tenant, tenants_.Find(id));
+    tenants.push_back(std::move(tenant));
+  }
+  return tenants;
+}
+
+}  // namespace coppice

@@ -1,0 +1,75 @@
+// Requests that make, hash, compare or store a cut. They involve no running cluster.
+
+#include "engine/engine.h"
+#include "pages/hash.h"
+
+namespace coppice {
+namespace {
+
+absl::StatusOr<StateFiles> Open(Pager& pager, const std::string& checkpoint) {
+  const std::optional<Hash> hash = HashFromBytes(checkpoint);
+  if (!hash) return absl::InvalidArgumentError("a checkpoint's name is 32 bytes long");
+  return pager.Open(*hash);
+}
+
+// An empty tree if there is no such file.
+PageTree TreeNamed(Pool& pool, const StateFiles& files, const std::string& name) {
+  const auto file = files.find(name);
+  return file == files.end() ? PageTree(pool, 0) : TreeOf(pool, file->second);
+}
+
+}  // namespace
+
+Engine::Reply Engine::Boot(const engine::Boot& request) {
+  ASSIGN_OR_RETURN(const StateFiles files, Open(pager_, request.image()));
+  const Image image = {.kernel = TreeNamed(pool_, files, "kernel"),
+                       .initramfs = TreeNamed(pool_, files, "initramfs"),
+                       .disk = TreeNamed(pool_, files, "disk")};
+  ASSIGN_OR_RETURN(Cut cut, PowerOn(image, request.config()));
+  return KeepCut(request.cut(), std::move(cut), 0);
+}
+
+Engine::Reply Engine::Load(const engine::Load& request) {
+  ASSIGN_OR_RETURN(const StateFiles files, Open(pager_, request.checkpoint()));
+  ASSIGN_OR_RETURN(Cut cut, CutFromStateFiles(files));
+  return KeepCut(request.cut(), std::move(cut), request.input_count());
+}
+
+Engine::Reply Engine::KeepCut(uint64_t id, Cut cut, uint64_t input_count) {
+  RETURN_IF_ERROR(cuts_.CheckUnused(id));
+  engine::Reply reply;
+  engine::Position& position = *reply.mutable_position();
+  position.set_instant_ns(ToNs(cut.instant));
+  position.set_input_count(input_count);
+  position.set_fingerprint(Cluster(cut).Fingerprint());
+  cuts_.Add(id, cuts_.Adopt(std::make_unique<HeldCut>(HeldCut{std::move(cut), position})));
+  return reply;
+}
+
+Engine::Reply Engine::Save(const HeldCut& held) {
+  ASSIGN_OR_RETURN(const Hash checkpoint, pager_.Save(ToStateFiles(held.cut)));
+  held.replay_cost.NoteSaved();
+  engine::Reply reply;
+  reply.mutable_saved()->set_checkpoint(std::string(HashBytes(checkpoint)));
+  return reply;
+}
+
+Engine::Reply Engine::Digest(const HeldCut& held) {
+  engine::Reply reply;
+  reply.mutable_digest()->set_sha256(std::string(HashBytes(coppice::Digest(ToStateFiles(held.cut)))));
+  return reply;
+}
+
+Engine::Reply Engine::Diff(const HeldCut& left, const HeldCut& right) {
+  engine::Reply reply;
+  engine::Differences& differences = *reply.mutable_differences();
+  for (const FileDifference& found : coppice::Diff(ToStateFiles(left.cut), ToStateFiles(right.cut))) {
+    engine::Differences::File& file = *differences.add_files();
+    file.set_name(found.name);
+    file.set_differing_pages(found.differing_pages);
+    file.set_first_offset_bytes(found.first_offset_bytes);
+  }
+  return reply;
+}
+
+}  // namespace coppice

@@ -1,0 +1,52 @@
+// coppice-engine: the child process in which a host's guests run. The daemon starts it.
+
+#include <sched.h>
+
+#include <CLI/CLI.hpp>
+#include <cstdlib>
+
+#include "engine/blob_client.h"
+#include "engine/confinement.h"
+#include "engine/engine.h"
+
+namespace coppice {
+namespace {
+
+int UsableCpus() {
+  cpu_set_t cpus;
+  return ::sched_getaffinity(0, sizeof cpus, &cpus) == 0 ? CPU_COUNT(&cpus) : 1;
+}
+
+[[noreturn]] void Run(uint64_t budget_bytes, int threads, bool /*translate*/) {
+  Channel channel{FileDescriptor(kRequestSocket)};
+  std::vector<FileDescriptor> sockets;
+  sockets.reserve(kBlobSockets);
+  for (int i = 0; i < kBlobSockets; ++i) sockets.emplace_back(kFirstBlobSocket + i);
+  BlobClient store(std::move(sockets));
+  ResidentMemory resident;
+
+  if (const absl::Status confined = Confine(); !confined.ok()) {
+    fmt::print(stderr, "coppice-engine: {}\n", std::string(confined.message()));
+    std::_Exit(EXIT_FAILURE);
+  }
+  const Engine::Options options = {.budget_bytes = budget_bytes,
+                                   .threads = threads > 0 ? threads : UsableCpus(),
+                                   .code_cache = nullptr};
+  (new Engine(options, channel, store, std::move(resident)))->Serve();
+  std::_Exit(EXIT_SUCCESS);
+}
+
+}  // namespace
+}  // namespace coppice
+
+int main(int argc, char** argv) {
+  CLI::App app("Runs a host's clusters. `coppice host` starts it; it is not for use by hand.");
+  uint64_t budget_bytes = 0;
+  int threads = 0;
+  bool translate = true;
+  app.add_option("--budget", budget_bytes, "Bytes, for this process and its parent")->required();
+  app.add_option("--threads", threads, "That run guests; 0 means one for each CPU");
+  app.add_option("--translate", translate, "Whether hot guest code is translated to the host's");
+  CLI11_PARSE(app, argc, argv);
+  coppice::Run(budget_bytes, threads, translate);
+}

@@ -1,0 +1,39 @@
+#include "engine/pacer.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace coppice {
+namespace {
+
+// Pace is taken over one to two of these.
+constexpr WallDuration kPacePeriod = std::chrono::seconds(2);
+// Lag of this much is only a wakeup that was put off, or a short burst of work.
+constexpr GuestDuration kOnTime = std::chrono::milliseconds(100);
+
+}  // namespace
+
+Pacer::Pacer(GuestTime guest, WallTime wall)
+    : origin_{guest, wall}, older_(origin_), newer_(origin_) {}
+
+GuestTime Pacer::Limit(GuestTime done, WallTime wall) {
+  GuestTime limit = origin_.guest + (wall - origin_.wall);
+  done = std::min(done, limit);
+  if (limit - done > kMaxLag) {
+    given_up_ += limit - done - kMaxLag;
+    limit = done + kMaxLag;
+    origin_ = {limit, wall};
+  }
+
+  const Mark mark = {std::min(done + kOnTime, limit), wall};
+  if (wall - newer_.wall >= kPacePeriod) older_ = std::exchange(newer_, mark);
+  if (wall > older_.wall) {
+    pace_ = std::min(1.0, std::chrono::duration<double>(mark.guest - older_.guest) /
+                              (wall - older_.wall));
+  }
+  return limit;
+}
+
+WallTime Pacer::Due(GuestTime guest) const { return origin_.wall + (guest - origin_.guest); }
+
+}  // namespace coppice

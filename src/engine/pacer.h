@@ -1,0 +1,39 @@
+#pragma once
+
+#include "base/units.h"
+#include "engine/wall_clock.h"
+
+namespace coppice {
+
+// Ties one stretch of a live cluster's guest time to the wall clock, and measures how it keeps up.
+class Pacer {
+ public:
+  // A cluster that is further behind than this gives the rest up. Otherwise an hour of overload
+  // would be followed by an hour in which every guest's timers ran fast.
+  static constexpr GuestDuration kMaxLag = std::chrono::seconds(1);
+
+  Pacer(GuestTime guest, WallTime wall);
+
+  // Notes that the cluster has no work left before `done`, and returns how far it may run.
+  GuestTime Limit(GuestTime done, WallTime wall);
+  // When Limit will reach this instant, which must not be centuries away.
+  WallTime Due(GuestTime guest) const;
+
+  // Guest time over wall time in the last few seconds.
+  double pace() const { return pace_; }
+  GuestDuration given_up() const { return given_up_; }
+
+ private:
+  struct Mark {
+    GuestTime guest;
+    WallTime wall;
+  };
+
+  Mark origin_;
+  Mark older_;
+  Mark newer_;
+  double pace_ = 1;
+  GuestDuration given_up_ = {};
+};
+
+}  // namespace coppice

@@ -1,0 +1,295 @@
+#include "engine/pilot.h"
+
+#include "pages/footprint.h"
+
+namespace coppice {
+namespace {
+
+using std::chrono::milliseconds;
+
+// A live cluster that no one is talking to does its work in batches this far apart. Its caches are
+// cold at each wakeup, so that costs much less than waking for every timer of every guest.
+constexpr WallDuration kBatch = milliseconds(25);
+// For this long after an input or output, someone is taken to be talking to it.
+constexpr WallDuration kAttention = milliseconds(200);
+constexpr WallDuration kLongestSleep = milliseconds(500);
+// Beyond this much that the daemon has not read, clusters that have output wait for it.
+constexpr uint64_t kMaxBacklogBytes = 8_MiB;
+
+bool HasCommands(const Cut& cut) {
+  return std::ranges::any_of(
+      cut.members, [](const Cut::Member& member) { return !member.agent.commands.empty(); });
+}
+
+}  // namespace
+
+Pilot::Pilot(uint64_t id, std::shared_ptr<const HeldCut> origin, engine::Clock clock,
+             Channel& channel, CodeCache* code_cache)
+    : id_(id), channel_(channel), code_cache_(code_cache), origin_(std::move(origin)) {
+  gauges_.now = gauges_.done = origin_->cut.instant;
+  gauges_.input_count = origin_->position.input_count();
+  if (clock != engine::CLOCK_UNCHANGED) gauges_.clock = clock;
+  for (size_t i = 0; i < origin_->cut.members.size(); ++i) {
+    gauges_.power[i] = origin_->cut.members[i].machine.registers.power;
+  }
+}
+
+Cluster& Pilot::cluster() {
+  if (!cluster_) {
+    cluster_.emplace(origin_->cut, code_cache_);
+    origin_.reset();
+    gauges_.has_caches = true;
+    ReadGauges();
+  }
+  return *cluster_;
+}
+
+void Pilot::Hibernate() {
+  if (!cluster_ || in_window()) return;
+  absl::StatusOr<Cut> cut = cluster_->TakeCut();
+  if (!cut.ok()) return;
+  origin_ = std::make_shared<HeldCut>(HeldCut{.cut = *std::move(cut), .position = position()});
+  cluster_.reset();
+  gauges_.has_caches = false;
+}
+
+std::vector<const PageTree*> Pilot::trees() const {
+  if (!cluster_) return TreesOf(origin_->cut);
+  std::vector<const PageTree*> trees;
+  for (int i = 0; i < cluster_->size(); ++i) {
+    const MachineState& state = cluster_->machine(i).state();
+    trees.insert(trees.end(), {&state.memory, &state.disk});
+  }
+  return trees;
+}
+
+uint64_t Pilot::PrivateBytes() const {
+  return origin_.use_count() > 1 ? 0 : coppice::PrivateBytes(trees());
+}
+
+std::vector<PageTree> Pilot::ClonePages() {
+  if (cluster_) return cluster_->ClonePages();
+  std::vector<PageTree> clones;
+  for (const PageTree* tree : trees()) clones.push_back(*tree);
+  return clones;
+}
+
+engine::Position Pilot::position() {
+  if (!cluster_) return origin_->position;
+  engine::Position position;
+  position.set_instant_ns(ToNs(cluster_->now()));
+  position.set_input_count(gauges_.input_count);
+  position.set_fingerprint(cluster_->Fingerprint());
+  return position;
+}
+
+absl::StatusOr<Cut> Pilot::TakeCut() {
+  if (!cluster_) return origin_->cut;
+  return cluster_->TakeCut();
+}
+
+absl::StatusOr<engine::Reply> Pilot::ReadConsole(uint32_t machine) {
+  if (machine >= static_cast<uint32_t>(cluster().size())) {
+    return absl::InvalidArgumentError(fmt::format("there is no machine {}", machine));
+  }
+  engine::Reply reply;
+  reply.mutable_console()->set_tail(std::string(cluster().console(machine)));
+  return reply;
+}
+
+void Pilot::Submit(engine::Submit::Batch batch) {
+  engine::Event event;
+  for (engine::Submit::Tagged& tagged : *batch.mutable_inputs()) {
+    Input& input = *tagged.mutable_input();
+    input.set_sequence(gauges_.input_count);
+    input.set_instant_ns(ToNs(cluster().now()));
+    if (const absl::Status status = cluster().Apply(input); status.ok()) {
+      engine::Event::Stamped& stamped = *event.add_stamped();
+      stamped.set_tag(tagged.tag());
+      stamped.set_sequence(gauges_.input_count++);
+    } else {
+      Refuse(tagged, status, event);
+    }
+  }
+  Report(std::move(event));
+  ReadGauges();
+}
+
+void Pilot::Control(engine::Control::Run run, engine::Clock clock) {
+  if (clock != engine::CLOCK_UNCHANGED) gauges_.clock = clock;
+  if (run != engine::Control::RUN_UNCHANGED) gauges_.paused = run == engine::Control::PAUSE;
+  if (gauges_.paused || gauges_.clock != engine::CLOCK_LIVE) StopPacing();
+  if (run == engine::Control::PAUSE) {
+    for (auto& [until, responder] : std::exchange(advances_, {})) {
+      responder.Send(absl::AbortedError(fmt::format(
+          "the cluster was paused at {} ns, on its way to {} ns", ToNs(gauges_.now), ToNs(until))));
+    }
+  }
+}
+
+void Pilot::Advance(uint64_t until_ns, Responder responder) {
+  const GuestDuration window = cluster().window();
+  if (until_ns > ToNs(kEndOfTime - window)) {
+    return responder.Send(absl::InvalidArgumentError(
+        fmt::format("guest time ends at {} ns, before {} ns", ToNs(kEndOfTime), until_ns)));
+  }
+  GuestTime until = GuestTimeFromNs(until_ns);
+  until += (window - until.time_since_epoch() % window) % window;
+  if (until <= gauges_.now) return responder.Send(position());
+  advances_.emplace(until, std::move(responder));
+  StopPacing();
+}
+
+void Pilot::Replay(engine::Replay replay, Responder responder) {
+  replay_.emplace(Replaying{std::move(replay), std::move(responder)});
+  StopPacing();
+  ContinueReplay();
+}
+
+void Pilot::ContinueReplay() {
+  absl::Status status = ApplyRecordedInputs();
+  Report({});
+  ReadGauges();
+  if (status.ok() && ToNs(gauges_.now) < replay_->request.until().instant_ns()) return;
+  if (status.ok()) status = CheckReplayed();
+  if (status.ok()) {
+    replay_->responder.Send(position());
+  } else {
+    replay_->responder.Send(
+        absl::DataLossError("the replay has diverged: " + std::string(status.message())));
+  }
+  replay_.reset();
+}
+
+absl::Status Pilot::ApplyRecordedInputs() {
+  const engine::Replay& request = replay_->request;
+  const uint64_t now_ns = ToNs(cluster().now());
+  const auto reachable = [&](uint64_t instant_ns) {
+    return instant_ns >= now_ns && instant_ns <= ToNs(kEndOfTime) &&
+           instant_ns % cluster().window().count() == 0;
+  };
+  if (!reachable(request.until().instant_ns())) {
+    return absl::UnknownError(
+        fmt::format("it cannot get from {} ns to {} ns", now_ns, request.until().instant_ns()));
+  }
+  for (; replay_->next_input < request.inputs_size(); ++replay_->next_input) {
+    const Input& input = request.inputs(replay_->next_input);
+    if (!reachable(input.instant_ns()) || input.sequence() != gauges_.input_count) {
+      return absl::UnknownError(fmt::format("input {} at {} ns cannot follow {} inputs and {} ns",
+                                            input.sequence(), input.instant_ns(),
+                                            gauges_.input_count, now_ns));
+    }
+    if (input.instant_ns() > now_ns) break;
+    RETURN_IF_ERROR(WithContext(cluster().Apply(input),
+                                fmt::format("input {} is refused this time", input.sequence())));
+    ++gauges_.input_count;
+  }
+  return absl::OkStatus();
+}
+
+absl::Status Pilot::CheckReplayed() {
+  const engine::Position& expected = replay_->request.until();
+  const engine::Position reached = position();
+  if (reached.input_count() == expected.input_count() &&
+      (expected.fingerprint() == 0 || reached.fingerprint() == expected.fingerprint())) {
+    return absl::OkStatus();
+  }
+  return absl::UnknownError(fmt::format(
+      "at {} ns it has had {} inputs and has the fingerprint {:016x}, not {} and {:016x}",
+      reached.instant_ns(), reached.input_count(), reached.fingerprint(), expected.input_count(),
+      expected.fingerprint()));
+}
+
+void Pilot::FinishWindow() {
+  if (replay_) {
+    ContinueReplay();
+  } else {
+    Report({});
+    ReadGauges();
+  }
+  while (!advances_.empty() && advances_.begin()->first <= gauges_.now) {
+    advances_.extract(advances_.begin()).mapped().Send(position());
+  }
+}
+
+// Sends the event together with the cluster's outputs, unless there is nothing to say.
+void Pilot::Report(engine::Event event) {
+  for (Output& output : cluster().TakeOutputs()) *event.add_outputs() = std::move(output);
+  if (event.outputs().empty() && event.stamped().empty() && event.refused().empty()) return;
+  if (replay_ && replay_->request.quiet()) return;
+  event.set_cluster(id_);
+  *event.mutable_position() = position();
+  event.set_replayed(replaying());
+  engine::Report report;
+  *report.mutable_event() = std::move(event);
+  channel_.Send(report);
+  last_exchange_ = WallClock::now();
+}
+
+void Pilot::ReadGauges() {
+  const Cluster& cluster = this->cluster();
+  gauges_.now = cluster.now();
+  gauges_.done = std::max(gauges_.now, std::min(cluster.next_activity(), kEndOfTime) - cluster.window());
+  gauges_.instructions = 0;
+  for (int i = 0; i < cluster.size(); ++i) {
+    gauges_.instructions += cluster.machine(i).instructions_retired();
+    gauges_.power[i] = cluster.machine(i).power();
+  }
+}
+
+void Pilot::StopPacing() {
+  if (gauges_.pacer) gauges_.given_up += gauges_.pacer->given_up();
+  gauges_.pacer.reset();
+}
+
+// It stays one batch behind, so that a short command can run at once and still not get ahead.
+void Pilot::SkipIdleTime(WallTime wall) {
+  if (!gauges_.pacer) return;
+  const GuestTime limit = gauges_.pacer->Limit(gauges_.done, wall);
+  const GuestTime idle_until = std::min(gauges_.done, limit - kBatch);
+  if (idle_until <= gauges_.now) return;
+  cluster().RunUntil(idle_until);
+  ReadGauges();
+}
+
+Pilot::Plan Pilot::Decide(WallTime wall) {
+  if (channel_.backlog_bytes() > kMaxBacklogBytes && wall - last_exchange_ < kAttention) {
+    last_exchange_ = wall;
+    return {.ask_again = wall + milliseconds(2), .urgency = Urgency::kCommand};
+  }
+  if (replay_) {
+    const engine::Replay& request = replay_->request;
+    uint64_t next_ns = request.until().instant_ns();
+    if (replay_->next_input < request.inputs_size()) {
+      next_ns = std::min(next_ns, request.inputs(replay_->next_input).instant_ns());
+    }
+    return {.run_until = GuestTimeFromNs(next_ns),
+            .urgency = request.background() ? Urgency::kBackground : Urgency::kCommand};
+  }
+  if (!advances_.empty()) {
+    return {.run_until = advances_.begin()->first, .urgency = Urgency::kCommand};
+  }
+  if (gauges_.paused) return {};
+  if (gauges_.clock == engine::CLOCK_LIVE) return PlanLive(wall);
+  if (!cluster_ && !HasCommands(origin_->cut)) return {};
+  // With nothing ever to wake it, a command that cannot end would take it to the end of time.
+  if (cluster().awaited_commands() == 0 || cluster().next_activity() == GuestTime::max()) return {};
+  return {.run_until = kEndOfTime, .urgency = Urgency::kCommand};
+}
+
+Pilot::Plan Pilot::PlanLive(WallTime wall) {
+  const bool awaited = cluster().awaited_commands() > 0;
+  const bool attended = awaited || wall - last_exchange_ < kAttention;
+  const Urgency urgency = attended ? Urgency::kCommand : Urgency::kBackground;
+
+  if (!gauges_.pacer) gauges_.pacer.emplace(gauges_.now, wall);
+  const GuestTime limit = gauges_.pacer->Limit(gauges_.done, wall);
+  const GuestTime next = gauges_.done + cluster().window();
+  if (next <= limit) return {.run_until = limit, .urgency = urgency};
+
+  SkipIdleTime(wall);
+  const WallTime due = gauges_.pacer->Due(std::min(next, limit + kLongestSleep));
+  return {.ask_again = attended ? due : std::max(due, wall + kBatch), .urgency = urgency};
+}
+
+}  // namespace coppice

@@ -1,0 +1,98 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "cluster/cluster.h"
+#include "engine/held_cut.h"
+#include "engine/pacer.h"
+#include "engine/responder.h"
+#include "engine/scheduler.h"
+
+namespace coppice {
+
+// One cluster between its windows: it stamps the inputs, reports the outputs, and decides how far
+// time may move next, by the cluster's clock and by what clients wait for. For one thread at a time.
+class Pilot {
+ public:
+  struct Plan {
+    std::optional<GuestTime> run_until;
+    std::optional<WallTime> ask_again;  // If it is not to run now. With neither, it waits for a request.
+    Urgency urgency = Urgency::kBackground;
+  };
+
+  // What can be told about it from another thread. It is cheap to copy.
+  struct Gauges {
+    GuestTime now;
+    GuestTime done;  // It has no work before this.
+    uint64_t input_count = 0;
+    uint64_t instructions = 0;
+    engine::Clock clock = engine::CLOCK_LIVE;
+    bool paused = true;
+    bool has_caches = false;
+    std::optional<Pacer> pacer;  // While the wall clock moves it.
+    GuestDuration given_up = {};  // By earlier pacers.
+    std::array<Power, kMaxMembers> power = {};
+  };
+
+  // It starts paused, and builds no machine until it has to, so a fork costs little for each sibling.
+  Pilot(uint64_t id, std::shared_ptr<const HeldCut> origin, engine::Clock clock, Channel& channel,
+        CodeCache* code_cache);
+
+  void Submit(engine::Submit::Batch batch);
+  void Control(engine::Control::Run run, engine::Clock clock);
+  void Advance(uint64_t until_ns, Responder responder);
+  // Requests that come after it must wait until it is over.
+  void Replay(engine::Replay replay, Responder responder);
+  absl::StatusOr<Cut> TakeCut();
+  absl::StatusOr<engine::Reply> ReadConsole(uint32_t machine);
+  bool replaying() const { return replay_.has_value(); }
+
+  // Reports what the last window brought, and answers those who waited for this instant.
+  void FinishWindow();
+  // Brings a live cluster's clock up to date, if it has only been idle.
+  void SkipIdleTime(WallTime wall);
+  Plan Decide(WallTime wall);
+
+  // Gives up everything but the state, unless a window is open. The guests cannot tell.
+  void Hibernate();
+  bool in_window() const { return cluster_ && cluster_->in_window(); }
+  // These three may be called within a window, too. Siblings that have not yet run share their trees.
+  std::vector<const PageTree*> trees() const;
+  std::vector<PageTree> ClonePages();
+  uint64_t PrivateBytes() const;
+
+  Cluster& cluster();
+  engine::Position position();
+  const Gauges& gauges() const { return gauges_; }
+
+ private:
+  struct Replaying {
+    engine::Replay request;
+    Responder responder;
+    int next_input = 0;
+  };
+
+  void ContinueReplay();
+  absl::Status ApplyRecordedInputs();
+  absl::Status CheckReplayed();
+  void Report(engine::Event event);
+  void ReadGauges();
+  void StopPacing();
+  Plan PlanLive(WallTime wall);
+
+  const uint64_t id_;
+  Channel& channel_;
+  CodeCache* const code_cache_;
+
+  // Exactly one of these is set.
+  std::shared_ptr<const HeldCut> origin_;
+  std::optional<Cluster> cluster_;
+
+  Gauges gauges_;
+  std::multimap<GuestTime, Responder> advances_;
+  std::optional<Replaying> replay_;
+  WallTime last_exchange_;  // When an input or an output last passed.
+};
+
+}  // namespace coppice

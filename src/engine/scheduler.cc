@@ -1,0 +1,181 @@
+#include "engine/scheduler.h"
+
+#include "engine/thread_role.h"
+
+namespace coppice {
+namespace {
+
+constexpr WallDuration kFirstRank = WallDuration::min();
+// Threads that are Blocked can be this many times the slots. Beyond that, slots go unused.
+constexpr size_t kThreadsPerSlot = 8;
+
+thread_local Scheduler::Turn* current_turn = nullptr;
+
+WallDuration Rank(WallDuration had, Urgency urgency) {
+  if (urgency == Urgency::kRequest) return kFirstRank;
+  return urgency == Urgency::kCommand ? had - Scheduler::kHeadStart : had;
+}
+
+}  // namespace
+
+Scheduler::Scheduler(int slots) : slots_(slots), alarm_thread_([this] { RingAlarms(); }) {}
+
+Scheduler::~Scheduler() {
+  std::vector<std::unique_ptr<Worker>> workers;
+  {
+    Lock lock(mutex_);
+    stopping_ = true;
+    workers.swap(workers_);
+    for (const auto& worker : workers) worker->called.notify_one();
+    alarms_changed_.notify_one();
+  }
+  for (const auto& worker : workers) worker->thread.join();
+}
+
+void Scheduler::Wake(const std::shared_ptr<Task>& task, Wakeup wakeup) {
+  Lock lock(mutex_);
+  Add(task, wakeup);
+  CallWorkers();
+}
+
+void Scheduler::Add(const std::shared_ptr<Task>& task, Wakeup wakeup) {
+  if (wakeup.at != WallTime()) {
+    if (task->alarm_ && *task->alarm_ <= wakeup.at) return;
+    task->alarm_ = wakeup.at;
+    const auto alarm = alarms_.emplace(wakeup.at, Alarm{task, wakeup.urgency});
+    if (alarm == alarms_.begin()) alarms_changed_.notify_one();
+    return;
+  }
+  task->had_ = std::max(task->had_, level_);
+  const WallDuration rank = Rank(task->had_, wakeup.urgency);
+  if (task->queued_) {
+    if ((*task->queued_)->first <= rank) return;
+    queue_.erase(*task->queued_);
+  }
+  task->queued_ = queue_.emplace(rank, task);
+}
+
+void Scheduler::CallWorkers() {
+  while (!stopping_ && used_slots_ < slots_ && called_ < std::ssize(queue_)) {
+    Worker* worker = nullptr;
+    if (!idle_.empty()) {
+      worker = idle_.back();
+      idle_.pop_back();
+    } else if (workers_.size() < kThreadsPerSlot * slots_) {
+      worker = workers_.emplace_back(std::make_unique<Worker>()).get();
+      worker->thread = std::jthread([this, worker] { Work(*worker); });
+    } else {
+      break;
+    }
+    worker->has_slot = true;
+    worker->called.notify_one();
+    ++used_slots_;
+    ++called_;
+  }
+  Publish();
+}
+
+void Scheduler::Publish() {
+  const int unclaimed = std::max<int>(std::ssize(queue_) - called_, 0);
+  demand_.store(used_slots_ + unclaimed, std::memory_order_relaxed);
+  // No one need give way to tasks that a worker is already on its way to.
+  best_waiting_.store(used_slots_ > slots_ ? kFirstRank
+                      : unclaimed > 0      ? queue_.begin()->first
+                                           : WallDuration::max(),
+                      std::memory_order_relaxed);
+}
+
+void Scheduler::Work(Worker& worker) {
+  TakeRole(ThreadRole::kGuests);
+  bool idle = true;
+  std::shared_ptr<Task> task;
+  std::optional<Wakeup> again;
+  WallDuration spent = {};
+  while (true) {
+    std::shared_ptr<Task> last = std::move(task);  // If this ends it, that is outside the lock.
+    WallDuration had;
+    {
+      Lock lock(mutex_);
+      if (last) {
+        last->had_ += spent;
+        if (again) Add(last, *again);
+      }
+      if (idle) {
+        while (!worker.has_slot && !stopping_) lock.Wait(worker.called);
+        --called_;
+      }
+      if (stopping_) return;
+      idle = queue_.empty() || used_slots_ > slots_;
+      if (idle) {
+        worker.has_slot = false;
+        --used_slots_;
+        idle_.push_back(&worker);
+        Publish();
+        continue;
+      }
+      auto next = queue_.extract(queue_.begin());
+      task = std::move(next.mapped());
+      task->queued_.reset();
+      had = task->had_;
+      level_ = std::max(level_, next.key());
+      CallWorkers();
+    }
+    last.reset();
+    Turn turn(*this, had);
+    current_turn = &turn;
+    again = task->Run(turn);
+    current_turn = nullptr;
+    spent = WallClock::now() - turn.began_;
+  }
+}
+
+void Scheduler::RingAlarms() {
+  TakeRole(ThreadRole::kPrompt);
+  while (true) {
+    std::vector<std::shared_ptr<Task>> woken;  // If this ends one, that is outside the lock.
+    Lock lock(mutex_);
+    if (stopping_) return;
+    const WallTime now = WallClock::now();
+    if (alarms_.empty()) {
+      lock.Wait(alarms_changed_);
+    } else if (const WallTime next = alarms_.begin()->first; next > now) {
+      lock.WaitUntil(alarms_changed_, next);
+    }
+    while (!alarms_.empty() && alarms_.begin()->first <= now) {
+      const auto alarm = alarms_.extract(alarms_.begin());
+      const std::shared_ptr<Task>& task = woken.emplace_back(alarm.mapped().task.lock());
+      if (!task || task->alarm_ != alarm.key()) continue;  // An earlier one took its place.
+      task->alarm_.reset();
+      Add(task, {alarm.mapped().urgency});
+    }
+    CallWorkers();
+  }
+}
+
+bool Scheduler::Turn::Over(Urgency urgency, WallTime now) const {
+  const WallDuration spent = now - began_;
+  if (spent > kLongestTurn) return true;
+  if (urgency == Urgency::kRequest) return false;
+  return scheduler_.best_waiting_.load(std::memory_order_relaxed) <
+         Rank(had_ + spent, urgency) - kSlice;
+}
+
+Scheduler::Blocked::Blocked() : since_(WallClock::now()) {
+  if (current_turn == nullptr) return;
+  Scheduler& scheduler = current_turn->scheduler_;
+  Lock lock(scheduler.mutex_);
+  --scheduler.used_slots_;
+  scheduler.CallWorkers();
+}
+
+// The thread goes on at once. If that makes too many, the first to finish a step gives up its slot.
+Scheduler::Blocked::~Blocked() {
+  if (current_turn == nullptr) return;
+  current_turn->began_ += WallClock::now() - since_;
+  Scheduler& scheduler = current_turn->scheduler_;
+  Lock lock(scheduler.mutex_);
+  ++scheduler.used_slots_;
+  scheduler.Publish();
+}
+
+}  // namespace coppice

@@ -1,0 +1,140 @@
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <memory>
+#include <optional>
+#include <thread>
+#include <vector>
+
+#include "base/mutex.h"
+#include "engine/wall_clock.h"
+
+namespace coppice {
+
+// Who is waiting for a task, from the most pressing down.
+enum class Urgency {
+  kRequest,     // A client, for something that takes a moment, such as a cut. It goes first.
+  kCommand,     // A client, for as long as the guest takes. It has a head start, and no more.
+  kBackground,  // No one.
+};
+
+// Shares a fixed number of slots among tasks, fairly by the time that each has had. Tasks give way
+// when asked to, and several threads may be in one at once. Thread-safe.
+//
+// This is start-time fair queuing: the task that has had least goes next, and one that has slept
+// comes back level with the rest, with nothing saved up.
+class Scheduler {
+ public:
+  // How much more than the others a task may have had and still go first, while it is kCommand.
+  static constexpr WallDuration kHeadStart = std::chrono::milliseconds(100);
+  // How far a running task may get ahead of a waiting one, so that it profits from warm caches.
+  static constexpr WallDuration kSlice = std::chrono::milliseconds(4);
+  // A task's time is added up, and its place reconsidered, at least this often.
+  static constexpr WallDuration kLongestTurn = std::chrono::milliseconds(20);
+
+  struct Wakeup {
+    Urgency urgency;
+    WallTime at = {};  // By default, at once.
+  };
+  class Turn;
+  class Task;
+
+  // While one exists, the calling thread's slot is lent to another. It does nothing on a thread that
+  // is not a scheduler's.
+  class Blocked {
+   public:
+    Blocked();
+    ~Blocked();
+    Blocked(const Blocked&) = delete;
+    Blocked& operator=(const Blocked&) = delete;
+
+   private:
+    WallTime since_;
+  };
+
+  explicit Scheduler(int slots);
+  ~Scheduler();
+
+  // Has one more thread run the task. Of several wakeups that have yet to start, the best counts.
+  void Wake(const std::shared_ptr<Task>& task, Wakeup wakeup);
+
+  int slots() const { return slots_; }
+  bool has_spare_slot() const { return demand_.load(std::memory_order_relaxed) < slots_; }
+  // Threads that are running, and tasks that wait for one.
+  int demand() const { return demand_.load(std::memory_order_relaxed); }
+
+ private:
+  using Queue = std::multimap<WallDuration, std::shared_ptr<Task>>;
+  struct Worker {
+    std::condition_variable called;
+    bool has_slot = false;
+    std::jthread thread;
+  };
+  struct Alarm {
+    std::weak_ptr<Task> task;
+    Urgency urgency;
+  };
+
+  void Work(Worker& worker);
+  void RingAlarms();
+  void Add(const std::shared_ptr<Task>& task, Wakeup wakeup) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void CallWorkers() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void Publish() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+
+  const int slots_;
+
+  Mutex mutex_;
+  Queue queue_ ABSL_GUARDED_BY(mutex_);  // By rank: the lowest goes first.
+  std::multimap<WallTime, Alarm> alarms_ ABSL_GUARDED_BY(mutex_);
+  WallDuration level_ ABSL_GUARDED_BY(mutex_) = {};  // The highest rank that has had a turn.
+  int used_slots_ ABSL_GUARDED_BY(mutex_) = 0;
+  int called_ ABSL_GUARDED_BY(mutex_) = 0;  // Workers that have a slot, and have yet to wake.
+  bool stopping_ ABSL_GUARDED_BY(mutex_) = false;
+  std::vector<Worker*> idle_ ABSL_GUARDED_BY(mutex_);  // The last one's caches are the warmest.
+  std::vector<std::unique_ptr<Worker>> workers_ ABSL_GUARDED_BY(mutex_);
+
+  // For running tasks, which look at these after every step.
+  alignas(64) std::atomic<WallDuration> best_waiting_ = WallDuration::max();
+  std::atomic<int> demand_ = 0;
+
+  alignas(64) std::condition_variable alarms_changed_;
+  std::jthread alarm_thread_;
+};
+
+// One thread's stay in a task.
+class Scheduler::Turn {
+ public:
+  // Whether to leave now, given who is waiting for this task. It takes no lock.
+  bool Over(Urgency urgency, WallTime now) const;
+  // Whether any task at all is waiting for a slot.
+  bool Wanted() const {
+    return scheduler_.best_waiting_.load(std::memory_order_relaxed) != WallDuration::max();
+  }
+
+ private:
+  friend class Scheduler;
+  Turn(Scheduler& scheduler, WallDuration had) : scheduler_(scheduler), had_(had) {}
+
+  Scheduler& scheduler_;
+  const WallDuration had_;
+  WallTime began_ = WallClock::now();  // Moved on by time spent Blocked, which is not counted.
+};
+
+class Scheduler::Task {
+ public:
+  virtual ~Task() = default;
+
+  // Works until there is nothing to do or the turn is over, and says when to be run again.
+  virtual std::optional<Wakeup> Run(const Turn& turn) = 0;
+
+ private:
+  friend class Scheduler;
+
+  // All guarded by the scheduler's mutex.
+  WallDuration had_ = {};
+  std::optional<Queue::iterator> queued_;
+  std::optional<WallTime> alarm_;
+};
+
+}  // namespace coppice

@@ -1,0 +1,277 @@
+#include "engine/tenant.h"
+
+#include <bit>
+
+#include "pages/pager.h"
+
+namespace coppice {
+namespace {
+
+using std::chrono::microseconds;
+
+// A member that takes less than this for a window is not worth waking a thread for.
+constexpr WallDuration kHeavy = microseconds(40);
+// A thread that has finished its member spins this long for the next window, if no one needs it.
+constexpr WallDuration kLinger = microseconds(150);
+constexpr WallDuration kStallRetry = std::chrono::milliseconds(5);
+
+void Relax() {
+#if defined(__x86_64__)
+  __builtin_ia32_pause();
+#endif
+}
+
+}  // namespace
+
+Tenant::Tenant(uint64_t id, const std::shared_ptr<const HeldCut>& origin, engine::Clock clock,
+               std::unique_ptr<Budget::Reservation> reservation, Surroundings surroundings)
+    : id_(id),
+      size_(origin->cut.members.size()),
+      need_(Budget::Need::Of(origin->cut)),
+      surroundings_(surroundings),
+      reservation_(std::move(reservation)),
+      pilot_(id, origin, clock, surroundings.channel, surroundings.code_cache),
+      gauges_(pilot_.gauges()),
+      replay_cost_(origin->replay_cost.ForSibling()) {}
+
+void Tenant::Post(Visit visit) {
+  {
+    Lock lock(mutex_);
+    if (closed_) return;
+    visits_.push_back(std::move(visit));
+    // The thread that is turning the window looks at the visits before it lets go.
+    if (visits_held_ || turning_ || (claimed_ > 0 && unclaimed_ == 0)) return;
+  }
+  surroundings_.scheduler.Wake(shared_from_this(), {Urgency::kRequest});
+}
+
+void Tenant::HibernateIfIdle(WallDuration idle) {
+  {
+    Lock lock(mutex_);
+    if (!gauges_.has_caches || gauges_.pacer || WallClock::now() - last_run_ < idle) return;
+  }
+  Hold(*this).pilot().Hibernate();
+}
+
+Tenant::Hold::Hold(Tenant& tenant) : tenant_(tenant) {
+  Lock lock(tenant.mutex_);
+  ++tenant.holds_waiting_;
+  while (tenant.turning_ || tenant.claimed_ > 0) lock.Wait(tenant.vacated_);
+  --tenant.holds_waiting_;
+  tenant.turning_ = true;
+}
+
+Tenant::Hold::~Hold() {
+  Urgency urgency;
+  {
+    Lock lock(tenant_.mutex_);
+    tenant_.turning_ = false;
+    tenant_.gauges_ = tenant_.pilot_.gauges();
+    tenant_.Vacate();
+    urgency = tenant_.urgency();
+  }
+  tenant_.surroundings_.scheduler.Wake(tenant_.shared_from_this(), {urgency});
+}
+
+void Tenant::Vacate() {
+  if (holds_waiting_ > 0) vacated_.notify_all();
+}
+
+void Tenant::Close() {
+  std::deque<Visit> abandoned;
+  Lock lock(mutex_);
+  closed_ = true;
+  abandoned.swap(visits_);
+}
+
+void Tenant::Lose(const absl::Status& why) {
+  engine::Report report;
+  report.mutable_event()->set_cluster(id_);
+  *report.mutable_event()->mutable_lost() = ToError(why);
+  surroundings_.channel.Send(report);
+  Close();
+}
+
+Urgency Tenant::urgency() const {
+  return !visits_.empty() && !visits_held_ ? Urgency::kRequest : planned_urgency_;
+}
+
+std::optional<Scheduler::Wakeup> Tenant::Run(const Scheduler::Turn& turn) {
+  const WallDuration cpu_before = ThreadCpuTime();
+  Stay stay;
+  while (Step(turn, stay)) continue;
+  const WallDuration cpu = ThreadCpuTime() - cpu_before;
+
+  Lock lock(mutex_);
+  cpu_ += cpu;
+  if (stay.last_member >= 0) {
+    replay_cost_.Add(cpu);
+    last_run_ = WallClock::now();
+  }
+  return stay.wakeup;
+}
+
+bool Tenant::Step(const Scheduler::Turn& turn, Stay& stay) {
+  const WallTime now = WallClock::now();
+  int member = -1;
+  uint64_t allowance = 0;
+  bool turns = false;
+  std::optional<Urgency> recruit;
+  {
+    Lock lock(mutex_);
+    if (closed_ || holds_waiting_ > 0) return false;
+    const bool has_work = !turning_ && (unclaimed_ != 0 || claimed_ == 0);
+    if (has_work && turn.Over(urgency(), now)) {
+      stay.wakeup = {urgency()};
+      return false;
+    }
+    if (has_work && unclaimed_ != 0) {
+      allowance = reservation_->Allowance(urgency() == Urgency::kRequest);
+      if (allowance == 0) {
+        if (!stalled_since_) stalled_since_ = now;
+        stay.wakeup = {urgency(), now + kStallRetry};
+        return false;
+      }
+      if (stalled_since_) stalled_ += now - *std::exchange(stalled_since_, std::nullopt);
+      member = ClaimMember(stay);
+      if (WantsAnotherThread()) recruit = urgency();
+    } else if (has_work) {
+      turns = turning_ = true;
+    }
+  }
+  if (recruit) surroundings_.scheduler.Wake(shared_from_this(), {*recruit});
+  try {
+    if (member >= 0) return RunMember(member, allowance, stay);
+    if (turns) return TurnWindow(stay);
+  } catch (const PageUnavailable& unavailable) {
+    Lose(unavailable.status());
+    Lock lock(mutex_);
+    if (member >= 0) --claimed_;
+    if (turns) turning_ = false;
+    Vacate();
+    return false;
+  }
+  return std::exchange(stay.last_was_heavy, false) && Linger(turn);
+}
+
+// Its own last member if it can, since that one's memory is in this CPU's caches. Else a heavy one,
+// so that the light ones are done meanwhile.
+int Tenant::ClaimMember(const Stay& stay) {
+  uint32_t choice = unclaimed_;
+  if (stay.last_member >= 0 && (choice >> stay.last_member & 1) != 0) choice = 1 << stay.last_member;
+  if ((choice & heavy_) != 0) choice &= heavy_;
+  const int member = std::countr_zero(choice);
+  unclaimed_.store(unclaimed_ & ~(1 << member), std::memory_order_relaxed);
+  ++claimed_;
+  return member;
+}
+
+// A request does not wait for spare threads: it takes them from other clusters.
+bool Tenant::WantsAnotherThread() const {
+  return std::popcount(unclaimed_ & heavy_) > lingering_ &&
+         (urgency() == Urgency::kRequest || surroundings_.scheduler.has_spare_slot());
+}
+
+bool Tenant::RunMember(int member, uint64_t allowance, Stay& stay) {
+  Cluster& cluster = pilot_.cluster();
+  const uint64_t pages_before = cluster.machine(member).pages_allocated();
+  const WallTime began = WallClock::now();
+  const bool finished = cluster.RunMember(member, allowance);
+  stay.last_member = member;
+  stay.last_was_heavy = WallClock::now() - began > kHeavy;
+  const uint64_t pages_after = cluster.machine(member).pages_allocated();
+  if (pages_after > pages_before) reservation_->Spend(pages_after - pages_before);
+
+  const uint32_t bit = 1 << member;
+  Lock lock(mutex_);
+  --claimed_;
+  Vacate();
+  if (!finished) unclaimed_ |= bit;
+  heavy_ = stay.last_was_heavy || !finished ? heavy_ | bit : heavy_ & ~bit;
+  return true;
+}
+
+bool Tenant::TurnWindow(Stay& stay) {
+  if (pilot_.in_window()) {
+    pilot_.cluster().EndWindow();
+    pilot_.FinishWindow();
+  }
+  const WallTime wall = WallClock::now();
+  ReceiveVisits(wall);
+  const Pilot::Plan plan = pilot_.Decide(WallClock::now());
+  uint32_t busy = 0;
+  if (plan.run_until) {
+    for (const int member : pilot_.cluster().BeginWindow(*plan.run_until)) busy |= 1 << member;
+  }
+
+  Lock lock(mutex_);
+  turning_ = false;
+  Vacate();
+  unclaimed_ = busy;
+  gauges_ = pilot_.gauges();
+  planned_urgency_ = plan.urgency;
+  visits_held_ = pilot_.replaying();
+  if (plan.run_until || urgency() == Urgency::kRequest) return true;
+  if (plan.ask_again) stay.wakeup = {plan.urgency, *plan.ask_again};
+  return false;
+}
+
+void Tenant::ReceiveVisits(WallTime wall) {
+  while (!pilot_.replaying()) {
+    Visit visit;
+    {
+      Lock lock(mutex_);
+      if (visits_.empty()) return;
+      visit = std::move(visits_.front());
+      visits_.pop_front();
+    }
+    pilot_.SkipIdleTime(wall);
+    visit(pilot_);
+  }
+}
+
+bool Tenant::Linger(const Scheduler::Turn& turn) {
+  ++lingering_;
+  const WallTime deadline = WallClock::now() + kLinger;
+  while (unclaimed_.load(std::memory_order_relaxed) == 0 && !turn.Wanted() &&
+         WallClock::now() < deadline) {
+    Relax();
+  }
+  --lingering_;
+  return true;
+}
+
+ReplayCost Tenant::replay_cost() const {
+  Lock lock(mutex_);
+  return replay_cost_;
+}
+
+engine::ClusterStatus Tenant::status() const {
+  engine::ClusterStatus status;
+  status.set_cluster(id_);
+  status.set_reserved_bytes(reservation_->bytes());
+  status.set_allocated_bytes(reservation_->allocated_bytes());
+
+  Lock lock(mutex_);
+  const WallTime now = WallClock::now();
+  status.mutable_position()->set_instant_ns(ToNs(gauges_.now));
+  status.mutable_position()->set_input_count(gauges_.input_count);
+  status.set_clock(gauges_.clock);
+  status.set_paused(gauges_.paused);
+  status.set_instructions(gauges_.instructions);
+  for (int i = 0; i < size_; ++i) status.add_power(engine::MachinePower(gauges_.power[i]));
+  GuestDuration behind = gauges_.given_up;
+  if (std::optional<Pacer> pacer = gauges_.pacer) {
+    const GuestTime limit = pacer->Limit(gauges_.done, now);
+    behind += pacer->given_up() + (limit - std::min(gauges_.done, limit));
+    status.set_pace(pacer->pace());
+  }
+  status.set_behind_ns(behind.count());
+  if (stalled_since_) status.set_stalled(reservation_->WhyStalled());
+  status.set_stalled_wall_ns((stalled_ + (now - stalled_since_.value_or(now))).count());
+  status.set_cpu_ns(cpu_.count());
+  status.set_replay_cost_ns(replay_cost_.cost().count());
+  return status;
+}
+
+}  // namespace coppice

@@ -1,0 +1,111 @@
+#pragma once
+
+#include <absl/functional/any_invocable.h>
+
+#include <deque>
+
+#include "engine/budget.h"
+#include "engine/pilot.h"
+#include "engine/scheduler.h"
+
+namespace coppice {
+
+// A cluster as the scheduler's task. Thread-safe.
+//
+// The threads in it are equals. Each takes a member that has work in the open window. The one that
+// finishes the last member closes the window, lets in the requests that wait, and opens the next. So
+// no thread waits for another, and one alone does it all.
+class Tenant : public Scheduler::Task, public std::enable_shared_from_this<Tenant> {
+ public:
+  using Visit = absl::AnyInvocable<void(Pilot&)>;
+
+  struct Surroundings {
+    Scheduler& scheduler;
+    Channel& channel;
+    CodeCache* code_cache;
+  };
+
+  // Keeps every other thread out, for as long as it exists. Making one waits only for the members
+  // that are running, so it works for a cluster that is stalled, but a window may be open.
+  class Hold {
+   public:
+    explicit Hold(Tenant& tenant);
+    ~Hold();
+    Hold(const Hold&) = delete;
+    Hold& operator=(const Hold&) = delete;
+
+    Pilot& pilot() const { return tenant_.pilot_; }
+
+   private:
+    Tenant& tenant_;
+  };
+
+  Tenant(uint64_t id, const std::shared_ptr<const HeldCut>& origin, engine::Clock clock,
+         std::unique_ptr<Budget::Reservation> reservation, Surroundings surroundings);
+
+  // Has `visit` called at the next grid instant, ahead of all running. Visits keep their order.
+  void Post(Visit visit);
+  // Gives up its caches, if it has not run for this long.
+  void HibernateIfIdle(WallDuration idle);
+  // It stops for good, and the visits that wait are destroyed without being called.
+  void Close();
+
+  engine::ClusterStatus status() const;
+  ReplayCost replay_cost() const;
+  Budget::Reservation& reservation() { return *reservation_; }
+  Budget::Need need() const { return need_; }
+
+  std::optional<Scheduler::Wakeup> Run(const Scheduler::Turn& turn) override;
+
+ private:
+  // One thread's stay.
+  struct Stay {
+    int last_member = -1;
+    bool last_was_heavy = false;
+    std::optional<Scheduler::Wakeup> wakeup;  // When it leaves.
+  };
+
+  // Each returns false if the thread should leave.
+  bool Step(const Scheduler::Turn& turn, Stay& stay);
+  bool RunMember(int member, uint64_t allowance, Stay& stay);
+  bool TurnWindow(Stay& stay);
+  bool Linger(const Scheduler::Turn& turn);
+
+  void ReceiveVisits(WallTime wall);
+  int ClaimMember(const Stay& stay) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  bool WantsAnotherThread() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  Urgency urgency() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void Lose(const absl::Status& why);
+  void Vacate() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+
+  const uint64_t id_;
+  const int size_;
+  const Budget::Need need_;
+  const Surroundings surroundings_;
+  const std::unique_ptr<Budget::Reservation> reservation_;
+  // Belongs to the thread that is `turning_`, but for the members that others have claimed.
+  Pilot pilot_;
+
+  mutable Mutex mutex_;
+  std::deque<Visit> visits_ ABSL_GUARDED_BY(mutex_);
+  bool visits_held_ ABSL_GUARDED_BY(mutex_) = false;  // Until a replay is over.
+  bool closed_ ABSL_GUARDED_BY(mutex_) = false;
+  bool turning_ ABSL_GUARDED_BY(mutex_) = false;
+  int holds_waiting_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::condition_variable vacated_;
+  int claimed_ ABSL_GUARDED_BY(mutex_) = 0;
+  // A bit for each member with work in the window and no thread. Changed only under the lock.
+  std::atomic<uint32_t> unclaimed_ = 0;
+  uint32_t heavy_ ABSL_GUARDED_BY(mutex_) = 0;  // Members whose last run took long.
+  std::atomic<int> lingering_ = 0;
+  Urgency planned_urgency_ ABSL_GUARDED_BY(mutex_) = Urgency::kBackground;
+
+  Pilot::Gauges gauges_ ABSL_GUARDED_BY(mutex_);
+  ReplayCost replay_cost_ ABSL_GUARDED_BY(mutex_);
+  WallDuration cpu_ ABSL_GUARDED_BY(mutex_) = {};
+  WallTime last_run_ ABSL_GUARDED_BY(mutex_);
+  std::optional<WallTime> stalled_since_ ABSL_GUARDED_BY(mutex_);
+  WallDuration stalled_ ABSL_GUARDED_BY(mutex_) = {};
+};
+
+}  // namespace coppice

@@ -1,0 +1,15 @@
+#pragma once
+
+namespace coppice {
+
+// What a thread is for, which decides how the kernel treats it when every CPU is busy.
+enum class ThreadRole {
+  kPrompt,      // Sleeps mostly, and someone is waiting whenever it wakes.
+  kGuests,      // Runs guests, and gives way to the daemon and to the above.
+  kBackground,  // No client waits for it, but it must get its share.
+};
+
+// For the calling thread. It is advice: if the kernel refuses, only latency suffers.
+void TakeRole(ThreadRole role);
+
+}  // namespace coppice
