@@ -45,7 +45,8 @@ absl::StatusOr<Budget::Reservations> Budget::Reserve(int count, Need need, bool 
 absl::Status Budget::ReserveToRun(std::span<Reservation* const> reservations) {
   Lock lock(mutex_);
   uint64_t more_bytes = 0;
-  for (const Reservation* each : reservations) more_bytes += each->need_.running_bytes - each->bytes();
+  for (const Reservation* each : reservations)
+    more_bytes += each->need_.running_bytes - each->bytes();
   RETURN_IF_ERROR(Admit(reservations.size(), more_bytes));
   for (Reservation* each : reservations) each->Resize(each->need_.running_bytes);
   return absl::OkStatus();
@@ -173,10 +174,10 @@ std::string Budget::Reservation::WhyStalled() const {
           ? "nothing is left"
           : fmt::format("it has lately allocated {}, over its reservation of {}",
                         InMiB(recent_bytes()), InMiB(bytes_));
-  return fmt::format("waiting for memory: the host's budget of {} is full, and {}; {}",
-                     InMiB(budget_.limit_bytes_), cause,
-                     budget_.stuck_.ok() ? "room is being made"
-                                         : std::string(budget_.stuck_.message()));
+  return fmt::format(
+      "waiting for memory: the host's budget of {} is full, and {}; {}",
+      InMiB(budget_.limit_bytes_), cause,
+      budget_.stuck_.ok() ? "room is being made" : std::string(budget_.stuck_.message()));
 }
 
 }  // namespace coppice

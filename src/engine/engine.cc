@@ -51,12 +51,9 @@ void Engine::Serve() {
 absl::Status Engine::Dispatch(engine::Request& request, Responder& responder) {
   using engine::Request;
   switch (request.kind_case()) {
-    case Request::kTakeCut:
-      return TakeCut(std::move(*request.mutable_take_cut()), responder);
-    case Request::kStart:
-      return Now(responder, Start(request.start()));
-    case Request::kControl:
-      return Control(request.control(), responder);
+    case Request::kTakeCut: return TakeCut(std::move(*request.mutable_take_cut()), responder);
+    case Request::kStart: return Now(responder, Start(request.start()));
+    case Request::kControl: return Control(request.control(), responder);
     case Request::kReadClocks: {
       engine::Control unchanged;
       *unchanged.mutable_clusters() = request.read_clocks().clusters();
@@ -65,9 +62,7 @@ absl::Status Engine::Dispatch(engine::Request& request, Responder& responder) {
     case Request::kSubmit:
       Submit(std::move(*request.mutable_submit()));
       return Now(responder, engine::Reply());
-    case Request::kDrop:
-      Drop(request.drop());
-      return Now(responder, engine::Reply());
+    case Request::kDrop: Drop(request.drop()); return Now(responder, engine::Reply());
     case Request::kAdvance:
       return Visit(request.advance().cluster(), responder,
                    [until_ns = request.advance().until_ns()](Pilot& pilot, Responder responder) {
@@ -76,7 +71,8 @@ absl::Status Engine::Dispatch(engine::Request& request, Responder& responder) {
     case Request::kReplay: {
       const uint64_t cluster = request.replay().cluster();
       return Visit(cluster, responder,
-                   [replay = std::move(*request.mutable_replay())](Pilot& pilot, Responder responder) mutable {
+                   [replay = std::move(*request.mutable_replay())](Pilot& pilot,
+                                                                   Responder responder) mutable {
                      pilot.Replay(std::move(replay), std::move(responder));
                    });
     }
@@ -86,7 +82,8 @@ absl::Status Engine::Dispatch(engine::Request& request, Responder& responder) {
                      responder.Send(pilot.ReadConsole(machine));
                    });
     case Request::kWeigh:
-      return Later(errands_, responder, [this, id = request.weigh().cluster()] { return Weigh(id); });
+      return Later(errands_, responder,
+                   [this, id = request.weigh().cluster()] { return Weigh(id); });
 
     case Request::kBoot:
       return Later(errands_, responder, [this, boot = request.boot()] { return Boot(boot); });
@@ -112,12 +109,9 @@ absl::Status Engine::Dispatch(engine::Request& request, Responder& responder) {
         return engine::Reply();
       });
 
-    case Request::kReadStatus:
-      return Now(responder, ReadStatus(request.read_status()));
-    case Request::kRecount:
-      return Now(responder, Recount());
-    case Request::KIND_NOT_SET:
-      break;
+    case Request::kReadStatus: return Now(responder, ReadStatus(request.read_status()));
+    case Request::kRecount: return Now(responder, Recount());
+    case Request::KIND_NOT_SET: break;
   }
   return absl::InvalidArgumentError("the engine does not know this request");
 }
@@ -146,7 +140,8 @@ Engine::Reply Engine::ReadStatus(const engine::ReadStatus& request) {
     for (const auto& tenant : tenants_.All()) *status.add_clusters() = tenant->status();
   }
   for (const uint64_t id : request.clusters()) {
-    if (const auto tenant = tenants_.Find(id); tenant.ok()) *status.add_clusters() = (*tenant)->status();
+    if (const auto tenant = tenants_.Find(id); tenant.ok())
+      *status.add_clusters() = (*tenant)->status();
   }
   return reply;
 }
@@ -157,7 +152,8 @@ Engine::Reply Engine::Recount() {
   const Lock no_reclaiming(reclaimer_.working());
   absl::flat_hash_set<std::shared_ptr<Tenant>> held;
   std::list<Tenant::Hold> holds;
-  // A fork that was under way adds clusters, and one that was dropped may still have a thread in it.
+  // A fork that was under way adds clusters, and one that was dropped may still have a thread in
+  // it.
   while (tenants_.alive() > held.size()) {
     for (const auto& tenant : tenants_.All()) {
       if (held.insert(tenant).second) holds.emplace_back(*tenant);

@@ -72,7 +72,8 @@ Engine::Reply Engine::CutAndStart(const engine::TakeCut& request, Tenant& parent
 
 Engine::Reply Engine::Start(const engine::Start& request) {
   ASSIGN_OR_RETURN(const std::shared_ptr<const HeldCut> held, cuts_.Find(request.cut()));
-  ASSIGN_OR_RETURN(Budget::Reservations reservations, Reserve(request, Budget::Need::Of(held->cut)));
+  ASSIGN_OR_RETURN(Budget::Reservations reservations,
+                   Reserve(request, Budget::Need::Of(held->cut)));
   StartSiblings(request, held, std::move(reservations));
   return engine::Reply();
 }
@@ -84,7 +85,8 @@ absl::StatusOr<Budget::Reservations> Engine::Reserve(const engine::Start& reques
     RETURN_IF_ERROR(tenants_.CheckUnused(id));
     if (!seen.insert(id).second) return absl::InvalidArgumentError("two siblings have one id");
   }
-  return budget_.Reserve(request.clusters_size(), need, !request.stay_paused(), request.recovering());
+  return budget_.Reserve(request.clusters_size(), need, !request.stay_paused(),
+                         request.recovering());
 }
 
 void Engine::StartSiblings(const engine::Start& request, const std::shared_ptr<const HeldCut>& cut,
@@ -120,7 +122,8 @@ void Engine::Submit(engine::Submit request) {
   for (engine::Submit::Batch& batch : *request.mutable_batches()) {
     const auto tenant = tenants_.Find(batch.cluster());
     if (tenant.ok()) {
-      (*tenant)->Post([batch = std::move(batch)](Pilot& pilot) mutable { pilot.Submit(std::move(batch)); });
+      (*tenant)->Post(
+          [batch = std::move(batch)](Pilot& pilot) mutable { pilot.Submit(std::move(batch)); });
       continue;
     }
     engine::Report report;

@@ -56,14 +56,16 @@ Engine::Reply Engine::Save(const HeldCut& held) {
 
 Engine::Reply Engine::Digest(const HeldCut& held) {
   engine::Reply reply;
-  reply.mutable_digest()->set_sha256(std::string(HashBytes(coppice::Digest(ToStateFiles(held.cut)))));
+  reply.mutable_digest()->set_sha256(
+      std::string(HashBytes(coppice::Digest(ToStateFiles(held.cut)))));
   return reply;
 }
 
 Engine::Reply Engine::Diff(const HeldCut& left, const HeldCut& right) {
   engine::Reply reply;
   engine::Differences& differences = *reply.mutable_differences();
-  for (const FileDifference& found : coppice::Diff(ToStateFiles(left.cut), ToStateFiles(right.cut))) {
+  for (const FileDifference& found :
+       coppice::Diff(ToStateFiles(left.cut), ToStateFiles(right.cut))) {
     engine::Differences::File& file = *differences.add_files();
     file.set_name(found.name);
     file.set_differing_pages(found.differing_pages);

@@ -27,8 +27,9 @@ absl::StatusOr<SocketPair> MakeSocketPair() {
   }
   // Above the numbers that the child will know them by, so that placing one cannot close another.
   const FileDescriptor low(ends[1]);
-  return SocketPair{FileDescriptor(ends[0]),
-                    FileDescriptor(::fcntl(low.get(), F_DUPFD_CLOEXEC, kFirstBlobSocket + kBlobSockets))};
+  return SocketPair{
+      FileDescriptor(ends[0]),
+      FileDescriptor(::fcntl(low.get(), F_DUPFD_CLOEXEC, kFirstBlobSocket + kBlobSockets))};
 }
 
 // The daemon's environment may hold credentials, so the engine gets only what tests set.
@@ -43,7 +44,8 @@ std::vector<char*> EngineEnvironment() {
   return kept;
 }
 
-absl::StatusOr<int> SpawnChild(const EngineProcess::Options& options, std::span<const FileDescriptor> sockets) {
+absl::StatusOr<int> SpawnChild(const EngineProcess::Options& options,
+                               std::span<const FileDescriptor> sockets) {
   std::vector<std::string> words = {options.program,
                                     fmt::format("--budget={}", options.budget_bytes),
                                     fmt::format("--threads={}", options.threads),
@@ -92,14 +94,14 @@ absl::StatusOr<std::unique_ptr<EngineProcess>> EngineProcess::Spawn(Options opti
   // The kernel kills the engine when the thread that started it ends, so the receiver starts it.
   std::promise<absl::Status> started;
   std::future<absl::Status> outcome = started.get_future();
-  process->receiver_ = std::jthread([self = process.get(), started = std::move(started),
-                                     theirs = std::move(theirs)]() mutable {
-    const absl::StatusOr<int> pid = SpawnChild(self->options_, theirs);
-    theirs.clear();
-    self->pid_ = pid.value_or(0);
-    started.set_value(pid.status());
-    if (pid.ok()) self->ReceiveReports();
-  });
+  process->receiver_ = std::jthread(
+      [self = process.get(), started = std::move(started), theirs = std::move(theirs)]() mutable {
+        const absl::StatusOr<int> pid = SpawnChild(self->options_, theirs);
+        theirs.clear();
+        self->pid_ = pid.value_or(0);
+        started.set_value(pid.status());
+        if (pid.ok()) self->ReceiveReports();
+      });
   RETURN_IF_ERROR(outcome.get());
   return process;
 }

@@ -26,7 +26,7 @@ class EngineProcess {
     uint64_t budget_bytes = 0;      // For the engine and this process together.
     int threads = 0;                // That run guests. By default, one for each CPU.
     bool translate = true;          // False runs everything in the interpreter.
-    BlobStore* store = nullptr;  // Required, and must outlive this. Called on other threads.
+    BlobStore* store = nullptr;     // Required, and must outlive this. Called on other threads.
     std::function<void(engine::Event)> on_event;
     // Called once if the engine ends unasked. Every cluster and cut is then gone.
     std::function<void(absl::Status)> on_exit;

@@ -40,7 +40,9 @@ class ReplayCost {
         own_(std::move(own)),
         source_(std::move(source)) {}
 
-  WallDuration Saved() const { return std::max(own_->load(), origin_ ? origin_->load() : WallDuration()); }
+  WallDuration Saved() const {
+    return std::max(own_->load(), origin_ ? origin_->load() : WallDuration());
+  }
 
   WallDuration spent_ = {};
   std::shared_ptr<Mark> origin_;  // Of the cut that a cluster started from.

@@ -31,7 +31,8 @@ uint64_t Less(uint64_t from, uint64_t taken) { return from - std::min(from, take
 
 }  // namespace
 
-ResidentMemory::ResidentMemory() : engine_(OpenStatm(::getpid())), daemon_(OpenStatm(::getppid())) {}
+ResidentMemory::ResidentMemory()
+    : engine_(OpenStatm(::getpid())), daemon_(OpenStatm(::getppid())) {}
 
 uint64_t ResidentMemory::bytes() const { return ResidentBytes(engine_) + ResidentBytes(daemon_); }
 

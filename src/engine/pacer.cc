@@ -28,8 +28,8 @@ GuestTime Pacer::Limit(GuestTime done, WallTime wall) {
   const Mark mark = {std::min(done + kOnTime, limit), wall};
   if (wall - newer_.wall >= kPacePeriod) older_ = std::exchange(newer_, mark);
   if (wall > older_.wall) {
-    pace_ = std::min(1.0, std::chrono::duration<double>(mark.guest - older_.guest) /
-                              (wall - older_.wall));
+    pace_ = std::min(
+        1.0, std::chrono::duration<double>(mark.guest - older_.guest) / (wall - older_.wall));
   }
   return limit;
 }

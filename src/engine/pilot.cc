@@ -229,7 +229,8 @@ void Pilot::Report(engine::Event event) {
 void Pilot::ReadGauges() {
   const Cluster& cluster = this->cluster();
   gauges_.now = cluster.now();
-  gauges_.done = std::max(gauges_.now, std::min(cluster.next_activity(), kEndOfTime) - cluster.window());
+  gauges_.done =
+      std::max(gauges_.now, std::min(cluster.next_activity(), kEndOfTime) - cluster.window());
   gauges_.instructions = 0;
   for (int i = 0; i < cluster.size(); ++i) {
     gauges_.instructions += cluster.machine(i).instructions_retired();

@@ -12,12 +12,14 @@
 namespace coppice {
 
 // One cluster between its windows: it stamps the inputs, reports the outputs, and decides how far
-// time may move next, by the cluster's clock and by what clients wait for. For one thread at a time.
+// time may move next, by the cluster's clock and by what clients wait for. For one thread at a
+// time.
 class Pilot {
  public:
   struct Plan {
     std::optional<GuestTime> run_until;
-    std::optional<WallTime> ask_again;  // If it is not to run now. With neither, it waits for a request.
+    std::optional<WallTime>
+        ask_again;  // If it is not to run now. With neither, it waits for a request.
     Urgency urgency = Urgency::kBackground;
   };
 
@@ -30,12 +32,13 @@ class Pilot {
     engine::Clock clock = engine::CLOCK_LIVE;
     bool paused = true;
     bool has_caches = false;
-    std::optional<Pacer> pacer;  // While the wall clock moves it.
+    std::optional<Pacer> pacer;   // While the wall clock moves it.
     GuestDuration given_up = {};  // By earlier pacers.
     std::array<Power, kMaxMembers> power = {};
   };
 
-  // It starts paused, and builds no machine until it has to, so a fork costs little for each sibling.
+  // It starts paused, and builds no machine until it has to, so a fork costs little for each
+  // sibling.
   Pilot(uint64_t id, std::shared_ptr<const HeldCut> origin, engine::Clock clock, Channel& channel,
         CodeCache* code_cache);
 
@@ -57,7 +60,8 @@ class Pilot {
   // Gives up everything but the state, unless a window is open. The guests cannot tell.
   void Hibernate();
   bool in_window() const { return cluster_ && cluster_->in_window(); }
-  // These three may be called within a window, too. Siblings that have not yet run share their trees.
+  // These three may be called within a window, too. Siblings that have not yet run share their
+  // trees.
   std::vector<const PageTree*> trees() const;
   std::vector<PageTree> ClonePages();
   uint64_t PrivateBytes() const;

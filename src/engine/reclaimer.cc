@@ -48,7 +48,8 @@ bool Reclaimer::MakeRoom(uint64_t bytes) {
   if (pager_.Evict(bytes) >= bytes) return true;
 
   StateFiles files;
-  for (PageTree& tree : ChooseToSpill()) files.emplace(std::to_string(files.size()), std::move(tree));
+  for (PageTree& tree : ChooseToSpill())
+    files.emplace(std::to_string(files.size()), std::move(tree));
   if (files.empty()) {
     budget_.NoteStuck(absl::ResourceExhaustedError("no more pages can be moved to disk"));
     return false;
@@ -67,7 +68,8 @@ void Reclaimer::DropIdleCaches() {
   caches_dropped_ = WallClock::now();
 }
 
-// The cluster with most that is new, where that of a paused one counts for more, since it stays put.
+// The cluster with most that is new, where that of a paused one counts for more, since it stays
+// put.
 std::vector<PageTree> Reclaimer::ChooseToSpill() {
   std::shared_ptr<Tenant> best;
   engine::ClusterStatus best_status;
@@ -77,7 +79,8 @@ std::vector<PageTree> Reclaimer::ChooseToSpill() {
     engine::ClusterStatus status = tenant->status();
     // One that was never spilled may have inherited any amount.
     uint64_t new_bytes = status.allocated_bytes() + kLeastSpillBytes;
-    if (const auto before = spilled_at_bytes_.find(status.cluster()); before != spilled_at_bytes_.end()) {
+    if (const auto before = spilled_at_bytes_.find(status.cluster());
+        before != spilled_at_bytes_.end()) {
       new_bytes = status.allocated_bytes() - before->second;
       spilled.insert(*before);
     }

@@ -40,8 +40,8 @@ class Scheduler {
   class Turn;
   class Task;
 
-  // While one exists, the calling thread's slot is lent to another. It does nothing on a thread that
-  // is not a scheduler's.
+  // While one exists, the calling thread's slot is lent to another. It does nothing on a thread
+  // that is not a scheduler's.
   class Blocked {
    public:
     Blocked();

@@ -158,7 +158,8 @@ bool Tenant::Step(const Scheduler::Turn& turn, Stay& stay) {
 // so that the light ones are done meanwhile.
 int Tenant::ClaimMember(const Stay& stay) {
   uint32_t choice = unclaimed_;
-  if (stay.last_member >= 0 && (choice >> stay.last_member & 1) != 0) choice = 1 << stay.last_member;
+  if (stay.last_member >= 0 && (choice >> stay.last_member & 1) != 0)
+    choice = 1 << stay.last_member;
   if ((choice & heavy_) != 0) choice &= heavy_;
   const int member = std::countr_zero(choice);
   unclaimed_.store(unclaimed_ & ~(1 << member), std::memory_order_relaxed);

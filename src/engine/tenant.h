@@ -13,8 +13,8 @@ namespace coppice {
 // A cluster as the scheduler's task. Thread-safe.
 //
 // The threads in it are equals. Each takes a member that has work in the open window. The one that
-// finishes the last member closes the window, lets in the requests that wait, and opens the next. So
-// no thread waits for another, and one alone does it all.
+// finishes the last member closes the window, lets in the requests that wait, and opens the next.
+// So no thread waits for another, and one alone does it all.
 class Tenant : public Scheduler::Task, public std::enable_shared_from_this<Tenant> {
  public:
   using Visit = absl::AnyInvocable<void(Pilot&)>;

@@ -30,9 +30,7 @@ struct SchedulingAttributes {
 void TakeRole(ThreadRole role) {
   SchedulingAttributes attributes{.nice = ::getpriority(PRIO_PROCESS, 0)};
   switch (role) {
-    case ThreadRole::kPrompt:
-      attributes.slice_ns = 100'000;
-      break;
+    case ThreadRole::kPrompt: attributes.slice_ns = 100'000; break;
     case ThreadRole::kGuests:
       ::prctl(PR_SET_NAME, "guests");
       attributes.slice_ns = 5'000'000;

@@ -23,7 +23,8 @@ inline absl::Status ToStatus(const engine::Error& error) {
   return {static_cast<absl::StatusCode>(error.code()), error.message()};
 }
 
-inline void Refuse(const engine::Submit::Tagged& input, const absl::Status& why, engine::Event& event) {
+inline void Refuse(const engine::Submit::Tagged& input, const absl::Status& why,
+                   engine::Event& event) {
   engine::Event::Refused& refused = *event.add_refused();
   refused.set_tag(input.tag());
   *refused.mutable_error() = ToError(why);

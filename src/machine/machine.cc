@@ -14,7 +14,7 @@ Machine::Machine(Machine&&) noexcept = default;
 Machine& Machine::operator=(Machine&&) noexcept = default;
 Machine::~Machine() = default;
 
-MachineState& Machine::state() {
+MachineState& Machine::mutable_state() {
   auto* bare = std::get_if<MachineState>(&body_);
   return bare ? *bare : std::get<std::unique_ptr<Board>>(body_)->state();
 }
@@ -41,7 +41,7 @@ MachineState Machine::Clone() { return cache_bytes() == 0 ? state() : board().Cl
 Stop Machine::RunUntil(GuestTime limit, uint64_t page_allowance) {
   INVARIANT(limit >= now());
   if (next_activity() < limit) return board().RunUntil(ToNs(limit), page_allowance);
-  Hart::IdleUntil(state().registers.hart, ToNs(limit));
+  Hart::IdleUntil(mutable_state().registers.hart, ToNs(limit));
   return Stop::kReachedLimit;
 }
 
@@ -49,7 +49,7 @@ Outbox& Machine::outbox() { return *outbox_; }
 bool Machine::DeliverFrame(std::string_view frame) { return board().DeliverFrame(frame); }
 size_t Machine::DeliverToAgent(std::string_view bytes) { return board().DeliverToAgent(bytes); }
 size_t Machine::DeliverToConsole(std::string_view bytes) { return board().DeliverToConsole(bytes); }
-void Machine::Reseed(uint64_t seed) { state().registers.random.Reseed(seed); }
+void Machine::Reseed(uint64_t seed) { mutable_state().registers.random.Reseed(seed); }
 void Machine::Reset() { board().Reset(); }
 
 GuestTime Machine::now() const { return state().now(); }

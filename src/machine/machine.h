@@ -68,14 +68,16 @@ class Machine {
   // A hash of the registers and clock that takes about a microsecond, to check a replay with.
   uint64_t fingerprint() const;
 
+  // To look at only. A copy must be made by Clone, which also stops the writes to shared pages.
+  const MachineState& state() const { return const_cast<Machine*>(this)->mutable_state(); }
+
   // Host-side figures, which are not part of the state.
   uint64_t pages_allocated() const;
   uint64_t cache_bytes() const;
   void DropCaches();
 
  private:
-  MachineState& state();
-  const MachineState& state() const { return const_cast<Machine*>(this)->state(); }
+  MachineState& mutable_state();
   Board& board();
 
   std::unique_ptr<Outbox> outbox_;  // On the heap, since the board refers to it.
