@@ -17,3 +17,4 @@ set_source_files_properties(cpu/interpreter.cc PROPERTIES COMPILE_OPTIONS
   "-fno-gcse;-fno-crossjumping;--param=max-goto-duplication-insns=40")
 
 add_subdirectory(testing)
+add_subdirectory(tests)

@@ -10,7 +10,9 @@ std::string BareMetalPath(std::string_view file) {
 
 Image BareMetalImage(Pool& pool, std::string_view name) {
   const std::string kernel = ReadFile(BareMetalPath(name) + ".bin").value();
-  return {.kernel = TreeOfBytes(pool, kernel), .initramfs = TreeOfBytes(pool, ""), .disk = TreeOfBytes(pool, "")};
+  return {.kernel = TreeOfBytes(pool, kernel),
+          .initramfs = TreeOfBytes(pool, ""),
+          .disk = TreeOfBytes(pool, "")};
 }
 
 MachineState PowerOnBareMetal(Pool& pool, std::string_view name, std::string_view arguments) {

@@ -1,0 +1,14 @@
+coppice_bare_metal(cases
+  guests/cases.cc guests/devices.cc guests/hostile.cc guests/interrupts.cc guests/memory.cc
+  guests/tangle.cc guests/traps.cc)
+coppice_bare_metal(user_mode guests/user_mode.cc)
+
+add_library(machine_trials STATIC
+  encoding.cc encoding_table.cc float_operands.cc random_program.cc trial.cc)
+target_link_libraries(machine_trials PUBLIC machine_testing cases user_mode)
+
+coppice_test(architecture_test SOURCES architecture_test.cc DEPS machine_trials SANITIZED)
+coppice_test(machine_test SOURCES machine_test.cc DEPS machine_trials SANITIZED)
+coppice_test(qemu_agreement_test SOURCES qemu_agreement_test.cc DEPS machine_trials SLOW)
+target_compile_definitions(qemu_agreement_test
+  PRIVATE COPPICE_FETCH_QEMU="${PROJECT_SOURCE_DIR}/scripts/fetch-qemu")
