@@ -1,0 +1,52 @@
+"""Fixtures for the end-to-end tests. Run one file with `build/bin/python -m pytest tests/FILE`."""
+
+import random
+from collections.abc import Iterator
+
+import pytest
+
+import coppice
+from coppice.local import LocalFleet
+
+pytest.register_assert_rewrite("probe", "waiting")
+
+
+def pytest_addoption(parser):
+    parser.addoption("--long", action="store_true", help="run each test's long form")
+    parser.addoption("--seed", type=int, default=random.getrandbits(32), help="for random choices")
+
+
+def pytest_report_header(config):
+    return f"repeat with --seed={config.getoption('seed')}"
+
+
+@pytest.fixture
+def long(request) -> bool:
+    return request.config.getoption("long")
+
+
+@pytest.fixture
+def rng(request) -> random.Random:
+    return random.Random(f"{request.config.getoption('seed')} {request.node.name}")
+
+
+@pytest.fixture(scope="module")
+def local() -> Iterator[LocalFleet]:
+    """The processes of a fleet that a file's tests share."""
+    with LocalFleet(memory="16GiB") as local:
+        yield local
+
+
+@pytest.fixture
+def fleet(local) -> Iterator[coppice.Fleet]:
+    """A connection to that fleet. Each test finds it empty, and must leave it sound."""
+    with local.connect() as fleet:
+        yield fleet
+        fleet.list().prune(force=True, missing_ok=True)
+        assert fleet.check().problems == []
+
+
+@pytest.fixture
+def base(fleet) -> coppice.Cluster:
+    """Five running Debian machines."""
+    return fleet.create("minimal")

@@ -1,0 +1,76 @@
+"""A history on disk. The order of its lines is its only clock."""
+
+import json
+import math
+import os
+import threading
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+
+@dataclass
+class Call:
+    """One request, with all of its automatic retries."""
+
+    kind: str
+    arguments: dict[str, Any]
+    began: float
+    ended: float = math.inf
+    """Infinite if no answer came, so that it may take effect at any time, or never."""
+    answer: dict[str, Any] = field(default_factory=dict)
+    error: str = ""
+
+    @property
+    def ok(self) -> bool:
+        return self.ended < math.inf and not self.error
+
+    def __getitem__(self, name: str) -> Any:
+        return self.answer[name] if name in self.answer else self.arguments[name]
+
+    def __str__(self) -> str:
+        return f"{self.kind} {self.arguments} (lines {self.began} to {self.ended})"
+
+
+class Recorder:
+    """Appends to a history. With `durable`, a request is on disk before it is sent."""
+
+    def __init__(self, path: Path, durable: bool = False) -> None:
+        # A power loss may have torn the last line.
+        lines = path.read_bytes().split(b"\n")[:-1] if path.exists() else []
+        self._file = open(path, "ab", buffering=0)
+        self._file.truncate(sum(len(line) + 1 for line in lines))
+        self._lines = len(lines)
+        self._durable = durable
+        self._lock = threading.Lock()
+
+    def begin(self, kind: str, arguments: dict[str, Any]) -> int:
+        number = self._append({"kind": kind, "arguments": arguments})
+        if self._durable:
+            os.fdatasync(self._file.fileno())
+        return number
+
+    def end(self, began: int, answer: dict[str, Any], error: str = "") -> None:
+        self._append({"began": began, "answer": answer, "error": error})
+
+    def note(self, text: str) -> None:
+        """For a person who reads the history, such as when a fault was made."""
+        self._append({"note": text})
+
+    def _append(self, entry: dict[str, Any]) -> int:
+        with self._lock:
+            self._file.write(json.dumps(entry).encode() + b"\n")
+            self._lines += 1
+            return self._lines
+
+
+def read(path: Path) -> list[Call]:
+    calls: dict[int, Call] = {}
+    for number, line in enumerate(path.read_bytes().split(b"\n")[:-1], start=1):
+        entry = json.loads(line)
+        if "kind" in entry:
+            calls[number] = Call(entry["kind"], entry["arguments"], number)
+        elif "began" in entry:
+            call = calls[entry["began"]]
+            call.ended, call.answer, call.error = number, entry["answer"], entry["error"]
+    return list(calls.values())

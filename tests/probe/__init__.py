@@ -1,0 +1,50 @@
+"""Puts the probe (see main.cc) into a cluster's machines, and starts its kinds of work."""
+
+import json
+from collections import Counter
+
+import coppice
+from coppice.local import BUILD
+
+
+def install(cluster: coppice.Cluster) -> None:
+    program = (BUILD / "test/probe").read_bytes()
+    for machine in cluster.machines:
+        machine.write("/usr/local/bin/probe", program, mode=0o755)
+
+
+def run_everywhere(clusters: coppice.Cluster | coppice.Group, command: str) -> list[str]:
+    return [result.check().stdout for result in clusters.exec(command, timeout=600)]
+
+
+def start_packets(cluster: coppice.Cluster) -> None:
+    names = " ".join(map(str, cluster.machines))
+    run_everywhere(
+        cluster,
+        f"""for name in {names}; do
+              [ $name != $(uname -n) ] || index=$#
+              set -- "$@" $(getent ahostsv4 $name | sed 's/ .*//; q')
+            done
+            probe packets $index "$@" """,
+    )
+
+
+def assert_packets_arrived_exactly_once(cluster: coppice.Cluster) -> None:
+    """Ends the exchange that `start_packets` began, here or in an ancestor."""
+    total: Counter[str] = Counter()
+    for report in run_everywhere(cluster, "probe settle"):
+        total.update(json.loads(report))
+    sent, received = total.pop("sent"), total.pop("received")
+    assert sent == received > 0, f"{cluster} sent {sent} packets and received {received}"
+    assert not any(total.values()), f"{cluster} counted {dict(total)}"
+
+
+def start_storms(cluster: coppice.Cluster, memory_mib: int) -> None:
+    """Has every machine rewrite memory, write with O_DIRECT and send packets, all flat out."""
+    first, second = cluster.machines[:2]
+    run_everywhere(
+        cluster,
+        f"""peer={first}; [ $peer != $(uname -n) ] || peer={second}
+            probe memory {memory_mib} && probe disk /root/storm 32 &&
+            probe flood $(getent ahostsv4 $peer | sed 's/ .*//; q')""",
+    )

@@ -1,0 +1,28 @@
+#include <string>
+#include <string_view>
+
+#include "probe.h"
+
+namespace {
+
+constexpr const char* kUsage = R"(Each of these but `settle` goes on in the background:
+  probe packets INDEX ADDRESS...  trade numbered packets, as member INDEX of those
+  probe settle                    end the trade, and print what was counted
+  probe memory MIB                rewrite memory, flat out
+  probe disk PATH MIB             rewrite a file with O_DIRECT, flat out
+  probe flood ADDRESS             send packets, flat out
+)";
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  namespace probe = coppice::probe;
+  const std::string_view mode = argc > 1 ? argv[1] : "";
+  if (mode == "packets" && argc > 4) return probe::ExchangePackets({argv + 2, argv + argc});
+  if (mode == "settle" && argc == 2) return probe::SettlePackets();
+  if (mode == "memory" && argc == 3) return probe::RewriteMemory(std::stoul(argv[2]));
+  if (mode == "disk" && argc == 4) return probe::RewriteDisk(argv[2], std::stoul(argv[3]));
+  if (mode == "flood" && argc == 3) return probe::Flood(argv[2]);
+  std::fputs(kUsage, stderr);
+  return 2;
+}

@@ -1,0 +1,217 @@
+"""Bad input gets a clear error, and leaves nothing behind."""
+
+import socket
+import subprocess
+import sys
+import time
+
+import grpc
+import pytest
+from waiting import eventually
+
+import coppice
+from coppice.fleet_folder import CHANNEL_OPTIONS, FleetFolder
+from coppice.v1 import coppice_pb2 as api
+
+
+def running(machine: coppice.Machine, program: str) -> bool:
+    return bool(machine.exec(f"grep -sx {program} /proc/*/comm").stdout)
+
+
+def test_an_unknown_cluster(fleet):
+    for id in "no-such-cluster", "../../etc", "x" * 10_000, "":
+        with pytest.raises((coppice.NotFound, coppice.InvalidRequest), match=id[:15]):
+            fleet.get(id)
+
+
+def test_a_pruned_cluster(fleet, base, tmp_path):
+    gone, sibling = group = base.fork(2)
+    gone.prune()
+    for call in (
+        lambda: fleet.get(gone.id),
+        lambda: gone.fork(1),
+        lambda: gone["m0"].exec("true"),
+        lambda: gone["m0"].start("true"),
+        lambda: gone.advance(1),
+        lambda: gone.export(tmp_path / "export"),
+        lambda: sibling.diff(gone),
+        lambda: group.exec("touch /run/reached"),
+        gone.digest,
+        gone.clock_ns,
+        group.pause,
+        group.protect,
+        group.prune,
+    ):
+        with pytest.raises(coppice.NotFound, match=gone.id):
+            call()
+    assert list(tmp_path.iterdir()) == []
+    assert not sibling["m0"].exec("test -e /run/reached").ok
+    assert not fleet.get(sibling.id).protected
+
+
+def test_a_cluster_that_is_pruned_under_a_command(base):
+    process = base["m0"].start("sleep 1000")
+    base.prune()
+    with pytest.raises(coppice.NotFound):
+        process.wait()
+
+
+@pytest.mark.parametrize("count", [0, -1, 1_000_000, 2**40])
+def test_a_count_out_of_range(fleet, base, count):
+    with pytest.raises((coppice.InvalidRequest, coppice.BudgetExceeded), match=str(count)):
+        base.fork(count)
+    assert fleet.list() == [base]
+
+
+def test_a_moment_in_the_future(fleet, base):
+    with pytest.raises(coppice.InvalidRequest):
+        base.fork(1, at=coppice.Moment(instant_ns=10**15, input_count=0))
+    assert fleet.list() == [base]
+
+
+def test_an_unknown_machine_or_file(base):
+    with pytest.raises(coppice.NotFound, match="m9"):
+        base["m9"]
+    with pytest.raises(coppice.NotFound, match="m9"):
+        base.exec("true", machine="m9")
+    with pytest.raises(coppice.NotFound, match="/no/such/file"):
+        base["m0"].read("/no/such/file")
+    with pytest.raises(coppice.TaskFailed, match="/etc"):
+        base["m0"].write("/etc", "a folder is in the way")
+
+
+def test_an_unknown_environment(fleet):
+    with pytest.raises(coppice.Error, match="(?s)no-such-environment.*minimal"):
+        fleet.create("no-such-environment")
+
+
+@pytest.mark.parametrize("line", ['memory = "4 parsecs"', "memory = = 4", 'memroy = "1GiB"'])
+def test_a_broken_environment_file_names_the_line(fleet, tmp_path, line):
+    (tmp_path / "environment.toml").write_text(f"[machines]\ncount = 1\n{line}\n")
+    with pytest.raises(coppice.BadEnvironment, match=r"environment\.toml(:| line |, line )3\b"):
+        fleet.create(tmp_path)
+    assert fleet.list() == []
+
+
+def test_a_failing_setup_command_shows_its_output(fleet, tmp_path):
+    (tmp_path / "environment.toml").write_text(
+        '[machines]\ncount = 1\n[[setup]]\nrun = "echo the answer is $((6 * 7)) >&2; exit 5"\n'
+    )
+    with pytest.raises(coppice.BadEnvironment, match="the answer is 42"):
+        fleet.create(tmp_path)
+    assert fleet.list() == []
+
+
+def test_a_folder_that_is_no_export(fleet, tmp_path):
+    (tmp_path / "m0").mkdir()
+    (tmp_path / "m0/registers").write_bytes(b"junk")
+    with pytest.raises(coppice.InvalidRequest):
+        fleet.import_(tmp_path)
+    assert fleet.list() == []
+
+
+def test_endless_output(base):
+    with pytest.raises(coppice.OutputLimit, match=r"\d"):
+        base["m0"].exec(["yes"])
+    eventually(lambda: not running(base["m0"], "yes"), "the command is killed")
+
+
+def test_endless_output_that_nobody_reads_waits(fleet, base):
+    with base["m0"].start(["yes"]):
+        base.advance(5)
+        written = base["m0"].exec("cat $(dirname $(grep -lx yes /proc/*/comm))/io").check().stdout
+        assert int(written.split()[3]) < 64 << 20
+
+
+def test_a_client_that_vanishes_in_mid_request(local, fleet, base, rng):
+    script = f"""
+import coppice, threading
+base = coppice.connect({str(local.dir)!r}).get({base.id!r})
+threading.Thread(target=base["m0"].exec, args=["sleep 1; touch /run/finished"]).start()
+threading.Thread(target=base.export, args=[{str(local.dir / "export")!r}]).start()
+print(flush=True)
+while True:
+    base.fork(7).prune()
+"""
+    for _ in range(10):
+        with subprocess.Popen([sys.executable, "-c", script], stdout=subprocess.PIPE) as client:
+            assert client.stdout and client.stdout.readline()
+            time.sleep(rng.uniform(0, 0.2))
+            client.kill()
+        assert len(fleet.list()) % 7 == 1
+    assert all(result.ok for result in base.exec("true"))
+    eventually(lambda: not running(base["m0"], "sleep"), "the abandoned commands have ended")
+
+    def nothing_is_held() -> bool:
+        fleet.list().prune(missing_ok=True)
+        return [(host.cluster_count, host.reserved_bytes) for host in fleet.hosts()] == [(0, 0)]
+
+    eventually(nothing_is_held, "no memory is reserved")
+
+
+def test_a_port_in_use(local, base, tmp_path):
+    with socket.create_server(("127.0.0.1", 0)) as taken:
+        port = taken.getsockname()[1]
+        with pytest.raises(coppice.InvalidRequest, match=f"{port}.*in use"):
+            with base["m0"].forward(80, local_port=port):
+                pass
+
+
+def test_a_forward_to_a_closed_port_hangs_up(base):
+    with base["m0"].forward(9) as forward:
+        assert socket.create_connection(("127.0.0.1", forward.port)).recv(1) == b""
+
+
+def test_no_fleet(tmp_path):
+    with pytest.raises(coppice.Unavailable, match="coppice up"):
+        coppice.connect(tmp_path)
+
+
+def test_a_client_with_no_certificate_is_turned_away(local):
+    [address] = FleetFolder(local.dir).endpoints()
+    trusting = grpc.ssl_channel_credentials((local.dir / "tls/client/ca.pem").read_bytes())
+    for channel in (
+        grpc.insecure_channel(address, CHANNEL_OPTIONS),
+        grpc.secure_channel(address, trusting, CHANNEL_OPTIONS),
+    ):
+        with channel, pytest.raises(grpc.RpcError):
+            channel.unary_unary("/coppice.v1.Coppice/List")(b"", timeout=10)
+
+
+def test_requests_that_the_package_would_never_send(fleet, base):
+    """Each is refused, and the host serves on."""
+    target = api.Target(cluster=base.id, machine="m0")
+    true = api.Task(command=api.Task.Command(argv=["true"]))
+    for method, request in (
+        ("Fork", api.ForkRequest(request_id="a", cluster=base.id, count=0)),
+        ("Fork", api.ForkRequest(request_id="b" * 100_000, cluster=base.id, count=1)),
+        ("Exec", api.ExecRequest(request_id="c", targets=[target])),
+        ("Exec", api.ExecRequest(request_id="d", targets=[target], task=api.Task(command={}))),
+        (
+            "Start",
+            api.StartRequest(request_id="e", target=target, task=api.Task(connect_port=2**20)),
+        ),
+        ("Start", api.StartRequest(request_id="f", task=true)),
+        ("Send", api.SendRequest(request_id="g", target=target, task_id=2**63, stdin=b"x")),
+        ("Receive", api.ReceiveRequest(target=target, task_id=2**63)),
+        (
+            "Advance",
+            api.AdvanceRequest(request_id="h", clusters=[base.id], duration_ns=2**64 - 1),
+        ),
+    ):
+        with pytest.raises((coppice.InvalidRequest, coppice.NotFound)):
+            fleet._connection.call(method, request, object)
+            pytest.fail(f"accepted {method} {request!r:.300}")
+    assert fleet.list() == [base]
+
+
+@pytest.mark.parametrize("path", ["../escaped", "/tmp/escaped", "link/escaped"])
+def test_an_upload_cannot_leave_its_folder(fleet, tmp_path, path):
+    requests = [
+        api.CreateRequest(request_id=path, environment_folder="hostile"),
+        api.CreateRequest(chunk=api.FileChunk(path="link", mode=0o120777, data=bytes(tmp_path))),
+        api.CreateRequest(chunk=api.FileChunk(path=path, file_bytes=1, mode=0o644, data=b"x")),
+    ]
+    with pytest.raises((coppice.InvalidRequest, coppice.BadEnvironment)):
+        fleet._connection.retry(lambda to: list(to.methods["Create"](iter(requests))), list)
+    assert list(tmp_path.iterdir()) == []

@@ -1,0 +1,167 @@
+"""Commands, files and ports inside machines, from threads and from asyncio."""
+
+import asyncio
+import os
+import signal
+import socket
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from waiting import eventually
+
+import coppice
+
+# Debian's essential packages include Perl, so even `minimal` can serve a port.
+SHOUTING_SERVER = r"""perl -MIO::Socket::INET -e '
+    $listener = IO::Socket::INET->new(LocalPort => 8000, Listen => 16) or die;
+    exit if fork;
+    while ($peer = $listener->accept) { next if fork; print $peer uc while <$peer>; exit }
+    continue { close $peer }'"""
+
+
+@pytest.fixture
+def machine(base) -> coppice.Machine:
+    return base["m1"]
+
+
+def test_a_result_has_the_exit_code_and_both_outputs(machine):
+    result = machine.exec("id -u; printf 'é\\377' >&2; exit 3")
+    assert (result.exit_code, result.stdout, result.stderr_bytes) == (3, "0\n", b"\xc3\xa9\xff")
+    with pytest.raises(coppice.TaskFailed, match="exited with 3"):
+        result.check()
+    assert machine.exec("kill -TERM $$").exit_code == 128 + signal.SIGTERM
+    assert machine.exec(["no-such-program"]).exit_code == 127
+
+
+def test_arguments_input_environment_and_folder(machine):
+    assert machine.exec(["echo", "$HOME; 'a  b'"]).stdout == "$HOME; 'a  b'\n"
+    assert machine.exec("echo $WORD; pwd", env={"WORD": "hi"}, cwd="/etc").stdout == "hi\n/etc\n"
+    assert machine.exec("cat").stdout == ""
+    data = os.urandom(3 << 20)
+    assert machine.exec("cat", stdin=data).stdout_bytes == data
+
+
+def test_a_timeout_kills_the_command(machine):
+    result = machine.exec("echo early; sleep 1000", timeout=0.3)
+    assert result.timed_out and not result.ok
+    assert result.stdout == "early\n"
+    assert not machine.exec("grep -sx sleep /proc/*/comm").stdout
+
+
+def test_what_a_command_leaves_in_the_background_lives_on(machine):
+    machine.exec("(sleep 0.2; echo late; touch /run/alive) &").check()
+    eventually(lambda: machine.exec("test -e /run/alive").ok, "the background job has finished")
+
+
+def test_many_threads_share_one_connection(base):
+    def echo(number):
+        return int(base[f"m{number % 5}"].exec(f"echo {number}").stdout)
+
+    with ThreadPoolExecutor(32) as threads:
+        assert list(threads.map(echo, range(300))) == list(range(300))
+
+
+@pytest.mark.parametrize("size", [0, 5, 20 << 20])
+def test_files(machine, size):
+    data = os.urandom(size)
+    machine.write("/root/new/folder/file", data, mode=0o640)
+    assert machine.exec("stat -c '%a %s' /root/new/folder/file").stdout == f"640 {size}\n"
+    assert machine.read("/root/new/folder/file") == data
+
+
+def test_folders_go_up_and_come_down(machine, tmp_path):
+    (tmp_path / "up/deep").mkdir(parents=True)
+    (tmp_path / "up/deep/a b").write_text("one")
+    (tmp_path / "up/run").write_text("#!/bin/sh\necho two")
+    (tmp_path / "up/run").chmod(0o755)
+    machine.upload(tmp_path / "up", "/root/there")
+    assert machine.exec("/root/there/run").stdout == "two\n"
+    machine.download("/root/there", tmp_path / "down")
+    assert (tmp_path / "down/deep/a b").read_text() == "one"
+    assert os.access(tmp_path / "down/run", os.X_OK)
+    machine.download("/root/there/deep/a b", tmp_path / "single")
+    assert (tmp_path / "single").read_text() == "one"
+
+
+def test_a_process_answers_as_it_runs(machine):
+    process = machine.start("while read line; do echo got $line; done; echo bye >&2")
+    lines = process.lines()
+    for word in "one", "two":
+        process.write(f"{word}\n")
+        assert next(lines) == f"got {word}"
+    result = process.wait()
+    assert (result.exit_code, result.stderr) == (0, "bye\n")
+
+
+def test_a_process_takes_signals_and_a_terminal(machine):
+    process = machine.start("stty size; exec sleep 1000", terminal=(30, 100))
+    assert next(process.lines()).strip() == "30 100"
+    process.kill(signal.SIGTERM)
+    assert process.wait().exit_code == 128 + signal.SIGTERM
+
+
+def test_a_forwarded_port_carries_connections_both_ways(machine):
+    machine.exec(SHOUTING_SERVER).check()
+
+    def shout(text):
+        with socket.create_connection(("127.0.0.1", forward.port)) as peer:
+            peer.sendall(text)
+            peer.shutdown(socket.SHUT_WR)
+            return peer.makefile("rb").read()
+
+    texts = [b"line %d\n" % number * 5000 for number in range(4)]
+    with machine.forward(8000) as forward, ThreadPoolExecutor() as threads:
+        assert list(threads.map(shout, texts)) == [text.upper() for text in texts]
+        left_open = socket.create_connection(("127.0.0.1", forward.port))
+        left_open.sendall(b"hello\n")
+        assert left_open.recv(100) == b"HELLO\n"
+    assert left_open.recv(100) == b""
+
+
+def test_a_machine_that_goes_down_says_so_and_spares_the_others(base):
+    with pytest.raises(coppice.MachineDown):
+        base["m4"].exec("echo o > /proc/sysrq-trigger; sleep 10")
+    assert base.status().states["m4"] == "powered off"
+    assert "ower" in base["m4"].console()
+    *others, down = base.exec("true")
+    assert all(result.ok for result in others)
+    assert isinstance(down.error, coppice.MachineDown)
+
+
+def test_asyncio_has_the_same_calls(local, fleet):
+    async def rollout(copy: coppice.aio.Cluster) -> bytes:
+        await copy["m0"].write("/run/name", copy.id)
+        async with await copy["m0"].start("cat /run/name") as process:
+            assert [line async for line in process.lines()] == [copy.id]
+        async with copy["m0"].forward(8000) as forward:
+            reader, writer = await asyncio.open_connection("127.0.0.1", forward.port)
+            writer.write(b"hello\n")
+            return await reader.readline()
+
+    async def step():
+        async with coppice.aio.connect(local.dir) as fleet:
+            base = await fleet.create("minimal")
+            await base["m0"].exec(SHOUTING_SERVER)
+            group = await base.fork(4)
+            assert await asyncio.gather(*map(rollout, group)) == [b"HELLO\n"] * 4
+            await group.keep(group[:1])
+            with pytest.raises(coppice.NotFound):
+                await group[1].exec("true")
+
+    asyncio.run(step())
+    assert len(fleet.list()) == 2
+
+
+def test_a_client_carries_on_across_a_clean_restart(local, fleet, machine):
+    process = machine.start("cat")
+    process.write("before\n")
+    lines = process.lines()
+    assert next(lines) == "before"
+    machine.exec("echo kept > /dev/shm/note")
+    local.down()
+    with ThreadPoolExecutor() as threads:
+        waiting = threads.submit(machine.read, "/dev/shm/note")
+        local.up()
+        assert waiting.result() == b"kept\n"
+    process.write("after\n")
+    assert next(lines) == "after"

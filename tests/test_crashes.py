@@ -1,0 +1,150 @@
+"""Whenever a host dies, what its clients saw keeps every promise of history/checker.py."""
+
+import os
+import random
+import re
+import signal
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+import pytest
+from history import checker, record
+from history.load import Client, Load, audit
+from waiting import eventually
+
+import coppice
+from coppice.local import LocalFleet
+
+FAULT_POINTS = sorted(
+    {
+        name
+        for source in (Path(__file__).parents[1] / "src").rglob("*.cc")
+        if not source.name.endswith("_test.cc")
+        for name in re.findall(r'FaultPoint\("([^"]+)"\)', source.read_text())
+    }
+)
+SPILL_POINTS = [name for name in FAULT_POINTS if name.startswith("spill.")]
+
+
+def alive(pid: int) -> bool:
+    with suppress(OSError):
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0] != "Z"
+    return False
+
+
+def children(pid: int) -> list[int]:
+    lists = Path(f"/proc/{pid}/task").glob("*/children")
+    with suppress(OSError):
+        return [int(child) for each in lists for child in each.read_text().split()]
+    return []
+
+
+class Trial:
+    """A fleet under load, and the ways to hurt it."""
+
+    def __init__(self, local: LocalFleet, recorder: record.Recorder, client: Client, load: Load):
+        self.local = local
+        self.recorder = recorder
+        self.client = client
+        self.load = load
+
+    def kill(self, *victims: str) -> None:
+        status = self.local.json("status")
+        daemons = [host["pid"] for host in status["hosts"] if host.get("pid")]
+        pids = {
+            "daemon": daemons,
+            "engine": [engine for daemon in daemons for engine in children(daemon)],
+            "etcd": [member["pid"] for member in status["etcd"] if member.get("pid")],
+        }
+        self.recorder.note(f"kill {victims}")
+        doomed = [pid for victim in victims for pid in pids[victim]]
+        for pid in doomed:
+            with suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGKILL)
+        # A daemon does not outlive its engine.
+        doomed += daemons if "engine" in victims else []
+        eventually(lambda: not any(map(alive, doomed)), f"{victims} died")
+
+    def await_answers(self, count: int) -> None:
+        goal = self.load.answers + count
+        eventually(lambda: self.load.answers >= goal, f"clients got {count} more answers")
+
+    def crash_at(self, point: str, nth: int, provoke=lambda: None) -> None:
+        """Restarts the host so that it dies on reaching the point, and then restarts it again."""
+        with open(self.local.dir / "logs/h0.log", errors="replace") as log:
+            self.kill("daemon")
+            log.seek(0, os.SEEK_END)
+            self.recorder.note(f"crash at {point}:{nth}")
+            # It may die before it serves, and then `up` fails.
+            self.local.run("up", env={"COPPICE_CRASH_AT": f"{point}:{nth}"})
+            news = ""
+
+            def crashed() -> bool:
+                nonlocal news
+                provoke()
+                news += log.read()
+                return f"crashing at fault point {point}" in news
+
+            eventually(crashed, f"the host reached {point}")
+        self.kill("daemon")
+        self.local.up()
+
+
+def assert_nothing_is_left(fleet: coppice.Fleet, most_bytes: int) -> None:
+    fleet.list().prune(force=True, missing_ok=True)
+
+    def empty() -> bool:
+        [host] = fleet.hosts()
+        return host.cluster_count == host.reserved_bytes == 0 and host.used_bytes <= most_bytes
+
+    eventually(empty, f"the host holds no cluster, and at most {most_bytes} bytes")
+    assert fleet.check().problems == []
+
+
+@contextmanager
+def trial(local: LocalFleet, history: Path, rng: random.Random) -> Iterator[Trial]:
+    with local.connect() as fleet:
+        # An empty host may go on holding its environment, so that much is no leak.
+        fleet.list().prune(force=True, missing_ok=True)
+        fleet.create("minimal", paused=True).prune()
+        recorder = record.Recorder(history)
+        client = Client(fleet, recorder)
+        with Load(client, "minimal", rng.getrandbits(32)) as load:
+            trial = Trial(local, recorder, client, load)
+            try:
+                trial.await_answers(30)
+                yield trial
+                trial.await_answers(30)
+            finally:
+                local.up()
+        audit(client, history)
+
+        calls = record.read(history)
+        broken = checker.broken_promises(calls)
+        print(checker.report(calls, broken))
+        assert not broken, f"see {history}"
+        assert all(call.ok or call.error for call in calls), "a client gave up"
+        assert_nothing_is_left(fleet, most_bytes=1 << 30)
+
+
+@pytest.mark.parametrize("point", [name for name in FAULT_POINTS if name not in SPILL_POINTS])
+def test_a_crash_at_a_named_point(local, point, rng, tmp_path, long):
+    with trial(local, tmp_path / "history", rng) as fleet:
+        for nth in (1, 2, 3) if long else (1,):
+            fleet.crash_at(point, nth)
+
+
+@pytest.mark.parametrize("victims", [["daemon"], ["engine"], ["etcd"], ["daemon", "etcd"]], ids=str)
+def test_crashes_at_random_moments(local, victims, rng, tmp_path, long):
+    """With --long, this makes 1,000 in all."""
+    for round in range(10 if long else 1):
+        with trial(local, tmp_path / f"history-{round}", rng) as fleet:
+            for _ in range(25 if long else 6):
+                # Some come so soon that they interrupt the recovery from the last.
+                if rng.random() < 0.7:
+                    fleet.await_answers(rng.randint(1, 60))
+                time.sleep(rng.uniform(0, 0.1))
+                fleet.kill(*victims)
+                local.up()

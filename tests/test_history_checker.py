@@ -1,0 +1,105 @@
+"""The checker of histories passes a sound one, and catches each way of spoiling it."""
+
+import math
+
+import pytest
+from history import checker, record
+from history.record import Call
+
+
+def sound_history() -> dict[str, Call]:
+    def listing(*ids, protected=()):
+        made_by = {"root": "create", "a": "fork", "b": "fork", "p": "hold", "q": "hold"}
+        return {"listed": {id: made_by[id] for id in ids}, "protected": list(protected)}
+
+    def on(cluster, request):
+        return {"request": request, "cluster": cluster, "machine": "m0"}
+
+    fork = {"request": "fork", "cluster": "root", "n": 2}
+    hold = {"request": "hold", "cluster": "root", "n": 2, "paused": True}
+    calls: dict[str, tuple[str, dict, dict]] = {
+        "create": ("create", {"request": "create"}, {"made": ["root"]}),
+        "early": ("append", on("root", "t1"), {"ledger": ["t1 x"], "clock_ns": 10}),
+        "fork": ("fork", fork, {"made": ["a", "b"], "clock_ns": 20}),
+        "fork again": ("fork", fork, {"made": ["a", "b"], "clock_ns": 20}),
+        "late": ("append", on("root", "t2"), {"ledger": ["t1 x", "t2 y"], "clock_ns": 30}),
+        "in a": ("append", on("a", "t3"), {"ledger": ["t1 x", "t3 z"], "clock_ns": 25}),
+        "read a": ("read", on("a", "r1"), {"ledger": ["t1 x", "t3 z"], "clock_ns": 26}),
+        "read b": ("read", on("b", "r2"), {"ledger": ["t1 x"], "clock_ns": 21}),
+        "first list": ("list", {}, listing("root", "a", "b")),
+        "protect": ("protect", {"request": "protect", "cluster": "a"}, {}),
+        "prune": ("prune", {"request": "prune", "clusters": ["b"], "force": False}, {}),
+        "last list": ("list", {}, listing("root", "a", protected=["a"])),
+        "hold": ("fork", hold, {"made": ["p", "q"], "clock_ns": 40}),
+        "digest p": ("digest", {"cluster": "p"}, {"digest": "same"}),
+        "digest q": ("digest", {"cluster": "q"}, {"digest": "same"}),
+        "echo": ("echo", {"cluster": "a", "words": ["w"]}, {"heard": ["w"]}),
+        "check": ("check", {}, {"problems": []}),
+    }
+    return {
+        name: Call(kind, dict(arguments), 2 * index, 2 * index + 1, answer)
+        for index, (name, (kind, arguments, answer)) in enumerate(calls.items())
+    }
+
+
+SPOILED = [
+    ("first list", {"listed": {"root": "create", "a": "fork"}}, "a_group_is_whole_or_absent"),
+    ("first list", {"listed": {"root": "create"}}, "a_ready_fork_is_never_lost"),
+    (
+        "last list",
+        {"listed": {"root": "create", "a": "fork", "b": "fork"}},
+        "nothing_pruned_returns",
+    ),
+    ("last list", {"protected": []}, "a_protected_cluster_stays_protected"),
+    ("fork again", {"made": ["c", "d"]}, "a_repeated_request_has_the_same_answer"),
+    ("read b", {"ledger": ["t1 x", "t1 y"]}, "a_command_runs_once_and_only_where_it_was_sent"),
+    ("read b", {"ledger": ["t1 x", "t2 y"]}, "a_command_runs_once_and_only_where_it_was_sent"),
+    ("read b", {"ledger": ["t1 x", "t3 z"]}, "a_command_runs_once_and_only_where_it_was_sent"),
+    ("read a", {"ledger": ["t1 x"]}, "what_a_client_saw_is_never_lost_or_changed"),
+    ("read b", {"ledger": []}, "what_a_client_saw_is_never_lost_or_changed"),
+    ("read b", {"ledger": ["t1 other"]}, "what_a_client_saw_is_never_lost_or_changed"),
+    ("read a", {"ledger": ["t1 x", "t3 other"]}, "a_cluster_has_one_history"),
+    ("read a", {"clock_ns": 24}, "no_clock_goes_back"),
+    ("read b", {"clock_ns": 19}, "no_clock_goes_back"),
+    ("digest q", {"digest": "other"}, "paused_siblings_stay_identical"),
+    ("echo", {"heard": ["w", "w"]}, "a_stream_loses_and_doubles_nothing"),
+    ("check", {"problems": ["a leak"]}, "the_fleet_finds_itself_sound"),
+]
+
+
+def test_a_sound_history_passes():
+    assert checker.broken_promises(list(sound_history().values())) == {}
+
+
+@pytest.mark.parametrize("name, answer, promise", SPOILED)
+def test_a_wrong_answer_is_caught(name, answer, promise):
+    calls = sound_history()
+    calls[name].answer.update(answer)
+    assert promise in checker.broken_promises(list(calls.values()))
+
+
+@pytest.mark.parametrize("error", ["NotFound", "DataLoss", "Error"])
+def test_an_error_without_a_cause_is_caught(error):
+    calls = sound_history()
+    calls["read a"].error = error
+    assert "every_error_has_a_cause" in checker.broken_promises(list(calls.values()))
+
+
+@pytest.mark.parametrize("ledger", [["t1 x"], ["t1 x", "t3 z"]])
+def test_an_unanswered_command_may_have_run_or_not(ledger):
+    calls = sound_history()
+    calls["in a"].ended = math.inf
+    calls["read a"].answer["ledger"] = ledger
+    assert checker.broken_promises(list(calls.values())) == {}
+
+
+def test_a_torn_last_line_is_dropped(tmp_path):
+    path = tmp_path / "history"
+    record.Recorder(path).begin("list", {})
+    path.write_text(path.read_text() + '{"began": 1, "ans')
+    recorder = record.Recorder(path)
+    recorder.end(recorder.begin("check", {}), {"problems": []})
+    assert [(call.kind, call.ok) for call in record.read(path)] == [
+        ("list", False),
+        ("check", True),
+    ]

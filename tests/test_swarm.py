@@ -1,0 +1,120 @@
+"""Real distributed software doesn't notice being forked."""
+
+import json
+import subprocess
+import sys
+from pathlib import Path
+
+import probe
+from waiting import eventually
+
+import coppice
+
+REPOSITORY = Path(__file__).parents[1]
+
+# One TLS connection from m3 to m4, over which m3 asks for each line of its input to be shouted.
+TLS = """
+import socket, ssl, sys
+if sys.argv[1] == "server":
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain("/etc/etcd/tls/certificate.pem", "/etc/etcd/tls/key.pem")
+    with socket.create_server(("", 4433)) as listener:
+        print("listening", flush=True)
+        peer = context.wrap_socket(listener.accept()[0], server_side=True)
+    for line in peer.makefile("rb"):
+        peer.sendall(line.upper())
+else:
+    context = ssl.create_default_context(cafile="/etc/etcd/tls/ca.crt")
+    context.verify_flags = ssl.VERIFY_DEFAULT
+    peer = context.wrap_socket(socket.create_connection(("m4.wg", 4433)), server_hostname="m4")
+    for line in sys.stdin.buffer:
+        peer.sendall(line)
+        print(peer.recv(1000).decode(), end="", flush=True)
+"""
+
+
+def leaders_and_terms(cluster: coppice.Cluster) -> list[object]:
+    manager = cluster["m0"]
+    etcd = json.loads(manager.exec("etcdctl endpoint status -w json").check().stdout)
+    swarm = manager.exec("docker node ls --format '{{.Hostname}} {{.Status}} {{.ManagerStatus}}'")
+    elections = "journalctl -u docker | grep -cE 'new election|became (candidate|leader)' || true"
+    return [
+        sorted((m["Endpoint"], m["Status"]["leader"], m["Status"]["raftTerm"]) for m in etcd),
+        swarm.check().stdout,
+        probe.run_everywhere(cluster, elections),
+    ]
+
+
+def swarm_connections(cluster: coppice.Cluster) -> list[set[str]]:
+    """Swarm's mutual-TLS connections. One that was opened again would have another port."""
+    script = "ss -Htn state established dport = 2377 | awk '{print $3, $4}'"
+    return [set(lines.splitlines()) for lines in probe.run_everywhere(cluster, script)]
+
+
+def handshakes(cluster: coppice.Cluster) -> list[str]:
+    return probe.run_everywhere(cluster, "wg show wg0 latest-handshakes")
+
+
+def ping_over_wireguard(cluster: coppice.Cluster) -> None:
+    probe.run_everywhere(cluster, "for m in 0 1 2 3 4; do ping -qc1 -W2 m$m.wg || exit; done")
+
+
+def oldest_handshake_s(cluster: coppice.Cluster) -> int:
+    times = [int(line.split()[1]) for lines in handshakes(cluster) for line in lines.splitlines()]
+    return int(cluster["m0"].exec("date +%s").stdout) - min(times)
+
+
+def test_connections_carry_on_and_nobody_holds_an_election(fleet, long):
+    base = fleet.create("swarm")
+    assert next(base["m4"].start(["python3", "-c", TLS, "server"]).lines()) == "listening"
+    client = base["m3"].start(["python3", "-c", TLS, "client"])
+    client.write("before\n")
+    assert next(client.lines()) == "BEFORE"
+    elected, connections = leaders_and_terms(base), swarm_connections(base)
+    assert all(connections)
+
+    # WireGuard makes new keys every 120 s of its own accord, so fork well before that is due.
+    def keys_are_fresh() -> bool:
+        ping_over_wireguard(base)
+        if oldest_handshake_s(base) < 80:
+            return True
+        probe.run_everywhere(base, "wg set wg0 private-key /dev/null; wg-quick strip wg0 >/run/wg")
+        probe.run_everywhere(base, "wg setconf wg0 /run/wg")
+        return False
+
+    eventually(keys_are_fresh, "WireGuard's keys are fresh", patience_s=600)
+    keys = handshakes(base)
+
+    group = base.fork(48 if long else 4, clock="stepped")
+    base.pause()
+    group.advance(12)  # Longer than Swarm's and etcd's election timeouts.
+    for copy in group:
+        ping_over_wireguard(copy)
+        assert handshakes(copy) == keys
+        assert leaders_and_terms(copy) == elected
+        assert all(old <= new for old, new in zip(connections, swarm_connections(copy)))
+        twin = client.twin(copy)
+        twin.write(f"in {copy.id}\n")
+        assert f"in {copy.id}".upper() in twin.lines()
+        twin.kill()
+
+    base.resume()
+    client.write("after\n")
+    assert next(client.lines()) == "AFTER"
+    assert leaders_and_terms(base) == elected
+
+
+def run(script: str, *arguments: str) -> str:
+    command = [sys.executable, str(REPOSITORY / script), *arguments]
+    return subprocess.run(command, stdout=subprocess.PIPE, text=True, check=True).stdout
+
+
+def test_the_demo():
+    assert "identical, byte for byte" in run("examples/training_step.py", "--copies=4")
+
+
+def test_the_training_load_gets_the_right_answers():
+    options = "--json --group=3 --seconds=0.001 --think=0.01 --commands 20 20 --memory=16GiB"
+    rollouts = json.loads(run("bench/training.py", *options.split()))["rollouts"]
+    assert rollouts.pop("finished") >= 3
+    assert not any(rollouts.values())
