@@ -1,0 +1,82 @@
+"""What the benchmarks of the whole system share: their fleet, and how they report."""
+
+import argparse
+import json
+import math
+import os
+import random
+import sys
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+import coppice
+from coppice.local import LocalFleet
+
+MISS = math.inf  # The time of a request that was refused or failed: slower than any answer.
+
+
+def command_line(description: str | None) -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(
+        description=description, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument("--environment", default="swarm")
+    parser.add_argument("--group", type=int, default=48, help="copies in a fork")
+    parser.add_argument("--seed", type=int, default=random.getrandbits(32))
+    parser.add_argument("--json", action="store_true", help="print the summary as JSON")
+    parser.add_argument("--dir", help="use the fleet in this folder, instead of starting one")
+    parser.add_argument("--hosts", type=int, default=1)
+    parser.add_argument("--memory", default="32GiB", help="each host's budget")
+    parser.add_argument("--threads", type=int, help="each host's threads")
+    return parser
+
+
+@contextmanager
+def fleet_folder(options: argparse.Namespace) -> Iterator[Path]:
+    if options.dir:
+        yield Path(options.dir)
+        return
+    with LocalFleet(options.memory, options.hosts, options.threads) as local:
+        yield local.dir
+
+
+def note(line: str) -> None:
+    print(line, file=sys.stderr, flush=True)
+
+
+def percentile(samples: Iterable[float], percent: float) -> float:
+    """By nearest rank, so it is always a time that was measured."""
+    ordered = sorted(samples)
+    return ordered[max(0, math.ceil(len(ordered) * percent / 100) - 1)] if ordered else math.nan
+
+
+def milliseconds(seconds: list[float]) -> dict[str, float]:
+    ranks = {"p50": 50, "p99": 99, "max": 100}
+    figures = {name: round(1000 * percentile(seconds, rank), 3) for name, rank in ranks.items()}
+    return figures | {"n": len(seconds), "misses": seconds.count(MISS)}
+
+
+def peak_resident_mib(hosts: Iterable[coppice.Host]) -> int:
+    """Of the daemons and engines that are on this machine, as the kernel reports it."""
+    kib = 0
+    for host in hosts:
+        for pid in host.pid, host.engine_pid:
+            status = Path(f"/proc/{pid}/status")
+            if Path(host.dir).exists() and status.exists():
+                kib += int(status.read_text().split("VmHWM:")[1].split()[0])
+    return kib >> 10
+
+
+def report(options: argparse.Namespace, figures: dict[str, Any]) -> None:
+    settings = {name: value for name, value in vars(options).items() if name != "json"}
+    machine = {"cores": len(os.sched_getaffinity(0)), "load": round(os.getloadavg()[0], 1)}
+    summary: dict[str, Any] = {"settings": settings, "machine": machine, **figures}
+    if options.json:
+        # JSON has no infinity, so a percentile that falls on a miss is null.
+        print(json.dumps(json.loads(json.dumps(summary), parse_constant=lambda _: None)))
+        return
+    for name, figure in summary.items():
+        if isinstance(figure, dict):
+            figure = "  ".join(f"{key} {each}" for key, each in figure.items() if each is not None)
+        print(f"{name:24} {figure}")
