@@ -3,7 +3,7 @@
 JOBS ?= $(shell nproc)
 CTEST = ctest --output-on-failure --no-tests=error -j$(JOBS)
 
-.PHONY: all setup test quick unit sanitize lint format clean
+.PHONY: all setup demo test quick unit sanitize lint format clean
 .NOTPARALLEL:
 
 all: setup  ## Install what is missing, and build build/bin/coppice and build/bin/python.
@@ -12,6 +12,9 @@ all: setup  ## Install what is missing, and build build/bin/coppice and build/bi
 
 setup:
 	@scripts/install-packages
+
+demo: all  ## One training step on a Docker Swarm, in a fleet of its own.
+	@build/bin/python examples/training_step.py
 
 test: lint unit sanitize  ## Every check.
 
