@@ -40,6 +40,8 @@ class Relay:
             inward = runtime.Job(self._carry_inward, guest)
             async for output in guest:
                 await runtime.send(self._peer, output.stdout)
+                if guest.stdout_closed:
+                    self._peer.shutdown(socket.SHUT_WR)
         except (errors.Error, OSError) as error:
             if not self._stopped:
                 logging.getLogger("coppice").warning("a forwarded connection failed: %s", error)

@@ -35,6 +35,7 @@ class Process:
         self._receiving = runtime.Lock()
         self._stdout_offset = 0
         self._stderr_offset = 0
+        self._stdout_closed = False
         self._end: api.TaskEnd | None = None
 
     def twin(self, fork: Cluster) -> Process:
@@ -46,6 +47,11 @@ class Process:
         twin = Process(self._connection, fork.host, target, self._id)
         twin._stdin_offset = self._stdin_offset
         return twin
+
+    @property
+    def stdout_closed(self) -> bool:
+        """Whether all that the guest will send on a connection has been read."""
+        return self._stdout_closed
 
     async def write(self, data: arguments.Data) -> None:
         """Sends to its standard input, and waits if it is far behind in reading."""
@@ -76,6 +82,7 @@ class Process:
                     task_id=self._id,
                     stdout_offset=self._stdout_offset,
                     stderr_offset=self._stderr_offset,
+                    stdout_closed=self._stdout_closed,
                 )
                 reply = await self._connection.call(
                     "Receive", request, api.ReceiveReply, self._host
@@ -84,7 +91,8 @@ class Process:
                 self._stderr_offset += reply.stderr_skipped + len(reply.stderr)
                 if reply.HasField("end"):
                     self._end = reply.end
-                if reply.stdout or reply.stderr:
+                self._stdout_closed = reply.stdout_closed
+                if reply.stdout or reply.stderr or reply.stdout_closed != request.stdout_closed:
                     return Output(reply.stdout, reply.stderr)
             if self._end.HasField("error"):
                 raise errors.from_message(self._end.error)
