@@ -76,6 +76,7 @@ class Cluster {
 
   const std::string& name(int member) const;
   std::string_view console(int member) const;
+  uint64_t console_offset(int member) const;
   const Machine& machine(int member) const;
 
   // Host-side figures, summed over the members. cache_bytes is all that they hold outside the pool.

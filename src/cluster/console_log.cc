@@ -13,6 +13,7 @@ std::string_view Tail(std::string_view text, size_t bytes) {
 
 void ConsoleLog::Append(std::string_view bytes) {
   if (bytes.empty()) return;
+  end_ += bytes.size();
   bytes = Tail(bytes, kMaxBytes);
   const std::string_view kept = Tail(text(), kMaxBytes - bytes.size());
   std::string joined;

@@ -112,7 +112,7 @@ absl::StatusOr<Cut::Member> LoadMember(const StateFiles& files, const saved::Clu
   ASSIGN_OR_RETURN(member.port.in_flight, LoadFrames(files, prefix + "network", cluster));
   ASSIGN_OR_RETURN(member.agent, LoadAgent(files, prefix + "agent"));
   ASSIGN_OR_RETURN(const std::string console, Contents(files, prefix + "console"));
-  member.console.Append(console);
+  member.console = ConsoleLog(saved.console_offset(), console);
 
   for (const auto& [from, to] : {std::pair(&saved.sent_to(), &member.port.sent_to),
                                  std::pair(&saved.delivered_from(), &member.port.delivered_from),
@@ -140,6 +140,7 @@ StateFiles ToStateFiles(const Cut& cut) {
 
     saved::Cluster::Member& saved = *cluster.add_members();
     saved.set_name(member.name);
+    saved.set_console_offset(member.console.offset());
     saved.set_unsent(member.port.unsent);
     for (size_t other = 0; other < cut.members.size(); ++other) {
       saved.add_sent_to(member.port.sent_to[other]);

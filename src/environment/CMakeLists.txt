@@ -10,3 +10,8 @@ file(CREATE_LINK ${PROJECT_SOURCE_DIR}/environments ${PROJECT_BINARY_DIR}/share/
      SYMBOLIC)
 
 coppice_test(environment_test SOURCES environment_test.cc DEPS environment)
+
+add_library(environment_testing STATIC testing/in_process.cc)
+target_link_libraries(environment_testing PUBLIC environment cluster_testing image)
+
+coppice_test(set_up_test SOURCES set_up_test.cc DEPS environment_testing SLOW)
