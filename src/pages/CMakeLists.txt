@@ -3,6 +3,9 @@ coppice_library(pages
           pager_save.cc pool.cc recount.cc slab.cc state_files.cc
   DEPS base OpenSSL::Crypto absl::flat_hash_set absl::inlined_vector)
 
-coppice_test(pages_test SOURCES page_tree_test.cc DEPS pages SANITIZED)
+add_library(pages_testing STATIC testing/model.cc)
+target_link_libraries(pages_testing PUBLIC pages GTest::gtest)
+
+coppice_test(pages_test SOURCES page_tree_test.cc pool_test.cc DEPS pages_testing SANITIZED)
 
 add_subdirectory(files)

@@ -40,7 +40,7 @@ void Catalog::Filter(absl::FunctionRef<bool(const Hash&, Entry&)> keep) {
         const auto current = entry++;
         if (!keep(current->first, current->second)) entries.erase(current);
       }
-      if (entries.size() < entries.capacity() / 4) entries.rehash(0);
+      if (entries.size() <= entries.capacity() / 4) entries.rehash(0);
     });
   }
 }

@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 #include <sys/stat.h>
-#include <unistd.h>
 
+#include "base/temporary_folder.h"
 #include "base/units.h"
 
 namespace coppice {
@@ -11,9 +11,8 @@ namespace {
 
 class PageFilesTest : public testing::Test {
  protected:
-  ~PageFilesTest() override { std::filesystem::remove_all(folder_); }
-
-  const std::filesystem::path folder_ = testing::TempDir() + fmt::format("files-{}", getpid());
+  const TemporaryFolder root_;
+  const std::filesystem::path folder_ = root_.path() / "files";
   Pool pool_;
 };
 

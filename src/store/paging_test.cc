@@ -1,0 +1,169 @@
+// A pool paging from a real store.
+
+#include <thread>
+
+#include "base/fault_point.h"
+#include "pages/recount.h"
+#include "pages/testing/model.h"
+#include "store/checkpoints.h"
+#include "store/store_fixture.h"
+
+namespace coppice {
+namespace {
+
+using absl::OkStatus;
+using PagingTest = StoreFixture;
+
+TEST_F(PagingTest, ACheckpointIsNamedByItsDigestAndOpensLazily) {
+  const std::string bytes = Noise(8_MiB);
+  const Hash checkpoint = pager_->Save(FilesOf(bytes)).value();
+  EXPECT_EQ(checkpoint, Digest(FilesOf(bytes)));
+  Restart();
+
+  StateFiles files = pager_->Open(checkpoint).value();
+  EXPECT_EQ(Digest(files), checkpoint);
+  EXPECT_EQ(pool_.frame_count(), 0);
+  EXPECT_EQ(ReadBack(MemoryOf(files), bytes.substr(0, 1)), OkStatus());
+  EXPECT_EQ(pool_.frame_count(), kFanout);
+  EXPECT_EQ(MemoryOf(files).pages_allocated(), kFanout);
+  EXPECT_EQ(ReadBack(MemoryOf(files), bytes), OkStatus());
+}
+
+TEST_F(PagingTest, ASaveCostsWhatChangedAndRestoredTreesShareAgain) {
+  std::string bytes = Noise(8_MiB);
+  const Hash first = pager_->Save(FilesOf(bytes)).value();
+  Restart();
+  const uint64_t before = BytesOnDisk();
+  Hash second;
+  {
+    StateFiles files = pager_->Open(first).value();
+    MemoryOf(files).Write(1_GiB, AsBytes("x"));
+    second = pager_->Save(files).value();
+    EXPECT_EQ(pager_->counts().saved_pages, 1);
+    EXPECT_LT(BytesOnDisk() - before, 2_KiB);
+  }
+  Restart();
+
+  StateFiles left = pager_->Open(first).value();
+  StateFiles right = pager_->Open(second).value();
+  EXPECT_EQ(Diff(left, right).at(0).first_offset_bytes, 1_GiB);
+  EXPECT_EQ(ReadBack(MemoryOf(left), bytes), OkStatus());
+  EXPECT_EQ(ReadBack(MemoryOf(right), bytes), OkStatus());
+  EXPECT_EQ(pool_.frame_count(), PagesFor(8_MiB) + 1);
+}
+
+TEST_F(PagingTest, MergingFreesZeroAndEqualPagesForAllWhoShareThem) {
+  const std::string bytes = Noise(1_MiB);
+  StateFiles left = FilesOf(bytes + bytes);
+  StateFiles right = FilesOf(bytes);
+  MemoryOf(right).Write(1_GiB, AsBytes("x"));
+  MemoryOf(right).Write(1_GiB, AsBytes(std::string(1, '\0')));
+  const StateFiles running = right;
+
+  EXPECT_EQ(pager_->Merge(left), OkStatus());
+  EXPECT_EQ(pager_->Merge(right), OkStatus());
+  EXPECT_EQ(pool_.frame_count(), PagesFor(1_MiB));
+  MemoryOf(right).Write(0, AsBytes("no other tree may see this"));
+  EXPECT_EQ(ReadBack(MemoryOf(left), bytes + bytes), OkStatus());
+  EXPECT_EQ(ReadBack(std::get<PageTree>(running.at("memory")), bytes), OkStatus());
+}
+
+TEST_F(PagingTest, EvictionTakesOnlySavedPagesAndTheColdOnesFirst) {
+  const std::string hot_bytes = Noise(4_MiB);
+  StateFiles hot = FilesOf(hot_bytes);
+  const StateFiles cold = FilesOf(Noise(16_MiB));
+  EXPECT_EQ(pager_->Evict(UINT64_MAX), 0);
+  ASSERT_EQ(pager_->Save(hot).status(), OkStatus());
+  ASSERT_EQ(pager_->Save(cold).status(), OkStatus());
+
+  pager_->Evict(1);
+  EXPECT_EQ(ReadBack(MemoryOf(hot), hot_bytes), OkStatus());
+  const uint64_t fetched = pager_->counts().fetched_pages;
+  EXPECT_GE(pager_->Evict(8_MiB), 8_MiB);
+  EXPECT_EQ(ReadBack(MemoryOf(hot), hot_bytes), OkStatus());
+  EXPECT_EQ(pager_->counts().fetched_pages, fetched);
+
+  // The branches go too, and one node is left for each tree.
+  pager_->Evict(UINT64_MAX);
+  EXPECT_EQ(pool_.frame_count(), 0);
+  EXPECT_EQ(pool_.node_count(), 2);
+}
+
+// Whether a frame is taken from under a thread that is reading it.
+bool FreesAFrameInUse(Pool& pool, Pager& pager, const PageTree& saved) {
+  std::jthread evictor;
+  const Pool::Access access(pool);
+  saved.ReadablePage(PageIndex{0});
+  const uint64_t evicted = pager.counts().evicted_pages;
+  evictor = std::jthread([&] { pager.Evict(UINT64_MAX); });
+  while (pager.counts().evicted_pages == evicted) std::this_thread::yield();
+  while (pool.frame_count() != 0 && Pool::Access(pool).epoch() == access.epoch()) {
+  }
+  std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  return pool.frame_count() == 0;
+}
+
+TEST_F(PagingTest, AFrameOutlivesEveryAccessThatMayHoldIt) {
+  StateFiles files = FilesOf(Noise(kPageBytes));
+  ASSERT_EQ(pager_->Save(files).status(), OkStatus());
+  EXPECT_FALSE(FreesAFrameInUse(pool_, *pager_, MemoryOf(files)));
+  const PlantedBug bug("early_free");
+  EXPECT_TRUE(FreesAFrameInUse(pool_, *pager_, MemoryOf(files)));
+}
+
+TEST_F(PagingTest, TreesAgreeWithPlainArraysWhileAllOfThatRaces) {
+  {
+    ModelRun run(pool_, [&](ModelledTree& modelled, std::mt19937_64& random) {
+      const StateFiles files = {{"tree", modelled.tree}};
+      if (random() % 2 == 0) {
+        EXPECT_EQ(pager_->Merge(files), OkStatus());
+        return;
+      }
+      const Store::Hold hold = store_->TakeHold();
+      const absl::StatusOr<Hash> checkpoint = pager_->Save(files);
+      ASSERT_EQ(checkpoint.status(), OkStatus());
+      if (random() % 2 == 0) modelled.tree = TreeOf(pool_, pager_->Open(*checkpoint)->at("tree"));
+    });
+    std::jthread evictor([&](const std::stop_token& stop) {
+      for (int turn = 0; !stop.stop_requested(); ++turn) {
+        pager_->Evict(turn % 4 == 0 ? UINT64_MAX : 64_KiB);
+        pool_.Trim(1_MiB);
+        std::this_thread::sleep_for(std::chrono::milliseconds(5));
+      }
+    });
+    std::jthread collector([&](const std::stop_token& stop) {
+      while (!stop.stop_requested()) EXPECT_EQ(Collect({}), OkStatus());
+    });
+    run.Run(/*threads=*/6, /*steps_each=*/10'000);
+    evictor = {};
+    collector = {};
+    EXPECT_EQ(Recount(pool_, run.trees()).status(), OkStatus());
+  }
+  EXPECT_GT(pager_->counts().merged_pages, 1000);
+  EXPECT_GT(pager_->counts().fetched_pages, 1000);
+  EXPECT_EQ(store_->usage().damaged_blobs, 0);
+  EXPECT_EQ(pool_.used_bytes(), 0);
+  EXPECT_EQ(Collect({}), OkStatus());
+  EXPECT_EQ(BytesOnDisk(), 0);
+}
+
+TEST_F(PagingTest, CheckpointsRoundTripThroughFoldersAndOtherStores) {
+  const std::string bytes = Noise(20_MiB);
+  const Hash checkpoint = pager_->Save(FilesOf(bytes)).value();
+  ASSERT_EQ(ExportFolder(*store_, checkpoint, root_.path() / "export"), OkStatus());
+
+  const auto other = Store::Open(root_.path() / "other").value();
+  EXPECT_EQ(ImportFolder(*other, root_.path() / "export").value(), checkpoint);
+  ASSERT_EQ(Collect({}), OkStatus());
+  EXPECT_TRUE(absl::IsDataLoss(ExportFolder(*store_, checkpoint, root_.path() / "export")));
+  EXPECT_EQ(CopyCheckpoint(*other, *store_, checkpoint), OkStatus());
+  EXPECT_EQ(ReadBack(checkpoint, bytes), OkStatus());
+
+  for (const uint64_t size : {0, 1, 4096, 1'000'000}) {
+    const std::string input = Noise(size);
+    EXPECT_TRUE(GetBytes(*store_, PutBytes(*store_, input).value()).value() == input);
+  }
+}
+
+}  // namespace
+}  // namespace coppice
