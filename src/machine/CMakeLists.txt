@@ -4,12 +4,15 @@ add_subdirectory(float)
 
 coppice_library(machine
   SOURCES
-    board.cc boot.cc device_tree.cc machine.cc sbi.cc state.cc
+    board.cc boot.cc code_cache.cc device_tree.cc machine.cc sbi.cc state.cc
     cpu/access.cc cpu/compressed.cc cpu/csr.cc cpu/decode.cc cpu/floating_point.cc cpu/hart.cc
     cpu/interpreter.cc
     devices/agent_port.cc devices/balloon.cc devices/block.cc devices/net.cc devices/plic.cc
     devices/rng.cc devices/uart.cc devices/virtio.cc devices/virtqueue.cc
     memory/mmu.cc memory/tlb.cc
+    translator/assembler.cc translator/code_store.cc translator/emit_float.cc
+    translator/emit_integer.cc translator/emit_memory.cc translator/emit_system.cc
+    translator/emitter.cc translator/region.cc translator/routines.cc translator/runner.cc
   DEPS pages machine_float absl::inlined_vector fdt PkgConfig::xxhash)
 
 # Otherwise GCC merges the handlers' indirect jumps back into one.

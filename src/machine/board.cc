@@ -4,6 +4,7 @@
 
 #include "base/fault_point.h"
 #include "machine/boot.h"
+#include "machine/code_cache.h"
 #include "machine/cpu/interpreter.h"
 
 namespace coppice {
@@ -24,7 +25,9 @@ Board::Board(MachineState state, Outbox& outbox, CodeCache* code_cache)
       net_(registers_.virtio[kNetSlot], hart_.mmu(), registers_.hart, registers_.mac, outbox),
       rng_(registers_.virtio[kRngSlot], hart_.mmu(), registers_.random),
       balloon_(registers_.virtio[kBalloonSlot], hart_.mmu()),
-      agent_(registers_.virtio[kAgentSlot], hart_.mmu(), outbox) {}
+      agent_(registers_.virtio[kAgentSlot], hart_.mmu(), outbox) {
+  if (code_cache != nullptr) runner_.emplace(hart_, code_cache->store());
+}
 
 template <typename Work>
 auto Board::WithPages(Work work) {
@@ -46,9 +49,13 @@ Stop Board::RunUntil(uint64_t limit_ns, uint64_t page_allowance) {
       state_.memory.pages_allocated() + std::min(page_allowance, UINT64_MAX / 2);
   hart_.set_page_limit(page_limit);
 
+  std::optional<translator::CodeStore::Visit> visit;
+  const bool translated = runner_ && visit.emplace(code_cache_->store()).admitted();
+  if (translated) runner_->Synchronize();
+
   return WithPages([&] {
     while (const uint64_t count = hart_.Prepare(limit_ns)) {
-      Interpret(hart_, count);
+      translated ? runner_->Run(count) : void(Interpret(hart_, count));
       if (power_request_ != PowerRequest::kNone) return ObeyPowerRequest();
       if (registers_.hart.now_ns == limit_ns) break;
       if (OutboxIsFull()) return Stop::kOutboxFull;

@@ -8,6 +8,7 @@
 #include "machine/devices/rng.h"
 #include "machine/machine.h"
 #include "machine/sbi.h"
+#include "machine/translator/runner.h"
 
 namespace coppice {
 
@@ -48,6 +49,7 @@ class Board final : private Bus {
   Outbox& outbox_;
   CodeCache* const code_cache_;
   Hart hart_;
+  std::optional<translator::Runner> runner_;
   BlockDevice block_;
   NetDevice net_;
   RngDevice rng_;

@@ -207,6 +207,12 @@ Hash PageTree::PageHash(PageIndex index) const {
   return HashOf(*pool_, FindPage(index));
 }
 
+std::optional<Hash> PageTree::KnownPageHash(PageIndex index) const {
+  const Node* page = FindPage(index);
+  if (page == nullptr || !page->Is(Node::kHashed)) return {};
+  return page->hash;
+}
+
 void PageTree::Diff(const PageTree& other, absl::FunctionRef<void(PageIndex)> visit) const {
   if (height_ == other.height_) return DiffNodes(*pool_, root(), other.root(), height_, 0, visit);
   if (height_ > other.height_) return other.Diff(*this, visit);

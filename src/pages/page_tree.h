@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <optional>
 #include <span>
 
 #include "pages/page.h"
@@ -52,6 +53,8 @@ class PageTree {
   // remembered, so each call costs what changed since the last.
   Hash RootHash() const;
   Hash PageHash(PageIndex index) const;
+  // The same, but only if it is remembered. It needs a Pool::Access.
+  std::optional<Hash> KnownPageHash(PageIndex index) const;
 
   // Visits, in order, each page whose bytes differ. Shared subtrees are skipped unread. The
   // shorter tree counts as extended with holes.

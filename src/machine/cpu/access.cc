@@ -3,27 +3,15 @@
 #include <cstring>
 #include <utility>
 
+#include "machine/cpu/atomics.h"
 #include "machine/cpu/hart.h"
 
 namespace coppice {
 namespace {
 
-unsigned BytesLeftOnPage(uint64_t address) { return kPageBytes - address % kPageBytes; }
+using namespace isa;
 
-// Values of funct5.
-enum : unsigned {
-  kAmoAdd = 0,
-  kAmoSwap = 1,
-  kLoadReserved = 2,
-  kStoreConditional = 3,
-  kAmoXor = 4,
-  kAmoOr = 8,
-  kAmoAnd = 12,
-  kAmoMin = 16,
-  kAmoMax = 20,
-  kAmoMinu = 24,
-  kAmoMaxu = 28,
-};
+unsigned BytesLeftOnPage(uint64_t address) { return kPageBytes - address % kPageBytes; }
 
 // Sign extension keeps the order of 32-bit values, signed or not, so one width serves for both.
 uint64_t Combine(unsigned operation, uint64_t old, uint64_t operand) {
@@ -32,8 +20,8 @@ uint64_t Combine(unsigned operation, uint64_t old, uint64_t operand) {
     case kAmoXor: return old ^ operand;
     case kAmoOr: return old | operand;
     case kAmoAnd: return old & operand;
-    case kAmoMin: return std::min(isa::Signed(old), isa::Signed(operand));
-    case kAmoMax: return std::max(isa::Signed(old), isa::Signed(operand));
+    case kAmoMin: return std::min(Signed(old), Signed(operand));
+    case kAmoMax: return std::max(Signed(old), Signed(operand));
     case kAmoMinu: return std::min(old, operand);
     case kAmoMaxu: return std::max(old, operand);
     default: return operand;
@@ -59,10 +47,6 @@ std::optional<Mmu::Translation> Hart::TranslateToRam(uint64_t address, Access ac
 }
 
 Flow Hart::AfterSlowStore() const { return OverPageLimit() ? Flow::kYield : Flow::kRefetch; }
-
-std::byte* Hart::Cached(uint64_t address, unsigned bytes, Access access) const {
-  return Tlb::Find(mmu_.tlb().table(state_.privilege, access), address, bytes);
-}
 
 const std::byte* Hart::Fetch(uint64_t address) {
   if (const std::byte* host = Cached(address, 2, Access::kFetch)) return host;
@@ -136,12 +120,10 @@ Flow Hart::StoreAcrossPages(uint64_t address, unsigned bytes, uint64_t value) {
   return AfterSlowStore();
 }
 
-Flow Hart::ExecuteAtomic(isa::Word word) {
+Flow Hart::ExecuteAtomic(Word word) {
   const unsigned operation = word.funct5();
   const bool loads_only = operation == kLoadReserved;
-  if ((operation > kStoreConditional && operation % 4 != 0) || (loads_only && word.rs2() != 0)) {
-    return ExecuteIllegal(word);
-  }
+  if (!IsLegalAtomic(word)) return ExecuteIllegal(word);
   const unsigned bytes = 1 << word.funct3();
   const uint64_t address = state_.x[word.rs1()];
   if (address % bytes != 0) {
@@ -167,7 +149,7 @@ Flow Hart::ExecuteAtomic(isa::Word word) {
     }
   }
 
-  const auto extend = [bytes](uint64_t value) { return bytes == 4 ? isa::Extend32(value) : value; };
+  const auto extend = [bytes](uint64_t value) { return bytes == 4 ? Extend32(value) : value; };
   uint64_t old = 0;
   CopySmall(&old, host, bytes);
   if (loads_only) {

@@ -19,22 +19,21 @@ constexpr uint64_t kSatpAsid = uint64_t{0xffff} << 44;
 }  // namespace
 
 Flow Hart::ExecuteCsr(Word word) {
-  enum { kWrite = 1, kSet = 2, kClear = 3, kImmediate = 4 };
   const unsigned number = word.csr();
-  const unsigned operation = word.funct3() & ~kImmediate;
-  const bool writes = operation == kWrite || word.rs1() != 0;
+  const unsigned operation = CsrOperationOf(word);
+  const bool writes = WritesCsr(word);
   const std::optional<uint64_t> old = ReadCsr(number);
   if (!old || (number >> 8 & 3) > static_cast<uint64_t>(state_.privilege) ||
       (writes && number >> 10 == 3)) {
     return ExecuteIllegal(word);
   }
 
-  const uint64_t operand = word.funct3() & kImmediate ? word.rs1() : state_.x[word.rs1()];
+  const uint64_t operand = word.funct3() & kCsrImmediate ? word.rs1() : state_.x[word.rs1()];
   SetX(word.rd(), *old);
   if (!writes) return Flow::kNext;
-  return WriteCsr(number, operation == kSet     ? *old | operand
-                          : operation == kClear ? *old & ~operand
-                                                : operand);
+  return WriteCsr(number, operation == kCsrSet     ? *old | operand
+                          : operation == kCsrClear ? *old & ~operand
+                                                   : operand);
 }
 
 std::optional<uint64_t> Hart::ReadCsr(unsigned number) const {

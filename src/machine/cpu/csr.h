@@ -1,6 +1,6 @@
 #pragma once
 
-#include "machine/cpu/hart_state.h"
+#include "machine/cpu/decode.h"
 
 namespace coppice::isa {
 
@@ -26,5 +26,12 @@ enum Csr : unsigned {
   kTime = 0xc01,
   kInstret = 0xc02,
 };
+
+// The parts of a CSR instruction's funct3.
+enum : unsigned { kCsrWrite = 1, kCsrSet = 2, kCsrClear = 3, kCsrImmediate = 4 };
+
+constexpr unsigned CsrOperationOf(Word word) { return word.funct3() & ~kCsrImmediate; }
+constexpr bool WritesCsr(Word word) { return CsrOperationOf(word) == kCsrWrite || word.rs1() != 0; }
+constexpr bool IsSfenceVma(Word word) { return (word.bits & 0xfe007fff) == 0x12000073; }
 
 }  // namespace coppice::isa

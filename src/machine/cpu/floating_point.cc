@@ -1,13 +1,14 @@
 // The F and D extensions: decoding, NaN boxing and flags. The arithmetic is in machine/float.
 
+#include "machine/cpu/floating_point.h"
+
 #include "machine/cpu/hart.h"
 #include "machine/float/float.h"
 
 namespace coppice {
 namespace {
 
-using isa::Extend32;
-using isa::Word;
+using namespace isa;
 
 constexpr uint64_t kBox = 0xffffffff'00000000;
 constexpr uint32_t kCanonicalSingleNan = 0x7fc00000;
@@ -29,19 +30,21 @@ class FloatInstruction {
 
   bool Other() {
     switch (word_.funct5()) {
-      case 0x00: return ChooseRounding() && SetF(Float::Add(a(), b(), env_));
-      case 0x01: return ChooseRounding() && SetF(Float::Subtract(a(), b(), env_));
-      case 0x02: return ChooseRounding() && SetF(Float::Multiply(a(), b(), env_));
-      case 0x03: return ChooseRounding() && SetF(Float::Divide(a(), b(), env_));
-      case 0x04: return InjectSign();
-      case 0x05: return MinimumOrMaximum();
-      case 0x08: return ChooseRounding() && ChangePrecision();
-      case 0x0b: return word_.rs2() == 0 && ChooseRounding() && SetF(Float::SquareRoot(a(), env_));
-      case 0x14: return Compare();
-      case 0x18: return ChooseRounding() && ToInteger();
-      case 0x1a: return ChooseRounding() && FromInteger();
-      case 0x1c: return word_.rs2() == 0 && MoveOrClassify();
-      case 0x1e: return word_.rs2() == 0 && word_.funct3() == 0 && SetF(state_.x[word_.rs1()]);
+      case kFloatAdd: return ChooseRounding() && SetF(Float::Add(a(), b(), env_));
+      case kFloatSubtract: return ChooseRounding() && SetF(Float::Subtract(a(), b(), env_));
+      case kFloatMultiply: return ChooseRounding() && SetF(Float::Multiply(a(), b(), env_));
+      case kFloatDivide: return ChooseRounding() && SetF(Float::Divide(a(), b(), env_));
+      case kFloatInjectSign: return InjectSign();
+      case kFloatMinimumOrMaximum: return MinimumOrMaximum();
+      case kFloatChangePrecision: return ChooseRounding() && ChangePrecision();
+      case kFloatSquareRoot:
+        return word_.rs2() == 0 && ChooseRounding() && SetF(Float::SquareRoot(a(), env_));
+      case kFloatCompare: return Compare();
+      case kFloatToInteger: return ChooseRounding() && ToInteger();
+      case kFloatFromInteger: return ChooseRounding() && FromInteger();
+      case kFloatMoveToInteger: return word_.rs2() == 0 && MoveOrClassify();
+      case kFloatMoveFromInteger:
+        return word_.rs2() == 0 && word_.funct3() == 0 && SetF(state_.x[word_.rs1()]);
       default: return false;
     }
   }
@@ -52,8 +55,7 @@ class FloatInstruction {
   static constexpr Bits kSign = Bits{1} << (8 * sizeof(Bits) - 1);
 
   bool ChooseRounding() {
-    constexpr unsigned kDynamic = 7;
-    const uint64_t mode = word_.funct3() == kDynamic ? state_.frm : word_.funct3();
+    const uint64_t mode = word_.funct3() == kDynamicRounding ? state_.frm : word_.funct3();
     env_.rounding = static_cast<fp::Rounding>(mode);
     return mode <= static_cast<uint64_t>(fp::Rounding::kNearestMaxMagnitude);
   }
@@ -105,9 +107,9 @@ class FloatInstruction {
   bool FromInteger() {
     const uint64_t value = state_.x[word_.rs1()];
     switch (word_.rs2()) {
-      case 0: return SetF(Float::FromInt64(isa::Signed32(value), env_));
-      case 1: return SetF(Float::FromUint64(isa::Low32(value), env_));
-      case 2: return SetF(Float::FromInt64(isa::Signed(value), env_));
+      case 0: return SetF(Float::FromInt64(Signed32(value), env_));
+      case 1: return SetF(Float::FromUint64(Low32(value), env_));
+      case 2: return SetF(Float::FromInt64(Signed(value), env_));
       case 3: return SetF(Float::FromUint64(value, env_));
       default: return false;
     }

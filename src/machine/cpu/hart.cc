@@ -2,6 +2,8 @@
 
 #include "machine/cpu/hart.h"
 
+#include "machine/cpu/csr.h"
+
 namespace coppice {
 namespace {
 
@@ -11,8 +13,6 @@ constexpr uint32_t kEcall = 0x00000073;
 constexpr uint32_t kEbreak = 0x00100073;
 constexpr uint32_t kSret = 0x10200073;
 constexpr uint32_t kWfi = 0x10500073;
-constexpr uint32_t kSfenceVma = 0x12000073;
-constexpr uint32_t kSfenceVmaMask = 0xfe007fff;
 
 }  // namespace
 
@@ -84,7 +84,7 @@ Flow Hart::ExecuteSystem(isa::Word word) {
     case kEcall: bus_.CallFirmware(); return Flow::kYield;
     case kSret: return ReturnFromTrap();
     case kWfi: state_.waiting = true; return Flow::kYield;
-    default: return (word.bits & kSfenceVmaMask) == kSfenceVma ? Flow::kNext : ExecuteIllegal(word);
+    default: return IsSfenceVma(word) ? Flow::kNext : ExecuteIllegal(word);
   }
 }
 

@@ -52,6 +52,10 @@ class Hart {
     state.now_ns = time_ns;
   }
 
+  static uint64_t PendingInterrupts(const HartState& state) {
+    return state.sip | (state.now_ns >= state.stimecmp ? kTimerInterrupt : 0);
+  }
+
   // The rest need state().pc and state().now_ns to be those of the instruction. They leave it to
   // the caller to count the instruction, and to step over it unless it was diverted.
 
@@ -70,9 +74,6 @@ class Hart {
   Flow ExecuteIllegal(isa::Word word) { return Raise(Exception::kIllegalInstruction, word.bits); }
 
  private:
-  static uint64_t PendingInterrupts(const HartState& state) {
-    return state.sip | (state.now_ns >= state.stimecmp ? kTimerInterrupt : 0);
-  }
   bool InterruptDue() const;
   void EnterTrap(uint64_t cause, uint64_t value);
   Flow Raise(Exception exception, uint64_t value);
@@ -80,7 +81,9 @@ class Hart {
 
   // Translates an address that must lead to RAM. If it does not, traps.
   std::optional<Mmu::Translation> TranslateToRam(uint64_t address, Access access);
-  std::byte* Cached(uint64_t address, unsigned bytes, Access access) const;
+  std::byte* Cached(uint64_t address, unsigned bytes, Access access) const {
+    return mmu_.tlb().Find(state_.privilege, access, address, bytes);
+  }
   bool OverPageLimit() const { return mmu_.ram().pages_allocated() >= page_limit_; }
   Flow AfterSlowStore() const;
 

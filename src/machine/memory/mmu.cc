@@ -47,9 +47,8 @@ bool Permits(uint64_t leaf, Access access, const HartState& hart) {
     case Access::kRead:
       return leaf & (kReadable | (hart.sstatus & kStatusMxr ? kExecutable : kReadable));
     case Access::kWrite: return (leaf & kWritable) && (leaf & kDirty);
-    case Access::kFetch: return leaf & kExecutable;
+    default: return leaf & kExecutable;
   }
-  return false;
 }
 
 }  // namespace
@@ -181,10 +180,8 @@ void Mmu::Unwatch(Tables& tables, Tables::iterator found) {
 // Forgets all that is about to go stale when `bytes` at `offset` of a page, now at `host`, are
 // overwritten. Returns whether the page is still watched as a table.
 bool Mmu::NoteWrite(PageIndex page, const std::byte* host, uint64_t offset, uint64_t bytes) {
-  // A fetch entry may carry translated code, so it goes even if the page has not moved.
-  tlb_.ForgetPage(page, [host](Access access, const std::byte* old_host) {
-    return old_host != host || access == Access::kFetch;
-  });
+  // Entries for a frame that the page has left go, and so do those for its translation.
+  tlb_.ForgetPage(page, [host](Access, const std::byte* old_host) { return old_host != host; });
 
   bool watched = false;
   for (Tables& tables : tables_) {

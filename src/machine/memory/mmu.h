@@ -58,6 +58,12 @@ class Mmu {
   const std::byte* OpenForRead(uint64_t address, Access access, const Translation& translation);
   std::byte* OpenForWrite(uint64_t address, unsigned bytes, const Translation& translation);
 
+  // Follows a Translate for a fetch, and a Protect. The entry lasts until the page is written.
+  void AttachTranslation(uint64_t address, PageIndex page, const void* translation) {
+    tlb_.Insert(hart_.privilege, Access::kTranslated, address, page,
+                static_cast<const std::byte*>(translation), false);
+  }
+
   // Physical access. The range must be RAM.
   void Read(uint64_t physical, std::span<std::byte> out) const;
   void Write(uint64_t physical, std::span<const std::byte> in);

@@ -10,7 +10,13 @@
 
 namespace coppice {
 
-enum class Access : uint8_t { kRead, kWrite, kFetch };
+enum class Access : uint8_t {
+  kRead,
+  kWrite,
+  kFetch,
+  kTranslated,  // A fetch whose entry leads not to the page, but to its translation.
+};
+inline constexpr unsigned kAccessKinds = 4;
 
 // Maps virtual pages straight to frames of the pool, with one direct-mapped table for each
 // privilege and kind of access. It can also find entries by the page of RAM that they point to,
@@ -32,6 +38,10 @@ class Tlb {
     return &entries_[IdOf(privilege, access, 0)];
   }
 
+  static constexpr int32_t OffsetOfTable(Privilege privilege, Access access) {
+    return IdOf(privilege, access, 0) * sizeof(Entry);
+  }
+
   // Null unless all `bytes` are on one page that `table` holds.
   static std::byte* Find(const Entry* table, uint64_t address, unsigned bytes) {
     const Entry& entry = table[SlotOf(address)];
@@ -42,14 +52,13 @@ class Tlb {
     return entry.host + offset;
   }
 
+  std::byte* Find(Privilege privilege, Access access, uint64_t address, unsigned bytes) const {
+    return Find(table(privilege, access), address, bytes);
+  }
+
   // `borrowed` marks a user page that the supervisor may reach only while sstatus.SUM is set.
   void Insert(Privilege privilege, Access access, uint64_t address, PageIndex page,
               const std::byte* host, bool borrowed);
-
-  // The page of RAM behind an entry that Find has found.
-  PageIndex PageBehind(Privilege privilege, Access access, uint64_t address) const {
-    return PageIndex{links_[IdOf(privilege, access, address)].page};
-  }
 
   // Forgets those entries for one page of RAM for which `stale(access, host)` holds.
   template <typename Predicate>
@@ -67,7 +76,7 @@ class Tlb {
 
  private:
   using Id = uint16_t;
-  static constexpr unsigned kEntries = 2 * 3 * kSlots;
+  static constexpr unsigned kEntries = 2 * kAccessKinds * kSlots;
   static constexpr unsigned kChains = 2 * kSlots;
 
   // A set of entries that can be listed in time that follows its size.
@@ -108,10 +117,13 @@ class Tlb {
   };
 
   static constexpr Id IdOf(Privilege privilege, Access access, uint64_t address) {
-    return (static_cast<unsigned>(privilege) * 3 + static_cast<unsigned>(access)) * kSlots +
+    return (static_cast<unsigned>(privilege) * kAccessKinds + static_cast<unsigned>(access)) *
+               kSlots +
            SlotOf(address);
   }
-  static constexpr Access AccessOf(Id id) { return static_cast<Access>(id / kSlots % 3); }
+  static constexpr Access AccessOf(Id id) {
+    return static_cast<Access>(id / kSlots % kAccessKinds);
+  }
   static constexpr Id ChainOf(PageIndex page) {
     return kEntries + static_cast<uint64_t>(page) % kChains;
   }

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <memory>
+
+#include "base/status.h"
+#include "base/units.h"
+
+namespace coppice {
+
+namespace translator {
+class CodeStore;
+}
+
+// Guest code, translated to the host's. It is keyed by the content of the guest's page, so one
+// translation serves every member, sibling and generation that runs those bytes at any address, and
+// a fresh fork starts warm. Thread-safe; outlives the machines that use it.
+class CodeCache {
+ public:
+  struct Options {
+    // When this is used up, everything is thrown away and translated again as needed.
+    uint64_t capacity_bytes = 512_MiB;
+    // Whether to translate code the first time that it runs, instead of once it is hot. For tests.
+    bool eager = false;
+  };
+
+  // Fails with Unimplemented on a host that is not x86-64-v3. Machines then run without one.
+  static absl::StatusOr<std::unique_ptr<CodeCache>> Create(const Options& options);
+  ~CodeCache();
+
+  uint64_t used_bytes() const;
+  uint64_t flush_count() const;
+
+  translator::CodeStore& store() { return *store_; }
+
+ private:
+  explicit CodeCache(std::unique_ptr<translator::CodeStore> store);
+
+  std::unique_ptr<translator::CodeStore> store_;
+};
+
+}  // namespace coppice

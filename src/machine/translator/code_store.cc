@@ -1,0 +1,152 @@
+#include "machine/translator/code_store.h"
+
+#include <bit>
+#include <cstring>
+
+#include "base/invariant.h"
+#include "base/units.h"
+#include "machine/translator/routines.h"
+
+namespace coppice::translator {
+namespace {
+
+constexpr uint64_t kChunkBytes = 2_MiB;  // A huge page of the host.
+constexpr uint64_t kCodeAlignment = 32;
+constexpr int kMadviseCollapse = 25;  // MADV_COLLAPSE, which Debian 12's headers lack.
+
+constexpr uint64_t RoundUp(uint64_t value, uint64_t unit) {
+  return (value + unit - 1) / unit * unit;
+}
+
+}  // namespace
+
+CodeStore::CodeStore(uint64_t capacity_bytes, bool eager)
+    : capacity_bytes_(capacity_bytes),
+      eager_(eager),
+      writable_(Reserve(capacity_bytes)),
+      executable_(Reserve(capacity_bytes)),
+      pages_(Reserve(capacity_bytes)),
+      index_(std::bit_ceil(2 * capacity_bytes / sizeof(CodePage))) {}
+
+// Zeros, on a huge page's boundary.
+CodeStore::Mapping CodeStore::Reserve(uint64_t bytes) {
+  void* raw = mmap(nullptr, bytes + kChunkBytes, PROT_READ | PROT_WRITE,
+                   MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (raw == MAP_FAILED) return {nullptr, {0}};
+  const uint64_t slack = -reinterpret_cast<uintptr_t>(raw) % kChunkBytes;
+  std::byte* start = static_cast<std::byte*>(raw) + slack;
+  if (slack > 0) munmap(raw, slack);
+  munmap(start + bytes, kChunkBytes - slack);
+  madvise(start, bytes, MADV_HUGEPAGE);
+  return {start, {bytes}};
+}
+
+absl::StatusOr<std::unique_ptr<CodeStore>> CodeStore::Create(uint64_t capacity_bytes, bool eager) {
+  const uint64_t bytes = RoundUp(capacity_bytes, kChunkBytes);
+  std::unique_ptr<CodeStore> store(new CodeStore(bytes, eager));
+  std::byte* writable = store->writable_.get();
+  std::byte* executable = store->executable_.get();
+  // Remapping no bytes of a shared mapping makes a second view of it, with no file needed.
+  if (!writable || !executable || !store->pages_ ||
+      mmap(writable, bytes, PROT_READ | PROT_WRITE,
+           MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED, -1, 0) == MAP_FAILED ||
+      mremap(writable, 0, bytes, MREMAP_MAYMOVE | MREMAP_FIXED, executable) == MAP_FAILED ||
+      mprotect(executable, bytes, PROT_READ | PROT_EXEC) != 0) {
+    return absl::UnimplementedError(fmt::format("cannot map {} MiB for translated code: {}",
+                                                bytes / 1_MiB, std::strerror(errno)));
+  }
+  return store;
+}
+
+CodeStore::Visit::Visit(CodeStore& store) : store_(&store) {
+  uint64_t visitors = store.visitors_.load(std::memory_order_relaxed);
+  do {
+    if (visitors & kFull) {
+      store_ = nullptr;
+      return;
+    }
+  } while (!store.visitors_.compare_exchange_weak(visitors, visitors + 1));
+}
+
+CodeStore::Visit::~Visit() {
+  if (admitted() && store_->visitors_.fetch_sub(1) == (kFull | 1)) store_->Empty();
+}
+
+void CodeStore::Prepare(const Layout& layout) {
+  std::call_once(prepared_, [&] {
+    layout_ = layout;
+    const Lock lock(mutex_);
+    StartChunk(0);
+    code_end_ = routines_end_ =
+        WriteRoutines(layout, {writable(0), kPageBytes}, executable(0), routines_);
+    used_bytes_ = kChunkBytes;
+  });
+  INVARIANT(layout == layout_);
+}
+
+CodePage* CodeStore::FindOrAdd(const Hash& hash, Privilege privilege) {
+  uint64_t start;
+  std::memcpy(&start, hash.data(), sizeof start);
+  for (uint64_t probe = start;; ++probe) {
+    std::atomic<CodePage*>& slot = index_[probe & (index_.size() - 1)];
+    CodePage* page = slot.load(std::memory_order_acquire);
+    if (page == nullptr) {
+      const Lock lock(mutex_);
+      page = slot.load(std::memory_order_relaxed);
+      if (page == nullptr) {
+        if (!Charge(sizeof(CodePage))) return nullptr;
+        page = reinterpret_cast<CodePage*>(pages_.get()) + page_count_++;
+        page->hash = hash;
+        page->privilege = privilege;
+        slot.store(page, std::memory_order_release);
+      }
+    }
+    if (page->hash == hash && page->privilege == privilege) return page;
+  }
+}
+
+std::optional<CodeOffset> CodeStore::Allocate(uint64_t bytes) {
+  INVARIANT(bytes <= kChunkBytes);
+  const Lock lock(mutex_);
+  const uint64_t start = RoundUp(code_end_, kCodeAlignment);
+  if (const uint64_t next_chunk = RoundUp(code_end_, kChunkBytes); start + bytes > next_chunk) {
+    if (!Charge(kChunkBytes)) return {};
+    StartChunk(next_chunk);
+  }
+  code_end_ = start + bytes;
+  return start;
+}
+
+bool CodeStore::Charge(uint64_t bytes) {
+  if (used_bytes() + bytes > capacity_bytes_) {
+    visitors_.fetch_or(kFull);
+    return false;
+  }
+  used_bytes_ += bytes;
+  return true;
+}
+
+// All of this is advice, and the code runs without it.
+void CodeStore::StartChunk(uint64_t start) {
+  // Guests run megabytes of code, and on small pages it would miss the host's TLB all the time.
+  *writable(start) = std::byte{0};
+  madvise(writable(start), kChunkBytes, kMadviseCollapse);
+  // The kernel counts a page once for each view that has touched it.
+  if (start >= kChunkBytes) madvise(writable(start - kChunkBytes), kChunkBytes, MADV_DONTNEED);
+}
+
+void CodeStore::Empty() {
+  {
+    const Lock lock(mutex_);
+    for (std::atomic<CodePage*>& slot : index_) slot.store(nullptr, std::memory_order_relaxed);
+    INVARIANT(madvise(pages_.get(), capacity_bytes_, MADV_DONTNEED) == 0);
+    madvise(writable(kChunkBytes), capacity_bytes_ - kChunkBytes, MADV_REMOVE);
+    code_end_ = routines_end_;
+    page_count_ = 0;
+    used_bytes_ = kChunkBytes;
+    ++generation_;
+  }
+  visitors_.store(0);
+}
+
+}  // namespace coppice::translator

@@ -1,0 +1,95 @@
+#pragma once
+
+#include <sys/mman.h>
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <span>
+
+#include "base/mutex.h"
+#include "base/status.h"
+#include "machine/translator/frame.h"
+
+namespace coppice::translator {
+
+// The memory of translated code, and the CodePages that lead into it. Code is written once, through
+// one mapping, and run through another: no address is both writable and executable.
+//
+// It is emptied whole when it fills, and nobody waits for that. It turns newcomers away, who use
+// the interpreter meanwhile, and the last visitor to leave empties it.
+class CodeStore {
+ public:
+  static absl::StatusOr<std::unique_ptr<CodeStore>> Create(uint64_t capacity_bytes, bool eager);
+
+  // Keeps the store from being emptied. Everything below the constructor needs one that is
+  // admitted.
+  class Visit {
+   public:
+    explicit Visit(CodeStore& store);
+    ~Visit();
+    Visit(const Visit&) = delete;
+    Visit& operator=(const Visit&) = delete;
+
+    bool admitted() const { return store_ != nullptr; }
+
+   private:
+    CodeStore* store_;
+  };
+
+  // Writes the shared routines, the first time.
+  void Prepare(const Layout& layout);
+
+  // How many times it has been emptied. Nothing found in it outlasts a generation.
+  uint64_t generation() const { return generation_.load(std::memory_order_relaxed); }
+  uint64_t used_bytes() const { return used_bytes_.load(std::memory_order_relaxed); }
+  bool eager() const { return eager_; }
+  const Layout& layout() const { return layout_; }
+  const Routines& routines(Privilege privilege) const {
+    return routines_[static_cast<int>(privilege)];
+  }
+
+  // These two fail when the store is full.
+  CodePage* FindOrAdd(const Hash& hash, Privilege privilege);
+  std::optional<CodeOffset> Allocate(uint64_t bytes);
+
+  std::byte* writable(CodeOffset offset) { return writable_.get() + offset; }
+  const std::byte* executable(CodeOffset offset) const { return executable_.get() + offset; }
+
+ private:
+  struct Unmap {
+    uint64_t bytes;
+    void operator()(std::byte* start) const { munmap(start, bytes); }
+  };
+  using Mapping = std::unique_ptr<std::byte, Unmap>;
+
+  static constexpr uint64_t kFull = uint64_t{1} << 63;
+
+  CodeStore(uint64_t capacity_bytes, bool eager);
+  static Mapping Reserve(uint64_t bytes);
+  bool Charge(uint64_t bytes) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void StartChunk(uint64_t start);
+  void Empty();
+
+  const uint64_t capacity_bytes_;
+  const bool eager_;
+  Mapping writable_;
+  Mapping executable_;
+  Mapping pages_;
+  std::vector<std::atomic<CodePage*>> index_;  // Open addressing, never over half full.
+
+  std::once_flag prepared_;
+  Layout layout_ = {};
+  std::array<Routines, 2> routines_ = {};
+  uint64_t routines_end_ = 0;
+
+  Mutex mutex_;
+  uint64_t code_end_ ABSL_GUARDED_BY(mutex_) = 0;
+  uint64_t page_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::atomic<uint64_t> used_bytes_ = 0;
+  std::atomic<uint64_t> generation_ = 0;
+  alignas(64) std::atomic<uint64_t> visitors_ = 0;  // And kFull.
+};
+
+}  // namespace coppice::translator

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <array>
+#include <exception>
+
+#include "machine/cpu/hart.h"
+#include "machine/translator/code_store.h"
+
+namespace coppice::translator {
+
+// Runs one hart on translated code where there is some, and on the interpreter elsewhere. Its
+// results are the interpreter's exactly, to the instruction.
+//
+// A translation is reached only through the TLB, by an entry of its own kind that the Mmu forgets
+// when the page is written or unmapped. So nothing in the store is ever invalidated: changed code
+// is simply another page.
+class Runner : private Frame {
+ public:
+  // It must lie at the same distance from its hart, and the hart's state, as every other Runner.
+  Runner(Hart& hart, CodeStore& store);
+
+  // Call at the start of each Visit.
+  void Synchronize();
+
+  // As Interpret. It needs a Visit that was admitted.
+  void Run(uint64_t count);
+
+ private:
+  // How much the interpreter has run of a page whose hash is not known yet.
+  struct Heat {
+    uint32_t page = 0;
+    uint32_t blocks = 0;
+    uint32_t times_hashed = 0;
+  };
+
+  const std::byte* FindCode();
+  CodePage* FindCodePage();
+  bool IsWorthHashing(PageIndex page);
+  Exit Enter(const std::byte* code);
+  void RefreshConditions();
+  Exit TakeStep(Step step);
+
+  Hart& hart_;
+  HartState& state_;
+  CodeStore& store_;
+  uint64_t generation_;
+  std::exception_ptr thrown_;  // Nothing can unwind through translated code.
+  std::array<Heat, 256> heat_;
+};
+
+}  // namespace coppice::translator
