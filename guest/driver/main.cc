@@ -5,6 +5,7 @@
 
 #include "driver/guest.h"
 #include "image/image.h"
+#include "machine/code_cache.h"
 #include "pages/footprint.h"
 
 namespace coppice {
@@ -40,7 +41,8 @@ absl::Status Run(const Options& options) {
   config.kernel_arguments += " " + options.kernel_arguments;
   ASSIGN_OR_RETURN(MachineState state, PowerOn(image, config));
 
-  Guest guest(std::move(state));
+  const auto code_cache = CodeCache::Create({});
+  Guest guest(std::move(state), code_cache.get());
   const auto greeted = [&] { return guest.agent().greetings() > 0; };
   Measure("boot", guest, [&] { guest.RunUntil(greeted); });
   if (!greeted()) return absl::UnavailableError("the agent never answered");

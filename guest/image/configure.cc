@@ -1,5 +1,6 @@
 #include "image/configure.h"
 
+#include "machine/code_cache.h"
 #include "machine/machine.h"
 #include "page_files/page_files.h"
 #include "protocol/identity.h"
@@ -82,7 +83,8 @@ absl::Status Configure(const std::filesystem::path& folder, size_t package_count
                              .kernel_arguments = protocol::KernelArguments(identity) +
                                                  " coppice_init=/run/coppice/configure.sh"};
   ASSIGN_OR_RETURN(MachineState state, PowerOn(image, config));
-  Machine machine(std::move(state));
+  const auto code_cache = CodeCache::Create({});
+  Machine machine(std::move(state), code_cache.get());
   RETURN_IF_ERROR(RunToPowerOff(machine, Console(package_count, progress)));
 
   // The machine's disk goes on past the file system.

@@ -8,22 +8,28 @@
 #include "engine/blob_client.h"
 #include "engine/confinement.h"
 #include "engine/engine.h"
+#include "machine/code_cache.h"
 
 namespace coppice {
 namespace {
+
+constexpr uint64_t kBudgetPerCodeByte = 8;
 
 int UsableCpus() {
   cpu_set_t cpus;
   return ::sched_getaffinity(0, sizeof cpus, &cpus) == 0 ? CPU_COUNT(&cpus) : 1;
 }
 
-[[noreturn]] void Run(uint64_t budget_bytes, int threads, bool /*translate*/) {
+[[noreturn]] void Run(uint64_t budget_bytes, int threads, bool translate) {
   Channel channel{FileDescriptor(kRequestSocket)};
   std::vector<FileDescriptor> sockets;
   sockets.reserve(kBlobSockets);
   for (int i = 0; i < kBlobSockets; ++i) sockets.emplace_back(kFirstBlobSocket + i);
   BlobClient store(std::move(sockets));
   ResidentMemory resident;
+  const std::unique_ptr<CodeCache> code_cache =
+      translate ? CodeCache::Create({.capacity_bytes = budget_bytes / kBudgetPerCodeByte})
+                : nullptr;
 
   if (const absl::Status confined = Confine(); !confined.ok()) {
     fmt::print(stderr, "coppice-engine: {}\n", std::string(confined.message()));
@@ -31,7 +37,7 @@ int UsableCpus() {
   }
   const Engine::Options options = {.budget_bytes = budget_bytes,
                                    .threads = threads > 0 ? threads : UsableCpus(),
-                                   .code_cache = nullptr};
+                                   .code_cache = code_cache.get()};
   (new Engine(options, channel, store, std::move(resident)))->Serve();
   std::_Exit(EXIT_SUCCESS);
 }

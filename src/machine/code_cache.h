@@ -1,10 +1,8 @@
 #pragma once
 
-#include <atomic>
 #include <cstdint>
 #include <memory>
 
-#include "base/status.h"
 #include "base/units.h"
 
 namespace coppice {
@@ -19,14 +17,15 @@ class CodeStore;
 class CodeCache {
  public:
   struct Options {
-    // When this is used up, everything is thrown away and translated again as needed.
+    // When this is used up, everything is thrown away and translated again as needed. It is taken
+    // to be at least 4 MiB, and at most 1 GiB.
     uint64_t capacity_bytes = 512_MiB;
     // Whether to translate code the first time that it runs, instead of once it is hot. For tests.
     bool eager = false;
   };
 
-  // Fails with Unimplemented on a host that is not x86-64-v3. Machines then run without one.
-  static absl::StatusOr<std::unique_ptr<CodeCache>> Create(const Options& options);
+  // Null on a host that is not x86-64-v3, or that forbids making code. Machines then interpret.
+  static std::unique_ptr<CodeCache> Create(const Options& options);
   ~CodeCache();
 
   uint64_t used_bytes() const;

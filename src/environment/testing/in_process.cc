@@ -4,6 +4,7 @@
 
 #include "cluster/testing/clusters.h"
 #include "image/image.h"
+#include "machine/code_cache.h"
 
 namespace coppice {
 
@@ -33,7 +34,8 @@ absl::StatusOr<Cut> SetUpInProcess(Pool& pool, const Environment& environment) {
   ASSIGN_OR_RETURN(const Image image, LoadImage(pool, folder));
   ASSIGN_OR_RETURN(const Cut powered_on, PowerOn(image, environment.config));
 
-  Cluster cluster(powered_on);
+  const auto code_cache = CodeCache::Create({});
+  Cluster cluster(powered_on, code_cache.get());
   const auto started = std::chrono::steady_clock::now();
   const auto progress = [&](const std::string& step) {
     using Seconds = std::chrono::duration<double>;

@@ -41,7 +41,7 @@ CodeStore::Mapping CodeStore::Reserve(uint64_t bytes) {
   return {start, {bytes}};
 }
 
-absl::StatusOr<std::unique_ptr<CodeStore>> CodeStore::Create(uint64_t capacity_bytes, bool eager) {
+std::unique_ptr<CodeStore> CodeStore::Create(uint64_t capacity_bytes, bool eager) {
   const uint64_t bytes = RoundUp(capacity_bytes, kChunkBytes);
   std::unique_ptr<CodeStore> store(new CodeStore(bytes, eager));
   std::byte* writable = store->writable_.get();
@@ -52,8 +52,7 @@ absl::StatusOr<std::unique_ptr<CodeStore>> CodeStore::Create(uint64_t capacity_b
            MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED, -1, 0) == MAP_FAILED ||
       mremap(writable, 0, bytes, MREMAP_MAYMOVE | MREMAP_FIXED, executable) == MAP_FAILED ||
       mprotect(executable, bytes, PROT_READ | PROT_EXEC) != 0) {
-    return absl::UnimplementedError(fmt::format("cannot map {} MiB for translated code: {}",
-                                                bytes / 1_MiB, std::strerror(errno)));
+    return nullptr;
   }
   return store;
 }

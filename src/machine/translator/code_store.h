@@ -6,10 +6,9 @@
 #include <memory>
 #include <mutex>
 #include <optional>
-#include <span>
+#include <vector>
 
 #include "base/mutex.h"
-#include "base/status.h"
 #include "machine/translator/frame.h"
 
 namespace coppice::translator {
@@ -21,7 +20,8 @@ namespace coppice::translator {
 // the interpreter meanwhile, and the last visitor to leave empties it.
 class CodeStore {
  public:
-  static absl::StatusOr<std::unique_ptr<CodeStore>> Create(uint64_t capacity_bytes, bool eager);
+  // Null if the kernel refuses the mappings.
+  static std::unique_ptr<CodeStore> Create(uint64_t capacity_bytes, bool eager);
 
   // Keeps the store from being emptied. Everything below the constructor needs one that is
   // admitted.
