@@ -111,8 +111,7 @@ class Difference:
     path: str
     differing_bytes: int
     """Memory and disks are compared by whole pages."""
-    ranges: list[range]
-    """The first 1,000, as byte offsets."""
+    first_offset: int
 
 
 @dataclass(frozen=True)

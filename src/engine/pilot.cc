@@ -94,6 +94,7 @@ absl::StatusOr<engine::Reply> Pilot::ReadConsole(uint32_t machine) {
   }
   engine::Reply reply;
   reply.mutable_console()->set_tail(std::string(cluster().console(machine)));
+  reply.mutable_console()->set_offset(cluster().console_offset(machine));
   return reply;
 }
 

@@ -97,6 +97,23 @@ absl::Status ExportFolder(BlobStore& store, const Hash& checkpoint, const fs::pa
   return unavailable.status();
 }
 
+absl::Status ExportPieces(BlobStore& store, const Hash& checkpoint,
+                          const std::function<absl::Status(const FilePiece&)>& visit) try {
+  Passage passage(store);
+  ASSIGN_OR_RETURN(const StateFiles files, passage.pager.Open(checkpoint));
+  for (const auto& named : files) {
+    const auto visit_run = [&](uint64_t offset_bytes, std::string_view bytes) {
+      return visit({named.first, SizeOf(named.second), offset_bytes, bytes});
+    };
+    const auto* tree = std::get_if<PageTree>(&named.second);
+    RETURN_IF_ERROR(visit_run(0, tree != nullptr ? "" : std::get<std::string>(named.second)));
+    if (tree != nullptr) RETURN_IF_ERROR(ForEachRun(*tree, visit_run, passage.Evicting()));
+  }
+  return absl::OkStatus();
+} catch (const PageUnavailable& unavailable) {
+  return unavailable.status();
+}
+
 absl::StatusOr<Hash> PutBytes(BlobStore& store, std::string bytes) {
   StateFiles files;
   files.emplace(kBytesName, std::move(bytes));

@@ -4,6 +4,7 @@
 // apart from files that are strings. Take a Store::Hold around any that writes to a store.
 
 #include <filesystem>
+#include <functional>
 #include <map>
 #include <string>
 
@@ -17,6 +18,16 @@ absl::StatusOr<Hash> ImportFiles(BlobStore& store,
 absl::StatusOr<Hash> ImportFolder(BlobStore& store, const std::filesystem::path& folder);
 absl::Status ExportFolder(BlobStore& store, const Hash& checkpoint,
                           const std::filesystem::path& folder);
+
+// The same files as a series of pieces, in order, with at least one for each. The rest is zeros.
+struct FilePiece {
+  std::string_view name;
+  uint64_t file_bytes = 0;
+  uint64_t offset_bytes = 0;
+  std::string_view bytes;
+};
+absl::Status ExportPieces(BlobStore& store, const Hash& checkpoint,
+                          const std::function<absl::Status(const FilePiece&)>& visit);
 
 // A byte string, such as a large input, as a checkpoint of one file.
 absl::StatusOr<Hash> PutBytes(BlobStore& store, std::string bytes);

@@ -246,11 +246,7 @@ class Cluster(Clusters):
         request = api.DiffRequest(cluster=self.id, other=other.id)
         reply = await self._connection.call("Diff", request, api.DiffReply, self.host)
         return [
-            values.Difference(
-                file.path,
-                file.differing_bytes,
-                [range(each.offset, each.offset + each.bytes) for each in file.ranges],
-            )
+            values.Difference(file.path, file.differing_bytes, file.first_offset)
             for file in reply.files
         ]
 

@@ -98,9 +98,12 @@ class Fleet(runtime.Awaited):
         reply = await self._connection.call("Hosts", api.HostsRequest(), api.HostsReply)
         return [values.from_message(values.Host, host) for host in reply.hosts]
 
-    async def activity(self) -> builtins.list[values.Activity]:
-        """Every cluster's pace and memory, and why it is stalled, if it is."""
-        request = api.HostsRequest(with_activity=True)
+    async def activity(self, weigh: bool = False) -> builtins.list[values.Activity]:
+        """Every cluster's pace, and why it is stalled, if it is.
+
+        With `weigh`, its memory too, for which each is held up a little.
+        """
+        request = api.HostsRequest(with_activity=True, with_weights=weigh)
         hosts = (await self._connection.call("Hosts", request, api.HostsReply)).hosts
         return [values.from_message(values.Activity, each) for h in hosts for each in h.activity]
 

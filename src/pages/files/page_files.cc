@@ -74,12 +74,20 @@ absl::StatusOr<PageTree> LoadTree(Pool& pool, const fs::path& path, const Betwee
 absl::Status SaveTree(const PageTree& tree, const fs::path& path, const BetweenBatches& between) {
   ASSIGN_OR_RETURN(const OpenFile file, OpenFile::Open(path, O_WRONLY | O_CREAT | O_TRUNC));
   RETURN_IF_ERROR(file.Resize(tree.size_bytes()));
+  const auto write = [&](uint64_t offset_bytes, std::string_view bytes) {
+    return file.WriteAt(offset_bytes, AsBytes(bytes));
+  };
+  return ForEachRun(tree, write, between);
+}
+
+absl::Status ForEachRun(const PageTree& tree, const VisitRun& visit,
+                        const BetweenBatches& between) {
   Batches batches(between, tree);
   absl::Status status;
   std::string run;
   uint64_t run_offset = 0;
   const auto flush = [&] {
-    status.Update(file.WriteAt(run_offset, AsBytes(run)));
+    if (status.ok() && !run.empty()) status = visit(run_offset, run);
     status.Update(batches.Add(run.size()));
     run.clear();
   };

@@ -20,6 +20,11 @@ absl::StatusOr<PageTree> LoadTree(Pool& pool, const std::filesystem::path& path,
 absl::Status SaveTree(const PageTree& tree, const std::filesystem::path& path,
                       const BetweenBatches& between = {});
 
+// Visits, in order, pieces of at most 256 KiB that cover all the pages that are not zero.
+using VisitRun = std::function<absl::Status(uint64_t offset_bytes, std::string_view bytes)>;
+absl::Status ForEachRun(const PageTree& tree, const VisitRun& visit,
+                        const BetweenBatches& between = {});
+
 // A file of whole pages becomes a tree, and any other a string.
 absl::StatusOr<StateFile> ReadStateFile(Pool& pool, const std::filesystem::path& path,
                                         const BetweenBatches& between = {});
