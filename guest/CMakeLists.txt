@@ -20,3 +20,4 @@ guest_program(init)
 
 add_subdirectory(image)
 add_subdirectory(driver)
+add_subdirectory(tests)

@@ -44,7 +44,7 @@ FileWrite::FileWrite(Link& link, uint64_t id, const protocol::FileTarget& target
   const bool exists = !error && stat(path_.c_str(), &old) == 0;
   if (!error && (!exists || S_ISREG(old.st_mode))) {
     file_ = FileDescriptor(open(path_.parent_path().c_str(), O_TMPFILE | O_WRONLY | kFlags, 0600));
-    in_place_ = !file_.valid() && errno == EOPNOTSUPP;
+    in_place_ = !file_.valid() && (errno == EOPNOTSUPP || (exists && errno == EACCES));
   } else {
     in_place_ = exists;
   }
