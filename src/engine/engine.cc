@@ -149,7 +149,7 @@ Engine::Reply Engine::ReadStatus(const engine::ReadStatus& request) {
 // No request is read meanwhile, so once the work in hand has stopped, nothing moves.
 Engine::Reply Engine::Recount() {
   for (WorkQueue* queue : {&errands_, &loads_, &checkpoints_}) queue->Drain();
-  const Lock no_reclaiming(reclaimer_.working());
+  const Reclaimer::Halt no_reclaiming(reclaimer_);
   absl::flat_hash_set<std::shared_ptr<Tenant>> held;
   std::list<Tenant::Hold> holds;
   // A fork that was under way adds clusters, and one that was dropped may still have a thread in

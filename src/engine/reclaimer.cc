@@ -9,10 +9,17 @@ namespace coppice {
 namespace {
 
 using std::chrono::milliseconds;
+using std::chrono::seconds;
 
-constexpr WallDuration kIdle = std::chrono::seconds(1);
-// With less that is new, a cluster is not worth the copying that follows a spill.
+constexpr WallDuration kTick = milliseconds(100);
+constexpr uint16_t kColdAfterTicks = 10;
+constexpr WallDuration kIdle = seconds(1);
+// With less that is new, a cluster is not worth a write to disk and the copying that follows.
 constexpr uint64_t kLeastSpillBytes = 256_KiB;
+// When there is nothing left to spill, all are tried again, but no more often than this. It picks
+// up what was too little, and what the disk refused.
+constexpr WallDuration kShortestRound = seconds(2);
+constexpr uint32_t kReadAheadWhenShort = 8;
 
 }  // namespace
 
@@ -23,42 +30,53 @@ Reclaimer::Reclaimer(Pager& pager, Budget& budget, Meter& meter, Roster<Tenant>&
       meter_(meter),
       tenants_(tenants),
       cuts_(cuts),
+      // Each has some 20 MiB of buffers, in the two processes.
+      max_spills_(std::clamp<uint64_t>(budget.limit_bytes() / 1_GiB, 1, 4)),
+      spills_(max_spills_, ThreadRole::kBackground),
       thread_([this](const std::stop_token& stop) { Watch(stop); }) {}
 
 void Reclaimer::Watch(const std::stop_token& stop) {
   TakeRole(ThreadRole::kBackground);
+  const int64_t step_bytes = budget_.limit_bytes() / 64;
+  WallTime ticked = WallClock::now();
   while (!stop.stop_requested()) {
+    const WallTime began = WallClock::now();
+    for (; ticked + kTick <= began; ticked += kTick) pager_.Tick();
+
     const int64_t excess = budget_.excess_bytes();
-    pager_.set_read_ahead(excess > 0 ? 4 : kFanout);
+    pager_.set_read_ahead(excess > -4 * step_bytes ? kReadAheadWhenShort : kFanout);
     if (excess <= 0) {
       budget_.NoteStuck(absl::OkStatus());
       std::this_thread::sleep_for(milliseconds(20));
-    } else if (MakeRoom(excess + budget_.limit_bytes() / 64)) {
-      meter_.Measure();
-    } else {
-      std::this_thread::sleep_for(milliseconds(100));
+      continue;
     }
+    const bool enough = MakeRoom(excess + step_bytes);
+    meter_.Measure();
+    // A search that finds little has been through every page, and has emptied every TLB.
+    if (!enough) std::this_thread::sleep_for(milliseconds(25) + (WallClock::now() - began));
   }
 }
 
-// False if there is no use in trying again at once.
 bool Reclaimer::MakeRoom(uint64_t bytes) {
-  Lock lock(working_);
+  const Lock lock(working_);
   DropIdleCaches();
-  if (pager_.Evict(bytes) >= bytes) return true;
-
-  StateFiles files;
-  for (PageTree& tree : ChooseToSpill())
-    files.emplace(std::to_string(files.size()), std::move(tree));
-  if (files.empty()) {
-    budget_.NoteStuck(absl::ResourceExhaustedError("no more pages can be moved to disk"));
-    return false;
+  uint64_t freed = pager_.Evict(bytes, kColdAfterTicks);
+  if (freed < bytes) {
+    StartSpills();
+    // While spills go on, it is better that those over their reservation wait, and so grow cold,
+    // than that everyone's working set goes. But those within it must not run out.
+    const Budget::Usage usage = budget_.usage();
+    const bool running_out = usage.pool_bytes + usage.other_bytes > budget_.limit_bytes() / 32 * 31;
+    if (open_spills_ == 0 || running_out) freed += pager_.Evict(bytes - freed);
   }
-  FaultPoint("spill.save");
-  const absl::Status saved = pager_.Save(files).status();
-  budget_.NoteStuck(WithContext(saved, "pages cannot be moved to disk"));
-  if (!saved.ok()) spill_failed_ = true;
-  return saved.ok();
+
+  const Lock spills_lock(spills_mutex_);
+  absl::Status stuck = WithContext(last_spill_, "pages cannot be moved to disk");
+  if (stuck.ok() && open_spills_ == 0) {
+    stuck = absl::ResourceExhaustedError("no more pages can be moved to disk");
+  }
+  budget_.NoteStuck(freed >= bytes ? absl::OkStatus() : stuck);
+  return freed >= bytes;
 }
 
 void Reclaimer::DropIdleCaches() {
@@ -68,9 +86,38 @@ void Reclaimer::DropIdleCaches() {
   caches_dropped_ = WallClock::now();
 }
 
-// The cluster with most that is new, where that of a paused one counts for more, since it stays
-// put.
-std::vector<PageTree> Reclaimer::ChooseToSpill() {
+void Reclaimer::StartSpills() {
+  while (open_spills_ < max_spills_) {
+    std::vector<PageTree> trees = ChooseCluster();
+    if (trees.empty()) trees = ChooseCut();
+    if (trees.empty()) {
+      if (open_spills_ > 0 || WallClock::now() - round_began_ < kShortestRound) return;
+      round_began_ = WallClock::now();
+      spilled_at_bytes_.clear();
+      spilled_cuts_.clear();
+      continue;
+    }
+    StateFiles files;
+    for (PageTree& tree : trees) files.emplace(std::to_string(files.size()), std::move(tree));
+    ++open_spills_;
+    spills_.Post([this, files = std::move(files)]() mutable {
+      Spill(std::exchange(files, {}));
+      --open_spills_;
+    });
+  }
+}
+
+void Reclaimer::Spill(const StateFiles& files) {
+  FaultPoint("spill.save");
+  absl::Status saved = pager_.Save(files).status();
+  // A cluster with a lost page says nothing about the disk, and is rebuilt when it needs that page.
+  if (absl::IsDataLoss(saved)) return;
+  const Lock lock(spills_mutex_);
+  last_spill_ = std::move(saved);
+}
+
+// The one with most that is new. That of a paused one counts for more, since it will stay cold.
+std::vector<PageTree> Reclaimer::ChooseCluster() {
   std::shared_ptr<Tenant> best;
   engine::ClusterStatus best_status;
   uint64_t best_worth = 0;
@@ -91,23 +138,20 @@ std::vector<PageTree> Reclaimer::ChooseToSpill() {
     best_worth = worth;
   }
   spilled_at_bytes_ = std::move(spilled);
-  if (best) {
-    spilled_at_bytes_[best_status.cluster()] = best_status.allocated_bytes();
-    return Tenant::Hold(*best).pilot().ClonePages();
-  }
+  if (!best) return {};
+  spilled_at_bytes_[best_status.cluster()] = best_status.allocated_bytes();
+  return Tenant::Hold(*best).pilot().ClonePages();
+}
 
+std::vector<PageTree> Reclaimer::ChooseCut() {
   std::erase_if(spilled_cuts_, [](const auto& cut) { return cut.expired(); });
+  std::vector<PageTree> trees;
   for (const auto& held : cuts_.All()) {
     if (!spilled_cuts_.insert(held).second) continue;
-    std::vector<PageTree> trees;
     for (const PageTree* tree : TreesOf(held->cut)) trees.push_back(*tree);
-    return trees;
+    break;
   }
-  if (!std::exchange(spill_failed_, false)) return {};
-  // The disk refused some of them, and may have room by now.
-  spilled_at_bytes_.clear();
-  spilled_cuts_.clear();
-  return ChooseToSpill();
+  return trees;
 }
 
 }  // namespace coppice

@@ -7,39 +7,57 @@
 #include "engine/meter.h"
 #include "engine/roster.h"
 #include "engine/tenant.h"
+#include "engine/work_queue.h"
 #include "pages/pager.h"
 
 namespace coppice {
 
 // Makes room when the budget runs short, by the cheapest means that is left: it drops the caches of
-// idle clusters, then pages that the store has, and then it merges and spills one cluster's pages
-// after another. It never ends a cluster. If it falls behind, the Budget stalls some.
+// idle clusters, then cold pages that the store has; then it merges and spills the clusters with
+// most that is new, so that their pages can be dropped in turn; and only last does it take pages
+// that are in use. It never ends a cluster. If it falls behind, the Budget stalls some.
 class Reclaimer {
  public:
   Reclaimer(Pager& pager, Budget& budget, Meter& meter, Roster<Tenant>& tenants,
             Roster<const HeldCut>& cuts);
 
-  // It does not touch the pool while this is held.
-  Mutex& working() { return working_; }
+  // The reclaimer does not touch the pool while one of these exists.
+  class Halt {
+   public:
+    explicit Halt(Reclaimer& reclaimer) : lock_(reclaimer.working_) { reclaimer.spills_.Drain(); }
+
+   private:
+    const std::lock_guard<Mutex> lock_;
+  };
 
  private:
   void Watch(const std::stop_token& stop);
   bool MakeRoom(uint64_t bytes);
   void DropIdleCaches();
-  std::vector<PageTree> ChooseToSpill();
+  void StartSpills();
+  void Spill(const StateFiles& files);
+  std::vector<PageTree> ChooseCluster();
+  std::vector<PageTree> ChooseCut();
 
   Pager& pager_;
   Budget& budget_;
   Meter& meter_;
   Roster<Tenant>& tenants_;
   Roster<const HeldCut>& cuts_;
+  const int max_spills_;
 
   Mutex working_;
   WallTime caches_dropped_;
-  // What each cluster had allocated when it was last spilled.
+  // Since `round_began_`: what each cluster had allocated when it was spilled, and the cuts
+  // spilled.
+  WallTime round_began_;
   absl::flat_hash_map<uint64_t, uint64_t> spilled_at_bytes_;
   std::set<std::weak_ptr<const HeldCut>, std::owner_less<>> spilled_cuts_;
-  bool spill_failed_ = false;
+
+  Mutex spills_mutex_;
+  absl::Status last_spill_ ABSL_GUARDED_BY(spills_mutex_);
+  std::atomic<int> open_spills_ = 0;
+  WorkQueue spills_;
   std::jthread thread_;
 };
 

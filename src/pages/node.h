@@ -35,8 +35,8 @@ struct Node {
 
   std::atomic<uint32_t> references{1};
   std::atomic<uint8_t> flags{0};
-  std::atomic<bool> recently_used{true};
   uint8_t level = 0;
+  std::atomic<uint16_t> used_at{0};  // The pool's tick when a tree last read or wrote through it.
   std::atomic<void*> body{nullptr};
   Hash hash;
 };

@@ -83,9 +83,9 @@ inline const Children* PageTree::FindSiblings(PageIndex index) const {
   INVARIANT(static_cast<uint64_t>(index) < page_count_);
   Node* node = root();
   for (int level = height_; level > 1 && node != nullptr; --level) {
-    node = pool_->ChildrenOf(*node)[SlotOf(index, level)];
+    node = pool_->ChildrenOf(pool_->NoteUse(*node))[SlotOf(index, level)];
   }
-  return node != nullptr ? &pool_->ChildrenOf(*node) : nullptr;
+  return node != nullptr ? &pool_->ChildrenOf(pool_->NoteUse(*node)) : nullptr;
 }
 
 Node* PageTree::FindPage(PageIndex index) const {
@@ -99,7 +99,7 @@ inline const std::byte* PageTree::BytesOfChild(const Children* siblings, PageInd
   if (!page->IsResident()) [[unlikely]] {
     pages_allocated_ += pool_->FetchAround(*page, *siblings);
   }
-  return pool_->FrameOf(*page);
+  return pool_->FrameOf(pool_->NoteUse(*page));
 }
 
 inline Node& PageTree::Own(Slot& slot, int level) {
@@ -109,7 +109,7 @@ inline Node& PageTree::Own(Slot& slot, int level) {
     const uint8_t flags = node->flags.load(std::memory_order_relaxed);
     if ((flags & Node::kIndexed) == 0) {
       if (flags != 0) node->flags.store(0, std::memory_order_relaxed);
-      return *node;
+      return pool_->NoteUse(*node);
     }
   }
   Node* copy = CopyOf(*pool_, node, level);

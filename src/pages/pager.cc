@@ -1,4 +1,4 @@
-// The way into a pool, and eviction. The way out is in pager_save.cc.
+// The way into a pool. The way out is in pager_save.cc and pager_evict.cc.
 
 #include "pages/pager.h"
 
@@ -6,7 +6,6 @@
 
 #include <algorithm>
 
-#include "base/fault_point.h"
 #include "base/invariant.h"
 
 namespace coppice {
@@ -52,7 +51,6 @@ Node* Pager::StoredNode(const Hash& hash, int level) {
   if (hash == kHoleHash) return nullptr;
   const HeldNode absent(pool_, new (pool_.nodes_.Allocate()) Node{
                                    .flags = Node::kHashing | Node::kHashed,
-                                   .recently_used = false,
                                    .level = static_cast<uint8_t>(level),
                                    .hash = hash,
                                });
@@ -94,7 +92,7 @@ void* Pager::FetchAll(std::span<Node* const> nodes) {
       continue;
     }
     node.flags |= Node::kStored;
-    void* body = Install(node, BodyFromBlob(node.level, blob));
+    void* body = Install(pool_.NoteUse(node), BodyFromBlob(node.level, blob));
     if (i == 0) first_body = body;
     if (node.level == 0) ++counts_.fetched_pages;
   }
@@ -119,32 +117,6 @@ void* Pager::Install(Node& node, void* body) {
   if (node.body.compare_exchange_strong(present, body)) return body;
   pool_.FreeBody(node.level, body);
   return present;
-}
-
-uint64_t Pager::Evict(uint64_t bytes) {
-  struct Evicted {
-    int level;
-    void* body;
-  };
-  std::vector<Evicted> evicted;
-  uint64_t freed_bytes = 0;
-
-  // A clock: the hand spares what was used since it last came by. So two turns find everything.
-  for (size_t step = 0; step < 2 * NodeIndex::kShards && freed_bytes < bytes; ++step) {
-    pool_.index_.VisitShard(clock_hand_++ % NodeIndex::kShards, [&](Node& node) {
-      if (!node.IsResident() || !node.Is(Node::kStored)) return;
-      if (node.recently_used.exchange(false, std::memory_order_relaxed)) return;
-      evicted.push_back({node.level, node.body.exchange(nullptr)});
-      freed_bytes += node.level == 0 ? kPageBytes : sizeof(Children);
-      if (node.level == 0) ++counts_.evicted_pages;
-    });
-  }
-  if (evicted.empty()) return 0;
-
-  FaultPoint("spill.evict");
-  if (!BugPlanted("early_free")) pool_.epochs_.Advance();
-  for (const auto& [level, body] : evicted) pool_.FreeBody(level, body);
-  return freed_bytes;
 }
 
 // Whatever the pool comes to rely on after the wait, the store hears of by a Get, Has or Put.

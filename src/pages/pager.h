@@ -53,9 +53,12 @@ class Pager {
   // Reads only the strings. The trees fill as they are used, and share what is already in the pool.
   absl::StatusOr<StateFiles> Open(const Hash& checkpoint);
 
-  // Frees at least `bytes` of saved pages and branches if there are as many, the coldest first.
-  // Returns how much. It ends an epoch, which empties every TLB, so ask for megabytes at a time.
-  uint64_t Evict(uint64_t bytes);
+  // Frees about `bytes` of saved pages and branches, those unused for longest, and none that was
+  // used in the last `spared_ticks`. Returns how much. A branch goes in a later call than what is
+  // under it. Each call that frees anything empties every TLB, so ask for megabytes at a time.
+  uint64_t Evict(uint64_t bytes, uint16_t spared_ticks = 0);
+  // Moves on the time by which pages age.
+  void Tick() { ++pool_.tick_; }
 
   // Tells the store of every blob that the pool relies on, as a garbage collection requires.
   absl::Status KeepStored();
@@ -79,12 +82,16 @@ class Pager {
   // A reference to the indexed node for something that the store has.
   Node* StoredNode(const Hash& hash, int level);
 
+  // It wraps around, which at worst lets a cold page stay a little longer.
+  uint16_t AgeOf(const Node& node) const;
+  uint16_t EstimateCutoffAge(uint64_t bytes, uint16_t spared_ticks);
+
   Pool& pool_;
   BlobStore& store_;
   // Each operation that learns what the store has is a reader, for KeepStored to wait for.
   Epochs transfers_;
   std::atomic<uint32_t> read_ahead_{kFanout};
-  std::atomic<size_t> clock_hand_{0};
+  std::atomic<size_t> next_shard_{0};
   Counts counts_;
 };
 

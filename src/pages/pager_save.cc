@@ -50,10 +50,8 @@ class Pager::Merger {
   void Reconcile(Node& indexed, Node& twin) {
     const Pool::Access access(pool_);
     const void* body = indexed.body.load();
-    if (body == nullptr) {
-      indexed.recently_used = true;
-      body = pager_.Install(indexed, CopyOfBody(twin));
-    }
+    if (body == nullptr) body = pager_.Install(indexed, CopyOfBody(twin));
+    if (pager_.AgeOf(twin) < pager_.AgeOf(indexed)) indexed.used_at = twin.used_at.load();
     if (twin.level == 0) INVARIANT(std::memcmp(body, pool_.FrameOf(twin), kPageBytes) == 0);
   }
 
@@ -95,14 +93,14 @@ class Pager::Saver {
     for (const std::vector<HeldNode>& level : lacking_) {
       for (const HeldNode& node : level) RETURN_IF_ERROR(Queue(*node.get()));
     }
-    blobs_.push_back(std::move(manifest));
-    return Flush();
+    if (lost_.ok()) blobs_.push_back(std::move(manifest));
+    RETURN_IF_ERROR(Flush());
+    return lost_;
   }
 
  private:
   static constexpr int kLevels = 9;
 
-  // Asks about a level's nodes, and goes on down whenever the next has enough to fill a call.
   absl::Status Descend(int level) {
     const std::vector<HeldNode> nodes = std::exchange(unasked_[level], {});
     for (size_t first = 0; first < nodes.size(); first += BlobStore::kMaxHashesPerCall) {
@@ -130,12 +128,24 @@ class Pager::Saver {
 
   absl::Status NoteLacking(Node& node) {
     node.flags &= ~Node::kStored;
+    if (IsLost(node)) return absl::OkStatus();
     lacking_[node.level].emplace_back(pool_, Pool::Acquire(&node));
     if (node.level == 0) return absl::OkStatus();
     const HeldChildren children(pool_, &node);
     for (uint64_t slot = 0; slot < kFanout; ++slot) Add(children[slot]);
     const bool full = unasked_[node.level - 1].size() + kFanout > BlobStore::kMaxHashesPerCall;
     return full ? Descend(node.level - 1) : absl::OkStatus();
+  }
+
+  // The rest is still sent, or one lost page would keep a whole cluster in RAM.
+  bool IsLost(Node& node) try {
+    const Pool::Access access(pool_);
+    pool_.BodyOf(node);
+    return false;
+  } catch (const PageUnavailable& unavailable) {
+    if (!absl::IsDataLoss(unavailable.status())) throw;
+    lost_ = unavailable.status();
+    return true;
   }
 
   void MarkStored(Node& node) {
@@ -175,6 +185,7 @@ class Pager::Saver {
   absl::flat_hash_set<Node*> seen_;
   std::vector<std::string> blobs_;
   std::vector<Node*> queued_;
+  absl::Status lost_;
 };
 
 absl::Status Pager::Merge(const StateFiles& files) try {

@@ -34,7 +34,7 @@ Node* Pool::NewNode(int level) {
   Node* node = new (nodes_.Allocate()) Node;
   node->level = level;
   node->body.store(NewBody(level), std::memory_order_relaxed);
-  return node;
+  return &NoteUse(*node);
 }
 
 void Pool::Release(Node* node) {

@@ -52,6 +52,15 @@ class Pool {
   }
   void Release(Node* node);
 
+  Node& NoteUse(Node& node) const {
+    // Most nodes are shared between CPUs, which must not take turns to write to them.
+    const uint16_t tick = tick_.load(std::memory_order_relaxed);
+    if (node.used_at.load(std::memory_order_relaxed) != tick) {
+      node.used_at.store(tick, std::memory_order_relaxed);
+    }
+    return node;
+  }
+
   // Brings a page into RAM, and perhaps some of its siblings. Returns how many.
   uint64_t FetchAround(Node& page, const Children& siblings);
 
@@ -63,9 +72,6 @@ class Pool {
   friend class Pager;
 
   void* BodyOf(Node& node) {
-    if (!node.recently_used.load(std::memory_order_relaxed)) {
-      node.recently_used.store(true, std::memory_order_relaxed);
-    }
     void* body = node.body.load();
     return body != nullptr ? body : Fetch(node);
   }
@@ -79,6 +85,7 @@ class Pool {
   Epochs epochs_;
   NodeIndex index_;
   Pager* pager_ = nullptr;
+  std::atomic<uint16_t> tick_{0};
 };
 
 // One reference to a node, or to a hole.

@@ -76,15 +76,18 @@ TEST_F(PagingTest, EvictionTakesOnlySavedPagesAndTheColdOnesFirst) {
   ASSERT_EQ(pager_->Save(hot).status(), OkStatus());
   ASSERT_EQ(pager_->Save(cold).status(), OkStatus());
 
-  pager_->Evict(1);
+  pager_->Tick();
   EXPECT_EQ(ReadBack(MemoryOf(hot), hot_bytes), OkStatus());
-  const uint64_t fetched = pager_->counts().fetched_pages;
-  EXPECT_GE(pager_->Evict(8_MiB), 8_MiB);
+  EXPECT_GE(pager_->Evict(4_MiB), 4_MiB);
+  EXPECT_GE(pool_.frame_count(), PagesFor(15_MiB));
+  pager_->Evict(UINT64_MAX, /*spared_ticks=*/1);
+  EXPECT_EQ(pool_.frame_count(), PagesFor(4_MiB));
   EXPECT_EQ(ReadBack(MemoryOf(hot), hot_bytes), OkStatus());
-  EXPECT_EQ(pager_->counts().fetched_pages, fetched);
+  EXPECT_EQ(pager_->counts().fetched_pages, 0);
 
   // The branches go too, and one node is left for each tree.
-  pager_->Evict(UINT64_MAX);
+  while (pager_->Evict(UINT64_MAX) != 0) {
+  }
   EXPECT_EQ(pool_.frame_count(), 0);
   EXPECT_EQ(pool_.node_count(), 2);
 }
@@ -127,6 +130,7 @@ TEST_F(PagingTest, TreesAgreeWithPlainArraysWhileAllOfThatRaces) {
     std::jthread evictor([&](const std::stop_token& stop) {
       for (int turn = 0; !stop.stop_requested(); ++turn) {
         pager_->Evict(turn % 4 == 0 ? UINT64_MAX : 64_KiB);
+        pager_->Tick();
         pool_.Trim(1_MiB);
         std::this_thread::sleep_for(std::chrono::milliseconds(5));
       }

@@ -1,0 +1,76 @@
+// Eviction: least recently used first, without keeping a list. Nodes lie in the index by hash, so
+// a few shards are a fair sample, which says how old is old enough.
+
+#include <algorithm>
+
+#include "base/fault_point.h"
+#include "pages/pager.h"
+
+namespace coppice {
+namespace {
+
+constexpr size_t kSampleSize = 1024;
+constexpr uint16_t kNothingToEvict = UINT16_MAX;
+
+bool IsEvictable(const Node& node) {
+  const void* body = node.body.load();
+  if (body == nullptr || !node.Is(Node::kStored)) return false;
+  // A branch must not take with it more than was asked for.
+  return node.level == 0 ||
+         std::ranges::none_of(*static_cast<const Children*>(body), [](const Node* child) {
+           return child != nullptr && child->IsResident() && child->references == 1;
+         });
+}
+
+uint64_t BodyBytes(const Node& node) { return node.level == 0 ? kPageBytes : sizeof(Children); }
+
+}  // namespace
+
+uint16_t Pager::AgeOf(const Node& node) const {
+  // In this order, or a use that came in between would seem to be from the future.
+  const uint16_t used_at = node.used_at.load();
+  return pool_.tick_.load() - used_at;
+}
+
+// Aims at twice as much as is wanted, so that half a turn of the index finds enough.
+uint16_t Pager::EstimateCutoffAge(uint64_t bytes, uint16_t spared_ticks) {
+  std::vector<std::pair<uint16_t, uint64_t>> sample;
+  size_t shards = 0;
+  for (; shards < NodeIndex::kShards && sample.size() < kSampleSize; ++shards) {
+    pool_.index_.VisitShard((next_shard_ + shards) % NodeIndex::kShards, [&](Node& node) {
+      const uint16_t age = AgeOf(node);
+      if (age >= spared_ticks && IsEvictable(node)) sample.emplace_back(age, BodyBytes(node));
+    });
+  }
+  if (sample.empty()) return kNothingToEvict;
+  std::ranges::sort(sample, std::greater());
+  uint64_t older_bytes = 0;
+  for (const auto& [age, body_bytes] : sample) {
+    older_bytes += body_bytes * NodeIndex::kShards / shards;
+    if (older_bytes / 2 >= bytes) return age;
+  }
+  return spared_ticks;
+}
+
+uint64_t Pager::Evict(uint64_t bytes, uint16_t spared_ticks) {
+  const uint16_t cutoff_age = EstimateCutoffAge(bytes, spared_ticks);
+  if (cutoff_age == kNothingToEvict) return 0;
+
+  std::vector<std::pair<int, void*>> evicted;
+  uint64_t freed_bytes = 0;
+  for (size_t step = 0; step < NodeIndex::kShards && freed_bytes < bytes; ++step) {
+    pool_.index_.VisitShard(next_shard_++ % NodeIndex::kShards, [&](Node& node) {
+      if (AgeOf(node) < cutoff_age || !IsEvictable(node)) return;
+      evicted.emplace_back(node.level, node.body.exchange(nullptr));
+      freed_bytes += BodyBytes(node);
+      if (node.level == 0) ++counts_.evicted_pages;
+    });
+  }
+
+  FaultPoint("spill.evict");
+  if (!BugPlanted("early_free")) pool_.epochs_.Advance();
+  for (const auto& [level, body] : evicted) pool_.FreeBody(level, body);
+  return freed_bytes;
+}
+
+}  // namespace coppice
