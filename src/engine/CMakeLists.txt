@@ -3,10 +3,7 @@ coppice_library(engine
   SOURCES blob_server.cc channel.cc engine_process.cc
   DEPS base engine_messages pages)
 
-if(NOT TARGET cluster)
-  return()
-endif()
-
+# The child process.
 pkg_check_modules(SECCOMP REQUIRED IMPORTED_TARGET libseccomp)
 add_library(engine_core STATIC
   blob_client.cc budget.cc confinement.cc engine.cc engine_clusters.cc engine_cuts.cc meter.cc
@@ -16,3 +13,13 @@ target_link_libraries(engine_core PUBLIC engine cluster absl::any_invocable absl
 
 add_executable(coppice-engine main.cc)
 target_link_libraries(coppice-engine PRIVATE engine_core)
+
+coppice_bare_metal(errand_guest testing/errand_guest.cc)
+add_library(engine_testing STATIC testing/test_engine.cc)
+target_link_libraries(engine_testing PUBLIC engine store cluster_testing errand_guest)
+target_compile_definitions(engine_testing
+  PRIVATE COPPICE_ENGINE_PROGRAM="${PROJECT_BINARY_DIR}/bin/coppice-engine")
+add_dependencies(engine_testing coppice-engine)
+
+coppice_test(engine_test SOURCES engine_test.cc
+             DEPS engine_testing restless_guest token_guest SANITIZED)

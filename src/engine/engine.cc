@@ -54,11 +54,6 @@ absl::Status Engine::Dispatch(engine::Request& request, Responder& responder) {
     case Request::kTakeCut: return TakeCut(std::move(*request.mutable_take_cut()), responder);
     case Request::kStart: return Now(responder, Start(request.start()));
     case Request::kControl: return Control(request.control(), responder);
-    case Request::kReadClocks: {
-      engine::Control unchanged;
-      *unchanged.mutable_clusters() = request.read_clocks().clusters();
-      return Control(unchanged, responder);
-    }
     case Request::kSubmit:
       Submit(std::move(*request.mutable_submit()));
       return Now(responder, engine::Reply());

@@ -7,8 +7,7 @@
 
 namespace coppice {
 
-Cut PowerOnBareCluster(Pool& pool, std::string_view guest, int members, uint64_t seed,
-                       const std::string& arguments) {
+ClusterConfig BareClusterConfig(int members, uint64_t seed, const std::string& arguments) {
   ClusterConfig config;
   config.set_seed(seed);
   config.set_kernel_arguments(fmt::format("members={} {}", members, arguments));
@@ -18,7 +17,12 @@ Cut PowerOnBareCluster(Pool& pool, std::string_view guest, int members, uint64_t
     member.set_memory_bytes(64_MiB);
     member.set_disk_bytes(16_MiB);
   }
-  return PowerOn(BareMetalImage(pool, guest), config).value();
+  return config;
+}
+
+Cut PowerOnBareCluster(Pool& pool, std::string_view guest, int members, uint64_t seed,
+                       const std::string& arguments) {
+  return PowerOn(BareMetalImage(pool, guest), BareClusterConfig(members, seed, arguments)).value();
 }
 
 Input ShellInput(int machine, const std::string& command, GuestDuration timeout) {

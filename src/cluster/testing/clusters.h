@@ -9,6 +9,8 @@
 // What the tests and benchmarks of clusters share.
 namespace coppice {
 
+ClusterConfig BareClusterConfig(int members, uint64_t seed, const std::string& arguments);
+
 // A cluster whose members are about to run the bare-metal program `guest`.
 Cut PowerOnBareCluster(Pool& pool, std::string_view guest, int members, uint64_t seed,
                        const std::string& arguments = "");

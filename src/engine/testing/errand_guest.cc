@@ -1,0 +1,124 @@
+// Stands in for Linux and its agent. It runs one command at a time, each a verb and a number:
+//
+//   spin N    computes for N microseconds of guest time
+//   sleep N   idles for that long
+//   fill N    writes N MiB that do not compress, and that no other machine has
+//   verify 0  exits with 1 unless the last fill is still there
+//   storm N   exits at once, and from then on writes a word to each page of N MiB, round and round
+//   print N   outputs N KiB, up to what a frame holds
+//
+// With tick=N among its arguments, it also wakes every N microseconds.
+
+#include <cstring>
+
+#include "guest/protocol/frame.h"
+#include "machine/testing/runtime/drivers.h"
+#include "machine/testing/runtime/runtime.h"
+
+namespace bare {
+namespace {
+
+using coppice::protocol::Type;
+using namespace std::string_view_literals;
+
+constexpr char kStart = '\xf8', kEnd = '\xf9', kEscape = '\xfa';
+constexpr uint64_t kData = kRam + (32 << 20);
+
+uint64_t filled_words = 0;
+uint64_t fill_seed = 0;
+uint64_t storm_pages = 0;
+
+void Send(Type type, uint64_t id, std::string_view payload) {
+  static char frame[40'000];
+  size_t size = 0;
+  frame[size++] = kStart;
+  frame[size++] = static_cast<char>(type);
+  for (const std::string_view part : {{reinterpret_cast<char*>(&id), sizeof(id)}, payload}) {
+    for (const char byte : part) {
+      const bool mark = byte == kStart || byte == kEnd || byte == kEscape;
+      if (mark) frame[size++] = kEscape;
+      frame[size++] = mark ? byte ^ 0x20 : byte;
+    }
+  }
+  frame[size++] = kEnd;
+  SendToHost({frame, size});
+}
+
+uint64_t Word(uint64_t index) {
+  const uint64_t mixed = (fill_seed + index) * 0x9e3779b97f4a7c15;
+  return (mixed ^ mixed >> 29) * 0xbf58476d1ce4e5b9;
+}
+
+// Returns the exit code.
+uint8_t Run(uint64_t id, std::string_view command) {
+  uint64_t number = 0;
+  const auto is = [&](std::string_view verb) {
+    size_t at = command.find(verb);
+    if (at == std::string_view::npos) return false;
+    for (at += verb.size(); command[at] >= '0' && command[at] <= '9'; ++at) {
+      number = number * 10 + command[at] - '0';
+    }
+    return true;
+  };
+  if (is("spin ")) {
+    for (const uint64_t end = Now() + number * 1000; Now() < end;) {
+      for (int i = 0; i < 100; ++i) asm volatile("");
+    }
+  } else if (is("sleep ")) {
+    SleepUntil(Now() + number * 1000);
+  } else if (is("fill ")) {
+    ReadRandom(&fill_seed, sizeof(fill_seed));
+    filled_words = number << 17;
+    for (uint64_t i = 0; i < filled_words; ++i) At<uint64_t>(kData + 8 * i) = Word(i);
+  } else if (is("verify ")) {
+    for (uint64_t i = 0; i < filled_words; ++i) {
+      if (At<uint64_t>(kData + 8 * i) != Word(i)) return 1;
+    }
+  } else if (is("storm ")) {
+    storm_pages = number << 8;
+  } else if (is("print ")) {
+    static char text[32 << 10];
+    std::memset(text, 'x', sizeof(text));
+    Send(Type::kOutput, id, {text, number << 10});
+  }
+  return 0;
+}
+
+void Receive(char byte) {
+  static char frame[1024];
+  static size_t size = 0;
+  static bool escaped = false;
+  if (byte == kStart) {
+    size = 0;
+  } else if (byte == kEscape) {
+    escaped = true;
+  } else if (byte != kEnd) {
+    frame[size++ % sizeof(frame)] = escaped ? byte ^ 0x20 : byte;
+    escaped = false;
+  } else if (frame[0] == static_cast<char>(Type::kExec)) {
+    uint64_t id;
+    std::memcpy(&id, &frame[1], sizeof(id));
+    const char result[9] = {0, static_cast<char>(Run(id, {frame, size}))};
+    Send(Type::kDone, id, {result, sizeof(result)});
+  }
+}
+
+}  // namespace
+
+void Main() {
+  const uint64_t tick_ns = NumberArgument("tick") * 1000;
+  Send(Type::kHello, 1, "\x01\0\0\0"sv);
+  for (uint64_t stormed = 0;;) {
+    const std::string_view bytes = ReceiveFromHost();
+    for (const char byte : bytes) Receive(byte);
+    if (storm_pages != 0) {
+      for (int i = 0; i < 256; ++i, ++stormed) {
+        At<uint64_t>(kData + stormed % storm_pages * 4096) = Word(stormed);
+      }
+    } else if (bytes.empty()) {
+      WaitForDevices(tick_ns == 0 ? kNever : Now() + tick_ns);
+    }
+  }
+}
+
+}  // namespace bare
