@@ -3,6 +3,7 @@
 #include <sched.h>
 
 #include <CLI/CLI.hpp>
+#include <csignal>
 #include <cstdlib>
 
 #include "engine/blob_client.h"
@@ -21,6 +22,8 @@ int UsableCpus() {
 }
 
 [[noreturn]] void Run(uint64_t budget_bytes, int threads, bool translate) {
+  // These reach the whole process group, and the daemon still needs us while it shuts down.
+  for (const int signal : {SIGHUP, SIGINT, SIGTERM}) std::signal(signal, SIG_IGN);
   Channel channel{FileDescriptor(kRequestSocket)};
   std::vector<FileDescriptor> sockets;
   sockets.reserve(kBlobSockets);

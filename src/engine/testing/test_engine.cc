@@ -9,22 +9,9 @@
 #include "store/checkpoints.h"
 
 namespace coppice {
-namespace {
-
-template <typename T>
-T OrDie(absl::StatusOr<T> result) {
-  if (!result.ok()) fmt::print(stderr, "{}\n", result.status().ToString());
-  INVARIANT(result.ok());
-  return *std::move(result);
-}
-
-}  // namespace
 
 TestEngine::TestEngine(Options options) {
-  std::string folder = std::filesystem::temp_directory_path() / "coppice-engine-XXXXXX";
-  INVARIANT(::mkdtemp(folder.data()) != nullptr);
-  folder_ = folder;
-  store_ = OrDie(Store::Open(folder_));
+  store_ = OrDie(Store::Open(options.store.empty() ? folder_.path() : options.store));
   process_ = OrDie(EngineProcess::Spawn({
       .program = COPPICE_ENGINE_PROGRAM,
       .budget_bytes = options.budget_bytes,
@@ -35,11 +22,7 @@ TestEngine::TestEngine(Options options) {
   }));
 }
 
-TestEngine::~TestEngine() {
-  process_.reset();
-  store_.reset();
-  std::filesystem::remove_all(folder_);
-}
+TestEngine::~TestEngine() { process_.reset(); }
 
 engine::Reply TestEngine::Must(engine::Request request) {
   return OrDie(process_->Call(std::move(request)));
@@ -139,6 +122,14 @@ void TestEngine::Drop(const Ids& clusters, const Ids& cuts) {
 }
 
 TestEngine::Ids TestEngine::Submit(const Ids& clusters, const std::string& command, int machines) {
+  std::vector<Input> inputs;
+  inputs.reserve(machines);
+  for (int machine = 0; machine < machines; ++machine)
+    inputs.push_back(ShellInput(machine, command));
+  return Submit(clusters, inputs);
+}
+
+TestEngine::Ids TestEngine::Submit(const Ids& clusters, const std::vector<Input>& inputs) {
   engine::Request request;
   Ids tags;
   {
@@ -146,10 +137,10 @@ TestEngine::Ids TestEngine::Submit(const Ids& clusters, const std::string& comma
     for (const uint64_t cluster : clusters) {
       engine::Submit::Batch& batch = *request.mutable_submit()->add_batches();
       batch.set_cluster(cluster);
-      for (int machine = 0; machine < machines; ++machine) {
+      for (const Input& input : inputs) {
         engine::Submit::Tagged& tagged = *batch.add_inputs();
         tagged.set_tag(tags.emplace_back(NewId()));
-        *tagged.mutable_input() = ShellInput(machine, command);
+        *tagged.mutable_input() = input;
         submitted_[tagged.tag()] = {cluster, tagged.input()};
       }
     }

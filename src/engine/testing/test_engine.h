@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "base/temporary_folder.h"
 #include "engine/engine_process.h"
 #include "store/store.h"
 
@@ -18,6 +19,7 @@ class TestEngine final : private BlobStore {
   struct Options {
     int threads = 4;
     uint64_t budget_bytes = 16_GiB;
+    std::filesystem::path store;  // By default, a temporary folder.
   };
   struct Forked {
     Ids siblings;
@@ -51,6 +53,8 @@ class TestEngine final : private BlobStore {
   absl::StatusOr<engine::Position> Advance(uint64_t cluster, GuestDuration since_power_on);
   void Drop(const Ids& clusters, const Ids& cuts = {});
 
+  // Gives each cluster these inputs, at one instant. Returns the tag of each.
+  Ids Submit(const Ids& clusters, const std::vector<Input>& inputs);
   // Starts a command on the first `machines` of each cluster. Returns the tag of each.
   Ids Submit(const Ids& clusters, const std::string& command, int machines = 1);
   // The Ended output, or why there will be none.
@@ -91,7 +95,7 @@ class TestEngine final : private BlobStore {
   void Note(const engine::Event& event);
   Ids NewIds(int count, engine::Clock clock, engine::Start& start);
 
-  std::filesystem::path folder_;
+  TemporaryFolder folder_;
   std::unique_ptr<Store> store_;
   std::atomic<uint64_t> last_id_ = 0;
 
@@ -103,6 +107,13 @@ class TestEngine final : private BlobStore {
 
   std::unique_ptr<EngineProcess> process_;
 };
+
+template <typename T>
+T OrDie(absl::StatusOr<T> result) {
+  if (!result.ok()) fmt::print(stderr, "{}\n", result.status().ToString());
+  INVARIANT(result.ok());
+  return *std::move(result);
+}
 
 // Polls for up to a minute.
 bool Eventually(const std::function<bool()>& condition);
