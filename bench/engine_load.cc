@@ -1,0 +1,178 @@
+// The engine alone, on a real environment: no gRPC, no etcd and no Python. It shows how much of a
+// fork's or a command's time is the engine's.
+
+#include <CLI/CLI.hpp>
+#include <numeric>
+#include <thread>
+
+#include "base/file.h"
+#include "engine/testing/test_engine.h"
+#include "engine/wall_clock.h"
+#include "environment/set_up.h"
+#include "image/image.h"
+#include "store/checkpoints.h"
+
+namespace coppice {
+namespace {
+
+using namespace std::chrono_literals;
+using Ids = TestEngine::Ids;
+
+struct Settings {
+  std::string environment = "swarm";
+  int threads = 16;
+  int rounds = 20;
+  int siblings = 48;
+  int neighbours = 0;
+  bool stepped = false;
+  std::string command = "/bin/true";
+  int machines = 5;
+  std::string background;
+  int idle_s = 0;
+};
+
+class Samples {
+ public:
+  void Add(WallDuration time) {
+    ms_.push_back(std::chrono::duration<double, std::milli>(time).count());
+  }
+  void Print(std::string_view name) {
+    if (ms_.empty()) return;
+    std::ranges::sort(ms_);
+    fmt::print("{:<22} p50 {:8.2f}  p99 {:8.2f}  max {:8.2f} ms  n {}\n", name, ms_[ms_.size() / 2],
+               ms_[ms_.size() * 99 / 100], ms_.back(), ms_.size());
+  }
+
+ private:
+  std::vector<double> ms_;
+};
+
+uint64_t SetUpCut(TestEngine& engine, const Environment& environment,
+                  const std::filesystem::path& image) {
+  const uint64_t booted =
+      engine.Boot(OrDie(ImportFolder(engine.store(), image)), environment.config);
+  const Ids cluster = engine.Start(booted, 1, engine::CLOCK_STEPPED);
+  const auto run = [&](const std::vector<Input>& starts) {
+    std::vector<CommandResult> results;
+    for (const uint64_t tag : engine.Submit(cluster, starts)) {
+      results.push_back({OrDie(engine.Await(tag)).ended()});
+    }
+    return results;
+  };
+  const WallTime began = WallClock::now();
+  const absl::Status status = SetUp(environment, run, [&](const std::string& step) {
+    fmt::print(stderr, "{:4} s  {}\n", (WallClock::now() - began) / 1s, step);
+  });
+  if (!status.ok()) OrDie<int>(status);
+  const uint64_t cut = engine.TakeCut(cluster[0]);
+  engine.Drop(cluster, {booted});
+  return cut;
+}
+
+struct Totals {
+  double cpu_s = 0, instructions = 0, allocated_mib = 0, slowest_pace = 1;
+};
+
+Totals TotalsOf(TestEngine& engine, const Ids& clusters) {
+  Totals totals;
+  for (const uint64_t id : clusters) {
+    const engine::ClusterStatus status = engine.StatusOf(id);
+    totals.cpu_s += status.cpu_ns() / 1e9;
+    totals.instructions += status.instructions();
+    totals.allocated_mib += status.allocated_bytes() / double{1_MiB};
+    totals.slowest_pace = std::min(totals.slowest_pace, status.pace());
+  }
+  return totals;
+}
+
+void MeasureIdling(TestEngine& engine, const Ids& clusters, int seconds) {
+  const Totals before = TotalsOf(engine, clusters);
+  std::this_thread::sleep_for(1s * seconds);
+  const Totals after = TotalsOf(engine, clusters);
+  fmt::print(
+      "{} idle clusters: {:.2f} cores, {:.0f} MIPS a core, slowest pace {:.3f}, {} MiB used\n",
+      clusters.size(), (after.cpu_s - before.cpu_s) / seconds,
+      (after.instructions - before.instructions) / (after.cpu_s - before.cpu_s) / 1e6,
+      after.slowest_pace, engine.status().used_bytes() >> 20);
+}
+
+void MeasureForks(TestEngine& engine, uint64_t parent, const Settings& settings) {
+  const engine::Clock clock = settings.stepped ? engine::CLOCK_STEPPED : engine::CLOCK_LIVE;
+  Samples pause, forked, usable, again;
+  Totals sum;
+  for (int round = 0; round < settings.rounds; ++round) {
+    const double inherited = TotalsOf(engine, {parent}).instructions;
+    const WallTime began = WallClock::now();
+    const TestEngine::Forked group = OrDie(engine.Fork(parent, settings.siblings, clock));
+    forked.Add(WallClock::now() - began);
+    pause.Add(WallDuration(group.cut.pause_wall_ns()));
+    if (!settings.command.empty()) {
+      INVARIANT(engine.Run(group.siblings, settings.command, settings.machines));
+      usable.Add(WallClock::now() - began);
+      const Totals totals = TotalsOf(engine, group.siblings);
+      sum.cpu_s += totals.cpu_s;
+      sum.instructions += totals.instructions - inherited * settings.siblings;
+      sum.allocated_mib += totals.allocated_mib;
+      const WallTime second = WallClock::now();
+      INVARIANT(engine.Run(group.siblings, settings.command, settings.machines));
+      again.Add(WallClock::now() - second);
+    }
+    engine.Drop(group.siblings);
+    std::this_thread::sleep_for(1ms * (50 + round * 37 % 100));
+  }
+  pause.Print("parent's pause");
+  forked.Print("forked and resumed");
+  usable.Print("usable");
+  again.Print("the command again");
+  const double count = settings.rounds * settings.siblings;
+  fmt::print("a sibling, until usable: {:.1f} ms of CPU, {:.1f} M instructions, {:.1f} MiB\n",
+             sum.cpu_s * 1e3 / count, sum.instructions / 1e6 / count, sum.allocated_mib / count);
+}
+
+void Run(const Settings& settings) {
+  const Environment environment =
+      OrDie(ReadEnvironment(OrDie(FindEnvironment(settings.environment))));
+  const std::filesystem::path image = OrDie(BuildImage({environment.packages}));
+  const std::filesystem::path folder = CacheFolder() / "engine-load";
+  const std::filesystem::path note =
+      folder /
+      fmt::format("{}-{}-{}", ToHex(environment.key), image.filename().string(), kReplayVersion);
+  TestEngine engine(
+      {.threads = settings.threads, .budget_bytes = 32_GiB, .store = folder / "store"});
+  if (!std::filesystem::exists(note)) {
+    const uint64_t cut = SetUpCut(engine, environment, image);
+    INVARIANT(WriteFile(note, OrDie(engine.Save(cut))).ok());
+  }
+
+  const Ids parent = engine.Start(engine.Load(OrDie(ReadFile(note))), 1, engine::CLOCK_LIVE);
+  if (!settings.command.empty()) INVARIANT(engine.Run(parent, settings.command, settings.machines));
+  OrDie(engine.Advance(parent[0], engine.ClockOf(parent[0]) + 10s));
+  const Ids neighbours =
+      OrDie(engine.Fork(parent[0], settings.neighbours, engine::CLOCK_LIVE)).siblings;
+  if (!settings.background.empty())
+    engine.Submit(parent, settings.background, environment.config.members_size());
+  std::this_thread::sleep_for(2s);
+  if (settings.idle_s > 0) MeasureIdling(engine, neighbours, settings.idle_s);
+  if (settings.rounds > 0) MeasureForks(engine, parent[0], settings);
+}
+
+}  // namespace
+}  // namespace coppice
+
+int main(int argc, char** argv) {
+  CLI::App app("Times forks, commands and idling in the engine alone.");
+  coppice::Settings settings;
+  app.option_defaults()->always_capture_default();
+  app.add_option("--environment", settings.environment);
+  app.add_option("--threads", settings.threads);
+  app.add_option("--rounds", settings.rounds, "Forks to time");
+  app.add_option("--siblings", settings.siblings, "In each fork");
+  app.add_option("--neighbours", settings.neighbours, "Live clusters that run all the while");
+  app.add_flag("--stepped", settings.stepped, "The siblings' clock");
+  app.add_option("--command", settings.command, "Run in each sibling");
+  app.add_option("--machines", settings.machines, "How many of each sibling's run it");
+  app.add_option("--background", settings.background, "Left running on the parent's machines");
+  app.add_option("--idle", settings.idle_s, "Seconds for which to measure the neighbours");
+  CLI11_PARSE(app, argc, argv);
+  coppice::Run(settings);
+}
