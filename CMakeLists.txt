@@ -14,6 +14,7 @@ foreach(part
     proto
     src/engine
     src/store
+    src/tls
     src/tree
     src/environment
     src/host

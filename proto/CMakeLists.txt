@@ -29,3 +29,5 @@ endfunction()
 
 coppice_proto(api coppice/v1/coppice.proto GRPC)
 coppice_proto(engine_messages coppice/engine.proto DEPS cluster_messages)
+coppice_proto(tree_records coppice/tree.proto)
+coppice_proto(etcd_api etcd/etcd.proto GRPC)

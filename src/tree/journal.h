@@ -11,7 +11,7 @@
 #include "base/status.h"
 #include "base/units.h"
 #include "tls/credentials.h"
-#include "tree/records.pb.h"
+#include "coppice/tree.pb.h"
 #include "tree/tree.h"
 
 namespace coppice::tree {
@@ -21,6 +21,7 @@ inline constexpr size_t kMaxGroupSize = 512;
 inline constexpr size_t kMaxLabelBytes = 1_KiB;     // All of one cluster's keys and values.
 inline constexpr size_t kMaxPayloadBytes = 64_KiB;  // Larger inputs go by `blob`.
 inline constexpr size_t kMaxRequestIdBytes = 128;
+inline constexpr size_t kMaxAdopted = 60;
 
 // Random, so that hosts need not agree on them.
 ClusterId NewClusterId();
@@ -111,18 +112,21 @@ class Journal {
   // and return the first request's group: compare its members with your own.
   absl::StatusOr<Group> Create(const CreateRequest& request);
   // The parent's inputs up to the cut must have been appended; they and the cut's instant become
-  // durable too. Aborted if a later checkpoint of the parent was recorded first: cut again.
+  // durable too. Aborted if a later checkpoint has made that point's history garbage: cut again.
   absl::StatusOr<Group> Fork(const ForkRequest& request);
 
   // Changes the settings of all of them or none. `edit` must not call the journal.
-  absl::Status Update(std::span<const ClusterId> ids, const std::function<void(Settings&)>& edit);
+  absl::Status Update(std::span<const ClusterId> ids, const std::function<void(Settings&)>& edit,
+                      const std::string& request_id = "");
 
   struct PruneOptions {
     bool force = false;      // Without it, one protected cluster refuses the whole request.
     bool recursive = false;  // Also the descendants that this host owns.
+    bool missing_ok = true;  // Whether to pass over ids that are already gone.
+    std::string request_id;
   };
-  // Returns those that it pruned. Ids that are already gone are passed over, so retries succeed.
-  absl::StatusOr<std::vector<ClusterId>> Prune(std::span<const ClusterId> ids, PruneOptions how);
+  // Returns those that it pruned.
+  absl::StatusOr<std::vector<ClusterId>> Prune(std::span<const ClusterId> ids, const PruneOptions& how);
   // Prunes this host's unprotected clusters whose time to live is over.
   absl::StatusOr<std::vector<ClusterId>> PruneExpired();
 
@@ -159,7 +163,7 @@ class Journal {
   // Takes clusters from a host whose lease has lapsed, and deposes it. FailedPrecondition if the
   // host is alive, or if someone else was first.
   absl::Status Adopt(const std::string& from_host, std::span<const ClusterId> ids);
-  // Gives clusters to another host, after making their queued inputs durable.
+  // Gives clusters to another host, after making their queued inputs durable. Stop them first.
   absl::Status HandOver(std::span<const ClusterId> ids, const std::string& to_host);
 
   // Upkeep.

@@ -10,7 +10,7 @@
 
 #include "base/mutex.h"
 #include "base/status.h"
-#include "tree/records.pb.h"
+#include "coppice/tree.pb.h"
 
 namespace coppice::tree {
 
@@ -52,10 +52,15 @@ class Tree {
   const std::map<std::string, Host>& hosts() const { return hosts_; }  // Alive or not.
 
   // Follow one change in etcd.
-  void Put(std::string_view key, const std::string& value);
-  void Delete(std::string_view key);
+  void Put(const std::string& key, const std::string& value, int64_t revision);
+  void Delete(const std::string& key);
+  // The revision at which a key was last written, or zero if it is absent.
+  int64_t RevisionOf(const std::string& key) const;
+  const std::unordered_map<std::string, int64_t>& revisions() const { return revisions_; }
+  const std::map<std::string, std::string>& blobs() const { return blobs_; }  // By key.
 
  private:
+  std::unordered_map<std::string, int64_t> revisions_;
   std::unordered_map<ClusterId, Node> nodes_;
   std::unordered_map<ClusterId, std::set<ClusterId>> children_;
   std::unordered_map<ClusterId, Checkpoints> checkpoints_;

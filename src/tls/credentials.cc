@@ -1,0 +1,139 @@
+#include "tls/credentials.h"
+
+#include <openssl/pem.h>
+#include <openssl/rand.h>
+#include <openssl/x509v3.h>
+#include <sys/stat.h>
+
+#include "base/file.h"
+#include "base/invariant.h"
+
+namespace coppice {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr char kServerName[] = "coppice";
+constexpr long kSecondsPerYear = 365L * 24 * 3600;
+
+const char* NameOf(Role role) {
+  return role == Role::kClient ? "client" : role == Role::kHost ? "host" : "etcd";
+}
+
+template <typename Write>
+std::string Pem(Write write) {
+  std::unique_ptr<BIO, decltype(&BIO_free)> out(BIO_new(BIO_s_mem()), BIO_free);
+  INVARIANT(out != nullptr && write(out.get()) == 1);
+  char* text = nullptr;
+  const long size = BIO_get_mem_data(out.get(), &text);
+  return {text, static_cast<size_t>(size)};
+}
+
+// A new key and its certificate. With no issuer it is an authority, and signs itself.
+class Identity {
+ public:
+  Identity(const char* name, const Identity* issuer) {
+    INVARIANT(key_ != nullptr && certificate_ != nullptr);
+    const Identity& signer = issuer != nullptr ? *issuer : *this;
+    X509* certificate = certificate_.get();
+    uint64_t serial = 0;
+    INVARIANT(RAND_bytes(reinterpret_cast<uint8_t*>(&serial), sizeof serial) == 1);
+    X509_set_version(certificate, X509_VERSION_3);
+    ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), serial >> 1);
+    // Wide enough that a wrong clock does not lock anyone out.
+    X509_gmtime_adj(X509_getm_notBefore(certificate), -kSecondsPerYear);
+    X509_gmtime_adj(X509_getm_notAfter(certificate), 20 * kSecondsPerYear);
+    X509_set_pubkey(certificate, key_.get());
+    X509_NAME_add_entry_by_txt(X509_get_subject_name(certificate), "CN", MBSTRING_ASC,
+                               reinterpret_cast<const uint8_t*>(name), -1, -1, 0);
+    X509_set_issuer_name(certificate, X509_get_subject_name(signer.certificate_.get()));
+    if (issuer == nullptr) {
+      Extend(NID_basic_constraints, "critical,CA:TRUE,pathlen:0");
+      Extend(NID_key_usage, "critical,keyCertSign");
+    } else {
+      const bool serves = std::string_view(name) != NameOf(Role::kClient);
+      Extend(NID_basic_constraints, "critical,CA:FALSE");
+      Extend(NID_ext_key_usage, serves ? "serverAuth,clientAuth" : "clientAuth");
+      if (serves) Extend(NID_subject_alt_name, "DNS:coppice,DNS:localhost,IP:127.0.0.1");
+    }
+    INVARIANT(X509_sign(certificate, signer.key_.get(), EVP_sha256()) > 0);
+  }
+
+  std::string CertificatePem() const {
+    return Pem([&](BIO* out) { return PEM_write_bio_X509(out, certificate_.get()); });
+  }
+  std::string KeyPem() const {
+    return Pem([&](BIO* out) {
+      return PEM_write_bio_PrivateKey(out, key_.get(), nullptr, nullptr, 0, nullptr, nullptr);
+    });
+  }
+
+ private:
+  void Extend(int kind, const char* value) {
+    X509_EXTENSION* extension = X509V3_EXT_conf_nid(nullptr, nullptr, kind, value);
+    INVARIANT(extension != nullptr && X509_add_ext(certificate_.get(), extension, -1) == 1);
+    X509_EXTENSION_free(extension);
+  }
+
+  std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)> key_{EVP_EC_gen("P-256"), EVP_PKEY_free};
+  std::unique_ptr<X509, decltype(&X509_free)> certificate_{X509_new(), X509_free};
+};
+
+absl::Status WriteRole(const fs::path& tls_dir, Role role, const Identity& authority) {
+  const fs::path dir = tls_dir / NameOf(role);
+  if (mkdir(dir.c_str(), 0700) != 0) return absl::ErrnoToStatus(errno, dir.string());
+  const Identity identity(NameOf(role), &authority);
+  RETURN_IF_ERROR(WriteFileAtomically(dir / "ca.pem", authority.CertificatePem()));
+  RETURN_IF_ERROR(WriteFileAtomically(dir / "cert.pem", identity.CertificatePem()));
+  return WriteFileAtomically(dir / "key.pem", identity.KeyPem());
+}
+
+}  // namespace
+
+// The authorities' keys are never written down, so there is nothing to steal that makes more.
+absl::Status Credentials::Issue(const fs::path& tls_dir) {
+  std::error_code ignored;
+  if (fs::exists(tls_dir, ignored)) return absl::OkStatus();
+  const fs::path draft = tls_dir.string() + ".draft";
+  fs::remove_all(draft, ignored);
+  if (mkdir(draft.c_str(), 0700) != 0) return absl::ErrnoToStatus(errno, draft.string());
+  const Identity api("Coppice API authority", nullptr);
+  RETURN_IF_ERROR(WriteRole(draft, Role::kClient, api));
+  RETURN_IF_ERROR(WriteRole(draft, Role::kHost, api));
+  RETURN_IF_ERROR(WriteRole(draft, Role::kEtcd, Identity("Coppice etcd authority", nullptr)));
+  if (rename(draft.c_str(), tls_dir.c_str()) != 0) {
+    return absl::ErrnoToStatus(errno, tls_dir.string());
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<Credentials> Credentials::Load(const fs::path& tls_dir, Role role) {
+  Credentials credentials;
+  credentials.dir_ = tls_dir / NameOf(role);
+  ASSIGN_OR_RETURN(credentials.authority_, ReadFile(credentials.dir_ / "ca.pem"));
+  ASSIGN_OR_RETURN(credentials.certificate_, ReadFile(credentials.dir_ / "cert.pem"));
+  ASSIGN_OR_RETURN(credentials.key_, ReadFile(credentials.dir_ / "key.pem"));
+  return credentials;
+}
+
+std::shared_ptr<grpc::ServerCredentials> Credentials::ForServer() const {
+  grpc::SslServerCredentialsOptions options(
+      GRPC_SSL_REQUEST_AND_REQUIRE_CLIENT_CERTIFICATE_AND_VERIFY);
+  options.pem_root_certs = authority_;
+  options.pem_key_cert_pairs.push_back({key_, certificate_});
+  return grpc::SslServerCredentials(options);
+}
+
+std::shared_ptr<grpc::Channel> Credentials::Connect(const std::string& address) const {
+  grpc::ChannelArguments arguments;
+  arguments.SetSslTargetNameOverride(kServerName);
+  arguments.SetMaxReceiveMessageSize(-1);
+  arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
+  arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
+  arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, 100);
+  arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, 200);
+  return grpc::CreateCustomChannel(address, grpc::SslCredentials({authority_, key_, certificate_}),
+                                   arguments);
+}
+
+}  // namespace coppice

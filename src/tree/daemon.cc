@@ -1,0 +1,172 @@
+#include "tree/daemon.h"
+
+#include <absl/random/random.h>
+#include <absl/strings/str_split.h>
+#include <fcntl.h>
+#include <netdb.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <fstream>
+#include <thread>
+
+#include "base/file.h"
+#include "base/file_descriptor.h"
+#include "base/units.h"
+
+namespace coppice {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+
+constexpr uint64_t kMaxLogBytes = 16_MiB;
+
+std::string FirstLine(const fs::path& path) {
+  std::string line;
+  std::ifstream file(path);
+  std::getline(file, line);
+  return line;
+}
+
+// What tells this process from every other that has had or will have its pid. Empty once it has
+// exited, which for a zombie is when its last thread has, and its files and ports are free.
+std::string Identify(pid_t pid) {
+  const std::string stat = FirstLine(fmt::format("/proc/{}/stat", pid));
+  const size_t name_end = stat.rfind(')');
+  if (name_end == std::string::npos) return "";
+  const std::vector<std::string> fields = absl::StrSplit(stat.substr(name_end + 2), ' ');
+  constexpr size_t kState = 0, kThreads = 17, kStartTime = 19;
+  if (fields.size() <= kStartTime || (fields[kState] == "Z" && fields[kThreads] == "1")) return "";
+  return fmt::format("{} {} {}", pid, fields[kStartTime],
+                     FirstLine("/proc/sys/kernel/random/boot_id"));
+}
+
+std::string LastLines(const std::string& text, int count) {
+  size_t start = text.size();
+  for (int i = 0; i <= count && start != std::string::npos && start > 0; ++i) {
+    start = text.rfind('\n', start - 1);
+  }
+  return text.substr(start == std::string::npos ? 0 : start + (start > 0));
+}
+
+}  // namespace
+
+absl::Status Daemon::Start(const std::vector<std::string>& command, Lifetime lifetime) {
+  std::error_code ignored;
+  fs::create_directories(log_file_.parent_path(), ignored);
+  fs::create_directories(pid_file_.parent_path(), ignored);
+  if (fs::exists(log_file_, ignored) && fs::file_size(log_file_, ignored) > kMaxLogBytes) {
+    fs::rename(log_file_, log_file_.string() + ".old", ignored);
+  }
+  const FileDescriptor log(open(log_file_.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
+  if (!log.valid()) return absl::ErrnoToStatus(errno, log_file_.string());
+  log_start_ = lseek(log.get(), 0, SEEK_END);
+  const FileDescriptor nothing(open("/dev/null", O_RDONLY | O_CLOEXEC));
+  std::vector<char*> argv;
+  argv.reserve(command.size() + 1);
+  for (const std::string& word : command) argv.push_back(const_cast<char*>(word.c_str()));
+  argv.push_back(nullptr);
+  const std::string not_found = fmt::format("Cannot run {}. Is it installed?\n", command[0]);
+
+  // The child waits for its pid to be on record, so that no crash of ours can leave a stray.
+  int ends[2];
+  if (pipe2(ends, O_CLOEXEC) != 0) return absl::ErrnoToStatus(errno, "pipe");
+  const FileDescriptor await_record(ends[0]);
+  const FileDescriptor recorded(ends[1]);
+  const pid_t child = fork();
+  if (child < 0) return absl::ErrnoToStatus(errno, "fork");
+  if (child == 0) {
+    setsid();
+    if (lifetime == Lifetime::kDiesWithThisThread) prctl(PR_SET_PDEATHSIG, SIGKILL);
+    close(recorded.get());
+    char go = 0;
+    if (read(await_record.get(), &go, 1) != 1) _exit(1);
+    sigset_t none;
+    sigemptyset(&none);
+    sigprocmask(SIG_SETMASK, &none, nullptr);
+    dup2(nothing.get(), STDIN_FILENO);
+    dup2(log.get(), STDOUT_FILENO);
+    dup2(log.get(), STDERR_FILENO);
+    close_range(STDERR_FILENO + 1, ~0U, 0);
+    execvp(argv[0], argv.data());
+    _exit(write(STDERR_FILENO, not_found.data(), not_found.size()) > 0 ? 127 : 126);
+  }
+  RETURN_IF_ERROR(WriteFileAtomically(pid_file_, Identify(child) + "\n"));
+  if (write(recorded.get(), "y", 1) != 1) return absl::ErrnoToStatus(errno, "pipe");
+  return absl::OkStatus();
+}
+
+absl::Status Daemon::AwaitServing(const std::function<bool()>& serves,
+                                  std::chrono::seconds timeout) const {
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  for (; !serves(); std::this_thread::sleep_for(10ms)) {
+    const bool running = pid().has_value();
+    if (running && std::chrono::steady_clock::now() < deadline) continue;
+    const std::string log = ReadFile(log_file_).value_or("");
+    return absl::FailedPreconditionError(fmt::format(
+        "{} {}. The end of {}:\n{}", name_,
+        running ? fmt::format("did not answer within {} s", timeout.count()) : "stopped",
+        log_file_.string(), LastLines(log.substr(std::min(log_start_, log.size())), 5)));
+  }
+  return absl::OkStatus();
+}
+
+std::optional<pid_t> Daemon::pid() const {
+  const std::string recorded = FirstLine(pid_file_);
+  const pid_t pid = std::atoi(recorded.c_str());
+  if (pid <= 0 || Identify(pid) != recorded) return std::nullopt;
+  return pid;
+}
+
+void Daemon::Signal(int signal) const {
+  if (const auto running = pid()) kill(*running, signal);
+}
+
+bool Daemon::AwaitExit(std::chrono::milliseconds timeout) const {
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  const std::optional<pid_t> was = pid();
+  for (; pid(); std::this_thread::sleep_for(5ms)) {
+    if (std::chrono::steady_clock::now() > deadline) return false;
+  }
+  if (was) waitpid(*was, nullptr, WNOHANG);  // In case it is our own child.
+  return true;
+}
+
+void Daemon::Kill() const {
+  Signal(SIGKILL);
+  AwaitExit(60s);
+}
+
+absl::StatusOr<std::string> FreeLoopbackAddress() {
+  absl::BitGen random;
+  absl::Status status;
+  for (int attempt = 0; attempt < 100; ++attempt) {
+    std::string address = fmt::format("127.0.0.1:{}", absl::Uniform(random, 10'000, 32'768));
+    status = CheckAddressIsFree(address);
+    if (status.ok()) return address;
+  }
+  return WithContext(status, "Found no free port");
+}
+
+absl::Status CheckAddressIsFree(const std::string& address) {
+  const size_t colon = address.rfind(':');
+  const addrinfo hints{.ai_flags = AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
+  addrinfo* found = nullptr;
+  if (colon == std::string::npos || getaddrinfo(address.substr(0, colon).c_str(),
+                                                address.c_str() + colon + 1, &hints, &found) != 0) {
+    return absl::InvalidArgumentError(fmt::format("'{}' is not an ADDRESS:PORT.", address));
+  }
+  const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> owner(found, freeaddrinfo);
+  const FileDescriptor probe(socket(found->ai_family, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  const int yes = 1;
+  setsockopt(probe.get(), SOL_SOCKET, SO_REUSEADDR, &yes, sizeof yes);
+  if (bind(probe.get(), found->ai_addr, found->ai_addrlen) == 0) return absl::OkStatus();
+  if (errno != EADDRINUSE) return absl::ErrnoToStatus(errno, "Cannot listen on " + address);
+  return absl::FailedPreconditionError(
+      fmt::format("The port of {} is in use. `ss -ltnp sport = :{}` shows by what.", address,
+                  address.substr(colon + 1)));
+}
+
+}  // namespace coppice

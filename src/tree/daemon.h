@@ -1,0 +1,50 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <chrono>
+#include <filesystem>
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+
+namespace coppice {
+
+// A background process that may outlive whoever started it. It is found again through a file that
+// holds its pid and start time, so an unrelated process that gets the same pid is never signalled.
+class Daemon {
+ public:
+  Daemon(std::string name, std::filesystem::path pid_file, std::filesystem::path log_file)
+      : name_(std::move(name)), pid_file_(std::move(pid_file)), log_file_(std::move(log_file)) {}
+
+  enum class Lifetime { kIndependent, kDiesWithThisThread };
+  absl::Status Start(const std::vector<std::string>& command, Lifetime lifetime);
+  // Waits until `serves` is true. If it exits first, the error quotes what it last logged.
+  absl::Status AwaitServing(const std::function<bool()>& serves, std::chrono::seconds timeout) const;
+
+  std::optional<pid_t> pid() const;  // If it is running.
+  void Signal(int signal) const;
+  bool AwaitExit(std::chrono::milliseconds timeout) const;
+  // SIGKILL, and waits for it to be gone.
+  void Kill() const;
+
+  const std::string& name() const { return name_; }
+  const std::filesystem::path& log_file() const { return log_file_; }
+
+ private:
+  std::string name_;
+  std::filesystem::path pid_file_;
+  std::filesystem::path log_file_;
+  size_t log_start_ = 0;
+};
+
+// A loopback "address:port" that is free now. It is below the ports that the kernel gives to
+// outgoing connections, so none of those takes it while its daemon is down.
+absl::StatusOr<std::string> FreeLoopbackAddress();
+// An error that names the port, if something listens there already.
+absl::Status CheckAddressIsFree(const std::string& address);
+
+}  // namespace coppice

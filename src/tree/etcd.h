@@ -1,0 +1,88 @@
+#pragma once
+
+#include <atomic>
+#include <chrono>
+#include <map>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "etcd/etcd.grpc.pb.h"
+#include "tls/credentials.h"
+
+namespace coppice::tree {
+
+using etcdserverpb::KeyValue;
+
+// The keys in [begin, end), or just `begin` if there is no end.
+struct KeyRange {
+  static KeyRange Under(std::string_view prefix);
+
+  std::string begin;
+  std::string end;
+  bool keys_only = false;  // When it is read.
+};
+
+// Changes that happen together, and only if each key in `expected` was last written at the given
+// revision (zero for an absent key).
+struct Writes {
+  void Put(std::string key, const google::protobuf::Message& record) {
+    puts[std::move(key)] = record.SerializeAsString();
+  }
+  void Merge(Writes other);
+  size_t operations() const { return puts.size() + deletes.size(); }
+  size_t bytes() const;
+  etcdserverpb::TxnRequest ToRequest() const;
+
+  std::map<std::string, int64_t> expected;
+  std::map<std::string, std::string> puts;
+  std::vector<KeyRange> deletes;  // None may cover a key in `puts`.
+};
+
+// A thread-safe client of an etcd cluster. Each call is tried once, on the member that last worked,
+// and a failure moves later calls on to the next. So a write that fails may still have happened.
+class Etcd {
+ public:
+  Etcd(const std::vector<std::string>& addresses, const Credentials& credentials);
+
+  struct Snapshot {
+    int64_t revision = 0;
+    std::vector<KeyValue> records;  // In the order of the ranges, and of the keys within each.
+  };
+  static constexpr size_t kMaxRanges = 128;
+  // Linearizable, and all at one revision.
+  absl::StatusOr<Snapshot> Read(std::span<const KeyRange> ranges);
+  absl::StatusOr<Snapshot> Read(const KeyRange& range) { return Read({&range, 1}); }
+  absl::StatusOr<etcdserverpb::TxnResponse> Transact(const etcdserverpb::TxnRequest& request);
+  absl::Status Compact(int64_t revision);
+
+  absl::StatusOr<int64_t> GrantLease(std::chrono::seconds duration);
+  absl::StatusOr<bool> RenewLease(int64_t lease);  // False if it has lapsed.
+  absl::Status RevokeLease(int64_t lease);
+
+  // The stream ends when the member loses its leader, since it might then be out of date.
+  using WatchStream =
+      grpc::ClientReaderWriter<etcdserverpb::WatchRequest, etcdserverpb::WatchResponse>;
+  std::unique_ptr<WatchStream> Watch(grpc::ClientContext& context, const KeyRange& range,
+                                     int64_t from_revision);
+
+  absl::StatusOr<etcdserverpb::StatusResponse> Status();
+
+ private:
+  struct Member {
+    std::string address;
+    std::shared_ptr<grpc::Channel> channel;
+    std::unique_ptr<etcdserverpb::KV::Stub> store;
+    std::unique_ptr<etcdserverpb::Lease::Stub> leases;
+  };
+
+  template <typename Reply, typename Send>
+  absl::StatusOr<Reply> Call(std::chrono::seconds timeout, Send send);
+
+  std::vector<Member> members_;
+  std::atomic<size_t> current_ = 0;
+};
+
+}  // namespace coppice::tree

@@ -1,0 +1,146 @@
+#include "tree/input_logs.h"
+
+#include "tree/keys.h"
+#include "tree/plans.h"
+
+namespace coppice::tree {
+namespace {
+
+absl::Status Decode(const KeyValue& record, Position& horizon) {
+  if (horizon.ParseFromString(record.value())) return absl::OkStatus();
+  return absl::DataLossError(fmt::format("The record {} in etcd is damaged.", record.key()));
+}
+
+}  // namespace
+
+absl::Status InputLogs::Load() {
+  ASSIGN_OR_RETURN(const auto snapshot, etcd_.Read(KeyRange::Under(keys::kHorizons)));
+  Lock lock(mutex_);
+  Lock tree_lock(mirror_.mutex());
+  for (const KeyValue& record : snapshot.records) {
+    const auto node = FindOwned(mirror_.tree(), host_, record.key().substr(keys::kHorizons.size()));
+    if (!node.ok()) continue;
+    Log& log = logs_[(*node)->id()];
+    log.epoch = (*node)->epoch();
+    RETURN_IF_ERROR(Decode(record, log.horizon));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status InputLogs::With(const ClusterId& id, absl::FunctionRef<absl::Status(Log&)> use) {
+  // A cluster that another host has owned has a horizon that only etcd knows.
+  Etcd::Snapshot inherited;
+  for (uint64_t fetched_epoch = 1;;) {
+    {
+      Lock lock(mutex_);
+      Lock tree_lock(mirror_.mutex());
+      ASSIGN_OR_RETURN(const Node* node, FindOwned(mirror_.tree(), host_, id));
+      const auto found = logs_.find(id);
+      if (found != logs_.end() && found->second.epoch == node->epoch()) return use(found->second);
+      if (node->epoch() == fetched_epoch) {
+        Log log{node->epoch(), node->origin()};
+        for (const KeyValue& record : inherited.records) {
+          RETURN_IF_ERROR(Decode(record, log.horizon));
+        }
+        return use(logs_[id] = std::move(log));
+      }
+      fetched_epoch = node->epoch();
+    }
+    ASSIGN_OR_RETURN(inherited, etcd_.Read(KeyRange{keys::Of(keys::kHorizons, id)}));
+  }
+}
+
+absl::Status InputLogs::Append(const ClusterId& id, Input input) {
+  return With(id, [&](Log& log) ABSL_NO_THREAD_SAFETY_ANALYSIS {
+    if (input.sequence() != log.horizon.inputs() || input.instant_ns() < log.horizon.instant_ns()) {
+      return absl::InternalError(fmt::format(
+          "Input {} at {} ns does not follow the {} inputs and {} ns that cluster {} has had.",
+          input.sequence(), input.instant_ns(), log.horizon.inputs(), log.horizon.instant_ns(),
+          id));
+    }
+    log.horizon.Clear();
+    log.horizon.set_instant_ns(input.instant_ns());
+    log.horizon.set_inputs(input.sequence() + 1);
+    log.unwritten.push_back(std::move(input));
+    Queue(id, log);
+    return absl::OkStatus();
+  });
+}
+
+absl::Status InputLogs::Reveal(const ClusterId& id, uint64_t instant_ns, const Position* state) {
+  return With(id, [&](Log& log) ABSL_NO_THREAD_SAFETY_ANALYSIS {
+    if (state != nullptr && state->inputs() > log.horizon.inputs()) {
+      return absl::InternalError(fmt::format("Cluster {} has had {} inputs, but only {} are logged.",
+                                             id, state->inputs(), log.horizon.inputs()));
+    }
+    if (instant_ns > log.horizon.instant_ns()) {
+      log.horizon.set_instant_ns(instant_ns);
+      log.horizon.clear_fingerprint();
+      Queue(id, log);
+    }
+    if (state != nullptr && KeyOf(*state) == KeyOf(log.horizon) &&
+        log.horizon.fingerprint().empty() && !state->fingerprint().empty()) {
+      log.horizon.set_fingerprint(state->fingerprint());
+      Queue(id, log);
+    }
+    return absl::OkStatus();
+  });
+}
+
+absl::StatusOr<Position> InputLogs::Horizon(const ClusterId& id) {
+  Position horizon;
+  RETURN_IF_ERROR(With(id, [&](Log& log) {
+    horizon = log.horizon;
+    return absl::OkStatus();
+  }));
+  return horizon;
+}
+
+void InputLogs::Forget(const ClusterId& id) {
+  Lock lock(mutex_);
+  Lock tree_lock(mirror_.mutex());
+  // It may have come back since the caller heard of it.
+  if (!FindOwned(mirror_.tree(), host_, id).ok()) logs_.erase(id);
+}
+
+void InputLogs::Queue(const ClusterId& id, Log& log) {
+  if (!std::exchange(log.queued, true)) queue_.push_back(id);
+}
+
+uint64_t InputLogs::Ticket() const {
+  Lock lock(mutex_);
+  return drained_ + queue_.size();
+}
+
+uint64_t InputLogs::Drain(Writes& writes) {
+  Lock lock(mutex_);
+  Lock tree_lock(mirror_.mutex());
+  size_t bytes = writes.bytes();
+  const auto has_room = [&] {
+    return bytes < kBatchBytes && writes.operations() < kBatchOperations;
+  };
+  for (; !queue_.empty() && has_room(); queue_.pop_front(), ++drained_) {
+    const ClusterId& id = queue_.front();
+    const auto found = logs_.find(id);
+    const auto node = FindOwned(mirror_.tree(), host_, id);
+    if (found == logs_.end() || !node.ok() || (*node)->epoch() != found->second.epoch) continue;
+    Log& log = found->second;
+    Position written;
+    for (; !log.unwritten.empty() && has_room(); log.unwritten.pop_front()) {
+      const Input& input = log.unwritten.front();
+      writes.Put(keys::Numbered(keys::kInputs, id, input.sequence()), input);
+      if (!input.blob().empty()) {
+        writes.puts[keys::Numbered(keys::kBlobs, id, input.sequence())] = input.blob();
+      }
+      bytes += input.ByteSizeLong();
+      written.set_instant_ns(input.instant_ns());
+      written.set_inputs(input.sequence() + 1);
+    }
+    writes.Put(keys::Of(keys::kHorizons, id), log.unwritten.empty() ? log.horizon : written);
+    if (!log.unwritten.empty()) break;
+    log.queued = false;
+  }
+  return drained_;
+}
+
+}  // namespace coppice::tree

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <deque>
+#include <optional>
+#include <unordered_map>
+
+#include "base/mutex.h"
+#include "base/units.h"
+#include "tree/etcd.h"
+#include "tree/mirror.h"
+
+namespace coppice::tree {
+
+// The ends of the input logs of this host's clusters: each one's horizon, and the inputs that are
+// waiting to be written. It is thread-safe.
+class InputLogs {
+ public:
+  // What Drain hands over at a time, give or take one input.
+  static constexpr size_t kBatchOperations = 1000;
+  static constexpr size_t kBatchBytes = 256_KiB;
+
+  InputLogs(Etcd& etcd, const Mirror& mirror, std::string host)
+      : etcd_(etcd), mirror_(mirror), host_(std::move(host)) {}
+  // Reads the horizons that earlier processes of this host left.
+  absl::Status Load();
+
+  absl::Status Append(const ClusterId& id, Input input);
+  // `state`, if given, is the position at `instant`, which must be covered by the log.
+  absl::Status Reveal(const ClusterId& id, uint64_t instant_ns, const Position* state);
+  absl::StatusOr<Position> Horizon(const ClusterId& id);
+  // Lets go of a cluster that is no longer this host's, or no longer live.
+  void Forget(const ClusterId& id);
+
+  // Everything queued so far has been handed over once Drain returns at least this.
+  uint64_t Ticket() const;
+  // Adds the oldest queued records to `writes`. A horizon never goes ahead of its inputs.
+  uint64_t Drain(Writes& writes);
+
+ private:
+  struct Log {
+    uint64_t epoch = 0;  // Of the cluster's ownership.
+    Position horizon;
+    std::deque<Input> unwritten;
+    bool queued = false;
+  };
+
+  // Calls `use` with the log of a live cluster that this host owns.
+  absl::Status With(const ClusterId& id, absl::FunctionRef<absl::Status(Log&)> use);
+  void Queue(const ClusterId& id, Log& log) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+
+  Etcd& etcd_;
+  const Mirror& mirror_;
+  const std::string host_;
+
+  mutable Mutex mutex_;  // Taken before the mirror's.
+  std::unordered_map<ClusterId, Log> logs_ ABSL_GUARDED_BY(mutex_);
+  std::deque<ClusterId> queue_ ABSL_GUARDED_BY(mutex_);
+  uint64_t drained_ ABSL_GUARDED_BY(mutex_) = 0;
+};
+
+}  // namespace coppice::tree

@@ -1,0 +1,275 @@
+#include "tree/journal.h"
+
+#include <absl/random/random.h>
+
+#include "tree/check.h"
+#include "tree/collector.h"
+#include "tree/keys.h"
+#include "tree/periodic.h"
+#include "tree/plans.h"
+#include "tree/recipe.h"
+#include "tree/registration.h"
+
+namespace coppice::tree {
+
+using namespace std::chrono_literals;
+using Company = Writer::Company;
+
+// Sixty bits, in letters that are hard to misread.
+ClusterId NewClusterId() {
+  thread_local absl::BitGen random;
+  ClusterId id(12, ' ');
+  for (char& letter : id) letter = "0123456789abcdefghjkmnpqrstvwxyz"[absl::Uniform(random, 0, 32)];
+  return id;
+}
+
+// In the order in which they start. Each uses only those before it, except that the mirror tells
+// the logs what to forget and the registration tells the writer when it is deposed.
+struct Journal::Parts {
+  explicit Parts(JournalOptions journal_options)
+      : options(std::move(journal_options)), etcd(options.etcd, options.credentials) {}
+
+  ~Parts() {
+    if (writer) writer->Close();
+    collecting = {};
+    compacting = {};
+    registration.reset();
+    writer.reset();
+    mirror.reset();
+  }
+
+  absl::Status Start() {
+    // Registering comes first: once it has moved the fence, what we load can no longer change.
+    ASSIGN_OR_RETURN(registration, Registration::Claim(etcd, options.host, options.lease));
+    ASSIGN_OR_RETURN(mirror, Mirror::Open(etcd, std::bind_front(&Parts::OnChange, this)));
+    logs.emplace(etcd, *mirror, name());
+    RETURN_IF_ERROR(logs->Load());
+    started = true;
+    writer.emplace(etcd, *mirror, *logs, registration->host(), options.patience,
+                   options.on_deposed);
+    registration->Keep([this] { writer->Depose(); });
+    collector.emplace(*mirror, *writer, options.remember_requests);
+    collecting = Periodically(options.collect_every, [this] {
+      if (IsJanitor()) collector->Collect().IgnoreError();  // The next round tries again.
+    });
+    compacting = Periodically(options.compact_every, [this] { Compact(); });
+    return absl::OkStatus();
+  }
+
+  void OnChange(const Node* before, const Node* after) {
+    if (started && before != nullptr && before->owner() == name()) logs->Forget(before->id());
+    if (options.on_change) options.on_change(before, after);
+  }
+
+  // One host does the upkeep for all. It does no harm if two think that they are that one.
+  bool IsJanitor() const {
+    return mirror->Read([&](const Tree& tree) {
+      for (const auto& [other, host] : tree.hosts()) {
+        if (tree.IsAlive(other)) return other == name();
+      }
+      return true;
+    });
+  }
+
+  // Keeps one period of history, so that a watch that is a little behind need not start afresh.
+  void Compact() {
+    if (!IsJanitor()) return;
+    if (next_compaction != 0 && !etcd.Compact(next_compaction).ok()) return;
+    const auto status = etcd.Status();
+    if (!status.ok()) return;
+    const int64_t revision = status->header().revision();
+    next_compaction = std::exchange(last_seen_revision, revision) != revision ? revision : 0;
+  }
+
+  // Commits what `plan` has the planner write, and returns what it returned.
+  template <typename Plan>
+  auto Commit(Plan plan, Company company = Company::kAlone) {
+    std::invoke_result_t<Plan, Planner> result;
+    const absl::Status status = writer->Commit(
+        [&](const Tree& tree, Writes& writes) {
+          result = plan(Planner{name(), tree, writes});
+          if constexpr (std::is_same_v<decltype(result), absl::Status>) {
+            return result;
+          } else {
+            return result.status();
+          }
+        },
+        company);
+    if (!status.ok()) result = status;
+    return result;
+  }
+
+  const std::string& name() const { return options.host.name(); }
+
+  const JournalOptions options;
+  Etcd etcd;
+  std::unique_ptr<Registration> registration;
+  std::unique_ptr<Mirror> mirror;
+  std::optional<InputLogs> logs;
+  std::atomic<bool> started = false;
+  std::optional<Writer> writer;
+  std::optional<Collector> collector;
+  int64_t next_compaction = 0;
+  int64_t last_seen_revision = 0;
+  std::jthread collecting;
+  std::jthread compacting;
+};
+
+absl::StatusOr<std::unique_ptr<Journal>> Journal::Open(JournalOptions options) {
+  if (options.etcd.empty() || options.host.name().empty()) {
+    return absl::InvalidArgumentError("A host needs a name, and the address of etcd.");
+  }
+  const auto deadline = std::chrono::steady_clock::now() + 2 * options.patience;
+  while (true) {
+    auto parts = std::make_unique<Parts>(options);
+    const absl::Status status = parts->Start();
+    if (status.ok()) return std::unique_ptr<Journal>(new Journal(std::move(parts)));
+    if (!absl::IsUnavailable(status) || std::chrono::steady_clock::now() > deadline) {
+      return WithContext(status, "Cannot open the tree journal");
+    }
+    // The next attempt starts with another member.
+    std::rotate(options.etcd.begin(), options.etcd.begin() + 1, options.etcd.end());
+    std::this_thread::sleep_for(50ms);
+  }
+}
+
+Journal::Journal(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}
+Journal::~Journal() = default;
+
+Mutex& Journal::tree_mutex() const { return parts_->mirror->mutex(); }
+const Tree& Journal::tree() const { return parts_->mirror->tree(); }
+const Host& Journal::host() const { return parts_->registration->host(); }
+absl::Status Journal::Health() const { return parts_->writer->Health(); }
+
+absl::StatusOr<Node> Journal::Get(const ClusterId& id) const {
+  Lock lock(tree_mutex());
+  ASSIGN_OR_RETURN(const Node* node, tree().FindLive(id));
+  return *node;
+}
+
+absl::StatusOr<Group> Journal::Create(const CreateRequest& request) {
+  return parts_->Commit([&](Planner planner) { return planner.Create(request); },
+                        Company::kCommutes);
+}
+
+absl::StatusOr<Group> Journal::Fork(const ForkRequest& request) {
+  // A parent that is gone is the plan's to judge, since this may be a retry.
+  const absl::Status revealed = Reveal(request.parent, request.cut);
+  if (absl::IsInternal(revealed) || absl::IsUnavailable(revealed)) return revealed;
+  return parts_->Commit(
+      [&](Planner planner) -> absl::StatusOr<Group> {
+        if (!planner.tree.FindRequest(request.request_id)) RETURN_IF_ERROR(revealed);
+        return planner.Fork(request);
+      },
+      Company::kCommutes);
+}
+
+absl::Status Journal::Update(std::span<const ClusterId> ids,
+                             const std::function<void(Settings&)>& edit,
+                             const std::string& request_id) {
+  return parts_->Commit(
+      [&](Planner planner) { return planner.Update(ids, edit, request_id).status(); });
+}
+
+absl::StatusOr<std::vector<ClusterId>> Journal::Prune(std::span<const ClusterId> ids,
+                                                      const PruneOptions& how) {
+  ASSIGN_OR_RETURN(const Group pruned,
+                   parts_->Commit([&](Planner planner) { return planner.Prune(ids, how); }));
+  return std::vector(pruned.members().begin(), pruned.members().end());
+}
+
+absl::StatusOr<std::vector<ClusterId>> Journal::PruneExpired() {
+  const auto expired = [this, now_ms = NowUnixMs()](const Tree& tree) {
+    std::vector<ClusterId> ids;
+    for (const auto& [id, node] : tree.nodes()) {
+      const Settings& settings = node.settings();
+      if (settings.expires_unix_ms() == 0 || settings.expires_unix_ms() > now_ms) continue;
+      if (node.owner() == parts_->name() && !settings.is_protected()) ids.push_back(id);
+      if (ids.size() == kMaxGroupSize) break;
+    }
+    return ids;
+  };
+  if (Read(expired).empty()) return std::vector<ClusterId>();
+  ASSIGN_OR_RETURN(const Group pruned, parts_->Commit([&](Planner planner) {
+    return planner.Prune(expired(planner.tree), {});
+  }));
+  return std::vector(pruned.members().begin(), pruned.members().end());
+}
+
+absl::Status Journal::Append(const ClusterId& id, Input input) {
+  if (input.ByteSizeLong() > kMaxPayloadBytes + 1_KiB) {
+    return absl::InternalError(
+        fmt::format("An input of {} bytes must go by blob.", input.ByteSizeLong()));
+  }
+  return parts_->logs->Append(id, std::move(input));
+}
+
+absl::Status Journal::Reveal(const ClusterId& id, GuestTime instant) {
+  return parts_->logs->Reveal(id, ToNs(instant), nullptr);
+}
+
+absl::Status Journal::Reveal(const ClusterId& id, const Position& position) {
+  return parts_->logs->Reveal(id, position.instant_ns(), &position);
+}
+
+absl::Status Journal::Sync() { return parts_->writer->Sync(); }
+
+absl::StatusOr<Position> Journal::Horizon(const ClusterId& id) { return parts_->logs->Horizon(id); }
+
+absl::StatusOr<Recipe> Journal::RecipeFor(const ClusterId& id, std::optional<Position> until) {
+  // An input may be missing because it is still queued, or because the collector has seen a
+  // checkpoint that we have not. An empty change to the tree cures both.
+  for (int attempts_left = 5;; --attempts_left) {
+    Position end;
+    ASSIGN_OR_RETURN(end, until ? *until : Horizon(id));
+    auto recipe = Read([&](const Tree& tree) { return Outline(tree, id, end); });
+    const absl::Status status = recipe.ok() ? FetchInputs(parts_->etcd, *recipe) : recipe.status();
+    if (status.ok()) return recipe;
+    if (!absl::IsDataLoss(status) || attempts_left == 0) return status;
+    RETURN_IF_ERROR(parts_->Commit([](Planner planner) {
+      planner.writes.puts[keys::kChanged];
+      return absl::OkStatus();
+    }));
+  }
+}
+
+absl::Status Journal::RecordCheckpoint(const ClusterId& id, const Checkpoint& checkpoint) {
+  const absl::Status revealed = Reveal(id, checkpoint.position());
+  if (!absl::IsNotFound(revealed)) RETURN_IF_ERROR(revealed);
+  return parts_->Commit([&](Planner planner) { return planner.RecordCheckpoint(id, checkpoint); });
+}
+
+absl::Status Journal::ForgetCheckpoint(const std::string& manifest) {
+  return parts_->Commit([&](Planner planner) {
+    planner.ForgetCheckpoint(manifest);
+    return absl::OkStatus();
+  });
+}
+
+absl::Status Journal::RecordEnvironment(const Environment& environment) {
+  return parts_->Commit([&](Planner planner) {
+    planner.writes.Put(keys::Of(keys::kEnvironments, environment.key()), environment);
+    return absl::OkStatus();
+  });
+}
+
+absl::Status Journal::ForgetEnvironment(const std::string& key) {
+  return parts_->Commit([&](Planner planner) {
+    planner.writes.deletes.push_back({keys::Of(keys::kEnvironments, key)});
+    return absl::OkStatus();
+  });
+}
+
+absl::Status Journal::Adopt(const std::string& from_host, std::span<const ClusterId> ids) {
+  return parts_->Commit([&](Planner planner) { return planner.Adopt(from_host, ids); });
+}
+
+absl::Status Journal::HandOver(std::span<const ClusterId> ids, const std::string& to_host) {
+  return parts_->Commit([&](Planner planner) { return planner.HandOver(ids, to_host); });
+}
+
+absl::Status Journal::Collect() { return parts_->collector->Collect(); }
+
+absl::StatusOr<std::vector<std::string>> Journal::Check() { return CheckJournal(parts_->etcd); }
+
+}  // namespace coppice::tree

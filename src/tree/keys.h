@@ -1,0 +1,66 @@
+#pragma once
+
+// Where each record lives in etcd. Numbers in keys are fixed-width hex, so they sort in order.
+
+#include <fmt/format.h>
+
+#include <charconv>
+#include <string>
+#include <string_view>
+
+#include "tree/tree.h"
+
+namespace coppice::tree::keys {
+
+// Every host mirrors these in memory.
+inline constexpr std::string_view kMirrored = "coppice/tree/";
+inline constexpr std::string_view kNodes = "coppice/tree/node/";
+inline constexpr std::string_view kCheckpoints = "coppice/tree/checkpoint/";
+inline constexpr std::string_view kBlobs = "coppice/tree/blob/";
+inline constexpr std::string_view kRequests = "coppice/tree/request/";
+inline constexpr std::string_view kEnvironments = "coppice/tree/environment/";
+inline constexpr std::string_view kHosts = "coppice/tree/host/";
+inline constexpr std::string_view kAlive = "coppice/tree/alive/";
+// Written with every change to the above, so that each one, even a no-op, reaches the mirror.
+inline constexpr char kChanged[] = "coppice/tree/changed";
+// Written and compared by the collector, and by whatever makes old history needed again.
+inline constexpr char kGuard[] = "coppice/tree/guard";
+
+// These change with every command, and only recovery reads them.
+inline constexpr std::string_view kInputs = "coppice/input/";
+inline constexpr std::string_view kHorizons = "coppice/horizon/";
+inline constexpr std::string_view kFences = "coppice/fence/";
+
+inline std::string Of(std::string_view prefix, std::string_view name) {
+  return fmt::format("{}{}", prefix, name);
+}
+inline std::string Numbered(std::string_view prefix, const ClusterId& id, uint64_t number) {
+  return fmt::format("{}{}/{:016x}", prefix, id, number);
+}
+inline std::string Checkpoint(const ClusterId& id, PositionKey position) {
+  return fmt::format("{}/{:016x}", Numbered(kCheckpoints, id, position.first), position.second);
+}
+
+// The first key after all that start with `prefix`.
+inline std::string EndOf(std::string_view prefix) {
+  std::string end(prefix);
+  ++end.back();
+  return end;
+}
+
+// The parts of a key: its cluster, and the numbers that follow.
+struct Parsed {
+  ClusterId id;
+  uint64_t numbers[2] = {};
+};
+inline Parsed Parse(std::string_view prefix, std::string_view key) {
+  key.remove_prefix(prefix.size());
+  Parsed parsed{ClusterId(key.substr(0, key.find('/')))};
+  const char* next = key.data() + parsed.id.size();
+  for (uint64_t& number : parsed.numbers) {
+    if (next != key.end()) next = std::from_chars(next + 1, key.end(), number, 16).ptr;
+  }
+  return parsed;
+}
+
+}  // namespace coppice::tree::keys

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <thread>
+#include <vector>
+
+#include "base/mutex.h"
+#include "tree/etcd.h"
+#include "tree/tree.h"
+
+namespace coppice::tree {
+
+// Keeps a Tree in step with etcd, by loading it and then watching. Even this host's own writes
+// arrive that way, so the Tree is always exactly what etcd held at some revision, never a mixture.
+class Mirror {
+ public:
+  using OnChange = std::function<void(const Node* before, const Node* after)>;
+
+  // Loads the tree. `on_change` is called for later changes, in order and with no lock held.
+  static absl::StatusOr<std::unique_ptr<Mirror>> Open(Etcd& etcd, OnChange on_change);
+  ~Mirror();
+
+  Mutex& mutex() const { return mutex_; }
+  const Tree& tree() const { return tree_; }  // Requires mutex().
+  template <typename Reader>
+  auto Read(Reader read) const {
+    Lock lock(mutex_);
+    return read(tree_);
+  }
+
+  // Why it is not following etcd just now, if it is not.
+  absl::Status Health() const;
+  // Waits a moment for a revision that changed a mirrored key. If that does not come, it suspects
+  // the connection, starts afresh, and returns false.
+  bool Await(int64_t revision);
+
+ private:
+  struct NodeChange {
+    std::optional<Node> before;
+    std::optional<Node> after;
+  };
+
+  explicit Mirror(Etcd& etcd) : etcd_(etcd) {}
+  void Run(const std::stop_token& stop);
+  absl::Status Load();
+  void Follow(const std::stop_token& stop);
+  void Apply(const KeyValue& record, bool deleted) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void Announce();
+  void Interrupt();
+
+  Etcd& etcd_;
+  OnChange on_change_;
+  std::vector<NodeChange> unannounced_;  // Only the thread touches it.
+
+  mutable Mutex mutex_;
+  std::condition_variable advanced_;
+  Tree tree_;
+  int64_t revision_ ABSL_GUARDED_BY(mutex_) = 0;
+  absl::Status health_ ABSL_GUARDED_BY(mutex_);
+  grpc::ClientContext* watch_ ABSL_GUARDED_BY(mutex_) = nullptr;
+
+  std::jthread thread_;
+};
+
+}  // namespace coppice::tree

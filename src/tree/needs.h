@@ -1,0 +1,38 @@
+#pragma once
+
+#include <unordered_map>
+#include <vector>
+
+#include "tree/tree.h"
+
+namespace coppice::tree {
+
+inline constexpr PositionKey kForever = {-1, -1};
+
+// The stretches of each cluster's history that some live cluster's recipe goes through. Whatever
+// lies outside them is garbage.
+//
+// Prunes and checkpoints only shrink them, and a fork from a live cluster's own stretch needs no
+// more than its parent did. So garbage stays garbage, and a collector may act on an old tree.
+class Needs {
+ public:
+  // Its cost is linear in the size of the tree, however deep that is.
+  explicit Needs(const Tree& tree);
+
+  // It starts at a checkpoint or at the cluster's origin, and includes both its ends.
+  struct Stretch {
+    PositionKey from;
+    PositionKey to;
+  };
+  const std::vector<Stretch>& Of(const ClusterId& id) const;  // In order of `from`.
+  bool Covers(const ClusterId& id, PositionKey position) const;
+
+  // The ranges [first, second) of the node's own inputs that nothing needs.
+  using InputRanges = std::vector<std::pair<uint64_t, uint64_t>>;
+  InputRanges SpareInputs(const Node& node) const;
+
+ private:
+  std::unordered_map<ClusterId, std::vector<Stretch>> stretches_;
+};
+
+}  // namespace coppice::tree

@@ -1,0 +1,256 @@
+#include "tree/plans.h"
+
+#include <set>
+
+#include "base/fault_point.h"
+#include "tree/keys.h"
+#include "tree/needs.h"
+
+namespace coppice::tree {
+namespace {
+
+absl::Status CheckSettings(const Settings& settings) {
+  size_t bytes = 0;
+  for (const auto& [key, value] : settings.labels()) bytes += key.size() + value.size();
+  if (bytes <= kMaxLabelBytes) return absl::OkStatus();
+  return absl::InvalidArgumentError(fmt::format(
+      "A cluster's labels may total {} bytes, and these are {}.", kMaxLabelBytes, bytes));
+}
+
+// Answers a retry as it was answered first. Otherwise lets `plan` fill in the members, and records
+// the answer together with the plan's own writes.
+template <typename Plan>
+absl::StatusOr<Group> Once(const Planner& planner, const std::string& request_id, Group::Kind kind,
+                           const ClusterId& parent, Plan plan) {
+  if (request_id.size() > kMaxRequestIdBytes) {
+    return absl::InvalidArgumentError(fmt::format("A request id may have {} bytes, and this has {}.",
+                                                  kMaxRequestIdBytes, request_id.size()));
+  }
+  if (const Group* first = planner.tree.FindRequest(request_id)) {
+    if (first->kind() == kind && first->parent_id() == parent) return *first;
+    return absl::InvalidArgumentError(
+        fmt::format("The id '{}' was used for a different request. Choose a new one.", request_id));
+  }
+  Group group;
+  group.set_request_id(request_id);
+  group.set_kind(kind);
+  group.set_parent_id(parent);
+  group.set_created_unix_ms(NowUnixMs());
+  RETURN_IF_ERROR(plan(group));
+  if (!request_id.empty()) {
+    const std::string key = keys::Of(keys::kRequests, request_id);
+    planner.writes.expected[key] = 0;  // The same request may have gone to another host too.
+    planner.writes.Put(key, group);
+  }
+  return group;
+}
+
+void PutNode(const Node& node, Writes& writes) {
+  writes.Put(keys::Of(keys::kNodes, node.id()), node);
+}
+
+// Adds `node`, which has what its siblings share, to the group.
+absl::Status AddMember(const Planner& planner, Node& node, const ClusterId& id,
+                       const std::string& owner, Group& group) {
+  if (id.empty() || id.find('/') != ClusterId::npos || planner.tree.Find(id) != nullptr ||
+      planner.writes.puts.contains(keys::Of(keys::kNodes, id))) {
+    return absl::InternalError(fmt::format("'{}' is not a new cluster id.", id));
+  }
+  node.set_id(id);
+  node.set_index(group.members_size());
+  group.add_members(id);
+  node.set_group_id(group.members(0));
+  node.set_created_unix_ms(group.created_unix_ms());
+  node.set_owner(owner.empty() ? planner.host : owner);
+  node.set_epoch(1);
+  PutNode(node, planner.writes);
+  return absl::OkStatus();
+}
+
+// A cut from before the parent's latest checkpoint rests on history that the collector may take.
+absl::Status KeepHistory(const Tree& tree, const Node& parent, PositionKey cut, Writes& writes) {
+  const Checkpoint* latest = tree.LatestCheckpoint(parent.id());
+  if (cut >= KeyOf(latest != nullptr ? latest->position() : parent.origin())) return {};
+  Guard(tree, writes);
+  if (Needs(tree).Covers(parent.id(), cut) || BugPlanted("journal.fork_from_garbage")) return {};
+  return absl::AbortedError(
+      fmt::format("The history of cluster {} at {} ns is no longer kept. Fork it as it is now.",
+                  parent.id(), cut.first));
+}
+
+void Transfer(Node node, const std::string& owner, Writes& writes) {
+  node.set_owner(owner);
+  node.set_epoch(node.epoch() + 1);
+  PutNode(node, writes);
+}
+
+}  // namespace
+
+int64_t NowUnixMs() {
+  using namespace std::chrono;
+  return duration_cast<milliseconds>(system_clock::now().time_since_epoch()).count();
+}
+
+absl::StatusOr<const Node*> FindOwned(const Tree& tree, const std::string& host,
+                                      const ClusterId& id) {
+  ASSIGN_OR_RETURN(const Node* node, tree.FindLive(id));
+  if (node->owner() == host) return node;
+  return absl::FailedPreconditionError(
+      fmt::format("Cluster {} belongs to host {}, not {}.", id, node->owner(), host));
+}
+
+void Guard(const Tree& tree, Writes& writes) {
+  writes.expected[keys::kGuard] = tree.RevisionOf(keys::kGuard);
+  writes.puts[keys::kGuard];
+}
+
+absl::StatusOr<Group> Planner::Create(const CreateRequest& request) {
+  return Once(*this, request.request_id, Group::CREATE, "", [&](Group& group) {
+    RETURN_IF_ERROR(CheckSettings(request.settings));
+    const Checkpoint& checkpoint = request.from.checkpoint();
+    Node node;
+    *node.mutable_origin() = *group.mutable_cut() = checkpoint.position();
+    node.set_environment(request.from.name());
+    *node.mutable_machines() = request.from.machines();
+    node.set_machine_version(checkpoint.machine_version());
+    *node.mutable_settings() = request.settings;
+    writes.Put(keys::Checkpoint(request.id, KeyOf(checkpoint.position())), checkpoint);
+    return AddMember(*this, node, request.id, host, group);
+  });
+}
+
+absl::StatusOr<Group> Planner::Fork(const ForkRequest& request) {
+  const auto plan = [&](Group& group) -> absl::Status {
+    if (request.members.empty() || request.members.size() > kMaxGroupSize) {
+      return absl::InvalidArgumentError(fmt::format("A fork makes from 1 to {} copies, not {}.",
+                                                    kMaxGroupSize, request.members.size()));
+    }
+    RETURN_IF_ERROR(CheckSettings(request.settings));
+    ASSIGN_OR_RETURN(const Node* parent, FindOwned(tree, host, request.parent));
+    RETURN_IF_ERROR(KeepHistory(tree, *parent, KeyOf(request.cut), writes));
+    Node node = *parent;
+    node.set_parent_id(parent->id());
+    node.set_generation(parent->generation() + 1);
+    *node.mutable_origin() = *group.mutable_cut() = request.cut;
+    *node.mutable_settings() = request.settings;
+    for (const auto& [id, owner] : request.members) {
+      RETURN_IF_ERROR(AddMember(*this, node, id, owner, group));
+    }
+    return absl::OkStatus();
+  };
+  return Once(*this, request.request_id, Group::FORK, request.parent, plan);
+}
+
+absl::StatusOr<Group> Planner::Update(std::span<const ClusterId> ids,
+                                      const std::function<void(Settings&)>& edit,
+                                      const std::string& request_id) {
+  return Once(*this, request_id, Group::UPDATE, "", [&](Group&) -> absl::Status {
+    for (const ClusterId& id : ids) {
+      ASSIGN_OR_RETURN(const Node* found, FindOwned(tree, host, id));
+      Node node = *found;
+      edit(*node.mutable_settings());
+      RETURN_IF_ERROR(CheckSettings(node.settings()));
+      PutNode(node, writes);
+    }
+    return absl::OkStatus();
+  });
+}
+
+absl::StatusOr<Group> Planner::Prune(std::span<const ClusterId> ids,
+                                     const Journal::PruneOptions& how) {
+  return Once(*this, how.request_id, Group::PRUNE, "", [&](Group& group) -> absl::Status {
+    std::set<const Node*> seen;
+    for (const ClusterId& id : ids) {
+      const auto named = FindOwned(tree, host, id);
+      if (!named.ok() && !(how.missing_ok && absl::IsNotFound(named.status()))) {
+        return named.status();
+      }
+      for (const Node* found : how.recursive ? tree.Subtree(id) : std::vector{tree.Find(id)}) {
+        if (found == nullptr || found->pruned() || found->owner() != host) continue;
+        if (!seen.insert(found).second) continue;
+        if (found->settings().is_protected() && !how.force) {
+          return absl::FailedPreconditionError(fmt::format(
+              "Cluster {} is protected. Unprotect it, or prune with force.", found->id()));
+        }
+        Node node = *found;
+        node.set_pruned(true);
+        node.clear_settings();
+        PutNode(node, writes);
+        group.add_members(node.id());
+      }
+    }
+    return absl::OkStatus();
+  });
+}
+
+absl::Status Planner::RecordCheckpoint(const ClusterId& id, const Checkpoint& checkpoint) {
+  // A pruned cluster's checkpoint may still shorten its descendants' replay.
+  const Node* node = tree.Find(id);
+  if (node == nullptr || node->owner() != host) return FindOwned(tree, host, id).status();
+  const PositionKey position = KeyOf(checkpoint.position());
+  if (position < KeyOf(node->origin())) {
+    return absl::InternalError(fmt::format("A checkpoint of {} is from before its origin.", id));
+  }
+  writes.Put(keys::Checkpoint(id, position), checkpoint);
+  // What follows the latest checkpoint is all that its forks will ever replay.
+  if (!node->pruned() && node->machine_version() != checkpoint.machine_version() &&
+      !checkpoint.machine_version().empty()) {
+    Node upgraded = *node;
+    upgraded.set_machine_version(checkpoint.machine_version());
+    PutNode(upgraded, writes);
+  }
+  return absl::OkStatus();
+}
+
+void Planner::ForgetCheckpoint(const std::string& manifest) {
+  Guard(tree, writes);
+  for (const auto& [id, checkpoints] : tree.checkpoints()) {
+    for (const auto& [position, checkpoint] : checkpoints) {
+      if (checkpoint.manifest() == manifest) {
+        writes.deletes.push_back({keys::Checkpoint(id, position)});
+      }
+    }
+  }
+  for (const auto& [key, environment] : tree.environments()) {
+    if (environment.checkpoint().manifest() == manifest) {
+      writes.deletes.push_back({keys::Of(keys::kEnvironments, key)});
+    }
+  }
+}
+
+absl::Status Planner::Adopt(const std::string& from_host, std::span<const ClusterId> ids) {
+  const auto lost = tree.hosts().find(from_host);
+  if (lost == tree.hosts().end() || tree.IsAlive(from_host)) {
+    return absl::FailedPreconditionError(fmt::format("Host {} is not lost.", from_host));
+  }
+  writes.expected[keys::Of(keys::kAlive, from_host)] = 0;
+  const std::string key = keys::Of(keys::kHosts, from_host);
+  writes.expected[key] = tree.RevisionOf(key);
+  if (ids.size() > kMaxAdopted) {
+    return absl::InvalidArgumentError(fmt::format("Adopt at most {} at once.", kMaxAdopted));
+  }
+  Host deposed = lost->second;
+  deposed.set_epoch(deposed.epoch() + 1);
+  writes.Put(key, deposed);
+  writes.puts[keys::Of(keys::kFences, from_host)] = "deposed";
+  for (const ClusterId& id : ids) {
+    ASSIGN_OR_RETURN(const Node* node, FindOwned(tree, from_host, id));
+    // Until it is deposed, the old owner can still write.
+    writes.expected[keys::Of(keys::kNodes, id)] = tree.RevisionOf(keys::Of(keys::kNodes, id));
+    Transfer(*node, host, writes);
+  }
+  return absl::OkStatus();
+}
+
+absl::Status Planner::HandOver(std::span<const ClusterId> ids, const std::string& to_host) {
+  if (!tree.IsAlive(to_host) || to_host == host) {
+    return absl::FailedPreconditionError(fmt::format("Host {} cannot take clusters.", to_host));
+  }
+  for (const ClusterId& id : ids) {
+    ASSIGN_OR_RETURN(const Node* node, FindOwned(tree, host, id));
+    Transfer(*node, to_host, writes);
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace coppice::tree

@@ -1,0 +1,45 @@
+#pragma once
+
+// The rules of the fork tree. Each function looks at the tree, and either refuses a request or says
+// what to write for it. None does any I/O.
+
+#include <functional>
+#include <span>
+#include <string>
+
+#include "tree/etcd.h"
+#include "tree/journal.h"
+#include "tree/tree.h"
+
+namespace coppice::tree {
+
+int64_t NowUnixMs();
+
+// A live cluster that `host` owns.
+absl::StatusOr<const Node*> FindOwned(const Tree& tree, const std::string& host,
+                                      const ClusterId& id);
+
+// Makes `writes` fail if another guarded write, which the tree does not show yet, came first.
+void Guard(const Tree& tree, Writes& writes);
+
+// Who is planning, on what, and where the writes go.
+struct Planner {
+  absl::StatusOr<Group> Create(const CreateRequest& request);
+  absl::StatusOr<Group> Fork(const ForkRequest& request);
+  absl::StatusOr<Group> Update(std::span<const ClusterId> ids,
+                               const std::function<void(Settings&)>& edit,
+                               const std::string& request_id);
+  absl::StatusOr<Group> Prune(std::span<const ClusterId> ids, const Journal::PruneOptions& how);
+
+  absl::Status RecordCheckpoint(const ClusterId& id, const Checkpoint& checkpoint);
+  void ForgetCheckpoint(const std::string& manifest);
+
+  absl::Status Adopt(const std::string& from_host, std::span<const ClusterId> ids);
+  absl::Status HandOver(std::span<const ClusterId> ids, const std::string& to_host);
+
+  const std::string& host;
+  const Tree& tree;
+  Writes& writes;
+};
+
+}  // namespace coppice::tree

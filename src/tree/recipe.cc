@@ -1,0 +1,61 @@
+#include "tree/recipe.h"
+
+#include <algorithm>
+
+#include "tree/keys.h"
+
+namespace coppice::tree {
+
+absl::StatusOr<Recipe> Outline(const Tree& tree, const ClusterId& id, const Position& end) {
+  Recipe recipe;
+  const Position* to = &end;
+  for (const Node* node = tree.Find(id); node != nullptr; node = tree.Find(node->parent_id())) {
+    if (KeyOf(*to) < KeyOf(node->origin())) continue;
+    recipe.segments.push_back({.cluster = node->id(), .end = *to});
+    if (const Checkpoint* checkpoint = tree.LatestCheckpoint(node->id(), KeyOf(*to))) {
+      recipe.checkpoint = *checkpoint;
+      std::ranges::reverse(recipe.segments);
+      return recipe;
+    }
+    to = &node->origin();
+  }
+  return absl::DataLossError(
+      fmt::format("Cluster {} cannot be rebuilt at {} ns: no sound checkpoint from before then is "
+                  "left. Prune it, and fork another.",
+                  id, end.instant_ns()));
+}
+
+absl::Status FetchInputs(Etcd& etcd, Recipe& recipe) {
+  std::vector<KeyRange> ranges;
+  uint64_t sequence = recipe.checkpoint.position().inputs();
+  for (const Recipe::Segment& segment : recipe.segments) {
+    const uint64_t begin = std::exchange(sequence, segment.end.inputs());
+    if (begin >= sequence) continue;
+    ranges.push_back({keys::Numbered(keys::kInputs, segment.cluster, begin),
+                      keys::Numbered(keys::kInputs, segment.cluster, sequence)});
+  }
+  std::vector<KeyValue> records;
+  for (std::span rest(ranges); !rest.empty();) {
+    const size_t count = std::min(rest.size(), Etcd::kMaxRanges);
+    ASSIGN_OR_RETURN(auto snapshot, etcd.Read(rest.first(count)));
+    std::ranges::move(snapshot.records, std::back_inserter(records));
+    rest = rest.subspan(count);
+  }
+
+  auto record = records.begin();
+  sequence = recipe.checkpoint.position().inputs();
+  for (Recipe::Segment& segment : recipe.segments) {
+    for (; sequence < segment.end.inputs(); ++sequence, ++record) {
+      if (record == records.end() ||
+          record->key() != keys::Numbered(keys::kInputs, segment.cluster, sequence) ||
+          !segment.inputs.emplace_back().ParseFromString(record->value())) {
+        return absl::DataLossError(
+            fmt::format("Cluster {} cannot be rebuilt: input {} of {} is no longer kept.",
+                        recipe.segments.back().cluster, sequence, segment.cluster));
+      }
+    }
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace coppice::tree

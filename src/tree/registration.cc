@@ -1,0 +1,68 @@
+#include "tree/registration.h"
+
+#include "tree/keys.h"
+#include "tree/periodic.h"
+
+namespace coppice::tree {
+
+std::string Registration::Fence(uint64_t epoch, uint64_t count) {
+  return fmt::format("{}/{}", epoch, count);
+}
+
+absl::StatusOr<std::unique_ptr<Registration>> Registration::Claim(Etcd& etcd, Host host,
+                                                                  std::chrono::seconds duration) {
+  const std::string key = keys::Of(keys::kHosts, host.name());
+  std::unique_ptr<Registration> self(new Registration(etcd, std::move(host), duration));
+  ASSIGN_OR_RETURN(const auto snapshot, etcd.Read(KeyRange{key}));
+  Host previous;
+  for (const KeyValue& record : snapshot.records) {
+    if (!previous.ParseFromString(record.value())) return absl::DataLossError(key + " is damaged");
+    self->revision_ = record.mod_revision();
+  }
+  self->host_.set_epoch(previous.epoch() + 1);
+
+  Writes writes;
+  writes.Put(key, self->host_);
+  writes.puts[keys::Of(keys::kFences, self->host_.name())] = Fence(self->host_.epoch(), 0);
+  ASSIGN_OR_RETURN(const auto reply, self->Lease(std::move(writes)));
+  if (!reply.succeeded()) return absl::UnavailableError("another process is claiming the name");
+  self->revision_ = reply.header().revision();
+  return self;
+}
+
+Registration::~Registration() {
+  thread_ = {};
+  if (lease_ != 0) etcd_.RevokeLease(lease_).IgnoreError();  // It lapses anyway.
+}
+
+void Registration::Keep(std::function<void()> on_deposed) {
+  const auto pause = std::chrono::milliseconds(duration_) / 5;
+  thread_ = Periodically(pause, [this, on_deposed = std::move(on_deposed)] {
+    if (!Renew().value_or(true)) on_deposed();
+  });
+}
+
+// Returns whether the name is still ours.
+absl::StatusOr<bool> Registration::Renew() {
+  if (lease_ != 0) {
+    ASSIGN_OR_RETURN(const bool held, etcd_.RenewLease(lease_));
+    if (!held) lease_ = 0;
+  }
+  if (lease_ == 0) RETURN_IF_ERROR(Lease({}).status());
+  ASSIGN_OR_RETURN(const auto snapshot, etcd_.Read(KeyRange{keys::Of(keys::kHosts, host_.name())}));
+  return !snapshot.records.empty() && snapshot.records[0].mod_revision() == revision_;
+}
+
+absl::StatusOr<etcdserverpb::TxnResponse> Registration::Lease(Writes writes) {
+  ASSIGN_OR_RETURN(const int64_t lease, etcd_.GrantLease(duration_));
+  writes.expected[keys::Of(keys::kHosts, host_.name())] = revision_;
+  etcdserverpb::TxnRequest request = writes.ToRequest();
+  etcdserverpb::PutRequest& alive = *request.add_success()->mutable_put();
+  alive.set_key(keys::Of(keys::kAlive, host_.name()));
+  alive.set_lease(lease);
+  ASSIGN_OR_RETURN(auto reply, etcd_.Transact(request));
+  lease_ = lease;
+  return reply;
+}
+
+}  // namespace coppice::tree

@@ -1,0 +1,136 @@
+#include "tree/tree.h"
+
+#include <spdlog/spdlog.h>
+
+#include <cstdlib>
+
+#include "tree/keys.h"
+
+namespace coppice::tree {
+namespace {
+
+template <typename Map>
+const typename Map::mapped_type* FindIn(const Map& map, const std::string& key) {
+  const auto found = map.find(key);
+  return found == map.end() ? nullptr : &found->second;
+}
+
+// Carrying on without a record could collect what it refers to, so an unreadable one is fatal.
+void Decode(const std::string& key, const std::string& value, google::protobuf::Message& record) {
+  if (record.ParseFromString(value)) return;
+  spdlog::critical("The record {} in etcd is damaged. Restore etcd from a backup.", key);
+  std::abort();
+}
+
+// Removes `member` from the collection that `map` has for `id`, and then that too if it is empty.
+template <typename Map, typename Member>
+void EraseWithin(Map& map, const ClusterId& id, const Member& member) {
+  const auto found = map.find(id);
+  if (found == map.end()) return;
+  found->second.erase(member);
+  if (found->second.empty()) map.erase(found);
+}
+
+}  // namespace
+
+const Node* Tree::Find(const ClusterId& id) const { return FindIn(nodes_, id); }
+
+absl::StatusOr<const Node*> Tree::FindLive(const ClusterId& id) const {
+  const Node* node = Find(id);
+  if (node != nullptr && !node->pruned()) return node;
+  return absl::NotFoundError(
+      fmt::format("Cluster '{}' {}. `coppice tree` shows those that exist.", id.substr(0, 64),
+                  node != nullptr ? "was pruned" : "is unknown, or was pruned"));
+}
+
+const Group* Tree::FindRequest(const std::string& request_id) const {
+  return FindIn(requests_, request_id);
+}
+
+const Environment* Tree::FindEnvironment(const std::string& key) const {
+  return FindIn(environments_, key);
+}
+
+const std::set<ClusterId>& Tree::Children(const ClusterId& id) const {
+  static const std::set<ClusterId> kNone;
+  const auto* children = FindIn(children_, id);
+  return children != nullptr ? *children : kNone;
+}
+
+std::vector<const Node*> Tree::Subtree(const ClusterId& id) const {
+  std::vector<const Node*> nodes;
+  if (const Node* root = Find(id)) nodes.push_back(root);
+  for (size_t i = 0; i < nodes.size(); ++i) {
+    for (const ClusterId& child : Children(nodes[i]->id())) nodes.push_back(Find(child));
+  }
+  return nodes;
+}
+
+const Checkpoint* Tree::LatestCheckpoint(const ClusterId& id, PositionKey limit) const {
+  const Checkpoints* all = FindIn(checkpoints_, id);
+  if (all == nullptr) return nullptr;
+  const auto after = all->upper_bound(limit);
+  return after == all->begin() ? nullptr : &std::prev(after)->second;
+}
+
+std::set<std::string> Tree::StoreRoots() const {
+  std::set<std::string> roots;
+  for (const auto& [id, all] : checkpoints_) {
+    for (const auto& [position, checkpoint] : all) roots.insert(checkpoint.manifest());
+  }
+  for (const auto& [key, environment] : environments_) {
+    roots.insert(environment.checkpoint().manifest());
+  }
+  for (const auto& [key, hash] : blobs_) roots.insert(hash);
+  return roots;
+}
+
+int64_t Tree::RevisionOf(const std::string& key) const {
+  const int64_t* revision = FindIn(revisions_, key);
+  return revision != nullptr ? *revision : 0;
+}
+
+void Tree::Put(const std::string& key, const std::string& value, int64_t revision) {
+  revisions_[key] = revision;
+  if (key.starts_with(keys::kNodes)) {
+    Node& node = nodes_[key.substr(keys::kNodes.size())];
+    Decode(key, value, node);
+    if (!node.parent_id().empty()) children_[node.parent_id()].insert(node.id());
+  } else if (key.starts_with(keys::kCheckpoints)) {
+    const auto [id, numbers] = keys::Parse(keys::kCheckpoints, key);
+    Decode(key, value, checkpoints_[id][{numbers[0], numbers[1]}]);
+  } else if (key.starts_with(keys::kRequests)) {
+    Decode(key, value, requests_[key.substr(keys::kRequests.size())]);
+  } else if (key.starts_with(keys::kEnvironments)) {
+    Decode(key, value, environments_[key.substr(keys::kEnvironments.size())]);
+  } else if (key.starts_with(keys::kHosts)) {
+    Decode(key, value, hosts_[key.substr(keys::kHosts.size())]);
+  } else if (key.starts_with(keys::kAlive)) {
+    alive_.insert(key.substr(keys::kAlive.size()));
+  } else if (key.starts_with(keys::kBlobs)) {
+    blobs_[key] = value;
+  }
+}
+
+void Tree::Delete(const std::string& key) {
+  if (revisions_.erase(key) == 0) return;
+  if (key.starts_with(keys::kNodes)) {
+    const auto node = nodes_.extract(key.substr(keys::kNodes.size()));
+    EraseWithin(children_, node.mapped().parent_id(), node.key());
+  } else if (key.starts_with(keys::kCheckpoints)) {
+    const auto [id, numbers] = keys::Parse(keys::kCheckpoints, key);
+    EraseWithin(checkpoints_, id, PositionKey{numbers[0], numbers[1]});
+  } else if (key.starts_with(keys::kRequests)) {
+    requests_.erase(key.substr(keys::kRequests.size()));
+  } else if (key.starts_with(keys::kEnvironments)) {
+    environments_.erase(key.substr(keys::kEnvironments.size()));
+  } else if (key.starts_with(keys::kHosts)) {
+    hosts_.erase(key.substr(keys::kHosts.size()));
+  } else if (key.starts_with(keys::kAlive)) {
+    alive_.erase(key.substr(keys::kAlive.size()));
+  } else if (key.starts_with(keys::kBlobs)) {
+    blobs_.erase(key);
+  }
+}
+
+}  // namespace coppice::tree

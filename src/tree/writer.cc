@@ -1,0 +1,246 @@
+#include "tree/writer.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/fault_point.h"
+#include "tree/keys.h"
+#include "tree/registration.h"
+
+namespace coppice::tree {
+namespace {
+
+using namespace std::chrono_literals;
+
+// With a batch of inputs, these stay within etcd's default limits: 1.5 MiB, and 64 comparisons and
+// 4,096 operations the way that Writes nests them.
+constexpr size_t kMaxPlanOperations = 3000;
+constexpr size_t kMaxPlanBytes = 1000_KiB;
+constexpr size_t kMaxExpectations = 62;
+
+constexpr int kMaxConflicts = 200;
+// An input that nobody waits for is written after this long. Most share their result's write.
+constexpr auto kLinger = 100ms;
+
+bool Fits(const Writes& a, const Writes& b) {
+  return a.operations() + b.operations() <= kMaxPlanOperations &&
+         a.bytes() + b.bytes() <= kMaxPlanBytes &&
+         a.expected.size() + b.expected.size() <= kMaxExpectations;
+}
+
+bool Collide(const Writes& a, const Writes& b) {
+  return std::ranges::any_of(b.puts, [&](const auto& put) { return a.puts.contains(put.first); });
+}
+
+bool ChangesMirror(const Writes& writes) {
+  const auto next = writes.puts.lower_bound(std::string(keys::kMirrored));
+  return !writes.deletes.empty() ||
+         (next != writes.puts.end() && next->first.starts_with(keys::kMirrored));
+}
+
+absl::Status OutOfReach(const absl::Status& cause) {
+  return absl::UnavailableError(fmt::format(
+      "The tree journal cannot be written: {}. `coppice up` restarts a local etcd that has stopped.",
+      cause.ok() ? "etcd is too slow" : std::string(cause.message())));
+}
+
+}  // namespace
+
+Writer::Writer(Etcd& etcd, Mirror& mirror, InputLogs& logs, const Host& host,
+               std::chrono::milliseconds patience, std::function<void()> on_deposed)
+    : etcd_(etcd),
+      mirror_(mirror),
+      logs_(logs),
+      epoch_(host.epoch()),
+      fence_key_(keys::Of(keys::kFences, host.name())),
+      patience_(patience),
+      on_deposed_(std::move(on_deposed)),
+      fence_(Registration::Fence(epoch_, 0)),
+      thread_([this] { Run(); }) {}
+
+Writer::~Writer() { Close(); }
+
+absl::Status Writer::Commit(const Plan& plan, Company company) { return Submit(&plan, company); }
+
+absl::Status Writer::Sync() { return Submit(nullptr, Company::kCommutes); }
+
+absl::Status Writer::Submit(const Plan* plan, Company company) {
+  const auto request = std::make_shared<Request>(plan, company, logs_.Ticket());
+  Lock lock(mutex_);
+  RETURN_IF_ERROR(stopped_);
+  queue_.push_back(request);
+  work_arrived_.notify_one();
+  auto deadline = Clock::now() + patience_;
+  while (!request->outcome) {
+    if (lock.WaitUntil(request->finished, deadline) || request->outcome) continue;
+    if (!request->taken) {
+      std::erase(queue_, request);
+      return OutOfReach(trouble_.ok() ? mirror_.Health() : trouble_);
+    }
+    deadline += patience_;
+  }
+  return *request->outcome;
+}
+
+absl::Status Writer::Health() const {
+  Lock lock(mutex_);
+  RETURN_IF_ERROR(stopped_);
+  const absl::Status trouble = trouble_.ok() ? mirror_.Health() : trouble_;
+  return trouble.ok() ? trouble : OutOfReach(trouble);
+}
+
+void Writer::Depose() {
+  if (!Stop(absl::UnavailableError("Another process has taken over from this host."))) return;
+  spdlog::error("Another process has taken over from this host.");
+  if (on_deposed_) on_deposed_();
+}
+
+void Writer::Close() { Stop(absl::UnavailableError("The host is shutting down.")); }
+
+bool Writer::Stop(absl::Status reason) {
+  Lock lock(mutex_);
+  if (!stopped_.ok()) return false;
+  stopped_ = std::move(reason);
+  for (const auto& request : std::exchange(queue_, {})) {
+    request->outcome = stopped_;
+    request->finished.notify_one();
+  }
+  work_arrived_.notify_one();
+  return true;
+}
+
+bool Writer::Stopped() const {
+  Lock lock(mutex_);
+  return !stopped_.ok();
+}
+
+void Writer::Run() {
+  Writes records;  // These outlast a conflict, which is never their fault.
+  while (AwaitWork()) {
+    const uint64_t drained = logs_.Drain(records);
+    Writes writes;
+    const Batch batch = Gather(drained, writes);
+    writes.Merge(records);
+    const Outcome outcome = Send(std::move(writes));
+    if (outcome == Outcome::kCommitted) {
+      records = {};
+      written_ticket_ = drained;
+    }
+    Finish(batch, outcome);
+    if (outcome == Outcome::kConflict) std::this_thread::sleep_for(5ms);  // For the mirror.
+  }
+}
+
+// Nothing is sent to an etcd that is known to be down, so that requests can still be refused.
+bool Writer::AwaitWork() {
+  Lock lock(mutex_);
+  auto flush_at = Clock::now() + kLinger;
+  while (stopped_.ok()) {
+    const bool lingered = Clock::now() >= flush_at;
+    const bool wanted = !queue_.empty() || (lingered && logs_.Ticket() > written_ticket_);
+    if (wanted && mirror_.Health().ok()) return true;
+    if (lingered) flush_at = Clock::now() + kLinger;
+    lock.WaitUntil(work_arrived_, wanted ? Clock::now() + 10ms : flush_at);
+  }
+  return false;
+}
+
+// Takes the longest run of requests that can share a transaction, and every Sync that it satisfies.
+Writer::Batch Writer::Gather(uint64_t drained, Writes& writes) {
+  Lock lock(mutex_);
+  Batch batch;
+  bool has_plan = false;
+  bool closed = false;
+  const auto admit = [&](Request& request) {
+    if (request.ticket > drained) return false;
+    if (request.plan == nullptr) return true;
+    if (closed || (has_plan && request.company == Company::kAlone)) return !(closed = true);
+    Writes planned;
+    request.planned = mirror_.Read([&](const Tree& tree) { return (*request.plan)(tree, planned); });
+    if (request.planned.ok() && !Fits(planned, {})) {
+      request.planned = absl::InvalidArgumentError(fmt::format(
+          "The request changes {} records of {} bytes in all, but the limits are {} and {}. Split it.",
+          planned.operations(), planned.bytes(), kMaxPlanOperations, kMaxPlanBytes));
+    }
+    if (!request.planned.ok()) planned = {};
+    if (!Fits(writes, planned) || Collide(writes, planned)) return !(closed = true);
+    writes.Merge(std::move(planned));
+    has_plan = request.taken = true;
+    closed = request.company == Company::kAlone;
+    return true;
+  };
+  for (auto& request : std::exchange(queue_, {})) {
+    admit(*request) ? batch.push_back(std::move(request)) : queue_.push_back(std::move(request));
+  }
+  return batch;
+}
+
+Writer::Outcome Writer::Send(Writes writes) {
+  const bool changes_mirror = ChangesMirror(writes);
+  const std::string next_fence = Registration::Fence(epoch_, ++transactions_);
+  if (changes_mirror) writes.puts[keys::kChanged];
+  writes.puts[fence_key_] = next_fence;
+  etcdserverpb::TxnRequest request = writes.ToRequest();
+  if (!BugPlanted("journal.no_fence")) {
+    etcdserverpb::Compare& fence = *request.add_compare();
+    fence.set_target(etcdserverpb::Compare::VALUE);
+    fence.set_key(fence_key_);
+    fence.set_value(fence_);
+  }
+  request.add_failure()->mutable_range()->set_key(fence_key_);
+
+  // No error from etcd proves that a transaction did not happen, not even "no space".
+  FaultPoint("journal.before_commit");
+  auto reply = etcd_.Transact(request);
+  while (!reply.ok()) {
+    {
+      Lock lock(mutex_);
+      if (!stopped_.ok()) return Outcome::kStopped;
+      trouble_ = reply.status();
+    }
+    std::this_thread::sleep_for(20ms);
+    reply = etcd_.Transact(request);
+  }
+  FaultPoint("journal.after_commit");
+
+  int64_t revision = reply->header().revision();
+  if (!reply->succeeded()) {
+    const auto& found = reply->responses(0).range().kvs();
+    const std::string fence = found.empty() ? "" : found[0].value();
+    if (fence == fence_) return Outcome::kConflict;
+    if (fence != next_fence) {
+      Depose();
+      return Outcome::kStopped;
+    }
+    revision = found[0].mod_revision();  // An earlier attempt went through.
+  }
+  fence_ = next_fence;
+  while (changes_mirror && !mirror_.Await(revision)) {
+    if (Stopped()) return Outcome::kStopped;
+  }
+  return Outcome::kCommitted;
+}
+
+// Even a refusal waits for a commit, which shows that the tree that it was based on was still ours.
+void Writer::Finish(const Batch& batch, Outcome outcome) {
+  Lock lock(mutex_);
+  trouble_ = absl::OkStatus();
+  Batch again;
+  for (const auto& request : batch) {
+    request->taken = false;
+    if (outcome == Outcome::kCommitted) {
+      request->outcome = request->planned;
+    } else if (!stopped_.ok()) {
+      request->outcome = stopped_;
+    } else if (++request->conflicts > kMaxConflicts) {
+      request->outcome = absl::UnavailableError("Other hosts keep changing the same records.");
+    } else {
+      again.push_back(request);
+    }
+    request->finished.notify_one();
+  }
+  queue_.insert(queue_.begin(), again.begin(), again.end());
+}
+
+}  // namespace coppice::tree

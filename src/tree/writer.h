@@ -1,0 +1,95 @@
+#pragma once
+
+#include <chrono>
+#include <deque>
+#include <functional>
+#include <optional>
+#include <thread>
+#include <vector>
+
+#include "base/mutex.h"
+#include "tree/etcd.h"
+#include "tree/input_logs.h"
+#include "tree/mirror.h"
+
+namespace coppice::tree {
+
+// Makes all of a host's writes, one transaction at a time. Whatever arrives while one is under way
+// shares the next.
+//
+// Each transaction requires the host's fence key to hold the value that the last one wrote, and
+// writes a new one. That does two jobs. Once anyone else has moved the fence, this host can commit
+// nothing. And a transaction can be sent any number of times: it happens once, and the fence says
+// whether it has. So no outcome is ever guessed.
+class Writer {
+ public:
+  // Looks at the tree, which includes all of this host's earlier writes, and either refuses or says
+  // what to write. It runs again if a key that it expects has changed.
+  using Plan = std::function<absl::Status(const Tree&, Writes&)>;
+  enum class Company {
+    kAlone,     // No other plan is in its transaction.
+    kCommutes,  // It neither affects nor is affected by others of this kind, unless keys collide.
+  };
+
+  Writer(Etcd& etcd, Mirror& mirror, InputLogs& logs, const Host& host,
+         std::chrono::milliseconds patience, std::function<void()> on_deposed);
+  ~Writer();
+
+  // Commits the plan's writes, after or with all that the logs have queued.
+  absl::Status Commit(const Plan& plan, Company company = Company::kAlone);
+  // Commits what the logs have queued. Even if that is nothing, it proves that we are not deposed.
+  absl::Status Sync();
+
+  absl::Status Health() const;
+  void Depose();
+  // Fails every write, now and later.
+  void Close();
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  struct Request {
+    const Plan* plan = nullptr;  // Null for a Sync.
+    Company company = Company::kCommutes;
+    uint64_t ticket = 0;
+    bool taken = false;  // Its plan is in a transaction, so its caller must await the outcome.
+    int conflicts = 0;
+    absl::Status planned;
+    std::optional<absl::Status> outcome;
+    std::condition_variable finished;
+  };
+  using Batch = std::vector<std::shared_ptr<Request>>;
+  enum class Outcome { kCommitted, kConflict, kStopped };
+
+  absl::Status Submit(const Plan* plan, Company company);
+  void Run();
+  bool AwaitWork();
+  Batch Gather(uint64_t drained, Writes& writes);
+  Outcome Send(Writes writes);
+  void Finish(const Batch& batch, Outcome outcome);
+  bool Stop(absl::Status reason);
+  bool Stopped() const;
+
+  Etcd& etcd_;
+  Mirror& mirror_;
+  InputLogs& logs_;
+  const uint64_t epoch_;
+  const std::string fence_key_;
+  const std::chrono::milliseconds patience_;
+  const std::function<void()> on_deposed_;
+
+  // Only the thread touches these.
+  std::string fence_;
+  uint64_t transactions_ = 0;
+  uint64_t written_ticket_ = 0;
+
+  mutable Mutex mutex_;  // Taken before the logs' and the mirror's.
+  std::condition_variable work_arrived_;
+  std::deque<std::shared_ptr<Request>> queue_ ABSL_GUARDED_BY(mutex_);
+  absl::Status stopped_ ABSL_GUARDED_BY(mutex_);
+  absl::Status trouble_ ABSL_GUARDED_BY(mutex_);  // Why the transaction under way is being resent.
+
+  std::jthread thread_;
+};
+
+}  // namespace coppice::tree
