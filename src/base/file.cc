@@ -5,6 +5,8 @@
 
 #include <cstdlib>
 
+#include "base/open_file.h"
+
 namespace coppice {
 namespace {
 
@@ -44,6 +46,15 @@ absl::Status WriteFile(const fs::path& path, std::string_view content, mode_t mo
     content.remove_prefix(size);
   }
   return absl::OkStatus();
+}
+
+absl::Status WriteFileAtomically(const fs::path& path, std::string_view content, mode_t mode) {
+  const fs::path draft = path.string() + ".draft";
+  RETURN_IF_ERROR(WriteFile(draft, content, mode));
+  ASSIGN_OR_RETURN(const OpenFile file, OpenFile::Open(draft, O_RDONLY));
+  RETURN_IF_ERROR(file.Sync());
+  if (::rename(draft.c_str(), path.c_str()) != 0) return Failed("replace", path);
+  return SyncFolder(fs::absolute(path).parent_path());
 }
 
 absl::StatusOr<FileDescriptor> LockFile(const fs::path& path, bool wait) {

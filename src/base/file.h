@@ -15,6 +15,10 @@ absl::StatusOr<std::string> ReadFile(const std::filesystem::path& path);
 absl::Status WriteFile(const std::filesystem::path& path, std::string_view content,
                        mode_t mode = 0644);
 
+// Durably, so that after any crash the file has either all its old content or all the new.
+absl::Status WriteFileAtomically(const std::filesystem::path& path, std::string_view content,
+                                 mode_t mode = 0644);
+
 // Creates the file if need be, and holds it against other threads and processes until the result is
 // dropped. Without `wait`, a lock that is held elsewhere gives kUnavailable.
 absl::StatusOr<FileDescriptor> LockFile(const std::filesystem::path& path, bool wait = true);

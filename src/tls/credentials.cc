@@ -85,7 +85,7 @@ absl::Status WriteRole(const fs::path& tls_dir, Role role, const Identity& autho
   const Identity identity(NameOf(role), &authority);
   RETURN_IF_ERROR(WriteFileAtomically(dir / "ca.pem", authority.CertificatePem()));
   RETURN_IF_ERROR(WriteFileAtomically(dir / "cert.pem", identity.CertificatePem()));
-  return WriteFileAtomically(dir / "key.pem", identity.KeyPem());
+  return WriteFileAtomically(dir / "key.pem", identity.KeyPem(), 0600);
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "tree/check.h"
 
+#include <optional>
 #include <set>
 
 #include "tree/keys.h"

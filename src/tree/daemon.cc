@@ -56,11 +56,11 @@ std::string LastLines(const std::string& text, int count) {
 absl::Status Daemon::Start(const std::vector<std::string>& command, Lifetime lifetime) {
   std::error_code ignored;
   fs::create_directories(log_file_.parent_path(), ignored);
-  fs::create_directories(pid_file_.parent_path(), ignored);
   if (fs::exists(log_file_, ignored) && fs::file_size(log_file_, ignored) > kMaxLogBytes) {
     fs::rename(log_file_, log_file_.string() + ".old", ignored);
   }
-  const FileDescriptor log(open(log_file_.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
+  const FileDescriptor log(
+      open(log_file_.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
   if (!log.valid()) return absl::ErrnoToStatus(errno, log_file_.string());
   log_start_ = lseek(log.get(), 0, SEEK_END);
   const FileDescriptor nothing(open("/dev/null", O_RDONLY | O_CLOEXEC));

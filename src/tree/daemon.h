@@ -23,7 +23,8 @@ class Daemon {
   enum class Lifetime { kIndependent, kDiesWithThisThread };
   absl::Status Start(const std::vector<std::string>& command, Lifetime lifetime);
   // Waits until `serves` is true. If it exits first, the error quotes what it last logged.
-  absl::Status AwaitServing(const std::function<bool()>& serves, std::chrono::seconds timeout) const;
+  absl::Status AwaitServing(const std::function<bool()>& serves,
+                            std::chrono::seconds timeout) const;
 
   std::optional<pid_t> pid() const;  // If it is running.
   void Signal(int signal) const;

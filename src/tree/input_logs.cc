@@ -70,8 +70,9 @@ absl::Status InputLogs::Append(const ClusterId& id, Input input) {
 absl::Status InputLogs::Reveal(const ClusterId& id, uint64_t instant_ns, const Position* state) {
   return With(id, [&](Log& log) ABSL_NO_THREAD_SAFETY_ANALYSIS {
     if (state != nullptr && state->inputs() > log.horizon.inputs()) {
-      return absl::InternalError(fmt::format("Cluster {} has had {} inputs, but only {} are logged.",
-                                             id, state->inputs(), log.horizon.inputs()));
+      return absl::InternalError(
+          fmt::format("Cluster {} has had {} inputs, but only {} are logged.", id, state->inputs(),
+                      log.horizon.inputs()));
     }
     if (instant_ns > log.horizon.instant_ns()) {
       log.horizon.set_instant_ns(instant_ns);

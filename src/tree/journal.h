@@ -10,8 +10,8 @@
 
 #include "base/status.h"
 #include "base/units.h"
-#include "tls/credentials.h"
 #include "coppice/tree.pb.h"
+#include "tls/credentials.h"
 #include "tree/tree.h"
 
 namespace coppice::tree {
@@ -126,7 +126,8 @@ class Journal {
     std::string request_id;
   };
   // Returns those that it pruned.
-  absl::StatusOr<std::vector<ClusterId>> Prune(std::span<const ClusterId> ids, const PruneOptions& how);
+  absl::StatusOr<std::vector<ClusterId>> Prune(std::span<const ClusterId> ids,
+                                               const PruneOptions& how);
   // Prunes this host's unprotected clusters whose time to live is over.
   absl::StatusOr<std::vector<ClusterId>> PruneExpired();
 
@@ -151,7 +152,8 @@ class Journal {
   absl::StatusOr<Recipe> RecipeFor(const ClusterId& id, std::optional<Position> until = {});
 
   // The checkpoint must be durable in the store: what it replaces is collected soon afterwards.
-  // Recording one at the same position again replaces it.
+  // Recording one at the same position again replaces it. Its machine version becomes the
+  // cluster's, so after an upgrade record it again before giving the cluster an input.
   absl::Status RecordCheckpoint(const ClusterId& id, const Checkpoint& checkpoint);
   // Removes every record of a damaged checkpoint, so that recipes go round it if they can.
   absl::Status ForgetCheckpoint(const std::string& manifest);

@@ -23,8 +23,8 @@ template <typename Plan>
 absl::StatusOr<Group> Once(const Planner& planner, const std::string& request_id, Group::Kind kind,
                            const ClusterId& parent, Plan plan) {
   if (request_id.size() > kMaxRequestIdBytes) {
-    return absl::InvalidArgumentError(fmt::format("A request id may have {} bytes, and this has {}.",
-                                                  kMaxRequestIdBytes, request_id.size()));
+    return absl::InvalidArgumentError(fmt::format(
+        "A request id may have {} bytes, and this has {}.", kMaxRequestIdBytes, request_id.size()));
   }
   if (const Group* first = planner.tree.FindRequest(request_id)) {
     if (first->kind() == kind && first->parent_id() == parent) return *first;

@@ -75,12 +75,14 @@ const Checkpoint* Tree::LatestCheckpoint(const ClusterId& id, PositionKey limit)
 
 std::set<std::string> Tree::StoreRoots() const {
   std::set<std::string> roots;
+  const auto add = [&](const Checkpoint& checkpoint) {
+    roots.insert(checkpoint.manifest());
+    if (!checkpoint.tasks().empty()) roots.insert(checkpoint.tasks());
+  };
   for (const auto& [id, all] : checkpoints_) {
-    for (const auto& [position, checkpoint] : all) roots.insert(checkpoint.manifest());
+    for (const auto& [position, checkpoint] : all) add(checkpoint);
   }
-  for (const auto& [key, environment] : environments_) {
-    roots.insert(environment.checkpoint().manifest());
-  }
+  for (const auto& [key, environment] : environments_) add(environment.checkpoint());
   for (const auto& [key, hash] : blobs_) roots.insert(hash);
   return roots;
 }

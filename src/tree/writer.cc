@@ -40,9 +40,10 @@ bool ChangesMirror(const Writes& writes) {
 }
 
 absl::Status OutOfReach(const absl::Status& cause) {
-  return absl::UnavailableError(fmt::format(
-      "The tree journal cannot be written: {}. `coppice up` restarts a local etcd that has stopped.",
-      cause.ok() ? "etcd is too slow" : std::string(cause.message())));
+  return absl::UnavailableError(
+      fmt::format("The tree journal cannot be written: {}. `coppice up` restarts a local etcd that "
+                  "has stopped.",
+                  cause.ok() ? "etcd is too slow" : std::string(cause.message())));
 }
 
 }  // namespace
@@ -157,11 +158,13 @@ Writer::Batch Writer::Gather(uint64_t drained, Writes& writes) {
     if (request.plan == nullptr) return true;
     if (closed || (has_plan && request.company == Company::kAlone)) return !(closed = true);
     Writes planned;
-    request.planned = mirror_.Read([&](const Tree& tree) { return (*request.plan)(tree, planned); });
+    request.planned =
+        mirror_.Read([&](const Tree& tree) { return (*request.plan)(tree, planned); });
     if (request.planned.ok() && !Fits(planned, {})) {
-      request.planned = absl::InvalidArgumentError(fmt::format(
-          "The request changes {} records of {} bytes in all, but the limits are {} and {}. Split it.",
-          planned.operations(), planned.bytes(), kMaxPlanOperations, kMaxPlanBytes));
+      request.planned = absl::InvalidArgumentError(
+          fmt::format("The request changes {} records of {} bytes in all, but the limits are {} "
+                      "and {}. Split it.",
+                      planned.operations(), planned.bytes(), kMaxPlanOperations, kMaxPlanBytes));
     }
     if (!request.planned.ok()) planned = {};
     if (!Fits(writes, planned) || Collide(writes, planned)) return !(closed = true);

@@ -1,0 +1,182 @@
+#include "tree/journal_fixture.h"
+#include "tree/keys.h"
+
+namespace coppice::tree {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::UnorderedElementsAreArray;
+
+class JournalTest : public testing::Test, public JournalFixture {
+ protected:
+  void TearDown() override { EXPECT_THAT(Ok(journal->Check()), IsEmpty()); }
+  void Protect(const ClusterId& id) {
+    Ok(journal->Update({&id, 1}, [](Settings& settings) { settings.set_is_protected(true); }));
+  }
+
+  const ClusterId root = Create();
+};
+
+TEST_F(JournalTest, TheLargestGroupIsOneTransaction) {
+  ForkRequest request = Request(root, kMaxGroupSize, "big");
+  (*request.settings.mutable_labels())["k"] = std::string(kMaxLabelBytes - 1, 'v');
+  const Group group = Ok(journal->Fork(request));
+  Reopen(Options("a"));
+
+  std::set<int64_t> revisions;
+  for (const ClusterId& id : group.members()) {
+    EXPECT_EQ(Ok(journal->Get(id)).parent_id(), root);
+    revisions.insert(journal->Read(
+        [&](const Tree& tree) { return tree.RevisionOf(keys::Of(keys::kNodes, id)); }));
+  }
+  EXPECT_EQ(group.members_size(), kMaxGroupSize);
+  EXPECT_EQ(revisions.size(), 1);
+}
+
+TEST_F(JournalTest, ARefusedForkLeavesNothing) {
+  EXPECT_TRUE(absl::IsInvalidArgument(journal->Fork(Request(root, 0, "r")).status()));
+  EXPECT_THAT(journal->Fork(Request(root, kMaxGroupSize + 1, "r")).status().ToString(),
+              HasSubstr("from 1 to 512"));
+  ForkRequest request = Request(root, 3, "r");
+  request.members[2] = request.members[0];
+  EXPECT_FALSE(journal->Fork(request).ok());
+  request = Request(root, 3, "r");
+  request.cut.set_inputs(1);
+  EXPECT_FALSE(journal->Fork(request).ok());
+  request.parent = "nonesuch";
+  EXPECT_TRUE(absl::IsNotFound(journal->Fork(request).status()));
+  EXPECT_EQ(CountKeys(keys::kNodes), 1);
+  EXPECT_EQ(CountKeys(keys::kRequests), 0);
+}
+
+TEST_F(JournalTest, ARetryGetsTheFirstAnswer) {
+  const ForkRequest first = Request(root, 2, "fork");
+  const ForkRequest second = Request(root, 2, "fork");
+  Ok(journal->Fork(first));
+  const Journal::PruneOptions how{.missing_ok = false, .request_id = "prune"};
+  Ok(journal->Prune({&root, 1}, how));
+  Reopen(Options("a"));
+
+  EXPECT_THAT(Ok(journal->Fork(second)).members(),
+              ElementsAre(first.members[0].id, first.members[1].id));
+  EXPECT_THAT(Ok(journal->Prune({&root, 1}, how)), ElementsAre(root));
+  EXPECT_TRUE(absl::IsNotFound(journal->Prune({&root, 1}, {.missing_ok = false}).status()));
+  EXPECT_TRUE(absl::IsInvalidArgument(journal->Prune({}, {.request_id = "fork"}).status()));
+}
+
+TEST_F(JournalTest, ARequestSentToTwoHostsAtOnceHappensOnce) {
+  const auto other = Open("b");
+  for (int i = 0; i < 20; ++i) {
+    std::set<ClusterId> answers;
+    Mutex mutex;
+    {
+      std::vector<std::jthread> callers;
+      for (Journal* host : {journal.get(), other.get(), journal.get(), other.get()}) {
+        callers.emplace_back([&, host] {
+          const Group group = Ok(host->Create({std::to_string(i), NewClusterId()}));
+          Lock lock(mutex);
+          answers.insert(group.members(0));
+        });
+      }
+    }
+    EXPECT_EQ(answers.size(), 1);
+  }
+  EXPECT_EQ(CountKeys(keys::kNodes), 21);
+}
+
+TEST_F(JournalTest, ARecipeFollowsTheLineageToTheHorizon) {
+  Give(root, "a");
+  const ClusterId child = Fork(root)[0];
+  Give(root, "not-inherited");
+  Give(child, "b");
+  const ClusterId grandchild = Fork(child)[0];
+  Give(grandchild, "c");
+  Position seen = At(5000, 3);
+  seen.set_fingerprint("print");
+  Ok(journal->Reveal(grandchild, seen));
+  Ok(journal->Reveal(grandchild, GuestTimeFromNs(4000)));
+  Ok(journal->Sync());
+  Reopen(Options("a"));
+
+  const Recipe recipe = Ok(journal->RecipeFor(grandchild));
+  EXPECT_EQ(Play(recipe), "root a b c");
+  EXPECT_EQ(recipe.segments.back().end.SerializeAsString(), seen.SerializeAsString());
+  EXPECT_EQ(Play(Ok(journal->RecipeFor(root, At(10, 1)))), "root a");
+  Input too_early;
+  too_early.set_sequence(3);
+  too_early.set_instant_ns(4999);
+  EXPECT_FALSE(journal->Append(grandchild, too_early).ok());
+}
+
+TEST_F(JournalTest, RebuildsAChainOfFiveHundredGenerations) {
+  ClusterId last = root;
+  std::string expected = "root";
+  for (int i = 0; i < 500; ++i) {
+    Give(last, std::to_string(i));
+    expected += " " + std::to_string(i);
+    last = Fork(last)[0];
+  }
+  EXPECT_EQ(Rebuild(last), expected);
+  EXPECT_EQ(Ok(journal->Prune({&root, 1}, {.recursive = true})).size(), 501);
+  Ok(journal->Collect());
+  EXPECT_EQ(CountKeys(keys::kNodes) + CountKeys(keys::kInputs), 0);
+}
+
+TEST_F(JournalTest, OneProtectedClusterRefusesAWholePrune) {
+  std::vector<ClusterId> ids = Fork(root, 3);
+  Protect(ids[2]);
+  EXPECT_TRUE(absl::IsFailedPrecondition(journal->Prune(ids, {}).status()));
+  EXPECT_TRUE(absl::IsFailedPrecondition(journal->Prune({&root, 1}, {.recursive = true}).status()));
+  EXPECT_TRUE(journal->Get(ids[0]).ok());
+  Prune(root);
+  EXPECT_THAT(Ok(journal->Prune({&root, 1}, {.force = true, .recursive = true})),
+              UnorderedElementsAreArray(ids));
+}
+
+TEST_F(JournalTest, OnlyTheUnprotectedExpire) {
+  ForkRequest request = Request(root, 2);
+  request.settings.set_expires_unix_ms(1);
+  const Group group = Ok(journal->Fork(request));
+  Protect(group.members(0));
+  EXPECT_THAT(Ok(journal->PruneExpired()), ElementsAre(group.members(1)));
+  EXPECT_THAT(Ok(journal->PruneExpired()), IsEmpty());
+}
+
+TEST_F(JournalTest, AnotherHostSeesEveryChangeButCannotMakeOne) {
+  std::atomic<int> changes = 0;
+  JournalOptions options = Options("b");
+  options.on_change = [&](const Node*, const Node*) { ++changes; };
+  const auto other = Ok(Journal::Open(options));
+  Prune(Fork(root, 2)[0]);
+  EXPECT_TRUE(Eventually([&] { return changes == 3; }));
+  EXPECT_TRUE(absl::IsFailedPrecondition(other->Prune({&root, 1}, {}).status()));
+  EXPECT_TRUE(absl::IsFailedPrecondition(other->Append(root, {})));
+}
+
+TEST_F(JournalTest, AClusterTakesItsInputsWithItToANewOwner) {
+  std::unique_ptr<Journal> other = Open("b");
+  ASSERT_TRUE(Eventually([&] { return journal->Read([](auto& t) { return t.IsAlive("b"); }); }));
+  for (const char* next : {"b", "a"}) {
+    Give(root, next);
+    Ok(journal->HandOver({&root, 1}, next));
+    std::swap(journal, other);
+    ASSERT_TRUE(Eventually([&] { return Ok(journal->Get(root)).owner() == next; }));
+  }
+  EXPECT_EQ(Ok(journal->Get(root)).epoch(), 3);
+  EXPECT_EQ(Rebuild(root), "root b a");
+}
+
+TEST_F(JournalTest, AClientsKeyDoesNotOpenEtcd) {
+  const auto mixed = dir / "mixed";
+  std::filesystem::create_directories(mixed);
+  std::filesystem::copy(dir / "tls/client", mixed / "client");
+  std::filesystem::copy(dir / "tls/etcd/ca.pem", mixed / "client/ca.pem",
+                        std::filesystem::copy_options::overwrite_existing);
+  Etcd intruder({etcd.address()}, Ok(Credentials::Load(mixed, Role::kClient)));
+  EXPECT_FALSE(intruder.Read(KeyRange::Under("coppice/")).ok());
+}
+
+}  // namespace
+}  // namespace coppice::tree

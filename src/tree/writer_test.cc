@@ -1,0 +1,128 @@
+#include <csignal>
+#include <future>
+
+#include "base/fault_point.h"
+#include "tree/journal_fixture.h"
+#include "tree/keys.h"
+
+namespace coppice::tree {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::IsEmpty;
+
+class WriterTest : public testing::Test, public JournalFixture {
+ protected:
+  int64_t Revision() { return Ok(Client().Status()).header().revision(); }
+
+  const ClusterId root = Create();
+};
+
+TEST_F(WriterTest, AGroupsCommandsShareAWrite) {
+  const std::vector<ClusterId> group = Fork(root, 48);
+  const int64_t before = Revision();
+  for (const ClusterId& id : group) {
+    for (int machine = 0; machine < 5; ++machine) Give(id, "command");
+    Ok(journal->Reveal(id, GuestTimeFromNs(1000)));
+  }
+  Ok(journal->Sync());
+  EXPECT_EQ(CountKeys(keys::kInputs), 240);
+  // On a busy machine, some may linger long enough to be written by themselves.
+  EXPECT_LE(Revision() - before, 4);
+}
+
+// The first attempts time out while etcd is stopped, but they are in its socket all the same.
+TEST_F(WriterTest, AWriteThatTimesOutHappensOnce) {
+  const ForkRequest request = Request(root, 48, "id");
+  const int64_t before = Revision();
+  etcd.daemon().Signal(SIGSTOP);
+  auto fork = std::async(std::launch::async, [&] { return journal->Fork(request); });
+  EXPECT_TRUE(Eventually([&] { return !journal->Health().ok(); }));
+  EXPECT_EQ(fork.wait_for(0s), std::future_status::timeout);
+  etcd.daemon().Signal(SIGCONT);
+  EXPECT_EQ(Ok(fork.get()).members(0), request.members[0].id);
+  EXPECT_EQ(Revision() - before, 1);
+}
+
+TEST_F(WriterTest, RefusesWhileEtcdIsDownButKeepsInputs) {
+  JournalOptions options = Options("a");
+  options.patience = 1s;
+  Reopen(options);
+  etcd.daemon().Kill();
+  ASSERT_TRUE(Eventually([&] { return !journal->Health().ok(); }));
+  Give(root, "kept");
+  EXPECT_TRUE(absl::IsUnavailable(journal->Sync()));
+  EXPECT_TRUE(absl::IsUnavailable(journal->Fork(Request(root, 2)).status()));
+
+  Ok(etcd.Start(Daemon::Lifetime::kDiesWithThisThread));
+  ASSERT_TRUE(Eventually([&] { return journal->Sync().ok(); }));
+  Reopen(Options("a"));
+  EXPECT_EQ(Rebuild(root), "root kept");
+  EXPECT_EQ(CountKeys(keys::kNodes), 1);
+}
+
+class DeposedTest : public WriterTest {
+ protected:
+  // Has a process write after its successor has loaded, and says whether that reached etcd.
+  bool PredecessorCanWrite() {
+    JournalOptions options = Options("a");
+    options.lease = 1h;  // So that only the fence can stop it.
+    Reopen(options);
+    const auto successor = Open("a");
+    Give(root, "stale");
+    const bool acknowledged = journal->Sync().ok();
+    EXPECT_EQ(CountKeys(keys::kInputs), acknowledged);
+    return acknowledged;
+  }
+};
+
+TEST_F(DeposedTest, APredecessorCommitsNothing) { EXPECT_FALSE(PredecessorCanWrite()); }
+
+TEST_F(DeposedTest, ThatIsTheFencesDoing) {
+  const PlantedBug bug("journal.no_fence");
+  EXPECT_TRUE(PredecessorCanWrite());
+}
+
+class LeaseTest : public WriterTest {
+ protected:
+  void Lapse() {
+    Writes writes;
+    writes.deletes.push_back({keys::Of(keys::kAlive, "a")});
+    Ok(Client().Transact(writes.ToRequest()));
+  }
+};
+
+TEST_F(LeaseTest, OnlyALostHostIsAdoptedFromAndItIsThenDeposed) {
+  const auto second = Open("b");
+  const auto third = Open("c");
+  Give(root, "saved");
+  Ok(journal->Sync());
+  EXPECT_TRUE(absl::IsFailedPrecondition(second->Adopt("a", {&root, 1})));
+
+  Lapse();
+  for (Journal* host : {second.get(), third.get()}) {
+    ASSERT_TRUE(Eventually([&] { return !host->Read([](auto& t) { return t.IsAlive("a"); }); }));
+  }
+  auto rival = std::async(std::launch::async, [&] { return third->Adopt("a", {&root, 1}); });
+  const bool second_won = second->Adopt("a", {&root, 1}).ok();
+  EXPECT_NE(second_won, rival.get().ok());
+  EXPECT_TRUE(absl::IsUnavailable(journal->Sync()));
+  EXPECT_EQ(Play(Ok((second_won ? second : third)->RecipeFor(root))), "root saved");
+}
+
+TEST_F(LeaseTest, AHostWhoseLeaseLapsedUnnoticedCarriesOn) {
+  JournalOptions options = Options("a");
+  options.lease = 2s;
+  Reopen(options);
+  const auto alive = [&] {
+    return Ok(Client().Read(KeyRange{keys::Of(keys::kAlive, "a")})).records;
+  };
+  const KeyValue first = alive().at(0);
+  Ok(Client().RevokeLease(first.lease()));
+  EXPECT_TRUE(Eventually([&] { return !alive().empty(); }));
+  Fork(root);
+  EXPECT_THAT(Ok(journal->Check()), IsEmpty());
+}
+
+}  // namespace
+}  // namespace coppice::tree
