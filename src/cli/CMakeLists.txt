@@ -1,0 +1,16 @@
+if(NOT TARGET host)
+  return()
+endif()
+
+find_package(CLI11 REQUIRED)
+find_package(nlohmann_json REQUIRED)
+
+coppice_library(cli
+  SOURCES client.cc command_line.cc fleet_commands.cc folder_chunks.cc local_fleet.cc
+          look_commands.cc output.cc remote_task.cc task_commands.cc transfer_commands.cc
+          tree_commands.cc tree_drawing.cc
+  DEPS api base host tls tree CLI11::CLI11 absl::time nlohmann_json::nlohmann_json)
+target_compile_definitions(cli PRIVATE COPPICE_VERSION="${PROJECT_VERSION}")
+
+add_executable(coppice main.cc)
+target_link_libraries(coppice PRIVATE cli)

@@ -1,0 +1,90 @@
+#include "cli/command_line.h"
+
+#include <absl/time/time.h>
+
+#include <cstdlib>
+
+#include "base/size.h"
+
+namespace coppice::cli {
+
+namespace fs = std::filesystem;
+
+constexpr int kUsageExitCode = 2;
+
+fs::path Invocation::Folder() const {
+  if (!dir.empty()) return fs::absolute(dir);
+  for (const auto& [variable, below] : {std::pair{"COPPICE_DIR", ""},
+                                        {"XDG_STATE_HOME", "/coppice"},
+                                        {"HOME", "/.local/state/coppice"}}) {
+    const char* value = std::getenv(variable);
+    if (value != nullptr && *value != '\0') return fs::absolute(std::string(value) + below);
+  }
+  return fs::absolute(".coppice");
+}
+
+void Invocation::Report(const Json& value, const std::string& text) const {
+  fmt::print("{}", json ? Dump(value) : text);
+  std::fflush(stdout);
+}
+
+CommandLine::CommandLine()
+    : app_("Forks running clusters of virtual machines into exact siblings.", "coppice") {
+  app_.set_version_flag("--version", "coppice " COPPICE_VERSION);
+  app_.require_subcommand(0, 1);
+  app_.footer("`coppice COMMAND --help` says more. Begin with `coppice up`.");
+  AddCommonOptions(app_);
+}
+
+void CommandLine::AddCommonOptions(CLI::App& app) {
+  if (&app != &app_) app.footer("");
+  app.add_flag("--json", invocation_.json, "Print JSON");
+  if (app.get_option_no_throw("--dir") != nullptr) return;
+  app.add_option("--dir", invocation_.dir, "The fleet's folder [default: $COPPICE_DIR]")
+      ->type_name("DIR");
+  AddDuration(app, "--patience", invocation_.patience,
+              "How long to retry while the fleet is out of reach [default: 10s]");
+}
+
+int CommandLine::Run(int argc, char** argv) {
+  try {
+    app_.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app_.exit(error) == 0 ? 0 : kUsageExitCode;
+  }
+  if (app_.get_subcommands().empty()) {
+    fmt::print(stderr, "{}", app_.help());
+    return kUsageExitCode;
+  }
+  const absl::Status status = commands_.at(app_.get_subcommands().front())(invocation_);
+  if (status.ok()) return invocation_.exit_code;
+  const std::string message(status.message());
+  invocation_.Report({{"error", {{"reason", ReasonOf(status)}, {"message", message}}}}, "");
+  fmt::print(stderr, "coppice: {}{}", message, message.ends_with('\n') ? "" : "\n");
+  return invocation_.error_exit_code;
+}
+
+CLI::Option* AddDuration(CLI::App& app, const std::string& name, std::chrono::nanoseconds& value,
+                         const std::string& description) {
+  const auto parse = [name, &value](const std::string& text) {
+    absl::Duration duration;
+    if (!(absl::ParseDuration(text, &duration) || absl::ParseDuration(text + "s", &duration)) ||
+        duration < absl::ZeroDuration() || duration > absl::Hours(24 * 365 * 100)) {
+      throw CLI::ValidationError(name, "'" + text + "' is not a duration such as 1.5, 200ms or 2h");
+    }
+    value = absl::ToChronoNanoseconds(duration);
+  };
+  return app.add_option_function<std::string>(name, parse, description)->type_name("DURATION");
+}
+
+CLI::Option* AddSize(CLI::App& app, const std::string& name, uint64_t& bytes,
+                     const std::string& description) {
+  const auto parse = [name, &bytes](const std::string& text) {
+    const absl::StatusOr<uint64_t> size = ParseSize(text);
+    if (!size.ok()) throw CLI::ValidationError(name, std::string(size.status().message()));
+    bytes = *size;
+  };
+  return app.add_option_function<std::string>(name, parse, description)->type_name("SIZE");
+}
+
+}  // namespace coppice::cli

@@ -1,0 +1,238 @@
+// Starting, stopping and watching a fleet.
+
+#include <absl/time/clock.h>
+
+#include "base/size.h"
+#include "cli/command_line.h"
+#include "cli/local_fleet.h"
+#include "host/run.h"
+
+namespace coppice::cli {
+namespace {
+
+std::string HostTable(const v1::HostsReply& reply) {
+  Table rows = {{"HOST", "ADDRESS", "STATE", "PID", "CLUSTERS", "MEMORY", "BUDGET", "DISK"}};
+  for (const v1::Host& host : reply.hosts()) {
+    if (!host.serving()) {
+      rows.push_back({host.name(), host.address(), "down"});
+      continue;
+    }
+    rows.push_back({host.name(), host.address(), "serving", std::to_string(host.pid()),
+                    std::to_string(host.cluster_count()), FormatSize(host.used_bytes()),
+                    FormatSize(host.budget_bytes()), FormatSize(host.store_bytes())});
+  }
+  return Align(rows);
+}
+
+// The clusters that are not simply running.
+std::string TroubleTable(const v1::HostsReply& reply) {
+  Table rows;
+  for (const v1::Host& host : reply.hosts()) {
+    for (const v1::Activity& activity : host.activity()) {
+      if (!activity.stalled().empty()) {
+        rows.push_back({activity.cluster(), host.name(), "stalled: " + activity.stalled()});
+      } else if (activity.recovering()) {
+        rows.push_back({activity.cluster(), host.name(), "recovering"});
+      }
+    }
+  }
+  return rows.empty() ? "" : "\n" + Align(rows);
+}
+
+struct Up {
+  void Declare(CLI::App& app) {
+    app.add_option("--hosts", wishes.hosts, "How many [default: 1, or as before]")
+        ->check(CLI::Range(1, 1000));
+    AddSize(app, "--memory", wishes.memory_bytes,
+            "Each host's budget [default: a share of half this machine's]");
+    app.add_option("--threads", wishes.threads, "Each host's, for guests [default: one a CPU]")
+        ->check(CLI::Range(1, 4096));
+    app.add_option("--port", wishes.port, "The first host's [default: a free one]")
+        ->check(CLI::Range(1, 65535));
+  }
+
+  absl::Status Run(Invocation& invocation) const {
+    ASSIGN_OR_RETURN(const LocalFleet fleet, LocalFleet::Up(invocation.Folder(), wishes));
+    const Json description = fleet.Describe();
+    const Json& hosts = description["hosts"];
+    std::string text =
+        fmt::format("The fleet in {} is up: {} with a budget of {}{}.\n",
+                    invocation.Folder().string(), Count(hosts.size(), "host"),
+                    FormatSize(hosts[0]["budget_bytes"]), hosts.size() > 1 ? " each" : "");
+    if (invocation.Folder() != Invocation().Folder()) {
+      text += fmt::format("To use it: export COPPICE_DIR={}\n", invocation.Folder().string());
+    }
+    invocation.Report(description, text);
+    return absl::OkStatus();
+  }
+
+  LocalFleet::Wishes wishes;
+};
+
+struct Down {
+  void Declare(CLI::App& app) {
+    app.add_flag("-f,--force", force, "Don't checkpoint: the next `up` replays instead");
+  }
+
+  absl::Status Run(Invocation& invocation) const {
+    ASSIGN_OR_RETURN(const auto names, LocalFleet::Down(invocation.Folder(), force));
+    invocation.Report({{"stopped", names}},
+                      names.empty() ? "Nothing was running.\n"
+                                    : fmt::format("Stopped {}. `coppice up` brings it all back.\n",
+                                                  fmt::join(names, ", ")));
+    return absl::OkStatus();
+  }
+
+  bool force = false;
+};
+
+struct Host {
+  void Declare(CLI::App& app) {
+    app.add_option("--etcd", options.etcd, "Its members, as ADDRESS:PORT,...")
+        ->required()
+        ->delimiter(',');
+    app.add_option("--listen", options.listen, "ADDRESS:PORT")->required();
+    app.add_option("--dir", options.dir, "This host's own folder")->required()->type_name("DIR");
+    AddSize(app, "--memory", options.memory_bytes, "Its budget [default: half this machine's]");
+    app.add_option("--name", options.name, "[default: that of its folder]");
+    app.add_option("--tls", options.tls_dir, "The fleet's credentials [default: $COPPICE_DIR/tls]")
+        ->type_name("DIR");
+    app.add_option("--threads", options.threads, "For guests [default: one a CPU]");
+  }
+
+  absl::Status Run(Invocation& invocation) {
+    options.dir = std::filesystem::weakly_canonical(std::filesystem::absolute(options.dir) / ".");
+    if (!options.dir.has_filename()) options.dir = options.dir.parent_path();
+    if (options.name.empty()) options.name = options.dir.filename();
+    if (options.tls_dir.empty()) options.tls_dir = invocation.Folder() / "tls";
+    if (options.memory_bytes == 0) options.memory_bytes = DefaultBudget();
+    // etcd's URLs are what its own tools take, so people paste them.
+    for (std::string& member : options.etcd) {
+      if (const size_t end = member.find("://"); end != std::string::npos) member.erase(0, end + 3);
+    }
+    RETURN_IF_ERROR(CheckAddressIsFree(options.listen));
+    return RunHost(options);
+  }
+
+  HostOptions options;
+};
+
+struct Status {
+  void Declare(CLI::App&) {}
+
+  // It reports what it can even when hosts do not answer, since that is when it is needed.
+  absl::Status Run(Invocation& invocation) const {
+    invocation.patience = {};
+    ASSIGN_OR_RETURN(const Client client, invocation.Connect());
+    const absl::StatusOr<LocalFleet> local = LocalFleet::Load(invocation.Folder());
+    Json report = local.ok() ? local->Describe() : Json{{"dir", invocation.Folder().string()}};
+    std::string text = fmt::format("The fleet in {}\n", invocation.Folder().string());
+    for (const Json& etcd : report.value("etcd", Json::array())) {
+      text += fmt::format("etcd at {} is {}.\n", etcd["address"].get<std::string>(),
+                          etcd["pid"].is_null() ? "down" : "running, as pid " + etcd["pid"].dump());
+    }
+
+    v1::HostsRequest request;
+    request.set_with_activity(true);
+    v1::HostsReply reply;
+    const absl::Status status = client.Retry([&](Stub& stub, grpc::ClientContext& context) {
+      context.set_deadline(std::chrono::system_clock::now() + std::chrono::seconds(10));
+      return stub.Hosts(&context, request, &reply);
+    });
+    report["serving"] = status.ok();
+    if (status.ok()) {
+      report["hosts"] = ToJson(reply.hosts());
+      text += "\n" + HostTable(reply) + TroubleTable(reply);
+    } else {
+      report["problem"] = std::string(status.message());
+      text += std::string(status.message()) + "\n";
+      invocation.exit_code = 1;
+    }
+    invocation.Report(report, text);
+    return absl::OkStatus();
+  }
+};
+
+struct Hosts {
+  void Declare(CLI::App&) {}
+
+  absl::Status Run(Invocation& invocation) const {
+    ASSIGN_OR_RETURN(const Client client, invocation.Connect());
+    ASSIGN_OR_RETURN(const v1::HostsReply reply, client.Call(&Stub::Hosts, {}));
+    invocation.Report(ToJson(reply.hosts()), HostTable(reply));
+    return absl::OkStatus();
+  }
+};
+
+struct Events {
+  void Declare(CLI::App& app) {
+    app.add_option("--after", revision, "Begin after this revision [default: now]");
+    app.add_option("-n,--count", count, "Stop after this many [default: never]");
+  }
+
+  static std::string Describe(const v1::Event& event) {
+    const auto& ids = event.clusters();
+    return fmt::format(
+        "{}  {:<8} {}{}  {} {}\n",
+        absl::FormatTime("%T", absl::FromUnixMicros(event.time_us()), absl::LocalTimeZone()),
+        event.kind(), fmt::join(ids.begin(), ids.begin() + std::min(ids.size(), 3), " "),
+        ids.size() > 3 ? fmt::format(" and {} more", ids.size() - 3) : "", event.host(),
+        event.detail());
+  }
+
+  absl::Status Run(Invocation& invocation) {
+    ASSIGN_OR_RETURN(const Client client, invocation.Connect());
+    return client.Retry([&](Stub& stub, grpc::ClientContext& context) {
+      v1::EventsRequest request;
+      request.set_after_revision(revision);
+      const auto stream = stub.Events(&context, request);
+      for (v1::Event event; count > 0 && stream->Read(&event); --count) {
+        revision = event.revision();
+        invocation.Report(ToJson(event), Describe(event));
+      }
+      if (count == 0) context.TryCancel();
+      const grpc::Status status = stream->Finish();
+      return count == 0 ? grpc::Status::OK : status;
+    });
+  }
+
+  uint64_t revision = 0;
+  uint64_t count = -1;
+};
+
+struct Check {
+  void Declare(CLI::App&) {}
+
+  absl::Status Run(Invocation& invocation) const {
+    ASSIGN_OR_RETURN(const Client client, invocation.Connect());
+    ASSIGN_OR_RETURN(const v1::CheckReply reply, client.Call(&Stub::Check, {}));
+    const Json report = ToJson(reply);
+    Table counters;
+    for (const auto& [name, count] : report["counters"].items()) {
+      counters.push_back({name, count.dump()});
+    }
+    std::string text = Align(counters);
+    for (const std::string& repair : reply.repaired()) text += "Repaired: " + repair + "\n";
+    for (const std::string& problem : reply.problems()) text += "Problem: " + problem + "\n";
+    const size_t problems = reply.problems_size();
+    text += problems == 0 ? "All is well.\n" : Count(problems, "problem") + ".\n";
+    invocation.Report(report, text);
+    invocation.exit_code = problems == 0 ? 0 : 1;
+    return absl::OkStatus();
+  }
+};
+
+}  // namespace
+
+void AddFleetCommands(CommandLine& line) {
+  line.Heading("The fleet");
+  line.Add<Up>("up", "Start etcd and hosts on this machine, or whichever have stopped");
+  line.Add<Down>("down", "Checkpoint every cluster, and stop them all");
+  line.Add<Status>("status", "Show what is running, and which clusters are stalled and why");
+  line.Add<Hosts>("hosts", "List the hosts and their memory");
+  line.Add<Events>("events", "Follow forks, prunes and other changes");
+  line.Add<Check>("check", "Recount every reference and verify every stored hash");
+  line.Add<Host>("host", "Run one host, in the foreground");
+}
+
+}  // namespace coppice::cli

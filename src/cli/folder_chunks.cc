@@ -1,0 +1,103 @@
+#include "cli/folder_chunks.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <set>
+
+#include "base/units.h"
+
+namespace coppice::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr uint64_t kChunkBytes = 1_MiB;
+
+// Returns whether to go on.
+absl::StatusOr<bool> ReadChunks(const fs::path& path, v1::FileChunk& chunk,
+                                absl::FunctionRef<bool(const v1::FileChunk&)> send) {
+  ASSIGN_OR_RETURN(const OpenFile file, OpenFile::Open(path, O_RDONLY));
+  std::optional<uint64_t> offset = file.NextData(0);
+  if (!offset) return send(chunk);
+  for (std::string& data = *chunk.mutable_data(); offset && *offset < chunk.file_bytes();
+       offset = file.NextData(*offset + data.size())) {
+    data.resize(std::min(kChunkBytes, chunk.file_bytes() - *offset));
+    RETURN_IF_ERROR(file.ReadAt(*offset, std::as_writable_bytes(std::span(data))));
+    chunk.set_offset(*offset);
+    if (!send(chunk)) return false;
+  }
+  return true;
+}
+
+}  // namespace
+
+absl::Status ReadFolder(const fs::path& folder,
+                        absl::FunctionRef<bool(const v1::FileChunk&)> send) {
+  std::error_code error;
+  std::set<fs::path> paths;
+  for (fs::recursive_directory_iterator next(folder, error), end; !error && next != end;
+       next.increment(error)) {
+    paths.insert(next->path());
+  }
+  if (error) return FileError(error.value(), "list", folder);
+  for (const fs::path& path : paths) {
+    struct stat info {};
+    if (lstat(path.c_str(), &info) != 0) return FileError(errno, "read", path);
+    v1::FileChunk chunk;
+    chunk.set_path(path.lexically_relative(folder));
+    chunk.set_mode(info.st_mode);
+    bool go_on = true;
+    if (S_ISREG(info.st_mode)) {
+      chunk.set_file_bytes(info.st_size);
+      ASSIGN_OR_RETURN(go_on, ReadChunks(path, chunk, send));
+    } else if (S_ISLNK(info.st_mode) || S_ISDIR(info.st_mode)) {
+      if (S_ISLNK(info.st_mode)) chunk.set_data(fs::read_symlink(path, error));
+      go_on = send(chunk);
+    }
+    if (!go_on) break;
+  }
+  return absl::OkStatus();
+}
+
+FolderWriter::FolderWriter(const fs::path& folder)
+    : folder_((fs::absolute(folder) / "").lexically_normal().parent_path()),
+      draft_(fmt::format("{}.{}.partial", folder_.string(), getpid())) {}
+
+FolderWriter::~FolderWriter() {
+  std::error_code ignored;
+  fs::remove_all(draft_, ignored);
+}
+
+absl::Status FolderWriter::Begin() {
+  std::error_code error;
+  if (fs::exists(folder_, error) && !(fs::is_directory(folder_) && fs::is_empty(folder_, error))) {
+    return absl::InvalidArgumentError(
+        fmt::format("{} is not an empty folder. Remove it, or choose another.", folder_.string()));
+  }
+  fs::create_directories(draft_, error);
+  return error ? FileError(error.value(), "make", folder_) : absl::OkStatus();
+}
+
+absl::Status FolderWriter::Write(const v1::FileChunk& chunk) {
+  if (!open_file_ || chunk.path() != open_path_) {
+    const fs::path name = chunk.path();
+    if (name.is_absolute() || std::ranges::find(name, "..") != name.end()) {
+      return absl::InternalError(fmt::format("Refusing to write '{}'.", chunk.path()));
+    }
+    std::error_code reported_by_open;
+    fs::create_directories((draft_ / name).parent_path(), reported_by_open);
+    ASSIGN_OR_RETURN(open_file_, OpenFile::Open(draft_ / name, O_WRONLY | O_CREAT));
+    RETURN_IF_ERROR(open_file_->Resize(chunk.file_bytes()));
+    open_path_ = chunk.path();
+  }
+  return open_file_->WriteAt(chunk.offset(), AsBytes(chunk.data()));
+}
+
+absl::Status FolderWriter::Finish() {
+  if (rename(draft_.c_str(), folder_.c_str()) != 0) return FileError(errno, "make", folder_);
+  return absl::OkStatus();
+}
+
+}  // namespace coppice::cli

@@ -1,0 +1,258 @@
+#include "cli/local_fleet.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "base/file.h"
+#include "base/size.h"
+#include "coppice/v1/coppice.grpc.pb.h"
+
+namespace coppice::cli {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+
+constexpr char kDescription[] = "fleet.json";
+constexpr char kEndpoints[] = "endpoints";
+constexpr char kLock[] = "lock";
+constexpr char kStoppedMark[] = "run/stopped";
+// All that a fleet ever makes in its folder, which may hold the user's own files too.
+constexpr const char* kContents[] = {kDescription, kEndpoints, "etcd", "hosts",
+                                     "logs",       "run",      "tls",  kLock};
+
+bool Serves(const std::shared_ptr<grpc::Channel>& channel, const std::string& name, pid_t pid) {
+  if (!channel->WaitForConnected(std::chrono::system_clock::now() + 200ms)) return false;
+  grpc::ClientContext context;
+  context.set_deadline(std::chrono::system_clock::now() + 5s);
+  v1::HostsReply reply;
+  return v1::Coppice::NewStub(channel)->Hosts(&context, {}, &reply).ok() &&
+         std::ranges::any_of(reply.hosts(), [&](const v1::Host& host) {
+           return host.name() == name && host.serving() && static_cast<pid_t>(host.pid()) == pid;
+         });
+}
+
+}  // namespace
+
+absl::Status NoFleetError(const fs::path& folder) {
+  return absl::UnavailableError(fmt::format(
+      "There is no fleet in {}. Run `coppice up`, or set COPPICE_DIR to a fleet's folder.",
+      folder.string()));
+}
+
+absl::StatusOr<LocalFleet> LocalFleet::Load(const fs::path& folder) {
+  const absl::StatusOr<std::string> text = ReadFile(folder / kDescription);
+  if (absl::IsNotFound(text.status())) return NoFleetError(folder);
+  RETURN_IF_ERROR(text.status());
+  try {
+    const Json saved = Json::parse(*text);
+    const Json& etcd = saved.at("etcd").at(0);
+    LocalFleet fleet(folder, {folder, etcd.at("address"), etcd.at("peer_address")});
+    for (const Json& host : saved.at("hosts")) {
+      fleet.hosts_.push_back({host.at("name"), host.at("address")});
+    }
+    fleet.memory_bytes_ = saved.at("memory_bytes");
+    fleet.threads_ = saved.at("threads");
+    return fleet;
+  } catch (const Json::exception& error) {
+    return absl::InvalidArgumentError(
+        fmt::format("{} is broken: {}", (folder / kDescription).string(), error.what()));
+  }
+}
+
+absl::Status LocalFleet::Save() const {
+  const Json etcd = {{"address", etcd_.address()}, {"peer_address", etcd_.peer_address()}};
+  Json saved = {
+      {"etcd", Json::array({etcd})}, {"memory_bytes", memory_bytes_}, {"threads", threads_}};
+  std::string endpoints;
+  for (const auto& [name, address] : hosts_) {
+    saved["hosts"].push_back({{"name", name}, {"address", address}});
+    endpoints += address + "\n";
+  }
+  RETURN_IF_ERROR(WriteFileAtomically(folder_ / kDescription, saved.dump(2) + "\n"));
+  return WriteFileAtomically(folder_ / kEndpoints, endpoints);
+}
+
+absl::StatusOr<LocalFleet> LocalFleet::Up(const fs::path& folder, const Wishes& wishes) {
+  std::error_code ignored;
+  const bool made_folder = fs::create_directories(folder, ignored);
+  if (made_folder) chmod(folder.c_str(), 0700);
+  ASSIGN_OR_RETURN(const FileDescriptor lock, LockFile(folder / kLock));
+  std::vector<fs::path> absent = {folder / kLock};
+  for (const char* name : kContents) {
+    if (!fs::exists(folder / name, ignored)) absent.push_back(folder / name);
+  }
+  const absl::StatusOr<LocalFleet> before = Load(folder);
+
+  std::vector<Daemon> started;
+  absl::StatusOr<LocalFleet> fleet = Launch(folder, wishes, started);
+  if (fleet.ok()) {
+    fs::remove(folder / kStoppedMark, ignored);
+    return fleet;
+  }
+  for (const Daemon& daemon : started) daemon.Kill();
+  if (before.ok()) {
+    before->Save().IgnoreError();
+  } else {
+    for (const fs::path& path : absent) fs::remove_all(path, ignored);
+    if (made_folder) fs::remove(folder, ignored);
+  }
+  return fleet;
+}
+
+absl::StatusOr<LocalFleet> LocalFleet::Launch(const fs::path& folder, const Wishes& wishes,
+                                              std::vector<Daemon>& started) {
+  absl::StatusOr<LocalFleet> fleet = Load(folder);
+  if (absl::IsUnavailable(fleet.status())) {
+    ASSIGN_OR_RETURN(tree::LocalEtcd etcd, tree::LocalEtcd::Prepare(folder));
+    fleet = LocalFleet(folder, std::move(etcd));
+  }
+  RETURN_IF_ERROR(fleet.status());
+  RETURN_IF_ERROR(fleet->Grant(wishes));
+  RETURN_IF_ERROR(fleet->Save());
+  RETURN_IF_ERROR(fleet->Start(started));
+  return fleet;
+}
+
+absl::Status LocalFleet::Grant(const Wishes& wishes) {
+  if (wishes.hosts != 0 && wishes.hosts < hosts_.size()) {
+    return absl::InvalidArgumentError(
+        fmt::format("The fleet in {} has {}, which may own clusters. Leave out --hosts, or use "
+                    "another folder.",
+                    folder_.string(), Count(hosts_.size(), "host")));
+  }
+  const auto taken = [&](const std::string& address) {
+    return address == etcd_.address() || address == etcd_.peer_address() ||
+           std::ranges::find(hosts_, address, &Host::address) != hosts_.end();
+  };
+  while (hosts_.size() < std::max<size_t>(wishes.hosts, 1)) {
+    ASSIGN_OR_RETURN(const std::string address, FreeLoopbackAddress());
+    if (!taken(address)) hosts_.push_back({fmt::format("h{}", hosts_.size()), address});
+  }
+
+  for (size_t i = 0; i < hosts_.size(); ++i) {
+    const std::string address =
+        wishes.port != 0 ? fmt::format("127.0.0.1:{}", wishes.port + i) : hosts_[i].address;
+    const bool changes = address != hosts_[i].address ||
+                         (wishes.memory_bytes != 0 && wishes.memory_bytes != memory_bytes_) ||
+                         (wishes.threads != 0 && wishes.threads != threads_);
+    if (changes && DaemonOf(hosts_[i]).pid()) {
+      return absl::FailedPreconditionError(fmt::format(
+          "Host {} is running with other settings ({}, on {}). Run `coppice down` first.",
+          hosts_[i].name, FormatSize(memory_bytes_), hosts_[i].address));
+    }
+    hosts_[i].address = address;
+  }
+  if (wishes.threads != 0) threads_ = wishes.threads;
+  if (wishes.memory_bytes != 0) memory_bytes_ = wishes.memory_bytes;
+  if (memory_bytes_ == 0) memory_bytes_ = DefaultBudget() / hosts_.size();
+  return absl::OkStatus();
+}
+
+absl::Status LocalFleet::Start(std::vector<Daemon>& started) {
+  for (const Host& host : hosts_) {
+    if (DaemonOf(host).pid()) continue;
+    RETURN_IF_ERROR(WithContext(CheckAddressIsFree(host.address), "Cannot start " + host.name));
+  }
+  if (!etcd_.daemon().pid()) started.push_back(etcd_.daemon());
+  RETURN_IF_ERROR(etcd_.Start(Daemon::Lifetime::kIndependent));
+
+  std::vector<Daemon> daemons;
+  for (const Host& host : hosts_) {
+    Daemon& daemon = daemons.emplace_back(DaemonOf(host));
+    if (daemon.pid()) continue;
+    started.push_back(daemon);
+    RETURN_IF_ERROR(daemon.Start(
+        {fs::read_symlink("/proc/self/exe"), "host", "--name=" + host.name,
+         "--listen=" + host.address, "--etcd=" + etcd_.address(),
+         "--dir=" + (folder_ / "hosts" / host.name).string(), "--tls=" + (folder_ / "tls").string(),
+         fmt::format("--memory={}", memory_bytes_), fmt::format("--threads={}", threads_)},
+        Daemon::Lifetime::kIndependent));
+  }
+  ASSIGN_OR_RETURN(const auto credentials, Credentials::Load(folder_ / "tls", Role::kClient));
+  for (size_t i = 0; i < hosts_.size(); ++i) {
+    const Host& host = hosts_[i];
+    const auto channel = credentials.Connect(host.address);
+    const auto serves = [&] {
+      const std::optional<pid_t> pid = daemons[i].pid();
+      return pid && Serves(channel, host.name, *pid);
+    };
+    RETURN_IF_ERROR(daemons[i].AwaitServing(serves, 120s));
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<std::vector<std::string>> LocalFleet::Down(const fs::path& folder, bool force) {
+  std::vector<std::string> names;
+  if (absl::IsUnavailable(Load(folder).status())) return names;
+  ASSIGN_OR_RETURN(const FileDescriptor lock, LockFile(folder / kLock));
+  ASSIGN_OR_RETURN(LocalFleet fleet, Load(folder));
+
+  std::vector<Daemon> running;
+  for (const Host& host : fleet.hosts_) {
+    if (fleet.DaemonOf(host).pid()) running.push_back(fleet.DaemonOf(host));
+  }
+  // Hosts need etcd to record their checkpoints. If it cannot start, they lose only those.
+  if (!running.empty() && !force) {
+    fleet.etcd_.daemon().Signal(SIGCONT);
+    force = !fleet.etcd_.Start(Daemon::Lifetime::kIndependent).ok();
+  }
+  for (const Daemon& host : running) {
+    host.Signal(force ? SIGKILL : SIGTERM);
+    host.Signal(SIGCONT);
+  }
+  for (const Daemon& host : running) {
+    for (auto wait = 2s; !host.AwaitExit(wait); wait = 20s) {
+      Progress(
+          fmt::format("Waiting for {} to checkpoint its clusters. (Interrupt this and use "
+                      "--force to have them replayed instead.)",
+                      host.name()));
+    }
+    names.push_back(host.name());
+  }
+  if (fleet.etcd_.daemon().pid()) names.push_back(fleet.etcd_.daemon().name());
+  fleet.etcd_.Stop();
+  WriteFile(folder / kStoppedMark, "").IgnoreError();
+  return names;
+}
+
+bool LocalFleet::stopped() const {
+  std::error_code ignored;
+  return fs::exists(folder_ / kStoppedMark, ignored) && !etcd_.daemon().pid();
+}
+
+Daemon LocalFleet::DaemonOf(const Host& host) const {
+  return {host.name, folder_ / "run" / (host.name + ".pid"),
+          folder_ / "logs" / (host.name + ".log")};
+}
+
+std::vector<Daemon> LocalFleet::Daemons() const {
+  std::vector<Daemon> daemons = {etcd_.daemon()};
+  for (const Host& host : hosts_) daemons.push_back(DaemonOf(host));
+  return daemons;
+}
+
+Json LocalFleet::Describe() const {
+  const auto describe = [](const Daemon& daemon, const std::string& address) -> Json {
+    const std::optional<pid_t> pid = daemon.pid();
+    return {{"name", daemon.name()}, {"address", address}, {"pid", pid ? Json(*pid) : Json()}};
+  };
+  Json description = {{"dir", folder_.string()},
+                      {"etcd", Json::array({describe(etcd_.daemon(), etcd_.address())})}};
+  for (const Host& host : hosts_) {
+    description["hosts"].push_back(describe(DaemonOf(host), host.address));
+    description["hosts"].back()["budget_bytes"] = memory_bytes_;
+  }
+  return description;
+}
+
+uint64_t DefaultBudget() {
+  uint64_t bytes = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
+  const uint64_t limit = std::atoll(ReadFile("/sys/fs/cgroup/memory.max").value_or("").c_str());
+  if (limit != 0) bytes = std::min(bytes, limit);
+  return bytes / 2;
+}
+
+}  // namespace coppice::cli

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "cli/output.h"
+#include "tree/daemon.h"
+#include "tree/local_etcd.h"
+
+namespace coppice::cli {
+
+absl::Status NoFleetError(const std::filesystem::path& folder);
+// Half of the memory that this machine, or this container, has.
+uint64_t DefaultBudget();
+
+// An etcd and some hosts on this machine, as a folder describes them (see docs/cli.md).
+class LocalFleet {
+ public:
+  // Zero keeps what the folder had, or takes a default.
+  struct Wishes {
+    size_t hosts = 0;
+    uint64_t memory_bytes = 0;
+    int threads = 0;
+    int port = 0;  // The first host's. The others follow it.
+  };
+
+  // Starts whatever is not running, and returns once it all serves. If that fails, it stops what it
+  // started and leaves the folder as it was.
+  static absl::StatusOr<LocalFleet> Up(const std::filesystem::path& folder, const Wishes& wishes);
+  // Stops the hosts, which checkpoint first unless `force`, and then etcd. Returns their names.
+  static absl::StatusOr<std::vector<std::string>> Down(const std::filesystem::path& folder,
+                                                       bool force);
+  static absl::StatusOr<LocalFleet> Load(const std::filesystem::path& folder);
+
+  // Whether it was shut down, as opposed to having crashed.
+  bool stopped() const;
+  // Each process's name, address, and pid (null unless it is running).
+  Json Describe() const;
+  std::vector<Daemon> Daemons() const;
+
+ private:
+  struct Host {
+    std::string name;
+    std::string address;
+  };
+
+  LocalFleet(std::filesystem::path folder, tree::LocalEtcd etcd)
+      : folder_(std::move(folder)), etcd_(std::move(etcd)) {}
+  static absl::StatusOr<LocalFleet> Launch(const std::filesystem::path& folder,
+                                           const Wishes& wishes, std::vector<Daemon>& started);
+  absl::Status Grant(const Wishes& wishes);
+  absl::Status Start(std::vector<Daemon>& started);
+  absl::Status Save() const;
+  Daemon DaemonOf(const Host& host) const;
+
+  std::filesystem::path folder_;
+  tree::LocalEtcd etcd_;
+  std::vector<Host> hosts_;
+  uint64_t memory_bytes_ = 0;
+  int threads_ = 0;
+};
+
+}  // namespace coppice::cli

@@ -1,0 +1,176 @@
+// Looking at clusters, without changing their future.
+
+#include <thread>
+
+#include "base/size.h"
+#include "cli/command_line.h"
+#include "cli/folder_chunks.h"
+
+namespace coppice::cli {
+namespace {
+
+struct Inspect {
+  void Declare(CLI::App& app) { app.add_option("CLUSTER", cluster)->required(); }
+
+  absl::Status Run(Invocation& invocation) const {
+    ASSIGN_OR_RETURN(const Client client, invocation.Connect());
+    v1::InspectRequest request;
+    ASSIGN_OR_RETURN(*request.mutable_cluster(), client.Resolve(cluster));
+    ASSIGN_OR_RETURN(const v1::InspectReply reply, client.Call(&Stub::Inspect, request));
+    const v1::Cluster& found = reply.cluster();
+    const v1::Activity& activity = reply.activity();
+    Table rows = {
+        {"cluster", found.id()},
+        {"parent", found.parent_id()},
+        {"generation", std::to_string(found.generation())},
+        {"environment", found.environment()},
+        {"host", found.host()},
+        {"state", DescribeState(found)},
+        {"labels", DescribeLabels(found)},
+        {"stalled", activity.stalled()},
+        {"pace", fmt::format("{:.2f} of the wall clock's", activity.pace())},
+        {"memory", fmt::format("{} of its own, of {} touched", FormatSize(activity.private_bytes()),
+                               FormatSize(activity.touched_bytes()))},
+        {"inputs", std::to_string(reply.moment().input_count())},
+    };
+    std::erase_if(rows, [](const auto& row) { return row[1].empty(); });
+    for (const auto& machine : reply.machines()) {
+      rows.push_back({machine.name(),
+                      fmt::format("{}, at {:.6f} s", machine.state(), machine.clock_ns() / 1e9)});
+    }
+    invocation.Report(ToJson(reply), Align(rows));
+    return absl::OkStatus();
+  }
+
+  std::string cluster;
+};
+
+struct Logs {
+  void Declare(CLI::App& app) {
+    app.add_option("CLUSTER", cluster)->required();
+    app.add_option("MACHINE", machine, "[default: the first]");
+    app.add_flag("-f,--follow", follow, "Keep printing what comes");
+  }
+
+  absl::Status Run(Invocation& invocation) const {
+    ASSIGN_OR_RETURN(const Client client, invocation.Connect());
+    v1::ConsoleRequest request;
+    ASSIGN_OR_RETURN(*request.mutable_target(), client.Target(cluster, machine));
+    for (;; std::this_thread::sleep_for(std::chrono::milliseconds(200))) {
+      ASSIGN_OR_RETURN(const v1::ConsoleReply reply, client.Call(&Stub::Console, request));
+      if (!follow || !reply.data().empty()) invocation.Report(ToJson(reply), reply.data());
+      if (!follow) return absl::OkStatus();
+      request.set_offset(reply.offset() + reply.data().size());
+    }
+  }
+
+  std::string cluster;
+  std::string machine;
+  bool follow = false;
+};
+
+struct Digest {
+  void Declare(CLI::App& app) { app.add_option("CLUSTER", clusters)->required(); }
+
+  absl::Status Run(Invocation& invocation) const {
+    ASSIGN_OR_RETURN(const Client client, invocation.Connect());
+    v1::DigestRequest request;
+    RETURN_IF_ERROR(client.Resolve(clusters, request.mutable_clusters()));
+    ASSIGN_OR_RETURN(const v1::DigestReply reply, client.Call(&Stub::Digest, request));
+    Json report = Json::object();
+    std::string text;
+    for (int i = 0; i < reply.digests_size(); ++i) {
+      report[request.clusters(i)] = reply.digests(i);
+      text += reply.digests(i) + (clusters.size() > 1 ? "  " + request.clusters(i) : "") + "\n";
+    }
+    invocation.Report(report, text);
+    return absl::OkStatus();
+  }
+
+  std::vector<std::string> clusters;
+};
+
+// Its exit codes are those of diff(1).
+struct Diff {
+  void Declare(CLI::App& app) {
+    app.add_option("CLUSTER", cluster)->required();
+    app.add_option("OTHER", other)->required();
+  }
+
+  absl::Status Run(Invocation& invocation) const {
+    invocation.error_exit_code = 2;
+    ASSIGN_OR_RETURN(const Client client, invocation.Connect());
+    v1::DiffRequest request;
+    ASSIGN_OR_RETURN(*request.mutable_cluster(), client.Resolve(cluster));
+    ASSIGN_OR_RETURN(*request.mutable_other(), client.Resolve(other));
+    ASSIGN_OR_RETURN(const v1::DiffReply reply, client.Call(&Stub::Diff, request));
+    Table rows = {{"FILE", "DIFFERENT", "FIRST AT"}};
+    for (const v1::DiffReply::File& file : reply.files()) {
+      rows.push_back({file.path(), FormatSize(file.differing_bytes()),
+                      fmt::format("{:#x}", file.first_offset())});
+    }
+    invocation.Report(ToJson(reply.files()), reply.files().empty() ? "Identical.\n" : Align(rows));
+    invocation.exit_code = reply.files().empty() ? 0 : 1;
+    return absl::OkStatus();
+  }
+
+  std::string cluster;
+  std::string other;
+};
+
+struct Export {
+  void Declare(CLI::App& app) {
+    app.add_option("CLUSTER", cluster)->required();
+    app.add_option("FOLDER", folder, "New or empty")->required();
+  }
+
+  absl::Status Run(Invocation& invocation) const {
+    ASSIGN_OR_RETURN(const Client client, invocation.Connect());
+    v1::ExportRequest request;
+    ASSIGN_OR_RETURN(*request.mutable_cluster(), client.Resolve(cluster));
+    std::optional<FolderWriter> writer;
+    absl::Status written;
+    uint64_t bytes = 0;
+    const absl::Status received = client.Retry([&](Stub& stub, grpc::ClientContext& context) {
+      // A second attempt is of another instant, so nothing of the first may stay.
+      written = writer.emplace(folder).Begin();
+      if (!written.ok()) return grpc::Status::CANCELLED;
+      bytes = 0;
+      std::string last_path;
+      const auto stream = stub.Export(&context, request);
+      for (v1::FileChunk chunk; written.ok() && stream->Read(&chunk);) {
+        const bool large_file = chunk.file_bytes() > chunk.data().size();
+        if (std::exchange(last_path, chunk.path()) != chunk.path() && large_file &&
+            isatty(STDERR_FILENO)) {
+          Progress("Writing " + chunk.path());
+        }
+        written = writer->Write(chunk);
+        bytes += chunk.data().size();
+      }
+      if (!written.ok()) context.TryCancel();
+      return stream->Finish();
+    });
+    RETURN_IF_ERROR(written);
+    RETURN_IF_ERROR(received);
+    RETURN_IF_ERROR(writer->Finish());
+    invocation.Report({{"folder", folder}, {"bytes", bytes}},
+                      fmt::format("Wrote {} to {}.\n", FormatSize(bytes), folder));
+    return absl::OkStatus();
+  }
+
+  std::string cluster;
+  std::string folder;
+};
+
+}  // namespace
+
+void AddLookCommands(CommandLine& line) {
+  line.Heading("Looking at clusters");
+  line.Add<Inspect>("inspect", "Show a cluster's clocks, pace and memory");
+  line.Add<Logs>("logs", "Print a machine's serial console");
+  line.Add<Digest>("digest", "Hash clusters' whole state");
+  line.Add<Diff>("diff", "Show where two clusters differ");
+  line.Add<Export>("export", "Write a cluster's whole state as plain files");
+}
+
+}  // namespace coppice::cli

@@ -1,0 +1,125 @@
+#include "cli/output.h"
+
+#include <absl/strings/ascii.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+
+namespace coppice::cli {
+namespace {
+
+using google::protobuf::FieldDescriptor;
+using google::protobuf::Message;
+
+// The field, or if it is repeated, one element of it.
+Json ValueOf(const Message& message, const FieldDescriptor* field, int index) {
+  const auto& in = *message.GetReflection();
+#define GET(Type)                                                     \
+  (field->is_repeated() ? in.GetRepeated##Type(message, field, index) \
+                        : in.Get##Type(message, field))
+  switch (field->cpp_type()) {
+    case FieldDescriptor::CPPTYPE_INT32: return GET(Int32);
+    case FieldDescriptor::CPPTYPE_INT64: return GET(Int64);
+    case FieldDescriptor::CPPTYPE_UINT32: return GET(UInt32);
+    case FieldDescriptor::CPPTYPE_UINT64: return GET(UInt64);
+    case FieldDescriptor::CPPTYPE_FLOAT: return GET(Float);
+    case FieldDescriptor::CPPTYPE_DOUBLE: return GET(Double);
+    case FieldDescriptor::CPPTYPE_BOOL: return GET(Bool);
+    case FieldDescriptor::CPPTYPE_STRING: return GET(String);
+    case FieldDescriptor::CPPTYPE_MESSAGE: return ToJson(GET(Message));
+    case FieldDescriptor::CPPTYPE_ENUM: {
+      const std::string& name = GET(Enum)->name();
+      return name.starts_with("CLOCK_") ? absl::AsciiStrToLower(name.substr(6)) : name;
+    }
+  }
+#undef GET
+  return nullptr;
+}
+
+size_t Width(std::string_view text) {
+  return std::ranges::count_if(text, [](char byte) { return (byte & 0xc0) != 0x80; });
+}
+
+}  // namespace
+
+Json ToJson(const Message& message) {
+  const auto& in = *message.GetReflection();
+  Json object = Json::object();
+  for (int i = 0; i < message.GetDescriptor()->field_count(); ++i) {
+    const FieldDescriptor* field = message.GetDescriptor()->field(i);
+    Json& value = object[field->name()];
+    if (!field->is_repeated()) {
+      if (!field->has_presence() || in.HasField(message, field)) value = ValueOf(message, field, 0);
+      continue;
+    }
+    value = Json::array();
+    for (int k = 0; k < in.FieldSize(message, field); ++k) {
+      value.push_back(ValueOf(message, field, k));
+    }
+    if (field->is_map()) {
+      std::map<std::string, Json> sorted;
+      for (const Json& entry : value) sorted[entry["key"]] = entry["value"];
+      value = sorted;
+    }
+  }
+  return object;
+}
+
+std::string Dump(const Json& value) {
+  return value.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n";
+}
+
+std::string Align(const Table& rows) {
+  std::vector<size_t> widths;
+  for (const auto& row : rows) {
+    widths.resize(std::max(widths.size(), row.size()));
+    for (size_t i = 0; i < row.size(); ++i) widths[i] = std::max(widths[i], Width(row[i]));
+  }
+  std::string text;
+  for (const auto& row : rows) {
+    std::string line;
+    for (size_t i = 0; i < row.size(); ++i) {
+      line += row[i] + std::string(widths[i] - Width(row[i]) + 2, ' ');
+    }
+    absl::StripTrailingAsciiWhitespace(&line);
+    text += line + "\n";
+  }
+  return text;
+}
+
+std::string Count(size_t count, std::string_view noun) {
+  return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
+}
+
+std::string FormatDuration(std::chrono::nanoseconds duration) {
+  const double seconds = std::chrono::duration<double>(duration).count();
+  if (seconds < 1) return fmt::format("{:.1f} ms", seconds * 1000);
+  if (seconds < 120) return fmt::format("{:.1f} s", seconds);
+  if (seconds < 7200) return fmt::format("{:.0f} min", seconds / 60);
+  return fmt::format("{:.0f} h", seconds / 3600);
+}
+
+std::string DescribeState(const v1::Cluster& cluster) {
+  if (cluster.pruned()) return "pruned";
+  std::string state = cluster.clock() == v1::CLOCK_STEPPED ? "stepped" : "live";
+  if (cluster.paused()) state += ", paused";
+  if (cluster.is_protected()) return state + ", protected";
+  if (cluster.expires_us() == 0) return state;
+  const std::chrono::nanoseconds left = std::chrono::microseconds(cluster.expires_us()) -
+                                        std::chrono::system_clock::now().time_since_epoch();
+  return state + ", expires in " + FormatDuration(std::max(left, {}));
+}
+
+std::string DescribeLabels(const v1::Cluster& cluster) {
+  std::string text;
+  const std::map<std::string, std::string> sorted(cluster.labels().begin(), cluster.labels().end());
+  for (const auto& [key, value] : sorted) {
+    text += fmt::format("{}{}={}", text.empty() ? "" : " ", key, value);
+  }
+  return text;
+}
+
+void Progress(std::string_view line) { fmt::print(stderr, "{}\n", line); }
+
+}  // namespace coppice::cli

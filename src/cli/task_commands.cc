@@ -1,0 +1,238 @@
+// Running commands in machines.
+
+#include <absl/strings/str_split.h>
+#include <fcntl.h>
+#include <sys/ioctl.h>
+#include <termios.h>
+
+#include <csignal>
+#include <iostream>
+#include <thread>
+
+#include "base/file_descriptor.h"
+#include "cli/command_line.h"
+#include "cli/remote_task.h"
+
+namespace coppice::cli {
+namespace {
+
+// As timeout(1) has them, so that they stand apart from most commands' own.
+constexpr int kTimedOutExitCode = 124;
+constexpr int kErrorExitCode = 125;
+
+int ExitCodeOf(const v1::TaskEnd& end) {
+  return end.has_error() ? kErrorExitCode : end.timed_out() ? kTimedOutExitCode : end.exit_code();
+}
+
+winsize TerminalSize() {
+  winsize size{.ws_row = 24, .ws_col = 80};
+  ioctl(STDIN_FILENO, TIOCGWINSZ, &size);
+  return size;
+}
+
+// For its lifetime, every key goes to the guest, Ctrl-C included.
+class RawTerminal {
+ public:
+  RawTerminal() {
+    tcgetattr(STDIN_FILENO, &saved_);
+    termios raw = saved_;
+    cfmakeraw(&raw);
+    tcsetattr(STDIN_FILENO, TCSADRAIN, &raw);
+  }
+  ~RawTerminal() { tcsetattr(STDIN_FILENO, TCSADRAIN, &saved_); }
+
+ private:
+  termios saved_{};
+};
+
+// Passes this process's signals on to a task. A second one kills the task, whatever it is.
+class SignalRelay {
+ public:
+  SignalRelay(const RemoteTask& task, bool terminal) : terminal_(terminal) {
+    int ends[2] = {-1, -1};
+    if (pipe2(ends, O_CLOEXEC | O_NONBLOCK) != 0) return;
+    caught_ = FileDescriptor(ends[0]);
+    catcher_ = ends[1];
+    for (const int signal : {SIGINT, SIGTERM, SIGHUP, SIGWINCH}) {
+      std::signal(signal,
+                  [](int number) { std::ignore = write(catcher_, &number, sizeof number); });
+    }
+    thread_ = std::jthread([this, &task](const std::stop_token& stop) { Relay(task, stop); });
+  }
+
+ private:
+  void Relay(const RemoteTask& task, const std::stop_token& stop) const {
+    bool asked_before = false;
+    for (int signal = 0;
+         AwaitReadable(caught_.get(), stop) && read(caught_.get(), &signal, sizeof signal) > 0;) {
+      if (signal == SIGWINCH) {
+        if (terminal_) task.Resize(TerminalSize().ws_row, TerminalSize().ws_col).IgnoreError();
+      } else if (!task.Signal(std::exchange(asked_before, true) ? SIGKILL : signal).ok()) {
+        std::signal(signal, SIG_DFL);
+        raise(signal);
+      }
+    }
+  }
+
+  static inline int catcher_ = -1;
+  const bool terminal_;
+  FileDescriptor caught_;
+  std::jthread thread_;
+};
+
+absl::Status Stream(Invocation& invocation, const Client& client, const v1::Target& target,
+                    v1::Task task, bool with_input) {
+  v1::Task::Command& command = *task.mutable_command();
+  if (command.terminal()) {
+    command.set_rows(TerminalSize().ws_row);
+    command.set_columns(TerminalSize().ws_col);
+    const char* kind = std::getenv("TERM");
+    command.mutable_env()->insert({"TERM", kind != nullptr ? kind : "xterm"});
+  }
+  ASSIGN_OR_RETURN(const RemoteTask remote, RemoteTask::Start(client, target, task));
+  const SignalRelay relay(remote, command.terminal());
+  std::optional<RawTerminal> raw;
+  if (command.terminal() && isatty(STDIN_FILENO)) raw.emplace();
+  ASSIGN_OR_RETURN(const v1::TaskEnd end,
+                   remote.Join(with_input ? STDIN_FILENO : -1, STDOUT_FILENO, STDERR_FILENO));
+  raw.reset();
+  if (end.timed_out()) Progress("coppice: The command timed out.");
+  invocation.exit_code = ExitCodeOf(end);
+  return absl::OkStatus();
+}
+
+void PrintLines(std::FILE* file, const std::string& prefix, const std::string& text) {
+  for (std::string_view rest = text; !rest.empty();) {
+    const size_t size = std::min(rest.find('\n'), rest.size() - 1) + 1;
+    const bool unfinished = !prefix.empty() && rest[size - 1] != '\n';
+    const std::string line = prefix + std::string(rest.substr(0, size)) + (unfinished ? "\n" : "");
+    std::fwrite(line.data(), 1, line.size(), file);
+    rest.remove_prefix(size);
+  }
+  std::fflush(file);
+}
+
+struct Exec {
+  void Declare(CLI::App& app) {
+    app.add_option("CLUSTER", cluster)->required();
+    app.add_option("MACHINE", machine, "A name such as m0, or `all`")->required();
+    app.add_option("COMMAND", words, "After `--`. A single word goes to `sh -c`")->required();
+    AddDuration(app, "--timeout", timeout, "Kill it after this much guest time");
+    app.add_option("-e,--env", variables, "May be repeated")
+        ->type_name("NAME=VALUE")
+        ->allow_extra_args(false);
+    app.add_option("-w,--cwd", cwd, "The folder to run it in");
+    app.add_flag("-t,--tty", terminal, "Give it a terminal");
+    app.add_flag("-i,--stdin", with_input, "Pass stdin on, even where that is not the default");
+    app.add_flag("-n,--no-stdin", without_input, "Don't");
+  }
+
+  v1::Task Task() const {
+    v1::Task task;
+    task.set_timeout_ns(timeout.count());
+    v1::Task::Command& command = *task.mutable_command();
+    if (words.size() == 1) *command.mutable_argv() = {kShell.begin(), kShell.end()};
+    for (const std::string& word : words) command.add_argv(word);
+    for (const std::string& variable : variables) {
+      const std::pair<std::string, std::string> pair =
+          absl::StrSplit(variable, absl::MaxSplits('=', 1));
+      (*command.mutable_env())[pair.first] = pair.second;
+    }
+    command.set_cwd(cwd);
+    command.set_terminal(terminal);
+    return task;
+  }
+
+  absl::Status Run(Invocation& invocation) const {
+    invocation.error_exit_code = kErrorExitCode;
+    ASSIGN_OR_RETURN(const Client client, invocation.Connect());
+    ASSIGN_OR_RETURN(const v1::Cluster found, client.Find(cluster));
+    const bool on_all = machine == "all" && std::ranges::count(found.machines(), machine) == 0;
+    v1::Target target;
+    target.set_cluster(found.id());
+    if (!on_all) target.set_machine(machine);
+    // A stream is several inputs, whose timing would make stepped siblings differ.
+    const bool whole =
+        on_all || invocation.json || (found.clock() == v1::CLOCK_STEPPED && !terminal);
+    if (whole) return RunWhole(invocation, client, target);
+    const bool by_default = terminal || !isatty(STDIN_FILENO);
+    return Stream(invocation, client, target, Task(), !without_input && (with_input || by_default));
+  }
+
+  absl::Status RunWhole(Invocation& invocation, const Client& client,
+                        const v1::Target& target) const {
+    v1::ExecRequest request;
+    *request.add_targets() = target;
+    *request.mutable_task() = Task();
+    // Reading to the end by default would hang on a pipe that was only inherited.
+    if (int waiting = 0; with_input) {
+      request.set_stdin(std::string(std::istreambuf_iterator(std::cin), {}));
+    } else if (!without_input && !isatty(STDIN_FILENO) &&
+               ioctl(STDIN_FILENO, FIONREAD, &waiting) == 0 && waiting > 0) {
+      Progress("coppice: Ignoring stdin. Use -i to pass it on, or -n to silence this.");
+    }
+    ASSIGN_OR_RETURN(const v1::ExecReply reply, client.Call(&Stub::Exec, request));
+
+    const bool on_all = target.machine().empty();
+    Json report = Json::array();
+    for (const v1::ExecReply::Result& result : reply.results()) {
+      const v1::TaskEnd& end = result.end();
+      if (invocation.exit_code == 0) invocation.exit_code = ExitCodeOf(end);
+      Json& entry = report.emplace_back(ToJson(result.target()));
+      entry.update(ToJson(end));
+      entry.update({{"stdout", result.stdout()}, {"stderr", result.stderr()}});
+      if (invocation.json) continue;
+      const std::string prefix = on_all ? result.target().machine() + ": " : "";
+      PrintLines(stdout, prefix, result.stdout());
+      PrintLines(stderr, prefix, result.stderr());
+      if (end.has_error()) Progress("coppice: " + prefix + end.error().message());
+      if (end.timed_out()) Progress("coppice: " + prefix + "The command timed out.");
+    }
+    invocation.Report(on_all ? report : report[0], "");
+    return absl::OkStatus();
+  }
+
+  static constexpr std::array kShell = {"sh", "-c"};
+
+  std::string cluster;
+  std::string machine;
+  std::vector<std::string> words;
+  std::chrono::nanoseconds timeout{};
+  std::vector<std::string> variables;
+  std::string cwd;
+  bool terminal = false;
+  bool with_input = false;
+  bool without_input = false;
+};
+
+struct Shell {
+  void Declare(CLI::App& app) {
+    app.add_option("CLUSTER", cluster)->required();
+    app.add_option("MACHINE", machine, "[default: the first]");
+  }
+
+  absl::Status Run(Invocation& invocation) const {
+    invocation.error_exit_code = kErrorExitCode;
+    ASSIGN_OR_RETURN(const Client client, invocation.Connect());
+    ASSIGN_OR_RETURN(const v1::Target target, client.Target(cluster, machine));
+    v1::Task task;
+    for (const char* word : {"bash", "--login"}) task.mutable_command()->add_argv(word);
+    task.mutable_command()->set_terminal(isatty(STDIN_FILENO));
+    RETURN_IF_ERROR(Stream(invocation, client, target, task, true));
+    invocation.Report({{"exit_code", invocation.exit_code}}, "");
+    return absl::OkStatus();
+  }
+
+  std::string cluster;
+  std::string machine;
+};
+
+}  // namespace
+
+void AddTaskCommands(CommandLine& line) {
+  line.Heading("Inside machines");
+  line.Add<Exec>("exec", "Run a command as root, and exit as it does");
+  line.Add<Shell>("shell", "Open a shell");
+}
+
+}  // namespace coppice::cli

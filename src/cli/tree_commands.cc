@@ -1,0 +1,296 @@
+// Making, changing and pruning clusters. Those that make clusters print only their ids on stdout,
+// so that a shell can capture them.
+
+#include "cli/command_line.h"
+#include "cli/folder_chunks.h"
+#include "cli/tree_drawing.h"
+
+namespace coppice::cli {
+namespace {
+
+namespace fs = std::filesystem;
+using Clock = std::chrono::steady_clock;
+using Labels = google::protobuf::Map<std::string, std::string>;
+
+CLI::Option* AddLabels(CLI::App& app, const std::string& name, Labels& labels,
+                       const std::string& description) {
+  const auto parse = [name, &labels](const std::vector<std::string>& pairs) {
+    for (const std::string& pair : pairs) {
+      const size_t equals = pair.find('=');
+      if (equals == 0 || equals == std::string::npos) {
+        throw CLI::ValidationError(name, "'" + pair + "' is not KEY=VALUE");
+      }
+      labels[pair.substr(0, equals)] = pair.substr(equals + 1);
+    }
+  };
+  return app.add_option_function<std::vector<std::string>>(name, parse, description)
+      ->type_name("KEY=VALUE")
+      ->allow_extra_args(!name.starts_with('-'));
+}
+
+uint64_t ToMicroseconds(std::chrono::nanoseconds duration) {
+  return std::chrono::ceil<std::chrono::microseconds>(duration).count();
+}
+
+// The options of every command that makes clusters.
+struct Birth {
+  void Declare(CLI::App& app) {
+    app.add_option("--clock", clock, "live runs at wall pace; stepped, only during commands")
+        ->check(CLI::IsMember({"live", "stepped"}));
+    app.add_flag("--paused", paused, "Hold still until `resume`");
+    AddDuration(app, "--ttl", ttl, "Prune after this long, unless protected");
+    AddLabels(app, "-l,--label", labels, "May be repeated");
+    app.add_option("--request-id", request_id, "Repeating a request with this id repeats nothing");
+  }
+
+  template <typename Request>
+  void Fill(Request& request) const {
+    request.set_request_id(request_id.empty() ? NewRequestId() : request_id);
+    v1::Settings& settings = *request.mutable_settings();
+    if (!clock.empty()) settings.set_clock(clock == "live" ? v1::CLOCK_LIVE : v1::CLOCK_STEPPED);
+    settings.set_paused(paused);
+    settings.set_ttl_us(ToMicroseconds(ttl));
+    *settings.mutable_labels() = labels;
+  }
+
+  std::string clock;
+  bool paused = false;
+  std::chrono::nanoseconds ttl{};
+  Labels labels;
+  std::string request_id;
+};
+
+struct Create {
+  void Declare(CLI::App& app) {
+    const char* description =
+        from_export ? "Made by `export`" : "minimal, swarm, or a folder with environment.toml";
+    app.add_option(from_export ? "FOLDER" : "ENVIRONMENT", source, description)->required();
+    birth.Declare(app);
+  }
+
+  // Returns the folder to send, if there is one.
+  absl::StatusOr<fs::path> NameSource(v1::CreateRequest& request) const {
+    std::error_code ignored;
+    fs::path folder = fs::weakly_canonical(fs::absolute(source), ignored);
+    if (folder.filename() == "environment.toml" || !folder.has_filename()) {
+      folder = folder.parent_path();
+    }
+    if (from_export && fs::is_directory(folder, ignored)) {
+      request.set_export_folder(folder.filename());
+    } else if (!from_export && fs::exists(folder / "environment.toml", ignored)) {
+      request.set_environment_folder(folder.filename());
+    } else if (!from_export && source.find('/') == std::string::npos) {
+      request.set_bundled(source);
+      folder.clear();
+    } else {
+      return absl::NotFoundError(
+          fmt::format("{} is not a folder {}.", source,
+                      from_export ? "from `export`" : "with environment.toml"));
+    }
+    return folder;
+  }
+
+  absl::Status Run(Invocation& invocation) const {
+    v1::CreateRequest request;
+    birth.Fill(request);
+    ASSIGN_OR_RETURN(const fs::path folder, NameSource(request));
+    ASSIGN_OR_RETURN(const Client client, invocation.Connect());
+    const Clock::time_point began = Clock::now();
+    v1::Cluster cluster;
+    absl::Status read;
+    const absl::Status sent = client.Retry([&](Stub& stub, grpc::ClientContext& context) {
+      const auto stream = stub.Create(&context);
+      if (stream->Write(request) && !folder.empty()) {
+        read = ReadFolder(folder, [&](const v1::FileChunk& chunk) {
+          v1::CreateRequest piece;
+          *piece.mutable_chunk() = chunk;
+          return stream->Write(piece);
+        });
+      }
+      read.ok() ? void(stream->WritesDone()) : context.TryCancel();
+      for (v1::CreateReply reply; stream->Read(&reply);) {
+        if (reply.has_cluster()) cluster = reply.cluster();
+        if (!reply.has_progress()) continue;
+        const std::chrono::duration<double> elapsed = Clock::now() - began;
+        Progress(fmt::format("[{:5.1f} s] {}", elapsed.count(), reply.progress()));
+      }
+      return stream->Finish();
+    });
+    RETURN_IF_ERROR(read);
+    RETURN_IF_ERROR(sent);
+    invocation.Report(ToJson(cluster), cluster.id() + "\n");
+    return absl::OkStatus();
+  }
+
+  bool from_export = false;
+  std::string source;
+  Birth birth;
+};
+
+struct Fork {
+  void Declare(CLI::App& app) {
+    app.add_option("CLUSTER", parent)->required();
+    app.add_option("-n,--count", count, "How many copies [default: 1]");
+    app.add_flag("--reseed", reseed, "Give each copy fresh entropy, so that they diverge");
+    birth.Declare(app);
+  }
+
+  absl::Status Run(Invocation& invocation) const {
+    ASSIGN_OR_RETURN(const Client client, invocation.Connect());
+    v1::ForkRequest request;
+    birth.Fill(request);
+    ASSIGN_OR_RETURN(*request.mutable_cluster(), client.Resolve(parent));
+    request.set_count(count);
+    request.set_reseed(reseed);
+    const Clock::time_point began = Clock::now();
+    ASSIGN_OR_RETURN(const v1::ForkReply reply, client.Call(&Stub::Fork, request));
+    const std::string took = FormatDuration(Clock::now() - began);
+    std::string ids;
+    for (const v1::Cluster& cluster : reply.clusters()) ids += cluster.id() + "\n";
+    invocation.Report(ToJson(reply.clusters()), ids);
+    if (!invocation.json && isatty(STDERR_FILENO)) {
+      Progress(fmt::format("{} ready in {}, with {} in flight.", Count(count, "fork"), took,
+                           Count(reply.frames_in_flight(), "frame")));
+    }
+    return absl::OkStatus();
+  }
+
+  std::string parent;
+  uint32_t count = 1;
+  bool reseed = false;
+  Birth birth;
+};
+
+struct List {
+  void Declare(CLI::App& app) {
+    if (as_tree) app.add_flag("-a,--all", all, "Show every member of large groups");
+    if (!as_tree) app.add_flag("-q,--quiet", quiet, "Print only ids");
+    AddLabels(app, "-l,--label", *request.mutable_labels(), "Only clusters with this label");
+  }
+
+  absl::Status Run(Invocation& invocation) {
+    ASSIGN_OR_RETURN(const Client client, invocation.Connect());
+    request.set_with_pruned_ancestors(as_tree);
+    ASSIGN_OR_RETURN(const v1::ListReply reply, client.Call(&Stub::List, request));
+    Table rows;
+    if (!quiet) rows.push_back({"CLUSTER", "PARENT", "STATE", "HOST", "ENVIRONMENT", "LABELS"});
+    for (const v1::Cluster& cluster : reply.clusters()) {
+      rows.push_back({cluster.id(), cluster.parent_id(), DescribeState(cluster), cluster.host(),
+                      cluster.environment(), DescribeLabels(cluster)});
+      if (quiet) rows.back().resize(1);
+    }
+    std::string text = as_tree ? DrawTree(reply.clusters(), all) : Align(rows);
+    if (reply.clusters().empty() && request.labels().empty() && !quiet) {
+      text = "There are no clusters. Try `coppice create minimal`.\n";
+    }
+    invocation.Report(ToJson(reply.clusters()), text);
+    return absl::OkStatus();
+  }
+
+  bool as_tree = false;
+  bool all = false;
+  bool quiet = false;
+  v1::ListRequest request;
+};
+
+// Makes the change that it is constructed with, or the one that its options give.
+struct Update {
+  void Declare(CLI::App& app) {
+    app.add_option("CLUSTER", clusters)->required();
+    if (request.ByteSizeLong() != 0) return;
+    AddLabels(app, "-l,--label", *request.mutable_labels(), "An empty value removes the label");
+    AddDuration(app, "--ttl", ttl, "Prune this long from now, or with 0, never");
+  }
+
+  absl::Status Run(Invocation& invocation) {
+    ASSIGN_OR_RETURN(const Client client, invocation.Connect());
+    RETURN_IF_ERROR(client.Resolve(clusters, request.mutable_clusters()));
+    if (ttl.count() >= 0) request.set_ttl_us(ToMicroseconds(ttl));
+    ASSIGN_OR_RETURN(const v1::UpdateReply reply, client.Call(&Stub::Update, request));
+    Table rows;
+    for (const v1::Cluster& cluster : reply.clusters()) {
+      rows.push_back({cluster.id(), DescribeState(cluster), DescribeLabels(cluster)});
+    }
+    invocation.Report(ToJson(reply.clusters()), Align(rows));
+    return absl::OkStatus();
+  }
+
+  v1::UpdateRequest request;
+  std::vector<std::string> clusters;
+  std::chrono::nanoseconds ttl{-1};
+};
+
+Update Setting(void (v1::UpdateRequest::*set)(bool), bool value) {
+  Update update;
+  (update.request.*set)(value);
+  return update;
+}
+
+struct Advance {
+  void Declare(CLI::App& app) {
+    app.add_option("CLUSTER", cluster)->required();
+    AddDuration(app, "DURATION", duration, "Of guest time, such as 60 or 500ms")->required();
+  }
+
+  absl::Status Run(Invocation& invocation) const {
+    ASSIGN_OR_RETURN(const Client client, invocation.Connect());
+    v1::AdvanceRequest request;
+    ASSIGN_OR_RETURN(*request.add_clusters(), client.Resolve(cluster));
+    request.set_duration_ns(duration.count());
+    RETURN_IF_ERROR(client.Call(&Stub::Advance, request).status());
+    v1::InspectRequest inspect;
+    inspect.set_cluster(request.clusters(0));
+    ASSIGN_OR_RETURN(const v1::InspectReply now, client.Call(&Stub::Inspect, inspect));
+    invocation.Report(ToJson(now.moment()), fmt::format("{} is at {:.6f} s.\n", inspect.cluster(),
+                                                        now.moment().instant_ns() / 1e9));
+    return absl::OkStatus();
+  }
+
+  std::string cluster;
+  std::chrono::nanoseconds duration{};
+};
+
+struct Prune {
+  void Declare(CLI::App& app) {
+    app.add_option("CLUSTER", clusters)->required();
+    app.add_flag("-f,--force", force, "Even those that are protected");
+    app.add_flag("-r,--recursive", recursive, "Their descendants too");
+  }
+
+  absl::Status Run(Invocation& invocation) const {
+    ASSIGN_OR_RETURN(const Client client, invocation.Connect());
+    v1::PruneRequest request;
+    RETURN_IF_ERROR(client.Resolve(clusters, request.mutable_clusters()));
+    request.set_force(force);
+    request.set_recursive(recursive);
+    ASSIGN_OR_RETURN(const v1::PruneReply reply, client.Call(&Stub::Prune, request));
+    invocation.Report(ToJson(reply), "Pruned " + Count(reply.pruned_size(), "cluster") + ".\n");
+    return absl::OkStatus();
+  }
+
+  std::vector<std::string> clusters;
+  bool force = false;
+  bool recursive = false;
+};
+
+}  // namespace
+
+void AddTreeCommands(CommandLine& line) {
+  using v1::UpdateRequest;
+  line.Heading("The tree of clusters");
+  line.Add<Create>("create", "Start a cluster from an environment");
+  line.Add("import", "Start a cluster from an export", Create{.from_export = true});
+  line.Add<Fork>("fork", "Copy a running cluster into exact siblings");
+  line.Add("tree", "Draw the fork tree", List{.as_tree = true});
+  line.Add<List>("list", "List the clusters");
+  line.Add("pause", "Stop clusters' clocks", Setting(&UpdateRequest::set_paused, true));
+  line.Add("resume", "Start them again", Setting(&UpdateRequest::set_paused, false));
+  line.Add<Advance>("advance", "Run a cluster ahead, as fast as it can go");
+  line.Add("protect", "Keep clusters from expiring, and from being pruned without force",
+           Setting(&UpdateRequest::set_is_protected, true));
+  line.Add("unprotect", "Undo that", Setting(&UpdateRequest::set_is_protected, false));
+  line.Add<Update>("update", "Change clusters' labels or time to live");
+  line.Add<Prune>("prune", "Remove clusters. Their descendants live on");
+}
+
+}  // namespace coppice::cli
