@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/file.h"
+#include "cluster/cut.h"
 #include "engine/testing/test_engine.h"
 #include "engine/wall_clock.h"
 #include "environment/set_up.h"
