@@ -216,13 +216,14 @@ absl::Status Journal::Sync() { return parts_->writer->Sync(); }
 
 absl::StatusOr<Position> Journal::Horizon(const ClusterId& id) { return parts_->logs->Horizon(id); }
 
-absl::StatusOr<Recipe> Journal::RecipeFor(const ClusterId& id, std::optional<Position> until) {
+absl::StatusOr<Recipe> Journal::RecipeFor(const ClusterId& id, std::optional<Position> until,
+                                          const std::set<std::string>& damaged) {
   // An input may be missing because it is still queued, or because the collector has seen a
   // checkpoint that we have not. An empty change to the tree cures both.
   for (int attempts_left = 5;; --attempts_left) {
     Position end;
     ASSIGN_OR_RETURN(end, until ? *until : Horizon(id));
-    auto recipe = Read([&](const Tree& tree) { return Outline(tree, id, end); });
+    auto recipe = Read([&](const Tree& tree) { return Outline(tree, id, end, damaged); });
     const absl::Status status = recipe.ok() ? FetchInputs(parts_->etcd, *recipe) : recipe.status();
     if (status.ok()) return recipe;
     if (!absl::IsDataLoss(status) || attempts_left == 0) return status;

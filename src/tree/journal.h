@@ -148,8 +148,10 @@ class Journal {
   // Recovery.
 
   // Reads inputs from etcd. `until`, if given, is an earlier point of the cluster's history that is
-  // still kept, such as a child's origin. DataLoss if a forgotten checkpoint was the only way.
-  absl::StatusOr<Recipe> RecipeFor(const ClusterId& id, std::optional<Position> until = {});
+  // still kept, such as a child's origin. It goes round checkpoints whose manifests are
+  // `damaged`. DataLoss if one of those, or a forgotten one, was the only way.
+  absl::StatusOr<Recipe> RecipeFor(const ClusterId& id, std::optional<Position> until = {},
+                                   const std::set<std::string>& damaged = {});
 
   // The checkpoint must be durable in the store: what it replaces is collected soon afterwards.
   // Recording one at the same position again replaces it. Its machine version becomes the

@@ -5,14 +5,29 @@
 #include "tree/keys.h"
 
 namespace coppice::tree {
+namespace {
 
-absl::StatusOr<Recipe> Outline(const Tree& tree, const ClusterId& id, const Position& end) {
+const Checkpoint* LatestSound(const Tree& tree, const ClusterId& id, PositionKey limit,
+                              const std::set<std::string>& damaged) {
+  const auto all = tree.checkpoints().find(id);
+  if (all == tree.checkpoints().end()) return nullptr;
+  const Checkpoint* latest = nullptr;
+  for (const auto& [position, checkpoint] : all->second) {
+    if (position <= limit && !damaged.contains(checkpoint.manifest())) latest = &checkpoint;
+  }
+  return latest;
+}
+
+}  // namespace
+
+absl::StatusOr<Recipe> Outline(const Tree& tree, const ClusterId& id, const Position& end,
+                               const std::set<std::string>& damaged) {
   Recipe recipe;
   const Position* to = &end;
   for (const Node* node = tree.Find(id); node != nullptr; node = tree.Find(node->parent_id())) {
     if (KeyOf(*to) < KeyOf(node->origin())) continue;
     recipe.segments.push_back({.cluster = node->id(), .end = *to});
-    if (const Checkpoint* checkpoint = tree.LatestCheckpoint(node->id(), KeyOf(*to))) {
+    if (const Checkpoint* checkpoint = LatestSound(tree, node->id(), KeyOf(*to), damaged)) {
       recipe.checkpoint = *checkpoint;
       std::ranges::reverse(recipe.segments);
       return recipe;

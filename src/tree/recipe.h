@@ -8,7 +8,8 @@ namespace coppice::tree {
 
 // A recipe without its inputs: the walk from `end` in the cluster's history, up its lineage, to the
 // nearest checkpoint.
-absl::StatusOr<Recipe> Outline(const Tree& tree, const ClusterId& id, const Position& end);
+absl::StatusOr<Recipe> Outline(const Tree& tree, const ClusterId& id, const Position& end,
+                               const std::set<std::string>& damaged = {});
 
 // Reads an outline's inputs. DataLoss if one is missing.
 absl::Status FetchInputs(Etcd& etcd, Recipe& recipe);

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <functional>
+
+#include "environment/environment.h"
+#include "host/recorder.h"
+#include "host/rpc_server.h"
+#include "host/turns.h"
+
+namespace coppice {
+
+// Each environment's ready cut. It is looked for in the journal, then in the user's cache folder,
+// which outlives fleets; only if it is in neither is the environment booted and set up.
+class Environments {
+ public:
+  using Progress = std::function<void(const std::string& line)>;
+
+  Environments(tree::Journal& journal, Storage& storage, Recorder& recorder)
+      : journal_(journal), storage_(storage), recorder_(recorder) {}
+
+  // Gives up if the call is abandoned.
+  absl::StatusOr<tree::Environment> Prepare(const std::shared_ptr<EngineLink>& engine,
+                                            const Environment& environment,
+                                            const Progress& progress, Call& call);
+
+  // Copies the cached cut into the store again, which replaces whatever was damaged there.
+  absl::StatusOr<tree::Environment> Restore(const std::string& key);
+
+ private:
+  absl::StatusOr<tree::Checkpoint> Boot(const std::shared_ptr<EngineLink>& engine,
+                                        const Environment& environment,
+                                        const std::filesystem::path& folder,
+                                        const Progress& progress, Call& call);
+  absl::Status Cache(const tree::Environment& record);
+
+  tree::Journal& journal_;
+  Storage& storage_;
+  Recorder& recorder_;
+  Turns turns_;  // By key.
+};
+
+}  // namespace coppice

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <fmt/format.h>
+
+#include "base/status.h"
+#include "coppice/v1/coppice.pb.h"
+
+namespace coppice {
+
+// A status that reaches the client with this reason, and the gRPC code that goes with it.
+absl::Status Refusal(v1::Error::Reason reason, const std::string& message);
+
+template <typename... Arguments>
+absl::Status Refuse(v1::Error::Reason reason, fmt::format_string<Arguments...> format,
+                    Arguments&&... arguments) {
+  return Refusal(reason, fmt::format(format, std::forward<Arguments>(arguments)...));
+}
+
+// What a client is told of `status`. One that no Refusal made gets the usual reason for its code.
+v1::Error ToError(const absl::Status& status);
+
+absl::StatusCode CodeOf(v1::Error::Reason reason);
+
+// Protobuf refuses a string that is not UTF-8, and a guest may print anything.
+std::string PrintableText(std::string text);
+
+}  // namespace coppice

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "host/rpc_server.h"
+#include "tree/tree.h"
+
+namespace coppice {
+
+// The latest changes to the tree, for clients that watch it.
+class EventLog {
+ public:
+  // Revisions carry the host's epoch, so they go on rising after a restart.
+  explicit EventLog(uint64_t epoch) : revision_(epoch << 32) {}
+
+  void Add(std::string kind, const tree::ClusterId& cluster, const std::string& host,
+           std::string detail = "");
+  void AddChange(const std::optional<tree::Node>& before, const tree::Node& after);
+
+  // Sends what follows the request's revision, until the client goes.
+  absl::Status Stream(const v1::EventsRequest& request, const Writer<v1::Event>& write, Call& call);
+
+ private:
+  std::deque<v1::Event> events_;
+  uint64_t revision_;
+  bool last_is_open_ = false;  // Changes that come together are one event.
+  Condition added_;
+};
+
+}  // namespace coppice

@@ -1,0 +1,129 @@
+#include "host/activity.h"
+#include "host/api.h"
+
+namespace coppice::api {
+namespace {
+
+v1::Host Describe(const tree::Host& record, bool alive) {
+  v1::Host host;
+  host.set_name(record.name());
+  host.set_address(record.address());
+  host.set_serving(alive);
+  host.set_pid(record.pid());
+  host.set_dir(record.dir());
+  host.set_budget_bytes(record.budget_bytes());
+  return host;
+}
+
+// Every number in `message`, under its field's name.
+void AddCounters(const google::protobuf::Message& message,
+                 google::protobuf::Map<std::string, uint64_t>& counters) {
+  using google::protobuf::FieldDescriptor;
+  const google::protobuf::Reflection& reflection = *message.GetReflection();
+  for (int i = 0; i < message.GetDescriptor()->field_count(); ++i) {
+    const FieldDescriptor* field = message.GetDescriptor()->field(i);
+    if (field->type() == FieldDescriptor::TYPE_UINT64) {
+      counters[field->name()] = reflection.GetUInt64(message, field);
+    } else if (field->type() == FieldDescriptor::TYPE_UINT32) {
+      counters[field->name()] = reflection.GetUInt32(message, field);
+    }
+  }
+}
+
+void AddActivity(Host& host, const engine::Status& status, bool with_weights, v1::Host& self) {
+  std::unordered_map<uint64_t, const engine::ClusterStatus*> by_id;
+  for (const engine::ClusterStatus& cluster : status.clusters())
+    by_id[cluster.cluster()] = &cluster;
+
+  for (const tree::ClusterId& id : host.residents.Hosted()) {
+    v1::Activity& activity = *self.add_activity();
+    const ResidentPtr cluster = host.residents.Find(id);
+    if (cluster != nullptr && by_id.contains(cluster->engine_id())) {
+      activity = ActivityOf(*cluster, *by_id[cluster->engine_id()]);
+      if (with_weights) AddWeight(*cluster, activity);
+      continue;
+    }
+    activity.set_cluster(id);
+    const absl::Status failure = host.residents.LastFailure(id);
+    activity.set_recovering(!absl::IsDataLoss(failure));
+    activity.set_stalled(std::string(failure.message()));
+  }
+}
+
+absl::Status AddOwnFigures(Host& host, const v1::HostsRequest& request, v1::Host& self) {
+  const std::shared_ptr<EngineLink> engine = host.engine;
+  engine::Request read;
+  read.mutable_read_status()->set_all_clusters(request.with_activity());
+  ASSIGN_OR_RETURN(const engine::Reply reply, engine->Call(std::move(read)));
+  const Store::Usage store = host.storage.store().usage();
+
+  self.set_engine_pid(engine->pid());
+  self.set_used_bytes(reply.status().used_bytes());
+  self.set_reserved_bytes(reply.status().reserved_bytes());
+  self.set_store_bytes(store.disk_bytes);
+  self.set_cluster_count(host.residents.Hosted().size());
+
+  auto& counters = *self.mutable_counters();
+  AddCounters(reply.status(), counters);
+  counters["open_clusters"] = host.residents.AllOpen().size();
+  counters["checkpoints_taken"] = host.checkpointer.taken();
+  counters["store_blobs"] = store.blobs;
+  counters["store_packs"] = store.packs;
+  counters["store_damaged_blobs"] = store.damaged_blobs;
+  counters["journal_reachable"] = host.journal.Health().ok() ? 1 : 0;
+  if (request.with_activity()) AddActivity(host, reply.status(), request.with_weights(), self);
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::StatusOr<v1::HostsReply> Hosts(Host& host, const v1::HostsRequest& request) {
+  v1::HostsReply reply;
+  host.journal.Read([&](const tree::Tree& tree) {
+    for (const auto& [name, record] : tree.hosts()) {
+      *reply.add_hosts() = Describe(record, name == host.options.name || tree.IsAlive(name));
+    }
+  });
+  for (v1::Host& listed : *reply.mutable_hosts()) {
+    if (listed.name() == host.options.name) RETURN_IF_ERROR(AddOwnFigures(host, request, listed));
+  }
+  return reply;
+}
+
+absl::StatusOr<v1::CheckReply> Check(Host& host, const v1::CheckRequest&) {
+  v1::CheckReply reply;
+  auto& counters = *reply.mutable_counters();
+
+  ASSIGN_OR_RETURN(StoreKeeper::Findings findings, host.keeper.Repair());
+  for (const tree::ClusterId& id : host.residents.Hosted()) {
+    const absl::Status status = host.residents.Get(id).status();
+    if (absl::IsUnavailable(status)) return status;
+    if (!status.ok() && !absl::IsNotFound(status)) findings.problems.emplace_back(status.message());
+    ++counters["clusters"];
+  }
+
+  RETURN_IF_ERROR(Blocking([&] { return host.journal.Collect(); }));
+  ASSIGN_OR_RETURN(const std::vector<std::string> journal_problems,
+                   Blocking([&] { return host.journal.Check(); }));
+  findings.problems.insert(findings.problems.end(), journal_problems.begin(),
+                           journal_problems.end());
+
+  const std::shared_ptr<EngineLink> engine = host.engine;
+  engine::Request recount;
+  recount.mutable_recount();
+  const absl::StatusOr<engine::Reply> recounted = engine->Call(std::move(recount));
+  if (absl::IsDataLoss(recounted.status())) {
+    findings.problems.emplace_back(recounted.status().message());
+  } else {
+    RETURN_IF_ERROR(recounted.status());
+    AddCounters(recounted->recounted(), counters);
+  }
+
+  RETURN_IF_ERROR(host.keeper.Collect(engine));
+  counters["blobs"] = host.storage.store().usage().blobs;
+  reply.mutable_problems()->Assign(findings.problems.begin(), findings.problems.end());
+  reply.mutable_repaired()->Assign(findings.repaired.begin(), findings.repaired.end());
+  return reply;
+}
+
+}  // namespace coppice::api

@@ -1,0 +1,121 @@
+#include "host/host.h"
+
+#include <spdlog/spdlog.h>
+
+namespace coppice {
+namespace {
+
+using namespace std::chrono_literals;
+
+// So that a job that keeps failing, or an engine that keeps crashing, does not spin.
+constexpr auto kRestAfterFailure = 2s;
+constexpr auto kRestBeforeNewEngine = 100ms;
+
+}  // namespace
+
+Host::Host(HostOptions host_options, tree::Journal& tree_journal, std::unique_ptr<Store> store)
+    : options(std::move(host_options)),
+      uploads(options.dir / "uploads"),
+      journal(tree_journal),
+      storage(std::move(store)),
+      recorder(journal, storage),
+      replayer(journal, storage, recorder),
+      residents(journal, replayer, engine, [this] { return keeper.Scrub().ok(); }),
+      checkpointer(journal, storage, recorder, residents),
+      environments(journal, storage, recorder),
+      keeper(journal, storage, recorder, environments, checkpointer, residents),
+      events(journal.host().epoch()) {}
+
+absl::Status Host::Start() {
+  std::error_code ignored;
+  std::filesystem::remove_all(uploads, ignored);
+  RETURN_IF_ERROR(StartEngine());
+
+  Keep("recovery", 250ms, [this] {
+    residents.RecoverTheRest();
+    return absl::OkStatus();
+  });
+  Keep("expiry", 250ms,
+       [this] { return Blocking([&] { return journal.PruneExpired(); }).status(); });
+  Keep("checkpointing", 500ms, [this] { return TakeDueCheckpoints(); });
+  Keep("sweeping tasks", 1s, [this] { return SweepTasks(); });
+  Keep("garbage collection", 1s, [this] { return keeper.CollectIfDue(std::shared_ptr(engine)); });
+  Keep("repair", 1s,
+       [this] { return keeper.NeedsRepair() ? keeper.Repair().status() : absl::OkStatus(); });
+  return absl::OkStatus();
+}
+
+absl::Status Host::Stop() {
+  stopping_ = true;
+  return checkpointer.StopAndTakeAll();
+}
+
+void Host::OnChange(const std::optional<tree::Node>& before,
+                    const std::optional<tree::Node>& after) {
+  if (after) events.AddChange(before, *after);
+  if (!before || before->pruned() || (after && !after->pruned())) return;
+  if (!after) events.Add("pruned", before->id(), before->owner());
+  residents.Remove(before->id(),
+                   absl::NotFoundError(fmt::format("cluster {} was pruned", before->id())));
+  keeper.NoteGarbage();
+}
+
+absl::Status Host::StartEngine() {
+  EngineProcess::Options engine_options;
+  engine_options.store = &storage.store();
+  engine_options.budget_bytes = options.memory_bytes;
+  engine_options.threads = options.threads;
+  ASSIGN_OR_RETURN(engine,
+                   EngineLink::Start(std::move(engine_options),
+                                     [this](const absl::Status& why) { OnEngineExit(why); }));
+  return absl::OkStatus();
+}
+
+// Every resident has ended with it. They are recovered as after a restart.
+void Host::OnEngineExit(const absl::Status& why) {
+  spdlog::error("the engine stopped: {}", why.ToString());
+  events.Add("engine stopped", "", options.name, std::string(why.message()));
+  keeper.NoteGarbage();
+  Spawn([this] {
+    Sleep(kRestBeforeNewEngine);
+    for (absl::Status status; !(status = StartEngine()).ok(); Sleep(kRestAfterFailure)) {
+      spdlog::error("cannot start an engine: {}", status.ToString());
+    }
+  });
+}
+
+void Host::Keep(std::string name, WallClock::duration rest, std::function<absl::Status()> job) {
+  Spawn([this, name = std::move(name), rest, job = std::move(job)] {
+    for (absl::Status last; !stopping_; Sleep(last.ok() ? rest : kRestAfterFailure)) {
+      const absl::Status status = job();
+      if (!status.ok() && status.code() != last.code()) {
+        spdlog::warn("{} failed, and will be tried again: {}", name, status.ToString());
+        events.Add("warning", "", options.name, name + ": " + std::string(status.message()));
+      }
+      last = status;
+    }
+  });
+}
+
+absl::Status Host::TakeDueCheckpoints() {
+  for (bool more = true; more && !stopping_;) {
+    ASSIGN_OR_RETURN(more, checkpointer.TakeMostDue(*engine));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status Host::SweepTasks() {
+  std::vector<Recorder::Delivery> cancels;
+  for (const ResidentPtr& cluster : residents.AllOpen()) {
+    for (const auto& task : cluster->tasks().Sweep()) {
+      Input& cancel = cancels.emplace_back(cluster).input;
+      cancel.set_machine(task->record.machine());
+      cancel.mutable_cancel()->set_command(task->record.command());
+    }
+  }
+  if (cancels.empty()) return absl::OkStatus();
+  RETURN_IF_ERROR(recorder.Give(std::move(cancels)).status());
+  return recorder.Sync();
+}
+
+}  // namespace coppice

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "host/event_log.h"
+#include "host/run.h"
+#include "host/store_keeper.h"
+
+namespace coppice {
+
+// The daemon's parts, each of which uses only those before it. They belong to the loop, and last as
+// long as the process.
+class Host {
+ public:
+  Host(HostOptions options, tree::Journal& journal, std::unique_ptr<Store> store);
+
+  // Starts the engine and the background work.
+  absl::Status Start();
+  // Follows the journal: a node was added, changed or collected.
+  void OnChange(const std::optional<tree::Node>& before, const std::optional<tree::Node>& after);
+  // Checkpoints every cluster, so that the next start needs no replay.
+  absl::Status Stop();
+
+  const HostOptions options;
+  const std::filesystem::path uploads;
+
+  tree::Journal& journal;
+  Storage storage;
+  // Replaced if it crashes, so keep a copy across a wait.
+  std::shared_ptr<EngineLink> engine;
+  Recorder recorder;
+  Replayer replayer;
+  Residents residents;
+  Checkpointer checkpointer;
+  Environments environments;
+  StoreKeeper keeper;
+  EventLog events;
+
+  Turns requests;  // By request id.
+  Turns streams;   // By task and direction.
+  Turns pauses;
+
+ private:
+  absl::Status StartEngine();
+  void OnEngineExit(const absl::Status& why);
+  // Does a job for ever, and logs when it begins to fail.
+  void Keep(std::string name, WallClock::duration rest, std::function<absl::Status()> job);
+  absl::Status TakeDueCheckpoints();
+  absl::Status SweepTasks();
+
+  bool stopping_ = false;
+};
+
+}  // namespace coppice

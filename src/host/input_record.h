@@ -1,0 +1,24 @@
+#pragma once
+
+#include <string>
+
+#include "base/status.h"
+#include "base/units.h"
+#include "cluster/messages.pb.h"
+#include "coppice/tree.pb.h"
+
+// How an input is written in the journal. A large one goes to the store, and the journal names it.
+namespace coppice {
+
+inline constexpr size_t kMaxInlineInputBytes = 16_KiB;
+
+// What the store keeps of a large input that is not yet stamped. It leaves out the machine, so a
+// command for a whole group is stored once.
+std::string BlobOf(Input input);
+
+tree::Input ToRecord(const std::string& request_id, const Input& stamped,
+                     const std::string& blob_hash);
+// `blob` is the object that the record names, if it does.
+absl::StatusOr<Input> FromRecord(const tree::Input& record, const std::string& blob);
+
+}  // namespace coppice

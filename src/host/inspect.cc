@@ -1,0 +1,136 @@
+// Looking at a cluster. None of this changes its future, but each answer shows how far it has run,
+// so that is journaled first.
+
+#include "host/activity.h"
+#include "host/api.h"
+#include "host/tasks.h"
+#include "host/views.h"
+#include "pages/hash.h"
+#include "store/checkpoints.h"
+
+namespace coppice::api {
+namespace {
+
+const char* NameOf(engine::MachinePower power) {
+  if (power == engine::POWER_ON) return "running";
+  return power == engine::POWER_OFF ? "powered off" : "panicked";
+}
+
+absl::StatusOr<std::vector<Waypoint>> CutEach(Host& host, std::span<const tree::ClusterId> ids) {
+  ASSIGN_OR_RETURN(const std::vector<ResidentPtr> clusters, host.residents.Get(ids));
+  std::vector<Waypoint> cuts(clusters.size());
+  absl::Status status;
+  InParallel(clusters.size(), [&](size_t i) {
+    absl::StatusOr<Waypoint> cut = TakeWaypoint(*clusters[i]);
+    status.Update(cut.status());
+    if (cut.ok()) cuts[i] = {.cut = cut->cut, .position = cut->position};
+  });
+  RETURN_IF_ERROR(status);
+  RETURN_IF_ERROR(host.recorder.Confirm(clusters));
+  return cuts;
+}
+
+}  // namespace
+
+absl::StatusOr<v1::InspectReply> Inspect(Host& host, const v1::InspectRequest& request) {
+  ASSIGN_OR_RETURN(const ResidentPtr cluster, host.residents.Get(request.cluster()));
+  engine::Request read;
+  read.mutable_read_status()->add_clusters(cluster->engine_id());
+  ASSIGN_OR_RETURN(const engine::Reply read_reply, cluster->Call(std::move(read)));
+  if (read_reply.status().clusters().empty()) return EngineLink::Lost();
+  const engine::ClusterStatus& status = read_reply.status().clusters(0);
+
+  RETURN_IF_ERROR(Control({&cluster, 1}, engine::Control::RUN_UNCHANGED));
+  v1::InspectReply reply;
+  *reply.mutable_moment() = Describe(cluster->position());
+  RETURN_IF_ERROR(host.recorder.Confirm(cluster));
+
+  ASSIGN_OR_RETURN(const tree::Node node, host.journal.Get(cluster->id()));
+  *reply.mutable_cluster() = Describe(node);
+  *reply.mutable_activity() = ActivityOf(*cluster, status);
+  for (int i = 0; i < node.machines_size(); ++i) {
+    v1::InspectReply::Machine& machine = *reply.add_machines();
+    machine.set_name(node.machines(i));
+    machine.set_clock_ns(reply.moment().instant_ns());
+    machine.set_state(NameOf(i < status.power_size() ? status.power(i) : engine::POWER_ON));
+  }
+  return reply;
+}
+
+absl::StatusOr<v1::ConsoleReply> Console(Host& host, const v1::ConsoleRequest& request) {
+  ASSIGN_OR_RETURN(const Place place, Locate(host, request.target()));
+  engine::Request read;
+  read.mutable_read_console()->set_cluster(place.cluster->engine_id());
+  read.mutable_read_console()->set_machine(place.machine);
+  ASSIGN_OR_RETURN(const engine::Reply read_reply, place.cluster->Call(std::move(read)));
+  RETURN_IF_ERROR(Control({&place.cluster, 1}, engine::Control::RUN_UNCHANGED));
+  RETURN_IF_ERROR(host.recorder.Confirm(place.cluster));
+
+  const engine::Console& console = read_reply.console();
+  v1::ConsoleReply reply;
+  reply.set_offset(
+      std::clamp(request.offset(), console.offset(), console.offset() + console.tail().size()));
+  reply.set_data(console.tail().substr(reply.offset() - console.offset()));
+  return reply;
+}
+
+absl::StatusOr<v1::DigestReply> Digest(Host& host, const v1::DigestRequest& request) {
+  const std::vector<tree::ClusterId> ids(request.clusters().begin(), request.clusters().end());
+  ASSIGN_OR_RETURN(const std::vector<Waypoint> cuts, CutEach(host, ids));
+  std::vector<absl::StatusOr<engine::Reply>> digests(cuts.size());
+  InParallel(cuts.size(), [&](size_t i) {
+    engine::Request digest;
+    digest.mutable_digest_cut()->set_cut(cuts[i].cut->id());
+    digests[i] = cuts[i].cut->engine()->Call(std::move(digest));
+  });
+
+  v1::DigestReply reply;
+  for (const absl::StatusOr<engine::Reply>& digest : digests) {
+    RETURN_IF_ERROR(digest.status());
+    ASSIGN_OR_RETURN(const Hash hash, ParseHash(digest->digest().sha256()));
+    reply.add_digests(ToHex(hash));
+  }
+  return reply;
+}
+
+absl::StatusOr<v1::DiffReply> Diff(Host& host, const v1::DiffRequest& request) {
+  ASSIGN_OR_RETURN(const std::vector<Waypoint> cuts,
+                   CutEach(host, std::vector{request.cluster(), request.other()}));
+  engine::Request diff;
+  diff.mutable_diff_cuts()->set_cut(cuts[0].cut->id());
+  diff.mutable_diff_cuts()->set_other(cuts[1].cut->id());
+  ASSIGN_OR_RETURN(const engine::Reply found, cuts[0].cut->engine()->Call(std::move(diff)));
+
+  v1::DiffReply reply;
+  for (const engine::Differences::File& difference : found.differences().files()) {
+    v1::DiffReply::File& file = *reply.add_files();
+    file.set_path(difference.name());
+    file.set_differing_bytes(difference.differing_pages() * kPageBytes);
+    file.set_first_offset(difference.first_offset_bytes());
+  }
+  return reply;
+}
+
+// By way of the store, so that a slow client holds no memory in the engine.
+absl::Status Export(Host& host, const v1::ExportRequest& request,
+                    const Writer<v1::FileChunk>& write, Call&) {
+  ASSIGN_OR_RETURN(const ResidentPtr cluster, host.residents.Get(request.cluster()));
+  const Storage::Hold hold = host.storage.TakeHold();
+  ASSIGN_OR_RETURN(const tree::Checkpoint checkpoint,
+                   host.checkpointer.Take(cluster, /*background=*/false));
+  ASSIGN_OR_RETURN(const Hash manifest, ParseHash(checkpoint.manifest()));
+
+  const auto send = [&](const FilePiece& piece) {
+    v1::FileChunk chunk;
+    chunk.set_path(std::string(piece.name));
+    chunk.set_file_bytes(piece.file_bytes);
+    chunk.set_mode(0644);
+    chunk.set_offset(piece.offset_bytes);
+    chunk.set_data(std::string(piece.bytes));
+    const bool sent = OnLoop([&] { return write(chunk); });
+    return sent ? absl::OkStatus() : absl::CancelledError("the client has gone");
+  };
+  return Blocking([&] { return ExportPieces(host.storage.store(), manifest, send); });
+}
+
+}  // namespace coppice::api

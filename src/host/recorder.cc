@@ -1,0 +1,90 @@
+#include "host/recorder.h"
+
+#include <algorithm>
+
+#include "base/fault_point.h"
+#include "host/input_record.h"
+
+namespace coppice {
+namespace {
+
+bool IsLarge(const Recorder::Delivery& delivery) {
+  return delivery.input.ByteSizeLong() > kMaxInlineInputBytes;
+}
+
+}  // namespace
+
+absl::StatusOr<std::vector<absl::Status>> Recorder::Give(std::vector<Delivery> deliveries) {
+  RETURN_IF_ERROR(journal_.Health());
+  // The store's collector syncs the journal, so it is enough to hold on until they are appended.
+  std::optional<Storage::Hold> hold;
+  if (std::ranges::any_of(deliveries, IsLarge)) hold.emplace(storage_.TakeHold());
+  ASSIGN_OR_RETURN(std::vector<std::string> blobs, StoreLarge(deliveries));
+
+  engine::Request request;
+  std::shared_ptr<EngineLink> engine;
+  std::vector<Resident::Receipt> receipts(deliveries.size());
+  for (size_t i = 0; i < deliveries.size(); ++i) {
+    auto& [to, request_id, input] = deliveries[i];
+    if (to->tasks().FindRequest(request_id) != nullptr) continue;
+    receipts[i] = to->Offer(request_id, std::move(input), blobs[i], *request.mutable_submit());
+    if (to->status().ok()) engine = to->engine();
+  }
+  if (engine != nullptr) engine->Tell(std::move(request));
+
+  std::vector<absl::Status> outcomes(deliveries.size());
+  for (size_t i = 0; i < deliveries.size(); ++i) {
+    if (receipts[i] == nullptr) continue;
+    deliveries[i].to->changed().Await([&] { return receipts[i]->has_value(); });
+    outcomes[i] = **receipts[i];
+  }
+  return outcomes;
+}
+
+absl::Status Recorder::Give(const ResidentPtr& to, const std::string& request_id, Input input) {
+  std::vector<Delivery> deliveries;
+  deliveries.push_back({to, request_id, std::move(input)});
+  ASSIGN_OR_RETURN(const std::vector<absl::Status> outcomes, Give(std::move(deliveries)));
+  return outcomes[0];
+}
+
+absl::StatusOr<std::vector<std::string>> Recorder::StoreLarge(
+    const std::vector<Delivery>& deliveries) {
+  std::vector<std::string> hashes(deliveries.size());
+  std::string last_blob;
+  std::string last_hash;
+  for (size_t i = 0; i < deliveries.size(); ++i) {
+    if (!IsLarge(deliveries[i])) continue;
+    if (std::string blob = BlobOf(deliveries[i].input); blob != last_blob) {
+      ASSIGN_OR_RETURN(last_hash, storage_.Put(blob));
+      last_blob = std::move(blob);
+      FaultPoint("command.stored");
+    }
+    hashes[i] = last_hash;
+  }
+  return hashes;
+}
+
+absl::Status Recorder::Confirm(std::span<const ResidentPtr> clusters) {
+  if (BugPlanted("answer_before_journal")) return absl::OkStatus();
+  for (const ResidentPtr& cluster : clusters) RETURN_IF_ERROR(cluster->Reveal());
+  return Sync();
+}
+
+absl::Status Recorder::Sync() {
+  // One that is already under way may have missed what the caller queued.
+  const uint64_t needed = syncs_begun_ + 1;
+  while (syncs_ended_ < needed) {
+    if (syncs_begun_ > syncs_ended_) {
+      sync_ended_.Await([&, begun = syncs_begun_] { return syncs_ended_ >= begun; });
+      continue;
+    }
+    ++syncs_begun_;
+    last_sync_ = Blocking([&] { return journal_.Sync(); });
+    ++syncs_ended_;
+    sync_ended_.Notify();
+  }
+  return last_sync_;
+}
+
+}  // namespace coppice

@@ -1,0 +1,177 @@
+#include "host/replayer.h"
+
+#include <algorithm>
+
+#include "base/fault_point.h"
+#include "cluster/cut.h"
+#include "host/input_record.h"
+
+namespace coppice {
+namespace {
+
+using tree::KeyOf;
+
+// A long history goes to the engine in parts of about this size.
+constexpr size_t kMaxPartBytes = 8_MiB;
+
+// Inputs mean nothing to another version of the machine, but a checkpoint does.
+absl::Status CheckVersion(const tree::Recipe& recipe) {
+  const tree::Checkpoint& checkpoint = recipe.checkpoint;
+  if (checkpoint.machine_version() == ReplayVersion()) return absl::OkStatus();
+  if (KeyOf(recipe.segments.back().end) == KeyOf(checkpoint.position())) return absl::OkStatus();
+  return absl::DataLossError(fmt::format(
+      "its history was recorded by machine version {}, and this is {}. Start the old version, stop "
+      "it with `coppice down`, which checkpoints everything, and then start this one",
+      checkpoint.machine_version(), ReplayVersion()));
+}
+
+}  // namespace
+
+std::string ReplayVersion() { return std::to_string(kReplayVersion); }
+
+std::optional<tree::Checkpoint> LatestCheckpoint(const tree::Journal& journal,
+                                                 const tree::ClusterId& id) {
+  return journal.Read([&](const tree::Tree& tree) {
+    const tree::Checkpoint* latest = tree.LatestCheckpoint(id);
+    return latest == nullptr ? std::nullopt : std::optional(*latest);
+  });
+}
+
+absl::StatusOr<Waypoint> Replayer::Reach(const std::shared_ptr<EngineLink>& engine,
+                                         const Goal& goal) {
+  ++under_way_;
+  const absl::Cleanup finished = [this] { --under_way_; };
+  ASSIGN_OR_RETURN(const tree::Recipe recipe, SoundRecipe(goal));
+  RETURN_IF_ERROR(CheckVersion(recipe));
+
+  Waypoint at;
+  for (const Segment& segment : recipe.segments) {
+    const auto turn = turns_.Take(segment.cluster);
+    const bool is_first = &segment == &recipe.segments.front();
+    const Waypoint* nearest = Nearest(engine, segment.cluster, segment.end);
+    if (nearest != nullptr && KeyOf(nearest->position) >= KeyOf(recipe.checkpoint.position())) {
+      at = *nearest;
+    } else if (is_first) {
+      ASSIGN_OR_RETURN(at, Load(engine, recipe.checkpoint));
+      reached_[segment.cluster][KeyOf(at.position)] = at;
+      FaultPoint("recovery.loaded");
+    } else {
+      at.tasks = TaskLog::Inherited(at.tasks);
+    }
+    ASSIGN_OR_RETURN(at, Play(segment, std::move(at), goal.background));
+  }
+  FaultPoint("recovery.replayed");
+  return at;
+}
+
+// A damaged checkpoint keeps its record, since a disk that comes back, or a copy, may yet mend it.
+absl::StatusOr<tree::Recipe> Replayer::SoundRecipe(const Goal& goal) {
+  RETURN_IF_ERROR(recorder_.Sync());
+  for (std::set<std::string> damaged;;) {
+    absl::StatusOr<tree::Recipe> recipe =
+        Blocking([&] { return journal_.RecipeFor(goal.cluster, goal.until, damaged); });
+    if (!recipe.ok()) {
+      return damaged.empty() ? recipe.status()
+                             : WithContext(recipe.status(), "its checkpoint is damaged or missing");
+    }
+    const tree::Checkpoint& checkpoint = recipe->checkpoint;
+    absl::Status whole = storage_.Find(checkpoint.manifest());
+    if (!checkpoint.tasks().empty()) whole.Update(storage_.Find(checkpoint.tasks()));
+    if (!absl::IsDataLoss(whole)) {
+      RETURN_IF_ERROR(whole);
+      return recipe;
+    }
+    damaged.insert(checkpoint.manifest());
+  }
+}
+
+absl::StatusOr<Waypoint> Replayer::Load(const std::shared_ptr<EngineLink>& engine,
+                                        const tree::Checkpoint& checkpoint) {
+  const Storage::Hold hold = storage_.TakeHold();
+  Waypoint waypoint{.cut = std::make_shared<HeldCut>(engine)};
+  if (!checkpoint.tasks().empty()) {
+    ASSIGN_OR_RETURN(const std::string tasks, storage_.Get(checkpoint.tasks()));
+    if (!waypoint.tasks.ParseFromString(tasks)) return absl::DataLossError("bad task log");
+  }
+  engine::Request request;
+  request.mutable_load()->set_cut(waypoint.cut->id());
+  request.mutable_load()->set_checkpoint(checkpoint.manifest());
+  request.mutable_load()->set_input_count(checkpoint.position().inputs());
+  ASSIGN_OR_RETURN(const engine::Reply reply, engine->Call(std::move(request)));
+  waypoint.position = ToRecord(reply.position());
+  return waypoint;
+}
+
+const Waypoint* Replayer::Nearest(const std::shared_ptr<EngineLink>& engine,
+                                  const tree::ClusterId& id, const tree::Position& limit) const {
+  const auto waypoints = reached_.find(id);
+  if (waypoints == reached_.end()) return nullptr;
+  const auto after = waypoints->second.upper_bound(KeyOf(limit));
+  if (after == waypoints->second.begin()) return nullptr;
+  const Waypoint& nearest = std::prev(after)->second;
+  return nearest.cut->engine() == engine ? &nearest : nullptr;
+}
+
+absl::StatusOr<Waypoint> Replayer::Play(const Segment& segment, Waypoint from, bool background) {
+  if (KeyOf(from.position) == KeyOf(segment.end)) return from;
+  Resident scratch(from.cut->engine());
+  RETURN_IF_ERROR(StartAgain(scratch, from, {}));
+  for (const tree::Position& stop : Stops(segment, from.position)) {
+    const auto before = [&](const tree::Position& position) {
+      return std::ranges::lower_bound(segment.inputs, position.inputs(), {},
+                                      &tree::Input::sequence);
+    };
+    RETURN_IF_ERROR(RunTo(scratch, {before(from.position), before(stop)}, stop, background));
+    ASSIGN_OR_RETURN(from, TakeWaypoint(scratch));
+    reached_[segment.cluster][KeyOf(stop)] = from;
+  }
+  return from;
+}
+
+std::vector<tree::Position> Replayer::Stops(const Segment& segment,
+                                            const tree::Position& from) const {
+  std::map<tree::PositionKey, tree::Position> stops = {{KeyOf(segment.end), segment.end}};
+  journal_.Read([&](const tree::Tree& tree) {
+    for (const tree::ClusterId& child : tree.Children(segment.cluster)) {
+      const tree::Position& origin = tree.Find(child)->origin();
+      if (KeyOf(origin) > KeyOf(from) && KeyOf(origin) <= KeyOf(segment.end)) {
+        stops[KeyOf(origin)] = origin;
+      }
+    }
+  });
+  std::vector<tree::Position> in_order;
+  in_order.reserve(stops.size());
+  for (const auto& [key, stop] : stops) in_order.push_back(stop);
+  return in_order;
+}
+
+absl::Status Replayer::RunTo(Resident& cluster, std::span<const tree::Input> inputs,
+                             const tree::Position& stop, bool background) {
+  do {
+    engine::Request request;
+    engine::Replay& replay = *request.mutable_replay();
+    replay.set_cluster(cluster.engine_id());
+    replay.set_background(background);
+    for (size_t bytes = 0; !inputs.empty() && bytes < kMaxPartBytes; inputs = inputs.subspan(1)) {
+      const tree::Input& record = inputs.front();
+      std::string blob;
+      if (!record.blob().empty()) {
+        ASSIGN_OR_RETURN(blob, storage_.Get(record.blob()));
+      }
+      ASSIGN_OR_RETURN(*replay.add_inputs(), FromRecord(record, blob));
+      cluster.tasks().Note(record.request_id(), *replay.inputs().rbegin());
+      bytes += record.payload().size() + blob.size();
+      replay.mutable_until()->set_instant_ns(record.instant_ns());
+      replay.mutable_until()->set_input_count(record.sequence() + 1);
+    }
+    if (inputs.empty()) *replay.mutable_until() = FromRecord(stop);
+    RETURN_IF_ERROR(cluster.Call(std::move(request)).status());
+  } while (!inputs.empty());
+  return absl::OkStatus();
+}
+
+void Replayer::Forget() {
+  if (under_way_ == 0) reached_.clear();
+}
+
+}  // namespace coppice

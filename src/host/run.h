@@ -1,0 +1,26 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+
+namespace coppice {
+
+struct HostOptions {
+  std::string name;
+  std::string listen;             // "address:port".
+  std::vector<std::string> etcd;  // Likewise.
+  std::filesystem::path dir;
+  std::filesystem::path tls_dir;
+  uint64_t memory_bytes = 0;
+  int threads = 0;  // That run guests. By default, one for each CPU.
+};
+
+// Makes this process a host. On SIGTERM or SIGINT it checkpoints every cluster and exits, so this
+// returns only if the host cannot start. Call it before starting any thread.
+absl::Status RunHost(const HostOptions& options);
+
+}  // namespace coppice

@@ -1,0 +1,128 @@
+#include "host/store_keeper.h"
+
+#include <spdlog/spdlog.h>
+
+namespace coppice {
+namespace {
+
+// After a collection, the next waits this many times as long as it took.
+constexpr int kRestFactor = 10;
+
+}  // namespace
+
+std::set<std::string> StoreKeeper::Roots() const {
+  return journal_.Read([](const tree::Tree& tree) { return tree.StoreRoots(); });
+}
+
+absl::Status StoreKeeper::CollectIfDue(const std::shared_ptr<EngineLink>& engine) {
+  if (WallClock::now() < next_collection_) return absl::OkStatus();
+  const bool changed = may_have_garbage_ || Roots() != collected_roots_ ||
+                       storage_.store().usage().disk_bytes != collected_disk_bytes_;
+  return changed ? Collect(engine) : absl::OkStatus();
+}
+
+absl::Status StoreKeeper::Collect(const std::shared_ptr<EngineLink>& engine) {
+  const WallClock::time_point began = WallClock::now();
+  const uint64_t disk_bytes_before = storage_.store().usage().disk_bytes;
+  may_have_garbage_ = false;
+  const auto find_roots = [&]() -> absl::StatusOr<std::vector<Hash>> {
+    RETURN_IF_ERROR(recorder_.Sync());
+    engine::Request request;
+    request.mutable_keep_stored();
+    RETURN_IF_ERROR(engine->Call(std::move(request)).status());
+    collected_roots_ = Roots();
+    std::vector<Hash> roots;
+    for (const std::string& root : collected_roots_) {
+      ASSIGN_OR_RETURN(roots.emplace_back(), ParseHash(root));
+    }
+    return roots;
+  };
+  const absl::Status status =
+      Blocking([&] { return storage_.store().Collect([&] { return OnLoop(find_roots); }); });
+
+  // What was held or not yet freed this time may be garbage the next, so go on until none is found.
+  collected_disk_bytes_ = storage_.store().usage().disk_bytes;
+  if (!status.ok() || collected_disk_bytes_ != disk_bytes_before) may_have_garbage_ = true;
+  next_collection_ = WallClock::now() + (WallClock::now() - began) * kRestFactor;
+  return status;
+}
+
+absl::StatusOr<StoreKeeper::Findings> StoreKeeper::Scrub() {
+  const auto turn = turns_.Take("scrub");
+  RETURN_IF_ERROR(Blocking([&] { return storage_.store().Scrub(); }).status());
+
+  Findings findings;
+  for (const auto& [key, environment] :
+       journal_.Read([](const tree::Tree& tree) { return tree.environments(); })) {
+    const std::string& manifest = environment.checkpoint().manifest();
+    if (storage_.Find(manifest).ok()) continue;
+    if (environments_.Restore(key).ok() && storage_.Find(manifest).ok()) {
+      findings.repaired.push_back(fmt::format(
+          "environment {} was damaged, and was copied from the cache", environment.name()));
+    } else {
+      findings.problems.push_back(fmt::format(
+          "environment {} is damaged. Creating it again will boot it afresh", environment.name()));
+    }
+  }
+  return findings;
+}
+
+absl::StatusOr<StoreKeeper::Findings> StoreKeeper::Repair() {
+  const auto turn = turns_.Take("repair");
+  ASSIGN_OR_RETURN(Findings findings, Scrub());
+  repaired_damage_ = storage_.store().usage().damaged_blobs;
+
+  for (const tree::ClusterId& id : Endangered()) {
+    const absl::Status status = Rewrite(id);
+    if (status.ok()) {
+      findings.repaired.push_back(fmt::format("cluster {} has a new checkpoint", id));
+    } else if (!absl::IsNotFound(status)) {
+      findings.problems.push_back(fmt::format("the checkpoint of cluster {} is damaged: {}", id,
+                                              std::string(status.message())));
+    }
+  }
+  for (const std::string& line : findings.repaired) spdlog::warn("{}", line);
+  for (const std::string& line : findings.problems) spdlog::error("{}", line);
+  return findings;
+}
+
+absl::Status StoreKeeper::Rewrite(const tree::ClusterId& id) {
+  absl::Status status;
+  // The second attempt is for a cluster that had dropped a page whose copy is now lost.
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    ASSIGN_OR_RETURN(const ResidentPtr cluster, residents_.Get(id));
+    status = checkpointer_.Take(cluster, /*background=*/false).status();
+    if (!absl::IsDataLoss(status)) break;
+    cluster->End(absl::UnavailableError("it lost a page, and is being recovered. Try again"));
+  }
+  return status;
+}
+
+bool StoreKeeper::NeedsRepair() const {
+  return storage_.store().usage().damaged_blobs != repaired_damage_;
+}
+
+std::vector<tree::ClusterId> StoreKeeper::Endangered() {
+  std::set<std::string> damaged;
+  for (const std::string& root : Roots()) {
+    if (!storage_.Find(root).ok()) damaged.insert(root);
+  }
+  std::vector<tree::ClusterId> endangered;
+  if (damaged.empty()) return endangered;
+
+  const std::vector<tree::ClusterId> hosted = residents_.Hosted();
+  for (const tree::ClusterId& id : hosted) {
+    const absl::StatusOr<tree::Recipe> recipe = Blocking([&] { return journal_.RecipeFor(id); });
+    bool whole = recipe.ok() && !damaged.contains(recipe->checkpoint.manifest()) &&
+                 !damaged.contains(recipe->checkpoint.tasks());
+    for (size_t i = 0; whole && i < recipe->segments.size(); ++i) {
+      for (const tree::Input& input : recipe->segments[i].inputs) {
+        whole = whole && !damaged.contains(input.blob());
+      }
+    }
+    if (!whole) endangered.push_back(id);
+  }
+  return endangered;
+}
+
+}  // namespace coppice

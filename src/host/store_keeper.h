@@ -1,0 +1,65 @@
+#pragma once
+
+#include <set>
+#include <string>
+#include <vector>
+
+#include "host/checkpointer.h"
+#include "host/environments.h"
+
+namespace coppice {
+
+// Keeps the store in step with the journal: it holds what the journal names, whole, and no more.
+class StoreKeeper {
+ public:
+  struct Findings {
+    std::vector<std::string> problems;
+    std::vector<std::string> repaired;
+  };
+
+  StoreKeeper(tree::Journal& journal, Storage& storage, Recorder& recorder,
+              Environments& environments, Checkpointer& checkpointer, Residents& residents)
+      : journal_(journal),
+        storage_(storage),
+        recorder_(recorder),
+        environments_(environments),
+        checkpointer_(checkpointer),
+        residents_(residents) {}
+
+  // Collects garbage if there may be some, and if that has not had its share of the time.
+  absl::Status CollectIfDue(const std::shared_ptr<EngineLink>& engine);
+  absl::Status Collect(const std::shared_ptr<EngineLink>& engine);
+  // A cluster that was dropped may have had pages spilled.
+  void NoteGarbage() { may_have_garbage_ = true; }
+
+  // Reads the whole store, and mends damaged environments from the user's cache.
+  absl::StatusOr<Findings> Scrub();
+  // Scrubs, and then replaces each other damaged checkpoint: with a new one if the cluster is
+  // running, or else by recomputing it. What neither can mend is a problem.
+  absl::StatusOr<Findings> Repair();
+  // Whether the store has met damage since the last Repair.
+  bool NeedsRepair() const;
+
+ private:
+  std::set<std::string> Roots() const;
+  // The hosted clusters that cannot be rebuilt from the checkpoint that they should be.
+  std::vector<tree::ClusterId> Endangered();
+  absl::Status Rewrite(const tree::ClusterId& id);
+
+  tree::Journal& journal_;
+  Storage& storage_;
+  Recorder& recorder_;
+  Environments& environments_;
+  Checkpointer& checkpointer_;
+  Residents& residents_;
+
+  bool may_have_garbage_ = true;  // The last process may have died halfway through a checkpoint.
+  std::set<std::string> collected_roots_;
+  uint64_t collected_disk_bytes_ = 0;
+  WallClock::time_point next_collection_;
+
+  uint64_t repaired_damage_ = 0;
+  Turns turns_;
+};
+
+}  // namespace coppice

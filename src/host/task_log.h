@@ -1,0 +1,80 @@
+#pragma once
+
+#include <chrono>
+#include <map>
+#include <memory>
+#include <string>
+#include <unordered_map>
+
+#include "base/status.h"
+#include "base/units.h"
+#include "coppice/task_log.pb.h"
+
+namespace coppice {
+
+// Which requests one cluster has taken, and what its tasks have answered. This is what lets a
+// retried request happen once and get its result.
+//
+// It is a function of the cluster's inputs and outputs, so a replay rebuilds it, and it is never
+// journaled. Clients read it at their own offsets, so a replay cannot deliver anything twice.
+class TaskLog {
+ public:
+  // How far a streaming task may be ahead of its reader, and a writer ahead of the task.
+  static constexpr uint64_t kWindowBytes = 512_KiB;
+  // A request and its result are kept for this long after they were last asked for...
+  static constexpr std::chrono::minutes kRetention{10};
+  // ...but one that was delivered only briefly, if the cluster's results are over this size.
+  static constexpr uint64_t kRetainedBytes = 1_MiB;
+  static constexpr std::chrono::seconds kBriefRetention{10};
+  // A client that waits for a task and then goes has this long to come back, or the task is killed.
+  static constexpr std::chrono::seconds kAbandonedAfter{30};
+
+  struct Task {
+    TaskRecord record;
+    std::chrono::seconds unwanted_for{0};
+    bool awaited = false;    // A client has waited for its end, since this host started.
+    bool delivered = false;  // Its end has been sent to a client, who may not have received it.
+  };
+
+  TaskLog() = default;
+  TaskLog(TaskLog&&) = default;
+  TaskLog& operator=(TaskLog&&) = default;
+  explicit TaskLog(const TaskLogRecord& record);
+  TaskLogRecord ToRecord() const;
+  // What a fork of `parent` starts with: the streaming tasks that are still running.
+  static TaskLogRecord Inherited(const TaskLogRecord& parent);
+  TaskLogRecord Inherited() const;
+
+  // A stamped input may be noted any time before the outputs that follow it.
+  void Note(const std::string& request_id, const Input& input);
+  void Note(Output& output);
+
+  // Null if unknown. A task is not forgotten while someone holds it.
+  const RequestRecord* FindRequest(const std::string& request_id) const;
+  std::shared_ptr<Task> FindTask(uint32_t machine, uint64_t command) const;
+
+  // Forgets what has had its time, and returns the running tasks whose clients have gone.
+  // Each call counts as a second: time in which the host was frozen is not held against a client.
+  std::vector<std::shared_ptr<Task>> Sweep();
+
+ private:
+  using TaskKey = std::pair<uint32_t, uint64_t>;
+  struct Request {
+    RequestRecord record;
+    std::chrono::seconds unwanted_for{0};
+  };
+  struct Starting {
+    std::string request_id;
+    bool streaming = false;
+    bool is_command = false;
+  };
+
+  TaskRecord& RecordOf(uint32_t machine, uint64_t command);
+  void NoteStarted(const Output& output);
+
+  std::map<TaskKey, std::shared_ptr<Task>> tasks_;
+  std::unordered_map<std::string, Request> requests_;
+  std::unordered_map<uint64_t, Starting> starting_;  // By input sequence, until they have a number.
+};
+
+}  // namespace coppice

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "coppice/v1/coppice.pb.h"
+#include "host/host.h"
+
+// What running a task to its end and streaming one have in common.
+namespace coppice::api {
+
+// One machine of an open cluster.
+struct Place {
+  ResidentPtr cluster;
+  uint32_t machine = 0;
+  std::string machine_name;
+  bool paused = false;
+};
+
+// One place for each target, or for each machine of a target that names none.
+absl::StatusOr<std::vector<Place>> Locate(Host& host, std::span<const v1::Target> targets);
+absl::StatusOr<Place> Locate(Host& host, const v1::Target& target);
+
+absl::StatusOr<Input::Start> StartOf(const v1::Task& task);
+
+// Starts a task in each place, unless this request has already, and gives each one's task or why
+// there is none. It is an error, and nothing starts, if a cluster is paused.
+using TaskPtr = std::shared_ptr<TaskLog::Task>;
+absl::StatusOr<std::vector<absl::StatusOr<TaskPtr>>> StartOnce(Host& host,
+                                                               const std::string& request_id,
+                                                               std::span<const Place> places,
+                                                               const Input::Start& start);
+
+v1::TaskEnd DescribeEnd(const TaskRecord& task);
+
+}  // namespace coppice::api

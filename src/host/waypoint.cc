@@ -1,0 +1,37 @@
+#include "host/waypoint.h"
+
+namespace coppice {
+
+absl::StatusOr<Waypoint> TakeWaypoint(Resident& cluster) {
+  Waypoint waypoint{.cut = std::make_shared<HeldCut>(cluster.engine())};
+  engine::Request request;
+  request.mutable_take_cut()->set_cluster(cluster.engine_id());
+  request.mutable_take_cut()->set_cut(waypoint.cut->id());
+  const auto at_the_cut = [&](const engine::Reply& reply) {
+    waypoint.position = ToRecord(reply.cut_taken().position());
+    waypoint.tasks = cluster.tasks().ToRecord();
+    cluster.Reached(waypoint.position);
+  };
+  RETURN_IF_ERROR(cluster.Call(std::move(request), at_the_cut).status());
+  return waypoint;
+}
+
+absl::Status StartAgain(Resident& cluster, const Waypoint& from, const tree::Settings& settings) {
+  engine::Request request;
+  engine::Start& start = *request.mutable_start() = StartWith(settings);
+  start.set_cut(from.cut->id());
+  start.add_clusters(cluster.engine_id());
+  start.set_recovering(true);
+  cluster.tasks() = TaskLog(from.tasks);
+  cluster.Reached(from.position);
+  return cluster.Call(std::move(request)).status();
+}
+
+engine::Start StartWith(const tree::Settings& settings) {
+  engine::Start start;
+  start.set_clock(settings.stepped() ? engine::CLOCK_STEPPED : engine::CLOCK_LIVE);
+  start.set_stay_paused(settings.paused());
+  return start;
+}
+
+}  // namespace coppice

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <memory>
+
+#include "host/resident.h"
+
+namespace coppice {
+
+// A cut in the engine, with all else that a cluster needs to carry on from it.
+struct Waypoint {
+  std::shared_ptr<const HeldCut> cut;
+  tree::Position position;
+  TaskLogRecord tasks;
+};
+
+// Cuts a cluster at its next grid instant.
+absl::StatusOr<Waypoint> TakeWaypoint(Resident& cluster);
+
+// Starts `cluster` there, paused. It was admitted once, so the budget does not refuse it now.
+absl::Status StartAgain(Resident& cluster, const Waypoint& from, const tree::Settings& settings);
+
+// The part of an engine request that starts clusters with these settings. The caller names them.
+engine::Start StartWith(const tree::Settings& settings);
+
+}  // namespace coppice
