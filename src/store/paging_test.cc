@@ -162,6 +162,9 @@ TEST_F(PagingTest, CheckpointsRoundTripThroughFoldersAndOtherStores) {
   EXPECT_TRUE(absl::IsDataLoss(ExportFolder(*store_, checkpoint, root_.path() / "export")));
   EXPECT_EQ(CopyCheckpoint(*other, *store_, checkpoint), OkStatus());
   EXPECT_EQ(ReadBack(checkpoint, bytes), OkStatus());
+  ASSERT_EQ(Collect({}), OkStatus());
+  EXPECT_EQ(store_->CopyAllFrom(*other), OkStatus());
+  EXPECT_EQ(ReadBack(checkpoint, bytes), OkStatus());
 
   for (const uint64_t size : {0, 1, 4096, 1'000'000}) {
     const std::string input = Noise(size);

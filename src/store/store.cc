@@ -4,6 +4,8 @@
 
 #include <absl/strings/numbers.h>
 
+#include <future>
+
 #include "base/units.h"
 
 namespace coppice {
@@ -16,6 +18,7 @@ constexpr std::string_view kPackExtension = ".pack";
 constexpr int kMaxDepth = 10;
 // The journal may be on the same disk, and it needs room to record the prunes that would free some.
 constexpr uint64_t kReserveBytes = 256_MiB;
+constexpr size_t kCopyThreads = 6;
 
 }  // namespace
 
@@ -162,19 +165,46 @@ absl::Status Store::Put(std::span<const std::string> blobs) {
   for (const std::string& blob : blobs) {
     ASSIGN_OR_RETURN(const std::vector<Hash> references, ReferencesOf(blob));
     const Hash hash = HashOfBlob(blob);
-    if (const std::shared_lock not_sweeping(sweeping_); catalog_.Want(hash)) continue;
-    builder.Add(hash, blob, references.empty());
+    if (!Keep(hash)) builder.Add(hash, blob, references.empty());
   }
-  if (builder.empty()) return absl::OkStatus();
-  RETURN_IF_ERROR(CheckRoom(builder.size_bytes()));
-  return AddPack(builder, /*wanted=*/true);
+  return AddNewBlobs(builder);
 }
 
-absl::Status Store::CheckRoom(uint64_t bytes) const {
+absl::Status Store::CopyAllFrom(Store& other) {
+  std::vector<uint32_t> packs;
+  for (const auto& [pack, unused] : other.ListPacks()) packs.push_back(pack);
+  std::atomic<size_t> next = 0;
+  const auto copy = [&] {
+    for (size_t i = next++; i < packs.size(); i = next++) {
+      PackBuilder builder;
+      RETURN_IF_ERROR(
+          other.CheckPack(packs[i], [&](const PackEntry& entry, std::string_view frame) {
+            if (!Keep(entry.hash)) builder.AddCompressed(entry, frame);
+          }));
+      RETURN_IF_ERROR(AddNewBlobs(builder));
+    }
+    return absl::OkStatus();
+  };
+  std::array<std::future<absl::Status>, kCopyThreads> copiers;
+  for (auto& copier : copiers) copier = std::async(std::launch::async, copy);
+  absl::Status status;
+  for (auto& copier : copiers) status.Update(copier.get());
+  return status;
+}
+
+bool Store::Keep(const Hash& hash) {
+  const std::shared_lock not_sweeping(sweeping_);
+  return catalog_.Want(hash).has_value();
+}
+
+absl::Status Store::AddNewBlobs(const PackBuilder& builder) {
+  if (builder.empty()) return absl::OkStatus();
   std::error_code error;
   const fs::space_info space = fs::space(folder_, error);
   const uint64_t reserve_bytes = std::min(kReserveBytes, space.capacity / 8);
-  if (error || space.available >= bytes + reserve_bytes) return absl::OkStatus();
+  if (error || space.available >= builder.size_bytes() + reserve_bytes) {
+    return AddPack(builder, /*wanted=*/true);
+  }
   return absl::ResourceExhaustedError(fmt::format(
       "the disk that holds {} is full: {} MiB are free, and {} MiB are kept for the journal; free "
       "some space, or prune clusters",

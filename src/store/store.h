@@ -30,6 +30,10 @@ class Store final : public BlobStore {
   // the next Collect rewrites the packs that they were in.
   absl::StatusOr<uint64_t> Scrub();
 
+  // Takes every sound blob that it lacks from another store. It works a pack at a time, on several
+  // threads, and compresses nothing again, so it is many times faster than CopyCheckpoint.
+  absl::Status CopyAllFrom(Store& other);
+
   // No blob that is put, asked about or read while a hold exists is collected before it ends. Take
   // one before making a checkpoint, and keep it until `find_roots` would list that.
   using Hold = Catalog::Hold;
@@ -68,7 +72,9 @@ class Store final : public BlobStore {
   absl::StatusOr<std::optional<std::vector<Hash>>> ReadReferences(const Hash& hash);
   absl::StatusOr<bool> IsWhole(const Hash& hash, int depth);
 
-  absl::Status CheckRoom(uint64_t bytes) const;
+  // Whether the blob itself is here, and will outlast a collection that is under way.
+  bool Keep(const Hash& hash);
+  absl::Status AddNewBlobs(const PackBuilder& builder);
   absl::Status AddPack(const PackBuilder& builder, bool wanted);
 
   // Visits the pack's blobs that are in use and sound, and forgets those that are not sound.
