@@ -5,19 +5,17 @@ namespace {
 
 using namespace std::chrono_literals;
 
-bool IsInherited(const TaskRecord& task) { return task.streaming() && !task.has_ended(); }
-
 uint64_t HeldBytes(const TaskRecord& task) {
   uint64_t bytes = 0;
   for (const Output::Data& data : task.output()) bytes += data.bytes().size();
   return bytes;
 }
 
-void ForgetGranted(TaskRecord& task) {
+void ForgetOutput(TaskRecord& task, uint64_t before_offset) {
   int count = 0;
   for (const Output::Data& data : task.output()) {
     const uint64_t size = data.bytes().size();
-    if (data.offset() + size > task.granted_bytes()) break;
+    if (data.offset() + size > before_offset) break;
     if (data.is_stderr()) {
       task.set_forgotten_stderr_bytes(task.forgotten_stderr_bytes() + size);
     } else {
@@ -26,6 +24,10 @@ void ForgetGranted(TaskRecord& task) {
     ++count;
   }
   task.mutable_output()->DeleteSubrange(0, count);
+}
+
+void Bequeath(const TaskRecord& task, TaskLogRecord& to) {
+  if (task.streaming() && !task.has_ended()) ForgetOutput(*to.add_tasks() = task, UINT64_MAX);
 }
 
 }  // namespace
@@ -44,17 +46,13 @@ TaskLogRecord TaskLog::ToRecord() const {
 
 TaskLogRecord TaskLog::Inherited(const TaskLogRecord& parent) {
   TaskLogRecord record;
-  for (const TaskRecord& task : parent.tasks()) {
-    if (IsInherited(task)) *record.add_tasks() = task;
-  }
+  for (const TaskRecord& task : parent.tasks()) Bequeath(task, record);
   return record;
 }
 
 TaskLogRecord TaskLog::Inherited() const {
   TaskLogRecord record;
-  for (const auto& [key, task] : tasks_) {
-    if (IsInherited(task->record)) *record.add_tasks() = task->record;
-  }
+  for (const auto& [key, task] : tasks_) Bequeath(task->record, record);
   return record;
 }
 
@@ -73,7 +71,7 @@ void TaskLog::Note(const std::string& request_id, const Input& input) {
   } else if (input.has_grant()) {
     TaskRecord& task = RecordOf(input.machine(), input.grant().command());
     task.set_granted_bytes(task.granted_bytes() + input.grant().bytes());
-    ForgetGranted(task);
+    ForgetOutput(task, task.granted_bytes());
   }
 }
 
@@ -86,7 +84,7 @@ void TaskLog::Note(Output& output) {
   if (output.has_data()) {
     if (output.data().end()) record.set_output_closed(true);
     if (!output.data().bytes().empty()) *record.add_output() = std::move(*output.mutable_data());
-    ForgetGranted(record);
+    ForgetOutput(record, record.granted_bytes());
   } else if (output.has_consumed()) {
     record.set_consumed_bytes(output.consumed().total_bytes());
   } else if (output.has_ended()) {

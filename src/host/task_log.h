@@ -41,7 +41,8 @@ class TaskLog {
   TaskLog& operator=(TaskLog&&) = default;
   explicit TaskLog(const TaskLogRecord& record);
   TaskLogRecord ToRecord() const;
-  // What a fork of `parent` starts with: the streaming tasks that are still running.
+  // What a fork of `parent` starts with: the streaming tasks that are still running, without
+  // their output so far.
   static TaskLogRecord Inherited(const TaskLogRecord& parent);
   TaskLogRecord Inherited() const;
 
