@@ -1,0 +1,119 @@
+// The budget, kept by a real engine. It covers this process too, so it is not for sanitizers.
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <fstream>
+#include <thread>
+
+#include "engine/testing/test_engine.h"
+
+namespace coppice {
+namespace {
+
+using engine::CLOCK_LIVE;
+using engine::CLOCK_STEPPED;
+using engine::Control;
+using Ids = TestEngine::Ids;
+using testing::HasSubstr;
+
+constexpr uint64_t kBudget = 384_MiB;
+
+// Watches what the kernel charges this process and the engine for.
+class BudgetTest : public testing::Test {
+ protected:
+  void TearDown() override {
+    watcher_ = {};
+    RecordProperty("peak_mib", std::to_string(peak_bytes_ >> 20));
+    EXPECT_LE(peak_bytes_, kBudget * 1.05);
+  }
+
+  Ids StartErrands(int count, engine::Clock clock = CLOCK_STEPPED) {
+    return engine_.Start(origin_, count, clock);
+  }
+
+  void FailWrites(absl::Status status) {
+    engine_.set_store_fault([status = std::move(status)](engine::BlobCall::Kind kind) {
+      return kind == engine::BlobCall::PUT ? status : absl::OkStatus();
+    });
+  }
+
+  TestEngine engine_{{.budget_bytes = kBudget}};
+  const uint64_t origin_ = engine_.BootBareMetal("errand_guest", 2, "", 1_GiB);
+
+ private:
+  static uint64_t ResidentBytes(int pid) {
+    uint64_t size = 0, resident = 0;
+    std::ifstream(fmt::format("/proc/{}/statm", pid)) >> size >> resident;
+    return resident * kPageBytes;
+  }
+
+  uint64_t peak_bytes_ = 0;
+  std::jthread watcher_{[this](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); std::this_thread::sleep_for(std::chrono::milliseconds(1))) {
+      peak_bytes_ =
+          std::max(peak_bytes_, ResidentBytes(::getpid()) + ResidentBytes(engine_.process().pid()));
+    }
+  }};
+};
+
+TEST_F(BudgetTest, AForkThatDoesNotFitIsRefusedWhole) {
+  const uint64_t parent = StartErrands(1)[0];
+  const engine::Status before = engine_.status();
+  const absl::Status refused = engine_.Fork(parent, 100, CLOCK_LIVE).status();
+  EXPECT_TRUE(absl::IsResourceExhausted(refused));
+  EXPECT_THAT(std::string(refused.message()), HasSubstr("100 clusters need 400.0 MiB"));
+  EXPECT_EQ(engine_.status().cluster_count(), before.cluster_count());
+  EXPECT_EQ(engine_.status().reserved_bytes(), before.reserved_bytes());
+
+  const Ids paused = engine_.Fork(parent, 100)->siblings;
+  EXPECT_TRUE(absl::IsResourceExhausted(engine_.Control(paused, Control::RESUME).status()));
+  EXPECT_TRUE(engine_.StatusOf(paused[0]).paused());
+  EXPECT_TRUE(engine_.Control({paused.begin(), paused.begin() + 20}, Control::RESUME).ok());
+  engine_.Drop(paused);
+  EXPECT_EQ(engine_.status().reserved_bytes(), before.reserved_bytes());
+}
+
+TEST_F(BudgetTest, FourTimesTheBudgetIsSpilledAndComesBack) {
+  const Ids clusters = StartErrands(24);
+  ASSERT_TRUE(engine_.Run(clusters, "fill 32", 2));
+  EXPECT_TRUE(engine_.Run(clusters, "verify 0", 2));
+  EXPECT_GT(engine_.status().fetched_pages(), 0);
+  EXPECT_EQ(engine_.Recount(), absl::OkStatus());
+  engine_.Drop(clusters, {origin_});
+  EXPECT_TRUE(Eventually([&] { return engine_.status().pool_bytes() == 0; }));
+  EXPECT_TRUE(Eventually([&] { return engine_.status().resident_bytes() < kBudget / 3; }));
+}
+
+TEST_F(BudgetTest, AHogThatTouchesMoreThanTheBudgetInOneWindowGoesOn) {
+  const Ids hog = StartErrands(1, CLOCK_LIVE);
+  ASSERT_TRUE(engine_.Run(hog, "storm 400", 2));
+  ASSERT_TRUE(Eventually([&] { return engine_.StatusOf(hog[0]).allocated_bytes() > 2 * kBudget; }));
+  for (int i = 0; i < 3; ++i) engine_.Drop(OrDie(engine_.Fork(hog[0], 2)).siblings);
+}
+
+TEST_F(BudgetTest, WithAFullDiskOnlyTheHogStallsAndItGoesOnWhenThereIsRoom) {
+  const Ids quiet = StartErrands(3);
+  const Ids hog = StartErrands(1);
+  FailWrites(absl::ResourceExhaustedError("the disk is full"));
+  const uint64_t filling = engine_.Submit(hog, "fill 600")[0];
+  ASSERT_TRUE(Eventually([&] {
+    return engine_.StatusOf(hog[0]).stalled().find("the disk is full") != std::string::npos;
+  }));
+  EXPECT_THAT(engine_.StatusOf(hog[0]).stalled(), HasSubstr("over its reservation"));
+
+  EXPECT_TRUE(engine_.Run(quiet, "fill 1", 2));
+  EXPECT_TRUE(engine_.Run(quiet, "verify 0", 2));
+  for (const uint64_t id : quiet) EXPECT_EQ(engine_.StatusOf(id).stalled_wall_ns(), 0);
+  const absl::Status refused = engine_.Fork(quiet[0], 8, CLOCK_LIVE).status();
+  EXPECT_THAT(std::string(refused.message()), HasSubstr("the disk is full"));
+  EXPECT_GT(engine_.ClockOf(hog[0]).count(), 0);
+
+  FailWrites(absl::OkStatus());
+  EXPECT_TRUE(engine_.Await(filling).ok());
+  EXPECT_TRUE(engine_.Run(hog, "verify 0"));
+  EXPECT_TRUE(engine_.Fork(quiet[0], 8, CLOCK_LIVE).ok());
+}
+
+}  // namespace
+}  // namespace coppice

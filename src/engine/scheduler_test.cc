@@ -1,0 +1,120 @@
+#include "engine/scheduler.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <functional>
+#include <future>
+#include <latch>
+
+namespace coppice {
+namespace {
+
+using namespace std::chrono_literals;
+using Wakeup = Scheduler::Wakeup;
+
+class FunctionTask : public Scheduler::Task {
+ public:
+  using Body = std::function<std::optional<Wakeup>(const Scheduler::Turn&)>;
+  explicit FunctionTask(Body body) : body_(std::move(body)) {}
+  std::optional<Wakeup> Run(const Scheduler::Turn& turn) override { return body_(turn); }
+
+ private:
+  Body body_;
+};
+
+std::shared_ptr<FunctionTask> Once(std::function<void()> job) {
+  return std::make_shared<FunctionTask>([job = std::move(job)](const Scheduler::Turn&) {
+    job();
+    return std::nullopt;
+  });
+}
+
+// Never runs out of work, and adds up the time that it is given.
+std::shared_ptr<FunctionTask> Endless(Urgency urgency, std::atomic<int64_t>& had_ns) {
+  return std::make_shared<FunctionTask>([urgency, &had_ns](const Scheduler::Turn& turn) {
+    const WallTime began = WallClock::now();
+    while (!turn.Over(urgency, WallClock::now())) continue;
+    had_ns += (WallClock::now() - began).count();
+    return Wakeup{urgency};
+  });
+}
+
+TEST(Scheduler, RequestsGoFirstThenCommandsThenTheRest) {
+  std::latch occupied(1), queued(1), done(3);
+  std::vector<Urgency> order;
+  Scheduler scheduler(1);
+  scheduler.Wake(Once([&] { occupied.count_down(), queued.wait(); }), {Urgency::kBackground});
+  occupied.wait();
+  for (const Urgency urgency : {Urgency::kBackground, Urgency::kCommand, Urgency::kRequest}) {
+    scheduler.Wake(Once([&, urgency] { order.push_back(urgency), done.count_down(); }), {urgency});
+  }
+  queued.count_down();
+  done.wait();
+  EXPECT_THAT(order,
+              testing::ElementsAre(Urgency::kRequest, Urgency::kCommand, Urgency::kBackground));
+}
+
+TEST(Scheduler, ALongCommandKeepsOnlyItsHeadStart) {
+  std::atomic<int64_t> command_ns = 0, background_ns = 0;
+  Scheduler scheduler(1);
+  scheduler.Wake(Endless(Urgency::kCommand, command_ns), {Urgency::kCommand});
+  scheduler.Wake(Endless(Urgency::kBackground, background_ns), {Urgency::kBackground});
+  while (WallDuration(command_ns) < 10 * Scheduler::kHeadStart) std::this_thread::sleep_for(1ms);
+  EXPECT_GT(background_ns, command_ns / 2);
+}
+
+TEST(Scheduler, ALatecomerHasNothingSavedUp) {
+  std::atomic<int64_t> early_ns = 0, late_ns = 0;
+  Scheduler scheduler(1);
+  scheduler.Wake(Endless(Urgency::kBackground, early_ns), {Urgency::kBackground});
+  while (WallDuration(early_ns) < 600ms) std::this_thread::sleep_for(1ms);
+  const int64_t before_ns = early_ns;
+  scheduler.Wake(Endless(Urgency::kBackground, late_ns), {Urgency::kBackground});
+  while (WallDuration(late_ns) < 500ms) std::this_thread::sleep_for(1ms);
+  EXPECT_GT(early_ns - before_ns, late_ns / 3);
+}
+
+TEST(Scheduler, NoMoreTasksRunThanThereAreSlots) {
+  std::atomic<int> running = 0;
+  std::latch done(200);
+  Scheduler scheduler(3);
+  for (int i = 0; i < 200; ++i) {
+    scheduler.Wake(Once([&] {
+                     EXPECT_LE(++running, 3);
+                     std::this_thread::sleep_for(100us);
+                     --running;
+                     done.count_down();
+                   }),
+                   {Urgency::kCommand});
+  }
+  done.wait();
+}
+
+TEST(Scheduler, ABlockedThreadLendsItsSlot) {
+  std::latch all_in(4), done(4);
+  Scheduler scheduler(1);
+  for (int i = 0; i < 4; ++i) {
+    scheduler.Wake(Once([&] {
+                     const Scheduler::Blocked blocked;
+                     all_in.arrive_and_wait();
+                     done.count_down();
+                   }),
+                   {Urgency::kBackground});
+  }
+  done.wait();
+}
+
+TEST(Scheduler, TheEarliestAlarmCountsAndDoesNotRingEarly) {
+  std::promise<WallTime> ran;
+  const auto task = Once([&] { ran.set_value(WallClock::now()); });
+  Scheduler scheduler(1);
+  const WallTime soon = WallClock::now() + 30ms;
+  scheduler.Wake(task, {Urgency::kBackground, soon + 1h});
+  scheduler.Wake(task, {Urgency::kBackground, soon});
+  scheduler.Wake(task, {Urgency::kBackground, soon + 2h});
+  EXPECT_GE(ran.get_future().get(), soon);
+}
+
+}  // namespace
+}  // namespace coppice
