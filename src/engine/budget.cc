@@ -9,6 +9,9 @@ constexpr auto kRelaxed = std::memory_order_relaxed;
 
 // Few enough that a member in a write storm comes back within a fraction of a millisecond.
 constexpr uint64_t kAllowancePages = 64;
+// Pages on their way to and from the store need buffers in both processes, which no allowance
+// covers, and need them just when the budget is full.
+constexpr int64_t kBufferBytes = 48_MiB;
 // Of what the budget leaves for pages, the rest is for those that clusters share.
 constexpr double kReservablePart = 0.7;
 // After this long without a stall, what clusters allocated earlier no longer counts against them.
@@ -28,7 +31,11 @@ Budget::Need Budget::Need::Of(const Cut& cut) {
 }
 
 Budget::Budget(uint64_t limit_bytes)
-    : limit_bytes_(limit_bytes), margin_bytes_(limit_bytes / 16), room_bytes_(limit_bytes) {}
+    : limit_bytes_(limit_bytes), margin_bytes_(limit_bytes / 16), room_bytes_(usable_bytes()) {}
+
+uint64_t Budget::usable_bytes() const {
+  return limit_bytes_ - std::min<int64_t>(kBufferBytes, limit_bytes_ / 8);
+}
 
 absl::StatusOr<Budget::Reservations> Budget::Reserve(int count, Need need, bool running,
                                                      bool unchecked) {
@@ -79,7 +86,8 @@ int64_t Budget::excess_bytes() const { return margin_bytes_ - unpromised_bytes()
 void Budget::NoteUsage(Usage usage) {
   Lock lock(mutex_);
   usage_ = usage;
-  const int64_t room = limit_bytes_ - static_cast<int64_t>(usage.pool_bytes + usage.other_bytes);
+  const int64_t room = static_cast<int64_t>(usable_bytes()) -
+                       static_cast<int64_t>(usage.pool_bytes + usage.other_bytes);
   room_bytes_.store(room, kRelaxed);
   measure_at_bytes_.store(room - std::min<int64_t>(margin_bytes_ / 8, 16_MiB), kRelaxed);
 

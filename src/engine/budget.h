@@ -50,6 +50,7 @@ class Budget {
   int64_t excess_bytes() const;
 
   uint64_t limit_bytes() const { return limit_bytes_; }
+  uint64_t usable_bytes() const;  // A little less: beyond it, every cluster stalls.
   Usage usage() const;
   uint64_t reserved_bytes() const;
   uint64_t reservable_bytes() const;

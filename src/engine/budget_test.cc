@@ -24,7 +24,7 @@ class BudgetTest : public testing::Test {
  protected:
   void TearDown() override {
     watcher_ = {};
-    RecordProperty("peak_mib", std::to_string(peak_bytes_ >> 20));
+    fmt::print("peak {} MiB of {}\n", peak_bytes_ >> 20, kBudget >> 20);
     EXPECT_LE(peak_bytes_, kBudget * 1.05);
   }
 
