@@ -15,3 +15,5 @@ set_property(SOURCE embedded.cc PROPERTY OBJECT_DEPENDS
 
 add_executable(coppice-image main.cc)
 target_link_libraries(coppice-image PRIVATE image)
+
+coppice_test(image_test SOURCES image_test.cc DEPS image)

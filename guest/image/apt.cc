@@ -69,11 +69,11 @@ Acquire::Retries "3";
   return apt;
 }
 
-absl::StatusOr<std::string> Apt::Run(const std::vector<std::string>& arguments) const {
-  std::vector<std::string> command = {"env", "--chdir", folder_ / "debs", "LC_ALL=C",
-                                      "APT_CONFIG=" + (folder_ / "apt.conf").string()};
-  command.insert(command.end(), arguments.begin(), arguments.end());
-  return RunProgram(command);
+absl::StatusOr<std::string> Apt::Run(const std::vector<std::string>& arguments,
+                                     std::string_view downloads) const {
+  return RunProgram(arguments,
+                    {.environment = {"LC_ALL=C", "APT_CONFIG=" + (folder_ / "apt.conf").string()},
+                     .directory = folder_ / downloads});
 }
 
 absl::StatusOr<std::vector<fs::path>> Apt::Fetch(std::vector<std::string> request) const {
@@ -81,9 +81,8 @@ absl::StatusOr<std::vector<fs::path>> Apt::Fetch(std::vector<std::string> reques
 
   // apt names a file only if it would have to fetch it, so ask again as if we had none.
   const std::string nothing = folder_ / "nothing";
-  request.insert(request.begin(), {"env", "--chdir", nothing});
   request.insert(request.end(), {"-qq", "--print-uris", "-oDir::Cache::Archives=" + nothing});
-  ASSIGN_OR_RETURN(const std::string listing, Run(request));
+  ASSIGN_OR_RETURN(const std::string listing, Run(request, "nothing"));
   std::vector<fs::path> files;
   for (const auto line : absl::StrSplit(listing, '\n')) {
     const std::vector<std::string> address_and_name = absl::StrSplit(line, ' ');

@@ -30,7 +30,8 @@ class Apt {
   Apt(std::filesystem::path folder, FileDescriptor lock)
       : folder_(std::move(folder)), lock_(std::move(lock)) {}
 
-  absl::StatusOr<std::string> Run(const std::vector<std::string>& arguments) const;
+  absl::StatusOr<std::string> Run(const std::vector<std::string>& arguments,
+                                  std::string_view downloads = "debs") const;
   absl::StatusOr<std::vector<std::filesystem::path>> Fetch(std::vector<std::string> request) const;
 
   std::filesystem::path folder_;

@@ -19,10 +19,9 @@ constexpr char kFeatures[] =
     "none,64bit,dir_index,dir_nlink,ext_attr,extent,extra_isize,filetype,flex_bg,huge_file,"
     "large_file,resize_inode,sparse_super,uninit_bg";
 
-absl::Status RunTool(std::vector<std::string> arguments) {
-  arguments.insert(arguments.begin(),
-                   {"env", fmt::format("E2FSPROGS_FAKE_TIME={}", kCreatedSeconds)});
-  return RunProgram(arguments).status();
+absl::Status RunTool(const std::vector<std::string>& arguments) {
+  const std::string time = fmt::format("E2FSPROGS_FAKE_TIME={}", kCreatedSeconds);
+  return RunProgram(arguments, {.environment = {time}}).status();
 }
 
 absl::Status Check(errcode_t error) {

@@ -6,6 +6,9 @@
 #include <sys/mman.h>
 #include <sys/wait.h>
 
+#include <algorithm>
+#include <cstring>
+
 #include "base/file.h"
 
 namespace coppice {
@@ -17,14 +20,27 @@ absl::StatusOr<std::string> ContentOf(const FileDescriptor& file) {
   return ReadFile(fmt::format("/proc/self/fd/{}", file.get()));
 }
 
+std::vector<char*> Pointers(const std::vector<std::string>& strings) {
+  std::vector<char*> pointers;
+  pointers.reserve(strings.size() + 1);
+  for (const std::string& string : strings) pointers.push_back(const_cast<char*>(string.c_str()));
+  pointers.push_back(nullptr);
+  return pointers;
+}
+
+std::vector<std::string> WithOwnEnvironment(std::vector<std::string> variables) {
+  for (char** own = environ; *own != nullptr; ++own) {
+    const std::string_view name(*own, std::strcspn(*own, "=") + 1);
+    const auto sets_it = [&](const std::string& variable) { return variable.starts_with(name); };
+    if (std::ranges::none_of(variables, sets_it)) variables.emplace_back(*own);
+  }
+  return variables;
+}
+
 }  // namespace
 
-absl::StatusOr<std::string> RunProgram(const std::vector<std::string>& arguments) {
-  std::vector<char*> argv;
-  argv.reserve(arguments.size() + 1);
-  for (const std::string& argument : arguments) argv.push_back(const_cast<char*>(argument.c_str()));
-  argv.push_back(nullptr);
-
+absl::StatusOr<std::string> RunProgram(const std::vector<std::string>& arguments,
+                                       const ProgramSetting& setting) {
   // Unlike pipes, files need no reader while the program runs.
   const FileDescriptor output(::memfd_create("output", MFD_CLOEXEC));
   const FileDescriptor errors(::memfd_create("errors", MFD_CLOEXEC));
@@ -34,8 +50,13 @@ absl::StatusOr<std::string> RunProgram(const std::vector<std::string>& arguments
   ::posix_spawn_file_actions_adddup2(&files, output.get(), STDOUT_FILENO);
   ::posix_spawn_file_actions_adddup2(&files, errors.get(), STDERR_FILENO);
   ::posix_spawn_file_actions_addopen(&files, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
+  if (!setting.directory.empty()) {
+    ::posix_spawn_file_actions_addchdir_np(&files, setting.directory.c_str());
+  }
+  const std::vector<std::string> environment = WithOwnEnvironment(setting.environment);
   pid_t pid = 0;
-  const int error = ::posix_spawnp(&pid, argv[0], &files, nullptr, argv.data(), environ);
+  const int error = ::posix_spawnp(&pid, arguments[0].c_str(), &files, nullptr,
+                                   Pointers(arguments).data(), Pointers(environment).data());
   ::posix_spawn_file_actions_destroy(&files);
   if (error != 0) return absl::ErrnoToStatus(error, "cannot run " + arguments[0]);
 

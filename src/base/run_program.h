@@ -7,8 +7,14 @@
 
 namespace coppice {
 
+struct ProgramSetting {
+  std::vector<std::string> environment;  // NAME=value, over this process's own.
+  std::string directory;
+};
+
 // Runs a program from PATH to its end, with no input, and returns its standard output. Unless it
 // exits with 0, the result is an error that quotes the end of its standard error.
-absl::StatusOr<std::string> RunProgram(const std::vector<std::string>& arguments);
+absl::StatusOr<std::string> RunProgram(const std::vector<std::string>& arguments,
+                                       const ProgramSetting& setting = {});
 
 }  // namespace coppice
