@@ -106,7 +106,7 @@ def main(fleet: coppice.Fleet, copies: int) -> None:
     began = time.perf_counter()
     ranking = run_rollouts(group)
     rollouts = time.perf_counter() - began
-    touched = sum(activity.touched_bytes for activity in fleet.activity())
+    touched = sum(activity.touched_bytes for activity in fleet.activity(weigh=True))
     used = sum(host.used_bytes for host in fleet.hosts())
 
     heading("Keep two, and prune the rest")

@@ -87,7 +87,7 @@ def test_an_unknown_environment(fleet):
 
 @pytest.mark.parametrize("line", ['memory = "4 parsecs"', "memory = = 4", 'memroy = "1GiB"'])
 def test_a_broken_environment_file_names_the_line(fleet, tmp_path, line):
-    (tmp_path / "environment.toml").write_text(f"[machines]\ncount = 1\n{line}\n")
+    (tmp_path / "environment.toml").write_text(f"machines = 1\n\n{line}\n")
     with pytest.raises(coppice.BadEnvironment, match=r"environment\.toml(:| line |, line )3\b"):
         fleet.create(tmp_path)
     assert fleet.list() == []
@@ -95,7 +95,7 @@ def test_a_broken_environment_file_names_the_line(fleet, tmp_path, line):
 
 def test_a_failing_setup_command_shows_its_output(fleet, tmp_path):
     (tmp_path / "environment.toml").write_text(
-        '[machines]\ncount = 1\n[[setup]]\nrun = "echo the answer is $((6 * 7)) >&2; exit 5"\n'
+        'machines = 1\n[[setup]]\nrun = "echo the answer is $((6 * 7)) >&2; exit 5"\n'
     )
     with pytest.raises(coppice.BadEnvironment, match="the answer is 42"):
         fleet.create(tmp_path)

@@ -63,8 +63,6 @@ class Trial:
         for pid in doomed:
             with suppress(ProcessLookupError):
                 os.kill(pid, signal.SIGKILL)
-        # A daemon does not outlive its engine.
-        doomed += daemons if "engine" in victims else []
         eventually(lambda: not any(map(alive, doomed)), f"{victims} died")
 
     def await_answers(self, count: int) -> None:

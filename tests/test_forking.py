@@ -149,9 +149,9 @@ def test_a_repeated_request_happens_once(fleet, base):
     assert base.fork(3, request_id="fork") == base.fork(3, request_id="fork")
     assert len(fleet.list()) == 4
     for _ in range(2):
-        result = base["m0"].exec("echo x >> /run/log; cat /run/log", request_id="exec")
+        result = base["m0"].exec("echo x >> /run/tally; cat /run/tally", request_id="exec")
         assert result.stdout == "x\n"
-    assert base["m0"].read("/run/log") == b"x\n"
+    assert base["m0"].read("/run/tally") == b"x\n"
     assert fleet.create("minimal", request_id="new") == fleet.create("minimal", request_id="new")
 
 
