@@ -30,6 +30,7 @@ endif()
 
 find_program(GUEST_CXX riscv64-linux-gnu-g++ REQUIRED)
 find_program(GUEST_OBJCOPY riscv64-linux-gnu-objcopy REQUIRED)
+set(FETCH_QEMU ${PROJECT_SOURCE_DIR}/scripts/fetch-qemu)
 
 find_package(Threads REQUIRED)
 find_package(PkgConfig REQUIRED)

@@ -10,5 +10,5 @@ target_link_libraries(machine_trials PUBLIC machine_testing cases user_mode)
 coppice_test(architecture_test SOURCES architecture_test.cc DEPS machine_trials SANITIZED)
 coppice_test(machine_test SOURCES machine_test.cc DEPS machine_trials SANITIZED)
 coppice_test(qemu_agreement_test SOURCES qemu_agreement_test.cc DEPS machine_trials SLOW)
-target_compile_definitions(qemu_agreement_test
-  PRIVATE COPPICE_FETCH_QEMU="${PROJECT_SOURCE_DIR}/scripts/fetch-qemu")
+target_compile_definitions(qemu_agreement_test PRIVATE COPPICE_FETCH_QEMU="${FETCH_QEMU}")
+set_property(TEST qemu_agreement_test PROPERTY PROCESSORS 10)

@@ -4,6 +4,8 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include <thread>
+
 #include "machine/testing/bare_metal.h"
 #include "machine/tests/encoding.h"
 #include "machine/tests/trial.h"
@@ -44,12 +46,62 @@ TEST_P(GuestCaseTest, Passes) {
 INSTANTIATE_TEST_SUITE_P(, GuestCaseTest, testing::ValuesIn(CaseNames()),
                          [](const auto& info) { return info.param; });
 
+// On several threads, so that each has its translated code flushed by the others.
 TEST(ArchitectureTest, TangledMemoryHasOneFuture) {
+  constexpr uint64_t kThreads = 4;
+  const uint64_t count = Rounds(40);
   Pool pool;
-  for (uint64_t seed = TestSeed(); seed < TestSeed() + 30 && !HasFailure(); ++seed) {
-    SCOPED_TRACE(fmt::format("COPPICE_SEED={}", seed));
-    ExpectPasses(PowerOnBareMetal(pool, "cases", fmt::format("case=TangleMemory seed={}", seed)),
-                 2000);
+  const auto run = [&](uint64_t first) {
+    for (uint64_t seed = first; seed < first + count && !HasFailure(); seed += kThreads) {
+      SCOPED_TRACE(fmt::format("COPPICE_SEED={}", seed));
+      const std::string arguments = fmt::format("case=TangleMemory seed={}", seed);
+      ExpectPasses(PowerOnBareMetal(pool, "cases", arguments), 1000);
+    }
+  };
+  std::jthread threads[kThreads];
+  for (uint64_t i = 0; i < kThreads; ++i) threads[i] = std::jthread(run, TestSeed() + i);
+}
+
+// Any instruction at all, privileged or not, with any operands. Only branches are tamed, to go
+// forward, since a loop with interrupts masked would be the end of it.
+std::string Noise(Dice& dice) {
+  std::string code;
+  while (code.size() < 4 * kPageBytes) {
+    const Encoding* e = &Encoding::All()[dice.Below(Encoding::All().size())];
+    if (dice.OneIn(6))
+      e = &Encoding::Named(dice.Pick({"csrrw", "csrrs", "csrrc", "csrrsi", "csrrci"}));
+    const auto any = [&] { return static_cast<uint32_t>(dice.OneIn(8) ? 0 : dice.Below(32)); };
+    Operands o = {
+        any(), any(), any(), any(), dice.Pick({0U, 1U, 7U, any()}), e->FitImmediate(dice.Edgy())};
+    if (e->kind() == Encoding::kBranch) o.immediate = 2 * dice.Between(1, 20);
+    if (e->kind() == Encoding::kCsr) {
+      // All but stvec and satp, without which it would not get far.
+      o.immediate = dice.Pick({1, 2, 3, 0x100, 0x100, 0x100, 0x104, 0x106, 0x140, 0x141, 0x142,
+                               0x143, 0x144, 0x14d, 0xc00, 0xc01, 0xc01, 0xc02});
+    }
+    const uint32_t word =
+        dice.OneIn(50) ? dice.Pick<uint32_t>({0x1020'0073, 0x1200'0073, uint32_t(dice.Bits())})
+                       : e->Encode(o);
+    code.append(reinterpret_cast<const char*>(&word), word % 4 == 3 ? 4 : 2);
+  }
+  return code;
+}
+
+TEST(ArchitectureTest, NoiseHasOneFuture) {
+  Pool pool;
+  for (uint64_t seed = TestSeed(); seed < TestSeed() + Rounds(100) && !HasFailure(); ++seed) {
+    Dice dice(seed);
+    MachineState start =
+        PowerOnBareMetal(pool, "cases", fmt::format("case=RunNoise seed={}", seed));
+    start.memory.Write(10_MiB, AsBytes(Noise(dice)));
+    const GuestTime end = GuestTimeFromNs(500'000);
+    Trial plain(start);
+    plain.RunUntil(end);
+    for (const Manner& manner : OtherManners(10'000, seed)) {
+      Trial other(start, manner);
+      other.RunUntil(end);
+      EXPECT_EQ(Differences(plain, other), "") << manner << ", COPPICE_SEED=" << seed;
+    }
   }
 }
 

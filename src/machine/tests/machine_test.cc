@@ -68,18 +68,21 @@ TEST_F(MachineTest, RebootKeepsTheDiskAndClearsMemory) {
 
 TEST_F(MachineTest, StopsExactlyAtTheLimit) {
   for (const char* name : {"Echo", "TrapForever", "TangleMemory"}) {
-    Trial trial(Case(name));
-    for (int i = 0; i < 1000; ++i) {
-      const GuestTime limit = trial.machine().now() + GuestDuration(dice_.Below(500));
-      ASSERT_EQ(trial.machine().RunUntil(limit), Stop::kReachedLimit);
-      ASSERT_EQ(trial.machine().now(), limit);
+    Trial plain(Case(name)), translated(Case(name), {Manner::kEager});
+    for (int i = 0; i < 5000; ++i) {
+      const GuestTime limit = plain.machine().now() + GuestDuration(dice_.Below(200));
+      for (Trial* trial : {&plain, &translated}) {
+        ASSERT_EQ(trial->machine().RunUntil(limit), Stop::kReachedLimit);
+        ASSERT_EQ(trial->machine().now(), limit);
+      }
+      ASSERT_EQ(plain.machine().fingerprint(), translated.machine().fingerprint()) << name;
     }
   }
 }
 
 TEST_F(MachineTest, CloningAndHashingLeaveBothSidesAlone) {
   const MachineState start = Case(fmt::format("TangleMemory seed={}", TestSeed()));
-  Trial plain(start), parent(start);
+  Trial plain(start), parent(start, {Manner::kEager});
   std::vector<std::pair<MachineState, Hash>> clones;
   while (parent.RunFor(GuestDuration(dice_.Below(50'000))) == Stop::kReachedLimit) {
     MachineState clone = parent.machine().Clone();
@@ -119,7 +122,7 @@ TEST_F(MachineTest, DamagedRegistersAreRefusedOrHarmless) {
     }
     auto state = MachineFromStateFiles(files, "");
     if (!state.ok()) continue;
-    Trial trial(*std::move(state));
+    Trial trial(*std::move(state), {i % 2 == 0 ? Manner::kInterpreter : Manner::kEager});
     trial.machine().DeliverFrame("frame");
     trial.machine().DeliverToAgent("bytes");
     trial.machine().DeliverToConsole("keys");
@@ -129,7 +132,7 @@ TEST_F(MachineTest, DamagedRegistersAreRefusedOrHarmless) {
 }
 
 TEST_F(MachineTest, EchoesAllThatItAccepts) {
-  Trial trial(Case("Echo"), {.clone_every = 20'000, .seed = TestSeed()});
+  Trial trial(Case("Echo"), {Manner::kEager, 20'000, TestSeed()});
   Machine& machine = trial.machine();
   EXPECT_FALSE(machine.DeliverFrame(RandomBytes(60)));
   EXPECT_EQ(machine.DeliverToAgent("early"), 0);
@@ -182,7 +185,7 @@ TEST_F(MachineTest, OutboxIsBounded) {
 }
 
 TEST_F(MachineTest, PageAllowanceStopsItUnnoticed) {
-  Trial plain(Case("DirtyThenFree")), rationed(Case("DirtyThenFree"));
+  Trial plain(Case("DirtyThenFree")), rationed(Case("DirtyThenFree"), {Manner::kEager});
   const GuestTime end(500ms);
   plain.RunUntil(end);
   Machine& machine = rationed.machine();
@@ -218,7 +221,7 @@ TEST_F(MachineTest, RandomNumbersFollowTheSeed) {
 }
 
 TEST_F(MachineTest, SurvivesAVandal) {
-  for (uint64_t seed = TestSeed(); seed < TestSeed() + 30 && !HasFailure(); ++seed) {
+  for (uint64_t seed = TestSeed(); seed < TestSeed() + Rounds(20) && !HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("COPPICE_SEED={}", seed));
     const MachineState start = Case(fmt::format("Vandalize seed={}", seed));
     const auto run = [&](Trial& trial) {
@@ -265,33 +268,6 @@ TEST_F(MachineTest, WrongFilesAndSizesAreRefused) {
   }
   EXPECT_THAT(error([](auto&, MachineConfig& c) { c.disk_bytes = -4_KiB; }), HasSubstr("disk"));
   EXPECT_NE(error([](auto&, MachineConfig& c) { c.kernel_arguments.assign(1_MiB, 'x'); }), "");
-}
-
-TEST_F(MachineTest, NoiseAsAKernelOnlyHarmsItself) {
-  for (int i = 0; i < 200; ++i) {
-    Image image = BareMetalImage(pool_, "user_mode");
-    // It skips whatever traps, so that the noise gets to run.
-    constexpr uint32_t kSkipper[] = {
-        0x00000297,  // auipc t0, 0
-        0x01028293,  // addi t0, t0, 16
-        0x10529073,  // csrw stvec, t0
-        0x0140006f,  // j noise
-        0x141022f3,  // csrr t0, sepc
-        0x00228293,  // addi t0, t0, 2
-        0x14129073,  // csrw sepc, t0
-        0x10200073,  // sret
-    };
-    image.kernel.Write(64, std::as_bytes(std::span(kSkipper)));
-    image.kernel.Write(96, AsBytes(RandomBytes(image.kernel.size_bytes() - 96)));
-    const MachineState start = PowerOn(image, {.memory_bytes = 64_MiB}).value();
-    Trial plain(start);
-    plain.RunFor(20us);
-    for (const Manner& manner : OtherManners(2000, TestSeed())) {
-      Trial other(start, manner);
-      other.RunFor(20us);
-      ASSERT_EQ(Differences(plain, other), "") << manner;
-    }
-  }
 }
 
 }  // namespace

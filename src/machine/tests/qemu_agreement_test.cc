@@ -1,5 +1,5 @@
-// Random user-mode programs must do on our processor exactly what they do on qemu-riscv64.
-// COPPICE_INSTRUCTIONS sets how many random instructions are compared.
+// Random user-mode programs must do on our interpreter and translator exactly what they do on
+// qemu-riscv64.
 
 #include <elf.h>
 #include <fmt/format.h>
@@ -105,8 +105,7 @@ std::string Disagreement(const RandomProgram& program, std::string_view ours,
 }
 
 TEST(QemuAgreementTest, RandomInstructions) {
-  const char* const setting = std::getenv("COPPICE_INSTRUCTIONS");
-  const uint64_t wanted = setting != nullptr ? std::stoull(setting) : 100'000'000;
+  const uint64_t wanted = Rounds(100'000'000);
   Pool pool;
   Mutex mutex;
   std::vector<uint64_t> counts(Encoding::All().size());
@@ -126,6 +125,9 @@ TEST(QemuAgreementTest, RandomInstructions) {
         expected = RunOnQemu(program, /*one_at_a_time=*/true);
       }
       EXPECT_EQ(Disagreement(program, ours, expected), "");
+      const Manner translated = {seed % 2 == 0 ? Manner::kEager : Manner::kCramped};
+      EXPECT_EQ(Disagreement(program, RunOnMachine(pool, program, translated), expected), "")
+          << translated;
       total += std::reduce(program.counts.begin(), program.counts.end());
       const Lock lock(mutex);
       std::ranges::transform(counts, program.counts, counts.begin(), std::plus());

@@ -61,6 +61,8 @@ class Generator {
     fresh_one_in_ = dice_.Pick({1, 1, 2, 8});
     flags_one_in_ = dice_.Pick({1, 1, 4, 100});
 
+    if (dice_.OneIn(2)) Emit("csrrwi", {.immediate = kFrm});  // The fast paths round to nearest.
+
     const int64_t repeats = dice_.OneIn(8) ? dice_.Pick({2, 3, 3, 70}) : 1;
     first_constant_ = program_.constants.size();
     first_log_ = program_.log.size();
@@ -112,6 +114,7 @@ class Generator {
     Refresh(e, o);
     Set(o.rs1, e.kind() == Encoding::kMemory ? address - o.immediate : address);
     if (e.kind() == Encoding::kReserved) return Reserve(e, o, address);
+    if (e.kind() == Encoding::kMemory && !may_be_skipped_ && dice_.OneIn(8)) Neighbours(e, o);
     Run(e, o);
     if (dice_.OneIn(2)) {
       const Instruction access = latest_;
@@ -119,6 +122,21 @@ class Generator {
       Set(r, address);
       Emit("ld", {.rd = r, .rs1 = r});
       unlogged_[r] = access;
+    }
+  }
+
+  // More accesses from the same base, with arithmetic between them, as in a function's prologue.
+  void Neighbours(const Encoding& e, const Operands& original) {
+    for (uint32_t r = 1; r < 64; ++r) Log(r);
+    const auto& integers = by_kind_[Encoding::kInteger];
+    for (int i = dice_.Between(1, 8); i > 0; --i) {
+      const Encoding& next = dice_.OneIn(2) ? e : *integers[dice_.Below(integers.size())];
+      Operands o = DrawOperands(next);
+      if (&next == &e) {
+        o.rs1 = original.rs1;
+        o.immediate = e.FitImmediate(original.immediate ^ dice_.Below(128));
+      }
+      if (o.rd != original.rs1) Run(next, o);
     }
   }
 

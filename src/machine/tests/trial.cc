@@ -5,20 +5,38 @@
 #include <algorithm>
 #include <utility>
 
+#include "machine/code_cache.h"
+
 namespace coppice {
 
+CodeCache* Manner::code_cache() const {
+  static const std::unique_ptr<CodeCache> caches[] = {
+      nullptr, CodeCache::Create({}), CodeCache::Create({.eager = true}),
+      CodeCache::Create({.capacity_bytes = 4_MiB, .eager = true})};
+  return caches[tier].get();
+}
+
 std::ostream& operator<<(std::ostream& out, const Manner& manner) {
-  return out << "cloned every " << manner.clone_every;
+  constexpr const char* kTiers[] = {"interpreter", "translator", "eager", "cramped"};
+  return out << kTiers[manner.tier] << ", cloned every " << manner.clone_every;
 }
 
 std::vector<Manner> OtherManners(uint64_t clone_every, uint64_t seed) {
-  return {{.clone_every = clone_every, .seed = seed}};
+  return {{Manner::kInterpreter, clone_every, seed},
+          {Manner::kTranslator},
+          {Manner::kEager},
+          {Manner::kCramped, clone_every, seed + 1}};
+}
+
+uint64_t Rounds(uint64_t usual) {
+  const char* const factor = std::getenv("COPPICE_ROUNDS");
+  return factor != nullptr ? static_cast<uint64_t>(usual * std::stod(factor)) : usual;
 }
 
 Trial::Trial(MachineState state, Manner manner)
     : manner_(manner),
       dice_(manner.seed),
-      machine_(std::move(state)),
+      machine_(std::move(state), manner.code_cache()),
       next_clone_(manner.clone_every == 0 ? GuestTime::max() : machine_.now()) {}
 
 Stop Trial::RunUntil(GuestTime limit) {
@@ -38,7 +56,7 @@ void Trial::ReplaceWithClone() {
   MachineState state = machine_.Clone();
   original_.reset();
   if (++clones_ % 2 == 0) original_ = state;
-  machine_ = Machine(std::move(state));
+  machine_ = Machine(std::move(state), manner_.code_cache());
 
   const GuestDuration gap(dice_.Between(1, 2 * manner_.clone_every - 1));
   const bool idle_for_ever = machine_.next_activity() > GuestTime::max() - gap;

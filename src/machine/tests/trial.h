@@ -13,6 +13,17 @@ namespace coppice {
 
 // A way to run a machine. Its guest must not be able to tell one from another.
 struct Manner {
+  // Each of the translators has one cache, which all trials share.
+  enum Tier {
+    kInterpreter,
+    kTranslator,
+    kEager,    // It translates code the first time that it runs.
+    kCramped,  // Eager, with so small a cache that it is often flushed.
+  };
+
+  CodeCache* code_cache() const;
+
+  Tier tier = kInterpreter;
   // If not zero, the machine is replaced by a clone of itself, which has no caches, at random
   // instructions that are this far apart on average.
   uint64_t clone_every = 0;
@@ -23,6 +34,9 @@ std::ostream& operator<<(std::ostream& out, const Manner& manner);
 
 // One of each manner but the plain one, which is the interpreter left alone.
 std::vector<Manner> OtherManners(uint64_t clone_every, uint64_t seed);
+
+// How many rounds a randomized test runs: `usual`, times $COPPICE_ROUNDS if that is set.
+uint64_t Rounds(uint64_t usual);
 
 // A machine that is run in some manner, and all that it has sent.
 class Trial {

@@ -1,4 +1,4 @@
-// Each device, abused.
+// Each device, and the processor, abused.
 
 #include <linux/virtio_blk.h>
 
@@ -143,6 +143,30 @@ class Vandal {
 HOSTED_CASE(Vandalize) {
   static Vandal vandal;
   for (;;) vandal.Step();
+}
+
+// The host has put four pages of random instructions at kNoise. After each trap, this drops back in
+// somewhere among them, in some mode, with some registers pointing at them.
+HOSTED_CASE(RunNoise) {
+  constexpr uint64_t kNoise = kFreeMemory + kMegapage;
+  static coppice::Dice dice(NumberArgument("seed"));
+  static AddressSpace space;
+  space.Activate();
+  OnTrap([](Trap& trap) {
+    trap.status = dice.Pick({kAsUser, kAsSupervisor, kAsSupervisor | kInterruptsWereOn}) ^
+                  dice.Pick({0, 0, 0, 1, 3}) << 13;
+    const uint64_t base = trap.status & kWasSupervisor ? kNoise : ForUser(kNoise);
+    trap.pc = base + 4 * dice.Below(kPage);
+    for (int i = 0; i < 8; ++i) {
+      // One in sixteen of these is in the code, and the rest beyond it.
+      const uint64_t address = base + 8 * dice.Below(8 * kPage);
+      trap.x[dice.Between(1, 31)] = dice.OneIn(4) ? dice.Edgy() : address;
+    }
+    CSR_CLEAR(sip, kSoftwareInterrupt);
+    CSR_WRITE(sie, kTimerInterrupt | kSoftwareInterrupt);
+    SetTimer(Now() + dice.Between(40, 300));
+  });
+  asm volatile("ebreak");
 }
 
 }  // namespace
