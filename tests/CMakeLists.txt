@@ -22,3 +22,5 @@ foreach(file ${files})
     set_tests_properties(${name} PROPERTIES LABELS slow PROCESSORS 6)
   endif()
 endforeach()
+
+add_subdirectory(linux)
