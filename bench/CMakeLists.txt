@@ -7,3 +7,21 @@ add_subdirectory(pages)
 add_executable(bench-commands commands.cc)
 target_link_libraries(bench-commands PRIVATE environment_testing page_files)
 set_target_properties(bench-commands PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test)
+
+find_package(nlohmann_json REQUIRED)
+
+add_library(qemu_peer STATIC qemu/qemu_guest.cc qemu/switch.cc)
+target_include_directories(qemu_peer PUBLIC .)
+target_link_libraries(qemu_peer PUBLIC driver environment nlohmann_json::nlohmann_json)
+target_compile_definitions(qemu_peer PRIVATE COPPICE_FETCH_QEMU="${FETCH_QEMU}")
+
+set(nbody ${CMAKE_CURRENT_BINARY_DIR}/nbody)
+add_custom_command(OUTPUT ${nbody} DEPENDS machine/nbody.cc
+  COMMAND ${GUEST_CXX} -O2 -static -s ${CMAKE_CURRENT_SOURCE_DIR}/machine/nbody.cc -o ${nbody})
+
+add_executable(bench-machine machine/machine.cc ${nbody})
+target_compile_definitions(bench-machine PRIVATE COPPICE_NBODY="${nbody}")
+add_executable(bench-qemu-fork qemu/fork.cc)
+foreach(program bench-machine bench-qemu-fork)
+  target_link_libraries(${program} PRIVATE qemu_peer)
+endforeach()

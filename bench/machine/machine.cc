@@ -1,0 +1,217 @@
+// One 4 GiB machine beside stock QEMU, on the Swarm's image: how soon it boots, how fast it works,
+// what it holds when idle, and what a clone costs. All must give the same answers.
+
+#include <CLI/CLI.hpp>
+#include <map>
+#include <thread>
+
+#include "base/file.h"
+#include "driver/guest.h"
+#include "environment/environment.h"
+#include "image/image.h"
+#include "machine/code_cache.h"
+#include "pages/footprint.h"
+#include "qemu/qemu_guest.h"
+#include "stopwatch.h"
+
+namespace coppice {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Linux takes this long to report all its free pages.
+constexpr auto kSettling = 30s;
+
+constexpr char kImportImage[] =
+    "mkdir -p /run/image/bin; cp /usr/bin/busybox /run/image/bin; "
+    "tar -cC /run/image . | docker import - small >/dev/null";
+constexpr char kDockerRun[] = "docker run --rm small busybox echo hello";
+
+constexpr std::pair<const char*, const char*> kWorkloads[] = {
+    {"docker run, first (s)", kDockerRun},
+    {"docker run, again (s)", kDockerRun},
+    {"xz of 2 MB (s)",
+     "python3 -c 'import lzma; print(len(lzma.compress(open(\"/bin/python3\", "
+     "\"rb\").read(2**21))))'"},
+    {"Python loop (s)", "python3 -c 'print(sum(i * i % 7 for i in range(3_000_000)))'"},
+    {"SHA-256 of 64 MiB (s)", "head -c 64M /dev/zero | sha256sum"},
+    {"floating point (s)", "/run/nbody"},
+    {"500 processes (s)", "for i in $(seq 500); do /bin/true; done"},
+};
+
+// A table with a column for each contender, and the samples of each figure.
+class Figures {
+ public:
+  void StartColumn(const std::string& name) {
+    fmt::print(stderr, "measuring: {}\n", name);
+    column_ = name;
+    if (std::ranges::count(columns_, name) == 0) columns_.push_back(name);
+  }
+
+  void Add(const std::string& row, double value) {
+    if (!samples_.contains(row)) rows_.push_back(row);
+    samples_[row][column_].push_back(value);
+  }
+
+  void CheckAnswer(const std::string& script, const Reply& reply) {
+    if (reply.exit_code() != 0 ||
+        answers_.try_emplace(script, reply.output).first->second != reply.output) {
+      throw std::runtime_error(
+          fmt::format("{} got `{}` wrong: {}{}", column_, script, reply.output, reply.error));
+    }
+  }
+
+  void Print() {
+    fmt::print("{:38}", "median (range)");
+    for (const std::string& column : columns_) fmt::print("{:28}", column);
+    for (const std::string& row : rows_) {
+      fmt::print("\n{:38}", row);
+      for (const std::string& column : columns_)
+        fmt::print("{:28}", Summary(samples_[row][column]));
+    }
+    fmt::print("\n");
+  }
+
+ private:
+  static std::string Summary(std::vector<double> samples) {
+    if (samples.empty()) return "";
+    std::ranges::sort(samples);
+    const std::string median = fmt::format("{:.4g}", samples[samples.size() / 2]);
+    if (samples.size() == 1) return median;
+    return fmt::format("{} ({:.4g} to {:.4g})", median, samples.front(), samples.back());
+  }
+
+  std::string column_;
+  std::vector<std::string> columns_, rows_;
+  std::map<std::string, std::map<std::string, std::vector<double>>> samples_;
+  std::map<std::string, std::string> answers_;
+};
+
+class Benchmark {
+ public:
+  void Ours(CodeCache* code_cache) {
+    Stopwatch stopwatch;
+    Guest guest = Guest::Boot(image_, config_, code_cache).value();
+    const double seconds = Boot(guest, stopwatch);
+    figures.Add("MIPS until then", guest.machine().instructions_retired() / seconds / 1e6);
+
+    guest.RunFor(kSettling);
+    const MachineState idle = guest.machine().Clone();
+    // Pages that it has read from the image count too, though all machines share them.
+    const PageTree* const trees[] = {&idle.memory};
+    figures.Add("idle memory (MiB)",
+                (ReachableBytes(trees) + guest.machine().cache_bytes()) / 0x1p20);
+    if (code_cache) figures.Add("shared translated code (MiB)", code_cache->used_bytes() / 0x1p20);
+    Work(guest);
+  }
+
+  void Qemu() {
+    const qemu::Scratch scratch;
+    qemu::CopyDisk(folder_, scratch / "disk", config_.disk_bytes);
+    Stopwatch stopwatch;
+    qemu::Guest guest({.image = folder_,
+                       .kernel_arguments = config_.kernel_arguments,
+                       .memory_bytes = config_.memory_bytes,
+                       .drive = "format=raw,file=" + scratch / "disk"});
+    guest.AwaitAgent();
+    Boot(guest, stopwatch);
+    std::this_thread::sleep_for(kSettling);
+    figures.Add("idle memory (MiB)", guest.MemoryBytes("Anonymous") / 0x1p20);
+    Work(guest);
+  }
+
+  // The machine runs between clones, so that each finds its TLB full of pages to protect.
+  void Clones(CodeCache* code_cache) {
+    Guest guest = Guest::Boot(image_, config_, code_cache).value();
+    Exec(guest, "systemctl is-system-running --wait; mount -t tmpfs -o size=3500m dirt /mnt");
+    for (const int mib : {64, 3072}) {
+      Exec(guest, fmt::format("dd if=/dev/zero of=/mnt/dirt bs=1M count={}", mib));
+      guest.Start({.arguments = {"sh", "-c", "for i in $(seq 300); do /bin/true; done"}});
+      for (int i = 0; i < 200; ++i) {
+        guest.RunFor(1ms);
+        Stopwatch stopwatch;
+        const Machine clone(guest.machine().Clone(), code_cache);
+        figures.Add(fmt::format("clone, {} MiB dirty (us)", mib), 1e6 * stopwatch.Lap());
+      }
+    }
+  }
+
+  Figures figures;
+
+ private:
+  template <typename AnyGuest>
+  void Exec(AnyGuest& guest, const std::string& script) {
+    const protocol::Command command = {.arguments = {"sh", "-ec", script}};
+    const uint64_t id = guest.agent().Open(protocol::Type::kExec, protocol::Encode(command));
+    figures.CheckAnswer(script, guest.Wait(id));
+  }
+
+  template <typename AnyGuest>
+  double Boot(AnyGuest& guest, Stopwatch& stopwatch) {
+    Exec(guest, "true");
+    const double answered = stopwatch.Lap();
+    Exec(guest, "systemctl is-system-running --wait");
+    const double running = answered + stopwatch.Lap();
+    figures.Add("boot to the first answer (s)", answered);
+    figures.Add("boot to Docker and etcd running (s)", running);
+    return running;
+  }
+
+  template <typename AnyGuest>
+  void Work(AnyGuest& guest) {
+    const protocol::FileTarget target = {"/run/nbody", 0755};
+    const uint64_t id = guest.agent().Open(protocol::Type::kWriteFile, protocol::Encode(target));
+    guest.agent().Write(id, ReadFile(COPPICE_NBODY).value(), /*last=*/true);
+    guest.Wait(id);
+    Exec(guest, kImportImage);
+    for (const auto& [name, script] : kWorkloads) {
+      Stopwatch stopwatch;
+      Exec(guest, script);
+      figures.Add(name, stopwatch.Lap());
+    }
+  }
+
+  const std::filesystem::path folder_ =
+      BuildImage({ReadEnvironment(FindEnvironment("swarm").value()).value().packages}).value();
+  const MachineConfig config_ = Guest::DefaultConfig();
+  Pool pool_;
+  const Image image_ = LoadImage(pool_, folder_).value();
+};
+
+void Measure(const std::vector<std::string>& contenders, int repeats) {
+  Benchmark benchmark;
+  std::unique_ptr<CodeCache> code_cache;
+  for (int i = 0; i < repeats; ++i) {
+    for (const std::string& name : contenders) {
+      benchmark.figures.StartColumn(name);
+      // Like QEMU, the translator starts with nothing, unless it is asked to be warm.
+      if (name == "translator" || !code_cache) code_cache = CodeCache::Create({});
+      if (name == "qemu") {
+        benchmark.Qemu();
+      } else {
+        benchmark.Ours(name == "interpreter" ? nullptr : code_cache.get());
+      }
+      if (name == "translator" && i == 0) benchmark.Clones(code_cache.get());
+    }
+  }
+  benchmark.figures.Print();
+}
+
+}  // namespace
+}  // namespace coppice
+
+int main(int argc, char** argv) {
+  const std::vector<std::string> all = {"interpreter", "translator", "warm", "qemu"};
+  std::vector<std::string> contenders = all;
+  int repeats = 3;
+  CLI::App app("Times one machine beside stock QEMU. `warm` reuses the translator's code.");
+  app.add_option("contenders", contenders)->check(CLI::IsMember(all))->capture_default_str();
+  app.add_option("--repeats", repeats)->capture_default_str();
+  CLI11_PARSE(app, argc, argv);
+  try {
+    coppice::Measure(contenders, repeats);
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "error: {}\n", error.what());
+    return 1;
+  }
+}

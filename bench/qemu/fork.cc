@@ -1,0 +1,232 @@
+// Forks an environment on stock QEMU, with every advantage that we know how to give it:
+//
+//   - memory is in shared files, which the copies map privately, so only device state is migrated;
+//   - disks are qcow2 overlays;
+//   - every copy's process is started beforehand, off the clock;
+//   - the parent never runs again, and nothing is made durable.
+//
+// It is ready when every machine of every copy can run, and usable when each has answered a
+// command.
+
+#include <sys/resource.h>
+
+#include <CLI/CLI.hpp>
+#include <deque>
+#include <nlohmann/json.hpp>
+#include <random>
+
+#include "environment/set_up.h"
+#include "image/image.h"
+#include "protocol/identity.h"
+#include "qemu/switch.h"
+#include "stopwatch.h"
+
+namespace coppice::qemu {
+namespace {
+
+using fmt::format;
+
+struct Cluster {
+  explicit Cluster(int members) : network(members) {}
+
+  Switch network;
+  std::deque<Guest> members;
+};
+
+class Trial {
+ public:
+  explicit Trial(Environment environment)
+      : environment_(std::move(environment)),
+        image_(BuildImage({.packages = environment_.packages}).value()) {}
+
+  void SetUpParent() {
+    for (int i = 0; i < size(); ++i) {
+      CopyDisk(image_, File("disk", i), environment_.config.members(i).disk_bytes());
+      Guest::Options options = OptionsFor(parent_, i);
+      options.memory_file = File("memory", i) + ",share=on";
+      options.drive = "format=raw,file.locking=off,file=" + File("disk", i);
+      ShareMemory(parent_.members.emplace_back(std::move(options)));
+    }
+    for (Guest& member : parent_.members) member.AwaitAgent();
+    const auto progress = [](const std::string& step) { fmt::print(stderr, "{}\n", step); };
+    const auto run = [this](const std::vector<Input>& inputs) { return RunInParent(inputs); };
+    if (const absl::Status status = SetUp(environment_, run, progress); !status.ok()) {
+      throw std::runtime_error(std::string(status.message()));
+    }
+    for (Guest& member : parent_.members)
+      Check(member.Wait(Start(member, {"sh", "-c", "echo " + mark_ + " >/run/mark"})), "");
+  }
+
+  void StartCopies(int count) {
+    for (int c = 0; c < count; ++c) {
+      Cluster& copy = copies_.emplace_back(size());
+      for (int i = 0; i < size(); ++i) {
+        const std::string overlay = File(format("overlay-{}", c), i);
+        RunTool({"qemu-img", "create", "-fqcow2", "-Fraw", "-b", File("disk", i), overlay});
+        Guest::Options options = OptionsFor(copy, i);
+        options.memory_file = File("memory", i) + ",share=off";
+        options.drive = "format=qcow2,file=" + overlay;
+        options.incoming = true;
+        ShareMemory(copy.members.emplace_back(std::move(options)));
+      }
+    }
+    ForEachCopy([](Guest& guest, int) { guest.AwaitAnswers(); });
+  }
+
+  void Fork() {
+    const auto state = [&](int i) { return nlohmann::json{{"uri", "file:" + File("state", i)}}; };
+    for (Guest& member : parent_.members) member.Tell("stop");
+    for (int i = 0; i < size(); ++i) parent_.members[i].Tell("migrate", state(i));
+    for (Guest& member : parent_.members) member.AwaitMigration();
+    ForEachCopy([&](Guest& guest, int i) { guest.Tell("migrate-incoming", state(i)); });
+    ForEachCopy([](Guest& guest, int) { guest.AwaitMigration(); });
+  }
+
+  void Resume() {
+    ForEachCopy([&](Guest& guest, int i) {
+      guest.agent() = parent_.members[i].agent();
+      guest.Tell("cont");
+    });
+  }
+
+  // Runs a command on every machine of every copy at once.
+  void RunInCopies(const std::vector<std::string>& command, const std::string& expected) {
+    std::deque<uint64_t> ids;
+    ForEachCopy([&](Guest& guest, int) { ids.push_back(Start(guest, command)); });
+    ForEachCopy([&](Guest& guest, int) {
+      Check(guest.Wait(ids.front()), expected);
+      ids.pop_front();
+    });
+  }
+
+  // A copy with stale memory or dead timers would make the figures meaningless.
+  void CheckCopies() { RunInCopies({"sh", "-c", "sleep 0.1; cat /run/mark"}, mark_ + "\n"); }
+
+  uint64_t PrivateBytesPerCopy() {
+    uint64_t bytes = 0;
+    ForEachCopy([&](Guest& guest, int) { bytes += guest.MemoryBytes("Anonymous"); });
+    return bytes / copies_.size();
+  }
+
+ private:
+  int size() const { return environment_.config.members_size(); }
+  std::string File(const std::string& kind, int member) const {
+    return scratch_ / format("{}-{}", kind, member);
+  }
+
+  Guest::Options OptionsFor(Cluster& cluster, int member) const {
+    protocol::Identity identity = {.members = {}, .index = static_cast<size_t>(member)};
+    for (const auto& each : environment_.config.members()) identity.members.push_back(each.name());
+    return {.image = image_,
+            .kernel_arguments =
+                protocol::KernelArguments(identity) + " " + environment_.config.kernel_arguments(),
+            .memory_bytes = environment_.config.members(member).memory_bytes(),
+            .member = member,
+            .cable = cluster.network.TakeCable(member)};
+  }
+
+  static void ShareMemory(Guest& guest) {
+    guest.Tell("migrate-set-capabilities", R"({"capabilities": [
+        {"capability": "x-ignore-shared", "state": true}, {"capability": "events", "state": true}
+    ]})"_json);
+  }
+
+  template <typename Visit>
+  void ForEachCopy(Visit visit) {
+    for (Cluster& copy : copies_) {
+      for (int i = 0; i < size(); ++i) visit(copy.members[i], i);
+    }
+  }
+
+  static uint64_t Start(Guest& guest, std::vector<std::string> arguments) {
+    const protocol::Command command = {.arguments = std::move(arguments)};
+    const uint64_t id = guest.agent().Open(protocol::Type::kExec, protocol::Encode(command));
+    guest.Flush();
+    return id;
+  }
+
+  static void Check(const Reply& reply, const std::string& expected) {
+    if (reply.exit_code() == 0 && reply.output == expected) return;
+    throw std::runtime_error("a wrong answer: " + reply.output + reply.error);
+  }
+
+  // Timeouts are left out, since they are in our guests' time, which is slower than the wall's.
+  std::vector<CommandResult> RunInParent(const std::vector<Input>& inputs) {
+    std::vector<uint64_t> ids;
+    for (const Input& input : inputs) {
+      Guest& guest = parent_.members[input.machine()];
+      const Input::Start& start = input.start();
+      if (start.has_run()) {
+        ids.push_back(
+            Start(guest, {start.run().arguments().begin(), start.run().arguments().end()}));
+      } else {
+        const protocol::FileTarget target = {start.write_file().path(), start.write_file().mode()};
+        ids.push_back(guest.agent().Open(protocol::Type::kWriteFile, protocol::Encode(target)));
+        guest.agent().Write(ids.back(), start.input(), /*last=*/true);
+      }
+    }
+    std::vector<CommandResult> results(inputs.size());
+    for (size_t i = 0; i < inputs.size(); ++i) {
+      const Reply reply = parent_.members[inputs[i].machine()].Wait(ids[i]);
+      results[i].output = reply.output + reply.error;
+      results[i].ended.set_exit_code(reply.exit_code());
+    }
+    return results;
+  }
+
+  const Environment environment_;
+  const std::filesystem::path image_;
+  const std::string mark_ = std::to_string(std::random_device()());
+  const Scratch scratch_;
+  Cluster parent_{size()};
+  std::deque<Cluster> copies_;
+};
+
+void Measure(const std::string& environment, int copies, int idle_seconds) {
+  Trial trial(ReadEnvironment(FindEnvironment(environment).value()).value());
+  Stopwatch stopwatch;
+  trial.SetUpParent();
+  const double set_up = stopwatch.Lap();
+  trial.StartCopies(copies);
+  const double started = stopwatch.Lap();
+  trial.Fork();
+  const double ready = stopwatch.Lap();
+  trial.Resume();
+  trial.RunInCopies({"/bin/true"}, "");
+  const double usable = ready + stopwatch.Lap();
+  trial.CheckCopies();
+  std::this_thread::sleep_for(std::chrono::seconds(idle_seconds));
+
+  fmt::print("{} copies of {} on QEMU\n", copies, environment);
+  fmt::print("not counted: {:.1f} s to set up, {:.1f} s to start processes\n", set_up, started);
+  fmt::print("ready {:.3f} s\nusable {:.3f} s\n", ready, usable);
+  fmt::print("private memory {} MiB a copy, {} s later\n", trial.PrivateBytesPerCopy() / 1_MiB,
+             idle_seconds);
+}
+
+}  // namespace
+}  // namespace coppice::qemu
+
+int main(int argc, char** argv) {
+  std::string environment = "swarm";
+  int copies = 48, idle_seconds = 20;
+  CLI::App app("Times a fork of an environment on stock QEMU, at its best.");
+  app.add_option("--environment", environment)->capture_default_str();
+  app.add_option("--group", copies, "Copies in the fork")
+      ->check(CLI::PositiveNumber)
+      ->capture_default_str();
+  app.add_option("--idle", idle_seconds, "Seconds before memory is measured")
+      ->capture_default_str();
+  CLI11_PARSE(app, argc, argv);
+
+  rlimit files = {};
+  getrlimit(RLIMIT_NOFILE, &files);
+  files.rlim_cur = files.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &files);
+  try {
+    coppice::qemu::Measure(environment, copies, idle_seconds);
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "error: {}\n", error.what());
+    return 1;
+  }
+}
