@@ -1,0 +1,109 @@
+// What a cut costs, and how the window's length trades the cost of simulating against the speed of
+// the guests' network. It runs the swarm in this process, with no host, and checks every answer.
+
+#include <algorithm>
+#include <chrono>
+
+#include "base/invariant.h"
+#include "cluster/testing/clusters.h"
+#include "environment/testing/in_process.h"
+
+namespace coppice {
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+using Microseconds = std::chrono::duration<double, std::micro>;
+using Milliseconds = std::chrono::duration<double, std::milli>;
+
+struct Job {
+  const char* name;
+  int machines;  // It runs on the first so many.
+  const char* command;
+};
+
+constexpr Job kJobs[] = {
+    {"idle for 5 s", 1, "sleep 5"},
+    {"docker node ls", 1, "test $(docker node ls | grep -c Ready) = 5"},
+    {"200 round trips", 1, "ping -qfc 200 m1 | grep -q ' 200 received'"},
+    {"five compute", 5, "test $(seq 2000000 | sha256sum | wc -c) = 68"},
+};
+
+void PrintSpread(const char* name, std::vector<double> samples) {
+  std::ranges::sort(samples);
+  fmt::print("{:<16} p50 {:6.1f} us   p99 {:6.1f} us   max {:7.1f} us   n {}\n", name,
+             samples[samples.size() / 2], samples[samples.size() * 99 / 100], samples.back(),
+             samples.size());
+}
+
+void TimeCuts(const Cut& ready) {
+  Cluster parent(ready);
+  std::vector<double> cuts, starts, fingerprints;
+  const auto timed = [](std::vector<double>& samples, const auto& work) {
+    const Clock::time_point before = Clock::now();
+    auto result = work();
+    samples.push_back(Microseconds(Clock::now() - before).count());
+    return result;
+  };
+  for (int i = 0; i < 1000; ++i) {
+    parent.RunUntil(parent.now() + 10ms);
+    const Cut cut = timed(cuts, [&] { return parent.TakeCut().value(); });
+    Cluster child = timed(starts, [&] { return Cluster(cut); });
+    INVARIANT(timed(fingerprints, [&] { return parent.Fingerprint(); }) == child.Fingerprint());
+  }
+  PrintSpread("cut", cuts);
+  PrintSpread("start from it", starts);
+  PrintSpread("fingerprint", fingerprints);
+}
+
+struct Cost {
+  Milliseconds guest, wall;
+  int windows = 0;
+  uint64_t fingerprint = 0;
+};
+
+Cost Measure(const Cut& cut, const Job& job, bool threaded) {
+  Cluster cluster(cut);
+  for (int i = 0; i < job.machines; ++i) INVARIANT(cluster.Apply(ShellInput(i, job.command)).ok());
+  Cost cost;
+  const auto go_on = [&] { return cluster.awaited_commands() > 0 && ++cost.windows; };
+  const Clock::time_point before = Clock::now();
+  if (threaded) RunOnThreads(cluster, kEndOfTime, go_on);
+  while (go_on()) cluster.RunUntil(cluster.next_activity());
+  cost.wall = Clock::now() - before;
+  cost.guest = cluster.now() - cut.instant;
+  cost.fingerprint = cluster.Fingerprint();
+  for (const Output& output : cluster.TakeOutputs()) {
+    INVARIANT(output.ended().reason() == Output::Ended::EXITED && output.ended().exit_code() == 0);
+  }
+  return cost;
+}
+
+void CompareWindows(const Cut& ready) {
+  Cluster aligned(ready);
+  aligned.RunUntil(std::chrono::ceil<std::chrono::seconds>(ready.instant));
+  Cut cut = aligned.TakeCut().value();
+  fmt::print("\n{:<16} {:>9} {:>9} {:>9} {:>13} {:>13}\n", "job", "window us", "windows",
+             "guest ms", "1 thread ms", "5 threads ms");
+  for (const Job& job : kJobs) {
+    for (const std::chrono::microseconds window : {10us, 50us, 200us, 500us}) {
+      cut.window = window;
+      const Cost one = Measure(cut, job, false), five = Measure(cut, job, true);
+      INVARIANT(one.fingerprint == five.fingerprint);
+      fmt::print("{:<16} {:9} {:9} {:9.1f} {:13.0f} {:13.0f}\n", job.name, window.count(),
+                 one.windows, one.guest.count(), one.wall.count(), five.wall.count());
+    }
+  }
+}
+
+}  // namespace
+}  // namespace coppice
+
+int main() {
+  using namespace coppice;
+  Pool pool;
+  const Environment swarm = ReadEnvironment(FindEnvironment("swarm").value()).value();
+  const Cut ready = SetUpInProcess(pool, swarm).value();
+  TimeCuts(ready);
+  CompareWindows(ready);
+}
