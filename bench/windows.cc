@@ -7,6 +7,7 @@
 #include "base/invariant.h"
 #include "cluster/testing/clusters.h"
 #include "environment/testing/in_process.h"
+#include "machine/code_cache.h"
 
 namespace coppice {
 namespace {
@@ -29,6 +30,11 @@ constexpr Job kJobs[] = {
     {"five compute", 5, "test $(seq 2000000 | sha256sum | wc -c) = 68"},
 };
 
+CodeCache* Code() {
+  static const auto cache = CodeCache::Create({});
+  return cache.get();
+}
+
 void PrintSpread(const char* name, std::vector<double> samples) {
   std::ranges::sort(samples);
   fmt::print("{:<16} p50 {:6.1f} us   p99 {:6.1f} us   max {:7.1f} us   n {}\n", name,
@@ -37,7 +43,7 @@ void PrintSpread(const char* name, std::vector<double> samples) {
 }
 
 void TimeCuts(const Cut& ready) {
-  Cluster parent(ready);
+  Cluster parent(ready, Code());
   std::vector<double> cuts, starts, fingerprints;
   const auto timed = [](std::vector<double>& samples, const auto& work) {
     const Clock::time_point before = Clock::now();
@@ -48,7 +54,7 @@ void TimeCuts(const Cut& ready) {
   for (int i = 0; i < 1000; ++i) {
     parent.RunUntil(parent.now() + 10ms);
     const Cut cut = timed(cuts, [&] { return parent.TakeCut().value(); });
-    Cluster child = timed(starts, [&] { return Cluster(cut); });
+    Cluster child = timed(starts, [&] { return Cluster(cut, Code()); });
     INVARIANT(timed(fingerprints, [&] { return parent.Fingerprint(); }) == child.Fingerprint());
   }
   PrintSpread("cut", cuts);
@@ -63,7 +69,7 @@ struct Cost {
 };
 
 Cost Measure(const Cut& cut, const Job& job, bool threaded) {
-  Cluster cluster(cut);
+  Cluster cluster(cut, Code());
   for (int i = 0; i < job.machines; ++i) INVARIANT(cluster.Apply(ShellInput(i, job.command)).ok());
   Cost cost;
   const auto go_on = [&] { return cluster.awaited_commands() > 0 && ++cost.windows; };
@@ -80,12 +86,13 @@ Cost Measure(const Cut& cut, const Job& job, bool threaded) {
 }
 
 void CompareWindows(const Cut& ready) {
-  Cluster aligned(ready);
+  Cluster aligned(ready, Code());
   aligned.RunUntil(std::chrono::ceil<std::chrono::seconds>(ready.instant));
   Cut cut = aligned.TakeCut().value();
   fmt::print("\n{:<16} {:>9} {:>9} {:>9} {:>13} {:>13}\n", "job", "window us", "windows",
              "guest ms", "1 thread ms", "5 threads ms");
   for (const Job& job : kJobs) {
+    Measure(cut, job, false);  // So that its code has been translated.
     for (const std::chrono::microseconds window : {10us, 50us, 200us, 500us}) {
       cut.window = window;
       const Cost one = Measure(cut, job, false), five = Measure(cut, job, true);

@@ -7,6 +7,7 @@
 
 #include "base/test_seed.h"
 #include "cluster/testing/clusters.h"
+#include "machine/code_cache.h"
 
 namespace coppice {
 namespace {
@@ -49,8 +50,8 @@ class SameFuture : public testing::Test {
     return input;
   }
 
-  Cluster Scheduled() {
-    Cluster cluster(start_);
+  Cluster Scheduled(CodeCache* code_cache = nullptr) {
+    Cluster cluster(start_, code_cache);
     for (const Input& input : log_) EXPECT_TRUE(cluster.Schedule(input).ok());
     return cluster;
   }
@@ -87,6 +88,13 @@ class SameFuture : public testing::Test {
 
 TEST_F(SameFuture, OnManyThreads) {
   Cluster cluster = Scheduled();
+  RunOnThreads(cluster, kEnd, [] { return true; });
+  ExpectSame(cluster);
+}
+
+TEST_F(SameFuture, WithTheTranslator) {
+  const auto code_cache = CodeCache::Create({.eager = true});
+  Cluster cluster = Scheduled(code_cache.get());
   RunOnThreads(cluster, kEnd, [] { return true; });
   ExpectSame(cluster);
 }
