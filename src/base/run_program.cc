@@ -2,8 +2,10 @@
 
 #include <absl/strings/ascii.h>
 #include <fcntl.h>
+#include <poll.h>
 #include <spawn.h>
 #include <sys/mman.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include <algorithm>
@@ -15,6 +17,7 @@ namespace coppice {
 namespace {
 
 constexpr size_t kQuotedBytes = 2000;
+constexpr int kWatchEveryMs = 100;
 
 absl::StatusOr<std::string> ContentOf(const FileDescriptor& file) {
   return ReadFile(fmt::format("/proc/self/fd/{}", file.get()));
@@ -35,6 +38,20 @@ std::vector<std::string> WithOwnEnvironment(std::vector<std::string> variables) 
     if (std::ranges::none_of(variables, sets_it)) variables.emplace_back(*own);
   }
   return variables;
+}
+
+// Returns once the program has ended or been killed.
+void Watch(pid_t pid, const FileDescriptor& errors, const ProgramSetting& setting) {
+  const FileDescriptor process(static_cast<int>(::syscall(SYS_pidfd_open, pid, 0)));
+  pollfd ended{.fd = process.get(), .events = POLLIN};
+  for (size_t seen = 0; process.valid() && ::poll(&ended, 1, kWatchEveryMs) <= 0;) {
+    const std::string text = ContentOf(errors).value_or("");
+    std::vector<std::string> lines;
+    for (size_t end = 0; (end = text.find('\n', seen)) != std::string::npos; seen = end + 1) {
+      lines.push_back(text.substr(seen, end - seen));
+    }
+    if (!setting.watch(lines)) ::kill(pid, SIGKILL);
+  }
 }
 
 }  // namespace
@@ -60,6 +77,7 @@ absl::StatusOr<std::string> RunProgram(const std::vector<std::string>& arguments
   ::posix_spawn_file_actions_destroy(&files);
   if (error != 0) return absl::ErrnoToStatus(error, "cannot run " + arguments[0]);
 
+  if (setting.watch) Watch(pid, errors, setting);
   int status = -1;
   TEMP_FAILURE_RETRY(::waitpid(pid, &status, 0));
   if (status == 0) return ContentOf(output);

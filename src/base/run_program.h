@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -10,6 +11,9 @@ namespace coppice {
 struct ProgramSetting {
   std::vector<std::string> environment;  // NAME=value, over this process's own.
   std::string directory;
+  // Is given the new lines of its standard error, if any, several times a second. It returns false
+  // to have the program killed.
+  std::function<bool(const std::vector<std::string>& lines)> watch;
 };
 
 // Runs a program from PATH to its end, with no input, and returns its standard output. Unless it

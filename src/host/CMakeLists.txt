@@ -7,7 +7,8 @@ coppice_library(host
           loop.cc pending_group.cc recorder.cc replayer.cc resident.cc residents.cc rpc_server.cc
           run.cc storage.cc store_keeper.cc streams.cc task_log.cc tasks.cc upload.cc views.cc
           waypoint.cc
-  DEPS api engine environment image store task_log_records tree Boost::fiber Boost::context
+  DEPS api engine environment store task_log_records tree Boost::fiber Boost::context
        absl::any_invocable absl::cleanup absl::cord spdlog::spdlog)
+add_dependencies(host coppice-engine coppice-image)
 
 coppice_test(task_log_test SOURCES task_log_test.cc DEPS host)

@@ -3,11 +3,11 @@
 #include <spdlog/spdlog.h>
 
 #include "base/file.h"
+#include "base/run_program.h"
 #include "environment/set_up.h"
 #include "host/checkpointer.h"
 #include "host/errors.h"
 #include "host/pending_group.h"
-#include "image/image.h"
 #include "pages/hash.h"
 #include "store/checkpoints.h"
 
@@ -27,13 +27,22 @@ std::string KeyOf(const Environment& environment, const fs::path& image) {
   return ToHex(Sha256(AsBytes(inputs)));
 }
 
+// A build takes about a gibibyte, so it is done by another process, outside the host's budget.
 absl::StatusOr<fs::path> ImageFor(const Environment& environment,
-                                  const Environments::Progress& progress) {
-  const auto from_thread = [&](const std::string& line) { OnLoop([&] { progress(line); }); };
-  absl::StatusOr<fs::path> image =
-      Blocking([&] { return BuildImage({.packages = environment.packages}, from_thread); });
-  if (image.ok() || absl::IsResourceExhausted(image.status())) return image;
-  return Refusal(v1::Error::BAD_ENVIRONMENT, std::string(image.status().message()));
+                                  const Environments::Progress& progress, Call& call) {
+  std::vector<std::string> command = {
+      fs::read_symlink("/proc/self/exe").replace_filename("coppice-image"), "--"};
+  command.insert(command.end(), environment.packages.begin(), environment.packages.end());
+  const auto watch = [&](const std::vector<std::string>& lines) {
+    return OnLoop([&] {
+      std::ranges::for_each(lines, progress);
+      return !call.abandoned();
+    });
+  };
+  const absl::StatusOr<std::string> folder =
+      Blocking([&] { return RunProgram(command, {.watch = watch}); });
+  if (folder.ok()) return fs::path(folder->substr(0, folder->find('\n')));
+  return Refusal(v1::Error::BAD_ENVIRONMENT, std::string(folder.status().message()));
 }
 
 // Fleets share the cache. While one boots an environment, the others wait for its result.
@@ -99,7 +108,7 @@ absl::StatusOr<ResidentPtr> PowerOn(const std::shared_ptr<EngineLink>& engine,
 absl::StatusOr<tree::Environment> Environments::Prepare(const std::shared_ptr<EngineLink>& engine,
                                                         const Environment& environment,
                                                         const Progress& progress, Call& call) {
-  ASSIGN_OR_RETURN(const fs::path image, ImageFor(environment, progress));
+  ASSIGN_OR_RETURN(const fs::path image, ImageFor(environment, progress, call));
   const std::string key = KeyOf(environment, image);
   const auto turn = turns_.Take(key);
   absl::StatusOr<tree::Environment> record = journal_.Read([&](const tree::Tree& tree) {
@@ -164,7 +173,8 @@ absl::StatusOr<tree::Environment> Environments::Restore(const std::string& key) 
     if (!record.ParseFromString(bytes)) return absl::DataLossError("the cached record is damaged");
     ASSIGN_OR_RETURN(const Hash manifest, ParseHash(record.checkpoint().manifest()));
     ASSIGN_OR_RETURN(const std::unique_ptr<Store> cache, Store::Open(CachePath(key) / "store"));
-    RETURN_IF_ERROR(CopyCheckpoint(*cache, storage_.store(), manifest));
+    RETURN_IF_ERROR(storage_.store().CopyAllFrom(*cache));
+    RETURN_IF_ERROR(storage_.store().Find(manifest));
     return record;
   });
 }
