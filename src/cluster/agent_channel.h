@@ -30,6 +30,8 @@ class AgentChannel {
   void Receive(std::string_view bytes);
   ByteQueue& to_guest() { return state_.to_guest; }
 
+  // Gives up the commands that the agent may have seen, and all that it has yet to read.
+  void EndOpened(Output::Ended::Reason reason, std::string_view why);
   // The machine has rebooted. Commands that its last agent never saw will go to the next.
   void Disconnect(std::string_view why);
   // The machine is off.
@@ -66,7 +68,6 @@ class AgentChannel {
   Output& AddOutput(uint64_t number);
   void End(uint64_t number, Output::Ended ended);
   void Abort(uint64_t number, Output::Ended::Reason reason, std::string_view why);
-  void EndOpened(Output::Ended::Reason reason, std::string_view why);
 
   AgentState state_;
   std::vector<Output> outputs_;

@@ -4,7 +4,6 @@
 
 #include "base/invariant.h"
 #include "cluster/member.h"
-#include "cluster/planted_bugs.h"
 #include "cluster/switch.h"
 
 namespace coppice {
@@ -162,11 +161,7 @@ absl::StatusOr<Cut> Cluster::TakeCut() {
   Cut cut{.instant = now_, .window = window_};
   cut.members.reserve(members_.size());
   for (const auto& member : members_) cut.members.push_back(member->Clone(now_));
-  if (AnyCutBugPlanted()) {
-    CommitPlantedBugs(cut);
-  } else {
-    RETURN_IF_ERROR(CheckConsistent(cut));
-  }
+  RETURN_IF_ERROR(CheckConsistent(cut));
   return cut;
 }
 

@@ -209,6 +209,16 @@ TEST(Cluster, AMachineThatStopsEndsItsCommands) {
   }
 }
 
+TEST(Cluster, AFloodOfTheAgentsChannelEndsItsCommands) {
+  Pool pool;
+  Cut cut = PowerOnBareCluster(pool, "restless_guest", 1, 1, "then=flood");
+  cut.window = kMaxWindow;  // In a shorter one, the device's own speed stops this guest first.
+  Cluster cluster(cut);
+  ASSERT_TRUE(cluster.Apply(ShellInput(0, "true")).ok());
+  cluster.RunWhileAwaited(GuestTime(2ms));
+  EXPECT_THAT(cluster.TakeOutputs().back().ended().message(), HasSubstr("flooded"));
+}
+
 TEST(Cluster, ARefusedInputChangesNothing) {
   Pool pool;
   Cluster cluster(PowerOnBareCluster(pool, "restless_guest", 2, 1));

@@ -9,6 +9,7 @@
 
 #include "base/fault_point.h"
 #include "base/test_seed.h"
+#include "cluster/planted_bugs.h"
 #include "cluster/testing/clusters.h"
 #include "cluster/testing/token_guest.h"
 
@@ -42,11 +43,10 @@ std::string Complaints(Cluster& cluster) {
 
 // After each cut one side, parent or child, runs through an audit and is dropped. The other goes on
 // to the next cut, and meets its audits on the way.
-std::string CutRepeatedly(uint64_t seed, int members, int cuts, const std::string& arguments,
-                          Tally& tally) {
+std::string CutRepeatedly(uint64_t seed, int members, int cuts, Tally& tally) {
   Pool pool;
   std::mt19937_64 random(seed);
-  Cluster cluster(PowerOnBareCluster(pool, "token_guest", members, seed, arguments));
+  Cluster cluster(PowerOnBareCluster(pool, "token_guest", members, seed));
   for (int i = 0; i < cuts; ++i) {
     cluster.RunUntil(cluster.now() + cluster.window() * (random() % 4));
     const absl::StatusOr<Cut> cut = cluster.TakeCut();
@@ -75,7 +75,7 @@ TEST(ExactlyOnce, AMillionCuts) {
     thread = std::jthread([&] {
       for (int chain; (chain = next_chain++) < kChains;) {
         const int members = chain % 20 == 0 ? kMaxMembers : 2 + chain % 4;
-        EXPECT_EQ(CutRepeatedly(seed + chain, members, kCutsEach, "", tally), "") << chain;
+        EXPECT_EQ(CutRepeatedly(seed + chain, members, kCutsEach, tally), "") << chain;
       }
     });
   }
@@ -91,8 +91,16 @@ class PlantedInTheCut : public testing::TestWithParam<const char*> {
  protected:
   static std::string Outcome(const std::string& arguments) {
     const PlantedBug bug(GetParam());
-    Tally tally;
-    return CutRepeatedly(TestSeed(), 5, 200, arguments, tally);
+    Pool pool;
+    Cluster parent(PowerOnBareCluster(pool, "token_guest", 5, TestSeed(), arguments));
+    for (int i = 0; i < 200; ++i) {
+      parent.RunUntil(parent.now() + parent.window());
+      Cut cut = parent.TakeCut().value();
+      CommitPlantedBugs(cut);
+      Cluster child(cut);
+      if (std::string complaints = Complaints(child); !complaints.empty()) return complaints;
+    }
+    return "";
   }
 };
 
@@ -104,23 +112,33 @@ TEST_P(PlantedInTheCut, IsCaughtByTheAudits) {
   EXPECT_THAT(Outcome("skip=numbers"), HasSubstr("reported_"));
 }
 
-TEST_P(PlantedInTheCut, IsCaughtByTheCountersOrClocks) {
-  Pool pool;
-  Cluster cluster(PowerOnBareCluster(pool, "token_guest", 16, 1));
-  cluster.RunUntil(GuestTimeFromNs(10 * kLatencyNs));
-  ASSERT_TRUE(CheckConsistent(cluster.TakeCut().value()).ok());
-  const PlantedBug bug(GetParam());
-  EXPECT_THAT(CheckConsistent(cluster.TakeCut().value()).ToString(), HasSubstr("not consistent"));
-}
-
 INSTANTIATE_TEST_SUITE_P(Bug, PlantedInTheCut,
                          testing::Values("drop-frame-at-cut", "double-frame-at-cut",
                                          "late-member"));
 
+TEST(ExactlyOnce, TheCountersAndClocksCatchTheSameBugs) {
+  Pool pool;
+  Cluster cluster(PowerOnBareCluster(pool, "token_guest", 2, 1));
+  Cut cut = cluster.TakeCut().value();
+  while (cut.members[0].port.in_flight.empty()) {
+    cluster.RunUntil(cluster.now() + cluster.window());
+    cut = cluster.TakeCut().value();
+  }
+  cluster.RunUntil(cluster.now() + cluster.window());
+
+  Cut dropped = cut, doubled = cut, late = cut;
+  dropped.members[0].port.in_flight.pop_back();
+  doubled.members[0].port.in_flight.push_back(cut.members[0].port.in_flight.back());
+  late.members[1] = cluster.TakeCut()->members[1];
+  for (const Cut& wrong : {dropped, doubled, late}) {
+    EXPECT_THAT(CheckConsistent(wrong).ToString(), HasSubstr("not consistent"));
+  }
+}
+
 TEST(ExactlyOnce, AStaleWritableTlbEntryIsCaught) {
   const PlantedBug bug("stale-writable-tlb");
   Tally tally;
-  EXPECT_NE(CutRepeatedly(TestSeed(), 5, 200, "", tally), "");
+  EXPECT_NE(CutRepeatedly(TestSeed(), 5, 200, tally), "");
 }
 
 }  // namespace

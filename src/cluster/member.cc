@@ -11,7 +11,9 @@
 namespace coppice {
 namespace {
 
-constexpr size_t kAgentBytesPerWindow = 64_KiB;
+constexpr size_t kBytesToAgentPerWindow = 64_KiB;
+// More than any agent could copy, but a hostile driver can send the same buffer again and again.
+constexpr size_t kBytesFromAgentPerWindow = 4_MiB;
 
 }  // namespace
 
@@ -41,6 +43,7 @@ void Member::BeginWindow(GuestTime start, GuestTime end) {
   reached_ = start;
   window_end_ = end;
   offered_ = false;
+  agent_bytes_ = 0;
 }
 
 bool Member::Run(uint64_t page_allowance) {
@@ -90,7 +93,7 @@ void Member::OfferFrames() {
 void Member::OfferAgentBytes() {
   ByteQueue& waiting = agent_.to_guest();
   if (waiting.empty()) return;
-  const size_t taken = machine_.DeliverToAgent(waiting.Front(kAgentBytesPerWindow));
+  const size_t taken = machine_.DeliverToAgent(waiting.Front(kBytesToAgentPerWindow));
   waiting.Pop(taken);
   if (taken != 0) stalled_ = false;
 }
@@ -106,11 +109,20 @@ void Member::EmptyOutbox() {
     sent_.push_back(
         {.sent = frame.sent, .bytes = std::make_shared<const std::string>(std::move(frame.bytes))});
   }
-  agent_.Receive(outbox.agent);
+  ReceiveAgentBytes(outbox.agent);
   console_.Append(outbox.console);
   outbox.frames.clear();
   outbox.agent.clear();
   outbox.console.clear();
+}
+
+void Member::ReceiveAgentBytes(std::string_view bytes) {
+  if (agent_bytes_ > kBytesFromAgentPerWindow) return;
+  agent_.Receive(bytes.substr(0, kBytesFromAgentPerWindow - agent_bytes_));
+  agent_bytes_ += bytes.size();
+  if (agent_bytes_ > kBytesFromAgentPerWindow) {
+    agent_.EndOpened(Output::Ended::AGENT_LOST, "the machine flooded its agent's channel");
+  }
 }
 
 void Member::NotePower(Stop stop) {

@@ -48,6 +48,7 @@ class Member {
   void OfferFrames();
   void OfferAgentBytes();
   void EmptyOutbox();
+  void ReceiveAgentBytes(std::string_view bytes);
   void NotePower(Stop stop);
 
   std::string name_;
@@ -62,6 +63,7 @@ class Member {
   bool offered_ = false;
   std::vector<Frame> sent_;
   size_t sent_bytes_ = 0;
+  size_t agent_bytes_ = 0;
 
   // Nothing has happened since the guest last refused what is waiting for it.
   bool stalled_ = false;

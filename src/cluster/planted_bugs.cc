@@ -6,10 +6,6 @@
 namespace coppice {
 namespace {
 
-constexpr std::string_view kDropFrame = "drop-frame-at-cut";
-constexpr std::string_view kDoubleFrame = "double-frame-at-cut";
-constexpr std::string_view kLateMember = "late-member";
-
 // What it sends in the extra window has left the member, but is on no link of the cut.
 void CutOneWindowLate(Cut::Member& member, const Cut& cut) {
   Machine machine(member.machine);
@@ -22,17 +18,20 @@ void CutOneWindowLate(Cut::Member& member, const Cut& cut) {
 
 }  // namespace
 
-bool AnyCutBugPlanted() {
-  return BugPlanted(kDropFrame) || BugPlanted(kDoubleFrame) || BugPlanted(kLateMember);
-}
-
 void CommitPlantedBugs(Cut& cut) {
-  for (Cut::Member& member : cut.members) {
-    std::vector<Frame>& frames = member.port.in_flight;
-    if (!frames.empty() && BugPlanted(kDropFrame)) frames.pop_back();
-    if (!frames.empty() && BugPlanted(kDoubleFrame)) frames.push_back(frames.back());
+  for (size_t to = 0; to < cut.members.size(); ++to) {
+    std::vector<Frame>& frames = cut.members[to].port.in_flight;
+    if (frames.empty()) continue;
+    uint64_t& sent = cut.members[frames.back().source].port.sent_to[to];
+    if (BugPlanted("drop-frame-at-cut")) {
+      frames.pop_back();
+      --sent;
+    } else if (BugPlanted("double-frame-at-cut")) {
+      frames.push_back(frames.back());
+      ++sent;
+    }
   }
-  if (BugPlanted(kLateMember)) CutOneWindowLate(cut.members.back(), cut);
+  if (BugPlanted("late-member")) CutOneWindowLate(cut.members.back(), cut);
 }
 
 }  // namespace coppice

@@ -2,12 +2,12 @@
 
 #include "cluster/cut.h"
 
-// The ways in which a cut can be made wrong on purpose, to show that the tests would notice:
-// "drop-frame-at-cut", "double-frame-at-cut" and "late-member". Such a cut skips its own check, so
-// that catching it is left to the guests and to the comparison with a replay.
 namespace coppice {
 
-bool AnyCutBugPlanted();
+// Makes the cut wrong on purpose if "drop-frame-at-cut", "double-frame-at-cut" or "late-member" is
+// planted, to show that the tests would notice. The counters are made to agree, so that catching it
+// is left to the guests and to a comparison with a replay. It is for a fork's cut alone: a wrong
+// checkpoint would outlive the test, in the cache of environments.
 void CommitPlantedBugs(Cut& cut);
 
 }  // namespace coppice

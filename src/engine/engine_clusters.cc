@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "base/fault_point.h"
+#include "cluster/planted_bugs.h"
 #include "engine/engine.h"
 #include "pages/footprint.h"
 
@@ -53,6 +54,7 @@ Engine::Reply Engine::CutAndStart(const engine::TakeCut& request, Tenant& parent
   const WallTime began = WallClock::now();
   if (request.pause()) pilot.Control(engine::Control::PAUSE, engine::CLOCK_UNCHANGED);
   ASSIGN_OR_RETURN(Cut cut, pilot.TakeCut());
+  if (request.has_start()) CommitPlantedBugs(cut);
   const std::shared_ptr<const HeldCut> held = cuts_.Adopt(std::make_unique<HeldCut>(
       HeldCut{std::move(cut), pilot.position(), parent.replay_cost().ForCut()}));
   if (request.has_start()) FaultPoint("fork.cut");

@@ -61,6 +61,7 @@ void Main() {
   if (Argument("then") == "sleep") SleepUntil(kNever);
   Xorshift random;
   SendToHost(kHello);
+  while (Argument("then") == "flood") SendToHost({reinterpret_cast<char*>(kFreeMemory), 65536});
   for (;;) Step(random);
 }
 
