@@ -40,6 +40,7 @@ class Hart {
 
   // The instruction after which RAM's pages_allocated() has reached this yields.
   void set_page_limit(uint64_t limit) { page_limit_ = limit; }
+  bool OverPageLimit() const { return mmu_.ram().pages_allocated() >= page_limit_; }
 
   // Skips idle time and takes a pending interrupt. Returns how many instructions may then run
   // without another look, which is zero only if the clock has reached `limit_ns`.
@@ -84,7 +85,6 @@ class Hart {
   std::byte* Cached(uint64_t address, unsigned bytes, Access access) const {
     return mmu_.tlb().Find(state_.privilege, access, address, bytes);
   }
-  bool OverPageLimit() const { return mmu_.ram().pages_allocated() >= page_limit_; }
   Flow AfterSlowStore() const;
 
   // The physical addresses of the two parts of an access that crosses into another page.

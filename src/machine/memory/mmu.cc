@@ -94,6 +94,16 @@ std::byte* Mmu::OpenForWrite(uint64_t address, unsigned bytes, const Translation
   return host + address % kPageBytes;
 }
 
+bool Mmu::Refill(uint64_t address, Access access) {
+  if (tlb_.Find(hart_.privilege, access, address, 1) != nullptr) return false;
+  const Translation translation = Translate(address, access);
+  if (translation.fault || !IsRam(translation.physical)) return false;
+  if (access == Access::kRead) return OpenForRead(address, access, translation) != nullptr;
+  const PageIndex page = PageOf(translation.physical);
+  if (tables_[0].contains(page) || tables_[1].contains(page)) return false;
+  return OpenForWrite(address, 1, translation) != nullptr;
+}
+
 void Mmu::Read(uint64_t physical, std::span<std::byte> out) const {
   INVARIANT(IsRam(physical, out.size()));
   ram_.Read(physical - kRamBase, out);

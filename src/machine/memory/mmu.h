@@ -58,6 +58,9 @@ class Mmu {
   const std::byte* OpenForRead(uint64_t address, Access access, const Translation& translation);
   std::byte* OpenForWrite(uint64_t address, unsigned bytes, const Translation& translation);
 
+  // Makes the entry that a read or write is about to need. False if it has one, or can have none.
+  bool Refill(uint64_t address, Access access);
+
   // Follows a Translate for a fetch, and a Protect. The entry lasts until the page is written.
   void AttachTranslation(uint64_t address, PageIndex page, const void* translation) {
     tlb_.Insert(hart_.privilege, Access::kTranslated, address, page,

@@ -96,11 +96,10 @@ void Assembler::StoreGuestRegisters() {
 Xbyak::Address Assembler::ProbeTlb(Access access, const Reg64& address, const Reg64& scratch) {
   constexpr int kEntryShift = 4;
   static_assert(sizeof(Tlb::Entry) == 1 << kEntryShift);
-  const int32_t table = layout_.tlb + Tlb::OffsetOfTable(privilege_, access);
   rorx(scratch.cvt32(), address.cvt32(), kPageShift - kEntryShift);
   and_(scratch.cvt32(), (Tlb::kSlots - 1) << kEntryShift);
-  sub(address, qword[InState(table + offsetof(Tlb::Entry, address)) + scratch]);
-  return qword[InState(table + offsetof(Tlb::Entry, host)) + scratch];
+  sub(address, qword[TlbEntry(access, scratch) + offsetof(Tlb::Entry, address)]);
+  return qword[TlbEntry(access, scratch) + offsetof(Tlb::Entry, host)];
 }
 
 }  // namespace coppice::translator

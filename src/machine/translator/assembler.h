@@ -54,6 +54,9 @@ class Assembler : public Xbyak::CodeGenerator {
   // Turns the guest address in `address` into its offset from the page that the TLB has in its
   // slot, and returns where that entry keeps its host pointer.
   Address ProbeTlb(Access access, const Reg64& address, const Reg64& scratch);
+  Xbyak::RegExp TlbEntry(Access access, const Reg64& scratch) const {
+    return InState(layout_.tlb + Tlb::OffsetOfTable(privilege_, access)) + scratch;
+  }
 
   // With this, every guest register is within a one-byte displacement of rbp.
   static constexpr int32_t kStateBias = 128;

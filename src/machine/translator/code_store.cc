@@ -130,8 +130,9 @@ void CodeStore::StartChunk(uint64_t start) {
   // Guests run megabytes of code, and on small pages it would miss the host's TLB all the time.
   *writable(start) = std::byte{0};
   madvise(writable(start), kChunkBytes, kMadviseCollapse);
-  // The kernel counts a page once for each view that has touched it.
-  if (start >= kChunkBytes) madvise(writable(start - kChunkBytes), kChunkBytes, MADV_DONTNEED);
+  // The kernel counts a page once for each view that maps it. The last chunk is still being
+  // written.
+  if (start > kChunkBytes) madvise(writable(0), start - kChunkBytes, MADV_DONTNEED);
 }
 
 void CodeStore::Empty() {

@@ -79,10 +79,11 @@ size_t Emitter::EmitAccesses(std::span<const Instruction> rest) {
 
 // Leaves the host address in rdx.
 void Emitter::FindInTlb(Access access, unsigned base, int32_t displacement, uint64_t bytes) {
+  const uint32_t retry = getSize();
   CopyPlus(rdx, base, displacement);
   const Address host_page = ProbeTlb(access, rdx, rax);
   cmp(rdx, kPageBytes - bytes);
-  StepIf(Condition::kAbove);
+  miss_ = {JumpIf(Condition::kAbove), access, retry};
   add(rdx, host_page);
 }
 

@@ -93,9 +93,9 @@ size_t Emitter::EmitStraightLine(std::span<const Instruction> rest) {
                                                    : EmitInteger(first) || EmitFloat(first);
     if (!emitted) EmitStep(StepOver(rest, 1));
   }
-  if (!guards_.empty()) {
-    detours_.push_back(
-        {std::exchange(guards_, {}), StepOver(rest, count), static_cast<uint32_t>(getSize())});
+  if (miss_ || !guards_.empty()) {
+    detours_.push_back({std::exchange(miss_, {}), std::exchange(guards_, {}), StepOver(rest, count),
+                        static_cast<uint32_t>(getSize())});
   }
   return count;
 }
@@ -156,6 +156,11 @@ void Emitter::EmitColdCode() {
     GoTo(link.target);
   }
   for (const Detour& detour : detours_) {
+    if (const std::optional<Miss>& miss = detour.miss) {
+      Fill(miss->guard, getSize());
+      to_store_.push_back({Call(), routines_.refill[static_cast<int>(miss->access)]});
+      Fill(JumpIf(Condition::kNotEqual), miss->retry);
+    }
     for (const Hole guard : detour.guards) Fill(guard, getSize());
     EmitStep(detour.step);
     Fill(Jump(), detour.resume);

@@ -46,8 +46,14 @@ class Emitter : public Assembler {
     Hole hole;
     int64_t target;
   };
+  struct Miss {
+    Hole guard;
+    Access access;
+    uint32_t retry;
+  };
   // Code that is kept out of the way, after the last block.
   struct Detour {
+    std::optional<Miss> miss;
     std::vector<Hole> guards;
     Step step;
     uint32_t resume;
@@ -113,7 +119,9 @@ class Emitter : public Assembler {
   std::vector<Link> to_far_;       // a page offset that has to be looked up,
   std::vector<Link> to_exits_;     // and the argument of Routines::out_of_budget.
   std::vector<Detour> detours_;
-  std::vector<Hole> guards_;  // Of the instructions being emitted.
+  // Of the instructions being emitted.
+  std::optional<Miss> miss_;
+  std::vector<Hole> guards_;
 };
 
 }  // namespace coppice::translator

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 
+#include "machine/memory/tlb.h"
 #include "machine/translator/code_page.h"
 
 namespace coppice::translator {
@@ -17,8 +18,8 @@ enum class Exit : uint32_t {
   kInterrupted,   // After a step that yielded or was diverted. Likewise.
 };
 
-// A run of instructions that translated code leaves to the interpreter, be it for a miss in the
-// TLB or an instruction too rare to translate. So every hard case has one implementation.
+// A run of instructions that translated code leaves to the interpreter, be it for a fault, a
+// device or an instruction too rare to translate. So every hard case has one implementation.
 struct Step {
   uint32_t half_word : 11;  // Where on the page it starts.
   uint32_t half_words : 7;  // Its length.
@@ -32,6 +33,7 @@ struct Frame {
   uint64_t deadline_ns;
   uint64_t budget;  // Nanoseconds to the deadline. A block pays for itself as it starts.
   Exit (*step)(Frame*, Step);
+  bool (*refill)(Frame*, Access, uint64_t address);
 
   // These follow from the state, and only a step changes them.
   bool interrupt_pending;  // So enabling interrupts needs a step.
@@ -48,10 +50,13 @@ struct Layout {
 
 // The code that all translations share.
 struct Routines {
-  CodeOffset enter;          // Exit (HartState*, const void* code), callable from C++.
-  CodeOffset find;           // Called with a guest address in rax, and returns its code there.
-  CodeOffset return_to;      // Goes to the guest address in rax, which a call was made from.
-  CodeOffset step;           // Called with a Step in eax.
+  CodeOffset enter;      // Exit (HartState*, const void* code), callable from C++.
+  CodeOffset find;       // Called with a guest address in rax, and returns its code there.
+  CodeOffset return_to;  // Goes to the guest address in rax, which a call was made from.
+  CodeOffset step;       // Called with a Step in eax.
+  // For reads and writes. Called after a ProbeTlb of rdx by rax has missed, and clears the zero
+  // flag if it has mended that.
+  std::array<CodeOffset, 2> refill;
   CodeOffset out_of_budget;  // Takes a block's offset in ax, and its count in the upper half.
 };
 

@@ -31,6 +31,10 @@ class RoutineWriter : public Assembler {
     WriteFind(/*then_return_to_it=*/true);
     routines.step = Start();
     WriteStep();
+    for (const Access access : {Access::kRead, Access::kWrite}) {
+      routines.refill[static_cast<int>(access)] = Start();
+      WriteRefill(access);
+    }
     routines.out_of_budget = Start();
     WriteOutOfBudget();
     return routines;
@@ -106,6 +110,17 @@ class RoutineWriter : public Assembler {
     ReturnToHost();
   }
 
+  void WriteRefill(Access access) {
+    add(rdx, qword[TlbEntry(access, rax) + offsetof(Tlb::Entry, address)]);
+    for (const Reg64& saved : caller_saved_) push(saved);
+    lea(rdi, ptr[InFrame(0)]);
+    mov(esi, static_cast<int>(access));
+    call(qword[InFrame(offsetof(Frame, refill))]);
+    for (auto saved = caller_saved_.rbegin(); saved != caller_saved_.rend(); ++saved) pop(*saved);
+    test(al, al);
+    ret();
+  }
+
   void WriteOutOfBudget() {
     movzx(edx, ax);
     add(rdx, qword[InFrame(offsetof(Frame, page_address))]);
@@ -117,6 +132,7 @@ class RoutineWriter : public Assembler {
 
   const std::byte* executable_;
   const std::array<Reg64, 6> callee_saved_ = {rbx, rbp, r12, r13, r14, r15};
+  const std::array<Reg64, 7> caller_saved_ = {rcx, rsi, rdi, r8, r9, r10, r11};
 };
 
 }  // namespace

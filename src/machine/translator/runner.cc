@@ -25,6 +25,9 @@ int32_t Distance(const void* from, const void* to) {
 Runner::Runner(Hart& hart, CodeStore& store)
     : Frame{}, hart_(hart), state_(hart.state()), store_(store), generation_(store.generation()) {
   step = [](Frame* frame, Step it) { return static_cast<Runner*>(frame)->TakeStep(it); };
+  refill = [](Frame* frame, Access access, uint64_t address) {
+    return static_cast<Runner*>(frame)->Refill(access, address);
+  };
   store.Prepare({.frame = Distance(&state_, static_cast<Frame*>(this)),
                  .tlb = Distance(&state_, hart.mmu().tlb().table(Privilege{}, Access{}))});
 }
@@ -122,18 +125,29 @@ Exit Runner::TakeStep(Step it) {
   state_.now_ns = deadline_ns - budget - it.unfinished;
   const uint64_t resume_pc = state_.pc + 2 * it.half_words;
   try {
-    if (Interpret(hart_, it.count)) return Exit::kInterrupted;
+    if (thrown_ || Interpret(hart_, it.count)) return Exit::kInterrupted;
   } catch (...) {
     thrown_ = std::current_exception();
     return Exit::kInterrupted;
   }
-  // Only FindCodePage makes such entries, so if there is one, it is the one that we came in by.
-  if (state_.pc != resume_pc ||
-      !hart_.mmu().tlb().Find(state_.privilege, Access::kTranslated, page_address, 1)) {
-    return Exit::kStepped;
-  }
+  if (state_.pc != resume_pc || !CodeIsUnchanged()) return Exit::kStepped;
   RefreshConditions();
   return Exit::kNone;
+}
+
+// A step would do as well, but it has to fetch and decode, and this is by far the commonest cause.
+bool Runner::Refill(Access access, uint64_t address) {
+  try {
+    return !hart_.OverPageLimit() && hart_.mmu().Refill(address, access) && CodeIsUnchanged();
+  } catch (...) {
+    thrown_ = std::current_exception();
+    return false;
+  }
+}
+
+// Only FindCodePage makes such entries, so if there is one, it is the one that we came in by.
+bool Runner::CodeIsUnchanged() const {
+  return hart_.mmu().tlb().Find(state_.privilege, Access::kTranslated, page_address, 1) != nullptr;
 }
 
 }  // namespace coppice::translator

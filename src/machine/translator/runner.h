@@ -39,6 +39,8 @@ class Runner : private Frame {
   Exit Enter(const std::byte* code);
   void RefreshConditions();
   Exit TakeStep(Step step);
+  bool Refill(Access access, uint64_t address);
+  bool CodeIsUnchanged() const;
 
   Hart& hart_;
   HartState& state_;
