@@ -188,6 +188,11 @@ int Cluster::awaited_commands() const {
   return count;
 }
 
+bool Cluster::has_commands() const {
+  return std::ranges::any_of(
+      members_, [](const auto& member) { return !member->agent().state().commands.empty(); });
+}
+
 const std::string& Cluster::name(int member) const { return members_[member]->name(); }
 std::string_view Cluster::console(int member) const { return members_[member]->console().text(); }
 uint64_t Cluster::console_offset(int member) const { return members_[member]->console().offset(); }

@@ -73,6 +73,7 @@ class Cluster {
   GuestTime next_activity() const;
   // Running commands that are not `background`. A stepped cluster moves while there are any.
   int awaited_commands() const;
+  bool has_commands() const;  // Of either kind.
 
   const std::string& name(int member) const;
   std::string_view console(int member) const;

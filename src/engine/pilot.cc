@@ -10,7 +10,7 @@ using std::chrono::milliseconds;
 // A live cluster that no one is talking to does its work in batches this far apart. Its caches are
 // cold at each wakeup, so that costs much less than waking for every timer of every guest.
 constexpr WallDuration kBatch = milliseconds(25);
-// For this long after an input or output, someone is taken to be talking to it.
+// For this long after a background command's input or output, someone is taken to be waiting for it.
 constexpr WallDuration kAttention = milliseconds(200);
 constexpr WallDuration kLongestSleep = milliseconds(500);
 // Beyond this much that the daemon has not read, clusters that have output wait for it.
@@ -280,8 +280,8 @@ Pilot::Plan Pilot::Decide(WallTime wall) {
 }
 
 Pilot::Plan Pilot::PlanLive(WallTime wall) {
-  const bool awaited = cluster().awaited_commands() > 0;
-  const bool attended = awaited || wall - last_exchange_ < kAttention;
+  const bool attended = cluster().awaited_commands() > 0 ||
+                        (wall - last_exchange_ < kAttention && cluster().has_commands());
   const Urgency urgency = attended ? Urgency::kCommand : Urgency::kBackground;
 
   if (!gauges_.pacer) gauges_.pacer.emplace(gauges_.now, wall);
