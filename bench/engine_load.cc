@@ -71,7 +71,8 @@ uint64_t SetUpCut(TestEngine& engine, const Environment& environment,
 }
 
 struct Totals {
-  double cpu_s = 0, instructions = 0, allocated_mib = 0, slowest_pace = 1;
+  double cpu_s = 0, instructions = 0, allocated_mib = 0, guest_s = 0;
+  WallTime at = WallClock::now();
 };
 
 Totals TotalsOf(TestEngine& engine, const Ids& clusters) {
@@ -81,20 +82,29 @@ Totals TotalsOf(TestEngine& engine, const Ids& clusters) {
     totals.cpu_s += status.cpu_ns() / 1e9;
     totals.instructions += status.instructions();
     totals.allocated_mib += status.allocated_bytes() / double{1_MiB};
-    totals.slowest_pace = std::min(totals.slowest_pace, status.pace());
+    totals.guest_s += status.position().instant_ns() / 1e9;
   }
   return totals;
 }
 
 void MeasureIdling(TestEngine& engine, const Ids& clusters, int seconds) {
-  const Totals before = TotalsOf(engine, clusters);
-  std::this_thread::sleep_for(1s * seconds);
-  const Totals after = TotalsOf(engine, clusters);
-  fmt::print(
-      "{} idle clusters: {:.2f} cores, {:.0f} MIPS a core, slowest pace {:.3f}, {} MiB used\n",
-      clusters.size(), (after.cpu_s - before.cpu_s) / seconds,
-      (after.instructions - before.instructions) / (after.cpu_s - before.cpu_s) / 1e6,
-      after.slowest_pace, engine.status().used_bytes() >> 20);
+  const auto print = [&](const Totals& from, const Totals& to) {
+    const double wall_s = std::chrono::duration<double>(to.at - from.at).count();
+    const double cpu_s = to.cpu_s - from.cpu_s;
+    fmt::print(
+        "{} idle clusters, {:4.1f} s: {:5.2f} cores, {:4.0f} MIPS a core, pace {:.3f}, {} MiB\n",
+        clusters.size(), wall_s, cpu_s / wall_s,
+        (to.instructions - from.instructions) / cpu_s / 1e6,
+        (to.guest_s - from.guest_s) / clusters.size() / wall_s, engine.status().used_bytes() >> 20);
+  };
+  const Totals first = TotalsOf(engine, clusters);
+  Totals last = first;
+  for (int i = 0; i < seconds; ++i) {
+    std::this_thread::sleep_for(1s);
+    const Totals before = std::exchange(last, TotalsOf(engine, clusters));
+    print(before, last);
+  }
+  print(first, last);
 }
 
 void MeasureForks(TestEngine& engine, uint64_t parent, const Settings& settings) {

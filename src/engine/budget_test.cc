@@ -102,6 +102,11 @@ TEST_F(BudgetTest, WithAFullDiskOnlyTheHogStallsAndItGoesOnWhenThereIsRoom) {
   }));
   EXPECT_THAT(engine_.StatusOf(hog[0]).stalled(), HasSubstr("over its reservation"));
 
+  // Asking about it again and again must not let it eat what is kept for the others.
+  const uint64_t allocated = engine_.StatusOf(hog[0]).allocated_bytes();
+  for (int i = 0; i < 1000; ++i) engine_.ClockOf(hog[0]);
+  EXPECT_LT(engine_.StatusOf(hog[0]).allocated_bytes(), allocated + kBudget / 16);
+
   EXPECT_TRUE(engine_.Run(quiet, "fill 1", 2));
   EXPECT_TRUE(engine_.Run(quiet, "verify 0", 2));
   for (const uint64_t id : quiet) EXPECT_EQ(engine_.StatusOf(id).stalled_wall_ns(), 0);

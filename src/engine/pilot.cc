@@ -10,7 +10,8 @@ using std::chrono::milliseconds;
 // A live cluster that no one is talking to does its work in batches this far apart. Its caches are
 // cold at each wakeup, so that costs much less than waking for every timer of every guest.
 constexpr WallDuration kBatch = milliseconds(25);
-// For this long after a background command's input or output, someone is taken to be waiting for it.
+// For this long after a background command's input or output, someone is taken to be waiting for
+// it.
 constexpr WallDuration kAttention = milliseconds(200);
 constexpr WallDuration kLongestSleep = milliseconds(500);
 // Beyond this much that the daemon has not read, clusters that have output wait for it.

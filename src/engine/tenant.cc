@@ -127,12 +127,11 @@ bool Tenant::Step(const Scheduler::Turn& turn, Stay& stay) {
     }
     if (has_work && unclaimed_ != 0) {
       allowance = reservation_->Allowance(urgency() == Urgency::kRequest);
+      NoteStalled(allowance == 0, now);
       if (allowance == 0) {
-        if (!stalled_since_) stalled_since_ = now;
         stay.wakeup = {urgency(), now + kStallRetry};
         return false;
       }
-      if (stalled_since_) stalled_ += now - *std::exchange(stalled_since_, std::nullopt);
       member = ClaimMember(stay);
       if (WantsAnotherThread()) recruit = urgency();
     } else if (has_work) {
@@ -199,7 +198,10 @@ bool Tenant::TurnWindow(Stay& stay) {
   }
   const WallTime wall = WallClock::now();
   ReceiveVisits(wall);
-  const Pilot::Plan plan = pilot_.Decide(WallClock::now());
+  Pilot::Plan plan = pilot_.Decide(WallClock::now());
+  // Between windows if it can, where it answers requests without allocating another page.
+  const bool stalled = plan.run_until && reservation_->Allowance(false) == 0;
+  if (stalled) plan = {.ask_again = wall + kStallRetry, .urgency = plan.urgency};
   uint32_t busy = 0;
   if (plan.run_until) {
     for (const int member : pilot_.cluster().BeginWindow(*plan.run_until)) busy |= 1 << member;
@@ -211,10 +213,17 @@ bool Tenant::TurnWindow(Stay& stay) {
   unclaimed_ = busy;
   gauges_ = pilot_.gauges();
   planned_urgency_ = plan.urgency;
+  NoteStalled(stalled, wall);
   visits_held_ = pilot_.replaying();
   if (plan.run_until || urgency() == Urgency::kRequest) return true;
   if (plan.ask_again) stay.wakeup = {plan.urgency, *plan.ask_again};
   return false;
+}
+
+void Tenant::NoteStalled(bool stalled, WallTime now) {
+  if (stalled == stalled_since_.has_value()) return;
+  if (!stalled) stalled_ += now - *stalled_since_;
+  stalled_since_ = stalled ? std::optional(now) : std::nullopt;
 }
 
 void Tenant::ReceiveVisits(WallTime wall) {
