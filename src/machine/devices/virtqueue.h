@@ -81,11 +81,14 @@ class Virtqueue {
   template <typename Serve>
   uint64_t ServeAll(uint64_t max_bytes, Serve serve) {
     uint64_t cost_ns = 0;
+    uint64_t bytes_left = std::max(max_bytes, kMaxNotificationBytes);
     // Bounded, since a request may overwrite the ring and so submit more.
     for (uint32_t served = 0; served < kMaxSize; ++served) {
-      std::optional<Request> request = Front(max_bytes);
+      std::optional<Request> request = Front(std::min(max_bytes, bytes_left));
       if (!request) break;
-      cost_ns += kRequestNs + (request->in.remaining() + request->out.remaining()) / kBytesPerNs;
+      const uint64_t bytes = request->in.remaining() + request->out.remaining();
+      bytes_left -= bytes;
+      cost_ns += kRequestNs + bytes / kBytesPerNs;
       serve(*request);
       Complete(*request);
     }
@@ -95,6 +98,9 @@ class Virtqueue {
  private:
   static constexpr uint64_t kRequestNs = 200;
   static constexpr uint64_t kBytesPerNs = 16;
+  // One instruction serves them all, so this bounds how far it can overrun a page allowance or an
+  // outbox. A driver that keeps to the sizes that a device offers cannot reach it.
+  static constexpr uint64_t kMaxNotificationBytes = 17 << 20;
 
   bool RingIsSound() const;
   std::optional<Request> FollowChain(uint16_t head, uint64_t max_bytes);

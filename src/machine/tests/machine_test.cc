@@ -199,6 +199,14 @@ TEST_F(MachineTest, PageAllowanceStopsItUnnoticed) {
   EXPECT_EQ(Differences(plain, rationed), "");
 }
 
+TEST_F(MachineTest, OneNotificationCannotTakeMuchMemory) {
+  const MachineConfig config = {
+      .memory_bytes = 64_MiB, .disk_bytes = 2_GiB, .kernel_arguments = "case=WriteAllAtOnce"};
+  Machine machine(PowerOn(BareMetalImage(pool_, "cases"), config).value());
+  EXPECT_EQ(machine.RunUntil(GuestTime(1s), 100), Stop::kPageAllowance);
+  EXPECT_LT(pool_.used_bytes(), 32_MiB);
+}
+
 TEST_F(MachineTest, FreedPagesGoBackToThePool) {
   Trial trial(Case("DirtyThenFree"));
   trial.RunFor(500ms);

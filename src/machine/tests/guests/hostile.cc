@@ -64,6 +64,48 @@ CASE(MalformedRequestWritesNothing) {
   }
 }
 
+CASE(RingThatLeavesMemoryIsRefused) {
+  static Queue queue;
+  const Device random(Slot::kRandom);
+  for (uint32_t part :
+       {VIRTIO_MMIO_QUEUE_DESC_LOW, VIRTIO_MMIO_QUEUE_AVAIL_LOW, VIRTIO_MMIO_QUEUE_USED_LOW}) {
+    for (uint64_t address : {kRamEnd - 2, kRamEnd - 8, kRam - 8, uint64_t{0}}) {
+      random.Start(0, {&queue});
+      random[part] = address;
+      queue.Offer({{kFreeMemory, 8, /*device_writes=*/true}});
+      REQUIRE(random[VIRTIO_MMIO_STATUS] & VIRTIO_CONFIG_S_NEEDS_RESET);
+      REQUIRE_EQ(At<uint64_t>(kFreeMemory), 0);
+    }
+  }
+}
+
+// Rings the disk's doorbell once, for as many large writes as fit in a ring. Their data is not
+// aligned, so it has to be copied.
+HOSTED_CASE(WriteAllAtOnce) {
+  constexpr uint16_t kSize = 256;
+  constexpr uint32_t kBytes = (4 << 20) - kPage;
+  static Queue unused;
+  static Queue::Descriptor descriptors[kSize];
+  static uint16_t available[2 + kSize], used[2 + 4 * kSize];
+  const Device disk(Slot::kBlock);
+  disk.Start(0, {&unused});
+  disk[VIRTIO_MMIO_QUEUE_NUM] = kSize;
+  disk[VIRTIO_MMIO_QUEUE_DESC_LOW] = AddressOf(descriptors);
+  disk[VIRTIO_MMIO_QUEUE_AVAIL_LOW] = AddressOf(available);
+  disk[VIRTIO_MMIO_QUEUE_USED_LOW] = AddressOf(used);
+
+  descriptors[0] = {kRamEnd - 1, 1, Queue::kDeviceWrites};
+  for (uint16_t i = 1; i < kSize; ++i) {
+    const uint64_t header = kFreeMemory + 16 * (i - 1);
+    At<uint64_t>(header) = VIRTIO_BLK_T_OUT;
+    At<uint64_t>(header + 8) = i * (kBytes / kSectorBytes) + 1;
+    descriptors[i] = {header, 16 + kBytes, Queue::kNext, 0};
+    available[2 + available[1]++] = i;
+  }
+  asm volatile("fence" ::: "memory");
+  disk[VIRTIO_MMIO_QUEUE_NOTIFY] = 0;
+}
+
 // Offers nearly good requests to every device, and writes nearly good values to every register. It
 // checks nothing: the host must survive it, and get the same state every time.
 class Vandal {
