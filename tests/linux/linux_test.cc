@@ -6,13 +6,17 @@
 #include <algorithm>
 #include <future>
 #include <random>
+#include <thread>
 
+#include "base/temporary_folder.h"
 #include "base/test_seed.h"
 #include "driver/guest.h"
 #include "environment/environment.h"
 #include "image/image.h"
 #include "machine/code_cache.h"
 #include "pages/hash.h"
+#include "pages/pager.h"
+#include "store/store.h"
 
 namespace coppice {
 namespace {
@@ -29,12 +33,12 @@ constexpr char kRunContainer[] = R"(
 class LinuxTest : public testing::Test {
  protected:
   // The Swarm's image, since other tests need that one anyway.
-  LinuxTest() {
+  static Image ImageIn(Pool& pool) {
     const Environment swarm = ReadEnvironment(FindEnvironment("swarm").value()).value();
-    image_ = LoadImage(pool_, BuildImage({.packages = swarm.packages}).value()).value();
+    return LoadImage(pool, BuildImage({.packages = swarm.packages}).value()).value();
   }
 
-  MachineState PoweredOn() { return PowerOn(*image_, Guest::DefaultConfig()).value(); }
+  MachineState PoweredOn() { return PowerOn(image_, Guest::DefaultConfig()).value(); }
 
   static void AwaitAgent(Guest& guest) {
     const int before = guest.agent().greetings();
@@ -59,8 +63,32 @@ class LinuxTest : public testing::Test {
     return ToHex(Digest(files));
   }
 
+  // The same, while its memory is saved now and then, and another thread keeps evicting it.
+  std::string BootAndWorkWhilePaging() {
+    const TemporaryFolder folder;
+    const std::unique_ptr<Store> store = Store::Open(folder.path() / "store").value();
+    Pool pool;
+    Pager pager(pool, *store);
+    const std::jthread evictor([&](const std::stop_token& stop) {
+      for (; !stop.stop_requested(); std::this_thread::sleep_for(std::chrono::milliseconds(20))) {
+        pager.Tick();
+        pager.Evict(4_MiB);
+      }
+    });
+    Guest guest(PowerOn(ImageIn(pool), Guest::DefaultConfig()).value(), code_cache_.get());
+    guest.run = [&, steps = 0](Machine& machine, GuestTime limit) mutable {
+      if (++steps % 2000 == 0) {
+        EXPECT_TRUE(pager.Save({{"memory", machine.Clone().memory}}).ok());
+      }
+      return machine.RunUntil(limit);
+    };
+    std::string digest = BootAndWork(guest);
+    EXPECT_GT(pager.counts().fetched_pages, 10'000);
+    return digest;
+  }
+
   Pool pool_;
-  std::optional<Image> image_;
+  Image image_ = ImageIn(pool_);
   const std::unique_ptr<CodeCache> code_cache_ = CodeCache::Create({});
 };
 
@@ -116,6 +144,7 @@ TEST_F(LinuxTest, EveryBootEndsWithTheSameDigest) {
   auto cloned = start(nullptr, {at_random(), {nullptr}});
   auto mixed =
       start(nullptr, {at_random(), {code_cache_.get(), cramped.get(), eager.get(), nullptr}});
+  EXPECT_EQ(BootAndWorkWhilePaging(), digest);
   EXPECT_EQ(again.get(), digest);
   EXPECT_EQ(interpreted.get(), digest);
   EXPECT_EQ(cloned.get(), digest);
@@ -173,7 +202,7 @@ TEST_F(LinuxTest, EachWayOfStoppingIsReportedAndItComesBack) {
 }
 
 TEST_F(LinuxTest, WrongDiskIsAPanicThatSaysSo) {
-  image_->disk = TreeOfBytes(pool_, std::string(1_MiB, 'x'));
+  image_.disk = TreeOfBytes(pool_, std::string(1_MiB, 'x'));
   Guest guest(PoweredOn(), code_cache_.get());
   guest.RunFor(Guest::kPatience);
   EXPECT_EQ(guest.last_power_event(), Stop::kPanicked);

@@ -6,6 +6,7 @@
 
 #include <thread>
 
+#include "machine/code_cache.h"
 #include "machine/testing/bare_metal.h"
 #include "machine/tests/encoding.h"
 #include "machine/tests/trial.h"
@@ -60,6 +61,23 @@ TEST(ArchitectureTest, TangledMemoryHasOneFuture) {
   };
   std::jthread threads[kThreads];
   for (uint64_t i = 0; i < kThreads; ++i) threads[i] = std::jthread(run, TestSeed() + i);
+}
+
+TEST(ArchitectureTest, CodeMayBeFlushedWhileAMachineIsPaused) {
+  Pool pool;
+  const Manner cramped = {Manner::kCramped};
+  if (cramped.code_cache() == nullptr) GTEST_SKIP() << "this host has no translator";
+  const MachineState start = PowerOnBareMetal(pool, "cases", "case=DiskAgreesWithAnArray");
+  Trial plain(start), paused(start, cramped);
+  Trial flusher(PowerOnBareMetal(pool, "cases", "case=RewriteCodeForever"), cramped);
+  for (int pause = 0; pause < 10; ++pause) {
+    paused.RunFor(std::chrono::microseconds(100));
+    const uint64_t flushes = cramped.code_cache()->flush_count();
+    while (cramped.code_cache()->flush_count() == flushes) flusher.RunFor(GuestDuration(1000));
+    flusher.RunFor(GuestDuration(1000));
+  }
+  EXPECT_EQ(plain.Finish(), paused.Finish());
+  EXPECT_EQ(Differences(plain, paused), "");
 }
 
 // Any instruction at all, privileged or not, with any operands. Only branches are tamed, to go

@@ -14,7 +14,7 @@ Encoding::Encoding(Kind kind, std::string_view name, std::string_view pattern,
   std::erase(pattern_, ' ');
   INVARIANT(pattern_.size() == 16 || pattern_.size() == 32);
   for (size_t i = 0; i < pattern_.size(); ++i) {
-    masks_[static_cast<int>(pattern_[i])] |= 1U << (pattern_.size() - 1 - i);
+    masks_[static_cast<uint8_t>(pattern_[i])] |= 1U << (pattern_.size() - 1 - i);
   }
 
   const size_t width = Width('i') + Width('n');
@@ -38,7 +38,7 @@ const Encoding& Encoding::Named(std::string_view name) {
 
 int Encoding::Width(char letter) const { return std::popcount(Mask(letter)); }
 
-uint32_t Encoding::Mask(char letter) const { return masks_[static_cast<int>(letter)]; }
+uint32_t Encoding::Mask(char letter) const { return masks_[static_cast<uint8_t>(letter)]; }
 
 int64_t Encoding::FitImmediate(uint64_t value) const {
   uint64_t mask = 0;
