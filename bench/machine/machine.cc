@@ -76,7 +76,7 @@ class Figures {
   static std::string Summary(std::vector<double> samples) {
     if (samples.empty()) return "";
     std::ranges::sort(samples);
-    const std::string median = fmt::format("{:.4g}", samples[samples.size() / 2]);
+    std::string median = fmt::format("{:.4g}", samples[samples.size() / 2]);
     if (samples.size() == 1) return median;
     return fmt::format("{} ({:.4g} to {:.4g})", median, samples.front(), samples.back());
   }
@@ -97,10 +97,13 @@ class Benchmark {
 
     guest.RunFor(kSettling);
     const MachineState idle = guest.machine().Clone();
-    // Pages that it has read from the image count too, though all machines share them.
-    const PageTree* const trees[] = {&idle.memory};
-    figures.Add("idle memory (MiB)",
-                (ReachableBytes(trees) + guest.machine().cache_bytes()) / 0x1p20);
+    const PageTree* const trees[] = {&idle.memory, &idle.disk, &image_.kernel, &image_.disk};
+    const auto mib = [&](uint64_t bytes) {
+      return (bytes + guest.machine().cache_bytes()) / 0x1p20;
+    };
+    figures.Add("idle memory (MiB)", mib(ReachableBytes(std::span(trees).first(1))));
+    figures.Add("  not shared with the image",
+                mib(ReachableBytes(trees) - ReachableBytes(std::span(trees).last(2))));
     if (code_cache) figures.Add("shared translated code (MiB)", code_cache->used_bytes() / 0x1p20);
     Work(guest);
   }
