@@ -20,6 +20,16 @@ def pytest_report_header(config):
     return f"repeat with --seed={config.getoption('seed')}"
 
 
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport(item):
+    """Shows the end of the hosts' logs beside a failure, since their folder will be removed."""
+    report = (yield).get_result()
+    if report.failed and (local := getattr(item, "funcargs", {}).get("local")):
+        for log in sorted(local.dir.glob("logs/h*.log")):
+            lines = log.read_text(errors="replace").splitlines()
+            report.sections.append((log.name, "\n".join(lines[-40:])))
+
+
 @pytest.fixture
 def long(request) -> bool:
     return request.config.getoption("long")

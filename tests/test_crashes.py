@@ -1,5 +1,6 @@
 """Whenever a host dies, what its clients saw keeps every promise of history/checker.py."""
 
+import json
 import os
 import random
 import re
@@ -51,7 +52,7 @@ class Trial:
         self.load = load
 
     def kill(self, *victims: str) -> None:
-        status = self.local.json("status")
+        status = json.loads(self.local.run("status", "--json").stdout)  # It fails if one is down.
         daemons = [host["pid"] for host in status["hosts"] if host.get("pid")]
         pids = {
             "daemon": daemons,

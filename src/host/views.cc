@@ -99,10 +99,10 @@ absl::StatusOr<v1::ForkReply> DescribeFork(const tree::Journal& journal,
     return RequestIdReused(request.request_id());
   }
   v1::ForkReply reply;
+  *reply.mutable_cut() = Describe(group.cut());
   journal.Read([&](const tree::Tree& tree) {
     for (const tree::ClusterId& id : group.members()) {
       *reply.add_clusters() = Describe(tree, id);
-      if (const tree::Node* node = tree.Find(id)) *reply.mutable_cut() = Describe(node->origin());
     }
   });
   return reply;
