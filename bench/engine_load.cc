@@ -26,9 +26,11 @@ struct Settings {
   int siblings = 48;
   int neighbours = 0;
   bool stepped = false;
+  bool paused = false;
   std::string command = "/bin/true";
   int machines = 5;
   std::string background;
+  std::string busy;
   int idle_s = 0;
 };
 
@@ -108,7 +110,8 @@ void MeasureIdling(TestEngine& engine, const Ids& clusters, int seconds) {
 }
 
 void MeasureForks(TestEngine& engine, uint64_t parent, const Settings& settings) {
-  const engine::Clock clock = settings.stepped ? engine::CLOCK_STEPPED : engine::CLOCK_LIVE;
+  engine::Clock clock = settings.stepped ? engine::CLOCK_STEPPED : engine::CLOCK_LIVE;
+  if (settings.paused) clock = engine::CLOCK_UNCHANGED;
   Samples pause, forked, usable, again;
   Totals sum;
   for (int round = 0; round < settings.rounds; ++round) {
@@ -117,7 +120,7 @@ void MeasureForks(TestEngine& engine, uint64_t parent, const Settings& settings)
     const TestEngine::Forked group = OrDie(engine.Fork(parent, settings.siblings, clock));
     forked.Add(WallClock::now() - began);
     pause.Add(WallDuration(group.cut.pause_wall_ns()));
-    if (!settings.command.empty()) {
+    if (!settings.paused) {
       INVARIANT(engine.Run(group.siblings, settings.command, settings.machines));
       usable.Add(WallClock::now() - began);
       const Totals totals = TotalsOf(engine, group.siblings);
@@ -135,33 +138,39 @@ void MeasureForks(TestEngine& engine, uint64_t parent, const Settings& settings)
   forked.Print("forked and resumed");
   usable.Print("usable");
   again.Print("the command again");
+  if (settings.paused) return;
   const double count = settings.rounds * settings.siblings;
   fmt::print("a sibling, until usable: {:.1f} ms of CPU, {:.1f} M instructions, {:.1f} MiB\n",
              sum.cpu_s * 1e3 / count, sum.instructions / 1e6 / count, sum.allocated_mib / count);
 }
 
-void Run(const Settings& settings) {
-  const Environment environment =
-      OrDie(ReadEnvironment(OrDie(FindEnvironment(settings.environment))));
+// The environment is set up once, and kept in the cache.
+uint64_t LoadEnvironment(TestEngine& engine, const std::string& name) {
+  const Environment environment = OrDie(ReadEnvironment(OrDie(FindEnvironment(name))));
   const std::filesystem::path image = OrDie(BuildImage({environment.packages}));
-  const std::filesystem::path folder = CacheFolder() / "engine-load";
   const std::filesystem::path note =
-      folder /
+      CacheFolder() / "engine-load" /
       fmt::format("{}-{}-{}", ToHex(environment.key), image.filename().string(), kReplayVersion);
-  TestEngine engine(
-      {.threads = settings.threads, .budget_bytes = 32_GiB, .store = folder / "store"});
   if (!std::filesystem::exists(note)) {
-    const uint64_t cut = SetUpCut(engine, environment, image);
-    INVARIANT(WriteFile(note, OrDie(engine.Save(cut))).ok());
+    INVARIANT(WriteFile(note, OrDie(engine.Save(SetUpCut(engine, environment, image)))).ok());
   }
+  return engine.Load(OrDie(ReadFile(note)));
+}
 
-  const Ids parent = engine.Start(engine.Load(OrDie(ReadFile(note))), 1, engine::CLOCK_LIVE);
-  if (!settings.command.empty()) INVARIANT(engine.Run(parent, settings.command, settings.machines));
+void Run(const Settings& settings) {
+  TestEngine engine({.threads = settings.threads,
+                     .budget_bytes = 32_GiB,
+                     .store = CacheFolder() / "engine-load" / "store"});
+  const uint64_t cut = settings.environment == "errands"
+                           ? engine.BootBareMetal("errand_guest", 5, "", 4_GiB)
+                           : LoadEnvironment(engine, settings.environment);
+  const Ids parent = engine.Start(cut, 1, engine::CLOCK_LIVE);
+  INVARIANT(engine.Run(parent, settings.command, settings.machines));
   OrDie(engine.Advance(parent[0], engine.ClockOf(parent[0]) + 10s));
   const Ids neighbours =
       OrDie(engine.Fork(parent[0], settings.neighbours, engine::CLOCK_LIVE)).siblings;
-  if (!settings.background.empty())
-    engine.Submit(parent, settings.background, environment.config.members_size());
+  if (!settings.background.empty()) engine.Submit(parent, settings.background, settings.machines);
+  if (!settings.busy.empty()) engine.Submit(neighbours, settings.busy, settings.machines);
   std::this_thread::sleep_for(2s);
   if (settings.idle_s > 0) MeasureIdling(engine, neighbours, settings.idle_s);
   if (settings.rounds > 0) MeasureForks(engine, parent[0], settings);
@@ -174,15 +183,17 @@ int main(int argc, char** argv) {
   CLI::App app("Times forks, commands and idling in the engine alone.");
   coppice::Settings settings;
   app.option_defaults()->always_capture_default();
-  app.add_option("--environment", settings.environment);
+  app.add_option("--environment", settings.environment, "Or \"errands\", for bare-metal guests");
   app.add_option("--threads", settings.threads);
   app.add_option("--rounds", settings.rounds, "Forks to time");
   app.add_option("--siblings", settings.siblings, "In each fork");
   app.add_option("--neighbours", settings.neighbours, "Live clusters that run all the while");
   app.add_flag("--stepped", settings.stepped, "The siblings' clock");
+  app.add_flag("--paused", settings.paused, "The siblings never run");
   app.add_option("--command", settings.command, "Run in each sibling");
   app.add_option("--machines", settings.machines, "How many of each sibling's run it");
   app.add_option("--background", settings.background, "Left running on the parent's machines");
+  app.add_option("--busy", settings.busy, "Left running on the neighbours'");
   app.add_option("--idle", settings.idle_s, "Seconds for which to measure the neighbours");
   CLI11_PARSE(app, argc, argv);
   coppice::Run(settings);

@@ -5,6 +5,7 @@
 //   fill N    writes N MiB that do not compress, and that no other machine has
 //   verify 0  exits with 1 unless the last fill is still there
 //   storm N   exits at once, and from then on writes a word to each page of N MiB, round and round
+//   churn N   the same, but it writes every word
 //   print N   outputs N KiB, up to what a frame holds
 //
 // With tick=N among its arguments, it also wakes every N microseconds.
@@ -26,7 +27,8 @@ constexpr uint64_t kData = kRam + (32 << 20);
 
 uint64_t filled_words = 0;
 uint64_t fill_seed = 0;
-uint64_t storm_pages = 0;
+uint64_t storm_bytes = 0;
+uint64_t storm_stride = 0;
 
 void Send(Type type, uint64_t id, std::string_view payload) {
   static char frame[40'000];
@@ -74,8 +76,9 @@ uint8_t Run(uint64_t id, std::string_view command) {
     for (uint64_t i = 0; i < filled_words; ++i) {
       if (At<uint64_t>(kData + 8 * i) != Word(i)) return 1;
     }
-  } else if (is("storm ")) {
-    storm_pages = number << 8;
+  } else if (const bool dense = is("churn "); dense || is("storm ")) {
+    storm_bytes = number << 20;
+    storm_stride = dense ? 8 : 4096;
   } else if (is("print ")) {
     static char text[32 << 10];
     std::memset(text, 'x', sizeof(text));
@@ -111,10 +114,11 @@ void Main() {
   for (uint64_t stormed = 0;;) {
     const std::string_view bytes = ReceiveFromHost();
     for (const char byte : bytes) Receive(byte);
-    if (storm_pages != 0) {
-      for (int i = 0; i < 256; ++i, ++stormed) {
-        At<uint64_t>(kData + stormed % storm_pages * 4096) = Word(stormed);
-      }
+    if (storm_bytes != 0) {
+      const uint64_t first = kData + stormed % storm_bytes, stride = storm_stride;
+      for (uint64_t at = first; at < first + (1 << 20); at += stride)
+        At<uint64_t>(at) = at + stormed;
+      stormed += 1 << 20;
     } else if (bytes.empty()) {
       WaitForDevices(tick_ns == 0 ? kNever : Now() + tick_ns);
     }
