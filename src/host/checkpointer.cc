@@ -37,7 +37,9 @@ absl::StatusOr<tree::Checkpoint> Checkpointer::Take(const ResidentPtr& cluster, 
   RETURN_IF_ERROR(recorder_.Confirm(cluster));
   FaultPoint("checkpoint.cut");
 
-  ASSIGN_OR_RETURN(tree::Checkpoint checkpoint, Save(cut, background));
+  const absl::StatusOr<tree::Checkpoint> saved = Save(cut, background);
+  if (absl::IsDataLoss(saved.status())) return cluster->LosePage(saved.status().message());
+  ASSIGN_OR_RETURN(tree::Checkpoint checkpoint, saved);
   if (cut.tasks.ByteSizeLong() != 0) {
     ASSIGN_OR_RETURN(*checkpoint.mutable_tasks(), storage_.Put(cut.tasks.SerializeAsString()));
   }

@@ -2,14 +2,13 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/file.h"
 #include "base/run_program.h"
 #include "environment/set_up.h"
 #include "host/checkpointer.h"
+#include "host/environment_cache.h"
 #include "host/errors.h"
 #include "host/pending_group.h"
 #include "pages/hash.h"
-#include "store/checkpoints.h"
 
 namespace coppice {
 namespace {
@@ -17,8 +16,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::chrono::milliseconds kLockRetry{200};
-
-fs::path CachePath(const std::string& key) { return CacheFolder() / "environments" / key; }
 
 // Of everything that decides the cut's bytes.
 std::string KeyOf(const Environment& environment, const fs::path& image) {
@@ -49,7 +46,7 @@ absl::StatusOr<fs::path> ImageFor(const Environment& environment,
 absl::StatusOr<FileDescriptor> LockCache(const std::string& key,
                                          const Environments::Progress& progress, Call& call) {
   for (int attempt = 0; !call.abandoned(); ++attempt) {
-    absl::StatusOr<FileDescriptor> lock = LockFile(CachePath(key) += ".lock", /*wait=*/false);
+    absl::StatusOr<FileDescriptor> lock = environment_cache::TryLock(key);
     if (!absl::IsUnavailable(lock.status())) return lock;
     if (attempt == 0) progress("Waiting for another fleet that is booting this environment");
     Sleep(kLockRetry);
@@ -111,38 +108,46 @@ absl::StatusOr<tree::Environment> Environments::Prepare(const std::shared_ptr<En
   ASSIGN_OR_RETURN(const fs::path image, ImageFor(environment, progress, call));
   const std::string key = KeyOf(environment, image);
   const auto turn = turns_.Take(key);
-  absl::StatusOr<tree::Environment> record = journal_.Read([&](const tree::Tree& tree) {
-    const tree::Environment* known = tree.FindEnvironment(key);
-    return known == nullptr ? absl::StatusOr<tree::Environment>() : *known;
-  });
-  if (record.ok() && storage_.Find(record->checkpoint().manifest()).ok()) return record;
+  const auto known = journal_.Read([](const tree::Tree& tree) { return tree.environments(); });
+  if (known.contains(key) && storage_.Find(known.at(key).checkpoint().manifest()).ok()) {
+    return known.at(key);
+  }
 
   const Storage::Hold hold = storage_.TakeHold();
-  record = Restore(key);
-  if (!record.ok()) {
-    ASSIGN_OR_RETURN(const FileDescriptor lock, LockCache(key, progress, call));
-    record = Restore(key);
-    if (absl::IsResourceExhausted(record.status())) return record;
-    if (!record.ok()) {
-      record.emplace().set_key(key);
-      for (const auto& member : environment.config.members()) record->add_machines(member.name());
-      ASSIGN_OR_RETURN(*record->mutable_checkpoint(),
-                       Boot(engine, environment, image, progress, call));
-      if (const absl::Status cached = Cache(*record); !cached.ok()) {
-        spdlog::warn("cannot cache {}: {}", environment.name, cached.ToString());
-      }
+  const auto boot = [&] { return Boot(engine, environment, image, progress, call); };
+  ASSIGN_OR_RETURN(tree::Environment record, RestoreOrBoot(key, boot, progress, call));
+  record.set_name(environment.name);
+  record.mutable_checkpoint()->add_hosts(journal_.host().name());
+  RETURN_IF_ERROR(Blocking([&] {
+    // Those that it replaces are still in the cache, and their clusters name their checkpoints.
+    for (const auto& [old_key, old] : known) {
+      if (old.name() == record.name()) RETURN_IF_ERROR(journal_.ForgetEnvironment(old_key));
     }
-  }
-  record->set_name(environment.name);
-  record->mutable_checkpoint()->add_hosts(journal_.host().name());
-  RETURN_IF_ERROR(Blocking([&] { return journal_.RecordEnvironment(*record); }));
+    return journal_.RecordEnvironment(record);
+  }));
   return record;
 }
 
-absl::StatusOr<tree::Checkpoint> Environments::Boot(const std::shared_ptr<EngineLink>& engine,
-                                                    const Environment& environment,
-                                                    const fs::path& folder,
-                                                    const Progress& progress, Call& call) {
+absl::StatusOr<tree::Environment> Environments::RestoreOrBoot(
+    const std::string& key, absl::FunctionRef<absl::StatusOr<tree::Environment>()> boot,
+    const Progress& progress, Call& call) {
+  absl::StatusOr<tree::Environment> record = Restore(key);
+  if (record.ok() || absl::IsResourceExhausted(record.status())) return record;
+  ASSIGN_OR_RETURN(const FileDescriptor lock, LockCache(key, progress, call));
+  if (record = Restore(key); record.ok()) return record;
+
+  ASSIGN_OR_RETURN(record, boot());
+  record->set_key(key);
+  const absl::Status cached =
+      Blocking([&] { return environment_cache::CopyIn(*record, storage_.store()); });
+  if (!cached.ok()) spdlog::warn("cannot cache the environment: {}", cached.ToString());
+  return record;
+}
+
+absl::StatusOr<tree::Environment> Environments::Boot(const std::shared_ptr<EngineLink>& engine,
+                                                     const Environment& environment,
+                                                     const fs::path& folder,
+                                                     const Progress& progress, Call& call) {
   progress("Loading the image");
   std::map<std::string, fs::path> files;
   for (const char* name : {"kernel", "initramfs", "disk"}) files[name] = folder / name;
@@ -162,33 +167,14 @@ absl::StatusOr<tree::Checkpoint> Environments::Boot(const std::shared_ptr<Engine
 
   progress("Saving the cut");
   ASSIGN_OR_RETURN(const Waypoint ready, TakeWaypoint(*cluster));
-  return Save(ready, /*background=*/false);
+  tree::Environment record;
+  for (const auto& member : environment.config.members()) record.add_machines(member.name());
+  ASSIGN_OR_RETURN(*record.mutable_checkpoint(), Save(ready, /*background=*/false));
+  return record;
 }
 
-// A cached cut is a store of its own, and a record that is written last.
 absl::StatusOr<tree::Environment> Environments::Restore(const std::string& key) {
-  return Blocking([&]() -> absl::StatusOr<tree::Environment> {
-    ASSIGN_OR_RETURN(const std::string bytes, ReadFile(CachePath(key) / "record"));
-    tree::Environment record;
-    if (!record.ParseFromString(bytes)) return absl::DataLossError("the cached record is damaged");
-    ASSIGN_OR_RETURN(const Hash manifest, ParseHash(record.checkpoint().manifest()));
-    ASSIGN_OR_RETURN(const std::unique_ptr<Store> cache, Store::Open(CachePath(key) / "store"));
-    RETURN_IF_ERROR(storage_.store().CopyAllFrom(*cache));
-    RETURN_IF_ERROR(storage_.store().Find(manifest));
-    return record;
-  });
-}
-
-absl::Status Environments::Cache(const tree::Environment& record) {
-  return Blocking([&] {
-    const fs::path folder = CachePath(record.key());
-    std::error_code ignored;
-    fs::remove_all(folder, ignored);
-    ASSIGN_OR_RETURN(const Hash manifest, ParseHash(record.checkpoint().manifest()));
-    ASSIGN_OR_RETURN(const std::unique_ptr<Store> cache, Store::Open(folder / "store"));
-    RETURN_IF_ERROR(CopyCheckpoint(storage_.store(), *cache, manifest));
-    return WriteFileAtomically(folder / "record", record.SerializeAsString());
-  });
+  return Blocking([&] { return environment_cache::CopyOut(key, storage_.store()); });
 }
 
 }  // namespace coppice

@@ -27,11 +27,13 @@ class Environments {
   absl::StatusOr<tree::Environment> Restore(const std::string& key);
 
  private:
-  absl::StatusOr<tree::Checkpoint> Boot(const std::shared_ptr<EngineLink>& engine,
-                                        const Environment& environment,
-                                        const std::filesystem::path& folder,
-                                        const Progress& progress, Call& call);
-  absl::Status Cache(const tree::Environment& record);
+  absl::StatusOr<tree::Environment> RestoreOrBoot(
+      const std::string& key, absl::FunctionRef<absl::StatusOr<tree::Environment>()> boot,
+      const Progress& progress, Call& call);
+  absl::StatusOr<tree::Environment> Boot(const std::shared_ptr<EngineLink>& engine,
+                                         const Environment& environment,
+                                         const std::filesystem::path& folder,
+                                         const Progress& progress, Call& call);
 
   tree::Journal& journal_;
   Storage& storage_;

@@ -53,21 +53,27 @@ absl::StatusOr<v1::ExecReply> Exec(Host& host, const v1::ExecRequest& request, C
   ASSIGN_OR_RETURN(const std::vector<Place> places, Locate(host, targets));
   if (places.empty()) return v1::ExecReply();
   ASSIGN_OR_RETURN(const Input::Start start, StartOf(request, places.size()));
-  ASSIGN_OR_RETURN(const std::vector<absl::StatusOr<TaskPtr>> tasks,
+  ASSIGN_OR_RETURN(std::vector<absl::StatusOr<TaskPtr>> tasks,
                    StartOnce(host, request.request_id(), places, start));
   for (const absl::StatusOr<TaskPtr>& task : tasks) {
     if (task.ok()) (*task)->awaited = true;
   }
 
-  std::vector<ResidentPtr> clusters;
   for (size_t i = 0; i < places.size(); ++i) {
     Resident& cluster = *places[i].cluster;
     const auto over = [&] {
       return !tasks[i].ok() || (*tasks[i])->record.has_ended() || !cluster.status().ok();
     };
     if (!call.Await(cluster.changed(), over)) return absl::CancelledError("the client has gone");
-    if (clusters.empty() || clusters.back() != places[i].cluster) {
-      clusters.push_back(places[i].cluster);
+  }
+  // One that was pruned meanwhile does not cost the client the others' results.
+  std::vector<ResidentPtr> clusters;
+  for (size_t i = 0; i < places.size(); ++i) {
+    const ResidentPtr& cluster = places[i].cluster;
+    if (absl::IsNotFound(cluster->status())) {
+      tasks[i] = cluster->status();
+    } else if (clusters.empty() || clusters.back() != cluster) {
+      clusters.push_back(cluster);
     }
   }
   FaultPoint("command.ended");

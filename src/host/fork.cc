@@ -37,17 +37,7 @@ absl::StatusOr<engine::CutTaken> ReplayAndReserve(Host& host, Resident& parent,
   tree::Position until;
   until.set_instant_ns(moment.instant_ns());
   until.set_inputs(moment.input_count());
-  if (until.instant_ns() > parent.position().instant_ns() ||
-      until.inputs() > parent.position().inputs()) {
-    return Refuse(
-        v1::Error::INVALID_REQUEST,
-        "cluster {} has not been seen at {} ns and {} inputs, only as far as {} ns and {}",
-        parent.id(), until.instant_ns(), until.inputs(), parent.position().instant_ns(),
-        parent.position().inputs());
-  }
-  RETURN_IF_ERROR(parent.Reveal());
-  ASSIGN_OR_RETURN(const Waypoint cut,
-                   host.replayer.Reach(parent.engine(), {.cluster = parent.id(), .until = until}));
+  ASSIGN_OR_RETURN(const Waypoint cut, host.replayer.Revisit(parent, until));
   RETURN_IF_ERROR(children.StartFrom(cut));
 
   engine::CutTaken taken;

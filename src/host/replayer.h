@@ -36,6 +36,9 @@ class Replayer {
 
   // DataLoss if the store is damaged, or if the replay differs from what was recorded.
   absl::StatusOr<Waypoint> Reach(const std::shared_ptr<EngineLink>& engine, const Goal& goal);
+  // The same for a point that a client names. InvalidArgument unless the cluster was there, and
+  // that part of its history is still kept.
+  absl::StatusOr<Waypoint> Revisit(Resident& cluster, const tree::Position& moment);
   absl::StatusOr<Waypoint> Load(const std::shared_ptr<EngineLink>& engine,
                                 const tree::Checkpoint& checkpoint);
 

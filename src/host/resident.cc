@@ -36,6 +36,13 @@ void Resident::End(absl::Status why) {
   changed_.Notify();
 }
 
+absl::Status Resident::LosePage(absl::string_view why) {
+  spdlog::warn("cluster {} lost a page: {}", id_, std::string(why));
+  End(absl::UnavailableError(
+      fmt::format("cluster {} lost a page, and is being recovered. Send the request again", id_)));
+  return status_;
+}
+
 absl::StatusOr<engine::Reply> Resident::Call(
     engine::Request request, const std::function<void(const engine::Reply&)>& on_reply) {
   RETURN_IF_ERROR(status_);
@@ -62,11 +69,7 @@ Resident::Receipt Resident::Offer(std::string request_id, Input input, std::stri
 }
 
 void Resident::OnEvent(engine::Event& event) {
-  if (event.has_lost()) {
-    spdlog::warn("cluster {} lost a page: {}", id_, event.lost().message());
-    return End(absl::UnavailableError(fmt::format(
-        "cluster {} lost a page, and is being recovered. Send the request again", id_)));
-  }
+  if (event.has_lost()) return LosePage(event.lost().message()).IgnoreError();
   for (const engine::Event::Stamped& stamped : event.stamped()) {
     auto offered = offered_.extract(stamped.tag());
     if (offered.empty()) return;  // It has just ended.

@@ -39,6 +39,8 @@ class Resident {
   // Others may use it once it is open, and until it ends.
   void Open();
   void End(absl::Status why);
+  // Ends it because a page is in neither RAM nor the store, and returns status().
+  absl::Status LosePage(absl::string_view why);
   bool is_open() const { return open_ && status_.ok(); }
   const absl::Status& status() const { return status_; }
 

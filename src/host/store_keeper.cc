@@ -92,8 +92,7 @@ absl::Status StoreKeeper::Rewrite(const tree::ClusterId& id) {
   for (int attempt = 0; attempt < 2; ++attempt) {
     ASSIGN_OR_RETURN(const ResidentPtr cluster, residents_.Get(id));
     status = checkpointer_.Take(cluster, /*background=*/false).status();
-    if (!absl::IsDataLoss(status)) break;
-    cluster->End(absl::UnavailableError("it lost a page, and is being recovered. Try again"));
+    if (cluster->status().ok()) break;
   }
   return status;
 }

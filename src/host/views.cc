@@ -13,7 +13,8 @@ int64_t UnixMsNow() {
 }
 
 int64_t ExpiryFromNow(uint64_t ttl_us) {
-  return ttl_us == 0 ? 0 : UnixMsNow() + static_cast<int64_t>(ttl_us / 1000);
+  constexpr uint64_t kLongestMs = std::chrono::milliseconds(std::chrono::years(1000)).count();
+  return ttl_us == 0 ? 0 : UnixMsNow() + static_cast<int64_t>(std::min(ttl_us / 1000, kLongestMs));
 }
 
 absl::Status CheckRequestId(const std::string& request_id) {

@@ -1,0 +1,76 @@
+#include "host/environment_cache.h"
+
+#include <algorithm>
+
+#include "base/file.h"
+#include "base/units.h"
+#include "host/storage.h"
+#include "store/checkpoints.h"
+
+namespace coppice::environment_cache {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr uint64_t kMaxBytes = 8_GiB;
+
+fs::path Root() { return CacheFolder() / "environments"; }
+
+uint64_t BytesIn(const fs::path& folder) {
+  uint64_t bytes = 0;
+  std::error_code error;
+  for (const fs::directory_entry& file : fs::directory_iterator(folder, error)) {
+    const uint64_t size = file.file_size(error);
+    if (!error) bytes += size;
+  }
+  return bytes;
+}
+
+// One that goes while it is being copied out is merely booted again.
+void MakeRoom() {
+  std::vector<std::pair<fs::file_time_type, fs::path>> entries;
+  std::error_code error;
+  for (const fs::directory_entry& entry : fs::directory_iterator(Root(), error)) {
+    if (entry.is_directory(error)) entries.emplace_back(entry.last_write_time(error), entry.path());
+  }
+  std::ranges::sort(entries, std::greater());
+  uint64_t bytes = 0;
+  for (const auto& [used, folder] : entries) {
+    bytes += BytesIn(folder / "store");
+    if (bytes <= kMaxBytes) continue;
+    if (const auto lock = TryLock(folder.filename()); lock.ok()) fs::remove_all(folder, error);
+  }
+}
+
+}  // namespace
+
+absl::StatusOr<FileDescriptor> TryLock(const std::string& key) {
+  return LockFile(Root() / (key + ".lock"), /*wait=*/false);
+}
+
+absl::StatusOr<tree::Environment> CopyOut(const std::string& key, Store& store) {
+  const fs::path folder = Root() / key;
+  ASSIGN_OR_RETURN(const std::string bytes, ReadFile(folder / "record"));
+  tree::Environment record;
+  if (!record.ParseFromString(bytes)) return absl::DataLossError("the cached record is damaged");
+  ASSIGN_OR_RETURN(const Hash manifest, ParseHash(record.checkpoint().manifest()));
+  ASSIGN_OR_RETURN(const std::unique_ptr<Store> cached, Store::Open(folder / "store"));
+  RETURN_IF_ERROR(store.CopyAllFrom(*cached));
+  RETURN_IF_ERROR(store.Find(manifest));
+  std::error_code ignored;
+  fs::last_write_time(folder, fs::file_time_type::clock::now(), ignored);
+  return record;
+}
+
+absl::Status CopyIn(const tree::Environment& record, Store& store) {
+  const fs::path folder = Root() / record.key();
+  std::error_code ignored;
+  fs::remove_all(folder, ignored);
+  MakeRoom();
+  ASSIGN_OR_RETURN(const Hash manifest, ParseHash(record.checkpoint().manifest()));
+  ASSIGN_OR_RETURN(const std::unique_ptr<Store> cached, Store::Open(folder / "store"));
+  RETURN_IF_ERROR(CopyCheckpoint(store, *cached, manifest));
+  return WriteFileAtomically(folder / "record", record.SerializeAsString());
+}
+
+}  // namespace coppice::environment_cache
