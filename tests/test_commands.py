@@ -4,6 +4,7 @@ import asyncio
 import os
 import signal
 import socket
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -165,3 +166,18 @@ def test_a_client_carries_on_across_a_clean_restart(local, fleet, machine):
         assert waiting.result() == b"kept\n"
     process.write("after\n")
     assert next(lines) == "after"
+
+
+def test_a_started_process_moves_a_stepped_clock_only_while_it_is_read(base):
+    def clocks_after_each_line(copy):
+        with copy["m0"].start("while sleep 1; do echo tick; done") as process:
+            lines, clocks = process.lines(), [copy.clock_ns()["m0"]]
+            for _ in range(3):
+                assert next(lines) == "tick"
+                time.sleep(0.2)
+                clocks.append(copy.clock_ns()["m0"])
+        return clocks
+
+    first, second = map(clocks_after_each_line, base.fork(2, clock="stepped"))
+    assert first == second
+    assert [round((clock - first[0]) / 1e9) for clock in first] == [0, 1, 2, 3]

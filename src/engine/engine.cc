@@ -63,6 +63,12 @@ absl::Status Engine::Dispatch(engine::Request& request, Responder& responder) {
                    [until_ns = request.advance().until_ns()](Pilot& pilot, Responder responder) {
                      pilot.Advance(until_ns, std::move(responder));
                    });
+    case Request::kAttend:
+      return Visit(request.attend().cluster(), responder,
+                   [attend = request.attend()](Pilot& pilot, Responder responder) {
+                     pilot.Attend(attend);
+                     responder.Send(engine::Reply());
+                   });
     case Request::kReplay: {
       const uint64_t cluster = request.replay().cluster();
       return Visit(cluster, responder,

@@ -142,6 +142,13 @@ void Pilot::Advance(uint64_t until_ns, Responder responder) {
   StopPacing();
 }
 
+void Pilot::Attend(const engine::Attend& attend) {
+  std::erase_if(attended_, [&](const engine::Attend& each) { return each.tag() == attend.tag(); });
+  if (!attend.stop()) attended_.push_back(attend);
+}
+
+bool Pilot::IsAwaited() { return cluster().awaited_commands() > 0 || !attended_.empty(); }
+
 void Pilot::Replay(engine::Replay replay, Responder responder) {
   replay_.emplace(Replaying{std::move(replay), std::move(responder)});
   StopPacing();
@@ -216,7 +223,12 @@ void Pilot::FinishWindow() {
 
 // Sends the event together with the cluster's outputs, unless there is nothing to say.
 void Pilot::Report(engine::Event event) {
-  for (Output& output : cluster().TakeOutputs()) *event.add_outputs() = std::move(output);
+  for (Output& output : cluster().TakeOutputs()) {
+    std::erase_if(attended_, [&](const engine::Attend& each) {
+      return each.machine() == output.machine() && each.command() == output.command();
+    });
+    *event.add_outputs() = std::move(output);
+  }
   if (event.outputs().empty() && event.stamped().empty() && event.refused().empty()) return;
   if (replay_ && replay_->request.quiet()) return;
   event.set_cluster(id_);
@@ -276,13 +288,13 @@ Pilot::Plan Pilot::Decide(WallTime wall) {
   if (gauges_.clock == engine::CLOCK_LIVE) return PlanLive(wall);
   if (!cluster_ && !HasCommands(origin_->cut)) return {};
   // With nothing ever to wake it, a command that cannot end would take it to the end of time.
-  if (cluster().awaited_commands() == 0 || cluster().next_activity() == GuestTime::max()) return {};
+  if (!IsAwaited() || cluster().next_activity() == GuestTime::max()) return {};
   return {.run_until = kEndOfTime, .urgency = Urgency::kCommand};
 }
 
 Pilot::Plan Pilot::PlanLive(WallTime wall) {
-  const bool attended = cluster().awaited_commands() > 0 ||
-                        (wall - last_exchange_ < kAttention && cluster().has_commands());
+  const bool attended =
+      IsAwaited() || (wall - last_exchange_ < kAttention && cluster().has_commands());
   const Urgency urgency = attended ? Urgency::kCommand : Urgency::kBackground;
 
   if (!gauges_.pacer) gauges_.pacer.emplace(gauges_.now, wall);

@@ -45,6 +45,7 @@ class Pilot {
   void Submit(engine::Submit::Batch batch);
   void Control(engine::Control::Run run, engine::Clock clock);
   void Advance(uint64_t until_ns, Responder responder);
+  void Attend(const engine::Attend& attend);
   // Requests that come after it must wait until it is over.
   void Replay(engine::Replay replay, Responder responder);
   absl::StatusOr<Cut> TakeCut();
@@ -83,6 +84,7 @@ class Pilot {
   void Report(engine::Event event);
   void ReadGauges();
   void StopPacing();
+  bool IsAwaited();
   Plan PlanLive(WallTime wall);
 
   const uint64_t id_;
@@ -95,6 +97,7 @@ class Pilot {
 
   Gauges gauges_;
   std::multimap<GuestTime, Responder> advances_;
+  std::vector<engine::Attend> attended_;
   std::optional<Replaying> replay_;
   WallTime last_exchange_;  // When an input or an output last passed.
 };

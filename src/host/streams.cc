@@ -11,7 +11,7 @@
 namespace coppice::api {
 namespace {
 
-constexpr std::chrono::seconds kLongestReceive{10};
+constexpr std::chrono::seconds kLongestWait{10};
 
 absl::StatusOr<TaskPtr> FindStream(const Place& place, uint64_t task_id) {
   const TaskPtr task = place.cluster->tasks().FindTask(place.machine, task_id);
@@ -26,14 +26,40 @@ Input InputFor(const TaskRecord& task) {
   return input;
 }
 
+// A stepped cluster's time moves for a streaming task only while a client waits for it, and stops
+// at the task's next output. Otherwise a server that someone had started would run its cluster, and
+// every fork of it, flat out for ever.
+bool AwaitTask(Resident& cluster, const TaskLog::Task& task, Call& call,
+               absl::FunctionRef<bool()> holds) {
+  const auto over = [&] { return holds() || !cluster.status().ok(); };
+  const WallClock::time_point deadline = WallClock::now() + kLongestWait;
+  engine::Request request;
+  engine::Attend& attend = *request.mutable_attend();
+  attend.set_cluster(cluster.engine_id());
+  attend.set_tag(cluster.engine()->NewId());
+  attend.set_machine(task.record.machine());
+  attend.set_command(task.record.command());
+  for (bool in_time = true; in_time && !over();) {
+    attend.set_stop(false);
+    cluster.engine()->Tell(request);
+    const uint64_t noted = task.outputs_noted;
+    const auto changed = [&] { return task.outputs_noted != noted || over(); };
+    in_time = call.Await(cluster.changed(), changed, deadline - WallClock::now());
+    attend.set_stop(true);
+    cluster.engine()->Tell(request);
+  }
+  return over();
+}
+
 // Only one request at a time may compare a task's counts and then give an input that changes them.
 std::string TurnKey(const Place& place, uint64_t task_id, std::string_view direction) {
   return fmt::format("{}/{}/{}/{}", place.cluster->id(), place.machine, task_id, direction);
 }
 
 // Gives the task whatever part of the request's data it has not had, a window at a time.
-absl::Status WriteInput(Host& host, const Place& place, const TaskRecord& task,
+absl::Status WriteInput(Host& host, const Place& place, const TaskLog::Task& stream,
                         const v1::SendRequest& request, Call& call) {
+  const TaskRecord& task = stream.record;
   const auto turn = host.streams.Take(TurnKey(place, task.command(), "in"));
   if (request.stdin_offset() > task.input_bytes() && !task.has_ended()) {
     return Refuse(v1::Error::INVALID_REQUEST,
@@ -46,10 +72,11 @@ absl::Status WriteInput(Host& host, const Place& place, const TaskRecord& task,
            (task.input_bytes() >= end && !request.close_stdin());
   };
   const auto may_write = [&] {
-    return done() || task.input_bytes() >= end || !place.cluster->status().ok() ||
+    return done() || task.input_bytes() >= end ||
            task.input_bytes() - task.consumed_bytes() <= TaskLog::kWindowBytes;
   };
-  while (call.Await(place.cluster->changed(), may_write)) {
+  while (!call.abandoned()) {
+    if (!AwaitTask(*place.cluster, stream, call, may_write)) continue;
     if (done()) return absl::OkStatus();
     const uint64_t from = std::min(task.input_bytes(), end) - request.stdin_offset();
     Input input = InputFor(task);
@@ -131,6 +158,7 @@ absl::StatusOr<v1::StartReply> Start(Host& host, const v1::StartRequest& request
   ASSIGN_OR_RETURN(const Place place, Locate(host, request.target()));
   ASSIGN_OR_RETURN(Input::Start start, StartOf(request.task()));
   start.set_streaming(true);
+  start.set_background(true);
   start.set_more_input(!start.has_read_file());
   start.set_output_bytes(TaskLog::kWindowBytes);
   ASSIGN_OR_RETURN(const auto tasks, StartOnce(host, request.request_id(), {&place, 1}, start));
@@ -147,7 +175,7 @@ absl::StatusOr<v1::SendReply> Send(Host& host, const v1::SendRequest& request, C
   ASSIGN_OR_RETURN(const Place place, Locate(host, request.target()));
   ASSIGN_OR_RETURN(const TaskPtr task, FindStream(place, request.task_id()));
   if (!request.stdin().empty() || request.close_stdin()) {
-    RETURN_IF_ERROR(WriteInput(host, place, task->record, request, call));
+    RETURN_IF_ERROR(WriteInput(host, place, *task, request, call));
   }
   RETURN_IF_ERROR(SignalAndResize(host, place, task->record, request));
   RETURN_IF_ERROR(host.recorder.Confirm(place.cluster));
@@ -164,9 +192,9 @@ absl::StatusOr<v1::ReceiveReply> Receive(Host& host, const v1::ReceiveRequest& r
   const auto has_news = [&] {
     reply = UnreadOutput(task->record, request).reply;
     return !reply.stdout().empty() || !reply.stderr().empty() || reply.has_end() ||
-           reply.stdout_closed() != request.stdout_closed() || !place.cluster->status().ok();
+           reply.stdout_closed() != request.stdout_closed();
   };
-  if (!call.Await(place.cluster->changed(), has_news, kLongestReceive)) return reply;
+  if (!AwaitTask(*place.cluster, *task, call, has_news)) return reply;
   RETURN_IF_ERROR(host.recorder.Confirm(place.cluster));
   if (reply.has_end()) task->delivered = true;
   return reply;

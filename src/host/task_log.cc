@@ -80,6 +80,7 @@ void TaskLog::Note(Output& output) {
   // A command that was running at a fork carries on in the child, where nobody waits for it.
   const std::shared_ptr<Task> task = FindTask(output.machine(), output.command());
   if (task == nullptr) return;
+  ++task->outputs_noted;
   TaskRecord& record = task->record;
   if (output.has_data()) {
     if (output.data().end()) record.set_output_closed(true);

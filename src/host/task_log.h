@@ -32,6 +32,7 @@ class TaskLog {
   struct Task {
     TaskRecord record;
     std::chrono::seconds unwanted_for{0};
+    uint64_t outputs_noted = 0;
     bool awaited = false;    // A client has waited for its end, since this host started.
     bool delivered = false;  // Its end has been sent to a client, who may not have received it.
   };
