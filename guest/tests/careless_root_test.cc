@@ -93,6 +93,14 @@ TEST_F(CarelessRoot, KillsEveryProcessAgainAndAgain) {
   }
 }
 
+// The host reports such a command as lost, so it must not run.
+TEST_F(CarelessRoot, KillsTheAgentJustBeforeACommand) {
+  StartScript("kill -9 $PPID");
+  guest.RunFor(50ms);
+  EXPECT_THAT(guest.Exec("touch /tmp/ran"), Ended(Outcome::kFailed, ECONNRESET));
+  EXPECT_EQ(Output("sleep 1; ls /tmp"), "");
+}
+
 TEST_F(CarelessRoot, StopsTheAgentsService) {
   EXPECT_NE(guest.Exec("systemctl stop coppice-agent").exit_code(), 0);
   Output(
