@@ -41,7 +41,16 @@ There, every clock reads the same, and every frame that has been sent is either 
 receiver's queue. The cut is then a copy of some structs. We chose this. The coordination that a cut
 needs has been paid for before anyone asks for one.
 
-@COST@
+On the running five-machine swarm (`build/bench/windows`; two runs of 1,000, on a host that was
+overloaded with other work):
+
+| | p50 | p99 | max |
+|---|---|---|---|
+| take a cut, and check its counters | 12 and 13 µs | 31 and 43 µs | 94 and 260 µs |
+| start a cluster from it | 1.7 and 1.8 µs | 4.6 and 5.9 µs | 31 and 75 µs |
+
+A request first waits for the window in progress to end, which these figures leave out. A new cluster
+makes its caches when it first runs, so that cost is not here either.
 
 ## What turned out to be state
 

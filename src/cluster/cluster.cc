@@ -217,18 +217,4 @@ void Cluster::DropCaches() {
   for (const auto& member : members_) member->machine().DropCaches();
 }
 
-absl::StatusOr<Cut> Replay(const Cut& from, std::span<const Input> log, GuestTime instant,
-                           uint64_t fingerprint) {
-  Cluster cluster(from);
-  for (const Input& input : log) RETURN_IF_ERROR(cluster.Schedule(input));
-  cluster.RunUntil(instant);
-  RETURN_IF_ERROR(cluster.replay_status());
-  if (const uint64_t replayed = cluster.Fingerprint(); replayed != fingerprint) {
-    return absl::DataLossError(
-        fmt::format("the replay has diverged: at {} ns its fingerprint is {:016x}, not {:016x}",
-                    ToNs(cluster.now()), replayed, fingerprint));
-  }
-  return cluster.TakeCut();
-}
-
 }  // namespace coppice

@@ -105,9 +105,4 @@ class Cluster {
   std::vector<Output> outputs_;
 };
 
-// Rebuilds the cut that `log` led to from `from`. A replay that does not end in the `fingerprint`
-// that was recorded the first time is an error.
-absl::StatusOr<Cut> Replay(const Cut& from, std::span<const Input> log, GuestTime instant,
-                           uint64_t fingerprint);
-
 }  // namespace coppice

@@ -126,15 +126,20 @@ TEST_F(SameFuture, ThroughStateFiles) {
 }
 
 TEST_F(SameFuture, InAReplay) {
-  EXPECT_EQ(Digest(ToStateFiles(Replay(start_, log_, kEnd, fingerprint_).value())), digest_);
+  Cluster cluster = Scheduled();
+  cluster.RunUntil(kEnd);
+  EXPECT_TRUE(cluster.replay_status().ok());
+  ExpectSame(cluster);
 }
 
 TEST_F(SameFuture, ButNotIfTheLogIsWrong) {
-  Input& extra = *log_.emplace(log_.begin());
-  extra.mutable_reseed()->set_seed(1);
-  EXPECT_THAT(Replay(start_, log_, kEnd, fingerprint_).status().ToString(), HasSubstr("diverged"));
-  log_.front().set_instant_ns(1);
-  EXPECT_THAT(Replay(start_, log_, kEnd, fingerprint_).status().ToString(), HasSubstr("grid"));
+  log_.emplace(log_.begin())->mutable_reseed()->set_seed(1);
+  log_.back().mutable_start()->Clear();
+  Cluster cluster = Scheduled();
+  cluster.RunUntil(kEnd);
+  EXPECT_NE(cluster.Fingerprint(), fingerprint_);
+  EXPECT_THAT(cluster.replay_status().ToString(), HasSubstr("diverged"));
+  EXPECT_THAT(cluster.Schedule(log_.front()).ToString(), HasSubstr("off the grid or before"));
 }
 
 TEST_F(SameFuture, DamagedFilesAreRefusedOrHarmless) {

@@ -86,6 +86,19 @@ TEST_F(LinuxCluster, AFailedStepShowsItsLineMachineAndOutput) {
   EXPECT_THAT(SetUpError(R"(setup = {run = "sleep 9", timeout = 1})"), HasSubstr("timed out"));
 }
 
+TEST_F(LinuxCluster, ContainerImagesAreLoaded) {
+  Environment docker = Read("machines = 2");
+  docker.packages = ReadEnvironment(FindEnvironment("swarm").value())->packages;
+  cluster_ = Cluster(SetUpInProcess(pool_, docker).value());
+  const CommandResult saved =
+      Run(cluster_, "tar -cC / usr/bin/busybox | docker import - app >/dev/null; docker save app");
+  ASSERT_TRUE(WriteFile(folder_ / "app.tar", saved.output).ok());
+
+  EXPECT_EQ(SetUpError(R"(images = {from = "app.tar", on = "m1"})"), "OK");
+  EXPECT_EQ(Run(cluster_, ShellInput(1, "docker run --network none app busybox echo hi")).output,
+            "hi\n");
+}
+
 TEST_F(LinuxCluster, ACommandRunningAtTheCutFinishesInEveryCopy) {
   Input count = ShellInput(0, "wc -c; ping -qc3 -i0.01 right | grep -o '3 received'");
   count.mutable_start()->mutable_input()->resize(3'000'000);
