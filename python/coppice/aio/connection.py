@@ -20,6 +20,7 @@ Reply = TypeVar("Reply")
 # If no host has ever answered, the fleet is more likely stopped than restarting.
 _FIRST_CONTACT_S = 5.0
 _LONGEST_BACKOFF_S = 0.1
+_RECONNECT_S = 0.25
 
 
 class Channel:
@@ -36,6 +37,13 @@ class Channel:
                 f"/{service.full_name}/{method.name}",
                 getattr(api, method.input_type.name).SerializeToString,
                 getattr(api, method.output_type.name).FromString,
+            )
+
+    async def reconnect(self) -> None:
+        """gRPC moves a handshake along only while a call waits for it, or else every 5 s."""
+        with suppress(grpc.RpcError):
+            await self.methods["Hosts"](
+                api.HostsRequest(), wait_for_ready=True, timeout=_RECONNECT_S
             )
 
 
@@ -94,6 +102,7 @@ class Connection:
             await runtime.sleep(random.uniform(0, backoff_s))
             backoff_s = min(2 * backoff_s, _LONGEST_BACKOFF_S)
             address = self._address_after(address)
+            await self._channel(address).reconnect()
 
     async def events(self, after_revision: int) -> AsyncIterator[api.Event]:
         """Follows the stream of events across broken connections, giving each event once."""
