@@ -19,6 +19,7 @@ foreach(part
     src/environment
     src/host
     src/cli
+    model
     python
     tests
     bench)

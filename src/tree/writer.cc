@@ -225,20 +225,22 @@ Writer::Outcome Writer::Send(Writes writes) {
   return Outcome::kCommitted;
 }
 
-// Even a refusal waits for a commit, which shows that the tree that it was based on was still ours.
+// Even a refusal waits for a commit. That shows that the tree that it was based on was still ours,
+// and it moves the fence past any stray copy of an attempt that met a conflict.
 void Writer::Finish(const Batch& batch, Outcome outcome) {
   Lock lock(mutex_);
   trouble_ = absl::OkStatus();
   Batch again;
   for (const auto& request : batch) {
-    request->taken = false;
     if (outcome == Outcome::kCommitted) {
       request->outcome = request->planned;
     } else if (!stopped_.ok()) {
       request->outcome = stopped_;
-    } else if (++request->conflicts > kMaxConflicts) {
-      request->outcome = absl::UnavailableError("Other hosts keep changing the same records.");
     } else {
+      if (++request->conflicts > kMaxConflicts) {
+        request->plan = nullptr;
+        request->planned = absl::UnavailableError("Other hosts keep changing the same records.");
+      }
       again.push_back(request);
     }
     request->finished.notify_one();

@@ -52,7 +52,7 @@ class Writer {
     const Plan* plan = nullptr;  // Null for a Sync.
     Company company = Company::kCommutes;
     uint64_t ticket = 0;
-    bool taken = false;  // Its plan is in a transaction, so its caller must await the outcome.
+    bool taken = false;  // Its plan has been sent, so its caller must await the outcome.
     int conflicts = 0;
     absl::Status planned;
     std::optional<absl::Status> outcome;

@@ -1,0 +1,27 @@
+# Each model is explored exhaustively, and again with each planted bug, which it must find.
+
+function(model_test name)
+  add_test(NAME model_${name} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check ${ARGN}
+           WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
+  set_tests_properties(model_${name} PROPERTIES LABELS slow TIMEOUT 1200)
+endfunction()
+
+model_test(commit commit.pml)
+foreach(bug no_fence epoch_only load_before_claim reuse_fence_after_conflict refuse_without_commit
+            guess_on_timeout)
+  model_test(commit_${bug} commit.pml --planted ${bug})
+endforeach()
+
+# All the bounds at once would take too long, so each shape stretches some of them.
+set(long_history -DFORKS=1 -DTICKS=3 -DCOMMANDS=2)
+set(deep_tree -DFORKS=2 -DTICKS=1)
+set(group -DFORKS=1 -DGROUP=2 -DTICKS=1)
+foreach(shape long_history deep_tree group)
+  model_test(tree_${shape} tree.pml ${${shape}})
+endforeach()
+foreach(bug answer_before_journal answer_without_horizon recover_before_sync cut_without_reveal
+            checkpoint_without_request_ids collect_pruned_ancestors fork_from_garbage no_request_id)
+  model_test(tree_${bug} tree.pml --planted ${bug} ${long_history})
+endforeach()
+model_test(tree_no_guard tree.pml --planted no_guard ${deep_tree})
+model_test(tree_member_by_member tree.pml --planted member_by_member ${group})
