@@ -30,3 +30,7 @@ foreach(program bench-machine bench-qemu-fork)
   target_link_libraries(${program} PRIVATE qemu_peer)
   set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bench)
 endforeach()
+
+add_executable(bench-journal journal.cc)
+set_target_properties(bench-journal PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bench)
+target_link_libraries(bench-journal PRIVATE tree)

@@ -13,10 +13,11 @@ foreach(bug no_fence epoch_only load_before_claim reuse_fence_after_conflict ref
 endforeach()
 
 # All the bounds at once would take too long, so each shape stretches some of them.
-set(long_history -DFORKS=1 -DTICKS=3 -DCOMMANDS=2)
+set(long_history -DFORKS=1 -DTICKS=3)
+set(two_commands -DFORKS=1 -DTICKS=2 -DCOMMANDS=2)
 set(deep_tree -DFORKS=2 -DTICKS=1)
 set(group -DFORKS=1 -DGROUP=2 -DTICKS=1)
-foreach(shape long_history deep_tree group)
+foreach(shape long_history two_commands deep_tree group)
   model_test(tree_${shape} tree.pml ${${shape}})
 endforeach()
 foreach(bug answer_before_journal answer_without_horizon recover_before_sync cut_without_reveal

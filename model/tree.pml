@@ -241,7 +241,8 @@ inline PlanFork() {
 }
 
 inline CommitFork() {
-  Drain(fork.cluster);
+  n = fork.cluster;
+  Drain(n);
 #ifndef no_guard
   WHEN(fork.phase == guarded && sweep.pending, sweep.overtaken = true);
 #endif

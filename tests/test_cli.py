@@ -64,18 +64,19 @@ def test_a_failed_up_leaves_nothing_behind(tmp_path):
     def up(*options, **more) -> str:
         command = [PROGRAM, "up", f"--dir={tmp_path}", *options]
         done = subprocess.run(command, capture_output=True, text=True, **more)
-        assert done.returncode == 1
-        assert os.listdir(tmp_path) == ["mine"]
-        assert processes_using(tmp_path) == ""
+        left = (os.listdir(tmp_path), processes_using(tmp_path))
+        subprocess.run([PROGRAM, "down", f"--dir={tmp_path}"], capture_output=True)
+        assert (done.returncode, left) == (1, (["hosts"], ""))
         return done.stderr
 
-    (tmp_path / "mine").touch()
+    (tmp_path / "hosts").touch()
     with socket.create_server(("127.0.0.1", 0)) as occupant:
         port = occupant.getsockname()[1]
         assert f"{port} is in use" in up(f"--port={port}")
     assert "Cannot run etcd" in up(env={"PATH": "/nowhere"})
-    # This one fails only after etcd has started.
-    assert "h0 stopped" in up("--memory=1KiB")
+    assert "at least 64 MiB" in up("--memory=16")
+    # The file is in the way of the host's folder, which shows only after etcd has started.
+    assert "h0 stopped" in up()
 
 
 def test_errors_say_what_to_do(local, fleet, tmp_path):

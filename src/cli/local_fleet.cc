@@ -7,6 +7,7 @@
 
 #include "base/file.h"
 #include "base/size.h"
+#include "base/units.h"
 #include "coppice/v1/coppice.grpc.pb.h"
 
 namespace coppice::cli {
@@ -14,6 +15,8 @@ namespace {
 
 namespace fs = std::filesystem;
 using namespace std::chrono_literals;
+
+constexpr uint64_t kMinBudgetBytes = 64_MiB;
 
 constexpr char kDescription[] = "fleet.json";
 constexpr char kEndpoints[] = "endpoints";
@@ -122,6 +125,11 @@ absl::Status LocalFleet::Grant(const Wishes& wishes) {
         fmt::format("The fleet in {} has {}, which may own clusters. Leave out --hosts, or use "
                     "another folder.",
                     folder_.string(), Count(hosts_.size(), "host")));
+  }
+  if (wishes.memory_bytes != 0 && wishes.memory_bytes < kMinBudgetBytes) {
+    return absl::InvalidArgumentError(
+        fmt::format("A host needs a budget of at least {}, not {}. Try --memory 16GiB.",
+                    FormatSize(kMinBudgetBytes), FormatSize(wishes.memory_bytes)));
   }
   const auto taken = [&](const std::string& address) {
     return address == etcd_.address() || address == etcd_.peer_address() ||

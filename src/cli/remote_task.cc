@@ -40,12 +40,13 @@ absl::StatusOr<RemoteTask> RemoteTask::Start(const Client& client, const v1::Tar
   *request.mutable_target() = target;
   *request.mutable_task() = task;
   ASSIGN_OR_RETURN(const v1::StartReply reply, client.Call(&Stub::Start, request));
-  return RemoteTask(client, target, reply.task_id());
+  return RemoteTask(client, target, reply.task_id(), !task.has_read_file());
 }
 
 absl::StatusOr<v1::TaskEnd> RemoteTask::Join(int input, int output, int errors) const {
   absl::Status sent;
   std::jthread sender([&](const std::stop_token& stop) {
+    if (!takes_input_) return;
     sent = SendInput(input, stop);
     if (!sent.ok()) Signal(SIGKILL).IgnoreError();
   });

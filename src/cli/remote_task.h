@@ -27,8 +27,8 @@ class RemoteTask {
   absl::Status Resize(int rows, int columns) const;
 
  private:
-  RemoteTask(const Client& client, v1::Target target, uint64_t id)
-      : client_(&client), target_(std::move(target)), id_(id) {}
+  RemoteTask(const Client& client, v1::Target target, uint64_t id, bool takes_input)
+      : client_(&client), target_(std::move(target)), id_(id), takes_input_(takes_input) {}
   absl::Status Send(v1::SendRequest request) const;
   absl::Status SendInput(int input, const std::stop_token& stop) const;
   absl::StatusOr<v1::TaskEnd> ReceiveOutput(int output, int errors) const;
@@ -36,6 +36,7 @@ class RemoteTask {
   const Client* client_;
   v1::Target target_;
   uint64_t id_;
+  bool takes_input_;
 };
 
 }  // namespace coppice::cli

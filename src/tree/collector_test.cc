@@ -1,3 +1,5 @@
+#include <gmock/gmock.h>
+
 #include "base/fault_point.h"
 #include "tree/journal_fixture.h"
 #include "tree/keys.h"

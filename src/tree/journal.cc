@@ -99,6 +99,17 @@ struct Journal::Parts {
     return result;
   }
 
+  // Repeats a read while etcd is out of reach, which a change of leader makes it for a moment.
+  template <typename Read>
+  auto Patiently(Read read) const {
+    const auto deadline = std::chrono::steady_clock::now() + options.patience;
+    for (;; std::this_thread::sleep_for(20ms)) {
+      auto result = read();
+      if (!absl::IsUnavailable(result.status())) return result;
+      if (std::chrono::steady_clock::now() > deadline) return result;
+    }
+  }
+
   const std::string& name() const { return options.host.name(); }
 
   const JournalOptions options;
@@ -214,7 +225,9 @@ absl::Status Journal::Reveal(const ClusterId& id, const Position& position) {
 
 absl::Status Journal::Sync() { return parts_->writer->Sync(); }
 
-absl::StatusOr<Position> Journal::Horizon(const ClusterId& id) { return parts_->logs->Horizon(id); }
+absl::StatusOr<Position> Journal::Horizon(const ClusterId& id) {
+  return parts_->Patiently([&] { return parts_->logs->Horizon(id); });
+}
 
 absl::StatusOr<Recipe> Journal::RecipeFor(const ClusterId& id, std::optional<Position> until,
                                           const std::set<std::string>& damaged) {
@@ -223,10 +236,13 @@ absl::StatusOr<Recipe> Journal::RecipeFor(const ClusterId& id, std::optional<Pos
   for (int attempts_left = 5;; --attempts_left) {
     Position end;
     ASSIGN_OR_RETURN(end, until ? *until : Horizon(id));
-    auto recipe = Read([&](const Tree& tree) { return Outline(tree, id, end, damaged); });
-    const absl::Status status = recipe.ok() ? FetchInputs(parts_->etcd, *recipe) : recipe.status();
-    if (status.ok()) return recipe;
-    if (!absl::IsDataLoss(status) || attempts_left == 0) return status;
+    auto recipe = parts_->Patiently([&]() -> absl::StatusOr<Recipe> {
+      ASSIGN_OR_RETURN(Recipe found,
+                       Read([&](const Tree& tree) { return Outline(tree, id, end); }));
+      RETURN_IF_ERROR(FetchInputs(parts_->etcd, found));
+      return found;
+    });
+    if (!absl::IsDataLoss(recipe.status()) || attempts_left == 0) return recipe;
     RETURN_IF_ERROR(parts_->Commit([](Planner planner) {
       planner.writes.puts[keys::kChanged];
       return absl::OkStatus();
@@ -271,6 +287,8 @@ absl::Status Journal::HandOver(std::span<const ClusterId> ids, const std::string
 
 absl::Status Journal::Collect() { return parts_->collector->Collect(); }
 
-absl::StatusOr<std::vector<std::string>> Journal::Check() { return CheckJournal(parts_->etcd); }
+absl::StatusOr<std::vector<std::string>> Journal::Check() {
+  return parts_->Patiently([&] { return CheckJournal(parts_->etcd); });
+}
 
 }  // namespace coppice::tree

@@ -1,12 +1,9 @@
 #pragma once
 
-#include <gmock/gmock.h>
-#include <gtest/gtest.h>
-
-#include <cstdlib>
+#include <stdexcept>
 #include <thread>
 
-#include "base/invariant.h"
+#include "base/temporary_folder.h"
 #include "tree/etcd.h"
 #include "tree/journal.h"
 #include "tree/local_etcd.h"
@@ -47,7 +44,6 @@ class JournalFixture {
   ~JournalFixture() {
     journal.reset();
     etcd.daemon().Kill();
-    std::filesystem::remove_all(dir);
   }
 
   JournalOptions Options(const std::string& name) const {
@@ -113,12 +109,8 @@ class JournalFixture {
   }
   void Prune(const ClusterId& id) const { Ok(journal->Prune({&id, 1}, {})); }
 
-  const std::filesystem::path dir = [] {
-    std::string name = std::filesystem::temp_directory_path() / "coppice-journal-XXXXXX";
-    INVARIANT(mkdtemp(name.data()) != nullptr);
-    return name;
-  }();
-  LocalEtcd etcd = Ok(LocalEtcd::Prepare(dir));
+  const TemporaryFolder folder;
+  LocalEtcd etcd = Ok(LocalEtcd::Prepare(folder.path()));
   std::unique_ptr<Journal> journal;
 };
 

@@ -1,3 +1,5 @@
+#include <gmock/gmock.h>
+
 #include "tree/journal_fixture.h"
 #include "tree/keys.h"
 
@@ -169,6 +171,7 @@ TEST_F(JournalTest, AClusterTakesItsInputsWithItToANewOwner) {
 }
 
 TEST_F(JournalTest, AClientsKeyDoesNotOpenEtcd) {
+  const std::filesystem::path& dir = folder.path();
   const auto mixed = dir / "mixed";
   std::filesystem::create_directories(mixed);
   std::filesystem::copy(dir / "tls/client", mixed / "client");
