@@ -3,6 +3,7 @@
 import json
 import os
 import pty
+import shutil
 import signal
 import socket
 import subprocess
@@ -52,6 +53,7 @@ def test_up_starts_only_what_is_missing_and_down_keeps_everything():
         assert processes_using(local.dir) == ""
         assert local.json("down") == {"stopped": []}
         assert "Start it with `coppice up`" in local.run("tree").stderr
+        shutil.rmtree(local.dir / "tls")
         output(local, "up")
         assert output(local, "exec", cluster, "m0", "--", "cat", "/run/note") == "kept\n"
         [host] = local.json("hosts")

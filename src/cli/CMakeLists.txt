@@ -1,7 +1,3 @@
-if(NOT TARGET host)
-  return()
-endif()
-
 find_package(CLI11 REQUIRED)
 find_package(nlohmann_json REQUIRED)
 
@@ -14,3 +10,5 @@ target_compile_definitions(cli PRIVATE COPPICE_VERSION="${PROJECT_VERSION}")
 
 add_executable(coppice main.cc)
 target_link_libraries(coppice PRIVATE cli)
+
+coppice_test(tree_drawing_test SOURCES tree_drawing_test.cc DEPS cli)

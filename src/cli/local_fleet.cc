@@ -113,6 +113,7 @@ absl::StatusOr<LocalFleet> LocalFleet::Launch(const fs::path& folder, const Wish
     fleet = LocalFleet(folder, std::move(etcd));
   }
   RETURN_IF_ERROR(fleet.status());
+  RETURN_IF_ERROR(Credentials::Issue(folder / "tls"));
   RETURN_IF_ERROR(fleet->Grant(wishes));
   RETURN_IF_ERROR(fleet->Save());
   RETURN_IF_ERROR(fleet->Start(started));

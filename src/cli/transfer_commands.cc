@@ -106,7 +106,7 @@ class Copier {
   absl::Status Run(const v1::Task& task, int input, int output) const {
     ASSIGN_OR_RETURN(const RemoteTask remote, RemoteTask::Start(client_, target_, task));
     ASSIGN_OR_RETURN(const v1::TaskEnd end, remote.Join(input, output, STDERR_FILENO));
-    if (end.exit_code() == 0) return absl::OkStatus();
+    if (!task.has_command() || end.exit_code() == 0) return absl::OkStatus();
     return absl::AbortedError(fmt::format("The copy failed in {}, with exit code {}.",
                                           target_.machine(), end.exit_code()));
   }

@@ -238,7 +238,7 @@ absl::StatusOr<Recipe> Journal::RecipeFor(const ClusterId& id, std::optional<Pos
     ASSIGN_OR_RETURN(end, until ? *until : Horizon(id));
     auto recipe = parts_->Patiently([&]() -> absl::StatusOr<Recipe> {
       ASSIGN_OR_RETURN(Recipe found,
-                       Read([&](const Tree& tree) { return Outline(tree, id, end); }));
+                       Read([&](const Tree& tree) { return Outline(tree, id, end, damaged); }));
       RETURN_IF_ERROR(FetchInputs(parts_->etcd, found));
       return found;
     });
