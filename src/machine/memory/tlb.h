@@ -23,7 +23,7 @@ inline constexpr unsigned kAccessKinds = 4;
 // which is what lets the Mmu keep it exact.
 class Tlb {
  public:
-  static constexpr unsigned kSlots = 1024;
+  static constexpr unsigned kSlots = 2048;
 
   struct Entry {
     uint64_t address;  // Of the virtual page. In an empty slot, of a page that maps to another.
@@ -77,7 +77,7 @@ class Tlb {
  private:
   using Id = uint16_t;
   static constexpr unsigned kEntries = 2 * kAccessKinds * kSlots;
-  static constexpr unsigned kChains = 2 * kSlots;
+  static constexpr unsigned kChains = kSlots;
 
   // A set of entries that can be listed in time that follows its size.
   class Set {

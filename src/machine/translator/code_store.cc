@@ -10,9 +10,8 @@
 namespace coppice::translator {
 namespace {
 
-constexpr uint64_t kChunkBytes = 2_MiB;  // A huge page of the host.
+constexpr uint64_t kChunkBytes = 2_MiB;  // Code is charged for in these.
 constexpr uint64_t kCodeAlignment = 32;
-constexpr int kMadviseCollapse = 25;  // MADV_COLLAPSE, which Debian 12's headers lack.
 
 constexpr uint64_t RoundUp(uint64_t value, uint64_t unit) {
   return (value + unit - 1) / unit * unit;
@@ -23,35 +22,27 @@ constexpr uint64_t RoundUp(uint64_t value, uint64_t unit) {
 CodeStore::CodeStore(uint64_t capacity_bytes, bool eager)
     : capacity_bytes_(capacity_bytes),
       eager_(eager),
-      writable_(Reserve(capacity_bytes)),
-      executable_(Reserve(capacity_bytes)),
-      pages_(Reserve(capacity_bytes)),
       index_(std::bit_ceil(2 * capacity_bytes / sizeof(CodePage))) {}
-
-// Zeros, on a huge page's boundary.
-CodeStore::Mapping CodeStore::Reserve(uint64_t bytes) {
-  void* raw = mmap(nullptr, bytes + kChunkBytes, PROT_READ | PROT_WRITE,
-                   MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-  if (raw == MAP_FAILED) return {nullptr, {0}};
-  const uint64_t slack = -reinterpret_cast<uintptr_t>(raw) % kChunkBytes;
-  std::byte* start = static_cast<std::byte*>(raw) + slack;
-  if (slack > 0) munmap(raw, slack);
-  munmap(start + bytes, kChunkBytes - slack);
-  madvise(start, bytes, MADV_HUGEPAGE);
-  return {start, {bytes}};
-}
 
 std::unique_ptr<CodeStore> CodeStore::Create(uint64_t capacity_bytes, bool eager) {
   const uint64_t bytes = RoundUp(capacity_bytes, kChunkBytes);
+  const auto own = [bytes](void* start) {
+    return Mapping(start == MAP_FAILED ? nullptr : static_cast<std::byte*>(start), {bytes});
+  };
+  const auto zeros = [&](int sharing) {
+    return own(mmap(nullptr, bytes, PROT_READ | PROT_WRITE, sharing | MAP_ANONYMOUS | MAP_NORESERVE,
+                    -1, 0));
+  };
+
   std::unique_ptr<CodeStore> store(new CodeStore(bytes, eager));
-  std::byte* writable = store->writable_.get();
-  std::byte* executable = store->executable_.get();
+  store->pages_ = zeros(MAP_PRIVATE);
+  store->writable_ = zeros(MAP_SHARED);
+  if (!store->pages_ || !store->writable_) return nullptr;
+  madvise(store->pages_.get(), bytes, MADV_HUGEPAGE);
   // Remapping no bytes of a shared mapping makes a second view of it, with no file needed.
-  if (!writable || !executable || !store->pages_ ||
-      mmap(writable, bytes, PROT_READ | PROT_WRITE,
-           MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED, -1, 0) == MAP_FAILED ||
-      mremap(writable, 0, bytes, MREMAP_MAYMOVE | MREMAP_FIXED, executable) == MAP_FAILED ||
-      mprotect(executable, bytes, PROT_READ | PROT_EXEC) != 0) {
+  store->executable_ = own(mremap(store->writable_.get(), 0, bytes, MREMAP_MAYMOVE));
+  if (!store->executable_ ||
+      mprotect(store->executable_.get(), bytes, PROT_READ | PROT_EXEC) != 0) {
     return nullptr;
   }
   return store;
@@ -75,7 +66,6 @@ void CodeStore::Prepare(const Layout& layout) {
   std::call_once(prepared_, [&] {
     layout_ = layout;
     const Lock lock(mutex_);
-    StartChunk(0);
     code_end_ = routines_end_ =
         WriteRoutines(layout, {writable(0), kPageBytes}, executable(0), routines_);
     used_bytes_ = kChunkBytes;
@@ -110,7 +100,8 @@ std::optional<CodeOffset> CodeStore::Allocate(uint64_t bytes) {
   const uint64_t start = RoundUp(code_end_, kCodeAlignment);
   if (const uint64_t next_chunk = RoundUp(code_end_, kChunkBytes); start + bytes > next_chunk) {
     if (!Charge(kChunkBytes)) return {};
-    StartChunk(next_chunk);
+    // The kernel counts a page once for each view that maps it, so the written part is unmapped.
+    madvise(writable(0), next_chunk - kChunkBytes, MADV_DONTNEED);
   }
   code_end_ = start + bytes;
   return start;
@@ -123,16 +114,6 @@ bool CodeStore::Charge(uint64_t bytes) {
   }
   used_bytes_ += bytes;
   return true;
-}
-
-// All of this is advice, and the code runs without it.
-void CodeStore::StartChunk(uint64_t start) {
-  // Guests run megabytes of code, and on small pages it would miss the host's TLB all the time.
-  *writable(start) = std::byte{0};
-  madvise(writable(start), kChunkBytes, kMadviseCollapse);
-  // The kernel counts a page once for each view that maps it. The last chunk is still being
-  // written.
-  if (start > kChunkBytes) madvise(writable(0), start - kChunkBytes, MADV_DONTNEED);
 }
 
 void CodeStore::Empty() {

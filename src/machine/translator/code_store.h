@@ -67,9 +67,7 @@ class CodeStore {
   static constexpr uint64_t kFull = uint64_t{1} << 63;
 
   CodeStore(uint64_t capacity_bytes, bool eager);
-  static Mapping Reserve(uint64_t bytes);
   bool Charge(uint64_t bytes) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void StartChunk(uint64_t start);
   void Empty();
 
   const uint64_t capacity_bytes_;

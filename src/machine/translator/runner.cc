@@ -9,10 +9,10 @@
 namespace coppice::translator {
 namespace {
 
-// Translating a block costs about as much as interpreting it this many times.
-constexpr CodeOffset kRunsBeforeTranslating = 24;
+// Low, since every sibling profits from a translation, but enough to leave out what runs only once.
+constexpr CodeOffset kRunsBeforeTranslating = 4;
 static_assert(kRunsBeforeTranslating < CodePage::kFirstCode);
-// And hashing a page as much as interpreting this many blocks.
+// Hashing a page costs about as much as interpreting this many blocks.
 constexpr uint32_t kBlocksBeforeHashing = 64;
 constexpr uint32_t kMaxBackoff = 14;
 
