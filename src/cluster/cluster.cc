@@ -25,7 +25,9 @@ GuestTime Cluster::GridInstantAtOrBefore(GuestTime time) const {
 }
 
 GuestTime Cluster::NextWork() const {
-  GuestTime next = GuestTime::max();
+  // A window that has been begun must be closed.
+  GuestTime next =
+      on_grid() ? GuestTime::max() : GridInstantAtOrBefore(now_) + window_ - GuestDuration(1);
   for (const auto& member : members_) next = std::min(next, member->NextWork(now_));
   return next;
 }
@@ -38,23 +40,28 @@ GuestTime Cluster::next_activity() const {
 }
 
 std::span<const int> Cluster::BeginWindow(GuestTime limit) {
+  return BeginStep(GridInstantAtOrBefore(limit), window_);
+}
+
+std::span<const int> Cluster::BeginStep(GuestTime limit, GuestDuration longest) {
   INVARIANT(!in_window_);
   in_window_ = true;
   busy_.clear();
   if (!scheduled_.empty())
     limit = std::min(limit, GuestTimeFromNs(scheduled_.front().instant_ns()));
-  limit = std::max(now_, GridInstantAtOrBefore(limit));
+  limit = std::clamp(limit, now_, kEndOfTime);
 
   const GuestTime work = NextWork();
   if (work >= limit) {
     window_end_ = limit;
     return busy_;
   }
-  const GuestTime start = GridInstantAtOrBefore(work);
-  window_end_ = start + window_;
+  const GuestTime grid = GridInstantAtOrBefore(work);
+  const GuestTime start = std::max(now_, grid);
+  window_end_ = std::min({grid + window_, work + longest, limit});
   for (int i = 0; i < size(); ++i) {
     if (members_[i]->NextWork(now_) >= window_end_) continue;
-    members_[i]->BeginWindow(start, window_end_);
+    members_[i]->BeginStep(start, window_end_);
     busy_.push_back(i);
   }
   return busy_;
@@ -69,9 +76,19 @@ void Cluster::EndWindow() {
   in_window_ = false;
   now_ = window_end_;
 
+  for (const int i : busy_) INVARIANT(members_[i]->finished_step());
+  if (on_grid()) CloseWindow();
+  ApplyScheduled();
+}
+
+bool Cluster::at_rest() const {
+  return !in_window_ && (on_grid() || std::ranges::none_of(
+                                          members_, [](auto& each) { return each->has_spoken(); }));
+}
+
+void Cluster::CloseWindow() {
   std::vector<Frame> frames;
-  for (const int i : busy_) {
-    INVARIANT(members_[i]->finished_window());
+  for (int i = 0; i < size(); ++i) {
     members_[i]->TakeSent(i, frames);
     GatherOutputs(i);
   }
@@ -80,7 +97,6 @@ void Cluster::EndWindow() {
     for (int i = 0; i < size(); ++i) ports[i] = &members_[i]->port();
     SwitchFrames(frames, std::span(ports).first(members_.size()));
   }
-  ApplyScheduled();
 }
 
 void Cluster::RunWindow(GuestTime limit) {
@@ -99,8 +115,14 @@ void Cluster::RunWhileAwaited(GuestTime limit) {
   }
 }
 
-absl::Status Cluster::Apply(const Input& input) {
+absl::Status Cluster::CheckAtRest() const {
   INVARIANT(!in_window_);
+  if (at_rest()) return absl::OkStatus();
+  return absl::FailedPreconditionError(fmt::format("the cluster cannot stop at {} ns", ToNs(now_)));
+}
+
+absl::Status Cluster::Apply(const Input& input) {
+  RETURN_IF_ERROR(CheckAtRest());
   if (input.has_mark()) return absl::OkStatus();
   if (input.has_reseed()) {
     for (int i = 0; i < size(); ++i) {
@@ -122,11 +144,9 @@ absl::Status Cluster::Schedule(Input input) {
   INVARIANT(!in_window_);
   const uint64_t earliest_ns = scheduled_.empty() ? ToNs(now_) : scheduled_.back().instant_ns();
   const uint64_t instant_ns = input.instant_ns();
-  if (instant_ns < earliest_ns || instant_ns > ToNs(kEndOfTime) ||
-      instant_ns % window_.count() != 0) {
-    return absl::DataLossError(
-        fmt::format("input {} is stamped {} ns, which is off the grid or before {} ns",
-                    input.sequence(), instant_ns, earliest_ns));
+  if (instant_ns < earliest_ns || instant_ns > ToNs(kEndOfTime)) {
+    return absl::DataLossError(fmt::format("input {} is stamped {} ns, which is before {} ns",
+                                           input.sequence(), instant_ns, earliest_ns));
   }
   scheduled_.push_back(std::move(input));
   ApplyScheduled();
@@ -157,7 +177,7 @@ void Cluster::GatherOutputs(int member) {
 std::vector<Output> Cluster::TakeOutputs() { return std::exchange(outputs_, {}); }
 
 absl::StatusOr<Cut> Cluster::TakeCut() {
-  INVARIANT(!in_window_);
+  RETURN_IF_ERROR(CheckAtRest());
   Cut cut{.instant = now_, .window = window_};
   cut.members.reserve(members_.size());
   for (const auto& member : members_) cut.members.push_back(member->Clone(now_));

@@ -35,10 +35,18 @@ class Cluster {
   // If there is none before `limit` (rounded down to the grid), it returns none, and EndWindow
   // moves the clock to `limit`.
   std::span<const int> BeginWindow(GuestTime limit);
+  // The same for a part of a window: it ends at `limit` exactly, or after `longest` of work. How
+  // windows are divided changes nothing, so one that is slow to run need not keep a cut or an input
+  // waiting.
+  std::span<const int> BeginStep(GuestTime limit, GuestDuration longest);
   // False if it broke off, having allocated `page_allowance` pages. Call it again to carry on.
   bool RunMember(int member, uint64_t page_allowance = Machine::kNoPageLimit);
   // Requires that RunMember has returned true for each. Switches the frames and gathers outputs.
   void EndWindow();
+
+  // Whether it can be cut, or take an input. On the grid it always can, and between the steps of a
+  // window it can unless that window has outputs, which leave only at its end.
+  bool at_rest() const;
 
   // Whole windows on the calling thread, until `limit` (rounded down to the grid).
   void RunUntil(GuestTime limit);
@@ -64,7 +72,7 @@ class Cluster {
   uint64_t Fingerprint();
 
   // These four may be called within a window, too.
-  GuestTime now() const { return now_; }  // Always on the grid.
+  GuestTime now() const { return now_; }
   GuestDuration window() const { return window_; }
   bool in_window() const { return in_window_; }
   int size() const { return static_cast<int>(members_.size()); }
@@ -87,6 +95,9 @@ class Cluster {
 
  private:
   GuestTime GridInstantAtOrBefore(GuestTime time) const;
+  bool on_grid() const { return now_ == GridInstantAtOrBefore(now_); }
+  absl::Status CheckAtRest() const;
+  void CloseWindow();
   GuestTime NextWork() const;
   void RunWindow(GuestTime limit);
   void ApplyScheduled();

@@ -21,6 +21,11 @@ std::string Serialized(const std::vector<Output>& outputs) {
   return text;
 }
 
+void RunStep(Cluster& cluster, GuestTime limit, GuestDuration longest) {
+  for (const int member : cluster.BeginStep(limit, longest)) cluster.RunMember(member);
+  cluster.EndWindow();
+}
+
 // One history of restless guests, made the plain way. Each test makes it again in another.
 class SameFuture : public testing::Test {
  protected:
@@ -125,6 +130,54 @@ TEST_F(SameFuture, ThroughStateFiles) {
       [](const Cut& cut) { return CutFromStateFiles(ToStateFiles(cut)).value(); });
 }
 
+TEST_F(SameFuture, WhenWindowsAreTakenInStepsAndCutBetweenThem) {
+  Cluster cluster(start_);
+  std::string outputs;
+  int cuts_with_unswitched_frames = 0, restless = 0;
+  for (auto input = log_.begin(); cluster.now() < kEnd;) {
+    for (; input != log_.end() && input->instant_ns() == ToNs(cluster.now()); ++input) {
+      ASSERT_TRUE(cluster.Apply(*input).ok());
+    }
+    outputs += Serialized(cluster.TakeOutputs());
+    if (!cluster.at_rest()) {
+      EXPECT_FALSE(cluster.TakeCut().ok());
+      ++restless;
+    } else if (random_() % 4 == 0) {
+      const Cut cut = cluster.TakeCut().value();
+      cuts_with_unswitched_frames += !cut.members[0].port.sending.empty();
+      cluster = Cluster(CutFromStateFiles(ToStateFiles(cut)).value());
+    }
+    GuestTime limit = input == log_.end() ? kEnd : GuestTimeFromNs(input->instant_ns());
+    // Now and then, just as a frame arrives.
+    const Cut now = cluster.at_rest() ? cluster.TakeCut().value() : start_;
+    for (const Frame& frame : now.members[random_() % 5].port.in_flight) {
+      const GuestTime arrival = frame.sent + cluster.window();
+      if (arrival > cluster.now() && random_() % 2 == 0) limit = std::min(limit, arrival);
+    }
+    RunStep(cluster, limit, 1ns * (1 + random_() % 100'000));
+  }
+  EXPECT_GT(cuts_with_unswitched_frames, 0);
+  EXPECT_GT(restless, 0);
+  ExpectSame(cluster, outputs);
+}
+
+TEST_F(SameFuture, InAReplayOfInputsThatEnteredBetweenSteps) {
+  Cluster cluster(start_);
+  std::vector<Input> log;
+  while (cluster.now() < kEnd || !cluster.at_rest()) {
+    if (cluster.at_rest() && random_() % 30 == 0) {
+      Input& input = log.emplace_back(RandomInput());
+      input.set_instant_ns(ToNs(cluster.now()));
+      ASSERT_TRUE(cluster.Apply(input).ok());
+    }
+    RunStep(cluster, kEndOfTime, 1ns * (1 + random_() % 100'000));
+  }
+  Cluster replayed(start_);
+  for (const Input& input : log) ASSERT_TRUE(replayed.Schedule(input).ok());
+  while (replayed.now() < cluster.now()) RunStep(replayed, cluster.now(), replayed.window());
+  EXPECT_EQ(DigestOf(replayed), DigestOf(cluster));
+}
+
 TEST_F(SameFuture, InAReplay) {
   Cluster cluster = Scheduled();
   cluster.RunUntil(kEnd);
@@ -139,7 +192,7 @@ TEST_F(SameFuture, ButNotIfTheLogIsWrong) {
   cluster.RunUntil(kEnd);
   EXPECT_NE(cluster.Fingerprint(), fingerprint_);
   EXPECT_THAT(cluster.replay_status().ToString(), HasSubstr("diverged"));
-  EXPECT_THAT(cluster.Schedule(log_.front()).ToString(), HasSubstr("off the grid or before"));
+  EXPECT_THAT(cluster.Schedule(log_.front()).ToString(), HasSubstr("which is before"));
 }
 
 TEST_F(SameFuture, DamagedFilesAreRefusedOrHarmless) {

@@ -33,34 +33,49 @@ absl::StatusOr<Message> Parse(const StateFiles& files, const std::string& name) 
   return message;
 }
 
-std::string SaveFrames(const std::vector<Frame>& frames) {
-  saved::Network network;
+using SavedFrames = google::protobuf::RepeatedPtrField<saved::Network::Frame>;
+
+void SaveFrames(const std::vector<Frame>& frames, SavedFrames& into) {
   for (const Frame& frame : frames) {
-    saved::Network::Frame& saved = *network.add_frames();
+    saved::Network::Frame& saved = *into.Add();
     saved.set_sent_ns(ToNs(frame.sent));
     saved.set_source(frame.source);
     saved.set_bytes(*frame.bytes);
   }
+}
+
+std::string SaveNetwork(const Port& port) {
+  saved::Network network;
+  SaveFrames(port.in_flight, *network.mutable_frames());
+  SaveFrames(port.sending, *network.mutable_sending());
   return network.SerializeAsString();
 }
 
-absl::StatusOr<std::vector<Frame>> LoadFrames(const StateFiles& files, const std::string& name,
-                                              const saved::Cluster& cluster) {
-  ASSIGN_OR_RETURN(const auto network, Parse<saved::Network>(files, name));
-  std::vector<Frame> frames;
-  for (const saved::Network::Frame& saved : network.frames()) {
-    if (saved.sent_ns() > cluster.instant_ns() || saved.bytes().size() > kMaxFrameBytes ||
-        saved.source() >= static_cast<uint32_t>(cluster.members_size())) {
-      return Damaged(name);
+// False unless they were sent, in order, between those two instants.
+bool LoadFrames(const SavedFrames& from, uint64_t first_ns, uint64_t last_ns, uint32_t members,
+                std::vector<Frame>& frames) {
+  for (const saved::Network::Frame& saved : from) {
+    if (saved.sent_ns() < first_ns || saved.sent_ns() > last_ns ||
+        saved.bytes().size() > kMaxFrameBytes || saved.source() >= members) {
+      return false;
     }
+    first_ns = saved.sent_ns();
     frames.push_back({GuestTimeFromNs(saved.sent_ns()), static_cast<int>(saved.source()),
                       std::make_shared<const std::string>(saved.bytes())});
   }
-  if (frames.size() > kMaxQueuedFrames || BytesOf(frames) > kMaxQueuedBytes ||
-      !std::ranges::is_sorted(frames, {}, &Frame::sent)) {
-    return Damaged(name);
-  }
-  return frames;
+  return frames.size() <= kMaxQueuedFrames && BytesOf(frames) <= kMaxQueuedBytes;
+}
+
+absl::Status LoadNetwork(const StateFiles& files, const std::string& name,
+                         const saved::Cluster& cluster, Port& port) {
+  ASSIGN_OR_RETURN(const auto network, Parse<saved::Network>(files, name));
+  const uint64_t now_ns = cluster.instant_ns();
+  const uint64_t grid_ns = now_ns - now_ns % cluster.window_ns();
+  const bool sound =
+      LoadFrames(network.frames(), 0, grid_ns, cluster.members_size(), port.in_flight) &&
+      LoadFrames(network.sending(), grid_ns, now_ns, cluster.members_size(), port.sending) &&
+      (port.sending.empty() || grid_ns != now_ns);
+  return sound ? absl::OkStatus() : Damaged(name);
 }
 
 std::string SaveAgent(const AgentState& agent) {
@@ -109,7 +124,7 @@ absl::StatusOr<Cut::Member> LoadMember(const StateFiles& files, const saved::Clu
   const std::string prefix = saved.name() + "/";
   ASSIGN_OR_RETURN(MachineState machine, MachineFromStateFiles(files, prefix));
   Cut::Member member{.name = saved.name(), .machine = std::move(machine)};
-  ASSIGN_OR_RETURN(member.port.in_flight, LoadFrames(files, prefix + "network", cluster));
+  RETURN_IF_ERROR(LoadNetwork(files, prefix + "network", cluster, member.port));
   ASSIGN_OR_RETURN(member.agent, LoadAgent(files, prefix + "agent"));
   ASSIGN_OR_RETURN(const std::string console, Contents(files, prefix + "console"));
   member.console = ConsoleLog(saved.console_offset(), console);
@@ -134,7 +149,7 @@ StateFiles ToStateFiles(const Cut& cut) {
   for (const Cut::Member& member : cut.members) {
     const std::string prefix = member.name + "/";
     AddStateFiles(member.machine, prefix, files);
-    files.emplace(prefix + "network", SaveFrames(member.port.in_flight));
+    files.emplace(prefix + "network", SaveNetwork(member.port));
     files.emplace(prefix + "agent", SaveAgent(member.agent));
     files.emplace(prefix + "console", std::string(member.console.text()));
 
@@ -159,7 +174,7 @@ absl::StatusOr<Cut> CutFromStateFiles(const StateFiles& files) {
   std::vector<std::string> names;
   for (const auto& member : cluster.members()) names.push_back(member.name());
   if (!CheckMemberNames(names).ok() || !CheckWindow(cut.window).ok() ||
-      cluster.instant_ns() > ToNs(kEndOfTime) || cluster.instant_ns() % cluster.window_ns() != 0) {
+      cluster.instant_ns() > ToNs(kEndOfTime)) {
     return Damaged(kClusterFile);
   }
 

@@ -4,6 +4,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/invariant.h"
 #include "cluster/switch.h"
@@ -23,7 +24,8 @@ Member::Member(const Cut::Member& state, GuestDuration link_latency, CodeCache* 
       machine_(state.machine, code_cache),
       port_(state.port),
       agent_(state.agent),
-      console_(state.console) {}
+      console_(state.console),
+      sent_bytes_(BytesOf(port_.sending)) {}
 
 GuestTime Member::NextWork(GuestTime now) const {
   const bool frame_waits =
@@ -39,24 +41,26 @@ GuestTime Member::FirstArrivalFrom(GuestTime time) const {
   return frame == port_.in_flight.end() ? GuestTime::max() : frame->sent + link_latency_;
 }
 
-void Member::BeginWindow(GuestTime start, GuestTime end) {
+void Member::BeginStep(GuestTime start, GuestTime end) {
   reached_ = start;
-  window_end_ = end;
+  step_end_ = end;
   offered_ = false;
-  agent_bytes_ = 0;
 }
 
 bool Member::Run(uint64_t page_allowance) {
   const uint64_t pages_before = machine_.pages_allocated();
-  if (!offered_) {
-    offered_ = true;
-    stalled_ = true;
+  if (!std::exchange(offered_, true)) {
     CatchUp(reached_);
-    OfferAgentBytes();
-    OfferFrames();
+    if (OnGrid(reached_)) {
+      stalled_ = true;
+      OfferAgentBytes();
+      OfferFrames();
+    } else if (FirstArrivalFrom(reached_) == reached_) {
+      OfferFrames();
+    }
   }
-  while (!finished_window()) {
-    const GuestTime target = std::min(FirstArrivalFrom(reached_ + GuestDuration(1)), window_end_);
+  while (!finished_step()) {
+    const GuestTime target = std::min(FirstArrivalFrom(reached_ + GuestDuration(1)), step_end_);
     if (machine_.next_activity() < target) stalled_ = false;
     const uint64_t spent = std::min(machine_.pages_allocated() - pages_before, page_allowance);
     const Stop stop = machine_.now() <= target ? machine_.RunUntil(target, page_allowance - spent)
@@ -66,9 +70,9 @@ bool Member::Run(uint64_t page_allowance) {
     if (stop == Stop::kPageAllowance) return false;
     if (stop != Stop::kReachedLimit) continue;
     reached_ = target;
-    if (!finished_window()) OfferFrames();
+    if (!finished_step()) OfferFrames();
   }
-  if (agent_.Expire(window_end_)) stalled_ = false;
+  if (OnGrid(step_end_) && agent_.Expire(step_end_)) stalled_ = false;
   return true;
 }
 
@@ -101,12 +105,13 @@ void Member::OfferAgentBytes() {
 void Member::EmptyOutbox() {
   Outbox& outbox = machine_.outbox();
   for (Outbox::Frame& frame : outbox.frames) {
-    if (sent_.size() == kMaxQueuedFrames || sent_bytes_ + frame.bytes.size() > kMaxQueuedBytes) {
+    if (port_.sending.size() == kMaxQueuedFrames ||
+        sent_bytes_ + frame.bytes.size() > kMaxQueuedBytes) {
       ++port_.unsent;
       continue;
     }
     sent_bytes_ += frame.bytes.size();
-    sent_.push_back(
+    port_.sending.push_back(
         {.sent = frame.sent, .bytes = std::make_shared<const std::string>(std::move(frame.bytes))});
   }
   ReceiveAgentBytes(outbox.agent);
@@ -139,12 +144,13 @@ void Member::NotePower(Stop stop) {
 }
 
 void Member::TakeSent(int index, std::vector<Frame>& frames) {
-  for (Frame& frame : sent_) {
+  for (Frame& frame : port_.sending) {
     frame.source = index;
     frames.push_back(std::move(frame));
   }
-  sent_.clear();
+  port_.sending.clear();
   sent_bytes_ = 0;
+  agent_bytes_ = 0;
 }
 
 absl::Status Member::Apply(const Input& input, GuestTime now) {

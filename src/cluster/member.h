@@ -22,12 +22,15 @@ class Member {
   // The first instant at which it has anything to do, given that it has done all before `now`.
   GuestTime NextWork(GuestTime now) const;
 
-  void BeginWindow(GuestTime start, GuestTime end);
-  // False if it broke off before the window's end.
+  // A window, or a part of one.
+  void BeginStep(GuestTime start, GuestTime end);
+  // False if it broke off before the step's end.
   bool Run(uint64_t page_allowance);
-  bool finished_window() const { return reached_ == window_end_; }
+  bool finished_step() const { return reached_ == step_end_; }
+  // Whether it holds something that is not in a cut, and that must wait for the window's end.
+  bool has_spoken() { return agent_bytes_ != 0 || !agent_.outputs().empty(); }
 
-  // These are for between windows.
+  // These are for between steps.
   absl::Status Apply(const Input& input, GuestTime now);
   void Reseed(uint64_t seed, GuestTime now);
   Cut::Member Clone(GuestTime now);
@@ -43,6 +46,7 @@ class Member {
   const ConsoleLog& console() const { return console_; }
 
  private:
+  bool OnGrid(GuestTime time) const { return ToNs(time) % link_latency_.count() == 0; }
   GuestTime FirstArrivalFrom(GuestTime time) const;
   void CatchUp(GuestTime now);
   void OfferFrames();
@@ -58,11 +62,11 @@ class Member {
   AgentChannel agent_;
   ConsoleLog console_;
 
-  GuestTime window_end_;
-  GuestTime reached_;  // The last instant of offers in this window, or its end.
+  GuestTime step_end_;
+  GuestTime reached_;  // The last instant of offers in this step, or its end.
   bool offered_ = false;
-  std::vector<Frame> sent_;
-  size_t sent_bytes_ = 0;
+  // In this window.
+  size_t sent_bytes_;
   size_t agent_bytes_ = 0;
 
   // Nothing has happened since the guest last refused what is waiting for it.

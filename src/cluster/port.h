@@ -24,6 +24,7 @@ struct Port {
   using Counts = std::array<uint64_t, kMaxMembers>;
 
   std::vector<Frame> in_flight;  // To this member, in the order of their arrival.
+  std::vector<Frame> sending;    // From this member, until the window ends and they are switched.
   Counts sent_to = {};
   Counts delivered_from = {};
   Counts dropped_from = {};

@@ -66,7 +66,8 @@ Engine::Reply Engine::CutAndStart(const engine::TakeCut& request, Tenant& parent
   *taken.mutable_position() = held->position;
   taken.set_replay_cost_ns(held->replay_cost.cost().count());
   for (const Cut::Member& member : held->cut.members) {
-    taken.set_frames_in_flight(taken.frames_in_flight() + member.port.in_flight.size());
+    taken.set_frames_in_flight(taken.frames_in_flight() + member.port.in_flight.size() +
+                               member.port.sending.size());
   }
   taken.set_pause_wall_ns((WallClock::now() - began).count());
   return reply;

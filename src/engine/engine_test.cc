@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "base/test_seed.h"
+#include "cluster/shape.h"
 #include "engine/testing/test_engine.h"
 
 namespace coppice {
@@ -173,6 +174,31 @@ TEST(Engine, AReplayReachesTheSameStateAndGivesTheSameOutputs) {
   changed = history.inputs;
   changed[3].set_instant_ns(changed[3].instant_ns() + 1);
   EXPECT_TRUE(absl::IsDataLoss(Replay(engine, copies[3], changed, end).status()));
+}
+
+TEST(Engine, InAWriteStormCutsAndInputsDoNotWaitForTheWindowAndStillReplay) {
+  TestEngine engine({});
+  const uint64_t origin = engine.BootBareMetal("errand_guest", 3, "", 256_MiB);
+  const Ids parent = engine.Start(origin, 1, CLOCK_LIVE);
+  ASSERT_TRUE(engine.Run(parent, "storm 32", 3));
+  engine::Position end;
+  uint64_t cut = 0;
+  int off_the_grid = 0;
+  ASSERT_TRUE(Eventually([&] {
+    engine.Submit(parent, "print 1", 3);
+    engine.Drop({}, {std::exchange(cut, engine.TakeCut(parent[0], &end))});
+    return end.instant_ns() % kDefaultWindow.count() != 0 && ++off_the_grid >= 10;
+  }));
+  ASSERT_TRUE(engine.Control(parent, Control::PAUSE).ok());
+
+  const Ids copies = {engine.Start(origin, 1)[0],
+                      engine.Start(engine.Load(*engine.Save(cut)), 1)[0]};
+  ASSERT_EQ(Replay(engine, copies[0], engine.HistoryOf(parent[0]).inputs, end).status(),
+            absl::OkStatus());
+  EXPECT_EQ(engine.DigestOf(copies[0]), engine.DigestOf(copies[1]));
+  const GuestDuration later = engine.ClockOf(parent[0]) + 300us;
+  for (const uint64_t id : {parent[0], copies[1]}) ASSERT_TRUE(engine.Advance(id, later).ok());
+  EXPECT_EQ(engine.DigestOf(copies[1]), engine.DigestOf(parent[0]));
 }
 
 TEST(Engine, SavingACutLowersTheReplayCostOfItsParentAndItsSiblings) {

@@ -46,7 +46,7 @@ Cluster& Pilot::cluster() {
 }
 
 void Pilot::Hibernate() {
-  if (!cluster_ || in_window()) return;
+  if (!cluster_ || !at_rest()) return;
   absl::StatusOr<Cut> cut = cluster_->TakeCut();
   if (!cut.ok()) return;
   origin_ = std::make_shared<HeldCut>(HeldCut{.cut = *std::move(cut), .position = position()});
@@ -135,10 +135,9 @@ void Pilot::Advance(uint64_t until_ns, Responder responder) {
     return responder.Send(absl::InvalidArgumentError(
         fmt::format("guest time ends at {} ns, before {} ns", ToNs(kEndOfTime), until_ns)));
   }
-  GuestTime until = GuestTimeFromNs(until_ns);
-  until += (window - until.time_since_epoch() % window) % window;
+  const GuestTime until = GuestTimeFromNs(until_ns);
   if (until <= gauges_.now) return responder.Send(position());
-  advances_.emplace(until, std::move(responder));
+  advances_.emplace(RoundedUp(until), std::move(responder));
   StopPacing();
 }
 
@@ -148,6 +147,11 @@ void Pilot::Attend(const engine::Attend& attend) {
 }
 
 bool Pilot::IsAwaited() { return cluster().awaited_commands() > 0 || !attended_.empty(); }
+
+GuestTime Pilot::RoundedUp(GuestTime time) {
+  const GuestDuration window = cluster().window();
+  return time + (window - time.time_since_epoch() % window) % window;
+}
 
 void Pilot::Replay(engine::Replay replay, Responder responder) {
   replay_.emplace(Replaying{std::move(replay), std::move(responder)});
@@ -174,8 +178,7 @@ absl::Status Pilot::ApplyRecordedInputs() {
   const engine::Replay& request = replay_->request;
   const uint64_t now_ns = ToNs(cluster().now());
   const auto reachable = [&](uint64_t instant_ns) {
-    return instant_ns >= now_ns && instant_ns <= ToNs(kEndOfTime) &&
-           instant_ns % cluster().window().count() == 0;
+    return instant_ns >= now_ns && instant_ns <= ToNs(kEndOfTime);
   };
   if (!reachable(request.until().instant_ns())) {
     return absl::UnknownError(
@@ -199,7 +202,7 @@ absl::Status Pilot::ApplyRecordedInputs() {
 absl::Status Pilot::CheckReplayed() {
   const engine::Position& expected = replay_->request.until();
   const engine::Position reached = position();
-  if (reached.input_count() == expected.input_count() &&
+  if (at_rest() && reached.input_count() == expected.input_count() &&
       (expected.fingerprint() == 0 || reached.fingerprint() == expected.fingerprint())) {
     return absl::OkStatus();
   }
@@ -284,6 +287,8 @@ Pilot::Plan Pilot::Decide(WallTime wall) {
   if (!advances_.empty()) {
     return {.run_until = advances_.begin()->first, .urgency = Urgency::kCommand};
   }
+  // A window that has outputs is finished whatever the clock, so stepped siblings stop together.
+  if (!at_rest()) return {.run_until = RoundedUp(gauges_.now), .urgency = Urgency::kCommand};
   if (gauges_.paused) return {};
   if (gauges_.clock == engine::CLOCK_LIVE) return PlanLive(wall);
   if (!cluster_ && !HasCommands(origin_->cut)) return {};
@@ -299,8 +304,8 @@ Pilot::Plan Pilot::PlanLive(WallTime wall) {
 
   if (!gauges_.pacer) gauges_.pacer.emplace(gauges_.now, wall);
   const GuestTime limit = gauges_.pacer->Limit(gauges_.done, wall);
-  const GuestTime next = gauges_.done + cluster().window();
-  if (next <= limit) return {.run_until = limit, .urgency = urgency};
+  const GuestTime next = RoundedUp(gauges_.done + GuestDuration(1));
+  if (next <= limit) return {.run_until = next, .urgency = urgency};
 
   SkipIdleTime(wall);
   const WallTime due = gauges_.pacer->Due(std::min(next, limit + kLongestSleep));

@@ -58,8 +58,10 @@ class Pilot {
   void SkipIdleTime(WallTime wall);
   Plan Decide(WallTime wall);
 
-  // Gives up everything but the state, unless a window is open. The guests cannot tell.
+  // Gives up everything but the state, if it is at rest. The guests cannot tell.
   void Hibernate();
+  // Requests must wait while it is not. See Cluster::at_rest.
+  bool at_rest() const { return !cluster_ || cluster_->at_rest(); }
   bool in_window() const { return cluster_ && cluster_->in_window(); }
   // These three may be called within a window, too. Siblings that have not yet run share their
   // trees.
@@ -85,6 +87,7 @@ class Pilot {
   void ReadGauges();
   void StopPacing();
   bool IsAwaited();
+  GuestTime RoundedUp(GuestTime time);
   Plan PlanLive(WallTime wall);
 
   const uint64_t id_;

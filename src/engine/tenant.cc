@@ -13,6 +13,11 @@ using std::chrono::microseconds;
 constexpr WallDuration kHeavy = microseconds(40);
 // A thread that has finished its member spins this long for the next window, if no one needs it.
 constexpr WallDuration kLinger = microseconds(150);
+// A request waits for the slowest member to finish its step. One that touches a new page with every
+// few instructions takes a thousand times as long as one that computes, so its steps are shortened.
+constexpr WallDuration kSlowStep = microseconds(1000);
+constexpr GuestDuration kShortestStep = GuestDuration(100);
+constexpr GuestDuration kStepAfterVisit = microseconds(2);
 constexpr WallDuration kStallRetry = std::chrono::milliseconds(5);
 
 void Relax() {
@@ -66,7 +71,7 @@ Tenant::Hold::~Hold() {
   {
     Lock lock(tenant_.mutex_);
     tenant_.turning_ = false;
-    tenant_.gauges_ = tenant_.pilot_.gauges();
+    tenant_.gauges_.has_caches = tenant_.pilot_.gauges().has_caches;
     tenant_.Vacate();
     urgency = tenant_.urgency();
   }
@@ -99,7 +104,7 @@ Urgency Tenant::urgency() const {
 std::optional<Scheduler::Wakeup> Tenant::Run(const Scheduler::Turn& turn) {
   const WallDuration cpu_before = ThreadCpuTime();
   Stay stay;
-  while (Step(turn, stay)) continue;
+  while (Work(turn, stay)) continue;
   const WallDuration cpu = ThreadCpuTime() - cpu_before;
 
   Lock lock(mutex_);
@@ -111,7 +116,7 @@ std::optional<Scheduler::Wakeup> Tenant::Run(const Scheduler::Turn& turn) {
   return stay.wakeup;
 }
 
-bool Tenant::Step(const Scheduler::Turn& turn, Stay& stay) {
+bool Tenant::Work(const Scheduler::Turn& turn, Stay& stay) {
   const WallTime now = WallClock::now();
   int member = -1;
   uint64_t allowance = 0;
@@ -178,7 +183,8 @@ bool Tenant::RunMember(int member, uint64_t allowance, Stay& stay) {
   const WallTime began = WallClock::now();
   const bool finished = cluster.RunMember(member, allowance);
   stay.last_member = member;
-  stay.last_was_heavy = WallClock::now() - began > kHeavy;
+  const WallDuration cost = WallClock::now() - began;
+  stay.last_was_heavy = cost > kHeavy;
   const uint64_t pages_after = cluster.machine(member).pages_allocated();
   if (pages_after > pages_before) reservation_->Spend(pages_after - pages_before);
 
@@ -186,6 +192,7 @@ bool Tenant::RunMember(int member, uint64_t allowance, Stay& stay) {
   Lock lock(mutex_);
   --claimed_;
   Vacate();
+  step_cost_[member] += cost;
   if (!finished) unclaimed_ |= bit;
   heavy_ = stay.last_was_heavy || !finished ? heavy_ | bit : heavy_ & ~bit;
   return true;
@@ -199,25 +206,39 @@ bool Tenant::TurnWindow(Stay& stay) {
   const WallTime wall = WallClock::now();
   ReceiveVisits(wall);
   Pilot::Plan plan = pilot_.Decide(WallClock::now());
+  const bool at_rest = pilot_.at_rest();
   // Between windows if it can, where it answers requests without allocating another page.
-  const bool stalled = plan.run_until && reservation_->Allowance(false) == 0;
+  const bool stalled = plan.run_until && at_rest && reservation_->Allowance(false) == 0;
   if (stalled) plan = {.ask_again = wall + kStallRetry, .urgency = plan.urgency};
   uint32_t busy = 0;
   if (plan.run_until) {
-    for (const int member : pilot_.cluster().BeginWindow(*plan.run_until)) busy |= 1 << member;
+    for (const int member : pilot_.cluster().BeginStep(*plan.run_until, ChooseStep()))
+      busy |= 1 << member;
   }
 
   Lock lock(mutex_);
   turning_ = false;
   Vacate();
   unclaimed_ = busy;
-  gauges_ = pilot_.gauges();
+  if (at_rest) gauges_ = pilot_.gauges();  // A replay could not stop anywhere else.
   planned_urgency_ = plan.urgency;
   NoteStalled(stalled, wall);
   visits_held_ = pilot_.replaying();
   if (plan.run_until || urgency() == Urgency::kRequest) return true;
   if (plan.ask_again) stay.wakeup = {plan.urgency, *plan.ask_again};
   return false;
+}
+
+GuestDuration Tenant::ChooseStep() {
+  Lock lock(mutex_);
+  const WallDuration cost = std::ranges::max(std::exchange(step_cost_, {}));
+  const GuestDuration last = std::min(longest_step_, pilot_.cluster().window());
+  if (cost > kSlowStep) {
+    longest_step_ = std::max(last * kSlowStep.count() / (2 * cost.count()), kShortestStep);
+  } else if (cost > WallDuration() && cost < kSlowStep / 4) {
+    longest_step_ = last * (cost < kSlowStep / 16 ? 8 : 2);
+  }
+  return longest_step_;
 }
 
 void Tenant::NoteStalled(bool stalled, WallTime now) {
@@ -227,13 +248,15 @@ void Tenant::NoteStalled(bool stalled, WallTime now) {
 }
 
 void Tenant::ReceiveVisits(WallTime wall) {
-  while (!pilot_.replaying()) {
+  while (!pilot_.replaying() && pilot_.at_rest()) {
     Visit visit;
     {
       Lock lock(mutex_);
       if (visits_.empty()) return;
       visit = std::move(visits_.front());
       visits_.pop_front();
+      // If it is a cut, then every page will have to be copied before it is next written.
+      longest_step_ = std::min(longest_step_, kStepAfterVisit);
     }
     pilot_.SkipIdleTime(wall);
     visit(pilot_);

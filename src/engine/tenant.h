@@ -14,7 +14,8 @@ namespace coppice {
 //
 // The threads in it are equals. Each takes a member that has work in the open window. The one that
 // finishes the last member closes the window, lets in the requests that wait, and opens the next.
-// So no thread waits for another, and one alone does it all.
+// So no thread waits for another, and one alone does it all. Windows that are slow to run are
+// taken in several steps, each of which is treated as a window here.
 class Tenant : public Scheduler::Task, public std::enable_shared_from_this<Tenant> {
  public:
   using Visit = absl::AnyInvocable<void(Pilot&)>;
@@ -43,7 +44,8 @@ class Tenant : public Scheduler::Task, public std::enable_shared_from_this<Tenan
   Tenant(uint64_t id, const std::shared_ptr<const HeldCut>& origin, engine::Clock clock,
          std::unique_ptr<Budget::Reservation> reservation, Surroundings surroundings);
 
-  // Has `visit` called at the next grid instant, ahead of all running. Visits keep their order.
+  // Has `visit` called as soon as the members are level, ahead of all running. Visits keep their
+  // order.
   void Post(Visit visit);
   // Gives up its caches, if it has not run for this long.
   void HibernateIfIdle(WallDuration idle);
@@ -66,11 +68,12 @@ class Tenant : public Scheduler::Task, public std::enable_shared_from_this<Tenan
   };
 
   // Each returns false if the thread should leave.
-  bool Step(const Scheduler::Turn& turn, Stay& stay);
+  bool Work(const Scheduler::Turn& turn, Stay& stay);
   bool RunMember(int member, uint64_t allowance, Stay& stay);
   bool TurnWindow(Stay& stay);
   bool Linger(const Scheduler::Turn& turn);
 
+  GuestDuration ChooseStep();
   void ReceiveVisits(WallTime wall);
   int ClaimMember(const Stay& stay) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   bool WantsAnotherThread() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -99,6 +102,8 @@ class Tenant : public Scheduler::Task, public std::enable_shared_from_this<Tenan
   std::atomic<uint32_t> unclaimed_ = 0;
   uint32_t heavy_ ABSL_GUARDED_BY(mutex_) = 0;  // Members whose last run took long.
   std::atomic<int> lingering_ = 0;
+  std::array<WallDuration, kMaxMembers> step_cost_ ABSL_GUARDED_BY(mutex_) = {};
+  GuestDuration longest_step_ ABSL_GUARDED_BY(mutex_) = kMaxWindow;
   Urgency planned_urgency_ ABSL_GUARDED_BY(mutex_) = Urgency::kBackground;
 
   Pilot::Gauges gauges_ ABSL_GUARDED_BY(mutex_);

@@ -10,7 +10,7 @@
 namespace coppice::api {
 namespace {
 
-// In one round trip the engine stops the parent at its next grid instant, shares its state with
+// In one round trip the engine stops the parent at one instant, shares its state with
 // the children, reserves their memory, and lets the parent run on.
 absl::StatusOr<engine::CutTaken> CutAndReserve(Resident& parent, PendingGroup& children) {
   engine::Request request;

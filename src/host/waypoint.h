@@ -13,7 +13,7 @@ struct Waypoint {
   TaskLogRecord tasks;
 };
 
-// Cuts a cluster at its next grid instant.
+// Cuts a cluster as soon as its members are level.
 absl::StatusOr<Waypoint> TakeWaypoint(Resident& cluster);
 
 // Starts `cluster` there, paused. It was admitted once, so the budget does not refuse it now.
