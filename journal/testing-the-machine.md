@@ -26,7 +26,7 @@ We expected to find our own bugs this way. Every disagreement so far was the ref
 - QEMU 10's optimizer is now and then wrong across instructions. One `slliw` gave
   0xffffffff0000005a, which is not the sign extension of anything. With `-one-insn-per-tb` it agrees
   with us, but the test took 16 CPU-seconds a million instructions instead of 6. So that mode settles
-  disputes, and each dispute is printed.
+  disputes, and each dispute is printed. Our last run of 100 million instructions had two.
 
 ## From the inside
 
@@ -52,7 +52,12 @@ most of them. Two survived:
 - A machine that keeps its pointers into translated code across a flush. We had assumed that the
   small cache was flushed at the moments that matter, and had not checked.
 
-Each now has a test of its own, which catches it.
+Each now has a test of its own, which catches it. Our first test for the second did not: it flushed
+the cache with code so sparse that a stale pointer found only zeros, which are harmless. Eight tangles
+that take turns on one thread caught it ten times out of ten.
+
+A thirtieth, a TLB that is kept after its pages were evicted, was caught by the Linux boot that is
+paged out as it runs.
 
 ## What random tests did not find
 

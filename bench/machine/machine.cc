@@ -76,7 +76,8 @@ class Figures {
   static std::string Summary(std::vector<double> samples) {
     if (samples.empty()) return "";
     std::ranges::sort(samples);
-    std::string median = fmt::format("{:.4g}", samples[samples.size() / 2]);
+    std::string median = fmt::format(
+        "{:.4g}", (samples[samples.size() / 2] + samples[(samples.size() - 1) / 2]) / 2);
     if (samples.size() == 1) return median;
     return fmt::format("{} ({:.4g} to {:.4g})", median, samples.front(), samples.back());
   }

@@ -9,6 +9,12 @@ target_link_libraries(machine_trials PUBLIC machine_testing cases user_mode)
 
 coppice_test(architecture_test SOURCES architecture_test.cc DEPS machine_trials SANITIZED)
 coppice_test(machine_test SOURCES machine_test.cc DEPS machine_trials SANITIZED)
+if(COPPICE_SANITIZE STREQUAL thread)
+  # Only one of these tests has threads, and this sanitizer makes the others take many minutes.
+  set_property(TEST architecture_test PROPERTY ENVIRONMENT GTEST_FILTER=*Tangled* COPPICE_ROUNDS=0.2)
+  set_property(TEST machine_test PROPERTY DISABLED TRUE)
+endif()
+
 coppice_test(qemu_agreement_test SOURCES qemu_agreement_test.cc DEPS machine_trials SLOW)
 target_compile_definitions(qemu_agreement_test PRIVATE COPPICE_FETCH_QEMU="${FETCH_QEMU}")
 set_property(TEST qemu_agreement_test PROPERTY PROCESSORS 10)

@@ -67,17 +67,23 @@ TEST(ArchitectureTest, CodeMayBeFlushedWhileAMachineIsPaused) {
   Pool pool;
   const Manner cramped = {Manner::kCramped};
   if (cramped.code_cache() == nullptr) GTEST_SKIP() << "this host has no translator";
-  const MachineState start = PowerOnBareMetal(pool, "cases", "case=DiskAgreesWithAnArray");
-  Trial plain(start), paused(start, cramped);
-  Trial flusher(PowerOnBareMetal(pool, "cases", "case=RewriteCodeForever"), cramped);
-  for (int pause = 0; pause < 10; ++pause) {
-    paused.RunFor(std::chrono::microseconds(100));
-    const uint64_t flushes = cramped.code_cache()->flush_count();
-    while (cramped.code_cache()->flush_count() == flushes) flusher.RunFor(GuestDuration(1000));
-    flusher.RunFor(GuestDuration(1000));
+  const auto tangle = [&](int i) {
+    return PowerOnBareMetal(pool, "cases",
+                            fmt::format("case=TangleMemory seed={}", TestSeed() + i));
+  };
+  constexpr int kMachines = 8;
+  std::vector<Trial> trials;
+  for (int i = 0; i < kMachines; ++i) trials.emplace_back(tangle(i), cramped);
+  const uint64_t flushes = cramped.code_cache()->flush_count();
+  for (int turn = 0; turn < 500; ++turn) {
+    for (Trial& trial : trials) trial.RunFor(std::chrono::microseconds(5));
   }
-  EXPECT_EQ(plain.Finish(), paused.Finish());
-  EXPECT_EQ(Differences(plain, paused), "");
+  EXPECT_GT(cramped.code_cache()->flush_count(), flushes);
+  for (int i = 0; i < kMachines; ++i) {
+    Trial plain(tangle(i));
+    while (plain.RunUntil(trials[i].machine().now()) != Stop::kReachedLimit) continue;
+    EXPECT_EQ(Differences(plain, trials[i]), "");
+  }
 }
 
 // Any instruction at all, privileged or not, with any operands. Only branches are tamed, to go

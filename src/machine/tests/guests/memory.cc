@@ -197,14 +197,6 @@ CASE(CodeMayRewriteItsNextInstruction) {
   }
 }
 
-HOSTED_CASE(RewriteCodeForever) {
-  const uint64_t code = PageReturning(1);
-  for (uint64_t version = 0;; ++version) {
-    At<uint64_t>(code + 8) = version;
-    REQUIRE_RESULT(Attempt(code), 1);
-  }
-}
-
 CASE(CodeMayRemapItself) {
   ActiveSpace space;
   const uint64_t original = CODE("sd a2, (a1)\n li a0, 1");
