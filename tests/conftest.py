@@ -1,5 +1,6 @@
 """Fixtures for the end-to-end tests. Run one file with `build/bin/python -m pytest tests/FILE`."""
 
+import os
 import random
 from collections.abc import Iterator
 
@@ -50,10 +51,13 @@ def local() -> Iterator[LocalFleet]:
 @pytest.fixture
 def fleet(local) -> Iterator[coppice.Fleet]:
     """A connection to that fleet. Each test finds it empty, and must leave it sound."""
-    with local.connect() as fleet:
+    with local.connect() as fleet, open(local.dir / "logs/h0.log", errors="replace") as log:
+        log.seek(0, os.SEEK_END)
         yield fleet
         fleet.list().prune(force=True, missing_ok=True)
         assert fleet.check().problems == []
+        # A host heals after a crash of its engine, so no client would notice one.
+        assert "the engine stopped" not in log.read()
 
 
 @pytest.fixture

@@ -126,6 +126,9 @@ def trial(local: LocalFleet, history: Path, rng: random.Random) -> Iterator[Tria
         assert not broken, f"see {history}"
         assert all(call.ok or call.error for call in calls), "a client gave up"
         assert_nothing_is_left(fleet, most_bytes=1 << 30)
+        # The only crashes were ours.
+        log = (local.dir / "logs/h0.log").read_text(errors="replace")
+        assert not re.findall(".*(?:invariant broken|ended by SIG(?!KILL)).*", log)
 
 
 @pytest.mark.parametrize("point", [name for name in FAULT_POINTS if name not in SPILL_POINTS])

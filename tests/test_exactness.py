@@ -48,8 +48,9 @@ def scratch(tmp_path):
     shutil.rmtree(tmp_path)
 
 
-def fork_in_a_storm(fleet: coppice.Fleet) -> tuple[coppice.Group, coppice.Cluster]:
+def fork_in_a_storm_and_compare(fleet: coppice.Fleet) -> tuple[coppice.Group, coppice.Cluster]:
     """Returns 48 forks, and their parent as a replay finds it at the same moment."""
+    [host] = fleet.hosts()
     parent = fleet.create("minimal")
     probe.install(parent)
     probe.start_storms(parent, memory_mib=8)
@@ -59,12 +60,12 @@ def fork_in_a_storm(fleet: coppice.Fleet) -> tuple[coppice.Group, coppice.Cluste
     parent.advance(0.05)
     parent.pause()
     [replayed] = parent.fork(1, paused=True, at=group.cut.moment)
-    return group, replayed
 
-
-def assert_forks_equal_replay(group: coppice.Group, replayed: coppice.Cluster) -> None:
     assert group[0].diff(replayed) == []
     assert set(group.digests()) == {replayed.digest()}
+    # After a crash of the engine the forks would be replays too, and equal whatever the cut did.
+    assert fleet.hosts()[0].engine_pid == host.engine_pid, "the engine crashed"
+    return group, replayed
 
 
 def test_forks_of_a_paused_parent_export_as_it_does(base, scratch):
@@ -82,8 +83,7 @@ def test_forks_of_a_paused_parent_export_as_it_does(base, scratch):
 
 
 def test_forks_of_a_parent_that_runs_flat_out_equal_its_replay(fleet, scratch, long, rng):
-    group, replayed = fork_in_a_storm(fleet)
-    assert_forks_equal_replay(group, replayed)
+    group, replayed = fork_in_a_storm_and_compare(fleet)
     assert_same_exports(
         group if long else rng.sample(list(group), 3), replayed.export(scratch / "parent")
     )
@@ -91,9 +91,10 @@ def test_forks_of_a_parent_that_runs_flat_out_equal_its_replay(fleet, scratch, l
 
 @pytest.mark.parametrize("bug", ["stale-writable-tlb", "late-member"])
 def test_that_check_fails_when_a_bug_is_planted(bug):
-    with LocalFleet("16GiB", env={"COPPICE_PLANT": bug}) as local, local.connect(10) as fleet:
-        with pytest.raises((AssertionError, coppice.Error)) as caught:
-            assert_forks_equal_replay(*fork_in_a_storm(fleet))
+    with LocalFleet("16GiB", env={"COPPICE_PLANT": bug}) as local, local.connect() as fleet:
+        # DataLoss is a replay that finds a fingerprint of the first run wrong.
+        with pytest.raises((AssertionError, coppice.DataLoss)) as caught:
+            fork_in_a_storm_and_compare(fleet)
         print(f"{bug} was caught by: {caught.value!r:.300}")
 
 
