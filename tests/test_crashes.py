@@ -10,6 +10,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
+import probe
 import pytest
 from history import checker, record
 from history.load import Client, Load, audit
@@ -51,7 +52,7 @@ class Trial:
         self.client = client
         self.load = load
 
-    def kill(self, *victims: str) -> None:
+    def pids(self, *victims: str) -> list[int]:
         status = json.loads(self.local.run("status", "--json").stdout)  # It fails if one is down.
         daemons = [host["pid"] for host in status["hosts"] if host.get("pid")]
         pids = {
@@ -59,21 +60,38 @@ class Trial:
             "engine": [engine for daemon in daemons for engine in children(daemon)],
             "etcd": [member["pid"] for member in status["etcd"] if member.get("pid")],
         }
-        self.recorder.note(f"kill {victims}")
-        doomed = [pid for victim in victims for pid in pids[victim]]
-        for pid in doomed:
+        return [pid for victim in victims for pid in pids[victim]]
+
+    def kill(self, pids: list[int]) -> None:
+        self.recorder.note(f"kill {pids}")
+        for pid in pids:
             with suppress(ProcessLookupError):
                 os.kill(pid, signal.SIGKILL)
-        eventually(lambda: not any(map(alive, doomed)), f"{victims} died")
+        eventually(lambda: not any(map(alive, pids)), f"{pids} died")
+
+    def crash_at_random(self, fault: str, rng: random.Random) -> None:
+        # Some come so soon that they interrupt the recovery from the last.
+        if rng.random() < 0.7:
+            self.await_answers(rng.randint(1, 60))
+        time.sleep(rng.uniform(0, 0.1))
+        if fault == "unsaved":
+            # All that the daemon sends to etcd meanwhile is lost, as in a power loss.
+            doomed = self.pids("daemon", "etcd")
+            os.kill(doomed[-1], signal.SIGSTOP)
+            time.sleep(rng.uniform(0, 0.3))
+            self.kill(doomed)
+        else:
+            self.kill(self.pids(*fault.split("+")))
+        self.local.up()
 
     def await_answers(self, count: int) -> None:
         goal = self.load.answers + count
         eventually(lambda: self.load.answers >= goal, f"clients got {count} more answers")
 
-    def crash_at(self, point: str, nth: int, provoke=lambda: None) -> None:
+    def crash_at(self, point: str, nth: int) -> None:
         """Restarts the host so that it dies on reaching the point, and then restarts it again."""
         with open(self.local.dir / "logs/h0.log", errors="replace") as log:
-            self.kill("daemon")
+            self.kill(self.pids("daemon"))
             log.seek(0, os.SEEK_END)
             self.recorder.note(f"crash at {point}:{nth}")
             # It may die before it serves, and then `up` fails.
@@ -82,12 +100,11 @@ class Trial:
 
             def crashed() -> bool:
                 nonlocal news
-                provoke()
                 news += log.read()
                 return f"crashing at fault point {point}" in news
 
             eventually(crashed, f"the host reached {point}")
-        self.kill("daemon")
+        self.kill(self.pids("daemon"))
         self.local.up()
 
 
@@ -123,7 +140,7 @@ def trial(local: LocalFleet, history: Path, rng: random.Random) -> Iterator[Tria
         calls = record.read(history)
         broken = checker.broken_promises(calls)
         print(checker.report(calls, broken))
-        assert not broken, f"see {history}"
+        assert not broken, f"promises were broken: see {history}"
         assert all(call.ok or call.error for call in calls), "a client gave up"
         assert_nothing_is_left(fleet, most_bytes=1 << 30)
         # The only crashes were ours.
@@ -138,15 +155,32 @@ def test_a_crash_at_a_named_point(local, point, rng, tmp_path, long):
             fleet.crash_at(point, nth)
 
 
-@pytest.mark.parametrize("victims", [["daemon"], ["engine"], ["etcd"], ["daemon", "etcd"]], ids=str)
-def test_crashes_at_random_moments(local, victims, rng, tmp_path, long):
+@pytest.mark.parametrize("point", SPILL_POINTS)
+def test_a_crash_while_spilling(point, rng, tmp_path, long):
+    with LocalFleet("1GiB") as local, trial(local, tmp_path / "history", rng) as fleet:
+        with local.connect() as connection:
+            hog = connection.create("minimal")
+            probe.install(hog)
+            hog["m0"].exec("probe memory 1200 &")
+            for nth in (1, 2, 3) if long else (1,):
+                fleet.crash_at(point, nth)
+            hog.prune()
+
+
+@pytest.mark.parametrize("fault", ["daemon", "engine", "etcd", "daemon+etcd", "unsaved"])
+def test_crashes_at_random_moments(local, fault, rng, tmp_path, long):
     """With --long, this makes 1,000 in all."""
-    for round in range(10 if long else 1):
+    for round in range(8 if long else 1):
         with trial(local, tmp_path / f"history-{round}", rng) as fleet:
             for _ in range(25 if long else 6):
-                # Some come so soon that they interrupt the recovery from the last.
-                if rng.random() < 0.7:
-                    fleet.await_answers(rng.randint(1, 60))
-                time.sleep(rng.uniform(0, 0.1))
-                fleet.kill(*victims)
-                local.up()
+                fleet.crash_at_random(fault, rng)
+
+
+@pytest.mark.parametrize("bug", ["answer_before_journal", "forget_request_id"])
+def test_that_check_fails_when_a_bug_is_planted(bug, rng, tmp_path):
+    with LocalFleet("16GiB", env={"COPPICE_PLANT": bug}) as local:
+        with pytest.raises(AssertionError, match="promises were broken"):
+            with trial(local, tmp_path / "history", rng) as fleet:
+                for _ in range(6):
+                    fleet.await_answers(30)
+                    fleet.crash_at_random("unsaved", rng)

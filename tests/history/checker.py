@@ -212,8 +212,10 @@ def every_error_has_a_cause(history: History) -> Iterator[str]:
         elif call.error == "Protected":
             protected = (c.began < call.ended for id in subjects(call) for c in protects[id])
             justified = not call["force"] and any(protected)
+        elif call.error == "BudgetExceeded":
+            justified = call.kind in ("create", "fork")
         else:
-            justified = not call.error or (call.kind, call.error) == ("fork", "BudgetExceeded")
+            justified = not call.error
         if not justified:
             yield f"{call} failed with {call.error}: {call.answer.get('message')}"
 

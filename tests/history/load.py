@@ -146,6 +146,7 @@ class Load:
 
     def _run(self, rng: random.Random) -> None:
         weights = {
+            self._create: 1,
             self._fork: 12,
             self._append: 40,
             self._read: 8,
@@ -175,6 +176,11 @@ class Load:
         with self._lock:
             ids = [id for kind in kinds for id in kind] or [self._root]
             return ids[-1 - int(len(ids) * rng.random() ** 2)]
+
+    def _create(self, rng: random.Random) -> None:
+        answer = self._call("create", request=new_request(), environment=self._environment)
+        with self._lock:
+            self._running.extend(answer["made"] if answer else ())
 
     def _fork(self, rng: random.Random) -> None:
         if len(self._running) + len(self._paused) > MOST_CLUSTERS:
