@@ -153,65 +153,6 @@ GuestTime Pilot::RoundedUp(GuestTime time) {
   return time + (window - time.time_since_epoch() % window) % window;
 }
 
-void Pilot::Replay(engine::Replay replay, Responder responder) {
-  replay_.emplace(Replaying{std::move(replay), std::move(responder)});
-  StopPacing();
-  ContinueReplay();
-}
-
-void Pilot::ContinueReplay() {
-  absl::Status status = ApplyRecordedInputs();
-  Report({});
-  ReadGauges();
-  if (status.ok() && ToNs(gauges_.now) < replay_->request.until().instant_ns()) return;
-  if (status.ok()) status = CheckReplayed();
-  if (status.ok()) {
-    replay_->responder.Send(position());
-  } else {
-    replay_->responder.Send(
-        absl::DataLossError("the replay has diverged: " + std::string(status.message())));
-  }
-  replay_.reset();
-}
-
-absl::Status Pilot::ApplyRecordedInputs() {
-  const engine::Replay& request = replay_->request;
-  const uint64_t now_ns = ToNs(cluster().now());
-  const auto reachable = [&](uint64_t instant_ns) {
-    return instant_ns >= now_ns && instant_ns <= ToNs(kEndOfTime);
-  };
-  if (!reachable(request.until().instant_ns())) {
-    return absl::UnknownError(
-        fmt::format("it cannot get from {} ns to {} ns", now_ns, request.until().instant_ns()));
-  }
-  for (; replay_->next_input < request.inputs_size(); ++replay_->next_input) {
-    const Input& input = request.inputs(replay_->next_input);
-    if (!reachable(input.instant_ns()) || input.sequence() != gauges_.input_count) {
-      return absl::UnknownError(fmt::format("input {} at {} ns cannot follow {} inputs and {} ns",
-                                            input.sequence(), input.instant_ns(),
-                                            gauges_.input_count, now_ns));
-    }
-    if (input.instant_ns() > now_ns) break;
-    RETURN_IF_ERROR(WithContext(cluster().Apply(input),
-                                fmt::format("input {} is refused this time", input.sequence())));
-    ++gauges_.input_count;
-  }
-  return absl::OkStatus();
-}
-
-absl::Status Pilot::CheckReplayed() {
-  const engine::Position& expected = replay_->request.until();
-  const engine::Position reached = position();
-  if (at_rest() && reached.input_count() == expected.input_count() &&
-      (expected.fingerprint() == 0 || reached.fingerprint() == expected.fingerprint())) {
-    return absl::OkStatus();
-  }
-  return absl::UnknownError(fmt::format(
-      "at {} ns it has had {} inputs and has the fingerprint {:016x}, not {} and {:016x}",
-      reached.instant_ns(), reached.input_count(), reached.fingerprint(), expected.input_count(),
-      expected.fingerprint()));
-}
-
 void Pilot::FinishWindow() {
   if (replay_) {
     ContinueReplay();
@@ -275,15 +216,7 @@ Pilot::Plan Pilot::Decide(WallTime wall) {
     last_exchange_ = wall;
     return {.ask_again = wall + milliseconds(2), .urgency = Urgency::kCommand};
   }
-  if (replay_) {
-    const engine::Replay& request = replay_->request;
-    uint64_t next_ns = request.until().instant_ns();
-    if (replay_->next_input < request.inputs_size()) {
-      next_ns = std::min(next_ns, request.inputs(replay_->next_input).instant_ns());
-    }
-    return {.run_until = GuestTimeFromNs(next_ns),
-            .urgency = request.background() ? Urgency::kBackground : Urgency::kCommand};
-  }
+  if (replay_) return PlanReplay();
   if (!advances_.empty()) {
     return {.run_until = advances_.begin()->first, .urgency = Urgency::kCommand};
   }

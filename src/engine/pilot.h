@@ -88,6 +88,7 @@ class Pilot {
   void StopPacing();
   bool IsAwaited();
   GuestTime RoundedUp(GuestTime time);
+  Plan PlanReplay() const;
   Plan PlanLive(WallTime wall);
 
   const uint64_t id_;

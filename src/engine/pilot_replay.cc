@@ -1,0 +1,77 @@
+// A replay takes the same path as the first run did: each input is applied when the clock reaches
+// it.
+
+#include "engine/pilot.h"
+
+namespace coppice {
+
+void Pilot::Replay(engine::Replay replay, Responder responder) {
+  replay_.emplace(Replaying{std::move(replay), std::move(responder)});
+  StopPacing();
+  ContinueReplay();
+}
+
+void Pilot::ContinueReplay() {
+  absl::Status status = ApplyRecordedInputs();
+  Report({});
+  ReadGauges();
+  if (status.ok() && ToNs(gauges_.now) < replay_->request.until().instant_ns()) return;
+  if (status.ok()) status = CheckReplayed();
+  if (status.ok()) {
+    replay_->responder.Send(position());
+  } else {
+    replay_->responder.Send(
+        absl::DataLossError("the replay has diverged: " + std::string(status.message())));
+  }
+  replay_.reset();
+}
+
+absl::Status Pilot::ApplyRecordedInputs() {
+  const engine::Replay& request = replay_->request;
+  const uint64_t now_ns = ToNs(cluster().now());
+  const auto reachable = [&](uint64_t instant_ns) {
+    return instant_ns >= now_ns && instant_ns <= ToNs(kEndOfTime);
+  };
+  if (!reachable(request.until().instant_ns())) {
+    return absl::UnknownError(
+        fmt::format("it cannot get from {} ns to {} ns", now_ns, request.until().instant_ns()));
+  }
+  for (; replay_->next_input < request.inputs_size(); ++replay_->next_input) {
+    const Input& input = request.inputs(replay_->next_input);
+    if (!reachable(input.instant_ns()) || input.sequence() != gauges_.input_count) {
+      return absl::UnknownError(fmt::format("input {} at {} ns cannot follow {} inputs and {} ns",
+                                            input.sequence(), input.instant_ns(),
+                                            gauges_.input_count, now_ns));
+    }
+    if (input.instant_ns() > now_ns) break;
+    RETURN_IF_ERROR(WithContext(cluster().Apply(input),
+                                fmt::format("input {} is refused this time", input.sequence())));
+    ++gauges_.input_count;
+  }
+  return absl::OkStatus();
+}
+
+absl::Status Pilot::CheckReplayed() {
+  const engine::Position& expected = replay_->request.until();
+  const engine::Position reached = position();
+  if (at_rest() && reached.input_count() == expected.input_count() &&
+      (expected.fingerprint() == 0 || reached.fingerprint() == expected.fingerprint())) {
+    return absl::OkStatus();
+  }
+  return absl::UnknownError(fmt::format(
+      "at {} ns it has had {} inputs and has the fingerprint {:016x}, not {} and {:016x}",
+      reached.instant_ns(), reached.input_count(), reached.fingerprint(), expected.input_count(),
+      expected.fingerprint()));
+}
+
+Pilot::Plan Pilot::PlanReplay() const {
+  const engine::Replay& request = replay_->request;
+  uint64_t next_ns = request.until().instant_ns();
+  if (replay_->next_input < request.inputs_size()) {
+    next_ns = std::min(next_ns, request.inputs(replay_->next_input).instant_ns());
+  }
+  return {.run_until = GuestTimeFromNs(next_ns),
+          .urgency = request.background() ? Urgency::kBackground : Urgency::kCommand};
+}
+
+}  // namespace coppice
