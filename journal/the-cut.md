@@ -41,6 +41,12 @@ There, every clock reads the same, and every frame that has been sent is either 
 receiver's queue. The cut is then a copy of some structs. We chose this. The coordination that a cut
 needs has been paid for before anyone asks for one.
 
+That left one wait, for the window in progress to end, and we had assumed that it was short. It is short
+in guest time only: a guest that dirties a new page with every store can make one window take a large
+part of a second. So a slow window is now run in steps, after each of which the members are level, and a
+cut may fall between two. The frames sent so far in that window are then state too. All else happens at
+the same instants as before, so the guests cannot tell.
+
 On the running five-machine swarm (`build/bench/windows`; two runs of 1,000, on a host that was
 overloaded with other work):
 
@@ -49,7 +55,7 @@ overloaded with other work):
 | take a cut, and check its counters | 12 and 13 µs | 31 and 43 µs | 94 and 260 µs |
 | start a cluster from it | 1.7 and 1.8 µs | 4.6 and 5.9 µs | 31 and 75 µs |
 
-A request first waits for the window in progress to end, which these figures leave out. A new cluster
+A request first waits for the step in progress to end, which these figures leave out. A new cluster
 makes its caches when it first runs, so that cost is not here either.
 
 ## What turned out to be state
@@ -75,9 +81,11 @@ must not change a digest), the clock mode, and which idle members have had their
 
 `exactly_once_test` runs bare-metal guests that pass tokens in numbered frames. They panic at a gap, a
 repeat, a frame that comes early, or an audit whose total has changed. After each cut one side, parent
-or child, runs through an audit and is dropped, and the other is cut again. In one run, **942,972 of
-1,000,000 cuts had frames in flight**, 3,594,873 frames in all, in clusters of 2 to 16 members. No guest
-complained. It took 28 s on 12 threads.
+or child, runs through an audit and is dropped, and the other is cut again.
+Half the cuts fall at any nanosecond of a window. In one run,
+**782,198 of 1,000,000 cuts had frames in flight**, 2,568,726 frames in all, not counting those yet to be
+switched, in clusters of 2 to 16 members. No guest complained. An earlier million, all on the grid, had
+942,972.
 
 A frame dropped at the cut, a frame doubled, and one member cut a window late are each caught three
 separate ways: by the numbers alone, by the audits alone, and by the cut's own counters and clocks.

@@ -4,7 +4,7 @@
 
 Members may run independently for only as long as no frame sent by one can reach another. So the
 window is the link latency, and one number sets three things: how fast the guests' network seems, how
-often members must meet, and how long a fork or a command waits for the next grid instant. Short is
+often members must meet, and how long a command waits for the next grid instant. Short is
 better for the first and the last, and long for the second.
 
 ## What we measured
@@ -53,7 +53,7 @@ does not.
 
 200 µs. A ping between members then takes 0.42 ms, as in a data centre, so nothing in the guests needs
 tuning for it. It is the shortest that we tried at which threads are not clearly a loss. 500 µs would
-make threads cheaper, but would more than double the guest time of chatty work, and the wait for a cut.
+make threads cheaper, but would more than double the guest time of chatty work.
 An environment can choose otherwise, with `link_latency_us`.
 
 A frame arrives exactly one latency after it was sent, and not at the next grid instant. The latter

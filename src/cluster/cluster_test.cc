@@ -21,11 +21,6 @@ std::string Serialized(const std::vector<Output>& outputs) {
   return text;
 }
 
-void RunStep(Cluster& cluster, GuestTime limit, GuestDuration longest) {
-  for (const int member : cluster.BeginStep(limit, longest)) cluster.RunMember(member);
-  cluster.EndWindow();
-}
-
 // One history of restless guests, made the plain way. Each test makes it again in another.
 class SameFuture : public testing::Test {
  protected:

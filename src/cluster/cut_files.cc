@@ -47,7 +47,6 @@ void SaveFrames(const std::vector<Frame>& frames, SavedFrames& into) {
 std::string SaveNetwork(const Port& port) {
   saved::Network network;
   SaveFrames(port.in_flight, *network.mutable_frames());
-  SaveFrames(port.sending, *network.mutable_sending());
   return network.SerializeAsString();
 }
 
@@ -67,15 +66,19 @@ bool LoadFrames(const SavedFrames& from, uint64_t first_ns, uint64_t last_ns, ui
 }
 
 absl::Status LoadNetwork(const StateFiles& files, const std::string& name,
-                         const saved::Cluster& cluster, Port& port) {
+                         const saved::Cluster& cluster, const saved::Cluster::Member& saved,
+                         Port& port) {
   ASSIGN_OR_RETURN(const auto network, Parse<saved::Network>(files, name));
   const uint64_t now_ns = cluster.instant_ns();
   const uint64_t grid_ns = now_ns - now_ns % cluster.window_ns();
-  const bool sound =
-      LoadFrames(network.frames(), 0, grid_ns, cluster.members_size(), port.in_flight) &&
-      LoadFrames(network.sending(), grid_ns, now_ns, cluster.members_size(), port.sending) &&
-      (port.sending.empty() || grid_ns != now_ns);
-  return sound ? absl::OkStatus() : Damaged(name);
+  if (!LoadFrames(network.frames(), 0, grid_ns, cluster.members_size(), port.in_flight)) {
+    return Damaged(name);
+  }
+  if (!LoadFrames(saved.sending(), grid_ns, now_ns, cluster.members_size(), port.sending) ||
+      (!port.sending.empty() && grid_ns == now_ns)) {
+    return Damaged(kClusterFile);
+  }
+  return absl::OkStatus();
 }
 
 std::string SaveAgent(const AgentState& agent) {
@@ -124,7 +127,7 @@ absl::StatusOr<Cut::Member> LoadMember(const StateFiles& files, const saved::Clu
   const std::string prefix = saved.name() + "/";
   ASSIGN_OR_RETURN(MachineState machine, MachineFromStateFiles(files, prefix));
   Cut::Member member{.name = saved.name(), .machine = std::move(machine)};
-  RETURN_IF_ERROR(LoadNetwork(files, prefix + "network", cluster, member.port));
+  RETURN_IF_ERROR(LoadNetwork(files, prefix + "network", cluster, saved, member.port));
   ASSIGN_OR_RETURN(member.agent, LoadAgent(files, prefix + "agent"));
   ASSIGN_OR_RETURN(const std::string console, Contents(files, prefix + "console"));
   member.console = ConsoleLog(saved.console_offset(), console);
@@ -155,6 +158,7 @@ StateFiles ToStateFiles(const Cut& cut) {
 
     saved::Cluster::Member& saved = *cluster.add_members();
     saved.set_name(member.name);
+    SaveFrames(member.port.sending, *saved.mutable_sending());
     saved.set_console_offset(member.console.offset());
     saved.set_unsent(member.port.unsent);
     for (size_t other = 0; other < cut.members.size(); ++other) {

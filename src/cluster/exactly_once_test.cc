@@ -41,14 +41,19 @@ std::string Complaints(Cluster& cluster) {
   return last_audit == audit ? "" : "the audit did not happen";
 }
 
-// After each cut one side, parent or child, runs through an audit and is dropped. The other goes on
-// to the next cut, and meets its audits on the way.
+// Half of the cuts are at any nanosecond, and the rest mostly on the grid. After each, one side,
+// parent or child, runs through an audit and is dropped. The other goes on to the next cut, and
+// meets its audits on the way.
 std::string CutRepeatedly(uint64_t seed, int members, int cuts, Tally& tally) {
   Pool pool;
   std::mt19937_64 random(seed);
   Cluster cluster(PowerOnBareCluster(pool, "token_guest", members, seed));
   for (int i = 0; i < cuts; ++i) {
     cluster.RunUntil(cluster.now() + cluster.window() * (random() % 4));
+    if (random() % 2 == 0) {
+      const GuestTime within_window = cluster.now() + GuestDuration(random() % kLatencyNs);
+      while (cluster.now() < within_window) RunStep(cluster, within_window, cluster.window());
+    }
     const absl::StatusOr<Cut> cut = cluster.TakeCut();
     if (!cut.ok()) return cut.status().ToString();
     size_t frames = 0;

@@ -37,6 +37,11 @@ Input ShellInput(int machine, const std::string& command, GuestDuration timeout)
 
 Hash DigestOf(Cluster& cluster) { return Digest(ToStateFiles(cluster.TakeCut().value())); }
 
+void RunStep(Cluster& cluster, GuestTime limit, GuestDuration longest) {
+  for (const int member : cluster.BeginStep(limit, longest)) cluster.RunMember(member);
+  cluster.EndWindow();
+}
+
 void RunOnThreads(Cluster& cluster, GuestTime limit, const std::function<bool()>& go_on) {
   enum Turn { kIdle, kRun, kQuit };
   std::vector<std::atomic<Turn>> turns(cluster.size());

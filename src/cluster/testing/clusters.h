@@ -19,6 +19,9 @@ Input ShellInput(int machine, const std::string& command, GuestDuration timeout 
 
 Hash DigestOf(Cluster& cluster);
 
+// One step, on the calling thread.
+void RunStep(Cluster& cluster, GuestTime limit, GuestDuration longest);
+
 // Runs windows, none past `limit`, with a thread for each member, for as long as `go_on` is true.
 void RunOnThreads(Cluster& cluster, GuestTime limit, const std::function<bool()>& go_on);
 
