@@ -4,10 +4,10 @@ find_package(spdlog REQUIRED)
 coppice_library(host
   SOURCES activity.cc api.cc checkpointer.cc create.cc engine_link.cc environment_cache.cc
           environments.cc errors.cc event_log.cc exec.cc fleet.cc fork.cc host.cc input_record.cc
-          inspect.cc lifecycle.cc loop.cc pending_group.cc recorder.cc replayer.cc resident.cc
+          inspect.cc lifecycle.cc loop.cc peers.cc pending_group.cc recorder.cc replayer.cc resident.cc
           residents.cc rpc_server.cc run.cc storage.cc store_keeper.cc streams.cc task_log.cc
           tasks.cc upload.cc views.cc waypoint.cc
-  DEPS api engine environment store task_log_records tree Boost::fiber Boost::context
+  DEPS api engine environment peer_api store task_log_records tree Boost::fiber Boost::context
        absl::any_invocable absl::cleanup absl::cord spdlog::spdlog)
 add_dependencies(host coppice-engine coppice-image)
 

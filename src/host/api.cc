@@ -65,6 +65,10 @@ void Serve(Host& host, RpcServer& server) {
   server.Serve(&Service::RequestHosts, Plain(host, Hosts));
   server.Serve(&Service::RequestEvents, std::bind_front(&EventLog::Stream, &host.events));
   server.Serve(&Service::RequestCheck, Plain(host, Check));
+
+  using PeerService = RpcServer::PeerService;
+  server.Serve(&PeerService::RequestReadLoad,
+               [](const peer::ReadLoadRequest&, Call&) { return peer::Load(); });
 }
 
 }  // namespace coppice::api

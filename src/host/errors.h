@@ -7,6 +7,8 @@
 
 namespace coppice {
 
+inline constexpr char kErrorTrailer[] = "coppice-error-bin";
+
 // A status that reaches the client with this reason, and the gRPC code that goes with it.
 absl::Status Refusal(v1::Error::Reason reason, const std::string& message);
 

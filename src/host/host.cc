@@ -13,10 +13,12 @@ constexpr auto kRestBeforeNewEngine = 100ms;
 
 }  // namespace
 
-Host::Host(HostOptions host_options, tree::Journal& tree_journal, std::unique_ptr<Store> store)
+Host::Host(HostOptions host_options, tree::Journal& tree_journal, Peers& host_peers,
+           std::unique_ptr<Store> store)
     : options(std::move(host_options)),
       uploads(options.dir / "uploads"),
       journal(tree_journal),
+      peers(host_peers),
       storage(std::move(store)),
       recorder(journal, storage),
       replayer(journal, storage, recorder),

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "host/event_log.h"
+#include "host/peers.h"
 #include "host/run.h"
 #include "host/store_keeper.h"
 
@@ -13,7 +14,7 @@ namespace coppice {
 // long as the process.
 class Host {
  public:
-  Host(HostOptions options, tree::Journal& journal, std::unique_ptr<Store> store);
+  Host(HostOptions options, tree::Journal& journal, Peers& peers, std::unique_ptr<Store> store);
 
   // Starts the engine and the background work.
   absl::Status Start();
@@ -26,6 +27,7 @@ class Host {
   const std::filesystem::path uploads;
 
   tree::Journal& journal;
+  Peers& peers;
   Storage storage;
   // Replaced if it crashes, so keep a copy across a wait.
   std::shared_ptr<EngineLink> engine;

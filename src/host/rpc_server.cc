@@ -6,6 +6,7 @@
 
 #include "base/units.h"
 #include "host/errors.h"
+#include "host/peers.h"
 
 namespace coppice {
 namespace {
@@ -39,6 +40,7 @@ absl::Status RpcServer::Listen(const std::string& address,
   builder.SetMaxReceiveMessageSize(kMaxMessageBytes);
   builder.AddListeningPort(address, std::move(credentials), &port_);
   builder.RegisterService(&service_);
+  builder.RegisterService(&peer_service_);
   queue_ = builder.AddCompletionQueue();
   server_ = builder.BuildAndStart();
   if (server_ == nullptr) {
@@ -91,17 +93,31 @@ RpcServer::Exchange::Exchange(grpc::ServerCompletionQueue& queue, Work on_accept
   context.AsyncNotifyWhenDone(&on_done_);
 }
 
+bool RpcServer::Exchange::Admit(bool hosts_only) {
+  on_accept_();
+  call.forwarded_ = context.client_metadata().contains(kForwardedHeader) &&
+                    Credentials::IsHost(*context.auth_context());
+  if (call.forwarded_ || !hosts_only) return true;
+  context.TryCancel();
+  AwaitDone();
+  return false;
+}
+
 grpc::Status RpcServer::Exchange::Report(const absl::Status& status) {
   if (status.ok()) return grpc::Status::OK;
   v1::Error error = ToError(status);
   error.set_message(Shortened(error.message()));
-  context.AddTrailingMetadata("coppice-error-bin", error.SerializeAsString());
+  context.AddTrailingMetadata(kErrorTrailer, error.SerializeAsString());
   return {static_cast<grpc::StatusCode>(CodeOf(error.reason())), error.message()};
 }
 
 void RpcServer::Exchange::Finish(Operation send_status) {
   Complete(send_status);
-  // gRPC holds the tag until the call is done, which comes of finishing as well.
+  AwaitDone();
+}
+
+// gRPC holds the tag until the call is done, which comes of finishing as well.
+void RpcServer::Exchange::AwaitDone() {
   Condition done;
   call.Await(done, [] { return false; });
 }

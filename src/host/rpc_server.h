@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "base/status.h"
+#include "coppice/peer.grpc.pb.h"
 #include "coppice/v1/coppice.grpc.pb.h"
 #include "host/loop.h"
 
@@ -16,6 +17,8 @@ class Call {
  public:
   // Whether the client has cancelled, timed out or vanished.
   bool abandoned() const { return abandoned_; }
+  // Whether another host sent it, in which case it must not be passed on.
+  bool forwarded() const { return forwarded_; }
 
   // Waits on `changed` until `holds`. False if the call is abandoned or `limit` passes first.
   template <typename Predicate>
@@ -31,6 +34,7 @@ class Call {
   static constexpr std::chrono::years kNoLimit{10};
 
   bool abandoned_ = false;
+  bool forwarded_ = false;
   Condition* awaited_ = nullptr;
 };
 
@@ -44,6 +48,7 @@ using Writer = std::function<bool(const Message&)>;
 class RpcServer {
  public:
   using Service = v1::Coppice::AsyncService;
+  using PeerService = peer::Peer::AsyncService;  // Its handlers see only calls from hosts.
 
   absl::Status Listen(const std::string& address,
                       std::shared_ptr<grpc::ServerCredentials> credentials);
@@ -60,11 +65,28 @@ class RpcServer {
     KeepAccepting([=, this](Exchange& exchange) {
       Request request;
       grpc::ServerAsyncResponseWriter<Reply> responder(&exchange.context);
-      if (!exchange.Accept(service_, accept, &request, &responder)) return;
+      if (!exchange.Accept(*this, accept, &request, &responder)) return;
       const absl::StatusOr<Reply> reply = handler(request, exchange.call);
+      exchange.Finish([&](void* tag) { exchange.Answer(responder, reply, tag); });
+    });
+  }
+
+  // For bulk data. The handler is StatusOr<Reply>(const Request&). It runs on a spare thread, and
+  // so does the encryption of its reply.
+  template <typename Owner, typename Request, typename Reply, typename Handler, typename... Rest>
+  void ServeOffLoop(void (Owner::*accept)(grpc::ServerContext*, Request*,
+                                          grpc::ServerAsyncResponseWriter<Reply>*, Rest...),
+                    Handler handler) {
+    KeepAccepting([=, this](Exchange& exchange) {
+      Request request;
+      grpc::ServerAsyncResponseWriter<Reply> responder(&exchange.context);
+      if (!exchange.Accept(*this, accept, &request, &responder)) return;
       exchange.Finish([&](void* tag) {
-        if (reply.ok()) return responder.Finish(*reply, grpc::Status::OK, tag);
-        responder.FinishWithError(exchange.Report(reply.status()), tag);
+        Blocking([&] {
+          const absl::StatusOr<Reply> reply = handler(request);
+          exchange.Answer(responder, reply, tag);
+          return true;
+        });
       });
     });
   }
@@ -77,7 +99,7 @@ class RpcServer {
     KeepAccepting([=, this](Exchange& exchange) {
       Request request;
       grpc::ServerAsyncWriter<Reply> stream(&exchange.context);
-      if (!exchange.Accept(service_, accept, &request, &stream)) return;
+      if (!exchange.Accept(*this, accept, &request, &stream)) return;
       const absl::Status status = handler(request, WriterTo<Reply>(stream), exchange.call);
       exchange.Finish([&](void* tag) { stream.Finish(exchange.Report(status), tag); });
     });
@@ -90,7 +112,7 @@ class RpcServer {
              Handler handler) {
     KeepAccepting([=, this](Exchange& exchange) {
       grpc::ServerAsyncReaderWriter<Reply, Request> stream(&exchange.context);
-      if (!exchange.Accept(service_, accept, &stream)) return;
+      if (!exchange.Accept(*this, accept, &stream)) return;
       const Reader<Request> read = [&](Request& request) {
         return Complete([&](void* tag) { stream.Read(&request, tag); });
       };
@@ -109,12 +131,20 @@ class RpcServer {
    public:
     Exchange(grpc::ServerCompletionQueue& queue, Work on_accept);
 
-    template <typename Method, typename... Arguments>
-    bool Accept(Service& service, Method accept, Arguments... arguments) {
+    // Waits for a call. False if there will be none, or if it has been turned away.
+    template <typename Owner, typename Method, typename... Arguments>
+    bool Accept(RpcServer& server, Method Owner::*accept, Arguments... arguments) {
+      constexpr bool kPrivate = std::is_base_of_v<Owner, PeerService>;
+      Owner& service = std::get<kPrivate>(std::tie(server.service_, server.peer_service_));
       const bool accepted = Complete(
           [&](void* tag) { (service.*accept)(&context, arguments..., &queue_, &queue_, tag); });
-      if (accepted) on_accept_();
-      return accepted;
+      return accepted && Admit(kPrivate);
+    }
+    template <typename Reply>
+    void Answer(grpc::ServerAsyncResponseWriter<Reply>& responder,
+                const absl::StatusOr<Reply>& reply, void* tag) {
+      if (reply.ok()) return responder.Finish(*reply, grpc::Status::OK, tag);
+      responder.FinishWithError(Report(reply.status()), tag);
     }
     grpc::Status Report(const absl::Status& status);
     void Finish(Operation send_status);
@@ -123,6 +153,9 @@ class RpcServer {
     Call call;
 
    private:
+    bool Admit(bool hosts_only);
+    void AwaitDone();
+
     grpc::ServerCompletionQueue& queue_;
     Work on_accept_;
     Tag on_done_;
@@ -141,6 +174,7 @@ class RpcServer {
   void KeepAccepting(const std::function<void(Exchange&)>& serve);
 
   Service service_;
+  PeerService peer_service_;
   std::unique_ptr<grpc::ServerCompletionQueue> queue_;
   std::unique_ptr<grpc::Server> server_;
   int port_ = 0;

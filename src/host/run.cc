@@ -50,6 +50,7 @@ absl::StatusOr<std::unique_ptr<tree::Journal>> OpenJournal(const HostOptions& op
 struct Daemon {
   RpcServer server;
   std::unique_ptr<tree::Journal> journal;
+  std::unique_ptr<Peers> peers;
   std::unique_ptr<Host> host;
 };
 
@@ -73,9 +74,10 @@ absl::Status RunHost(const HostOptions& options) {
   RETURN_IF_ERROR(daemon.server.Listen(options.listen, credentials.ForServer()));
   ASSIGN_OR_RETURN(std::unique_ptr<Store> store, Store::Open(options.dir / "store"));
   ASSIGN_OR_RETURN(daemon.journal, OpenJournal(options, daemon.server.port(), daemon.host));
+  daemon.peers = std::make_unique<Peers>(*daemon.journal, credentials);
 
   RETURN_IF_ERROR(OnLoop([&] {
-    daemon.host = std::make_unique<Host>(options, *daemon.journal, std::move(store));
+    daemon.host = std::make_unique<Host>(options, *daemon.journal, *daemon.peers, std::move(store));
     RETURN_IF_ERROR(daemon.host->Start());
     api::Serve(*daemon.host, daemon.server);
     return absl::OkStatus();

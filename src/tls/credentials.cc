@@ -125,7 +125,25 @@ std::shared_ptr<grpc::ServerCredentials> Credentials::ForServer() const {
 }
 
 std::shared_ptr<grpc::Channel> Credentials::Connect(const std::string& address) const {
+  return Connect(address, {});
+}
+
+std::shared_ptr<grpc::Channel> Credentials::ConnectToHost(const std::string& address) const {
   grpc::ChannelArguments arguments;
+  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, 1000);
+  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, 5000);
+  arguments.SetInt(GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 0);
+  arguments.SetInt(GRPC_ARG_MIN_RECONNECT_BACKOFF_MS, 5000);  // The time allowed to connect.
+  return Connect(address, arguments);
+}
+
+bool Credentials::IsHost(const grpc::AuthContext& caller) {
+  const std::vector<grpc::string_ref> names = caller.FindPropertyValues("x509_common_name");
+  return names.size() == 1 && names[0] == NameOf(Role::kHost);
+}
+
+std::shared_ptr<grpc::Channel> Credentials::Connect(const std::string& address,
+                                                    grpc::ChannelArguments arguments) const {
   arguments.SetSslTargetNameOverride(kServerName);
   arguments.SetMaxReceiveMessageSize(-1);
   arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);

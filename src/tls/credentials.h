@@ -30,9 +30,17 @@ class Credentials {
   // A channel to "address:port" that reconnects promptly and takes messages of any size.
   std::shared_ptr<grpc::Channel> Connect(const std::string& address) const;
 
+  // The same, to a host. Its calls fail within seconds if the host hangs or is cut off.
+  std::shared_ptr<grpc::Channel> ConnectToHost(const std::string& address) const;
+  // Whether a caller that the server has accepted holds a host's certificate.
+  static bool IsHost(const grpc::AuthContext& caller);
+
   const std::filesystem::path& dir() const { return dir_; }
 
  private:
+  std::shared_ptr<grpc::Channel> Connect(const std::string& address,
+                                         grpc::ChannelArguments arguments) const;
+
   std::filesystem::path dir_;
   std::string authority_;
   std::string certificate_;
