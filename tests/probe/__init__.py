@@ -2,6 +2,7 @@
 
 import json
 from collections import Counter
+from dataclasses import dataclass
 
 import coppice
 from coppice.local import BUILD
@@ -48,3 +49,28 @@ def start_storms(cluster: coppice.Cluster, memory_mib: int) -> None:
             probe memory {memory_mib} && probe disk /root/storm 32 &&
             probe flood $(getent ahostsv4 $peer | sed 's/ .*//; q')""",
     )
+
+
+@dataclass(frozen=True)
+class Noise:
+    """A file that doesn't compress, in one machine's memory or on its disk."""
+
+    mebibytes: int
+    seed: int
+    machine: str = "m0"
+    folder: str = "/dev/shm"
+
+    @property
+    def path(self) -> str:
+        return f"{self.folder}/noise-{self.seed}"
+
+    def write(self, cluster: coppice.Cluster) -> None:
+        self._run("write", cluster)
+
+    def verify(self, cluster: coppice.Cluster) -> None:
+        self._run("verify", cluster)
+
+    def _run(self, mode: str, cluster: coppice.Cluster) -> None:
+        command = ["probe", mode, self.path, str(self.mebibytes), str(self.seed)]
+        result = cluster[self.machine].exec(command, timeout=60)
+        assert (result.exit_code, result.stderr) == (0, ""), f"{cluster}: {result}"

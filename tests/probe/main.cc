@@ -11,6 +11,9 @@ constexpr const char* kUsage = R"(Each of these but `settle` goes on in the back
   probe memory MIB                rewrite memory, flat out
   probe disk PATH MIB             rewrite a file with O_DIRECT, flat out
   probe flood ADDRESS             send packets, flat out
+These run to their end:
+  probe write PATH MIB SEED       write bytes that don't compress
+  probe verify PATH MIB SEED      fail unless the file holds them
 )";
 
 }  // namespace
@@ -23,6 +26,10 @@ int main(int argc, char** argv) {
   if (mode == "memory" && argc == 3) return probe::RewriteMemory(std::stoul(argv[2]));
   if (mode == "disk" && argc == 4) return probe::RewriteDisk(argv[2], std::stoul(argv[3]));
   if (mode == "flood" && argc == 3) return probe::Flood(argv[2]);
+  if ((mode == "write" || mode == "verify") && argc == 5) {
+    const auto work = mode == "write" ? probe::WriteNoise : probe::VerifyNoise;
+    return work(argv[2], std::stoul(argv[3]), std::stoul(argv[4]));
+  }
   std::fputs(kUsage, stderr);
   return 2;
 }

@@ -2,6 +2,7 @@
 
 // The probe runs inside guests, and checks from there what a fork must keep true.
 
+#include <cstdint>
 #include <cstdio>
 #include <cstdlib>
 #include <span>
@@ -9,6 +10,10 @@
 namespace coppice::probe {
 
 using Arguments = std::span<char*>;
+
+// noise.cc
+int WriteNoise(const char* path, size_t mebibytes, uint64_t seed);
+int VerifyNoise(const char* path, size_t mebibytes, uint64_t seed);
 
 // packets.cc
 int ExchangePackets(Arguments self_and_peers);

@@ -1,0 +1,123 @@
+"""Each way in which a host makes room, and what it does when there is none."""
+
+import os
+import subprocess
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+
+import probe
+import pytest
+from host_meter import MIB, HostMeter
+from probe import Noise
+from waiting import eventually
+
+import coppice
+from coppice.local import PROGRAM, LocalFleet
+
+
+@pytest.fixture(scope="module")
+def local() -> Iterator[LocalFleet]:
+    with LocalFleet(memory="1GiB") as local:
+        yield local
+
+
+@pytest.fixture
+def meter(fleet) -> Iterator[HostMeter]:
+    with HostMeter(fleet) as meter:
+        yield meter
+    meter.assert_within_budget()
+
+
+def with_probe(fleet: coppice.Fleet) -> coppice.Cluster:
+    cluster = fleet.create("minimal", clock="stepped")
+    probe.install(cluster)
+    return cluster
+
+
+def test_pages_that_a_guest_frees_are_taken_back(fleet, meter):
+    cluster = with_probe(fleet)
+    noise = Noise(400, seed=1)
+    noise.write(cluster)
+    before = cluster.status().activity.touched_bytes
+    cluster["m0"].exec(f"rm {noise.path}; sleep 60").check()
+    assert cluster.status().activity.touched_bytes < before - 350 * MIB
+
+
+def test_equal_pages_are_kept_once(fleet, meter):
+    group = with_probe(fleet).fork(6)
+    before = meter.disk_bytes()
+    noise = Noise(300, seed=2)
+    for copy, machine in zip(group, ["m0", "m1", "m2", "m3", "m4", "m0"]):
+        Noise(noise.mebibytes, noise.seed, machine).write(copy)
+        assert meter.disk_bytes() < before + 1.5 * noise.mebibytes * MIB
+    noise.verify(group[0])
+    noise.verify(group[5])
+
+
+def test_a_paused_cluster_gives_up_its_memory_to_one_that_needs_it(fleet, meter):
+    sleeper, hog = with_probe(fleet).fork(2)
+    noise = Noise(300, seed=3)
+    noise.write(sleeper)
+    digest = sleeper.digest()
+    sleeper.pause()
+    Noise(1800, seed=4).write(hog)
+    assert sleeper.status().activity.private_bytes < 3 * MIB
+    assert sleeper.digest() == digest
+    sleeper.resume()
+    noise.verify(sleeper)
+
+
+@contextmanager
+def on_a_small_disk() -> Iterator[LocalFleet]:
+    """A fleet whose store is a file system of its own, in a mount namespace of its own."""
+    with LocalFleet(memory="1GiB") as local:
+        with local.connect() as fleet:
+            store = f"{fleet.hosts()[0].dir}/store"
+        local.down()
+        script = 'mount -t tmpfs -o size=3g small "$0" && exec "$1" up --memory=1GiB'
+        subprocess.run(
+            ["unshare", "--map-root-user", "--mount", "sh", "-c", script, store, PROGRAM],
+            env={**os.environ, "COPPICE_DIR": str(local.dir)},
+            check=True,
+        )
+        yield local
+
+
+def test_on_a_full_disk_only_the_hog_stalls_and_it_goes_on_when_space_returns(tmp_path):
+    if subprocess.run(["unshare", "--map-root-user", "--mount", "true"]).returncode != 0:
+        pytest.skip("this kernel allows no mount namespace")
+    with on_a_small_disk() as local, local.connect() as fleet, HostMeter(fleet) as meter:
+        modest, hog = with_probe(fleet).fork(2)
+        ballast = meter.store / "ballast"
+        space = os.statvfs(meter.store)
+        with open(ballast, "wb") as file:
+            os.posix_fallocate(file.fileno(), 0, space.f_bavail * space.f_frsize)
+
+        def why_stalled() -> dict[str, str]:
+            return {each.cluster: each.stalled for each in fleet.activity() if each.stalled}
+
+        noise = Noise(1200, seed=5)
+        with ThreadPoolExecutor(1) as pool:
+            try:
+                writing = pool.submit(noise.write, hog)
+                eventually(lambda: "is full: " in why_stalled().get(hog.id, ""), "the hog stalled")
+                assert "over its reservation" in why_stalled()[hog.id]
+                assert "is full: " in local.run("status").stdout
+
+                assert [result.stdout for result in modest.exec("echo on")] == ["on\n"] * 5
+                with pytest.raises(coppice.BudgetExceeded, match="disk"):
+                    modest.fork(8)
+                with pytest.raises(coppice.DiskFull):
+                    modest["m0"].write("/root/large", os.urandom(4 * MIB))
+                assert modest["m0"].exec("test -s /root/large").exit_code == 1
+                assert len(fleet.list()) == 3
+                assert not writing.done()
+            finally:
+                ballast.unlink()
+            writing.result()
+
+        noise.verify(hog)
+        modest.fork(2)
+        assert fleet.check().problems == []
+        meter.assert_within_budget()

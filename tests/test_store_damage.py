@@ -1,0 +1,131 @@
+"""Damage to the store is found, and then repaired or reported. It is never served."""
+
+import random
+from collections.abc import Iterator
+from pathlib import Path
+
+import probe
+import pytest
+from host_meter import HostMeter
+from probe import Noise
+from waiting import eventually
+
+import coppice
+from coppice.local import LocalFleet
+
+each_kind = pytest.mark.parametrize("kind", ["flip", "truncate", "delete"])
+
+
+@pytest.fixture
+def local() -> Iterator[LocalFleet]:
+    with LocalFleet(memory="1GiB") as local:
+        yield local
+
+
+def packs(fleet: coppice.Fleet) -> set[Path]:
+    return set(Path(fleet.hosts()[0].dir, "store").glob("*.pack"))
+
+
+def damage(victims: set[Path], kind: str, rng: random.Random) -> None:
+    """Hurts up to three of the largest, which are full of pages that are in use."""
+    sizes = {pack: pack.stat().st_size for pack in victims}
+    large = sorted(pack for pack in victims if sizes[pack] > 0.9 * max(sizes.values()))
+    for pack in rng.sample(large, min(3, len(large))):
+        offset = rng.randrange(sizes[pack] // 10, sizes[pack] * 9 // 10)
+        with open(pack, "r+b") as file:
+            if kind == "flip":
+                file.seek(offset)
+                flipped = file.read(1)[0] ^ 1 << rng.randrange(8)
+                file.seek(offset)
+                file.write(bytes([flipped]))
+            elif kind == "truncate":
+                file.truncate(offset)
+            else:
+                pack.unlink()
+
+
+def with_noise(fleet: coppice.Fleet, noise: Noise) -> coppice.Cluster:
+    cluster = fleet.create("minimal", clock="stepped")
+    probe.install(cluster)
+    noise.write(cluster)
+    return cluster
+
+
+def assert_sound_after_a_restart(local: LocalFleet, cluster: coppice.Cluster, noise: Noise) -> None:
+    digest = cluster.digest()
+    local.down()
+    local.up()
+    assert cluster.digest() == digest
+    noise.verify(cluster)
+
+
+@each_kind
+def test_a_damaged_environment_is_repaired(local, fleet, kind, rng, tmp_path):
+    cluster = fleet.create("minimal", paused=True)
+    digest = cluster.digest()
+    local.down()
+    damage(set(local.dir.glob("hosts/*/store/*.pack")), kind, rng)
+    local.up()
+
+    # An export reads every page, and an import hashes what it was given.
+    cluster.export(tmp_path / "export")
+    assert fleet.import_(tmp_path / "export", paused=True).digest() == digest
+
+
+@each_kind
+def test_a_checkpoint_is_written_again_from_its_running_cluster(local, fleet, kind, rng):
+    noise = Noise(32, seed=1)
+    cluster = with_noise(fleet, noise)
+    before = packs(fleet)
+    cluster.protect()
+    log = local.dir / "logs/h0.log"
+    eventually(lambda: f"checkpointed {cluster.id}" in log.read_text(), "it was checkpointed")
+    damage(packs(fleet) - before, kind, rng)
+
+    check = fleet.check()
+    assert check.problems == [] and any(cluster.id in line for line in check.repaired)
+    assert_sound_after_a_restart(local, cluster, noise)
+
+
+@each_kind
+def test_spilled_pages_are_recomputed_by_replay(local, fleet, kind, rng):
+    noise = Noise(64, seed=2)
+    cluster = with_noise(fleet, noise)
+    cluster.pause()
+    before = packs(fleet)
+    with_noise(fleet, Noise(1200, seed=3)).prune()
+    meter = HostMeter(fleet)
+    eventually(lambda: meter.disk_bytes() < sum(map(size, before)) + (128 << 20), "it was collected")
+    assert cluster.status().activity.private_bytes < 16 << 20
+    damage(packs(fleet) - before, kind, rng)
+
+    cluster.resume()
+    noise.verify(cluster)
+    assert fleet.hosts()[0].counters["damaged_blobs"] > 0
+    assert_sound_after_a_restart(local, cluster, noise)
+
+
+def size(pack: Path) -> int:
+    return pack.stat().st_size if pack.exists() else 0
+
+
+@each_kind
+def test_a_lost_checkpoint_is_repaired_or_reported_and_harms_no_other(local, fleet, kind, rng):
+    sound_noise, noise = Noise(8, seed=4), Noise(32, seed=5)
+    sound = with_noise(fleet, sound_noise)
+    local.down()
+    local.up()
+    before = packs(fleet)
+    cluster = with_noise(fleet, noise)
+    local.down()
+    damage(set(local.dir.glob("hosts/*/store/*.pack")) - before, kind, rng)
+    local.up()
+
+    try:
+        noise.verify(cluster)
+        assert fleet.check().problems == []
+        print("repaired")
+    except coppice.DataLoss as error:
+        assert any(cluster.id in problem for problem in fleet.check().problems)
+        print("reported:", error)
+    sound_noise.verify(sound)
