@@ -1,4 +1,4 @@
-"""What a host holds, as the kernel and the file system report it and not as the host does."""
+"""What a host holds, above all as the kernel and the file system report it."""
 
 import threading
 from contextlib import suppress
@@ -12,6 +12,10 @@ MIB = 1 << 20
 def status_bytes(pid: int, field: str) -> int:
     lines = Path(f"/proc/{pid}/status").read_text().splitlines()
     return next((int(line.split()[1]) * 1024 for line in lines if line.startswith(field)), 0)
+
+
+def weigh(fleet: coppice.Fleet, cluster: coppice.Cluster) -> coppice.Activity:
+    return next(each for each in fleet.activity(weigh=True) if each.cluster == cluster.id)
 
 
 class HostMeter:

@@ -8,7 +8,7 @@ from contextlib import contextmanager
 
 import probe
 import pytest
-from host_meter import MIB, HostMeter
+from host_meter import MIB, HostMeter, weigh
 from probe import Noise
 from waiting import eventually
 
@@ -39,9 +39,9 @@ def test_pages_that_a_guest_frees_are_taken_back(fleet, meter):
     cluster = with_probe(fleet)
     noise = Noise(400, seed=1)
     noise.write(cluster)
-    before = cluster.status().activity.touched_bytes
+    before = weigh(fleet, cluster).touched_bytes
     cluster["m0"].exec(f"rm {noise.path}; sleep 60").check()
-    assert cluster.status().activity.touched_bytes < before - 350 * MIB
+    assert weigh(fleet, cluster).touched_bytes < before - 350 * MIB
 
 
 def test_equal_pages_are_kept_once(fleet, meter):
@@ -62,7 +62,7 @@ def test_a_paused_cluster_gives_up_its_memory_to_one_that_needs_it(fleet, meter)
     digest = sleeper.digest()
     sleeper.pause()
     Noise(1800, seed=4).write(hog)
-    assert sleeper.status().activity.private_bytes < 3 * MIB
+    assert weigh(fleet, sleeper).private_bytes < 3 * MIB
     assert sleeper.digest() == digest
     sleeper.resume()
     noise.verify(sleeper)

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import probe
 import pytest
-from host_meter import HostMeter
+from host_meter import HostMeter, weigh
 from probe import Noise
 from waiting import eventually
 
@@ -95,13 +95,15 @@ def test_spilled_pages_are_recomputed_by_replay(local, fleet, kind, rng):
     before = packs(fleet)
     with_noise(fleet, Noise(1200, seed=3)).prune()
     meter = HostMeter(fleet)
-    eventually(lambda: meter.disk_bytes() < sum(map(size, before)) + (128 << 20), "it was collected")
-    assert cluster.status().activity.private_bytes < 16 << 20
+    eventually(
+        lambda: meter.disk_bytes() < sum(map(size, before)) + (128 << 20), "it was collected"
+    )
+    assert weigh(fleet, cluster).private_bytes < 16 << 20
     damage(packs(fleet) - before, kind, rng)
 
     cluster.resume()
     noise.verify(cluster)
-    assert fleet.hosts()[0].counters["damaged_blobs"] > 0
+    assert fleet.hosts()[0].counters["store_damaged_blobs"] > 0
     assert_sound_after_a_restart(local, cluster, noise)
 
 
