@@ -39,9 +39,15 @@ def test_pages_that_a_guest_frees_are_taken_back(fleet, meter):
     cluster = with_probe(fleet)
     noise = Noise(400, seed=1)
     noise.write(cluster)
-    before = weigh(fleet, cluster).touched_bytes
+
+    def held_bytes() -> int:
+        """Less the pages of the environment that have been read from disk, as more will be."""
+        fetched_pages = fleet.hosts()[0].counters["fetched_pages"]
+        return weigh(fleet, cluster).touched_bytes - fetched_pages * 4096
+
+    before = held_bytes()
     cluster["m0"].exec(f"rm {noise.path}; sleep 60").check()
-    assert weigh(fleet, cluster).touched_bytes < before - 350 * MIB
+    assert held_bytes() < before - 350 * MIB
 
 
 def test_equal_pages_are_kept_once(fleet, meter):

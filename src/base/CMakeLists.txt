@@ -2,3 +2,11 @@ coppice_library(base
   SOURCES fault_point.cc file.cc open_file.cc run_program.cc size.cc invariant.cc
   DEPS absl::status absl::statusor absl::strings absl::function_ref absl::flat_hash_map fmt::fmt
        Threads::Threads)
+
+# The allocator of the programs that live within a memory budget. A sanitizer brings its own.
+add_library(heap OBJECT heap.cc)
+if(NOT COPPICE_SANITIZE)
+  pkg_check_modules(JEMALLOC REQUIRED jemalloc)
+  target_link_libraries(heap PUBLIC -Wl,--push-state,--no-as-needed ${JEMALLOC_LINK_LIBRARIES}
+                        -Wl,--pop-state)
+endif()

@@ -9,6 +9,6 @@ coppice_library(cli
 target_compile_definitions(cli PRIVATE COPPICE_VERSION="${PROJECT_VERSION}")
 
 add_executable(coppice main.cc)
-target_link_libraries(coppice PRIVATE cli)
+target_link_libraries(coppice PRIVATE cli heap)
 
 coppice_test(tree_drawing_test SOURCES tree_drawing_test.cc DEPS cli)

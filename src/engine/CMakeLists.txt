@@ -13,7 +13,7 @@ target_link_libraries(engine_core PUBLIC engine cluster absl::any_invocable absl
                       PkgConfig::SECCOMP)
 
 add_executable(coppice-engine main.cc)
-target_link_libraries(coppice-engine PRIVATE engine_core)
+target_link_libraries(coppice-engine PRIVATE engine_core heap)
 
 coppice_bare_metal(errand_guest testing/errand_guest.cc)
 add_library(engine_testing STATIC testing/test_engine.cc)

@@ -1,7 +1,5 @@
 #include "engine/reclaimer.h"
 
-#include <malloc.h>
-
 #include "base/fault_point.h"
 #include "engine/thread_role.h"
 
@@ -82,7 +80,6 @@ bool Reclaimer::MakeRoom(uint64_t bytes) {
 void Reclaimer::DropIdleCaches() {
   if (WallClock::now() - caches_dropped_ < kIdle) return;
   for (const auto& tenant : tenants_.All()) tenant->HibernateIfIdle(kIdle);
-  ::malloc_trim(0);
   caches_dropped_ = WallClock::now();
 }
 

@@ -82,7 +82,10 @@ double Checkpointer::Urgency(const Resident& cluster, uint64_t replay_cost_ns) c
     const tree::Position& since = latest != nullptr ? latest->position() : node->origin();
     const auto inputs = static_cast<double>(cluster.position().inputs() - since.inputs());
     // What a user keeps should not depend on its ancestors' history.
-    const bool newly_kept = node->settings().is_protected() && latest == nullptr;
+    // A root starts out with its environment's checkpoint, which holds none of its own work.
+    const bool has_own =
+        latest != nullptr && (inputs == 0 || since.inputs() > node->origin().inputs());
+    const bool newly_kept = node->settings().is_protected() && !has_own;
     return std::max({static_cast<double>(replay_cost_ns) / kMaxReplayCostNs, inputs / kMaxInputs,
                      newly_kept ? 2.0 : 0.0});
   });
