@@ -1,6 +1,8 @@
 """Damage to the store is found, and then repaired or reported. It is never served."""
 
+import os
 import random
+import signal
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -44,6 +46,18 @@ def damage(victims: set[Path], kind: str, rng: random.Random) -> None:
                 pack.unlink()
 
 
+def damage_while_serving(
+    fleet: coppice.Fleet, spared: set[Path], kind: str, rng: random.Random
+) -> None:
+    """The host stands still meanwhile, or a garbage collection could remove the chosen packs."""
+    [host] = fleet.hosts()
+    os.kill(host.pid, signal.SIGSTOP)
+    try:
+        damage(set(Path(host.dir, "store").glob("*.pack")) - spared, kind, rng)
+    finally:
+        os.kill(host.pid, signal.SIGCONT)
+
+
 def with_noise(fleet: coppice.Fleet, noise: Noise) -> coppice.Cluster:
     cluster = fleet.create("minimal", clock="stepped")
     probe.install(cluster)
@@ -80,7 +94,7 @@ def test_a_checkpoint_is_written_again_from_its_running_cluster(local, fleet, ki
     cluster.protect()
     log = local.dir / "logs/h0.log"
     eventually(lambda: f"checkpointed {cluster.id}" in log.read_text(), "it was checkpointed")
-    damage(packs(fleet) - before, kind, rng)
+    damage_while_serving(fleet, before, kind, rng)
 
     check = fleet.check()
     assert check.problems == [] and any(cluster.id in line for line in check.repaired)
@@ -99,7 +113,7 @@ def test_spilled_pages_are_recomputed_by_replay(local, fleet, kind, rng):
         lambda: meter.disk_bytes() < sum(map(size, before)) + (128 << 20), "it was collected"
     )
     assert weigh(fleet, cluster).private_bytes < 16 << 20
-    damage(packs(fleet) - before, kind, rng)
+    damage_while_serving(fleet, before, kind, rng)
 
     cluster.resume()
     noise.verify(cluster)

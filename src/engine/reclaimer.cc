@@ -29,7 +29,7 @@ Reclaimer::Reclaimer(Pager& pager, Budget& budget, Meter& meter, Roster<Tenant>&
       tenants_(tenants),
       cuts_(cuts),
       // Each has some 20 MiB of buffers, in the two processes.
-      max_spills_(std::clamp<uint64_t>(budget.limit_bytes() / 1_GiB, 1, 4)),
+      max_spills_(std::clamp<uint64_t>(budget.limit_bytes() / 512_MiB, 1, 4)),
       spills_(max_spills_, ThreadRole::kBackground),
       thread_([this](const std::stop_token& stop) { Watch(stop); }) {}
 
@@ -59,22 +59,24 @@ bool Reclaimer::MakeRoom(uint64_t bytes) {
   const Lock lock(working_);
   DropIdleCaches();
   uint64_t freed = pager_.Evict(bytes, kColdAfterTicks);
-  if (freed < bytes) {
-    StartSpills();
-    // While spills go on, it is better that those over their reservation wait, and so grow cold,
-    // than that everyone's working set goes. But those within it must not run out.
-    const Budget::Usage usage = budget_.usage();
-    const bool running_out = usage.pool_bytes + usage.other_bytes > budget_.limit_bytes() / 32 * 31;
-    if (open_spills_ == 0 || running_out) freed += pager_.Evict(bytes - freed);
-  }
+  const bool spilling = freed < bytes && StartSpills();
+  // While spills go on, it is better that those over their reservation wait, and so grow cold, than
+  // that everyone's working set goes. But those within it must not run out.
+  const Budget::Usage usage = budget_.usage();
+  const bool running_out = usage.pool_bytes + usage.other_bytes > budget_.limit_bytes() / 32 * 31;
+  if (freed < bytes && (!spilling || running_out)) freed += pager_.Evict(bytes - freed);
 
-  const Lock spills_lock(spills_mutex_);
-  absl::Status stuck = WithContext(last_spill_, "pages cannot be moved to disk");
-  if (stuck.ok() && open_spills_ == 0) {
-    stuck = absl::ResourceExhaustedError("no more pages can be moved to disk");
-  }
-  budget_.NoteStuck(freed >= bytes ? absl::OkStatus() : stuck);
+  if (spilling || freed >= kLeastSpillBytes) progressed_ = WallClock::now();
+  budget_.NoteStuck(freed >= bytes ? absl::OkStatus() : WhyStuck());
   return freed >= bytes;
+}
+
+// It makes the budget refuse forks, so a pause between two spills must not count.
+absl::Status Reclaimer::WhyStuck() {
+  const Lock lock(spills_mutex_);
+  RETURN_IF_ERROR(WithContext(last_spill_, "pages cannot be moved to disk"));
+  if (WallClock::now() - progressed_ < kIdle) return absl::OkStatus();
+  return absl::ResourceExhaustedError("no more pages can be moved to disk");
 }
 
 void Reclaimer::DropIdleCaches() {
@@ -83,12 +85,14 @@ void Reclaimer::DropIdleCaches() {
   caches_dropped_ = WallClock::now();
 }
 
-void Reclaimer::StartSpills() {
+// Returns whether any is under way, or was a moment ago.
+bool Reclaimer::StartSpills() {
+  bool spilling = open_spills_ > 0;
   while (open_spills_ < max_spills_) {
     std::vector<PageTree> trees = ChooseCluster();
     if (trees.empty()) trees = ChooseCut();
     if (trees.empty()) {
-      if (open_spills_ > 0 || WallClock::now() - round_began_ < kShortestRound) return;
+      if (spilling || WallClock::now() - round_began_ < kShortestRound) return spilling;
       round_began_ = WallClock::now();
       spilled_at_bytes_.clear();
       spilled_cuts_.clear();
@@ -96,19 +100,21 @@ void Reclaimer::StartSpills() {
     }
     StateFiles files;
     for (PageTree& tree : trees) files.emplace(std::to_string(files.size()), std::move(tree));
+    spilling = true;
     ++open_spills_;
     spills_.Post([this, files = std::move(files)]() mutable {
       Spill(std::exchange(files, {}));
       --open_spills_;
     });
   }
+  return true;
 }
 
 void Reclaimer::Spill(const StateFiles& files) {
   FaultPoint("spill.save");
   absl::Status saved = pager_.Save(files).status();
-  // A cluster with a lost page says nothing about the disk, and is rebuilt when it needs that page.
-  if (absl::IsDataLoss(saved)) return;
+  // Damage says nothing about room, and a cluster is rebuilt when it needs a page that is lost.
+  if (absl::IsDataLoss(saved) || absl::IsAborted(saved)) return;
   const Lock lock(spills_mutex_);
   last_spill_ = std::move(saved);
 }

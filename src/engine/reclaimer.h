@@ -34,7 +34,8 @@ class Reclaimer {
   void Watch(const std::stop_token& stop);
   bool MakeRoom(uint64_t bytes);
   void DropIdleCaches();
-  void StartSpills();
+  absl::Status WhyStuck();
+  bool StartSpills();
   void Spill(const StateFiles& files);
   std::vector<PageTree> ChooseCluster();
   std::vector<PageTree> ChooseCut();
@@ -48,6 +49,7 @@ class Reclaimer {
 
   Mutex working_;
   WallTime caches_dropped_;
+  WallTime progressed_;
   // Since `round_began_`: what each cluster had allocated when it was spilled, and the cuts
   // spilled.
   WallTime round_began_;

@@ -30,6 +30,19 @@ absl::StatusOr<std::vector<Waypoint>> CutEach(Host& host, std::span<const tree::
   return cuts;
 }
 
+// Reading clusters' pages may be what finds damage in the store. They are then recovered, as if
+// they had run into it themselves, and that says whether anything is lost for good.
+absl::Status RecoverIfDamaged(Host& host, std::span<const tree::ClusterId> ids,
+                              const absl::Status& reading) {
+  if (!absl::IsDataLoss(reading)) return reading;
+  RETURN_IF_ERROR(host.keeper.Scrub().status());
+  const absl::Status again =
+      absl::UnavailableError("it lost a page, and is being recovered. Try again");
+  ASSIGN_OR_RETURN(const std::vector<ResidentPtr> clusters, host.residents.Get(ids));
+  for (const ResidentPtr& cluster : clusters) cluster->End(again);
+  return again;
+}
+
 }  // namespace
 
 absl::StatusOr<v1::InspectReply> Inspect(Host& host, const v1::InspectRequest& request) {
@@ -94,15 +107,16 @@ absl::StatusOr<v1::DigestReply> Digest(Host& host, const v1::DigestRequest& requ
 }
 
 absl::StatusOr<v1::DiffReply> Diff(Host& host, const v1::DiffRequest& request) {
-  ASSIGN_OR_RETURN(const std::vector<Waypoint> cuts,
-                   CutEach(host, std::vector{request.cluster(), request.other()}));
+  const std::vector ids{request.cluster(), request.other()};
+  ASSIGN_OR_RETURN(const std::vector<Waypoint> cuts, CutEach(host, ids));
   engine::Request diff;
   diff.mutable_diff_cuts()->set_cut(cuts[0].cut->id());
   diff.mutable_diff_cuts()->set_other(cuts[1].cut->id());
-  ASSIGN_OR_RETURN(const engine::Reply found, cuts[0].cut->engine()->Call(std::move(diff)));
+  const absl::StatusOr<engine::Reply> found = cuts[0].cut->engine()->Call(std::move(diff));
+  RETURN_IF_ERROR(RecoverIfDamaged(host, ids, found.status()));
 
   v1::DiffReply reply;
-  for (const engine::Differences::File& difference : found.differences().files()) {
+  for (const engine::Differences::File& difference : found->differences().files()) {
     v1::DiffReply::File& file = *reply.add_files();
     file.set_path(difference.name());
     file.set_differing_bytes(difference.differing_pages() * kPageBytes);
@@ -116,9 +130,10 @@ absl::Status Export(Host& host, const v1::ExportRequest& request,
                     const Writer<v1::FileChunk>& write, Call&) {
   ASSIGN_OR_RETURN(const ResidentPtr cluster, host.residents.Get(request.cluster()));
   const Storage::Hold hold = host.storage.TakeHold();
-  ASSIGN_OR_RETURN(const tree::Checkpoint checkpoint,
-                   host.checkpointer.Take(cluster, /*background=*/false));
-  ASSIGN_OR_RETURN(const Hash manifest, ParseHash(checkpoint.manifest()));
+  const absl::StatusOr<tree::Checkpoint> checkpoint =
+      host.checkpointer.Take(cluster, /*background=*/false);
+  RETURN_IF_ERROR(RecoverIfDamaged(host, {&request.cluster(), 1}, checkpoint.status()));
+  ASSIGN_OR_RETURN(const Hash manifest, ParseHash(checkpoint->manifest()));
 
   const auto send = [&](const FilePiece& piece) {
     v1::FileChunk chunk;
@@ -130,7 +145,9 @@ absl::Status Export(Host& host, const v1::ExportRequest& request,
     const bool sent = OnLoop([&] { return write(chunk); });
     return sent ? absl::OkStatus() : absl::CancelledError("the client has gone");
   };
-  return Blocking([&] { return ExportPieces(host.storage.store(), manifest, send); });
+  return RecoverIfDamaged(host, {&request.cluster(), 1}, Blocking([&] {
+                            return ExportPieces(host.storage.store(), manifest, send);
+                          }));
 }
 
 }  // namespace coppice::api
