@@ -29,10 +29,10 @@ def packs(fleet: coppice.Fleet) -> set[Path]:
 
 
 def damage(victims: set[Path], kind: str, rng: random.Random) -> None:
-    """Hurts up to three of the largest, which are full of pages that are in use."""
+    """Hurts each of the largest, some of which must hold pages that are in use."""
     sizes = {pack: pack.stat().st_size for pack in victims}
     large = sorted(pack for pack in victims if sizes[pack] > 0.9 * max(sizes.values()))
-    for pack in rng.sample(large, min(3, len(large))):
+    for pack in large:
         offset = rng.randrange(sizes[pack] // 10, sizes[pack] * 9 // 10)
         with open(pack, "r+b") as file:
             if kind == "flip":

@@ -89,38 +89,38 @@ void Reclaimer::DropIdleCaches() {
 bool Reclaimer::StartSpills() {
   bool spilling = open_spills_ > 0;
   while (open_spills_ < max_spills_) {
-    std::vector<PageTree> trees = ChooseCluster();
-    if (trees.empty()) trees = ChooseCut();
-    if (trees.empty()) {
+    Victim victim = ChooseCluster();
+    if (victim.trees.empty()) victim = ChooseCut();
+    if (victim.trees.empty()) {
       if (spilling || WallClock::now() - round_began_ < kShortestRound) return spilling;
       round_began_ = WallClock::now();
       spilled_at_bytes_.clear();
       spilled_cuts_.clear();
       continue;
     }
-    StateFiles files;
-    for (PageTree& tree : trees) files.emplace(std::to_string(files.size()), std::move(tree));
     spilling = true;
     ++open_spills_;
-    spills_.Post([this, files = std::move(files)]() mutable {
-      Spill(std::exchange(files, {}));
+    spills_.Post([this, victim = std::move(victim)]() mutable {
+      Spill(std::move(victim));
       --open_spills_;
     });
   }
   return true;
 }
 
-void Reclaimer::Spill(const StateFiles& files) {
+void Reclaimer::Spill(Victim victim) {
+  StateFiles files;
+  for (PageTree& tree : victim.trees) files.emplace(std::to_string(files.size()), std::move(tree));
   FaultPoint("spill.save");
-  absl::Status saved = pager_.Save(files).status();
+  absl::Status saved = pager_.Save(files, [&] { return !victim.owner.expired(); }).status();
   // Damage says nothing about room, and a cluster is rebuilt when it needs a page that is lost.
-  if (absl::IsDataLoss(saved) || absl::IsAborted(saved)) return;
+  if (absl::IsDataLoss(saved) || absl::IsAborted(saved) || absl::IsCancelled(saved)) return;
   const Lock lock(spills_mutex_);
   last_spill_ = std::move(saved);
 }
 
 // The one with most that is new. That of a paused one counts for more, since it will stay cold.
-std::vector<PageTree> Reclaimer::ChooseCluster() {
+Reclaimer::Victim Reclaimer::ChooseCluster() {
   std::shared_ptr<Tenant> best;
   engine::ClusterStatus best_status;
   uint64_t best_worth = 0;
@@ -143,18 +143,18 @@ std::vector<PageTree> Reclaimer::ChooseCluster() {
   spilled_at_bytes_ = std::move(spilled);
   if (!best) return {};
   spilled_at_bytes_[best_status.cluster()] = best_status.allocated_bytes();
-  return Tenant::Hold(*best).pilot().ClonePages();
+  return {Tenant::Hold(*best).pilot().ClonePages(), best};
 }
 
-std::vector<PageTree> Reclaimer::ChooseCut() {
+Reclaimer::Victim Reclaimer::ChooseCut() {
   std::erase_if(spilled_cuts_, [](const auto& cut) { return cut.expired(); });
-  std::vector<PageTree> trees;
   for (const auto& held : cuts_.All()) {
     if (!spilled_cuts_.insert(held).second) continue;
-    for (const PageTree* tree : TreesOf(held->cut)) trees.push_back(*tree);
-    break;
+    Victim victim{.owner = held};
+    for (const PageTree* tree : TreesOf(held->cut)) victim.trees.push_back(*tree);
+    return victim;
   }
-  return trees;
+  return {};
 }
 
 }  // namespace coppice

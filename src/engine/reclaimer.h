@@ -31,14 +31,19 @@ class Reclaimer {
   };
 
  private:
+  struct Victim {
+    std::vector<PageTree> trees;
+    std::weak_ptr<const void> owner;  // A cluster or cut. If it goes, so does the need to spill.
+  };
+
   void Watch(const std::stop_token& stop);
   bool MakeRoom(uint64_t bytes);
   void DropIdleCaches();
   absl::Status WhyStuck();
   bool StartSpills();
-  void Spill(const StateFiles& files);
-  std::vector<PageTree> ChooseCluster();
-  std::vector<PageTree> ChooseCut();
+  void Spill(Victim victim);
+  Victim ChooseCluster();
+  Victim ChooseCut();
 
   Pager& pager_;
   Budget& budget_;

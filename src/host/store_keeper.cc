@@ -2,11 +2,16 @@
 
 #include <spdlog/spdlog.h>
 
+#include "engine/wall_clock.h"
+
 namespace coppice {
 namespace {
 
-// After a collection, the next waits this many times as long as it took.
-constexpr int kRestFactor = 10;
+// After a collection, the next waits this many times the CPU time that it took. Most of its wall
+// time is spent waiting for saves, which is just when the disk fills fastest.
+constexpr int kRestFactor = 20;
+// The engine frees a dropped cluster's pages a little later, so one collection may come too soon.
+constexpr int kQuietCollections = 3;
 
 }  // namespace
 
@@ -16,15 +21,15 @@ std::set<std::string> StoreKeeper::Roots() const {
 
 absl::Status StoreKeeper::CollectIfDue(const std::shared_ptr<EngineLink>& engine) {
   if (WallClock::now() < next_collection_) return absl::OkStatus();
-  const bool changed = may_have_garbage_ || Roots() != collected_roots_ ||
+  const bool changed = collections_since_garbage_ < kQuietCollections ||
+                       Roots() != collected_roots_ ||
                        storage_.store().usage().disk_bytes != collected_disk_bytes_;
   return changed ? Collect(engine) : absl::OkStatus();
 }
 
 absl::Status StoreKeeper::Collect(const std::shared_ptr<EngineLink>& engine) {
-  const WallClock::time_point began = WallClock::now();
   const uint64_t disk_bytes_before = storage_.store().usage().disk_bytes;
-  may_have_garbage_ = false;
+  ++collections_since_garbage_;
   const auto find_roots = [&]() -> absl::StatusOr<std::vector<Hash>> {
     RETURN_IF_ERROR(recorder_.Sync());
     engine::Request request;
@@ -37,13 +42,18 @@ absl::Status StoreKeeper::Collect(const std::shared_ptr<EngineLink>& engine) {
     }
     return roots;
   };
-  const absl::Status status =
-      Blocking([&] { return storage_.store().Collect([&] { return OnLoop(find_roots); }); });
+  WallDuration cpu;
+  const absl::Status status = Blocking([&] {
+    const WallDuration before = ThreadCpuTime();
+    absl::Status collected = storage_.store().Collect([&] { return OnLoop(find_roots); });
+    cpu = ThreadCpuTime() - before;
+    return collected;
+  });
 
   // What was held or not yet freed this time may be garbage the next, so go on until none is found.
   collected_disk_bytes_ = storage_.store().usage().disk_bytes;
-  if (!status.ok() || collected_disk_bytes_ != disk_bytes_before) may_have_garbage_ = true;
-  next_collection_ = WallClock::now() + (WallClock::now() - began) * kRestFactor;
+  if (!status.ok() || collected_disk_bytes_ != disk_bytes_before) NoteGarbage();
+  next_collection_ = WallClock::now() + cpu * kRestFactor;
   return status;
 }
 

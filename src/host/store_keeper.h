@@ -30,7 +30,7 @@ class StoreKeeper {
   absl::Status CollectIfDue(const std::shared_ptr<EngineLink>& engine);
   absl::Status Collect(const std::shared_ptr<EngineLink>& engine);
   // A cluster that was dropped may have had pages spilled.
-  void NoteGarbage() { may_have_garbage_ = true; }
+  void NoteGarbage() { collections_since_garbage_ = 0; }
 
   // Reads the whole store, and mends damaged environments from the user's cache.
   absl::StatusOr<Findings> Scrub();
@@ -53,7 +53,8 @@ class StoreKeeper {
   Checkpointer& checkpointer_;
   Residents& residents_;
 
-  bool may_have_garbage_ = true;  // The last process may have died halfway through a checkpoint.
+  // It starts at zero, since the last process may have died halfway through a checkpoint.
+  int collections_since_garbage_ = 0;
   std::set<std::string> collected_roots_;
   uint64_t collected_disk_bytes_ = 0;
   WallClock::time_point next_collection_;

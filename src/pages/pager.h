@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <span>
 #include <stdexcept>
 
@@ -47,8 +48,9 @@ class Pager {
   absl::Status Merge(const StateFiles& files);
 
   // Merges, and sends the store what it lacks. Returns the checkpoint's name, which is the Digest.
-  // Even if it fails, the pages that were sent can be evicted.
-  absl::StatusOr<Hash> Save(const StateFiles& files);
+  // Even if it fails, the pages that were sent can be evicted. It gives up with CANCELLED once
+  // `wanted` is false.
+  absl::StatusOr<Hash> Save(const StateFiles& files, const std::function<bool()>& wanted = {});
 
   // Reads only the strings. The trees fill as they are used, and share what is already in the pool.
   absl::StatusOr<StateFiles> Open(const Hash& checkpoint);

@@ -80,7 +80,8 @@ class Pager::Merger {
 // and so goes only where something changed; and it sends from the bottom up.
 class Pager::Saver {
  public:
-  explicit Saver(Pager& pager) : pager_(pager), pool_(pager.pool_) {}
+  Saver(Pager& pager, const std::function<bool()>& wanted)
+      : pager_(pager), pool_(pager.pool_), wanted_(wanted) {}
 
   void Add(Node* node) {
     if (node == nullptr) return;
@@ -167,6 +168,7 @@ class Pager::Saver {
   }
 
   absl::Status Flush() {
+    if (wanted_ && !wanted_()) return absl::CancelledError("the save is no longer wanted");
     RETURN_IF_ERROR(pager_.store_.Put(blobs_));
     FaultPoint("checkpoint.sent_batch");
     for (Node* node : queued_) {
@@ -180,6 +182,7 @@ class Pager::Saver {
 
   Pager& pager_;
   Pool& pool_;
+  const std::function<bool()>& wanted_;
   std::array<std::vector<HeldNode>, kLevels> unasked_;
   std::array<std::vector<HeldNode>, kLevels> lacking_;
   absl::flat_hash_set<Node*> seen_;
@@ -198,9 +201,9 @@ absl::Status Pager::Merge(const StateFiles& files) try {
   return unavailable.status();
 }
 
-absl::StatusOr<Hash> Pager::Save(const StateFiles& files) try {
+absl::StatusOr<Hash> Pager::Save(const StateFiles& files, const std::function<bool()>& wanted) try {
   Manifest manifest;
-  Saver saver(*this);
+  Saver saver(*this, wanted);
   {
     Merger merger(*this);
     for (const auto& [name, file] : files) {

@@ -116,7 +116,10 @@ void Slab::Free(void* block) {
 }
 
 void Slab::Prefault(uint64_t spare_bytes) {
-  while (spare_blocks_ * block_bytes_ < spare_bytes) AddChunk();
+  // The shortfall is read once. To chase it would undo a Trim, and add back all that is being used.
+  for (uint64_t have = spare_blocks_ * block_bytes_; have < spare_bytes; have += kChunkBytes) {
+    AddChunk();
+  }
 }
 
 void Slab::Trim(uint64_t spare_bytes) {
