@@ -156,7 +156,8 @@ void Slab::Refill(Cache& cache) {
       }
     }
     if (count != 0) break;
-    AddChunk();
+    const Lock growing(growing_[ThisThreadsStripe() % growing_.size()]);
+    if (spare_blocks_ == 0) AddChunk();
   }
   // Pages that are written in order then lie in order.
   std::reverse(cache.blocks.begin(), cache.blocks.begin() + count);

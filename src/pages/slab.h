@@ -52,6 +52,8 @@ class Slab {
 
   const uint32_t block_bytes_;
   std::array<Cache, kStripes> caches_;
+  // Threads all run out at the same moment, and a chunk for each would overshoot a small budget.
+  std::array<Mutex, 4> growing_;
 
   Mutex mutex_;
   // By address. Always taking from the first packs the blocks, so that the last fall empty.
