@@ -44,7 +44,7 @@ absl::StatusOr<Budget::Reservations> Budget::Reserve(int count, Need need, bool 
   Lock lock(mutex_);
   if (!unchecked) RETURN_IF_ERROR(Admit(count, count * bytes));
   for (int i = 0; i < count; ++i) {
-    reservations.emplace_back(std::make_unique<Reservation>(*this, need))->Resize(bytes);
+    Resize(*reservations.emplace_back(std::make_unique<Reservation>(*this, need)), bytes);
   }
   return reservations;
 }
@@ -55,7 +55,7 @@ absl::Status Budget::ReserveToRun(std::span<Reservation* const> reservations) {
   for (const Reservation* each : reservations)
     more_bytes += each->need_.running_bytes - each->bytes();
   RETURN_IF_ERROR(Admit(reservations.size(), more_bytes));
-  for (Reservation* each : reservations) each->Resize(each->need_.running_bytes);
+  for (Reservation* each : reservations) Resize(*each, each->need_.running_bytes);
   return absl::OkStatus();
 }
 
@@ -127,20 +127,20 @@ uint64_t Budget::reservable_bytes() const {
   return Reservable();
 }
 
-void Budget::Reservation::Resize(int64_t bytes) {
-  budget_.reserved_bytes_ += bytes - bytes_.exchange(bytes);
-  const int64_t promised = std::max<int64_t>(bytes - allocated_bytes_, 0);
-  budget_.promised_bytes_ += promised - promised_bytes_.exchange(promised);
+void Budget::Resize(Reservation& reservation, int64_t bytes) {
+  reserved_bytes_ += bytes - reservation.bytes_.exchange(bytes);
+  const int64_t promised = std::max<int64_t>(bytes - reservation.allocated_bytes_, 0);
+  promised_bytes_ += promised - reservation.promised_bytes_.exchange(promised);
 }
 
 void Budget::Reservation::ShrinkToPaused() {
   Lock lock(budget_.mutex_);
-  Resize(need_.paused_bytes);
+  budget_.Resize(*this, need_.paused_bytes);
 }
 
 void Budget::Reservation::Release() {
   Lock lock(budget_.mutex_);
-  Resize(0);
+  budget_.Resize(*this, 0);
 }
 
 int64_t Budget::Reservation::recent_bytes() const {

@@ -57,6 +57,7 @@ class Budget {
 
  private:
   absl::Status Admit(size_t count, uint64_t bytes) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void Resize(Reservation& reservation, int64_t bytes) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   uint64_t Reservable() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   int64_t unpromised_bytes() const;
 
@@ -98,7 +99,6 @@ class Budget::Reservation {
 
  private:
   friend class Budget;
-  void Resize(int64_t bytes) ABSL_EXCLUSIVE_LOCKS_REQUIRED(budget_.mutex_);
   int64_t recent_bytes() const;
 
   Budget& budget_;

@@ -158,6 +158,7 @@ Engine::Reply Engine::Weigh(uint64_t cluster) {
     clones = hold.pilot().ClonePages();
   }
   std::vector<const PageTree*> trees;
+  trees.reserve(clones.size());
   for (const PageTree& clone : clones) trees.push_back(&clone);
   reply.mutable_weight()->set_touched_bytes(ReachableBytes(trees));
   return reply;

@@ -51,6 +51,7 @@ absl::StatusOr<int> SpawnChild(const EngineProcess::Options& options,
                                     fmt::format("--threads={}", options.threads),
                                     fmt::format("--translate={}", options.translate)};
   std::vector<char*> arguments;
+  arguments.reserve(words.size() + 1);
   for (std::string& word : words) arguments.push_back(word.data());
   arguments.push_back(nullptr);
 

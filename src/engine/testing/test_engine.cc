@@ -10,7 +10,7 @@
 
 namespace coppice {
 
-TestEngine::TestEngine(Options options) {
+TestEngine::TestEngine(const Options& options) {
   store_ = OrDie(Store::Open(options.store.empty() ? folder_.path() : options.store));
   process_ = OrDie(EngineProcess::Spawn({
       .program = COPPICE_ENGINE_PROGRAM,

@@ -35,7 +35,7 @@ class TestEngine final : private BlobStore {
   // Called before each use of the store. It may take its time, or fail the call.
   using StoreFault = std::function<absl::Status(engine::BlobCall::Kind)>;
 
-  explicit TestEngine(Options options);
+  explicit TestEngine(const Options& options);
   ~TestEngine() override;
 
   // These return a cut.
