@@ -160,7 +160,7 @@ TEST(Engine, AReplayReachesTheSameStateAndGivesTheSameOutputs) {
   const engine::Position end = engine.Control(original, Control::PAUSE)->positions(0);
   const TestEngine::History history = engine.HistoryOf(original[0]);
 
-  const Ids copies = engine.Start(engine.Load(engine.Save(origin).value()), 4);
+  const Ids copies = engine.Start(engine.Load(engine.Save(origin).value()), 5);
   ASSERT_EQ(Replay(engine, copies[0], history.inputs, end).status(), absl::OkStatus());
   EXPECT_EQ(engine.DigestOf(copies[0]), engine.DigestOf(original[0]));
   EXPECT_EQ(Serialized(engine.HistoryOf(copies[0]).outputs), Serialized(history.outputs));
@@ -172,8 +172,11 @@ TEST(Engine, AReplayReachesTheSameStateAndGivesTheSameOutputs) {
   changed.pop_back();
   EXPECT_TRUE(absl::IsDataLoss(Replay(engine, copies[2], changed, end).status()));
   changed = history.inputs;
-  changed[3].set_instant_ns(changed[3].instant_ns() + 1);
+  changed[3].set_instant_ns(changed[2].instant_ns() - 1);
   EXPECT_TRUE(absl::IsDataLoss(Replay(engine, copies[3], changed, end).status()));
+  changed = history.inputs;
+  changed.back().set_instant_ns(end.instant_ns() + 1);
+  EXPECT_TRUE(absl::IsDataLoss(Replay(engine, copies[4], changed, end).status()));
 }
 
 TEST(Engine, InAWriteStormCutsAndInputsDoNotWaitForTheWindowAndStillReplay) {
