@@ -8,6 +8,7 @@ import signal
 import socket
 import subprocess
 from pathlib import Path
+from typing import Any
 
 import pytest
 from waiting import eventually
@@ -21,12 +22,12 @@ def output(local, *arguments, **options) -> str:
     return done.stdout
 
 
-def spawn(local, command, *arguments, **options) -> subprocess.Popen:
+def spawn(local, command, *arguments, **options) -> Any:
     options = {"stdin": subprocess.DEVNULL, "stdout": subprocess.PIPE, **options}
     return subprocess.Popen([PROGRAM, command, f"--dir={local.dir}", *arguments], **options)
 
 
-def pids(local) -> dict[str, int | None]:
+def pids(local) -> dict[str, Any]:
     status = json.loads(local.run("status", "--json").stdout)
     return {process["name"]: process["pid"] for process in status["etcd"] + status["hosts"]}
 
@@ -60,6 +61,21 @@ def test_up_starts_only_what_is_missing_and_down_keeps_everything():
         assert host["budget_bytes"] == 4 << 30 and host["used_bytes"] > 0
         assert host["dir"] == str(local.dir / "hosts" / host["name"])
         assert host["pid"] == pids(local)["h0"]
+
+
+def test_down_says_so_if_it_could_not_checkpoint():
+    with LocalFleet("4GiB") as local:
+        cluster = output(local, "create", "minimal").strip()
+        output(local, "exec", cluster, "m0", "--", "echo kept > /run/note")
+        store = local.dir / "hosts/h0/store"
+        store.rename(local.dir / "elsewhere")
+        done = local.run("down")
+        assert done.returncode == 1 and "will need a replay" in done.stderr
+        assert processes_using(local.dir) == ""
+
+        (local.dir / "elsewhere").rename(store)
+        local.up()
+        assert output(local, "exec", cluster, "m0", "--", "cat", "/run/note") == "kept\n"
 
 
 def test_a_failed_up_leaves_nothing_behind(tmp_path):

@@ -212,6 +212,7 @@ absl::StatusOr<std::vector<std::string>> LocalFleet::Down(const fs::path& folder
     host.Signal(force ? SIGKILL : SIGTERM);
     host.Signal(SIGCONT);
   }
+  std::string complaints;
   for (const Daemon& host : running) {
     for (auto wait = 2s; !host.AwaitExit(wait); wait = 20s) {
       Progress(
@@ -220,11 +221,17 @@ absl::StatusOr<std::vector<std::string>> LocalFleet::Down(const fs::path& folder
                       host.name()));
     }
     names.push_back(host.name());
+    // It is not our child, so its last words are all that we have of its exit code.
+    const std::string last = host.LogTail(1);
+    if (!force && last.find("[error]") != std::string::npos)
+      complaints += host.name() + ": " + last;
   }
   if (fleet.etcd_.daemon().pid()) names.push_back(fleet.etcd_.daemon().name());
   fleet.etcd_.Stop();
   WriteFile(folder / kStoppedMark, "").IgnoreError();
-  return names;
+  if (complaints.empty()) return names;
+  return absl::AbortedError(
+      "The fleet is down and nothing is lost, but it did not stop cleanly.\n" + complaints);
 }
 
 bool LocalFleet::stopped() const {
@@ -235,12 +242,6 @@ bool LocalFleet::stopped() const {
 Daemon LocalFleet::DaemonOf(const Host& host) const {
   return {host.name, folder_ / "run" / (host.name + ".pid"),
           folder_ / "logs" / (host.name + ".log")};
-}
-
-std::vector<Daemon> LocalFleet::Daemons() const {
-  std::vector<Daemon> daemons = {etcd_.daemon()};
-  for (const Host& host : hosts_) daemons.push_back(DaemonOf(host));
-  return daemons;
 }
 
 Json LocalFleet::Describe() const {

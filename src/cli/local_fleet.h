@@ -39,7 +39,6 @@ class LocalFleet {
   bool stopped() const;
   // Each process's name, address, and pid (null unless it is running).
   Json Describe() const;
-  std::vector<Daemon> Daemons() const;
 
  private:
   struct Host {

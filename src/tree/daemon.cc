@@ -43,14 +43,6 @@ std::string Identify(pid_t pid) {
                      FirstLine("/proc/sys/kernel/random/boot_id"));
 }
 
-std::string LastLines(const std::string& text, int count) {
-  size_t start = text.size();
-  for (int i = 0; i <= count && start != std::string::npos && start > 0; ++i) {
-    start = text.rfind('\n', start - 1);
-  }
-  return text.substr(start == std::string::npos ? 0 : start + (start > 0));
-}
-
 }  // namespace
 
 absl::Status Daemon::Start(const std::vector<std::string>& command, Lifetime lifetime) {
@@ -104,13 +96,21 @@ absl::Status Daemon::AwaitServing(const std::function<bool()>& serves,
   for (; !serves(); std::this_thread::sleep_for(10ms)) {
     const bool running = pid().has_value();
     if (running && std::chrono::steady_clock::now() < deadline) continue;
-    const std::string log = ReadFile(log_file_).value_or("");
     return absl::FailedPreconditionError(fmt::format(
         "{} {}. The end of {}:\n{}", name_,
         running ? fmt::format("did not answer within {} s", timeout.count()) : "stopped",
-        log_file_.string(), LastLines(log.substr(std::min(log_start_, log.size())), 5)));
+        log_file_.string(), LogTail(5)));
   }
   return absl::OkStatus();
+}
+
+std::string Daemon::LogTail(int lines) const {
+  const std::string log = ReadFile(log_file_).value_or("");
+  size_t start = log.size();
+  for (; lines > 0 && start > log_start_; --lines) {
+    start = start < 2 ? 0 : log.rfind('\n', start - 2) + 1;
+  }
+  return log.substr(start);
 }
 
 std::optional<pid_t> Daemon::pid() const {

@@ -32,8 +32,10 @@ class Daemon {
   // SIGKILL, and waits for it to be gone.
   void Kill() const;
 
+  // The last lines that it has logged since it was started, if this object started it.
+  std::string LogTail(int lines) const;
+
   const std::string& name() const { return name_; }
-  const std::filesystem::path& log_file() const { return log_file_; }
 
  private:
   std::string name_;
