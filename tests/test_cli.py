@@ -130,7 +130,8 @@ def test_a_training_step(local, base):
     output(local, "prune", base.id)
     tree = local.json("tree")
     assert [(node["id"], node["pruned"]) for node in tree] == [(base.id, True), (copies[0], False)]
-    assert local.json("inspect", copies[0])["cluster"]["parent_id"] == base.id
+    found = local.json("inspect", copies[0])
+    assert found["cluster"]["parent_id"] == base.id and found["activity"]["touched_bytes"] > 0
     assert output(local, "check").endswith("All is well.\n")
 
     with events:

@@ -77,7 +77,7 @@ absl::Status Client::Retry(
     const Clock::time_point began = Clock::now();
     const grpc::Status call = attempt(*endpoint.stub, context);
     if (call.ok()) return absl::OkStatus();
-    const absl::Status status = FromCall(call, context);
+    absl::Status status = FromCall(call, context);
     if (!absl::IsUnavailable(status)) return status;
 
     const bool answered = status.GetPayload(kErrorTrailer).has_value();

@@ -231,7 +231,8 @@ absl::StatusOr<std::vector<std::string>> LocalFleet::Down(const fs::path& folder
   WriteFile(folder / kStoppedMark, "").IgnoreError();
   if (complaints.empty()) return names;
   return absl::AbortedError(
-      "The fleet is down and nothing is lost, but it did not stop cleanly.\n" + complaints);
+      "The fleet is down, but not all was checkpointed, so the next `up` will need a replay.\n" +
+      complaints);
 }
 
 bool LocalFleet::stopped() const {

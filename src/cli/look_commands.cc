@@ -15,6 +15,7 @@ struct Inspect {
   absl::Status Run(Invocation& invocation) const {
     ASSIGN_OR_RETURN(const Client client, invocation.Connect());
     v1::InspectRequest request;
+    request.set_with_weights(true);
     ASSIGN_OR_RETURN(*request.mutable_cluster(), client.Resolve(cluster));
     ASSIGN_OR_RETURN(const v1::InspectReply reply, client.Call(&Stub::Inspect, request));
     const v1::Cluster& found = reply.cluster();

@@ -50,7 +50,7 @@ absl::StatusOr<v1::TaskEnd> RemoteTask::Join(int input, int output, int errors) 
     sent = SendInput(input, stop);
     if (!sent.ok()) Signal(SIGKILL).IgnoreError();
   });
-  const absl::StatusOr<v1::TaskEnd> end = ReceiveOutput(output, errors);
+  absl::StatusOr<v1::TaskEnd> end = ReceiveOutput(output, errors);
   if (!end.ok() && !absl::IsUnavailable(end.status())) Signal(SIGKILL).IgnoreError();
   sender = {};
   RETURN_IF_ERROR(end.status());

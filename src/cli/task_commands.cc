@@ -124,7 +124,7 @@ struct Exec {
     app.add_option("-w,--cwd", cwd, "The folder to run it in");
     app.add_flag("-t,--tty", terminal, "Give it a terminal");
     app.add_flag("-i,--stdin", with_input, "Pass stdin on, even where that is not the default");
-    app.add_flag("-n,--no-stdin", without_input, "Don't");
+    app.add_flag("-n,--no-stdin", without_input, "Give it no stdin");
   }
 
   v1::Task Task() const {
