@@ -40,7 +40,7 @@ absl::StatusOr<tree::Checkpoint> Checkpointer::Take(const ResidentPtr& cluster, 
   const absl::StatusOr<tree::Checkpoint> saved = Save(cut, background);
   if (absl::IsDataLoss(saved.status())) return cluster->LosePage(saved.status().message());
   ASSIGN_OR_RETURN(tree::Checkpoint checkpoint, saved);
-  if (cut.tasks.ByteSizeLong() != 0) {
+  if (cut.tasks.ByteSizeLong() != 0 && !BugPlanted("host.checkpoint_without_tasks")) {
     ASSIGN_OR_RETURN(*checkpoint.mutable_tasks(), storage_.Put(cut.tasks.SerializeAsString()));
   }
   checkpoint.add_hosts(journal_.host().name());

@@ -1,5 +1,7 @@
 #include "host/input_record.h"
 
+#include "base/fault_point.h"
+
 namespace coppice {
 
 std::string BlobOf(Input input) {
@@ -28,6 +30,9 @@ absl::StatusOr<Input> FromRecord(const tree::Input& record, const std::string& b
   Input input;
   if (!input.ParseFromString(record.payload()) || !input.MergeFromString(blob)) {
     return absl::DataLossError(fmt::format("input {} cannot be decoded", record.sequence()));
+  }
+  if (BugPlanted("host.replay_without_stdin") && input.has_start()) {
+    input.mutable_start()->clear_input();
   }
   input.set_sequence(record.sequence());
   input.set_instant_ns(record.instant_ns());

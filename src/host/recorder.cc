@@ -66,7 +66,7 @@ absl::StatusOr<std::vector<std::string>> Recorder::StoreLarge(
 }
 
 absl::Status Recorder::Confirm(std::span<const ResidentPtr> clusters) {
-  if (BugPlanted("answer_before_journal")) return absl::OkStatus();
+  if (BugPlanted("host.answer_before_journal")) return absl::OkStatus();
   for (const ResidentPtr& cluster : clusters) RETURN_IF_ERROR(cluster->Reveal());
   return Sync();
 }

@@ -92,7 +92,7 @@ void Resident::Record(Offered& offered) {
   tasks_.Note(offered.request_id, offered.input);
   if (journal_ != nullptr) {
     FaultPoint("command.stamped");
-    if (BugPlanted("forget_request_id")) offered.request_id.clear();
+    if (BugPlanted("host.forget_request_id")) offered.request_id.clear();
     const absl::Status appended =
         journal_->Append(id_, ToRecord(offered.request_id, offered.input, offered.blob));
     // The cluster has had an input that its history lacks, so nothing more may come of it.
