@@ -33,7 +33,7 @@ def checkpoint(fleet: coppice.Fleet, cluster: coppice.Cluster) -> None:
 
 
 @contextmanager
-def with_bug(bug: str) -> Iterator[tuple[LocalFleet, coppice.Fleet, coppice.Cluster]]:
+def own_fleet(bug: str = "") -> Iterator[tuple[LocalFleet, coppice.Fleet, coppice.Cluster]]:
     with LocalFleet("4GiB", env={"COPPICE_PLANT": bug}) as local, local.connect() as fleet:
         yield local, fleet, fleet.create("minimal")
 
@@ -55,7 +55,7 @@ def test_a_retry_after_a_crash_gets_the_first_result(local, fleet, base, checkpo
 
 @pytest.mark.parametrize("bug", ["host.forget_request_id", "host.checkpoint_without_tasks"])
 def test_that_fails_when_requests_are_forgotten(bug):
-    with with_bug(bug) as planted, pytest.raises(AssertionError, match="it ran again"):
+    with own_fleet(bug) as planted, pytest.raises(AssertionError, match="it ran again"):
         assert_a_retry_happens_once(*planted, checkpointed="checkpoint" in bug)
 
 
@@ -74,13 +74,13 @@ def test_time_that_was_seen_comes_back_and_is_not_advanced_twice(local, base):
 
 
 def test_that_fails_when_answers_do_not_wait_for_the_journal():
-    with with_bug("host.answer_before_journal") as (local, _, base):
+    with own_fleet("host.answer_before_journal") as (local, _, base):
         with pytest.raises(AssertionError, match="it went back"):
             assert_time_that_was_seen_comes_back(local, base)
 
 
 def test_a_replay_that_differs_is_an_error_and_never_an_answer():
-    with with_bug("host.replay_without_stdin") as (local, fleet, base):
+    with own_fleet("host.replay_without_stdin") as (local, fleet, base):
         hurt, unhurt = base.fork(2)
         hurt["m0"].exec("cat > /root/note", stdin="saved").check()
         unhurt["m0"].exec("echo saved > /root/note").check()
@@ -107,8 +107,8 @@ def test_a_stream_carries_on_across_crashes_with_no_byte_lost_or_doubled(local, 
     assert base["m0"].exec("md5sum /root/copy").stdout.split()[0] == hashlib.md5(data).hexdigest()
 
 
-def test_a_command_outlives_its_engine(fleet, base):
-    with ThreadPoolExecutor() as threads:
+def test_a_command_outlives_its_engine():
+    with own_fleet() as (_, fleet, base), ThreadPoolExecutor() as threads:
         script = f"{APPEND}; until [ -e /run/go ]; do sleep 0.1; done"
         running = threads.submit(base["m0"].exec, script)
         eventually(lambda: base["m0"].exec("test -s /root/ledger").ok, "it has started")
@@ -116,8 +116,8 @@ def test_a_command_outlives_its_engine(fleet, base):
         os.kill(before.engine_pid, signal.SIGKILL)
         base["m0"].write("/run/go", "")
         assert running.result().check().stdout_bytes == base["m0"].read("/root/ledger")
-    assert len(running.result().stdout.splitlines()) == 1
-    assert fleet.hosts()[0].pid == before.pid
+        assert len(running.result().stdout.splitlines()) == 1
+        assert fleet.hosts()[0].pid == before.pid
 
 
 def test_a_recovered_family_shares_its_pages_again(local, fleet, base):

@@ -9,7 +9,7 @@ using namespace std::chrono_literals;
 
 // So that a job that keeps failing, or an engine that keeps crashing, does not spin.
 constexpr auto kRestAfterFailure = 2s;
-constexpr auto kRestBeforeNewEngine = 100ms;
+constexpr auto kShortestEngineLife = 200ms;
 
 }  // namespace
 
@@ -63,6 +63,7 @@ void Host::OnChange(const std::optional<tree::Node>& before,
 }
 
 absl::Status Host::StartEngine() {
+  engine_started_ = WallClock::now();
   EngineProcess::Options engine_options;
   engine_options.store = &storage.store();
   engine_options.budget_bytes = options.memory_bytes;
@@ -79,7 +80,7 @@ void Host::OnEngineExit(const absl::Status& why) {
   events.Add("engine stopped", "", options.name, std::string(why.message()));
   keeper.NoteGarbage();
   Spawn([this] {
-    Sleep(kRestBeforeNewEngine);
+    Sleep(engine_started_ + kShortestEngineLife - WallClock::now());
     for (absl::Status status; !(status = StartEngine()).ok(); Sleep(kRestAfterFailure)) {
       spdlog::error("cannot start an engine: {}", status.ToString());
     }

@@ -51,6 +51,7 @@ class Host {
   absl::Status TakeDueCheckpoints();
   absl::Status SweepTasks();
 
+  WallClock::time_point engine_started_;
   bool stopping_ = false;
 };
 

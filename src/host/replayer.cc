@@ -65,40 +65,49 @@ absl::StatusOr<Waypoint> Replayer::Reach(const std::shared_ptr<EngineLink>& engi
 }
 
 absl::StatusOr<Waypoint> Replayer::Revisit(Resident& cluster, const tree::Position& moment) {
-  const auto refuse = [&](std::string_view why) {
-    return absl::InvalidArgumentError(
-        fmt::format("cannot go back to cluster {} at {} ns and {} inputs: {}", cluster.id(),
-                    moment.instant_ns(), moment.inputs(), why));
-  };
-  const tree::Position latest = cluster.position();
-  if (moment.instant_ns() > latest.instant_ns() || moment.inputs() > latest.inputs()) {
-    return refuse(
-        fmt::format("it has only got to {} ns and {}", latest.instant_ns(), latest.inputs()));
-  }
   RETURN_IF_ERROR(cluster.Reveal());
-
-  // A child that left by a path that its parent never took would derail the parent's own replay.
-  Goal goal{.cluster = cluster.id(), .until = moment};
-  goal.until->set_inputs(std::min(moment.inputs() + 1, latest.inputs()));
-  const absl::StatusOr<tree::Recipe> recipe = SoundRecipe(goal);
-  if (absl::IsDataLoss(recipe.status()))
-    return refuse("a later checkpoint has replaced that history");
-  RETURN_IF_ERROR(recipe.status());
-  if (recipe->checkpoint.position().inputs() > moment.inputs()) {
-    return refuse("a later checkpoint has replaced that history");
-  }
-  if (recipe->segments.back().cluster != cluster.id()) return refuse("that is before it began");
-  for (const Segment& segment : recipe->segments) {
-    for (const tree::Input& input : segment.inputs) {
-      const bool entered = input.sequence() < moment.inputs();
-      if (entered ? input.instant_ns() > moment.instant_ns()
-                  : input.instant_ns() < moment.instant_ns()) {
-        return refuse(
-            fmt::format("input {} entered at {} ns", input.sequence(), input.instant_ns()));
-      }
-    }
+  const bool is_a_cut = journal_.Read([&](const tree::Tree& tree) {
+    return std::ranges::any_of(tree.Children(cluster.id()), [&](const tree::ClusterId& child) {
+      return KeyOf(tree.Find(child)->origin()) == KeyOf(moment);
+    });
+  });
+  if (!is_a_cut) {
+    RETURN_IF_ERROR(WithContext(CheckWasThere(cluster, moment),
+                                fmt::format("cannot go back to cluster {} at {} ns and {} inputs",
+                                            cluster.id(), moment.instant_ns(), moment.inputs())));
   }
   return Reach(cluster.engine(), {.cluster = cluster.id(), .until = moment});
+}
+
+// A child that left by a path that its parent never took would derail the parent's own replay.
+absl::Status Replayer::CheckWasThere(const Resident& cluster, const tree::Position& moment) {
+  const tree::Position latest = cluster.position();
+  if (moment.instant_ns() > latest.instant_ns() || moment.inputs() > latest.inputs()) {
+    return absl::InvalidArgumentError(
+        fmt::format("it has only got to {} ns and {}", latest.instant_ns(), latest.inputs()));
+  }
+  tree::Position with_next_input = moment;
+  with_next_input.set_inputs(std::min(moment.inputs() + 1, latest.inputs()));
+  const auto recipe = SoundRecipe({.cluster = cluster.id(), .until = with_next_input});
+  if (absl::IsDataLoss(recipe.status()) ||
+      (recipe.ok() && recipe->checkpoint.position().inputs() > moment.inputs())) {
+    return absl::InvalidArgumentError("a later checkpoint has replaced that part of its history");
+  }
+  RETURN_IF_ERROR(recipe.status());
+  if (recipe->segments.back().cluster != cluster.id()) {
+    return absl::InvalidArgumentError("that is before it began");
+  }
+  for (const Segment& segment : recipe->segments) {
+    for (const tree::Input& input : segment.inputs) {
+      const bool in_order = input.sequence() < moment.inputs()
+                                ? input.instant_ns() <= moment.instant_ns()
+                                : input.instant_ns() >= moment.instant_ns();
+      if (in_order) continue;
+      return absl::InvalidArgumentError(
+          fmt::format("input {} entered at {} ns", input.sequence(), input.instant_ns()));
+    }
+  }
+  return absl::OkStatus();
 }
 
 // A damaged checkpoint keeps its record, since a disk that comes back, or a copy, may yet mend it.

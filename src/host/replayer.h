@@ -49,6 +49,7 @@ class Replayer {
   using Segment = tree::Recipe::Segment;
   using Waypoints = std::map<tree::PositionKey, Waypoint>;
 
+  absl::Status CheckWasThere(const Resident& cluster, const tree::Position& moment);
   absl::StatusOr<tree::Recipe> SoundRecipe(const Goal& goal);
   // The latest point of the cluster's own history that has been reached, up to `limit`.
   const Waypoint* Nearest(const std::shared_ptr<EngineLink>& engine, const tree::ClusterId& id,
