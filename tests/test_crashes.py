@@ -108,41 +108,44 @@ class Trial:
         self.local.up()
 
 
-def assert_nothing_is_left(fleet: coppice.Fleet, most_bytes: int) -> None:
-    fleet.list().prune(force=True, missing_ok=True)
+def assert_nothing_is_left(fleet: coppice.Fleet, before: coppice.Host) -> None:
+    """An empty host holds no page in memory, and only its environment on disk."""
+    assert fleet.check().problems == []
 
     def empty() -> bool:
         [host] = fleet.hosts()
-        return host.cluster_count == host.reserved_bytes == 0 and host.used_bytes <= most_bytes
+        held = host.cluster_count, host.reserved_bytes, host.counters["pool_bytes"]
+        return not any(held) and host.counters["store_blobs"] <= before.counters["store_blobs"]
 
-    eventually(empty, f"the host holds no cluster, and at most {most_bytes} bytes")
-    assert fleet.check().problems == []
+    eventually(empty, "the host holds nothing but its environment")
 
 
 @contextmanager
 def trial(local: LocalFleet, history: Path, rng: random.Random) -> Iterator[Trial]:
     with local.connect() as fleet:
-        # An empty host may go on holding its environment, so that much is no leak.
-        fleet.list().prune(force=True, missing_ok=True)
         fleet.create("minimal", paused=True).prune()
+        [before] = fleet.hosts()
         recorder = record.Recorder(history)
         client = Client(fleet, recorder)
-        with Load(client, "minimal", rng.getrandbits(32)) as load:
-            trial = Trial(local, recorder, client, load)
-            try:
-                trial.await_answers(30)
-                yield trial
-                trial.await_answers(30)
-            finally:
-                local.up()
-        audit(client, history)
+        try:
+            with Load(client, "minimal", rng.getrandbits(32)) as load:
+                trial = Trial(local, recorder, client, load)
+                try:
+                    trial.await_answers(30)
+                    yield trial
+                    trial.await_answers(30)
+                finally:
+                    local.up()
+            audit(client, history)
+        finally:
+            calls = record.read(history)
+            broken = checker.broken_promises(calls)
+            print(checker.report(calls, broken))
+            fleet.list().prune(force=True, missing_ok=True)
+            assert not broken, f"promises were broken: see {history}"
 
-        calls = record.read(history)
-        broken = checker.broken_promises(calls)
-        print(checker.report(calls, broken))
-        assert not broken, f"promises were broken: see {history}"
         assert all(call.ok or call.error for call in calls), "a client gave up"
-        assert_nothing_is_left(fleet, most_bytes=1 << 30)
+        assert_nothing_is_left(fleet, before)
         # The only crashes were ours.
         log = (local.dir / "logs/h0.log").read_text(errors="replace")
         assert not re.findall(".*(?:invariant broken|ended by SIG(?!KILL)).*", log)
@@ -157,10 +160,10 @@ def test_a_crash_at_a_named_point(local, point, rng, tmp_path, long):
 
 @pytest.mark.parametrize("point", SPILL_POINTS)
 def test_a_crash_while_spilling(point, rng, tmp_path, long):
-    with LocalFleet("1GiB") as local, trial(local, tmp_path / "history", rng) as fleet:
-        with local.connect() as connection:
-            hog = connection.create("minimal")
-            probe.install(hog)
+    with LocalFleet("1GiB") as local, local.connect() as connection:
+        hog = connection.create("minimal")
+        probe.install(hog)
+        with trial(local, tmp_path / "history", rng) as fleet:
             hog["m0"].exec("probe memory 1200 &")
             for nth in (1, 2, 3) if long else (1,):
                 fleet.crash_at(point, nth)
