@@ -81,6 +81,9 @@ absl::StatusOr<std::string> RunProgram(const std::vector<std::string>& arguments
   int status = -1;
   TEMP_FAILURE_RETRY(::waitpid(pid, &status, 0));
   if (status == 0) return ContentOf(output);
+  if (WIFSIGNALED(status) && WTERMSIG(status) == SIGKILL) {
+    return absl::UnavailableError(fmt::format("{} was killed", arguments[0]));
+  }
   std::string complaint = ContentOf(errors).value_or("");
   if (complaint.size() > kQuotedBytes) complaint.erase(0, complaint.size() - kQuotedBytes);
   absl::StripAsciiWhitespace(&complaint);

@@ -17,7 +17,8 @@ struct ProgramSetting {
 };
 
 // Runs a program from PATH to its end, with no input, and returns its standard output. Unless it
-// exits with 0, the result is an error that quotes the end of its standard error.
+// exits with 0, the result is an error: Unavailable if SIGKILL ended it, and else one that quotes
+// the end of its standard error.
 absl::StatusOr<std::string> RunProgram(const std::vector<std::string>& arguments,
                                        const ProgramSetting& setting = {});
 

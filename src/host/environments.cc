@@ -39,6 +39,8 @@ absl::StatusOr<fs::path> ImageFor(const Environment& environment,
   const absl::StatusOr<std::string> folder =
       Blocking([&] { return RunProgram(command, {.watch = watch}); });
   if (folder.ok()) return fs::path(folder->substr(0, folder->find('\n')));
+  // A builder that was killed says nothing about the environment, so the client should ask again.
+  if (absl::IsUnavailable(folder.status())) return folder.status();
   return Refusal(v1::Error::BAD_ENVIRONMENT, std::string(folder.status().message()));
 }
 
