@@ -45,8 +45,9 @@ class Callbacks : public v1::Coppice::CallbackService {
   using Reactor = grpc::ServerUnaryReactor;
 
   Reactor* List(Context* context, const v1::ListRequest*, v1::ListReply*) override {
-    context->DefaultReactor()->Finish(grpc::Status::OK);
-    return context->DefaultReactor();
+    Reactor* reactor = context->DefaultReactor();
+    reactor->Finish(grpc::Status::OK);
+    return reactor;
   }
   Reactor* Receive(Context* context, const v1::ReceiveRequest*, v1::ReceiveReply*) override {
     const Lock lock(mutex_);
