@@ -126,6 +126,7 @@ absl::Status Create(Host& host, const Reader<v1::CreateRequest>& read,
   const auto turn = host.requests.Take(request.request_id());
   std::optional<tree::Group> group = FindRequest(host.journal, request.request_id());
   if (!group) {
+    const auto slot = host.creates.Take();
     const Storage::Hold hold = host.storage.TakeHold();
     ASSIGN_OR_RETURN(const tree::Environment from, SourceOf(host, request, read, progress, call));
     if (call.abandoned()) return absl::CancelledError("the client has gone");

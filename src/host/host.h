@@ -42,6 +42,9 @@ class Host {
   Turns requests;  // By request id.
   Turns streams;   // By task and direction.
   Turns pauses;
+  // Each of these holds a spare thread and some memory for long, and the journal needs threads too.
+  Slots exports{8};
+  Slots creates{16};
 
  private:
   absl::Status StartEngine();

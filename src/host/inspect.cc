@@ -36,8 +36,7 @@ absl::Status RecoverIfDamaged(Host& host, std::span<const tree::ClusterId> ids,
                               const absl::Status& reading) {
   if (!absl::IsDataLoss(reading)) return reading;
   RETURN_IF_ERROR(host.keeper.Scrub().status());
-  const absl::Status again =
-      absl::UnavailableError("it lost a page, and is being recovered. Try again");
+  absl::Status again = absl::UnavailableError("it lost a page, and is being recovered. Try again");
   ASSIGN_OR_RETURN(const std::vector<ResidentPtr> clusters, host.residents.Get(ids));
   for (const ResidentPtr& cluster : clusters) cluster->End(again);
   return again;
@@ -129,6 +128,7 @@ absl::StatusOr<v1::DiffReply> Diff(Host& host, const v1::DiffRequest& request) {
 // By way of the store, so that a slow client holds no memory in the engine.
 absl::Status Export(Host& host, const v1::ExportRequest& request,
                     const Writer<v1::FileChunk>& write, Call&) {
+  const auto slot = host.exports.Take();
   ASSIGN_OR_RETURN(const ResidentPtr cluster, host.residents.Get(request.cluster()));
   const Storage::Hold hold = host.storage.TakeHold();
   const absl::StatusOr<tree::Checkpoint> checkpoint =

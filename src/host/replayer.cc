@@ -81,7 +81,7 @@ absl::StatusOr<Waypoint> Replayer::Revisit(Resident& cluster, const tree::Positi
 
 // A child that left by a path that its parent never took would derail the parent's own replay.
 absl::Status Replayer::CheckWasThere(const Resident& cluster, const tree::Position& moment) {
-  const tree::Position latest = cluster.position();
+  const tree::Position& latest = cluster.position();
   if (moment.instant_ns() > latest.instant_ns() || moment.inputs() > latest.inputs()) {
     return absl::InvalidArgumentError(
         fmt::format("it has only got to {} ns and {}", latest.instant_ns(), latest.inputs()));

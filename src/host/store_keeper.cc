@@ -43,7 +43,7 @@ absl::Status StoreKeeper::Collect(const std::shared_ptr<EngineLink>& engine) {
     return roots;
   };
   WallDuration cpu;
-  const absl::Status status = Blocking([&] {
+  absl::Status status = Blocking([&] {
     const WallDuration before = ThreadCpuTime();
     absl::Status collected = storage_.store().Collect([&] { return OnLoop(find_roots); });
     cpu = ThreadCpuTime() - before;

@@ -17,7 +17,9 @@ absl::StatusOr<Input::Start::Run> RunOf(const v1::Task::Command& command) {
   if (command.argv().empty()) return Refuse(v1::Error::INVALID_REQUEST, "the command is empty");
   Input::Start::Run run;
   *run.mutable_arguments() = command.argv();
-  for (const auto& [name, value] : command.env()) run.add_environment(name + "=" + value);
+  for (const auto& [name, value] : command.env()) {
+    run.add_environment(fmt::format("{}={}", name, value));
+  }
   // A map has no order, and siblings must be given the same bytes.
   std::sort(run.mutable_environment()->begin(), run.mutable_environment()->end());
   run.set_directory(command.cwd());

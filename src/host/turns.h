@@ -26,4 +26,23 @@ class Turns {
   Condition freed_;
 };
 
+// Lets only so many fibers do something at once.
+class Slots {
+ public:
+  explicit Slots(int count) : free_(count) {}
+
+  [[nodiscard]] auto Take() {
+    freed_.Await([this] { return free_ > 0; });
+    --free_;
+    return absl::Cleanup([this] {
+      ++free_;
+      freed_.Notify();
+    });
+  }
+
+ private:
+  int free_;
+  Condition freed_;
+};
+
 }  // namespace coppice
