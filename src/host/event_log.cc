@@ -9,6 +9,7 @@ namespace coppice {
 namespace {
 
 constexpr size_t kMaxEvents = 4096;
+constexpr int kPlaceBits = 12;
 constexpr std::chrono::milliseconds kGatherFor{2};
 
 std::string WhatChanged(const tree::Settings& before, const tree::Settings& after) {
@@ -20,6 +21,13 @@ std::string WhatChanged(const tree::Settings& before, const tree::Settings& afte
 }
 
 }  // namespace
+
+void EventLog::Follow(int64_t journal_revision) {
+  const uint64_t first = static_cast<uint64_t>(journal_revision) << kPlaceBits;
+  if (first <= revision_) return;
+  revision_ = first;
+  last_is_open_ = false;
+}
 
 void EventLog::Add(std::string kind, const tree::ClusterId& cluster, const std::string& host,
                    std::string detail) {
@@ -47,6 +55,8 @@ void EventLog::AddChange(const std::optional<tree::Node>& before, const tree::No
     Add("created", after.id(), after.owner(), after.environment());
   } else if (!before) {
     Add("forked", after.id(), after.owner(), "from " + after.parent_id());
+  } else if (before->owner() != after.owner()) {
+    Add("moved", after.id(), after.owner(), "from " + before->owner());
   } else if (!after.pruned()) {
     Add("updated", after.id(), after.owner(), WhatChanged(before->settings(), after.settings()));
   } else if (!before->pruned()) {
@@ -57,14 +67,13 @@ void EventLog::AddChange(const std::optional<tree::Node>& before, const tree::No
 absl::Status EventLog::Stream(const v1::EventsRequest& request, const Writer<v1::Event>& write,
                               Call& call) {
   uint64_t sent = request.after_revision() == 0 ? revision_ : request.after_revision();
-  while (call.Await(added_, [&] { return revision_ > sent + (last_is_open_ ? 1 : 0); })) {
-    const auto next = std::ranges::upper_bound(events_, sent, {}, &v1::Event::revision);
-    if (next == events_.end()) {
-      sent = revision_;
-      continue;
-    }
-    sent = next->revision();
-    if (!write(*next)) break;
+  const auto next = [&] {
+    return std::ranges::upper_bound(events_, sent, {}, &v1::Event::revision);
+  };
+  while (call.Await(added_, [&] { return events_.end() - next() > (last_is_open_ ? 1 : 0); })) {
+    const v1::Event event = *next();
+    sent = event.revision();
+    if (!write(event)) break;
   }
   return absl::OkStatus();
 }

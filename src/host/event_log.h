@@ -8,11 +8,13 @@
 
 namespace coppice {
 
-// The latest changes to the tree, for clients that watch it.
+// The latest changes to the tree, for clients that watch it. An event's revision is etcd's,
+// followed by its place among that transaction's events, so a client may carry on from it at any
+// host.
 class EventLog {
  public:
-  // Revisions carry the host's epoch, so they go on rising after a restart.
-  explicit EventLog(uint64_t epoch) : revision_(epoch << 32) {}
+  // What is added from now on happened at this revision of etcd's, or just after it.
+  void Follow(int64_t journal_revision);
 
   void Add(std::string kind, const tree::ClusterId& cluster, const std::string& host,
            std::string detail = "");
@@ -23,7 +25,7 @@ class EventLog {
 
  private:
   std::deque<v1::Event> events_;
-  uint64_t revision_;
+  uint64_t revision_ = 0;
   bool last_is_open_ = false;  // Changes that come together are one event.
   Condition added_;
 };

@@ -25,8 +25,7 @@ Host::Host(HostOptions host_options, tree::Journal& tree_journal, Peers& host_pe
       residents(journal, replayer, engine, [this] { return keeper.Scrub().ok(); }),
       checkpointer(journal, storage, recorder, residents),
       environments(journal, storage, recorder),
-      keeper(journal, storage, recorder, environments, checkpointer, residents),
-      events(journal.host().epoch()) {}
+      keeper(journal, storage, recorder, environments, checkpointer, residents) {}
 
 absl::Status Host::Start() {
   std::error_code ignored;
@@ -52,8 +51,9 @@ absl::Status Host::Stop() {
   return checkpointer.StopAndTakeAll();
 }
 
-void Host::OnChange(const std::optional<tree::Node>& before,
-                    const std::optional<tree::Node>& after) {
+void Host::OnChange(const std::optional<tree::Node>& before, const std::optional<tree::Node>& after,
+                    int64_t revision) {
+  events.Follow(revision);
   if (after) events.AddChange(before, *after);
   if (!before || before->pruned() || (after && !after->pruned())) return;
   if (!after) events.Add("pruned", before->id(), before->owner());

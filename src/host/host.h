@@ -19,7 +19,8 @@ class Host {
   // Starts the engine and the background work.
   absl::Status Start();
   // Follows the journal: a node was added, changed or collected.
-  void OnChange(const std::optional<tree::Node>& before, const std::optional<tree::Node>& after);
+  void OnChange(const std::optional<tree::Node>& before, const std::optional<tree::Node>& after,
+                int64_t revision);
   // Checkpoints every cluster, so that the next start needs no replay.
   absl::Status Stop();
 

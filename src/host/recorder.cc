@@ -68,7 +68,14 @@ absl::StatusOr<std::vector<std::string>> Recorder::StoreLarge(
 absl::Status Recorder::Confirm(std::span<const ResidentPtr> clusters) {
   if (BugPlanted("host.answer_before_journal")) return absl::OkStatus();
   for (const ResidentPtr& cluster : clusters) RETURN_IF_ERROR(cluster->Reveal());
-  return Sync();
+  RETURN_IF_ERROR(Sync());
+  // The journal drops what is queued for a cluster that has been pruned or handed over.
+  for (const ResidentPtr& cluster : clusters) {
+    ASSIGN_OR_RETURN(const tree::Node node, journal_.Get(cluster->id()));
+    if (node.owner() == journal_.host().name()) continue;
+    return absl::UnavailableError(fmt::format("cluster {} has moved", node.id()));
+  }
+  return absl::OkStatus();
 }
 
 absl::Status Recorder::Sync() {

@@ -34,9 +34,9 @@ absl::StatusOr<std::unique_ptr<tree::Journal>> OpenJournal(const HostOptions& op
   journal.host.set_budget_bytes(options.memory_bytes);
   journal.host.set_cores(options.threads != 0 ? options.threads
                                               : std::thread::hardware_concurrency());
-  journal.on_change = [&host](const tree::Node* before, const tree::Node* after) {
-    Post([&host, before = Copy(before), after = Copy(after)] {
-      if (host != nullptr) host->OnChange(before, after);
+  journal.on_change = [&host](const tree::Node* before, const tree::Node* after, int64_t revision) {
+    Post([&host, before = Copy(before), after = Copy(after), revision] {
+      if (host != nullptr) host->OnChange(before, after, revision);
     });
   };
   journal.on_deposed = [] {

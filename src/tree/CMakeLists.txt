@@ -3,5 +3,6 @@ coppice_library(tree
           needs.cc plans.cc recipe.cc registration.cc tree.cc writer.cc
   DEPS base tls tree_records etcd_api absl::random_random spdlog::spdlog)
 
-coppice_test(journal_test SOURCES journal_test.cc collector_test.cc writer_test.cc DEPS tree)
+coppice_test(journal_test SOURCES journal_test.cc collector_test.cc plans_test.cc writer_test.cc
+  DEPS tree)
 coppice_test(journal_fault_test SOURCES journal_fault_test.cc DEPS tree SLOW)

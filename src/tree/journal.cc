@@ -56,9 +56,9 @@ struct Journal::Parts {
     return absl::OkStatus();
   }
 
-  void OnChange(const Node* before, const Node* after) {
+  void OnChange(const Node* before, const Node* after, int64_t revision) {
     if (started && before != nullptr && before->owner() == name()) logs->Forget(before->id());
-    if (options.on_change) options.on_change(before, after);
+    if (options.on_change) options.on_change(before, after, revision);
   }
 
   // One host does the upkeep for all. It does no harm if two think that they are that one.
@@ -151,6 +151,10 @@ Mutex& Journal::tree_mutex() const { return parts_->mirror->mutex(); }
 const Tree& Journal::tree() const { return parts_->mirror->tree(); }
 const Host& Journal::host() const { return parts_->registration->host(); }
 absl::Status Journal::Health() const { return parts_->writer->Health(); }
+
+absl::Status Journal::CatchUp() {
+  return parts_->Patiently([&] { return parts_->mirror->CatchUp(); }).status();
+}
 
 absl::StatusOr<Node> Journal::Get(const ClusterId& id) const {
   Lock lock(tree_mutex());
@@ -283,6 +287,10 @@ absl::Status Journal::Adopt(const std::string& from_host, std::span<const Cluste
 
 absl::Status Journal::HandOver(std::span<const ClusterId> ids, const std::string& to_host) {
   return parts_->Commit([&](Planner planner) { return planner.HandOver(ids, to_host); });
+}
+
+absl::Status Journal::SetDrained(const std::string& host, bool drained) {
+  return parts_->Commit([&](Planner planner) { return planner.SetDrained(host, drained); });
 }
 
 absl::Status Journal::Collect() { return parts_->collector->Collect(); }

@@ -41,7 +41,7 @@ struct JournalOptions {
 
   // These run on the journal's threads, and may read the journal but not write to it.
   // A node was added (`before` is null), changed, or collected (`after` is null), by any host.
-  std::function<void(const Node* before, const Node* after)> on_change;
+  std::function<void(const Node* before, const Node* after, int64_t revision)> on_change;
   // Another process took this host's name or clusters. Every write now fails: drop all clusters.
   std::function<void()> on_deposed;
 };
@@ -63,6 +63,8 @@ struct CreateRequest {
   ClusterId id;
   Environment from;  // Its checkpoint must be in the store already. An import needs no key.
   Settings settings;
+  uint64_t memory_bytes = 0;
+  std::string owner;  // Empty for this host.
 };
 
 // How to rebuild a cluster: load the checkpoint, and play each segment in turn.
@@ -79,11 +81,12 @@ struct Recipe {
 // One host's handle on the durable record of the fork tree, of who owns each cluster, and of each
 // cluster's inputs. It is thread-safe.
 //
-// Only a cluster's owner may change it (others get FailedPrecondition), and every write is
-// conditional on this host's epoch. A write returns OK once it is durable and visible to Read. An
-// error means that it did not happen and never will, so a write that was on its way when etcd went
-// down blocks until etcd is back to say which. The one exception is a deposed or closing journal:
-// it says Unavailable, and the next owner finds the outcome in etcd.
+// Any host may update or prune a cluster, but only its owner may add to its history or fork it
+// (others get FailedPrecondition). Every write is conditional on this host's epoch, and on its
+// having seen all that others did to its clusters. A write returns OK once it is durable and
+// visible to Read. An error means that it did not happen and never will, so a write that was on its
+// way when etcd went down blocks until etcd is back to say which. The one exception is a deposed or
+// closing journal: it says Unavailable, and the next owner finds the outcome in etcd.
 //
 // In the background it keeps the host's lease, deletes what no surviving cluster needs, and
 // compacts etcd.
@@ -105,6 +108,9 @@ class Journal {
   const Host& host() const;
   // Unavailable while etcd is out of reach. Check it before giving a cluster a new input.
   absl::Status Health() const;
+  // Waits until Read shows, and on_change has told of, every change that was committed before the
+  // call. Without it, what other hosts have done may be missing, in reads and in refusals alike.
+  absl::Status CatchUp();
 
   // The tree.
 
@@ -121,7 +127,7 @@ class Journal {
 
   struct PruneOptions {
     bool force = false;      // Without it, one protected cluster refuses the whole request.
-    bool recursive = false;  // Also the descendants that this host owns.
+    bool recursive = false;  // Also their descendants.
     bool missing_ok = true;  // Whether to pass over ids that are already gone.
     std::string request_id;
   };
@@ -169,6 +175,7 @@ class Journal {
   absl::Status Adopt(const std::string& from_host, std::span<const ClusterId> ids);
   // Gives clusters to another host, after making their queued inputs durable. Stop them first.
   absl::Status HandOver(std::span<const ClusterId> ids, const std::string& to_host);
+  absl::Status SetDrained(const std::string& host, bool drained);
 
   // Upkeep.
 

@@ -146,14 +146,14 @@ TEST_F(JournalTest, OnlyTheUnprotectedExpire) {
   EXPECT_THAT(Ok(journal->PruneExpired()), IsEmpty());
 }
 
-TEST_F(JournalTest, AnotherHostSeesEveryChangeButCannotMakeOne) {
+TEST_F(JournalTest, AnotherHostSeesEveryChangeButCannotAddToAHistory) {
   std::atomic<int> changes = 0;
   JournalOptions options = Options("b");
-  options.on_change = [&](const Node*, const Node*) { ++changes; };
+  options.on_change = [&](const Node*, const Node*, int64_t) { ++changes; };
   const auto other = Ok(Journal::Open(options));
   Prune(Fork(root, 2)[0]);
   EXPECT_TRUE(Eventually([&] { return changes == 3; }));
-  EXPECT_TRUE(absl::IsFailedPrecondition(other->Prune({&root, 1}, {}).status()));
+  EXPECT_TRUE(absl::IsFailedPrecondition(other->Fork(Request(root, 1)).status()));
   EXPECT_TRUE(absl::IsFailedPrecondition(other->Append(root, {})));
 }
 

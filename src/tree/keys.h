@@ -21,6 +21,10 @@ inline constexpr std::string_view kRequests = "coppice/tree/request/";
 inline constexpr std::string_view kEnvironments = "coppice/tree/environment/";
 inline constexpr std::string_view kHosts = "coppice/tree/host/";
 inline constexpr std::string_view kAlive = "coppice/tree/alive/";
+inline constexpr std::string_view kDrained = "coppice/tree/drained/";
+// One for each host. It is written with every change to a node that the host owns, and compared by
+// every transaction of that host's, and by any other that changes such a node.
+inline constexpr std::string_view kStamps = "coppice/tree/stamp/";
 // Written with every change to the above, so that each one, even a no-op, reaches the mirror.
 inline constexpr char kChanged[] = "coppice/tree/changed";
 // Written and compared by the collector, and by whatever makes old history needed again.

@@ -32,11 +32,18 @@ bool Mirror::Await(int64_t revision) {
   {
     Lock lock(mutex_);
     const auto deadline = std::chrono::steady_clock::now() + 1s;
-    while (revision_ < revision && lock.WaitUntil(advanced_, deadline)) continue;
-    if (revision_ >= revision) return true;
+    while (announced_revision_ < revision && lock.WaitUntil(advanced_, deadline)) continue;
+    if (announced_revision_ >= revision) return true;
   }
   Interrupt();
   return false;
+}
+
+absl::StatusOr<int64_t> Mirror::CatchUp() {
+  ASSIGN_OR_RETURN(const auto snapshot, etcd_.Read(KeyRange{keys::kChanged}));
+  const int64_t revision = snapshot.records.empty() ? 0 : snapshot.records[0].mod_revision();
+  if (Await(revision)) return revision;
+  return absl::UnavailableError("this host's copy of the tree is behind etcd's");
 }
 
 void Mirror::Interrupt() {
@@ -116,15 +123,19 @@ void Mirror::Apply(const KeyValue& record, bool deleted) {
   };
   if (announced) unannounced_.push_back({current()});
   deleted ? tree_.Delete(key) : tree_.Put(key, record.value(), record.mod_revision());
-  if (announced) unannounced_.back().after = current();
+  if (!announced) return;
+  unannounced_.back().after = current();
+  unannounced_.back().revision = record.mod_revision();
 }
 
 void Mirror::Announce() {
-  advanced_.notify_all();
-  for (const auto& [before, after] : unannounced_) {
-    on_change_(before ? &*before : nullptr, after ? &*after : nullptr);
+  for (const auto& [before, after, revision] : unannounced_) {
+    on_change_(before ? &*before : nullptr, after ? &*after : nullptr, revision);
   }
   unannounced_.clear();
+  Lock lock(mutex_);
+  announced_revision_ = revision_;
+  advanced_.notify_all();
 }
 
 }  // namespace coppice::tree

@@ -15,7 +15,7 @@ namespace coppice::tree {
 // arrive that way, so the Tree is always exactly what etcd held at some revision, never a mixture.
 class Mirror {
  public:
-  using OnChange = std::function<void(const Node* before, const Node* after)>;
+  using OnChange = std::function<void(const Node* before, const Node* after, int64_t revision)>;
 
   // Loads the tree. `on_change` is called for later changes, in order and with no lock held.
   static absl::StatusOr<std::unique_ptr<Mirror>> Open(Etcd& etcd, OnChange on_change);
@@ -34,11 +34,14 @@ class Mirror {
   // Waits a moment for a revision that changed a mirrored key. If that does not come, it suspects
   // the connection, starts afresh, and returns false.
   bool Await(int64_t revision);
+  // Asks etcd for the revision of the latest change, waits for that, and returns it.
+  absl::StatusOr<int64_t> CatchUp();
 
  private:
   struct NodeChange {
     std::optional<Node> before;
     std::optional<Node> after;
+    int64_t revision = 0;
   };
 
   explicit Mirror(Etcd& etcd) : etcd_(etcd) {}
@@ -57,6 +60,7 @@ class Mirror {
   std::condition_variable advanced_;
   Tree tree_;
   int64_t revision_ ABSL_GUARDED_BY(mutex_) = 0;
+  int64_t announced_revision_ ABSL_GUARDED_BY(mutex_) = 0;
   absl::Status health_ ABSL_GUARDED_BY(mutex_);
   grpc::ClientContext* watch_ ABSL_GUARDED_BY(mutex_) = nullptr;
 

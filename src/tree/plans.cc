@@ -9,6 +9,8 @@
 namespace coppice::tree {
 namespace {
 
+constexpr size_t kMaxStamps = 56;
+
 absl::Status CheckSettings(const Settings& settings) {
   size_t bytes = 0;
   for (const auto& [key, value] : settings.labels()) bytes += key.size() + value.size();
@@ -47,6 +49,19 @@ absl::StatusOr<Group> Once(const Planner& planner, const std::string& request_id
 
 void PutNode(const Node& node, Writes& writes) {
   writes.Put(keys::Of(keys::kNodes, node.id()), node);
+}
+
+// Makes `writes` fail if the node's owner has changed any node since `tree`, and makes the owner's
+// next transaction fail unless it has seen this one. The writer does the same for our own stamp.
+void Stamp(const Planner& planner, const Node& node) {
+  if (node.owner() == planner.host || BugPlanted("journal.no_stamp")) return;
+  const std::string key = keys::Of(keys::kStamps, node.owner());
+  planner.writes.puts[key];
+  // Past what etcd will compare, one key stands for the whole tree.
+  const std::string compared = planner.writes.expected.size() < kMaxStamps ? key : keys::kChanged;
+  if (!planner.writes.expected.contains(key)) {
+    planner.writes.expected[compared] = planner.tree.RevisionOf(compared);
+  }
 }
 
 // Adds `node`, which has what its siblings share, to the group.
@@ -112,10 +127,11 @@ absl::StatusOr<Group> Planner::Create(const CreateRequest& request) {
     *node.mutable_origin() = *group.mutable_cut() = checkpoint.position();
     node.set_environment(request.from.name());
     *node.mutable_machines() = request.from.machines();
+    node.set_memory_bytes(request.memory_bytes);
     node.set_machine_version(checkpoint.machine_version());
     *node.mutable_settings() = request.settings;
     writes.Put(keys::Checkpoint(request.id, KeyOf(checkpoint.position())), checkpoint);
-    return AddMember(*this, node, request.id, host, group);
+    return AddMember(*this, node, request.id, request.owner, group);
   });
 }
 
@@ -146,7 +162,8 @@ absl::StatusOr<Group> Planner::Update(std::span<const ClusterId> ids,
                                       const std::string& request_id) {
   return Once(*this, request_id, Group::UPDATE, "", [&](Group&) -> absl::Status {
     for (const ClusterId& id : ids) {
-      ASSIGN_OR_RETURN(const Node* found, FindOwned(tree, host, id));
+      ASSIGN_OR_RETURN(const Node* found, tree.FindLive(id));
+      Stamp(*this, *found);
       Node node = *found;
       edit(*node.mutable_settings());
       RETURN_IF_ERROR(CheckSettings(node.settings()));
@@ -161,13 +178,10 @@ absl::StatusOr<Group> Planner::Prune(std::span<const ClusterId> ids,
   return Once(*this, how.request_id, Group::PRUNE, "", [&](Group& group) -> absl::Status {
     std::set<const Node*> seen;
     for (const ClusterId& id : ids) {
-      const auto named = FindOwned(tree, host, id);
-      if (!named.ok() && !(how.missing_ok && absl::IsNotFound(named.status()))) {
-        return named.status();
-      }
+      if (!how.missing_ok) RETURN_IF_ERROR(tree.FindLive(id).status());
       for (const Node* found : how.recursive ? tree.Subtree(id) : std::vector{tree.Find(id)}) {
-        if (found == nullptr || found->pruned() || found->owner() != host) continue;
-        if (!seen.insert(found).second) continue;
+        if (found == nullptr || found->pruned() || !seen.insert(found).second) continue;
+        Stamp(*this, *found);
         if (found->settings().is_protected() && !how.force) {
           return absl::FailedPreconditionError(fmt::format(
               "Cluster {} is protected. Unprotect it, or prune with force.", found->id()));
@@ -235,8 +249,7 @@ absl::Status Planner::Adopt(const std::string& from_host, std::span<const Cluste
   writes.puts[keys::Of(keys::kFences, from_host)] = "deposed";
   for (const ClusterId& id : ids) {
     ASSIGN_OR_RETURN(const Node* node, FindOwned(tree, from_host, id));
-    // Until it is deposed, the old owner can still write.
-    writes.expected[keys::Of(keys::kNodes, id)] = tree.RevisionOf(keys::Of(keys::kNodes, id));
+    Stamp(*this, *node);  // Until it is deposed, the old owner can still write.
     Transfer(*node, host, writes);
   }
   return absl::OkStatus();
@@ -249,6 +262,20 @@ absl::Status Planner::HandOver(std::span<const ClusterId> ids, const std::string
   for (const ClusterId& id : ids) {
     ASSIGN_OR_RETURN(const Node* node, FindOwned(tree, host, id));
     Transfer(*node, to_host, writes);
+  }
+  return absl::OkStatus();
+}
+
+absl::Status Planner::SetDrained(const std::string& name, bool drained) {
+  if (!tree.hosts().contains(name)) {
+    return absl::NotFoundError(
+        fmt::format("There is no host '{}'. `coppice hosts` lists them.", name.substr(0, 64)));
+  }
+  const std::string key = keys::Of(keys::kDrained, name);
+  if (drained) {
+    writes.puts[key];
+  } else {
+    writes.deletes.push_back({key});
   }
   return absl::OkStatus();
 }

@@ -36,6 +36,7 @@ struct Planner {
 
   absl::Status Adopt(const std::string& from_host, std::span<const ClusterId> ids);
   absl::Status HandOver(std::span<const ClusterId> ids, const std::string& to_host);
+  absl::Status SetDrained(const std::string& name, bool drained);
 
   const std::string& host;
   const Tree& tree;

@@ -23,6 +23,7 @@ absl::StatusOr<std::unique_ptr<Registration>> Registration::Claim(Etcd& etcd, Ho
 
   Writes writes;
   writes.Put(key, self->host_);
+  writes.puts[keys::kChanged];
   writes.puts[keys::Of(keys::kFences, self->host_.name())] = Fence(self->host_.epoch(), 0);
   ASSIGN_OR_RETURN(const auto reply, self->Lease(std::move(writes)));
   if (!reply.succeeded()) return absl::UnavailableError("another process is claiming the name");

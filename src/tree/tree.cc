@@ -87,6 +87,22 @@ std::set<std::string> Tree::StoreRoots() const {
   return roots;
 }
 
+bool Tree::IsDrained(const std::string& host) const {
+  return RevisionOf(keys::Of(keys::kDrained, host)) != 0;
+}
+
+Tree::Tally Tree::RunningOn(const std::string& host) const {
+  const Tally* tally = FindIn(running_, host);
+  return tally != nullptr ? *tally : Tally();
+}
+
+void Tree::Count(const Node& node, int sign) {
+  if (node.pruned() || node.settings().paused()) return;
+  Tally& tally = running_[node.owner()];
+  tally.machines += int64_t{sign} * node.machines_size();
+  tally.memory_bytes += sign * static_cast<int64_t>(node.memory_bytes());
+}
+
 int64_t Tree::RevisionOf(const std::string& key) const {
   const int64_t* revision = FindIn(revisions_, key);
   return revision != nullptr ? *revision : 0;
@@ -96,7 +112,9 @@ void Tree::Put(const std::string& key, const std::string& value, int64_t revisio
   revisions_[key] = revision;
   if (key.starts_with(keys::kNodes)) {
     Node& node = nodes_[key.substr(keys::kNodes.size())];
+    Count(node, -1);
     Decode(key, value, node);
+    Count(node, +1);
     if (!node.parent_id().empty()) children_[node.parent_id()].insert(node.id());
   } else if (key.starts_with(keys::kCheckpoints)) {
     const auto [id, numbers] = keys::Parse(keys::kCheckpoints, key);
@@ -118,6 +136,7 @@ void Tree::Delete(const std::string& key) {
   if (revisions_.erase(key) == 0) return;
   if (key.starts_with(keys::kNodes)) {
     const auto node = nodes_.extract(key.substr(keys::kNodes.size()));
+    Count(node.mapped(), -1);
     EraseWithin(children_, node.mapped().parent_id(), node.key());
   } else if (key.starts_with(keys::kCheckpoints)) {
     const auto [id, numbers] = keys::Parse(keys::kCheckpoints, key);

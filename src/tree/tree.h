@@ -43,6 +43,15 @@ class Tree {
   std::set<std::string> StoreRoots() const;
 
   bool IsAlive(const std::string& host) const { return alive_.contains(host); }
+  // It is to be given nothing new.
+  bool IsDrained(const std::string& host) const;
+
+  // What a host owns that is neither paused nor pruned.
+  struct Tally {
+    int64_t machines = 0;
+    int64_t memory_bytes = 0;
+  };
+  Tally RunningOn(const std::string& host) const;
 
   using Checkpoints = std::map<PositionKey, Checkpoint>;
   const std::unordered_map<ClusterId, Node>& nodes() const { return nodes_; }
@@ -60,6 +69,8 @@ class Tree {
   const std::map<std::string, std::string>& blobs() const { return blobs_; }  // By key.
 
  private:
+  void Count(const Node& node, int sign);
+
   std::unordered_map<std::string, int64_t> revisions_;
   std::unordered_map<ClusterId, Node> nodes_;
   std::unordered_map<ClusterId, std::set<ClusterId>> children_;
@@ -69,6 +80,7 @@ class Tree {
   std::map<std::string, std::string> blobs_;
   std::map<std::string, Host> hosts_;
   std::set<std::string> alive_;
+  std::unordered_map<std::string, Tally> running_;
 };
 
 }  // namespace coppice::tree

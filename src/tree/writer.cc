@@ -6,6 +6,7 @@
 
 #include "base/fault_point.h"
 #include "tree/keys.h"
+#include "tree/plans.h"
 #include "tree/registration.h"
 
 namespace coppice::tree {
@@ -33,10 +34,9 @@ bool Collide(const Writes& a, const Writes& b) {
   return std::ranges::any_of(b.puts, [&](const auto& put) { return a.puts.contains(put.first); });
 }
 
-bool ChangesMirror(const Writes& writes) {
-  const auto next = writes.puts.lower_bound(std::string(keys::kMirrored));
-  return !writes.deletes.empty() ||
-         (next != writes.puts.end() && next->first.starts_with(keys::kMirrored));
+bool PutsUnder(const Writes& writes, std::string_view prefix) {
+  const auto next = writes.puts.lower_bound(std::string(prefix));
+  return next != writes.puts.end() && next->first.starts_with(prefix);
 }
 
 absl::Status OutOfReach(const absl::Status& cause) {
@@ -54,7 +54,9 @@ Writer::Writer(Etcd& etcd, Mirror& mirror, InputLogs& logs, const Host& host,
       mirror_(mirror),
       logs_(logs),
       epoch_(host.epoch()),
-      fence_key_(keys::Of(keys::kFences, host.name())),
+      host_(host.name()),
+      fence_key_(keys::Of(keys::kFences, host_)),
+      stamp_key_(keys::Of(keys::kStamps, host_)),
       patience_(patience),
       on_deposed_(std::move(on_deposed)),
       fence_(Registration::Fence(epoch_, 0)),
@@ -117,20 +119,36 @@ bool Writer::Stopped() const {
 }
 
 void Writer::Run() {
-  Writes records;  // These outlast a conflict, which is never their fault.
+  Writes records;  // These outlast a conflict.
   while (AwaitWork()) {
+    const int64_t stamp = ReadStamp(records);
     const uint64_t drained = logs_.Drain(records);
     Writes writes;
     const Batch batch = Gather(drained, writes);
     writes.Merge(records);
+    writes.expected[stamp_key_] = stamp;
     const Outcome outcome = Send(std::move(writes));
     if (outcome == Outcome::kCommitted) {
       records = {};
       written_ticket_ = drained;
     }
     Finish(batch, outcome);
-    if (outcome == Outcome::kConflict) std::this_thread::sleep_for(5ms);  // For the mirror.
+    if (outcome == Outcome::kConflict) mirror_.CatchUp().IgnoreError();
   }
+}
+
+// Also drops the records of clusters that are no longer ours, which would never be collected.
+int64_t Writer::ReadStamp(Writes& records) const {
+  return mirror_.Read([&](const Tree& tree) {
+    std::erase_if(records.puts, [&](const auto& put) {
+      for (const std::string_view prefix : {keys::kInputs, keys::kHorizons, keys::kBlobs}) {
+        if (!put.first.starts_with(prefix)) continue;
+        return !FindOwned(tree, host_, keys::Parse(prefix, put.first).id).ok();
+      }
+      return false;
+    });
+    return tree.RevisionOf(stamp_key_);
+  });
 }
 
 // Nothing is sent to an etcd that is known to be down, so that requests can still be refused.
@@ -180,9 +198,10 @@ Writer::Batch Writer::Gather(uint64_t drained, Writes& writes) {
 }
 
 Writer::Outcome Writer::Send(Writes writes) {
-  const bool changes_mirror = ChangesMirror(writes);
+  const bool changes_mirror = !writes.deletes.empty() || PutsUnder(writes, keys::kMirrored);
   const std::string next_fence = Registration::Fence(epoch_, ++transactions_);
   if (changes_mirror) writes.puts[keys::kChanged];
+  if (PutsUnder(writes, keys::kNodes)) writes.puts[stamp_key_];
   writes.puts[fence_key_] = next_fence;
   etcdserverpb::TxnRequest request = writes.ToRequest();
   if (!BugPlanted("journal.no_fence")) {

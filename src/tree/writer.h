@@ -21,6 +21,9 @@ namespace coppice::tree {
 // writes a new one. That does two jobs. Once anyone else has moved the fence, this host can commit
 // nothing. And a transaction can be sent any number of times: it happens once, and the fence says
 // whether it has. So no outcome is ever guessed.
+//
+// Each also requires the host's stamp to be as the mirror has it. So whatever another host has done
+// to this one's clusters, such as pruning them, is seen before anything more is written of them.
 class Writer {
  public:
   // Looks at the tree, which includes all of this host's earlier writes, and either refuses or says
@@ -66,6 +69,7 @@ class Writer {
   bool AwaitWork();
   Batch Gather(uint64_t drained, Writes& writes);
   Outcome Send(Writes writes);
+  int64_t ReadStamp(Writes& records) const;
   void Finish(const Batch& batch, Outcome outcome);
   bool Stop(absl::Status reason);
   bool Stopped() const;
@@ -74,7 +78,9 @@ class Writer {
   Mirror& mirror_;
   InputLogs& logs_;
   const uint64_t epoch_;
+  const std::string host_;
   const std::string fence_key_;
+  const std::string stamp_key_;
   const std::chrono::milliseconds patience_;
   const std::function<void()> on_deposed_;
 
