@@ -3,7 +3,7 @@
 JOBS ?= $(shell nproc)
 CTEST = ctest --output-on-failure --no-tests=error -j$(JOBS)
 
-.PHONY: all setup demo test quick unit sanitize lint format clean
+.PHONY: all setup demo package test quick unit sanitize lint format clean
 .NOTPARALLEL:
 
 all: setup  ## Install what is missing, and build build/bin/coppice and build/bin/python.
@@ -15,6 +15,10 @@ setup:
 
 demo: all  ## One training step on a Docker Swarm, in a fleet of its own.
 	@build/bin/python examples/training_step.py
+
+ENVIRONMENTS ?= minimal swarm
+package: all  ## build/coppice.tar.gz, with these environments booted (docs/deployment.md).
+	scripts/package build/coppice.tar.gz $(ENVIRONMENTS)
 
 test: lint unit sanitize  ## Every check.
 

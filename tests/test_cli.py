@@ -44,8 +44,8 @@ def test_up_starts_only_what_is_missing_and_down_keeps_everything():
         local.up()
         assert pids(local) == first
 
-        os.kill(first["etcd"], signal.SIGKILL)
-        eventually(lambda: pids(local)["etcd"] is None, "etcd is seen to be down")
+        os.kill(first["etcd0"], signal.SIGKILL)
+        eventually(lambda: pids(local)["etcd0"] is None, "etcd is seen to be down")
         local.up()
         assert pids(local)["h0"] == first["h0"]
         assert "Run `coppice down` first" in local.run("up", "--memory=5GiB").stderr

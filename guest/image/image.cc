@@ -127,21 +127,26 @@ absl::Status AssembleImage(const fs::path& root, const fs::path& folder) {
                          {"coppice-agent.service", {std::string(AgentUnit())}}});
 }
 
-absl::StatusOr<fs::path> Build(const ImageSpec& spec, const Progress& progress) {
+std::set<std::string> AllPackages(const ImageSpec& spec) {
   std::set<std::string> names(std::begin(kBasePackages), std::end(kBasePackages));
+  names.insert(spec.packages.begin(), spec.packages.end());
+  return names;
+}
+
+// The root takes minutes and the rest a moment, so a new agent or init reuses the root.
+std::string RootName(const ImageSpec& spec) {
+  return KeyOf({kRecipeVersion, kSuite, ConfigureScript(), absl::StrJoin(AllPackages(spec), " ")});
+}
+
+absl::StatusOr<fs::path> Build(const ImageSpec& spec, const Progress& progress) {
   for (const std::string& name : spec.packages) {
     if (!std::regex_match(name, std::regex("[a-z0-9][a-z0-9+.-]{0,100}[a-z0-9+]"))) {
       return absl::InvalidArgumentError(fmt::format("'{}' is not a Debian package's name", name));
     }
-    names.insert(name);
   }
-
-  // The root takes minutes and the rest a moment, so a new agent or init reuses the root.
-  const std::string root_key =
-      KeyOf({kRecipeVersion, kSuite, ConfigureScript(), absl::StrJoin(names, " ")});
-  const fs::path root = CacheFolder() / "roots" / root_key;
-  const fs::path folder =
-      CacheFolder() / "images" / KeyOf({root_key, InitProgram(), AgentProgram(), AgentUnit()});
+  const std::set<std::string> names = AllPackages(spec);
+  const fs::path root = CacheFolder() / "roots" / RootName(spec);
+  const fs::path folder = CacheFolder() / "images" / ImageName(spec);
   RETURN_IF_ERROR(BuildOnce(folder, progress, [&](const fs::path& partial) {
     RETURN_IF_ERROR(BuildOnce(root, progress, [&](const fs::path& partial_root) {
       return BuildRoot({names.begin(), names.end()}, partial_root, progress);
@@ -153,6 +158,11 @@ absl::StatusOr<fs::path> Build(const ImageSpec& spec, const Progress& progress) 
 
 }  // namespace
 }  // namespace image
+
+std::string ImageName(const ImageSpec& spec) {
+  using namespace image;
+  return KeyOf({RootName(spec), InitProgram(), AgentProgram(), AgentUnit()});
+}
 
 absl::StatusOr<std::filesystem::path> BuildImage(const ImageSpec& spec, const Progress& progress) {
   return image::Build(

@@ -27,6 +27,9 @@ using Progress = std::function<void(const std::string&)>;
 absl::StatusOr<std::filesystem::path> BuildImage(const ImageSpec& spec,
                                                  const Progress& progress = nullptr);
 
+// The name of that folder, whether or not it has been built.
+std::string ImageName(const ImageSpec& spec);
+
 absl::StatusOr<Image> LoadImage(Pool& pool, const std::filesystem::path& folder);
 
 }  // namespace coppice

@@ -8,12 +8,18 @@
 int main(int argc, char** argv) {
   coppice::ImageSpec spec;
   bool print_arguments = false;
+  bool print_name = false;
   CLI::App app(
       "Builds a kernel, initramfs and disk from Debian packages, and prints their folder.");
   app.add_option("packages", spec.packages, "Debian 13 packages to add to the base system");
   app.add_flag("--kernel-arguments", print_arguments,
                "Instead, print the arguments that boot an image as a lone machine");
+  app.add_flag("--name", print_name, "Instead, print the name that the folder would have");
   CLI11_PARSE(app, argc, argv);
+  if (print_name) {
+    fmt::print("{}\n", coppice::ImageName(spec));
+    return 0;
+  }
   if (print_arguments) {
     fmt::print("{}\n", coppice::protocol::KernelArguments({}));
     return 0;

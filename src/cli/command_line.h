@@ -69,6 +69,7 @@ CLI::Option* AddSize(CLI::App& app, const std::string& name, uint64_t& bytes,
                      const std::string& description);
 
 void AddFleetCommands(CommandLine& line);
+void AddDeploymentCommands(CommandLine& line);
 void AddTreeCommands(CommandLine& line);
 void AddTaskCommands(CommandLine& line);
 void AddTransferCommands(CommandLine& line);

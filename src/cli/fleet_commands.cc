@@ -5,7 +5,6 @@
 #include "base/size.h"
 #include "cli/command_line.h"
 #include "cli/local_fleet.h"
-#include "host/run.h"
 
 namespace coppice::cli {
 namespace {
@@ -43,6 +42,8 @@ struct Up {
   void Declare(CLI::App& app) {
     app.add_option("--hosts", wishes.hosts, "How many [default: 1, or as before]")
         ->check(CLI::Range(1, 1000));
+    app.add_option("--etcd-members", wishes.etcd_members, "[default: 1 for one host, or else 3]")
+        ->check(CLI::IsMember({1, 3, 5}));
     AddSize(app, "--memory", wishes.memory_bytes,
             "Each host's budget [default: a share of half this machine's]");
     app.add_option("--threads", wishes.threads, "Each host's, for guests [default: one a CPU]")
@@ -84,37 +85,6 @@ struct Down {
   }
 
   bool force = false;
-};
-
-struct Host {
-  void Declare(CLI::App& app) {
-    app.add_option("--etcd", options.etcd, "Its members, as ADDRESS:PORT,...")
-        ->required()
-        ->delimiter(',');
-    app.add_option("--listen", options.listen, "ADDRESS:PORT")->required();
-    app.add_option("--dir", options.dir, "This host's own folder")->required()->type_name("DIR");
-    AddSize(app, "--memory", options.memory_bytes, "Its budget [default: half this machine's]");
-    app.add_option("--name", options.name, "[default: that of its folder]");
-    app.add_option("--tls", options.tls_dir, "The fleet's credentials [default: $COPPICE_DIR/tls]")
-        ->type_name("DIR");
-    app.add_option("--threads", options.threads, "For guests [default: one a CPU]");
-  }
-
-  absl::Status Run(Invocation& invocation) {
-    options.dir = std::filesystem::weakly_canonical(std::filesystem::absolute(options.dir) / ".");
-    if (!options.dir.has_filename()) options.dir = options.dir.parent_path();
-    if (options.name.empty()) options.name = options.dir.filename();
-    if (options.tls_dir.empty()) options.tls_dir = invocation.Folder() / "tls";
-    if (options.memory_bytes == 0) options.memory_bytes = DefaultBudget();
-    // etcd's URLs are what its own tools take, so people paste them.
-    for (std::string& member : options.etcd) {
-      if (const size_t end = member.find("://"); end != std::string::npos) member.erase(0, end + 3);
-    }
-    RETURN_IF_ERROR(CheckAddressIsFree(options.listen));
-    return RunHost(options);
-  }
-
-  HostOptions options;
 };
 
 struct Status {
@@ -232,7 +202,6 @@ void AddFleetCommands(CommandLine& line) {
   line.Add<Hosts>("hosts", "List the hosts and their memory");
   line.Add<Events>("events", "Follow forks, prunes and other changes");
   line.Add<Check>("check", "Recount every reference and verify every stored hash");
-  line.Add<Host>("host", "Run one host, in the foreground");
 }
 
 }  // namespace coppice::cli

@@ -23,8 +23,8 @@ constexpr char kEndpoints[] = "endpoints";
 constexpr char kLock[] = "lock";
 constexpr char kStoppedMark[] = "run/stopped";
 // All that a fleet ever makes in its folder, which may hold the user's own files too.
-constexpr const char* kContents[] = {kDescription, kEndpoints, "etcd", "hosts",
-                                     "logs",       "run",      "tls",  kLock};
+constexpr const char* kContents[] = {kDescription, kEndpoints, kEtcdEndpoints, "etcd", "hosts",
+                                     "logs",       "run",      "tls",          kLock};
 
 bool Serves(const std::shared_ptr<grpc::Channel>& channel, const std::string& name, pid_t pid) {
   if (!channel->WaitForConnected(std::chrono::system_clock::now() + 200ms)) return false;
@@ -45,14 +45,21 @@ absl::Status NoFleetError(const fs::path& folder) {
       folder.string()));
 }
 
+absl::Status WriteEndpoints(const fs::path& folder, const std::vector<std::string>& hosts,
+                            const std::vector<std::string>& etcd) {
+  const auto lines = [](const auto& list) { return fmt::format("{}\n", fmt::join(list, "\n")); };
+  RETURN_IF_ERROR(WriteFileAtomically(folder / kEtcdEndpoints, lines(etcd)));
+  return WriteFileAtomically(folder / kEndpoints, lines(hosts));
+}
+
 absl::StatusOr<LocalFleet> LocalFleet::Load(const fs::path& folder) {
   const absl::StatusOr<std::string> text = ReadFile(folder / kDescription);
   if (absl::IsNotFound(text.status())) return NoFleetError(folder);
   RETURN_IF_ERROR(text.status());
   try {
     const Json saved = Json::parse(*text);
-    const Json& etcd = saved.at("etcd").at(0);
-    LocalFleet fleet(folder, {folder, etcd.at("address"), etcd.at("peer_address")});
+    LocalFleet fleet(folder);
+    for (const Json& member : saved.at("etcd")) fleet.etcd_.push_back(member.at("address"));
     for (const Json& host : saved.at("hosts")) {
       fleet.hosts_.push_back({host.at("name"), host.at("address")});
     }
@@ -66,16 +73,15 @@ absl::StatusOr<LocalFleet> LocalFleet::Load(const fs::path& folder) {
 }
 
 absl::Status LocalFleet::Save() const {
-  const Json etcd = {{"address", etcd_.address()}, {"peer_address", etcd_.peer_address()}};
-  Json saved = {
-      {"etcd", Json::array({etcd})}, {"memory_bytes", memory_bytes_}, {"threads", threads_}};
-  std::string endpoints;
+  Json saved = {{"memory_bytes", memory_bytes_}, {"threads", threads_}};
+  for (const std::string& address : etcd_) saved["etcd"].push_back({{"address", address}});
+  std::vector<std::string> endpoints;
   for (const auto& [name, address] : hosts_) {
     saved["hosts"].push_back({{"name", name}, {"address", address}});
-    endpoints += address + "\n";
+    endpoints.push_back(address);
   }
   RETURN_IF_ERROR(WriteFileAtomically(folder_ / kDescription, saved.dump(2) + "\n"));
-  return WriteFileAtomically(folder_ / kEndpoints, endpoints);
+  return WriteEndpoints(folder_, endpoints, etcd_);
 }
 
 absl::StatusOr<LocalFleet> LocalFleet::Up(const fs::path& folder, const Wishes& wishes) {
@@ -108,13 +114,11 @@ absl::StatusOr<LocalFleet> LocalFleet::Up(const fs::path& folder, const Wishes& 
 absl::StatusOr<LocalFleet> LocalFleet::Launch(const fs::path& folder, const Wishes& wishes,
                                               std::vector<Daemon>& started) {
   absl::StatusOr<LocalFleet> fleet = Load(folder);
-  if (absl::IsUnavailable(fleet.status())) {
-    ASSIGN_OR_RETURN(tree::LocalEtcd etcd, tree::LocalEtcd::Prepare(folder));
-    fleet = LocalFleet(folder, std::move(etcd));
-  }
+  if (absl::IsUnavailable(fleet.status())) fleet = LocalFleet(folder);
   RETURN_IF_ERROR(fleet.status());
   RETURN_IF_ERROR(Credentials::Issue(folder / "tls"));
   RETURN_IF_ERROR(fleet->Grant(wishes));
+  RETURN_IF_ERROR(fleet->GrantEtcd(wishes));
   RETURN_IF_ERROR(fleet->Save());
   RETURN_IF_ERROR(fleet->Start(started));
   return fleet;
@@ -133,7 +137,9 @@ absl::Status LocalFleet::Grant(const Wishes& wishes) {
                     FormatSize(kMinBudgetBytes), FormatSize(wishes.memory_bytes)));
   }
   const auto taken = [&](const std::string& address) {
-    return address == etcd_.address() || address == etcd_.peer_address() ||
+    return std::ranges::count(etcd_, address) +
+                   std::ranges::count(etcd_, address, tree::PeerAddressOf) >
+               0 ||
            std::ranges::find(hosts_, address, &Host::address) != hosts_.end();
   };
   while (hosts_.size() < std::max<size_t>(wishes.hosts, 1)) {
@@ -160,13 +166,36 @@ absl::Status LocalFleet::Grant(const Wishes& wishes) {
   return absl::OkStatus();
 }
 
+// Members that are added later have no data, so they join as any other that has none.
+absl::Status LocalFleet::GrantEtcd(const Wishes& wishes) {
+  if (wishes.etcd_members != 0 && wishes.etcd_members < etcd_.size()) {
+    return absl::InvalidArgumentError(
+        fmt::format("The fleet in {} has {} of etcd. Leave out --etcd-members, or use another "
+                    "folder.",
+                    folder_.string(), Count(etcd_.size(), "member")));
+  }
+  const bool is_new = etcd_.empty();
+  const size_t usual = wishes.hosts > 1 ? 3 : 1;
+  while (etcd_.size() < (wishes.etcd_members != 0 ? wishes.etcd_members : usual)) {
+    std::vector<std::string> taken = etcd_;
+    for (const Host& host : hosts_) taken.push_back(host.address);
+    ASSIGN_OR_RETURN(etcd_.emplace_back(), tree::FreeEtcdAddress(taken));
+  }
+  if (!is_new) return absl::OkStatus();
+  for (const tree::LocalEtcd& member : EtcdMembers()) RETURN_IF_ERROR(member.Found());
+  return absl::OkStatus();
+}
+
 absl::Status LocalFleet::Start(std::vector<Daemon>& started) {
   for (const Host& host : hosts_) {
     if (DaemonOf(host).pid()) continue;
     RETURN_IF_ERROR(WithContext(CheckAddressIsFree(host.address), "Cannot start " + host.name));
   }
-  if (!etcd_.daemon().pid()) started.push_back(etcd_.daemon());
-  RETURN_IF_ERROR(etcd_.Start(Daemon::Lifetime::kIndependent));
+  std::vector<tree::LocalEtcd> members = EtcdMembers();
+  for (const tree::LocalEtcd& member : members) {
+    if (!member.daemon().pid()) started.push_back(member.daemon());
+  }
+  RETURN_IF_ERROR(tree::LocalEtcd::StartAll(members, Daemon::Lifetime::kIndependent));
 
   std::vector<Daemon> daemons;
   for (const Host& host : hosts_) {
@@ -175,7 +204,7 @@ absl::Status LocalFleet::Start(std::vector<Daemon>& started) {
     started.push_back(daemon);
     RETURN_IF_ERROR(daemon.Start(
         {fs::read_symlink("/proc/self/exe"), "host", "--name=" + host.name,
-         "--listen=" + host.address, "--etcd=" + etcd_.address(),
+         "--listen=" + host.address, fmt::format("--etcd={}", fmt::join(etcd_, ",")),
          "--dir=" + (folder_ / "hosts" / host.name).string(), "--tls=" + (folder_ / "tls").string(),
          fmt::format("--memory={}", memory_bytes_), fmt::format("--threads={}", threads_)},
         Daemon::Lifetime::kIndependent));
@@ -203,10 +232,11 @@ absl::StatusOr<std::vector<std::string>> LocalFleet::Down(const fs::path& folder
   for (const Host& host : fleet.hosts_) {
     if (fleet.DaemonOf(host).pid()) running.push_back(fleet.DaemonOf(host));
   }
+  std::vector<tree::LocalEtcd> members = fleet.EtcdMembers();
   // Hosts need etcd to record their checkpoints. If it cannot start, they lose only those.
   if (!running.empty() && !force) {
-    fleet.etcd_.daemon().Signal(SIGCONT);
-    force = !fleet.etcd_.Start(Daemon::Lifetime::kIndependent).ok();
+    for (const tree::LocalEtcd& member : members) member.daemon().Signal(SIGCONT);
+    force = !tree::LocalEtcd::StartAll(members, Daemon::Lifetime::kIndependent).ok();
   }
   for (const Daemon& host : running) {
     host.Signal(force ? SIGKILL : SIGTERM);
@@ -226,8 +256,10 @@ absl::StatusOr<std::vector<std::string>> LocalFleet::Down(const fs::path& folder
     if (!force && last.find("[error]") != std::string::npos)
       complaints += host.name() + ": " + last;
   }
-  if (fleet.etcd_.daemon().pid()) names.push_back(fleet.etcd_.daemon().name());
-  fleet.etcd_.Stop();
+  for (const tree::LocalEtcd& member : members) {
+    if (member.daemon().pid()) names.push_back(member.daemon().name());
+    member.Stop();
+  }
   WriteFile(folder / kStoppedMark, "").IgnoreError();
   if (complaints.empty()) return names;
   return absl::AbortedError(
@@ -237,7 +269,16 @@ absl::StatusOr<std::vector<std::string>> LocalFleet::Down(const fs::path& folder
 
 bool LocalFleet::stopped() const {
   std::error_code ignored;
-  return fs::exists(folder_ / kStoppedMark, ignored) && !etcd_.daemon().pid();
+  return fs::exists(folder_ / kStoppedMark, ignored) && !EtcdMembers()[0].daemon().pid();
+}
+
+std::vector<tree::LocalEtcd> LocalFleet::EtcdMembers() const {
+  std::vector<tree::LocalEtcd> members;
+  members.reserve(etcd_.size());
+  for (size_t i = 0; i < etcd_.size(); ++i) {
+    members.push_back(tree::LocalEtcd::InFolder(folder_, etcd_, i));
+  }
+  return members;
 }
 
 Daemon LocalFleet::DaemonOf(const Host& host) const {
@@ -250,8 +291,11 @@ Json LocalFleet::Describe() const {
     const std::optional<pid_t> pid = daemon.pid();
     return {{"name", daemon.name()}, {"address", address}, {"pid", pid ? Json(*pid) : Json()}};
   };
-  Json description = {{"dir", folder_.string()},
-                      {"etcd", Json::array({describe(etcd_.daemon(), etcd_.address())})}};
+  Json description = {{"dir", folder_.string()}};
+  for (const tree::LocalEtcd& member : EtcdMembers()) {
+    description["etcd"].push_back(describe(member.daemon(), member.address()));
+    description["etcd"].back()["dir"] = member.dir().string();
+  }
   for (const Host& host : hosts_) {
     description["hosts"].push_back(describe(DaemonOf(host), host.address));
     description["hosts"].back()["budget_bytes"] = memory_bytes_;

@@ -13,6 +13,11 @@
 namespace coppice::cli {
 
 absl::Status NoFleetError(const std::filesystem::path& folder);
+// Where hosts and etcd's members are: the files in a fleet's folder that clients and hosts read.
+inline constexpr char kEtcdEndpoints[] = "etcd-endpoints";
+absl::Status WriteEndpoints(const std::filesystem::path& folder,
+                            const std::vector<std::string>& hosts,
+                            const std::vector<std::string>& etcd);
 // Half of the memory that this machine, or this container, has.
 uint64_t DefaultBudget();
 
@@ -22,6 +27,7 @@ class LocalFleet {
   // Zero keeps what the folder had, or takes a default.
   struct Wishes {
     size_t hosts = 0;
+    size_t etcd_members = 0;
     uint64_t memory_bytes = 0;
     int threads = 0;
     int port = 0;  // The first host's. The others follow it.
@@ -46,17 +52,18 @@ class LocalFleet {
     std::string address;
   };
 
-  LocalFleet(std::filesystem::path folder, tree::LocalEtcd etcd)
-      : folder_(std::move(folder)), etcd_(std::move(etcd)) {}
+  explicit LocalFleet(std::filesystem::path folder) : folder_(std::move(folder)) {}
   static absl::StatusOr<LocalFleet> Launch(const std::filesystem::path& folder,
                                            const Wishes& wishes, std::vector<Daemon>& started);
   absl::Status Grant(const Wishes& wishes);
+  absl::Status GrantEtcd(const Wishes& wishes);
   absl::Status Start(std::vector<Daemon>& started);
   absl::Status Save() const;
+  std::vector<tree::LocalEtcd> EtcdMembers() const;
   Daemon DaemonOf(const Host& host) const;
 
   std::filesystem::path folder_;
-  tree::LocalEtcd etcd_;
+  std::vector<std::string> etcd_;  // Its members' addresses.
   std::vector<Host> hosts_;
   uint64_t memory_bytes_ = 0;
   int threads_ = 0;

@@ -1,11 +1,17 @@
+#include <cstdlib>
+
 #include "cli/command_line.h"
 
 int main(int argc, char** argv) {
+  // The system's resolver knows names that DNS does not, and does not wait for a DNS that is
+  // absent.
+  setenv("GRPC_DNS_RESOLVER", "native", /*replace=*/0);
   coppice::cli::CommandLine line;
   AddFleetCommands(line);
   AddTreeCommands(line);
   AddTaskCommands(line);
   AddTransferCommands(line);
   AddLookCommands(line);
+  AddDeploymentCommands(line);
   return line.Run(argc, argv);
 }

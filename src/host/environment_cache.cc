@@ -3,8 +3,11 @@
 #include <algorithm>
 
 #include "base/file.h"
+#include "base/run_program.h"
 #include "base/units.h"
+#include "host/replayer.h"
 #include "host/storage.h"
+#include "pages/hash.h"
 #include "store/checkpoints.h"
 
 namespace coppice::environment_cache {
@@ -15,6 +18,8 @@ namespace fs = std::filesystem;
 constexpr uint64_t kMaxBytes = 8_GiB;
 
 fs::path Root() { return CacheFolder() / "environments"; }
+
+fs::path ProgramFolder() { return fs::read_symlink("/proc/self/exe").parent_path(); }
 
 uint64_t BytesIn(const fs::path& folder) {
   uint64_t bytes = 0;
@@ -44,12 +49,35 @@ void MakeRoom() {
 
 }  // namespace
 
+std::vector<std::string> ImageCommand(const Environment& environment) {
+  std::vector<std::string> command = {ProgramFolder() / "coppice-image", "--"};
+  command.insert(command.end(), environment.packages.begin(), environment.packages.end());
+  return command;
+}
+
+absl::StatusOr<std::string> KeyOf(const Environment& environment) {
+  std::vector<std::string> command = ImageCommand(environment);
+  command.insert(command.begin() + 1, "--name");
+  ASSIGN_OR_RETURN(const std::string image, RunProgram(command));
+  const std::string inputs = fmt::format("{} {} {}", ToHex(environment.key),
+                                         image.substr(0, image.find('\n')), ReplayVersion());
+  return ToHex(Sha256(AsBytes(inputs)));
+}
+
+std::optional<fs::path> Find(const std::string& key) {
+  std::error_code ignored;
+  for (const fs::path& root : {Root(), ProgramFolder().parent_path() / "share/coppice/booted"}) {
+    if (fs::exists(root / key / "record", ignored)) return root / key;
+  }
+  return std::nullopt;
+}
+
 absl::StatusOr<FileDescriptor> TryLock(const std::string& key) {
   return LockFile(Root() / (key + ".lock"), /*wait=*/false);
 }
 
 absl::StatusOr<tree::Environment> CopyOut(const std::string& key, Store& store) {
-  const fs::path folder = Root() / key;
+  const fs::path folder = Find(key).value_or(Root() / key);
   ASSIGN_OR_RETURN(const std::string bytes, ReadFile(folder / "record"));
   tree::Environment record;
   if (!record.ParseFromString(bytes)) return absl::DataLossError("the cached record is damaged");

@@ -1,14 +1,24 @@
 #pragma once
 
+#include <optional>
 #include <string>
+#include <vector>
 
 #include "base/file_descriptor.h"
 #include "coppice/tree.pb.h"
+#include "environment/environment.h"
 #include "store/store.h"
 
 // Booted environments in the user's cache folder, which all of their fleets share. Each is a store
-// of its own, and a record that is written last. These block.
+// of its own, and a record that is written last. A package may bring some along. These block.
 namespace coppice::environment_cache {
+
+// The program that builds its image and prints the image's folder.
+std::vector<std::string> ImageCommand(const Environment& environment);
+// A hash of everything that decides the cut's bytes. It needs no image, so a machine that cannot
+// build one can still use a cut that was booted elsewhere.
+absl::StatusOr<std::string> KeyOf(const Environment& environment);
+std::optional<std::filesystem::path> Find(const std::string& key);
 
 // For whoever boots it, so that the others can wait for the result. Unavailable if it is held.
 absl::StatusOr<FileDescriptor> TryLock(const std::string& key);

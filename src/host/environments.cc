@@ -17,19 +17,10 @@ namespace fs = std::filesystem;
 
 constexpr std::chrono::milliseconds kLockRetry{200};
 
-// Of everything that decides the cut's bytes.
-std::string KeyOf(const Environment& environment, const fs::path& image) {
-  const std::string inputs =
-      fmt::format("{} {} {}", ToHex(environment.key), image.filename().string(), ReplayVersion());
-  return ToHex(Sha256(AsBytes(inputs)));
-}
-
 // A build takes about a gibibyte, so it is done by another process, outside the host's budget.
 absl::StatusOr<fs::path> ImageFor(const Environment& environment,
                                   const Environments::Progress& progress, Call& call) {
-  std::vector<std::string> command = {
-      fs::read_symlink("/proc/self/exe").replace_filename("coppice-image"), "--"};
-  command.insert(command.end(), environment.packages.begin(), environment.packages.end());
+  const std::vector<std::string> command = environment_cache::ImageCommand(environment);
   const auto watch = [&](const std::vector<std::string>& lines) {
     return OnLoop([&] {
       std::ranges::for_each(lines, progress);
@@ -107,8 +98,8 @@ absl::StatusOr<ResidentPtr> PowerOn(const std::shared_ptr<EngineLink>& engine,
 absl::StatusOr<tree::Environment> Environments::Prepare(const std::shared_ptr<EngineLink>& engine,
                                                         const Environment& environment,
                                                         const Progress& progress, Call& call) {
-  ASSIGN_OR_RETURN(const fs::path image, ImageFor(environment, progress, call));
-  const std::string key = KeyOf(environment, image);
+  ASSIGN_OR_RETURN(const std::string key,
+                   Blocking([&] { return environment_cache::KeyOf(environment); }));
   const auto turn = turns_.Take(key);
   const auto known = journal_.Read([](const tree::Tree& tree) { return tree.environments(); });
   if (known.contains(key) && storage_.Find(known.at(key).checkpoint().manifest()).ok()) {
@@ -116,7 +107,7 @@ absl::StatusOr<tree::Environment> Environments::Prepare(const std::shared_ptr<En
   }
 
   const Storage::Hold hold = storage_.TakeHold();
-  const auto boot = [&] { return Boot(engine, environment, image, progress, call); };
+  const auto boot = [&] { return Boot(engine, environment, progress, call); };
   ASSIGN_OR_RETURN(tree::Environment record, RestoreOrBoot(key, boot, progress, call));
   record.set_name(environment.name);
   record.mutable_checkpoint()->add_hosts(journal_.host().name());
@@ -148,8 +139,8 @@ absl::StatusOr<tree::Environment> Environments::RestoreOrBoot(
 
 absl::StatusOr<tree::Environment> Environments::Boot(const std::shared_ptr<EngineLink>& engine,
                                                      const Environment& environment,
-                                                     const fs::path& folder,
                                                      const Progress& progress, Call& call) {
+  ASSIGN_OR_RETURN(const fs::path folder, ImageFor(environment, progress, call));
   progress("Loading the image");
   std::map<std::string, fs::path> files;
   for (const char* name : {"kernel", "initramfs", "disk"}) files[name] = folder / name;

@@ -31,9 +31,8 @@ class Environments {
       const std::string& key, absl::FunctionRef<absl::StatusOr<tree::Environment>()> boot,
       const Progress& progress, Call& call);
   absl::StatusOr<tree::Environment> Boot(const std::shared_ptr<EngineLink>& engine,
-                                         const Environment& environment,
-                                         const std::filesystem::path& folder,
-                                         const Progress& progress, Call& call);
+                                         const Environment& environment, const Progress& progress,
+                                         Call& call);
 
   tree::Journal& journal_;
   Storage& storage_;

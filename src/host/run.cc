@@ -29,6 +29,7 @@ absl::StatusOr<std::unique_ptr<tree::Journal>> OpenJournal(const HostOptions& op
   journal.host.set_name(options.name);
   journal.host.set_address(
       fmt::format("{}:{}", options.listen.substr(0, options.listen.rfind(':')), port));
+  if (!options.advertise.empty()) journal.host.set_address(options.advertise);
   journal.host.set_pid(getpid());
   journal.host.set_dir(options.dir);
   journal.host.set_budget_bytes(options.memory_bytes);

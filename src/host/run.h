@@ -12,6 +12,7 @@ namespace coppice {
 struct HostOptions {
   std::string name;
   std::string listen;             // "address:port".
+  std::string advertise;          // What others call, if it is not `listen`.
   std::vector<std::string> etcd;  // Likewise.
   std::filesystem::path dir;
   std::filesystem::path tls_dir;

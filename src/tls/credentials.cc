@@ -1,5 +1,6 @@
 #include "tls/credentials.h"
 
+#include <arpa/inet.h>
 #include <openssl/pem.h>
 #include <openssl/rand.h>
 #include <openssl/x509v3.h>
@@ -14,10 +15,18 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr char kServerName[] = "coppice";
-constexpr long kSecondsPerYear = 365L * 24 * 3600;
 
 const char* NameOf(Role role) {
   return role == Role::kClient ? "client" : role == Role::kHost ? "host" : "etcd";
+}
+
+std::string NamesFor(const std::vector<std::string>& machines) {
+  std::string names = fmt::format("DNS:{},DNS:localhost,IP:127.0.0.1", kServerName);
+  for (const std::string& machine : machines) {
+    in_addr address{};
+    names += (inet_pton(AF_INET, machine.c_str(), &address) == 1 ? ",IP:" : ",DNS:") + machine;
+  }
+  return names;
 }
 
 template <typename Write>
@@ -32,7 +41,8 @@ std::string Pem(Write write) {
 // A new key and its certificate. With no issuer it is an authority, and signs itself.
 class Identity {
  public:
-  Identity(const char* name, const Identity* issuer) {
+  Identity(const char* name, const Identity* issuer,
+           const std::vector<std::string>& machines = {}) {
     INVARIANT(key_ != nullptr && certificate_ != nullptr);
     const Identity& signer = issuer != nullptr ? *issuer : *this;
     X509* certificate = certificate_.get();
@@ -40,9 +50,9 @@ class Identity {
     INVARIANT(RAND_bytes(reinterpret_cast<uint8_t*>(&serial), sizeof serial) == 1);
     X509_set_version(certificate, X509_VERSION_3);
     ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), serial >> 1);
-    // Wide enough that a wrong clock does not lock anyone out.
-    X509_gmtime_adj(X509_getm_notBefore(certificate), -kSecondsPerYear);
-    X509_gmtime_adj(X509_getm_notAfter(certificate), 20 * kSecondsPerYear);
+    // For all time, so that no wrong clock locks anyone out. A fleet's keys go with the fleet.
+    ASN1_TIME_set_string_X509(X509_getm_notBefore(certificate), "19700101000000Z");
+    ASN1_TIME_set_string_X509(X509_getm_notAfter(certificate), "99991231235959Z");
     X509_set_pubkey(certificate, key_.get());
     X509_NAME_add_entry_by_txt(X509_get_subject_name(certificate), "CN", MBSTRING_ASC,
                                reinterpret_cast<const uint8_t*>(name), -1, -1, 0);
@@ -54,7 +64,7 @@ class Identity {
       const bool serves = std::string_view(name) != NameOf(Role::kClient);
       Extend(NID_basic_constraints, "critical,CA:FALSE");
       Extend(NID_ext_key_usage, serves ? "serverAuth,clientAuth" : "clientAuth");
-      if (serves) Extend(NID_subject_alt_name, "DNS:coppice,DNS:localhost,IP:127.0.0.1");
+      if (serves) Extend(NID_subject_alt_name, NamesFor(machines).c_str());
     }
     INVARIANT(X509_sign(certificate, signer.key_.get(), EVP_sha256()) > 0);
   }
@@ -79,10 +89,11 @@ class Identity {
   std::unique_ptr<X509, decltype(&X509_free)> certificate_{X509_new(), X509_free};
 };
 
-absl::Status WriteRole(const fs::path& tls_dir, Role role, const Identity& authority) {
+absl::Status WriteRole(const fs::path& tls_dir, Role role, const Identity& authority,
+                       const std::vector<std::string>& machines = {}) {
   const fs::path dir = tls_dir / NameOf(role);
   if (mkdir(dir.c_str(), 0700) != 0) return absl::ErrnoToStatus(errno, dir.string());
-  const Identity identity(NameOf(role), &authority);
+  const Identity identity(NameOf(role), &authority, machines);
   RETURN_IF_ERROR(WriteFileAtomically(dir / "ca.pem", authority.CertificatePem()));
   RETURN_IF_ERROR(WriteFileAtomically(dir / "cert.pem", identity.CertificatePem()));
   return WriteFileAtomically(dir / "key.pem", identity.KeyPem(), 0600);
@@ -91,7 +102,8 @@ absl::Status WriteRole(const fs::path& tls_dir, Role role, const Identity& autho
 }  // namespace
 
 // The authorities' keys are never written down, so there is nothing to steal that makes more.
-absl::Status Credentials::Issue(const fs::path& tls_dir) {
+absl::Status Credentials::Issue(const fs::path& tls_dir,
+                                const std::vector<std::string>& etcd_machines) {
   std::error_code ignored;
   if (fs::exists(tls_dir, ignored)) return absl::OkStatus();
   const fs::path draft = tls_dir.string() + ".draft";
@@ -100,7 +112,8 @@ absl::Status Credentials::Issue(const fs::path& tls_dir) {
   const Identity api("Coppice API authority", nullptr);
   RETURN_IF_ERROR(WriteRole(draft, Role::kClient, api));
   RETURN_IF_ERROR(WriteRole(draft, Role::kHost, api));
-  RETURN_IF_ERROR(WriteRole(draft, Role::kEtcd, Identity("Coppice etcd authority", nullptr)));
+  RETURN_IF_ERROR(
+      WriteRole(draft, Role::kEtcd, Identity("Coppice etcd authority", nullptr), etcd_machines));
   if (rename(draft.c_str(), tls_dir.c_str()) != 0) {
     return absl::ErrnoToStatus(errno, tls_dir.string());
   }

@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "base/status.h"
 
@@ -22,7 +23,9 @@ enum class Role {
 class Credentials {
  public:
   // Makes `tls_dir`, with every role's folder, unless it exists. It appears whole or not at all.
-  static absl::Status Issue(const std::filesystem::path& tls_dir);
+  // etcd's members check each other's addresses, so those that are not loopback must be named.
+  static absl::Status Issue(const std::filesystem::path& tls_dir,
+                            const std::vector<std::string>& etcd_machines = {});
   static absl::StatusOr<Credentials> Load(const std::filesystem::path& tls_dir, Role role);
 
   // For a server that accepts only callers with a certificate from its own authority.

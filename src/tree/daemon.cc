@@ -43,6 +43,19 @@ std::string Identify(pid_t pid) {
                      FirstLine("/proc/sys/kernel/random/boot_id"));
 }
 
+using Resolved = std::unique_ptr<addrinfo, decltype(&freeaddrinfo)>;
+
+absl::StatusOr<Resolved> Resolve(const std::string& address) {
+  const size_t colon = address.rfind(':');
+  const addrinfo hints{.ai_flags = AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
+  addrinfo* found = nullptr;
+  if (colon == std::string::npos || getaddrinfo(address.substr(0, colon).c_str(),
+                                                address.c_str() + colon + 1, &hints, &found) != 0) {
+    return absl::InvalidArgumentError(fmt::format("'{}' is not an ADDRESS:PORT.", address));
+  }
+  return Resolved(found, freeaddrinfo);
+}
+
 }  // namespace
 
 absl::Status Daemon::Start(const std::vector<std::string>& command, Lifetime lifetime) {
@@ -151,14 +164,7 @@ absl::StatusOr<std::string> FreeLoopbackAddress() {
 }
 
 absl::Status CheckAddressIsFree(const std::string& address) {
-  const size_t colon = address.rfind(':');
-  const addrinfo hints{.ai_flags = AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
-  addrinfo* found = nullptr;
-  if (colon == std::string::npos || getaddrinfo(address.substr(0, colon).c_str(),
-                                                address.c_str() + colon + 1, &hints, &found) != 0) {
-    return absl::InvalidArgumentError(fmt::format("'{}' is not an ADDRESS:PORT.", address));
-  }
-  const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> owner(found, freeaddrinfo);
+  ASSIGN_OR_RETURN(const Resolved found, Resolve(address));
   const FileDescriptor probe(socket(found->ai_family, SOCK_STREAM | SOCK_CLOEXEC, 0));
   const int yes = 1;
   setsockopt(probe.get(), SOL_SOCKET, SO_REUSEADDR, &yes, sizeof yes);
@@ -166,7 +172,17 @@ absl::Status CheckAddressIsFree(const std::string& address) {
   if (errno != EADDRINUSE) return absl::ErrnoToStatus(errno, "Cannot listen on " + address);
   return absl::FailedPreconditionError(
       fmt::format("The port of {} is in use. `ss -ltnp sport = :{}` shows by what.", address,
-                  address.substr(colon + 1)));
+                  address.substr(address.rfind(':') + 1)));
+}
+
+bool MachineAnswers(const std::string& address) {
+  const absl::StatusOr<Resolved> found = Resolve(address);
+  if (!found.ok()) return false;
+  const FileDescriptor probe(socket((*found)->ai_family, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  const timeval limit{.tv_sec = 1};
+  setsockopt(probe.get(), SOL_SOCKET, SO_SNDTIMEO, &limit, sizeof limit);
+  return connect(probe.get(), (*found)->ai_addr, (*found)->ai_addrlen) == 0 ||
+         errno == ECONNREFUSED;
 }
 
 }  // namespace coppice

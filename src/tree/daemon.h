@@ -49,5 +49,7 @@ class Daemon {
 absl::StatusOr<std::string> FreeLoopbackAddress();
 // An error that names the port, if something listens there already.
 absl::Status CheckAddressIsFree(const std::string& address);
+// Whether the machine at "address:port" accepts or refuses a connection, rather than being silent.
+bool MachineAnswers(const std::string& address);
 
 }  // namespace coppice

@@ -1,5 +1,8 @@
 #include "tree/etcd.h"
 
+#include <algorithm>
+#include <thread>
+
 #include "base/invariant.h"
 #include "tree/keys.h"
 
@@ -10,13 +13,26 @@ namespace pb = etcdserverpb;
 using std::chrono::seconds;
 
 constexpr seconds kTimeout{2};
-constexpr seconds kReadTimeout{10};  // A read may be large.
+constexpr seconds kReadTimeout{10};  // A range may be large.
 
 // By default etcd takes 128 operations in a transaction, but counts those of nested transactions
 // separately. So 64 of 64 each fit, with no special configuration.
 constexpr int kOperationsPerNest = 64;
 
 void RequireLeader(grpc::ClientContext& context) { context.AddMetadata("hasleader", "true"); }
+
+const pb::Member* Find(const pb::MemberListResponse& list, const std::string& peer_url) {
+  for (const pb::Member& member : list.members()) {
+    if (std::ranges::count(member.peer_urls(), peer_url) > 0) return &member;
+  }
+  return nullptr;
+}
+
+pb::MemberRequest Naming(const pb::Member& member) {
+  pb::MemberRequest request;
+  request.set_id(member.id());
+  return request;
+}
 
 }  // namespace
 
@@ -107,7 +123,8 @@ absl::StatusOr<Etcd::Snapshot> Etcd::Read(std::span<const KeyRange> ranges) {
   const auto send = [&](const Member& member, auto context, auto reply) {
     return member.store->Txn(context, request, reply);
   };
-  ASSIGN_OR_RETURN(auto reply, Call<pb::TxnResponse>(kReadTimeout, send));
+  const bool small = ranges.size() == 1 && ranges[0].end.empty();
+  ASSIGN_OR_RETURN(auto reply, Call<pb::TxnResponse>(small ? kTimeout : kReadTimeout, send));
   Snapshot snapshot{reply.header().revision()};
   for (pb::ResponseOp& response : *reply.mutable_responses()) {
     auto& records = *response.mutable_range()->mutable_kvs();
@@ -181,6 +198,66 @@ absl::StatusOr<pb::StatusResponse> Etcd::Status() {
   return Call<pb::StatusResponse>(kTimeout, [](const Member& member, auto context, auto reply) {
     return pb::Maintenance::NewStub(member.channel)->Status(context, {}, reply);
   });
+}
+
+bool Etcd::HasQuorum() {
+  return std::ranges::any_of(members_, [&](auto&) { return Read(KeyRange{keys::kChanged}).ok(); });
+}
+
+template <typename Request, typename Reply>
+absl::StatusOr<Reply> Etcd::CallCluster(
+    grpc::Status (pb::Cluster::Stub::*method)(grpc::ClientContext*, const Request&, Reply*),
+    const Request& request) {
+  return Call<Reply>(kTimeout, [&](const Member& member, auto context, auto reply) {
+    return (*pb::Cluster::NewStub(member.channel).*method)(context, request, reply);
+  });
+}
+
+// A member lists from its own memory, which the read has brought up to date.
+absl::StatusOr<pb::MemberListResponse> Etcd::Members() {
+  if (!HasQuorum()) return absl::UnavailableError("etcd has no quorum");
+  return CallCluster(&pb::Cluster::Stub::MemberList, {});
+}
+
+absl::StatusOr<std::vector<std::string>> Etcd::Readmit(const std::string& peer_url) {
+  const auto replace = [&]() -> absl::Status {
+    ASSIGN_OR_RETURN(const pb::MemberListResponse list, Members());
+    if (const pb::Member* old = Find(list, peer_url)) {
+      RETURN_IF_ERROR(CallCluster(&pb::Cluster::Stub::MemberRemove, Naming(*old)).status());
+    }
+    pb::MemberAddRequest learner;
+    learner.add_peer_urls(peer_url);
+    learner.set_is_learner(true);
+    return CallCluster(&pb::Cluster::Stub::MemberAdd, learner).status();
+  };
+  // There is room for one learner. One that is still there by now is down, and can rejoin later.
+  const auto evict_learner = [&]() -> absl::Status {
+    ASSIGN_OR_RETURN(const pb::MemberListResponse list, Members());
+    const auto learner = std::ranges::find_if(list.members(), &pb::Member::is_learner);
+    if (learner == list.members().end()) return absl::OkStatus();
+    return CallCluster(&pb::Cluster::Stub::MemberRemove, Naming(*learner)).status();
+  };
+  const auto deadline = std::chrono::steady_clock::now() + seconds(20);
+  while (!replace().ok()) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(200));
+    if (std::chrono::steady_clock::now() < deadline) continue;
+    RETURN_IF_ERROR(evict_learner());
+    RETURN_IF_ERROR(replace());
+    break;
+  }
+
+  ASSIGN_OR_RETURN(const pb::MemberListResponse list, Members());
+  std::vector<std::string> urls;
+  for (const pb::Member& member : list.members()) urls.push_back(member.peer_urls(0));
+  return urls;
+}
+
+absl::Status Etcd::Promote(const std::string& peer_url) {
+  ASSIGN_OR_RETURN(const pb::MemberListResponse list, Members());
+  const pb::Member* member = Find(list, peer_url);
+  if (member == nullptr) return absl::NotFoundError(peer_url + " is not a member of etcd");
+  if (!member->is_learner()) return absl::OkStatus();
+  return CallCluster(&pb::Cluster::Stub::MemberPromote, Naming(*member)).status();
 }
 
 }  // namespace coppice::tree

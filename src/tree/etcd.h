@@ -69,6 +69,14 @@ class Etcd {
                                      int64_t from_revision);
 
   absl::StatusOr<etcdserverpb::StatusResponse> Status();
+  // Whether any member can answer a linearizable read just now.
+  bool HasQuorum();
+
+  // Makes whichever member has this URL a new one: a learner, which has no vote. Returns every
+  // member's URL. The member must not be running.
+  absl::StatusOr<std::vector<std::string>> Readmit(const std::string& peer_url);
+  // Gives a learner its vote. It fails until the learner has caught up.
+  absl::Status Promote(const std::string& peer_url);
 
  private:
   struct Member {
@@ -80,6 +88,11 @@ class Etcd {
 
   template <typename Reply, typename Send>
   absl::StatusOr<Reply> Call(std::chrono::seconds timeout, Send send);
+  absl::StatusOr<etcdserverpb::MemberListResponse> Members();
+  template <typename Request, typename Reply>
+  absl::StatusOr<Reply> CallCluster(grpc::Status (etcdserverpb::Cluster::Stub::*method)(
+                                        grpc::ClientContext*, const Request&, Reply*),
+                                    const Request& request);
 
   std::vector<Member> members_;
   std::atomic<size_t> current_ = 0;

@@ -1,78 +1,178 @@
 #include "tree/local_etcd.h"
 
+#include <algorithm>
 #include <csignal>
 
+#include "base/file.h"
 #include "base/units.h"
 #include "tree/etcd.h"
-#include "tree/keys.h"
 
 namespace coppice::tree {
+namespace {
 
+namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 
-LocalEtcd::LocalEtcd(const std::filesystem::path& dir, std::string address,
-                     std::string peer_address)
-    : dir_(dir),
-      address_(std::move(address)),
-      peer_address_(std::move(peer_address)),
-      daemon_("etcd", dir / "run/etcd.pid", dir / "logs/etcd.log") {}
+constexpr char kFounderMark[] = "founder";
+constexpr char kData[] = "member";  // All that etcd keeps is in this folder.
 
-absl::StatusOr<LocalEtcd> LocalEtcd::Prepare(const std::filesystem::path& dir) {
-  RETURN_IF_ERROR(Credentials::Issue(dir / "tls"));
-  ASSIGN_OR_RETURN(const std::string address, FreeLoopbackAddress());
-  std::string peer_address = address;
-  while (peer_address == address) {
-    ASSIGN_OR_RETURN(peer_address, FreeLoopbackAddress());
+std::string PeerUrlOf(const std::string& address) { return "https://" + PeerAddressOf(address); }
+
+// etcd wants a name for each member. One made of its URL is known to all without asking.
+std::string NameOf(const std::string& peer_url) { return peer_url.substr(peer_url.rfind('/') + 1); }
+
+}  // namespace
+
+std::string PeerAddressOf(const std::string& address) {
+  const size_t port = address.rfind(':') + 1;
+  return address.substr(0, port) + std::to_string(std::atoi(address.c_str() + port) + 1);
+}
+
+absl::StatusOr<std::string> FreeEtcdAddress(std::span<const std::string> taken) {
+  while (true) {
+    ASSIGN_OR_RETURN(std::string address, FreeLoopbackAddress());
+    const std::string peer = PeerAddressOf(address);
+    const auto clashes = [&](const std::string& other) {
+      return other == address || other == peer || PeerAddressOf(other) == address;
+    };
+    if (CheckAddressIsFree(peer).ok() && std::ranges::none_of(taken, clashes)) return address;
   }
-  return LocalEtcd(dir, address, peer_address);
+}
+
+LocalEtcd::LocalEtcd(Options options)
+    : options_(std::move(options)), daemon_(options_.name, options_.pid_file, options_.log_file) {}
+
+LocalEtcd LocalEtcd::InFolder(const fs::path& folder, std::vector<std::string> members,
+                              size_t index) {
+  const std::string name = fmt::format("etcd{}", index);
+  return LocalEtcd({.name = name,
+                    .address = members[index],
+                    .listen = members[index],
+                    .members = std::move(members),
+                    .dir = folder / "etcd" / name,
+                    .tls_dir = folder / "tls",
+                    .pid_file = folder / "run" / (name + ".pid"),
+                    .log_file = folder / "logs" / (name + ".log")});
+}
+
+absl::StatusOr<LocalEtcd> LocalEtcd::Prepare(const fs::path& folder) {
+  RETURN_IF_ERROR(Credentials::Issue(folder / "tls"));
+  ASSIGN_OR_RETURN(const std::string address, FreeEtcdAddress());
+  LocalEtcd member = InFolder(folder, {address}, 0);
+  RETURN_IF_ERROR(member.Found());
+  return member;
 }
 
 absl::StatusOr<Credentials> LocalEtcd::credentials() const {
-  return Credentials::Load(dir_ / "tls", Role::kEtcd);
+  return Credentials::Load(options_.tls_dir, Role::kEtcd);
 }
 
-absl::Status LocalEtcd::Start(Daemon::Lifetime lifetime) {
-  ASSIGN_OR_RETURN(const Credentials tls, credentials());
-  if (!daemon_.pid()) {
-    RETURN_IF_ERROR(WithContext(CheckAddressIsFree(address_), "Cannot start etcd"));
-    RETURN_IF_ERROR(WithContext(CheckAddressIsFree(peer_address_), "Cannot start etcd"));
-    std::vector<std::string> command = {
-        "etcd",
-        "--name=etcd0",
-        "--data-dir=" + (dir_ / "etcd").string(),
-        "--listen-client-urls=https://" + address_,
-        "--advertise-client-urls=https://" + address_,
-        "--listen-peer-urls=https://" + peer_address_,
-        "--initial-advertise-peer-urls=https://" + peer_address_,
-        "--initial-cluster=etcd0=https://" + peer_address_,
-        "--enable-grpc-gateway=false",
-        "--logger=zap",
-        "--log-level=warn",
-        // A lone member has nobody to wait for, and otherwise idles for a second at each start.
-        "--heartbeat-interval=20",
-        "--election-timeout=200",
-        // These bound its memory, its disk and the time that it takes to restart.
-        "--snapshot-count=5000",
-        "--max-snapshots=2",
-        "--max-wals=2",
-        fmt::format("--quota-backend-bytes={}", 8_GiB),
-    };
-    for (const std::string_view side : {"--", "--peer-"}) {
-      command.push_back(fmt::format("{}client-cert-auth", side));
-      command.push_back(fmt::format("{}trusted-ca-file={}/ca.pem", side, tls.dir().string()));
-      command.push_back(fmt::format("{}cert-file={}/cert.pem", side, tls.dir().string()));
-      command.push_back(fmt::format("{}key-file={}/key.pem", side, tls.dir().string()));
-    }
-    RETURN_IF_ERROR(daemon_.Start(command, lifetime));
+absl::Status LocalEtcd::Found() const {
+  std::error_code ignored;
+  if (fs::exists(dir() / kData, ignored)) {
+    return absl::FailedPreconditionError(
+        fmt::format("{} has a member's data already. Use an empty folder.", dir().string()));
   }
-  Etcd client({address_}, tls);
-  return daemon_.AwaitServing([&] { return client.Read(KeyRange{keys::kChanged}).ok(); }, 60s);
+  return WriteFileAtomically(dir() / kFounderMark, "");
+}
+
+bool LocalEtcd::is_founder() const {
+  std::error_code ignored;
+  return fs::exists(dir() / kFounderMark, ignored) && !fs::exists(dir() / kData / "wal", ignored);
+}
+
+std::optional<EtcdLogEnd> LocalEtcd::log_end() const {
+  return is_founder() ? EtcdLogEnd() : ReadEtcdLogEnd(dir() / kData / "wal");
+}
+
+std::vector<std::string> LocalEtcd::Others() const {
+  std::vector<std::string> others = options_.members;
+  std::erase(others, address());
+  return others;
+}
+
+absl::Status LocalEtcd::Resume(Daemon::Lifetime lifetime) {
+  std::vector<std::string> peer_urls;
+  std::ranges::transform(options_.members, std::back_inserter(peer_urls), PeerUrlOf);
+  return Launch(peer_urls, is_founder(), lifetime);
+}
+
+absl::Status LocalEtcd::Rejoin(const Credentials& tls, Daemon::Lifetime lifetime) {
+  RETURN_IF_ERROR(CheckAddressIsFree(options_.listen));
+  ASSIGN_OR_RETURN(const auto peer_urls, Etcd(Others(), tls).Readmit(PeerUrlOf(address())));
+  std::error_code error;
+  fs::remove(dir() / kFounderMark, error);
+  fs::remove_all(dir() / kData, error);
+  if (error) return absl::ErrnoToStatus(error.value(), "Cannot empty " + dir().string());
+  return Launch(peer_urls, /*is_new=*/false, lifetime);
+}
+
+absl::Status LocalEtcd::AwaitVote(const Credentials& tls, const std::function<bool()>& stop) const {
+  Etcd self({address()}, tls);
+  Etcd all(options_.members, tls);
+  const auto votes = [&] {
+    if (stop()) return true;
+    return (Others().empty() || all.Promote(PeerUrlOf(address())).ok()) && self.HasQuorum();
+  };
+  RETURN_IF_ERROR(daemon_.AwaitServing(votes, 60s));
+  std::error_code ignored;
+  if (!is_founder()) fs::remove(dir() / kFounderMark, ignored);
+  return absl::OkStatus();
+}
+
+absl::Status LocalEtcd::Launch(const std::vector<std::string>& peer_urls, bool is_new,
+                               Daemon::Lifetime lifetime) {
+  for (const std::string& address : {options_.listen, PeerAddressOf(options_.listen)}) {
+    RETURN_IF_ERROR(WithContext(CheckAddressIsFree(address), "Cannot start " + options_.name));
+  }
+  std::vector<std::string> members;
+  members.reserve(peer_urls.size());
+  for (const std::string& url : peer_urls) members.push_back(NameOf(url) + "=" + url);
+  const fs::path bundled = fs::read_symlink("/proc/self/exe").replace_filename("etcd");
+  std::error_code ignored;
+  // A lone member has nobody to wait for, and otherwise idles for a second at each start.
+  const int heartbeat_ms = Others().empty() ? 20 : 100;
+  std::vector<std::string> command = {
+      fs::exists(bundled, ignored) ? bundled : "etcd",
+      "--name=" + NameOf(PeerUrlOf(address())),
+      "--data-dir=" + dir().string(),
+      "--listen-client-urls=https://" + options_.listen,
+      "--advertise-client-urls=https://" + address(),
+      "--listen-peer-urls=" + PeerUrlOf(options_.listen),
+      "--initial-advertise-peer-urls=" + PeerUrlOf(address()),
+      fmt::format("--initial-cluster={}", fmt::join(members, ",")),
+      fmt::format("--initial-cluster-state={}", is_new ? "new" : "existing"),
+      "--enable-grpc-gateway=false",
+      "--logger=zap",
+      "--log-level=warn",
+      fmt::format("--heartbeat-interval={}", heartbeat_ms),
+      fmt::format("--election-timeout={}", 10 * heartbeat_ms),
+      // So that a member that was paused or cut off does not unseat the leader when it returns.
+      "--pre-vote",
+      // It would refuse a learner while any other member is down. Ours never cost the quorum.
+      "--strict-reconfig-check=false",
+      // A peer is known by its certificate, whichever of its machine's addresses it calls from.
+      "--experimental-peer-skip-client-san-verification",
+      // These bound its memory, its disk and the time that it takes to restart.
+      "--snapshot-count=5000",
+      "--max-snapshots=2",
+      "--max-wals=2",
+      fmt::format("--quota-backend-bytes={}", 8_GiB),
+  };
+  ASSIGN_OR_RETURN(const Credentials tls, credentials());
+  for (const std::string_view side : {"--", "--peer-"}) {
+    command.push_back(fmt::format("{}client-cert-auth", side));
+    command.push_back(fmt::format("{}trusted-ca-file={}/ca.pem", side, tls.dir().string()));
+    command.push_back(fmt::format("{}cert-file={}/cert.pem", side, tls.dir().string()));
+    command.push_back(fmt::format("{}key-file={}/key.pem", side, tls.dir().string()));
+  }
+  return daemon_.Start(command, lifetime);
 }
 
 void LocalEtcd::Stop() const {
   daemon_.Signal(SIGTERM);
   daemon_.Signal(SIGCONT);
-  if (!daemon_.AwaitExit(10s)) daemon_.Kill();
+  if (!daemon_.AwaitExit(2s)) daemon_.Kill();  // Without a quorum it would linger, to no purpose.
 }
 
 }  // namespace coppice::tree

@@ -1,36 +1,82 @@
 #pragma once
 
 #include <filesystem>
+#include <span>
 #include <string>
+#include <vector>
 
 #include "tls/credentials.h"
 #include "tree/daemon.h"
+#include "tree/etcd_log.h"
 
 namespace coppice::tree {
 
-// A one-member etcd on this machine, behind mutual TLS. It keeps its data in `dir`/etcd, its pid in
-// `dir`/run and its log in `dir`/logs, and takes its credentials from `dir`/tls.
+// A member of the fleet's etcd that runs on this machine, behind mutual TLS.
+//
+// Raft assumes that a member never forgets what it has acknowledged, and nothing on a disk can show
+// that the disk has not been rolled back. So a member that starts while the others have a quorum
+// does not use its disk at all: it rejoins as a learner, and gets its vote once it has caught up.
 class LocalEtcd {
  public:
-  // Clients call `address`. etcd insists on a second port, for peers.
-  LocalEtcd(const std::filesystem::path& dir, std::string address, std::string peer_address);
-  // On free ports, with new credentials if `dir` has none.
-  static absl::StatusOr<LocalEtcd> Prepare(const std::filesystem::path& dir);
+  struct Options {
+    std::string name;
+    std::string address;               // As others call it. Its peers use the next port up.
+    std::string listen;                // The same, with an IP address of this machine.
+    std::vector<std::string> members;  // Every member's address, this one's included.
+    std::filesystem::path dir;
+    std::filesystem::path tls_dir;
+    std::filesystem::path pid_file;
+    std::filesystem::path log_file;
+  };
+  explicit LocalEtcd(Options options);
 
-  // Starts it unless it is running, and returns once it serves.
-  absl::Status Start(Daemon::Lifetime lifetime);
+  // Member `index` of those on loopback that a fleet's folder holds.
+  static LocalEtcd InFolder(const std::filesystem::path& folder, std::vector<std::string> members,
+                            size_t index);
+  // The only member of a new etcd, on free ports, with new credentials if `folder` has none.
+  static absl::StatusOr<LocalEtcd> Prepare(const std::filesystem::path& folder);
+
+  // Marks its empty folder as that of a new etcd's member. Any other empty folder has lost its
+  // data.
+  absl::Status Found() const;
+
+  // Starts those that are not running, in the safest way, and returns once they serve. They must be
+  // all the members that there are.
+  static absl::Status StartAll(std::span<LocalEtcd> members, Daemon::Lifetime lifetime);
+  absl::Status Start(Daemon::Lifetime lifetime) { return StartAll({this, 1}, lifetime); }
+  // Runs a member whose peers are on other machines, and starts it again whenever it stops, until
+  // `stop` says so. With `distrust_disk`, only a quorum of the others can bring it back.
+  absl::Status Supervise(bool distrust_disk, const std::function<bool()>& stop);
   void Stop() const;
 
   const Daemon& daemon() const { return daemon_; }
-  const std::string& address() const { return address_; }
-  const std::string& peer_address() const { return peer_address_; }
+  const std::string& address() const { return options_.address; }
+  const std::filesystem::path& dir() const { return options_.dir; }
   absl::StatusOr<Credentials> credentials() const;
 
  private:
-  std::filesystem::path dir_;
-  std::string address_;
-  std::string peer_address_;
+  bool is_founder() const;
+  std::optional<EtcdLogEnd> log_end() const;  // Nothing if it has lost its data.
+  std::vector<std::string> Others() const;
+  static absl::Status RegainQuorum(std::span<LocalEtcd> members, const Credentials& tls,
+                                   Daemon::Lifetime lifetime);
+
+  // Starts it on what its disk holds.
+  absl::Status Resume(Daemon::Lifetime lifetime);
+  // Has the others forget it, empties its folder, and starts it as a learner.
+  absl::Status Rejoin(const Credentials& tls, Daemon::Lifetime lifetime);
+  // Waits until it votes and serves, promoting it if it is a learner.
+  absl::Status AwaitVote(
+      const Credentials& tls, const std::function<bool()>& stop = [] { return false; }) const;
+  absl::Status Launch(const std::vector<std::string>& peer_urls, bool is_new,
+                      Daemon::Lifetime lifetime);
+
+  Options options_;
   Daemon daemon_;
 };
+
+// A loopback address for a member: this port and the next are free, and in none of `taken`.
+absl::StatusOr<std::string> FreeEtcdAddress(std::span<const std::string> taken = {});
+std::string PeerAddressOf(const std::string& address);
 
 }  // namespace coppice::tree

@@ -1,0 +1,200 @@
+// Making a fleet of several machines (docs/deployment.md).
+
+#include <absl/strings/str_split.h>
+#include <spdlog/spdlog.h>
+
+#include <csignal>
+
+#include "base/file.h"
+#include "cli/command_line.h"
+#include "cli/local_fleet.h"
+#include "host/environment_cache.h"
+#include "host/run.h"
+
+namespace coppice::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::string MachineOf(const std::string& address) { return address.substr(0, address.rfind(':')); }
+
+const CLI::Validator& IsAddress() {
+  static const CLI::Validator check(
+      [](std::string& address) {
+        // etcd's URLs are what its own tools take, so people paste them.
+        if (const size_t end = address.find("://"); end != std::string::npos) {
+          address.erase(0, end + 3);
+        }
+        const size_t colon = address.rfind(':');
+        const bool valid = colon != std::string::npos && colon > 0 && colon + 1 < address.size() &&
+                           address.find_first_not_of("0123456789", colon + 1) == std::string::npos;
+        return valid ? "" : "'" + address + "' is not an ADDRESS:PORT";
+      },
+      "");
+  return check;
+}
+
+CLI::Option* AddAddresses(CLI::App& app, const std::string& name, std::vector<std::string>& list,
+                          const std::string& description) {
+  return app.add_option(name, list, description)
+      ->delimiter(',')
+      ->transform(IsAddress())
+      ->type_name("ADDRESS:PORT,");
+}
+
+// What every server is told: where it is, and which fleet it belongs to.
+struct Server {
+  void Declare(CLI::App& app) {
+    app.add_option("--dir", dir, "Its own folder")->required()->type_name("DIR");
+    app.add_option("--listen", listen)->transform(IsAddress())->type_name("ADDRESS:PORT");
+    app.add_option("--advertise", advertise, "What others call [default: as --listen]")
+        ->transform(IsAddress())
+        ->type_name("ADDRESS:PORT");
+    AddAddresses(app, "--etcd", etcd, "Its members [default: from $COPPICE_DIR/etcd-endpoints]");
+    app.add_option("--tls", tls_dir, "The fleet's credentials [default: $COPPICE_DIR/tls]")
+        ->type_name("DIR");
+  }
+
+  absl::Status FillIn(const Invocation& invocation) {
+    if (listen.empty()) return absl::InvalidArgumentError("Say where to --listen.");
+    dir = fs::weakly_canonical(fs::absolute(dir) / ".");
+    if (!dir.has_filename()) dir = dir.parent_path();
+    if (tls_dir.empty()) tls_dir = invocation.Folder() / "tls";
+    if (advertise.empty() && MachineOf(listen) == "0.0.0.0") {
+      return absl::InvalidArgumentError("Others cannot call 0.0.0.0. Give --advertise NAME:PORT.");
+    }
+    if (etcd.empty()) {
+      etcd = absl::StrSplit(ReadFile(invocation.Folder() / kEtcdEndpoints).value_or(""),
+                            absl::ByAnyChar(" \r\n"), absl::SkipEmpty());
+    }
+    if (!etcd.empty()) return absl::OkStatus();
+    return absl::InvalidArgumentError(
+        "Give --etcd, or set COPPICE_DIR to a folder that `coppice init` or `coppice up` made.");
+  }
+
+  fs::path dir;
+  std::string listen;
+  std::string advertise;
+  std::vector<std::string> etcd;
+  fs::path tls_dir;
+};
+
+struct Init {
+  void Declare(CLI::App& app) {
+    AddAddresses(app, "--etcd", etcd, "Its members. Each also uses the next port")->required();
+    AddAddresses(app, "--hosts", hosts, "Those that clients try first")->required();
+    app.add_option("--spare", spares, "Other machines that may one day run a member of etcd")
+        ->delimiter(',')
+        ->type_name("NAME,");
+  }
+
+  absl::Status Run(Invocation& invocation) const {
+    const fs::path folder = invocation.Folder();
+    std::error_code ignored;
+    if (fs::exists(folder / "tls", ignored)) {
+      return absl::FailedPreconditionError(
+          fmt::format("There is a fleet in {} already. Use another folder.", folder.string()));
+    }
+    std::vector<std::string> machines = spares;
+    std::ranges::transform(etcd, std::back_inserter(machines), MachineOf);
+    if (fs::create_directories(folder, ignored)) fs::permissions(folder, fs::perms::owner_all);
+    RETURN_IF_ERROR(Credentials::Issue(folder / "tls", machines));
+    RETURN_IF_ERROR(WriteEndpoints(folder, hosts, etcd));
+    invocation.Report({{"dir", folder.string()}},
+                      fmt::format("Copy {} to each server. Clients need only its endpoints and "
+                                  "tls/client.\n",
+                                  folder.string()));
+    return absl::OkStatus();
+  }
+
+  std::vector<std::string> etcd;
+  std::vector<std::string> hosts;
+  std::vector<std::string> spares;
+};
+
+struct EtcdMember {
+  void Declare(CLI::App& app) {
+    server.Declare(app);
+    CLI::Option* founding =
+        app.add_flag("--found", found, "Only prepare its folder for a new fleet. Do this once");
+    app.add_flag("--rejoin", rejoin, "Its disk may be old: wait for the others, and copy from them")
+        ->excludes(founding);
+  }
+
+  absl::Status Run(Invocation& invocation) {
+    if (found) return tree::LocalEtcd({.dir = server.dir}).Found();
+    RETURN_IF_ERROR(server.FillIn(invocation));
+    const std::string address = server.advertise.empty() ? server.listen : server.advertise;
+    if (std::ranges::count(server.etcd, address) == 0) {
+      return absl::InvalidArgumentError(fmt::format("{} is not among etcd's members, which are {}.",
+                                                    address, fmt::join(server.etcd, ", ")));
+    }
+    static std::atomic<bool> stop = false;
+    for (const int signal : {SIGTERM, SIGINT}) std::signal(signal, [](int) { stop = true; });
+    spdlog::flush_on(spdlog::level::info);
+    return tree::LocalEtcd({"etcd", address, server.listen, server.etcd, server.dir, server.tls_dir,
+                            server.dir / "etcd.pid", server.dir / "etcd.log"})
+        .Supervise(rejoin, [] { return stop.load(); });
+  }
+
+  Server server;
+  bool found = false;
+  bool rejoin = false;
+};
+
+struct Host {
+  void Declare(CLI::App& app) {
+    server.Declare(app);
+    AddSize(app, "--memory", options.memory_bytes, "Its budget [default: half this machine's]");
+    app.add_option("--name", options.name, "[default: what it advertises, or its folder's]");
+    app.add_option("--threads", options.threads, "For guests [default: one a CPU]");
+  }
+
+  absl::Status Run(Invocation& invocation) {
+    RETURN_IF_ERROR(server.FillIn(invocation));
+    options.dir = server.dir;
+    options.listen = server.listen;
+    options.advertise = server.advertise;
+    options.etcd = server.etcd;
+    options.tls_dir = server.tls_dir;
+    if (options.name.empty()) options.name = server.advertise;
+    if (options.name.empty()) options.name = options.dir.filename();
+    if (options.memory_bytes == 0) options.memory_bytes = DefaultBudget();
+    RETURN_IF_ERROR(CheckAddressIsFree(options.listen));
+    return RunHost(options);
+  }
+
+  Server server;
+  HostOptions options;
+};
+
+struct Cached {
+  void Declare(CLI::App& app) { app.add_option("environment", environment)->required(); }
+
+  absl::Status Run(Invocation& invocation) const {
+    ASSIGN_OR_RETURN(const fs::path source, FindEnvironment(environment));
+    ASSIGN_OR_RETURN(const Environment read, ReadEnvironment(source));
+    ASSIGN_OR_RETURN(const std::string key, environment_cache::KeyOf(read));
+    const std::optional<fs::path> folder = environment_cache::Find(key);
+    if (!folder) {
+      return absl::NotFoundError(fmt::format(
+          "{0} has not been booted on this machine. `coppice create {0}` does that.", environment));
+    }
+    invocation.Report({{"dir", folder->string()}}, folder->string() + "\n");
+    return absl::OkStatus();
+  }
+
+  std::string environment;
+};
+
+}  // namespace
+
+void AddDeploymentCommands(CommandLine& line) {
+  line.Heading("A fleet of several machines");
+  line.Add<Init>("init", "Make its folder: credentials and addresses");
+  line.Add<EtcdMember>("etcd", "Run one member of its etcd, in the foreground");
+  line.Add<Host>("host", "Run one host, in the foreground");
+  line.Add<Cached>("cached", "Print the folder of a booted environment, to copy to other machines");
+}
+
+}  // namespace coppice::cli
