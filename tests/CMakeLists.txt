@@ -11,12 +11,15 @@ add_custom_command(
   DEPENDS ${probe_sources} probe/probe.h)
 add_custom_target(probe ALL DEPENDS ${probe})
 
-# Each file is one test, with a fleet of its own.
+# Each file is one test, with a fleet of its own for each of its processes.
 set(quick_tests test_history_checker)
+set(test_crashes_options --numprocesses=4)
+set(test_exactness_options --numprocesses=3)
 file(GLOB files CONFIGURE_DEPENDS test_*.py)
 foreach(file ${files})
   get_filename_component(name ${file} NAME_WE)
-  add_test(NAME ${name} COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/python -B -m pytest -rA ${file})
+  add_test(NAME ${name} COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/python -B -m pytest -rA
+                                ${${name}_options} ${file})
   set_tests_properties(${name} PROPERTIES TIMEOUT 3600)
   if(NOT name IN_LIST quick_tests)
     set_tests_properties(${name} PROPERTIES LABELS slow PROCESSORS 6)

@@ -179,7 +179,7 @@ def test_crashes_at_random_moments(local, fault, rng, tmp_path, long):
                 fleet.crash_at_random(fault, rng)
 
 
-@pytest.mark.parametrize("bug", ["answer_before_journal", "forget_request_id"])
+@pytest.mark.parametrize("bug", ["host.answer_before_journal", "host.forget_request_id"])
 def test_that_check_fails_when_a_bug_is_planted(bug, rng, tmp_path):
     with LocalFleet("16GiB", env={"COPPICE_PLANT": bug}) as local:
         with pytest.raises(AssertionError, match="promises were broken"):
