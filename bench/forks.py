@@ -2,6 +2,7 @@
 
   idle         of a running cluster that has nothing to do
   storm        of one whose machines all rewrite memory as fast as they can
+  spilling     of an idle one, by turns alone and beside a hog that spills; use --memory 4GiB
   generations  of a first generation and a 500th, alternately, with a command in each
   recovery     how soon one cluster answers after kill -9 of its host, and how soon 60 do
 """
@@ -81,6 +82,38 @@ def storm(options: argparse.Namespace, parent: coppice.Cluster) -> dict[str, Any
     return idle(options, parent)
 
 
+def spilling(options: argparse.Namespace, parent: coppice.Cluster) -> dict[str, Any]:
+    [hog] = parent.fork(1)
+    for machine in hog.machines:
+        machine.upload(BUILD / "test/probe", "/usr/local/bin/probe")
+        seed = random.getrandbits(60)
+        write = f"probe write /dev/shm/noise 1500 $(({seed} + $(date +%s)))"
+        machine.exec(f"while {write}; do :; done </dev/null >/dev/null 2>&1 &").check()
+
+    def saved_mib() -> float:
+        return sum(host.counters["saved_pages"] for host in fleet.hosts()) / 256
+
+    quiet, busy = ForkTimes(options), ForkTimes(options)
+    rates = []
+    with coppice.connect(options.dir) as fleet:
+        while len(busy.ready) < options.forks:
+            before = saved_mib()
+            while saved_mib() == before:
+                time.sleep(0.1)
+            before, began = saved_mib(), time.perf_counter()
+            for _ in range(100):
+                busy.measure(parent)
+            rates.append(round((saved_mib() - before) / (time.perf_counter() - began)))
+            hog.pause()
+            while (now := saved_mib()) > before + 10:
+                before = now
+                time.sleep(1)
+            for _ in range(100):
+                quiet.measure(parent)
+            hog.resume()
+    return {"spilled_mib_a_second": rates} | quiet.figures("quiet_") | busy.figures("spilling_")
+
+
 def generations(options: argparse.Namespace, parent: coppice.Cluster) -> dict[str, Any]:
     [last] = parent.fork(1)
     while last.generation < options.generations:
@@ -120,7 +153,7 @@ def recovery(options: argparse.Namespace) -> dict[str, Any]:
 
 
 def main() -> None:
-    scenarios = {"idle": idle, "storm": storm, "generations": generations}
+    scenarios = {"idle": idle, "storm": storm, "spilling": spilling, "generations": generations}
     parser = command_line(__doc__)
     parser.add_argument("scenario", nargs="?", default="idle", choices=[*scenarios, "recovery"])
     parser.add_argument("--forks", type=int, default=1000)
@@ -138,6 +171,7 @@ def main() -> None:
     if options.scenario == "recovery":
         return report(options, recovery(options))
     with fleet_folder(options) as folder, coppice.connect(folder) as fleet:
+        options.dir = str(folder)
         parent = fleet.create(options.environment, progress=note)
         figures = scenarios[options.scenario](options, parent)
         parent.prune(recursive=True, missing_ok=True)
