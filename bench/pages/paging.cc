@@ -63,17 +63,13 @@ void Run(const char* path) {
   Time("evict", pages.size(), evict_all);
 
   std::array<std::byte, 8> word;
-  for (const uint32_t read_ahead : {1, 8, 32}) {
-    pager.set_read_ahead(read_ahead);
-    Time(fmt::format("read in order, fetching {} at a time", read_ahead), pages.size(), [&] {
-      for (const PageIndex page : pages) tree.Read(OffsetOf(page), word);
-    });
-    evict_all();
-    Time(fmt::format("read 500 at random, fetching {} at a time", read_ahead), 500, [&] {
-      for (int i = 0; i < 500; ++i) tree.Read(any_page(), word);
-    });
-    evict_all();
-  }
+  Time("read in order", pages.size(), [&] {
+    for (const PageIndex page : pages) tree.Read(OffsetOf(page), word);
+  });
+  evict_all();
+  Time("read 500 at random", 500, [&] {
+    for (int i = 0; i < 500; ++i) tree.Read(any_page(), word);
+  });
 
   Time("collect garbage", pages.size(),
        [&] { INVARIANT(store->Collect([&] { return std::vector{checkpoint}; }).ok()); });

@@ -17,7 +17,6 @@ constexpr uint64_t kLeastSpillBytes = 256_KiB;
 // When there is nothing left to spill, all are tried again, but no more often than this. It picks
 // up what was too little, and what the disk refused.
 constexpr WallDuration kShortestRound = seconds(2);
-constexpr uint32_t kReadAheadWhenShort = 8;
 
 }  // namespace
 
@@ -42,7 +41,6 @@ void Reclaimer::Watch(const std::stop_token& stop) {
     for (; ticked + kTick <= began; ticked += kTick) pager_.Tick();
 
     const int64_t excess = budget_.excess_bytes();
-    pager_.set_read_ahead(excess > -4 * step_bytes ? kReadAheadWhenShort : kFanout);
     if (excess <= 0) {
       budget_.NoteStuck(absl::OkStatus());
       std::this_thread::sleep_for(milliseconds(20));

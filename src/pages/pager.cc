@@ -61,15 +61,21 @@ Node* Pager::StoredNode(const Hash& hash, int level) {
 
 void* Pager::Fetch(Node& node) { return FetchAll(std::array{&node}); }
 
+// Most faults are scattered, and a page costs about as much to fetch as the round trip does. So it
+// reads ahead only of a scan, up or down, by as many pages as the scan has just used.
 uint64_t Pager::FetchAround(Node& page, const Children& siblings) {
-  // The aligned group that it is in, since a guest's own allocator hands pages out in both orders.
-  const uint64_t group = std::clamp<uint64_t>(read_ahead_, 1, kFanout);
   const uint64_t slot = std::find(siblings.begin(), siblings.end(), &page) - siblings.begin();
-  const uint64_t first = slot / group * group;
+  const auto sibling = [&](int64_t distance) {
+    return slot + distance < kFanout ? siblings[slot + distance].load() : nullptr;
+  };
   absl::InlinedVector<Node*, kFanout> wanted = {&page};
-  for (uint64_t i = first; i < std::min(first + group, kFanout); ++i) {
-    Node* sibling = siblings[i];
-    if (sibling != nullptr && sibling != &page && !sibling->IsResident()) wanted.push_back(sibling);
+  for (const int64_t direction : {1, -1}) {
+    for (int64_t step = direction;; step += direction) {
+      const Node* behind = sibling(-step);
+      if (behind == nullptr || !behind->IsResident() || AgeOf(*behind) > 1) break;
+      Node* ahead = sibling(step);
+      if (ahead != nullptr && !ahead->IsResident()) wanted.push_back(ahead);
+    }
   }
   FetchAll(wanted);
   return wanted.size();

@@ -65,8 +65,6 @@ class Pager {
   // Tells the store of every blob that the pool relies on, as a garbage collection requires.
   absl::Status KeepStored();
 
-  // How many pages a fault may fetch, up to kFanout. Lower it when memory is short.
-  void set_read_ahead(uint32_t pages) { read_ahead_ = pages; }
   const Counts& counts() const { return counts_; }
 
  private:
@@ -92,7 +90,6 @@ class Pager {
   BlobStore& store_;
   // Each operation that learns what the store has is a reader, for KeepStored to wait for.
   Epochs transfers_;
-  std::atomic<uint32_t> read_ahead_{kFanout};
   std::atomic<size_t> next_shard_{0};
   Counts counts_;
 };

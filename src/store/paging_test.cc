@@ -24,8 +24,11 @@ TEST_F(PagingTest, ACheckpointIsNamedByItsDigestAndOpensLazily) {
   EXPECT_EQ(Digest(files), checkpoint);
   EXPECT_EQ(pool_.frame_count(), 0);
   EXPECT_EQ(ReadBack(MemoryOf(files), bytes.substr(0, 1)), OkStatus());
-  EXPECT_EQ(pool_.frame_count(), kFanout);
-  EXPECT_EQ(MemoryOf(files).pages_allocated(), kFanout);
+  EXPECT_EQ(pool_.frame_count(), 1);
+  // A scan is read ahead of, by as much as it has covered.
+  EXPECT_EQ(ReadBack(MemoryOf(files), bytes.substr(0, 8 * kPageBytes)), OkStatus());
+  EXPECT_EQ(pool_.frame_count(), 15);
+  EXPECT_EQ(MemoryOf(files).pages_allocated(), 15);
   EXPECT_EQ(ReadBack(MemoryOf(files), bytes), OkStatus());
 }
 
