@@ -61,10 +61,11 @@ absl::Status PauseOrResume(Host& host, std::span<const tree::ClusterId> ids,
 
 absl::Status AdvanceFromMark(Resident& cluster, const std::string& mark, uint64_t duration_ns) {
   RETURN_IF_ERROR(cluster.status());
+  const RequestRecord* began = cluster.tasks().FindRequest(mark);
+  if (began == nullptr) return absl::OkStatus();  // A very late retry, whose mark has just expired.
   engine::Request request;
   request.mutable_advance()->set_cluster(cluster.engine_id());
-  request.mutable_advance()->set_until_ns(cluster.tasks().FindRequest(mark)->instant_ns() +
-                                          duration_ns);
+  request.mutable_advance()->set_until_ns(began->instant_ns() + duration_ns);
   const absl::StatusOr<engine::Reply> reply = cluster.Call(std::move(request));
   if (absl::IsAborted(reply.status())) {
     return Refuse(v1::Error::PAUSED, "cluster {} was paused before it had advanced", cluster.id());
