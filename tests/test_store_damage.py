@@ -29,9 +29,10 @@ def packs(fleet: coppice.Fleet) -> set[Path]:
 
 
 def damage(victims: set[Path], kind: str, rng: random.Random) -> None:
-    """Hurts each of the largest, some of which must hold pages that are in use."""
+    """Hurts every pack of over a mebibyte, since some hold only garbage."""
     sizes = {pack: pack.stat().st_size for pack in victims}
-    large = sorted(pack for pack in victims if sizes[pack] > 0.9 * max(sizes.values()))
+    large = sorted(pack for pack in victims if sizes[pack] > 1 << 20)
+    assert large
     for pack in large:
         offset = rng.randrange(sizes[pack] // 10, sizes[pack] * 9 // 10)
         with open(pack, "r+b") as file:
