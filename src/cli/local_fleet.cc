@@ -31,7 +31,9 @@ bool Serves(const std::shared_ptr<grpc::Channel>& channel, const std::string& na
   grpc::ClientContext context;
   context.set_deadline(std::chrono::system_clock::now() + 5s);
   v1::HostsReply reply;
-  return v1::Coppice::NewStub(channel)->Hosts(&context, {}, &reply).ok() &&
+  v1::HostsRequest request;
+  request.set_this_host_only(true);
+  return v1::Coppice::NewStub(channel)->Hosts(&context, request, &reply).ok() &&
          std::ranges::any_of(reply.hosts(), [&](const v1::Host& host) {
            return host.name() == name && host.serving() && static_cast<pid_t>(host.pid()) == pid;
          });

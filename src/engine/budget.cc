@@ -21,13 +21,16 @@ std::string InMiB(int64_t bytes) { return fmt::format("{:.1f} MiB", bytes / doub
 
 }  // namespace
 
-Budget::Need Budget::Need::Of(const Cut& cut) {
-  Need need;
-  for (const Cut::Member& member : cut.members) {
-    need.paused_bytes += 64_KiB;
-    need.running_bytes += std::max(member.machine.memory.size_bytes() / 512, 1_MiB);
-  }
-  return need;
+Budget::Need Budget::Need::Of(const Cut& cut) { return Of(cut.members.size(), MemoryBytes(cut)); }
+
+Budget::Need Budget::Need::Of(size_t machines, uint64_t memory_bytes) {
+  return {machines * 64_KiB, std::max(memory_bytes / 512, machines * 1_MiB)};
+}
+
+uint64_t MemoryBytes(const Cut& cut) {
+  uint64_t bytes = 0;
+  for (const Cut::Member& member : cut.members) bytes += member.machine.memory.size_bytes();
+  return bytes;
 }
 
 Budget::Budget(uint64_t limit_bytes)
@@ -49,12 +52,12 @@ absl::StatusOr<Budget::Reservations> Budget::Reserve(int count, Need need, bool 
   return reservations;
 }
 
-absl::Status Budget::ReserveToRun(std::span<Reservation* const> reservations) {
+absl::Status Budget::ReserveToRun(std::span<Reservation* const> reservations, bool unchecked) {
   Lock lock(mutex_);
   uint64_t more_bytes = 0;
   for (const Reservation* each : reservations)
     more_bytes += each->need_.running_bytes - each->bytes();
-  RETURN_IF_ERROR(Admit(reservations.size(), more_bytes));
+  if (!unchecked) RETURN_IF_ERROR(Admit(reservations.size(), more_bytes));
   for (Reservation* each : reservations) Resize(*each, each->need_.running_bytes);
   return absl::OkStatus();
 }

@@ -11,6 +11,9 @@
 
 namespace coppice {
 
+// Of all its machines.
+uint64_t MemoryBytes(const Cut& cut);
+
 // Decides which clusters may start, and which may allocate more pages. It only keeps the accounts:
 // a Meter measures the memory, and a Reclaimer makes room. Thread-safe.
 //
@@ -28,6 +31,7 @@ class Budget {
   // What a cluster needs reserved.
   struct Need {
     static Need Of(const Cut& cut);
+    static Need Of(size_t machines, uint64_t memory_bytes);
     uint64_t paused_bytes = 0;
     uint64_t running_bytes = 0;
   };
@@ -39,7 +43,7 @@ class Budget {
 
   // Both are for all of them or none.
   absl::StatusOr<Reservations> Reserve(int count, Need need, bool running, bool unchecked = false);
-  absl::Status ReserveToRun(std::span<Reservation* const> reservations);
+  absl::Status ReserveToRun(std::span<Reservation* const> reservations, bool unchecked = false);
 
   // For the Meter and the Reclaimer. `stuck` is why no more room can be made, if that is so.
   void NoteUsage(Usage usage);

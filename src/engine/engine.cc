@@ -52,6 +52,7 @@ absl::Status Engine::Dispatch(engine::Request& request, Responder& responder) {
   using engine::Request;
   switch (request.kind_case()) {
     case Request::kTakeCut: return TakeCut(std::move(*request.mutable_take_cut()), responder);
+    case Request::kReserve: return Now(responder, SetAside(request.reserve()));
     case Request::kStart: return Now(responder, Start(request.start()));
     case Request::kControl: return Control(request.control(), responder);
     case Request::kSubmit:

@@ -43,6 +43,7 @@ class Engine {
   absl::Status TakeCut(engine::TakeCut request, Responder& responder);
   Reply CutAndStart(const engine::TakeCut& request, Tenant& parent, Pilot& pilot,
                     Budget::Reservations reservations);
+  Reply SetAside(const engine::Reserve& request);
   Reply Start(const engine::Start& request);
   absl::StatusOr<Budget::Reservations> Reserve(const engine::Start& request, Budget::Need need);
   void StartSiblings(const engine::Start& request, const std::shared_ptr<const HeldCut>& cut,
@@ -80,6 +81,8 @@ class Engine {
   Roster<Tenant> tenants_{"cluster", reaper_};
   Roster<const HeldCut> cuts_{"cut", reaper_};
 
+  // Only the thread that reads requests touches it.
+  absl::flat_hash_map<uint64_t, Budget::Reservations> rooms_;
   Meter meter_;
   Reclaimer reclaimer_;
 };

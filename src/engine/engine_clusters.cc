@@ -73,6 +73,25 @@ Engine::Reply Engine::CutAndStart(const engine::TakeCut& request, Tenant& parent
   return reply;
 }
 
+Engine::Reply Engine::SetAside(const engine::Reserve& request) {
+  const auto need = Budget::Need::Of(request.machines(), request.memory_bytes());
+  const uint64_t each_bytes = request.stay_paused() ? need.paused_bytes : need.running_bytes;
+  engine::Reply reply;
+  engine::Reserved& reserved = *reply.mutable_reserved();
+  for (uint64_t count = request.count(); count > 0;) {
+    auto reservations = budget_.Reserve(count, need, !request.stay_paused());
+    if (reservations.ok()) {
+      rooms_[request.room()] = *std::move(reservations);
+      reserved.set_count(count);
+      break;
+    }
+    if (reserved.refusal().empty())
+      reserved.set_refusal(std::string(reservations.status().message()));
+    count = std::min(count - 1, budget_.reservable_bytes() / each_bytes);
+  }
+  return reply;
+}
+
 Engine::Reply Engine::Start(const engine::Start& request) {
   ASSIGN_OR_RETURN(const std::shared_ptr<const HeldCut> held, cuts_.Find(request.cut()));
   ASSIGN_OR_RETURN(Budget::Reservations reservations,
@@ -106,7 +125,9 @@ absl::Status Engine::Control(const engine::Control& request, Responder& responde
   ASSIGN_OR_RETURN(const Tenants tenants, FindAll(request.clusters()));
   std::vector<Budget::Reservation*> reservations;
   for (const auto& tenant : tenants) reservations.push_back(&tenant->reservation());
-  if (request.run() == engine::Control::RESUME) RETURN_IF_ERROR(budget_.ReserveToRun(reservations));
+  if (request.run() == engine::Control::RESUME || request.run() == engine::Control::RESERVE) {
+    RETURN_IF_ERROR(budget_.ReserveToRun(reservations, request.admitted()));
+  }
   if (request.run() == engine::Control::PAUSE) {
     for (Budget::Reservation* reservation : reservations) reservation->ShrinkToPaused();
   }
@@ -140,6 +161,7 @@ void Engine::Submit(engine::Submit request) {
 
 void Engine::Drop(const engine::Drop& request) {
   for (const uint64_t id : request.clusters()) {
+    rooms_.erase(id);
     if (const std::shared_ptr<Tenant> tenant = tenants_.Remove(id)) {
       tenant->Close();
       tenant->reservation().Release();

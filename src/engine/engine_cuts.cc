@@ -39,6 +39,7 @@ Engine::Reply Engine::KeepCut(uint64_t id, Cut cut, uint64_t input_count) {
   RETURN_IF_ERROR(cuts_.CheckUnused(id));
   engine::Reply reply;
   for (const Cut::Member& member : cut.members) reply.add_machines(member.name);
+  reply.set_memory_bytes(MemoryBytes(cut));
   engine::Position& position = *reply.mutable_position();
   position.set_instant_ns(ToNs(cut.instant));
   position.set_input_count(input_count);

@@ -119,7 +119,8 @@ void Pilot::Submit(engine::Submit::Batch batch) {
 
 void Pilot::Control(engine::Control::Run run, engine::Clock clock) {
   if (clock != engine::CLOCK_UNCHANGED) gauges_.clock = clock;
-  if (run != engine::Control::RUN_UNCHANGED) gauges_.paused = run == engine::Control::PAUSE;
+  if (run == engine::Control::PAUSE) gauges_.paused = true;
+  if (run == engine::Control::RESUME) gauges_.paused = false;
   if (gauges_.paused || gauges_.clock != engine::CLOCK_LIVE) StopPacing();
   if (run == engine::Control::PAUSE) {
     for (auto& [until, responder] : std::exchange(advances_, {})) {

@@ -98,11 +98,17 @@ absl::StatusOr<tree::Group> StartRoot(Host& host, const v1::CreateRequest& reque
   ASSIGN_OR_RETURN(const tree::Settings settings, SettingsFrom(request.settings(), false));
   ASSIGN_OR_RETURN(const Waypoint cut,
                    host.replayer.Load(std::shared_ptr(host.engine), from.checkpoint()));
-  PendingGroup root(host.residents, 1, settings);
+  tree::Node like;
+  *like.mutable_machines() = from.machines();
+  like.set_memory_bytes(cut.memory_bytes);
+  ASSIGN_OR_RETURN(Seating::Seats seat, host.seating.Find(WishFor(like, 1, request.settings())));
+  PendingGroup root(host.residents, std::move(seat), settings);
   RETURN_IF_ERROR(root.StartFrom(cut));
   FaultPoint("create.reserved");
 
-  const tree::CreateRequest record{request.request_id(), root.ids()[0], from, settings};
+  const auto& [id, owner] = root.members()[0];
+  const tree::CreateRequest record{request.request_id(), id,   from, settings,
+                                   cut.memory_bytes,     owner};
   ASSIGN_OR_RETURN(const tree::Group group, Blocking([&] { return host.journal.Create(record); }));
   FaultPoint("create.recorded");
   root.Launch(group);
@@ -116,7 +122,7 @@ absl::Status Create(Host& host, const Reader<v1::CreateRequest>& read,
   v1::CreateRequest request;
   if (!read(request)) return Refuse(v1::Error::INVALID_REQUEST, "the request is empty");
   RETURN_IF_ERROR(CheckRequestId(request.request_id()));
-  RETURN_IF_ERROR(host.journal.Health());
+  RETURN_IF_ERROR(host.router.CatchUp());
   const Environments::Progress progress = [&](const std::string& line) {
     v1::CreateReply reply;
     reply.set_progress(PrintableText(line));

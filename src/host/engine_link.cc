@@ -69,6 +69,8 @@ void EngineLink::DropCluster(uint64_t cluster) {
   if (listeners_.erase(cluster) != 0) PendingDrop().add_clusters(cluster);
 }
 
+void EngineLink::DropRoom(uint64_t room) { PendingDrop().add_clusters(room); }
+
 void EngineLink::DropCut(uint64_t cut) { PendingDrop().add_cuts(cut); }
 
 engine::Drop& EngineLink::PendingDrop() {

@@ -31,6 +31,7 @@ class EngineLink : public std::enable_shared_from_this<EngineLink> {
               std::function<void(const absl::Status&)> on_lost);
   // These are gathered, and sent before the next request or when the loop is next idle.
   void DropCluster(uint64_t cluster);
+  void DropRoom(uint64_t room);
   void DropCut(uint64_t cut);
 
   // What is said of anything that was in an engine that has ended.

@@ -29,6 +29,38 @@ absl::StatusOr<Input::Start> StartOf(const v1::ExecRequest& request, size_t plac
   return start;
 }
 
+// Limits are shared among the places of all the request's parts, so that what a sibling is given
+// does not depend on where the others are.
+absl::StatusOr<size_t> CountPlaces(const Host& host, const v1::ExecRequest& request,
+                                   std::span<const Place> places) {
+  size_t count = places.size();
+  for (const v1::Target& target : request.alongside()) {
+    const absl::StatusOr<size_t> machines = CountMachines(host, target);
+    if (!machines.ok() && !HasBegun(request.request_id(), places)) return machines;
+    count += machines.value_or(0);
+  }
+  return count;
+}
+
+// One that was pruned meanwhile does not cost the client the others' results.
+absl::Status ConfirmThoseLeft(Host& host, std::span<const Place> places,
+                              std::span<absl::StatusOr<TaskPtr>> tasks) {
+  for (size_t confirming = SIZE_MAX;;) {
+    std::vector<ResidentPtr> clusters;
+    for (size_t i = 0; i < places.size(); ++i) {
+      const ResidentPtr& cluster = places[i].cluster;
+      if (const absl::Status gone = host.journal.Get(cluster->id()).status(); !gone.ok()) {
+        tasks[i] = gone;
+      } else if (clusters.empty() || clusters.back() != cluster) {
+        clusters.push_back(cluster);
+      }
+    }
+    const absl::Status status = host.recorder.Confirm(clusters);
+    const bool fewer = clusters.size() < std::exchange(confirming, clusters.size());
+    if (!absl::IsNotFound(status) || !fewer) return status;
+  }
+}
+
 v1::ExecReply::Result Describe(const Place& place, const absl::StatusOr<TaskPtr>& task) {
   v1::ExecReply::Result result;
   result.mutable_target()->set_cluster(place.cluster->id());
@@ -52,7 +84,8 @@ absl::StatusOr<v1::ExecReply> Exec(Host& host, const v1::ExecRequest& request, C
   const std::vector<v1::Target> targets(request.targets().begin(), request.targets().end());
   ASSIGN_OR_RETURN(const std::vector<Place> places, Locate(host, targets));
   if (places.empty()) return v1::ExecReply();
-  ASSIGN_OR_RETURN(const Input::Start start, StartOf(request, places.size()));
+  ASSIGN_OR_RETURN(const size_t all_places, CountPlaces(host, request, places));
+  ASSIGN_OR_RETURN(const Input::Start start, StartOf(request, all_places));
   ASSIGN_OR_RETURN(std::vector<absl::StatusOr<TaskPtr>> tasks,
                    StartOnce(host, request.request_id(), places, start));
   for (const absl::StatusOr<TaskPtr>& task : tasks) {
@@ -66,18 +99,8 @@ absl::StatusOr<v1::ExecReply> Exec(Host& host, const v1::ExecRequest& request, C
     };
     if (!call.Await(cluster.changed(), over)) return absl::CancelledError("the client has gone");
   }
-  // One that was pruned meanwhile does not cost the client the others' results.
-  std::vector<ResidentPtr> clusters;
-  for (size_t i = 0; i < places.size(); ++i) {
-    const ResidentPtr& cluster = places[i].cluster;
-    if (absl::IsNotFound(cluster->status())) {
-      tasks[i] = cluster->status();
-    } else if (clusters.empty() || clusters.back() != cluster) {
-      clusters.push_back(cluster);
-    }
-  }
   FaultPoint("command.ended");
-  RETURN_IF_ERROR(host.recorder.Confirm(clusters));
+  RETURN_IF_ERROR(ConfirmThoseLeft(host, places, tasks));
   FaultPoint("command.confirmed");
 
   v1::ExecReply reply;

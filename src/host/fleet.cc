@@ -4,11 +4,15 @@
 namespace coppice::api {
 namespace {
 
-v1::Host Describe(const tree::Host& record, bool alive) {
+// A host that takes longer is shown as not serving. Weighing takes as long as it takes.
+constexpr std::chrono::seconds kAnswersWithin{3};
+
+v1::Host Describe(const tree::Tree& tree, const tree::Host& record) {
   v1::Host host;
   host.set_name(record.name());
   host.set_address(record.address());
-  host.set_serving(alive);
+  host.set_serving(tree.IsAlive(record.name()));
+  host.set_drained(tree.IsDrained(record.name()));
   host.set_pid(record.pid());
   host.set_dir(record.dir());
   host.set_budget_bytes(record.budget_bytes());
@@ -57,6 +61,8 @@ absl::Status AddOwnFigures(Host& host, const v1::HostsRequest& request, v1::Host
   ASSIGN_OR_RETURN(const engine::Reply reply, engine->Call(std::move(read)));
   const Store::Usage store = host.storage.store().usage();
 
+  self.set_serving(true);
+  self.set_pressure(Pressure(host.gauge.load()));
   self.set_engine_pid(engine->pid());
   self.set_used_bytes(reply.status().used_bytes());
   self.set_reserved_bytes(reply.status().reserved_bytes());
@@ -75,22 +81,16 @@ absl::Status AddOwnFigures(Host& host, const v1::HostsRequest& request, v1::Host
   return absl::OkStatus();
 }
 
-}  // namespace
-
-absl::StatusOr<v1::HostsReply> Hosts(Host& host, const v1::HostsRequest& request) {
-  v1::HostsReply reply;
-  host.journal.Read([&](const tree::Tree& tree) {
-    for (const auto& [name, record] : tree.hosts()) {
-      *reply.add_hosts() = Describe(record, name == host.options.name || tree.IsAlive(name));
-    }
-  });
-  for (v1::Host& listed : *reply.mutable_hosts()) {
-    if (listed.name() == host.options.name) RETURN_IF_ERROR(AddOwnFigures(host, request, listed));
-  }
-  return reply;
+void AskForFigures(Host& host, v1::HostsRequest request, v1::Host& other) {
+  request.set_this_host_only(true);
+  const Peers::Terms terms{.limit =
+                               request.with_weights() ? WallClock::duration() : kAnswersWithin};
+  const auto reply = host.peers.Call(other.name(), &ApiStub::AsyncHosts, request, terms);
+  other.set_serving(false);
+  if (reply.ok() && reply->hosts(0).name() == other.name()) other = reply->hosts(0);
 }
 
-absl::StatusOr<v1::CheckReply> Check(Host& host, const v1::CheckRequest&) {
+absl::StatusOr<v1::CheckReply> CheckHere(Host& host) {
   v1::CheckReply reply;
   auto& counters = *reply.mutable_counters();
 
@@ -103,10 +103,6 @@ absl::StatusOr<v1::CheckReply> Check(Host& host, const v1::CheckRequest&) {
   }
 
   RETURN_IF_ERROR(Blocking([&] { return host.journal.Collect(); }));
-  ASSIGN_OR_RETURN(const std::vector<std::string> journal_problems,
-                   Blocking([&] { return host.journal.Check(); }));
-  findings.problems.insert(findings.problems.end(), journal_problems.begin(),
-                           journal_problems.end());
 
   const std::shared_ptr<EngineLink> engine = host.engine;
   engine::Request recount;
@@ -123,6 +119,66 @@ absl::StatusOr<v1::CheckReply> Check(Host& host, const v1::CheckRequest&) {
   counters["blobs"] = host.storage.store().usage().blobs;
   reply.mutable_problems()->Assign(findings.problems.begin(), findings.problems.end());
   reply.mutable_repaired()->Assign(findings.repaired.begin(), findings.repaired.end());
+  return reply;
+}
+
+void Gather(const std::string& prefix, const v1::CheckReply& part, v1::CheckReply& whole) {
+  for (const std::string& problem : part.problems()) whole.add_problems(prefix + problem);
+  for (const std::string& repair : part.repaired()) whole.add_repaired(prefix + repair);
+  for (const auto& [name, count] : part.counters()) (*whole.mutable_counters())[name] += count;
+}
+
+}  // namespace
+
+// It answers without etcd too, since that is when people most want to know.
+absl::StatusOr<v1::HostsReply> Hosts(Host& host, const v1::HostsRequest& request, Call& call) {
+  const bool alone = request.this_host_only() || call.forwarded();
+  if (!alone && host.router.HasCompany()) host.router.CatchUp().IgnoreError();
+  v1::HostsReply reply;
+  host.journal.Read([&](const tree::Tree& tree) {
+    for (const auto& [name, record] : tree.hosts()) {
+      if (!alone || name == host.options.name) *reply.add_hosts() = Describe(tree, record);
+    }
+  });
+  absl::Status status;
+  InParallel(reply.hosts_size(), [&](size_t i) {
+    v1::Host& listed = *reply.mutable_hosts(static_cast<int>(i));
+    if (listed.name() == host.options.name) {
+      status = AddOwnFigures(host, request, listed);
+    } else if (listed.serving()) {
+      AskForFigures(host, request, listed);
+    }
+  });
+  RETURN_IF_ERROR(status);
+  return reply;
+}
+
+absl::StatusOr<v1::CheckReply> Check(Host& host, const v1::CheckRequest& request, Call& call) {
+  RETURN_IF_ERROR(host.router.CatchUp());
+  if (call.forwarded()) return CheckHere(host);
+
+  std::vector<std::string> names = host.peers.Others();
+  names.push_back(host.options.name);
+  v1::CheckReply reply;
+  absl::Status status;
+  InParallel(names.size(), [&](size_t i) {
+    const absl::StatusOr<v1::CheckReply> part =
+        names[i] == host.options.name
+            ? CheckHere(host)
+            : host.peers.Call(names[i], &ApiStub::AsyncCheck, request, {});
+    status.Update(part.status());
+    if (part.ok()) Gather(names.size() > 1 ? names[i] + ": " : "", *part, reply);
+  });
+  RETURN_IF_ERROR(status);
+
+  ASSIGN_OR_RETURN(const auto problems, Blocking([&] { return host.journal.Check(); }));
+  for (const std::string& problem : problems) reply.add_problems(problem);
+  host.journal.Read([&](const tree::Tree& tree) {
+    for (const auto& [id, node] : tree.nodes()) {
+      if (node.pruned() || std::ranges::count(names, node.owner()) > 0) continue;
+      reply.add_problems(fmt::format("Cluster {} is on {}, which is down.", id, node.owner()));
+    }
+  });
   return reply;
 }
 

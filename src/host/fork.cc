@@ -1,4 +1,4 @@
-// A fork is: cut; reserve; one journal transaction; start. Nothing is visible before the
+// A fork is: reserve; cut; one journal transaction; start. Nothing is visible before the
 // transaction, and nothing can be refused after it.
 
 #include "base/fault_point.h"
@@ -10,39 +10,40 @@
 namespace coppice::api {
 namespace {
 
-// In one round trip the engine stops the parent at one instant, shares its state with
-// the children, reserves their memory, and lets the parent run on.
-absl::StatusOr<engine::CutTaken> CutAndReserve(Resident& parent, PendingGroup& children) {
+struct ForkCut {
+  Waypoint waypoint;
+  engine::CutTaken taken;
+};
+
+// In one round trip the engine stops the parent at its next grid instant, shares its state with
+// this host's children, and lets the parent run on.
+absl::StatusOr<ForkCut> CutAndStart(Resident& parent, PendingGroup& children) {
+  Waypoint waypoint{.cut = std::make_shared<HeldCut>(parent.engine())};
   engine::Request request;
   request.mutable_take_cut()->set_cluster(parent.engine_id());
+  request.mutable_take_cut()->set_cut(waypoint.cut->id());
   *request.mutable_take_cut()->mutable_start() = children.StartRequest();
 
   const auto at_the_cut = [&](const engine::Reply& reply) {
-    const tree::Position cut = ToRecord(reply.cut_taken().position());
-    parent.Reached(cut);
-    children.BeginAt(cut, parent.tasks().Inherited());
+    waypoint.position = ToRecord(reply.cut_taken().position());
+    waypoint.tasks = parent.tasks().ToRecord();
+    parent.Reached(waypoint.position);
+    children.BeginAt(waypoint.position, parent.tasks().Inherited());
   };
-  const absl::StatusOr<engine::Reply> reply = parent.Call(std::move(request), at_the_cut);
-  if (!reply.ok()) return AsBudgetRefusal(reply.status());
+  ASSIGN_OR_RETURN(const engine::Reply reply, parent.Call(std::move(request), at_the_cut));
 
   // The cut is now part of the parent's history, even if the engine dies before it is recorded.
   RETURN_IF_ERROR(parent.Reveal());
-  return reply->cut_taken();
+  return ForkCut{std::move(waypoint), reply.cut_taken()};
 }
 
-// The same for a moment in the parent's past, which is recomputed from the journal.
-absl::StatusOr<engine::CutTaken> ReplayAndReserve(Host& host, Resident& parent,
-                                                  const v1::Moment& moment,
-                                                  PendingGroup& children) {
+// A moment in the parent's past is recomputed from the journal.
+absl::StatusOr<ForkCut> Recompute(Host& host, Resident& parent, const v1::Moment& moment) {
   tree::Position until;
   until.set_instant_ns(moment.instant_ns());
   until.set_inputs(moment.input_count());
-  ASSIGN_OR_RETURN(const Waypoint cut, host.replayer.Revisit(parent, until));
-  RETURN_IF_ERROR(children.StartFrom(cut));
-
-  engine::CutTaken taken;
-  *taken.mutable_position() = FromRecord(cut.position);
-  return taken;
+  ASSIGN_OR_RETURN(Waypoint waypoint, host.replayer.Revisit(parent, until));
+  return ForkCut{std::move(waypoint)};
 }
 
 absl::StatusOr<v1::ForkReply> ForkOnce(Host& host, const v1::ForkRequest& request) {
@@ -53,18 +54,22 @@ absl::StatusOr<v1::ForkReply> ForkOnce(Host& host, const v1::ForkRequest& reques
   settings.set_reseeded(request.reseed());
   RETURN_IF_ERROR(host.journal.Health());
 
-  PendingGroup children(host.residents, request.count(), settings);
-  ASSIGN_OR_RETURN(const engine::CutTaken cut,
-                   request.has_replay_to()
-                       ? ReplayAndReserve(host, *parent, request.replay_to(), children)
-                       : CutAndReserve(*parent, children));
+  ForkCut cut;
+  if (request.has_replay_to()) {
+    ASSIGN_OR_RETURN(cut, Recompute(host, *parent, request.replay_to()));
+  }
+  ASSIGN_OR_RETURN(Seating::Seats seats,
+                   host.seating.Find(WishFor(parent_node, request.count(), request.settings())));
+  PendingGroup children(host.residents, std::move(seats), settings);
+  if (request.has_replay_to()) {
+    RETURN_IF_ERROR(children.StartFrom(cut.waypoint));
+  } else {
+    ASSIGN_OR_RETURN(cut, CutAndStart(*parent, children));
+  }
   FaultPoint("fork.reserved");
 
-  tree::ForkRequest record{.request_id = request.request_id(),
-                           .parent = parent->id(),
-                           .cut = ToRecord(cut.position()),
-                           .settings = settings};
-  for (const tree::ClusterId& id : children.ids()) record.members.push_back({.id = id});
+  const tree::ForkRequest record{request.request_id(), parent->id(), cut.waypoint.position,
+                                 children.members(), settings};
   ASSIGN_OR_RETURN(const tree::Group group, Blocking([&] { return host.journal.Fork(record); }));
   FaultPoint("fork.recorded");
 
@@ -72,8 +77,8 @@ absl::StatusOr<v1::ForkReply> ForkOnce(Host& host, const v1::ForkRequest& reques
   FaultPoint("fork.started");
 
   ASSIGN_OR_RETURN(v1::ForkReply reply, DescribeFork(host.journal, request, group));
-  reply.set_frames_in_flight(cut.frames_in_flight());
-  reply.set_parent_pause_us(cut.pause_wall_ns() / 1000);
+  reply.set_frames_in_flight(cut.taken.frames_in_flight());
+  reply.set_parent_pause_us(cut.taken.pause_wall_ns() / 1000);
   return reply;
 }
 

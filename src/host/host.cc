@@ -39,6 +39,8 @@ absl::Status Host::Start() {
   Keep("expiry", 250ms,
        [this] { return Blocking([&] { return journal.PruneExpired(); }).status(); });
   Keep("checkpointing", 500ms, [this] { return TakeDueCheckpoints(); });
+  Keep("settling pauses", 1s, [this] { return pauses.SettleTheRest(); });
+  Keep("measuring the load", 500ms, [this] { return gauge.Measure(*std::shared_ptr(engine)); });
   Keep("sweeping tasks", 1s, [this] { return SweepTasks(); });
   Keep("garbage collection", 1s, [this] { return keeper.CollectIfDue(std::shared_ptr(engine)); });
   Keep("repair", 1s,
@@ -55,6 +57,7 @@ void Host::OnChange(const std::optional<tree::Node>& before, const std::optional
                     int64_t revision) {
   events.Follow(revision);
   if (after) events.AddChange(before, *after);
+  if (after && after->owner() == options.name) reservations.NoteArrival();
   if (!before || before->pruned() || (after && !after->pruned())) return;
   if (!after) events.Add("pruned", before->id(), before->owner());
   residents.Remove(before->id(),

@@ -4,8 +4,9 @@
 #include <memory>
 
 #include "host/event_log.h"
-#include "host/peers.h"
+#include "host/pauses.h"
 #include "host/run.h"
+#include "host/seating.h"
 #include "host/store_keeper.h"
 
 namespace coppice {
@@ -38,11 +39,15 @@ class Host {
   Checkpointer checkpointer;
   Environments environments;
   StoreKeeper keeper;
+  Router router{journal, peers};
+  Pauses pauses{journal, recorder, residents};
+  Gauge gauge{journal, residents};
+  Reservations reservations{journal, engine, router, residents, gauge};
+  Seating seating{journal, peers, gauge, reservations};
   EventLog events;
 
   Turns requests;  // By request id.
   Turns streams;   // By task and direction.
-  Turns pauses;
   // Each of these holds a spare thread and some memory for long, and the journal needs threads too.
   Slots exports{8};
   Slots creates{16};

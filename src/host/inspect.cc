@@ -37,12 +37,37 @@ absl::Status RecoverIfDamaged(Host& host, std::span<const tree::ClusterId> ids,
   if (!absl::IsDataLoss(reading)) return reading;
   RETURN_IF_ERROR(host.keeper.Scrub().status());
   absl::Status again = absl::UnavailableError("it lost a page, and is being recovered. Try again");
-  ASSIGN_OR_RETURN(const std::vector<ResidentPtr> clusters, host.residents.Get(ids));
-  for (const ResidentPtr& cluster : clusters) cluster->End(again);
+  for (const tree::ClusterId& id : ids) {
+    if (const ResidentPtr cluster = host.residents.Find(id)) cluster->End(again);
+  }
   return again;
 }
 
+// Another host's cluster is cut by its owner, and then reached as any recorded point can be.
+absl::StatusOr<std::vector<Waypoint>> CutBoth(Host& host, const v1::DiffRequest& request) {
+  const std::vector ids{request.cluster(), request.other()};
+  RETURN_IF_ERROR(host.router.CatchUpUnlessOwn(ids));
+  ASSIGN_OR_RETURN(const std::vector<Router::Share> shares, host.router.Split(ids));
+  if (shares.size() == 1) return CutEach(host, ids);
+
+  peer::CutRequest cut;
+  cut.set_cluster(request.other());
+  ASSIGN_OR_RETURN(const tree::Position position,
+                   host.router.AskOwner({&ids[1], 1}, &PeerStub::AsyncCut, cut, Call(),
+                                        [&] { return CutForPeer(host, cut); }));
+  ASSIGN_OR_RETURN(std::vector<Waypoint> cuts, CutEach(host, {ids.data(), 1}));
+  ASSIGN_OR_RETURN(Waypoint other,
+                   host.replayer.Reach(cuts[0].cut->engine(), {request.other(), position}));
+  cuts.push_back(std::move(other));
+  return cuts;
+}
+
 }  // namespace
+
+absl::StatusOr<tree::Position> CutForPeer(Host& host, const peer::CutRequest& request) {
+  ASSIGN_OR_RETURN(const std::vector<Waypoint> cuts, CutEach(host, {&request.cluster(), 1}));
+  return cuts[0].position;
+}
 
 absl::StatusOr<v1::InspectReply> Inspect(Host& host, const v1::InspectRequest& request) {
   ASSIGN_OR_RETURN(const ResidentPtr cluster, host.residents.Get(request.cluster()));
@@ -58,7 +83,8 @@ absl::StatusOr<v1::InspectReply> Inspect(Host& host, const v1::InspectRequest& r
   RETURN_IF_ERROR(host.recorder.Confirm(cluster));
 
   ASSIGN_OR_RETURN(const tree::Node node, host.journal.Get(cluster->id()));
-  *reply.mutable_cluster() = Describe(node);
+  *reply.mutable_cluster() =
+      host.journal.Read([&](const tree::Tree& tree) { return Describe(tree, node); });
   *reply.mutable_activity() = ActivityOf(*cluster, status);
   if (request.with_weights()) AddWeight(*cluster, *reply.mutable_activity());
   for (int i = 0; i < node.machines_size(); ++i) {
@@ -108,7 +134,7 @@ absl::StatusOr<v1::DigestReply> Digest(Host& host, const v1::DigestRequest& requ
 
 absl::StatusOr<v1::DiffReply> Diff(Host& host, const v1::DiffRequest& request) {
   const std::vector ids{request.cluster(), request.other()};
-  ASSIGN_OR_RETURN(const std::vector<Waypoint> cuts, CutEach(host, ids));
+  ASSIGN_OR_RETURN(const std::vector<Waypoint> cuts, CutBoth(host, request));
   engine::Request diff;
   diff.mutable_diff_cuts()->set_cut(cuts[0].cut->id());
   diff.mutable_diff_cuts()->set_other(cuts[1].cut->id());

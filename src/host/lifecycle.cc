@@ -3,7 +3,6 @@
 #include "base/fault_point.h"
 #include "host/api.h"
 #include "host/errors.h"
-#include "host/pending_group.h"
 #include "host/views.h"
 
 namespace coppice::api {
@@ -34,29 +33,37 @@ absl::Status Record(Host& host, std::span<const tree::ClusterId> ids,
   return Blocking([&] { return host.journal.Update(ids, edit, request.request_id()); });
 }
 
-// The engine goes first, because it may refuse to resume, and because a pause has an instant that
-// the journal must have.
-absl::Status PauseOrResume(Host& host, std::span<const tree::ClusterId> ids,
-                           const v1::UpdateRequest& request) {
-  RETURN_IF_ERROR(host.residents.Get(ids).status());
-  const auto turn = host.pauses.Take("any");
-  ASSIGN_OR_RETURN(const std::vector<ResidentPtr> clusters, host.residents.Get(ids));
-  const auto run = request.paused() ? engine::Control::PAUSE : engine::Control::RESUME;
-  absl::Status status = AsBudgetRefusal(Control(clusters, run));
-  if (status.ok() && request.paused()) status = host.recorder.Confirm(clusters);
-  if (status.ok()) status = Record(host, ids, request);
-
-  // It may have failed, or the engine may have been replaced meanwhile.
-  for (size_t i = 0; i < ids.size(); ++i) {
-    if (status.ok() && clusters[i]->status().ok()) continue;
-    const absl::StatusOr<ResidentPtr> cluster = host.residents.Get(ids[i]);
-    const absl::StatusOr<tree::Node> node = host.journal.Get(ids[i]);
-    if (!cluster.ok() || !node.ok()) continue;
-    const bool paused = node->settings().paused();
-    Control({&*cluster, 1}, paused ? engine::Control::PAUSE : engine::Control::RESUME)
-        .IgnoreError();
-  }
+// Has each owner take one step of a pause or a resumption, all at once.
+template <typename Method>
+absl::Status AskOwners(Host& host, std::span<const tree::ClusterId> ids, bool paused, Method method,
+                       absl::StatusOr<peer::Done> (*step)(Host&, const peer::PauseRequest&)) {
+  ASSIGN_OR_RETURN(const std::vector<Router::Share> shares, host.router.Split(ids));
+  absl::Status status;
+  InParallel(shares.size(), [&](size_t i) {
+    peer::PauseRequest request;
+    request.mutable_clusters()->Assign(shares[i].ids.begin(), shares[i].ids.end());
+    request.set_paused(paused);
+    const auto here = [&] { return step(host, request); };
+    status.Update(host.router.AskOwner(shares[i].ids, method, request, Call(), here).status());
+  });
   return status;
+}
+
+// Owners go first, because one may refuse to resume, and because a pause has an instant that the
+// journal must have. They go last too, to follow the journal, whatever came of the request.
+absl::Status PauseOrResume(Host& host, std::vector<tree::ClusterId> ids,
+                           const v1::UpdateRequest& request) {
+  absl::Status status;
+  if (!FindRequest(host.journal, request.request_id())) {
+    status = AskOwners(host, ids, request.paused(), &PeerStub::AsyncPreparePause, PreparePause);
+    FaultPoint("pause.prepared");
+    if (status.ok()) status = Record(host, ids, request);
+  }
+  std::erase_if(ids, [&](const tree::ClusterId& id) { return !host.journal.Get(id).ok(); });
+  const absl::Status settled =
+      AskOwners(host, ids, request.paused(), &PeerStub::AsyncSettlePause, SettlePause);
+  if (!status.ok() || settled.ok()) return status;
+  return absl::UnavailableError(settled.message());  // It is recorded, so this is no refusal.
 }
 
 absl::Status AdvanceFromMark(Resident& cluster, const std::string& mark, uint64_t duration_ns) {
@@ -77,6 +84,7 @@ absl::Status AdvanceFromMark(Resident& cluster, const std::string& mark, uint64_
 }  // namespace
 
 absl::StatusOr<v1::ListReply> List(Host& host, const v1::ListRequest& request) {
+  RETURN_IF_ERROR(host.router.CatchUp());
   return host.journal.Read([&](const tree::Tree& tree) -> absl::StatusOr<v1::ListReply> {
     std::vector<const tree::Node*> nodes;
     for (const tree::ClusterId& id : request.clusters()) {
@@ -103,7 +111,7 @@ absl::StatusOr<v1::ListReply> List(Host& host, const v1::ListRequest& request) {
       });
     }
     v1::ListReply reply;
-    for (const tree::Node* node : nodes) *reply.add_clusters() = Describe(*node);
+    for (const tree::Node* node : nodes) *reply.add_clusters() = Describe(tree, *node);
     return reply;
   });
 }
@@ -112,11 +120,9 @@ absl::StatusOr<v1::UpdateReply> Update(Host& host, const v1::UpdateRequest& requ
   RETURN_IF_ERROR(CheckRequestId(request.request_id()));
   const std::vector<tree::ClusterId> ids(request.clusters().begin(), request.clusters().end());
   const auto turn = host.requests.Take(request.request_id());
-  if (!FindRequest(host.journal, request.request_id())) {
-    RETURN_IF_ERROR(host.journal.Health());
-    RETURN_IF_ERROR(request.has_paused() ? PauseOrResume(host, ids, request)
-                                         : Record(host, ids, request));
-  }
+  RETURN_IF_ERROR(host.router.CatchUpUnlessOwn(ids));
+  RETURN_IF_ERROR(request.has_paused() ? PauseOrResume(host, ids, request)
+                                       : Record(host, ids, request));
   v1::UpdateReply reply;
   host.journal.Read([&](const tree::Tree& tree) {
     for (const tree::ClusterId& id : ids) *reply.add_clusters() = Describe(tree, id);
@@ -124,8 +130,21 @@ absl::StatusOr<v1::UpdateReply> Update(Host& host, const v1::UpdateRequest& requ
   return reply;
 }
 
-// Only the journal is written here. The host then drops the clusters as it would if anyone else had
-// pruned them, and the engine frees their pages in the background.
+absl::StatusOr<peer::Done> PreparePause(Host& host, const peer::PauseRequest& request) {
+  const std::vector<tree::ClusterId> ids(request.clusters().begin(), request.clusters().end());
+  RETURN_IF_ERROR(host.pauses.Prepare(ids, request.paused()));
+  return peer::Done();
+}
+
+absl::StatusOr<peer::Done> SettlePause(Host& host, const peer::PauseRequest& request) {
+  const std::vector<tree::ClusterId> ids(request.clusters().begin(), request.clusters().end());
+  if (host.router.HasCompany()) RETURN_IF_ERROR(host.router.CatchUp());
+  RETURN_IF_ERROR(host.pauses.Settle(ids));
+  return peer::Done();
+}
+
+// Only the journal is written here, so no owner need be up. Each drops its clusters when it sees
+// that, and its engine frees their pages in the background.
 absl::StatusOr<v1::PruneReply> Prune(Host& host, const v1::PruneRequest& request) {
   RETURN_IF_ERROR(CheckRequestId(request.request_id()));
   const std::vector<tree::ClusterId> ids(request.clusters().begin(), request.clusters().end());
@@ -134,6 +153,7 @@ absl::StatusOr<v1::PruneReply> Prune(Host& host, const v1::PruneRequest& request
                                         .missing_ok = request.missing_ok(),
                                         .request_id = request.request_id()};
   FaultPoint("prune.received");
+  RETURN_IF_ERROR(how.recursive ? host.router.CatchUp() : host.router.CatchUpUnlessOwn(ids));
   ASSIGN_OR_RETURN(const std::vector<tree::ClusterId> pruned,
                    Blocking([&] { return host.journal.Prune(ids, how); }));
   FaultPoint("prune.recorded");
@@ -150,8 +170,7 @@ absl::StatusOr<v1::AdvanceReply> Advance(Host& host, const v1::AdvanceRequest& r
                   request.duration_ns(), kLongestAdvanceNs);
   }
   const std::set<tree::ClusterId> ids(request.clusters().begin(), request.clusters().end());
-  const std::string mark =
-      request.request_id().empty() ? tree::NewClusterId() : request.request_id();
+  const std::string& mark = request.request_id();
   const auto turn = host.requests.Take(mark);
   ASSIGN_OR_RETURN(const std::vector<ResidentPtr> clusters,
                    host.residents.Get(std::vector(ids.begin(), ids.end())));

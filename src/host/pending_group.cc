@@ -4,51 +4,49 @@
 
 namespace coppice {
 
-PendingGroup::PendingGroup(Residents& residents, size_t count, tree::Settings settings)
-    : residents_(residents), settings_(std::move(settings)) {
-  members_.reserve(count);
-  while (members_.size() < count) members_.push_back(residents_.Add(tree::NewClusterId()));
+PendingGroup::PendingGroup(Residents& residents, Seating::Seats seats, tree::Settings settings)
+    : residents_(residents),
+      seats_(std::move(seats)),
+      members_(seats_.members()),
+      settings_(std::move(settings)) {
+  for (const tree::ClusterId& id : seats_.TakeOwn()) own_.push_back(residents_.Add(id));
 }
 
 PendingGroup::~PendingGroup() {
-  for (const ResidentPtr& member : members_) {
+  for (const ResidentPtr& member : own_) {
     residents_.Remove(member->id(), absl::NotFoundError("the fork was refused"));
   }
 }
 
-std::vector<tree::ClusterId> PendingGroup::ids() const {
-  std::vector<tree::ClusterId> ids;
-  ids.reserve(members_.size());
-  for (const ResidentPtr& member : members_) ids.push_back(member->id());
-  return ids;
-}
-
 engine::Start PendingGroup::StartRequest() const {
   engine::Start start = StartWith(settings_);
-  for (const ResidentPtr& member : members_) start.add_clusters(member->engine_id());
+  start.set_recovering(true);
+  for (const ResidentPtr& member : own_) start.add_clusters(member->engine_id());
   return start;
 }
 
 void PendingGroup::BeginAt(const tree::Position& origin, const TaskLogRecord& tasks) {
   origin_ = origin;
-  for (const ResidentPtr& member : members_) {
+  for (const ResidentPtr& member : own_) {
     member->Reached(origin);
     member->tasks() = TaskLog(tasks);
   }
 }
 
 absl::Status PendingGroup::StartFrom(const Waypoint& from) {
-  if (from.cut->engine() != members_[0]->engine()) return EngineLink::Lost();
+  if (own_.empty()) return absl::OkStatus();
+  if (from.cut->engine() != own_[0]->engine()) return EngineLink::Lost();
   engine::Request request;
   *request.mutable_start() = StartRequest();
   request.mutable_start()->set_cut(from.cut->id());
   BeginAt(from.position, TaskLog::Inherited(from.tasks));
-  return AsBudgetRefusal(members_[0]->Call(std::move(request)).status());
+  return own_[0]->Call(std::move(request)).status();
 }
 
 void PendingGroup::Launch(const tree::Group& recorded) {
-  if (recorded.members().empty() || recorded.members(0) != members_[0]->id()) return;
-  residents_.Launch(std::exchange(members_, {}), settings_, origin_);
+  if (recorded.members().empty() || recorded.members(0) != members_[0].id) return;
+  seats_.Keep();
+  residents_.Launch(std::exchange(own_, {}), settings_, origin_);
 }
 
 absl::Status AsBudgetRefusal(const absl::Status& status) {

@@ -2,23 +2,24 @@
 
 #include <vector>
 
-#include "host/residents.h"
+#include "host/seating.h"
 
 namespace coppice {
 
-// Siblings on their way into the tree. The engine may hold them, paused and with memory reserved,
-// but nobody can see them. Unless they are launched, they vanish with this object.
+// Siblings on their way into the tree. Hosts have room for them, and this one's engine may hold its
+// share, paused, but nobody can see them. Unless they are launched, they vanish with this object.
 class PendingGroup {
  public:
-  PendingGroup(Residents& residents, size_t count, tree::Settings settings);
+  // Ask the engine to start this host's share next, with no wait between.
+  PendingGroup(Residents& residents, Seating::Seats seats, tree::Settings settings);
   PendingGroup(const PendingGroup&) = delete;
   PendingGroup& operator=(const PendingGroup&) = delete;
   ~PendingGroup();
 
-  const tree::Settings& settings() const { return settings_; }
-  std::vector<tree::ClusterId> ids() const;
+  const std::vector<tree::ForkRequest::Member>& members() const { return members_; }
+  bool spans_hosts() const { return own_.size() < members_.size(); }
 
-  // What to ask of the engine, along with a cut. It takes all of them or none.
+  // What to ask of the engine, along with a cut.
   engine::Start StartRequest() const;
   void BeginAt(const tree::Position& origin, const TaskLogRecord& tasks);
   // Both of those, for a cut that the engine holds already.
@@ -29,9 +30,11 @@ class PendingGroup {
 
  private:
   Residents& residents_;
+  Seating::Seats seats_;
+  const std::vector<tree::ForkRequest::Member> members_;
   tree::Settings settings_;
   tree::Position origin_;
-  std::vector<ResidentPtr> members_;
+  std::vector<ResidentPtr> own_;
 };
 
 // Gives an engine's refusal for want of memory its reason, and passes on any other status.

@@ -78,20 +78,4 @@ absl::Status Recorder::Confirm(std::span<const ResidentPtr> clusters) {
   return absl::OkStatus();
 }
 
-absl::Status Recorder::Sync() {
-  // One that is already under way may have missed what the caller queued.
-  const uint64_t needed = syncs_begun_ + 1;
-  while (syncs_ended_ < needed) {
-    if (syncs_begun_ > syncs_ended_) {
-      sync_ended_.Await([&, begun = syncs_begun_] { return syncs_ended_ >= begun; });
-      continue;
-    }
-    ++syncs_begun_;
-    last_sync_ = Blocking([&] { return journal_.Sync(); });
-    ++syncs_ended_;
-    sync_ended_.Notify();
-  }
-  return last_sync_;
-}
-
 }  // namespace coppice

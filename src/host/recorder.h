@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "host/resident.h"
+#include "host/shared_errand.h"
 #include "host/storage.h"
 
 namespace coppice {
@@ -31,7 +32,7 @@ class Recorder {
   absl::Status Confirm(const ResidentPtr& cluster) { return Confirm({&cluster, 1}); }
 
   // Waits until all that is queued for the journal is durable. Callers share writes, and a thread.
-  absl::Status Sync();
+  absl::Status Sync() { return syncing_.Run(); }
 
  private:
   // For each, the hash under which it was stored, or nothing if it is small.
@@ -40,10 +41,7 @@ class Recorder {
   tree::Journal& journal_;
   Storage& storage_;
 
-  uint64_t syncs_begun_ = 0;
-  uint64_t syncs_ended_ = 0;
-  absl::Status last_sync_;
-  Condition sync_ended_;
+  SharedErrand syncing_{[this] { return journal_.Sync(); }};
 };
 
 }  // namespace coppice

@@ -145,6 +145,7 @@ absl::StatusOr<Waypoint> Replayer::Load(const std::shared_ptr<EngineLink>& engin
   request.mutable_load()->set_input_count(checkpoint.position().inputs());
   ASSIGN_OR_RETURN(const engine::Reply reply, engine->Call(std::move(request)));
   waypoint.position = ToRecord(reply.position());
+  waypoint.memory_bytes = reply.memory_bytes();
   return waypoint;
 }
 

@@ -43,6 +43,13 @@ absl::Status Resident::LosePage(absl::string_view why) {
   return status_;
 }
 
+void Resident::Tell(engine::Control::Run run, engine::Control& request) {
+  request.set_run(run);
+  request.set_admitted(run == engine::Control::RESUME);
+  request.add_clusters(engine_id_);
+  if (run != engine::Control::RUN_UNCHANGED) last_told_ = run;
+}
+
 absl::StatusOr<engine::Reply> Resident::Call(
     engine::Request request, const std::function<void(const engine::Reply&)>& on_reply) {
   RETURN_IF_ERROR(status_);
@@ -113,11 +120,8 @@ absl::Status Resident::Reveal() {
 absl::Status Control(std::span<const ResidentPtr> clusters, engine::Control::Run run) {
   if (clusters.empty()) return absl::OkStatus();
   engine::Request request;
-  request.mutable_control()->set_run(run);
-  for (const ResidentPtr& cluster : clusters) {
-    RETURN_IF_ERROR(cluster->status());
-    request.mutable_control()->add_clusters(cluster->engine_id());
-  }
+  for (const ResidentPtr& cluster : clusters) RETURN_IF_ERROR(cluster->status());
+  for (const ResidentPtr& cluster : clusters) cluster->Tell(run, *request.mutable_control());
   const absl::StatusOr<engine::Reply> reply = clusters[0]->Call(std::move(request));
   for (const ResidentPtr& cluster : clusters) RETURN_IF_ERROR(cluster->status());
   RETURN_IF_ERROR(reply.status());

@@ -44,6 +44,10 @@ class Resident {
   bool is_open() const { return open_ && status_.ok(); }
   const absl::Status& status() const { return status_; }
 
+  // Whether the engine was last told to pause it, to resume it, or to make room for that.
+  engine::Control::Run last_told() const { return last_told_; }
+  void Tell(engine::Control::Run run, engine::Control& request);
+
   // An engine request about this cluster. If the cluster ends first, the error says why it did.
   absl::StatusOr<engine::Reply> Call(
       engine::Request request, const std::function<void(const engine::Reply&)>& on_reply = {});
@@ -75,6 +79,7 @@ class Resident {
   tree::ClusterId id_;
 
   bool open_ = false;
+  engine::Control::Run last_told_ = engine::Control::PAUSE;
   absl::Status status_;
   tree::Position position_;
   TaskLog tasks_;
@@ -85,7 +90,7 @@ class Resident {
 using ResidentPtr = std::shared_ptr<Resident>;
 
 // Pauses or resumes them all, or none. With RUN_UNCHANGED it only brings their positions up to
-// date.
+// date. Only RESERVE may be refused for want of memory.
 absl::Status Control(std::span<const ResidentPtr> clusters, engine::Control::Run run);
 
 }  // namespace coppice

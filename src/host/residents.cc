@@ -82,10 +82,7 @@ void Residents::Launch(std::span<const ResidentPtr> clusters, const tree::Settin
     if (settings.reseeded() && cluster->position().inputs() == origin.inputs()) {
       cluster->Offer("", ReseedFor(cluster->id()), "", *reseed.mutable_submit());
     }
-    if (!settings.paused()) {
-      resume.mutable_control()->add_clusters(cluster->engine_id());
-      resume.mutable_control()->set_run(engine::Control::RESUME);
-    }
+    if (!settings.paused()) cluster->Tell(engine::Control::RESUME, *resume.mutable_control());
     cluster->Open();
   }
   if (reseed.has_submit()) engine_->Tell(std::move(reseed));

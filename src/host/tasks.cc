@@ -30,6 +30,15 @@ absl::StatusOr<Input::Start::Run> RunOf(const v1::Task::Command& command) {
   return run;
 }
 
+// It does not depend on which other clusters the request names, since they may be elsewhere.
+std::string KeyOf(const std::string& request_id, const Place& place, int repeat) {
+  return fmt::format("{}/{}/{}", request_id, place.machine, repeat);
+}
+
+absl::Status Paused(const tree::ClusterId& id) {
+  return Refuse(v1::Error::PAUSED, "cluster {} is paused. Resume it first", id);
+}
+
 absl::StatusOr<TaskPtr> AwaitStarted(const Place& place, const std::string& key) {
   Resident& cluster = *place.cluster;
   const RequestRecord* request = nullptr;
@@ -74,6 +83,20 @@ absl::StatusOr<Place> Locate(Host& host, const v1::Target& target) {
   return places[0];
 }
 
+absl::StatusOr<size_t> CountMachines(const Host& host, const v1::Target& target) {
+  ASSIGN_OR_RETURN(const tree::Node node, host.journal.Get(target.cluster()));
+  if (node.settings().paused()) return Paused(node.id());
+  if (target.machine().empty()) return node.machines_size();
+  RETURN_IF_ERROR(MachineIndex(node, target.machine()).status());
+  return 1;
+}
+
+bool HasBegun(const std::string& request_id, std::span<const Place> places) {
+  return std::ranges::any_of(places, [&](const Place& place) {
+    return place.cluster->tasks().FindRequest(KeyOf(request_id, place, 0)) != nullptr;
+  });
+}
+
 absl::StatusOr<Input::Start> StartOf(const v1::Task& task) {
   Input::Start start;
   start.set_timeout_ns(task.timeout_ns());
@@ -99,19 +122,15 @@ absl::StatusOr<std::vector<absl::StatusOr<TaskPtr>>> StartOnce(Host& host,
                                                                std::span<const Place> places,
                                                                const Input::Start& start) {
   RETURN_IF_ERROR(CheckRequestId(request_id));
-  const std::string id = request_id.empty() ? tree::NewClusterId() : request_id;
-  const auto turn = host.requests.Take(id);
+  const auto turn = host.requests.Take(request_id);
 
-  // A key does not depend on which other clusters the request names, since they may be elsewhere.
   std::map<std::pair<Resident*, uint32_t>, int> repeats;
   std::vector<std::string> keys;
   std::vector<Recorder::Delivery> deliveries;
   for (const Place& place : places) {
-    keys.push_back(fmt::format("{}/{}/{}", id, place.machine,
-                               repeats[{place.cluster.get(), place.machine}]++));
+    keys.push_back(KeyOf(request_id, place, repeats[{place.cluster.get(), place.machine}]++));
     if (place.paused && place.cluster->tasks().FindRequest(keys.back()) == nullptr) {
-      return Refuse(v1::Error::PAUSED, "cluster {} is paused. Resume it first",
-                    place.cluster->id());
+      return Paused(place.cluster->id());
     }
     Input input;
     input.set_machine(place.machine);

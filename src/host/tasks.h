@@ -21,6 +21,10 @@ struct Place {
 absl::StatusOr<std::vector<Place>> Locate(Host& host, std::span<const v1::Target> targets);
 absl::StatusOr<Place> Locate(Host& host, const v1::Target& target);
 
+// How many machines a target names, wherever it is, or why no task can start on them.
+absl::StatusOr<size_t> CountMachines(const Host& host, const v1::Target& target);
+bool HasBegun(const std::string& request_id, std::span<const Place> places);
+
 absl::StatusOr<Input::Start> StartOf(const v1::Task& task);
 
 // Starts a task in each place, unless this request has already, and gives each one's task or why

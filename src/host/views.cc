@@ -50,6 +50,13 @@ absl::StatusOr<tree::Settings> SettingsFrom(const v1::Settings& settings, bool s
   return record;
 }
 
+Seating::Wish WishFor(tree::Node like, uint32_t count, const v1::Settings& settings) {
+  return {std::move(like),
+          count,
+          settings.paused(),
+          {settings.hosts().begin(), settings.hosts().end()}};
+}
+
 absl::StatusOr<uint32_t> MachineIndex(const tree::Node& node, const std::string& machine) {
   const auto found = std::ranges::find(node.machines(), machine);
   if (found != node.machines().end()) return found - node.machines().begin();
@@ -57,7 +64,7 @@ absl::StatusOr<uint32_t> MachineIndex(const tree::Node& node, const std::string&
                 node.id(), machine, fmt::join(node.machines(), ", "));
 }
 
-v1::Cluster Describe(const tree::Node& node) {
+v1::Cluster Describe(const tree::Tree& tree, const tree::Node& node) {
   v1::Cluster cluster;
   cluster.set_id(node.id());
   cluster.set_parent_id(node.parent_id());
@@ -65,6 +72,9 @@ v1::Cluster Describe(const tree::Node& node) {
   cluster.set_environment(node.environment());
   *cluster.mutable_machines() = node.machines();
   cluster.set_host(node.owner());
+  if (const auto owner = tree.hosts().find(node.owner()); owner != tree.hosts().end()) {
+    cluster.set_host_address(owner->second.address());
+  }
   cluster.set_epoch(node.epoch());
   cluster.set_clock(node.settings().stepped() ? v1::CLOCK_STEPPED : v1::CLOCK_LIVE);
   cluster.set_paused(node.settings().paused());
@@ -78,7 +88,7 @@ v1::Cluster Describe(const tree::Node& node) {
 }
 
 v1::Cluster Describe(const tree::Tree& tree, const tree::ClusterId& id) {
-  if (const tree::Node* node = tree.Find(id)) return Describe(*node);
+  if (const tree::Node* node = tree.Find(id)) return Describe(tree, *node);
   v1::Cluster collected;
   collected.set_id(id);
   collected.set_pruned(true);

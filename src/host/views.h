@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "coppice/v1/coppice.pb.h"
+#include "host/seating.h"
 #include "tree/journal.h"
 
 // Between the API's messages and the journal's records.
@@ -18,9 +19,10 @@ absl::Status RequestIdReused(const std::string& request_id);
 std::optional<tree::Group> FindRequest(const tree::Journal& journal, const std::string& request_id);
 
 absl::StatusOr<tree::Settings> SettingsFrom(const v1::Settings& settings, bool stepped_by_default);
+Seating::Wish WishFor(tree::Node like, uint32_t count, const v1::Settings& settings);
 absl::StatusOr<uint32_t> MachineIndex(const tree::Node& node, const std::string& machine);
 
-v1::Cluster Describe(const tree::Node& node);
+v1::Cluster Describe(const tree::Tree& tree, const tree::Node& node);
 // It may have been pruned since it was recorded, and even collected.
 v1::Cluster Describe(const tree::Tree& tree, const tree::ClusterId& id);
 v1::Moment Describe(const tree::Position& position);

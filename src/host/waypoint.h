@@ -11,6 +11,7 @@ struct Waypoint {
   std::shared_ptr<const HeldCut> cut;
   tree::Position position;
   TaskLogRecord tasks;
+  uint64_t memory_bytes = 0;  // Of all its machines. Set only if it was loaded.
 };
 
 // Cuts a cluster as soon as its members are level.

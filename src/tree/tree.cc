@@ -108,6 +108,10 @@ int64_t Tree::RevisionOf(const std::string& key) const {
   return revision != nullptr ? *revision : 0;
 }
 
+int64_t Tree::RevisionOfNode(const ClusterId& id) const {
+  return RevisionOf(keys::Of(keys::kNodes, id));
+}
+
 void Tree::Put(const std::string& key, const std::string& value, int64_t revision) {
   revisions_[key] = revision;
   if (key.starts_with(keys::kNodes)) {

@@ -65,6 +65,7 @@ class Tree {
   void Delete(const std::string& key);
   // The revision at which a key was last written, or zero if it is absent.
   int64_t RevisionOf(const std::string& key) const;
+  int64_t RevisionOfNode(const ClusterId& id) const;
   const std::unordered_map<std::string, int64_t>& revisions() const { return revisions_; }
   const std::map<std::string, std::string>& blobs() const { return blobs_; }  // By key.
 

@@ -1,0 +1,49 @@
+#pragma once
+
+// The arithmetic of placement: what a cluster is expected to take, how full a host is, and how a
+// group is shared out. None of it waits.
+
+#include <absl/random/bit_gen_ref.h>
+
+#include <span>
+#include <vector>
+
+#include "coppice/peer.pb.h"
+#include "tree/tree.h"
+
+namespace coppice {
+
+// What running machines are taken to need, however idle they are now: most of a rollout's work is
+// still to come when it is placed.
+peer::Demand LeastDemand(tree::Tree::Tally running);
+// A host's load if none of its clusters needs more than that. Any host can tell it from the tree.
+peer::Load LeastLoad(const tree::Tree& tree, const tree::Host& host);
+
+void Add(peer::Demand& total, const peer::Demand& each, double count = 1);
+
+// The fuller of its memory and its CPUs. Above 1, clusters spill to disk or fall behind.
+double Pressure(const peer::Load& load);
+// How many more it can take without its pressure passing `ceiling`.
+uint32_t Seats(const peer::Load& load, const peer::Demand& each, double ceiling);
+
+struct Candidate {
+  // The nearest of the group's ancestors whose pages it is likely to hold.
+  enum Kinship { kNone, kGrandparent, kParent, kCut };
+
+  std::string name;
+  peer::Load load;
+  Kinship kinship = kNone;
+};
+
+struct Plan {
+  std::vector<uint32_t> counts;  // For each candidate.
+  double ceiling = 1;            // No host's pressure need pass this.
+};
+
+// Uses few hosts, since each that is not the parent's must fetch the cut, and the nearest kin
+// first. It goes above a pressure of 1 only if it must, and then everywhere alike. Among hosts that
+// are about as good it draws lots, so that planners who cannot see each other choose differently.
+Plan ShareOut(uint32_t count, const peer::Demand& each, std::span<const Candidate> candidates,
+              absl::BitGenRef random);
+
+}  // namespace coppice
