@@ -25,6 +25,7 @@ FAULT_POINTS = sorted(
         for source in (Path(__file__).parents[1] / "src").rglob("*.cc")
         if not source.name.endswith("_test.cc")
         for name in re.findall(r'FaultPoint\("([^"]+)"\)', source.read_text())
+        if not name.startswith("fleet.")  # These take several hosts: see test_fleet.py.
     }
 )
 SPILL_POINTS = [name for name in FAULT_POINTS if name.startswith("spill.")]

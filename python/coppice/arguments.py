@@ -34,12 +34,18 @@ def ticks(name: str, seconds: float | None, per_second: int) -> int:
 
 
 def settings(
-    clock: Clock | None, paused: bool, ttl: float | None, labels: Strings | None
+    clock: Clock | None,
+    paused: bool,
+    ttl: float | None,
+    labels: Strings | None,
+    hosts: Sequence[str] = (),
 ) -> api.Settings:
     if clock not in _CLOCKS:
         raise InvalidRequest(f'clock must be "live" or "stepped", not {clock!r}')
     ttl_us = ticks("ttl", ttl, 10**6)
-    return api.Settings(clock=_CLOCKS[clock], paused=paused, ttl_us=ttl_us, labels=labels)
+    return api.Settings(
+        clock=_CLOCKS[clock], paused=paused, ttl_us=ttl_us, labels=labels, hosts=hosts
+    )
 
 
 def command(cmd: Command, timeout: float | None, env: Strings | None, cwd: str | None) -> api.Task:

@@ -17,8 +17,9 @@ CHANNEL_OPTIONS = (
     ("grpc.initial_reconnect_backoff_ms", 100),
     ("grpc.max_reconnect_backoff_ms", 100),
     # A host that is frozen or cut off closes no connection.
-    ("grpc.keepalive_time_ms", 5000),
-    ("grpc.keepalive_timeout_ms", 10000),
+    ("grpc.keepalive_time_ms", 2000),
+    ("grpc.keepalive_timeout_ms", 5000),
+    ("grpc.min_reconnect_backoff_ms", 5000),  # The time allowed to connect.
     ("grpc.http2.max_pings_without_data", 0),
 )
 

@@ -128,6 +128,9 @@ class Host:
     store_bytes: int
     cluster_count: int
     counters: dict[str, int]
+    drained: bool
+    pressure: float
+    """The fuller of its CPUs and its memory, as placement sees them. Above 1 it is overloaded."""
 
 
 @dataclass(frozen=True)

@@ -61,7 +61,7 @@ absl::StatusOr<Client> Client::Open(const std::filesystem::path& folder,
   client.folder_ = folder;
   client.patience_ = patience;
   for (const std::string& address : addresses) {
-    const auto channel = credentials.Connect(address);
+    const auto channel = credentials.ConnectToHost(address);
     client.endpoints_.push_back({address, channel, v1::Coppice::NewStub(channel)});
   }
   return client;
@@ -70,9 +70,14 @@ absl::StatusOr<Client> Client::Open(const std::filesystem::path& folder,
 absl::Status Client::Retry(
     absl::FunctionRef<grpc::Status(Stub&, grpc::ClientContext&)> attempt) const {
   Clock::time_point give_up;
-  for (size_t tries = 0;; ++tries) {
-    const Endpoint& endpoint = endpoints_[tries % endpoints_.size()];
-    if (tries > 0) endpoint.channel->WaitForConnected(std::chrono::system_clock::now() + 200ms);
+  for (size_t tries = 0, next = *first_;; ++tries, ++next) {
+    // A host that hangs would hold the call for seconds.
+    for (size_t left = endpoints_.size(); left > 0 && (tries > 0 || left > 1); --left) {
+      grpc::Channel& channel = *endpoints_[next % endpoints_.size()].channel;
+      if (channel.WaitForConnected(std::chrono::system_clock::now() + 200ms)) break;
+      ++next;
+    }
+    const Endpoint& endpoint = endpoints_[*first_ = next % endpoints_.size()];
     grpc::ClientContext context;
     const Clock::time_point began = Clock::now();
     const grpc::Status call = attempt(*endpoint.stub, context);
@@ -87,7 +92,7 @@ absl::Status Client::Retry(
       return absl::UnavailableError(
           fmt::format("The fleet in {} is down. Start it with `coppice up`.", folder_.string()));
     }
-    if (Clock::now() >= give_up && tries + 1 >= endpoints_.size()) {
+    if (Clock::now() >= give_up && (!answered || tries + 1 >= endpoints_.size())) {
       if (answered) return status;
       return absl::UnavailableError(
           fmt::format("No host answers ({}: {}). `coppice up` restarts those that have stopped.",
@@ -124,6 +129,9 @@ absl::StatusOr<v1::Cluster> Client::Find(const std::string& prefix) const {
   v1::ListRequest request;
   ASSIGN_OR_RETURN(*request.add_clusters(), Resolve(prefix));
   ASSIGN_OR_RETURN(const v1::ListReply found, Call(&Stub::List, request));
+  const auto owner =
+      std::ranges::find(endpoints_, found.clusters(0).host_address(), &Endpoint::address);
+  if (owner != endpoints_.end()) *first_ = owner - endpoints_.begin();
   return found.clusters(0);
 }
 

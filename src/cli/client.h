@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <atomic>
 #include <chrono>
 #include <filesystem>
 #include <memory>
@@ -20,8 +21,8 @@ std::string NewRequestId();
 absl::Status ToStatus(const v1::Error& error);
 std::string ReasonOf(const absl::Status& status);
 
-// Calls a fleet's API. While the fleet is unavailable it tries each host in turn, until its
-// patience runs out. It is thread-safe.
+// Calls a fleet's API, at the owner of the cluster that it last looked up. While that one is
+// unavailable it tries each host in turn, until its patience runs out. It is thread-safe.
 class Client {
  public:
   static absl::StatusOr<Client> Open(const std::filesystem::path& folder,
@@ -63,6 +64,7 @@ class Client {
   std::filesystem::path folder_;
   std::chrono::nanoseconds patience_{};
   std::vector<Endpoint> endpoints_;
+  std::unique_ptr<std::atomic<size_t>> first_ = std::make_unique<std::atomic<size_t>>();
 };
 
 }  // namespace coppice::cli

@@ -16,9 +16,10 @@ std::string HostTable(const v1::HostsReply& reply) {
       rows.push_back({host.name(), host.address(), "down"});
       continue;
     }
-    rows.push_back({host.name(), host.address(), "serving", std::to_string(host.pid()),
-                    std::to_string(host.cluster_count()), FormatSize(host.used_bytes()),
-                    FormatSize(host.budget_bytes()), FormatSize(host.store_bytes())});
+    rows.push_back({host.name(), host.address(), host.drained() ? "drained" : "serving",
+                    std::to_string(host.pid()), std::to_string(host.cluster_count()),
+                    FormatSize(host.used_bytes()), FormatSize(host.budget_bytes()),
+                    FormatSize(host.store_bytes())});
   }
   return Align(rows);
 }
@@ -134,6 +135,27 @@ struct Hosts {
   }
 };
 
+struct Drain {
+  void Declare(CLI::App& app) {
+    app.add_option("host", *request.mutable_host(), "Its name")->required();
+    app.add_flag_callback(
+        "--undo", [this] { request.set_undo(true); }, "Let it take clusters again");
+  }
+
+  absl::Status Run(Invocation& invocation) const {
+    ASSIGN_OR_RETURN(const Client client, invocation.Connect());
+    ASSIGN_OR_RETURN(const v1::DrainReply reply, client.Call(&Stub::Drain, request));
+    invocation.Report(ToJson(reply),
+                      request.undo()
+                          ? fmt::format("{} takes clusters again.\n", request.host())
+                          : fmt::format("Moved {}. {} is empty, and will stay so.\n",
+                                        Count(reply.moved_size(), "cluster"), request.host()));
+    return absl::OkStatus();
+  }
+
+  v1::DrainRequest request;
+};
+
 struct Events {
   void Declare(CLI::App& app) {
     app.add_option("--after", revision, "Begin after this revision [default: now]");
@@ -200,6 +222,7 @@ void AddFleetCommands(CommandLine& line) {
   line.Add<Down>("down", "Checkpoint every cluster, and stop them all");
   line.Add<Status>("status", "Show what is running, and which clusters are stalled and why");
   line.Add<Hosts>("hosts", "List the hosts and their memory");
+  line.Add<Drain>("drain", "Move a host's clusters to others, and keep new ones off it");
   line.Add<Events>("events", "Follow forks, prunes and other changes");
   line.Add<Check>("check", "Recount every reference and verify every stored hash");
 }

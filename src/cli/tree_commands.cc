@@ -40,6 +40,9 @@ struct Birth {
     app.add_flag("--paused", paused, "Hold still until `resume`");
     AddDuration(app, "--ttl", ttl, "Prune after this long, unless protected");
     AddLabels(app, "-l,--label", labels, "May be repeated");
+    app.add_option("--on", hosts, "Share evenly among these hosts [default: where there is room]")
+        ->delimiter(',')
+        ->allow_extra_args(false);
     app.add_option("--request-id", request_id, "Repeating a request with this id repeats nothing");
   }
 
@@ -51,12 +54,14 @@ struct Birth {
     settings.set_paused(paused);
     settings.set_ttl_us(ToMicroseconds(ttl));
     *settings.mutable_labels() = labels;
+    settings.mutable_hosts()->Assign(hosts.begin(), hosts.end());
   }
 
   std::string clock;
   bool paused = false;
   std::chrono::nanoseconds ttl{};
   Labels labels;
+  std::vector<std::string> hosts;
   std::string request_id;
 };
 

@@ -23,7 +23,7 @@ absl::Status Move(Host& host, const tree::ClusterId& id) {
   host.residents.Remove(id, moving);
   host.residents.Add(id);
   const absl::Cleanup vacate = [&] { host.residents.Remove(id, moving); };
-  FaultPoint("drain.stopped");
+  FaultPoint("fleet.move_stopped");
   const std::string to = seat.members()[0].owner;
   RETURN_IF_ERROR(Blocking([&] { return host.journal.HandOver({&id, 1}, to); }));
   seat.Keep();

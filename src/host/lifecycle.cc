@@ -56,7 +56,7 @@ absl::Status PauseOrResume(Host& host, std::vector<tree::ClusterId> ids,
   absl::Status status;
   if (!FindRequest(host.journal, request.request_id())) {
     status = AskOwners(host, ids, request.paused(), &PeerStub::AsyncPreparePause, PreparePause);
-    FaultPoint("pause.prepared");
+    FaultPoint("fleet.pause_prepared");
     if (status.ok()) status = Record(host, ids, request);
   }
   std::erase_if(ids, [&](const tree::ClusterId& id) { return !host.journal.Get(id).ok(); });

@@ -68,7 +68,7 @@ absl::StatusOr<peer::ReserveReply> Reservations::TryToReserve(const peer::Reserv
                                request.clusters().begin() + reply.count());
   awaited_[request.clusters(0)] = reservation;
   Spawn([this, reservation] { AwaitArrival(*reservation); });
-  FaultPoint("fork.room_reserved");
+  FaultPoint("fleet.room_reserved");
   return reply;
 }
 

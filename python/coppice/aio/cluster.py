@@ -113,7 +113,7 @@ class Clusters(ABC):
         if not members:
             return reply_type()
         request.clusters.extend(member.id for member in members)
-        return await self._connection.call(method, request, reply_type, members[0].host)
+        return await self._connection.call(method, request, reply_type, [members[0]._record])
 
 
 class Cluster(Clusters):
@@ -187,6 +187,7 @@ class Cluster(Clusters):
         request_id: str | None = None,
         *,
         at: Moment | None = None,
+        hosts: Sequence[str] = (),
     ) -> Group:
         """Makes n exact copies, all or none, and returns when they are saved and can run.
 
@@ -199,6 +200,7 @@ class Cluster(Clusters):
             ttl: Wall seconds after which those that are not protected are pruned.
             request_id: A fork with an id that was used before returns the same group.
             at: A moment in this cluster's past, to be recomputed by replay and copied.
+            hosts: Shares them evenly among these, in order, instead of wherever there is room.
         """
         if not 0 < n < 2**32:
             raise errors.InvalidRequest(
@@ -208,11 +210,11 @@ class Cluster(Clusters):
             request_id=arguments.request_id(request_id),
             cluster=self.id,
             count=n,
-            settings=arguments.settings(clock, paused, ttl, labels),
+            settings=arguments.settings(clock, paused, ttl, labels, hosts),
             reseed=reseed,
             replay_to=api.Moment(**vars(at)) if at else None,
         )
-        reply = await self._connection.call("Fork", request, api.ForkReply, self.host)
+        reply = await self._connection.call("Fork", request, api.ForkReply, [self._record])
         group = Group(self._connection, (Cluster(self._connection, r) for r in reply.clusters))
         group.cut = values.Cut(
             Moment(reply.cut.instant_ns, reply.cut.input_count),
@@ -224,7 +226,7 @@ class Cluster(Clusters):
     async def status(self) -> values.Status:
         """Asks how it is doing, and brings its properties up to date."""
         request = api.InspectRequest(cluster=self.id)
-        reply = await self._connection.call("Inspect", request, api.InspectReply, self.host)
+        reply = await self._connection.call("Inspect", request, api.InspectReply, [self._record])
         self._record = reply.cluster
         return values.Status(
             values.from_message(Moment, reply.moment),
@@ -244,7 +246,7 @@ class Cluster(Clusters):
     async def diff(self, other: Cluster) -> list[values.Difference]:
         """Where the two clusters' exports would differ. Empty if they are identical."""
         request = api.DiffRequest(cluster=self.id, other=other.id)
-        reply = await self._connection.call("Diff", request, api.DiffReply, self.host)
+        reply = await self._connection.call("Diff", request, api.DiffReply, [self._record])
         return [
             values.Difference(file.path, file.differing_bytes, file.first_offset)
             for file in reply.files
@@ -263,7 +265,7 @@ class Cluster(Clusters):
                     stream.cancel()
             return Path(dir)
 
-        return await self._connection.retry(attempt, Path, self.host)
+        return await self._connection.retry(attempt, Path, [self._record])
 
     def _members(self) -> Sequence[Cluster]:
         return (self,)

@@ -3,7 +3,7 @@
 import random
 import threading
 import time
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import suppress
 from typing import Any, TypeVar
 
@@ -21,6 +21,7 @@ Reply = TypeVar("Reply")
 _FIRST_CONTACT_S = 5.0
 _LONGEST_BACKOFF_S = 0.1
 _RECONNECT_S = 0.25
+_SHUNNED_S = 5.0
 
 
 class Channel:
@@ -39,23 +40,29 @@ class Channel:
                 getattr(api, method.output_type.name).FromString,
             )
 
-    async def reconnect(self) -> None:
+    async def responds(self) -> bool:
         """gRPC moves a handshake along only while a call waits for it, or else every 5 s."""
-        with suppress(grpc.RpcError):
-            await self.methods["Hosts"](
-                api.HostsRequest(), wait_for_ready=True, timeout=_RECONNECT_S
-            )
+        request = api.HostsRequest(this_host_only=True)
+        try:
+            await self.methods["Hosts"](request, wait_for_ready=True, timeout=_RECONNECT_S)
+        except grpc.RpcError as call:
+            return call.code() != grpc.StatusCode.DEADLINE_EXCEEDED
+        return True
 
 
 class Connection:
-    """A fleet's hosts, as one service. Requests carry ids, so repeating one is always safe."""
+    """A fleet's hosts, as one service. Requests carry ids, so repeating one is always safe.
+
+    A call goes straight to the owner of the clusters that it is about. Any other host will pass it
+    on, so if that one fails, the rest are tried, and the one that answers says where they are now.
+    """
 
     def __init__(self, folder: FleetFolder, patience_s: float) -> None:
         self._folder = folder
         self._patience_s = patience_s
         self._credentials = folder.credentials()
         self._endpoints = folder.endpoints()
-        self._addresses: dict[str, str] = {}  # By host name.
+        self._failed_at: dict[str, float] = {}  # By address.
         self._channels: dict[str, Channel] = {}  # By address.
         self._channels_lock = threading.Lock()
         self._last_answered: str | None = None
@@ -66,30 +73,34 @@ class Connection:
         method: str,
         request: Message,
         reply_type: type[Reply],
-        host: str | None = None,
+        about: Sequence[api.Cluster] = (),
     ) -> Reply:
-        """Makes a unary call, at `host` if it answers."""
-        return await self.retry(lambda channel: channel.methods[method](request), reply_type, host)
+        """Makes a unary call."""
+        return await self.retry(lambda channel: channel.methods[method](request), reply_type, about)
 
     async def retry(
         self,
         attempt: Callable[[Channel], Any],
         reply_type: type[Reply],
-        host: str | None = None,
+        about: Sequence[api.Cluster] = (),
     ) -> Reply:
         """Returns what `attempt` gives, the first time that it finds the fleet available."""
-        address = await self._address_of(host)
+        owner = about[0].host_address if about else None
+        address = self._choose(owner)
         deadline = None
         backoff_s = 0.005
         while True:
             try:
                 reply: Reply = await attempt(self._channel(address))
                 self._last_answered = address
+                if about and address != owner:
+                    await self._relocate(about, address)
                 return reply
             except grpc.RpcError as call:
                 error = errors.from_call(call)
             if not isinstance(error, errors.Unavailable):
                 raise error
+            self._failed_at[address] = time.monotonic()
             patience_s = self._patience_s
             if not self._last_answered:
                 patience_s = min(patience_s, _FIRST_CONTACT_S)
@@ -101,15 +112,14 @@ class Connection:
                 )
             await runtime.sleep(random.uniform(0, backoff_s))
             backoff_s = min(2 * backoff_s, _LONGEST_BACKOFF_S)
-            address = self._address_after(address)
-            await self._channel(address).reconnect()
+            address = await self._find_another()
 
     async def events(self, after_revision: int) -> AsyncIterator[api.Event]:
         """Follows the stream of events across broken connections, giving each event once."""
         given: list[api.Event] = []  # Of the latest revision, whose rest may be yet to come.
         while True:
-            await self.call("Hosts", api.HostsRequest(), api.HostsReply)
-            channel = self._channel(await self._address_of(None))
+            await self.call("Hosts", api.HostsRequest(this_host_only=True), api.HostsReply)
+            channel = self._channel(self._choose(None))
             stream = channel.methods["Events"](api.EventsRequest(after_revision=after_revision))
             try:
                 async for event in stream:
@@ -132,18 +142,33 @@ class Connection:
         for channel in channels.values():
             await channel.grpc.close()
 
-    async def _address_of(self, host: str | None) -> str:
-        if host and len(self._endpoints) > 1 and host not in self._addresses:
-            reply = await self.call("Hosts", api.HostsRequest(), api.HostsReply)
-            self._addresses = {host: ""} | {each.name: each.address for each in reply.hosts}
-        return self._addresses.get(host or "") or self._last_answered or self._endpoints[0]
+    def _choose(self, preferred: str | None) -> str:
+        """One that has not failed lately, or else the one that failed longest ago."""
+        forgiven = time.monotonic() - _SHUNNED_S
+        for address in preferred, self._last_answered:
+            if address and self._failed_at.get(address, forgiven) <= forgiven:
+                return address
+        shuffled = random.sample(self._endpoints, len(self._endpoints))
+        return min(shuffled, key=lambda each: max(self._failed_at.get(each, forgiven), forgiven))
 
-    def _address_after(self, failed: str) -> str:
+    async def _find_another(self) -> str:
+        """A host that hangs would hold a call for seconds, so each is asked a question first."""
         # Hosts may have come back at other addresses.
         with suppress(errors.Unavailable):
             self._endpoints = self._folder.endpoints()
-        self._addresses = {}
-        return random.choice([each for each in self._endpoints if each != failed] or [failed])
+        for _ in self._endpoints:
+            address = self._choose(None)
+            if await self._channel(address).responds():
+                break
+            self._failed_at[address] = time.monotonic()
+        return address
+
+    async def _relocate(self, records: Sequence[api.Cluster], address: str) -> None:
+        request = api.ListRequest(clusters=[record.id for record in records])
+        with suppress(grpc.RpcError):
+            reply = await self._channel(address).methods["List"](request, timeout=_SHUNNED_S)
+            for record, now in zip(records, reply.clusters):
+                record.host, record.host_address = now.host, now.host_address
 
     def _channel(self, address: str) -> Channel:
         with self._channels_lock:

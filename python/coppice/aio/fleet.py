@@ -41,15 +41,17 @@ class Fleet(runtime.Awaited):
         labels: Strings | None = None,
         request_id: str | None = None,
         progress: Callable[[str], object] | None = None,
+        host: str | None = None,
     ) -> Cluster:
         """Starts a cluster from a bundled environment, or from a folder with an environment.toml.
 
         An environment is built and booted once, which takes minutes: `progress` is called with a
-        line about each step. Later creates start from its cached cut.
+        line about each step. Later creates start from its cached cut. It goes to one of the
+        emptiest hosts, unless `host` names one.
         """
         request = api.CreateRequest(
             request_id=arguments.request_id(request_id),
-            settings=arguments.settings(clock, paused, ttl, labels),
+            settings=arguments.settings(clock, paused, ttl, labels, [host] if host else []),
         )
         path = Path(env)
         folder = path.parent if path.name == "environment.toml" else path
@@ -116,6 +118,11 @@ class Fleet(runtime.Awaited):
         """Recounts every reference and verifies every stored hash."""
         reply = await self._connection.call("Check", api.CheckRequest(), api.CheckReply)
         return values.from_message(values.Check, reply)
+
+    async def drain(self, host: str, *, undo: bool = False) -> builtins.list[str]:
+        """Keeps new clusters off a host, moves its own to others, and returns their ids."""
+        request = api.DrainRequest(host=host, undo=undo)
+        return list((await self._connection.call("Drain", request, api.DrainReply)).moved)
 
     async def close(self) -> None:
         await self._connection.close()

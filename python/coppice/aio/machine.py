@@ -110,9 +110,7 @@ class Machine:
     async def console(self) -> str:
         """The latest output on its serial console, where the kernel reports trouble."""
         request = api.ConsoleRequest(target=self._target())
-        reply = await self._connection.call(
-            "Console", request, api.ConsoleReply, self._cluster.host
-        )
+        reply = await self._connection.call("Console", request, api.ConsoleReply, [self._cluster])
         return reply.data.decode(errors="replace")
 
     async def _write(self, file: BinaryIO, path: str, mode: int) -> None:
@@ -151,10 +149,10 @@ class Machine:
         return result
 
     async def _start(self, task: api.Task) -> Process:
-        target, host = self._target(), self._cluster.host
+        target = self._target()
         request = api.StartRequest(request_id=arguments.request_id(), target=target, task=task)
-        reply = await self._connection.call("Start", request, api.StartReply, host)
-        return Process(self._connection, host, target, reply.task_id)
+        reply = await self._connection.call("Start", request, api.StartReply, [self._cluster])
+        return Process(self._connection, self._cluster, target, reply.task_id)
 
     def _target(self) -> api.Target:
         return api.Target(cluster=self._cluster.id, machine=self.name)

@@ -25,9 +25,11 @@ class Process:
     context manager, it kills the command on the way out.
     """
 
-    def __init__(self, connection: Connection, host: str, target: api.Target, id: int) -> None:
+    def __init__(
+        self, connection: Connection, cluster: api.Cluster, target: api.Target, id: int
+    ) -> None:
         self._connection = connection
-        self._host = host
+        self._cluster = cluster
         self._target = target
         self._id = id
         self._sending = runtime.Lock()
@@ -44,7 +46,7 @@ class Process:
         To write to the twin, get it before writing any more to this one.
         """
         target = api.Target(cluster=fork.id, machine=self._target.machine)
-        twin = Process(self._connection, fork.host, target, self._id)
+        twin = Process(self._connection, fork._record, target, self._id)
         twin._stdin_offset = self._stdin_offset
         return twin
 
@@ -85,7 +87,7 @@ class Process:
                     stdout_closed=self._stdout_closed,
                 )
                 reply = await self._connection.call(
-                    "Receive", request, api.ReceiveReply, self._host
+                    "Receive", request, api.ReceiveReply, [self._cluster]
                 )
                 self._stdout_offset += reply.stdout_skipped + len(reply.stdout)
                 self._stderr_offset += reply.stderr_skipped + len(reply.stderr)
@@ -133,4 +135,4 @@ class Process:
         request = api.SendRequest(
             request_id=arguments.request_id(), target=self._target, task_id=self._id, **fields
         )
-        await self._connection.call("Send", request, api.SendReply, self._host)
+        await self._connection.call("Send", request, api.SendReply, [self._cluster])

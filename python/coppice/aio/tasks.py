@@ -29,24 +29,46 @@ async def run(
     request_id: str | None = None,
 ) -> list[Result]:
     """Gives the results in the clusters' order, for one machine of each or for all."""
-    requests: dict[str, api.ExecRequest] = {}
+    by_host: dict[str, list[api.Cluster]] = {}
     for cluster in clusters:
-        if cluster.host not in requests:
-            request_id = arguments.request_id(request_id)
-            requests[cluster.host] = api.ExecRequest(
-                request_id=request_id,
-                task=task,
-                stdin=arguments.to_bytes(stdin),
-                max_output_bytes=max_output or 0,
-            )
-        requests[cluster.host].targets.add(cluster=cluster.id, machine=machine or "")
+        by_host.setdefault(cluster.host, []).append(cluster)
+    targets = [(each.host, api.Target(cluster=each.id, machine=machine or "")) for each in clusters]
+    request_id = arguments.request_id(request_id)
 
+    # Each host is shown the others' targets, so that what refuses one part refuses them all.
     async def ask(host: str) -> list[Result]:
-        reply = await connection.call("Exec", requests[host], api.ExecReply, host)
+        request = api.ExecRequest(
+            request_id=request_id,
+            targets=[target for owner, target in targets if owner == host],
+            alongside=[target for owner, target in targets if owner != host],
+            task=task,
+            stdin=arguments.to_bytes(stdin),
+            max_output_bytes=max_output or 0,
+        )
+        reply = await connection.call("Exec", request, api.ExecReply, by_host[host])
         return [to_result(r.target, r.end, r.stdout, r.stderr, r.ended_ns) for r in reply.results]
 
-    if len(requests) == 1:
+    if len(by_host) == 1:
         return await ask(clusters[0].host)
+    refusals: list[errors.Error] = []
+
+    # Hosts disagree only if a cluster was paused or pruned while the parts were on their way.
+    async def ask_among_others(host: str) -> list[Result]:
+        try:
+            return await ask(host)
+        except errors.Unavailable:
+            raise
+        except errors.Error as error:
+            refusals.append(error)
+            return [
+                Result(cluster.id, name, -1, False, b"", b"", None, error)
+                for cluster in by_host[host]
+                for name in ([machine] if machine else cluster.machines)
+            ]
+
+    parts = await runtime.map_at_once(ask_among_others, by_host)
+    if refusals and len(refusals) == len(parts):
+        raise refusals[0]
     order = {cluster.id: index for index, cluster in enumerate(clusters)}
-    results = [result for part in await runtime.map_at_once(ask, requests) for result in part]
+    results = [result for part in parts for result in part]
     return sorted(results, key=lambda result: order[result.cluster_id])
