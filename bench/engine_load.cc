@@ -73,12 +73,17 @@ uint64_t SetUpCut(TestEngine& engine, const Environment& environment,
 }
 
 struct Totals {
-  double cpu_s = 0, instructions = 0, allocated_mib = 0, guest_s = 0;
+  double cpu_s = 0, process_cpu_s = 0, instructions = 0, allocated_mib = 0, guest_s = 0;
   WallTime at = WallClock::now();
 };
 
 Totals TotalsOf(TestEngine& engine, const Ids& clusters) {
   Totals totals;
+  clockid_t clock = 0;
+  timespec time = {};
+  INVARIANT(clock_getcpuclockid(engine.process().pid(), &clock) == 0 &&
+            clock_gettime(clock, &time) == 0);
+  totals.process_cpu_s = time.tv_sec + time.tv_nsec / 1e9;
   for (const uint64_t id : clusters) {
     const engine::ClusterStatus status = engine.StatusOf(id);
     totals.cpu_s += status.cpu_ns() / 1e9;
@@ -92,7 +97,7 @@ Totals TotalsOf(TestEngine& engine, const Ids& clusters) {
 void MeasureIdling(TestEngine& engine, const Ids& clusters, int seconds) {
   const auto print = [&](const Totals& from, const Totals& to) {
     const double wall_s = std::chrono::duration<double>(to.at - from.at).count();
-    const double cpu_s = to.cpu_s - from.cpu_s;
+    const double cpu_s = to.process_cpu_s - from.process_cpu_s;
     fmt::print(
         "{} idle clusters, {:4.1f} s: {:5.2f} cores, {:4.0f} MIPS a core, pace {:.3f}, {} MiB\n",
         clusters.size(), wall_s, cpu_s / wall_s,
