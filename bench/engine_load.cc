@@ -136,8 +136,10 @@ void MeasureForks(TestEngine& engine, uint64_t parent, const Settings& settings)
       INVARIANT(engine.Run(group.siblings, settings.command, settings.machines));
       again.Add(WallClock::now() - second);
     }
+    // While the siblings exist, the parent has to copy each page that it writes.
+    if (settings.paused) std::this_thread::sleep_for(1ms * (round * 53 % 100));
     engine.Drop(group.siblings);
-    std::this_thread::sleep_for(1ms * (50 + round * 37 % 100));
+    std::this_thread::sleep_for(1ms * (settings.paused ? round * 37 % 20 : 50 + round * 37 % 100));
   }
   pause.Print("parent's pause");
   forked.Print("forked and resumed");
@@ -176,7 +178,11 @@ void Run(const Settings& settings) {
       OrDie(engine.Fork(parent[0], settings.neighbours, engine::CLOCK_LIVE)).siblings;
   if (!settings.background.empty()) engine.Submit(parent, settings.background, settings.machines);
   if (!settings.busy.empty()) engine.Submit(neighbours, settings.busy, settings.machines);
-  std::this_thread::sleep_for(2s);
+  // A storm's first pass is over once it has all but stopped allocating.
+  for (double before = -100, now = 0; now - before > 50;) {
+    std::this_thread::sleep_for(1s);
+    before = std::exchange(now, TotalsOf(engine, parent).allocated_mib);
+  }
   if (settings.idle_s > 0) MeasureIdling(engine, neighbours, settings.idle_s);
   if (settings.rounds > 0) MeasureForks(engine, parent[0], settings);
 }
