@@ -104,7 +104,9 @@ Urgency Tenant::urgency() const {
 std::optional<Scheduler::Wakeup> Tenant::Run(const Scheduler::Turn& turn) {
   const WallDuration cpu_before = ThreadCpuTime();
   Stay stay;
+  ++threads_;
   while (Work(turn, stay)) continue;
+  --threads_;
   const WallDuration cpu = ThreadCpuTime() - cpu_before;
 
   Lock lock(mutex_);
@@ -173,7 +175,7 @@ int Tenant::ClaimMember(const Stay& stay) {
 
 // A request does not wait for spare threads: it takes them from other clusters.
 bool Tenant::WantsAnotherThread() const {
-  return std::popcount(unclaimed_ & heavy_) > lingering_ &&
+  return std::popcount(unclaimed_ & heavy_) > threads_ - claimed_ &&
          (urgency() == Urgency::kRequest || surroundings_.scheduler.has_spare_slot());
 }
 
@@ -264,13 +266,11 @@ void Tenant::ReceiveVisits(WallTime wall) {
 }
 
 bool Tenant::Linger(const Scheduler::Turn& turn) {
-  ++lingering_;
   const WallTime deadline = WallClock::now() + kLinger;
   while (unclaimed_.load(std::memory_order_relaxed) == 0 && !turn.Wanted() &&
          WallClock::now() < deadline) {
     Relax();
   }
-  --lingering_;
   return true;
 }
 
