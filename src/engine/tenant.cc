@@ -10,7 +10,7 @@ namespace {
 using std::chrono::microseconds;
 
 // A member that takes less than this for a window is not worth waking a thread for.
-constexpr WallDuration kHeavy = microseconds(40);
+constexpr WallDuration kHeavy = microseconds(20);
 // A thread that has finished its member spins this long for the next window, if no one needs it.
 constexpr WallDuration kLinger = microseconds(150);
 // A request waits for the slowest member to finish its step. One that touches a new page with every
