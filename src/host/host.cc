@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/file.h"
+
 namespace coppice {
 namespace {
 
@@ -38,6 +40,11 @@ absl::Status Host::Start() {
   });
   Keep("expiry", 250ms,
        [this] { return Blocking([&] { return journal.PruneExpired(); }).status(); });
+  Keep("witnessing etcd", 1s, [this, noted = int64_t{0}]() mutable {
+    const int64_t revision = journal.revision();
+    if (std::exchange(noted, revision) == revision) return absl::OkStatus();
+    return Blocking([&] { return WriteFile(options.dir / kWitness, std::to_string(revision)); });
+  });
   Keep("checkpointing", 500ms, [this] { return TakeDueCheckpoints(); });
   Keep("settling pauses", 1s, [this] { return pauses.SettleTheRest(); });
   Keep("measuring the load", 500ms, [this] { return gauge.Measure(*std::shared_ptr(engine)); });
@@ -58,6 +65,10 @@ void Host::OnChange(const std::optional<tree::Node>& before, const std::optional
   events.Follow(revision);
   if (after) events.AddChange(before, *after);
   if (after && after->owner() == options.name) reservations.NoteArrival();
+  if (before && after && before->epoch() != after->epoch() && before->owner() == options.name) {
+    residents.Remove(before->id(), absl::UnavailableError(fmt::format(
+                                       "cluster {} has moved to {}", after->id(), after->owner())));
+  }
   if (!before || before->pruned() || (after && !after->pruned())) return;
   if (!after) events.Add("pruned", before->id(), before->owner());
   residents.Remove(before->id(),

@@ -11,6 +11,9 @@
 
 namespace coppice {
 
+// In a host's folder: a revision of etcd's that it has seen, by which it can tell a rollback.
+inline constexpr char kWitness[] = "etcd-revision";
+
 // The daemon's parts, each of which uses only those before it. They belong to the loop, and last as
 // long as the process.
 class Host {

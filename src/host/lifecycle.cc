@@ -20,7 +20,7 @@ bool HasLabels(const tree::Node& node, const v1::ListRequest& request) {
 void Edit(tree::Settings& settings, const v1::UpdateRequest& request) {
   if (request.has_paused()) settings.set_paused(request.paused());
   if (request.has_is_protected()) settings.set_is_protected(request.is_protected());
-  if (request.has_ttl_us()) settings.set_expires_unix_ms(ExpiryFromNow(request.ttl_us()));
+  if (request.has_ttl_us()) SetTimeToLive(settings, request.ttl_us());
   for (const auto& [key, value] : request.labels()) {
     (*settings.mutable_labels())[key] = value;
     if (value.empty()) settings.mutable_labels()->erase(key);

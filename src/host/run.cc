@@ -7,9 +7,22 @@
 
 #include "base/file.h"
 #include "host/api.h"
+#include "host/restart.h"
+#include "tree/etcd.h"
 
 namespace coppice {
 namespace {
+
+using namespace std::chrono_literals;
+
+// What has threads of its own, and so is never destroyed.
+struct Daemon {
+  RpcServer server;
+  std::unique_ptr<tree::Journal> journal;
+  std::unique_ptr<Peers> peers;
+  std::unique_ptr<Host> host;  // Null until the journal has loaded the tree.
+  bool stopping = false;
+};
 
 // Nothing is unwound. Every other way out of this process is a crash, which must be safe anyway.
 [[noreturn]] void Exit(int code) {
@@ -21,11 +34,41 @@ std::optional<tree::Node> Copy(const tree::Node* node) {
   return node == nullptr ? std::nullopt : std::optional(*node);
 }
 
-// `host` is null until the journal has loaded the tree.
-absl::StatusOr<std::unique_ptr<tree::Journal>> OpenJournal(const HostOptions& options, int port,
-                                                           const std::unique_ptr<Host>& host) {
-  tree::JournalOptions journal{.etcd = options.etcd};
-  ASSIGN_OR_RETURN(journal.credentials, Credentials::Load(options.tls_dir, Role::kEtcd));
+// If others have adopted this host's clusters, it has nothing to keep, and joins afresh. If another
+// process has taken its name, doing so would only depose that one in turn.
+void OnDeposed(Daemon& daemon) {
+  while (daemon.host == nullptr) Sleep(10ms);
+  tree::Journal& journal = *daemon.journal;
+  while (!daemon.stopping && !Blocking([&] { return journal.CatchUp(); }).ok()) Sleep(100ms);
+  tree::Host record =
+      journal.Read([&](const tree::Tree& tree) { return tree.hosts().at(journal.host().name()); });
+  record.set_epoch(journal.host().epoch());
+  if (daemon.stopping || record.SerializeAsString() != journal.host().SerializeAsString()) {
+    spdlog::critical("another process has taken this host's name or its clusters");
+    Exit(EXIT_FAILURE);
+  }
+  spdlog::warn("other hosts have adopted this one's clusters. Joining again");
+  Restart(daemon.host->engine->pid());
+}
+
+// Until then there is nothing to answer with, so it is better not to listen at all.
+void AwaitEtcd(const HostOptions& options, const Credentials& credentials,
+               const sigset_t& stop_signals) {
+  tree::Etcd etcd(options.etcd, credentials);
+  for (int attempt = 0; !etcd.HasQuorum(); ++attempt) {
+    if (attempt == 0) spdlog::warn("waiting for etcd at {}", fmt::join(options.etcd, ", "));
+    const timespec pause{.tv_nsec = std::chrono::nanoseconds(100ms).count()};
+    if (sigtimedwait(&stop_signals, nullptr, &pause) > 0) Exit(EXIT_SUCCESS);
+  }
+}
+
+absl::StatusOr<std::unique_ptr<tree::Journal>> OpenJournal(const HostOptions& options,
+                                                           const Credentials& credentials,
+                                                           Daemon& daemon) {
+  const int port = daemon.server.port();
+  const std::unique_ptr<Host>& host = daemon.host;
+  tree::JournalOptions journal{.etcd = options.etcd, .credentials = credentials};
+  journal.witnessed_revision = std::atoll(ReadFile(options.dir / kWitness).value_or("").c_str());
   journal.host.set_name(options.name);
   journal.host.set_address(
       fmt::format("{}:{}", options.listen.substr(0, options.listen.rfind(':')), port));
@@ -40,20 +83,17 @@ absl::StatusOr<std::unique_ptr<tree::Journal>> OpenJournal(const HostOptions& op
       if (host != nullptr) host->OnChange(before, after, revision);
     });
   };
-  journal.on_deposed = [] {
-    spdlog::critical("another process has taken this host's name or its clusters");
-    Exit(EXIT_FAILURE);
-  };
-  return tree::Journal::Open(std::move(journal));
+  journal.on_deposed = [&daemon] { Post([&daemon] { Spawn([&daemon] { OnDeposed(daemon); }); }); };
+  absl::StatusOr<std::unique_ptr<tree::Journal>> opened = tree::Journal::Open(std::move(journal));
+  if (absl::IsUnavailable(opened.status())) {
+    spdlog::warn("{}", std::string(opened.status().message()));
+    Restart(/*engine=*/0);
+  }
+  if (!absl::IsDataLoss(opened.status())) return opened;
+  return absl::DataLossError(fmt::format("{}. To go on from what etcd has now, remove {}.",
+                                         std::string(opened.status().message()),
+                                         (options.dir / kWitness).string()));
 }
-
-// What has threads of its own, and so is never destroyed.
-struct Daemon {
-  RpcServer server;
-  std::unique_ptr<tree::Journal> journal;
-  std::unique_ptr<Peers> peers;
-  std::unique_ptr<Host> host;
-};
 
 }  // namespace
 
@@ -67,14 +107,18 @@ absl::Status RunHost(const HostOptions& options) {
   spdlog::flush_on(spdlog::level::info);
   const WallClock::time_point began = WallClock::now();
 
+  AwaitEarlierEngine();
+
   // Whatever can be refused comes before the journal, which deposes this host's last process.
   const absl::StatusOr<FileDescriptor> lock = LockFile(options.dir / "lock", /*wait=*/false);
   RETURN_IF_ERROR(WithContext(lock.status(), "another host may be using this folder"));
   ASSIGN_OR_RETURN(const Credentials credentials, Credentials::Load(options.tls_dir, Role::kHost));
+  ASSIGN_OR_RETURN(const Credentials for_etcd, Credentials::Load(options.tls_dir, Role::kEtcd));
+  AwaitEtcd(options, for_etcd, stop_signals);
   static Daemon& daemon = *new Daemon;
   RETURN_IF_ERROR(daemon.server.Listen(options.listen, credentials.ForServer()));
   ASSIGN_OR_RETURN(std::unique_ptr<Store> store, Store::Open(options.dir / "store"));
-  ASSIGN_OR_RETURN(daemon.journal, OpenJournal(options, daemon.server.port(), daemon.host));
+  ASSIGN_OR_RETURN(daemon.journal, OpenJournal(options, for_etcd, daemon));
   daemon.peers = std::make_unique<Peers>(*daemon.journal, credentials);
 
   RETURN_IF_ERROR(OnLoop([&] {
@@ -90,6 +134,7 @@ absl::Status RunHost(const HostOptions& options) {
   sigwait(&stop_signals, &signal);
   spdlog::info("checkpointing every cluster before stopping");
   const absl::Status stopped = OnLoop([] {
+    daemon.stopping = true;
     daemon.server.Close();
     return daemon.host->Stop();
   });

@@ -12,9 +12,12 @@ int64_t UnixMsNow() {
   return std::chrono::system_clock::now().time_since_epoch() / std::chrono::milliseconds(1);
 }
 
-int64_t ExpiryFromNow(uint64_t ttl_us) {
+void SetTimeToLive(tree::Settings& settings, uint64_t ttl_us) {
   constexpr uint64_t kLongestMs = std::chrono::milliseconds(std::chrono::years(1000)).count();
-  return ttl_us == 0 ? 0 : UnixMsNow() + static_cast<int64_t>(std::min(ttl_us / 1000, kLongestMs));
+  const auto ttl_ms = static_cast<int64_t>(std::clamp<uint64_t>(ttl_us / 1000, 1, kLongestMs));
+  settings.set_ttl_ms(ttl_us == 0 ? 0 : ttl_ms);
+  settings.set_expires_unix_ms(ttl_us == 0 ? 0 : UnixMsNow() + ttl_ms);
+  settings.clear_due_ms();
 }
 
 absl::Status CheckRequestId(const std::string& request_id) {
@@ -45,7 +48,7 @@ absl::StatusOr<tree::Settings> SettingsFrom(const v1::Settings& settings, bool s
   record.set_paused(settings.paused());
   record.set_stepped(settings.clock() == v1::CLOCK_DEFAULT ? stepped_by_default
                                                            : settings.clock() == v1::CLOCK_STEPPED);
-  record.set_expires_unix_ms(ExpiryFromNow(settings.ttl_us()));
+  SetTimeToLive(record, settings.ttl_us());
   *record.mutable_labels() = settings.labels();
   return record;
 }

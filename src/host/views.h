@@ -10,8 +10,8 @@
 namespace coppice::api {
 
 int64_t UnixMsNow();
-// Zero for a time to live of zero, which means never.
-int64_t ExpiryFromNow(uint64_t ttl_us);
+// Zero means never.
+void SetTimeToLive(tree::Settings& settings, uint64_t ttl_us);
 
 absl::Status CheckRequestId(const std::string& request_id);
 absl::Status RequestIdReused(const std::string& request_id);

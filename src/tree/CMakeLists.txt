@@ -1,7 +1,7 @@
 coppice_library(tree
   SOURCES check.cc collector.cc daemon.cc etcd.cc etcd_log.cc input_logs.cc journal.cc
           local_etcd.cc local_etcd_start.cc mirror.cc
-          needs.cc plans.cc recipe.cc registration.cc tree.cc writer.cc
+          needs.cc plans.cc recipe.cc registration.cc ticker.cc tree.cc writer.cc
   DEPS base tls tree_records etcd_api absl::random_random spdlog::spdlog)
 
 coppice_test(journal_test SOURCES journal_test.cc collector_test.cc plans_test.cc writer_test.cc

@@ -46,7 +46,7 @@ absl::Status Collector::Collect() {
   }
 }
 
-Collector::Sweep Collector::Survey(const Tree& tree) const {
+Collector::Sweep Collector::Survey(const Tree& tree) {
   Sweep sweep{.guard_revision = tree.RevisionOf(keys::kGuard)};
   SweepNodes(tree, sweep);
   SweepHistory(tree, sweep);
@@ -95,15 +95,23 @@ void Collector::SweepHistory(const Tree& tree, Sweep& sweep) const {
   }
 }
 
-void Collector::SweepRequests(const Tree& tree, Sweep& sweep) const {
-  const int64_t expired_ms = NowUnixMs() - remember_requests_.count();
+// Ages are measured here, from first sight, since wall clocks differ and jump.
+void Collector::SweepRequests(const Tree& tree, Sweep& sweep) {
+  const Clock::time_point now = Clock::now();
+  sightings_.try_emplace(now, tree.RevisionOf(keys::kChanged));
+  while (sightings_.size() > 1 &&
+         std::next(sightings_.begin())->first + remember_requests_ <= now) {
+    sightings_.erase(sightings_.begin());
+  }
+  const auto [seen_at, old_revision] = *sightings_.begin();
+  if (seen_at + remember_requests_ > now) return;
   const auto remains = [&](const ClusterId& id) {
     const Node* node = tree.Find(id);
     return node != nullptr && !node->pruned();
   };
   for (const auto& [request_id, group] : tree.requests()) {
     if (sweep.full()) return;
-    if (group.created_unix_ms() > expired_ms) continue;
+    if (tree.RevisionOf(keys::Of(keys::kRequests, request_id)) > old_revision) continue;
     const bool made_them = group.kind() == Group::CREATE || group.kind() == Group::FORK;
     if (made_them && std::ranges::any_of(group.members(), remains)) continue;
     sweep.writes.deletes.push_back({keys::Of(keys::kRequests, request_id)});

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <map>
 #include <unordered_map>
 #include <unordered_set>
 
@@ -22,6 +23,7 @@ class Collector {
   absl::Status Collect();
 
  private:
+  using Clock = std::chrono::steady_clock;
   using Trimmed = std::unordered_map<ClusterId, Needs::InputRanges>;
 
   // One transaction's worth of garbage. Small, since forks may be waiting behind it.
@@ -34,10 +36,10 @@ class Collector {
     int64_t guard_revision = 0;
   };
 
-  Sweep Survey(const Tree& tree) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  Sweep Survey(const Tree& tree) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   static void SweepNodes(const Tree& tree, Sweep& sweep);
   void SweepHistory(const Tree& tree, Sweep& sweep) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void SweepRequests(const Tree& tree, Sweep& sweep) const;
+  void SweepRequests(const Tree& tree, Sweep& sweep) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   const Mirror& mirror_;
   Writer& writer_;
@@ -46,6 +48,8 @@ class Collector {
   Mutex mutex_;
   // Inputs are not mirrored, so this remembers which have been deleted. Losing it is harmless.
   Trimmed trimmed_ ABSL_GUARDED_BY(mutex_);
+  // The revision of the tree at each recent sweep.
+  std::map<Clock::time_point, int64_t> sightings_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace coppice::tree

@@ -1,5 +1,7 @@
 #include "tree/etcd.h"
 
+#include <absl/random/random.h>
+
 #include <algorithm>
 #include <thread>
 
@@ -83,30 +85,45 @@ pb::TxnRequest Writes::ToRequest() const {
   return request;
 }
 
-Etcd::Etcd(const std::vector<std::string>& addresses, const Credentials& credentials) {
+Etcd::Etcd(const std::vector<std::string>& addresses, const Credentials& credentials)
+    : addresses_(addresses), credentials_(credentials) {
   INVARIANT(!addresses.empty());
-  for (const std::string& address : addresses) {
-    const auto channel = credentials.Connect(address);
-    members_.push_back({address, channel, pb::KV::NewStub(channel), pb::Lease::NewStub(channel)});
+  index_ = absl::Uniform(absl::BitGen(), size_t{0}, addresses.size());
+  for (size_t i = 0; i < addresses.size(); ++i) members_.push_back(Connect(i));
+}
+
+std::shared_ptr<const Etcd::Member> Etcd::Connect(size_t index) const {
+  const auto channel = credentials_.Connect(addresses_[index]);
+  return std::make_shared<Member>(addresses_[index], channel, pb::KV::NewStub(channel),
+                                  pb::Lease::NewStub(channel));
+}
+
+// A connection that was silent is replaced: after a partition, TCP may leave it so for minutes.
+void Etcd::MoveOnFrom(const Member& failed, bool silent) {
+  Lock lock(mutex_);
+  if (members_[index_].get() != &failed) return;
+  if (silent || failed.channel->GetState(false) != GRPC_CHANNEL_READY) {
+    members_[index_] = Connect(index_);
   }
+  index_ = (index_ + 1) % addresses_.size();
+  if (watch_ != nullptr) watch_->TryCancel();
 }
 
 template <typename Reply, typename Send>
 absl::StatusOr<Reply> Etcd::Call(seconds timeout, Send send) {
-  size_t index = current_;
-  const Member& member = members_[index];
-  // A channel that has failed reconnects promptly only while someone waits on it.
-  if (member.channel->GetState(true) != GRPC_CHANNEL_READY) {
-    member.channel->WaitForConnected(std::chrono::system_clock::now() +
-                                     std::chrono::milliseconds(200));
+  std::shared_ptr<const Member> held;
+  {
+    Lock lock(mutex_);
+    held = members_[index_];
   }
+  const Member& member = *held;
   grpc::ClientContext context;
   context.set_deadline(std::chrono::system_clock::now() + timeout);
   RequireLeader(context);
   Reply reply;
   const grpc::Status status = send(member, &context, &reply);
   if (status.ok()) return reply;
-  current_.compare_exchange_strong(index, (index + 1) % members_.size());
+  MoveOnFrom(member, status.error_code() == grpc::StatusCode::DEADLINE_EXCEEDED);
   return absl::UnavailableError(
       fmt::format("etcd at {} failed ({})", member.address, status.error_message()));
 }
@@ -182,16 +199,35 @@ absl::Status Etcd::RevokeLease(int64_t lease) {
   return Call<pb::LeaseRevokeResponse>(kTimeout, send).status();
 }
 
-std::unique_ptr<Etcd::WatchStream> Etcd::Watch(grpc::ClientContext& context, const KeyRange& range,
-                                               int64_t from_revision) {
+bool Etcd::Watch(const KeyRange& range, int64_t from_revision, const std::stop_token& stop,
+                 absl::FunctionRef<void(const pb::WatchResponse&)> take) {
+  grpc::ClientContext context;
   RequireLeader(context);
+  std::shared_ptr<const Member> member;
+  {
+    Lock lock(mutex_);
+    member = members_[index_];
+    watch_ = &context;
+  }
+  const std::stop_callback on_stop(stop, [&] { context.TryCancel(); });
   pb::WatchRequest request;
   request.mutable_create()->set_key(range.begin);
   request.mutable_create()->set_range_end(range.end);
   request.mutable_create()->set_start_revision(from_revision);
-  auto stream = pb::Watch::NewStub(members_[current_].channel)->Watch(&context);
+  const auto stream = pb::Watch::NewStub(member->channel)->Watch(&context);
   stream->Write(request);
-  return stream;
+  pb::WatchResponse news;
+  while (stream->Read(&news) && !news.canceled()) take(news);
+  context.TryCancel();
+  stream->Finish();
+  Lock lock(mutex_);
+  watch_ = nullptr;
+  return !news.canceled();
+}
+
+void Etcd::EndWatch() {
+  Lock lock(mutex_);
+  if (watch_ != nullptr) watch_->TryCancel();
 }
 
 absl::StatusOr<pb::StatusResponse> Etcd::Status() {
@@ -201,7 +237,8 @@ absl::StatusOr<pb::StatusResponse> Etcd::Status() {
 }
 
 bool Etcd::HasQuorum() {
-  return std::ranges::any_of(members_, [&](auto&) { return Read(KeyRange{keys::kChanged}).ok(); });
+  return std::ranges::any_of(addresses_,
+                             [&](auto&) { return Read(KeyRange{keys::kChanged}).ok(); });
 }
 
 template <typename Request, typename Reply>
@@ -258,6 +295,15 @@ absl::Status Etcd::Promote(const std::string& peer_url) {
   if (member == nullptr) return absl::NotFoundError(peer_url + " is not a member of etcd");
   if (!member->is_learner()) return absl::OkStatus();
   return CallCluster(&pb::Cluster::Stub::MemberPromote, Naming(*member)).status();
+}
+
+absl::Status CheckNotRolledBack(Etcd& etcd, int64_t witnessed_revision) {
+  ASSIGN_OR_RETURN(const Etcd::Snapshot now, etcd.Read(KeyRange{keys::kChanged}));
+  if (now.revision >= witnessed_revision) return absl::OkStatus();
+  return absl::DataLossError(
+      fmt::format("etcd is at revision {}, but this host has seen {}: it has lost writes that it "
+                  "acknowledged, or is another fleet's",
+                  now.revision, witnessed_revision));
 }
 
 }  // namespace coppice::tree

@@ -1,13 +1,16 @@
 #pragma once
 
-#include <atomic>
+#include <absl/functional/function_ref.h>
+
 #include <chrono>
 #include <map>
 #include <memory>
 #include <span>
+#include <stop_token>
 #include <string>
 #include <vector>
 
+#include "base/mutex.h"
 #include "base/status.h"
 #include "etcd/etcd.grpc.pb.h"
 #include "tls/credentials.h"
@@ -43,6 +46,7 @@ struct Writes {
 
 // A thread-safe client of an etcd cluster. Each call is tried once, on the member that last worked,
 // and a failure moves later calls on to the next. So a write that fails may still have happened.
+// Each client begins with a member of its own choosing, so that members share the watches.
 class Etcd {
  public:
   Etcd(const std::vector<std::string>& addresses, const Credentials& credentials);
@@ -62,11 +66,12 @@ class Etcd {
   absl::StatusOr<bool> RenewLease(int64_t lease);  // False if it has lapsed.
   absl::Status RevokeLease(int64_t lease);
 
-  // The stream ends when the member loses its leader, since it might then be out of date.
-  using WatchStream =
-      grpc::ClientReaderWriter<etcdserverpb::WatchRequest, etcdserverpb::WatchResponse>;
-  std::unique_ptr<WatchStream> Watch(grpc::ClientContext& context, const KeyRange& range,
-                                     int64_t from_revision);
+  // Passes on each change to the range until the watch breaks: when the member loses its leader or
+  // fails another call, since it might then be out of date, or on EndWatch. There is one at a time.
+  // Returns false if the revision that it needs has been compacted.
+  bool Watch(const KeyRange& range, int64_t from_revision, const std::stop_token& stop,
+             absl::FunctionRef<void(const etcdserverpb::WatchResponse&)> take);
+  void EndWatch();
 
   absl::StatusOr<etcdserverpb::StatusResponse> Status();
   // Whether any member can answer a linearizable read just now.
@@ -85,6 +90,8 @@ class Etcd {
     std::unique_ptr<etcdserverpb::KV::Stub> store;
     std::unique_ptr<etcdserverpb::Lease::Stub> leases;
   };
+  std::shared_ptr<const Member> Connect(size_t index) const;
+  void MoveOnFrom(const Member& failed, bool silent);
 
   template <typename Reply, typename Send>
   absl::StatusOr<Reply> Call(std::chrono::seconds timeout, Send send);
@@ -94,8 +101,16 @@ class Etcd {
                                         grpc::ClientContext*, const Request&, Reply*),
                                     const Request& request);
 
-  std::vector<Member> members_;
-  std::atomic<size_t> current_ = 0;
+  const std::vector<std::string> addresses_;
+  const Credentials credentials_;
+
+  Mutex mutex_;
+  size_t index_ ABSL_GUARDED_BY(mutex_);
+  std::vector<std::shared_ptr<const Member>> members_ ABSL_GUARDED_BY(mutex_);
+  grpc::ClientContext* watch_ ABSL_GUARDED_BY(mutex_) = nullptr;
 };
+
+// DataLoss if etcd is behind a revision that was seen earlier.
+absl::Status CheckNotRolledBack(Etcd& etcd, int64_t witnessed_revision);
 
 }  // namespace coppice::tree

@@ -19,7 +19,8 @@ absl::Status InputLogs::Load() {
   Lock tree_lock(mirror_.mutex());
   for (const KeyValue& record : snapshot.records) {
     const auto node = FindOwned(mirror_.tree(), host_, record.key().substr(keys::kHorizons.size()));
-    if (!node.ok()) continue;
+    // One that has changed hands may have done so since the snapshot, so it is read when needed.
+    if (!node.ok() || (*node)->epoch() > 1) continue;
     Log& log = logs_[(*node)->id()];
     log.epoch = (*node)->epoch();
     RETURN_IF_ERROR(Decode(record, log.horizon));

@@ -9,6 +9,7 @@
 #include "tree/plans.h"
 #include "tree/recipe.h"
 #include "tree/registration.h"
+#include "tree/ticker.h"
 
 namespace coppice::tree {
 
@@ -33,12 +34,14 @@ struct Journal::Parts {
     if (writer) writer->Close();
     collecting = {};
     compacting = {};
+    ticking = {};
     registration.reset();
     writer.reset();
     mirror.reset();
   }
 
   absl::Status Start() {
+    RETURN_IF_ERROR(CheckNotRolledBack(etcd, options.witnessed_revision));
     // Registering comes first: once it has moved the fence, what we load can no longer change.
     ASSIGN_OR_RETURN(registration, Registration::Claim(etcd, options.host, options.lease));
     ASSIGN_OR_RETURN(mirror, Mirror::Open(etcd, std::bind_front(&Parts::OnChange, this)));
@@ -53,6 +56,9 @@ struct Journal::Parts {
       if (IsJanitor()) collector->Collect().IgnoreError();  // The next round tries again.
     });
     compacting = Periodically(options.compact_every, [this] { Compact(); });
+    ticking = Periodically(Ticker::kPeriod, [this, ticker = Ticker(*mirror, *writer)]() mutable {
+      if (IsJanitor()) ticker.Tick().IgnoreError();
+    });
     return absl::OkStatus();
   }
 
@@ -124,6 +130,7 @@ struct Journal::Parts {
   int64_t last_seen_revision = 0;
   std::jthread collecting;
   std::jthread compacting;
+  std::jthread ticking;
 };
 
 absl::StatusOr<std::unique_ptr<Journal>> Journal::Open(JournalOptions options) {
@@ -138,8 +145,6 @@ absl::StatusOr<std::unique_ptr<Journal>> Journal::Open(JournalOptions options) {
     if (!absl::IsUnavailable(status) || std::chrono::steady_clock::now() > deadline) {
       return WithContext(status, "Cannot open the tree journal");
     }
-    // The next attempt starts with another member.
-    std::rotate(options.etcd.begin(), options.etcd.begin() + 1, options.etcd.end());
     std::this_thread::sleep_for(50ms);
   }
 }
@@ -151,6 +156,8 @@ Mutex& Journal::tree_mutex() const { return parts_->mirror->mutex(); }
 const Tree& Journal::tree() const { return parts_->mirror->tree(); }
 const Host& Journal::host() const { return parts_->registration->host(); }
 absl::Status Journal::Health() const { return parts_->writer->Health(); }
+
+int64_t Journal::revision() const { return parts_->mirror->revision(); }
 
 absl::Status Journal::CatchUp() {
   return parts_->Patiently([&] { return parts_->mirror->CatchUp(); }).status();
@@ -194,11 +201,11 @@ absl::StatusOr<std::vector<ClusterId>> Journal::Prune(std::span<const ClusterId>
 }
 
 absl::StatusOr<std::vector<ClusterId>> Journal::PruneExpired() {
-  const auto expired = [this, now_ms = NowUnixMs()](const Tree& tree) {
+  const auto expired = [this](const Tree& tree) {
     std::vector<ClusterId> ids;
     for (const auto& [id, node] : tree.nodes()) {
       const Settings& settings = node.settings();
-      if (settings.expires_unix_ms() == 0 || settings.expires_unix_ms() > now_ms) continue;
+      if (settings.due_ms() == 0 || settings.due_ms() > tree.clock_ms()) continue;
       if (node.owner() == parts_->name() && !settings.is_protected()) ids.push_back(id);
       if (ids.size() == kMaxGroupSize) break;
     }
@@ -281,8 +288,8 @@ absl::Status Journal::ForgetEnvironment(const std::string& key) {
   });
 }
 
-absl::Status Journal::Adopt(const std::string& from_host, std::span<const ClusterId> ids) {
-  return parts_->Commit([&](Planner planner) { return planner.Adopt(from_host, ids); });
+absl::Status Journal::Adopt(const std::string& from_host, std::span<const Bequest> bequests) {
+  return parts_->Commit([&](Planner planner) { return planner.Adopt(from_host, bequests); });
 }
 
 absl::Status Journal::HandOver(std::span<const ClusterId> ids, const std::string& to_host) {

@@ -21,7 +21,6 @@ inline constexpr size_t kMaxGroupSize = 512;
 inline constexpr size_t kMaxLabelBytes = 1_KiB;     // All of one cluster's keys and values.
 inline constexpr size_t kMaxPayloadBytes = 64_KiB;  // Larger inputs go by `blob`.
 inline constexpr size_t kMaxRequestIdBytes = 128;
-inline constexpr size_t kMaxAdopted = 60;
 
 // Random, so that hosts need not agree on them.
 ClusterId NewClusterId();
@@ -31,13 +30,15 @@ struct JournalOptions {
   Credentials credentials;        // Role::kEtcd.
   Host host;                      // This one. The journal sets its epoch.
 
-  std::chrono::seconds lease{10};
+  std::chrono::seconds lease{5};
   // How long etcd may be out of reach before calls fail with Unavailable instead of waiting.
   std::chrono::milliseconds patience{5000};
   std::chrono::milliseconds collect_every{1000};
   std::chrono::milliseconds compact_every{10'000};
   // A request id is remembered while a member of its group is, and for at least this long.
   std::chrono::milliseconds remember_requests{600'000};
+  // A revision that this host has seen. An etcd that is behind it has lost acknowledged writes.
+  int64_t witnessed_revision = 0;
 
   // These run on the journal's threads, and may read the journal but not write to it.
   // A node was added (`before` is null), changed, or collected (`after` is null), by any host.
@@ -65,6 +66,11 @@ struct CreateRequest {
   Settings settings;
   uint64_t memory_bytes = 0;
   std::string owner;  // Empty for this host.
+};
+
+struct Bequest {
+  ClusterId id;
+  std::string heir;
 };
 
 // How to rebuild a cluster: load the checkpoint, and play each segment in turn.
@@ -111,6 +117,7 @@ class Journal {
   // Waits until Read shows, and on_change has told of, every change that was committed before the
   // call. Without it, what other hosts have done may be missing, in reads and in refusals alike.
   absl::Status CatchUp();
+  int64_t revision() const;  // The one that Read shows.
 
   // The tree.
 
@@ -170,9 +177,9 @@ class Journal {
 
   // Ownership.
 
-  // Takes clusters from a host whose lease has lapsed, and deposes it. FailedPrecondition if the
-  // host is alive, or if someone else was first.
-  absl::Status Adopt(const std::string& from_host, std::span<const ClusterId> ids);
+  // Deposes a host whose lease has lapsed, and gives up to kMaxGroupSize of its clusters to others.
+  // FailedPrecondition if the host is alive, or if someone else was first.
+  absl::Status Adopt(const std::string& from_host, std::span<const Bequest> bequests);
   // Gives clusters to another host, after making their queued inputs durable. Stop them first.
   absl::Status HandOver(std::span<const ClusterId> ids, const std::string& to_host);
   absl::Status SetDrained(const std::string& host, bool drained);

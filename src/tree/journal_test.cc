@@ -139,10 +139,12 @@ TEST_F(JournalTest, OneProtectedClusterRefusesAWholePrune) {
 
 TEST_F(JournalTest, OnlyTheUnprotectedExpire) {
   ForkRequest request = Request(root, 2);
-  request.settings.set_expires_unix_ms(1);
+  request.settings.set_ttl_ms(1);
   const Group group = Ok(journal->Fork(request));
   Protect(group.members(0));
-  EXPECT_THAT(Ok(journal->PruneExpired()), ElementsAre(group.members(1)));
+  std::vector<ClusterId> expired;
+  ASSERT_TRUE(Eventually([&] { return !expired.empty() || !(expired = Ok(journal->PruneExpired())).empty(); }));
+  EXPECT_THAT(expired, ElementsAre(group.members(1)));
   EXPECT_THAT(Ok(journal->PruneExpired()), IsEmpty());
 }
 

@@ -29,6 +29,8 @@ inline constexpr std::string_view kStamps = "coppice/tree/stamp/";
 inline constexpr char kChanged[] = "coppice/tree/changed";
 // Written and compared by the collector, and by whatever makes old history needed again.
 inline constexpr char kGuard[] = "coppice/tree/guard";
+// Milliseconds, in decimal (see Ticker).
+inline constexpr char kClock[] = "coppice/tree/clock";
 
 // These change with every command, and only recovery reads them.
 inline constexpr std::string_view kInputs = "coppice/input/";

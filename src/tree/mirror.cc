@@ -10,6 +10,8 @@ namespace coppice::tree {
 
 using namespace std::chrono_literals;
 
+constexpr auto kRetryEvery = 50ms;
+
 absl::StatusOr<std::unique_ptr<Mirror>> Mirror::Open(Etcd& etcd, OnChange on_change) {
   std::unique_ptr<Mirror> mirror(new Mirror(etcd));
   RETURN_IF_ERROR(mirror->Load());
@@ -18,9 +20,9 @@ absl::StatusOr<std::unique_ptr<Mirror>> Mirror::Open(Etcd& etcd, OnChange on_cha
   return mirror;
 }
 
-Mirror::~Mirror() {
-  thread_.request_stop();
-  Interrupt();
+int64_t Mirror::revision() const {
+  Lock lock(mutex_);
+  return revision_;
 }
 
 absl::Status Mirror::Health() const {
@@ -35,38 +37,41 @@ bool Mirror::Await(int64_t revision) {
     while (announced_revision_ < revision && lock.WaitUntil(advanced_, deadline)) continue;
     if (announced_revision_ >= revision) return true;
   }
-  Interrupt();
+  etcd_.EndWatch();
   return false;
 }
 
 absl::StatusOr<int64_t> Mirror::CatchUp() {
+  if (const absl::Status health = Health(); absl::IsDataLoss(health)) {
+    return absl::UnavailableError(health.message());
+  }
   ASSIGN_OR_RETURN(const auto snapshot, etcd_.Read(KeyRange{keys::kChanged}));
   const int64_t revision = snapshot.records.empty() ? 0 : snapshot.records[0].mod_revision();
   if (Await(revision)) return revision;
   return absl::UnavailableError("this host's copy of the tree is behind etcd's");
 }
 
-void Mirror::Interrupt() {
-  Lock lock(mutex_);
-  if (watch_ != nullptr) watch_->TryCancel();
+// After a break it goes on from where it was, so a lost member does not have every host load the
+// whole tree at once. An etcd that has gone back in time is never followed again.
+void Mirror::Run(const std::stop_token& stop) {
+  for (bool can_resume = Follow(stop); !stop.stop_requested(); can_resume = Follow(stop)) {
+    for (absl::Status status = absl::UnknownError(""); !status.ok() && !stop.stop_requested();) {
+      status = CheckNotRolledBack(etcd_, revision());
+      if (status.ok() && !can_resume) status = Load();
+      NoteHealth(status);
+      if (absl::IsDataLoss(status)) return;
+      if (!status.ok()) std::this_thread::sleep_for(kRetryEvery);
+    }
+  }
 }
 
-// After any break it loads everything again: the revisions that it missed may have been compacted.
-void Mirror::Run(const std::stop_token& stop) {
-  for (Follow(stop); !stop.stop_requested(); Follow(stop)) {
-    spdlog::warn("Lost touch with etcd.");
-    absl::Status status = absl::UnavailableError("the connection to etcd broke");
-    while (!status.ok()) {
-      {
-        Lock lock(mutex_);
-        health_ = status;
-      }
-      std::this_thread::sleep_for(20ms);
-      if (stop.stop_requested()) return;
-      status = Load();
-    }
-    spdlog::info("Back in touch with etcd.");
+void Mirror::NoteHealth(const absl::Status& status) {
+  Lock lock(mutex_);
+  if (!status.ok() && health_.code() != status.code()) {
+    spdlog::warn("Lost touch with etcd: {}", std::string(status.message()));
   }
+  if (status.ok() && !health_.ok()) spdlog::info("Back in touch with etcd.");
+  health_ = status;
 }
 
 absl::Status Mirror::Load() {
@@ -84,34 +89,28 @@ absl::Status Mirror::Load() {
       if (tree_.RevisionOf(record.key()) != record.mod_revision()) Apply(record, false);
     }
     revision_ = snapshot.revision;
-    health_ = absl::OkStatus();
   }
   Announce();
   return absl::OkStatus();
 }
 
-void Mirror::Follow(const std::stop_token& stop) {
-  grpc::ClientContext context;
-  int64_t from_revision = 0;
-  {
-    Lock lock(mutex_);
-    if (stop.stop_requested()) return;
-    watch_ = &context;
-    from_revision = revision_ + 1;
-  }
-  const auto stream = etcd_.Watch(context, KeyRange::Under(keys::kMirrored), from_revision);
+bool Mirror::Follow(const std::stop_token& stop) {
+  // A watch from the very revision that etcd was compacted at misses that revision's deletions, and
+  // is not told so. This one begins a revision early.
+  const int64_t known = revision();
   // etcd never splits one revision's events between responses.
-  for (etcdserverpb::WatchResponse news; stream->Read(&news) && !news.canceled(); Announce()) {
-    Lock lock(mutex_);
-    for (const auto& event : news.events()) {
-      Apply(event.kv(), event.deleted());
-      revision_ = event.kv().mod_revision();
+  const auto take = [&](const etcdserverpb::WatchResponse& news) {
+    {
+      Lock lock(mutex_);
+      for (const auto& event : news.events()) {
+        if (event.kv().mod_revision() <= known) continue;
+        Apply(event.kv(), event.deleted());
+        revision_ = event.kv().mod_revision();
+      }
     }
-  }
-  context.TryCancel();
-  stream->Finish();
-  Lock lock(mutex_);
-  watch_ = nullptr;
+    Announce();
+  };
+  return etcd_.Watch(KeyRange::Under(keys::kMirrored), known, stop, take);
 }
 
 void Mirror::Apply(const KeyValue& record, bool deleted) {

@@ -19,7 +19,6 @@ class Mirror {
 
   // Loads the tree. `on_change` is called for later changes, in order and with no lock held.
   static absl::StatusOr<std::unique_ptr<Mirror>> Open(Etcd& etcd, OnChange on_change);
-  ~Mirror();
 
   Mutex& mutex() const { return mutex_; }
   const Tree& tree() const { return tree_; }  // Requires mutex().
@@ -29,6 +28,7 @@ class Mirror {
     return read(tree_);
   }
 
+  int64_t revision() const;
   // Why it is not following etcd just now, if it is not.
   absl::Status Health() const;
   // Waits a moment for a revision that changed a mirrored key. If that does not come, it suspects
@@ -47,10 +47,10 @@ class Mirror {
   explicit Mirror(Etcd& etcd) : etcd_(etcd) {}
   void Run(const std::stop_token& stop);
   absl::Status Load();
-  void Follow(const std::stop_token& stop);
+  bool Follow(const std::stop_token& stop);
   void Apply(const KeyValue& record, bool deleted) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void Announce();
-  void Interrupt();
+  void NoteHealth(const absl::Status& status);
 
   Etcd& etcd_;
   OnChange on_change_;
@@ -62,7 +62,6 @@ class Mirror {
   int64_t revision_ ABSL_GUARDED_BY(mutex_) = 0;
   int64_t announced_revision_ ABSL_GUARDED_BY(mutex_) = 0;
   absl::Status health_ ABSL_GUARDED_BY(mutex_);
-  grpc::ClientContext* watch_ ABSL_GUARDED_BY(mutex_) = nullptr;
 
   std::jthread thread_;
 };

@@ -5,6 +5,7 @@
 #include "base/fault_point.h"
 #include "tree/keys.h"
 #include "tree/needs.h"
+#include "tree/ticker.h"
 
 namespace coppice::tree {
 namespace {
@@ -17,6 +18,14 @@ absl::Status CheckSettings(const Settings& settings) {
   if (bytes <= kMaxLabelBytes) return absl::OkStatus();
   return absl::InvalidArgumentError(fmt::format(
       "A cluster's labels may total {} bytes, and these are {}.", kMaxLabelBytes, bytes));
+}
+
+// The next tick may count time that has already passed, so a time to live allows for one.
+Settings Timed(const Tree& tree, Settings settings) {
+  if (settings.ttl_ms() == 0) return settings;
+  settings.set_due_ms(tree.clock_ms() + Ticker::kLongestTick.count() + settings.ttl_ms());
+  settings.clear_ttl_ms();
+  return settings;
 }
 
 // Answers a retry as it was answered first. Otherwise lets `plan` fill in the members, and records
@@ -129,7 +138,7 @@ absl::StatusOr<Group> Planner::Create(const CreateRequest& request) {
     *node.mutable_machines() = request.from.machines();
     node.set_memory_bytes(request.memory_bytes);
     node.set_machine_version(checkpoint.machine_version());
-    *node.mutable_settings() = request.settings;
+    *node.mutable_settings() = Timed(tree, request.settings);
     writes.Put(keys::Checkpoint(request.id, KeyOf(checkpoint.position())), checkpoint);
     return AddMember(*this, node, request.id, request.owner, group);
   });
@@ -148,7 +157,7 @@ absl::StatusOr<Group> Planner::Fork(const ForkRequest& request) {
     node.set_parent_id(parent->id());
     node.set_generation(parent->generation() + 1);
     *node.mutable_origin() = *group.mutable_cut() = request.cut;
-    *node.mutable_settings() = request.settings;
+    *node.mutable_settings() = Timed(tree, request.settings);
     for (const auto& [id, owner] : request.members) {
       RETURN_IF_ERROR(AddMember(*this, node, id, owner, group));
     }
@@ -166,6 +175,7 @@ absl::StatusOr<Group> Planner::Update(std::span<const ClusterId> ids,
       Stamp(*this, *found);
       Node node = *found;
       edit(*node.mutable_settings());
+      *node.mutable_settings() = Timed(tree, node.settings());
       RETURN_IF_ERROR(CheckSettings(node.settings()));
       PutNode(node, writes);
     }
@@ -232,7 +242,7 @@ void Planner::ForgetCheckpoint(const std::string& manifest) {
   }
 }
 
-absl::Status Planner::Adopt(const std::string& from_host, std::span<const ClusterId> ids) {
+absl::Status Planner::Adopt(const std::string& from_host, std::span<const Bequest> bequests) {
   const auto lost = tree.hosts().find(from_host);
   if (lost == tree.hosts().end() || tree.IsAlive(from_host)) {
     return absl::FailedPreconditionError(fmt::format("Host {} is not lost.", from_host));
@@ -240,17 +250,16 @@ absl::Status Planner::Adopt(const std::string& from_host, std::span<const Cluste
   writes.expected[keys::Of(keys::kAlive, from_host)] = 0;
   const std::string key = keys::Of(keys::kHosts, from_host);
   writes.expected[key] = tree.RevisionOf(key);
-  if (ids.size() > kMaxAdopted) {
-    return absl::InvalidArgumentError(fmt::format("Adopt at most {} at once.", kMaxAdopted));
-  }
   Host deposed = lost->second;
   deposed.set_epoch(deposed.epoch() + 1);
   writes.Put(key, deposed);
   writes.puts[keys::Of(keys::kFences, from_host)] = "deposed";
-  for (const ClusterId& id : ids) {
-    ASSIGN_OR_RETURN(const Node* node, FindOwned(tree, from_host, id));
-    Stamp(*this, *node);  // Until it is deposed, the old owner can still write.
-    Transfer(*node, host, writes);
+  for (const auto& [id, heir] : bequests) {
+    const absl::StatusOr<const Node*> node = FindOwned(tree, from_host, id);
+    if (absl::IsNotFound(node.status())) continue;
+    RETURN_IF_ERROR(node.status());
+    Stamp(*this, **node);  // Until it is deposed, the old owner can still write.
+    Transfer(**node, heir, writes);
   }
   return absl::OkStatus();
 }

@@ -34,7 +34,7 @@ struct Planner {
   absl::Status RecordCheckpoint(const ClusterId& id, const Checkpoint& checkpoint);
   void ForgetCheckpoint(const std::string& manifest);
 
-  absl::Status Adopt(const std::string& from_host, std::span<const ClusterId> ids);
+  absl::Status Adopt(const std::string& from_host, std::span<const Bequest> bequests);
   absl::Status HandOver(std::span<const ClusterId> ids, const std::string& to_host);
   absl::Status SetDrained(const std::string& name, bool drained);
 

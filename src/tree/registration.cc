@@ -1,5 +1,6 @@
 #include "tree/registration.h"
 
+#include "base/fault_point.h"
 #include "tree/keys.h"
 #include "tree/periodic.h"
 
@@ -39,7 +40,10 @@ Registration::~Registration() {
 void Registration::Keep(std::function<void()> on_deposed) {
   const auto pause = std::chrono::milliseconds(duration_) / 5;
   thread_ = Periodically(pause, [this, on_deposed = std::move(on_deposed)] {
-    if (!Renew().value_or(true)) on_deposed();
+    // A member that has failed is passed over at once, while the lease still holds.
+    absl::StatusOr<bool> ours = Renew();
+    for (int retries = 2; !ours.ok() && retries > 0; --retries) ours = Renew();
+    if (!ours.value_or(true) && !BugPlanted("journal.no_fence")) on_deposed();
   });
 }
 

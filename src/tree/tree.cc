@@ -133,6 +133,8 @@ void Tree::Put(const std::string& key, const std::string& value, int64_t revisio
     alive_.insert(key.substr(keys::kAlive.size()));
   } else if (key.starts_with(keys::kBlobs)) {
     blobs_[key] = value;
+  } else if (key == keys::kClock) {
+    clock_ms_ = std::atoll(value.c_str());
   }
 }
 

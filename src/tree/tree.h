@@ -53,6 +53,8 @@ class Tree {
   };
   Tally RunningOn(const std::string& host) const;
 
+  int64_t clock_ms() const { return clock_ms_; }
+
   using Checkpoints = std::map<PositionKey, Checkpoint>;
   const std::unordered_map<ClusterId, Node>& nodes() const { return nodes_; }
   const std::unordered_map<ClusterId, Checkpoints>& checkpoints() const { return checkpoints_; }
@@ -81,6 +83,7 @@ class Tree {
   std::map<std::string, std::string> blobs_;
   std::map<std::string, Host> hosts_;
   std::set<std::string> alive_;
+  int64_t clock_ms_ = 0;
   std::unordered_map<std::string, Tally> running_;
 };
 

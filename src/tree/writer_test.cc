@@ -99,14 +99,14 @@ TEST_F(LeaseTest, OnlyALostHostIsAdoptedFromAndItIsThenDeposed) {
   const auto third = Open("c");
   Give(root, "saved");
   Ok(journal->Sync());
-  EXPECT_TRUE(absl::IsFailedPrecondition(second->Adopt("a", {&root, 1})));
+  EXPECT_TRUE(absl::IsFailedPrecondition(second->Adopt("a", {{{root, "b"}}})));
 
   Lapse();
   for (Journal* host : {second.get(), third.get()}) {
     ASSERT_TRUE(Eventually([&] { return !host->Read([](auto& t) { return t.IsAlive("a"); }); }));
   }
-  auto rival = std::async(std::launch::async, [&] { return third->Adopt("a", {&root, 1}); });
-  const bool second_won = second->Adopt("a", {&root, 1}).ok();
+  auto rival = std::async(std::launch::async, [&] { return third->Adopt("a", {{{root, "c"}}}); });
+  const bool second_won = second->Adopt("a", {{{root, "b"}}}).ok();
   EXPECT_NE(second_won, rival.get().ok());
   EXPECT_TRUE(absl::IsUnavailable(journal->Sync()));
   EXPECT_EQ(Play(Ok((second_won ? second : third)->RecipeFor(root))), "root saved");

@@ -1,0 +1,28 @@
+#include "tree/ticker.h"
+
+#include <algorithm>
+
+#include "tree/keys.h"
+
+namespace coppice::tree {
+
+absl::Status Ticker::Tick() {
+  const auto now = std::chrono::steady_clock::now();
+  const auto passed = duration_cast<std::chrono::milliseconds>(now - std::exchange(seen_at_, now));
+  const auto is_due = [&](const Tree& tree) {
+    return tree.clock_ms() == seen_ms_ && std::ranges::any_of(tree.nodes(), [&](const auto& entry) {
+             return entry.second.settings().due_ms() > tree.clock_ms();
+           });
+  };
+  const auto plan = [&](const Tree& tree, Writes& writes) {
+    if (!is_due(tree)) return absl::OkStatus();
+    writes.expected[keys::kClock] = tree.RevisionOf(keys::kClock);
+    writes.puts[keys::kClock] = std::to_string(seen_ms_ + std::min(passed, kLongestTick).count());
+    return absl::OkStatus();
+  };
+  if (mirror_.Read(is_due)) RETURN_IF_ERROR(writer_.Commit(plan, Writer::Company::kCommutes));
+  seen_ms_ = mirror_.Read([](const Tree& tree) { return tree.clock_ms(); });
+  return absl::OkStatus();
+}
+
+}  // namespace coppice::tree

@@ -1,0 +1,141 @@
+"""Ways to lose a fleet's processes, disks and connections, on one machine."""
+
+import json
+import os
+import select
+import shutil
+import signal
+import socket
+import subprocess
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import Any
+
+from waiting import eventually
+
+import coppice
+from coppice.local import PROGRAM, LocalFleet
+
+
+def free_address() -> str:
+    """This port and the next are free, as a member of etcd needs."""
+    while True:
+        port = int.from_bytes(os.urandom(2)) % 20_000 + 10_000
+        with suppress(OSError), socket.create_server(("127.0.0.1", port)):
+            socket.create_server(("127.0.0.1", port + 1)).close()
+            return f"127.0.0.1:{port}"
+
+
+def running(pid: int) -> bool:
+    with suppress(OSError):
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0] != "Z"
+    return False
+
+
+def pid_of(local: LocalFleet, name: str) -> int:
+    return int((local.dir / f"run/{name}.pid").read_text().split()[0])
+
+
+def kill(local: LocalFleet, *names: str) -> None:
+    pids = [pid_of(local, name) for name in names]
+    for pid in pids:
+        os.kill(pid, signal.SIGKILL)
+    eventually(lambda: not any(map(running, pids)), f"{names} have gone")
+
+
+@contextmanager
+def paused(local: LocalFleet, *names: str) -> Iterator[None]:
+    pids = [pid_of(local, name) for name in names]
+    try:
+        for pid in pids:
+            os.kill(pid, signal.SIGSTOP)
+        yield
+    finally:
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
+
+
+def log_of(local: LocalFleet, name: str) -> str:
+    return (local.dir / f"logs/{name}.log").read_text(errors="replace")
+
+
+def etcd_addresses(folder: Path) -> list[str]:
+    return (folder / "etcd-endpoints").read_text().split()
+
+
+def etcdctl(folder: Path, addresses: list[str], *arguments: str) -> Any:
+    """What it prints, or None if it fails."""
+    tls = folder / "tls/etcd"
+    options = [f"--cacert={tls}/ca.pem", f"--cert={tls}/cert.pem", f"--key={tls}/key.pem"]
+    done = subprocess.run(
+        ["etcdctl", *options, f"--endpoints={','.join(addresses)}", "-w", "json", *arguments],
+        capture_output=True,
+    )
+    return json.loads(done.stdout) if done.returncode == 0 else None
+
+
+def connect_to(local: LocalFleet, host: str, patience: float = 0) -> coppice.Fleet:
+    """A client that is told of only one host."""
+    with local.connect() as fleet:
+        [address] = [each.address for each in fleet.hosts() if each.name == host]
+    folder = local.dir / f"client-of-{host}"
+    shutil.copytree(local.dir / "tls/client", folder / "tls/client", dirs_exist_ok=True)
+    (folder / "endpoints").write_text(address)
+    return coppice.connect(folder, patience=patience)
+
+
+class Wire:
+    """Carries TCP connections to an address. While a direction is cut, its bytes are held up."""
+
+    def __init__(self, target: str) -> None:
+        self.cut: set[str] = set()  # Of "requests" and "replies".
+        self._target = ("127.0.0.1", int(target.rpartition(":")[2]))
+        self._listener = socket.create_server(("127.0.0.1", 0))
+        self.address = f"127.0.0.1:{self._listener.getsockname()[1]}"
+        threading.Thread(target=self._accept, daemon=True).start()
+
+    def close(self) -> None:
+        self._listener.shutdown(socket.SHUT_RDWR)
+        self._listener.close()
+
+    def _accept(self) -> None:
+        with suppress(OSError):
+            while True:
+                caller = self._listener.accept()[0]
+                threading.Thread(target=self._carry, args=[caller], daemon=True).start()
+
+    def _carry(self, caller: socket.socket) -> None:
+        with suppress(OSError), caller, socket.create_connection(self._target) as server:
+            ways = {caller: ("requests", server), server: ("replies", caller)}
+            while True:
+                open_ways = [source for source in ways if ways[source][0] not in self.cut]
+                for source in select.select(open_ways, [], [], 0.02)[0]:
+                    if ways[source][0] in self.cut:
+                        continue
+                    if not (data := source.recv(1 << 16)):
+                        return
+                    ways[source][1].sendall(data)
+
+
+@contextmanager
+def joined(
+    local: LocalFleet, name: str, etcd: list[str] | None = None, env: dict[str, str] | None = None
+) -> Iterator[subprocess.Popen[bytes]]:
+    """A host that joins as one on another machine would."""
+    command = [str(PROGRAM), "host", f"--dir={local.dir}/hosts/{name}", "--memory=4GiB"]
+    command += ["--threads=2", f"--listen={free_address()}", *(f"--etcd={a}" for a in etcd or [])]
+    variables = {**os.environ, **(env or {}), "COPPICE_DIR": str(local.dir)}
+    with open(local.dir / f"logs/{name}.log", "a") as log:
+        process = subprocess.Popen(command, env=variables, stdout=log, stderr=log)
+    try:
+        with local.connect() as fleet:
+            eventually(
+                lambda: any(each.serving and each.pid == process.pid for each in fleet.hosts()),
+                f"{name} has joined",
+            )
+        yield process
+    finally:
+        process.kill()
+        process.wait()

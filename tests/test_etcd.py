@@ -1,0 +1,196 @@
+"""A minority of etcd's members may be lost in any way, and none votes on data that it has lost."""
+
+import shutil
+import subprocess
+import time
+from collections.abc import Iterator
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
+from outages import etcd_addresses, etcdctl, free_address, kill, log_of, paused
+from waiting import eventually
+
+import coppice
+from coppice.local import PROGRAM, LocalFleet
+
+
+@pytest.fixture
+def local() -> Iterator[LocalFleet]:
+    with LocalFleet("4GiB", hosts=2, threads=2) as local:
+        yield local
+
+
+def members(local: LocalFleet) -> tuple[str, list[str]]:
+    """The leader, and the others."""
+    found = {}
+    for i, address in enumerate(etcd_addresses(local.dir)):
+        status = etcdctl(local.dir, [address], "endpoint", "status")[0]["Status"]
+        found[f"etcd{i}"] = status["leader"] == status["header"]["member_id"]
+    return max(found, key=lambda name: found[name]), [name for name in found if not found[name]]
+
+
+def replace_folder(folder: Path, copy: Path | None) -> None:
+    shutil.rmtree(folder)
+    if copy:
+        shutil.copytree(copy, folder)
+
+
+class Work:
+    """Writes that are acknowledged, and must all be there at the end."""
+
+    def __init__(self, fleet: coppice.Fleet) -> None:
+        self.fleet = fleet
+        self.cluster = fleet.create("minimal", clock="stepped")
+        self.made = [self.cluster.id]
+
+    def step(self) -> None:
+        self.made += [copy.id for copy in self.cluster.fork(1, paused=True)]
+        self.cluster["m0"].exec(f"echo {self.made[-1]} >> /run/made")
+
+    def check(self) -> None:
+        assert {cluster.id for cluster in self.fleet.list()} == set(self.made)
+        assert self.cluster["m0"].exec("cat /run/made").stdout.split() == self.made[1:]
+
+
+def assert_nobody_was_deposed(local: LocalFleet) -> None:
+    assert "is lost" not in log_of(local, "h0") + log_of(local, "h1")
+
+
+@pytest.mark.parametrize("count", [3, 5])
+def test_work_goes_on_without_any_minority(local, count):
+    local.json("up", f"--etcd-members={count}")
+    kill(local, "h0", "h1")  # So that they hear of the new members.
+    local.up()
+    with local.connect() as fleet:
+        work = Work(fleet)
+        for with_leader in (True, False):
+            leader, followers = members(local)
+            minority = ([leader] * with_leader + followers)[: count // 2]
+            with paused(local, *minority):
+                work.step()
+            work.step()
+            kill(local, *minority)
+            work.step()
+            local.up()
+        work.check()
+        assert_nobody_was_deposed(local)
+
+
+def test_without_a_quorum_requests_fail_and_afterwards_nothing_moves(local):
+    with local.connect() as fleet, local.connect(patience=0) as impatient:
+        work = Work(fleet)
+        hasty = impatient.get(work.cluster.id)
+        with paused(local, *members(local)[1]):
+            began = time.monotonic()
+            for request in (lambda: hasty.label({"a": "b"}), lambda: hasty["m0"].exec("true")):
+                with pytest.raises(coppice.Unavailable, match="etcd"):
+                    request()
+            time.sleep(max(0, began + 12 - time.monotonic()))  # Twice the lease.
+        work.step()
+
+        kill(local, "etcd0", "etcd1", "etcd2")
+        with pytest.raises(coppice.Unavailable, match="etcd"):
+            impatient.list()
+        time.sleep(12)
+        local.up()
+        work.step()
+        time.sleep(12)
+        work.check()
+        assert_nobody_was_deposed(local)
+
+
+@pytest.mark.parametrize("plant", ["", "etcd.any_majority"])
+def test_up_keeps_a_write_that_one_member_missed_and_another_forgot(local, tmp_path, plant):
+    with local.connect() as fleet:
+        work = Work(fleet)
+        shutil.copytree(local.dir / "etcd/etcd1", tmp_path / "old")
+        kill(local, "etcd0")
+        work.step()
+        time.sleep(2)  # For the hosts to note what they have seen.
+        local.json("down", "--force")
+        replace_folder(local.dir / "etcd/etcd1", tmp_path / "old")
+
+        if plant:
+            with pytest.raises(coppice.Error, match="lost writes that it acknowledged"):
+                local.up(env={"COPPICE_PLANT": plant})
+        else:
+            local.up()
+            work.check()
+
+
+class Members:
+    """Three of `coppice etcd`, as on three machines."""
+
+    def __init__(self, folder: Path) -> None:
+        self.folder = folder
+        self.addresses = [free_address() for _ in range(3)]
+        self.processes: dict[int, subprocess.Popen[bytes]] = {}
+        self._run("init", f"--etcd={','.join(self.addresses)}", "--hosts=127.0.0.1:1").wait()
+        for i in range(3):
+            self._run("etcd", f"--dir={folder}/{i}", "--found").wait()
+            self.start(i)
+        eventually(lambda: all(self.serves(i) for i in range(3)), "all three serve")
+
+    def _run(self, *arguments: str) -> subprocess.Popen[bytes]:
+        return subprocess.Popen([PROGRAM, *arguments], env={"COPPICE_DIR": str(self.folder)})
+
+    def start(self, i: int, *options: str) -> None:
+        where = [f"--dir={self.folder}/{i}", f"--listen={self.addresses[i]}"]
+        self.processes[i] = self._run("etcd", *where, *options)
+
+    def stop(self, i: int) -> None:
+        with suppress(KeyError):
+            self.processes[i].terminate()
+            self.processes.pop(i).wait()
+
+    def ask(self, i: int, *arguments: str):
+        return etcdctl(self.folder, [self.addresses[i]], "--command-timeout=2s", *arguments)
+
+    def serves(self, i: int) -> bool:
+        return self.ask(i, "get", "key") is not None
+
+
+@pytest.fixture
+def three(tmp_path) -> Iterator[Members]:
+    members = Members(tmp_path / "fleet")
+    yield members
+    for i in range(3):
+        members.stop(i)
+
+
+@pytest.mark.parametrize("disk", ["empty", "old"])
+def test_a_member_that_lost_a_write_does_not_outvote_it(three, tmp_path, disk):
+    shutil.copytree(three.folder / "1", tmp_path / "old")
+    three.stop(0)
+    eventually(lambda: three.ask(2, "put", "key", "saved"), "members 1 and 2 have the write")
+    three.stop(1)
+    three.stop(2)
+    replace_folder(three.folder / "1", tmp_path / "old" if disk == "old" else None)
+
+    three.start(0)
+    three.start(1, *["--rejoin"] * (disk == "old"))
+    deadline = time.monotonic() + 12
+    while time.monotonic() < deadline:
+        assert not three.serves(0)
+
+    three.start(2)
+    eventually(lambda: three.serves(1), "it has caught up")
+    three.stop(2)
+    eventually(lambda: three.serves(1), "it has a vote")
+    assert three.ask(1, "get", "key")["count"] == 1
+
+
+def test_a_member_that_returns_to_a_quorum_never_votes_on_its_own_disk(three, tmp_path):
+    def identity() -> int:
+        return int(three.ask(1, "get", "key")["header"]["member_id"])
+
+    before = identity()
+    shutil.copytree(three.folder / "1", tmp_path / "old")
+    assert three.ask(1, "put", "key", "saved")
+    three.stop(1)
+    replace_folder(three.folder / "1", tmp_path / "old")
+    three.start(1)
+    eventually(lambda: three.serves(1), "it has caught up")
+    assert identity() != before
+    assert three.ask(1, "get", "key", "--consistency=s")["count"] == 1
