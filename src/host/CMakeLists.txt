@@ -3,7 +3,7 @@ find_package(spdlog REQUIRED)
 
 coppice_library(host
   SOURCES activity.cc api.cc checkpointer.cc create.cc drain.cc engine_link.cc environment_cache.cc
-          environments.cc errors.cc event_log.cc exec.cc fleet.cc fork.cc gauge.cc host.cc input_record.cc
+          environments.cc errors.cc event_log.cc exec.cc failover.cc fleet.cc fork.cc gauge.cc host.cc input_record.cc
           inspect.cc lifecycle.cc loop.cc pauses.cc peers.cc placement.cc pending_group.cc recorder.cc replayer.cc resident.cc
           residents.cc restart.cc reservations.cc router.cc rpc_server.cc scatter.cc seating.cc run.cc storage.cc store_keeper.cc streams.cc task_log.cc
           tasks.cc upload.cc views.cc waypoint.cc

@@ -96,6 +96,11 @@ absl::Status ExportAtOwner(Host& host, const v1::ExportRequest& request,
 
 void ServePeers(Host& host, RpcServer& server) {
   using Service = RpcServer::PeerService;
+  server.Serve(&Service::RequestPing,
+               [&host](const peer::Done& done, Call&) -> absl::StatusOr<peer::Done> {
+                 RETURN_IF_ERROR(host.router.CatchUp());
+                 return done;
+               });
   server.Serve(&Service::RequestReserve, [&host](const peer::ReserveRequest& request, Call&) {
     return host.reservations.Reserve(request);
   });

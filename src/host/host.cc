@@ -38,6 +38,7 @@ absl::Status Host::Start() {
     residents.RecoverTheRest();
     return absl::OkStatus();
   });
+  Keep("failover", 100ms, [this] { return failover.AdoptOrphans(); });
   Keep("expiry", 250ms,
        [this] { return Blocking([&] { return journal.PruneExpired(); }).status(); });
   Keep("witnessing etcd", 1s, [this, noted = int64_t{0}]() mutable {

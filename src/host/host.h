@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "host/event_log.h"
+#include "host/failover.h"
 #include "host/pauses.h"
 #include "host/run.h"
 #include "host/seating.h"
@@ -47,6 +48,7 @@ class Host {
   Gauge gauge{journal, residents};
   Reservations reservations{journal, engine, router, residents, gauge};
   Seating seating{journal, peers, gauge, reservations};
+  Failover failover{journal, peers, seating};
   EventLog events;
 
   Turns requests;  // By request id.

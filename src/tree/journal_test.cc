@@ -143,7 +143,8 @@ TEST_F(JournalTest, OnlyTheUnprotectedExpire) {
   const Group group = Ok(journal->Fork(request));
   Protect(group.members(0));
   std::vector<ClusterId> expired;
-  ASSERT_TRUE(Eventually([&] { return !expired.empty() || !(expired = Ok(journal->PruneExpired())).empty(); }));
+  ASSERT_TRUE(Eventually(
+      [&] { return !expired.empty() || !(expired = Ok(journal->PruneExpired())).empty(); }));
   EXPECT_THAT(expired, ElementsAre(group.members(1)));
   EXPECT_THAT(Ok(journal->PruneExpired()), IsEmpty());
 }
