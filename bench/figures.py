@@ -25,8 +25,8 @@ def command_line(description: str | None) -> argparse.ArgumentParser:
     parser.add_argument("--group", type=int, default=48, help="copies in a fork")
     parser.add_argument("--seed", type=int, default=random.getrandbits(32))
     parser.add_argument("--json", action="store_true", help="print the summary as JSON")
-    parser.add_argument("--dir", help="use the fleet in this folder, instead of starting one")
-    parser.add_argument("--hosts", type=int, default=1)
+    parser.add_argument("--dir", help="use the fleet in this folder [default: $COPPICE_DIR]")
+    parser.add_argument("--hosts", type=int, help="start a fleet of this many instead [default: 1]")
     parser.add_argument("--memory", default="32GiB", help="each host's budget")
     parser.add_argument("--threads", type=int, help="each host's threads")
     return parser
@@ -34,10 +34,10 @@ def command_line(description: str | None) -> argparse.ArgumentParser:
 
 @contextmanager
 def fleet_folder(options: argparse.Namespace) -> Iterator[Path]:
-    if options.dir:
-        yield Path(options.dir)
+    if folder := options.dir or (not options.hosts and os.environ.get("COPPICE_DIR")):
+        yield Path(folder)
         return
-    with LocalFleet(options.memory, options.hosts, options.threads) as local:
+    with LocalFleet(options.memory, options.hosts or 1, options.threads) as local:
         yield local.dir
 
 
@@ -52,9 +52,31 @@ def percentile(samples: Iterable[float], percent: float) -> float:
 
 
 def milliseconds(seconds: list[float]) -> dict[str, float]:
-    ranks = {"p50": 50, "p99": 99, "max": 100}
-    figures = {name: round(1000 * percentile(seconds, rank), 3) for name, rank in ranks.items()}
+    figures = summary([1000 * each for each in seconds])
     return figures | {"n": len(seconds), "misses": seconds.count(MISS)}
+
+
+class Traffic:
+    """Counts the bytes that hosts send each other, from when it is made."""
+
+    def __init__(self, fleet: coppice.Fleet) -> None:
+        self._fleet = fleet
+        self._counts: dict[str, int] = {}
+        self.mib_since_last()
+
+    def mib_since_last(self) -> float:
+        sent = 0
+        for host in self._fleet.hosts():
+            if count := host.counters.get("peer_call_bytes"):
+                before = self._counts.get(host.name, 0)
+                sent += count - before if count >= before else count  # It has started again.
+                self._counts[host.name] = count
+        return sent / 2**20
+
+
+def summary(samples: list[float]) -> dict[str, float]:
+    ranks = {"p50": 50, "p99": 99, "max": 100}
+    return {name: round(percentile(samples, rank), 3) for name, rank in ranks.items()}
 
 
 def peak_resident_mib(hosts: Iterable[coppice.Host]) -> int:
@@ -63,7 +85,7 @@ def peak_resident_mib(hosts: Iterable[coppice.Host]) -> int:
     for host in hosts:
         for pid in host.pid, host.engine_pid:
             status = Path(f"/proc/{pid}/status")
-            if Path(host.dir).exists() and status.exists():
+            if host.serving and Path(host.dir).exists() and status.exists():
                 kib += int(status.read_text().split("VmHWM:")[1].split()[0])
     return kib >> 10
 
@@ -71,12 +93,12 @@ def peak_resident_mib(hosts: Iterable[coppice.Host]) -> int:
 def report(options: argparse.Namespace, figures: dict[str, Any]) -> None:
     settings = {name: value for name, value in vars(options).items() if name != "json"}
     machine = {"cores": len(os.sched_getaffinity(0)), "load": round(os.getloadavg()[0], 1)}
-    summary: dict[str, Any] = {"settings": settings, "machine": machine, **figures}
+    whole: dict[str, Any] = {"settings": settings, "machine": machine, **figures}
     if options.json:
         # JSON has no infinity, so a percentile that falls on a miss is null.
-        print(json.dumps(json.loads(json.dumps(summary), parse_constant=lambda _: None)))
+        print(json.dumps(json.loads(json.dumps(whole), parse_constant=lambda _: None)))
         return
-    for name, figure in summary.items():
+    for name, figure in whole.items():
         if isinstance(figure, dict):
             figure = "  ".join(f"{key} {each}" for key, each in figure.items() if each is not None)
         print(f"{name:24} {figure}")

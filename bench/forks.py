@@ -3,6 +3,8 @@
   idle         of a running cluster that has nothing to do
   storm        of one whose machines all rewrite memory as fast as they can
   spilling     of an idle one, by turns alone and beside a hog that spills; use --memory 4GiB
+  far          of one that is --dirty-mib from its environment, over --spread hosts; "fresh" forks
+               are the first since all of that was written anew, and "again" are the rest
   generations  of a first generation and a 500th, alternately, with a command in each
   recovery     how soon one cluster answers after kill -9 of its host, and how soon 60 do
 """
@@ -15,32 +17,61 @@ import time
 from dataclasses import dataclass, field
 from typing import Any
 
-from figures import MISS, command_line, fleet_folder, milliseconds, note, peak_resident_mib, report
+from figures import (
+    MISS,
+    Traffic,
+    command_line,
+    fleet_folder,
+    milliseconds,
+    note,
+    peak_resident_mib,
+    report,
+    summary,
+)
 
 import coppice
 from coppice.local import BUILD, LocalFleet
 
 
 @dataclass
+class Setting:
+    options: argparse.Namespace
+    hosts: list[str]
+    traffic: Traffic | None  # If there are several.
+
+    def spread(self, parent: coppice.Cluster) -> list[str]:
+        """The parent's host and some others, or none if placement is left to the fleet."""
+        if not self.options.spread:
+            return []
+        others = [name for name in self.hosts if name != parent.host]
+        return [parent.host, *random.sample(others, self.options.spread - 1)]
+
+
+@dataclass
 class ForkTimes:
     """Seconds from asking for a fork until it is ready, and until it is usable."""
 
-    options: argparse.Namespace
+    setting: Setting
+    sent_mib: list[float] = field(default_factory=list)
+    hosts: list[float] = field(default_factory=list)
     ready: list[float] = field(default_factory=list)
     usable: list[float] = field(default_factory=list)
     pause: list[float] = field(default_factory=list)
     command: list[float] = field(default_factory=list)
     prune: list[float] = field(default_factory=list)
 
-    def measure(self, parent: coppice.Cluster) -> None:
+    def measure(self, parent: coppice.Cluster, verify: str | None = None) -> None:
         machine, mark = random.choice(parent.machines), f"{random.getrandbits(64):x}"
         began = time.perf_counter()
         machine.exec(f"echo {mark} > /run/mark").check()
         self.command.append(time.perf_counter() - began)
 
+        hosts = self.setting.spread(parent)
+        if self.setting.traffic:
+            self.setting.traffic.mib_since_last()
         began = time.perf_counter()
         try:
-            group = parent.fork(self.options.group)
+            group = parent.fork(self.setting.options.group, hosts=hosts)
         except coppice.Error as error:
             note(f"missed: {error}")
             self.ready.append(MISS)
@@ -48,13 +79,18 @@ class ForkTimes:
             return
         self.ready.append(time.perf_counter() - began)
         self.pause.append(group.cut.parent_pause)
+        self.hosts.append(len({cluster.host for cluster in group}))
 
-        if len(self.ready) % self.options.usable_every == 0:
+        if len(self.ready) % self.setting.options.usable_every == 0:
             results = group.exec(["/bin/true"])
             self.usable.append(time.perf_counter() - began)
             assert len(results) == len(group) * len(parent.machines)
             assert all(result.check() for result in results)
         assert random.choice(group)[machine].read("/run/mark").decode() == mark + "\n"
+        if self.setting.traffic:
+            self.sent_mib.append(self.setting.traffic.mib_since_last())
+        if verify:
+            random.choice(group).exec(verify, random.choice(parent.machines).name)[0].check()
 
         began = time.perf_counter()
         group.prune()
@@ -64,25 +100,50 @@ class ForkTimes:
 
     def figures(self, prefix: str = "") -> dict[str, Any]:
         names = "command", "prune", "pause", "usable", "ready"
-        return {f"{prefix}{name}_ms": milliseconds(getattr(self, name)) for name in names}
+        times = {f"{prefix}{name}_ms": milliseconds(getattr(self, name)) for name in names}
+        if not self.setting.traffic:
+            return times
+        sent = {f"{prefix}hosts": summary(self.hosts), f"{prefix}sent_mib": summary(self.sent_mib)}
+        return sent | times
 
 
-def idle(options: argparse.Namespace, parent: coppice.Cluster) -> dict[str, Any]:
-    times = ForkTimes(options)
+def idle(setting: Setting, parent: coppice.Cluster) -> dict[str, Any]:
+    options = setting.options
+    times = ForkTimes(setting)
     for _ in range(options.forks):
         times.measure(parent)
     return times.figures()
 
 
-def storm(options: argparse.Namespace, parent: coppice.Cluster) -> dict[str, Any]:
+def far(setting: Setting, parent: coppice.Cluster) -> dict[str, Any]:
+    options = setting.options
+    for machine in parent.machines:
+        machine.upload(BUILD / "test/probe", "/usr/local/bin/probe")
+    fresh, again = ForkTimes(setting), ForkTimes(setting)
+    for count in range(options.forks):
+        if is_fresh := count % options.fresh_every == 0:
+            note(f"writing {options.dirty_mib} MiB")
+            seed = f"$(({random.getrandbits(60)} + $(hostname | cksum | cut -d' ' -f1)))"
+            noise = f"/dev/shm/noise {options.dirty_mib // len(parent.machines)} {seed}"
+            assert all(result.check() for result in parent.exec(f"probe write {noise}"))
+        (fresh if is_fresh else again).measure(
+            parent, f"probe verify {noise}" if is_fresh else None
+        )
+    ready = {"ready_ms": milliseconds(fresh.ready + again.ready)}
+    return fresh.figures("fresh_") | again.figures("again_") | ready
+
+
+def storm(setting: Setting, parent: coppice.Cluster) -> dict[str, Any]:
+    options = setting.options
     for machine in parent.machines:
         machine.upload(BUILD / "test/probe", "/usr/local/bin/probe")
     note(f"dirtying {options.storm_mib} MiB on each machine")
     assert all(result.check() for result in parent.exec(f"probe memory {options.storm_mib}"))
-    return idle(options, parent)
+    return idle(setting, parent)
 
 
-def spilling(options: argparse.Namespace, parent: coppice.Cluster) -> dict[str, Any]:
+def spilling(setting: Setting, parent: coppice.Cluster) -> dict[str, Any]:
+    options = setting.options
     [hog] = parent.fork(1)
     for machine in hog.machines:
         machine.upload(BUILD / "test/probe", "/usr/local/bin/probe")
@@ -93,7 +154,7 @@ def spilling(options: argparse.Namespace, parent: coppice.Cluster) -> dict[str, 
     def saved_mib() -> float:
         return sum(host.counters["saved_pages"] for host in fleet.hosts()) / 256
 
-    quiet, busy = ForkTimes(options), ForkTimes(options)
+    quiet, busy = ForkTimes(setting), ForkTimes(setting)
     rates = []
     with coppice.connect(options.dir) as fleet:
         while len(busy.ready) < options.forks:
@@ -114,7 +175,8 @@ def spilling(options: argparse.Namespace, parent: coppice.Cluster) -> dict[str, 
     return {"spilled_mib_a_second": rates} | quiet.figures("quiet_") | busy.figures("spilling_")
 
 
-def generations(options: argparse.Namespace, parent: coppice.Cluster) -> dict[str, Any]:
+def generations(setting: Setting, parent: coppice.Cluster) -> dict[str, Any]:
+    options = setting.options
     [last] = parent.fork(1)
     while last.generation < options.generations:
         random.choice(last.machines).exec("head -c 64K /dev/urandom >> /root/line").check()
@@ -123,7 +185,7 @@ def generations(options: argparse.Namespace, parent: coppice.Cluster) -> dict[st
         last = child
     [first] = parent.fork(1)
     parent.prune()
-    early, late = ForkTimes(options), ForkTimes(options)
+    early, late = ForkTimes(setting), ForkTimes(setting)
     for _ in range(options.forks):
         early.measure(first)
         late.measure(last)
@@ -153,11 +215,20 @@ def recovery(options: argparse.Namespace) -> dict[str, Any]:
 
 
 def main() -> None:
-    scenarios = {"idle": idle, "storm": storm, "spilling": spilling, "generations": generations}
+    scenarios = {
+        "idle": idle,
+        "storm": storm,
+        "far": far,
+        "spilling": spilling,
+        "generations": generations,
+    }
     parser = command_line(__doc__)
     parser.add_argument("scenario", nargs="?", default="idle", choices=[*scenarios, "recovery"])
     parser.add_argument("--forks", type=int, default=1000)
     parser.add_argument("--usable-every", type=int, default=1, help="time usable on every Nth fork")
+    parser.add_argument("--spread", type=int, help="share each group among this many hosts")
+    parser.add_argument("--dirty-mib", type=int, default=1024)
+    parser.add_argument("--fresh-every", type=int, default=10, help="forks between writings")
     parser.add_argument("--storm-mib", type=int, default=2048)
     parser.add_argument("--generations", type=int, default=500)
     parser.add_argument("--clusters", type=int, default=60, help="how many to recover")
@@ -172,8 +243,10 @@ def main() -> None:
         return report(options, recovery(options))
     with fleet_folder(options) as folder, coppice.connect(folder) as fleet:
         options.dir = str(folder)
+        names = [host.name for host in fleet.hosts() if host.serving and not host.drained]
         parent = fleet.create(options.environment, progress=note)
-        figures = scenarios[options.scenario](options, parent)
+        setting = Setting(options, names, Traffic(fleet) if len(names) > 1 else None)
+        figures = scenarios[options.scenario](setting, parent)
         parent.prune(recursive=True, missing_ok=True)
         figures = {"peak_resident_mib": peak_resident_mib(fleet.hosts()), **figures}
     report(options, figures)

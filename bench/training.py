@@ -4,21 +4,28 @@ Steps arrive at random, some in bursts, whether or not earlier ones have finishe
 running parent, runs a different rollout in every copy, keeps two and prunes the rest. Winners
 become parents, and the newest are chosen most. Times count from when a step was due, and a refusal
 or an error counts as slower than any answer.
+
+With --processes, each process offers its share of the rate, from a tree of its own. Use more if
+`generator_lag_ms`, which is how late its own timers fire, comes near the times that it reports.
 """
 
 import argparse
 import asyncio
 import copy
+import itertools
 import math
+import multiprocessing
 import random
 import sys
 import time
-from dataclasses import dataclass
+from collections import Counter, defaultdict
+from concurrent.futures import ProcessPoolExecutor, wait
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
 import figures
-from figures import MISS, milliseconds, note, percentile
+from figures import MISS, Traffic, milliseconds, note, percentile, summary
 from rollout import Operator, SwarmState
 
 import coppice
@@ -26,6 +33,7 @@ import coppice
 BURST_CHANCE, BURST_STEPS = 0.1, 3
 STRAGGLER_CHANCE, STRAGGLER_SLOWNESS = 0.05, 3
 WINNERS = 2
+LOOK_EVERY_S = 2
 
 
 @dataclass
@@ -34,44 +42,56 @@ class Node:
     state: SwarmState
 
 
+@dataclass
+class Tally:
+    """All that was measured, by one process or by all."""
+
+    seconds: float = 0
+    rollouts: Counter[str] = field(default_factory=Counter)
+    samples: defaultdict[str, list[float]] = field(default_factory=lambda: defaultdict(list))
+
+    def add(self, other: "Tally") -> None:
+        self.seconds = max(self.seconds, other.seconds)
+        self.rollouts.update(other.rollouts)
+        for name, samples in other.samples.items():
+            self.samples[name] += samples
+
+    def figures(self) -> dict[str, Any]:
+        outcomes = "finished", "failed", "refused", "wrong_answers"
+        times = "generator_lag", "command", "keep", "pause", "usable", "ready"
+        return {
+            "seconds": round(self.seconds, 1),
+            "rollouts": {outcome: self.rollouts[outcome] for outcome in outcomes},
+            "rollouts_an_hour": round(3600 * self.rollouts["finished"] / self.seconds),
+            "hosts_a_group": summary(self.samples["hosts"]),
+            "guest_pace": {f"p{n}": round(percentile(self.samples["pace"], n), 3) for n in (1, 50)},
+        } | {f"{name}_ms": milliseconds(self.samples[name]) for name in times}
+
+
 class Training:
     def __init__(self, options: argparse.Namespace, base: coppice.aio.Cluster) -> None:
         self._options = options
         self._parents = [Node(base, SwarmState())]  # Newest first.
         self._forking: list[Node] = []
-        self._times: dict[str, list[float]] = {
-            name: [] for name in ("command", "keep", "pause", "usable", "ready")
-        }
-        self._paces: list[float] = []
-        self._finished = self._failed = self._refused = self.wrong_answers = 0
-        self._clusters = self._most_clusters = 1
+        self._tally = Tally()
+        self._samples = self._tally.samples
+        self._rollouts = self._tally.rollouts
 
-    async def run(self) -> dict[str, Any]:
-        rng = random.Random(self._options.seed)
+    async def run(self, index: int) -> Tally:
+        rng = random.Random(self._options.seed + index)
         steps_per_burst = 1 + BURST_CHANCE * (BURST_STEPS - 1)
-        mean_gap = 3600 * self._options.group * steps_per_burst / self._options.rate
-        began = due = time.perf_counter()
+        rate = self._options.rate / self._options.processes
+        mean_gap = 3600 * self._options.group * steps_per_burst / rate
+        began = time.perf_counter()
+        due = began + (rng.expovariate(1 / mean_gap) if index else 0)
         async with asyncio.TaskGroup() as steps:
             while due < began + self._options.seconds:
                 await asyncio.sleep(due - time.perf_counter())
                 for _ in range(BURST_STEPS if rng.random() < BURST_CHANCE else 1):
                     steps.create_task(self._step(due, random.Random(rng.getrandbits(64))))
                 due += rng.expovariate(1 / mean_gap)
-        seconds = max(time.perf_counter() - began, self._options.seconds)
-
-        paces = {f"p{rank}": round(percentile(self._paces, rank), 3) for rank in (1, 50)}
-        return {
-            "seconds": round(seconds, 1),
-            "most_clusters": self._most_clusters,
-            "rollouts": {
-                "finished": self._finished,
-                "failed": self._failed,
-                "refused": self._refused,
-                "wrong_answers": self.wrong_answers,
-            },
-            "rollouts_an_hour": round(3600 * self._finished / seconds),
-            "guest_pace": paces,
-        } | {f"{name}_ms": milliseconds(times) for name, times in self._times.items()}
+        self._tally.seconds = max(time.perf_counter() - began, self._options.seconds)
+        return self._tally
 
     async def _step(self, due: float, rng: random.Random) -> None:
         zipf = [1 / rank for rank in range(1, len(self._parents) + 1)]
@@ -88,10 +108,8 @@ class Training:
 
         began = time.perf_counter()
         await group.keep(node.cluster for node in winners)
-        self._times["keep"].append(time.perf_counter() - began)
-        self._clusters -= len(group) - len(winners)
+        self._samples["keep"].append(time.perf_counter() - began)
         await self._adopt(winners)
-        note(f"{self._finished} rollouts finished, {self._clusters} clusters")
 
     async def _fork(self, parent: Node, due: float) -> coppice.aio.Group | None:
         self._forking.append(parent)
@@ -99,23 +117,22 @@ class Training:
             group = await parent.cluster.fork(self._options.group, clock=self._options.clock)
         except coppice.Error as error:
             note(f"missed: {error}")
-            self._refused += self._options.group
-            self._times["ready"].append(MISS)
-            self._times["usable"].append(MISS)
+            self._rollouts["refused"] += self._options.group
+            self._samples["ready"].append(MISS)
+            self._samples["usable"].append(MISS)
             return None
         finally:
             self._forking.remove(parent)
-        self._times["ready"].append(time.perf_counter() - due)
-        self._times["pause"].append(group.cut.parent_pause)
-        self._clusters += len(group)
-        self._most_clusters = max(self._most_clusters, self._clusters)
+        self._samples["ready"].append(time.perf_counter() - due)
+        self._samples["pause"].append(group.cut.parent_pause)
+        self._samples["hosts"].append(len({cluster.host for cluster in group}))
 
         try:
             usable = all(result.ok for result in await group.exec(["/bin/true"]))
         except coppice.Error as error:
             note(f"missed: {error}")
             usable = False
-        self._times["usable"].append(time.perf_counter() - due if usable else MISS)
+        self._samples["usable"].append(time.perf_counter() - due if usable else MISS)
         return group
 
     async def _rollout(self, node: Node, rng: random.Random) -> float:
@@ -123,27 +140,29 @@ class Training:
         think = self._options.think * (STRAGGLER_SLOWNESS if rng.random() < STRAGGLER_CHANCE else 1)
         stamps = []
         for command in Operator(node.state, rng).commands(rng.randint(*self._options.commands)):
-            await asyncio.sleep(think * rng.lognormvariate(-0.5, 1))  # Its mean is 1.
+            due = time.perf_counter() + think * rng.lognormvariate(-0.5, 1)  # Its mean is 1.
+            await asyncio.sleep(due - time.perf_counter())
             began = time.perf_counter()
+            self._samples["generator_lag"].append(began - due)
             try:
                 result = await node.cluster[command.machine].exec(command.script, timeout=120)
             except coppice.Error as error:
                 note(f"missed: {error}")
-                self._times["command"].append(MISS)
-                self._failed += 1
+                self._samples["command"].append(MISS)
+                self._rollouts["failed"] += 1
                 return 0
-            self._times["command"].append(time.perf_counter() - began)
+            self._samples["command"].append(time.perf_counter() - began)
             if not (result.ok and command.accepts(result.stdout)):
                 note(f"wrong answer to {command}: {result}")
-                self.wrong_answers += 1
-                self._failed += 1
+                self._rollouts["wrong_answers"] += 1
+                self._rollouts["failed"] += 1
                 return 0
             stamps.append((time.perf_counter(), (result.ended_ns or math.nan) / 1e9))
 
         if len(stamps) > 1:
             (first_wall, first_guest), *_, (last_wall, last_guest) = stamps
-            self._paces.append((last_guest - first_guest) / (last_wall - first_wall))
-        self._finished += 1
+            self._samples["pace"].append((last_guest - first_guest) / (last_wall - first_wall))
+        self._rollouts["finished"] += 1
         return 1 + rng.random()
 
     async def _adopt(self, winners: list[Node]) -> None:
@@ -153,19 +172,60 @@ class Training:
         self._parents = [node for node in self._parents if node not in retired]
         for node in retired:
             await node.cluster.prune(force=True)
-            self._clusters -= 1
 
     async def prune_all(self) -> None:
         for node in self._parents:
             await node.cluster.prune(force=True)
 
 
-async def measure(options: argparse.Namespace, folder: Path) -> dict[str, Any]:
+async def train(options: argparse.Namespace, folder: Path, base_id: str, index: int) -> Tally:
     async with coppice.aio.connect(folder) as fleet:
-        training = Training(options, await fleet.create(options.environment, progress=note))
-        summary = await training.run()
+        training = Training(options, await fleet.get(base_id))
+        tally = await training.run(index)
         await training.prune_all()
-        return {"peak_resident_mib": figures.peak_resident_mib(await fleet.hosts()), **summary}
+        return tally
+
+
+def train_in_process(options: argparse.Namespace, folder: Path, base_id: str, index: int) -> Tally:
+    return asyncio.run(train(options, folder, base_id, index))
+
+
+def measure(options: argparse.Namespace, folder: Path) -> dict[str, Any]:
+    """Starts the processes, and watches the fleet until they are done."""
+    spawn = multiprocessing.get_context("spawn")  # gRPC does not survive a fork.
+    with coppice.connect(folder) as fleet, ProcessPoolExecutor(options.processes, spawn) as pool:
+        bases = [fleet.create(options.environment, progress=note) for _ in range(options.processes)]
+        traffic = Traffic(fleet)
+        runs = [
+            pool.submit(train_in_process, options, folder, base.id, index)
+            for index, base in enumerate(bases)
+        ]
+        most_clusters, most_pressure, sent_mib = 0, 0.0, 0.0
+        for look in itertools.count():
+            running = wait(runs, LOOK_EVERY_S).not_done
+            hosts = fleet.hosts()
+            counts = [host.cluster_count for host in hosts]
+            most_clusters = max(most_clusters, sum(counts))
+            most_pressure = max(most_pressure, *(host.pressure for host in hosts))
+            sent_mib += traffic.mib_since_last()
+            if not running:
+                break
+            if look % 10 == 0:
+                note(f"{sum(counts)} clusters, from {min(counts)} to {max(counts)} a host")
+
+        tally = Tally()
+        for run in runs:
+            tally.add(run.result())
+        return {
+            "hosts": len(hosts),
+            "peak_resident_mib": figures.peak_resident_mib(hosts),
+            "most_clusters": most_clusters,
+            "most_pressure": round(most_pressure, 2),
+            "sent_mib": {
+                "in_all": round(sent_mib),
+                "a_rollout": round(sent_mib / max(tally.rollouts["finished"], 1), 2),
+            },
+        } | tally.figures()
 
 
 def main() -> int:
@@ -174,13 +234,14 @@ def main() -> int:
     parser.add_argument("--rate", type=float, default=1500, help="rollouts offered an hour")
     parser.add_argument("--think", type=float, default=1, help="mean seconds between commands")
     parser.add_argument("--commands", type=int, nargs=2, default=[20, 50], metavar=("MIN", "MAX"))
-    parser.add_argument("--parents", type=int, default=8, help="winners kept running")
+    parser.add_argument("--parents", type=int, default=8, help="winners kept, by each process")
+    parser.add_argument("--processes", type=int, default=1, help="that generate the load")
     parser.add_argument("--clock", choices=["live", "stepped"], default="live")
     options = parser.parse_args()
     with figures.fleet_folder(options) as folder:
-        summary = asyncio.run(measure(options, folder))
-    figures.report(options, summary)
-    return 1 if summary["rollouts"]["wrong_answers"] else 0
+        measured = measure(options, folder)
+    figures.report(options, measured)
+    return 1 if measured["rollouts"]["wrong_answers"] else 0
 
 
 if __name__ == "__main__":

@@ -12,3 +12,4 @@ coppice_library(host
 add_dependencies(host coppice-engine coppice-image)
 
 coppice_test(task_log_test SOURCES task_log_test.cc DEPS host)
+coppice_test(placement_test SOURCES placement_test.cc DEPS host)

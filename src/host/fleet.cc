@@ -76,6 +76,7 @@ absl::Status AddOwnFigures(Host& host, const v1::HostsRequest& request, v1::Host
   counters["store_blobs"] = store.blobs;
   counters["store_packs"] = store.packs;
   counters["store_damaged_blobs"] = store.damaged_blobs;
+  counters["peer_call_bytes"] = host.peers.bytes();
   counters["journal_reachable"] = host.journal.Health().ok() ? 1 : 0;
   if (request.with_activity()) AddActivity(host, reply.status(), request.with_weights(), self);
   return absl::OkStatus();

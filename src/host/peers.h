@@ -2,6 +2,7 @@
 
 #include <grpcpp/grpcpp.h>
 
+#include <atomic>
 #include <functional>
 #include <map>
 #include <memory>
@@ -53,6 +54,7 @@ class Peers {
     const auto pending = (exchange.stub<Stub>().*method)(&exchange.context_, request, &queue_);
     Reply reply;
     exchange.Complete([&](void* tag) { pending->Finish(&reply, &exchange.ending_, tag); });
+    bytes_ += request.ByteSizeLong() + reply.ByteSizeLong();
     RETURN_IF_ERROR(exchange.Outcome());
     return reply;
   }
@@ -71,6 +73,7 @@ class Peers {
       stream = (exchange.stub<Stub>().*method)(&exchange.context_, request, &queue_, tag);
     });
     for (Reply reply; exchange.Complete([&](void* tag) { stream->Read(&reply, tag); });) {
+      bytes_ += reply.ByteSizeLong();
       if (!take(reply)) exchange.context_.TryCancel();
     }
     exchange.Complete([&](void* tag) { stream->Finish(&exchange.ending_, tag); });
@@ -79,6 +82,9 @@ class Peers {
 
   // The hosts whose leases hold, but for this one, in the order of their names.
   std::vector<std::string> Others() const;
+
+  // Of the messages, both ways, in the calls that this host has made.
+  uint64_t bytes() const { return bytes_; }
 
  private:
   struct Link {
@@ -119,6 +125,7 @@ class Peers {
   const tree::Journal& journal_;
   const Credentials credentials_;
   grpc::CompletionQueue queue_;
+  std::atomic<uint64_t> bytes_ = 0;
 
   Mutex mutex_;
   std::map<std::pair<std::string, Lane>, std::shared_ptr<const Link>> links_

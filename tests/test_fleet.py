@@ -1,0 +1,417 @@
+"""Several hosts are one service: any of them answers, and a group that spans them is one cut."""
+
+import os
+import re
+import signal
+import time
+from collections import Counter
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+
+import grpc
+import pytest
+from test_exactness import assert_same_exports
+from waiting import eventually
+
+import coppice
+from coppice import arguments
+from coppice.blocking.connection import Connection
+from coppice.fleet_folder import CHANNEL_OPTIONS, FleetFolder
+from coppice.local import LocalFleet
+from coppice.v1 import coppice_pb2 as api
+
+SOURCE = Path(__file__).parents[1]
+HOSTS = ["h0", "h1", "h2"]
+SEATS = 8  # Of each host, for five 4 GiB machines: by its memory, and by its threads too.
+
+
+class Pinned(Connection):
+    """Sends everything to one host, as a client that knew of no other would."""
+
+    def __init__(self, local: LocalFleet, address: str) -> None:
+        super().__init__(FleetFolder(local.dir), patience_s=60)
+        self._address = address
+
+    def _choose(self, preferred: str | None) -> str:
+        return self._address
+
+
+def host_named(fleet: coppice.Fleet, name: str) -> coppice.Host:
+    return next(host for host in fleet.hosts() if host.name == name)
+
+
+def hosts_of(clusters) -> dict[str, int]:
+    return dict(Counter(cluster.host for cluster in clusters))
+
+
+def reserved(fleet: coppice.Fleet) -> dict[str, int]:
+    return {host.name: host.reserved_bytes for host in fleet.hosts()}
+
+
+def exec_at(fleet: coppice.Fleet, clusters, script: str, request_id: str | None = None):
+    """In one request, whoever owns them."""
+    request = api.ExecRequest(
+        request_id=arguments.request_id(request_id),
+        targets=[api.Target(cluster=cluster.id, machine="m0") for cluster in clusters],
+        task=arguments.command(script, 60, None, None),
+    )
+    return fleet._connection.call("Exec", request, api.ExecReply).results
+
+
+@contextmanager
+def stopped(pid: int) -> Iterator[None]:
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        os.kill(pid, signal.SIGCONT)
+
+
+def restart(local: LocalFleet, host: coppice.Host, **env: str) -> None:
+    os.kill(host.pid, signal.SIGKILL)
+    eventually(lambda: not os.path.exists(f"/proc/{host.pid}/fd/0"), f"{host.name} died")
+    local.up(env)
+
+
+@pytest.fixture(scope="module")
+def local() -> Iterator[LocalFleet]:
+    with LocalFleet(memory="8GiB", hosts=len(HOSTS), threads=4) as local:
+        yield local
+
+
+@pytest.fixture
+def base(fleet) -> coppice.Cluster:
+    return fleet.create("minimal", host="h0")
+
+
+@pytest.fixture
+def at(local, fleet) -> Iterator[dict[str, coppice.Fleet]]:
+    """A client for each host, which talks to no other."""
+    with ExitStack() as stack:
+        yield {
+            host.name: stack.enter_context(coppice.Fleet(Pinned(local, host.address)))
+            for host in fleet.hosts()
+        }
+
+
+def test_a_far_sibling_has_the_same_export_as_a_local_one(base, tmp_path):
+    base.exec("head -c 4M /dev/urandom | tee /root/noise > /dev/shm/noise")
+    base["m0"].exec("ping -i 0.01 m1 </dev/null >/dev/null 2>&1 &")
+    group = base.fork(3, paused=True, hosts=HOSTS)
+    assert [cluster.host for cluster in group] == HOSTS
+    assert_same_exports(group[1:], group[0].export(tmp_path / "local"))
+    assert group[1].diff(group[2]) == []
+
+
+def test_far_siblings_keep_the_same_digest_under_the_same_commands(base):
+    group = base.fork(6, clock="stepped", hosts=HOSTS)
+    seen = set()
+    for script in "head -c 1M /dev/urandom | md5sum", "ping -c 3 -i 0.1 m2; date +%N", "ps aux":
+        results = group.exec(script)
+        outputs = [
+            [result.check().stdout for result in results[i : i + 5]] for i in range(0, 30, 5)
+        ]
+        assert outputs == [outputs[0]] * 6
+        group.advance(0.5)
+        [digest] = set(group.digests())
+        seen.add(digest)
+    assert len(seen) == 3
+
+    group[-1]["m3"].exec("true")
+    assert len(set(group.digests())) == 2
+    assert "m3/memory" in [difference.path for difference in group[0].diff(group[-1])]
+
+
+def test_any_host_answers_for_any_cluster(at, base, tmp_path):
+    [far] = base.fork(1, hosts=["h1"])
+    handle = at["h2"].get(far.id)
+    handle["m1"].write("/root/greeting", "hello")
+    assert handle["m1"].read("/root/greeting") == b"hello"
+    with handle["m0"].start("cat") as process:
+        process.write("echo")
+        assert next(iter(process)).stdout == b"echo"
+    assert handle.status().moment.input_count > 0
+    assert isinstance(handle["m0"].console(), str)
+    [child] = handle.fork(1, paused=True)
+    assert child.host == "h1"
+    again = at["h0"].import_(child.export(tmp_path / "export"), paused=True)
+    assert again.digest() == child.digest()
+
+
+def test_what_one_host_acknowledges_every_other_shows_at_once(at, base, rng):
+    for _ in range(40):
+        forker, reader, pruner, asker = (at[rng.choice(HOSTS)] for _ in range(4))
+        [child] = forker.get(base.id).fork(1, hosts=[rng.choice(HOSTS)])
+        assert child in reader.list()
+        handle = asker.get(child.id)
+        pruner.get(child.id).prune()
+        with pytest.raises(coppice.NotFound):
+            rng.choice([handle.status, handle.fork, lambda: handle["m0"].exec("true")])()
+        assert child not in reader.list()
+
+
+def test_a_retry_gets_the_first_answer_from_whichever_host(fleet, at, base):
+    groups = [at[name].get(base.id).fork(3, hosts=HOSTS, request_id="fork") for name in HOSTS]
+    assert groups == [groups[0]] * 3
+    roots = [at[name].create("minimal", request_id="create") for name in HOSTS]
+    assert len(set(roots)) == 1 and len(fleet.list()) == 5
+
+    script = "echo once >> /root/log; cat /root/log"
+    with ThreadPoolExecutor() as threads:
+        replies = list(threads.map(lambda h: exec_at(at[h], groups[0], script, "exec"), HOSTS))
+    assert [result.stdout for reply in replies for result in reply] == [b"once\n"] * 9
+    assert [r.stdout for r in groups[0].exec(script, "m0", request_id="exec")] == ["once\n"] * 3
+
+    pruned = [group.prune(request_id="prune") for group in groups]
+    assert pruned == [[cluster.id for cluster in groups[0]]] * 3
+
+
+def test_results_come_in_the_order_asked(at, base):
+    group = base.fork(6, hosts=HOSTS)
+    for cluster in group:
+        cluster["m0"].write("/root/id", cluster.id)
+    shuffled = [group[i] for i in (4, 0, 2, 5, 1, 3, 0)]
+    results = exec_at(at["h1"], shuffled, "cat /root/id")
+    assert [result.stdout.decode() for result in results] == [each.id for each in shuffled]
+
+
+@pytest.mark.parametrize("obstacle", ["pause", "prune"])
+def test_one_cluster_refuses_a_command_for_all_owners(at, base, obstacle):
+    group = base.fork(3, hosts=HOSTS)
+    getattr(group[2], obstacle)()
+    refusal = coppice.Paused if obstacle == "pause" else coppice.NotFound
+    with pytest.raises(refusal):
+        group.exec("touch /root/ran")
+    with pytest.raises(refusal):
+        exec_at(at["h1"], group, "touch /root/ran")
+    assert [result.exit_code for result in group[:2].exec("test -e /root/ran", "m0")] == [1, 1]
+
+
+def test_a_prune_takes_all_owners_clusters_or_none(fleet, base):
+    children = base.fork(3, hosts=HOSTS)
+    grandchildren = children[1].fork(3, hosts=HOSTS)
+    grandchildren[2].protect()
+    with pytest.raises(coppice.Protected):
+        base.prune(recursive=True)
+    with pytest.raises(coppice.Protected):
+        grandchildren.prune()
+    assert len(fleet.list()) == 7
+    assert len(base.prune(recursive=True, force=True)) == 7
+    eventually(lambda: not any(reserved(fleet).values()), "every host has dropped its own")
+
+
+def test_a_group_is_paused_and_resumed_as_one(base):
+    group = base.fork(3, hosts=HOSTS)
+    group.pause()
+    digests = group.digests()
+    time.sleep(0.3)
+    assert group.digests() == digests
+    group.resume()
+    assert all(result.ok for result in group.exec("true"))
+
+
+def test_events_mean_the_same_at_every_host(at, base):
+    stream = at["h0"].events(after_revision=1)
+    created = next(event for event in stream if event.clusters == [base.id])
+    base.fork(3, hosts=HOSTS).prune()
+    seen = []
+    for name in HOSTS:
+        stream = at[name].events(after_revision=created.revision)
+        events = [next(stream) for _ in range(6)]
+        seen.append([(event.revision, event.kind, event.host, event.clusters) for event in events])
+    assert seen == [seen[0]] * 3
+    assert [kind for _, kind, _, _ in seen[0]] == ["forked"] * 3 + ["pruned"] * 3
+
+
+def test_groups_stay_with_their_parent_until_it_is_full(base):
+    assert hosts_of(base.fork(SEATS - 1)) == {"h0": SEATS - 1}
+    [(second, _)] = hosts_of(base.fork(SEATS - 2)).items()
+    assert second != "h0"
+    assert hosts_of(base.fork(2)) == {second: 2}, "it holds the parent's pages"
+
+
+def test_a_busy_host_takes_fewer_than_its_memory_would_hold(fleet, base):
+    base.exec("while :; do :; done </dev/null >/dev/null 2>&1 &")
+    eventually(lambda: host_named(fleet, "h0").pressure > 0.5, "the load shows")
+    assert hosts_of(base.fork(3)).get("h0", 0) <= 1
+
+
+def test_forks_at_once_do_not_herd(fleet):
+    parents = [fleet.create("minimal", host=name) for name in ("h0", "h1")]
+    for parent in parents:
+        parent.fork(SEATS - 1, hosts=[parent.host])
+    with ThreadPoolExecutor(10) as threads:
+        list(threads.map(lambda parent: parent.fork(2), parents * 5))
+    counts = hosts_of(fleet.list())
+    assert sum(counts.values()) == 36 and max(counts.values()) <= 2 * SEATS, counts
+
+
+def test_creates_spread(at):
+    roots = [at["h0"].create("minimal") for _ in range(9)]
+    assert set(hosts_of(roots)) == set(HOSTS)
+
+
+def test_a_host_that_hangs_is_passed_over(fleet, base):
+    with stopped(host_named(fleet, "h1").pid):
+        group = base.fork(2 * SEATS + 2)
+        assert set(hosts_of(group)) == {"h0", "h2"}
+        assert all(result.ok for result in group.exec("true", "m0"))
+    eventually(lambda: reserved(fleet)["h1"] == 0, "what it reserved too late has lapsed")
+
+
+def test_a_fork_that_needs_a_host_that_hangs_makes_nothing(local, fleet, base):
+    before = reserved(fleet)
+    with local.connect(patience=0) as hasty:
+        handle = hasty.get(base.id)
+        with stopped(host_named(fleet, "h1").pid), pytest.raises(coppice.Unavailable):
+            handle.fork(6, hosts=HOSTS)
+    assert fleet.list() == [base]
+    eventually(lambda: reserved(fleet) == before, "the room is given back")
+
+
+def test_a_host_that_dies_as_it_reserves_is_passed_over(local, fleet, base):
+    restart(local, host_named(fleet, "h1"), COPPICE_CRASH_AT="fleet.room_reserved")
+    group = base.fork(3 * SEATS - 1)
+    assert not host_named(fleet, "h1").serving
+    assert set(hosts_of(group)) == {"h0", "h2"} and len(fleet.list()) == 3 * SEATS
+    local.up()
+
+
+@pytest.mark.parametrize("point, made", [("fork.reserved", 0), ("fork.recorded", 6)])
+def test_a_parents_host_that_dies_in_a_fork_leaves_all_or_nothing(local, fleet, base, point, made):
+    base["m0"].exec("head -c 1M /dev/urandom > /root/noise").check()
+    restart(local, host_named(fleet, "h0"), COPPICE_CRASH_AT=point)
+    with local.connect(patience=0) as hasty, pytest.raises(coppice.Unavailable):
+        hasty.get(base.id).fork(6, paused=True, hosts=HOSTS, request_id=point)
+    assert len(fleet.list()) == 1 + made
+    local.up()
+    group = base.fork(6, paused=True, hosts=HOSTS, request_id=point)
+    assert fleet.list() == [base, *group]
+    assert len(set(group.digests())) == 1
+    eventually(lambda: reserved(fleet)["h1"] == reserved(fleet)["h2"] < 1 << 20, "room lapsed")
+
+
+def test_a_pause_that_is_never_recorded_is_undone(local, fleet, base):
+    group = base.fork(2, hosts=["h0", "h1"])
+    restart(local, host := host_named(fleet, "h2"), COPPICE_CRASH_AT="fleet.pause_prepared")
+    request = api.UpdateRequest(clusters=[each.id for each in group], paused=True)
+    with coppice.Fleet(Pinned(local, host.address)) as doomed, pytest.raises(grpc.RpcError):
+        doomed._connection._channel(host.address).methods["Update"](request)
+    assert not any(cluster.paused for cluster in fleet.list())
+    assert all(result.ok for result in group.exec("true"))
+    local.up()
+
+
+def test_a_drained_host_loses_its_clusters_and_nothing_else(local, fleet, base):
+    live, stepped, paused = (
+        base.fork(1, hosts=["h1"], **how)[0] for how in ({}, {"clock": "stepped"}, {"paused": True})
+    )
+    stepped["m0"].exec("head -c 1M /dev/urandom > /root/noise").check()
+    digests = [stepped.digest(), paused.digest()]
+    process = live["m1"].start("cat")
+
+    def count_until_moved() -> int:
+        count = 0
+        while count < 10 or fleet.get(live.id).host == "h1":
+            count += 1
+            assert live["m0"].exec("echo >> /root/n; wc -l < /root/n").stdout == f"{count}\n"
+        return count
+
+    try:
+        with ThreadPoolExecutor() as threads:
+            counting = threads.submit(count_until_moved)
+            assert set(local.json("drain", "h1")["moved"]) == {live.id, stepped.id, paused.id}
+            counting.result()
+        assert host_named(fleet, "h1").drained
+        assert "h1" not in hosts_of(base.fork(2 * SEATS) + fleet.list())
+        with pytest.raises(coppice.BudgetExceeded, match="drained"):
+            base.fork(1, hosts=["h1"])
+
+        os.kill(host_named(fleet, "h1").pid, signal.SIGKILL)
+        assert [stepped.digest(), paused.digest()] == digests
+        assert paused.host != "h1", "the handle has followed it"
+        process.write("still here")
+        assert next(iter(process)).stdout == b"still here"
+    finally:
+        local.up()
+        fleet.drain("h1", undo=True)
+    assert base.fork(1, hosts=["h1"])[0].host == "h1"
+
+
+def test_a_host_that_dies_in_a_move_finishes_it_when_it_is_back(local, fleet, base):
+    base["m0"].write("/root/kept", "yes")
+    restart(local, host_named(fleet, "h0"), COPPICE_CRASH_AT="fleet.move_stopped")
+    try:
+        with local.connect(patience=0) as hasty, pytest.raises(coppice.Unavailable):
+            hasty.drain("h0")
+        local.up()
+        fleet.drain("h0")
+        assert fleet.get(base.id).host != "h0" and base["m0"].read("/root/kept") == b"yes"
+    finally:
+        fleet.drain("h0", undo=True)
+
+
+def test_clients_move_on_from_a_host_that_hangs(local, fleet, base):
+    [far] = base.fork(1, hosts=["h1"])
+    with stopped(host_named(fleet, "h0").pid):
+        fleet._connection._last_answered = base._record.host_address
+        assert local.run("exec", far.id, "m0", "--", "echo", "hi").stdout == "hi\n"
+        assert far in fleet.list()
+
+
+def test_a_fork_is_refused_only_when_the_whole_fleet_is_full():
+    with LocalFleet("1GiB", hosts=3, threads=2) as local, local.connect() as fleet:
+        base = fleet.create("minimal", host="h0", clock="stepped")
+        before = reserved(fleet)
+        with pytest.raises(coppice.BudgetExceeded, match="room for only"):
+            base.fork(100)
+        with pytest.raises(coppice.BudgetExceeded, match="On h[12]"):
+            base.fork(60, hosts=["h1", "h2"])
+        assert fleet.list() == [base]
+        eventually(lambda: reserved(fleet) == before, "the room is given back")
+
+        paused = base.fork(2, paused=True, hosts=["h1", "h2"])
+        assert set(hosts_of(base.fork(36))) == set(HOSTS), "no two hosts could hold these"
+        with pytest.raises(coppice.BudgetExceeded):
+            while True:
+                base.fork(1, hosts=["h2"])
+        base.fork(1)
+
+        # The one host has room to resume its share, and must not.
+        clock = paused[0].clock_ns()
+        with pytest.raises(coppice.BudgetExceeded):
+            paused.resume()
+        assert paused[0].clock_ns() == clock and paused[0].paused
+
+
+def test_only_a_host_may_make_the_calls_between_hosts(local, fleet):
+    def channel_as(role: str | None) -> grpc.Channel:
+        def read(name: str) -> bytes | None:
+            return (local.dir / "tls" / role / name).read_bytes() if role else None
+
+        authority = (local.dir / "tls/client/ca.pem").read_bytes()
+        credentials = grpc.ssl_channel_credentials(authority, read("key.pem"), read("cert.pem"))
+        return grpc.secure_channel(address, credentials, CHANNEL_OPTIONS)
+
+    def call(channel: grpc.Channel, method: str) -> grpc.StatusCode:
+        claim = [("coppice-forwarded", "yes")]
+        stream = channel.unary_stream(f"/coppice.peer.Peer/{method}")(b"", 30, claim)
+        try:
+            list(stream)
+        except grpc.RpcError as error:
+            answered = any(key == "coppice-error-bin" for key, _ in error.trailing_metadata() or ())
+            return grpc.StatusCode.OK if answered else error.code()
+        return grpc.StatusCode.OK
+
+    address = fleet.hosts()[0].address
+    service = (SOURCE / "proto/coppice/peer.proto").read_text()
+    for method in re.findall(r"rpc (\w+)\(", service):
+        with channel_as("host") as channel:
+            assert call(channel, method) == grpc.StatusCode.OK, method
+        with channel_as("client") as channel:
+            assert call(channel, method) == grpc.StatusCode.CANCELLED, method
+        for channel in channel_as(None), channel_as("etcd"), grpc.insecure_channel(address):
+            with channel:
+                assert call(channel, method) == grpc.StatusCode.UNAVAILABLE, method
