@@ -12,6 +12,11 @@ foreach(bug no_fence epoch_only load_before_claim reuse_fence_after_conflict ref
   model_test(commit_${bug} commit.pml --planted ${bug})
 endforeach()
 
+model_test(stamp stamp.pml)
+foreach(bug owner_does_not_compare others_do_not_compare owner_does_not_stamp others_do_not_stamp)
+  model_test(stamp_${bug} stamp.pml --planted ${bug})
+endforeach()
+
 # All the bounds at once would take too long, so each shape stretches some of them.
 set(long_history -DFORKS=1 -DTICKS=3)
 set(two_commands -DFORKS=1 -DTICKS=2 -DCOMMANDS=2)

@@ -1,17 +1,16 @@
 """Several hosts are one service: any of them answers, and a group that spans them is one cut."""
 
-import os
 import re
-import signal
 import time
 from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack
 from pathlib import Path
 
 import grpc
 import pytest
+from outages import kill, paused
 from test_exactness import assert_same_exports
 from waiting import eventually
 
@@ -60,18 +59,8 @@ def exec_at(fleet: coppice.Fleet, clusters, script: str, request_id: str | None 
     return fleet._connection.call("Exec", request, api.ExecReply).results
 
 
-@contextmanager
-def stopped(pid: int) -> Iterator[None]:
-    os.kill(pid, signal.SIGSTOP)
-    try:
-        yield
-    finally:
-        os.kill(pid, signal.SIGCONT)
-
-
-def restart(local: LocalFleet, host: coppice.Host, **env: str) -> None:
-    os.kill(host.pid, signal.SIGKILL)
-    eventually(lambda: not os.path.exists(f"/proc/{host.pid}/fd/0"), f"{host.name} died")
+def restart(local: LocalFleet, host: str, **env: str) -> None:
+    kill(local, host)
     local.up(env)
 
 
@@ -150,6 +139,35 @@ def test_what_one_host_acknowledges_every_other_shows_at_once(at, base, rng):
         with pytest.raises(coppice.NotFound):
             rng.choice([handle.status, handle.fork, lambda: handle["m0"].exec("true")])()
         assert child not in reader.list()
+
+
+def stale_answers(local: LocalFleet, rounds: int) -> int:
+    """h2 sleeps through some changes, and wakes to find them beside a client's question."""
+    stale = 0
+    with local.connect() as fleet:
+        address = host_named(fleet, "h2").address
+        base = fleet.create("minimal", host="h0", paused=True)
+        ask = fleet._connection._channel(address).methods["List"]
+        for _ in range(rounds):
+            ask(api.ListRequest())
+            with paused(local, "h2"):
+                base.fork(200, paused=True, hosts=["h0"]).prune()
+                [child] = base.fork(1, paused=True, hosts=["h0"])
+                answer = ask.future(api.ListRequest())
+                time.sleep(0.02)
+            stale += [each.id for each in answer.result().clusters] != [base.id, child.id]
+            child.prune()
+    return stale
+
+
+def test_a_host_that_is_behind_catches_up_before_it_answers(local, fleet):
+    assert stale_answers(local, 10) == 0
+
+
+def test_one_that_does_not_is_caught():
+    plant = {"COPPICE_PLANT": "router.never_catches_up"}
+    with LocalFleet("2GiB", hosts=3, threads=2, env=plant) as local:
+        assert stale_answers(local, 10) > 0
 
 
 def test_a_retry_gets_the_first_answer_from_whichever_host(fleet, at, base):
@@ -253,8 +271,8 @@ def test_creates_spread(at):
     assert set(hosts_of(roots)) == set(HOSTS)
 
 
-def test_a_host_that_hangs_is_passed_over(fleet, base):
-    with stopped(host_named(fleet, "h1").pid):
+def test_a_host_that_hangs_is_passed_over(local, fleet, base):
+    with paused(local, "h1"):
         group = base.fork(2 * SEATS + 2)
         assert set(hosts_of(group)) == {"h0", "h2"}
         assert all(result.ok for result in group.exec("true", "m0"))
@@ -265,14 +283,14 @@ def test_a_fork_that_needs_a_host_that_hangs_makes_nothing(local, fleet, base):
     before = reserved(fleet)
     with local.connect(patience=0) as hasty:
         handle = hasty.get(base.id)
-        with stopped(host_named(fleet, "h1").pid), pytest.raises(coppice.Unavailable):
+        with paused(local, "h1"), pytest.raises(coppice.Unavailable):
             handle.fork(6, hosts=HOSTS)
     assert fleet.list() == [base]
     eventually(lambda: reserved(fleet) == before, "the room is given back")
 
 
 def test_a_host_that_dies_as_it_reserves_is_passed_over(local, fleet, base):
-    restart(local, host_named(fleet, "h1"), COPPICE_CRASH_AT="fleet.room_reserved")
+    restart(local, "h1", COPPICE_CRASH_AT="fleet.room_reserved")
     group = base.fork(3 * SEATS - 1)
     assert not host_named(fleet, "h1").serving
     assert set(hosts_of(group)) == {"h0", "h2"} and len(fleet.list()) == 3 * SEATS
@@ -282,7 +300,7 @@ def test_a_host_that_dies_as_it_reserves_is_passed_over(local, fleet, base):
 @pytest.mark.parametrize("point, made", [("fork.reserved", 0), ("fork.recorded", 6)])
 def test_a_parents_host_that_dies_in_a_fork_leaves_all_or_nothing(local, fleet, base, point, made):
     base["m0"].exec("head -c 1M /dev/urandom > /root/noise").check()
-    restart(local, host_named(fleet, "h0"), COPPICE_CRASH_AT=point)
+    restart(local, "h0", COPPICE_CRASH_AT=point)
     with local.connect(patience=0) as hasty, pytest.raises(coppice.Unavailable):
         hasty.get(base.id).fork(6, paused=True, hosts=HOSTS, request_id=point)
     assert len(fleet.list()) == 1 + made
@@ -295,7 +313,8 @@ def test_a_parents_host_that_dies_in_a_fork_leaves_all_or_nothing(local, fleet, 
 
 def test_a_pause_that_is_never_recorded_is_undone(local, fleet, base):
     group = base.fork(2, hosts=["h0", "h1"])
-    restart(local, host := host_named(fleet, "h2"), COPPICE_CRASH_AT="fleet.pause_prepared")
+    host = host_named(fleet, "h2")
+    restart(local, "h2", COPPICE_CRASH_AT="fleet.pause_prepared")
     request = api.UpdateRequest(clusters=[each.id for each in group], paused=True)
     with coppice.Fleet(Pinned(local, host.address)) as doomed, pytest.raises(grpc.RpcError):
         doomed._connection._channel(host.address).methods["Update"](request)
@@ -305,11 +324,11 @@ def test_a_pause_that_is_never_recorded_is_undone(local, fleet, base):
 
 
 def test_a_drained_host_loses_its_clusters_and_nothing_else(local, fleet, base):
-    live, stepped, paused = (
+    live, stepped, still = (
         base.fork(1, hosts=["h1"], **how)[0] for how in ({}, {"clock": "stepped"}, {"paused": True})
     )
     stepped["m0"].exec("head -c 1M /dev/urandom > /root/noise").check()
-    digests = [stepped.digest(), paused.digest()]
+    digests = [stepped.digest(), still.digest()]
     process = live["m1"].start("cat")
 
     def count_until_moved() -> int:
@@ -322,16 +341,16 @@ def test_a_drained_host_loses_its_clusters_and_nothing_else(local, fleet, base):
     try:
         with ThreadPoolExecutor() as threads:
             counting = threads.submit(count_until_moved)
-            assert set(local.json("drain", "h1")["moved"]) == {live.id, stepped.id, paused.id}
+            assert set(local.json("drain", "h1")["moved"]) == {live.id, stepped.id, still.id}
             counting.result()
         assert host_named(fleet, "h1").drained
         assert "h1" not in hosts_of(base.fork(2 * SEATS) + fleet.list())
         with pytest.raises(coppice.BudgetExceeded, match="drained"):
             base.fork(1, hosts=["h1"])
 
-        os.kill(host_named(fleet, "h1").pid, signal.SIGKILL)
-        assert [stepped.digest(), paused.digest()] == digests
-        assert paused.host != "h1", "the handle has followed it"
+        kill(local, "h1")
+        assert [stepped.digest(), still.digest()] == digests
+        assert still.host != "h1", "the handle has followed it"
         process.write("still here")
         assert next(iter(process)).stdout == b"still here"
     finally:
@@ -342,7 +361,7 @@ def test_a_drained_host_loses_its_clusters_and_nothing_else(local, fleet, base):
 
 def test_a_host_that_dies_in_a_move_finishes_it_when_it_is_back(local, fleet, base):
     base["m0"].write("/root/kept", "yes")
-    restart(local, host_named(fleet, "h0"), COPPICE_CRASH_AT="fleet.move_stopped")
+    restart(local, "h0", COPPICE_CRASH_AT="fleet.move_stopped")
     try:
         with local.connect(patience=0) as hasty, pytest.raises(coppice.Unavailable):
             hasty.drain("h0")
@@ -355,7 +374,7 @@ def test_a_host_that_dies_in_a_move_finishes_it_when_it_is_back(local, fleet, ba
 
 def test_clients_move_on_from_a_host_that_hangs(local, fleet, base):
     [far] = base.fork(1, hosts=["h1"])
-    with stopped(host_named(fleet, "h0").pid):
+    with paused(local, "h0"):
         fleet._connection._last_answered = base._record.host_address
         assert local.run("exec", far.id, "m0", "--", "echo", "hi").stdout == "hi\n"
         assert far in fleet.list()
@@ -372,7 +391,7 @@ def test_a_fork_is_refused_only_when_the_whole_fleet_is_full():
         assert fleet.list() == [base]
         eventually(lambda: reserved(fleet) == before, "the room is given back")
 
-        paused = base.fork(2, paused=True, hosts=["h1", "h2"])
+        still = base.fork(2, paused=True, hosts=["h1", "h2"])
         assert set(hosts_of(base.fork(36))) == set(HOSTS), "no two hosts could hold these"
         with pytest.raises(coppice.BudgetExceeded):
             while True:
@@ -380,10 +399,10 @@ def test_a_fork_is_refused_only_when_the_whole_fleet_is_full():
         base.fork(1)
 
         # The one host has room to resume its share, and must not.
-        clock = paused[0].clock_ns()
+        clock = still[0].clock_ns()
         with pytest.raises(coppice.BudgetExceeded):
-            paused.resume()
-        assert paused[0].clock_ns() == clock and paused[0].paused
+            still.resume()
+        assert still[0].clock_ns() == clock and still[0].paused
 
 
 def test_only_a_host_may_make_the_calls_between_hosts(local, fleet):

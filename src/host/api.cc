@@ -2,10 +2,10 @@
 
 #include <functional>
 
+#include "host/patience.h"
+
 namespace coppice::api {
 namespace {
-
-constexpr std::chrono::milliseconds kHealthCheckEvery{250};
 
 template <typename Request, typename Reply>
 using Handler = absl::StatusOr<Reply> (*)(Host&, const Request&);
@@ -15,26 +15,11 @@ auto Plain(Host& host, Handler<Request, Reply> handle) {
   return [&host, handle](const Request& request, Call&) { return handle(host, request); };
 }
 
-// A write that was on its way when etcd went down has no outcome until etcd is back. The client is
-// told so, while the request waits on by itself to finish or undo its work; a retry finds which.
 template <typename Request, typename Reply>
 auto Writing(Host& host, Handler<Request, Reply> handle) {
-  return [&host, handle](const Request& request, Call&) -> absl::StatusOr<Reply> {
-    RETURN_IF_ERROR(host.journal.Health());
-    struct Outcome {
-      std::optional<absl::StatusOr<Reply>> reply;
-      Condition known;
-    };
-    const auto outcome = std::make_shared<Outcome>();
-    Spawn([&host, handle, request, outcome] {
-      outcome->reply = handle(host, request);
-      outcome->known.Notify();
-    });
-    while (
-        !outcome->known.AwaitFor(kHealthCheckEvery, [&] { return outcome->reply.has_value(); })) {
-      RETURN_IF_ERROR(host.journal.Health());
-    }
-    return *std::move(outcome->reply);
+  return [&host, handle](const Request& request, Call&) {
+    return WhileJournalAnswers(host.journal,
+                               [&host, handle, request] { return handle(host, request); });
   };
 }
 

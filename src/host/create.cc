@@ -5,6 +5,7 @@
 #include "base/fault_point.h"
 #include "host/api.h"
 #include "host/errors.h"
+#include "host/patience.h"
 #include "host/pending_group.h"
 #include "host/upload.h"
 #include "host/views.h"
@@ -95,6 +96,7 @@ absl::StatusOr<tree::Environment> SourceOf(Host& host, const v1::CreateRequest& 
 
 absl::StatusOr<tree::Group> StartRoot(Host& host, const v1::CreateRequest& request,
                                       const tree::Environment& from) {
+  const Storage::Hold hold = host.storage.TakeHold();
   ASSIGN_OR_RETURN(const tree::Settings settings, SettingsFrom(request.settings(), false));
   ASSIGN_OR_RETURN(const Waypoint cut,
                    host.replayer.Load(std::shared_ptr(host.engine), from.checkpoint()));
@@ -136,7 +138,8 @@ absl::Status Create(Host& host, const Reader<v1::CreateRequest>& read,
     const Storage::Hold hold = host.storage.TakeHold();
     ASSIGN_OR_RETURN(const tree::Environment from, SourceOf(host, request, read, progress, call));
     if (call.abandoned()) return absl::CancelledError("the client has gone");
-    ASSIGN_OR_RETURN(group, StartRoot(host, request, from));
+    const auto start = [&host, request, from] { return StartRoot(host, request, from); };
+    ASSIGN_OR_RETURN(group, WhileJournalAnswers(host.journal, start));
   }
   if (!group->parent_id().empty() || group->members_size() != 1) {
     return RequestIdReused(request.request_id());

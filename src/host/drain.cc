@@ -3,6 +3,7 @@
 
 #include "base/fault_point.h"
 #include "host/api.h"
+#include "host/patience.h"
 
 namespace coppice::api {
 namespace {
@@ -60,8 +61,9 @@ absl::StatusOr<v1::DrainReply> MoveAll(Host& host, const Call& call) {
 absl::StatusOr<v1::DrainReply> Drain(Host& host, const v1::DrainRequest& request, Call& call) {
   RETURN_IF_ERROR(host.router.CatchUp());
   if (!call.forwarded()) {
-    RETURN_IF_ERROR(
-        Blocking([&] { return host.journal.SetDrained(request.host(), !request.undo()); }));
+    RETURN_IF_ERROR(WhileJournalAnswers(host.journal, [&host, request] {
+      return Blocking([&] { return host.journal.SetDrained(request.host(), !request.undo()); });
+    }));
   }
   if (request.undo()) return v1::DrainReply();
   if (request.host() == host.options.name) return MoveAll(host, call);
