@@ -41,11 +41,13 @@ bool BootPlanFits(const MachineState& state) {
   uint64_t disk_pages = PagesFor(registers.disk_capacity_bytes);
   for (const BootPlan::File& file : registers.boot.files()) {
     const uint64_t first = (file.address - kRamBase) / kPageBytes;
-    if (first > ram_pages || file.page_count > ram_pages - first) return false;
+    if (file.address % kPageBytes != 0 || first > ram_pages ||
+        file.page_count > ram_pages - first) {
+      return false;
+    }
     disk_pages += file.page_count;
   }
   return registers.disk_capacity_bytes <= kMaxDiskBytes && disk_pages == state.disk.page_count() &&
-         registers.boot.device_tree.address % kPageBytes == 0 &&
          registers.boot.device_tree.page_count == 1 &&
          registers.boot.seed_offset <= kPageBytes - kBootSeedBytes;
 }

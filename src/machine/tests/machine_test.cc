@@ -127,8 +127,19 @@ TEST_F(MachineTest, DamagedRegistersAreRefusedOrHarmless) {
     trial.machine().DeliverToAgent("bytes");
     trial.machine().DeliverToConsole("keys");
     trial.RunFor(20us);
-    if (i % 4 == 0) trial.machine().Reset();
+    if (i % 4 > 1) continue;
+    trial.machine().Reset();
+    trial.RunFor(20us);
   }
+}
+
+// Translated code takes the pc to be even, and indexes its tables by it.
+TEST_F(MachineTest, ABootPlanThatIsNotAlignedIsRefused) {
+  MachineState state = Case("Echo");
+  state.registers.boot.kernel.address += 1;
+  StateFiles files;
+  AddStateFiles(state, "", files);
+  EXPECT_FALSE(MachineFromStateFiles(files, "").ok());
 }
 
 TEST_F(MachineTest, EchoesAllThatItAccepts) {
@@ -229,7 +240,7 @@ TEST_F(MachineTest, RandomNumbersFollowTheSeed) {
 }
 
 TEST_F(MachineTest, SurvivesAVandal) {
-  for (uint64_t seed = TestSeed(); seed < TestSeed() + Rounds(20) && !HasFailure(); ++seed) {
+  for (uint64_t seed = TestSeed(); seed < TestSeed() + Rounds(30) && !HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("COPPICE_SEED={}", seed));
     const MachineState start = Case(fmt::format("Vandalize seed={}", seed));
     const auto run = [&](Trial& trial) {
