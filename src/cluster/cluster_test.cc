@@ -272,6 +272,38 @@ TEST(Cluster, AFloodOfTheAgentsChannelEndsItsCommands) {
   EXPECT_THAT(cluster.TakeOutputs().back().ended().message(), HasSubstr("flooded"));
 }
 
+// A hostile driver can aim a frame at the agent's ring, so that a buffer appears while it sleeps.
+TEST(Cluster, AnOfferIsNotSkippedAfterADeviceHasWrittenToARing) {
+  Pool pool;
+  Cluster booting(PowerOnBareCluster(pool, "restless_guest", 1, 1));
+  booting.RunUntil(GuestTime(20ms));
+  Cut cut = booting.TakeCut().value();
+  Cut::Member& member = cut.members[0];
+  Registers& registers = member.machine.registers;
+  const auto poke = [&](uint64_t address, const auto& value) {
+    member.machine.memory.Write(address - kRamBase, std::as_bytes(std::span(&value, 1)));
+  };
+  QueueState& frames = registers.virtio[kNetSlot].queues[0];
+  QueueState& bytes = registers.virtio[kAgentSlot].queues[4];
+  ASSERT_TRUE(frames.ready && bytes.ready);
+  frames.next = bytes.next = 0;
+  poke(bytes.available, std::array<uint16_t, 2>{0, 0});
+  poke(frames.available, std::array<uint16_t, 3>{0, 1, 0});
+  // The header before a frame ends in a one, which lands on the index of the agent's ring.
+  poke(frames.descriptors, std::array<uint64_t, 2>{bytes.available - 8, uint64_t{2} << 32 | 14});
+  registers.hart.waiting = true;
+  registers.hart.sie = 0;
+  member.agent.to_guest.Push("waiting");
+  member.port.in_flight = {{cut.instant - 1ns, 0, std::make_shared<const std::string>(2, '\0')}};
+  ++member.port.sent_to[0];
+
+  Cluster parent(cut);
+  parent.RunUntil(cut.instant + cut.window);
+  Cluster child(parent.TakeCut().value());
+  for (Cluster* each : {&parent, &child}) each->RunUntil(cut.instant + 3 * cut.window);
+  EXPECT_EQ(DigestOf(parent), DigestOf(child));
+}
+
 TEST(Cluster, ARefusedInputChangesNothing) {
   Pool pool;
   Cluster cluster(PowerOnBareCluster(pool, "restless_guest", 2, 1));

@@ -87,6 +87,7 @@ void Member::OfferFrames() {
       ++port_.dropped_from[frame->source];
     } else if (machine_.DeliverFrame(*frame->bytes)) {
       ++port_.delivered_from[frame->source];
+      stalled_ = false;  // A hostile driver may have had it written into the agent's ring.
     } else {
       break;
     }
@@ -97,9 +98,10 @@ void Member::OfferFrames() {
 void Member::OfferAgentBytes() {
   ByteQueue& waiting = agent_.to_guest();
   if (waiting.empty()) return;
-  const size_t taken = machine_.DeliverToAgent(waiting.Front(kBytesToAgentPerWindow));
-  waiting.Pop(taken);
-  if (taken != 0) stalled_ = false;
+  // Buffers with no room take no bytes, but using them up is something that has happened.
+  const uint64_t before = machine_.fingerprint();
+  waiting.Pop(machine_.DeliverToAgent(waiting.Front(kBytesToAgentPerWindow)));
+  if (machine_.fingerprint() != before) stalled_ = false;
 }
 
 void Member::EmptyOutbox() {
