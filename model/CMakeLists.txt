@@ -19,7 +19,7 @@ endforeach()
 
 # All the bounds at once would take too long, so each shape stretches some of them.
 set(long_history -DFORKS=1 -DTICKS=3)
-set(two_commands -DFORKS=1 -DTICKS=2 -DCOMMANDS=2)
+set(two_commands -DFORKS=1 -DTICKS=3 -DCOMMANDS=2)
 set(deep_tree -DFORKS=2 -DTICKS=1)
 set(group -DFORKS=1 -DGROUP=2 -DTICKS=1)
 foreach(shape long_history two_commands deep_tree group)
