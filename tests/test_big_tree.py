@@ -2,6 +2,7 @@
 
 import os
 import random
+import re
 import signal
 import threading
 import time
@@ -190,3 +191,10 @@ def test_that_fails_when_frames_are_freed_early(base, rng):
         with pytest.raises(symptoms) as failure:
             live_within_budget(local, rng)
         print(failure.value)
+        # But not a slow machine's timeout, a missed budget or a leak, which need no early free.
+        log = (local.dir / "logs/h0.log").read_text(errors="replace")
+        assert (
+            isinstance(failure.value, (coppice.MachineDown, coppice.DataLoss))
+            or re.search(r"Result\(.*timed_out=False", str(failure.value))
+            or re.search("invariant broken|ended by SIG(?!KILL)", log)
+        )

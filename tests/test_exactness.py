@@ -1,6 +1,7 @@
 """A fork is its parent, byte for byte, and stays so under the same inputs."""
 
 import os
+import random
 import shutil
 import subprocess
 import time
@@ -61,7 +62,7 @@ def fork_in_a_storm_and_compare(fleet: coppice.Fleet) -> tuple[coppice.Group, co
     parent.pause()
     [replayed] = parent.fork(1, paused=True, at=group.cut.moment)
 
-    assert group[0].diff(replayed) == []
+    assert group[0].diff(replayed) == [], "a fork differs from the replay"
     assert set(group.digests()) == {replayed.digest()}
     # After a crash of the engine the forks would be replays too, and equal whatever the cut did.
     assert fleet.hosts()[0].engine_pid == host.engine_pid, "the engine crashed"
@@ -92,8 +93,9 @@ def test_forks_of_a_parent_that_runs_flat_out_equal_its_replay(fleet, scratch, l
 @pytest.mark.parametrize("bug", ["stale-writable-tlb", "late-member"])
 def test_that_check_fails_when_a_bug_is_planted(bug):
     with LocalFleet("16GiB", env={"COPPICE_PLANT": bug}) as local, local.connect() as fleet:
-        # DataLoss is a replay that finds a fingerprint of the first run wrong.
-        with pytest.raises((AssertionError, coppice.DataLoss)) as caught:
+        # The comparison must fail, or else the replay's own check of the first run's fingerprint.
+        symptom = "a fork differs from the replay|replay has diverged"
+        with pytest.raises((AssertionError, coppice.DataLoss), match=symptom) as caught:
             fork_in_a_storm_and_compare(fleet)
         print(f"{bug} was caught by: {caught.value!r:.300}")
 
@@ -147,6 +149,42 @@ def test_stepped_siblings_stay_identical_whatever_the_threads_and_the_load(fleet
         one_thread = a_minute_of_work(other.create("minimal", clock="stepped"), think_s=0)
 
     assert {*loaded_host, one_thread} == {idle_host}
+
+
+def a_conversation(cluster: coppice.Cluster, think_s: float) -> list[object]:
+    """Every way to talk to a cluster, by a client that hesitates. Returns all that it saw."""
+    machine, data = cluster["m0"], random.Random(1).randbytes(17 << 20)
+    seen: list[object] = []
+
+    def note(answer: object) -> None:
+        seen.append(answer)
+        time.sleep(random.uniform(0, think_s))
+
+    note(machine.exec("md5sum", stdin=data[: 3 << 20]).stdout)
+    note(machine.exec("echo early; sleep 5", timeout=0.3).stdout)
+    note(machine.write("/root/large", data))
+    note(machine.read("/root/large") == data)
+    echo = machine.start("while read line; do echo $line; sleep 0.01; date +%N >&2; done")
+    for line in range(5):
+        note(echo.write(f"{line}\n"))
+        note(echo.read())
+    note(cluster.pause())
+    note(cluster.advance(0.37))
+    note(cluster.resume())
+    note(echo.wait().stderr)
+    for output in machine.start("head -c 3M /dev/zero"):
+        note(len(output.stdout))
+    sleeper = machine.start("sleep 100")
+    note(cluster["m1"].exec("sleep 0.1").ended_ns)
+    note(sleeper.kill(15))
+    note(sleeper.wait().exit_code)
+    return [*seen, cluster.digest()]
+
+
+def test_stepped_siblings_stay_identical_however_their_clients_hesitate(base):
+    with ThreadPoolExecutor() as threads:
+        first, *rest = threads.map(a_conversation, base.fork(3, clock="stepped"), [0, 0.01, 0.05])
+    assert rest == [first, first]
 
 
 def test_siblings_draw_the_same_random_bytes_unless_reseeded(base):

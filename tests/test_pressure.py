@@ -42,8 +42,10 @@ def test_pages_that_a_guest_frees_are_taken_back(fleet, meter):
 
     def held_bytes() -> int:
         """Less the pages of the environment that have been read from disk, as more will be."""
-        fetched_pages = fleet.hosts()[0].counters["fetched_pages"]
-        return weigh(fleet, cluster).touched_bytes - fetched_pages * 4096
+        counters = fleet.hosts()[0].counters
+        # Pages that were only evicted, perhaps to be read again, must not pass for freed ones.
+        paged_in = counters["fetched_pages"] - counters["evicted_pages"]
+        return weigh(fleet, cluster).touched_bytes - paged_in * 4096
 
     before = held_bytes()
     cluster["m0"].exec(f"rm {noise.path}; sleep 60").check()
