@@ -24,6 +24,15 @@ absl::StatusOr<std::string> Framed(Type type, uint64_t command, const std::strin
   return frame;
 }
 
+// Linux would take it for the end, and so run another command, or open another file.
+bool HasNul(const Input::Start& start) {
+  const auto has_nul = [](const std::string& text) { return text.find('\0') != std::string::npos; };
+  return std::ranges::any_of(start.run().arguments(), has_nul) ||
+         std::ranges::any_of(start.run().environment(), has_nul) ||
+         has_nul(start.run().directory()) || has_nul(start.read_file().path()) ||
+         has_nul(start.write_file().path());
+}
+
 }  // namespace
 
 bool TakesInput(const Input::Start& start) {
@@ -33,6 +42,10 @@ bool TakesInput(const Input::Start& start) {
 }
 
 absl::StatusOr<std::string> RequestFrame(const Input::Start& start, uint64_t command) {
+  if (HasNul(start)) {
+    return absl::InvalidArgumentError(
+        "a command, variable or path cannot hold a NUL byte: pass such data as input");
+  }
   switch (start.kind_case()) {
     case Input::Start::kRun: {
       const Input::Start::Run& run = start.run();
