@@ -40,13 +40,25 @@ def test_a_pruned_cluster(fleet, base, tmp_path):
         gone.clock_ns,
         group.pause,
         group.protect,
-        group.prune,
+        gone.prune,
+        lambda: group.prune(missing_ok=False),
     ):
         with pytest.raises(coppice.NotFound, match=gone.id):
             call()
     assert list(tmp_path.iterdir()) == []
     assert not sibling["m0"].exec("test -e /run/reached").ok
     assert not fleet.get(sibling.id).protected
+
+
+def test_a_nul_byte_does_not_cut_a_command_short(base):
+    for call in (
+        lambda: base["m0"].exec("touch /run/reached\0.not"),
+        lambda: base["m0"].exec("touch $FILE", env={"FILE": "/run/reached\0.not"}),
+        lambda: base["m0"].write("/run/reached\0.not", ""),
+    ):
+        with pytest.raises(coppice.InvalidRequest, match="NUL"):
+            call()
+    assert not base["m0"].exec("test -e /run/reached").ok
 
 
 def test_a_cluster_that_is_pruned_under_a_command(base):
@@ -203,6 +215,14 @@ def test_requests_that_the_package_would_never_send(fleet, base):
             fleet._connection.call(method, request, object)
             pytest.fail(f"accepted {method} {request!r:.300}")
     assert fleet.list() == [base]
+
+
+def test_an_advance_needs_no_request_id(fleet, base):
+    base.pause()
+    before = base.clock_ns()["m0"]
+    request = api.AdvanceRequest(clusters=[base.id], duration_ns=10**9)
+    fleet._connection.call("Advance", request, api.AdvanceReply)
+    assert base.clock_ns()["m0"] >= before + 10**9
 
 
 @pytest.mark.parametrize("path", ["../escaped", "/tmp/escaped", "link/escaped"])

@@ -6,6 +6,7 @@ import signal
 import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 from waiting import eventually
@@ -40,6 +41,21 @@ def test_arguments_input_environment_and_folder(machine):
     assert machine.exec("cat").stdout == ""
     data = os.urandom(3 << 20)
     assert machine.exec("cat", stdin=data).stdout_bytes == data
+
+
+def test_paths_and_numbers_will_do_for_strings(machine):
+    machine.write(Path("/root/number"), "1")
+    assert machine.read(Path("/root/number")) == b"1"
+    assert machine.exec("cat number; echo $N", env={"N": 2}, cwd=Path("/root")).stdout == "12\n"
+
+
+def test_a_machine_will_do_for_its_name(base, machine):
+    assert base.machines == ["m0", "m1", "m2", "m3", "m4"]
+    assert base.clock_ns()[machine] > 0
+    [copy] = group = base.fork(1)
+    assert group.exec("uname -n", machine=machine)[0].stdout == f"{machine}\n" == "m1\n"
+    assert machine == base["m1"] != copy[machine]
+    assert len({*base.machines, *copy.machines}) == 10
 
 
 def test_a_timeout_kills_the_command(machine):

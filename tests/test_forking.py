@@ -29,6 +29,21 @@ def test_a_training_step(fleet, base):
     assert all(result.ok for result in kept[0].fork(4).exec("true"))
 
 
+def test_a_group_can_be_pruned_after_some_of_it_was(fleet, base):
+    group = base.fork(4)
+    group.keep(group[:2])
+    assert set(group.prune(force=True)) == {group[0].id, group[1].id}
+    assert fleet.list() == [base]
+
+
+def test_a_keep_that_is_refused_changes_nothing(fleet, base):
+    group = base.fork(3)
+    group[2].protect()
+    with pytest.raises(coppice.Protected, match=group[2].id):
+        group.keep(group[:1])
+    assert [fleet.get(copy.id).protected for copy in group] == [False, False, True]
+
+
 def test_no_write_leaks_between_parent_and_siblings(base):
     base.exec("echo before | tee /root/disk /dev/shm/memory; sync")
     family = base.fork(8) + [base]

@@ -1,6 +1,7 @@
 """Turns the arguments that several calls share into the API's messages."""
 
 import math
+import os
 import secrets
 from collections.abc import Mapping, Sequence
 from typing import Literal
@@ -11,7 +12,8 @@ from .v1 import coppice_pb2 as api
 Clock = Literal["live", "stepped"]
 Command = str | Sequence[str]
 Data = bytes | str
-Strings = Mapping[str, str]
+GuestPath = str | os.PathLike[str]
+Strings = Mapping[str, object]
 
 _CLOCKS = {None: api.CLOCK_DEFAULT, "live": api.CLOCK_LIVE, "stepped": api.CLOCK_STEPPED}
 
@@ -22,6 +24,11 @@ def request_id(chosen: str | None = None) -> str:
 
 def to_bytes(data: Data | None) -> bytes:
     return data.encode() if isinstance(data, str) else bytes(data or b"")
+
+
+def strings(mapping: Strings | None) -> dict[str, str]:
+    """So that a label or a variable may be a number."""
+    return {name: str(value) for name, value in (mapping or {}).items()}
 
 
 def ticks(name: str, seconds: float | None, per_second: int) -> int:
@@ -44,13 +51,15 @@ def settings(
         raise InvalidRequest(f'clock must be "live" or "stepped", not {clock!r}')
     ttl_us = ticks("ttl", ttl, 10**6)
     return api.Settings(
-        clock=_CLOCKS[clock], paused=paused, ttl_us=ttl_us, labels=labels, hosts=hosts
+        clock=_CLOCKS[clock], paused=paused, ttl_us=ttl_us, labels=strings(labels), hosts=hosts
     )
 
 
-def command(cmd: Command, timeout: float | None, env: Strings | None, cwd: str | None) -> api.Task:
-    argv = ["sh", "-c", cmd] if isinstance(cmd, str) else cmd
+def command(
+    cmd: Command, timeout: float | None, env: Strings | None, cwd: GuestPath | None
+) -> api.Task:
+    argv = ["sh", "-c", cmd] if isinstance(cmd, str) else map(str, cmd)
     return api.Task(
-        command=api.Task.Command(argv=argv, env=env, cwd=cwd or ""),
+        command=api.Task.Command(argv=argv, env=strings(env), cwd=os.fspath(cwd or "")),
         timeout_ns=ticks("timeout", timeout, 10**9),
     )

@@ -94,7 +94,8 @@ class Client:
         return {}
 
     def _prune(self, request: str, clusters: list[str], force: bool) -> Answer:
-        self._fleet.group(map(self._cluster, clusters)).prune(force, request_id=request)
+        group = self._fleet.group(map(self._cluster, clusters))
+        group.prune(force, missing_ok=False, request_id=request)
         return {}
 
     def _list(self) -> Answer:

@@ -5,11 +5,12 @@ from __future__ import annotations
 import os
 from abc import ABC, abstractmethod
 from collections.abc import Iterable, Iterator, Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import Any, overload
 
 from .. import arguments, errors, file_chunks, values
-from ..arguments import Clock, Command, Data, Strings
+from ..arguments import Clock, Command, Data, GuestPath, Strings
 from ..v1 import coppice_pb2 as api
 from ..values import Moment, Result
 from . import tasks
@@ -34,7 +35,7 @@ class Clusters(ABC):
         timeout: float | None = None,
         stdin: Data | None = None,
         env: Strings | None = None,
-        cwd: str | None = None,
+        cwd: GuestPath | None = None,
         max_output: int | None = None,
         request_id: str | None = None,
     ) -> list[Result]:
@@ -74,7 +75,7 @@ class Clusters(ABC):
 
     async def label(self, labels: Strings) -> None:
         """Adds or changes labels. An empty value removes one."""
-        await self._update(labels=labels)
+        await self._update(labels=arguments.strings(labels))
 
     async def expire(self, ttl: float | None) -> None:
         """Sets the wall seconds from now until it is pruned. None means never."""
@@ -85,18 +86,19 @@ class Clusters(ABC):
         force: bool = False,
         recursive: bool = False,
         *,
-        missing_ok: bool = False,
+        missing_ok: bool | None = None,
         request_id: str | None = None,
     ) -> list[str]:
         """Ends it for good, and returns the ids pruned. Descendants live on unless `recursive`.
 
-        Raises Protected if one is protected, unless `force`.
+        Raises Protected if one is protected, unless `force`. A group passes over members that are
+        gone already, whereas a cluster raises NotFound; `missing_ok` chooses otherwise.
         """
         request = api.PruneRequest(
             request_id=arguments.request_id(request_id),
             force=force,
             recursive=recursive,
-            missing_ok=missing_ok,
+            missing_ok=isinstance(self, Group) if missing_ok is None else missing_ok,
         )
         return list((await self._call("Prune", request, api.PruneReply)).pruned)
 
@@ -166,7 +168,7 @@ class Cluster(Clusters):
     def machines(self) -> list[Machine]:
         return [Machine(self._connection, self._record, name) for name in self._record.machines]
 
-    def __getitem__(self, machine: str | Machine) -> Machine:
+    def __getitem__(self, machine: str) -> Machine:
         """Its machine of that name, or its twin of another cluster's machine."""
         if (name := str(machine)) not in self._record.machines:
             known = ", ".join(self._record.machines)
@@ -295,8 +297,16 @@ class Group(Clusters, Sequence[Cluster]):
         kept = Group(self._connection, [winners] if isinstance(winners, Cluster) else winners)
         if strangers := set(kept) - set(self):
             raise errors.InvalidRequest(f"cannot keep {strangers}: not in this group")
+        rest = Group(self._connection, set(self) - set(kept))
+        # The prune would refuse this too, but only after the winners had been protected.
+        for loser in rest:
+            if loser.protected:
+                with suppress(errors.NotFound):
+                    await loser.status()
+                    if loser.protected:
+                        raise errors.Protected(f"{loser} is protected. Unprotect it, or keep it.")
         await kept.protect()
-        await Group(self._connection, set(self) - set(kept)).prune(missing_ok=True)
+        await rest.prune()
         return kept
 
     async def digests(self) -> list[str]:

@@ -90,7 +90,7 @@ class Fleet(runtime.Awaited):
 
     async def list(self, labels: Strings | None = None) -> Group:
         """Every cluster, oldest first, or those that have all of these labels."""
-        return await self._list(api.ListRequest(labels=labels))
+        return await self._list(api.ListRequest(labels=arguments.strings(labels)))
 
     def group(self, clusters: Iterable[Cluster]) -> Group:
         """Any clusters, so as to act on them all at once."""

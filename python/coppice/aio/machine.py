@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import BinaryIO
 
 from .. import arguments, errors, file_chunks
-from ..arguments import Command, Data, Strings
+from ..arguments import Command, Data, GuestPath, Strings
 from ..v1 import coppice_pb2 as api
 from ..values import Result
 from . import tasks
@@ -21,8 +21,11 @@ from .process import Process
 _ONE_CALL_BYTES = 16 << 20
 
 
-class Machine:
-    """One computer of a cluster. As a string, it is its name."""
+class Machine(str):
+    """One computer of a cluster. It is also its name, and will do wherever a name is wanted."""
+
+    def __new__(cls, connection: Connection, cluster: api.Cluster, name: str) -> Machine:
+        return super().__new__(cls, name)
 
     def __init__(self, connection: Connection, cluster: api.Cluster, name: str) -> None:
         self.name = name
@@ -35,7 +38,7 @@ class Machine:
         timeout: float | None = None,
         stdin: Data | None = None,
         env: Strings | None = None,
-        cwd: str | None = None,
+        cwd: GuestPath | None = None,
         *,
         max_output: int | None = None,
         request_id: str | None = None,
@@ -59,7 +62,7 @@ class Machine:
         cmd: Command,
         timeout: float | None = None,
         env: Strings | None = None,
-        cwd: str | None = None,
+        cwd: GuestPath | None = None,
         *,
         terminal: tuple[int, int] | None = None,
     ) -> Process:
@@ -70,26 +73,27 @@ class Machine:
             task.command.rows, task.command.columns = terminal
         return await self._start(task)
 
-    async def write(self, path: str, data: Data, mode: int = 0o644) -> None:
+    async def write(self, path: GuestPath, data: Data, mode: int = 0o644) -> None:
         """Replaces a file, whole or not at all, and makes its folders."""
-        await self._write(io.BytesIO(arguments.to_bytes(data)), path, mode)
+        await self._write(io.BytesIO(arguments.to_bytes(data)), os.fspath(path), mode)
 
-    async def read(self, path: str) -> bytes:
+    async def read(self, path: GuestPath) -> bytes:
         """Raises NotFound if there is no such file."""
         file = io.BytesIO()
-        await self._read(path, file)
+        await self._read(os.fspath(path), file)
         return file.getvalue()
 
-    async def upload(self, local: str | os.PathLike[str], remote: str) -> None:
+    async def upload(self, local: str | os.PathLike[str], remote: GuestPath) -> None:
         """Copies a file, or all the files below a folder, into the machine."""
         root = Path(local)
         for path in sorted(filter(Path.is_file, root.rglob("*"))) if root.is_dir() else [root]:
             with open(path, "rb") as file:
                 mode = stat.S_IMODE(path.stat().st_mode)
-                await self._write(file, str(remote / path.relative_to(root)), mode)
+                await self._write(file, str(Path(remote, path.relative_to(root))), mode)
 
-    async def download(self, remote: str, local: str | os.PathLike[str]) -> None:
+    async def download(self, remote: GuestPath, local: str | os.PathLike[str]) -> None:
         """Copies a file, or all the files below a folder, out of the machine."""
+        remote = os.fspath(remote)
         found = await self.exec(["find", "-H", remote, "-type", "f", "-printf", r"%m %P\0"])
         if not found.ok:
             raise errors.NotFound(f"cannot download {remote}: {found.stderr.strip()}")
@@ -157,8 +161,16 @@ class Machine:
     def _target(self) -> api.Target:
         return api.Target(cluster=self._cluster.id, machine=self.name)
 
-    def __str__(self) -> str:
-        return self.name
+    def __eq__(self, other: object) -> bool:
+        """Its twin in another cluster has the same name, but is another machine."""
+        if isinstance(other, Machine) and self._cluster.id != other._cluster.id:
+            return False
+        return super().__eq__(other)
+
+    def __ne__(self, other: object) -> bool:
+        return not self == other
+
+    __hash__ = str.__hash__
 
     def __repr__(self) -> str:
         return f"<Machine {self._cluster.id}/{self.name}>"
