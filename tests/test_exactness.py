@@ -156,27 +156,36 @@ def a_conversation(cluster: coppice.Cluster, think_s: float) -> list[object]:
     machine, data = cluster["m0"], random.Random(1).randbytes(17 << 20)
     seen: list[object] = []
 
+    def hesitate() -> None:
+        time.sleep(random.uniform(0, think_s))
+
     def note(answer: object) -> None:
         seen.append(answer)
-        time.sleep(random.uniform(0, think_s))
+        hesitate()
 
     note(machine.exec("md5sum", stdin=data[: 3 << 20]).stdout)
     note(machine.exec("echo early; sleep 5", timeout=0.3).stdout)
-    note(machine.write("/root/large", data))
+    machine.write("/root/large", data)
+    hesitate()
     note(machine.read("/root/large") == data)
     echo = machine.start("while read line; do echo $line; sleep 0.01; date +%N >&2; done")
     for line in range(5):
-        note(echo.write(f"{line}\n"))
+        echo.write(f"{line}\n")
+        hesitate()
         note(echo.read())
-    note(cluster.pause())
-    note(cluster.advance(0.37))
-    note(cluster.resume())
+    cluster.pause()
+    hesitate()
+    cluster.advance(0.37)
+    hesitate()
+    cluster.resume()
+    hesitate()
     note(echo.wait().stderr)
     for output in machine.start("head -c 3M /dev/zero"):
         note(len(output.stdout))
     sleeper = machine.start("sleep 100")
     note(cluster["m1"].exec("sleep 0.1").ended_ns)
-    note(sleeper.kill(15))
+    sleeper.kill(15)
+    hesitate()
     note(sleeper.wait().exit_code)
     return [*seen, cluster.digest()]
 
