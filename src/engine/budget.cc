@@ -86,11 +86,19 @@ int64_t Budget::unpromised_bytes() const {
 
 int64_t Budget::excess_bytes() const { return margin_bytes_ - unpromised_bytes(); }
 
+bool Budget::running_out() const { return room_bytes_.load(kRelaxed) < margin_bytes_ / 2; }
+
 void Budget::NoteUsage(Usage usage) {
   Lock lock(mutex_);
   usage_ = usage;
-  const int64_t room = static_cast<int64_t>(usable_bytes()) -
-                       static_cast<int64_t>(usage.pool_bytes + usage.other_bytes);
+  // What grows outside the pool while memory is short is charged first to what is kept for buffers.
+  // Otherwise a spill's buffers would take the margin of the clusters within their reservation.
+  const int64_t usable = usable_bytes();
+  const int64_t other = usage.other_bytes;
+  charged_other_bytes_ =
+      excess_bytes() > 0 ? std::clamp(charged_other_bytes_, other - (limit_bytes_ - usable), other)
+                         : other;
+  const int64_t room = usable - static_cast<int64_t>(usage.pool_bytes) - charged_other_bytes_;
   room_bytes_.store(room, kRelaxed);
   measure_at_bytes_.store(room - std::min<int64_t>(margin_bytes_ / 8, 16_MiB), kRelaxed);
 

@@ -52,6 +52,8 @@ class Budget {
   void AwaitSpending(std::chrono::steady_clock::time_point deadline);
   // How much should be freed for no one to be near stalling. Less than zero if there is room.
   int64_t excess_bytes() const;
+  // Whether even the clusters within their reservation are near stalling.
+  bool running_out() const;
 
   uint64_t limit_bytes() const { return limit_bytes_; }
   uint64_t usable_bytes() const;  // A little less: beyond it, every cluster stalls.
@@ -71,6 +73,7 @@ class Budget {
   mutable Mutex mutex_;
   std::condition_variable spent_;
   Usage usage_ ABSL_GUARDED_BY(mutex_);
+  int64_t charged_other_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
   absl::Status stuck_ ABSL_GUARDED_BY(mutex_);
   int64_t reserved_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
 

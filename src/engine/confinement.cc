@@ -45,6 +45,10 @@ absl::Status Confine() {
   };
 
   for (const int call : kAllowed) add(SCMP_ACT_ALLOW, call, {});
+#ifdef __SANITIZE_ADDRESS__
+  // The sanitizers find out whether an address can be read by writing from it to a pipe.
+  add(SCMP_ACT_ALLOW, SCMP_SYS(pipe2), {});
+#endif
   const scmp_datum_t self = ::getpid();
   add(SCMP_ACT_ALLOW, SCMP_SYS(kill), {{0, SCMP_CMP_EQ, self}});
   add(SCMP_ACT_ALLOW, SCMP_SYS(tgkill), {{0, SCMP_CMP_EQ, self}});

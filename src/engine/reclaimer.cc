@@ -60,10 +60,7 @@ bool Reclaimer::MakeRoom(uint64_t bytes) {
   const bool spilling = freed < bytes && StartSpills();
   // While spills go on, it is better that those over their reservation wait, and so grow cold, than
   // that everyone's working set goes. But those within it must not run out.
-  const Budget::Usage usage = budget_.usage();
-  const bool running_out =
-      usage.pool_bytes + usage.other_bytes + budget_.limit_bytes() / 32 > budget_.usable_bytes();
-  if (freed < bytes && (!spilling || running_out)) freed += pager_.Evict(bytes - freed);
+  if (freed < bytes && (!spilling || budget_.running_out())) freed += pager_.Evict(bytes - freed);
 
   if (spilling || freed >= kLeastSpillBytes) progressed_ = WallClock::now();
   budget_.NoteStuck(freed >= bytes ? absl::OkStatus() : WhyStuck());

@@ -101,7 +101,7 @@ class Tenant : public Scheduler::Task, public std::enable_shared_from_this<Tenan
   // A bit for each member with work in the window and no thread. Changed only under the lock.
   std::atomic<uint32_t> unclaimed_ = 0;
   uint32_t heavy_ ABSL_GUARDED_BY(mutex_) = 0;  // Members whose last run took long.
-  std::atomic<int> threads_ = 0;  // That are in it.
+  std::atomic<int> threads_ = 0;                // That are in it.
   std::array<WallDuration, kMaxMembers> step_cost_ ABSL_GUARDED_BY(mutex_) = {};
   GuestDuration longest_step_ ABSL_GUARDED_BY(mutex_) = kMaxWindow;
   Urgency planned_urgency_ ABSL_GUARDED_BY(mutex_) = Urgency::kBackground;

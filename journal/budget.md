@@ -1,0 +1,53 @@
+# Keeping to the budget
+
+The promise is about what the kernel reports for the daemon and the engine together, and no cluster may be
+ended to keep it.
+
+## Measure, and don't add up
+
+We could have had each cache and queue report its size. Any that we forgot, and all of the allocator's waste,
+would then be outside the budget. Instead only the pool counts, and the rest is the two processes' resident
+memory less the pool. The engine opens the two files that tell it before it is confined. It reads them every
+50 ms, more often when memory is short, and after at most 16 MiB of allocations.
+
+Between readings, members run on allowances of 64 pages, taken from one atomic counter. An allowance also
+bounds how long a member in a write storm keeps its thread.
+
+## What a reservation means
+
+Once pages can be merged and spilled, "what a cluster holds" has no useful answer, and what it has allocated
+in its life passes any reservation in the end. So a cluster is over its reservation if it has allocated more
+than that *lately*, and the slate is wiped only after five seconds in which no one had to stall. We thought of
+letting it drain at a steady rate, but with a full disk a hog would then trickle into the room that is kept
+for the others, until all had stalled.
+
+## What went wrong
+
+**Spilling needs memory just when there is none.** Our first test fills four times a 384 MiB budget with data
+that does not compress, and samples both processes every millisecond. It peaked at 419 MiB, 9% over. The pool
+had stopped where it should, but the first spill's buffers came on top, and frames that had been evicted were
+handed back to the kernel too late. Now 48 MiB is kept out of the guests' reach, and the thread that measures
+also trims. In the two runs after that, the three tests that fill the budget peaked between 342 and 380 MiB.
+
+That was half of the fix. Later, with a full disk on a busy host, quiet clusters stalled for up to 0.8 s beside
+a hog, in five runs of nine. The buffers were being counted twice, as set aside and again as in use, so each
+failed spill ate the margin that is kept for the quiet. Now what grows outside the pool during a shortage is
+charged first to those 48 MiB. In twelve runs after that, no quiet cluster stalled, and the highest peak was
+390 MiB, 1.6% over.
+
+**A stalled cluster must be spillable.** A cut needs the members level, and getting them level needs pages: one
+window of a guest that stores a word in each page can allocate over 100 MiB. So spilling does not take a cut.
+It clones the trees wherever the members stand.
+
+**Asking must be free.** A request lets a stalled cluster finish its step out of the margin. At first it then
+opened the next and stalled in that, so a client that polled a hog's clock would have fed it the margin a window
+at a time. Now it stalls between windows, where it can answer without allocating.
+
+## Spare frames
+
+Fresh memory is slow to touch, and 48 new swarm siblings write about 400 MiB before they have answered one
+command. So the pool keeps up to 1 GiB faulted in while clusters exist, keeps what a prune frees for 20 s, and
+gives it all back when the last cluster goes. Later groups reuse the frames of earlier ones, so we expected
+this to show only in the worst fork of a run. Without faulting ahead, the slowest of 12 to 20 groups was usable
+after 1,134, 559, 849 and 749 ms; with it, after 1,467, 122, 470 and 222 ms. The host was shared, and at its
+busiest for the first pair.

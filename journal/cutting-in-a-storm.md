@@ -1,0 +1,58 @@
+# Cutting in a write storm
+
+A cut copies no page, so we expected a fork to cost the same whatever the parent was doing. The cut
+itself did: the parent's pause was 0.10 to 0.15 ms at the median, idle or not. But a fork also has to
+wait for its cut, and we had made it wait for the end of the 200 µs window.
+
+A window is short in guest time, and can be as long as the guest likes in wall time. A loop that stores
+one word in each page touches tens of thousands of pages in 200,000 instructions. Each is a TLB miss, and
+after a fork each is also a copy. With five members doing that to 2 GiB each, the slowest of 60 forks
+took 1.2 s, and in another run the slowest of 100 took 1.7 s. Those runs included the storm's first pass,
+when the host's memory is fresh too. A loop that writes every word reaches a few hundred pages a window
+and showed little of this, which is why "rewrites 2 GiB as fast as it can" has to be measured both ways.
+
+## What we considered
+
+- **Answer early.** The cut at the window's end is already determined, so the fork could be recorded
+  before it exists. That only moves the wait from *ready* to *usable*, and the record would lack its
+  fingerprint. We did not want a better number that meant less.
+- **Keep a clone from the start of each slow window.** Then every page is shared again in every window,
+  and a busy cluster pays for a copy of all that it touches, whether or not anyone forks it.
+- **Cut each member where it stands.** It is immediate, but members' clocks would differ within a cut, and
+  a place in history would need an instant for each member.
+- **A shorter window for everyone.** It is also the link latency, and it has [its own costs](window-length.md).
+- **Take slow windows in steps.** This is what we built.
+
+## Steps
+
+When the slowest member takes over a millisecond for a step, the engine shortens the next in proportion,
+and lengthens it again when steps are quick. All members run to the same instant, and there the cluster
+can be cut or given an input. After any request it starts again from 2 µs, because we found that the step
+that hurts most is the first after a cut, when every page has just become shared: the steps before it
+give no warning.
+
+How a window is divided depends on the host's speed, so the guests must not be able to tell. Frames are
+still switched, the agent is still offered its bytes, and outputs still leave, only on the grid. The one
+new piece of state is the frames that a member has sent in the open window. We could have put a window's
+pending outputs in the cut as well. Instead a window that has any is simply finished first, which also
+keeps stepped siblings stopping at one instant. So a cluster that both storms and prints without pause
+can still make a fork wait for a whole window.
+
+A test takes one history in steps of random length, replacing the cluster by its own exported files
+between them, and requires the same outputs and digest as the plain run. It caught each of three planted
+bugs: offering bytes at every step, missing a frame that arrives just as a step begins, and leaving the
+unswitched frames out of the files.
+
+## Figures
+
+`engine-load --environment errands --threads 8 --paused --rounds 200 --background "storm 2048"`: 48-way
+forks of five bare-metal members, past the first pass, timed at the engine's socket. One run each, on a
+shared 32-core host with a load average of 40 to 50, so the tails are partly the host's.
+
+| milliseconds | whole windows: p50, p99, max | steps: p50, p99, max |
+|---|---|---|
+| one word in each page | 26.4, 91.2, 109.7 | 0.98, 8.3, 8.9 |
+| every word (`churn 2048`) | 0.54, 6.3, 10.8 | 0.55, 4.7, 8.4 |
+
+An idle parent took 0.19 ms at the median. During a first pass, with steps, the p99 was still 35 to 62 ms.
+We think that is members waiting for the kernel to supply memory, but did not confirm it.
