@@ -2,6 +2,7 @@
 
 import os
 import random
+import shutil
 import signal
 from collections.abc import Iterator
 from pathlib import Path
@@ -146,3 +147,41 @@ def test_a_lost_checkpoint_is_repaired_or_reported_and_harms_no_other(local, fle
         assert any(cluster.id in problem for problem in fleet.check().problems)
         print("reported:", error)
     sound_noise.verify(sound)
+
+
+def test_a_diff_that_finds_damage_recovers_and_is_right(local, fleet, rng):
+    noise = Noise(64, seed=6)
+    plain = with_noise(fleet, Noise(1, seed=7))
+    [cluster] = plain.fork(1)
+    noise.write(cluster)
+    expected = cluster.diff(plain)
+    fleet.group([plain, cluster]).pause()
+    before = packs(fleet)
+    with_noise(fleet, Noise(1200, seed=8)).prune()
+    assert weigh(fleet, cluster).private_bytes < 16 << 20
+    damage_while_serving(fleet, before, "delete", rng)
+
+    assert cluster.diff(plain) == expected
+    assert f"recovered {cluster.id}" in (local.dir / "logs/h0.log").read_text()
+    cluster.resume()
+    noise.verify(cluster)
+
+
+@pytest.mark.parametrize("kind", ["truncate", "delete"])
+def test_damage_that_nothing_can_repair_is_reported(local, fleet, kind, rng, tmp_path):
+    """An import has no history to replay. One flipped bit might miss all that it reads."""
+    noise = Noise(32, seed=9)
+    sound = fleet.create("minimal", clock="stepped")
+    before = packs(fleet)
+    original = with_noise(fleet, noise)
+    cluster = fleet.import_(original.export(tmp_path / "export"), clock="stepped")
+    shutil.rmtree(tmp_path / "export")
+    original.prune()
+    local.down()
+    damage(set(local.dir.glob("hosts/*/store/*.pack")) - before, kind, rng)
+    local.up()
+
+    with pytest.raises(coppice.DataLoss, match=cluster.id):
+        noise.verify(cluster)
+    assert any(cluster.id in problem for problem in fleet.check().problems)
+    assert all(result.ok for result in sound.exec("true"))
