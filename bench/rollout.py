@@ -41,7 +41,7 @@ class Operator:
 
     def commands(self, count: int) -> Iterator[Command]:
         weights = {
-            self._list_nodes: 8,
+            self.list_nodes: 8,
             self._list_services: 10,
             self._list_tasks: 6,
             self._inspect_service: 6,
@@ -71,7 +71,7 @@ class Operator:
     def _fresh_word(self) -> str:
         return f"{self._rng.getrandbits(96):024x}"
 
-    def _list_nodes(self) -> Command:
+    def list_nodes(self) -> Command:
         lines = [f"{m} Ready {'Drain' if m == self._state.drained else 'Active'}" for m in MACHINES]
         columns = "{{.Hostname}} {{.Status}} {{.Availability}}"
         return self._on_manager(f"docker node ls --format '{columns}'", "\n".join(lines))

@@ -1,0 +1,156 @@
+"""How many clusters a host can hold, each doing a different rollout, with every answer checked.
+
+  live     all at once, for a fixed time: do their clocks keep up with the wall, and at what cost?
+  stepped  a group at a time, all of them kept: how soon does each then answer a command?
+"""
+
+import argparse
+import asyncio
+import os
+import random
+import sys
+import time
+from pathlib import Path
+from typing import Any
+
+import figures
+from figures import MISS, milliseconds, note, percentile
+from rollout import Command, Operator, SwarmState
+
+import coppice
+
+
+class Commands:
+    """Runs commands, checks their answers, and keeps their times."""
+
+    def __init__(self) -> None:
+        self.seconds: list[float] = []
+        self.wrong_answers = 0
+
+    async def run(self, cluster: coppice.aio.Cluster, command: Command) -> None:
+        began = time.perf_counter()
+        try:
+            result = await cluster[command.machine].exec(command.script, timeout=120)
+        except coppice.Error as error:
+            note(f"missed: {error}")
+            self.seconds.append(MISS)
+            return
+        self.seconds.append(time.perf_counter() - began)
+        if not (result.ok and command.accepts(result.stdout)):
+            note(f"wrong answer to {command}: {result}")
+            self.wrong_answers += 1
+
+
+def cpu_seconds(pid: int) -> float:
+    user, system = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11:13]
+    return (int(user) + int(system)) / os.sysconf("SC_CLK_TCK")
+
+
+async def clocks(cluster: coppice.aio.Cluster) -> tuple[float, float]:
+    """The guests' and the wall's, in seconds."""
+    return (await cluster.status()).moment.instant_ns / 1e9, time.perf_counter()
+
+
+async def live(options: argparse.Namespace, fleet: coppice.aio.Fleet) -> dict[str, Any]:
+    base = await fleet.create(options.environment, progress=note)
+    group = await base.fork(options.clusters or 60, reseed=True)
+    await base.prune()
+    commands = Commands()
+
+    async def operate(cluster: coppice.aio.Cluster, rng: random.Random) -> None:
+        operator = Operator(SwarmState(), rng)
+        # As if it had been thinking already, so that the first commands don't come all together.
+        await asyncio.sleep(rng.expovariate(1 / options.think))
+        while True:
+            await commands.run(cluster, *operator.commands(1))
+            await asyncio.sleep(options.think * rng.lognormvariate(-0.5, 1))  # Its mean is 1.
+
+    [host] = await fleet.hosts()
+    pids = {"engine": host.engine_pid, "daemon": host.pid}
+    cpu_before = {name: cpu_seconds(pid) for name, pid in pids.items()}
+    first = await asyncio.gather(*map(clocks, group))
+    operators = [
+        asyncio.create_task(operate(cluster, random.Random(random.getrandbits(64))))
+        for cluster in group
+    ]
+    await asyncio.sleep(options.seconds)
+    last = await asyncio.gather(*map(clocks, group))
+    cpu = {name: cpu_seconds(pid) - cpu_before[name] for name, pid in pids.items()}
+    for operator in operators:
+        operator.cancel()
+
+    paces = [(end[0] - start[0]) / (end[1] - start[1]) for start, end in zip(first, last)]
+    guest_seconds = sum(end[0] - start[0] for start, end in zip(first, last))
+    return {
+        "wrong_answers": commands.wrong_answers,
+        "command_ms": milliseconds(commands.seconds),
+        "busy_cores": {name: round(used / options.seconds, 2) for name, used in cpu.items()},
+        "cores_a_cluster": round(sum(cpu.values()) / guest_seconds, 4),
+        "guest_pace": {f"p{rank}": round(percentile(paces, rank), 3) for rank in (0, 50)},
+    }
+
+
+async def stepped(options: argparse.Namespace, fleet: coppice.aio.Fleet) -> dict[str, Any]:
+    base = await fleet.create(options.environment, progress=note)
+    count = options.clusters or 600
+    rollouts, answers = Commands(), Commands()
+    kept: list[tuple[coppice.aio.Cluster, Operator]] = []
+    turns = asyncio.Semaphore(options.group)
+
+    async def roll_out(rng: random.Random) -> None:
+        async with turns:
+            [cluster] = await base.fork(1, clock="stepped", reseed=True)
+            operator = Operator(SwarmState(), rng)
+            for command in operator.commands(rng.randint(*options.commands)):
+                await cluster.advance(options.guest_think * rng.lognormvariate(-0.5, 1))
+                await rollouts.run(cluster, command)
+        kept.append((cluster, operator))
+        if len(kept) % 50 == 0:
+            note(f"{len(kept)} rollouts")
+
+    began = time.perf_counter()
+    await asyncio.gather(*(roll_out(random.Random(random.getrandbits(64))) for _ in range(count)))
+    seconds = time.perf_counter() - began
+
+    # The same kind of command for all, since some of an operator's take over a second anywhere.
+    for cluster, operator in random.sample(kept, count):
+        await answers.run(cluster, operator.list_nodes())
+    return {
+        "wrong_answers": rollouts.wrong_answers + answers.wrong_answers,
+        "rollout_seconds": round(seconds),
+        "command_ms": milliseconds(rollouts.seconds),
+        "answer_ms": milliseconds(answers.seconds),
+    }
+
+
+async def measure(options: argparse.Namespace, folder: Path) -> dict[str, Any]:
+    async with coppice.aio.connect(folder) as fleet:
+        summary = await {"live": live, "stepped": stepped}[options.scenario](options, fleet)
+        [host] = await fleet.hosts()
+        names = "checkpoints_taken", "merged_pages", "saved_pages", "evicted_pages", "fetched_pages"
+        return {
+            "peak_resident_mib": figures.peak_resident_mib([host]),
+            "store_mib": host.store_bytes >> 20,
+            "counters": {name: host.counters[name] for name in names},
+            **summary,
+        }
+
+
+def main() -> int:
+    parser = figures.command_line(__doc__)
+    parser.add_argument("scenario", choices=["live", "stepped"])
+    parser.add_argument("--clusters", type=int, help="by default, 60 live or 600 stepped")
+    parser.add_argument("--seconds", type=float, default=300, help="live: for how long")
+    parser.add_argument("--think", type=float, default=9, help="live: mean s between commands")
+    parser.add_argument("--guest-think", type=float, default=0.2, help="stepped: the same")
+    parser.add_argument("--commands", type=int, nargs=2, default=[20, 50], metavar=("MIN", "MAX"))
+    options = parser.parse_args()
+    random.seed(options.seed)
+    with figures.fleet_folder(options) as folder:
+        summary = asyncio.run(measure(options, folder))
+    figures.report(options, summary)
+    return 1 if summary["wrong_answers"] else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
