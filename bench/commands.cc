@@ -3,6 +3,7 @@
 
 #include <CLI/CLI.hpp>
 #include <chrono>
+#include <ctime>
 
 #include "cluster/testing/clusters.h"
 #include "environment/testing/in_process.h"
@@ -48,22 +49,22 @@ uint64_t Instructions(const Cluster& cluster) {
   return sum;
 }
 
-// Returns the median wall time, in milliseconds. Each fork starts a little later than the last, so
+// Returns the median CPU time, in milliseconds. Each fork starts a little later than the last, so
 // that none repeats another's instructions.
 absl::StatusOr<double> Measure(const Cut& ready, CodeCache* code_cache, const std::string& command,
                                int forks) {
   using Milliseconds = std::chrono::duration<double, std::milli>;
   Cluster parent(ready, code_cache);
-  std::vector<double> wall_ms;
+  std::vector<double> cpu_ms;
   double instructions = 0, guest_ms = 0, pages = 0;
   for (int i = 0; i < forks; ++i) {
     parent.RunUntil(parent.now() + std::chrono::milliseconds(37));
     ASSIGN_OR_RETURN(const Cut cut, parent.TakeCut());
-    const auto start = std::chrono::steady_clock::now();
+    const std::clock_t start = std::clock();
     Cluster fork(cut, code_cache);
     RETURN_IF_ERROR(fork.Apply(ShellInput(0, command, std::chrono::minutes(2))));
     fork.RunWhileAwaited();
-    wall_ms.push_back(Milliseconds(std::chrono::steady_clock::now() - start).count());
+    cpu_ms.push_back(1e3 * static_cast<double>(std::clock() - start) / CLOCKS_PER_SEC);
 
     for (const Output& output : fork.TakeOutputs()) {
       const Output::Ended& ended = output.ended();
@@ -74,9 +75,9 @@ absl::StatusOr<double> Measure(const Cut& ready, CodeCache* code_cache, const st
     guest_ms += Milliseconds(fork.now() - cut.instant).count() / forks;
     pages += static_cast<double>(fork.pages_allocated()) / forks;
   }
-  const double first_ms = wall_ms.front();
-  std::ranges::sort(wall_ms);
-  const double median_ms = wall_ms[forks / 2];
+  const double first_ms = cpu_ms.front();
+  std::ranges::sort(cpu_ms);
+  const double median_ms = cpu_ms[forks / 2];
   fmt::print("{:<28.28} {:9.1f} {:9.1f} {:9.1f} {:9.1f} {:6.0f} {:7.0f}\n", command, first_ms,
              median_ms, guest_ms, instructions / 1e6, instructions / median_ms / 1e3, pages);
   return median_ms;
