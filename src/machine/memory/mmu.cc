@@ -94,8 +94,14 @@ std::byte* Mmu::OpenForWrite(uint64_t address, unsigned bytes, const Translation
   return host + address % kPageBytes;
 }
 
+bool Mmu::Wake(uint64_t address, Access access) {
+  return tlb_.Wake(hart_.privilege, access, address, PageOf(RootOf(hart_.satp)),
+                   hart_.sstatus & kStatusSum);
+}
+
 bool Mmu::Refill(uint64_t address, Access access) {
   if (tlb_.Find(hart_.privilege, access, address, 1) != nullptr) return false;
+  if (Wake(address, access)) return true;
   const Translation translation = Translate(address, access);
   if (translation.fault || !IsRam(translation.physical)) return false;
   if (access == Access::kRead) return OpenForRead(address, access, translation) != nullptr;
@@ -143,14 +149,14 @@ void Mmu::Protect(PageIndex page) {
 
 void Mmu::SatpChanged(uint64_t old_satp) {
   if (hart_.satp == old_satp) return;
-  tlb_.ForgetLowerHalf();
-  tables_[0].clear();
-  if (!CarryOverUpperHalf(old_satp)) ForgetAll();
+  // Only a switch between two roots in RAM carries over, so no other root ever finds sleepers.
+  if (!CarryOverUpperHalf(old_satp)) return ForgetAll();
+  tlb_.SuspendLowerHalf(PageOf(RootOf(old_satp)));
 }
 
 void Mmu::StatusChanged(uint64_t old_sstatus) {
   const uint64_t cleared = old_sstatus & ~hart_.sstatus;
-  if (cleared & kStatusSum) tlb_.ForgetBorrowed();
+  if (cleared & kStatusSum) tlb_.SuspendBorrowed(PageOf(RootOf(hart_.satp)));
   if (cleared & kStatusMxr) ForgetAll();
 }
 

@@ -58,6 +58,8 @@ class Mmu {
   const std::byte* OpenForRead(uint64_t address, Access access, const Translation& translation);
   std::byte* OpenForWrite(uint64_t address, unsigned bytes, const Translation& translation);
 
+  // Brings back an entry that a change of satp, or of sstatus.SUM, had only put to sleep.
+  bool Wake(uint64_t address, Access access);
   // Makes the entry that a read or write is about to need. False if it has one, or can have none.
   bool Refill(uint64_t address, Access access);
 
@@ -106,7 +108,7 @@ class Mmu {
   const HartState& hart_;
   PageTree& ram_;
   const uint64_t ram_bytes_ = ram_.size_bytes();
-  // For the lower and upper halves of the address space. Only the upper outlives a change of satp.
+  // For the lower halves of all address spaces, and for the upper half of this one.
   std::array<Tables, 2> tables_;
   Tlb tlb_;
 };

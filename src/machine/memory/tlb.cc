@@ -25,12 +25,41 @@ void Tlb::Insert(Privilege privilege, Access access, uint64_t address, PageIndex
   links_[head].next = id;
 }
 
+void Tlb::SuspendLowerHalf(PageIndex root) {
+  SuspendBorrowed(root);
+  lower_half_.ForEach([&](Id id) { Hide(id, AsleepAddress(entries_[id].address, root)); });
+}
+
+void Tlb::SuspendBorrowed(PageIndex root) {
+  borrowed_.ForEach([&](Id id) {
+    const uint64_t address = entries_[id].address;
+    address < kLowerHalfBytes ? Hide(id, AsleepAddress(address, root) | kBorrowed) : Forget(id);
+  });
+}
+
+bool Tlb::Wake(Privilege privilege, Access access, uint64_t address, PageIndex root,
+               bool may_borrow) {
+  if (address >= kLowerHalfBytes) return false;
+  address &= ~(kPageBytes - 1);
+  const Id id = IdOf(privilege, access, address);
+  const uint64_t difference = entries_[id].address ^ AsleepAddress(address, root);
+  if (difference != 0 && !(difference == kBorrowed && may_borrow)) return false;
+  entries_[id].address = address;
+  lower_half_.Assign(id, true);
+  borrowed_.Assign(id, difference == kBorrowed);
+  return true;
+}
+
 void Tlb::ForgetRange(uint64_t address, uint64_t bytes) {
   const auto forget_if_inside = [&](Id id) {
-    if (entries_[id].address - address < bytes) Forget(id);
+    if (AwakeAddress(entries_[id].address) - address < bytes) Forget(id);
   };
   if (bytes > kPageBytes) return filled_.ForEach(forget_if_inside);
   for (Id id = SlotOf(address); id < kEntries; id += kSlots) forget_if_inside(id);
+}
+
+void Tlb::ForgetAll() {
+  filled_.ForEach([this](Id id) { Forget(id); });
 }
 
 void Tlb::ForgetWrites() {

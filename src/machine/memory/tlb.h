@@ -21,6 +21,9 @@ inline constexpr unsigned kAccessKinds = 4;
 // Maps virtual pages straight to frames of the pool, with one direct-mapped table for each
 // privilege and kind of access. It can also find entries by the page of RAM that they point to,
 // which is what lets the Mmu keep it exact.
+//
+// An entry that is true, but not for now, sleeps: it keeps its slot, no look-up finds it, and it is
+// forgotten by the same rules as any other. Waking one costs far less than a walk.
 class Tlb {
  public:
   static constexpr unsigned kSlots = 2048;
@@ -68,11 +71,17 @@ class Tlb {
     }
   }
 
+  // These put entries of the lower half to sleep, as belonging to the address space with this root.
+  void SuspendLowerHalf(PageIndex root);
+  void SuspendBorrowed(PageIndex root);
+  // False if no such entry sleeps.
+  bool Wake(Privilege privilege, Access access, uint64_t address, PageIndex root, bool may_borrow);
+
+  // In every address space.
   void ForgetRange(uint64_t address, uint64_t bytes);
-  void ForgetLowerHalf() { ForgetEach(lower_half_); }
-  void ForgetBorrowed() { ForgetEach(borrowed_); }
+  void ForgetLowerHalf() { ForgetRange(0, kLowerHalfBytes); }
   void ForgetWrites();
-  void ForgetAll() { ForgetEach(filled_); }
+  void ForgetAll();
 
  private:
   using Id = uint16_t;
@@ -129,20 +138,33 @@ class Tlb {
   }
   static constexpr uint64_t EmptyAddress(Id id) { return uint64_t{id + 1u} << kPageShift; }
 
+  // A sleeper has the address of a page that maps to another slot, with its root in the bits above
+  // the lower half and flags in those below the page.
+  static constexpr uint64_t kLowerHalfBytes = uint64_t{1} << 38;
+  static constexpr uint64_t kOtherSlot = 4 * kPageBytes;
+  static constexpr uint64_t kAsleep = 1;
+  static constexpr uint64_t kBorrowed = 2;
+  static constexpr uint64_t AsleepAddress(uint64_t address, PageIndex root) {
+    return static_cast<uint64_t>(root) * kLowerHalfBytes | (address ^ kOtherSlot) | kAsleep;
+  }
+  static constexpr uint64_t AwakeAddress(uint64_t address) {
+    return address & kAsleep ? (address & (kLowerHalfBytes - kPageBytes)) ^ kOtherSlot : address;
+  }
+
   void Forget(Id id) {
-    entries_[id].address = EmptyAddress(id);
+    Hide(id, EmptyAddress(id));
     filled_.Assign(id, false);
+  }
+  void Hide(Id id, uint64_t address) {
+    entries_[id].address = address;
     lower_half_.Assign(id, false);
     borrowed_.Assign(id, false);
-  }
-  void ForgetEach(Set& set) {
-    set.ForEach([this](Id id) { Forget(id); });
   }
 
   std::array<Entry, kEntries> entries_;
   std::array<Link, kEntries + kChains> links_;
   Set filled_;
-  Set lower_half_;
+  Set lower_half_;  // These two hold no sleepers.
   Set borrowed_;
 };
 

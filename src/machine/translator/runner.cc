@@ -74,6 +74,7 @@ const std::byte* Runner::FindCode() {
 CodePage* Runner::FindCodePage() {
   Mmu& mmu = hart_.mmu();
   const uint64_t address = state_.pc - state_.pc % kPageBytes;
+  mmu.Wake(address, Access::kTranslated);
   if (std::byte* known = mmu.tlb().Find(state_.privilege, Access::kTranslated, address, 1)) {
     return reinterpret_cast<CodePage*>(known);
   }
