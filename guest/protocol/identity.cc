@@ -14,7 +14,8 @@ constexpr std::string_view kEpoch = "coppice.epoch=";
 // for.
 constexpr std::string_view kTuning =
     "quiet init_on_alloc=0 transparent_hugepage=madvise swiotlb=noforce nowatchdog audit=0 "
-    "lsm=landlock,yama cryptomgr.notests ";
+    "lsm=landlock,yama cryptomgr.notests randomize_kstack_offset=off hardened_usercopy=off "
+    "cgroup_disable=pressure ";
 
 std::string_view ValueOf(std::string_view key, std::string_view arguments) {
   const size_t at = arguments.find(key);
