@@ -70,3 +70,7 @@ scheduler was among the top 45.
 
 We also ask the kernel for short time slices for the threads that take requests, and long ones for guests.
 On this host we could not tell its effect from the noise.
+
+Sixty idle live swarms on 16 threads took 9.4 cores and 4.8 GiB, and kept a pace of 0.993 over 12 s (0.87 in the
+last second), with the host's load average at about 35. In an earlier run, when other programs left us only 6.5
+cores, their pace was 0.52.
