@@ -33,6 +33,12 @@ absl::StatusOr<std::vector<bool>> BlobClient::Has(std::span<const Hash> hashes) 
   return std::vector<bool>(answer.has().begin(), answer.has().end());
 }
 
+absl::StatusOr<std::vector<bool>> BlobClient::Gather(std::span<const Hash> hashes) {
+  ASSIGN_OR_RETURN(const engine::BlobAnswer answer,
+                   writes_.Call(About(engine::BlobCall::GATHER, hashes)));
+  return std::vector<bool>(answer.has().begin(), answer.has().end());
+}
+
 absl::Status BlobClient::Put(std::span<const std::string> blobs) {
   engine::BlobCall call;
   call.set_kind(engine::BlobCall::PUT);

@@ -1,7 +1,5 @@
 #include "engine/blob_server.h"
 
-#include <cstring>
-
 #include "engine/wire.h"
 
 namespace coppice {
@@ -14,16 +12,16 @@ absl::Status Answer(engine::BlobCall& call, BlobStore& store, engine::BlobAnswer
       static_cast<size_t>(call.blobs_size()) > BlobStore::kMaxBlobsPerCall) {
     return absl::InvalidArgumentError("too many blobs in one call");
   }
-  std::vector<Hash> hashes(count);
-  if (count > 0) std::memcpy(hashes.data(), call.hashes().data(), count * sizeof(Hash));
+  const std::vector<Hash> hashes = HashesFromBytes(call.hashes());
 
   if (call.kind() == engine::BlobCall::GET) {
     ASSIGN_OR_RETURN(std::vector<std::string> blobs, store.Get(hashes));
     for (std::string& blob : blobs) answer.add_blobs(std::move(blob));
     return absl::OkStatus();
   }
-  if (call.kind() == engine::BlobCall::HAS) {
-    ASSIGN_OR_RETURN(const std::vector<bool> has, store.Has(hashes));
+  if (call.kind() == engine::BlobCall::HAS || call.kind() == engine::BlobCall::GATHER) {
+    const auto ask = call.kind() == engine::BlobCall::HAS ? &BlobStore::Has : &BlobStore::Gather;
+    ASSIGN_OR_RETURN(const std::vector<bool> has, (store.*ask)(hashes));
     answer.mutable_has()->Add(has.begin(), has.end());
     return absl::OkStatus();
   }

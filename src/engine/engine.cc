@@ -96,6 +96,13 @@ absl::Status Engine::Dispatch(engine::Request& request, Responder& responder) {
       return Later(request.save().background() ? checkpoints_ : errands_, responder,
                    [this, cut] { return Save(*cut); });
     }
+    case Request::kShare: {
+      ASSIGN_OR_RETURN(const auto cut, cuts_.Find(request.share().cut()));
+      return Later(errands_, responder,
+                   [this, cut, hot = request.share().max_hot()] { return Share(*cut, hot); });
+    }
+    case Request::kPeek:
+      return Later(peeks_, responder, [this, peek = request.peek()] { return Peek(peek); });
     case Request::kDigestCut: {
       ASSIGN_OR_RETURN(const auto cut, cuts_.Find(request.digest_cut().cut()));
       return Later(errands_, responder, [cut] { return Digest(*cut); });
@@ -150,7 +157,7 @@ Engine::Reply Engine::ReadStatus(const engine::ReadStatus& request) {
 
 // No request is read meanwhile, so once the work in hand has stopped, nothing moves.
 Engine::Reply Engine::Recount() {
-  for (WorkQueue* queue : {&errands_, &loads_, &checkpoints_}) queue->Drain();
+  for (WorkQueue* queue : {&errands_, &loads_, &peeks_, &checkpoints_}) queue->Drain();
   const Reclaimer::Halt no_reclaiming(reclaimer_);
   absl::flat_hash_set<std::shared_ptr<Tenant>> held;
   std::list<Tenant::Hold> holds;

@@ -32,10 +32,12 @@ Engine::Reply Engine::Boot(const engine::Boot& request) {
 Engine::Reply Engine::Load(const engine::Load& request) {
   ASSIGN_OR_RETURN(const StateFiles files, Open(pager_, request.checkpoint()));
   ASSIGN_OR_RETURN(Cut cut, CutFromStateFiles(files));
-  return KeepCut(request.cut(), std::move(cut), request.input_count());
+  ReplayCost cost;
+  cost.Add(std::chrono::nanoseconds(request.replay_cost_ns()));
+  return KeepCut(request.cut(), std::move(cut), request.input_count(), std::move(cost));
 }
 
-Engine::Reply Engine::KeepCut(uint64_t id, Cut cut, uint64_t input_count) {
+Engine::Reply Engine::KeepCut(uint64_t id, Cut cut, uint64_t input_count, ReplayCost cost) {
   RETURN_IF_ERROR(cuts_.CheckUnused(id));
   engine::Reply reply;
   for (const Cut::Member& member : cut.members) reply.add_machines(member.name);
@@ -44,7 +46,7 @@ Engine::Reply Engine::KeepCut(uint64_t id, Cut cut, uint64_t input_count) {
   position.set_instant_ns(ToNs(cut.instant));
   position.set_input_count(input_count);
   position.set_fingerprint(Cluster(cut).Fingerprint());
-  cuts_.Add(id, cuts_.Adopt(std::make_unique<HeldCut>(HeldCut{std::move(cut), position})));
+  cuts_.Add(id, cuts_.Adopt(std::make_unique<HeldCut>(HeldCut{std::move(cut), position, std::move(cost)})));
   return reply;
 }
 
@@ -53,6 +55,26 @@ Engine::Reply Engine::Save(const HeldCut& held) {
   held.replay_cost.NoteSaved();
   engine::Reply reply;
   reply.mutable_saved()->set_checkpoint(std::string(HashBytes(checkpoint)));
+  return reply;
+}
+
+Engine::Reply Engine::Share(const HeldCut& held, size_t max_hot) {
+  const StateFiles files = ToStateFiles(held.cut);
+  ASSIGN_OR_RETURN(Pager::Shared made, pager_.Share(files, scheduler_.slots()));
+  engine::Reply reply;
+  engine::Shared& shared = *reply.mutable_shared();
+  shared.set_checkpoint(std::string(HashBytes(made.checkpoint)));
+  for (std::string& blob : made.loose) shared.add_loose(std::move(blob));
+  shared.set_hot(std::string(HashesBytes(pager_.Hottest(files, max_hot))));
+  shared.set_replay_cost_ns(held.replay_cost.cost().count());
+  return reply;
+}
+
+Engine::Reply Engine::Peek(const engine::Peek& request) {
+  engine::Reply reply;
+  for (std::string& blob : pager_.Peek(HashesFromBytes(request.hashes()))) {
+    reply.mutable_peeked()->add_blobs(std::move(blob));
+  }
   return reply;
 }
 

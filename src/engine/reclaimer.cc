@@ -108,7 +108,7 @@ void Reclaimer::Spill(Victim victim) {
   StateFiles files;
   for (PageTree& tree : victim.trees) files.emplace(std::to_string(files.size()), std::move(tree));
   FaultPoint("spill.save");
-  absl::Status saved = pager_.Save(files, [&] { return !victim.owner.expired(); }).status();
+  absl::Status saved = pager_.Spill(files, [&] { return !victim.owner.expired(); });
   // Damage says nothing about room, and a cluster is rebuilt when it needs a page that is lost.
   if (absl::IsDataLoss(saved) || absl::IsAborted(saved) || absl::IsCancelled(saved)) return;
   const Lock lock(spills_mutex_);

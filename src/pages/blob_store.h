@@ -26,6 +26,11 @@ class BlobStore {
   // that they are wanted, so a garbage collection that is under way keeps them.
   virtual absl::StatusOr<std::vector<bool>> Has(std::span<const Hash> hashes) = 0;
 
+  // The same, but a store that can Get more than it Has first makes those its own.
+  virtual absl::StatusOr<std::vector<bool>> Gather(std::span<const Hash> hashes) {
+    return Has(hashes);
+  }
+
   // They are durable on return. RESOURCE_EXHAUSTED if there is no room.
   virtual absl::Status Put(std::span<const std::string> blobs) = 0;
 };

@@ -26,6 +26,12 @@ std::optional<Hash> HashFromBytes(std::string_view bytes) {
   return hash;
 }
 
+std::vector<Hash> HashesFromBytes(std::string_view bytes) {
+  std::vector<Hash> hashes(bytes.size() / sizeof(Hash));
+  if (!hashes.empty()) std::memcpy(hashes.data(), bytes.data(), hashes.size() * sizeof(Hash));
+  return hashes;
+}
+
 bool IsAllZero(std::span<const std::byte> bytes) {
   return bytes.empty() || (bytes[0] == std::byte{0} &&
                            std::memcmp(bytes.data(), bytes.data() + 1, bytes.size() - 1) == 0);

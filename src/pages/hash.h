@@ -6,6 +6,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "pages/page.h"
 
@@ -23,6 +24,12 @@ inline std::string_view HashBytes(const Hash& hash) {
   return {reinterpret_cast<const char*>(hash.data()), hash.size()};
 }
 std::optional<Hash> HashFromBytes(std::string_view bytes);
+
+// Many of them, end to end. A remainder is ignored.
+inline std::string_view HashesBytes(std::span<const Hash> hashes) {
+  return {reinterpret_cast<const char*>(hashes.data()), hashes.size_bytes()};
+}
+std::vector<Hash> HashesFromBytes(std::string_view bytes);
 
 bool IsAllZero(std::span<const std::byte> bytes);
 

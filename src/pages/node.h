@@ -10,6 +10,7 @@ namespace coppice {
 
 inline constexpr int kFanoutShift = 5;
 inline constexpr uint64_t kFanout = uint64_t{1} << kFanoutShift;
+inline constexpr int kLevels = 9;  // Pages, and the branches of the largest tree.
 
 // How many pages lie under a node of this level.
 constexpr uint64_t PagesUnder(int level) { return uint64_t{1} << (level * kFanoutShift); }
@@ -27,7 +28,8 @@ struct Node {
     kHashing = 1,  // Some thread has claimed the right to set `hash`.
     kHashed = 2,   // `hash` is set, here and in all nodes below.
     kIndexed = 4,  // It is the pool's one node with this hash, and so are all nodes below.
-    kStored = 8,   // The blob store has it and all below, so its body may be dropped.
+    kStored = 8,   // The blob store can get it, so its body may be dropped.
+    kMarked = 16,  // All that was in RAM below it has been given kStored too.
   };
 
   bool Is(Flag flag) const { return (flags.load(std::memory_order_acquire) & flag) != 0; }

@@ -29,6 +29,17 @@ Node* NodeIndex::FindOrInsert(Node& node) {
   return &node;
 }
 
+Node* NodeIndex::Find(const Hash& hash) {
+  Node probe{.hash = hash};
+  Shard& shard = ShardOf(probe);
+  const Lock lock(shard.mutex);
+  for (; probe.level < kLevels; ++probe.level) {
+    const auto found = shard.nodes.find(&probe);
+    if (found != shard.nodes.end()) return TryAcquire(**found) ? *found : nullptr;
+  }
+  return nullptr;
+}
+
 void NodeIndex::Erase(Node& node) {
   Shard& shard = ShardOf(node);
   const Lock lock(shard.mutex);

@@ -20,6 +20,8 @@ class NodeIndex {
   // Returns a new reference to the node that has this one's hash and level. If there is none, that
   // is this one, which must be hashed, and is indexed from now on.
   Node* FindOrInsert(Node& node);
+  // A new reference to the node with this hash, or null.
+  Node* Find(const Hash& hash);
   void Erase(Node& node);
 
   // No node of the shard is freed during the call, but some may have no references left.

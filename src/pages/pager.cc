@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "base/fault_point.h"
 #include "base/invariant.h"
 
 namespace coppice {
@@ -55,7 +56,8 @@ Node* Pager::StoredNode(const Hash& hash, int level) {
                                    .hash = hash,
                                });
   Node* node = pool_.index_.FindOrInsert(*absent.get());
-  node->flags |= Node::kStored;
+  // One that is in RAM may be the only copy, which the host that named it has yet to fetch from us.
+  if (!node->IsResident() || BugPlanted("pages.drop_lent_page")) node->flags |= Node::kStored;
   return node;
 }
 

@@ -45,12 +45,26 @@ class Pager {
 
   // Frees the pages that are zero, or equal to one that was merged before, also for the trees that
   // share them. It costs what changed since the last merge, and needs no disk.
-  absl::Status Merge(const StateFiles& files);
+  absl::Status Merge(const StateFiles& files, int threads = 1);
 
   // Merges, and sends the store what it lacks. Returns the checkpoint's name, which is the Digest.
-  // Even if it fails, the pages that were sent can be evicted. It gives up with CANCELLED once
-  // `wanted` is false.
-  absl::StatusOr<Hash> Save(const StateFiles& files, const std::function<bool()>& wanted = {});
+  // Even if it fails, the pages that were sent can be evicted.
+  absl::StatusOr<Hash> Save(const StateFiles& files);
+  // The same for what is in RAM. It makes no checkpoint, so pages on other hosts stay there.
+  // It gives up with CANCELLED once `wanted` is false.
+  absl::Status Spill(const StateFiles& files, std::function<bool()> wanted = {});
+
+  // Merges, so that another pool can Open the files without their being saved. For as long as they
+  // are held, each of their blobs is `loose`, or comes from Peek, or else is in the store.
+  struct Shared {
+    Hash checkpoint;
+    std::vector<std::string> loose;
+  };
+  absl::StatusOr<Shared> Share(const StateFiles& files, int threads);
+  // One blob for each hash, which is empty unless it is merged and in RAM.
+  std::vector<std::string> Peek(std::span<const Hash> hashes);
+  // The pages of shared files that were used last, by any tree. Each follows the branches above it.
+  std::vector<Hash> Hottest(const StateFiles& files, size_t limit);
 
   // Reads only the strings. The trees fill as they are used, and share what is already in the pool.
   absl::StatusOr<StateFiles> Open(const Hash& checkpoint);
@@ -71,6 +85,9 @@ class Pager {
   friend class Pool;
   class Merger;
   class Saver;
+
+  // Merges the files, has `saver` queue them, and returns their manifest.
+  absl::StatusOr<std::string> Prepare(const StateFiles& files, Saver& saver);
 
   void* Fetch(Node& node);
   uint64_t FetchAround(Node& page, const Children& siblings);

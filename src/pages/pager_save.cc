@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <thread>
+
 #include "base/fault_point.h"
 #include "base/invariant.h"
 #include "pages/merkle.h"
@@ -80,8 +82,11 @@ class Pager::Merger {
 // and so goes only where something changed; and it sends from the bottom up.
 class Pager::Saver {
  public:
-  Saver(Pager& pager, const std::function<bool()>& wanted)
-      : pager_(pager), pool_(pager.pool_), wanted_(wanted) {}
+  // What to do about a node that is neither in RAM nor in the store's own keeping.
+  enum class Absent { kGather, kLeave };
+
+  Saver(Pager& pager, Absent absent, std::function<bool()> wanted)
+      : pager_(pager), pool_(pager.pool_), absent_(absent), wanted_(std::move(wanted)) {}
 
   void Add(Node* node) {
     if (node == nullptr) return;
@@ -94,14 +99,12 @@ class Pager::Saver {
     for (const std::vector<HeldNode>& level : lacking_) {
       for (const HeldNode& node : level) RETURN_IF_ERROR(Queue(*node.get()));
     }
-    if (lost_.ok()) blobs_.push_back(std::move(manifest));
+    if (lost_.ok() && absent_ == Absent::kGather) blobs_.push_back(std::move(manifest));
     RETURN_IF_ERROR(Flush());
     return lost_;
   }
 
  private:
-  static constexpr int kLevels = 9;
-
   absl::Status Descend(int level) {
     const std::vector<HeldNode> nodes = std::exchange(unasked_[level], {});
     for (size_t first = 0; first < nodes.size(); first += BlobStore::kMaxHashesPerCall) {
@@ -114,8 +117,9 @@ class Pager::Saver {
   absl::Status Ask(std::span<const HeldNode> nodes) {
     std::vector<Hash> hashes;
     for (const HeldNode& node : nodes) hashes.push_back(node->hash);
-    ASSIGN_OR_RETURN(const std::vector<bool> has, pager_.store_.Has(hashes));
+    ASSIGN_OR_RETURN(std::vector<bool> has, pager_.store_.Has(hashes));
     INVARIANT(has.size() == hashes.size());
+    if (absent_ == Absent::kGather) RETURN_IF_ERROR(GatherAbsent(nodes, has));
     for (size_t i = 0; i < nodes.size(); ++i) {
       Node& node = *nodes[i].get();
       if (has[i]) {
@@ -127,9 +131,25 @@ class Pager::Saver {
     return absl::OkStatus();
   }
 
+  // In bulk, and without passing through RAM.
+  absl::Status GatherAbsent(std::span<const HeldNode> nodes, std::vector<bool>& has) {
+    std::vector<size_t> places;
+    std::vector<Hash> hashes;
+    for (size_t i = 0; i < nodes.size(); ++i) {
+      if (has[i] || nodes[i]->IsResident()) continue;
+      places.push_back(i);
+      hashes.push_back(nodes[i]->hash);
+    }
+    if (hashes.empty()) return absl::OkStatus();
+    ASSIGN_OR_RETURN(const std::vector<bool> gathered, pager_.store_.Gather(hashes));
+    INVARIANT(gathered.size() == hashes.size());
+    for (size_t i = 0; i < places.size(); ++i) has[places[i]] = gathered[i];
+    return absl::OkStatus();
+  }
+
   absl::Status NoteLacking(Node& node) {
     node.flags &= ~Node::kStored;
-    if (IsLost(node)) return absl::OkStatus();
+    if ((absent_ == Absent::kLeave && !node.IsResident()) || IsLost(node)) return absl::OkStatus();
     lacking_[node.level].emplace_back(pool_, Pool::Acquire(&node));
     if (node.level == 0) return absl::OkStatus();
     const HeldChildren children(pool_, &node);
@@ -150,14 +170,14 @@ class Pager::Saver {
   }
 
   void MarkStored(Node& node) {
-    if (node.Is(Node::kStored)) return;
+    if (node.Is(Node::kStored) && node.Is(Node::kMarked)) return;
     if (node.level > 0 && node.IsResident()) {
       const HeldChildren children(pool_, &node);
       for (uint64_t slot = 0; slot < kFanout; ++slot) {
         if (children[slot] != nullptr) MarkStored(*children[slot]);
       }
     }
-    node.flags |= Node::kStored;
+    node.flags |= Node::kStored | Node::kMarked;
   }
 
   absl::Status Queue(Node& node) {
@@ -182,7 +202,8 @@ class Pager::Saver {
 
   Pager& pager_;
   Pool& pool_;
-  const std::function<bool()>& wanted_;
+  const Absent absent_;
+  const std::function<bool()> wanted_;
   std::array<std::vector<HeldNode>, kLevels> unasked_;
   std::array<std::vector<HeldNode>, kLevels> lacking_;
   absl::flat_hash_set<Node*> seen_;
@@ -191,30 +212,74 @@ class Pager::Saver {
   absl::Status lost_;
 };
 
-absl::Status Pager::Merge(const StateFiles& files) try {
-  Merger merger(*this);
+namespace {
+
+// Divides what is new in a tree into parts of up to 4 MiB.
+void AddUnmerged(Pool& pool, Node* node, std::vector<HeldNode>& parts) {
+  if (node == nullptr || node->Is(Node::kIndexed)) return;
+  if (node->level <= 2) return parts.push_back({pool, Pool::Acquire(node)});
+  const HeldChildren children(pool, node);
+  for (uint64_t slot = 0; slot < kFanout; ++slot) AddUnmerged(pool, children[slot], parts);
+}
+
+}  // namespace
+
+absl::Status Pager::Merge(const StateFiles& files, int threads) try {
+  std::vector<Node*> roots;
+  std::vector<HeldNode> parts;
   for (const auto& [name, file] : files) {
-    if (const auto* tree = std::get_if<PageTree>(&file)) merger.Merge(tree->root());
+    if (const auto* tree = std::get_if<PageTree>(&file)) {
+      roots.push_back(tree->root());
+      if (threads > 1) AddUnmerged(pool_, tree->root(), parts);
+    }
   }
+  std::atomic<size_t> next = 0;
+  std::vector<std::jthread> workers;
+  while (workers.size() < std::min<size_t>(threads, parts.size())) {
+    workers.emplace_back([&] {
+      try {
+        Merger merger(*this);
+        for (size_t i = next++; i < parts.size(); i = next++) merger.Merge(parts[i].get());
+      } catch (const PageUnavailable&) {
+        next = parts.size();  // The pass below reports it, if it lasts.
+      }
+    });
+  }
+  workers.clear();
+
+  Merger merger(*this);
+  for (Node* root : roots) merger.Merge(root);
   return absl::OkStatus();
 } catch (const PageUnavailable& unavailable) {
   return unavailable.status();
 }
 
-absl::StatusOr<Hash> Pager::Save(const StateFiles& files, const std::function<bool()>& wanted) try {
+absl::StatusOr<std::string> Pager::Prepare(const StateFiles& files, Saver& saver) {
   Manifest manifest;
-  Saver saver(*this, wanted);
-  {
-    Merger merger(*this);
-    for (const auto& [name, file] : files) {
-      const PageTree tree = TreeOf(pool_, file);
-      const HeldNode root = merger.Merge(tree.root());
-      manifest.push_back({name, SizeOf(file), HashOf(pool_, root.get())});
-      saver.Add(root.get());
-    }
+  Merger merger(*this);
+  for (const auto& [name, file] : files) {
+    const PageTree tree = TreeOf(pool_, file);
+    const HeldNode root = merger.Merge(tree.root());
+    manifest.push_back({name, SizeOf(file), HashOf(pool_, root.get())});
+    saver.Add(root.get());
   }
-  const std::string blob = ManifestBlob(manifest);
+  std::string blob = ManifestBlob(manifest);
   RETURN_IF_ERROR(ParseManifest(blob).status());
+  return blob;
+}
+
+absl::Status Pager::Spill(const StateFiles& files, std::function<bool()> wanted) try {
+  Saver saver(*this, Saver::Absent::kLeave, std::move(wanted));
+  ASSIGN_OR_RETURN(const std::string blob, Prepare(files, saver));
+  const Epochs::Reader transfer(transfers_);
+  return saver.Send(blob);
+} catch (const PageUnavailable& unavailable) {
+  return unavailable.status();
+}
+
+absl::StatusOr<Hash> Pager::Save(const StateFiles& files) try {
+  Saver saver(*this, Saver::Absent::kGather, {});
+  ASSIGN_OR_RETURN(const std::string blob, Prepare(files, saver));
   const Hash checkpoint = HashOfBlob(blob);
 
   const Epochs::Reader transfer(transfers_);

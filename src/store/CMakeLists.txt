@@ -1,7 +1,7 @@
 pkg_check_modules(ZSTD REQUIRED IMPORTED_TARGET libzstd)
 
 coppice_library(store
-  SOURCES catalog.cc checkpoints.cc pack.cc store.cc store_collect.cc
+  SOURCES catalog.cc checkpoints.cc frame.cc pack.cc store.cc store_collect.cc
   DEPS page_files PkgConfig::ZSTD)
 
 coppice_test(store_test SOURCES paging_test.cc store_test.cc DEPS store pages_testing SANITIZED)

@@ -1,20 +1,17 @@
 #include "store/pack.h"
 
 #include <fcntl.h>
-#include <zstd.h>
-
-#include <memory>
 
 #include "base/fault_point.h"
 #include "base/invariant.h"
 #include "base/units.h"
+#include "store/frame.h"
 
 namespace coppice {
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr int kCompressionLevel = 1;
 constexpr uint64_t kMaxEntries = 1 << 20;
 constexpr std::array<char, 8> kMagic = {'c', 'o', 'p', 'p', 'a', 'c', 'k', '1'};
 
@@ -23,12 +20,6 @@ struct Header {
   uint64_t entry_count;
   Hash table_hash;
 };
-
-template <typename Context, Context* (*kCreate)(), size_t (*kFree)(Context*)>
-Context* ThisThreads() {
-  thread_local const std::unique_ptr<Context, decltype(kFree)> context(kCreate(), kFree);
-  return context.get();
-}
 
 // Only a shortage or a lack of permission says nothing about the file itself.
 absl::Status AsDamage(const absl::Status& status) {
@@ -54,12 +45,7 @@ absl::Status WriteDurably(const fs::path& partial, const fs::path& path, std::st
 }  // namespace
 
 void PackBuilder::Add(const Hash& hash, std::string_view blob, bool is_leaf) {
-  std::string frame(ZSTD_compressBound(blob.size()), '\0');
-  const size_t size =
-      ZSTD_compressCCtx(ThisThreads<ZSTD_CCtx, ZSTD_createCCtx, ZSTD_freeCCtx>(), frame.data(),
-                        frame.size(), blob.data(), blob.size(), kCompressionLevel);
-  INVARIANT(!ZSTD_isError(size));
-  AddCompressed({.hash = hash, .is_leaf = is_leaf}, {frame.data(), size});
+  AddCompressed({.hash = hash, .is_leaf = is_leaf}, FrameOfBlob(blob));
 }
 
 void PackBuilder::AddCompressed(const PackEntry& entry, std::string_view frame) {
@@ -116,12 +102,8 @@ absl::StatusOr<PackReader::Record> PackReader::Read(const PackEntry& entry) cons
   RETURN_IF_ERROR(
       AsDamage(file_.ReadAt(entry.offset_bytes, std::as_writable_bytes(std::span(frame)))));
 
-  // Its errors are large numbers too.
-  blob.resize(
-      std::min<uint64_t>(ZSTD_getFrameContentSize(frame.data(), frame.size()), kMaxBlobBytes));
-  const size_t size = ZSTD_decompressDCtx(ThisThreads<ZSTD_DCtx, ZSTD_createDCtx, ZSTD_freeDCtx>(),
-                                          blob.data(), blob.size(), frame.data(), frame.size());
-  if (size != blob.size() || HashOfBlob(blob) != entry.hash) {
+  blob = BlobOfFrame(frame).value_or("");
+  if (HashOfBlob(blob) != entry.hash) {
     return absl::DataLossError(fmt::format("blob {} is damaged", ToHex(entry.hash)));
   }
   return record;

@@ -96,33 +96,42 @@ std::map<uint32_t, Store::Pack> Store::ListPacks() const {
 }
 
 absl::StatusOr<std::vector<std::string>> Store::Get(std::span<const Hash> hashes) {
-  std::vector<std::string> blobs(hashes.size());
+  return ReadAll(hashes, &PackReader::Record::blob);
+}
+
+absl::StatusOr<std::vector<std::string>> Store::GetFrames(std::span<const Hash> hashes) {
+  return ReadAll(hashes, &PackReader::Record::frame);
+}
+
+absl::StatusOr<std::vector<std::string>> Store::ReadAll(std::span<const Hash> hashes,
+                                                        std::string PackReader::Record::*part) {
+  std::vector<std::string> parts(hashes.size());
   Cursor cursor;
   for (size_t i = 0; i < hashes.size(); ++i) {
     catalog_.Want(hashes[i]);
-    ASSIGN_OR_RETURN(blobs[i], Read(hashes[i], cursor));
+    ASSIGN_OR_RETURN(PackReader::Record record, Read(hashes[i], cursor));
+    parts[i] = std::move(record.*part);
   }
-  return blobs;
+  return parts;
 }
 
-absl::StatusOr<std::string> Store::Read(const Hash& hash, Cursor& cursor) {
+absl::StatusOr<PackReader::Record> Store::Read(const Hash& hash, Cursor& cursor) {
   // Each turn ends with the blob forgotten, unless a collection has just moved it.
   while (const auto entry = catalog_.Find(hash)) {
     auto record = cursor.Read(*this, entry->pack, entry->InPack(hash));
-    if (record.ok()) return std::move(record->blob);
-    if (!absl::IsDataLoss(record.status())) return record.status();
+    if (!absl::IsDataLoss(record.status())) return record;
     if (!catalog_.Forget(entry->pack, entry->InPack(hash))) continue;
     NoteDamage(entry->pack, 1);
     // Damage seldom stops at one blob, and each that is found by use costs a replay.
     RETURN_IF_ERROR(CheckPack(entry->pack, [](const PackEntry&, std::string_view) {}));
   }
-  return "";
+  return PackReader::Record();
 }
 
 absl::StatusOr<std::optional<std::vector<Hash>>> Store::ReadReferences(const Hash& hash) {
   Cursor cursor;
-  ASSIGN_OR_RETURN(const std::string blob, Read(hash, cursor));
-  auto references = ReferencesOf(blob);
+  ASSIGN_OR_RETURN(const PackReader::Record record, Read(hash, cursor));
+  auto references = ReferencesOf(record.blob);
   if (!references.ok()) return std::nullopt;
   return *std::move(references);
 }
@@ -166,6 +175,16 @@ absl::Status Store::Put(std::span<const std::string> blobs) {
     ASSIGN_OR_RETURN(const std::vector<Hash> references, ReferencesOf(blob));
     const Hash hash = HashOfBlob(blob);
     if (!Keep(hash)) builder.Add(hash, blob, references.empty());
+  }
+  return AddNewBlobs(builder);
+}
+
+absl::Status Store::PutFrames(std::span<const FramedBlob* const> blobs) {
+  PackBuilder builder;
+  for (const FramedBlob* framed : blobs) {
+    ASSIGN_OR_RETURN(const std::vector<Hash> references, ReferencesOf(framed->blob));
+    if (Keep(framed->hash)) continue;
+    builder.AddCompressed({.hash = framed->hash, .is_leaf = references.empty()}, framed->frame);
   }
   return AddNewBlobs(builder);
 }

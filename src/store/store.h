@@ -8,6 +8,7 @@
 
 #include "pages/blob_store.h"
 #include "store/catalog.h"
+#include "store/frame.h"
 
 namespace coppice {
 
@@ -23,6 +24,12 @@ class Store final : public BlobStore {
   absl::StatusOr<std::vector<std::string>> Get(std::span<const Hash> hashes) override;
   absl::StatusOr<std::vector<bool>> Has(std::span<const Hash> hashes) override;
   absl::Status Put(std::span<const std::string> blobs) override;
+
+  // Get and Put for blobs on their way between hosts, which stay compressed.
+  absl::StatusOr<std::vector<std::string>> GetFrames(std::span<const Hash> hashes);
+  absl::Status PutFrames(std::span<const FramedBlob* const> blobs);
+  // Whether the blob itself is here, whatever it leads to. It reads nothing, and never waits.
+  bool Contains(const Hash& hash) { return catalog_.Find(hash).has_value(); }
 
   // OK if a checkpoint is whole as far as is known, which reads no page. Otherwise DATA_LOSS.
   absl::Status Find(const Hash& checkpoint);
@@ -67,7 +74,9 @@ class Store final : public BlobStore {
   std::map<uint32_t, Pack> ListPacks() const;
 
   // Empty if it is missing or damaged.
-  absl::StatusOr<std::string> Read(const Hash& hash, Cursor& cursor);
+  absl::StatusOr<PackReader::Record> Read(const Hash& hash, Cursor& cursor);
+  absl::StatusOr<std::vector<std::string>> ReadAll(std::span<const Hash> hashes,
+                                                   std::string PackReader::Record::*part);
   // What a blob names, or nothing if it cannot be read.
   absl::StatusOr<std::optional<std::vector<Hash>>> ReadReferences(const Hash& hash);
   absl::StatusOr<bool> IsWhole(const Hash& hash, int depth);

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "tree/tree.h"
+
+// Which hosts should hold a stored object. Nothing records which do: hosts are asked, since a
+// record could not know of a disk that was wiped or rolled back.
+namespace coppice::holders {
+
+// Three, or all the hosts if there are fewer. A host that is down counts until it is drained.
+size_t Wanted(const tree::Tree& tree);
+
+// The hosts that are alive and not drained, starting with `host` or the next by name. A host's
+// copies go to the first of them, which have its earlier ones, so only what changed is sent.
+std::vector<std::string> From(const tree::Tree& tree, const std::string& host);
+
+// An order of hosts that is different for each object, and that every host agrees on for ever.
+void Rank(const std::string& root, std::vector<std::string>& hosts);
+
+// The objects whose copies `host` looks after: those of its own clusters, and its share of the rest.
+std::vector<std::string> InCareOf(const tree::Tree& tree, const std::string& host);
+
+}  // namespace coppice::holders
