@@ -22,8 +22,15 @@ BlobClient::BlobClient(std::vector<FileDescriptor> sockets) {
 }
 
 absl::StatusOr<std::vector<std::string>> BlobClient::Get(std::span<const Hash> hashes) {
+  return GetNear(hashes, {});
+}
+
+absl::StatusOr<std::vector<std::string>> BlobClient::GetNear(std::span<const Hash> hashes,
+                                                             std::span<const Hash> neighbours) {
+  engine::BlobCall call = About(engine::BlobCall::GET, hashes);
+  call.set_neighbours(std::string(HashesBytes(neighbours)));
   const Scheduler::Blocked blocked;
-  ASSIGN_OR_RETURN(engine::BlobAnswer answer, reads_.Call(About(engine::BlobCall::GET, hashes)));
+  ASSIGN_OR_RETURN(engine::BlobAnswer answer, reads_.Call(call));
   return TakeBlobs(*answer.mutable_blobs());
 }
 

@@ -17,6 +17,8 @@ class BlobClient final : public BlobStore {
   explicit BlobClient(std::vector<FileDescriptor> sockets);
 
   absl::StatusOr<std::vector<std::string>> Get(std::span<const Hash> hashes) override;
+  absl::StatusOr<std::vector<std::string>> GetNear(std::span<const Hash> hashes,
+                                                   std::span<const Hash> neighbours) override;
   absl::StatusOr<std::vector<bool>> Has(std::span<const Hash> hashes) override;
   absl::StatusOr<std::vector<bool>> Gather(std::span<const Hash> hashes) override;
   absl::Status Put(std::span<const std::string> blobs) override;

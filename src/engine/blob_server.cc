@@ -7,7 +7,7 @@ namespace {
 
 // The engine runs hostile guests, so nothing that it sends is taken on trust.
 absl::Status Answer(engine::BlobCall& call, BlobStore& store, engine::BlobAnswer& answer) {
-  const size_t count = call.hashes().size() / sizeof(Hash);
+  const size_t count = (call.hashes().size() + call.neighbours().size()) / sizeof(Hash);
   if (count > BlobStore::kMaxHashesPerCall ||
       static_cast<size_t>(call.blobs_size()) > BlobStore::kMaxBlobsPerCall) {
     return absl::InvalidArgumentError("too many blobs in one call");
@@ -15,7 +15,8 @@ absl::Status Answer(engine::BlobCall& call, BlobStore& store, engine::BlobAnswer
   const std::vector<Hash> hashes = HashesFromBytes(call.hashes());
 
   if (call.kind() == engine::BlobCall::GET) {
-    ASSIGN_OR_RETURN(std::vector<std::string> blobs, store.Get(hashes));
+    ASSIGN_OR_RETURN(std::vector<std::string> blobs,
+                     store.GetNear(hashes, HashesFromBytes(call.neighbours())));
     for (std::string& blob : blobs) answer.add_blobs(std::move(blob));
     return absl::OkStatus();
   }

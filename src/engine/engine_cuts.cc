@@ -46,7 +46,8 @@ Engine::Reply Engine::KeepCut(uint64_t id, Cut cut, uint64_t input_count, Replay
   position.set_instant_ns(ToNs(cut.instant));
   position.set_input_count(input_count);
   position.set_fingerprint(Cluster(cut).Fingerprint());
-  cuts_.Add(id, cuts_.Adopt(std::make_unique<HeldCut>(HeldCut{std::move(cut), position, std::move(cost)})));
+  cuts_.Add(id, cuts_.Adopt(
+                    std::make_unique<HeldCut>(HeldCut{std::move(cut), position, std::move(cost)})));
   return reply;
 }
 

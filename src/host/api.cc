@@ -100,6 +100,30 @@ void ServePeers(Host& host, RpcServer& server) {
   server.Serve(&Service::RequestCut, AtOwner(host, &PeerStub::AsyncCut, Plain(host, CutForPeer)));
 }
 
+void ServeStorage(Host& host, RpcServer& server) {
+  using Service = RpcServer::PeerService;
+  server.ServeOffLoop(&Service::RequestFetch, std::bind_front(&Lender::Fetch, &host.lender));
+  server.Serve(&Service::RequestBorrow,
+               [&host](const peer::CutName& name, Call&) { return host.lender.Borrow(name); });
+  server.Serve(&Service::RequestRenew, [&host](const peer::CutName& name, Call&) {
+    host.lender.Renew(name);
+    return peer::Done();
+  });
+  server.Serve(&Service::RequestKeep, std::bind_front(&Copies::Keep, &host.copies));
+  server.Serve(&Service::RequestFindCopies,
+               [&host](const peer::Objects& objects, Call&) { return host.copies.Find(objects); });
+  server.Serve(&Service::RequestDropCopies, [&host](const peer::Objects& objects, Call&) {
+    host.copies.Drop(objects);
+    return peer::Done();
+  });
+  server.Serve(&Service::RequestListClaims,
+               [&host](const peer::Done&, Call&) { return host.copies.ListClaims(); });
+  server.Serve(&Service::RequestAwaitCheckpoints, [&host](const peer::Done&, Call&) {
+    host.AwaitCheckpoints();
+    return peer::Done();
+  });
+}
+
 }  // namespace
 
 void Serve(Host& host, RpcServer& server) {
@@ -131,6 +155,7 @@ void Serve(Host& host, RpcServer& server) {
   server.Serve(&Service::RequestDrain, with_call(Drain));
 
   ServePeers(host, server);
+  ServeStorage(host, server);
 }
 
 }  // namespace coppice::api

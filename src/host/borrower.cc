@@ -44,11 +44,8 @@ std::vector<FramedBlob> LooseBlobs(peer::Loan& loan) {
 std::optional<Waypoint> Borrower::Borrow(const std::shared_ptr<EngineLink>& engine,
                                          const tree::ClusterId& id, const tree::Position& position,
                                          const tree::ClusterId& sibling) {
-  const std::string lender = journal_.Read([&](const tree::Tree& tree) {
-    const tree::Node* node = tree.Find(id);
-    return node != nullptr && tree.IsAlive(node->owner()) ? node->owner() : "";
-  });
-  if (lender.empty() || lender == journal_.host().name()) return std::nullopt;
+  const std::optional<std::string> lender = LenderOf(id);
+  if (!lender) return std::nullopt;
 
   const auto turn = turns_.Take(NameOf(id, position).SerializeAsString());
   std::shared_ptr<Loan> loan;
@@ -60,11 +57,11 @@ std::optional<Waypoint> Borrower::Borrow(const std::shared_ptr<EngineLink>& engi
   if (loan == nullptr) {
     size_t ended = 0;
     std::erase_if(loans_, [&](const auto& old) { return !old->cut && ++ended > kEndedLoansKept; });
-    loan = std::make_shared<Loan>(id, position, lender);
+    loan = std::make_shared<Loan>(id, position, *lender);
     const absl::Status opened = Open(engine, *loan);
     loans_.push_front(loan);
     if (!opened.ok()) {
-      spdlog::info("cannot borrow a cut of {} from {}: {}", id, lender, opened.ToString());
+      spdlog::info("cannot borrow a cut of {} from {}: {}", id, *lender, opened.ToString());
       loan->failed = true;
       return std::nullopt;
     }
@@ -74,6 +71,14 @@ std::optional<Waypoint> Borrower::Borrow(const std::shared_ptr<EngineLink>& engi
   }
   if (!sibling.empty()) loan->siblings.insert(sibling);
   return loan->cut;
+}
+
+std::optional<std::string> Borrower::LenderOf(const tree::ClusterId& id) const {
+  return journal_.Read([&](const tree::Tree& tree) -> std::optional<std::string> {
+    const tree::Node* node = tree.Find(id);
+    if (node == nullptr || node->owner() == journal_.host().name()) return std::nullopt;
+    return tree.IsAlive(node->owner()) ? std::optional(node->owner()) : std::nullopt;
+  });
 }
 
 absl::Status Borrower::Open(const std::shared_ptr<EngineLink>& engine, Loan& loan) {
@@ -93,8 +98,10 @@ absl::Status Borrower::Open(const std::shared_ptr<EngineLink>& engine, Loan& loa
   }
   fleet.sources().Suggest(loan.lender);
   fleet.Accept(Blocking([&] { return LooseBlobs(terms); }));
-  if (getenv("X_WAIT")) FetchHot(loan.lender, terms.hot()); else
-  Spawn([this, lender = loan.lender, hot = terms.hot(), hold] { FetchHot(lender, hot); });
+  if (getenv("X_WAIT"))
+    FetchHot(loan.lender, terms.hot());
+  else
+    Spawn([this, lender = loan.lender, hot = terms.hot(), hold] { FetchHot(lender, hot); });
 
   ASSIGN_OR_RETURN(Waypoint cut, LoadWaypoint(engine, terms.manifest(), loan.position.inputs(),
                                               terms.tasks(), terms.replay_cost_ns()));

@@ -27,6 +27,9 @@ class Borrower {
                                  const tree::ClusterId& id, const tree::Position& position,
                                  const tree::ClusterId& sibling = "");
 
+  // Its owner, if that is another host, and alive.
+  std::optional<std::string> LenderOf(const tree::ClusterId& id) const;
+
   // The checkpoints of the latest loans. The next generation's cut will share most of its pages
   // with one of them, so the store keeps them even if no cluster here does.
   std::set<std::string> Roots() const;

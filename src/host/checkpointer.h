@@ -1,17 +1,31 @@
 #pragma once
 
+#include <deque>
+#include <set>
+
 #include "host/residents.h"
 
 namespace coppice {
 
 // Writes checkpoints. No fork or command waits for one: they only bound how long a recovery takes,
-// and let the journal forget the inputs before them.
+// and let the journal forget the inputs before them. Each is recorded once it has all its copies.
 class Checkpointer {
  public:
-  Checkpointer(tree::Journal& journal, Storage& storage, Recorder& recorder, Residents& residents)
-      : journal_(journal), storage_(storage), recorder_(recorder), residents_(residents) {}
+  Checkpointer(tree::Journal& journal, Storage& storage, Replicator& replicator, Recorder& recorder,
+               Residents& residents)
+      : journal_(journal),
+        storage_(storage),
+        replicator_(replicator),
+        recorder_(recorder),
+        residents_(residents) {}
 
   absl::StatusOr<tree::Checkpoint> Take(const ResidentPtr& cluster, bool background);
+  // The same, but it is enough that this host's store has it. The caller must have a Storage::Hold.
+  absl::StatusOr<tree::Checkpoint> TakeForReading(const ResidentPtr& cluster);
+
+  // If the past that a new group shares is costly to replay, its cut gets one for all of them.
+  static bool IsWorthOne(const engine::CutTaken& fork);
+  void TakeSoon(const tree::ClusterId& parent, const Waypoint& cut);
 
   // Takes the one that is most needed, and says whether any was.
   absl::StatusOr<bool> TakeMostDue(EngineLink& engine);
@@ -19,18 +33,37 @@ class Checkpointer {
   absl::Status StopAndTakeAll();
 
   uint64_t taken() const { return taken_; }
+  uint64_t sent_bytes() const { return sent_bytes_; }
 
  private:
+  struct ForkCut {
+    tree::ClusterId parent;
+    Waypoint cut;
+    WallClock::time_point due;
+  };
+
+  absl::StatusOr<tree::Checkpoint> CutAndWrite(const ResidentPtr& cluster, bool background);
+  absl::StatusOr<tree::Checkpoint> Write(const Waypoint& cut, bool background);
+  absl::Status Record(const tree::ClusterId& id, tree::Checkpoint& checkpoint);
+  absl::Status TakeAtFork(const ForkCut& fork);
+  absl::StatusOr<ResidentPtr> MostDue(EngineLink& engine);
   // How many times over it has passed the point where it should have one.
   double Urgency(const Resident& cluster, uint64_t replay_cost_ns) const;
   bool IsCurrent(const Resident& cluster) const;
 
   tree::Journal& journal_;
   Storage& storage_;
+  Replicator& replicator_;
   Recorder& recorder_;
   Residents& residents_;
+
   Turns turns_;  // By cluster.
+  std::deque<ForkCut> fork_cuts_;
+  // Their last was saved but not recorded, and the engine counts their replay cost from it.
+  std::set<tree::ClusterId> owed_;
+  WallClock::time_point rest_until_;
   uint64_t taken_ = 0;
+  uint64_t sent_bytes_ = 0;
 };
 
 // Writes a cut to the store, and describes it for the journal. The caller must have a

@@ -1,11 +1,14 @@
 #include "host/copies.h"
 
+#include <algorithm>
+
 #include "base/fault_point.h"
 
 namespace coppice {
 namespace {
 
 constexpr std::chrono::seconds kAskLimit{2};
+constexpr std::chrono::milliseconds kAskAgainAfter{300};
 
 }  // namespace
 
@@ -24,6 +27,23 @@ Copies::Claim Copies::TakeClaim(std::vector<std::string> roots) {
   return {nullptr, [this, roots = std::move(roots)](const void*) {
             for (const std::string& root : roots) claims_.erase(claims_.find(root));
           }};
+}
+
+// Of two that claim at once, the one with the later name steps back.
+Copies::Claim Copies::TakeSoleClaim(const std::string& root,
+                                    const std::function<bool()>& keep_waiting) {
+  for (Claim claim;; Sleep(kAskAgainAfter)) {
+    if (claims_.count(root) == 0) claim = TakeClaim({root});
+    const std::vector<std::string> others = peers_.Others();
+    std::set<std::string> rivals;
+    InParallel(others.size(), [&](size_t i) {
+      const auto reply =
+          peers_.Call(others[i], &PeerStub::AsyncListClaims, {}, {.limit = kAskLimit});
+      if (reply.ok() && std::ranges::count(reply->roots(), root) > 0) rivals.insert(others[i]);
+    });
+    if (rivals.empty() || !keep_waiting()) return claim;
+    if (*rivals.begin() < journal_.host().name()) claim.reset();
+  }
 }
 
 // A claim that is missing from the list has ended, so what it was for is in the journal afterwards.

@@ -22,6 +22,9 @@ class Copies {
   // This host's own claim. Keep it until what names the objects is committed, or appended.
   using Claim = std::shared_ptr<const void>;
   Claim TakeClaim(std::vector<std::string> roots);
+  // Waits, while `keep_waiting`, until no other host that answers has the same. Work that is costly
+  // but harmless to repeat, such as booting an environment, is then done once.
+  Claim TakeSoleClaim(const std::string& root, const std::function<bool()>& keep_waiting);
 
   // All that a collection must keep. Call it after the collection has begun.
   absl::StatusOr<std::set<std::string>> Roots();

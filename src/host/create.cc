@@ -67,7 +67,6 @@ absl::StatusOr<tree::Environment> FromExport(Host& host, const Upload& upload,
   tree::Checkpoint& checkpoint = *imported.mutable_checkpoint();
   checkpoint.set_manifest(*manifest);
   checkpoint.set_machine_version(ReplayVersion());
-  checkpoint.add_hosts(host.journal.host().name());
 
   const HeldCut cut(host.engine);
   engine::Request load;
@@ -95,9 +94,14 @@ absl::StatusOr<tree::Environment> SourceOf(Host& host, const v1::CreateRequest& 
 }
 
 absl::StatusOr<tree::Group> StartRoot(Host& host, const v1::CreateRequest& request,
-                                      const tree::Environment& from) {
+                                      tree::Environment from) {
   const Storage::Hold hold = host.storage.TakeHold();
   ASSIGN_OR_RETURN(const tree::Settings settings, SettingsFrom(request.settings(), false));
+  // Even an environment is claimed, since its own record may be replaced at any moment.
+  ASSIGN_OR_RETURN(
+      const Replicator::Spread spread,
+      host.replicator.Replicate({from.checkpoint().manifest()}, Replicator::Need::kMostCopies));
+  from.mutable_checkpoint()->mutable_hosts()->Assign(spread.hosts.begin(), spread.hosts.end());
   ASSIGN_OR_RETURN(const Waypoint cut,
                    host.replayer.Load(std::shared_ptr(host.engine), from.checkpoint()));
   tree::Node like;

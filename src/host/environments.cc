@@ -101,16 +101,27 @@ absl::StatusOr<tree::Environment> Environments::Prepare(const std::shared_ptr<En
   ASSIGN_OR_RETURN(const std::string key,
                    Blocking([&] { return environment_cache::KeyOf(environment); }));
   const auto turn = turns_.Take(key);
-  const auto known = journal_.Read([](const tree::Tree& tree) { return tree.environments(); });
-  if (known.contains(key) && storage_.Find(known.at(key).checkpoint().manifest()).ok()) {
-    return known.at(key);
-  }
+  if (std::optional<tree::Environment> recorded = FindRecorded(key)) return *std::move(recorded);
 
+  const std::string name_of_boot(HashBytes(Sha256(AsBytes(key))));
+  bool told = false;
+  const Copies::Claim boots = copies_.TakeSoleClaim(name_of_boot, [&] {
+    if (!std::exchange(told, true)) progress("Waiting for another host that is booting it");
+    return !call.abandoned();
+  });
+  if (call.abandoned()) return absl::CancelledError("the client has gone");
+  RETURN_IF_ERROR(Blocking([&] { return journal_.CatchUp(); }));
+  if (std::optional<tree::Environment> recorded = FindRecorded(key)) return *std::move(recorded);
+
+  const auto known = journal_.Read([](const tree::Tree& tree) { return tree.environments(); });
   const Storage::Hold hold = storage_.TakeHold();
   const auto boot = [&] { return Boot(engine, environment, progress, call); };
   ASSIGN_OR_RETURN(tree::Environment record, RestoreOrBoot(key, boot, progress, call));
   record.set_name(environment.name);
-  record.mutable_checkpoint()->add_hosts(journal_.host().name());
+  ASSIGN_OR_RETURN(
+      const Replicator::Spread spread,
+      replicator_.Replicate({record.checkpoint().manifest()}, Replicator::Need::kMostCopies));
+  record.mutable_checkpoint()->mutable_hosts()->Assign(spread.hosts.begin(), spread.hosts.end());
   RETURN_IF_ERROR(Blocking([&] {
     // Those that it replaces are still in the cache, and their clusters name their checkpoints.
     for (const auto& [old_key, old] : known) {
@@ -119,6 +130,14 @@ absl::StatusOr<tree::Environment> Environments::Prepare(const std::shared_ptr<En
     return journal_.RecordEnvironment(record);
   }));
   return record;
+}
+
+std::optional<tree::Environment> Environments::FindRecorded(const std::string& key) {
+  std::optional<tree::Environment> record = journal_.Read([&](const tree::Tree& tree) {
+    const tree::Environment* found = tree.FindEnvironment(key);
+    return found == nullptr ? std::nullopt : std::optional(*found);
+  });
+  return record && storage_.Find(record->checkpoint().manifest()).ok() ? record : std::nullopt;
 }
 
 absl::StatusOr<tree::Environment> Environments::RestoreOrBoot(

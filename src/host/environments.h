@@ -15,8 +15,13 @@ class Environments {
  public:
   using Progress = std::function<void(const std::string& line)>;
 
-  Environments(tree::Journal& journal, Storage& storage, Recorder& recorder)
-      : journal_(journal), storage_(storage), recorder_(recorder) {}
+  Environments(tree::Journal& journal, Storage& storage, Copies& copies, Replicator& replicator,
+               Recorder& recorder)
+      : journal_(journal),
+        storage_(storage),
+        copies_(copies),
+        replicator_(replicator),
+        recorder_(recorder) {}
 
   // Gives up if the call is abandoned.
   absl::StatusOr<tree::Environment> Prepare(const std::shared_ptr<EngineLink>& engine,
@@ -27,6 +32,7 @@ class Environments {
   absl::StatusOr<tree::Environment> Restore(const std::string& key);
 
  private:
+  std::optional<tree::Environment> FindRecorded(const std::string& key);
   absl::StatusOr<tree::Environment> RestoreOrBoot(
       const std::string& key, absl::FunctionRef<absl::StatusOr<tree::Environment>()> boot,
       const Progress& progress, Call& call);
@@ -36,6 +42,8 @@ class Environments {
 
   tree::Journal& journal_;
   Storage& storage_;
+  Copies& copies_;
+  Replicator& replicator_;
   Recorder& recorder_;
   Turns turns_;  // By key.
 };

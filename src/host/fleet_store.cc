@@ -8,19 +8,23 @@
 namespace coppice {
 namespace {
 
+constexpr size_t kReadAhead = 31;
 constexpr uint64_t kPackBytes = 8_MiB;  // Before compression.
 // With this much waiting for the disk, faults wait for it too.
 constexpr uint64_t kMaxArrivedBytes = 32_MiB;
 
 }  // namespace
 
-absl::StatusOr<std::vector<std::string>> FleetStore::Get(std::span<const Hash> hashes) {
+absl::StatusOr<std::vector<std::string>> FleetStore::GetNear(std::span<const Hash> hashes,
+                                                             std::span<const Hash> neighbours) {
   std::vector<std::string> blobs(hashes.size());
-  ASSIGN_OR_RETURN(const std::vector<Hash> lacking,
-                   Fill(hashes, &Store::Get, &FramedBlob::blob, blobs));
+  ASSIGN_OR_RETURN(std::vector<Hash> lacking, Fill(hashes, &Store::Get, &FramedBlob::blob, blobs));
   if (lacking.empty()) return blobs;
 
   ++traffic_.waits;
+  static const size_t ahead = getenv("X_AHEAD") ? atoi(getenv("X_AHEAD")) : kReadAhead;
+  neighbours = neighbours.first(std::min(neighbours.size(), ahead));
+  lacking.insert(lacking.end(), neighbours.begin(), neighbours.end());
   for (size_t i = 0; i < lacking.size(); i += kMaxBlobsPerFetch) {
     Prefetch(std::span(lacking).subspan(i, std::min(lacking.size() - i, kMaxBlobsPerFetch)), "");
   }

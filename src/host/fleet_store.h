@@ -22,7 +22,11 @@ class FleetStore final : public BlobStore {
 
   FleetStore(Store& own, Peers& peers) : own_(own), sources_(peers, traffic_) {}
 
-  absl::StatusOr<std::vector<std::string>> Get(std::span<const Hash> hashes) override;
+  absl::StatusOr<std::vector<std::string>> Get(std::span<const Hash> hashes) override {
+    return GetNear(hashes, {});
+  }
+  absl::StatusOr<std::vector<std::string>> GetNear(std::span<const Hash> hashes,
+                                                   std::span<const Hash> neighbours) override;
   absl::StatusOr<std::vector<bool>> Has(std::span<const Hash> hashes) override;
   absl::StatusOr<std::vector<bool>> Gather(std::span<const Hash> hashes) override;
   absl::Status Put(std::span<const std::string> blobs) override { return own_.Put(blobs); }

@@ -67,6 +67,9 @@ absl::StatusOr<v1::ForkReply> ForkOnce(Host& host, const v1::ForkRequest& reques
     ASSIGN_OR_RETURN(cut, CutAndStart(*parent, children));
   }
   FaultPoint("fork.reserved");
+  if (children.spans_hosts()) {
+    host.lender.Offer(parent->id(), cut.waypoint, Checkpointer::IsWorthOne(cut.taken));
+  }
 
   const tree::ForkRequest record{request.request_id(), parent->id(), cut.waypoint.position,
                                  children.members(), settings};
@@ -75,6 +78,7 @@ absl::StatusOr<v1::ForkReply> ForkOnce(Host& host, const v1::ForkRequest& reques
 
   children.Launch(group);
   FaultPoint("fork.started");
+  if (Checkpointer::IsWorthOne(cut.taken)) host.checkpointer.TakeSoon(parent->id(), cut.waypoint);
 
   ASSIGN_OR_RETURN(v1::ForkReply reply, DescribeFork(host.journal, request, group));
   reply.set_frames_in_flight(cut.taken.frames_in_flight());

@@ -44,7 +44,8 @@ std::vector<std::string> InCareOf(const tree::Tree& tree, const std::string& hos
     const bool has_owner = node != nullptr && std::ranges::binary_search(usable, node->owner());
     // Hashes are spread evenly, so any two bytes of one will share the work out.
     const size_t share = root.size() < 2 ? 0 : uint8_t(root[0]) << 8 | uint8_t(root[1]);
-    if (has_owner ? node->owner() == host : !usable.empty() && usable[share % usable.size()] == host) {
+    if (has_owner ? node->owner() == host
+                  : !usable.empty() && usable[share % usable.size()] == host) {
       roots.insert(root);
     }
   });

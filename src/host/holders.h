@@ -19,7 +19,8 @@ std::vector<std::string> From(const tree::Tree& tree, const std::string& host);
 // An order of hosts that is different for each object, and that every host agrees on for ever.
 void Rank(const std::string& root, std::vector<std::string>& hosts);
 
-// The objects whose copies `host` looks after: those of its own clusters, and its share of the rest.
+// The objects whose copies `host` looks after: those of its own clusters, and its share of the
+// rest.
 std::vector<std::string> InCareOf(const tree::Tree& tree, const std::string& host);
 
 }  // namespace coppice::holders

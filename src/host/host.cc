@@ -11,6 +11,7 @@ using namespace std::chrono_literals;
 
 // So that a job that keeps failing, or an engine that keeps crashing, does not spin.
 constexpr auto kRestAfterFailure = 2s;
+constexpr auto kSignalsApart = 300ms;  // When all the hosts are told to stop.
 constexpr auto kShortestEngineLife = 200ms;
 
 }  // namespace
@@ -21,13 +22,15 @@ Host::Host(HostOptions host_options, tree::Journal& tree_journal, Peers& host_pe
       uploads(options.dir / "uploads"),
       journal(tree_journal),
       peers(host_peers),
-      storage(std::move(store)),
-      recorder(journal, storage),
-      replayer(journal, storage, recorder),
+      storage(std::move(store), journal, peers),
+      borrower(journal, peers, storage, std::bind_front(&Host::Recompute, this)),
+      recorder(journal, storage, replicator),
+      replayer(journal, storage, borrower, recorder),
       residents(journal, replayer, engine, [this] { return keeper.Scrub().ok(); }),
-      checkpointer(journal, storage, recorder, residents),
-      environments(journal, storage, recorder),
-      keeper(journal, storage, recorder, environments, checkpointer, residents) {}
+      checkpointer(journal, storage, replicator, recorder, residents),
+      environments(journal, storage, copies, replicator, recorder),
+      keeper(journal, storage, copies, replicator, borrower, environments, checkpointer,
+             residents) {}
 
 absl::Status Host::Start() {
   std::error_code ignored;
@@ -51,6 +54,12 @@ absl::Status Host::Start() {
   Keep("measuring the load", 500ms, [this] { return gauge.Measure(*std::shared_ptr(engine)); });
   Keep("sweeping tasks", 1s, [this] { return SweepTasks(); });
   Keep("garbage collection", 1s, [this] { return keeper.CollectIfDue(std::shared_ptr(engine)); });
+  Keep("storing fetched pages", 500ms, [this] {
+    lender.Sweep();
+    return Blocking([&] { return storage.fleet().Flush(); });
+  });
+  Keep("fetching environments", 500ms, [this] { return spreader.FetchDue(); });
+  Keep("replication", 500ms, [this] { return replicator.RepairIfDue(); });
   Keep("repair", 1s,
        [this] { return keeper.NeedsRepair() ? keeper.Repair().status() : absl::OkStatus(); });
   return absl::OkStatus();
@@ -58,7 +67,27 @@ absl::Status Host::Start() {
 
 absl::Status Host::Stop() {
   stopping_ = true;
-  return checkpointer.StopAndTakeAll();
+  const WallClock::time_point began = WallClock::now();
+  absl::Status status = [&] {
+    const auto turn = last_checkpoints_.Take("stop");
+    return checkpointer.StopAndTakeAll();
+  }();
+  // If the whole fleet is stopping, the others still need somewhere to put their copies.
+  const std::vector<std::string> others = peers.Others();
+  if (!others.empty()) Sleep(began + kSignalsApart - WallClock::now());
+  InParallel(others.size(), [&](size_t i) {
+    peers.Call(others[i], &PeerStub::AsyncAwaitCheckpoints, {}, {}).IgnoreError();
+  });
+  return status;
+}
+
+void Host::AwaitCheckpoints() { const auto turn = last_checkpoints_.Take("stop"); }
+
+// Saving it brings back every page that the engine expects to find elsewhere.
+absl::Status Host::Recompute(const tree::ClusterId& id, const tree::Position& position) {
+  const Storage::Hold hold = storage.TakeHold();
+  ASSIGN_OR_RETURN(const Waypoint cut, replayer.Reach(std::shared_ptr(engine), {id, position}));
+  return Save(cut, /*background=*/false).status();
 }
 
 void Host::OnChange(const std::optional<tree::Node>& before, const std::optional<tree::Node>& after,
@@ -80,7 +109,7 @@ void Host::OnChange(const std::optional<tree::Node>& before, const std::optional
 absl::Status Host::StartEngine() {
   engine_started_ = WallClock::now();
   EngineProcess::Options engine_options;
-  engine_options.store = &storage.store();
+  engine_options.store = &storage.fleet();
   engine_options.budget_bytes = options.memory_bytes;
   engine_options.threads = options.threads;
   ASSIGN_OR_RETURN(engine,

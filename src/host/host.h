@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <memory>
 
+#include "host/environment_spreader.h"
 #include "host/event_log.h"
 #include "host/failover.h"
 #include "host/pauses.h"
@@ -28,6 +29,8 @@ class Host {
                 int64_t revision);
   // Checkpoints every cluster, so that the next start needs no replay.
   absl::Status Stop();
+  // Waits, if this host is doing that.
+  void AwaitCheckpoints();
 
   const HostOptions options;
   const std::filesystem::path uploads;
@@ -37,6 +40,11 @@ class Host {
   Storage storage;
   // Replaced if it crashes, so keep a copy across a wait.
   std::shared_ptr<EngineLink> engine;
+  Copies copies{journal, peers, storage};
+  Replicator replicator{journal, peers, storage, copies};
+  EnvironmentSpreader spreader{journal, storage, copies};
+  Lender lender{journal, storage, engine};
+  Borrower borrower;
   Recorder recorder;
   Replayer replayer;
   Residents residents;
@@ -64,9 +72,11 @@ class Host {
   void Keep(std::string name, WallClock::duration rest, std::function<absl::Status()> job);
   absl::Status TakeDueCheckpoints();
   absl::Status SweepTasks();
+  absl::Status Recompute(const tree::ClusterId& id, const tree::Position& position);
 
   WallClock::time_point engine_started_;
   bool stopping_ = false;
+  Turns last_checkpoints_;
 };
 
 }  // namespace coppice

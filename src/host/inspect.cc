@@ -66,6 +66,7 @@ absl::StatusOr<std::vector<Waypoint>> CutBoth(Host& host, const v1::DiffRequest&
 
 absl::StatusOr<tree::Position> CutForPeer(Host& host, const peer::CutRequest& request) {
   ASSIGN_OR_RETURN(const std::vector<Waypoint> cuts, CutEach(host, {&request.cluster(), 1}));
+  host.lender.Offer(request.cluster(), cuts[0]);
   return cuts[0].position;
 }
 
@@ -157,8 +158,7 @@ absl::Status Export(Host& host, const v1::ExportRequest& request,
   const auto slot = host.exports.Take();
   ASSIGN_OR_RETURN(const ResidentPtr cluster, host.residents.Get(request.cluster()));
   const Storage::Hold hold = host.storage.TakeHold();
-  const absl::StatusOr<tree::Checkpoint> checkpoint =
-      host.checkpointer.Take(cluster, /*background=*/false);
+  const absl::StatusOr<tree::Checkpoint> checkpoint = host.checkpointer.TakeForReading(cluster);
   RETURN_IF_ERROR(RecoverIfDamaged(host, {&request.cluster(), 1}, checkpoint.status()));
   ASSIGN_OR_RETURN(const Hash manifest, ParseHash(checkpoint->manifest()));
 
@@ -173,7 +173,7 @@ absl::Status Export(Host& host, const v1::ExportRequest& request,
     return sent ? absl::OkStatus() : absl::CancelledError("the client has gone");
   };
   return RecoverIfDamaged(host, {&request.cluster(), 1}, Blocking([&] {
-                            return ExportPieces(host.storage.store(), manifest, send);
+                            return ExportPieces(host.storage.fleet(), manifest, send);
                           }));
 }
 

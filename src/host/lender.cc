@@ -12,15 +12,17 @@ constexpr uint32_t kMaxHotBlobs = 16384;
 
 }  // namespace
 
-void Lender::Offer(const tree::ClusterId& id, Waypoint cut) {
+void Lender::Offer(const tree::ClusterId& id, Waypoint cut, bool to_be_checkpointed) {
   if (BugPlanted("data.never_lend")) return;
   std::shared_ptr<Offered>& offered = offers_[{id, tree::KeyOf(cut.position)}];
   const bool is_new = offered == nullptr || offered->cut.cut->engine() != cut.cut->engine();
   if (is_new) offered = std::make_shared<Offered>(std::move(cut));
   offered->lapses = WallClock::now() + kOfferLasts;
   if (!is_new) return;
-  Spawn([this, offered] {
-    offered->loan = Describe(offered->cut);
+  Spawn([this, offered, to_be_checkpointed] {
+    absl::StatusOr<peer::Loan> loan = Describe(offered->cut);
+    if (loan.ok() && to_be_checkpointed) loan->clear_replay_cost_ns();
+    offered->loan = std::move(loan);
     offered->lapses = WallClock::now() + kOfferLasts;
     offered->hashed.Notify();
   });
@@ -71,7 +73,7 @@ absl::StatusOr<peer::Loan> Lender::Borrow(const peer::CutName& name) {
   return loan;
 }
 
-absl::Status Lender::Renew(const peer::CutName& name) { return Extend(name).status(); }
+void Lender::Renew(const peer::CutName& name) { Extend(name).IgnoreError(); }
 
 // The store comes first, since its frames are ready to send.
 absl::StatusOr<peer::Frames> Lender::Fetch(const peer::FetchRequest& request) {
@@ -88,7 +90,7 @@ absl::StatusOr<peer::Frames> Lender::Fetch(const peer::FetchRequest& request) {
       unsaved.empty() ? engine::Peeked() : OnLoop([&] { return Peek(unsaved); });
 
   peer::Frames reply;
-  for (int next = 0; std::string& frame : frames) {
+  for (int next = 0; std::string & frame : frames) {
     if (frame.empty() && next < peeked.blobs_size()) {
       if (const std::string& blob = peeked.blobs(next++); !blob.empty()) frame = FrameOfBlob(blob);
     }

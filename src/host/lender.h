@@ -18,17 +18,18 @@ using CutName = std::pair<tree::ClusterId, tree::PositionKey>;
 class Lender {
  public:
   Lender(const tree::Journal& journal, Storage& storage, const std::shared_ptr<EngineLink>& engine)
- : journal_(journal), storage_(storage), engine_(engine) {}
+      : journal_(journal), storage_(storage), engine_(engine) {}
 
   // Starts hashing a cut of the cluster, and keeps it while other hosts say that they need it.
-  // It does not wait.
-  void Offer(const tree::ClusterId& id, Waypoint cut);
+  // It does not wait. If the cut is about to be checkpointed, borrowers inherit no replay cost.
+  void Offer(const tree::ClusterId& id, Waypoint cut, bool to_be_checkpointed = false);
   // Lets go of the cuts that nobody needs.
   void Sweep();
+  size_t offers() const { return offers_.size(); }
 
-  // The calls of other hosts. NotFound if there is no such offer.
-  absl::StatusOr<peer::Loan> Borrow(const peer::CutName& name);
-  absl::Status Renew(const peer::CutName& name);
+  // The calls of other hosts.
+  absl::StatusOr<peer::Loan> Borrow(const peer::CutName& name);  // NotFound unless it is on offer.
+  void Renew(const peer::CutName& name);
   // On a spare thread.
   absl::StatusOr<peer::Frames> Fetch(const peer::FetchRequest& request);
 

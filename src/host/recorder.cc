@@ -16,10 +16,17 @@ bool IsLarge(const Recorder::Delivery& delivery) {
 
 absl::StatusOr<std::vector<absl::Status>> Recorder::Give(std::vector<Delivery> deliveries) {
   RETURN_IF_ERROR(journal_.Health());
-  // The store's collector syncs the journal, so it is enough to hold on until they are appended.
+  // Every store's collector syncs this journal, so it is enough to hold on until they are appended.
   std::optional<Storage::Hold> hold;
   if (std::ranges::any_of(deliveries, IsLarge)) hold.emplace(storage_.TakeHold());
   ASSIGN_OR_RETURN(std::vector<std::string> blobs, StoreLarge(deliveries));
+  Replicator::Spread copies;
+  if (hold) {
+    std::set<std::string> roots(blobs.begin(), blobs.end());
+    roots.erase("");
+    ASSIGN_OR_RETURN(
+        copies, replicator_.Replicate({roots.begin(), roots.end()}, Replicator::Need::kMostCopies));
+  }
 
   engine::Request request;
   std::shared_ptr<EngineLink> engine;

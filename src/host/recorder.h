@@ -3,9 +3,9 @@
 #include <span>
 #include <vector>
 
+#include "host/replicator.h"
 #include "host/resident.h"
 #include "host/shared_errand.h"
-#include "host/storage.h"
 
 namespace coppice {
 
@@ -19,7 +19,8 @@ class Recorder {
     Input input;
   };
 
-  Recorder(tree::Journal& journal, Storage& storage) : journal_(journal), storage_(storage) {}
+  Recorder(tree::Journal& journal, Storage& storage, Replicator& replicator)
+      : journal_(journal), storage_(storage), replicator_(replicator) {}
 
   // Gives each input to its cluster, unless that has had its request id before. Returns, for each,
   // whether the cluster took it. The caller must hold the request's turn.
@@ -40,6 +41,7 @@ class Recorder {
 
   tree::Journal& journal_;
   Storage& storage_;
+  Replicator& replicator_;
 
   SharedErrand syncing_{[this] { return journal_.Sync(); }};
 };

@@ -39,6 +39,7 @@ std::optional<tree::Checkpoint> LatestCheckpoint(const tree::Journal& journal,
 
 absl::StatusOr<Waypoint> Replayer::Reach(const std::shared_ptr<EngineLink>& engine,
                                          const Goal& goal) {
+  if (std::optional<Waypoint> borrowed = Shortcut(engine, goal)) return *std::move(borrowed);
   ++under_way_;
   const absl::Cleanup finished = [this] { --under_way_; };
   ASSIGN_OR_RETURN(const tree::Recipe recipe, SoundRecipe(goal));
@@ -113,20 +114,21 @@ absl::Status Replayer::CheckWasThere(const Resident& cluster, const tree::Positi
 // A damaged checkpoint keeps its record, since a disk that comes back, or a copy, may yet mend it.
 absl::StatusOr<tree::Recipe> Replayer::SoundRecipe(const Goal& goal) {
   RETURN_IF_ERROR(recorder_.Sync());
+  absl::Status out_of_reach;
   for (std::set<std::string> damaged;;) {
     absl::StatusOr<tree::Recipe> recipe =
         Blocking([&] { return journal_.RecipeFor(goal.cluster, goal.until, damaged); });
     if (!recipe.ok()) {
+      // It is not lost while a host that may have it is only down.
+      RETURN_IF_ERROR(out_of_reach);
       return damaged.empty() ? recipe.status()
                              : WithContext(recipe.status(), "its checkpoint is damaged or missing");
     }
     const tree::Checkpoint& checkpoint = recipe->checkpoint;
     absl::Status whole = storage_.Find(checkpoint.manifest());
     if (!checkpoint.tasks().empty()) whole.Update(storage_.Find(checkpoint.tasks()));
-    if (!absl::IsDataLoss(whole)) {
-      RETURN_IF_ERROR(whole);
-      return recipe;
-    }
+    if (whole.ok()) return recipe;
+    if (!absl::IsDataLoss(whole)) out_of_reach = whole;
     damaged.insert(checkpoint.manifest());
   }
 }
@@ -134,19 +136,28 @@ absl::StatusOr<tree::Recipe> Replayer::SoundRecipe(const Goal& goal) {
 absl::StatusOr<Waypoint> Replayer::Load(const std::shared_ptr<EngineLink>& engine,
                                         const tree::Checkpoint& checkpoint) {
   const Storage::Hold hold = storage_.TakeHold();
-  Waypoint waypoint{.cut = std::make_shared<HeldCut>(engine)};
+  std::string tasks;
   if (!checkpoint.tasks().empty()) {
-    ASSIGN_OR_RETURN(const std::string tasks, storage_.Get(checkpoint.tasks()));
-    if (!waypoint.tasks.ParseFromString(tasks)) return absl::DataLossError("bad task log");
+    ASSIGN_OR_RETURN(tasks, storage_.Get(checkpoint.tasks()));
   }
-  engine::Request request;
-  request.mutable_load()->set_cut(waypoint.cut->id());
-  request.mutable_load()->set_checkpoint(checkpoint.manifest());
-  request.mutable_load()->set_input_count(checkpoint.position().inputs());
-  ASSIGN_OR_RETURN(const engine::Reply reply, engine->Call(std::move(request)));
-  waypoint.position = ToRecord(reply.position());
-  waypoint.memory_bytes = reply.memory_bytes();
-  return waypoint;
+  return LoadWaypoint(engine, checkpoint.manifest(), checkpoint.position().inputs(), tasks);
+}
+
+// Only a cluster that nothing has been asked of yet is still at its parent's cut.
+std::optional<Waypoint> Replayer::Shortcut(const std::shared_ptr<EngineLink>& engine,
+                                           const Goal& goal) {
+  if (goal.until) return borrower_.Borrow(engine, goal.cluster, *goal.until);
+  const absl::StatusOr<tree::Node> node = journal_.Get(goal.cluster);
+  if (!node.ok() || node->parent_id().empty()) return std::nullopt;
+  if (!borrower_.LenderOf(node->parent_id())) return std::nullopt;
+  const absl::StatusOr<tree::Position> horizon =
+      Blocking([&] { return journal_.Horizon(node->id()); });
+  if (!horizon.ok() || KeyOf(*horizon) != KeyOf(node->origin())) return std::nullopt;
+
+  std::optional<Waypoint> cut =
+      borrower_.Borrow(engine, node->parent_id(), node->origin(), node->id());
+  if (cut) cut->tasks = TaskLog::Inherited(cut->tasks);
+  return cut;
 }
 
 const Waypoint* Replayer::Nearest(const std::shared_ptr<EngineLink>& engine,

@@ -6,6 +6,7 @@
 #include <span>
 #include <unordered_map>
 
+#include "host/borrower.h"
 #include "host/recorder.h"
 #include "host/turns.h"
 #include "host/waypoint.h"
@@ -31,8 +32,8 @@ class Replayer {
     bool background = false;              // No client is waiting for it.
   };
 
-  Replayer(tree::Journal& journal, Storage& storage, Recorder& recorder)
-      : journal_(journal), storage_(storage), recorder_(recorder) {}
+  Replayer(tree::Journal& journal, Storage& storage, Borrower& borrower, Recorder& recorder)
+      : journal_(journal), storage_(storage), borrower_(borrower), recorder_(recorder) {}
 
   // DataLoss if the store is damaged, or if the replay differs from what was recorded.
   absl::StatusOr<Waypoint> Reach(const std::shared_ptr<EngineLink>& engine, const Goal& goal);
@@ -50,6 +51,8 @@ class Replayer {
   using Waypoints = std::map<tree::PositionKey, Waypoint>;
 
   absl::Status CheckWasThere(const Resident& cluster, const tree::Position& moment);
+  // The point as another host still holds it, if one does.
+  std::optional<Waypoint> Shortcut(const std::shared_ptr<EngineLink>& engine, const Goal& goal);
   absl::StatusOr<tree::Recipe> SoundRecipe(const Goal& goal);
   // The latest point of the cluster's own history that has been reached, up to `limit`.
   const Waypoint* Nearest(const std::shared_ptr<EngineLink>& engine, const tree::ClusterId& id,
@@ -61,6 +64,7 @@ class Replayer {
 
   tree::Journal& journal_;
   Storage& storage_;
+  Borrower& borrower_;
   Recorder& recorder_;
 
   std::unordered_map<tree::ClusterId, Waypoints> reached_;

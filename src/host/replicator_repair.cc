@@ -38,7 +38,8 @@ std::string NameOf(const std::string& root) {
 
 absl::Status Replicator::RepairIfDue() {
   if (WallClock::now() < next_survey_ && journal_.Read(StateOfHosts) == surveyed_hosts_) return {};
-  if (BugPlanted("data.no_repair")) return absl::OkStatus();
+  const bool alone = journal_.Read([](const tree::Tree& tree) { return tree.hosts().size() == 1; });
+  if (alone || BugPlanted("data.no_repair")) return absl::OkStatus();
   const Survey survey = Repair();
   return survey.problems.empty() ? absl::OkStatus() : absl::UnavailableError(survey.problems[0]);
 }
@@ -57,8 +58,9 @@ Replicator::Survey Replicator::Repair() {
 
   // Those that had a copy are asked first, and everyone only if that is not enough.
   for (auto& [root, hosts] : suspects) {
-    std::ranges::copy_if(alive, std::back_inserter(hosts),
-                         [&seen = seen_on_[root]](const auto& host) { return seen.contains(host); });
+    std::ranges::copy_if(
+        alive, std::back_inserter(hosts),
+        [&seen = seen_on_[root]](const auto& host) { return seen.contains(host); });
   }
   std::map<std::string, Hosts> found = FindHolders(suspects);
   const size_t wanted = journal_.Read(holders::Wanted);

@@ -62,8 +62,8 @@ absl::Status RpcServer::Listen(const std::string& address,
 }
 
 void RpcServer::Close() {
-  // Shutdown also waits for every handler, some of which may be building an image.
-  RunOnSpareThread([this] { server_->Shutdown(std::chrono::system_clock::now()); });
+  closed_ = true;
+  for (grpc::ServerContext* context : public_calls_) context->TryCancel();
 }
 
 bool RpcServer::Complete(Operation start) {
@@ -82,6 +82,7 @@ void RpcServer::KeepAccepting(const std::function<void(Exchange&)>& serve) {
   Spawn([this, serve] {
     Exchange exchange(*queue_, [&] { KeepAccepting(serve); });
     serve(exchange);
+    public_calls_.erase(&exchange.context);
   });
 }
 
@@ -93,11 +94,12 @@ RpcServer::Exchange::Exchange(grpc::ServerCompletionQueue& queue, Work on_accept
   context.AsyncNotifyWhenDone(&on_done_);
 }
 
-bool RpcServer::Exchange::Admit(bool hosts_only) {
+bool RpcServer::Exchange::Admit(RpcServer& server, bool hosts_only) {
   on_accept_();
   call.forwarded_ = context.client_metadata().contains(kForwardedHeader) &&
                     Credentials::IsHost(*context.auth_context());
-  if (call.forwarded_ || !hosts_only) return true;
+  if (!hosts_only) server.public_calls_.insert(&context);
+  if (hosts_only ? call.forwarded_ : !server.closed_) return true;
   context.TryCancel();
   AwaitDone();
   return false;

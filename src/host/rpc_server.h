@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <memory>
+#include <set>
 
 #include "base/status.h"
 #include "coppice/peer.grpc.pb.h"
@@ -54,7 +55,7 @@ class RpcServer {
                       std::shared_ptr<grpc::ServerCredentials> credentials);
   int port() const { return port_; }
 
-  // Fails every call, present and future.
+  // Fails every public call, present and future. Other hosts' own calls are still served.
   void Close();
 
   // The handler is StatusOr<Reply>(const Request&, Call&).
@@ -138,7 +139,7 @@ class RpcServer {
       Owner& service = std::get<kPrivate>(std::tie(server.service_, server.peer_service_));
       const bool accepted = Complete(
           [&](void* tag) { (service.*accept)(&context, arguments..., &queue_, &queue_, tag); });
-      return accepted && Admit(kPrivate);
+      return accepted && Admit(server, kPrivate);
     }
     template <typename Reply>
     void Answer(grpc::ServerAsyncResponseWriter<Reply>& responder,
@@ -153,7 +154,7 @@ class RpcServer {
     Call call;
 
    private:
-    bool Admit(bool hosts_only);
+    bool Admit(RpcServer& server, bool hosts_only);
     void AwaitDone();
 
     grpc::ServerCompletionQueue& queue_;
@@ -178,6 +179,8 @@ class RpcServer {
   std::unique_ptr<grpc::ServerCompletionQueue> queue_;
   std::unique_ptr<grpc::Server> server_;
   int port_ = 0;
+  bool closed_ = false;
+  std::set<grpc::ServerContext*> public_calls_;
 };
 
 }  // namespace coppice

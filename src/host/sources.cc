@@ -57,7 +57,7 @@ bool Sources::Ask(const std::string& host, WallClock::duration limit, std::vecto
   if (!reply.ok() || std::cmp_not_equal(reply->frames_size(), wanted.size())) return false;
 
   std::vector<Hash> lacking;
-  for (int i = 0; std::string& frame : *reply->mutable_frames()) {
+  for (int i = 0; std::string & frame : *reply->mutable_frames()) {
     const Hash& hash = wanted[i++];
     traffic_.fetched_bytes += frame.size();
     std::optional<std::string> blob = BlobOfFrame(frame);

@@ -28,6 +28,9 @@ absl::StatusOr<std::string> Storage::Put(std::string bytes) {
 
 absl::StatusOr<std::string> Storage::Get(const std::string& hash) {
   ASSIGN_OR_RETURN(const Hash parsed, ParseHash(hash));
+  absl::StatusOr<std::string> bytes = Blocking([&] { return GetBytes(fleet_, parsed); });
+  if (!absl::IsDataLoss(bytes.status())) return bytes;
+  RETURN_IF_ERROR(Find(hash));
   return Blocking([&] { return GetBytes(fleet_, parsed); });
 }
 
@@ -53,9 +56,8 @@ absl::Status Storage::Find(const std::string& hash) {
   if (!absl::IsDataLoss(here)) return here;
 
   const auto turn = finds_.Take(hash);
-  std::erase_if(found_, [](const auto& found) {
-    return found.second + kRememberFound < WallClock::now();
-  });
+  std::erase_if(found_,
+                [](const auto& found) { return found.second + kRememberFound < WallClock::now(); });
   if (found_.contains(hash)) return absl::OkStatus();
 
   // The first that has it will do, so the calls may outlast this one.

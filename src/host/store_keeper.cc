@@ -19,10 +19,15 @@ std::set<std::string> StoreKeeper::Roots() const {
   return journal_.Read([](const tree::Tree& tree) { return tree.StoreRoots(); });
 }
 
+std::set<std::string> StoreKeeper::WithLoans(std::set<std::string> roots) const {
+  roots.merge(borrower_.Roots());
+  return roots;
+}
+
 absl::Status StoreKeeper::CollectIfDue(const std::shared_ptr<EngineLink>& engine) {
   if (WallClock::now() < next_collection_) return absl::OkStatus();
   const bool changed = collections_since_garbage_ < kQuietCollections ||
-                       Roots() != collected_roots_ ||
+                       WithLoans(copies_.LikelyRoots()) != collected_roots_ ||
                        storage_.store().usage().disk_bytes != collected_disk_bytes_;
   return changed ? Collect(engine) : absl::OkStatus();
 }
@@ -31,11 +36,13 @@ absl::Status StoreKeeper::Collect(const std::shared_ptr<EngineLink>& engine) {
   const uint64_t disk_bytes_before = storage_.store().usage().disk_bytes;
   ++collections_since_garbage_;
   const auto find_roots = [&]() -> absl::StatusOr<std::vector<Hash>> {
-    RETURN_IF_ERROR(recorder_.Sync());
+    ASSIGN_OR_RETURN(std::set<std::string> named, copies_.Roots());
+    // What is below a branch can only be found once that is in the store.
+    Blocking([&] { return storage_.fleet().Flush(); }).IgnoreError();
     engine::Request request;
     request.mutable_keep_stored();
     RETURN_IF_ERROR(engine->Call(std::move(request)).status());
-    collected_roots_ = Roots();
+    collected_roots_ = WithLoans(std::move(named));
     std::vector<Hash> roots;
     for (const std::string& root : collected_roots_) {
       ASSIGN_OR_RETURN(roots.emplace_back(), ParseHash(root));
@@ -57,11 +64,27 @@ absl::Status StoreKeeper::Collect(const std::shared_ptr<EngineLink>& engine) {
   return status;
 }
 
+std::vector<std::string> StoreKeeper::HeldRoots() {
+  std::vector<std::string> held;
+  for (const std::string& root : Roots()) {
+    const std::optional<Hash> hash = HashFromBytes(root);
+    if (hash && storage_.store().Contains(*hash) && !copies_.IsSurplus(root)) held.push_back(root);
+  }
+  return held;
+}
+
 absl::StatusOr<StoreKeeper::Findings> StoreKeeper::Scrub() {
   const auto turn = turns_.Take("scrub");
-  RETURN_IF_ERROR(Blocking([&] { return storage_.store().Scrub(); }).status());
+  const std::vector<std::string> held = HeldRoots();
+  ASSIGN_OR_RETURN(const uint64_t damaged, Blocking([&] { return storage_.store().Scrub(); }));
 
   Findings findings;
+  uint64_t mended_bytes = 0;
+  for (const std::string& root : held) mended_bytes += copies_.Take(root, "").value_or(0);
+  if (mended_bytes > 0 && (damaged > 0 || NeedsRepair())) {
+    findings.repaired.push_back(
+        fmt::format("the store was damaged, and {} bytes were fetched again", mended_bytes));
+  }
   for (const auto& [key, environment] :
        journal_.Read([](const tree::Tree& tree) { return tree.environments(); })) {
     const std::string& manifest = environment.checkpoint().manifest();
@@ -92,6 +115,12 @@ absl::StatusOr<StoreKeeper::Findings> StoreKeeper::Repair() {
     }
   }
   for (const std::string& line : findings.repaired) spdlog::warn("{}", line);
+  // A host that is alone has said all that there is to say.
+  if (journal_.Read([](const tree::Tree& tree) { return tree.hosts().size() > 1; })) {
+    const Replicator::Survey survey = replicator_.Repair();
+    std::ranges::copy(survey.repaired, std::back_inserter(findings.repaired));
+    std::ranges::copy(survey.problems, std::back_inserter(findings.problems));
+  }
   for (const std::string& line : findings.problems) spdlog::error("{}", line);
   return findings;
 }
@@ -114,7 +143,7 @@ bool StoreKeeper::NeedsRepair() const {
 std::vector<tree::ClusterId> StoreKeeper::Endangered() {
   std::set<std::string> damaged;
   for (const std::string& root : Roots()) {
-    if (!storage_.Find(root).ok()) damaged.insert(root);
+    if (absl::IsDataLoss(storage_.Find(root))) damaged.insert(root);
   }
   std::vector<tree::ClusterId> endangered;
   if (damaged.empty()) return endangered;

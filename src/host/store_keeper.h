@@ -9,7 +9,7 @@
 
 namespace coppice {
 
-// Keeps the store in step with the journal: it holds what the journal names, whole, and no more.
+// Keeps the store in step with the journal: what it holds is whole, and is needed.
 class StoreKeeper {
  public:
   struct Findings {
@@ -17,11 +17,14 @@ class StoreKeeper {
     std::vector<std::string> repaired;
   };
 
-  StoreKeeper(tree::Journal& journal, Storage& storage, Recorder& recorder,
-              Environments& environments, Checkpointer& checkpointer, Residents& residents)
+  StoreKeeper(tree::Journal& journal, Storage& storage, Copies& copies, Replicator& replicator,
+              Borrower& borrower, Environments& environments, Checkpointer& checkpointer,
+              Residents& residents)
       : journal_(journal),
         storage_(storage),
-        recorder_(recorder),
+        copies_(copies),
+        replicator_(replicator),
+        borrower_(borrower),
         environments_(environments),
         checkpointer_(checkpointer),
         residents_(residents) {}
@@ -32,23 +35,28 @@ class StoreKeeper {
   // A cluster that was dropped may have had pages spilled.
   void NoteGarbage() { collections_since_garbage_ = 0; }
 
-  // Reads the whole store, and mends damaged environments from the user's cache.
+  // Reads the whole store, and mends what is damaged from peers, or from the user's cache.
   absl::StatusOr<Findings> Scrub();
   // Scrubs, and then replaces each other damaged checkpoint: with a new one if the cluster is
-  // running, or else by recomputing it. What neither can mend is a problem.
+  // running, or else by recomputing it. What neither can mend is a problem, as are missing copies.
   absl::StatusOr<Findings> Repair();
   // Whether the store has met damage since the last Repair.
   bool NeedsRepair() const;
 
  private:
   std::set<std::string> Roots() const;
+  std::set<std::string> WithLoans(std::set<std::string> roots) const;
+  // Those that this host has some of, even if only the top.
+  std::vector<std::string> HeldRoots();
   // The hosted clusters that cannot be rebuilt from the checkpoint that they should be.
   std::vector<tree::ClusterId> Endangered();
   absl::Status Rewrite(const tree::ClusterId& id);
 
   tree::Journal& journal_;
   Storage& storage_;
-  Recorder& recorder_;
+  Copies& copies_;
+  Replicator& replicator_;
+  Borrower& borrower_;
   Environments& environments_;
   Checkpointer& checkpointer_;
   Residents& residents_;

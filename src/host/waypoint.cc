@@ -16,6 +16,22 @@ absl::StatusOr<Waypoint> TakeWaypoint(Resident& cluster) {
   return waypoint;
 }
 
+absl::StatusOr<Waypoint> LoadWaypoint(const std::shared_ptr<EngineLink>& engine,
+                                      const std::string& manifest, uint64_t inputs,
+                                      const std::string& tasks, uint64_t replay_cost_ns) {
+  Waypoint waypoint{.cut = std::make_shared<HeldCut>(engine)};
+  if (!waypoint.tasks.ParseFromString(tasks)) return absl::DataLossError("bad task log");
+  engine::Request request;
+  request.mutable_load()->set_cut(waypoint.cut->id());
+  request.mutable_load()->set_checkpoint(manifest);
+  request.mutable_load()->set_input_count(inputs);
+  request.mutable_load()->set_replay_cost_ns(replay_cost_ns);
+  ASSIGN_OR_RETURN(const engine::Reply reply, engine->Call(std::move(request)));
+  waypoint.position = ToRecord(reply.position());
+  waypoint.memory_bytes = reply.memory_bytes();
+  return waypoint;
+}
+
 absl::Status StartAgain(Resident& cluster, const Waypoint& from, const tree::Settings& settings) {
   engine::Request request;
   engine::Start& start = *request.mutable_start() = StartWith(settings);

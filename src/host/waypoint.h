@@ -17,6 +17,11 @@ struct Waypoint {
 // Cuts a cluster as soon as its members are level.
 absl::StatusOr<Waypoint> TakeWaypoint(Resident& cluster);
 
+// Opens a checkpoint, whose pages are fetched as they are needed. `tasks` is a TaskLogRecord.
+absl::StatusOr<Waypoint> LoadWaypoint(const std::shared_ptr<EngineLink>& engine,
+                                      const std::string& manifest, uint64_t inputs,
+                                      const std::string& tasks, uint64_t replay_cost_ns = 0);
+
 // Starts `cluster` there, paused. It was admitted once, so the budget does not refuse it now.
 absl::Status StartAgain(Resident& cluster, const Waypoint& from, const tree::Settings& settings);
 

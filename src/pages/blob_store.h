@@ -22,6 +22,13 @@ class BlobStore {
   // One blob for each hash. One that is missing or damaged comes back empty.
   virtual absl::StatusOr<std::vector<std::string>> Get(std::span<const Hash> hashes) = 0;
 
+  // The same, with a hint of what may be wanted next. A store that has to go far for the first may
+  // bring the others closer on the same trip.
+  virtual absl::StatusOr<std::vector<std::string>> GetNear(std::span<const Hash> hashes,
+                                                           std::span<const Hash> /*neighbours*/) {
+    return Get(hashes);
+  }
+
   // For each hash, whether the store has that blob and all that it leads to. To ask is also to say
   // that they are wanted, so a garbage collection that is under way keeps them.
   virtual absl::StatusOr<std::vector<bool>> Has(std::span<const Hash> hashes) = 0;

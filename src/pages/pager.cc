@@ -79,15 +79,21 @@ uint64_t Pager::FetchAround(Node& page, const Children& siblings) {
       if (ahead != nullptr && !ahead->IsResident()) wanted.push_back(ahead);
     }
   }
-  FetchAll(wanted);
+  absl::InlinedVector<Hash, kFanout> neighbours;
+  for (int64_t distance = 1; distance < int64_t{kFanout}; ++distance) {
+    for (const Node* near : {sibling(distance), sibling(-distance)}) {
+      if (near != nullptr && !near->IsResident()) neighbours.push_back(near->hash);
+    }
+  }
+  FetchAll(wanted, neighbours);
   return wanted.size();
 }
 
-void* Pager::FetchAll(std::span<Node* const> nodes) {
+void* Pager::FetchAll(std::span<Node* const> nodes, std::span<const Hash> neighbours) {
   const Epochs::Reader transfer(transfers_);
   absl::InlinedVector<Hash, kFanout> hashes;
   for (const Node* node : nodes) hashes.push_back(node->hash);
-  const auto blobs = store_.Get(hashes);
+  const auto blobs = store_.GetNear(hashes, neighbours);
   if (!blobs.ok()) throw PageUnavailable(blobs.status());
 
   void* first_body = nullptr;

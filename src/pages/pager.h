@@ -92,7 +92,7 @@ class Pager {
   void* Fetch(Node& node);
   uint64_t FetchAround(Node& page, const Children& siblings);
   // Returns the first node's body. The others are only wanted if they come easily.
-  void* FetchAll(std::span<Node* const> nodes);
+  void* FetchAll(std::span<Node* const> nodes, std::span<const Hash> neighbours = {});
   void* BodyFromBlob(int level, std::string_view blob);
   // Returns the node's body, which is another if it had one already.
   void* Install(Node& node, void* body);

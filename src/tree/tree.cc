@@ -75,16 +75,21 @@ const Checkpoint* Tree::LatestCheckpoint(const ClusterId& id, PositionKey limit)
 
 std::set<std::string> Tree::StoreRoots() const {
   std::set<std::string> roots;
-  const auto add = [&](const Checkpoint& checkpoint) {
-    roots.insert(checkpoint.manifest());
-    if (!checkpoint.tasks().empty()) roots.insert(checkpoint.tasks());
+  ForEachStoreRoot([&](const std::string& root, const Node*) { roots.insert(root); });
+  return roots;
+}
+
+void Tree::ForEachStoreRoot(
+    const std::function<void(const std::string&, const Node*)>& visit) const {
+  const auto add = [&](const Checkpoint& checkpoint, const Node* node) {
+    visit(checkpoint.manifest(), node);
+    if (!checkpoint.tasks().empty()) visit(checkpoint.tasks(), node);
   };
   for (const auto& [id, all] : checkpoints_) {
-    for (const auto& [position, checkpoint] : all) add(checkpoint);
+    for (const auto& [position, checkpoint] : all) add(checkpoint, Find(id));
   }
-  for (const auto& [key, environment] : environments_) add(environment.checkpoint());
-  for (const auto& [key, hash] : blobs_) roots.insert(hash);
-  return roots;
+  for (const auto& [key, environment] : environments_) add(environment.checkpoint(), nullptr);
+  for (const auto& [key, hash] : blobs_) visit(hash, Find(keys::Parse(keys::kBlobs, key).id));
 }
 
 bool Tree::IsDrained(const std::string& host) const {

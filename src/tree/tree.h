@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 #include <string>
@@ -41,6 +42,8 @@ class Tree {
   const Checkpoint* LatestCheckpoint(const ClusterId& id, PositionKey limit = {-1, -1}) const;
   // The manifests and blobs that the journal names. The store must keep these.
   std::set<std::string> StoreRoots() const;
+  // The same, each time that one is named, with the node that names it, if any.
+  void ForEachStoreRoot(const std::function<void(const std::string&, const Node*)>& visit) const;
 
   bool IsAlive(const std::string& host) const { return alive_.contains(host); }
   // It is to be given nothing new.
