@@ -93,6 +93,8 @@ class Activity:
     """About what pruning it would free."""
     touched_bytes: int
     """About what it would hold if it shared nothing."""
+    replay_seconds: float
+    """The CPU time that recovering it would take."""
 
 
 @dataclass(frozen=True)

@@ -7,6 +7,7 @@ v1::Activity ActivityOf(const Resident& cluster, const engine::ClusterStatus& st
   activity.set_cluster(cluster.id());
   activity.set_pace(status.pace());
   activity.set_stalled(status.stalled());
+  activity.set_replay_seconds(static_cast<double>(status.replay_cost_ns()) / 1e9);
   return activity;
 }
 

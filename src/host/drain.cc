@@ -40,7 +40,10 @@ absl::StatusOr<v1::DrainReply> MoveAll(Host& host, const Call& call) {
     const bool awaits_more = host.gauge.promised_clusters() > 0;
     RETURN_IF_ERROR(host.router.CatchUp());
     std::vector<tree::ClusterId> ids = host.residents.Hosted();
-    if (ids.empty() && !awaits_more) return reply;
+    if (ids.empty() && !awaits_more) {
+      RETURN_IF_ERROR(host.replicator.Evacuate());
+      return reply;
+    }
     if (ids.empty()) Sleep(kRestWhileAwaited);
 
     InParallel(kMovesAtOnce, [&](size_t) {

@@ -45,6 +45,8 @@ class Replicator {
   Survey Repair();
   // The same, if a host has come, gone or started again, or the last was long ago or fell short.
   absl::Status RepairIfDue();
+  // For a host that is drained: returns once all that it holds has enough copies elsewhere.
+  absl::Status Evacuate();
   const Survey& last_survey() const { return last_survey_; }
 
  private:
@@ -58,6 +60,7 @@ class Replicator {
                                   const std::string& from);
   // For each object, which of the hosts that it is listed with have it.
   std::map<std::string, Hosts> FindHolders(const std::map<std::string, Hosts>& suspects);
+  Survey LookAfter(const std::vector<std::string>& roots);
   void Mend(const std::string& root, Hosts& holders, Survey& survey);
   void Trim(const std::string& root, Hosts& holders);
 

@@ -47,14 +47,34 @@ absl::Status Replicator::RepairIfDue() {
 Replicator::Survey Replicator::Repair() {
   const auto turn = turns_.Take("repair");
   next_survey_ = WallClock::now() + kSurveyEvery;
+  const std::vector<std::string> roots = journal_.Read([&](const tree::Tree& tree) {
+    surveyed_hosts_ = StateOfHosts(tree);
+    return holders::InCareOf(tree, journal_.host().name());
+  });
+  std::erase_if(seen_on_,
+                [&](const auto& seen) { return !std::ranges::binary_search(roots, seen.first); });
+  last_survey_ = LookAfter(roots);
+  if (last_survey_.short_of_copies > 0) next_survey_ = WallClock::now() + kRetryAfter;
+  return last_survey_;
+}
+
+absl::Status Replicator::Evacuate() {
+  const auto turn = turns_.Take("repair");
+  std::vector<std::string> held;
+  for (const std::string& root :
+       journal_.Read([](const tree::Tree& tree) { return tree.StoreRoots(); })) {
+    if (storage_.Has(root)) held.push_back(root);
+  }
+  const Survey survey = LookAfter(held);
+  if (survey.problems.empty()) return absl::OkStatus();
+  return absl::UnavailableError("this host's disk is still needed, since " + survey.problems[0]);
+}
+
+Replicator::Survey Replicator::LookAfter(const std::vector<std::string>& roots) {
   std::map<std::string, Hosts> suspects;
+  for (const std::string& root : roots) suspects[root];
   Hosts alive = peers_.Others();
   alive.push_back(journal_.host().name());
-  journal_.Read([&](const tree::Tree& tree) {
-    surveyed_hosts_ = StateOfHosts(tree);
-    for (const std::string& root : holders::InCareOf(tree, journal_.host().name())) suspects[root];
-  });
-  std::erase_if(seen_on_, [&](const auto& seen) { return !suspects.contains(seen.first); });
 
   // Those that had a copy are asked first, and everyone only if that is not enough.
   for (auto& [root, hosts] : suspects) {
@@ -63,8 +83,12 @@ Replicator::Survey Replicator::Repair() {
         [&seen = seen_on_[root]](const auto& host) { return seen.contains(host); });
   }
   std::map<std::string, Hosts> found = FindHolders(suspects);
-  const size_t wanted = journal_.Read(holders::Wanted);
-  std::erase_if(suspects, [&](const auto& entry) { return found[entry.first].size() >= wanted; });
+  journal_.Read([&](const tree::Tree& tree) {
+    const auto counts = [&](const std::string& host) { return !tree.IsDrained(host); };
+    std::erase_if(suspects, [&, wanted = holders::Wanted(tree)](const auto& entry) {
+      return std::cmp_greater_equal(std::ranges::count_if(found[entry.first], counts), wanted);
+    });
+  });
   for (auto& [root, hosts] : suspects) hosts = alive;
   for (auto& [root, hosts] : FindHolders(suspects)) found[root] = std::move(hosts);
 
@@ -77,8 +101,7 @@ Replicator::Survey Replicator::Repair() {
     seen_on_[root].insert(hosts.begin(), hosts.end());
     Trim(root, hosts);
   }
-  if (survey.short_of_copies > 0) next_survey_ = WallClock::now() + kRetryAfter;
-  return last_survey_ = survey;
+  return survey;
 }
 
 std::map<std::string, Replicator::Hosts> Replicator::FindHolders(

@@ -1,0 +1,142 @@
+"""A sibling on another host borrows its parent's cut, and loses only time if the lender goes."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+import pytest
+from outages import kill, paused
+from waiting import eventually
+
+import coppice
+from coppice.local import LocalFleet
+
+HOARD_MIB = 24
+SUM = "md5sum /run/hoard"
+
+
+@contextmanager
+def own_fleet(bug: str = "") -> Iterator[tuple[LocalFleet, coppice.Fleet, coppice.Cluster, str]]:
+    """Three hosts, and on h0 a parent with pages that are nowhere else, and their checksum."""
+    with LocalFleet("4GiB", 3, 2, {"COPPICE_PLANT": bug}) as local, local.connect() as fleet:
+        parent = fleet.create("minimal", clock="stepped", host="h0")
+        parent["m0"].exec(f"head -c {HOARD_MIB}M /dev/urandom > /run/hoard").check()
+        checksum = parent["m0"].exec(SUM).check().stdout
+        parent.advance(1)
+        yield local, fleet, parent, checksum
+
+
+def counters(fleet: coppice.Fleet, name: str) -> dict[str, int]:
+    return next(host.counters for host in fleet.hosts() if host.name == name)
+
+
+def sums(group: coppice.Group) -> set[str]:
+    return {result.check().stdout for result in group.exec(SUM, machine="m0")}
+
+
+def await_independence(fleet: coppice.Fleet, name: str, patience_s: float = 120) -> None:
+    eventually(lambda: counters(fleet, name)["open_loans"] == 0, "the loan has ended", patience_s)
+
+
+def assert_a_cut_crosses_once(fleet, parent, checksum) -> None:
+    before = counters(fleet, "h1")
+    group = parent.fork(6, hosts=["h1"])
+    assert sums(group) == {checksum}
+    await_independence(fleet, "h1")
+    after = counters(fleet, "h1")
+    assert after["cuts_borrowed"] == 1, "it was replayed"
+    grew = {name: after[name] - before[name] for name in after}
+    assert grew["peer_fetched_blobs"] <= grew["store_blobs"], "blobs crossed more than once"
+    fetched_mib = grew["peer_fetched_bytes"] / 2**20
+    # The parent's other changes compress to a few MiB.
+    assert HOARD_MIB <= fetched_mib < HOARD_MIB * 1.5, "pages crossed more than once"
+
+
+def test_a_cut_crosses_once_for_all_the_siblings_on_a_host():
+    with own_fleet() as (_, fleet, parent, checksum):
+        assert_a_cut_crosses_once(fleet, parent, checksum)
+        # It came from memory, and the lender lets go of it.
+        assert counters(fleet, "h0")["saved_pages"] == 0
+        eventually(lambda: counters(fleet, "h0")["cuts_on_offer"] == 0, "the offer has lapsed")
+        assert fleet.check().problems == []
+
+
+@pytest.mark.parametrize(
+    "bug, symptom", [("data.fetch_twice", "more than once"), ("data.never_lend", "replayed")]
+)
+def test_that_fails_when_it_should(bug, symptom):
+    with own_fleet(bug) as (_, fleet, parent, checksum):
+        with pytest.raises(AssertionError, match=symptom):
+            assert_a_cut_crosses_once(fleet, parent, checksum)
+
+
+def test_a_cut_that_is_lent_on_and_lent_back_is_the_same():
+    with own_fleet("data.fetch_only_on_demand") as (_, fleet, parent, checksum):
+        [twin] = parent.fork(1, hosts=["h0"])
+        cluster = parent
+        for host in ["h1", "h2", "h0"]:
+            [cluster] = cluster.fork(1, hosts=[host])
+            for each in (cluster, twin):
+                each["m1"].exec(f"echo {host} >> /root/route").check()
+        assert sums(cluster.fork(1)) == {checksum}
+        assert cluster.digest() == twin.digest()
+        assert [host.counters["cuts_borrowed"] >= 1 for host in fleet.hosts()] == [True] * 3
+
+
+def assert_siblings_outlive_their_lender(fleet, parent, checksum, outage) -> coppice.Group:
+    [twin] = parent.fork(1, hosts=["h2"])
+    group = parent.fork(3, hosts=["h1"])
+    for clusters in (twin, group):
+        clusters.exec("echo before > /root/note", machine="m1")
+    with outage:
+        assert sums(group) == sums(fleet.group([twin])) == {checksum}
+        assert set(group.digests()) == {twin.digest()}
+        assert group[0]["m1"].read("/root/note") == b"before\n"
+    return group
+
+
+@contextmanager
+def killed(local: LocalFleet, name: str) -> Iterator[None]:
+    kill(local, name)
+    yield
+
+
+@pytest.mark.parametrize("outage", [killed, paused])
+def test_a_sibling_whose_lender_is_lost_with_pages_unsent_is_rebuilt(outage):
+    with own_fleet("data.fetch_only_on_demand") as (local, fleet, parent, checksum):
+        assert_siblings_outlive_their_lender(fleet, parent, checksum, outage(local, "h0"))
+        assert "lost a page" in (local.dir / "logs/h1.log").read_text()
+
+
+def test_a_lender_that_dies_during_the_background_fetch_is_replaced_by_a_replay():
+    with own_fleet() as (local, fleet, parent, checksum):
+        parent["m2"].exec("head -c 96M /dev/urandom > /run/ballast").check()
+        group = parent.fork(2, hosts=["h1"])
+        group.exec("true")
+        kill(local, "h0")
+        log = local.dir / "logs/h1.log"
+        eventually(lambda: "Replaying it gave OK" in log.read_text(), "the cut has been replayed")
+        rebuilt = log.read_text().count("lost a page")
+        assert sums(group) == {checksum}
+        assert log.read_text().count("lost a page") == rebuilt
+
+
+def test_once_the_rest_is_fetched_the_lender_is_not_missed():
+    with own_fleet() as (local, fleet, parent, checksum):
+        group = parent.fork(2, hosts=["h1"])
+        group.exec("true")
+        await_independence(fleet, "h1")
+        fleet.check()  # Which collects.
+        kill(local, "h0")
+        assert sums(group) == {checksum}
+        assert "lost a page" not in (local.dir / "logs/h1.log").read_text()
+
+
+def test_a_lender_that_sends_wrong_bytes_is_not_believed():
+    with own_fleet() as (local, fleet, parent, checksum):
+        kill(local, "h0")
+        local.up(env={"COPPICE_PLANT": "data.serve_wrong_bytes"})
+        assert parent["m0"].exec(SUM).stdout == checksum
+        assert (parent := fleet.get(parent.id)).host == "h0"
+        assert sums(parent.fork(2, hosts=["h1"])) == {checksum}
+        assert counters(fleet, "h1")["peer_rejected_blobs"] > 0
+        assert counters(fleet, "h1")["store_damaged_blobs"] == 0
