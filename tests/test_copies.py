@@ -270,7 +270,10 @@ def test_disks_stay_level_over_generations_and_a_clean_stop_checkpoints_all(rng,
         winner["m0"].exec("cat > /root/last", stdin="saved").check()
         local.down()
         local.up(env={"COPPICE_PLANT": "host.replay_without_stdin"})  # So that a replay would fail.
-        assert (winner["m0"].read("/root/note"), winner["m0"].read("/root/last")) == (note, b"saved")
+        assert (winner["m0"].read("/root/note"), winner["m0"].read("/root/last")) == (
+            note,
+            b"saved",
+        )
         winner.prune(force=True)
         eventually(
             lambda: [host.counters["store_blobs"] for host in fleet.hosts()] == at_first,

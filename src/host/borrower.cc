@@ -98,10 +98,7 @@ absl::Status Borrower::Open(const std::shared_ptr<EngineLink>& engine, Loan& loa
   }
   fleet.sources().Suggest(loan.lender);
   fleet.Accept(Blocking([&] { return LooseBlobs(terms); }));
-  if (getenv("X_WAIT"))
-    FetchHot(loan.lender, terms.hot());
-  else
-    Spawn([this, lender = loan.lender, hot = terms.hot(), hold] { FetchHot(lender, hot); });
+  Spawn([this, lender = loan.lender, hot = terms.hot(), hold] { FetchHot(lender, hot); });
 
   ASSIGN_OR_RETURN(Waypoint cut, LoadWaypoint(engine, terms.manifest(), loan.position.inputs(),
                                               terms.tasks(), terms.replay_cost_ns()));

@@ -22,8 +22,7 @@ absl::StatusOr<std::vector<std::string>> FleetStore::GetNear(std::span<const Has
   if (lacking.empty()) return blobs;
 
   ++traffic_.waits;
-  static const size_t ahead = getenv("X_AHEAD") ? atoi(getenv("X_AHEAD")) : kReadAhead;
-  neighbours = neighbours.first(std::min(neighbours.size(), ahead));
+  neighbours = neighbours.first(std::min(neighbours.size(), kReadAhead));
   lacking.insert(lacking.end(), neighbours.begin(), neighbours.end());
   for (size_t i = 0; i < lacking.size(); i += kMaxBlobsPerFetch) {
     Prefetch(std::span(lacking).subspan(i, std::min(lacking.size() - i, kMaxBlobsPerFetch)), "");

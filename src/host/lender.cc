@@ -31,7 +31,7 @@ void Lender::Offer(const tree::ClusterId& id, Waypoint cut, bool to_be_checkpoin
 absl::StatusOr<peer::Loan> Lender::Describe(const Waypoint& cut) {
   engine::Request request;
   request.mutable_share()->set_cut(cut.cut->id());
-  request.mutable_share()->set_max_hot(getenv("X_HOT") ? atoi(getenv("X_HOT")) : kMaxHotBlobs);
+  request.mutable_share()->set_max_hot(kMaxHotBlobs);
   ASSIGN_OR_RETURN(const engine::Reply reply, cut.cut->engine()->Call(std::move(request)));
   const engine::Shared& shared = reply.shared();
 
