@@ -24,7 +24,11 @@ add_custom_command(OUTPUT ${nbody} DEPENDS machine/nbody.cc
   COMMAND ${GUEST_CXX} -O2 -static -s ${CMAKE_CURRENT_SOURCE_DIR}/machine/nbody.cc -o ${nbody})
 
 add_executable(bench-machine machine/machine.cc ${nbody})
-target_compile_definitions(bench-machine PRIVATE COPPICE_NBODY="${nbody}")
+add_executable(native-nbody machine/nbody.cc)
+set_target_properties(native-nbody PROPERTIES OUTPUT_NAME nbody RUNTIME_OUTPUT_DIRECTORY native)
+add_dependencies(bench-machine native-nbody)
+target_compile_definitions(bench-machine PRIVATE
+  COPPICE_NBODY="${nbody}" COPPICE_NATIVE="$<TARGET_FILE_DIR:native-nbody>")
 add_executable(bench-qemu-fork qemu/fork.cc)
 foreach(program bench-machine bench-qemu-fork)
   target_link_libraries(${program} PRIVATE qemu_peer)

@@ -5,11 +5,13 @@
   spilling     of an idle one, by turns alone and beside a hog that spills; use --memory 4GiB
   far          of one that is --dirty-mib from its environment, over --spread hosts; "fresh" forks
                are the first since all of that was written anew, and "again" are the rest
+  commands     of one copy, and an operator's command in it, on each kind of clock
   generations  of a first generation and a 500th, alternately, with a command in each
   recovery     how soon one cluster answers after kill -9 of its host, and how soon 60 do
 """
 
 import argparse
+import itertools
 import os
 import random
 import signal
@@ -175,6 +177,21 @@ def spilling(setting: Setting, parent: coppice.Cluster) -> dict[str, Any]:
     return {"spilled_mib_a_second": rates} | quiet.figures("quiet_") | busy.figures("spilling_")
 
 
+def commands(setting: Setting, parent: coppice.Cluster) -> dict[str, Any]:
+    expected = {"docker node ls": "Leader", "docker run --rm web:1 true": ""}
+    figures = {}
+    for (command, answer), clock in itertools.product(expected.items(), ("live", "stepped")):
+        seconds = []
+        for _ in range(setting.options.forks):
+            [child] = parent.fork(1, clock=clock)
+            began = time.perf_counter()
+            assert answer in child["m0"].exec(command).check().stdout
+            seconds.append(time.perf_counter() - began)
+            child.prune()
+        figures[f"{command}, {clock}_ms"] = milliseconds(seconds)
+    return figures
+
+
 def generations(setting: Setting, parent: coppice.Cluster) -> dict[str, Any]:
     options = setting.options
     [last] = parent.fork(1)
@@ -220,6 +237,7 @@ def main() -> None:
         "storm": storm,
         "far": far,
         "spilling": spilling,
+        "commands": commands,
         "generations": generations,
     }
     parser = command_line(__doc__)

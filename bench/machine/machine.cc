@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/file.h"
+#include "base/run_program.h"
 #include "driver/guest.h"
 #include "environment/environment.h"
 #include "image/image.h"
@@ -28,14 +29,12 @@ constexpr char kImportImage[] =
 constexpr char kDockerRun[] = "docker run --rm small busybox echo hello";
 
 constexpr std::pair<const char*, const char*> kWorkloads[] = {
-    {"docker run, first (s)", kDockerRun},
-    {"docker run, again (s)", kDockerRun},
     {"xz of 2 MB (s)",
      "python3 -c 'import lzma; print(len(lzma.compress(open(\"/bin/python3\", "
      "\"rb\").read(2**21))))'"},
     {"Python loop (s)", "python3 -c 'print(sum(i * i % 7 for i in range(3_000_000)))'"},
     {"SHA-256 of 64 MiB (s)", "head -c 64M /dev/zero | sha256sum"},
-    {"floating point (s)", "/run/nbody"},
+    {"floating point (s)", "nbody"},
     {"500 processes (s)", "for i in $(seq 500); do /bin/true; done"},
 };
 
@@ -124,6 +123,16 @@ class Benchmark {
     Work(guest);
   }
 
+  // The host has its own builds of these programs, so its answers are not compared.
+  void Native() {
+    for (const auto& [name, script] : kWorkloads) {
+      Stopwatch stopwatch;
+      (void)RunProgram({"sh", "-ec", fmt::format("PATH=$0:$PATH; {}", script), COPPICE_NATIVE})
+          .value();
+      figures.Add(name, stopwatch.Lap());
+    }
+  }
+
   // The machine runs between clones, so that each finds its TLB full of pages to protect.
   void Clones(CodeCache* code_cache) {
     Guest guest = Guest::Boot(image_, config_, code_cache).value();
@@ -163,16 +172,19 @@ class Benchmark {
 
   template <typename AnyGuest>
   void Work(AnyGuest& guest) {
-    const protocol::FileTarget target = {"/run/nbody", 0755};
+    const protocol::FileTarget target = {"/usr/local/bin/nbody", 0755};
     const uint64_t id = guest.agent().Open(protocol::Type::kWriteFile, protocol::Encode(target));
     guest.agent().Write(id, ReadFile(COPPICE_NBODY).value(), /*last=*/true);
     guest.Wait(id);
     Exec(guest, kImportImage);
-    for (const auto& [name, script] : kWorkloads) {
+    const auto time = [&](const char* name, const char* script) {
       Stopwatch stopwatch;
       Exec(guest, script);
       figures.Add(name, stopwatch.Lap());
-    }
+    };
+    time("docker run, first (s)", kDockerRun);
+    time("docker run, again (s)", kDockerRun);
+    for (const auto& [name, script] : kWorkloads) time(name, script);
   }
 
   const std::filesystem::path folder_ =
@@ -192,6 +204,8 @@ void Measure(const std::vector<std::string>& contenders, int repeats) {
       if (name == "translator" || !code_cache) code_cache = CodeCache::Create({});
       if (name == "qemu") {
         benchmark.Qemu();
+      } else if (name == "native") {
+        benchmark.Native();
       } else {
         benchmark.Ours(name == "interpreter" ? nullptr : code_cache.get());
       }
@@ -205,7 +219,7 @@ void Measure(const std::vector<std::string>& contenders, int repeats) {
 }  // namespace coppice
 
 int main(int argc, char** argv) {
-  const std::vector<std::string> all = {"interpreter", "translator", "warm", "qemu"};
+  const std::vector<std::string> all = {"interpreter", "translator", "warm", "qemu", "native"};
   std::vector<std::string> contenders = all;
   int repeats = 3;
   CLI::App app("Times one machine beside stock QEMU. `warm` reuses the translator's code.");

@@ -6,7 +6,7 @@
 //   - the parent never runs again, and nothing is made durable.
 //
 // It is ready when every machine of every copy can run, and usable when each has answered a
-// command.
+// command. QEMU can save a stopped parent only once, so every fork is charged that one saving.
 
 #include <sys/resource.h>
 
@@ -25,6 +25,12 @@ namespace coppice::qemu {
 namespace {
 
 using fmt::format;
+
+struct Options {
+  std::string environment = "swarm";
+  int group = 48, forks = 3, idle_seconds = 20;
+  std::vector<std::string> commands = {"docker node ls", "docker run --rm web:1 true"};
+};
 
 struct Cluster {
   explicit Cluster(int members) : network(members) {}
@@ -58,6 +64,7 @@ class Trial {
   }
 
   void StartCopies(int count) {
+    copies_.clear();
     for (int c = 0; c < count; ++c) {
       Cluster& copy = copies_.emplace_back(size());
       for (int i = 0; i < size(); ++i) {
@@ -73,12 +80,14 @@ class Trial {
     ForEachCopy([](Guest& guest, int) { guest.AwaitAnswers(); });
   }
 
-  void Fork() {
-    const auto state = [&](int i) { return nlohmann::json{{"uri", "file:" + File("state", i)}}; };
+  void SaveParent() {
     for (Guest& member : parent_.members) member.Tell("stop");
-    for (int i = 0; i < size(); ++i) parent_.members[i].Tell("migrate", state(i));
+    for (int i = 0; i < size(); ++i) parent_.members[i].Tell("migrate", State(i));
     for (Guest& member : parent_.members) member.AwaitMigration();
-    ForEachCopy([&](Guest& guest, int i) { guest.Tell("migrate-incoming", state(i)); });
+  }
+
+  void LoadCopies() {
+    ForEachCopy([&](Guest& guest, int i) { guest.Tell("migrate-incoming", State(i)); });
     ForEachCopy([](Guest& guest, int) { guest.AwaitMigration(); });
   }
 
@@ -99,6 +108,11 @@ class Trial {
     });
   }
 
+  void RunInFirstMachine(const std::string& script) {
+    Guest& guest = copies_.front().members.front();
+    Check(guest.Wait(Start(guest, {"sh", "-c", script + " >/dev/null"})), "");
+  }
+
   // A copy with stale memory or dead timers would make the figures meaningless.
   void CheckCopies() { RunInCopies({"sh", "-c", "sleep 0.1; cat /run/mark"}, mark_ + "\n"); }
 
@@ -113,6 +127,7 @@ class Trial {
   std::string File(const std::string& kind, int member) const {
     return scratch_ / format("{}-{}", kind, member);
   }
+  nlohmann::json State(int member) const { return {{"uri", "file:" + File("state", member)}}; }
 
   Guest::Options OptionsFor(Cluster& cluster, int member) const {
     protocol::Identity identity = {.members = {}, .index = static_cast<size_t>(member)};
@@ -182,40 +197,57 @@ class Trial {
   std::deque<Cluster> copies_;
 };
 
-void Measure(const std::string& environment, int copies, int idle_seconds) {
-  Trial trial(ReadEnvironment(FindEnvironment(environment).value()).value());
+void Measure(const Options& options) {
+  Trial trial(ReadEnvironment(FindEnvironment(options.environment).value()).value());
   Stopwatch stopwatch;
   trial.SetUpParent();
-  const double set_up = stopwatch.Lap();
-  trial.StartCopies(copies);
-  const double started = stopwatch.Lap();
-  trial.Fork();
-  const double ready = stopwatch.Lap();
-  trial.Resume();
-  trial.RunInCopies({"/bin/true"}, "");
-  const double usable = ready + stopwatch.Lap();
-  trial.CheckCopies();
-  std::this_thread::sleep_for(std::chrono::seconds(idle_seconds));
+  fmt::print("{} on QEMU: set up in {:.1f} s\n", options.environment, stopwatch.Lap());
+  trial.SaveParent();
+  const double saved = stopwatch.Lap();
 
-  fmt::print("{} copies of {} on QEMU\n", copies, environment);
-  fmt::print("not counted: {:.1f} s to set up, {:.1f} s to start processes\n", set_up, started);
-  fmt::print("ready {:.3f} s\nusable {:.3f} s\n", ready, usable);
-  fmt::print("private memory {} MiB a copy, {} s later\n", trial.PrivateBytesPerCopy() / 1_MiB,
-             idle_seconds);
+  for (const std::string& command : options.commands) {
+    fmt::print("`{}` in a fresh fork of one (s):", command);
+    for (int i = 0; i < options.forks; ++i) {
+      trial.StartCopies(1);
+      trial.LoadCopies();
+      trial.Resume();
+      stopwatch.Lap();
+      trial.RunInFirstMachine(command);
+      fmt::print(" {:.3f}", stopwatch.Lap());
+    }
+    fmt::print("\n");
+  }
+
+  for (int i = 0; i < options.forks; ++i) {
+    trial.StartCopies(options.group);
+    stopwatch.Lap();
+    trial.LoadCopies();
+    const double ready = saved + stopwatch.Lap();
+    trial.Resume();
+    trial.RunInCopies({"/bin/true"}, "");
+    const double usable = ready + stopwatch.Lap();
+    trial.CheckCopies();
+    std::this_thread::sleep_for(std::chrono::seconds(options.idle_seconds));
+    fmt::print("{} copies: ready {:.3f} s, usable {:.3f} s, {} MiB private a copy {} s later\n",
+               options.group, ready, usable, trial.PrivateBytesPerCopy() / 1_MiB,
+               options.idle_seconds);
+    fflush(stdout);
+  }
 }
 
 }  // namespace
 }  // namespace coppice::qemu
 
 int main(int argc, char** argv) {
-  std::string environment = "swarm";
-  int copies = 48, idle_seconds = 20;
+  coppice::qemu::Options options;
   CLI::App app("Times a fork of an environment on stock QEMU, at its best.");
-  app.add_option("--environment", environment)->capture_default_str();
-  app.add_option("--group", copies, "Copies in the fork")
+  app.add_option("commands", options.commands, "For sh; each runs in forks of its own");
+  app.add_option("--forks", options.forks)->capture_default_str();
+  app.add_option("--environment", options.environment)->capture_default_str();
+  app.add_option("--group", options.group, "Copies in the fork")
       ->check(CLI::PositiveNumber)
       ->capture_default_str();
-  app.add_option("--idle", idle_seconds, "Seconds before memory is measured")
+  app.add_option("--idle", options.idle_seconds, "Seconds before memory is measured")
       ->capture_default_str();
   CLI11_PARSE(app, argc, argv);
 
@@ -224,7 +256,7 @@ int main(int argc, char** argv) {
   files.rlim_cur = files.rlim_max;
   setrlimit(RLIMIT_NOFILE, &files);
   try {
-    coppice::qemu::Measure(environment, copies, idle_seconds);
+    coppice::qemu::Measure(options);
   } catch (const std::exception& error) {
     fmt::print(stderr, "error: {}\n", error.what());
     return 1;
