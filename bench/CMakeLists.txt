@@ -1,40 +1,34 @@
-add_executable(engine-load engine_load.cc)
-set_target_properties(engine-load PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bench)
-target_link_libraries(engine-load PRIVATE engine_testing environment image)
+# coppice_benchmark(NAME SOURCES ... DEPS ...) makes build/bench/bench-NAME.
+function(coppice_benchmark name)
+  cmake_parse_arguments(ARG "" "" "SOURCES;DEPS" ${ARGN})
+  add_executable(bench-${name} ${ARG_SOURCES})
+  target_link_libraries(bench-${name} PRIVATE ${ARG_DEPS})
+endfunction()
 
-add_executable(windows windows.cc)
-set_target_properties(windows PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bench)
-target_link_libraries(windows PRIVATE environment_testing)
+include_directories(.)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bench)
 
-add_subdirectory(pages)
-
-add_executable(bench-commands commands.cc)
-target_link_libraries(bench-commands PRIVATE environment_testing page_files)
-set_target_properties(bench-commands PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test)
+coppice_benchmark(commands SOURCES commands.cc DEPS environment_testing page_files)
+coppice_benchmark(engine-load SOURCES engine_load.cc DEPS engine_testing environment image)
+coppice_benchmark(journal SOURCES journal.cc DEPS tree)
+coppice_benchmark(paging SOURCES pages/paging.cc DEPS store)
+coppice_benchmark(ways-to-share SOURCES pages/ways_to_share.cc DEPS pages)
+coppice_benchmark(windows SOURCES windows.cc DEPS environment_testing)
 
 find_package(nlohmann_json REQUIRED)
-
 add_library(qemu_peer STATIC qemu/qemu_guest.cc qemu/switch.cc)
-target_include_directories(qemu_peer PUBLIC .)
 target_link_libraries(qemu_peer PUBLIC driver environment nlohmann_json::nlohmann_json)
 target_compile_definitions(qemu_peer PRIVATE COPPICE_FETCH_QEMU="${FETCH_QEMU}")
+coppice_benchmark(qemu-fork SOURCES qemu/fork.cc DEPS qemu_peer)
 
+# The floating-point workload, for the guest and for the host.
 set(nbody ${CMAKE_CURRENT_BINARY_DIR}/nbody)
 add_custom_command(OUTPUT ${nbody} DEPENDS machine/nbody.cc
   COMMAND ${GUEST_CXX} -O2 -static -s ${CMAKE_CURRENT_SOURCE_DIR}/machine/nbody.cc -o ${nbody})
-
-add_executable(bench-machine machine/machine.cc ${nbody})
 add_executable(native-nbody machine/nbody.cc)
 set_target_properties(native-nbody PROPERTIES OUTPUT_NAME nbody RUNTIME_OUTPUT_DIRECTORY native)
+
+coppice_benchmark(machine SOURCES machine/machine.cc ${nbody} DEPS qemu_peer)
 add_dependencies(bench-machine native-nbody)
 target_compile_definitions(bench-machine PRIVATE
   COPPICE_NBODY="${nbody}" COPPICE_NATIVE="$<TARGET_FILE_DIR:native-nbody>")
-add_executable(bench-qemu-fork qemu/fork.cc)
-foreach(program bench-machine bench-qemu-fork)
-  target_link_libraries(${program} PRIVATE qemu_peer)
-  set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bench)
-endforeach()
-
-add_executable(bench-journal journal.cc)
-set_target_properties(bench-journal PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bench)
-target_link_libraries(bench-journal PRIVATE tree)

@@ -8,9 +8,10 @@
 #include "base/file.h"
 #include "cluster/cut.h"
 #include "engine/testing/test_engine.h"
-#include "engine/wall_clock.h"
 #include "environment/set_up.h"
 #include "image/image.h"
+#include "samples.h"
+#include "stopwatch.h"
 #include "store/checkpoints.h"
 
 namespace coppice {
@@ -34,22 +35,6 @@ struct Settings {
   int idle_s = 0;
 };
 
-class Samples {
- public:
-  void Add(WallDuration time) {
-    ms_.push_back(std::chrono::duration<double, std::milli>(time).count());
-  }
-  void Print(std::string_view name) {
-    if (ms_.empty()) return;
-    std::ranges::sort(ms_);
-    fmt::print("{:<22} p50 {:8.2f}  p99 {:8.2f}  max {:8.2f} ms  n {}\n", name, ms_[ms_.size() / 2],
-               ms_[ms_.size() * 99 / 100], ms_.back(), ms_.size());
-  }
-
- private:
-  std::vector<double> ms_;
-};
-
 uint64_t SetUpCut(TestEngine& engine, const Environment& environment,
                   const std::filesystem::path& image) {
   const uint64_t booted =
@@ -62,9 +47,9 @@ uint64_t SetUpCut(TestEngine& engine, const Environment& environment,
     }
     return results;
   };
-  const WallTime began = WallClock::now();
+  const Stopwatch stopwatch;
   const absl::Status status = SetUp(environment, run, [&](const std::string& step) {
-    fmt::print(stderr, "{:4} s  {}\n", (WallClock::now() - began) / 1s, step);
+    fmt::print(stderr, "{:4.0f} s  {}\n", stopwatch.Seconds(), step);
   });
   if (!status.ok()) OrDie<int>(status);
   const uint64_t cut = engine.TakeCut(cluster[0]);
@@ -74,7 +59,7 @@ uint64_t SetUpCut(TestEngine& engine, const Environment& environment,
 
 struct Totals {
   double cpu_s = 0, process_cpu_s = 0, instructions = 0, allocated_mib = 0, guest_s = 0;
-  WallTime at = WallClock::now();
+  Stopwatch age;
 };
 
 Totals TotalsOf(TestEngine& engine, const Ids& clusters) {
@@ -96,7 +81,7 @@ Totals TotalsOf(TestEngine& engine, const Ids& clusters) {
 
 void MeasureIdling(TestEngine& engine, const Ids& clusters, int seconds) {
   const auto print = [&](const Totals& from, const Totals& to) {
-    const double wall_s = std::chrono::duration<double>(to.at - from.at).count();
+    const double wall_s = from.age.Seconds() - to.age.Seconds();
     const double cpu_s = to.process_cpu_s - from.process_cpu_s;
     fmt::print(
         "{} idle clusters, {:4.1f} s: {:5.2f} cores, {:4.0f} MIPS a core, pace {:.3f}, {} MiB\n",
@@ -121,20 +106,20 @@ void MeasureForks(TestEngine& engine, uint64_t parent, const Settings& settings)
   Totals sum;
   for (int round = 0; round < settings.rounds; ++round) {
     const double inherited = TotalsOf(engine, {parent}).instructions;
-    const WallTime began = WallClock::now();
+    const Stopwatch stopwatch;
     const TestEngine::Forked group = OrDie(engine.Fork(parent, settings.siblings, clock));
-    forked.Add(WallClock::now() - began);
-    pause.Add(WallDuration(group.cut.pause_wall_ns()));
+    forked.Add(stopwatch.Seconds());
+    pause.Add(group.cut.pause_wall_ns() / 1e9);
     if (!settings.paused) {
       INVARIANT(engine.Run(group.siblings, settings.command, settings.machines));
-      usable.Add(WallClock::now() - began);
+      usable.Add(stopwatch.Seconds());
       const Totals totals = TotalsOf(engine, group.siblings);
       sum.cpu_s += totals.cpu_s;
       sum.instructions += totals.instructions - inherited * settings.siblings;
       sum.allocated_mib += totals.allocated_mib;
-      const WallTime second = WallClock::now();
+      const Stopwatch second;
       INVARIANT(engine.Run(group.siblings, settings.command, settings.machines));
-      again.Add(WallClock::now() - second);
+      again.Add(second.Seconds());
     }
     // While the siblings exist, the parent has to copy each page that it writes.
     if (settings.paused) std::this_thread::sleep_for(1ms * (round * 53 % 100));

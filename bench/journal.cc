@@ -4,38 +4,23 @@
 #include <algorithm>
 
 #include "base/size.h"
+#include "samples.h"
+#include "stopwatch.h"
 #include "tree/journal_fixture.h"
 
 namespace coppice::tree {
 namespace {
 
-using Clock = std::chrono::steady_clock;
+using namespace std::chrono_literals;
 
 constexpr size_t kGroup = 48;
 const std::string kCommand(100, 'x');
 
-class Timings {
- public:
-  void Time(const std::function<void()>& work) {
-    const Clock::time_point began = Clock::now();
-    work();
-    ms_.push_back(std::chrono::duration<double, std::milli>(Clock::now() - began).count());
-  }
-  void Print(std::string_view name) {
-    std::ranges::sort(ms_);
-    fmt::print("{:<58} p50 {:7.2f} ms  p99 {:7.2f} ms  n {}\n", name, ms_[ms_.size() / 2],
-               ms_[ms_.size() * 99 / 100], ms_.size());
-  }
-
- private:
-  std::vector<double> ms_;
-};
-
 // Takes turns, so that noise falls on all of them alike.
 void Compare(int rounds, const std::vector<std::pair<std::string, std::function<void()>>>& ways) {
-  std::vector<Timings> timings(ways.size());
+  std::vector<Samples> timings(ways.size());
   for (int round = 0; round < rounds; ++round) {
-    for (size_t i = 0; i < ways.size(); ++i) timings[i].Time(ways[i].second);
+    for (size_t i = 0; i < ways.size(); ++i) timings[i].Add(SecondsOf(ways[i].second));
   }
   for (size_t i = 0; i < ways.size(); ++i) timings[i].Print(ways[i].first);
   fmt::print("\n");
@@ -120,7 +105,7 @@ void Size() {
   ClusterId parent = on.Create();
   size_t rollouts = 0;
   for (int period = 0; period < 8; ++period) {
-    for (const auto end = Clock::now() + options.compact_every; Clock::now() < end;) {
+    for (const Stopwatch stopwatch; stopwatch.Seconds() * 1s < options.compact_every;) {
       std::vector<ClusterId> group = on.Fork(parent, kGroup);
       for (int i = 0; i < 30; ++i) Command(on, group);
       on.Save(group[0], "winner");

@@ -7,7 +7,10 @@ namespace coppice {
 
 class Stopwatch {
  public:
-  // Seconds of wall time since it was made, or since the last lap.
+  // Of wall time, since it was made or since the last lap.
+  double Seconds() const { return std::chrono::duration<double>(Clock::now() - started_).count(); }
+
+  // The same, and it starts again.
   double Lap() {
     const Clock::time_point now = Clock::now();
     return std::chrono::duration<double>(now - std::exchange(started_, now)).count();
@@ -18,5 +21,11 @@ class Stopwatch {
 
   Clock::time_point started_ = Clock::now();
 };
+
+double SecondsOf(const auto& work) {
+  const Stopwatch stopwatch;
+  work();
+  return stopwatch.Seconds();
+}
 
 }  // namespace coppice

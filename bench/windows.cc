@@ -1,20 +1,19 @@
 // What a cut costs, and how the window's length trades the cost of simulating against the speed of
 // the guests' network. It runs the swarm in this process, with no host, and checks every answer.
 
-#include <algorithm>
 #include <chrono>
 
 #include "base/invariant.h"
 #include "cluster/testing/clusters.h"
 #include "environment/testing/in_process.h"
 #include "machine/code_cache.h"
+#include "samples.h"
+#include "stopwatch.h"
 
 namespace coppice {
 namespace {
 
 using namespace std::chrono_literals;
-using Clock = std::chrono::steady_clock;
-using Microseconds = std::chrono::duration<double, std::micro>;
 using Milliseconds = std::chrono::duration<double, std::milli>;
 
 struct Job {
@@ -35,20 +34,13 @@ CodeCache* Code() {
   return cache.get();
 }
 
-void PrintSpread(const char* name, std::vector<double> samples) {
-  std::ranges::sort(samples);
-  fmt::print("{:<16} p50 {:6.1f} us   p99 {:6.1f} us   max {:7.1f} us   n {}\n", name,
-             samples[samples.size() / 2], samples[samples.size() * 99 / 100], samples.back(),
-             samples.size());
-}
-
 void TimeCuts(const Cut& ready) {
   Cluster parent(ready, Code());
-  std::vector<double> cuts, starts, fingerprints;
-  const auto timed = [](std::vector<double>& samples, const auto& work) {
-    const Clock::time_point before = Clock::now();
+  Samples cuts, starts, fingerprints;
+  const auto timed = [](Samples& samples, const auto& work) {
+    const Stopwatch stopwatch;
     auto result = work();
-    samples.push_back(Microseconds(Clock::now() - before).count());
+    samples.Add(stopwatch.Seconds());
     return result;
   };
   for (int i = 0; i < 1000; ++i) {
@@ -57,9 +49,9 @@ void TimeCuts(const Cut& ready) {
     Cluster child = timed(starts, [&] { return Cluster(cut, Code()); });
     INVARIANT(timed(fingerprints, [&] { return parent.Fingerprint(); }) == child.Fingerprint());
   }
-  PrintSpread("cut", cuts);
-  PrintSpread("start from it", starts);
-  PrintSpread("fingerprint", fingerprints);
+  cuts.Print("cut");
+  starts.Print("start from it");
+  fingerprints.Print("fingerprint");
 }
 
 struct Cost {
@@ -73,10 +65,10 @@ Cost Measure(const Cut& cut, const Job& job, bool threaded) {
   for (int i = 0; i < job.machines; ++i) INVARIANT(cluster.Apply(ShellInput(i, job.command)).ok());
   Cost cost;
   const auto go_on = [&] { return cluster.awaited_commands() > 0 && ++cost.windows; };
-  const Clock::time_point before = Clock::now();
+  const Stopwatch stopwatch;
   if (threaded) RunOnThreads(cluster, kEndOfTime, go_on);
   while (go_on()) cluster.RunUntil(cluster.next_activity());
-  cost.wall = Clock::now() - before;
+  cost.wall = stopwatch.Seconds() * 1s;
   cost.guest = cluster.now() - cut.instant;
   cost.fingerprint = cluster.Fingerprint();
   for (const Output& output : cluster.TakeOutputs()) {

@@ -45,7 +45,7 @@ unswitched frames out of the files.
 
 ## Figures
 
-`engine-load --environment errands --threads 8 --paused --rounds 200 --background "storm 2048"`: 48-way
+`bench-engine-load --environment errands --threads 8 --paused --rounds 200 --background "storm 2048"`: 48-way
 forks of five bare-metal members, past the first pass, timed at the engine's socket. One run each, on a
 shared 32-core host with a load average of 40 to 50, so the tails are partly the host's.
 

@@ -3,7 +3,7 @@
 A host runs hundreds of clusters on a thread for each CPU. Forks must not queue behind guests, a command
 should not queue behind idle churn, and one busy cluster on a quiet host should get a core for each member.
 
-All figures are from `engine-load`, on a shared 32-core host whose load average ranged from 12 to 60. We
+All figures are from `bench-engine-load`, on a shared 32-core host whose load average ranged from 12 to 60. We
 alternated the variants and give every run of each comparison. Small differences mean nothing here.
 
 ## One queue

@@ -47,7 +47,7 @@ part of a second. So a slow window is now run in steps, after each of which the 
 cut may fall between two. The frames sent so far in that window are then state too. All else happens at
 the same instants as before, so the guests cannot tell.
 
-On the running five-machine swarm (`build/bench/windows`; two runs of 1,000, on a host that was
+On the running five-machine swarm (`build/bench/bench-windows`; two runs of 1,000, on a host that was
 overloaded with other work):
 
 | | p50 | p99 | max |

@@ -9,7 +9,7 @@ better for the first and the last, and long for the second.
 
 ## What we measured
 
-`build/bench/windows` takes one cut of the swarm and runs the same jobs from it with different windows,
+`build/bench/bench-windows` takes one cut of the swarm and runs the same jobs from it with different windows,
 on one thread and with a thread for each member. Both must end with the same fingerprint. Windows and
 guest times are exact, and were the same in both of our runs. The wall times, given for both runs, are
 not: the host had a load of 35 to 50 on 32 cores, so a difference of less than about twice means little.

@@ -3,13 +3,13 @@
 //
 //   bench-paging [FILE]
 
-#include <chrono>
 #include <random>
 
 #include "base/temporary_folder.h"
 #include "base/units.h"
 #include "page_files/page_files.h"
 #include "pages/pager.h"
+#include "stopwatch.h"
 #include "store/checkpoints.h"
 #include "store/store.h"
 
@@ -17,11 +17,8 @@ namespace coppice {
 namespace {
 
 void Time(std::string_view what, uint64_t pages, auto work) {
-  const auto began = std::chrono::steady_clock::now();
-  work();
-  const std::chrono::duration<double> took = std::chrono::steady_clock::now() - began;
-  fmt::print("{:<44}{:>9.1f} ms{:>9.2f} us a page\n", what, took.count() * 1e3,
-             took.count() * 1e6 / pages);
+  const double seconds = SecondsOf(work);
+  fmt::print("{:<44}{:>9.1f} ms{:>9.2f} us a page\n", what, seconds * 1e3, seconds * 1e6 / pages);
 }
 
 PageTree Noise(Pool& pool, std::mt19937_64& random) {

@@ -9,7 +9,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <chrono>
 #include <csignal>
 #include <cstring>
 #include <vector>
@@ -18,6 +17,7 @@
 #include "base/invariant.h"
 #include "base/units.h"
 #include "pages/page_tree.h"
+#include "stopwatch.h"
 
 namespace coppice {
 namespace {
@@ -33,19 +33,13 @@ struct Figures {
   double prune_s = 0;
 };
 
-double Time(auto work) {
-  const auto began = std::chrono::steady_clock::now();
-  work();
-  return std::chrono::duration<double>(std::chrono::steady_clock::now() - began).count();
-}
-
 // One child reads, and then writes, scattered pages that it has not touched before.
 void TouchPages(uint64_t dirty_bytes, Figures& figures, auto read, auto write) {
   const auto scattered = [&](uint64_t i) { return i * 7919 % PagesFor(dirty_bytes) * kPageBytes; };
-  figures.first_read_s = Time([&] {
+  figures.first_read_s = SecondsOf([&] {
     for (uint64_t i = 0; i < kTouches; ++i) INVARIANT(read(scattered(i)) == std::byte{1});
   });
-  figures.first_write_s = Time([&] {
+  figures.first_write_s = SecondsOf([&] {
     for (uint64_t i = kTouches; i < 2 * kTouches; ++i) write(scattered(i));
   });
 }
@@ -80,12 +74,12 @@ Figures WithTrees(uint64_t dirty_bytes) {
 
   Figures figures;
   std::vector<PageTree> children;
-  figures.fork_s = Time([&] { children.assign(kChildren, parent); });
+  figures.fork_s = SecondsOf([&] { children.assign(kChildren, parent); });
   TouchPages(
       dirty_bytes, figures,
       [&](uint64_t offset) { return *children[0].ReadablePage(PageAt(offset)); },
       [&](uint64_t offset) { *children[0].WritablePage(PageAt(offset)) = std::byte{2}; });
-  figures.prune_s = Time([&] { children.clear(); });
+  figures.prune_s = SecondsOf([&] { children.clear(); });
   return figures;
 }
 
@@ -97,14 +91,14 @@ Figures WithPrivateMappings(uint64_t dirty_bytes) {
 
   Figures figures;
   std::vector<std::byte*> children(kChildren);
-  figures.fork_s = Time([&] {
+  figures.fork_s = SecondsOf([&] {
     for (uint64_t offset = 0; offset < dirty_bytes; offset += 1_MiB) {
       INVARIANT(pwrite(file.get(), parent + offset, 1_MiB, offset) == 1_MiB);
     }
     for (std::byte*& child : children) child = Map(kMemoryBytes, MAP_PRIVATE, file.get());
   });
   TouchMapping(dirty_bytes, figures, children[0]);
-  figures.prune_s = Time([&] {
+  figures.prune_s = SecondsOf([&] {
     for (std::byte* child : children) munmap(child, kMemoryBytes);
   });
   munmap(parent, kMemoryBytes);
@@ -116,7 +110,7 @@ Figures WithFork(uint64_t dirty_bytes, bool huge) {
   std::byte* shared = Map(sizeof(Figures), MAP_SHARED | MAP_ANONYMOUS);
   Figures& figures = *new (shared) Figures;
   std::vector<pid_t> children(kChildren);
-  figures.fork_s = Time([&] {
+  figures.fork_s = SecondsOf([&] {
     for (pid_t& child : children) {
       child = fork();
       INVARIANT(child >= 0);
@@ -129,7 +123,7 @@ Figures WithFork(uint64_t dirty_bytes, bool huge) {
   waitpid(children[0], nullptr, WUNTRACED);
   kill(children[0], SIGCONT);
   waitpid(children[0], nullptr, WUNTRACED);
-  figures.prune_s = Time([&] {
+  figures.prune_s = SecondsOf([&] {
     for (const pid_t child : children) kill(child, SIGKILL);
     for (const pid_t child : children) waitpid(child, nullptr, 0);
   });
