@@ -1,14 +1,17 @@
 """What the journal names is on three hosts before it is named, and stays on three."""
 
 import hashlib
+import os
 import shutil
+import signal
+import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
-from outages import joined, kill, log_of
+from outages import connect_to, joined, kill, log_of
 from waiting import eventually
 
 import coppice
@@ -148,9 +151,10 @@ def test_hosts_that_join_are_given_copies_and_environments_unasked(rng):
             eventually(lambda: min(treasure.copies(local)) == 3, "there are three copies")
             eventually(lambda: total(fleet, "environments_held") == 4, "all have the environment")
             assert fleet.check().problems == []
-            wipe(local, "h0")
-            treasure.assert_whole()
-            treasure.cluster.prune(force=True)
+            with connect_to(local, "h3", patience=120) as survivors:
+                wipe(local, "h0")
+                treasure.cluster = survivors.get(treasure.cluster.id)
+                treasure.assert_whole()
 
 
 def test_a_drained_host_holds_nothing_that_is_needed(rng):
@@ -225,34 +229,36 @@ def test_that_fails_when_checkpoints_do_not_wait(rng):
             assert_too_few_hosts_weaken_nothing(local, fleet, rng)
 
 
-def assert_collection_spares_what_is_about_to_be_named(local, fleet, rng) -> None:
-    """Each copy waits two seconds to be named, and every host collects all the while."""
+def assert_collection_spares_what_is_about_to_be_named(local, fleet, rng, watch_s: float) -> None:
+    """An input is copied before the engine takes it, and named after. So the engine is held up."""
     cluster = fleet.create("minimal", clock="stepped", host="h0")
     data = rng.randbytes(100_000)
+    engine = fleet.hosts()[0].engine_pid
     with ThreadPoolExecutor() as threads:
-        writing = threads.submit(cluster["m0"].exec, "md5sum", stdin=data)
-        while not writing.done():
-            fleet.check()
-            if writing.done():
-                break
-            seen = holders(local, data[5000:5032])
-            if len(seen) == 3:
-                fleet.check()
-                fleet.check()
+        os.kill(engine, signal.SIGSTOP)
+        try:
+            writing = threads.submit(cluster["m0"].exec, "md5sum", stdin=data)
+            eventually(lambda: len(holders(local, data[5000:5032])) == 3, "it has been copied")
+            until = time.monotonic() + watch_s
+            while time.monotonic() < until:
                 assert len(holders(local, data[5000:5032])) == 3, "a copy was collected"
+            assert not writing.done()
+        finally:
+            os.kill(engine, signal.SIGCONT)
         assert writing.result().stdout.split()[0] == hashlib.md5(data).hexdigest()
-    assert len(holders(local, data[5000:5032])) == 3, "a copy was collected"
+    assert fleet.check().repaired == []
+    assert len(holders(local, data[5000:5032])) == 3
 
 
 def test_collection_spares_copies_that_the_journal_is_about_to_name(rng):
-    with own_fleet(bug="data.dawdle,data.no_repair") as (local, fleet):
-        assert_collection_spares_what_is_about_to_be_named(local, fleet, rng)
+    with own_fleet(bug="data.no_repair") as (local, fleet):
+        assert_collection_spares_what_is_about_to_be_named(local, fleet, rng, watch_s=10)
 
 
 def test_that_fails_when_claims_are_ignored(rng):
-    with own_fleet(bug="data.dawdle,data.no_repair,data.ignore_claims") as (local, fleet):
+    with own_fleet(bug="data.no_repair,data.ignore_claims") as (local, fleet):
         with pytest.raises(AssertionError, match="a copy was collected"):
-            assert_collection_spares_what_is_about_to_be_named(local, fleet, rng)
+            assert_collection_spares_what_is_about_to_be_named(local, fleet, rng, watch_s=60)
 
 
 def test_disks_stay_level_over_generations_and_a_clean_stop_checkpoints_all(rng, long):

@@ -53,7 +53,6 @@ absl::StatusOr<Replicator::Spread> Replicator::Replicate(const std::vector<std::
   for (const std::string& root : roots) {
     seen_on_[root].insert(spread.hosts.begin(), spread.hosts.end());
   }
-  if (BugPlanted("data.dawdle")) Sleep(std::chrono::seconds(3));
   return spread;
 }
 
