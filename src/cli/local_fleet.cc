@@ -264,7 +264,7 @@ absl::StatusOr<std::vector<std::string>> LocalFleet::Down(const fs::path& folder
   }
   WriteFile(folder / kStoppedMark, "").IgnoreError();
   if (complaints.empty()) return names;
-  return absl::AbortedError(
+  return absl::InternalError(
       "The fleet is down, but not all was checkpointed, so the next `up` will need a replay.\n" +
       complaints);
 }

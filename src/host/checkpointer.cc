@@ -24,6 +24,8 @@ constexpr double kMaxSentBytesPerSecond = 28e6;
 // Inputs cost little to replay, but they take up room in etcd.
 constexpr double kMaxInputs = 5000;
 constexpr size_t kParallelAtShutdown = 4;
+// Damage is found a pack at a time, and each find can spoil an attempt.
+constexpr int kMaxAttemptsAmidDamage = 8;
 
 }  // namespace
 
@@ -191,6 +193,17 @@ double Checkpointer::Urgency(const Resident& cluster, uint64_t replay_cost_ns) c
   });
 }
 
+absl::Status Checkpointer::TakeDespiteDamage(const tree::ClusterId& id, engine::Control::Run run) {
+  absl::Status status;
+  for (int attempt = 0; attempt < kMaxAttemptsAmidDamage; ++attempt) {
+    ASSIGN_OR_RETURN(const ResidentPtr cluster, residents_.Get(id));
+    status = Control({&cluster, 1}, run);
+    if (status.ok()) status = Take(cluster, /*background=*/false).status();
+    if (cluster->status().ok() && !absl::IsAborted(status)) break;
+  }
+  return status;
+}
+
 absl::Status Checkpointer::StopAndTakeAll() {
   residents_.RecoverTheRest();
   const std::vector<ResidentPtr> clusters = residents_.AllOpen();
@@ -200,7 +213,8 @@ absl::Status Checkpointer::StopAndTakeAll() {
   InParallel(kParallelAtShutdown, [&](size_t) {
     while (next < clusters.size()) {
       const ResidentPtr& cluster = clusters[next++];
-      if (!IsCurrent(*cluster)) status.Update(Take(cluster, /*background=*/false).status());
+      if (!IsCurrent(*cluster))
+        status.Update(TakeDespiteDamage(cluster->id(), engine::Control::PAUSE));
     }
   });
   return status;

@@ -29,6 +29,9 @@ class Checkpointer {
 
   // Takes the one that is most needed, and says whether any was.
   absl::StatusOr<bool> TakeMostDue(EngineLink& engine);
+  // Takes one after applying `run`. If that meets damage in the store, it goes on: what was lost is
+  // written again, from RAM or after a replay.
+  absl::Status TakeDespiteDamage(const tree::ClusterId& id, engine::Control::Run run);
   // Stops every cluster where it is, and takes one of each.
   absl::Status StopAndTakeAll();
 

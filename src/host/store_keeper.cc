@@ -106,7 +106,7 @@ absl::StatusOr<StoreKeeper::Findings> StoreKeeper::Repair() {
   repaired_damage_ = storage_.store().usage().damaged_blobs;
 
   for (const tree::ClusterId& id : Endangered()) {
-    const absl::Status status = Rewrite(id);
+    const absl::Status status = checkpointer_.TakeDespiteDamage(id, engine::Control::RUN_UNCHANGED);
     if (status.ok()) {
       findings.repaired.push_back(fmt::format("cluster {} has a new checkpoint", id));
     } else if (!absl::IsNotFound(status)) {
@@ -123,17 +123,6 @@ absl::StatusOr<StoreKeeper::Findings> StoreKeeper::Repair() {
   }
   for (const std::string& line : findings.problems) spdlog::error("{}", line);
   return findings;
-}
-
-absl::Status StoreKeeper::Rewrite(const tree::ClusterId& id) {
-  absl::Status status;
-  // The second attempt is for a cluster that had dropped a page whose copy is now lost.
-  for (int attempt = 0; attempt < 2; ++attempt) {
-    ASSIGN_OR_RETURN(const ResidentPtr cluster, residents_.Get(id));
-    status = checkpointer_.Take(cluster, /*background=*/false).status();
-    if (cluster->status().ok()) break;
-  }
-  return status;
 }
 
 bool StoreKeeper::NeedsRepair() const {

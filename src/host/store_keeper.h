@@ -50,7 +50,6 @@ class StoreKeeper {
   std::vector<std::string> HeldRoots();
   // The hosted clusters that cannot be rebuilt from the checkpoint that they should be.
   std::vector<tree::ClusterId> Endangered();
-  absl::Status Rewrite(const tree::ClusterId& id);
 
   tree::Journal& journal_;
   Storage& storage_;
