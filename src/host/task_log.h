@@ -3,6 +3,7 @@
 #include <chrono>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <unordered_map>
 
@@ -18,6 +19,8 @@ namespace coppice {
 // It is a function of the cluster's inputs and outputs, so a replay rebuilds it, and it is never
 // journaled. Clients read it at their own offsets, so a replay cannot deliver anything twice.
 class TaskLog {
+  struct Entries;
+
  public:
   // How far a streaming task may be ahead of its reader, and a writer ahead of the task.
   static constexpr uint64_t kWindowBytes = 512_KiB;
@@ -35,17 +38,34 @@ class TaskLog {
     uint64_t outputs_noted = 0;
     bool awaited = false;    // A client has waited for its end, since this host started.
     bool delivered = false;  // Its end has been sent to a client, who may not have received it.
+    uint64_t ended_at = UINT64_MAX;  // In the log's count of changes. Its record is then final.
+  };
+
+  // The log as it stood at one moment. It copies only the running tasks, and shares the rest, so a
+  // fork costs the same however many commands its parent has had.
+  class Snapshot {
+   public:
+    Snapshot() = default;
+    explicit Snapshot(TaskLogRecord record) : copied_(std::move(record)) {}
+
+    // Without what the log has forgotten since.
+    TaskLogRecord ToRecord() const;
+    // What a fork starts with: the streaming tasks that are still running, without their output so
+    // far.
+    Snapshot Inherited() const;
+
+   private:
+    friend class TaskLog;
+    TaskLogRecord copied_;
+    std::shared_ptr<const Entries> shared_;
+    uint64_t changes_ = 0;
   };
 
   TaskLog() = default;
   TaskLog(TaskLog&&) = default;
   TaskLog& operator=(TaskLog&&) = default;
-  explicit TaskLog(const TaskLogRecord& record);
-  TaskLogRecord ToRecord() const;
-  // What a fork of `parent` starts with: the streaming tasks that are still running, without
-  // their output so far.
-  static TaskLogRecord Inherited(const TaskLogRecord& parent);
-  TaskLogRecord Inherited() const;
+  explicit TaskLog(const Snapshot& snapshot);
+  Snapshot Snap() const;
 
   // A stamped input may be noted any time before the outputs that follow it.
   void Note(const std::string& request_id, const Input& input);
@@ -63,6 +83,7 @@ class TaskLog {
   using TaskKey = std::pair<uint32_t, uint64_t>;
   struct Request {
     RequestRecord record;
+    uint64_t noted_at = 0;
     std::chrono::seconds unwanted_for{0};
   };
   struct Starting {
@@ -71,11 +92,18 @@ class TaskLog {
     bool is_command = false;
   };
 
+  struct Entries {
+    std::map<TaskKey, std::shared_ptr<Task>> tasks;
+    std::unordered_map<std::string, Request> requests;
+  };
+
   TaskRecord& RecordOf(uint32_t machine, uint64_t command);
   void NoteStarted(const Output& output);
+  void NoteEnded(Task& task);
 
-  std::map<TaskKey, std::shared_ptr<Task>> tasks_;
-  std::unordered_map<std::string, Request> requests_;
+  std::shared_ptr<Entries> entries_ = std::make_shared<Entries>();
+  std::set<TaskKey> running_;
+  uint64_t changes_ = 0;
   std::unordered_map<uint64_t, Starting> starting_;  // By input sequence, until they have a number.
 };
 
