@@ -15,7 +15,7 @@ from test_exactness import assert_same_exports
 from waiting import eventually
 
 import coppice
-from coppice import arguments
+from coppice import arguments, errors
 from coppice.blocking.connection import Connection
 from coppice.fleet_folder import CHANNEL_OPTIONS, FleetFolder
 from coppice.local import LocalFleet
@@ -33,7 +33,7 @@ class Pinned(Connection):
         super().__init__(FleetFolder(local.dir), patience_s=60)
         self._address = address
 
-    def _choose(self, preferred: str | None) -> str:
+    def _choose(self, *preferred: str | None) -> str:
         return self._address
 
 
@@ -420,8 +420,7 @@ def test_only_a_host_may_make_the_calls_between_hosts(local, fleet):
         try:
             list(stream)
         except grpc.RpcError as error:
-            answered = any(key == "coppice-error-bin" for key, _ in error.trailing_metadata() or ())
-            return grpc.StatusCode.OK if answered else error.code()
+            return grpc.StatusCode.OK if errors.is_answer(error) else error.code()
         return grpc.StatusCode.OK
 
     address = fleet.hosts()[0].address

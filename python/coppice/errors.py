@@ -60,6 +60,7 @@ class Unavailable(Error, ConnectionError):
     """
 
 
+_TRAILER = "coppice-error-bin"
 _BY_REASON: dict[int, type[Error]] = {
     api.Error.INVALID_REQUEST: InvalidRequest,
     api.Error.NOT_FOUND: NotFound,
@@ -80,9 +81,14 @@ def from_message(error: api.Error) -> Error:
     return _BY_REASON.get(error.reason, Error)(error.message)
 
 
+def is_answer(call: grpc.RpcError) -> bool:
+    """Whether the error is a host's, and not the connection's."""
+    return any(key == _TRAILER for key, _ in call.trailing_metadata() or ())
+
+
 def from_call(call: grpc.RpcError) -> Error:
     for key, value in call.trailing_metadata() or ():
-        if key == "coppice-error-bin":
+        if key == _TRAILER:
             return from_message(api.Error.FromString(value))
     # With no trailer, the error is gRPC's own. A host that shuts down cancels its calls.
     if call.code() in (grpc.StatusCode.UNAVAILABLE, grpc.StatusCode.CANCELLED):

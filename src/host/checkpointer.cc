@@ -73,8 +73,9 @@ absl::StatusOr<tree::Checkpoint> Checkpointer::CutAndWrite(const ResidentPtr& cl
 
 absl::StatusOr<tree::Checkpoint> Checkpointer::Write(const Waypoint& cut, bool background) {
   ASSIGN_OR_RETURN(tree::Checkpoint checkpoint, Save(cut, background));
-  if (cut.tasks.ByteSizeLong() != 0 && !BugPlanted("host.checkpoint_without_tasks")) {
-    ASSIGN_OR_RETURN(*checkpoint.mutable_tasks(), storage_.Put(cut.tasks.SerializeAsString()));
+  const std::string tasks = cut.tasks.ToRecord().SerializeAsString();
+  if (!tasks.empty() && !BugPlanted("host.checkpoint_without_tasks")) {
+    ASSIGN_OR_RETURN(*checkpoint.mutable_tasks(), storage_.Put(tasks));
   }
   return checkpoint;
 }

@@ -26,9 +26,9 @@ absl::StatusOr<ForkCut> CutAndStart(Resident& parent, PendingGroup& children) {
 
   const auto at_the_cut = [&](const engine::Reply& reply) {
     waypoint.position = ToRecord(reply.cut_taken().position());
-    waypoint.tasks = parent.tasks().ToRecord();
+    waypoint.tasks = parent.tasks().Snap();
     parent.Reached(waypoint.position);
-    children.BeginAt(waypoint.position, parent.tasks().Inherited());
+    children.BeginAt(waypoint.position, waypoint.tasks);
   };
   ASSIGN_OR_RETURN(const engine::Reply reply, parent.Call(std::move(request), at_the_cut));
 

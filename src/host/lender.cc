@@ -41,8 +41,8 @@ absl::StatusOr<peer::Loan> Lender::Describe(const Waypoint& cut) {
   loan.set_hot(shared.hot());
   loan.set_replay_cost_ns(shared.replay_cost_ns());
   for (const std::string& host : storage_.fleet().sources().suggested()) loan.add_sources(host);
+  loan.set_tasks(cut.tasks.ToRecord().SerializeAsString());
   return Blocking([&] {
-    loan.set_tasks(cut.tasks.SerializeAsString());
     for (const std::string& blob : shared.loose()) loan.add_frames(FrameOfBlob(blob));
     return std::move(loan);
   });

@@ -25,7 +25,8 @@ engine::Start PendingGroup::StartRequest() const {
   return start;
 }
 
-void PendingGroup::BeginAt(const tree::Position& origin, const TaskLogRecord& tasks) {
+void PendingGroup::BeginAt(const tree::Position& origin, const TaskLog::Snapshot& parents_tasks) {
+  const TaskLog::Snapshot tasks = parents_tasks.Inherited();
   origin_ = origin;
   for (const ResidentPtr& member : own_) {
     member->Reached(origin);
@@ -39,7 +40,7 @@ absl::Status PendingGroup::StartFrom(const Waypoint& from) {
   engine::Request request;
   *request.mutable_start() = StartRequest();
   request.mutable_start()->set_cut(from.cut->id());
-  BeginAt(from.position, TaskLog::Inherited(from.tasks));
+  BeginAt(from.position, from.tasks);
   return own_[0]->Call(std::move(request)).status();
 }
 

@@ -21,7 +21,7 @@ class PendingGroup {
 
   // What to ask of the engine, along with a cut.
   engine::Start StartRequest() const;
-  void BeginAt(const tree::Position& origin, const TaskLogRecord& tasks);
+  void BeginAt(const tree::Position& origin, const TaskLog::Snapshot& parents_tasks);
   // Both of those, for a cut that the engine holds already.
   absl::Status StartFrom(const Waypoint& from);
 

@@ -57,7 +57,7 @@ absl::StatusOr<Waypoint> Replayer::Reach(const std::shared_ptr<EngineLink>& engi
       reached_[segment.cluster][KeyOf(at.position)] = at;
       FaultPoint("recovery.loaded");
     } else {
-      at.tasks = TaskLog::Inherited(at.tasks);
+      at.tasks = at.tasks.Inherited();
     }
     ASSIGN_OR_RETURN(at, Play(segment, std::move(at), goal.background));
   }
@@ -156,7 +156,7 @@ std::optional<Waypoint> Replayer::Shortcut(const std::shared_ptr<EngineLink>& en
 
   std::optional<Waypoint> cut =
       borrower_.Borrow(engine, node->parent_id(), node->origin(), node->id());
-  if (cut) cut->tasks = TaskLog::Inherited(cut->tasks);
+  if (cut) cut->tasks = cut->tasks.Inherited();
   return cut;
 }
 

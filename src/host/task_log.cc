@@ -59,7 +59,8 @@ TaskLog::TaskLog(const Snapshot& snapshot) {
 
 TaskLog::Snapshot TaskLog::Snap() const {
   Snapshot snapshot;
-  for (const TaskKey& key : running_) *snapshot.copied_.add_tasks() = entries_->tasks.at(key)->record;
+  for (const TaskKey& key : running_)
+    *snapshot.copied_.add_tasks() = entries_->tasks.at(key)->record;
   snapshot.shared_ = entries_;
   snapshot.changes_ = changes_;
   return snapshot;
@@ -174,7 +175,8 @@ std::vector<std::shared_ptr<TaskLog::Task>> TaskLog::Sweep() {
   });
 
   for (auto& [id, request] : entries_->requests) {
-    const bool has_task = entries_->tasks.contains({request.record.machine(), request.record.command()});
+    const bool has_task =
+        entries_->tasks.contains({request.record.machine(), request.record.command()});
     request.unwanted_for = has_task ? 0s : request.unwanted_for + 1s;
   }
   std::erase_if(entries_->requests,

@@ -56,11 +56,32 @@ TEST_F(TaskLogTest, ACheckpointKeepsRequestsAndResults) {
   Start("a");
   Print(1, 0, "hello");
   End(1);
-  const TaskLog restored(log_.ToRecord());
+  const TaskLog restored(log_.Snap());
   ASSERT_NE(restored.FindRequest("a"), nullptr);
   const TaskRecord& task = restored.FindTask(0, restored.FindRequest("a")->command())->record;
   EXPECT_TRUE(task.has_ended());
   EXPECT_EQ(task.output(0).bytes(), "hello");
+}
+
+TEST_F(TaskLogTest, ASnapshotHasNothingThatCameAfterIt) {
+  Start("ended", /*streaming=*/true);
+  Print(1, 0, "kept");
+  End(1);
+  Start("running");
+  const TaskLog::Snapshot snapshot = log_.Snap();
+  Grant(1, 4);
+  Print(2, 0, "later");
+  End(2);
+  Start("later");
+  End(3);
+
+  const TaskLog restored(snapshot);
+  EXPECT_EQ(restored.FindTask(0, 1)->record.output_size(), 1);
+  EXPECT_EQ(restored.FindTask(0, 2)->record.output_size(), 0);
+  EXPECT_FALSE(restored.FindTask(0, 2)->record.has_ended());
+  EXPECT_NE(restored.FindRequest("running"), nullptr);
+  EXPECT_EQ(restored.FindRequest("later"), nullptr);
+  EXPECT_EQ(restored.FindTask(0, 3), nullptr);
 }
 
 TEST_F(TaskLogTest, AForkInheritsOnlyRunningStreamsAndNoRequests) {
@@ -68,7 +89,7 @@ TEST_F(TaskLogTest, AForkInheritsOnlyRunningStreamsAndNoRequests) {
   Start("running", /*streaming=*/true);
   Start("ended", /*streaming=*/true);
   End(3);
-  const TaskLog child(log_.Inherited());
+  const TaskLog child(log_.Snap().Inherited());
   EXPECT_EQ(child.FindTask(0, 1), nullptr);
   EXPECT_NE(child.FindTask(0, 2), nullptr);
   EXPECT_EQ(child.FindTask(0, 3), nullptr);
@@ -117,7 +138,7 @@ TEST_F(TaskLogTest, ALargeResultGoesSoonAfterDeliveryButItsRequestIsRemembered) 
   EXPECT_NE(log_.FindTask(0, 2), nullptr);
 
   SweepFor(TaskLog::kRetention * 3);
-  EXPECT_EQ(log_.ToRecord().ByteSizeLong(), 0);
+  EXPECT_EQ(log_.Snap().ToRecord().ByteSizeLong(), 0);
 }
 
 }  // namespace

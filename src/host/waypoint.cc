@@ -9,7 +9,7 @@ absl::StatusOr<Waypoint> TakeWaypoint(Resident& cluster) {
   request.mutable_take_cut()->set_cut(waypoint.cut->id());
   const auto at_the_cut = [&](const engine::Reply& reply) {
     waypoint.position = ToRecord(reply.cut_taken().position());
-    waypoint.tasks = cluster.tasks().ToRecord();
+    waypoint.tasks = cluster.tasks().Snap();
     cluster.Reached(waypoint.position);
   };
   RETURN_IF_ERROR(cluster.Call(std::move(request), at_the_cut).status());
@@ -20,7 +20,9 @@ absl::StatusOr<Waypoint> LoadWaypoint(const std::shared_ptr<EngineLink>& engine,
                                       const std::string& manifest, uint64_t inputs,
                                       const std::string& tasks, uint64_t replay_cost_ns) {
   Waypoint waypoint{.cut = std::make_shared<HeldCut>(engine)};
-  if (!waypoint.tasks.ParseFromString(tasks)) return absl::DataLossError("bad task log");
+  TaskLogRecord record;
+  if (!record.ParseFromString(tasks)) return absl::DataLossError("bad task log");
+  waypoint.tasks = TaskLog::Snapshot(std::move(record));
   engine::Request request;
   request.mutable_load()->set_cut(waypoint.cut->id());
   request.mutable_load()->set_checkpoint(manifest);

@@ -10,7 +10,7 @@ namespace coppice {
 struct Waypoint {
   std::shared_ptr<const HeldCut> cut;
   tree::Position position;
-  TaskLogRecord tasks;
+  TaskLog::Snapshot tasks;
   uint64_t memory_bytes = 0;  // Of all its machines. Set only if it was loaded.
 };
 

@@ -86,21 +86,24 @@ class Connection:
     ) -> Reply:
         """Returns what `attempt` gives, the first time that it finds the fleet available."""
         owner = about[0].host_address if about else None
-        address = self._choose(owner)
+        address = self._choose(owner, self._last_answered)
         deadline = None
         backoff_s = 0.005
         while True:
             try:
                 reply: Reply = await attempt(self._channel(address))
                 self._last_answered = address
+                self._failed_at.pop(address, None)
                 if about and address != owner:
                     await self._relocate(about, address)
                 return reply
             except grpc.RpcError as call:
-                error = errors.from_call(call)
+                error, answered = errors.from_call(call), errors.is_answer(call)
             if not isinstance(error, errors.Unavailable):
                 raise error
-            self._failed_at[address] = time.monotonic()
+            # One that only passed on the owner's failure is still good for other calls.
+            if address == owner or not answered:
+                self._failed_at[address] = time.monotonic()
             patience_s = self._patience_s
             if not self._last_answered:
                 patience_s = min(patience_s, _FIRST_CONTACT_S)
@@ -119,7 +122,7 @@ class Connection:
         given: list[api.Event] = []  # Of the latest revision, whose rest may be yet to come.
         while True:
             await self.call("Hosts", api.HostsRequest(this_host_only=True), api.HostsReply)
-            channel = self._channel(self._choose(None))
+            channel = self._channel(self._choose(self._last_answered))
             stream = channel.methods["Events"](api.EventsRequest(after_revision=after_revision))
             try:
                 async for event in stream:
@@ -142,10 +145,10 @@ class Connection:
         for channel in channels.values():
             await channel.grpc.close()
 
-    def _choose(self, preferred: str | None) -> str:
+    def _choose(self, *preferred: str | None) -> str:
         """One that has not failed lately, or else the one that failed longest ago."""
         forgiven = time.monotonic() - _SHUNNED_S
-        for address in preferred, self._last_answered:
+        for address in preferred:
             if address and self._failed_at.get(address, forgiven) <= forgiven:
                 return address
         shuffled = random.sample(self._endpoints, len(self._endpoints))
@@ -157,7 +160,7 @@ class Connection:
         with suppress(errors.Unavailable):
             self._endpoints = self._folder.endpoints()
         for _ in self._endpoints:
-            address = self._choose(None)
+            address = self._choose()
             if await self._channel(address).responds():
                 break
             self._failed_at[address] = time.monotonic()
