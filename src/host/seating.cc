@@ -179,19 +179,27 @@ std::vector<Candidate> Seating::Survey(const Wish& wish) const {
   return candidates;
 }
 
+uint64_t Seating::EpochOf(const std::string& host) const {
+  return journal_.Read([&](const tree::Tree& tree) {
+    const auto found = tree.hosts().find(host);
+    return found != tree.hosts().end() ? found->second.epoch() : 0;
+  });
+}
+
 const Seating::News* Seating::RecentNews(const std::string& host) const {
   const auto found = news_.find(host);
   const bool recent = found != news_.end() && WallClock::now() - found->second.heard < kNewsLasts;
-  return recent ? &found->second : nullptr;
+  return recent && found->second.epoch == EpochOf(host) ? &found->second : nullptr;
 }
 
 absl::StatusOr<peer::ReserveReply> Seating::Reserve(const std::string& host,
                                                     const peer::ReserveRequest& request,
                                                     WallClock::duration limit) {
   if (host == journal_.host().name()) return reservations_.Reserve(request);
+  const uint64_t epoch = EpochOf(host);
   absl::StatusOr<peer::ReserveReply> reply =
       peers_.Call(host, &PeerStub::AsyncReserve, request, {.limit = limit});
-  news_[host] = {.heard = WallClock::now(), .slow = !reply.ok()};
+  news_[host] = {.heard = WallClock::now(), .epoch = epoch, .slow = !reply.ok()};
   if (reply.ok()) {
     news_[host].excess = reply->excess();
   } else {

@@ -58,11 +58,13 @@ class Seating {
   // What a host's answer, or its silence, showed that the tree does not.
   struct News {
     WallClock::time_point heard;
+    uint64_t epoch = 0;  // It says nothing of the host's next process.
     peer::Demand excess;
     bool slow = false;
   };
 
   std::vector<Candidate> Survey(const Wish& wish) const;
+  uint64_t EpochOf(const std::string& host) const;
   const News* RecentNews(const std::string& host) const;
   absl::StatusOr<peer::ReserveReply> Reserve(const std::string& host,
                                              const peer::ReserveRequest& request,
