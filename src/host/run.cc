@@ -84,7 +84,7 @@ absl::StatusOr<std::unique_ptr<tree::Journal>> OpenJournal(const HostOptions& op
     });
   };
   journal.on_deposed = [&daemon] { Post([&daemon] { Spawn([&daemon] { OnDeposed(daemon); }); }); };
-  absl::StatusOr<std::unique_ptr<tree::Journal>> opened = tree::Journal::Open(std::move(journal));
+  absl::StatusOr<std::unique_ptr<tree::Journal>> opened = tree::Journal::Open(journal);
   if (absl::IsUnavailable(opened.status())) {
     spdlog::warn("{}", std::string(opened.status().message()));
     Restart(/*engine=*/0);

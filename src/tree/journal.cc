@@ -133,7 +133,7 @@ struct Journal::Parts {
   std::jthread ticking;
 };
 
-absl::StatusOr<std::unique_ptr<Journal>> Journal::Open(JournalOptions options) {
+absl::StatusOr<std::unique_ptr<Journal>> Journal::Open(const JournalOptions& options) {
   if (options.etcd.empty() || options.host.name().empty()) {
     return absl::InvalidArgumentError("A host needs a name, and the address of etcd.");
   }

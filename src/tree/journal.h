@@ -100,7 +100,7 @@ class Journal {
  public:
   // Registers the host under a new epoch, which deposes any earlier process of that name, and
   // loads the tree. Clusters that the name owned are still its own.
-  static absl::StatusOr<std::unique_ptr<Journal>> Open(JournalOptions options);
+  static absl::StatusOr<std::unique_ptr<Journal>> Open(const JournalOptions& options);
   ~Journal();  // Gives up the lease. Call Sync first to keep what was appended.
 
   // Calls `read` with the tree, from memory and under a lock, and returns its result.

@@ -42,13 +42,13 @@ absl::StatusOr<std::string> FreeEtcdAddress(std::span<const std::string> taken) 
 LocalEtcd::LocalEtcd(Options options)
     : options_(std::move(options)), daemon_(options_.name, options_.pid_file, options_.log_file) {}
 
-LocalEtcd LocalEtcd::InFolder(const fs::path& folder, std::vector<std::string> members,
+LocalEtcd LocalEtcd::InFolder(const fs::path& folder, const std::vector<std::string>& members,
                               size_t index) {
   const std::string name = fmt::format("etcd{}", index);
   return LocalEtcd({.name = name,
                     .address = members[index],
                     .listen = members[index],
-                    .members = std::move(members),
+                    .members = members,
                     .dir = folder / "etcd" / name,
                     .tls_dir = folder / "tls",
                     .pid_file = folder / "run" / (name + ".pid"),

@@ -31,7 +31,7 @@ class LocalEtcd {
   explicit LocalEtcd(Options options);
 
   // Member `index` of those on loopback that a fleet's folder holds.
-  static LocalEtcd InFolder(const std::filesystem::path& folder, std::vector<std::string> members,
+  static LocalEtcd InFolder(const std::filesystem::path& folder, const std::vector<std::string>& members,
                             size_t index);
   // The only member of a new etcd, on free ports, with new credentials if `folder` has none.
   static absl::StatusOr<LocalEtcd> Prepare(const std::filesystem::path& folder);
