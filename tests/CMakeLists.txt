@@ -11,10 +11,15 @@ add_custom_command(
   DEPENDS ${probe_sources} probe/probe.h)
 add_custom_target(probe ALL DEPENDS ${probe})
 
+add_library(wrong_clock MODULE wrong_clock.cc)
+set_target_properties(wrong_clock PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test)
+
 # Each file is one test, with a fleet of its own for each of its processes.
 set(quick_tests test_history_checker)
 set(test_crashes_options --numprocesses=4)
 set(test_exactness_options --numprocesses=3)
+set(test_etcd_options --numprocesses=4)
+set(test_failover_options --numprocesses=4)
 file(GLOB files CONFIGURE_DEPENDS test_*.py)
 foreach(file ${files})
   get_filename_component(name ${file} NAME_WE)
