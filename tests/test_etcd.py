@@ -4,6 +4,7 @@ import shutil
 import subprocess
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
@@ -81,11 +82,22 @@ def test_without_a_quorum_requests_fail_and_afterwards_nothing_moves(local):
     with local.connect() as fleet, local.connect(patience=0) as impatient:
         work = Work(fleet)
         hasty = impatient.get(work.cluster.id)
-        with paused(local, *members(local)[1]):
+        spare = impatient.get(work.cluster.fork(1)[0].id)
+        requests = [
+            lambda: hasty.label({"a": "b"}),
+            lambda: hasty["m0"].exec("true"),
+            lambda: hasty["m0"].write("/run/large", bytes(range(256)) * 1000),
+            lambda: hasty.advance(0.01),
+            lambda: spare.fork(2, hosts=["h0", "h1"]),
+            lambda: impatient.create("minimal", labels={"spare": "yes"}),
+            *(spare.pause, spare.prune, hasty.digest, hasty.status),
+            *(impatient.list, impatient.check),
+        ]
+        with ThreadPoolExecutor(len(requests)) as pool, paused(local, *members(local)[1]):
             began = time.monotonic()
-            for request in (lambda: hasty.label({"a": "b"}), lambda: hasty["m0"].exec("true")):
+            for answer in [pool.submit(request) for request in requests]:
                 with pytest.raises(coppice.Unavailable, match="etcd"):
-                    request()
+                    answer.result(timeout=60)
             time.sleep(max(0, began + 12 - time.monotonic()))  # Twice the lease.
         work.step()
 
@@ -96,6 +108,10 @@ def test_without_a_quorum_requests_fail_and_afterwards_nothing_moves(local):
         local.up()
         work.step()
         time.sleep(12)
+        # Those that failed may have happened after all.
+        fleet.group(
+            c for c in fleet.list() if spare.id in (c.id, c.parent_id) or "spare" in c.labels
+        ).prune()
         work.check()
         assert_nobody_was_deposed(local)
 

@@ -50,7 +50,8 @@ absl::StatusOr<v1::DrainReply> MoveAll(Host& host, const Call& call) {
       while (!ids.empty() && status.ok() && !call.abandoned()) {
         const tree::ClusterId id = std::move(ids.back());
         ids.pop_back();
-        const absl::Status moved = Move(host, id);
+        const absl::Status moved =
+            WhileJournalAnswers(host.journal, [&host, id] { return Move(host, id); });
         if (moved.ok()) reply.add_moved(id);
         if (!absl::IsNotFound(moved)) status.Update(moved);
       }

@@ -7,6 +7,7 @@
 #include "host/checkpointer.h"
 #include "host/environment_cache.h"
 #include "host/errors.h"
+#include "host/patience.h"
 #include "host/pending_group.h"
 #include "pages/hash.h"
 
@@ -114,21 +115,24 @@ absl::StatusOr<tree::Environment> Environments::Prepare(const std::shared_ptr<En
   if (std::optional<tree::Environment> recorded = FindRecorded(key)) return *std::move(recorded);
 
   const auto known = journal_.Read([](const tree::Tree& tree) { return tree.environments(); });
-  const Storage::Hold hold = storage_.TakeHold();
+  Storage::Hold hold = storage_.TakeHold();
   const auto boot = [&] { return Boot(engine, environment, progress, call); };
   ASSIGN_OR_RETURN(tree::Environment record, RestoreOrBoot(key, boot, progress, call));
   record.set_name(environment.name);
   ASSIGN_OR_RETURN(
-      const Replicator::Spread spread,
+      Replicator::Spread spread,
       replicator_.Replicate({record.checkpoint().manifest()}, Replicator::Need::kMostCopies));
   record.mutable_checkpoint()->mutable_hosts()->Assign(spread.hosts.begin(), spread.hosts.end());
-  RETURN_IF_ERROR(Blocking([&] {
+  const auto write = [this, known, record] {
     // Those that it replaces are still in the cache, and their clusters name their checkpoints.
     for (const auto& [old_key, old] : known) {
       if (old.name() == record.name()) RETURN_IF_ERROR(journal_.ForgetEnvironment(old_key));
     }
     return journal_.RecordEnvironment(record);
-  }));
+  };
+  RETURN_IF_ERROR(WhileJournalAnswers(
+      journal_,
+      [write, hold = std::move(hold), spread = std::move(spread)] { return Blocking(write); }));
   return record;
 }
 

@@ -1,5 +1,6 @@
 #include "host/activity.h"
 #include "host/api.h"
+#include "host/patience.h"
 
 namespace coppice::api {
 namespace {
@@ -169,7 +170,10 @@ absl::StatusOr<v1::HostsReply> Hosts(Host& host, const v1::HostsRequest& request
 
 absl::StatusOr<v1::CheckReply> Check(Host& host, const v1::CheckRequest& request, Call& call) {
   RETURN_IF_ERROR(host.router.CatchUp());
-  if (call.forwarded()) return CheckHere(host);
+  const auto check_here = [&] {
+    return WhileJournalAnswers(host.journal, [&host] { return CheckHere(host); });
+  };
+  if (call.forwarded()) return check_here();
 
   std::vector<std::string> names = host.peers.Others();
   names.push_back(host.options.name);
@@ -178,7 +182,7 @@ absl::StatusOr<v1::CheckReply> Check(Host& host, const v1::CheckRequest& request
   InParallel(names.size(), [&](size_t i) {
     const absl::StatusOr<v1::CheckReply> part =
         names[i] == host.options.name
-            ? CheckHere(host)
+            ? check_here()
             : host.peers.Call(names[i], &ApiStub::AsyncCheck, request, {});
     status.Update(part.status());
     if (part.ok()) Gather(names.size() > 1 ? names[i] + ": " : "", *part, reply);

@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "base/fault_point.h"
+#include "host/patience.h"
 #include "pages/hash.h"
 
 namespace coppice {
@@ -14,10 +15,7 @@ namespace {
 // Each takes up to a core for each machine, and gives way to all that clients wait for.
 constexpr size_t kBackgroundRecoveries = 8;
 
-absl::Status AwaitOpen(Resident& cluster) {
-  cluster.changed().Await([&] { return cluster.is_open() || !cluster.status().ok(); });
-  return cluster.status();
-}
+bool IsSettled(const Resident& cluster) { return cluster.is_open() || !cluster.status().ok(); }
 
 // Ids are random, and the journal has them. So a crash between a fork and its reseeding loses
 // nothing: recovery gives the same input at the same instant.
@@ -52,7 +50,13 @@ absl::StatusOr<std::vector<ResidentPtr>> Residents::Get(std::span<const tree::Cl
   for (const tree::ClusterId& id : ids) {
     ASSIGN_OR_RETURN(clusters.emplace_back(), FindOrRecover(id, /*background=*/false));
   }
-  for (const ResidentPtr& cluster : clusters) RETURN_IF_ERROR(AwaitOpen(*cluster));
+  for (const ResidentPtr& cluster : clusters) {
+    // A recovery or a move may be in a write that has no outcome until etcd is back.
+    while (!cluster->changed().AwaitFor(kHealthCheckEvery, [&] { return IsSettled(*cluster); })) {
+      RETURN_IF_ERROR(journal_.Health());
+    }
+    RETURN_IF_ERROR(cluster->status());
+  }
   return clusters;
 }
 
@@ -142,7 +146,7 @@ void Residents::RecoverTheRest() {
   InParallel(std::min(missing.size(), kBackgroundRecoveries), [&](size_t) {
     while (next < missing.size()) {
       const absl::StatusOr<ResidentPtr> cluster = FindOrRecover(missing[next++], true);
-      if (cluster.ok()) AwaitOpen(**cluster).IgnoreError();
+      if (cluster.ok()) (*cluster)->changed().Await([&] { return IsSettled(**cluster); });
     }
   });
   replayer_.Forget();
