@@ -16,16 +16,12 @@ from typing import Any
 from waiting import eventually
 
 import coppice
-from coppice.local import PROGRAM, LocalFleet
+from coppice.local import BUILD, PROGRAM, LocalFleet
 
 
 def free_address() -> str:
     """This port and the next are free, as a member of etcd needs."""
-    while True:
-        port = int.from_bytes(os.urandom(2)) % 20_000 + 10_000
-        with suppress(OSError), socket.create_server(("127.0.0.1", port)):
-            socket.create_server(("127.0.0.1", port + 1)).close()
-            return f"127.0.0.1:{port}"
+    return subprocess.check_output([BUILD / "test/free-address"], text=True).strip()
 
 
 def running(pid: int) -> bool:

@@ -126,6 +126,17 @@ absl::StatusOr<LocalFleet> LocalFleet::Launch(const fs::path& folder, const Wish
   return fleet;
 }
 
+// The turn may have come round to a port of this fleet's while it was down.
+absl::StatusOr<std::string> LocalFleet::NewAddress() const {
+  while (true) {
+    ASSIGN_OR_RETURN(std::string address, FreeLoopbackAddress());
+    if (std::ranges::count(etcd_, address) + std::ranges::count(hosts_, address, &Host::address) ==
+        0) {
+      return address;
+    }
+  }
+}
+
 absl::Status LocalFleet::Grant(const Wishes& wishes) {
   if (wishes.hosts != 0 && wishes.hosts < hosts_.size()) {
     return absl::InvalidArgumentError(
@@ -138,15 +149,9 @@ absl::Status LocalFleet::Grant(const Wishes& wishes) {
         fmt::format("A host needs a budget of at least {}, not {}. Try --memory 16GiB.",
                     FormatSize(kMinBudgetBytes), FormatSize(wishes.memory_bytes)));
   }
-  const auto taken = [&](const std::string& address) {
-    return std::ranges::count(etcd_, address) +
-                   std::ranges::count(etcd_, address, tree::PeerAddressOf) >
-               0 ||
-           std::ranges::find(hosts_, address, &Host::address) != hosts_.end();
-  };
   while (hosts_.size() < std::max<size_t>(wishes.hosts, 1)) {
-    ASSIGN_OR_RETURN(const std::string address, FreeLoopbackAddress());
-    if (!taken(address)) hosts_.push_back({fmt::format("h{}", hosts_.size()), address});
+    ASSIGN_OR_RETURN(const std::string address, NewAddress());
+    hosts_.push_back({fmt::format("h{}", hosts_.size()), address});
   }
 
   for (size_t i = 0; i < hosts_.size(); ++i) {
@@ -179,9 +184,8 @@ absl::Status LocalFleet::GrantEtcd(const Wishes& wishes) {
   const bool is_new = etcd_.empty();
   const size_t usual = wishes.hosts > 1 ? 3 : 1;
   while (etcd_.size() < (wishes.etcd_members != 0 ? wishes.etcd_members : usual)) {
-    std::vector<std::string> taken = etcd_;
-    for (const Host& host : hosts_) taken.push_back(host.address);
-    ASSIGN_OR_RETURN(etcd_.emplace_back(), tree::FreeEtcdAddress(taken));
+    ASSIGN_OR_RETURN(const std::string address, NewAddress());
+    etcd_.push_back(address);
   }
   if (!is_new) return absl::OkStatus();
   for (const tree::LocalEtcd& member : EtcdMembers()) RETURN_IF_ERROR(member.Found());

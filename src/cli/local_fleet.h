@@ -55,6 +55,7 @@ class LocalFleet {
   explicit LocalFleet(std::filesystem::path folder) : folder_(std::move(folder)) {}
   static absl::StatusOr<LocalFleet> Launch(const std::filesystem::path& folder,
                                            const Wishes& wishes, std::vector<Daemon>& started);
+  absl::StatusOr<std::string> NewAddress() const;
   absl::Status Grant(const Wishes& wishes);
   absl::Status GrantEtcd(const Wishes& wishes);
   absl::Status Start(std::vector<Daemon>& started);

@@ -1,14 +1,15 @@
 #include "tree/daemon.h"
 
-#include <absl/random/random.h>
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <netdb.h>
+#include <sys/file.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
 #include <csignal>
 #include <fstream>
+#include <random>
 #include <thread>
 
 #include "base/file.h"
@@ -153,11 +154,22 @@ void Daemon::Kill() const {
 }
 
 absl::StatusOr<std::string> FreeLoopbackAddress() {
-  absl::BitGen random;
+  constexpr uint32_t kFirstPort = 10'000, kPairs = (32'768 - kFirstPort) / 2;
+  // Not in $TMPDIR, since processes that disagree about that still share ports.
+  const fs::path path = fmt::format("/tmp/coppice-ports-of-{}", getuid());
+  const FileDescriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600));
+  uint32_t turn = 0;
+  if (TEMP_FAILURE_RETRY(flock(file.get(), LOCK_EX)) != 0 ||
+      pread(file.get(), &turn, sizeof turn, 0) != sizeof turn) {
+    turn = std::random_device()();  // Away from other users, and from before the last reboot.
+  }
   absl::Status status;
   for (int attempt = 0; attempt < 100; ++attempt) {
-    std::string address = fmt::format("127.0.0.1:{}", absl::Uniform(random, 10'000, 32'768));
+    const uint32_t port = kFirstPort + 2 * (turn++ % kPairs);
+    std::ignore = pwrite(file.get(), &turn, sizeof turn, 0);
+    std::string address = fmt::format("127.0.0.1:{}", port);
     status = CheckAddressIsFree(address);
+    status.Update(CheckAddressIsFree(fmt::format("127.0.0.1:{}", port + 1)));
     if (status.ok()) return address;
   }
   return WithContext(status, "Found no free port");

@@ -44,8 +44,9 @@ class Daemon {
   size_t log_start_ = 0;
 };
 
-// A loopback "address:port" that is free now. It is below the ports that the kernel gives to
-// outgoing connections, so none of those takes it while its daemon is down.
+// A loopback "address:port" for a new daemon. That port and the next are free, and stay so even
+// while the daemon is down: all of this user's processes take ports in turn, and from below those
+// that the kernel gives to outgoing connections.
 absl::StatusOr<std::string> FreeLoopbackAddress();
 // An error that names the port, if something listens there already.
 absl::Status CheckAddressIsFree(const std::string& address);

@@ -28,17 +28,6 @@ std::string PeerAddressOf(const std::string& address) {
   return address.substr(0, port) + std::to_string(std::atoi(address.c_str() + port) + 1);
 }
 
-absl::StatusOr<std::string> FreeEtcdAddress(std::span<const std::string> taken) {
-  while (true) {
-    ASSIGN_OR_RETURN(std::string address, FreeLoopbackAddress());
-    const std::string peer = PeerAddressOf(address);
-    const auto clashes = [&](const std::string& other) {
-      return other == address || other == peer || PeerAddressOf(other) == address;
-    };
-    if (CheckAddressIsFree(peer).ok() && std::ranges::none_of(taken, clashes)) return address;
-  }
-}
-
 LocalEtcd::LocalEtcd(Options options)
     : options_(std::move(options)), daemon_(options_.name, options_.pid_file, options_.log_file) {}
 
@@ -57,7 +46,7 @@ LocalEtcd LocalEtcd::InFolder(const fs::path& folder, const std::vector<std::str
 
 absl::StatusOr<LocalEtcd> LocalEtcd::Prepare(const fs::path& folder) {
   RETURN_IF_ERROR(Credentials::Issue(folder / "tls"));
-  ASSIGN_OR_RETURN(const std::string address, FreeEtcdAddress());
+  ASSIGN_OR_RETURN(const std::string address, FreeLoopbackAddress());
   LocalEtcd member = InFolder(folder, {address}, 0);
   RETURN_IF_ERROR(member.Found());
   return member;

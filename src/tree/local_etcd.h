@@ -31,8 +31,8 @@ class LocalEtcd {
   explicit LocalEtcd(Options options);
 
   // Member `index` of those on loopback that a fleet's folder holds.
-  static LocalEtcd InFolder(const std::filesystem::path& folder, const std::vector<std::string>& members,
-                            size_t index);
+  static LocalEtcd InFolder(const std::filesystem::path& folder,
+                            const std::vector<std::string>& members, size_t index);
   // The only member of a new etcd, on free ports, with new credentials if `folder` has none.
   static absl::StatusOr<LocalEtcd> Prepare(const std::filesystem::path& folder);
 
@@ -75,8 +75,6 @@ class LocalEtcd {
   Daemon daemon_;
 };
 
-// A loopback address for a member: this port and the next are free, and in none of `taken`.
-absl::StatusOr<std::string> FreeEtcdAddress(std::span<const std::string> taken = {});
 std::string PeerAddressOf(const std::string& address);
 
 }  // namespace coppice::tree
