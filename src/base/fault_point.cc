@@ -51,6 +51,8 @@ bool BugPlanted(std::string_view name) {
   return std::ranges::find(PlantedBugs(), name) != PlantedBugs().end();
 }
 
+bool AnyBugPlanted() { return !PlantedBugs().empty(); }
+
 PlantedBug::PlantedBug(std::string_view name) { PlantedBugs().emplace_back(name); }
 PlantedBug::~PlantedBug() { PlantedBugs().pop_back(); }
 

@@ -14,6 +14,7 @@ void FaultPoint(std::string_view name);
 // Whether COPPICE_PLANT holds `name`. The caller then commits that bug on purpose, which tests that
 // the check against it can fail.
 bool BugPlanted(std::string_view name);
+bool AnyBugPlanted();
 
 // Plants a bug for a scope, in a test that runs no other thread when the scope begins and ends.
 class PlantedBug {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/fault_point.h"
 #include "base/file.h"
 #include "base/run_program.h"
 #include "base/units.h"
@@ -91,6 +92,7 @@ absl::StatusOr<tree::Environment> CopyOut(const std::string& key, Store& store) 
 }
 
 absl::Status CopyIn(const tree::Environment& record, Store& store) {
+  if (AnyBugPlanted()) return absl::OkStatus();  // Sound hosts would boot from it ever after.
   const fs::path folder = Root() / record.key();
   std::error_code ignored;
   fs::remove_all(folder, ignored);
