@@ -96,7 +96,7 @@ TEST_F(PagingTest, EvictionTakesOnlySavedPagesAndTheColdOnesFirst) {
 }
 
 // Whether a frame is taken from under a thread that is reading it.
-bool FreesAFrameInUse(Pool& pool, Pager& pager, const PageTree& saved) {
+bool FreesAFrameInUse(Pool& pool, Pager& pager, const PageTree& saved, int patience_ms) {
   std::jthread evictor;
   const Pool::Access access(pool);
   saved.ReadablePage(PageIndex{0});
@@ -105,16 +105,18 @@ bool FreesAFrameInUse(Pool& pool, Pager& pager, const PageTree& saved) {
   while (pager.counts().evicted_pages == evicted) std::this_thread::yield();
   while (pool.frame_count() != 0 && Pool::Access(pool).epoch() == access.epoch()) {
   }
-  std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  for (; patience_ms > 0 && pool.frame_count() != 0; --patience_ms) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  }
   return pool.frame_count() == 0;
 }
 
 TEST_F(PagingTest, AFrameOutlivesEveryAccessThatMayHoldIt) {
   StateFiles files = FilesOf(Noise(kPageBytes));
   ASSERT_EQ(pager_->Save(files).status(), OkStatus());
-  EXPECT_FALSE(FreesAFrameInUse(pool_, *pager_, MemoryOf(files)));
+  EXPECT_FALSE(FreesAFrameInUse(pool_, *pager_, MemoryOf(files), 200));
   const PlantedBug bug("early_free");
-  EXPECT_TRUE(FreesAFrameInUse(pool_, *pager_, MemoryOf(files)));
+  EXPECT_TRUE(FreesAFrameInUse(pool_, *pager_, MemoryOf(files), 60'000));
 }
 
 TEST_F(PagingTest, TreesAgreeWithPlainArraysWhileAllOfThatRaces) {
