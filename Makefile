@@ -3,7 +3,7 @@
 JOBS ?= $(shell nproc)
 CTEST = ctest --output-on-failure --no-tests=error -j$(JOBS)
 
-.PHONY: all setup demo package test quick unit sanitize lint format clean
+.PHONY: all setup demo package test quick unit fleet sanitize lint format clean
 .NOTPARALLEL:
 
 all: setup  ## Install what is missing, and build build/bin/coppice and build/bin/python.
@@ -20,13 +20,16 @@ ENVIRONMENTS ?= minimal swarm
 package: all  ## build/coppice.tar.gz, with these environments booted (docs/deployment.md).
 	scripts/package build/coppice.tar.gz $(ENVIRONMENTS)
 
-test: lint unit sanitize  ## Every check.
+test: lint unit fleet sanitize  ## Every check.
 
 quick: all  ## The checks that take seconds.
 	$(CTEST) --test-dir build --label-exclude slow
 
 unit: all
-	$(CTEST) --test-dir build
+	$(CTEST) --test-dir build --label-exclude fleet
+
+fleet: all  ## The tests with several hosts.
+	$(CTEST) --test-dir build --label-regex fleet
 
 sanitize: setup
 	for preset in asan tsan; do \

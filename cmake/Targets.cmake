@@ -3,6 +3,12 @@
 enable_testing()
 add_custom_target(sanitized_tests)
 
+# A test that hangs is ended after 15 minutes, or in proportion later on fewer than 16 cores.
+include(ProcessorCount)
+ProcessorCount(CORES)
+math(EXPR SLOWNESS "(15 + ${CORES}) / ${CORES}")
+math(EXPR TEST_TIMEOUT_S "900 * ${SLOWNESS}")
+
 # coppice_library(NAME SOURCES ... [DEPS ...])
 #
 # The current folder's headers become "NAME/header.h", but only for targets that link NAME. So an
@@ -26,7 +32,7 @@ function(coppice_test name)
   set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test)
   target_link_libraries(${name} PRIVATE ${ARG_DEPS} GTest::gmock GTest::gtest_main)
   add_test(NAME ${name} COMMAND ${name})
-  set_property(TEST ${name} PROPERTY TIMEOUT 2400)
+  set_property(TEST ${name} PROPERTY TIMEOUT ${TEST_TIMEOUT_S})
   if(ARG_SLOW)
     set_property(TEST ${name} APPEND PROPERTY LABELS slow)
   endif()

@@ -3,7 +3,7 @@
 function(model_test name)
   add_test(NAME model_${name} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check ${ARGN}
            WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
-  set_tests_properties(model_${name} PROPERTIES LABELS slow TIMEOUT 1200)
+  set_tests_properties(model_${name} PROPERTIES LABELS slow TIMEOUT ${TEST_TIMEOUT_S})
 endfunction()
 
 model_test(commit commit.pml)

@@ -14,21 +14,49 @@ add_custom_target(probe ALL DEPENDS ${probe})
 add_library(wrong_clock MODULE wrong_clock.cc)
 set_target_properties(wrong_clock PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test)
 
+add_executable(free-address free_address.cc)
+set_target_properties(free-address PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test)
+target_link_libraries(free-address PRIVATE tree)
+
+# python_test(NAME ARGUMENTS...) runs Python so that it can leave nothing behind.
+function(python_test name)
+  set(python ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/python -B)
+  add_test(NAME ${name} COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/contain.py ${TEST_TIMEOUT_S}
+                                ${python} ${ARGN})
+  math(EXPR timeout_s "${TEST_TIMEOUT_S} + 60")
+  set_tests_properties(${name} PROPERTIES TIMEOUT ${timeout_s} LABELS slow PROCESSORS 6
+                       ENVIRONMENT COPPICE_SLOWNESS=${SLOWNESS})
+endfunction()
+
+# These fill the user's cache, so that no test spends its patience on a download or a first boot.
+foreach(environment minimal swarm)
+  python_test(boot_${environment} ${CMAKE_CURRENT_SOURCE_DIR}/boot.py ${environment})
+  set_tests_properties(boot_${environment} PROPERTIES FIXTURES_SETUP ${environment} COST 1000)
+endforeach()
+
 # Each file is one test, with a fleet of its own for each of its processes.
-set(quick_tests test_history_checker)
-set(test_crashes_options --numprocesses=4)
-set(test_exactness_options --numprocesses=3)
-set(test_etcd_options --numprocesses=4)
-set(test_failover_options --numprocesses=4)
+if(SLOWNESS EQUAL 1)
+  set(test_crashes_options --numprocesses=4)
+  set(test_exactness_options --numprocesses=3)
+  set(test_store_damage_options --numprocesses=2)
+  set(test_fleet_options --numprocesses=2)
+endif()
+math(EXPR case_timeout_s "${TEST_TIMEOUT_S} * 2 / 3")
 file(GLOB files CONFIGURE_DEPENDS test_*.py)
 foreach(file ${files})
   get_filename_component(name ${file} NAME_WE)
-  add_test(NAME ${name} COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/python -B -m pytest -rA
-                                ${${name}_options} ${file})
-  set_tests_properties(${name} PROPERTIES TIMEOUT 3600)
-  if(NOT name IN_LIST quick_tests)
-    set_tests_properties(${name} PROPERTIES LABELS slow PROCESSORS 6)
+  python_test(${name} -m pytest -rA --timeout=${case_timeout_s} ${${name}_options} ${file})
+  if(name STREQUAL test_history_checker)
+    set_tests_properties(${name} PROPERTIES LABELS "" PROCESSORS 1)
+  else()
+    set_tests_properties(${name} PROPERTIES FIXTURES_REQUIRED minimal)
+  endif()
+  # Hosts judge each other by deadlines, so these do not run beside the tests that hog the machine.
+  file(STRINGS ${file} has_several_hosts REGEX "^(from|import) outages")
+  if(has_several_hosts)
+    set_tests_properties(${name} PROPERTIES LABELS "slow;fleet" PROCESSORS 8)
   endif()
 endforeach()
+set_tests_properties(test_swarm PROPERTIES FIXTURES_REQUIRED "minimal;swarm")
 
 add_subdirectory(linux)

@@ -2,7 +2,9 @@
 
 import os
 import random
+import shutil
 from collections.abc import Iterator
+from pathlib import Path
 
 import pytest
 
@@ -10,6 +12,7 @@ import coppice
 from coppice.local import LocalFleet
 
 pytest.register_assert_rewrite("probe", "waiting")
+FAILED = pytest.StashKey[bool]()
 
 
 def pytest_addoption(parser):
@@ -25,10 +28,19 @@ def pytest_report_header(config):
 def pytest_runtest_makereport(item):
     """Shows the end of the hosts' logs beside a failure, since their folder will be removed."""
     report = (yield).get_result()
+    item.stash[FAILED] = item.stash.get(FAILED, False) or report.failed
     if report.failed and (local := getattr(item, "funcargs", {}).get("local")):
         for log in sorted(local.dir.glob("logs/h*.log")):
             lines = log.read_text(errors="replace").splitlines()
             report.sections.append((log.name, "\n".join(lines[-40:])))
+
+
+@pytest.fixture
+def tmp_path(tmp_path, request) -> Iterator[Path]:
+    """Kept only after a failure, since an export is over a gigabyte."""
+    yield tmp_path
+    if not request.node.stash[FAILED]:
+        shutil.rmtree(tmp_path, ignore_errors=True)
 
 
 @pytest.fixture

@@ -45,15 +45,8 @@ class LocalFleet:
         return self
 
     def __exit__(self, *_: object) -> None:
-        try:
-            # A clean stop would checkpoint these, only for the folder to be removed.
-            with self.connect(patience=0) as fleet:
-                fleet.list().prune(force=True, missing_ok=True)
-        except Error:
-            pass
-        finally:
-            self.run("down")
-            shutil.rmtree(self.dir)
+        self.run("down", "--force")  # A clean stop would make checkpoints, only to be removed.
+        shutil.rmtree(self.dir)
 
     def connect(self, patience: float = 120) -> Fleet:
         return connect(self.dir, patience=patience)

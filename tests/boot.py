@@ -1,0 +1,9 @@
+"""Boots the environment that it is given, unless the user's cache has it already."""
+
+import sys
+
+from coppice.local import LocalFleet
+
+if __name__ == "__main__":
+    with LocalFleet("8GiB") as local:
+        local.json("create", sys.argv[1], "--paused")
