@@ -61,7 +61,9 @@ void Main() {
   if (Argument("then") == "sleep") SleepUntil(kNever);
   Xorshift random;
   SendToHost(kHello);
-  while (Argument("then") == "flood") SendToHost({reinterpret_cast<char*>(kFreeMemory), 65536});
+  if (Argument("then") == "flood") {
+    for (;;) SendToHost({reinterpret_cast<char*>(kFreeMemory), 65536});
+  }
   for (;;) Step(random);
 }
 
