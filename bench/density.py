@@ -10,6 +10,7 @@ import os
 import random
 import sys
 import time
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -51,38 +52,44 @@ async def clocks(cluster: coppice.aio.Cluster) -> tuple[float, float]:
     return (await cluster.status()).moment.instant_ns / 1e9, time.perf_counter()
 
 
-async def live(options: argparse.Namespace, fleet: coppice.aio.Fleet) -> dict[str, Any]:
-    base = await fleet.create(options.environment, progress=note)
-    group = await base.fork(options.clusters or 60, reseed=True)
-    await base.prune()
+async def operate(group: coppice.aio.Group, think: float, seconds: float) -> Commands:
     commands = Commands()
 
-    async def operate(cluster: coppice.aio.Cluster, rng: random.Random) -> None:
+    async def operate_one(cluster: coppice.aio.Cluster, rng: random.Random) -> None:
         operator = Operator(SwarmState(), rng)
         # As if it had been thinking already, so that the first commands don't come all together.
-        await asyncio.sleep(rng.expovariate(1 / options.think))
+        await asyncio.sleep(rng.expovariate(1 / think))
         while True:
             await commands.run(cluster, *operator.commands(1))
-            await asyncio.sleep(options.think * rng.lognormvariate(-0.5, 1))  # Its mean is 1.
+            await asyncio.sleep(think * rng.lognormvariate(-0.5, 1))  # Its mean is 1.
+
+    operators = [operate_one(cluster, random.Random(random.getrandbits(64))) for cluster in group]
+    with suppress(TimeoutError):
+        await asyncio.wait_for(asyncio.gather(*operators), seconds)
+    return commands
+
+
+async def live(options: argparse.Namespace, fleet: coppice.aio.Fleet) -> dict[str, Any]:
+    base = await fleet.create(options.environment, progress=note)
+    # A new host has yet to read the environment from its disk, and to translate its code.
+    scouts = await base.fork(8, reseed=True)
+    warm_up = await operate(scouts, 0.1, options.warm_up)
+    await scouts.prune()
+    group = await base.fork(options.clusters or 60, reseed=True)
+    await base.prune()
 
     [host] = await fleet.hosts()
     pids = {"engine": host.engine_pid, "daemon": host.pid}
     cpu_before = {name: cpu_seconds(pid) for name, pid in pids.items()}
     first = await asyncio.gather(*map(clocks, group))
-    operators = [
-        asyncio.create_task(operate(cluster, random.Random(random.getrandbits(64))))
-        for cluster in group
-    ]
-    await asyncio.sleep(options.seconds)
+    commands = await operate(group, options.think, options.seconds)
     last = await asyncio.gather(*map(clocks, group))
     cpu = {name: cpu_seconds(pid) - cpu_before[name] for name, pid in pids.items()}
-    for operator in operators:
-        operator.cancel()
 
     paces = [(end[0] - start[0]) / (end[1] - start[1]) for start, end in zip(first, last)]
     guest_seconds = sum(end[0] - start[0] for start, end in zip(first, last))
     return {
-        "wrong_answers": commands.wrong_answers,
+        "wrong_answers": warm_up.wrong_answers + commands.wrong_answers,
         "command_ms": milliseconds(commands.seconds),
         "busy_cores": {name: round(used / options.seconds, 2) for name, used in cpu.items()},
         "cores_a_cluster": round(sum(cpu.values()) / guest_seconds, 4),
@@ -141,6 +148,7 @@ def main() -> int:
     parser.add_argument("scenario", choices=["live", "stepped"])
     parser.add_argument("--clusters", type=int, help="by default, 60 live or 600 stepped")
     parser.add_argument("--seconds", type=float, default=300, help="live: for how long")
+    parser.add_argument("--warm-up", type=float, default=10, help="live: of the host, by others")
     parser.add_argument("--think", type=float, default=9, help="live: mean s between commands")
     parser.add_argument("--guest-think", type=float, default=0.2, help="stepped: the same")
     parser.add_argument("--commands", type=int, nargs=2, default=[20, 50], metavar=("MIN", "MAX"))
