@@ -19,5 +19,7 @@ coppice_library(machine
 set_source_files_properties(cpu/interpreter.cc PROPERTIES COMPILE_OPTIONS
   "-fno-gcse;-fno-crossjumping;--param=max-goto-duplication-insns=40")
 
+coppice_test(tlb_test SOURCES memory/tlb_test.cc DEPS machine SANITIZED)
+
 add_subdirectory(testing)
 add_subdirectory(tests)
