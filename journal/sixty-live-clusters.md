@@ -7,12 +7,12 @@ of its clock, so 60 needed all 16 cores and a little more.
 ## Where it goes
 
 We suspected the engine: spinning threads, checkpoints, merges that empty every TLB. A profile of 60
-clusters on a busy host said otherwise. Translated code took 60%, the path of a TLB miss 20%, the
+clusters on a busy host said otherwise. Translated code took 60%, the path of a TLB miss 23%, the
 kernel 5%, lingering threads 1%, and hashing 0.2%. So the cost is the guests' own work. And an idle
 swarm runs 82 million instructions a second, against 75 million for a whole `docker node ls`.
 
 We then sampled the guests' program counters, every 4,999 instructions of an idle swarm. The kernel
-had 44% of them, nearly all scheduling and timers: each etcd was switched to 270 times a second, and
+had 44% of them, mostly for scheduling and timers: each etcd was switched to 270 times a second, and
 each dockerd 90 to 185 times. About a fifth were etcd's TLS handshakes.
 
 ## Less for the guests to do
@@ -22,7 +22,7 @@ setting that lets such timers be late. These are exact counts, in millions of in
 
 | | idle for 20 s | idle for 118 s |
 |---|---|---|
-| before | about 1,650 | 9,901 |
+| before | 1,646 (half of 40 s) | 9,901 |
 | no pressure accounts per cgroup, random stack offsets or hardened copies | 1,423 | 9,957 |
 | **and 1 ms of timer slack for dockerd, containerd and etcd** | 1,060 | 8,321 |
 | 4 ms instead | 1,375 | |

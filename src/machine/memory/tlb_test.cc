@@ -40,7 +40,7 @@ TEST_F(SleepingEntryTest, WakesOnlyInItsOwnSpaceEveryTime) {
 
 TEST_F(SleepingEntryTest, NoOtherAddressReachesIt) {
   for (int bit = kPageShift; bit < 64; ++bit) {
-    const uint64_t address = kAddress ^ uint64_t{1} << bit;
+    const uint64_t address = kAddress ^ uint64_t { 1 } << bit;
     EXPECT_FALSE(Found(address)) << bit;
     for (const PageIndex root : {PageIndex{0}, kRoot}) EXPECT_FALSE(Wake(address, root)) << bit;
   }
