@@ -42,13 +42,6 @@ def assert_same_exports(clusters, reference: Path) -> None:
         list(threads.map(compare, clusters))
 
 
-@pytest.fixture
-def scratch(tmp_path):
-    """Exports are gigabytes, and pytest would keep them."""
-    yield tmp_path
-    shutil.rmtree(tmp_path)
-
-
 def fork_in_a_storm_and_compare(fleet: coppice.Fleet) -> tuple[coppice.Group, coppice.Cluster]:
     """Returns 48 forks, and their parent as a replay finds it at the same moment."""
     [host] = fleet.hosts()
@@ -69,13 +62,13 @@ def fork_in_a_storm_and_compare(fleet: coppice.Fleet) -> tuple[coppice.Group, co
     return group, replayed
 
 
-def test_forks_of_a_paused_parent_export_as_it_does(base, scratch):
+def test_forks_of_a_paused_parent_export_as_it_does(base, tmp_path):
     base.exec("head -c 100000 /dev/urandom > /root/mine")
     base.pause()
     group = base.fork(48, paused=True)
     assert set(group.digests()) == {base.digest()}
 
-    parent, child = base.export(scratch / "parent"), group[-1].export(scratch / "child")
+    parent, child = base.export(tmp_path / "parent"), group[-1].export(tmp_path / "child")
     for name in "memory", "disk", "network", "clock", "registers":
         assert (child / "m4" / name).is_file()
     assert (child / "m0/memory").stat().st_size == 4 << 30
@@ -83,10 +76,10 @@ def test_forks_of_a_paused_parent_export_as_it_does(base, scratch):
     assert_same_files(parent, child)
 
 
-def test_forks_of_a_parent_that_runs_flat_out_equal_its_replay(fleet, scratch, long, rng):
+def test_forks_of_a_parent_that_runs_flat_out_equal_its_replay(fleet, tmp_path, long, rng):
     group, replayed = fork_in_a_storm_and_compare(fleet)
     assert_same_exports(
-        group if long else rng.sample(list(group), 3), replayed.export(scratch / "parent")
+        group if long else rng.sample(list(group), 3), replayed.export(tmp_path / "parent")
     )
 
 
@@ -100,20 +93,20 @@ def test_that_check_fails_when_a_bug_is_planted(bug):
         print(f"{bug} was caught by: {caught.value!r:.300}")
 
 
-def test_a_difference_shows_in_digest_diff_and_export(base, scratch):
+def test_a_difference_shows_in_digest_diff_and_export(base, tmp_path):
     group = base.fork(2, clock="stepped")
     group[0]["m1"].exec("echo one > /root/file; sync")
     group[1]["m1"].exec("echo two > /root/file; sync")
     assert group[0].digest() != group[1].digest()
     assert {"m1/memory", "m1/disk"} <= {each.path for each in group[0].diff(group[1])}
     with pytest.raises(AssertionError):
-        assert_same_exports([group[0]], group[1].export(scratch / "other"))
+        assert_same_exports([group[0]], group[1].export(tmp_path / "other"))
 
 
-def test_export_and_import_round_trip(fleet, base, scratch):
+def test_export_and_import_round_trip(fleet, base, tmp_path):
     base["m3"].exec("echo kept > /dev/shm/note")
     [original] = base.fork(1, clock="stepped")
-    imported = fleet.import_(original.export(scratch / "export"), clock="stepped")
+    imported = fleet.import_(original.export(tmp_path / "export"), clock="stepped")
     assert imported.digest() == original.digest()
     both = fleet.group([original, imported])
     assert [r.stdout for r in both.exec("cat /dev/shm/note", machine="m3")] == ["kept\n"] * 2

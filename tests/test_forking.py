@@ -192,7 +192,7 @@ def test_a_protected_cluster_is_pruned_only_by_force(fleet, base):
 
 
 def test_a_ttl_ends_all_but_the_protected(fleet, base):
-    group = base.fork(3, ttl=2)
+    group = base.fork(3, ttl=15)  # The next two calls must come first, even on a slow disk.
     group[0].protect()
     group[1].expire(None)
     eventually(lambda: group[2] not in fleet.list(), "the TTL has pruned a cluster")

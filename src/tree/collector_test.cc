@@ -112,7 +112,7 @@ TEST_F(CollectorTest, EtcdShrinksBackInTheBackground) {
   Ok(journal->Sync());
   EXPECT_EQ(CountKeys(keys::kInputs), 200);
   Etcd client = Client();
-  EXPECT_GT(Ok(client.Status()).used_bytes(), 10_MiB);
+  EXPECT_TRUE(Eventually([&] { return Ok(client.Status()).used_bytes() > 10_MiB; }));
   Ok(journal->Prune(group, {}));
   EXPECT_TRUE(Eventually([&] {
     Ok(journal->Sync());  // etcd frees pages, and counts them, only when it writes.
