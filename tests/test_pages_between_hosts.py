@@ -108,7 +108,7 @@ def test_a_sibling_whose_lender_is_lost_with_pages_unsent_is_rebuilt(outage):
 
 
 def test_a_lender_that_dies_during_the_background_fetch_is_replaced_by_a_replay():
-    with own_fleet() as (local, fleet, parent, checksum):
+    with own_fleet("data.fetch_too_late") as (local, fleet, parent, checksum):
         parent["m2"].exec("head -c 96M /dev/urandom > /run/ballast").check()
         group = parent.fork(2, hosts=["h1"])
         group.exec("true")

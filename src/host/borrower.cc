@@ -135,6 +135,9 @@ void Borrower::FetchTheRest(Loan& loan) {
   if (BugPlanted("data.fetch_only_on_demand")) {
     while (IsNeeded(loan)) Sleep(kRenewEvery);
   }
+  if (BugPlanted("data.fetch_too_late")) {
+    while (IsNeeded(loan) && Renew(loan).ok()) Sleep(kRenewEvery);
+  }
   if (!IsNeeded(loan)) return;
   const WallClock::time_point began = WallClock::now();
   const absl::StatusOr<uint64_t> bytes =
@@ -151,12 +154,16 @@ void Borrower::FetchTheRest(Loan& loan) {
   }
 }
 
+absl::Status Borrower::Renew(const Loan& loan) {
+  return peers_
+      .Call(loan.lender, &PeerStub::AsyncRenew, NameOf(loan.cluster, loan.position),
+            {.limit = kRenewEvery})
+      .status();
+}
+
 void Borrower::KeepRenewing(Loan& loan) {
   do {
-    peers_
-        .Call(loan.lender, &PeerStub::AsyncRenew, NameOf(loan.cluster, loan.position),
-              {.limit = kRenewEvery})
-        .IgnoreError();
+    Renew(loan).IgnoreError();
     Sleep(kRenewEvery);
   } while (loan.fetching || loan.cut->cut.use_count() > 1);
   loan.cut.reset();

@@ -52,6 +52,7 @@ class Borrower {
   absl::Status Open(const std::shared_ptr<EngineLink>& engine, Loan& loan);
   void FetchHot(const std::string& lender, const std::string& hashes);
   void FetchTheRest(Loan& loan);
+  absl::Status Renew(const Loan& loan);
   void KeepRenewing(Loan& loan);
   bool IsNeeded(const Loan& loan) const;
 
