@@ -132,7 +132,8 @@ async def stepped(options: argparse.Namespace, fleet: coppice.aio.Fleet) -> dict
 
 async def measure(options: argparse.Namespace, folder: Path) -> dict[str, Any]:
     async with coppice.aio.connect(folder) as fleet:
-        summary = await {"live": live, "stepped": stepped}[options.scenario](options, fleet)
+        scenario = {"live": live, "stepped": stepped}[options.scenario]
+        summary = await scenario(options, fleet)
         [host] = await fleet.hosts()
         names = "checkpoints_taken", "merged_pages", "saved_pages", "evicted_pages", "fetched_pages"
         return {

@@ -35,6 +35,12 @@ failed spill ate the margin that is kept for the quiet. Now what grows outside t
 charged first to those 48 MiB. In twelve runs after that, no quiet cluster stalled, and the highest peak was
 390 MiB, 1.6% over.
 
+Twelve runs prove little, so we later traced the room that was left. With the old accounting put back, quiet
+clusters stalled in 8 runs of 16, and the room fell as far as 18 MiB below nothing. With the new, it never fell
+below 28 MiB in 48 runs while the disk was full. The trace also showed that 48 MiB is too small a guess once the
+disk takes writes again: memory outside the pool then grew by 77 to 111 MiB, and the room fell to 7 MiB at worst.
+Each batch of 4 MiB is copied several times on its way, and we suspect the heaps of keeping those copies.
+
 **A stalled cluster must be spillable.** A cut needs the members level, and getting them level needs pages: one
 window of a guest that stores a word in each page can allocate over 100 MiB. So spilling does not take a cut.
 It clones the trees wherever the members stand.
