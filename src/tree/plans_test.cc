@@ -37,6 +37,14 @@ TEST_F(SeveralOwners, APruneTakesAllOrNone) {
   EXPECT_EQ(journal->Read([](const Tree& tree) { return tree.RunningOn("b").memory_bytes; }), 0);
 }
 
+TEST_F(SeveralOwners, APruneMaySpanMoreOwnersThanEtcdWillCompare) {
+  const ClusterId root = Create();
+  ForkRequest request = Request(root, 300);
+  for (ForkRequest::Member& member : request.members) member.owner = "host-" + member.id;
+  Ok(journal->Fork(request));
+  EXPECT_EQ(Ok(journal->Prune({&root, 1}, {.recursive = true})).size(), 301);
+}
+
 TEST_F(SeveralOwners, NoUpdateIsLost) {
   const std::vector<ClusterId> children = Split(Create());
   constexpr int kEach = 100;
