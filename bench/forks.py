@@ -180,7 +180,8 @@ def spilling(setting: Setting, parent: coppice.Cluster) -> dict[str, Any]:
 def commands(setting: Setting, parent: coppice.Cluster) -> dict[str, Any]:
     expected = {"docker node ls": "Leader", "docker run --rm web:1 true": ""}
     figures = {}
-    for (command, answer), clock in itertools.product(expected.items(), ("live", "stepped")):
+    clocks: list[coppice.arguments.Clock] = ["live", "stepped"]
+    for (command, answer), clock in itertools.product(expected.items(), clocks):
         seconds = []
         for _ in range(setting.options.forks):
             [child] = parent.fork(1, clock=clock)

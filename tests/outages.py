@@ -41,12 +41,21 @@ def kill(local: LocalFleet, *names: str) -> None:
     eventually(lambda: not any(map(running, pids)), f"{names} have gone")
 
 
+def is_stopped(pid: int) -> bool:
+    with suppress(OSError):  # A thread has just ended.
+        threads = Path(f"/proc/{pid}/task").glob("*/stat")
+        return all(each.read_text().rpartition(") ")[2][0] in "TZ" for each in threads)
+    return False
+
+
 @contextmanager
 def paused(local: LocalFleet, *names: str) -> Iterator[None]:
     pids = [pid_of(local, name) for name in names]
     try:
         for pid in pids:
             os.kill(pid, signal.SIGSTOP)
+        # Its other threads run on until one has been scheduled to take the signal.
+        eventually(lambda: all(map(is_stopped, pids)), f"{names} have stopped")
         yield
     finally:
         for pid in pids:

@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
+from typing import Any
 
 import grpc
 import pytest
@@ -147,7 +148,7 @@ def stale_answers(local: LocalFleet, rounds: int) -> int:
     with local.connect() as fleet:
         address = host_named(fleet, "h2").address
         base = fleet.create("minimal", host="h0", paused=True)
-        ask = fleet._connection._channel(address).methods["List"]
+        ask: Any = fleet._connection._channel(address).methods["List"]
         for _ in range(rounds):
             ask(api.ListRequest())
             with paused(local, "h2"):

@@ -35,7 +35,7 @@ absl::StatusOr<size_t> CountPlaces(const Host& host, const v1::ExecRequest& requ
                                    std::span<const Place> places) {
   size_t count = places.size();
   for (const v1::Target& target : request.alongside()) {
-    const absl::StatusOr<size_t> machines = CountMachines(host, target);
+    absl::StatusOr<size_t> machines = CountMachines(host, target);
     if (!machines.ok() && !HasBegun(request.request_id(), places)) return machines;
     count += machines.value_or(0);
   }
@@ -55,7 +55,7 @@ absl::Status ConfirmThoseLeft(Host& host, std::span<const Place> places,
         clusters.push_back(cluster);
       }
     }
-    const absl::Status status = host.recorder.Confirm(clusters);
+    absl::Status status = host.recorder.Confirm(clusters);
     const bool fewer = clusters.size() < std::exchange(confirming, clusters.size());
     if (!absl::IsNotFound(status) || !fewer) return status;
   }

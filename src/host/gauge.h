@@ -29,7 +29,8 @@ class Gauge {
     promised_clusters_ += count;
     return absl::Cleanup([this, each, count] {
       Add(promised_, each, -static_cast<double>(count));
-      if ((promised_clusters_ -= count) == 0) promised_.Clear();
+      promised_clusters_ -= count;
+      if (promised_clusters_ == 0) promised_.Clear();  // Of rounding errors.
     });
   }
   uint64_t promised_clusters() const { return promised_clusters_; }

@@ -59,8 +59,7 @@ absl::Status Router::Follow(
     const auto still_wanted = [&] {
       return !call.abandoned() && (OwnerOf(ids) == owner || !Split(ids).ok());
     };
-    const absl::Status status =
-        owner == self ? here() : there(owner, {.still_wanted = still_wanted});
+    absl::Status status = owner == self ? here() : there(owner, {.still_wanted = still_wanted});
 
     if (status.ok() || absl::IsInvalidArgument(status) || call.abandoned()) return status;
     if (owner != self && !absl::IsUnavailable(status)) return status;
