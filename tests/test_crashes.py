@@ -13,7 +13,8 @@ from pathlib import Path
 import probe
 import pytest
 from history import checker, record
-from history.load import Client, Load, audit
+from history.client import Client
+from history.load import Load, audit
 from waiting import eventually
 
 import coppice

@@ -7,6 +7,13 @@ from history import checker, record
 from history.record import Call
 
 
+def in_order(calls: dict[str, tuple[str, dict, dict]]) -> dict[str, Call]:
+    return {
+        name: Call(kind, dict(arguments), 2 * index, 2 * index + 1, answer)
+        for index, (name, (kind, arguments, answer)) in enumerate(calls.items())
+    }
+
+
 def sound_history() -> dict[str, Call]:
     def listing(*ids, protected=()):
         made_by = {"root": "create", "a": "fork", "b": "fork", "p": "hold", "q": "hold"}
@@ -36,10 +43,7 @@ def sound_history() -> dict[str, Call]:
         "echo": ("echo", {"cluster": "a", "words": ["w"]}, {"heard": ["w"]}),
         "check": ("check", {}, {"problems": []}),
     }
-    return {
-        name: Call(kind, dict(arguments), 2 * index, 2 * index + 1, answer)
-        for index, (name, (kind, arguments, answer)) in enumerate(calls.items())
-    }
+    return in_order(calls)
 
 
 SPOILED = [
@@ -91,6 +95,91 @@ def test_an_unanswered_command_may_have_run_or_not(ledger):
     calls["in a"].ended = math.inf
     calls["read a"].answer["ledger"] = ledger
     assert checker.broken_promises(list(calls.values())) == {}
+
+
+def fleet_history() -> dict[str, Call]:
+    def listing(*ids, paused=()):
+        made_by = {"root": "create", "a": "fork", "b": "fork", "x": "lost", "y": "lost"}
+        return {"listed": {id: made_by[id] for id in ids}, "protected": [], "paused": list(paused)}
+
+    def step(request, after, number):
+        arguments = {"request": request, "clusters": ["a", "b"], "after": after, "number": number}
+        return "step", arguments, {"outcomes": [[{"steps": number, "date_ns": number}]] * 2}
+
+    fork = {"request": "fork", "cluster": "root", "n": 2}
+    prune = {"request": "prune", "clusters": ["a", "b"], "force": False}
+    digests = {"clusters": ["a", "b"], "after": "s2"}
+    calls: dict[str, tuple[str, dict, dict]] = {
+        "create": ("create", {"request": "create"}, {"made": ["root"]}),
+        "fork": ("fork", fork, {"made": ["a", "b"]}),
+        "first step": step("s1", "", 1),
+        "second step": step("s2", "s1", 2),
+        "digests": ("digests", digests, {"digests": ["d", "d"]}),
+        "digests again": ("digests", digests, {"digests": ["d", "d"]}),
+        "clock": ("clock", {"cluster": "a"}, {"clock_ns": 5, "spread_ns": 0}),
+        "silence": ("silence", {"hosts": ["h1"], "relays": True}, {}),
+        "pause": ("pause", {"request": "pause", "clusters": ["a", "b"]}, {}),
+        "paused list": ("list", {}, listing("root", "a", "b", paused="ab")),
+        "digest": ("digest", {"cluster": "a"}, {"digest": "p"}),
+        "digest again": ("digest", {"cluster": "a"}, {"digest": "p"}),
+        "prune": ("prune", prune, {}),
+        "prune again": ("prune", prune, {}),
+        "lost": ("fork", {"request": "lost", "cluster": "root", "n": 2}, {}),
+        "list": ("list", {}, listing("root", "x", "y")),
+        "last list": ("list", {}, listing("root", "x", "y")),
+    }
+    history = in_order(calls)
+    history["lost"].ended = math.inf
+    history["pause"].via = "h1"
+    return history
+
+
+def spoil(calls: dict[str, Call], name: str, changes: dict) -> None:
+    call = calls[name]
+    for key, value in changes.items():
+        fields = call.answer if key in call.answer else call.arguments
+        (vars(call) if hasattr(call, key) else fields)[key] = value
+
+
+FLEET_SPOILED = [
+    ({"last list": {"listed": {"root": "create"}}}, "only_a_whole_prune_removes_a_cluster"),
+    (
+        {"prune": {"began": 0}, "paused list": {"listed": {"root": "create", "a": "fork"}}},
+        "only_a_whole_prune_removes_a_cluster",
+    ),
+    ({"digest": {"error": "NotFound"}}, "what_one_client_found_gone_no_other_finds"),
+    ({"prune again": {"request": "another"}}, "of_two_rival_changes_one_is_refused"),
+    ({"prune again": {"error": "NotFound"}}, "a_change_that_was_made_is_never_refused"),
+    ({"paused list": {"paused": []}}, "a_pause_is_whole_and_lasts"),
+    (
+        {"pause": {"ended": math.inf}, "paused list": {"paused": ["a"]}},
+        "a_pause_is_whole_and_lasts",
+    ),
+    ({"digest again": {"digest": "q"}}, "a_pause_is_whole_and_lasts"),
+    ({"digests": {"digests": ["d", "e"]}}, "far_siblings_are_and_stay_identical"),
+    ({"digests again": {"digests": ["e", "e"]}}, "far_siblings_are_and_stay_identical"),
+    (
+        {"first step": {"outcomes": [[{"steps": 1, "date_ns": ns}] for ns in (0, 1)]}},
+        "far_siblings_are_and_stay_identical",
+    ),
+    ({"second step": {"number": 1}}, "a_step_runs_once_on_every_machine"),
+    ({"clock": {"spread_ns": 1_000_001}}, "members_agree_on_the_time"),
+    ({"first step": {"outcomes": [[{"steps": 1, "date_ns": 2}]] * 2}}, "members_agree_on_the_time"),
+    ({"silence": {"ended": 99}}, "a_host_without_a_quorum_answers_nothing"),
+    ({"lost": {"via": "patient"}}, "a_patient_client_always_gets_an_answer"),
+]
+
+
+def test_a_sound_history_of_a_fleet_passes():
+    assert checker.broken_promises(list(fleet_history().values())) == {}
+
+
+@pytest.mark.parametrize("changes, promise", FLEET_SPOILED)
+def test_a_fleet_that_is_not_one_service_is_caught(changes, promise):
+    calls = fleet_history()
+    for name in changes:
+        spoil(calls, name, changes[name])
+    assert promise in checker.broken_promises(list(calls.values()))
 
 
 def test_a_torn_last_line_is_dropped(tmp_path):

@@ -1,8 +1,11 @@
 """Records what clients send and get back while hosts fail, and checks it against every promise.
 
-    record.py   the history: a file with a line for each request, and one for its answer
-    load.py     clients that fork, write, read, protect and prune at random; and the final audit
-    checker.py  the promises
+    record.py, client.py          the history: a line for each request, and one for its answer
+    load.py, fleet_load.py        clients that fork, write, read and prune; and the final audit
+    timeline.py                   what a history says of the order of things
+    checker.py, fleet_checker.py  the promises
+    testbed.py, faults.py         a fleet's machines on this one, and the ways in which they fail
+    trial.py                      all of it together
 
 Every machine keeps a ledger: a file to which commands add a line with a unique token and a nonce
 that the guest makes up. A lost command shows as a missing token, a repeated one as a token twice,

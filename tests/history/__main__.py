@@ -5,6 +5,7 @@
     ../build/bin/python -m history audit FILE                # once the fleet is back
     ../build/bin/python -m history check FILE                # needs no fleet
 
+With --fleet, clients also enter by each of the fleet's endpoints, which must be its hosts' names.
 Each request is on disk before it is sent, so the load itself may die in the fault.
 """
 
@@ -15,9 +16,12 @@ import time
 from pathlib import Path
 
 import coppice
+from coppice.fleet_folder import FleetFolder
 
 from . import checker, record
-from .load import Client, Load, audit
+from .client import Client
+from .fleet_load import FleetLoad
+from .load import Load, audit
 
 parser = argparse.ArgumentParser(
     "history", description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
@@ -26,6 +30,7 @@ parser.add_argument("command", choices=["load", "audit", "check"])
 parser.add_argument("file", type=Path)
 parser.add_argument("--seconds", type=float, default=60)
 parser.add_argument("--environment", default="minimal")
+parser.add_argument("--fleet", action="store_true", help="the load for several hosts")
 parser.add_argument("--threads", type=int, default=8)
 parser.add_argument("--patience", type=float, default=120, help="seconds until a call is given up")
 parser.add_argument("--seed", type=int, default=random.getrandbits(32))
@@ -33,12 +38,19 @@ options = parser.parse_args()
 
 if options.command != "check":
     with coppice.connect(patience=options.patience) as fleet:
-        client = Client(fleet, record.Recorder(options.file, durable=True))
+        if not options.file.exists() and any("request" in each.labels for each in fleet.list()):
+            sys.exit("This fleet has clusters from another history. Prune them, or go on with it.")
+        recorder = record.Recorder(options.file, durable=True)
+        client = Client(fleet, recorder)
         if options.command == "audit":
             audit(client, options.file)
         else:
             print(f"seed {options.seed}", flush=True)
-            with Load(client, options.environment, options.seed, options.threads):
+            with (
+                FleetLoad(FleetFolder(None).path, recorder, options.environment, options.seed)
+                if options.fleet
+                else Load(client, options.environment, options.seed, options.threads)
+            ):
                 time.sleep(options.seconds)
 
 calls = record.read(options.file)

@@ -1,78 +1,26 @@
 """Each promise, as a function from a history to the ways in which it was broken.
 
-A call took effect at some one moment between its two lines. So "a ended before b began" is all
-that is known about order, and whatever overlaps may have happened either way round.
+Those that it takes several hosts to break are in fleet_checker.py.
 """
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Iterator
-from typing import Any
+from collections.abc import Iterator
 
+from . import fleet_checker
 from .record import Call
-
-
-class History:
-    """The calls, and what follows from them about the tree."""
-
-    def __init__(self, calls: list[Call]) -> None:
-        self.calls = calls
-        self.by_request = group_by(self.having("request"), lambda call: call["request"])
-        # A request's attempts as one call, from the first's start to the first answer.
-        self.merged = [merge(attempts) for attempts in self.by_request.values()]
-        self.merged += [call for call in calls if "request" not in call.arguments]
-        self.origin = {id: call for call in self.answered("create", "fork") for id in call["made"]}
-
-        self.maybe_pruned: dict[str, float] = defaultdict(lambda: math.inf)
-        self.surely_pruned: dict[str, float] = defaultdict(lambda: math.inf)
-        for call in self.merged:
-            if call.kind == "prune" and not call.error:
-                for id in call["clusters"]:
-                    self.maybe_pruned[id] = min(self.maybe_pruned[id], call.began)
-                    self.surely_pruned[id] = min(self.surely_pruned[id], call.ended)
-
-    def having(self, name: str) -> list[Call]:
-        return [call for call in self.calls if name in call.arguments]
-
-    def answered(self, *kinds: str) -> list[Call]:
-        return [call for call in self.merged if call.ok and call.kind in kinds]
-
-    def lineage(self, cluster: str) -> Iterator[tuple[str, Call | None]]:
-        """The cluster and its ancestors, each with the fork that leads from it to the cluster."""
-        yield cluster, None
-        while (fork := self.origin.get(cluster)) and fork.kind == "fork":
-            cluster = fork["cluster"]
-            yield cluster, fork
-
-
-def group_by(calls: Iterable[Call], key: Callable[[Call], Any]) -> dict[Any, list[Call]]:
-    groups = defaultdict(list)
-    for call in calls:
-        groups[key(call)].append(call)
-    return groups
-
-
-def merge(attempts: list[Call]) -> Call:
-    first = min(attempts, key=lambda call: (not call.ok, call.ended))
-    if not first.ok and any(call.ended == math.inf for call in attempts):
-        # A later refusal says nothing of an attempt that got no answer.
-        return Call(first.kind, first.arguments, attempts[0].began)
-    return Call(
-        first.kind, first.arguments, attempts[0].began, first.ended, first.answer, first.error
-    )
-
-
-def subjects(call: Call) -> list[str]:
-    return [call["cluster"]] if "cluster" in call.arguments else call.arguments.get("clusters", [])
+from .timeline import History, group_by, subjects
 
 
 def a_group_is_whole_or_absent(history: History) -> Iterator[str]:
     requests = {call["request"]: call for call in history.merged if call.kind in ("create", "fork")}
     for listing in history.answered("list"):
         for request, count in Counter(listing["listed"].values()).items():
-            call = requests[request]
+            call = requests.get(request)
             listed = {id for id, made_by in listing["listed"].items() if made_by == request}
-            if call.error:
+            if not call:
+                yield f"{listing} has {listed}, which nobody asked for"
+            elif call.error:
                 yield f"{listing} has {listed}, from the refused {call}"
             elif call.ok:
                 made = set(call["made"])
@@ -177,7 +125,8 @@ def a_cluster_has_one_history(history: History) -> Iterator[str]:
 def no_clock_goes_back(history: History) -> Iterator[str]:
     stamped = [c for c in history.merged if c.ok and "clock_ns" in c.answer]
     for cluster, calls in group_by(stamped, lambda call: call["cluster"]).items():
-        latest_ns = history.origin[cluster].answer.get("clock_ns", 0)
+        origin = history.origin.get(cluster)  # A listing may tell of one before its fork does.
+        latest_ns = origin.answer.get("clock_ns", 0) if origin else 0
         floor_ns = {}
         moments = [(c.began, c) for c in calls] + [(c.ended, c) for c in calls]
         for line, call in sorted(moments, key=lambda moment: moment[0]):
@@ -239,6 +188,7 @@ PROMISES = (
     a_stream_loses_and_doubles_nothing,
     every_error_has_a_cause,
     the_fleet_finds_itself_sound,
+    *fleet_checker.PROMISES,
 )
 
 
@@ -248,10 +198,17 @@ def broken_promises(calls: list[Call]) -> dict[str, list[str]]:
 
 
 def report(calls: list[Call], broken: dict[str, list[str]]) -> str:
+    faults = Counter(call["name"] for call in calls if call.kind == "fault")
+    calls = [call for call in calls if call.kind not in ("fault", "silence")]
     answered = Counter(call.kind for call in calls if call.ok)
     refused = Counter(call.error for call in calls if call.error)
     unanswered = len(calls) - answered.total() - refused.total()
-    lines = [f"answered {dict(answered)}, refused {dict(refused)}, unanswered {unanswered}"]
+    lines = [
+        f"{len(calls)} calls: answered {dict(answered)}, refused {dict(refused)}, "
+        f"unanswered {unanswered}"
+    ]
+    if faults:
+        lines.append(f"{faults.total()} faults: {dict(faults)}")
     for promise, ways in broken.items():
         lines += [f"BROKEN {len(ways)} times: {promise}", *(f"  {way:.900}" for way in ways[:3])]
     return "\n".join([*lines, f"{len(PROMISES) - len(broken)} of {len(PROMISES)} promises kept"])

@@ -4,6 +4,7 @@ import json
 import math
 import os
 import threading
+import time
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -20,6 +21,8 @@ class Call:
     """Infinite if no answer came, so that it may take effect at any time, or never."""
     answer: dict[str, Any] = field(default_factory=dict)
     error: str = ""
+    via: str = ""
+    """In a fleet: the one host that its client tried, or "patient" if that would try any."""
 
     @property
     def ok(self) -> bool:
@@ -29,7 +32,8 @@ class Call:
         return self.answer[name] if name in self.answer else self.arguments[name]
 
     def __str__(self) -> str:
-        return f"{self.kind} {self.arguments} (lines {self.began} to {self.ended})"
+        via = f" via {self.via}" if self.via else ""
+        return f"{self.kind} {self.arguments}{via} (lines {self.began} to {self.ended})"
 
 
 class Recorder:
@@ -44,8 +48,8 @@ class Recorder:
         self._durable = durable
         self._lock = threading.Lock()
 
-    def begin(self, kind: str, arguments: dict[str, Any]) -> int:
-        number = self._append({"kind": kind, "arguments": arguments})
+    def begin(self, kind: str, arguments: dict[str, Any], via: str = "") -> int:
+        number = self._append({"kind": kind, "arguments": arguments, "via": via})
         if self._durable:
             os.fdatasync(self._file.fileno())
         return number
@@ -59,6 +63,7 @@ class Recorder:
 
     def _append(self, entry: dict[str, Any]) -> int:
         with self._lock:
+            entry["time"] = round(time.time(), 3)  # For matching it with logs.
             self._file.write(json.dumps(entry).encode() + b"\n")
             self._lines += 1
             return self._lines
@@ -69,7 +74,7 @@ def read(path: Path) -> list[Call]:
     for number, line in enumerate(path.read_bytes().split(b"\n")[:-1], start=1):
         entry = json.loads(line)
         if "kind" in entry:
-            calls[number] = Call(entry["kind"], entry["arguments"], number)
+            calls[number] = Call(entry["kind"], entry["arguments"], number, via=entry["via"])
         elif "began" in entry:
             call = calls[entry["began"]]
             call.ended, call.answer, call.error = number, entry["answer"], entry["error"]

@@ -1,0 +1,140 @@
+"""A client whose every request and answer goes into a history."""
+
+from typing import Any
+
+import coppice
+
+from . import record
+
+Answer = dict[str, Any]
+
+MACHINES = "m0", "m1"
+
+# Each step leaves a megabyte that only the parent's host has, and reads back the step before's.
+STEP = """echo >>/root/steps; wc -l </root/steps; date +%s%N
+          touch /root/noise; cksum </root/noise; head -c 200K /dev/urandom >/root/noise"""
+
+
+class Client:
+    """Makes each kind of call from plain arguments, so that any call can be made again."""
+
+    via = ""
+
+    def __init__(self, fleet: coppice.Fleet, recorder: record.Recorder) -> None:
+        self._fleet = fleet
+        self._recorder = recorder
+        self._handles: dict[str, coppice.Cluster] = {}
+
+    def call(self, kind: str, **arguments: Any) -> Answer | None:
+        began = self._recorder.begin(kind, arguments, self.via)
+        try:
+            answer = getattr(self, f"_{kind}")(**arguments)
+        except coppice.Unavailable as error:
+            self._recorder.note(f"no answer to line {began}: {error}")
+            self._no_answer(kind, arguments)
+            return None
+        except coppice.Error as error:
+            self._recorder.end(began, {"message": str(error)}, type(error).__name__)
+            return None
+        self._recorder.end(began, answer)
+        return answer
+
+    def _no_answer(self, kind: str, arguments: dict[str, Any]) -> None:
+        pass
+
+    def _cluster(self, id: str) -> coppice.Cluster:
+        return self._handles.get(id) or self._fleet.get(id)
+
+    def _group(self, ids: list[str]) -> coppice.Group:
+        return self._fleet.group(map(self._cluster, ids))
+
+    def _remember(self, clusters: Any) -> list[str]:
+        self._handles.update({cluster.id: cluster for cluster in clusters})
+        return [cluster.id for cluster in clusters]
+
+    def _create(self, request: str, environment: str) -> Answer:
+        root = self._fleet.create(environment, labels={"request": request}, request_id=request)
+        return {"made": self._remember([root])}
+
+    def _fork(self, request: str, cluster: str, n: int, **settings: Any) -> Answer:
+        labels = {"request": request}
+        group = self._cluster(cluster).fork(n, labels=labels, request_id=request, **settings)
+        return {"made": self._remember(group), "clock_ns": group.cut.moment.instant_ns}
+
+    def _append(self, request: str, cluster: str, machine: str, padding: int = 0) -> Answer:
+        script = f"""read nonce </proc/sys/kernel/random/uuid
+                     echo {request} ${{nonce%%-*}}-$(date +%N)-$(wc -c) >>/root/ledger"""
+        return self._ledger(request, cluster, machine, script, bytes(padding))
+
+    def _read(self, request: str, cluster: str, machine: str) -> Answer:
+        return self._ledger(request, cluster, machine, ": >>/root/ledger", b"")
+
+    def _ledger(
+        self, request: str, cluster: str, machine: str, script: str, stdin: bytes
+    ) -> Answer:
+        script += "; cat /root/ledger"
+        result = self._cluster(cluster)[machine].exec(script, stdin=stdin, request_id=request)
+        return {"ledger": result.check().stdout.splitlines(), "clock_ns": result.ended_ns}
+
+    def _echo(self, cluster: str, words: list[str]) -> Answer:
+        with self._cluster(cluster)[MACHINES[0]].start(["cat"]) as process:
+            lines, heard = process.lines(), []
+            for word in words:
+                process.write(f"{word}\n")
+                heard.append(next(lines, None))
+            return {"heard": heard + process.wait().check().stdout.split()}
+
+    def _advance(self, request: str, cluster: str) -> Answer:
+        self._cluster(cluster).advance(0.2, request_id=request)
+        return {}
+
+    def _clock(self, cluster: str) -> Answer:
+        clocks_ns = self._cluster(cluster).clock_ns().values()
+        return {"clock_ns": min(clocks_ns), "spread_ns": max(clocks_ns) - min(clocks_ns)}
+
+    def _digest(self, cluster: str) -> Answer:
+        return {"digest": self._cluster(cluster).digest()}
+
+    def _protect(self, request: str, cluster: str) -> Answer:
+        self._cluster(cluster).protect(request_id=request)
+        return {}
+
+    def _prune(self, request: str, clusters: list[str], force: bool) -> Answer:
+        self._group(clusters).prune(force, missing_ok=False, request_id=request)
+        return {}
+
+    def _pause(self, request: str, clusters: list[str]) -> Answer:
+        self._group(clusters)._update(request, paused=True)
+        return {}
+
+    def _resume(self, request: str, clusters: list[str]) -> Answer:
+        self._group(clusters)._update(request, paused=False)
+        return {}
+
+    def _digests(self, clusters: list[str], after: str) -> Answer:
+        return {"digests": self._group(clusters).digests()}
+
+    def _diff(self, clusters: list[str]) -> Answer:
+        first, second = self._group(clusters)
+        return {"differing": [file.path for file in first.diff(second)]}
+
+    def _step(self, request: str, clusters: list[str], after: str, number: int) -> Answer:
+        outcomes: dict[str, list[Answer]] = {}
+        for result in self._group(clusters).exec(STEP, request_id=request):
+            steps, date_ns, noise = result.check().stdout.splitlines()
+            outcomes.setdefault(result.cluster_id, []).append(
+                dict(steps=int(steps), date_ns=int(date_ns), noise=noise, ended_ns=result.ended_ns)
+            )
+        return {"outcomes": list(outcomes.values())}
+
+    def _list(self) -> Answer:
+        clusters = self._fleet.list()
+        self._remember(clusters)
+        return {
+            "listed": {c.id: c.labels["request"] for c in clusters if "request" in c.labels},
+            "protected": [c.id for c in clusters if c.protected],
+            "paused": [c.id for c in clusters if c.paused],
+        }
+
+    def _check(self) -> Answer:
+        return {"problems": self._fleet.check().problems}

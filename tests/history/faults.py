@@ -1,0 +1,251 @@
+"""The ways in which a testbed's machines fail. Each lasts for as long as it is entered."""
+
+import os
+import random
+import shutil
+import signal
+import subprocess
+import time
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager, suppress
+from itertools import product
+
+from waiting import eventually
+
+import coppice
+
+from . import record
+from .fleet_load import FleetLoad
+from .testbed import Machine, Testbed
+
+Fault = Iterator[None]
+
+# The fleet must carry on through each of these, so it lasts until every cluster has answered.
+SURVIVED = (
+    "kill_host",
+    "pause_host",
+    "cut_off_host",
+    "cut_off_host_one_way",
+    "cut_host_from_etcd",
+    "wipe_hosts",
+    "roll_back_hosts",
+    "jump_clocks",
+    "drain_host",
+    "kill_leader",
+    "pause_leader",
+    "cut_off_leader",
+    "wipe_member",
+    "roll_back_member",
+)
+# Through these it may stop, for a while.
+ENDURED = "restart_host", "kill_engine", "drop_at_random", "lose_quorum", "kill_everything"
+PARTITIONS = [name for name in SURVIVED + ENDURED if name.startswith(("cut", "drop"))]
+
+
+class Faults:
+    def __init__(
+        self,
+        bed: Testbed,
+        fleet: coppice.Fleet,
+        load: FleetLoad,
+        recorder: record.Recorder,
+        rng: random.Random,
+    ) -> None:
+        self._bed = bed
+        self._fleet = fleet
+        self._load = load
+        self._recorder = recorder
+        self._rng = rng
+
+    def make(self, *names: str) -> None:
+        """All at once, and then all undone."""
+        survived = len(names) == 1 and names[0] in SURVIVED
+        if survived:  # It is a single failure only if the last one is over.
+            self.await_everyone()
+        with ExitStack() as stack:
+            for name in names:
+                stack.enter_context(self._recorded("fault", name=name))
+                stack.enter_context(contextmanager(getattr(self, name))())
+            time.sleep(self._rng.uniform(0, 2))
+            if survived:
+                self._load.visit_all()
+                self.await_answers(50)
+            elif len(names) > 1:
+                time.sleep(self._rng.uniform(0, 10))
+        self.await_answers(self._rng.randint(1, 200))
+
+    def await_answers(self, count: int) -> None:
+        goal = self._load.answers + count
+        eventually(lambda: self._load.has_had(goal), f"clients got {count} more answers")
+
+    def await_everyone(self) -> None:
+        eventually(lambda: all(map(self._bed.votes, self._bed.etcd)), "all of etcd votes")
+        await_hosts(self._bed, self._fleet)
+
+    def await_health(self) -> None:
+        """Then every stored object has all its copies."""
+        self.await_everyone()
+        eventually(lambda: not self._fleet.check().problems, "the fleet has repaired itself")
+
+    @contextmanager
+    def _recorded(self, kind: str, **arguments: object) -> Fault:
+        began = self._recorder.begin(kind, arguments)
+        yield
+        self._recorder.end(began, {})
+
+    def _choose(self, machines: list[Machine], most: int = 1) -> list[Machine]:
+        up = [machine for machine in machines if machine.runs]
+        chosen = self._rng.sample(up, min(len(up), self._rng.randint(1, most)))
+        self._recorder.note(f"chose {chosen}")
+        return chosen
+
+    def _leader(self) -> list[Machine]:
+        leader = self._bed.leader()
+        return self._choose([leader] if leader else self._bed.etcd)
+
+    @contextmanager
+    def _off(self, machines: list[Machine]) -> Fault:
+        for machine in machines:
+            machine.kill()
+        try:
+            yield
+        finally:
+            for machine in machines:
+                machine.start()
+
+    @contextmanager
+    def _paused(self, machines: list[Machine]) -> Fault:
+        for machine in machines:
+            machine.signal(signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            for machine in machines:
+                if machine.runs:
+                    machine.signal(signal.SIGCONT)
+
+    def _cut(self, these: list[Machine], those: list[Machine], one_way: bool = False) -> Fault:
+        """Clients still reach these, which is what lets a deposed host give a wrong answer."""
+        directions = [list(product(these, those)), list(product(those, these))]
+        self._rng.shuffle(directions)
+        with self._bed.dropping(directions[0] + ([] if one_way else directions[1])):
+            hosts = [machine.address for machine in these]
+            with self._recorded("silence", hosts=hosts, relays=those == self._bed.etcd):
+                yield
+
+    def _replace_disks(self, machines: list[Machine], roll_back: bool) -> Fault:
+        """Only of a healthy fleet, since what it survives is counted from there."""
+        self.await_health()
+        for machine in machines if roll_back else ():
+            with self._paused([machine]):
+                subprocess.run(["cp", "-a", machine.disk, f"{machine.disk}.old"])
+        self.await_answers(200 if roll_back else 0)
+        at_once = self._rng.random() < 0.5  # Then a host is back before anyone has missed it.
+        with self._off(machines):
+            for machine in machines:
+                shutil.rmtree(machine.disk)
+                if roll_back:
+                    os.rename(f"{machine.disk}.old", machine.disk)
+            if not at_once:
+                yield
+        if at_once:
+            yield
+        self.await_health()
+
+    def restart_host(self) -> Fault:
+        with self._off(self._choose(self._bed.hosts, most=2)):
+            pass
+        yield
+
+    def kill_engine(self) -> Fault:
+        for host in self._choose(self._bed.hosts):
+            for engine in host.children():
+                with suppress(ProcessLookupError):
+                    os.kill(engine, signal.SIGKILL)
+        yield
+
+    def kill_host(self) -> Fault:
+        with self._off(self._choose(self._bed.hosts)):
+            yield
+
+    def pause_host(self) -> Fault:
+        with self._paused(self._choose(self._bed.hosts)):
+            yield
+
+    def cut_off_host(self) -> Fault:
+        yield from self._cut(self._choose(self._bed.hosts), self._bed.machines)
+
+    def cut_off_host_one_way(self) -> Fault:
+        yield from self._cut(self._choose(self._bed.hosts), self._bed.machines, one_way=True)
+
+    def cut_host_from_etcd(self) -> Fault:
+        yield from self._cut(self._choose(self._bed.hosts), self._bed.etcd)
+
+    def drop_at_random(self) -> Fault:
+        every_way = product(self._bed.machines, self._bed.machines)
+        ways = [way for way in every_way if self._rng.random() < 0.2]
+        self._recorder.note(f"dropping {ways}")
+        with self._bed.dropping(ways):
+            time.sleep(self._rng.uniform(2, 10))
+            yield
+
+    def wipe_hosts(self) -> Fault:
+        yield from self._replace_disks(self._choose(self._bed.hosts, most=2), roll_back=False)
+
+    def roll_back_hosts(self) -> Fault:
+        yield from self._replace_disks(self._choose(self._bed.hosts, most=2), roll_back=True)
+
+    def jump_clocks(self) -> Fault:
+        """They stay wrong, through the faults that follow."""
+        hosts = self._choose(self._bed.hosts, most=len(self._bed.hosts))
+        for host in hosts:
+            host.set_clock(self._rng.choice([-1, 1]) * self._rng.choice([30, 3600, 400 * 86400]))
+        yield
+
+    def drain_host(self) -> Fault:
+        self.await_health()
+        [host] = self._choose(self._bed.hosts)
+        self._fleet.drain(host.address)
+        yield
+        self._fleet.drain(host.address, undo=True)
+
+    def kill_leader(self) -> Fault:
+        with self._off(self._leader()):
+            yield
+
+    def pause_leader(self) -> Fault:
+        with self._paused(self._leader()):
+            yield
+
+    def cut_off_leader(self) -> Fault:
+        """Hosts still reach it, and it goes on thinking that it leads."""
+        yield from self._cut(self._leader(), self._bed.etcd)
+
+    def wipe_member(self) -> Fault:
+        yield from self._replace_disks(self._leader(), roll_back=False)
+
+    def roll_back_member(self) -> Fault:
+        yield from self._replace_disks(self._choose(self._bed.etcd), roll_back=True)
+
+    def lose_quorum(self) -> Fault:
+        members = self._rng.sample(self._bed.etcd, len(self._bed.etcd) // 2 + 1)
+        stop = self._rng.choice([self._off, self._paused])
+        with stop([member for member in members if member.runs]):
+            with self._recorded("silence", hosts="all", relays=False):
+                time.sleep(self._rng.uniform(4, 8))
+                yield
+
+    def kill_everything(self) -> Fault:
+        with self._off([machine for machine in self._bed.machines if machine.runs]):
+            yield
+
+
+def await_hosts(bed: Testbed, fleet: coppice.Fleet) -> None:
+    def all_serve() -> bool:
+        dead = [machine for machine in bed.machines if not machine.runs]
+        assert not dead, f"{dead} stopped of its own accord"
+        with suppress(coppice.Unavailable):
+            return sum(host.serving for host in fleet.hosts()) == len(bed.hosts)
+        return False
+
+    eventually(all_serve, "every host serves")

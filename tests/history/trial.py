@@ -1,0 +1,104 @@
+"""A fleet on a testbed goes through faults under load. It is then audited, and emptied.
+
+    cd tests
+    ../build/bin/python -m history.trial FOLDER kill_host pause_host+kill_leader ...
+
+Partitions need it to be run under testbed.ISOLATE. The history and the logs stay in FOLDER.
+"""
+
+import argparse
+import random
+import re
+from pathlib import Path
+
+from waiting import eventually
+
+import coppice
+
+from . import checker, record
+from .faults import Faults, await_hosts
+from .fleet_load import PATIENCE_S, FleetLoad
+from .load import audit
+from .testbed import Testbed
+
+CRASHES = ".*(?:invariant broken|ended by SIG(?!KILL)).*"
+
+
+def assert_nothing_is_left(fleet: coppice.Fleet) -> None:
+    fleet.list().prune(force=True)
+
+    def empty(host: coppice.Host) -> bool:
+        return not any([host.cluster_count, host.reserved_bytes, host.counters["pool_bytes"]])
+
+    eventually(lambda: all(map(empty, fleet.hosts())), "no host holds a page or a reservation")
+    assert fleet.check().problems == []
+
+
+def verdict(history: Path, finished: bool) -> tuple[list[record.Call], dict[str, list[str]]]:
+    calls = record.read(history)
+    broken = checker.broken_promises(calls)
+    if not finished:
+        broken.pop("a_patient_client_always_gets_an_answer", None)
+    return calls, broken
+
+
+def judge(history: Path, finished: bool) -> None:
+    calls, broken = verdict(history, finished)
+    print(checker.report(calls, broken), flush=True)
+    assert not broken, f"promises were broken: see {history}"
+
+
+def go_through(faults: Faults, load: FleetLoad, history: Path, options: argparse.Namespace) -> None:
+    faults.await_answers(200)
+    for step in options.plan:
+        print(step, flush=True)
+        faults.make(*step.split("+"))
+        assert not (options.stop_early and verdict(history, finished=False)[1])
+    steps = load.steps
+    eventually(lambda: load.steps > steps, "training has gone on")
+
+
+def run(bed: Testbed, history: Path, options: argparse.Namespace) -> None:
+    rng = random.Random(options.seed)
+    recorder = record.Recorder(history)
+    with coppice.connect(bed.fleet, patience=PATIENCE_S) as fleet:
+        await_hosts(bed, fleet)
+        with FleetLoad(bed.fleet, recorder, "minimal", rng.getrandbits(32)) as load:
+            faults = Faults(bed, fleet, load, recorder, rng)
+            try:
+                go_through(faults, load, history, options)
+            except Exception:
+                judge(history, finished=False)  # A wrong answer may be why it is stuck.
+                raise
+        try:
+            faults.await_health()
+            audit(load.patient, history)
+        finally:
+            judge(history, finished=True)
+        assert_nothing_is_left(fleet)
+    for host in bed.hosts:
+        assert not re.findall(CRASHES, host.log.read_text(errors="replace")), f"see {host.log}"
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(
+        "history.trial", description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument("folder", type=Path)
+    parser.add_argument("plan", nargs="*", help="names from faults.py; A+B makes both at once")
+    parser.add_argument("--hosts", type=int, default=4)
+    parser.add_argument("--members", type=int, default=3, help="of etcd")
+    parser.add_argument("--memory", default="8GiB", help="each host's budget")
+    parser.add_argument("--stop-early", action="store_true", help="check after every fault")
+    parser.add_argument("--seed", type=int, default=random.getrandbits(32))
+    options = parser.parse_intermixed_args()
+    print(f"seed {options.seed}", flush=True)
+
+    options.folder.mkdir(parents=True, exist_ok=True)
+    history = options.folder / "history"
+    with Testbed(options.folder.resolve(), options.hosts, options.members, options.memory) as bed:
+        run(bed, history, options)
+
+
+if __name__ == "__main__":
+    main()
