@@ -29,6 +29,15 @@ bool AwaitQuorum(Etcd& etcd, Clock::duration limit, const std::function<bool()>&
   return false;
 }
 
+// The etcd of a supervisor that has just been killed dies a moment after it.
+absl::Status AwaitFreeAddress(const std::string& address) {
+  const Clock::time_point deadline = Clock::now() + 5s;
+  while (absl::IsFailedPrecondition(CheckAddressIsFree(address)) && Clock::now() < deadline) {
+    std::this_thread::sleep_for(20ms);
+  }
+  return CheckAddressIsFree(address);
+}
+
 absl::Status NoQuorumError(std::span<const LocalEtcd> members) {
   std::vector<std::string> folders;
   for (const LocalEtcd& member : members) {
@@ -96,7 +105,7 @@ absl::Status LocalEtcd::StartAll(std::span<LocalEtcd> members, Daemon::Lifetime 
 absl::Status LocalEtcd::Supervise(bool distrust_disk, const std::function<bool()>& stop) {
   constexpr auto kLifetime = Daemon::Lifetime::kDiesWithThisThread;
   ASSIGN_OR_RETURN(const Credentials tls, credentials());
-  RETURN_IF_ERROR(CheckAddressIsFree(options_.listen));
+  RETURN_IF_ERROR(AwaitFreeAddress(options_.listen));
   const auto others_have_quorum = [&](Clock::duration patience) {
     if (Others().empty()) return false;
     Etcd others(Others(), tls);
