@@ -162,7 +162,7 @@ def every_error_has_a_cause(history: History) -> Iterator[str]:
             protected = (c.began < call.ended for id in subjects(call) for c in protects[id])
             justified = not call["force"] and any(protected)
         elif call.error == "BudgetExceeded":
-            justified = call.kind in ("create", "fork")
+            justified = call.kind in ("create", "fork", "resume")
         else:
             justified = not call.error
         if not justified:

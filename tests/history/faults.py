@@ -61,7 +61,7 @@ class Faults:
         """All at once, and then all undone."""
         survived = len(names) == 1 and names[0] in SURVIVED
         if survived:  # It is a single failure only if the last one is over.
-            self.await_everyone()
+            await_everyone(self._bed, self._fleet)
         with ExitStack() as stack:
             for name in names:
                 stack.enter_context(self._recorded("fault", name=name))
@@ -78,20 +78,18 @@ class Faults:
         goal = self._load.answers + count
         eventually(lambda: self._load.has_had(goal), f"clients got {count} more answers")
 
-    def await_everyone(self) -> None:
-        eventually(lambda: all(map(self._bed.votes, self._bed.etcd)), "all of etcd votes")
-        await_hosts(self._bed, self._fleet)
-
     def await_health(self) -> None:
         """Then every stored object has all its copies."""
-        self.await_everyone()
+        await_everyone(self._bed, self._fleet)
         eventually(lambda: not self._fleet.check().problems, "the fleet has repaired itself")
 
     @contextmanager
     def _recorded(self, kind: str, **arguments: object) -> Fault:
         began = self._recorder.begin(kind, arguments)
-        yield
-        self._recorder.end(began, {})
+        try:
+            yield
+        finally:
+            self._recorder.end(began, {})
 
     def _choose(self, machines: list[Machine], most: int = 1) -> list[Machine]:
         up = [machine for machine in machines if machine.runs]
@@ -205,7 +203,8 @@ class Faults:
     def drain_host(self) -> Fault:
         self.await_health()
         [host] = self._choose(self._bed.hosts)
-        self._fleet.drain(host.address)
+        with suppress(coppice.BudgetExceeded):  # Then what has moved stays moved.
+            self._fleet.drain(host.address)
         yield
         self._fleet.drain(host.address, undo=True)
 
@@ -240,12 +239,14 @@ class Faults:
             yield
 
 
-def await_hosts(bed: Testbed, fleet: coppice.Fleet) -> None:
+def await_everyone(bed: Testbed, fleet: coppice.Fleet) -> None:
     def all_serve() -> bool:
         dead = [machine for machine in bed.machines if not machine.runs]
         assert not dead, f"{dead} stopped of its own accord"
+        if not all(map(bed.votes, bed.etcd)):
+            return False
         with suppress(coppice.Unavailable):
             return sum(host.serving for host in fleet.hosts()) == len(bed.hosts)
         return False
 
-    eventually(all_serve, "every host serves")
+    eventually(all_serve, "all of etcd votes, and every host serves")

@@ -136,7 +136,7 @@ def members_agree_on_the_time(history: History) -> Iterator[str]:
 
 def a_host_without_a_quorum_answers_nothing(history: History) -> Iterator[str]:
     """It may repeat what was settled before, and relay for an owner that it still reaches."""
-    for silence in history.answered("silence"):
+    for silence in history.having("relays"):
         for call in history.merged:
             if silence["relays"] and call.kind not in NEVER_RELAYED:
                 continue

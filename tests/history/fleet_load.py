@@ -10,6 +10,8 @@ from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 from typing import Any
 
+import waiting
+
 import coppice
 from coppice.blocking.connection import Connection
 from coppice.fleet_folder import FleetFolder
@@ -18,7 +20,7 @@ from . import record
 from .client import Answer, Client
 from .load import Load, new_request
 
-PATIENCE_S = 180
+PATIENCE_S = 1.5 * waiting.PATIENCE_S
 LONGEST_ELDER_LEDGER = 100
 LONG_TTL_S = 6 * 3600  # No run lasts so long, but a host's clock may jump further.
 
@@ -210,8 +212,9 @@ class FleetLoad(Load):
                 continue
             if number and rng.random() < 0.5:  # Asking would otherwise always warm the far hosts.
                 call("digests", clusters=[parent, *group], after=after)
-            if paused:
-                call("resume", request=new_request(), clusters=group)
+            if paused and call("resume", request=new_request(), clusters=group) is None:
+                call("prune", request=new_request(), clusters=group, force=True)  # No room.
+                continue
             call("prune", request=new_request(), clusters=family, force=True)
             family, number, step = group, number + 1, new_request()
             call("step", request=step, clusters=family, after=after, number=number)

@@ -7,8 +7,11 @@ Partitions need it to be run under testbed.ISOLATE. The history and the logs sta
 """
 
 import argparse
+import os
 import random
 import re
+import threading
+import time
 from pathlib import Path
 
 from waiting import eventually
@@ -16,7 +19,7 @@ from waiting import eventually
 import coppice
 
 from . import checker, record
-from .faults import Faults, await_hosts
+from .faults import Faults, await_everyone
 from .fleet_load import PATIENCE_S, FleetLoad
 from .load import audit
 from .testbed import Testbed
@@ -48,12 +51,22 @@ def judge(history: Path, finished: bool) -> None:
     assert not broken, f"promises were broken: see {history}"
 
 
-def go_through(faults: Faults, load: FleetLoad, history: Path, options: argparse.Namespace) -> None:
+def exit_once_broken(bed: Testbed, history: Path) -> None:
+    """A fleet with a bug may also hang, and would then take minutes to give up."""
+    while not (found := verdict(history, finished=False))[1]:
+        time.sleep(2)
+    print(checker.report(*found), flush=True)
+    try:
+        bed.__exit__()
+    finally:
+        os._exit(1)
+
+
+def go_through(faults: Faults, load: FleetLoad, plan: list[str]) -> None:
     faults.await_answers(200)
-    for step in options.plan:
+    for step in plan:
         print(step, flush=True)
         faults.make(*step.split("+"))
-        assert not (options.stop_early and verdict(history, finished=False)[1])
     steps = load.steps
     eventually(lambda: load.steps > steps, "training has gone on")
 
@@ -61,12 +74,14 @@ def go_through(faults: Faults, load: FleetLoad, history: Path, options: argparse
 def run(bed: Testbed, history: Path, options: argparse.Namespace) -> None:
     rng = random.Random(options.seed)
     recorder = record.Recorder(history)
+    if options.stop_early:
+        threading.Thread(target=exit_once_broken, args=(bed, history), daemon=True).start()
     with coppice.connect(bed.fleet, patience=PATIENCE_S) as fleet:
-        await_hosts(bed, fleet)
+        await_everyone(bed, fleet)
         with FleetLoad(bed.fleet, recorder, "minimal", rng.getrandbits(32)) as load:
             faults = Faults(bed, fleet, load, recorder, rng)
             try:
-                go_through(faults, load, history, options)
+                go_through(faults, load, options.plan)
             except Exception:
                 judge(history, finished=False)  # A wrong answer may be why it is stuck.
                 raise
@@ -89,7 +104,7 @@ def main() -> None:
     parser.add_argument("--hosts", type=int, default=4)
     parser.add_argument("--members", type=int, default=3, help="of etcd")
     parser.add_argument("--memory", default="8GiB", help="each host's budget")
-    parser.add_argument("--stop-early", action="store_true", help="check after every fault")
+    parser.add_argument("--stop-early", action="store_true", help="at the first wrong answer")
     parser.add_argument("--seed", type=int, default=random.getrandbits(32))
     options = parser.parse_intermixed_args()
     print(f"seed {options.seed}", flush=True)
