@@ -83,9 +83,9 @@ def test_faults_at_random_and_at_once(trial, members, memory, rng, long):
     [
         # No epoch check: a stale write lands late, and shows in the next recovery.
         ("journal.no_fence,journal.no_stamp", ["cut_host_from_etcd", *RESTARTS] * 8),
-        ("router.never_catches_up", ["cut_host_from_etcd"]),
-        ("data.one_copy", ["kill_host"] * 4),
-        ("host.answer_before_journal", ["cut_host_from_etcd"]),
+        ("router.never_catches_up", ["cut_host_from_etcd"] * 4),
+        ("data.one_copy", ["roll_back_hosts+kill_engine"] * 8),
+        ("host.answer_before_journal", ["cut_host_from_etcd"] * 4),
     ],
 )
 def test_that_check_fails_when_a_bug_is_planted(trial, bug, plan, monkeypatch):

@@ -117,7 +117,7 @@ def fleet_history() -> dict[str, Call]:
         "digests": ("digests", digests, {"digests": ["d", "d"]}),
         "digests again": ("digests", digests, {"digests": ["d", "d"]}),
         "clock": ("clock", {"cluster": "a"}, {"clock_ns": 5, "spread_ns": 0}),
-        "silence": ("silence", {"hosts": ["h1"], "relays": True}, {}),
+        "silence": ("silence", {"hosts": ["h1"], "relays": True, "owned": ["b"]}, {}),
         "pause": ("pause", {"request": "pause", "clusters": ["a", "b"]}, {}),
         "paused list": ("list", {}, listing("root", "a", "b", paused="ab")),
         "digest": ("digest", {"cluster": "a"}, {"digest": "p"}),
@@ -166,6 +166,13 @@ FLEET_SPOILED = [
     ({"clock": {"spread_ns": 1_000_001}}, "members_agree_on_the_time"),
     ({"first step": {"outcomes": [[{"steps": 1, "date_ns": 2}]] * 2}}, "members_agree_on_the_time"),
     ({"silence": {"ended": 99}}, "a_host_without_a_quorum_answers_nothing"),
+    (
+        {
+            "silence": {"began": 0, "owned": ["a"]},
+            "clock": {"via": "h1"},
+        },
+        "a_host_without_a_quorum_answers_nothing",
+    ),
     ({"lost": {"via": "patient"}}, "a_patient_client_always_gets_an_answer"),
 ]
 

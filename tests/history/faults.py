@@ -56,18 +56,19 @@ class Faults:
         self._load = load
         self._recorder = recorder
         self._rng = rng
+        self._alone = False  # Whether the fault of the moment has struck a fleet that was whole.
 
     def make(self, *names: str) -> None:
         """All at once, and then all undone."""
-        survived = len(names) == 1 and names[0] in SURVIVED
-        if survived:  # It is a single failure only if the last one is over.
+        self._alone = len(names) == 1 and names[0] in SURVIVED
+        if self._alone:  # It is a single failure only if the last one is over.
             await_everyone(self._bed, self._fleet)
         with ExitStack() as stack:
             for name in names:
                 stack.enter_context(self._recorded("fault", name=name))
                 stack.enter_context(contextmanager(getattr(self, name))())
             time.sleep(self._rng.uniform(0, 2))
-            if survived:
+            if self._alone:
                 self._load.visit_all()
                 self.await_answers(50)
             elif len(names) > 1:
@@ -126,9 +127,14 @@ class Faults:
         """Clients still reach these, which is what lets a deposed host give a wrong answer."""
         directions = [list(product(these, those)), list(product(those, these))]
         self._rng.shuffle(directions)
+        hosts = [machine.address for machine in these]
+        owned = (
+            [each.id for each in self._fleet.list() if each.host in hosts] if self._alone else []
+        )
         with self._bed.dropping(directions[0] + ([] if one_way else directions[1])):
-            hosts = [machine.address for machine in these]
-            with self._recorded("silence", hosts=hosts, relays=those == self._bed.etcd):
+            with self._recorded(
+                "silence", hosts=hosts, relays=those == self._bed.etcd, owned=owned
+            ):
                 yield
 
     def _replace_disks(self, machines: list[Machine], roll_back: bool) -> Fault:

@@ -137,9 +137,10 @@ def members_agree_on_the_time(history: History) -> Iterator[str]:
 def a_host_without_a_quorum_answers_nothing(history: History) -> Iterator[str]:
     """It may repeat what was settled before, and relay for an owner that it still reaches."""
     for silence in history.having("relays"):
-        for call in history.merged:
+        for call in (each for each in history.merged if each.via):
             if silence["relays"] and call.kind not in NEVER_RELAYED:
-                continue
+                if not any(id in silence["owned"] for id in subjects(call)):
+                    continue
             if call.ok and silence.began < call.began and call.ended < silence.ended:
                 if silence["hosts"] == "all" or call.via in silence["hosts"]:
                     yield f"{call} was answered during {silence}"
