@@ -17,6 +17,7 @@ constexpr size_t kHotFetchers = 3;  // Enough to fill a link, while others hash 
 // The siblings' first commands have the link to themselves.
 constexpr auto kRestBeforeTheRest = 1s;
 constexpr auto kRenewEvery = 1s;
+constexpr auto kShunFailedLoan = 2s;
 constexpr size_t kEndedLoansKept = 8;
 
 peer::CutName NameOf(const tree::ClusterId& id, const tree::Position& position) {
@@ -51,7 +52,7 @@ std::optional<Waypoint> Borrower::Borrow(const std::shared_ptr<EngineLink>& engi
   std::shared_ptr<Loan> loan;
   for (const std::shared_ptr<Loan>& earlier : loans_) {
     if (earlier->cluster != id || tree::KeyOf(earlier->position) != tree::KeyOf(position)) continue;
-    if (earlier->failed || earlier->siblings.contains(sibling)) return std::nullopt;
+    if (WallClock::now() < earlier->shunned_until || earlier->siblings.contains(sibling)) return {};
     if (earlier->cut && earlier->cut->cut->engine() == engine) loan = earlier;
   }
   if (loan == nullptr) {
@@ -62,14 +63,16 @@ std::optional<Waypoint> Borrower::Borrow(const std::shared_ptr<EngineLink>& engi
     loans_.push_front(loan);
     if (!opened.ok()) {
       spdlog::info("cannot borrow a cut of {} from {}: {}", id, *lender, opened.ToString());
-      loan->failed = true;
+      loan->shunned_until = WallClock::now() + kShunFailedLoan;
       return std::nullopt;
     }
     ++borrowed_;
     Spawn([this, loan] { KeepRenewing(*loan); });
-    Spawn([this, loan] { FetchTheRest(*loan); });
   }
-  if (!sibling.empty()) loan->siblings.insert(sibling);
+  if (!sibling.empty()) {
+    loan->siblings.insert(sibling);
+    if (!std::exchange(loan->fetching, true)) Spawn([this, loan] { FetchTheRest(*loan); });
+  }
   return loan->cut;
 }
 
@@ -138,17 +141,19 @@ void Borrower::FetchTheRest(Loan& loan) {
   if (BugPlanted("data.fetch_too_late")) {
     while (IsNeeded(loan) && Renew(loan).ok()) Sleep(kRenewEvery);
   }
-  if (!IsNeeded(loan)) return;
   const WallClock::time_point began = WallClock::now();
-  const absl::StatusOr<uint64_t> bytes =
-      storage_.Pull(loan.manifest, loan.lender, [&] { return IsNeeded(loan); });
+  absl::StatusOr<uint64_t> bytes = absl::CancelledError();
+  while (absl::IsCancelled(bytes.status()) && IsNeeded(loan)) {
+    bytes = storage_.Pull(loan.manifest, loan.lender, [&] { return IsNeeded(loan); });
+  }
   if (bytes.ok()) {
     spdlog::info("fetched the last {} bytes of a cut of {} from {} in {:.3f} s", *bytes,
                  loan.cluster, loan.lender, SecondsSince(began));
   } else if (IsNeeded(loan)) {
     // A sibling that needs a lost page before this ends is rebuilt, and the others never notice.
-    loan.failed = true;
+    loan.shunned_until = WallClock::time_point::max();
     const absl::Status recomputed = recompute_(loan.cluster, loan.position);
+    loan.shunned_until = WallClock::now() + kShunFailedLoan;
     spdlog::warn("a cut of {} could not be fetched from {}: {}. Replaying it gave {}", loan.cluster,
                  loan.lender, bytes.status().ToString(), recomputed.ToString());
   }

@@ -45,8 +45,8 @@ class Borrower {
     std::string manifest;
     std::optional<Waypoint> cut;  // Until the loan ends.
     std::set<tree::ClusterId> siblings;
-    bool fetching = true;
-    bool failed = false;
+    bool fetching = false;
+    WallClock::time_point shunned_until;  // If it failed. The same cut may be offered again.
   };
 
   absl::Status Open(const std::shared_ptr<EngineLink>& engine, Loan& loan);

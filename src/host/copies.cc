@@ -15,6 +15,7 @@ constexpr std::chrono::milliseconds kAskAgainAfter{300};
 // Any host may have given a copy to this one's last process.
 Copies::Copies(tree::Journal& journal, Peers& peers, Storage& storage)
     : journal_(journal), peers_(peers), storage_(storage) {
+  if (storage_.store().usage().blobs == 0) return;
   journal_.Read([&](const tree::Tree& tree) {
     for (const auto& [name, host] : tree.hosts()) {
       if (name != journal_.host().name() && tree.IsAlive(name)) claimants_[name] = {host.epoch()};

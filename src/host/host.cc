@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "host/holders.h"
+
 #include "base/file.h"
 
 namespace coppice {
@@ -72,8 +74,12 @@ absl::Status Host::Stop() {
     const auto turn = last_checkpoints_.Take("stop");
     return checkpointer.StopAndTakeAll();
   }();
-  // If the whole fleet is stopping, the others still need somewhere to put their copies.
-  const std::vector<std::string> others = peers.Others();
+  // If the whole fleet is stopping, the hosts before this one still need it for their copies.
+  std::vector<std::string> others =
+      journal.Read([&](const tree::Tree& tree) { return holders::From(tree, options.name); });
+  std::erase(others, options.name);
+  std::ranges::reverse(others);
+  others.resize(std::min(others.size(), journal.Read(holders::Wanted)));
   if (!others.empty()) Sleep(began + kSignalsApart - WallClock::now());
   InParallel(others.size(), [&](size_t i) {
     peers.Call(others[i], &PeerStub::AsyncAwaitCheckpoints, {}, {}).IgnoreError();

@@ -130,21 +130,21 @@ bool StoreKeeper::NeedsRepair() const {
 }
 
 std::vector<tree::ClusterId> StoreKeeper::Endangered() {
-  std::set<std::string> damaged;
-  for (const std::string& root : Roots()) {
-    if (absl::IsDataLoss(storage_.Find(root))) damaged.insert(root);
-  }
+  std::map<std::string, bool> lost = {{"", false}};
+  const auto is_lost = [&](const std::string& root) {
+    if (!lost.contains(root)) lost[root] = absl::IsDataLoss(storage_.Find(root));
+    return lost[root];
+  };
   std::vector<tree::ClusterId> endangered;
-  if (damaged.empty()) return endangered;
+  if (std::ranges::all_of(Roots(), [&](const auto& root) { return storage_.Has(root); })) return {};
 
-  const std::vector<tree::ClusterId> hosted = residents_.Hosted();
-  for (const tree::ClusterId& id : hosted) {
+  for (const tree::ClusterId& id : residents_.Hosted()) {
     const absl::StatusOr<tree::Recipe> recipe = Blocking([&] { return journal_.RecipeFor(id); });
-    bool whole = recipe.ok() && !damaged.contains(recipe->checkpoint.manifest()) &&
-                 !damaged.contains(recipe->checkpoint.tasks());
-    for (size_t i = 0; whole && i < recipe->segments.size(); ++i) {
+    bool whole = recipe.ok() ? !is_lost(recipe->checkpoint.manifest()) && !is_lost(recipe->checkpoint.tasks())
+                             : !absl::IsDataLoss(recipe.status());
+    for (size_t i = 0; whole && recipe.ok() && i < recipe->segments.size(); ++i) {
       for (const tree::Input& input : recipe->segments[i].inputs) {
-        whole = whole && !damaged.contains(input.blob());
+        whole = whole && !is_lost(input.blob());
       }
     }
     if (!whole) endangered.push_back(id);
