@@ -169,7 +169,7 @@ def main() -> None:
     summary = {name: [figures[name] for figures in rounds] for name in rounds[0]}
     for name in ("ready", "usable"):
         summary[f"{name}_ms"] = milliseconds(summary.pop(f"{name}_s"))
-    report(summary, options)
+    report(options, summary)
 
 
 if __name__ == "__main__":

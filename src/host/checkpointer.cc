@@ -109,8 +109,9 @@ absl::Status Checkpointer::Record(const tree::ClusterId& id, tree::Checkpoint& c
   return absl::OkStatus();
 }
 
-bool Checkpointer::IsWorthOne(const engine::CutTaken& fork) {
-  return fork.replay_cost_ns() >= kMaxSharedCostNs;
+// A paused group adds nothing to the cost, and its members' own checkpoints would all be the same.
+bool Checkpointer::IsWorthOne(const engine::CutTaken& fork, const tree::Settings& settings) {
+  return !settings.paused() && fork.replay_cost_ns() >= kMaxSharedCostNs;
 }
 
 void Checkpointer::TakeSoon(const tree::ClusterId& parent, const Waypoint& cut) {

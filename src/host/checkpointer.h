@@ -24,7 +24,7 @@ class Checkpointer {
   absl::StatusOr<tree::Checkpoint> TakeForReading(const ResidentPtr& cluster);
 
   // If the past that a new group shares is costly to replay, its cut gets one for all of them.
-  static bool IsWorthOne(const engine::CutTaken& fork);
+  static bool IsWorthOne(const engine::CutTaken& fork, const tree::Settings& settings);
   void TakeSoon(const tree::ClusterId& parent, const Waypoint& cut);
 
   // Takes the one that is most needed, and says whether any was.

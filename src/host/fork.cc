@@ -67,8 +67,9 @@ absl::StatusOr<v1::ForkReply> ForkOnce(Host& host, const v1::ForkRequest& reques
     ASSIGN_OR_RETURN(cut, CutAndStart(*parent, children));
   }
   FaultPoint("fork.reserved");
+  const bool to_be_checkpointed = Checkpointer::IsWorthOne(cut.taken, settings);
   if (children.spans_hosts()) {
-    host.lender.Offer(parent->id(), cut.waypoint, Checkpointer::IsWorthOne(cut.taken));
+    host.lender.Offer(parent->id(), cut.waypoint, to_be_checkpointed);
   }
 
   const tree::ForkRequest record{request.request_id(), parent->id(), cut.waypoint.position,
@@ -78,7 +79,7 @@ absl::StatusOr<v1::ForkReply> ForkOnce(Host& host, const v1::ForkRequest& reques
 
   children.Launch(group);
   FaultPoint("fork.started");
-  if (Checkpointer::IsWorthOne(cut.taken)) host.checkpointer.TakeSoon(parent->id(), cut.waypoint);
+  if (to_be_checkpointed) host.checkpointer.TakeSoon(parent->id(), cut.waypoint);
 
   ASSIGN_OR_RETURN(v1::ForkReply reply, DescribeFork(host.journal, request, group));
   reply.set_frames_in_flight(cut.taken.frames_in_flight());

@@ -2,9 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "host/holders.h"
-
 #include "base/file.h"
+#include "host/holders.h"
 
 namespace coppice {
 namespace {

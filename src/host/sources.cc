@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/fault_point.h"
-
 namespace coppice {
 namespace {
 
@@ -61,7 +59,7 @@ bool Sources::Ask(const std::string& host, WallClock::duration limit, std::vecto
     const Hash& hash = wanted[i++];
     traffic_.fetched_bytes += frame.size();
     std::optional<std::string> blob = BlobOfFrame(frame);
-    if (blob && !frame.empty() && (HashOfBlob(*blob) == hash || BugPlanted("data.trust_peers"))) {
+    if (blob && !frame.empty() && HashOfBlob(*blob) == hash) {
       ++traffic_.fetched_blobs;
       found.push_back({hash, *std::move(blob), std::move(frame)});
     } else {

@@ -140,7 +140,8 @@ std::vector<tree::ClusterId> StoreKeeper::Endangered() {
 
   for (const tree::ClusterId& id : residents_.Hosted()) {
     const absl::StatusOr<tree::Recipe> recipe = Blocking([&] { return journal_.RecipeFor(id); });
-    bool whole = recipe.ok() ? !is_lost(recipe->checkpoint.manifest()) && !is_lost(recipe->checkpoint.tasks())
+    bool whole = recipe.ok() ? !is_lost(recipe->checkpoint.manifest()) &&
+                                   !is_lost(recipe->checkpoint.tasks())
                              : !absl::IsDataLoss(recipe.status());
     for (size_t i = 0; whole && recipe.ok() && i < recipe->segments.size(); ++i) {
       for (const tree::Input& input : recipe->segments[i].inputs) {
