@@ -52,6 +52,8 @@ class Direction:
 
 
 def relay(listener: socket.socket, port: int, options: argparse.Namespace) -> None:
+    with suppress(PermissionError):
+        os.nice(-10)  # A wire does not wait for a CPU.
     inward, outward = (
         Direction(options.link_mb_s * 1e6, options.round_trip_ms / 2000) for _ in range(2)
     )
@@ -111,8 +113,6 @@ def one_round(fleet: coppice.Fleet, base: coppice.Cluster, hosts: list[str], opt
     expected = parent["m0"].exec(check).check().stdout
     parent.exec("true")
     time.sleep(options.idle)
-    if options.prepare:
-        parent["m0"].exec(options.command).check()
     figures = {"replay_cpu_s": parent.status().activity.replay_seconds}
 
     counters = ["peer_sent_bytes", "peer_waits"]
@@ -125,9 +125,10 @@ def one_round(fleet: coppice.Fleet, base: coppice.Cluster, hosts: list[str], opt
     figures["usable_sent_mb"] = (total(fleet, counters[0]) - before[0]) / 1e6
     figures["usable_waits"] = total(fleet, counters[1]) - before[1]
 
-    worked = time.monotonic()
+    worked, waits = time.monotonic(), total(fleet, counters[1])
     assert all(result.ok for result in group.exec(options.command, machine="m0"))
     figures["command_s"] = time.monotonic() - worked
+    figures["command_waits"] = total(fleet, counters[1]) - waits
     assert {result.stdout for result in group.exec(check, machine="m0")} == {expected}
     if not options.hurry:
         await_total(fleet, "open_loans", 0)
@@ -144,7 +145,6 @@ def main() -> None:
     parser.add_argument("--dirty-mib", type=int, default=1024, help="written by each parent")
     parser.add_argument("--idle", type=float, default=3, help="seconds from then until its fork")
     parser.add_argument("--command", default="docker node ls", help="run once they are usable")
-    parser.add_argument("--prepare", action="store_true", help="the parent runs that too, last")
     parser.add_argument("--hurry", action="store_true", help="don't wait for the background fetch")
     parser.add_argument("--link-mb-s", type=float, default=112)
     parser.add_argument("--round-trip-ms", type=float, default=1.3)
