@@ -105,9 +105,6 @@ void ServeStorage(Host& host, RpcServer& server) {
   server.ServeOffLoop(&Service::RequestFetch, std::bind_front(&Lender::Fetch, &host.lender));
   server.Serve(&Service::RequestBorrow,
                [&host](const peer::CutName& name, Call&) { return host.lender.Borrow(name); });
-  server.Serve(&Service::RequestListHot, [&host](const peer::HotRequest& request, Call&) {
-    return host.lender.ListHot(request);
-  });
   server.Serve(&Service::RequestRenew, [&host](const peer::CutName& name, Call&) {
     host.lender.Renew(name);
     return peer::Done();

@@ -16,7 +16,6 @@ using namespace std::chrono_literals;
 constexpr size_t kHotFetchers = 3;  // Enough to fill a link, while others hash and compress.
 // The siblings' first commands have the link to themselves.
 constexpr auto kRestBeforeTheRest = 1s;
-constexpr auto kFollowHotFor = 3s;
 constexpr auto kRenewEvery = 1s;
 constexpr auto kShunFailedLoan = 2s;
 constexpr size_t kEndedLoansKept = 8;
@@ -102,8 +101,7 @@ absl::Status Borrower::Open(const std::shared_ptr<EngineLink>& engine, Loan& loa
   }
   fleet.sources().Suggest(loan.lender);
   fleet.Accept(Blocking([&] { return LooseBlobs(terms); }));
-  Spawn([this, lender = loan.lender, name = NameOf(loan.cluster, loan.position), hot = terms.hot(),
-         hold] { FollowHot(lender, name, hot); });
+  Spawn([this, lender = loan.lender, hot = terms.hot(), hold] { FetchHot(lender, hot); });
 
   ASSIGN_OR_RETURN(Waypoint cut, LoadWaypoint(engine, terms.manifest(), loan.position.inputs(),
                                               terms.tasks(), terms.replay_cost_ns()));
@@ -115,22 +113,6 @@ absl::Status Borrower::Open(const std::shared_ptr<EngineLink>& engine, Loan& loa
   loan.manifest = terms.manifest();
   loan.cut = std::move(cut);
   return absl::OkStatus();
-}
-
-void Borrower::FollowHot(const std::string& lender, peer::CutName cut, const std::string& first) {
-  const WallClock::time_point until = WallClock::now() + kFollowHotFor;
-  FetchHot(lender, first);
-  peer::HotRequest request;
-  *request.mutable_cut() = std::move(cut);
-  request.set_offset_bytes(first.size());
-  while (WallClock::now() < until) {
-    const absl::StatusOr<peer::Hot> more =
-        peers_.Call(lender, &PeerStub::AsyncListHot, request,
-                    {.limit = kFollowHotFor, .lane = Peers::Lane::kBulk});
-    if (!more.ok()) return;
-    FetchHot(lender, more->hashes());
-    request.set_offset_bytes(request.offset_bytes() + more->hashes().size());
-  }
 }
 
 void Borrower::FetchHot(const std::string& lender, const std::string& hashes) {

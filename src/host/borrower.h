@@ -50,7 +50,6 @@ class Borrower {
   };
 
   absl::Status Open(const std::shared_ptr<EngineLink>& engine, Loan& loan);
-  void FollowHot(const std::string& lender, peer::CutName cut, const std::string& first);
   void FetchHot(const std::string& lender, const std::string& hashes);
   void FetchTheRest(Loan& loan);
   absl::Status Renew(const Loan& loan);

@@ -1,7 +1,6 @@
 #include "host/lender.h"
 
 #include "base/fault_point.h"
-#include "base/units.h"
 #include "cluster/cut.h"
 
 namespace coppice {
@@ -9,25 +8,7 @@ namespace {
 
 // Several of a borrower's renewals.
 constexpr std::chrono::seconds kOfferLasts{8};
-constexpr uint32_t kMaxHotBlobs = 16384;  // At a time.
-constexpr size_t kMaxHotBytes = 2_MiB;    // Of their hashes, in all.
-constexpr std::chrono::milliseconds kListHotEvery{100};
-
-absl::StatusOr<engine::Shared> Share(const HeldCut& cut) {
-  engine::Request request;
-  request.mutable_share()->set_cut(cut.id());
-  request.mutable_share()->set_max_hot(kMaxHotBlobs);
-  ASSIGN_OR_RETURN(engine::Reply reply, cut.engine()->Call(std::move(request)));
-  return std::move(*reply.mutable_shared());
-}
-
-std::string NotYetListed(const std::string& hashes, const std::string& listed) {
-  const std::vector<Hash> old = HashesFromBytes(listed);
-  const absl::flat_hash_set<Hash> known(old.begin(), old.end());
-  std::vector<Hash> fresh = HashesFromBytes(hashes);
-  std::erase_if(fresh, [&](const Hash& hash) { return known.contains(hash); });
-  return std::string(HashesBytes(fresh));
-}
+constexpr uint32_t kMaxHotBlobs = 16384;
 
 }  // namespace
 
@@ -43,13 +24,17 @@ void Lender::Offer(const tree::ClusterId& id, Waypoint cut, bool to_be_checkpoin
     if (loan.ok() && to_be_checkpointed) loan->clear_replay_cost_ns();
     offered->loan = std::move(loan);
     offered->lapses = WallClock::now() + kOfferLasts;
-    offered->listed = WallClock::now();
     offered->hashed.Notify();
   });
 }
 
 absl::StatusOr<peer::Loan> Lender::Describe(const Waypoint& cut) {
-  ASSIGN_OR_RETURN(const engine::Shared shared, Share(*cut.cut));
+  engine::Request request;
+  request.mutable_share()->set_cut(cut.cut->id());
+  request.mutable_share()->set_max_hot(kMaxHotBlobs);
+  ASSIGN_OR_RETURN(const engine::Reply reply, cut.cut->engine()->Call(std::move(request)));
+  const engine::Shared& shared = reply.shared();
+
   peer::Loan loan;
   loan.set_manifest(shared.checkpoint());
   loan.set_machine_version(std::to_string(kReplayVersion));
@@ -86,26 +71,6 @@ absl::StatusOr<peer::Loan> Lender::Borrow(const peer::CutName& name) {
   ASSIGN_OR_RETURN(peer::Loan loan, absl::StatusOr<peer::Loan>(*offered->loan));
   storage_.fleet().traffic().sent_bytes += loan.ByteSizeLong();
   return loan;
-}
-
-// Siblings are mostly asked the same things, and those that are here get to each page first.
-absl::StatusOr<peer::Hot> Lender::ListHot(const peer::HotRequest& request) {
-  ASSIGN_OR_RETURN(const std::shared_ptr<Offered> offered, Extend(request.cut()));
-  if (!offered->loan || !offered->loan->ok()) return absl::NotFoundError("that cut was not lent");
-  std::string& hot = *(*offered->loan)->mutable_hot();
-  const WallClock::time_point asked = WallClock::now();
-  const auto turn = offered->listing.Take("hot");
-  if (hot.size() <= request.offset_bytes() && offered->listed < asked) {
-    if (hot.size() >= kMaxHotBytes) return absl::OutOfRangeError("the list is full");
-    Sleep(offered->listed + kListHotEvery - asked);
-    ASSIGN_OR_RETURN(const engine::Shared shared, Share(*offered->cut.cut));
-    hot += Blocking([&] { return NotYetListed(shared.hot(), hot); });
-    offered->listed = WallClock::now();
-  }
-  peer::Hot reply;
-  reply.set_hashes(hot.substr(std::min<size_t>(request.offset_bytes(), hot.size())));
-  storage_.fleet().traffic().sent_bytes += reply.ByteSizeLong();
-  return reply;
 }
 
 void Lender::Renew(const peer::CutName& name) { Extend(name).IgnoreError(); }

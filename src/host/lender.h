@@ -29,7 +29,6 @@ class Lender {
 
   // The calls of other hosts.
   absl::StatusOr<peer::Loan> Borrow(const peer::CutName& name);  // NotFound unless it is on offer.
-  absl::StatusOr<peer::Hot> ListHot(const peer::HotRequest& request);
   void Renew(const peer::CutName& name);
   // On a spare thread.
   absl::StatusOr<peer::Frames> Fetch(const peer::FetchRequest& request);
@@ -40,8 +39,6 @@ class Lender {
     WallClock::time_point lapses;
     std::optional<absl::StatusOr<peer::Loan>> loan;
     Condition hashed;
-    WallClock::time_point listed;  // When the loan's hot list was last added to.
-    Turns listing;
   };
 
   absl::StatusOr<peer::Loan> Describe(const Waypoint& cut);
