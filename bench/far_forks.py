@@ -15,6 +15,7 @@ import time
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
+from typing import Any
 
 from figures import command_line, milliseconds, note, report
 
@@ -77,7 +78,12 @@ def relayed_fleet(options: argparse.Namespace) -> Iterator[Path]:
             link = multiprocessing.Process(target=relay, args=[listener, port, options])
             link.start()
             stack.callback(link.kill)
-            command = [PROGRAM, "host", f"--name=far{number}", f"--dir={local.dir}/far{number}"]
+            command = [
+                str(PROGRAM),
+                "host",
+                f"--name=far{number}",
+                f"--dir={local.dir}/far{number}",
+            ]
             command += [f"--memory={options.memory}", f"--threads={options.threads}"]
             command += [f"--listen=127.0.0.1:{port}"]
             command += [f"--advertise=127.0.0.1:{listener.getsockname()[1]}"]
@@ -166,7 +172,7 @@ def main() -> None:
         for _ in range(options.rounds):
             rounds.append(one_round(fleet, base, hosts[: options.hosts], options))
             note(str(rounds[-1]))
-    summary = {name: [figures[name] for figures in rounds] for name in rounds[0]}
+    summary: dict[str, Any] = {name: [figures[name] for figures in rounds] for name in rounds[0]}
     for name in ("ready", "usable"):
         summary[f"{name}_ms"] = milliseconds(summary.pop(f"{name}_s"))
     report(options, summary)

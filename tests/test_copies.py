@@ -232,6 +232,7 @@ def test_that_fails_when_checkpoints_do_not_wait(rng):
 def assert_collection_spares_what_is_about_to_be_named(local, fleet, rng, watch_s: float) -> None:
     """An input is copied before the engine takes it, and named after. So the engine is held up."""
     cluster = fleet.create("minimal", clock="stepped", host="h0")
+    cluster["m0"].exec("true").check()  # If another host took the request, h0 starts it only now.
     data = rng.randbytes(100_000)
     engine = fleet.hosts()[0].engine_pid
     with ThreadPoolExecutor() as threads:
