@@ -53,7 +53,7 @@ little cost would do better by replay, and we don't choose between them for each
 
 **Three rounds in sixteen had over 3,000 waits all the same.** We guessed that the hot list was taken
 before the local siblings had run, and had the lender keep adding to it for three seconds
-(`experiments/follow-hot-pages.patch`). That was wrong: 6 rounds of 12 had over 3,000 waits with it. We
+(commit 48bd3c6). That was wrong: 6 rounds of 12 had over 3,000 waits with it. We
 took it out again. In most such rounds the next command waited less, so something had read much of Docker's
 heap already. We suspect Go's periodic garbage collection, and have not shown it.
 
