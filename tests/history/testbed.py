@@ -4,6 +4,7 @@ They are started as docs/deployment.md says. Under ISOLATE each has a network na
 ours by a veth pair, and we are the router between them. That needs no privilege.
 """
 
+import itertools
 import os
 import random
 import shutil
@@ -123,6 +124,7 @@ class Testbed:
     def __init__(self, folder: Path, hosts: int, members: int, memory: str) -> None:
         self.isolated = os.getpid() == 1
         self.fleet = folder / "fleet"
+        self._priorities = itertools.count(1)
         prefix = "10.0" if self.isolated else f"127.{random.SystemRandom().randint(1, 254)}"
         self.hosts = [Machine(folder, "host", i, f"{prefix}.{10 + i}", 7400) for i in range(hosts)]
         self.etcd = [Machine(folder, "etcd", i, f"{prefix}.{i}", 7379) for i in range(members)]
@@ -154,7 +156,8 @@ class Testbed:
     @contextmanager
     def dropping(self, ways: Iterable[tuple[Machine, Machine]]) -> Iterator[None]:
         """Loses, silently, every packet from the first of a pair to the second."""
-        rules = [f"from {a.ip} to {b.ip} priority 100 blackhole" for a, b in ways if a is not b]
+        drop = f"priority {next(self._priorities)} blackhole"  # Two faults may share a pair.
+        rules = [f"from {a.ip} to {b.ip} {drop}" for a, b in ways if a is not b]
         ip(f"rule add {rule}" for rule in rules)
         try:
             yield
