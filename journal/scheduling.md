@@ -32,7 +32,7 @@ window. With no spare slot, one thread does it all and pays only for an unconten
 
 At first this was hardly worth having. Five members each filling 64 MiB took 145 to 217 ms on one thread,
 and 126 to 132 ms on five. We blamed the lock, and a spinning one changed little (58 and 66 ms against 62
-and 72, once the real cause was gone), so we did not keep it. The cause was our own count of helpers: a
+and 72, once the real cause was gone), so we did not keep it. The cause was our own count of extra threads: a
 thread that had stopped spinning but had not yet taken its member was not counted, so at every window the
 first thread paid for waking another that had nothing to do. Counting the threads inside brought it to 89
 and 112 ms, and sharing out members from 20 µs of work instead of 40 brought it to 62 and 72.
