@@ -5,10 +5,10 @@
 //
 //   c++ -std=c++20 -O2 -Isrc $(printf -- '-I%s ' build/generated/*)
 //   journal/experiments/placement.cc \
-//     src/host/placement.cc src/tree/tree.cc build/proto/lib{peer_api,tree_records}.a \
+//     src/host/fleet/placement.cc src/tree/tree.cc build/proto/lib{peer_api,tree_records}.a \
 //     $(pkg-config --libs protobuf grpc++ spdlog absl_random_random) -o /tmp/placement
 
-#include "host/placement.h"
+#include "host/fleet/placement.h"
 
 #include <absl/random/random.h>
 

@@ -8,7 +8,7 @@
 #include "base/file.h"
 #include "cli/command_line.h"
 #include "cli/local_fleet.h"
-#include "host/environment_cache.h"
+#include "host/clusters/environment_cache.h"
 #include "host/run.h"
 
 namespace coppice::cli {

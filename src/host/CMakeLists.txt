@@ -2,17 +2,24 @@ find_package(Boost 1.81 REQUIRED COMPONENTS fiber context)
 find_package(spdlog REQUIRED)
 
 coppice_library(host
-  SOURCES activity.cc api.cc borrower.cc checkpointer.cc copies.cc create.cc drain.cc engine_link.cc
-          environment_cache.cc environment_spreader.cc environments.cc errors.cc event_log.cc
-          exec.cc failover.cc fleet.cc fleet_store.cc fork.cc gauge.cc holders.cc host.cc
-          input_record.cc inspect.cc lender.cc lifecycle.cc loop.cc pauses.cc peers.cc
-          pending_group.cc placement.cc recorder.cc replayer.cc replicator.cc replicator_repair.cc
-          reservations.cc resident.cc residents.cc restart.cc router.cc rpc_server.cc run.cc
-          scatter.cc seating.cc sources.cc storage.cc store_keeper.cc streams.cc task_log.cc
-          tasks.cc upload.cc views.cc waypoint.cc
+  SOURCES
+    host.cc restart.cc run.cc
+    api/activity.cc api/api.cc api/create.cc api/drain.cc api/event_log.cc api/exec.cc api/fleet.cc
+    api/fork.cc api/inspect.cc api/lifecycle.cc api/pending_group.cc api/scatter.cc api/streams.cc
+    api/tasks.cc api/upload.cc api/views.cc
+    loop/errors.cc loop/loop.cc loop/rpc_server.cc
+    clusters/checkpointer.cc clusters/engine_link.cc clusters/environment_cache.cc
+    clusters/environments.cc clusters/input_record.cc clusters/pauses.cc clusters/recorder.cc
+    clusters/replayer.cc clusters/resident.cc clusters/residents.cc clusters/task_log.cc
+    clusters/waypoint.cc
+    fleet/failover.cc fleet/gauge.cc fleet/peers.cc fleet/placement.cc fleet/reservations.cc
+    fleet/router.cc fleet/seating.cc
+    storage/borrower.cc storage/copies.cc storage/environment_spreader.cc storage/fleet_store.cc
+    storage/holders.cc storage/lender.cc storage/replicator.cc storage/replicator_repair.cc
+    storage/sources.cc storage/storage.cc storage/store_keeper.cc
   DEPS api engine environment peer_api store task_log_records tree Boost::fiber Boost::context
        absl::any_invocable absl::cleanup absl::cord spdlog::spdlog)
 add_dependencies(host coppice-engine coppice-image)
 
-coppice_test(task_log_test SOURCES task_log_test.cc DEPS host)
-coppice_test(placement_test SOURCES placement_test.cc DEPS host)
+coppice_test(task_log_test SOURCES clusters/task_log_test.cc DEPS host)
+coppice_test(placement_test SOURCES fleet/placement_test.cc DEPS host)

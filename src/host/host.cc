@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/file.h"
-#include "host/holders.h"
+#include "host/storage/holders.h"
 
 namespace coppice {
 namespace {

@@ -3,13 +3,13 @@
 #include <filesystem>
 #include <memory>
 
-#include "host/environment_spreader.h"
-#include "host/event_log.h"
-#include "host/failover.h"
-#include "host/pauses.h"
+#include "host/api/event_log.h"
+#include "host/clusters/pauses.h"
+#include "host/fleet/failover.h"
+#include "host/fleet/seating.h"
 #include "host/run.h"
-#include "host/seating.h"
-#include "host/store_keeper.h"
+#include "host/storage/environment_spreader.h"
+#include "host/storage/store_keeper.h"
 
 namespace coppice {
 

@@ -6,7 +6,7 @@
 #include <cstdlib>
 
 #include "base/file.h"
-#include "host/api.h"
+#include "host/api/api.h"
 #include "host/restart.h"
 #include "tree/etcd.h"
 

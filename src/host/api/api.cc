@@ -1,0 +1,161 @@
+#include "host/api/api.h"
+
+#include <functional>
+
+#include "host/loop/patience.h"
+
+namespace coppice::api {
+namespace {
+
+template <typename Request, typename Reply>
+using Handler = absl::StatusOr<Reply> (*)(Host&, const Request&);
+
+template <typename Request, typename Reply>
+auto Plain(Host& host, Handler<Request, Reply> handle) {
+  return [&host, handle](const Request& request, Call&) { return handle(host, request); };
+}
+
+template <typename Request, typename Reply>
+auto Writing(Host& host, Handler<Request, Reply> handle) {
+  return [&host, handle](const Request& request, Call&) {
+    return WhileJournalAnswers(host.journal,
+                               [&host, handle, request] { return handle(host, request); });
+  };
+}
+
+template <typename Request>
+std::vector<tree::ClusterId> ClustersOf(const Request& request) {
+  if constexpr (requires { request.target(); }) {
+    return {request.target().cluster()};
+  } else if constexpr (requires { request.clusters(); }) {
+    return {request.clusters().begin(), request.clusters().end()};
+  } else {
+    return {request.cluster()};
+  }
+}
+
+// A request may be repeated on its way to an owner, so one that has no id is given one.
+template <typename Request, typename Handler>
+auto Repeatable(Handler handle) {
+  return [handle](const Request& request, Call& call) {
+    if constexpr (requires { request.request_id(); }) {
+      if (request.request_id().empty()) {
+        Request named = request;
+        named.set_request_id(tree::NewClusterId());
+        return handle(named, call);
+      }
+    }
+    return handle(request, call);
+  };
+}
+
+// `handle` runs on the owner of the request's clusters, which `method` reaches.
+template <typename Reader, typename Stub, typename Request, typename Handler>
+auto AtOwner(Host& host,
+             Reader (Stub::*method)(grpc::ClientContext*, const Request&, grpc::CompletionQueue*),
+             Handler handle) {
+  return Repeatable<Request>([&host, method, handle](const Request& request, Call& call) {
+    return host.router.AskOwner(ClustersOf(request), method, request, call,
+                                [&] { return handle(request, call); });
+  });
+}
+
+// An export that has begun cannot begin again elsewhere, unless the client knows of it.
+absl::Status ExportAtOwner(Host& host, const v1::ExportRequest& request,
+                           const Writer<v1::FileChunk>& write, Call& call) {
+  bool begun = false;
+  const Writer<v1::FileChunk> pass_on = [&](const v1::FileChunk& chunk) {
+    begun = true;
+    return write(chunk);
+  };
+  const absl::Status broken = absl::UnavailableError("the export broke off. Ask for it again");
+  return host.router.Follow(
+      ClustersOf(request), call,
+      [&] { return begun ? broken : Export(host, request, pass_on, call); },
+      [&](const std::string& owner, Peers::Terms terms) {
+        terms.lane = Peers::Lane::kBulk;
+        return begun ? broken
+                     : host.peers.Stream(owner, &ApiStub::AsyncExport, request, terms, pass_on);
+      });
+}
+
+void ServePeers(Host& host, RpcServer& server) {
+  using Service = RpcServer::PeerService;
+  server.Serve(&Service::RequestPing,
+               [&host](const peer::Done& done, Call&) -> absl::StatusOr<peer::Done> {
+                 RETURN_IF_ERROR(host.router.CatchUp());
+                 return done;
+               });
+  server.Serve(&Service::RequestReserve, [&host](const peer::ReserveRequest& request, Call&) {
+    return host.reservations.Reserve(request);
+  });
+  server.Serve(&Service::RequestRelease, [&host](const peer::ReleaseRequest& request, Call&) {
+    host.reservations.Release(request.first_cluster());
+    return peer::Done();
+  });
+  server.Serve(&Service::RequestPreparePause,
+               AtOwner(host, &PeerStub::AsyncPreparePause, Plain(host, PreparePause)));
+  server.Serve(&Service::RequestSettlePause,
+               AtOwner(host, &PeerStub::AsyncSettlePause, Plain(host, SettlePause)));
+  server.Serve(&Service::RequestCut, AtOwner(host, &PeerStub::AsyncCut, Plain(host, CutForPeer)));
+}
+
+void ServeStorage(Host& host, RpcServer& server) {
+  using Service = RpcServer::PeerService;
+  server.ServeOffLoop(&Service::RequestFetch, std::bind_front(&Lender::Fetch, &host.lender));
+  server.Serve(&Service::RequestBorrow,
+               [&host](const peer::CutName& name, Call&) { return host.lender.Borrow(name); });
+  server.Serve(&Service::RequestRenew, [&host](const peer::CutName& name, Call&) {
+    host.lender.Renew(name);
+    return peer::Done();
+  });
+  server.Serve(&Service::RequestKeep, std::bind_front(&Copies::Keep, &host.copies));
+  server.Serve(&Service::RequestFindCopies,
+               [&host](const peer::Objects& objects, Call&) { return host.copies.Find(objects); });
+  server.Serve(&Service::RequestDropCopies, [&host](const peer::Objects& objects, Call&) {
+    host.copies.Drop(objects);
+    return peer::Done();
+  });
+  server.Serve(&Service::RequestListClaims,
+               [&host](const peer::Done&, Call&) { return host.copies.ListClaims(); });
+  server.Serve(&Service::RequestAwaitCheckpoints, [&host](const peer::Done&, Call&) {
+    host.AwaitCheckpoints();
+    return peer::Done();
+  });
+}
+
+}  // namespace
+
+void Serve(Host& host, RpcServer& server) {
+  using Service = RpcServer::Service;
+  const auto with_call = [&](auto handle) { return std::bind_front(handle, std::ref(host)); };
+  const auto at_owner = [&](auto method, auto handle) { return AtOwner(host, method, handle); };
+
+  server.Serve(&Service::RequestCreate, with_call(Create));
+  server.Serve(&Service::RequestFork, at_owner(&ApiStub::AsyncFork, Writing(host, Fork)));
+  server.Serve(&Service::RequestList, Plain(host, List));
+  server.Serve(&Service::RequestUpdate, Writing(host, Update));
+  server.Serve(&Service::RequestPrune, Writing(host, Prune));
+  server.Serve(&Service::RequestAdvance, Repeatable<v1::AdvanceRequest>(with_call(ScatterAdvance)));
+
+  server.Serve(&Service::RequestExec, Repeatable<v1::ExecRequest>(with_call(ScatterExec)));
+  server.Serve(&Service::RequestStart, at_owner(&ApiStub::AsyncStart, Plain(host, Start)));
+  server.Serve(&Service::RequestSend, at_owner(&ApiStub::AsyncSend, with_call(Send)));
+  server.Serve(&Service::RequestReceive, at_owner(&ApiStub::AsyncReceive, with_call(Receive)));
+
+  server.Serve(&Service::RequestInspect, at_owner(&ApiStub::AsyncInspect, Plain(host, Inspect)));
+  server.Serve(&Service::RequestConsole, at_owner(&ApiStub::AsyncConsole, Plain(host, Console)));
+  server.Serve(&Service::RequestDigest, with_call(ScatterDigest));
+  server.Serve(&Service::RequestDiff, at_owner(&ApiStub::AsyncDiff, Plain(host, Diff)));
+  server.Serve(&Service::RequestExport, with_call(ExportAtOwner));
+
+  server.Serve(&Service::RequestHosts, with_call(Hosts));
+  server.Serve(&Service::RequestEvents, std::bind_front(&EventLog::Stream, &host.events));
+  server.Serve(&Service::RequestCheck, with_call(Check));
+  server.Serve(&Service::RequestDrain, with_call(Drain));
+
+  ServePeers(host, server);
+  ServeStorage(host, server);
+}
+
+}  // namespace coppice::api

@@ -1,0 +1,59 @@
+#pragma once
+
+#include "host/host.h"
+#include "host/loop/rpc_server.h"
+
+// The calls of proto/coppice/v1/coppice.proto and peer.proto. Each runs in a fiber of its own.
+// Those that need a cluster's owner expect to be on it: api.cc and scatter.cc see to that.
+namespace coppice::api {
+
+// Routes the server's calls to the functions below.
+void Serve(Host& host, RpcServer& server);
+
+// create.cc
+absl::Status Create(Host& host, const Reader<v1::CreateRequest>& read,
+                    const Writer<v1::CreateReply>& write, Call& call);
+
+// fork.cc
+absl::StatusOr<v1::ForkReply> Fork(Host& host, const v1::ForkRequest& request);
+
+// lifecycle.cc
+absl::StatusOr<v1::ListReply> List(Host& host, const v1::ListRequest& request);
+absl::StatusOr<v1::UpdateReply> Update(Host& host, const v1::UpdateRequest& request);
+absl::StatusOr<v1::PruneReply> Prune(Host& host, const v1::PruneRequest& request);
+absl::StatusOr<v1::AdvanceReply> Advance(Host& host, const v1::AdvanceRequest& request);
+absl::StatusOr<peer::Done> PreparePause(Host& host, const peer::PauseRequest& request);
+absl::StatusOr<peer::Done> SettlePause(Host& host, const peer::PauseRequest& request);
+
+// scatter.cc
+absl::StatusOr<v1::ExecReply> ScatterExec(Host& host, const v1::ExecRequest& request, Call& call);
+absl::StatusOr<v1::AdvanceReply> ScatterAdvance(Host& host, const v1::AdvanceRequest& request,
+                                                Call& call);
+absl::StatusOr<v1::DigestReply> ScatterDigest(Host& host, const v1::DigestRequest& request,
+                                              Call& call);
+
+// exec.cc
+absl::StatusOr<v1::ExecReply> Exec(Host& host, const v1::ExecRequest& request, Call& call);
+
+// streams.cc
+absl::StatusOr<v1::StartReply> Start(Host& host, const v1::StartRequest& request);
+absl::StatusOr<v1::SendReply> Send(Host& host, const v1::SendRequest& request, Call& call);
+absl::StatusOr<v1::ReceiveReply> Receive(Host& host, const v1::ReceiveRequest& request, Call& call);
+
+// inspect.cc
+absl::StatusOr<v1::InspectReply> Inspect(Host& host, const v1::InspectRequest& request);
+absl::StatusOr<v1::ConsoleReply> Console(Host& host, const v1::ConsoleRequest& request);
+absl::StatusOr<v1::DigestReply> Digest(Host& host, const v1::DigestRequest& request);
+absl::StatusOr<v1::DiffReply> Diff(Host& host, const v1::DiffRequest& request);
+absl::Status Export(Host& host, const v1::ExportRequest& request,
+                    const Writer<v1::FileChunk>& write, Call& call);
+absl::StatusOr<tree::Position> CutForPeer(Host& host, const peer::CutRequest& request);
+
+// drain.cc
+absl::StatusOr<v1::DrainReply> Drain(Host& host, const v1::DrainRequest& request, Call& call);
+
+// fleet.cc
+absl::StatusOr<v1::HostsReply> Hosts(Host& host, const v1::HostsRequest& request, Call& call);
+absl::StatusOr<v1::CheckReply> Check(Host& host, const v1::CheckRequest& request, Call& call);
+
+}  // namespace coppice::api

@@ -1,0 +1,158 @@
+// A new root of the tree starts from a checkpoint: an environment's, or one made of an export.
+
+#include <absl/strings/str_replace.h>
+
+#include "base/fault_point.h"
+#include "host/api/api.h"
+#include "host/api/pending_group.h"
+#include "host/api/upload.h"
+#include "host/api/views.h"
+#include "host/loop/errors.h"
+#include "host/loop/patience.h"
+
+namespace coppice::api {
+namespace {
+
+namespace fs = std::filesystem;
+
+// The same error, naming the client's folder instead of our copy of it.
+absl::Status AsClientsError(const absl::Status& status, v1::Error::Reason reason,
+                            const Upload& upload, const std::string& name) {
+  return Refusal(reason, absl::StrReplaceAll(status.message(), {{upload.folder().string(), name}}));
+}
+
+absl::StatusOr<tree::Environment> FromBundled(Host& host, const std::string& name,
+                                              const Environments::Progress& progress, Call& call) {
+  // The host's own folders are not for clients to name.
+  if (name.find('/') != std::string::npos || name.starts_with('.')) {
+    return Refuse(v1::Error::NOT_FOUND, "there is no environment at {}", name);
+  }
+  ASSIGN_OR_RETURN(const Environment environment, Blocking([&]() -> absl::StatusOr<Environment> {
+                     ASSIGN_OR_RETURN(const fs::path folder, FindEnvironment(name));
+                     return ReadEnvironment(folder);
+                   }));
+  return host.environments.Prepare(std::shared_ptr(host.engine), environment, progress, call);
+}
+
+absl::StatusOr<tree::Environment> FromFolder(Host& host, const Upload& upload,
+                                             const std::string& name,
+                                             const Environments::Progress& progress, Call& call) {
+  absl::StatusOr<Environment> environment =
+      Blocking([&] { return ReadEnvironment(upload.folder()); });
+  if (!environment.ok()) {
+    return AsClientsError(environment.status(), v1::Error::BAD_ENVIRONMENT, upload, name);
+  }
+  environment->name = fs::path(name).filename();
+  absl::StatusOr<tree::Environment> prepared =
+      host.environments.Prepare(std::shared_ptr(host.engine), *environment, progress, call);
+  if (!prepared.ok()) {
+    return AsClientsError(prepared.status(), ToError(prepared.status()).reason(), upload, name);
+  }
+  prepared->set_name(environment->name);
+  return prepared;
+}
+
+absl::StatusOr<tree::Environment> FromExport(Host& host, const Upload& upload,
+                                             const std::string& name) {
+  const auto not_an_export = [&](const absl::Status& why) {
+    if (absl::IsResourceExhausted(why) || absl::IsUnavailable(why)) return why;
+    return AsClientsError(WithContext(why, name + " is not a whole export"),
+                          v1::Error::INVALID_REQUEST, upload, name);
+  };
+  const absl::StatusOr<std::string> manifest = host.storage.Import(upload.folder());
+  if (!manifest.ok()) return not_an_export(manifest.status());
+
+  tree::Environment imported;
+  imported.set_name(fs::path(name).filename());
+  tree::Checkpoint& checkpoint = *imported.mutable_checkpoint();
+  checkpoint.set_manifest(*manifest);
+  checkpoint.set_machine_version(ReplayVersion());
+
+  const HeldCut cut(host.engine);
+  engine::Request load;
+  load.mutable_load()->set_cut(cut.id());
+  load.mutable_load()->set_checkpoint(*manifest);
+  const absl::StatusOr<engine::Reply> loaded = cut.engine()->Call(std::move(load));
+  if (!loaded.ok()) return not_an_export(loaded.status());
+  *checkpoint.mutable_position() = ToRecord(loaded->position());
+  *imported.mutable_machines() = loaded->machines();
+  return imported;
+}
+
+absl::StatusOr<tree::Environment> SourceOf(Host& host, const v1::CreateRequest& request,
+                                           const Reader<v1::CreateRequest>& read,
+                                           const Environments::Progress& progress, Call& call) {
+  if (request.has_bundled()) return FromBundled(host, request.bundled(), progress, call);
+  if (request.source_case() == v1::CreateRequest::SOURCE_NOT_SET) {
+    return Refuse(v1::Error::INVALID_REQUEST, "name an environment to create");
+  }
+  Upload upload(host.uploads);
+  RETURN_IF_ERROR(upload.Receive(read));
+  if (call.abandoned()) return absl::CancelledError("the client has gone");
+  if (request.has_export_folder()) return FromExport(host, upload, request.export_folder());
+  return FromFolder(host, upload, request.environment_folder(), progress, call);
+}
+
+absl::StatusOr<tree::Group> StartRoot(Host& host, const v1::CreateRequest& request,
+                                      tree::Environment from) {
+  const Storage::Hold hold = host.storage.TakeHold();
+  ASSIGN_OR_RETURN(const tree::Settings settings, SettingsFrom(request.settings(), false));
+  // Even an environment is claimed, since its own record may be replaced at any moment.
+  ASSIGN_OR_RETURN(
+      const Replicator::Spread spread,
+      host.replicator.Replicate({from.checkpoint().manifest()}, Replicator::Need::kMostCopies));
+  from.mutable_checkpoint()->mutable_hosts()->Assign(spread.hosts.begin(), spread.hosts.end());
+  ASSIGN_OR_RETURN(const Waypoint cut,
+                   host.replayer.Load(std::shared_ptr(host.engine), from.checkpoint()));
+  tree::Node like;
+  *like.mutable_machines() = from.machines();
+  like.set_memory_bytes(cut.memory_bytes);
+  ASSIGN_OR_RETURN(Seating::Seats seat, host.seating.Find(WishFor(like, 1, request.settings())));
+  PendingGroup root(host.residents, std::move(seat), settings);
+  RETURN_IF_ERROR(root.StartFrom(cut));
+  FaultPoint("create.reserved");
+
+  const auto& [id, owner] = root.members()[0];
+  const tree::CreateRequest record{request.request_id(), id,   from, settings,
+                                   cut.memory_bytes,     owner};
+  ASSIGN_OR_RETURN(const tree::Group group, Blocking([&] { return host.journal.Create(record); }));
+  FaultPoint("create.recorded");
+  root.Launch(group);
+  return group;
+}
+
+}  // namespace
+
+absl::Status Create(Host& host, const Reader<v1::CreateRequest>& read,
+                    const Writer<v1::CreateReply>& write, Call& call) {
+  v1::CreateRequest request;
+  if (!read(request)) return Refuse(v1::Error::INVALID_REQUEST, "the request is empty");
+  RETURN_IF_ERROR(CheckRequestId(request.request_id()));
+  RETURN_IF_ERROR(host.router.CatchUp());
+  const Environments::Progress progress = [&](const std::string& line) {
+    v1::CreateReply reply;
+    reply.set_progress(PrintableText(line));
+    write(reply);
+  };
+
+  const auto turn = host.requests.Take(request.request_id());
+  std::optional<tree::Group> group = FindRequest(host.journal, request.request_id());
+  if (!group) {
+    const auto slot = host.creates.Take();
+    const Storage::Hold hold = host.storage.TakeHold();
+    ASSIGN_OR_RETURN(const tree::Environment from, SourceOf(host, request, read, progress, call));
+    if (call.abandoned()) return absl::CancelledError("the client has gone");
+    const auto start = [&host, request, from] { return StartRoot(host, request, from); };
+    ASSIGN_OR_RETURN(group, WhileJournalAnswers(host.journal, start));
+  }
+  if (!group->parent_id().empty() || group->members_size() != 1) {
+    return RequestIdReused(request.request_id());
+  }
+  v1::CreateReply reply;
+  *reply.mutable_cluster() =
+      host.journal.Read([&](const tree::Tree& tree) { return Describe(tree, group->members(0)); });
+  write(reply);
+  return absl::OkStatus();
+}
+
+}  // namespace coppice::api

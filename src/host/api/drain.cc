@@ -1,0 +1,86 @@
+// A cluster moves as it would if its host had died, but from a checkpoint taken a moment before. So
+// it stops only for the replay of that moment, and needs nothing more of the host that it leaves.
+
+#include "base/fault_point.h"
+#include "host/api/api.h"
+#include "host/loop/patience.h"
+
+namespace coppice::api {
+namespace {
+
+constexpr size_t kMovesAtOnce = 4;
+constexpr std::chrono::milliseconds kRestWhileAwaited{50};
+
+absl::Status Move(Host& host, const tree::ClusterId& id) {
+  ASSIGN_OR_RETURN(const ResidentPtr cluster, host.residents.Get(id));
+  RETURN_IF_ERROR(host.checkpointer.Take(cluster, /*background=*/false).status());
+  ASSIGN_OR_RETURN(const tree::Node node, host.journal.Get(id));
+  ASSIGN_OR_RETURN(
+      Seating::Seats seat,
+      host.seating.Find({.like = node, .paused = node.settings().paused(), .moving = true}));
+
+  // Requests wait at the empty place, and then go to whoever owns the cluster.
+  const absl::Status moving = absl::UnavailableError(fmt::format("cluster {} is moving", id));
+  host.residents.Remove(id, moving);
+  host.residents.Add(id);
+  const absl::Cleanup vacate = [&] { host.residents.Remove(id, moving); };
+  FaultPoint("fleet.move_stopped");
+  const std::string to = seat.members()[0].owner;
+  RETURN_IF_ERROR(Blocking([&] { return host.journal.HandOver({&id, 1}, to); }));
+  seat.Keep();
+  return absl::OkStatus();
+}
+
+// Forks that were under way may add clusters meanwhile.
+absl::StatusOr<v1::DrainReply> MoveAll(Host& host, const Call& call) {
+  const auto turn = host.requests.Take("drain/");
+  v1::DrainReply reply;
+  absl::Status status;
+  while (status.ok() && !call.abandoned()) {
+    const bool awaits_more = host.gauge.promised_clusters() > 0;
+    RETURN_IF_ERROR(host.router.CatchUp());
+    std::vector<tree::ClusterId> ids = host.residents.Hosted();
+    if (ids.empty() && !awaits_more) {
+      RETURN_IF_ERROR(host.replicator.Evacuate());
+      return reply;
+    }
+    if (ids.empty()) Sleep(kRestWhileAwaited);
+
+    InParallel(kMovesAtOnce, [&](size_t) {
+      while (!ids.empty() && status.ok() && !call.abandoned()) {
+        const tree::ClusterId id = std::move(ids.back());
+        ids.pop_back();
+        const absl::Status moved =
+            WhileJournalAnswers(host.journal, [&host, id] { return Move(host, id); });
+        if (moved.ok()) reply.add_moved(id);
+        if (!absl::IsNotFound(moved)) status.Update(moved);
+      }
+    });
+  }
+  return status.ok() ? absl::CancelledError("the client has gone") : status;
+}
+
+}  // namespace
+
+absl::StatusOr<v1::DrainReply> Drain(Host& host, const v1::DrainRequest& request, Call& call) {
+  RETURN_IF_ERROR(host.router.CatchUp());
+  if (!call.forwarded()) {
+    RETURN_IF_ERROR(WhileJournalAnswers(host.journal, [&host, request] {
+      return Blocking([&] { return host.journal.SetDrained(request.host(), !request.undo()); });
+    }));
+  }
+  if (request.undo()) return v1::DrainReply();
+  if (request.host() == host.options.name) return MoveAll(host, call);
+
+  // One that is down is emptied by others' adopting its clusters.
+  const bool done = host.journal.Read([&](const tree::Tree& tree) {
+    return !tree.IsAlive(request.host()) && std::ranges::none_of(tree.nodes(), [&](const auto& it) {
+      return !it.second.pruned() && it.second.owner() == request.host();
+    });
+  });
+  if (done) return v1::DrainReply();
+  return host.peers.Call(request.host(), &ApiStub::AsyncDrain, request,
+                         {.still_wanted = [&] { return !call.abandoned(); }});
+}
+
+}  // namespace coppice::api

@@ -1,0 +1,81 @@
+#include "host/api/event_log.h"
+
+#include <algorithm>
+
+#include "host/api/views.h"
+#include "host/loop/errors.h"
+
+namespace coppice {
+namespace {
+
+constexpr size_t kMaxEvents = 4096;
+constexpr int kPlaceBits = 12;
+constexpr std::chrono::milliseconds kGatherFor{2};
+
+std::string WhatChanged(const tree::Settings& before, const tree::Settings& after) {
+  if (before.paused() != after.paused()) return after.paused() ? "paused" : "resumed";
+  if (before.is_protected() != after.is_protected()) {
+    return after.is_protected() ? "protected" : "unprotected";
+  }
+  return "";
+}
+
+}  // namespace
+
+void EventLog::Follow(int64_t journal_revision) {
+  const uint64_t first = static_cast<uint64_t>(journal_revision) << kPlaceBits;
+  if (first <= revision_) return;
+  revision_ = first;
+  last_is_open_ = false;
+}
+
+void EventLog::Add(std::string kind, const tree::ClusterId& cluster, const std::string& host,
+                   std::string detail) {
+  if (!last_is_open_ || events_.back().kind() != kind || events_.back().detail() != detail ||
+      events_.back().host() != host) {
+    if (events_.size() == kMaxEvents) events_.pop_front();
+    v1::Event& event = events_.emplace_back();
+    event.set_revision(++revision_);
+    event.set_time_us(api::UnixMsNow() * 1000);
+    event.set_kind(std::move(kind));
+    event.set_host(host);
+    event.set_detail(PrintableText(std::move(detail)));
+  }
+  if (!cluster.empty()) events_.back().add_clusters(cluster);
+  if (std::exchange(last_is_open_, true)) return;
+  Spawn([this] {
+    Sleep(kGatherFor);
+    last_is_open_ = false;
+    added_.Notify();
+  });
+}
+
+void EventLog::AddChange(const std::optional<tree::Node>& before, const tree::Node& after) {
+  if (!before && after.parent_id().empty()) {
+    Add("created", after.id(), after.owner(), after.environment());
+  } else if (!before) {
+    Add("forked", after.id(), after.owner(), "from " + after.parent_id());
+  } else if (before->owner() != after.owner()) {
+    Add("moved", after.id(), after.owner(), "from " + before->owner());
+  } else if (!after.pruned()) {
+    Add("updated", after.id(), after.owner(), WhatChanged(before->settings(), after.settings()));
+  } else if (!before->pruned()) {
+    Add("pruned", after.id(), after.owner());
+  }
+}
+
+absl::Status EventLog::Stream(const v1::EventsRequest& request, const Writer<v1::Event>& write,
+                              Call& call) {
+  uint64_t sent = request.after_revision() == 0 ? revision_ : request.after_revision();
+  const auto next = [&] {
+    return std::ranges::upper_bound(events_, sent, {}, &v1::Event::revision);
+  };
+  while (call.Await(added_, [&] { return events_.end() - next() > (last_is_open_ ? 1 : 0); })) {
+    const v1::Event event = *next();
+    sent = event.revision();
+    if (!write(event)) break;
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace coppice

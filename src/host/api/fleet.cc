@@ -1,0 +1,203 @@
+#include "host/api/activity.h"
+#include "host/api/api.h"
+#include "host/loop/patience.h"
+
+namespace coppice::api {
+namespace {
+
+// A host that takes longer is shown as not serving. Weighing takes as long as it takes.
+constexpr std::chrono::seconds kAnswersWithin{3};
+
+v1::Host Describe(const tree::Tree& tree, const tree::Host& record) {
+  v1::Host host;
+  host.set_name(record.name());
+  host.set_address(record.address());
+  host.set_serving(tree.IsAlive(record.name()));
+  host.set_drained(tree.IsDrained(record.name()));
+  host.set_pid(record.pid());
+  host.set_dir(record.dir());
+  host.set_budget_bytes(record.budget_bytes());
+  return host;
+}
+
+// Every number in `message`, under its field's name.
+void AddCounters(const google::protobuf::Message& message,
+                 google::protobuf::Map<std::string, uint64_t>& counters) {
+  using google::protobuf::FieldDescriptor;
+  const google::protobuf::Reflection& reflection = *message.GetReflection();
+  for (int i = 0; i < message.GetDescriptor()->field_count(); ++i) {
+    const FieldDescriptor* field = message.GetDescriptor()->field(i);
+    if (field->type() == FieldDescriptor::TYPE_UINT64) {
+      counters[field->name()] = reflection.GetUInt64(message, field);
+    } else if (field->type() == FieldDescriptor::TYPE_UINT32) {
+      counters[field->name()] = reflection.GetUInt32(message, field);
+    }
+  }
+}
+
+void AddActivity(Host& host, const engine::Status& status, bool with_weights, v1::Host& self) {
+  std::unordered_map<uint64_t, const engine::ClusterStatus*> by_id;
+  for (const engine::ClusterStatus& cluster : status.clusters())
+    by_id[cluster.cluster()] = &cluster;
+
+  for (const tree::ClusterId& id : host.residents.Hosted()) {
+    v1::Activity& activity = *self.add_activity();
+    const ResidentPtr cluster = host.residents.Find(id);
+    if (cluster != nullptr && by_id.contains(cluster->engine_id())) {
+      activity = ActivityOf(*cluster, *by_id[cluster->engine_id()]);
+      if (with_weights) AddWeight(*cluster, activity);
+      continue;
+    }
+    activity.set_cluster(id);
+    const absl::Status failure = host.residents.LastFailure(id);
+    activity.set_recovering(!absl::IsDataLoss(failure));
+    activity.set_stalled(std::string(failure.message()));
+  }
+}
+
+absl::Status AddOwnFigures(Host& host, const v1::HostsRequest& request, v1::Host& self) {
+  const std::shared_ptr<EngineLink> engine = host.engine;
+  engine::Request read;
+  read.mutable_read_status()->set_all_clusters(request.with_activity());
+  ASSIGN_OR_RETURN(const engine::Reply reply, engine->Call(std::move(read)));
+  const Store::Usage store = host.storage.store().usage();
+
+  self.set_serving(true);
+  self.set_pressure(Pressure(host.gauge.load()));
+  self.set_engine_pid(engine->pid());
+  self.set_used_bytes(reply.status().used_bytes());
+  self.set_reserved_bytes(reply.status().reserved_bytes());
+  self.set_store_bytes(store.disk_bytes);
+  self.set_cluster_count(host.residents.Hosted().size());
+
+  auto& counters = *self.mutable_counters();
+  AddCounters(reply.status(), counters);
+  counters["open_clusters"] = host.residents.AllOpen().size();
+  counters["checkpoints_taken"] = host.checkpointer.taken();
+  counters["store_blobs"] = store.blobs;
+  counters["store_packs"] = store.packs;
+  counters["store_damaged_blobs"] = store.damaged_blobs;
+  counters["peer_call_bytes"] = host.peers.bytes();
+  counters["checkpoint_sent_bytes"] = host.checkpointer.sent_bytes();
+  const Traffic& traffic = host.storage.fleet().traffic();
+  counters["peer_sent_bytes"] = traffic.sent_bytes;
+  counters["peer_fetched_bytes"] = traffic.fetched_bytes;
+  counters["peer_fetched_blobs"] = traffic.fetched_blobs;
+  counters["peer_rejected_blobs"] = traffic.rejected_blobs;
+  counters["peer_waits"] = traffic.waits;
+  counters["cuts_on_offer"] = host.lender.offers();
+  counters["cuts_borrowed"] = host.borrower.borrowed();
+  counters["open_loans"] = host.borrower.open_loans();
+  counters["environments_held"] = host.spreader.held();
+  counters["objects_in_care"] = host.replicator.last_survey().objects;
+  counters["objects_short_of_copies"] = host.replicator.last_survey().short_of_copies;
+  counters["journal_reachable"] = host.journal.Health().ok() ? 1 : 0;
+  if (request.with_activity()) AddActivity(host, reply.status(), request.with_weights(), self);
+  return absl::OkStatus();
+}
+
+void AskForFigures(Host& host, v1::HostsRequest request, v1::Host& other) {
+  request.set_this_host_only(true);
+  const Peers::Terms terms{.limit =
+                               request.with_weights() ? WallClock::duration() : kAnswersWithin};
+  const auto reply = host.peers.Call(other.name(), &ApiStub::AsyncHosts, request, terms);
+  other.set_serving(false);
+  if (reply.ok() && reply->hosts(0).name() == other.name()) other = reply->hosts(0);
+}
+
+absl::StatusOr<v1::CheckReply> CheckHere(Host& host) {
+  v1::CheckReply reply;
+  auto& counters = *reply.mutable_counters();
+
+  ASSIGN_OR_RETURN(StoreKeeper::Findings findings, host.keeper.Repair());
+  for (const tree::ClusterId& id : host.residents.Hosted()) {
+    const absl::Status status = host.residents.Get(id).status();
+    if (absl::IsUnavailable(status)) return status;
+    if (!status.ok() && !absl::IsNotFound(status)) findings.problems.emplace_back(status.message());
+    ++counters["clusters"];
+  }
+
+  RETURN_IF_ERROR(Blocking([&] { return host.journal.Collect(); }));
+
+  const std::shared_ptr<EngineLink> engine = host.engine;
+  engine::Request recount;
+  recount.mutable_recount();
+  const absl::StatusOr<engine::Reply> recounted = engine->Call(std::move(recount));
+  if (absl::IsDataLoss(recounted.status())) {
+    findings.problems.emplace_back(recounted.status().message());
+  } else {
+    RETURN_IF_ERROR(recounted.status());
+    AddCounters(recounted->recounted(), counters);
+  }
+
+  RETURN_IF_ERROR(host.keeper.Collect(engine));
+  counters["blobs"] = host.storage.store().usage().blobs;
+  reply.mutable_problems()->Assign(findings.problems.begin(), findings.problems.end());
+  reply.mutable_repaired()->Assign(findings.repaired.begin(), findings.repaired.end());
+  return reply;
+}
+
+void Gather(const std::string& prefix, const v1::CheckReply& part, v1::CheckReply& whole) {
+  for (const std::string& problem : part.problems()) whole.add_problems(prefix + problem);
+  for (const std::string& repair : part.repaired()) whole.add_repaired(prefix + repair);
+  for (const auto& [name, count] : part.counters()) (*whole.mutable_counters())[name] += count;
+}
+
+}  // namespace
+
+// It answers without etcd too, since that is when people most want to know.
+absl::StatusOr<v1::HostsReply> Hosts(Host& host, const v1::HostsRequest& request, Call& call) {
+  const bool alone = request.this_host_only() || call.forwarded();
+  if (!alone && host.router.HasCompany()) host.router.CatchUp().IgnoreError();
+  v1::HostsReply reply;
+  host.journal.Read([&](const tree::Tree& tree) {
+    for (const auto& [name, record] : tree.hosts()) {
+      if (!alone || name == host.options.name) *reply.add_hosts() = Describe(tree, record);
+    }
+  });
+  absl::Status status;
+  InParallel(reply.hosts_size(), [&](size_t i) {
+    v1::Host& listed = *reply.mutable_hosts(static_cast<int>(i));
+    if (listed.name() == host.options.name) {
+      status = AddOwnFigures(host, request, listed);
+    } else if (listed.serving()) {
+      AskForFigures(host, request, listed);
+    }
+  });
+  RETURN_IF_ERROR(status);
+  return reply;
+}
+
+absl::StatusOr<v1::CheckReply> Check(Host& host, const v1::CheckRequest& request, Call& call) {
+  RETURN_IF_ERROR(host.router.CatchUp());
+  const auto check_here = [&] {
+    return WhileJournalAnswers(host.journal, [&host] { return CheckHere(host); });
+  };
+  if (call.forwarded()) return check_here();
+
+  std::vector<std::string> names = host.peers.Others();
+  names.push_back(host.options.name);
+  v1::CheckReply reply;
+  absl::Status status;
+  InParallel(names.size(), [&](size_t i) {
+    const absl::StatusOr<v1::CheckReply> part =
+        names[i] == host.options.name
+            ? check_here()
+            : host.peers.Call(names[i], &ApiStub::AsyncCheck, request, {});
+    status.Update(part.status());
+    if (part.ok()) Gather(names.size() > 1 ? names[i] + ": " : "", *part, reply);
+  });
+  RETURN_IF_ERROR(status);
+
+  ASSIGN_OR_RETURN(const auto problems, Blocking([&] { return host.journal.Check(); }));
+  for (const std::string& problem : problems) reply.add_problems(problem);
+  host.journal.Read([&](const tree::Tree& tree) {
+    for (const auto& [id, node] : tree.nodes()) {
+      if (node.pruned() || std::ranges::count(names, node.owner()) > 0) continue;
+      reply.add_problems(fmt::format("Cluster {} is on {}, which is down.", id, node.owner()));
+    }
+  });
+  return reply;
+}
+
+}  // namespace coppice::api

@@ -1,0 +1,111 @@
+// A fork is: reserve; cut; one journal transaction; start. Nothing is visible before the
+// transaction, and nothing can be refused after it.
+
+#include "base/fault_point.h"
+#include "host/api/api.h"
+#include "host/api/pending_group.h"
+#include "host/api/views.h"
+#include "host/loop/errors.h"
+
+namespace coppice::api {
+namespace {
+
+struct ForkCut {
+  Waypoint waypoint;
+  engine::CutTaken taken;
+};
+
+// In one round trip the engine stops the parent at its next grid instant, shares its state with
+// this host's children, and lets the parent run on.
+absl::StatusOr<ForkCut> CutAndStart(Resident& parent, PendingGroup& children) {
+  Waypoint waypoint{.cut = std::make_shared<HeldCut>(parent.engine())};
+  engine::Request request;
+  request.mutable_take_cut()->set_cluster(parent.engine_id());
+  request.mutable_take_cut()->set_cut(waypoint.cut->id());
+  *request.mutable_take_cut()->mutable_start() = children.StartRequest();
+
+  const auto at_the_cut = [&](const engine::Reply& reply) {
+    waypoint.position = ToRecord(reply.cut_taken().position());
+    waypoint.tasks = parent.tasks().Snap();
+    parent.Reached(waypoint.position);
+    children.BeginAt(waypoint.position, waypoint.tasks);
+  };
+  ASSIGN_OR_RETURN(const engine::Reply reply, parent.Call(std::move(request), at_the_cut));
+
+  // The cut is now part of the parent's history, even if the engine dies before it is recorded.
+  RETURN_IF_ERROR(parent.Reveal());
+  return ForkCut{std::move(waypoint), reply.cut_taken()};
+}
+
+// A moment in the parent's past is recomputed from the journal.
+absl::StatusOr<ForkCut> Recompute(Host& host, Resident& parent, const v1::Moment& moment) {
+  tree::Position until;
+  until.set_instant_ns(moment.instant_ns());
+  until.set_inputs(moment.input_count());
+  ASSIGN_OR_RETURN(Waypoint waypoint, host.replayer.Revisit(parent, until));
+  return ForkCut{std::move(waypoint)};
+}
+
+absl::StatusOr<v1::ForkReply> ForkOnce(Host& host, const v1::ForkRequest& request) {
+  ASSIGN_OR_RETURN(const ResidentPtr parent, host.residents.Get(request.cluster()));
+  ASSIGN_OR_RETURN(const tree::Node parent_node, host.journal.Get(request.cluster()));
+  ASSIGN_OR_RETURN(tree::Settings settings,
+                   SettingsFrom(request.settings(), parent_node.settings().stepped()));
+  settings.set_reseeded(request.reseed());
+  RETURN_IF_ERROR(host.journal.Health());
+
+  ForkCut cut;
+  if (request.has_replay_to()) {
+    ASSIGN_OR_RETURN(cut, Recompute(host, *parent, request.replay_to()));
+  }
+  ASSIGN_OR_RETURN(Seating::Seats seats,
+                   host.seating.Find(WishFor(parent_node, request.count(), request.settings())));
+  PendingGroup children(host.residents, std::move(seats), settings);
+  if (request.has_replay_to()) {
+    RETURN_IF_ERROR(children.StartFrom(cut.waypoint));
+  } else {
+    ASSIGN_OR_RETURN(cut, CutAndStart(*parent, children));
+  }
+  FaultPoint("fork.reserved");
+  const bool to_be_checkpointed = Checkpointer::IsWorthOne(cut.taken, settings);
+  if (children.spans_hosts()) {
+    host.lender.Offer(parent->id(), cut.waypoint, to_be_checkpointed);
+  }
+
+  const tree::ForkRequest record{request.request_id(), parent->id(), cut.waypoint.position,
+                                 children.members(), settings};
+  ASSIGN_OR_RETURN(const tree::Group group, Blocking([&] { return host.journal.Fork(record); }));
+  FaultPoint("fork.recorded");
+
+  children.Launch(group);
+  FaultPoint("fork.started");
+  if (to_be_checkpointed) host.checkpointer.TakeSoon(parent->id(), cut.waypoint);
+
+  ASSIGN_OR_RETURN(v1::ForkReply reply, DescribeFork(host.journal, request, group));
+  reply.set_frames_in_flight(cut.taken.frames_in_flight());
+  reply.set_parent_pause_us(cut.taken.pause_wall_ns() / 1000);
+  return reply;
+}
+
+}  // namespace
+
+absl::StatusOr<v1::ForkReply> Fork(Host& host, const v1::ForkRequest& request) {
+  if (request.count() < 1 || request.count() > tree::kMaxGroupSize) {
+    return Refuse(
+        v1::Error::INVALID_REQUEST,
+        "cannot fork {} copies: one fork makes from 1 to {}. For more, fork several times",
+        request.count(), tree::kMaxGroupSize);
+  }
+  RETURN_IF_ERROR(CheckRequestId(request.request_id()));
+
+  const auto turn = host.requests.Take(request.request_id());
+  if (const std::optional<tree::Group> earlier = FindRequest(host.journal, request.request_id())) {
+    return DescribeFork(host.journal, request, *earlier);
+  }
+  absl::StatusOr<v1::ForkReply> reply = ForkOnce(host, request);
+  // A checkpoint of the parent overtook the cut, and the history before it may be gone.
+  if (absl::IsAborted(reply.status())) reply = ForkOnce(host, request);
+  return reply;
+}
+
+}  // namespace coppice::api

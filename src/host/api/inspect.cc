@@ -1,0 +1,180 @@
+// Looking at a cluster. None of this changes its future, but each answer shows how far it has run,
+// so that is journaled first.
+
+#include "host/api/activity.h"
+#include "host/api/api.h"
+#include "host/api/tasks.h"
+#include "host/api/views.h"
+#include "pages/hash.h"
+#include "store/checkpoints.h"
+
+namespace coppice::api {
+namespace {
+
+const char* NameOf(engine::MachinePower power) {
+  if (power == engine::POWER_ON) return "running";
+  return power == engine::POWER_OFF ? "powered off" : "panicked";
+}
+
+absl::StatusOr<std::vector<Waypoint>> CutEach(Host& host, std::span<const tree::ClusterId> ids) {
+  ASSIGN_OR_RETURN(const std::vector<ResidentPtr> clusters, host.residents.Get(ids));
+  std::vector<Waypoint> cuts(clusters.size());
+  absl::Status status;
+  InParallel(clusters.size(), [&](size_t i) {
+    absl::StatusOr<Waypoint> cut = TakeWaypoint(*clusters[i]);
+    status.Update(cut.status());
+    if (cut.ok()) cuts[i] = {.cut = cut->cut, .position = cut->position};
+  });
+  RETURN_IF_ERROR(status);
+  RETURN_IF_ERROR(host.recorder.Confirm(clusters));
+  return cuts;
+}
+
+// Reading clusters' pages may be what finds damage in the store. They are then recovered, as if
+// they had run into it themselves, and that says whether anything is lost for good.
+absl::Status RecoverIfDamaged(Host& host, std::span<const tree::ClusterId> ids,
+                              const absl::Status& reading) {
+  if (!absl::IsDataLoss(reading)) return reading;
+  RETURN_IF_ERROR(host.keeper.Scrub().status());
+  absl::Status again = absl::UnavailableError("it lost a page, and is being recovered. Try again");
+  for (const tree::ClusterId& id : ids) {
+    if (const ResidentPtr cluster = host.residents.Find(id)) cluster->End(again);
+  }
+  return again;
+}
+
+// Another host's cluster is cut by its owner, and then reached as any recorded point can be.
+absl::StatusOr<std::vector<Waypoint>> CutBoth(Host& host, const v1::DiffRequest& request) {
+  const std::vector ids{request.cluster(), request.other()};
+  RETURN_IF_ERROR(host.router.CatchUpUnlessOwn(ids));
+  ASSIGN_OR_RETURN(const std::vector<Router::Share> shares, host.router.Split(ids));
+  if (shares.size() == 1) return CutEach(host, ids);
+
+  peer::CutRequest cut;
+  cut.set_cluster(request.other());
+  ASSIGN_OR_RETURN(const tree::Position position,
+                   host.router.AskOwner({&ids[1], 1}, &PeerStub::AsyncCut, cut, Call(),
+                                        [&] { return CutForPeer(host, cut); }));
+  ASSIGN_OR_RETURN(std::vector<Waypoint> cuts, CutEach(host, {ids.data(), 1}));
+  ASSIGN_OR_RETURN(Waypoint other,
+                   host.replayer.Reach(cuts[0].cut->engine(), {request.other(), position}));
+  cuts.push_back(std::move(other));
+  return cuts;
+}
+
+}  // namespace
+
+absl::StatusOr<tree::Position> CutForPeer(Host& host, const peer::CutRequest& request) {
+  ASSIGN_OR_RETURN(const std::vector<Waypoint> cuts, CutEach(host, {&request.cluster(), 1}));
+  host.lender.Offer(request.cluster(), cuts[0]);
+  return cuts[0].position;
+}
+
+absl::StatusOr<v1::InspectReply> Inspect(Host& host, const v1::InspectRequest& request) {
+  ASSIGN_OR_RETURN(const ResidentPtr cluster, host.residents.Get(request.cluster()));
+  engine::Request read;
+  read.mutable_read_status()->add_clusters(cluster->engine_id());
+  ASSIGN_OR_RETURN(const engine::Reply read_reply, cluster->Call(std::move(read)));
+  if (read_reply.status().clusters().empty()) return EngineLink::Lost();
+  const engine::ClusterStatus& status = read_reply.status().clusters(0);
+
+  RETURN_IF_ERROR(Control({&cluster, 1}, engine::Control::RUN_UNCHANGED));
+  v1::InspectReply reply;
+  *reply.mutable_moment() = Describe(cluster->position());
+  RETURN_IF_ERROR(host.recorder.Confirm(cluster));
+
+  ASSIGN_OR_RETURN(const tree::Node node, host.journal.Get(cluster->id()));
+  *reply.mutable_cluster() =
+      host.journal.Read([&](const tree::Tree& tree) { return Describe(tree, node); });
+  *reply.mutable_activity() = ActivityOf(*cluster, status);
+  if (request.with_weights()) AddWeight(*cluster, *reply.mutable_activity());
+  for (int i = 0; i < node.machines_size(); ++i) {
+    v1::InspectReply::Machine& machine = *reply.add_machines();
+    machine.set_name(node.machines(i));
+    machine.set_clock_ns(reply.moment().instant_ns());
+    machine.set_state(NameOf(i < status.power_size() ? status.power(i) : engine::POWER_ON));
+  }
+  return reply;
+}
+
+absl::StatusOr<v1::ConsoleReply> Console(Host& host, const v1::ConsoleRequest& request) {
+  ASSIGN_OR_RETURN(const Place place, Locate(host, request.target()));
+  engine::Request read;
+  read.mutable_read_console()->set_cluster(place.cluster->engine_id());
+  read.mutable_read_console()->set_machine(place.machine);
+  ASSIGN_OR_RETURN(const engine::Reply read_reply, place.cluster->Call(std::move(read)));
+  RETURN_IF_ERROR(Control({&place.cluster, 1}, engine::Control::RUN_UNCHANGED));
+  RETURN_IF_ERROR(host.recorder.Confirm(place.cluster));
+
+  const engine::Console& console = read_reply.console();
+  v1::ConsoleReply reply;
+  reply.set_offset(
+      std::clamp(request.offset(), console.offset(), console.offset() + console.tail().size()));
+  reply.set_data(console.tail().substr(reply.offset() - console.offset()));
+  return reply;
+}
+
+absl::StatusOr<v1::DigestReply> Digest(Host& host, const v1::DigestRequest& request) {
+  const std::vector<tree::ClusterId> ids(request.clusters().begin(), request.clusters().end());
+  ASSIGN_OR_RETURN(const std::vector<Waypoint> cuts, CutEach(host, ids));
+  std::vector<absl::StatusOr<engine::Reply>> digests(cuts.size());
+  InParallel(cuts.size(), [&](size_t i) {
+    engine::Request digest;
+    digest.mutable_digest_cut()->set_cut(cuts[i].cut->id());
+    digests[i] = cuts[i].cut->engine()->Call(std::move(digest));
+  });
+
+  v1::DigestReply reply;
+  for (const absl::StatusOr<engine::Reply>& digest : digests) {
+    RETURN_IF_ERROR(digest.status());
+    ASSIGN_OR_RETURN(const Hash hash, ParseHash(digest->digest().sha256()));
+    reply.add_digests(ToHex(hash));
+  }
+  return reply;
+}
+
+absl::StatusOr<v1::DiffReply> Diff(Host& host, const v1::DiffRequest& request) {
+  const std::vector ids{request.cluster(), request.other()};
+  ASSIGN_OR_RETURN(const std::vector<Waypoint> cuts, CutBoth(host, request));
+  engine::Request diff;
+  diff.mutable_diff_cuts()->set_cut(cuts[0].cut->id());
+  diff.mutable_diff_cuts()->set_other(cuts[1].cut->id());
+  const absl::StatusOr<engine::Reply> found = cuts[0].cut->engine()->Call(std::move(diff));
+  RETURN_IF_ERROR(RecoverIfDamaged(host, ids, found.status()));
+
+  v1::DiffReply reply;
+  for (const engine::Differences::File& difference : found->differences().files()) {
+    v1::DiffReply::File& file = *reply.add_files();
+    file.set_path(difference.name());
+    file.set_differing_bytes(difference.differing_pages() * kPageBytes);
+    file.set_first_offset(difference.first_offset_bytes());
+  }
+  return reply;
+}
+
+// By way of the store, so that a slow client holds no memory in the engine.
+absl::Status Export(Host& host, const v1::ExportRequest& request,
+                    const Writer<v1::FileChunk>& write, Call&) {
+  const auto slot = host.exports.Take();
+  ASSIGN_OR_RETURN(const ResidentPtr cluster, host.residents.Get(request.cluster()));
+  const Storage::Hold hold = host.storage.TakeHold();
+  const absl::StatusOr<tree::Checkpoint> checkpoint = host.checkpointer.TakeForReading(cluster);
+  RETURN_IF_ERROR(RecoverIfDamaged(host, {&request.cluster(), 1}, checkpoint.status()));
+  ASSIGN_OR_RETURN(const Hash manifest, ParseHash(checkpoint->manifest()));
+
+  const auto send = [&](const FilePiece& piece) {
+    v1::FileChunk chunk;
+    chunk.set_path(std::string(piece.name));
+    chunk.set_file_bytes(piece.file_bytes);
+    chunk.set_mode(0644);
+    chunk.set_offset(piece.offset_bytes);
+    chunk.set_data(std::string(piece.bytes));
+    const bool sent = OnLoop([&] { return write(chunk); });
+    return sent ? absl::OkStatus() : absl::CancelledError("the client has gone");
+  };
+  return RecoverIfDamaged(host, {&request.cluster(), 1}, Blocking([&] {
+                            return ExportPieces(host.storage.fleet(), manifest, send);
+                          }));
+}
+
+}  // namespace coppice::api

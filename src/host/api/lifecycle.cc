@@ -1,0 +1,193 @@
+#include <algorithm>
+
+#include "base/fault_point.h"
+#include "host/api/api.h"
+#include "host/api/views.h"
+#include "host/loop/errors.h"
+
+namespace coppice::api {
+namespace {
+
+constexpr uint64_t kLongestAdvanceNs = uint64_t{1} << 55;  // Over a year.
+
+bool HasLabels(const tree::Node& node, const v1::ListRequest& request) {
+  return std::ranges::all_of(request.labels(), [&](const auto& wanted) {
+    const auto found = node.settings().labels().find(wanted.first);
+    return found != node.settings().labels().end() && found->second == wanted.second;
+  });
+}
+
+void Edit(tree::Settings& settings, const v1::UpdateRequest& request) {
+  if (request.has_paused()) settings.set_paused(request.paused());
+  if (request.has_is_protected()) settings.set_is_protected(request.is_protected());
+  if (request.has_ttl_us()) SetTimeToLive(settings, request.ttl_us());
+  for (const auto& [key, value] : request.labels()) {
+    (*settings.mutable_labels())[key] = value;
+    if (value.empty()) settings.mutable_labels()->erase(key);
+  }
+}
+
+absl::Status Record(Host& host, std::span<const tree::ClusterId> ids,
+                    const v1::UpdateRequest& request) {
+  const auto edit = [&](tree::Settings& settings) { Edit(settings, request); };
+  return Blocking([&] { return host.journal.Update(ids, edit, request.request_id()); });
+}
+
+// Has each owner take one step of a pause or a resumption, all at once.
+template <typename Method>
+absl::Status AskOwners(Host& host, std::span<const tree::ClusterId> ids, bool paused, Method method,
+                       absl::StatusOr<peer::Done> (*step)(Host&, const peer::PauseRequest&)) {
+  ASSIGN_OR_RETURN(const std::vector<Router::Share> shares, host.router.Split(ids));
+  absl::Status status;
+  InParallel(shares.size(), [&](size_t i) {
+    peer::PauseRequest request;
+    request.mutable_clusters()->Assign(shares[i].ids.begin(), shares[i].ids.end());
+    request.set_paused(paused);
+    const auto here = [&] { return step(host, request); };
+    status.Update(host.router.AskOwner(shares[i].ids, method, request, Call(), here).status());
+  });
+  return status;
+}
+
+// Owners go first, because one may refuse to resume, and because a pause has an instant that the
+// journal must have. They go last too, to follow the journal, whatever came of the request.
+absl::Status PauseOrResume(Host& host, std::vector<tree::ClusterId> ids,
+                           const v1::UpdateRequest& request) {
+  absl::Status status;
+  if (!FindRequest(host.journal, request.request_id())) {
+    status = AskOwners(host, ids, request.paused(), &PeerStub::AsyncPreparePause, PreparePause);
+    FaultPoint("fleet.pause_prepared");
+    if (status.ok()) status = Record(host, ids, request);
+  }
+  std::erase_if(ids, [&](const tree::ClusterId& id) { return !host.journal.Get(id).ok(); });
+  const absl::Status settled =
+      AskOwners(host, ids, request.paused(), &PeerStub::AsyncSettlePause, SettlePause);
+  if (!status.ok() || settled.ok()) return status;
+  return absl::UnavailableError(settled.message());  // It is recorded, so this is no refusal.
+}
+
+absl::Status AdvanceFromMark(Resident& cluster, const std::string& mark, uint64_t duration_ns) {
+  RETURN_IF_ERROR(cluster.status());
+  const RequestRecord* began = cluster.tasks().FindRequest(mark);
+  if (began == nullptr) return absl::OkStatus();  // A very late retry, whose mark has just expired.
+  engine::Request request;
+  request.mutable_advance()->set_cluster(cluster.engine_id());
+  request.mutable_advance()->set_until_ns(began->instant_ns() + duration_ns);
+  const absl::StatusOr<engine::Reply> reply = cluster.Call(std::move(request));
+  if (absl::IsAborted(reply.status())) {
+    return Refuse(v1::Error::PAUSED, "cluster {} was paused before it had advanced", cluster.id());
+  }
+  if (reply.ok()) cluster.Reached(ToRecord(reply->position()));
+  return reply.status();
+}
+
+}  // namespace
+
+absl::StatusOr<v1::ListReply> List(Host& host, const v1::ListRequest& request) {
+  RETURN_IF_ERROR(host.router.CatchUp());
+  return host.journal.Read([&](const tree::Tree& tree) -> absl::StatusOr<v1::ListReply> {
+    std::vector<const tree::Node*> nodes;
+    for (const tree::ClusterId& id : request.clusters()) {
+      ASSIGN_OR_RETURN(nodes.emplace_back(), tree.FindLive(id));
+    }
+    if (request.clusters().empty()) {
+      for (const auto& [id, node] : tree.nodes()) {
+        if (!node.pruned()) nodes.push_back(&node);
+      }
+    }
+    std::erase_if(nodes, [&](const tree::Node* node) { return !HasLabels(*node, request); });
+
+    std::set<const tree::Node*> ancestors;
+    for (size_t i = 0; request.with_pruned_ancestors() && i < nodes.size(); ++i) {
+      const tree::Node* parent = tree.Find(nodes[i]->parent_id());
+      if (parent != nullptr && parent->pruned() && ancestors.insert(parent).second) {
+        nodes.push_back(parent);
+      }
+    }
+    if (request.clusters().empty()) {
+      std::ranges::sort(nodes, {}, [](const tree::Node* node) {
+        return std::tuple(node->created_unix_ms(), node->generation(),
+                          std::string_view(node->group_id()), node->index());
+      });
+    }
+    v1::ListReply reply;
+    for (const tree::Node* node : nodes) *reply.add_clusters() = Describe(tree, *node);
+    return reply;
+  });
+}
+
+absl::StatusOr<v1::UpdateReply> Update(Host& host, const v1::UpdateRequest& request) {
+  RETURN_IF_ERROR(CheckRequestId(request.request_id()));
+  const std::vector<tree::ClusterId> ids(request.clusters().begin(), request.clusters().end());
+  const auto turn = host.requests.Take(request.request_id());
+  RETURN_IF_ERROR(host.router.CatchUpUnlessOwn(ids));
+  RETURN_IF_ERROR(request.has_paused() ? PauseOrResume(host, ids, request)
+                                       : Record(host, ids, request));
+  v1::UpdateReply reply;
+  host.journal.Read([&](const tree::Tree& tree) {
+    for (const tree::ClusterId& id : ids) *reply.add_clusters() = Describe(tree, id);
+  });
+  return reply;
+}
+
+absl::StatusOr<peer::Done> PreparePause(Host& host, const peer::PauseRequest& request) {
+  const std::vector<tree::ClusterId> ids(request.clusters().begin(), request.clusters().end());
+  RETURN_IF_ERROR(host.pauses.Prepare(ids, request.paused()));
+  return peer::Done();
+}
+
+absl::StatusOr<peer::Done> SettlePause(Host& host, const peer::PauseRequest& request) {
+  const std::vector<tree::ClusterId> ids(request.clusters().begin(), request.clusters().end());
+  if (host.router.HasCompany()) RETURN_IF_ERROR(host.router.CatchUp());
+  RETURN_IF_ERROR(host.pauses.Settle(ids));
+  return peer::Done();
+}
+
+// Only the journal is written here, so no owner need be up. Each drops its clusters when it sees
+// that, and its engine frees their pages in the background.
+absl::StatusOr<v1::PruneReply> Prune(Host& host, const v1::PruneRequest& request) {
+  RETURN_IF_ERROR(CheckRequestId(request.request_id()));
+  const std::vector<tree::ClusterId> ids(request.clusters().begin(), request.clusters().end());
+  const tree::Journal::PruneOptions how{.force = request.force(),
+                                        .recursive = request.recursive(),
+                                        .missing_ok = request.missing_ok(),
+                                        .request_id = request.request_id()};
+  FaultPoint("prune.received");
+  RETURN_IF_ERROR(how.recursive ? host.router.CatchUp() : host.router.CatchUpUnlessOwn(ids));
+  ASSIGN_OR_RETURN(const std::vector<tree::ClusterId> pruned,
+                   Blocking([&] { return host.journal.Prune(ids, how); }));
+  FaultPoint("prune.recorded");
+  v1::PruneReply reply;
+  reply.mutable_pruned()->Assign(pruned.begin(), pruned.end());
+  return reply;
+}
+
+// A mark in each cluster's log says where the request began, so a retry ends at the same instant.
+absl::StatusOr<v1::AdvanceReply> Advance(Host& host, const v1::AdvanceRequest& request) {
+  RETURN_IF_ERROR(CheckRequestId(request.request_id()));
+  if (request.duration_ns() > kLongestAdvanceNs) {
+    return Refuse(v1::Error::INVALID_REQUEST, "cannot advance by {} ns: the limit is {}",
+                  request.duration_ns(), kLongestAdvanceNs);
+  }
+  const std::set<tree::ClusterId> ids(request.clusters().begin(), request.clusters().end());
+  const std::string& mark = request.request_id();
+  const auto turn = host.requests.Take(mark);
+  ASSIGN_OR_RETURN(const std::vector<ResidentPtr> clusters,
+                   host.residents.Get(std::vector(ids.begin(), ids.end())));
+
+  std::vector<Recorder::Delivery> marks;
+  for (const ResidentPtr& cluster : clusters)
+    marks.emplace_back(cluster, mark).input.mutable_mark();
+  ASSIGN_OR_RETURN(const std::vector<absl::Status> taken, host.recorder.Give(std::move(marks)));
+  for (const absl::Status& status : taken) RETURN_IF_ERROR(status);
+
+  absl::Status status;
+  InParallel(clusters.size(), [&](size_t i) {
+    status.Update(AdvanceFromMark(*clusters[i], mark, request.duration_ns()));
+  });
+  RETURN_IF_ERROR(status);
+  RETURN_IF_ERROR(host.recorder.Confirm(clusters));
+  return v1::AdvanceReply();
+}
+
+}  // namespace coppice::api

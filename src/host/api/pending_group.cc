@@ -1,0 +1,58 @@
+#include "host/api/pending_group.h"
+
+#include "host/loop/errors.h"
+
+namespace coppice {
+
+PendingGroup::PendingGroup(Residents& residents, Seating::Seats seats, tree::Settings settings)
+    : residents_(residents),
+      seats_(std::move(seats)),
+      members_(seats_.members()),
+      settings_(std::move(settings)) {
+  for (const tree::ClusterId& id : seats_.TakeOwn()) own_.push_back(residents_.Add(id));
+}
+
+PendingGroup::~PendingGroup() {
+  for (const ResidentPtr& member : own_) {
+    residents_.Remove(member->id(), absl::NotFoundError("the fork was refused"));
+  }
+}
+
+engine::Start PendingGroup::StartRequest() const {
+  engine::Start start = StartWith(settings_);
+  start.set_recovering(true);
+  for (const ResidentPtr& member : own_) start.add_clusters(member->engine_id());
+  return start;
+}
+
+void PendingGroup::BeginAt(const tree::Position& origin, const TaskLog::Snapshot& parents_tasks) {
+  const TaskLog::Snapshot tasks = parents_tasks.Inherited();
+  origin_ = origin;
+  for (const ResidentPtr& member : own_) {
+    member->Reached(origin);
+    member->tasks() = TaskLog(tasks);
+  }
+}
+
+absl::Status PendingGroup::StartFrom(const Waypoint& from) {
+  if (own_.empty()) return absl::OkStatus();
+  if (from.cut->engine() != own_[0]->engine()) return EngineLink::Lost();
+  engine::Request request;
+  *request.mutable_start() = StartRequest();
+  request.mutable_start()->set_cut(from.cut->id());
+  BeginAt(from.position, from.tasks);
+  return own_[0]->Call(std::move(request)).status();
+}
+
+void PendingGroup::Launch(const tree::Group& recorded) {
+  if (recorded.members().empty() || recorded.members(0) != members_[0].id) return;
+  seats_.Keep();
+  residents_.Launch(std::exchange(own_, {}), settings_, origin_);
+}
+
+absl::Status AsBudgetRefusal(const absl::Status& status) {
+  if (!absl::IsResourceExhausted(status)) return status;
+  return Refusal(v1::Error::BUDGET_EXCEEDED, std::string(status.message()));
+}
+
+}  // namespace coppice

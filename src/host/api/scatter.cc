@@ -1,0 +1,154 @@
+// Requests that name clusters of several owners. This host checks the whole, so that a refusal
+// comes before anything has happened, and then each owner answers for its share, all at once.
+
+#include <algorithm>
+
+#include "host/api/api.h"
+#include "host/loop/errors.h"
+
+namespace coppice::api {
+namespace {
+
+using Share = Router::Share;
+
+template <typename Reply>
+struct Answered {
+  Share share;
+  absl::StatusOr<Reply> reply;
+};
+
+// `part_for` makes a share's request, and `answer` is what its owner does with that.
+template <typename Method, typename PartFor, typename Answer>
+auto AskEach(Host& host, std::vector<Share> shares, const Call& call, Method method,
+             PartFor part_for, Answer answer) {
+  using Reply = typename decltype(answer(part_for(shares[0])))::value_type;
+  std::vector<Answered<Reply>> answers(shares.size());
+  InParallel(shares.size(), [&](size_t i) {
+    const auto part = part_for(shares[i]);
+    answers[i].reply =
+        host.router.AskOwner(shares[i].ids, method, part, call, [&] { return answer(part); });
+    answers[i].share = std::move(shares[i]);
+  });
+  return answers;
+}
+
+// A lone cluster's owner can judge it best.
+absl::StatusOr<std::vector<Share>> SplitAfresh(Host& host, Router::Ids ids) {
+  if (ids.size() == 1) return std::vector{Share{.ids = {ids[0]}, .places = {0}}};
+  if (host.router.HasCompany() || !host.router.Split(ids).ok()) {
+    RETURN_IF_ERROR(host.router.CatchUp());
+  }
+  return host.router.Split(ids);
+}
+
+template <typename Request>
+auto SameFor(const Request& request) {
+  return [&request](const Share& share) {
+    Request part = request;
+    part.mutable_clusters()->Assign(share.ids.begin(), share.ids.end());
+    return part;
+  };
+}
+
+// One for each machine that the target names, with no outcome yet.
+std::vector<v1::ExecReply::Result> BlankResults(const tree::Tree& tree, const v1::Target& target) {
+  std::vector<v1::ExecReply::Result> results;
+  const tree::Node* node = tree.Find(target.cluster());
+  if (node == nullptr) return results;
+  for (const std::string& machine : node->machines()) {
+    if (!target.machine().empty() && target.machine() != machine) continue;
+    v1::Target& named = *results.emplace_back().mutable_target();
+    named.set_cluster(target.cluster());
+    named.set_machine(machine);
+  }
+  return results;
+}
+
+v1::ExecRequest PartOf(const v1::ExecRequest& request, const Share& share) {
+  v1::ExecRequest part = request;
+  part.clear_targets();
+  for (int place = 0; place < request.targets_size(); ++place) {
+    const bool included = std::ranges::binary_search(share.places, place);
+    *(included ? part.add_targets() : part.add_alongside()) = request.targets(place);
+  }
+  return part;
+}
+
+}  // namespace
+
+// Owners all see the whole request, and so disagree only if a cluster was paused or pruned while it
+// was on its way. That does not cost the client the others' results.
+absl::StatusOr<v1::ExecReply> ScatterExec(Host& host, const v1::ExecRequest& request, Call& call) {
+  std::vector<tree::ClusterId> ids;
+  for (const v1::Target& target : request.targets()) ids.push_back(target.cluster());
+  if (!request.alongside().empty() && ids.size() == 1) RETURN_IF_ERROR(host.router.CatchUp());
+  ASSIGN_OR_RETURN(std::vector<Share> shares, SplitAfresh(host, ids));
+  if (shares.size() <= 1) {
+    return host.router.AskOwner(ids, &ApiStub::AsyncExec, request, call,
+                                [&] { return Exec(host, request, call); });
+  }
+
+  std::vector<std::vector<v1::ExecReply::Result>> results;
+  host.journal.Read([&](const tree::Tree& tree) {
+    for (const v1::Target& target : request.targets()) {
+      results.push_back(BlankResults(tree, target));
+    }
+  });
+  auto answers = AskEach(
+      host, std::move(shares), call, &ApiStub::AsyncExec,
+      [&](const Share& share) { return PartOf(request, share); },
+      [&](const v1::ExecRequest& part) { return Exec(host, part, call); });
+
+  for (auto& [share, reply] : answers) {
+    if (!reply.ok() && ToError(reply.status()).reason() == v1::Error::FLEET_UNAVAILABLE) {
+      return reply.status();
+    }
+    for (int next = 0; const int place : share.places) {
+      for (v1::ExecReply::Result& result : results[place]) {
+        if (reply.ok()) {
+          result = std::move(*reply->mutable_results(next++));
+        } else {
+          *result.mutable_end()->mutable_error() = ToError(reply.status());
+        }
+      }
+    }
+  }
+  if (std::ranges::none_of(answers, [](const auto& answer) { return answer.reply.ok(); })) {
+    return answers[0].reply.status();
+  }
+  v1::ExecReply reply;
+  for (std::vector<v1::ExecReply::Result>& of_target : results) {
+    for (v1::ExecReply::Result& result : of_target) *reply.add_results() = std::move(result);
+  }
+  return reply;
+}
+
+absl::StatusOr<v1::AdvanceReply> ScatterAdvance(Host& host, const v1::AdvanceRequest& request,
+                                                Call& call) {
+  const std::vector<tree::ClusterId> ids(request.clusters().begin(), request.clusters().end());
+  ASSIGN_OR_RETURN(std::vector<Share> shares, SplitAfresh(host, ids));
+  const auto advance = [&](const v1::AdvanceRequest& part) { return Advance(host, part); };
+  for (const auto& [share, reply] :
+       AskEach(host, std::move(shares), call, &ApiStub::AsyncAdvance, SameFor(request), advance)) {
+    RETURN_IF_ERROR(reply.status());
+  }
+  return v1::AdvanceReply();
+}
+
+absl::StatusOr<v1::DigestReply> ScatterDigest(Host& host, const v1::DigestRequest& request,
+                                              Call& call) {
+  const std::vector<tree::ClusterId> ids(request.clusters().begin(), request.clusters().end());
+  ASSIGN_OR_RETURN(std::vector<Share> shares, SplitAfresh(host, ids));
+  const auto digest = [&](const v1::DigestRequest& part) { return Digest(host, part); };
+  std::vector<std::string> digests(ids.size());
+  for (const auto& [share, reply] :
+       AskEach(host, std::move(shares), call, &ApiStub::AsyncDigest, SameFor(request), digest)) {
+    RETURN_IF_ERROR(reply.status());
+    for (int next = 0; const int place : share.places) digests[place] = reply->digests(next++);
+  }
+  v1::DigestReply reply;
+  reply.mutable_digests()->Assign(digests.begin(), digests.end());
+  return reply;
+}
+
+}  // namespace coppice::api

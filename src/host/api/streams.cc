@@ -1,0 +1,203 @@
+// Tasks that a client talks to. Both directions go by offset, so a client that lost its connection,
+// or whose host crashed, just asks again.
+
+#include <csignal>
+
+#include "host/api/api.h"
+#include "host/api/tasks.h"
+#include "host/api/views.h"
+#include "host/loop/errors.h"
+
+namespace coppice::api {
+namespace {
+
+constexpr std::chrono::seconds kLongestWait{10};
+
+absl::StatusOr<TaskPtr> FindStream(const Place& place, uint64_t task_id) {
+  const TaskPtr task = place.cluster->tasks().FindTask(place.machine, task_id);
+  if (task != nullptr && task->record.streaming()) return task;
+  return Refuse(v1::Error::NOT_FOUND, "{} of cluster {} has no task {}, or it ended long ago",
+                place.machine_name, place.cluster->id(), task_id);
+}
+
+Input InputFor(const TaskRecord& task) {
+  Input input;
+  input.set_machine(task.machine());
+  return input;
+}
+
+// A stepped cluster's time moves for a streaming task only while a client waits for it, and stops
+// at the task's next output. Otherwise a server that someone had started would run its cluster, and
+// every fork of it, flat out for ever.
+bool AwaitTask(Resident& cluster, const TaskLog::Task& task, Call& call,
+               absl::FunctionRef<bool()> holds) {
+  const auto over = [&] { return holds() || !cluster.status().ok(); };
+  const WallClock::time_point deadline = WallClock::now() + kLongestWait;
+  engine::Request request;
+  engine::Attend& attend = *request.mutable_attend();
+  attend.set_cluster(cluster.engine_id());
+  attend.set_tag(cluster.engine()->NewId());
+  attend.set_machine(task.record.machine());
+  attend.set_command(task.record.command());
+  for (bool in_time = true; in_time && !over();) {
+    attend.set_stop(false);
+    cluster.engine()->Tell(request);
+    const uint64_t noted = task.outputs_noted;
+    const auto changed = [&] { return task.outputs_noted != noted || over(); };
+    in_time = call.Await(cluster.changed(), changed, deadline - WallClock::now());
+    attend.set_stop(true);
+    cluster.engine()->Tell(request);
+  }
+  return over();
+}
+
+// Only one request at a time may compare a task's counts and then give an input that changes them.
+std::string TurnKey(const Place& place, uint64_t task_id, std::string_view direction) {
+  return fmt::format("{}/{}/{}/{}", place.cluster->id(), place.machine, task_id, direction);
+}
+
+// Gives the task whatever part of the request's data it has not had, a window at a time.
+absl::Status WriteInput(Host& host, const Place& place, const TaskLog::Task& stream,
+                        const v1::SendRequest& request, Call& call) {
+  const TaskRecord& task = stream.record;
+  const auto turn = host.streams.Take(TurnKey(place, task.command(), "in"));
+  if (request.stdin_offset() > task.input_bytes() && !task.has_ended()) {
+    return Refuse(v1::Error::INVALID_REQUEST,
+                  "the task has had {} bytes, so offset {} leaves a gap", task.input_bytes(),
+                  request.stdin_offset());
+  }
+  const uint64_t end = request.stdin_offset() + request.stdin().size();
+  const auto done = [&] {
+    return task.has_ended() || task.input_closed() ||
+           (task.input_bytes() >= end && !request.close_stdin());
+  };
+  const auto may_write = [&] {
+    return done() || task.input_bytes() >= end ||
+           task.input_bytes() - task.consumed_bytes() <= TaskLog::kWindowBytes;
+  };
+  while (!call.abandoned()) {
+    if (!AwaitTask(*place.cluster, stream, call, may_write)) continue;
+    if (done()) return absl::OkStatus();
+    const uint64_t from = std::min(task.input_bytes(), end) - request.stdin_offset();
+    Input input = InputFor(task);
+    Input::Write& write = *input.mutable_write();
+    write.set_command(task.command());
+    write.set_bytes(request.stdin().substr(from, TaskLog::kWindowBytes));
+    write.set_close(request.close_stdin() && from + write.bytes().size() == request.stdin().size());
+    RETURN_IF_ERROR(host.recorder.Give(place.cluster, "", std::move(input)));
+  }
+  return absl::CancelledError("the client has gone");
+}
+
+absl::Status SignalAndResize(Host& host, const Place& place, const TaskRecord& task,
+                             const v1::SendRequest& request) {
+  const auto turn = host.requests.Take(request.request_id());
+  if (request.rows() != 0 && !task.has_ended()) {
+    Input input = InputFor(task);
+    input.mutable_resize()->set_command(task.command());
+    input.mutable_resize()->mutable_size()->set_rows(request.rows());
+    input.mutable_resize()->mutable_size()->set_columns(request.columns());
+    const std::string key = request.request_id().empty() ? "" : request.request_id() + "/resize";
+    RETURN_IF_ERROR(host.recorder.Give(place.cluster, key, std::move(input)));
+  }
+  if (request.signal() == 0 || task.has_ended()) return absl::OkStatus();
+  Input input = InputFor(task);
+  if (request.signal() == SIGKILL) {
+    input.mutable_cancel()->set_command(task.command());
+  } else {
+    input.mutable_signal()->set_command(task.command());
+    input.mutable_signal()->set_signal(request.signal());
+  }
+  return host.recorder.Give(place.cluster, request.request_id(), std::move(input));
+}
+
+// What a task has output, seen from a client's offsets.
+struct Unread {
+  v1::ReceiveReply reply;
+  uint64_t received_bytes = 0;  // Of both streams together, up to the first that it lacks.
+};
+
+Unread UnreadOutput(const TaskRecord& task, const v1::ReceiveRequest& request) {
+  const std::array<uint64_t, 2> wanted = {request.stdout_offset(), request.stderr_offset()};
+  std::array<uint64_t, 2> at = {task.forgotten_stdout_bytes(), task.forgotten_stderr_bytes()};
+  Unread unread{.received_bytes = at[0] + at[1]};
+  v1::ReceiveReply& reply = unread.reply;
+  reply.set_stdout_skipped(at[0] - std::min(at[0], wanted[0]));
+  reply.set_stderr_skipped(at[1] - std::min(at[1], wanted[1]));
+
+  for (const Output::Data& data : task.output()) {
+    const size_t stream = data.is_stderr() ? 1 : 0;
+    const uint64_t size = data.bytes().size();
+    const uint64_t had = std::clamp(wanted[stream], at[stream], at[stream] + size) - at[stream];
+    if (reply.stdout().empty() && reply.stderr().empty()) unread.received_bytes += had;
+    (data.is_stderr() ? reply.mutable_stderr() : reply.mutable_stdout())->append(data.bytes(), had);
+    at[stream] += size;
+  }
+  reply.set_stdout_closed(task.output_closed());
+  if (task.has_ended()) *reply.mutable_end() = DescribeEnd(task);
+  return unread;
+}
+
+// A guest can tell how fast it is read, so that is an input too. Few and large ones will do.
+absl::Status GrantReceived(Host& host, const Place& place, const TaskRecord& task,
+                           const v1::ReceiveRequest& request) {
+  const auto turn = host.streams.Take(TurnKey(place, task.command(), "out"));
+  const uint64_t received = UnreadOutput(task, request).received_bytes;
+  if (task.has_ended() || received < task.granted_bytes() + TaskLog::kWindowBytes / 2) {
+    return absl::OkStatus();
+  }
+  Input input = InputFor(task);
+  input.mutable_grant()->set_command(task.command());
+  input.mutable_grant()->set_bytes(received - task.granted_bytes());
+  return host.recorder.Give(place.cluster, "", std::move(input));
+}
+
+}  // namespace
+
+absl::StatusOr<v1::StartReply> Start(Host& host, const v1::StartRequest& request) {
+  ASSIGN_OR_RETURN(const Place place, Locate(host, request.target()));
+  ASSIGN_OR_RETURN(Input::Start start, StartOf(request.task()));
+  start.set_streaming(true);
+  start.set_background(true);
+  start.set_more_input(!start.has_read_file());
+  start.set_output_bytes(TaskLog::kWindowBytes);
+  ASSIGN_OR_RETURN(const auto tasks, StartOnce(host, request.request_id(), {&place, 1}, start));
+  ASSIGN_OR_RETURN(const TaskPtr task, tasks[0]);
+  RETURN_IF_ERROR(host.recorder.Confirm(place.cluster));
+
+  v1::StartReply reply;
+  reply.set_task_id(task->record.command());
+  return reply;
+}
+
+absl::StatusOr<v1::SendReply> Send(Host& host, const v1::SendRequest& request, Call& call) {
+  RETURN_IF_ERROR(CheckRequestId(request.request_id()));
+  ASSIGN_OR_RETURN(const Place place, Locate(host, request.target()));
+  ASSIGN_OR_RETURN(const TaskPtr task, FindStream(place, request.task_id()));
+  if (!request.stdin().empty() || request.close_stdin()) {
+    RETURN_IF_ERROR(WriteInput(host, place, *task, request, call));
+  }
+  RETURN_IF_ERROR(SignalAndResize(host, place, task->record, request));
+  RETURN_IF_ERROR(host.recorder.Confirm(place.cluster));
+  return v1::SendReply();
+}
+
+absl::StatusOr<v1::ReceiveReply> Receive(Host& host, const v1::ReceiveRequest& request,
+                                         Call& call) {
+  ASSIGN_OR_RETURN(const Place place, Locate(host, request.target()));
+  ASSIGN_OR_RETURN(const TaskPtr task, FindStream(place, request.task_id()));
+  RETURN_IF_ERROR(GrantReceived(host, place, task->record, request));
+
+  v1::ReceiveReply reply;
+  const auto has_news = [&] {
+    reply = UnreadOutput(task->record, request).reply;
+    return !reply.stdout().empty() || !reply.stderr().empty() || reply.has_end() ||
+           reply.stdout_closed() != request.stdout_closed();
+  };
+  if (!AwaitTask(*place.cluster, *task, call, has_news)) return reply;
+  RETURN_IF_ERROR(host.recorder.Confirm(place.cluster));
+  if (reply.has_end()) task->delivered = true;
+  return reply;
+}
+
+}  // namespace coppice::api

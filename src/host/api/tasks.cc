@@ -1,0 +1,195 @@
+#include "host/api/tasks.h"
+
+#include <algorithm>
+#include <cerrno>
+#include <csignal>
+
+#include "host/api/views.h"
+#include "host/loop/errors.h"
+
+namespace coppice::api {
+namespace {
+
+constexpr int kKilledExitCode = 128 + SIGKILL;
+constexpr int kNotStartedExitCode = 127;
+
+absl::StatusOr<Input::Start::Run> RunOf(const v1::Task::Command& command) {
+  if (command.argv().empty()) return Refuse(v1::Error::INVALID_REQUEST, "the command is empty");
+  Input::Start::Run run;
+  *run.mutable_arguments() = command.argv();
+  for (const auto& [name, value] : command.env()) {
+    run.add_environment(fmt::format("{}={}", name, value));
+  }
+  // A map has no order, and siblings must be given the same bytes.
+  std::sort(run.mutable_environment()->begin(), run.mutable_environment()->end());
+  run.set_directory(command.cwd());
+  if (command.terminal()) {
+    run.mutable_terminal()->set_rows(command.rows() == 0 ? 24 : command.rows());
+    run.mutable_terminal()->set_columns(command.columns() == 0 ? 80 : command.columns());
+  }
+  return run;
+}
+
+// It does not depend on which other clusters the request names, since they may be elsewhere.
+std::string KeyOf(const std::string& request_id, const Place& place, int repeat) {
+  return fmt::format("{}/{}/{}", request_id, place.machine, repeat);
+}
+
+absl::Status Paused(const tree::ClusterId& id) {
+  return Refuse(v1::Error::PAUSED, "cluster {} is paused. Resume it first", id);
+}
+
+absl::StatusOr<TaskPtr> AwaitStarted(const Place& place, const std::string& key) {
+  Resident& cluster = *place.cluster;
+  const RequestRecord* request = nullptr;
+  cluster.changed().Await([&] {
+    request = cluster.tasks().FindRequest(key);
+    return request == nullptr || request->command() != 0 || !cluster.status().ok();
+  });
+  RETURN_IF_ERROR(cluster.status());
+  if (request != nullptr) {
+    if (TaskPtr task = cluster.tasks().FindTask(place.machine, request->command())) return task;
+  }
+  return Refuse(v1::Error::NOT_FOUND,
+                "this request ran earlier, and its result is no longer kept. To run it again, "
+                "give it a new id");
+}
+
+}  // namespace
+
+absl::StatusOr<std::vector<Place>> Locate(Host& host, std::span<const v1::Target> targets) {
+  std::vector<tree::ClusterId> ids;
+  for (const v1::Target& target : targets) ids.push_back(target.cluster());
+  ASSIGN_OR_RETURN(const std::vector<ResidentPtr> clusters, host.residents.Get(ids));
+
+  std::vector<Place> places;
+  for (size_t i = 0; i < targets.size(); ++i) {
+    ASSIGN_OR_RETURN(const tree::Node node, host.journal.Get(ids[i]));
+    const std::string& wanted = targets[i].machine();
+    if (!wanted.empty()) RETURN_IF_ERROR(MachineIndex(node, wanted).status());
+    for (uint32_t machine = 0; const std::string& name : node.machines()) {
+      if (wanted.empty() || wanted == name) {
+        places.push_back({clusters[i], machine, name, node.settings().paused()});
+      }
+      ++machine;
+    }
+  }
+  return places;
+}
+
+absl::StatusOr<Place> Locate(Host& host, const v1::Target& target) {
+  if (target.machine().empty()) return Refuse(v1::Error::INVALID_REQUEST, "name a machine");
+  ASSIGN_OR_RETURN(const std::vector<Place> places, Locate(host, {&target, 1}));
+  return places[0];
+}
+
+absl::StatusOr<size_t> CountMachines(const Host& host, const v1::Target& target) {
+  ASSIGN_OR_RETURN(const tree::Node node, host.journal.Get(target.cluster()));
+  if (node.settings().paused()) return Paused(node.id());
+  if (target.machine().empty()) return node.machines_size();
+  RETURN_IF_ERROR(MachineIndex(node, target.machine()).status());
+  return 1;
+}
+
+bool HasBegun(const std::string& request_id, std::span<const Place> places) {
+  return std::ranges::any_of(places, [&](const Place& place) {
+    return place.cluster->tasks().FindRequest(KeyOf(request_id, place, 0)) != nullptr;
+  });
+}
+
+absl::StatusOr<Input::Start> StartOf(const v1::Task& task) {
+  Input::Start start;
+  start.set_timeout_ns(task.timeout_ns());
+  switch (task.kind_case()) {
+    case v1::Task::kCommand: {
+      ASSIGN_OR_RETURN(*start.mutable_run(), RunOf(task.command()));
+      return start;
+    }
+    case v1::Task::kReadFile: start.mutable_read_file()->set_path(task.read_file()); return start;
+    case v1::Task::kWriteFile:
+      start.mutable_write_file()->set_path(task.write_file().path());
+      start.mutable_write_file()->set_mode(task.write_file().mode());
+      return start;
+    case v1::Task::kConnectPort:
+      start.mutable_connect()->set_port(task.connect_port());
+      return start;
+    default: return Refuse(v1::Error::INVALID_REQUEST, "the request has no task");
+  }
+}
+
+absl::StatusOr<std::vector<absl::StatusOr<TaskPtr>>> StartOnce(Host& host,
+                                                               const std::string& request_id,
+                                                               std::span<const Place> places,
+                                                               const Input::Start& start) {
+  RETURN_IF_ERROR(CheckRequestId(request_id));
+  const auto turn = host.requests.Take(request_id);
+
+  std::map<std::pair<Resident*, uint32_t>, int> repeats;
+  std::vector<std::string> keys;
+  std::vector<Recorder::Delivery> deliveries;
+  for (const Place& place : places) {
+    keys.push_back(KeyOf(request_id, place, repeats[{place.cluster.get(), place.machine}]++));
+    if (place.paused && place.cluster->tasks().FindRequest(keys.back()) == nullptr) {
+      return Paused(place.cluster->id());
+    }
+    Input input;
+    input.set_machine(place.machine);
+    *input.mutable_start() = start;
+    deliveries.push_back({place.cluster, keys.back(), std::move(input)});
+  }
+  ASSIGN_OR_RETURN(const std::vector<absl::Status> taken,
+                   host.recorder.Give(std::move(deliveries)));
+
+  std::vector<absl::StatusOr<TaskPtr>> tasks;
+  for (size_t i = 0; i < places.size(); ++i) {
+    if (taken[i].ok()) {
+      tasks.push_back(AwaitStarted(places[i], keys[i]));
+    } else if (absl::IsFailedPrecondition(taken[i])) {
+      tasks.emplace_back(Refusal(v1::Error::MACHINE_DOWN, std::string(taken[i].message())));
+    } else if (absl::IsResourceExhausted(taken[i])) {
+      tasks.emplace_back(Refusal(v1::Error::TASK_FAILED, std::string(taken[i].message())));
+    } else if (absl::IsInvalidArgument(taken[i])) {
+      return taken[i];  // It is the same task everywhere, so none has started.
+    } else {
+      tasks.emplace_back(taken[i]);
+    }
+  }
+  return tasks;
+}
+
+v1::TaskEnd DescribeEnd(const TaskRecord& task) {
+  const Output::Ended& ended = task.ended();
+  v1::TaskEnd end;
+  const auto fail = [&](v1::Error::Reason reason) {
+    *end.mutable_error() = ToError(Refusal(reason, ended.message()));
+  };
+  switch (ended.reason()) {
+    case Output::Ended::EXITED: end.set_exit_code(ended.exit_code()); break;
+    case Output::Ended::TIMED_OUT:
+      end.set_timed_out(true);
+      end.set_exit_code(kKilledExitCode);
+      break;
+    case Output::Ended::CANCELLED:
+      if (task.streaming()) {
+        end.set_exit_code(kKilledExitCode);
+      } else {
+        *end.mutable_error() = ToError(Refuse(
+            v1::Error::TASK_FAILED, "it was killed, after no client had waited for it for {} s",
+            TaskLog::kAbandonedAfter.count()));
+      }
+      break;
+    case Output::Ended::FAILED:
+      if (task.is_command()) {
+        end.set_exit_code(kNotStartedExitCode);
+      } else {
+        fail(ended.error_number() == ENOENT ? v1::Error::NOT_FOUND : v1::Error::TASK_FAILED);
+      }
+      break;
+    case Output::Ended::OUTPUT_LIMIT: fail(v1::Error::OUTPUT_LIMIT); break;
+    case Output::Ended::MACHINE_STOPPED: fail(v1::Error::MACHINE_DOWN); break;
+    default: fail(v1::Error::TASK_FAILED);
+  }
+  return end;
+}
+
+}  // namespace coppice::api

@@ -1,0 +1,125 @@
+#include "host/api/views.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "host/loop/errors.h"
+
+namespace coppice::api {
+
+int64_t UnixMsNow() {
+  return std::chrono::system_clock::now().time_since_epoch() / std::chrono::milliseconds(1);
+}
+
+void SetTimeToLive(tree::Settings& settings, uint64_t ttl_us) {
+  constexpr uint64_t kLongestMs = std::chrono::milliseconds(std::chrono::years(1000)).count();
+  const auto ttl_ms = static_cast<int64_t>(std::clamp<uint64_t>(ttl_us / 1000, 1, kLongestMs));
+  settings.set_ttl_ms(ttl_us == 0 ? 0 : ttl_ms);
+  settings.set_expires_unix_ms(ttl_us == 0 ? 0 : UnixMsNow() + ttl_ms);
+  settings.clear_due_ms();
+}
+
+absl::Status CheckRequestId(const std::string& request_id) {
+  if (request_id.size() <= tree::kMaxRequestIdBytes) return absl::OkStatus();
+  return Refuse(v1::Error::INVALID_REQUEST, "the request id has {} bytes, and the limit is {}",
+                request_id.size(), tree::kMaxRequestIdBytes);
+}
+
+absl::Status RequestIdReused(const std::string& request_id) {
+  return Refuse(v1::Error::INVALID_REQUEST,
+                "the request id '{}' was used for a different request. Choose a new one",
+                request_id);
+}
+
+std::optional<tree::Group> FindRequest(const tree::Journal& journal,
+                                       const std::string& request_id) {
+  return journal.Read([&](const tree::Tree& tree) -> std::optional<tree::Group> {
+    const tree::Group* group = request_id.empty() ? nullptr : tree.FindRequest(request_id);
+    return group == nullptr ? std::nullopt : std::optional(*group);
+  });
+}
+
+absl::StatusOr<tree::Settings> SettingsFrom(const v1::Settings& settings, bool stepped_by_default) {
+  if (!v1::Clock_IsValid(settings.clock())) {
+    return Refuse(v1::Error::INVALID_REQUEST, "the clock must be live or stepped");
+  }
+  tree::Settings record;
+  record.set_paused(settings.paused());
+  record.set_stepped(settings.clock() == v1::CLOCK_DEFAULT ? stepped_by_default
+                                                           : settings.clock() == v1::CLOCK_STEPPED);
+  SetTimeToLive(record, settings.ttl_us());
+  *record.mutable_labels() = settings.labels();
+  return record;
+}
+
+Seating::Wish WishFor(tree::Node like, uint32_t count, const v1::Settings& settings) {
+  return {std::move(like),
+          count,
+          settings.paused(),
+          {settings.hosts().begin(), settings.hosts().end()}};
+}
+
+absl::StatusOr<uint32_t> MachineIndex(const tree::Node& node, const std::string& machine) {
+  const auto found = std::ranges::find(node.machines(), machine);
+  if (found != node.machines().end()) return found - node.machines().begin();
+  return Refuse(v1::Error::NOT_FOUND, "cluster {} has no machine '{}'. Its machines are {}",
+                node.id(), machine, fmt::join(node.machines(), ", "));
+}
+
+v1::Cluster Describe(const tree::Tree& tree, const tree::Node& node) {
+  v1::Cluster cluster;
+  cluster.set_id(node.id());
+  cluster.set_parent_id(node.parent_id());
+  cluster.set_group_id(node.group_id());
+  cluster.set_environment(node.environment());
+  *cluster.mutable_machines() = node.machines();
+  cluster.set_host(node.owner());
+  if (const auto owner = tree.hosts().find(node.owner()); owner != tree.hosts().end()) {
+    cluster.set_host_address(owner->second.address());
+  }
+  cluster.set_epoch(node.epoch());
+  cluster.set_clock(node.settings().stepped() ? v1::CLOCK_STEPPED : v1::CLOCK_LIVE);
+  cluster.set_paused(node.settings().paused());
+  cluster.set_is_protected(node.settings().is_protected());
+  cluster.set_pruned(node.pruned());
+  *cluster.mutable_labels() = node.settings().labels();
+  cluster.set_generation(node.generation());
+  cluster.set_created_us(node.created_unix_ms() * 1000);
+  cluster.set_expires_us(node.settings().expires_unix_ms() * 1000);
+  return cluster;
+}
+
+v1::Cluster Describe(const tree::Tree& tree, const tree::ClusterId& id) {
+  if (const tree::Node* node = tree.Find(id)) return Describe(tree, *node);
+  v1::Cluster collected;
+  collected.set_id(id);
+  collected.set_pruned(true);
+  return collected;
+}
+
+v1::Moment Describe(const tree::Position& position) {
+  v1::Moment moment;
+  moment.set_instant_ns(position.instant_ns());
+  moment.set_input_count(position.inputs());
+  return moment;
+}
+
+absl::StatusOr<v1::ForkReply> DescribeFork(const tree::Journal& journal,
+                                           const v1::ForkRequest& request,
+                                           const tree::Group& group) {
+  if (group.parent_id() != request.cluster() ||
+      std::cmp_not_equal(group.members_size(), request.count())) {
+    return RequestIdReused(request.request_id());
+  }
+  v1::ForkReply reply;
+  *reply.mutable_cut() = Describe(group.cut());
+  journal.Read([&](const tree::Tree& tree) {
+    for (const tree::ClusterId& id : group.members()) {
+      *reply.add_clusters() = Describe(tree, id);
+    }
+  });
+  return reply;
+}
+
+}  // namespace coppice::api

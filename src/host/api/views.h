@@ -1,0 +1,34 @@
+#pragma once
+
+#include <optional>
+
+#include "coppice/v1/coppice.pb.h"
+#include "host/fleet/seating.h"
+#include "tree/journal.h"
+
+// Between the API's messages and the journal's records.
+namespace coppice::api {
+
+int64_t UnixMsNow();
+// Zero means never.
+void SetTimeToLive(tree::Settings& settings, uint64_t ttl_us);
+
+absl::Status CheckRequestId(const std::string& request_id);
+absl::Status RequestIdReused(const std::string& request_id);
+// What an earlier request with this id recorded.
+std::optional<tree::Group> FindRequest(const tree::Journal& journal, const std::string& request_id);
+
+absl::StatusOr<tree::Settings> SettingsFrom(const v1::Settings& settings, bool stepped_by_default);
+Seating::Wish WishFor(tree::Node like, uint32_t count, const v1::Settings& settings);
+absl::StatusOr<uint32_t> MachineIndex(const tree::Node& node, const std::string& machine);
+
+v1::Cluster Describe(const tree::Tree& tree, const tree::Node& node);
+// It may have been pruned since it was recorded, and even collected.
+v1::Cluster Describe(const tree::Tree& tree, const tree::ClusterId& id);
+v1::Moment Describe(const tree::Position& position);
+// An error if the group is not what `request` asks for, because its id was used for another.
+absl::StatusOr<v1::ForkReply> DescribeFork(const tree::Journal& journal,
+                                           const v1::ForkRequest& request,
+                                           const tree::Group& group);
+
+}  // namespace coppice::api

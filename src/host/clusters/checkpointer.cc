@@ -1,0 +1,230 @@
+#include "host/clusters/checkpointer.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/fault_point.h"
+#include "host/storage/holders.h"
+
+namespace coppice {
+namespace {
+
+using namespace std::chrono_literals;
+
+// For each copy that a checkpoint takes. On three hosts, most rollouts end before they reach it.
+constexpr double kMaxReplayCostNs = 10e9;
+// A group's shared past is saved sooner, since one checkpoint serves them all.
+constexpr uint64_t kMaxSharedCostNs = 5'000'000'000;
+// Its siblings' first commands go first, and a group that is pruned at once needs none.
+constexpr auto kRestAfterFork = 1s;
+constexpr size_t kMaxForkCuts = 16;
+// A quarter of a gigabit link. Beyond it, checkpoints wait and replays grow longer.
+constexpr double kMaxSentBytesPerSecond = 28e6;
+// Inputs cost little to replay, but they take up room in etcd.
+constexpr double kMaxInputs = 5000;
+constexpr size_t kParallelAtShutdown = 4;
+// Damage is found a pack at a time, and each find can spoil an attempt.
+constexpr int kMaxAttemptsAmidDamage = 8;
+
+}  // namespace
+
+absl::StatusOr<tree::Checkpoint> Save(const Waypoint& cut, bool background) {
+  engine::Request request;
+  request.mutable_save()->set_cut(cut.cut->id());
+  request.mutable_save()->set_background(background);
+  ASSIGN_OR_RETURN(const engine::Reply reply, cut.cut->engine()->Call(std::move(request)));
+
+  tree::Checkpoint checkpoint;
+  *checkpoint.mutable_position() = cut.position;
+  checkpoint.set_manifest(reply.saved().checkpoint());
+  checkpoint.set_machine_version(ReplayVersion());
+  return checkpoint;
+}
+
+absl::StatusOr<tree::Checkpoint> Checkpointer::Take(const ResidentPtr& cluster, bool background) {
+  RETURN_IF_ERROR(replicator_.CheckHosts(Replicator::Need::kAllCopies));
+  const auto turn = turns_.Take(cluster->id());
+  const Storage::Hold hold = storage_.TakeHold();
+  ASSIGN_OR_RETURN(tree::Checkpoint checkpoint, CutAndWrite(cluster, background));
+  RETURN_IF_ERROR(Record(cluster->id(), checkpoint));
+  owed_.erase(cluster->id());
+  return checkpoint;
+}
+
+absl::StatusOr<tree::Checkpoint> Checkpointer::TakeForReading(const ResidentPtr& cluster) {
+  const auto turn = turns_.Take(cluster->id());
+  ASSIGN_OR_RETURN(tree::Checkpoint checkpoint, CutAndWrite(cluster, /*background=*/false));
+  if (Record(cluster->id(), checkpoint).ok()) owed_.erase(cluster->id());
+  return checkpoint;
+}
+
+absl::StatusOr<tree::Checkpoint> Checkpointer::CutAndWrite(const ResidentPtr& cluster,
+                                                           bool background) {
+  ASSIGN_OR_RETURN(const Waypoint cut, TakeWaypoint(*cluster));
+  RETURN_IF_ERROR(recorder_.Confirm(cluster));
+  FaultPoint("checkpoint.cut");
+  absl::StatusOr<tree::Checkpoint> checkpoint = Write(cut, background);
+  if (absl::IsDataLoss(checkpoint.status()))
+    return cluster->LosePage(checkpoint.status().message());
+  if (checkpoint.ok()) owed_.insert(cluster->id());
+  return checkpoint;
+}
+
+absl::StatusOr<tree::Checkpoint> Checkpointer::Write(const Waypoint& cut, bool background) {
+  ASSIGN_OR_RETURN(tree::Checkpoint checkpoint, Save(cut, background));
+  const std::string tasks = cut.tasks.ToRecord().SerializeAsString();
+  if (!tasks.empty() && !BugPlanted("host.checkpoint_without_tasks")) {
+    ASSIGN_OR_RETURN(*checkpoint.mutable_tasks(), storage_.Put(tasks));
+  }
+  return checkpoint;
+}
+
+absl::Status Checkpointer::Record(const tree::ClusterId& id, tree::Checkpoint& checkpoint) {
+  const WallClock::time_point began = WallClock::now();
+  std::vector<std::string> roots = {checkpoint.manifest()};
+  if (!checkpoint.tasks().empty()) roots.push_back(checkpoint.tasks());
+  // Hosts that run children of this very cut are fetching it anyway.
+  std::vector<std::string> preferred;
+  journal_.Read([&](const tree::Tree& tree) {
+    for (const tree::ClusterId& child_id : tree.Children(id)) {
+      const tree::Node& child = *tree.Find(child_id);
+      if (tree::KeyOf(child.origin()) != tree::KeyOf(checkpoint.position())) continue;
+      preferred.push_back(child.owner());
+    }
+  });
+  ASSIGN_OR_RETURN(const Replicator::Spread spread,
+                   replicator_.Replicate(roots, Replicator::Need::kAllCopies, preferred));
+  checkpoint.mutable_hosts()->Assign(spread.hosts.begin(), spread.hosts.end());
+  sent_bytes_ += spread.sent_bytes;
+  rest_until_ = began + std::chrono::duration_cast<WallClock::duration>(
+                            1s * (spread.sent_bytes / kMaxSentBytesPerSecond));
+  FaultPoint("checkpoint.stored");
+
+  RETURN_IF_ERROR(Blocking([&] { return journal_.RecordCheckpoint(id, checkpoint); }));
+  FaultPoint("checkpoint.recorded");
+  ++taken_;
+  spdlog::info("checkpointed {}, and copied {} bytes of it in {:.3f} s", id, spread.sent_bytes,
+               SecondsSince(began));
+  return absl::OkStatus();
+}
+
+// A paused group adds nothing to the cost, and its members' own checkpoints would all be the same.
+bool Checkpointer::IsWorthOne(const engine::CutTaken& fork, const tree::Settings& settings) {
+  return !settings.paused() && fork.replay_cost_ns() >= kMaxSharedCostNs;
+}
+
+void Checkpointer::TakeSoon(const tree::ClusterId& parent, const Waypoint& cut) {
+  if (fork_cuts_.size() == kMaxForkCuts) return;
+  fork_cuts_.push_back({parent, cut, WallClock::now() + kRestAfterFork});
+}
+
+absl::Status Checkpointer::TakeAtFork(const ForkCut& fork) {
+  const tree::PositionKey position = tree::KeyOf(fork.cut.position);
+  const bool is_needed = journal_.Read([&](const tree::Tree& tree) {
+    const tree::Checkpoint* latest = tree.LatestCheckpoint(fork.parent, position);
+    if (latest != nullptr && tree::KeyOf(latest->position()) == position) return false;
+    return std::ranges::any_of(tree.Children(fork.parent), [&](const tree::ClusterId& id) {
+      const tree::Node& child = *tree.Find(id);
+      return tree::KeyOf(child.origin()) == position &&
+             (!child.pruned() || !tree.Children(id).empty());
+    });
+  });
+  if (!is_needed) return absl::OkStatus();
+  RETURN_IF_ERROR(replicator_.CheckHosts(Replicator::Need::kAllCopies));
+  const Storage::Hold hold = storage_.TakeHold();
+  ASSIGN_OR_RETURN(tree::Checkpoint checkpoint, Write(fork.cut, /*background=*/true));
+  const absl::Status recorded = Record(fork.parent, checkpoint);
+  // The whole family may have been pruned meanwhile, or the parent moved.
+  return absl::IsNotFound(recorded) || absl::IsFailedPrecondition(recorded) ? absl::OkStatus()
+                                                                            : recorded;
+}
+
+absl::StatusOr<bool> Checkpointer::TakeMostDue(EngineLink& engine) {
+  if (WallClock::now() < rest_until_) return false;
+  // Until a group's cut is saved, each sibling seems to need a checkpoint of its own.
+  if (!fork_cuts_.empty()) {
+    if (WallClock::now() < fork_cuts_.front().due) return false;
+    const ForkCut fork = std::move(fork_cuts_.front());
+    fork_cuts_.pop_front();
+    RETURN_IF_ERROR(WithContext(TakeAtFork(fork), "a fork of cluster " + fork.parent));
+    return true;
+  }
+  ASSIGN_OR_RETURN(const ResidentPtr chosen, MostDue(engine));
+  if (chosen == nullptr || !fork_cuts_.empty()) return false;
+  const absl::Status taken = Take(chosen, /*background=*/true).status();
+  if (chosen->status().ok()) RETURN_IF_ERROR(WithContext(taken, "cluster " + chosen->id()));
+  return true;
+}
+
+absl::StatusOr<ResidentPtr> Checkpointer::MostDue(EngineLink& engine) {
+  engine::Request request;
+  request.mutable_read_status()->set_all_clusters(true);
+  ASSIGN_OR_RETURN(const engine::Reply reply, engine.Call(std::move(request)));
+  std::unordered_map<uint64_t, uint64_t> replay_cost_ns;
+  for (const engine::ClusterStatus& status : reply.status().clusters()) {
+    replay_cost_ns[status.cluster()] = status.replay_cost_ns();
+  }
+
+  ResidentPtr chosen;
+  double highest = 0;
+  for (const ResidentPtr& cluster : residents_.AllOpen()) {
+    const double urgency = Urgency(*cluster, replay_cost_ns[cluster->engine_id()]);
+    if (urgency >= 1 && urgency > highest) std::tie(chosen, highest) = std::pair(cluster, urgency);
+  }
+  std::erase_if(owed_, [&](const tree::ClusterId& id) { return residents_.Find(id) == nullptr; });
+  return chosen;
+}
+
+double Checkpointer::Urgency(const Resident& cluster, uint64_t replay_cost_ns) const {
+  return journal_.Read([&](const tree::Tree& tree) {
+    const tree::Node* node = tree.Find(cluster.id());
+    if (node == nullptr) return 0.0;
+    const tree::Checkpoint* latest = tree.LatestCheckpoint(cluster.id());
+    const tree::Position& since = latest != nullptr ? latest->position() : node->origin();
+    const auto inputs = static_cast<double>(cluster.position().inputs() - since.inputs());
+    // What a user keeps should not depend on its ancestors' history.
+    // A root starts out with its environment's checkpoint, which holds none of its own work.
+    const bool has_own =
+        latest != nullptr && (inputs == 0 || since.inputs() > node->origin().inputs());
+    const bool newly_kept = node->settings().is_protected() && !has_own;
+    const double copies = std::max<size_t>(holders::Wanted(tree), 1);
+    return std::max({static_cast<double>(replay_cost_ns) / (kMaxReplayCostNs * copies),
+                     inputs / kMaxInputs, owed_.contains(cluster.id()) ? 1.0 : 0.0,
+                     newly_kept ? 2.0 : 0.0});
+  });
+}
+
+absl::Status Checkpointer::TakeDespiteDamage(const tree::ClusterId& id, engine::Control::Run run) {
+  absl::Status status;
+  for (int attempt = 0; attempt < kMaxAttemptsAmidDamage; ++attempt) {
+    ASSIGN_OR_RETURN(const ResidentPtr cluster, residents_.Get(id));
+    status = Control({&cluster, 1}, run);
+    if (status.ok()) status = Take(cluster, /*background=*/false).status();
+    if (cluster->status().ok() && !absl::IsAborted(status)) break;
+  }
+  return status;
+}
+
+absl::Status Checkpointer::StopAndTakeAll() {
+  residents_.RecoverTheRest();
+  const std::vector<ResidentPtr> clusters = residents_.AllOpen();
+  absl::Status status = Control(clusters, engine::Control::PAUSE);
+
+  size_t next = 0;
+  InParallel(kParallelAtShutdown, [&](size_t) {
+    while (next < clusters.size()) {
+      const ResidentPtr& cluster = clusters[next++];
+      if (!IsCurrent(*cluster))
+        status.Update(TakeDespiteDamage(cluster->id(), engine::Control::PAUSE));
+    }
+  });
+  return status;
+}
+
+bool Checkpointer::IsCurrent(const Resident& cluster) const {
+  const std::optional<tree::Checkpoint> latest = LatestCheckpoint(journal_, cluster.id());
+  return latest && tree::KeyOf(latest->position()) == tree::KeyOf(cluster.position());
+}
+
+}  // namespace coppice

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <deque>
+#include <set>
+
+#include "host/clusters/residents.h"
+
+namespace coppice {
+
+// Writes checkpoints. No fork or command waits for one: they only bound how long a recovery takes,
+// and let the journal forget the inputs before them. Each is recorded once it has all its copies.
+class Checkpointer {
+ public:
+  Checkpointer(tree::Journal& journal, Storage& storage, Replicator& replicator, Recorder& recorder,
+               Residents& residents)
+      : journal_(journal),
+        storage_(storage),
+        replicator_(replicator),
+        recorder_(recorder),
+        residents_(residents) {}
+
+  absl::StatusOr<tree::Checkpoint> Take(const ResidentPtr& cluster, bool background);
+  // The same, but it is enough that this host's store has it. The caller must have a Storage::Hold.
+  absl::StatusOr<tree::Checkpoint> TakeForReading(const ResidentPtr& cluster);
+
+  // If the past that a new group shares is costly to replay, its cut gets one for all of them.
+  static bool IsWorthOne(const engine::CutTaken& fork, const tree::Settings& settings);
+  void TakeSoon(const tree::ClusterId& parent, const Waypoint& cut);
+
+  // Takes the one that is most needed, and says whether any was.
+  absl::StatusOr<bool> TakeMostDue(EngineLink& engine);
+  // Takes one after applying `run`. If that meets damage in the store, it goes on: what was lost is
+  // written again, from RAM or after a replay.
+  absl::Status TakeDespiteDamage(const tree::ClusterId& id, engine::Control::Run run);
+  // Stops every cluster where it is, and takes one of each.
+  absl::Status StopAndTakeAll();
+
+  uint64_t taken() const { return taken_; }
+  uint64_t sent_bytes() const { return sent_bytes_; }
+
+ private:
+  struct ForkCut {
+    tree::ClusterId parent;
+    Waypoint cut;
+    WallClock::time_point due;
+  };
+
+  absl::StatusOr<tree::Checkpoint> CutAndWrite(const ResidentPtr& cluster, bool background);
+  absl::StatusOr<tree::Checkpoint> Write(const Waypoint& cut, bool background);
+  absl::Status Record(const tree::ClusterId& id, tree::Checkpoint& checkpoint);
+  absl::Status TakeAtFork(const ForkCut& fork);
+  absl::StatusOr<ResidentPtr> MostDue(EngineLink& engine);
+  // How many times over it has passed the point where it should have one.
+  double Urgency(const Resident& cluster, uint64_t replay_cost_ns) const;
+  bool IsCurrent(const Resident& cluster) const;
+
+  tree::Journal& journal_;
+  Storage& storage_;
+  Replicator& replicator_;
+  Recorder& recorder_;
+  Residents& residents_;
+
+  Turns turns_;  // By cluster.
+  std::deque<ForkCut> fork_cuts_;
+  // Their last was saved but not recorded, and the engine counts their replay cost from it.
+  std::set<tree::ClusterId> owed_;
+  WallClock::time_point rest_until_;
+  uint64_t taken_ = 0;
+  uint64_t sent_bytes_ = 0;
+};
+
+// Writes a cut to the store, and describes it for the journal. The caller must have a
+// Storage::Hold.
+absl::StatusOr<tree::Checkpoint> Save(const Waypoint& cut, bool background);
+
+}  // namespace coppice

@@ -1,0 +1,114 @@
+#include "host/clusters/engine_link.h"
+
+#include <absl/strings/numbers.h>
+
+namespace coppice {
+
+absl::StatusOr<std::shared_ptr<EngineLink>> EngineLink::Start(
+    EngineProcess::Options options, std::function<void(absl::Status)> on_exit) {
+  auto link = std::make_shared<EngineLink>();
+  const std::weak_ptr weak = link;
+  options.on_event = [weak](engine::Event event) {
+    Post([weak, event = std::move(event)]() mutable {
+      if (const auto self = weak.lock()) self->OnEvent(event);
+    });
+  };
+  options.on_exit = [weak, on_exit = std::move(on_exit)](const absl::Status& why) {
+    Post([weak, on_exit, why] {
+      if (const auto self = weak.lock()) self->OnExit();
+      on_exit(why);
+    });
+  };
+  ASSIGN_OR_RETURN(link->process_, EngineProcess::Spawn(std::move(options)));
+  return link;
+}
+
+absl::StatusOr<engine::Reply> EngineLink::Call(
+    engine::Request request, const std::function<void(const engine::Reply&)>& on_reply) {
+  const std::shared_ptr<EngineLink> self = shared_from_this();
+  std::optional<absl::StatusOr<engine::Reply>> result;
+  Condition replied;
+  SendDrops();
+  process_->Call(std::move(request), [&](absl::StatusOr<engine::Reply> reply) {
+    Post([&, reply = std::move(reply)]() mutable {
+      if (reply.ok() && on_reply) on_reply(*reply);
+      result = std::move(reply);
+      replied.Notify();
+    });
+  });
+  replied.Await([&] { return result.has_value(); });
+  return *std::move(result);
+}
+
+void EngineLink::Tell(engine::Request request) {
+  SendDrops();
+  process_->Call(std::move(request), nullptr);
+}
+
+void EngineLink::Listen(uint64_t cluster, std::function<void(engine::Event&)> on_event,
+                        std::function<void(const absl::Status&)> on_lost) {
+  listeners_[cluster] = {std::move(on_event), std::move(on_lost)};
+}
+
+void EngineLink::OnEvent(engine::Event& event) {
+  const auto listener = listeners_.find(event.cluster());
+  // A copy, because the listener may drop its cluster.
+  if (listener != listeners_.end()) std::function(listener->second.on_event)(event);
+}
+
+void EngineLink::OnExit() {
+  for (const auto& [cluster, listener] : std::exchange(listeners_, {})) listener.on_lost(Lost());
+}
+
+absl::Status EngineLink::Lost() {
+  return absl::UnavailableError(
+      "the host's engine stopped, and its clusters are being recovered. Send the request again");
+}
+
+void EngineLink::DropCluster(uint64_t cluster) {
+  if (listeners_.erase(cluster) != 0) PendingDrop().add_clusters(cluster);
+}
+
+void EngineLink::DropRoom(uint64_t room) { PendingDrop().add_clusters(room); }
+
+void EngineLink::DropCut(uint64_t cut) { PendingDrop().add_cuts(cut); }
+
+engine::Drop& EngineLink::PendingDrop() {
+  if (!drops_.has_drop()) Post([self = shared_from_this()] { self->SendDrops(); });
+  return *drops_.mutable_drop();
+}
+
+void EngineLink::SendDrops() {
+  if (drops_.has_drop()) process_->Call(std::exchange(drops_, {}), nullptr);
+}
+
+HeldCut& HeldCut::operator=(HeldCut&& other) noexcept {
+  std::swap(engine_, other.engine_);
+  std::swap(id_, other.id_);
+  return *this;
+}
+
+HeldCut::~HeldCut() {
+  if (engine_ != nullptr) engine_->DropCut(id_);
+}
+
+tree::Position ToRecord(const engine::Position& position) {
+  tree::Position record;
+  record.set_instant_ns(position.instant_ns());
+  record.set_inputs(position.input_count());
+  if (position.fingerprint() != 0)
+    record.set_fingerprint(fmt::format("{:x}", position.fingerprint()));
+  return record;
+}
+
+engine::Position FromRecord(const tree::Position& position) {
+  engine::Position result;
+  result.set_instant_ns(position.instant_ns());
+  result.set_input_count(position.inputs());
+  uint64_t fingerprint = 0;
+  if (absl::SimpleHexAtoi(position.fingerprint(), &fingerprint))
+    result.set_fingerprint(fingerprint);
+  return result;
+}
+
+}  // namespace coppice

@@ -1,0 +1,106 @@
+#include "host/clusters/environment_cache.h"
+
+#include <algorithm>
+
+#include "base/fault_point.h"
+#include "base/file.h"
+#include "base/run_program.h"
+#include "base/units.h"
+#include "host/clusters/replayer.h"
+#include "host/storage/storage.h"
+#include "pages/hash.h"
+#include "store/checkpoints.h"
+
+namespace coppice::environment_cache {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr uint64_t kMaxBytes = 8_GiB;
+
+fs::path Root() { return CacheFolder() / "environments"; }
+
+fs::path ProgramFolder() { return fs::read_symlink("/proc/self/exe").parent_path(); }
+
+uint64_t BytesIn(const fs::path& folder) {
+  uint64_t bytes = 0;
+  std::error_code error;
+  for (const fs::directory_entry& file : fs::directory_iterator(folder, error)) {
+    const uint64_t size = file.file_size(error);
+    if (!error) bytes += size;
+  }
+  return bytes;
+}
+
+// One that goes while it is being copied out is merely booted again.
+void MakeRoom() {
+  std::vector<std::pair<fs::file_time_type, fs::path>> entries;
+  std::error_code error;
+  for (const fs::directory_entry& entry : fs::directory_iterator(Root(), error)) {
+    if (entry.is_directory(error)) entries.emplace_back(entry.last_write_time(error), entry.path());
+  }
+  std::ranges::sort(entries, std::greater());
+  uint64_t bytes = 0;
+  for (const auto& [used, folder] : entries) {
+    bytes += BytesIn(folder / "store");
+    if (bytes <= kMaxBytes) continue;
+    if (const auto lock = TryLock(folder.filename()); lock.ok()) fs::remove_all(folder, error);
+  }
+}
+
+}  // namespace
+
+std::vector<std::string> ImageCommand(const Environment& environment) {
+  std::vector<std::string> command = {ProgramFolder() / "coppice-image", "--"};
+  command.insert(command.end(), environment.packages.begin(), environment.packages.end());
+  return command;
+}
+
+absl::StatusOr<std::string> KeyOf(const Environment& environment) {
+  std::vector<std::string> command = ImageCommand(environment);
+  command.insert(command.begin() + 1, "--name");
+  ASSIGN_OR_RETURN(const std::string image, RunProgram(command));
+  const std::string inputs = fmt::format("{} {} {}", ToHex(environment.key),
+                                         image.substr(0, image.find('\n')), ReplayVersion());
+  return ToHex(Sha256(AsBytes(inputs)));
+}
+
+std::optional<fs::path> Find(const std::string& key) {
+  std::error_code ignored;
+  for (const fs::path& root : {Root(), ProgramFolder().parent_path() / "share/coppice/booted"}) {
+    if (fs::exists(root / key / "record", ignored)) return root / key;
+  }
+  return std::nullopt;
+}
+
+absl::StatusOr<FileDescriptor> TryLock(const std::string& key) {
+  return LockFile(Root() / (key + ".lock"), /*wait=*/false);
+}
+
+absl::StatusOr<tree::Environment> CopyOut(const std::string& key, Store& store) {
+  const fs::path folder = Find(key).value_or(Root() / key);
+  ASSIGN_OR_RETURN(const std::string bytes, ReadFile(folder / "record"));
+  tree::Environment record;
+  if (!record.ParseFromString(bytes)) return absl::DataLossError("the cached record is damaged");
+  ASSIGN_OR_RETURN(const Hash manifest, ParseHash(record.checkpoint().manifest()));
+  ASSIGN_OR_RETURN(const std::unique_ptr<Store> cached, Store::Open(folder / "store"));
+  RETURN_IF_ERROR(store.CopyAllFrom(*cached));
+  RETURN_IF_ERROR(store.Find(manifest));
+  std::error_code ignored;
+  fs::last_write_time(folder, fs::file_time_type::clock::now(), ignored);
+  return record;
+}
+
+absl::Status CopyIn(const tree::Environment& record, Store& store) {
+  if (AnyBugPlanted()) return absl::OkStatus();  // Sound hosts would boot from it ever after.
+  const fs::path folder = Root() / record.key();
+  std::error_code ignored;
+  fs::remove_all(folder, ignored);
+  MakeRoom();
+  ASSIGN_OR_RETURN(const Hash manifest, ParseHash(record.checkpoint().manifest()));
+  ASSIGN_OR_RETURN(const std::unique_ptr<Store> cached, Store::Open(folder / "store"));
+  RETURN_IF_ERROR(CopyCheckpoint(store, *cached, manifest));
+  return WriteFileAtomically(folder / "record", record.SerializeAsString());
+}
+
+}  // namespace coppice::environment_cache

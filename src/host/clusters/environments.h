@@ -1,0 +1,51 @@
+#pragma once
+
+#include <functional>
+
+#include "environment/environment.h"
+#include "host/clusters/recorder.h"
+#include "host/loop/rpc_server.h"
+#include "host/loop/turns.h"
+
+namespace coppice {
+
+// Each environment's ready cut. It is looked for in the journal, then in the user's cache folder,
+// which outlives fleets; only if it is in neither is the environment booted and set up.
+class Environments {
+ public:
+  using Progress = std::function<void(const std::string& line)>;
+
+  Environments(tree::Journal& journal, Storage& storage, Copies& copies, Replicator& replicator,
+               Recorder& recorder)
+      : journal_(journal),
+        storage_(storage),
+        copies_(copies),
+        replicator_(replicator),
+        recorder_(recorder) {}
+
+  // Gives up if the call is abandoned.
+  absl::StatusOr<tree::Environment> Prepare(const std::shared_ptr<EngineLink>& engine,
+                                            const Environment& environment,
+                                            const Progress& progress, Call& call);
+
+  // Copies the cached cut into the store again, which replaces whatever was damaged there.
+  absl::StatusOr<tree::Environment> Restore(const std::string& key);
+
+ private:
+  std::optional<tree::Environment> FindRecorded(const std::string& key);
+  absl::StatusOr<tree::Environment> RestoreOrBoot(
+      const std::string& key, absl::FunctionRef<absl::StatusOr<tree::Environment>()> boot,
+      const Progress& progress, Call& call);
+  absl::StatusOr<tree::Environment> Boot(const std::shared_ptr<EngineLink>& engine,
+                                         const Environment& environment, const Progress& progress,
+                                         Call& call);
+
+  tree::Journal& journal_;
+  Storage& storage_;
+  Copies& copies_;
+  Replicator& replicator_;
+  Recorder& recorder_;
+  Turns turns_;  // By key.
+};
+
+}  // namespace coppice

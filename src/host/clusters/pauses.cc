@@ -1,0 +1,53 @@
+#include "host/clusters/pauses.h"
+
+#include "host/api/pending_group.h"
+
+namespace coppice {
+namespace {
+
+constexpr std::chrono::seconds kPreparedFor{5};
+
+}  // namespace
+
+absl::Status Pauses::Prepare(std::span<const tree::ClusterId> ids, bool paused) {
+  ASSIGN_OR_RETURN(std::vector<ResidentPtr> clusters, residents_.Get(ids));
+  for (const tree::ClusterId& id : ids) prepared_[id] = WallClock::now();
+  if (paused) {
+    RETURN_IF_ERROR(Control(clusters, engine::Control::PAUSE));
+    return recorder_.Confirm(clusters);
+  }
+  std::erase_if(clusters, [](const ResidentPtr& cluster) {
+    return cluster->last_told() == engine::Control::RESUME;
+  });
+  return AsBudgetRefusal(Control(clusters, engine::Control::RESERVE));
+}
+
+absl::Status Pauses::Settle(std::span<const tree::ClusterId> ids) {
+  std::vector<ResidentPtr> to_pause;
+  std::vector<ResidentPtr> to_resume;
+  for (const tree::ClusterId& id : ids) {
+    const ResidentPtr cluster = residents_.Find(id);
+    const absl::StatusOr<tree::Node> node = journal_.Get(id);
+    if (cluster == nullptr || !node.ok()) continue;
+    const bool paused = node->settings().paused();
+    if (cluster->last_told() == (paused ? engine::Control::PAUSE : engine::Control::RESUME))
+      continue;
+    (paused ? to_pause : to_resume).push_back(cluster);
+  }
+  RETURN_IF_ERROR(Control(to_resume, engine::Control::RESUME));
+  if (to_pause.empty()) return absl::OkStatus();
+  RETURN_IF_ERROR(Control(to_pause, engine::Control::PAUSE));
+  return recorder_.Confirm(to_pause);
+}
+
+absl::Status Pauses::SettleTheRest() {
+  std::erase_if(prepared_,
+                [](const auto& entry) { return WallClock::now() - entry.second > kPreparedFor; });
+  std::vector<tree::ClusterId> ids;
+  for (const ResidentPtr& cluster : residents_.AllOpen()) {
+    if (!prepared_.contains(cluster->id())) ids.push_back(cluster->id());
+  }
+  return Settle(ids);
+}
+
+}  // namespace coppice

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <unordered_map>
+
+#include "host/clusters/residents.h"
+
+namespace coppice {
+
+// An owner's part in pausing or resuming clusters, which any host may record in the journal. That
+// record is the decision: what could refuse it comes before, and the engine is made to agree after.
+class Pauses {
+ public:
+  Pauses(tree::Journal& journal, Recorder& recorder, Residents& residents)
+      : journal_(journal), recorder_(recorder), residents_(residents) {}
+
+  // To pause, stops them and records where. To resume, only reserves room for them to run.
+  absl::Status Prepare(std::span<const tree::ClusterId> ids, bool paused);
+  // Has them run or not, as the journal now says. It passes over those that are not in the engine.
+  absl::Status Settle(std::span<const tree::ClusterId> ids);
+  // The same for all, but for those lately prepared, in case whoever was to ask for it has died.
+  absl::Status SettleTheRest();
+
+ private:
+  tree::Journal& journal_;
+  Recorder& recorder_;
+  Residents& residents_;
+  std::unordered_map<tree::ClusterId, WallClock::time_point> prepared_;
+};
+
+}  // namespace coppice

@@ -1,0 +1,88 @@
+#include "host/clusters/recorder.h"
+
+#include <algorithm>
+
+#include "base/fault_point.h"
+#include "host/clusters/input_record.h"
+
+namespace coppice {
+namespace {
+
+bool IsLarge(const Recorder::Delivery& delivery) {
+  return delivery.input.ByteSizeLong() > kMaxInlineInputBytes;
+}
+
+}  // namespace
+
+absl::StatusOr<std::vector<absl::Status>> Recorder::Give(std::vector<Delivery> deliveries) {
+  RETURN_IF_ERROR(journal_.Health());
+  // Every store's collector syncs this journal, so it is enough to hold on until they are appended.
+  std::optional<Storage::Hold> hold;
+  if (std::ranges::any_of(deliveries, IsLarge)) hold.emplace(storage_.TakeHold());
+  ASSIGN_OR_RETURN(std::vector<std::string> blobs, StoreLarge(deliveries));
+  Replicator::Spread copies;
+  if (hold) {
+    std::set<std::string> roots(blobs.begin(), blobs.end());
+    roots.erase("");
+    ASSIGN_OR_RETURN(
+        copies, replicator_.Replicate({roots.begin(), roots.end()}, Replicator::Need::kMostCopies));
+  }
+
+  engine::Request request;
+  std::shared_ptr<EngineLink> engine;
+  std::vector<Resident::Receipt> receipts(deliveries.size());
+  for (size_t i = 0; i < deliveries.size(); ++i) {
+    auto& [to, request_id, input] = deliveries[i];
+    if (to->tasks().FindRequest(request_id) != nullptr) continue;
+    receipts[i] = to->Offer(request_id, std::move(input), blobs[i], *request.mutable_submit());
+    if (to->status().ok()) engine = to->engine();
+  }
+  if (engine != nullptr) engine->Tell(std::move(request));
+
+  std::vector<absl::Status> outcomes(deliveries.size());
+  for (size_t i = 0; i < deliveries.size(); ++i) {
+    if (receipts[i] == nullptr) continue;
+    deliveries[i].to->changed().Await([&] { return receipts[i]->has_value(); });
+    outcomes[i] = **receipts[i];
+  }
+  return outcomes;
+}
+
+absl::Status Recorder::Give(const ResidentPtr& to, const std::string& request_id, Input input) {
+  std::vector<Delivery> deliveries;
+  deliveries.push_back({to, request_id, std::move(input)});
+  ASSIGN_OR_RETURN(const std::vector<absl::Status> outcomes, Give(std::move(deliveries)));
+  return outcomes[0];
+}
+
+absl::StatusOr<std::vector<std::string>> Recorder::StoreLarge(
+    const std::vector<Delivery>& deliveries) {
+  std::vector<std::string> hashes(deliveries.size());
+  std::string last_blob;
+  std::string last_hash;
+  for (size_t i = 0; i < deliveries.size(); ++i) {
+    if (!IsLarge(deliveries[i])) continue;
+    if (std::string blob = BlobOf(deliveries[i].input); blob != last_blob) {
+      ASSIGN_OR_RETURN(last_hash, storage_.Put(blob));
+      last_blob = std::move(blob);
+      FaultPoint("command.stored");
+    }
+    hashes[i] = last_hash;
+  }
+  return hashes;
+}
+
+absl::Status Recorder::Confirm(std::span<const ResidentPtr> clusters) {
+  if (BugPlanted("host.answer_before_journal")) return absl::OkStatus();
+  for (const ResidentPtr& cluster : clusters) RETURN_IF_ERROR(cluster->Reveal());
+  RETURN_IF_ERROR(Sync());
+  // The journal drops what is queued for a cluster that has been pruned or handed over.
+  for (const ResidentPtr& cluster : clusters) {
+    ASSIGN_OR_RETURN(const tree::Node node, journal_.Get(cluster->id()));
+    if (node.owner() == journal_.host().name()) continue;
+    return absl::UnavailableError(fmt::format("cluster {} has moved", node.id()));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace coppice

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "host/clusters/resident.h"
+#include "host/loop/shared_errand.h"
+#include "host/storage/replicator.h"
+
+namespace coppice {
+
+// Keeps the rule "journal before you answer": inputs enter clusters through Give, and nothing that
+// a cluster did leaves the host before Confirm.
+class Recorder {
+ public:
+  struct Delivery {
+    ResidentPtr to;
+    std::string request_id;  // Empty if a retry can be told by other means.
+    Input input;
+  };
+
+  Recorder(tree::Journal& journal, Storage& storage, Replicator& replicator)
+      : journal_(journal), storage_(storage), replicator_(replicator) {}
+
+  // Gives each input to its cluster, unless that has had its request id before. Returns, for each,
+  // whether the cluster took it. The caller must hold the request's turn.
+  absl::StatusOr<std::vector<absl::Status>> Give(std::vector<Delivery> deliveries);
+  // The same for one cluster, and any refusal is the result.
+  absl::Status Give(const ResidentPtr& to, const std::string& request_id, Input input);
+
+  // Waits until the clusters' inputs so far, and the instants that they have reached, are durable.
+  absl::Status Confirm(std::span<const ResidentPtr> clusters);
+  absl::Status Confirm(const ResidentPtr& cluster) { return Confirm({&cluster, 1}); }
+
+  // Waits until all that is queued for the journal is durable. Callers share writes, and a thread.
+  absl::Status Sync() { return syncing_.Run(); }
+
+ private:
+  // For each, the hash under which it was stored, or nothing if it is small.
+  absl::StatusOr<std::vector<std::string>> StoreLarge(const std::vector<Delivery>& deliveries);
+
+  tree::Journal& journal_;
+  Storage& storage_;
+  Replicator& replicator_;
+
+  SharedErrand syncing_{[this] { return journal_.Sync(); }};
+};
+
+}  // namespace coppice

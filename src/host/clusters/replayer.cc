@@ -1,0 +1,235 @@
+#include "host/clusters/replayer.h"
+
+#include <algorithm>
+
+#include "base/fault_point.h"
+#include "cluster/cut.h"
+#include "host/clusters/input_record.h"
+
+namespace coppice {
+namespace {
+
+using tree::KeyOf;
+
+// A long history goes to the engine in parts of about this size.
+constexpr size_t kMaxPartBytes = 8_MiB;
+
+// Inputs mean nothing to another version of the machine, but a checkpoint does.
+absl::Status CheckVersion(const tree::Recipe& recipe) {
+  const tree::Checkpoint& checkpoint = recipe.checkpoint;
+  if (checkpoint.machine_version() == ReplayVersion()) return absl::OkStatus();
+  if (KeyOf(recipe.segments.back().end) == KeyOf(checkpoint.position())) return absl::OkStatus();
+  return absl::DataLossError(fmt::format(
+      "its history was recorded by machine version {}, and this is {}. Start the old version, stop "
+      "it with `coppice down`, which checkpoints everything, and then start this one",
+      checkpoint.machine_version(), ReplayVersion()));
+}
+
+}  // namespace
+
+std::string ReplayVersion() { return std::to_string(kReplayVersion); }
+
+std::optional<tree::Checkpoint> LatestCheckpoint(const tree::Journal& journal,
+                                                 const tree::ClusterId& id) {
+  return journal.Read([&](const tree::Tree& tree) {
+    const tree::Checkpoint* latest = tree.LatestCheckpoint(id);
+    return latest == nullptr ? std::nullopt : std::optional(*latest);
+  });
+}
+
+absl::StatusOr<Waypoint> Replayer::Reach(const std::shared_ptr<EngineLink>& engine,
+                                         const Goal& goal) {
+  if (std::optional<Waypoint> borrowed = Shortcut(engine, goal)) return *std::move(borrowed);
+  ++under_way_;
+  const absl::Cleanup finished = [this] { --under_way_; };
+  ASSIGN_OR_RETURN(const tree::Recipe recipe, SoundRecipe(goal));
+  RETURN_IF_ERROR(CheckVersion(recipe));
+
+  Waypoint at;
+  for (const Segment& segment : recipe.segments) {
+    const auto turn = turns_.Take(segment.cluster);
+    const bool is_first = &segment == &recipe.segments.front();
+    const Waypoint* nearest = Nearest(engine, segment.cluster, segment.end);
+    if (nearest != nullptr && KeyOf(nearest->position) >= KeyOf(recipe.checkpoint.position())) {
+      at = *nearest;
+    } else if (is_first) {
+      ASSIGN_OR_RETURN(at, Load(engine, recipe.checkpoint));
+      reached_[segment.cluster][KeyOf(at.position)] = at;
+      FaultPoint("recovery.loaded");
+    } else {
+      at.tasks = at.tasks.Inherited();
+    }
+    ASSIGN_OR_RETURN(at, Play(segment, std::move(at), goal.background));
+  }
+  FaultPoint("recovery.replayed");
+  return at;
+}
+
+absl::StatusOr<Waypoint> Replayer::Revisit(Resident& cluster, const tree::Position& moment) {
+  RETURN_IF_ERROR(cluster.Reveal());
+  const bool is_a_cut = journal_.Read([&](const tree::Tree& tree) {
+    return std::ranges::any_of(tree.Children(cluster.id()), [&](const tree::ClusterId& child) {
+      return KeyOf(tree.Find(child)->origin()) == KeyOf(moment);
+    });
+  });
+  if (!is_a_cut) {
+    RETURN_IF_ERROR(WithContext(CheckWasThere(cluster, moment),
+                                fmt::format("cannot go back to cluster {} at {} ns and {} inputs",
+                                            cluster.id(), moment.instant_ns(), moment.inputs())));
+  }
+  return Reach(cluster.engine(), {.cluster = cluster.id(), .until = moment});
+}
+
+// A child that left by a path that its parent never took would derail the parent's own replay.
+absl::Status Replayer::CheckWasThere(const Resident& cluster, const tree::Position& moment) {
+  const tree::Position& latest = cluster.position();
+  if (moment.instant_ns() > latest.instant_ns() || moment.inputs() > latest.inputs()) {
+    return absl::InvalidArgumentError(
+        fmt::format("it has only got to {} ns and {}", latest.instant_ns(), latest.inputs()));
+  }
+  tree::Position with_next_input = moment;
+  with_next_input.set_inputs(std::min(moment.inputs() + 1, latest.inputs()));
+  const auto recipe = SoundRecipe({.cluster = cluster.id(), .until = with_next_input});
+  if (absl::IsDataLoss(recipe.status()) ||
+      (recipe.ok() && recipe->checkpoint.position().inputs() > moment.inputs())) {
+    return absl::InvalidArgumentError("a later checkpoint has replaced that part of its history");
+  }
+  RETURN_IF_ERROR(recipe.status());
+  if (recipe->segments.back().cluster != cluster.id()) {
+    return absl::InvalidArgumentError("that is before it began");
+  }
+  for (const Segment& segment : recipe->segments) {
+    for (const tree::Input& input : segment.inputs) {
+      const bool in_order = input.sequence() < moment.inputs()
+                                ? input.instant_ns() <= moment.instant_ns()
+                                : input.instant_ns() >= moment.instant_ns();
+      if (in_order) continue;
+      return absl::InvalidArgumentError(
+          fmt::format("input {} entered at {} ns", input.sequence(), input.instant_ns()));
+    }
+  }
+  return absl::OkStatus();
+}
+
+// A damaged checkpoint keeps its record, since a disk that comes back, or a copy, may yet mend it.
+absl::StatusOr<tree::Recipe> Replayer::SoundRecipe(const Goal& goal) {
+  RETURN_IF_ERROR(recorder_.Sync());
+  absl::Status out_of_reach;
+  for (std::set<std::string> damaged;;) {
+    absl::StatusOr<tree::Recipe> recipe =
+        Blocking([&] { return journal_.RecipeFor(goal.cluster, goal.until, damaged); });
+    if (!recipe.ok()) {
+      // It is not lost while a host that may have it is only down.
+      RETURN_IF_ERROR(out_of_reach);
+      return damaged.empty() ? recipe.status()
+                             : WithContext(recipe.status(), "its checkpoint is damaged or missing");
+    }
+    const tree::Checkpoint& checkpoint = recipe->checkpoint;
+    absl::Status whole = storage_.Find(checkpoint.manifest());
+    if (!checkpoint.tasks().empty()) whole.Update(storage_.Find(checkpoint.tasks()));
+    if (whole.ok()) return recipe;
+    if (!absl::IsDataLoss(whole)) out_of_reach = whole;
+    damaged.insert(checkpoint.manifest());
+  }
+}
+
+absl::StatusOr<Waypoint> Replayer::Load(const std::shared_ptr<EngineLink>& engine,
+                                        const tree::Checkpoint& checkpoint) {
+  const Storage::Hold hold = storage_.TakeHold();
+  std::string tasks;
+  if (!checkpoint.tasks().empty()) {
+    ASSIGN_OR_RETURN(tasks, storage_.Get(checkpoint.tasks()));
+  }
+  return LoadWaypoint(engine, checkpoint.manifest(), checkpoint.position().inputs(), tasks);
+}
+
+// Only a cluster that nothing has been asked of yet is still at its parent's cut.
+std::optional<Waypoint> Replayer::Shortcut(const std::shared_ptr<EngineLink>& engine,
+                                           const Goal& goal) {
+  if (goal.until) return borrower_.Borrow(engine, goal.cluster, *goal.until);
+  const absl::StatusOr<tree::Node> node = journal_.Get(goal.cluster);
+  if (!node.ok() || node->parent_id().empty()) return std::nullopt;
+  if (!borrower_.LenderOf(node->parent_id())) return std::nullopt;
+  const absl::StatusOr<tree::Position> horizon =
+      Blocking([&] { return journal_.Horizon(node->id()); });
+  if (!horizon.ok() || KeyOf(*horizon) != KeyOf(node->origin())) return std::nullopt;
+
+  std::optional<Waypoint> cut =
+      borrower_.Borrow(engine, node->parent_id(), node->origin(), node->id());
+  if (cut) cut->tasks = cut->tasks.Inherited();
+  return cut;
+}
+
+const Waypoint* Replayer::Nearest(const std::shared_ptr<EngineLink>& engine,
+                                  const tree::ClusterId& id, const tree::Position& limit) const {
+  const auto waypoints = reached_.find(id);
+  if (waypoints == reached_.end()) return nullptr;
+  const auto after = waypoints->second.upper_bound(KeyOf(limit));
+  if (after == waypoints->second.begin()) return nullptr;
+  const Waypoint& nearest = std::prev(after)->second;
+  return nearest.cut->engine() == engine ? &nearest : nullptr;
+}
+
+absl::StatusOr<Waypoint> Replayer::Play(const Segment& segment, Waypoint from, bool background) {
+  if (KeyOf(from.position) == KeyOf(segment.end)) return from;
+  Resident scratch(from.cut->engine());
+  RETURN_IF_ERROR(StartAgain(scratch, from, {}));
+  for (const tree::Position& stop : Stops(segment, from.position)) {
+    const auto before = [&](const tree::Position& position) {
+      return std::ranges::lower_bound(segment.inputs, position.inputs(), {},
+                                      &tree::Input::sequence);
+    };
+    RETURN_IF_ERROR(RunTo(scratch, {before(from.position), before(stop)}, stop, background));
+    ASSIGN_OR_RETURN(from, TakeWaypoint(scratch));
+    reached_[segment.cluster][KeyOf(stop)] = from;
+  }
+  return from;
+}
+
+std::vector<tree::Position> Replayer::Stops(const Segment& segment,
+                                            const tree::Position& from) const {
+  std::map<tree::PositionKey, tree::Position> stops = {{KeyOf(segment.end), segment.end}};
+  journal_.Read([&](const tree::Tree& tree) {
+    for (const tree::ClusterId& child : tree.Children(segment.cluster)) {
+      const tree::Position& origin = tree.Find(child)->origin();
+      if (KeyOf(origin) > KeyOf(from) && KeyOf(origin) <= KeyOf(segment.end)) {
+        stops[KeyOf(origin)] = origin;
+      }
+    }
+  });
+  std::vector<tree::Position> in_order;
+  in_order.reserve(stops.size());
+  for (const auto& [key, stop] : stops) in_order.push_back(stop);
+  return in_order;
+}
+
+absl::Status Replayer::RunTo(Resident& cluster, std::span<const tree::Input> inputs,
+                             const tree::Position& stop, bool background) {
+  do {
+    engine::Request request;
+    engine::Replay& replay = *request.mutable_replay();
+    replay.set_cluster(cluster.engine_id());
+    replay.set_background(background);
+    for (size_t bytes = 0; !inputs.empty() && bytes < kMaxPartBytes; inputs = inputs.subspan(1)) {
+      const tree::Input& record = inputs.front();
+      std::string blob;
+      if (!record.blob().empty()) {
+        ASSIGN_OR_RETURN(blob, storage_.Get(record.blob()));
+      }
+      ASSIGN_OR_RETURN(*replay.add_inputs(), FromRecord(record, blob));
+      cluster.tasks().Note(record.request_id(), *replay.inputs().rbegin());
+      bytes += record.payload().size() + blob.size();
+      replay.mutable_until()->set_instant_ns(record.instant_ns());
+      replay.mutable_until()->set_input_count(record.sequence() + 1);
+    }
+    if (inputs.empty()) *replay.mutable_until() = FromRecord(stop);
+    RETURN_IF_ERROR(cluster.Call(std::move(request)).status());
+  } while (!inputs.empty());
+  return absl::OkStatus();
+}
+
+void Replayer::Forget() {
+  if (under_way_ == 0) reached_.clear();
+}
+
+}  // namespace coppice

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <span>
+#include <unordered_map>
+
+#include "host/clusters/recorder.h"
+#include "host/clusters/waypoint.h"
+#include "host/loop/turns.h"
+#include "host/storage/borrower.h"
+
+namespace coppice {
+
+// What a journal's records must say, for this program to replay them.
+std::string ReplayVersion();
+// The cluster's own, and not an ancestor's.
+std::optional<tree::Checkpoint> LatestCheckpoint(const tree::Journal& journal,
+                                                 const tree::ClusterId& id);
+
+// Recomputes any recorded point of the tree: the nearest checkpoint, then the inputs along the
+// lineage, checking each fingerprint on the way.
+//
+// It takes a cut wherever a child left the history that it is replaying, and keeps those cuts until
+// Forget. So a family replays its common past once, and shares its pages again afterwards.
+class Replayer {
+ public:
+  struct Goal {
+    tree::ClusterId cluster;
+    std::optional<tree::Position> until;  // By default, as far as the journal goes.
+    bool background = false;              // No client is waiting for it.
+  };
+
+  Replayer(tree::Journal& journal, Storage& storage, Borrower& borrower, Recorder& recorder)
+      : journal_(journal), storage_(storage), borrower_(borrower), recorder_(recorder) {}
+
+  // DataLoss if the store is damaged, or if the replay differs from what was recorded.
+  absl::StatusOr<Waypoint> Reach(const std::shared_ptr<EngineLink>& engine, const Goal& goal);
+  // The same for a point that a client names. InvalidArgument unless the cluster was there, and
+  // that part of its history is still kept.
+  absl::StatusOr<Waypoint> Revisit(Resident& cluster, const tree::Position& moment);
+  absl::StatusOr<Waypoint> Load(const std::shared_ptr<EngineLink>& engine,
+                                const tree::Checkpoint& checkpoint);
+
+  // Lets go of the cuts, unless a replay is under way.
+  void Forget();
+
+ private:
+  using Segment = tree::Recipe::Segment;
+  using Waypoints = std::map<tree::PositionKey, Waypoint>;
+
+  absl::Status CheckWasThere(const Resident& cluster, const tree::Position& moment);
+  // The point as another host still holds it, if one does.
+  std::optional<Waypoint> Shortcut(const std::shared_ptr<EngineLink>& engine, const Goal& goal);
+  absl::StatusOr<tree::Recipe> SoundRecipe(const Goal& goal);
+  // The latest point of the cluster's own history that has been reached, up to `limit`.
+  const Waypoint* Nearest(const std::shared_ptr<EngineLink>& engine, const tree::ClusterId& id,
+                          const tree::Position& limit) const;
+  absl::StatusOr<Waypoint> Play(const Segment& segment, Waypoint from, bool background);
+  std::vector<tree::Position> Stops(const Segment& segment, const tree::Position& from) const;
+  absl::Status RunTo(Resident& cluster, std::span<const tree::Input> inputs,
+                     const tree::Position& stop, bool background);
+
+  tree::Journal& journal_;
+  Storage& storage_;
+  Borrower& borrower_;
+  Recorder& recorder_;
+
+  std::unordered_map<tree::ClusterId, Waypoints> reached_;
+  Turns turns_;  // By cluster.
+  int under_way_ = 0;
+};
+
+}  // namespace coppice

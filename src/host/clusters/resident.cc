@@ -1,0 +1,134 @@
+#include "host/clusters/resident.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/fault_point.h"
+#include "host/clusters/input_record.h"
+
+namespace coppice {
+
+Resident::Resident(std::shared_ptr<EngineLink> engine, tree::Journal& journal, tree::ClusterId id)
+    : Resident(std::move(engine)) {
+  journal_ = &journal;
+  id_ = std::move(id);
+}
+
+Resident::Resident(std::shared_ptr<EngineLink> engine)
+    : engine_(std::move(engine)), engine_id_(engine_->NewId()) {
+  engine_->Listen(
+      engine_id_, [this](engine::Event& event) { OnEvent(event); },
+      [this](const absl::Status& why) { End(why); });
+}
+
+Resident::~Resident() { engine_->DropCluster(engine_id_); }
+
+void Resident::Open() {
+  open_ = true;
+  changed_.Notify();
+}
+
+void Resident::End(absl::Status why) {
+  if (!status_.ok()) return;
+  status_ = std::move(why);
+  engine_->DropCluster(engine_id_);
+  for (auto& [tag, offered] : offered_) *offered.receipt = status_;
+  offered_.clear();
+  changed_.Notify();
+}
+
+absl::Status Resident::LosePage(absl::string_view why) {
+  spdlog::warn("cluster {} lost a page: {}", id_, std::string(why));
+  End(absl::UnavailableError(
+      fmt::format("cluster {} lost a page, and is being recovered. Send the request again", id_)));
+  return status_;
+}
+
+void Resident::Tell(engine::Control::Run run, engine::Control& request) {
+  request.set_run(run);
+  request.set_admitted(run == engine::Control::RESUME);
+  request.add_clusters(engine_id_);
+  if (run != engine::Control::RUN_UNCHANGED) last_told_ = run;
+}
+
+absl::StatusOr<engine::Reply> Resident::Call(
+    engine::Request request, const std::function<void(const engine::Reply&)>& on_reply) {
+  RETURN_IF_ERROR(status_);
+  absl::StatusOr<engine::Reply> reply = engine_->Call(std::move(request), on_reply);
+  RETURN_IF_ERROR(status_);
+  return reply;
+}
+
+Resident::Receipt Resident::Offer(std::string request_id, Input input, std::string blob,
+                                  engine::Submit& submit) {
+  auto receipt = std::make_shared<std::optional<absl::Status>>();
+  if (!status_.ok()) {
+    *receipt = status_;
+    return receipt;
+  }
+  if (submit.batches().empty() || submit.batches().rbegin()->cluster() != engine_id_) {
+    submit.add_batches()->set_cluster(engine_id_);
+  }
+  engine::Submit::Tagged& tagged = *submit.mutable_batches()->rbegin()->add_inputs();
+  tagged.set_tag(engine_->NewId());
+  *tagged.mutable_input() = input;
+  offered_[tagged.tag()] = {std::move(request_id), std::move(input), std::move(blob), receipt};
+  return receipt;
+}
+
+void Resident::OnEvent(engine::Event& event) {
+  if (event.has_lost()) return LosePage(event.lost().message()).IgnoreError();
+  for (const engine::Event::Stamped& stamped : event.stamped()) {
+    auto offered = offered_.extract(stamped.tag());
+    if (offered.empty()) return;  // It has just ended.
+    offered.mapped().input.set_sequence(stamped.sequence());
+    offered.mapped().input.set_instant_ns(event.position().instant_ns());
+    Record(offered.mapped());
+  }
+  for (const engine::Event::Refused& refused : event.refused()) {
+    const auto offered = offered_.extract(refused.tag());
+    if (offered.empty()) return;
+    *offered.mapped().receipt = absl::Status(static_cast<absl::StatusCode>(refused.error().code()),
+                                             refused.error().message());
+  }
+  for (Output& output : *event.mutable_outputs()) tasks_.Note(output);
+  Reached(ToRecord(event.position()));
+  changed_.Notify();
+}
+
+void Resident::Record(Offered& offered) {
+  tasks_.Note(offered.request_id, offered.input);
+  if (journal_ != nullptr) {
+    FaultPoint("command.stamped");
+    if (BugPlanted("host.forget_request_id")) offered.request_id.clear();
+    const absl::Status appended =
+        journal_->Append(id_, ToRecord(offered.request_id, offered.input, offered.blob));
+    // The cluster has had an input that its history lacks, so nothing more may come of it.
+    if (!appended.ok()) End(appended);
+  }
+  *offered.receipt = status_;
+}
+
+void Resident::Reached(const tree::Position& position) {
+  if (tree::KeyOf(position) >= tree::KeyOf(position_)) position_ = position;
+}
+
+absl::Status Resident::Reveal() {
+  RETURN_IF_ERROR(status_);
+  return journal_ == nullptr ? absl::OkStatus() : journal_->Reveal(id_, position_);
+}
+
+absl::Status Control(std::span<const ResidentPtr> clusters, engine::Control::Run run) {
+  if (clusters.empty()) return absl::OkStatus();
+  engine::Request request;
+  for (const ResidentPtr& cluster : clusters) RETURN_IF_ERROR(cluster->status());
+  for (const ResidentPtr& cluster : clusters) cluster->Tell(run, *request.mutable_control());
+  const absl::StatusOr<engine::Reply> reply = clusters[0]->Call(std::move(request));
+  for (const ResidentPtr& cluster : clusters) RETURN_IF_ERROR(cluster->status());
+  RETURN_IF_ERROR(reply.status());
+  for (int i = 0; const engine::Position& position : reply->clocks().positions()) {
+    clusters[i++]->Reached(ToRecord(position));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace coppice

@@ -1,0 +1,96 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <unordered_map>
+
+#include "host/clusters/engine_link.h"
+#include "host/clusters/task_log.h"
+#include "tree/journal.h"
+
+namespace coppice {
+
+// A cluster that is in this host's engine. It passes each input that the engine stamps to the
+// journal, and each output to its task log.
+//
+// A resident is only a cache of what the journal says. When the engine ends so does it, for good:
+// whoever was using it gets an error, and the cluster is rebuilt as another.
+class Resident {
+ public:
+  // Empty until the engine has taken the input or refused it.
+  using Receipt = std::shared_ptr<const std::optional<absl::Status>>;
+
+  // Only names it. The caller then asks the engine to start it.
+  Resident(std::shared_ptr<EngineLink> engine, tree::Journal& journal, tree::ClusterId id);
+  // One that is no node of the tree, and whose inputs are not recorded.
+  explicit Resident(std::shared_ptr<EngineLink> engine);
+  Resident(const Resident&) = delete;
+  Resident& operator=(const Resident&) = delete;
+  ~Resident();
+
+  const tree::ClusterId& id() const { return id_; }
+  const std::shared_ptr<EngineLink>& engine() const { return engine_; }
+  uint64_t engine_id() const { return engine_id_; }
+  TaskLog& tasks() { return tasks_; }
+  // Notified of every event, and when it opens or ends.
+  Condition& changed() { return changed_; }
+
+  // Others may use it once it is open, and until it ends.
+  void Open();
+  void End(absl::Status why);
+  // Ends it because a page is in neither RAM nor the store, and returns status().
+  absl::Status LosePage(absl::string_view why);
+  bool is_open() const { return open_ && status_.ok(); }
+  const absl::Status& status() const { return status_; }
+
+  // Whether the engine was last told to pause it, to resume it, or to make room for that.
+  engine::Control::Run last_told() const { return last_told_; }
+  void Tell(engine::Control::Run run, engine::Control& request);
+
+  // An engine request about this cluster. If the cluster ends first, the error says why it did.
+  absl::StatusOr<engine::Reply> Call(
+      engine::Request request, const std::function<void(const engine::Reply&)>& on_reply = {});
+
+  // Adds an input to a request that the caller then sends. `blob` is its hash, if it is in the
+  // store.
+  Receipt Offer(std::string request_id, Input input, std::string blob, engine::Submit& submit);
+
+  // The latest point that it is known to have reached. All the inputs up to it have been appended.
+  const tree::Position& position() const { return position_; }
+  void Reached(const tree::Position& position);
+  // Queues position() for the journal. After the next sync, no recovery stops short of it.
+  absl::Status Reveal();
+
+ private:
+  struct Offered {
+    std::string request_id;
+    Input input;
+    std::string blob;
+    std::shared_ptr<std::optional<absl::Status>> receipt;
+  };
+
+  void OnEvent(engine::Event& event);
+  void Record(Offered& offered);
+
+  const std::shared_ptr<EngineLink> engine_;
+  const uint64_t engine_id_;
+  tree::Journal* journal_ = nullptr;
+  tree::ClusterId id_;
+
+  bool open_ = false;
+  engine::Control::Run last_told_ = engine::Control::PAUSE;
+  absl::Status status_;
+  tree::Position position_;
+  TaskLog tasks_;
+  std::unordered_map<uint64_t, Offered> offered_;  // By tag.
+  Condition changed_;
+};
+
+using ResidentPtr = std::shared_ptr<Resident>;
+
+// Pauses or resumes them all, or none. With RUN_UNCHANGED it only brings their positions up to
+// date. Only RESERVE may be refused for want of memory.
+absl::Status Control(std::span<const ResidentPtr> clusters, engine::Control::Run run);
+
+}  // namespace coppice

@@ -1,0 +1,177 @@
+#include "host/clusters/residents.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/fault_point.h"
+#include "host/loop/patience.h"
+#include "pages/hash.h"
+
+namespace coppice {
+namespace {
+
+// Each takes up to a core for each machine, and gives way to all that clients wait for.
+constexpr size_t kBackgroundRecoveries = 8;
+
+bool IsSettled(const Resident& cluster) { return cluster.is_open() || !cluster.status().ok(); }
+
+// Ids are random, and the journal has them. So a crash between a fork and its reseeding loses
+// nothing: recovery gives the same input at the same instant.
+Input ReseedFor(const tree::ClusterId& id) {
+  uint64_t seed = 0;
+  std::memcpy(&seed, Sha256(AsBytes(id)).data(), sizeof seed);
+  Input input;
+  input.mutable_reseed()->set_seed(seed);
+  return input;
+}
+
+// Inputs are replayed on the version of the checkpoint before them. So after an upgrade, and before
+// the cluster takes any more, its checkpoint is recorded again as this version's.
+absl::Status AdoptOlderVersion(tree::Journal& journal, const tree::ClusterId& id,
+                               const tree::Position& position) {
+  std::optional<tree::Checkpoint> checkpoint = LatestCheckpoint(journal, id);
+  if (!checkpoint || checkpoint->machine_version() == ReplayVersion()) return absl::OkStatus();
+  checkpoint->set_machine_version(ReplayVersion());
+  *checkpoint->mutable_position() = position;
+  return Blocking([&] { return journal.RecordCheckpoint(id, *checkpoint); });
+}
+
+}  // namespace
+
+absl::StatusOr<ResidentPtr> Residents::Get(const tree::ClusterId& id) {
+  ASSIGN_OR_RETURN(const std::vector<ResidentPtr> clusters, Get({&id, 1}));
+  return clusters[0];
+}
+
+absl::StatusOr<std::vector<ResidentPtr>> Residents::Get(std::span<const tree::ClusterId> ids) {
+  std::vector<ResidentPtr> clusters;
+  for (const tree::ClusterId& id : ids) {
+    ASSIGN_OR_RETURN(clusters.emplace_back(), FindOrRecover(id, /*background=*/false));
+  }
+  for (const ResidentPtr& cluster : clusters) {
+    // A recovery or a move may be in a write that has no outcome until etcd is back.
+    while (!cluster->changed().AwaitFor(kHealthCheckEvery, [&] { return IsSettled(*cluster); })) {
+      RETURN_IF_ERROR(journal_.Health());
+    }
+    RETURN_IF_ERROR(cluster->status());
+  }
+  return clusters;
+}
+
+ResidentPtr Residents::Find(const tree::ClusterId& id) const {
+  const auto found = table_.find(id);
+  return found != table_.end() && found->second->is_open() ? found->second : nullptr;
+}
+
+std::vector<ResidentPtr> Residents::AllOpen() const {
+  std::vector<ResidentPtr> open;
+  for (const auto& [id, cluster] : table_) {
+    if (cluster->is_open()) open.push_back(cluster);
+  }
+  return open;
+}
+
+ResidentPtr Residents::Add(const tree::ClusterId& id) {
+  return table_[id] = std::make_shared<Resident>(engine_, journal_, id);
+}
+
+void Residents::Launch(std::span<const ResidentPtr> clusters, const tree::Settings& settings,
+                       const tree::Position& origin) {
+  engine::Request reseed;
+  engine::Request resume;
+  for (const ResidentPtr& cluster : clusters) {
+    if (!cluster->status().ok()) continue;
+    if (settings.reseeded() && cluster->position().inputs() == origin.inputs()) {
+      cluster->Offer("", ReseedFor(cluster->id()), "", *reseed.mutable_submit());
+    }
+    if (!settings.paused()) cluster->Tell(engine::Control::RESUME, *resume.mutable_control());
+    cluster->Open();
+  }
+  if (reseed.has_submit()) engine_->Tell(std::move(reseed));
+  if (resume.has_control()) engine_->Tell(std::move(resume));
+}
+
+void Residents::Remove(const tree::ClusterId& id, const absl::Status& why) {
+  failures_.erase(id);
+  if (const auto removed = table_.extract(id)) removed.mapped()->End(why);
+}
+
+absl::StatusOr<ResidentPtr> Residents::FindOrRecover(const tree::ClusterId& id, bool background) {
+  const auto found = table_.find(id);
+  if (found != table_.end() && found->second->status().ok()) return found->second;
+
+  ASSIGN_OR_RETURN(const tree::Node node, journal_.Get(id));
+  if (node.owner() != journal_.host().name()) {
+    return absl::UnavailableError(fmt::format("cluster {} is on host {}, and this is {}", id,
+                                              node.owner(), journal_.host().name()));
+  }
+  const ResidentPtr cluster = Add(id);
+  Spawn([this, cluster, background] {
+    absl::Status status = Recover(cluster, background);
+    if (absl::IsDataLoss(status) && repair_()) status = Recover(cluster, background);
+    if (!cluster->status().ok()) return;
+    failures_.erase(cluster->id());
+    if (status.ok()) return;
+    status = WithContext(status, fmt::format("cluster {} cannot be recovered", cluster->id()));
+    spdlog::error("{}", status.ToString());
+    failures_[cluster->id()] = status;
+    cluster->End(status);
+  });
+  return cluster;
+}
+
+absl::Status Residents::Recover(const ResidentPtr& cluster, bool background) {
+  const WallClock::time_point began = WallClock::now();
+  ASSIGN_OR_RETURN(
+      const Waypoint horizon,
+      replayer_.Reach(cluster->engine(), {.cluster = cluster->id(), .background = background}));
+  ASSIGN_OR_RETURN(const tree::Node node, journal_.Get(cluster->id()));
+  RETURN_IF_ERROR(AdoptOlderVersion(journal_, node.id(), horizon.position));
+  RETURN_IF_ERROR(StartAgain(*cluster, horizon, node.settings()));
+  FaultPoint("recovery.started");
+  Launch({&cluster, 1}, node.settings(), node.origin());
+  spdlog::info("recovered {} in {:.3f} s", cluster->id(), SecondsSince(began));
+  return absl::OkStatus();
+}
+
+void Residents::RecoverTheRest() {
+  std::vector<tree::ClusterId> missing = Hosted();
+  // One that is lost waits to be asked for again.
+  std::erase_if(missing, [&](const tree::ClusterId& id) {
+    return Find(id) != nullptr || absl::IsDataLoss(LastFailure(id));
+  });
+  size_t next = 0;
+  InParallel(std::min(missing.size(), kBackgroundRecoveries), [&](size_t) {
+    while (next < missing.size()) {
+      const absl::StatusOr<ResidentPtr> cluster = FindOrRecover(missing[next++], true);
+      if (cluster.ok()) (*cluster)->changed().Await([&] { return IsSettled(**cluster); });
+    }
+  });
+  replayer_.Forget();
+}
+
+absl::Status Residents::LastFailure(const tree::ClusterId& id) const {
+  const auto found = failures_.find(id);
+  return found == failures_.end() ? absl::OkStatus() : found->second;
+}
+
+std::vector<tree::ClusterId> Residents::Hosted() const {
+  return journal_.Read([&](const tree::Tree& tree) {
+    std::vector<const tree::Node*> nodes;
+    for (const auto& [id, node] : tree.nodes()) {
+      if (!node.pruned() && node.owner() == journal_.host().name()) nodes.push_back(&node);
+    }
+    std::ranges::sort(nodes, {}, [](const tree::Node* node) {
+      return std::pair(node->settings().paused() || node->settings().stepped(),
+                       node->created_unix_ms());
+    });
+    std::vector<tree::ClusterId> ids;
+    ids.reserve(nodes.size());
+    for (const tree::Node* node : nodes) ids.push_back(node->id());
+    return ids;
+  });
+}
+
+}  // namespace coppice

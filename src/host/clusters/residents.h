@@ -1,0 +1,56 @@
+#pragma once
+
+#include <functional>
+#include <span>
+#include <unordered_map>
+#include <vector>
+
+#include "host/clusters/replayer.h"
+
+namespace coppice {
+
+// This host's clusters. One that the journal says is ours but that is not in the engine is
+// recovered when it is first asked for, so a restart, an engine crash and damage are all one case.
+class Residents {
+ public:
+  // `repair` is called when a recovery meets damage, and says whether to try again.
+  Residents(tree::Journal& journal, Replayer& replayer, const std::shared_ptr<EngineLink>& engine,
+            std::function<bool()> repair)
+      : journal_(journal), replayer_(replayer), engine_(engine), repair_(std::move(repair)) {}
+
+  // Waits until the cluster is open.
+  absl::StatusOr<ResidentPtr> Get(const tree::ClusterId& id);
+  absl::StatusOr<std::vector<ResidentPtr>> Get(std::span<const tree::ClusterId> ids);
+  // Null unless it is open now.
+  ResidentPtr Find(const tree::ClusterId& id) const;
+  std::vector<ResidentPtr> AllOpen() const;
+  // All that the journal says are this host's, open or not. Those that should be running come
+  // first.
+  std::vector<tree::ClusterId> Hosted() const;
+
+  // Makes a place for a cluster. Those who ask for it wait until it is launched or removed.
+  ResidentPtr Add(const tree::ClusterId& id);
+  // Opens clusters that the journal has and the engine holds, and lets them run unless paused.
+  void Launch(std::span<const ResidentPtr> clusters, const tree::Settings& settings,
+              const tree::Position& origin);
+  void Remove(const tree::ClusterId& id, const absl::Status& why);
+
+  // One round of recovering the clusters that nobody has asked for yet.
+  void RecoverTheRest();
+  // Why a cluster could not be recovered, the last time that was tried.
+  absl::Status LastFailure(const tree::ClusterId& id) const;
+
+ private:
+  absl::StatusOr<ResidentPtr> FindOrRecover(const tree::ClusterId& id, bool background);
+  absl::Status Recover(const ResidentPtr& cluster, bool background);
+
+  tree::Journal& journal_;
+  Replayer& replayer_;
+  const std::shared_ptr<EngineLink>& engine_;  // The current one.
+  std::function<bool()> repair_;
+
+  std::unordered_map<tree::ClusterId, ResidentPtr> table_;
+  std::unordered_map<tree::ClusterId, absl::Status> failures_;
+};
+
+}  // namespace coppice

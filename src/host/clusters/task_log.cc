@@ -1,0 +1,187 @@
+#include "host/clusters/task_log.h"
+
+namespace coppice {
+namespace {
+
+using namespace std::chrono_literals;
+
+uint64_t HeldBytes(const TaskRecord& task) {
+  uint64_t bytes = 0;
+  for (const Output::Data& data : task.output()) bytes += data.bytes().size();
+  return bytes;
+}
+
+void ForgetOutput(TaskRecord& task, uint64_t before_offset) {
+  int count = 0;
+  for (const Output::Data& data : task.output()) {
+    const uint64_t size = data.bytes().size();
+    if (data.offset() + size > before_offset) break;
+    if (data.is_stderr()) {
+      task.set_forgotten_stderr_bytes(task.forgotten_stderr_bytes() + size);
+    } else {
+      task.set_forgotten_stdout_bytes(task.forgotten_stdout_bytes() + size);
+    }
+    ++count;
+  }
+  task.mutable_output()->DeleteSubrange(0, count);
+}
+
+}  // namespace
+
+TaskLogRecord TaskLog::Snapshot::ToRecord() const {
+  TaskLogRecord record = copied_;
+  if (shared_ == nullptr) return record;
+  for (const auto& [key, task] : shared_->tasks) {
+    if (task->ended_at <= changes_) *record.add_tasks() = task->record;
+  }
+  for (const auto& [id, request] : shared_->requests) {
+    if (request.noted_at <= changes_) (*record.mutable_requests())[id] = request.record;
+  }
+  return record;
+}
+
+TaskLog::Snapshot TaskLog::Snapshot::Inherited() const {
+  TaskLogRecord record;
+  for (const TaskRecord& task : copied_.tasks()) {
+    if (task.streaming() && !task.has_ended()) ForgetOutput(*record.add_tasks() = task, UINT64_MAX);
+  }
+  return Snapshot(std::move(record));
+}
+
+TaskLog::TaskLog(const Snapshot& snapshot) {
+  const TaskLogRecord record = snapshot.ToRecord();
+  for (const TaskRecord& task : record.tasks()) {
+    RecordOf(task.machine(), task.command()) = task;
+    if (task.has_ended()) NoteEnded(*FindTask(task.machine(), task.command()));
+  }
+  for (const auto& [id, request] : record.requests()) entries_->requests[id].record = request;
+}
+
+TaskLog::Snapshot TaskLog::Snap() const {
+  Snapshot snapshot;
+  for (const TaskKey& key : running_)
+    *snapshot.copied_.add_tasks() = entries_->tasks.at(key)->record;
+  snapshot.shared_ = entries_;
+  snapshot.changes_ = changes_;
+  return snapshot;
+}
+
+void TaskLog::Note(const std::string& request_id, const Input& input) {
+  if (!request_id.empty()) {
+    Request& request = entries_->requests[request_id];
+    request.record.set_instant_ns(input.instant_ns());
+    request.record.set_machine(input.machine());
+    request.noted_at = ++changes_;
+  }
+  if (input.has_start()) {
+    starting_[input.sequence()] = {request_id, input.start().streaming(), input.start().has_run()};
+  } else if (input.has_write()) {
+    TaskRecord& task = RecordOf(input.machine(), input.write().command());
+    if (task.has_ended()) return;
+    task.set_input_bytes(task.input_bytes() + input.write().bytes().size());
+    if (input.write().close()) task.set_input_closed(true);
+  } else if (input.has_grant()) {
+    TaskRecord& task = RecordOf(input.machine(), input.grant().command());
+    if (task.has_ended()) return;
+    task.set_granted_bytes(task.granted_bytes() + input.grant().bytes());
+    ForgetOutput(task, task.granted_bytes());
+  }
+}
+
+void TaskLog::Note(Output& output) {
+  if (output.has_started()) return NoteStarted(output);
+  // A command that was running at a fork carries on in the child, where nobody waits for it.
+  const std::shared_ptr<Task> task = FindTask(output.machine(), output.command());
+  if (task == nullptr || task->record.has_ended()) return;
+  ++task->outputs_noted;
+  TaskRecord& record = task->record;
+  if (output.has_data()) {
+    if (output.data().end()) record.set_output_closed(true);
+    if (!output.data().bytes().empty()) *record.add_output() = std::move(*output.mutable_data());
+    ForgetOutput(record, record.granted_bytes());
+  } else if (output.has_consumed()) {
+    record.set_consumed_bytes(output.consumed().total_bytes());
+  } else if (output.has_ended()) {
+    if (record.is_command() && output.ended().reason() == Output::Ended::FAILED) {
+      // As a shell would say it.
+      Output::Data& complaint = *record.add_output();
+      complaint.set_is_stderr(true);
+      complaint.set_bytes(output.ended().message() + "\n");
+    }
+    *record.mutable_ended() = output.ended();
+    record.set_ended_ns(output.instant_ns());
+    NoteEnded(*task);
+  }
+}
+
+void TaskLog::NoteEnded(Task& task) {
+  task.unwanted_for = {};
+  task.ended_at = ++changes_;
+  running_.erase({task.record.machine(), task.record.command()});
+}
+
+void TaskLog::NoteStarted(const Output& output) {
+  const auto start = starting_.extract(output.started().sequence());
+  if (start.empty()) return;
+  TaskRecord& task = RecordOf(output.machine(), output.command());
+  task.set_streaming(start.mapped().streaming);
+  task.set_is_command(start.mapped().is_command);
+  const auto request = entries_->requests.find(start.mapped().request_id);
+  if (request != entries_->requests.end()) request->second.record.set_command(output.command());
+}
+
+const RequestRecord* TaskLog::FindRequest(const std::string& request_id) const {
+  const auto found = entries_->requests.find(request_id);
+  return found == entries_->requests.end() ? nullptr : &found->second.record;
+}
+
+std::shared_ptr<TaskLog::Task> TaskLog::FindTask(uint32_t machine, uint64_t command) const {
+  const auto found = entries_->tasks.find({machine, command});
+  return found == entries_->tasks.end() ? nullptr : found->second;
+}
+
+TaskRecord& TaskLog::RecordOf(uint32_t machine, uint64_t command) {
+  std::shared_ptr<Task>& task = entries_->tasks[{machine, command}];
+  if (task == nullptr) {
+    task = std::make_shared<Task>();
+    task->record.set_machine(machine);
+    task->record.set_command(command);
+    running_.insert({machine, command});
+  }
+  return task->record;
+}
+
+std::vector<std::shared_ptr<TaskLog::Task>> TaskLog::Sweep() {
+  uint64_t held_bytes = 0;
+  for (const auto& [key, task] : entries_->tasks) {
+    task->unwanted_for = task.use_count() > 1 ? 0s : task->unwanted_for + 1s;
+    if (task->delivered) held_bytes += HeldBytes(task->record);
+  }
+
+  std::vector<std::shared_ptr<Task>> abandoned;
+  std::erase_if(entries_->tasks, [&](const auto& entry) {
+    Task& task = *entry.second;
+    if (!task.record.has_ended()) {
+      if (task.awaited && task.unwanted_for > kAbandonedAfter) abandoned.push_back(entry.second);
+      return false;
+    }
+    // Whoever started a streaming task may come for its end at any time.
+    if (task.record.streaming() && !task.delivered) return false;
+    if (task.delivered && held_bytes > kRetainedBytes && task.unwanted_for > kBriefRetention) {
+      held_bytes -= HeldBytes(task.record);
+      return true;
+    }
+    return task.unwanted_for > kRetention;
+  });
+
+  for (auto& [id, request] : entries_->requests) {
+    const bool has_task =
+        entries_->tasks.contains({request.record.machine(), request.record.command()});
+    request.unwanted_for = has_task ? 0s : request.unwanted_for + 1s;
+  }
+  std::erase_if(entries_->requests,
+                [](const auto& entry) { return entry.second.unwanted_for > kRetention; });
+  return abandoned;
+}
+
+}  // namespace coppice

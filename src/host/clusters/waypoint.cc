@@ -1,0 +1,55 @@
+#include "host/clusters/waypoint.h"
+
+namespace coppice {
+
+absl::StatusOr<Waypoint> TakeWaypoint(Resident& cluster) {
+  Waypoint waypoint{.cut = std::make_shared<HeldCut>(cluster.engine())};
+  engine::Request request;
+  request.mutable_take_cut()->set_cluster(cluster.engine_id());
+  request.mutable_take_cut()->set_cut(waypoint.cut->id());
+  const auto at_the_cut = [&](const engine::Reply& reply) {
+    waypoint.position = ToRecord(reply.cut_taken().position());
+    waypoint.tasks = cluster.tasks().Snap();
+    cluster.Reached(waypoint.position);
+  };
+  RETURN_IF_ERROR(cluster.Call(std::move(request), at_the_cut).status());
+  return waypoint;
+}
+
+absl::StatusOr<Waypoint> LoadWaypoint(const std::shared_ptr<EngineLink>& engine,
+                                      const std::string& manifest, uint64_t inputs,
+                                      const std::string& tasks, uint64_t replay_cost_ns) {
+  Waypoint waypoint{.cut = std::make_shared<HeldCut>(engine)};
+  TaskLogRecord record;
+  if (!record.ParseFromString(tasks)) return absl::DataLossError("bad task log");
+  waypoint.tasks = TaskLog::Snapshot(std::move(record));
+  engine::Request request;
+  request.mutable_load()->set_cut(waypoint.cut->id());
+  request.mutable_load()->set_checkpoint(manifest);
+  request.mutable_load()->set_input_count(inputs);
+  request.mutable_load()->set_replay_cost_ns(replay_cost_ns);
+  ASSIGN_OR_RETURN(const engine::Reply reply, engine->Call(std::move(request)));
+  waypoint.position = ToRecord(reply.position());
+  waypoint.memory_bytes = reply.memory_bytes();
+  return waypoint;
+}
+
+absl::Status StartAgain(Resident& cluster, const Waypoint& from, const tree::Settings& settings) {
+  engine::Request request;
+  engine::Start& start = *request.mutable_start() = StartWith(settings);
+  start.set_cut(from.cut->id());
+  start.add_clusters(cluster.engine_id());
+  start.set_recovering(true);
+  cluster.tasks() = TaskLog(from.tasks);
+  cluster.Reached(from.position);
+  return cluster.Call(std::move(request)).status();
+}
+
+engine::Start StartWith(const tree::Settings& settings) {
+  engine::Start start;
+  start.set_clock(settings.stepped() ? engine::CLOCK_STEPPED : engine::CLOCK_LIVE);
+  start.set_stay_paused(settings.paused());
+  return start;
+}
+
+}  // namespace coppice

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <memory>
+
+#include "host/clusters/resident.h"
+
+namespace coppice {
+
+// A cut in the engine, with all else that a cluster needs to carry on from it.
+struct Waypoint {
+  std::shared_ptr<const HeldCut> cut;
+  tree::Position position;
+  TaskLog::Snapshot tasks;
+  uint64_t memory_bytes = 0;  // Of all its machines. Set only if it was loaded.
+};
+
+// Cuts a cluster as soon as its members are level.
+absl::StatusOr<Waypoint> TakeWaypoint(Resident& cluster);
+
+// Opens a checkpoint, whose pages are fetched as they are needed. `tasks` is a TaskLogRecord.
+absl::StatusOr<Waypoint> LoadWaypoint(const std::shared_ptr<EngineLink>& engine,
+                                      const std::string& manifest, uint64_t inputs,
+                                      const std::string& tasks, uint64_t replay_cost_ns = 0);
+
+// Starts `cluster` there, paused. It was admitted once, so the budget does not refuse it now.
+absl::Status StartAgain(Resident& cluster, const Waypoint& from, const tree::Settings& settings);
+
+// The part of an engine request that starts clusters with these settings. The caller names them.
+engine::Start StartWith(const tree::Settings& settings);
+
+}  // namespace coppice

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "host/fleet/seating.h"
+
+namespace coppice {
+
+// Finds new owners for the clusters of lost hosts. One host plans for all, and one transaction both
+// deposes the lost host and names the heirs, who then recover whatever the journal says is theirs.
+// So there is nothing to finish if the planner dies, and an heir that dies is one more lost host.
+//
+// None of the timing here is needed for safety, which comes from the fence (see tree::Writer). It
+// only spares the fleet replays that it can do without.
+class Failover {
+ public:
+  Failover(tree::Journal& journal, Peers& peers, Seating& seating)
+      : journal_(journal), peers_(peers), seating_(seating) {}
+
+  // One look at the fleet. It fails if some clusters have nowhere to go yet.
+  absl::Status AdoptOrphans();
+
+ private:
+  // Siblings that go to one host if they fit, since it then replays their common past once.
+  using Family = std::vector<tree::Node>;
+
+  // The lost hosts that this one should deal with now.
+  std::vector<std::string> Overdue();
+  std::vector<Family> FamiliesOf(const std::string& lost) const;
+  absl::Status ShareOut(const std::string& lost);
+
+  tree::Journal& journal_;
+  Peers& peers_;
+  Seating& seating_;
+
+  WallClock::time_point in_touch_since_ = WallClock::now();  // With etcd.
+  std::map<std::string, WallClock::time_point> lost_since_;
+};
+
+}  // namespace coppice

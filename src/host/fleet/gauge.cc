@@ -1,0 +1,84 @@
+#include "host/fleet/gauge.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace coppice {
+namespace {
+
+// Long enough that one command's burst is not taken for a cluster's way of life.
+constexpr double kMemorySeconds = 10;
+// A live cluster that keeps less of wall pace than this wants no more than if it kept this much.
+constexpr double kSlowestPace = 0.25;
+
+}  // namespace
+
+peer::Demand LeastDemand(const tree::Node& node) {
+  return LeastDemand({node.machines_size(), static_cast<int64_t>(node.memory_bytes())});
+}
+
+absl::Status Gauge::Measure(EngineLink& engine) {
+  engine::Request request;
+  request.mutable_read_status()->set_all_clusters(true);
+  ASSIGN_OR_RETURN(const engine::Reply reply, engine.Call(std::move(request)));
+  const double seconds = SecondsSince(std::exchange(measured_at_, WallClock::now()));
+
+  // Clusters count the pages that they have ever allocated, so scale that to what is in use.
+  std::unordered_map<uint64_t, const engine::ClusterStatus*> by_id;
+  double allocated_bytes = 1;
+  for (const engine::ClusterStatus& status : reply.status().clusters()) {
+    by_id[status.cluster()] = &status;
+    allocated_bytes += static_cast<double>(status.allocated_bytes());
+  }
+  const double held =
+      std::min(static_cast<double>(reply.status().pool_bytes()) / allocated_bytes, 1.0);
+
+  const auto earlier = std::exchange(readings_, {});
+  for (const ResidentPtr& cluster : residents_.AllOpen()) {
+    const absl::StatusOr<tree::Node> node = journal_.Get(cluster->id());
+    if (!node.ok() || !by_id.contains(cluster->engine_id())) continue;
+    const engine::ClusterStatus& status = *by_id[cluster->engine_id()];
+    const auto found = earlier.find(cluster->id());
+    Reading reading = found != earlier.end() ? found->second : Reading();
+
+    const uint64_t used_ns = status.cpu_ns() - std::min(reading.cpu_ns, status.cpu_ns());
+    const double pace = status.pace() > 0 ? std::clamp(status.pace(), kSlowestPace, 1.0) : 1;
+    const double cores = std::min<double>(static_cast<double>(used_ns) / 1e9 / seconds / pace,
+                                          node->machines_size());
+    reading.cores = std::lerp(cores, reading.cores, std::exp(-seconds / kMemorySeconds));
+    reading.cpu_ns = status.cpu_ns();
+
+    const peer::Demand least = node->settings().paused() ? peer::Demand() : LeastDemand(*node);
+    const double bytes = held * static_cast<double>(status.allocated_bytes());
+    reading.excess.set_cores(status.paused() ? 0 : std::max(reading.cores - least.cores(), 0.0));
+    reading.excess.set_bytes(std::max(bytes - least.bytes(), 0.0));
+    readings_[cluster->id()] = std::move(reading);
+  }
+  return absl::OkStatus();
+}
+
+peer::Load Gauge::load() const {
+  peer::Load load =
+      journal_.Read([&](const tree::Tree& tree) { return LeastLoad(tree, journal_.host()); });
+  Add(*load.mutable_demand(), promised_);
+  Add(*load.mutable_demand(), excess());
+  return load;
+}
+
+peer::Demand Gauge::excess() const {
+  peer::Demand total;
+  for (const auto& [id, reading] : readings_) {
+    if (residents_.Find(id) != nullptr) Add(total, reading.excess);
+  }
+  return total;
+}
+
+peer::Demand Gauge::DemandOfCopy(const tree::Node& node) const {
+  peer::Demand demand = LeastDemand(node);
+  if (const auto found = readings_.find(node.id()); found != readings_.end()) {
+    demand.set_cores(std::max(demand.cores(), found->second.cores));
+  }
+  return demand;
+}
+
+}  // namespace coppice

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <absl/cleanup/cleanup.h>
+
+#include <unordered_map>
+
+#include "host/clusters/residents.h"
+#include "host/fleet/placement.h"
+
+namespace coppice {
+
+// Knows how full this host is: the least that its clusters are taken to need, what some of them are
+// seen to use beyond that, and what is promised to those on their way.
+class Gauge {
+ public:
+  Gauge(const tree::Journal& journal, const Residents& residents)
+      : journal_(journal), residents_(residents) {}
+
+  absl::Status Measure(EngineLink& engine);
+
+  peer::Load load() const;
+  peer::Demand excess() const;
+  // What a copy of the cluster would take. It goes on with the same work, on pages that it shares.
+  peer::Demand DemandOfCopy(const tree::Node& node) const;
+
+  // Counts clusters that the tree does not show yet, for as long as the result lasts.
+  [[nodiscard]] auto Promise(const peer::Demand& each, uint32_t count) {
+    Add(promised_, each, count);
+    promised_clusters_ += count;
+    return absl::Cleanup([this, each, count] {
+      Add(promised_, each, -static_cast<double>(count));
+      promised_clusters_ -= count;
+      if (promised_clusters_ == 0) promised_.Clear();  // Of rounding errors.
+    });
+  }
+  uint64_t promised_clusters() const { return promised_clusters_; }
+
+ private:
+  struct Reading {
+    uint64_t cpu_ns = 0;
+    double cores = 0;     // That it has lately used, or would have if it could.
+    peer::Demand excess;  // Over the least.
+  };
+
+  const tree::Journal& journal_;
+  const Residents& residents_;
+  std::unordered_map<tree::ClusterId, Reading> readings_;
+  WallClock::time_point measured_at_;
+  peer::Demand promised_;
+  uint64_t promised_clusters_ = 0;
+};
+
+peer::Demand LeastDemand(const tree::Node& node);
+
+}  // namespace coppice

@@ -1,0 +1,90 @@
+#include "host/fleet/placement.h"
+
+#include <absl/random/random.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <numeric>
+#include <random>
+#include <set>
+
+#include "base/test_seed.h"
+
+namespace coppice {
+namespace {
+
+using testing::ElementsAre;
+
+peer::Demand Of(double cores, double bytes) {
+  peer::Demand demand;
+  demand.set_cores(cores);
+  demand.set_bytes(bytes);
+  return demand;
+}
+
+class Placement : public testing::Test {
+ protected:
+  // Each has 60 seats when it is empty.
+  void AddHost(double cores_taken, double bytes_taken, Candidate::Kinship kinship = {}) {
+    Candidate& host = hosts.emplace_back();
+    *host.load.mutable_capacity() = Of(30, 60);
+    *host.load.mutable_demand() = Of(cores_taken, bytes_taken);
+    host.kinship = kinship;
+  }
+  Plan Share(uint32_t count) { return ShareOut(count, Of(0.5, 1), hosts, random); }
+
+  std::vector<Candidate> hosts;
+  std::mt19937_64 random{TestSeed()};
+};
+
+TEST_F(Placement, FillsTheParentsHostAndThenOneOther) {
+  AddHost(0, 40);
+  AddHost(0, 50, Candidate::kCut);
+  AddHost(0, 0);
+  EXPECT_THAT(Share(48).counts, ElementsAre(0, 10, 38));
+}
+
+TEST_F(Placement, FreeMemoryIsNoUseWithoutCpus) {
+  AddHost(30, 0, Candidate::kCut);
+  AddHost(28, 0);
+  AddHost(0, 56);
+  EXPECT_THAT(Share(8).counts, ElementsAre(0, 4, 4));
+}
+
+TEST_F(Placement, PrefersTheNearestKin) {
+  AddHost(0, 0);
+  AddHost(0, 10, Candidate::kGrandparent);
+  AddHost(0, 12, Candidate::kParent);
+  EXPECT_THAT(Share(48).counts, ElementsAre(0, 0, 48));
+}
+
+TEST_F(Placement, PlannersWhoCannotSeeEachOtherChooseDifferently) {
+  for (int i = 0; i < 10; ++i) AddHost(0, i / 4.0);
+  std::set<std::vector<uint32_t>> plans;
+  for (int i = 0; i < 100; ++i) plans.insert(Share(48).counts);
+  EXPECT_GE(plans.size(), 5);
+}
+
+TEST_F(Placement, PlacesEveryoneAndOverloadsNoHostWhileAnotherHasRoom) {
+  for (int trial = 0; trial < 1000; ++trial) {
+    hosts.clear();
+    for (int left = absl::Uniform(random, 1, 12); left > 0; --left) {
+      AddHost(absl::Uniform(random, 0.0, 40.0), absl::Uniform(random, 0.0, 80.0),
+              Candidate::Kinship(absl::Uniform(random, 0, 4)));
+    }
+    const uint32_t count = absl::Uniform(random, 1, 513);
+    const Plan plan = Share(count);
+    ASSERT_EQ(std::reduce(plan.counts.begin(), plan.counts.end()), count);
+
+    uint32_t easy_seats = 0;
+    for (size_t i = 0; i < hosts.size(); ++i) {
+      easy_seats += Seats(hosts[i].load, Of(0.5, 1), 1);
+      Add(*hosts[i].load.mutable_demand(), Of(0.5, 1), plan.counts[i]);
+      ASSERT_TRUE(plan.counts[i] == 0 || Pressure(hosts[i].load) <= plan.ceiling + 1e-6);
+    }
+    ASSERT_EQ(plan.ceiling == 1, easy_seats >= count);
+  }
+}
+
+}  // namespace
+}  // namespace coppice

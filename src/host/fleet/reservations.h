@@ -1,0 +1,45 @@
+#pragma once
+
+#include <map>
+
+#include "host/fleet/gauge.h"
+#include "host/fleet/router.h"
+
+namespace coppice {
+
+// Room on this host for clusters that are about to be recorded as its own. Each host decides for
+// itself how many it takes, so planners who all choose it at once cannot overfill it.
+//
+// Nothing depends on a reservation but the budget: a cluster that comes after its reservation has
+// lapsed is recovered like any other.
+class Reservations {
+ public:
+  Reservations(const tree::Journal& journal, const std::shared_ptr<EngineLink>& engine,
+               Router& router, Residents& residents, Gauge& gauge)
+      : journal_(journal), engine_(engine), router_(router), residents_(residents), gauge_(gauge) {}
+
+  // Takes as many as fit, from the first on, and starts them once the journal has them.
+  absl::StatusOr<peer::ReserveReply> Reserve(const peer::ReserveRequest& request);
+  // Frees the memory for the engine's next request, which must be the one that starts them.
+  void Vacate(const tree::ClusterId& first);
+  void Release(const tree::ClusterId& first);
+  // The journal has given this host a cluster.
+  void NoteArrival() { changed_.Notify(); }
+
+ private:
+  struct Reservation;
+
+  absl::StatusOr<peer::ReserveReply> TryToReserve(const peer::ReserveRequest& request);
+  void AwaitArrival(Reservation& reservation);
+
+  const tree::Journal& journal_;
+  const std::shared_ptr<EngineLink>& engine_;  // The current one.
+  Router& router_;
+  Residents& residents_;
+  Gauge& gauge_;
+
+  std::map<tree::ClusterId, std::shared_ptr<Reservation>> awaited_;  // By the first cluster.
+  Condition changed_;
+};
+
+}  // namespace coppice

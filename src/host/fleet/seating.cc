@@ -1,0 +1,244 @@
+#include "host/fleet/seating.h"
+
+#include <absl/random/random.h>
+
+#include <algorithm>
+
+#include "host/loop/errors.h"
+
+namespace coppice {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A host that takes longer is passed over, and is waited for only if nobody else has room.
+constexpr auto kPromptly = 50ms;
+constexpr auto kPatiently = 3s;
+constexpr auto kNewsLasts = 2s;
+// After this many, hosts take what they are asked to, however busy, so long as the budget allows.
+constexpr int kChoosyRounds = 8;
+
+// Hosts that own a child of `id` have opened one of its cuts.
+void NoteKin(const tree::Tree& tree, const tree::ClusterId& id, Candidate::Kinship kinship,
+             std::map<std::string, Candidate::Kinship>& kin) {
+  for (const tree::ClusterId& child : tree.Children(id)) {
+    const tree::Node* node = tree.Find(child);
+    if (!node->pruned()) kin.emplace(node->owner(), kinship);
+  }
+}
+
+}  // namespace
+
+// The rounds of asking for one wish.
+class Seating::Search {
+ public:
+  Search(Seating& seating, const Wish& wish)
+      : seating_(seating),
+        wish_(wish),
+        each_(seating.gauge_.DemandOfCopy(wish.like)),
+        seats_(seating),
+        wanted_(wish.count) {}
+
+  absl::StatusOr<Seats> Anywhere() {
+    std::vector<Candidate> candidates;
+    for (Candidate& candidate : seating_.Survey(wish_)) {
+      const News* news = seating_.RecentNews(candidate.name);
+      (news != nullptr && news->slow ? slow_ : candidates).push_back(std::move(candidate));
+    }
+    Fill(std::move(candidates), kPromptly);
+    Fill(std::exchange(slow_, {}), kPatiently);
+    return Outcome();
+  }
+
+  absl::StatusOr<Seats> AsNamed() {
+    std::vector<Candidate> candidates;
+    std::vector<uint32_t> counts;
+    for (size_t i = 0; i < wish_.hosts.size(); ++i) {
+      candidates.push_back({wish_.hosts[i]});
+      counts.push_back((wish_.count + wish_.hosts.size() - 1 - i) / wish_.hosts.size());
+    }
+    Ask(std::move(candidates), counts, std::nullopt, kPatiently);
+    return Outcome();
+  }
+
+ private:
+  void Fill(std::vector<Candidate> candidates, WallClock::duration limit) {
+    static absl::BitGen& random = *new absl::BitGen;
+    for (int round = 0; wanted_ > 0 && !candidates.empty(); ++round) {
+      const Plan plan = ShareOut(wanted_, each_, candidates, random);
+      const auto ceiling = round < kChoosyRounds ? std::optional(plan.ceiling) : std::nullopt;
+      candidates = Ask(std::move(candidates), plan.counts, ceiling, limit);
+    }
+  }
+
+  // Returns the candidates that are worth asking again, with what is now known of them.
+  std::vector<Candidate> Ask(std::vector<Candidate> candidates, std::span<const uint32_t> counts,
+                             std::optional<double> ceiling, WallClock::duration limit) {
+    std::vector<Candidate> remaining;
+    std::vector<std::pair<Candidate, peer::ReserveRequest>> asked;
+    for (size_t i = 0; i < candidates.size(); ++i) {
+      if (counts[i] == 0) {
+        remaining.push_back(std::move(candidates[i]));
+      } else {
+        asked.emplace_back(std::move(candidates[i]), RequestFor(counts[i], ceiling));
+      }
+    }
+    std::vector<absl::StatusOr<peer::ReserveReply>> replies(asked.size());
+    InParallel(asked.size(), [&](size_t i) {
+      replies[i] = seating_.Reserve(asked[i].first.name, asked[i].second, limit);
+    });
+
+    for (size_t i = 0; i < asked.size(); ++i) {
+      auto& [candidate, request] = asked[i];
+      if (!replies[i].ok()) {
+        silence_ = replies[i].status();
+        slow_.push_back(std::move(candidate));
+        continue;
+      }
+      if (const uint32_t count = replies[i]->count(); count > 0) {
+        const auto first = request.clusters().begin();
+        seats_.blocks_.push_back({candidate.name, {first, first + count}});
+        wanted_ -= count;
+        candidate.kinship = Candidate::kCut;
+      }
+      if (!replies[i]->refusal().empty()) {
+        refusal_ = fmt::format("On {}, {}", candidate.name, replies[i]->refusal());
+        continue;
+      }
+      candidate.load = replies[i]->load();
+      remaining.push_back(std::move(candidate));
+    }
+    return remaining;
+  }
+
+  // Ids are new each time, so a late answer from a host that was passed over claims none in use.
+  peer::ReserveRequest RequestFor(uint32_t count, std::optional<double> ceiling) const {
+    peer::ReserveRequest request;
+    for (uint32_t i = 0; i < count; ++i) {
+      request.add_clusters(wish_.moving ? wish_.like.id() : tree::NewClusterId());
+    }
+    *request.mutable_each() = each_;
+    if (ceiling) request.set_ceiling(*ceiling);
+    request.set_machines(wish_.like.machines_size());
+    request.set_memory_bytes(wish_.like.memory_bytes());
+    request.set_paused(wish_.paused);
+    return request;
+  }
+
+  absl::StatusOr<Seats> Outcome() {
+    if (wanted_ == 0) return std::move(seats_);
+    const std::string found =
+        fmt::format("there is room for only {} of {} clusters", wish_.count - wanted_, wish_.count);
+    if (!slow_.empty()) {
+      return absl::UnavailableError(fmt::format("{} on the hosts that answer, and {}", found,
+                                                std::string(silence_.message())));
+    }
+    return Refuse(v1::Error::BUDGET_EXCEEDED, "{}. {}", found, refusal_);
+  }
+
+  Seating& seating_;
+  const Wish& wish_;
+  const peer::Demand each_;
+  Seats seats_;
+  uint32_t wanted_;
+  std::vector<Candidate> slow_;
+  absl::Status silence_;
+  std::string refusal_ = "Every host is drained: add one, or use `coppice drain --undo`";
+};
+
+absl::StatusOr<Seating::Seats> Seating::Find(const Wish& wish) {
+  for (const std::string& name : wish.hosts) {
+    if (journal_.Read([&](const tree::Tree& tree) { return tree.hosts().contains(name); }))
+      continue;
+    return Refuse(v1::Error::NOT_FOUND, "there is no host '{}'. `coppice hosts` lists them", name);
+  }
+  Search search(*this, wish);
+  return wish.hosts.empty() ? search.Anywhere() : search.AsNamed();
+}
+
+std::vector<Candidate> Seating::Survey(const Wish& wish) const {
+  const std::string& self = journal_.host().name();
+  std::vector<Candidate> candidates;
+  journal_.Read([&](const tree::Tree& tree) {
+    std::map<std::string, Candidate::Kinship> kin;
+    if (!wish.like.id().empty()) kin[self] = Candidate::kCut;
+    NoteKin(tree, wish.like.id(), Candidate::kParent, kin);
+    NoteKin(tree, wish.like.parent_id(), Candidate::kGrandparent, kin);
+    for (const auto& [name, host] : tree.hosts()) {
+      if (tree.IsDrained(name) || (name == self ? wish.moving : !tree.IsAlive(name))) continue;
+      candidates.push_back({name, LeastLoad(tree, host), kin[name]});
+    }
+  });
+  for (Candidate& candidate : candidates) {
+    if (candidate.name == self) {
+      candidate.load = gauge_.load();
+    } else if (const News* news = RecentNews(candidate.name)) {
+      Add(*candidate.load.mutable_demand(), news->excess);
+    }
+  }
+  return candidates;
+}
+
+uint64_t Seating::EpochOf(const std::string& host) const {
+  return journal_.Read([&](const tree::Tree& tree) {
+    const auto found = tree.hosts().find(host);
+    return found != tree.hosts().end() ? found->second.epoch() : 0;
+  });
+}
+
+const Seating::News* Seating::RecentNews(const std::string& host) const {
+  const auto found = news_.find(host);
+  const bool recent = found != news_.end() && WallClock::now() - found->second.heard < kNewsLasts;
+  return recent && found->second.epoch == EpochOf(host) ? &found->second : nullptr;
+}
+
+absl::StatusOr<peer::ReserveReply> Seating::Reserve(const std::string& host,
+                                                    const peer::ReserveRequest& request,
+                                                    WallClock::duration limit) {
+  if (host == journal_.host().name()) return reservations_.Reserve(request);
+  const uint64_t epoch = EpochOf(host);
+  absl::StatusOr<peer::ReserveReply> reply =
+      peers_.Call(host, &PeerStub::AsyncReserve, request, {.limit = limit});
+  news_[host] = {.heard = WallClock::now(), .epoch = epoch, .slow = !reply.ok()};
+  if (reply.ok()) {
+    news_[host].excess = reply->excess();
+  } else {
+    Release(host, request.clusters(0));
+  }
+  return reply;
+}
+
+void Seating::Release(const std::string& host, const tree::ClusterId& first) {
+  if (host == journal_.host().name()) return reservations_.Release(first);
+  Spawn([this, host, first] {
+    peer::ReleaseRequest request;
+    request.set_first_cluster(first);
+    peers_.Call(host, &PeerStub::AsyncRelease, request, {.limit = kPatiently}).IgnoreError();
+  });
+}
+
+Seating::Seats::~Seats() {
+  for (const Block& block : blocks_) seating_.Release(block.host, block.ids[0]);
+}
+
+std::vector<tree::ForkRequest::Member> Seating::Seats::members() const {
+  std::vector<tree::ForkRequest::Member> members;
+  for (const Block& block : blocks_) {
+    for (const tree::ClusterId& id : block.ids) members.push_back({id, block.host});
+  }
+  return members;
+}
+
+std::vector<tree::ClusterId> Seating::Seats::TakeOwn() {
+  std::vector<tree::ClusterId> ids;
+  for (const Block& block : blocks_) {
+    if (block.host != seating_.journal_.host().name()) continue;
+    seating_.reservations_.Vacate(block.ids[0]);
+    ids.insert(ids.end(), block.ids.begin(), block.ids.end());
+  }
+  return ids;
+}
+
+void Seating::Seats::Keep() { blocks_.clear(); }
+
+}  // namespace coppice

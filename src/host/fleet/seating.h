@@ -1,0 +1,81 @@
+#pragma once
+
+#include <map>
+#include <span>
+#include <vector>
+
+#include "host/fleet/reservations.h"
+
+namespace coppice {
+
+// Finds hosts for new clusters, and reserves room on them. It plans from what the tree shows, which
+// costs no traffic, and learns the rest from the hosts that it asks.
+class Seating {
+ public:
+  struct Wish {
+    // The parent, or what stands for a root: its machines and memory, and no id.
+    tree::Node like;
+    uint32_t count = 1;
+    bool paused = false;
+    std::vector<std::string> hosts;  // If any, it is shared evenly among exactly these.
+    bool moving = false;             // The one cluster is `like` itself.
+  };
+
+  // Room on some hosts. Unless it is kept, it is given back when this goes.
+  class Seats {
+   public:
+    Seats(Seats&&) = default;
+    Seats& operator=(Seats&&) = delete;
+    ~Seats();
+
+    std::vector<tree::ForkRequest::Member> members() const;
+    // This host's share, which the caller must start in its next request to the engine.
+    std::vector<tree::ClusterId> TakeOwn();
+    // The journal has them. Other hosts now start theirs.
+    void Keep();
+
+   private:
+    friend class Seating;
+    struct Block {
+      std::string host;
+      std::vector<tree::ClusterId> ids;
+    };
+    explicit Seats(Seating& seating) : seating_(seating) {}
+
+    Seating& seating_;
+    std::vector<Block> blocks_;
+  };
+
+  Seating(const tree::Journal& journal, Peers& peers, Gauge& gauge, Reservations& reservations)
+      : journal_(journal), peers_(peers), gauge_(gauge), reservations_(reservations) {}
+
+  // For all or none. BudgetExceeded only if every host that could take some has said how many.
+  absl::StatusOr<Seats> Find(const Wish& wish);
+
+ private:
+  class Search;
+
+  // What a host's answer, or its silence, showed that the tree does not.
+  struct News {
+    WallClock::time_point heard;
+    uint64_t epoch = 0;  // It says nothing of the host's next process.
+    peer::Demand excess;
+    bool slow = false;
+  };
+
+  std::vector<Candidate> Survey(const Wish& wish) const;
+  uint64_t EpochOf(const std::string& host) const;
+  const News* RecentNews(const std::string& host) const;
+  absl::StatusOr<peer::ReserveReply> Reserve(const std::string& host,
+                                             const peer::ReserveRequest& request,
+                                             WallClock::duration limit);
+  void Release(const std::string& host, const tree::ClusterId& first);
+
+  const tree::Journal& journal_;
+  Peers& peers_;
+  Gauge& gauge_;
+  Reservations& reservations_;
+  std::map<std::string, News> news_;
+};
+
+}  // namespace coppice

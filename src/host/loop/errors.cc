@@ -1,0 +1,73 @@
+#include "host/loop/errors.h"
+
+#include <absl/strings/cord.h>
+
+namespace coppice {
+namespace {
+
+using absl::StatusCode;
+using v1::Error;
+
+constexpr char kReasonPayload[] = "coppice.v1.Error.Reason";
+
+// The first reason with a code is that code's usual reason.
+constexpr std::pair<Error::Reason, StatusCode> kCodes[] = {
+    {Error::INVALID_REQUEST, StatusCode::kInvalidArgument},
+    {Error::BAD_ENVIRONMENT, StatusCode::kInvalidArgument},
+    {Error::NOT_FOUND, StatusCode::kNotFound},
+    {Error::DISK_FULL, StatusCode::kResourceExhausted},
+    {Error::BUDGET_EXCEEDED, StatusCode::kResourceExhausted},
+    {Error::PROTECTED, StatusCode::kFailedPrecondition},
+    {Error::PAUSED, StatusCode::kFailedPrecondition},
+    {Error::MACHINE_DOWN, StatusCode::kFailedPrecondition},
+    {Error::OUTPUT_LIMIT, StatusCode::kOutOfRange},
+    {Error::TASK_FAILED, StatusCode::kAborted},
+    {Error::DATA_LOSS, StatusCode::kDataLoss},
+    {Error::FLEET_UNAVAILABLE, StatusCode::kUnavailable},
+    {Error::FLEET_UNAVAILABLE, StatusCode::kDeadlineExceeded},
+    {Error::FLEET_UNAVAILABLE, StatusCode::kCancelled},
+};
+
+Error::Reason ReasonOf(const absl::Status& status) {
+  Error::Reason stated = Error::INTERNAL;
+  if (const auto name = status.GetPayload(kReasonPayload)) {
+    if (Error::Reason_Parse(std::string(*name), &stated)) return stated;
+  }
+  for (const auto& [reason, code] : kCodes) {
+    if (code == status.code()) return reason;
+  }
+  return Error::INTERNAL;
+}
+
+}  // namespace
+
+absl::StatusCode CodeOf(Error::Reason reason) {
+  for (const auto& [listed, code] : kCodes) {
+    if (listed == reason) return code;
+  }
+  return StatusCode::kInternal;
+}
+
+absl::Status Refusal(Error::Reason reason, const std::string& message) {
+  absl::Status status(CodeOf(reason), message);
+  status.SetPayload(kReasonPayload, absl::Cord(Error::Reason_Name(reason)));
+  return status;
+}
+
+Error ToError(const absl::Status& status) {
+  Error error;
+  error.set_reason(ReasonOf(status));
+  error.set_message(PrintableText(std::string(status.message())));
+  return error;
+}
+
+std::string PrintableText(std::string text) {
+  for (size_t valid = 0; valid < text.size(); text[valid] = '?') {
+    valid += google::protobuf::internal::UTF8SpnStructurallyValid(
+        {text.data() + valid, text.size() - valid});
+    if (valid == text.size()) break;
+  }
+  return text;
+}
+
+}  // namespace coppice

@@ -1,0 +1,143 @@
+#include "host/loop/loop.h"
+
+#include <pthread.h>
+
+#include <boost/fiber/fiber.hpp>
+#include <boost/fiber/operations.hpp>
+#include <boost/fiber/protected_fixedsize_stack.hpp>
+#include <deque>
+#include <thread>
+#include <vector>
+
+#include "base/mutex.h"
+#include "base/units.h"
+
+namespace coppice {
+namespace {
+
+// gRPC encrypts and writes on its caller's stack. Only the pages that a fiber touches are resident.
+constexpr size_t kStackBytes = 256_KiB;
+constexpr size_t kMaxIdleStacks = 256;
+constexpr size_t kMaxSpareThreads = 64;
+
+// Guarded stacks, reused because mapping and faulting in a new one costs more than most requests.
+class Stacks {
+ public:
+  static boost::context::stack_context allocate() {
+    if (Idle().empty()) return boost::fibers::protected_fixedsize_stack(kStackBytes).allocate();
+    const boost::context::stack_context stack = Idle().back();
+    Idle().pop_back();
+    return stack;
+  }
+
+  static void deallocate(boost::context::stack_context& stack) {
+    if (Idle().size() < kMaxIdleStacks) return Idle().push_back(stack);
+    boost::fibers::protected_fixedsize_stack(kStackBytes).deallocate(stack);
+  }
+
+ private:
+  static std::vector<boost::context::stack_context>& Idle() {
+    static auto& idle = *new std::vector<boost::context::stack_context>;
+    return idle;
+  }
+};
+
+class Loop {
+ public:
+  Loop() {
+    std::thread([this] { Run(); }).detach();
+  }
+
+  void Post(Work work) {
+    const std::scoped_lock lock(mutex_);
+    posted_.push_back(std::move(work));
+    if (posted_.size() == 1) arrived_.notify_one();
+  }
+
+ private:
+  [[noreturn]] void Run() {
+    pthread_setname_np(pthread_self(), "loop");
+    for (std::vector<Work> batch;; batch.clear()) {
+      {
+        std::unique_lock lock(mutex_);
+        arrived_.wait(lock, [this] { return !posted_.empty(); });
+        batch.swap(posted_);
+      }
+      for (Work& work : batch) work();
+      boost::this_fiber::yield();
+    }
+  }
+
+  std::mutex mutex_;
+  boost::fibers::condition_variable_any arrived_;  // Other fibers run while this is waited on.
+  std::vector<Work> posted_;
+};
+
+class SpareThreads {
+ public:
+  void Run(Work work) {
+    const Lock lock(mutex_);
+    queue_.push_back(std::move(work));
+    if (queue_.size() > idle_ && started_ < kMaxSpareThreads) {
+      ++started_;
+      std::thread([this] { Serve(); }).detach();
+    }
+    queued_.notify_one();
+  }
+
+ private:
+  [[noreturn]] void Serve() {
+    pthread_setname_np(pthread_self(), "spare");
+    while (true) Next()();
+  }
+
+  Work Next() {
+    Lock lock(mutex_);
+    ++idle_;
+    while (queue_.empty()) lock.Wait(queued_);
+    --idle_;
+    Work work = std::move(queue_.front());
+    queue_.pop_front();
+    return work;
+  }
+
+  Mutex mutex_;
+  std::condition_variable queued_;
+  std::deque<Work> queue_ ABSL_GUARDED_BY(mutex_);
+  size_t started_ ABSL_GUARDED_BY(mutex_) = 0;
+  size_t idle_ ABSL_GUARDED_BY(mutex_) = 0;
+};
+
+}  // namespace
+
+// The threads run until the process exits, so what they use is never destroyed.
+void Post(Work work) {
+  static auto& loop = *new Loop;
+  loop.Post(std::move(work));
+}
+
+void RunOnSpareThread(Work work) {
+  static auto& threads = *new SpareThreads;
+  threads.Run(std::move(work));
+}
+
+void Spawn(Work work) {
+  boost::fibers::fiber(std::allocator_arg, Stacks(), std::move(work)).detach();
+}
+
+void Sleep(WallClock::duration duration) { boost::this_fiber::sleep_for(duration); }
+
+void InParallel(size_t count, absl::AnyInvocable<void(size_t)> work) {
+  if (count == 1) return work(0);
+  size_t running = count;
+  Condition finished;
+  for (size_t i = 0; i < count; ++i) {
+    Spawn([&, i] {
+      work(i);
+      if (--running == 0) finished.Notify();
+    });
+  }
+  finished.Await([&] { return running == 0; });
+}
+
+}  // namespace coppice

@@ -1,0 +1,127 @@
+#include "host/loop/rpc_server.h"
+
+#include <pthread.h>
+
+#include <thread>
+
+#include "base/units.h"
+#include "host/fleet/peers.h"
+#include "host/loop/errors.h"
+
+namespace coppice {
+namespace {
+
+constexpr int kMaxMessageBytes = 256_MiB;
+// These read sockets and decrypt. The handlers all run on the loop.
+constexpr int kNetworkThreads = 2;
+// A status travels in HTTP/2 trailers, twice over, and clients accept 8 KiB of those.
+constexpr size_t kMaxErrorBytes = 2000;
+
+// Keeps both ends: what failed is at the start, and a command's last words are at the end.
+std::string Shortened(const std::string& message) {
+  if (message.size() <= kMaxErrorBytes) return message;
+  constexpr size_t kHeadBytes = kMaxErrorBytes / 4;
+  return PrintableText(message.substr(0, kHeadBytes) + " [...] " +
+                       message.substr(message.size() - (kMaxErrorBytes - kHeadBytes)));
+}
+
+}  // namespace
+
+absl::Status RpcServer::Listen(const std::string& address,
+                               std::shared_ptr<grpc::ServerCredentials> credentials) {
+  grpc::ServerBuilder builder;
+  // Otherwise two hosts could share a port without either noticing.
+  builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
+  builder.AddChannelArgument(GRPC_ARG_HTTP2_MIN_RECV_PING_INTERVAL_WITHOUT_DATA_MS, 500);
+  builder.AddChannelArgument(GRPC_ARG_HTTP2_MAX_PING_STRIKES, 0);
+  builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_PERMIT_WITHOUT_CALLS, 1);
+  // Notices a client whose machine vanished without closing its connection.
+  builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_TIME_MS, 60'000);
+  builder.SetMaxReceiveMessageSize(kMaxMessageBytes);
+  builder.AddListeningPort(address, std::move(credentials), &port_);
+  builder.RegisterService(&service_);
+  builder.RegisterService(&peer_service_);
+  queue_ = builder.AddCompletionQueue();
+  server_ = builder.BuildAndStart();
+  if (server_ == nullptr) {
+    return absl::UnavailableError(fmt::format(
+        "cannot listen on {}: the port is in use, or the address is not this machine's. Stop what "
+        "holds the port, or choose another with --listen",
+        address));
+  }
+  for (int i = 0; i < kNetworkThreads; ++i) {
+    std::thread([this] {
+      pthread_setname_np(pthread_self(), "network");
+      void* tag = nullptr;
+      for (bool ok = false; queue_->Next(&tag, &ok);) {
+        Post([tag, ok] { (*static_cast<Tag*>(tag))(ok); });
+      }
+    }).detach();
+  }
+  return absl::OkStatus();
+}
+
+void RpcServer::Close() {
+  closed_ = true;
+  for (grpc::ServerContext* context : public_calls_) context->TryCancel();
+}
+
+bool RpcServer::Complete(Operation start) {
+  std::optional<bool> result;
+  Condition completed;
+  Tag tag = [&](bool ok) {
+    result = ok;
+    completed.Notify();
+  };
+  start(&tag);
+  completed.Await([&] { return result.has_value(); });
+  return *result;
+}
+
+void RpcServer::KeepAccepting(const std::function<void(Exchange&)>& serve) {
+  Spawn([this, serve] {
+    Exchange exchange(*queue_, [&] { KeepAccepting(serve); });
+    serve(exchange);
+    public_calls_.erase(&exchange.context);
+  });
+}
+
+RpcServer::Exchange::Exchange(grpc::ServerCompletionQueue& queue, Work on_accept)
+    : queue_(queue), on_accept_(std::move(on_accept)), on_done_([this](bool) {
+        call.abandoned_ = true;
+        if (call.awaited_ != nullptr) call.awaited_->Notify();
+      }) {
+  context.AsyncNotifyWhenDone(&on_done_);
+}
+
+bool RpcServer::Exchange::Admit(RpcServer& server, bool hosts_only) {
+  on_accept_();
+  call.forwarded_ = context.client_metadata().contains(kForwardedHeader) &&
+                    Credentials::IsHost(*context.auth_context());
+  if (!hosts_only) server.public_calls_.insert(&context);
+  if (hosts_only ? call.forwarded_ : !server.closed_) return true;
+  context.TryCancel();
+  AwaitDone();
+  return false;
+}
+
+grpc::Status RpcServer::Exchange::Report(const absl::Status& status) {
+  if (status.ok()) return grpc::Status::OK;
+  v1::Error error = ToError(status);
+  error.set_message(Shortened(error.message()));
+  context.AddTrailingMetadata(kErrorTrailer, error.SerializeAsString());
+  return {static_cast<grpc::StatusCode>(CodeOf(error.reason())), error.message()};
+}
+
+void RpcServer::Exchange::Finish(Operation send_status) {
+  Complete(send_status);
+  AwaitDone();
+}
+
+// gRPC holds the tag until the call is done, which comes of finishing as well.
+void RpcServer::Exchange::AwaitDone() {
+  Condition done;
+  call.Await(done, [] { return false; });
+}
+
+}  // namespace coppice

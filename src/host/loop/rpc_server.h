@@ -1,0 +1,186 @@
+#pragma once
+
+#include <grpcpp/grpcpp.h>
+
+#include <functional>
+#include <memory>
+#include <set>
+
+#include "base/status.h"
+#include "coppice/peer.grpc.pb.h"
+#include "coppice/v1/coppice.grpc.pb.h"
+#include "host/loop/loop.h"
+
+namespace coppice {
+
+// One client's call, as its handler sees it.
+class Call {
+ public:
+  // Whether the client has cancelled, timed out or vanished.
+  bool abandoned() const { return abandoned_; }
+  // Whether another host sent it, in which case it must not be passed on.
+  bool forwarded() const { return forwarded_; }
+
+  // Waits on `changed` until `holds`. False if the call is abandoned or `limit` passes first.
+  template <typename Predicate>
+  bool Await(Condition& changed, Predicate holds, WallClock::duration limit = kNoLimit) {
+    awaited_ = &changed;
+    changed.AwaitFor(limit, [&] { return abandoned_ || holds(); });
+    awaited_ = nullptr;
+    return holds();
+  }
+
+ private:
+  friend class RpcServer;
+  static constexpr std::chrono::years kNoLimit{10};
+
+  bool abandoned_ = false;
+  bool forwarded_ = false;
+  Condition* awaited_ = nullptr;
+};
+
+// These wait, and return false once the stream has ended.
+template <typename Message>
+using Reader = std::function<bool(Message&)>;
+template <typename Message>
+using Writer = std::function<bool(const Message&)>;
+
+// Serves gRPC calls as fibers on the loop, so a call that waits holds no thread.
+class RpcServer {
+ public:
+  using Service = v1::Coppice::AsyncService;
+  using PeerService = peer::Peer::AsyncService;  // Its handlers see only calls from hosts.
+
+  absl::Status Listen(const std::string& address,
+                      std::shared_ptr<grpc::ServerCredentials> credentials);
+  int port() const { return port_; }
+
+  // Fails every public call, present and future. Other hosts' own calls are still served.
+  void Close();
+
+  // The handler is StatusOr<Reply>(const Request&, Call&).
+  template <typename Owner, typename Request, typename Reply, typename Handler, typename... Rest>
+  void Serve(void (Owner::*accept)(grpc::ServerContext*, Request*,
+                                   grpc::ServerAsyncResponseWriter<Reply>*, Rest...),
+             Handler handler) {
+    KeepAccepting([=, this](Exchange& exchange) {
+      Request request;
+      grpc::ServerAsyncResponseWriter<Reply> responder(&exchange.context);
+      if (!exchange.Accept(*this, accept, &request, &responder)) return;
+      const absl::StatusOr<Reply> reply = handler(request, exchange.call);
+      exchange.Finish([&](void* tag) { exchange.Answer(responder, reply, tag); });
+    });
+  }
+
+  // For bulk data. The handler is StatusOr<Reply>(const Request&). It runs on a spare thread, and
+  // so does the encryption of its reply.
+  template <typename Owner, typename Request, typename Reply, typename Handler, typename... Rest>
+  void ServeOffLoop(void (Owner::*accept)(grpc::ServerContext*, Request*,
+                                          grpc::ServerAsyncResponseWriter<Reply>*, Rest...),
+                    Handler handler) {
+    KeepAccepting([=, this](Exchange& exchange) {
+      Request request;
+      grpc::ServerAsyncResponseWriter<Reply> responder(&exchange.context);
+      if (!exchange.Accept(*this, accept, &request, &responder)) return;
+      exchange.Finish([&](void* tag) {
+        Blocking([&] {
+          const absl::StatusOr<Reply> reply = handler(request);
+          exchange.Answer(responder, reply, tag);
+          return true;
+        });
+      });
+    });
+  }
+
+  // The handler is Status(const Request&, Writer<Reply>, Call&).
+  template <typename Owner, typename Request, typename Reply, typename Handler, typename... Rest>
+  void Serve(void (Owner::*accept)(grpc::ServerContext*, Request*, grpc::ServerAsyncWriter<Reply>*,
+                                   Rest...),
+             Handler handler) {
+    KeepAccepting([=, this](Exchange& exchange) {
+      Request request;
+      grpc::ServerAsyncWriter<Reply> stream(&exchange.context);
+      if (!exchange.Accept(*this, accept, &request, &stream)) return;
+      const absl::Status status = handler(request, WriterTo<Reply>(stream), exchange.call);
+      exchange.Finish([&](void* tag) { stream.Finish(exchange.Report(status), tag); });
+    });
+  }
+
+  // The handler is Status(Reader<Request>, Writer<Reply>, Call&).
+  template <typename Owner, typename Request, typename Reply, typename Handler, typename... Rest>
+  void Serve(void (Owner::*accept)(grpc::ServerContext*,
+                                   grpc::ServerAsyncReaderWriter<Reply, Request>*, Rest...),
+             Handler handler) {
+    KeepAccepting([=, this](Exchange& exchange) {
+      grpc::ServerAsyncReaderWriter<Reply, Request> stream(&exchange.context);
+      if (!exchange.Accept(*this, accept, &stream)) return;
+      const Reader<Request> read = [&](Request& request) {
+        return Complete([&](void* tag) { stream.Read(&request, tag); });
+      };
+      const absl::Status status = handler(read, WriterTo<Reply>(stream), exchange.call);
+      exchange.Finish([&](void* tag) { stream.Finish(exchange.Report(status), tag); });
+    });
+  }
+
+ private:
+  // Every tag on the completion queue points to one of these. It is called on the loop.
+  using Tag = std::function<void(bool ok)>;
+  using Operation = absl::FunctionRef<void(void* tag)>;
+
+  // gRPC's side of one call.
+  class Exchange {
+   public:
+    Exchange(grpc::ServerCompletionQueue& queue, Work on_accept);
+
+    // Waits for a call. False if there will be none, or if it has been turned away.
+    template <typename Owner, typename Method, typename... Arguments>
+    bool Accept(RpcServer& server, Method Owner::*accept, Arguments... arguments) {
+      constexpr bool kPrivate = std::is_base_of_v<Owner, PeerService>;
+      Owner& service = std::get<kPrivate>(std::tie(server.service_, server.peer_service_));
+      const bool accepted = Complete(
+          [&](void* tag) { (service.*accept)(&context, arguments..., &queue_, &queue_, tag); });
+      return accepted && Admit(server, kPrivate);
+    }
+    template <typename Reply>
+    void Answer(grpc::ServerAsyncResponseWriter<Reply>& responder,
+                const absl::StatusOr<Reply>& reply, void* tag) {
+      if (reply.ok()) return responder.Finish(*reply, grpc::Status::OK, tag);
+      responder.FinishWithError(Report(reply.status()), tag);
+    }
+    grpc::Status Report(const absl::Status& status);
+    void Finish(Operation send_status);
+
+    grpc::ServerContext context;
+    Call call;
+
+   private:
+    bool Admit(RpcServer& server, bool hosts_only);
+    void AwaitDone();
+
+    grpc::ServerCompletionQueue& queue_;
+    Work on_accept_;
+    Tag on_done_;
+  };
+
+  // Starts an operation and waits for it.
+  static bool Complete(Operation start);
+
+  template <typename Reply, typename Stream>
+  static Writer<Reply> WriterTo(Stream& stream) {
+    return
+        [&](const Reply& reply) { return Complete([&](void* tag) { stream.Write(reply, tag); }); };
+  }
+
+  // Keeps one fiber waiting for the method's next call.
+  void KeepAccepting(const std::function<void(Exchange&)>& serve);
+
+  Service service_;
+  PeerService peer_service_;
+  std::unique_ptr<grpc::ServerCompletionQueue> queue_;
+  std::unique_ptr<grpc::Server> server_;
+  int port_ = 0;
+  bool closed_ = false;
+  std::set<grpc::ServerContext*> public_calls_;
+};
+
+}  // namespace coppice

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <set>
+
+#include "host/storage/lender.h"
+
+namespace coppice {
+
+// Opens cuts that other hosts have offered, which spares this one a replay. A cut opens before any
+// of its pages have come: the hot ones are fetched at once, others when a machine needs them, and
+// the rest in the background, after which the lender is no longer needed.
+class Borrower {
+ public:
+  // `recompute` replays a cut and saves it, for when its lender is lost with pages yet to send.
+  using Recompute = std::function<absl::Status(const tree::ClusterId&, const tree::Position&)>;
+  Borrower(const tree::Journal& journal, Peers& peers, Storage& storage, Recompute recompute)
+      : journal_(journal), peers_(peers), storage_(storage), recompute_(std::move(recompute)) {}
+
+  // The cut of another host's cluster at this position, if that is on offer. `sibling` names the
+  // cluster that will start from it, if any; one that has done so before has lost a page, and is
+  // given nothing.
+  std::optional<Waypoint> Borrow(const std::shared_ptr<EngineLink>& engine,
+                                 const tree::ClusterId& id, const tree::Position& position,
+                                 const tree::ClusterId& sibling = "");
+
+  // Its owner, if that is another host, and alive.
+  std::optional<std::string> LenderOf(const tree::ClusterId& id) const;
+
+  // The checkpoints of the latest loans. The next generation's cut will share most of its pages
+  // with one of them, so the store keeps them even if no cluster here does.
+  std::set<std::string> Roots() const;
+
+  uint64_t borrowed() const { return borrowed_; }
+  size_t open_loans() const;
+
+ private:
+  struct Loan {
+    tree::ClusterId cluster;
+    tree::Position position;
+    std::string lender;
+    std::string manifest;
+    std::optional<Waypoint> cut;  // Until the loan ends.
+    std::set<tree::ClusterId> siblings;
+    bool fetching = false;
+    WallClock::time_point shunned_until;  // If it failed. The same cut may be offered again.
+  };
+
+  absl::Status Open(const std::shared_ptr<EngineLink>& engine, Loan& loan);
+  void FetchHot(const std::string& lender, const std::string& hashes);
+  void FetchTheRest(Loan& loan);
+  absl::Status Renew(const Loan& loan);
+  void KeepRenewing(Loan& loan);
+  bool IsNeeded(const Loan& loan) const;
+
+  const tree::Journal& journal_;
+  Peers& peers_;
+  Storage& storage_;
+  const Recompute recompute_;
+
+  std::deque<std::shared_ptr<Loan>> loans_;  // The latest first.
+  Turns turns_;                              // By cluster and position.
+  uint64_t borrowed_ = 0;
+};
+
+}  // namespace coppice

@@ -1,0 +1,147 @@
+#include "host/storage/copies.h"
+
+#include <algorithm>
+
+#include "base/fault_point.h"
+
+namespace coppice {
+namespace {
+
+constexpr std::chrono::seconds kAskLimit{2};
+constexpr std::chrono::milliseconds kAskAgainAfter{300};
+
+}  // namespace
+
+// Any host may have given a copy to this one's last process.
+Copies::Copies(tree::Journal& journal, Peers& peers, Storage& storage)
+    : journal_(journal), peers_(peers), storage_(storage) {
+  if (storage_.store().usage().blobs == 0) return;
+  journal_.Read([&](const tree::Tree& tree) {
+    for (const auto& [name, host] : tree.hosts()) {
+      if (name != journal_.host().name() && tree.IsAlive(name)) claimants_[name] = {host.epoch()};
+    }
+  });
+}
+
+Copies::Claim Copies::TakeClaim(std::vector<std::string> roots) {
+  claims_.insert(roots.begin(), roots.end());
+  return {nullptr, [this, roots = std::move(roots)](const void*) {
+            for (const std::string& root : roots) claims_.erase(claims_.find(root));
+          }};
+}
+
+// Of two that claim at once, the one with the later name steps back.
+Copies::Claim Copies::TakeSoleClaim(const std::string& root,
+                                    const std::function<bool()>& keep_waiting) {
+  for (Claim claim;; Sleep(kAskAgainAfter)) {
+    if (claims_.count(root) == 0) claim = TakeClaim({root});
+    const std::vector<std::string> others = peers_.Others();
+    std::set<std::string> rivals;
+    InParallel(others.size(), [&](size_t i) {
+      const auto reply =
+          peers_.Call(others[i], &PeerStub::AsyncListClaims, {}, {.limit = kAskLimit});
+      if (reply.ok() && std::ranges::count(reply->roots(), root) > 0) rivals.insert(others[i]);
+    });
+    if (rivals.empty() || !keep_waiting()) return claim;
+    if (*rivals.begin() < journal_.host().name()) claim.reset();
+  }
+}
+
+// A claim that is missing from the list has ended, so what it was for is in the journal afterwards.
+absl::StatusOr<peer::Objects> Copies::ListClaims() {
+  peer::Objects reply;
+  reply.mutable_roots()->Add(claims_.begin(), claims_.end());
+  RETURN_IF_ERROR(Blocking([&] { return journal_.Sync(); }));
+  return reply;
+}
+
+// The claims come first, so that no object can slip from one list to the other.
+absl::StatusOr<std::set<std::string>> Copies::Roots() {
+  AskClaimants();
+  const std::multiset<std::string> own_claims = claims_;
+  RETURN_IF_ERROR(Blocking([&] {
+    RETURN_IF_ERROR(journal_.Sync());
+    return journal_.CatchUp();
+  }));
+  std::erase_if(surplus_, [&](const std::string& root) {
+    const std::optional<Hash> hash = HashFromBytes(root);
+    return !hash || !storage_.store().Contains(*hash);
+  });
+  std::set<std::string> roots = LikelyRoots();
+  roots.insert(own_claims.begin(), own_claims.end());
+  return roots;
+}
+
+std::set<std::string> Copies::LikelyRoots() const {
+  std::set<std::string> roots =
+      journal_.Read([](const tree::Tree& tree) { return tree.StoreRoots(); });
+  for (const std::string& root : surplus_) roots.erase(root);
+  if (BugPlanted("data.ignore_claims")) return roots;
+  for (const auto& [name, claimant] : claimants_) {
+    roots.insert(claimant.roots.begin(), claimant.roots.end());
+  }
+  return roots;
+}
+
+// One that does not answer keeps its claims until it is deposed, and so can record nothing more.
+void Copies::AskClaimants() {
+  std::vector<std::pair<std::string, uint64_t>> asked;
+  journal_.Read([&](const tree::Tree& tree) {
+    std::erase_if(claimants_, [&](const auto& entry) {
+      const auto host = tree.hosts().find(entry.first);
+      return host != tree.hosts().end() && host->second.epoch() > entry.second.epoch;
+    });
+    for (const auto& [name, claimant] : claimants_) {
+      if (tree.IsAlive(name)) asked.emplace_back(name, claimant.keeps);
+    }
+  });
+  InParallel(asked.size(), [&](size_t i) {
+    const auto& [name, keeps] = asked[i];
+    const auto reply = peers_.Call(name, &PeerStub::AsyncListClaims, {}, {.limit = kAskLimit});
+    const auto claimant = claimants_.find(name);
+    if (!reply.ok() || claimant == claimants_.end()) return;
+    if (claimant->second.keeps == keeps) claimant->second.roots.clear();
+    claimant->second.roots.insert(reply->roots().begin(), reply->roots().end());
+    if (claimant->second.roots.empty()) claimants_.erase(claimant);
+  });
+}
+
+absl::StatusOr<uint64_t> Copies::Take(const std::string& root, const std::string& from,
+                                      const std::function<bool()>& still_wanted) {
+  surplus_.erase(root);
+  return storage_.Pull(root, from, still_wanted);
+}
+
+absl::StatusOr<peer::Kept> Copies::Keep(const peer::KeepRequest& request, Call& call) {
+  Claimant& claimant = claimants_[request.claimant()];
+  claimant.epoch = std::max(claimant.epoch, request.claimant_epoch());
+  claimant.roots.insert(request.roots().begin(), request.roots().end());
+  ++claimant.keeps;
+
+  peer::Kept reply;
+  for (const std::string& root : request.roots()) {
+    ASSIGN_OR_RETURN(const uint64_t bytes,
+                     Take(root, request.from(), [&] { return !call.abandoned(); }));
+    reply.set_fetched_bytes(reply.fetched_bytes() + bytes);
+  }
+  return reply;
+}
+
+absl::StatusOr<peer::Copies> Copies::Find(const peer::Objects& request) {
+  std::vector<Hash> hashes;
+  for (const std::string& root : request.roots()) {
+    // Asking the store about one that is to go would keep it.
+    ASSIGN_OR_RETURN(hashes.emplace_back(), IsSurplus(root) ? kHoleHash : ParseHash(root));
+  }
+  ASSIGN_OR_RETURN(const std::vector<bool> whole,
+                   Blocking([&] { return storage_.store().Has(hashes); }));
+  peer::Copies reply;
+  reply.mutable_whole()->Add(whole.begin(), whole.end());
+  return reply;
+}
+
+void Copies::Drop(const peer::Objects& request) {
+  surplus_.insert(request.roots().begin(), request.roots().end());
+}
+
+}  // namespace coppice

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "coppice/peer.pb.h"
+#include "host/loop/rpc_server.h"
+#include "host/storage/storage.h"
+
+namespace coppice {
+
+// The copies that this host keeps for the fleet. It keeps whatever it has of any object that the
+// journal names, unless it is told that its copy is one too many.
+//
+// An object is copied before the journal names it. Until then its maker has a claim on it, which
+// lives in the maker's memory: a host that has been given a copy asks before it collects.
+class Copies {
+ public:
+  Copies(tree::Journal& journal, Peers& peers, Storage& storage);
+
+  // This host's own claim. Keep it until what names the objects is committed, or appended.
+  using Claim = std::shared_ptr<const void>;
+  Claim TakeClaim(std::vector<std::string> roots);
+  // Waits, while `keep_waiting`, until no other host that answers has the same. Work that is costly
+  // but harmless to repeat, such as booting an environment, is then done once.
+  Claim TakeSoleClaim(const std::string& root, const std::function<bool()>& keep_waiting);
+
+  // All that a collection must keep. Call it after the collection has begun.
+  absl::StatusOr<std::set<std::string>> Roots();
+  // The same from memory, which only tells whether that may have changed.
+  std::set<std::string> LikelyRoots() const;
+
+  // Makes an object whole here, and keeps it from now on.
+  absl::StatusOr<uint64_t> Take(const std::string& root, const std::string& from,
+                                const std::function<bool()>& still_wanted = {});
+  bool IsSurplus(const std::string& root) const { return surplus_.contains(root); }
+
+  // The calls of other hosts.
+  absl::StatusOr<peer::Copies> Find(const peer::Objects& request);
+  absl::StatusOr<peer::Kept> Keep(const peer::KeepRequest& request, Call& call);
+  void Drop(const peer::Objects& request);
+  absl::StatusOr<peer::Objects> ListClaims();
+
+ private:
+  // What a process of another host may have claimed here.
+  struct Claimant {
+    uint64_t epoch = 0;
+    std::set<std::string> roots;
+    uint64_t keeps = 0;  // Tells whether one came during a call.
+  };
+  void AskClaimants();
+
+  tree::Journal& journal_;
+  Peers& peers_;
+  Storage& storage_;
+
+  std::multiset<std::string> claims_;
+  std::map<std::string, Claimant> claimants_;
+  std::set<std::string> surplus_;
+};
+
+}  // namespace coppice

@@ -1,0 +1,60 @@
+#include "host/storage/environment_spreader.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "host/storage/holders.h"
+
+namespace coppice {
+namespace {
+
+// After this the host above is taken to be stuck, and any other will do.
+constexpr std::chrono::seconds kPatience{60};
+
+}  // namespace
+
+absl::Status EnvironmentSpreader::FetchDue() {
+  const auto [environments, wanted] = journal_.Read([&](const tree::Tree& tree) {
+    return std::pair(tree.environments(),
+                     tree.hosts().size() > 1 && !tree.IsDrained(journal_.host().name()));
+  });
+  std::map<std::string, WallClock::time_point> missed_since;
+  absl::Status status;
+  size_t held = 0;
+  for (const auto& [key, environment] : environments) {
+    const std::string& manifest = environment.checkpoint().manifest();
+    if (storage_.Has(manifest)) {
+      ++held;
+      continue;
+    }
+    if (!wanted) continue;
+    const auto since = missed_since_.try_emplace(manifest, WallClock::now()).first->second;
+    missed_since[manifest] = since;
+
+    const std::string above = WallClock::now() < since + kPatience ? HostAbove(manifest) : "";
+    if (!above.empty()) {
+      const absl::StatusOr<std::vector<bool>> whole = storage_.HasOn(above, {&manifest, 1});
+      if (whole.ok() && !(*whole)[0]) continue;
+    }
+    const WallClock::time_point began = WallClock::now();
+    const absl::StatusOr<uint64_t> bytes = copies_.Take(manifest, above);
+    status.Update(WithContext(bytes.status(), "environment " + environment.name()));
+    if (!bytes.ok()) continue;
+    spdlog::info("fetched {} bytes of environment {} in {:.3f} s", *bytes, environment.name(),
+                 SecondsSince(began));
+  }
+  missed_since_ = std::move(missed_since);
+  held_ = held;
+  return status;
+}
+
+std::string EnvironmentSpreader::HostAbove(const std::string& manifest) const {
+  std::vector<std::string> hosts =
+      journal_.Read([](const tree::Tree& tree) { return holders::From(tree, ""); });
+  holders::Rank(manifest, hosts);
+  const size_t place = std::ranges::find(hosts, journal_.host().name()) - hosts.begin();
+  return place == 0 ? "" : hosts[(place - 1) / 2];
+}
+
+}  // namespace coppice

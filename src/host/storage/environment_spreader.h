@@ -1,0 +1,36 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "host/storage/copies.h"
+
+namespace coppice {
+
+// Fetches each of the fleet's environments before this host needs it, since nearly every cut that
+// it will be asked to run shares most of its pages with one.
+//
+// For each environment the hosts form a binary tree, and each waits for the one above it. So a host
+// feeds two others at most, and all of them have it after as many transfers as the tree is deep.
+class EnvironmentSpreader {
+ public:
+  EnvironmentSpreader(const tree::Journal& journal, Storage& storage, Copies& copies)
+      : journal_(journal), storage_(storage), copies_(copies) {}
+
+  // Fetches those whose turn has come.
+  absl::Status FetchDue();
+  size_t held() const { return held_; }
+
+ private:
+  // Empty for the host at the top.
+  std::string HostAbove(const std::string& manifest) const;
+
+  const tree::Journal& journal_;
+  Storage& storage_;
+  Copies& copies_;
+
+  std::map<std::string, WallClock::time_point> missed_since_;  // By manifest.
+  size_t held_ = 0;
+};
+
+}  // namespace coppice

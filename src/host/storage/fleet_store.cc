@@ -1,0 +1,186 @@
+#include "host/storage/fleet_store.h"
+
+#include <algorithm>
+
+#include "base/fault_point.h"
+#include "base/units.h"
+
+namespace coppice {
+namespace {
+
+constexpr size_t kReadAhead = 7;        // More saved no round trips, and cost bytes.
+constexpr uint64_t kPackBytes = 8_MiB;  // Before compression.
+// With this much waiting for the disk, faults wait for it too.
+constexpr uint64_t kMaxArrivedBytes = 32_MiB;
+
+}  // namespace
+
+absl::StatusOr<std::vector<std::string>> FleetStore::GetNear(std::span<const Hash> hashes,
+                                                             std::span<const Hash> neighbours) {
+  std::vector<std::string> blobs(hashes.size());
+  ASSIGN_OR_RETURN(std::vector<Hash> lacking, Fill(hashes, &Store::Get, &FramedBlob::blob, blobs));
+  if (lacking.empty()) return blobs;
+
+  ++traffic_.waits;
+  neighbours = neighbours.first(std::min(neighbours.size(), kReadAhead));
+  lacking.insert(lacking.end(), neighbours.begin(), neighbours.end());
+  for (size_t i = 0; i < lacking.size(); i += kMaxBlobsPerFetch) {
+    Prefetch(std::span(lacking).subspan(i, std::min(lacking.size() - i, kMaxBlobsPerFetch)), "");
+  }
+  RETURN_IF_ERROR(Fill(hashes, &Store::Get, &FramedBlob::blob, blobs).status());
+  return blobs;
+}
+
+absl::StatusOr<std::vector<std::string>> FleetStore::OwnFrames(std::span<const Hash> hashes) {
+  std::vector<std::string> frames(hashes.size());
+  RETURN_IF_ERROR(Fill(hashes, &Store::GetFrames, &FramedBlob::frame, frames).status());
+  return frames;
+}
+
+// In the order in which a blob moves, so that it cannot slip between the two.
+absl::StatusOr<std::vector<Hash>> FleetStore::Fill(std::span<const Hash> hashes, Read read,
+                                                   std::string FramedBlob::*part,
+                                                   std::vector<std::string>& parts) {
+  std::vector<size_t> places;
+  std::vector<Hash> rest;
+  {
+    const Lock lock(mutex_);
+    for (size_t i = 0; i < hashes.size(); ++i) {
+      if (!parts[i].empty()) continue;
+      if (const auto found = arrived_.find(hashes[i]); found != arrived_.end()) {
+        parts[i] = *found->second.*part;
+      } else {
+        places.push_back(i);
+        rest.push_back(hashes[i]);
+      }
+    }
+  }
+  ASSIGN_OR_RETURN(std::vector<std::string> stored, (own_.*read)(rest));
+  std::vector<Hash> lacking;
+  for (size_t i = 0; i < rest.size(); ++i) {
+    if (stored[i].empty()) lacking.push_back(rest[i]);
+    parts[places[i]] = std::move(stored[i]);
+  }
+  return lacking;
+}
+
+bool FleetStore::Contains(const Hash& hash) {
+  const Lock lock(mutex_);
+  return arrived_.contains(hash) || own_.Contains(hash);
+}
+
+uint64_t FleetStore::Prefetch(std::span<const Hash> hashes, const std::string& from) {
+  if (arrived_bytes() > kMaxArrivedBytes) Flush().IgnoreError();
+  std::vector<Hash> ours;
+  {
+    const Lock lock(mutex_);
+    for (const Hash& hash : hashes) {
+      if (arrived_.contains(hash) || own_.Contains(hash)) continue;
+      if (in_flight_.insert(hash).second || BugPlanted("data.fetch_twice")) ours.push_back(hash);
+    }
+  }
+  uint64_t bytes = 0;
+  if (!ours.empty()) {
+    std::vector<FramedBlob> fetched = sources_.Fetch(ours, from);
+    for (const FramedBlob& blob : fetched) bytes += blob.frame.size();
+    Accept(std::move(fetched));
+  }
+
+  Lock lock(mutex_);
+  for (const Hash& hash : ours) in_flight_.erase(hash);
+  if (!ours.empty()) landed_.notify_all();
+  for (const Hash& hash : hashes) {
+    while (in_flight_.contains(hash)) lock.Wait(landed_);
+  }
+  return bytes;
+}
+
+void FleetStore::Accept(std::vector<FramedBlob> blobs) {
+  const Lock lock(mutex_);
+  for (FramedBlob& blob : blobs) {
+    Arrival& arrival = arrived_[blob.hash];
+    if (arrival != nullptr) continue;
+    arrived_bytes_ += blob.blob.size();
+    arrival = std::make_shared<FramedBlob>(std::move(blob));
+  }
+}
+
+uint64_t FleetStore::arrived_bytes() const {
+  const Lock lock(mutex_);
+  return arrived_bytes_;
+}
+
+// They go even if the disk refuses them, since they can be fetched again.
+absl::Status FleetStore::Flush() {
+  const Lock flushing(flushing_);
+  std::vector<const FramedBlob*> blobs;
+  {
+    const Lock lock(mutex_);
+    for (const auto& [hash, arrival] : arrived_) blobs.push_back(arrival.get());
+  }
+  absl::Status status = own_.PutFrames(blobs);
+  std::vector<Arrival> written;
+  const Lock lock(mutex_);
+  for (const FramedBlob* blob : blobs) {
+    arrived_bytes_ -= blob->blob.size();
+    written.push_back(std::move(arrived_.extract(blob->hash).mapped()));
+  }
+  return status;
+}
+
+absl::StatusOr<std::vector<bool>> FleetStore::Has(std::span<const Hash> hashes) {
+  return own_.Has(hashes);
+}
+
+absl::StatusOr<std::vector<bool>> FleetStore::Gather(std::span<const Hash> hashes) {
+  const absl::Status pulled = Pull(hashes, "").status();
+  if (!absl::IsDataLoss(pulled)) RETURN_IF_ERROR(pulled);
+  return own_.Has(hashes);
+}
+
+// From the top down, so that it passes over whatever is whole here already, and deepest first, so
+// that it has little to remember.
+absl::StatusOr<uint64_t> FleetStore::Pull(std::span<const Hash> roots, const std::string& from,
+                                          const std::function<bool()>& still_wanted) {
+  const Store::Hold hold = own_.TakeHold();
+  uint64_t bytes = 0;
+  absl::flat_hash_set<Hash> seen;
+  for (std::vector<Hash> pending(roots.begin(), roots.end()); !pending.empty();) {
+    if (still_wanted && !still_wanted()) return absl::CancelledError("it is no longer wanted");
+    std::vector<Hash> batch;
+    while (!pending.empty() && batch.size() < kMaxBlobsPerFetch) {
+      const std::span next =
+          std::span(pending).last(std::min(pending.size(), kMaxBlobsPerFetch - batch.size()));
+      ASSIGN_OR_RETURN(const std::vector<bool> whole, own_.Has(next));
+      for (size_t i = 0; i < next.size(); ++i) {
+        if (!whole[i]) batch.push_back(next[i]);
+      }
+      pending.resize(pending.size() - next.size());
+    }
+    bytes += Prefetch(batch, from);
+    RETURN_IF_ERROR(Expand(batch, seen, pending));
+    if (arrived_bytes() >= kPackBytes) RETURN_IF_ERROR(Flush());
+  }
+  RETURN_IF_ERROR(Flush());
+  for (const Hash& root : roots) RETURN_IF_ERROR(own_.Find(root));
+  return bytes;
+}
+
+absl::Status FleetStore::Expand(std::span<const Hash> hashes, absl::flat_hash_set<Hash>& seen,
+                                std::vector<Hash>& pending) {
+  std::vector<std::string> blobs(hashes.size());
+  ASSIGN_OR_RETURN(const std::vector<Hash> lacking,
+                   Fill(hashes, &Store::Get, &FramedBlob::blob, blobs));
+  if (!lacking.empty()) {
+    return absl::DataLossError(
+        fmt::format("no host that answers has blob {}", ToHex(lacking.front())));
+  }
+  for (size_t i = 0; i < hashes.size(); ++i) {
+    ASSIGN_OR_RETURN(const std::vector<Hash> references, ReferencesOf(blobs[i]));
+    if (references.empty() || !seen.insert(hashes[i]).second) continue;
+    pending.insert(pending.end(), references.rbegin(), references.rend());
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace coppice

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <functional>
+#include <memory>
+
+#include "host/storage/sources.h"
+#include "store/store.h"
+
+namespace coppice {
+
+// The whole fleet's blobs, as one host reads them: from its own store, or else from a peer.
+//
+// A blob crosses the network once, however many ask for it at the same time, since what arrives is
+// added to the host's own store. Has and Put are about that store alone. Thread-safe, and blocking.
+class FleetStore final : public BlobStore {
+ public:
+  // The most that one call asks of a peer. A fault may have to wait behind as much on the wire.
+  static constexpr size_t kMaxBlobsPerFetch = 256;
+
+  FleetStore(Store& own, Peers& peers) : own_(own), sources_(peers, traffic_) {}
+
+  absl::StatusOr<std::vector<std::string>> Get(std::span<const Hash> hashes) override {
+    return GetNear(hashes, {});
+  }
+  absl::StatusOr<std::vector<std::string>> GetNear(std::span<const Hash> hashes,
+                                                   std::span<const Hash> neighbours) override;
+  absl::StatusOr<std::vector<bool>> Has(std::span<const Hash> hashes) override;
+  absl::StatusOr<std::vector<bool>> Gather(std::span<const Hash> hashes) override;
+  absl::Status Put(std::span<const std::string> blobs) override { return own_.Put(blobs); }
+
+  // Makes the host's own store hold these and all that they lead to, and returns how many bytes
+  // that fetched. DataLoss if some blob is not to be had. `from` may name a host that has them.
+  absl::StatusOr<uint64_t> Pull(std::span<const Hash> roots, const std::string& from,
+                                const std::function<bool()>& still_wanted = {});
+  // Fetches just these, up to kMaxBlobsPerFetch of them, and says how many bytes that took.
+  uint64_t Prefetch(std::span<const Hash> hashes, const std::string& from);
+  // Whether Get would need no peer.
+  bool Contains(const Hash& hash);
+  // Takes blobs that a peer sent unasked.
+  void Accept(std::vector<FramedBlob> blobs);
+  // Writes what has arrived to disk. Nothing else waits for that, so call it now and then.
+  absl::Status Flush();
+
+  // For a peer: one frame for each hash, which is empty unless this host has it.
+  absl::StatusOr<std::vector<std::string>> OwnFrames(std::span<const Hash> hashes);
+
+  Sources& sources() { return sources_; }
+  Traffic& traffic() { return traffic_; }
+
+ private:
+  using Arrival = std::shared_ptr<const FramedBlob>;
+  using Read = absl::StatusOr<std::vector<std::string>> (Store::*)(std::span<const Hash>);
+
+  // Fills in those of `parts` that are empty and have arrived or are stored. Returns the rest.
+  absl::StatusOr<std::vector<Hash>> Fill(std::span<const Hash> hashes, Read read,
+                                         std::string FramedBlob::*part,
+                                         std::vector<std::string>& parts);
+  // Notes the blobs that these branches name, and that have not been seen yet.
+  absl::Status Expand(std::span<const Hash> hashes, absl::flat_hash_set<Hash>& seen,
+                      std::vector<Hash>& pending);
+  uint64_t arrived_bytes() const;
+
+  Store& own_;
+  Traffic traffic_;
+  Sources sources_;
+
+  Mutex flushing_;
+  mutable Mutex mutex_;
+  std::condition_variable landed_;
+  absl::flat_hash_set<Hash> in_flight_ ABSL_GUARDED_BY(mutex_);
+  // A blob leaves this only once the store has it.
+  absl::flat_hash_map<Hash, Arrival> arrived_ ABSL_GUARDED_BY(mutex_);
+  uint64_t arrived_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
+};
+
+}  // namespace coppice

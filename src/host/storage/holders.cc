@@ -1,0 +1,55 @@
+#include "host/storage/holders.h"
+
+#include <algorithm>
+
+#include "base/units.h"
+#include "pages/hash.h"
+
+namespace coppice::holders {
+namespace {
+
+constexpr size_t kCopies = 3;
+
+}  // namespace
+
+size_t Wanted(const tree::Tree& tree) {
+  const size_t members = std::ranges::count_if(
+      tree.hosts(), [&](const auto& host) { return !tree.IsDrained(host.first); });
+  return std::min(kCopies, members);
+}
+
+std::vector<std::string> From(const tree::Tree& tree, const std::string& host) {
+  std::vector<std::string> hosts;
+  for (const auto& [name, record] : tree.hosts()) {
+    if (tree.IsAlive(name) && !tree.IsDrained(name)) hosts.push_back(name);
+  }
+  std::ranges::rotate(hosts, std::ranges::lower_bound(hosts, host));
+  return hosts;
+}
+
+void Rank(const std::string& root, std::vector<std::string>& hosts) {
+  std::map<Hash, std::string> ranked;
+  for (std::string& host : hosts) {
+    const Hash score = Sha256(AsBytes(root + host));
+    ranked[score] = std::move(host);
+  }
+  hosts.clear();
+  for (auto& [score, host] : ranked) hosts.push_back(std::move(host));
+}
+
+std::vector<std::string> InCareOf(const tree::Tree& tree, const std::string& host) {
+  const std::vector<std::string> usable = From(tree, "");
+  std::set<std::string> roots;
+  tree.ForEachStoreRoot([&](const std::string& root, const tree::Node* node) {
+    const bool has_owner = node != nullptr && std::ranges::binary_search(usable, node->owner());
+    // Hashes are spread evenly, so any two bytes of one will share the work out.
+    const size_t share = root.size() < 2 ? 0 : uint8_t(root[0]) << 8 | uint8_t(root[1]);
+    if (has_owner ? node->owner() == host
+                  : !usable.empty() && usable[share % usable.size()] == host) {
+      roots.insert(root);
+    }
+  });
+  return {roots.begin(), roots.end()};
+}
+
+}  // namespace coppice::holders

@@ -1,0 +1,114 @@
+#include "host/storage/lender.h"
+
+#include "base/fault_point.h"
+#include "cluster/cut.h"
+
+namespace coppice {
+namespace {
+
+// Several of a borrower's renewals.
+constexpr std::chrono::seconds kOfferLasts{8};
+constexpr uint32_t kMaxHotBlobs = 16384;
+
+}  // namespace
+
+void Lender::Offer(const tree::ClusterId& id, Waypoint cut, bool to_be_checkpointed) {
+  if (BugPlanted("data.never_lend")) return;
+  std::shared_ptr<Offered>& offered = offers_[{id, tree::KeyOf(cut.position)}];
+  const bool is_new = offered == nullptr || offered->cut.cut->engine() != cut.cut->engine();
+  if (is_new) offered = std::make_shared<Offered>(std::move(cut));
+  offered->lapses = WallClock::now() + kOfferLasts;
+  if (!is_new) return;
+  Spawn([this, offered, to_be_checkpointed] {
+    absl::StatusOr<peer::Loan> loan = Describe(offered->cut);
+    if (loan.ok() && to_be_checkpointed) loan->clear_replay_cost_ns();
+    offered->loan = std::move(loan);
+    offered->lapses = WallClock::now() + kOfferLasts;
+    offered->hashed.Notify();
+  });
+}
+
+absl::StatusOr<peer::Loan> Lender::Describe(const Waypoint& cut) {
+  engine::Request request;
+  request.mutable_share()->set_cut(cut.cut->id());
+  request.mutable_share()->set_max_hot(kMaxHotBlobs);
+  ASSIGN_OR_RETURN(const engine::Reply reply, cut.cut->engine()->Call(std::move(request)));
+  const engine::Shared& shared = reply.shared();
+
+  peer::Loan loan;
+  loan.set_manifest(shared.checkpoint());
+  loan.set_machine_version(std::to_string(kReplayVersion));
+  loan.set_hot(shared.hot());
+  loan.set_replay_cost_ns(shared.replay_cost_ns());
+  for (const std::string& host : storage_.fleet().sources().suggested()) loan.add_sources(host);
+  loan.set_tasks(cut.tasks.ToRecord().SerializeAsString());
+  return Blocking([&] {
+    for (const std::string& blob : shared.loose()) loan.add_frames(FrameOfBlob(blob));
+    return std::move(loan);
+  });
+}
+
+void Lender::Sweep() {
+  journal_.Read([&](const tree::Tree& tree) {
+    std::erase_if(offers_, [&](const auto& entry) {
+      const auto& [name, offered] = entry;
+      return tree.Find(name.first) == nullptr ||
+             (offered->loan.has_value() && offered->lapses < WallClock::now());
+    });
+  });
+}
+
+absl::StatusOr<std::shared_ptr<Lender::Offered>> Lender::Extend(const peer::CutName& name) {
+  const auto found = offers_.find({name.cluster(), {name.instant_ns(), name.inputs()}});
+  if (found == offers_.end()) return absl::NotFoundError("that cut is not on offer");
+  found->second->lapses = WallClock::now() + kOfferLasts;
+  return found->second;
+}
+
+absl::StatusOr<peer::Loan> Lender::Borrow(const peer::CutName& name) {
+  ASSIGN_OR_RETURN(const std::shared_ptr<Offered> offered, Extend(name));
+  offered->hashed.Await([&] { return offered->loan.has_value(); });
+  ASSIGN_OR_RETURN(peer::Loan loan, absl::StatusOr<peer::Loan>(*offered->loan));
+  storage_.fleet().traffic().sent_bytes += loan.ByteSizeLong();
+  return loan;
+}
+
+void Lender::Renew(const peer::CutName& name) { Extend(name).IgnoreError(); }
+
+// The store comes first, since its frames are ready to send.
+absl::StatusOr<peer::Frames> Lender::Fetch(const peer::FetchRequest& request) {
+  const std::vector<Hash> hashes = HashesFromBytes(request.hashes());
+  if (hashes.size() > FleetStore::kMaxBlobsPerFetch) {
+    return absl::InvalidArgumentError("too many blobs in one call");
+  }
+  ASSIGN_OR_RETURN(std::vector<std::string> frames, storage_.fleet().OwnFrames(hashes));
+  std::vector<Hash> unsaved;
+  for (size_t i = 0; i < hashes.size(); ++i) {
+    if (frames[i].empty()) unsaved.push_back(hashes[i]);
+  }
+  const engine::Peeked peeked =
+      unsaved.empty() ? engine::Peeked() : OnLoop([&] { return Peek(unsaved); });
+
+  peer::Frames reply;
+  for (int next = 0; std::string & frame : frames) {
+    if (frame.empty() && next < peeked.blobs_size()) {
+      if (const std::string& blob = peeked.blobs(next++); !blob.empty()) frame = FrameOfBlob(blob);
+    }
+    if (!frame.empty() && BugPlanted("data.serve_wrong_bytes")) {
+      frame = FrameOfBlob(NodeBlob(0, AsBytes(std::string(kPageBytes, 'x'))));
+    }
+    storage_.fleet().traffic().sent_bytes += frame.size();
+    reply.add_frames(std::move(frame));
+  }
+  return reply;
+}
+
+engine::Peeked Lender::Peek(std::span<const Hash> hashes) {
+  if (offers_.empty()) return {};
+  engine::Request request;
+  request.mutable_peek()->set_hashes(std::string(HashesBytes(hashes)));
+  absl::StatusOr<engine::Reply> reply = engine_->Call(std::move(request));
+  return reply.ok() ? std::move(*reply->mutable_peeked()) : engine::Peeked();
+}
+
+}  // namespace coppice

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "coppice/peer.pb.h"
+#include "host/clusters/waypoint.h"
+#include "host/storage/storage.h"
+
+namespace coppice {
+
+// A point of one cluster's history.
+using CutName = std::pair<tree::ClusterId, tree::PositionKey>;
+
+// Serves this host's blobs to its peers: those in its store, and those of cuts that it has offered,
+// straight from the engine's pool. An offer is only a shortcut, and may be withdrawn at any time.
+class Lender {
+ public:
+  Lender(const tree::Journal& journal, Storage& storage, const std::shared_ptr<EngineLink>& engine)
+      : journal_(journal), storage_(storage), engine_(engine) {}
+
+  // Starts hashing a cut of the cluster, and keeps it while other hosts say that they need it.
+  // It does not wait. If the cut is about to be checkpointed, borrowers inherit no replay cost.
+  void Offer(const tree::ClusterId& id, Waypoint cut, bool to_be_checkpointed = false);
+  // Lets go of the cuts that nobody needs.
+  void Sweep();
+  size_t offers() const { return offers_.size(); }
+
+  // The calls of other hosts.
+  absl::StatusOr<peer::Loan> Borrow(const peer::CutName& name);  // NotFound unless it is on offer.
+  void Renew(const peer::CutName& name);
+  // On a spare thread.
+  absl::StatusOr<peer::Frames> Fetch(const peer::FetchRequest& request);
+
+ private:
+  struct Offered {
+    Waypoint cut;
+    WallClock::time_point lapses;
+    std::optional<absl::StatusOr<peer::Loan>> loan;
+    Condition hashed;
+  };
+
+  absl::StatusOr<peer::Loan> Describe(const Waypoint& cut);
+  absl::StatusOr<std::shared_ptr<Offered>> Extend(const peer::CutName& name);
+  engine::Peeked Peek(std::span<const Hash> hashes);
+
+  const tree::Journal& journal_;
+  Storage& storage_;
+  const std::shared_ptr<EngineLink>& engine_;  // The current one.
+  std::map<CutName, std::shared_ptr<Offered>> offers_;
+};
+
+}  // namespace coppice

@@ -1,0 +1,101 @@
+// Making copies. Looking after them is in replicator_repair.cc.
+
+#include "host/storage/replicator.h"
+
+#include <algorithm>
+
+#include "base/fault_point.h"
+#include "host/storage/holders.h"
+
+namespace coppice {
+
+size_t Replicator::CopiesNeeded(Need need) const {
+  return journal_.Read([&](const tree::Tree& tree) {
+    const size_t wanted = holders::Wanted(tree);
+    if (need == Need::kAllCopies && !BugPlanted("data.checkpoint_on_few")) return wanted;
+    // A host whose lease holds is only slow, which is no reason to make do.
+    return std::clamp(holders::From(tree, "").size(), (wanted + 1) / 2, wanted);
+  });
+}
+
+absl::Status Replicator::CheckHosts(Need need) const {
+  const size_t alive =
+      journal_.Read([](const tree::Tree& tree) { return holders::From(tree, "").size(); });
+  // Only this host could be missing from a fleet of one, and it is evidently here.
+  if (std::max<size_t>(alive, 1) >= CopiesNeeded(need)) return absl::OkStatus();
+  return absl::UnavailableError(fmt::format(
+      "{} copies are needed, and only {} of the hosts are alive. Start the others, add a host, or "
+      "drain one that is gone for good",
+      CopiesNeeded(need), alive));
+}
+
+absl::StatusOr<Replicator::Spread> Replicator::Replicate(const std::vector<std::string>& roots,
+                                                         Need need, const Hosts& preferred) {
+  RETURN_IF_ERROR(CheckHosts(need));
+  const std::string& self = journal_.host().name();
+  Spread spread{.claim = copies_.TakeClaim(roots)};
+  for (const std::string& root : roots) RETURN_IF_ERROR(copies_.Take(root, "").status());
+  if (BugPlanted("data.one_copy")) return spread;
+
+  Hosts candidates = journal_.Read([&](const tree::Tree& tree) {
+    if (!tree.IsDrained(self)) spread.hosts.push_back(self);
+    return holders::From(tree, self);
+  });
+  std::ranges::stable_partition(
+      candidates, [&](const std::string& host) { return std::ranges::count(preferred, host) > 0; });
+  const absl::Status refused = AddCopies(roots, self, std::move(candidates), spread);
+  if (spread.hosts.size() < CopiesNeeded(need)) {
+    return absl::UnavailableError(fmt::format("only {} of {} copies could be made: {}",
+                                              spread.hosts.size(), CopiesNeeded(need),
+                                              std::string(refused.message())));
+  }
+  if (spread.hosts.size() < journal_.Read(holders::Wanted)) next_survey_ = {};
+  for (const std::string& root : roots) {
+    seen_on_[root].insert(spread.hosts.begin(), spread.hosts.end());
+  }
+  return spread;
+}
+
+absl::Status Replicator::AddCopies(const std::vector<std::string>& roots, const std::string& from,
+                                   Hosts candidates, Spread& spread) {
+  std::erase_if(candidates,
+                [&](const std::string& host) { return std::ranges::count(spread.hosts, host); });
+  const size_t wanted = journal_.Read(holders::Wanted);
+  absl::Status refused;
+  size_t next = 0;
+  InParallel(wanted - std::min(wanted, spread.hosts.size()), [&](size_t) {
+    while (next < candidates.size()) {
+      const std::string& host = candidates[next++];
+      const absl::StatusOr<uint64_t> bytes = CopyTo(host, roots, from);
+      refused.Update(WithContext(bytes.status(), "host " + host));
+      if (!bytes.ok()) continue;
+      spread.hosts.push_back(host);
+      spread.sent_bytes += *bytes;
+      return;
+    }
+  });
+  return refused;
+}
+
+// There is no telling how long a copy should take. A host that hangs fails the connection's pings.
+absl::StatusOr<uint64_t> Replicator::CopyTo(const std::string& host,
+                                            const std::vector<std::string>& roots,
+                                            const std::string& from) {
+  if (host == journal_.host().name()) {
+    for (const std::string& root : roots) RETURN_IF_ERROR(copies_.Take(root, from).status());
+    return 0;
+  }
+  peer::KeepRequest request;
+  request.mutable_roots()->Add(roots.begin(), roots.end());
+  request.set_from(from);
+  request.set_claimant(journal_.host().name());
+  request.set_claimant_epoch(journal_.host().epoch());
+  const auto alive = [&] {
+    return journal_.Read([&](const tree::Tree& tree) { return tree.IsAlive(host); });
+  };
+  ASSIGN_OR_RETURN(const peer::Kept kept,
+                   peers_.Call(host, &PeerStub::AsyncKeep, request, {.still_wanted = alive}));
+  return kept.fetched_bytes();
+}
+
+}  // namespace coppice

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "host/storage/copies.h"
+
+namespace coppice {
+
+// Puts stored objects on three hosts before the journal names them, and keeps them on three.
+class Replicator {
+ public:
+  // What to do while too few hosts are alive.
+  enum class Need {
+    // Fail. For an object that lets the journal discard others, which have all their copies.
+    kAllCopies,
+    // Make do with most of them, as etcd does for what goes in the journal itself.
+    kMostCopies,
+  };
+
+  struct Spread {
+    Copies::Claim claim;  // Keep it until the journal has been told of the objects.
+    std::vector<std::string> hosts;
+    uint64_t sent_bytes = 0;
+  };
+
+  struct Survey {
+    std::vector<std::string> problems;
+    std::vector<std::string> repaired;
+    uint64_t objects = 0;
+    uint64_t short_of_copies = 0;
+  };
+
+  Replicator(tree::Journal& journal, Peers& peers, Storage& storage, Copies& copies)
+      : journal_(journal), peers_(peers), storage_(storage), copies_(copies) {}
+
+  // Unavailable unless enough hosts are alive.
+  absl::Status CheckHosts(Need need) const;
+  // Has this host and others make them whole. `preferred` are hosts that may have much of them.
+  absl::StatusOr<Spread> Replicate(const std::vector<std::string>& roots, Need need,
+                                   const std::vector<std::string>& preferred = {});
+
+  // Asks after the copies of every object in this host's care, and makes those that are missing.
+  Survey Repair();
+  // The same, if a host has come, gone or started again, or the last was long ago or fell short.
+  absl::Status RepairIfDue();
+  // For a host that is drained: returns once all that it holds has enough copies elsewhere.
+  absl::Status Evacuate();
+  const Survey& last_survey() const { return last_survey_; }
+
+ private:
+  using Hosts = std::vector<std::string>;
+
+  size_t CopiesNeeded(Need need) const;
+  // Adds hosts to `spread` until it has as many as are wanted, or there are no more to try.
+  absl::Status AddCopies(const std::vector<std::string>& roots, const std::string& from,
+                         Hosts candidates, Spread& spread);
+  absl::StatusOr<uint64_t> CopyTo(const std::string& host, const std::vector<std::string>& roots,
+                                  const std::string& from);
+  // For each object, which of the hosts that it is listed with have it.
+  std::map<std::string, Hosts> FindHolders(const std::map<std::string, Hosts>& suspects);
+  Survey LookAfter(const std::vector<std::string>& roots);
+  void Mend(const std::string& root, Hosts& holders, Survey& survey);
+  void Trim(const std::string& root, Hosts& holders);
+
+  tree::Journal& journal_;
+  Peers& peers_;
+  Storage& storage_;
+  Copies& copies_;
+
+  // Who has had a copy, so that a survey need not ask everyone. It is only a hint.
+  std::map<std::string, std::set<std::string>> seen_on_;
+  Survey last_survey_;
+  std::string surveyed_hosts_;
+  WallClock::time_point next_survey_;
+  Turns turns_;
+};
+
+}  // namespace coppice

@@ -1,0 +1,127 @@
+#include "host/storage/storage.h"
+
+#include <absl/strings/str_join.h>
+
+#include "host/loop/loop.h"
+#include "pages/hash.h"
+#include "store/checkpoints.h"
+
+namespace coppice {
+namespace {
+
+// A peer that has just started reads a checkpoint's branches before it can answer.
+constexpr std::chrono::seconds kAskLimit{5};
+constexpr std::chrono::seconds kRememberFound{1};
+
+absl::StatusOr<std::string> AsRecorded(const absl::StatusOr<Hash>& hash) {
+  RETURN_IF_ERROR(hash.status());
+  return std::string(HashBytes(*hash));
+}
+
+}  // namespace
+
+Storage::Hold Storage::TakeHold() { return store_->TakeHold(); }
+
+absl::StatusOr<std::string> Storage::Put(std::string bytes) {
+  return AsRecorded(Blocking([&] { return PutBytes(*store_, std::move(bytes)); }));
+}
+
+absl::StatusOr<std::string> Storage::Get(const std::string& hash) {
+  ASSIGN_OR_RETURN(const Hash parsed, ParseHash(hash));
+  absl::StatusOr<std::string> bytes = Blocking([&] { return GetBytes(fleet_, parsed); });
+  if (!absl::IsDataLoss(bytes.status())) return bytes;
+  RETURN_IF_ERROR(Find(hash));
+  return Blocking([&] { return GetBytes(fleet_, parsed); });
+}
+
+bool Storage::Has(const std::string& hash) {
+  const absl::StatusOr<Hash> parsed = ParseHash(hash);
+  return parsed.ok() && Blocking([&] { return store_->Find(*parsed); }).ok();
+}
+
+absl::StatusOr<std::vector<bool>> Storage::HasOn(const std::string& host,
+                                                 std::span<const std::string> hashes) {
+  peer::Objects request;
+  request.mutable_roots()->Add(hashes.begin(), hashes.end());
+  ASSIGN_OR_RETURN(const peer::Copies reply,
+                   peers_.Call(host, &PeerStub::AsyncFindCopies, request, {.limit = kAskLimit}));
+  std::vector<bool> whole(reply.whole().begin(), reply.whole().end());
+  whole.resize(hashes.size());
+  return whole;
+}
+
+absl::Status Storage::Find(const std::string& hash) {
+  ASSIGN_OR_RETURN(const Hash parsed, ParseHash(hash));
+  absl::Status here = Blocking([&] { return store_->Find(parsed); });
+  if (!absl::IsDataLoss(here)) return here;
+
+  const auto turn = finds_.Take(hash);
+  std::erase_if(found_,
+                [](const auto& found) { return found.second + kRememberFound < WallClock::now(); });
+  if (found_.contains(hash)) return absl::OkStatus();
+
+  // The first that has it will do, so the calls may outlast this one.
+  struct Search {
+    std::set<std::string> unheard;
+    size_t open_calls = 0;
+    std::string holder;
+    Condition changed;
+  };
+  const auto search = std::make_shared<Search>();
+  journal_.Read([&](const tree::Tree& tree) {
+    for (const auto& [name, host] : tree.hosts()) {
+      if (name != journal_.host().name() && !tree.IsDrained(name)) search->unheard.insert(name);
+    }
+  });
+  const std::vector<std::string> others = peers_.Others();
+  search->open_calls = others.size();
+  for (const std::string& host : others) {
+    Spawn([this, search, host, hash] {
+      const absl::StatusOr<std::vector<bool>> whole = HasOn(host, {&hash, 1});
+      if (whole.ok()) search->unheard.erase(host);
+      if (whole.ok() && (*whole)[0] && search->holder.empty()) search->holder = host;
+      --search->open_calls;
+      search->changed.Notify();
+    });
+  }
+  search->changed.Await([&] { return search->open_calls == 0 || !search->holder.empty(); });
+  if (!search->holder.empty()) {
+    fleet_.sources().Suggest(search->holder);
+    found_[hash] = WallClock::now();
+    return absl::OkStatus();
+  }
+
+  // Copies that are each damaged may still add up to one.
+  if (!others.empty() && Pull(hash, "").ok()) return absl::OkStatus();
+  if (search->unheard.empty()) return here;
+  return absl::UnavailableError(fmt::format(
+      "checkpoint {} is on no host that answers. Bring back {}, or drain those that are gone",
+      ToHex(parsed), absl::StrJoin(search->unheard, ", ")));
+}
+
+absl::StatusOr<uint64_t> Storage::Pull(const std::string& hash, const std::string& from,
+                                       const std::function<bool()>& still_wanted) {
+  ASSIGN_OR_RETURN(const Hash root, ParseHash(hash));
+  if (Has(hash)) return 0;
+  const auto turn = pulls_.Take(hash);
+  const auto slot = pulling_.Take();
+  return Blocking([&] {
+    return fleet_.Pull({&root, 1}, from, [&] { return !still_wanted || OnLoop(still_wanted); });
+  });
+}
+
+absl::StatusOr<std::string> Storage::Import(const std::filesystem::path& folder) {
+  return AsRecorded(Blocking([&] { return ImportFolder(*store_, folder); }));
+}
+
+absl::StatusOr<std::string> Storage::Import(
+    const std::map<std::string, std::filesystem::path>& files) {
+  return AsRecorded(Blocking([&] { return ImportFiles(*store_, files); }));
+}
+
+absl::StatusOr<Hash> ParseHash(const std::string& bytes) {
+  if (const std::optional<Hash> hash = HashFromBytes(bytes)) return *hash;
+  return absl::DataLossError(fmt::format("a recorded hash has {} bytes", bytes.size()));
+}
+
+}  // namespace coppice

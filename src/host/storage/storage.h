@@ -1,0 +1,65 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <memory>
+#include <span>
+#include <string>
+
+#include "base/status.h"
+#include "host/loop/turns.h"
+#include "host/storage/fleet_store.h"
+
+namespace coppice {
+
+// The host's store and its peers', as fibers use them: each call waits on a spare thread. Objects
+// go by the bytes of their hash, as in the journal. Writes go to this host alone.
+class Storage {
+ public:
+  Storage(std::unique_ptr<Store> store, const tree::Journal& journal, Peers& peers)
+      : store_(std::move(store)), fleet_(*store_, peers), journal_(journal), peers_(peers) {}
+
+  // For the engine, and for work that is on a spare thread already.
+  Store& store() { return *store_; }
+  FleetStore& fleet() { return fleet_; }
+
+  // Keeps whatever is written or read meanwhile from being collected.
+  using Hold = Store::Hold;
+  Hold TakeHold();
+
+  absl::StatusOr<std::string> Put(std::string bytes);
+  absl::StatusOr<std::string> Get(const std::string& hash);
+
+  // Whether this host has it whole, as far as is known.
+  bool Has(const std::string& hash);
+  // The same for a peer, and for several. An error if it does not answer.
+  absl::StatusOr<std::vector<bool>> HasOn(const std::string& host,
+                                          std::span<const std::string> hashes);
+  // Whether it can be read, here or from peers. DataLoss if not, or Unavailable if a host that may
+  // have it is out of reach.
+  absl::Status Find(const std::string& hash);
+  // Makes it whole on this host, and returns how many bytes that fetched. See FleetStore::Pull.
+  absl::StatusOr<uint64_t> Pull(const std::string& hash, const std::string& from,
+                                const std::function<bool()>& still_wanted = {});
+
+  // These make a checkpoint.
+  absl::StatusOr<std::string> Import(const std::filesystem::path& folder);
+  absl::StatusOr<std::string> Import(const std::map<std::string, std::filesystem::path>& files);
+
+ private:
+  std::unique_ptr<Store> store_;
+  FleetStore fleet_;
+  const tree::Journal& journal_;
+  Peers& peers_;
+
+  Turns pulls_;  // By hash.
+  // A pull keeps a spare thread while it waits for a peer, which needs one of its own to answer.
+  Slots pulling_{12};
+  // When each was last found on a peer. A family that recovers together asks once.
+  std::map<std::string, WallClock::time_point> found_;
+  Turns finds_;  // By hash.
+};
+
+absl::StatusOr<Hash> ParseHash(const std::string& bytes);
+
+}  // namespace coppice

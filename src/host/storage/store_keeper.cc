@@ -1,0 +1,156 @@
+#include "host/storage/store_keeper.h"
+
+#include <spdlog/spdlog.h>
+
+#include "engine/wall_clock.h"
+
+namespace coppice {
+namespace {
+
+// After a collection, the next waits this many times the CPU time that it took. Most of its wall
+// time is spent waiting for saves, which is just when the disk fills fastest.
+constexpr int kRestFactor = 20;
+// The engine frees a dropped cluster's pages a little later, so one collection may come too soon.
+constexpr int kQuietCollections = 3;
+
+}  // namespace
+
+std::set<std::string> StoreKeeper::Roots() const {
+  return journal_.Read([](const tree::Tree& tree) { return tree.StoreRoots(); });
+}
+
+std::set<std::string> StoreKeeper::WithLoans(std::set<std::string> roots) const {
+  roots.merge(borrower_.Roots());
+  return roots;
+}
+
+absl::Status StoreKeeper::CollectIfDue(const std::shared_ptr<EngineLink>& engine) {
+  if (WallClock::now() < next_collection_) return absl::OkStatus();
+  const bool changed = collections_since_garbage_ < kQuietCollections ||
+                       WithLoans(copies_.LikelyRoots()) != collected_roots_ ||
+                       storage_.store().usage().disk_bytes != collected_disk_bytes_;
+  return changed ? Collect(engine) : absl::OkStatus();
+}
+
+absl::Status StoreKeeper::Collect(const std::shared_ptr<EngineLink>& engine) {
+  const uint64_t disk_bytes_before = storage_.store().usage().disk_bytes;
+  ++collections_since_garbage_;
+  const auto find_roots = [&]() -> absl::StatusOr<std::vector<Hash>> {
+    ASSIGN_OR_RETURN(std::set<std::string> named, copies_.Roots());
+    // What is below a branch can only be found once that is in the store.
+    Blocking([&] { return storage_.fleet().Flush(); }).IgnoreError();
+    engine::Request request;
+    request.mutable_keep_stored();
+    RETURN_IF_ERROR(engine->Call(std::move(request)).status());
+    collected_roots_ = WithLoans(std::move(named));
+    std::vector<Hash> roots;
+    for (const std::string& root : collected_roots_) {
+      ASSIGN_OR_RETURN(roots.emplace_back(), ParseHash(root));
+    }
+    return roots;
+  };
+  WallDuration cpu;
+  absl::Status status = Blocking([&] {
+    const WallDuration before = ThreadCpuTime();
+    absl::Status collected = storage_.store().Collect([&] { return OnLoop(find_roots); });
+    cpu = ThreadCpuTime() - before;
+    return collected;
+  });
+
+  // What was held or not yet freed this time may be garbage the next, so go on until none is found.
+  collected_disk_bytes_ = storage_.store().usage().disk_bytes;
+  if (!status.ok() || collected_disk_bytes_ != disk_bytes_before) NoteGarbage();
+  next_collection_ = WallClock::now() + cpu * kRestFactor;
+  return status;
+}
+
+std::vector<std::string> StoreKeeper::HeldRoots() {
+  std::vector<std::string> held;
+  for (const std::string& root : Roots()) {
+    const std::optional<Hash> hash = HashFromBytes(root);
+    if (hash && storage_.store().Contains(*hash) && !copies_.IsSurplus(root)) held.push_back(root);
+  }
+  return held;
+}
+
+absl::StatusOr<StoreKeeper::Findings> StoreKeeper::Scrub() {
+  const auto turn = turns_.Take("scrub");
+  const std::vector<std::string> held = HeldRoots();
+  ASSIGN_OR_RETURN(const uint64_t damaged, Blocking([&] { return storage_.store().Scrub(); }));
+
+  Findings findings;
+  uint64_t mended_bytes = 0;
+  for (const std::string& root : held) mended_bytes += copies_.Take(root, "").value_or(0);
+  if (mended_bytes > 0 && (damaged > 0 || NeedsRepair())) {
+    findings.repaired.push_back(
+        fmt::format("the store was damaged, and {} bytes were fetched again", mended_bytes));
+  }
+  for (const auto& [key, environment] :
+       journal_.Read([](const tree::Tree& tree) { return tree.environments(); })) {
+    const std::string& manifest = environment.checkpoint().manifest();
+    if (storage_.Find(manifest).ok()) continue;
+    if (environments_.Restore(key).ok() && storage_.Find(manifest).ok()) {
+      findings.repaired.push_back(fmt::format(
+          "environment {} was damaged, and was copied from the cache", environment.name()));
+    } else {
+      findings.problems.push_back(fmt::format(
+          "environment {} is damaged. Creating it again will boot it afresh", environment.name()));
+    }
+  }
+  return findings;
+}
+
+absl::StatusOr<StoreKeeper::Findings> StoreKeeper::Repair() {
+  const auto turn = turns_.Take("repair");
+  ASSIGN_OR_RETURN(Findings findings, Scrub());
+  repaired_damage_ = storage_.store().usage().damaged_blobs;
+
+  for (const tree::ClusterId& id : Endangered()) {
+    const absl::Status status = checkpointer_.TakeDespiteDamage(id, engine::Control::RUN_UNCHANGED);
+    if (status.ok()) {
+      findings.repaired.push_back(fmt::format("cluster {} has a new checkpoint", id));
+    } else if (!absl::IsNotFound(status)) {
+      findings.problems.push_back(fmt::format("the checkpoint of cluster {} is damaged: {}", id,
+                                              std::string(status.message())));
+    }
+  }
+  for (const std::string& line : findings.repaired) spdlog::warn("{}", line);
+  // A host that is alone has said all that there is to say.
+  if (journal_.Read([](const tree::Tree& tree) { return tree.hosts().size() > 1; })) {
+    const Replicator::Survey survey = replicator_.Repair();
+    std::ranges::copy(survey.repaired, std::back_inserter(findings.repaired));
+    std::ranges::copy(survey.problems, std::back_inserter(findings.problems));
+  }
+  for (const std::string& line : findings.problems) spdlog::error("{}", line);
+  return findings;
+}
+
+bool StoreKeeper::NeedsRepair() const {
+  return storage_.store().usage().damaged_blobs != repaired_damage_;
+}
+
+std::vector<tree::ClusterId> StoreKeeper::Endangered() {
+  std::map<std::string, bool> lost = {{"", false}};
+  const auto is_lost = [&](const std::string& root) {
+    if (!lost.contains(root)) lost[root] = absl::IsDataLoss(storage_.Find(root));
+    return lost[root];
+  };
+  std::vector<tree::ClusterId> endangered;
+  if (std::ranges::all_of(Roots(), [&](const auto& root) { return storage_.Has(root); })) return {};
+
+  for (const tree::ClusterId& id : residents_.Hosted()) {
+    const absl::StatusOr<tree::Recipe> recipe = Blocking([&] { return journal_.RecipeFor(id); });
+    bool whole = recipe.ok() ? !is_lost(recipe->checkpoint.manifest()) &&
+                                   !is_lost(recipe->checkpoint.tasks())
+                             : !absl::IsDataLoss(recipe.status());
+    for (size_t i = 0; whole && recipe.ok() && i < recipe->segments.size(); ++i) {
+      for (const tree::Input& input : recipe->segments[i].inputs) {
+        whole = whole && !is_lost(input.blob());
+      }
+    }
+    if (!whole) endangered.push_back(id);
+  }
+  return endangered;
+}
+
+}  // namespace coppice

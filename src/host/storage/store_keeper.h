@@ -1,0 +1,73 @@
+#pragma once
+
+#include <set>
+#include <string>
+#include <vector>
+
+#include "host/clusters/checkpointer.h"
+#include "host/clusters/environments.h"
+
+namespace coppice {
+
+// Keeps the store in step with the journal: what it holds is whole, and is needed.
+class StoreKeeper {
+ public:
+  struct Findings {
+    std::vector<std::string> problems;
+    std::vector<std::string> repaired;
+  };
+
+  StoreKeeper(tree::Journal& journal, Storage& storage, Copies& copies, Replicator& replicator,
+              Borrower& borrower, Environments& environments, Checkpointer& checkpointer,
+              Residents& residents)
+      : journal_(journal),
+        storage_(storage),
+        copies_(copies),
+        replicator_(replicator),
+        borrower_(borrower),
+        environments_(environments),
+        checkpointer_(checkpointer),
+        residents_(residents) {}
+
+  // Collects garbage if there may be some, and if that has not had its share of the time.
+  absl::Status CollectIfDue(const std::shared_ptr<EngineLink>& engine);
+  absl::Status Collect(const std::shared_ptr<EngineLink>& engine);
+  // A cluster that was dropped may have had pages spilled.
+  void NoteGarbage() { collections_since_garbage_ = 0; }
+
+  // Reads the whole store, and mends what is damaged from peers, or from the user's cache.
+  absl::StatusOr<Findings> Scrub();
+  // Scrubs, and then replaces each other damaged checkpoint: with a new one if the cluster is
+  // running, or else by recomputing it. What neither can mend is a problem, as are missing copies.
+  absl::StatusOr<Findings> Repair();
+  // Whether the store has met damage since the last Repair.
+  bool NeedsRepair() const;
+
+ private:
+  std::set<std::string> Roots() const;
+  std::set<std::string> WithLoans(std::set<std::string> roots) const;
+  // Those that this host has some of, even if only the top.
+  std::vector<std::string> HeldRoots();
+  // The hosted clusters that cannot be rebuilt from the checkpoint that they should be.
+  std::vector<tree::ClusterId> Endangered();
+
+  tree::Journal& journal_;
+  Storage& storage_;
+  Copies& copies_;
+  Replicator& replicator_;
+  Borrower& borrower_;
+  Environments& environments_;
+  Checkpointer& checkpointer_;
+  Residents& residents_;
+
+  // It starts at zero, since the last process may have died halfway through a checkpoint.
+  int collections_since_garbage_ = 0;
+  std::set<std::string> collected_roots_;
+  uint64_t collected_disk_bytes_ = 0;
+  WallClock::time_point next_collection_;
+
+  uint64_t repaired_damage_ = 0;
+  Turns turns_;
+};
+
+}  // namespace coppice
