@@ -3,8 +3,8 @@
 namespace coppice {
 
 Tlb::Tlb() {
-  for (Id id = 0; id < entries_.size(); ++id) entries_[id] = {EmptyAddress(id), nullptr};
-  for (Id id = 0; id < links_.size(); ++id) links_[id] = {0, id, id};
+  for (Id id = 0; id < kEntries; ++id) entries_[id] = {EmptyAddress(id), nullptr};
+  for (Id id = 0; id < kEntries + kChains; ++id) links_[id] = {0, id, id};
 }
 
 void Tlb::Insert(Privilege privilege, Access access, uint64_t address, PageIndex page,

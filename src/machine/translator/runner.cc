@@ -106,7 +106,7 @@ Exit Runner::Enter(const std::byte* code) {
   page_address = state_.pc - state_.pc % kPageBytes;
   budget = deadline_ns - state_.now_ns;
   RefreshConditions();
-  const auto* enter = store_.executable(store_.routines(state_.privilege).enter);
+  auto* enter = const_cast<std::byte*>(store_.executable(store_.routines(state_.privilege).enter));
   const Exit exit = reinterpret_cast<Exit (*)(HartState*, const void*)>(enter)(&state_, code);
   if (thrown_) std::rethrow_exception(std::exchange(thrown_, nullptr));
   if (exit == Exit::kUntranslated || exit == Exit::kOutOfBudget) {
