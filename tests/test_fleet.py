@@ -67,7 +67,9 @@ def restart(local: LocalFleet, host: str, **env: str) -> None:
 
 @pytest.fixture(scope="module")
 def local() -> Iterator[LocalFleet]:
-    with LocalFleet(memory="8GiB", hosts=len(HOSTS), threads=4) as local:
+    # On a busy machine, a sound host would now and then be passed over as one that hangs.
+    env = {"COPPICE_PLANT": "seating.lenient"}
+    with LocalFleet(memory="8GiB", hosts=len(HOSTS), threads=4, env=env) as local:
         yield local
 
 

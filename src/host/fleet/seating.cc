@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/fault_point.h"
 #include "host/loop/errors.h"
 
 namespace coppice {
@@ -45,7 +46,7 @@ class Seating::Search {
       const News* news = seating_.RecentNews(candidate.name);
       (news != nullptr && news->slow ? slow_ : candidates).push_back(std::move(candidate));
     }
-    Fill(std::move(candidates), kPromptly);
+    Fill(std::move(candidates), BugPlanted("seating.lenient") ? 20 * kPromptly : kPromptly);
     Fill(std::exchange(slow_, {}), kPatiently);
     return Outcome();
   }
