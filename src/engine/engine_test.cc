@@ -186,11 +186,16 @@ TEST(Engine, InAWriteStormCutsAndInputsDoNotWaitForTheWindowAndStillReplay) {
   ASSERT_TRUE(engine.Run(parent, "storm 32", 3));
   engine::Position end;
   uint64_t cut = 0;
-  int off_the_grid = 0;
+  const auto off_the_grid = [](const auto& stamped) {
+    return stamped.instant_ns() % kDefaultWindow.count() != 0;
+  };
+  int cuts = 0;
   ASSERT_TRUE(Eventually([&] {
-    engine.Submit(parent, "print 1", 3);
+    // A window that has outputs is run to its end, so some must be left without.
+    if (off_the_grid(end)) engine.Submit(parent, "print 1", 3);
     engine.Drop({}, {std::exchange(cut, engine.TakeCut(parent[0], &end))});
-    return end.instant_ns() % kDefaultWindow.count() != 0 && ++off_the_grid >= 10;
+    return off_the_grid(end) && ++cuts >= 10 &&
+           std::ranges::any_of(engine.HistoryOf(parent[0]).inputs, off_the_grid);
   }));
   ASSERT_TRUE(engine.Control(parent, Control::PAUSE).ok());
 
