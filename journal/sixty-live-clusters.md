@@ -72,3 +72,12 @@ Both are in `experiments/live/`.
   and that 150 ms would be much cheaper. It cost 0.229 of a core, against 0.229.
 - **Huge pages for translated code,** again, this time checking that 20 MiB of them were mapped. The
   last row above is 2% better twice and 5% worse once.
+
+## Where that leaves us
+
+The goal is a pace of 0.95. Over the first 28 s of a new host the median was 0.86 and the worst 0.61 to
+0.68, in under 10 GiB, with 11 to 12 of the 16 cores busy. So cores are no longer all that is short. We
+have two guesses, and have tested neither. A new host fetched 235,000 pages from its store in that
+time, mostly one by one; the benchmark now warms the host first, with other clusters. And a command
+such as `docker service scale` runs slower than the wall for seconds, while a cluster may catch up by
+only one (`Pacer::kMaxLag`).
