@@ -189,6 +189,12 @@ def test_a_fleet_that_is_not_one_service_is_caught(changes, promise):
     assert promise in checker.broken_promises(list(calls.values()))
 
 
+def test_only_a_cramped_fleet_may_refuse_to_resume():
+    resume = Call("resume", {"request": "r", "clusters": ["a"]}, 2, 3, error="BudgetExceeded")
+    assert "every_error_has_a_cause" in checker.broken_promises([resume])
+    assert checker.broken_promises([Call("fault", {"name": "cramped"}, 1), resume]) == {}
+
+
 def test_a_torn_last_line_is_dropped(tmp_path):
     path = tmp_path / "history"
     record.Recorder(path).begin("list", {})

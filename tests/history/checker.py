@@ -155,6 +155,7 @@ def a_stream_loses_and_doubles_nothing(history: History) -> Iterator[str]:
 
 def every_error_has_a_cause(history: History) -> Iterator[str]:
     protects = group_by((c for c in history.calls if c.kind == "protect"), lambda c: c["cluster"])
+    cramped = any(call.kind == "fault" and call["name"] == "cramped" for call in history.calls)
     for call in history.calls:
         if call.error == "NotFound":
             justified = any(history.maybe_pruned[id] < call.ended for id in subjects(call))
@@ -162,7 +163,7 @@ def every_error_has_a_cause(history: History) -> Iterator[str]:
             protected = (c.began < call.ended for id in subjects(call) for c in protects[id])
             justified = not call["force"] and any(protected)
         elif call.error == "BudgetExceeded":
-            justified = call.kind in ("create", "fork", "resume")
+            justified = call.kind in ("create", "fork") or (cramped and call.kind == "resume")
         else:
             justified = not call.error
         if not justified:

@@ -40,6 +40,7 @@ SURVIVED = (
 # Through these it may stop, for a while.
 ENDURED = "restart_host", "kill_engine", "drop_at_random", "lose_quorum", "kill_everything"
 PARTITIONS = [name for name in SURVIVED + ENDURED if name.startswith(("cut", "drop"))]
+ROOMY_BYTES = 4 << 30  # Hosts with this budget hold the whole load, even without one of them.
 
 
 class Faults:
@@ -57,6 +58,9 @@ class Faults:
         self._recorder = recorder
         self._rng = rng
         self._alone = False  # Whether the fault of the moment has struck a fleet that was whole.
+        self._cramped = any(host.budget_bytes < ROOMY_BYTES for host in fleet.hosts())
+        if self._cramped:
+            recorder.begin("fault", {"name": "cramped"})
 
     def make(self, *names: str) -> None:
         """All at once, and then all undone."""
@@ -209,8 +213,11 @@ class Faults:
     def drain_host(self) -> Fault:
         self.await_health()
         [host] = self._choose(self._bed.hosts)
-        with suppress(coppice.BudgetExceeded):  # Then what has moved stays moved.
+        try:
             self._fleet.drain(host.address)
+        except coppice.BudgetExceeded:  # Then what has moved stays moved.
+            if not self._cramped:
+                raise
         yield
         self._fleet.drain(host.address, undo=True)
 
