@@ -125,7 +125,7 @@ void Scheduler::Work(Worker& worker) {
     current_turn = &turn;
     again = task->Run(turn);
     current_turn = nullptr;
-    spent = WallClock::now() - turn.began_;
+    spent = (WallClock::now() - turn.began_) / task->shares_.load(std::memory_order_relaxed);
   }
 }
 

@@ -128,8 +128,13 @@ class Scheduler::Task {
   // Works until there is nothing to do or the turn is over, and says when to be run again.
   virtual std::optional<Wakeup> Run(const Turn& turn) = 0;
 
+  // It gets as much time as this many ordinary tasks.
+  void set_shares(int shares) { shares_.store(shares, std::memory_order_relaxed); }
+
  private:
   friend class Scheduler;
+
+  std::atomic<int> shares_ = 1;
 
   // All guarded by the scheduler's mutex.
   WallDuration had_ = {};

@@ -64,6 +64,20 @@ TEST(Scheduler, ALongCommandKeepsOnlyItsHeadStart) {
   EXPECT_GT(background_ns, command_ns / 2);
 }
 
+TEST(Scheduler, TimeFollowsShares) {
+  std::atomic<int64_t> favoured_ns = 0, ordinary_ns = 0;
+  Scheduler scheduler(1);
+  const auto favoured = Endless(Urgency::kBackground, favoured_ns);
+  favoured->set_shares(16);
+  scheduler.Wake(favoured, {Urgency::kBackground});
+  scheduler.Wake(Endless(Urgency::kBackground, ordinary_ns), {Urgency::kBackground});
+  const auto both = [&] { return WallDuration(ordinary_ns) > 300ms && favoured_ns > 0; };
+  while (!both() || (favoured_ns < 4 * ordinary_ns && WallDuration(ordinary_ns) < 5s)) {
+    std::this_thread::sleep_for(1ms);
+  }
+  EXPECT_GT(favoured_ns, 3 * ordinary_ns);
+}
+
 TEST(Scheduler, ALatecomerHasNothingSavedUp) {
   std::atomic<int64_t> early_ns = 0, late_ns = 0;
   Scheduler scheduler(1);

@@ -18,6 +18,8 @@ constexpr WallDuration kLinger = microseconds(150);
 constexpr WallDuration kSlowStep = microseconds(1000);
 constexpr GuestDuration kShortestStep = GuestDuration(100);
 constexpr GuestDuration kStepAfterVisit = microseconds(2);
+// A cluster that is being replayed answers nobody, while one that is short of time is only slow.
+constexpr int kReplayShares = 16;
 constexpr WallDuration kStallRetry = std::chrono::milliseconds(5);
 
 void Relax() {
@@ -226,6 +228,7 @@ bool Tenant::TurnWindow(Stay& stay) {
   planned_urgency_ = plan.urgency;
   NoteStalled(stalled, wall);
   visits_held_ = pilot_.replaying();
+  set_shares(pilot_.replaying() ? kReplayShares : 1);
   if (plan.run_until || urgency() == Urgency::kRequest) return true;
   if (plan.ask_again) stay.wakeup = {plan.urgency, *plan.ask_again};
   return false;
