@@ -185,7 +185,8 @@ def test_crashes_at_random_moments(local, fault, rng, tmp_path, long):
 def test_that_check_fails_when_a_bug_is_planted(bug, rng, tmp_path):
     with LocalFleet("16GiB", env={"COPPICE_PLANT": bug}) as local:
         with pytest.raises(AssertionError, match="promises were broken"):
-            with trial(local, tmp_path / "history", rng) as fleet:
-                for _ in range(6):
-                    fleet.await_answers(30)
-                    fleet.crash_at_random("unsaved", rng)
+            for round in range(4):  # A crash has to strike while the bug matters.
+                with trial(local, tmp_path / f"history-{round}", rng) as fleet:
+                    for _ in range(6):
+                        fleet.await_answers(30)
+                        fleet.crash_at_random("unsaved", rng)

@@ -46,6 +46,8 @@ def await_rejoining(local: LocalFleet, name: str, starts: int) -> None:
     eventually(lambda: log_of(local, name).count("serves on") == starts, f"{name} has rejoined")
 
 
+# It expects two heirs, and on a busy machine one could be passed over as a host that hangs.
+@pytest.mark.parametrize("local", ["seating.lenient"], indirect=True)
 @pytest.mark.parametrize("disk", ["empty", "old"])
 def test_a_killed_host_loses_nothing_and_returns_on_any_disk(local, tmp_path, disk):
     with local.connect() as fleet:

@@ -164,13 +164,13 @@ def stale_answers(local: LocalFleet, rounds: int) -> int:
 
 
 def test_a_host_that_is_behind_catches_up_before_it_answers(local, fleet):
-    assert stale_answers(local, 10) == 0
+    assert stale_answers(local, 40) == 0
 
 
 def test_one_that_does_not_is_caught():
     plant = {"COPPICE_PLANT": "router.never_catches_up"}
     with LocalFleet("2GiB", hosts=3, threads=2, env=plant) as local:
-        assert stale_answers(local, 10) > 0
+        assert stale_answers(local, 40) > 0
 
 
 def test_a_retry_gets_the_first_answer_from_whichever_host(fleet, at, base):

@@ -64,9 +64,10 @@ def test_a_cut_crosses_once_for_all_the_siblings_on_a_host():
     "bug, symptom", [("data.fetch_twice", "more than once"), ("data.never_lend", "replayed")]
 )
 def test_that_fails_when_it_should(bug, symptom):
-    with own_fleet(bug) as (_, fleet, parent, checksum):
-        with pytest.raises(AssertionError, match=symptom):
-            assert_a_cut_crosses_once(fleet, parent, checksum)
+    with pytest.raises(AssertionError, match=symptom):
+        for _ in range(3):  # A blob is fetched twice only if two fetches overlap.
+            with own_fleet(bug) as (_, fleet, parent, checksum):
+                assert_a_cut_crosses_once(fleet, parent, checksum)
 
 
 def test_a_cut_that_is_lent_on_and_lent_back_is_the_same():
