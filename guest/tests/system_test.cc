@@ -25,7 +25,8 @@ GuestDuration ClockError(Guest& guest, uint64_t epoch_seconds) {
     }
     return Stop::kReachedLimit;
   };
-  const std::string script = R"(exec 3>/dev/console; for i in {1..8}; do
+  // An idle port is suspended, and holds back what it is given until it has been woken.
+  const std::string script = R"(exec 3>/dev/console; echo >&3; sleep 0.05; for i in {1..8}; do
                                   printf @ >&3; t=$EPOCHREALTIME; printf @ >&3; echo ${t/./}; done)";
   std::istringstream readings(guest.Wait(guest.Start({{"bash", "-c", script}})).output);
   guest.run = nullptr;
