@@ -47,3 +47,12 @@ Two things that the tests taught us. systemd's default task limit for a service 
 failed 3 of 300 concurrent commands on a 512 MiB machine, so commands get a login session's 33%. And
 once a fork bomb has filled that limit, the command that would kill it cannot start either, so when
 a fork fails the agent steps out of its cgroup to try again.
+
+## When files fill memory
+
+The test that fills a tmpfs passed until we changed the kernel's arguments, and it had passed by luck. Started
+at ten different moments, it twice ended in a panic: the kernel had killed the writer and the journal, systemd
+still needed a page, and there was nobody left to kill. A memory limit on the commands' cgroup would prevent that,
+but an operator would see it, and the agent shares that cgroup. So one idle process holds 16 MiB of zeros, is
+the last to be killed, and comes back a minute later. With it, 40 moments of 40 passed. A machine that is filled
+again within that minute can still panic, as any Linux can.

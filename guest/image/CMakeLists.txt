@@ -11,7 +11,8 @@ set(source ${PROJECT_SOURCE_DIR}/guest)
 set_property(SOURCE embedded.cc PROPERTY COMPILE_OPTIONS -Wa,-I${built} -Wa,-I${source})
 set_property(SOURCE embedded.cc PROPERTY OBJECT_DEPENDS
   ${built}/coppice-agent ${built}/coppice-init
-  ${source}/agent/coppice-agent.service ${source}/image/configure.sh)
+  ${source}/agent/coppice-agent.service ${source}/agent/coppice-spare.service
+  ${source}/image/configure.sh)
 
 add_executable(coppice-image main.cc)
 target_link_libraries(coppice-image PRIVATE image)

@@ -13,6 +13,7 @@ namespace coppice::image {
 EMBED(InitProgram, "coppice-init")
 EMBED(AgentProgram, "coppice-agent")
 EMBED(AgentUnit, "agent/coppice-agent.service")
+EMBED(SpareUnit, "agent/coppice-spare.service")
 EMBED(ConfigureScript, "image/configure.sh")
 
 }  // namespace coppice::image

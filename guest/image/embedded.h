@@ -8,6 +8,7 @@ namespace coppice::image {
 std::string_view InitProgram();
 std::string_view AgentProgram();
 std::string_view AgentUnit();
+std::string_view SpareUnit();
 std::string_view ConfigureScript();
 
 }  // namespace coppice::image

@@ -124,7 +124,8 @@ absl::Status AssembleImage(const fs::path& root, const fs::path& folder) {
   }
   return WriteInitramfs(folder / "initramfs", root,
                         {{"coppice-agent", {std::string(AgentProgram()), S_IFREG | 0755}},
-                         {"coppice-agent.service", {std::string(AgentUnit())}}});
+                         {"coppice-agent.service", {std::string(AgentUnit())}},
+                         {"coppice-spare.service", {std::string(SpareUnit())}}});
 }
 
 std::set<std::string> AllPackages(const ImageSpec& spec) {
@@ -161,7 +162,7 @@ absl::StatusOr<fs::path> Build(const ImageSpec& spec, const Progress& progress) 
 
 std::string ImageName(const ImageSpec& spec) {
   using namespace image;
-  return KeyOf({RootName(spec), InitProgram(), AgentProgram(), AgentUnit()});
+  return KeyOf({RootName(spec), InitProgram(), AgentProgram(), AgentUnit(), SpareUnit()});
 }
 
 absl::StatusOr<std::filesystem::path> BuildImage(const ImageSpec& spec, const Progress& progress) {

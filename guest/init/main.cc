@@ -59,10 +59,11 @@ void InstallAgent() {
   Mount("coppice", "/root/run/coppice", nullptr, MS_REMOUNT | MS_RDONLY);
 
   const fs::path units = "/root/run/systemd/system";
-  const fs::path unit = "coppice-agent.service";
   fs::create_directories(units / "sysinit.target.wants");
-  fs::create_symlink("/run/coppice" / unit, units / unit);
-  fs::create_symlink(".." / unit, units / "sysinit.target.wants" / unit);
+  for (const fs::path unit : {"coppice-agent.service", "coppice-spare.service"}) {
+    fs::create_symlink("/run/coppice" / unit, units / unit);
+    fs::create_symlink(".." / unit, units / "sysinit.target.wants" / unit);
+  }
 }
 
 void SwitchRoot() {

@@ -55,6 +55,18 @@ TEST_F(CarelessRoot, FillsMemoryWithFiles) {
   ExpectUnharmed();
 }
 
+// Whether the kernel would run out of processes to kill depends on the moment.
+TEST_F(CarelessRoot, FillsMemoryWithFilesAtAnyMoment) {
+  for (int moment = 0; moment < 12; ++moment) {
+    guest.RunFor(7ms);
+    Guest fork = guest.Fork();
+    fork.Exec("mount -t tmpfs -o size=1G none /mnt; cat /dev/zero >/mnt/all", 20s);
+    fork.RunFor(3s);
+    ASSERT_THAT(fork.console(), HasSubstr("Out of memory"));
+    ASSERT_THAT(fork.console(), testing::Not(HasSubstr("Kernel panic")));
+  }
+}
+
 TEST_F(CarelessRoot, SetsOffAForkBomb) {
   const std::string group =
       Output("echo $$; perl -e 'fork, select undef, undef, undef, 0.5 while 1' &");
