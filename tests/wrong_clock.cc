@@ -3,6 +3,7 @@
 
 #include <fcntl.h>
 #include <sys/syscall.h>
+#include <sys/time.h>
 #include <unistd.h>
 
 #include <cstdlib>
@@ -27,4 +28,13 @@ extern "C" time_t time(time_t* seconds) noexcept {
   clock_gettime(CLOCK_REALTIME, &now);
   if (seconds != nullptr) *seconds = now.tv_sec;
   return now.tv_sec;
+}
+
+// Abseil makes its deadlines from this one, so it must agree with the others.
+// NOLINTNEXTLINE(readability-identifier-naming,readability-inconsistent-declaration-parameter-name)
+extern "C" int gettimeofday(timeval* now, void* /*zone*/) noexcept {
+  timespec exact{};
+  clock_gettime(CLOCK_REALTIME, &exact);
+  *now = {exact.tv_sec, exact.tv_nsec / 1000};
+  return 0;
 }
