@@ -68,12 +68,12 @@ class ForkTimes:
         machine.exec(f"echo {mark} > /run/mark").check()
         self.command.append(time.perf_counter() - began)
 
-        hosts = self.setting.spread(parent)
+        options, hosts = self.setting.options, self.setting.spread(parent)
         if self.setting.traffic:
             self.setting.traffic.mib_since_last()
         began = time.perf_counter()
         try:
-            group = parent.fork(self.setting.options.group, hosts=hosts)
+            group = parent.fork(options.group, paused=options.paused, hosts=hosts)
         except coppice.Error as error:
             note(f"missed: {error}")
             self.ready.append(MISS)
@@ -83,16 +83,19 @@ class ForkTimes:
         self.pause.append(group.cut.parent_pause)
         self.hosts.append(len({cluster.host for cluster in group}))
 
-        if len(self.ready) % self.setting.options.usable_every == 0:
+        if not options.paused and len(self.ready) % options.usable_every == 0:
             results = group.exec(["/bin/true"])
             self.usable.append(time.perf_counter() - began)
             assert len(results) == len(group) * len(parent.machines)
             assert all(result.check() for result in results)
-        assert random.choice(group)[machine].read("/run/mark").decode() == mark + "\n"
+        witness = random.choice(group)
+        if options.paused:
+            witness.resume()
+        assert witness[machine].read("/run/mark").decode() == mark + "\n"
         if self.setting.traffic:
             self.sent_mib.append(self.setting.traffic.mib_since_last())
         if verify:
-            random.choice(group).exec(verify, random.choice(parent.machines).name)[0].check()
+            witness.exec(verify, random.choice(parent.machines).name)[0].check()
 
         began = time.perf_counter()
         group.prune()
@@ -245,6 +248,7 @@ def main() -> None:
     parser.add_argument("scenario", nargs="?", default="idle", choices=[*scenarios, "recovery"])
     parser.add_argument("--forks", type=int, default=1000)
     parser.add_argument("--usable-every", type=int, default=1, help="time usable on every Nth fork")
+    parser.add_argument("--paused", action="store_true", help="run only the copy that is checked")
     parser.add_argument("--spread", type=int, help="share each group among this many hosts")
     parser.add_argument("--dirty-mib", type=int, default=1024)
     parser.add_argument("--fresh-every", type=int, default=10, help="forks between writings")

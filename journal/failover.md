@@ -31,7 +31,22 @@ paused copies about 13 times a second. There is one run of each, and every answe
 The second misses 30 s. Adoption takes the lease and little more, and all the rest is recovery, here on
 a machine with four times as much to do as it has cores. But a fleet at its peak has no idle cores
 either, and a replay gets only its fair share of them. The levers are that share, and the 10 s of CPU
-that a cluster may use between checkpoints. We have moved neither, and have not measured 60 a host.
+that a cluster may use between checkpoints (30 s in a fleet).
+
+## At the peak, a fair share is too little
+
+On thirty real hosts with 1,900 clusters and no idle core, we killed one. Its clusters had new owners in
+5 s, and then took from 6 to 212 s to answer. The heirs' logs showed nothing but replays that took up to
+165 s: each was one task among sixty on eight cores, with up to 30 s of CPU time to redo.
+
+A cluster that is being replayed answers nobody, and its neighbours are merely slower, so a replay now counts
+as sixteen tasks. We ran both side by side, on two fleets of four real 8-core hosts with 60 live clusters
+each, once. With one share, the orphans answered after 80 s at the median and 99 s at worst. With sixteen,
+after 26 and 41 s. Other forks' p99 did not rise in either. With 15 a host, and one share, it was 13.6 s.
+
+That still misses 30 s. One heir took 28 of the 60, and a replay on a busy host runs on one thread. Smaller
+families and earlier checkpoints are what is left to try; the second costs
+[bandwidth](three-copies.md).
 
 ## When to give up on a host
 
@@ -94,4 +109,4 @@ We had thought that gRPC's deadlines were safe, since it keeps them on the stead
 until them on the wall clock. With one host's clock a day ahead of the kernel's, its timeouts never
 fired, and it never adopted a paused neighbour's clusters; a clock set back during a wait does the
 same. `src/cli/steady_waits.cc` moves those sleeps to the steady clock. The test shifts one process's
-clock by a preloaded library, and fails without that file. We have not tested it by setting a machine's.
+clock by a preloaded library, and fails without that file. [The audit](../docs/audit.md) also set real machines' clocks.
