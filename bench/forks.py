@@ -63,12 +63,18 @@ class ForkTimes:
     prune: list[float] = field(default_factory=list)
 
     def measure(self, parent: coppice.Cluster, verify: str | None = None) -> None:
+        options = self.setting.options
+        sampled = (len(self.ready) + 1) % options.usable_every == 0
+        checked = sampled or not options.paused
         machine, mark = random.choice(parent.machines), f"{random.getrandbits(64):x}"
-        began = time.perf_counter()
-        machine.exec(f"echo {mark} > /run/mark").check()
-        self.command.append(time.perf_counter() - began)
+        if checked:
+            began = time.perf_counter()
+            machine.exec(f"echo {mark} > /run/mark").check()
+            self.command.append(time.perf_counter() - began)
+        else:
+            time.sleep(random.expovariate(50))  # So that the parent has written something.
 
-        options, hosts = self.setting.options, self.setting.spread(parent)
+        hosts = self.setting.spread(parent)
         if self.setting.traffic:
             self.setting.traffic.mib_since_last()
         began = time.perf_counter()
@@ -83,15 +89,16 @@ class ForkTimes:
         self.pause.append(group.cut.parent_pause)
         self.hosts.append(len({cluster.host for cluster in group}))
 
-        if not options.paused and len(self.ready) % options.usable_every == 0:
+        if sampled and not options.paused:
             results = group.exec(["/bin/true"])
             self.usable.append(time.perf_counter() - began)
             assert len(results) == len(group) * len(parent.machines)
             assert all(result.check() for result in results)
         witness = random.choice(group)
-        if options.paused:
-            witness.resume()
-        assert witness[machine].read("/run/mark").decode() == mark + "\n"
+        if checked:
+            if options.paused:
+                witness.resume()
+            assert witness[machine].read("/run/mark").decode() == mark + "\n"
         if self.setting.traffic:
             self.sent_mib.append(self.setting.traffic.mib_since_last())
         if verify:
@@ -248,7 +255,7 @@ def main() -> None:
     parser.add_argument("scenario", nargs="?", default="idle", choices=[*scenarios, "recovery"])
     parser.add_argument("--forks", type=int, default=1000)
     parser.add_argument("--usable-every", type=int, default=1, help="time usable on every Nth fork")
-    parser.add_argument("--paused", action="store_true", help="run only the copy that is checked")
+    parser.add_argument("--paused", action="store_true", help="run one copy of every Nth fork only")
     parser.add_argument("--spread", type=int, help="share each group among this many hosts")
     parser.add_argument("--dirty-mib", type=int, default=1024)
     parser.add_argument("--fresh-every", type=int, default=10, help="forks between writings")
