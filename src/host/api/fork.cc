@@ -10,40 +10,12 @@
 namespace coppice::api {
 namespace {
 
-struct ForkCut {
-  Waypoint waypoint;
-  engine::CutTaken taken;
-};
-
-// In one round trip the engine stops the parent at its next grid instant, shares its state with
-// this host's children, and lets the parent run on.
-absl::StatusOr<ForkCut> CutAndStart(Resident& parent, PendingGroup& children) {
-  Waypoint waypoint{.cut = std::make_shared<HeldCut>(parent.engine())};
-  engine::Request request;
-  request.mutable_take_cut()->set_cluster(parent.engine_id());
-  request.mutable_take_cut()->set_cut(waypoint.cut->id());
-  *request.mutable_take_cut()->mutable_start() = children.StartRequest();
-
-  const auto at_the_cut = [&](const engine::Reply& reply) {
-    waypoint.position = ToRecord(reply.cut_taken().position());
-    waypoint.tasks = parent.tasks().Snap();
-    parent.Reached(waypoint.position);
-    children.BeginAt(waypoint.position, waypoint.tasks);
-  };
-  ASSIGN_OR_RETURN(const engine::Reply reply, parent.Call(std::move(request), at_the_cut));
-
-  // The cut is now part of the parent's history, even if the engine dies before it is recorded.
-  RETURN_IF_ERROR(parent.Reveal());
-  return ForkCut{std::move(waypoint), reply.cut_taken()};
-}
-
 // A moment in the parent's past is recomputed from the journal.
-absl::StatusOr<ForkCut> Recompute(Host& host, Resident& parent, const v1::Moment& moment) {
+absl::StatusOr<Waypoint> Recompute(Host& host, Resident& parent, const v1::Moment& moment) {
   tree::Position until;
   until.set_instant_ns(moment.instant_ns());
   until.set_inputs(moment.input_count());
-  ASSIGN_OR_RETURN(Waypoint waypoint, host.replayer.Revisit(parent, until));
-  return ForkCut{std::move(waypoint)};
+  return host.replayer.Revisit(parent, until);
 }
 
 absl::StatusOr<v1::ForkReply> ForkOnce(Host& host, const v1::ForkRequest& request) {
@@ -54,7 +26,7 @@ absl::StatusOr<v1::ForkReply> ForkOnce(Host& host, const v1::ForkRequest& reques
   settings.set_reseeded(request.reseed());
   RETURN_IF_ERROR(host.journal.Health());
 
-  ForkCut cut;
+  Waypoint cut;
   if (request.has_replay_to()) {
     ASSIGN_OR_RETURN(cut, Recompute(host, *parent, request.replay_to()));
   }
@@ -62,24 +34,24 @@ absl::StatusOr<v1::ForkReply> ForkOnce(Host& host, const v1::ForkRequest& reques
                    host.seating.Find(WishFor(parent_node, request.count(), request.settings())));
   PendingGroup children(host.residents, std::move(seats), settings);
   if (request.has_replay_to()) {
-    RETURN_IF_ERROR(children.StartFrom(cut.waypoint));
+    RETURN_IF_ERROR(children.StartFrom(cut));
   } else {
-    ASSIGN_OR_RETURN(cut, CutAndStart(*parent, children));
+    ASSIGN_OR_RETURN(cut, children.StartFrom(*parent));
   }
   FaultPoint("fork.reserved");
   const bool to_be_checkpointed = Checkpointer::IsWorthOne(cut.taken, settings);
   if (children.spans_hosts()) {
-    host.lender.Offer(parent->id(), cut.waypoint, to_be_checkpointed);
+    host.lender.Offer(parent->id(), cut, to_be_checkpointed);
   }
 
-  const tree::ForkRequest record{request.request_id(), parent->id(), cut.waypoint.position,
+  const tree::ForkRequest record{request.request_id(), parent->id(), cut.position,
                                  children.members(), settings};
   ASSIGN_OR_RETURN(const tree::Group group, Blocking([&] { return host.journal.Fork(record); }));
   FaultPoint("fork.recorded");
 
   children.Launch(group);
   FaultPoint("fork.started");
-  if (to_be_checkpointed) host.checkpointer.TakeSoon(parent->id(), cut.waypoint);
+  if (to_be_checkpointed) host.checkpointer.TakeSoon(parent->id(), cut);
 
   ASSIGN_OR_RETURN(v1::ForkReply reply, DescribeFork(host.journal, request, group));
   reply.set_frames_in_flight(cut.taken.frames_in_flight());

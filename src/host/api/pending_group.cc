@@ -25,11 +25,11 @@ engine::Start PendingGroup::StartRequest() const {
   return start;
 }
 
-void PendingGroup::BeginAt(const tree::Position& origin, const TaskLog::Snapshot& parents_tasks) {
-  const TaskLog::Snapshot tasks = parents_tasks.Inherited();
-  origin_ = origin;
+void PendingGroup::BeginAt(const Waypoint& from) {
+  const TaskLog::Snapshot tasks = from.tasks.Inherited();
+  origin_ = from.position;
   for (const ResidentPtr& member : own_) {
-    member->Reached(origin);
+    member->Reached(origin_);
     member->tasks() = TaskLog(tasks);
   }
 }
@@ -40,8 +40,16 @@ absl::Status PendingGroup::StartFrom(const Waypoint& from) {
   engine::Request request;
   *request.mutable_start() = StartRequest();
   request.mutable_start()->set_cut(from.cut->id());
-  BeginAt(from.position, from.tasks);
+  BeginAt(from);
   return own_[0]->Call(std::move(request)).status();
+}
+
+absl::StatusOr<Waypoint> PendingGroup::StartFrom(Resident& parent) {
+  ASSIGN_OR_RETURN(Waypoint cut, TakeWaypoint(parent, StartRequest()));
+  BeginAt(cut);
+  // The cut is now part of the parent's history, even if the engine dies before it is recorded.
+  RETURN_IF_ERROR(parent.Reveal());
+  return cut;
 }
 
 void PendingGroup::Launch(const tree::Group& recorded) {

@@ -10,7 +10,7 @@ namespace coppice {
 // share, paused, but nobody can see them. Unless they are launched, they vanish with this object.
 class PendingGroup {
  public:
-  // Ask the engine to start this host's share next, with no wait between.
+  // Call StartFrom next, with no wait between.
   PendingGroup(Residents& residents, Seating::Seats seats, tree::Settings settings);
   PendingGroup(const PendingGroup&) = delete;
   PendingGroup& operator=(const PendingGroup&) = delete;
@@ -19,16 +19,17 @@ class PendingGroup {
   const std::vector<tree::ForkRequest::Member>& members() const { return members_; }
   bool spans_hosts() const { return own_.size() < members_.size(); }
 
-  // What to ask of the engine, along with a cut.
-  engine::Start StartRequest() const;
-  void BeginAt(const tree::Position& origin, const TaskLog::Snapshot& parents_tasks);
-  // Both of those, for a cut that the engine holds already.
+  // Has the engine make this host's share, from a cut that it holds or from one that it takes now.
   absl::Status StartFrom(const Waypoint& from);
+  absl::StatusOr<Waypoint> StartFrom(Resident& parent);
 
   // Lets them run, if they are the group that the journal recorded: a retry may have been first.
   void Launch(const tree::Group& recorded);
 
  private:
+  engine::Start StartRequest() const;
+  void BeginAt(const Waypoint& from);
+
   Residents& residents_;
   Seating::Seats seats_;
   const std::vector<tree::ForkRequest::Member> members_;

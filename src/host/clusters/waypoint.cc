@@ -2,13 +2,15 @@
 
 namespace coppice {
 
-absl::StatusOr<Waypoint> TakeWaypoint(Resident& cluster) {
+absl::StatusOr<Waypoint> TakeWaypoint(Resident& cluster, std::optional<engine::Start> siblings) {
   Waypoint waypoint{.cut = std::make_shared<HeldCut>(cluster.engine())};
   engine::Request request;
   request.mutable_take_cut()->set_cluster(cluster.engine_id());
   request.mutable_take_cut()->set_cut(waypoint.cut->id());
+  if (siblings) *request.mutable_take_cut()->mutable_start() = *std::move(siblings);
   const auto at_the_cut = [&](const engine::Reply& reply) {
-    waypoint.position = ToRecord(reply.cut_taken().position());
+    waypoint.taken = reply.cut_taken();
+    waypoint.position = ToRecord(waypoint.taken.position());
     waypoint.tasks = cluster.tasks().Snap();
     cluster.Reached(waypoint.position);
   };

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 
 #include "host/clusters/resident.h"
 
@@ -12,10 +13,13 @@ struct Waypoint {
   tree::Position position;
   TaskLog::Snapshot tasks;
   uint64_t memory_bytes = 0;  // Of all its machines. Set only if it was loaded.
+  engine::CutTaken taken;     // Set only if it was taken from a cluster.
 };
 
-// Cuts a cluster as soon as its members are level.
-absl::StatusOr<Waypoint> TakeWaypoint(Resident& cluster);
+// Cuts a cluster as soon as its members are level, and lets it run on. Any `siblings` are made from
+// the cut in the same round trip to the engine.
+absl::StatusOr<Waypoint> TakeWaypoint(Resident& cluster,
+                                      std::optional<engine::Start> siblings = std::nullopt);
 
 // Opens a checkpoint, whose pages are fetched as they are needed. `tasks` is a TaskLogRecord.
 absl::StatusOr<Waypoint> LoadWaypoint(const std::shared_ptr<EngineLink>& engine,
