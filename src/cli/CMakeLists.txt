@@ -9,7 +9,7 @@ coppice_library(cli
   DEPS api base host tls tree CLI11::CLI11 absl::time nlohmann_json::nlohmann_json)
 target_compile_definitions(cli PRIVATE COPPICE_VERSION="${PROJECT_VERSION}")
 
-add_executable(coppice main.cc steady_waits.cc)
+add_executable(coppice main.cc few_grpc_threads.cc steady_waits.cc)
 target_link_libraries(coppice PRIVATE cli heap)
 
 coppice_test(tree_drawing_test SOURCES tree_drawing_test.cc DEPS cli)

@@ -1,5 +1,7 @@
 #include "engine/blob_server.h"
 
+#include <poll.h>
+
 #include "engine/wire.h"
 
 namespace coppice {
@@ -31,16 +33,39 @@ absl::Status Answer(engine::BlobCall& call, BlobStore& store, engine::BlobAnswer
 
 }  // namespace
 
-BlobServer::BlobServer(FileDescriptor socket, BlobStore& store)
-    : channel_(std::move(socket)), store_(store), thread_([this] { Serve(); }) {}
+BlobServer::BlobServer(std::vector<FileDescriptor> sockets, BlobStore& store) : store_(store) {
+  for (FileDescriptor& socket : sockets) lines_.emplace_back(std::move(socket));
+  thread_ = std::jthread([this] { AwaitFirstCalls(); });
+}
 
-void BlobServer::Serve() {
+BlobServer::~BlobServer() {
+  for (Line& line : lines_) line.channel.Shutdown();
+}
+
+// A socket that is shut down counts as a call, so this ends then too.
+void BlobServer::AwaitFirstCalls() {
+  std::vector<pollfd> unused;
+  for (const Line& line : lines_) unused.push_back({.fd = line.socket, .events = POLLIN});
+  for (size_t served = 0; served < lines_.size();) {
+    if (::poll(unused.data(), unused.size(), -1) <= 0) continue;
+    for (auto polled = unused.begin(); Line & line : lines_) {
+      if (polled->revents != 0) {
+        line.thread = std::jthread([this, &line] { Serve(line.channel); });
+        polled->fd = -1;
+        ++served;
+      }
+      ++polled;
+    }
+  }
+}
+
+void BlobServer::Serve(Channel& channel) {
   while (true) {
     engine::BlobCall call;
-    if (!channel_.Receive(call).ok()) return channel_.Shutdown();
+    if (!channel.Receive(call).ok()) return channel.Shutdown();
     engine::BlobAnswer answer;
     *answer.mutable_error() = ToError(Answer(call, store_, answer));
-    channel_.SendAndWait(answer);
+    channel.SendAndWait(answer);
   }
 }
 

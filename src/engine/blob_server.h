@@ -1,21 +1,34 @@
 #pragma once
 
+#include <list>
+#include <vector>
+
 #include "engine/channel.h"
 #include "pages/blob_store.h"
 
 namespace coppice {
 
-// In the daemon: answers the calls that a BlobClient makes on one socket, on a thread of its own.
+// In the daemon: answers the calls that a BlobClient makes. Each socket gets a thread of its own
+// when it is first used, which most never are unless many guests wait for pages at once.
 class BlobServer {
  public:
-  BlobServer(FileDescriptor socket, BlobStore& store);
-  ~BlobServer() { channel_.Shutdown(); }
+  BlobServer(std::vector<FileDescriptor> sockets, BlobStore& store);
+  ~BlobServer();
 
  private:
-  void Serve();
+  struct Line {
+    explicit Line(FileDescriptor owned) : socket(owned.get()), channel(std::move(owned)) {}
 
-  Channel channel_;
+    const int socket;
+    Channel channel;
+    std::jthread thread;
+  };
+
+  void AwaitFirstCalls();
+  void Serve(Channel& channel);
+
   BlobStore& store_;
+  std::list<Line> lines_;
   std::jthread thread_;
 };
 

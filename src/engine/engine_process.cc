@@ -83,14 +83,15 @@ absl::StatusOr<std::unique_ptr<EngineProcess>> EngineProcess::Spawn(Options opti
   ASSIGN_OR_RETURN(SocketPair requests, MakeSocketPair());
   std::unique_ptr<EngineProcess> process(
       new EngineProcess(std::move(options), std::move(requests.ours)));
+  std::vector<FileDescriptor> ours;
   std::vector<FileDescriptor> theirs;
   theirs.push_back(std::move(requests.theirs));
   for (int i = 0; i < kBlobSockets; ++i) {
     ASSIGN_OR_RETURN(SocketPair blobs, MakeSocketPair());
-    process->blob_servers_.push_back(
-        std::make_unique<BlobServer>(std::move(blobs.ours), *process->options_.store));
+    ours.push_back(std::move(blobs.ours));
     theirs.push_back(std::move(blobs.theirs));
   }
+  process->blob_server_.emplace(std::move(ours), *process->options_.store);
 
   // The kernel kills the engine when the thread that started it ends, so the receiver starts it.
   std::promise<absl::Status> started;

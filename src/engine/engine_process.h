@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 
 #include "base/status.h"
 #include "coppice/engine.pb.h"
@@ -53,7 +54,7 @@ class EngineProcess {
 
   const Options options_;
   Channel channel_;
-  std::vector<std::unique_ptr<BlobServer>> blob_servers_;
+  std::optional<BlobServer> blob_server_;
   int pid_ = 0;
 
   Mutex mutex_;

@@ -1,12 +1,9 @@
 #include "engine/work_queue.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace coppice {
-
-WorkQueue::WorkQueue(int threads, ThreadRole role) {
-  for (int i = 0; i < threads; ++i) threads_.emplace_back([this, role] { Work(role); });
-}
 
 WorkQueue::~WorkQueue() {
   Lock lock(mutex_);
@@ -18,6 +15,9 @@ void WorkQueue::Post(absl::AnyInvocable<void()> job) {
   Lock lock(mutex_);
   jobs_.push_back(std::move(job));
   ++unfinished_;
+  if (!stopping_ && std::ssize(threads_) < std::min(unfinished_, max_threads_)) {
+    threads_.emplace_back([this] { Work(); });
+  }
   posted_.notify_one();
 }
 
@@ -26,8 +26,8 @@ void WorkQueue::Drain() {
   while (unfinished_ > 0) lock.Wait(drained_);
 }
 
-void WorkQueue::Work(ThreadRole role) {
-  TakeRole(role);
+void WorkQueue::Work() {
+  TakeRole(role_);
   while (true) {
     absl::AnyInvocable<void()> job;
     {

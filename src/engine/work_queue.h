@@ -11,10 +11,11 @@
 
 namespace coppice {
 
-// Threads for jobs that may take long or block, started in the order posted. Thread-safe.
+// Threads for jobs that may take long or block, started in the order posted. A thread is made when
+// a job first finds none free. Thread-safe.
 class WorkQueue {
  public:
-  WorkQueue(int threads, ThreadRole role);
+  WorkQueue(int max_threads, ThreadRole role) : max_threads_(max_threads), role_(role) {}
   // Finishes the jobs that were posted.
   ~WorkQueue();
 
@@ -23,7 +24,10 @@ class WorkQueue {
   void Drain();
 
  private:
-  void Work(ThreadRole role);
+  void Work();
+
+  const int max_threads_;
+  const ThreadRole role_;
 
   Mutex mutex_;
   std::condition_variable posted_;
