@@ -76,13 +76,7 @@ put on it is rolled back with it. So a member never trusts its disk while the ot
 is removed, emptied and added again as a learner. We expected that to be too slow to do at every start.
 With a small tree, the whole `coppice up` that does it took 0.31 to 1.05 s (six runs, load about 70).
 
-Without a quorum someone must vote on a disk. Starting every member at once is not safe: one that
-missed a write and one that forgot it can outvote the one that has it. But a leader needs every vote of
-a bare majority, so `up` reads the end of each log, starts the longest with just enough others, and
-has the rest rejoin. With that ordering taken out the test loses the write, and the hosts, which
-remember a revision, refuse to start. Members on separate machines cannot compare logs before they
-vote. We could have made them all wait for each other, but then one dead machine and one reboot would
-stop the fleet. They trust their disks unless told otherwise, and the guide says so.
+Without a quorum someone must vote on a disk: see [resuming-without-a-quorum.md](resuming-without-a-quorum.md).
 
 The longest that a command waited, with three members, in two rounds:
 

@@ -20,7 +20,7 @@ from coppice.local import BUILD, PROGRAM, LocalFleet
 
 
 def free_address() -> str:
-    """This port and the next are free, as a member of etcd needs."""
+    """This port and the next two are free, as a member of etcd needs."""
     return subprocess.check_output([BUILD / "test/free-address"], text=True).strip()
 
 

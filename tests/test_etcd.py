@@ -1,11 +1,13 @@
 """A minority of etcd's members may be lost in any way, and none votes on data that it has lost."""
 
 import shutil
+import socket
 import subprocess
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -140,6 +142,7 @@ class Members:
 
     def __init__(self, folder: Path) -> None:
         self.folder = folder
+        self.env = {"COPPICE_DIR": str(folder)}
         self.addresses = [free_address() for _ in range(3)]
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
         self._run("init", f"--etcd={','.join(self.addresses)}", "--hosts=127.0.0.1:1").wait()
@@ -149,7 +152,7 @@ class Members:
         eventually(lambda: all(self.serves(i) for i in range(3)), "all three serve")
 
     def _run(self, *arguments: str) -> subprocess.Popen[bytes]:
-        return subprocess.Popen([PROGRAM, *arguments], env={"COPPICE_DIR": str(self.folder)})
+        return subprocess.Popen([PROGRAM, *arguments], env=self.env)
 
     def start(self, i: int, *options: str) -> None:
         where = [f"--dir={self.folder}/{i}", f"--listen={self.addresses[i]}"]
@@ -166,6 +169,13 @@ class Members:
     def serves(self, i: int) -> bool:
         return self.ask(i, "get", "key") is not None
 
+    def serves_within(self, i: int, seconds: float) -> bool:
+        deadline = time.monotonic() + seconds
+        while time.monotonic() < deadline:
+            if self.serves(i):
+                return True
+        return False
+
 
 @pytest.fixture
 def three(tmp_path) -> Iterator[Members]:
@@ -175,26 +185,66 @@ def three(tmp_path) -> Iterator[Members]:
         members.stop(i)
 
 
-@pytest.mark.parametrize("disk", ["empty", "old"])
-def test_a_member_that_lost_a_write_does_not_outvote_it(three, tmp_path, disk):
-    shutil.copytree(three.folder / "1", tmp_path / "old")
+def leave_a_write_on_the_last_alone(three: Members, old: Path | None) -> None:
+    """Member 0 misses it, member 1 forgets it, and all are stopped."""
     three.stop(0)
     eventually(lambda: three.ask(2, "put", "key", "saved"), "members 1 and 2 have the write")
     three.stop(1)
     three.stop(2)
-    replace_folder(three.folder / "1", tmp_path / "old" if disk == "old" else None)
+    replace_folder(three.folder / "1", old)
+
+
+@pytest.mark.parametrize("disk", ["empty", "old"])
+def test_a_member_that_lost_a_write_does_not_outvote_it(three, tmp_path, disk):
+    shutil.copytree(three.folder / "1", tmp_path / "old")
+    leave_a_write_on_the_last_alone(three, tmp_path / "old" if disk == "old" else None)
 
     three.start(0)
-    three.start(1, *["--rejoin"] * (disk == "old"))
-    deadline = time.monotonic() + 12
-    while time.monotonic() < deadline:
-        assert not three.serves(0)
+    three.start(1)
+    assert not three.serves_within(0, seconds=12)
 
     three.start(2)
     eventually(lambda: three.serves(1), "it has caught up")
     three.stop(2)
     eventually(lambda: three.serves(1), "it has a vote")
     assert three.ask(1, "get", "key")["count"] == 1
+
+
+@pytest.mark.parametrize("plant", ["", "etcd.any_majority"])
+def test_members_that_are_behind_wait_for_the_longest_log(three, tmp_path, plant):
+    shutil.copytree(three.folder / "1", tmp_path / "old")
+    leave_a_write_on_the_last_alone(three, tmp_path / "old")
+    three.env["COPPICE_PLANT"] = plant
+    # Member 2 answers the roll call, but cannot start etcd while its port is taken.
+    with socket.create_server(("127.0.0.1", int(three.addresses[2].split(":")[1]) + 1)):
+        for i in range(3):
+            three.start(i)
+        if plant:
+            assert "count" not in eventually(lambda: three.ask(0, "get", "key"), "0 and 1 serve")
+            return
+        assert not three.serves_within(0, seconds=15)
+    for i in range(3):
+        assert eventually(partial(three.ask, i, "get", "key"), f"{i} serves")["count"] == 1
+
+
+def test_a_member_that_was_replaced_makes_way(three, tmp_path):
+    shutil.copytree(three.folder / "1", tmp_path / "old")
+    three.stop(1)
+    three.start(1)
+    eventually(lambda: three.serves(1), "it has rejoined as a new member")
+    leave_a_write_on_the_last_alone(three, tmp_path / "old")
+    for i in range(3):
+        three.start(i)
+    for i in range(3):
+        assert eventually(partial(three.ask, i, "get", "key"), f"{i} serves")["count"] == 1
+
+
+def test_an_operator_can_vouch_for_a_disk_when_a_member_is_gone_for_good(three):
+    assert three.ask(1, "put", "key", "saved")
+    three.stop(1)
+    three.stop(2)
+    three.start(1, "--trust-disk")
+    assert eventually(lambda: three.ask(0, "get", "key"), "there is a quorum")["count"] == 1
 
 
 def test_a_member_that_returns_to_a_quorum_never_votes_on_its_own_disk(three, tmp_path):

@@ -81,7 +81,7 @@ struct Server {
 
 struct Init {
   void Declare(CLI::App& app) {
-    AddAddresses(app, "--etcd", etcd, "Its members. Each also uses the next port")->required();
+    AddAddresses(app, "--etcd", etcd, "Its members. Each also uses the next two ports")->required();
     AddAddresses(app, "--hosts", hosts, "Those that clients try first")->required();
     app.add_option("--spare", spares, "Other machines that may one day run a member of etcd")
         ->delimiter(',')
@@ -117,7 +117,8 @@ struct EtcdMember {
     server.Declare(app);
     CLI::Option* founding =
         app.add_flag("--found", found, "Only prepare its folder for a new fleet. Do this once");
-    app.add_flag("--rejoin", rejoin, "Its disk may be old: wait for the others, and copy from them")
+    app.add_flag("--trust-disk", trust_disk,
+                 "Without a quorum, vote at once. An old disk can then lose writes")
         ->excludes(founding);
   }
 
@@ -134,12 +135,12 @@ struct EtcdMember {
     spdlog::flush_on(spdlog::level::info);
     return tree::LocalEtcd({"etcd", address, server.listen, server.etcd, server.dir, server.tls_dir,
                             server.dir / "etcd.pid", server.dir / "etcd.log"})
-        .Supervise(rejoin, [] { return stop.load(); });
+        .Supervise(trust_disk, [] { return stop.load(); });
   }
 
   Server server;
   bool found = false;
-  bool rejoin = false;
+  bool trust_disk = false;
 };
 
 struct Host {

@@ -154,7 +154,7 @@ void Daemon::Kill() const {
 }
 
 absl::StatusOr<std::string> FreeLoopbackAddress() {
-  constexpr uint32_t kFirstPort = 10'000, kPairs = (32'768 - kFirstPort) / 2;
+  constexpr uint32_t kFirstPort = 10'000, kRun = 3, kRuns = (32'768 - kFirstPort) / kRun;
   // Not in $TMPDIR, since processes that disagree about that still share ports.
   const fs::path path = fmt::format("/tmp/coppice-ports-of-{}", getuid());
   const FileDescriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600));
@@ -165,11 +165,11 @@ absl::StatusOr<std::string> FreeLoopbackAddress() {
   }
   absl::Status status;
   for (int attempt = 0; attempt < 100; ++attempt) {
-    const uint32_t port = kFirstPort + 2 * (turn++ % kPairs);
+    const uint32_t port = kFirstPort + kRun * (turn++ % kRuns);
     std::ignore = pwrite(file.get(), &turn, sizeof turn, 0);
     std::string address = fmt::format("127.0.0.1:{}", port);
     status = CheckAddressIsFree(address);
-    status.Update(CheckAddressIsFree(fmt::format("127.0.0.1:{}", port + 1)));
+    for (const int above : {1, 2}) status.Update(CheckAddressIsFree(PortsAbove(address, above)));
     if (status.ok()) return address;
   }
   return WithContext(status, "Found no free port");
@@ -187,14 +187,9 @@ absl::Status CheckAddressIsFree(const std::string& address) {
                   address.substr(address.rfind(':') + 1)));
 }
 
-bool MachineAnswers(const std::string& address) {
-  const absl::StatusOr<Resolved> found = Resolve(address);
-  if (!found.ok()) return false;
-  const FileDescriptor probe(socket((*found)->ai_family, SOCK_STREAM | SOCK_CLOEXEC, 0));
-  const timeval limit{.tv_sec = 1};
-  setsockopt(probe.get(), SOL_SOCKET, SO_SNDTIMEO, &limit, sizeof limit);
-  return connect(probe.get(), (*found)->ai_addr, (*found)->ai_addrlen) == 0 ||
-         errno == ECONNREFUSED;
+std::string PortsAbove(const std::string& address, int count) {
+  const size_t port = address.rfind(':') + 1;
+  return address.substr(0, port) + std::to_string(std::atoi(address.c_str() + port) + count);
 }
 
 }  // namespace coppice

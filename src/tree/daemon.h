@@ -44,13 +44,13 @@ class Daemon {
   size_t log_start_ = 0;
 };
 
-// A loopback "address:port" for a new daemon. That port and the next are free, and stay so even
+// A loopback "address:port" for a new daemon. That port and the next two are free, and stay so even
 // while the daemon is down: all of this user's processes take ports in turn, and from below those
 // that the kernel gives to outgoing connections.
 absl::StatusOr<std::string> FreeLoopbackAddress();
 // An error that names the port, if something listens there already.
 absl::Status CheckAddressIsFree(const std::string& address);
-// Whether the machine at "address:port" accepts or refuses a connection, rather than being silent.
-bool MachineAnswers(const std::string& address);
+// "address:port", with a port that is higher by `count`.
+std::string PortsAbove(const std::string& address, int count);
 
 }  // namespace coppice

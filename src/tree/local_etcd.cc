@@ -16,17 +16,13 @@ using namespace std::chrono_literals;
 constexpr char kFounderMark[] = "founder";
 constexpr char kData[] = "member";  // All that etcd keeps is in this folder.
 
+std::string PeerAddressOf(const std::string& address) { return PortsAbove(address, 1); }
 std::string PeerUrlOf(const std::string& address) { return "https://" + PeerAddressOf(address); }
 
 // etcd wants a name for each member. One made of its URL is known to all without asking.
 std::string NameOf(const std::string& peer_url) { return peer_url.substr(peer_url.rfind('/') + 1); }
 
 }  // namespace
-
-std::string PeerAddressOf(const std::string& address) {
-  const size_t port = address.rfind(':') + 1;
-  return address.substr(0, port) + std::to_string(std::atoi(address.c_str() + port) + 1);
-}
 
 LocalEtcd::LocalEtcd(Options options)
     : options_(std::move(options)), daemon_(options_.name, options_.pid_file, options_.log_file) {}
@@ -96,14 +92,15 @@ absl::Status LocalEtcd::Rejoin(const Credentials& tls, Daemon::Lifetime lifetime
   return Launch(peer_urls, /*is_new=*/false, lifetime);
 }
 
-absl::Status LocalEtcd::AwaitVote(const Credentials& tls, const std::function<bool()>& stop) const {
+absl::Status LocalEtcd::AwaitVote(const Credentials& tls, std::chrono::seconds timeout,
+                                  const std::function<bool()>& stop) const {
   Etcd self({address()}, tls);
   Etcd all(options_.members, tls);
   const auto votes = [&] {
     if (stop()) return true;
     return (Others().empty() || all.Promote(PeerUrlOf(address())).ok()) && self.HasQuorum();
   };
-  RETURN_IF_ERROR(daemon_.AwaitServing(votes, 60s));
+  RETURN_IF_ERROR(daemon_.AwaitServing(votes, timeout));
   std::error_code ignored;
   if (!is_founder()) fs::remove(dir() / kFounderMark, ignored);
   return absl::OkStatus();

@@ -7,7 +7,7 @@
 
 #include "tls/credentials.h"
 #include "tree/daemon.h"
-#include "tree/etcd_log.h"
+#include "tree/roll_call.h"
 
 namespace coppice::tree {
 
@@ -16,6 +16,7 @@ namespace coppice::tree {
 // Raft assumes that a member never forgets what it has acknowledged, and nothing on a disk can show
 // that the disk has not been rolled back. So a member that starts while the others have a quorum
 // does not use its disk at all: it rejoins as a learner, and gets its vote once it has caught up.
+// If they have none, it compares its log with all of theirs first (roll_call.h).
 class LocalEtcd {
  public:
   struct Options {
@@ -45,8 +46,8 @@ class LocalEtcd {
   static absl::Status StartAll(std::span<LocalEtcd> members, Daemon::Lifetime lifetime);
   absl::Status Start(Daemon::Lifetime lifetime) { return StartAll({this, 1}, lifetime); }
   // Runs a member whose peers are on other machines, and starts it again whenever it stops, until
-  // `stop` says so. With `distrust_disk`, only a quorum of the others can bring it back.
-  absl::Status Supervise(bool distrust_disk, const std::function<bool()>& stop);
+  // `stop` says so. With `trust_disk`, its first start does not wait for a roll call.
+  absl::Status Supervise(bool trust_disk, const std::function<bool()>& stop);
   void Stop() const;
 
   const Daemon& daemon() const { return daemon_; }
@@ -61,20 +62,21 @@ class LocalEtcd {
   static absl::Status RegainQuorum(std::span<LocalEtcd> members, const Credentials& tls,
                                    Daemon::Lifetime lifetime);
 
+  // An error that says what it waits for, unless it may vote on what its disk holds.
+  absl::Status CheckMayResume(const RollCall& roll_call) const;
   // Starts it on what its disk holds.
   absl::Status Resume(Daemon::Lifetime lifetime);
   // Has the others forget it, empties its folder, and starts it as a learner.
   absl::Status Rejoin(const Credentials& tls, Daemon::Lifetime lifetime);
   // Waits until it votes and serves, promoting it if it is a learner.
   absl::Status AwaitVote(
-      const Credentials& tls, const std::function<bool()>& stop = [] { return false; }) const;
+      const Credentials& tls, std::chrono::seconds timeout,
+      const std::function<bool()>& stop = [] { return false; }) const;
   absl::Status Launch(const std::vector<std::string>& peer_urls, bool is_new,
                       Daemon::Lifetime lifetime);
 
   Options options_;
   Daemon daemon_;
 };
-
-std::string PeerAddressOf(const std::string& address);
 
 }  // namespace coppice::tree
