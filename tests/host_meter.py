@@ -22,6 +22,7 @@ class HostMeter:
     """As a context manager, it also watches for the peak of resident memory."""
 
     def __init__(self, fleet: coppice.Fleet) -> None:
+        self._fleet = fleet
         [self.host] = fleet.hosts()
         # Through the process, which may have mounts of its own.
         self.store = Path(f"/proc/{self.host.pid}/root{self.host.dir}/store")
@@ -38,6 +39,11 @@ class HostMeter:
             with suppress(FileNotFoundError):
                 total += file.stat().st_size
         return total
+
+    def assert_engine_survives(self) -> None:
+        """A host heals after a crash of its engine, so no client would notice one."""
+        [host] = self._fleet.hosts()
+        assert host.engine_pid == self.host.engine_pid, "the engine has crashed"
 
     def assert_within_budget(self) -> None:
         # The kernel's own peak misses nothing between samples, but is of one process.

@@ -51,14 +51,20 @@ class Tree:
 
     def race(self, jobs: Iterable[Callable[[], None]], threads: int) -> None:
         with ThreadPoolExecutor(threads) as pool:
-            done, _ = wait([pool.submit(job) for job in jobs], return_when=FIRST_EXCEPTION)
-            for failure in filter(None, (each.exception() for each in done)):
+            unfinished = {pool.submit(job) for job in jobs}
+            try:
+                while unfinished:
+                    done, unfinished = wait(unfinished, 0.2, return_when=FIRST_EXCEPTION)
+                    self.meter.assert_engine_survives()
+                    for each in done:
+                        each.result()
+            except BaseException:
                 # The others may be waiting for guests that will never answer.
                 self.grown.set()
                 with suppress(ProcessLookupError):
                     os.kill(self.meter.host.pid, signal.SIGKILL)
                 pool.shutdown(cancel_futures=True)
-                raise failure
+                raise
 
     def adopt(self, cluster: coppice.Cluster, inherited: list[probe.Noise]) -> None:
         own = probe.Noise(

@@ -1,6 +1,7 @@
 """Each way in which a host makes room, and what it does when there is none."""
 
 import os
+import signal
 import subprocess
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -74,6 +75,22 @@ def test_a_paused_cluster_gives_up_its_memory_to_one_that_needs_it(fleet, meter)
     assert sleeper.digest() == digest
     sleeper.resume()
     noise.verify(sleeper)
+
+
+def test_replays_after_a_crash_take_no_room_from_clients():
+    with LocalFleet(memory="1GiB") as local, local.connect() as fleet:
+        sleeper = with_probe(fleet)
+        group = sleeper.fork(10)
+        sleeper.pause()
+        group.exec("head -c 20M /dev/zero | md5sum", machine="m0")
+        os.kill(fleet.hosts()[0].engine_pid, signal.SIGKILL)
+        with ThreadPoolExecutor(1) as pool:
+            recovering = pool.submit(group.exec, "true", machine="m0")
+            while not recovering.done():
+                sleeper.resume()
+                sleeper.pause()
+                assert fleet.hosts()[0].reserved_bytes < 11 * 40 * MIB
+            assert all(result.ok for result in recovering.result())
 
 
 @contextmanager

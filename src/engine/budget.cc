@@ -14,6 +14,8 @@ constexpr uint64_t kAllowancePages = 64;
 constexpr int64_t kBufferBytes = 48_MiB;
 // Of what the budget leaves for pages, the rest is for those that clusters share.
 constexpr double kReservablePart = 0.7;
+// Buffers and caches come and go, and must not decide whether a modest load is admitted.
+constexpr double kAlwaysReservablePart = 0.5;
 // After this long without a stall, what clusters allocated earlier no longer counts against them.
 constexpr auto kCalmPeriod = std::chrono::seconds(5);
 
@@ -34,10 +36,17 @@ uint64_t MemoryBytes(const Cut& cut) {
 }
 
 Budget::Budget(uint64_t limit_bytes)
-    : limit_bytes_(limit_bytes), margin_bytes_(limit_bytes / 16), room_bytes_(usable_bytes()) {}
+    : limit_bytes_(limit_bytes),
+      margin_bytes_(limit_bytes / 16),
+      buffer_bytes_(std::min<int64_t>(kBufferBytes, limit_bytes / 8)),
+      // The last part is for what grows between two measurements.
+      usable_bytes_(limit_bytes - buffer_bytes_ - std::min(limit_bytes / 32, 128_MiB)),
+      room_bytes_(usable_bytes_) {}
 
-uint64_t Budget::usable_bytes() const {
-  return limit_bytes_ - std::min<int64_t>(kBufferBytes, limit_bytes_ / 8);
+// Not the margin, where a burst of buffers would land before the spares could be given back.
+uint64_t Budget::RoomForSpares(const Usage& usage) const {
+  const int64_t used = usage.pool_bytes + usage.other_bytes;
+  return std::max<int64_t>(usable_bytes_ - margin_bytes_ / 2 - used, 0);
 }
 
 absl::StatusOr<Budget::Reservations> Budget::Reserve(int count, Need need, bool running,
@@ -75,7 +84,8 @@ absl::Status Budget::Admit(size_t count, uint64_t bytes) const {
 // Pages in use do not count against a new cluster so long as they can be moved out of its way.
 uint64_t Budget::Reservable() const {
   const int64_t for_pages = limit_bytes_ - static_cast<int64_t>(usage_.other_bytes);
-  int64_t bytes = static_cast<int64_t>(for_pages * kReservablePart) - reserved_bytes_;
+  const double most = std::max(for_pages * kReservablePart, limit_bytes_ * kAlwaysReservablePart);
+  int64_t bytes = static_cast<int64_t>(most) - reserved_bytes_;
   if (!stuck_.ok()) bytes = std::min(bytes, unpromised_bytes());
   return std::max<int64_t>(bytes, 0);
 }
@@ -93,12 +103,11 @@ void Budget::NoteUsage(Usage usage) {
   usage_ = usage;
   // What grows outside the pool while memory is short is charged first to what is kept for buffers.
   // Otherwise a spill's buffers would take the margin of the clusters within their reservation.
-  const int64_t usable = usable_bytes();
   const int64_t other = usage.other_bytes;
   charged_other_bytes_ =
-      excess_bytes() > 0 ? std::clamp(charged_other_bytes_, other - (limit_bytes_ - usable), other)
-                         : other;
-  const int64_t room = usable - static_cast<int64_t>(usage.pool_bytes) - charged_other_bytes_;
+      excess_bytes() > 0 ? std::clamp(charged_other_bytes_, other - buffer_bytes_, other) : other;
+  const int64_t room =
+      usable_bytes_ - static_cast<int64_t>(usage.pool_bytes) - charged_other_bytes_;
   room_bytes_.store(room, kRelaxed);
   measure_at_bytes_.store(room - std::min<int64_t>(margin_bytes_ / 8, 16_MiB), kRelaxed);
 
@@ -159,9 +168,10 @@ int64_t Budget::Reservation::recent_bytes() const {
   return allocated_bytes_.load(kRelaxed) - forgiven_bytes_.load(kRelaxed);
 }
 
-uint64_t Budget::Reservation::Allowance(bool holds_up_request) const {
+uint64_t Budget::Reservation::Allowance(Errand errand) const {
   if (budget_.unpromised_bytes() > 0) return kAllowancePages;
-  const bool within = holds_up_request || recent_bytes() < bytes_.load(kRelaxed);
+  const int64_t entitled = errand == Errand::kReplay ? need_.running_bytes : bytes_.load(kRelaxed);
+  const bool within = errand == Errand::kRequest || recent_bytes() < entitled;
   return within && budget_.room_bytes_.load(kRelaxed) > 0 ? kAllowancePages : 0;
 }
 

@@ -36,6 +36,13 @@ class Budget {
     uint64_t running_bytes = 0;
   };
 
+  // What a cluster wants pages for.
+  enum class Errand {
+    kRunning,
+    kReplay,   // It counts as running, but has reserved nothing that a client could be refused.
+    kRequest,  // To finish a step that holds one up. It counts as within its reservation.
+  };
+
   class Reservation;
   using Reservations = std::vector<std::unique_ptr<Reservation>>;
 
@@ -56,7 +63,8 @@ class Budget {
   bool running_out() const;
 
   uint64_t limit_bytes() const { return limit_bytes_; }
-  uint64_t usable_bytes() const;  // A little less: beyond it, every cluster stalls.
+  // How much free memory the pool may keep for reuse.
+  uint64_t RoomForSpares(const Usage& usage) const;
   Usage usage() const;
   uint64_t reserved_bytes() const;
   uint64_t reservable_bytes() const;
@@ -69,6 +77,8 @@ class Budget {
 
   const int64_t limit_bytes_;
   const int64_t margin_bytes_;
+  const int64_t buffer_bytes_;
+  const int64_t usable_bytes_;  // Beyond it, every cluster stalls.
 
   mutable Mutex mutex_;
   std::condition_variable spent_;
@@ -95,9 +105,8 @@ class Budget::Reservation {
   void ShrinkToPaused();
   void Release();
 
-  // How many pages a member may allocate before it must ask again. Zero stalls it. One that holds
-  // up a request is treated as if it were within its reservation.
-  uint64_t Allowance(bool holds_up_request) const;
+  // How many pages a member may allocate before it must ask again. Zero stalls it.
+  uint64_t Allowance(Errand errand) const;
   void Spend(uint64_t pages);
   std::string WhyStalled() const;
 

@@ -29,10 +29,6 @@ uint64_t ResidentBytes(const FileDescriptor& statm) {
 
 uint64_t Less(uint64_t from, uint64_t taken) { return from - std::min(from, taken); }
 
-uint64_t RoomForSpares(const Budget& budget, const Budget::Usage& usage) {
-  return Less(budget.usable_bytes(), usage.pool_bytes + usage.other_bytes);
-}
-
 }  // namespace
 
 ResidentMemory::ResidentMemory()
@@ -62,7 +58,7 @@ void Meter::KeepMeasuring(const std::stop_token& stop) {
     budget_.AwaitSpending(WallClock::now() + milliseconds(budget_.excess_bytes() > 0 ? 5 : 50));
     Measure();
     const Budget::Usage usage = budget_.usage();
-    const uint64_t room = RoomForSpares(budget_, usage);
+    const uint64_t room = budget_.RoomForSpares(usage);
     if (usage.spare_bytes > room + 4_MiB) pool_.Trim(room - std::min(room / 2, 64_MiB));
   }
 }
@@ -73,7 +69,7 @@ void Meter::KeepSpares(const std::stop_token& stop) {
   WallTime last_needed = WallClock::now();
   while (!stop.stop_requested()) {
     const Budget::Usage usage = budget_.usage();
-    const uint64_t room = RoomForSpares(budget_, usage);
+    const uint64_t room = budget_.RoomForSpares(usage);
     const uint64_t wanted = std::min({room / 2, 16 * budget_.reserved_bytes(), 1_GiB});
     const WallTime now = WallClock::now();
     if (usage.spare_bytes <= wanted + 2 * kPrefaultStepBytes) last_needed = now;

@@ -127,6 +127,7 @@ void Pilot::Control(engine::Control::Run run, engine::Clock clock) {
       responder.Send(absl::AbortedError(fmt::format(
           "the cluster was paused at {} ns, on its way to {} ns", ToNs(gauges_.now), ToNs(until))));
     }
+    Hibernate();  // Its caches are ten times what it now has reserved.
   }
 }
 

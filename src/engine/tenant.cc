@@ -103,6 +103,11 @@ Urgency Tenant::urgency() const {
   return !visits_.empty() && !visits_held_ ? Urgency::kRequest : planned_urgency_;
 }
 
+Budget::Errand Tenant::errand() const {
+  if (visits_held_) return Budget::Errand::kReplay;
+  return visits_.empty() ? Budget::Errand::kRunning : Budget::Errand::kRequest;
+}
+
 std::optional<Scheduler::Wakeup> Tenant::Run(const Scheduler::Turn& turn) {
   const WallDuration cpu_before = ThreadCpuTime();
   Stay stay;
@@ -135,7 +140,7 @@ bool Tenant::Work(const Scheduler::Turn& turn, Stay& stay) {
       return false;
     }
     if (has_work && unclaimed_ != 0) {
-      allowance = reservation_->Allowance(urgency() == Urgency::kRequest);
+      allowance = reservation_->Allowance(errand());
       NoteStalled(allowance == 0, now);
       if (allowance == 0) {
         stay.wakeup = {urgency(), now + kStallRetry};
@@ -212,7 +217,8 @@ bool Tenant::TurnWindow(Stay& stay) {
   Pilot::Plan plan = pilot_.Decide(WallClock::now());
   const bool at_rest = pilot_.at_rest();
   // Between windows if it can, where it answers requests without allocating another page.
-  const bool stalled = plan.run_until && at_rest && reservation_->Allowance(false) == 0;
+  const auto errand = pilot_.replaying() ? Budget::Errand::kReplay : Budget::Errand::kRunning;
+  const bool stalled = plan.run_until && at_rest && reservation_->Allowance(errand) == 0;
   if (stalled) plan = {.ask_again = wall + kStallRetry, .urgency = plan.urgency};
   uint32_t busy = 0;
   if (plan.run_until) {

@@ -78,6 +78,7 @@ class Tenant : public Scheduler::Task, public std::enable_shared_from_this<Tenan
   int ClaimMember(const Stay& stay) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   bool WantsAnotherThread() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   Urgency urgency() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  Budget::Errand errand() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void Lose(const absl::Status& why);
   void NoteStalled(bool stalled, WallTime now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void Vacate() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);

@@ -53,7 +53,9 @@ uint16_t Pager::EstimateCutoffAge(uint64_t bytes, uint16_t spared_ticks) {
 }
 
 uint64_t Pager::Evict(uint64_t bytes, uint16_t spared_ticks) {
-  const uint16_t cutoff_age = EstimateCutoffAge(bytes, spared_ticks);
+  // The planted bug takes the pages that are in use too, and fences them, so that it never hides.
+  const bool early_free = BugPlanted("early_free");
+  const uint16_t cutoff_age = early_free ? 0 : EstimateCutoffAge(bytes, spared_ticks);
   if (cutoff_age == kNothingToEvict) return 0;
 
   std::vector<std::pair<int, void*>> evicted;
@@ -68,7 +70,12 @@ uint64_t Pager::Evict(uint64_t bytes, uint16_t spared_ticks) {
   }
 
   FaultPoint("spill.evict");
-  if (!BugPlanted("early_free")) pool_.epochs_.Advance();
+  if (early_free) {
+    for (auto& [level, body] : evicted) {
+      if (level == 0) pool_.frames_.Fence(std::exchange(body, nullptr));
+    }
+  }
+  pool_.epochs_.Advance();
   for (const auto& [level, body] : evicted) pool_.FreeBody(level, body);
   return freed_bytes;
 }

@@ -115,6 +115,11 @@ void Slab::Free(void* block) {
   cache.count.store(count + 1, std::memory_order_relaxed);
 }
 
+void Slab::Fence(void* block) {
+  mprotect(block, block_bytes_, PROT_NONE);
+  --taken_blocks_;
+}
+
 void Slab::Prefault(uint64_t spare_bytes) {
   // The shortfall is read once. To chase it would undo a Trim, and add back all that is being used.
   for (uint64_t have = spare_blocks_ * block_bytes_; have < spare_bytes; have += kChunkBytes) {

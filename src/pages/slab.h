@@ -22,6 +22,8 @@ class Slab {
   // The contents are unspecified.
   void* Allocate();
   void Free(void* block);
+  // Frees a block of whole pages for good, so that any later use of it is a fault. For tests.
+  void Fence(void* block);
 
   // Faults in chunks until `spare_bytes` can be allocated without the kernel's help.
   void Prefault(uint64_t spare_bytes);

@@ -173,7 +173,10 @@ const Waypoint* Replayer::Nearest(const std::shared_ptr<EngineLink>& engine,
 absl::StatusOr<Waypoint> Replayer::Play(const Segment& segment, Waypoint from, bool background) {
   if (KeyOf(from.position) == KeyOf(segment.end)) return from;
   Resident scratch(from.cut->engine());
-  RETURN_IF_ERROR(StartAgain(scratch, from, {}));
+  // Paused, or the room that it reserved would be denied to clients just after a crash.
+  tree::Settings paused;
+  paused.set_paused(true);
+  RETURN_IF_ERROR(StartAgain(scratch, from, paused));
   for (const tree::Position& stop : Stops(segment, from.position)) {
     const auto before = [&](const tree::Position& position) {
       return std::ranges::lower_bound(segment.inputs, position.inputs(), {},
