@@ -145,7 +145,7 @@ class Members:
         self.env = {"COPPICE_DIR": str(folder)}
         self.addresses = [free_address() for _ in range(3)]
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
-        self._run("init", f"--etcd={','.join(self.addresses)}", "--hosts=127.0.0.1:1").wait()
+        self._run("init-fleet", f"--etcd={','.join(self.addresses)}", "--hosts=127.0.0.1:1").wait()
         for i in range(3):
             self._run("etcd", f"--dir={folder}/{i}", "--found").wait()
             self.start(i)

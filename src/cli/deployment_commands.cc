@@ -69,7 +69,7 @@ struct Server {
     }
     if (!etcd.empty()) return absl::OkStatus();
     return absl::InvalidArgumentError(
-        "Give --etcd, or set COPPICE_DIR to a folder that `coppice init` or `coppice up` made.");
+        "Give --etcd, or set COPPICE_DIR to a folder that `coppice init-fleet` or `coppice up` made.");
   }
 
   fs::path dir;
@@ -79,7 +79,7 @@ struct Server {
   fs::path tls_dir;
 };
 
-struct Init {
+struct InitFleet {
   void Declare(CLI::App& app) {
     AddAddresses(app, "--etcd", etcd, "Its members. Each also uses the next two ports")->required();
     AddAddresses(app, "--hosts", hosts, "Those that clients try first")->required();
@@ -192,7 +192,7 @@ struct Cached {
 
 void AddDeploymentCommands(CommandLine& line) {
   line.Heading("A fleet of several machines");
-  line.Add<Init>("init", "Make its folder: credentials and addresses");
+  line.Add<InitFleet>("init-fleet", "Make its folder: credentials and addresses");
   line.Add<EtcdMember>("etcd", "Run one member of its etcd, in the foreground");
   line.Add<Host>("host", "Run one host, in the foreground");
   line.Add<Cached>("cached", "Print the folder of a booted environment, to copy to other machines");
