@@ -104,6 +104,7 @@ std::unique_ptr<Request> Agent::Open(const protocol::Frame& frame) {
       if (!port || *port > UINT16_MAX) break;
       return std::make_unique<Connection>(link_, frame.id, *port);
     }
+    case Type::kConnectSocket: return std::make_unique<Connection>(link_, frame.id, frame.payload);
     case Type::kReseed: Reseed(frame); return nullptr;
     default: break;
   }

@@ -3,14 +3,39 @@
 #include <net/if.h>
 #include <netinet/tcp.h>
 #include <sys/ioctl.h>
+#include <sys/un.h>
 
 #include <bit>
 #include <cstring>
 
 namespace coppice::agent {
 
-Connection::Connection(Link& link, uint64_t id, uint16_t port) : Request(link, id), port_(port) {
+Connection::Connection(Link& link, uint64_t id, uint16_t port)
+    : Request(link, id), port_(port), server_("port " + std::to_string(port)) {
   Connect({htonl(INADDR_LOOPBACK)});
+}
+
+Connection::Connection(Link& link, uint64_t id, std::string socket_path)
+    : Request(link, id),
+      server_(std::move(socket_path)),
+      socket_(socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)) {
+  sockaddr_un peer{.sun_family = AF_UNIX};
+  if (server_.copy(peer.sun_path, sizeof(peer.sun_path) - 1) < server_.size()) {
+    errno = ENAMETOOLONG;
+  } else if (socket_.valid()) {
+    connected_ =
+        connect(socket_.get(), reinterpret_cast<const sockaddr*>(&peer), sizeof(peer)) == 0;
+  }
+  if (!connected_) Fail("connect to");
+}
+
+void Connection::Receive(const protocol::Frame& frame) {
+  if (frame.type == protocol::Type::kCancel) {
+    // An orderly close would tell the server that half a request is all of it.
+    const linger reset{.l_onoff = 1, .l_linger = 0};
+    setsockopt(socket_.get(), SOL_SOCKET, SO_LINGER, &reset, sizeof(reset));
+  }
+  Request::Receive(frame);
 }
 
 void Connection::Connect(in_addr address) {

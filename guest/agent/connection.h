@@ -6,11 +6,14 @@
 
 namespace coppice::agent {
 
-// A TCP connection to a port of this machine: on loopback, or else on eth0's address.
+// A connection to a server in this machine.
 class Connection : public Request {
  public:
+  // By TCP: on loopback, or else on eth0's address.
   Connection(Link& link, uint64_t id, uint16_t port);
+  Connection(Link& link, uint64_t id, std::string socket_path);
 
+  void Receive(const protocol::Frame& frame) override;
   void Watch(Poller& poller) const override;
   void Advance(const Poller& poller) override;
 
@@ -18,9 +21,10 @@ class Connection : public Request {
   void Connect(in_addr address);
   void CheckConnected();
   void NotConnected();
-  void Fail(std::string_view verb) { Request::Fail(verb, "port " + std::to_string(port_)); }
+  void Fail(std::string_view verb) { Request::Fail(verb, server_); }
 
-  const uint16_t port_;
+  const uint16_t port_ = 0;
+  const std::string server_;  // For a person.
   FileDescriptor socket_;
   bool tried_eth0_ = false;
   bool connected_ = false;

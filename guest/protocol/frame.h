@@ -43,14 +43,16 @@ enum class Type : uint8_t {
   kInputEnd,  // Closes standard input, completes a written file, or half-closes a connection.
   kSignal,    // Count: a signal for the command's process group.
   kResize,    // TerminalSize.
-  kCancel,    // Kills the command's process group, or drops the file or connection. kDone follows.
+  kCancel,    // Kills the command's process group, drops the file or resets the connection. kDone
+              // follows.
 
   // From the host, to open a request.
-  kExec,       // Command.
-  kReadFile,   // The path. The content comes as kOutput.
-  kWriteFile,  // FileTarget. The content follows as kInput, then kInputEnd.
-  kConnect,    // Count: a TCP port of the guest. Done once both directions have ended.
-  kReseed,     // Bytes to mix into the kernel's generator, which has been rekeyed by kDone.
+  kExec,           // Command.
+  kReadFile,       // The path. The content comes as kOutput.
+  kWriteFile,      // FileTarget. The content follows as kInput, then kInputEnd.
+  kConnect,        // Count: a TCP port of the guest. Done once both directions have ended.
+  kReseed,         // Bytes to mix into the kernel's generator, which has been rekeyed by kDone.
+  kConnectSocket,  // The path of a Unix socket. Otherwise as kConnect.
 };
 
 struct Frame {

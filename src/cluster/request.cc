@@ -30,7 +30,7 @@ bool HasNul(const Input::Start& start) {
   return std::ranges::any_of(start.run().arguments(), has_nul) ||
          std::ranges::any_of(start.run().environment(), has_nul) ||
          has_nul(start.run().directory()) || has_nul(start.read_file().path()) ||
-         has_nul(start.write_file().path());
+         has_nul(start.write_file().path()) || has_nul(start.connect().socket());
 }
 
 }  // namespace
@@ -65,6 +65,8 @@ absl::StatusOr<std::string> RequestFrame(const Input::Start& start, uint64_t com
                     protocol::Encode(protocol::FileTarget{.path = start.write_file().path(),
                                                           .mode = start.write_file().mode()}));
     case Input::Start::kConnect: {
+      const std::string& socket = start.connect().socket();
+      if (!socket.empty()) return Framed(Type::kConnectSocket, command, socket);
       const protocol::Count port = start.connect().port();
       if (port == 0 || port > kMaxPort) {
         return absl::InvalidArgumentError(

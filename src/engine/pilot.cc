@@ -150,6 +150,12 @@ void Pilot::Attend(const engine::Attend& attend) {
 
 bool Pilot::IsAwaited() { return cluster().awaited_commands() > 0 || !attended_.empty(); }
 
+bool Pilot::KeepsWallPace() {
+  if (gauges_.clock == engine::CLOCK_LIVE) return true;
+  return !attended_.empty() && std::ranges::all_of(attended_, &engine::Attend::at_wall_pace) &&
+         cluster().awaited_commands() == 0;
+}
+
 GuestTime Pilot::RoundedUp(GuestTime time) {
   const GuestDuration window = cluster().window();
   return time + (window - time.time_since_epoch() % window) % window;
@@ -225,7 +231,8 @@ Pilot::Plan Pilot::Decide(WallTime wall) {
   // A window that has outputs is finished whatever the clock, so stepped siblings stop together.
   if (!at_rest()) return {.run_until = RoundedUp(gauges_.now), .urgency = Urgency::kCommand};
   if (gauges_.paused) return {};
-  if (gauges_.clock == engine::CLOCK_LIVE) return PlanLive(wall);
+  if (KeepsWallPace()) return PlanLive(wall);
+  StopPacing();
   if (!cluster_ && !HasCommands(origin_->cut)) return {};
   // With nothing ever to wake it, a command that cannot end would take it to the end of time.
   if (!IsAwaited() || cluster().next_activity() == GuestTime::max()) return {};

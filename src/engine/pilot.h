@@ -87,6 +87,7 @@ class Pilot {
   void ReadGauges();
   void StopPacing();
   bool IsAwaited();
+  bool KeepsWallPace();
   GuestTime RoundedUp(GuestTime time);
   Plan PlanReplay() const;
   Plan PlanLive(WallTime wall);

@@ -74,10 +74,6 @@ size_t Board::DeliverToAgent(std::string_view bytes) {
   return WithPages([&] { return agent_.Deliver(bytes); });
 }
 
-size_t Board::DeliverToConsole(std::string_view bytes) {
-  return WithPages([&] { return registers_.uart.Deliver(bytes); });
-}
-
 void Board::Reset() {
   hart_.mmu().ForgetAll();
   Reboot(state_);

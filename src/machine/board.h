@@ -25,7 +25,6 @@ class Board final : private Bus {
   Stop RunUntil(uint64_t limit_ns, uint64_t page_allowance);
   bool DeliverFrame(std::string_view frame);
   size_t DeliverToAgent(std::string_view bytes);
-  size_t DeliverToConsole(std::string_view bytes);
   void Reset();
 
  private:

@@ -48,7 +48,6 @@ Stop Machine::RunUntil(GuestTime limit, uint64_t page_allowance) {
 Outbox& Machine::outbox() { return *outbox_; }
 bool Machine::DeliverFrame(std::string_view frame) { return board().DeliverFrame(frame); }
 size_t Machine::DeliverToAgent(std::string_view bytes) { return board().DeliverToAgent(bytes); }
-size_t Machine::DeliverToConsole(std::string_view bytes) { return board().DeliverToConsole(bytes); }
 void Machine::Reseed(uint64_t seed) { mutable_state().registers.random.Reseed(seed); }
 void Machine::Reset() { board().Reset(); }
 

@@ -51,9 +51,8 @@ class Machine {
 
   // False if the guest has no buffer for the frame yet.
   bool DeliverFrame(std::string_view frame);
-  // These return how many bytes the guest had room for.
+  // Returns how many bytes the guest had room for.
   size_t DeliverToAgent(std::string_view bytes);
-  size_t DeliverToConsole(std::string_view bytes);
 
   // Changes what the random number device returns from now on.
   void Reseed(uint64_t seed);

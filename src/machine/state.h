@@ -24,6 +24,6 @@ absl::StatusOr<MachineState> MachineFromStateFiles(const StateFiles& files,
                                                    const std::string& prefix);
 
 // Changes whenever the same state and inputs could lead to a different future.
-inline constexpr uint32_t kMachineVersion = 1;
+inline constexpr uint32_t kMachineVersion = 2;
 
 }  // namespace coppice

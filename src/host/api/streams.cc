@@ -28,9 +28,10 @@ Input InputFor(const TaskRecord& task) {
 
 // A stepped cluster's time moves for a streaming task only while a client waits for it, and stops
 // at the task's next output. Otherwise a server that someone had started would run its cluster, and
-// every fork of it, flat out for ever.
+// every fork of it, flat out for ever. The two ends of a connection time each other out, so they
+// must agree on how long a second is.
 bool AwaitTask(Resident& cluster, const TaskLog::Task& task, Call& call,
-               absl::FunctionRef<bool()> holds) {
+               absl::FunctionRef<bool()> holds, bool at_wall_pace = false) {
   const auto over = [&] { return holds() || !cluster.status().ok(); };
   const WallClock::time_point deadline = WallClock::now() + kLongestWait;
   engine::Request request;
@@ -39,6 +40,7 @@ bool AwaitTask(Resident& cluster, const TaskLog::Task& task, Call& call,
   attend.set_tag(cluster.engine()->NewId());
   attend.set_machine(task.record.machine());
   attend.set_command(task.record.command());
+  attend.set_at_wall_pace(at_wall_pace || task.record.is_connection());
   for (bool in_time = true; in_time && !over();) {
     attend.set_stop(false);
     cluster.engine()->Tell(request);
@@ -194,7 +196,7 @@ absl::StatusOr<v1::ReceiveReply> Receive(Host& host, const v1::ReceiveRequest& r
     return !reply.stdout().empty() || !reply.stderr().empty() || reply.has_end() ||
            reply.stdout_closed() != request.stdout_closed();
   };
-  if (!AwaitTask(*place.cluster, *task, call, has_news)) return reply;
+  if (!AwaitTask(*place.cluster, *task, call, has_news, request.at_wall_pace())) return reply;
   RETURN_IF_ERROR(host.recorder.Confirm(place.cluster));
   if (reply.has_end()) task->delivered = true;
   return reply;

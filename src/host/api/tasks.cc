@@ -113,6 +113,9 @@ absl::StatusOr<Input::Start> StartOf(const v1::Task& task) {
     case v1::Task::kConnectPort:
       start.mutable_connect()->set_port(task.connect_port());
       return start;
+    case v1::Task::kConnectSocket:
+      start.mutable_connect()->set_socket(task.connect_socket());
+      return start;
     default: return Refuse(v1::Error::INVALID_REQUEST, "the request has no task");
   }
 }
@@ -170,7 +173,11 @@ v1::TaskEnd DescribeEnd(const TaskRecord& task) {
       end.set_exit_code(kKilledExitCode);
       break;
     case Output::Ended::CANCELLED:
-      if (task.streaming()) {
+      if (task.severed()) {
+        *end.mutable_error() = ToError(Refuse(
+            v1::Error::TASK_FAILED,
+            "the connection stayed with the parent at the fork. Open a new one to this cluster"));
+      } else if (task.streaming()) {
         end.set_exit_code(kKilledExitCode);
       } else {
         *end.mutable_error() = ToError(Refuse(

@@ -79,17 +79,22 @@ ResidentPtr Residents::Add(const tree::ClusterId& id) {
 
 void Residents::Launch(std::span<const ResidentPtr> clusters, const tree::Settings& settings,
                        const tree::Position& origin) {
-  engine::Request reseed;
+  engine::Request first_inputs;
   engine::Request resume;
   for (const ResidentPtr& cluster : clusters) {
     if (!cluster->status().ok()) continue;
     if (settings.reseeded() && cluster->position().inputs() == origin.inputs()) {
-      cluster->Offer("", ReseedFor(cluster->id()), "", *reseed.mutable_submit());
+      cluster->Offer("", ReseedFor(cluster->id()), "", *first_inputs.mutable_submit());
+    }
+    // These too enter at the instant of the cut, and a recovery gives whichever were not recorded.
+    for (Input& hang_up : cluster->tasks().HangUps()) {
+      if (BugPlanted("host.forks_keep_connections")) break;
+      cluster->Offer("", std::move(hang_up), "", *first_inputs.mutable_submit());
     }
     if (!settings.paused()) cluster->Tell(engine::Control::RESUME, *resume.mutable_control());
     cluster->Open();
   }
-  if (reseed.has_submit()) engine_->Tell(std::move(reseed));
+  if (first_inputs.has_submit()) engine_->Tell(std::move(first_inputs));
   if (resume.has_control()) engine_->Tell(std::move(resume));
 }
 

@@ -43,7 +43,10 @@ TaskLogRecord TaskLog::Snapshot::ToRecord() const {
 TaskLog::Snapshot TaskLog::Snapshot::Inherited() const {
   TaskLogRecord record;
   for (const TaskRecord& task : copied_.tasks()) {
-    if (task.streaming() && !task.has_ended()) ForgetOutput(*record.add_tasks() = task, UINT64_MAX);
+    if (!task.streaming() || task.has_ended()) continue;
+    TaskRecord& inherited = *record.add_tasks() = task;
+    ForgetOutput(inherited, UINT64_MAX);
+    inherited.set_severed(task.is_connection());
   }
   return Snapshot(std::move(record));
 }
@@ -74,7 +77,8 @@ void TaskLog::Note(const std::string& request_id, const Input& input) {
     request.noted_at = ++changes_;
   }
   if (input.has_start()) {
-    starting_[input.sequence()] = {request_id, input.start().streaming(), input.start().has_run()};
+    starting_[input.sequence()] = {request_id, input.start().streaming(),
+                                   input.start().kind_case()};
   } else if (input.has_write()) {
     TaskRecord& task = RecordOf(input.machine(), input.write().command());
     if (task.has_ended()) return;
@@ -125,7 +129,8 @@ void TaskLog::NoteStarted(const Output& output) {
   if (start.empty()) return;
   TaskRecord& task = RecordOf(output.machine(), output.command());
   task.set_streaming(start.mapped().streaming);
-  task.set_is_command(start.mapped().is_command);
+  task.set_is_command(start.mapped().kind == Input::Start::kRun);
+  task.set_is_connection(start.mapped().kind == Input::Start::kConnect);
   const auto request = entries_->requests.find(start.mapped().request_id);
   if (request != entries_->requests.end()) request->second.record.set_command(output.command());
 }
@@ -138,6 +143,17 @@ const RequestRecord* TaskLog::FindRequest(const std::string& request_id) const {
 std::shared_ptr<TaskLog::Task> TaskLog::FindTask(uint32_t machine, uint64_t command) const {
   const auto found = entries_->tasks.find({machine, command});
   return found == entries_->tasks.end() ? nullptr : found->second;
+}
+
+std::vector<Input> TaskLog::HangUps() const {
+  std::vector<Input> inputs;
+  for (const auto& [machine, command] : running_) {
+    if (!FindTask(machine, command)->record.severed()) continue;
+    Input& input = inputs.emplace_back();
+    input.set_machine(machine);
+    input.mutable_cancel()->set_command(command);
+  }
+  return inputs;
 }
 
 TaskRecord& TaskLog::RecordOf(uint32_t machine, uint64_t command) {
@@ -162,11 +178,15 @@ std::vector<std::shared_ptr<TaskLog::Task>> TaskLog::Sweep() {
   std::erase_if(entries_->tasks, [&](const auto& entry) {
     Task& task = *entry.second;
     if (!task.record.has_ended()) {
-      if (task.awaited && task.unwanted_for > kAbandonedAfter) abandoned.push_back(entry.second);
+      // A connection's client always has a call waiting, unless it is dead or its peer has stalled.
+      if ((task.awaited && task.unwanted_for > kAbandonedAfter) ||
+          (task.record.is_connection() && task.unwanted_for > kRetention)) {
+        abandoned.push_back(entry.second);
+      }
       return false;
     }
     // Whoever started a streaming task may come for its end at any time.
-    if (task.record.streaming() && !task.delivered) return false;
+    if (task.record.streaming() && !task.record.is_connection() && !task.delivered) return false;
     if (task.delivered && held_bytes > kRetainedBytes && task.unwanted_for > kBriefRetention) {
       held_bytes -= HeldBytes(task.record);
       return true;

@@ -51,7 +51,7 @@ class TaskLog {
     // Without what the log has forgotten since.
     TaskLogRecord ToRecord() const;
     // What a fork starts with: the streaming tasks that are still running, without their output so
-    // far.
+    // far. Connections among them are marked as severed.
     Snapshot Inherited() const;
 
    private:
@@ -75,6 +75,9 @@ class TaskLog {
   const RequestRecord* FindRequest(const std::string& request_id) const;
   std::shared_ptr<Task> FindTask(uint32_t machine, uint64_t command) const;
 
+  // The inputs that close the severed connections which are still open.
+  std::vector<Input> HangUps() const;
+
   // Forgets what has had its time, and returns the running tasks whose clients have gone.
   // Each call counts as a second: time in which the host was frozen is not held against a client.
   std::vector<std::shared_ptr<Task>> Sweep();
@@ -89,7 +92,7 @@ class TaskLog {
   struct Starting {
     std::string request_id;
     bool streaming = false;
-    bool is_command = false;
+    Input::Start::KindCase kind = Input::Start::KIND_NOT_SET;
   };
 
   struct Entries {

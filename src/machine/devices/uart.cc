@@ -1,14 +1,12 @@
 #include "machine/devices/uart.h"
 
-#include <algorithm>
-
 namespace coppice {
 namespace {
 
 enum Register : uint64_t {
   kData,
   kInterruptEnable,
-  kInterruptCause,  // Written, it controls the FIFOs.
+  kInterruptCause,
   kLineControl,
   kModemControl,
   kLineStatus,
@@ -16,11 +14,10 @@ enum Register : uint64_t {
   kScratch,
 };
 
-constexpr uint8_t kEnableReceived = 1, kEnableEmptied = 2;
-constexpr uint8_t kCauseNone = 1, kCauseEmptied = 2, kCauseReceived = 4, kFifosOn = 0xc0;
-constexpr uint8_t kClearReceived = 2;
+constexpr uint8_t kEnableEmptied = 2;
+constexpr uint8_t kCauseNone = 1, kCauseEmptied = 2, kFifosOn = 0xc0;
 constexpr uint8_t kDivisorLatch = 0x80;
-constexpr uint8_t kDataReady = 1, kTransmitterIdle = 0x60;
+constexpr uint8_t kTransmitterIdle = 0x60;
 constexpr uint8_t kCarrierAndReady = 0xb0;
 
 }  // namespace
@@ -28,16 +25,14 @@ constexpr uint8_t kCarrierAndReady = 0xb0;
 uint8_t Uart::Load(uint64_t offset) {
   if ((line_control_ & kDivisorLatch) && offset < divisor_.size()) return divisor_[offset];
   switch (offset) {
-    case kData: return TakeByte();
     case kInterruptEnable: return interrupt_enable_;
-    case kInterruptCause: {
-      const uint8_t cause = Cause();
-      if (cause == kCauseEmptied) transmitter_emptied_ = false;
-      return cause | kFifosOn;
-    }
+    case kInterruptCause:
+      if (!interrupting()) return kCauseNone | kFifosOn;
+      transmitter_emptied_ = false;
+      return kCauseEmptied | kFifosOn;
     case kLineControl: return line_control_;
     case kModemControl: return modem_control_;
-    case kLineStatus: return kTransmitterIdle | (received_count_ > 0 ? kDataReady : 0);
+    case kLineStatus: return kTransmitterIdle;
     case kModemStatus: return kCarrierAndReady;
     case kScratch: return scratch_;
     default: return 0;
@@ -58,9 +53,6 @@ void Uart::Store(uint64_t offset, uint8_t value, std::string& output) {
       if (value & ~interrupt_enable_ & kEnableEmptied) transmitter_emptied_ = true;
       interrupt_enable_ = value & 0x0f;
       break;
-    case kInterruptCause:
-      if (value & kClearReceived) received_count_ = 0;
-      break;
     case kLineControl: line_control_ = value; break;
     case kModemControl: modem_control_ = value & 0x1f; break;
     case kScratch: scratch_ = value; break;
@@ -68,27 +60,8 @@ void Uart::Store(uint64_t offset, uint8_t value, std::string& output) {
   }
 }
 
-size_t Uart::Deliver(std::string_view bytes) {
-  size_t taken = 0;
-  while (taken < bytes.size() && received_count_ < received_.size()) {
-    received_[received_count_++] = bytes[taken++];
-  }
-  return taken;
-}
-
-bool Uart::interrupting() const { return Cause() != kCauseNone; }
-
-uint8_t Uart::Cause() const {
-  if ((interrupt_enable_ & kEnableReceived) && received_count_ > 0) return kCauseReceived;
-  if ((interrupt_enable_ & kEnableEmptied) && transmitter_emptied_) return kCauseEmptied;
-  return kCauseNone;
-}
-
-uint8_t Uart::TakeByte() {
-  if (received_count_ == 0) return 0;
-  --received_count_;
-  std::ranges::rotate(received_, received_.begin() + 1);
-  return received_.back();
+bool Uart::interrupting() const {
+  return (interrupt_enable_ & kEnableEmptied) && transmitter_emptied_;
 }
 
 }  // namespace coppice

@@ -125,7 +125,6 @@ TEST_F(MachineTest, DamagedRegistersAreRefusedOrHarmless) {
     Trial trial(*std::move(state), {i % 2 == 0 ? Manner::kInterpreter : Manner::kEager});
     trial.machine().DeliverFrame("frame");
     trial.machine().DeliverToAgent("bytes");
-    trial.machine().DeliverToConsole("keys");
     trial.RunFor(20us);
     if (i % 4 > 1) continue;
     trial.machine().Reset();
@@ -148,7 +147,7 @@ TEST_F(MachineTest, EchoesAllThatItAccepts) {
   EXPECT_FALSE(machine.DeliverFrame(RandomBytes(60)));
   EXPECT_EQ(machine.DeliverToAgent("early"), 0);
   std::vector<std::string> frames;
-  std::string agent, console;
+  std::string agent;
   for (int round = 0; round < 100; ++round) {
     trial.RunFor(GuestDuration(dice_.Below(300'000)));
     for (int i = dice_.Below(24); i > 0; --i) {
@@ -157,14 +156,12 @@ TEST_F(MachineTest, EchoesAllThatItAccepts) {
     }
     const std::string bytes = RandomBytes(dice_.Below(50'000));
     agent += bytes.substr(0, machine.DeliverToAgent(bytes));
-    console += bytes.substr(0, machine.DeliverToConsole(bytes));
   }
   trial.RunFor(10ms);
 
-  ASSERT_GT(std::min({frames.size(), agent.size(), console.size()}), 100);
+  ASSERT_GT(std::min(frames.size(), agent.size()), 100);
   EXPECT_TRUE(std::ranges::equal(trial.sent().frames, frames, {}, &Outbox::Frame::bytes));
   EXPECT_TRUE(trial.sent().agent == agent);
-  EXPECT_TRUE(trial.sent().console == console);
 }
 
 TEST_F(MachineTest, DeliveryWakesAnIdleMachine) {
@@ -250,7 +247,6 @@ TEST_F(MachineTest, SurvivesAVandal) {
         const std::string bytes(dice.Pick<size_t>({0, 1, 60, 9000, kMaxFrameBytes}), 'x');
         trial.machine().DeliverFrame(bytes);
         trial.machine().DeliverToAgent(bytes);
-        trial.machine().DeliverToConsole(bytes);
       }
     };
     Trial plain(start);

@@ -115,7 +115,6 @@ HOSTED_CASE(Echo) {
   for (;; WaitForDevices(Now() + 1'000'000)) {
     while (const auto frame = ReceiveFrame()) SendFrame(*frame);
     for (std::string_view bytes; !(bytes = ReceiveFromHost()).empty();) SendToHost(bytes);
-    while (At<uint8_t>(kUart + 5) & 1) At<uint8_t>(kUart) = uint8_t{At<uint8_t>(kUart)};
   }
 }
 
