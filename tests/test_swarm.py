@@ -104,6 +104,24 @@ def test_connections_carry_on_and_nobody_holds_an_election(fleet, long):
     assert leaders_and_terms(base) == elected
 
 
+def test_a_crashed_manager_rejoins_when_it_is_rebooted(fleet):
+    cluster = fleet.create("swarm", clock="stepped")
+
+    def await_in_guest(machine: str, condition: str) -> None:
+        cluster[machine].exec(f"until {condition}; do sleep 2; done", timeout=600).check()
+
+    cluster["m1"].crash()
+    await_in_guest("m0", "docker node ls | grep -q 'm1 .*Unreachable'")
+    await_in_guest("m0", "etcdctl put written while-down")
+    cluster["m1"].reboot()
+    await_in_guest("m1", "[ $(docker node ls | grep -cE 'Ready.*(Reachable|Leader)') = 3 ]")
+    await_in_guest("m1", "etcdctl endpoint health && curl -fsS -m 2 localhost/cgi-bin/hostname")
+    assert "while-down" in cluster["m1"].exec("etcdctl get written").check().stdout
+    # Each guest's clock, less the cluster's.
+    offsets = [float(date.stdout) - date.ended_ns / 1e9 for date in cluster.exec("date +%s.%N")]
+    assert max(offsets) - min(offsets) < 0.5
+
+
 def run(script: str, *arguments: str) -> str:
     command = [sys.executable, str(REPOSITORY / script), *arguments]
     return subprocess.run(command, stdout=subprocess.PIPE, text=True, check=True).stdout

@@ -26,7 +26,19 @@ from .errors import (
     TaskFailed,
     Unavailable,
 )
-from .values import Activity, Check, Cut, Difference, Event, Host, Moment, Output, Result, Status
+from .values import (
+    Activity,
+    Check,
+    Cut,
+    Difference,
+    Event,
+    Host,
+    Link,
+    Moment,
+    Output,
+    Result,
+    Status,
+)
 
 __all__ = [
     "Activity",
@@ -45,6 +57,7 @@ __all__ = [
     "Group",
     "Host",
     "InvalidRequest",
+    "Link",
     "Machine",
     "MachineDown",
     "Moment",

@@ -3,7 +3,7 @@
 import math
 import os
 import secrets
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Literal
 
 from .errors import InvalidRequest
@@ -13,6 +13,7 @@ Clock = Literal["live", "stepped"]
 Command = str | Sequence[str]
 Data = bytes | str
 GuestPath = str | os.PathLike[str]
+Machines = str | Iterable[str]
 Strings = Mapping[str, object]
 
 _CLOCKS = {None: api.CLOCK_DEFAULT, "live": api.CLOCK_LIVE, "stepped": api.CLOCK_STEPPED}
@@ -29,6 +30,19 @@ def to_bytes(data: Data | None) -> bytes:
 def strings(mapping: Strings | None) -> dict[str, str]:
     """So that a label or a variable may be a number."""
     return {name: str(value) for name, value in (mapping or {}).items()}
+
+
+def machines(named: Machines | None) -> list[str]:
+    """To the API an empty list means all, which is not what an empty list of a caller's means."""
+    if named is None:
+        return []
+    if names := [str(name) for name in ([named] if isinstance(named, str) else named)]:
+        return names
+    raise InvalidRequest("the list of machines is empty: name at least one")
+
+
+def ends(sources: Machines | None, targets: Machines | None, one_way: bool) -> api.Fault.Ends:
+    return api.Fault.Ends(sources=machines(sources), targets=machines(targets), one_way=one_way)
 
 
 def ticks(name: str, seconds: float | None, per_second: int) -> int:

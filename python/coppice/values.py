@@ -107,6 +107,27 @@ class Status:
 
 
 @dataclass(frozen=True)
+class Link:
+    """The way from one machine to another."""
+
+    source: str
+    target: str
+    partitioned: bool
+    delay_ns: int
+    loss: float
+    sent: int
+    """Frames, since power-on. It is always delivered + in_flight + dropped."""
+    delivered: int
+    in_flight: int
+    dropped: int
+
+    @property
+    def delay(self) -> float:
+        """In seconds."""
+        return self.delay_ns / 1e9
+
+
+@dataclass(frozen=True)
 class Difference:
     """Where one file of two clusters' exports would differ."""
 

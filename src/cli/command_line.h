@@ -73,6 +73,7 @@ void AddDeploymentCommands(CommandLine& line);
 void AddTreeCommands(CommandLine& line);
 void AddTaskCommands(CommandLine& line);
 void AddTransferCommands(CommandLine& line);
+void AddFaultCommands(CommandLine& line);
 void AddLookCommands(CommandLine& line);
 
 }  // namespace coppice::cli

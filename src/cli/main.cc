@@ -11,6 +11,7 @@ int main(int argc, char** argv) {
   AddTreeCommands(line);
   AddTaskCommands(line);
   AddTransferCommands(line);
+  AddFaultCommands(line);
   AddLookCommands(line);
   AddDeploymentCommands(line);
   return line.Run(argc, argv);

@@ -12,6 +12,7 @@ Cluster::Cluster(const Cut& cut, CodeCache* code_cache) : now_(cut.instant), win
   members_.reserve(cut.members.size());
   for (const Cut::Member& member : cut.members) {
     members_.push_back(std::make_unique<Member>(member, window_, code_cache));
+    ports_.push_back(&members_.back()->port());
   }
 }
 
@@ -92,11 +93,8 @@ void Cluster::CloseWindow() {
     members_[i]->TakeSent(i, frames);
     GatherOutputs(i);
   }
-  if (!frames.empty()) {
-    std::array<Port*, kMaxMembers> ports;
-    for (int i = 0; i < size(); ++i) ports[i] = &members_[i]->port();
-    SwitchFrames(frames, std::span(ports).first(members_.size()));
-  }
+  // A reseed changes this seed, and no guest's drawing on it does.
+  if (!frames.empty()) SwitchFrames(frames, ports_, machine(0).state().registers.random.seed);
 }
 
 void Cluster::RunWindow(GuestTime limit) {
@@ -124,6 +122,7 @@ absl::Status Cluster::CheckAtRest() const {
 absl::Status Cluster::Apply(const Input& input) {
   RETURN_IF_ERROR(CheckAtRest());
   if (input.has_mark()) return absl::OkStatus();
+  if (input.has_set_links()) return SetLinks(input.set_links(), ports_);
   if (input.has_reseed()) {
     for (int i = 0; i < size(); ++i) {
       members_[i]->Reseed(DeriveSeed(input.reseed().seed(), i), now_);

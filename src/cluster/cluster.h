@@ -87,6 +87,7 @@ class Cluster {
   std::string_view console(int member) const;
   uint64_t console_offset(int member) const;
   const Machine& machine(int member) const;
+  const Port& port(int member) const { return *ports_[member]; }
 
   // Host-side figures, summed over the members. cache_bytes is all that they hold outside the pool.
   uint64_t pages_allocated() const;
@@ -106,6 +107,7 @@ class Cluster {
   GuestTime now_;
   GuestDuration window_;
   std::vector<std::unique_ptr<Member>> members_;
+  std::vector<Port*> ports_;  // Theirs.
 
   bool in_window_ = false;
   GuestTime window_end_;

@@ -1,6 +1,7 @@
 // A cut as files, and back.
 
 #include <algorithm>
+#include <utility>
 
 #include "cluster/agent_channel.h"
 #include "cluster/cut.h"
@@ -41,6 +42,7 @@ void SaveFrames(const std::vector<Frame>& frames, SavedFrames& into) {
     saved.set_sent_ns(ToNs(frame.sent));
     saved.set_source(frame.source);
     saved.set_bytes(*frame.bytes);
+    saved.set_delay_ns(frame.delay.count());
   }
 }
 
@@ -50,19 +52,46 @@ std::string SaveNetwork(const Port& port) {
   return network.SerializeAsString();
 }
 
-// False unless they were sent, in order, between those two instants.
+void SaveFaults(const Port& port, saved::Cluster::Member& into) {
+  for (uint32_t source = 0; source < kMaxMembers; ++source) {
+    const LinkFault& fault = port.fault_from[source];
+    if (fault == LinkFault()) continue;
+    saved::Cluster::LinkFault& saved = *into.add_faults();
+    saved.set_source(source);
+    saved.set_partitioned(fault.partitioned);
+    saved.set_loss_ppm(fault.loss_ppm);
+    saved.set_delay_ns(fault.delay.count());
+  }
+}
+
+bool IsDelay(uint64_t ns) { return std::cmp_less_equal(ns, LinkFault::kMaxDelay.count()); }
+
+bool LoadFaults(const saved::Cluster::Member& from, uint32_t members, Port& port) {
+  for (const saved::Cluster::LinkFault& saved : from.faults()) {
+    if (saved.source() >= members || saved.loss_ppm() > LinkFault::kAllLost ||
+        !IsDelay(saved.delay_ns())) {
+      return false;
+    }
+    port.fault_from[saved.source()] = {saved.partitioned(), saved.loss_ppm(),
+                                       GuestDuration(saved.delay_ns())};
+  }
+  return true;
+}
+
+// False unless they were sent between those two instants, and are in the order of their arrival.
 bool LoadFrames(const SavedFrames& from, uint64_t first_ns, uint64_t last_ns, uint32_t members,
                 std::vector<Frame>& frames) {
   for (const saved::Network::Frame& saved : from) {
-    if (saved.sent_ns() < first_ns || saved.sent_ns() > last_ns ||
+    if (saved.sent_ns() < first_ns || saved.sent_ns() > last_ns || !IsDelay(saved.delay_ns()) ||
         saved.bytes().size() > kMaxFrameBytes || saved.source() >= members) {
       return false;
     }
-    first_ns = saved.sent_ns();
     frames.push_back({GuestTimeFromNs(saved.sent_ns()), static_cast<int>(saved.source()),
-                      std::make_shared<const std::string>(saved.bytes())});
+                      std::make_shared<const std::string>(saved.bytes()),
+                      GuestDuration(saved.delay_ns())});
   }
-  return frames.size() <= kMaxQueuedFrames && BytesOf(frames) <= kMaxQueuedBytes;
+  return std::ranges::is_sorted(frames, {}, &Frame::released) &&
+         frames.size() <= kMaxQueuedFrames && BytesOf(frames) <= kMaxQueuedBytes;
 }
 
 absl::Status LoadNetwork(const StateFiles& files, const std::string& name,
@@ -75,7 +104,8 @@ absl::Status LoadNetwork(const StateFiles& files, const std::string& name,
     return Damaged(name);
   }
   if (!LoadFrames(saved.sending(), grid_ns, now_ns, cluster.members_size(), port.sending) ||
-      (!port.sending.empty() && grid_ns == now_ns)) {
+      (!port.sending.empty() && grid_ns == now_ns) ||
+      !LoadFaults(saved, cluster.members_size(), port)) {
     return Damaged(kClusterFile);
   }
   return absl::OkStatus();
@@ -159,6 +189,7 @@ StateFiles ToStateFiles(const Cut& cut) {
     saved::Cluster::Member& saved = *cluster.add_members();
     saved.set_name(member.name);
     SaveFrames(member.port.sending, *saved.mutable_sending());
+    SaveFaults(member.port, saved);
     saved.set_console_offset(member.console.offset());
     saved.set_unsent(member.port.unsent);
     for (size_t other = 0; other < cut.members.size(); ++other) {

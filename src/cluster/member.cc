@@ -29,7 +29,7 @@ Member::Member(const Cut::Member& state, GuestDuration link_latency, CodeCache* 
 
 GuestTime Member::NextWork(GuestTime now) const {
   const bool frame_waits =
-      !port_.in_flight.empty() && port_.in_flight.front().sent + link_latency_ < now;
+      !port_.in_flight.empty() && port_.in_flight.front().released() + link_latency_ < now;
   if (!stalled_ && (frame_waits || !agent_.state().to_guest.empty())) return now;
   return std::max(
       now, std::min({machine_.next_activity(), FirstArrivalFrom(now), agent_.next_deadline()}));
@@ -37,8 +37,8 @@ GuestTime Member::NextWork(GuestTime now) const {
 
 GuestTime Member::FirstArrivalFrom(GuestTime time) const {
   const auto frame =
-      std::ranges::lower_bound(port_.in_flight, time - link_latency_, {}, &Frame::sent);
-  return frame == port_.in_flight.end() ? GuestTime::max() : frame->sent + link_latency_;
+      std::ranges::lower_bound(port_.in_flight, time - link_latency_, {}, &Frame::released);
+  return frame == port_.in_flight.end() ? GuestTime::max() : frame->released() + link_latency_;
 }
 
 void Member::BeginStep(GuestTime start, GuestTime end) {
@@ -82,7 +82,7 @@ void Member::CatchUp(GuestTime now) {
 
 void Member::OfferFrames() {
   auto frame = port_.in_flight.begin();
-  for (; frame != port_.in_flight.end() && frame->sent + link_latency_ <= reached_; ++frame) {
+  for (; frame != port_.in_flight.end() && frame->released() + link_latency_ <= reached_; ++frame) {
     if (machine_.power() != Power::kOn) {
       ++port_.dropped_from[frame->source];
     } else if (machine_.DeliverFrame(*frame->bytes)) {
@@ -163,11 +163,18 @@ absl::Status Member::Apply(const Input& input, GuestTime now) {
     NotePower(Stop::kRebooted);
     return absl::OkStatus();
   }
+  if (input.has_crash()) {
+    CatchUp(now);
+    machine_.PowerOff();
+    agent_.Report(Output::POWERED_OFF);
+    agent_.EndAll("the machine crashed while the command was running");
+    return absl::OkStatus();
+  }
   RETURN_IF_ERROR(agent_.Apply(input, now));
   if (machine_.power() == Power::kOff) {
-    agent_.EndAll("the machine is powered off: reset it first");
+    agent_.EndAll("the machine is powered off: reboot it first");
   } else if (machine_.power() == Power::kPanicked) {
-    agent_.EndAll("the machine's kernel has panicked: its console says why; reset it first");
+    agent_.EndAll("the machine's kernel has panicked: its console says why; reboot it first");
   }
   return absl::OkStatus();
 }

@@ -83,6 +83,9 @@ absl::Status Engine::Dispatch(engine::Request& request, Responder& responder) {
                    [machine = request.read_console().machine()](Pilot& pilot, Responder responder) {
                      responder.Send(pilot.ReadConsole(machine));
                    });
+    case Request::kReadLinks:
+      return Visit(request.read_links().cluster(), responder,
+                   [](Pilot& pilot, Responder responder) { responder.Send(pilot.ReadLinks()); });
     case Request::kWeigh:
       return Later(errands_, responder,
                    [this, id = request.weigh().cluster()] { return Weigh(id); });

@@ -99,6 +99,28 @@ absl::StatusOr<engine::Reply> Pilot::ReadConsole(uint32_t machine) {
   return reply;
 }
 
+engine::Reply Pilot::ReadLinks() {
+  engine::Reply reply;
+  *reply.mutable_links()->mutable_position() = position();
+  for (int source = 0; source < cluster().size(); ++source) {
+    for (int target = 0; target < cluster().size(); ++target) {
+      if (source == target) continue;
+      const Port& port = cluster().port(target);
+      engine::Links::Link& link = *reply.mutable_links()->add_links();
+      link.set_source(source);
+      link.set_target(target);
+      link.set_partitioned(port.fault_from[source].partitioned);
+      link.set_loss_ppm(port.fault_from[source].loss_ppm);
+      link.set_delay_ns(port.fault_from[source].delay.count());
+      link.set_sent(cluster().port(source).sent_to[target]);
+      link.set_delivered(port.delivered_from[source]);
+      link.set_in_flight(std::ranges::count(port.in_flight, source, &Frame::source));
+      link.set_dropped(port.dropped_from[source]);
+    }
+  }
+  return reply;
+}
+
 void Pilot::Submit(engine::Submit::Batch batch) {
   engine::Event event;
   for (engine::Submit::Tagged& tagged : *batch.mutable_inputs()) {

@@ -50,6 +50,7 @@ class Pilot {
   void Replay(engine::Replay replay, Responder responder);
   absl::StatusOr<Cut> TakeCut();
   absl::StatusOr<engine::Reply> ReadConsole(uint32_t machine);
+  engine::Reply ReadLinks();
   bool replaying() const { return replay_.has_value(); }
 
   // Reports what the last window brought, and answers those who waited for this instant.

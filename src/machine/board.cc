@@ -79,6 +79,11 @@ void Board::Reset() {
   Reboot(state_);
 }
 
+void Board::PowerOff() {
+  Reset();
+  Halt(Power::kOff);
+}
+
 std::optional<uint64_t> Board::Load(uint64_t physical, unsigned bytes) {
   const std::optional<uint64_t> value = LoadFromDevice(physical, bytes);
   RouteInterrupts();
@@ -151,12 +156,16 @@ Stop Board::ObeyPowerRequest() {
     Reset();
     return Stop::kRebooted;
   }
-  // A hart that waits with every interrupt masked never runs again.
+  Halt(request == PowerRequest::kOff ? Power::kOff : Power::kPanicked);
+  return request == PowerRequest::kOff ? Stop::kPoweredOff : Stop::kPanicked;
+}
+
+// A hart that waits with every interrupt masked never runs again.
+void Board::Halt(Power power) {
   registers_.hart.waiting = true;
   registers_.hart.sie = 0;
   registers_.virtio = {};
-  registers_.power = request == PowerRequest::kOff ? Power::kOff : Power::kPanicked;
-  return request == PowerRequest::kOff ? Stop::kPoweredOff : Stop::kPanicked;
+  registers_.power = power;
 }
 
 }  // namespace coppice

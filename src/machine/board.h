@@ -26,6 +26,7 @@ class Board final : private Bus {
   bool DeliverFrame(std::string_view frame);
   size_t DeliverToAgent(std::string_view bytes);
   void Reset();
+  void PowerOff();
 
  private:
   std::optional<uint64_t> Load(uint64_t physical, unsigned bytes) override;
@@ -42,6 +43,7 @@ class Board final : private Bus {
   void RouteInterrupts();
   bool OutboxIsFull() const;
   Stop ObeyPowerRequest();
+  void Halt(Power power);
 
   MachineState state_;
   Registers& registers_ = state_.registers;

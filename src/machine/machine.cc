@@ -50,6 +50,7 @@ bool Machine::DeliverFrame(std::string_view frame) { return board().DeliverFrame
 size_t Machine::DeliverToAgent(std::string_view bytes) { return board().DeliverToAgent(bytes); }
 void Machine::Reseed(uint64_t seed) { mutable_state().registers.random.Reseed(seed); }
 void Machine::Reset() { board().Reset(); }
+void Machine::PowerOff() { board().PowerOff(); }
 
 GuestTime Machine::now() const { return state().now(); }
 

@@ -58,6 +58,8 @@ class Machine {
   void Reseed(uint64_t seed);
   // Cuts the power and boots again. The disk and the clock carry on.
   void Reset();
+  // Cuts the power until the next Reset. What was in memory is lost.
+  void PowerOff();
 
   GuestTime now() const;
   // When it will next run an instruction if nothing is delivered: now(), or later if it is idle.

@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import Any, overload
 
 from .. import arguments, errors, file_chunks, values
-from ..arguments import Clock, Command, Data, GuestPath, Strings
+from ..arguments import Clock, Command, Data, GuestPath, Machines, Strings
 from ..v1 import coppice_pb2 as api
 from ..values import Moment, Result
 from . import tasks
@@ -66,6 +66,45 @@ class Clusters(ABC):
         )
         await self._call("Advance", request, api.AdvanceReply)
 
+    async def partition(self, *sides: Machines, one_way: bool = False) -> None:
+        """Loses every frame between the sides, until `heal`. A lone side is parted from the rest.
+
+        Like every fault, this is recorded, is inherited by forks, and takes no guest time. With
+        `one_way`, only what a side sends to the sides after it is lost.
+        """
+        named = [api.Fault.Machines(names=arguments.machines(side)) for side in sides]
+        await self._inject(partition=api.Fault.Partition(sides=named, one_way=one_way))
+
+    async def delay(
+        self,
+        a: Machines | None = None,
+        b: Machines | None = None,
+        *,
+        seconds: float,
+        one_way: bool = False,
+    ) -> None:
+        """Delays frames between `a` and `b`, each way. By default `b` is all the other machines."""
+        delay_ns = arguments.ticks("the delay", seconds or None, 10**9)
+        links = arguments.ends(a, b, one_way)
+        await self._inject(delay=api.Fault.Delay(links=links, delay_ns=delay_ns))
+
+    async def drop(
+        self,
+        a: Machines | None = None,
+        b: Machines | None = None,
+        *,
+        rate: float,
+        one_way: bool = False,
+    ) -> None:
+        """Loses this fraction of the frames between `a` and `b`. Siblings lose the same ones."""
+        await self._inject(drop=api.Fault.Drop(links=arguments.ends(a, b, one_way), rate=rate))
+
+    async def heal(
+        self, a: Machines | None = None, b: Machines | None = None, *, one_way: bool = False
+    ) -> None:
+        """Undoes the partitions, delays and losses between `a` and `b`, or else everywhere."""
+        await self._inject(heal=arguments.ends(a, b, one_way))
+
     async def protect(self, *, request_id: str | None = None) -> None:
         """A protected cluster outlives its TTL, and is pruned only by force."""
         await self._update(request_id, is_protected=True)
@@ -101,6 +140,10 @@ class Clusters(ABC):
             missing_ok=isinstance(self, Group) if missing_ok is None else missing_ok,
         )
         return list((await self._call("Prune", request, api.PruneReply)).pruned)
+
+    async def _inject(self, **kind: Any) -> None:
+        request = api.InjectRequest(request_id=arguments.request_id(), fault=api.Fault(**kind))
+        await self._call("Inject", request, api.InjectReply)
 
     async def _update(self, request_id: str | None = None, **changes: Any) -> None:
         request = api.UpdateRequest(request_id=arguments.request_id(request_id), **changes)
@@ -240,6 +283,16 @@ class Cluster(Clusters):
     async def clock_ns(self) -> dict[str, int]:
         """Each machine's guest time. It never goes back, even if the host crashes."""
         return (await self.status()).clock_ns
+
+    async def links(self) -> list[values.Link]:
+        """The faults and the counts of frames on the link from each machine to each other."""
+        request = api.LinksRequest(cluster=self.id)
+        reply = await self._connection.call("Links", request, api.LinksReply, [self._record])
+        return [values.from_message(values.Link, link) for link in reply.links]
+
+    async def faults(self) -> list[values.Link]:
+        """The links that are partitioned, delayed or lossy. `status` tells of crashed machines."""
+        return [link for link in await self.links() if link.partitioned or link.delay or link.loss]
 
     async def digest(self) -> str:
         """A hash of all that `export` would write."""

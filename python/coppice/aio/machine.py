@@ -138,6 +138,20 @@ class Machine(str):
                 async for output in process:
                     file.write(output.stdout)
 
+    async def crash(self) -> None:
+        """Cuts its power, until `reboot`. What it had not written to its disk is lost."""
+        await self._inject(api.Fault(crash=self.name))
+
+    async def reboot(self) -> None:
+        """Cuts its power if it is on, and starts it booting. The next command waits for that."""
+        await self._inject(api.Fault(reboot=self.name))
+
+    async def _inject(self, fault: api.Fault) -> None:
+        request = api.InjectRequest(
+            request_id=arguments.request_id(), clusters=[self._cluster.id], fault=fault
+        )
+        await self._connection.call("Inject", request, api.InjectReply, [self._cluster])
+
     async def _run(
         self,
         task: api.Task,

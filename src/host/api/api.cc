@@ -143,6 +143,9 @@ void Serve(Host& host, RpcServer& server) {
   server.Serve(&Service::RequestSend, at_owner(&ApiStub::AsyncSend, with_call(Send)));
   server.Serve(&Service::RequestReceive, at_owner(&ApiStub::AsyncReceive, with_call(Receive)));
 
+  server.Serve(&Service::RequestInject, Repeatable<v1::InjectRequest>(with_call(ScatterInject)));
+  server.Serve(&Service::RequestLinks, at_owner(&ApiStub::AsyncLinks, Plain(host, Links)));
+
   server.Serve(&Service::RequestInspect, at_owner(&ApiStub::AsyncInspect, Plain(host, Inspect)));
   server.Serve(&Service::RequestConsole, at_owner(&ApiStub::AsyncConsole, Plain(host, Console)));
   server.Serve(&Service::RequestDigest, with_call(ScatterDigest));

@@ -31,6 +31,13 @@ absl::StatusOr<v1::AdvanceReply> ScatterAdvance(Host& host, const v1::AdvanceReq
                                                 Call& call);
 absl::StatusOr<v1::DigestReply> ScatterDigest(Host& host, const v1::DigestRequest& request,
                                               Call& call);
+absl::StatusOr<v1::InjectReply> ScatterInject(Host& host, const v1::InjectRequest& request,
+                                              Call& call);
+
+// faults.cc
+absl::Status CheckFault(const Host& host, const v1::InjectRequest& request);  // On any host.
+absl::StatusOr<v1::InjectReply> Inject(Host& host, const v1::InjectRequest& request);
+absl::StatusOr<v1::LinksReply> Links(Host& host, const v1::LinksRequest& request);
 
 // exec.cc
 absl::StatusOr<v1::ExecReply> Exec(Host& host, const v1::ExecRequest& request, Call& call);

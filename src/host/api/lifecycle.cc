@@ -176,8 +176,9 @@ absl::StatusOr<v1::AdvanceReply> Advance(Host& host, const v1::AdvanceRequest& r
                    host.residents.Get(std::vector(ids.begin(), ids.end())));
 
   std::vector<Recorder::Delivery> marks;
-  for (const ResidentPtr& cluster : clusters)
-    marks.emplace_back(cluster, mark).input.mutable_mark();
+  for (const ResidentPtr& cluster : clusters) {
+    marks.emplace_back(cluster, mark).input.mutable_mark()->set_advance_ns(request.duration_ns());
+  }
   ASSIGN_OR_RETURN(const std::vector<absl::Status> taken, host.recorder.Give(std::move(marks)));
   for (const absl::Status& status : taken) RETURN_IF_ERROR(status);
 

@@ -135,6 +135,19 @@ absl::StatusOr<v1::AdvanceReply> ScatterAdvance(Host& host, const v1::AdvanceReq
   return v1::AdvanceReply();
 }
 
+absl::StatusOr<v1::InjectReply> ScatterInject(Host& host, const v1::InjectRequest& request,
+                                              Call& call) {
+  const std::vector<tree::ClusterId> ids(request.clusters().begin(), request.clusters().end());
+  ASSIGN_OR_RETURN(std::vector<Share> shares, SplitAfresh(host, ids));
+  if (shares.size() > 1) RETURN_IF_ERROR(CheckFault(host, request));
+  const auto inject = [&](const v1::InjectRequest& part) { return Inject(host, part); };
+  for (const auto& [share, reply] :
+       AskEach(host, std::move(shares), call, &ApiStub::AsyncInject, SameFor(request), inject)) {
+    RETURN_IF_ERROR(reply.status());
+  }
+  return v1::InjectReply();
+}
+
 absl::StatusOr<v1::DigestReply> ScatterDigest(Host& host, const v1::DigestRequest& request,
                                               Call& call) {
   const std::vector<tree::ClusterId> ids(request.clusters().begin(), request.clusters().end());

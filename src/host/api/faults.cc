@@ -1,0 +1,164 @@
+// Faults. A client names machines, and a cluster takes an input that numbers them.
+
+#include <cmath>
+#include <set>
+
+#include "cluster/port.h"
+#include "host/api/api.h"
+#include "host/api/views.h"
+#include "host/loop/errors.h"
+
+namespace coppice::api {
+namespace {
+
+using Names = google::protobuf::RepeatedPtrField<std::string>;
+using Members = uint32_t;  // A bit for each.
+
+Members AllOf(const tree::Node& node) { return (1U << node.machines_size()) - 1; }
+
+absl::StatusOr<Members> Named(const tree::Node& node, const Names& names) {
+  Members members = 0;
+  for (const std::string& name : names) {
+    ASSIGN_OR_RETURN(const uint32_t index, MachineIndex(node, name));
+    members |= 1U << index;
+  }
+  return members;
+}
+
+void Choose(Members sources, Members targets, bool one_way, Input::SetLinks& links) {
+  for (int i = 0; i < links.targets_size(); ++i) {
+    Members chosen = links.targets(i);
+    if (sources >> i & 1) chosen |= targets;
+    if (targets >> i & 1 && !one_way) chosen |= sources;
+    links.set_targets(i, chosen & ~(1U << i));
+  }
+}
+
+absl::Status Choose(const tree::Node& node, const v1::Fault::Ends& ends, Input::SetLinks& links) {
+  ASSIGN_OR_RETURN(const Members sources, Named(node, ends.sources()));
+  ASSIGN_OR_RETURN(const Members targets, Named(node, ends.targets()));
+  Choose(sources != 0 ? sources : AllOf(node), targets != 0 ? targets : AllOf(node) & ~sources,
+         ends.one_way(), links);
+  return absl::OkStatus();
+}
+
+absl::Status Choose(const tree::Node& node, const v1::Fault::Partition& partition,
+                    Input::SetLinks& links) {
+  Members earlier = 0;
+  for (const v1::Fault::Machines& names : partition.sides()) {
+    ASSIGN_OR_RETURN(const Members side, Named(node, names.names()));
+    if (side == 0 || (side & earlier) != 0) {
+      return Refuse(v1::Error::INVALID_REQUEST,
+                    "each side of a partition needs a machine, and a machine can be on only one");
+    }
+    Choose(earlier, side, partition.one_way(), links);
+    earlier |= side;
+  }
+  if (partition.sides_size() == 1) {
+    Choose(earlier, AllOf(node) & ~earlier, partition.one_way(), links);
+  }
+  return absl::OkStatus();
+}
+
+absl::Status Translate(const tree::Node& node, const v1::Fault& fault, Input::SetLinks& links) {
+  links.mutable_targets()->Resize(node.machines_size(), 0);
+  switch (fault.kind_case()) {
+    case v1::Fault::kPartition:
+      links.set_partition(true);
+      return Choose(node, fault.partition(), links);
+    case v1::Fault::kDelay:
+      if (std::cmp_greater(fault.delay().delay_ns(), LinkFault::kMaxDelay.count())) {
+        return Refuse(v1::Error::INVALID_REQUEST,
+                      "cannot delay a link by {} s: the most is an hour. Partition it instead",
+                      fault.delay().delay_ns() / 1'000'000'000);
+      }
+      links.set_delay_ns(fault.delay().delay_ns());
+      return Choose(node, fault.delay().links(), links);
+    case v1::Fault::kDrop:
+      if (const double rate = fault.drop().rate(); std::isnan(rate) || rate < 0 || rate > 1) {
+        return Refuse(v1::Error::INVALID_REQUEST,
+                      "cannot drop frames at a rate of {}: give a fraction from 0 to 1", rate);
+      }
+      links.set_loss_ppm(std::lround(fault.drop().rate() * LinkFault::kAllLost));
+      return Choose(node, fault.drop().links(), links);
+    case v1::Fault::kHeal: links.set_heal(true); return Choose(node, fault.heal(), links);
+    default: return Refuse(v1::Error::INVALID_REQUEST, "the request has no fault");
+  }
+}
+
+absl::StatusOr<Input> InputFor(const Host& host, const tree::ClusterId& id,
+                               const v1::Fault& fault) {
+  ASSIGN_OR_RETURN(const tree::Node node, host.journal.Get(id));
+  Input input;
+  if (fault.has_crash() || fault.has_reboot()) {
+    ASSIGN_OR_RETURN(const uint32_t machine,
+                     MachineIndex(node, fault.has_crash() ? fault.crash() : fault.reboot()));
+    input.set_machine(machine);
+    fault.has_crash() ? void(input.mutable_crash()) : void(input.mutable_reset());
+    return input;
+  }
+  RETURN_IF_ERROR(Translate(node, fault, *input.mutable_set_links()));
+  if (!fault.has_heal() && std::ranges::max(input.set_links().targets()) == 0) {
+    return Refuse(v1::Error::INVALID_REQUEST,
+                  "that names no link of cluster {}. Name different machines for the two ends", id);
+  }
+  return input;
+}
+
+}  // namespace
+
+absl::Status CheckFault(const Host& host, const v1::InjectRequest& request) {
+  for (const tree::ClusterId& id : request.clusters()) {
+    RETURN_IF_ERROR(InputFor(host, id, request.fault()).status());
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<v1::InjectReply> Inject(Host& host, const v1::InjectRequest& request) {
+  RETURN_IF_ERROR(CheckRequestId(request.request_id()));
+  const std::set<tree::ClusterId> ids(request.clusters().begin(), request.clusters().end());
+  const auto turn = host.requests.Take(request.request_id());
+  ASSIGN_OR_RETURN(const std::vector<ResidentPtr> clusters,
+                   host.residents.Get(std::vector(ids.begin(), ids.end())));
+
+  std::vector<Recorder::Delivery> deliveries;
+  for (const ResidentPtr& cluster : clusters) {
+    ASSIGN_OR_RETURN(Input input, InputFor(host, cluster->id(), request.fault()));
+    deliveries.push_back({cluster, request.request_id(), std::move(input)});
+  }
+  ASSIGN_OR_RETURN(const std::vector<absl::Status> taken,
+                   host.recorder.Give(std::move(deliveries)));
+  for (const absl::Status& status : taken) RETURN_IF_ERROR(status);
+  RETURN_IF_ERROR(host.recorder.Confirm(clusters));
+  return v1::InjectReply();
+}
+
+absl::StatusOr<v1::LinksReply> Links(Host& host, const v1::LinksRequest& request) {
+  ASSIGN_OR_RETURN(const ResidentPtr cluster, host.residents.Get(request.cluster()));
+  engine::Request read;
+  read.mutable_read_links()->set_cluster(cluster->engine_id());
+  ASSIGN_OR_RETURN(const engine::Reply found, cluster->Call(std::move(read)));
+  cluster->Reached(ToRecord(found.links().position()));
+  RETURN_IF_ERROR(host.recorder.Confirm(cluster));
+
+  ASSIGN_OR_RETURN(const tree::Node node, host.journal.Get(cluster->id()));
+  v1::LinksReply reply;
+  for (const engine::Links::Link& from : found.links().links()) {
+    if (std::cmp_greater_equal(std::max(from.source(), from.target()), node.machines_size())) {
+      return absl::InternalError("the engine told of a link that the cluster lacks");
+    }
+    v1::LinksReply::Link& link = *reply.add_links();
+    link.set_source(node.machines(static_cast<int>(from.source())));
+    link.set_target(node.machines(static_cast<int>(from.target())));
+    link.set_partitioned(from.partitioned());
+    link.set_delay_ns(from.delay_ns());
+    link.set_loss(static_cast<double>(from.loss_ppm()) / LinkFault::kAllLost);
+    link.set_sent(from.sent());
+    link.set_delivered(from.delivered());
+    link.set_in_flight(from.in_flight());
+    link.set_dropped(from.dropped());
+  }
+  return reply;
+}
+
+}  // namespace coppice::api
