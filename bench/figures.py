@@ -99,6 +99,8 @@ def report(options: argparse.Namespace, figures: dict[str, Any]) -> None:
         print(json.dumps(json.loads(json.dumps(whole), parse_constant=lambda _: None)))
         return
     for name, figure in whole.items():
+        if name == "series" or name.endswith("_each"):
+            continue  # These are for plots.py.
         if isinstance(figure, dict):
             figure = "  ".join(f"{key} {each}" for key, each in figure.items() if each is not None)
         print(f"{name:24} {figure}")

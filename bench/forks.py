@@ -6,6 +6,7 @@
   far          of one that is --dirty-mib from its environment, over --spread hosts; "fresh" forks
                are the first since all of that was written anew, and "again" are the rest
   commands     of one copy, and an operator's command in it, on each kind of clock
+  round-trip   of one copy, and then --forks shell commands in it, which echo a new word
   generations  of a first generation and a 500th, alternately, with a command in each
   recovery     how soon one cluster answers after kill -9 of its host, and how soon 60 do
 """
@@ -124,7 +125,25 @@ def idle(setting: Setting, parent: coppice.Cluster) -> dict[str, Any]:
     times = ForkTimes(setting)
     for _ in range(options.forks):
         times.measure(parent)
-    return times.figures()
+    each = [round(1000 * seconds, 1) for seconds in sorted(times.ready)]
+    return {"ready_ms_each": each} | times.figures()
+
+
+def round_trip(setting: Setting, parent: coppice.Cluster) -> dict[str, Any]:
+    figures = {}
+    clocks: list[coppice.arguments.Clock] = ["live", "stepped"]
+    for clock in clocks:
+        [child] = parent.fork(1, clock=clock)
+        seconds = []
+        for _ in range(setting.options.forks):
+            time.sleep(random.expovariate(100))
+            machine, word = random.choice(child.machines), f"{random.getrandbits(64):x}"
+            began = time.perf_counter()
+            assert machine.exec(f"echo {word}").check().stdout == word + "\n"
+            seconds.append(time.perf_counter() - began)
+        child.prune()
+        figures[f"{clock}_round_trip_ms"] = milliseconds(seconds)
+    return figures
 
 
 def far(setting: Setting, parent: coppice.Cluster) -> dict[str, Any]:
@@ -249,6 +268,7 @@ def main() -> None:
         "far": far,
         "spilling": spilling,
         "commands": commands,
+        "round-trip": round_trip,
         "generations": generations,
     }
     parser = command_line(__doc__)

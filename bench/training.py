@@ -7,6 +7,8 @@ or an error counts as slower than any answer.
 
 With --processes, each process offers its share of the rate, from a tree of its own. Use more if
 `generator_lag_ms`, which is how late its own timers fire, comes near the times that it reports.
+To use several machines, give each a share of --rate and a --tally, and add those up with tally.py.
+With --json the report has a time series, which plots.py draws.
 """
 
 import argparse
@@ -18,15 +20,15 @@ import multiprocessing
 import random
 import sys
 import time
-from collections import Counter, defaultdict
-from concurrent.futures import ProcessPoolExecutor, wait
-from dataclasses import dataclass, field
+from concurrent.futures import Future, ProcessPoolExecutor, wait
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
 import figures
-from figures import MISS, Traffic, milliseconds, note, percentile, summary
+from figures import MISS, Traffic, note
 from rollout import Operator, SwarmState
+from tally import Tally
 
 import coppice
 
@@ -34,6 +36,8 @@ BURST_CHANCE, BURST_STEPS = 0.1, 3
 STRAGGLER_CHANCE, STRAGGLER_SLOWNESS = 0.05, 3
 WINNERS = 2
 LOOK_EVERY_S = 2
+PACE_OVER_S = 10
+SHORT = {"commands": [3, 6], "think": 0.5}
 
 
 @dataclass
@@ -43,29 +47,14 @@ class Node:
 
 
 @dataclass
-class Tally:
-    """All that was measured, by one process or by all."""
+class Stamp:
+    """When a command ended, in seconds."""
 
-    seconds: float = 0
-    rollouts: Counter[str] = field(default_factory=Counter)
-    samples: defaultdict[str, list[float]] = field(default_factory=lambda: defaultdict(list))
+    wall: float
+    guest: float
 
-    def add(self, other: "Tally") -> None:
-        self.seconds = max(self.seconds, other.seconds)
-        self.rollouts.update(other.rollouts)
-        for name, samples in other.samples.items():
-            self.samples[name] += samples
-
-    def figures(self) -> dict[str, Any]:
-        outcomes = "finished", "failed", "refused", "wrong_answers"
-        times = "generator_lag", "command", "keep", "pause", "usable", "ready"
-        return {
-            "seconds": round(self.seconds, 1),
-            "rollouts": {outcome: self.rollouts[outcome] for outcome in outcomes},
-            "rollouts_an_hour": round(3600 * self.rollouts["finished"] / self.seconds),
-            "hosts_a_group": summary(self.samples["hosts"]),
-            "guest_pace": {f"p{n}": round(percentile(self.samples["pace"], n), 3) for n in (1, 50)},
-        } | {f"{name}_ms": milliseconds(self.samples[name]) for name in times}
+    def pace_since(self, earlier: "Stamp") -> float:
+        return (self.guest - earlier.guest) / (self.wall - earlier.wall)
 
 
 class Training:
@@ -74,14 +63,13 @@ class Training:
         self._parents = [Node(base, SwarmState())]  # Newest first.
         self._forking: list[Node] = []
         self._tally = Tally()
-        self._samples = self._tally.samples
-        self._rollouts = self._tally.rollouts
 
     async def run(self, index: int) -> Tally:
         rng = random.Random(self._options.seed + index)
         steps_per_burst = 1 + BURST_CHANCE * (BURST_STEPS - 1)
         rate = self._options.rate / self._options.processes
         mean_gap = 3600 * self._options.group * steps_per_burst / rate
+        self._tally.note("began", self._options.seconds)
         began = time.perf_counter()
         due = began + (rng.expovariate(1 / mean_gap) if index else 0)
         async with asyncio.TaskGroup() as steps:
@@ -90,7 +78,7 @@ class Training:
                 for _ in range(BURST_STEPS if rng.random() < BURST_CHANCE else 1):
                     steps.create_task(self._step(due, random.Random(rng.getrandbits(64))))
                 due += rng.expovariate(1 / mean_gap)
-        self._tally.seconds = max(time.perf_counter() - began, self._options.seconds)
+        self._tally.note("ended")
         return self._tally
 
     async def _step(self, due: float, rng: random.Random) -> None:
@@ -107,9 +95,13 @@ class Training:
         winners = [node for reward, node in ranked[:WINNERS] if reward > 0]
 
         began = time.perf_counter()
-        await group.keep(node.cluster for node in winners)
-        self._samples["keep"].append(time.perf_counter() - began)
-        await self._adopt(winners)
+        try:
+            await group.keep(node.cluster for node in winners)
+            self._tally.note("keep", time.perf_counter() - began)
+            await self._adopt(winners)
+        except coppice.Error as error:
+            note(f"missed: {error}")
+            self._tally.note("keep", MISS)
 
     async def _fork(self, parent: Node, due: float) -> coppice.aio.Group | None:
         self._forking.append(parent)
@@ -117,52 +109,57 @@ class Training:
             group = await parent.cluster.fork(self._options.group, clock=self._options.clock)
         except coppice.Error as error:
             note(f"missed: {error}")
-            self._rollouts["refused"] += self._options.group
-            self._samples["ready"].append(MISS)
-            self._samples["usable"].append(MISS)
+            self._tally.note("refused", self._options.group)
+            self._tally.note("ready", MISS)
+            self._tally.note("usable", MISS)
             return None
         finally:
             self._forking.remove(parent)
-        self._samples["ready"].append(time.perf_counter() - due)
-        self._samples["pause"].append(group.cut.parent_pause)
-        self._samples["hosts"].append(len({cluster.host for cluster in group}))
+        self._tally.note("ready", time.perf_counter() - due)
+        self._tally.note("pause", group.cut.parent_pause)
+        self._tally.note("hosts", len({cluster.host for cluster in group}))
 
         try:
             usable = all(result.ok for result in await group.exec(["/bin/true"]))
         except coppice.Error as error:
             note(f"missed: {error}")
             usable = False
-        self._samples["usable"].append(time.perf_counter() - due if usable else MISS)
+        self._tally.note("usable", time.perf_counter() - due if usable else MISS)
         return group
 
     async def _rollout(self, node: Node, rng: random.Random) -> float:
         """Returns a reward, which is 0 if anything went wrong."""
         think = self._options.think * (STRAGGLER_SLOWNESS if rng.random() < STRAGGLER_CHANCE else 1)
-        stamps = []
+        stamps: list[Stamp] = []
+        recent = 0  # Where the stretch begins whose pace has yet to be noted.
         for command in Operator(node.state, rng).commands(rng.randint(*self._options.commands)):
             due = time.perf_counter() + think * rng.lognormvariate(-0.5, 1)  # Its mean is 1.
             await asyncio.sleep(due - time.perf_counter())
             began = time.perf_counter()
-            self._samples["generator_lag"].append(began - due)
+            self._tally.note("generator_lag", began - due)
             try:
                 result = await node.cluster[command.machine].exec(command.script, timeout=120)
             except coppice.Error as error:
                 note(f"missed: {error}")
-                self._samples["command"].append(MISS)
-                self._rollouts["failed"] += 1
+                self._tally.note("command", MISS)
+                self._tally.note("failed")
                 return 0
-            self._samples["command"].append(time.perf_counter() - began)
+            self._tally.note("command", time.perf_counter() - began)
             if not (result.ok and command.accepts(result.stdout)):
                 note(f"wrong answer to {command}: {result}")
-                self._rollouts["wrong_answers"] += 1
-                self._rollouts["failed"] += 1
+                self._tally.note("wrong_answers")
+                self._tally.note("failed")
                 return 0
-            stamps.append((time.perf_counter(), (result.ended_ns or math.nan) / 1e9))
+            stamps.append(Stamp(time.perf_counter(), (result.ended_ns or math.nan) / 1e9))
+            if stamps[-1].wall - stamps[recent].wall >= PACE_OVER_S:
+                self._tally.note("recent_pace", stamps[-1].pace_since(stamps[recent]))
+                recent = len(stamps) - 1
 
         if len(stamps) > 1:
-            (first_wall, first_guest), *_, (last_wall, last_guest) = stamps
-            self._samples["pace"].append((last_guest - first_guest) / (last_wall - first_wall))
-        self._rollouts["finished"] += 1
+            self._tally.note("pace", stamps[-1].pace_since(stamps[0]))
+            if recent == 0:
+                self._tally.note("recent_pace", stamps[-1].pace_since(stamps[0]))
+        self._tally.note("finished")
         return 1 + rng.random()
 
     async def _adopt(self, winners: list[Node]) -> None:
@@ -190,42 +187,42 @@ def train_in_process(options: argparse.Namespace, folder: Path, base_id: str, in
     return asyncio.run(train(options, folder, base_id, index))
 
 
+def watch(fleet: coppice.Fleet, runs: list[Future[Tally]], tally: Tally) -> None:
+    traffic = Traffic(fleet)
+    for look in itertools.count():
+        running = wait(runs, LOOK_EVERY_S).not_done
+        try:
+            hosts = [host for host in fleet.hosts() if host.serving]
+            tally.note("sent_mib", traffic.mib_since_last())
+        except coppice.Error as error:
+            note(f"cannot see the hosts: {error}")
+            hosts = []
+        if counts := [host.cluster_count for host in hosts]:
+            tally.note("serving_hosts", len(hosts))
+            tally.note("clusters", sum(counts))
+            tally.note("pressure", max(host.pressure for host in hosts))
+            if look % 10 == 0:
+                note(f"{sum(counts)} clusters, from {min(counts)} to {max(counts)} a host")
+        if not running:
+            return
+
+
 def measure(options: argparse.Namespace, folder: Path) -> dict[str, Any]:
     """Starts the processes, and watches the fleet until they are done."""
     spawn = multiprocessing.get_context("spawn")  # gRPC does not survive a fork.
     with coppice.connect(folder) as fleet, ProcessPoolExecutor(options.processes, spawn) as pool:
         bases = [fleet.create(options.environment, progress=note) for _ in range(options.processes)]
-        traffic = Traffic(fleet)
         runs = [
             pool.submit(train_in_process, options, folder, base.id, index)
             for index, base in enumerate(bases)
         ]
-        most_clusters, most_pressure, sent_mib = 0, 0.0, 0.0
-        for look in itertools.count():
-            running = wait(runs, LOOK_EVERY_S).not_done
-            hosts = fleet.hosts()
-            counts = [host.cluster_count for host in hosts]
-            most_clusters = max(most_clusters, sum(counts))
-            most_pressure = max(most_pressure, *(host.pressure for host in hosts))
-            sent_mib += traffic.mib_since_last()
-            if not running:
-                break
-            if look % 10 == 0:
-                note(f"{sum(counts)} clusters, from {min(counts)} to {max(counts)} a host")
-
         tally = Tally()
+        watch(fleet, runs, tally)
         for run in runs:
-            tally.add(run.result())
-        return {
-            "hosts": len(hosts),
-            "peak_resident_mib": figures.peak_resident_mib(hosts),
-            "most_clusters": most_clusters,
-            "most_pressure": round(most_pressure, 2),
-            "sent_mib": {
-                "in_all": round(sent_mib),
-                "a_rollout": round(sent_mib / max(tally.rollouts["finished"], 1), 2),
-            },
-        } | tally.figures()
+            tally.add(dict(run.result().samples))
+        if options.tally:
+            tally.save(Path(options.tally), options)
+        return {"peak_resident_mib": figures.peak_resident_mib(fleet.hosts())} | tally.figures()
 
 
 def main() -> int:
@@ -237,6 +234,10 @@ def main() -> int:
     parser.add_argument("--parents", type=int, default=8, help="winners kept, by each process")
     parser.add_argument("--processes", type=int, default=1, help="that generate the load")
     parser.add_argument("--clock", choices=["live", "stepped"], default="live")
+    parser.add_argument("--short", action="store_true", help=f"change the defaults to {SHORT}")
+    parser.add_argument("--tally", metavar="FILE", help="also save every sample, for tally.py")
+    if parser.parse_args().short:
+        parser.set_defaults(**SHORT)
     options = parser.parse_args()
     with figures.fleet_folder(options) as folder:
         measured = measure(options, folder)

@@ -1,0 +1,116 @@
+"""Adds up what training.py measured, on one machine or on several.
+
+    tally.py --json first.tally second.tally > run.json
+
+Machines' wall clocks must agree to about a second.
+"""
+
+import argparse
+import json
+import math
+import time
+from collections import defaultdict
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+from figures import milliseconds, percentile, report, summary
+
+OUTCOMES = "finished", "failed", "refused", "wrong_answers"
+TIMES = "generator_lag", "command", "keep", "pause", "usable", "ready"
+LIVE_PACE = 0.95
+PERIOD_S = 10
+WARM_UP = 0.2  # Of the time for which steps arrive.
+
+Sample = tuple[float, float]  # The Unix time at which it was taken, and its value.
+
+
+@dataclass
+class Tally:
+    """Samples by name. An outcome's samples are numbers of rollouts."""
+
+    samples: defaultdict[str, list[Sample]] = field(default_factory=lambda: defaultdict(list))
+
+    def note(self, name: str, value: float = 1) -> None:
+        self.samples[name].append((time.time(), value))
+
+    def add(self, samples: dict[str, list[Sample]]) -> None:
+        for name, more in samples.items():
+            self.samples[name] += more
+
+    def save(self, path: Path, options: argparse.Namespace) -> None:
+        path.write_text(json.dumps({"settings": vars(options), "samples": self.samples}))
+
+    def values(self, name: str, since: float = 0, until: float = math.inf) -> list[float]:
+        return [value for at, value in self.samples[name] if since <= at < until]
+
+    def figures(self) -> dict[str, Any]:
+        """Each process notes `began` with the seconds for which its steps arrive, and `ended`."""
+        began, arriving = min(self.samples["began"])
+        seconds = max(max(self.samples["ended"])[0] - began, arriving)
+        finished = sum(self.values("finished"))
+        steady = sum(self.values("finished", began + WARM_UP * arriving, began + arriving))
+        sent_mib = sum(self.values("sent_mib"))
+        return {
+            "series": self._series(began, seconds),
+            "ready_ms_each": [round(1000 * each, 1) for each in sorted(self.values("ready"))],
+            "hosts": max(self.values("serving_hosts"), default=0),
+            "most_clusters": max(self.values("clusters"), default=0),
+            "most_pressure": round(max(self.values("pressure"), default=0), 2),
+            "sent_mib": {
+                "in_all": round(sent_mib),
+                "a_rollout": round(sent_mib / max(finished, 1), 2),
+            },
+            "seconds": round(seconds, 1),
+            "rollouts": {outcome: sum(self.values(outcome)) for outcome in OUTCOMES},
+            "rollouts_an_hour": round(3600 * finished / seconds),
+            "steady_rollouts_an_hour": round(3600 * steady / ((1 - WARM_UP) * arriving)),
+            "hosts_a_group": summary(self.values("hosts")),
+            "guest_pace": {f"p{n}": round(percentile(self.values("pace"), n), 3) for n in (1, 50)},
+        } | {f"{name}_ms": milliseconds(self.values(name)) for name in TIMES}
+
+    def _series(self, began: float, seconds: float) -> list[dict[str, float]]:
+        periods = [Tally() for _ in range(math.ceil(seconds / PERIOD_S))]
+        for name, samples in self.samples.items():
+            for at, value in samples:
+                if 0 <= (index := int((at - began) // PERIOD_S)) < len(periods):
+                    periods[index].samples[name].append((at, value))
+        return [{"second": PERIOD_S * (i + 1)} | each._row() for i, each in enumerate(periods)]
+
+    def _row(self) -> dict[str, float]:
+        """`live_share` is of the clusters that are in a rollout. What has no samples is NaN."""
+        paces = self.values("recent_pace")
+        row = {outcome: sum(self.values(outcome)) for outcome in OUTCOMES} | {
+            "hosts": min(self.values("serving_hosts"), default=math.nan),
+            "clusters": max(self.values("clusters"), default=math.nan),
+            "live_share": sum(p >= LIVE_PACE for p in paces) / len(paces) if paces else math.nan,
+            "pace": percentile(paces, 50),
+        }
+        for name in "ready", "usable", "command":
+            row[f"{name}_p50_ms"] = 1000 * percentile(self.values(name), 50)
+            row[f"{name}_p99_ms"] = 1000 * percentile(self.values(name), 99)
+        return {name: round(value, 2) for name, value in row.items()}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument("files", nargs="+", help="from training.py --tally")
+    parser.add_argument("--json", action="store_true", help="print the summary as JSON")
+    options = parser.parse_args()
+    tally = Tally()
+    settings: list[dict[str, Any]] = []
+    for name in options.files:
+        saved = json.loads(Path(name).read_text())
+        if settings:
+            saved["samples"].pop("sent_mib", None)  # Each watched the whole fleet.
+        tally.add(saved["samples"])
+        settings.append(saved["settings"])
+    rate = sum(each["rate"] for each in settings)
+    whole = settings[0] | {"rate": rate, "machines": len(settings), "json": options.json}
+    report(argparse.Namespace(**whole), tally.figures())
+
+
+if __name__ == "__main__":
+    main()
