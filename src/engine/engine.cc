@@ -94,6 +94,10 @@ absl::Status Engine::Dispatch(engine::Request& request, Responder& responder) {
       return Later(errands_, responder, [this, boot = request.boot()] { return Boot(boot); });
     case Request::kLoad:
       return Later(loads_, responder, [this, load = request.load()] { return Load(load); });
+    case Request::kWarm: {
+      ASSIGN_OR_RETURN(const auto cut, cuts_.Find(request.warm().cut()));
+      return Later(errands_, responder, [this, cut] { return Warm(*cut); });
+    }
     case Request::kSave: {
       ASSIGN_OR_RETURN(const auto cut, cuts_.Find(request.save().cut()));
       return Later(request.save().background() ? checkpoints_ : errands_, responder,

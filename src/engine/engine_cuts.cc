@@ -51,6 +51,17 @@ Engine::Reply Engine::KeepCut(uint64_t id, Cut cut, uint64_t input_count, Replay
   return reply;
 }
 
+// A guest that scans its heap would otherwise wait for a hundred pages, one by one, within a step.
+// Every fork and command of its cluster would wait with it.
+Engine::Reply Engine::Warm(const HeldCut& held) {
+  std::vector<std::jthread> threads;
+  threads.reserve(held.cut.members.size());
+  for (const Cut::Member& member : held.cut.members) {
+    threads.emplace_back([&] { pager_.Warm(member.machine.memory, budget_.limit_bytes() / 4); });
+  }
+  return engine::Reply();
+}
+
 Engine::Reply Engine::Save(const HeldCut& held) {
   ASSIGN_OR_RETURN(const Hash checkpoint, pager_.Save(ToStateFiles(held.cut)));
   held.replay_cost.NoteSaved();

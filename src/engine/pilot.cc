@@ -262,6 +262,12 @@ Pilot::Plan Pilot::Decide(WallTime wall) {
 }
 
 Pilot::Plan Pilot::PlanLive(WallTime wall) {
+  // A new sibling's clock starts now, but its first batch is no more due than any other. So the
+  // fork's reply, and the client that reads it, do not compete with the building of its machines.
+  if (!cluster_ && !gauges_.pacer && !HasCommands(origin_->cut)) {
+    gauges_.pacer.emplace(gauges_.now, wall);
+    return {.ask_again = wall + kBatch};
+  }
   const bool attended =
       IsAwaited() || (wall - last_exchange_ < kAttention && cluster().has_commands());
   const Urgency urgency = attended ? Urgency::kCommand : Urgency::kBackground;

@@ -48,6 +48,31 @@ absl::StatusOr<StateFiles> Pager::Open(const Hash& checkpoint) try {
   return unavailable.status();
 }
 
+void Pager::Warm(const PageTree& tree, uint64_t limit_bytes) try {
+  constexpr size_t kBatch = 256;
+  std::vector<HeldNode> absent;
+  const auto fetch = [&] {
+    std::vector<Node*> nodes;
+    nodes.reserve(absent.size());
+    for (const HeldNode& node : absent) nodes.push_back(node.get());
+    if (!nodes.empty()) FetchAll(nodes);
+    absent.clear();
+  };
+  const auto visit = [&](const auto& self, Node* node) -> void {
+    if (node == nullptr) return;
+    if (node->level == 0) {
+      if (!node->IsResident()) absent.emplace_back(pool_, Pool::Acquire(node));
+    } else if (pool_.used_bytes() < limit_bytes) {
+      const HeldChildren children(pool_, node);
+      for (uint64_t slot = 0; slot < kFanout; ++slot) self(self, children[slot]);
+      if (absent.size() >= kBatch) fetch();
+    }
+  };
+  visit(visit, tree.root());
+  fetch();
+} catch (const PageUnavailable&) {
+}
+
 Node* Pager::StoredNode(const Hash& hash, int level) {
   if (hash == kHoleHash) return nullptr;
   const HeldNode absent(pool_, new (pool_.nodes_.Allocate()) Node{

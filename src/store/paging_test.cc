@@ -32,6 +32,21 @@ TEST_F(PagingTest, ACheckpointIsNamedByItsDigestAndOpensLazily) {
   EXPECT_EQ(ReadBack(MemoryOf(files), bytes), OkStatus());
 }
 
+TEST_F(PagingTest, WarmingFillsATreeUpToALimit) {
+  const std::string bytes = Noise(8_MiB + kPageBytes);
+  const Hash checkpoint = pager_->Save(FilesOf(bytes)).value();
+  Restart();
+  StateFiles files = pager_->Open(checkpoint).value();
+
+  pager_->Warm(MemoryOf(files), 2_MiB);
+  EXPECT_GT(pool_.frame_count(), PagesFor(1_MiB));
+  EXPECT_LT(pool_.frame_count(), PagesFor(4_MiB));
+  pager_->Warm(MemoryOf(files), UINT64_MAX);
+  EXPECT_EQ(pool_.frame_count(), PagesFor(bytes.size()));
+  EXPECT_EQ(ReadBack(MemoryOf(files), bytes), OkStatus());
+  EXPECT_EQ(MemoryOf(files).pages_allocated(), 0);
+}
+
 TEST_F(PagingTest, ASaveCostsWhatChangedAndRestoredTreesShareAgain) {
   std::string bytes = Noise(8_MiB);
   const Hash first = pager_->Save(FilesOf(bytes)).value();
