@@ -26,6 +26,7 @@ from .errors import (
     TaskFailed,
     Unavailable,
 )
+from .lease import Lease
 from .values import (
     Activity,
     Check,
@@ -57,6 +58,7 @@ __all__ = [
     "Group",
     "Host",
     "InvalidRequest",
+    "Lease",
     "Link",
     "Machine",
     "MachineDown",

@@ -99,6 +99,8 @@ class Activity:
 
 @dataclass(frozen=True)
 class Status:
+    """Where a cluster has got to, and how its machines are."""
+
     moment: Moment
     clock_ns: dict[str, int]
     states: dict[str, str]
@@ -139,6 +141,8 @@ class Difference:
 
 @dataclass(frozen=True)
 class Host:
+    """One member of the fleet, and how full it is."""
+
     name: str
     address: str
     serving: bool

@@ -7,7 +7,7 @@ from abc import ABC, abstractmethod
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
-from typing import Any, overload
+from typing import Any, TypeVar, overload
 
 from .. import arguments, errors, file_chunks, values
 from ..arguments import Clock, Command, Data, GuestPath, Machines, Strings
@@ -16,6 +16,8 @@ from ..values import Moment, Result
 from . import tasks
 from .connection import Channel, Connection, Reply
 from .machine import Machine
+
+Self = TypeVar("Self", bound="Clusters")
 
 
 class Clusters(ABC):
@@ -140,6 +142,14 @@ class Clusters(ABC):
             missing_ok=isinstance(self, Group) if missing_ok is None else missing_ok,
         )
         return list((await self._call("Prune", request, api.PruneReply)).pruned)
+
+    async def __aenter__(self: Self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        """A `with` block prunes it at the end, or those of its members that are not protected."""
+        unprotected = (member for member in self._members() if not member.protected)
+        await Group(self._connection, unprotected).prune()
 
     async def _inject(self, **kind: Any) -> None:
         request = api.InjectRequest(request_id=arguments.request_id(), fault=api.Fault(**kind))

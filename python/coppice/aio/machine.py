@@ -77,10 +77,10 @@ class Machine(str):
         """Replaces a file, whole or not at all, and makes its folders."""
         await self._write(io.BytesIO(arguments.to_bytes(data)), os.fspath(path), mode)
 
-    async def read(self, path: GuestPath) -> bytes:
-        """Raises NotFound if there is no such file."""
+    async def read(self, path: GuestPath, timeout: float | None = None) -> bytes:
+        """Raises NotFound if there is no such file, or TaskFailed after `timeout` guest seconds."""
         file = io.BytesIO()
-        await self._read(os.fspath(path), file)
+        await self._read(os.fspath(path), file, timeout)
         return file.getvalue()
 
     async def upload(self, local: str | os.PathLike[str], remote: GuestPath) -> None:
@@ -129,14 +129,18 @@ class Machine(str):
                 data = file.read(_ONE_CALL_BYTES)
             (await process.wait()).check()
 
-    async def _read(self, path: str, file: BinaryIO) -> None:
-        task = api.Task(read_file=path)
+    async def _read(self, path: str, file: BinaryIO, timeout: float | None = None) -> None:
+        task = api.Task(read_file=path, timeout_ns=arguments.ticks("timeout", timeout, 10**9))
         try:
-            file.write((await self._run(task, max_output=_ONE_CALL_BYTES)).stdout_bytes)
+            result = await self._run(task, max_output=_ONE_CALL_BYTES)
+            file.write(result.stdout_bytes)
         except errors.OutputLimit:
             async with await self._start(task) as process:
                 async for output in process:
                     file.write(output.stdout)
+                result = await process.wait()
+        if result.timed_out:
+            raise errors.TaskFailed(f"reading {path} on {self.name} took over {timeout} s")
 
     async def crash(self) -> None:
         """Cuts its power, until `reboot`. What it had not written to its disk is lost."""

@@ -1,0 +1,82 @@
+"""Clusters that last as long as the process that made them."""
+
+import logging
+import secrets
+import threading
+from typing import Any
+
+from . import errors
+from .blocking import Cluster, Fleet, Group
+
+DEFAULT_TTL_S = 120.0
+
+_RENEWALS_PER_TTL = 6
+_log = logging.getLogger(__name__)
+
+
+class Lease:
+    """Makes clusters with a time to live, and renews it from a thread until it is closed.
+
+    If the process dies, however suddenly, the fleet prunes them within `ttl` seconds. Protecting a
+    cluster saves it from that, and from `close`. The lease finds its clusters by their label, so it
+    also covers one whose making was interrupted before the answer came.
+    """
+
+    def __init__(self, fleet: Fleet, ttl: float = DEFAULT_TTL_S) -> None:
+        if not ttl > 0:
+            raise errors.InvalidRequest(f"ttl must be a positive number of seconds, not {ttl}")
+        self.fleet = fleet
+        self.ttl = ttl
+        self._label = {"lease": secrets.token_hex(6)}
+        self._closed = threading.Event()
+        threading.Thread(target=self._keep_renewing, name="coppice lease", daemon=True).start()
+
+    def create(self, env: str, **options: Any) -> Cluster:
+        """Like `Fleet.create`."""
+        return self.fleet.create(env, **self._leased(options))
+
+    def fork(self, cluster: Cluster, n: int = 1, **options: Any) -> Group:
+        """Like `Cluster.fork`."""
+        return cluster.fork(n, **self._leased(options))
+
+    def clusters(self) -> Group:
+        """Those that it made, and that are not yet pruned."""
+        return self.fleet.list(self._label)
+
+    def close(self) -> None:
+        """Prunes its clusters, except those that are protected."""
+        if not self._closed.is_set():
+            self._closed.set()
+            self.fleet.group(each for each in self.clusters() if not each.protected).prune()
+
+    def __enter__(self) -> "Lease":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def _leased(self, options: dict[str, Any]) -> dict[str, Any]:
+        if self._closed.is_set():
+            raise errors.InvalidRequest("this lease is closed. Fork inside its `with` block.")
+        labels = {**(options.get("labels") or {}), **self._label}
+        return {**options, "ttl": self.ttl, "labels": labels}
+
+    def _keep_renewing(self) -> None:
+        while not self._closed.wait(self.ttl / _RENEWALS_PER_TTL):
+            try:
+                self._renew(self.clusters())
+            except errors.Error as error:
+                if not self._closed.is_set():
+                    _log.warning("could not renew a lease, and will try again: %s", error)
+
+    def _renew(self, group: Group) -> None:
+        """An update is all or none, and a busy trainer is always pruning something.
+
+        So trying again with a fresh list might never succeed. Halving always does.
+        """
+        try:
+            group.expire(self.ttl)
+        except (errors.NotFound, errors.InvalidRequest):  # The latter, if it is too many at once.
+            if half := len(group) // 2:
+                self._renew(group[:half])
+                self._renew(group[half:])
