@@ -1,0 +1,156 @@
+"""Two ways to grow the tree: a group of rollouts from one state, and a beam search."""
+
+from __future__ import annotations
+
+import statistics
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor, as_completed
+from typing import TypeVar, overload
+
+from .. import errors
+from ..arguments import Clock
+from .episode import Episode, close_all
+from .task import Score
+
+Item = TypeVar("Item")
+Value = TypeVar("Value")
+Policy = Callable[[Episode], str]
+"""Chooses an episode's next action. It is called from many threads at once."""
+
+
+class Rollouts(Sequence[Episode]):
+    """Siblings that have been played and scored. A `with` block closes them."""
+
+    def __init__(self, episodes: Sequence[Episode], scores: Sequence[Score]) -> None:
+        self._episodes = list(episodes)
+        self.scores = list(scores)
+        self.rewards = [score.reward for score in scores]
+
+    def advantages(self) -> list[float]:
+        """Each reward less the group's mean, in standard deviations. Zeros if all are equal."""
+        mean, deviation = statistics.fmean(self.rewards), statistics.pstdev(self.rewards)
+        return [(reward - mean) / deviation if deviation else 0.0 for reward in self.rewards]
+
+    def keep(self, count: int) -> list[Episode]:
+        """Returns the best few, best first, and closes the rest. Fewer steps break a tie."""
+        order = sorted(range(len(self)), key=lambda i: (-self.rewards[i], len(self[i].steps)))
+        close_all([self[i] for i in order[count:]])
+        return [self[i] for i in order[:count]]
+
+    def close(self) -> None:
+        close_all(self)
+
+    def __enter__(self) -> Rollouts:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    @overload
+    def __getitem__(self, index: int) -> Episode:
+        ...
+
+    @overload
+    def __getitem__(self, index: slice) -> Sequence[Episode]:
+        ...
+
+    def __getitem__(self, index: int | slice) -> Episode | Sequence[Episode]:
+        return self._episodes[index]
+
+    def __iter__(self) -> Iterator[Episode]:
+        return iter(self._episodes)
+
+    def __len__(self) -> int:
+        return len(self._episodes)
+
+
+def rollout(
+    start: Episode,
+    policy: Policy,
+    n: int = 48,
+    max_steps: int = 20,
+    *,
+    clock: Clock | None = None,
+    reseed: bool = False,
+) -> Rollouts:
+    """Forks `start` n ways, plays each until it is done or out of steps, and scores it.
+
+    `start` is not changed. If the policy raises, the others stop, and all are closed.
+    """
+    episodes = start.fork(n, clock=clock, reseed=reseed)
+
+    def play(episode: Episode) -> Score:
+        for _ in range(max_steps):
+            episode.act(policy(episode))
+            if episode.done:
+                break
+        return episode.score()
+
+    return Rollouts(episodes, _at_once(play, episodes, or_close=episodes))
+
+
+def beam_search(
+    start: Episode,
+    propose: Callable[[Episode], Iterable[str]],
+    width: int = 2,
+    depth: int = 5,
+    *,
+    value: Callable[[Episode, Score], float] = lambda episode, score: score.reward,
+) -> tuple[Episode, Score]:
+    """Looks for the actions that solve a task, and returns the best state that it found.
+
+    In each round, every action that `propose` gives for a state of the beam is taken in a fork of
+    that state, and the `width` best by `value` are the next beam. The search ends at the first
+    whole reward. `start` is not changed, and only the episode that is returned is left open.
+    """
+    if width < 1:
+        raise errors.InvalidRequest(f"a beam's width must be 1 or more, not {width}")
+    opened = start.fork()
+
+    def expand(parent: Episode) -> list[tuple[Episode, str]]:
+        # An action that is proposed twice would lead to the same state twice.
+        proposed = [] if parent.done else list(dict.fromkeys(propose(parent)))
+        children = parent.fork(len(proposed)) if proposed else []
+        opened.extend(children)
+        return list(zip(children, proposed))
+
+    def take(move: tuple[Episode, str]) -> tuple[float, Episode, Score]:
+        episode, action = move
+        episode.act(action)
+        score = episode.score()
+        return value(episode, score), episode, score
+
+    try:
+        beam, best, best_score = list(opened), opened[0], start.score()
+        for _ in range(depth):
+            if best_score.reward == 1:
+                break
+            moves = [move for some in _at_once(expand, beam, or_close=opened) for move in some]
+            tried = _at_once(take, moves, or_close=opened)
+            tried.sort(key=lambda each: -each[0])
+            beam = [episode for _, episode, _ in tried[:width]]
+            for _, episode, score in tried:
+                if score.reward > best_score.reward:
+                    best, best_score = episode, score
+            alive = dict.fromkeys([best, *beam])
+            close_all([episode for episode in opened if episode not in alive])
+            opened[:] = alive
+        opened.remove(best)
+        return best, best_score
+    finally:
+        close_all(opened)
+
+
+def _at_once(
+    function: Callable[[Item], Value], items: Sequence[Item], or_close: Sequence[Episode]
+) -> list[Value]:
+    """At the first failure, or at Ctrl-C, closing the episodes is what stops the other threads."""
+    with ThreadPoolExecutor(len(items) or 1) as threads:
+        try:
+            futures = [threads.submit(function, item) for item in items]
+            for future in as_completed(futures):
+                future.result()
+        except BaseException:
+            close_all(or_close)
+            raise
+    return [future.result() for future in futures]

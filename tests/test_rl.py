@@ -1,0 +1,213 @@
+"""Episodes, rollouts, the beam search and leases."""
+
+import dataclasses
+import itertools
+import logging
+import signal
+import subprocess
+import sys
+import threading
+import time
+from collections.abc import Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import suppress
+
+import pytest
+from lock_task import DIGITS, LOCK, dial
+from waiting import eventually
+
+import coppice
+from coppice import rl
+from coppice.local import LocalFleet
+
+
+@pytest.fixture
+def start(fleet) -> Iterator[rl.Episode]:
+    with rl.start(fleet, LOCK) as start:
+        yield start
+    assert all(cluster.protected for cluster in fleet.list())
+
+
+def test_scoring_leaves_no_trace(fleet, start):
+    judged, left_alone = start.fork(2)
+    for digit, reward in zip(DIGITS, (1 / 3, 2 / 3, 1)):
+        assert judged.act(dial(digit)) == left_alone.act(dial(digit))
+        assert judged.score().reward == reward
+    assert judged.cluster.digest() == left_alone.cluster.digest()
+    assert len(fleet.list()) == 3
+    judged.act("m1: rm /precious")
+    assert (judged.score().reward, judged.score().damage) == (0, ["the precious file"])
+
+
+def test_whatever_an_agent_gets_wrong_is_an_observation_that_siblings_share(start):
+    expected = {
+        "m2: hostname; echo no >&2; exit 3": "m2\nno\n[exit 3]",
+        "hostname": "m0",
+        "m9: true": "[there is no m9, only m0, m1, m2, m3, m4]",
+        "power-cycle m9": "there is no m9",
+        "echo \0": "an action is text",
+        "echo \ud800": "an action is text",
+        "x" * 20_000: "an action is text",
+        "": "",
+        "seq 20000": "characters left out",
+        "yes": "killed for writing",
+        "echo so far; sleep 100": "so far\n[killed after 60 s]",
+        "m4: poweroff -f": "[m4 is down]",
+        "m4: true": "[m4 is down]",
+        "power-cycle m4": "[m4 is booting]",
+        "m4: hostname": "m4",
+    }
+    one, other = start.fork(2)
+    for action, observation in expected.items():
+        step = one.act(action)
+        assert observation in step.observation and len(step.observation) <= 16_384
+        assert other.act(action) == step
+    assert one.cluster.digest() == other.cluster.digest()
+
+
+def test_a_group_rollout(fleet, start, rng):
+    plans = iter(["", "3", "31", "312", "312", "2222222"])
+    chosen: dict[rl.Episode, str] = {}
+
+    def policy(episode: rl.Episode) -> str:
+        time.sleep(rng.uniform(0, 0.05))
+        plan = chosen[episode] = chosen[episode] if episode.steps else next(plans)
+        return dial(plan[len(episode.steps)]) if len(episode.steps) < len(plan) else rl.DONE
+
+    before = start.cluster.digest()
+    group = rl.rollout(start, policy, n=6, max_steps=5)
+    for episode, reward, advantage in zip(group, group.rewards, group.advantages()):
+        plan = chosen[episode]
+        assert reward == (len(plan) / 3 if DIGITS.startswith(plan) else 0)
+        assert (advantage > 0) == (reward > 0.5)
+        assert (len(episode.steps), episode.done) == (min(len(plan) + 1, 5), len(plan) < 5)
+    best = group.keep(2)
+    assert [chosen[episode] for episode in best] == [DIGITS, DIGITS]
+    assert best[0].cluster.digest() == best[1].cluster.digest()
+    assert set(fleet.list()) == {start.cluster, best[0].cluster, best[1].cluster}
+    assert start.cluster.digest() == before
+
+
+def test_a_policy_that_raises_leaves_nothing_behind(fleet, start):
+    calls = itertools.count()
+
+    def policy(episode: rl.Episode) -> str:
+        if next(calls) == 5:
+            raise ZeroDivisionError
+        return "true"
+
+    with pytest.raises(ZeroDivisionError):
+        rl.rollout(start, policy, n=4, max_steps=10**9)
+    with pytest.raises(ZeroDivisionError):
+        rl.beam_search(start, lambda episode: ["true", "false"], value=lambda *_: 1 / 0)
+    assert fleet.list() == [start.cluster]
+
+
+def test_ctrl_c_ends_a_rollout(fleet, start):
+    far_along = itertools.count(1)
+
+    def policy(episode: rl.Episode) -> str:
+        if len(episode.steps) == 10 and next(far_along) == 3:
+            signal.pthread_kill(threading.main_thread().ident or 0, signal.SIGINT)
+        return "true"
+
+    # A shell has its background jobs ignore the signal.
+    before = signal.signal(signal.SIGINT, signal.default_int_handler)
+    with pytest.raises(KeyboardInterrupt):
+        rl.rollout(start, policy, n=3, max_steps=10**9)
+    signal.signal(signal.SIGINT, before)
+    assert fleet.list() == [start.cluster]
+
+
+def test_a_beam_search_finds_the_combination(fleet, start):
+    expanded = []
+
+    def propose(episode: rl.Episode) -> list[str]:
+        expanded.append(episode)
+        return [dial(1), dial(2), dial(3), dial(3)]
+
+    best, score = rl.beam_search(start, propose, width=2, depth=9)
+    assert [step.action for step in best.steps] == [dial(digit) for digit in DIGITS]
+    assert score.reward == 1 and len(expanded) == 1 + 2 + 2
+    assert set(fleet.list()) == {start.cluster, best.cluster}
+    assert best.cluster["m0"].read("/dial") == DIGITS.encode()
+
+    best, score = rl.beam_search(start, lambda e: [dial(3)], depth=3)
+    assert (len(best.steps), score.reward) == (1, 1 / 3)  # It got no better after that.
+
+
+def test_a_judge_waits_for_room(caplog):
+    caplog.set_level(logging.INFO)
+    with LocalFleet(memory="1GiB") as local, local.connect() as fleet:
+        with rl.start(fleet, LOCK) as start, ThreadPoolExecutor(1) as thread:
+            start.act(dial(3))
+            fillers = fleet.group([])
+
+            def fill_and_score() -> Future[rl.Score] | None:
+                """Room can come free in the background, and then the judge need not wait."""
+                nonlocal fillers
+                for count in 64, 8, 1:
+                    with suppress(coppice.BudgetExceeded):
+                        while True:
+                            fillers += start.cluster.fork(count)
+                score = thread.submit(start.score)
+                eventually(lambda: score.done() or "room" in caplog.text, "it is refused, or not")
+                return score if "room" in caplog.text else None
+
+            score = eventually(fill_and_score, "a judge finds the fleet full")
+            fillers.prune()
+            assert score.result().reward == 1 / 3
+
+
+def test_bad_tasks_say_what_is_wrong(fleet):
+    with pytest.raises(coppice.NotFound, match="no task 'typo'. Choose from bad-deploy"):
+        rl.start(fleet, "typo").__enter__()
+    with pytest.raises(coppice.TaskFailed, match="to keep.*nothing.*set-up made none"):
+        task = dataclasses.replace(LOCK, keep={"nothing": rl.succeeds("false")})
+        rl.start(fleet, task).__enter__()
+    assert fleet.list() == []
+
+
+def test_a_with_block_prunes_what_is_not_protected(fleet):
+    with fleet.create("minimal", clock="stepped") as base, base.fork(3) as group:
+        group[1].protect()
+    assert fleet.list() == [group[1]]
+
+
+def test_a_lease_is_renewed_though_its_clusters_are_being_pruned(fleet):
+    with coppice.Lease(fleet, ttl=1000) as lease:
+        group = lease.fork(lease.create("minimal", clock="stepped"), 7)
+        group.expire(None)
+        (group[:1] + group[4:5]).prune()
+        lease._renew(group)
+        assert all(cluster._record.expires_us for cluster in lease.clusters())
+
+
+TTL_S = 20
+TRAINER = f"""
+import sys, coppice
+from coppice import rl
+from lock_task import LOCK
+with coppice.connect(sys.argv[1]) as fleet, rl.start(fleet, LOCK, ttl={TTL_S}) as start:
+    [winner] = rl.rollout(start, lambda episode: "done", n=3).keep(1)
+    winner.cluster.protect()
+    winner.fork(2)
+    print(winner.cluster.id, flush=True)
+    sys.stdin.read()
+"""
+
+
+def test_clusters_live_as_long_as_their_trainer(local, fleet, pytestconfig):
+    command = [sys.executable, "-c", TRAINER, local.dir]
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    tests = pytestconfig.rootpath / "tests"
+    with subprocess.Popen(command, cwd=tests, text=True, **pipes) as trainer:
+        assert trainer.stdout
+        winner = fleet.get(trainer.stdout.readline().strip())
+        clusters = fleet.list()
+        assert len(clusters) == 4
+        [witness] = winner.fork(ttl=TTL_S)
+        eventually(lambda: witness not in fleet.list(), "a younger fork's time runs out")
+        assert fleet.list() == clusters
+        trainer.kill()
+    eventually(lambda: fleet.list() == [winner], "only the protected cluster is left")
