@@ -14,6 +14,8 @@ from .errors import Error
 
 BUILD = Path(os.path.abspath(__file__)).parents[2]
 PROGRAM = BUILD / "bin/coppice"
+if not PROGRAM.exists():  # The package was installed from a wheel.
+    PROGRAM = Path(shutil.which("coppice") or "coppice")
 
 
 class LocalFleet:
@@ -31,6 +33,8 @@ class LocalFleet:
         env: Mapping[str, str] | None = None,
     ) -> None:
         """`env` is added to the environment of the fleet's processes."""
+        if not shutil.which(PROGRAM):
+            raise Error("a local fleet needs the `coppice` program. Put its folder on PATH.")
         self.dir = Path(tempfile.mkdtemp(prefix="coppice-"))
         self._env = dict(env or {})
         options = {"hosts": hosts, "memory": memory, "threads": threads}
