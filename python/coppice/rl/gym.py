@@ -1,0 +1,227 @@
+"""Tasks as Gymnasium environments, whose reset is a fork. This module needs `gymnasium`.
+
+    env = gymnasium.make("coppice.rl.gym:coppice/Repair-v0", task="bad-deploy")
+    envs = gymnasium.make_vec("coppice.rl.gym:coppice/Repair-v0", num_envs=48, task="bad-deploy")
+
+Observations and actions are text. The first observation is the task's prompt.
+"""
+
+import os
+import re
+import string
+from collections.abc import Sequence
+from contextlib import ExitStack
+from typing import Any
+
+try:
+    import gymnasium
+    import numpy as np
+    from gymnasium.vector import AutoresetMode, VectorEnv
+    from gymnasium.vector.utils import batch_space
+except ImportError as error:
+    raise ImportError("coppice.rl.gym needs Gymnasium 1.1: pip install 'gymnasium>=1.1'") from error
+
+from .. import errors
+from ..blocking import connect
+from ..blocking.runtime import map_at_once
+from ..lease import DEFAULT_TTL_S, Lease
+from .actions import LONGEST_ACTION, LONGEST_OBSERVATION
+from .episode import Episode, close_all
+from .swarm import TASKS, find_task
+from .task import Task
+
+Info = dict[str, Any]
+Outcome = tuple[str, float, bool, bool, Info]
+
+_UNPRINTABLE = re.compile(f"[^{re.escape(string.printable)}]")
+
+
+class _Rules:
+    """What the two environments share: where episodes start, and what a step is worth."""
+
+    def __init__(
+        self,
+        task: Task | str | Sequence[Task | str] = tuple(TASKS),
+        *,
+        max_steps: int = 20,
+        dense: bool = False,
+        dir: str | os.PathLike[str] | None = None,
+        ttl: float = DEFAULT_TTL_S,
+    ) -> None:
+        self._tasks = [
+            find_task(each) for each in ([task] if isinstance(task, Task | str) else task)
+        ]
+        self._max_steps = max_steps
+        self._dense = dense
+        self._dir = dir
+        self._ttl = ttl
+        self._resources = ExitStack()
+        self._lease: Lease | None = None
+        self._starts: dict[str, Episode] = {}
+
+    def start(self, random: np.random.Generator, options: Info | None) -> Episode:
+        """A task is broken when it is first drawn, and then stands still to be forked."""
+        task = self._tasks[random.integers(len(self._tasks))]
+        if chosen := (options or {}).get("task"):
+            task = find_task(next((t for t in self._tasks if t.name == chosen), chosen))
+        if self._lease is None:
+            fleet = self._resources.enter_context(connect(self._dir))
+            self._lease = self._resources.enter_context(Lease(fleet, self._ttl))
+        if task.name not in self._starts:
+            self._starts[task.name] = Episode.begin(self._lease, task)
+        return self._starts[task.name]
+
+    def step(self, episode: Episode, action: str, paid: float) -> Outcome:
+        """The rewards of an episode add up to its last score, dense or not."""
+        step = episode.act(str(action))
+        truncated = not episode.done and len(episode.steps) >= self._max_steps
+        info: Info = {} if step.exit_code is None else {"exit_code": step.exit_code}
+        reward = 0.0
+        if self._dense or episode.done or truncated:
+            score = episode.score()
+            reward = score.reward - paid
+            info |= {"goals": dict(score.goals), "damage": tuple(score.damage)}
+            info["is_success"] = score.reward == 1
+        return _observe(step.observation), reward, episode.done, truncated, info
+
+    def close(self) -> None:
+        self._lease, self._starts = None, {}
+        self._resources.close()
+
+
+class RepairEnv(gymnasium.Env[str, str]):
+    """One agent at a task. An episode ends when it answers "done", or after `max_steps`.
+
+    Args:
+        task: A task or its name; or several, from which each reset draws one. By default, all that
+            are bundled. `reset(options={"task": name})` chooses.
+        max_steps: After so many, the episode is scored and truncated.
+        dense: Scores every step, and pays the change. Otherwise the last step pays it all.
+        dir: The fleet's folder. By default, $COPPICE_DIR.
+        ttl: Seconds after this process dies, at the most, until its clusters are pruned.
+    """
+
+    metadata = {"render_modes": ["ansi"], "render_fps": 1}
+
+    def __init__(self, *task: Any, render_mode: str | None = None, **options: Any) -> None:
+        self._rules = _Rules(*task, **options)
+        self.observation_space = _text(LONGEST_OBSERVATION)
+        self.action_space = _text(LONGEST_ACTION)
+        self.render_mode = render_mode
+        self.episode: Episode | None = None
+        """The one in play. Fork it to look ahead."""
+        self._paid = 0.0
+
+    def reset(self, *, seed: int | None = None, options: Info | None = None) -> tuple[str, Info]:
+        super().reset(seed=seed)
+        if self.episode:
+            self.episode.close()
+        [self.episode] = self._rules.start(self.np_random, options).fork()
+        self._paid = 0.0
+        return _first_sight(self.episode)
+
+    def step(self, action: str) -> Outcome:
+        if self.episode is None:
+            raise gymnasium.error.ResetNeeded("Call reset() before step().")
+        outcome = self._rules.step(self.episode, action, self._paid)
+        self._paid += outcome[1]
+        return outcome
+
+    def render(self) -> str | None:
+        return self.episode.transcript() if self.episode and self.render_mode else None
+
+    def close(self) -> None:
+        self.episode = None
+        self._rules.close()
+
+
+class RepairVectorEnv(VectorEnv):
+    """Siblings at one task: a reset is a single fork into `num_envs`, and they step at once.
+
+    One whose episode has ended is forked afresh by the next step, which ignores its action. The
+    options are those of RepairEnv.
+    """
+
+    metadata = {**RepairEnv.metadata, "autoreset_mode": AutoresetMode.NEXT_STEP}
+
+    def __init__(
+        self, num_envs: int, *task: Any, render_mode: str | None = None, **options: Any
+    ) -> None:
+        self._rules = _Rules(*task, **options)
+        self.num_envs = num_envs
+        self.single_observation_space = _text(LONGEST_OBSERVATION)
+        self.single_action_space = _text(LONGEST_ACTION)
+        self.observation_space = batch_space(self.single_observation_space, num_envs)
+        self.action_space = batch_space(self.single_action_space, num_envs)
+        self.render_mode = render_mode
+        self.episodes: list[Episode] = []
+        self._paid = np.zeros(num_envs)
+        self._ended = np.zeros(num_envs, dtype=bool)
+
+    def reset(
+        self, *, seed: int | None = None, options: Info | None = None
+    ) -> tuple[tuple[str, ...], Info]:
+        super().reset(seed=seed)
+        if "reset_mask" in (options or {}):
+            raise errors.InvalidRequest('a reset is of all. To reset one, have it answer "done".')
+        close_all(self.episodes)
+        self._start = self._rules.start(self.np_random, options)
+        self.episodes = self._start.fork(self.num_envs)
+        self._paid[:], self._ended[:] = 0, False
+        observations, infos = zip(*map(_first_sight, self.episodes))
+        return observations, self._merge(infos)
+
+    def step(self, actions: Sequence[str]) -> tuple[tuple[str, ...], Any, Any, Any, Info]:
+        if not self.episodes:
+            raise gymnasium.error.ResetNeeded("Call reset() before step().")
+        if isinstance(actions, str) or len(actions) != self.num_envs:
+            raise errors.InvalidRequest(f"step takes a list of {self.num_envs} actions, one each")
+        if ended := list(np.flatnonzero(self._ended)):
+            close_all([self.episodes[index] for index in ended])
+            for index, episode in zip(ended, self._start.fork(len(ended))):
+                self.episodes[index], self._paid[index] = episode, 0
+
+        def step_one(index: int) -> Outcome:
+            if self._ended[index]:
+                prompt, info = _first_sight(self.episodes[index])
+                return prompt, 0.0, False, False, info
+            return self._rules.step(self.episodes[index], actions[index], self._paid[index])
+
+        observations, *columns, infos = zip(*map_at_once(step_one, range(self.num_envs)))
+        rewards, terminated, truncated = (np.array(column) for column in columns)
+        self._paid += rewards
+        self._ended = terminated | truncated
+        return observations, rewards, terminated, truncated, self._merge(infos)
+
+    def render(self) -> tuple[str, ...] | None:
+        return tuple(each.transcript() for each in self.episodes) if self.render_mode else None
+
+    def close_extras(self, **_: Any) -> None:
+        self.episodes = []
+        self._rules.close()
+
+    def _merge(self, infos: Sequence[Info]) -> Info:
+        merged: Info = {}
+        for index, info in enumerate(infos):
+            merged = self._add_info(merged, info, index)
+        return merged
+
+
+def _text(longest: int) -> Any:
+    return gymnasium.spaces.Text(longest, min_length=0, charset=string.printable)
+
+
+def _observe(text: str) -> str:
+    """A Text space lists its characters, so it cannot have all of Unicode."""
+    return _UNPRINTABLE.sub("?", text[:LONGEST_OBSERVATION])
+
+
+def _first_sight(episode: Episode) -> tuple[str, Info]:
+    return _observe(episode.prompt), {"task": episode.task.name}
+
+
+gymnasium.register(
+    "coppice/Repair-v0",
+    entry_point=f"{__name__}:RepairEnv",
+    vector_entry_point=f"{__name__}:RepairVectorEnv",
+)

@@ -1,0 +1,82 @@
+"""The Gymnasium environments, with Gymnasium's own checker and wrappers."""
+
+import importlib
+import importlib.util
+import subprocess
+import sys
+import warnings
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+from lock_task import DIGITS, LOCK, dial
+
+ID = "coppice.rl.gym:coppice/Repair-v0"
+
+
+@pytest.fixture(scope="module")
+def gymnasium():
+    """The one that is installed, or else Debian's."""
+    if not importlib.util.find_spec("gymnasium"):
+        script = Path(__file__).parents[1] / "scripts/fetch-gymnasium"
+        fetched = subprocess.run([script], capture_output=True, text=True)
+        if fetched.returncode != 0:
+            pytest.skip(
+                f"Gymnasium is not installed, and Debian's is out of reach: {fetched.stderr}"
+            )
+        sys.path.append(fetched.stdout.strip())
+    try:
+        return importlib.import_module("gymnasium")
+    except (ImportError, SyntaxError) as error:
+        pytest.skip(f"this Gymnasium is too new for this Python: {error}")
+
+
+def test_the_checker_has_no_complaint(gymnasium, local, fleet):
+    from gymnasium.utils.env_checker import check_env
+
+    with gymnasium.make(ID, task=[LOCK, "firewall"], dir=local.dir) as env:
+        with warnings.catch_warnings():
+            warnings.simplefilter("error", UserWarning)
+            check_env(env.unwrapped)
+        assert {env.reset(seed=seed)[1]["task"] for seed in range(8)} == {"lock", "firewall"}
+        assert len(fleet.list()) == 3  # Two starts, and the episode in play.
+
+        assert "firewall" in env.reset(options={"task": "firewall"})[0]
+        assert env.step("printf 'caf\\303\\251'")[:4] == ("caf?", 0, False, False)
+        for action in env.unwrapped.episode.task.fix:
+            env.step(action)
+        _, reward, terminated, truncated, info = env.step("done")
+        assert (reward, terminated, truncated, info["is_success"]) == (1, True, False, True)
+    assert fleet.list() == []
+
+
+@pytest.mark.parametrize("dense, rewards", [(False, [0, 0, 1]), (True, [1 / 3] * 3)])
+def test_rewards_add_up_to_the_last_score(gymnasium, local, fleet, dense, rewards):
+    with gymnasium.make(ID, task=LOCK, dir=local.dir, dense=dense, max_steps=3) as env:
+        for _ in range(2):
+            env.reset()
+            outcomes = [env.step(dial(digit)) for digit in DIGITS]
+            assert [outcome[1] for outcome in outcomes] == pytest.approx(rewards)
+            assert [outcome[3] for outcome in outcomes] == [False, False, True]
+
+
+def test_a_vector_is_one_fork_and_restarts_those_that_end(gymnasium, local, fleet):
+    vector = gymnasium.make_vec(ID, num_envs=3, task=LOCK, dir=local.dir, max_steps=4)
+    with closing(gymnasium.wrappers.vector.RecordEpisodeStatistics(vector)) as envs:
+        prompts, _ = envs.reset(seed=1)
+        assert prompts in envs.observation_space
+        assert len({episode.cluster.group_id for episode in vector.episodes}) == 1
+
+        envs.step((dial(312), dial(3), "true"))
+        _, rewards, terminated, _, info = envs.step(("done", "done", "false"))
+        assert (list(rewards), list(terminated)) == ([1, 1 / 3, 0], [True, True, False])
+        assert list(info["episode"]["r"][:2]) == [1, 1 / 3]
+        assert (list(info["_exit_code"]), info["exit_code"][2]) == ([False, False, True], 1)
+
+        assert envs.step((dial(9), dial(9), dial(31)))[0] == (*prompts[:2], "")
+        seen, rewards, terminated, truncated, _ = envs.step(["cat /dial"] * 3)
+        assert (seen, list(rewards)) == (("", "", "31"), [0, 0, 2 / 3])
+        assert (any(terminated), list(truncated)) == (False, [False, False, True])
+        assert envs.step(envs.action_space.sample())[0] in envs.observation_space
+        assert len(fleet.list()) == 4
+    assert fleet.list() == []
