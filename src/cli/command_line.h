@@ -75,5 +75,6 @@ void AddTaskCommands(CommandLine& line);
 void AddTransferCommands(CommandLine& line);
 void AddFaultCommands(CommandLine& line);
 void AddLookCommands(CommandLine& line);
+void AddMcpCommand(CommandLine& line);
 
 }  // namespace coppice::cli

@@ -13,6 +13,7 @@ int main(int argc, char** argv) {
   AddTransferCommands(line);
   AddFaultCommands(line);
   AddLookCommands(line);
+  AddMcpCommand(line);
   AddDeploymentCommands(line);
   return line.Run(argc, argv);
 }

@@ -1,0 +1,38 @@
+"""Serves a fleet to a Model Context Protocol client, on standard input and output."""
+
+import argparse
+import os
+import signal
+import sys
+
+from .. import errors
+from ..blocking import connect
+from ..lease import DEFAULT_TTL_S, Lease
+from ..rl.swarm import find_task
+from .server import Server
+from .tools import FleetTools, TaskTools
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser("coppice mcp", description=__doc__)
+    parser.add_argument("--dir", help="the fleet's folder [default: $COPPICE_DIR]")
+    parser.add_argument("--task", help="offer only this task, and no way to fork or to peek")
+    parser.add_argument("--ttl", type=float, default=DEFAULT_TTL_S)
+    parser.add_argument("--patience", type=float, default=120)
+    parser.add_argument("--server-version", default="0", help=argparse.SUPPRESS)
+    options = parser.parse_args()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    try:
+        task = find_task(options.task) if options.task else None
+        with Lease(connect(options.dir, patience=options.patience), options.ttl) as lease:
+            tools = TaskTools(lease, task) if task else FleetTools(lease)
+            Server(tools, options.server_version, sys.stdout).serve(sys.stdin.buffer)
+    except errors.Error as error:
+        sys.exit(f"coppice: {error}")
+    except KeyboardInterrupt:
+        pass
+    os._exit(0)  # Nobody is left to hear of the calls that are still running.
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,153 @@
+"""The protocol: JSON-RPC, a message to a line. An object's public methods are the tools."""
+
+import inspect
+import json
+import logging
+import threading
+import typing
+from collections.abc import Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any, Literal, TextIO, TypeVar
+
+from .. import errors
+
+Json = dict[str, Any]
+Method = TypeVar("Method", bound=Callable[..., object])
+
+_VERSIONS = ("2024-11-05", "2025-06-18", "2025-11-25")  # The one between has batches.
+_CALLS_AT_ONCE = 64
+_PARSE_ERROR, _INVALID_REQUEST, _NO_SUCH_METHOD, _INVALID_PARAMS = -32700, -32600, -32601, -32602
+_TYPES = {str: "string", int: "integer", float: "number", bool: "boolean"}
+
+
+def read_only(method: Method) -> Method:
+    """Marks a tool that a client need not ask its user about."""
+    setattr(method, "read_only", True)
+    return method
+
+
+class Tool:
+    """A method, described to a model by its docstring and its type hints."""
+
+    def __init__(self, method: Callable[..., object]) -> None:
+        self._method = method
+        hints = typing.get_type_hints(method)
+        parameters = inspect.signature(method).parameters.values()
+        self._properties = {p.name: _schema(hints[p.name], p.default) for p in parameters}
+        self._required = [p.name for p in parameters if p.default is p.empty]
+
+    def describe(self) -> Json:
+        return {
+            "name": self._method.__name__,
+            "description": inspect.getdoc(self._method),
+            "inputSchema": {
+                "type": "object",
+                "properties": self._properties,
+                "required": self._required,
+                "additionalProperties": False,
+            },
+            "annotations": {
+                "readOnlyHint": hasattr(self._method, "read_only"),
+                "openWorldHint": False,
+            },
+        }
+
+    def call(self, arguments: Json) -> Json:
+        """A failure is a result too, so that the model can read it and try something else."""
+        try:
+            self._check(arguments)
+            result = self._method(**arguments)
+        except Exception as error:
+            if not isinstance(error, errors.Error):
+                logging.exception("%s failed", self._method.__name__)
+            return {"content": [{"type": "text", "text": str(error)}], "isError": True}
+        if isinstance(result, str):
+            return {"content": [{"type": "text", "text": result}]}
+        text = json.dumps(result, ensure_ascii=False)
+        return {"content": [{"type": "text", "text": text}], "structuredContent": result}
+
+    def _check(self, arguments: Json) -> None:
+        if missing := [name for name in self._required if name not in arguments]:
+            raise errors.InvalidRequest(f"give {' and '.join(missing)} too")
+        for name, value in arguments.items():
+            if name not in self._properties:
+                known = ", ".join(self._properties) or "none"
+                raise errors.InvalidRequest(f"there is no argument {name!r}. It takes: {known}.")
+            if not _fits(value, self._properties[name]):
+                raise errors.InvalidRequest(f"{name} must fit {json.dumps(self._properties[name])}")
+
+
+class Server:
+    """Answers one client. Calls run side by side, so a slow one holds up no other, nor a ping."""
+
+    def __init__(self, tools: object, version: str, output: TextIO) -> None:
+        names = (name for name in vars(type(tools)) if not name.startswith("_"))
+        self._tools = {name: Tool(getattr(tools, name)) for name in names}
+        self._about = {
+            "serverInfo": {"name": "coppice", "version": version},
+            "capabilities": {"tools": {}},
+            "instructions": inspect.getdoc(tools),
+        }
+        self._output = output
+        self._writing = threading.Lock()
+        self._threads = ThreadPoolExecutor(_CALLS_AT_ONCE)
+
+    def serve(self, lines: Iterable[bytes]) -> None:
+        """Returns when the client hangs up."""
+        for line in filter(bytes.strip, lines):
+            try:
+                message = json.loads(line)
+            except (ValueError, RecursionError):
+                self._refuse(None, _PARSE_ERROR, "send one JSON message on each line")
+                continue
+            if not isinstance(message, dict) or not isinstance(message.get("params", {}), dict):
+                self._refuse(None, _INVALID_REQUEST, "a message and its params are JSON objects")
+            elif "id" in message and "method" in message:  # Nothing else wants an answer.
+                self._answer(message["id"], message["method"], message.get("params", {}))
+
+    def _answer(self, id: object, method: object, params: Json) -> None:
+        if method == "initialize":
+            asked = params.get("protocolVersion")
+            version = asked if asked in _VERSIONS else _VERSIONS[-1]
+            self._send(id, result={"protocolVersion": version, **self._about})
+        elif method == "ping":
+            self._send(id, result={})
+        elif method == "tools/list":
+            self._send(id, result={"tools": [tool.describe() for tool in self._tools.values()]})
+        elif method == "tools/call":
+            tool, arguments = (
+                self._tools.get(str(params.get("name"))),
+                params.get("arguments") or {},
+            )
+            if tool is None or not isinstance(arguments, dict):
+                known = ", ".join(self._tools)
+                self._refuse(id, _INVALID_PARAMS, f"call one of {known}, with named arguments")
+            else:
+                call = tool.call
+                self._threads.submit(lambda: self._send(id, result=call(arguments)))
+        else:
+            self._refuse(id, _NO_SUCH_METHOD, f"this server has only tools, and no {method}")
+
+    def _refuse(self, id: object, code: int, message: str) -> None:
+        self._send(id, error={"code": code, "message": message})
+
+    def _send(self, id: object, **body: Json) -> None:
+        with self._writing:
+            print(json.dumps({"jsonrpc": "2.0", "id": id, **body}), file=self._output, flush=True)
+
+
+def _schema(hint: Any, default: object = inspect.Parameter.empty) -> Json:
+    schema: Json = {} if default is inspect.Parameter.empty else {"default": default}
+    if typing.get_origin(hint) is Literal:
+        return {"type": "string", "enum": list(typing.get_args(hint)), **schema}
+    if typing.get_origin(hint) is list:
+        return {"type": "array", "items": _schema(*typing.get_args(hint)), **schema}
+    return {"type": _TYPES[hint], **schema}
+
+
+def _fits(value: object, schema: Json) -> bool:
+    if schema["type"] == "array":
+        return isinstance(value, list) and all(_fits(item, schema["items"]) for item in value)
+    kind = _TYPES.get(type(value))
+    is_of_type = kind == schema["type"] or (kind, schema["type"]) == ("integer", "number")
+    return is_of_type and value in schema.get("enum", [value])

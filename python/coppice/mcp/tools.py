@@ -1,0 +1,191 @@
+"""The tools. Their docstrings are written for the model, which reads them."""
+
+import threading
+from typing import Literal
+
+from .. import errors
+from ..arguments import Clock
+from ..blocking import Cluster
+from ..lease import Lease
+from ..rl import DONE, TASKS, Episode, Score, Task
+from ..rl.actions import LONGEST_OBSERVATION, shorten
+from .server import Json, read_only
+
+_MOST_OUTPUT_BYTES = 1 << 20
+
+
+class FleetTools:
+    """Coppice runs clusters of Linux machines, and forks them, live, into exact copies in
+    milliseconds. Fork before you try something risky: the original is your way back. Clusters that
+    you make are pruned when you disconnect, unless you protect them.
+    """
+
+    def __init__(self, lease: Lease) -> None:
+        self._lease = lease
+        self._fleet = lease.fleet
+        self._episodes: dict[str, Episode] = {}  # By cluster.
+
+    def create(self, environment: str = "swarm", clock: Clock = "stepped") -> Json:
+        """Starts a cluster: "minimal" is five Debian machines, and "swarm" adds Docker Swarm, etcd
+        and WireGuard. A stepped clock moves only during commands and `advance`, so that copies
+        given the same commands stay identical. A live one runs all the time. An environment's
+        first use takes minutes.
+        """
+        return _describe(self._lease.create(environment, clock=clock))
+
+    def fork(self, cluster: str, n: int = 1) -> Json:
+        """Makes n exact copies of a cluster, with its running programs and open connections."""
+        if episode := self._episodes.get(cluster):
+            copies = {each.cluster.id: each for each in episode.fork(n)}
+            self._episodes.update(copies)
+            return {"clusters": list(copies)}
+        return {"clusters": [each.id for each in self._lease.fork(self._fleet.get(cluster), n)]}
+
+    @read_only
+    def list_clusters(self) -> Json:
+        """Lists the fleet's clusters, oldest first, each with its parent."""
+        return {"clusters": [_describe(each) for each in self._fleet.list()]}
+
+    def exec(self, cluster: str, machine: str, command: str, timeout: float = 60) -> Json:
+        """Runs a shell command as root, and kills it after `timeout` seconds of the cluster's."""
+        target = self._fleet.get(cluster)[machine]
+        result = target.exec(command, timeout, max_output=_MOST_OUTPUT_BYTES)
+        return {
+            "exit_code": result.exit_code,
+            "stdout": shorten(result.stdout),
+            "stderr": shorten(result.stderr),
+            "timed_out": result.timed_out,
+        }
+
+    def read_file(self, cluster: str, machine: str, path: str) -> str:
+        """Reads a text file. The middle of a long one is left out."""
+        data = self._fleet.get(cluster)[machine].read(path, timeout=5)
+        return shorten(data.decode(errors="replace"), 4 * LONGEST_OBSERVATION)
+
+    def write_file(self, cluster: str, machine: str, path: str, text: str) -> str:
+        """Replaces a file, and makes its folders."""
+        self._fleet.get(cluster)[machine].write(path, text)
+        return "Written."
+
+    def advance(self, cluster: str, seconds: float) -> str:
+        """Lets so many of the cluster's seconds pass, faster than waiting would."""
+        self._fleet.get(cluster).advance(seconds)
+        return "Advanced."
+
+    def set_link(
+        self,
+        cluster: str,
+        machine: str,
+        state: Literal["cut", "slow", "lossy", "healthy"],
+        delay: float = 0.2,
+        loss: float = 0.3,
+    ) -> str:
+        """Changes the network between one machine and all the others. A slow link delays frames by
+        `delay` seconds, and a lossy one drops the fraction `loss` of them.
+        """
+        target = self._fleet.get(cluster)
+        if state == "cut":
+            target.partition([machine])
+        elif state == "slow":
+            target.delay(machine, seconds=delay)
+        elif state == "lossy":
+            target.drop(machine, rate=loss)
+        else:
+            target.heal(machine)
+        return "Done."
+
+    def power(self, cluster: str, machine: str, action: Literal["off", "cycle"]) -> str:
+        """Cuts a machine's power. "cycle" then turns it on, and the next command waits for it."""
+        target = self._fleet.get(cluster)[machine]
+        (target.crash if action == "off" else target.reboot)()
+        return "Done."
+
+    @read_only
+    def digest(self, clusters: list[str]) -> Json:
+        """Hashes each cluster's whole state. Equal hashes mean identical clusters."""
+        return dict(zip(clusters, self._fleet.group(map(self._fleet.get, clusters)).digests()))
+
+    def protect(self, cluster: str) -> str:
+        """Keeps a cluster after you disconnect, until its owner prunes it by force."""
+        self._fleet.get(cluster).protect()
+        return "Protected."
+
+    def prune(self, clusters: list[str]) -> Json:
+        """Ends clusters that you made, for good. Their copies live on."""
+        own = {each.id: each for each in self._lease.clusters()}
+        if others := [id for id in clusters if id not in own]:
+            raise errors.NotFound(f"{', '.join(others)}: gone already, or not made by you")
+        pruned = self._fleet.group(own[id] for id in clusters).prune()
+        for id in pruned:
+            self._episodes.pop(id, None)
+        return {"pruned": pruned}
+
+    @read_only
+    def list_tasks(self) -> Json:
+        """Lists the incidents that `start_task` can stage."""
+        return {name: task.prompt.split("\n\n")[-1] for name, task in TASKS.items()}
+
+    def start_task(self, task: str) -> Json:
+        """Starts a cluster with a fault in it, and says what is to be repaired."""
+        episode = Episode.begin(self._lease, task)
+        self._episodes[episode.cluster.id] = episode
+        return {**_describe(episode.cluster), "prompt": episode.task.prompt}
+
+    @read_only
+    def score(self, cluster: str) -> Json:
+        """Judges a cluster from `start_task`, or a fork of one, and leaves it as it is."""
+        if cluster not in self._episodes:
+            raise errors.NotFound(f"{cluster} did not come from start_task, so it has no score")
+        return _report(self._episodes[cluster].score())
+
+
+class TaskTools:
+    """You have one incident to repair. Call `incident` to hear of it, `act` until it is repaired,
+    and then `submit`.
+    """
+
+    def __init__(self, lease: Lease, task: Task) -> None:
+        self._lease = lease
+        self._task = task
+        self._turn = threading.Lock()
+        self._episode: Episode | None = None
+
+    @read_only
+    def incident(self) -> str:
+        """Says what is wrong, and what is wanted."""
+        with self._turn:
+            return self._in_play().task.prompt
+
+    def act(self, action: str) -> str:
+        """Takes one action. "MACHINE: COMMAND" runs a shell command as root, for up to 60 s.
+        "power-cycle MACHINE" turns it off, if it is on, and on again.
+        """
+        with self._turn:
+            if self._in_play().done:
+                raise errors.InvalidRequest("your turn is over. `submit` gives the score.")
+            return self._in_play().act(action).observation
+
+    def submit(self) -> Json:
+        """Ends your turn, and gives the score."""
+        with self._turn:
+            self._in_play().act(DONE)
+            return _report(self._in_play().score())
+
+    def _in_play(self) -> Episode:
+        if self._episode is None:
+            self._episode = Episode.begin(self._lease, self._task)
+        return self._episode
+
+
+def _describe(cluster: Cluster) -> Json:
+    return {
+        "cluster": cluster.id,
+        "parent": cluster.parent_id,
+        "machines": cluster.machines,
+        "clock": cluster.clock,
+        "protected": cluster.protected,
+    }
+
+
+def _report(score: Score) -> Json:
+    return {"reward": score.reward, "goals": score.goals, "damage": score.damage}
