@@ -156,7 +156,7 @@ def test_a_judge_waits_for_room(caplog):
 
             score = eventually(fill_and_score, "a judge finds the fleet full")
             fillers.prune()
-            assert score.result().reward == 1 / 3
+            assert score and score.result().reward == 1 / 3
 
 
 def test_bad_tasks_say_what_is_wrong(fleet):
@@ -199,9 +199,8 @@ with coppice.connect(sys.argv[1]) as fleet, rl.start(fleet, LOCK, ttl={TTL_S}) a
 
 def test_clusters_live_as_long_as_their_trainer(local, fleet, pytestconfig):
     command = [sys.executable, "-c", TRAINER, local.dir]
-    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
-    tests = pytestconfig.rootpath / "tests"
-    with subprocess.Popen(command, cwd=tests, text=True, **pipes) as trainer:
+    tests, pipe = pytestconfig.rootpath / "tests", subprocess.PIPE
+    with subprocess.Popen(command, cwd=tests, text=True, stdin=pipe, stdout=pipe) as trainer:
         assert trainer.stdout
         winner = fleet.get(trainer.stdout.readline().strip())
         clusters = fleet.list()

@@ -36,8 +36,10 @@ def test_the_wheel(tmp_path):
 
     def run(*command: object, check: bool = True) -> str:
         words = list(map(str, command))
-        options = {"cwd": tmp_path, "env": env, "stdout": subprocess.PIPE}
-        return subprocess.run(words, check=check, text=True, **options).stdout
+        pipe = subprocess.PIPE
+        return subprocess.run(
+            words, check=check, text=True, cwd=tmp_path, env=env, stdout=pipe
+        ).stdout
 
     wheel = run(Path(__file__).parents[1] / "scripts/wheel", tmp_path).strip()
     run(sys.executable, "-m", "venv", "--system-site-packages", "--without-pip", "venv")
