@@ -15,6 +15,7 @@ foreach(part
     src/engine
     src/store
     src/tls
+    src/tar
     src/tree
     src/environment
     src/host

@@ -1,8 +1,9 @@
+find_package(nlohmann_json REQUIRED)
 find_package(tomlplusplus REQUIRED)
 
 coppice_library(environment
-  SOURCES environment.cc set_up.cc table.cc
-  DEPS base cluster pages tomlplusplus::tomlplusplus)
+  SOURCES container_archive.cc environment.cc set_up.cc table.cc
+  DEPS base cluster pages tar nlohmann_json::nlohmann_json tomlplusplus::tomlplusplus)
 
 # Programs find the bundled environments relative to their own path.
 file(MAKE_DIRECTORY ${PROJECT_BINARY_DIR}/share/coppice)

@@ -8,6 +8,7 @@
 
 #include "base/file.h"
 #include "cluster/shape.h"
+#include "environment/container_archive.h"
 #include "environment/table.h"
 #include "pages/hash.h"
 
@@ -22,6 +23,14 @@ constexpr int64_t kDefaultTimeoutSeconds = 600;
 constexpr int64_t kMaxTimeoutSeconds = 86400;
 constexpr char kImageArchive[] = "/var/tmp/coppice-image.tar";
 
+// `docker load` wants a manifest.json, which OCI's layout lacks.
+constexpr char kLoadWithManifest[] = R"(
+  mkdir {0}.d
+  tar -xf {0} -C {0}.d
+  printf %s {1} >{0}.d/manifest.json
+  tar -cC {0}.d . | docker load
+  rm -r {0} {0}.d)";
+
 // A service that failed to start is no reason to stop: the set-up may be about to configure it.
 constexpr char kAwaitBoot[] = R"(
   until test -S /run/systemd/private; do sleep 0.1; done
@@ -29,10 +38,14 @@ constexpr char kAwaitBoot[] = R"(
 
 constexpr char kAwaitReady[] = R"(
   end=$(($(date +%s) + {}))
-  until output=$(sh -ec '{}' 2>&1); do
+  until output=$(sh -ec {} 2>&1); do
     test $(date +%s) -lt $end || {{ echo "$output"; exit 1; }}
     sleep 0.5
   done)";
+
+std::string Quoted(const std::string& word) {
+  return "'" + absl::StrReplaceAll(word, {{"'", R"('\'')"}}) + "'";
+}
 
 std::vector<std::string> MachineNames(const Environment& environment) {
   std::vector<std::string> names;
@@ -80,6 +93,7 @@ absl::StatusOr<std::vector<std::string>> ReadPackages(const Table& top) {
     return ErrorAt(*top.List("packages")[i],
                    fmt::format("\"{}\" is not the name of a Debian package", packages[i]));
   }
+  if (!top.List("images").empty()) packages.insert(packages.end(), {"docker-cli", "docker.io"});
   std::ranges::sort(packages);
   packages.erase(std::ranges::unique(packages).begin(), packages.end());
   return packages;
@@ -135,17 +149,22 @@ absl::Status AddFiles(const toml::node& node, const fs::path& folder, Environmen
 }
 
 absl::Status AddImage(const toml::node& node, const fs::path& folder, Environment& environment) {
-  ASSIGN_OR_RETURN(const Table table, Table::Of(node, {"from", "on", "timeout"}, "from"));
+  ASSIGN_OR_RETURN(const Table table, Table::Of(node, {"from", "name", "on", "timeout"}, "from"));
   ASSIGN_OR_RETURN(Step step, ReadStep(node, table, environment));
   ASSIGN_OR_RETURN(const std::string from, table.String("from"));
   step.source = folder / from;
   if (!fs::is_regular_file(step.source)) {
     return table.ErrorIn("from", "there is no file " + step.source.string());
   }
+  ASSIGN_OR_RETURN(const std::string name, table.String("name", ""));
+  const absl::StatusOr<std::string> manifest = ManifestForDocker(step.source, name);
+  if (!manifest.ok()) return ErrorAt(node, from + ": " + std::string(manifest.status().message()));
   step.description = "load " + from;
   step.target = kImageArchive;
   step.mode = 0600;
-  step.command = fmt::format("docker load --input {0}; rm {0}", kImageArchive);
+  step.command = manifest->empty()
+                     ? fmt::format("docker load --input {0}; rm {0}", kImageArchive)
+                     : fmt::format(kLoadWithManifest, kImageArchive, Quoted(*manifest));
   environment.steps.push_back(std::move(step));
   return absl::OkStatus();
 }
@@ -162,30 +181,33 @@ absl::StatusOr<Step> ReadCommand(const toml::node& node, const Environment& envi
 // The guest does the retrying, and gives up in time to show the last attempt's output.
 Step Retried(Step step) {
   const auto seconds = std::chrono::duration_cast<std::chrono::seconds>(step.timeout).count();
-  step.command =
-      fmt::format(kAwaitReady, seconds, absl::StrReplaceAll(step.command, {{"'", R"('\'')"}}));
+  step.command = fmt::format(kAwaitReady, seconds, Quoted(step.command));
   step.description = "wait until ready: " + step.description;
   step.timeout *= 2;
   return step;
 }
 
-absl::StatusOr<Hash> KeyOf(const Environment& environment) {
+absl::Status SetKeys(Environment& environment) {
   std::string all;
   const auto add = [&all](const auto& field) {
     all += HashBytes(Sha256(AsBytes(fmt::format("{}", field))));
   };
   add(environment.config.SerializeAsString());
   add(environment.packages);
-  for (const Step& step : environment.steps) {
+  for (Step& step : environment.steps) {
     add(std::tuple(step.machines, step.timeout.count(), step.mode));
     add(step.command);
     add(step.target);
-    if (step.source.empty()) continue;
-    const absl::StatusOr<std::string> content = ReadFile(step.source);
-    RETURN_IF_ERROR(WithContext(content.status(), step.origin));
-    add(*content);
+    if (!step.source.empty()) {
+      const absl::StatusOr<std::string> content = ReadFile(step.source);
+      RETURN_IF_ERROR(WithContext(content.status(), step.origin));
+      add(*content);
+    }
+    const bool more_of_its_folder = step.command.empty() && &step != &environment.steps.back() &&
+                                    (&step + 1)->description == step.description;
+    if (!more_of_its_folder) step.key = environment.key = Sha256(AsBytes(all));
   }
-  return Sha256(AsBytes(all));
+  return absl::OkStatus();
 }
 
 absl::StatusOr<Environment> Read(const toml::table& document, const fs::path& folder) {
@@ -211,7 +233,7 @@ absl::StatusOr<Environment> Read(const toml::table& document, const fs::path& fo
     ASSIGN_OR_RETURN(Step step, ReadCommand(*node, environment));
     environment.steps.push_back(Retried(std::move(step)));
   }
-  ASSIGN_OR_RETURN(environment.key, KeyOf(environment));
+  RETURN_IF_ERROR(SetKeys(environment));
   return environment;
 }
 

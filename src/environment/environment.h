@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -24,6 +25,9 @@ struct Environment {
     std::filesystem::path source;
     std::string target;
     uint32_t mode = 0;
+    // On the last step of each entry in the file: the key that the environment would have if it
+    // ended there.
+    std::optional<Hash> key;
   };
 
   std::string name;  // The folder's.

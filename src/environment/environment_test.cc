@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "base/file.h"
+#include "base/run_program.h"
 
 namespace coppice {
 namespace {
@@ -14,12 +15,43 @@ using testing::Field;
 using testing::HasSubstr;
 using Step = Environment::Step;
 
+using Files = std::map<std::string, std::string>;
+
+std::string Config(const std::string& architecture) {
+  return R"({"os": "linux", "architecture": ")" + architecture + "\"}";
+}
+
+Files DockerArchive(const std::string& architecture) {
+  return {{"manifest.json", R"([{"Config": "c.json", "RepoTags": ["app:1"], "Layers": ["l"]}])"},
+          {"c.json", Config(architecture)}};
+}
+
+// Its index lists three platforms, and it holds these.
+Files OciArchive(const std::vector<std::string>& architectures) {
+  Files files = {{"index.json", R"({"manifests": [{"digest": "x:all", "annotations":
+                         {"org.opencontainers.image.ref.name": "v2"}}]})"},
+                 {"blobs/x/all", R"({"manifests": [{"digest": "x:amd64"}, {"digest": "x:riscv64"},
+                          {"digest": "x:arm64"}, {"digest": "x:all"}]})"}};
+  for (const std::string& each : architectures) {
+    files["blobs/x/" + each] = fmt::format(
+        R"({{"config": {{"digest": "x:{0}-config"}}, "layers": [{{"digest": "x:{0}-layer"}}]}})",
+        each);
+    files["blobs/x/" + each + "-config"] = Config(each);
+  }
+  return files;
+}
+
 class EnvironmentFile : public testing::Test {
  protected:
   ~EnvironmentFile() override { std::filesystem::remove_all(folder_); }
 
   void Write(const std::string& name, std::string_view content, mode_t mode = 0644) {
     ASSERT_TRUE(WriteFile(folder_ / name, content, mode).ok());
+  }
+  void WriteArchive(const std::string& name, const Files& files) {
+    std::filesystem::remove_all(folder_ / "parts");
+    for (const auto& [path, content] : files) Write("parts/" + path, content);
+    ASSERT_TRUE(RunProgram({"tar", "-caf", folder_ / name, "-C", folder_ / "parts", "."}).ok());
   }
   absl::StatusOr<Environment> Read(std::string_view text) {
     Write("environment.toml", text);
@@ -32,7 +64,7 @@ class EnvironmentFile : public testing::Test {
 TEST_F(EnvironmentFile, GivesStepsInOrder) {
   Write("tree/b/run", "", 0700);
   Write("tree/a", "");
-  Write("app.tar", "");
+  WriteArchive("app.tar", DockerArchive("riscv64"));
   const Environment environment = Read(R"(
     machines = ["db", "web"]
     memory = "512MiB"
@@ -46,7 +78,7 @@ TEST_F(EnvironmentFile, GivesStepsInOrder) {
 
   EXPECT_EQ(environment.config.members(1).name(), "web");
   EXPECT_EQ(environment.config.members(1).memory_bytes(), 512_MiB);
-  EXPECT_THAT(environment.packages, ElementsAre("curl", "jq"));
+  EXPECT_THAT(environment.packages, ElementsAre("curl", "docker-cli", "docker.io", "jq"));
   const auto named = [](const char* name) { return Field(&Step::description, name); };
   ASSERT_THAT(environment.steps, ElementsAre(named("boot"), named("copy tree"), named("copy tree"),
                                              named("load app.tar"), named("first"), named("second"),
@@ -89,6 +121,41 @@ TEST_F(EnvironmentFile, TheKeyFollowsWhatCanAffectTheCluster) {
   }
   Write("data", "two");
   EXPECT_NE(Read(text)->key, key);
+}
+
+TEST_F(EnvironmentFile, EachEntryHasTheKeyOfAnEnvironmentThatEndsThere) {
+  Write("tree/a", "");
+  Write("tree/b", "");
+  const std::string files = "files = {from = 'tree', to = '/opt'}\n";
+  const std::vector<Step> steps = Read(files + "setup = ['one', 'two']")->steps;
+  EXPECT_THAT(steps, ElementsAre(Field(&Step::key, Read("")->key), Field(&Step::key, std::nullopt),
+                                 Field(&Step::key, Read(files)->key),
+                                 Field(&Step::key, Read(files + "setup = 'one'")->key),
+                                 Field(&Step::key, Read(files + "setup = ['one', 'two']")->key)));
+}
+
+TEST_F(EnvironmentFile, AnOciArchiveGetsAManifestForItsRiscVImage) {
+  WriteArchive("App.tar.gz", OciArchive({"amd64", "riscv64"}));
+  EXPECT_THAT(Read("images = 'App.tar.gz'")->steps.back().command,
+              HasSubstr(R"([{"Config":"blobs/x/riscv64-config","Layers":["blobs/x/riscv64-layer"],)"
+                        R"("RepoTags":["app:v2"]}])"));
+  EXPECT_THAT(Read("images = {from = 'App.tar.gz', name = 'host:5000/web'}")->steps.back().command,
+              HasSubstr(R"("RepoTags":["host:5000/web:latest"])"));
+}
+
+TEST_F(EnvironmentFile, AnImageThatCannotRunIsRefusedWithTheReason) {
+  for (const auto& [files, expected] : std::vector<std::pair<Files, std::string>>{
+           {DockerArchive("amd64"), "app:1 is for linux/amd64, but machines are linux/riscv64"},
+           {OciArchive({"amd64", "arm64"}), "app:v2 is for linux/amd64 and linux/arm64, but"},
+           {{{"bin/sh", ""}}, "not `docker export`"},
+           {{{"manifest.json", R"([{"Config": "absent"}])"}}, "damaged or incomplete"}}) {
+    WriteArchive("app.tar", files);
+    const std::string error = Read("\nimages = 'app.tar'").status().ToString();
+    EXPECT_THAT(error, HasSubstr("environment.toml:2: app.tar: "));
+    EXPECT_THAT(error, HasSubstr(expected));
+  }
+  Write("app.tar", "some text");
+  EXPECT_THAT(Read("images = 'app.tar'").status().ToString(), HasSubstr("not a whole tar archive"));
 }
 
 TEST_F(EnvironmentFile, IsFoundByNameOrPath) {

@@ -70,9 +70,10 @@ absl::Status Copy(const Environment& environment, const Step& step, const RunCom
 }  // namespace
 
 absl::Status SetUp(const Environment& environment, const RunCommands& run,
-                   const std::function<void(const std::string&)>& progress) {
+                   const std::function<void(const std::string&)>& progress,
+                   std::span<const Step> only) {
   std::string last_description;
-  for (const Step& step : environment.steps) {
+  for (const Step& step : only.empty() ? environment.steps : only) {
     if (step.description != last_description) progress(last_description = step.description);
     if (!step.source.empty()) RETURN_IF_ERROR(Copy(environment, step, run));
     if (!step.command.empty()) {

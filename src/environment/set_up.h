@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -19,10 +20,11 @@ struct CommandResult {
 // each ended. It may run elsewhere: set-up uses no thread of its own.
 using RunCommands = std::function<absl::StatusOr<std::vector<CommandResult>>(std::vector<Input>)>;
 
-// Takes a cluster that was just powered on with `environment.config` through the steps. `progress`
-// is told of each before it starts. An error names the step's line and machine, and quotes its
-// output.
+// Takes a cluster that was powered on with `environment.config` through its steps, or through
+// `only` those, which are the next that it is due. `progress` is told of each before it starts. An
+// error names the step's line and machine, and quotes its output.
 absl::Status SetUp(const Environment& environment, const RunCommands& run,
-                   const std::function<void(const std::string&)>& progress);
+                   const std::function<void(const std::string&)>& progress,
+                   std::span<const Environment::Step> only = {});
 
 }  // namespace coppice

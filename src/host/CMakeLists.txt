@@ -10,7 +10,8 @@ coppice_library(host
     api/faults.cc
     loop/errors.cc loop/loop.cc loop/rpc_server.cc
     clusters/checkpointer.cc clusters/engine_link.cc clusters/environment_cache.cc
-    clusters/environments.cc clusters/input_record.cc clusters/pauses.cc clusters/recorder.cc
+    clusters/environments.cc
+          clusters/first_boot.cc clusters/input_record.cc clusters/pauses.cc clusters/recorder.cc
     clusters/replayer.cc clusters/resident.cc clusters/residents.cc clusters/task_log.cc
     clusters/waypoint.cc
     fleet/failover.cc fleet/gauge.cc fleet/peers.cc fleet/placement.cc fleet/reservations.cc

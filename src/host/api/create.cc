@@ -31,7 +31,8 @@ absl::StatusOr<tree::Environment> FromBundled(Host& host, const std::string& nam
                      ASSIGN_OR_RETURN(const fs::path folder, FindEnvironment(name));
                      return ReadEnvironment(folder);
                    }));
-  return host.environments.Prepare(std::shared_ptr(host.engine), environment, progress, call);
+  return host.environments.Prepare(std::shared_ptr(host.engine), environment,
+                                   /*cache_stages=*/false, progress, call);
 }
 
 absl::StatusOr<tree::Environment> FromFolder(Host& host, const Upload& upload,
@@ -43,8 +44,8 @@ absl::StatusOr<tree::Environment> FromFolder(Host& host, const Upload& upload,
     return AsClientsError(environment.status(), v1::Error::BAD_ENVIRONMENT, upload, name);
   }
   environment->name = fs::path(name).filename();
-  absl::StatusOr<tree::Environment> prepared =
-      host.environments.Prepare(std::shared_ptr(host.engine), *environment, progress, call);
+  absl::StatusOr<tree::Environment> prepared = host.environments.Prepare(
+      std::shared_ptr(host.engine), *environment, /*cache_stages=*/true, progress, call);
   if (!prepared.ok()) {
     return AsClientsError(prepared.status(), ToError(prepared.status()).reason(), upload, name);
   }

@@ -48,6 +48,13 @@ void MakeRoom() {
   }
 }
 
+fs::path StagesFolder(const Stage& boot) { return Root() / ("stages-" + boot.key); }
+
+absl::Status CopyCut(Store& from, Store& to, const tree::Checkpoint& cut) {
+  ASSIGN_OR_RETURN(const Hash manifest, ParseHash(cut.manifest()));
+  return CopyCheckpoint(from, to, manifest);
+}
+
 }  // namespace
 
 std::vector<std::string> ImageCommand(const Environment& environment) {
@@ -56,13 +63,24 @@ std::vector<std::string> ImageCommand(const Environment& environment) {
   return command;
 }
 
-absl::StatusOr<std::string> KeyOf(const Environment& environment) {
+absl::StatusOr<std::vector<Stage>> StagesOf(const Environment& environment) {
   std::vector<std::string> command = ImageCommand(environment);
   command.insert(command.begin() + 1, "--name");
   ASSIGN_OR_RETURN(const std::string image, RunProgram(command));
-  const std::string inputs = fmt::format("{} {} {}", ToHex(environment.key),
-                                         image.substr(0, image.find('\n')), ReplayVersion());
-  return ToHex(Sha256(AsBytes(inputs)));
+  std::vector<Stage> stages;
+  for (size_t done = 0; const Environment::Step& step : environment.steps) {
+    ++done;
+    if (!step.key) continue;
+    const std::string inputs = fmt::format("{} {} {}", ToHex(*step.key),
+                                           image.substr(0, image.find('\n')), ReplayVersion());
+    stages.push_back({done, ToHex(Sha256(AsBytes(inputs)))});
+  }
+  return stages;
+}
+
+absl::StatusOr<std::string> KeyOf(const Environment& environment) {
+  ASSIGN_OR_RETURN(const std::vector<Stage> stages, StagesOf(environment));
+  return stages.back().key;
 }
 
 std::optional<fs::path> Find(const std::string& key) {
@@ -97,10 +115,34 @@ absl::Status CopyIn(const tree::Environment& record, Store& store) {
   std::error_code ignored;
   fs::remove_all(folder, ignored);
   MakeRoom();
-  ASSIGN_OR_RETURN(const Hash manifest, ParseHash(record.checkpoint().manifest()));
   ASSIGN_OR_RETURN(const std::unique_ptr<Store> cached, Store::Open(folder / "store"));
-  RETURN_IF_ERROR(CopyCheckpoint(store, *cached, manifest));
+  RETURN_IF_ERROR(CopyCut(store, *cached, record.checkpoint()));
   return WriteFileAtomically(folder / "record", record.SerializeAsString());
+}
+
+absl::StatusOr<tree::Checkpoint> CopyStageOut(const Stage& boot, const Stage& stage, Store& store) {
+  if (const auto whole = CopyOut(stage.key, store); whole.ok()) return whole->checkpoint();
+  const fs::path folder = StagesFolder(boot);
+  ASSIGN_OR_RETURN(const std::string bytes, ReadFile(folder / stage.key));
+  tree::Checkpoint cut;
+  if (!cut.ParseFromString(bytes)) return absl::DataLossError("the cached record is damaged");
+  ASSIGN_OR_RETURN(const FileDescriptor lock, LockFile(folder.string() + ".lock"));
+  ASSIGN_OR_RETURN(const std::unique_ptr<Store> cached, Store::Open(folder / "store"));
+  RETURN_IF_ERROR(CopyCut(*cached, store, cut));
+  std::error_code ignored;
+  fs::last_write_time(folder, fs::file_time_type::clock::now(), ignored);
+  return cut;
+}
+
+absl::Status CopyStageIn(const Stage& boot, const Stage& stage, const tree::Checkpoint& cut,
+                         Store& store) {
+  if (AnyBugPlanted()) return absl::OkStatus();
+  MakeRoom();
+  const fs::path folder = StagesFolder(boot);
+  ASSIGN_OR_RETURN(const FileDescriptor lock, LockFile(folder.string() + ".lock"));
+  ASSIGN_OR_RETURN(const std::unique_ptr<Store> cached, Store::Open(folder / "store"));
+  RETURN_IF_ERROR(CopyCut(store, *cached, cut));
+  return WriteFileAtomically(folder / stage.key, cut.SerializeAsString());
 }
 
 }  // namespace coppice::environment_cache

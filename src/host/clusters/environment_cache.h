@@ -29,4 +29,17 @@ absl::StatusOr<tree::Environment> CopyOut(const std::string& key, Store& store);
 // The caller must hold the lock. It makes room by deleting those that were least recently used.
 absl::Status CopyIn(const tree::Environment& record, Store& store);
 
+// A point in a set-up at which its cut may be cached: the end of an entry in its file.
+struct Stage {
+  size_t steps_done = 0;
+  std::string key;  // That of an environment which ends here.
+};
+absl::StatusOr<std::vector<Stage>> StagesOf(const Environment& environment);
+
+// The cuts of stages share most of their pages, so all that follow the same `boot` share a store.
+// A whole environment that ends at a stage will do for it.
+absl::StatusOr<tree::Checkpoint> CopyStageOut(const Stage& boot, const Stage& stage, Store& store);
+absl::Status CopyStageIn(const Stage& boot, const Stage& stage, const tree::Checkpoint& cut,
+                         Store& store);
+
 }  // namespace coppice::environment_cache

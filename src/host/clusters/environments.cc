@@ -2,39 +2,14 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/run_program.h"
-#include "environment/set_up.h"
-#include "host/api/pending_group.h"
-#include "host/clusters/checkpointer.h"
 #include "host/clusters/environment_cache.h"
-#include "host/loop/errors.h"
 #include "host/loop/patience.h"
 #include "pages/hash.h"
 
 namespace coppice {
 namespace {
 
-namespace fs = std::filesystem;
-
 constexpr std::chrono::milliseconds kLockRetry{200};
-
-// A build takes about a gibibyte, so it is done by another process, outside the host's budget.
-absl::StatusOr<fs::path> ImageFor(const Environment& environment,
-                                  const Environments::Progress& progress, Call& call) {
-  const std::vector<std::string> command = environment_cache::ImageCommand(environment);
-  const auto watch = [&](const std::vector<std::string>& lines) {
-    return OnLoop([&] {
-      std::ranges::for_each(lines, progress);
-      return !call.abandoned();
-    });
-  };
-  const absl::StatusOr<std::string> folder =
-      Blocking([&] { return RunProgram(command, {.watch = watch}); });
-  if (folder.ok()) return fs::path(folder->substr(0, folder->find('\n')));
-  // A builder that was killed says nothing about the environment, so the client should ask again.
-  if (absl::IsUnavailable(folder.status())) return folder.status();
-  return Refusal(v1::Error::BAD_ENVIRONMENT, std::string(folder.status().message()));
-}
 
 // Fleets share the cache. While one boots an environment, the others wait for its result.
 absl::StatusOr<FileDescriptor> LockCache(const std::string& key,
@@ -48,57 +23,12 @@ absl::StatusOr<FileDescriptor> LockCache(const std::string& key,
   return absl::CancelledError("the client has gone");
 }
 
-absl::StatusOr<std::vector<CommandResult>> RunAll(Recorder& recorder, const ResidentPtr& cluster,
-                                                  std::vector<Input> starts, Call& call) {
-  cluster->tasks() = TaskLog();
-  std::vector<Recorder::Delivery> deliveries;
-  deliveries.reserve(starts.size());
-  for (Input& start : starts) {
-    deliveries.push_back({cluster, std::to_string(deliveries.size()), std::move(start)});
-  }
-  ASSIGN_OR_RETURN(const std::vector<absl::Status> taken, recorder.Give(std::move(deliveries)));
-
-  std::vector<CommandResult> results;
-  for (const absl::Status& status : taken) {
-    RETURN_IF_ERROR(status);
-    const RequestRecord& request = *cluster->tasks().FindRequest(std::to_string(results.size()));
-    std::shared_ptr<TaskLog::Task> task;
-    const auto over = [&] {
-      task = cluster->tasks().FindTask(request.machine(), request.command());
-      return (task != nullptr && task->record.has_ended()) || !cluster->status().ok();
-    };
-    if (!call.Await(cluster->changed(), over)) return absl::CancelledError("the client has gone");
-    RETURN_IF_ERROR(cluster->status());
-    CommandResult& result = results.emplace_back(task->record.ended());
-    for (const Output::Data& data : task->record.output()) result.output += data.bytes();
-  }
-  return results;
-}
-
-absl::StatusOr<ResidentPtr> PowerOn(const std::shared_ptr<EngineLink>& engine,
-                                    const std::string& image, const ClusterConfig& config) {
-  const HeldCut cut(engine);
-  engine::Request boot;
-  boot.mutable_boot()->set_cut(cut.id());
-  boot.mutable_boot()->set_image(image);
-  *boot.mutable_boot()->mutable_config() = config;
-  RETURN_IF_ERROR(engine->Call(std::move(boot)).status());
-
-  const auto cluster = std::make_shared<Resident>(engine);
-  engine::Request start;
-  start.mutable_start()->set_cut(cut.id());
-  start.mutable_start()->add_clusters(cluster->engine_id());
-  start.mutable_start()->set_clock(engine::CLOCK_STEPPED);
-  RETURN_IF_ERROR(AsBudgetRefusal(cluster->Call(std::move(start)).status()));
-  RETURN_IF_ERROR(Control({&cluster, 1}, engine::Control::RESUME));
-  return cluster;
-}
-
 }  // namespace
 
 absl::StatusOr<tree::Environment> Environments::Prepare(const std::shared_ptr<EngineLink>& engine,
                                                         const Environment& environment,
-                                                        const Progress& progress, Call& call) {
+                                                        bool cache_stages, const Progress& progress,
+                                                        Call& call) {
   ASSIGN_OR_RETURN(const std::string key,
                    Blocking([&] { return environment_cache::KeyOf(environment); }));
   const auto turn = turns_.Take(key);
@@ -116,7 +46,13 @@ absl::StatusOr<tree::Environment> Environments::Prepare(const std::shared_ptr<En
 
   const auto known = journal_.Read([](const tree::Tree& tree) { return tree.environments(); });
   Storage::Hold hold = storage_.TakeHold();
-  const auto boot = [&] { return Boot(engine, environment, progress, call); };
+  const auto boot = [&]() -> absl::StatusOr<tree::Environment> {
+    tree::Environment booted;
+    for (const auto& member : environment.config.members()) booted.add_machines(member.name());
+    FirstBoot first(engine, storage_, recorder_, environment, progress, call);
+    ASSIGN_OR_RETURN(*booted.mutable_checkpoint(), first.Run(cache_stages));
+    return booted;
+  };
   ASSIGN_OR_RETURN(tree::Environment record, RestoreOrBoot(key, boot, progress, call));
   record.set_name(environment.name);
   ASSIGN_OR_RETURN(
@@ -157,35 +93,6 @@ absl::StatusOr<tree::Environment> Environments::RestoreOrBoot(
   const absl::Status cached =
       Blocking([&] { return environment_cache::CopyIn(*record, storage_.store()); });
   if (!cached.ok()) spdlog::warn("cannot cache the environment: {}", cached.ToString());
-  return record;
-}
-
-absl::StatusOr<tree::Environment> Environments::Boot(const std::shared_ptr<EngineLink>& engine,
-                                                     const Environment& environment,
-                                                     const Progress& progress, Call& call) {
-  ASSIGN_OR_RETURN(const fs::path folder, ImageFor(environment, progress, call));
-  progress("Loading the image");
-  std::map<std::string, fs::path> files;
-  for (const char* name : {"kernel", "initramfs", "disk"}) files[name] = folder / name;
-  ASSIGN_OR_RETURN(const std::string image, storage_.Import(files));
-
-  ASSIGN_OR_RETURN(const ResidentPtr cluster, PowerOn(engine, image, environment.config));
-  absl::Status interrupted;
-  const RunCommands run = [&](std::vector<Input> starts) {
-    auto results = RunAll(recorder_, cluster, std::move(starts), call);
-    if (!absl::IsFailedPrecondition(results.status())) interrupted = results.status();
-    return results;
-  };
-  if (const absl::Status set_up = SetUp(environment, run, progress); !set_up.ok()) {
-    RETURN_IF_ERROR(interrupted);
-    return Refusal(v1::Error::BAD_ENVIRONMENT, std::string(set_up.message()));
-  }
-
-  progress("Saving the cut");
-  ASSIGN_OR_RETURN(const Waypoint ready, TakeWaypoint(*cluster));
-  tree::Environment record;
-  for (const auto& member : environment.config.members()) record.add_machines(member.name());
-  ASSIGN_OR_RETURN(*record.mutable_checkpoint(), Save(ready, /*background=*/false));
   return record;
 }
 

@@ -1,9 +1,7 @@
 #pragma once
 
-#include <functional>
-
 #include "environment/environment.h"
-#include "host/clusters/recorder.h"
+#include "host/clusters/first_boot.h"
 #include "host/loop/rpc_server.h"
 #include "host/loop/turns.h"
 
@@ -13,7 +11,7 @@ namespace coppice {
 // which outlives fleets; only if it is in neither is the environment booted and set up.
 class Environments {
  public:
-  using Progress = std::function<void(const std::string& line)>;
+  using Progress = FirstBoot::Progress;
 
   Environments(tree::Journal& journal, Storage& storage, Copies& copies, Replicator& replicator,
                Recorder& recorder)
@@ -23,9 +21,9 @@ class Environments {
         replicator_(replicator),
         recorder_(recorder) {}
 
-  // Gives up if the call is abandoned.
+  // Gives up if the call is abandoned. `cache_stages` is for an environment that may be edited.
   absl::StatusOr<tree::Environment> Prepare(const std::shared_ptr<EngineLink>& engine,
-                                            const Environment& environment,
+                                            const Environment& environment, bool cache_stages,
                                             const Progress& progress, Call& call);
 
   // Copies the cached cut into the store again, which replaces whatever was damaged there.
@@ -36,9 +34,6 @@ class Environments {
   absl::StatusOr<tree::Environment> RestoreOrBoot(
       const std::string& key, absl::FunctionRef<absl::StatusOr<tree::Environment>()> boot,
       const Progress& progress, Call& call);
-  absl::StatusOr<tree::Environment> Boot(const std::shared_ptr<EngineLink>& engine,
-                                         const Environment& environment, const Progress& progress,
-                                         Call& call);
 
   tree::Journal& journal_;
   Storage& storage_;

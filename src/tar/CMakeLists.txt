@@ -1,0 +1,3 @@
+find_package(LibArchive REQUIRED)
+
+coppice_library(tar SOURCES tar_reader.cc DEPS base LibArchive::LibArchive)
