@@ -47,7 +47,7 @@ def _extents(path: Path) -> Iterator[tuple[int, bytes]]:
             yield 0, b""
 
 
-def below(folder: Path, name: str) -> Path:
+def _below(folder: Path, name: str) -> Path:
     """The place for a file whose name came from afar, and so might try to leave the folder."""
     path = PurePosixPath(name)
     if path.is_absolute() or ".." in path.parts:
@@ -69,7 +69,7 @@ class FolderWriter:
         return self
 
     def write(self, chunk: api.FileChunk) -> None:
-        path = below(self._draft, chunk.path)
+        path = _below(self._draft, chunk.path)
         if not path.exists():
             path.parent.mkdir(parents=True, exist_ok=True)
             path.touch()

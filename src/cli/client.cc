@@ -45,6 +45,7 @@ absl::Status ToStatus(const v1::Error& error) {
 
 std::string ReasonOf(const absl::Status& status) {
   if (const auto reason = status.GetPayload(kErrorTrailer)) return std::string(*reason);
+  if (absl::IsCancelled(status)) return "INTERRUPTED";
   return v1::Error::Reason_Name(absl::IsUnavailable(status) ? v1::Error::FLEET_UNAVAILABLE
                                 : absl::IsNotFound(status)  ? v1::Error::NOT_FOUND
                                 : absl::IsInternal(status)  ? v1::Error::INTERNAL

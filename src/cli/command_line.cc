@@ -2,9 +2,11 @@
 
 #include <absl/time/time.h>
 
+#include <csignal>
 #include <cstdlib>
 
 #include "base/size.h"
+#include "cli/signals.h"
 
 namespace coppice::cli {
 
@@ -46,21 +48,36 @@ void CommandLine::AddCommonOptions(CLI::App& app) {
               "How long to retry while the fleet is out of reach [default: 10s]");
 }
 
+void CommandLine::ReportError(const absl::Status& status) const {
+  const std::string message(status.message());
+  invocation_.Report({{"error", {{"reason", ReasonOf(status)}, {"message", message}}}}, "");
+  fmt::print(stderr, "coppice: {}{}", message, message.ends_with('\n') ? "" : "\n");
+}
+
 int CommandLine::Run(int argc, char** argv) {
   try {
     app_.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
-    return app_.exit(error) == 0 ? 0 : kUsageExitCode;
+    if (error.get_exit_code() == 0) return app_.exit(error);
+    // The parse may have stopped before it came to the flag.
+    const std::vector<std::string> words(argv, argv + argc);
+    invocation_.json = std::ranges::find(words, "--json") < std::ranges::find(words, "--");
+    const std::vector<CLI::App*> chosen = app_.get_subcommands();
+    ReportError(absl::InvalidArgumentError(
+        fmt::format("{}. See `coppice {}--help`.", error.what(),
+                    chosen.empty() ? "" : chosen.front()->get_name() + " ")));
+    return kUsageExitCode;
   }
   if (app_.get_subcommands().empty()) {
     fmt::print(stderr, "{}", app_.help());
+    if (invocation_.json) ReportError(absl::InvalidArgumentError("Name a command."));
     return kUsageExitCode;
   }
   const absl::Status status = commands_.at(app_.get_subcommands().front())(invocation_);
   if (status.ok()) return invocation_.exit_code;
-  const std::string message(status.message());
-  invocation_.Report({{"error", {{"reason", ReasonOf(status)}, {"message", message}}}}, "");
-  fmt::print(stderr, "coppice: {}{}", message, message.ends_with('\n') ? "" : "\n");
+  ReportError(status);
+  // A shell stops its script only if the command that was interrupted died of it.
+  if (absl::IsCancelled(status)) DieOf(SIGINT);
   return invocation_.error_exit_code;
 }
 

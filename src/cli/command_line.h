@@ -55,6 +55,7 @@ class CommandLine {
 
  private:
   void AddCommonOptions(CLI::App& app);
+  void ReportError(const absl::Status& status) const;
 
   CLI::App app_;
   std::string heading_;
@@ -72,8 +73,10 @@ void AddFleetCommands(CommandLine& line);
 void AddDeploymentCommands(CommandLine& line);
 void AddTreeCommands(CommandLine& line);
 void AddTaskCommands(CommandLine& line);
-void AddTransferCommands(CommandLine& line);
 void AddFaultCommands(CommandLine& line);
+void AddCopyCommand(CommandLine& line);
+void AddForwardCommand(CommandLine& line);
+void AddInitCommand(CommandLine& line);
 void AddLookCommands(CommandLine& line);
 void AddMcpCommand(CommandLine& line);
 

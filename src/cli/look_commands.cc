@@ -59,6 +59,10 @@ struct Logs {
     ASSIGN_OR_RETURN(*request.mutable_target(), client.Target(cluster, machine));
     for (;; std::this_thread::sleep_for(std::chrono::milliseconds(200))) {
       ASSIGN_OR_RETURN(const v1::ConsoleReply reply, client.Call(&Stub::Console, request));
+      if (request.offset() != 0 && reply.offset() > request.offset()) {
+        Progress(fmt::format("coppice: {} bytes went by too fast to show.",
+                             reply.offset() - request.offset()));
+      }
       if (!follow || !reply.data().empty()) invocation.Report(ToJson(reply), reply.data());
       if (!follow) return absl::OkStatus();
       request.set_offset(reply.offset() + reply.data().size());

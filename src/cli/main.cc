@@ -8,9 +8,11 @@ int main(int argc, char** argv) {
   setenv("GRPC_DNS_RESOLVER", "native", /*replace=*/0);
   coppice::cli::CommandLine line;
   AddFleetCommands(line);
+  AddInitCommand(line);
   AddTreeCommands(line);
   AddTaskCommands(line);
-  AddTransferCommands(line);
+  AddCopyCommand(line);
+  AddForwardCommand(line);
   AddFaultCommands(line);
   AddLookCommands(line);
   AddMcpCommand(line);

@@ -1,19 +1,21 @@
 #include "cli/remote_task.h"
 
-#include <poll.h>
-#include <sys/eventfd.h>
 #include <sys/socket.h>
 
 #include <csignal>
 #include <thread>
 
-#include "base/file_descriptor.h"
 #include "base/units.h"
+#include "cli/signals.h"
 
 namespace coppice::cli {
 namespace {
 
 constexpr size_t kChunkBytes = 1_MiB;
+// As in ssh. Ctrl-C is the guest's, and is no help if that has hung or is paused.
+constexpr std::string_view kWayOut = "\r~.";
+
+}  // namespace
 
 absl::Status WriteAll(int fd, std::string_view data) {
   while (!data.empty()) {
@@ -24,15 +26,6 @@ absl::Status WriteAll(int fd, std::string_view data) {
   return absl::OkStatus();
 }
 
-}  // namespace
-
-bool AwaitReadable(int fd, const std::stop_token& stop) {
-  const FileDescriptor stopped(eventfd(0, EFD_CLOEXEC));
-  const std::stop_callback wake(stop, [&] { eventfd_write(stopped.get(), 1); });
-  pollfd watched[] = {{fd, POLLIN}, {stopped.get(), POLLIN}};
-  return TEMP_FAILURE_RETRY(poll(watched, 2, -1)) > 0 && !stop.stop_requested();
-}
-
 absl::StatusOr<RemoteTask> RemoteTask::Start(const Client& client, const v1::Target& target,
                                              const v1::Task& task) {
   std::signal(SIGPIPE, SIG_IGN);  // A closed pipe must end the task, and not just this process.
@@ -40,7 +33,7 @@ absl::StatusOr<RemoteTask> RemoteTask::Start(const Client& client, const v1::Tar
   *request.mutable_target() = target;
   *request.mutable_task() = task;
   ASSIGN_OR_RETURN(const v1::StartReply reply, client.Call(&Stub::Start, request));
-  return RemoteTask(client, target, reply.task_id(), !task.has_read_file());
+  return RemoteTask(client, target, reply.task_id(), task);
 }
 
 absl::StatusOr<v1::TaskEnd> RemoteTask::Join(int input, int output, int errors) const {
@@ -61,6 +54,7 @@ absl::StatusOr<v1::TaskEnd> RemoteTask::Join(int input, int output, int errors) 
 }
 
 absl::Status RemoteTask::SendInput(int input, const std::stop_token& stop) const {
+  std::string typed = "\r";
   for (uint64_t offset = 0; input < 0 || AwaitReadable(input, stop);) {
     v1::SendRequest request;
     std::string& data = *request.mutable_stdin();
@@ -68,6 +62,10 @@ absl::Status RemoteTask::SendInput(int input, const std::stop_token& stop) const
     const ssize_t size = input < 0 ? 0 : TEMP_FAILURE_RETRY(read(input, data.data(), data.size()));
     if (size < 0) return absl::ErrnoToStatus(errno, "Cannot read the input");
     data.resize(size);
+    if (on_terminal_ && isatty(input)) {
+      typed = typed.substr(typed.size() - std::min(typed.size(), kWayOut.size())) + data;
+      if (typed.find(kWayOut) != std::string::npos) return Signal(SIGKILL);
+    }
     request.set_stdin_offset(std::exchange(offset, offset + size));
     request.set_close_stdin(size == 0);
     RETURN_IF_ERROR(Send(std::move(request)));
@@ -80,6 +78,7 @@ absl::StatusOr<v1::TaskEnd> RemoteTask::ReceiveOutput(int output, int errors) co
   v1::ReceiveRequest request;
   *request.mutable_target() = target_;
   request.set_task_id(id_);
+  request.set_at_wall_pace(on_terminal_);
   while (true) {
     ASSIGN_OR_RETURN(const v1::ReceiveReply reply, client_->Call(&Stub::Receive, request));
     if (const uint64_t lost = reply.stdout_skipped() + reply.stderr_skipped(); lost != 0) {

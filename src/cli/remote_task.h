@@ -8,8 +8,7 @@
 
 namespace coppice::cli {
 
-// Returns false if it is stopped first.
-bool AwaitReadable(int fd, const std::stop_token& stop);
+absl::Status WriteAll(int fd, std::string_view data);
 
 // A task in a machine, joined to local file descriptors. Both directions go by offset, so a broken
 // connection or a restarted host neither loses nor repeats a byte.
@@ -27,8 +26,12 @@ class RemoteTask {
   absl::Status Resize(int rows, int columns) const;
 
  private:
-  RemoteTask(const Client& client, v1::Target target, uint64_t id, bool takes_input)
-      : client_(&client), target_(std::move(target)), id_(id), takes_input_(takes_input) {}
+  RemoteTask(const Client& client, v1::Target target, uint64_t id, const v1::Task& task)
+      : client_(&client),
+        target_(std::move(target)),
+        id_(id),
+        takes_input_(!task.has_read_file()),
+        on_terminal_(task.command().terminal()) {}
   absl::Status Send(v1::SendRequest request) const;
   absl::Status SendInput(int input, const std::stop_token& stop) const;
   absl::StatusOr<v1::TaskEnd> ReceiveOutput(int output, int errors) const;
@@ -37,6 +40,7 @@ class RemoteTask {
   v1::Target target_;
   uint64_t id_;
   bool takes_input_;
+  bool on_terminal_;
 };
 
 }  // namespace coppice::cli

@@ -1,17 +1,15 @@
 // Running commands in machines.
 
 #include <absl/strings/str_split.h>
-#include <fcntl.h>
 #include <sys/ioctl.h>
 #include <termios.h>
 
 #include <csignal>
 #include <iostream>
-#include <thread>
 
-#include "base/file_descriptor.h"
 #include "cli/command_line.h"
 #include "cli/remote_task.h"
+#include "cli/signals.h"
 
 namespace coppice::cli {
 namespace {
@@ -45,40 +43,19 @@ class RawTerminal {
   termios saved_{};
 };
 
-// Passes this process's signals on to a task. A second one kills the task, whatever it is.
-class SignalRelay {
- public:
-  SignalRelay(const RemoteTask& task, bool terminal) : terminal_(terminal) {
-    int ends[2] = {-1, -1};
-    if (pipe2(ends, O_CLOEXEC | O_NONBLOCK) != 0) return;
-    caught_ = FileDescriptor(ends[0]);
-    catcher_ = ends[1];
-    for (const int signal : {SIGINT, SIGTERM, SIGHUP, SIGWINCH}) {
-      std::signal(signal,
-                  [](int number) { std::ignore = write(catcher_, &number, sizeof number); });
+// Passes this process's signals on to a task. A second one kills the task, whatever it is. A
+// raw terminal's keys make no signals, so there even the first means that the user has gone.
+SignalWatch RelaySignals(const RemoteTask& task, bool terminal) {
+  const auto relay = [&task, terminal,
+                      kill = terminal && isatty(STDIN_FILENO)](int signal) mutable {
+    if (signal == SIGWINCH) {
+      if (terminal) task.Resize(TerminalSize().ws_row, TerminalSize().ws_col).IgnoreError();
+    } else if (!task.Signal(std::exchange(kill, true) ? SIGKILL : signal).ok() && !terminal) {
+      DieOf(signal);
     }
-    thread_ = std::jthread([this, &task](const std::stop_token& stop) { Relay(task, stop); });
-  }
-
- private:
-  void Relay(const RemoteTask& task, const std::stop_token& stop) const {
-    bool asked_before = false;
-    for (int signal = 0;
-         AwaitReadable(caught_.get(), stop) && read(caught_.get(), &signal, sizeof signal) > 0;) {
-      if (signal == SIGWINCH) {
-        if (terminal_) task.Resize(TerminalSize().ws_row, TerminalSize().ws_col).IgnoreError();
-      } else if (!task.Signal(std::exchange(asked_before, true) ? SIGKILL : signal).ok()) {
-        std::signal(signal, SIG_DFL);
-        raise(signal);
-      }
-    }
-  }
-
-  static inline int catcher_ = -1;
-  const bool terminal_;
-  FileDescriptor caught_;
-  std::jthread thread_;
-};
+  };
+  return SignalWatch({SIGINT, SIGTERM, SIGHUP, SIGWINCH}, relay);
+}
 
 absl::Status Stream(Invocation& invocation, const Client& client, const v1::Target& target,
                     v1::Task task, bool with_input) {
@@ -90,7 +67,7 @@ absl::Status Stream(Invocation& invocation, const Client& client, const v1::Targ
     command.mutable_env()->insert({"TERM", kind != nullptr ? kind : "xterm"});
   }
   ASSIGN_OR_RETURN(const RemoteTask remote, RemoteTask::Start(client, target, task));
-  const SignalRelay relay(remote, command.terminal());
+  const SignalWatch relay = RelaySignals(remote, command.terminal());
   std::optional<RawTerminal> raw;
   if (command.terminal() && isatty(STDIN_FILENO)) raw.emplace();
   ASSIGN_OR_RETURN(const v1::TaskEnd end,
@@ -232,7 +209,7 @@ struct Shell {
 void AddTaskCommands(CommandLine& line) {
   line.Heading("Inside machines");
   line.Add<Exec>("exec", "Run a command as root, and exit as it does");
-  line.Add<Shell>("shell", "Open a shell");
+  line.Add<Shell>("shell", "Open a shell. If it hangs, type Enter ~ .");
 }
 
 }  // namespace coppice::cli

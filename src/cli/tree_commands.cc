@@ -3,6 +3,7 @@
 
 #include "cli/command_line.h"
 #include "cli/folder_chunks.h"
+#include "cli/signals.h"
 #include "cli/tree_drawing.h"
 
 namespace coppice::cli {
@@ -57,6 +58,19 @@ struct Birth {
     settings.mutable_hosts()->Assign(hosts.begin(), hosts.end());
   }
 
+  // After Ctrl-C nobody will learn the ids of what was made, unless they can ask for it again.
+  template <typename Clusters>
+  absl::Status Undo(const Client& client, const Clusters& made) const {
+    if (!request_id.empty() && !made.empty()) {
+      return absl::CancelledError("Interrupted, but too late. Repeat the command for the ids.");
+    }
+    v1::PruneRequest prune;
+    for (const v1::Cluster& cluster : made) prune.add_clusters(cluster.id());
+    prune.set_missing_ok(true);
+    if (!made.empty()) RETURN_IF_ERROR(client.Call(&Stub::Prune, prune).status());
+    return absl::CancelledError("Interrupted. No cluster was left behind.");
+  }
+
   std::string clock;
   bool paused = false;
   std::chrono::nanoseconds ttl{};
@@ -95,15 +109,13 @@ struct Create {
     return folder;
   }
 
-  absl::Status Run(Invocation& invocation) const {
-    v1::CreateRequest request;
-    birth.Fill(request);
-    ASSIGN_OR_RETURN(const fs::path folder, NameSource(request));
-    ASSIGN_OR_RETURN(const Client client, invocation.Connect());
+  static absl::StatusOr<v1::Cluster> Call(const Client& client, const v1::CreateRequest& request,
+                                          const fs::path& folder, const std::stop_token& stop) {
     const Clock::time_point began = Clock::now();
     v1::Cluster cluster;
     absl::Status read;
     const absl::Status sent = client.Retry([&](Stub& stub, grpc::ClientContext& context) {
+      const std::stop_callback cancel(stop, [&] { context.TryCancel(); });
       const auto stream = stub.Create(&context);
       if (stream->Write(request) && !folder.empty()) {
         read = ReadFolder(folder, [&](const v1::FileChunk& chunk) {
@@ -123,7 +135,25 @@ struct Create {
     });
     RETURN_IF_ERROR(read);
     RETURN_IF_ERROR(sent);
-    invocation.Report(ToJson(cluster), cluster.id() + "\n");
+    return cluster;
+  }
+
+  absl::Status Run(Invocation& invocation) const {
+    v1::CreateRequest request;
+    birth.Fill(request);
+    ASSIGN_OR_RETURN(const fs::path folder, NameSource(request));
+    ASSIGN_OR_RETURN(const Client client, invocation.Connect());
+    const Interruption interruption;
+    absl::StatusOr<v1::Cluster> cluster = Call(client, request, folder, interruption.token());
+    if (interruption.happened()) {
+      // With no source, a repeat waits for the first request and tells what it made, if anything.
+      request.clear_source();
+      if (!cluster.ok()) cluster = Call(client, request, {}, {});
+      if (absl::IsUnavailable(cluster.status())) return cluster.status();
+      return birth.Undo(client, cluster.ok() ? std::vector{*cluster} : std::vector<v1::Cluster>());
+    }
+    RETURN_IF_ERROR(cluster.status());
+    invocation.Report(ToJson(*cluster), cluster->id() + "\n");
     return absl::OkStatus();
   }
 
@@ -148,7 +178,9 @@ struct Fork {
     request.set_count(count);
     request.set_reseed(reseed);
     const Clock::time_point began = Clock::now();
+    const Interruption interruption;
     ASSIGN_OR_RETURN(const v1::ForkReply reply, client.Call(&Stub::Fork, request));
+    if (interruption.happened()) return birth.Undo(client, reply.clusters());
     const std::string took = FormatDuration(Clock::now() - began);
     std::string ids;
     for (const v1::Cluster& cluster : reply.clusters()) ids += cluster.id() + "\n";

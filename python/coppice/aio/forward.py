@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import logging
 import socket
+import struct
 from collections.abc import Callable
 from contextlib import suppress
 from typing import Any
@@ -23,10 +24,11 @@ class Relay:
         self._stopped = False
         self.job = runtime.Job(self._run, connect)
 
-    async def stop(self) -> None:
-        self._stopped = True
-        with suppress(OSError):
-            self._peer.shutdown(socket.SHUT_RDWR)
+    async def stop(self, how: int = socket.SHUT_RDWR) -> None:
+        if not self._stopped:
+            self._stopped = True
+            with suppress(OSError):
+                self._peer.shutdown(how)
         if self._guest:
             with suppress(errors.Error):
                 await self._guest.kill()
@@ -45,6 +47,7 @@ class Relay:
         except (errors.Error, OSError) as error:
             if not self._stopped:
                 logging.getLogger("coppice").warning("a forwarded connection failed: %s", error)
+                await self._reset()
         finally:
             await self.stop()
             if inward:
@@ -58,7 +61,13 @@ class Relay:
             if not self._stopped:
                 await guest.close_stdin()
         except (errors.Error, OSError):
-            await self.stop()
+            if not self._stopped:
+                await self._reset()
+
+    async def _reset(self) -> None:
+        """An orderly close would tell the client that half an answer is all of it."""
+        self._peer.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        await self.stop(socket.SHUT_RD)
 
 
 class Forward:

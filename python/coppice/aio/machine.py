@@ -2,13 +2,15 @@
 
 from __future__ import annotations
 
+import dataclasses
 import io
 import os
 import stat
+import tempfile
 from pathlib import Path
 from typing import BinaryIO
 
-from .. import arguments, errors, file_chunks
+from .. import archives, arguments, errors
 from ..arguments import Command, Data, GuestPath, Strings
 from ..v1 import coppice_pb2 as api
 from ..values import Result
@@ -19,6 +21,16 @@ from .process import Process
 
 # A file up to this size travels in one call. It is then one input, so stepped siblings stay equal.
 _ONE_CALL_BYTES = 16 << 20
+# A read that turns out to be too large for one call starts again, so a live cluster tries less.
+_TRIAL_BYTES = 2 << 20
+
+
+def _writing(path: GuestPath, mode: int) -> api.Task:
+    return api.Task(write_file=api.Task.WriteFile(path=os.fspath(path), mode=mode))
+
+
+def _script(text: str, path: GuestPath) -> api.Task:
+    return api.Task(command=api.Task.Command(argv=["sh", "-c", text, os.fspath(path)]))
 
 
 class Machine(str):
@@ -75,41 +87,68 @@ class Machine(str):
 
     async def write(self, path: GuestPath, data: Data, mode: int = 0o644) -> None:
         """Replaces a file, whole or not at all, and makes its folders."""
-        await self._write(io.BytesIO(arguments.to_bytes(data)), os.fspath(path), mode)
+        await self._send(_writing(path, mode), io.BytesIO(arguments.to_bytes(data)))
 
     async def read(self, path: GuestPath, timeout: float | None = None) -> bytes:
         """Raises NotFound if there is no such file, or TaskFailed after `timeout` guest seconds."""
         file = io.BytesIO()
-        await self._read(os.fspath(path), file, timeout)
+        timeout_ns = arguments.ticks("timeout", timeout, 10**9)
+        task = api.Task(read_file=os.fspath(path), timeout_ns=timeout_ns)
+        if (await self._fetch(task, file)).timed_out:
+            raise errors.TaskFailed(f"reading {path} on {self.name} took over {timeout} s")
         return file.getvalue()
 
     async def upload(self, local: str | os.PathLike[str], remote: GuestPath) -> None:
-        """Copies a file, or all the files below a folder, into the machine."""
-        root = Path(local)
-        for path in sorted(filter(Path.is_file, root.rglob("*"))) if root.is_dir() else [root]:
-            with open(path, "rb") as file:
-                mode = stat.S_IMODE(path.stat().st_mode)
-                await self._write(file, str(Path(remote, path.relative_to(root))), mode)
+        """Copies a file to this path in the machine, or all that is in a folder into this one."""
+        source = Path(local)
+        if not source.is_dir():
+            with open(source, "rb") as file:
+                await self._send(_writing(remote, stat.S_IMODE(source.stat().st_mode)), file)
+            return
+        with tempfile.TemporaryFile() as archive:
+            archives.pack(source, archive)
+            archive.seek(0)
+            await self._send(_script('mkdir -p -- "$0" && tar -xmf - -C "$0"', remote), archive)
 
     async def download(self, remote: GuestPath, local: str | os.PathLike[str]) -> None:
-        """Copies a file, or all the files below a folder, out of the machine."""
-        remote = os.fspath(remote)
-        found = await self.exec(["find", "-H", remote, "-type", "f", "-printf", r"%m %P\0"])
+        """The reverse of `upload`. A guest is not trusted: it can write nothing outside `local`.
+
+        Devices, pipes and links that lead out of the folder are left out, with a warning.
+        """
+        target = Path(local)
+        found = await self._run(_script('stat -Lc %A -- "$0"', remote))
         if not found.ok:
             raise errors.NotFound(f"cannot download {remote}: {found.stderr.strip()}")
-        for entry in found.stdout.split("\0")[:-1]:
-            mode, name = entry.split(" ", 1)
-            path = file_chunks.below(Path(local), name)
-            path.parent.mkdir(parents=True, exist_ok=True)
-            with open(path, "wb") as file:
-                await self._read(str(Path(remote, name)), file)
-            path.chmod(int(mode, 8) & 0o777)
+        if found.stdout.startswith("d"):
+            with tempfile.TemporaryFile() as archive:
+                await self._fetch(
+                    _script('tar -cf - --hard-dereference -C "$0" .', remote), archive
+                )
+                archive.seek(0)
+                archives.unpack(archive, target)
+            return
+        target.parent.mkdir(parents=True, exist_ok=True)
+        with tempfile.TemporaryDirectory(".partial", target.name, target.parent) as scratch:
+            draft = Path(scratch, "file")
+            draft.touch(0o777 if "x" in found.stdout else 0o666)
+            with open(draft, "wb") as file:
+                await self._fetch(api.Task(read_file=os.fspath(remote)), file)
+            draft.replace(target)
 
-    def forward(self, port: int, local_port: int = 0) -> Forward:
-        """A context manager whose `.port`, on 127.0.0.1, leads to this TCP port in the machine."""
-        if not 0 < port < 65536:
-            raise errors.InvalidRequest(f"{port} is not a TCP port")
-        return Forward(lambda: self._start(api.Task(connect_port=port)), local_port)
+    def forward(self, port: int | GuestPath, local_port: int = 0) -> Forward:
+        """A context manager whose `.port`, on 127.0.0.1, leads to this TCP port in the machine.
+
+        `port` may also be the path of a Unix socket there, such as "/run/docker.sock". A connection
+        stays with this cluster when it is forked, and the forks see it reset. While one is open, a
+        stepped cluster runs at wall pace.
+        """
+        if isinstance(port, int) and 0 < port < 65536:
+            task = api.Task(connect_port=port)
+        elif str(port).startswith("/"):
+            task = api.Task(connect_socket=str(port))
+        else:
+            raise errors.InvalidRequest(f"{port!r} is neither a TCP port nor an absolute path")
+        return Forward(lambda: self._start(task), local_port)
 
     async def console(self) -> str:
         """The latest output on its serial console, where the kernel reports trouble."""
@@ -117,8 +156,7 @@ class Machine(str):
         reply = await self._connection.call("Console", request, api.ConsoleReply, [self._cluster])
         return reply.data.decode(errors="replace")
 
-    async def _write(self, file: BinaryIO, path: str, mode: int) -> None:
-        task = api.Task(write_file=api.Task.WriteFile(path=path, mode=mode))
+    async def _send(self, task: api.Task, file: BinaryIO) -> None:
         data = file.read(_ONE_CALL_BYTES)
         if len(data) < _ONE_CALL_BYTES:
             (await self._run(task, data)).check()
@@ -129,18 +167,19 @@ class Machine(str):
                 data = file.read(_ONE_CALL_BYTES)
             (await process.wait()).check()
 
-    async def _read(self, path: str, file: BinaryIO, timeout: float | None = None) -> None:
-        task = api.Task(read_file=path, timeout_ns=arguments.ticks("timeout", timeout, 10**9))
+    async def _fetch(self, task: api.Task, file: BinaryIO) -> Result:
+        stepped = self._cluster.clock == api.CLOCK_STEPPED
         try:
-            result = await self._run(task, max_output=_ONE_CALL_BYTES)
+            result = await self._run(task, max_output=_ONE_CALL_BYTES if stepped else _TRIAL_BYTES)
             file.write(result.stdout_bytes)
         except errors.OutputLimit:
             async with await self._start(task) as process:
+                complaints = b""
                 async for output in process:
                     file.write(output.stdout)
-                result = await process.wait()
-        if result.timed_out:
-            raise errors.TaskFailed(f"reading {path} on {self.name} took over {timeout} s")
+                    complaints = (complaints + output.stderr)[-_TRIAL_BYTES:]
+                result = dataclasses.replace(await process.wait(), stderr_bytes=complaints)
+        return result.check() if task.HasField("command") else result
 
     async def crash(self) -> None:
         """Cuts its power, until `reboot`. What it had not written to its disk is lost."""

@@ -1,24 +1,27 @@
-// Moving files and connections between here and machines.
+// Moving files and folders between here and machines.
 
 #include <absl/cleanup/cleanup.h>
-#include <arpa/inet.h>
 #include <fcntl.h>
-#include <netinet/tcp.h>
 #include <sys/stat.h>
 
+#include <csignal>
 #include <regex>
-#include <semaphore>
-#include <thread>
 
+#include "base/file.h"
 #include "base/open_file.h"
 #include "base/run_program.h"
+#include "base/units.h"
 #include "cli/command_line.h"
 #include "cli/remote_task.h"
+#include "cli/signals.h"
+#include "cli/unpack.h"
 
 namespace coppice::cli {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr uint64_t kOneInputBytes = 16_MiB;
 
 // A file with no name. tar reaches it through `path`.
 struct ScratchFile {
@@ -30,7 +33,8 @@ struct ScratchFile {
 // name. Folders travel as tar archives.
 class Copier {
  public:
-  Copier(const Client& client, v1::Target target) : client_(client), target_(std::move(target)) {}
+  Copier(const Client& client, v1::Target target, bool stepped)
+      : client_(client), target_(std::move(target)), stepped_(stepped) {}
 
   absl::Status Upload(const fs::path& from, fs::path to) const {
     struct stat info {};
@@ -40,15 +44,15 @@ class Copier {
     if (S_ISDIR(info.st_mode)) {
       const ScratchFile archive;
       RETURN_IF_ERROR(RunProgram({"tar", "-cf", archive.path, "-C", from, "."}).status());
-      return Run(Script(R"(mkdir -p -- "$0" && tar -xmof - -C "$0")", to), archive.fd.get(),
-                 STDERR_FILENO);
+      return Send(Script(R"(mkdir -p -- "$0" && tar -xmof - -C "$0")", to), archive.path,
+                  archive.fd.get());
     }
     const FileDescriptor file(open(from.c_str(), O_RDONLY | O_CLOEXEC));
     if (!file.valid()) return FileError(errno, "read", from);
     v1::Task task;
     task.mutable_write_file()->set_path(to);
     task.mutable_write_file()->set_mode(info.st_mode & 0777);
-    return Run(task, file.get(), STDERR_FILENO);
+    return Send(task, from, file.get());
   }
 
   absl::Status Download(const fs::path& from, fs::path to) const {
@@ -61,9 +65,15 @@ class Copier {
     fs::create_directories(kind == "folder" ? to : to.parent_path(), error);
     if (kind == "folder") {
       const ScratchFile archive;
-      RETURN_IF_ERROR(Run(Script(R"(tar -cf - -C "$0" .)", from), -1, archive.fd.get()));
-      // A guest is not to be trusted with owners, or with set-id bits.
-      return RunProgram({"tar", "-xmof", archive.path, "--no-same-permissions", "-C", to}).status();
+      RETURN_IF_ERROR(
+          Fetch(Script(R"(tar -cf - --hard-dereference -C "$0" .)", from), archive.fd.get()));
+      ASSIGN_OR_RETURN(const std::vector<std::string> left_out, Unpack(archive.path, to));
+      for (const std::string& name : left_out) {
+        Progress(fmt::format(
+            "coppice: Left out {:?}: it is not a file, a folder or a link that stays inside.",
+            name));
+      }
+      return absl::OkStatus();
     }
     const fs::path draft = fmt::format("{}.{}.partial", to.string(), getpid());
     const absl::Cleanup discard = [&] { unlink(draft.c_str()); };
@@ -72,7 +82,7 @@ class Copier {
     if (!file.valid()) return FileError(errno, "write", to);
     v1::Task task;
     task.set_read_file(from);
-    RETURN_IF_ERROR(Run(task, -1, file.get()));
+    RETURN_IF_ERROR(Fetch(task, file.get()));
     return rename(draft.c_str(), to.c_str()) == 0 ? absl::OkStatus()
                                                   : FileError(errno, "write", to);
   }
@@ -92,20 +102,57 @@ class Copier {
 
   // "folder", "program", "file", or empty if there is nothing there.
   absl::StatusOr<std::string> RemoteKind(const fs::path& path) const {
-    v1::ExecRequest request;
-    *request.add_targets() = target_;
-    *request.mutable_task() = Script(R"(if [ -d "$0" ]; then printf folder
+    const v1::Task task = Script(R"(if [ -d "$0" ]; then printf folder
                                         elif [ -x "$0" ]; then printf program
                                         elif [ -e "$0" ]; then printf file; fi)",
-                                     path);
-    ASSIGN_OR_RETURN(const v1::ExecReply reply, client_.Call(&Stub::Exec, request));
-    if (reply.results(0).end().has_error()) return ToStatus(reply.results(0).end().error());
-    return reply.results(0).stdout();
+                                 path);
+    ASSIGN_OR_RETURN(const v1::ExecReply::Result result, RunWhole(task));
+    RETURN_IF_ERROR(Check(task, result.end()));
+    return result.stdout();
   }
 
-  absl::Status Run(const v1::Task& task, int input, int output) const {
+  // On a stepped cluster a copy is one input if it can be, so that siblings stay identical.
+  absl::Status Send(const v1::Task& task, const fs::path& file, int input) const {
+    std::error_code unknown;
+    if (!stepped_ || fs::file_size(file, unknown) > kOneInputBytes) {
+      return Stream(task, input, STDERR_FILENO);
+    }
+    ASSIGN_OR_RETURN(const std::string content, ReadFile(file));
+    ASSIGN_OR_RETURN(const v1::ExecReply::Result result, RunWhole(task, content));
+    return Check(task, result.end());
+  }
+
+  absl::Status Fetch(const v1::Task& task, int output) const {
+    if (!stepped_) return Stream(task, -1, output);
+    ASSIGN_OR_RETURN(const v1::ExecReply::Result result, RunWhole(task));
+    if (result.end().error().reason() == v1::Error::OUTPUT_LIMIT) return Stream(task, -1, output);
+    RETURN_IF_ERROR(Check(task, result.end()));
+    return WriteAll(output, result.stdout());
+  }
+
+  absl::StatusOr<v1::ExecReply::Result> RunWhole(const v1::Task& task,
+                                                 const std::string& input = "") const {
+    v1::ExecRequest request;
+    *request.add_targets() = target_;
+    *request.mutable_task() = task;
+    request.set_stdin(input);
+    ASSIGN_OR_RETURN(const v1::ExecReply reply, client_.Call(&Stub::Exec, request));
+    RETURN_IF_ERROR(WriteAll(STDERR_FILENO, reply.results(0).stderr()));
+    return reply.results(0);
+  }
+
+  absl::Status Stream(const v1::Task& task, int input, int output) const {
     ASSIGN_OR_RETURN(const RemoteTask remote, RemoteTask::Start(client_, target_, task));
+    const Interruption interruption;
+    const std::stop_callback kill(interruption.token(),
+                                  [&] { remote.Signal(SIGKILL).IgnoreError(); });
     ASSIGN_OR_RETURN(const v1::TaskEnd end, remote.Join(input, output, STDERR_FILENO));
+    if (interruption.happened()) return absl::CancelledError("Interrupted.");
+    return Check(task, end);
+  }
+
+  absl::Status Check(const v1::Task& task, const v1::TaskEnd& end) const {
+    if (end.has_error()) return ToStatus(end.error());
     if (!task.has_command() || end.exit_code() == 0) return absl::OkStatus();
     return absl::AbortedError(fmt::format("The copy failed in {}, with exit code {}.",
                                           target_.machine(), end.exit_code()));
@@ -113,6 +160,7 @@ class Copier {
 
   const Client& client_;
   const v1::Target target_;
+  const bool stepped_;
 };
 
 struct Copy {
@@ -131,8 +179,11 @@ struct Copy {
     }
     std::regex_match(upload ? to : from, remote, remote_form);
     ASSIGN_OR_RETURN(const Client client, invocation.Connect());
-    ASSIGN_OR_RETURN(const v1::Target target, client.Target(remote[1], remote[2]));
-    const Copier copier(client, target);
+    ASSIGN_OR_RETURN(const v1::Cluster cluster, client.Find(remote[1]));
+    v1::Target target;
+    target.set_cluster(cluster.id());
+    target.set_machine(remote.str(2));
+    const Copier copier(client, target, cluster.clock() == v1::CLOCK_STEPPED);
     RETURN_IF_ERROR(upload ? copier.Upload(from, remote.str(3))
                            : copier.Download(remote.str(3), to));
     invocation.Report({{"from", from}, {"to", to}}, "");
@@ -143,71 +194,10 @@ struct Copy {
   std::string to;
 };
 
-struct Forward {
-  static constexpr int kMaxConnections = 256;
-
-  void Declare(CLI::App& app) {
-    app.add_option("CLUSTER", cluster)->required();
-    app.add_option("MACHINE", machine)->required();
-    app.add_option("PORT", port, "The machine's")->required()->check(CLI::Range(1, 65535));
-    app.add_option("-p,--local-port", local_port, "On 127.0.0.1 [default: a free one]");
-  }
-
-  absl::StatusOr<FileDescriptor> Listen() {
-    FileDescriptor listener(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
-    sockaddr_in address{AF_INET, htons(local_port), {htonl(INADDR_LOOPBACK)}};
-    socklen_t size = sizeof address;
-    const int yes = 1;
-    setsockopt(listener.get(), SOL_SOCKET, SO_REUSEADDR, &yes, sizeof yes);
-    setsockopt(listener.get(), IPPROTO_TCP, TCP_NODELAY, &yes, sizeof yes);
-    if (bind(listener.get(), reinterpret_cast<sockaddr*>(&address), size) != 0 ||
-        listen(listener.get(), SOMAXCONN) != 0 ||
-        getsockname(listener.get(), reinterpret_cast<sockaddr*>(&address), &size) != 0) {
-      return absl::ErrnoToStatus(errno, fmt::format("Cannot listen on port {}", local_port));
-    }
-    local_port = ntohs(address.sin_port);
-    return listener;
-  }
-
-  absl::Status Carry(const Client& client, const v1::Target& target, int connection) const {
-    v1::Task task;
-    task.set_connect_port(port);
-    ASSIGN_OR_RETURN(const RemoteTask remote, RemoteTask::Start(client, target, task));
-    return remote.Join(connection, connection, STDERR_FILENO).status();
-  }
-
-  // Runs until it is interrupted.
-  absl::Status Run(Invocation& invocation) {
-    ASSIGN_OR_RETURN(const Client client, invocation.Connect());
-    ASSIGN_OR_RETURN(const v1::Target target, client.Target(cluster, machine));
-    ASSIGN_OR_RETURN(const FileDescriptor listener, Listen());
-    invocation.Report({{"port", local_port}},
-                      fmt::format("127.0.0.1:{} leads to port {} of {}. Ctrl-C stops it.\n",
-                                  local_port, port, machine));
-    std::counting_semaphore<kMaxConnections> room(kMaxConnections);
-    while (true) {
-      FileDescriptor connection(accept4(listener.get(), nullptr, nullptr, SOCK_CLOEXEC));
-      if (!connection.valid()) continue;
-      room.acquire();
-      std::thread([&, connection = std::move(connection)] {
-        const absl::Status status = Carry(client, target, connection.get());
-        if (!status.ok()) Progress("coppice: " + std::string(status.message()));
-        room.release();
-      }).detach();
-    }
-  }
-
-  std::string cluster;
-  std::string machine;
-  uint16_t port = 0;
-  uint16_t local_port = 0;
-};
-
 }  // namespace
 
-void AddTransferCommands(CommandLine& line) {
+void AddCopyCommand(CommandLine& line) {
   line.Add<Copy>("cp", "Copy a file or a folder in or out");
-  line.Add<Forward>("forward", "Open a local TCP port that leads into a machine");
 }
 
 }  // namespace coppice::cli
