@@ -11,7 +11,7 @@ import pytest
 import coppice
 from coppice.local import LocalFleet
 
-pytest.register_assert_rewrite("probe", "waiting")
+pytest.register_assert_rewrite("command", "probe", "waiting")
 FAILED = pytest.StashKey[bool]()
 
 

@@ -11,20 +11,10 @@ from pathlib import Path
 from typing import Any
 
 import pytest
+from command import output, spawn
 from waiting import eventually
 
 from coppice.local import PROGRAM, LocalFleet
-
-
-def output(local, *arguments, **options) -> str:
-    done = local.run(*arguments, **options)
-    assert done.returncode == 0, done.stderr
-    return done.stdout
-
-
-def spawn(local, command, *arguments, **options) -> Any:
-    options = {"stdin": subprocess.DEVNULL, "stdout": subprocess.PIPE, **options}
-    return subprocess.Popen([PROGRAM, command, f"--dir={local.dir}", *arguments], **options)
 
 
 def pids(local) -> dict[str, Any]:

@@ -1,0 +1,155 @@
+"""Making an environment of one's own, as docs/your-own-environment.md tells it."""
+
+import gzip
+import hashlib
+import io
+import json
+import os
+import re
+import shutil
+import tarfile
+import tomllib
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from command import output
+
+import coppice
+from coppice.local import LocalFleet
+
+ENVIRONMENTS = Path(__file__).parents[1] / "environments"
+
+
+@pytest.fixture(scope="module")
+def cache(tmp_path_factory) -> Iterator[Path]:
+    """It shares the user's images, but nothing has been booted in it."""
+    home = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache")
+    users = Path(os.environ.get("COPPICE_CACHE") or home / "coppice").absolute()
+    folder = tmp_path_factory.mktemp("cache")
+    for name in "apt", "images", "roots":
+        (users / name).mkdir(parents=True, exist_ok=True)
+        (folder / name).symlink_to(users / name)
+    yield folder
+    shutil.rmtree(folder)
+
+
+@pytest.fixture(scope="module")
+def local(cache) -> Iterator[LocalFleet]:
+    with LocalFleet("8GiB", env={"COPPICE_CACHE": str(cache)}) as local:
+        yield local
+
+
+def test_what_init_writes_works_and_so_do_its_comments(local, fleet, tmp_path):
+    folder = tmp_path / "mine"
+    assert f"coppice create {folder}" in output(local, "init", folder)
+    assert "already" in local.run("init", folder).stderr
+    cluster = output(local, "create", folder).strip()
+    assert output(local, "exec", cluster, "client", "--", "curl -s server") == "Hello from server\n"
+
+    file = folder / "environment.toml"
+    file.write_text(re.sub(r"(?m)^#(?=\S)", "", file.read_text()))
+    (folder / "site").mkdir()
+    (folder / "alpine.tar").write_bytes(docker_archive(b"", "amd64"))
+    refusal = local.run("create", folder).stderr
+    assert re.search(r"mine/environment.toml:\d+: alpine.tar: saved:1 is for linux/amd64", refusal)
+    assert "--platform linux/riscv64" in refusal
+
+    output(local, "init", tmp_path / "copy", "--from=swarm")
+    assert (tmp_path / "copy/files/opt/setup/make-images").exists()
+
+
+def test_an_edit_reruns_only_what_follows_it_and_changes_no_byte(fleet, cache, tmp_path):
+    (tmp_path / "data").write_text("one")
+
+    def create(*commands: str) -> tuple[list[str], coppice.Cluster | None]:
+        (tmp_path / "environment.toml").write_text(
+            f'machines = 2\nmemory = "256MiB"\nsetup = {json.dumps(commands)}\n'
+            'files = {from = "data", to = "/root/data"}'
+        )
+        lines: list[str] = []
+        try:
+            cluster = fleet.create(tmp_path, paused=True, progress=lines.append)
+        except coppice.BadEnvironment:
+            cluster = None
+        return [line for line in lines if line in ("boot", "copy data", *commands)], cluster
+
+    noise, ping = "head -c 99 /dev/urandom >>data", "ping -i0.01 m1 >pings &"
+    assert create(noise, ping, "false") == (["boot", "copy data", noise, ping, "false"], None)
+    assert create(noise, ping, "sleep 1")[0] == ["sleep 1"]
+    assert create(noise, ping, "sleep 1", "sync")[0] == ["sync"]
+    (tmp_path / "data").write_text("two")
+    assert create(noise, ping, "true")[0] == ["copy data", noise, ping, "true"]
+    ran, resumed = create(noise, ping, "sleep 2")
+    assert ran == ["sleep 2"] and resumed
+
+    # A stage that is damaged is no worse than one that is missing.
+    for file in cache.glob("environments/*/store/*"):
+        os.truncate(file, file.stat().st_size // 2)
+    with LocalFleet("4GiB", env={"COPPICE_CACHE": str(cache)}) as other, other.connect() as fleet:
+        ran, afresh = create(noise, ping, "sleep 2")
+        assert ran[0] == "boot" and afresh
+        assert afresh.digest() == resumed.digest()
+
+
+def tar_of(files: dict[str, bytes]) -> bytes:
+    with tarfile.open(fileobj=(archive := io.BytesIO()), mode="w") as tar:
+        for name, content in files.items():
+            entry = tarfile.TarInfo(name)
+            entry.size, entry.mode = len(content), 0o755
+            tar.addfile(entry, io.BytesIO(content))
+    return archive.getvalue()
+
+
+def config_of(layer: bytes, architecture: str) -> bytes:
+    root = {"type": "layers", "diff_ids": [f"sha256:{hashlib.sha256(layer).hexdigest()}"]}
+    return json.dumps({"os": "linux", "architecture": architecture, "rootfs": root}).encode()
+
+
+def docker_archive(layer: bytes, architecture: str) -> bytes:
+    manifest = [{"Config": "config.json", "RepoTags": ["saved:1"], "Layers": ["layer.tar"]}]
+    files = {"config.json": config_of(layer, architecture), "layer.tar": layer}
+    return tar_of({**files, "manifest.json": json.dumps(manifest).encode()})
+
+
+def oci_archive(layers: dict[str, bytes]) -> bytes:
+    """One image for several architectures, as `docker buildx --output type=oci` writes it."""
+    files = {"oci-layout": b'{"imageLayoutVersion": "1.0.0"}'}
+
+    def add(kind: str, content: object) -> dict[str, object]:
+        data = content if isinstance(content, bytes) else json.dumps(content).encode()
+        files[f"blobs/sha256/{(digest := hashlib.sha256(data).hexdigest())}"] = data
+        kind = f"application/vnd.oci.image.{kind}"
+        return {"mediaType": kind, "digest": f"sha256:{digest}", "size": len(data)}
+
+    manifests = []
+    for architecture, layer in layers.items():
+        config = add("config.v1+json", config_of(layer, architecture))
+        packed = add("layer.v1.tar+gzip", gzip.compress(layer))
+        manifests.append(add("manifest.v1+json", {"config": config, "layers": [packed]}))
+    index = add("index.v1+json", {"manifests": manifests})
+    index["annotations"] = {"org.opencontainers.image.ref.name": "2"}
+    return tar_of({**files, "index.json": json.dumps({"manifests": [index]}).encode()})
+
+
+def test_images_from_docker_save_and_oci_archives_run(fleet, tmp_path):
+    # With the swarm's packages, no new disk image has to be built.
+    packages = tomllib.loads((ENVIRONMENTS / "swarm/environment.toml").read_text())["packages"]
+    file = tmp_path / "environment.toml"
+    file.write_text(f'memory = "1GiB"\npackages = {json.dumps(packages)}\n')
+    busybox = fleet.create(tmp_path)["m0"].read("/usr/bin/busybox")
+
+    def layer(word: str) -> bytes:
+        return tar_of({"cat": busybox, "word": word.encode()})
+
+    (tmp_path / "saved.tar.gz").write_bytes(
+        gzip.compress(docker_archive(layer("saved"), "riscv64"))
+    )
+    platforms = {name: layer(name) for name in ("amd64", "riscv64", "arm64")}
+    (tmp_path / "built.oci.tar").write_bytes(oci_archive(platforms))
+    images = '["saved.tar.gz", "built.oci.tar", {from = "saved.tar.gz", name = "renamed"}]'
+    file.write_text(f"{file.read_text()}images = {images}")
+
+    machine = fleet.create(tmp_path, "stepped")["m0"]
+    for image, word in {"saved:1": "saved", "built:2": "riscv64", "renamed": "saved"}.items():
+        assert machine.exec(f"docker run --network none {image} /cat /word").check().stdout == word
