@@ -171,7 +171,8 @@ def test_a_port_in_use(local, base, tmp_path):
 
 def test_a_forward_to_a_closed_port_hangs_up(base):
     with base["m0"].forward(9) as forward:
-        assert socket.create_connection(("127.0.0.1", forward.port)).recv(1) == b""
+        with pytest.raises(ConnectionResetError):
+            socket.create_connection(("127.0.0.1", forward.port)).recv(1)
 
 
 def test_no_fleet(tmp_path):
