@@ -3,7 +3,7 @@
 JOBS ?= $(shell nproc)
 CTEST = ctest --output-on-failure --no-tests=error -j$(JOBS)
 
-.PHONY: all setup demo package wheel test quick unit fleet sanitize lint format clean
+.PHONY: all setup demo package wheel docs test quick unit fleet sanitize lint format clean
 .NOTPARALLEL:
 
 all: setup  ## Install what is missing, and build build/bin/coppice and build/bin/python.
@@ -19,6 +19,9 @@ demo: all  ## One training step on a Docker Swarm, in a fleet of its own.
 ENVIRONMENTS ?= minimal swarm
 package: all  ## build/coppice.tar.gz, with these environments booted (docs/deployment.md).
 	scripts/package build/coppice.tar.gz $(ENVIRONMENTS)
+
+docs: all  ## docs/api.md, from the docstrings.
+	scripts/api-reference > docs/api.md
 
 wheel: all  ## build/coppice-VERSION-py3-none-any.whl, the Python package.
 	@scripts/wheel build
