@@ -33,6 +33,27 @@ bool Catalog::Forget(uint32_t pack, const PackEntry& forgotten) {
   return there;
 }
 
+// Nearly every look-up misses the CPU's caches, so several are kept under way.
+std::vector<Catalog::Placed> Catalog::Mark(std::span<const Hash> hashes) {
+  std::array<std::vector<Hash>, kShards> by_shard;
+  for (const Hash& hash : hashes) by_shard[hash.back()].push_back(hash);
+  std::vector<Placed> branches;
+  for (size_t i = 0; i < kShards; ++i) {
+    constexpr size_t kLookAhead = 8;
+    const std::vector<Hash>& wanted = by_shard[i];
+    const Lock lock(shards_[i].mutex);
+    Map& entries = shards_[i].entries;
+    for (size_t next = 0; next < wanted.size(); ++next) {
+      if (next + kLookAhead < wanted.size()) entries.prefetch(wanted[next + kLookAhead]);
+      const auto found = entries.find(wanted[next]);
+      if (found == entries.end() || found->second.marked) continue;
+      found->second.marked = true;
+      if (!found->second.is_leaf) branches.emplace_back(*found);
+    }
+  }
+  return branches;
+}
+
 void Catalog::Filter(absl::FunctionRef<bool(const Hash&, Entry&)> keep) {
   for (Shard& shard : shards_) {
     Change(shard, [&](Map& entries) {

@@ -7,6 +7,8 @@
 #include <memory>
 #include <optional>
 #include <set>
+#include <span>
+#include <vector>
 
 #include "base/mutex.h"
 #include "store/pack.h"
@@ -44,6 +46,9 @@ class Catalog {
   }
   // Unless it has moved. Returns whether it did.
   bool Forget(uint32_t pack, const PackEntry& forgotten);
+  // Marks those that it has, and returns the branches that were not marked before.
+  using Placed = std::pair<Hash, Entry>;
+  std::vector<Placed> Mark(std::span<const Hash> hashes);
   // Visits all, a few at a time, and keeps those for which `keep` is true.
   void Filter(absl::FunctionRef<bool(const Hash&, Entry&)> keep);
 
@@ -71,7 +76,8 @@ class Catalog {
   };
   void Change(Shard& shard, absl::FunctionRef<void(Map&)> change);
 
-  std::array<Shard, 256> shards_;
+  static constexpr size_t kShards = 256;
+  std::array<Shard, kShards> shards_;
   std::atomic<uint64_t> size_{0};
   std::atomic<uint64_t> capacity_{0};
 

@@ -136,6 +136,17 @@ absl::StatusOr<std::optional<std::vector<Hash>>> Store::ReadReferences(const Has
   return *std::move(references);
 }
 
+absl::StatusOr<std::vector<Hash>> Store::ReferencesOfAll(std::span<const Hash> hashes) {
+  std::vector<Hash> all;
+  Cursor cursor;
+  for (const Hash& hash : hashes) {
+    ASSIGN_OR_RETURN(const PackReader::Record record, Read(hash, cursor));
+    const auto references = ReferencesOf(record.blob);
+    if (references.ok()) all.insert(all.end(), references->begin(), references->end());
+  }
+  return all;
+}
+
 absl::StatusOr<std::vector<bool>> Store::Has(std::span<const Hash> hashes) {
   const std::shared_lock not_sweeping(sweeping_);
   std::vector<bool> has(hashes.size());

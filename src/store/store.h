@@ -79,6 +79,8 @@ class Store final : public BlobStore {
                                                    std::string PackReader::Record::*part);
   // What a blob names, or nothing if it cannot be read.
   absl::StatusOr<std::optional<std::vector<Hash>>> ReadReferences(const Hash& hash);
+  // The same for many, of which those that cannot be read name nothing.
+  absl::StatusOr<std::vector<Hash>> ReferencesOfAll(std::span<const Hash> hashes);
   absl::StatusOr<bool> IsWhole(const Hash& hash, int depth);
 
   // Whether the blob itself is here, and will outlast a collection that is under way.

@@ -1,5 +1,7 @@
 // Garbage collection: mark, sweep, and rewrite the packs that are mostly garbage.
 
+#include <algorithm>
+
 #include "base/fault_point.h"
 #include "base/units.h"
 #include "store/store.h"
@@ -11,6 +13,7 @@ constexpr uint64_t kRewrittenPackBytes = 4_MiB;
 // Small packs are joined, but only several at a time, or each collection would rewrite the last.
 constexpr uint64_t kSmallPackBytes = 256_KiB;
 constexpr size_t kSmallPacksToJoin = 16;
+constexpr size_t kBranchesAtOnce = 1024;
 
 }  // namespace
 
@@ -19,12 +22,12 @@ class Store::Collector {
   explicit Collector(Store& store)
       : store_(store), hold_(store.TakeHold()), oldest_hold_(store.catalog_.OldestHold()) {}
 
-  absl::Status Run(std::vector<Hash> roots) {
+  absl::Status Run(const std::vector<Hash>& roots) {
     store_.catalog_.Filter([](const Hash&, Catalog::Entry& entry) {
       entry.marked = false;
       return true;
     });
-    RETURN_IF_ERROR(Mark(std::move(roots)));
+    RETURN_IF_ERROR(Mark(roots));
     RETURN_IF_ERROR(MarkWanted());
     {
       // Saves wait only while what they touched during the marking above is marked too.
@@ -41,18 +44,22 @@ class Store::Collector {
   }
 
  private:
-  absl::Status Mark(std::vector<Hash> pending) {
-    while (!pending.empty()) {
-      const Hash hash = pending.back();
-      pending.pop_back();
-      bool descend = false;
-      store_.catalog_.Update(hash, [&](Catalog::Entry& entry) {
-        descend = !entry.marked && !entry.is_leaf;
-        entry.marked = true;
+  // A level of the trees at a time, in the order in which its branches lie on the disk.
+  absl::Status Mark(const std::vector<Hash>& roots) {
+    for (std::vector<Catalog::Placed> level = store_.catalog_.Mark(roots); !level.empty();) {
+      std::ranges::sort(level, {}, [](const Catalog::Placed& branch) {
+        return std::pair(branch.second.pack, branch.second.offset_bytes);
       });
-      if (!descend) continue;
-      ASSIGN_OR_RETURN(const auto references, store_.ReadReferences(hash));
-      if (references) pending.insert(pending.end(), references->begin(), references->end());
+      std::vector<Catalog::Placed> below;
+      for (size_t first = 0; first < level.size(); first += kBranchesAtOnce) {
+        std::vector<Hash> branches;
+        for (size_t i = first; i < std::min(first + kBranchesAtOnce, level.size()); ++i) {
+          branches.push_back(level[i].first);
+        }
+        ASSIGN_OR_RETURN(const std::vector<Hash> references, store_.ReferencesOfAll(branches));
+        std::ranges::copy(store_.catalog_.Mark(references), std::back_inserter(below));
+      }
+      level = std::move(below);
     }
     return absl::OkStatus();
   }
@@ -68,7 +75,7 @@ class Store::Collector {
       }
       return true;
     });
-    return Mark(std::move(branches));
+    return Mark(branches);
   }
 
   void Sweep() {
@@ -134,8 +141,8 @@ absl::Status Store::Collect(const std::function<absl::StatusOr<std::vector<Hash>
   const Lock lock(collecting_);
   // The holds are read before the roots, so that no checkpoint can slip from one to the other.
   Collector collector(*this);
-  ASSIGN_OR_RETURN(std::vector<Hash> roots, find_roots());
-  return collector.Run(std::move(roots));
+  ASSIGN_OR_RETURN(const std::vector<Hash> roots, find_roots());
+  return collector.Run(roots);
 }
 
 }  // namespace coppice
