@@ -3,7 +3,8 @@
 Every host is filled with live copies, each of which has written data of its own. The last host is
 killed, and all of its clusters are asked for that data at once. Throughout, a parent on the first
 host is forked again and again. With --dir the fleet may be on other machines: kill the host
-yourself when told to.
+yourself when told to. With --clusters 0 it adds no copies, and asks whichever clusters the host has
+from another program, such as training.py.
 """
 
 import argparse
@@ -13,6 +14,7 @@ import random
 import signal
 import socket
 import time
+from collections import Counter
 from pathlib import Path
 from typing import Any
 
@@ -55,37 +57,48 @@ async def measure(options: argparse.Namespace, folder: Path) -> dict[str, Any]:
         first, *_, victim = hosts = [host for host in await fleet.hosts() if host.serving]
         base = await fleet.create(options.environment, host=first.name, progress=note)
         names = [host.name for host in hosts]
-        group = await base.fork(options.clusters * len(hosts), reseed=True, hosts=names)
-        sums = {r.cluster_id: r.check().stdout for r in await group.exec(WRITE, machine="m0")}
+        sums: dict[str, str] = {}
+        if options.clusters:
+            group = await base.fork(options.clusters * len(hosts), reseed=True, hosts=names)
+            sums = {r.cluster_id: r.check().stdout for r in await group.exec(WRITE, machine="m0")}
 
         forks: list[tuple[float, float]] = []
         forking = asyncio.create_task(keep_forking(options, base, forks))
         await asyncio.sleep(options.age)
-        orphans = [cluster for cluster in group if cluster.host == victim.name]
-        await fleet.group(orphans).exec("true", machine="m0")  # So that all of it must be replayed.
+        if sums:  # So that all of their past must be replayed.
+            await fleet.group(c for c in group if c.host == victim.name).exec("true", machine="m0")
         if options.dir:
             note(f"kill {victim.name} now")
         else:
             os.kill(victim.pid, signal.SIGKILL)
         killed = await asyncio.to_thread(await_death, victim)
+        orphans = [cluster for cluster in await fleet.list() if cluster.host == victim.name]
+        heirs: Counter[str] = Counter()
 
         async def adopted() -> float:
             while any(cluster.host == victim.name for cluster in await fleet.list()):
                 await asyncio.sleep(0.1)
             return time.perf_counter() - killed
 
-        async def answers(cluster: coppice.aio.Cluster) -> float:
-            assert (await cluster["m0"].exec(READ)).stdout == sums[cluster.id]
-            return time.perf_counter() - killed
+        async def answers(cluster: coppice.aio.Cluster) -> float | None:
+            script = READ if sums else f"echo {cluster.id}"
+            try:
+                result = await cluster["m0"].exec(script)
+                took = time.perf_counter() - killed
+                heirs[(await fleet.get(cluster.id)).host] += 1
+            except coppice.NotFound:
+                assert not sums
+                return None  # The other program has pruned it.
+            assert result.stdout == sums.get(cluster.id, cluster.id + "\n")
+            return took
 
         adoption, *answered = await asyncio.gather(adopted(), *map(answers, orphans))
         forking.cancel()
-        heirs = [(await fleet.get(cluster.id)).host for cluster in orphans]
         await base.prune(recursive=True, force=True)
     return {
-        "heirs": {name: heirs.count(name) for name in sorted(set(heirs))},
+        "heirs": dict(sorted(heirs.items())),
         "adopted_s": round(adoption, 2),
-        "answered_ms": milliseconds(answered),
+        "answered_ms": milliseconds([took for took in answered if took is not None]),
         "forks_before_ms": milliseconds([took for began, took in forks if began < killed]),
         "forks_during_ms": milliseconds([took for began, took in forks if began >= killed]),
     }

@@ -105,8 +105,8 @@ absl::Status Engine::Dispatch(engine::Request& request, Responder& responder) {
     }
     case Request::kShare: {
       ASSIGN_OR_RETURN(const auto cut, cuts_.Find(request.share().cut()));
-      return Later(errands_, responder,
-                   [this, cut, hot = request.share().max_hot()] { return Share(*cut, hot); });
+      return Later(request.share().background() ? checkpoints_ : errands_, responder,
+                   [this, cut, share = request.share()] { return Share(*cut, share); });
     }
     case Request::kPeek:
       return Later(peeks_, responder, [this, peek = request.peek()] { return Peek(peek); });

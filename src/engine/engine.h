@@ -62,7 +62,7 @@ class Engine {
   Reply KeepCut(uint64_t id, Cut cut, uint64_t input_count, ReplayCost cost = {});
   Reply Warm(const HeldCut& held);
   Reply Save(const HeldCut& held);
-  Reply Share(const HeldCut& held, size_t max_hot);
+  Reply Share(const HeldCut& held, const engine::Share& request);
   Reply Peek(const engine::Peek& request);
   static Reply Digest(const HeldCut& held);
   static Reply Diff(const HeldCut& left, const HeldCut& right);
@@ -81,7 +81,7 @@ class Engine {
   WorkQueue errands_{4, ThreadRole::kGuests};  // A client is waiting for these.
   WorkQueue loads_{4, ThreadRole::kPrompt};    // And for these, which are short.
   WorkQueue peeks_{2, ThreadRole::kPrompt};    // Apart, since a load may wait for a peer's peek.
-  WorkQueue checkpoints_{2, ThreadRole::kBackground};
+  WorkQueue checkpoints_{3, ThreadRole::kBackground};
   Roster<Tenant> tenants_{"cluster", reaper_};
   Roster<const HeldCut> cuts_{"cut", reaper_};
 

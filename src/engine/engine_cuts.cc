@@ -70,14 +70,17 @@ Engine::Reply Engine::Save(const HeldCut& held) {
   return reply;
 }
 
-Engine::Reply Engine::Share(const HeldCut& held, size_t max_hot) {
+Engine::Reply Engine::Share(const HeldCut& held, const engine::Share& request) {
   const StateFiles files = ToStateFiles(held.cut);
-  ASSIGN_OR_RETURN(Pager::Shared made, pager_.Share(files, scheduler_.slots()));
+  ASSIGN_OR_RETURN(Pager::Shared made,
+                   pager_.Share(files, request.background() ? 1 : scheduler_.slots()));
   engine::Reply reply;
   engine::Shared& shared = *reply.mutable_shared();
   shared.set_checkpoint(std::string(HashBytes(made.checkpoint)));
   for (std::string& blob : made.loose) shared.add_loose(std::move(blob));
-  shared.set_hot(std::string(HashesBytes(pager_.Hottest(files, max_hot))));
+  if (!request.background()) {
+    shared.set_hot(std::string(HashesBytes(pager_.Hottest(files, request.max_hot()))));
+  }
   shared.set_replay_cost_ns(held.replay_cost.cost().count());
   return reply;
 }

@@ -19,7 +19,7 @@ constexpr WallDuration kSlowStep = microseconds(1000);
 constexpr GuestDuration kShortestStep = GuestDuration(100);
 constexpr GuestDuration kStepAfterVisit = microseconds(2);
 // A cluster that is being replayed answers nobody, while one that is short of time is only slow.
-constexpr int kReplayShares = 16;
+constexpr int kReplayShares = 64;
 constexpr WallDuration kStallRetry = std::chrono::milliseconds(5);
 
 void Relax() {

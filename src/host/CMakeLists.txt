@@ -14,8 +14,8 @@ coppice_library(host
           clusters/first_boot.cc clusters/input_record.cc clusters/pauses.cc clusters/recorder.cc
     clusters/replayer.cc clusters/resident.cc clusters/residents.cc clusters/task_log.cc
     clusters/waypoint.cc
-    fleet/failover.cc fleet/gauge.cc fleet/peers.cc fleet/placement.cc fleet/reservations.cc
-    fleet/router.cc fleet/seating.cc
+    fleet/failover.cc fleet/gauge.cc fleet/heirs.cc fleet/peers.cc fleet/placement.cc
+    fleet/reservations.cc fleet/router.cc fleet/seating.cc fleet/standbys.cc
     storage/borrower.cc storage/copies.cc storage/environment_spreader.cc storage/fleet_store.cc
     storage/holders.cc storage/lender.cc storage/replicator.cc storage/replicator_repair.cc
     storage/sources.cc storage/storage.cc storage/store_keeper.cc
@@ -25,3 +25,4 @@ add_dependencies(host coppice-engine coppice-image)
 
 coppice_test(task_log_test SOURCES clusters/task_log_test.cc DEPS host)
 coppice_test(placement_test SOURCES fleet/placement_test.cc DEPS host)
+coppice_test(heirs_test SOURCES fleet/heirs_test.cc DEPS host)

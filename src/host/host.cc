@@ -51,6 +51,7 @@ absl::Status Host::Start() {
     return Blocking([&] { return WriteFile(options.dir / kWitness, std::to_string(revision)); });
   });
   Keep("checkpointing", 500ms, [this] { return TakeDueCheckpoints(); });
+  Keep("sending standbys", 500ms, [this] { return standbys.SendDue(*std::shared_ptr(engine)); });
   Keep("settling pauses", 1s, [this] { return pauses.SettleTheRest(); });
   Keep("measuring the load", 500ms, [this] { return gauge.Measure(*std::shared_ptr(engine)); });
   Keep("sweeping tasks", 1s, [this] { return SweepTasks(); });

@@ -7,6 +7,7 @@
 #include "host/clusters/pauses.h"
 #include "host/fleet/failover.h"
 #include "host/fleet/seating.h"
+#include "host/fleet/standbys.h"
 #include "host/run.h"
 #include "host/storage/environment_spreader.h"
 #include "host/storage/store_keeper.h"
@@ -56,6 +57,7 @@ class Host {
   Gauge gauge{journal, residents};
   Reservations reservations{journal, engine, router, residents, gauge};
   Seating seating{journal, peers, gauge, reservations};
+  Standbys standbys{journal, storage, replicator, lender, recorder, residents, checkpointer};
   Failover failover{journal, peers, seating};
   EventLog events;
 

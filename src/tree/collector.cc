@@ -81,6 +81,12 @@ void Collector::SweepHistory(const Tree& tree, Sweep& sweep) const {
       sweep.writes.deletes.push_back({keys::Checkpoint(id, position)});
     }
   }
+  // If this deletes a newer one that has just taken its place, the owner sends another.
+  for (const auto& [id, standby] : tree.standbys()) {
+    if (sweep.full()) return;
+    if (needs.Covers(id, KeyOf(standby.cut().position()))) continue;
+    sweep.writes.deletes.push_back({keys::Of(keys::kStandbys, id)});
+  }
   for (const auto& [id, node] : tree.nodes()) {
     if (sweep.full()) return;
     if (sweep.removed.contains(id)) continue;

@@ -267,6 +267,14 @@ absl::Status Journal::RecordCheckpoint(const ClusterId& id, const Checkpoint& ch
   return parts_->Commit([&](Planner planner) { return planner.RecordCheckpoint(id, checkpoint); });
 }
 
+absl::Status Journal::RecordStandby(const ClusterId& id, const Standby& standby) {
+  return parts_->Commit([&](Planner planner) {
+    RETURN_IF_ERROR(FindOwned(planner.tree, planner.host, id).status());
+    planner.writes.Put(keys::Of(keys::kStandbys, id), standby);
+    return absl::OkStatus();
+  });
+}
+
 absl::Status Journal::ForgetCheckpoint(const std::string& manifest) {
   return parts_->Commit([&](Planner planner) {
     planner.ForgetCheckpoint(manifest);

@@ -170,6 +170,8 @@ class Journal {
   // Recording one at the same position again replaces it. Its machine version becomes the
   // cluster's, so after an upgrade record it again before giving the cluster an input.
   absl::Status RecordCheckpoint(const ClusterId& id, const Checkpoint& checkpoint);
+  // It takes the place of the cluster's last. Its position must have been revealed and synced.
+  absl::Status RecordStandby(const ClusterId& id, const Standby& standby);
   // Removes every record of a damaged checkpoint, so that recipes go round it if they can.
   absl::Status ForgetCheckpoint(const std::string& manifest);
   absl::Status RecordEnvironment(const Environment& environment);

@@ -16,6 +16,7 @@ namespace coppice::tree::keys {
 inline constexpr std::string_view kMirrored = "coppice/tree/";
 inline constexpr std::string_view kNodes = "coppice/tree/node/";
 inline constexpr std::string_view kCheckpoints = "coppice/tree/checkpoint/";
+inline constexpr std::string_view kStandbys = "coppice/tree/standby/";
 inline constexpr std::string_view kBlobs = "coppice/tree/blob/";
 inline constexpr std::string_view kRequests = "coppice/tree/request/";
 inline constexpr std::string_view kEnvironments = "coppice/tree/environment/";

@@ -33,6 +33,11 @@ void EraseWithin(Map& map, const ClusterId& id, const Member& member) {
 
 }  // namespace
 
+std::vector<std::string> RootsOf(const Checkpoint& checkpoint) {
+  if (checkpoint.tasks().empty()) return {checkpoint.manifest()};
+  return {checkpoint.manifest(), checkpoint.tasks()};
+}
+
 const Node* Tree::Find(const ClusterId& id) const { return FindIn(nodes_, id); }
 
 absl::StatusOr<const Node*> Tree::FindLive(const ClusterId& id) const {
@@ -73,6 +78,8 @@ const Checkpoint* Tree::LatestCheckpoint(const ClusterId& id, PositionKey limit)
   return after == all->begin() ? nullptr : &std::prev(after)->second;
 }
 
+const Standby* Tree::FindStandby(const ClusterId& id) const { return FindIn(standbys_, id); }
+
 std::set<std::string> Tree::StoreRoots() const {
   std::set<std::string> roots;
   ForEachStoreRoot([&](const std::string& root, const Node*) { roots.insert(root); });
@@ -82,8 +89,7 @@ std::set<std::string> Tree::StoreRoots() const {
 void Tree::ForEachStoreRoot(
     const std::function<void(const std::string&, const Node*)>& visit) const {
   const auto add = [&](const Checkpoint& checkpoint, const Node* node) {
-    visit(checkpoint.manifest(), node);
-    if (!checkpoint.tasks().empty()) visit(checkpoint.tasks(), node);
+    for (const std::string& root : RootsOf(checkpoint)) visit(root, node);
   };
   for (const auto& [id, all] : checkpoints_) {
     for (const auto& [position, checkpoint] : all) add(checkpoint, Find(id));
@@ -128,6 +134,8 @@ void Tree::Put(const std::string& key, const std::string& value, int64_t revisio
   } else if (key.starts_with(keys::kCheckpoints)) {
     const auto [id, numbers] = keys::Parse(keys::kCheckpoints, key);
     Decode(key, value, checkpoints_[id][{numbers[0], numbers[1]}]);
+  } else if (key.starts_with(keys::kStandbys)) {
+    Decode(key, value, standbys_[key.substr(keys::kStandbys.size())]);
   } else if (key.starts_with(keys::kRequests)) {
     Decode(key, value, requests_[key.substr(keys::kRequests.size())]);
   } else if (key.starts_with(keys::kEnvironments)) {
@@ -152,6 +160,8 @@ void Tree::Delete(const std::string& key) {
   } else if (key.starts_with(keys::kCheckpoints)) {
     const auto [id, numbers] = keys::Parse(keys::kCheckpoints, key);
     EraseWithin(checkpoints_, id, PositionKey{numbers[0], numbers[1]});
+  } else if (key.starts_with(keys::kStandbys)) {
+    standbys_.erase(key.substr(keys::kStandbys.size()));
   } else if (key.starts_with(keys::kRequests)) {
     requests_.erase(key.substr(keys::kRequests.size()));
   } else if (key.starts_with(keys::kEnvironments)) {

@@ -23,6 +23,9 @@ inline PositionKey KeyOf(const Position& position) {
   return {position.instant_ns(), position.inputs()};
 }
 
+// The stored objects that it names.
+std::vector<std::string> RootsOf(const Checkpoint& checkpoint);
+
 // The journal as it stood at one etcd revision, in memory, without the input logs.
 class Tree {
  public:
@@ -40,7 +43,8 @@ class Tree {
 
   // The cluster's own latest checkpoint, or its latest that is not after `limit`.
   const Checkpoint* LatestCheckpoint(const ClusterId& id, PositionKey limit = {-1, -1}) const;
-  // The manifests and blobs that the journal names. The store must keep these.
+  const Standby* FindStandby(const ClusterId& id) const;
+  // The manifests and blobs that the journal names, standbys apart. The store must keep these.
   std::set<std::string> StoreRoots() const;
   // The same, each time that one is named, with the node that names it, if any.
   void ForEachStoreRoot(const std::function<void(const std::string&, const Node*)>& visit) const;
@@ -61,6 +65,7 @@ class Tree {
   using Checkpoints = std::map<PositionKey, Checkpoint>;
   const std::unordered_map<ClusterId, Node>& nodes() const { return nodes_; }
   const std::unordered_map<ClusterId, Checkpoints>& checkpoints() const { return checkpoints_; }
+  const std::unordered_map<ClusterId, Standby>& standbys() const { return standbys_; }
   const std::unordered_map<std::string, Group>& requests() const { return requests_; }
   const std::map<std::string, Environment>& environments() const { return environments_; }
   const std::map<std::string, Host>& hosts() const { return hosts_; }  // Alive or not.
@@ -81,6 +86,7 @@ class Tree {
   std::unordered_map<ClusterId, Node> nodes_;
   std::unordered_map<ClusterId, std::set<ClusterId>> children_;
   std::unordered_map<ClusterId, Checkpoints> checkpoints_;
+  std::unordered_map<ClusterId, Standby> standbys_;
   std::unordered_map<std::string, Group> requests_;
   std::map<std::string, Environment> environments_;
   std::map<std::string, std::string> blobs_;

@@ -74,6 +74,9 @@ absl::Status AddOwnFigures(Host& host, const v1::HostsRequest& request, v1::Host
   AddCounters(reply.status(), counters);
   counters["open_clusters"] = host.residents.AllOpen().size();
   counters["checkpoints_taken"] = host.checkpointer.taken();
+  counters["standbys_sent"] = host.standbys.sent();
+  counters["standby_sent_bytes"] = host.standbys.sent_bytes();
+  counters["store_collections"] = host.keeper.collections();
   counters["store_blobs"] = store.blobs;
   counters["store_packs"] = store.packs;
   counters["store_damaged_blobs"] = store.damaged_blobs;

@@ -12,10 +12,14 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// For each copy that a checkpoint takes. On three hosts, most rollouts end before they reach it.
-constexpr double kMaxReplayCostNs = 10e9;
+constexpr double kMaxReplayCostAloneNs = 10e9;
+// With other hosts, standbys keep replays short, and this matters only if one is lost as well. Few
+// rollouts reach it.
+constexpr double kMaxReplayCostInFleetNs = 150e9;
 // A group's shared past is saved sooner, since one checkpoint serves them all.
 constexpr uint64_t kMaxSharedCostNs = 5'000'000'000;
+// A paused group adds nothing to the cost, so it can do without one until a failover would be slow.
+constexpr uint64_t kMaxPausedSharedCostNs = 15'000'000'000;
 // Its siblings' first commands go first, and a group that is pruned at once needs none.
 constexpr auto kRestAfterFork = 1s;
 constexpr size_t kMaxForkCuts = 16;
@@ -40,6 +44,13 @@ absl::StatusOr<tree::Checkpoint> Save(const Waypoint& cut, bool background) {
   checkpoint.set_manifest(reply.saved().checkpoint());
   checkpoint.set_machine_version(ReplayVersion());
   return checkpoint;
+}
+
+absl::Status SaveTasks(Storage& storage, const Waypoint& cut, tree::Checkpoint& checkpoint) {
+  const std::string tasks = cut.tasks.ToRecord().SerializeAsString();
+  if (tasks.empty() || BugPlanted("host.checkpoint_without_tasks")) return absl::OkStatus();
+  ASSIGN_OR_RETURN(*checkpoint.mutable_tasks(), storage.Put(tasks));
+  return absl::OkStatus();
 }
 
 absl::StatusOr<tree::Checkpoint> Checkpointer::Take(const ResidentPtr& cluster, bool background) {
@@ -73,17 +84,13 @@ absl::StatusOr<tree::Checkpoint> Checkpointer::CutAndWrite(const ResidentPtr& cl
 
 absl::StatusOr<tree::Checkpoint> Checkpointer::Write(const Waypoint& cut, bool background) {
   ASSIGN_OR_RETURN(tree::Checkpoint checkpoint, Save(cut, background));
-  const std::string tasks = cut.tasks.ToRecord().SerializeAsString();
-  if (!tasks.empty() && !BugPlanted("host.checkpoint_without_tasks")) {
-    ASSIGN_OR_RETURN(*checkpoint.mutable_tasks(), storage_.Put(tasks));
-  }
+  RETURN_IF_ERROR(SaveTasks(storage_, cut, checkpoint));
   return checkpoint;
 }
 
 absl::Status Checkpointer::Record(const tree::ClusterId& id, tree::Checkpoint& checkpoint) {
   const WallClock::time_point began = WallClock::now();
-  std::vector<std::string> roots = {checkpoint.manifest()};
-  if (!checkpoint.tasks().empty()) roots.push_back(checkpoint.tasks());
+  const std::vector<std::string> roots = tree::RootsOf(checkpoint);
   // Hosts that run children of this very cut are fetching it anyway.
   std::vector<std::string> preferred;
   journal_.Read([&](const tree::Tree& tree) {
@@ -109,14 +116,17 @@ absl::Status Checkpointer::Record(const tree::ClusterId& id, tree::Checkpoint& c
   return absl::OkStatus();
 }
 
-// A paused group adds nothing to the cost, and its members' own checkpoints would all be the same.
 bool Checkpointer::IsWorthOne(const engine::CutTaken& fork, const tree::Settings& settings) {
-  return !settings.paused() && fork.replay_cost_ns() >= kMaxSharedCostNs;
+  return fork.replay_cost_ns() >= (settings.paused() ? kMaxPausedSharedCostNs : kMaxSharedCostNs);
 }
 
 void Checkpointer::TakeSoon(const tree::ClusterId& parent, const Waypoint& cut) {
   if (fork_cuts_.size() == kMaxForkCuts) return;
   fork_cuts_.push_back({parent, cut, WallClock::now() + kRestAfterFork});
+}
+
+bool Checkpointer::HasForkCutOf(const tree::ClusterId& parent) const {
+  return std::ranges::count(fork_cuts_, parent, &ForkCut::parent) > 0;
 }
 
 absl::Status Checkpointer::TakeAtFork(const ForkCut& fork) {
@@ -145,8 +155,8 @@ absl::StatusOr<bool> Checkpointer::TakeMostDue(EngineLink& engine) {
   // Until a group's cut is saved, each sibling seems to need a checkpoint of its own.
   if (!fork_cuts_.empty()) {
     if (WallClock::now() < fork_cuts_.front().due) return false;
-    const ForkCut fork = std::move(fork_cuts_.front());
-    fork_cuts_.pop_front();
+    const absl::Cleanup done = [this] { fork_cuts_.pop_front(); };
+    const ForkCut& fork = fork_cuts_.front();
     RETURN_IF_ERROR(WithContext(TakeAtFork(fork), "a fork of cluster " + fork.parent));
     return true;
   }
@@ -188,10 +198,10 @@ double Checkpointer::Urgency(const Resident& cluster, uint64_t replay_cost_ns) c
     const bool has_own =
         latest != nullptr && (inputs == 0 || since.inputs() > node->origin().inputs());
     const bool newly_kept = node->settings().is_protected() && !has_own;
-    const double copies = std::max<size_t>(holders::Wanted(tree), 1);
-    return std::max({static_cast<double>(replay_cost_ns) / (kMaxReplayCostNs * copies),
-                     inputs / kMaxInputs, owed_.contains(cluster.id()) ? 1.0 : 0.0,
-                     newly_kept ? 2.0 : 0.0});
+    const double limit_ns =
+        holders::Wanted(tree) > 1 ? kMaxReplayCostInFleetNs : kMaxReplayCostAloneNs;
+    return std::max({static_cast<double>(replay_cost_ns) / limit_ns, inputs / kMaxInputs,
+                     owed_.contains(cluster.id()) ? 1.0 : 0.0, newly_kept ? 2.0 : 0.0});
   });
 }
 

@@ -26,6 +26,8 @@ class Checkpointer {
   // If the past that a new group shares is costly to replay, its cut gets one for all of them.
   static bool IsWorthOne(const engine::CutTaken& fork, const tree::Settings& settings);
   void TakeSoon(const tree::ClusterId& parent, const Waypoint& cut);
+  // Until that is saved, each of its children seems to have a costly past of its own.
+  bool HasForkCutOf(const tree::ClusterId& parent) const;
 
   // Takes the one that is most needed, and says whether any was.
   absl::StatusOr<bool> TakeMostDue(EngineLink& engine);
@@ -72,5 +74,7 @@ class Checkpointer {
 // Writes a cut to the store, and describes it for the journal. The caller must have a
 // Storage::Hold.
 absl::StatusOr<tree::Checkpoint> Save(const Waypoint& cut, bool background);
+// Likewise for what the cut must remember of requests and results, which it adds to `checkpoint`.
+absl::Status SaveTasks(Storage& storage, const Waypoint& cut, tree::Checkpoint& checkpoint);
 
 }  // namespace coppice

@@ -42,8 +42,9 @@ absl::StatusOr<Waypoint> Replayer::Reach(const std::shared_ptr<EngineLink>& engi
   if (std::optional<Waypoint> borrowed = Shortcut(engine, goal)) return *std::move(borrowed);
   ++under_way_;
   const absl::Cleanup finished = [this] { --under_way_; };
-  ASSIGN_OR_RETURN(const tree::Recipe recipe, SoundRecipe(goal));
+  ASSIGN_OR_RETURN(tree::Recipe recipe, SoundRecipe(goal));
   RETURN_IF_ERROR(CheckVersion(recipe));
+  const uint64_t skipped_cost_ns = SkipToStandby(recipe);
 
   Waypoint at;
   for (const Segment& segment : recipe.segments) {
@@ -53,7 +54,7 @@ absl::StatusOr<Waypoint> Replayer::Reach(const std::shared_ptr<EngineLink>& engi
     if (nearest != nullptr && KeyOf(nearest->position) >= KeyOf(recipe.checkpoint.position())) {
       at = *nearest;
     } else if (is_first) {
-      ASSIGN_OR_RETURN(at, Load(engine, recipe.checkpoint));
+      ASSIGN_OR_RETURN(at, Load(engine, recipe.checkpoint, skipped_cost_ns));
       reached_[segment.cluster][KeyOf(at.position)] = at;
       FaultPoint("recovery.loaded");
     } else {
@@ -133,14 +134,49 @@ absl::StatusOr<tree::Recipe> Replayer::SoundRecipe(const Goal& goal) {
   }
 }
 
+uint64_t Replayer::SkipToStandby(tree::Recipe& recipe) {
+  for (size_t i = recipe.segments.size(); i-- > 0;) {
+    const Segment& segment = recipe.segments[i];
+    const auto standby = journal_.Read([&](const tree::Tree& tree) {
+      const tree::Standby* found = tree.FindStandby(segment.cluster);
+      return found == nullptr ? std::nullopt : std::optional(*found);
+    });
+    if (!standby || standby->cut().machine_version() != ReplayVersion()) continue;
+    const tree::PositionKey position = KeyOf(standby->cut().position());
+    if (position <= KeyOf(recipe.checkpoint.position()) || position > KeyOf(segment.end)) continue;
+    if (!CanRead(*standby)) continue;
+    recipe.checkpoint = standby->cut();
+    recipe.segments.erase(recipe.segments.begin(), recipe.segments.begin() + i);
+    return standby->replay_cost_ns();
+  }
+  return 0;
+}
+
+bool Replayer::CanRead(const tree::Standby& standby) {
+  if (BugPlanted("standby.trust_the_record")) return true;
+  const std::vector<std::string> roots = tree::RootsOf(standby.cut());
+  if (standby.host() == journal_.host().name()) {
+    return std::ranges::all_of(roots, [&](const std::string& root) { return storage_.Has(root); });
+  }
+  if (!journal_.Read([&](const tree::Tree& tree) { return tree.IsAlive(standby.host()); })) {
+    return false;
+  }
+  const absl::StatusOr<std::vector<bool>> whole = storage_.HasOn(standby.host(), roots);
+  if (!whole.ok() || std::ranges::count(*whole, false) > 0) return false;
+  storage_.fleet().sources().Suggest(standby.host());
+  return true;
+}
+
 absl::StatusOr<Waypoint> Replayer::Load(const std::shared_ptr<EngineLink>& engine,
-                                        const tree::Checkpoint& checkpoint) {
+                                        const tree::Checkpoint& checkpoint,
+                                        uint64_t replay_cost_ns) {
   const Storage::Hold hold = storage_.TakeHold();
   std::string tasks;
   if (!checkpoint.tasks().empty()) {
     ASSIGN_OR_RETURN(tasks, storage_.Get(checkpoint.tasks()));
   }
-  return LoadWaypoint(engine, checkpoint.manifest(), checkpoint.position().inputs(), tasks);
+  return LoadWaypoint(engine, checkpoint.manifest(), checkpoint.position().inputs(), tasks,
+                      replay_cost_ns);
 }
 
 // Only a cluster that nothing has been asked of yet is still at its parent's cut.

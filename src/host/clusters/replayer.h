@@ -19,8 +19,8 @@ std::string ReplayVersion();
 std::optional<tree::Checkpoint> LatestCheckpoint(const tree::Journal& journal,
                                                  const tree::ClusterId& id);
 
-// Recomputes any recorded point of the tree: the nearest checkpoint, then the inputs along the
-// lineage, checking each fingerprint on the way.
+// Recomputes any recorded point of the tree: the nearest checkpoint or standby, then the inputs
+// along the lineage, checking each fingerprint on the way.
 //
 // It takes a cut wherever a child left the history that it is replaying, and keeps those cuts until
 // Forget. So a family replays its common past once, and shares its pages again afterwards.
@@ -41,7 +41,7 @@ class Replayer {
   // that part of its history is still kept.
   absl::StatusOr<Waypoint> Revisit(Resident& cluster, const tree::Position& moment);
   absl::StatusOr<Waypoint> Load(const std::shared_ptr<EngineLink>& engine,
-                                const tree::Checkpoint& checkpoint);
+                                const tree::Checkpoint& checkpoint, uint64_t replay_cost_ns = 0);
 
   // Lets go of the cuts, unless a replay is under way.
   void Forget();
@@ -54,6 +54,10 @@ class Replayer {
   // The point as another host still holds it, if one does.
   std::optional<Waypoint> Shortcut(const std::shared_ptr<EngineLink>& engine, const Goal& goal);
   absl::StatusOr<tree::Recipe> SoundRecipe(const Goal& goal);
+  // Makes the recipe begin at the latest standby on its way that can be had, if there is one.
+  // Returns the replay cost of what that skips.
+  uint64_t SkipToStandby(tree::Recipe& recipe);
+  bool CanRead(const tree::Standby& standby);
   // The latest point of the cluster's own history that has been reached, up to `limit`.
   const Waypoint* Nearest(const std::shared_ptr<EngineLink>& engine, const tree::ClusterId& id,
                           const tree::Position& limit) const;

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/fault_point.h"
+#include "host/fleet/heirs.h"
 
 namespace coppice {
 namespace {
@@ -23,9 +24,7 @@ constexpr auto kPingLimit = 500ms;
 constexpr int kPlanners = 3;
 constexpr auto kBetweenPlanners = 3s;
 
-// More than this replay sooner on two hosts, though each must replay the common past.
-constexpr size_t kMaxFamily = 16;
-// So that the first family's room is still reserved when the last has been seated.
+// So that the room that others have reserved is still there when it is given up on.
 constexpr auto kLongestSearch = 1s;
 
 struct Census {
@@ -81,53 +80,65 @@ std::vector<std::string> Failover::Overdue() {
 
 // Those that are running come first, in case there is not room for all.
 std::vector<Failover::Family> Failover::FamiliesOf(const std::string& lost) const {
-  std::map<std::pair<bool, tree::ClusterId>, Family> by_parent;
+  std::map<std::tuple<bool, tree::ClusterId, std::string>, Family> found;
   journal_.Read([&](const tree::Tree& tree) {
+    std::vector<const tree::Node*> orphans;
     for (const auto& [id, node] : tree.nodes()) {
-      if (node.pruned() || node.owner() != lost) continue;
-      const tree::ClusterId& parent = node.parent_id().empty() ? id : node.parent_id();
-      by_parent[{node.settings().paused(), parent}].push_back(node);
+      if (!node.pruned() && node.owner() == lost) orphans.push_back(&node);
+    }
+    std::ranges::sort(orphans, {}, [](const tree::Node* node) {
+      return std::tuple(node->settings().paused(), node->parent_id(), node->group_id());
+    });
+    orphans.resize(std::min<size_t>(orphans.size(), tree::kMaxGroupSize));
+    Heirs heirs(tree, lost);
+    for (const tree::Node* node : orphans) {
+      const std::string heir = heirs.Choose(*node).value_or("");
+      const tree::ClusterId& parent = node->parent_id().empty() ? node->id() : node->parent_id();
+      Family& family = found[{node->settings().paused(), parent, heir}];
+      family.members.push_back(*node);
+      family.heir = heir;
     }
   });
   std::vector<Family> families;
-  for (auto& [key, siblings] : by_parent) {
-    std::ranges::sort(siblings, {}, &tree::Node::group_id);
-    for (size_t i = 0; i < siblings.size(); ++i) {
-      if (i % kMaxFamily == 0) families.emplace_back();
-      families.back().push_back(std::move(siblings[i]));
-    }
-  }
+  families.reserve(found.size());
+  for (auto& [key, family] : found) families.push_back(std::move(family));
   return families;
 }
 
-absl::Status Failover::ShareOut(const std::string& lost) {
+// With its heir if it can, else anywhere, and else in part. The rest try again in the next round.
+absl::StatusOr<Seating::Seats> Failover::Seat(Family& family) {
   const WallClock::time_point began = WallClock::now();
+  // Without an id it has no cut on this host. Hosts of its siblings are still preferred.
+  Seating::Wish wish{.like = family.members[0], .paused = family.members[0].settings().paused()};
+  wish.like.clear_id();
+  if (!family.heir.empty()) wish.hosts = {family.heir};
+  while (true) {
+    wish.count = family.members.size();
+    absl::StatusOr<Seating::Seats> seats = seating_.Find(wish);
+    if (seats.ok()) return seats;
+    if (!wish.hosts.empty()) {
+      wish.hosts.clear();
+    } else if (wish.count > 1 && WallClock::now() < began + kLongestSearch) {
+      family.members.resize(wish.count / 2);
+    } else {
+      return seats;
+    }
+  }
+}
+
+absl::Status Failover::ShareOut(const std::string& lost) {
   std::vector<Family> families = FamiliesOf(lost);
   std::list<Seating::Seats> held;
   std::vector<tree::Bequest> bequests;
   absl::Status no_room;
-  for (size_t i = 0; i < families.size() && bequests.size() + kMaxFamily <= tree::kMaxGroupSize &&
-                     (bequests.empty() || WallClock::now() < began + kLongestSearch);
-       ++i) {
-    Family family = std::move(families[i]);
-    // Without an id it has no cut on this host. Hosts of its siblings are still preferred.
-    Seating::Wish wish{.like = family[0],
-                       .count = static_cast<uint32_t>(family.size()),
-                       .paused = family[0].settings().paused()};
-    wish.like.clear_id();
-    absl::StatusOr<Seating::Seats> seats = seating_.Find(wish);
-    if (seats.ok()) {
-      for (size_t place = 0; const tree::ForkRequest::Member& seat : seats->members()) {
-        bequests.push_back({family[place++].id(), seat.owner});
-      }
-      held.push_back(*std::move(seats));
-    } else if (family.size() > 1) {
-      family.resize(family.size() / 2);  // The rest try again in the next round.
-      families.push_back(std::move(family));
-    } else {
-      no_room = seats.status();
+  InParallel(families.size(), [&](size_t i) {
+    absl::StatusOr<Seating::Seats> seats = Seat(families[i]);
+    if (!seats.ok()) return no_room.Update(seats.status());
+    for (size_t place = 0; const tree::ForkRequest::Member& seat : seats->members()) {
+      bequests.push_back({families[i].members[place++].id(), seat.owner});
     }
-  }
+    held.push_back(*std::move(seats));
+  });
   if (bequests.empty()) return no_room;
 
   FaultPoint("fleet.adoption_planned");

@@ -23,12 +23,16 @@ class Failover {
   absl::Status AdoptOrphans();
 
  private:
-  // Siblings that go to one host if they fit, since it then replays their common past once.
-  using Family = std::vector<tree::Node>;
+  // Siblings that have the same heir. They take the same room, so one request reserves it.
+  struct Family {
+    std::vector<tree::Node> members;
+    std::string heir;  // If it is empty, any host with room will do.
+  };
 
   // The lost hosts that this one should deal with now.
   std::vector<std::string> Overdue();
   std::vector<Family> FamiliesOf(const std::string& lost) const;
+  absl::StatusOr<Seating::Seats> Seat(Family& family);
   absl::Status ShareOut(const std::string& lost);
 
   tree::Journal& journal_;

@@ -1,6 +1,7 @@
 #include "host/fleet/seating.h"
 
 #include <absl/random/random.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
@@ -204,6 +205,8 @@ absl::StatusOr<peer::ReserveReply> Seating::Reserve(const std::string& host,
   if (reply.ok()) {
     news_[host].excess = reply->excess();
   } else {
+    spdlog::info("passed over {}, which had {} ms to reserve: {}", host, limit / 1ms,
+                 std::string(reply.status().message()));
     Release(host, request.clusters(0));
   }
   return reply;

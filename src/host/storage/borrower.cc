@@ -116,6 +116,7 @@ absl::Status Borrower::Open(const std::shared_ptr<EngineLink>& engine, Loan& loa
 }
 
 void Borrower::FetchHot(const std::string& lender, const std::string& hashes) {
+  if (BugPlanted("data.nothing_is_hot")) return;
   FleetStore& fleet = storage_.fleet();
   const std::vector<Hash> lacking = Blocking([&] {
     std::vector<Hash> hot = HashesFromBytes(hashes);

@@ -76,6 +76,12 @@ std::set<std::string> Copies::LikelyRoots() const {
   std::set<std::string> roots =
       journal_.Read([](const tree::Tree& tree) { return tree.StoreRoots(); });
   for (const std::string& root : surplus_) roots.erase(root);
+  journal_.Read([&](const tree::Tree& tree) {
+    for (const auto& [id, standby] : tree.standbys()) {
+      if (standby.host() != journal_.host().name() || BugPlanted("standby.not_kept")) continue;
+      for (std::string& root : tree::RootsOf(standby.cut())) roots.insert(std::move(root));
+    }
+  });
   if (BugPlanted("data.ignore_claims")) return roots;
   for (const auto& [name, claimant] : claimants_) {
     roots.insert(claimant.roots.begin(), claimant.roots.end());

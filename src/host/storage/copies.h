@@ -11,7 +11,8 @@
 namespace coppice {
 
 // The copies that this host keeps for the fleet. It keeps whatever it has of any object that the
-// journal names, unless it is told that its copy is one too many.
+// journal names, unless it is told that its copy is one too many, and the standbys that it has been
+// sent.
 //
 // An object is copied before the journal names it. Until then its maker has a claim on it, which
 // lives in the maker's memory: a host that has been given a copy asks before it collects.

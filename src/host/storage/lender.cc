@@ -48,6 +48,17 @@ absl::StatusOr<peer::Loan> Lender::Describe(const Waypoint& cut) {
   });
 }
 
+absl::StatusOr<Lender::Exhibit> Lender::Show(const Waypoint& cut) {
+  engine::Request request;
+  request.mutable_share()->set_cut(cut.cut->id());
+  request.mutable_share()->set_background(true);
+  ASSIGN_OR_RETURN(const engine::Reply reply, cut.cut->engine()->Call(std::move(request)));
+  const engine::Shared& shared = reply.shared();
+  const std::vector<std::string> loose(shared.loose().begin(), shared.loose().end());
+  RETURN_IF_ERROR(Blocking([&] { return storage_.store().Put(loose); }));
+  return Exhibit{shared.checkpoint(), shared.replay_cost_ns(), exhibits_};
+}
+
 void Lender::Sweep() {
   journal_.Read([&](const tree::Tree& tree) {
     std::erase_if(offers_, [&](const auto& entry) {
@@ -92,7 +103,10 @@ absl::StatusOr<peer::Frames> Lender::Fetch(const peer::FetchRequest& request) {
   peer::Frames reply;
   for (int next = 0; std::string & frame : frames) {
     if (frame.empty() && next < peeked.blobs_size()) {
-      if (const std::string& blob = peeked.blobs(next++); !blob.empty()) frame = FrameOfBlob(blob);
+      if (const std::string& blob = peeked.blobs(next++); !blob.empty()) {
+        FaultPoint("lender.blob_from_memory");
+        frame = FrameOfBlob(blob);
+      }
     }
     if (!frame.empty() && BugPlanted("data.serve_wrong_bytes")) {
       frame = FrameOfBlob(NodeBlob(0, AsBytes(std::string(kPageBytes, 'x'))));
@@ -104,7 +118,7 @@ absl::StatusOr<peer::Frames> Lender::Fetch(const peer::FetchRequest& request) {
 }
 
 engine::Peeked Lender::Peek(std::span<const Hash> hashes) {
-  if (offers_.empty()) return {};
+  if (offers_.empty() && exhibits_.use_count() == 1) return {};
   engine::Request request;
   request.mutable_peek()->set_hashes(std::string(HashesBytes(hashes)));
   absl::StatusOr<engine::Reply> reply = engine_->Call(std::move(request));

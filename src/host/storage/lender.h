@@ -27,6 +27,15 @@ class Lender {
   void Sweep();
   size_t offers() const { return offers_.size(); }
 
+  // A cut whose blobs peers can fetch for as long as this lasts. No client is waiting for it.
+  struct Exhibit {
+    std::string manifest;
+    uint64_t replay_cost_ns = 0;
+    std::shared_ptr<const void> open;
+  };
+  // The caller must keep the cut, and have a Storage::Hold.
+  absl::StatusOr<Exhibit> Show(const Waypoint& cut);
+
   // The calls of other hosts.
   absl::StatusOr<peer::Loan> Borrow(const peer::CutName& name);  // NotFound unless it is on offer.
   void Renew(const peer::CutName& name);
@@ -49,6 +58,7 @@ class Lender {
   Storage& storage_;
   const std::shared_ptr<EngineLink>& engine_;  // The current one.
   std::map<CutName, std::shared_ptr<Offered>> offers_;
+  const std::shared_ptr<const void> exhibits_ = std::make_shared<char>();  // Each has a copy.
 };
 
 }  // namespace coppice

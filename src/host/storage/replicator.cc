@@ -56,6 +56,14 @@ absl::StatusOr<Replicator::Spread> Replicator::Replicate(const std::vector<std::
   return spread;
 }
 
+absl::StatusOr<Replicator::Spread> Replicator::CopyOnce(const std::vector<std::string>& roots,
+                                                        const std::string& host,
+                                                        WallClock::duration limit) {
+  Spread spread{.claim = copies_.TakeClaim(roots), .hosts = {host}};
+  ASSIGN_OR_RETURN(spread.sent_bytes, CopyTo(host, roots, journal_.host().name(), limit));
+  return spread;
+}
+
 absl::Status Replicator::AddCopies(const std::vector<std::string>& roots, const std::string& from,
                                    Hosts candidates, Spread& spread) {
   std::erase_if(candidates,
@@ -80,7 +88,7 @@ absl::Status Replicator::AddCopies(const std::vector<std::string>& roots, const 
 // There is no telling how long a copy should take. A host that hangs fails the connection's pings.
 absl::StatusOr<uint64_t> Replicator::CopyTo(const std::string& host,
                                             const std::vector<std::string>& roots,
-                                            const std::string& from) {
+                                            const std::string& from, WallClock::duration limit) {
   if (host == journal_.host().name()) {
     for (const std::string& root : roots) RETURN_IF_ERROR(copies_.Take(root, from).status());
     return 0;
@@ -93,8 +101,8 @@ absl::StatusOr<uint64_t> Replicator::CopyTo(const std::string& host,
   const auto alive = [&] {
     return journal_.Read([&](const tree::Tree& tree) { return tree.IsAlive(host); });
   };
-  ASSIGN_OR_RETURN(const peer::Kept kept,
-                   peers_.Call(host, &PeerStub::AsyncKeep, request, {.still_wanted = alive}));
+  ASSIGN_OR_RETURN(const peer::Kept kept, peers_.Call(host, &PeerStub::AsyncKeep, request,
+                                                      {.limit = limit, .still_wanted = alive}));
   return kept.fetched_bytes();
 }
 

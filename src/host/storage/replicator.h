@@ -40,6 +40,9 @@ class Replicator {
   // Has this host and others make them whole. `preferred` are hosts that may have much of them.
   absl::StatusOr<Spread> Replicate(const std::vector<std::string>& roots, Need need,
                                    const std::vector<std::string>& preferred = {});
+  // Has just one other host make them whole, from what this one stores or lends.
+  absl::StatusOr<Spread> CopyOnce(const std::vector<std::string>& roots, const std::string& host,
+                                  WallClock::duration limit);
 
   // Asks after the copies of every object in this host's care, and makes those that are missing.
   Survey Repair();
@@ -57,7 +60,7 @@ class Replicator {
   absl::Status AddCopies(const std::vector<std::string>& roots, const std::string& from,
                          Hosts candidates, Spread& spread);
   absl::StatusOr<uint64_t> CopyTo(const std::string& host, const std::vector<std::string>& roots,
-                                  const std::string& from);
+                                  const std::string& from, WallClock::duration limit = {});
   // For each object, which of the hosts that it is listed with have it.
   std::map<std::string, Hosts> FindHolders(const std::map<std::string, Hosts>& suspects);
   Survey LookAfter(const std::vector<std::string>& roots);

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/units.h"
 #include "engine/wall_clock.h"
 
 namespace coppice {
@@ -10,6 +11,8 @@ namespace {
 // After a collection, the next waits this many times the CPU time that it took. Most of its wall
 // time is spent waiting for saves, which is just when the disk fills fastest.
 constexpr int kRestFactor = 20;
+// With less on the disk than this, garbage can wait.
+constexpr uint64_t kSmallStoreBytes = 1_GiB;
 // The engine frees a dropped cluster's pages a little later, so one collection may come too soon.
 constexpr int kQuietCollections = 3;
 
@@ -25,10 +28,15 @@ std::set<std::string> StoreKeeper::WithLoans(std::set<std::string> roots) const 
 }
 
 absl::Status StoreKeeper::CollectIfDue(const std::shared_ptr<EngineLink>& engine) {
-  if (WallClock::now() < next_collection_) return absl::OkStatus();
+  const uint64_t disk_bytes = storage_.store().usage().disk_bytes;
+  const std::set<std::string> roots = WithLoans(copies_.LikelyRoots());
+  // The rest grows with the store, and the store with the rest. This keeps the two from spiralling.
+  const bool pressing =
+      disk_bytes > kSmallStoreBytes &&
+      (disk_bytes > collected_disk_bytes_ * 3 / 2 || roots.size() < collected_roots_.size() / 2);
+  if (!pressing && WallClock::now() < next_collection_) return absl::OkStatus();
   const bool changed = collections_since_garbage_ < kQuietCollections ||
-                       WithLoans(copies_.LikelyRoots()) != collected_roots_ ||
-                       storage_.store().usage().disk_bytes != collected_disk_bytes_;
+                       roots != collected_roots_ || disk_bytes != collected_disk_bytes_;
   return changed ? Collect(engine) : absl::OkStatus();
 }
 
@@ -61,6 +69,12 @@ absl::Status StoreKeeper::Collect(const std::shared_ptr<EngineLink>& engine) {
   collected_disk_bytes_ = storage_.store().usage().disk_bytes;
   if (!status.ok() || collected_disk_bytes_ != disk_bytes_before) NoteGarbage();
   next_collection_ = WallClock::now() + cpu * kRestFactor;
+  if (status.ok()) ++collections_;
+  if (disk_bytes_before > kSmallStoreBytes) {
+    spdlog::info("collected the store from {} to {} MiB, with {:.3f} s of CPU time",
+                 disk_bytes_before / 1_MiB, collected_disk_bytes_ / 1_MiB,
+                 std::chrono::duration<double>(cpu).count());
+  }
   return status;
 }
 

@@ -29,11 +29,12 @@ class StoreKeeper {
         checkpointer_(checkpointer),
         residents_(residents) {}
 
-  // Collects garbage if there may be some, and if that has not had its share of the time.
+  // Collects garbage if there may be some. It keeps to its share of the time, unless there is much.
   absl::Status CollectIfDue(const std::shared_ptr<EngineLink>& engine);
   absl::Status Collect(const std::shared_ptr<EngineLink>& engine);
   // A cluster that was dropped may have had pages spilled.
   void NoteGarbage() { collections_since_garbage_ = 0; }
+  uint64_t collections() const { return collections_; }  // That have ended well.
 
   // Reads the whole store, and mends what is damaged from peers, or from the user's cache.
   absl::StatusOr<Findings> Scrub();
@@ -65,6 +66,7 @@ class StoreKeeper {
   std::set<std::string> collected_roots_;
   uint64_t collected_disk_bytes_ = 0;
   WallClock::time_point next_collection_;
+  uint64_t collections_ = 0;
 
   uint64_t repaired_damage_ = 0;
   Turns turns_;

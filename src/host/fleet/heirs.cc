@@ -1,0 +1,63 @@
+#include "host/fleet/heirs.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "host/fleet/placement.h"
+
+namespace coppice {
+
+Heirs::Heirs(const tree::Tree& tree, const std::string& owner, const std::set<std::string>& shunned)
+    : tree_(tree) {
+  for (const auto& [name, host] : tree.hosts()) {
+    if (name == owner || shunned.contains(name)) continue;
+    if (tree.IsAlive(name) && !tree.IsDrained(name)) heirs_[name];
+  }
+  if (heirs_.empty()) return;
+
+  size_t estate = 0;
+  for (const auto& [id, node] : tree.nodes()) {
+    if (node.pruned()) continue;
+    if (node.owner() == owner) {
+      ++estate;
+      if (const tree::Standby* standby = StandbyOf(node)) Give(node, heirs_[standby->host()]);
+    } else if (const auto heir = heirs_.find(node.owner()); heir != heirs_.end()) {
+      heir->second.families.insert(node.parent_id());
+    }
+  }
+  even_share_ = (estate + heirs_.size() - 1) / heirs_.size();
+}
+
+const tree::Standby* Heirs::StandbyOf(const tree::Node& node) const {
+  const tree::Standby* standby = tree_.FindStandby(node.id());
+  if (standby == nullptr || !heirs_.contains(standby->host())) return nullptr;
+  const tree::Checkpoint* latest = tree_.LatestCheckpoint(node.id());
+  const bool is_overtaken = latest != nullptr && tree::KeyOf(latest->position()) >=
+                                                     tree::KeyOf(standby->cut().position());
+  return is_overtaken ? nullptr : standby;
+}
+
+std::optional<std::string> Heirs::Choose(const tree::Node& node) {
+  if (const tree::Standby* standby = StandbyOf(node)) return standby->host();
+  if (heirs_.empty()) return std::nullopt;
+
+  const auto merit = [&](const std::pair<const std::string, Heir>& entry) {
+    const auto& [name, heir] = entry;
+    const tree::Host& host = tree_.hosts().at(name);
+    // A replay keeps about one core busy, and the heir's own clusters need some too.
+    const size_t at_once = std::max<size_t>(host.cores() / 2, even_share_);
+    return std::tuple(heir.clusters < at_once, heir.families.contains(node.parent_id()),
+                      Pressure(LeastLoad(tree_, host)) < 1, -static_cast<int64_t>(heir.clusters),
+                      std::hash<std::string>()(node.parent_id() + name));
+  };
+  auto& [name, heir] = *std::ranges::max_element(heirs_, {}, merit);
+  Give(node, heir);
+  return name;
+}
+
+void Heirs::Give(const tree::Node& node, Heir& heir) {
+  ++heir.clusters;
+  heir.families.insert(node.parent_id());
+}
+
+}  // namespace coppice

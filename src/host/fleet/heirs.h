@@ -1,0 +1,40 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "tree/tree.h"
+
+namespace coppice {
+
+// Says who would take over each of one host's clusters. A lost host's clusters are back when the
+// last has been replayed, so no heir gets more than it can replay at once, unless all must. Within
+// that, siblings stay together, since a host that has one has most of the others' pages.
+//
+// It refers to the tree, so it must not outlast the read.
+class Heirs {
+ public:
+  Heirs(const tree::Tree& tree, const std::string& owner,
+        const std::set<std::string>& shunned = {});
+
+  // The host of its standby, if that can inherit. Ask once for each cluster, since it keeps count.
+  std::optional<std::string> Choose(const tree::Node& node);
+  // Its standby, if an heir has that and it is later than any checkpoint.
+  const tree::Standby* StandbyOf(const tree::Node& node) const;
+
+ private:
+  struct Heir {
+    size_t clusters = 0;
+    std::set<tree::ClusterId> families;  // By parent.
+  };
+
+  static void Give(const tree::Node& node, Heir& heir);
+
+  const tree::Tree& tree_;
+  std::map<std::string, Heir> heirs_;
+  size_t even_share_ = 0;
+};
+
+}  // namespace coppice

@@ -1,0 +1,118 @@
+#include "host/fleet/standbys.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/fault_point.h"
+#include "host/fleet/heirs.h"
+
+namespace coppice {
+namespace {
+
+using namespace std::chrono_literals;
+
+// What an heir can replay in the 30 s that a failover may take, less the lease and a margin.
+constexpr double kMaxReplayCostNs = 18e9;
+// A host earns one every few seconds, and most of the time that each takes is spent waiting.
+constexpr size_t kMaxUnderWay = 6;
+// A quarter of a gigabit link. Beyond it, standbys wait and replays grow longer.
+constexpr double kMaxSentBytesPerSecond = 28e6;
+constexpr auto kLongestCopy = 60s;
+constexpr auto kShunFor = 10s;
+
+// Siblings age together, so each has a limit of its own, or they would all come due at once.
+double LimitFor(const tree::ClusterId& id) {
+  if (BugPlanted("standby.eager")) return 0.1e9;
+  const double lot = static_cast<double>(std::hash<std::string>()(id) % 1000) / 1000;
+  return kMaxReplayCostNs * (1 - lot / 5);
+}
+
+}  // namespace
+
+absl::Status Standbys::SendDue(EngineLink& engine) {
+  if (under_way_.size() == kMaxUnderWay || WallClock::now() < rest_until_) return {};
+  if (journal_.Read([](const tree::Tree& tree) { return tree.hosts().size() == 1; })) return {};
+  engine::Request request;
+  request.mutable_read_status()->set_all_clusters(true);
+  ASSIGN_OR_RETURN(const engine::Reply reply, engine.Call(std::move(request)));
+
+  for (Errand& errand : MostDue(reply.status())) {
+    under_way_.insert(errand.cluster->id());
+    Spawn([this, errand = std::move(errand)] {
+      const absl::Status status = Send(errand);
+      under_way_.erase(errand.cluster->id());
+      if (status.ok() || !errand.cluster->status().ok()) return;
+      shunned_until_[errand.heir] = WallClock::now() + kShunFor;
+      spdlog::warn("{} did not take a standby of {}: {}", errand.heir, errand.cluster->id(),
+                   status.ToString());
+    });
+  }
+  return absl::OkStatus();
+}
+
+std::vector<Standbys::Errand> Standbys::MostDue(const engine::Status& status) {
+  std::unordered_map<uint64_t, uint64_t> replay_cost_ns;
+  for (const engine::ClusterStatus& cluster : status.clusters()) {
+    replay_cost_ns[cluster.cluster()] = cluster.replay_cost_ns();
+  }
+  std::erase_if(shunned_until_, [](const auto& entry) { return entry.second < WallClock::now(); });
+  std::set<std::string> shunned;
+  for (const auto& [host, until] : shunned_until_) shunned.insert(host);
+
+  return journal_.Read([&](const tree::Tree& tree) {
+    std::optional<Heirs>
+        heirs;  // It walks the tree, which a host of short rollouts can do without.
+    std::multimap<double, ResidentPtr, std::greater<>> due;
+    for (const ResidentPtr& cluster : residents_.AllOpen()) {
+      const tree::Node* node = tree.Find(cluster->id());
+      uint64_t cost_ns = replay_cost_ns[cluster->engine_id()];
+      const double limit_ns = LimitFor(cluster->id());
+      if (node == nullptr || static_cast<double>(cost_ns) < limit_ns) continue;
+      if (under_way_.contains(node->id()) || checkpointer_.HasForkCutOf(node->parent_id()))
+        continue;
+      if (!heirs) heirs.emplace(tree, journal_.host().name(), shunned);
+      const tree::Standby* last = heirs->StandbyOf(*node);
+      // The engine counts from the last checkpoint, which a fork may have added before the standby.
+      if (last != nullptr && last->replay_cost_ns() <= cost_ns) cost_ns -= last->replay_cost_ns();
+      const double urgency = static_cast<double>(cost_ns) / limit_ns;
+      if (urgency >= 1) due.emplace(urgency, cluster);
+    }
+    std::vector<Errand> errands;
+    for (const auto& [urgency, cluster] : due) {
+      if (errands.size() + under_way_.size() == kMaxUnderWay) break;
+      if (auto heir = heirs->Choose(*tree.Find(cluster->id()))) errands.push_back({cluster, *heir});
+    }
+    return errands;
+  });
+}
+
+absl::Status Standbys::Send(const Errand& errand) {
+  const auto& [cluster, heir] = errand;
+  const WallClock::time_point began = WallClock::now();
+  ASSIGN_OR_RETURN(const Waypoint cut, TakeWaypoint(*cluster));
+  RETURN_IF_ERROR(recorder_.Confirm(cluster));
+
+  const Storage::Hold hold = storage_.TakeHold();
+  ASSIGN_OR_RETURN(const Lender::Exhibit exhibit, lender_.Show(cut));
+  tree::Standby standby;
+  standby.set_host(heir);
+  standby.set_replay_cost_ns(exhibit.replay_cost_ns);
+  tree::Checkpoint& record = *standby.mutable_cut();
+  *record.mutable_position() = cut.position;
+  record.set_manifest(exhibit.manifest);
+  record.set_machine_version(ReplayVersion());
+  RETURN_IF_ERROR(SaveTasks(storage_, cut, record));
+
+  ASSIGN_OR_RETURN(const Replicator::Spread copy,
+                   replicator_.CopyOnce(tree::RootsOf(record), heir, kLongestCopy));
+  sent_bytes_ += copy.sent_bytes;
+  rest_until_ = std::max(rest_until_, began) + std::chrono::duration_cast<WallClock::duration>(
+                                                   1s * (copy.sent_bytes / kMaxSentBytesPerSecond));
+  FaultPoint("standby.stored");
+  RETURN_IF_ERROR(Blocking([&] { return journal_.RecordStandby(cluster->id(), standby); }));
+  ++sent_;
+  spdlog::info("sent {} a standby of {}, {} bytes in {:.3f} s", heir, cluster->id(),
+               copy.sent_bytes, SecondsSince(began));
+  return absl::OkStatus();
+}
+
+}  // namespace coppice

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "host/clusters/checkpointer.h"
+#include "host/storage/lender.h"
+
+namespace coppice {
+
+// Keeps a recent cut of each busy cluster on the disk of its heir, so that little is left to replay
+// if this host is lost, and nothing to fetch.
+//
+// A standby replaces nothing: the journal keeps the checkpoint and the inputs that lead to it. So,
+// unlike a checkpoint, it needs only one copy. That goes straight from this host's memory.
+class Standbys {
+ public:
+  Standbys(tree::Journal& journal, Storage& storage, Replicator& replicator, Lender& lender,
+           Recorder& recorder, Residents& residents, const Checkpointer& checkpointer)
+      : journal_(journal),
+        storage_(storage),
+        replicator_(replicator),
+        lender_(lender),
+        recorder_(recorder),
+        residents_(residents),
+        checkpointer_(checkpointer) {}
+
+  // Starts sending those that are most needed. It does not wait for them.
+  absl::Status SendDue(EngineLink& engine);
+
+  uint64_t sent() const { return sent_; }
+  uint64_t sent_bytes() const { return sent_bytes_; }
+
+ private:
+  struct Errand {
+    ResidentPtr cluster;
+    std::string heir;
+  };
+
+  std::vector<Errand> MostDue(const engine::Status& status);
+  absl::Status Send(const Errand& errand);
+
+  tree::Journal& journal_;
+  Storage& storage_;
+  Replicator& replicator_;
+  Lender& lender_;
+  Recorder& recorder_;
+  Residents& residents_;
+  const Checkpointer& checkpointer_;
+
+  std::set<tree::ClusterId> under_way_;
+  std::map<std::string, WallClock::time_point> shunned_until_;  // Hosts that failed to take one.
+  WallClock::time_point rest_until_;
+  uint64_t sent_ = 0;
+  uint64_t sent_bytes_ = 0;
+};
+
+}  // namespace coppice

@@ -1,0 +1,79 @@
+"""A busy cluster's heir has a recent cut of it. That saves a replay, and losing it loses nothing."""
+
+import re
+
+import pytest
+from outages import kill, log_of
+from test_copies import MIB, holders, own_fleet, total, wipe
+from waiting import eventually
+
+import coppice
+
+EAGER = "standby.eager"
+# A replay of the note then fails, so it can come back only from a cut that was taken after it.
+EAGER_AND_NO_REPLAY = EAGER + ",host.replay_without_stdin"
+READ = "cat /run/note; md5sum /run/noise"
+
+
+class Busy:
+    """A cluster on h0, whose standby holds a note and some noise."""
+
+    def __init__(self, local, fleet: coppice.Fleet) -> None:
+        self.cluster = fleet.create("minimal", clock="stepped", host="h0")
+        machine = self.cluster["m0"]
+        machine.exec("cat > /run/note", stdin="saved").check()
+        machine.exec(f"head -c {MIB} /dev/urandom > /run/noise").check()
+        # One may be on its way already, with a cut from before.
+        enough = total(fleet, "standbys_sent") + 2
+        eventually(
+            lambda: machine.exec("head -c 16M /dev/zero | md5sum").ok
+            and total(fleet, "standbys_sent") >= enough,
+            "it has a standby",
+        )
+        self.heir = re.findall(r"sent (\w+) a standby", log_of(local, "h0"))[-1]
+        self.sample = bytes.fromhex(machine.exec("od -An -tx1 -j5000 -N32 /run/noise").stdout)
+        self.contents = machine.exec(READ).check().stdout
+        self.digest = self.cluster.digest()
+
+    def assert_whole(self) -> None:
+        assert self.cluster.digest() == self.digest
+        assert self.cluster["m0"].exec(READ).stdout == self.contents
+
+
+def test_the_heir_goes_on_from_the_one_copy_and_drops_it_in_the_end():
+    with own_fleet(bug=EAGER_AND_NO_REPLAY) as (local, fleet):
+        busy = Busy(local, fleet)
+        assert fleet.check().problems == []  # Which collects.
+        assert busy.heir in holders(local, busy.sample)
+        assert total(fleet, "checkpoints_taken") == 0
+        kill(local, "h0")
+        busy.assert_whole()
+        fleet.get(busy.cluster.id).prune()
+        eventually(lambda: holders(local, busy.sample) == [], "no disk has it")
+
+
+def test_an_owner_that_starts_again_reads_it_from_the_heir():
+    with own_fleet(bug=EAGER_AND_NO_REPLAY) as (local, fleet):
+        busy = Busy(local, fleet)
+        wipe(local, "h0")
+        local.up()
+        busy.assert_whole()
+
+
+def lose_the_owner_and_the_standby(bug: str) -> None:
+    with own_fleet(bug=bug) as (local, fleet):
+        busy = Busy(local, fleet)
+        fleet.check()  # Which would collect the history, if a standby replaced it.
+        wipe(local, "h0", busy.heir)
+        local.up()
+        busy.assert_whole()
+        assert fleet.check().problems == []
+
+
+def test_losing_the_owner_and_the_standby_loses_nothing():
+    lose_the_owner_and_the_standby(EAGER)
+
+
+def test_that_fails_if_the_record_is_trusted():
+    with pytest.raises(coppice.DataLoss):
+        lose_the_owner_and_the_standby(EAGER + ",standby.trust_the_record")
