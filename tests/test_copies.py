@@ -12,6 +12,7 @@ from pathlib import Path
 
 import pytest
 from outages import connect_to, joined, kill, log_of
+from test_fleet import Pinned
 from waiting import eventually
 
 import coppice
@@ -234,12 +235,27 @@ def assert_collection_spares_what_is_about_to_be_named(local, fleet, rng, watch_
     cluster = fleet.create("minimal", clock="stepped", host="h0")
     cluster["m0"].exec("true").check()  # If another host took the request, h0 starts it only now.
     data = rng.randbytes(100_000)
-    engine = fleet.hosts()[0].engine_pid
-    with ThreadPoolExecutor() as threads:
+    [garbage] = cluster.fork(1, hosts=["h1"])
+    owner, other, _ = fleet.hosts()
+    engine = owner.engine_pid
+    with ThreadPoolExecutor() as threads, coppice.Fleet(Pinned(local, other.address)) as aside:
+
+        def collections() -> list[int]:
+            """A host that is slow to answer shows none."""
+            return [host.counters.get("store_collections", -1) for host in aside.hosts()[1:]]
+
+        def all_have_collected(before: list[int]) -> bool:
+            assert len(holders(local, data[5000:5032])) == 3, "a copy was collected"
+            # One may have been under way. A prune starts three more.
+            return all(now >= then + 3 for now, then in zip(collections(), before))
+
         os.kill(engine, signal.SIGSTOP)
         try:
             writing = threads.submit(cluster["m0"].exec, "md5sum", stdin=data)
             eventually(lambda: len(holders(local, data[5000:5032])) == 3, "it has been copied")
+            before = eventually(lambda: min(now := collections()) >= 0 and now, "both answer")
+            aside.get(garbage.id).prune()
+            eventually(lambda: all_have_collected(before), "the other holders have collected")
             until = time.monotonic() + watch_s
             while time.monotonic() < until:
                 assert len(holders(local, data[5000:5032])) == 3, "a copy was collected"

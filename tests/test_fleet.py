@@ -1,6 +1,8 @@
 """Several hosts are one service: any of them answers, and a group that spans them is one cut."""
 
+import os
 import re
+import signal
 import time
 from collections import Counter
 from collections.abc import Iterator
@@ -11,7 +13,7 @@ from typing import Any
 
 import grpc
 import pytest
-from outages import kill, paused
+from outages import is_stopped, kill, log_of, paused
 from test_exactness import assert_same_exports
 from waiting import eventually
 
@@ -280,6 +282,23 @@ def test_a_host_that_hangs_is_passed_over(local, fleet, base):
         assert set(hosts_of(group)) == {"h0", "h2"}
         assert all(result.ok for result in group.exec("true", "m0"))
     eventually(lambda: reserved(fleet)["h1"] == 0, "what it reserved too late has lapsed")
+
+
+def test_a_living_host_that_never_reserves_is_passed_over_at_the_real_deadline():
+    """Only its engine is stopped, so it keeps its lease, and no slowness of ours can hide it."""
+    with LocalFleet("8GiB", len(HOSTS), threads=4) as local, local.connect() as fleet:
+        base = fleet.create("minimal", clock="stepped", host="h0")
+        engine = host_named(fleet, "h1").engine_pid
+        os.kill(engine, signal.SIGSTOP)
+        try:
+            eventually(lambda: is_stopped(engine), "the engine has stopped")
+            group = base.fork(3 * SEATS - 1)
+            assert len(group) == 3 * SEATS - 1 and "h1" not in hosts_of(group)
+            assert all(result.ok for result in group.exec("true", "m0"))
+        finally:
+            os.kill(engine, signal.SIGCONT)
+        assert set(re.findall(r"passed over h1, which had (\d+)", log_of(local, "h0"))) == {"50"}
+        eventually(lambda: reserved(fleet)["h1"] == 0, "what it reserved too late has lapsed")
 
 
 def test_a_fork_that_needs_a_host_that_hangs_makes_nothing(local, fleet, base):

@@ -4,7 +4,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 
 import pytest
-from outages import kill, paused
+from outages import kill, log_of, paused
 from waiting import eventually
 
 import coppice
@@ -15,9 +15,12 @@ SUM = "md5sum /run/hoard"
 
 
 @contextmanager
-def own_fleet(bug: str = "") -> Iterator[tuple[LocalFleet, coppice.Fleet, coppice.Cluster, str]]:
+def own_fleet(
+    bug: str = "", crash_at: str = ""
+) -> Iterator[tuple[LocalFleet, coppice.Fleet, coppice.Cluster, str]]:
     """Three hosts, and on h0 a parent with pages that are nowhere else, and their checksum."""
-    with LocalFleet("4GiB", 3, 2, {"COPPICE_PLANT": bug}) as local, local.connect() as fleet:
+    env = {"COPPICE_PLANT": bug, "COPPICE_CRASH_AT": crash_at}
+    with LocalFleet("4GiB", 3, 2, env) as local, local.connect() as fleet:
         parent = fleet.create("minimal", clock="stepped", host="h0")
         parent["m0"].exec(f"head -c {HOARD_MIB}M /dev/urandom > /run/hoard").check()
         checksum = parent["m0"].exec(SUM).check().stdout
@@ -108,7 +111,7 @@ def test_a_sibling_whose_lender_is_lost_with_pages_unsent_is_rebuilt(outage):
         assert "lost a page" in (local.dir / "logs/h1.log").read_text()
 
 
-def test_a_lender_that_dies_during_the_background_fetch_is_replaced_by_a_replay():
+def test_a_lender_that_dies_before_the_background_fetch_is_replaced_by_a_replay():
     with own_fleet("data.fetch_too_late") as (local, fleet, parent, checksum):
         parent["m2"].exec("head -c 96M /dev/urandom > /run/ballast").check()
         group = parent.fork(2, hosts=["h1"])
@@ -119,6 +122,22 @@ def test_a_lender_that_dies_during_the_background_fetch_is_replaced_by_a_replay(
         rebuilt = log.read_text().count("lost a page")
         assert sums(group) == {checksum}
         assert log.read_text().count("lost a page") == rebuilt
+
+
+def test_a_lender_that_dies_during_the_background_fetch_is_replaced_by_a_replay():
+    # The siblings are idle, so all that is sent is for that fetch, which is of over 30,000 pages.
+    midway = "lender.blob_from_memory:15000"
+    with own_fleet("data.nothing_is_hot", midway) as (local, fleet, parent, checksum):
+        parent["m2"].exec("head -c 96M /dev/urandom > /run/ballast").check()
+        ballast = parent["m2"].exec("md5sum /run/ballast").check().stdout
+        group = parent.fork(2, hosts=["h1"])
+        eventually(lambda: "Replaying it gave OK" in log_of(local, "h1"), "it has been replayed")
+        assert "crashing at fault point lender.blob_from_memory" in log_of(local, "h0")
+        assert "fetched the last" not in log_of(local, "h1")
+        assert counters(fleet, "h1")["peer_fetched_blobs"] > 5000
+        assert sums(group) == {checksum}
+        assert {result.stdout for result in group.exec("md5sum /run/ballast", "m2")} == {ballast}
+        assert "lost a page" not in log_of(local, "h1")
 
 
 def test_once_the_rest_is_fetched_the_lender_is_not_missed():
