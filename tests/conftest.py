@@ -11,7 +11,7 @@ import pytest
 import coppice
 from coppice.local import LocalFleet
 
-pytest.register_assert_rewrite("command", "probe", "waiting")
+pytest.register_assert_rewrite("command", "echo_server", "probe", "waiting")
 FAILED = pytest.StashKey[bool]()
 
 

@@ -11,22 +11,10 @@ from contextlib import ExitStack, contextmanager
 
 import pytest
 from command import forwarded
+from echo_server import RESET, call, echoes, ends, serving
 from waiting import eventually
 
-import coppice
 from coppice.local import LocalFleet
-
-# It echoes, and notes how each connection ended.
-SERVER = r"""perl -MIO::Socket::INET -e '
-    $listener = IO::Socket::INET->new(LocalPort => 8000, Listen => 16) or die;
-    exit if fork;
-    while ($peer = $listener->accept) {
-        next if fork;
-        print $peer $data while $size = sysread $peer, $data, 65536;
-        $how = defined $size ? "closed" : $!;
-        open $ends, ">>/run/ends"; print $ends "$how\n"; exit
-    } continue { close $peer }'; touch /run/ends"""
-RESET = "Connection reset by peer"
 
 
 @pytest.fixture(params=["python", "command"])
@@ -37,28 +25,6 @@ def forward(request, local):
             yield entered.port
 
     return by_python if request.param == "python" else lambda *to: forwarded(local, *to)
-
-
-def serving(fleet: coppice.Fleet, clock="live") -> coppice.Cluster:
-    cluster = fleet.create("minimal", clock)
-    cluster["m0"].exec(SERVER).check()
-    return cluster
-
-
-def echoes(peer: socket.socket, text: bytes = b"hello") -> bool:
-    peer.sendall(text)
-    return peer.recv(len(text), socket.MSG_WAITALL) == text
-
-
-def call(port: int) -> socket.socket:
-    peer = socket.create_connection(("127.0.0.1", port))
-    assert echoes(peer)
-    return peer
-
-
-def ends(cluster: coppice.Cluster) -> list[str]:
-    """A stepped cluster has as long as this command takes to notice."""
-    return cluster["m0"].exec("sleep 2; cat /run/ends").stdout.splitlines()
 
 
 def test_a_connection_stays_with_the_parent(fleet, forward):
@@ -92,6 +58,14 @@ def test_a_fork_in_the_middle_of_a_transfer_costs_the_parent_no_byte(fleet, forw
         group.advance(1)
         assert len(set(group.digests())) == 1
         assert group[0]["m0"].exec("ss -Htn state established").stdout == ""
+
+
+def test_forks_that_kept_a_connection_would_be_noticed():
+    planted = {"COPPICE_PLANT": "host.forks_keep_connections"}
+    with LocalFleet("4GiB", env=planted) as local, local.connect() as fleet:
+        parent = serving(fleet)
+        with parent["m0"].forward(8000) as forward, call(forward.port):
+            assert ends(parent.fork(1, clock="stepped")[0]) == []
 
 
 def restart_once_down(local: LocalFleet) -> None:
