@@ -116,7 +116,8 @@ def main() -> None:
     with figures.fleet_folder(options) as folder, coppice.connect(folder) as fleet:
         base = fleet.create(options.environment, "stepped", progress=figures.note)
         base.machines[0].exec(SERVERS).check()
-        for way in options.rounds * [Ways.python_file, Ways.cli_file, Ways.python_port, Ways.cli_port]:
+        ways = [Ways.python_file, Ways.cli_file, Ways.python_port, Ways.cli_port]
+        for way in options.rounds * ways:
             [copy] = base.fork(1, clock=options.clock)
             with tempfile.TemporaryDirectory() as scratch:
                 data = os.urandom(options.megabytes * 10**6)
