@@ -7,12 +7,12 @@ import stat
 import tarfile
 from itertools import takewhile
 from pathlib import Path, PurePosixPath
-from typing import BinaryIO
+from typing import IO
 
 from .errors import TaskFailed
 
 
-def pack(folder: Path, archive: BinaryIO) -> None:
+def pack(folder: Path, archive: IO[bytes]) -> None:
     """Leaves out times and owners, so that equal folders are equal inputs."""
 
     def plain(entry: tarfile.TarInfo) -> tarfile.TarInfo:
@@ -25,7 +25,7 @@ def pack(folder: Path, archive: BinaryIO) -> None:
             tar.add(path, path.name, filter=plain)
 
 
-def unpack(archive: BinaryIO, folder: Path) -> None:
+def unpack(archive: IO[bytes], folder: Path) -> None:
     """The archive is a guest's, and so may be hostile.
 
     Nothing is written outside the folder, nothing in it is made to lead outside, and no link that

@@ -8,7 +8,7 @@ import os
 import stat
 import tempfile
 from pathlib import Path
-from typing import BinaryIO
+from typing import IO
 
 from .. import archives, arguments, errors
 from ..arguments import Command, Data, GuestPath, Strings
@@ -156,7 +156,7 @@ class Machine(str):
         reply = await self._connection.call("Console", request, api.ConsoleReply, [self._cluster])
         return reply.data.decode(errors="replace")
 
-    async def _send(self, task: api.Task, file: BinaryIO) -> None:
+    async def _send(self, task: api.Task, file: IO[bytes]) -> None:
         data = file.read(_ONE_CALL_BYTES)
         if len(data) < _ONE_CALL_BYTES:
             (await self._run(task, data)).check()
@@ -167,7 +167,7 @@ class Machine(str):
                 data = file.read(_ONE_CALL_BYTES)
             (await process.wait()).check()
 
-    async def _fetch(self, task: api.Task, file: BinaryIO) -> Result:
+    async def _fetch(self, task: api.Task, file: IO[bytes]) -> Result:
         stepped = self._cluster.clock == api.CLOCK_STEPPED
         try:
             result = await self._run(task, max_output=_ONE_CALL_BYTES if stepped else _TRIAL_BYTES)
