@@ -127,7 +127,7 @@ def main() -> None:
             copy.prune()
         base.prune()
 
-    summaries = {"worst": min, "median": statistics.median, "best": max}
+    summaries: dict[str, Callable] = {"worst": min, "median": statistics.median, "best": max}
     figures.report(
         options,
         {
