@@ -60,6 +60,12 @@ def read_daemons(hosts: list[coppice.Host]) -> Counter[str]:
     return Counter(daemons_cpu_ms=1000 * ticks // os.sysconf("SC_CLK_TCK"))
 
 
+def count_each(hosts: list[coppice.Host], kind: str) -> int:
+    """The mean number of `task`s or `fd`s that a host and its engine have."""
+    pids = [pid for host in hosts for pid in (host.pid, host.engine_pid)]
+    return round(sum(len(os.listdir(f"/proc/{pid}/{kind}")) for pid in pids) / len(hosts))
+
+
 async def train(options: argparse.Namespace, folder: Path, base_id: str) -> dict[str, Any]:
     times: dict[str, list[float]] = {"keep": [], "usable": [], "ready": []}
     hosts: list[float] = []
@@ -127,10 +133,11 @@ def measure(options: argparse.Namespace, folder: Path, base_id: str) -> dict[str
         each = {name: (used[name] - idle.get(name, 0) * seconds) / rollouts for name in used}
         each["kib_between_hosts"] = 1024 * traffic.mib_since_last() / rollouts
         resident_mib = peak_resident_mib(hosts) // len(hosts)
+        held = {"threads": count_each(hosts, "task"), "descriptors": count_each(hosts, "fd")}
         base.prune(force=True, recursive=True)
     return {
         "rollouts_an_hour": round(3600 * rollouts / seconds),
-        "peak_mib_a_host": resident_mib,
+        "a_host": {"peak_mib": resident_mib} | held,
         "idle_a_second": {name: round(count, 1) for name, count in idle.items()},
         "a_rollout": {name: round(count, 2) for name, count in each.items()},
     } | figures
