@@ -1,4 +1,4 @@
-"""A busy cluster's heir has a recent cut of it. That saves a replay, and losing it loses nothing."""
+"""A busy cluster's heir has a recent cut of it, which saves a replay and may be lost."""
 
 import re
 

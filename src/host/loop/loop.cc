@@ -19,6 +19,9 @@ namespace {
 constexpr size_t kStackBytes = 256_KiB;
 constexpr size_t kMaxIdleStacks = 256;
 constexpr size_t kMaxSpareThreads = 64;
+// Beyond this many that are idle, threads end, once they have not run short for a while.
+constexpr size_t kIdleSpareThreads = 4;
+constexpr std::chrono::seconds kKeepSpareThreads{10};
 
 // Guarded stacks, reused because mapping and faulting in a new one costs more than most requests.
 class Stacks {
@@ -78,6 +81,7 @@ class SpareThreads {
   void Run(Work work) {
     const Lock lock(mutex_);
     queue_.push_back(std::move(work));
+    if (queue_.size() >= idle_) ran_short_ = WallClock::now();
     if (queue_.size() > idle_ && started_ < kMaxSpareThreads) {
       ++started_;
       std::thread([this] { Serve(); }).detach();
@@ -86,13 +90,19 @@ class SpareThreads {
   }
 
  private:
-  [[noreturn]] void Serve() {
+  void Serve() {
     pthread_setname_np(pthread_self(), "spare");
-    while (true) Next()();
+    while (Work work = Next()) work();
   }
 
+  // Empty if the thread should end.
   Work Next() {
     Lock lock(mutex_);
+    if (idle_ >= queue_.size() + kIdleSpareThreads &&
+        WallClock::now() > ran_short_ + kKeepSpareThreads) {
+      --started_;
+      return nullptr;
+    }
     ++idle_;
     while (queue_.empty()) lock.Wait(queued_);
     --idle_;
@@ -106,6 +116,7 @@ class SpareThreads {
   std::deque<Work> queue_ ABSL_GUARDED_BY(mutex_);
   size_t started_ ABSL_GUARDED_BY(mutex_) = 0;
   size_t idle_ ABSL_GUARDED_BY(mutex_) = 0;
+  WallClock::time_point ran_short_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace
