@@ -65,7 +65,7 @@ class Treasure:
     def __init__(self, fleet: coppice.Fleet, rng) -> None:
         self.files = {name: rng.randbytes(2 * MIB) for name in ["/root/early", "/root/late"]}
         self.samples = [data[MIB + 1000 : MIB + 1032] for data in self.files.values()]
-        root = fleet.create("minimal", clock="stepped", host="h0")
+        root = fleet.create("minimal", clock="stepped", host="h0", history=0)
         [self.cluster] = root.fork(1, hosts=["h0"])
         root.prune()
         self.cluster["m0"].write("/root/early", self.files["/root/early"])

@@ -8,6 +8,7 @@ from typing import Literal
 
 from .errors import InvalidRequest
 from .v1 import coppice_pb2 as api
+from .values import Moment
 
 Clock = Literal["live", "stepped"]
 Command = str | Sequence[str]
@@ -54,18 +55,31 @@ def ticks(name: str, seconds: float | None, per_second: int) -> int:
     return max(1, math.floor(seconds * per_second + 0.5))
 
 
+def guest_ns(name: str, time: float | Moment | None) -> int | None:
+    """An instant or a stretch of guest time, which may be 0."""
+    if isinstance(time, Moment):
+        return time.instant_ns
+    return None if time is None else ticks(name, time or None, 10**9)
+
+
 def settings(
     clock: Clock | None,
     paused: bool,
     ttl: float | None,
     labels: Strings | None,
     hosts: Sequence[str] = (),
+    history: float | None = None,
 ) -> api.Settings:
     if clock not in _CLOCKS:
         raise InvalidRequest(f'clock must be "live" or "stepped", not {clock!r}')
     ttl_us = ticks("ttl", ttl, 10**6)
     return api.Settings(
-        clock=_CLOCKS[clock], paused=paused, ttl_us=ttl_us, labels=strings(labels), hosts=hosts
+        clock=_CLOCKS[clock],
+        paused=paused,
+        ttl_us=ttl_us,
+        labels=strings(labels),
+        hosts=hosts,
+        history_ns=guest_ns("history", history),
     )
 
 

@@ -67,6 +67,10 @@ class Moment:
     instant_ns: int
     input_count: int
 
+    @property
+    def seconds(self) -> float:
+        return self.instant_ns / 1e9
+
 
 @dataclass(frozen=True)
 class Cut:
@@ -137,6 +141,49 @@ class Difference:
     differing_bytes: int
     """Memory and disks are compared by whole pages."""
     first_offset: int
+
+
+@dataclass(frozen=True)
+class Input:
+    """One thing that entered a cluster."""
+
+    moment: Moment
+    """Just before it entered, so `fork(at=moment)` gives copies that have not had it."""
+    cluster_id: str
+    """The one that was given it, which may be an ancestor."""
+    machine: str | None
+    kind: str
+    """Such as "exec", "write", "advance", "partition" or "crash"."""
+    detail: str
+
+    def __str__(self) -> str:
+        words = f"{self.moment.seconds:.9f}", self.machine, self.kind, self.detail
+        return " ".join(filter(None, words))
+
+
+class History(list[Input]):
+    """A cluster's inputs, oldest first, with none left out in between."""
+
+    forgotten: int
+    """How many earlier ones are no longer kept."""
+    earliest: Moment
+    """`fork(at=)` and `capture` reach back to here."""
+    now: Moment
+
+
+class Diff(list[Difference]):
+    """The files of two clusters' exports that differ, and how they came to."""
+
+    ancestor: str | None
+    """The id of the last cluster whose history both share."""
+    parted: Moment | None
+    """The last point that they share, if there is one."""
+    first_inputs: tuple[Input | None, Input | None]
+    """For each, the first input that the other did not have at the same instant."""
+    files: dict[str, str]
+    """If asked for: whether a file such as "m0:/etc/hosts" was "added", "removed" or "changed"."""
+    caveats: list[str]
+    """What could not be compared, and why."""
 
 
 @dataclass(frozen=True)

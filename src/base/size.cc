@@ -35,4 +35,8 @@ std::string FormatSize(uint64_t bytes) {
   return fmt::format("{:g} {}", std::round(number * 10) / 10, kUnits[power]);
 }
 
+std::string FormatInstant(uint64_t instant_ns) {
+  return fmt::format("{}.{:09}", instant_ns / 1'000'000'000, instant_ns % 1'000'000'000);
+}
+
 }  // namespace coppice

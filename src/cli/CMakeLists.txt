@@ -4,8 +4,8 @@ find_package(nlohmann_json REQUIRED)
 coppice_library(cli
   SOURCES client.cc command_line.cc deployment_commands.cc fleet_commands.cc
           copy_command.cc fault_commands.cc folder_chunks.cc forward_command.cc init_command.cc
-          local_fleet.cc look_commands.cc mcp_command.cc output.cc remote_task.cc signals.cc
-          task_commands.cc tree_commands.cc tree_drawing.cc unpack.cc
+          local_fleet.cc look_commands.cc mcp_command.cc output.cc past_commands.cc remote_task.cc
+          signals.cc task_commands.cc tree_commands.cc tree_drawing.cc unpack.cc
   DEPS api base host tar tls tree CLI11::CLI11 absl::time nlohmann_json::nlohmann_json)
 target_compile_definitions(cli PRIVATE COPPICE_VERSION="${PROJECT_VERSION}")
 

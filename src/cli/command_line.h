@@ -79,5 +79,6 @@ void AddForwardCommand(CommandLine& line);
 void AddInitCommand(CommandLine& line);
 void AddLookCommands(CommandLine& line);
 void AddMcpCommand(CommandLine& line);
+void AddPastCommands(CommandLine& line);
 
 }  // namespace coppice::cli

@@ -95,34 +95,6 @@ struct Digest {
   std::vector<std::string> clusters;
 };
 
-// Its exit codes are those of diff(1).
-struct Diff {
-  void Declare(CLI::App& app) {
-    app.add_option("CLUSTER", cluster)->required();
-    app.add_option("OTHER", other)->required();
-  }
-
-  absl::Status Run(Invocation& invocation) const {
-    invocation.error_exit_code = 2;
-    ASSIGN_OR_RETURN(const Client client, invocation.Connect());
-    v1::DiffRequest request;
-    ASSIGN_OR_RETURN(*request.mutable_cluster(), client.Resolve(cluster));
-    ASSIGN_OR_RETURN(*request.mutable_other(), client.Resolve(other));
-    ASSIGN_OR_RETURN(const v1::DiffReply reply, client.Call(&Stub::Diff, request));
-    Table rows = {{"FILE", "DIFFERENT", "FIRST AT"}};
-    for (const v1::DiffReply::File& file : reply.files()) {
-      rows.push_back({file.path(), FormatSize(file.differing_bytes()),
-                      fmt::format("{:#x}", file.first_offset())});
-    }
-    invocation.Report(ToJson(reply.files()), reply.files().empty() ? "Identical.\n" : Align(rows));
-    invocation.exit_code = reply.files().empty() ? 0 : 1;
-    return absl::OkStatus();
-  }
-
-  std::string cluster;
-  std::string other;
-};
-
 struct Export {
   void Declare(CLI::App& app) {
     app.add_option("CLUSTER", cluster)->required();
@@ -174,7 +146,6 @@ void AddLookCommands(CommandLine& line) {
   line.Add<Inspect>("inspect", "Show a cluster's clocks, pace and memory");
   line.Add<Logs>("logs", "Print a machine's serial console");
   line.Add<Digest>("digest", "Hash clusters' whole state");
-  line.Add<Diff>("diff", "Show where two clusters differ");
   line.Add<Export>("export", "Write a cluster's whole state as plain files");
 }
 

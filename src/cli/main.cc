@@ -15,6 +15,7 @@ int main(int argc, char** argv) {
   AddForwardCommand(line);
   AddFaultCommands(line);
   AddLookCommands(line);
+  AddPastCommands(line);
   AddMcpCommand(line);
   AddDeploymentCommands(line);
   return line.Run(argc, argv);

@@ -40,6 +40,9 @@ struct Birth {
         ->check(CLI::IsMember({"live", "stepped"}));
     app.add_flag("--paused", paused, "Hold still until `resume`");
     AddDuration(app, "--ttl", ttl, "Prune after this long, unless protected");
+    AddDuration(
+        app, "--history", history,
+        "Guest time to retain for `fork --at` and `capture` [default: the parent's, or 10m]");
     AddLabels(app, "-l,--label", labels, "May be repeated");
     app.add_option("--on", hosts, "Share evenly among these hosts [default: where there is room]")
         ->delimiter(',')
@@ -54,6 +57,7 @@ struct Birth {
     if (!clock.empty()) settings.set_clock(clock == "live" ? v1::CLOCK_LIVE : v1::CLOCK_STEPPED);
     settings.set_paused(paused);
     settings.set_ttl_us(ToMicroseconds(ttl));
+    if (history.count() >= 0) settings.set_history_ns(history.count());
     *settings.mutable_labels() = labels;
     settings.mutable_hosts()->Assign(hosts.begin(), hosts.end());
   }
@@ -74,6 +78,7 @@ struct Birth {
   std::string clock;
   bool paused = false;
   std::chrono::nanoseconds ttl{};
+  std::chrono::nanoseconds history{-1};
   Labels labels;
   std::vector<std::string> hosts;
   std::string request_id;
@@ -167,6 +172,8 @@ struct Fork {
     app.add_option("CLUSTER", parent)->required();
     app.add_option("-n,--count", count, "How many copies [default: 1]");
     app.add_flag("--reseed", reseed, "Give each copy fresh entropy, so that they diverge");
+    AddDuration(app, "--at", at, "Copy it as it was at this guest time, as `history` shows them")
+        ->type_name("TIME");
     birth.Declare(app);
   }
 
@@ -177,6 +184,7 @@ struct Fork {
     ASSIGN_OR_RETURN(*request.mutable_cluster(), client.Resolve(parent));
     request.set_count(count);
     request.set_reseed(reseed);
+    if (at.count() >= 0) request.set_at_ns(at.count());
     const Clock::time_point began = Clock::now();
     const Interruption interruption;
     ASSIGN_OR_RETURN(const v1::ForkReply reply, client.Call(&Stub::Fork, request));
@@ -195,6 +203,7 @@ struct Fork {
   std::string parent;
   uint32_t count = 1;
   bool reseed = false;
+  std::chrono::nanoseconds at{-1};
   Birth birth;
 };
 

@@ -175,6 +175,25 @@ void Cluster::GatherOutputs(int member) {
 
 std::vector<Output> Cluster::TakeOutputs() { return std::exchange(outputs_, {}); }
 
+void Cluster::Tap(std::optional<int> member) {
+  for (int i = 0; i < size(); ++i) {
+    members_[i]->tap() = {.sent = member.value_or(i) == i, .received = member == i};
+  }
+}
+
+void Cluster::StopTapping() {
+  for (const auto& member : members_) member->tap() = {};
+}
+
+std::vector<Frame> Cluster::TakeTapped() {
+  std::vector<Frame> frames;
+  for (const auto& member : members_) {
+    std::ranges::move(std::exchange(member->tap().frames, {}), std::back_inserter(frames));
+  }
+  std::ranges::stable_sort(frames, {}, &Frame::sent);
+  return frames;
+}
+
 absl::StatusOr<Cut> Cluster::TakeCut() {
   RETURN_IF_ERROR(CheckAtRest());
   Cut cut{.instant = now_, .window = window_};

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -63,6 +64,11 @@ class Cluster {
 
   std::vector<Output> TakeOutputs();
   bool has_outputs() const { return !outputs_.empty(); }
+
+  // Keeps copies of the frames that `member` sends and receives, or else of those that each sends.
+  void Tap(std::optional<int> member);
+  void StopTapping();
+  std::vector<Frame> TakeTapped();  // In order of time.
 
   // The cluster's future is unchanged. Scheduled inputs that have not entered are not in the cut.
   absl::StatusOr<Cut> TakeCut();

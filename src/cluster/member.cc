@@ -87,6 +87,7 @@ void Member::OfferFrames() {
       ++port_.dropped_from[frame->source];
     } else if (machine_.DeliverFrame(*frame->bytes)) {
       ++port_.delivered_from[frame->source];
+      if (tap_.received) tap_.frames.push_back({.sent = reached_, .bytes = frame->bytes});
       stalled_ = false;  // A hostile driver may have had it written into the agent's ring.
     } else {
       break;
@@ -115,6 +116,7 @@ void Member::EmptyOutbox() {
     sent_bytes_ += frame.bytes.size();
     port_.sending.push_back(
         {.sent = frame.sent, .bytes = std::make_shared<const std::string>(std::move(frame.bytes))});
+    if (tap_.sent) tap_.frames.push_back(port_.sending.back());
   }
   ReceiveAgentBytes(outbox.agent);
   console_.Append(outbox.console);

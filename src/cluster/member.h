@@ -39,6 +39,14 @@ class Member {
   // Moves out the frames of the last window, which came from member `index`.
   void TakeSent(int index, std::vector<Frame>& frames);
 
+  // Copies of the frames that pass the machine's interface. No guest can tell.
+  struct Tap {
+    bool sent = false;
+    bool received = false;
+    std::vector<Frame> frames;  // Each `sent` is the instant at which it passed.
+  };
+  Tap& tap() { return tap_; }
+
   const std::string& name() const { return name_; }
   Machine& machine() { return machine_; }
   Port& port() { return port_; }
@@ -61,6 +69,7 @@ class Member {
   Port port_;
   AgentChannel agent_;
   ConsoleLog console_;
+  Tap tap_;
 
   GuestTime step_end_;
   GuestTime reached_;  // The last instant of offers in this step, or its end.

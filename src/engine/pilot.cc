@@ -46,7 +46,8 @@ Cluster& Pilot::cluster() {
 }
 
 void Pilot::Hibernate() {
-  if (!cluster_ || !at_rest()) return;
+  // A tap is not in the cut.
+  if (!cluster_ || !at_rest() || (replay_ && replay_->request.has_tap())) return;
   absl::StatusOr<Cut> cut = cluster_->TakeCut();
   if (!cut.ok()) return;
   origin_ = std::make_shared<HeldCut>(HeldCut{.cut = *std::move(cut), .position = position()});

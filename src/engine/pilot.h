@@ -79,9 +79,12 @@ class Pilot {
     engine::Replay request;
     Responder responder;
     int next_input = 0;
+    engine::Reply reply;
+    size_t tapped_bytes = 0;
   };
 
   void ContinueReplay();
+  void GatherTapped();
   absl::Status ApplyRecordedInputs();
   absl::Status CheckReplayed();
   void Report(engine::Event event);

@@ -4,6 +4,11 @@
 #include "engine/pilot.h"
 
 namespace coppice {
+namespace {
+
+constexpr size_t kMaxTappedBytes = 4_MiB;  // It is passed by one window's worth at most.
+
+}  // namespace
 
 void Pilot::Replay(engine::Replay replay, Responder responder) {
   replay_.emplace(Replaying{std::move(replay), std::move(responder)});
@@ -15,15 +20,36 @@ void Pilot::ContinueReplay() {
   absl::Status status = ApplyRecordedInputs();
   Report({});
   ReadGauges();
-  if (status.ok() && ToNs(gauges_.now) < replay_->request.until().instant_ns()) return;
-  if (status.ok()) status = CheckReplayed();
+  if (replay_->request.has_tap()) GatherTapped();
+
+  engine::Position& until = *replay_->request.mutable_until();
+  if (replay_->request.roughly() && ToNs(gauges_.now) == until.instant_ns() && !at_rest()) {
+    until.set_instant_ns(ToNs(RoundedUp(gauges_.now)));
+  }
+  const bool arrived = ToNs(gauges_.now) >= until.instant_ns();
+  const bool tap_is_full = replay_->tapped_bytes >= kMaxTappedBytes && at_rest();
+  if (status.ok() && !arrived && !tap_is_full) return;
+  if (status.ok() && arrived) status = CheckReplayed();
+  cluster().StopTapping();
   if (status.ok()) {
-    replay_->responder.Send(position());
+    *replay_->reply.mutable_position() = position();
+    replay_->responder.Send(std::move(replay_->reply));
   } else {
     replay_->responder.Send(
         absl::DataLossError("the replay has diverged: " + std::string(status.message())));
   }
   replay_.reset();
+}
+
+void Pilot::GatherTapped() {
+  for (const Frame& frame : cluster().TakeTapped()) {
+    engine::TappedFrame& tapped = *replay_->reply.add_tapped();
+    tapped.set_instant_ns(ToNs(frame.sent));
+    tapped.set_bytes(*frame.bytes);
+    replay_->tapped_bytes += sizeof(tapped) + frame.bytes->size();
+  }
+  const engine::Tap& tap = replay_->request.tap();
+  cluster().Tap(tap.has_machine() ? std::optional<int>(tap.machine()) : std::nullopt);
 }
 
 absl::Status Pilot::ApplyRecordedInputs() {

@@ -7,7 +7,7 @@ coppice_library(host
     api/activity.cc api/api.cc api/create.cc api/drain.cc api/event_log.cc api/exec.cc api/fleet.cc
     api/fork.cc api/inspect.cc api/lifecycle.cc api/pending_group.cc api/scatter.cc api/streams.cc
     api/tasks.cc api/upload.cc api/views.cc
-    api/faults.cc
+    api/capture.cc api/faults.cc api/history.cc api/input_text.cc api/parting.cc api/past.cc
     loop/errors.cc loop/loop.cc loop/rpc_server.cc
     clusters/checkpointer.cc clusters/engine_link.cc clusters/environment_cache.cc
     clusters/environments.cc

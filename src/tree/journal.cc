@@ -261,6 +261,12 @@ absl::StatusOr<Recipe> Journal::RecipeFor(const ClusterId& id, std::optional<Pos
   }
 }
 
+absl::StatusOr<std::vector<GivenInput>> Journal::ReadInputs(const ClusterId& id, uint64_t first,
+                                                            uint64_t end) {
+  const auto ranges = Read([&](const Tree& tree) { return InputRanges(tree, id, first, end); });
+  return parts_->Patiently([&] { return FetchKept(parts_->etcd, ranges, end); });
+}
+
 absl::Status Journal::RecordCheckpoint(const ClusterId& id, const Checkpoint& checkpoint) {
   const absl::Status revealed = Reveal(id, checkpoint.position());
   if (!absl::IsNotFound(revealed)) RETURN_IF_ERROR(revealed);

@@ -84,6 +84,12 @@ struct Recipe {
   std::vector<Segment> segments;  // Oldest first. The last ends at the cluster's horizon.
 };
 
+// An input, and the cluster of a lineage that was given it.
+struct GivenInput {
+  ClusterId cluster;
+  Input input;
+};
+
 // One host's handle on the durable record of the fork tree, of who owns each cluster, and of each
 // cluster's inputs. It is thread-safe.
 //
@@ -165,6 +171,11 @@ class Journal {
   // `damaged`. DataLoss if one of those, or a forgotten one, was the only way.
   absl::StatusOr<Recipe> RecipeFor(const ClusterId& id, std::optional<Position> until = {},
                                    const std::set<std::string>& damaged = {});
+
+  // Reads from etcd the inputs from `first` up to `end` that led to a cluster of any host. If some
+  // have been collected, it gives only those after the last of these.
+  absl::StatusOr<std::vector<GivenInput>> ReadInputs(const ClusterId& id, uint64_t first,
+                                                     uint64_t end);
 
   // The checkpoint must be durable in the store: what it replaces is collected soon afterwards.
   // Recording one at the same position again replaces it. Its machine version becomes the

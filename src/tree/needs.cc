@@ -1,25 +1,65 @@
 #include "tree/needs.h"
 
 #include <algorithm>
+#include <array>
 #include <unordered_set>
 
 #include "base/fault_point.h"
 
 namespace coppice::tree {
+namespace {
+
+// Milestones lie on two grids, one of guest time and one of inputs. These are the last checkpoints,
+// or else the origin, that are `back` milestones or more behind the latest. Retention starts one
+// back, so it moves only from a checkpoint to one that was kept for being zero back.
+std::array<PositionKey, 2> AtMilestones(const Tree& tree, const Node& node, uint64_t back) {
+  std::array found = {KeyOf(node.origin()), KeyOf(node.origin())};
+  const auto checkpoints = tree.checkpoints().find(node.id());
+  if (checkpoints == tree.checkpoints().end() || checkpoints->second.empty()) return found;
+  const PositionKey latest = checkpoints->second.rbegin()->first;
+  if (node.settings().history_ns() == 0) return {latest, latest};
+
+  const auto is_behind = [back](uint64_t value, uint64_t of, uint64_t step) {
+    return value + back * step <= of - of % step;
+  };
+  for (const auto& [at, checkpoint] : checkpoints->second) {
+    if (is_behind(at.first, latest.first, node.settings().history_ns())) found[0] = at;
+    if (is_behind(at.second, latest.second, kRetainedInputs)) found[1] = at;
+  }
+  return found;
+}
+
+}  // namespace
+
+PositionKey RetainedFrom(const Tree& tree, const Node& node) {
+  return std::ranges::max(AtMilestones(tree, node, 1));
+}
 
 Needs::Needs(const Tree& tree) {
   std::unordered_set<const Node*> reached_origin;
   const bool forget_pruned = BugPlanted("journal.collect_early");
-  for (const auto& [id, survivor] : tree.nodes()) {
-    if (survivor.pruned()) continue;
+  const bool forget_the_past = BugPlanted("journal.retain_nothing");
+  // What leads to `start`, and all that the survivor has done since.
+  const auto add = [&](const Node& survivor, PositionKey start) {
     PositionKey to = kForever;
     for (const Node* node = &survivor; node != nullptr; node = tree.Find(node->parent_id())) {
       if (forget_pruned && node->pruned()) break;
-      const Checkpoint* checkpoint = tree.LatestCheckpoint(node->id(), to);
+      const Checkpoint* checkpoint = tree.LatestCheckpoint(node->id(), start);
       const PositionKey from = KeyOf(checkpoint ? checkpoint->position() : node->origin());
       stretches_[node->id()].push_back({from, to});
       if (checkpoint != nullptr || !reached_origin.insert(node).second) break;
-      to = from;
+      start = to = from;
+    }
+  };
+  for (const auto& [id, survivor] : tree.nodes()) {
+    if (survivor.pruned()) continue;
+    add(survivor, kForever);
+    if (!tree.checkpoints().contains(id) || survivor.settings().history_ns() == 0) continue;
+    if (forget_the_past) continue;
+    const PositionKey earliest = RetainedFrom(tree, survivor);
+    add(survivor, earliest);
+    for (const PositionKey& next : AtMilestones(tree, survivor, 0)) {
+      if (next > earliest) add(survivor, next);
     }
   }
   for (auto& [id, stretches] : stretches_) std::ranges::sort(stretches, {}, &Stretch::from);

@@ -9,8 +9,15 @@ namespace coppice::tree {
 
 inline constexpr PositionKey kForever = {-1, -1};
 
-// The stretches of each cluster's history that some live cluster's recipe goes through. Whatever
-// lies outside them is garbage.
+// A cluster retains its last `history_ns` of guest time or its last this many inputs, whichever is
+// the shorter, and never less than it needs to recover.
+inline constexpr uint64_t kRetainedInputs = 2000;
+
+// The earliest point of a live cluster's own history that it retains. It never moves back.
+PositionKey RetainedFrom(const Tree& tree, const Node& node);
+
+// The stretches of each cluster's history that the recipe for some live cluster, or for a point
+// that it retains, goes through. Whatever lies outside them is garbage.
 //
 // Prunes and checkpoints only shrink them, and a fork from a live cluster's own stretch needs no
 // more than its parent did. So garbage stays garbage, and a collector may act on an old tree.

@@ -18,6 +18,17 @@ const Checkpoint* LatestSound(const Tree& tree, const ClusterId& id, PositionKey
   return latest;
 }
 
+absl::StatusOr<std::vector<KeyValue>> ReadAll(Etcd& etcd, std::span<const KeyRange> ranges) {
+  std::vector<KeyValue> records;
+  while (!ranges.empty()) {
+    const size_t count = std::min(ranges.size(), Etcd::kMaxRanges);
+    ASSIGN_OR_RETURN(auto snapshot, etcd.Read(ranges.first(count)));
+    std::ranges::move(snapshot.records, std::back_inserter(records));
+    ranges = ranges.subspan(count);
+  }
+  return records;
+}
+
 }  // namespace
 
 absl::StatusOr<Recipe> Outline(const Tree& tree, const ClusterId& id, const Position& end,
@@ -49,13 +60,7 @@ absl::Status FetchInputs(Etcd& etcd, Recipe& recipe) {
     ranges.push_back({keys::Numbered(keys::kInputs, segment.cluster, begin),
                       keys::Numbered(keys::kInputs, segment.cluster, sequence)});
   }
-  std::vector<KeyValue> records;
-  for (std::span rest(ranges); !rest.empty();) {
-    const size_t count = std::min(rest.size(), Etcd::kMaxRanges);
-    ASSIGN_OR_RETURN(auto snapshot, etcd.Read(rest.first(count)));
-    std::ranges::move(snapshot.records, std::back_inserter(records));
-    rest = rest.subspan(count);
-  }
+  ASSIGN_OR_RETURN(const std::vector<KeyValue> records, ReadAll(etcd, ranges));
 
   auto record = records.begin();
   sequence = recipe.checkpoint.position().inputs();
@@ -71,6 +76,34 @@ absl::Status FetchInputs(Etcd& etcd, Recipe& recipe) {
     }
   }
   return absl::OkStatus();
+}
+
+std::vector<KeyRange> InputRanges(const Tree& tree, const ClusterId& id, uint64_t first,
+                                  uint64_t end) {
+  std::vector<KeyRange> ranges;
+  for (const Node* node = tree.Find(id); node != nullptr && first < end;
+       node = tree.Find(node->parent_id())) {
+    const uint64_t begin = std::max(first, node->origin().inputs());
+    if (begin >= end) continue;
+    ranges.push_back({keys::Numbered(keys::kInputs, node->id(), begin),
+                      keys::Numbered(keys::kInputs, node->id(), end)});
+    end = begin;
+  }
+  std::ranges::reverse(ranges);
+  return ranges;
+}
+
+absl::StatusOr<std::vector<GivenInput>> FetchKept(Etcd& etcd, std::span<const KeyRange> ranges,
+                                                  uint64_t end) {
+  ASSIGN_OR_RETURN(const std::vector<KeyValue> records, ReadAll(etcd, ranges));
+  std::vector<GivenInput> kept;
+  for (auto record = records.rbegin(); record != records.rend(); ++record) {
+    GivenInput given{keys::Parse(keys::kInputs, record->key()).id};
+    if (!given.input.ParseFromString(record->value()) || given.input.sequence() != --end) break;
+    kept.push_back(std::move(given));
+  }
+  std::ranges::reverse(kept);
+  return kept;
 }
 
 }  // namespace coppice::tree

@@ -14,4 +14,11 @@ absl::StatusOr<Recipe> Outline(const Tree& tree, const ClusterId& id, const Posi
 // Reads an outline's inputs. DataLoss if one is missing.
 absl::Status FetchInputs(Etcd& etcd, Recipe& recipe);
 
+// Where the inputs from `first` up to `end` of the cluster's lineage are in etcd, oldest first.
+std::vector<KeyRange> InputRanges(const Tree& tree, const ClusterId& id, uint64_t first,
+                                  uint64_t end);
+// Reads the unbroken run of them that leads up to `end`.
+absl::StatusOr<std::vector<GivenInput>> FetchKept(Etcd& etcd, std::span<const KeyRange> ranges,
+                                                  uint64_t end);
+
 }  // namespace coppice::tree

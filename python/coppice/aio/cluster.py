@@ -13,7 +13,7 @@ from .. import arguments, errors, file_chunks, values
 from ..arguments import Clock, Command, Data, GuestPath, Machines, Strings
 from ..v1 import coppice_pb2 as api
 from ..values import Moment, Result
-from . import tasks
+from . import past, tasks
 from .connection import Channel, Connection, Reply
 from .machine import Machine
 
@@ -241,8 +241,9 @@ class Cluster(Clusters):
         labels: Strings | None = None,
         request_id: str | None = None,
         *,
-        at: Moment | None = None,
+        at: float | Moment | None = None,
         hosts: Sequence[str] = (),
+        history: float | None = None,
     ) -> Group:
         """Makes n exact copies, all or none, and returns when they are saved and can run.
 
@@ -254,8 +255,10 @@ class Cluster(Clusters):
             reseed: Gives each its own randomness. Otherwise they draw the same random bytes.
             ttl: Wall seconds after which those that are not protected are pruned.
             request_id: A fork with an id that was used before returns the same group.
-            at: A moment in this cluster's past, to be recomputed by replay and copied.
+            at: A point of this cluster's retained past, to be recomputed by replay and copied: a
+                Moment, or guest seconds, which mean before any input that entered then.
             hosts: Shares them evenly among these, in order, instead of wherever there is room.
+            history: How many guest seconds of its past each retains. By default, as this one does.
         """
         if not 0 < n < 2**32:
             raise errors.InvalidRequest(
@@ -265,9 +268,10 @@ class Cluster(Clusters):
             request_id=arguments.request_id(request_id),
             cluster=self.id,
             count=n,
-            settings=arguments.settings(clock, paused, ttl, labels, hosts),
+            settings=arguments.settings(clock, paused, ttl, labels, hosts, history),
             reseed=reseed,
-            replay_to=api.Moment(**vars(at)) if at else None,
+            replay_to=api.Moment(**vars(at)) if isinstance(at, Moment) else None,
+            at_ns=None if isinstance(at, Moment) else arguments.guest_ns("at", at),
         )
         reply = await self._connection.call("Fork", request, api.ForkReply, [self._record])
         group = Group(self._connection, (Cluster(self._connection, r) for r in reply.clusters))
@@ -308,14 +312,44 @@ class Cluster(Clusters):
         """A hash of all that `export` would write."""
         return (await self._call("Digest", api.DigestRequest(), api.DigestReply)).digests[0]
 
-    async def diff(self, other: Cluster) -> list[values.Difference]:
-        """Where the two clusters' exports would differ. Empty if they are identical."""
-        request = api.DiffRequest(cluster=self.id, other=other.id)
-        reply = await self._connection.call("Diff", request, api.DiffReply, [self._record])
-        return [
-            values.Difference(file.path, file.differing_bytes, file.first_offset)
-            for file in reply.files
-        ]
+    async def diff(self, other: Cluster, files: bool = False) -> values.Diff:
+        """Where the two clusters' exports would differ, and why. Empty if they are identical.
+
+        With `files` it also names the guests' files that differ, which takes some seconds.
+        """
+        return await past.diff(self._connection, self._record, other.id, files)
+
+    async def history(self) -> values.History:
+        """The inputs that led to it, its ancestors' included, as far back as they are kept."""
+        return await past.history(self._connection, self._record)
+
+    async def capture(
+        self,
+        path: str | os.PathLike[str],
+        machine: str | None = None,
+        *,
+        start: float | Moment | None = None,
+        end: float | Moment | None = None,
+        last: float | None = None,
+    ) -> int:
+        """Writes its past network traffic as a pcap file, by replay. Returns how many frames.
+
+        Args:
+            machine: Only what this one sent and received. Otherwise every frame as it was sent.
+            start: In guest seconds. By default, as early as it retains.
+            end: By default, now.
+            last: In place of `start`: this many guest seconds before the end.
+        """
+        if start is not None and last is not None:
+            raise errors.InvalidRequest("a capture takes `start` or `last`, but not both")
+        request = api.CaptureRequest(
+            cluster=self.id,
+            machine=str(machine or ""),
+            from_ns=arguments.guest_ns("start", start),
+            to_ns=arguments.guest_ns("end", end),
+            last_ns=arguments.guest_ns("last", last),
+        )
+        return await past.capture(self._connection, self._record, request, Path(path))
 
     async def export(self, dir: str | os.PathLike[str]) -> Path:
         """Writes its whole state at one instant as plain files, in a new or empty folder."""

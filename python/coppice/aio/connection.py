@@ -33,7 +33,12 @@ class Channel:
         self.methods: dict[str, Callable[..., Any]] = {}
         service = api.DESCRIPTOR.services_by_name["Coppice"]
         for method in service.methods:
-            shape = {"Create": "stream_stream", "Export": "unary_stream", "Events": "unary_stream"}
+            shape = {
+                "Create": "stream_stream",
+                "Export": "unary_stream",
+                "Capture": "unary_stream",
+                "Events": "unary_stream",
+            }
             self.methods[method.name] = getattr(self.grpc, shape.get(method.name, "unary_unary"))(
                 f"/{service.full_name}/{method.name}",
                 getattr(api, method.input_type.name).SerializeToString,

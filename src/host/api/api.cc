@@ -60,23 +60,25 @@ auto AtOwner(Host& host,
   });
 }
 
-// An export that has begun cannot begin again elsewhere, unless the client knows of it.
-absl::Status ExportAtOwner(Host& host, const v1::ExportRequest& request,
-                           const Writer<v1::FileChunk>& write, Call& call) {
-  bool begun = false;
-  const Writer<v1::FileChunk> pass_on = [&](const v1::FileChunk& chunk) {
-    begun = true;
-    return write(chunk);
+// The same for a stream. One that has begun cannot begin again elsewhere, unless the client knows.
+template <typename Method, typename Request, typename Chunk>
+auto StreamAtOwner(Host& host, Method method,
+                   absl::Status (*handle)(Host&, const Request&, const Writer<Chunk>&, Call&)) {
+  return [&host, method, handle](const Request& request, const Writer<Chunk>& write, Call& call) {
+    bool begun = false;
+    const Writer<Chunk> pass_on = [&](const Chunk& chunk) {
+      begun = true;
+      return write(chunk);
+    };
+    const absl::Status broken = absl::UnavailableError("the answer broke off. Ask for it again");
+    return host.router.Follow(
+        ClustersOf(request), call,
+        [&] { return begun ? broken : handle(host, request, pass_on, call); },
+        [&](const std::string& owner, Peers::Terms terms) {
+          terms.lane = Peers::Lane::kBulk;
+          return begun ? broken : host.peers.Stream(owner, method, request, terms, pass_on);
+        });
   };
-  const absl::Status broken = absl::UnavailableError("the export broke off. Ask for it again");
-  return host.router.Follow(
-      ClustersOf(request), call,
-      [&] { return begun ? broken : Export(host, request, pass_on, call); },
-      [&](const std::string& owner, Peers::Terms terms) {
-        terms.lane = Peers::Lane::kBulk;
-        return begun ? broken
-                     : host.peers.Stream(owner, &ApiStub::AsyncExport, request, terms, pass_on);
-      });
 }
 
 void ServePeers(Host& host, RpcServer& server) {
@@ -150,7 +152,9 @@ void Serve(Host& host, RpcServer& server) {
   server.Serve(&Service::RequestConsole, at_owner(&ApiStub::AsyncConsole, Plain(host, Console)));
   server.Serve(&Service::RequestDigest, with_call(ScatterDigest));
   server.Serve(&Service::RequestDiff, at_owner(&ApiStub::AsyncDiff, Plain(host, Diff)));
-  server.Serve(&Service::RequestExport, with_call(ExportAtOwner));
+  server.Serve(&Service::RequestHistory, at_owner(&ApiStub::AsyncHistory, Plain(host, History)));
+  server.Serve(&Service::RequestCapture, StreamAtOwner(host, &ApiStub::AsyncCapture, Capture));
+  server.Serve(&Service::RequestExport, StreamAtOwner(host, &ApiStub::AsyncExport, Export));
 
   server.Serve(&Service::RequestHosts, with_call(Hosts));
   server.Serve(&Service::RequestEvents, std::bind_front(&EventLog::Stream, &host.events));

@@ -56,6 +56,23 @@ absl::Status Export(Host& host, const v1::ExportRequest& request,
                     const Writer<v1::FileChunk>& write, Call& call);
 absl::StatusOr<tree::Position> CutForPeer(Host& host, const peer::CutRequest& request);
 
+// history.cc
+absl::StatusOr<v1::HistoryReply> History(Host& host, const v1::HistoryRequest& request);
+// Describes an input, and adds its size to `bytes`.
+absl::StatusOr<v1::RecordedInput> Recall(Host& host, const tree::Node& node,
+                                         const tree::GivenInput& given, uint64_t* bytes = nullptr);
+
+// capture.cc
+absl::Status Capture(Host& host, const v1::CaptureRequest& request,
+                     const Writer<v1::CaptureChunk>& write, Call& call);
+
+// parting.cc. It fills in the rest of a reply that has its `files`.
+struct Compared {
+  tree::ClusterId id;
+  tree::Position now;
+};
+absl::Status CompareHistories(Host& host, std::span<const Compared, 2> pair, v1::DiffReply& reply);
+
 // drain.cc
 absl::StatusOr<v1::DrainReply> Drain(Host& host, const v1::DrainRequest& request, Call& call);
 

@@ -97,7 +97,7 @@ absl::StatusOr<tree::Environment> SourceOf(Host& host, const v1::CreateRequest& 
 absl::StatusOr<tree::Group> StartRoot(Host& host, const v1::CreateRequest& request,
                                       tree::Environment from) {
   const Storage::Hold hold = host.storage.TakeHold();
-  ASSIGN_OR_RETURN(const tree::Settings settings, SettingsFrom(request.settings(), false));
+  ASSIGN_OR_RETURN(const tree::Settings settings, SettingsFrom(request.settings()));
   // Even an environment is claimed, since its own record may be replaced at any moment.
   ASSIGN_OR_RETURN(
       const Replicator::Spread spread,

@@ -3,6 +3,7 @@
 
 #include "base/fault_point.h"
 #include "host/api/api.h"
+#include "host/api/past.h"
 #include "host/api/pending_group.h"
 #include "host/api/views.h"
 #include "host/loop/errors.h"
@@ -10,30 +11,22 @@
 namespace coppice::api {
 namespace {
 
-// A moment in the parent's past is recomputed from the journal.
-absl::StatusOr<Waypoint> Recompute(Host& host, Resident& parent, const v1::Moment& moment) {
-  tree::Position until;
-  until.set_instant_ns(moment.instant_ns());
-  until.set_inputs(moment.input_count());
-  return host.replayer.Revisit(parent, until);
-}
-
 absl::StatusOr<v1::ForkReply> ForkOnce(Host& host, const v1::ForkRequest& request) {
   ASSIGN_OR_RETURN(const ResidentPtr parent, host.residents.Get(request.cluster()));
   ASSIGN_OR_RETURN(const tree::Node parent_node, host.journal.Get(request.cluster()));
-  ASSIGN_OR_RETURN(tree::Settings settings,
-                   SettingsFrom(request.settings(), parent_node.settings().stepped()));
+  ASSIGN_OR_RETURN(tree::Settings settings, SettingsFrom(request.settings(), &parent_node));
   settings.set_reseeded(request.reseed());
   RETURN_IF_ERROR(host.journal.Health());
 
   Waypoint cut;
-  if (request.has_replay_to()) {
-    ASSIGN_OR_RETURN(cut, Recompute(host, *parent, request.replay_to()));
+  const bool in_the_past = request.has_replay_to() || request.has_at_ns();
+  if (in_the_past) {
+    ASSIGN_OR_RETURN(cut, Recompute(host, parent, request));
   }
   ASSIGN_OR_RETURN(Seating::Seats seats,
                    host.seating.Find(WishFor(parent_node, request.count(), request.settings())));
   PendingGroup children(host.residents, std::move(seats), settings);
-  if (request.has_replay_to()) {
+  if (in_the_past) {
     RETURN_IF_ERROR(children.StartFrom(cut));
   } else {
     ASSIGN_OR_RETURN(cut, children.StartFrom(*parent));

@@ -149,6 +149,8 @@ absl::StatusOr<v1::DiffReply> Diff(Host& host, const v1::DiffRequest& request) {
     file.set_differing_bytes(difference.differing_pages() * kPageBytes);
     file.set_first_offset(difference.first_offset_bytes());
   }
+  const std::array pair = {Compared{ids[0], cuts[0].position}, Compared{ids[1], cuts[1].position}};
+  RETURN_IF_ERROR(CompareHistories(host, pair, reply));
   return reply;
 }
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cluster/shape.h"
 #include "host/loop/errors.h"
 
 namespace coppice::api {
@@ -40,14 +41,23 @@ std::optional<tree::Group> FindRequest(const tree::Journal& journal,
   });
 }
 
-absl::StatusOr<tree::Settings> SettingsFrom(const v1::Settings& settings, bool stepped_by_default) {
+absl::StatusOr<tree::Settings> SettingsFrom(const v1::Settings& settings,
+                                            const tree::Node* parent) {
+  constexpr GuestDuration kDefaultHistory = std::chrono::minutes(10);
+
   if (!v1::Clock_IsValid(settings.clock())) {
     return Refuse(v1::Error::INVALID_REQUEST, "the clock must be live or stepped");
   }
   tree::Settings record;
   record.set_paused(settings.paused());
-  record.set_stepped(settings.clock() == v1::CLOCK_DEFAULT ? stepped_by_default
-                                                           : settings.clock() == v1::CLOCK_STEPPED);
+  record.set_stepped(parent != nullptr && parent->settings().stepped());
+  if (settings.clock() != v1::CLOCK_DEFAULT) {
+    record.set_stepped(settings.clock() == v1::CLOCK_STEPPED);
+  }
+  record.set_history_ns(parent ? parent->settings().history_ns() : kDefaultHistory.count());
+  if (settings.has_history_ns()) {
+    record.set_history_ns(std::min(settings.history_ns(), ToNs(kEndOfTime)));
+  }
   SetTimeToLive(record, settings.ttl_us());
   *record.mutable_labels() = settings.labels();
   return record;

@@ -18,7 +18,8 @@ absl::Status RequestIdReused(const std::string& request_id);
 // What an earlier request with this id recorded.
 std::optional<tree::Group> FindRequest(const tree::Journal& journal, const std::string& request_id);
 
-absl::StatusOr<tree::Settings> SettingsFrom(const v1::Settings& settings, bool stepped_by_default);
+absl::StatusOr<tree::Settings> SettingsFrom(const v1::Settings& settings,
+                                            const tree::Node* parent = nullptr);
 Seating::Wish WishFor(tree::Node like, uint32_t count, const v1::Settings& settings);
 absl::StatusOr<uint32_t> MachineIndex(const tree::Node& node, const std::string& machine);
 

@@ -26,7 +26,11 @@ tree::Input ToRecord(const std::string& request_id, const Input& stamped,
   return record;
 }
 
-absl::StatusOr<Input> FromRecord(const tree::Input& record, const std::string& blob) {
+absl::StatusOr<Input> FetchInput(Storage& storage, const tree::Input& record) {
+  std::string blob;
+  if (!record.blob().empty()) {
+    ASSIGN_OR_RETURN(blob, storage.Get(record.blob()));
+  }
   Input input;
   if (!input.ParseFromString(record.payload()) || !input.MergeFromString(blob)) {
     return absl::DataLossError(fmt::format("input {} cannot be decoded", record.sequence()));

@@ -6,6 +6,7 @@
 #include "base/units.h"
 #include "cluster/messages.pb.h"
 #include "coppice/tree.pb.h"
+#include "host/storage/storage.h"
 
 // How an input is written in the journal. A large one goes to the store, and the journal names it.
 namespace coppice {
@@ -18,7 +19,7 @@ std::string BlobOf(Input input);
 
 tree::Input ToRecord(const std::string& request_id, const Input& stamped,
                      const std::string& blob_hash);
-// `blob` is the object that the record names, if it does.
-absl::StatusOr<Input> FromRecord(const tree::Input& record, const std::string& blob);
+// The reverse. It waits for the store if the record names a blob.
+absl::StatusOr<Input> FetchInput(Storage& storage, const tree::Input& record);
 
 }  // namespace coppice

@@ -25,6 +25,13 @@ absl::Status CheckVersion(const tree::Recipe& recipe) {
       checkpoint.machine_version(), ReplayVersion()));
 }
 
+// Paused, or the room that it reserved would be denied to clients just after a crash.
+absl::Status StartScratch(Resident& scratch, const Waypoint& from) {
+  tree::Settings paused;
+  paused.set_paused(true);
+  return StartAgain(scratch, from, paused);
+}
+
 }  // namespace
 
 std::string ReplayVersion() { return std::to_string(kReplayVersion); }
@@ -60,7 +67,7 @@ absl::StatusOr<Waypoint> Replayer::Reach(const std::shared_ptr<EngineLink>& engi
     } else {
       at.tasks = at.tasks.Inherited();
     }
-    ASSIGN_OR_RETURN(at, Play(segment, std::move(at), goal.background));
+    ASSIGN_OR_RETURN(at, Play(segment, std::move(at), goal));
   }
   FaultPoint("recovery.replayed");
   return at;
@@ -78,7 +85,7 @@ absl::StatusOr<Waypoint> Replayer::Revisit(Resident& cluster, const tree::Positi
                                 fmt::format("cannot go back to cluster {} at {} ns and {} inputs",
                                             cluster.id(), moment.instant_ns(), moment.inputs())));
   }
-  return Reach(cluster.engine(), {.cluster = cluster.id(), .until = moment});
+  return Reach(cluster.engine(), {.cluster = cluster.id(), .until = moment, .roughly = true});
 }
 
 // A child that left by a path that its parent never took would derail the parent's own replay.
@@ -93,7 +100,8 @@ absl::Status Replayer::CheckWasThere(const Resident& cluster, const tree::Positi
   const auto recipe = SoundRecipe({.cluster = cluster.id(), .until = with_next_input});
   if (absl::IsDataLoss(recipe.status()) ||
       (recipe.ok() && recipe->checkpoint.position().inputs() > moment.inputs())) {
-    return absl::InvalidArgumentError("a later checkpoint has replaced that part of its history");
+    return absl::InvalidArgumentError(
+        "that part of its history is no longer retained. `coppice history` says what is");
   }
   RETURN_IF_ERROR(recipe.status());
   if (recipe->segments.back().cluster != cluster.id()) {
@@ -206,21 +214,21 @@ const Waypoint* Replayer::Nearest(const std::shared_ptr<EngineLink>& engine,
   return nearest.cut->engine() == engine ? &nearest : nullptr;
 }
 
-absl::StatusOr<Waypoint> Replayer::Play(const Segment& segment, Waypoint from, bool background) {
+absl::StatusOr<Waypoint> Replayer::Play(const Segment& segment, Waypoint from, const Goal& goal) {
   if (KeyOf(from.position) == KeyOf(segment.end)) return from;
   Resident scratch(from.cut->engine());
-  // Paused, or the room that it reserved would be denied to clients just after a crash.
-  tree::Settings paused;
-  paused.set_paused(true);
-  RETURN_IF_ERROR(StartAgain(scratch, from, paused));
+  RETURN_IF_ERROR(StartScratch(scratch, from));
+  engine::Replay manner;
+  manner.set_background(goal.background);
   for (const tree::Position& stop : Stops(segment, from.position)) {
     const auto before = [&](const tree::Position& position) {
       return std::ranges::lower_bound(segment.inputs, position.inputs(), {},
                                       &tree::Input::sequence);
     };
-    RETURN_IF_ERROR(RunTo(scratch, {before(from.position), before(stop)}, stop, background));
+    manner.set_roughly(goal.roughly && stop.fingerprint().empty());
+    RETURN_IF_ERROR(RunTo(scratch, {before(from.position), before(stop)}, stop, manner));
     ASSIGN_OR_RETURN(from, TakeWaypoint(scratch));
-    reached_[segment.cluster][KeyOf(stop)] = from;
+    reached_[segment.cluster][KeyOf(from.position)] = from;
   }
   return from;
 }
@@ -242,29 +250,45 @@ std::vector<tree::Position> Replayer::Stops(const Segment& segment,
   return in_order;
 }
 
+absl::Status Replayer::Listen(const Waypoint& from, std::span<const tree::Input> inputs,
+                              const tree::Position& until, const engine::Tap& tap,
+                              const Hear& hear) {
+  Resident scratch(from.cut->engine());
+  RETURN_IF_ERROR(StartScratch(scratch, from));
+  engine::Replay manner;
+  manner.set_quiet(true);
+  manner.set_roughly(until.fingerprint().empty());
+  *manner.mutable_tap() = tap;
+  return RunTo(scratch, inputs, until, manner, hear);
+}
+
 absl::Status Replayer::RunTo(Resident& cluster, std::span<const tree::Input> inputs,
-                             const tree::Position& stop, bool background) {
-  do {
+                             const tree::Position& stop, const engine::Replay& manner,
+                             const Hear& hear) {
+  while (true) {
     engine::Request request;
-    engine::Replay& replay = *request.mutable_replay();
+    engine::Replay& replay = *request.mutable_replay() = manner;
     replay.set_cluster(cluster.engine_id());
-    replay.set_background(background);
-    for (size_t bytes = 0; !inputs.empty() && bytes < kMaxPartBytes; inputs = inputs.subspan(1)) {
-      const tree::Input& record = inputs.front();
-      std::string blob;
-      if (!record.blob().empty()) {
-        ASSIGN_OR_RETURN(blob, storage_.Get(record.blob()));
-      }
-      ASSIGN_OR_RETURN(*replay.add_inputs(), FromRecord(record, blob));
-      cluster.tasks().Note(record.request_id(), *replay.inputs().rbegin());
-      bytes += record.payload().size() + blob.size();
+    std::span rest = inputs;
+    for (size_t bytes = 0; !rest.empty() && bytes < kMaxPartBytes; rest = rest.subspan(1)) {
+      const tree::Input& record = rest.front();
+      ASSIGN_OR_RETURN(*replay.add_inputs(), FetchInput(storage_, record));
+      const Input& input = *replay.inputs().rbegin();
+      if (!manner.quiet()) cluster.tasks().Note(record.request_id(), input);
+      bytes += input.ByteSizeLong();
       replay.mutable_until()->set_instant_ns(record.instant_ns());
       replay.mutable_until()->set_input_count(record.sequence() + 1);
     }
-    if (inputs.empty()) *replay.mutable_until() = FromRecord(stop);
-    RETURN_IF_ERROR(cluster.Call(std::move(request)).status());
-  } while (!inputs.empty());
-  return absl::OkStatus();
+    if (rest.empty()) *replay.mutable_until() = FromRecord(stop);
+    ASSIGN_OR_RETURN(const engine::Reply reply, cluster.Call(std::move(request)));
+    if (hear) RETURN_IF_ERROR(hear(reply));
+
+    // A tap may have ended it early.
+    const tree::Position reached = ToRecord(reply.position());
+    inputs = {std::ranges::lower_bound(inputs, reached.inputs(), {}, &tree::Input::sequence),
+              inputs.end()};
+    if (inputs.empty() && reached.instant_ns() >= stop.instant_ns()) return absl::OkStatus();
+  }
 }
 
 void Replayer::Forget() {

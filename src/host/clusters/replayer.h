@@ -30,6 +30,7 @@ class Replayer {
     tree::ClusterId cluster;
     std::optional<tree::Position> until;  // By default, as far as the journal goes.
     bool background = false;              // No client is waiting for it.
+    bool roughly = false;                 // As in engine::Replay.
   };
 
   Replayer(tree::Journal& journal, Storage& storage, Borrower& borrower, Recorder& recorder)
@@ -40,6 +41,11 @@ class Replayer {
   // The same for a point that a client names. InvalidArgument unless the cluster was there, and
   // that part of its history is still kept.
   absl::StatusOr<Waypoint> Revisit(Resident& cluster, const tree::Position& moment);
+  // Plays these inputs again in a copy that is then dropped, and passes on each of the engine's
+  // replies, with the frames that `tap` saw. An error from `hear` ends it.
+  using Hear = std::function<absl::Status(const engine::Reply&)>;
+  absl::Status Listen(const Waypoint& from, std::span<const tree::Input> inputs,
+                      const tree::Position& until, const engine::Tap& tap, const Hear& hear);
   absl::StatusOr<Waypoint> Load(const std::shared_ptr<EngineLink>& engine,
                                 const tree::Checkpoint& checkpoint, uint64_t replay_cost_ns = 0);
 
@@ -61,10 +67,12 @@ class Replayer {
   // The latest point of the cluster's own history that has been reached, up to `limit`.
   const Waypoint* Nearest(const std::shared_ptr<EngineLink>& engine, const tree::ClusterId& id,
                           const tree::Position& limit) const;
-  absl::StatusOr<Waypoint> Play(const Segment& segment, Waypoint from, bool background);
+  absl::StatusOr<Waypoint> Play(const Segment& segment, Waypoint from, const Goal& goal);
   std::vector<tree::Position> Stops(const Segment& segment, const tree::Position& from) const;
+  // `manner` is the engine's request, less its cluster, inputs and end.
   absl::Status RunTo(Resident& cluster, std::span<const tree::Input> inputs,
-                     const tree::Position& stop, bool background);
+                     const tree::Position& stop, const engine::Replay& manner,
+                     const Hear& hear = {});
 
   tree::Journal& journal_;
   Storage& storage_;

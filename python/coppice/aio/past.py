@@ -1,0 +1,71 @@
+"""The calls that tell how a cluster came to be as it is."""
+
+from pathlib import Path
+
+from .. import values
+from ..v1 import coppice_pb2 as api
+from .connection import Channel, Connection
+
+
+def _moment(moment: api.Moment) -> values.Moment:
+    return values.from_message(values.Moment, moment)
+
+
+def _input(input: api.RecordedInput) -> values.Input:
+    machine = input.machine or None
+    return values.Input(_moment(input.moment), input.cluster, machine, input.kind, input.detail)
+
+
+async def history(connection: Connection, cluster: api.Cluster) -> values.History:
+    request = api.HistoryRequest(cluster=cluster.id)
+    reply = await connection.call("History", request, api.HistoryReply, [cluster])
+    found = values.History(map(_input, reply.inputs))
+    found.earliest, found.now = _moment(reply.earliest), _moment(reply.now)
+    while reply.more:
+        request.before = found[0].moment.input_count
+        reply = await connection.call("History", request, api.HistoryReply, [cluster])
+        found[:0] = map(_input, reply.inputs)
+    found.forgotten = reply.forgotten
+    return found
+
+
+async def diff(
+    connection: Connection, cluster: api.Cluster, other: str, files: bool
+) -> values.Diff:
+    request = api.DiffRequest(cluster=cluster.id, other=other, with_guest_files=files)
+    reply = await connection.call("Diff", request, api.DiffReply, [cluster])
+    found = values.Diff(values.from_message(values.Difference, file) for file in reply.files)
+    found.ancestor = reply.ancestor or None
+    found.parted = _moment(reply.parted) if reply.HasField("parted") else None
+    mine, theirs = (
+        _input(side.unlike) if side.HasField("unlike") else None
+        for side in (reply.cluster, reply.other)
+    )
+    found.first_inputs = mine, theirs
+    found.files = {f"{file.machine}:{file.path}": file.change for file in reply.guest_files}
+    found.caveats = list(reply.caveats)
+    return found
+
+
+async def capture(
+    connection: Connection, cluster: api.Cluster, request: api.CaptureRequest, path: Path
+) -> int:
+    draft = path.with_name(f"{path.name}.partial")
+
+    async def attempt(channel: Channel) -> int:
+        frames = 0
+        with open(draft, "wb") as file:
+            stream = channel.methods["Capture"](request)
+            try:
+                async for chunk in stream:
+                    file.write(chunk.pcap)
+                    frames += chunk.frames
+            finally:
+                stream.cancel()
+        draft.replace(path)
+        return frames
+
+    try:
+        return await connection.retry(attempt, int, [cluster])
+    finally:
+        draft.unlink(missing_ok=True)

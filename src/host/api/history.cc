@@ -1,0 +1,64 @@
+// A cluster's inputs, as its journal and its ancestors' have them.
+
+#include "host/api/api.h"
+#include "host/api/input_text.h"
+#include "host/api/past.h"
+#include "host/api/views.h"
+#include "host/clusters/input_record.h"
+
+namespace coppice::api {
+namespace {
+
+constexpr uint64_t kMaxInputsPerReply = 1000;
+constexpr uint64_t kMaxFetchedBytes = 64_MiB;
+
+}  // namespace
+
+absl::StatusOr<v1::RecordedInput> Recall(Host& host, const tree::Node& node,
+                                         const tree::GivenInput& given, uint64_t* bytes) {
+  absl::StatusOr<Input> input = FetchInput(host.storage, given.input);
+  // What an ancestor was given may be collected at any moment, blobs and all.
+  if (absl::IsDataLoss(input.status())) {
+    tree::Input without_blob = given.input;
+    without_blob.clear_blob();
+    input = FetchInput(host.storage, without_blob);
+  }
+  RETURN_IF_ERROR(input.status());
+  if (bytes != nullptr) *bytes += input->ByteSizeLong();
+  v1::RecordedInput described = DescribeInput(node, *input);
+  described.set_cluster(given.cluster);
+  return described;
+}
+
+absl::StatusOr<v1::HistoryReply> History(Host& host, const v1::HistoryRequest& request) {
+  ASSIGN_OR_RETURN(const ResidentPtr cluster, host.residents.Get(request.cluster()));
+  ASSIGN_OR_RETURN(const Past past, Past::Of(host, cluster));
+  ASSIGN_OR_RETURN(const tree::Node node, host.journal.Get(cluster->id()));
+  // What set its environment up was never journaled.
+  const uint64_t first_ever = host.journal.Read([&](const tree::Tree& tree) {
+    const tree::Node* root = &node;
+    while (const tree::Node* parent = tree.Find(root->parent_id())) root = parent;
+    return root->origin().inputs();
+  });
+  const uint64_t end = std::clamp(request.has_before() ? request.before() : UINT64_MAX, first_ever,
+                                  past.now().inputs());
+  const uint64_t first = end - std::min(end - first_ever, kMaxInputsPerReply);
+  ASSIGN_OR_RETURN(const std::vector<tree::GivenInput> kept,
+                   Blocking([&] { return host.journal.ReadInputs(node.id(), first, end); }));
+
+  v1::HistoryReply reply;
+  uint64_t bytes = 0;
+  for (auto given = kept.rbegin(); given != kept.rend() && bytes < kMaxFetchedBytes; ++given) {
+    ASSIGN_OR_RETURN(*reply.add_inputs(), Recall(host, node, *given, &bytes));
+  }
+  std::ranges::reverse(*reply.mutable_inputs());
+  const uint64_t earlier = end - reply.inputs_size() - first_ever;
+  const bool met_a_gap = kept.size() < end - first && std::ssize(kept) == reply.inputs_size();
+  reply.set_more(earlier > 0 && !met_a_gap);
+  if (met_a_gap) reply.set_forgotten(earlier);
+  *reply.mutable_earliest() = Describe(past.earliest());
+  *reply.mutable_now() = Describe(past.now());
+  return reply;
+}
+
+}  // namespace coppice::api

@@ -1,0 +1,150 @@
+#include "host/api/input_text.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_replace.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <map>
+
+#include "base/size.h"
+#include "host/loop/errors.h"
+
+namespace coppice::api {
+namespace {
+
+constexpr size_t kMaxDetailBytes = 4_KiB;
+constexpr size_t kMaxQuotedBytes = 48;
+
+struct Text {
+  std::string kind;
+  std::string detail;
+};
+
+std::string Seconds(uint64_t ns) { return fmt::format("{} s", static_cast<double>(ns) / 1e9); }
+
+std::string Data(const std::string& bytes) {
+  if (bytes.size() > kMaxQuotedBytes) return FormatSize(bytes.size());
+  return fmt::format("\"{}\"", absl::CHexEscape(bytes));
+}
+
+std::string ShellWord(const std::string& word) {
+  const auto is_plain = [](char c) {
+    return absl::ascii_isalnum(c) || std::string_view("%+,-./:=@_").find(c) != std::string::npos;
+  };
+  if (!word.empty() && std::ranges::all_of(word, is_plain)) return word;
+  return fmt::format("'{}'", absl::StrReplaceAll(word, {{"'", "'\\''"}}));
+}
+
+std::string CommandLine(const Input::Start::Run& run) {
+  std::vector<std::string> words;
+  if (!run.directory().empty()) words.push_back("cd " + ShellWord(run.directory()) + ";");
+  // The values may be secrets, which should not turn up wherever a history is shown.
+  for (const std::string& variable : run.environment()) {
+    words.push_back(variable.substr(0, variable.find('=')) + "=...");
+  }
+  const auto& arguments = run.arguments();
+  if (arguments.size() == 3 && arguments[0] == "sh" && arguments[1] == "-c") {
+    words.push_back(arguments[2]);
+  } else {
+    std::ranges::transform(arguments, std::back_inserter(words), ShellWord);
+  }
+  return fmt::format("{}", fmt::join(words, " "));
+}
+
+Text OfStart(const Input::Start& start) {
+  const std::string input = start.input().empty() ? "" : " < " + Data(start.input());
+  if (start.has_read_file()) return {"read", start.read_file().path()};
+  if (start.has_write_file()) return {"write", start.write_file().path() + input};
+  if (start.has_connect()) {
+    const Input::Start::Connect& to = start.connect();
+    return {"connect", to.socket().empty() ? fmt::format("port {}", to.port()) : to.socket()};
+  }
+  return {start.streaming() ? "start" : "exec", CommandLine(start.run()) + input};
+}
+
+std::string Names(const tree::Node& node, uint32_t members) {
+  std::vector<std::string_view> names;
+  for (int i = 0; i < node.machines_size(); ++i) {
+    if (members >> i & 1) names.emplace_back(node.machines(i));
+  }
+  return fmt::format("{}", fmt::join(names, ","));
+}
+
+// Such as "m0,m1 <-> m2". Members that send to the same others are named together.
+std::string LinksText(const tree::Node& node, const Input::SetLinks& links) {
+  const uint32_t all = (1U << links.targets_size()) - 1;
+  std::map<uint32_t, uint32_t> sources_to;
+  bool everywhere = true;
+  for (int i = 0; i < links.targets_size(); ++i) {
+    if (links.targets(i) != 0) sources_to[links.targets(i)] |= 1U << i;
+    everywhere = everywhere && (links.targets(i) | 1U << i) == all;
+  }
+  if (everywhere) return "every link";
+
+  std::vector<std::string> parts;
+  for (const auto& [targets, sources] : sources_to) {
+    const auto back = sources_to.find(sources);
+    const bool both_ways = back != sources_to.end() && back->second == targets;
+    if (both_ways && sources > targets) continue;
+    parts.push_back(Names(node, sources) + (both_ways ? " <-> " : " -> ") + Names(node, targets));
+  }
+  return fmt::format("{}", fmt::join(parts, "; "));
+}
+
+Text OfLinks(const tree::Node& node, const Input::SetLinks& links) {
+  const std::string which = LinksText(node, links);
+  if (links.has_delay_ns()) return {"delay", which + " by " + Seconds(links.delay_ns())};
+  if (links.has_loss_ppm())
+    return {"drop", fmt::format("{}% of {}", links.loss_ppm() / 1e4, which)};
+  return {links.heal() ? "heal" : "partition", which};
+}
+
+std::string Task(uint64_t number) { return fmt::format("task {}", number); }
+
+Text TextOf(const tree::Node& node, const Input& input) {
+  switch (input.kind_case()) {
+    case Input::kStart: return OfStart(input.start());
+    case Input::kWrite:
+      return {"send",
+              fmt::format("{} to {}{}", Data(input.write().bytes()), Task(input.write().command()),
+                          input.write().close() ? ", and no more" : "")};
+    case Input::kGrant:
+      return {"receive",
+              FormatSize(input.grant().bytes()) + " from " + Task(input.grant().command())};
+    case Input::kSignal:
+      return {"signal",
+              fmt::format("{} to {}", input.signal().signal(), Task(input.signal().command()))};
+    case Input::kResize:
+      return {"resize", fmt::format("{} to {} rows of {}", Task(input.resize().command()),
+                                    input.resize().size().rows(), input.resize().size().columns())};
+    case Input::kCancel: return {"cancel", Task(input.cancel().command())};
+    case Input::kReseed: return {"reseed"};
+    case Input::kMark: return {"advance", Seconds(input.mark().advance_ns())};
+    case Input::kSetLinks: return OfLinks(node, input.set_links());
+    case Input::kCrash: return {"crash"};
+    case Input::kReset: return {"reboot"};
+    case Input::KIND_NOT_SET: break;
+  }
+  return {"unknown", "it was large, and is no longer kept"};
+}
+
+}  // namespace
+
+v1::RecordedInput DescribeInput(const tree::Node& node, const Input& input) {
+  v1::RecordedInput described;
+  described.mutable_moment()->set_instant_ns(input.instant_ns());
+  described.mutable_moment()->set_input_count(input.sequence());
+  const bool is_for_all = input.has_reseed() || input.has_mark() || input.has_set_links();
+  if (!is_for_all && std::cmp_less(input.machine(), node.machines_size())) {
+    described.set_machine(node.machines(static_cast<int>(input.machine())));
+  }
+  auto [kind, detail] = TextOf(node, input);
+  if (detail.size() > kMaxDetailBytes) detail.replace(kMaxDetailBytes, std::string::npos, "...");
+  described.set_kind(kind);
+  described.set_detail(PrintableText(std::move(detail)));
+  return described;
+}
+
+}  // namespace coppice::api

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <vector>
+
+#include "coppice/v1/coppice.pb.h"
+#include "host/host.h"
+
+// What forks of the past, captures and histories have in common.
+namespace coppice::api {
+
+// The part of an open cluster's own history that is retained, up to now. All of it is journaled.
+class Past {
+ public:
+  static absl::StatusOr<Past> Of(Host& host, const ResidentPtr& cluster);
+
+  const tree::Position& earliest() const { return earliest_; }
+  const tree::Position& now() const { return now_; }
+
+  // These say what is retained if the instant is not. Its point comes before any input that entered
+  // at it, as far as that is retained.
+  absl::StatusOr<tree::Position> Find(uint64_t instant_ns) const;
+  absl::StatusOr<Waypoint> Revisit(uint64_t instant_ns) const;
+  absl::StatusOr<std::vector<tree::Input>> InputsBetween(const tree::Position& from,
+                                                         const tree::Position& to) const;
+
+ private:
+  Past(Host& host, ResidentPtr cluster) : host_(&host), cluster_(std::move(cluster)) {}
+
+  absl::Status NotRetained(uint64_t instant_ns) const;
+
+  Host* host_;
+  ResidentPtr cluster_;
+  tree::Position earliest_;
+  tree::Position now_;
+};
+
+// The cut that a request with `replay_to` or `at_ns` names.
+absl::StatusOr<Waypoint> Recompute(Host& host, const ResidentPtr& parent,
+                                   const v1::ForkRequest& request);
+
+}  // namespace coppice::api

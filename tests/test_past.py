@@ -1,0 +1,217 @@
+"""Understanding a rollout: its history, forks and captures of its past, and diffs."""
+
+import subprocess
+from decimal import Decimal
+from pathlib import Path
+
+import pytest
+
+import coppice
+from coppice.local import LocalFleet
+
+LEDGER = "cat /proc/sys/kernel/random/uuid >> /root/ledger; cat /root/ledger"
+
+
+@pytest.fixture
+def cluster(fleet) -> coppice.Cluster:
+    return fleet.create("minimal", clock="stepped")
+
+
+def checkpoint(local: LocalFleet, fleet: coppice.Fleet) -> None:
+    """Stopping takes one of everything, and a check collects what they replace."""
+    local.down()
+    local.up()
+    assert fleet.check().problems == []
+
+
+def seconds(cluster: coppice.Cluster) -> float:
+    return cluster.status().moment.seconds
+
+
+def tshark(pcap: Path, wanted: str, *fields: str) -> list[list[str]]:
+    command = ["tshark", "-n", "-r", str(pcap), "-Y", wanted, "-T", "fields"]
+    command += [word for field in fields for word in ("-e", field)]
+    lines = subprocess.run(command, capture_output=True, text=True, check=True).stdout
+    return [line.split("\t") for line in lines.splitlines()]
+
+
+def test_history_lists_inputs_through_a_pruned_ancestor(local, cluster, rng):
+    cluster["m0"].exec("echo 'one' > /root/note", env={"TOKEN": "secret"})
+    cluster.partition(["m0", "m1"], "m2")
+    [child] = cluster.fork(1, reseed=True)
+    cluster["m0"].exec("not in the child")
+    cluster.prune()
+    child["m1"].write("/root/big", rng.randbytes(1 << 20))
+    child["m2"].exec(["printf", "a b"], stdin="hi\n")
+    child.drop("m3", "m4", rate=0.25, one_way=True)
+    child.heal()
+    child["m4"].crash()
+    child.advance(1.5)
+
+    history = child.history()
+    assert [(each.machine, each.kind, each.detail) for each in history] == [
+        ("m0", "exec", "TOKEN=... echo 'one' > /root/note"),
+        (None, "partition", "m0,m1 <-> m2"),
+        (None, "reseed", ""),
+        ("m1", "write", "/root/big < 1 MiB"),
+        ("m2", "exec", "printf 'a b' < \"hi\\n\""),
+        (None, "drop", "25% of m3 -> m4"),
+        (None, "heal", "every link"),
+        ("m4", "crash", ""),
+        (None, "advance", "1.5 s"),
+    ]
+    assert [each.cluster_id for each in history] == [cluster.id] * 2 + [child.id] * 7
+    assert (history.forgotten, history.earliest) == (0, history[2].moment)
+    assert history.now == child.status().moment
+    assert [each["kind"] for each in local.json("history", child.id, "-n", 2)] == ["crash", "advance"]
+    assert "m0,m1 <-> m2" in local.run("history", child.id).stdout
+
+
+def test_a_long_history_comes_whole(local, fleet, cluster):
+    for _ in range(1050):
+        cluster.heal()
+    counts = [each.moment.input_count for each in cluster.history()]
+    assert counts == list(range(counts[0], counts[0] + 1050))
+    assert len(local.json("history", cluster.id)) == 1050
+
+
+@pytest.mark.parametrize("clock", ["stepped", "live"])
+def test_a_fork_of_the_past_is_the_fork_that_was_taken_then(local, fleet, clock):
+    """Those forks are pruned, so that the replay knows nothing of where they were."""
+    cluster = fleet.create("minimal", clock=clock)
+    cluster.delay("m0", seconds=0.01)
+    cluster["m0"].exec("ping -i 0.002 m1 >/dev/null &").check()
+    taken = []
+    for _ in range(3):
+        cluster["m2"].exec(LEDGER).check()
+        group = cluster.fork(1, paused=True)
+        taken.append((group.cut.moment, group[0].digest()))
+        group.prune()
+    cluster["m2"].exec(LEDGER).check()
+    cluster.pause()
+    checkpoint(local, fleet)
+
+    for moment, digest in taken:
+        group = cluster.fork(2, paused=True, at=moment.seconds)
+        assert (group.cut.moment, group.digests()) == (moment, [digest] * 2)
+    at = Decimal(taken[1][0].instant_ns).scaleb(-9)
+    [copy] = local.json("fork", cluster.id, "--at", f"{at:f}", "--paused")
+    cluster.prune()
+    assert fleet.check().problems == []
+    local.json("down", "--force")
+    local.up()
+    assert fleet.get(copy["id"]).digest() == taken[1][1]
+
+
+def test_any_instant_will_do_and_an_input_can_be_undone(cluster, rng):
+    first = cluster["m0"].exec(LEDGER).check().stdout
+    began = cluster.status().moment
+    ended_ns = cluster["m0"].exec("head -c 200000 /dev/zero; rm /root/ledger").ended_ns
+    digest = cluster.digest()
+
+    # The last of these is in a window that has outputs, where no cut can be taken.
+    for at_ns in [rng.randrange(began.instant_ns, ended_ns) for _ in range(5)] + [ended_ns - 1]:
+        group = cluster.fork(1, paused=True, at=at_ns / 1e9)
+        assert 0 <= group.cut.moment.instant_ns - at_ns < 200_000
+        group.advance((ended_ns - group.cut.moment.instant_ns) / 1e9)
+        assert group.digests() == [digest]
+    [undone] = cluster.fork(1, at=cluster.history()[-1].moment)
+    assert undone["m0"].read("/root/ledger").decode() == first
+
+
+def assert_the_last_minute_is_retained(local, fleet) -> None:
+    cluster = fleet.create("minimal", clock="stepped", history=60)
+    digests = {}
+    for _ in range(4):
+        cluster["m0"].exec(LEDGER).check()
+        digests[seconds(cluster)] = cluster.digest()
+        cluster.advance(50)
+        checkpoint(local, fleet)
+    oldest, *_, latest = digests
+    assert cluster.fork(1, paused=True, at=latest).digests() == [digests[latest]]
+
+    history = cluster.history()
+    assert history.forgotten > 0 and oldest < history.earliest.seconds <= seconds(cluster) - 60
+    cluster.fork(1, paused=True, at=history.earliest.seconds)
+    with pytest.raises(coppice.InvalidRequest, match="retains its history from .* longer history"):
+        cluster.fork(1, at=oldest)
+
+
+def test_what_is_retained_outlives_checkpoints_and_the_rest_is_collected(local, fleet):
+    assert_the_last_minute_is_retained(local, fleet)
+
+
+def test_an_instant_that_is_not_retained_is_refused_with_the_reason(fleet, cluster, tmp_path):
+    before = seconds(cluster)
+    cluster.advance(1)
+    [child] = cluster.fork(1)
+    for at, advice in [(0, "root began later"), (before, cluster.id), (1e6, "Advance it first")]:
+        with pytest.raises(coppice.InvalidRequest, match=advice):
+            child.fork(1, at=at)
+        with pytest.raises(coppice.InvalidRequest, match=advice):
+            child.capture(tmp_path / "none.pcap", end=at)
+    assert len(fleet.list()) == 2 and not list(tmp_path.iterdir())
+
+
+def test_tshark_reads_a_capture_of_the_past(local, cluster, tmp_path):
+    [twin] = cluster.fork(1)
+    both = [cluster, twin]
+    for each in both:
+        each["m0"].exec("ping -c 2 -i 0.1 m1").check()
+        each.delay("m0", "m1", seconds=0.05, one_way=True)
+    delayed = seconds(cluster)
+    cluster.capture(tmp_path / "early.pcap")
+    for each in both:
+        said = each["m0"].exec("ping -D -c 3 -i 0.1 m1").check().stdout
+        each.partition("m1")
+    parted = seconds(cluster)
+    for each in both:
+        each["m0"].exec("ping -c 4 -i 0.1 -W 0.1 m1")
+
+    def pings(**which) -> list[list[str]]:
+        frames = cluster.capture(pcap := tmp_path / "capture.pcap", **which)
+        assert len(tshark(pcap, "frame", "frame.number")) == frames
+        return tshark(pcap, "icmp", "icmp.type", "frame.time_epoch")
+
+    assert [kind for kind, _ in pings()] == ["8", "0"] * 5 + ["8"] * 4
+    assert pings(machine="m1", start=parted) == []
+    at_m0 = [float(time) for _, time in pings(machine="m0", start=delayed, end=parted)]
+    at_m1 = [float(time) for _, time in pings(machine="m1", start=delayed, end=parted)]
+    assert at_m1[0] - at_m0[0] == pytest.approx(0.0502, abs=1e-5)
+    printed = [float(line[1:].split("]")[0]) for line in said.splitlines() if line.startswith("[")]
+    assert at_m0[1::2] == pytest.approx(printed, abs=0.005)
+
+    report = local.json("capture", cluster.id, tmp_path / "cli.pcap", "--from", parted, "-m", "m0")
+    assert len(tshark(tmp_path / "cli.pcap", "icmp", "icmp.seq")) == 4 <= report["frames"]
+    assert cluster.digest() == twin.digest()
+
+
+def test_a_large_capture_has_every_frame_once_and_in_order(cluster, tmp_path):
+    def sent() -> int:
+        return next(link.sent for link in cluster.links() if link.target == "m1")
+
+    cluster["m0"].exec("ping -c 1 m1").check()
+    start, before = seconds(cluster), sent()
+    for _ in range(3):
+        cluster["m0"].exec("ping -q -f -c 40 -s 60000 m1").check()
+    cluster.capture(pcap := tmp_path / "large.pcap", start=start)
+    assert pcap.stat().st_size > 12 << 20
+    frames = tshark(pcap, "frame", "eth.src", "frame.time_epoch")
+    assert sum(source.endswith(":01") for source, _ in frames) == sent() - before
+    assert [time for _, time in frames] == sorted(time for _, time in frames)
+
+
+def test_a_diff_says_where_histories_part(local, fleet, cluster):
+    left, right = group = cluster.fork(2)
+    group.exec("echo alike", "m0")
+    left["m1"].exec("echo left > /root/note; sync")
+    right["m1"].exec("echo right > /root/note; sync")
+
+    diff = left.diff(right)
+    assert "m1/disk" in [each.path for each in diff]
+    assert (diff.ancestor, diff.parted) == (cluster.id, group.cut.moment)
+    assert [each.detail.split()[1] for each in diff.first_inputs] == ["left", "right"]
+    assert cluster.diff(left).first_inputs == (None, left.history()[0])
+    assert left.diff(fleet.create("minimal", paused=True)).parted == group.cut.moment
+    shown = local.run("diff", left.id, right.id)
+    assert shown.returncode == 1 and "echo right" in shown.stdout and cluster.id in shown.stdout
