@@ -118,6 +118,25 @@ def test_far_siblings_keep_the_same_digest_under_the_same_commands(base):
     assert "m3/memory" in [difference.path for difference in group[0].diff(group[-1])]
 
 
+def test_faults_and_the_past_work_through_any_host(at, base, tmp_path):
+    ids = [cluster.id for cluster in base.fork(2, clock="stepped", hosts=["h0", "h1"])]
+    near, far = group = at["h2"].group([at["h2"].get(id) for id in ids])
+    with pytest.raises(coppice.NotFound):
+        group.partition("m9")
+    group.delay("m0", seconds=0.01)
+    group.exec("ping -c 2 -i 0.1 m1", "m0")
+    then, digest = far.status().moment, far.digest()
+    assert near.digest() == digest and len(far.faults()) == 8
+
+    far["m1"].crash()
+    far.advance(1)
+    assert [each.kind for each in far.history()] == ["delay", "exec", "crash", "advance"]
+    assert near.diff(far).first_inputs == (None, far.history()[2])
+    assert far.capture(tmp_path / "far.pcap", end=then) == near.capture(tmp_path / "near.pcap") > 4
+    assert (tmp_path / "far.pcap").read_bytes() == (tmp_path / "near.pcap").read_bytes()
+    assert far.fork(3, paused=True, at=then.seconds, hosts=HOSTS).digests() == [digest] * 3
+
+
 def test_any_host_answers_for_any_cluster(at, base, tmp_path):
     [far] = base.fork(1, hosts=["h1"])
     handle = at["h2"].get(far.id)

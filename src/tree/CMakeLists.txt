@@ -4,7 +4,7 @@ coppice_library(tree
           needs.cc plans.cc recipe.cc registration.cc roll_call.cc ticker.cc tree.cc writer.cc
   DEPS base tls tree_records etcd_api roll_call_api absl::random_random spdlog::spdlog)
 
-coppice_test(journal_test SOURCES journal_test.cc collector_test.cc plans_test.cc writer_test.cc
+coppice_test(journal_test SOURCES journal_test.cc collector_test.cc retention_test.cc plans_test.cc writer_test.cc
   DEPS tree)
 coppice_test(roll_call_test SOURCES roll_call_test.cc DEPS tree)
 coppice_test(journal_fault_test SOURCES journal_fault_test.cc DEPS tree SLOW)
