@@ -13,7 +13,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
-from waiting import eventually
+from waiting import eventually, is_stopped
 
 import coppice
 from coppice.local import BUILD, PROGRAM, LocalFleet
@@ -39,13 +39,6 @@ def kill(local: LocalFleet, *names: str) -> None:
     for pid in pids:
         os.kill(pid, signal.SIGKILL)
     eventually(lambda: not any(map(running, pids)), f"{names} have gone")
-
-
-def is_stopped(pid: int) -> bool:
-    with suppress(OSError):  # A thread has just ended.
-        threads = Path(f"/proc/{pid}/task").glob("*/stat")
-        return all(each.read_text().rpartition(") ")[2][0] in "TZ" for each in threads)
-    return False
 
 
 @contextmanager

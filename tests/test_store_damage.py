@@ -11,7 +11,7 @@ import probe
 import pytest
 from host_meter import HostMeter, weigh
 from probe import Noise
-from waiting import eventually
+from waiting import eventually, is_stopped
 
 import coppice
 from coppice.local import LocalFleet
@@ -55,6 +55,7 @@ def damage_while_serving(
     [host] = fleet.hosts()
     os.kill(host.pid, signal.SIGSTOP)
     try:
+        eventually(lambda: is_stopped(host.pid), "all its threads have stopped")
         damage(set(Path(host.dir, "store").glob("*.pack")) - spared, kind, rng)
     finally:
         os.kill(host.pid, signal.SIGCONT)
