@@ -63,7 +63,10 @@ def test_history_lists_inputs_through_a_pruned_ancestor(local, cluster, rng):
     assert [each.cluster_id for each in history] == [cluster.id] * 2 + [child.id] * 7
     assert (history.forgotten, history.earliest) == (0, history[2].moment)
     assert history.now == child.status().moment
-    assert [each["kind"] for each in local.json("history", child.id, "-n", 2)] == ["crash", "advance"]
+    assert [each["kind"] for each in local.json("history", child.id, "-n", 2)] == [
+        "crash",
+        "advance",
+    ]
     assert "m0,m1 <-> m2" in local.run("history", child.id).stdout
 
 
@@ -215,3 +218,27 @@ def test_a_diff_says_where_histories_part(local, fleet, cluster):
     assert left.diff(fleet.create("minimal", paused=True)).parted == group.cut.moment
     shown = local.run("diff", left.id, right.id)
     assert shown.returncode == 1 and "echo right" in shown.stdout and cluster.id in shown.stdout
+
+
+def test_a_diff_names_the_files_that_differ_even_before_they_reach_the_disk(local, cluster):
+    cluster["m0"].exec("cd /root; echo old | tee kept gone mode; ln -s kept link").check()
+    cluster.advance(5)
+    left, right = group = cluster.fork(2)
+    for copy, letter in (left, "a"), (right, "b"):  # The same sizes, at the same instants.
+        copy["m0"].exec(f"cd /root; echo {letter} > twin; echo alike > alike").check()
+    right["m0"].exec("cd /root; rm gone; chmod 600 mode; ln -sf mode link; touch 'a  b'").check()
+    left["m1"].crash()
+    digests = group.digests()
+
+    diff = left.diff(right, files=True)
+    assert {path: how for path, how in diff.files.items() if ":/root" in path} == {
+        "m0:/root/a  b": "added",
+        "m0:/root/gone": "removed",
+        "m0:/root/link": "changed",
+        "m0:/root/mode": "changed",
+        "m0:/root/twin": "changed",
+    }
+    [caveat] = diff.caveats
+    assert "m1" in caveat and "powered off" in caveat
+    assert "m0:/root/twin" in local.run("diff", "--files", left.id, right.id).stdout
+    assert group.digests() == digests

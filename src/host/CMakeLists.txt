@@ -7,13 +7,14 @@ coppice_library(host
     api/activity.cc api/api.cc api/create.cc api/drain.cc api/event_log.cc api/exec.cc api/fleet.cc
     api/fork.cc api/inspect.cc api/lifecycle.cc api/pending_group.cc api/scatter.cc api/streams.cc
     api/tasks.cc api/upload.cc api/views.cc
-    api/capture.cc api/faults.cc api/history.cc api/input_text.cc api/parting.cc api/past.cc
+    api/capture.cc api/faults.cc api/guest_files.cc api/history.cc api/input_text.cc
+    api/parting.cc api/past.cc
     loop/errors.cc loop/loop.cc loop/rpc_server.cc
     clusters/checkpointer.cc clusters/engine_link.cc clusters/environment_cache.cc
     clusters/environments.cc
           clusters/first_boot.cc clusters/input_record.cc clusters/pauses.cc clusters/recorder.cc
     clusters/replayer.cc clusters/resident.cc clusters/residents.cc clusters/task_log.cc
-    clusters/waypoint.cc
+    clusters/unrecorded.cc clusters/waypoint.cc
     fleet/failover.cc fleet/gauge.cc fleet/heirs.cc fleet/peers.cc fleet/placement.cc
     fleet/reservations.cc fleet/router.cc fleet/seating.cc fleet/standbys.cc
     storage/borrower.cc storage/copies.cc storage/environment_spreader.cc storage/fleet_store.cc

@@ -151,7 +151,7 @@ void Serve(Host& host, RpcServer& server) {
   server.Serve(&Service::RequestInspect, at_owner(&ApiStub::AsyncInspect, Plain(host, Inspect)));
   server.Serve(&Service::RequestConsole, at_owner(&ApiStub::AsyncConsole, Plain(host, Console)));
   server.Serve(&Service::RequestDigest, with_call(ScatterDigest));
-  server.Serve(&Service::RequestDiff, at_owner(&ApiStub::AsyncDiff, Plain(host, Diff)));
+  server.Serve(&Service::RequestDiff, at_owner(&ApiStub::AsyncDiff, with_call(Diff)));
   server.Serve(&Service::RequestHistory, at_owner(&ApiStub::AsyncHistory, Plain(host, History)));
   server.Serve(&Service::RequestCapture, StreamAtOwner(host, &ApiStub::AsyncCapture, Capture));
   server.Serve(&Service::RequestExport, StreamAtOwner(host, &ApiStub::AsyncExport, Export));

@@ -51,7 +51,7 @@ absl::StatusOr<v1::ReceiveReply> Receive(Host& host, const v1::ReceiveRequest& r
 absl::StatusOr<v1::InspectReply> Inspect(Host& host, const v1::InspectRequest& request);
 absl::StatusOr<v1::ConsoleReply> Console(Host& host, const v1::ConsoleRequest& request);
 absl::StatusOr<v1::DigestReply> Digest(Host& host, const v1::DigestRequest& request);
-absl::StatusOr<v1::DiffReply> Diff(Host& host, const v1::DiffRequest& request);
+absl::StatusOr<v1::DiffReply> Diff(Host& host, const v1::DiffRequest& request, Call& call);
 absl::Status Export(Host& host, const v1::ExportRequest& request,
                     const Writer<v1::FileChunk>& write, Call& call);
 absl::StatusOr<tree::Position> CutForPeer(Host& host, const peer::CutRequest& request);
@@ -66,12 +66,14 @@ absl::StatusOr<v1::RecordedInput> Recall(Host& host, const tree::Node& node,
 absl::Status Capture(Host& host, const v1::CaptureRequest& request,
                      const Writer<v1::CaptureChunk>& write, Call& call);
 
-// parting.cc. It fills in the rest of a reply that has its `files`.
+// parting.cc and guest_files.cc. In this order, they fill in a reply that has its `files`.
 struct Compared {
   tree::ClusterId id;
-  tree::Position now;
+  Waypoint cut;
 };
 absl::Status CompareHistories(Host& host, std::span<const Compared, 2> pair, v1::DiffReply& reply);
+absl::Status CompareGuestFiles(Host& host, std::span<const Compared, 2> pair, v1::DiffReply& reply,
+                               Call& call);
 
 // drain.cc
 absl::StatusOr<v1::DrainReply> Drain(Host& host, const v1::DrainRequest& request, Call& call);

@@ -133,7 +133,7 @@ absl::StatusOr<v1::DigestReply> Digest(Host& host, const v1::DigestRequest& requ
   return reply;
 }
 
-absl::StatusOr<v1::DiffReply> Diff(Host& host, const v1::DiffRequest& request) {
+absl::StatusOr<v1::DiffReply> Diff(Host& host, const v1::DiffRequest& request, Call& call) {
   const std::vector ids{request.cluster(), request.other()};
   ASSIGN_OR_RETURN(const std::vector<Waypoint> cuts, CutBoth(host, request));
   engine::Request diff;
@@ -149,8 +149,9 @@ absl::StatusOr<v1::DiffReply> Diff(Host& host, const v1::DiffRequest& request) {
     file.set_differing_bytes(difference.differing_pages() * kPageBytes);
     file.set_first_offset(difference.first_offset_bytes());
   }
-  const std::array pair = {Compared{ids[0], cuts[0].position}, Compared{ids[1], cuts[1].position}};
+  const std::array pair = {Compared{ids[0], cuts[0]}, Compared{ids[1], cuts[1]}};
   RETURN_IF_ERROR(CompareHistories(host, pair, reply));
+  if (request.with_guest_files()) RETURN_IF_ERROR(CompareGuestFiles(host, pair, reply, call));
   return reply;
 }
 

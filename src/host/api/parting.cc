@@ -16,11 +16,11 @@ struct Parting {
 
 std::optional<Parting> FindParting(const tree::Tree& tree, std::span<const Compared, 2> pair) {
   std::unordered_map<const tree::Node*, tree::Position> left_at;
-  tree::Position first_root = pair[0].now;
+  tree::Position first_root = pair[0].cut.position;
   for (const auto* node = tree.Find(pair[0].id); node; node = tree.Find(node->parent_id())) {
     left_at[node] = std::exchange(first_root, node->origin());
   }
-  tree::Position at = pair[1].now;
+  tree::Position at = pair[1].cut.position;
   for (const auto* node = tree.Find(pair[1].id); node; node = tree.Find(node->parent_id())) {
     if (const auto shared = left_at.find(node); shared != left_at.end()) {
       return Parting{node->id(), std::ranges::min(at, shared->second, {}, tree::KeyOf)};
@@ -46,7 +46,7 @@ bool AreAlike(const tree::GivenInput& a, const tree::GivenInput& b) {
 
 absl::Status CompareHistories(Host& host, std::span<const Compared, 2> pair, v1::DiffReply& reply) {
   const std::array sides = {reply.mutable_cluster(), reply.mutable_other()};
-  for (const int i : {0, 1}) *sides[i]->mutable_now() = Describe(pair[i].now);
+  for (const int i : {0, 1}) *sides[i]->mutable_now() = Describe(pair[i].cut.position);
   const std::optional<Parting> parting =
       host.journal.Read([&](const tree::Tree& tree) { return FindParting(tree, pair); });
   if (!parting) return absl::OkStatus();
@@ -55,11 +55,11 @@ absl::Status CompareHistories(Host& host, std::span<const Compared, 2> pair, v1:
   if (reply.files().empty()) return absl::OkStatus();
 
   const uint64_t first = parting->point.inputs();
-  for (const int i : {0, 1}) sides[i]->set_own_inputs(pair[i].now.inputs() - first);
+  for (const int i : {0, 1}) sides[i]->set_own_inputs(pair[i].cut.position.inputs() - first);
   std::array<std::vector<tree::GivenInput>, 2> own;
   bool whole = true;
   for (const int i : {0, 1}) {
-    const uint64_t end = std::min(pair[i].now.inputs(), first + tree::kRetainedInputs);
+    const uint64_t end = std::min(pair[i].cut.position.inputs(), first + tree::kRetainedInputs);
     ASSIGN_OR_RETURN(own[i],
                      Blocking([&] { return host.journal.ReadInputs(pair[i].id, first, end); }));
     if (first + own[i].size() < end) {
@@ -69,7 +69,7 @@ absl::Status CompareHistories(Host& host, std::span<const Compared, 2> pair, v1:
                       pair[i].id));
       return absl::OkStatus();
     }
-    whole = whole && end == pair[i].now.inputs();
+    whole = whole && end == pair[i].cut.position.inputs();
     std::erase_if(own[i], IsMark);
   }
 

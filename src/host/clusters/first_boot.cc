@@ -4,8 +4,8 @@
 
 #include "base/run_program.h"
 #include "environment/set_up.h"
-#include "host/api/pending_group.h"
 #include "host/clusters/checkpointer.h"
+#include "host/clusters/unrecorded.h"
 #include "host/loop/errors.h"
 
 namespace coppice {
@@ -29,33 +29,6 @@ absl::StatusOr<fs::path> ImageFor(const Environment& environment,
   // A builder that was killed says nothing about the environment, so the client should ask again.
   if (absl::IsUnavailable(folder.status())) return folder.status();
   return Refusal(v1::Error::BAD_ENVIRONMENT, std::string(folder.status().message()));
-}
-
-absl::StatusOr<std::vector<CommandResult>> RunAll(Recorder& recorder, const ResidentPtr& cluster,
-                                                  std::vector<Input> starts, Call& call) {
-  cluster->tasks() = TaskLog();
-  std::vector<Recorder::Delivery> deliveries;
-  deliveries.reserve(starts.size());
-  for (Input& start : starts) {
-    deliveries.push_back({cluster, std::to_string(deliveries.size()), std::move(start)});
-  }
-  ASSIGN_OR_RETURN(const std::vector<absl::Status> taken, recorder.Give(std::move(deliveries)));
-
-  std::vector<CommandResult> results;
-  for (const absl::Status& status : taken) {
-    RETURN_IF_ERROR(status);
-    const RequestRecord& request = *cluster->tasks().FindRequest(std::to_string(results.size()));
-    std::shared_ptr<TaskLog::Task> task;
-    const auto over = [&] {
-      task = cluster->tasks().FindTask(request.machine(), request.command());
-      return (task != nullptr && task->record.has_ended()) || !cluster->status().ok();
-    };
-    if (!call.Await(cluster->changed(), over)) return absl::CancelledError("the client has gone");
-    RETURN_IF_ERROR(cluster->status());
-    CommandResult& result = results.emplace_back(task->record.ended());
-    for (const Output::Data& data : task->record.output()) result.output += data.bytes();
-  }
-  return results;
 }
 
 }  // namespace
@@ -94,7 +67,7 @@ absl::StatusOr<ResidentPtr> FirstBoot::StartFromLatest(std::span<const Stage>& s
     stages = stages.subspan(done);
     ASSIGN_OR_RETURN(const Waypoint from,
                      LoadWaypoint(engine_, cached->manifest(), cached->position().inputs(), ""));
-    return Start(*from.cut);
+    return StartUnrecorded(*from.cut);
   }
   return PowerOn();
 }
@@ -112,18 +85,7 @@ absl::StatusOr<ResidentPtr> FirstBoot::PowerOn() {
   boot.mutable_boot()->set_image(image);
   *boot.mutable_boot()->mutable_config() = environment_.config;
   RETURN_IF_ERROR(engine_->Call(std::move(boot)).status());
-  return Start(cut);
-}
-
-absl::StatusOr<ResidentPtr> FirstBoot::Start(const HeldCut& cut) {
-  const auto cluster = std::make_shared<Resident>(engine_);
-  engine::Request start;
-  start.mutable_start()->set_cut(cut.id());
-  start.mutable_start()->add_clusters(cluster->engine_id());
-  start.mutable_start()->set_clock(engine::CLOCK_STEPPED);
-  RETURN_IF_ERROR(AsBudgetRefusal(cluster->Call(std::move(start)).status()));
-  RETURN_IF_ERROR(Control({&cluster, 1}, engine::Control::RESUME));
-  return cluster;
+  return StartUnrecorded(cut);
 }
 
 absl::Status FirstBoot::RunStage(const ResidentPtr& cluster, const Stage& stage) {

@@ -33,7 +33,6 @@ class FirstBoot {
   // Removes the stages that the cluster has been through already.
   absl::StatusOr<ResidentPtr> StartFromLatest(std::span<const Stage>& stages);
   absl::StatusOr<ResidentPtr> PowerOn();
-  absl::StatusOr<ResidentPtr> Start(const HeldCut& cut);
   absl::Status RunStage(const ResidentPtr& cluster, const Stage& stage);
 
   const std::shared_ptr<EngineLink> engine_;
