@@ -63,7 +63,7 @@ absl::Status RemoteTask::SendInput(int input, const std::stop_token& stop) const
     if (size < 0) return absl::ErrnoToStatus(errno, "Cannot read the input");
     data.resize(size);
     if (on_terminal_ && isatty(input)) {
-      typed = typed.substr(typed.size() - std::min(typed.size(), kWayOut.size())) + data;
+      typed.erase(0, typed.size() - std::min(typed.size(), kWayOut.size())).append(data);
       if (typed.find(kWayOut) != std::string::npos) return Signal(SIGKILL);
     }
     request.set_stdin_offset(std::exchange(offset, offset + size));

@@ -98,7 +98,7 @@ absl::Status FirstBoot::RunStage(const ResidentPtr& cluster, const Stage& stage)
   const auto steps = std::span(environment_.steps).first(stage.steps_done).subspan(steps_done_);
   steps_done_ = stage.steps_done;
   const absl::Status set_up = SetUp(environment_, run, progress_, steps);
-  if (set_up.ok()) return set_up;
+  if (set_up.ok()) return absl::OkStatus();
   RETURN_IF_ERROR(interrupted);
   return Refusal(v1::Error::BAD_ENVIRONMENT, std::string(set_up.message()));
 }

@@ -21,7 +21,7 @@ class Uart {
   uint8_t modem_control_ = 0;
   uint8_t scratch_ = 0;
   std::array<uint8_t, 2> divisor_ = {};
-  uint8_t unused_ = 0;  // Registers may have no padding.
+  [[maybe_unused]] uint8_t unused_ = 0;  // Registers may have no padding.
 };
 
 }  // namespace coppice
