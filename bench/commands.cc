@@ -6,16 +6,14 @@
 #include <ctime>
 
 #include "cluster/testing/clusters.h"
-#include "environment/testing/in_process.h"
 #include "machine/code_cache.h"
-#include "page_files/page_files.h"
+#include "ready_cut.h"
 
 namespace coppice {
 namespace {
 
 struct Options {
-  std::string environment = "swarm";
-  std::filesystem::path keep;
+  ReadyCutOptions cut;
   int forks = 5;
   bool interpret = false;
   std::vector<std::string> commands = {
@@ -30,24 +28,6 @@ struct Options {
       "docker run --rm web:1 true",
       "docker service scale web=8"};
 };
-
-absl::StatusOr<Cut> ReadyCut(Pool& pool, const Options& options) {
-  if (std::filesystem::exists(options.keep)) {
-    ASSIGN_OR_RETURN(const StateFiles files, ReadStateFiles(pool, options.keep));
-    return CutFromStateFiles(files);
-  }
-  ASSIGN_OR_RETURN(const auto folder, FindEnvironment(options.environment));
-  ASSIGN_OR_RETURN(const Environment environment, ReadEnvironment(folder));
-  ASSIGN_OR_RETURN(Cut cut, SetUpInProcess(pool, environment));
-  if (!options.keep.empty()) RETURN_IF_ERROR(WriteStateFiles(ToStateFiles(cut), options.keep));
-  return cut;
-}
-
-uint64_t Instructions(const Cluster& cluster) {
-  uint64_t sum = 0;
-  for (int i = 0; i < cluster.size(); ++i) sum += cluster.machine(i).instructions_retired();
-  return sum;
-}
 
 // Returns the median CPU time, in milliseconds. Each fork starts a little later than the last, so
 // that none repeats another's instructions.
@@ -85,8 +65,7 @@ absl::StatusOr<double> Measure(const Cut& ready, CodeCache* code_cache, const st
 
 absl::Status Run(const Options& options) {
   Pool pool;
-  ASSIGN_OR_RETURN(const Cut ready, ReadyCut(pool, options));
-  Digest(ToStateFiles(ready));  // A host has hashed an environment's pages, to store them.
+  ASSIGN_OR_RETURN(const Cut ready, ReadyCut(pool, options.cut));
   const auto code_cache = options.interpret ? nullptr : CodeCache::Create({});
 
   fmt::print("{:<28} {:>9} {:>9} {:>9} {:>9} {:>6} {:>7}\n", "", "first ms", "median ms",
@@ -108,8 +87,7 @@ int main(int argc, char** argv) {
   coppice::Options options;
   CLI::App app("Times commands on the first machine of fresh forks, on one thread.");
   app.add_option("commands", options.commands, "For sh; each runs in forks of its own");
-  app.add_option("--environment", options.environment);
-  app.add_option("--keep", options.keep, "A folder that keeps the ready cluster between runs");
+  options.cut.AddTo(app);
   app.add_option("--forks", options.forks, "For each command")->check(CLI::PositiveNumber);
   app.add_flag("--interpret", options.interpret, "Don't translate");
   CLI11_PARSE(app, argc, argv);

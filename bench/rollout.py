@@ -160,3 +160,8 @@ class Operator:
     def _run_container(self) -> Command:
         word = self._fresh_word()
         return self._anywhere(f"docker run --rm busybox echo {word}", word)
+
+
+if __name__ == "__main__":  # A script for bench-crowd.
+    for command in Operator(SwarmState(), random.Random(1)).commands(1000):
+        print(MACHINES.index(command.machine), command.script)

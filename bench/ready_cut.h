@@ -1,0 +1,41 @@
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+#include "environment/testing/in_process.h"
+#include "page_files/page_files.h"
+
+namespace coppice {
+
+struct ReadyCutOptions {
+  void AddTo(CLI::App& app) {
+    app.add_option("--environment", environment);
+    app.add_option("--keep", keep, "A folder that keeps the ready cluster between runs");
+  }
+
+  std::string environment = "swarm";
+  std::filesystem::path keep;
+};
+
+// An environment that has been set up, with its pages hashed, as a host's are once it is stored.
+inline absl::StatusOr<Cut> ReadyCut(Pool& pool, const ReadyCutOptions& options) {
+  if (std::filesystem::exists(options.keep)) {
+    ASSIGN_OR_RETURN(const StateFiles files, ReadStateFiles(pool, options.keep));
+    Digest(files);
+    return CutFromStateFiles(files);
+  }
+  ASSIGN_OR_RETURN(const auto folder, FindEnvironment(options.environment));
+  ASSIGN_OR_RETURN(const Environment environment, ReadEnvironment(folder));
+  ASSIGN_OR_RETURN(Cut cut, SetUpInProcess(pool, environment));
+  if (!options.keep.empty()) RETURN_IF_ERROR(WriteStateFiles(ToStateFiles(cut), options.keep));
+  Digest(ToStateFiles(cut));
+  return cut;
+}
+
+inline uint64_t Instructions(const Cluster& cluster) {
+  uint64_t sum = 0;
+  for (int i = 0; i < cluster.size(); ++i) sum += cluster.machine(i).instructions_retired();
+  return sum;
+}
+
+}  // namespace coppice
