@@ -36,8 +36,8 @@ inline constexpr uint64_t kStatusMxr = 1 << 19;
 inline constexpr uint64_t kStatusUxl64 = uint64_t{2} << 32;
 inline constexpr uint64_t kStatusFloatDirty = uint64_t{1} << 63 | kStatusFs;  // With its summary.
 
-// The registers that pass arguments.
-enum : unsigned { kA0 = 10, kA1, kA2, kA3, kA4, kA5, kA6, kA7 };
+// The stack pointer, and the registers that pass arguments.
+enum : unsigned { kSp = 2, kA0 = 10, kA1, kA2, kA3, kA4, kA5, kA6, kA7 };
 
 inline constexpr uint64_t kNever = INT64_MAX;
 inline constexpr uint64_t kNoReservation = 1;  // No LR is misaligned.

@@ -128,14 +128,14 @@ Undecided:
   if (const uint64_t a = x[word.rs1()], b = x[word.rs2()]; taken) { \
     JUMP_TO(offset + word.b());                                     \
   }                                                                 \
-  GO_TO(next);
+  JUMP_TO(next);
   COPPICE_BRANCHES(X)
 #undef X
 
 #define X(name, mask, match, Type)                                                    \
   HANDLER(name) {                                                                     \
     const uint64_t address = x[word.rs1()] + word.i();                                \
-    if (const std::byte* host = Tlb::Find(reads, address, sizeof(Type))) [[likely]] { \
+    if (const std::byte* host = Tlb::Find(reads, Access::kRead, address, sizeof(Type))) [[likely]] { \
       SET_RD(int64_t(LoadFrom<Type>(host)));                                          \
       GO_TO(next);                                                                    \
     }                                                                                 \
@@ -151,7 +151,7 @@ Undecided:
 #define X(name, mask, match, Type)                                               \
   HANDLER(name) {                                                                \
     const uint64_t address = x[word.rs1()] + word.s();                           \
-    if (std::byte* host = Tlb::Find(writes, address, sizeof(Type))) [[likely]] { \
+    if (std::byte* host = Tlb::Find(writes, Access::kWrite, address, sizeof(Type))) [[likely]] { \
       std::memcpy(host, &x[word.rs2()], sizeof(Type));                           \
       GO_TO(next);                                                               \
     }                                                                            \

@@ -10,6 +10,7 @@ Tlb::Tlb() {
 void Tlb::Insert(Privilege privilege, Access access, uint64_t address, PageIndex page,
                  const std::byte* host, bool borrowed) {
   const Id id = IdOf(privilege, access, address);
+  NoteLoss(id);
   entries_[id] = {address & ~(kPageBytes - 1), const_cast<std::byte*>(host)};
   filled_.Assign(id, true);
   lower_half_.Assign(id, static_cast<int64_t>(address) >= 0);
@@ -55,7 +56,11 @@ void Tlb::ForgetRange(uint64_t address, uint64_t bytes) {
     if (AwakeAddress(entries_[id].address) - address < bytes) Forget(id);
   };
   if (bytes > kPageBytes) return filled_.ForEach(forget_if_inside);
-  for (Id id = SlotOf(address); id < kEntries; id += kSlots) forget_if_inside(id);
+  for (const Privilege privilege : {Privilege::kUser, Privilege::kSupervisor}) {
+    for (unsigned access = 0; access < kAccessKinds; ++access) {
+      forget_if_inside(IdOf(privilege, static_cast<Access>(access), address));
+    }
+  }
 }
 
 void Tlb::ForgetAll() {

@@ -26,8 +26,6 @@ inline constexpr unsigned kAccessKinds = 4;
 // forgotten by the same rules as any other. Waking one costs far less than a walk.
 class Tlb {
  public:
-  static constexpr unsigned kSlots = 2048;
-
   struct Entry {
     uint64_t address;  // Of the virtual page. In an empty slot, of a page that maps to another.
     std::byte* host;
@@ -35,7 +33,10 @@ class Tlb {
 
   Tlb();
 
-  static constexpr unsigned SlotOf(uint64_t address) { return (address >> kPageShift) % kSlots; }
+  static constexpr unsigned SlotsFor(Access access) { return kSlots[static_cast<int>(access)]; }
+  static constexpr unsigned SlotOf(Access access, uint64_t address) {
+    return (address >> kPageShift) & (SlotsFor(access) - 1);
+  }
 
   const Entry* table(Privilege privilege, Access access) const {
     return &entries_[IdOf(privilege, access, 0)];
@@ -46,8 +47,8 @@ class Tlb {
   }
 
   // Null unless all `bytes` are on one page that `table` holds.
-  static std::byte* Find(const Entry* table, uint64_t address, unsigned bytes) {
-    const Entry& entry = table[SlotOf(address)];
+  static std::byte* Find(const Entry* table, Access access, uint64_t address, unsigned bytes) {
+    const Entry& entry = table[SlotOf(access, address)];
     const uint64_t offset = address - entry.address;
     if (offset > kPageBytes - bytes) [[unlikely]]
       return nullptr;
@@ -56,7 +57,7 @@ class Tlb {
   }
 
   std::byte* Find(Privilege privilege, Access access, uint64_t address, unsigned bytes) const {
-    return Find(table(privilege, access), address, bytes);
+    return Find(table(privilege, access), access, address, bytes);
   }
 
   // `borrowed` marks a user page that the supervisor may reach only while sstatus.SUM is set.
@@ -83,10 +84,19 @@ class Tlb {
   void ForgetWrites();
   void ForgetAll();
 
+  // How often a look-up for a translation has ceased to find what it did.
+  uint64_t translations_lost() const { return translations_lost_; }
+
  private:
   using Id = uint16_t;
-  static constexpr unsigned kEntries = 2 * kAccessKinds * kSlots;
-  static constexpr unsigned kChains = kSlots;
+  // By Access. Only the interpreter fetches.
+  static constexpr std::array<unsigned, kAccessKinds> kSlots = {8192, 4096, 256, 4096};
+  static constexpr std::array<unsigned, kAccessKinds + 1> kFirstIds = {
+      0, kSlots[0], kSlots[0] + kSlots[1], kSlots[0] + kSlots[1] + kSlots[2],
+      kSlots[0] + kSlots[1] + kSlots[2] + kSlots[3]};
+  static constexpr unsigned kEntries = 2 * kFirstIds.back();
+  static constexpr unsigned kChains = 8192;
+  static_assert(kEntries + kChains <= UINT16_MAX);
 
   // A set of entries that can be listed in time that follows its size.
   class Set {
@@ -126,12 +136,13 @@ class Tlb {
   };
 
   static constexpr Id IdOf(Privilege privilege, Access access, uint64_t address) {
-    return (static_cast<unsigned>(privilege) * kAccessKinds + static_cast<unsigned>(access)) *
-               kSlots +
-           SlotOf(address);
+    return static_cast<unsigned>(privilege) * kFirstIds.back() +
+           kFirstIds[static_cast<int>(access)] + SlotOf(access, address);
   }
   static constexpr Access AccessOf(Id id) {
-    return static_cast<Access>(id / kSlots % kAccessKinds);
+    const unsigned within = id % kFirstIds.back();
+    return static_cast<Access>((within >= kFirstIds[1]) + (within >= kFirstIds[2]) +
+                               (within >= kFirstIds[3]));
   }
   static constexpr Id ChainOf(PageIndex page) {
     return kEntries + static_cast<uint64_t>(page) % kChains;
@@ -155,7 +166,13 @@ class Tlb {
     Hide(id, EmptyAddress(id));
     filled_.Assign(id, false);
   }
+  void NoteLoss(Id id) {
+    const uint64_t address = entries_[id].address;
+    translations_lost_ +=
+        AccessOf(id) == Access::kTranslated && address != EmptyAddress(id) && !(address & kAsleep);
+  }
   void Hide(Id id, uint64_t address) {
+    NoteLoss(id);
     entries_[id].address = address;
     lower_half_.Assign(id, false);
     borrowed_.Assign(id, false);
@@ -163,6 +180,7 @@ class Tlb {
 
   std::array<Entry, kEntries> entries_;
   std::array<Link, kEntries + kChains> links_;
+  uint64_t translations_lost_ = 0;
   Set filled_;
   Set lower_half_;  // These two hold no sleepers.
   Set borrowed_;

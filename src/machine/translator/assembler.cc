@@ -15,7 +15,7 @@ struct Home {
 constexpr Home kHomes[] = {
     {kA5, Operand::RBX}, {kA4, Operand::RCX}, {kA0, Operand::RDI}, {kA3, Operand::RSI},
     {kA1, Operand::R8},  {kA2, Operand::R9},  {5, Operand::R10},   {6, Operand::R11},  // t0, t1
-    {2, Operand::R14},   {8, Operand::R13},   {9, Operand::R12},                       // sp, s0, s1
+    {8, Operand::R13},   {9, Operand::R12},  // s0, s1
 };
 
 static_assert(offsetof(HartState, x) == 0);
@@ -93,11 +93,15 @@ void Assembler::StoreGuestRegisters() {
   for (const Home& home : kHomes) mov(qword[InState(8 * home.guest)], Reg64(home.host));
 }
 
-Xbyak::Address Assembler::ProbeTlb(Access access, const Reg64& address, const Reg64& scratch) {
+void Assembler::FindSlot(Access access, const Reg64& address, const Reg64& scratch) {
   constexpr int kEntryShift = 4;
   static_assert(sizeof(Tlb::Entry) == 1 << kEntryShift);
   rorx(scratch.cvt32(), address.cvt32(), kPageShift - kEntryShift);
-  and_(scratch.cvt32(), (Tlb::kSlots - 1) << kEntryShift);
+  and_(scratch.cvt32(), (Tlb::SlotsFor(access) - 1) << kEntryShift);
+}
+
+Xbyak::Address Assembler::ProbeTlb(Access access, const Reg64& address, const Reg64& scratch) {
+  FindSlot(access, address, scratch);
   sub(address, qword[TlbEntry(access, scratch) + offsetof(Tlb::Entry, address)]);
   return qword[TlbEntry(access, scratch) + offsetof(Tlb::Entry, host)];
 }

@@ -13,10 +13,10 @@ namespace coppice::translator {
 
 // Xbyak, and where translated code keeps things.
 //
-// rbp points into the HartState, r15 holds the budget, and rax and rdx are scratch. The other
-// eleven hold the guest registers that compilers use most, in every block alike, so that a jump
-// from one block to another moves nothing. The remaining guest registers are used where they lie in
-// memory.
+// rbp points into the HartState, r15 holds the budget, r14 points into the guest's stack, and rax
+// and rdx are scratch. The other ten hold the guest registers that compilers use most, in every
+// trace alike, so that a jump from one to another moves nothing. The remaining guest registers are
+// used where they lie in memory.
 class Assembler : public Xbyak::CodeGenerator {
  public:
   using Operand = Xbyak::Operand;
@@ -51,6 +51,8 @@ class Assembler : public Xbyak::CodeGenerator {
   Xbyak::RegExp InFrame(int32_t offset) const { return InState(layout_.frame + offset); }
   static Xbyak::RegExp F(unsigned index) { return InState(offsetof(HartState, f) + 8 * index); }
 
+  // Leaves in `scratch` what TlbEntry needs to find the entry for `address`.
+  void FindSlot(Access access, const Reg64& address, const Reg64& scratch);
   // Turns the guest address in `address` into its offset from the page that the TLB has in its
   // slot, and returns where that entry keeps its host pointer.
   Address ProbeTlb(Access access, const Reg64& address, const Reg64& scratch);

@@ -23,7 +23,14 @@ struct CodePage {
   CodeOffset ValueAt(uint64_t offset) { return EntryAt(offset).load(std::memory_order_acquire); }
   bool IsTranslated(uint64_t offset) { return ValueAt(offset) >= kFirstCode; }
 
+  // A door is kDoorBytes of code just before an entry, through which other pages can jump straight
+  // to it. It checks that the address which they want is this one.
+  static constexpr CodeOffset kDoorBytes = 56;
+  bool HasDoor(uint64_t offset) const { return doors[offset / 128] >> offset / 2 % 64 & 1; }
+  void NoteDoor(uint64_t offset) { doors[offset / 128] |= uint64_t{1} << offset / 2 % 64; }
+
   std::array<std::atomic<CodeOffset>, kPageBytes / 2> entries;
+  std::array<std::atomic<uint64_t>, kPageBytes / 128> doors;
   Hash hash;
   Privilege privilege;
   std::atomic<bool> being_translated;

@@ -2,6 +2,7 @@
 
 #include <bit>
 #include <cstring>
+#include <utility>
 
 #include "base/invariant.h"
 #include "base/units.h"
@@ -10,8 +11,7 @@
 namespace coppice::translator {
 namespace {
 
-constexpr uint64_t kChunkBytes = 2_MiB;  // Code is charged for in these.
-constexpr uint64_t kCodeAlignment = 32;
+constexpr uint64_t kChunkBytes = 1_MiB;  // Code is charged for in these.
 
 constexpr uint64_t RoundUp(uint64_t value, uint64_t unit) {
   return (value + unit - 1) / unit * unit;
@@ -66,9 +66,8 @@ void CodeStore::Prepare(const Layout& layout) {
   std::call_once(prepared_, [&] {
     layout_ = layout;
     const Lock lock(mutex_);
-    code_end_ = routines_end_ =
-        WriteRoutines(layout, {writable(0), kPageBytes}, executable(0), routines_);
-    used_bytes_ = kChunkBytes;
+    routines_end_ = WriteRoutines(layout, {writable(0), kPageBytes}, executable(0), routines_);
+    StartAfresh();
   });
   INVARIANT(layout == layout_);
 }
@@ -94,17 +93,23 @@ CodePage* CodeStore::FindOrAdd(const Hash& hash, Privilege privilege) {
   }
 }
 
-std::optional<CodeOffset> CodeStore::Allocate(uint64_t bytes) {
+std::optional<CodeOffset> CodeStore::Allocate(Warmth warmth, uint64_t bytes) {
   INVARIANT(bytes <= kChunkBytes);
   const Lock lock(mutex_);
-  const uint64_t start = RoundUp(code_end_, kCodeAlignment);
-  if (const uint64_t next_chunk = RoundUp(code_end_, kChunkBytes); start + bytes > next_chunk) {
+  Room& room = rooms_[warmth];
+  if (room.start + bytes > room.end) {
     if (!Charge(kChunkBytes)) return {};
     // The kernel counts a page once for each view that maps it, so the written part is unmapped.
-    madvise(writable(0), next_chunk - kChunkBytes, MADV_DONTNEED);
+    madvise(writable(0), chunks_end_, MADV_DONTNEED);
+    room = {chunks_end_, chunks_end_ + kChunkBytes};
+    chunks_end_ = room.end;
   }
-  code_end_ = start + bytes;
-  return start;
+  return std::exchange(room.start, RoundUp(room.start + bytes, kAlignment));
+}
+
+void CodeStore::Redirect(CodeOffset end, CodeOffset target) {
+  // One store, so that a CPU which fetches the jump meanwhile has the old target or the new.
+  asm volatile("movl %1, (%0)" : : "r"(writable(end - 4)), "r"(target - end) : "memory");
 }
 
 bool CodeStore::Charge(uint64_t bytes) {
@@ -116,15 +121,19 @@ bool CodeStore::Charge(uint64_t bytes) {
   return true;
 }
 
+void CodeStore::StartAfresh() {
+  rooms_ = {Room{RoundUp(routines_end_, kAlignment), kChunkBytes}, Room{}};
+  used_bytes_ = chunks_end_ = kChunkBytes;
+  page_count_ = 0;
+}
+
 void CodeStore::Empty() {
   {
     const Lock lock(mutex_);
     for (std::atomic<CodePage*>& slot : index_) slot.store(nullptr, std::memory_order_relaxed);
     INVARIANT(madvise(pages_.get(), capacity_bytes_, MADV_DONTNEED) == 0);
     madvise(writable(kChunkBytes), capacity_bytes_ - kChunkBytes, MADV_REMOVE);
-    code_end_ = routines_end_;
-    page_count_ = 0;
-    used_bytes_ = kChunkBytes;
+    StartAfresh();
     ++generation_;
   }
   visitors_.store(0);

@@ -13,13 +13,17 @@
 
 namespace coppice::translator {
 
-// The memory of translated code, and the CodePages that lead into it. Code is written once, through
-// one mapping, and run through another: no address is both writable and executable.
+// The memory of translated code, and the CodePages that lead into it. Code is written through one
+// mapping, and run through another: no address is both writable and executable.
 //
 // It is emptied whole when it fills, and nobody waits for that. It turns newcomers away, who use
 // the interpreter meanwhile, and the last visitor to leave empties it.
 class CodeStore {
  public:
+  static constexpr uint64_t kAlignment = 16;
+  // Code that seldom runs is kept apart, so that the rest takes fewer of the host's pages.
+  enum Warmth { kHot, kCold };
+
   // Null if the kernel refuses the mappings.
   static std::unique_ptr<CodeStore> Create(uint64_t capacity_bytes, bool eager);
 
@@ -52,7 +56,11 @@ class CodeStore {
 
   // These two fail when the store is full.
   CodePage* FindOrAdd(const Hash& hash, Privilege privilege);
-  std::optional<CodeOffset> Allocate(uint64_t bytes);
+  std::optional<CodeOffset> Allocate(Warmth warmth, uint64_t bytes);
+
+  // Points the jump that ends at `end` elsewhere, while other threads may be running it. Its last
+  // four bytes must lie within one unit of kAlignment.
+  void Redirect(CodeOffset end, CodeOffset target);
 
   std::byte* writable(CodeOffset offset) { return writable_.get() + offset; }
   const std::byte* executable(CodeOffset offset) const { return executable_.get() + offset; }
@@ -64,10 +72,17 @@ class CodeStore {
   };
   using Mapping = std::unique_ptr<std::byte, Unmap>;
 
+  // What is left of a chunk.
+  struct Room {
+    uint64_t start = 0;
+    uint64_t end = 0;
+  };
+
   static constexpr uint64_t kFull = uint64_t{1} << 63;
 
   CodeStore(uint64_t capacity_bytes, bool eager);
   bool Charge(uint64_t bytes) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void StartAfresh() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void Empty();
 
   const uint64_t capacity_bytes_;
@@ -83,7 +98,8 @@ class CodeStore {
   uint64_t routines_end_ = 0;
 
   Mutex mutex_;
-  uint64_t code_end_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::array<Room, 2> rooms_ ABSL_GUARDED_BY(mutex_);  // By Warmth.
+  uint64_t chunks_end_ ABSL_GUARDED_BY(mutex_) = 0;
   uint64_t page_count_ ABSL_GUARDED_BY(mutex_) = 0;
   std::atomic<uint64_t> used_bytes_ = 0;
   std::atomic<uint64_t> generation_ = 0;

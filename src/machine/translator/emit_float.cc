@@ -134,6 +134,7 @@ bool Emitter::EmitDoubleComparison(Word word) {
 }
 
 void Emitter::RequireFloatDirty() {
+  if (float_is_dirty_) return;
   cmp(qword[InState(offsetof(HartState, sstatus))], 0);  // The summary bit is the sign.
   StepIf(Condition::kGreaterOrEqual);
 }

@@ -35,7 +35,7 @@ bool Emitter::UsesOnlyRax(Op op) {
     case kLui:
     case kAuipc:
     case kFence: return true;
-    default: return false;
+    default: return IsBranch(op);
   }
 }
 

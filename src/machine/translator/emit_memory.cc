@@ -9,9 +9,9 @@ namespace {
 using isa::Op;
 using isa::Word;
 
-// A wider group would too often straddle two pages, and then be stepped every time.
-constexpr int64_t kMaxGroupBytes = 128;
-constexpr size_t kMaxGroupInstructions = 24;
+// A wider window would too often straddle two pages.
+constexpr int64_t kMaxNearBytes = 256;
+constexpr int64_t kMaxStackBytes = 1024;
 
 struct Reach {
   Access access;
@@ -32,58 +32,107 @@ std::optional<Reach> ReachOf(const Instruction& instruction) {
   return {};
 }
 
-bool WritesRegister(const Instruction& instruction, unsigned index) {
+// How far an instruction moves a register, if that can be told.
+std::optional<int64_t> MoveOf(const Instruction& instruction, unsigned index) {
   const Op op = instruction.op;
-  return (op <= Op::kLwu || op == Op::kLui || op == Op::kAuipc) && instruction.word.rd() == index;
+  const Word word = instruction.word;
+  const bool has_rd = !IsBranch(op) && !(op >= Op::kSb && op <= Op::kSd) && op != Op::kFloatStore;
+  if (op == Op::kUndecided) return {};
+  if (!has_rd || word.rd() != index || index == 0) return 0;
+  return op == Op::kAddi && word.rs1() == index ? std::optional(word.i()) : std::nullopt;
 }
 
 }  // namespace
 
-// Accesses come in runs from one base register: a prologue's saves, a structure's fields. A run
-// needs only one look in the TLB. Returns how many instructions it covers, or 0 if `rest` does not
-// start with an access.
-size_t Emitter::EmitAccesses(std::span<const Instruction> rest) {
-  std::optional<Reach> group = ReachOf(rest.front());
-  if (!group) return 0;
-  const unsigned base = rest.front().word.rs1();
-
-  size_t count = 1;
-  for (size_t i = 1; i < std::min(rest.size(), kMaxGroupInstructions); ++i) {
-    if (WritesRegister(rest[i - 1], base)) break;
-    if (UsesOnlyRax(rest[i].op)) continue;
-    const std::optional<Reach> next = ReachOf(rest[i]);
-    if (!next || next->access != group->access || rest[i].word.rs1() != base) break;
-    const Reach both = {next->access, std::min(group->begin, next->begin),
-                        std::max(group->end, next->end)};
-    if (both.end - both.begin > kMaxGroupBytes) break;
-    group = both;
-    count = i + 1;
-  }
-
-  const std::span run = rest.first(count);
-  if (std::ranges::count(run, Op::kFloatLoad, &Instruction::op) > 0) RequireFloatDirty();
-  if (std::ranges::count(run, Op::kFloatStore, &Instruction::op) > 0) {
+bool Emitter::EmitLoadOrStore(Rest rest) {
+  const Instruction& instruction = rest.front();
+  const std::optional<Reach> reach = ReachOf(instruction);
+  if (!reach) return false;
+  if (instruction.op == Op::kFloatStore && apart_) {
     test(dword[InState(offsetof(HartState, sstatus))], kStatusFs);
     StepIf(Condition::kEqual);
+  } else if (instruction.op == Op::kFloatLoad || instruction.op == Op::kFloatStore) {
+    detour_.shared = !apart_ && !float_is_dirty_;
+    RequireFloatDirty();
+    float_is_dirty_ = !apart_;
   }
-  FindInTlb(group->access, base, group->begin, group->end - group->begin);
-  for (const Instruction& instruction : run) {
-    if (const std::optional<Reach> reach = ReachOf(instruction)) {
-      EmitAccess(instruction, rdx + (reach->begin - group->begin));
-    } else {
-      EmitInteger(instruction);
-    }
-  }
-  return count;
+
+  const auto shows = [&](const std::optional<Window>& window) {
+    return window && window->base == instruction.word.rs1() && reach->begin >= window->begin &&
+           reach->end <= window->end && reach->access <= window->access;
+  };
+  EmitAccess(instruction, shows(stack_)  ? r14 + (reach->begin - stack_->begin)
+                          : shows(near_) ? rdx + (reach->begin - near_->begin)
+                                         : OpenWindow(rest));
+  return true;
 }
 
-// Leaves the host address in rdx.
-void Emitter::FindInTlb(Access access, unsigned base, int32_t displacement, uint64_t bytes) {
+// Accesses come in runs from one base register: a function's frame, a structure's fields. A run
+// needs only one look in the TLB. Returns the host address for the access that `rest` starts with.
+//
+// A window on the stack outlasts a step or a refill, since the Runner then checks that the entry for
+// writing at sp is as it was. So it is for writing, and takes in sp wherever that moves.
+Xbyak::RegExp Emitter::OpenWindow(Rest rest) {
+  const Reach first = *ReachOf(rest.front());
+  const unsigned base = rest.front().word.rs1();
+  const bool on_stack = base == kSp;
+  Window window = {base, on_stack ? Access::kWrite : first.access, first.begin, first.end};
+  Window wider = window;
+  bool shared = false;
+
+  int64_t moved = 0;
+  for (size_t i = 1; i < rest.size() && !apart_; ++i) {
+    if (on_stack) wider = {base, Access::kWrite, std::min(wider.begin, moved), std::max(wider.end, moved + 1)};
+    const std::optional<int64_t> move = MoveOf(rest[i - 1], base);
+    if (!move) break;
+    moved += *move;
+    if (on_stack) wider = {base, Access::kWrite, std::min(wider.begin, moved), std::max(wider.end, moved + 1)};
+    const std::optional<Reach> next = ReachOf(rest[i]);
+    if (!next || rest[i].word.rs1() != base) {
+      if (on_stack || UsesOnlyRax(rest[i].op) || (next && stack_ && rest[i].word.rs1() == kSp)) continue;
+      break;
+    }
+    // A store past a branch may be one that the program has no right to make.
+    if (next->access > wider.access && i >= rest.front().unfinished) break;
+    wider = {base, std::max(wider.access, next->access), std::min(wider.begin, moved + next->begin),
+             std::max(wider.end, moved + next->end)};
+    if (wider.end - wider.begin > (on_stack ? kMaxStackBytes : kMaxNearBytes)) break;
+    window = wider;
+    shared = true;
+  }
+
+  if (!shared) window.access = first.access;
+  FindInTlb(window.access, base, window.begin, window.end);
+  detour_.shared |= shared;
+  const Reg64 host = shared && on_stack ? r14 : rdx;
+  if (host != rdx) mov(host, rdx);
+  if (shared) (on_stack ? stack_ : near_) = window;
+  return host + (first.begin - window.begin);
+}
+
+void Emitter::FollowWindows(const Instruction& instruction) {
+  if (!UsesOnlyRax(instruction.op) && !ReachOf(instruction)) near_.reset();
+  for (std::optional<Window>* window : {&stack_, &near_}) {
+    if (!*window) continue;
+    const std::optional<int64_t> move = MoveOf(instruction, (*window)->base);
+    if (!move) {
+      window->reset();
+      continue;
+    }
+    (*window)->begin -= *move;
+    (*window)->end -= *move;
+  }
+  if (stack_ && (stack_->begin > 0 || stack_->end <= 0)) stack_.reset();
+}
+
+// Leaves in rdx the host address of `begin`.
+void Emitter::FindInTlb(Access access, unsigned base, int64_t begin, int64_t end) {
+  near_.reset();
   const uint32_t retry = getSize();
-  CopyPlus(rdx, base, displacement);
+  CopyPlus(rdx, base, begin);
   const Address host_page = ProbeTlb(access, rdx, rax);
-  cmp(rdx, kPageBytes - bytes);
-  miss_ = {JumpIf(Condition::kAbove), access, retry};
+  cmp(rdx, kPageBytes - (end - begin));
+  detour_.miss = {JumpIf(Condition::kAbove), access, retry};
   add(rdx, host_page);
 }
 

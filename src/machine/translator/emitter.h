@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <optional>
 #include <vector>
 
@@ -9,19 +11,25 @@
 
 namespace coppice::translator {
 
-// Translates the region at `start` of a page of guest code, and publishes its blocks in `page`. It
+// Translates the region at `start` of a page of guest code, and publishes its traces in `page`. It
 // does nothing if the store is full, or if another thread is at work on the same page.
 void Translate(CodeStore& store, CodePage& page, std::span<const std::byte, kPageBytes> code,
                uint64_t start);
+// Translates one trace, for a Link::kApart. It fails if the store is full.
+std::optional<CodeOffset> TranslateApart(CodeStore& store, CodePage& page,
+                                         std::span<const std::byte, kPageBytes> code,
+                                         uint64_t start);
 
 // Writes the host code for one region. Only an instruction's common case is written out: a guard
-// sends every other to a Step, before anything has been changed.
+// sends every other elsewhere, before anything has been changed.
 class Emitter : public Assembler {
  public:
-  Emitter(std::span<std::byte> buffer, CodeStore& store, CodePage& page);
+  // If `apart`, each access has its own look in the TLB, and the page is told of nothing.
+  Emitter(std::span<std::byte> buffer, CodeStore& store, CodePage& page, bool apart);
 
-  void EmitRegion(const std::vector<Block>& blocks);
-  void Publish();
+  void EmitRegion(const std::vector<Trace>& traces);
+  // Copies it into the store, and returns where it starts.
+  std::optional<CodeOffset> Publish();
 
  private:
   // x86's condition codes.
@@ -42,40 +50,60 @@ class Emitter : public Assembler {
 
   // A 32-bit displacement that is filled in later, by where it ends.
   using Hole = uint32_t;
-  struct Link {
+  struct Fix {
     Hole hole;
-    int64_t target;
+    uint32_t target;
+  };
+  struct LooseLink {
+    Hole hole;
+    Link::Kind kind;
+    int64_t offset;          // Of the target, for all but kFar.
+    uint32_t argument = 0;  // Where the Link itself is to be written.
   };
   struct Miss {
     Hole guard;
     Access access;
     uint32_t retry;
   };
-  // Code that is kept out of the way, after the last block.
+  // What an instruction's guards lead to.
   struct Detour {
     std::optional<Miss> miss;
     std::vector<Hole> guards;
-    Step step;
-    uint32_t resume;
+    // Later instructions rely on them too, so there is no coming back: it leads to a Link::kApart.
+    bool shared = false;
+    Step step = {};
+    uint32_t resume = 0;
   };
+  // Bytes around a guest register's value that are known to be on one page, at a host register.
+  struct Window {
+    unsigned base;
+    Access access;
+    int64_t begin;  // From the guest register's present value. The host register points here.
+    int64_t end;
+  };
+  using Rest = std::span<const Instruction>;  // Of a trace.
 
-  // emitter.cc: blocks and the ways between them.
-  void EmitBlock(const Block& block, std::optional<uint64_t> next_start);
-  size_t EmitStraightLine(std::span<const Instruction> rest);
-  void EmitBranch(const Instruction& instruction);
-  void EmitJump(const Instruction& instruction);
-  void EmitIndirectJump(const Instruction& instruction);
-  void GoTo(int64_t offset);
-  void EmitColdCode();
-  bool IsLinkable(int64_t offset) const;
-  void LinkTo(Hole hole, int64_t offset);
-  Hole EmitHole(std::initializer_list<uint8_t> opcode);
-  Hole JumpIf(Condition condition);
-  Hole Jump() { return EmitHole({0xe9}); }
-  Hole Call() { return EmitHole({0xe8}); }
-  void Fill(Hole hole, uint64_t target) { rewrite(hole - 4, target - hole, 4); }
-  void EmitStep(Step step);
-  void StepIf(Condition condition) { guards_.push_back(JumpIf(condition)); }
+  // emitter.cc: traces, and where code goes.
+  void EmitTrace(const Trace& trace, std::optional<uint64_t> next_start);
+  void EmitStraightLine(Rest rest);
+  void EmitDetours();
+  Hole EmitHole(std::initializer_list<uint8_t> opcode, bool movable);
+  Hole JumpIf(Condition condition, bool movable = false);
+  Hole Jump(bool movable = false) { return EmitHole({0xe9}, movable); }
+  Hole Call(bool movable = false) { return EmitHole({0xe8}, movable); }
+  void Fill(Hole hole, uint32_t position) { within_.push_back({hole, position}); }
+  void CallWith(CodeOffset routine, Step step);
+  void StepIf(Condition condition) { detour_.guards.push_back(JumpIf(condition)); }
+
+  // emit_jumps.cc. `next` is the offset on the page whose code comes next, if any does.
+  void EmitDoor(uint16_t offset);
+  void EmitBranch(const Instruction& instruction, std::optional<uint64_t> next);
+  void EmitJump(const Instruction& instruction, std::optional<int64_t> target,
+                std::optional<uint64_t> next);
+  void GoTo(int64_t offset, std::optional<uint64_t> next = {});
+  bool IsKnown(int64_t offset) const;
+  void LinkNear(Hole hole, int64_t offset);
+  void EmitLinks();
 
   // emit_integer.cc
   static bool UsesOnlyRax(isa::Op op);
@@ -91,10 +119,12 @@ class Emitter : public Assembler {
   void SetExtended(unsigned rd, const Reg64& value);
 
   // emit_memory.cc
-  size_t EmitAccesses(std::span<const Instruction> rest);
+  bool EmitLoadOrStore(Rest rest);
+  Xbyak::RegExp OpenWindow(Rest rest);
+  void FollowWindows(const Instruction& instruction);
   void EmitAccess(const Instruction& instruction, const Xbyak::RegExp& host);
   bool EmitAtomic(isa::Word word);
-  void FindInTlb(Access access, unsigned base, int32_t displacement, uint64_t bytes);
+  void FindInTlb(Access access, unsigned base, int64_t begin, int64_t end);
 
   // emit_float.cc
   bool EmitFloat(const Instruction& instruction);
@@ -112,16 +142,25 @@ class Emitter : public Assembler {
   CodeStore& store_;
   CodePage& page_;
   const Routines& routines_;
+  const bool apart_;
 
-  std::vector<uint32_t> code_at_;  // By half word of the page; kOutside for what starts no block.
-  std::vector<Link> to_blocks_;    // Each of these has a different kind of target: a page offset,
-  std::vector<Link> to_store_;     // a CodeOffset,
-  std::vector<Link> to_far_;       // a page offset that has to be looked up,
-  std::vector<Link> to_exits_;     // and the argument of Routines::out_of_budget.
+  uint16_t start_ = 0;
+  absl::flat_hash_map<uint64_t, uint32_t> code_at_;  // Of each trace, by its offset on the page.
+  uint32_t hot_bytes_ = 0;
+  std::vector<Fix> within_;     // Each of these has a different kind of target: a position here,
+  std::vector<Fix> to_store_;   // a CodeOffset,
+  std::vector<Fix> to_traces_;  // the offset of a trace here,
+  std::vector<Fix> to_far_;     // an offset outside the page,
+  std::vector<Fix> to_exits_;   // and the argument of Routines::out_of_budget.
+  std::vector<Hole> turned_away_;  // From the door.
+  std::vector<LooseLink> links_;
   std::vector<Detour> detours_;
-  // Of the instructions being emitted.
-  std::optional<Miss> miss_;
-  std::vector<Hole> guards_;
+
+  // What is known at the instruction being emitted.
+  Detour detour_;
+  std::optional<Window> stack_;  // At r14.
+  std::optional<Window> near_;   // At rdx.
+  bool float_is_dirty_ = false;
 };
 
 }  // namespace coppice::translator

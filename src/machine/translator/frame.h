@@ -13,18 +13,31 @@ namespace coppice::translator {
 enum class Exit : uint32_t {
   kNone,          // From a step: carry on.
   kUntranslated,  // The pc is somewhere with no translation, or not in the TLB.
-  kOutOfBudget,   // The next block is longer than the time that is left.
+  kOutOfBudget,   // The next trace is longer than the time that is left.
   kStepped,       // After a step that may have changed the code. The clock is up to date.
   kInterrupted,   // After a step that yielded or was diverted. Likewise.
 };
 
-// A run of instructions that translated code leaves to the interpreter, be it for a fault, a
-// device or an instruction too rare to translate. So every hard case has one implementation.
+// An instruction that translated code leaves to the interpreter, be it for a fault, a device or
+// because it is too rare to translate. So every hard case has one implementation.
 struct Step {
-  uint32_t half_word : 11;  // Where on the page it starts.
-  uint32_t half_words : 7;  // Its length.
-  uint32_t count : 7;       // Of instructions.
-  uint32_t unfinished : 7;  // Instructions from its start to the end of the block.
+  uint16_t offset;     // On the page.
+  uint8_t bytes;       // Its length.
+  uint8_t unfinished;  // Instructions from it to the end of its block.
+};
+
+// A jump whose target had no translation when it was written. It leads to the Runner, which points
+// it at one as soon as it can.
+struct Link {
+  enum Kind : uint32_t {
+    kNone,
+    kNear,   // Within the page.
+    kFar,    // To whatever is at the guest address in rax, by its door.
+    kApart,  // To a translation of its own, in which no accesses share a look in the TLB.
+  };
+
+  CodeOffset end : 30;  // Of the jump.
+  Kind kind : 2;
 };
 
 // The working values of translated code. None is state.
@@ -34,6 +47,10 @@ struct Frame {
   uint64_t budget;  // Nanoseconds to the deadline. A block pays for itself as it starts.
   Exit (*step)(Frame*, Step);
   bool (*refill)(Frame*, Access, uint64_t address);
+  const std::byte* (*locate)(Frame*, Link, uint64_t address);
+  void* stack_base;  // The host's stack pointer, with no guest call under way.
+  // Something that the running code has looked up may no longer hold, so it must return.
+  bool disturbed;
 
   // These follow from the state, and only a step changes them.
   bool interrupt_pending;  // So enabling interrupts needs a step.
@@ -51,13 +68,19 @@ struct Layout {
 // The code that all translations share.
 struct Routines {
   CodeOffset enter;      // Exit (HartState*, const void* code), callable from C++.
-  CodeOffset find;       // Called with a guest address in rax, and returns its code there.
-  CodeOffset return_to;  // Goes to the guest address in rax, which a call was made from.
-  CodeOffset step;       // Called with a Step in eax.
+  // These take a guest address in rax.
+  CodeOffset find;       // Called, and returns its code there.
+  CodeOffset go_to;
+  CodeOffset link;       // Goes there, and completes the Link in edx.
+  CodeOffset return_to;  // Goes there, and fastest if the last call was made from it.
+  CodeOffset return_to_ra;
+  // These are called with a Step in eax.
+  CodeOffset step;
+  CodeOffset back_out;  // Refunds what is unfinished, and returns its guest address in rax.
   // For reads and writes. Called after a ProbeTlb of rdx by rax has missed, and clears the zero
   // flag if it has mended that.
   std::array<CodeOffset, 2> refill;
-  CodeOffset out_of_budget;  // Takes a block's offset in ax, and its count in the upper half.
+  CodeOffset out_of_budget;  // Takes a trace's offset in ax, and a refund in the upper half.
 };
 
 }  // namespace coppice::translator

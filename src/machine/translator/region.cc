@@ -1,12 +1,19 @@
 #include "machine/translator/region.h"
 
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
 #include <bitset>
 #include <cstring>
+#include <optional>
 
 namespace coppice::translator {
 namespace {
 
 using isa::Op;
+
+// A page holds no more, unless its jumps lead into the middle of instructions.
+constexpr size_t kMaxRegionInstructions = kPageBytes / 2;
 
 Instruction DecodeAt(std::span<const std::byte, kPageBytes> code, uint64_t offset) {
   const isa::Decoder& decoder = isa::Decoder::Get();
@@ -25,85 +32,126 @@ Instruction DecodeAt(std::span<const std::byte, kPageBytes> code, uint64_t offse
 
 bool EndsBlock(const Instruction& instruction) {
   const Op op = instruction.op;
-  return IsBranch(op) || op == Op::kJal || op == Op::kJalr || op == Op::kIllegal ||
+  return IsBranch(op) || IsJump(op) || op == Op::kIllegal || instruction.end() >= kPageBytes ||
          (op == Op::kSystem && instruction.word.funct3() == 0);
 }
 
-// Whether what follows the instruction is code too, to be run next or returned to.
-bool CodeFollows(const Instruction& instruction) {
-  if (instruction.op == Op::kJal || instruction.op == Op::kJalr) return instruction.word.rd() != 0;
-  return instruction.op != Op::kIllegal;
-}
+class RegionFinder {
+ public:
+  RegionFinder(std::span<const std::byte, kPageBytes> code, CodePage& page, Extent extent)
+      : code_(code), page_(page), extent_(extent) {}
 
-using Offsets = std::bitset<kPageBytes>;
-
-Offsets FindBlockStarts(std::span<const std::byte, kPageBytes> code, CodePage& page, uint64_t start,
-                        bool follow_cold) {
-  Offsets starts, seen;
-  std::vector<uint64_t> pending;
-  const auto reach = [&](uint64_t offset) {
-    if (offset >= kPageBytes || starts[offset] || page.IsTranslated(offset)) return;
-    starts[offset] = true;
-    pending.push_back(offset);
-  };
-
-  for (reach(start); !pending.empty();) {
-    uint64_t offset = pending.back();
-    pending.pop_back();
-    for (size_t count = 1; !seen[offset]; ++count) {
-      seen[offset] = true;
-      const Instruction instruction = DecodeAt(code, offset);
-      if (instruction.op == Op::kJal && instruction.word.rd() == 0) {
-        reach(offset + instruction.word.j());
-      } else if (IsBranch(instruction.op)) {
-        const uint64_t target = offset + instruction.word.b();
-        if (target < kPageBytes && (follow_cold || page.ValueAt(target) > 0)) reach(target);
+  std::vector<Trace> Find(uint64_t start) {
+    if (extent_ == Extent::kOneTrace) {
+      for (std::optional<uint64_t> next = start; next && Append(*next, traces_.empty());) {
+        next = Likeliest(traces_.back().back());
       }
-      offset = instruction.end();
-      if (offset >= kPageBytes || page.IsTranslated(offset) || !CodeFollows(instruction)) break;
-      if (EndsBlock(instruction) || count == kMaxBlockInstructions || seen[offset]) {
-        reach(offset);
-        break;
+      return std::move(traces_);
+    }
+    Explore(start);
+    for (size_t offset = starts_._Find_first(); offset < kPageBytes;
+         offset = starts_._Find_next(offset)) {
+      for (const uint64_t next : Successors(BlockAt(offset).back())) ++ways_in_[next];
+    }
+    LayOutFrom(start);
+    for (size_t offset = starts_._Find_first(); offset < kPageBytes;
+         offset = starts_._Find_next(offset)) {
+      if (!placed_[offset]) LayOutFrom(offset);
+    }
+    return std::move(traces_);
+  }
+
+ private:
+  using Block = absl::InlinedVector<Instruction, 16>;
+
+  Block BlockAt(uint64_t offset) const {
+    Block block;
+    do {
+      offset = block.emplace_back(DecodeAt(code_, offset)).end();
+    } while (!EndsBlock(block.back()) && block.size() < kMaxTraceInstructions && !starts_[offset] &&
+             !page_.IsTranslated(offset));
+    return block;
+  }
+
+  // Those that belong in the region, the next in memory first. A call's is where it returns to.
+  absl::InlinedVector<uint64_t, 2> Successors(const Instruction& last) const {
+    absl::InlinedVector<uint64_t, 2> successors;
+    const auto add = [&](uint64_t offset, bool certain) {
+      if (offset >= kPageBytes || page_.IsTranslated(offset)) return;
+      if (certain || extent_ == Extent::kEverything || page_.ValueAt(offset) > 0) {
+        successors.push_back(offset);
+      }
+    };
+    if (IsJump(last.op) ? last.word.rd() != 0 : last.op != Op::kIllegal) {
+      add(last.end(), !IsJump(last.op) && !IsBranch(last.op));
+    }
+    if (IsBranch(last.op)) add(last.offset + last.word.b(), false);
+    if (last.op == Op::kJal && last.word.rd() == 0) add(last.offset + last.word.j(), true);
+    return successors;
+  }
+
+  std::optional<uint64_t> Likeliest(const Instruction& last) const {
+    std::optional<uint64_t> best;
+    for (const uint64_t offset : Successors(last)) {
+      if (placed_[offset] || (extent_ != Extent::kOneTrace && !starts_[offset])) continue;
+      if (!best || page_.ValueAt(offset) > page_.ValueAt(*best)) best = offset;
+    }
+    return best;
+  }
+
+  void Explore(uint64_t start) {
+    starts_[start] = true;
+    for (std::vector<uint64_t> pending = {start}; !pending.empty();) {
+      const Block block = BlockAt(pending.back());
+      pending.pop_back();
+      for (const uint64_t next : Successors(block.back())) {
+        if (!starts_[next]) pending.push_back(next);
+        starts_[next] = true;
       }
     }
   }
-  return starts;
-}
 
-// A cold branch may still lead into the region, and can then go there directly.
-void AddTargetsWithin(const std::vector<Block>& blocks, Offsets& starts) {
-  Offsets within;
-  for (const Block& block : blocks) {
-    for (const Instruction& instruction : block) within[instruction.offset] = true;
+  void LayOutFrom(uint64_t start) {
+    for (std::optional<uint64_t> next = start; next && instructions_ < kMaxRegionInstructions;
+         next = Likeliest(traces_.back().back())) {
+      if (*next == start || ways_in_[*next] > 1 || !Append(*next, false)) Append(*next, true);
+    }
   }
-  for (const Block& block : blocks) {
-    const uint64_t target = block.back().offset + block.back().word.b();
-    if (IsBranch(block.back().op) && target < kPageBytes && within[target]) starts[target] = true;
-  }
-}
 
-std::vector<Block> CutBlocks(std::span<const std::byte, kPageBytes> code, CodePage& page,
-                             const Offsets& starts) {
-  std::vector<Block> blocks;
-  for (uint64_t start = starts._Find_first(); start < kPageBytes;
-       start = starts._Find_next(start)) {
-    Block& block = blocks.emplace_back();
-    uint64_t offset = start;
-    do {
-      offset = block.emplace_back(DecodeAt(code, offset)).end();
-    } while (!EndsBlock(block.back()) && block.size() < kMaxBlockInstructions &&
-             offset < kPageBytes && !starts[offset] && !page.IsTranslated(offset));
+  // False if the last trace cannot go on to this block.
+  bool Append(uint64_t offset, bool begins_trace) {
+    const Block block = BlockAt(offset);
+    if (begins_trace) {
+      traces_.emplace_back();
+    } else if (const Instruction& last = traces_.back().back();
+               traces_.back().size() + block.size() > kMaxTraceInstructions ||
+               (IsJump(last.op) && last.word.rd() != 0) ||
+               (last.op == Op::kSystem && EndsBlock(last))) {
+      return false;
+    }
+    for (size_t i = 0; i < block.size(); ++i) {
+      traces_.back().emplace_back(block[i]).unfinished = block.size() - i;
+    }
+    placed_[offset] = true;
+    instructions_ += block.size();
+    return true;
   }
-  return blocks;
-}
+
+  const std::span<const std::byte, kPageBytes> code_;
+  CodePage& page_;
+  const Extent extent_;
+  std::bitset<kPageBytes> starts_;
+  std::bitset<kPageBytes> placed_;
+  absl::flat_hash_map<uint64_t, int> ways_in_;
+  std::vector<Trace> traces_;
+  size_t instructions_ = 0;
+};
 
 }  // namespace
 
-std::vector<Block> FindRegion(std::span<const std::byte, kPageBytes> code, CodePage& page,
-                              uint64_t start, bool follow_cold) {
-  Offsets starts = FindBlockStarts(code, page, start, follow_cold);
-  AddTargetsWithin(CutBlocks(code, page, starts), starts);
-  return CutBlocks(code, page, starts);
+std::vector<Trace> FindRegion(std::span<const std::byte, kPageBytes> code, CodePage& page,
+                              uint64_t start, Extent extent) {
+  return RegionFinder(code, page, extent).Find(start);
 }
 
 }  // namespace coppice::translator

@@ -5,9 +5,8 @@
 namespace coppice::translator {
 namespace {
 
-// A guest's calls and returns are the host's too, so that the host predicts them. But the guest
-// need not pair them up, so the host's stack must not grow: it has one spare word on top, which
-// each call overwrites, and a return pushes the address that it has looked up.
+// A guest's calls and returns are the host's too. A call pushes the guest's return address and then
+// the host's, and a return that matches the last call needs no look-up. Any other empties the stack.
 class RoutineWriter : public Assembler {
  public:
   RoutineWriter(std::span<std::byte> buffer, const Layout& layout, Privilege privilege,
@@ -26,9 +25,19 @@ class RoutineWriter : public Assembler {
     routines.enter = Start();
     WriteEnter();
     routines.find = Start();
-    WriteFind(/*then_return_to_it=*/false);
-    routines.return_to = Start();
-    WriteFind(/*then_return_to_it=*/true);
+    WriteFind();
+    routines.link = Start();
+    call(locate_);
+    jmp(rax);
+    routines.return_to_ra = Start();
+    mov(rax, X(1));
+    routines.return_to = getSize();
+    WriteReturn();
+    routines.go_to = getSize();
+    call(find_);
+    jmp(rax);
+    routines.back_out = Start();
+    WriteBackOut();
     routines.step = Start();
     WriteStep();
     for (const Access access : {Access::kRead, Access::kWrite}) {
@@ -48,8 +57,10 @@ class RoutineWriter : public Assembler {
 
   void WriteEnter() {
     for (const Reg64& saved : callee_saved_) push(saved);
-    push(rax);  // The spare word, which also aligns the stack for calls.
+    // A call that no return can match, and a word that aligns the stack.
+    for (int i = 0; i < kBaseWords; ++i) push(1);
     lea(rbp, ptr[rdi + kStateBias]);
+    mov(qword[InFrame(offsetof(Frame, stack_base))], rsp);
     mov(rax, rsi);
     mov(budget, qword[InFrame(offsetof(Frame, budget))]);
     LoadGuestRegisters();
@@ -64,13 +75,15 @@ class RoutineWriter : public Assembler {
   }
 
   void ReturnToHost() {
-    pop(rdx);
+    mov(rsp, qword[InFrame(offsetof(Frame, stack_base))]);
+    add(rsp, 8 * kBaseWords);
     for (auto saved = callee_saved_.rbegin(); saved != callee_saved_.rend(); ++saved) pop(*saved);
     ret();
   }
 
-  void WriteFind(bool then_return_to_it) {
-    Xbyak::Label miss, found, store_start;
+  void WriteFind() {
+    Xbyak::Label miss, store_start;
+    L(find_);
     mov(qword[InState(offsetof(HartState, pc))], rax);
     mov(rdx, rax);
     and_(rdx, -static_cast<int32_t>(kPageBytes));
@@ -81,15 +94,47 @@ class RoutineWriter : public Assembler {
     mov(rdx, code_page);
     static_assert(offsetof(CodePage, entries) == 0 && sizeof(CodeOffset) == 4);
     mov(eax, dword[rdx + rax * 2]);
-    L(found);
     add(rax, qword[rip + store_start]);
-    if (then_return_to_it) push(rax);
     ret();
     L(miss);
-    mov(eax, CodePage::kFirstCode);
-    jmp(found);
+    mov(rax, qword[InState(offsetof(HartState, pc))]);
+    xor_(edx, edx);
+    L(locate_);
+    CallRunner(offsetof(Frame, locate), [&] {
+      mov(esi, edx);
+      mov(rdx, rax);
+    });
+    ret();
     L(store_start);
     dq(reinterpret_cast<uintptr_t>(executable_));
+  }
+
+  // If the return does not match, this goes on to the code after it.
+  void WriteReturn() {
+    Xbyak::Label unmatched;
+    and_(rax, -2);
+    cmp(rax, qword[rsp + 8]);
+    jne(unmatched);
+    and_(rax, -static_cast<int32_t>(kPageBytes));
+    mov(qword[InFrame(offsetof(Frame, page_address))], rax);
+    ret(8);
+    L(unmatched);
+    mov(rsp, qword[InFrame(offsetof(Frame, stack_base))]);
+  }
+
+  void WriteBackOut() {
+    Xbyak::Label leave;
+    mov(edx, eax);
+    shr(edx, 8 * offsetof(Step, unfinished));
+    add(budget, rdx);
+    movzx(eax, ax);
+    add(rax, qword[InFrame(offsetof(Frame, page_address))]);
+    cmp(byte[InFrame(offsetof(Frame, disturbed))], 0);
+    jne(leave);
+    ret();
+    L(leave);
+    mov(qword[InState(offsetof(HartState, pc))], rax);
+    Leave(Exit::kUntranslated);
   }
 
   void WriteStep() {
@@ -106,19 +151,29 @@ class RoutineWriter : public Assembler {
     LoadGuestRegisters();
     ret();
     L(leave);
-    pop(rdx);
     ReturnToHost();
   }
 
   void WriteRefill(Access access) {
+    Xbyak::Label straddles;
+    cmp(rdx, kPageBytes);
+    jb(straddles);
     add(rdx, qword[TlbEntry(access, rax) + offsetof(Tlb::Entry, address)]);
-    for (const Reg64& saved : caller_saved_) push(saved);
-    lea(rdi, ptr[InFrame(0)]);
-    mov(esi, static_cast<int>(access));
-    call(qword[InFrame(offsetof(Frame, refill))]);
-    for (auto saved = caller_saved_.rbegin(); saved != caller_saved_.rend(); ++saved) pop(*saved);
+    CallRunner(offsetof(Frame, refill), [&] { mov(esi, static_cast<int>(access)); });
     test(al, al);
     ret();
+    L(straddles);
+    xor_(eax, eax);
+    ret();
+  }
+
+  // For functions that look at no guest register in a host one.
+  void CallRunner(int32_t function, auto set_arguments) {
+    for (const Reg64& saved : caller_saved_) push(saved);
+    set_arguments();
+    lea(rdi, ptr[InFrame(0)]);
+    call(qword[InFrame(function)]);
+    for (auto saved = caller_saved_.rbegin(); saved != caller_saved_.rend(); ++saved) pop(*saved);
   }
 
   void WriteOutOfBudget() {
@@ -130,7 +185,11 @@ class RoutineWriter : public Assembler {
     Leave(Exit::kOutOfBudget);
   }
 
+  static constexpr int kBaseWords = 3;
+
   const std::byte* executable_;
+  Xbyak::Label find_;
+  Xbyak::Label locate_;
   const std::array<Reg64, 6> callee_saved_ = {rbx, rbp, r12, r13, r14, r15};
   const std::array<Reg64, 7> caller_saved_ = {rcx, rsi, rdi, r8, r9, r10, r11};
 };

@@ -15,6 +15,8 @@ static_assert(kRunsBeforeTranslating < CodePage::kFirstCode);
 // Hashing a page costs about as much as interpreting this many blocks.
 constexpr uint32_t kBlocksBeforeHashing = 64;
 constexpr uint32_t kMaxBackoff = 14;
+// Each may be a call, which takes 16 bytes of the host's stack.
+constexpr uint64_t kMaxInstructionsAtOnce = 32768;
 
 int32_t Distance(const void* from, const void* to) {
   return reinterpret_cast<intptr_t>(to) - reinterpret_cast<intptr_t>(from);
@@ -28,6 +30,9 @@ Runner::Runner(Hart& hart, CodeStore& store)
   refill = [](Frame* frame, Access access, uint64_t address) {
     return static_cast<Runner*>(frame)->Refill(access, address);
   };
+  locate = [](Frame* frame, Link link, uint64_t address) {
+    return static_cast<Runner*>(frame)->Locate(link, address);
+  };
   store.Prepare({.frame = Distance(&state_, static_cast<Frame*>(this)),
                  .tlb = Distance(&state_, hart.mmu().tlb().table(Privilege{}, Access{}))});
 }
@@ -37,20 +42,20 @@ void Runner::Synchronize() {
 }
 
 void Runner::Run(uint64_t count) {
-  deadline_ns = state_.now_ns + count;
-  while (state_.now_ns < deadline_ns) {
-    const std::byte* code = FindCode();
-    if (code == nullptr) {
-      if (InterpretBlock(hart_, deadline_ns - state_.now_ns)) return;
-      continue;
+  for (const uint64_t end_ns = state_.now_ns + count; state_.now_ns < end_ns;) {
+    const uint64_t left = end_ns - state_.now_ns;
+    if (const std::byte* code = FindCode()) {
+      const Exit exit = Enter(code, std::min(left, kMaxInstructionsAtOnce));
+      if (exit == Exit::kInterrupted) return;
+      if (exit == Exit::kOutOfBudget && deadline_ns == end_ns) {
+        if (budget > 0) Interpret(hart_, budget);
+        break;
+      }
+      if (end_ns - state_.now_ns < left) continue;
     }
-    const Exit exit = Enter(code);
-    if (exit == Exit::kInterrupted) return;
-    if (exit == Exit::kOutOfBudget) {
-      if (budget > 0) Interpret(hart_, budget);
-      return;
-    }
+    if (InterpretBlock(hart_, left)) return;
   }
+  broken_off_at_ = state_.pc;
 }
 
 // Counts a run of the code at the pc, and translates it if that makes it hot.
@@ -59,16 +64,23 @@ const std::byte* Runner::FindCode() {
   if (page == nullptr) return nullptr;
   const uint64_t offset = state_.pc % kPageBytes;
   CodeOffset entry = page->ValueAt(offset);
+  // Time runs out anywhere, and in the end every instruction of a hot loop would start a trace.
+  if (entry < CodePage::kFirstCode && std::exchange(broken_off_at_, 0) == state_.pc) return nullptr;
   if (entry < kRunsBeforeTranslating && !store_.eager()) {
     page->EntryAt(offset).compare_exchange_weak(entry, entry + 1, std::memory_order_relaxed);
     return nullptr;
   }
   if (entry < CodePage::kFirstCode) {
-    const std::byte* code = hart_.Fetch(state_.pc) - offset;  // It has a CodePage, so it is mapped.
-    Translate(store_, *page, std::span<const std::byte, kPageBytes>(code, kPageBytes), offset);
+    Translate(store_, *page, RunningPage(), offset);
     entry = page->ValueAt(offset);
   }
   return entry >= CodePage::kFirstCode ? store_.executable(entry) : nullptr;
+}
+
+// It has a CodePage, so it is mapped.
+std::span<const std::byte, kPageBytes> Runner::RunningPage() {
+  return std::span<const std::byte, kPageBytes>(hart_.Fetch(state_.pc) - state_.pc % kPageBytes,
+                                                kPageBytes);
 }
 
 CodePage* Runner::FindCodePage() {
@@ -102,9 +114,12 @@ bool Runner::IsWorthHashing(PageIndex page) {
   return true;
 }
 
-Exit Runner::Enter(const std::byte* code) {
+Exit Runner::Enter(const std::byte* code, uint64_t count) {
   page_address = state_.pc - state_.pc % kPageBytes;
-  budget = deadline_ns - state_.now_ns;
+  deadline_ns = state_.now_ns + count;
+  budget = count;
+  disturbed = false;
+  translations_lost_ = hart_.mmu().tlb().translations_lost();
   RefreshConditions();
   auto* enter = const_cast<std::byte*>(store_.executable(store_.routines(state_.privilege).enter));
   const Exit exit = reinterpret_cast<Exit (*)(HartState*, const void*)>(enter)(&state_, code);
@@ -121,34 +136,65 @@ void Runner::RefreshConditions() {
                state_.frm == static_cast<uint64_t>(fp::Rounding::kNearestEven);
 }
 
-Exit Runner::TakeStep(Step it) {
-  state_.pc = page_address + 2 * it.half_word;
-  state_.now_ns = deadline_ns - budget - it.unfinished;
-  const uint64_t resume_pc = state_.pc + 2 * it.half_words;
+// Does work for translated code, which holds on to the translations of the calls under way, and to
+// a window on the guest's stack.
+template <typename Work>
+void Runner::Watched(Work work) {
+  const Tlb& tlb = hart_.mmu().tlb();
+  const Privilege privilege = state_.privilege;
+  const uint64_t sp = state_.x[kSp];
+  const std::byte* stack = tlb.Find(privilege, Access::kWrite, sp, 1);
   try {
-    if (thrown_ || Interpret(hart_, it.count)) return Exit::kInterrupted;
+    if (!thrown_) work();
   } catch (...) {
     thrown_ = std::current_exception();
-    return Exit::kInterrupted;
   }
-  if (state_.pc != resume_pc || !CodeIsUnchanged()) return Exit::kStepped;
+  disturbed |= thrown_ || tlb.translations_lost() != translations_lost_ ||
+               (stack != nullptr && stack != tlb.Find(privilege, Access::kWrite, sp, 1));
+}
+
+Exit Runner::TakeStep(Step it) {
+  state_.pc = page_address + it.offset;
+  state_.now_ns = deadline_ns - budget - it.unfinished;
+  const uint64_t resume_pc = state_.pc + it.bytes;
+  bool interrupted = true;
+  Watched([&] { interrupted = Interpret(hart_, 1); });
+  if (interrupted) return Exit::kInterrupted;
+  if (state_.pc != resume_pc || disturbed) return Exit::kStepped;
   RefreshConditions();
   return Exit::kNone;
 }
 
 // A step would do as well, but it has to fetch and decode, and this is by far the commonest cause.
 bool Runner::Refill(Access access, uint64_t address) {
-  try {
-    return !hart_.OverPageLimit() && hart_.mmu().Refill(address, access) && CodeIsUnchanged();
-  } catch (...) {
-    thrown_ = std::current_exception();
-    return false;
-  }
+  bool refilled = false;
+  Watched([&] { refilled = !hart_.OverPageLimit() && hart_.mmu().Refill(address, access); });
+  return refilled && !disturbed;
 }
 
-// Only FindCodePage makes such entries, so if there is one, it is the one that we came in by.
-bool Runner::CodeIsUnchanged() const {
-  return hart_.mmu().tlb().Find(state_.privilege, Access::kTranslated, page_address, 1) != nullptr;
+// Returns the code for `address`, or else code that returns.
+const std::byte* Runner::Locate(Link link, uint64_t address) {
+  const uint64_t offset = address % kPageBytes;
+  state_.pc = address;
+  page_address = address - offset;
+  CodePage* page = nullptr;
+  CodeOffset entry = 0;
+  Watched([&] {
+    page = FindCodePage();
+    if (page == nullptr) return;
+    entry = link.kind == Link::kApart
+                ? TranslateApart(store_, *page, RunningPage(), offset).value_or(0)
+                : page->ValueAt(offset);
+  });
+  if (disturbed || entry < CodePage::kFirstCode) return store_.executable(CodePage::kFirstCode);
+
+  if (link.kind == Link::kFar) {
+    store_.Redirect(link.end, page->HasDoor(offset) ? entry - CodePage::kDoorBytes
+                                                    : store_.routines(state_.privilege).go_to);
+  } else if (link.kind != Link::kNone) {
+    store_.Redirect(link.end, entry);
+  }
+  return store_.executable(entry);
 }
 
 }  // namespace coppice::translator

@@ -36,16 +36,21 @@ class Runner : private Frame {
   const std::byte* FindCode();
   CodePage* FindCodePage();
   bool IsWorthHashing(PageIndex page);
-  Exit Enter(const std::byte* code);
+  Exit Enter(const std::byte* code, uint64_t count);
   void RefreshConditions();
   Exit TakeStep(Step step);
   bool Refill(Access access, uint64_t address);
-  bool CodeIsUnchanged() const;
+  const std::byte* Locate(Link link, uint64_t address);
+  std::span<const std::byte, kPageBytes> RunningPage();
+  template <typename Work>
+  void Watched(Work work);
 
   Hart& hart_;
   HartState& state_;
   CodeStore& store_;
   uint64_t generation_;
+  uint64_t translations_lost_ = 0;  // By the TLB, before translated code was entered.
+  uint64_t broken_off_at_ = 0;      // The pc, when time last ran out.
   std::exception_ptr thrown_;  // Nothing can unwind through translated code.
   std::array<Heat, 256> heat_;
 };
