@@ -178,7 +178,7 @@ class Tlb {
     borrowed_.Assign(id, false);
   }
 
-  std::array<Entry, kEntries> entries_;
+  alignas(64) std::array<Entry, kEntries> entries_;
   std::array<Link, kEntries + kChains> links_;
   uint64_t translations_lost_ = 0;
   Set filled_;
