@@ -10,7 +10,6 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bench)
 
 coppice_benchmark(commands SOURCES commands.cc DEPS environment_testing page_files)
 coppice_benchmark(crowd SOURCES crowd.cc DEPS environment_testing page_files)
-coppice_benchmark(sample SOURCES ../journal/experiments/guest-profile/sample.cc DEPS environment_testing page_files)
 coppice_benchmark(engine-load SOURCES engine_load.cc DEPS engine_testing environment image)
 coppice_benchmark(journal SOURCES journal.cc DEPS tree)
 coppice_benchmark(paging SOURCES pages/paging.cc DEPS store)
