@@ -1,6 +1,7 @@
 #pragma once
 
 #include <CLI/CLI.hpp>
+#include <map>
 
 #include "environment/testing/in_process.h"
 #include "page_files/page_files.h"
@@ -17,13 +18,27 @@ struct ReadyCutOptions {
   std::filesystem::path keep;
 };
 
+// Pages that are alike are shared, as they are on a host.
+inline absl::StatusOr<Cut> ReadCut(Pool& pool, const std::filesystem::path& folder) {
+  StateFiles files;
+  std::map<Hash, std::pair<const PageTree*, PageIndex>> seen;
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(folder)) {
+    if (entry.is_directory()) continue;
+    StateFile& file = files[entry.path().lexically_relative(folder)];
+    ASSIGN_OR_RETURN(file, ReadStateFile(pool, entry.path()));
+    auto* tree = std::get_if<PageTree>(&file);
+    if (tree == nullptr) continue;
+    PageTree(*tree).ForEachPage([&](PageIndex page, std::span<const std::byte>) {
+      const auto [source, from] = seen.try_emplace(tree->PageHash(page), tree, page).first->second;
+      tree->ShareFrom(*source, from, page);
+    });
+  }
+  return CutFromStateFiles(files);
+}
+
 // An environment that has been set up, with its pages hashed, as a host's are once it is stored.
 inline absl::StatusOr<Cut> ReadyCut(Pool& pool, const ReadyCutOptions& options) {
-  if (std::filesystem::exists(options.keep)) {
-    ASSIGN_OR_RETURN(const StateFiles files, ReadStateFiles(pool, options.keep));
-    Digest(files);
-    return CutFromStateFiles(files);
-  }
+  if (std::filesystem::exists(options.keep)) return ReadCut(pool, options.keep);
   ASSIGN_OR_RETURN(const auto folder, FindEnvironment(options.environment));
   ASSIGN_OR_RETURN(const Environment environment, ReadEnvironment(folder));
   ASSIGN_OR_RETURN(Cut cut, SetUpInProcess(pool, environment));
