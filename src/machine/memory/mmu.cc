@@ -169,24 +169,32 @@ const std::byte* Mmu::Watch(PageIndex page, int level, uint64_t address) {
   // A root maps both ends of the address space, so its range is taken to be everything.
   const uint64_t first_address =
       level == kRootLevel ? 0 : address & ~(BytesPerEntry(level + 1) - 1);
+  const std::optional<PageIndex> root =
+      address >> 63 ? std::nullopt : std::optional(PageOf(RootOf(hart_.satp)));
   const auto [found, is_new] =
-      TablesFor(address).try_emplace(page, Table{nullptr, first_address, uint8_t(level)});
+      TablesFor(address).try_emplace(page, Table{nullptr, first_address, root, uint8_t(level)});
   Table& table = found->second;
   if (is_new) {
     Protect(page);
     table.host = ram_.ReadablePage(page);
   }
   table.aliased |= table.first_address != first_address || table.level != level;
+  if (table.root != root) table.root.reset();
   table.stores = 0;
   return table.host;
+}
+
+// Processes use the same addresses, and one that ends should not cost the others their entries.
+Tlb::Owner Mmu::OwnerOf(const Table& table) const {
+  return {table.root, !table.root || table.root == PageOf(RootOf(hart_.satp))};
 }
 
 void Mmu::Unwatch(Tables& tables, Tables::iterator found) {
   const Table& table = found->second;
   if (!table.aliased && table.level != kRootLevel) {
-    tlb_.ForgetRange(table.first_address, BytesPerEntry(table.level + 1));
+    tlb_.ForgetRange(table.first_address, BytesPerEntry(table.level + 1), OwnerOf(table));
   } else if (&tables == &tables_[0]) {
-    tlb_.ForgetLowerHalf();
+    tlb_.ForgetLowerHalf(OwnerOf(table));
   } else {
     tlb_.ForgetAll();
   }
@@ -213,7 +221,7 @@ bool Mmu::NoteWrite(PageIndex page, const std::byte* host, uint64_t offset, uint
     const uint64_t span = BytesPerEntry(table.level);
     for (uint64_t index = offset / kEntryBytes; index * kEntryBytes < offset + bytes; ++index) {
       if (!(EntryAt(host, index) & kValid)) continue;  // Faults are never cached.
-      tlb_.ForgetRange(Canonical(table.first_address + index * span), span);
+      tlb_.ForgetRange(Canonical(table.first_address + index * span), span, OwnerOf(table));
     }
   }
   return watched;

@@ -92,6 +92,7 @@ class Mmu {
   struct Table {
     const std::byte* host;
     uint64_t first_address;  // Of the range that it maps.
+    std::optional<PageIndex> root;  // Of the one address space whose lower half it is in, if so.
     uint8_t level;           // 0 for the last.
     bool aliased = false;    // It has been reached in more than one place.
     uint8_t stores = 0;      // Since a walk last used it.
@@ -100,6 +101,7 @@ class Mmu {
 
   Tables& TablesFor(uint64_t address) { return tables_[address >> 63]; }
   const std::byte* Watch(PageIndex page, int level, uint64_t address);
+  Tlb::Owner OwnerOf(const Table& table) const;
   void Unwatch(Tables& tables, Tables::iterator table);
   bool NoteWrite(PageIndex page, const std::byte* host, uint64_t offset, uint64_t bytes);
   bool CarryOverUpperHalf(uint64_t old_satp);

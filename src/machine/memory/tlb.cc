@@ -51,14 +51,22 @@ bool Tlb::Wake(Privilege privilege, Access access, uint64_t address, PageIndex r
   return true;
 }
 
-void Tlb::ForgetRange(uint64_t address, uint64_t bytes) {
-  const auto forget_if_inside = [&](Id id) {
-    if (AwakeAddress(entries_[id].address) - address < bytes) Forget(id);
+void Tlb::ForgetRange(uint64_t address, uint64_t bytes, Owner owner) {
+  const auto forget_if_meant = [&](Id id) {
+    const uint64_t its = entries_[id].address;
+    const bool owned = its & kAsleep ? !owner.root || PageIndex{its / kLowerHalfBytes} == owner.root
+                                     : owner.is_current;
+    if (owned && AwakeAddress(its) - address < bytes) Forget(id);
   };
-  if (bytes > kPageBytes) return filled_.ForEach(forget_if_inside);
   for (const Privilege privilege : {Privilege::kUser, Privilege::kSupervisor}) {
-    for (unsigned access = 0; access < kAccessKinds; ++access) {
-      forget_if_inside(IdOf(privilege, static_cast<Access>(access), address));
+    for (const Access access : {Access::kRead, Access::kWrite, Access::kFetch, Access::kTranslated}) {
+      const Id first = IdOf(privilege, access, address);
+      if (bytes > kPageBytes) {
+        filled_.ForEachAmong(first, std::min<uint64_t>(bytes / kPageBytes, SlotsFor(access)),
+                             forget_if_meant);
+      } else if (filled_.Contains(first)) {
+        forget_if_meant(first);
+      }
     }
   }
 }

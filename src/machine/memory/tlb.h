@@ -1,9 +1,15 @@
 #pragma once
+#ifndef SR
+#define SR 8192
+#define SW 4096
+#define ST 4096
+#endif
 
 #include <array>
 #include <bit>
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 
 #include "machine/cpu/hart_state.h"
 #include "pages/page.h"
@@ -78,9 +84,14 @@ class Tlb {
   // False if no such entry sleeps.
   bool Wake(Privilege privilege, Access access, uint64_t address, PageIndex root, bool may_borrow);
 
-  // In every address space.
-  void ForgetRange(uint64_t address, uint64_t bytes);
-  void ForgetLowerHalf() { ForgetRange(0, kLowerHalfBytes); }
+  // Whose entries are meant. By default, those of every address space.
+  struct Owner {
+    std::optional<PageIndex> root;
+    bool is_current = true;  // So the entries that are awake are its own.
+  };
+  // The range is a power of two in size, and aligned to it.
+  void ForgetRange(uint64_t address, uint64_t bytes, Owner owner);
+  void ForgetLowerHalf(Owner owner) { ForgetRange(0, kLowerHalfBytes, owner); }
   void ForgetWrites();
   void ForgetAll();
 
@@ -90,7 +101,7 @@ class Tlb {
  private:
   using Id = uint16_t;
   // By Access. Only the interpreter fetches.
-  static constexpr std::array<unsigned, kAccessKinds> kSlots = {8192, 4096, 256, 4096};
+  static constexpr std::array<unsigned, kAccessKinds> kSlots = {SR, SW, 256, ST};
   static constexpr std::array<unsigned, kAccessKinds + 1> kFirstIds = {
       0, kSlots[0], kSlots[0] + kSlots[1], kSlots[0] + kSlots[1] + kSlots[2],
       kSlots[0] + kSlots[1] + kSlots[2] + kSlots[3]};
@@ -106,16 +117,26 @@ class Tlb {
       if (member) used_words_[id / 64 / 64] |= Bit(id / 64);
     }
 
+    bool Contains(Id id) const { return words_[id / 64] & Bit(id); }
+
     // `visit` may remove members.
     template <typename Visit>
     void ForEach(Visit visit) {
       for (unsigned group = 0; group < used_words_.size(); ++group) {
         for (uint64_t used = used_words_[group]; used != 0; used &= used - 1) {
           const unsigned word = group * 64 + std::countr_zero(used);
-          for (uint64_t bits = words_[word]; bits != 0; bits &= bits - 1) {
-            visit(static_cast<Id>(word * 64 + std::countr_zero(bits)));
-          }
+          ForEachAmong(word * 64, 64, visit);
           if (words_[word] == 0) used_words_[group] &= ~Bit(word);
+        }
+      }
+    }
+
+    // Likewise, for those among `count` ids from `first`, which are both multiples of 64.
+    template <typename Visit>
+    void ForEachAmong(Id first, unsigned count, Visit visit) {
+      for (unsigned word = first / 64; word < (first + count) / 64; ++word) {
+        for (uint64_t bits = words_[word]; bits != 0; bits &= bits - 1) {
+          visit(static_cast<Id>(word * 64 + std::countr_zero(bits)));
         }
       }
     }

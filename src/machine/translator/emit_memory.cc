@@ -179,6 +179,12 @@ bool Emitter::EmitAtomic(Word word) {
   const Reg64 address = Get(word.rs1(), rax);
   test(address.cvt8(), bytes - 1);
   StepIf(Condition::kNotEqual);
+  if (operation == kStoreConditional && word.rd() == 0) {
+    // This is how a kernel drops the reservation as it returns from a trap. It seldom has one.
+    cmp(reservation, kNoReservation);
+    StepIf(Condition::kNotEqual);
+    return true;
+  }
   if (operation == kStoreConditional) {
     cmp(reservation, address);
     StepIf(Condition::kNotEqual);

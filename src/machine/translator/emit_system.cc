@@ -43,10 +43,11 @@ bool Emitter::EmitSystem(Word word, uint64_t unfinished) {
 
   const std::optional<int32_t> field = FieldOf(word.csr());
   if (!supervisor || !field) return false;
-  const bool swaps_scratch = word.csr() == kSscratch && word.funct3() == kCsrWrite;
-  if (WritesCsr(word) && !swaps_scratch) return word.csr() == kSstatus && EmitStatusChange(word);
+  const bool swaps = (word.csr() == kSscratch || word.csr() == kSepc) && word.funct3() == kCsrWrite;
+  if (WritesCsr(word) && !swaps) return word.csr() == kSstatus && EmitStatusChange(word);
   mov(rax, qword[InState(*field)]);
-  if (swaps_scratch) mov(qword[InState(*field)], Get(word.rs1(), rdx));
+  if (swaps) mov(qword[InState(*field)], Get(word.rs1(), rdx));
+  if (swaps && word.csr() == kSepc) and_(qword[InState(*field)], -2);
   Set(word.rd(), rax);
   return true;
 }

@@ -11,11 +11,6 @@ using isa::Op;
 
 constexpr size_t kMaxBytesPerInstruction = 256;  // With its share of cold code.
 
-Step StepOver(const Instruction& instruction) {
-  return {instruction.offset, static_cast<uint8_t>(instruction.bytes),
-          static_cast<uint8_t>(instruction.unfinished)};
-}
-
 std::optional<CodeOffset> Write(CodeStore& store, CodePage& page, const std::vector<Trace>& traces,
                                 bool apart) {
   size_t buffer_bytes = kMaxBytesPerInstruction;
@@ -136,10 +131,10 @@ void Emitter::EmitStraightLine(Rest rest) {
                        : first.op == Op::kSystem
                            ? EmitSystem(first.word, first.unfinished)
                            : EmitLoadOrStore(rest) || EmitInteger(first) || EmitFloat(first);
-  if (!emitted) CallWith(routines_.step, StepOver(first));
+  if (!emitted) EmitStep(first);
   FollowWindows(first);
   if (detour_.miss || !detour_.guards.empty()) {
-    detour_.step = StepOver(first);
+    detour_.instruction = first;
     detour_.resume = getSize();
     detours_.push_back(std::move(detour_));
   }
@@ -154,10 +149,11 @@ void Emitter::EmitDetours() {
       Fill(JumpIf(Condition::kNotEqual), miss->retry);
     }
     for (const Hole guard : detour.guards) Fill(guard, getSize());
-    CallWith(detour.shared ? routines_.back_out : routines_.step, detour.step);
     if (detour.shared) {
+      CallWith(routines_.back_out, detour.instruction);
       links_.push_back({Jump(/*movable=*/true), Link::kApart});
     } else {
+      EmitStep(detour.instruction);
       Fill(Jump(), detour.resume);
     }
   }
@@ -181,7 +177,15 @@ Emitter::Hole Emitter::JumpIf(Condition condition, bool movable) {
   return EmitHole({0x0f, static_cast<uint8_t>(0x80 | static_cast<uint8_t>(condition))}, movable);
 }
 
-void Emitter::CallWith(CodeOffset routine, Step step) {
+void Emitter::EmitStep(const Instruction& instruction) {
+  const bool is_system = instruction.op == Op::kSystem && instruction.bytes == 4;
+  if (is_system) mov(edx, instruction.word.bits);
+  CallWith(is_system ? routines_.system_step : routines_.step, instruction);
+}
+
+void Emitter::CallWith(CodeOffset routine, const Instruction& instruction) {
+  const Step step = {instruction.offset, static_cast<uint8_t>(instruction.bytes),
+                     static_cast<uint8_t>(instruction.unfinished)};
   mov(eax, std::bit_cast<uint32_t>(step));
   to_store_.push_back({Call(), routine});
 }

@@ -71,7 +71,7 @@ class Emitter : public Assembler {
     std::vector<Hole> guards;
     // Later instructions rely on them too, so there is no coming back: it leads to a Link::kApart.
     bool shared = false;
-    Step step = {};
+    Instruction instruction = {};
     uint32_t resume = 0;
   };
   // Bytes around a guest register's value that are known to be on one page, at a host register.
@@ -92,7 +92,8 @@ class Emitter : public Assembler {
   Hole Jump(bool movable = false) { return EmitHole({0xe9}, movable); }
   Hole Call(bool movable = false) { return EmitHole({0xe8}, movable); }
   void Fill(Hole hole, uint32_t position) { within_.push_back({hole, position}); }
-  void CallWith(CodeOffset routine, Step step);
+  void CallWith(CodeOffset routine, const Instruction& instruction);
+  void EmitStep(const Instruction& instruction);
   void StepIf(Condition condition) { detour_.guards.push_back(JumpIf(condition)); }
 
   // emit_jumps.cc. `next` is the offset on the page whose code comes next, if any does.

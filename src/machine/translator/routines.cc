@@ -39,6 +39,8 @@ class RoutineWriter : public Assembler {
     routines.back_out = Start();
     WriteBackOut();
     routines.step = Start();
+    xor_(edx, edx);
+    routines.system_step = getSize();
     WriteStep();
     for (const Access access : {Access::kRead, Access::kWrite}) {
       routines.refill[static_cast<int>(access)] = Start();

@@ -26,7 +26,9 @@ int32_t Distance(const void* from, const void* to) {
 
 Runner::Runner(Hart& hart, CodeStore& store)
     : Frame{}, hart_(hart), state_(hart.state()), store_(store), generation_(store.generation()) {
-  step = [](Frame* frame, Step it) { return static_cast<Runner*>(frame)->TakeStep(it); };
+  step = [](Frame* frame, Step it, uint32_t word) {
+    return static_cast<Runner*>(frame)->TakeStep(it, word);
+  };
   refill = [](Frame* frame, Access access, uint64_t address) {
     return static_cast<Runner*>(frame)->Refill(access, address);
   };
@@ -153,16 +155,25 @@ void Runner::Watched(Work work) {
                (stack != nullptr && stack != tlb.Find(privilege, Access::kWrite, sp, 1));
 }
 
-Exit Runner::TakeStep(Step it) {
+Exit Runner::TakeStep(Step it, uint32_t system_word) {
   state_.pc = page_address + it.offset;
   state_.now_ns = deadline_ns - budget - it.unfinished;
   const uint64_t resume_pc = state_.pc + it.bytes;
   bool interrupted = true;
-  Watched([&] { interrupted = Interpret(hart_, 1); });
+  Watched([&] { interrupted = system_word != 0 ? ExecuteSystem({system_word}) : Interpret(hart_, 1); });
   if (interrupted) return Exit::kInterrupted;
   if (state_.pc != resume_pc || disturbed) return Exit::kStepped;
   RefreshConditions();
   return Exit::kNone;
+}
+
+// As Interpret would.
+bool Runner::ExecuteSystem(isa::Word word) {
+  const uint64_t next_pc = state_.pc + sizeof word;
+  const Flow flow = hart_.ExecuteSystem(word);
+  ++state_.now_ns;
+  if (flow != Flow::kDiverted) state_.pc = next_pc;
+  return flow == Flow::kYield || flow == Flow::kDiverted;
 }
 
 // A step would do as well, but it has to fetch and decode, and this is by far the commonest cause.

@@ -38,7 +38,8 @@ class Runner : private Frame {
   bool IsWorthHashing(PageIndex page);
   Exit Enter(const std::byte* code, uint64_t count);
   void RefreshConditions();
-  Exit TakeStep(Step step);
+  Exit TakeStep(Step step, uint32_t system_word);
+  bool ExecuteSystem(isa::Word word);
   bool Refill(Access access, uint64_t address);
   const std::byte* Locate(Link link, uint64_t address);
   std::span<const std::byte, kPageBytes> RunningPage();
