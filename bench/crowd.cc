@@ -69,10 +69,11 @@ absl::Status Run(const Options& options) {
     for (const Cluster& cluster : clusters) instructions += Instructions(cluster);
     const double cpu = static_cast<double>(std::clock() - start) / CLOCKS_PER_SEC;
     const double guest = seconds * options.clusters;
-    fmt::print("{:.4f} cores a cluster, {:.1f} M instructions a guest second, {:.0f} MIPS, "
-               "{} MiB of code, fingerprint {:016x}\n",
-               cpu / guest, instructions / guest / 1e6, instructions / cpu / 1e6,
-               code_cache->used_bytes() / 1_MiB, clusters.back().Fingerprint());
+    fmt::print(
+        "{:.4f} cores a cluster, {:.1f} M instructions a guest second, {:.0f} MIPS, "
+        "{} MiB of code, fingerprint {:016x}\n",
+        cpu / guest, instructions / guest / 1e6, instructions / cpu / 1e6,
+        code_cache->used_bytes() / 1_MiB, clusters.back().Fingerprint());
   }
   return absl::OkStatus();
 }

@@ -41,7 +41,8 @@ int main(int argc, char** argv) {
   int name_offset = 0;
   while (cluster.now() < end) {
     int machine;
-    if (std::string line; cluster.now() >= next_command && script >> machine && getline(script, line)) {
+    if (std::string line;
+        cluster.now() >= next_command && script >> machine && getline(script, line)) {
       while (!cluster.at_rest()) RunStep(cluster, end, cluster.window());
       (void)cluster.Apply(ShellInput(machine, line));
       next_command += std::chrono::seconds(atoi(argv[4]));
@@ -64,7 +65,8 @@ int main(int argc, char** argv) {
         if (Peek(state, task + at) == 0x2f72657070617773) name_offset = at;  // "swapper/"
       }
       if (!(task >> 63)) continue;
-      const uint64_t name[3] = {Peek(state, task + name_offset), Peek(state, task + name_offset + 8)};
+      const uint64_t name[3] = {Peek(state, task + name_offset),
+                                Peek(state, task + name_offset + 8)};
       fmt::print("{} {:x} {} {}\n", i, hart.pc, host_ns[i], name_offset ? (const char*)name : "?");
     }
   }

@@ -132,31 +132,32 @@ Undecided:
   COPPICE_BRANCHES(X)
 #undef X
 
-#define X(name, mask, match, Type)                                                    \
-  HANDLER(name) {                                                                     \
-    const uint64_t address = x[word.rs1()] + word.i();                                \
-    if (const std::byte* host = Tlb::Find(reads, Access::kRead, address, sizeof(Type))) [[likely]] { \
-      SET_RD(int64_t(LoadFrom<Type>(host)));                                          \
-      GO_TO(next);                                                                    \
-    }                                                                                 \
-    uint64_t value;                                                                   \
-    ASK_HART(Load(address, sizeof(Type), value));                                     \
-    if (flow == Flow::kDiverted) goto Diverted;                                       \
-    SET_RD(int64_t(static_cast<Type>(value)));                                        \
-  }                                                                                   \
+#define X(name, mask, match, Type)                                                      \
+  HANDLER(name) {                                                                       \
+    const uint64_t address = x[word.rs1()] + word.i();                                  \
+    if (const std::byte* host = Tlb::Find(reads, Access::kRead, address, sizeof(Type))) \
+        [[likely]] {                                                                    \
+      SET_RD(int64_t(LoadFrom<Type>(host)));                                            \
+      GO_TO(next);                                                                      \
+    }                                                                                   \
+    uint64_t value;                                                                     \
+    ASK_HART(Load(address, sizeof(Type), value));                                       \
+    if (flow == Flow::kDiverted) goto Diverted;                                         \
+    SET_RD(int64_t(static_cast<Type>(value)));                                          \
+  }                                                                                     \
   FOLLOW_FLOW();
   COPPICE_LOADS(X)  // NOLINT(bugprone-signed-char-misuse)
 #undef X
 
-#define X(name, mask, match, Type)                                               \
-  HANDLER(name) {                                                                \
-    const uint64_t address = x[word.rs1()] + word.s();                           \
+#define X(name, mask, match, Type)                                                               \
+  HANDLER(name) {                                                                                \
+    const uint64_t address = x[word.rs1()] + word.s();                                           \
     if (std::byte* host = Tlb::Find(writes, Access::kWrite, address, sizeof(Type))) [[likely]] { \
-      std::memcpy(host, &x[word.rs2()], sizeof(Type));                           \
-      GO_TO(next);                                                               \
-    }                                                                            \
-    ASK_HART(Store(address, sizeof(Type), x[word.rs2()]));                       \
-  }                                                                              \
+      std::memcpy(host, &x[word.rs2()], sizeof(Type));                                           \
+      GO_TO(next);                                                                               \
+    }                                                                                            \
+    ASK_HART(Store(address, sizeof(Type), x[word.rs2()]));                                       \
+  }                                                                                              \
   FOLLOW_FLOW();
   COPPICE_STORES(X)
 #undef X

@@ -91,11 +91,11 @@ class Mmu {
   // A page that some entry of the TLB may have been translated through.
   struct Table {
     const std::byte* host;
-    uint64_t first_address;  // Of the range that it maps.
+    uint64_t first_address;         // Of the range that it maps.
     std::optional<PageIndex> root;  // Of the one address space whose lower half it is in, if so.
-    uint8_t level;           // 0 for the last.
-    bool aliased = false;    // It has been reached in more than one place.
-    uint8_t stores = 0;      // Since a walk last used it.
+    uint8_t level;                  // 0 for the last.
+    bool aliased = false;           // It has been reached in more than one place.
+    uint8_t stores = 0;             // Since a walk last used it.
   };
   using Tables = absl::flat_hash_map<PageIndex, Table>;
 

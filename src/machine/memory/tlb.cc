@@ -59,7 +59,8 @@ void Tlb::ForgetRange(uint64_t address, uint64_t bytes, Owner owner) {
     if (owned && AwakeAddress(its) - address < bytes) Forget(id);
   };
   for (const Privilege privilege : {Privilege::kUser, Privilege::kSupervisor}) {
-    for (const Access access : {Access::kRead, Access::kWrite, Access::kFetch, Access::kTranslated}) {
+    for (const Access access :
+         {Access::kRead, Access::kWrite, Access::kFetch, Access::kTranslated}) {
       const Id first = IdOf(privilege, access, address);
       if (bytes > kPageBytes) {
         filled_.ForEachAmong(first, std::min<uint64_t>(bytes / kPageBytes, SlotsFor(access)),

@@ -1,9 +1,4 @@
 #pragma once
-#ifndef SR
-#define SR 8192
-#define SW 4096
-#define ST 4096
-#endif
 
 #include <array>
 #include <bit>
@@ -101,7 +96,7 @@ class Tlb {
  private:
   using Id = uint16_t;
   // By Access. Only the interpreter fetches.
-  static constexpr std::array<unsigned, kAccessKinds> kSlots = {SR, SW, 256, ST};
+  static constexpr std::array<unsigned, kAccessKinds> kSlots = {8192, 4096, 256, 4096};
   static constexpr std::array<unsigned, kAccessKinds + 1> kFirstIds = {
       0, kSlots[0], kSlots[0] + kSlots[1], kSlots[0] + kSlots[1] + kSlots[2],
       kSlots[0] + kSlots[1] + kSlots[2] + kSlots[3]};

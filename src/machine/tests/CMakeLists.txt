@@ -1,6 +1,6 @@
 coppice_bare_metal(cases
-  guests/cases.cc guests/devices.cc guests/hostile.cc guests/interrupts.cc guests/memory.cc
-  guests/tangle.cc guests/traps.cc)
+  guests/calls.cc guests/cases.cc guests/devices.cc guests/hostile.cc guests/interrupts.cc
+  guests/memory.cc guests/tangle.cc guests/traps.cc)
 coppice_bare_metal(user_mode guests/user_mode.cc)
 
 add_library(machine_trials STATIC

@@ -15,7 +15,7 @@ struct Home {
 constexpr Home kHomes[] = {
     {kA5, Operand::RBX}, {kA4, Operand::RCX}, {kA0, Operand::RDI}, {kA3, Operand::RSI},
     {kA1, Operand::R8},  {kA2, Operand::R9},  {5, Operand::R10},   {6, Operand::R11},  // t0, t1
-    {8, Operand::R13},   {9, Operand::R12},  // s0, s1
+    {8, Operand::R13},   {9, Operand::R12},                                            // s0, s1
 };
 
 static_assert(offsetof(HartState, x) == 0);

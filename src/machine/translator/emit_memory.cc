@@ -70,8 +70,8 @@ bool Emitter::EmitLoadOrStore(Rest rest) {
 // Accesses come in runs from one base register: a function's frame, a structure's fields. A run
 // needs only one look in the TLB. Returns the host address for the access that `rest` starts with.
 //
-// A window on the stack outlasts a step or a refill, since the Runner then checks that the entry for
-// writing at sp is as it was. So it is for writing, and takes in sp wherever that moves.
+// A window on the stack outlasts a step or a refill, since the Runner then checks that the entry
+// for writing at sp is as it was. So it is for writing, and takes in sp wherever that moves.
 Xbyak::RegExp Emitter::OpenWindow(Rest rest) {
   const Reach first = *ReachOf(rest.front());
   const unsigned base = rest.front().word.rs1();
@@ -82,14 +82,17 @@ Xbyak::RegExp Emitter::OpenWindow(Rest rest) {
 
   int64_t moved = 0;
   for (size_t i = 1; i < rest.size() && !apart_; ++i) {
-    if (on_stack) wider = {base, Access::kWrite, std::min(wider.begin, moved), std::max(wider.end, moved + 1)};
+    if (on_stack)
+      wider = {base, Access::kWrite, std::min(wider.begin, moved), std::max(wider.end, moved + 1)};
     const std::optional<int64_t> move = MoveOf(rest[i - 1], base);
     if (!move) break;
     moved += *move;
-    if (on_stack) wider = {base, Access::kWrite, std::min(wider.begin, moved), std::max(wider.end, moved + 1)};
+    if (on_stack)
+      wider = {base, Access::kWrite, std::min(wider.begin, moved), std::max(wider.end, moved + 1)};
     const std::optional<Reach> next = ReachOf(rest[i]);
     if (!next || rest[i].word.rs1() != base) {
-      if (on_stack || UsesOnlyRax(rest[i].op) || (next && stack_ && rest[i].word.rs1() == kSp)) continue;
+      if (on_stack || UsesOnlyRax(rest[i].op) || (next && stack_ && rest[i].word.rs1() == kSp))
+        continue;
       break;
     }
     // A store past a branch may be one that the program has no right to make.

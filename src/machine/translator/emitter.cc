@@ -74,7 +74,9 @@ std::optional<CodeOffset> Emitter::Publish() {
   const std::optional<CodeOffset> hot = store_.Allocate(CodeStore::kHot, hot_bytes_);
   const std::optional<CodeOffset> cold = store_.Allocate(CodeStore::kCold, getSize() - hot_bytes_);
   if (!hot || !cold) return {};
-  const auto place = [&](uint32_t at) { return at < hot_bytes_ ? *hot + at : *cold + at - hot_bytes_; };
+  const auto place = [&](uint32_t at) {
+    return at < hot_bytes_ ? *hot + at : *cold + at - hot_bytes_;
+  };
   const auto end_of = [&](Hole hole) { return place(hole - 4) + 4; };
   const auto point = [&](Hole hole, CodeOffset to) { rewrite(hole - 4, to - end_of(hole), 4); };
 

@@ -57,7 +57,7 @@ class Emitter : public Assembler {
   struct LooseLink {
     Hole hole;
     Link::Kind kind;
-    int64_t offset;          // Of the target, for all but kFar.
+    int64_t offset;         // Of the target, for all but kFar.
     uint32_t argument = 0;  // Where the Link itself is to be written.
   };
   struct Miss {
@@ -148,11 +148,11 @@ class Emitter : public Assembler {
   uint16_t start_ = 0;
   absl::flat_hash_map<uint64_t, uint32_t> code_at_;  // Of each trace, by its offset on the page.
   uint32_t hot_bytes_ = 0;
-  std::vector<Fix> within_;     // Each of these has a different kind of target: a position here,
-  std::vector<Fix> to_store_;   // a CodeOffset,
-  std::vector<Fix> to_traces_;  // the offset of a trace here,
-  std::vector<Fix> to_far_;     // an offset outside the page,
-  std::vector<Fix> to_exits_;   // and the argument of Routines::out_of_budget.
+  std::vector<Fix> within_;        // Each of these has a different kind of target: a position here,
+  std::vector<Fix> to_store_;      // a CodeOffset,
+  std::vector<Fix> to_traces_;     // the offset of a trace here,
+  std::vector<Fix> to_far_;        // an offset outside the page,
+  std::vector<Fix> to_exits_;      // and the argument of Routines::out_of_budget.
   std::vector<Hole> turned_away_;  // From the door.
   std::vector<LooseLink> links_;
   std::vector<Detour> detours_;

@@ -67,9 +67,9 @@ struct Layout {
 
 // The code that all translations share.
 struct Routines {
-  CodeOffset enter;      // Exit (HartState*, const void* code), callable from C++.
+  CodeOffset enter;  // Exit (HartState*, const void* code), callable from C++.
   // These take a guest address in rax.
-  CodeOffset find;       // Called, and returns its code there.
+  CodeOffset find;  // Called, and returns its code there.
   CodeOffset go_to;
   CodeOffset link;       // Goes there, and completes the Link in edx.
   CodeOffset return_to;  // Goes there, and fastest if the last call was made from it.
@@ -77,7 +77,7 @@ struct Routines {
   // These are called with a Step in eax.
   CodeOffset step;
   CodeOffset system_step;  // With the instruction in edx, which saves fetching it.
-  CodeOffset back_out;  // Refunds what is unfinished, and returns its guest address in rax.
+  CodeOffset back_out;     // Refunds what is unfinished, and returns its guest address in rax.
   // For reads and writes. Called after a ProbeTlb of rdx by rax has missed, and clears the zero
   // flag if it has mended that.
   std::array<CodeOffset, 2> refill;

@@ -19,8 +19,8 @@ struct Instruction {
   uint64_t end() const { return offset + bytes; }
 };
 
-// Blocks in the order in which they usually run. It is entered only at its start, so what is learned
-// along it holds to its end, and any branch may leave it.
+// Blocks in the order in which they usually run. It is entered only at its start, so what is
+// learned along it holds to its end, and any branch may leave it.
 using Trace = std::vector<Instruction>;
 inline constexpr size_t kMaxTraceInstructions = 127;
 

@@ -6,7 +6,8 @@ namespace coppice::translator {
 namespace {
 
 // A guest's calls and returns are the host's too. A call pushes the guest's return address and then
-// the host's, and a return that matches the last call needs no look-up. Any other empties the stack.
+// the host's, and a return that matches the last call needs no look-up. Any other empties the
+// stack.
 class RoutineWriter : public Assembler {
  public:
   RoutineWriter(std::span<std::byte> buffer, const Layout& layout, Privilege privilege,

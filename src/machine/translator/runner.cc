@@ -160,7 +160,8 @@ Exit Runner::TakeStep(Step it, uint32_t system_word) {
   state_.now_ns = deadline_ns - budget - it.unfinished;
   const uint64_t resume_pc = state_.pc + it.bytes;
   bool interrupted = true;
-  Watched([&] { interrupted = system_word != 0 ? ExecuteSystem({system_word}) : Interpret(hart_, 1); });
+  Watched(
+      [&] { interrupted = system_word != 0 ? ExecuteSystem({system_word}) : Interpret(hart_, 1); });
   if (interrupted) return Exit::kInterrupted;
   if (state_.pc != resume_pc || disturbed) return Exit::kStepped;
   RefreshConditions();
