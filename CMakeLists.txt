@@ -16,6 +16,7 @@ foreach(part
     src/store
     src/tls
     src/tar
+    src/http
     src/tree
     src/environment
     src/host

@@ -2,11 +2,14 @@ find_package(Protobuf REQUIRED)
 pkg_check_modules(GRPC REQUIRED IMPORTED_TARGET GLOBAL grpc++)
 find_program(GRPC_CPP_PLUGIN grpc_cpp_plugin REQUIRED)
 
-# coppice_proto(NAME FILE [GRPC] [DEPS ...])
+# coppice_proto(NAME FILE [GRPC] [FROM FOLDER] [DEPS ...])
 #
-# A library of the C++ for FILE, which is relative to this folder, as are its generated headers.
+# A library of the C++ for FILE, which is relative to FOLDER or to this one, as are its headers.
 function(coppice_proto name file)
-  cmake_parse_arguments(ARG "GRPC" "" "DEPS" ${ARGN})
+  cmake_parse_arguments(ARG "GRPC" "FROM" "DEPS" ${ARGN})
+  if(NOT ARG_FROM)
+    set(ARG_FROM ${CMAKE_CURRENT_SOURCE_DIR})
+  endif()
   set(root ${PROJECT_BINARY_DIR}/generated/${name})
   file(MAKE_DIRECTORY ${root})
   string(REGEX REPLACE "\\.proto$" "" stem ${root}/${file})
@@ -19,9 +22,8 @@ function(coppice_proto name file)
   endif()
   add_custom_command(
     OUTPUT ${outputs}
-    COMMAND protobuf::protoc -I${CMAKE_CURRENT_SOURCE_DIR} -I${PROJECT_SOURCE_DIR}/src ${options}
-            ${CMAKE_CURRENT_SOURCE_DIR}/${file}
-    DEPENDS ${file})
+    COMMAND protobuf::protoc -I${ARG_FROM} -I${PROJECT_SOURCE_DIR}/src ${options} ${ARG_FROM}/${file}
+    DEPENDS ${ARG_FROM}/${file})
   add_library(${name} STATIC ${outputs})
   target_include_directories(${name} SYSTEM PUBLIC ${root})
   target_link_libraries(${name} PUBLIC protobuf::libprotobuf ${ARG_DEPS})
@@ -34,3 +36,6 @@ coppice_proto(roll_call_api coppice/roll_call.proto GRPC)
 coppice_proto(etcd_api etcd/etcd.proto GRPC)
 coppice_proto(task_log_records coppice/task_log.proto DEPS cluster_messages)
 coppice_proto(peer_api coppice/peer.proto GRPC DEPS api tree_records task_log_records)
+
+coppice_proto(health_api grpc/health/v1/health.proto GRPC FROM /usr/share/grpc-proto)
+coppice_proto(reflection_api grpc/reflection/v1alpha/reflection.proto GRPC FROM /usr/share/grpc-proto)

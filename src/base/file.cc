@@ -75,4 +75,10 @@ fs::path CacheFolder() {
   return fs::absolute(".cache/coppice");
 }
 
+std::filesystem::path ShareFolder() {
+  std::error_code ignored;
+  return std::filesystem::read_symlink("/proc/self/exe", ignored).parent_path().parent_path() /
+         "share/coppice";
+}
+
 }  // namespace coppice

@@ -25,5 +25,7 @@ absl::StatusOr<FileDescriptor> LockFile(const std::filesystem::path& path, bool 
 
 // $COPPICE_CACHE, or "coppice" in the user's cache folder.
 std::filesystem::path CacheFolder();
+// What came with this program: share/coppice, beside its bin.
+std::filesystem::path ShareFolder();
 
 }  // namespace coppice

@@ -1,11 +1,8 @@
 #include "cli/client.h"
 
-#include <absl/strings/str_split.h>
-
 #include <optional>
 #include <thread>
 
-#include "base/file.h"
 #include "cli/local_fleet.h"
 #include "tls/credentials.h"
 #include "tree/journal.h"
@@ -54,8 +51,7 @@ std::string ReasonOf(const absl::Status& status) {
 
 absl::StatusOr<Client> Client::Open(const std::filesystem::path& folder,
                                     std::chrono::nanoseconds patience) {
-  const std::vector<std::string> addresses = absl::StrSplit(
-      ReadFile(folder / "endpoints").value_or(""), absl::ByAnyChar(" \r\n"), absl::SkipEmpty());
+  const std::vector<std::string> addresses = ReadAddresses(folder / "endpoints");
   if (addresses.empty()) return NoFleetError(folder);
   ASSIGN_OR_RETURN(const auto credentials, Credentials::Load(folder / "tls", Role::kClient));
   Client client;

@@ -50,6 +50,8 @@ class CommandLine {
     commands_[&app] = [command](Invocation& invocation) { return command->Run(invocation); };
   }
 
+  const CLI::App& app() const { return app_; }
+
   // Returns the exit code.
   int Run(int argc, char** argv);
 
@@ -71,6 +73,7 @@ CLI::Option* AddSize(CLI::App& app, const std::string& name, uint64_t& bytes,
 
 void AddFleetCommands(CommandLine& line);
 void AddDeploymentCommands(CommandLine& line);
+void AddOperationsCommands(CommandLine& line);
 void AddTreeCommands(CommandLine& line);
 void AddTaskCommands(CommandLine& line);
 void AddFaultCommands(CommandLine& line);

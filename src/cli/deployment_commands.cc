@@ -1,14 +1,12 @@
 // Making a fleet of several machines (docs/deployment.md).
 
-#include <absl/strings/str_split.h>
-#include <spdlog/spdlog.h>
-
 #include <csignal>
 
 #include "base/file.h"
 #include "cli/command_line.h"
 #include "cli/local_fleet.h"
 #include "host/clusters/environment_cache.h"
+#include "host/loop/log.h"
 #include "host/run.h"
 
 namespace coppice::cli {
@@ -63,13 +61,11 @@ struct Server {
     if (advertise.empty() && MachineOf(listen) == "0.0.0.0") {
       return absl::InvalidArgumentError("Others cannot call 0.0.0.0. Give --advertise NAME:PORT.");
     }
-    if (etcd.empty()) {
-      etcd = absl::StrSplit(ReadFile(invocation.Folder() / kEtcdEndpoints).value_or(""),
-                            absl::ByAnyChar(" \r\n"), absl::SkipEmpty());
-    }
+    if (etcd.empty()) etcd = ReadAddresses(invocation.Folder() / kEtcdEndpoints);
     if (!etcd.empty()) return absl::OkStatus();
     return absl::InvalidArgumentError(
-        "Give --etcd, or set COPPICE_DIR to a folder that `coppice init-fleet` or `coppice up` made.");
+        "Give --etcd, or set COPPICE_DIR to a folder that `coppice init-fleet` or `coppice up` "
+        "made.");
   }
 
   fs::path dir;
@@ -132,7 +128,7 @@ struct EtcdMember {
     }
     static std::atomic<bool> stop = false;
     for (const int signal : {SIGTERM, SIGINT}) std::signal(signal, [](int) { stop = true; });
-    spdlog::flush_on(spdlog::level::info);
+    StartLog(address);
     return tree::LocalEtcd({"etcd", address, server.listen, server.etcd, server.dir, server.tls_dir,
                             server.dir / "etcd.pid", server.dir / "etcd.log"})
         .Supervise(trust_disk, [] { return stop.load(); });
@@ -149,6 +145,9 @@ struct Host {
     AddSize(app, "--memory", options.memory_bytes, "Its budget [default: half this machine's]");
     app.add_option("--name", options.name, "[default: what it advertises, or its folder's]");
     app.add_option("--threads", options.threads, "For guests [default: one a CPU]");
+    app.add_option("--web", options.web, "Serve its metrics and its page over HTTPS, here")
+        ->transform(IsAddress())
+        ->type_name("ADDRESS:PORT");
   }
 
   absl::Status Run(Invocation& invocation) {

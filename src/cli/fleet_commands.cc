@@ -51,6 +51,7 @@ struct Up {
         ->check(CLI::Range(1, 4096));
     app.add_option("--port", wishes.port, "The first host's [default: a free one]")
         ->check(CLI::Range(1, 65535));
+    app.add_flag("--web", wishes.web, "Have each host serve HTTPS too, for Prometheus");
   }
 
   absl::Status Run(Invocation& invocation) const {

@@ -1,5 +1,6 @@
 #include "cli/local_fleet.h"
 
+#include <absl/strings/str_split.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -54,6 +55,10 @@ absl::Status WriteEndpoints(const fs::path& folder, const std::vector<std::strin
   return WriteFileAtomically(folder / kEndpoints, lines(hosts));
 }
 
+std::vector<std::string> ReadAddresses(const fs::path& file) {
+  return absl::StrSplit(ReadFile(file).value_or(""), absl::ByAnyChar(" \r\n"), absl::SkipEmpty());
+}
+
 absl::StatusOr<LocalFleet> LocalFleet::Load(const fs::path& folder) {
   const absl::StatusOr<std::string> text = ReadFile(folder / kDescription);
   if (absl::IsNotFound(text.status())) return NoFleetError(folder);
@@ -63,7 +68,7 @@ absl::StatusOr<LocalFleet> LocalFleet::Load(const fs::path& folder) {
     LocalFleet fleet(folder);
     for (const Json& member : saved.at("etcd")) fleet.etcd_.push_back(member.at("address"));
     for (const Json& host : saved.at("hosts")) {
-      fleet.hosts_.push_back({host.at("name"), host.at("address")});
+      fleet.hosts_.push_back({host.at("name"), host.at("address"), host.value("web", "")});
     }
     fleet.memory_bytes_ = saved.at("memory_bytes");
     fleet.threads_ = saved.at("threads");
@@ -78,8 +83,8 @@ absl::Status LocalFleet::Save() const {
   Json saved = {{"memory_bytes", memory_bytes_}, {"threads", threads_}};
   for (const std::string& address : etcd_) saved["etcd"].push_back({{"address", address}});
   std::vector<std::string> endpoints;
-  for (const auto& [name, address] : hosts_) {
-    saved["hosts"].push_back({{"name", name}, {"address", address}});
+  for (const auto& [name, address, web] : hosts_) {
+    saved["hosts"].push_back({{"name", name}, {"address", address}, {"web", web}});
     endpoints.push_back(address);
   }
   RETURN_IF_ERROR(WriteFileAtomically(folder_ / kDescription, saved.dump(2) + "\n"));
@@ -130,8 +135,10 @@ absl::StatusOr<LocalFleet> LocalFleet::Launch(const fs::path& folder, const Wish
 absl::StatusOr<std::string> LocalFleet::NewAddress() const {
   while (true) {
     ASSIGN_OR_RETURN(std::string address, FreeLoopbackAddress());
-    if (std::ranges::count(etcd_, address) + std::ranges::count(hosts_, address, &Host::address) ==
-        0) {
+    const auto has_it = [&](const Host& host) {
+      return host.address == address || host.web == address;
+    };
+    if (std::ranges::count(etcd_, address) == 0 && std::ranges::none_of(hosts_, has_it)) {
       return address;
     }
   }
@@ -157,7 +164,8 @@ absl::Status LocalFleet::Grant(const Wishes& wishes) {
   for (size_t i = 0; i < hosts_.size(); ++i) {
     const std::string address =
         wishes.port != 0 ? fmt::format("127.0.0.1:{}", wishes.port + i) : hosts_[i].address;
-    const bool changes = address != hosts_[i].address ||
+    const bool gains_web = hosts_[i].web.empty() && (wishes.web || !hosts_[0].web.empty());
+    const bool changes = address != hosts_[i].address || gains_web ||
                          (wishes.memory_bytes != 0 && wishes.memory_bytes != memory_bytes_) ||
                          (wishes.threads != 0 && wishes.threads != threads_);
     if (changes && DaemonOf(hosts_[i]).pid()) {
@@ -166,6 +174,9 @@ absl::Status LocalFleet::Grant(const Wishes& wishes) {
           hosts_[i].name, FormatSize(memory_bytes_), hosts_[i].address));
     }
     hosts_[i].address = address;
+    if (gains_web) {
+      ASSIGN_OR_RETURN(hosts_[i].web, NewAddress());
+    }
   }
   if (wishes.threads != 0) threads_ = wishes.threads;
   if (wishes.memory_bytes != 0) memory_bytes_ = wishes.memory_bytes;
@@ -208,12 +219,17 @@ absl::Status LocalFleet::Start(std::vector<Daemon>& started) {
     Daemon& daemon = daemons.emplace_back(DaemonOf(host));
     if (daemon.pid()) continue;
     started.push_back(daemon);
-    RETURN_IF_ERROR(daemon.Start(
-        {fs::read_symlink("/proc/self/exe"), "host", "--name=" + host.name,
-         "--listen=" + host.address, fmt::format("--etcd={}", fmt::join(etcd_, ",")),
-         "--dir=" + (folder_ / "hosts" / host.name).string(), "--tls=" + (folder_ / "tls").string(),
-         fmt::format("--memory={}", memory_bytes_), fmt::format("--threads={}", threads_)},
-        Daemon::Lifetime::kIndependent));
+    std::vector<std::string> command = {fs::read_symlink("/proc/self/exe"),
+                                        "host",
+                                        "--name=" + host.name,
+                                        "--listen=" + host.address,
+                                        fmt::format("--etcd={}", fmt::join(etcd_, ",")),
+                                        "--dir=" + (folder_ / "hosts" / host.name).string(),
+                                        "--tls=" + (folder_ / "tls").string(),
+                                        fmt::format("--memory={}", memory_bytes_),
+                                        fmt::format("--threads={}", threads_)};
+    if (!host.web.empty()) command.push_back("--web=" + host.web);
+    RETURN_IF_ERROR(daemon.Start(command, Daemon::Lifetime::kIndependent));
   }
   ASSIGN_OR_RETURN(const auto credentials, Credentials::Load(folder_ / "tls", Role::kClient));
   for (size_t i = 0; i < hosts_.size(); ++i) {
@@ -259,7 +275,7 @@ absl::StatusOr<std::vector<std::string>> LocalFleet::Down(const fs::path& folder
     names.push_back(host.name());
     // It is not our child, so its last words are all that we have of its exit code.
     const std::string last = host.LogTail(1);
-    if (!force && last.find("[error]") != std::string::npos)
+    if (!force && last.find(R"("level":"error")") != std::string::npos)
       complaints += host.name() + ": " + last;
   }
   for (const tree::LocalEtcd& member : members) {

@@ -18,6 +18,7 @@ inline constexpr char kEtcdEndpoints[] = "etcd-endpoints";
 absl::Status WriteEndpoints(const std::filesystem::path& folder,
                             const std::vector<std::string>& hosts,
                             const std::vector<std::string>& etcd);
+std::vector<std::string> ReadAddresses(const std::filesystem::path& file);
 // Half of the memory that this machine, or this container, has.
 uint64_t DefaultBudget();
 
@@ -30,7 +31,8 @@ class LocalFleet {
     size_t etcd_members = 0;
     uint64_t memory_bytes = 0;
     int threads = 0;
-    int port = 0;  // The first host's. The others follow it.
+    int port = 0;      // The first host's. The others follow it.
+    bool web = false;  // Whether hosts also serve HTTPS, each on a free port.
   };
 
   // Starts whatever is not running, and returns once it all serves. If that fails, it stops what it
@@ -50,6 +52,7 @@ class LocalFleet {
   struct Host {
     std::string name;
     std::string address;
+    std::string web;  // Empty for none.
   };
 
   explicit LocalFleet(std::filesystem::path folder) : folder_(std::move(folder)) {}

@@ -17,6 +17,7 @@ int main(int argc, char** argv) {
   AddLookCommands(line);
   AddPastCommands(line);
   AddMcpCommand(line);
+  AddOperationsCommands(line);
   AddDeploymentCommands(line);
   return line.Run(argc, argv);
 }

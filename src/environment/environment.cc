@@ -239,10 +239,19 @@ absl::StatusOr<Environment> Read(const toml::table& document, const fs::path& fo
 
 }  // namespace
 
+std::vector<std::string> BundledEnvironments() {
+  std::error_code ignored;
+  std::vector<std::string> names;
+  for (const auto& entry : fs::directory_iterator(ShareFolder() / "environments", ignored)) {
+    names.push_back(entry.path().filename());
+  }
+  std::ranges::sort(names);
+  return names;
+}
+
 absl::StatusOr<fs::path> FindEnvironment(const std::string& name_or_path) {
   std::error_code ignored;
-  const fs::path bundled = fs::read_symlink("/proc/self/exe", ignored).parent_path().parent_path() /
-                           "share/coppice/environments";
+  const fs::path bundled = ShareFolder() / "environments";
   const fs::path path = name_or_path;
   if (path == path.filename() && fs::exists(bundled / path / kFileName, ignored)) {
     return bundled / path;
@@ -252,14 +261,9 @@ absl::StatusOr<fs::path> FindEnvironment(const std::string& name_or_path) {
     return fs::absolute(path).parent_path();
   }
 
-  std::vector<std::string> names;
-  for (const auto& entry : fs::directory_iterator(bundled, ignored)) {
-    names.push_back(entry.path().filename());
-  }
-  std::ranges::sort(names);
   return absl::NotFoundError(fmt::format(
       "there is no environment \"{}\": name a folder that has an {}, or one of those bundled: {}",
-      name_or_path, kFileName, fmt::join(names, ", ")));
+      name_or_path, kFileName, fmt::join(BundledEnvironments(), ", ")));
 }
 
 absl::StatusOr<Environment> ReadEnvironment(const fs::path& folder) {

@@ -43,6 +43,7 @@ struct Environment {
 
 // The folder of a bundled environment, or else the path itself: a folder or its environment.toml.
 absl::StatusOr<std::filesystem::path> FindEnvironment(const std::string& name_or_path);
+std::vector<std::string> BundledEnvironments();
 
 // An error names the line at fault.
 absl::StatusOr<Environment> ReadEnvironment(const std::filesystem::path& folder);

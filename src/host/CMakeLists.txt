@@ -1,5 +1,7 @@
 find_package(Boost 1.81 REQUIRED COMPONENTS fiber context)
+find_package(nlohmann_json REQUIRED)
 find_package(spdlog REQUIRED)
+pkg_check_modules(PROMETHEUS REQUIRED IMPORTED_TARGET prometheus-cpp-core)
 
 coppice_library(host
   SOURCES
@@ -9,7 +11,7 @@ coppice_library(host
     api/tasks.cc api/upload.cc api/views.cc
     api/capture.cc api/faults.cc api/guest_files.cc api/history.cc api/input_text.cc
     api/parting.cc api/past.cc
-    loop/errors.cc loop/loop.cc loop/rpc_server.cc
+    loop/errors.cc loop/log.cc loop/loop.cc loop/rpc_server.cc
     clusters/checkpointer.cc clusters/engine_link.cc clusters/environment_cache.cc
     clusters/environments.cc
           clusters/first_boot.cc clusters/input_record.cc clusters/pauses.cc clusters/recorder.cc
@@ -17,11 +19,16 @@ coppice_library(host
     clusters/unrecorded.cc clusters/waypoint.cc
     fleet/failover.cc fleet/gauge.cc fleet/heirs.cc fleet/peers.cc fleet/placement.cc
     fleet/reservations.cc fleet/router.cc fleet/seating.cc fleet/standbys.cc
+    operations/calls.cc operations/metrics.cc operations/site.cc operations/standard_services.cc
+    operations/survey.cc
     storage/borrower.cc storage/copies.cc storage/environment_spreader.cc storage/fleet_store.cc
     storage/holders.cc storage/lender.cc storage/replicator.cc storage/replicator_repair.cc
     storage/sources.cc storage/storage.cc storage/store_keeper.cc
   DEPS api engine environment peer_api store task_log_records tree Boost::fiber Boost::context
-       absl::any_invocable absl::cleanup absl::cord spdlog::spdlog)
+       absl::any_invocable absl::cleanup absl::cord spdlog::spdlog
+       health_api http reflection_api absl::time nlohmann_json::nlohmann_json PkgConfig::PROMETHEUS)
+set_property(SOURCE api/fleet.cc PROPERTY COMPILE_DEFINITIONS COPPICE_VERSION="${PROJECT_VERSION}")
+file(CREATE_LINK ${PROJECT_SOURCE_DIR}/web ${PROJECT_BINARY_DIR}/share/coppice/web SYMBOLIC)
 add_dependencies(host coppice-engine coppice-image)
 
 coppice_test(task_log_test SOURCES clusters/task_log_test.cc DEPS host)

@@ -50,6 +50,13 @@ absl::Status Host::Start() {
     if (std::exchange(noted, revision) == revision) return absl::OkStatus();
     return Blocking([&] { return WriteFile(options.dir / kWitness, std::to_string(revision)); });
   });
+  disk_free_bytes = std::filesystem::space(options.dir, ignored).available;
+  Keep("measuring the disk", 5s, [this] {
+    std::error_code error;
+    disk_free_bytes =
+        Blocking([&] { return std::filesystem::space(options.dir, error).available; });
+    return absl::ErrnoToStatus(error.value(), options.dir.string());
+  });
   Keep("checkpointing", 500ms, [this] { return TakeDueCheckpoints(); });
   Keep("sending standbys", 500ms, [this] { return standbys.SendDue(*std::shared_ptr(engine)); });
   Keep("settling pauses", 1s, [this] { return pauses.SettleTheRest(); });
@@ -127,6 +134,7 @@ absl::Status Host::StartEngine() {
 // Every resident has ended with it. They are recovered as after a restart.
 void Host::OnEngineExit(const absl::Status& why) {
   spdlog::error("the engine stopped: {}", why.ToString());
+  ++engine_exits;
   events.Add("engine stopped", "", options.name, std::string(why.message()));
   keeper.NoteGarbage();
   Spawn([this] {

@@ -8,6 +8,7 @@
 #include "host/fleet/failover.h"
 #include "host/fleet/seating.h"
 #include "host/fleet/standbys.h"
+#include "host/operations/calls.h"
 #include "host/run.h"
 #include "host/storage/environment_spreader.h"
 #include "host/storage/store_keeper.h"
@@ -60,12 +61,16 @@ class Host {
   Standbys standbys{journal, storage, replicator, lender, recorder, residents, checkpointer};
   Failover failover{journal, peers, seating};
   EventLog events;
+  Calls calls;
+  uint64_t engine_exits = 0;
+  uint64_t disk_free_bytes = 0;  // As of a few seconds ago, since asking may block.
 
   Turns requests;  // By request id.
   Turns streams;   // By task and direction.
   // Each of these holds a spare thread and some memory for long, and the journal needs threads too.
   Slots exports{8};
   Slots creates{16};
+  Slots pages{4};
 
  private:
   absl::Status StartEngine();

@@ -7,6 +7,7 @@
 
 #include "base/file.h"
 #include "host/api/api.h"
+#include "host/operations/site.h"
 #include "host/restart.h"
 #include "tree/etcd.h"
 
@@ -18,6 +19,7 @@ using namespace std::chrono_literals;
 // What has threads of its own, and so is never destroyed.
 struct Daemon {
   RpcServer server;
+  std::unique_ptr<HttpServer> web;
   std::unique_ptr<tree::Journal> journal;
   std::unique_ptr<Peers> peers;
   std::unique_ptr<Host> host;  // Null until the journal has loaded the tree.
@@ -73,6 +75,11 @@ absl::StatusOr<std::unique_ptr<tree::Journal>> OpenJournal(const HostOptions& op
   journal.host.set_address(
       fmt::format("{}:{}", options.listen.substr(0, options.listen.rfind(':')), port));
   if (!options.advertise.empty()) journal.host.set_address(options.advertise);
+  if (daemon.web != nullptr) {
+    const std::string& address = journal.host.address();
+    journal.host.set_web_address(
+        fmt::format("{}:{}", address.substr(0, address.rfind(':')), daemon.web->port()));
+  }
   journal.host.set_pid(getpid());
   journal.host.set_dir(options.dir);
   journal.host.set_budget_bytes(options.memory_bytes);
@@ -104,7 +111,7 @@ absl::Status RunHost(const HostOptions& options) {
   sigaddset(&stop_signals, SIGINT);
   pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
   std::signal(SIGPIPE, SIG_IGN);
-  spdlog::flush_on(spdlog::level::info);
+  StartLog(options.name);
   const WallClock::time_point began = WallClock::now();
 
   AwaitEarlierEngine();
@@ -117,6 +124,9 @@ absl::Status RunHost(const HostOptions& options) {
   AwaitEtcd(options, for_etcd, stop_signals);
   static Daemon& daemon = *new Daemon;
   RETURN_IF_ERROR(daemon.server.Listen(options.listen, credentials.ForServer()));
+  if (!options.web.empty()) {
+    ASSIGN_OR_RETURN(daemon.web, HttpServer::Listen(options.web, &credentials));
+  }
   ASSIGN_OR_RETURN(std::unique_ptr<Store> store, Store::Open(options.dir / "store"));
   ASSIGN_OR_RETURN(daemon.journal, OpenJournal(options, for_etcd, daemon));
   daemon.peers = std::make_unique<Peers>(*daemon.journal, credentials);
@@ -125,6 +135,7 @@ absl::Status RunHost(const HostOptions& options) {
     daemon.host = std::make_unique<Host>(options, *daemon.journal, *daemon.peers, std::move(store));
     RETURN_IF_ERROR(daemon.host->Start());
     api::Serve(*daemon.host, daemon.server);
+    if (daemon.web != nullptr) ServePages(*daemon.host, *daemon.web);
     return absl::OkStatus();
   }));
   spdlog::info("{} serves on {} after {:.3f} s", options.name, daemon.journal->host().address(),

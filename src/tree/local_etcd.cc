@@ -143,7 +143,7 @@ absl::Status LocalEtcd::Launch(const std::vector<std::string>& peer_urls, bool i
       "--snapshot-count=5000",
       "--max-snapshots=2",
       "--max-wals=2",
-      fmt::format("--quota-backend-bytes={}", 8_GiB),
+      fmt::format("--quota-backend-bytes={}", kQuotaBytes),
   };
   ASSIGN_OR_RETURN(const Credentials tls, credentials());
   for (const std::string_view side : {"--", "--peer-"}) {

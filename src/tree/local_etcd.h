@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/units.h"
 #include "tls/credentials.h"
 #include "tree/daemon.h"
 #include "tree/roll_call.h"
@@ -19,6 +20,8 @@ namespace coppice::tree {
 // If they have none, it compares its log with all of theirs first (roll_call.h).
 class LocalEtcd {
  public:
+  static constexpr uint64_t kQuotaBytes = 8_GiB;  // Beyond it, etcd refuses every write.
+
   struct Options {
     std::string name;
     std::string address;               // As others call it. Its peers use the next port up.

@@ -3,6 +3,8 @@
 #include <functional>
 
 #include "host/loop/patience.h"
+#include "host/operations/site.h"
+#include "host/operations/standard_services.h"
 
 namespace coppice::api {
 namespace {
@@ -160,9 +162,13 @@ void Serve(Host& host, RpcServer& server) {
   server.Serve(&Service::RequestEvents, std::bind_front(&EventLog::Stream, &host.events));
   server.Serve(&Service::RequestCheck, with_call(Check));
   server.Serve(&Service::RequestDrain, with_call(Drain));
+  server.Serve(&Service::RequestPage, Plain(host, Page));
 
   ServePeers(host, server);
   ServeStorage(host, server);
+  ServeHealth(host.journal, server);
+  ServeReflection(server);
+  server.Observe(std::bind_front(&Calls::Note, &host.calls));
 }
 
 }  // namespace coppice::api

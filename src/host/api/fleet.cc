@@ -14,6 +14,7 @@ v1::Host Describe(const tree::Tree& tree, const tree::Host& record) {
   host.set_address(record.address());
   host.set_serving(tree.IsAlive(record.name()));
   host.set_drained(tree.IsDrained(record.name()));
+  host.set_web_address(record.web_address());
   host.set_pid(record.pid());
   host.set_dir(record.dir());
   host.set_budget_bytes(record.budget_bytes());
@@ -35,6 +36,27 @@ void AddCounters(const google::protobuf::Message& message,
   }
 }
 
+v1::Activity ActivityOfAbsent(const Host& host, const tree::ClusterId& id) {
+  v1::Activity activity;
+  activity.set_cluster(id);
+  const absl::Status failure = host.residents.LastFailure(id);
+  activity.set_recovering(!absl::IsDataLoss(failure));
+  activity.set_stalled(std::string(failure.message()));
+  return activity;
+}
+
+void AddTroubles(const Host& host, std::span<const tree::ClusterId> hosted, v1::Host& self) {
+  for (const tree::ClusterId& id : hosted) {
+    const ResidentPtr cluster = host.residents.Find(id);
+    const auto seen = host.gauge.troubled().find(id);
+    if (cluster == nullptr) {
+      *self.add_activity() = ActivityOfAbsent(host, id);
+    } else if (seen != host.gauge.troubled().end()) {
+      *self.add_activity() = ActivityOf(*cluster, seen->second);
+    }
+  }
+}
+
 void AddActivity(Host& host, const engine::Status& status, bool with_weights, v1::Host& self) {
   std::unordered_map<uint64_t, const engine::ClusterStatus*> by_id;
   for (const engine::ClusterStatus& cluster : status.clusters())
@@ -48,10 +70,7 @@ void AddActivity(Host& host, const engine::Status& status, bool with_weights, v1
       if (with_weights) AddWeight(*cluster, activity);
       continue;
     }
-    activity.set_cluster(id);
-    const absl::Status failure = host.residents.LastFailure(id);
-    activity.set_recovering(!absl::IsDataLoss(failure));
-    activity.set_stalled(std::string(failure.message()));
+    activity = ActivityOfAbsent(host, id);
   }
 }
 
@@ -68,7 +87,11 @@ absl::Status AddOwnFigures(Host& host, const v1::HostsRequest& request, v1::Host
   self.set_used_bytes(reply.status().used_bytes());
   self.set_reserved_bytes(reply.status().reserved_bytes());
   self.set_store_bytes(store.disk_bytes);
-  self.set_cluster_count(host.residents.Hosted().size());
+  self.set_disk_free_bytes(host.disk_free_bytes);
+  self.set_version(COPPICE_VERSION);
+  *self.mutable_fork_times() = host.calls.ForkTimes();
+  const std::vector<tree::ClusterId> hosted = host.residents.Hosted();
+  self.set_cluster_count(hosted.size());
 
   auto& counters = *self.mutable_counters();
   AddCounters(reply.status(), counters);
@@ -95,7 +118,12 @@ absl::Status AddOwnFigures(Host& host, const v1::HostsRequest& request, v1::Host
   counters["objects_in_care"] = host.replicator.last_survey().objects;
   counters["objects_short_of_copies"] = host.replicator.last_survey().short_of_copies;
   counters["journal_reachable"] = host.journal.Health().ok() ? 1 : 0;
-  if (request.with_activity()) AddActivity(host, reply.status(), request.with_weights(), self);
+  counters["engine_exits"] = host.engine_exits;
+  if (request.with_activity()) {
+    AddActivity(host, reply.status(), request.with_weights(), self);
+  } else if (request.with_troubles()) {
+    AddTroubles(host, hosted, self);
+  }
   return absl::OkStatus();
 }
 

@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "base/fault_point.h"
+#include "host/loop/log.h"
 #include "host/loop/patience.h"
 #include "pages/hash.h"
 
@@ -113,7 +114,8 @@ absl::StatusOr<ResidentPtr> Residents::FindOrRecover(const tree::ClusterId& id, 
                                               node.owner(), journal_.host().name()));
   }
   const ResidentPtr cluster = Add(id);
-  Spawn([this, cluster, background] {
+  Spawn([this, cluster, background, request_id = RequestScope::Current()] {
+    const RequestScope scope(request_id);
     absl::Status status = Recover(cluster, background);
     if (absl::IsDataLoss(status) && repair_()) status = Recover(cluster, background);
     if (!cluster->status().ok()) return;

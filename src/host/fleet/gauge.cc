@@ -10,6 +10,7 @@ namespace {
 constexpr double kMemorySeconds = 10;
 // A live cluster that keeps less of wall pace than this wants no more than if it kept this much.
 constexpr double kSlowestPace = 0.25;
+constexpr double kLivePace = 0.95;
 
 }  // namespace
 
@@ -34,10 +35,13 @@ absl::Status Gauge::Measure(EngineLink& engine) {
       std::min(static_cast<double>(reply.status().pool_bytes()) / allocated_bytes, 1.0);
 
   const auto earlier = std::exchange(readings_, {});
+  troubled_.clear();
   for (const ResidentPtr& cluster : residents_.AllOpen()) {
     const absl::StatusOr<tree::Node> node = journal_.Get(cluster->id());
     if (!node.ok() || !by_id.contains(cluster->engine_id())) continue;
     const engine::ClusterStatus& status = *by_id[cluster->engine_id()];
+    const bool behind = !status.paused() && status.pace() > 0 && status.pace() < kLivePace;
+    if (behind || !status.stalled().empty()) troubled_[cluster->id()] = status;
     const auto found = earlier.find(cluster->id());
     Reading reading = found != earlier.end() ? found->second : Reading();
 

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <map>
 #include <unordered_map>
 
 #include "host/clusters/residents.h"
@@ -35,6 +36,9 @@ class Gauge {
   }
   uint64_t promised_clusters() const { return promised_clusters_; }
 
+  // The clusters that were last seen stalled, or too slow to be called live.
+  const std::map<tree::ClusterId, engine::ClusterStatus>& troubled() const { return troubled_; }
+
  private:
   struct Reading {
     uint64_t cpu_ns = 0;
@@ -45,6 +49,7 @@ class Gauge {
   const tree::Journal& journal_;
   const Residents& residents_;
   std::unordered_map<tree::ClusterId, Reading> readings_;
+  std::map<tree::ClusterId, engine::ClusterStatus> troubled_;
   WallClock::time_point measured_at_;
   peer::Demand promised_;
   uint64_t promised_clusters_ = 0;

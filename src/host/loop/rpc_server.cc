@@ -39,8 +39,7 @@ absl::Status RpcServer::Listen(const std::string& address,
   builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_TIME_MS, 60'000);
   builder.SetMaxReceiveMessageSize(kMaxMessageBytes);
   builder.AddListeningPort(address, std::move(credentials), &port_);
-  builder.RegisterService(&service_);
-  builder.RegisterService(&peer_service_);
+  std::apply([&](auto&... service) { (builder.RegisterService(&service), ...); }, services_);
   queue_ = builder.AddCompletionQueue();
   server_ = builder.BuildAndStart();
   if (server_ == nullptr) {
@@ -95,6 +94,7 @@ RpcServer::Exchange::Exchange(grpc::ServerCompletionQueue& queue, Work on_accept
 }
 
 bool RpcServer::Exchange::Admit(RpcServer& server, bool hosts_only) {
+  began_ = WallClock::now();
   on_accept_();
   call.forwarded_ = context.client_metadata().contains(kForwardedHeader) &&
                     Credentials::IsHost(*context.auth_context());
@@ -113,8 +113,15 @@ grpc::Status RpcServer::Exchange::Report(const absl::Status& status) {
   return {static_cast<grpc::StatusCode>(CodeOf(error.reason())), error.message()};
 }
 
-void RpcServer::Exchange::Finish(Operation send_status) {
-  Complete(send_status);
+void RpcServer::Exchange::Finish(const absl::Status& status, Operation send_status) {
+  served_.forwarded = call.forwarded_;
+  served_.seconds = SecondsSince(began_);
+  served_.status = status;
+  Complete([&](void* tag) {
+    send_status(tag);
+    if (observed_by_ == nullptr || observed_by_->closed_ || !observed_by_->observer_) return;
+    observed_by_->observer_(served_);
+  });
   AwaitDone();
 }
 

@@ -9,6 +9,9 @@
 #include "base/status.h"
 #include "coppice/peer.grpc.pb.h"
 #include "coppice/v1/coppice.grpc.pb.h"
+#include "grpc/health/v1/health.grpc.pb.h"
+#include "grpc/reflection/v1alpha/reflection.grpc.pb.h"
+#include "host/loop/log.h"
 #include "host/loop/loop.h"
 
 namespace coppice {
@@ -39,6 +42,15 @@ class Call {
   Condition* awaited_ = nullptr;
 };
 
+// A call of the public API that has been answered.
+struct Served {
+  std::string_view method;
+  std::string cluster;  // The first that it named.
+  bool forwarded = false;
+  double seconds = 0;
+  absl::Status status;
+};
+
 // These wait, and return false once the stream has ended.
 template <typename Message>
 using Reader = std::function<bool(Message&)>;
@@ -50,6 +62,8 @@ class RpcServer {
  public:
   using Service = v1::Coppice::AsyncService;
   using PeerService = peer::Peer::AsyncService;  // Its handlers see only calls from hosts.
+  using HealthService = grpc::health::v1::Health::AsyncService;
+  using ReflectionService = grpc::reflection::v1alpha::ServerReflection::AsyncService;
 
   absl::Status Listen(const std::string& address,
                       std::shared_ptr<grpc::ServerCredentials> credentials);
@@ -57,6 +71,9 @@ class RpcServer {
 
   // Fails every public call, present and future. Other hosts' own calls are still served.
   void Close();
+
+  // `observer` runs in the call's fiber, once the answer is on its way.
+  void Observe(std::function<void(const Served&)> observer) { observer_ = std::move(observer); }
 
   // The handler is StatusOr<Reply>(const Request&, Call&).
   template <typename Owner, typename Request, typename Reply, typename Handler, typename... Rest>
@@ -67,8 +84,9 @@ class RpcServer {
       Request request;
       grpc::ServerAsyncResponseWriter<Reply> responder(&exchange.context);
       if (!exchange.Accept(*this, accept, &request, &responder)) return;
+      exchange.Identify(request);
       const absl::StatusOr<Reply> reply = handler(request, exchange.call);
-      exchange.Finish([&](void* tag) { exchange.Answer(responder, reply, tag); });
+      exchange.Finish(reply.status(), [&](void* tag) { exchange.Answer(responder, reply, tag); });
     });
   }
 
@@ -82,7 +100,7 @@ class RpcServer {
       Request request;
       grpc::ServerAsyncResponseWriter<Reply> responder(&exchange.context);
       if (!exchange.Accept(*this, accept, &request, &responder)) return;
-      exchange.Finish([&](void* tag) {
+      exchange.Finish(absl::OkStatus(), [&](void* tag) {
         Blocking([&] {
           const absl::StatusOr<Reply> reply = handler(request);
           exchange.Answer(responder, reply, tag);
@@ -101,8 +119,9 @@ class RpcServer {
       Request request;
       grpc::ServerAsyncWriter<Reply> stream(&exchange.context);
       if (!exchange.Accept(*this, accept, &request, &stream)) return;
+      exchange.Identify(request);
       const absl::Status status = handler(request, WriterTo<Reply>(stream), exchange.call);
-      exchange.Finish([&](void* tag) { stream.Finish(exchange.Report(status), tag); });
+      exchange.Finish(status, [&](void* tag) { stream.Finish(exchange.Report(status), tag); });
     });
   }
 
@@ -115,10 +134,12 @@ class RpcServer {
       grpc::ServerAsyncReaderWriter<Reply, Request> stream(&exchange.context);
       if (!exchange.Accept(*this, accept, &stream)) return;
       const Reader<Request> read = [&](Request& request) {
-        return Complete([&](void* tag) { stream.Read(&request, tag); });
+        const bool more = Complete([&](void* tag) { stream.Read(&request, tag); });
+        exchange.Identify(request);
+        return more;
       };
       const absl::Status status = handler(read, WriterTo<Reply>(stream), exchange.call);
-      exchange.Finish([&](void* tag) { stream.Finish(exchange.Report(status), tag); });
+      exchange.Finish(status, [&](void* tag) { stream.Finish(exchange.Report(status), tag); });
     });
   }
 
@@ -136,10 +157,23 @@ class RpcServer {
     template <typename Owner, typename Method, typename... Arguments>
     bool Accept(RpcServer& server, Method Owner::*accept, Arguments... arguments) {
       constexpr bool kPrivate = std::is_base_of_v<Owner, PeerService>;
-      Owner& service = std::get<kPrivate>(std::tie(server.service_, server.peer_service_));
+      Owner& service = std::get < kPrivate                       ? 0
+                       : std::is_base_of_v<Owner, Service>       ? 1
+                       : std::is_base_of_v<Owner, HealthService> ? 2
+                                                                 : 3 > (server.services_);
+      if (std::is_base_of_v<Owner, Service>) observed_by_ = &server;
       const bool accepted = Complete(
           [&](void* tag) { (service.*accept)(&context, arguments..., &queue_, &queue_, tag); });
       return accepted && Admit(server, kPrivate);
+    }
+    // By its first message. From then on, whatever its fiber logs carries its request id.
+    template <typename Request>
+    void Identify(const Request& request) {
+      if (!served_.method.empty()) return;
+      served_.method = Request::descriptor()->name();
+      served_.method = served_.method.substr(0, served_.method.rfind("Request"));
+      served_.cluster = FirstClusterOf(request);
+      if constexpr (requires { request.request_id(); }) log_scope_.emplace(request.request_id());
     }
     template <typename Reply>
     void Answer(grpc::ServerAsyncResponseWriter<Reply>& responder,
@@ -148,7 +182,7 @@ class RpcServer {
       responder.FinishWithError(Report(reply.status()), tag);
     }
     grpc::Status Report(const absl::Status& status);
-    void Finish(Operation send_status);
+    void Finish(const absl::Status& status, Operation send_status);
 
     grpc::ServerContext context;
     Call call;
@@ -160,7 +194,24 @@ class RpcServer {
     grpc::ServerCompletionQueue& queue_;
     Work on_accept_;
     Tag on_done_;
+    const RpcServer* observed_by_ = nullptr;
+    WallClock::time_point began_;
+    Served served_;
+    std::optional<RequestScope> log_scope_;
   };
+
+  template <typename Request>
+  static std::string FirstClusterOf(const Request& request) {
+    if constexpr (requires { request.cluster().size(); }) return request.cluster();
+    if constexpr (requires { request.target().cluster(); }) return request.target().cluster();
+    if constexpr (requires { request.clusters(0).size(); }) {
+      if (!request.clusters().empty()) return request.clusters(0);
+    }
+    if constexpr (requires { request.targets(0).cluster(); }) {
+      if (!request.targets().empty()) return request.targets(0).cluster();
+    }
+    return "";
+  }
 
   // Starts an operation and waits for it.
   static bool Complete(Operation start);
@@ -174,8 +225,8 @@ class RpcServer {
   // Keeps one fiber waiting for the method's next call.
   void KeepAccepting(const std::function<void(Exchange&)>& serve);
 
-  Service service_;
-  PeerService peer_service_;
+  std::tuple<PeerService, Service, HealthService, ReflectionService> services_;
+  std::function<void(const Served&)> observer_;
   std::unique_ptr<grpc::ServerCompletionQueue> queue_;
   std::unique_ptr<grpc::Server> server_;
   int port_ = 0;

@@ -1,0 +1,221 @@
+#include <absl/strings/ascii.h>
+
+#include <future>
+#include <set>
+
+#include "base/size.h"
+#include "base/units.h"
+#include "cli/doctor.h"
+#include "cli/local_fleet.h"
+#include "tree/etcd.h"
+
+namespace coppice::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr uint64_t kLowDiskBytes = 5_GiB;
+
+// Asks them all at once, since each that is silent takes all of our patience.
+template <typename Ask>
+auto AskEach(const std::vector<std::string>& addresses, Ask ask) {
+  std::vector<std::future<std::invoke_result_t<Ask, std::string>>> answers;
+  answers.reserve(addresses.size());
+  for (const std::string& address : addresses) {
+    answers.push_back(std::async(std::launch::async, ask, address));
+  }
+  return answers;
+}
+
+void ExamineKeys(const fs::path& tls_dir, Findings& findings) {
+  const auto lets_others = [](const fs::path& path, fs::perms what) {
+    std::error_code missing;
+    return (fs::status(path, missing).permissions() & what) != fs::perms::none && !missing;
+  };
+  for (const char* role : {"client", "host", "etcd"}) {
+    const fs::path key = tls_dir / role / "key.pem";
+    if (!lets_others(key, fs::perms::others_read)) continue;
+    findings.Warning("credentials", key.string() + " is not private. It opens the whole fleet",
+                     fmt::format("Run `chmod 600 {}`.", key.string()));
+  }
+  findings.OtherwiseOk("credentials", "The keys are private");
+}
+
+// Returns whether any answers.
+bool ExamineEndpoints(const Invocation& invocation, const Credentials& tls, Findings& findings) {
+  const std::vector<std::string> addresses = ReadAddresses(invocation.Folder() / "endpoints");
+  auto answers = AskEach(addresses, [&](const std::string& address) {
+    grpc::ClientContext context;
+    context.set_deadline(std::chrono::system_clock::now() + invocation.patience);
+    v1::HostsRequest request;
+    request.set_this_host_only(true);
+    v1::HostsReply reply;
+    return v1::Coppice::NewStub(tls.Connect(address))->Hosts(&context, request, &reply);
+  });
+  size_t answering = 0;
+  for (size_t i = 0; i < addresses.size(); ++i) {
+    const grpc::Status answer = answers[i].get();
+    const std::string why = absl::AsciiStrToLower(answer.error_message());
+    if (answer.ok()) {
+      ++answering;
+    } else if (why.find("refused") != std::string::npos) {
+      findings.Problem(
+          "endpoints", "Nothing listens at " + addresses[i],
+          "Run `coppice up`, or start its `coppice host`. It listens once etcd answers.");
+    } else if (why.find("handshake failed") != std::string::npos) {
+      findings.Problem("endpoints", addresses[i] + " has another fleet's credentials",
+                       "Copy tls/client again from the folder that its hosts use.");
+    } else {
+      findings.Problem(
+          "endpoints", addresses[i] + " does not answer: " + answer.error_message(),
+          "See that its machine is up, its host is not frozen, and no firewall is between.");
+    }
+  }
+  findings.OtherwiseOk("endpoints", fmt::format("{} of {} answer", answering, addresses.size()));
+  return answering > 0;
+}
+
+void ExamineEtcd(const Invocation& invocation, Findings& findings) {
+  const std::vector<std::string> members = ReadAddresses(invocation.Folder() / kEtcdEndpoints);
+  const auto tls = Credentials::Load(invocation.Folder() / "tls", Role::kEtcd);
+  if (members.empty() || !tls.ok()) return;  // A client is not given these.
+  auto answers = AskEach(members, [&](const std::string& member) {
+    const auto give_up = std::chrono::steady_clock::now() + invocation.patience;
+    tree::Etcd etcd({member}, *tls);
+    while (true) {
+      auto status = etcd.Status();
+      if (status.ok() || std::chrono::steady_clock::now() > give_up) return status;
+      std::this_thread::sleep_for(std::chrono::milliseconds(100));
+    }
+  });
+  uint64_t largest = 0;
+  for (size_t i = 0; i < members.size(); ++i) {
+    const auto answer = answers[i].get();
+    if (answer.ok()) {
+      largest = std::max(largest, answer->file_bytes());
+    } else {
+      findings.Problem(
+          "etcd", fmt::format("The member at {} does not answer", members[i]),
+          "Run `coppice up`, or start its `coppice etcd`. Most must be up at all times.");
+    }
+  }
+  const std::string size =
+      fmt::format("{}, holding {} of at most {}", Count(members.size(), "member"),
+                  FormatSize(largest), FormatSize(tree::LocalEtcd::kQuotaBytes));
+  if (largest > tree::LocalEtcd::kQuotaBytes / 4 * 3) {
+    findings.Warning("etcd", size, "Prune clusters, then run `etcdctl defrag` on each in turn.");
+  }
+  findings.OtherwiseOk("etcd", size);
+}
+
+void ExamineHost(const v1::Host& host, Findings& findings) {
+  const auto count = [&](const char* counter) {
+    const auto found = host.counters().find(counter);
+    return found == host.counters().end() ? 0 : found->second;
+  };
+  const std::string& name = host.name();
+  if (!host.serving()) {
+    if (host.drained()) return;
+    return findings.Problem(
+        "hosts", name + " is down",
+        fmt::format("Start it again. If it is gone for good, run `coppice drain {}`.", name));
+  }
+  if (count("journal_reachable") == 0) {
+    findings.Problem("hosts", name + " cannot reach a quorum of etcd, so it refuses requests",
+                     "Start etcd's members, and see that this host can connect to them.");
+  }
+  if (count("engine_exits") > 0) {
+    findings.Warning(
+        "hosts", fmt::format("{}'s engine has died {}", name, Count(count("engine_exits"), "time")),
+        "Its log says why. If it was killed for want of memory, lower its --memory.");
+  }
+  if (host.pressure() > 1) {
+    findings.Warning(
+        "load", fmt::format("{} is booked to {:.1f} times its size", name, host.pressure()),
+        "If they all get busy they will be slow. Add hosts, or prune or pause clusters.");
+  }
+  if (host.disk_free_bytes() < kLowDiskBytes) {
+    findings.Warning("disks",
+                     fmt::format("{} has {} free", name, FormatSize(host.disk_free_bytes())),
+                     fmt::format("Prune clusters, or make room under {}.", host.dir()));
+  }
+  if (count("store_damaged_blobs") > 0) {
+    findings.Problem("disks", name + " has found damage in its store",
+                     "Run `coppice check`, which repairs what it can, and test that disk.");
+  }
+  if (count("objects_short_of_copies") > 0) {
+    findings.Warning("copies", name + " has checkpoints that are on too few hosts",
+                     "Hosts copy them by themselves. If it lasts, look for a full disk.");
+  }
+  const auto stalled = [](const v1::Activity& each) { return !each.stalled().empty(); };
+  const auto first = std::ranges::find_if(host.activity(), stalled);
+  if (first == host.activity().end()) return;
+  findings.Warning("clusters",
+                   fmt::format("{} has {} stalled. {}: {}", name,
+                               std::ranges::count_if(host.activity(), stalled), first->cluster(),
+                               first->stalled()),
+                   "`coppice status` lists them. Prune clusters, or raise its --memory.");
+}
+
+void ExamineHosts(const Invocation& invocation, Findings& findings) {
+  v1::HostsRequest request;
+  request.set_with_troubles(true);
+  const absl::StatusOr<Client> client = invocation.Connect();
+  const absl::StatusOr<v1::HostsReply> reply =
+      client.ok() ? client->Call(&Stub::Hosts, request) : client.status();
+  if (!reply.ok()) {
+    return findings.Problem("hosts", std::string(reply.status().message()), "See the hosts' logs.");
+  }
+  std::set<std::string> versions;
+  uint64_t budgets = 0, clusters = 0, serving = 0;
+  for (const v1::Host& host : reply->hosts()) {
+    ExamineHost(host, findings);
+    if (!host.serving()) continue;
+    versions.insert(host.version());
+    budgets += host.budget_bytes();
+    clusters += host.cluster_count();
+    ++serving;
+  }
+  if (versions.size() > 1) {
+    findings.Warning("hosts", fmt::format("They run versions {}", fmt::join(versions, " and ")),
+                     "Finish the upgrade.");
+  }
+  if (const uint64_t memory = 2 * DefaultBudget();
+      budgets > memory && LocalFleet::Load(invocation.Folder()).ok()) {
+    findings.Warning("load",
+                     fmt::format("Their budgets come to {}, and this machine has {}",
+                                 FormatSize(budgets), FormatSize(memory)),
+                     "Run `coppice down`, then `coppice up` with less --memory.");
+  }
+  findings.OtherwiseOk("hosts", Count(serving, "host") + " serving");
+  findings.OtherwiseOk("load", "No host is overbooked");
+  findings.OtherwiseOk("disks", "Each has room, and no known damage");
+  findings.OtherwiseOk("copies", "Every checkpoint has its copies");
+  findings.OtherwiseOk("clusters", Count(clusters, "cluster") + ", none stalled");
+}
+
+}  // namespace
+
+void ExamineFleet(const Invocation& invocation, Findings& findings) {
+  const fs::path folder = invocation.Folder();
+  if (ReadAddresses(folder / "endpoints").empty()) {
+    return findings.Warning("fleet", "There is none in " + folder.string(),
+                            "Run `coppice up`, or set COPPICE_DIR to a fleet's folder.");
+  }
+  if (const auto local = LocalFleet::Load(folder); local.ok() && local->stopped()) {
+    return findings.Problem("fleet", fmt::format("The one in {} is down", folder.string()),
+                            "Run `coppice up`.");
+  }
+  findings.Ok("fleet", folder.string());
+  const absl::StatusOr<Credentials> tls = Credentials::Load(folder / "tls", Role::kClient);
+  if (!tls.ok()) {
+    return findings.Problem("credentials", std::string(tls.status().message()),
+                            "Copy tls/client from the folder that the hosts use.");
+  }
+  ExamineKeys(folder / "tls", findings);
+  const bool reachable = ExamineEndpoints(invocation, *tls, findings);
+  ExamineEtcd(invocation, findings);
+  if (reachable) ExamineHosts(invocation, findings);
+}
+
+}  // namespace coppice::cli

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <spdlog/common.h>
+
+#include <initializer_list>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <variant>
+
+namespace coppice {
+
+// Makes all that this process gives to spdlog a line of JSON on stdout. $COPPICE_LOG, such as
+// "debug", sets the least level. Call it before starting any thread.
+void StartLog(const std::string& host);
+
+// Logs a line with fields of its own. Those that are empty strings are left out.
+using LogField = std::pair<const char*, std::variant<std::string_view, double, bool>>;
+void Log(spdlog::level::level_enum level, std::string_view message,
+         std::initializer_list<LogField> fields);
+
+// While it lasts, whatever this fiber logs carries the request's id.
+class RequestScope {
+ public:
+  explicit RequestScope(std::string request_id);
+  RequestScope(const RequestScope&) = delete;
+  RequestScope& operator=(const RequestScope&) = delete;
+  ~RequestScope();
+
+  // This fiber's, if any, to be passed to one that works for the same request.
+  static std::string Current();
+
+ private:
+  std::string request_id_;
+};
+
+}  // namespace coppice

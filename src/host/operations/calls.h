@@ -1,0 +1,39 @@
+#pragma once
+
+#include <prometheus/counter.h>
+#include <prometheus/histogram.h>
+#include <prometheus/registry.h>
+
+#include <map>
+#include <string_view>
+
+#include "host/loop/rpc_server.h"
+
+namespace coppice {
+
+// Logs, counts and times the API's calls. One that is passed from host to host is logged by each,
+// but counted only where the client sent it, so sums over the fleet are what clients saw.
+class Calls {
+ public:
+  Calls();
+
+  void Note(const Served& call);
+
+  google::protobuf::RepeatedPtrField<v1::Bucket> ForkTimes() const;
+  std::vector<prometheus::MetricFamily> Collect() const {
+    return registry_.Collect();
+  }  // Any thread.
+
+ private:
+  prometheus::Counter& CountOf(std::string_view method, std::string_view result);
+  prometheus::Histogram& TimesOf(std::string_view method);
+
+  prometheus::Registry registry_;
+  prometheus::Family<prometheus::Counter>& count_family_;
+  prometheus::Family<prometheus::Histogram>& time_family_;
+  // The names are protobuf's, and last for ever.
+  std::map<std::pair<std::string_view, std::string_view>, prometheus::Counter*> counts_;
+  std::map<std::string_view, prometheus::Histogram*> times_;
+};
+
+}  // namespace coppice

@@ -1,0 +1,113 @@
+#include "host/operations/metrics.h"
+
+#include <prometheus/gauge.h>
+#include <prometheus/text_serializer.h>
+
+#include "host/api/api.h"
+
+namespace coppice {
+namespace {
+
+// Host.counters may be renamed at any time, and these may not. One that ends in _total only grows.
+constexpr struct {
+  std::string_view name;
+  const char* counter;
+  const char* help;
+} kFromCounters[] = {
+    {"etcd_reachable", "journal_reachable", "Whether this host can reach a quorum of etcd."},
+    {"engine_exits_total", "engine_exits", "Crashes of the engine. Each is healed by replay."},
+    {"guest_threads", "threads", "Threads that may run guests."},
+    {"guest_threads_wanted", "wanted_threads", "Those running, and clusters that wait for one."},
+    {"pages_evicted_total", "evicted_pages", "Pages dropped from RAM to keep within the budget."},
+    {"pages_fetched_total", "fetched_pages", "Pages brought back to RAM."},
+    {"checkpoints_total", "checkpoints_taken", "Checkpoints taken."},
+    {"objects_short_of_copies", "objects_short_of_copies",
+     "Checkpoints and inputs in this host's care that are on too few hosts."},
+    {"store_damaged_blobs", "store_damaged_blobs", "Stored blobs that fail their hash."},
+    {"peer_sent_bytes_total", "peer_sent_bytes", "Pages sent to other hosts."},
+    {"peer_fetched_bytes_total", "peer_fetched_bytes", "Pages fetched from other hosts."},
+};
+
+// The figures of one moment.
+class Reading {
+ public:
+  void Add(std::string_view name, const char* help, double value,
+           const prometheus::Labels& labels = {}) {
+    const auto add = [&](auto builder) {
+      builder.Name(fmt::format("coppice_{}", name))
+          .Help(help)
+          .Register(registry_)
+          .Add(labels)
+          .Increment(value);
+    };
+    name.ends_with("_total") ? add(prometheus::BuildCounter()) : add(prometheus::BuildGauge());
+  }
+
+  std::vector<prometheus::MetricFamily> Collect() const { return registry_.Collect(); }
+
+ private:
+  prometheus::Registry registry_;
+};
+
+void AddHost(const v1::Host& self, Reading& reading) {
+  reading.Add("build_info", "Always 1.", 1, {{"version", self.version()}});
+  reading.Add("memory_budget_bytes", "This host's budget.", self.budget_bytes());
+  reading.Add("memory_used_bytes", "Of the budget.", self.used_bytes());
+  reading.Add("memory_reserved_bytes", "Promised to running clusters.", self.reserved_bytes());
+  reading.Add("store_bytes", "Checkpoints and spilled pages on disk.", self.store_bytes());
+  reading.Add("disk_free_bytes", "On the store's file system.", self.disk_free_bytes());
+  reading.Add("pressure_ratio", "The fuller of its CPUs and its memory. Above 1 it is overloaded.",
+              self.pressure());
+  for (const auto& [name, counter, help] : kFromCounters) {
+    const auto found = self.counters().find(counter);
+    if (found != self.counters().end()) reading.Add(name, help, found->second);
+  }
+}
+
+void AddClusters(const v1::Host& self, Reading& reading) {
+  reading.Add("clusters", "Clusters that this host owns.", self.cluster_count());
+  std::map<std::string, int> troubles = {{"behind", 0}, {"recovering", 0}, {"stalled", 0}};
+  for (const v1::Activity& each : self.activity()) {
+    ++troubles[each.recovering() ? "recovering" : each.stalled().empty() ? "behind" : "stalled"];
+  }
+  for (const auto& [trouble, count] : troubles) {
+    reading.Add("clusters_troubled", "Those that are behind wall pace, recovering, or stalled.",
+                count, {{"trouble", trouble}});
+  }
+}
+
+void AddFleet(const tree::Journal& journal, Reading& reading) {
+  std::map<std::string, int> states = {{"down", 0}, {"drained", 0}, {"serving", 0}};
+  const size_t nodes = journal.Read([&](const tree::Tree& tree) {
+    for (const auto& [name, host] : tree.hosts()) {
+      ++states[tree.IsDrained(name) ? "drained" : tree.IsAlive(name) ? "serving" : "down"];
+    }
+    return tree.nodes().size();
+  });
+  reading.Add("fleet_nodes", "The whole tree's clusters, and their pruned ancestors.", nodes);
+  for (const auto& [state, count] : states) {
+    reading.Add("fleet_hosts", "The whole fleet's hosts.", count, {{"state", state}});
+  }
+}
+
+}  // namespace
+
+absl::StatusOr<std::string> Metrics(Host& host) {
+  v1::HostsRequest request;
+  request.set_this_host_only(true);
+  request.set_with_troubles(true);
+  Call call;
+  ASSIGN_OR_RETURN(const v1::HostsReply reply, api::Hosts(host, request, call));
+  return Blocking([&] {
+    Reading reading;
+    for (const v1::Host& self : reply.hosts()) {
+      AddHost(self, reading);
+      AddClusters(self, reading);
+    }
+    AddFleet(host.journal, reading);
+    const prometheus::TextSerializer text;
+    return text.Serialize(reading.Collect()) + text.Serialize(host.calls.Collect());
+  });
+}
+
+}  // namespace coppice

@@ -1,0 +1,12 @@
+#pragma once
+
+#include <string>
+
+#include "host/host.h"
+
+namespace coppice {
+
+// This host's figures, in Prometheus's text format. It needs neither etcd nor any other host.
+absl::StatusOr<std::string> Metrics(Host& host);
+
+}  // namespace coppice

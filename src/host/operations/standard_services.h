@@ -1,0 +1,14 @@
+#pragma once
+
+#include "host/loop/rpc_server.h"
+#include "tree/journal.h"
+
+// gRPC's own services, as fibers. The versions in its library bring a pool of threads each.
+namespace coppice {
+
+// A host is SERVING while it can reach etcd.
+void ServeHealth(const tree::Journal& journal, RpcServer& server);
+// Describes the public services to tools such as grpcurl.
+void ServeReflection(RpcServer& server);
+
+}  // namespace coppice

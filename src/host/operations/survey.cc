@@ -1,0 +1,115 @@
+#include "host/operations/survey.h"
+
+#include <google/protobuf/util/json_util.h>
+
+#include <nlohmann/json.hpp>
+#include <ranges>
+
+#include "host/api/api.h"
+
+namespace coppice::survey {
+namespace {
+
+using Json = nlohmann::json;
+
+// Every fork needs the tree's lock, so it is held for only this many nodes at a time.
+constexpr size_t kNodesAtOnce = 32;
+
+std::string Dump(const Json& value) {
+  return value.dump(-1, ' ', false, Json::error_handler_t::replace);
+}
+
+// Its field names are those of the API. Zeros and empty lists are left out.
+std::string Dump(Host& host, const google::protobuf::Message& message) {
+  const auto slot = host.pages.Take();
+  return Blocking([&] {
+    google::protobuf::util::JsonPrintOptions options;
+    options.preserve_proto_field_names = true;
+    std::string text;
+    std::ignore = google::protobuf::util::MessageToJsonString(message, &text, options);
+    return text;
+  });
+}
+
+Json Describe(const tree::Node& node) {
+  const tree::Settings& settings = node.settings();
+  Json entry = {{"id", node.id()},
+                {"parent", node.parent_id()},
+                {"group", node.group_id()},
+                {"index", node.index()},
+                {"created_ms", node.created_unix_ms()},
+                {"host", node.owner()},
+                {"state", node.pruned()        ? "pruned"
+                          : settings.paused()  ? "paused"
+                          : settings.stepped() ? "stepped"
+                                               : "live"}};
+  if (node.parent_id().empty()) entry["environment"] = node.environment();
+  if (settings.is_protected()) entry["protected"] = true;
+  for (const auto& [key, value] : settings.labels()) entry["labels"][key] = value;
+  return entry;
+}
+
+absl::StatusOr<v1::InspectReply> Inspect(Host& host, const tree::ClusterId& id, bool weigh) {
+  v1::InspectRequest request;
+  request.set_cluster(id);
+  request.set_with_weights(weigh);
+  return host.router.AskOwner({&id, 1}, &ApiStub::AsyncInspect, request, Call(),
+                              [&] { return api::Inspect(host, request); });
+}
+
+}  // namespace
+
+// The tree may change meanwhile, so a node's parent may be missing. The next survey is whole.
+std::string Tree(const tree::Journal& journal) {
+  std::vector<tree::ClusterId> ids = journal.Read([](const tree::Tree& tree) {
+    const auto keys = std::views::keys(tree.nodes());
+    return std::vector(keys.begin(), keys.end());
+  });
+  std::ranges::sort(ids);
+
+  std::string entries;
+  for (size_t first = 0; first < ids.size(); first += kNodesAtOnce) {
+    std::vector<tree::Node> nodes;
+    journal.Read([&](const tree::Tree& tree) {
+      for (size_t i = first; i < std::min(first + kNodesAtOnce, ids.size()); ++i) {
+        if (const tree::Node* node = tree.Find(ids[i])) nodes.push_back(*node);
+      }
+    });
+    for (const tree::Node& node : nodes) {
+      entries += (entries.empty() ? "" : ",") + Dump(Describe(node));
+    }
+  }
+  return "[" + entries + "]";
+}
+
+std::string Targets(const tree::Journal& journal) {
+  Json targets = Json::array();
+  journal.Read([&](const tree::Tree& tree) {
+    for (const auto& [name, host] : tree.hosts()) {
+      const bool retired = tree.IsDrained(name) && !tree.IsAlive(name);
+      if (host.web_address().empty() || retired) continue;
+      targets.push_back({{"targets", {host.web_address()}}, {"labels", {{"instance", name}}}});
+    }
+  });
+  return Dump(targets);
+}
+
+absl::StatusOr<std::string> Hosts(Host& host) {
+  v1::HostsRequest request;
+  request.set_with_troubles(true);
+  Call call;
+  ASSIGN_OR_RETURN(const v1::HostsReply reply, api::Hosts(host, request, call));
+  return Dump(host, reply);
+}
+
+absl::StatusOr<std::string> Cluster(Host& host, const tree::ClusterId& id) {
+  ASSIGN_OR_RETURN(const v1::InspectReply reply, Inspect(host, id, /*weigh=*/false));
+  return Dump(host, reply);
+}
+
+absl::StatusOr<std::string> Memory(Host& host, const tree::ClusterId& id) {
+  ASSIGN_OR_RETURN(const v1::InspectReply reply, Inspect(host, id, /*weigh=*/true));
+  return Dump(host, reply.activity());
+}
+
+}  // namespace coppice::survey

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <string>
+
+#include "host/host.h"
+
+// What the web page is told of the whole fleet, as JSON. Only web/ reads it, so it may change.
+namespace coppice::survey {
+
+// These two block.
+std::string Tree(const tree::Journal& journal);
+// The hosts that serve HTTPS, alive or not, for Prometheus's http_sd_configs.
+std::string Targets(const tree::Journal& journal);
+
+// These run in a fiber.
+absl::StatusOr<std::string> Hosts(Host& host);
+absl::StatusOr<std::string> Cluster(Host& host, const tree::ClusterId& id);
+// Apart from the rest, since weighing a cluster holds it up.
+absl::StatusOr<std::string> Memory(Host& host, const tree::ClusterId& id);
+
+}  // namespace coppice::survey

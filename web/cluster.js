@@ -1,0 +1,63 @@
+// The panel about the cluster that is selected.
+
+import { bar, byId, dot, faint, html, show } from "./dom.js";
+import { duration, instant, number, size } from "./words.js";
+
+const CHATTER = ["send", "receive", "resize"]; // Of commands that stream.
+
+const panel = byId("cluster");
+const [heading, facts, commands] = [html("div", { class: "spread" }), html("dl"), html("ol", { id: "commands" })];
+const history = html("div", {}, html("h3", {}, "Commands, latest first"), commands);
+panel.append(heading, facts, history);
+
+const fact = (name, ...value) => [html("dt", {}, name), html("dd", { "data-fact": name }, ...value)];
+
+function factsOfOwner({ cluster, moment, machines, activity }) {
+  const down = machines.filter((machine) => machine.state !== "running");
+  const expiry = number(cluster.expires_us) / 1e6 - Date.now() / 1000;
+  const clock = cluster.clock === "CLOCK_STEPPED" ? "stepped" : "live";
+  return [
+    fact("Clock", instant(moment?.instant_ns),
+      faint(` ${clock}`, activity.pace && !cluster.paused ? `, pace ${activity.pace.toFixed(2)}` : "")),
+    fact("Machines", `${machines.length} `, faint(cluster.environment), " ",
+      html("span", { class: "trouble" }, down.map(({ name, state }) => `${name} ${state}`).join(", "))),
+    cluster.expires_us && !cluster.is_protected ? fact("Expires", `in ${duration(Math.max(expiry, 0))}`) : [],
+  ].flat();
+}
+
+function factOfMemory(memory) {
+  const [own, all] = [number(memory.private_bytes), number(memory.touched_bytes)];
+  const shared = Math.max(all - own, 0);
+  return fact("In RAM", size(own), faint(" private, "), size(shared), faint(" shared"), bar(own, shared, all));
+}
+
+const describeCommand = ({ moment, machine = "", kind, detail = "" }) =>
+  html("li", {}, faint(instant(moment?.instant_ns)),
+    html("code", {}, faint(`${machine} ${kind === "exec" ? "" : kind} `), detail));
+
+// `told` has whichever have come of its owner's answers: inspection, memory, commands and error.
+export function showCluster(id, node, state, told) {
+  panel.hidden = !id;
+  if (!id) return;
+  show(heading, html("span", { class: "name" }, id), html("a", { href: "#", class: "close", "aria-label": "Close" }, "×"));
+  const gone = !node || node.state === "pruned";
+  history.hidden = gone;
+  const parent = node?.parent ? fact("Parent", html("a", { href: `#${node.parent}` }, html("code", {}, node.parent))) : [];
+  if (gone) return show(facts, fact("State", "pruned"), parent);
+
+  const labels = Object.entries(node.labels ?? {}).map(([key, value]) => html("div", {}, faint(`${key} `), value));
+  const trouble = told.error ?? told.inspection?.activity.stalled;
+  show(
+    facts,
+    fact("State", dot(`var(--${state})`), state, node.protected ? ", protected" : "",
+      trouble ? html("div", { class: "trouble" }, trouble) : ""),
+    fact("Host", node.host),
+    parent,
+    told.inspection ? factsOfOwner(told.inspection) : [],
+    told.memory ? factOfMemory(told.memory) : [],
+    labels.length ? fact("Labels", labels) : [],
+  );
+  const inputs = (told.commands?.inputs ?? []).filter(({ kind }) => !CHATTER.includes(kind));
+  const none = html("li", {}, faint(told.commands ? "None lately" : "…"));
+  show(commands, inputs.length ? inputs.reverse().map(describeCommand) : none);
+}

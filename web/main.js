@@ -1,0 +1,182 @@
+// Asks a host about the fleet every second or so, and shows what it says.
+
+import { showCluster } from "./cluster.js";
+import { byId, dot, html, show } from "./dom.js";
+import { showForkTimes, showHosts } from "./hosts.js";
+import { drawTree, onPick, reveal } from "./tree.js";
+import { count, number, plural, size } from "./words.js";
+
+const STATES = ["live", "stepped", "paused", "behind", "recovering", "stalled"];
+
+let nodes = null; // Until the first answer.
+let drawn = null; // The ids in the last drawing.
+let hosts = [];
+let troubles = new Map(); // By cluster.
+let told = {}; // About the one that is selected.
+let colouring = "state";
+const outages = new Map(); // By path.
+
+const selected = () => location.hash.slice(1).replace(/\W/g, "");
+const hostIsDown = (name) => hosts.some((host) => host.name === name && !host.serving);
+
+function stateOf(node) {
+  if (node.state === "pruned") return "pruned";
+  return troubles.get(node.id) ?? (hostIsDown(node.host) ? "stalled" : node.state);
+}
+
+function tintOfHost(name) {
+  const index = hosts.findIndex((host) => host.name === name);
+  return `oklch(${0.62 + 0.1 * (index % 2)} 0.11 ${(155 + 137.5 * index) % 360})`;
+}
+
+function describe(node) {
+  const labels = Object.entries(node.labels ?? {}).map(([key, value]) => `${key}=${value}`);
+  return [node.id, stateOf(node), ...(node.protected ? ["protected"] : []), node.host, ...labels].join(" · ");
+}
+
+// Each word must begin something that is said of it.
+function matches(node) {
+  const words = byId("search").value.toLowerCase().split(/\s+/).filter(Boolean);
+  const text = words.length ? ` ${describe(node).toLowerCase()}` : "";
+  return words.every((word) => text.includes(` ${word}`) || text.includes(`=${word}`));
+}
+
+function showTree() {
+  if (!nodes) return;
+  drawTree(nodes, {
+    selected: selected(),
+    tintOf: (node) => (colouring === "host" ? tintOfHost(node.host) : `var(--${stateOf(node)})`),
+    isNew: (node) => drawn && !drawn.has(node.id),
+    matches,
+    describe,
+  });
+  drawn = new Set(nodes.map((node) => node.id));
+  byId("empty").hidden = nodes.length > 0;
+}
+
+function showSummary() {
+  if (!nodes) return;
+  const living = nodes.filter((node) => node.state !== "pruned");
+  const serving = hosts.filter((host) => host.serving);
+  const sum = (field) => size(serving.reduce((bytes, host) => bytes + number(host[field]), 0));
+  const total = (figure, words) => html("span", {}, html("b", {}, figure), ` ${words}`);
+  show(
+    byId("totals"),
+    total(count(living.length), plural(living.length, "cluster")),
+    total(count(serving.length), plural(serving.length, "host")),
+    total(sum("used_bytes"), `of ${sum("budget_bytes")}`),
+    byId("search").value ? total(count(living.filter(matches).length), "found") : [],
+  );
+
+  const states = living.map(stateOf);
+  const tally = (state) => states.filter((each) => each === state).length;
+  const entry = (mark, text) => html("li", {}, mark, text);
+  show(
+    byId("legend"),
+    colouring === "host"
+      ? hosts.slice(0, 32).map(({ name }) => entry(dot(tintOfHost(name)), name))
+      : STATES.filter(tally).map((state) => entry(dot(`var(--${state})`), `${count(tally(state))} ${state}`)),
+    entry(dot("none", "protected"), "protected"),
+    entry(dot("none", "pruned"), "pruned"),
+  );
+}
+
+function showSelected() {
+  if (!nodes) return;
+  const node = nodes.find((each) => each.id === selected());
+  showCluster(selected(), node, node && stateOf(node), told);
+}
+
+function showAll() {
+  showTree();
+  showSummary();
+  showSelected();
+}
+
+async function get(path) {
+  const response = await fetch(path).catch(() => {
+    throw new Error("There is no answer. Is `coppice web` still running?");
+  });
+  if (!response.ok) throw new Error(await response.text());
+  return response.text();
+}
+
+// Calls `take` with each answer that differs from the last, and `judge` with each error or null.
+// It never has two questions out, asks nothing while nobody looks, and stops when `wanted` is false.
+async function follow(path, restMs, take, judge, wanted = () => true, isDue = () => true) {
+  for (let last; wanted(); await new Promise((wake) => setTimeout(wake, restMs))) {
+    if (document.hidden || !isDue()) continue;
+    const answer = await get(path).catch((error) => error);
+    if (!wanted()) return;
+    const failed = answer instanceof Error;
+    judge(failed ? answer.message : null);
+    if (!failed && answer !== last) take(JSON.parse((last = answer)));
+  }
+}
+
+function followFleet(path, restMs, take) {
+  follow(path, restMs, take, (error) => {
+    outages.set(path, error);
+    const outage = [...outages.values()].find(Boolean);
+    byId("outage").hidden = !outage;
+    show(byId("outage"), `What is shown may be out of date. ${outage}`);
+  });
+}
+
+function followSelected() {
+  const mine = (told = {});
+  const note = (field) => (value) => {
+    mine[field] = value;
+    showSelected();
+  };
+  const wanted = () => told === mine && selected();
+  const path = `clusters/${selected()}`;
+  const inspected = (inspection) => {
+    const inputs = ({ moment }) => number(moment?.input_count);
+    if (!mine.inspection || inputs(mine.inspection) !== inputs(inspection)) mine.stale = true;
+    note("inspection")(inspection);
+  };
+  // The commands are read from etcd, so only when there are new ones.
+  const judge = (error) => (mine.stale ||= Boolean(error));
+  const isDue = () => {
+    const stale = mine.stale;
+    mine.stale = false;
+    return stale;
+  };
+  follow(`${path}/commands`, 1000, note("commands"), judge, wanted, isDue);
+  follow(path, 1000, inspected, note("error"), wanted);
+  follow(`${path}/memory`, 5000, note("memory"), () => {}, wanted);
+  showAll();
+  reveal(selected());
+}
+
+followFleet("tree", 1000, (answer) => {
+  nodes = answer;
+  showAll();
+});
+followFleet("hosts", 2000, (answer) => {
+  const looks = () => JSON.stringify([[...troubles], hosts.map((host) => [host.name, host.serving])]);
+  const before = looks();
+  hosts = answer.hosts.sort((a, b) => a.name.localeCompare(b.name, "en", { numeric: true }));
+  troubles = new Map(hosts.flatMap((host) => host.activity ?? []).map(
+    (each) => [each.cluster, each.recovering ? "recovering" : each.stalled ? "stalled" : "behind"]));
+  showHosts(hosts);
+  showForkTimes(hosts);
+  if (looks() === before) showSummary();
+  else showAll();
+});
+followSelected();
+
+addEventListener("hashchange", followSelected);
+onPick((id) => (location.hash = id));
+byId("search").addEventListener("input", showAll);
+byId("search").addEventListener("keydown", ({ key }) => {
+  if (key !== "Enter") return;
+  const found = (nodes ?? []).filter(matches).map((node) => node.id);
+  if (found.length) location.hash = found[(found.indexOf(selected()) + 1) % found.length];
+});
+byId("colouring").addEventListener("click", ({ target, currentTarget }) => {
+  colouring = target.value ?? colouring;
+  for (const button of currentTarget.children) button.ariaPressed = button.value === colouring;
+  showAll();
+});
