@@ -141,7 +141,9 @@ class Testbed:
         init = [f"--etcd={each.address}" for each in self.etcd]
         init += [f"--hosts={each.address}" for each in self.hosts]
         subprocess.run(
-            [PROGRAM, "init-fleet", "--dir", self.fleet, *init], check=True, stdout=subprocess.DEVNULL
+            [PROGRAM, "init-fleet", "--dir", self.fleet, *init],
+            check=True,
+            stdout=subprocess.DEVNULL,
         )
         for member in self.etcd:
             subprocess.run([PROGRAM, "etcd", "--dir", member.disk, "--found"], check=True)

@@ -1,0 +1,178 @@
+"""The web page, in a real browser, on a fleet of two hosts."""
+
+import http.client
+import re
+from collections.abc import Iterator
+from urllib.parse import urlsplit
+
+import pytest
+from browser import Browser, Gateway, chromium
+from outages import kill
+from selenium.webdriver import ActionChains
+from waiting import eventually
+
+from coppice.local import LocalFleet
+
+NODES = 2000
+HOSTILE = """<img src=x onerror="window.owned=1"><script>window.owned=1</script>"""
+
+
+@pytest.fixture(scope="module")
+def local() -> Iterator[LocalFleet]:
+    with LocalFleet(memory="4GiB", hosts=2, threads=2) as local:
+        yield local
+
+
+@pytest.fixture(scope="module")
+def browser() -> Iterator[Browser]:
+    with chromium() as browser:
+        yield browser
+
+
+@pytest.fixture
+def page(browser, local, fleet) -> Iterator[Browser]:
+    with Gateway(local.dir) as gateway:
+        browser.driver.get(gateway.invitation())
+        yield browser
+        complaints = browser.complaints()
+        browser.driver.get("about:blank")
+        assert complaints == []
+
+
+def drawn(page: Browser, kind: str = "") -> set[str]:
+    return set(page.each(f"#tree circle[data-id]{kind}", "e.dataset.id"))
+
+
+def fact(page: Browser, name: str) -> str:
+    return page.text(f'#cluster [data-fact="{name}"]')
+
+
+def pick(page: Browser, cluster_id: str) -> None:
+    """With the mouse, which is tried again if the tree has moved under it."""
+
+    def click() -> bool:
+        for box in page.each(f'[data-id="{cluster_id}"]', "e.getBoundingClientRect()"):
+            mouse = ActionChains(page.driver, duration=0)
+            mouse.w3c_actions.pointer_action.move_to_location(
+                round(box["x"] + box["width"] / 2), round(box["y"] + box["height"] / 2)
+            )
+            mouse.click().perform()
+        return page.text("#cluster .name") == cluster_id
+
+    eventually(click, f"{cluster_id} is selected")
+
+
+def get(url: str, method: str = "GET") -> http.client.HTTPResponse:
+    parts = urlsplit(url)
+    connection = http.client.HTTPConnection(parts.netloc)
+    connection.request(method, parts.path, headers={"Connection": "close"})
+    return connection.getresponse()
+
+
+def test_the_tree_grows_and_shrinks_without_a_reload(page, fleet):
+    eventually(lambda: page.each("#empty", "e.hidden") == [False], "it says that it is empty")
+    base = fleet.create("minimal", clock="stepped")
+    group = base.fork(6, paused=True, hosts=["h0", "h1"])
+    family = {base.id, *(each.id for each in group)}
+    eventually(lambda: drawn(page) == family, "both hosts' clusters are drawn")
+
+    [grandchild] = group[0].fork(1, paused=True)
+    group[1].protect()
+    for each in group[0], *group[2:]:
+        each.prune()
+    left = {base.id, group[0].id, group[1].id, grandchild.id}
+    eventually(lambda: drawn(page) == left, "the pruned have gone, but for the ancestor")
+    assert drawn(page, ".pruned") == {group[0].id}
+    assert drawn(page, ".protected") == {group[1].id}
+
+    eventually(lambda: page.text("#hosts").count("of 4 GiB") == 2, "each budget is shown")
+    eventually(lambda: "p99 ≤" in page.text("#forks") or "over" in page.text("#forks"), "a p99")
+    assert max(page.each("#forks rect", "e.height.baseVal.value")) > 0
+
+
+def test_a_cluster_is_described_whichever_host_has_it(page, fleet):
+    base = fleet.create("minimal", clock="stepped")
+    for n, copy in enumerate(base.fork(2, hosts=["h0", "h1"])):
+        copy["m1"].exec(f"head -c 32M /dev/urandom >/dev/shm/noise-{n}")
+        pick(page, copy.id)
+        eventually(lambda: fact(page, "Host") == fleet.get(copy.id).host, "its host is shown")
+        eventually(lambda: fact(page, "State") == "stepped", "its state is shown")
+        clock = f"{copy.clock_ns()['m0'] / 1e9:.3f}"[:-1]
+        eventually(lambda: fact(page, "Clock").startswith(clock), f"its clock reads {clock}")
+        memory = r"[\d.]+ \w*B private, [\d.]+ \w*B shared"
+        eventually(lambda: re.fullmatch(memory, fact(page, "In RAM")), "its memory is shown")
+    copy.prune()
+    eventually(lambda: fact(page, "State") == "pruned", "it is shown to have gone")
+
+
+def test_hostile_text_is_only_text(page, fleet):
+    base = fleet.create("minimal", clock="stepped", labels={"<b>": HOSTILE})
+    base["m0"].exec(["true", HOSTILE])
+    pick(page, base.id)
+    assert HOSTILE in fact(page, "Labels")
+    assert page.each("aside img, aside script, main img, main script") == []
+    assert page.run("return window.owned") is None
+
+    # Even a mistake in the page's own code could not make markup of it.
+    blunder = "try { document.body.innerHTML = arguments[0] } catch (error) { return error.name }"
+    assert page.run(blunder, HOSTILE) == "TypeError"
+    eventually(page.complaints, "the browser has reported it")
+
+
+def test_two_thousand_nodes_are_readable(page, fleet, rng):
+    parents = [fleet.create("minimal", paused=True)]
+    family = {parents[0].id}
+    while len(family) < NODES:
+        size = min(rng.choice([8, 48, 48, 96]), NODES - len(family))
+        group = rng.choice(parents).fork(size, paused=True, labels={"step": str(len(family))})
+        parents += group[:2]
+        family |= {each.id for each in group}
+    eventually(lambda: drawn(page) == family, "every one is drawn")
+
+    boxes = page.each("#tree circle[data-id]", "e.getBoundingClientRect()")
+    boxes.sort(key=lambda box: box["left"])
+    for i, box in enumerate(boxes):
+        assert box["width"] >= 5
+        for other in boxes[i + 1 :]:
+            if other["left"] >= box["right"]:
+                break
+            assert other["top"] >= box["bottom"] or box["top"] >= other["bottom"]
+
+    page.driver.find_element("id", "search").send_keys(f"step={group[0].labels['step']}")
+    found = {each.id for each in group}
+    eventually(lambda: drawn(page, ":not(.unmatched)") == found, "one group stands out")
+
+    page.driver.find_element("id", "zoom-fit").click()
+    fits = "e.scrollWidth <= e.clientWidth && e.scrollHeight <= e.clientHeight"
+    assert page.each("#window", fits) == [True]
+
+
+def test_nothing_is_read_without_the_secret(local, fleet):
+    with Gateway(local.dir) as gateway:
+        invitation = gateway.invitation()
+        server = invitation.rpartition("/")[0]
+        for path in "/", "/tree", "/metrics", "/main.js", f"/{'0' * 32}/tree", "/../tree":
+            assert get(server + path).status == 403
+
+        folder = server + get(invitation).headers["Location"]
+        assert get(invitation).status == 403
+        assert get(gateway.invitation()).status == 303
+
+        reply = get(folder)
+        assert b"<title>Coppice" in reply.read()
+        assert "default-src 'none'" in reply.headers["Content-Security-Policy"]
+        assert reply.headers["Referrer-Policy"] == "no-referrer"
+        assert "Set-Cookie" not in reply.headers
+        assert get(folder + "tree", "POST").status == 405
+        for path in "../../../../etc/passwd", "../web/main.js", "clusters/", "clusters/none/memory":
+            assert get(folder + path).status == 404
+
+
+def test_the_page_outlives_the_host_that_served_it(page, local, fleet):
+    eventually(lambda: page.text("#hosts").count("of 4 GiB") == 2, "both are shown")
+    kill(local, "h0")
+    try:
+        eventually(lambda: "h0down" in page.text("#hosts"), "h0 is shown as down")
+    finally:
+        local.up()
+    eventually(lambda: "down" not in page.text("#hosts"), "h0 is shown again")
