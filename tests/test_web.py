@@ -99,8 +99,12 @@ def test_a_cluster_is_described_whichever_host_has_it(page, fleet):
         eventually(lambda: fact(page, "State") == "stepped", "its state is shown")
         clock = f"{copy.clock_ns()['m0'] / 1e9:.3f}"[:-1]
         eventually(lambda: fact(page, "Clock").startswith(clock), f"its clock reads {clock}")
+        eventually(lambda: f"noise-{n}" in page.text("#commands"), "its command is shown")
+        assert f"noise-{1 - n}" not in page.text("#commands")
         memory = r"[\d.]+ \w*B private, [\d.]+ \w*B shared"
         eventually(lambda: re.fullmatch(memory, fact(page, "In RAM")), "its memory is shown")
+        copy["m2"].exec("echo later")
+        eventually(lambda: "echo later" in page.text("#commands"), "new commands are shown")
     copy.prune()
     eventually(lambda: fact(page, "State") == "pruned", "it is shown to have gone")
 
@@ -109,6 +113,7 @@ def test_hostile_text_is_only_text(page, fleet):
     base = fleet.create("minimal", clock="stepped", labels={"<b>": HOSTILE})
     base["m0"].exec(["true", HOSTILE])
     pick(page, base.id)
+    eventually(lambda: "<script>" in page.text("#commands"), "the command is shown")
     assert HOSTILE in fact(page, "Labels")
     assert page.each("aside img, aside script, main img, main script") == []
     assert page.run("return window.owned") is None

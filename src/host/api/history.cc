@@ -42,7 +42,8 @@ absl::StatusOr<v1::HistoryReply> History(Host& host, const v1::HistoryRequest& r
   });
   const uint64_t end = std::clamp(request.has_before() ? request.before() : UINT64_MAX, first_ever,
                                   past.now().inputs());
-  const uint64_t first = end - std::min(end - first_ever, kMaxInputsPerReply);
+  const uint64_t wanted = request.limit() != 0 ? request.limit() : kMaxInputsPerReply;
+  const uint64_t first = end - std::min({end - first_ever, wanted, kMaxInputsPerReply});
   ASSIGN_OR_RETURN(const std::vector<tree::GivenInput> kept,
                    Blocking([&] { return host.journal.ReadInputs(node.id(), first, end); }));
 

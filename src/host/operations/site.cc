@@ -52,6 +52,7 @@ absl::StatusOr<v1::PageReply> Page(Host& host, const v1::PageRequest& request) {
     const size_t end = path.find('/', kClusterPath.size());
     const tree::ClusterId id = path.substr(0, end).substr(kClusterPath.size());
     if (end == std::string::npos) return As(kJson, survey::Cluster(host, id));
+    if (path.substr(end) == "/commands") return As(kJson, survey::Commands(host, id));
     if (path.substr(end) == "/memory") return As(kJson, survey::Memory(host, id));
   }
 

@@ -14,6 +14,7 @@ using Json = nlohmann::json;
 
 // Every fork needs the tree's lock, so it is held for only this many nodes at a time.
 constexpr size_t kNodesAtOnce = 32;
+constexpr uint32_t kLatestInputs = 100;
 
 std::string Dump(const Json& value) {
   return value.dump(-1, ' ', false, Json::error_handler_t::replace);
@@ -104,6 +105,16 @@ absl::StatusOr<std::string> Hosts(Host& host) {
 
 absl::StatusOr<std::string> Cluster(Host& host, const tree::ClusterId& id) {
   ASSIGN_OR_RETURN(const v1::InspectReply reply, Inspect(host, id, /*weigh=*/false));
+  return Dump(host, reply);
+}
+
+absl::StatusOr<std::string> Commands(Host& host, const tree::ClusterId& id) {
+  v1::HistoryRequest request;
+  request.set_cluster(id);
+  request.set_limit(kLatestInputs);
+  ASSIGN_OR_RETURN(const v1::HistoryReply reply,
+                   host.router.AskOwner({&id, 1}, &ApiStub::AsyncHistory, request, Call(),
+                                        [&] { return api::History(host, request); }));
   return Dump(host, reply);
 }
 

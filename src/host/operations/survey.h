@@ -15,6 +15,7 @@ std::string Targets(const tree::Journal& journal);
 // These run in a fiber.
 absl::StatusOr<std::string> Hosts(Host& host);
 absl::StatusOr<std::string> Cluster(Host& host, const tree::ClusterId& id);
+absl::StatusOr<std::string> Commands(Host& host, const tree::ClusterId& id);
 // Apart from the rest, since weighing a cluster holds it up.
 absl::StatusOr<std::string> Memory(Host& host, const tree::ClusterId& id);
 
