@@ -81,6 +81,7 @@ class Pilot {
     int next_input = 0;
     engine::Reply reply;
     size_t tapped_bytes = 0;
+    WallTime began = WallClock::now();
   };
 
   void ContinueReplay();

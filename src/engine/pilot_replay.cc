@@ -6,7 +6,10 @@
 namespace coppice {
 namespace {
 
-constexpr size_t kMaxTappedBytes = 4_MiB;  // It is passed by one window's worth at most.
+// A tap hands over what it has at the first chance after either, so that a capture streams, and
+// stops when its client has gone.
+constexpr size_t kMaxTappedBytes = 4_MiB;
+constexpr WallDuration kLongestTap = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -27,7 +30,9 @@ void Pilot::ContinueReplay() {
     until.set_instant_ns(ToNs(RoundedUp(gauges_.now)));
   }
   const bool arrived = ToNs(gauges_.now) >= until.instant_ns();
-  const bool tap_is_full = replay_->tapped_bytes >= kMaxTappedBytes && at_rest();
+  const bool tap_is_full =
+      replay_->request.has_tap() && at_rest() &&
+      (replay_->tapped_bytes >= kMaxTappedBytes || WallClock::now() > replay_->began + kLongestTap);
   if (status.ok() && !arrived && !tap_is_full) return;
   if (status.ok() && arrived) status = CheckReplayed();
   cluster().StopTapping();
