@@ -59,6 +59,14 @@ def test_stepped_siblings_that_copy_the_same_stay_identical(base, copy, tmp_path
     assert len(set(twins.digests())) == 1
 
 
+def test_stepped_siblings_that_read_a_large_file_stay_identical(base):
+    twins = base.fork(2, clock="stepped")
+    twins.exec("truncate -s 20M /root/large", machine="m0")
+    for twin in twins:
+        assert twin["m0"].read("/root/large") == bytes(20 << 20)
+    assert len(set(twins.digests())) == 1
+
+
 def entry(name: str, kind: bytes = tarfile.REGTYPE, target: object = "") -> tarfile.TarInfo:
     made = tarfile.TarInfo(name)
     made.type, made.linkname, made.mode = kind, str(target), 0o6777

@@ -142,7 +142,8 @@ class Copier {
   }
 
   absl::Status Stream(const v1::Task& task, int input, int output) const {
-    ASSIGN_OR_RETURN(const RemoteTask remote, RemoteTask::Start(client_, target_, task));
+    ASSIGN_OR_RETURN(RemoteTask remote, RemoteTask::Start(client_, target_, task));
+    remote.ReceiveInBulk();
     const Interruption interruption;
     const std::stop_callback kill(interruption.token(),
                                   [&] { remote.Signal(SIGKILL).IgnoreError(); });

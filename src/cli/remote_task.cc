@@ -79,6 +79,7 @@ absl::StatusOr<v1::TaskEnd> RemoteTask::ReceiveOutput(int output, int errors) co
   *request.mutable_target() = target_;
   request.set_task_id(id_);
   request.set_at_wall_pace(on_terminal_);
+  request.set_in_bulk(in_bulk_);
   while (true) {
     ASSIGN_OR_RETURN(const v1::ReceiveReply reply, client_->Call(&Stub::Receive, request));
     if (const uint64_t lost = reply.stdout_skipped() + reply.stderr_skipped(); lost != 0) {

@@ -17,6 +17,9 @@ class RemoteTask {
   static absl::StatusOr<RemoteTask> Start(const Client& client, const v1::Target& target,
                                           const v1::Task& task);
 
+  // Its output is not wanted until there is much of it, or it ends.
+  void ReceiveInBulk() { in_bulk_ = true; }
+
   // Copies until the task ends. With `input` of -1, its stdin is closed at once. A task that ends
   // with no exit code is an error, and one whose output cannot be written is killed.
   absl::StatusOr<v1::TaskEnd> Join(int input, int output, int errors) const;
@@ -41,6 +44,7 @@ class RemoteTask {
   uint64_t id_;
   bool takes_input_;
   bool on_terminal_;
+  bool in_bulk_ = false;
 };
 
 }  // namespace coppice::cli

@@ -200,7 +200,11 @@ void Pilot::FinishWindow() {
 void Pilot::Report(engine::Event event) {
   for (Output& output : cluster().TakeOutputs()) {
     std::erase_if(attended_, [&](const engine::Attend& each) {
-      return each.machine() == output.machine() && each.command() == output.command();
+      const Output::Data& data = output.data();
+      const bool too_little = !output.has_ended() && !data.end() &&
+                              data.offset() + data.bytes().size() < each.until_bytes();
+      return each.machine() == output.machine() && each.command() == output.command() &&
+             !too_little;
     });
     *event.add_outputs() = std::move(output);
   }

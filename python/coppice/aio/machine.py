@@ -174,6 +174,7 @@ class Machine(str):
             file.write(result.stdout_bytes)
         except errors.OutputLimit:
             async with await self._start(task) as process:
+                process._in_bulk = True
                 complaints = b""
                 async for output in process:
                     file.write(output.stdout)

@@ -38,6 +38,7 @@ class Process:
         self._stdout_offset = 0
         self._stderr_offset = 0
         self._stdout_closed = False
+        self._in_bulk = False
         self._end: api.TaskEnd | None = None
 
     def twin(self, fork: Cluster) -> Process:
@@ -85,6 +86,7 @@ class Process:
                     stdout_offset=self._stdout_offset,
                     stderr_offset=self._stderr_offset,
                     stdout_closed=self._stdout_closed,
+                    in_bulk=self._in_bulk,
                 )
                 reply = await self._connection.call(
                     "Receive", request, api.ReceiveReply, [self._cluster]

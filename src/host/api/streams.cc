@@ -12,6 +12,8 @@ namespace coppice::api {
 namespace {
 
 constexpr std::chrono::seconds kLongestWait{10};
+// Output is granted in steps of this, so a task always has room for as much more.
+constexpr uint64_t kBulkBytes = TaskLog::kWindowBytes / 2;
 
 absl::StatusOr<TaskPtr> FindStream(const Place& place, uint64_t task_id) {
   const TaskPtr task = place.cluster->tasks().FindTask(place.machine, task_id);
@@ -28,27 +30,47 @@ Input InputFor(const TaskRecord& task) {
 
 // A stepped cluster's time moves for a streaming task only while a client waits for it, and stops
 // at the task's next output. Otherwise a server that someone had started would run its cluster, and
-// every fork of it, flat out for ever. The two ends of a connection time each other out, so they
-// must agree on how long a second is.
-bool AwaitTask(Resident& cluster, const TaskLog::Task& task, Call& call,
-               absl::FunctionRef<bool()> holds, bool at_wall_pace = false) {
+// every fork of it, flat out for ever.
+class Attendance {
+ public:
+  struct Manner {
+    bool at_wall_pace = false;
+    uint64_t until_bytes = 0;  // Output short of this, in all, does not stop the cluster.
+  };
+
+  Attendance(Resident& cluster, const TaskRecord& task, Manner manner) : cluster_(cluster) {
+    engine::Attend& attend = *request_.mutable_attend();
+    attend.set_cluster(cluster.engine_id());
+    attend.set_tag(cluster.engine()->NewId());
+    attend.set_machine(task.machine());
+    attend.set_command(task.command());
+    attend.set_at_wall_pace(manner.at_wall_pace);
+    attend.set_until_bytes(manner.until_bytes);
+    cluster.engine()->Tell(request_);
+  }
+  Attendance(const Attendance&) = delete;
+  Attendance& operator=(const Attendance&) = delete;
+  ~Attendance() {
+    request_.mutable_attend()->set_stop(true);
+    cluster_.engine()->Tell(std::move(request_));
+  }
+
+ private:
+  Resident& cluster_;
+  engine::Request request_;
+};
+
+bool AwaitTask(Resident& cluster, const TaskLog::Task& task, Attendance::Manner manner, Call& call,
+               absl::FunctionRef<bool()> holds) {
   const auto over = [&] { return holds() || !cluster.status().ok(); };
   const WallClock::time_point deadline = WallClock::now() + kLongestWait;
-  engine::Request request;
-  engine::Attend& attend = *request.mutable_attend();
-  attend.set_cluster(cluster.engine_id());
-  attend.set_tag(cluster.engine()->NewId());
-  attend.set_machine(task.record.machine());
-  attend.set_command(task.record.command());
-  attend.set_at_wall_pace(at_wall_pace || task.record.is_connection());
   for (bool in_time = true; in_time && !over();) {
-    attend.set_stop(false);
-    cluster.engine()->Tell(request);
+    const Attendance attendance(cluster, task.record, manner);
     const uint64_t noted = task.outputs_noted;
-    const auto changed = [&] { return task.outputs_noted != noted || over(); };
+    const auto changed = [&] {
+      return (manner.until_bytes == 0 && task.outputs_noted != noted) || over();
+    };
     in_time = call.Await(cluster.changed(), changed, deadline - WallClock::now());
-    attend.set_stop(true);
-    cluster.engine()->Tell(request);
   }
   return over();
 }
@@ -78,7 +100,8 @@ absl::Status WriteInput(Host& host, const Place& place, const TaskLog::Task& str
            task.input_bytes() - task.consumed_bytes() <= TaskLog::kWindowBytes;
   };
   while (!call.abandoned()) {
-    if (!AwaitTask(*place.cluster, stream, call, may_write)) continue;
+    if (!AwaitTask(*place.cluster, stream, {.at_wall_pace = task.is_connection()}, call, may_write))
+      continue;
     if (done()) return absl::OkStatus();
     const uint64_t from = std::min(task.input_bytes(), end) - request.stdin_offset();
     Input input = InputFor(task);
@@ -145,7 +168,7 @@ absl::Status GrantReceived(Host& host, const Place& place, const TaskRecord& tas
                            const v1::ReceiveRequest& request) {
   const auto turn = host.streams.Take(TurnKey(place, task.command(), "out"));
   const uint64_t received = UnreadOutput(task, request).received_bytes;
-  if (task.has_ended() || received < task.granted_bytes() + TaskLog::kWindowBytes / 2) {
+  if (task.has_ended() || received < task.granted_bytes() + kBulkBytes) {
     return absl::OkStatus();
   }
   Input input = InputFor(task);
@@ -190,13 +213,28 @@ absl::StatusOr<v1::ReceiveReply> Receive(Host& host, const v1::ReceiveRequest& r
   ASSIGN_OR_RETURN(const TaskPtr task, FindStream(place, request.task_id()));
   RETURN_IF_ERROR(GrantReceived(host, place, task->record, request));
 
+  // Each answer costs a write to the journal, so a stepped cluster must not stop at every few
+  // bytes. A transfer stops at a fixed amount, the same in every sibling. The two ends of a
+  // connection time each other out, so that cluster keeps wall pace, and runs on during the write.
+  Attendance::Manner manner{.at_wall_pace = request.at_wall_pace() || task->record.is_connection()};
+  std::optional<Attendance> throughout;
+  uint64_t least_bytes = 1;
+  if (manner.at_wall_pace) {
+    manner.until_bytes = UINT64_MAX;
+    throughout.emplace(*place.cluster, task->record, manner);
+  } else if (request.in_bulk()) {
+    least_bytes = kBulkBytes;
+    manner.until_bytes = UnreadOutput(task->record, request).received_bytes + kBulkBytes;
+  }
+
   v1::ReceiveReply reply;
   const auto has_news = [&] {
     reply = UnreadOutput(task->record, request).reply;
-    return !reply.stdout().empty() || !reply.stderr().empty() || reply.has_end() ||
+    return reply.stdout().size() + reply.stderr().size() >= least_bytes || reply.has_end() ||
            reply.stdout_closed() != request.stdout_closed();
   };
-  if (!AwaitTask(*place.cluster, *task, call, has_news, request.at_wall_pace())) return reply;
+  const bool news = AwaitTask(*place.cluster, *task, manner, call, has_news);
+  if (!news && reply.stdout().empty() && reply.stderr().empty()) return reply;
   RETURN_IF_ERROR(host.recorder.Confirm(place.cluster));
   if (reply.has_end()) task->delivered = true;
   return reply;
