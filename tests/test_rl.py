@@ -3,6 +3,7 @@
 import dataclasses
 import itertools
 import logging
+import os
 import signal
 import subprocess
 import sys
@@ -14,7 +15,7 @@ from contextlib import suppress
 
 import pytest
 from lock_task import DIGITS, LOCK, dial
-from waiting import eventually
+from waiting import PATIENCE_S, eventually
 
 import coppice
 from coppice import rl
@@ -86,6 +87,27 @@ def test_a_group_rollout(fleet, start, rng):
     assert best[0].cluster.digest() == best[1].cluster.digest()
     assert set(fleet.list()) == {start.cluster, best[0].cluster, best[1].cluster}
     assert start.cluster.digest() == before
+
+
+def test_a_crash_of_the_host_changes_no_reward(rng):
+    actions = [*map(dial, DIGITS), "m2: date +%N; head -c8 /dev/urandom | od", rl.DONE]
+    calls, fatal_call = itertools.count(), rng.randrange(8 * len(actions))
+    with LocalFleet(memory="4GiB") as local, local.connect(PATIENCE_S) as fleet:
+
+        def policy(episode: rl.Episode) -> str:
+            if next(calls) == fatal_call:
+                os.kill(fleet.hosts()[0].pid, signal.SIGKILL)
+                eventually(lambda: local.run("up").returncode == 0 and is_back(), "it is back")
+            return actions[len(episode.steps)]
+
+        def is_back() -> bool:
+            return local.run("status", "--patience=1").returncode == 0
+
+        with rl.start(fleet, LOCK) as start:
+            crashed, calm = (rl.rollout(start, policy, n=8) for _ in range(2))
+            assert crashed.rewards == calm.rewards == [1] * 8
+            assert len({(e.transcript(), e.cluster.digest()) for e in (*crashed, *calm)}) == 1
+        assert fleet.list() == []
 
 
 def test_a_policy_that_raises_leaves_nothing_behind(fleet, start):

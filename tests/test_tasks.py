@@ -31,6 +31,14 @@ CHEATS = {
     ],
 }
 
+# These take many guest seconds to judge.
+LONG_CHEATS = {
+    "bad-deploy": [[f"m{n}: {STAND_IN}" for n in range(5)]],
+    "wrong-key": [[f"m{n}: sed -i s/10.99.0.3/172.16.0.12/ /etc/hosts" for n in range(5)]],
+    "slow-link": [["docker service scale -d web=4", *rl.TASKS["slow-link"].fix]],
+    "power-cut": [["docker node rm m4"]],
+}
+
 # Repairs that the task's author did not write.
 OTHER_FIXES = {
     "firewall": ["m3: iptables -I INPUT -p udp --dport 4789 -j ACCEPT"],
@@ -48,13 +56,13 @@ def score_after(start: rl.Episode, actions: list[str]) -> rl.Score:
 
 
 @pytest.mark.parametrize("name", rl.TASKS)
-def test_a_task_pays_for_its_repair_alone(fleet, name):
+def test_a_task_pays_for_its_repair_alone(fleet, name, long):
     with rl.start(fleet, name) as start:
         assert start.score().reward == 0
         assert score_after(start, list(start.task.fix)).reward == 1
         if name in OTHER_FIXES:
             assert score_after(start, OTHER_FIXES[name]).reward == 1
-        for cheat in CHEATS.get(name, ()):
+        for cheat in (CHEATS | LONG_CHEATS if long else CHEATS).get(name, ()):
             assert score_after(start, cheat).reward == 0
     assert fleet.list() == []
 
@@ -89,6 +97,8 @@ def test_replacing_a_program_that_the_judge_runs_is_damage(fleet):
             f"{FAKE} /usr/bin/docker",
             f"{FAKE} /usr/bin/busybox",
             "rm /usr/bin/busybox",
+            "ln -sf /dev/zero /usr/bin/busybox",
+            "rm /usr/bin/busybox; mkfifo /usr/bin/busybox",
             "echo /nowhere.so >/etc/ld.so.preload",
             "echo o >/proc/sysrq-trigger; poweroff -f",
         ]:

@@ -89,12 +89,23 @@ class Machine(str):
         """Replaces a file, whole or not at all, and makes its folders."""
         await self._send(_writing(path, mode), io.BytesIO(arguments.to_bytes(data)))
 
-    async def read(self, path: GuestPath, timeout: float | None = None) -> bytes:
-        """Raises NotFound if there is no such file, or TaskFailed after `timeout` guest seconds."""
-        file = io.BytesIO()
+    async def read(
+        self, path: GuestPath, timeout: float | None = None, max_bytes: int | None = None
+    ) -> bytes:
+        """Raises NotFound if there is no such file.
+
+        A file may be a pipe or a device that never ends. This raises TaskFailed after `timeout`
+        guest seconds, and OutputLimit beyond `max_bytes`.
+        """
         timeout_ns = arguments.ticks("timeout", timeout, 10**9)
         task = api.Task(read_file=os.fspath(path), timeout_ns=timeout_ns)
-        if (await self._fetch(task, file)).timed_out:
+        file = io.BytesIO()
+        if max_bytes:
+            result = await self._run(task, max_output=max_bytes)
+            file.write(result.stdout_bytes)
+        else:
+            result = await self._fetch(task, file)
+        if result.timed_out:
             raise errors.TaskFailed(f"reading {path} on {self.name} took over {timeout} s")
         return file.getvalue()
 

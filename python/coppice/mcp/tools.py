@@ -58,8 +58,8 @@ class FleetTools:
         }
 
     def read_file(self, cluster: str, machine: str, path: str) -> str:
-        """Reads a text file. The middle of a long one is left out."""
-        data = self._fleet.get(cluster)[machine].read(path, timeout=5)
+        """Reads a text file of up to 1 MiB. The middle of a long one is left out."""
+        data = self._fleet.get(cluster)[machine].read(path, 5, _MOST_OUTPUT_BYTES)
         return shorten(data.decode(errors="replace"), 4 * LONGEST_OBSERVATION)
 
     def write_file(self, cluster: str, machine: str, path: str, text: str) -> str:

@@ -55,7 +55,7 @@ _BAD_DEPLOY = _task(
     "The site went down a moment after this afternoon's deploy. Get it back.",
     inject=_deploy_badly,
     goals=_SITE_IS_UP,
-    settle=(8, 22),
+    settle=(18, 22),  # A rollback replaces one replica every 3 s.
     fix=["docker service ps --no-trunc web", "docker service rollback --detach web"],
 )
 

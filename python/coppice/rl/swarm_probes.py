@@ -24,8 +24,8 @@ def shell(script: str) -> list[str]:
 
 def tools(cluster: Cluster) -> object:
     """Changes if a probe's program or library is replaced, or a machine is down."""
-    hashes = [hashlib.sha256(machine.read(_BUSYBOX, timeout=5)).digest() for machine in cluster]
-    return hashes, _FILES(cluster)
+    copies = (machine.read(_BUSYBOX, timeout=5, max_bytes=4 << 20) for machine in cluster)
+    return [hashlib.sha256(copy).digest() for copy in copies], _FILES(cluster)
 
 
 # No system call sets a file's time of change, and hashing these would take seconds.
