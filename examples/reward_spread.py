@@ -16,7 +16,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from scatter import Panel, draw
+import matplotlib
+from matplotlib.figure import Figure
 
 from coppice import rl
 from coppice.arguments import Clock
@@ -26,7 +27,7 @@ from coppice.local import LocalFleet
 ACTIONS = [
     "docker service ps web",
     "docker service rollback --detach web",
-    "sleep 2",
+    "sleep 7",
     "docker service ls",
     "curl -sm 1 localhost",
 ]
@@ -75,10 +76,22 @@ def summary(found: dict[str, Any]) -> str:
     )
 
 
+def plot(found: dict[Clock, dict[str, Any]], thought_s: list[float], path: Path) -> None:
+    matplotlib.rcParams.update({"svg.fonttype": "none", "font.size": 9})
+    figure = Figure((9, 3.4), layout="constrained")
+    figure.suptitle(f"{len(thought_s)} siblings take the same actions, after thinking for a while")
+    for axes, (clock, each), colour in zip(figure.subplots(1, 2), found.items(), ("C2", "C1")):
+        axes.scatter(thought_s, each["rewards"], color=colour, alpha=0.5, linewidths=0, gid=clock)
+        axes.set_title(f"{clock} clock\n{summary(each)}", fontsize=9)
+        axes.set(xlabel="seconds spent thinking", ylabel="reward", ylim=(-0.05, 1.05))
+        axes.spines[["top", "right"]].set_visible(False)
+    figure.savefig(path)
+
+
 def main() -> bool:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--siblings", type=int, default=48)
-    parser.add_argument("--think", type=float, default=3, help="the most seconds before an action")
+    parser.add_argument("--think", type=float, default=5, help="the most seconds before an action")
     parser.add_argument("--seed", type=int, default=random.getrandbits(32))
     parser.add_argument("--memory", help="the host's budget, such as 16GiB")
     parser.add_argument("--plot", type=Path, default=Path("reward_spread.svg"))
@@ -88,7 +101,7 @@ def main() -> bool:
     dice = random.Random(options.seed)
     thoughts = [[dice.uniform(0, options.think) for _ in ACTIONS] for _ in range(options.siblings)]
 
-    found = {}
+    found: dict[Clock, dict[str, Any]] = {}
     clocks: list[Clock] = ["stepped", "live"]
     with LocalFleet(options.memory) as local, local.connect() as fleet:
         with rl.start(fleet, TASK, progress=print) as start:
@@ -97,13 +110,7 @@ def main() -> bool:
                 print(f"{clock:8} {summary(found[clock])}", flush=True)
     print(f"Live guests ran at {found['live']['pace']} of wall pace. Below 1, CPU was short.")
 
-    thought = [sum(pauses) for pauses in thoughts]
-    panels = [
-        Panel(f"{clock} clock", summary(each), list(zip(thought, each["rewards"])))
-        for clock, each in found.items()
-    ]
-    title = f"{options.siblings} siblings take the same actions, after thinking for a random time"
-    options.plot.write_text(draw(title, "seconds spent thinking", "reward", panels))
+    plot(found, [sum(pauses) for pauses in thoughts], options.plot)
     if options.json:
         options.json.write_text(json.dumps(found) + "\n")
     stepped = found["stepped"]
