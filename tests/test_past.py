@@ -122,7 +122,7 @@ def test_any_instant_will_do_and_an_input_can_be_undone(cluster, rng):
     assert undone["m0"].read("/root/ledger").decode() == first
 
 
-def assert_the_last_minute_is_retained(local, fleet) -> None:
+def test_what_is_retained_outlives_checkpoints_and_the_rest_is_collected(local, fleet):
     cluster = fleet.create("minimal", clock="stepped", history=60)
     digests = {}
     for _ in range(4):
@@ -134,14 +134,28 @@ def assert_the_last_minute_is_retained(local, fleet) -> None:
     assert cluster.fork(1, paused=True, at=latest).digests() == [digests[latest]]
 
     history = cluster.history()
-    assert history.forgotten > 0 and oldest < history.earliest.seconds <= seconds(cluster) - 60
+    assert len(history) == 8 and oldest < history.earliest.seconds <= seconds(cluster) - 60
     cluster.fork(1, paused=True, at=history.earliest.seconds)
     with pytest.raises(coppice.InvalidRequest, match="retains its history from .* longer history"):
         cluster.fork(1, at=oldest)
+    with pytest.raises(coppice.InvalidRequest, match="no longer retained"):
+        cluster.fork(1, at=history[0].moment)
 
 
-def test_what_is_retained_outlives_checkpoints_and_the_rest_is_collected(local, fleet):
-    assert_the_last_minute_is_retained(local, fleet)
+def test_a_kept_cluster_lists_its_whole_path_unless_it_retains_nothing(local, fleet, rng):
+    winners = []
+    for history in None, 0:
+        cluster = fleet.create("minimal", clock="stepped", history=history)
+        cluster["m0"].write("/root/large", rng.randbytes(100_000))
+        cluster["m0"].exec("first")
+        winners.append(cluster)
+    checkpoint(local, fleet)
+    children = [each.fork(1)[0] for each in winners]
+    fleet.group(winners).prune()
+    assert fleet.check().problems == []
+    whole, bare = (each.history() for each in children)
+    assert (len(whole), whole[1].detail, whole.forgotten) == (2, "first", 0)
+    assert (bare, bare.forgotten) == ([], 2)
 
 
 def test_an_instant_that_is_not_retained_is_refused_with_the_reason(fleet, cluster, tmp_path):

@@ -9,10 +9,13 @@
 namespace coppice::tree {
 namespace {
 
-void DeleteInputs(const Tree& tree, const ClusterId& id, uint64_t from, uint64_t to,
+void DeleteInputs(const Tree& tree, const ClusterId& id, const Needs::InputRange& range,
                   Writes& writes) {
-  writes.deletes.push_back(
-      {keys::Numbered(keys::kInputs, id, from), keys::Numbered(keys::kInputs, id, to)});
+  const auto [from, to, listed] = range;
+  if (!listed) {
+    writes.deletes.push_back(
+        {keys::Numbered(keys::kInputs, id, from), keys::Numbered(keys::kInputs, id, to)});
+  }
   KeyRange blobs{keys::Numbered(keys::kBlobs, id, from), keys::Numbered(keys::kBlobs, id, to)};
   const auto first = tree.blobs().lower_bound(blobs.begin);
   if (first != tree.blobs().end() && first->first < blobs.end) writes.deletes.push_back(blobs);
@@ -62,7 +65,7 @@ void Collector::SweepNodes(const Tree& tree, Sweep& sweep) {
     for (const Node* node = &leaf; !sweep.full();) {
       sweep.writes.deletes.push_back({keys::Of(keys::kNodes, node->id())});
       sweep.writes.deletes.push_back({keys::Of(keys::kHorizons, node->id())});
-      DeleteInputs(tree, node->id(), 0, kForever.second, sweep.writes);
+      DeleteInputs(tree, node->id(), Needs::InputRange(), sweep.writes);
       sweep.removed.insert(node->id());
       node = tree.Find(node->parent_id());
       if (node == nullptr || !node->pruned()) break;
@@ -95,7 +98,7 @@ void Collector::SweepHistory(const Tree& tree, Sweep& sweep) const {
     if (spare.empty() || (done != trimmed_.end() && done->second == spare)) continue;
     for (const auto& range : spare) {
       if (done != trimmed_.end() && std::ranges::binary_search(done->second, range)) continue;
-      DeleteInputs(tree, id, range.first, range.second, sweep.writes);
+      DeleteInputs(tree, id, range, sweep.writes);
     }
     sweep.trimmed[id] = std::move(spare);
   }

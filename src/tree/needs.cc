@@ -54,8 +54,9 @@ Needs::Needs(const Tree& tree) {
   for (const auto& [id, survivor] : tree.nodes()) {
     if (survivor.pruned()) continue;
     add(survivor, kForever);
-    if (!tree.checkpoints().contains(id) || survivor.settings().history_ns() == 0) continue;
-    if (forget_the_past) continue;
+    if (survivor.settings().history_ns() == 0 || forget_the_past) continue;
+    List(tree, survivor);
+    if (!tree.checkpoints().contains(id)) continue;
     const PositionKey earliest = RetainedFrom(tree, survivor);
     add(survivor, earliest);
     for (const PositionKey& next : AtMilestones(tree, survivor, 0)) {
@@ -63,6 +64,22 @@ Needs::Needs(const Tree& tree) {
     }
   }
   for (auto& [id, stretches] : stretches_) std::ranges::sort(stretches, {}, &Stretch::from);
+}
+
+// It starts at a milestone, which relatives share, so that few of them walk far.
+void Needs::List(const Tree& tree, const Node& survivor) {
+  const Checkpoint* latest = tree.LatestCheckpoint(survivor.id());
+  const uint64_t inputs = (latest ? latest->position() : survivor.origin()).inputs();
+  const uint64_t first = (std::max<uint64_t>(inputs / kRetainedInputs, 1) - 1) * kRetainedInputs;
+  uint64_t end = kForever.second;
+  for (const Node* node = &survivor; node != nullptr && first < end;
+       node = tree.Find(node->parent_id())) {
+    const auto [range, is_new] = listed_.try_emplace(node, InputRange{first, end});
+    range->second.end = std::max(range->second.end, end);
+    if (!is_new && range->second.first <= first) break;
+    range->second.first = first;
+    end = node->origin().inputs();
+  }
 }
 
 const std::vector<Needs::Stretch>& Needs::Of(const ClusterId& id) const {
@@ -78,13 +95,22 @@ bool Needs::Covers(const ClusterId& id, PositionKey position) const {
 }
 
 Needs::InputRanges Needs::SpareInputs(const Node& node) const {
+  const auto found = listed_.find(&node);
+  const InputRange listed = found != listed_.end() ? found->second : InputRange{0, 0};
   InputRanges spare;
+  const auto add = [&](uint64_t first, uint64_t end) {
+    for (const InputRange& part : {InputRange{first, std::min(end, listed.first)},
+                                   {std::max(first, listed.first), std::min(end, listed.end), true},
+                                   {std::max(first, listed.end), end}}) {
+      if (part.first < part.end) spare.push_back(part);
+    }
+  };
   uint64_t next = node.origin().inputs();
   for (const Stretch& stretch : Of(node.id())) {
-    if (next < stretch.from.second) spare.emplace_back(next, stretch.from.second);
+    add(next, stretch.from.second);
     next = std::max(next, stretch.to.second);
   }
-  if (next < kForever.second) spare.emplace_back(next, kForever.second);
+  add(next, kForever.second);
   return spare;
 }
 

@@ -10,7 +10,8 @@ namespace coppice::tree {
 inline constexpr PositionKey kForever = {-1, -1};
 
 // A cluster retains its last `history_ns` of guest time or its last this many inputs, whichever is
-// the shorter, and never less than it needs to recover.
+// the shorter, and never less than it needs to recover. Unless `history_ns` is zero, that many
+// inputs of its lineage can also be listed, whether or not they can still be replayed.
 inline constexpr uint64_t kRetainedInputs = 2000;
 
 // The earliest point of a live cluster's own history that it retains. It never moves back.
@@ -34,12 +35,22 @@ class Needs {
   const std::vector<Stretch>& Of(const ClusterId& id) const;  // In order of `from`.
   bool Covers(const ClusterId& id, PositionKey position) const;
 
-  // The ranges [first, second) of the node's own inputs that nothing needs.
-  using InputRanges = std::vector<std::pair<uint64_t, uint64_t>>;
+  // The ranges of the node's own inputs that no replay needs.
+  struct InputRange {
+    auto operator<=>(const InputRange&) const = default;
+
+    uint64_t first = 0;
+    uint64_t end = kForever.second;
+    bool listed = false;  // Some history still shows them, so only their blobs are garbage.
+  };
+  using InputRanges = std::vector<InputRange>;
   InputRanges SpareInputs(const Node& node) const;
 
  private:
+  void List(const Tree& tree, const Node& survivor);
+
   std::unordered_map<ClusterId, std::vector<Stretch>> stretches_;
+  std::unordered_map<const Node*, InputRange> listed_;
 };
 
 }  // namespace coppice::tree

@@ -5,6 +5,7 @@
 #include "base/fault_point.h"
 #include "base/test_seed.h"
 #include "tree/journal_fixture.h"
+#include "tree/keys.h"
 #include "tree/needs.h"
 
 namespace coppice::tree {
@@ -97,6 +98,30 @@ TEST_F(Retention, KeepsFewCheckpointsHoweverManyAreTaken) {
     EXPECT_LE(journal->Read([](const Tree& tree) { return tree.StoreRoots().size(); }), 3);
   }
   EXPECT_EQ(Earliest(id), 15);
+}
+
+TEST_F(Retention, AncestorsInputsCanBeListedAfterTheirBlobsAndCheckpointsHaveGone) {
+  const ClusterId parent = live_.begin()->first;
+  Give(parent, "large", "blob");
+  live_[parent].push_back("root large");
+  Save(parent, "root large");
+  ForkAt(parent, 1);
+  Step(parent);
+  Drop(parent);
+  const ClusterId child = live_.begin()->first;
+  Ok(journal->Collect());
+  EXPECT_EQ(journal->Read([](const Tree& tree) { return tree.StoreRoots(); }),
+            std::set<std::string>{"root large"});
+  EXPECT_EQ(CountKeys(keys::kInputs), 1);
+  EXPECT_EQ(Ok(journal->ReadInputs(child, 0, 1)).at(0).cluster, parent);
+
+  for (const uint64_t milestone : {1, 2, 3}) {
+    while (Ok(journal->Horizon(child)).inputs() < milestone * kRetainedInputs) Give(child, "");
+    Save(child, "later");
+  }
+  Ok(journal->Collect());
+  EXPECT_EQ(CountKeys(keys::kInputs), kRetainedInputs);
+  EXPECT_EQ(Ok(journal->ReadInputs(child, 0, 3 * kRetainedInputs)).size(), kRetainedInputs);
 }
 
 TEST_F(Retention, ThatFailsIfTheCollectorIgnoresIt) {

@@ -127,7 +127,7 @@ Text TextOf(const tree::Node& node, const Input& input) {
     case Input::kReset: return {"reboot"};
     case Input::KIND_NOT_SET: break;
   }
-  return {"unknown", "it was large, and is no longer kept"};
+  return {"large", "over 16 KiB, and no longer kept"};
 }
 
 }  // namespace

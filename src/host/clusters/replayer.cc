@@ -5,6 +5,7 @@
 #include "base/fault_point.h"
 #include "cluster/cut.h"
 #include "host/clusters/input_record.h"
+#include "tree/needs.h"
 
 namespace coppice {
 namespace {
@@ -98,7 +99,12 @@ absl::Status Replayer::CheckWasThere(const Resident& cluster, const tree::Positi
   tree::Position with_next_input = moment;
   with_next_input.set_inputs(std::min(moment.inputs() + 1, latest.inputs()));
   const auto recipe = SoundRecipe({.cluster = cluster.id(), .until = with_next_input});
-  if (absl::IsDataLoss(recipe.status()) ||
+  const bool is_garbage = journal_.Read([&](const tree::Tree& tree) {
+    const tree::Node* node = tree.Find(cluster.id());
+    return node != nullptr && KeyOf(moment) >= KeyOf(node->origin()) &&
+           !tree::Needs(tree).Covers(cluster.id(), KeyOf(moment));
+  });
+  if (is_garbage || absl::IsDataLoss(recipe.status()) ||
       (recipe.ok() && recipe->checkpoint.position().inputs() > moment.inputs())) {
     return absl::InvalidArgumentError(
         "that part of its history is no longer retained. `coppice history` says what is");
