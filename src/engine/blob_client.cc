@@ -30,6 +30,7 @@ absl::StatusOr<std::vector<std::string>> BlobClient::GetNear(std::span<const Has
   engine::BlobCall call = About(engine::BlobCall::GET, hashes);
   call.set_neighbours(std::string(HashesBytes(neighbours)));
   const Scheduler::Blocked blocked;
+  call.set_eager(blocked.slots_are_idle());
   ASSIGN_OR_RETURN(engine::BlobAnswer answer, reads_.Call(call));
   return TakeBlobs(*answer.mutable_blobs());
 }
@@ -70,6 +71,7 @@ std::unique_ptr<Channel> BlobClient::Lines::Take() {
 absl::StatusOr<engine::BlobAnswer> BlobClient::Lines::Call(const engine::BlobCall& call) {
   std::unique_ptr<Channel> channel = Take();
   channel->SendAndWait(call);
+  if (call.eager()) channel->Expect();
   engine::BlobAnswer answer;
   const absl::Status received = channel->Receive(answer);
   Add(std::move(channel));

@@ -66,6 +66,7 @@ void BlobServer::Serve(Channel& channel) {
     engine::BlobAnswer answer;
     *answer.mutable_error() = ToError(Answer(call, store_, answer));
     channel.SendAndWait(answer);
+    if (call.eager()) channel.Expect();
   }
 }
 

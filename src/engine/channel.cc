@@ -2,15 +2,19 @@
 
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <cstring>
 
 #include "base/invariant.h"
+#include "engine/wall_clock.h"
 
 namespace coppice {
 namespace {
 
 constexpr size_t kBufferBytes = 64_KiB;
+constexpr WallDuration kLongestSpin = std::chrono::microseconds(150);
+constexpr int kMaxBackOff = 32;
 
 std::string Frame(const google::protobuf::MessageLite& message) {
   const size_t size = message.ByteSizeLong();
@@ -93,6 +97,17 @@ absl::Status Channel::Receive(google::protobuf::MessageLite& message) {
     begin_ = end_ = 0;
   }
   return parsed ? absl::OkStatus() : absl::DataLossError("a message could not be parsed");
+}
+
+void Channel::Expect() {
+  if (spins_to_skip_ > 0) return void(--spins_to_skip_);
+  const WallTime deadline = WallClock::now() + kLongestSpin;
+  for (char byte; ::recv(socket_.get(), &byte, 1, MSG_PEEK | MSG_DONTWAIT) < 0;) {
+    if (WallClock::now() < deadline) continue;
+    spins_to_skip_ = std::exchange(back_off_, std::min(2 * back_off_ + 1, kMaxBackOff));
+    return;
+  }
+  back_off_ = 0;
 }
 
 // Reads until the buffer holds this many bytes.

@@ -28,6 +28,9 @@ class Channel {
   void SendAndWait(const google::protobuf::MessageLite& message);
   // Waits for the next message. UNAVAILABLE once either side has shut down.
   absl::Status Receive(google::protobuf::MessageLite& message);
+  // Before a Receive: spins for a moment in case the message is about to come, since waking an idle
+  // CPU can take longer than that. It does so less and less often while that is in vain.
+  void Expect();
   void Shutdown();
 
   // What the socket has not taken yet. A sender that could go on for ever must watch this.
@@ -49,6 +52,8 @@ class Channel {
   std::string received_;
   size_t begin_ = 0;
   size_t end_ = 0;
+  int spins_to_skip_ = 0;
+  int back_off_ = 0;
 
   std::jthread sender_;  // Started by the first backlog.
 };

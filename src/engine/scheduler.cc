@@ -166,6 +166,7 @@ Scheduler::Blocked::Blocked() : since_(WallClock::now()) {
   Lock lock(scheduler.mutex_);
   --scheduler.used_slots_;
   scheduler.CallWorkers();
+  slots_are_idle_ = scheduler.used_slots_ + 2 * ++scheduler.blocked_ <= scheduler.slots_;
 }
 
 // The thread goes on at once. If that makes too many, the first to finish a step gives up its slot.
@@ -175,6 +176,7 @@ Scheduler::Blocked::~Blocked() {
   Scheduler& scheduler = current_turn->scheduler_;
   Lock lock(scheduler.mutex_);
   ++scheduler.used_slots_;
+  --scheduler.blocked_;
   scheduler.Publish();
 }
 

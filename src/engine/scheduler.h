@@ -49,8 +49,12 @@ class Scheduler {
     Blocked(const Blocked&) = delete;
     Blocked& operator=(const Blocked&) = delete;
 
+    // Whether there is a slot to spare for each thread that is Blocked, and one for its server.
+    bool slots_are_idle() const { return slots_are_idle_; }
+
    private:
     WallTime since_;
+    bool slots_are_idle_ = false;
   };
 
   explicit Scheduler(int slots);
@@ -89,6 +93,7 @@ class Scheduler {
   std::multimap<WallTime, Alarm> alarms_ ABSL_GUARDED_BY(mutex_);
   WallDuration level_ ABSL_GUARDED_BY(mutex_) = {};  // The highest rank that has had a turn.
   int used_slots_ ABSL_GUARDED_BY(mutex_) = 0;
+  int blocked_ ABSL_GUARDED_BY(mutex_) = 0;
   int called_ ABSL_GUARDED_BY(mutex_) = 0;  // Workers that have a slot, and have yet to wake.
   bool stopping_ ABSL_GUARDED_BY(mutex_) = false;
   std::vector<Worker*> idle_ ABSL_GUARDED_BY(mutex_);  // The last one's caches are the warmest.
