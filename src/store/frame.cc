@@ -9,7 +9,8 @@
 namespace coppice {
 namespace {
 
-constexpr int kCompressionLevel = 1;
+// On a swarm's pages this takes 9 µs where level 1 takes 13, for 6% more bytes.
+constexpr int kCompressionLevel = -1;
 
 template <typename Context, Context* (*kCreate)(), size_t (*kFree)(Context*)>
 Context* ThisThreads() {
