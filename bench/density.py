@@ -2,6 +2,7 @@
 
   live     all at once, for a fixed time: do their clocks keep up with the wall, and at what cost?
   stepped  a group at a time, all of them kept: how soon does each then answer a command?
+           Half are asked with the store's files in the kernel's cache, and half without.
 """
 
 import argparse
@@ -97,10 +98,17 @@ async def live(options: argparse.Namespace, fleet: coppice.aio.Fleet) -> dict[st
     }
 
 
+def forget_cached_files(folder: Path) -> None:
+    """The kernel's cache is outside the budget, and a host with no more RAM than that has none."""
+    for path in folder.iterdir():
+        with suppress(FileNotFoundError), open(path, "rb") as file:
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
 async def stepped(options: argparse.Namespace, fleet: coppice.aio.Fleet) -> dict[str, Any]:
     base = await fleet.create(options.environment, progress=note)
     count = options.clusters or 600
-    rollouts, answers = Commands(), Commands()
+    rollouts, answers, from_disk, again = Commands(), Commands(), Commands(), Commands()
     kept: list[tuple[coppice.aio.Cluster, Operator]] = []
     turns = asyncio.Semaphore(options.group)
 
@@ -120,13 +128,27 @@ async def stepped(options: argparse.Namespace, fleet: coppice.aio.Fleet) -> dict
     seconds = time.perf_counter() - began
 
     # The same kind of command for all, since some of an operator's take over a second anywhere.
-    for cluster, operator in random.sample(kept, count):
-        await answers.run(cluster, operator.list_nodes())
+    fetched_mib = []
+    for index, (cluster, operator) in enumerate(random.sample(kept, count)):
+        [before] = await fleet.hosts()
+        if index == count // 2:
+            forget_cached_files(Path(before.dir) / "store")
+        await (answers if index < count // 2 else from_disk).run(cluster, operator.list_nodes())
+        [after] = await fleet.hosts()
+        fetched_mib.append(
+            (after.counters["fetched_pages"] - before.counters["fetched_pages"]) / 256
+        )
+        if index % 4 == 0:
+            await again.run(cluster, operator.list_nodes())
     return {
-        "wrong_answers": rollouts.wrong_answers + answers.wrong_answers,
+        "wrong_answers": sum(each.wrong_answers for each in (rollouts, answers, from_disk, again)),
         "rollout_seconds": round(seconds),
         "command_ms": milliseconds(rollouts.seconds),
+        "fetched_mib": figures.summary(fetched_mib),
+        "again_ms": milliseconds(again.seconds),
+        "from_disk_ms": milliseconds(from_disk.seconds),
         "answer_ms": milliseconds(answers.seconds),
+        "over_a_second": sum(each > 1 for each in answers.seconds + from_disk.seconds),
     }
 
 
