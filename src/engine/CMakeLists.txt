@@ -27,6 +27,6 @@ coppice_test(engine_test SOURCES engine_test.cc
 coppice_test(engine_parts_test SOURCES channel_test.cc pacer_test.cc scheduler_test.cc
              DEPS engine_core SANITIZED)
 coppice_test(confinement_test SOURCES confinement_test.cc DEPS engine_core engine_testing)
-coppice_test(budget_test SOURCES budget_test.cc DEPS engine_testing SLOW)
+coppice_test(budget_test SOURCES budget_test.cc DEPS engine_core engine_testing SLOW)
 # The engine is killed, not left to exit, so a race must end it there and then.
 set_property(TEST engine_test APPEND PROPERTY ENVIRONMENT TSAN_OPTIONS=halt_on_error=1)

@@ -18,6 +18,9 @@ constexpr double kReservablePart = 0.7;
 constexpr double kAlwaysReservablePart = 0.5;
 // After this long without a stall, what clusters allocated earlier no longer counts against them.
 constexpr auto kCalmPeriod = std::chrono::seconds(5);
+// A burst by unattended clusters takes half of the room at most, and the rest comes to them about
+// as fast as pages can be spilled. So there is room for a cluster that someone starts to wait for.
+constexpr double kReleasedBytesPerSecond = 512_MiB;
 
 std::string InMiB(int64_t bytes) { return fmt::format("{:.1f} MiB", bytes / double{1_MiB}); }
 
@@ -112,7 +115,10 @@ void Budget::NoteUsage(Usage usage) {
   measure_at_bytes_.store(room - std::min<int64_t>(margin_bytes_ / 8, 16_MiB), kRelaxed);
 
   const auto now = std::chrono::steady_clock::now();
-  if (unpromised_bytes() <= 0) {
+  const std::chrono::duration<double> passed = now - std::exchange(measured_, now);
+  const double still_held = held_back_bytes_ - kReleasedBytesPerSecond * passed.count();
+  held_back_bytes_.store(std::max({still_held, unpromised_bytes() / 2.0, 0.0}), kRelaxed);
+  if (unpromised_bytes() <= held_back_bytes_) {
     calm_since_ = now;
   } else if (now - calm_since_ >= kCalmPeriod) {
     calm_since_ = now;
@@ -169,7 +175,8 @@ int64_t Budget::Reservation::recent_bytes() const {
 }
 
 uint64_t Budget::Reservation::Allowance(Errand errand) const {
-  if (budget_.unpromised_bytes() > 0) return kAllowancePages;
+  const int64_t floor = errand == Errand::kUnattended ? budget_.held_back_bytes_.load(kRelaxed) : 0;
+  if (budget_.unpromised_bytes() > floor) return kAllowancePages;
   const int64_t entitled = errand == Errand::kReplay ? need_.running_bytes : bytes_.load(kRelaxed);
   const bool within = errand == Errand::kRequest || recent_bytes() < entitled;
   return within && budget_.room_bytes_.load(kRelaxed) > 0 ? kAllowancePages : 0;
@@ -204,8 +211,8 @@ std::string Budget::Reservation::WhyStalled() const {
           : fmt::format("it has lately allocated {}, over its reservation of {}",
                         InMiB(recent_bytes()), InMiB(bytes_));
   return fmt::format(
-      "waiting for memory: the host's budget of {} is full, and {}; {}",
-      InMiB(budget_.limit_bytes_), cause,
+      "waiting for memory: the host's budget of {} is {}, and {}; {}", InMiB(budget_.limit_bytes_),
+      budget_.unpromised_bytes() > 0 ? "filling fast" : "full", cause,
       budget_.stuck_.ok() ? "room is being made" : std::string(budget_.stuck_.message()));
 }
 

@@ -18,7 +18,8 @@ uint64_t MemoryBytes(const Cut& cut);
 // a Meter measures the memory, and a Reclaimer makes room. Thread-safe.
 //
 // Each cluster reserves some memory. Those that have allocated less than that may go on while any
-// room is left. The others stall sooner, when what is left is promised or is the last margin.
+// room is left. The others stall sooner, when what is left is promised or is the last margin,
+// and those that no one waits for stall sooner still, if memory is going very fast.
 class Budget {
  public:
   // What the two processes hold.
@@ -38,7 +39,8 @@ class Budget {
 
   // What a cluster wants pages for.
   enum class Errand {
-    kRunning,
+    kUnattended,  // No one is waiting for it.
+    kCommand,
     kReplay,   // It counts as running, but has reserved nothing that a client could be refused.
     kRequest,  // To finish a step that holds one up. It counts as within its reservation.
   };
@@ -89,11 +91,13 @@ class Budget {
 
   // As last measured, less what has been allocated since.
   alignas(64) std::atomic<int64_t> room_bytes_;
-  std::atomic<int64_t> promised_bytes_ = 0;  // Reserved, and never yet allocated.
+  std::atomic<int64_t> promised_bytes_ = 0;   // Reserved, and never yet allocated.
+  std::atomic<int64_t> held_back_bytes_ = 0;  // From unattended clusters over their reservation.
   std::atomic<int64_t> measure_at_bytes_ = 0;
   // Counts the stretches of time in which no cluster had to stall.
   std::atomic<uint64_t> calm_periods_ = 0;
   std::chrono::steady_clock::time_point calm_since_ ABSL_GUARDED_BY(mutex_);
+  std::chrono::steady_clock::time_point measured_ ABSL_GUARDED_BY(mutex_);
 };
 
 // One cluster's part of the budget. Thread-safe.

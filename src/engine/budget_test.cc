@@ -1,5 +1,7 @@
 // The budget, kept by a real engine. It covers this process too, so it is not for sanitizers.
 
+#include "engine/budget.h"
+
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
@@ -56,6 +58,26 @@ class BudgetTest : public testing::Test {
     }
   }};
 };
+
+TEST(BudgetAccountsTest, ABurstThatNoOneWaitsForLeavesRoomForCommands) {
+  using enum Budget::Errand;
+  Budget budget(16384_GiB);  // So much that none comes free in the time that the test takes.
+  budget.NoteUsage({});
+  const Budget::Reservations two = OrDie(budget.Reserve(2, Budget::Need::Of(5, 20_GiB), true));
+  Budget::Reservation& hog = *two[0];
+  hog.Spend(budget.limit_bytes() / 4 / kPageBytes);
+  EXPECT_GT(hog.Allowance(kUnattended), 0);
+  hog.Spend(budget.limit_bytes() / 4 / kPageBytes);
+  EXPECT_EQ(hog.Allowance(kUnattended), 0);
+  EXPECT_GT(hog.Allowance(kCommand), 0);
+  EXPECT_GT(two[1]->Allowance(kUnattended), 0);
+}
+
+TEST(BudgetAccountsTest, HalfCanBeReservedHoweverMuchIsInBuffers) {
+  Budget budget(1_GiB);
+  budget.NoteUsage({.other_bytes = 600_MiB});
+  EXPECT_EQ(budget.reservable_bytes(), 512_MiB);
+}
 
 TEST_F(BudgetTest, AForkThatDoesNotFitIsRefusedWhole) {
   const uint64_t parent = StartErrands(1)[0];

@@ -14,6 +14,8 @@ constexpr uint16_t kColdAfterTicks = 10;
 constexpr WallDuration kIdle = seconds(1);
 // With less that is new, a cluster is not worth a write to disk and the copying that follows.
 constexpr uint64_t kLeastSpillBytes = 256_KiB;
+// Nothing is written until all is hashed, so one with more than this goes a tree at a time.
+constexpr uint64_t kLargeSpillBytes = 512_MiB;
 // When there is nothing left to spill, all are tried again, but no more often than this. It picks
 // up what was too little, and what the disk refused.
 constexpr WallDuration kShortestRound = seconds(2);
@@ -90,56 +92,80 @@ bool Reclaimer::StartSpills() {
     if (victim.trees.empty()) {
       if (spilling || WallClock::now() - round_began_ < kShortestRound) return spilling;
       round_began_ = WallClock::now();
-      spilled_at_bytes_.clear();
       spilled_cuts_.clear();
+      const Lock lock(spills_mutex_);
+      spilled_at_bytes_.clear();
       continue;
     }
     spilling = true;
     ++open_spills_;
     spills_.Post([this, victim = std::move(victim)]() mutable {
-      Spill(std::move(victim));
+      NoteSpilled(victim.cluster, Spill(victim));
       --open_spills_;
     });
   }
   return true;
 }
 
-void Reclaimer::Spill(Victim victim) {
-  StateFiles files;
-  for (PageTree& tree : victim.trees) files.emplace(std::to_string(files.size()), std::move(tree));
+// A spill holds on to all that its cluster rewrites meanwhile, so it ends once there is ample room.
+absl::Status Reclaimer::Spill(Victim& victim) {
+  const int64_t ample_bytes = budget_.limit_bytes() / 8;
+  const auto wanted = [&] {
+    return !victim.owner.expired() && budget_.excess_bytes() > -ample_bytes;
+  };
   FaultPoint("spill.save");
-  absl::Status saved = pager_.Spill(files, [&] { return !victim.owner.expired(); });
-  // Damage says nothing about room, and a cluster is rebuilt when it needs a page that is lost.
-  if (absl::IsDataLoss(saved) || absl::IsAborted(saved) || absl::IsCancelled(saved)) return;
-  const Lock lock(spills_mutex_);
-  last_spill_ = std::move(saved);
+  absl::Status outcome;
+  while (!victim.trees.empty() && (outcome.ok() || absl::IsDataLoss(outcome))) {
+    StateFiles files;
+    do {
+      files.emplace(std::to_string(files.size()), std::move(victim.trees.back()));
+      victim.trees.pop_back();
+    } while (!victim.trees.empty() && victim.new_bytes < kLargeSpillBytes);
+    outcome = pager_.Spill(files, wanted);
+  }
+  victim.trees.clear();
+  return outcome;
 }
 
-// The one with most that is new. That of a paused one counts for more, since it will stay cold.
+void Reclaimer::NoteSpilled(uint64_t cluster, absl::Status outcome) {
+  const Lock lock(spills_mutex_);
+  being_spilled_.erase(cluster);
+  if (absl::IsCancelled(outcome)) return void(spilled_at_bytes_.erase(cluster));
+  // Damage says nothing about room, and a cluster is rebuilt when it needs a page that is lost.
+  if (!absl::IsDataLoss(outcome) && !absl::IsAborted(outcome)) last_spill_ = std::move(outcome);
+}
+
+// The one with most that is new. That of one at rest counts for more, since it will stay cold.
 Reclaimer::Victim Reclaimer::ChooseCluster() {
+  Victim victim;
   std::shared_ptr<Tenant> best;
-  engine::ClusterStatus best_status;
-  uint64_t best_worth = 0;
-  absl::flat_hash_map<uint64_t, uint64_t> spilled;
-  for (const auto& tenant : tenants_.All()) {
-    engine::ClusterStatus status = tenant->status();
-    // One that was never spilled may have inherited any amount.
-    uint64_t new_bytes = status.allocated_bytes() + kLeastSpillBytes;
-    if (const auto before = spilled_at_bytes_.find(status.cluster());
-        before != spilled_at_bytes_.end()) {
-      new_bytes = status.allocated_bytes() - before->second;
-      spilled.insert(*before);
+  {
+    const Lock lock(spills_mutex_);
+    uint64_t best_worth = 0;
+    uint64_t best_allocated = 0;
+    absl::flat_hash_map<uint64_t, uint64_t> spilled;
+    for (const auto& tenant : tenants_.All()) {
+      const uint64_t allocated = tenant->reservation().allocated_bytes();
+      // One that was never spilled may have inherited any amount.
+      uint64_t new_bytes = allocated + kLeastSpillBytes;
+      if (const auto before = spilled_at_bytes_.find(tenant->id());
+          before != spilled_at_bytes_.end()) {
+        new_bytes = allocated - before->second;
+        spilled.insert(*before);
+      }
+      if (new_bytes < kLeastSpillBytes || being_spilled_.contains(tenant->id())) continue;
+      const uint64_t worth = new_bytes * (tenant->IsAtRest(kIdle) ? 8 : 1);
+      if (worth <= best_worth) continue;
+      std::tie(best, best_worth, best_allocated) = std::tuple(tenant, worth, allocated);
+      victim = {.owner = tenant, .cluster = tenant->id(), .new_bytes = new_bytes};
     }
-    const uint64_t worth = new_bytes * (status.paused() ? 8 : 1);
-    if (new_bytes < kLeastSpillBytes || worth <= best_worth) continue;
-    best = tenant;
-    best_status = std::move(status);
-    best_worth = worth;
+    spilled_at_bytes_ = std::move(spilled);
+    if (!best) return {};
+    spilled_at_bytes_[victim.cluster] = best_allocated;
+    being_spilled_.insert(victim.cluster);
   }
-  spilled_at_bytes_ = std::move(spilled);
-  if (!best) return {};
-  spilled_at_bytes_[best_status.cluster()] = best_status.allocated_bytes();
-  return {Tenant::Hold(*best).pilot().ClonePages(), best};
+  victim.trees = Tenant::Hold(*best).pilot().ClonePages();
+  return victim;
 }
 
 Reclaimer::Victim Reclaimer::ChooseCut() {

@@ -34,6 +34,8 @@ class Reclaimer {
   struct Victim {
     std::vector<PageTree> trees;
     std::weak_ptr<const void> owner;  // A cluster or cut. If it goes, so does the need to spill.
+    uint64_t cluster = 0;
+    uint64_t new_bytes = 0;
   };
 
   void Watch(const std::stop_token& stop);
@@ -41,7 +43,8 @@ class Reclaimer {
   void DropIdleCaches();
   absl::Status WhyStuck();
   bool StartSpills();
-  void Spill(Victim victim);
+  absl::Status Spill(Victim& victim);
+  void NoteSpilled(uint64_t cluster, absl::Status outcome);
   Victim ChooseCluster();
   Victim ChooseCut();
 
@@ -55,14 +58,15 @@ class Reclaimer {
   Mutex working_;
   WallTime caches_dropped_;
   WallTime progressed_;
-  // Since `round_began_`: what each cluster had allocated when it was spilled, and the cuts
-  // spilled.
+  // `spilled_cuts_` and `spilled_at_bytes_`, which is what each cluster had allocated when it was
+  // spilled, go back this far.
   WallTime round_began_;
-  absl::flat_hash_map<uint64_t, uint64_t> spilled_at_bytes_;
   std::set<std::weak_ptr<const HeldCut>, std::owner_less<>> spilled_cuts_;
 
   Mutex spills_mutex_;
   absl::Status last_spill_ ABSL_GUARDED_BY(spills_mutex_);
+  absl::flat_hash_map<uint64_t, uint64_t> spilled_at_bytes_ ABSL_GUARDED_BY(spills_mutex_);
+  std::set<uint64_t> being_spilled_ ABSL_GUARDED_BY(spills_mutex_);
   std::atomic<int> open_spills_ = 0;
   WorkQueue spills_;
   std::jthread thread_;

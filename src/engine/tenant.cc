@@ -22,6 +22,12 @@ constexpr GuestDuration kStepAfterVisit = microseconds(2);
 constexpr int kReplayShares = 64;
 constexpr WallDuration kStallRetry = std::chrono::milliseconds(5);
 
+Budget::Errand ErrandFor(Urgency urgency, bool replaying) {
+  if (replaying) return Budget::Errand::kReplay;
+  if (urgency == Urgency::kRequest) return Budget::Errand::kRequest;
+  return urgency == Urgency::kCommand ? Budget::Errand::kCommand : Budget::Errand::kUnattended;
+}
+
 void Relax() {
 #if defined(__x86_64__)
   __builtin_ia32_pause();
@@ -50,6 +56,11 @@ void Tenant::Post(Visit visit) {
     if (visits_held_ || turning_ || (claimed_ > 0 && unclaimed_ == 0)) return;
   }
   surroundings_.scheduler.Wake(shared_from_this(), {Urgency::kRequest});
+}
+
+bool Tenant::IsAtRest(WallDuration idle) const {
+  Lock lock(mutex_);
+  return gauges_.paused || (!stalled_since_ && WallClock::now() - last_run_ >= idle);
 }
 
 void Tenant::HibernateIfIdle(WallDuration idle) {
@@ -103,11 +114,6 @@ Urgency Tenant::urgency() const {
   return !visits_.empty() && !visits_held_ ? Urgency::kRequest : planned_urgency_;
 }
 
-Budget::Errand Tenant::errand() const {
-  if (visits_held_) return Budget::Errand::kReplay;
-  return visits_.empty() ? Budget::Errand::kRunning : Budget::Errand::kRequest;
-}
-
 std::optional<Scheduler::Wakeup> Tenant::Run(const Scheduler::Turn& turn) {
   const WallDuration cpu_before = ThreadCpuTime();
   Stay stay;
@@ -140,7 +146,7 @@ bool Tenant::Work(const Scheduler::Turn& turn, Stay& stay) {
       return false;
     }
     if (has_work && unclaimed_ != 0) {
-      allowance = reservation_->Allowance(errand());
+      allowance = reservation_->Allowance(ErrandFor(urgency(), visits_held_));
       NoteStalled(allowance == 0, now);
       if (allowance == 0) {
         stay.wakeup = {urgency(), now + kStallRetry};
@@ -217,7 +223,7 @@ bool Tenant::TurnWindow(Stay& stay) {
   Pilot::Plan plan = pilot_.Decide(WallClock::now());
   const bool at_rest = pilot_.at_rest();
   // Between windows if it can, where it answers requests without allocating another page.
-  const auto errand = pilot_.replaying() ? Budget::Errand::kReplay : Budget::Errand::kRunning;
+  const Budget::Errand errand = ErrandFor(plan.urgency, pilot_.replaying());
   const bool stalled = plan.run_until && at_rest && reservation_->Allowance(errand) == 0;
   if (stalled) plan = {.ask_again = wall + kStallRetry, .urgency = plan.urgency};
   uint32_t busy = 0;

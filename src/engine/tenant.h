@@ -47,11 +47,14 @@ class Tenant : public Scheduler::Task, public std::enable_shared_from_this<Tenan
   // Has `visit` called as soon as the members are level, ahead of all running. Visits keep their
   // order.
   void Post(Visit visit);
+  // Whether it is paused, or has had nothing to do for this long.
+  bool IsAtRest(WallDuration idle) const;
   // Gives up its caches, if it has not run for this long.
   void HibernateIfIdle(WallDuration idle);
   // It stops for good, and the visits that wait are destroyed without being called.
   void Close();
 
+  uint64_t id() const { return id_; }
   engine::ClusterStatus status() const;
   ReplayCost replay_cost() const;
   Budget::Reservation& reservation() { return *reservation_; }
@@ -78,7 +81,6 @@ class Tenant : public Scheduler::Task, public std::enable_shared_from_this<Tenan
   int ClaimMember(const Stay& stay) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   bool WantsAnotherThread() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   Urgency urgency() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  Budget::Errand errand() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void Lose(const absl::Status& why);
   void NoteStalled(bool stalled, WallTime now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void Vacate() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);

@@ -10,17 +10,25 @@
 #include "pages/pager.h"
 
 namespace coppice {
+namespace {
+
+absl::Status Unwanted() { return absl::CancelledError("the save is no longer wanted"); }
+
+}  // namespace
 
 // Points the branches of trees at the pool's one node for each hash, from the bottom up. No byte
 // that any tree shows changes, so it is safe in branches that running machines share.
 class Pager::Merger {
  public:
-  explicit Merger(Pager& pager) : pager_(pager), pool_(pager.pool_) {}
+  explicit Merger(Pager& pager, std::function<bool()> wanted = {})
+      : pager_(pager), pool_(pager.pool_), wanted_(std::move(wanted)) {}
   ~Merger() { ReleaseReplaced(); }
 
   // The indexed node with the same bytes, or a hole.
   HeldNode Merge(Node* node) {
     if (node == nullptr || node->Is(Node::kIndexed)) return {pool_, Pool::Acquire(node)};
+    // Hashing gigabytes takes seconds, and keeps them in RAM after their owner has gone.
+    if (node->level == 2 && wanted_ && !wanted_()) throw PageUnavailable(Unwanted());
     if (node->level > 0) MergeChildren(*node);
     if (HashOf(pool_, node) == kHoleHash) return {pool_, nullptr};
     HeldNode indexed(pool_, pool_.index_.FindOrInsert(*node));
@@ -75,6 +83,7 @@ class Pager::Merger {
 
   Pager& pager_;
   Pool& pool_;
+  const std::function<bool()> wanted_;
   std::vector<Node*> replaced_;  // Each has a reference, since a CPU may still be reading it.
 };
 
@@ -87,6 +96,8 @@ class Pager::Saver {
 
   Saver(Pager& pager, Absent absent, std::function<bool()> wanted)
       : pager_(pager), pool_(pager.pool_), absent_(absent), wanted_(std::move(wanted)) {}
+
+  const std::function<bool()>& wanted() const { return wanted_; }
 
   void Add(Node* node) {
     if (node == nullptr) return;
@@ -188,7 +199,7 @@ class Pager::Saver {
   }
 
   absl::Status Flush() {
-    if (wanted_ && !wanted_()) return absl::CancelledError("the save is no longer wanted");
+    if (wanted_ && !wanted_()) return Unwanted();
     RETURN_IF_ERROR(pager_.store_.Put(blobs_));
     FaultPoint("checkpoint.sent_batch");
     for (Node* node : queued_) {
@@ -256,7 +267,7 @@ absl::Status Pager::Merge(const StateFiles& files, int threads) try {
 
 absl::StatusOr<std::string> Pager::Prepare(const StateFiles& files, Saver& saver) {
   Manifest manifest;
-  Merger merger(*this);
+  Merger merger(*this, saver.wanted());
   for (const auto& [name, file] : files) {
     const PageTree tree = TreeOf(pool_, file);
     const HeldNode root = merger.Merge(tree.root());

@@ -121,6 +121,8 @@ bool Checkpointer::IsWorthOne(const engine::CutTaken& fork, const tree::Settings
 }
 
 void Checkpointer::TakeSoon(const tree::ClusterId& parent, const Waypoint& cut) {
+  // Each holds on to all that its parent has rewritten since.
+  std::erase_if(fork_cuts_, [this](const ForkCut& fork) { return !IsNeeded(fork); });
   if (fork_cuts_.size() == kMaxForkCuts) return;
   fork_cuts_.push_back({parent, cut, WallClock::now() + kRestAfterFork});
 }
@@ -129,9 +131,9 @@ bool Checkpointer::HasForkCutOf(const tree::ClusterId& parent) const {
   return std::ranges::count(fork_cuts_, parent, &ForkCut::parent) > 0;
 }
 
-absl::Status Checkpointer::TakeAtFork(const ForkCut& fork) {
+bool Checkpointer::IsNeeded(const ForkCut& fork) const {
   const tree::PositionKey position = tree::KeyOf(fork.cut.position);
-  const bool is_needed = journal_.Read([&](const tree::Tree& tree) {
+  return journal_.Read([&](const tree::Tree& tree) {
     const tree::Checkpoint* latest = tree.LatestCheckpoint(fork.parent, position);
     if (latest != nullptr && tree::KeyOf(latest->position()) == position) return false;
     return std::ranges::any_of(tree.Children(fork.parent), [&](const tree::ClusterId& id) {
@@ -140,7 +142,10 @@ absl::Status Checkpointer::TakeAtFork(const ForkCut& fork) {
              (!child.pruned() || !tree.Children(id).empty());
     });
   });
-  if (!is_needed) return absl::OkStatus();
+}
+
+absl::Status Checkpointer::TakeAtFork(const ForkCut& fork) {
+  if (!IsNeeded(fork)) return absl::OkStatus();
   RETURN_IF_ERROR(replicator_.CheckHosts(Replicator::Need::kAllCopies));
   const Storage::Hold hold = storage_.TakeHold();
   ASSIGN_OR_RETURN(tree::Checkpoint checkpoint, Write(fork.cut, /*background=*/true));

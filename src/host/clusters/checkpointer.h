@@ -50,6 +50,7 @@ class Checkpointer {
   absl::StatusOr<tree::Checkpoint> CutAndWrite(const ResidentPtr& cluster, bool background);
   absl::StatusOr<tree::Checkpoint> Write(const Waypoint& cut, bool background);
   absl::Status Record(const tree::ClusterId& id, tree::Checkpoint& checkpoint);
+  bool IsNeeded(const ForkCut& fork) const;
   absl::Status TakeAtFork(const ForkCut& fork);
   absl::StatusOr<ResidentPtr> MostDue(EngineLink& engine);
   // How many times over it has passed the point where it should have one.
