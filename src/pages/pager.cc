@@ -48,28 +48,32 @@ absl::StatusOr<StateFiles> Pager::Open(const Hash& checkpoint) try {
   return unavailable.status();
 }
 
-void Pager::Warm(const PageTree& tree, uint64_t limit_bytes) try {
+// A level at a time, so that branches come in batches too.
+void Pager::Warm(const PageTree& tree, uint64_t limit_bytes, const Wanted& wanted) try {
   constexpr size_t kBatch = 256;
-  std::vector<HeldNode> absent;
-  const auto fetch = [&] {
-    std::vector<Node*> nodes;
-    nodes.reserve(absent.size());
-    for (const HeldNode& node : absent) nodes.push_back(node.get());
-    if (!nodes.empty()) FetchAll(nodes);
-    absent.clear();
-  };
-  const auto visit = [&](const auto& self, Node* node) -> void {
-    if (node == nullptr) return;
-    if (node->level == 0) {
-      if (!node->IsResident()) absent.emplace_back(pool_, Pool::Acquire(node));
-    } else if (pool_.used_bytes() < limit_bytes) {
-      const HeldChildren children(pool_, node);
-      for (uint64_t slot = 0; slot < kFanout; ++slot) self(self, children[slot]);
-      if (absent.size() >= kBatch) fetch();
+  std::vector<HeldNode> level;
+  if (tree.root() != nullptr) level.emplace_back(pool_, Pool::Acquire(tree.root()));
+  while (!level.empty()) {
+    std::vector<Node*> absent;
+    for (const HeldNode& node : level) {
+      if (!node->IsResident()) absent.push_back(node.get());
     }
-  };
-  visit(visit, tree.root());
-  fetch();
+    for (size_t i = 0; i < absent.size(); i += kBatch) {
+      if (pool_.used_bytes() >= limit_bytes) return;
+      FetchAll(std::span(absent).subspan(i, std::min(absent.size() - i, kBatch)));
+    }
+    if (level[0]->level == 0) return;
+    for (const HeldNode& branch : std::exchange(level, {})) {
+      const HeldChildren children(pool_, branch.get());
+      for (uint64_t slot = 0; slot < kFanout; ++slot) {
+        Node* child = children[slot];
+        if (child == nullptr) continue;
+        const bool goes_on =
+            child->IsResident() ? child->level > 0 : !wanted || wanted(child->hash);
+        if (goes_on) level.emplace_back(pool_, Pool::Acquire(child));
+      }
+    }
+  }
 } catch (const PageUnavailable&) {
 }
 

@@ -105,9 +105,7 @@ absl::StatusOr<tree::Group> StartRoot(Host& host, const v1::CreateRequest& reque
   from.mutable_checkpoint()->mutable_hosts()->Assign(spread.hosts.begin(), spread.hosts.end());
   ASSIGN_OR_RETURN(const Waypoint cut,
                    host.replayer.Load(std::shared_ptr(host.engine), from.checkpoint()));
-  engine::Request warm;
-  warm.mutable_warm()->set_cut(cut.cut->id());
-  RETURN_IF_ERROR(cut.cut->engine()->Call(std::move(warm)).status());
+  Warm(cut);
   tree::Node like;
   *like.mutable_machines() = from.machines();
   like.set_memory_bytes(cut.memory_bytes);

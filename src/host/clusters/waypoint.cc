@@ -36,6 +36,14 @@ absl::StatusOr<Waypoint> LoadWaypoint(const std::shared_ptr<EngineLink>& engine,
   return waypoint;
 }
 
+// If the engine has stopped, whatever uses the cut next will say so.
+void Warm(const Waypoint& cut, const std::string& only) {
+  engine::Request request;
+  request.mutable_warm()->set_cut(cut.cut->id());
+  request.mutable_warm()->set_only(only);
+  cut.cut->engine()->Call(std::move(request)).IgnoreError();
+}
+
 absl::Status StartAgain(Resident& cluster, const Waypoint& from, const tree::Settings& settings) {
   engine::Request request;
   engine::Start& start = *request.mutable_start() = StartWith(settings);

@@ -110,6 +110,7 @@ absl::Status Borrower::Open(const std::shared_ptr<EngineLink>& engine, Loan& loa
       (!recorded.empty() && cut.position.fingerprint() != recorded)) {
     return absl::DataLossError("it is not the cut that the journal records");
   }
+  if (!terms.hot().empty()) Spawn([cut, hot = terms.hot()] { Warm(cut, hot); });
   loan.manifest = terms.manifest();
   loan.cut = std::move(cut);
   return absl::OkStatus();
