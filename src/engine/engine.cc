@@ -96,7 +96,9 @@ absl::Status Engine::Dispatch(engine::Request& request, Responder& responder) {
       return Later(loads_, responder, [this, load = request.load()] { return Load(load); });
     case Request::kWarm: {
       ASSIGN_OR_RETURN(const auto cut, cuts_.Find(request.warm().cut()));
-      return Later(errands_, responder, [this, cut, only = HashesFromBytes(request.warm().only())] { return Warm(*cut, only); });
+      return Later(errands_, responder, [this, cut, only = HashesFromBytes(request.warm().only())] {
+        return Warm(*cut, only);
+      });
     }
     case Request::kSave: {
       ASSIGN_OR_RETURN(const auto cut, cuts_.Find(request.save().cut()));

@@ -1,5 +1,7 @@
 #include "engine/scheduler.h"
 
+#include <utility>
+
 #include "engine/thread_role.h"
 
 namespace coppice {
@@ -11,14 +13,10 @@ constexpr size_t kThreadsPerSlot = 8;
 
 thread_local Scheduler::Turn* current_turn = nullptr;
 
-WallDuration Rank(WallDuration had, Urgency urgency) {
-  if (urgency == Urgency::kRequest) return kFirstRank;
-  return urgency == Urgency::kCommand ? had - Scheduler::kHeadStart : had;
-}
-
 }  // namespace
 
-Scheduler::Scheduler(int slots) : slots_(slots), alarm_thread_([this] { RingAlarms(); }) {}
+Scheduler::Scheduler(int slots, WallDuration head_start)
+    : slots_(slots), head_start_(head_start), alarm_thread_([this] { RingAlarms(); }) {}
 
 Scheduler::~Scheduler() {
   std::vector<std::unique_ptr<Worker>> workers;
@@ -32,6 +30,11 @@ Scheduler::~Scheduler() {
   for (const auto& worker : workers) worker->thread.join();
 }
 
+WallDuration Scheduler::Rank(WallDuration had, Urgency urgency) const {
+  if (urgency == Urgency::kRequest) return kFirstRank;
+  return urgency == Urgency::kCommand ? had - head_start_ : had;
+}
+
 void Scheduler::Wake(const std::shared_ptr<Task>& task, Wakeup wakeup) {
   Lock lock(mutex_);
   Add(task, wakeup);
@@ -40,9 +43,10 @@ void Scheduler::Wake(const std::shared_ptr<Task>& task, Wakeup wakeup) {
 
 void Scheduler::Add(const std::shared_ptr<Task>& task, Wakeup wakeup) {
   if (wakeup.at != WallTime()) {
-    if (task->alarm_ && *task->alarm_ <= wakeup.at) return;
-    task->alarm_ = wakeup.at;
-    const auto alarm = alarms_.emplace(wakeup.at, Alarm{task, wakeup.urgency});
+    const Wakeup earlier = task->alarm_.value_or(Wakeup{Urgency::kBackground, WallTime::max()});
+    task->alarm_ = {std::min(earlier.urgency, wakeup.urgency), std::min(earlier.at, wakeup.at)};
+    if (earlier.at <= wakeup.at) return;
+    const auto alarm = alarms_.emplace(wakeup.at, task);
     if (alarm == alarms_.begin()) alarms_changed_.notify_one();
     return;
   }
@@ -143,10 +147,10 @@ void Scheduler::RingAlarms() {
     }
     while (!alarms_.empty() && alarms_.begin()->first <= now) {
       const auto alarm = alarms_.extract(alarms_.begin());
-      const std::shared_ptr<Task>& task = woken.emplace_back(alarm.mapped().task.lock());
-      if (!task || task->alarm_ != alarm.key()) continue;  // An earlier one took its place.
-      task->alarm_.reset();
-      Add(task, {alarm.mapped().urgency});
+      const std::shared_ptr<Task>& task = woken.emplace_back(alarm.mapped().lock());
+      // An earlier one may have taken its place.
+      if (!task || !task->alarm_ || task->alarm_->at != alarm.key()) continue;
+      Add(task, {std::exchange(task->alarm_, std::nullopt)->urgency});
     }
     CallWorkers();
   }
@@ -157,7 +161,7 @@ bool Scheduler::Turn::Over(Urgency urgency, WallTime now) const {
   if (spent > kLongestTurn) return true;
   if (urgency == Urgency::kRequest) return false;
   return scheduler_.best_waiting_.load(std::memory_order_relaxed) <
-         Rank(had_ + spent, urgency) - kSlice;
+         scheduler_.Rank(had_ + spent, urgency) - kSlice;
 }
 
 Scheduler::Blocked::Blocked() : since_(WallClock::now()) {

@@ -27,7 +27,8 @@ enum class Urgency {
 class Scheduler {
  public:
   // How much more than the others a task may have had and still go first, while it is kCommand.
-  static constexpr WallDuration kHeadStart = std::chrono::milliseconds(100);
+  // It covers nearly all that an operator types, so an overloaded host slows idle guests instead.
+  static constexpr WallDuration kHeadStart = std::chrono::seconds(2);
   // How far a running task may get ahead of a waiting one, so that it profits from warm caches.
   static constexpr WallDuration kSlice = std::chrono::milliseconds(4);
   // A task's time is added up, and its place reconsidered, at least this often.
@@ -57,7 +58,7 @@ class Scheduler {
     bool slots_are_idle_ = false;
   };
 
-  explicit Scheduler(int slots);
+  explicit Scheduler(int slots, WallDuration head_start = kHeadStart);
   ~Scheduler();
 
   // Has one more thread run the task. Of several wakeups that have yet to start, the best counts.
@@ -75,11 +76,8 @@ class Scheduler {
     bool has_slot = false;
     std::jthread thread;
   };
-  struct Alarm {
-    std::weak_ptr<Task> task;
-    Urgency urgency;
-  };
 
+  WallDuration Rank(WallDuration had, Urgency urgency) const;
   void Work(Worker& worker);
   void RingAlarms();
   void Add(const std::shared_ptr<Task>& task, Wakeup wakeup) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -87,10 +85,11 @@ class Scheduler {
   void Publish() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   const int slots_;
+  const WallDuration head_start_;
 
   Mutex mutex_;
   Queue queue_ ABSL_GUARDED_BY(mutex_);  // By rank: the lowest goes first.
-  std::multimap<WallTime, Alarm> alarms_ ABSL_GUARDED_BY(mutex_);
+  std::multimap<WallTime, std::weak_ptr<Task>> alarms_ ABSL_GUARDED_BY(mutex_);
   WallDuration level_ ABSL_GUARDED_BY(mutex_) = {};  // The highest rank that has had a turn.
   int used_slots_ ABSL_GUARDED_BY(mutex_) = 0;
   int blocked_ ABSL_GUARDED_BY(mutex_) = 0;
@@ -144,7 +143,7 @@ class Scheduler::Task {
   // All guarded by the scheduler's mutex.
   WallDuration had_ = {};
   std::optional<Queue::iterator> queued_;
-  std::optional<WallTime> alarm_;
+  std::optional<Wakeup> alarm_;
 };
 
 }  // namespace coppice

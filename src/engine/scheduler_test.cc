@@ -57,10 +57,11 @@ TEST(Scheduler, RequestsGoFirstThenCommandsThenTheRest) {
 
 TEST(Scheduler, ALongCommandKeepsOnlyItsHeadStart) {
   std::atomic<int64_t> command_ns = 0, background_ns = 0;
-  Scheduler scheduler(1);
+  constexpr WallDuration kHeadStart = 100ms;
+  Scheduler scheduler(1, kHeadStart);
   scheduler.Wake(Endless(Urgency::kCommand, command_ns), {Urgency::kCommand});
   scheduler.Wake(Endless(Urgency::kBackground, background_ns), {Urgency::kBackground});
-  while (WallDuration(command_ns) < 10 * Scheduler::kHeadStart) std::this_thread::sleep_for(1ms);
+  while (WallDuration(command_ns) < 10 * kHeadStart) std::this_thread::sleep_for(1ms);
   EXPECT_GT(background_ns, command_ns / 2);
 }
 

@@ -68,8 +68,8 @@ class Pager {
 
   // Reads only the strings. The trees fill as they are used, and share what is already in the pool.
   absl::StatusOr<StateFiles> Open(const Hash& checkpoint);
-  // Fills a tree now, in batches, which costs far less than a fault for each page. It stops once the
-  // pool uses `limit_bytes`, and leaves a page that cannot be had for its user to report. With
+  // Fills a tree now, in batches, which costs far less than a fault for each page. It stops once
+  // the pool uses `limit_bytes`, and leaves a page that cannot be had for its user to report. With
   // `wanted`, it fetches only the pages and branches that pass.
   using Wanted = std::function<bool(const Hash&)>;
   void Warm(const PageTree& tree, uint64_t limit_bytes, const Wanted& wanted = {});
