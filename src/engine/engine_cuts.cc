@@ -56,15 +56,16 @@ Engine::Reply Engine::KeepCut(uint64_t id, Cut cut, uint64_t input_count, Replay
 // A guest that scans its heap would otherwise wait for a hundred pages, one by one, within a step.
 // Every fork and command of its cluster would wait with it.
 Engine::Reply Engine::Warm(const HeldCut& held, std::span<const Hash> only) {
+  constexpr int kMaxThreads = 6;  // Half of the sockets that faults come through.
   const absl::flat_hash_set<Hash> listed(only.begin(), only.end());
-  const auto wanted = [&](const Hash& hash) { return listed.empty() || listed.contains(hash); };
   // A guess about all of it must not crowd out what is in use. Listed pages are few, and known.
-  const uint64_t limit_bytes = budget_.limit_bytes() / (listed.empty() ? 4 : 2);
-  std::vector<std::jthread> threads;
-  threads.reserve(held.cut.members.size());
-  for (const Cut::Member& member : held.cut.members) {
-    threads.emplace_back([&] { pager_.Warm(member.machine.memory, limit_bytes, wanted); });
-  }
+  Pager::Warming how = {.limit_bytes = budget_.limit_bytes() / (listed.empty() ? 4 : 2),
+                        .threads = static_cast<size_t>(std::min(scheduler_.slots(), kMaxThreads))};
+  if (!listed.empty()) how.wanted = [&](const Hash& hash) { return listed.contains(hash); };
+  std::vector<const PageTree*> memories;
+  memories.reserve(held.cut.members.size());
+  for (const Cut::Member& member : held.cut.members) memories.push_back(&member.machine.memory);
+  pager_.Warm(memories, how);
   return engine::Reply();
 }
 

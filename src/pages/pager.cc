@@ -48,35 +48,6 @@ absl::StatusOr<StateFiles> Pager::Open(const Hash& checkpoint) try {
   return unavailable.status();
 }
 
-// A level at a time, so that branches come in batches too.
-void Pager::Warm(const PageTree& tree, uint64_t limit_bytes, const Wanted& wanted) try {
-  constexpr size_t kBatch = 256;
-  std::vector<HeldNode> level;
-  if (tree.root() != nullptr) level.emplace_back(pool_, Pool::Acquire(tree.root()));
-  while (!level.empty()) {
-    std::vector<Node*> absent;
-    for (const HeldNode& node : level) {
-      if (!node->IsResident()) absent.push_back(node.get());
-    }
-    for (size_t i = 0; i < absent.size(); i += kBatch) {
-      if (pool_.used_bytes() >= limit_bytes) return;
-      FetchAll(std::span(absent).subspan(i, std::min(absent.size() - i, kBatch)));
-    }
-    if (level[0]->level == 0) return;
-    for (const HeldNode& branch : std::exchange(level, {})) {
-      const HeldChildren children(pool_, branch.get());
-      for (uint64_t slot = 0; slot < kFanout; ++slot) {
-        Node* child = children[slot];
-        if (child == nullptr) continue;
-        const bool goes_on =
-            child->IsResident() ? child->level > 0 : !wanted || wanted(child->hash);
-        if (goes_on) level.emplace_back(pool_, Pool::Acquire(child));
-      }
-    }
-  }
-} catch (const PageUnavailable&) {
-}
-
 Node* Pager::StoredNode(const Hash& hash, int level) {
   if (hash == kHoleHash) return nullptr;
   const HeldNode absent(pool_, new (pool_.nodes_.Allocate()) Node{

@@ -68,11 +68,15 @@ class Pager {
 
   // Reads only the strings. The trees fill as they are used, and share what is already in the pool.
   absl::StatusOr<StateFiles> Open(const Hash& checkpoint);
-  // Fills a tree now, in batches, which costs far less than a fault for each page. It stops once
-  // the pool uses `limit_bytes`, and leaves a page that cannot be had for its user to report. With
-  // `wanted`, it fetches only the pages and branches that pass.
-  using Wanted = std::function<bool(const Hash&)>;
-  void Warm(const PageTree& tree, uint64_t limit_bytes, const Wanted& wanted = {});
+
+  // Fills trees now, in batches, which costs far less than a fault for each page. A page that
+  // cannot be had is left for whoever needs it to report.
+  struct Warming {
+    uint64_t limit_bytes = UINT64_MAX;        // It stops once the pool uses this much.
+    std::function<bool(const Hash&)> wanted;  // Which pages and branches. By default, all.
+    size_t threads = 1;
+  };
+  void Warm(std::span<const PageTree* const> trees, const Warming& how);
 
   // Frees about `bytes` of saved pages and branches, those unused for longest, and none that was
   // used in the last `spared_ticks`. Returns how much. A branch goes in a later call than what is
@@ -98,6 +102,8 @@ class Pager {
   uint64_t FetchAround(Node& page, const Children& siblings);
   // Returns the first node's body. The others are only wanted if they come easily.
   void* FetchAll(std::span<Node* const> nodes, std::span<const Hash> neighbours = {});
+  // False if it gave up.
+  bool FetchInBatches(std::span<const HeldNode> nodes, const Warming& how);
   void* BodyFromBlob(int level, std::string_view blob);
   // Returns the node's body, which is another if it had one already.
   void* Install(Node& node, void* body);

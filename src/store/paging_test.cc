@@ -38,10 +38,16 @@ TEST_F(PagingTest, WarmingFillsATreeUpToALimit) {
   Restart();
   StateFiles files = pager_->Open(checkpoint).value();
 
-  pager_->Warm(MemoryOf(files), 2_MiB);
+  const std::array<const PageTree*, 2> twice = {&MemoryOf(files), &MemoryOf(files)};
+  pager_->Warm(twice, {.wanted = [](const Hash&) { return false; }});
+  EXPECT_EQ(pool_.frame_count(), 0);
+  pager_->Warm(twice, {.limit_bytes = 2_MiB});
   EXPECT_GT(pool_.frame_count(), PagesFor(1_MiB));
   EXPECT_LT(pool_.frame_count(), PagesFor(4_MiB));
-  pager_->Warm(MemoryOf(files), UINT64_MAX);
+  const uint64_t unfetched = PagesFor(bytes.size()) - pool_.frame_count();
+  const uint64_t fetched = pager_->counts().fetched_pages;
+  pager_->Warm(twice, {.threads = 4});
+  EXPECT_EQ(pager_->counts().fetched_pages - fetched, unfetched);
   EXPECT_EQ(pool_.frame_count(), PagesFor(bytes.size()));
   EXPECT_EQ(ReadBack(MemoryOf(files), bytes), OkStatus());
   EXPECT_EQ(MemoryOf(files).pages_allocated(), 0);
