@@ -2,6 +2,7 @@
 
 #include <poll.h>
 
+#include "base/thread_role.h"
 #include "engine/wire.h"
 
 namespace coppice {
@@ -60,6 +61,7 @@ void BlobServer::AwaitFirstCalls() {
 }
 
 void BlobServer::Serve(Channel& channel) {
+  TakeRole(ThreadRole::kPrompt);
   while (true) {
     engine::BlobCall call;
     if (!channel.Receive(call).ok()) return channel.Shutdown();

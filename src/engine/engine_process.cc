@@ -10,6 +10,7 @@
 #include <future>
 
 #include "base/invariant.h"
+#include "base/thread_role.h"
 #include "engine/wire.h"
 
 namespace coppice {
@@ -137,6 +138,7 @@ absl::StatusOr<engine::Reply> EngineProcess::Call(engine::Request request) {
 }
 
 void EngineProcess::ReceiveReports() {
+  TakeRole(ThreadRole::kPrompt);
   for (engine::Report report; channel_.Receive(report).ok();) {
     if (report.has_event()) {
       if (options_.on_event) options_.on_event(std::move(*report.mutable_event()));

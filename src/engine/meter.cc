@@ -4,7 +4,7 @@
 
 #include <cinttypes>
 
-#include "engine/thread_role.h"
+#include "base/thread_role.h"
 #include "engine/wall_clock.h"
 
 namespace coppice {

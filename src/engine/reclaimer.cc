@@ -1,7 +1,7 @@
 #include "engine/reclaimer.h"
 
 #include "base/fault_point.h"
-#include "engine/thread_role.h"
+#include "base/thread_role.h"
 
 namespace coppice {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "engine/thread_role.h"
+#include "base/thread_role.h"
 
 namespace coppice {
 namespace {

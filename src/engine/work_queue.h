@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/mutex.h"
-#include "engine/thread_role.h"
+#include "base/thread_role.h"
 
 namespace coppice {
 

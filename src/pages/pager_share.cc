@@ -62,8 +62,10 @@ std::vector<Hash> Pager::Hottest(const StateFiles& files, size_t limit) {
     const void* body = node == nullptr ? nullptr : node->body.load();
     if (body == nullptr) return UINT16_MAX;
     uint16_t age = node->level == 0 ? AgeOf(*node) : UINT16_MAX;
-    for (uint64_t slot = 0; node->level > 0 && slot < kFanout; ++slot) {
-      age = std::min(age, self(self, (*static_cast<const Children*>(body))[slot]));
+    if (node->level > 0) {
+      const auto& children = *static_cast<const Children*>(body);
+      for (const auto& child : children) __builtin_prefetch(child.load(std::memory_order_relaxed));
+      for (Node* child : children) age = std::min(age, self(self, child));
     }
     youngest = std::min(youngest, age);
     if (is_hot(age)) ages.emplace(node, age);

@@ -31,6 +31,7 @@ void Pager::Warm(std::span<const PageTree* const> trees, const Warming& how) try
 
 bool Pager::FetchInBatches(std::span<const HeldNode> nodes, const Warming& how) {
   constexpr size_t kBatch = 128;
+  constexpr uint16_t kAgeOfAGuess = 100;
   std::atomic<size_t> next = 0;
   std::atomic<bool> given_up = false;
   const auto work = [&] {
@@ -44,6 +45,10 @@ bool Pager::FetchInBatches(std::span<const HeldNode> nodes, const Warming& how) 
         if (!given_up && !absent.empty()) FetchAll(absent);
       } catch (const PageUnavailable&) {
         given_up = true;
+      }
+      // A guess is not a use. These must not pass for hot, nor outlast pages that are.
+      for (Node* node : absent) {
+        if (node->level == 0) node->used_at = pool_.tick_ - kAgeOfAGuess;
       }
     }
   };

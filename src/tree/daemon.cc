@@ -14,6 +14,7 @@
 
 #include "base/file.h"
 #include "base/file_descriptor.h"
+#include "base/thread_role.h"
 #include "base/units.h"
 
 namespace coppice {
@@ -59,7 +60,8 @@ absl::StatusOr<Resolved> Resolve(const std::string& address) {
 
 }  // namespace
 
-absl::Status Daemon::Start(const std::vector<std::string>& command, Lifetime lifetime) {
+absl::Status Daemon::Start(const std::vector<std::string>& command, Lifetime lifetime,
+                           Priority priority) {
   std::error_code ignored;
   fs::create_directories(log_file_.parent_path(), ignored);
   if (fs::exists(log_file_, ignored) && fs::file_size(log_file_, ignored) > kMaxLogBytes) {
@@ -85,6 +87,7 @@ absl::Status Daemon::Start(const std::vector<std::string>& command, Lifetime lif
   if (child < 0) return absl::ErrnoToStatus(errno, "fork");
   if (child == 0) {
     setsid();
+    if (priority == Priority::kPrompt) MakeSessionPrompt();
     if (lifetime == Lifetime::kDiesWithThisThread) prctl(PR_SET_PDEATHSIG, SIGKILL);
     close(recorded.get());
     char go = 0;

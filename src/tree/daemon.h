@@ -21,7 +21,9 @@ class Daemon {
       : name_(std::move(name)), pid_file_(std::move(pid_file)), log_file_(std::move(log_file)) {}
 
   enum class Lifetime { kIndependent, kDiesWithThisThread };
-  absl::Status Start(const std::vector<std::string>& command, Lifetime lifetime);
+  enum class Priority { kOrdinary, kPrompt };  // kPrompt goes ahead of guests, where it may.
+  absl::Status Start(const std::vector<std::string>& command, Lifetime lifetime,
+                     Priority priority = Priority::kOrdinary);
   // Waits until `serves` is true. If it exits first, the error quotes what it last logged.
   absl::Status AwaitServing(const std::function<bool()>& serves,
                             std::chrono::seconds timeout) const;

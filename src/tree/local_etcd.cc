@@ -152,7 +152,7 @@ absl::Status LocalEtcd::Launch(const std::vector<std::string>& peer_urls, bool i
     command.push_back(fmt::format("{}cert-file={}/cert.pem", side, tls.dir().string()));
     command.push_back(fmt::format("{}key-file={}/key.pem", side, tls.dir().string()));
   }
-  return daemon_.Start(command, lifetime);
+  return daemon_.Start(command, lifetime, Daemon::Priority::kPrompt);
 }
 
 void LocalEtcd::Stop() const {

@@ -4,6 +4,7 @@
 
 #include <unordered_set>
 
+#include "base/thread_role.h"
 #include "tree/keys.h"
 
 namespace coppice::tree {
@@ -54,6 +55,7 @@ absl::StatusOr<int64_t> Mirror::CatchUp() {
 // After a break it goes on from where it was, so a lost member does not have every host load the
 // whole tree at once. An etcd that has gone back in time is never followed again.
 void Mirror::Run(const std::stop_token& stop) {
+  TakeRole(ThreadRole::kPrompt);
   for (bool can_resume = Follow(stop); !stop.stop_requested(); can_resume = Follow(stop)) {
     for (absl::Status status = absl::UnknownError(""); !status.ok() && !stop.stop_requested();) {
       status = CheckNotRolledBack(etcd_, revision());

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/fault_point.h"
+#include "base/thread_role.h"
 #include "tree/keys.h"
 #include "tree/plans.h"
 #include "tree/registration.h"
@@ -119,6 +120,7 @@ bool Writer::Stopped() const {
 }
 
 void Writer::Run() {
+  TakeRole(ThreadRole::kPrompt);
   Writes records;  // These outlast a conflict.
   while (AwaitWork()) {
     const int64_t stamp = ReadStamp(records);

@@ -5,6 +5,7 @@
 #include <boost/fiber/future.hpp>
 #include <thread>
 
+#include "base/thread_role.h"
 #include "host/loop/errors.h"
 
 namespace coppice {
@@ -26,6 +27,7 @@ Peers::Peers(const tree::Journal& journal, Credentials credentials)
   for (int i = 0; i < kNetworkThreads; ++i) {
     std::thread([this] {
       pthread_setname_np(pthread_self(), "peers");
+      TakeRole(ThreadRole::kPrompt);
       void* tag = nullptr;
       for (bool ok = false; queue_.Next(&tag, &ok);) {
         std::unique_ptr<Promise>(static_cast<Promise*>(tag))->set_value(ok);

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/mutex.h"
+#include "base/thread_role.h"
 #include "base/units.h"
 
 namespace coppice {
@@ -60,6 +61,7 @@ class Loop {
  private:
   [[noreturn]] void Run() {
     pthread_setname_np(pthread_self(), "loop");
+    TakeRole(ThreadRole::kPrompt);
     for (std::vector<Work> batch;; batch.clear()) {
       {
         std::unique_lock lock(mutex_);
@@ -92,6 +94,7 @@ class SpareThreads {
  private:
   void Serve() {
     pthread_setname_np(pthread_self(), "spare");
+    TakeRole(ThreadRole::kPrompt);
     while (Work work = Next()) work();
   }
 

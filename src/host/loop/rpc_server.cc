@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "base/thread_role.h"
 #include "base/units.h"
 #include "host/fleet/peers.h"
 #include "host/loop/errors.h"
@@ -51,6 +52,7 @@ absl::Status RpcServer::Listen(const std::string& address,
   for (int i = 0; i < kNetworkThreads; ++i) {
     std::thread([this] {
       pthread_setname_np(pthread_self(), "network");
+      TakeRole(ThreadRole::kPrompt);
       void* tag = nullptr;
       for (bool ok = false; queue_->Next(&tag, &ok);) {
         Post([tag, ok] { (*static_cast<Tag*>(tag))(ok); });

@@ -101,6 +101,7 @@ absl::Status Borrower::Open(const std::shared_ptr<EngineLink>& engine, Loan& loa
   }
   fleet.sources().Suggest(loan.lender);
   fleet.Accept(Blocking([&] { return LooseBlobs(terms); }));
+  if (BugPlanted("data.nothing_is_hot")) terms.clear_hot();
   Spawn([this, lender = loan.lender, hot = terms.hot(), hold] { FetchHot(lender, hot); });
 
   ASSIGN_OR_RETURN(Waypoint cut, LoadWaypoint(engine, terms.manifest(), loan.position.inputs(),
@@ -117,7 +118,6 @@ absl::Status Borrower::Open(const std::shared_ptr<EngineLink>& engine, Loan& loa
 }
 
 void Borrower::FetchHot(const std::string& lender, const std::string& hashes) {
-  if (BugPlanted("data.nothing_is_hot")) return;
   FleetStore& fleet = storage_.fleet();
   const std::vector<Hash> lacking = Blocking([&] {
     std::vector<Hash> hot = HashesFromBytes(hashes);
@@ -151,6 +151,7 @@ void Borrower::FetchTheRest(Loan& loan) {
   if (bytes.ok()) {
     spdlog::info("fetched the last {} bytes of a cut of {} from {} in {:.3f} s", *bytes,
                  loan.cluster, loan.lender, SecondsSince(began));
+    Warm(*loan.cut);
   } else if (IsNeeded(loan)) {
     // A sibling that needs a lost page before this ends is rebuilt, and the others never notice.
     loan.shunned_until = WallClock::time_point::max();

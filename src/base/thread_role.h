@@ -5,11 +5,16 @@ namespace coppice {
 // What a thread is for, which decides how the kernel treats it when every CPU is busy.
 enum class ThreadRole {
   kPrompt,      // Sleeps mostly, and someone is waiting whenever it wakes.
-  kGuests,      // Runs guests, and gives way to the daemon and to the above.
+  kGuests,      // Runs guests, and gives way to the above.
   kBackground,  // No client waits for it, but it must get its share.
 };
 
-// For the calling thread. It is advice: if the kernel refuses, only latency suffers.
+// For the calling thread, and not for those that it starts. It is advice: if the kernel refuses,
+// only latency suffers.
 void TakeRole(ThreadRole role);
+
+// Makes a process with one thread prompt, with all that it will start. It must lead a session of
+// its own. Safe between fork and exec.
+void MakeSessionPrompt();
 
 }  // namespace coppice
