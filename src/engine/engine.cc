@@ -96,7 +96,7 @@ absl::Status Engine::Dispatch(engine::Request& request, Responder& responder) {
       return Later(loads_, responder, [this, load = request.load()] { return Load(load); });
     case Request::kWarm: {
       ASSIGN_OR_RETURN(const auto cut, cuts_.Find(request.warm().cut()));
-      return Later(errands_, responder, [this, cut, only = HashesFromBytes(request.warm().only())] {
+      return Later(warming_, responder, [this, cut, only = HashesFromBytes(request.warm().only())] {
         return Warm(*cut, only);
       });
     }
@@ -166,7 +166,7 @@ Engine::Reply Engine::ReadStatus(const engine::ReadStatus& request) {
 
 // No request is read meanwhile, so once the work in hand has stopped, nothing moves.
 Engine::Reply Engine::Recount() {
-  for (WorkQueue* queue : {&errands_, &loads_, &peeks_, &checkpoints_}) queue->Drain();
+  for (WorkQueue* queue : {&errands_, &loads_, &peeks_, &warming_, &checkpoints_}) queue->Drain();
   const Reclaimer::Halt no_reclaiming(reclaimer_);
   absl::flat_hash_set<std::shared_ptr<Tenant>> held;
   std::list<Tenant::Hold> holds;
