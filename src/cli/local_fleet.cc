@@ -205,11 +205,13 @@ absl::Status LocalFleet::GrantEtcd(const Wishes& wishes) {
 
 absl::Status LocalFleet::Start(std::vector<Daemon>& started) {
   for (const Host& host : hosts_) {
+    DaemonOf(host).AwaitExitIfKilled();
     if (DaemonOf(host).pid()) continue;
     RETURN_IF_ERROR(WithContext(CheckAddressIsFree(host.address), "Cannot start " + host.name));
   }
   std::vector<tree::LocalEtcd> members = EtcdMembers();
   for (const tree::LocalEtcd& member : members) {
+    member.daemon().AwaitExitIfKilled();
     if (!member.daemon().pid()) started.push_back(member.daemon());
   }
   RETURN_IF_ERROR(tree::LocalEtcd::StartAll(members, Daemon::Lifetime::kIndependent));

@@ -141,6 +141,16 @@ void Daemon::Signal(int signal) const {
   if (const auto running = pid()) kill(*running, signal);
 }
 
+void Daemon::AwaitExitIfKilled() const {
+  constexpr std::string_view kPending = "ShdPnd:";
+  std::ifstream status(fmt::format("/proc/{}/status", pid().value_or(0)));
+  for (std::string line; std::getline(status, line);) {
+    if (!line.starts_with(kPending)) continue;
+    const uint64_t signals = std::strtoull(line.c_str() + kPending.size(), nullptr, 16);
+    if ((signals >> (SIGKILL - 1) & 1) != 0) AwaitExit(60s);
+  }
+}
+
 bool Daemon::AwaitExit(std::chrono::milliseconds timeout) const {
   const auto deadline = std::chrono::steady_clock::now() + timeout;
   const std::optional<pid_t> was = pid();

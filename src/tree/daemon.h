@@ -31,6 +31,9 @@ class Daemon {
   std::optional<pid_t> pid() const;  // If it is running.
   void Signal(int signal) const;
   bool AwaitExit(std::chrono::milliseconds timeout) const;
+  // A process that has been killed lasts until its last thread has run, which on a busy machine is
+  // long enough to be taken for one that serves.
+  void AwaitExitIfKilled() const;
   // SIGKILL, and waits for it to be gone.
   void Kill() const;
 
