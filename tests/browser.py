@@ -77,8 +77,8 @@ def chromium() -> Iterator[Browser]:
             command = ["chromedriver", "--port=0"]
             server = subprocess.Popen(command, stdout=output, stderr=output, env=env)
         try:
-            started = eventually(
-                lambda: re.search(r"successfully on port (\d+)\.", log.read_text()),
+            [port] = eventually(
+                lambda: re.findall(r"successfully on port (\d+)\.", log.read_text()),
                 "chromedriver listens",
             )
             options = webdriver.ChromeOptions()
@@ -88,7 +88,7 @@ def chromium() -> Iterator[Browser]:
             options.set_capability("goog:loggingPrefs", {"browser": "WARNING"})
             options.add_experimental_option("browserStartupTimeout", 300_000)
             options.timeouts = {"script": 300_000}
-            with webdriver.Remote(f"http://127.0.0.1:{started[1]}", options=options) as driver:
+            with webdriver.Remote(f"http://127.0.0.1:{port}", options=options) as driver:
                 yield Browser(driver)
         finally:
             server.terminate()

@@ -1,6 +1,7 @@
 """Metrics, health, reflection, logs, the doctor and completion, each with its real client."""
 
 import importlib.util
+import itertools
 import json
 import os
 import re
@@ -23,6 +24,7 @@ from waiting import PATIENCE_S, eventually
 
 import coppice
 from coppice.local import LocalFleet
+from coppice.v1 import coppice_pb2 as api
 
 TOP = Path(__file__).parents[1]
 PROMETHEUS = TOP / "deploy/prometheus"
@@ -137,12 +139,12 @@ def test_silent_callers_are_dropped_to_make_room_for_a_scrape(local):
         each.close()
 
 
-def channel_to(local: LocalFleet, anonymous: bool = False) -> grpc.Channel:
+def channel_to(local: LocalFleet, address: str = "", anonymous: bool = False) -> grpc.Channel:
     files = ["ca.pem"] if anonymous else ["ca.pem", "key.pem", "cert.pem"]
     tls = grpc.ssl_channel_credentials(
         *((local.dir / "tls/client" / f).read_bytes() for f in files)
     )
-    address = (local.dir / "endpoints").read_text().strip()
+    address = address or (local.dir / "endpoints").read_text().strip()
     return grpc.secure_channel(address, tls, [("grpc.enable_http_proxy", 0)])
 
 
@@ -226,6 +228,38 @@ def test_the_log_is_json_with_request_ids(local, fleet):
         base.fork(500, clock="live", request_id="too-many")
     line = logged(local, "too-many")
     assert line["result"] == "BUDGET_EXCEEDED" and line["error"]
+
+
+def test_a_forwarded_request_is_logged_twice_and_counted_once():
+    with LocalFleet("2GiB", hosts=2, threads=1) as local, local.connect() as fleet:
+        base = fleet.create("minimal", paused=True)
+        attempts = itertools.count()
+
+        def forks_timed() -> int:
+            return sum(each["count"] for host in local.json("hosts") for each in host["fork_times"])
+
+        def fork_through_the_other() -> bool:
+            request_id = f"relayed-{next(attempts)}"
+            owner = fleet.get(base.id).host
+            [other] = [each for each in fleet.hosts() if each.name != owner]
+            request = api.ForkRequest(request_id=request_id, cluster=base.id, count=1)
+            request.settings.paused = True
+            before = forks_timed()
+            with channel_to(local, other.address) as channel:
+                channel.unary_unary("/coppice.v1.Coppice/Fork")(request.SerializeToString())
+            counted = forks_timed() - before
+            text = log_of(local, "h0") + log_of(local, "h1")
+            lines = map(json.loads, re.findall(f'.*"{request_id}","method".*}}', text))
+            forwarded = {line["host"]: line["forwarded"] for line in lines}
+            return counted == 1 and forwarded == {other.name: False, owner: True}
+
+        def attempt() -> bool:
+            """On a busy machine a host may be cut off, and the cluster moved, in the middle."""
+            with suppress(grpc.RpcError, coppice.Error):
+                return fork_through_the_other()
+            return False
+
+        eventually(attempt, "both have logged it, and one has counted it")
 
 
 def doctor(local: LocalFleet, *options: str, **env: str) -> dict[str, str]:

@@ -58,6 +58,6 @@ export function showCluster(id, node, state, told) {
     labels.length ? fact("Labels", labels) : [],
   );
   const inputs = (told.commands?.inputs ?? []).filter(({ kind }) => !CHATTER.includes(kind));
-  const none = html("li", {}, faint(told.commands ? "None lately" : "…"));
+  const none = html("li", {}, faint(told.commands ? "None" : "…"));
   show(commands, inputs.length ? inputs.reverse().map(describeCommand) : none);
 }

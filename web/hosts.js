@@ -9,10 +9,11 @@ function describe(host) {
     const state = html("span", { class: host.drained ? "faint" : "trouble" }, host.drained ? "drained" : "down");
     return html("li", { class: "spread" }, name, state);
   }
+  const cutOff = !number(host.counters.journal_reachable);
   const notes = [
     host.drained && "drained",
     host.pressure > 1 && `booked to ${Math.round(100 * host.pressure)}%`,
-    !number(host.counters.journal_reachable) && "cut off from etcd",
+    cutOff && "cut off from etcd",
   ].filter(Boolean);
   return html(
     "li",
@@ -24,7 +25,7 @@ function describe(host) {
       html("span", {}, size(host.used_bytes), faint(` of ${size(host.budget_bytes)}`)),
     ),
     bar(number(host.used_bytes), number(host.reserved_bytes), number(host.budget_bytes)),
-    html("p", { class: "trouble" }, notes.join(", ")),
+    html("p", { class: cutOff ? "trouble" : "faint" }, notes.join(", ")),
   );
 }
 

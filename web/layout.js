@@ -101,5 +101,5 @@ function arrange({ roots, children }, across) {
 export function layOut(nodes, scaleOf) {
   const families = familiesOf(nodes);
   const layouts = GRID_WIDTHS.map((across) => arrange(families, across));
-  return layouts.reduce((best, next) => (scaleOf(next) > 1.1 * scaleOf(best) ? next : best));
+  return layouts.reduce((best, next) => (scaleOf(next) > 1.03 * scaleOf(best) ? next : best));
 }
