@@ -6,7 +6,6 @@
 #include <cstring>
 
 #include "base/fault_point.h"
-#include "host/loop/log.h"
 #include "host/loop/patience.h"
 #include "pages/hash.h"
 
@@ -114,8 +113,7 @@ absl::StatusOr<ResidentPtr> Residents::FindOrRecover(const tree::ClusterId& id, 
                                               node.owner(), journal_.host().name()));
   }
   const ResidentPtr cluster = Add(id);
-  Spawn([this, cluster, background, request_id = RequestScope::Current()] {
-    const RequestScope scope(request_id);
+  Spawn([this, cluster, background] {
     absl::Status status = Recover(cluster, background);
     if (absl::IsDataLoss(status) && repair_()) status = Recover(cluster, background);
     if (!cluster->status().ok()) return;
@@ -166,17 +164,18 @@ absl::Status Residents::LastFailure(const tree::ClusterId& id) const {
 
 std::vector<tree::ClusterId> Residents::Hosted() const {
   return journal_.Read([&](const tree::Tree& tree) {
-    std::vector<const tree::Node*> nodes;
+    // The keys are copied out, since a sort that reads the nodes misses the cache at every step.
+    std::vector<std::tuple<bool, int64_t, const tree::ClusterId*>> keys;
+    const std::string& self = journal_.host().name();
     for (const auto& [id, node] : tree.nodes()) {
-      if (!node.pruned() && node.owner() == journal_.host().name()) nodes.push_back(&node);
+      if (node.pruned() || node.owner() != self) continue;
+      const bool can_wait = node.settings().paused() || node.settings().stepped();
+      keys.emplace_back(can_wait, node.created_unix_ms(), &id);
     }
-    std::ranges::sort(nodes, {}, [](const tree::Node* node) {
-      return std::pair(node->settings().paused() || node->settings().stepped(),
-                       node->created_unix_ms());
-    });
+    std::ranges::sort(keys);
     std::vector<tree::ClusterId> ids;
-    ids.reserve(nodes.size());
-    for (const tree::Node* node : nodes) ids.push_back(node->id());
+    ids.reserve(keys.size());
+    for (const auto& [can_wait, created, id] : keys) ids.push_back(*id);
     return ids;
   });
 }

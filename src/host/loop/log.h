@@ -19,7 +19,7 @@ using LogField = std::pair<const char*, std::variant<std::string_view, double, b
 void Log(spdlog::level::level_enum level, std::string_view message,
          std::initializer_list<LogField> fields);
 
-// While it lasts, whatever this fiber logs carries the request's id.
+// While it lasts, whatever this fiber logs carries the request's id. So do those that it spawns.
 class RequestScope {
  public:
   explicit RequestScope(std::string request_id);
@@ -27,7 +27,7 @@ class RequestScope {
   RequestScope& operator=(const RequestScope&) = delete;
   ~RequestScope();
 
-  // This fiber's, if any, to be passed to one that works for the same request.
+  // This fiber's. Empty if it has none.
   static std::string Current();
 
  private:

@@ -12,6 +12,7 @@
 #include "base/mutex.h"
 #include "base/thread_role.h"
 #include "base/units.h"
+#include "host/loop/log.h"
 
 namespace coppice {
 namespace {
@@ -136,6 +137,12 @@ void RunOnSpareThread(Work work) {
 }
 
 void Spawn(Work work) {
+  if (std::string id = RequestScope::Current(); !id.empty()) {
+    work = [id = std::move(id), work = std::move(work)]() mutable {
+      const RequestScope scope(std::move(id));
+      work();
+    };
+  }
   boost::fibers::fiber(std::allocator_arg, Stacks(), std::move(work)).detach();
 }
 

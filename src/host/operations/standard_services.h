@@ -3,7 +3,7 @@
 #include "host/loop/rpc_server.h"
 #include "tree/journal.h"
 
-// gRPC's own services, as fibers. The versions in its library bring a pool of threads each.
+// gRPC's own services, as fibers. The versions in its library bring threads of their own.
 namespace coppice {
 
 // A host is SERVING while it can reach etcd.
