@@ -253,7 +253,9 @@ def assert_collection_spares_what_is_about_to_be_named(local, fleet, rng, watch_
         try:
             writing = threads.submit(cluster["m0"].exec, "md5sum", stdin=data)
             eventually(lambda: len(holders(local, data[5000:5032])) == 3, "it has been copied")
-            before = eventually(lambda: min(now := collections()) >= 0 and now, "both answer")
+            before = eventually(
+                lambda: now if min(now := collections()) >= 0 else [], "both answer"
+            )
             aside.get(garbage.id).prune()
             eventually(lambda: all_have_collected(before), "the other holders have collected")
             until = time.monotonic() + watch_s
