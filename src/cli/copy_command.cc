@@ -143,7 +143,7 @@ class Copier {
 
   absl::Status Stream(const v1::Task& task, int input, int output) const {
     ASSIGN_OR_RETURN(RemoteTask remote, RemoteTask::Start(client_, target_, task));
-    remote.ReceiveInBulk();
+    remote.GoInBulk();
     const Interruption interruption;
     const std::stop_callback kill(interruption.token(),
                                   [&] { remote.Signal(SIGKILL).IgnoreError(); });

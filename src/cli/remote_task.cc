@@ -12,6 +12,7 @@ namespace coppice::cli {
 namespace {
 
 constexpr size_t kChunkBytes = 1_MiB;
+constexpr size_t kBulkChunkBytes = 4_MiB;
 // As in ssh. Ctrl-C is the guest's, and is no help if that has hung or is paused.
 constexpr std::string_view kWayOut = "\r~.";
 
@@ -58,7 +59,7 @@ absl::Status RemoteTask::SendInput(int input, const std::stop_token& stop) const
   for (uint64_t offset = 0; input < 0 || AwaitReadable(input, stop);) {
     v1::SendRequest request;
     std::string& data = *request.mutable_stdin();
-    data.resize(kChunkBytes);
+    data.resize(in_bulk_ ? kBulkChunkBytes : kChunkBytes);
     const ssize_t size = input < 0 ? 0 : TEMP_FAILURE_RETRY(read(input, data.data(), data.size()));
     if (size < 0) return absl::ErrnoToStatus(errno, "Cannot read the input");
     data.resize(size);

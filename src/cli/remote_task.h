@@ -17,8 +17,8 @@ class RemoteTask {
   static absl::StatusOr<RemoteTask> Start(const Client& client, const v1::Target& target,
                                           const v1::Task& task);
 
-  // Its output is not wanted until there is much of it, or it ends.
-  void ReceiveInBulk() { in_bulk_ = true; }
+  // It is a transfer, so both directions go in large pieces.
+  void GoInBulk() { in_bulk_ = true; }
 
   // Copies until the task ends. With `input` of -1, its stdin is closed at once. A task that ends
   // with no exit code is an error, and one whose output cannot be written is killed.

@@ -173,6 +173,7 @@ class Machine(str):
             (await self._run(task, data)).check()
             return
         async with await self._start(task) as process:
+            process._in_bulk = True
             while data:
                 await process.write(data)
                 data = file.read(_ONE_CALL_BYTES)

@@ -38,7 +38,7 @@ class Process:
         self._stdout_offset = 0
         self._stderr_offset = 0
         self._stdout_closed = False
-        self._in_bulk = False
+        self._in_bulk = False  # It is a transfer, so both directions go in large pieces.
         self._end: api.TaskEnd | None = None
 
     def twin(self, fork: Cluster) -> Process:
@@ -60,8 +60,9 @@ class Process:
         """Sends to its standard input, and waits if it is far behind in reading."""
         data = arguments.to_bytes(data)
         async with self._sending:
-            for start in range(0, len(data), CHUNK_BYTES):
-                chunk = data[start : start + CHUNK_BYTES]
+            size = 4 * CHUNK_BYTES if self._in_bulk else CHUNK_BYTES
+            for start in range(0, len(data), size):
+                chunk = data[start : start + size]
                 await self._send(stdin_offset=self._stdin_offset, stdin=chunk)
                 self._stdin_offset += len(chunk)
 

@@ -14,6 +14,8 @@ namespace {
 constexpr std::chrono::seconds kLongestWait{10};
 // Output is granted in steps of this, so a task always has room for as much more.
 constexpr uint64_t kBulkBytes = TaskLog::kWindowBytes / 2;
+// Each piece of input waits for three disks. A file is always read, so it may be further ahead.
+constexpr uint64_t kFileWindowBytes = 4_MiB;
 
 absl::StatusOr<TaskPtr> FindStream(const Place& place, uint64_t task_id) {
   const TaskPtr task = place.cluster->tasks().FindTask(place.machine, task_id);
@@ -91,13 +93,15 @@ absl::Status WriteInput(Host& host, const Place& place, const TaskLog::Task& str
                   request.stdin_offset());
   }
   const uint64_t end = request.stdin_offset() + request.stdin().size();
+  const bool is_file = !task.is_command() && !task.is_connection();
+  const uint64_t window_bytes = is_file ? kFileWindowBytes : TaskLog::kWindowBytes;
   const auto done = [&] {
     return task.has_ended() || task.input_closed() ||
            (task.input_bytes() >= end && !request.close_stdin());
   };
   const auto may_write = [&] {
     return done() || task.input_bytes() >= end ||
-           task.input_bytes() - task.consumed_bytes() <= TaskLog::kWindowBytes;
+           task.input_bytes() - task.consumed_bytes() <= window_bytes;
   };
   while (!call.abandoned()) {
     if (!AwaitTask(*place.cluster, stream, {.at_wall_pace = task.is_connection()}, call, may_write))
@@ -107,7 +111,7 @@ absl::Status WriteInput(Host& host, const Place& place, const TaskLog::Task& str
     Input input = InputFor(task);
     Input::Write& write = *input.mutable_write();
     write.set_command(task.command());
-    write.set_bytes(request.stdin().substr(from, TaskLog::kWindowBytes));
+    write.set_bytes(request.stdin().substr(from, window_bytes));
     write.set_close(request.close_stdin() && from + write.bytes().size() == request.stdin().size());
     RETURN_IF_ERROR(host.recorder.Give(place.cluster, "", std::move(input)));
   }
