@@ -53,7 +53,19 @@ sleeps skipped, and the same clock in every sibling.
 
 We expected to have to pipeline the stream: each piece that goes in is stored, copied and journalled before
 the next is sent, and the agent escapes every byte on an emulated CPU. The first measurement showed 31 to 75 MB/s against
-a goal of 20, so we left the protocol alone. [performance.md](../docs/performance.md#transfers) has the figures.
+a goal of 20, so we left the protocol alone. But that was one host and a live clock, and the other cases each had a
+bottleneck of their own. The machine was overloaded for all that follows.
+
+**Out of a stepped cluster: 5 to 6 MB/s.** It halts at a task's next output, which is one frame of 32 KiB, and each
+answer waits for a write to the journal. A download now asks for 256 KiB at a time. The engine halts at that
+count of bytes and not when the daemon says so, which keeps siblings that download the same file identical. A
+connection promises no such thing, so its cluster runs on during the write. That gave 23 to 33 MB/s.
+
+**Into a fleet of three: 10 to 11 MB/s.** Each piece of 512 KiB waits for three disks. Files now go in pieces of 4 MiB, which
+gave 17 to 20 in one round, in which the unchanged ports also rose, to 13 and 14. We left connections as they were: a server may
+stop reading, a machine holds at most 64 MiB of waiting input, and eight stalled connections would use that up.
+The real cure is to have several pieces on their way at once, and we have not built it.
+[performance.md](../docs/performance.md#transfers) has the figures.
 
 ## Folders from a hostile guest
 
