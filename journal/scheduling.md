@@ -19,6 +19,8 @@ start made no difference to the median time until its siblings had answered (2.4
 newcomer is level with the front of the queue anyway. It shows in the slowest of 30: 4.0 and 4.2 ms with
 it, 29.5 and 9.7 ms without.
 
+We later [made the head start 2 s](commands-on-a-full-host.md).
+
 Our first version kept that urgency for 200 ms after any output. So in a group of 48, siblings that had
 answered went on with their background work at the same rank as those that had not. Ending the urgency
 with the last command cut the work that a swarm sibling had done by the time the group was usable from
@@ -69,7 +71,7 @@ profile, 47% was translated code and most of the rest was the MMU and page looku
 scheduler was among the top 45.
 
 We also ask the kernel for short time slices for the threads that take requests, and long ones for guests.
-On this host we could not tell its effect from the noise.
+On this host we could not tell its effect from the noise. [On a quiet one](the-slowest-forks.md), weight did what slices did not.
 
 Sixty idle live swarms on 16 threads took 9.4 cores and 4.8 GiB, and kept a pace of 0.993 over 12 s (0.87 in the
 last second), with the host's load average at about 35. In an earlier run, when other programs left us only 6.5

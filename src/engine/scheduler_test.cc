@@ -2,10 +2,13 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <sys/resource.h>
 
 #include <functional>
 #include <future>
 #include <latch>
+
+#include "base/thread_role.h"
 
 namespace coppice {
 namespace {
@@ -118,6 +121,36 @@ TEST(Scheduler, ABlockedThreadLendsItsSlot) {
                    {Urgency::kBackground});
   }
   done.wait();
+}
+
+TEST(Scheduler, AnEarlierAlarmTakesOnALaterOnesUrgency) {
+  std::latch occupied(1), queued(1), done(2);
+  std::string order;
+  const auto alarmed = Once([&] { order += "alarmed ", done.count_down(); });
+  Scheduler scheduler(1);
+  scheduler.Wake(Once([&] { occupied.count_down(), queued.wait(); }), {Urgency::kBackground});
+  occupied.wait();
+  scheduler.Wake(Once([&] { order += "other ", done.count_down(); }), {Urgency::kBackground});
+  scheduler.Wake(alarmed, {Urgency::kCommand, WallClock::now() + 1h});
+  scheduler.Wake(alarmed, {Urgency::kBackground, WallClock::now()});
+  while (scheduler.demand() < 3) std::this_thread::sleep_for(1ms);
+  queued.count_down();
+  done.wait();
+  EXPECT_EQ(order, "alarmed other ");
+}
+
+// A prompt thread starts the scheduler's, and guests must not inherit its place ahead of others.
+TEST(Scheduler, GuestsRunAtAnOrdinaryPriority) {
+  const int ours = ::getpriority(PRIO_PROCESS, 0);
+  std::promise<int> theirs;
+  std::future<int> told = theirs.get_future();
+  Scheduler scheduler(1);
+  const std::jthread prompt([&] {
+    TakeRole(ThreadRole::kPrompt);
+    scheduler.Wake(Once([&] { theirs.set_value(::getpriority(PRIO_PROCESS, 0)); }),
+                   {Urgency::kCommand});
+  });
+  EXPECT_GE(told.get(), ours);
 }
 
 TEST(Scheduler, TheEarliestAlarmCountsAndDoesNotRingEarly) {
