@@ -132,7 +132,8 @@ def test_a_disk_that_is_rolled_back_is_brought_up_to_date(rng):
 
 
 def test_a_lost_holder_is_replaced_and_the_surplus_goes_when_it_returns(rng):
-    with own_fleet(hosts=4) as (local, fleet):
+    # On a busy machine, a sound host could be asked last as one whose disk is slow.
+    with own_fleet(hosts=4, bug="data.lenient") as (local, fleet):
         treasure = Treasure(fleet, rng)
         assert [holders(local, sample) for sample in treasure.samples] == [["h0", "h1", "h2"]] * 2
         kill(local, "h1")

@@ -140,9 +140,9 @@ def test_up_keeps_a_write_that_one_member_missed_and_another_forgot(local, tmp_p
 class Members:
     """Three of `coppice etcd`, as on three machines."""
 
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, plant: str = "") -> None:
         self.folder = folder
-        self.env = {"COPPICE_DIR": str(folder)}
+        self.env = {"COPPICE_DIR": str(folder), "COPPICE_PLANT": plant}
         self.addresses = [free_address() for _ in range(3)]
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
         self._run("init-fleet", f"--etcd={','.join(self.addresses)}", "--hosts=127.0.0.1:1").wait()
@@ -178,8 +178,8 @@ class Members:
 
 
 @pytest.fixture
-def three(tmp_path) -> Iterator[Members]:
-    members = Members(tmp_path / "fleet")
+def three(tmp_path, request) -> Iterator[Members]:
+    members = Members(tmp_path / "fleet", getattr(request, "param", ""))
     yield members
     for i in range(3):
         members.stop(i)
@@ -260,3 +260,17 @@ def test_a_member_that_returns_to_a_quorum_never_votes_on_its_own_disk(three, tm
     eventually(lambda: three.serves(1), "it has caught up")
     assert identity() != before
     assert three.ask(1, "get", "key", "--consistency=s")["count"] == 1
+
+
+@pytest.mark.parametrize("three", ["etcd.slow_disk"], indirect=True)
+def test_a_member_whose_disk_is_slow_gives_up_the_lead(three):
+    leaders = set()
+
+    def two_have_led() -> bool:
+        if statuses := three.ask(0, "endpoint", "status"):
+            leaders.add(statuses[0]["Status"].get("leader"))
+        return len(leaders - {None}) > 1
+
+    eventually(lambda: three.ask(1, "put", "key", "saved"), "it is written")
+    eventually(two_have_led, "another member leads")
+    assert eventually(lambda: three.ask(2, "get", "key"), "it is read")["count"] == 1

@@ -1,6 +1,6 @@
 coppice_library(tree
-  SOURCES check.cc collector.cc daemon.cc etcd.cc etcd_log.cc input_logs.cc journal.cc
-          local_etcd.cc local_etcd_start.cc mirror.cc
+  SOURCES check.cc collector.cc daemon.cc disk_watch.cc etcd.cc etcd_log.cc input_logs.cc
+          journal.cc local_etcd.cc local_etcd_start.cc mirror.cc
           needs.cc plans.cc recipe.cc registration.cc roll_call.cc ticker.cc tree.cc writer.cc
   DEPS base tls tree_records etcd_api roll_call_api absl::random_random spdlog::spdlog)
 

@@ -16,6 +16,11 @@ using std::chrono::seconds;
 
 constexpr seconds kTimeout{2};
 constexpr seconds kReadTimeout{10};  // A range may be large.
+// A member with a slow disk may answer within the timeout for ever, while the others are quick.
+constexpr std::chrono::milliseconds kSlowWrite{200};
+constexpr int kSlowWritesInARow = 3;
+// The next member may be one that has just failed, which is worse than slow.
+constexpr seconds kStayAfterFailure{30};
 
 // By default etcd takes 128 operations in a transaction, but counts those of nested transactions
 // separately. So 64 of 64 each fit, with no special configuration.
@@ -104,9 +109,21 @@ void Etcd::MoveOnFrom(const Member& failed, bool silent) {
   if (members_[index_].get() != &failed) return;
   if (silent || failed.channel->GetState(false) != GRPC_CHANNEL_READY) {
     members_[index_] = Connect(index_);
+    stay_until_ = std::chrono::steady_clock::now() + kStayAfterFailure;
   }
   index_ = (index_ + 1) % addresses_.size();
   if (watch_ != nullptr) watch_->TryCancel();
+}
+
+void Etcd::NoteWrite(const Member& member, std::chrono::steady_clock::duration took) {
+  {
+    Lock lock(mutex_);
+    slow_writes_ = took > kSlowWrite ? slow_writes_ + 1 : 0;
+    if (slow_writes_ < kSlowWritesInARow || addresses_.size() == 1) return;
+    slow_writes_ = 0;
+    if (std::chrono::steady_clock::now() < stay_until_) return;
+  }
+  MoveOnFrom(member, /*silent=*/false);
 }
 
 template <typename Reply, typename Send>
@@ -152,7 +169,10 @@ absl::StatusOr<Etcd::Snapshot> Etcd::Read(std::span<const KeyRange> ranges) {
 
 absl::StatusOr<pb::TxnResponse> Etcd::Transact(const pb::TxnRequest& request) {
   return Call<pb::TxnResponse>(kTimeout, [&](const Member& member, auto context, auto reply) {
-    return member.store->Txn(context, request, reply);
+    const auto began = std::chrono::steady_clock::now();
+    const grpc::Status status = member.store->Txn(context, request, reply);
+    if (status.ok()) NoteWrite(member, std::chrono::steady_clock::now() - began);
+    return status;
   });
 }
 
@@ -295,6 +315,26 @@ absl::Status Etcd::Promote(const std::string& peer_url) {
   if (member == nullptr) return absl::NotFoundError(peer_url + " is not a member of etcd");
   if (!member->is_learner()) return absl::OkStatus();
   return CallCluster(&pb::Cluster::Stub::MemberPromote, Naming(*member)).status();
+}
+
+absl::StatusOr<bool> Etcd::GiveUpLead() {
+  ASSIGN_OR_RETURN(const pb::StatusResponse status, Status());
+  if (status.leader() != status.header().member_id()) return false;
+  ASSIGN_OR_RETURN(const pb::MemberListResponse list,
+                   CallCluster(&pb::Cluster::Stub::MemberList, {}));
+  std::vector<pb::MemberRequest> successors;
+  for (const pb::Member& member : list.members()) {
+    if (member.id() != status.leader() && !member.is_learner())
+      successors.push_back(Naming(member));
+  }
+  if (successors.empty()) return false;
+  const auto& chosen = successors[absl::Uniform(absl::BitGen(), size_t{0}, successors.size())];
+  const auto send = [&](const Member& member, auto context, auto reply) {
+    return pb::Maintenance::NewStub(member.channel)->MoveLeader(context, chosen, reply);
+  };
+  // It may well go through after the call has timed out.
+  Call<pb::MoveLeaderResponse>(kReadTimeout, send).IgnoreError();
+  return true;
 }
 
 absl::Status CheckNotRolledBack(Etcd& etcd, int64_t witnessed_revision) {

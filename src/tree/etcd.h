@@ -45,8 +45,9 @@ struct Writes {
 };
 
 // A thread-safe client of an etcd cluster. Each call is tried once, on the member that last worked,
-// and a failure moves later calls on to the next. So a write that fails may still have happened.
-// Each client begins with a member of its own choosing, so that members share the watches.
+// and a failure moves later calls on to the next, as do several slow writes in a row. So a write
+// that fails may still have happened. Each client begins with a member of its own choosing, so that
+// members share the watches.
 class Etcd {
  public:
   Etcd(const std::vector<std::string>& addresses, const Credentials& credentials);
@@ -82,6 +83,8 @@ class Etcd {
   absl::StatusOr<std::vector<std::string>> Readmit(const std::string& peer_url);
   // Gives a learner its vote. It fails until the learner has caught up.
   absl::Status Promote(const std::string& peer_url);
+  // For a client of one member. False if that does not lead, or has nobody to hand over to.
+  absl::StatusOr<bool> GiveUpLead();
 
  private:
   struct Member {
@@ -92,6 +95,7 @@ class Etcd {
   };
   std::shared_ptr<const Member> Connect(size_t index) const;
   void MoveOnFrom(const Member& failed, bool silent);
+  void NoteWrite(const Member& member, std::chrono::steady_clock::duration took);
 
   template <typename Reply, typename Send>
   absl::StatusOr<Reply> Call(std::chrono::seconds timeout, Send send);
@@ -107,6 +111,8 @@ class Etcd {
   Mutex mutex_;
   size_t index_ ABSL_GUARDED_BY(mutex_);
   std::vector<std::shared_ptr<const Member>> members_ ABSL_GUARDED_BY(mutex_);
+  int slow_writes_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::chrono::steady_clock::time_point stay_until_ ABSL_GUARDED_BY(mutex_);
   grpc::ClientContext* watch_ ABSL_GUARDED_BY(mutex_) = nullptr;
 };
 

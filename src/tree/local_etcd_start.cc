@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "base/fault_point.h"
+#include "tree/disk_watch.h"
 #include "tree/etcd.h"
 #include "tree/local_etcd.h"
 
@@ -169,6 +170,7 @@ absl::Status LocalEtcd::Supervise(bool trust_disk, const std::function<bool()>& 
     return others.ok() && IsBehind({log_end()}, *others) && !others_have_quorum(1ms);
   };
 
+  const std::jthread disk_watch = WatchDisk(address(), dir(), tls);
   bool votes = false;
   for (absl::Status last; !stop(); std::this_thread::sleep_for(200ms)) {
     if (daemon_.pid() && votes) continue;

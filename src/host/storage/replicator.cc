@@ -8,6 +8,16 @@
 #include "host/storage/holders.h"
 
 namespace coppice {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A copy is slow if it takes longer than these allow.
+constexpr auto kPromptCopy = 500ms;
+constexpr double kPromptBytesPerSecond = 1e6;
+constexpr auto kRememberSlowness = 60s;
+
+}  // namespace
 
 size_t Replicator::CopiesNeeded(Need need) const {
   return journal_.Read([&](const tree::Tree& tree) {
@@ -68,6 +78,9 @@ absl::Status Replicator::AddCopies(const std::vector<std::string>& roots, const 
                                    Hosts candidates, Spread& spread) {
   std::erase_if(candidates,
                 [&](const std::string& host) { return std::ranges::count(spread.hosts, host); });
+  std::erase_if(slow_until_, [](const auto& entry) { return entry.second < WallClock::now(); });
+  std::ranges::stable_partition(
+      candidates, [&](const std::string& host) { return !slow_until_.contains(host); });
   const size_t wanted = journal_.Read(holders::Wanted);
   absl::Status refused;
   size_t next = 0;
@@ -101,8 +114,13 @@ absl::StatusOr<uint64_t> Replicator::CopyTo(const std::string& host,
   const auto alive = [&] {
     return journal_.Read([&](const tree::Tree& tree) { return tree.IsAlive(host); });
   };
+  const WallClock::time_point began = WallClock::now();
   ASSIGN_OR_RETURN(const peer::Kept kept, peers_.Call(host, &PeerStub::AsyncKeep, request,
                                                       {.limit = limit, .still_wanted = alive}));
+  const auto allowed = kPromptCopy + 1s * (kept.fetched_bytes() / kPromptBytesPerSecond);
+  if (WallClock::now() - began > allowed && !BugPlanted("data.lenient")) {
+    slow_until_[host] = WallClock::now() + kRememberSlowness;
+  }
   return kept.fetched_bytes();
 }
 

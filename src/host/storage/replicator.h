@@ -74,6 +74,8 @@ class Replicator {
 
   // Who has had a copy, so that a survey need not ask everyone. It is only a hint.
   std::map<std::string, std::set<std::string>> seen_on_;
+  // Hosts whose disk or link has held up a small copy. They are asked last.
+  std::map<std::string, WallClock::time_point> slow_until_;
   Survey last_survey_;
   std::string surveyed_hosts_;
   WallClock::time_point next_survey_;
