@@ -96,12 +96,16 @@ absl::StatusOr<std::vector<PackEntry>> PackReader::ReadTable() const {
   return entries;
 }
 
-absl::StatusOr<PackReader::Record> PackReader::Read(const PackEntry& entry) const {
+absl::StatusOr<PackReader::Record> PackReader::ReadUnchecked(const PackEntry& entry) const {
   Record record{.frame = std::string(entry.size_bytes, '\0')};
-  auto& [frame, blob] = record;
   RETURN_IF_ERROR(
-      AsDamage(file_.ReadAt(entry.offset_bytes, std::as_writable_bytes(std::span(frame)))));
+      AsDamage(file_.ReadAt(entry.offset_bytes, std::as_writable_bytes(std::span(record.frame)))));
+  return record;
+}
 
+absl::StatusOr<PackReader::Record> PackReader::Read(const PackEntry& entry) const {
+  ASSIGN_OR_RETURN(Record record, ReadUnchecked(entry));
+  auto& [frame, blob] = record;
   blob = BlobOfFrame(frame).value_or("");
   if (HashOfBlob(blob) != entry.hash) {
     return absl::DataLossError(fmt::format("blob {} is damaged", ToHex(entry.hash)));

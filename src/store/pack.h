@@ -50,6 +50,8 @@ class PackReader {
     std::string blob;  // It has the entry's hash.
   };
   absl::StatusOr<Record> Read(const PackEntry& entry) const;
+  // Only the frame, for moving it to another pack. Whoever reads it there will find any damage.
+  absl::StatusOr<Record> ReadUnchecked(const PackEntry& entry) const;
 
  private:
   explicit PackReader(OpenFile file) : file_(std::move(file)) {}

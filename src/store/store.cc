@@ -262,7 +262,8 @@ absl::StatusOr<uint64_t> Store::Scrub() {
 }
 
 absl::Status Store::CheckPack(uint32_t pack,
-                              absl::FunctionRef<void(const PackEntry&, std::string_view)> visit) {
+                              absl::FunctionRef<void(const PackEntry&, std::string_view)> visit,
+                              decltype(&PackReader::Read) read) {
   const auto reader = PackReader::Open(PathOf(pack));
   auto table = reader.ok() ? reader->ReadTable() : reader.status();
   if (absl::IsDataLoss(table.status())) {
@@ -273,7 +274,7 @@ absl::Status Store::CheckPack(uint32_t pack,
   for (const PackEntry& entry : *table) {
     const auto current = catalog_.Find(entry.hash);
     if (!current || !current->IsAt(pack, entry)) continue;
-    const auto record = reader.ok() ? reader->Read(entry) : reader.status();
+    const auto record = reader.ok() ? (*reader.*read)(entry) : reader.status();
     if (record.ok()) {
       visit(entry, record->frame);
     } else if (!absl::IsDataLoss(record.status())) {

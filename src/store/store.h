@@ -90,7 +90,8 @@ class Store final : public BlobStore {
 
   // Visits the pack's blobs that are in use and sound, and forgets those that are not sound.
   absl::Status CheckPack(uint32_t pack,
-                         absl::FunctionRef<void(const PackEntry&, std::string_view frame)> visit);
+                         absl::FunctionRef<void(const PackEntry&, std::string_view frame)> visit,
+                         decltype(&PackReader::Read) read = &PackReader::Read);
   std::vector<PackEntry> EntriesInCatalog(uint32_t pack);
   void NoteDamage(uint32_t pack, uint64_t blobs);
 

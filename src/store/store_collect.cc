@@ -108,10 +108,11 @@ class Store::Collector {
       const auto first = next;
       PackBuilder builder;
       for (; next != packs.end() && builder.size_bytes() < kRewrittenPackBytes; ++next) {
-        RETURN_IF_ERROR(
-            store_.CheckPack(*next, [&](const PackEntry& entry, std::string_view frame) {
-              builder.AddCompressed(entry, frame);
-            }));
+        const auto add = [&](const PackEntry& entry, std::string_view frame) {
+          builder.AddCompressed(entry, frame);
+        };
+        const auto read = packs_.at(*next).damaged ? &PackReader::Read : &PackReader::ReadUnchecked;
+        RETURN_IF_ERROR(store_.CheckPack(*next, add, read));
       }
       if (!builder.empty()) RETURN_IF_ERROR(store_.AddPack(builder, /*wanted=*/false));
       FaultPoint("store.collect_rewrote");
