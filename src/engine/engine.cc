@@ -96,9 +96,8 @@ absl::Status Engine::Dispatch(engine::Request& request, Responder& responder) {
       return Later(loads_, responder, [this, load = request.load()] { return Load(load); });
     case Request::kWarm: {
       ASSIGN_OR_RETURN(const auto cut, cuts_.Find(request.warm().cut()));
-      return Later(warming_, responder, [this, cut, only = HashesFromBytes(request.warm().only())] {
-        return Warm(*cut, only);
-      });
+      return Later(warming_, responder,
+                   [this, cut, warm = request.warm()] { return Warm(*cut, warm); });
     }
     case Request::kSave: {
       ASSIGN_OR_RETURN(const auto cut, cuts_.Find(request.save().cut()));

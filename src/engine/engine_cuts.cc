@@ -55,13 +55,20 @@ Engine::Reply Engine::KeepCut(uint64_t id, Cut cut, uint64_t input_count, Replay
 
 // A guest that scans its heap would otherwise wait for a hundred pages, one by one, within a step.
 // Every fork and command of its cluster would wait with it.
-Engine::Reply Engine::Warm(const HeldCut& held, std::span<const Hash> only) {
+Engine::Reply Engine::Warm(const HeldCut& held, const engine::Warm& request) {
   constexpr int kMaxThreads = 6;  // Half of the sockets that faults come through.
+  const std::vector<Hash> only = HashesFromBytes(request.only());
   const absl::flat_hash_set<Hash> listed(only.begin(), only.end());
   // A guess about all of it must not crowd out what is in use. Listed pages are few, and known.
   Pager::Warming how = {.limit_bytes = budget_.limit_bytes() / (listed.empty() ? 4 : 2),
                         .threads = static_cast<size_t>(std::min(scheduler_.slots(), kMaxThreads))};
   if (!listed.empty()) how.wanted = [&](const Hash& hash) { return listed.contains(hash); };
+  if (request.only_its_own()) {
+    // No allowance covers these, so they must fit in the budget's margin.
+    if (budget_.excess_bytes() > 0) return engine::Reply();
+    how.limit_bytes = pool_.used_bytes() + budget_.limit_bytes() / 32;
+    how.only_unshared = true;
+  }
   std::vector<const PageTree*> memories;
   memories.reserve(held.cut.members.size());
   for (const Cut::Member& member : held.cut.members) memories.push_back(&member.machine.memory);

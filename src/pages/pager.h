@@ -75,6 +75,8 @@ class Pager {
     uint64_t limit_bytes = UINT64_MAX;        // It stops once the pool uses this much.
     std::function<bool(const Hash&)> wanted;  // Which pages and branches. By default, all.
     size_t threads = 1;
+    // What sets a tree apart was written lately. What others share and have not needed is cold.
+    bool only_unshared = false;
   };
   void Warm(std::span<const PageTree* const> trees, const Warming& how);
 

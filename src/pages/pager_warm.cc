@@ -23,7 +23,11 @@ void Pager::Warm(std::span<const PageTree* const> trees, const Warming& how) try
     for (const HeldNode& node : std::exchange(level, {})) {
       if (node->level == 0) continue;
       const HeldChildren children(pool_, node.get());
-      for (uint64_t slot = 0; slot < kFanout; ++slot) list(children[slot]);
+      for (uint64_t slot = 0; slot < kFanout; ++slot) {
+        Node* child = children[slot];
+        // One reference is its parent's, and one is ours.
+        if (child != nullptr && !(how.only_unshared && child->references > 2)) list(child);
+      }
     }
   }
 } catch (const PageUnavailable&) {

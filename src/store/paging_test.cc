@@ -53,6 +53,27 @@ TEST_F(PagingTest, WarmingFillsATreeUpToALimit) {
   EXPECT_EQ(MemoryOf(files).pages_allocated(), 0);
 }
 
+TEST_F(PagingTest, WarmingItsOwnLeavesWhatAnotherTreeShares) {
+  std::string bytes = Noise(8_MiB);
+  const Hash first = pager_->Save(FilesOf(bytes)).value();
+  for (const uint64_t page : {3, 700, 2000}) ++bytes[page * kPageBytes];
+  const Hash second = pager_->Save(FilesOf(bytes)).value();
+  Restart();
+  StateFiles running = pager_->Open(first).value();
+  for (uint64_t offset = 0; offset < bytes.size(); offset += kFanout * kPageBytes) {
+    std::byte byte{};
+    MemoryOf(running).Read(offset, {&byte, 1});
+  }
+  const uint64_t resident = pool_.frame_count();
+  ASSERT_LT(resident, PagesFor(7_MiB));
+
+  StateFiles files = pager_->Open(second).value();
+  const PageTree* tree = &MemoryOf(files);
+  pager_->Warm({&tree, 1}, {.only_unshared = true});
+  EXPECT_EQ(pool_.frame_count(), resident + 3);
+  EXPECT_EQ(ReadBack(MemoryOf(files), bytes), OkStatus());
+}
+
 TEST_F(PagingTest, ASaveCostsWhatChangedAndRestoredTreesShareAgain) {
   std::string bytes = Noise(8_MiB);
   const Hash first = pager_->Save(FilesOf(bytes)).value();

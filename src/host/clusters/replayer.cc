@@ -33,6 +33,18 @@ absl::Status StartScratch(Resident& scratch, const Waypoint& from) {
   return StartAgain(scratch, from, paused);
 }
 
+// A replay of any length touches tens of thousands of pages. On a busy host, waiting for them one
+// by one takes longer than the replay does.
+void WarmFor(const tree::Recipe& recipe, const Waypoint& start) {
+  constexpr uint64_t kShortReplayNs = 1'000'000'000;
+  if (recipe.segments.back().end.instant_ns() < start.position.instant_ns() + kShortReplayNs)
+    return;
+  engine::Request request;
+  request.mutable_warm()->set_cut(start.cut->id());
+  request.mutable_warm()->set_only_its_own(true);
+  start.cut->engine()->Call(std::move(request)).IgnoreError();
+}
+
 }  // namespace
 
 std::string ReplayVersion() { return std::to_string(kReplayVersion); }
@@ -65,6 +77,7 @@ absl::StatusOr<Waypoint> Replayer::Reach(const std::shared_ptr<EngineLink>& engi
       ASSIGN_OR_RETURN(at, Load(engine, recipe.checkpoint, skipped_cost_ns));
       reached_[segment.cluster][KeyOf(at.position)] = at;
       FaultPoint("recovery.loaded");
+      WarmFor(recipe, at);
     } else {
       at.tasks = at.tasks.Inherited();
     }

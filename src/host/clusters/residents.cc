@@ -12,7 +12,7 @@
 namespace coppice {
 namespace {
 
-// Each takes up to a core for each machine, and gives way to all that clients wait for.
+// Each takes up to a core for each machine.
 constexpr size_t kBackgroundRecoveries = 8;
 
 bool IsSettled(const Resident& cluster) { return cluster.is_open() || !cluster.status().ok(); }
@@ -112,6 +112,8 @@ absl::StatusOr<ResidentPtr> Residents::FindOrRecover(const tree::ClusterId& id, 
     return absl::UnavailableError(fmt::format("cluster {} is on host {}, and this is {}", id,
                                               node.owner(), journal_.host().name()));
   }
+  // One that is running will be asked for soon, and a replay cannot be hurried once it has begun.
+  background = background && node.settings().paused();
   const ResidentPtr cluster = Add(id);
   Spawn([this, cluster, background] {
     absl::Status status = Recover(cluster, background);
