@@ -44,9 +44,8 @@ as sixteen tasks. We ran both side by side, on two fleets of four real 8-core ho
 each, once. With one share, the orphans answered after 80 s at the median and 99 s at worst. With sixteen,
 after 26 and 41 s. Other forks' p99 did not rise in either. With 15 a host, and one share, it was 13.6 s.
 
-That still misses 30 s. One heir took 28 of the 60, and a replay on a busy host runs on one thread. Smaller
-families and earlier checkpoints are what is left to try; the second costs
-[bandwidth](three-copies.md).
+That still misses 30 s. One heir took 28 of the 60, and a replay on a busy host runs on one thread. What we
+did about it is in [standbys.md](standbys.md), which also replaced the families of sixteen.
 
 ## When to give up on a host
 
@@ -90,6 +89,29 @@ commands ran again 1.3 and 2.3 s after it was restored. Once, under heavy load, 
 minutes. We could not repeat it in 23 tries. Reading the code showed waits with no bound, where a
 request waited for a recovery that was itself waiting for a write, and those now fail like the rest.
 We do not know that it was one of them.
+
+## A disk that is only slow
+
+In [the audit](../docs/audit.md), one machine's disk was held to 10 operations a second, under a host and a member
+of etcd, and the whole fleet's calls took up to 38 s until it recovered. Nothing there counts as a failure. We
+found three ways in which one disk holds up everyone, and closed each.
+
+- A large input waits for three copies, on the next two hosts by name. A host that takes over half a second for a
+  small copy is now asked last, for a minute. We did not send a spare copy instead, since each would have to be
+  found and dropped later.
+- Every write waits for the disk of etcd's leader. `coppice etcd` now times a synced write twice a second, and
+  after three slow ones asks its member to hand over.
+- A host stays with a member that answers within the timeout. It now moves on after three slow writes.
+
+We then slowed the leader's disk on eight real hosts, each with one cluster that took small commands and one that
+took 40 kB of input with each. There is one run of each, and none of this load without the changes.
+
+| the disk | who moved the lead | the slowest call | afterwards, other hosts: median, worst | that host's large inputs |
+|---|---|---|---|---|
+| 10 operations a second | etcd, by an election | 3.5 s | 15 to 41, 82 ms | 2.5 to 2.7 s |
+| 20 | we did, within 6 s | 3.4 s | 16 to 44, 75 ms | 1.4 s |
+
+So the slower disk is the easier case for etcd: its leader misses heartbeats. We did not isolate the third change.
 
 ## Wall clocks
 

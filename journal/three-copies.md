@@ -28,7 +28,8 @@ parent's cost, so all 48 passed the limit together. Now a fork's cut that costs 
 once, a second after the fork, and the siblings start again from nothing. Its copies go to hosts that
 run those siblings, which are fetching it anyway.
 
-Those rates are arithmetic on the table above. We have not seen 60 clusters on a real link.
+Those rates are arithmetic on the table above. On real hosts the limit of 30 s did not hold, and
+[standbys](standbys.md) have taken its place.
 
 ## Where copies go
 
