@@ -170,7 +170,7 @@ absl::StatusOr<Etcd::Snapshot> Etcd::Read(std::span<const KeyRange> ranges) {
 absl::StatusOr<pb::TxnResponse> Etcd::Transact(const pb::TxnRequest& request) {
   return Call<pb::TxnResponse>(kTimeout, [&](const Member& member, auto context, auto reply) {
     const auto began = std::chrono::steady_clock::now();
-    const grpc::Status status = member.store->Txn(context, request, reply);
+    grpc::Status status = member.store->Txn(context, request, reply);
     if (status.ok()) NoteWrite(member, std::chrono::steady_clock::now() - began);
     return status;
   });
