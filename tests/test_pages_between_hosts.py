@@ -126,13 +126,13 @@ def test_a_lender_that_dies_before_the_background_fetch_is_replaced_by_a_replay(
 
 def test_a_lender_that_dies_during_the_background_fetch_is_replaced_by_a_replay():
     # The siblings are idle, so all that is sent is for that fetch, which is of over 30,000 pages.
-    midway = "lender.blob_from_memory:15000"
+    midway = "fleet.blob_lent:15000"
     with own_fleet("data.nothing_is_hot", midway) as (local, fleet, parent, checksum):
         parent["m2"].exec("head -c 96M /dev/urandom > /run/ballast").check()
         ballast = parent["m2"].exec("md5sum /run/ballast").check().stdout
         group = parent.fork(2, hosts=["h1"])
         eventually(lambda: "Replaying it gave OK" in log_of(local, "h1"), "it has been replayed")
-        assert "crashing at fault point lender.blob_from_memory" in log_of(local, "h0")
+        assert "crashing at fault point fleet.blob_lent" in log_of(local, "h0")
         assert "fetched the last" not in log_of(local, "h1")
         assert counters(fleet, "h1")["peer_fetched_blobs"] > 5000
         assert sums(group) == {checksum}

@@ -60,6 +60,20 @@ def test_an_owner_that_starts_again_reads_it_from_the_heir():
         busy.assert_whole()
 
 
+def test_an_owner_that_dies_before_it_records_one_loses_nothing():
+    with own_fleet(bug=EAGER) as (local, fleet):
+        kill(local, "h0")
+        local.up(env={"COPPICE_CRASH_AT": "fleet.standby_stored"})
+        machine = fleet.create("minimal", clock="stepped", host="h0")["m0"]
+        machine.exec("cat > /run/note", stdin="saved").check()
+        eventually(
+            lambda: machine.exec("head -c 16M /dev/zero | md5sum").ok
+            and "crashing at fault point" in log_of(local, "h0"),
+            "it has died",
+        )
+        assert machine.read("/run/note") == b"saved"
+
+
 def lose_the_owner_and_the_standby(bug: str) -> None:
     with own_fleet(bug=bug) as (local, fleet):
         busy = Busy(local, fleet)

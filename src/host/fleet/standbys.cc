@@ -107,7 +107,7 @@ absl::Status Standbys::Send(const Errand& errand) {
   sent_bytes_ += copy.sent_bytes;
   rest_until_ = std::max(rest_until_, began) + std::chrono::duration_cast<WallClock::duration>(
                                                    1s * (copy.sent_bytes / kMaxSentBytesPerSecond));
-  FaultPoint("standby.stored");
+  FaultPoint("fleet.standby_stored");
   RETURN_IF_ERROR(Blocking([&] { return journal_.RecordStandby(cluster->id(), standby); }));
   ++sent_;
   spdlog::info("sent {} a standby of {}, {} bytes in {:.3f} s", heir, cluster->id(),

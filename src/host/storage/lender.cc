@@ -104,7 +104,7 @@ absl::StatusOr<peer::Frames> Lender::Fetch(const peer::FetchRequest& request) {
   for (int next = 0; std::string & frame : frames) {
     if (frame.empty() && next < peeked.blobs_size()) {
       if (const std::string& blob = peeked.blobs(next++); !blob.empty()) {
-        FaultPoint("lender.blob_from_memory");
+        FaultPoint("fleet.blob_lent");
         frame = FrameOfBlob(blob);
       }
     }
