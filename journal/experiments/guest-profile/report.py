@@ -1,4 +1,4 @@
-"""report.py SAMPLES KALLSYMS ETCD: the guests' samples by process, and by kernel or etcd function."""
+"""report.py SAMPLES KALLSYMS ETCD: guests' samples by process, and by kernel or etcd function."""
 
 import bisect
 import struct
