@@ -13,7 +13,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 
 import pytest
-from command import spawn
+from command import output, spawn
 from waiting import eventually
 
 
@@ -171,3 +171,17 @@ def test_an_interrupted_boot_is_given_up(local, fleet, tmp_path):
     assert client.returncode == -signal.SIGINT
     assert len(fleet.list()) == 0
     eventually(lambda: fleet.hosts()[0].reserved_bytes == 0, "its room has been given back")
+
+
+def test_a_slip_on_the_command_line_is_met_with_what_to_write(local, base):
+    for words, expected in {
+        ("frok", "x"): "Did you mean `coppice fork`?",
+        ("ps",): "Did you mean `coppice list`?",
+        ("xyzzy",): "There is no command 'xyzzy'. `coppice --help` lists them.",
+        ("exec", base.id, "m0", "ls", "-l"): "`coppice exec CLUSTER MACHINE -- COMMAND...`",
+        ("shell",): "`coppice shell CLUSTER [MACHINE]`",
+        ("forward", base.id, "m9", "80"): "no machine 'm9'. Its machines are m0, m1",
+    }.items():
+        done = local.run(*words)
+        assert done.returncode != 0 and expected in done.stderr
+    assert output(local, "help", "fork") == output(local, "fork", "--help")

@@ -135,6 +135,11 @@ absl::StatusOr<v1::Cluster> Client::Find(const std::string& prefix) const {
 absl::StatusOr<v1::Target> Client::Target(const std::string& prefix,
                                           const std::string& machine) const {
   ASSIGN_OR_RETURN(const v1::Cluster cluster, Find(prefix));
+  if (!machine.empty() && std::ranges::count(cluster.machines(), machine) == 0) {
+    return absl::NotFoundError(fmt::format("cluster {} has no machine '{}'. Its machines are {}",
+                                           cluster.id(), machine,
+                                           fmt::join(cluster.machines(), ", ")));
+  }
   v1::Target target;
   target.set_cluster(cluster.id());
   target.set_machine(machine.empty() ? cluster.machines(0) : machine);

@@ -7,6 +7,7 @@
 
 #include "base/size.h"
 #include "cli/signals.h"
+#include "cli/suggestions.h"
 
 namespace coppice::cli {
 
@@ -54,18 +55,33 @@ void CommandLine::ReportError(const absl::Status& status) const {
   fmt::print(stderr, "coppice: {}{}", message, message.ends_with('\n') ? "" : "\n");
 }
 
+std::string CommandLine::Explain(const CLI::ParseError& error) const {
+  if (const std::vector<CLI::App*> chosen = app_.get_subcommands(); !chosen.empty()) {
+    return fmt::format("{}. Write `{}`, or see `coppice {} --help`.", error.what(),
+                       Synopsis(*chosen.front()), chosen.front()->get_name());
+  }
+  const std::vector<std::string> unknown = app_.remaining();
+  if (unknown.empty() || unknown.front().starts_with('-')) {
+    return fmt::format("{}. See `coppice --help`.", error.what());
+  }
+  const std::string likely = LikelyCommand(app_, unknown.front());
+  return fmt::format("There is no command '{}'. {}`coppice --help` lists them.", unknown.front(),
+                     likely.empty() ? "" : fmt::format("Did you mean `coppice {}`? ", likely));
+}
+
 int CommandLine::Run(int argc, char** argv) {
+  std::vector<std::string> words(argv + 1, argv + argc);
+  if (!words.empty() && words.front() == "help") {
+    words.erase(words.begin());
+    words.emplace_back("--help");
+  }
   try {
-    app_.parse(argc, argv);
+    app_.parse(std::vector(words.rbegin(), words.rend()));
   } catch (const CLI::ParseError& error) {
     if (error.get_exit_code() == 0) return app_.exit(error);
     // The parse may have stopped before it came to the flag.
-    const std::vector<std::string> words(argv, argv + argc);
     invocation_.json = std::ranges::find(words, "--json") < std::ranges::find(words, "--");
-    const std::vector<CLI::App*> chosen = app_.get_subcommands();
-    ReportError(absl::InvalidArgumentError(
-        fmt::format("{}. See `coppice {}--help`.", error.what(),
-                    chosen.empty() ? "" : chosen.front()->get_name() + " ")));
+    ReportError(absl::InvalidArgumentError(Explain(error)));
     return kUsageExitCode;
   }
   if (app_.get_subcommands().empty()) {

@@ -57,6 +57,7 @@ class CommandLine {
 
  private:
   void AddCommonOptions(CLI::App& app);
+  std::string Explain(const CLI::ParseError& error) const;
   void ReportError(const absl::Status& status) const;
 
   CLI::App app_;
