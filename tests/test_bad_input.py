@@ -61,6 +61,25 @@ def test_a_nul_byte_does_not_cut_a_command_short(base):
     assert not base["m0"].exec("test -e /run/reached").ok
 
 
+def test_an_argument_of_the_wrong_kind(base, tmp_path):
+    machine, group = base["m0"], base.fork(1)
+    for expected, call in {
+        "bytes or a str, not int": lambda: machine.write("/run/reached", 5),
+        "list of words": lambda: machine.exec(b"touch /run/reached"),
+        "number of seconds, not '1h'": lambda: base.fork(1, ttl="1h"),
+        "whole number": lambda: base.fork(2.0),
+        "a dict": lambda: machine.exec("true", env=["A=1"]),
+        "timeout=60": lambda: group.exec("true", 60),
+        "takes the winners": lambda: group.keep(1),
+        "fleet.get": lambda: base.diff(group[0].id),
+        "is a folder": lambda: machine.download("/etc/hosts", tmp_path),
+    }.items():
+        with pytest.raises(coppice.InvalidRequest, match=expected):
+            call()
+    assert not machine.exec("test -e /run/reached").ok
+    assert base.fork(1, hosts=base.host)[0].host == base.host
+
+
 def test_a_cluster_that_is_pruned_under_a_command(base):
     process = base["m0"].start("sleep 1000")
     base.prune()

@@ -4,6 +4,7 @@ import math
 import os
 import secrets
 from collections.abc import Iterable, Mapping, Sequence
+from datetime import timedelta
 from typing import Literal
 
 from .errors import InvalidRequest
@@ -25,11 +26,18 @@ def request_id(chosen: str | None = None) -> str:
 
 
 def to_bytes(data: Data | None) -> bytes:
-    return data.encode() if isinstance(data, str) else bytes(data or b"")
+    if data is None or isinstance(data, str):
+        return (data or "").encode()
+    try:
+        return bytes(data if isinstance(data, bytes) else memoryview(data))
+    except TypeError:  # `bytes` alone would turn the number 5 into five zeros.
+        raise InvalidRequest(f"data must be bytes or a str, not {type(data).__name__}") from None
 
 
 def strings(mapping: Strings | None) -> dict[str, str]:
     """So that a label or a variable may be a number."""
+    if mapping and not isinstance(mapping, Mapping):
+        raise InvalidRequest(f'labels and variables are a dict like {{"a": "1"}}, not {mapping!r}')
     return {name: str(value) for name, value in (mapping or {}).items()}
 
 
@@ -50,8 +58,8 @@ def ticks(name: str, seconds: float | None, per_second: int) -> int:
     """A duration in the API's units, where 0 means none."""
     if seconds is None:
         return 0
-    if not 0 < seconds * per_second < 2**62:
-        raise InvalidRequest(f"{name} must be a positive number of seconds, not {seconds}")
+    if isinstance(seconds, str | timedelta) or not 0 < seconds * per_second < 2**62:
+        raise InvalidRequest(f"{name} must be a positive number of seconds, not {seconds!r}")
     return max(1, math.floor(seconds * per_second + 0.5))
 
 
@@ -78,7 +86,7 @@ def settings(
         paused=paused,
         ttl_us=ttl_us,
         labels=strings(labels),
-        hosts=hosts,
+        hosts=[hosts] if isinstance(hosts, str) else hosts,
         history_ns=guest_ns("history", history),
     )
 
@@ -86,6 +94,8 @@ def settings(
 def command(
     cmd: Command, timeout: float | None, env: Strings | None, cwd: GuestPath | None
 ) -> api.Task:
+    if isinstance(cmd, bytes) or not isinstance(cmd, Iterable):
+        raise InvalidRequest(f"a command is a str for `sh -c`, or a list of words, not {cmd!r}")
     argv = ["sh", "-c", cmd] if isinstance(cmd, str) else map(str, cmd)
     return api.Task(
         command=api.Task.Command(argv=argv, env=strings(env), cwd=os.fspath(cwd or "")),

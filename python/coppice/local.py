@@ -21,9 +21,12 @@ if not PROGRAM.exists():  # The package was installed from a wheel.
 class LocalFleet:
     """Runs `coppice up` in a temporary folder. On the way out it stops the fleet and removes that.
 
-    with LocalFleet(memory="8GiB") as local, local.connect() as fleet:
-        ...
+    Its arguments are the options of `coppice up`, and `env` is added to the environment of the
+    fleet's processes.
     """
+
+    dir: Path
+    """The fleet's folder, which others may take as $COPPICE_DIR."""
 
     def __init__(
         self,
@@ -32,7 +35,6 @@ class LocalFleet:
         threads: int | None = None,
         env: Mapping[str, str] | None = None,
     ) -> None:
-        """`env` is added to the environment of the fleet's processes."""
         if not shutil.which(PROGRAM):
             raise Error("a local fleet needs the `coppice` program. Put its folder on PATH.")
         self.dir = Path(tempfile.mkdtemp(prefix="coppice-"))
@@ -53,6 +55,7 @@ class LocalFleet:
         shutil.rmtree(self.dir)
 
     def connect(self, patience: float = 120) -> Fleet:
+        """Like `coppice.connect`, to this fleet."""
         return connect(self.dir, patience=patience)
 
     def up(self, env: Mapping[str, str] | None = None) -> None:
@@ -60,6 +63,7 @@ class LocalFleet:
         self.json("up", *self._options, env=env)
 
     def down(self) -> None:
+        """Checkpoints every cluster, and stops the fleet. `up` brings it back."""
         self.json("down")
 
     def run(

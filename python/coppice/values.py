@@ -34,10 +34,12 @@ class Result:
 
     @property
     def stderr(self) -> str:
+        """Decoded likewise."""
         return self.stderr_bytes.decode(errors="replace")
 
     @property
     def ok(self) -> bool:
+        """Whether it exited with 0."""
         return self.exit_code == 0
 
     def check(self) -> "Result":
@@ -69,6 +71,7 @@ class Moment:
 
     @property
     def seconds(self) -> float:
+        """The instant, in guest seconds."""
         return self.instant_ns / 1e9
 
 

@@ -6,6 +6,7 @@ import os
 from abc import ABC, abstractmethod
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
+from numbers import Integral
 from pathlib import Path
 from typing import Any, TypeVar, overload
 
@@ -47,6 +48,11 @@ class Clusters(ABC):
         gives no exit code doesn't spoil the others' results: its own has an `error`. Otherwise this
         is like `Machine.exec`.
         """
+        if not isinstance(machine, str | None):
+            raise errors.InvalidRequest(
+                f"machine must be one name, or None for all, not {machine!r}. "
+                "Other options go by keyword, such as timeout=60."
+            )
         records = [member._record for member in self._members()]
         task = arguments.command(cmd, timeout, env, cwd)
         return await tasks.run(
@@ -58,6 +64,7 @@ class Clusters(ABC):
         await self._update(paused=True)
 
     async def resume(self) -> None:
+        """Undoes `pause`. Raises BudgetExceeded if there is no longer room to run."""
         await self._update(paused=False)
 
     async def advance(self, seconds: float, *, request_id: str | None = None) -> None:
@@ -112,6 +119,7 @@ class Clusters(ABC):
         await self._update(request_id, is_protected=True)
 
     async def unprotect(self, *, request_id: str | None = None) -> None:
+        """Undoes `protect`. One whose TTL has run out meanwhile is then pruned."""
         await self._update(request_id, is_protected=False)
 
     async def label(self, labels: Strings) -> None:
@@ -183,42 +191,52 @@ class Cluster(Clusters):
 
     @property
     def id(self) -> str:
+        """Its name in the fleet, for `Fleet.get` and the command line."""
         return self._record.id
 
     @property
     def parent_id(self) -> str | None:
+        """The cluster that it was forked from, or None for a root."""
         return self._record.parent_id or None
 
     @property
     def group_id(self) -> str:
+        """The same for all the siblings of one fork."""
         return self._record.group_id
 
     @property
     def generation(self) -> int:
+        """How many forks lie between it and its root."""
         return self._record.generation
 
     @property
     def host(self) -> str:
+        """The name of the host that runs it."""
         return self._record.host
 
     @property
     def clock(self) -> Clock:
+        """Whether its time moves always (live), or only while it is given work (stepped)."""
         return "stepped" if self._record.clock == api.CLOCK_STEPPED else "live"
 
     @property
     def paused(self) -> bool:
+        """Whether it waits for `resume`."""
         return self._record.paused
 
     @property
     def protected(self) -> bool:
+        """Whether it outlives its TTL, and is pruned only by force."""
         return self._record.is_protected
 
     @property
     def labels(self) -> dict[str, str]:
+        """A copy. `label` changes them."""
         return dict(self._record.labels)
 
     @property
     def machines(self) -> list[Machine]:
+        """In order. Each is equal to its name, and `cluster["m0"]` gives one."""
         return [Machine(self._connection, self._record, name) for name in self._record.machines]
 
     def __getitem__(self, machine: str) -> Machine:
@@ -260,9 +278,9 @@ class Cluster(Clusters):
             hosts: Shares them evenly among these, in order, instead of wherever there is room.
             history: How many guest seconds of its past each retains. By default, as this one does.
         """
-        if not 0 < n < 2**32:
+        if not isinstance(n, Integral) or not 0 < n < 2**32:
             raise errors.InvalidRequest(
-                f"cannot fork into {n} copies: n must be 1 or more, and fit"
+                f"cannot fork into {n!r} copies: n must be a whole number, 1 or more, and fit"
             )
         request = api.ForkRequest(
             request_id=arguments.request_id(request_id),
@@ -317,6 +335,8 @@ class Cluster(Clusters):
 
         With `files` it also names the guests' files that differ, which takes some seconds.
         """
+        if not isinstance(other, Cluster):
+            raise errors.InvalidRequest(f"{other!r} is not a cluster. `fleet.get` gives an id's.")
         return await past.diff(self._connection, self._record, other.id, files)
 
     async def history(self) -> values.History:
@@ -391,9 +411,11 @@ class Group(Clusters, Sequence[Cluster]):
 
     async def keep(self, winners: Cluster | Iterable[Cluster]) -> Group:
         """Protects these and returns them, and prunes the rest."""
+        if isinstance(winners, int):
+            raise errors.InvalidRequest(f"keep takes the winners, such as group[:{winners}]")
         kept = Group(self._connection, [winners] if isinstance(winners, Cluster) else winners)
         if strangers := set(kept) - set(self):
-            raise errors.InvalidRequest(f"cannot keep {strangers}: not in this group")
+            raise errors.InvalidRequest(f"cannot keep {strangers}: not clusters of this group")
         rest = Group(self._connection, set(self) - set(kept))
         # The prune would refuse this too, but only after the winners had been protected.
         for loser in rest:
@@ -407,6 +429,7 @@ class Group(Clusters, Sequence[Cluster]):
         return kept
 
     async def digests(self) -> list[str]:
+        """Each member's `digest`, in order."""
         return list((await self._call("Digest", api.DigestRequest(), api.DigestReply)).digests)
 
     def _members(self) -> Sequence[Cluster]:

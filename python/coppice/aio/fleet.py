@@ -101,6 +101,7 @@ class Fleet(runtime.Awaited):
         return Group(self._connection, clusters)
 
     async def hosts(self) -> builtins.list[values.Host]:
+        """Every host, and how full it is."""
         reply = await self._connection.call("Hosts", api.HostsRequest(), api.HostsReply)
         return [values.from_message(values.Host, host) for host in reply.hosts]
 
@@ -129,6 +130,7 @@ class Fleet(runtime.Awaited):
         return list((await self._connection.call("Drain", request, api.DrainReply)).moved)
 
     async def close(self) -> None:
+        """Ends the connection. A `with` block does this."""
         await self._connection.close()
 
     async def __aenter__(self) -> Fleet:

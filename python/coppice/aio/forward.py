@@ -73,6 +73,8 @@ class Relay:
 class Forward:
     """While it is entered, each connection to 127.0.0.1:`port` is carried into the machine."""
 
+    port: int
+
     def __init__(self, connect: Callable[[], Any], local_port: int) -> None:
         self.port = local_port
         self._connect = connect

@@ -36,6 +36,8 @@ def _script(text: str, path: GuestPath) -> api.Task:
 class Machine(str):
     """One computer of a cluster. It is also its name, and will do wherever a name is wanted."""
 
+    name: str
+
     def __new__(cls, connection: Connection, cluster: api.Cluster, name: str) -> Machine:
         return super().__new__(cls, name)
 
@@ -138,6 +140,8 @@ class Machine(str):
                 archive.seek(0)
                 archives.unpack(archive, target)
             return
+        if target.is_dir():
+            raise errors.InvalidRequest(f"{target} is a folder. Give the name for the file in it.")
         target.parent.mkdir(parents=True, exist_ok=True)
         with tempfile.TemporaryDirectory(".partial", target.name, target.parent) as scratch:
             draft = Path(scratch, "file")
@@ -227,6 +231,10 @@ class Machine(str):
         request = api.StartRequest(request_id=arguments.request_id(), target=target, task=task)
         reply = await self._connection.call("Start", request, api.StartReply, [self._cluster])
         return Process(self._connection, self._cluster, target, reply.task_id)
+
+    def __deepcopy__(self, _: object) -> Machine:
+        """It is a handle, so that a record which holds one can be copied."""
+        return self
 
     def _target(self) -> api.Target:
         return api.Target(cluster=self._cluster.id, machine=self.name)

@@ -67,14 +67,17 @@ class Process:
                 self._stdin_offset += len(chunk)
 
     async def close_stdin(self) -> None:
+        """Has it see the end of its input."""
         async with self._sending:
             await self._send(stdin_offset=self._stdin_offset, close_stdin=True)
 
     async def kill(self, signal: int = signal.SIGKILL) -> None:
+        """Sends it a signal, unless it has ended."""
         if self._end is None:
             await self._send(signal=int(signal))
 
     async def resize(self, rows: int, columns: int) -> None:
+        """Changes the size of its terminal."""
         await self._send(rows=rows, columns=columns)
 
     async def read(self) -> Output | None:

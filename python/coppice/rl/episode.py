@@ -40,6 +40,10 @@ def start(
 class Episode:
     """A task's cluster, and the steps that led to its state. Use it from one thread at a time."""
 
+    task: Task
+    cluster: Cluster
+    steps: list[Step]
+
     def __init__(
         self,
         lease: Lease,

@@ -21,6 +21,9 @@ Policy = Callable[[Episode], str]
 class Rollouts(Sequence[Episode]):
     """Siblings that have been played and scored. A `with` block closes them."""
 
+    scores: list[Score]
+    rewards: list[float]
+
     def __init__(self, episodes: Sequence[Episode], scores: Sequence[Score]) -> None:
         self._episodes = list(episodes)
         self.scores = list(scores)
@@ -38,6 +41,7 @@ class Rollouts(Sequence[Episode]):
         return [self[i] for i in order[:count]]
 
     def close(self) -> None:
+        """Closes every episode."""
         close_all(self)
 
     def __enter__(self) -> Rollouts:
