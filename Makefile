@@ -21,7 +21,7 @@ package: all  ## build/coppice.tar.gz, with these environments booted (docs/depl
 	scripts/package build/coppice.tar.gz $(ENVIRONMENTS)
 
 docs: all  ## docs/api.md, from the docstrings.
-	scripts/api-reference > docs/api.md
+	scripts/api-reference > build/api.md && mv build/api.md docs/api.md
 
 wheel: all  ## build/coppice-VERSION-py3-none-any.whl, the Python package.
 	@scripts/wheel build
