@@ -39,6 +39,7 @@ if(SLOWNESS EQUAL 1)
   set(test_crashes_options --numprocesses=4)
   set(test_exactness_options --numprocesses=3)
   set(test_store_damage_options --numprocesses=2)
+  set(test_documents_options --numprocesses=3)
   set(test_rl_options --numprocesses=2)
   set(test_tasks_options --numprocesses=4)
   set(test_own_environment_options --numprocesses=3)
@@ -62,7 +63,7 @@ foreach(file ${files})
     set_tests_properties(${name} PROPERTIES LABELS "slow;fleet" PROCESSORS 8)
   endif()
 endforeach()
-set_tests_properties(test_swarm test_own_environment test_real_clients
+set_tests_properties(test_swarm test_own_environment test_real_clients test_documents
                      PROPERTIES FIXTURES_REQUIRED "minimal;swarm")
 set_tests_properties(test_gymnasium test_mcp test_reward_spread test_tasks
                      PROPERTIES FIXTURES_REQUIRED "minimal;swarm")
