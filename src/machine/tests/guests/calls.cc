@@ -113,14 +113,33 @@ CASE(FrameMayLieAcrossTwoPages) {
   }
 }
 
+CASE(RunOfStoresMayRewriteTheCodeAfterIt) {
+  const uint64_t code = PageOf(CODE("sw a2, (a1)\n sw a2, 4(a1)\n nop\n li a0, 1"));
+  const uint64_t edge = (NewPage(), NewPage()), other = At<uint32_t>(CODE("li a0, 2"));
+  for (int i = 0; i < 8 * kHot; ++i) REQUIRE_RESULT(Attempt(code, {0, edge - 4}), 1);
+  REQUIRE_RESULT(Attempt(code, {0, code + 8, other}), 2);
+}
+
+CASE(RunOfLoadsMayBeBrokenByAnything) {
+  const uint64_t page = NewPage();
+  At<uint64_t>(page) = 7;
+  for (const uint64_t code : {CODE("ld a1, (a0)\n ld a2, 8(a0)\n mulhu a1, a1, a1\n ld a0, (a0)"),
+                              CODE("ld a1, (a0)\n ld a2, 8(a0)\n div a1, a1, a2\n ld a0, (a0)")}) {
+    for (int i = 0; i < kHot; ++i) REQUIRE_RESULT(Attempt(code, {page}), 7);
+  }
+}
+
 CASE(SharedTableChangesInEverySpace) {
   AddressSpace spaces[2];
   const uint64_t pages[] = {NewPage(), NewPage()};
   At<uint64_t>(pages[1]) = 1;
   spaces[0].Map(kHere, pages[0], kAll);
   spaces[1].EntryFor(kHere, 2) = +spaces[0].EntryFor(kHere, 2);
+  // Only spaces that are seen to agree in their upper half keep their entries at a switch.
+  for (AddressSpace& space : spaces) space.Map(-kGigapage, kRam, kAll, 2);
   for (int i = 0; i < 16; ++i) {
     spaces[i >> 1 & 1].Activate();
+    (void)+At<uint64_t>(-kGigapage + kPage);
     spaces[0].Map(kHere, pages[i % 2], kAll);
     spaces[i >> 2 & 1].Activate();
     REQUIRE_RESULT(Attempt(CODE("ld a0, (a0)"), {kHere}), i % 2);
