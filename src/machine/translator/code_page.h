@@ -18,6 +18,12 @@ struct CodePage {
   // as many bytes that lead back to the interpreter, so translated code need not tell the two
   // apart.
   static constexpr CodeOffset kFirstCode = 64;
+  // Low, since every sibling profits from a translation, but enough to leave out what runs once.
+  static constexpr CodeOffset kHot = 4;
+  // The count goes on from here inside a trace. Interrupts return anywhere, so if a few runs were
+  // enough there, every hot instruction would come to start a trace of its own.
+  static constexpr CodeOffset kInsideTrace = kHot + 1;
+  static constexpr bool IsDue(CodeOffset count) { return count == kHot || count == kFirstCode - 1; }
 
   std::atomic<CodeOffset>& EntryAt(uint64_t offset) { return entries[offset / 2]; }
   CodeOffset ValueAt(uint64_t offset) { return EntryAt(offset).load(std::memory_order_acquire); }

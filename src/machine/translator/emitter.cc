@@ -35,7 +35,14 @@ void Translate(CodeStore& store, CodePage& page, std::span<const std::byte, kPag
   if (page.being_translated.exchange(true, std::memory_order_acquire)) return;
   if (!page.IsTranslated(start)) {
     const Extent extent = store.eager() ? Extent::kEverything : Extent::kWhatHasRun;
-    Write(store, page, FindRegion(code, page, start, extent), /*apart=*/false);
+    const std::vector<Trace> traces = FindRegion(code, page, start, extent);
+    Write(store, page, traces, /*apart=*/false);
+    for (const Trace& trace : traces) {
+      for (const Instruction& instruction : trace) {
+        if (page.ValueAt(instruction.offset) >= CodePage::kInsideTrace) continue;
+        page.EntryAt(instruction.offset).store(CodePage::kInsideTrace, std::memory_order_relaxed);
+      }
+    }
   }
   page.being_translated.store(false, std::memory_order_release);
 }

@@ -9,9 +9,6 @@
 namespace coppice::translator {
 namespace {
 
-// Low, since every sibling profits from a translation, but enough to leave out what runs only once.
-constexpr CodeOffset kRunsBeforeTranslating = 4;
-static_assert(kRunsBeforeTranslating < CodePage::kFirstCode);
 // Hashing a page costs about as much as interpreting this many blocks.
 constexpr uint32_t kBlocksBeforeHashing = 64;
 constexpr uint32_t kMaxBackoff = 14;
@@ -51,13 +48,12 @@ void Runner::Run(uint64_t count) {
       if (exit == Exit::kInterrupted) return;
       if (exit == Exit::kOutOfBudget && deadline_ns == end_ns) {
         if (budget > 0) Interpret(hart_, budget);
-        break;
+        return;
       }
       if (end_ns - state_.now_ns < left) continue;
     }
     if (InterpretBlock(hart_, left)) return;
   }
-  broken_off_at_ = state_.pc;
 }
 
 // Counts a run of the code at the pc, and translates it if that makes it hot.
@@ -66,9 +62,7 @@ const std::byte* Runner::FindCode() {
   if (page == nullptr) return nullptr;
   const uint64_t offset = state_.pc % kPageBytes;
   CodeOffset entry = page->ValueAt(offset);
-  // Time runs out anywhere, and in the end every instruction of a hot loop would start a trace.
-  if (entry < CodePage::kFirstCode && std::exchange(broken_off_at_, 0) == state_.pc) return nullptr;
-  if (entry < kRunsBeforeTranslating && !store_.eager()) {
+  if (entry < CodePage::kFirstCode && !CodePage::IsDue(entry) && !store_.eager()) {
     page->EntryAt(offset).compare_exchange_weak(entry, entry + 1, std::memory_order_relaxed);
     return nullptr;
   }

@@ -51,7 +51,6 @@ class Runner : private Frame {
   CodeStore& store_;
   uint64_t generation_;
   uint64_t translations_lost_ = 0;  // By the TLB, before translated code was entered.
-  uint64_t broken_off_at_ = 0;      // The pc, when time last ran out.
   std::exception_ptr thrown_;       // Nothing can unwind through translated code.
   std::array<Heat, 256> heat_;
 };
