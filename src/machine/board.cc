@@ -32,7 +32,8 @@ Board::Board(MachineState state, Outbox& outbox, CodeCache* code_cache)
 template <typename Work>
 auto Board::WithPages(Work work) {
   const Pool::Access access(state_.memory.pool());
-  if (std::exchange(pool_epoch_, access.epoch()) != access.epoch()) hart_.mmu().ForgetAll();
+  if (pool_epoch_ != access.epoch()) hart_.mmu().ForgetRetired(pool_epoch_, access.epoch());
+  pool_epoch_ = access.epoch();
   const auto result = work();
   RouteInterrupts();
   return result;

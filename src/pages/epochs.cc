@@ -4,8 +4,9 @@
 
 namespace coppice {
 
-void Epochs::Advance() {
+void Epochs::Advance(absl::FunctionRef<void(uint64_t)> ending) {
   const Lock lock(advancing_);
+  ending(epoch_.load());
   const uint64_t ended = epoch_.fetch_add(1);
   for (const Stripe& stripe : stripes_) {
     while (stripe.readers[ended % 2].load() != 0) {

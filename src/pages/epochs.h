@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <array>
 #include <atomic>
 #include <cstdint>
@@ -38,7 +40,8 @@ class Epochs {
   };
 
   // Starts the next epoch, and waits for the readers of this one. The caller must not be one.
-  void Advance();
+  // `ending` is first told which one that is.
+  void Advance(absl::FunctionRef<void(uint64_t)> ending = [](uint64_t) {});
 
  private:
   struct alignas(kCacheLineBytes) Stripe {

@@ -75,7 +75,8 @@ uint64_t Pager::Evict(uint64_t bytes, uint16_t spared_ticks) {
       if (level == 0) pool_.frames_.Fence(std::exchange(body, nullptr));
     }
   }
-  pool_.epochs_.Advance();
+  // Once a branch is out, any page under it may be freed without notice.
+  pool_.epochs_.Advance([&](uint64_t epoch) { pool_.retired_frames_->NoteAll(epoch); });
   for (const auto& [level, body] : evicted) pool_.FreeBody(level, body);
   return freed_bytes;
 }

@@ -37,7 +37,7 @@ class Pager::Merger {
   }
 
  private:
-  // Each batch costs every machine its TLB.
+  // Each batch has every machine look through its TLB.
   static constexpr size_t kMaxReplaced = 4096;
 
   void MergeChildren(Node& branch) {
@@ -76,7 +76,14 @@ class Pager::Merger {
 
   void ReleaseReplaced() {
     if (replaced_.empty()) return;
-    pool_.epochs_.Advance();
+    pool_.epochs_.Advance([&](uint64_t epoch) {
+      RetiredFrames& retired = *pool_.retired_frames_;
+      // A branch's pages live on in its twin, unless that has been evicted in the meantime.
+      if (!retired.CanTell(std::exchange(since_epoch_, epoch + 1), epoch)) retired.NoteAll(epoch);
+      for (const Node* node : replaced_) {
+        if (node->level == 0) retired.Note(node->body.load(), epoch);
+      }
+    });
     for (Node* node : replaced_) pool_.Release(node);
     replaced_.clear();
   }
@@ -84,6 +91,7 @@ class Pager::Merger {
   Pager& pager_;
   Pool& pool_;
   const std::function<bool()> wanted_;
+  uint64_t since_epoch_ = Pool::Access(pool_).epoch();
   std::vector<Node*> replaced_;  // Each has a reference, since a CPU may still be reading it.
 };
 

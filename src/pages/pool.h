@@ -1,12 +1,14 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <utility>
 
 #include "pages/epochs.h"
 #include "pages/node.h"
 #include "pages/node_index.h"
 #include "pages/page.h"
+#include "pages/retired_frames.h"
 #include "pages/slab.h"
 
 namespace coppice {
@@ -24,11 +26,14 @@ class Pool {
   // While one of these exists, the pool takes no frame away from a page that the calling thread
   // asks for. Hold one briefly, around any use of a raw pointer from a PageTree. They may nest.
   //
-  // Raw pointers from an earlier Access remain good only if that had the same epoch().
+  // Raw pointers from an earlier Access remain good only if that had the same epoch(), or as
+  // retired_frames() says.
   class Access : public Epochs::Reader {
    public:
     explicit Access(Pool& pool) : Reader(pool.epochs_) {}
   };
+
+  const RetiredFrames& retired_frames() const { return *retired_frames_; }
 
   // What the trees hold. It is exact whenever no other thread is changing one.
   uint64_t used_bytes() const;
@@ -83,6 +88,7 @@ class Pool {
   Slab children_{sizeof(Children)};
   Slab nodes_{sizeof(Node)};
   Epochs epochs_;
+  const std::unique_ptr<RetiredFrames> retired_frames_ = std::make_unique<RetiredFrames>();
   NodeIndex index_;
   Pager* pager_ = nullptr;
   std::atomic<uint16_t> tick_{0};

@@ -1,6 +1,7 @@
 #include "machine/memory/mmu.h"
 
 #include <cstring>
+#include <utility>
 
 #include "base/invariant.h"
 
@@ -160,6 +161,18 @@ void Mmu::StatusChanged(uint64_t old_sstatus) {
   if (cleared & kStatusMxr) ForgetAll();
 }
 
+void Mmu::ForgetRetired(uint64_t then, uint64_t now) {
+  const RetiredFrames& retired = ram_.pool().retired_frames();
+  if (!retired.CanTell(then, now)) return ForgetAll();
+  const auto gone = [&](const std::byte* frame) { return retired.MayBeGone(frame, then, now); };
+  tlb_.ForgetFrames(gone);
+  for (Tables& tables : tables_) {
+    for (auto& [page, table] : tables) {
+      if (gone(table.host)) table.host = ram_.ReadablePage(page);
+    }
+  }
+}
+
 void Mmu::ForgetAll() {
   tlb_.ForgetAll();
   for (Tables& tables : tables_) tables.clear();
@@ -189,8 +202,15 @@ Tlb::Owner Mmu::OwnerOf(const Table& table) const {
   return {table.root, !table.root || table.root == PageOf(RootOf(hart_.satp))};
 }
 
+// No entry depends on such a root's upper half. It is watched only so that its kin stays true.
+bool Mmu::IsRootAtRest(const Tables& tables, Tables::iterator table) const {
+  return &tables == &tables_[1] && table->second.level == kRootLevel && !table->second.aliased &&
+         table->first != PageOf(RootOf(hart_.satp));
+}
+
 void Mmu::Unwatch(Tables& tables, Tables::iterator found) {
   const Table& table = found->second;
+  if (IsRootAtRest(tables, found)) return tables.erase(found);
   if (!table.aliased && table.level != kRootLevel) {
     tlb_.ForgetRange(table.first_address, BytesPerEntry(table.level + 1), OwnerOf(table));
   } else if (&tables == &tables_[0]) {
@@ -212,12 +232,13 @@ bool Mmu::NoteWrite(PageIndex page, const std::byte* host, uint64_t offset, uint
     const auto found = tables.find(page);
     if (found == tables.end()) continue;
     Table& table = found->second;
-    if (table.aliased || bytes > kEntryBytes || ++table.stores > kMaxStoresWhileWatched) {
+    if (table.aliased || bytes > kEntryBytes || IsRootAtRest(tables, found) || ++table.stores > kMaxStoresWhileWatched) {
       Unwatch(tables, found);
       continue;
     }
     watched = true;
     table.host = host;
+    table.kin = 0;
     const uint64_t span = BytesPerEntry(table.level);
     for (uint64_t index = offset / kEntryBytes; index * kEntryBytes < offset + bytes; ++index) {
       if (!(EntryAt(host, index) & kValid)) continue;  // Faults are never cached.
@@ -235,14 +256,18 @@ bool Mmu::CarryOverUpperHalf(uint64_t old_satp) {
       !IsRam(RootOf(old_satp))) {
     return false;
   }
-  const auto old_root = tables_[1].find(PageOf(RootOf(old_satp)));
-  if (old_root == tables_[1].end() || old_root->second.aliased) return false;
+  Tables& tables = tables_[1];
+  if (tables.size() > kMaxWatchedTables) return false;
+  Watch(PageOf(new_root), kRootLevel, ~uint64_t{0});
+  const auto old_root = tables.find(PageOf(RootOf(old_satp)));
+  if (old_root == tables.end() || old_root->second.aliased) return false;
 
+  Table& from = old_root->second;
+  Table& to = tables.at(PageOf(new_root));
+  if (from.kin == 0) from.kin = ++last_kin_;
   constexpr uint64_t kHalf = kPageBytes / 2;
-  const std::byte* old_entries = old_root->second.host;
-  tables_[1].erase(old_root);
-  const std::byte* new_entries = Watch(PageOf(new_root), kRootLevel, ~uint64_t{0});
-  return std::memcmp(old_entries + kHalf, new_entries + kHalf, kHalf) == 0;
+  return std::exchange(to.kin, from.kin) == from.kin ||
+         std::memcmp(from.host + kHalf, to.host + kHalf, kHalf) == 0;
 }
 
 void Mmu::ForgetPage(PageIndex page) {

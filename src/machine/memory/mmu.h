@@ -85,6 +85,8 @@ class Mmu {
   void SatpChanged(uint64_t old_satp);
   void StatusChanged(uint64_t old_sstatus);
 
+  // Drops the pointers that the pool may have made bad between two of its epochs.
+  void ForgetRetired(uint64_t then, uint64_t now);
   void ForgetAll();
 
  private:
@@ -96,11 +98,13 @@ class Mmu {
     uint8_t level;                  // 0 for the last.
     bool aliased = false;           // It has been reached in more than one place.
     uint8_t stores = 0;             // Since a walk last used it.
+    uint64_t kin = 0;  // Roots with the same number, unless it is zero, agree in their upper halves.
   };
   using Tables = absl::flat_hash_map<PageIndex, Table>;
 
   Tables& TablesFor(uint64_t address) { return tables_[address >> 63]; }
   const std::byte* Watch(PageIndex page, int level, uint64_t address);
+  bool IsRootAtRest(const Tables& tables, Tables::iterator table) const;
   Tlb::Owner OwnerOf(const Table& table) const;
   void Unwatch(Tables& tables, Tables::iterator table);
   bool NoteWrite(PageIndex page, const std::byte* host, uint64_t offset, uint64_t bytes);
@@ -110,8 +114,10 @@ class Mmu {
   const HartState& hart_;
   PageTree& ram_;
   const uint64_t ram_bytes_ = ram_.size_bytes();
-  // For the lower halves of all address spaces, and for the upper half of this one.
+  // For the lower halves of all address spaces, and for the upper half of this one, with the roots
+  // of others that agree there.
   std::array<Tables, 2> tables_;
+  uint64_t last_kin_ = 0;
   Tlb tlb_;
 };
 

@@ -73,6 +73,19 @@ class Tlb {
     }
   }
 
+  // Forgets the entries that read from a frame for which `gone(host)` holds. A frame that is being
+  // written is the machine's own, and nobody takes that away.
+  template <typename Predicate>
+  void ForgetFrames(Predicate gone) {
+    for (const Privilege privilege : {Privilege::kUser, Privilege::kSupervisor}) {
+      for (const Access access : {Access::kRead, Access::kFetch}) {
+        filled_.ForEachAmong(IdOf(privilege, access, 0), SlotsFor(access), [&](Id id) {
+          if (gone(entries_[id].host)) Forget(id);
+        });
+      }
+    }
+  }
+
   // These put entries of the lower half to sleep, as belonging to the address space with this root.
   void SuspendLowerHalf(PageIndex root);
   void SuspendBorrowed(PageIndex root);

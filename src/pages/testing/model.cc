@@ -85,7 +85,12 @@ class ModelRun::Worker {
   // Keeps raw pointers from one Access to the next, for as long as the rules allow.
   void ActLikeACpu() {
     const Pool::Access access(run_.pool_);
-    if (access.epoch() != std::exchange(tlb_epoch_, access.epoch())) tlb_.clear();
+    const RetiredFrames& retired = run_.pool_.retired_frames();
+    if (const uint64_t now = access.epoch(), then = std::exchange(tlb_epoch_, now); then != now) {
+      std::erase_if(tlb_, [&](const auto& entry) {
+        return !retired.CanTell(then, now) || retired.MayBeGone(entry.second, then, now);
+      });
+    }
     for (int i = 0; i < 8; ++i) {
       const uint64_t page = AnyPage(mine_);
       if (Below(2) == 0) {
