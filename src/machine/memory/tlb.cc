@@ -77,9 +77,10 @@ void Tlb::ForgetAll() {
 }
 
 void Tlb::ForgetWrites() {
-  filled_.ForEach([this](Id id) {
-    if (AccessOf(id) == Access::kWrite) Forget(id);
-  });
+  for (const Privilege privilege : {Privilege::kUser, Privilege::kSupervisor}) {
+    filled_.ForEachAmong(IdOf(privilege, Access::kWrite, 0), SlotsFor(Access::kWrite),
+                         [this](Id id) { Forget(id); });
+  }
 }
 
 }  // namespace coppice

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include <fstream>
 #include <thread>
 
 #include "machine/code_cache.h"
@@ -84,6 +85,25 @@ TEST(ArchitectureTest, CodeMayBeFlushedWhileAMachineIsPaused) {
     while (plain.RunUntil(trials[i].machine().now()) != Stop::kReachedLimit) continue;
     EXPECT_EQ(Differences(plain, trials[i]), "");
   }
+}
+
+TEST(ArchitectureTest, CodeStaysWithinItsBoundAndIsNeverWritableWhereItRuns) {
+  Pool pool;
+  const Manner cramped = {Manner::kCramped};
+  if (cramped.code_cache() == nullptr) GTEST_SKIP() << "this host has no translator";
+  Trial trial(PowerOnBareMetal(pool, "cases", fmt::format("case=TangleMemory seed={}", TestSeed())),
+              cramped);
+  for (int turn = 0; turn < 100; ++turn) {
+    trial.RunFor(std::chrono::microseconds(20));
+    ASSERT_LE(cramped.code_cache()->used_bytes(), 4_MiB);
+  }
+  std::ifstream maps("/proc/self/maps");
+  int shared_code = 0;
+  for (std::string line; std::getline(maps, line);) {
+    EXPECT_EQ(line.find(" rwx"), std::string::npos) << line;
+    shared_code += line.find(" r-xs ") != std::string::npos;
+  }
+  EXPECT_GT(shared_code, 0);
 }
 
 // Any instruction at all, privileged or not, with any operands. Only branches are tamed, to go
