@@ -30,7 +30,8 @@ class RetiredFrames {
   static constexpr int kSlotBits = 18;
 
   static size_t SlotOf(const void* frame) {
-    return reinterpret_cast<uintptr_t>(frame) / kPageBytes * 0x9e37'79b9'7f4a'7c15 >> (64 - kSlotBits);
+    return reinterpret_cast<uintptr_t>(frame) / kPageBytes * 0x9e37'79b9'7f4a'7c15 >>
+           (64 - kSlotBits);
   }
 
   std::array<std::atomic<uint8_t>, 1 << kSlotBits> epochs_{};

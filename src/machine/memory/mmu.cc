@@ -232,7 +232,8 @@ bool Mmu::NoteWrite(PageIndex page, const std::byte* host, uint64_t offset, uint
     const auto found = tables.find(page);
     if (found == tables.end()) continue;
     Table& table = found->second;
-    if (table.aliased || bytes > kEntryBytes || IsRootAtRest(tables, found) || ++table.stores > kMaxStoresWhileWatched) {
+    if (table.aliased || bytes > kEntryBytes || IsRootAtRest(tables, found) ||
+        ++table.stores > kMaxStoresWhileWatched) {
       Unwatch(tables, found);
       continue;
     }

@@ -98,7 +98,8 @@ class Mmu {
     uint8_t level;                  // 0 for the last.
     bool aliased = false;           // It has been reached in more than one place.
     uint8_t stores = 0;             // Since a walk last used it.
-    uint64_t kin = 0;  // Roots with the same number, unless it is zero, agree in their upper halves.
+    uint64_t kin =
+        0;  // Roots with the same number, unless it is zero, agree in their upper halves.
   };
   using Tables = absl::flat_hash_map<PageIndex, Table>;
 

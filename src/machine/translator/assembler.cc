@@ -1,5 +1,6 @@
 #include "machine/translator/assembler.h"
 
+#include <utility>
 #include <vector>
 
 namespace coppice::translator {
@@ -64,9 +65,16 @@ Xbyak::Reg64 Assembler::Get(unsigned index, const Reg64& scratch) {
 void Assembler::Copy(const Reg64& to, unsigned index) {
   if (index == 0) {
     mov(to.cvt32(), 0);
+  } else if (IsInRax(index)) {
+    if (to != rax) mov(to, rax);
   } else if (X(index) != to) {
     mov(to, X(index));
   }
+}
+
+void Assembler::Move(const Reg64& to, unsigned index) {
+  if (to != rax || !IsInRax(index)) return Copy(to, index);
+  setSize(std::exchange(stored_, {}).begin);
 }
 
 void Assembler::CopyPlus(const Reg64& to, unsigned index, int32_t addend) {
@@ -76,7 +84,10 @@ void Assembler::CopyPlus(const Reg64& to, unsigned index, int32_t addend) {
 }
 
 void Assembler::Set(unsigned index, const Reg64& value) {
-  if (index != 0 && X(index) != value) mov(X(index), value);
+  if (index == 0 || X(index) == value) return;
+  const size_t begin = getSize();
+  mov(X(index), value);
+  if (value == rax && !InRegister(index)) stored_ = {index, begin, getSize()};
 }
 
 void Assembler::PageRelative(const Reg64& to, int64_t offset) {

@@ -38,8 +38,17 @@ class Assembler : public Xbyak::CodeGenerator {
   // Returns a host register that holds a guest register, loading `scratch` if need be.
   Reg64 Get(unsigned index, const Reg64& scratch);
   void Copy(const Reg64& to, unsigned index);
+  // Likewise, if nothing else will read the guest register before it is set again.
+  void Move(const Reg64& to, unsigned index);
   void CopyPlus(const Reg64& to, unsigned index, int32_t addend);
   void Set(unsigned index, const Reg64& value);
+  // Whether the last thing written was a store of rax to this guest register.
+  bool IsInRax(unsigned index) const { return stored_.end == getSize() && stored_.index == index; }
+  // The present position, as one that other code jumps to.
+  uint32_t Landing() {
+    stored_ = {};
+    return getSize();
+  }
   // The guest address `offset` bytes from the start of the running page.
   void PageRelative(const Reg64& to, int64_t offset);
 
@@ -67,6 +76,14 @@ class Assembler : public Xbyak::CodeGenerator {
  protected:
   const Layout layout_;
   const Privilege privilege_;
+
+ private:
+  struct Store {
+    unsigned index = 0;
+    size_t begin = 0;
+    size_t end = SIZE_MAX;
+  };
+  Store stored_;
 };
 
 }  // namespace coppice::translator

@@ -64,19 +64,19 @@ bool Emitter::EmitArithmetic(Op op, Word word) {
   unsigned a = word.rs1(), b = word.rs2();
   const bool commutes = op == Op::kAdd || op == Op::kXor || op == Op::kOr || op == Op::kAnd ||
                         op == Op::kAddw || op == Op::kMul || op == Op::kMulw;
-  if (commutes && (rd == b || a == 0)) std::swap(a, b);
+  if (commutes && (a == 0 || IsInRax(b) || (rd == b && !IsInRax(a)))) std::swap(a, b);
   const Reg64 result = RegisterOr(rd, rax);
   // Where a two-operand instruction can work without destroying its second operand.
   const Reg64 work = rd == b && rd != a ? rax : result;
 
   const auto binary = [&](auto emit) {
-    Copy(work, a);
+    rd == a&& a != b ? Move(work, a) : Copy(work, a);
     emit();
     Set(rd, work);
     return true;
   };
   const auto binary32 = [&](auto emit) {
-    Copy(work, a);
+    rd == a&& a != b ? Move(work, a) : Copy(work, a);
     emit();
     SetExtended(rd, work);
     return true;
@@ -130,7 +130,7 @@ bool Emitter::EmitImmediate(Op op, Word word) {
   const Xbyak::Reg32 result32 = result.cvt32();
 
   const auto in_place = [&](auto emit) {
-    Copy(result, a);
+    rd == a ? Move(result, a) : Copy(result, a);
     emit();
     Set(rd, result);
     return true;

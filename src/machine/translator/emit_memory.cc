@@ -131,7 +131,7 @@ void Emitter::FollowWindows(const Instruction& instruction) {
 // Leaves in rdx the host address of `begin`.
 void Emitter::FindInTlb(Access access, unsigned base, int64_t begin, int64_t end) {
   near_.reset();
-  const uint32_t retry = getSize();
+  const uint32_t retry = Landing();
   CopyPlus(rdx, base, begin);
   const Address host_page = ProbeTlb(access, rdx, rax);
   cmp(rdx, kPageBytes - (end - begin));

@@ -67,7 +67,7 @@ void Emitter::EmitRegion(const std::vector<Trace>& traces) {
     EmitDoor(start_);
   }
   for (size_t i = 0; i < traces.size(); ++i) {
-    if (!apart_) code_at_[traces[i].front().offset] = getSize();
+    if (!apart_) code_at_[traces[i].front().offset] = Landing();
     EmitTrace(traces[i], i + 1 < traces.size() ? std::optional<uint64_t>(traces[i + 1][0].offset)
                                                : std::nullopt);
   }
@@ -144,7 +144,7 @@ void Emitter::EmitStraightLine(Rest rest) {
   FollowWindows(first);
   if (detour_.miss || !detour_.guards.empty()) {
     detour_.instruction = first;
-    detour_.resume = getSize();
+    detour_.resume = Landing();
     detours_.push_back(std::move(detour_));
   }
   detour_ = {};
