@@ -108,13 +108,13 @@ class Tlb {
 
  private:
   using Id = uint16_t;
-  // By Access. Only the interpreter fetches.
-  static constexpr std::array<unsigned, kAccessKinds> kSlots = {8192, 4096, 256, 4096};
+  // By Access. Only the interpreter fetches. Twice as many gain nothing, and each fork fills them in.
+  static constexpr std::array<unsigned, kAccessKinds> kSlots = {4096, 2048, 256, 2048};
   static constexpr std::array<unsigned, kAccessKinds + 1> kFirstIds = {
       0, kSlots[0], kSlots[0] + kSlots[1], kSlots[0] + kSlots[1] + kSlots[2],
       kSlots[0] + kSlots[1] + kSlots[2] + kSlots[3]};
   static constexpr unsigned kEntries = 2 * kFirstIds.back();
-  static constexpr unsigned kChains = 8192;
+  static constexpr unsigned kChains = 4096;
   static_assert(kEntries + kChains <= UINT16_MAX);
 
   // A set of entries that can be listed in time that follows its size.
