@@ -5,6 +5,8 @@ once commands run in them, and 240 fresh machines all want the same code at the 
 translates that code 240 times. So the question was less how to make good code than how to make it
 once.
 
+This is the first version. [Traces and doors](traces-and-doors.md) overturned several of its conclusions.
+
 ## Keyed by content
 
 A translation belongs to the SHA-256 of a page of guest code, and a privilege. The page trees already
