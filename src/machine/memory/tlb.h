@@ -108,7 +108,7 @@ class Tlb {
 
  private:
   using Id = uint16_t;
-  // By Access. Only the interpreter fetches. Twice as many gain nothing, and each fork fills them in.
+  // By Access. Only the interpreter fetches. More gain little, and each fork fills them in.
   static constexpr std::array<unsigned, kAccessKinds> kSlots = {4096, 2048, 256, 2048};
   static constexpr std::array<unsigned, kAccessKinds + 1> kFirstIds = {
       0, kSlots[0], kSlots[0] + kSlots[1], kSlots[0] + kSlots[1] + kSlots[2],
