@@ -6,5 +6,5 @@ coppice_library(tree
 
 coppice_test(journal_test SOURCES journal_test.cc collector_test.cc retention_test.cc plans_test.cc writer_test.cc
   DEPS tree)
-coppice_test(roll_call_test SOURCES roll_call_test.cc DEPS tree)
+coppice_test(roll_call_test SOURCES roll_call_test.cc etcd_log_test.cc DEPS tree)
 coppice_test(journal_fault_test SOURCES journal_fault_test.cc DEPS tree SLOW)

@@ -1,5 +1,7 @@
 #include "tree/etcd_log.h"
 
+#include <nmmintrin.h>
+
 #include <fstream>
 #include <set>
 
@@ -25,6 +27,12 @@ bool ReadRecord(std::istream& file, pb::LogRecord& record) {
   return whole;
 }
 
+[[gnu::target("sse4.2")]] uint32_t Crc32c(uint32_t so_far, std::string_view bytes) {
+  uint32_t crc = ~so_far;
+  for (const char byte : bytes) crc = _mm_crc32_u8(crc, byte);
+  return ~crc;
+}
+
 }  // namespace
 
 std::optional<EtcdLogEnd> ReadEtcdLogEnd(const fs::path& wal_folder) {
@@ -38,7 +46,10 @@ std::optional<EtcdLogEnd> ReadEtcdLogEnd(const fs::path& wal_folder) {
   EtcdLogEnd end;
   for (const fs::path& path : files) {
     std::ifstream file(path, std::ios::binary);
-    for (pb::LogRecord record; ReadRecord(file, record);) {
+    uint32_t crc = 0;
+    for (pb::LogRecord record; ReadRecord(file, record); crc = record.crc()) {
+      // A power cut may leave zeros in the last record. It still parses, but etcd will drop it.
+      if (record.type() != pb::LogRecord::CRC && record.crc() != Crc32c(crc, record.data())) break;
       pb::LogEntry entry;
       pb::LogSnapshot snapshot;
       if (record.type() == pb::LogRecord::ENTRY && entry.ParseFromString(record.data())) {
