@@ -106,6 +106,13 @@ def test_a_fork_of_the_past_is_the_fork_that_was_taken_then(local, fleet, clock)
     assert fleet.get(copy["id"]).digest() == taken[1][1]
 
 
+def test_a_moment_just_before_a_checkpoint_at_the_same_instant(local, fleet, cluster):
+    moment, digest = cluster.status().moment, cluster.digest()
+    cluster.partition("m0")
+    checkpoint(local, fleet)
+    assert cluster.fork(1, paused=True, at=moment).digests() == [digest]
+
+
 def test_any_instant_will_do_and_an_input_can_be_undone(cluster, rng):
     first = cluster["m0"].exec(LEDGER).check().stdout
     began = cluster.status().moment

@@ -109,16 +109,21 @@ absl::Status Replayer::CheckWasThere(const Resident& cluster, const tree::Positi
     return absl::InvalidArgumentError(
         fmt::format("it has only got to {} ns and {}", latest.instant_ns(), latest.inputs()));
   }
-  tree::Position with_next_input = moment;
-  with_next_input.set_inputs(std::min(moment.inputs() + 1, latest.inputs()));
-  const auto recipe = SoundRecipe({.cluster = cluster.id(), .until = with_next_input});
+  const uint64_t next_end = std::min(moment.inputs() + 1, latest.inputs());
+  auto recipe = SoundRecipe({.cluster = cluster.id(), .until = moment});
+  ASSIGN_OR_RETURN(const std::vector<tree::GivenInput> next, Blocking([&] {
+                     return journal_.ReadInputs(cluster.id(), moment.inputs(), next_end);
+                   }));
   const bool is_garbage = journal_.Read([&](const tree::Tree& tree) {
     const tree::Node* node = tree.Find(cluster.id());
     return node != nullptr && KeyOf(moment) >= KeyOf(node->origin()) &&
            !tree::Needs(tree).Covers(cluster.id(), KeyOf(moment));
   });
-  if (is_garbage || absl::IsDataLoss(recipe.status()) ||
+  if (is_garbage || absl::IsDataLoss(recipe.status()) || moment.inputs() + next.size() < next_end ||
       (recipe.ok() && recipe->checkpoint.position().inputs() > moment.inputs())) {
+    // If it has just been pruned, that is the reason to give.
+    RETURN_IF_ERROR(Blocking([&] { return journal_.CatchUp(); }));
+    RETURN_IF_ERROR(journal_.Get(cluster.id()).status());
     return absl::InvalidArgumentError(
         "that part of its history is no longer retained. `coppice history` says what is");
   }
@@ -126,6 +131,7 @@ absl::Status Replayer::CheckWasThere(const Resident& cluster, const tree::Positi
   if (recipe->segments.back().cluster != cluster.id()) {
     return absl::InvalidArgumentError("that is before it began");
   }
+  if (!next.empty()) recipe->segments.back().inputs.push_back(next[0].input);
   for (const Segment& segment : recipe->segments) {
     for (const tree::Input& input : segment.inputs) {
       const bool in_order = input.sequence() < moment.inputs()
