@@ -194,6 +194,31 @@ def test_one_that_does_not_is_caught():
         assert stale_answers(local, 40) > 0
 
 
+@pytest.mark.parametrize("method", ["Update", "Fork"])
+def test_a_host_that_is_behind_gives_a_time_to_live_in_full(local, fleet, method):
+    """h2 sleeps while the journal's clock moves on, and wakes to find that beside a request."""
+    base = fleet.create("minimal", host="h0", paused=True, ttl=3600)  # It keeps that clock going.
+    [cluster] = base.fork(1, paused=True, hosts=["h2"])
+    cluster.status()
+    settings = api.Settings(paused=True, ttl_us=2 * 10**6)
+    request = {
+        "Update": api.UpdateRequest(clusters=[cluster.id], ttl_us=settings.ttl_us),
+        "Fork": api.ForkRequest(cluster=cluster.id, count=1, settings=settings),
+    }[method]
+    ask: Any = fleet._connection._channel(host_named(fleet, "h2").address).methods[method]
+    with paused(local, "h2"):
+        base.fork(200, paused=True, hosts=["h0"]).prune()  # To be read before the clock's ticks.
+        time.sleep(1.5)
+        sent = time.monotonic()
+        answer = ask.future(request)
+        time.sleep(0.02)
+    if answer.exception():  # It slept for so long that it was deposed.
+        return
+    mortal = answer.result().clusters[0].id
+    eventually(lambda: mortal not in [each.id for each in fleet.list()], "it has run out")
+    assert time.monotonic() - sent >= 2
+
+
 def test_a_retry_gets_the_first_answer_from_whichever_host(fleet, at, base):
     groups = [at[name].get(base.id).fork(3, hosts=HOSTS, request_id="fork") for name in HOSTS]
     assert groups == [groups[0]] * 3

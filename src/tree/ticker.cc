@@ -9,6 +9,7 @@ namespace coppice::tree {
 absl::Status Ticker::Tick() {
   const auto now = std::chrono::steady_clock::now();
   const auto passed = duration_cast<std::chrono::milliseconds>(now - std::exchange(seen_at_, now));
+  const std::chrono::milliseconds added = std::min(passed, kLongestTick);
   const auto is_due = [&](const Tree& tree) {
     return tree.clock_ms() == seen_ms_ && std::ranges::any_of(tree.nodes(), [&](const auto& entry) {
              return entry.second.settings().due_ms() > tree.clock_ms();
@@ -17,10 +18,14 @@ absl::Status Ticker::Tick() {
   const auto plan = [&](const Tree& tree, Writes& writes) {
     if (!is_due(tree)) return absl::OkStatus();
     writes.expected[keys::kClock] = tree.RevisionOf(keys::kClock);
-    writes.puts[keys::kClock] = std::to_string(seen_ms_ + std::min(passed, kLongestTick).count());
+    writes.puts[keys::kClock] = std::to_string(seen_ms_ + added.count());
     return absl::OkStatus();
   };
-  if (mirror_.Read(is_due)) RETURN_IF_ERROR(writer_.Commit(plan, Writer::Company::kCommutes));
+  const absl::Status status =
+      mirror_.Read(is_due) ? writer_.Commit(plan, Writer::Company::kCommutes) : absl::OkStatus();
+  // A time to live that began during a slow commit is charged for this tick too.
+  seen_at_ = std::max(seen_at_, std::chrono::steady_clock::now() - (kLongestTick - added));
+  RETURN_IF_ERROR(status);
   seen_ms_ = mirror_.Read([](const Tree& tree) { return tree.clock_ms(); });
   return absl::OkStatus();
 }

@@ -98,6 +98,7 @@ absl::StatusOr<tree::Group> StartRoot(Host& host, const v1::CreateRequest& reque
                                       tree::Environment from) {
   const Storage::Hold hold = host.storage.TakeHold();
   ASSIGN_OR_RETURN(const tree::Settings settings, SettingsFrom(request.settings()));
+  RETURN_IF_ERROR(host.router.CatchUpToGrant(request.settings().ttl_us()));
   // Even an environment is claimed, since its own record may be replaced at any moment.
   ASSIGN_OR_RETURN(
       const Replicator::Spread spread,

@@ -17,6 +17,7 @@ absl::StatusOr<v1::ForkReply> ForkOnce(Host& host, const v1::ForkRequest& reques
   ASSIGN_OR_RETURN(tree::Settings settings, SettingsFrom(request.settings(), &parent_node));
   settings.set_reseeded(request.reseed());
   RETURN_IF_ERROR(host.journal.Health());
+  RETURN_IF_ERROR(host.router.CatchUpToGrant(request.settings().ttl_us()));
 
   Waypoint cut;
   const bool in_the_past = request.has_replay_to() || request.has_at_ns();

@@ -121,6 +121,7 @@ absl::StatusOr<v1::UpdateReply> Update(Host& host, const v1::UpdateRequest& requ
   const std::vector<tree::ClusterId> ids(request.clusters().begin(), request.clusters().end());
   const auto turn = host.requests.Take(request.request_id());
   RETURN_IF_ERROR(host.router.CatchUpUnlessOwn(ids));
+  RETURN_IF_ERROR(host.router.CatchUpToGrant(request.ttl_us()));
   RETURN_IF_ERROR(request.has_paused() ? PauseOrResume(host, ids, request)
                                        : Record(host, ids, request));
   v1::UpdateReply reply;

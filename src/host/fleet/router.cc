@@ -30,6 +30,10 @@ absl::Status Router::CatchUpUnlessOwn(Ids ids) {
   return OwnsAll(ids) ? absl::OkStatus() : CatchUp();
 }
 
+absl::Status Router::CatchUpToGrant(uint64_t ttl_us) {
+  return ttl_us != 0 && HasCompany() ? CatchUp() : absl::OkStatus();
+}
+
 absl::StatusOr<std::vector<Router::Share>> Router::Split(Ids ids) const {
   return journal_.Read([&](const tree::Tree& tree) -> absl::StatusOr<std::vector<Share>> {
     std::vector<Share> shares;

@@ -28,6 +28,8 @@ class Router {
   absl::Status CatchUp();
   // Enough before a write, which itself finds out what has happened to this host's own clusters.
   absl::Status CatchUpUnlessOwn(Ids ids);
+  // A time to live counts from the journal's clock as the mirror has it, which no write compares.
+  absl::Status CatchUpToGrant(uint64_t ttl_us);
 
   // By the mirror as it is. NotFound if one is unknown or pruned.
   absl::StatusOr<std::vector<Share>> Split(Ids ids) const;
