@@ -7,7 +7,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from history.faults import ENDURED, PARTITIONS, SURVIVED
+from history.faults import ENDURED, PARTITIONS, STAGED, SURVIVED
 from history.testbed import ISOLATE, why_not_isolated
 
 from coppice.local import BUILD, LocalFleet
@@ -28,6 +28,7 @@ PLANS = {
 }
 # Any of these may strike during another. They lose no disk, so there is no limit to what is safe.
 OVERLAPPING = [name for name in SURVIVED + ENDURED if not name.startswith(("wipe", "roll", "dra"))]
+EAGER = "standby.eager"  # No bug: it makes a standby due after 0.1 s of work.
 RESTARTS = ["kill_engine", "kill_engine", "kill_everything", "kill_engine"]
 
 
@@ -76,6 +77,38 @@ def test_faults_at_random_and_at_once(trial, members, memory, rng, long):
     plan += ["+".join(rng.sample(OVERLAPPING, rng.randint(2, 3))) for _ in range(15)]
     options = "--hosts=5", f"--members={members}", f"--memory={memory}"
     assert trial(rng.sample(plan, len(plan)), *options).returncode == 0
+
+
+def test_the_wide_load_while_disks_are_lost_at_the_worst_moment(trial, monkeypatch):
+    monkeypatch.setenv("COPPICE_PLANT", EAGER)
+    plan = ["lose_host_and_heir", "roll_back_member_without_quorum"]
+    assert trial(plan, "--wide").returncode == 0
+
+
+@pytest.mark.parametrize("members", [3, 5])
+def test_the_wide_load_through_every_fault(trial, members, rng, long, monkeypatch):
+    if not long:
+        pytest.skip("it takes a quarter of an hour, so only with --long")
+    monkeypatch.setenv("COPPICE_PLANT", EAGER)
+    plan = [*SURVIVED, *ENDURED, *STAGED]
+    plan += ["+".join(rng.sample(OVERLAPPING, rng.randint(2, 3))) for _ in range(8)]
+    options = "--wide", "--hosts=5", f"--members={members}"
+    assert trial(rng.sample(plan, len(plan)), *options).returncode == 0
+
+
+@pytest.mark.parametrize(
+    "bug, plan",
+    [
+        ("etcd.any_majority", ["roll_back_member_without_quorum"] * 2),
+        ("standby.trust_the_record", ["lose_host_and_heir"] * 4),
+        ("journal.retain_nothing", ["restart_host"] * 40),
+    ],
+)
+def test_the_wide_load_fails_when_a_bug_is_planted(trial, bug, plan, long, monkeypatch):
+    if not long:
+        pytest.skip("each has a shorter test of its own, so only with --long")
+    monkeypatch.setenv("COPPICE_PLANT", f"{EAGER},{bug}")
+    assert "BROKEN" in trial(plan, "--wide", "--stop-early").stdout
 
 
 @pytest.mark.parametrize(

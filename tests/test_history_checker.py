@@ -189,6 +189,61 @@ def test_a_fleet_that_is_not_one_service_is_caught(changes, promise):
     assert promise in checker.broken_promises(list(calls.values()))
 
 
+def wide_history() -> dict[str, Call]:
+    def act(request, after, **arguments):
+        return {"request": request, "clusters": ["a", "b"], "after": after, **arguments}
+
+    def on(cluster, after):
+        return {"cluster": cluster, "after": after}
+
+    links = {"faults": {"m0 m1": {"delay": 5}}, "frames": {"m0 m1": [3, 1, 1, 1]}}
+    state = {"moment": [7, 3], "off": ["m2"], "digest": "d"}
+    calls: dict[str, tuple[str, dict, dict]] = {
+        "delay": ("inject", act("i1", "", fault="delay", ends=["m0", "m1"], size=5), {}),
+        "work": ("work", act("w", "i1"), {"outcomes": ["1 x", "1 x"]}),
+        "crash": ("inject", act("i2", "w", fault="crash", ends=["m2"], size=1), {}),
+        "links": ("links", on("a", "i2"), links),
+        "inputs": ("inputs", on("a", "i2"), {"inputs": ["delay", "exec", "crash"]}),
+        "state": ("state", on("a", "i2"), state),
+        "state later": ("state", on("past", "i2"), dict(state)),
+        "doom": ("doom", {"request": "d", "cluster": "a", "ttl": 2}, {"mortals": ["m"]}),
+        "renew": ("renew", {"request": "r", "cluster": "m", "ttl": 2}, {"found": True}),
+        "seek": ("seek", {"cluster": "m"}, {"found": True}),
+        "miss": ("seek", {"cluster": "m"}, {"found": False}),
+        "miss again": ("seek", {"cluster": "m"}, {"found": False}),
+    }
+    history = in_order(calls)
+    for second, call in enumerate(history.values()):
+        call.began_s = call.ended_s = second
+    return history
+
+
+WIDE_SPOILED = [
+    ("links", {"faults": {}}, "a_fault_lasts_until_it_is_undone"),
+    ("state", {"off": []}, "a_fault_lasts_until_it_is_undone"),
+    ("links", {"frames": {"m0 m1": [3, 2, 1, 1]}}, "every_frame_is_accounted_for"),
+    ("inputs", {"inputs": ["delay", "exec", "crash", "crash"]}, "a_history_has_each_input_once"),
+    ("inputs", {"inputs": ["exec", "crash"]}, "a_history_has_each_input_once"),
+    ("work", {"outcomes": ["2 x", "2 x"]}, "a_history_has_each_input_once"),
+    ("work", {"outcomes": ["1 x", "1 y"]}, "the_same_inputs_give_the_same_state_now_or_later"),
+    ("state later", {"digest": "e"}, "the_same_inputs_give_the_same_state_now_or_later"),
+    ("seek", {"found": False}, "a_time_to_live_never_runs_out_early"),
+    ("doom", {"ttl": 4}, "a_time_to_live_never_runs_out_early"),
+    ("miss again", {"found": True}, "a_time_to_live_never_runs_out_early"),
+]
+
+
+def test_a_sound_history_of_the_wide_load_passes():
+    assert checker.broken_promises(list(wide_history().values())) == {}
+
+
+@pytest.mark.parametrize("name, changes, promise", WIDE_SPOILED)
+def test_a_wrong_fault_past_or_expiry_is_caught(name, changes, promise):
+    calls = wide_history()
+    spoil(calls, name, changes)
+    assert promise in checker.broken_promises(list(calls.values()))
+
+
 def test_only_a_cramped_fleet_may_refuse_to_resume():
     resume = Call("resume", {"request": "r", "clusters": ["a"]}, 2, 3, error="BudgetExceeded")
     assert "every_error_has_a_cause" in checker.broken_promises([resume])

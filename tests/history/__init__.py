@@ -2,8 +2,10 @@
 
     record.py, client.py          the history: a line for each request, and one for its answer
     load.py, fleet_load.py        clients that fork, write, read and prune; and the final audit
+    wide_load.py                  more clients: faults as inputs, forks of the past, times to live
     timeline.py                   what a history says of the order of things
     checker.py, fleet_checker.py  the promises
+    wide_checker.py               those that only the wide load tries
     testbed.py, faults.py         a fleet's machines on this one, and the ways in which they fail
     trial.py                      all of it together
 

@@ -20,8 +20,8 @@ from coppice.fleet_folder import FleetFolder
 
 from . import checker, record
 from .client import Client
-from .fleet_load import FleetLoad
 from .load import Load, audit
+from .wide_load import WideLoad
 
 parser = argparse.ArgumentParser(
     "history", description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
@@ -31,6 +31,7 @@ parser.add_argument("file", type=Path)
 parser.add_argument("--seconds", type=float, default=60)
 parser.add_argument("--environment", default="minimal")
 parser.add_argument("--fleet", action="store_true", help="the load for several hosts")
+parser.add_argument("--toil", type=int, default=64, help="MiB that --fleet's long commands hash")
 parser.add_argument("--threads", type=int, default=8)
 parser.add_argument("--patience", type=float, default=120, help="seconds until a call is given up")
 parser.add_argument("--seed", type=int, default=random.getrandbits(32))
@@ -46,10 +47,11 @@ if options.command != "check":
             audit(client, options.file)
         else:
             print(f"seed {options.seed}", flush=True)
+            terms = options.environment, options.seed
             with (
-                FleetLoad(FleetFolder(None).path, recorder, options.environment, options.seed)
+                WideLoad(FleetFolder(None).path, recorder, *terms, options.toil)
                 if options.fleet
-                else Load(client, options.environment, options.seed, options.threads)
+                else Load(client, *terms, options.threads)
             ):
                 time.sleep(options.seconds)
 

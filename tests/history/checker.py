@@ -7,7 +7,7 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
-from . import fleet_checker
+from . import fleet_checker, wide_checker
 from .record import Call
 from .timeline import History, group_by, subjects
 
@@ -124,6 +124,7 @@ def a_cluster_has_one_history(history: History) -> Iterator[str]:
 
 def no_clock_goes_back(history: History) -> Iterator[str]:
     stamped = [c for c in history.merged if c.ok and "clock_ns" in c.answer]
+    stamped = [call for call in stamped if "at" not in call.arguments]  # That asked for the past.
     for cluster, calls in group_by(stamped, lambda call: call["cluster"]).items():
         origin = history.origin.get(cluster)  # A listing may tell of one before its fork does.
         latest_ns = origin.answer.get("clock_ns", 0) if origin else 0
@@ -190,6 +191,7 @@ PROMISES = (
     every_error_has_a_cause,
     the_fleet_finds_itself_sound,
     *fleet_checker.PROMISES,
+    *wide_checker.PROMISES,
 )
 
 

@@ -1,8 +1,10 @@
 """A client whose every request and answer goes into a history."""
 
+from collections.abc import Callable
 from typing import Any
 
 import coppice
+from coppice.v1 import coppice_pb2 as api
 
 from . import record
 
@@ -13,6 +15,18 @@ MACHINES = "m0", "m1"
 # Each step leaves a megabyte that only the parent's host has, and reads back the step before's.
 STEP = """echo >>/root/steps; wc -l </root/steps; date +%s%N
           touch /root/noise; cksum </root/noise; head -c 200K /dev/urandom >/root/noise"""
+# Its pings wait for no answer, so a delayed link has them in flight when it ends.
+WORK = """echo >>/root/works; wc -l </root/works
+          head -c {}M /dev/zero | md5sum; head -c 100K /dev/urandom | tee /root/spoil | cksum
+          for to in m1 m2 m3; do ping -q -c 3 -i 0.002 -W 0.01 $to | grep received; done; true"""
+
+
+def whether_found(call: Callable[[], object]) -> Answer:
+    try:
+        call()
+    except coppice.NotFound:
+        return {"found": False}
+    return {"found": True}
 
 
 class Client:
@@ -58,6 +72,8 @@ class Client:
 
     def _fork(self, request: str, cluster: str, n: int, **settings: Any) -> Answer:
         labels = {"request": request}
+        if "at" in settings:
+            settings["at"] = coppice.Moment(*settings["at"])
         group = self._cluster(cluster).fork(n, labels=labels, request_id=request, **settings)
         return {"made": self._remember(group), "clock_ns": group.cut.moment.instant_ns}
 
@@ -126,6 +142,66 @@ class Client:
                 dict(steps=int(steps), date_ns=int(date_ns), noise=noise, ended_ns=result.ended_ns)
             )
         return {"outcomes": list(outcomes.values())}
+
+    def _work(self, request: str, clusters: list[str], after: str, toil_mib: int) -> Answer:
+        results = self._group(clusters).exec(WORK.format(toil_mib), "m0", request_id=request)
+        return {"outcomes": [result.check().stdout for result in results]}
+
+    def _inject(
+        self, request: str, clusters: list[str], after: str, fault: str, ends: list[str], size: int
+    ) -> Answer:
+        """`size` is a delay in milliseconds, or a loss in percent."""
+        link = {"sources": ends[:1], "targets": ends[1:], "one_way": True}
+        kinds: dict[str, Any] = {
+            "partition": {"sides": [{"names": [end]} for end in ends], "one_way": True},
+            "delay": {"links": link, "delay_ns": size * 10**6},
+            "drop": {"links": link, "rate": size / 100},
+            "heal": {**link, "targets": []},
+        }
+        chosen: dict[str, Any] = {fault: kinds.get(fault, ends[0])}
+        message = api.InjectRequest(request_id=request, fault=api.Fault(**chosen))
+        self._group(clusters)._call("Inject", message, api.InjectReply)
+        return {}
+
+    def _links(self, cluster: str, after: str) -> Answer:
+        faults, frames = {}, {}
+        for link in self._cluster(cluster).links():
+            name = f"{link.source} {link.target}"
+            sizes = link.partitioned, link.delay_ns // 10**6, round(link.loss * 100)
+            if any(sizes):
+                named = zip(("partition", "delay", "drop"), sizes, strict=True)
+                faults[name] = {fault: size for fault, size in named if size}
+            frames[name] = link.sent, link.delivered, link.in_flight, link.dropped
+        return {"faults": faults, "frames": frames}
+
+    def _inputs(self, cluster: str, after: str) -> Answer:
+        own = (each for each in self._cluster(cluster).history() if each.cluster_id == cluster)
+        return {"inputs": [each.kind for each in own]}
+
+    def _state(self, cluster: str, after: str) -> Answer:
+        status = self._cluster(cluster).status()
+        return {
+            "moment": [status.moment.instant_ns, status.moment.input_count],
+            "off": [name for name, state in status.states.items() if state != "running"],
+            "digest": self._cluster(cluster).digest(),
+        }
+
+    def _doom(self, request: str, cluster: str, ttl: float) -> Answer:
+        """It has no label, so that the checks of listings, which allow no expiry, pass it over."""
+        try:
+            group = self._cluster(cluster).fork(1, paused=True, ttl=ttl, request_id=request)
+        except coppice.BudgetExceeded:
+            return {"mortals": []}
+        return {"mortals": self._remember(group)}
+
+    def _renew(self, request: str, cluster: str, ttl: float) -> Answer:
+        return whether_found(lambda: self._group([cluster])._update(request, ttl_us=ttl * 10**6))
+
+    def _spare(self, request: str, cluster: str) -> Answer:
+        return whether_found(lambda: self._protect(request, cluster))
+
+    def _seek(self, cluster: str) -> Answer:
+        return whether_found(lambda: self._fleet.get(cluster))
 
     def _list(self) -> Answer:
         clusters = self._fleet.list()

@@ -2,6 +2,7 @@
 
 import os
 import random
+import re
 import shutil
 import signal
 import subprocess
@@ -10,7 +11,7 @@ from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from itertools import product
 
-from waiting import eventually
+from waiting import eventually, is_stopped
 
 import coppice
 
@@ -39,6 +40,13 @@ SURVIVED = (
 )
 # Through these it may stop, for a while.
 ENDURED = "restart_host", "kill_engine", "drop_at_random", "lose_quorum", "kill_everything"
+# These lose disks at the worst moment. The last two need standbys.
+STAGED = (
+    "roll_back_member_without_quorum",
+    "wipe_member_without_quorum",
+    "lose_host_and_heir",
+    "lose_heir_of_restarted_host",
+)
 PARTITIONS = [name for name in SURVIVED + ENDURED if name.startswith(("cut", "drop"))]
 ROOMY_BYTES = 4 << 30  # Hosts with this budget hold the whole load, even without one of them.
 
@@ -141,19 +149,19 @@ class Faults:
             ):
                 yield
 
+    def _back_up(self, machines: list[Machine]) -> None:
+        for machine in machines:
+            with self._paused([machine]):
+                subprocess.run(["cp", "-a", machine.disk, f"{machine.disk}.old"])
+
     def _replace_disks(self, machines: list[Machine], roll_back: bool) -> Fault:
         """Only of a healthy fleet, since what it survives is counted from there."""
         self.await_health()
-        for machine in machines if roll_back else ():
-            with self._paused([machine]):
-                subprocess.run(["cp", "-a", machine.disk, f"{machine.disk}.old"])
+        self._back_up(machines if roll_back else [])
         self.await_answers(200 if roll_back else 0)
         at_once = self._rng.random() < 0.5  # Then a host is back before anyone has missed it.
         with self._off(machines):
-            for machine in machines:
-                shutil.rmtree(machine.disk)
-                if roll_back:
-                    os.rename(f"{machine.disk}.old", machine.disk)
+            lose_disks(machines, roll_back)
             if not at_once:
                 yield
         if at_once:
@@ -250,6 +258,92 @@ class Faults:
     def kill_everything(self) -> Fault:
         with self._off([machine for machine in self._bed.machines if machine.runs]):
             yield
+
+    def _forget_without_quorum(self, roll_back: bool) -> Fault:
+        """A minority misses some writes, and one member forgets them. Only those then run."""
+        self.await_health()
+        forgetful, *others = self._rng.sample(self._bed.etcd, len(self._bed.etcd))
+        late, keepers = others[: len(others) // 2], others[len(others) // 2 :]
+        self._recorder.note(f"{late} miss writes, {forgetful} forgets them, {keepers} keep them")
+        self._back_up([forgetful] if roll_back else [])
+        with ExitStack() as keepers_away:
+            with self._off(late):  # One that was only paused would find them in its sockets.
+                self.await_answers(200)
+                with self._off([forgetful]):
+                    # One whose etcd alone is stopped still answers a roll call.
+                    away = etcd_stopped(keepers) if roll_back else self._off(keepers)
+                    keepers_away.enter_context(away)
+                    keepers_away.enter_context(self._recorded("silence", hosts="all", relays=False))
+                    lose_disks([forgetful], roll_back)
+            time.sleep(12)  # Long enough to give up on a quorum, and to hold an election.
+            yield
+        self.await_health()
+
+    def roll_back_member_without_quorum(self) -> Fault:
+        yield from self._forget_without_quorum(roll_back=True)
+
+    def wipe_member_without_quorum(self) -> Fault:
+        yield from self._forget_without_quorum(roll_back=False)
+
+    def _next_standby(self) -> tuple[Machine, Machine]:
+        """The next host to send a standby, and the heir that has taken it."""
+        read = {host: host.log.stat().st_size for host in self._bed.hosts}
+        by_name = {host.address.encode(): host for host in self._bed.hosts}
+
+        def sent() -> list[tuple[Machine, Machine]]:
+            return [
+                (host, by_name[heir])
+                for host, start in read.items()
+                for heir in re.findall(rb"sent (\S+) a standby", host.log.read_bytes()[start:])
+            ]
+
+        pair = eventually(sent, "a host has sent a standby")[-1]
+        self._recorder.note(f"chose {pair}")
+        return pair
+
+    def lose_host_and_heir(self) -> Fault:
+        self.await_health()
+        pair, roll_back = list(self._next_standby()), self._rng.random() < 0.5
+        if roll_back:
+            self._back_up(pair)
+            self.await_answers(200)
+        with self._off(pair):
+            lose_disks(pair, roll_back)
+        yield
+        self.await_health()
+
+    def lose_heir_of_restarted_host(self) -> Fault:
+        """The host has just recovered from standbys there, and may not have all their pages."""
+        self.await_health()
+        host, heir = self._next_standby()
+        with self._off([host]):
+            lose_disks([host], roll_back=False)
+        self._load.visit_all()
+        with self._off([heir]):
+            lose_disks([heir], roll_back=False)
+        yield
+        self.await_health()
+
+
+def lose_disks(machines: list[Machine], roll_back: bool) -> None:
+    for machine in machines:
+        shutil.rmtree(machine.disk)
+        if roll_back:
+            os.rename(f"{machine.disk}.old", machine.disk)
+
+
+@contextmanager
+def etcd_stopped(members: list[Machine]) -> Fault:
+    pids = [pid for member in members for pid in member.children()]
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    try:
+        eventually(lambda: all(map(is_stopped, pids)), f"the etcd of {members} has stopped")
+        yield
+    finally:
+        for pid in pids:
+            with suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGCONT)
 
 
 def await_everyone(bed: Testbed, fleet: coppice.Fleet) -> None:

@@ -119,6 +119,10 @@ class FleetLoad(Load):
             work.result()
         return self.answers >= answers
 
+    def progress(self) -> tuple[int, ...]:
+        """Counts, each of which rises for as long as the fleet works."""
+        return (self.steps,)
+
     def _run(self, rng: random.Random) -> None:
         self._thread.client = self._clients[self._rngs.index(rng)]
         super()._run(rng)

@@ -1,4 +1,4 @@
-"""A history on disk. The order of its lines is its only clock."""
+"""A history on disk. The order of its lines says what came before what."""
 
 import json
 import math
@@ -23,6 +23,9 @@ class Call:
     error: str = ""
     via: str = ""
     """In a fleet: the one host that its client tried, or "patient" if that would try any."""
+    began_s: float = 0
+    ended_s: float = math.inf
+    """By the client's steady clock. Only a time to live is judged by these."""
 
     @property
     def ok(self) -> bool:
@@ -64,6 +67,7 @@ class Recorder:
     def _append(self, entry: dict[str, Any]) -> int:
         with self._lock:
             entry["time"] = round(time.time(), 3)  # For matching it with logs.
+            entry["steady_s"] = time.monotonic()
             self._file.write(json.dumps(entry).encode() + b"\n")
             self._lines += 1
             return self._lines
@@ -75,7 +79,9 @@ def read(path: Path) -> list[Call]:
         entry = json.loads(line)
         if "kind" in entry:
             calls[number] = Call(entry["kind"], entry["arguments"], number, via=entry["via"])
+            calls[number].began_s = entry["steady_s"]
         elif "began" in entry:
             call = calls[entry["began"]]
             call.ended, call.answer, call.error = number, entry["answer"], entry["error"]
+            call.ended_s = entry["steady_s"]
     return list(calls.values())

@@ -7,6 +7,7 @@ Partitions need it to be run under testbed.ISOLATE. The history and the logs sta
 """
 
 import argparse
+import operator
 import os
 import random
 import re
@@ -23,6 +24,7 @@ from .faults import Faults, await_everyone
 from .fleet_load import PATIENCE_S, FleetLoad
 from .load import audit
 from .testbed import Testbed
+from .wide_load import WideLoad
 
 CRASHES = ".*(?:invariant broken|ended by SIG(?!KILL)).*"
 
@@ -67,8 +69,11 @@ def go_through(faults: Faults, load: FleetLoad, plan: list[str]) -> None:
     for step in plan:
         print(step, flush=True)
         faults.make(*step.split("+"))
-    steps = load.steps
-    eventually(lambda: load.steps > steps, "training has gone on")
+    before = load.progress()
+    eventually(
+        lambda: load.has_had(0) and all(map(operator.gt, load.progress(), before)),
+        "training, and each other story, has gone on",
+    )
 
 
 def run(bed: Testbed, history: Path, options: argparse.Namespace) -> None:
@@ -78,7 +83,8 @@ def run(bed: Testbed, history: Path, options: argparse.Namespace) -> None:
         threading.Thread(target=exit_once_broken, args=(bed, history), daemon=True).start()
     with coppice.connect(bed.fleet, patience=PATIENCE_S) as fleet:
         await_everyone(bed, fleet)
-        with FleetLoad(bed.fleet, recorder, "minimal", rng.getrandbits(32)) as load:
+        terms = bed.fleet, recorder, "minimal", rng.getrandbits(32)
+        with WideLoad(*terms, toil_mib=2) if options.wide else FleetLoad(*terms) as load:
             faults = Faults(bed, fleet, load, recorder, rng)
             try:
                 go_through(faults, load, options.plan)
@@ -104,6 +110,7 @@ def main() -> None:
     parser.add_argument("--hosts", type=int, default=4)
     parser.add_argument("--members", type=int, default=3, help="of etcd")
     parser.add_argument("--memory", default="8GiB", help="each host's budget")
+    parser.add_argument("--wide", action="store_true", help="the load of wide_load.py")
     parser.add_argument("--stop-early", action="store_true", help="at the first wrong answer")
     parser.add_argument("--seed", type=int, default=random.getrandbits(32))
     options = parser.parse_intermixed_args()
