@@ -118,7 +118,7 @@ void Budget::NoteUsage(Usage usage) {
   const std::chrono::duration<double> passed = now - std::exchange(measured_, now);
   const double still_held = held_back_bytes_ - kReleasedBytesPerSecond * passed.count();
   held_back_bytes_.store(std::max({still_held, unpromised_bytes() / 2.0, 0.0}), kRelaxed);
-  if (unpromised_bytes() <= held_back_bytes_) {
+  if (unpromised_bytes() <= held_back_bytes_ || !stuck_.ok()) {
     calm_since_ = now;
   } else if (now - calm_since_ >= kCalmPeriod) {
     calm_since_ = now;
@@ -203,6 +203,11 @@ void Budget::Reservation::Spend(uint64_t pages) {
   }
 }
 
+bool Budget::Reservation::IsLivingOnCrumbs() const {
+  Lock lock(budget_.mutex_);
+  return !budget_.stuck_.ok() && recent_bytes() >= bytes_;
+}
+
 std::string Budget::Reservation::WhyStalled() const {
   Lock lock(budget_.mutex_);
   const std::string cause =
@@ -212,7 +217,7 @@ std::string Budget::Reservation::WhyStalled() const {
                         InMiB(recent_bytes()), InMiB(bytes_));
   return fmt::format(
       "waiting for memory: the host's budget of {} is {}, and {}; {}", InMiB(budget_.limit_bytes_),
-      budget_.unpromised_bytes() > 0 ? "filling fast" : "full", cause,
+      budget_.stuck_.ok() && budget_.unpromised_bytes() > 0 ? "filling fast" : "full", cause,
       budget_.stuck_.ok() ? "room is being made" : std::string(budget_.stuck_.message()));
 }
 

@@ -112,6 +112,8 @@ class Budget::Reservation {
   // How many pages a member may allocate before it must ask again. Zero stalls it.
   uint64_t Allowance(Errand errand) const;
   void Spend(uint64_t pages);
+  // Whether it is over its reservation, and gets only what happens to fall free.
+  bool IsLivingOnCrumbs() const;
   std::string WhyStalled() const;
 
   uint64_t bytes() const { return bytes_.load(std::memory_order_relaxed); }

@@ -142,5 +142,21 @@ TEST_F(BudgetTest, WithAFullDiskOnlyTheHogStallsAndItGoesOnWhenThereIsRoom) {
   EXPECT_TRUE(engine_.Fork(quiet[0], 8, CLOCK_LIVE).ok());
 }
 
+TEST_F(BudgetTest, AHogOnAFullDiskStaysStalledThoughALittleFallsFree) {
+  const Ids crumbs = StartErrands(4);
+  ASSERT_TRUE(engine_.Run(crumbs, "fill 2", 2));
+  const Ids hog = StartErrands(1);
+  FailWrites(absl::ResourceExhaustedError("the disk is full"));
+  engine_.Submit(hog, "fill 600");
+  const auto says_why = [&] {
+    return engine_.StatusOf(hog[0]).stalled().find("the disk is full") != std::string::npos;
+  };
+  ASSERT_TRUE(Eventually(says_why));
+  for (const uint64_t crumb : crumbs) {
+    engine_.Drop({crumb});
+    for (int i = 0; i < 200; ++i) ASSERT_TRUE(says_why());
+  }
+}
+
 }  // namespace
 }  // namespace coppice

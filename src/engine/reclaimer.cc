@@ -44,7 +44,7 @@ void Reclaimer::Watch(const std::stop_token& stop) {
 
     const int64_t excess = budget_.excess_bytes();
     if (excess <= 0) {
-      budget_.NoteStuck(absl::OkStatus());
+      budget_.NoteStuck(RetryRefusedSpills());
       std::this_thread::sleep_for(milliseconds(20));
       continue;
     }
@@ -64,15 +64,36 @@ bool Reclaimer::MakeRoom(uint64_t bytes) {
   // that everyone's working set goes. But those within it must not run out.
   if (freed < bytes && (!spilling || budget_.running_out())) freed += pager_.Evict(bytes - freed);
 
-  if (spilling || freed >= kLeastSpillBytes) progressed_ = WallClock::now();
-  budget_.NoteStuck(freed >= bytes ? absl::OkStatus() : WhyStuck());
+  if (spilling || freed >= std::min(bytes, kLeastSpillBytes)) progressed_ = WallClock::now();
+  budget_.NoteStuck(WhyStuck());
   return freed >= bytes;
+}
+
+bool Reclaimer::HasAmpleRoom() const {
+  return budget_.excess_bytes() < -static_cast<int64_t>(budget_.limit_bytes() / 8);
+}
+
+// A little room does not end a shortage while the disk takes nothing: only a write that succeeds
+// does.
+absl::Status Reclaimer::RetryRefusedSpills() {
+  if (HasAmpleRoom()) {
+    const Lock lock(spills_mutex_);
+    refusal_ = absl::OkStatus();
+  }
+  if (refusal().ok()) return absl::OkStatus();
+  const Lock lock(working_);
+  StartSpills();
+  return refusal();
+}
+
+absl::Status Reclaimer::refusal() {
+  const Lock lock(spills_mutex_);
+  return WithContext(refusal_, "pages cannot be moved to disk");
 }
 
 // It makes the budget refuse forks, so a pause between two spills must not count.
 absl::Status Reclaimer::WhyStuck() {
-  const Lock lock(spills_mutex_);
-  RETURN_IF_ERROR(WithContext(last_spill_, "pages cannot be moved to disk"));
+  RETURN_IF_ERROR(refusal());
   if (WallClock::now() - progressed_ < kIdle) return absl::OkStatus();
   return absl::ResourceExhaustedError("no more pages can be moved to disk");
 }
@@ -95,12 +116,15 @@ bool Reclaimer::StartSpills() {
       spilled_cuts_.clear();
       const Lock lock(spills_mutex_);
       spilled_at_bytes_.clear();
+      if (!std::exchange(refused_this_round_, false)) refusal_ = absl::OkStatus();
       continue;
     }
     spilling = true;
     ++open_spills_;
     spills_.Post([this, victim = std::move(victim)]() mutable {
-      NoteSpilled(victim.cluster, Spill(victim));
+      const uint64_t saved_before = pager_.counts().saved_pages;
+      absl::Status outcome = Spill(victim);
+      NoteSpilled(victim.cluster, std::move(outcome), pager_.counts().saved_pages > saved_before);
       --open_spills_;
     });
   }
@@ -109,10 +133,7 @@ bool Reclaimer::StartSpills() {
 
 // A spill holds on to all that its cluster rewrites meanwhile, so it ends once there is ample room.
 absl::Status Reclaimer::Spill(Victim& victim) {
-  const int64_t ample_bytes = budget_.limit_bytes() / 8;
-  const auto wanted = [&] {
-    return !victim.owner.expired() && budget_.excess_bytes() > -ample_bytes;
-  };
+  const auto wanted = [&] { return !victim.owner.expired() && !HasAmpleRoom(); };
   FaultPoint("spill.save");
   absl::Status outcome;
   while (!victim.trees.empty() && (outcome.ok() || absl::IsDataLoss(outcome))) {
@@ -127,12 +148,15 @@ absl::Status Reclaimer::Spill(Victim& victim) {
   return outcome;
 }
 
-void Reclaimer::NoteSpilled(uint64_t cluster, absl::Status outcome) {
+void Reclaimer::NoteSpilled(uint64_t cluster, absl::Status outcome, bool wrote) {
   const Lock lock(spills_mutex_);
   being_spilled_.erase(cluster);
+  if (wrote) refusal_ = absl::OkStatus();
   if (absl::IsCancelled(outcome)) return void(spilled_at_bytes_.erase(cluster));
   // Damage says nothing about room, and a cluster is rebuilt when it needs a page that is lost.
-  if (!absl::IsDataLoss(outcome) && !absl::IsAborted(outcome)) last_spill_ = std::move(outcome);
+  if (outcome.ok() || absl::IsDataLoss(outcome) || absl::IsAborted(outcome)) return;
+  refusal_ = std::move(outcome);
+  refused_this_round_ = true;
 }
 
 // The one with most that is new. That of one at rest counts for more, since it will stay cold.

@@ -41,10 +41,13 @@ class Reclaimer {
   void Watch(const std::stop_token& stop);
   bool MakeRoom(uint64_t bytes);
   void DropIdleCaches();
+  bool HasAmpleRoom() const;
+  absl::Status RetryRefusedSpills();
+  absl::Status refusal();
   absl::Status WhyStuck();
   bool StartSpills();
   absl::Status Spill(Victim& victim);
-  void NoteSpilled(uint64_t cluster, absl::Status outcome);
+  void NoteSpilled(uint64_t cluster, absl::Status outcome, bool wrote);
   Victim ChooseCluster();
   Victim ChooseCut();
 
@@ -64,7 +67,9 @@ class Reclaimer {
   std::set<std::weak_ptr<const HeldCut>, std::owner_less<>> spilled_cuts_;
 
   Mutex spills_mutex_;
-  absl::Status last_spill_ ABSL_GUARDED_BY(spills_mutex_);
+  // The disk's, until it takes a write, a whole round has needed none, or there is ample room.
+  absl::Status refusal_ ABSL_GUARDED_BY(spills_mutex_);
+  bool refused_this_round_ ABSL_GUARDED_BY(spills_mutex_) = false;
   absl::flat_hash_map<uint64_t, uint64_t> spilled_at_bytes_ ABSL_GUARDED_BY(spills_mutex_);
   std::set<uint64_t> being_spilled_ ABSL_GUARDED_BY(spills_mutex_);
   std::atomic<int> open_spills_ = 0;

@@ -239,6 +239,7 @@ bool Tenant::TurnWindow(Stay& stay) {
   if (at_rest) gauges_ = pilot_.gauges();  // A replay could not stop anywhere else.
   planned_urgency_ = plan.urgency;
   NoteStalled(stalled, wall);
+  if (!stalled && !plan.run_until) held_up_ = false;
   visits_held_ = pilot_.replaying();
   set_shares(pilot_.replaying() ? kReplayShares : 1);
   if (plan.run_until || urgency() == Urgency::kRequest) return true;
@@ -259,6 +260,7 @@ GuestDuration Tenant::ChooseStep() {
 }
 
 void Tenant::NoteStalled(bool stalled, WallTime now) {
+  held_up_ |= stalled;
   if (stalled == stalled_since_.has_value()) return;
   if (!stalled) stalled_ += now - *stalled_since_;
   stalled_since_ = stalled ? std::optional(now) : std::nullopt;
@@ -315,7 +317,9 @@ engine::ClusterStatus Tenant::status() const {
     status.set_pace(pacer->pace());
   }
   status.set_behind_ns(behind.count());
-  if (stalled_since_) status.set_stalled(reservation_->WhyStalled());
+  if (stalled_since_ || (held_up_ && reservation_->IsLivingOnCrumbs())) {
+    status.set_stalled(reservation_->WhyStalled());
+  }
   status.set_stalled_wall_ns((stalled_ + (now - stalled_since_.value_or(now))).count());
   status.set_cpu_ns(cpu_.count());
   status.set_replay_cost_ns(replay_cost_.cost().count());

@@ -114,6 +114,7 @@ class Tenant : public Scheduler::Task, public std::enable_shared_from_this<Tenan
   WallDuration cpu_ ABSL_GUARDED_BY(mutex_) = {};
   WallTime last_run_ ABSL_GUARDED_BY(mutex_);
   std::optional<WallTime> stalled_since_ ABSL_GUARDED_BY(mutex_);
+  bool held_up_ ABSL_GUARDED_BY(mutex_) = false;  // It has stalled since it last ran out of work.
   WallDuration stalled_ ABSL_GUARDED_BY(mutex_) = {};
 };
 
