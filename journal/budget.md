@@ -57,3 +57,32 @@ gives it all back when the last cluster goes. Later groups reuse the frames of e
 this to show only in the worst fork of a run. Without faulting ahead, the slowest of 12 to 20 groups was usable
 after 1,134, 559, 849 and 749 ms; with it, after 1,467, 122, 470 and 222 ms. The host was shared, and at its
 busiest for the first pair.
+
+## A resume refused with half the budget free
+
+The 300-node tree once failed with "1 clusters need 39.7 MiB reserved, and only 28.1 MiB can be", with 496 MiB of
+1,024 in use and 605 reserved. At most eight clusters run in it, which makes 320. We suspected pauses and prunes
+that released their reservations late. But 605 is fifteen running clusters and sixteen paused ones, and recovery
+runs eight replays at a time. It was the run with an early free planted: the bug had crashed the engine, the host
+was healing, and each replay's scratch cluster had reserved as much as a client's. Killing the engine by hand at the
+thirtieth node gave the same refusal at the first try, with 605.6 MiB reserved.
+
+A replay now reserves what a paused cluster does, and is still let allocate as much as a running one.
+
+Tracing that run showed a second way to the same refusal. What may be reserved was 70% of what buffers and caches
+leave, and those swung between 270 and 360 MiB, so the run without any bug came within 67 MiB of it. Part of that
+was the TLBs of clusters that had just been paused, several times what they had reserved. They now go at the pause,
+which took the swing to 210 to 310 MiB. And half of the budget can always be reserved, whatever is in buffers.
+
+The same trace had the peak at 102.2% of the budget. The 48 MiB for buffers could all be spent with nothing behind
+them, and spare frames filled the margin, where a burst landed before they could be trimmed. Now a further 1/32 is
+out of reach, and spares stay out of half of the margin. In ten runs the peak was 95.9 to 97.9%.
+
+**A planted bug should not need luck.** A frame that is freed early harms a guest only if it is reused while a TLB
+still points at it, and may then hang the guest instead of failing it. The planted bug now takes hot pages too, and
+its frames are unmapped instead of reused. The test fails on any crash of the engine, which recovery used to hide.
+In five runs, one of them on a single core, the engine faulted within 10 s of its start.
+
+**A status should not flicker.** On a full disk a hog ran for a moment whenever a few pages fell free, and a spill
+that had nothing to write counted as a success. Twice, on a loaded host, a test saw it stalled and then not. A disk's
+refusal now stands until a write succeeds, and until then a cluster that lives on such crumbs is shown as stalled.

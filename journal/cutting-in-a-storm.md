@@ -56,3 +56,29 @@ shared 32-core host with a load average of 40 to 50, so the tails are partly the
 
 An idle parent took 0.19 ms at the median. During a first pass, with steps, the p99 was still 35 to 62 ms.
 We think that is members waiting for the kernel to supply memory, but did not confirm it.
+
+## With the copies running
+
+Once the 48 copies storm too, the cut is not the trouble: memory is. A store to each page takes a few nanoseconds of
+guest time, so when a guest's scheduler gives the storm a slice of a few milliseconds, every machine of that cluster
+rewrites all of its 2 GiB before the command that waits behind it can run. Many rounds escape that. One that does not
+costs up to 10 GiB for the parent, and as much for each copy that is asked anything. We watched the counters of an
+8-core host with 28 GiB, and found four things that made it worse than it had to be.
+
+- **Cuts that nobody needed.** Up to 16 forks' cuts waited for a checkpoint, long after their groups were pruned, and
+  each kept what the parent had rewritten since. They now go at the next fork.
+- **The 47 that nobody was waiting for took the room.** Now clusters that are unattended *and* over their reservation
+  get half of the free memory at once, and the rest at 512 MiB a second. We considered a fixed, earlier limit for
+  them, but that would waste memory on every host to serve a rare case.
+- **Spilling fed the shortage.** A spill freezes a clone, so all that its cluster rewrites meanwhile is held twice.
+  Several ran at once for one cluster, went on after a prune had made room, and hashed 10 GiB before they wrote any.
+  One run had saved 55 GiB to evict 8. Now a cluster has one at a time, a large one goes a tree at a time, and it
+  stops once there is ample room. The next run had saved 24 GiB to evict 18.
+- **Merging does not rescue it.** Siblings do write the same bytes, and we hoped for much from that. But a page is
+  copied before it can be hashed, and a host merged at most 1.5 GiB a second, of the 480 that 48 copies want.
+
+The gain is small. Of three runs of 200 forks, each with a command before it and a read from one copy after, none
+finished in 240 s before these changes, and one after. In that one *ready* was 15.6 ms at the median and 30 at p99, a
+prune took at most 12 ms, and the parent's command took 68 ms at the median and 12.6 s at worst. So forks and prunes
+do not wait for stalled clusters, and commands do. To make all 48 usable in a bad round, identical siblings would have
+to be run once, not 48 times. We have not built that.

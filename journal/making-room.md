@@ -81,4 +81,5 @@ next. That now takes a second without progress, and we have not seen the failure
 
 Pages are not compressed in RAM. An environment's disk compresses about two to one a page at a time, so
 such a tier would at best hold twice as much, at most of the CPU cost of a spill. It would help only
-while the disk is full or very slow.
+while the disk is full or very slow. A rollout's pages turned out to compress much better than that:
+see [six hundred stepped clusters](six-hundred-stepped-clusters.md).

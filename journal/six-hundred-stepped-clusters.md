@@ -1,0 +1,44 @@
+# Six hundred stepped clusters
+
+The goal is 600 swarms in 64 GiB, each after a different rollout and each answering within a second. We expected them
+nearly to fit. They do not: six rollouts of 35 commands came to own 141 to 393 MiB each. We put that down to Go's
+collector, which rewrites the heaps of Docker and etcd on every machine. Merging helps, but not enough: of the pages
+that were hashed, two in five were zero or equal to another. So most of
+what 600 hold is in the store, and the question is how fast a cold cluster wakes.
+
+In a rehearsal, with 75 clusters in 8 GiB, `docker node ls` took 0.63 s at the median and 2.3 s at worst, against
+0.15 s in RAM. It needs some 5,000 pages back, and 15,000 to 26,000 if a daemon happens to collect garbage just then.
+
+## The cost was not the page
+
+Each fault took about 130 µs, though to decompress and check a page takes 10. A profile showed the CPUs 61% idle. The
+guest's thread and the daemon's were each woken on a halted virtual CPU, twice a page.
+
+- **Read further ahead.** We tried fetching more pages of a branch the more of it had just been used
+  (`experiments/eviction/read-ahead-by-density.patch`), after the change below. It fetched 24 to 62% more, and ten
+  cold answers took 5.9 to 6.3 s against 5.8 and 6.7. From the disk they took 13.7 to 14.4 s against 12.0 and 12.1.
+- **Spin.** While the engine has slots to spare, each side now spins for up to 150 µs for the other's next message,
+  and backs off when that is in vain. A fault takes about 45 µs. A busy host does not spin, and has no halted CPUs.
+
+| 60 clusters in 8 GiB on 8 cores, one run each; ms | p50 | worst of 30 | from the disk: p50 | worst of 30 | over a second |
+|---|---|---|---|---|---|
+| before | 326 | 2,428 | 831 | 2,153 | 11 |
+| spinning | 237 | 767 | 417 | 1,212 | 3 |
+
+## Compressing in RAM, against spilling
+
+These pages compress far better than a disk image, which had made us dismiss a compressed tier. On 70,712 of them:
+
+| a page at a time | ratio | to compress | to restore |
+|---|---|---|---|
+| zstd, level 1 | 6.7 | 12.6 µs | 4.4 µs |
+| **zstd, level -1** | 6.4 | 9.0 µs | 3.2 µs |
+| zstd, level -3 | 5.0 | 8.2 µs | 3.2 µs |
+| LZ4 | 4.5 | 4.9 µs | 1.4 µs |
+
+We moved the store to level -1, since hosts are short of CPU. At that ratio all 600 would fit in RAM. But a rollout is
+long enough to be checkpointed anyway, so its pages are already compressed in the store's files, and the kernel's cache
+of those files *is* a compressed tier, of whatever size the budget leaves. The table above is therefore the trade-off:
+compressed in RAM on the left, spilled on the right. A host that holds many cold clusters does better with a smaller
+budget. We did not build a tier inside the engine. It would save most of the 45 µs, at the price of compressing each
+page a second time, just when memory is short.
