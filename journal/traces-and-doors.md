@@ -83,6 +83,23 @@ Huge pages for the TLBs gave 0.082 and 0.083 against 0.079 and 0.082. Turns of 1
 cost the same as turns of 25 ms, and turns of 400 ms 6% less, once. Passing a result to the next
 instruction in a register took 3 to 4% off SHA-256, and we kept it.
 
+## On a real host
+
+Sixty live clusters on each of three 8-core hosts, with the builds taking turns (`bench/results/live-traces.txt`):
+
+| | cores a cluster | pace: median | slowest |
+|---|---|---|---|
+| before | 0.120, 0.174, 0.197 | 0.99, 0.75, 0.67 | 0.90, 0.24, 0.20 |
+| **after** | 0.094, 0.136, 0.135 | 1.0, 0.95, 0.96 | 0.99, 0.67, 0.69 |
+| and a cluster may catch up by 5 s, not 1 | 0.102, 0.131, 0.137 | 1.0, 1.0, 0.98 | 1.0, 0.71, 0.63 |
+
+That is a quarter less, where we had hoped for half. The hosts differ by more than the builds do, and a longer run
+later, while we had thirty more hosts busy, cost 0.117 to 0.173.
+
+We had suspected that `Pacer::kMaxLag` [wasted cores](sixty-live-clusters.md). It does not: a host that is behind now has
+7.6 to 7.9 of its 8 busy. Five seconds raises the median a little and does nothing for the slowest, and the price is
+that guests' timers run fast for longer, so we kept one second.
+
 ## Less for the guests to do
 
 We hoped for another large gain here, and sampled the guests, weighting each sample by host time
