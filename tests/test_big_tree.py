@@ -188,6 +188,18 @@ def test_a_tree_lives_within_its_budget(rng, long):
         live_within_budget(local, rng)
 
 
+def test_a_guest_notices_one_wrong_page(base, rng):
+    """The planted bug below shows as a crash, and a real one might only put wrong bytes there."""
+    probe.install(base)
+    noise = probe.Noise(2, rng.getrandbits(62))
+    noise.write(base)
+    noise.verify(base)
+    swap = f"dd if={noise.path} of={noise.path} bs=4K count=1 seek={rng.randrange(1, 512)}"
+    base["m0"].exec(f"{swap} conv=notrunc").check()
+    with pytest.raises(AssertionError):
+        noise.verify(base)
+
+
 def test_that_fails_when_frames_are_freed_early(base, rng):
     """`base` puts the environment in the user's cache, where this fleet must not write its own."""
     base.pause()

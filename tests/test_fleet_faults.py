@@ -104,11 +104,14 @@ def test_the_wide_load_through_every_fault(trial, members, rng, long, monkeypatc
         ("journal.retain_nothing", ["restart_host"] * 40),
     ],
 )
-def test_the_wide_load_fails_when_a_bug_is_planted(trial, bug, plan, long, monkeypatch):
+def test_the_wide_load_fails_when_a_bug_is_planted(trial, bug, plan, long, monkeypatch, tmp_path):
     if not long:
         pytest.skip("each has a shorter test of its own, so only with --long")
     monkeypatch.setenv("COPPICE_PLANT", f"{EAGER},{bug}")
-    assert "BROKEN" in trial(plan, "--wide", "--stop-early").stdout
+    done = trial(plan, "--wide", "--stop-early")
+    # Hosts that find etcd rolled back stop, which fails the trial before any answer is wrong.
+    refusals = [log for log in tmp_path.glob("host*.log") if b"lost writes" in log.read_bytes()]
+    assert done.returncode != 0 and ("BROKEN" in done.stdout or refusals)
 
 
 @pytest.mark.parametrize(

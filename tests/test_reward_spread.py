@@ -18,4 +18,6 @@ def test_thinking_changes_nothing_on_a_stepped_clock(tmp_path, long, rng):
     stepped, live = json.loads((tmp_path / "found.json").read_text()).values()
     assert (stepped["deviation"], stepped["end_states"], stepped["transcripts"]) == (0, 1, 1)
     assert len(live["rewards"]) == siblings
-    assert ElementTree.parse(tmp_path / "reward_spread.svg").find(".//*[@id='stepped']") is not None
+    plot = ElementTree.parse(tmp_path / "reward_spread.svg")
+    for clock in "stepped", "live":
+        assert len(plot.findall(f".//*[@id='{clock}']//{{*}}use")) == siblings
