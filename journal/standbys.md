@@ -74,4 +74,8 @@ It now also runs whenever the store has grown by half since the last, or half of
 can no longer decide the store's size. Marking the branches in the order of the disk, with look-ups in batches,
 gained less than we expected: 5 to 10 s for 2.2 to 3.4 GiB. Moving frames to a new pack without unpacking them
 brought that to 3 to 9 s. With 60 clusters a host, a store now saws between 2 and 4 GiB, and the fullest that we saw
-in ten minutes was 4.8. We have not run it for longer.
+in ten minutes was 4.8. We have not run it for longer. In the last run, 20 s after the last prune, the median
+store was back at 0.3 GiB. One still held 3.1 after 40 s, when we stopped looking.
+
+Over that whole run, hosts sent each other 94 MiB a rollout, nine tenths of it standbys. All 576 rollouts finished
+with right answers, though the slowest command took 85 s.

@@ -5,31 +5,39 @@ The price is that each change goes to every host. `bench/control_plane.py` measu
 three-member etcd on one machine, with guests of one 256 MiB machine and stepped clocks. Two trainers
 each make 50 steps: fork 48, run three commands in each, keep one. Every group spanned three hosts.
 
-There is one run of each. The machine's 32 cores were shared with other work, so trust the counts more
-than the times. Costs for a rollout are net of the idle fleet's.
+There is one run of each, at 0fc04ca, on 32 cores that did nothing else. Costs for a rollout are net of the idle
+fleet's. Three hundred hosts overload that machine, so there trust the counts more than the times.
 
-| | 30 hosts | 100 hosts |
-|---|---|---|
-| the machine's load | 92 | 141 |
-| *ready*, p50 and p99 of 100 | 16.9, 44.0 ms | 21.7, 45.2 ms |
-| *usable*, p50 and p99 | 183, 388 ms | 288, 492 ms |
-| rollouts an hour | 936,000 | 714,000 |
-| a rollout: etcd transactions, and keys written | 0.49, 10.1 | 0.86, 10.5 |
-| a rollout: watch events, and all bytes from etcd | 100, 13.1 kB | 335, 43.5 kB |
-| a rollout: CPU of etcd, and of all daemons | 2.7, 8.6 ms | 4.4, 21.8 ms |
-| idle, a second: reads, and bytes from etcd | 80, 6.3 kB | 149, 19.2 kB |
-| idle: cores of etcd, and of all daemons | 0.21, 0.31 | 0.39, 0.89 |
+| | 30 hosts | 100 hosts | 300 hosts |
+|---|---|---|---|
+| the machine's load | 12 | 25 | 337 |
+| *ready*, p50 and p99 of 100 | 19, 41 ms | 29, 57 ms | 53, 180 ms |
+| *usable*, p50 and p99 | 124, 351 ms | 214, 409 ms | 447, 1,033 ms |
+| rollouts an hour | 1,193,000 | 897,000 | 387,000 |
+| a rollout: etcd transactions, and keys written | 0.43, 9.6 | 0.74, 10.1 | 4.7, 14.8 |
+| a rollout: watch events, and all bytes from etcd | 100, 13.3 kB | 335, 44.3 kB | 1,015, 136 kB |
+| a rollout: CPU of etcd, and of all daemons | 5.0, 14 ms | 8.8, 32 ms | 25, 101 ms |
+| idle, a second: reads, and bytes from etcd | 81, 6.3 kB | 159, 19.2 kB | 302, 57.5 kB |
+| idle: cores of etcd, and of all daemons | 0.27, 0.37 | 0.68, 1.1 | 1.3, 5.8 |
+| a host afterwards: threads, descriptors | 83, 105 | 72, 165 | 58, 390 |
 
-**We have no figures for 300.** A host and its engine have about 100 threads on this machine, 32 of them
-gRPC's, and the run used up the kernel's 32,768 process ids before all the hosts had started.
+We did not find why there are so many more transactions at 300.
+
+## Threads
+
+Our first try at 300 used up the kernel's 32,768 process ids. An idle host and its engine had 87 threads, and
+now have 32. gRPC starts one for each CPU, up to 32, with no setting for it, so we tell it that there are two.
+The engine's work queues and the daemon's page servers made theirs at the start, and now make each when it is first
+needed. The daemon's spare threads also end once a burst is over.
 
 ## What a mirror costs
 
-Keys written for a rollout do not grow with the fleet. Watch traffic does, in exact proportion: 3.3
-events and 435 bytes for each rollout and each host, at both sizes. That is the node's creation, its
-pruning and its collection; inputs are not mirrored. Between the two sizes, each further host added
-about 0.19 ms of daemons' CPU to a rollout, and 0.024 ms of etcd's. So the whole cost grows with the
-square of the fleet.
+Keys written for a rollout hardly grow with the fleet. Watch traffic does, in exact proportion: 3.4
+events and 450 bytes for each rollout and each host, at all three sizes. That is the node's creation, its
+pruning and its collection; inputs are not mirrored. Each further host added
+about 0.3 ms of daemons' CPU to a rollout, and 0.07 ms of etcd's. So the whole cost grows with the
+square of the fleet. On thirty hosts it is no obstacle: 200,000 rollouts an hour would be 5,600 events and
+0.7 MB a second, and 0.3 of a core of etcd's.
 
 ## At 1,000 hosts, on paper
 
@@ -39,8 +47,9 @@ Scaling 20,000 rollouts an hour on 30 hosts gives 185 a second, and 60,000 live 
 |---|---|---|
 | The collector | It looks at the whole tree under the lock, once a second: about 30 ms for 20,000 clusters, so 90 ms. | One host's forks miss their p99. |
 | Commands | At 35 a rollout, 6,500 a second. Each host has too few to batch, so nearly each is a transaction. | Near what one etcd can commit. |
-| Watches | 610,000 events and 80 MB a second, and about 4.5 cores of etcd. Each host spends 3.5% of a core. | Heavy, but spread over the members. |
-| Leases | 1,000 renewals and 1,000 reads a second: about 2.5 cores of etcd. | Bearable. |
+| Watches | 630,000 events and 83 MB a second, and about 13 cores of etcd. Each host spends 6% of a core. | Heavy, but spread over the members. |
+| Leases | 1,000 renewals and 1,000 reads a second: about 4 cores of etcd. | Bearable. |
+| Connections | A host keeps one or two to each peer that it has called: 390 descriptors at 300 hosts. | Over the usual limit of 1,024, which must be raised. |
 | Loading the tree | About 0.75 s for each host that starts. | After a long outage, all at once. |
 
 The collector breaks first, but on one host, and a mirror of its own cures it. Each host also scans the
