@@ -57,8 +57,14 @@ void CommandLine::ReportError(const absl::Status& status) const {
 
 std::string CommandLine::Explain(const CLI::ParseError& error) const {
   if (const std::vector<CLI::App*> chosen = app_.get_subcommands(); !chosen.empty()) {
-    return fmt::format("{}. Write `{}`, or see `coppice {} --help`.", error.what(),
-                       Synopsis(*chosen.front()), chosen.front()->get_name());
+    const CLI::App& command = *chosen.front();
+    const auto code = static_cast<CLI::ExitCodes>(error.get_exit_code());
+    const bool misshapen =
+        (code == CLI::ExitCodes::RequiredError || code == CLI::ExitCodes::ExtrasError) &&
+        !command.get_options(&CLI::Option::get_positional).empty();
+    return fmt::format("{}. {}See `coppice {} --help`.", error.what(),
+                       misshapen ? fmt::format("The form is `{}`. ", Synopsis(command)) : "",
+                       command.get_name());
   }
   const std::vector<std::string> unknown = app_.remaining();
   if (unknown.empty() || unknown.front().starts_with('-')) {

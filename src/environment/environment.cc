@@ -154,7 +154,9 @@ absl::Status AddImage(const toml::node& node, const fs::path& folder, Environmen
   ASSIGN_OR_RETURN(const std::string from, table.String("from"));
   step.source = folder / from;
   if (!fs::is_regular_file(step.source)) {
-    return table.ErrorIn("from", "there is no file " + step.source.string());
+    return table.ErrorIn("from", fmt::format("there is no file {}. Name an archive that `docker "
+                                             "save` wrote, since no registry is asked",
+                                             step.source.string()));
   }
   ASSIGN_OR_RETURN(const std::string name, table.String("name", ""));
   const absl::StatusOr<std::string> manifest = ManifestForDocker(step.source, name);
