@@ -21,6 +21,7 @@ using Json = nlohmann::json;
 constexpr char kOurPlatform[] = "linux/riscv64";
 constexpr int64_t kMaxDocumentBytes = 4_MiB;
 constexpr size_t kMaxDocuments = 4096;
+constexpr int kMaxDepth = 100;
 
 // The archive's JSON files. Only their content tells them from layers.
 using Documents = std::map<std::string, Json>;
@@ -31,6 +32,19 @@ struct Image {
   std::string config;
   std::vector<std::string> layers;
 };
+
+// Copying a document goes one call deeper for each level of it.
+bool IsTooDeep(std::string_view json) {
+  int depth = 0;
+  bool quoted = false;
+  for (size_t i = 0; i < json.size() && depth <= kMaxDepth; ++i) {
+    const char c = json[i];
+    if (c == '\\') ++i;
+    if (c == '"') quoted = !quoted;
+    if (!quoted) depth += (c == '[' || c == '{') - (c == ']' || c == '}');
+  }
+  return depth > kMaxDepth;
+}
 
 absl::StatusOr<Documents> ReadDocuments(const fs::path& archive) {
   ASSIGN_OR_RETURN(TarReader tar, TarReader::Open(archive));
@@ -44,6 +58,7 @@ absl::StatusOr<Documents> ReadDocuments(const fs::path& archive) {
       text += piece;
       return absl::OkStatus();
     }));
+    if (IsTooDeep(text)) continue;
     Json document = Json::parse(text, nullptr, /*allow_exceptions=*/false);
     if (document.is_discarded()) continue;
     documents[fs::path(archive_entry_pathname(entry)).lexically_normal()] = std::move(document);

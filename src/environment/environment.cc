@@ -21,6 +21,8 @@ using Step = Environment::Step;
 constexpr char kFileName[] = "environment.toml";
 constexpr int64_t kDefaultTimeoutSeconds = 600;
 constexpr int64_t kMaxTimeoutSeconds = 86400;
+// The parser goes one call deeper for each dot in a key, and sets no limit of its own.
+constexpr int kMaxDots = 8192;
 constexpr char kImageArchive[] = "/var/tmp/coppice-image.tar";
 
 // `docker load` wants a manifest.json, which OCI's layout lacks.
@@ -119,10 +121,23 @@ absl::StatusOr<Step> ReadStep(const toml::node& node, const Table& table,
   return step;
 }
 
+// A host reads what clients send, and its own files, such as its keys, are not for them to name.
+absl::StatusOr<std::string> ReadFrom(const Table& table) {
+  ASSIGN_OR_RETURN(std::string from, table.String("from"));
+  const fs::path path = from;
+  if (path.is_absolute() || std::ranges::count(path, "..") != 0 ||
+      from.find('\0') != std::string::npos) {
+    return table.ErrorIn("from",
+                         "expected a path inside the environment's folder, with no \"..\". Copy "
+                         "the file there");
+  }
+  return from;
+}
+
 absl::Status AddFiles(const toml::node& node, const fs::path& folder, Environment& environment) {
   ASSIGN_OR_RETURN(const Table table, Table::Of(node, {"from", "to", "mode", "on", "timeout"}));
   ASSIGN_OR_RETURN(Step step, ReadStep(node, table, environment));
-  ASSIGN_OR_RETURN(const std::string from, table.String("from"));
+  ASSIGN_OR_RETURN(const std::string from, ReadFrom(table));
   ASSIGN_OR_RETURN(const fs::path to, table.String("to"));
   ASSIGN_OR_RETURN(const int64_t mode, table.Integer("mode", 0, 1, 07777));
   if (!to.is_absolute()) return table.ErrorIn("to", "expected a path that starts with /");
@@ -151,7 +166,7 @@ absl::Status AddFiles(const toml::node& node, const fs::path& folder, Environmen
 absl::Status AddImage(const toml::node& node, const fs::path& folder, Environment& environment) {
   ASSIGN_OR_RETURN(const Table table, Table::Of(node, {"from", "name", "on", "timeout"}, "from"));
   ASSIGN_OR_RETURN(Step step, ReadStep(node, table, environment));
-  ASSIGN_OR_RETURN(const std::string from, table.String("from"));
+  ASSIGN_OR_RETURN(const std::string from, ReadFrom(table));
   step.source = folder / from;
   if (!fs::is_regular_file(step.source)) {
     return table.ErrorIn("from", fmt::format("there is no file {}. Name an archive that `docker "
@@ -271,6 +286,10 @@ absl::StatusOr<fs::path> FindEnvironment(const std::string& name_or_path) {
 absl::StatusOr<Environment> ReadEnvironment(const fs::path& folder) {
   const std::string path = folder / kFileName;
   ASSIGN_OR_RETURN(const std::string text, ReadFile(path));
+  if (std::ranges::count(text, '.') > kMaxDots) {
+    return absl::InvalidArgumentError(fmt::format(
+        "{} has more than {} dots. Put long scripts in files of their own", path, kMaxDots));
+  }
   try {
     return Read(toml::parse(text, path), folder);
   } catch (const toml::parse_error& error) {

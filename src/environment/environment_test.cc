@@ -103,6 +103,8 @@ TEST_F(EnvironmentFile, ErrorsNameTheLine) {
            {"[[setup]]", "run: this key is required"},
            {R"(setup = {run = "x", on = "m1"})", "no machine \"m1\""},
            {R"(files = {from = "absent", to = "/x"})", "no file or folder"},
+           {R"(files = {from = "/etc/passwd", to = "/x"})", "inside the environment's folder"},
+           {R"(images = "../image.tar")", "inside the environment's folder"},
            {R"(files = {from = ".", to = "x"})", "starts with /"},
            {"images = [3]", "expected a table"}}) {
     const std::string error = Read("\n# A comment\n" + third_line + "\n").status().ToString();
