@@ -8,6 +8,8 @@ namespace coppice {
 namespace {
 
 constexpr uint64_t kMagic = 0x3436'5652'0000'0000 | kMachineVersion;  // Ends in "RV64".
+// A cluster's clock stops here, and what it has then must still load.
+constexpr uint64_t kLatestNs = uint64_t{1} << 62;
 
 struct RegistersFile {
   uint64_t magic;
@@ -57,8 +59,8 @@ bool BootPlanFits(const MachineState& state) {
 bool IsSound(const MachineState& state) {
   const HartState& hart = state.registers.hart;
   return hart.x[0] == 0 && hart.pc % 2 == 0 && hart.sepc % 2 == 0 &&
-         hart.privilege <= Privilege::kSupervisor && hart.now_ns < kNever / 2 &&
-         hart.stalled_until_ns < kNever / 2 && state.registers.power <= Power::kPanicked &&
+         hart.privilege <= Privilege::kSupervisor && hart.now_ns <= kLatestNs &&
+         hart.stalled_until_ns < kNever && state.registers.power <= Power::kPanicked &&
          state.memory.size_bytes() >= kMinMemoryBytes &&
          state.memory.size_bytes() <= kMaxMemoryBytes && BootPlanFits(state);
 }
