@@ -73,22 +73,27 @@ class Relay:
 class Forward:
     """While it is entered, each connection to 127.0.0.1:`port` is carried into the machine."""
 
-    port: int
-
     def __init__(self, connect: Callable[[], Any], local_port: int) -> None:
-        self.port = local_port
+        self._port = local_port
         self._connect = connect
         self._relays: list[Relay] = []
 
+    @property
+    def port(self) -> int:
+        """The local port that it listens on."""
+        if not self._port:
+            raise errors.InvalidRequest("a forward has no port yet. Use it in a `with` block.")
+        return self._port
+
     async def __aenter__(self) -> Forward:
         try:
-            self._listener = socket.create_server(("127.0.0.1", self.port))
+            self._listener = socket.create_server(("127.0.0.1", self._port))
         except OSError as error:
             raise errors.InvalidRequest(
-                f"cannot listen on port {self.port}: {error.strerror}. "
+                f"cannot listen on port {self._port}: {error.strerror}. "
                 "Choose another, or 0 for any that is free."
             ) from None
-        self.port = self._listener.getsockname()[1]
+        self._port = self._listener.getsockname()[1]
         self._accepting = runtime.Job(self._accept)
         return self
 
