@@ -7,7 +7,6 @@ import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from functools import partial
 from pathlib import Path
 
 import pytest
@@ -166,6 +165,10 @@ class Members:
     def ask(self, i: int, *arguments: str):
         return etcdctl(self.folder, [self.addresses[i]], "--command-timeout=2s", *arguments)
 
+    def answer(self, i: int, *arguments: str):
+        """Its first. etcd drops a request while the lead changes hands, as a slow disk makes it."""
+        return eventually(lambda: self.ask(i, *arguments), f"member {i} answers {arguments}")
+
     def serves(self, i: int) -> bool:
         return self.ask(i, "get", "key") is not None
 
@@ -188,7 +191,7 @@ def three(tmp_path, request) -> Iterator[Members]:
 def leave_a_write_on_the_last_alone(three: Members, old: Path | None) -> None:
     """Member 0 misses it, member 1 forgets it, and all are stopped."""
     three.stop(0)
-    eventually(lambda: three.ask(2, "put", "key", "saved"), "members 1 and 2 have the write")
+    three.answer(2, "put", "key", "saved")
     three.stop(1)
     three.stop(2)
     replace_folder(three.folder / "1", old)
@@ -207,7 +210,7 @@ def test_a_member_that_lost_a_write_does_not_outvote_it(three, tmp_path, disk):
     eventually(lambda: three.serves(1), "it has caught up")
     three.stop(2)
     eventually(lambda: three.serves(1), "it has a vote")
-    assert three.ask(1, "get", "key")["count"] == 1
+    assert three.answer(1, "get", "key")["count"] == 1
 
 
 @pytest.mark.parametrize("plant", ["", "etcd.any_majority"])
@@ -220,11 +223,11 @@ def test_members_that_are_behind_wait_for_the_longest_log(three, tmp_path, plant
         for i in range(3):
             three.start(i)
         if plant:
-            assert "count" not in eventually(lambda: three.ask(0, "get", "key"), "0 and 1 serve")
+            assert "count" not in three.answer(0, "get", "key")
             return
         assert not three.serves_within(0, seconds=15)
     for i in range(3):
-        assert eventually(partial(three.ask, i, "get", "key"), f"{i} serves")["count"] == 1
+        assert three.answer(i, "get", "key")["count"] == 1
 
 
 def test_a_member_that_was_replaced_makes_way(three, tmp_path):
@@ -236,30 +239,30 @@ def test_a_member_that_was_replaced_makes_way(three, tmp_path):
     for i in range(3):
         three.start(i)
     for i in range(3):
-        assert eventually(partial(three.ask, i, "get", "key"), f"{i} serves")["count"] == 1
+        assert three.answer(i, "get", "key")["count"] == 1
 
 
 def test_an_operator_can_vouch_for_a_disk_when_a_member_is_gone_for_good(three):
-    assert three.ask(1, "put", "key", "saved")
+    three.answer(1, "put", "key", "saved")
     three.stop(1)
     three.stop(2)
     three.start(1, "--trust-disk")
-    assert eventually(lambda: three.ask(0, "get", "key"), "there is a quorum")["count"] == 1
+    assert three.answer(0, "get", "key")["count"] == 1
 
 
 def test_a_member_that_returns_to_a_quorum_never_votes_on_its_own_disk(three, tmp_path):
     def identity() -> int:
-        return int(three.ask(1, "get", "key")["header"]["member_id"])
+        return int(three.answer(1, "get", "key")["header"]["member_id"])
 
     before = identity()
     shutil.copytree(three.folder / "1", tmp_path / "old")
-    assert three.ask(1, "put", "key", "saved")
+    three.answer(1, "put", "key", "saved")
     three.stop(1)
     replace_folder(three.folder / "1", tmp_path / "old")
     three.start(1)
     eventually(lambda: three.serves(1), "it has caught up")
     assert identity() != before
-    assert three.ask(1, "get", "key", "--consistency=s")["count"] == 1
+    assert three.answer(1, "get", "key", "--consistency=s")["count"] == 1
 
 
 @pytest.mark.parametrize("three", ["etcd.slow_disk"], indirect=True)
@@ -271,6 +274,6 @@ def test_a_member_whose_disk_is_slow_gives_up_the_lead(three):
             leaders.add(statuses[0]["Status"].get("leader"))
         return len(leaders - {None}) > 1
 
-    eventually(lambda: three.ask(1, "put", "key", "saved"), "it is written")
+    three.answer(1, "put", "key", "saved")
     eventually(two_have_led, "another member leads")
-    assert eventually(lambda: three.ask(2, "get", "key"), "it is read")["count"] == 1
+    assert three.answer(2, "get", "key")["count"] == 1
