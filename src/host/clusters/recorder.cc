@@ -9,6 +9,8 @@ namespace coppice {
 namespace {
 
 bool IsLarge(const Recorder::Delivery& delivery) {
+  // That bug spares what is in the journal itself, so a short test might meet no loss.
+  if (BugPlanted("data.one_copy")) return true;
   return delivery.input.ByteSizeLong() > kMaxInlineInputBytes;
 }
 
