@@ -117,8 +117,9 @@ def test_the_wide_load_fails_when_a_bug_is_planted(trial, bug, plan, long, monke
 @pytest.mark.parametrize(
     "bug, plan",
     [
-        # No epoch check: a stale write lands late, and shows in the next recovery.
-        ("journal.no_fence,journal.no_stamp", ["cut_host_from_etcd", *RESTARTS] * 8),
+        # No epoch check: a stale write lands late, and shows in the next recovery. One round
+        # in two finds it, and a run ends there.
+        ("journal.no_fence,journal.no_stamp", ["cut_host_from_etcd", *RESTARTS] * 16),
         ("router.never_catches_up", ["cut_host_from_etcd"] * 4),
         ("data.one_copy", ["roll_back_hosts+kill_engine"] * 8),
         ("host.answer_before_journal", ["cut_host_from_etcd"] * 4),
