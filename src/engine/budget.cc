@@ -43,7 +43,7 @@ Budget::Budget(uint64_t limit_bytes)
       margin_bytes_(limit_bytes / 16),
       buffer_bytes_(std::min<int64_t>(kBufferBytes, limit_bytes / 8)),
       // The last part is for what grows between two measurements.
-      usable_bytes_(limit_bytes - buffer_bytes_ - std::min(limit_bytes / 32, 128_MiB)),
+      usable_bytes_(limit_bytes - buffer_bytes_ - std::min(limit_bytes / 16, 128_MiB)),
       room_bytes_(usable_bytes_) {}
 
 // Not the margin, where a burst of buffers would land before the spares could be given back.
