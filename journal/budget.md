@@ -75,8 +75,9 @@ was the TLBs of clusters that had just been paused, several times what they had 
 which took the swing to 210 to 310 MiB. And half of the budget can always be reserved, whatever is in buffers.
 
 The same trace had the peak at 102.2% of the budget. The 48 MiB for buffers could all be spent with nothing behind
-them, and spare frames filled the margin, where a burst landed before they could be trimmed. Now a further 1/32 is
-out of reach, and spares stay out of half of the margin. In ten runs the peak was 95.9 to 97.9%.
+them, and spare frames filled the margin, where a burst landed before they could be trimmed. We put a further 1/32
+out of reach, and kept spares out of half of the margin. In ten runs the peak was 95.9 to 97.9%, but an eleventh, at a
+load of over 100, reached 101.0%. It is now 1/16, up to 128 MiB; two runs at a load of 160 peaked at 95.5 and 97.3%.
 
 **A planted bug should not need luck.** A frame that is freed early harms a guest only if it is reused while a TLB
 still points at it, and may then hang the guest instead of failing it. The planted bug now takes hot pages too, and

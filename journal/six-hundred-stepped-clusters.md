@@ -42,3 +42,16 @@ of those files *is* a compressed tier, of whatever size the budget leaves. The t
 compressed in RAM on the left, spilled on the right. A host that holds many cold clusters does better with a smaller
 budget. We did not build a tier inside the engine. It would save most of the 45 µs, at the price of compressing each
 page a second time, just when memory is short.
+
+## At scale, it is missed
+
+Our one run of all 600, on 32 cores, had not finished when we stopped it after 700 s, and printed no figures. So we ran
+262 in 28 GiB, the same share for each, on an 8-core host with almost no memory beyond the budget. They fitted, in 26.3
+GiB and 10 GiB of disk, and every answer was right. But the median answer took 0.64 s (0.75 s from the disk), and 57 of
+the 262 took over a second. Each fetched 22 MiB at the median.
+
+Late in that run the rollouts slowed by half, and fetched 40 MiB a second. We guessed that the environment's pages,
+which are stored, were being dropped again and again while finished clusters stayed in RAM unspilled, and wrote
+`experiments/eviction/spill-those-at-rest-first.patch`. With 80 clusters in 6 GiB neither version showed the trouble
+(136 and 175 MiB fetched during the rollouts), so we have no evidence for it and left it out. It is the first thing to
+try at full size.
