@@ -66,7 +66,7 @@ void BlobServer::Serve(Channel& channel) {
     engine::BlobCall call;
     if (!channel.Receive(call).ok()) return channel.Shutdown();
     engine::BlobAnswer answer;
-    *answer.mutable_error() = ToError(Answer(call, store_, answer));
+    *answer.mutable_error() = ToWire(Answer(call, store_, answer));
     channel.SendAndWait(answer);
     if (call.eager()) channel.Expect();
   }

@@ -24,7 +24,7 @@ class Responder {
     if (reply.ok()) {
       *report.mutable_reply() = *std::move(reply);
     } else {
-      *report.mutable_reply()->mutable_error() = ToError(reply.status());
+      *report.mutable_reply()->mutable_error() = ToWire(reply.status());
     }
     report.mutable_reply()->set_id(request_);
     std::exchange(channel_, nullptr)->Send(report);

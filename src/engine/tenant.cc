@@ -105,7 +105,7 @@ void Tenant::Close() {
 void Tenant::Lose(const absl::Status& why) {
   engine::Report report;
   report.mutable_event()->set_cluster(id_);
-  *report.mutable_event()->mutable_lost() = ToError(why);
+  *report.mutable_event()->mutable_lost() = ToWire(why);
   surroundings_.channel.Send(report);
   Close();
 }

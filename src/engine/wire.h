@@ -12,7 +12,7 @@ inline constexpr int kRequestSocket = 3;
 inline constexpr int kFirstBlobSocket = 4;
 inline constexpr int kBlobSockets = 16;
 
-inline engine::Error ToError(const absl::Status& status) {
+inline engine::Error ToWire(const absl::Status& status) {
   engine::Error error;
   error.set_code(status.raw_code());
   error.set_message(std::string(status.message()));
@@ -27,7 +27,7 @@ inline void Refuse(const engine::Submit::Tagged& input, const absl::Status& why,
                    engine::Event& event) {
   engine::Event::Refused& refused = *event.add_refused();
   refused.set_tag(input.tag());
-  *refused.mutable_error() = ToError(why);
+  *refused.mutable_error() = ToWire(why);
 }
 
 inline std::vector<std::string> TakeBlobs(google::protobuf::RepeatedPtrField<std::string>& blobs) {
