@@ -214,7 +214,13 @@ std::optional<Hash> PageTree::KnownPageHash(PageIndex index) const {
 }
 
 void PageTree::Diff(const PageTree& other, absl::FunctionRef<void(PageIndex)> visit) const {
-  if (height_ == other.height_) return DiffNodes(*pool_, root(), other.root(), height_, 0, visit);
+  if (height_ == other.height_) {
+    // Blobs from elsewhere can spell a tree that has pages past its end.
+    const PageIndex end{std::max(page_count_, other.page_count_)};
+    return DiffNodes(*pool_, root(), other.root(), height_, 0, [&](PageIndex index) {
+      if (index < end) visit(index);
+    });
+  }
   if (height_ > other.height_) return other.Diff(*this, visit);
   PageTree grown = *this;
   grown.Grow(other.page_count_);
