@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "machine/boot.h"
+#include "machine/cpu/hart.h"
 
 namespace coppice {
 namespace {
@@ -58,7 +59,7 @@ bool BootPlanFits(const MachineState& state) {
 // could have set to anything, it checks on use.
 bool IsSound(const MachineState& state) {
   const HartState& hart = state.registers.hart;
-  return hart.x[0] == 0 && hart.pc % 2 == 0 && hart.sepc % 2 == 0 &&
+  return hart.x[0] == 0 && hart.pc % 2 == 0 && Hart::CsrsArePossible(hart) &&
          hart.privilege <= Privilege::kSupervisor && hart.now_ns <= kLatestNs &&
          hart.stalled_until_ns < kNever && state.registers.power <= Power::kPanicked &&
          state.memory.size_bytes() >= kMinMemoryBytes &&

@@ -15,8 +15,25 @@ namespace {
 constexpr uint64_t kSv39 = 8;
 // The TLB is never stale, so it has no use for address space ids, and satp has no bits for one.
 constexpr uint64_t kSatpAsid = uint64_t{0xffff} << 44;
+constexpr uint64_t kInterrupts = kSoftwareInterrupt | kTimerInterrupt | kExternalInterrupt;
+
+uint64_t StatusAfterWriting(uint64_t value) {
+  constexpr uint64_t kWritable =
+      kStatusSie | kStatusSpie | kStatusSpp | kStatusFs | kStatusSum | kStatusMxr;
+  const uint64_t dirty = (value & kStatusFs) == kStatusFs ? kStatusFloatDirty : 0;
+  return (value & kWritable) | dirty | kStatusUxl64;
+}
+
+bool IsOffered(uint64_t satp) { return satp >> 60 == 0 || satp >> 60 == kSv39; }
 
 }  // namespace
+
+bool Hart::CsrsArePossible(const HartState& s) {
+  return s.fflags <= 31 && s.frm <= 7 && s.sstatus == StatusAfterWriting(s.sstatus) &&
+         !(s.sie & ~kInterrupts) && !(s.sip & ~(kSoftwareInterrupt | kExternalInterrupt)) &&
+         !(s.stvec & 2) && s.scounteren <= 7 && s.sepc % 2 == 0 && IsOffered(s.satp) &&
+         !(s.satp & kSatpAsid);
+}
 
 Flow Hart::ExecuteCsr(Word word) {
   const unsigned number = word.csr();
@@ -77,8 +94,8 @@ Flow Hart::WriteCsr(unsigned number, uint64_t value) {
       s.frm = value & 7;
       s.sstatus |= kStatusFloatDirty;
       break;
-    case kSstatus: WriteStatus(value); break;
-    case kSie: s.sie = value & (kSoftwareInterrupt | kTimerInterrupt | kExternalInterrupt); break;
+    case kSstatus: mmu_.StatusChanged(std::exchange(s.sstatus, StatusAfterWriting(value))); break;
+    case kSie: s.sie = value & kInterrupts; break;
     case kStvec: s.stvec = value & ~uint64_t{2}; break;
     case kScounteren: s.scounteren = value & 7; break;
     case kSscratch: s.sscratch = value; break;
@@ -89,19 +106,12 @@ Flow Hart::WriteCsr(unsigned number, uint64_t value) {
     case kStimecmp: s.stimecmp = value; return Flow::kYield;
     case kSatp:
       // A write of a mode that is not offered has no effect, which is how a kernel finds that out.
-      if (value >> 60 != 0 && value >> 60 != kSv39) break;
+      if (!IsOffered(value)) break;
       mmu_.SatpChanged(std::exchange(s.satp, value & ~kSatpAsid));
       return Flow::kYield;
     default: break;
   }
   return InterruptDue() ? Flow::kYield : Flow::kNext;
-}
-
-void Hart::WriteStatus(uint64_t value) {
-  constexpr uint64_t kWritable =
-      kStatusSie | kStatusSpie | kStatusSpp | kStatusFs | kStatusSum | kStatusMxr;
-  const uint64_t dirty = (value & kStatusFs) == kStatusFs ? kStatusFloatDirty : 0;
-  mmu_.StatusChanged(std::exchange(state_.sstatus, (value & kWritable) | dirty | kStatusUxl64));
 }
 
 }  // namespace coppice

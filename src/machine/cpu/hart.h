@@ -57,6 +57,9 @@ class Hart {
     return state.sip | (state.now_ns >= state.stimecmp ? kTimerInterrupt : 0);
   }
 
+  // Whether a guest could have set them so. The tiers agree only on those that it could.
+  static bool CsrsArePossible(const HartState& state);
+
   // The rest need state().pc and state().now_ns to be those of the instruction. They leave it to
   // the caller to count the instruction, and to step over it unless it was diverted.
 
@@ -100,7 +103,6 @@ class Hart {
   Flow ExecuteCsr(isa::Word word);
   std::optional<uint64_t> ReadCsr(unsigned number) const;
   Flow WriteCsr(unsigned number, uint64_t value);
-  void WriteStatus(uint64_t value);
 
   void SetX(unsigned index, uint64_t value) {
     state_.x[index] = value;
