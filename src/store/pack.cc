@@ -97,6 +97,7 @@ absl::StatusOr<std::vector<PackEntry>> PackReader::ReadTable() const {
 }
 
 absl::StatusOr<PackReader::Record> PackReader::ReadUnchecked(const PackEntry& entry) const {
+  if (entry.size_bytes > 2 * kMaxBlobBytes) return absl::DataLossError("a pack's table is damaged");
   Record record{.frame = std::string(entry.size_bytes, '\0')};
   RETURN_IF_ERROR(
       AsDamage(file_.ReadAt(entry.offset_bytes, std::as_writable_bytes(std::span(record.frame)))));
