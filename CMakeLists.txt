@@ -24,6 +24,7 @@ foreach(part
     model
     python
     tests
+    fuzz
     bench)
   add_subdirectory(${part})
 endforeach()

@@ -3,7 +3,7 @@
 JOBS ?= $(shell nproc)
 CTEST = ctest --output-on-failure --no-tests=error -j$(JOBS)
 
-.PHONY: all setup demo package wheel docs test quick unit fleet sanitize lint format clean
+.PHONY: all setup demo package wheel docs test quick unit fleet sanitize fuzz lint format clean
 .NOTPARALLEL:
 
 all: setup  ## Install what is missing, and build build/bin/coppice and build/bin/python.
@@ -42,6 +42,11 @@ sanitize: setup
 	  cmake --preset $$preset >/dev/null && cmake --build --preset $$preset -j$(JOBS) && \
 	  $(CTEST) --test-dir build/$$preset --label-regex sanitized || exit 1; \
 	done
+
+FUZZ_SECONDS ?= 60
+fuzz: setup  ## Every fuzzer, or those in FUZZERS, under ASan and UBSan (docs/fuzzing.md).
+	cmake --preset fuzz >/dev/null && cmake --build --preset fuzz -j$(JOBS)
+	scripts/fuzz $(FUZZ_SECONDS) $(FUZZERS)
 
 lint: all
 	scripts/lint

@@ -8,14 +8,21 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG")
 
 add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers)
-# GCC 12 reports these inside the standard library's own string and optional.
-add_compile_options(-Wno-restrict -Wno-maybe-uninitialized)
+if(CMAKE_CXX_COMPILER_ID STREQUAL GNU)
+  # GCC 12 reports these inside the standard library's own string and optional.
+  add_compile_options(-Wno-restrict -Wno-maybe-uninitialized)
+endif()
 
 set(COPPICE_SANITIZE "" CACHE STRING "Sanitizers to build with, as for -fsanitize=")
 if(COPPICE_SANITIZE)
   add_compile_options(-fsanitize=${COPPICE_SANITIZE} -fno-sanitize-recover=all
                       -fno-omit-frame-pointer)
   add_link_options(-fsanitize=${COPPICE_SANITIZE})
+endif()
+
+option(COPPICE_FUZZ "Build the targets in fuzz/ for libFuzzer, which needs Clang" OFF)
+if(COPPICE_FUZZ)
+  add_compile_options(-fsanitize=fuzzer-no-link -Wno-error)
 endif()
 
 find_program(CCACHE ccache)

@@ -16,8 +16,10 @@ coppice_library(machine
   DEPS pages machine_float absl::inlined_vector fdt PkgConfig::xxhash)
 
 # Otherwise GCC merges the handlers' indirect jumps back into one.
-set_source_files_properties(cpu/interpreter.cc PROPERTIES COMPILE_OPTIONS
-  "-fno-gcse;-fno-crossjumping;--param=max-goto-duplication-insns=40")
+if(CMAKE_CXX_COMPILER_ID STREQUAL GNU)
+  set_source_files_properties(cpu/interpreter.cc PROPERTIES COMPILE_OPTIONS
+    "-fno-gcse;-fno-crossjumping;--param=max-goto-duplication-insns=40")
+endif()
 
 coppice_test(tlb_test SOURCES memory/tlb_test.cc DEPS machine SANITIZED)
 

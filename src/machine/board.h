@@ -28,6 +28,9 @@ class Board final : private Bus {
   void Reset();
   void PowerOff();
 
+  // For a test that compares a warm TLB with none.
+  void EmptyTlb() { hart_.mmu().ForgetAll(); }
+
  private:
   std::optional<uint64_t> Load(uint64_t physical, unsigned bytes) override;
   bool Store(uint64_t physical, unsigned bytes, uint64_t value) override;

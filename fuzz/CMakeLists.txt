@@ -1,0 +1,62 @@
+# coppice_fuzzer(NAME [SOURCES ...] [DEPS ...] [DAEMON])
+#
+# Builds NAME.cc as fuzz-NAME. That is a libFuzzer program under COPPICE_FUZZ, and otherwise a test
+# that replays corpus/NAME, under `make sanitize` too unless it runs the daemon.
+function(coppice_fuzzer name)
+  cmake_parse_arguments(ARG "DAEMON" "" "SOURCES;DEPS" ${ARGN})
+  set(target fuzz-${name})
+  add_executable(${target} ${name}.cc ${ARG_SOURCES})
+  set_target_properties(${target} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test)
+  target_link_libraries(${target} PRIVATE fuzz ${ARG_DEPS})
+  add_dependencies(fuzzers ${target})
+  add_test(NAME ${target} COMMAND ${target} ${CMAKE_CURRENT_SOURCE_DIR}/corpus/${name})
+  set_property(TEST ${target} PROPERTY TIMEOUT ${TEST_TIMEOUT_S})
+  if(ARG_DAEMON)
+    set_property(TEST ${target} PROPERTY LABELS slow)
+  elseif(COPPICE_SANITIZE MATCHES address)
+    set_property(TEST ${target} PROPERTY LABELS sanitized)
+    add_dependencies(sanitized_tests ${target})
+  endif()
+endfunction()
+
+add_custom_target(fuzzers)
+if(COPPICE_FUZZ)
+  # What the targets themselves do is of no interest, and counting it takes time.
+  add_compile_options(-fno-sanitize=fuzzer-no-link)
+  add_link_options(-fsanitize=fuzzer)
+  coppice_library(fuzz SOURCES libfuzzer.cc DEPS base)
+else()
+  coppice_library(fuzz SOURCES replay.cc DEPS base)
+endif()
+
+add_library(contest STATIC
+  machine/arena.cc machine/contest.cc machine/listing.cc machine/program.cc
+  machine/program_devices.cc machine/program_hart.cc machine/program_paging.cc)
+target_link_libraries(contest PUBLIC fuzz machine_trials)
+
+add_library(sample_cut STATIC sample_cut.cc)
+target_link_libraries(sample_cut PUBLIC contest cluster)
+
+coppice_fuzzer(translator DEPS contest)
+coppice_fuzzer(mmu DEPS contest)
+coppice_fuzzer(devices DEPS contest)
+coppice_fuzzer(agent DEPS contest cluster)
+coppice_fuzzer(export DEPS sample_cut store)
+coppice_fuzzer(pack DEPS store)
+coppice_fuzzer(environment DEPS environment)
+coppice_fuzzer(api SOURCES api/forger.cc api/fuzzed_host.cc DEPS host cluster_testing errand_guest
+               DAEMON)
+# A host looks for its engine beside itself.
+file(MAKE_DIRECTORY ${PROJECT_BINARY_DIR}/test)
+file(CREATE_LINK ../bin/coppice-engine ${PROJECT_BINARY_DIR}/test/coppice-engine SYMBOLIC)
+
+if(COPPICE_FUZZ)
+  # A guest's operands come from seeds, so watching comparisons would only cost time.
+  foreach(library machine machine_float machine_trials pages)
+    target_compile_options(${library} PRIVATE -fno-sanitize-coverage=trace-cmp)
+  endforeach()
+  # Boost's fibers leave their stacks without telling ASan, which would misjudge the next to use one.
+  target_compile_options(host PRIVATE "SHELL:-mllvm -asan-stack=0")
+  # The engine's confinement looks for the mark that GCC sets.
+  target_compile_definitions(engine_core PRIVATE __SANITIZE_ADDRESS__)
+endif()
