@@ -197,7 +197,7 @@ class FleetLoad(Load):
         return []
 
     def _settled_ancestors(self, rng: random.Random) -> list[str]:
-        """The first finishes any command that the root was running, which a step would else overlap."""
+        """The first finishes any command that the root was running, or a step would overlap it."""
         group = self._spread(rng, self._root, clock="stepped")
         for cluster in group[:1]:
             self.patient.call("advance", request=new_request(), cluster=cluster)
