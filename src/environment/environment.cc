@@ -2,11 +2,15 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
+#include <fcntl.h>
 #include <fmt/ranges.h>
+#include <openssl/evp.h>
 
 #include <algorithm>
 
 #include "base/file.h"
+#include "base/invariant.h"
+#include "base/open_file.h"
 #include "cluster/shape.h"
 #include "environment/container_archive.h"
 #include "environment/table.h"
@@ -21,6 +25,7 @@ using Step = Environment::Step;
 constexpr char kFileName[] = "environment.toml";
 constexpr int64_t kDefaultTimeoutSeconds = 600;
 constexpr int64_t kMaxTimeoutSeconds = 86400;
+constexpr uint64_t kMaxFileBytes = 4_MiB;
 // The parser goes one call deeper for each dot in a key, and sets no limit of its own.
 constexpr int kMaxDots = 8192;
 constexpr char kImageArchive[] = "/var/tmp/coppice-image.tar";
@@ -204,6 +209,24 @@ Step Retried(Step step) {
   return step;
 }
 
+// In pieces, since an image may be larger than the memory that a host has to spare.
+absl::StatusOr<Hash> HashOfFile(const fs::path& path) {
+  ASSIGN_OR_RETURN(const OpenFile file, OpenFile::Open(path, O_RDONLY));
+  ASSIGN_OR_RETURN(const uint64_t size, file.Size());
+  const std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> context(EVP_MD_CTX_new(),
+                                                                        EVP_MD_CTX_free);
+  INVARIANT(EVP_DigestInit(context.get(), EVP_sha256()) == 1);
+  std::vector<std::byte> piece;
+  for (uint64_t offset = 0; offset < size; offset += piece.size()) {
+    piece.resize(std::min(size - offset, 1_MiB));
+    RETURN_IF_ERROR(file.ReadAt(offset, piece));
+    EVP_DigestUpdate(context.get(), piece.data(), piece.size());
+  }
+  Hash hash;
+  EVP_DigestFinal(context.get(), hash.data(), nullptr);
+  return hash;
+}
+
 absl::Status SetKeys(Environment& environment) {
   std::string all;
   const auto add = [&all](const auto& field) {
@@ -216,9 +239,9 @@ absl::Status SetKeys(Environment& environment) {
     add(step.command);
     add(step.target);
     if (!step.source.empty()) {
-      const absl::StatusOr<std::string> content = ReadFile(step.source);
+      const absl::StatusOr<Hash> content = HashOfFile(step.source);
       RETURN_IF_ERROR(WithContext(content.status(), step.origin));
-      add(*content);
+      all += HashBytes(*content);
     }
     const bool more_of_its_folder = step.command.empty() && &step != &environment.steps.back() &&
                                     (&step + 1)->description == step.description;
@@ -285,6 +308,12 @@ absl::StatusOr<fs::path> FindEnvironment(const std::string& name_or_path) {
 
 absl::StatusOr<Environment> ReadEnvironment(const fs::path& folder) {
   const std::string path = folder / kFileName;
+  std::error_code reported_below;
+  if (const uint64_t size = fs::file_size(path, reported_below);
+      !reported_below && size > kMaxFileBytes) {
+    return absl::InvalidArgumentError(fmt::format(
+        "{} has more than {} bytes. Put long scripts in files of their own", path, kMaxFileBytes));
+  }
   ASSIGN_OR_RETURN(const std::string text, ReadFile(path));
   if (std::ranges::count(text, '.') > kMaxDots) {
     return absl::InvalidArgumentError(fmt::format(

@@ -113,6 +113,11 @@ TEST_F(EnvironmentFile, ErrorsNameTheLine) {
   }
 }
 
+TEST_F(EnvironmentFile, OneThatCouldExhaustAHostIsRefused) {
+  EXPECT_THAT(Read(std::string(5_MiB, ' ')).status().ToString(), HasSubstr("bytes"));
+  EXPECT_THAT(Read(std::string(10'000, '.')).status().ToString(), HasSubstr("dots"));
+}
+
 TEST_F(EnvironmentFile, TheKeyFollowsWhatCanAffectTheCluster) {
   const std::string text = R"(files = {from = "data", to = "/data"})";
   Write("data", "one");

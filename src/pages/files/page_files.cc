@@ -114,6 +114,7 @@ absl::StatusOr<StateFile> ReadStateFile(Pool& pool, const fs::path& path,
 absl::StatusOr<StateFiles> ReadStateFiles(Pool& pool, const fs::path& folder,
                                           const BetweenBatches& between) {
   StateFiles files;
+  uint64_t string_bytes = 0;
   std::error_code error;
   for (fs::recursive_directory_iterator entry(folder, error); !error && entry != end(entry);
        entry.increment(error)) {
@@ -123,6 +124,11 @@ absl::StatusOr<StateFiles> ReadStateFiles(Pool& pool, const fs::path& folder,
           fmt::format("{} has more than {} files", folder.string(), kMaxStateFiles));
     }
     ASSIGN_OR_RETURN(StateFile file, ReadStateFile(pool, entry->path(), between));
+    // These stay in memory, and a sparse one costs its sender nothing.
+    string_bytes += std::holds_alternative<std::string>(file) ? SizeOf(file) : 0;
+    if (string_bytes > 2 * kMaxStringFileBytes) {
+      return TooLarge(folder, string_bytes, 2 * kMaxStringFileBytes);
+    }
     files.emplace(entry->path().lexically_relative(folder), std::move(file));
   }
   if (error) return FileError(error.value(), "list", folder);
