@@ -9,7 +9,7 @@ import socket
 import subprocess
 import threading
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import AbstractContextManager, contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -41,14 +41,17 @@ def kill(local: LocalFleet, *names: str) -> None:
     eventually(lambda: not any(map(running, pids)), f"{names} have gone")
 
 
+def paused(local: LocalFleet, *names: str) -> AbstractContextManager[None]:
+    return stopped(*(pid_of(local, name) for name in names))
+
+
 @contextmanager
-def paused(local: LocalFleet, *names: str) -> Iterator[None]:
-    pids = [pid_of(local, name) for name in names]
+def stopped(*pids: int) -> Iterator[None]:
     try:
         for pid in pids:
             os.kill(pid, signal.SIGSTOP)
         # Its other threads run on until one has been scheduled to take the signal.
-        eventually(lambda: all(map(is_stopped, pids)), f"{names} have stopped")
+        eventually(lambda: all(map(is_stopped, pids)), f"{pids} have stopped")
         yield
     finally:
         for pid in pids:

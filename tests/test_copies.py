@@ -1,9 +1,7 @@
 """What the journal names is on three hosts before it is named, and stays on three."""
 
 import hashlib
-import os
 import shutil
-import signal
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -11,7 +9,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
-from outages import connect_to, joined, kill, log_of
+from outages import connect_to, joined, kill, log_of, stopped
 from test_fleet import Pinned
 from waiting import eventually
 
@@ -237,8 +235,7 @@ def assert_collection_spares_what_is_about_to_be_named(local, fleet, rng, watch_
     cluster["m0"].exec("true").check()  # If another host took the request, h0 starts it only now.
     data = rng.randbytes(100_000)
     [garbage] = cluster.fork(1, hosts=["h1"])
-    owner, other, _ = fleet.hosts()
-    engine = owner.engine_pid
+    owner, other, third = fleet.hosts()
     with ThreadPoolExecutor() as threads, coppice.Fleet(Pinned(local, other.address)) as aside:
 
         def collections() -> list[int]:
@@ -250,10 +247,11 @@ def assert_collection_spares_what_is_about_to_be_named(local, fleet, rng, watch_
             # One may have been under way. A prune starts three more.
             return all(now >= then + 3 for now, then in zip(collections(), before))
 
-        os.kill(engine, signal.SIGSTOP)
-        try:
-            writing = threads.submit(cluster["m0"].exec, "md5sum", stdin=data)
-            eventually(lambda: len(holders(local, data[5000:5032])) == 3, "it has been copied")
+        with stopped(owner.engine_pid):
+            # A collection waits for its engine, so none can take a copy before it has been seen.
+            with stopped(other.engine_pid, third.engine_pid):
+                writing = threads.submit(cluster["m0"].exec, "md5sum", stdin=data)
+                eventually(lambda: len(holders(local, data[5000:5032])) == 3, "it has been copied")
             before = eventually(
                 lambda: now if min(now := collections()) >= 0 else [], "both answer"
             )
@@ -263,8 +261,6 @@ def assert_collection_spares_what_is_about_to_be_named(local, fleet, rng, watch_
             while time.monotonic() < until:
                 assert len(holders(local, data[5000:5032])) == 3, "a copy was collected"
             assert not writing.done()
-        finally:
-            os.kill(engine, signal.SIGCONT)
         assert writing.result().stdout.split()[0] == hashlib.md5(data).hexdigest()
     assert fleet.check().repaired == []
     assert len(holders(local, data[5000:5032])) == 3
