@@ -43,6 +43,10 @@ absl::Status Host::Start() {
     return absl::OkStatus();
   });
   Keep("failover", 100ms, [this] { return failover.AdoptOrphans(); });
+  Keep("connecting", 1s, [this] {
+    peers.ConnectAhead();
+    return absl::OkStatus();
+  });
   Keep("expiry", 250ms,
        [this] { return Blocking([&] { return journal.PruneExpired(); }).status(); });
   Keep("witnessing etcd", 1s, [this, noted = int64_t{0}]() mutable {

@@ -16,6 +16,8 @@ using namespace std::chrono_literals;
 // These read sockets, decrypt and parse.
 constexpr int kNetworkThreads = 2;
 constexpr auto kAskEvery = 100ms;
+// In a larger fleet, most pairs of hosts seldom speak.
+constexpr size_t kMaxConnectedAhead = 63;
 
 // Every tag on the completion queue is one of these, and is deleted once it has been kept.
 using Promise = boost::fibers::promise<bool>;
@@ -46,6 +48,18 @@ std::vector<std::string> Peers::Others() const {
   });
 }
 
+void Peers::ConnectAhead() {
+  const std::vector<std::string> others = Others();
+  if (others.size() > kMaxConnectedAhead) return;
+  for (const std::string& host : others) {
+    for (const Lane lane : {Lane::kControl, Lane::kBulk}) {
+      if (const auto link = LinkTo(host, lane); link.ok()) {
+        (*link)->channel->GetState(/*try_to_connect=*/true);
+      }
+    }
+  }
+}
+
 // A host that has started again gets a new connection, which has no failures to back off from.
 absl::StatusOr<std::shared_ptr<const Peers::Link>> Peers::LinkTo(const std::string& host,
                                                                  Lane lane) {
@@ -60,7 +74,7 @@ absl::StatusOr<std::shared_ptr<const Peers::Link>> Peers::LinkTo(const std::stri
   std::shared_ptr<const Link>& link = links_[{host, lane}];
   if (link == nullptr || link->epoch < epoch) {
     const std::shared_ptr<grpc::Channel> channel = credentials_.ConnectToHost(address);
-    link = std::make_shared<Link>(address, epoch, peer::Peer::NewStub(channel),
+    link = std::make_shared<Link>(address, epoch, channel, peer::Peer::NewStub(channel),
                                   v1::Coppice::NewStub(channel));
   }
   return link;

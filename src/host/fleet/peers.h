@@ -82,6 +82,8 @@ class Peers {
 
   // The hosts whose leases hold, but for this one, in the order of their names.
   std::vector<std::string> Others() const;
+  // So that no fork waits for a handshake, which can take longer than it waits for a host.
+  void ConnectAhead();
 
   // Of the messages, both ways, in the calls that this host has made.
   uint64_t bytes() const { return bytes_; }
@@ -90,6 +92,7 @@ class Peers {
   struct Link {
     std::string address;
     uint64_t epoch = 0;
+    std::shared_ptr<grpc::Channel> channel;
     std::unique_ptr<PeerStub> peer;
     std::unique_ptr<ApiStub> api;
   };
