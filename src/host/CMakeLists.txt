@@ -22,6 +22,7 @@ coppice_library(host
     operations/calls.cc operations/metrics.cc operations/site.cc operations/standard_services.cc
     operations/survey.cc
     storage/borrower.cc storage/copies.cc storage/environment_spreader.cc storage/fleet_store.cc
+    storage/frame_cache.cc
     storage/holders.cc storage/lender.cc storage/replicator.cc storage/replicator_repair.cc
     storage/sources.cc storage/storage.cc storage/store_keeper.cc
   DEPS api engine environment peer_api store task_log_records tree Boost::fiber Boost::context
@@ -34,3 +35,4 @@ add_dependencies(host coppice-engine coppice-image)
 coppice_test(task_log_test SOURCES clusters/task_log_test.cc DEPS host)
 coppice_test(placement_test SOURCES fleet/placement_test.cc DEPS host)
 coppice_test(heirs_test SOURCES fleet/heirs_test.cc DEPS host)
+coppice_test(frame_cache_test SOURCES storage/frame_cache_test.cc DEPS host)

@@ -67,6 +67,7 @@ void Lender::Sweep() {
              (offered->loan.has_value() && offered->lapses < WallClock::now());
     });
   });
+  if (offers_.empty()) made_.Clear();
 }
 
 absl::StatusOr<std::shared_ptr<Lender::Offered>> Lender::Extend(const peer::CutName& name) {
@@ -97,16 +98,20 @@ absl::StatusOr<peer::Frames> Lender::Fetch(const peer::FetchRequest& request) {
   for (size_t i = 0; i < hashes.size(); ++i) {
     if (frames[i].empty()) unsaved.push_back(hashes[i]);
   }
-  const engine::Peeked peeked =
-      unsaved.empty() ? engine::Peeked() : OnLoop([&] { return Peek(unsaved); });
+  std::vector<std::string> from_ram = made_.Get(unsaved, [this](std::span<const Hash> wanted) {
+    const engine::Peeked peeked = OnLoop([&] { return Peek(wanted); });
+    std::vector<std::string> made;
+    for (const std::string& blob : peeked.blobs()) {
+      made.push_back(blob.empty() ? "" : FrameOfBlob(blob));
+    }
+    return made;
+  });
 
   peer::Frames reply;
   for (int next = 0; std::string & frame : frames) {
-    if (frame.empty() && next < peeked.blobs_size()) {
-      if (const std::string& blob = peeked.blobs(next++); !blob.empty()) {
-        FaultPoint("fleet.blob_lent");
-        frame = FrameOfBlob(blob);
-      }
+    if (frame.empty()) {
+      frame = std::move(from_ram[next++]);
+      if (!frame.empty()) FaultPoint("fleet.blob_lent");
     }
     if (!frame.empty() && BugPlanted("data.serve_wrong_bytes")) {
       frame = FrameOfBlob(NodeBlob(0, AsBytes(std::string(kPageBytes, 'x'))));

@@ -6,6 +6,7 @@
 
 #include "coppice/peer.pb.h"
 #include "host/clusters/waypoint.h"
+#include "host/storage/frame_cache.h"
 #include "host/storage/storage.h"
 
 namespace coppice {
@@ -59,6 +60,7 @@ class Lender {
   const std::shared_ptr<EngineLink>& engine_;  // The current one.
   std::map<CutName, std::shared_ptr<Offered>> offers_;
   const std::shared_ptr<const void> exhibits_ = std::make_shared<char>();  // Each has a copy.
+  FrameCache made_;
 };
 
 }  // namespace coppice

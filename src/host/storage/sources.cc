@@ -11,6 +11,7 @@ using namespace std::chrono_literals;
 // has. The second round also finds a blob that moved while the first went by.
 constexpr std::array<WallClock::duration, 2> kLimitOfRound = {250ms, 4s};
 constexpr auto kRememberSilence = 2s;
+constexpr size_t kFewBlobs = 16;
 constexpr size_t kMaxSuggested = 8;
 
 }  // namespace
@@ -50,8 +51,10 @@ bool Sources::Ask(const std::string& host, WallClock::duration limit, std::vecto
                   std::vector<FramedBlob>& found) {
   peer::FetchRequest request;
   request.set_hashes(std::string(HashesBytes(wanted)));
-  absl::StatusOr<peer::Frames> reply = peers_.Call(host, &PeerStub::AsyncFetch, request,
-                                                   {.limit = limit, .lane = Peers::Lane::kBulk});
+  // A machine is waiting for so few, and they must not queue behind megabytes.
+  const auto lane = wanted.size() <= kFewBlobs ? Peers::Lane::kControl : Peers::Lane::kBulk;
+  absl::StatusOr<peer::Frames> reply =
+      peers_.Call(host, &PeerStub::AsyncFetch, request, {.limit = limit, .lane = lane});
   if (!reply.ok() || std::cmp_not_equal(reply->frames_size(), wanted.size())) return false;
 
   std::vector<Hash> lacking;
