@@ -1,5 +1,7 @@
 """The tree of clusters: forks, their isolation and clocks, and how they end."""
 
+import os
+import signal
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -78,6 +80,35 @@ def test_a_command_that_is_running_at_the_cut_finishes_in_every_copy(base):
     for cluster, twin in [(base, process)] + [(copy, process.twin(copy)) for copy in group]:
         result = twin.wait()
         assert (result.exit_code, result.stdout) == (7, cluster.id)
+
+
+def test_an_exec_that_is_running_at_the_cut_moves_no_stepped_clock(base):
+    with ThreadPoolExecutor() as threads:
+        script = "touch /run/begun; until [ -e /run/go ]; do sleep 0.05; done; touch /run/done"
+        running = threads.submit(base["m0"].exec, script)
+        eventually(lambda: base["m0"].exec("test -e /run/begun").ok, "the command has begun")
+        group = base.fork(3, clock="stepped")
+        base["m0"].exec("touch /run/go")
+        assert running.result().ok
+    for copy in group:
+        assert copy.clock_ns()["m0"] == group.cut.moment.instant_ns
+        copy["m0"].exec("touch /run/go; until [ -e /run/done ]; do sleep 0.05; done", 10).check()
+    assert len(set(group.digests())) == 1
+
+
+def test_a_clusters_own_exec_still_moves_its_stepped_clock_after_a_crash():
+    with LocalFleet("4GiB") as local, local.connect() as fleet, ThreadPoolExecutor() as threads:
+        machine = fleet.create("minimal", clock="stepped")["m1"]
+        script = "touch /run/begun; until [ -e /run/go ]; do sleep 1; done; sleep 5"
+        running = threads.submit(machine.exec, script)
+        eventually(lambda: machine.exec("test -e /run/begun").ok, "the command has begun")
+        os.kill(fleet.hosts()[0].engine_pid, signal.SIGKILL)
+        machine.exec("touch /run/go")
+        try:
+            eventually(running.done, "it has ended")
+        finally:
+            fleet.list().prune()
+        assert running.result().ok
 
 
 def test_an_exec_that_is_running_at_the_cut_answers_once_and_finishes_in_every_copy(base):

@@ -274,12 +274,12 @@ GuestTime AgentChannel::next_deadline() const {
   return next;
 }
 
-int AgentChannel::awaited_commands() const {
-  return static_cast<int>(std::ranges::count_if(state_.commands, [](const auto& entry) {
+int AgentChannel::awaited_commands(uint64_t after) const {
+  return static_cast<int>(std::ranges::count_if(state_.commands, [&](const auto& entry) {
     const saved::CommandProgress& progress = entry.second.progress;
     const bool waits_for_reader =
         progress.streaming() && progress.output_received() == progress.output_limit();
-    return !progress.background() && !waits_for_reader;
+    return entry.first > after && !progress.background() && !waits_for_reader;
   }));
 }
 

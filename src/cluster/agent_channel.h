@@ -40,7 +40,7 @@ class AgentChannel {
   bool Expire(GuestTime instant);
 
   GuestTime next_deadline() const;
-  int awaited_commands() const;
+  int awaited_commands(uint64_t after = 0) const;  // Of those with a higher number.
   size_t waiting_bytes() const;
   const AgentState& state() const { return state_; }
 

@@ -220,9 +220,9 @@ uint64_t Cluster::Fingerprint() {
   return hash;
 }
 
-int Cluster::awaited_commands() const {
+int Cluster::awaited_commands(const std::array<uint64_t, kMaxMembers>& inherited) const {
   int count = 0;
-  for (const auto& member : members_) count += member->agent().awaited_commands();
+  for (int i = 0; i < size(); ++i) count += members_[i]->agent().awaited_commands(inherited[i]);
   return count;
 }
 

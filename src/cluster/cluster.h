@@ -86,7 +86,8 @@ class Cluster {
   // The end of the first window with work in it, if no input comes; else GuestTime::max().
   GuestTime next_activity() const;
   // Running commands that are not `background`. A stepped cluster moves while there are any.
-  int awaited_commands() const;
+  // Each member's that are numbered up to `inherited` are left out.
+  int awaited_commands(const std::array<uint64_t, kMaxMembers>& inherited = {}) const;
   bool has_commands() const;  // Of either kind.
 
   const std::string& name(int member) const;

@@ -32,6 +32,7 @@ Pilot::Pilot(uint64_t id, std::shared_ptr<const HeldCut> origin, engine::Clock c
   if (clock != engine::CLOCK_UNCHANGED) gauges_.clock = clock;
   for (size_t i = 0; i < origin_->cut.members.size(); ++i) {
     gauges_.power[i] = origin_->cut.members[i].machine.registers.power;
+    inherited_[i] = origin_->cut.members[i].agent.commands_started;
   }
 }
 
@@ -167,16 +168,21 @@ void Pilot::Advance(uint64_t until_ns, Responder responder) {
 }
 
 void Pilot::Attend(const engine::Attend& attend) {
+  if (attend.claim()) {
+    uint64_t& last = inherited_[attend.machine() % kMaxMembers];
+    last = std::min(last, attend.command() - 1);
+    return;
+  }
   std::erase_if(attended_, [&](const engine::Attend& each) { return each.tag() == attend.tag(); });
   if (!attend.stop()) attended_.push_back(attend);
 }
 
-bool Pilot::IsAwaited() { return cluster().awaited_commands() > 0 || !attended_.empty(); }
+bool Pilot::IsAwaited() { return cluster().awaited_commands(inherited_) > 0 || !attended_.empty(); }
 
 bool Pilot::KeepsWallPace() {
   if (gauges_.clock == engine::CLOCK_LIVE) return true;
   return !attended_.empty() && std::ranges::all_of(attended_, &engine::Attend::at_wall_pace) &&
-         cluster().awaited_commands() == 0;
+         cluster().awaited_commands(inherited_) == 0;
 }
 
 GuestTime Pilot::RoundedUp(GuestTime time) {

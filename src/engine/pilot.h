@@ -108,6 +108,9 @@ class Pilot {
   Gauges gauges_;
   std::multimap<GuestTime, Responder> advances_;
   std::vector<engine::Attend> attended_;
+  // Each member's last command from before the fork. If those moved a stepped clock, the first
+  // input would find each sibling at another instant.
+  std::array<uint64_t, kMaxMembers> inherited_ = {};
   std::optional<Replaying> replay_;
   WallTime last_exchange_;  // When an input or an output last passed.
 };

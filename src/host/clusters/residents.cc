@@ -91,6 +91,15 @@ void Residents::Launch(std::span<const ResidentPtr> clusters, const tree::Settin
       if (BugPlanted("host.forks_keep_connections")) break;
       cluster->Offer("", std::move(hang_up), "", *first_inputs.mutable_submit());
     }
+    for (const auto& [machine, command] : cluster->tasks().RunningExecs()) {
+      engine::Request request;
+      engine::Attend& own = *request.mutable_attend();
+      own.set_cluster(cluster->engine_id());
+      own.set_machine(machine);
+      own.set_command(command);
+      own.set_claim(true);
+      engine_->Tell(std::move(request));
+    }
     if (!settings.paused()) cluster->Tell(engine::Control::RESUME, *resume.mutable_control());
     cluster->Open();
   }

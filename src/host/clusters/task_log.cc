@@ -145,6 +145,14 @@ std::shared_ptr<TaskLog::Task> TaskLog::FindTask(uint32_t machine, uint64_t comm
   return found == entries_->tasks.end() ? nullptr : found->second;
 }
 
+std::vector<std::pair<uint32_t, uint64_t>> TaskLog::RunningExecs() const {
+  std::vector<std::pair<uint32_t, uint64_t>> execs;
+  for (const auto& [machine, command] : running_) {
+    if (!FindTask(machine, command)->record.streaming()) execs.emplace_back(machine, command);
+  }
+  return execs;
+}
+
 std::vector<Input> TaskLog::HangUps() const {
   std::vector<Input> inputs;
   for (const auto& [machine, command] : running_) {

@@ -75,6 +75,8 @@ class TaskLog {
   const RequestRecord* FindRequest(const std::string& request_id) const;
   std::shared_ptr<Task> FindTask(uint32_t machine, uint64_t command) const;
 
+  // The machine and number of each running task that is not streaming. A fork begins with none.
+  std::vector<std::pair<uint32_t, uint64_t>> RunningExecs() const;
   // The inputs that close the severed connections which are still open.
   std::vector<Input> HangUps() const;
 
