@@ -81,6 +81,17 @@ std::string Speech(Tape& tape) {
       protocol::AppendFrame(how & 32 ? Type::kOutput : Type::kError, id,
                             std::string(tape.Byte() * 1_KiB, 'y'), stream);
       break;
+    case 4: {
+      const protocol::Result result = {static_cast<protocol::Outcome>(tape.Byte() % 5),
+                                       static_cast<uint32_t>(Dice(tape.Byte()).Edgy()),
+                                       std::string(tape.Take(how / 32))};
+      protocol::AppendFrame(Type::kDone, id, protocol::Encode(result), stream);
+      break;
+    }
+    case 5:
+      protocol::AppendFrame(Type::kCredit, id,
+                            protocol::Encode<protocol::Count>(Dice(tape.Byte()).Edgy()), stream);
+      break;
     default:
       const auto type = static_cast<Type>(tape.Byte() % 20);
       const std::string_view payload = tape.Take(tape.Byte() % 32);
@@ -90,15 +101,42 @@ std::string Speech(Tape& tape) {
   return stream;
 }
 
+void FillStart(Dice& dice, Input::Start& start) {
+  const std::string text = dice.OneIn(16) ? std::string(1, '\0') : "text";
+  switch (dice.Below(8)) {
+    case 0: start.mutable_read_file()->set_path(text); break;
+    case 1: start.mutable_write_file()->set_path(text); break;
+    case 2: start.mutable_connect()->set_port(dice.Edgy()); break;
+    case 3: start.mutable_connect()->set_socket(text); break;
+    case 4: start.mutable_run()->mutable_terminal()->set_rows(dice.Edgy()); [[fallthrough]];
+    default: start.mutable_run()->add_arguments(text);
+  }
+  if (dice.OneIn(2)) start.mutable_input()->resize(dice.Below(dice.OneIn(8) ? 600_KiB : 100));
+  start.set_more_input(dice.OneIn(2));
+  start.set_streaming(dice.OneIn(2));
+  start.set_background(dice.OneIn(4));
+  start.set_timeout_ns(dice.Pick({uint64_t{0}, dice.Below(500), dice.Edgy()}));
+  start.set_output_bytes(dice.Pick({uint64_t{0}, dice.Below(100_KiB), dice.Edgy()}));
+}
+
 Input AnyInput(Tape& tape) {
   Input input;
-  const uint8_t how = tape.Byte();
-  if (how & 1) input.mutable_start()->mutable_run()->add_arguments("true");
-  if (how & 2) input.mutable_start()->set_input(std::string(how * 2_KiB, 'x'));
-  if (how & 4) input.mutable_start()->set_more_input(true);
-  if (how & 8) input.mutable_start()->set_streaming(true);
-  if (Input more; more.ParseFromString(std::string(tape.Take(tape.Byte() % 32)))) {
-    input.MergeFrom(more);
+  Dice dice(tape.Number(2));
+  const auto name_one = [&](auto* request) {
+    request->set_command(dice.Below(4));
+    return request;
+  };
+  switch (dice.Below(10)) {
+    case 0: name_one(input.mutable_write())->set_close(true); break;
+    case 1: name_one(input.mutable_write())->mutable_bytes()->resize(dice.Below(300_KiB)); break;
+    case 2:
+      name_one(input.mutable_grant());
+      input.mutable_grant()->set_bytes(dice.Edgy());
+      break;
+    case 3: name_one(input.mutable_signal()); break;
+    case 4: name_one(input.mutable_resize()); break;
+    case 5: name_one(input.mutable_cancel()); break;
+    default: FillStart(dice, *input.mutable_start());
   }
   return input;
 }

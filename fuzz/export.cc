@@ -3,6 +3,7 @@
 
 #include "base/temporary_folder.h"
 #include "cluster/cluster.h"
+#include "cluster/saved.pb.h"
 #include "fuzz/blobs_in_memory.h"
 #include "fuzz/fuzz.h"
 #include "fuzz/machine/arena.h"
@@ -32,8 +33,44 @@ void DamageBytes(Tape& tape, std::string& bytes) {
   }
 }
 
+// Changes one field, at any depth.
+void DamageField(Dice& dice, google::protobuf::Message& message) {
+  using Field = google::protobuf::FieldDescriptor;
+  const google::protobuf::Reflection& to = *message.GetReflection();
+  const google::protobuf::Descriptor& type = *message.GetDescriptor();
+  const Field* field = type.field(static_cast<int>(dice.Below(type.field_count())));
+  const uint64_t value = dice.OneIn(2) ? dice.Below(20) : dice.Edgy();
+  if (field->is_repeated()) {
+    if (field->cpp_type() != Field::CPPTYPE_MESSAGE) return;
+    const int size = to.FieldSize(message, field);
+    const int index = static_cast<int>(value % (size + 1));
+    return DamageField(dice, index == size ? *to.AddMessage(&message, field)
+                                           : *to.MutableRepeatedMessage(&message, field, index));
+  }
+  switch (field->cpp_type()) {
+    case Field::CPPTYPE_MESSAGE: return DamageField(dice, *to.MutableMessage(&message, field));
+    case Field::CPPTYPE_UINT64: return to.SetUInt64(&message, field, value);
+    case Field::CPPTYPE_UINT32: return to.SetUInt32(&message, field, value);
+    case Field::CPPTYPE_BOOL: return to.SetBool(&message, field, value % 2);
+    default: return to.SetString(&message, field, std::string(value % 100, char(value)));
+  }
+}
+
+template <typename Message>
+void DamageMessage(Dice dice, StateFile& file) {
+  Message message;
+  if (!message.ParseFromString(BytesOf(file))) return;
+  DamageField(dice, message);
+  file = message.SerializeAsString();
+}
+
 void Damage(Tape& tape, Pool& pool, StateFiles& files) {
   const uint8_t choice = tape.Byte();
+  if (choice / 32 == 1)
+    return DamageMessage<saved::Cluster>(Dice(tape.Number(2)), files["cluster.state"]);
+  if (choice / 32 == 2)
+    return DamageMessage<saved::Network>(Dice(tape.Number(2)), files["m1/network"]);
+  if (choice / 32 == 3) return DamageMessage<saved::Agent>(Dice(tape.Number(2)), files["m0/agent"]);
   const auto file = choice >= 128 && files.contains("m1/registers")
                         ? files.find("m1/registers")
                         : std::next(files.begin(), choice % files.size());

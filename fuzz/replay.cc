@@ -1,26 +1,59 @@
-// Stands in for libFuzzer in ordinary builds: runs a target on the files and folders that it is
-// given.
+// Stands in for libFuzzer in ordinary builds.
+//
+//   fuzz-NAME PATH...                   runs those files, and the files in those folders
+//   fuzz-NAME --random SECONDS FILE     runs random inputs, each of which it first puts in FILE
 
+#include <chrono>
 #include <filesystem>
+#include <random>
 #include <set>
 #include <span>
 
 #include "base/file.h"
 #include "fuzz/fuzz.h"
 
-int main(int argc, char** argv) {
-  namespace fs = std::filesystem;
+namespace coppice {
+namespace {
+
+namespace fs = std::filesystem;
+
+void Replay(std::span<char*> paths) {
   std::set<fs::path> inputs;
-  for (const char* path : std::span(argv + 1, argc - 1)) {
+  for (const char* path : paths) {
     if (fs::is_directory(path)) {
       inputs.insert(fs::directory_iterator(path), {});
     } else {
       inputs.insert(path);
     }
   }
-  coppice::Require(!inputs.empty(), "there is no input; name files or folders");
+  Require(!inputs.empty(), "there is no input; name files or folders");
   for (const fs::path& path : inputs) {
     fmt::print(stderr, "{}\n", path.string());
-    coppice::Fuzz(coppice::ReadFile(path).value());
+    Fuzz(ReadFile(path).value());
+  }
+}
+
+void RunRandom(std::chrono::seconds duration, const fs::path& file) {
+  std::mt19937_64 random(std::random_device{}());
+  uint64_t count = 0;
+  for (const auto end = std::chrono::steady_clock::now() + duration;
+       std::chrono::steady_clock::now() < end; ++count) {
+    const size_t longest = 16 << random() % 7;
+    std::string input(random() % longest, '\0');
+    for (char& byte : input) byte = static_cast<char>(random());
+    Require(WriteFile(file, input).ok(), "cannot write {}", file.string());
+    Fuzz(input);
+  }
+  fmt::print(stderr, "Done {} runs in {} second(s)\n", count, duration.count());
+}
+
+}  // namespace
+}  // namespace coppice
+
+int main(int argc, char** argv) {
+  if (argc == 4 && std::string_view(argv[1]) == "--random") {
+    coppice::RunRandom(std::chrono::seconds(std::atoi(argv[2])), argv[3]);
+  } else {
+    coppice::Replay(std::span(argv + 1, argc - 1));
   }
 }

@@ -7,6 +7,8 @@
 namespace coppice::arena {
 namespace {
 
+constexpr uint64_t kReadableAndWritable = 0x06;
+
 void WriteTables(MachineState& state) {
   const auto set = [&](uint64_t table, uint64_t index, uint64_t entry) {
     Put(state, table * kPageBytes + index * sizeof entry, entry);
@@ -32,6 +34,7 @@ void WriteTables(MachineState& state) {
       if (page - kCode < kCodePages && space == 2) frame = kOtherCode + page - kCode;
       entries[page] = EntryFor(frame, kLeaf | (space < kSpaces ? kForUser : 0));
     }
+    entries[kOnlyRunnable] &= ~kReadableAndWritable;
     Put(state, (kLeaves + space) * kPageBytes, entries);
   }
 }

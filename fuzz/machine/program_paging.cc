@@ -96,8 +96,18 @@ void Program::SwitchSpace() {
 }
 
 void Program::SwitchStatus() {
-  code_.Set(kT0, dice_.Pick({kStatusSum, kStatusSum, kStatusMxr, kStatusSie, kStatusFs}));
-  code_.OpImmediate(dice_.OneIn(2) ? "csrrs" : "csrrc", 0, kT0, isa::kSstatus);
+  const uint64_t bit = dice_.Pick({kStatusSum, kStatusSum, kStatusMxr, kStatusSie, kStatusFs});
+  code_.Set(kT0, bit);
+  const bool set = dice_.OneIn(2);
+  code_.OpImmediate(set ? "csrrs" : "csrrc", 0, kT0, isa::kSstatus);
+  if (dice_.OneIn(2)) return;
+
+  // The same load, before and after the bit flips again.
+  code_.Set(kT1, bit == kStatusMxr ? View() + kOnlyRunnable * kPageBytes : Address());
+  code_.OpImmediate("ld", kA0, kT1, 0);
+  code_.OpImmediate(set ? "csrrc" : "csrrs", 0, kT0, isa::kSstatus);
+  code_.OpImmediate("ld", kA0, kT1, 0);
+  Fold(kA0);
 }
 
 }  // namespace coppice
