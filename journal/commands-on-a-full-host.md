@@ -48,3 +48,27 @@ Each has only 15 forks, and the machines differ by more than the variants do, so
 A trace of those forks says what is left. The lender hashes what the parent has written since it was last hashed, which took 15 to 50 ms for a quiet
 parent, and up to 700 for a busy one when three forks came together. Listing the hot pages took 20 to 80 ms more, and fetching them 70 to 220.
 A far sibling cannot start before the first two are done.
+
+## On five real hosts
+
+Thirty hosts held 200,000 short rollouts an hour, but groups were usable only after 4 s at the median, with CPU to spare. We looked at five, at 33,000
+an hour. Each borrowed cut had about 2,000 reads that waited for a peer, and of the 16,384 hot blobs only 3,000 to 10,000 were new to the far host. The rest
+were the environment's, which other families keep warm. So we thought that the list was simply too short.
+
+| seed 4; 13 or 17 forks | waits a loan | usable p50 | max | a command, p99 |
+|---|---|---|---|---|
+| as it was: 2 s of pages, 16,384 at most | 2,100 | 886 | 2,927 | 3,214 |
+| a minute's, and up to 32,768 fetched | 350 | 1,382 | 2,516 | 2,002 |
+| 8 s, up to 8,192 fetched, and the two changes below | 2,000 | 1,104 | 2,866 | 3,384 |
+| **2 s, and the two changes below** | 2,600 | 959 | 2,067 | 2,816 |
+
+It was not that. A long list holds nearly the whole difference, and does end the waits, but it takes 0.5 to 2 s to arrive, and the first commands queue
+behind it. A middling one ends none of them. Our guess now is that what a busy guest touches next is mostly memory that it has not used lately, which no list by
+age can foresee. The middling list is `experiments/longer-hot-list.patch`.
+
+We kept two changes, whose effect on five hosts is within the noise, because their cost grows with the number of hosts in a group. The lender reads and compresses
+each page once for all its borrowers, and a fault's few pages take the connection that bulk fetches do not. Hosts also connect to each other when they start: a handshake can outlast
+the 50 ms for which a fork waits for a host, and the slowest forks of the thirty came in the first minute.
+
+**So a group that spans hosts is still usable only after about a second, or several.** We would next run one copy ahead on the lender, to learn which pages the far ones
+will want, and let a guest overwrite a whole page without fetching it.

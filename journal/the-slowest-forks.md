@@ -82,3 +82,10 @@ three changes. Compaction does show, as one or two writes of 10 to 30 ms in ever
 
 What is left on a full host is a write to etcd that takes 11 to 14 ms instead of 3, about once in a hundred. We suspect the file system's
 own threads, which `fsync` waits for and which we do not raise. We have not shown it.
+
+## A tail that got worse
+
+Under training load, the second slowest of 100 groups was usable after 660 to 890 ms, against 190 to 280 before. The slow ones came while the host's memory was growing,
+needed only 1 to 3 ms of guest time, and left much of the CPUs idle. We suspected that threads which grow the pool wait for each other in the kernel, since each chunk is a
+change to the address space. Mapping 128 chunks at a time (`experiments/map-many-chunks.patch`) gave a slowest of 228, 359 and 383 ms in three short runs, against 369, 256 and 768.
+That shows nothing, so we left it out. One run without the raised priorities had no slow group, but it came straight after another, on memory that had just been used. The cause is open.
