@@ -62,6 +62,8 @@ were the environment's, which other families keep warm. So we thought that the l
 | 8 s, up to 8,192 fetched, and the two changes below | 2,000 | 1,104 | 2,866 | 3,384 |
 | **2 s, and the two changes below** | 2,600 | 959 | 2,067 | 2,816 |
 
+With another seed the last two rows changed places: 1,039 and 1,236 at the median, and 2,503 and 3,283 at worst.
+
 It was not that. A long list holds nearly the whole difference, and does end the waits, but it takes 0.5 to 2 s to arrive, and the first commands queue
 behind it. A middling one ends none of them. Our guess now is that what a busy guest touches next is mostly memory that it has not used lately, which no list by
 age can foresee. The middling list is `experiments/longer-hot-list.patch`.
