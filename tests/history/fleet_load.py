@@ -196,13 +196,6 @@ class FleetLoad(Load):
                 return answer["made"]
         return []
 
-    def _settled_ancestors(self, rng: random.Random) -> list[str]:
-        """The first finishes any command that the root was running, or a step would overlap it."""
-        group = self._spread(rng, self._root, clock="stepped")
-        for cluster in group[:1]:
-            self.patient.call("advance", request=new_request(), cluster=cluster)
-        return group
-
     def _pause_a_new_group(self, rng: random.Random) -> None:
         if self._client is not self.patient or not (group := self._spread(rng, self._root)):
             return
@@ -214,7 +207,7 @@ class FleetLoad(Load):
 
     def _train(self, rng: random.Random) -> None:
         """Forks a stepped cluster onto three hosts, runs a step in each copy, and keeps one."""
-        after, number, family = "", 0, self._settled_ancestors(rng)[:1]
+        after, number, family = "", 0, self._spread(rng, self._root, clock="stepped")[:1]
         call = self.patient.call
         while not self._stopping.wait(0.05):
             paused = rng.random() < 0.3

@@ -48,12 +48,12 @@ class WideLoad(FleetLoad):
 
     def _follow_triplets(self, rng: random.Random) -> None:
         """Stepped siblings get the same faults and work. One of them then begets the next three."""
-        triplets = self._settled_ancestors(rng)
-        parent, after = triplets[0], ""
+        parent, triplets, after = self._root, list[str](), ""
         while not self._stopping.wait(0.05):
-            if not (children := self._spread(rng, parent)):
+            if not (children := self._spread(rng, parent, clock="stepped")):
                 continue
-            self.patient.call("prune", request=new_request(), clusters=triplets, force=True)
+            if triplets:
+                self.patient.call("prune", request=new_request(), clusters=triplets, force=True)
             triplets, parent = children, rng.choice(children)
             states = [(after, self._look_at(rng, triplets, after))]
             for act in rng.sample(ACTS, len(ACTS)):
