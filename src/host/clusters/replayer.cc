@@ -62,17 +62,34 @@ absl::StatusOr<Waypoint> Replayer::Reach(const std::shared_ptr<EngineLink>& engi
   if (std::optional<Waypoint> borrowed = Shortcut(engine, goal)) return *std::move(borrowed);
   ++under_way_;
   const absl::Cleanup finished = [this] { --under_way_; };
+  Shortcuts shortcuts;
+  absl::StatusOr<Waypoint> reached = Replay(engine, goal, shortcuts);
+  if (reached.ok() || !shortcuts.taken) return reached;
+
+  // A standby has one copy, which may have gone since, and a waypoint may rest on one.
+  if (absl::IsDataLoss(reached.status()) || absl::IsUnavailable(reached.status())) reached_.clear();
+  if (!absl::IsDataLoss(reached.status()) || BugPlanted("standby.trust_the_record")) return reached;
+  shortcuts.allowed = false;
+  return Replay(engine, goal, shortcuts);
+}
+
+absl::StatusOr<Waypoint> Replayer::Replay(const std::shared_ptr<EngineLink>& engine,
+                                          const Goal& goal, Shortcuts& shortcuts) {
   ASSIGN_OR_RETURN(tree::Recipe recipe, SoundRecipe(goal));
   RETURN_IF_ERROR(CheckVersion(recipe));
-  const uint64_t skipped_cost_ns = SkipToStandby(recipe);
+  const tree::PositionKey recorded = KeyOf(recipe.checkpoint.position());
+  const uint64_t skipped_cost_ns = shortcuts.allowed ? SkipToStandby(recipe) : 0;
+  shortcuts.taken = KeyOf(recipe.checkpoint.position()) != recorded;
 
   Waypoint at;
   for (const Segment& segment : recipe.segments) {
     const auto turn = turns_.Take(segment.cluster);
     const bool is_first = &segment == &recipe.segments.front();
-    const Waypoint* nearest = Nearest(engine, segment.cluster, segment.end);
+    const Waypoint* nearest =
+        shortcuts.allowed ? Nearest(engine, segment.cluster, segment.end) : nullptr;
     if (nearest != nullptr && KeyOf(nearest->position) >= KeyOf(recipe.checkpoint.position())) {
       at = *nearest;
+      shortcuts.taken = true;
     } else if (is_first) {
       ASSIGN_OR_RETURN(at, Load(engine, recipe.checkpoint, skipped_cost_ns));
       reached_[segment.cluster][KeyOf(at.position)] = at;
@@ -186,7 +203,7 @@ uint64_t Replayer::SkipToStandby(tree::Recipe& recipe) {
 }
 
 bool Replayer::CanRead(const tree::Standby& standby) {
-  if (BugPlanted("standby.trust_the_record")) return true;
+  if (BugPlanted("standby.trust_the_record") || BugPlanted("standby.seen_too_early")) return true;
   const std::vector<std::string> roots = tree::RootsOf(standby.cut());
   if (standby.host() == journal_.host().name()) {
     return std::ranges::all_of(roots, [&](const std::string& root) { return storage_.Has(root); });

@@ -53,6 +53,14 @@ class Replayer {
   void Forget();
 
  private:
+  // Starting from a standby, or from where an earlier replay got to.
+  struct Shortcuts {
+    bool allowed = true;
+    bool taken = false;
+  };
+  absl::StatusOr<Waypoint> Replay(const std::shared_ptr<EngineLink>& engine, const Goal& goal,
+                                  Shortcuts& shortcuts);
+
   using Segment = tree::Recipe::Segment;
   using Waypoints = std::map<tree::PositionKey, Waypoint>;
 
