@@ -103,6 +103,8 @@ absl::StatusOr<StoreKeeper::Findings> StoreKeeper::Scrub() {
        journal_.Read([](const tree::Tree& tree) { return tree.environments(); })) {
     const std::string& manifest = environment.checkpoint().manifest();
     if (storage_.Find(manifest).ok()) continue;
+    // A page that comes back before its branch would otherwise be collected as garbage.
+    const Storage::Hold hold = storage_.TakeHold();
     if (environments_.Restore(key).ok() && storage_.Find(manifest).ok()) {
       findings.repaired.push_back(fmt::format(
           "environment {} was damaged, and was copied from the cache", environment.name()));
