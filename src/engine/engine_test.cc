@@ -60,7 +60,14 @@ TEST(Engine, ACommandThatRunsAtTheCutEndsInEveryCopy) {
   const uint64_t parent = engine.Start(engine.BootBareMetal("errand_guest", 1), 1)[0];
   engine.Submit({parent}, "spin 5000");
   ASSERT_TRUE(engine.Advance(parent, 3ms).ok());
-  for (const uint64_t sibling : Ids(engine.Fork(parent, 3, CLOCK_STEPPED)->siblings)) {
+  const Ids stepped = engine.Fork(parent, 3, CLOCK_STEPPED)->siblings;
+  for (const uint64_t sibling : Ids(engine.Fork(parent, 3, CLOCK_LIVE)->siblings)) {
+    EXPECT_TRUE(Eventually([&] { return engine.HistoryOf(sibling).ends.size() == 1; }));
+  }
+  // It was the parent's, so it does not itself move a stepped clock.
+  for (const uint64_t sibling : stepped) {
+    EXPECT_EQ(engine.ClockOf(sibling), 3ms);
+    ASSERT_TRUE(engine.Advance(sibling, 1s).ok());
     EXPECT_TRUE(Eventually([&] { return engine.HistoryOf(sibling).ends.size() == 1; }));
   }
 }
