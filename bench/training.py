@@ -207,7 +207,7 @@ def watch(fleet: coppice.Fleet, runs: list[Future[Tally]], tally: Tally) -> None
             return
 
 
-def measure(options: argparse.Namespace, folder: Path) -> dict[str, Any]:
+def measure(options: argparse.Namespace, folder: Path, tally: Tally) -> dict[str, Any]:
     """Starts the processes, and watches the fleet until they are done."""
     spawn = multiprocessing.get_context("spawn")  # gRPC does not survive a fork.
     with coppice.connect(folder) as fleet, ProcessPoolExecutor(options.processes, spawn) as pool:
@@ -216,7 +216,6 @@ def measure(options: argparse.Namespace, folder: Path) -> dict[str, Any]:
             pool.submit(train_in_process, options, folder, base.id, index)
             for index, base in enumerate(bases)
         ]
-        tally = Tally()
         watch(fleet, runs, tally)
         for run in runs:
             tally.add(dict(run.result().samples))
@@ -225,8 +224,8 @@ def measure(options: argparse.Namespace, folder: Path) -> dict[str, Any]:
         return {"peak_resident_mib": figures.peak_resident_mib(fleet.hosts())} | tally.figures()
 
 
-def main() -> int:
-    parser = figures.command_line(__doc__)
+def parse_command_line(description: str | None) -> argparse.Namespace:
+    parser = figures.command_line(description)
     parser.add_argument("--seconds", type=float, default=600, help="for which steps arrive")
     parser.add_argument("--rate", type=float, default=1500, help="rollouts offered an hour")
     parser.add_argument("--think", type=float, default=1, help="mean seconds between commands")
@@ -238,9 +237,13 @@ def main() -> int:
     parser.add_argument("--tally", metavar="FILE", help="also save every sample, for tally.py")
     if parser.parse_args().short:
         parser.set_defaults(**SHORT)
-    options = parser.parse_args()
+    return parser.parse_args()
+
+
+def main() -> int:
+    options = parse_command_line(__doc__)
     with figures.fleet_folder(options) as folder:
-        measured = measure(options, folder)
+        measured = measure(options, folder, Tally())
     figures.report(options, measured)
     return 1 if measured["rollouts"]["wrong_answers"] else 0
 
