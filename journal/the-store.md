@@ -45,3 +45,15 @@ frames as they are, checked, on six threads, takes 0.36 s.
 At first the daemon rested ten times as long as a collection had taken. But a collection waits for the
 saves that are under way, so it seemed slowest just when the disk filled fastest, and a pruned hog's
 1.3 GiB stayed for a minute and more. The rest now follows the CPU time.
+
+## Damage that has only been half found
+
+A test failed once, on a fast machine, when a host was stopped 0.9 s after a cluster had lost a spilled page. The repair
+runs every second, so on slower machines it had always come first. The stop's checkpoint was saved in the belief that the
+other lost packs were still there, and the repair found them gone just before it was recorded.
+
+That was the lucky order. With the repair held back, the same checkpoint was *recorded*, and the inputs that could
+recompute it were then garbage. So no checkpoint is now recorded between meeting damage and reading the whole store, one that
+loses a part meanwhile is written again, and a host repairs before it stops. We could instead read back every page that a
+checkpoint names, which would also catch damage that nothing has met. But a checkpoint would then cost its whole size rather
+than what changed, and on one disk it could still be damaged a moment later. In a fleet, the other two copies are checked as they arrive.

@@ -7,6 +7,7 @@ import signal
 from collections.abc import Iterator
 from pathlib import Path
 
+import outages
 import probe
 import pytest
 from host_meter import HostMeter, weigh
@@ -104,9 +105,9 @@ def test_a_checkpoint_is_written_again_from_its_running_cluster(local, fleet, ki
     assert_sound_after_a_restart(local, cluster, noise)
 
 
-@each_kind
-def test_spilled_pages_are_recomputed_by_replay(local, fleet, kind, rng):
-    noise = Noise(64, seed=2)
+def recover_from_damaged_spill(
+    fleet: coppice.Fleet, noise: Noise, kind: str, rng: random.Random
+) -> coppice.Cluster:
     cluster = with_noise(fleet, noise)
     cluster.pause()
     before = packs(fleet)
@@ -121,7 +122,31 @@ def test_spilled_pages_are_recomputed_by_replay(local, fleet, kind, rng):
     cluster.resume()
     noise.verify(cluster)
     assert fleet.hosts()[0].counters["store_damaged_blobs"] > 0
+    return cluster
+
+
+@each_kind
+def test_spilled_pages_are_recomputed_by_replay(local, fleet, kind, rng):
+    noise = Noise(64, seed=2)
+    cluster = recover_from_damaged_spill(fleet, noise, kind, rng)
     assert_sound_after_a_restart(local, cluster, noise)
+
+
+def test_a_checkpoint_that_comes_before_the_repair_is_whole(local, fleet, rng):
+    """One lost pack has been noticed, and the store still believes in the others."""
+    fleet.create("minimal").prune()
+    local.down()
+    local.up({"COPPICE_PLANT": "host.no_repair_job," + os.environ.get("COPPICE_PLANT", "")})
+    noise = Noise(64, seed=10)
+    cluster = recover_from_damaged_spill(fleet, noise, "delete", rng)
+    cluster.protect()
+    log = local.dir / "logs/h0.log"
+    eventually(lambda: f"checkpointed {cluster.id}" in log.read_text(), "it was checkpointed")
+    outages.kill(local, "h0")
+    local.up()
+    check = fleet.check()
+    assert check.problems == [] and not any(cluster.id in line for line in check.repaired)
+    noise.verify(cluster)
 
 
 def size(pack: Path) -> int:

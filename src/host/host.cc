@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/fault_point.h"
 #include "base/file.h"
 #include "host/storage/holders.h"
 
@@ -73,8 +74,9 @@ absl::Status Host::Start() {
   });
   Keep("fetching environments", 500ms, [this] { return spreader.FetchDue(); });
   Keep("replication", 500ms, [this] { return replicator.RepairIfDue(); });
-  Keep("repair", 1s,
-       [this] { return keeper.NeedsRepair() ? keeper.Repair().status() : absl::OkStatus(); });
+  if (!BugPlanted("host.no_repair_job")) {
+    Keep("repair", 1s, [this] { return keeper.RepairIfNeeded(); });
+  }
   return absl::OkStatus();
 }
 
@@ -83,7 +85,10 @@ absl::Status Host::Stop() {
   const WallClock::time_point began = WallClock::now();
   absl::Status status = [&] {
     const auto turn = last_checkpoints_.Take("stop");
-    return checkpointer.StopAndTakeAll();
+    absl::Status taken = checkpointer.StopAndTakeAll();
+    // What is in RAM may be the last copy of a checkpoint that seemed to need no writing.
+    taken.Update(keeper.RepairIfNeeded());
+    return taken;
   }();
   // If the whole fleet is stopping, the hosts before this one still need it for their copies.
   std::vector<std::string> others =

@@ -255,10 +255,23 @@ absl::Status Store::AddPack(const PackBuilder& builder, bool wanted) {
 
 absl::StatusOr<uint64_t> Store::Scrub() {
   const uint64_t before = damaged_blobs_;
+  const Lock lock(scrubbing_);
+  RETURN_IF_ERROR(CheckAllPacks());
+  return damaged_blobs_ - before;
+}
+
+absl::Status Store::ScrubIfSuspect() {
+  if (damaged_blobs_ == scrubbed_damage_) return absl::OkStatus();
+  const Lock lock(scrubbing_);
+  return damaged_blobs_ == scrubbed_damage_ ? absl::OkStatus() : CheckAllPacks();
+}
+
+absl::Status Store::CheckAllPacks() {
   for (const auto& [pack, unused] : ListPacks()) {
     RETURN_IF_ERROR(CheckPack(pack, [](const PackEntry&, std::string_view) {}));
   }
-  return damaged_blobs_ - before;
+  scrubbed_damage_ = damaged_blobs_.load();
+  return absl::OkStatus();
 }
 
 absl::Status Store::CheckPack(uint32_t pack,

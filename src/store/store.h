@@ -36,6 +36,8 @@ class Store final : public BlobStore {
   // Reads and checks every blob, and returns how many were damaged or lost. Find is then exact, and
   // the next Collect rewrites the packs that they were in.
   absl::StatusOr<uint64_t> Scrub();
+  // Scrubs if damage has been met since the last scrub ended.
+  absl::Status ScrubIfSuspect();
 
   // Takes every sound blob that it lacks from another store. It works a pack at a time, on several
   // threads, and compresses nothing again, so it is many times faster than CopyCheckpoint.
@@ -88,6 +90,7 @@ class Store final : public BlobStore {
   absl::Status AddNewBlobs(const PackBuilder& builder);
   absl::Status AddPack(const PackBuilder& builder, bool wanted);
 
+  absl::Status CheckAllPacks() ABSL_EXCLUSIVE_LOCKS_REQUIRED(scrubbing_);
   // Visits the pack's blobs that are in use and sound, and forgets those that are not sound.
   absl::Status CheckPack(uint32_t pack,
                          absl::FunctionRef<void(const PackEntry&, std::string_view frame)> visit,
@@ -100,7 +103,9 @@ class Store final : public BlobStore {
   std::atomic<uint32_t> last_pack_{0};
   std::atomic<uint32_t> losses_{1};
   std::atomic<uint64_t> damaged_blobs_{0};
+  std::atomic<uint64_t> scrubbed_damage_{0};  // The same, when the last scrub ended.
 
+  Mutex scrubbing_;
   Mutex collecting_;
   // Shared by whatever tells a caller that a blob is here, and exclusive while garbage is swept.
   std::shared_mutex sweeping_;

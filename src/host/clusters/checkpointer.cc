@@ -100,8 +100,7 @@ absl::Status Checkpointer::Record(const tree::ClusterId& id, tree::Checkpoint& c
       preferred.push_back(child.owner());
     }
   });
-  ASSIGN_OR_RETURN(const Replicator::Spread spread,
-                   replicator_.Replicate(roots, Replicator::Need::kAllCopies, preferred));
+  ASSIGN_OR_RETURN(const Replicator::Spread spread, Replicate(roots, preferred));
   checkpoint.mutable_hosts()->Assign(spread.hosts.begin(), spread.hosts.end());
   sent_bytes_ += spread.sent_bytes;
   rest_until_ = began + std::chrono::duration_cast<WallClock::duration>(
@@ -114,6 +113,19 @@ absl::Status Checkpointer::Record(const tree::ClusterId& id, tree::Checkpoint& c
   spdlog::info("checkpointed {}, and copied {} bytes of it in {:.3f} s", id, spread.sent_bytes,
                SecondsSince(began));
   return absl::OkStatus();
+}
+
+// A save takes the store's word for what it has, and recording it gives up the history that could
+// recompute that. So once any damage has been met, all of it must be found first.
+absl::StatusOr<Replicator::Spread> Checkpointer::Replicate(
+    const std::vector<std::string>& roots, const std::vector<std::string>& preferred) {
+  if (!BugPlanted("checkpoint.trust_a_damaged_store")) {
+    RETURN_IF_ERROR(Blocking([&] { return storage_.store().ScrubIfSuspect(); }));
+  }
+  auto spread = replicator_.Replicate(roots, Replicator::Need::kAllCopies, preferred);
+  if (!absl::IsDataLoss(spread.status())) return spread;
+  return absl::AbortedError(
+      "the store lost part of a checkpoint before it was recorded; try again");
 }
 
 bool Checkpointer::IsWorthOne(const engine::CutTaken& fork, const tree::Settings& settings) {

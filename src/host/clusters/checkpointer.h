@@ -50,6 +50,8 @@ class Checkpointer {
   absl::StatusOr<tree::Checkpoint> CutAndWrite(const ResidentPtr& cluster, bool background);
   absl::StatusOr<tree::Checkpoint> Write(const Waypoint& cut, bool background);
   absl::Status Record(const tree::ClusterId& id, tree::Checkpoint& checkpoint);
+  absl::StatusOr<Replicator::Spread> Replicate(const std::vector<std::string>& roots,
+                                               const std::vector<std::string>& preferred);
   bool IsNeeded(const ForkCut& fork) const;
   absl::Status TakeAtFork(const ForkCut& fork);
   absl::StatusOr<ResidentPtr> MostDue(EngineLink& engine);

@@ -141,6 +141,11 @@ absl::StatusOr<StoreKeeper::Findings> StoreKeeper::Repair() {
   return findings;
 }
 
+absl::Status StoreKeeper::RepairIfNeeded() {
+  { const auto wait = turns_.Take("repair"); }
+  return NeedsRepair() ? Repair().status() : absl::OkStatus();
+}
+
 bool StoreKeeper::NeedsRepair() const {
   return storage_.store().usage().damaged_blobs != repaired_damage_;
 }

@@ -41,10 +41,11 @@ class StoreKeeper {
   // Scrubs, and then replaces each other damaged checkpoint: with a new one if the cluster is
   // running, or else by recomputing it. What neither can mend is a problem, as are missing copies.
   absl::StatusOr<Findings> Repair();
-  // Whether the store has met damage since the last Repair.
-  bool NeedsRepair() const;
+  // Waits for a Repair that is under way, and makes one if the store has met damage since.
+  absl::Status RepairIfNeeded();
 
  private:
+  bool NeedsRepair() const;
   std::set<std::string> Roots() const;
   std::set<std::string> WithLoans(std::set<std::string> roots) const;
   // Those that this host has some of, even if only the top.
