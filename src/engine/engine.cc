@@ -70,6 +70,12 @@ absl::Status Engine::Dispatch(engine::Request& request, Responder& responder) {
                      pilot.Attend(attend);
                      responder.Send(engine::Reply());
                    });
+    case Request::kOwnCommands:
+      return Visit(request.own_commands().cluster(), responder,
+                   [own = request.own_commands()](Pilot& pilot, Responder responder) {
+                     pilot.OwnCommands(own.machine(), own.first_command());
+                     responder.Send(engine::Reply());
+                   });
     case Request::kReplay: {
       const uint64_t cluster = request.replay().cluster();
       return Visit(cluster, responder,

@@ -168,13 +168,13 @@ void Pilot::Advance(uint64_t until_ns, Responder responder) {
 }
 
 void Pilot::Attend(const engine::Attend& attend) {
-  if (attend.claim()) {
-    uint64_t& last = inherited_[attend.machine() % kMaxMembers];
-    last = std::min(last, attend.command() - 1);
-    return;
-  }
   std::erase_if(attended_, [&](const engine::Attend& each) { return each.tag() == attend.tag(); });
   if (!attend.stop()) attended_.push_back(attend);
+}
+
+void Pilot::OwnCommands(uint32_t machine, uint64_t first_command) {
+  uint64_t& last = inherited_[machine % kMaxMembers];
+  last = std::min(last, first_command - 1);
 }
 
 bool Pilot::IsAwaited() { return cluster().awaited_commands(inherited_) > 0 || !attended_.empty(); }

@@ -46,6 +46,7 @@ class Pilot {
   void Control(engine::Control::Run run, engine::Clock clock);
   void Advance(uint64_t until_ns, Responder responder);
   void Attend(const engine::Attend& attend);
+  void OwnCommands(uint32_t machine, uint64_t first_command);
   // Requests that come after it must wait until it is over.
   void Replay(engine::Replay replay, Responder responder);
   absl::StatusOr<Cut> TakeCut();

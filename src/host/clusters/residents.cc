@@ -93,11 +93,10 @@ void Residents::Launch(std::span<const ResidentPtr> clusters, const tree::Settin
     }
     for (const auto& [machine, command] : cluster->tasks().RunningExecs()) {
       engine::Request request;
-      engine::Attend& own = *request.mutable_attend();
+      engine::OwnCommands& own = *request.mutable_own_commands();
       own.set_cluster(cluster->engine_id());
       own.set_machine(machine);
-      own.set_command(command);
-      own.set_claim(true);
+      own.set_first_command(command);
       engine_->Tell(std::move(request));
     }
     if (!settings.paused()) cluster->Tell(engine::Control::RESUME, *resume.mutable_control());
