@@ -80,10 +80,7 @@ class RpcServer {
   void Serve(void (Owner::*accept)(grpc::ServerContext*, Request*,
                                    grpc::ServerAsyncResponseWriter<Reply>*, Rest...),
              Handler handler) {
-    KeepAccepting([=, this](Exchange& exchange) {
-      Request request;
-      grpc::ServerAsyncResponseWriter<Reply> responder(&exchange.context);
-      if (!exchange.Accept(*this, accept, &request, &responder)) return;
+    ServeEach(accept, [=](Exchange& exchange, const Request& request, auto& responder) {
       exchange.Identify(request);
       const absl::StatusOr<Reply> reply = handler(request, exchange.call);
       exchange.Finish(reply.status(), [&](void* tag) { exchange.Answer(responder, reply, tag); });
@@ -96,10 +93,7 @@ class RpcServer {
   void ServeOffLoop(void (Owner::*accept)(grpc::ServerContext*, Request*,
                                           grpc::ServerAsyncResponseWriter<Reply>*, Rest...),
                     Handler handler) {
-    KeepAccepting([=, this](Exchange& exchange) {
-      Request request;
-      grpc::ServerAsyncResponseWriter<Reply> responder(&exchange.context);
-      if (!exchange.Accept(*this, accept, &request, &responder)) return;
+    ServeEach(accept, [=](Exchange& exchange, const Request& request, auto& responder) {
       exchange.Finish(absl::OkStatus(), [&](void* tag) {
         Blocking([&] {
           const absl::StatusOr<Reply> reply = handler(request);
@@ -115,10 +109,7 @@ class RpcServer {
   void Serve(void (Owner::*accept)(grpc::ServerContext*, Request*, grpc::ServerAsyncWriter<Reply>*,
                                    Rest...),
              Handler handler) {
-    KeepAccepting([=, this](Exchange& exchange) {
-      Request request;
-      grpc::ServerAsyncWriter<Reply> stream(&exchange.context);
-      if (!exchange.Accept(*this, accept, &request, &stream)) return;
+    ServeEach(accept, [=](Exchange& exchange, const Request& request, auto& stream) {
       exchange.Identify(request);
       const absl::Status status = handler(request, WriterTo<Reply>(stream), exchange.call);
       exchange.Finish(status, [&](void* tag) { stream.Finish(exchange.Report(status), tag); });
@@ -157,10 +148,11 @@ class RpcServer {
     template <typename Owner, typename Method, typename... Arguments>
     bool Accept(RpcServer& server, Method Owner::*accept, Arguments... arguments) {
       constexpr bool kPrivate = std::is_base_of_v<Owner, PeerService>;
-      Owner& service = std::get < kPrivate                       ? 0
-                       : std::is_base_of_v<Owner, Service>       ? 1
-                       : std::is_base_of_v<Owner, HealthService> ? 2
-                                                                 : 3 > (server.services_);
+      constexpr size_t kIndex = kPrivate                                  ? 0
+                                : std::is_base_of_v<Owner, Service>       ? 1
+                                : std::is_base_of_v<Owner, HealthService> ? 2
+                                                                          : 3;
+      Owner& service = std::get<kIndex>(server.services_);
       if (std::is_base_of_v<Owner, Service>) observed_by_ = &server;
       const bool accepted = Complete(
           [&](void* tag) { (service.*accept)(&context, arguments..., &queue_, &queue_, tag); });
@@ -220,6 +212,18 @@ class RpcServer {
   static Writer<Reply> WriterTo(Stream& stream) {
     return
         [&](const Reply& reply) { return Complete([&](void* tag) { stream.Write(reply, tag); }); };
+  }
+
+  // For a method whose calls bring one request each.
+  template <typename Owner, typename Request, typename Responder, typename Answer, typename... Rest>
+  void ServeEach(void (Owner::*accept)(grpc::ServerContext*, Request*, Responder*, Rest...),
+                 Answer answer) {
+    KeepAccepting([=, this](Exchange& exchange) {
+      Request request;
+      Responder responder(&exchange.context);
+      if (exchange.Accept(*this, accept, &request, &responder))
+        answer(exchange, request, responder);
+    });
   }
 
   // Keeps one fiber waiting for the method's next call.
