@@ -100,7 +100,7 @@ def test_the_wide_load_through_every_fault(trial, members, rng, long, monkeypatc
     "bug, plan",
     [
         ("etcd.any_majority", ["roll_back_member_without_quorum"] * 2),
-        ("standby.trust_the_record", ["lose_host_and_heir"] * 4),
+        ("standby.seen_too_early,standby.trust_the_record", ["lose_host_and_heir"] * 4),
         ("journal.retain_nothing", ["restart_host"] * 40),
     ],
 )

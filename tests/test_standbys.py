@@ -94,4 +94,4 @@ def test_a_standby_that_goes_just_after_it_was_found_loses_nothing():
 
 def test_that_fails_if_the_record_is_trusted():
     with pytest.raises(coppice.DataLoss):
-        lose_the_owner_and_the_standby(EAGER + ",standby.trust_the_record")
+        lose_the_owner_and_the_standby(EAGER + ",standby.seen_too_early,standby.trust_the_record")

@@ -203,7 +203,7 @@ uint64_t Replayer::SkipToStandby(tree::Recipe& recipe) {
 }
 
 bool Replayer::CanRead(const tree::Standby& standby) {
-  if (BugPlanted("standby.trust_the_record") || BugPlanted("standby.seen_too_early")) return true;
+  if (BugPlanted("standby.seen_too_early")) return true;
   const std::vector<std::string> roots = tree::RootsOf(standby.cut());
   if (standby.host() == journal_.host().name()) {
     return std::ranges::all_of(roots, [&](const std::string& root) { return storage_.Has(root); });
