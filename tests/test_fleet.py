@@ -425,6 +425,19 @@ def test_a_drained_host_loses_its_clusters_and_nothing_else(local, fleet, base):
     assert base.fork(1, hosts=["h1"])[0].host == "h1"
 
 
+def test_a_drain_that_is_refused_leaves_the_host_in_use(fleet, base):
+    try:
+        for other in "h1", "h2":
+            fleet.drain(other)
+        with pytest.raises(coppice.BudgetExceeded, match="h0 is not drained"):
+            fleet.drain("h0")
+        assert not host_named(fleet, "h0").drained
+        assert base.fork(1)[0].host == "h0"
+    finally:
+        for host in HOSTS:
+            fleet.drain(host, undo=True)
+
+
 def test_a_host_that_dies_in_a_move_finishes_it_when_it_is_back(local, fleet, base):
     base["m0"].write("/root/kept", "yes")
     restart(local, "h0", COPPICE_CRASH_AT="fleet.move_stopped")

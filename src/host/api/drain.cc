@@ -3,6 +3,7 @@
 
 #include "base/fault_point.h"
 #include "host/api/api.h"
+#include "host/loop/errors.h"
 #include "host/loop/patience.h"
 
 namespace coppice::api {
@@ -33,7 +34,6 @@ absl::Status Move(Host& host, const tree::ClusterId& id) {
 
 // Forks that were under way may add clusters meanwhile.
 absl::StatusOr<v1::DrainReply> MoveAll(Host& host, const Call& call) {
-  const auto turn = host.requests.Take("drain/");
   v1::DrainReply reply;
   absl::Status status;
   while (status.ok() && !call.abandoned()) {
@@ -60,17 +60,32 @@ absl::StatusOr<v1::DrainReply> MoveAll(Host& host, const Call& call) {
   return status.ok() ? absl::CancelledError("the client has gone") : status;
 }
 
+absl::Status SetDrained(Host& host, const std::string& name, bool drained) {
+  return WhileJournalAnswers(host.journal, [&host, name, drained] {
+    return Blocking([&] { return host.journal.SetDrained(name, drained); });
+  });
+}
+
+// A fleet that has no room for this host's clusters needs the host, so a refusal ends the drain.
+absl::StatusOr<v1::DrainReply> DrainThisHost(Host& host, const Call& call) {
+  const std::string& name = host.options.name;
+  const auto turn = host.requests.Take("drain/");
+  RETURN_IF_ERROR(SetDrained(host, name, true));  // The drain before this may have been refused.
+  absl::StatusOr<v1::DrainReply> reply = MoveAll(host, call);
+  if (reply.ok() || ToError(reply.status()).reason() != v1::Error::BUDGET_EXCEEDED) return reply;
+  RETURN_IF_ERROR(SetDrained(host, name, false));
+  return Refuse(v1::Error::BUDGET_EXCEEDED,
+                "{} is not drained, though the clusters that have left it stay away: {}", name,
+                std::string(reply.status().message()));
+}
+
 }  // namespace
 
 absl::StatusOr<v1::DrainReply> Drain(Host& host, const v1::DrainRequest& request, Call& call) {
   RETURN_IF_ERROR(host.router.CatchUp());
-  if (!call.forwarded()) {
-    RETURN_IF_ERROR(WhileJournalAnswers(host.journal, [&host, request] {
-      return Blocking([&] { return host.journal.SetDrained(request.host(), !request.undo()); });
-    }));
-  }
+  if (request.host() == host.options.name && !request.undo()) return DrainThisHost(host, call);
+  if (!call.forwarded()) RETURN_IF_ERROR(SetDrained(host, request.host(), !request.undo()));
   if (request.undo()) return v1::DrainReply();
-  if (request.host() == host.options.name) return MoveAll(host, call);
 
   // One that is down is emptied by others' adopting its clusters.
   const bool done = host.journal.Read([&](const tree::Tree& tree) {
