@@ -50,6 +50,8 @@ constexpr char kAwaitReady[] = R"(
     sleep 0.5
   done)";
 
+fs::path BundledFolder() { return ShareFolder() / "environments"; }
+
 std::string Quoted(const std::string& word) {
   return "'" + absl::StrReplaceAll(word, {{"'", R"('\'')"}}) + "'";
 }
@@ -282,28 +284,31 @@ absl::StatusOr<Environment> Read(const toml::table& document, const fs::path& fo
 std::vector<std::string> BundledEnvironments() {
   std::error_code ignored;
   std::vector<std::string> names;
-  for (const auto& entry : fs::directory_iterator(ShareFolder() / "environments", ignored)) {
+  for (const auto& entry : fs::directory_iterator(BundledFolder(), ignored)) {
     names.push_back(entry.path().filename());
   }
   std::ranges::sort(names);
   return names;
 }
 
+absl::StatusOr<fs::path> FindBundledEnvironment(const std::string& name) {
+  const std::vector<std::string> names = BundledEnvironments();
+  if (std::ranges::count(names, name) != 0) return BundledFolder() / name;
+  return absl::NotFoundError(fmt::format(
+      "there is no environment \"{}\": name a folder that has an {}, or one of those bundled: {}",
+      name, kFileName, fmt::join(names, ", ")));
+}
+
 absl::StatusOr<fs::path> FindEnvironment(const std::string& name_or_path) {
+  absl::StatusOr<fs::path> bundled = FindBundledEnvironment(name_or_path);
+  if (bundled.ok()) return bundled;
   std::error_code ignored;
-  const fs::path bundled = ShareFolder() / "environments";
   const fs::path path = name_or_path;
-  if (path == path.filename() && fs::exists(bundled / path / kFileName, ignored)) {
-    return bundled / path;
-  }
   if (fs::exists(path / kFileName, ignored)) return path;
   if (path.filename() == kFileName && fs::exists(path, ignored)) {
     return fs::absolute(path).parent_path();
   }
-
-  return absl::NotFoundError(fmt::format(
-      "there is no environment \"{}\": name a folder that has an {}, or one of those bundled: {}",
-      name_or_path, kFileName, fmt::join(BundledEnvironments(), ", ")));
+  return bundled;
 }
 
 absl::StatusOr<Environment> ReadEnvironment(const fs::path& folder) {

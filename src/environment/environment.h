@@ -41,9 +41,11 @@ struct Environment {
   Hash key = {};
 };
 
+std::vector<std::string> BundledEnvironments();
+// A host uses only this, since its own folders are not for clients to name.
+absl::StatusOr<std::filesystem::path> FindBundledEnvironment(const std::string& name);
 // The folder of a bundled environment, or else the path itself: a folder or its environment.toml.
 absl::StatusOr<std::filesystem::path> FindEnvironment(const std::string& name_or_path);
-std::vector<std::string> BundledEnvironments();
 
 // An error names the line at fault.
 absl::StatusOr<Environment> ReadEnvironment(const std::filesystem::path& folder);

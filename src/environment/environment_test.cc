@@ -174,6 +174,7 @@ TEST_F(EnvironmentFile, IsFoundByNameOrPath) {
   Write("environment.toml", "");
   EXPECT_EQ(FindEnvironment(folder_).value(), folder_);
   EXPECT_EQ(FindEnvironment(folder_ / "environment.toml").value(), folder_);
+  EXPECT_TRUE(absl::IsNotFound(FindBundledEnvironment(folder_).status()));
   EXPECT_THAT(FindEnvironment("swam").status().ToString(), HasSubstr("minimal, swarm"));
 }
 

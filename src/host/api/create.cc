@@ -23,12 +23,8 @@ absl::Status AsClientsError(const absl::Status& status, v1::Error::Reason reason
 
 absl::StatusOr<tree::Environment> FromBundled(Host& host, const std::string& name,
                                               const Environments::Progress& progress, Call& call) {
-  // The host's own folders are not for clients to name.
-  if (name.find('/') != std::string::npos || name.starts_with('.')) {
-    return Refuse(v1::Error::NOT_FOUND, "there is no environment at {}", name);
-  }
   ASSIGN_OR_RETURN(const Environment environment, Blocking([&]() -> absl::StatusOr<Environment> {
-                     ASSIGN_OR_RETURN(const fs::path folder, FindEnvironment(name));
+                     ASSIGN_OR_RETURN(const fs::path folder, FindBundledEnvironment(name));
                      return ReadEnvironment(folder);
                    }));
   return host.environments.Prepare(std::shared_ptr(host.engine), environment,
