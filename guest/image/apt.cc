@@ -95,7 +95,15 @@ absl::StatusOr<std::vector<fs::path>> Apt::Download(
     const std::vector<std::string>& packages) const {
   std::vector<std::string> request = {"apt-get", "install", "--download-only", "?essential"};
   request.insert(request.end(), packages.begin(), packages.end());
-  return Fetch(std::move(request));
+  absl::StatusOr<std::vector<fs::path>> files = Fetch(std::move(request));
+  const std::string complaint(files.status().message());
+  const std::regex unknown(R"(Unable to locate package (\S+)|Package '(\S+)' has no installation)");
+  std::smatch name;
+  if (!std::regex_search(complaint, name, unknown)) return files;
+  return absl::NotFoundError(
+      fmt::format("Debian {} has no package \"{}\" for riscv64. Correct the name, or leave it out "
+                  "of `packages`",
+                  kSuite, name.str(1) + name.str(2)));
 }
 
 absl::StatusOr<fs::path> Apt::DownloadKernel() const {

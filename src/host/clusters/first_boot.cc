@@ -13,6 +13,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr std::string_view kComplaint = "\nerror: ";  // How coppice-image begins one.
+
 // A build takes about a gibibyte, so it is done by another process, outside the host's budget.
 absl::StatusOr<fs::path> ImageFor(const Environment& environment,
                                   const FirstBoot::Progress& progress, Call& call) {
@@ -28,7 +30,11 @@ absl::StatusOr<fs::path> ImageFor(const Environment& environment,
   if (folder.ok()) return fs::path(folder->substr(0, folder->find('\n')));
   // A builder that was killed says nothing about the environment, so the client should ask again.
   if (absl::IsUnavailable(folder.status())) return folder.status();
-  return Refusal(v1::Error::BAD_ENVIRONMENT, std::string(folder.status().message()));
+  // Its progress comes before its complaint, and the client has had that.
+  const std::string said(folder.status().message());
+  const size_t mark = said.find(kComplaint);
+  return Refuse(v1::Error::BAD_ENVIRONMENT, "cannot build the environment's image: {}",
+                mark == std::string::npos ? said : said.substr(mark + kComplaint.size()));
 }
 
 }  // namespace
