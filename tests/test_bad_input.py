@@ -138,7 +138,15 @@ def test_a_folder_that_is_no_export(fleet, tmp_path):
     (tmp_path / "m0/registers").write_bytes(b"junk")
     with pytest.raises(coppice.InvalidRequest):
         fleet.import_(tmp_path)
+    (tmp_path / "cluster.state").write_bytes(b"junk")  # So that the client sends it.
+    with pytest.raises(coppice.InvalidRequest, match="not a whole export"):
+        fleet.import_(tmp_path)
     assert fleet.list() == []
+
+
+def test_a_folder_of_other_things_is_not_even_sent(local):
+    done = local.run("import", "/etc")
+    assert done.returncode == 1 and "not a folder that `coppice export` wrote" in done.stderr
 
 
 def test_endless_output(base):

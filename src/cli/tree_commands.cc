@@ -99,7 +99,7 @@ struct Create {
     if (folder.filename() == "environment.toml" || !folder.has_filename()) {
       folder = folder.parent_path();
     }
-    if (from_export && fs::is_directory(folder, ignored)) {
+    if (from_export && fs::exists(folder / "cluster.state", ignored)) {
       request.set_export_folder(folder.filename());
     } else if (!from_export && fs::exists(folder / "environment.toml", ignored)) {
       request.set_environment_folder(folder.filename());
@@ -109,7 +109,8 @@ struct Create {
     } else {
       return absl::NotFoundError(
           fmt::format("{} is not a folder {}.", source,
-                      from_export ? "from `export`" : "with environment.toml"));
+                      from_export ? "that `coppice export` wrote: it has no cluster.state"
+                                  : "with environment.toml"));
     }
     return folder;
   }

@@ -79,8 +79,10 @@ class Fleet(runtime.Awaited):
     ) -> Cluster:
         """Starts a cluster from the files that `Cluster.export` wrote."""
         folder = Path(dir)
-        if not folder.is_dir():
-            raise errors.InvalidRequest(f"{folder} is not a folder")
+        if not (folder / "cluster.state").is_file():
+            raise errors.InvalidRequest(
+                f"{folder} is not a folder that `export` wrote: it has no cluster.state"
+            )
         request = api.CreateRequest(
             request_id=arguments.request_id(request_id),
             export_folder=folder.resolve().name,
