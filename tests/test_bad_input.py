@@ -1,9 +1,12 @@
 """Bad input gets a clear error, and leaves nothing behind."""
 
+import os
 import socket
 import subprocess
 import sys
 import time
+from contextlib import ExitStack
+from typing import Any
 
 import grpc
 import pytest
@@ -11,6 +14,7 @@ from waiting import eventually
 
 import coppice
 from coppice.fleet_folder import CHANNEL_OPTIONS, FleetFolder
+from coppice.local import BUILD, PROGRAM
 from coppice.v1 import coppice_pb2 as api
 
 
@@ -216,6 +220,38 @@ def test_a_client_with_no_certificate_is_turned_away(local):
     ):
         with channel, pytest.raises(grpc.RpcError):
             channel.unary_unary("/coppice.v1.Coppice/List")(b"", timeout=10)
+
+
+ENDS_EVERY_CALL_WITH_NO_STATUS = """
+const [key, cert] = ["key.pem", "cert.pem"].map((name) => fs.readFileSync(name));
+const server = http2.createSecureServer({ key, cert }).on("stream", (call) => {
+  call.on("error", () => {});
+  call.respond({ ":status": 200, "content-type": "application/grpc" }, { endStream: true });
+  console.log("called");
+});
+server.listen(0, "127.0.0.1", () => console.log(`127.0.0.1:${server.address().port}`));
+"""
+
+
+def test_a_call_that_etcd_ends_with_no_status_is_tried_again(local, tmp_path):
+    """The real one does that only now and then, as it stops."""
+    said = tmp_path / "said"
+    with ExitStack() as stack:
+
+        def start(*command: object, **options: Any) -> subprocess.Popen[bytes]:
+            process = stack.enter_context(subprocess.Popen(list(map(str, command)), **options))
+            stack.callback(process.kill)
+            return process
+
+        output = stack.enter_context(open(said, "w"))
+        keys = local.dir / "tls/etcd"
+        start("node", "-e", ENDS_EVERY_CALL_WITH_NO_STATUS, cwd=keys, stdout=output)
+        [etcd] = eventually(lambda: said.read_text().split(), "it listens")
+        address = subprocess.check_output(BUILD / "test/free-address", text=True).strip()
+        options = f"--dir={tmp_path}/host", f"--etcd={etcd}", f"--listen={address}", "--memory=1GiB"
+        host = start(PROGRAM, "host", *options, env={**os.environ, "COPPICE_DIR": str(local.dir)})
+        eventually(lambda: host.poll() or said.read_text().count("called") > 2, "it has tried")
+        assert host.poll() is None
 
 
 def test_requests_that_the_package_would_never_send(fleet, base):

@@ -138,7 +138,10 @@ std::shared_ptr<grpc::ServerCredentials> Credentials::ForServer() const {
 }
 
 std::shared_ptr<grpc::Channel> Credentials::Connect(const std::string& address) const {
-  return Connect(address, {});
+  grpc::ChannelArguments arguments;
+  // As etcd stops, it may end a call with no status, on which gRPC 1.51's retrying layer aborts.
+  arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);
+  return Connect(address, arguments);
 }
 
 std::shared_ptr<grpc::Channel> Credentials::ConnectToHost(const std::string& address) const {
