@@ -244,6 +244,66 @@ def test_a_wrong_fault_past_or_expiry_is_caught(name, changes, promise):
     assert promise in checker.broken_promises(list(calls.values()))
 
 
+def long_history() -> dict[str, Call]:
+    def fork(id):
+        return "fork", {"request": id, "cluster": "root", "n": 1}, {"made": [id]}
+
+    def hoard(request, after):
+        arguments = {"request": request, "cluster": "a", "after": after, "file": "f"}
+        return "hoard", arguments, {"md5": request}
+
+    def count(after):
+        return "count", {"cluster": "a", "after": after}, {"files": {"f": after}, "swarm": "well"}
+
+    events = [[1, "forked", ["a"]], [2, "forked", ["b"]], [3, "forked", ["c"]]]
+    export = {"files": "f", "digest": "d", "imported": "d"}
+    prune = {"request": "p", "clusters": ["b", "c"], "force": True}
+    return in_order(
+        {
+            **{id: fork(id) for id in "abc"},
+            "events": ("events", {"after_revision": 0}, {"events": events}),
+            "tally": ("tally", {"cluster": "a"}, {"packets": {"sent": 2, "received": 2}}),
+            "export": ("export", {"cluster": "a", "after": "cut"}, dict(export)),
+            "far export": ("export", {"cluster": "b", "after": "cut"}, dict(export)),
+            "hoard": hoard("h1", ""),
+            "count": count("h1"),
+            "hoard again": hoard("h2", "h1"),
+            "count again": count("h2"),
+            "prune": ("prune", prune, {"pruned": ["c", "b"]}),
+            "budgets": ("budgets", {}, {"bytes": {"h0": [5, 5]}}),
+        }
+    )
+
+
+PACKETS = "a_packet_in_flight_arrives_once_in_each_copy"
+EVENTS = "a_stream_of_events_has_each_fork_once"
+LONG_SPOILED = [
+    ("tally", {"packets": {"sent": 2, "received": 1}}, PACKETS),
+    ("tally", {"packets": {"sent": 2, "received": 2, "misnumbered": 2}}, PACKETS),
+    ("far export", {"files": "g"}, "exports_of_one_cut_are_the_same_bytes"),
+    ("export", {"imported": "e"}, "exports_of_one_cut_are_the_same_bytes"),
+    ("count again", {"files": {"f": "h1"}}, "what_was_written_stays_written"),
+    ("count", {"files": {}}, "what_was_written_stays_written"),
+    ("count again", {"swarm": "down"}, "what_was_written_stays_written"),
+    ("prune", {"pruned": ["b"]}, "a_prune_takes_what_it_should_and_no_more"),
+    ("events", {"events": [[1, "forked", ["a"]], [3, "forked", ["c"]]]}, EVENTS),
+    ("events", {"events": [[2, "forked", ["b"]], [1, "forked", ["a"]]]}, EVENTS),
+    ("budgets", {"bytes": {"h0": [6, 5]}}, "no_host_exceeds_its_budget"),
+    ("export", {"error": "DiskFull"}, "every_error_has_a_cause"),
+]
+
+
+def test_a_sound_history_of_the_long_load_passes():
+    assert checker.broken_promises(list(long_history().values())) == {}
+
+
+@pytest.mark.parametrize("name, changes, promise", LONG_SPOILED)
+def test_a_wrong_packet_file_or_event_is_caught(name, changes, promise):
+    calls = long_history()
+    spoil(calls, name, changes)
+    assert promise in checker.broken_promises(list(calls.values()))
+
+
 def test_only_a_cramped_fleet_may_refuse_to_resume():
     resume = Call("resume", {"request": "r", "clusters": ["a"]}, 2, 3, error="BudgetExceeded")
     assert "every_error_has_a_cause" in checker.broken_promises([resume])

@@ -21,6 +21,7 @@ from coppice.fleet_folder import FleetFolder
 from . import checker, record
 from .client import Client
 from .load import Load, audit
+from .long_load import LongLoad
 from .wide_load import WideLoad
 
 parser = argparse.ArgumentParser(
@@ -31,6 +32,8 @@ parser.add_argument("file", type=Path)
 parser.add_argument("--seconds", type=float, default=60)
 parser.add_argument("--environment", default="minimal")
 parser.add_argument("--fleet", action="store_true", help="the load for several hosts")
+parser.add_argument("--long", action="store_true", help="that, and the stories of long_load.py")
+parser.add_argument("--faults", type=Path, nargs="*", default=[], help="logs from server.py")
 parser.add_argument("--toil", type=int, default=64, help="MiB that --fleet's long commands hash")
 parser.add_argument("--threads", type=int, default=8)
 parser.add_argument("--patience", type=float, default=120, help="seconds until a call is given up")
@@ -48,14 +51,15 @@ if options.command != "check":
         else:
             print(f"seed {options.seed}", flush=True)
             terms = options.environment, options.seed
+            wide = LongLoad if options.long else WideLoad
             with (
-                WideLoad(FleetFolder(None).path, recorder, *terms, options.toil)
-                if options.fleet
+                wide(FleetFolder(None).path, recorder, *terms, options.toil)
+                if options.fleet or options.long
                 else Load(client, *terms, options.threads)
             ):
                 time.sleep(options.seconds)
 
-calls = record.read(options.file)
+calls = record.read(options.file, options.faults)
 broken = checker.broken_promises(calls)
 print(checker.report(calls, broken))
 sys.exit(1 if broken else 0)

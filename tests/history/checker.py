@@ -4,10 +4,11 @@ Those that it takes several hosts to break are in fleet_checker.py.
 """
 
 import math
+from bisect import bisect
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
-from . import fleet_checker, wide_checker
+from . import fleet_checker, long_checker, wide_checker
 from .record import Call
 from .timeline import History, group_by, subjects
 
@@ -32,12 +33,13 @@ def a_group_is_whole_or_absent(history: History) -> Iterator[str]:
 
 
 def a_ready_fork_is_never_lost(history: History) -> Iterator[str]:
-    listings = history.answered("list")
+    listings = sorted(history.answered("list"), key=lambda call: call.began)
+    beginnings = [listing.began for listing in listings]
     for id, origin in history.origin.items():
-        for listing in listings:
-            if origin.ended < listing.began and listing.ended < history.maybe_pruned[id]:
-                if id not in listing["listed"]:
-                    yield f"{listing} lacks {id}, made by {origin}"
+        until = history.maybe_pruned[id]
+        for listing in listings[bisect(beginnings, origin.ended) : bisect(beginnings, until)]:
+            if listing.ended < until and id not in listing["listed"]:
+                yield f"{listing} lacks {id}, made by {origin}"
 
 
 def nothing_pruned_returns(history: History) -> Iterator[str]:
@@ -157,6 +159,7 @@ def a_stream_loses_and_doubles_nothing(history: History) -> Iterator[str]:
 def every_error_has_a_cause(history: History) -> Iterator[str]:
     protects = group_by((c for c in history.calls if c.kind == "protect"), lambda c: c["cluster"])
     cramped = any(call.kind == "fault" and call["name"] == "cramped" for call in history.calls)
+    full = [call for call in history.calls if call.kind == "fault" and call["name"] == "fill_disk"]
     for call in history.calls:
         if call.error == "NotFound":
             justified = any(history.maybe_pruned[id] < call.ended for id in subjects(call))
@@ -165,6 +168,9 @@ def every_error_has_a_cause(history: History) -> Iterator[str]:
             justified = not call["force"] and any(protected)
         elif call.error == "BudgetExceeded":
             justified = call.kind in ("create", "fork") or (cramped and call.kind == "resume")
+        elif call.error == "DiskFull":
+            large = call.kind in ("create", "export", "hoard") or call.arguments.get("padding", 0)
+            justified = large and any(f.began < call.ended and call.began < f.ended for f in full)
         else:
             justified = not call.error
         if not justified:
@@ -192,6 +198,7 @@ PROMISES = (
     the_fleet_finds_itself_sound,
     *fleet_checker.PROMISES,
     *wide_checker.PROMISES,
+    *long_checker.PROMISES,
 )
 
 

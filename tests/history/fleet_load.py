@@ -78,14 +78,16 @@ class FleetClient(Client):
 class FleetLoad(Load):
     """Two threads keep to each host, a few go anywhere, and one runs training steps."""
 
+    client_type = FleetClient
+
     def __init__(self, folder: Path, recorder: record.Recorder, environment: str, seed: int):
         hosts = FleetFolder(folder).endpoints()  # Each is named after its address.
         records: dict[str, Any] = {}
         self._records = records
         self._followed: set[str] = set()
         self._elders: list[str] = []
-        self.patient = FleetClient(folder, recorder, records)
-        self._pinned = [FleetClient(folder, recorder, records, host) for host in hosts]
+        self.patient = self.client_type(folder, recorder, records)
+        self._pinned = [self.client_type(folder, recorder, records, host) for host in hosts]
         self._clients = [*self._pinned, *self._pinned, *[self.patient] * 4]
         self._thread = threading.local()
         self._seed = seed

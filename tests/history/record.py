@@ -5,9 +5,15 @@ import math
 import os
 import threading
 import time
+from bisect import bisect
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
+
+CLOCK_ERROR_S = 0.5  # Between machines.
+SILENCING = "cut_off", "mute", "kill_quorum", "pause_quorum"
 
 
 @dataclass
@@ -43,11 +49,10 @@ class Recorder:
     """Appends to a history. With `durable`, a request is on disk before it is sent."""
 
     def __init__(self, path: Path, durable: bool = False) -> None:
-        # A power loss may have torn the last line.
-        lines = path.read_bytes().split(b"\n")[:-1] if path.exists() else []
         self._file = open(path, "ab", buffering=0)
-        self._file.truncate(sum(len(line) + 1 for line in lines))
-        self._lines = len(lines)
+        lengths = [len(line) for line in whole_lines(path)]
+        self._file.truncate(sum(lengths))
+        self._lines = len(lengths)
         self._durable = durable
         self._lock = threading.Lock()
 
@@ -73,10 +78,18 @@ class Recorder:
             return self._lines
 
 
-def read(path: Path) -> list[Call]:
+def whole_lines(path: Path) -> Iterator[bytes]:
+    """A power loss may have torn the last."""
+    with open(path, "rb") as file:
+        yield from (line for line in file if line.endswith(b"\n"))
+
+
+def read(path: Path, fault_logs: Iterable[Path] = ()) -> list[Call]:
     calls: dict[int, Call] = {}
-    for number, line in enumerate(path.read_bytes().split(b"\n")[:-1], start=1):
+    times = []
+    for number, line in enumerate(whole_lines(path), start=1):
         entry = json.loads(line)
+        times.append(entry["time"])
         if "kind" in entry:
             calls[number] = Call(entry["kind"], entry["arguments"], number, via=entry["via"])
             calls[number].began_s = entry["steady_s"]
@@ -84,4 +97,25 @@ def read(path: Path) -> list[Call]:
             call = calls[entry["began"]]
             call.ended, call.answer, call.error = number, entry["answer"], entry["error"]
             call.ended_s = entry["steady_s"]
-    return list(calls.values())
+    return [*calls.values(), *faults_in(fault_logs, times)]
+
+
+def faults_in(logs: Iterable[Path], times: list[float]) -> Iterator[Call]:
+    """What server.py did on each machine, placed among the lines that were written at `times`."""
+    parts = defaultdict(list)
+    for log in logs:
+        for entry in map(json.loads, log.read_text().splitlines()):
+            if "turn" in entry:
+                parts[entry["turn"], entry["name"]].append(entry)
+
+    def call(kind: str, arguments: dict[str, Any], began: float, ended: float) -> Call:
+        return Call(kind, arguments, bisect(times, began) + 0.5, bisect(times, ended) + 0.5)
+
+    for (_, name), entries in parts.items():
+        began, ended = max(e["began"] for e in entries), min(e["ended"] for e in entries)
+        yield call("fault", {"name": name}, began - CLOCK_ERROR_S, ended + CLOCK_ERROR_S)
+        victims = entries[0]["victims"]
+        if name in SILENCING and len(entries) == len(victims):
+            hosts = [f"{each}:7400" for each in victims] if len(victims) == 1 else "all"
+            silence = {"hosts": hosts, "relays": False}
+            yield call("silence", silence, began + CLOCK_ERROR_S, ended - CLOCK_ERROR_S)

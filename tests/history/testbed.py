@@ -45,11 +45,14 @@ class Machine:
         self.role = role
         self.ip = f"{subnet}.2"
         self.address = f"{self.ip}:{port}"
+        self.listen = self.address
         self.disk = folder / self.name
         self.log = folder / f"{self.name}.log"
         self.options: list[str] = []
         self._fleet = folder / "fleet"
         self._clock = folder / f"{self.name}.clock"
+        wrong_clock = {"LD_PRELOAD": str(WRONG_CLOCK), "WRONG_CLOCK": str(self._clock)}
+        self.variables = wrong_clock if role == "host" else {}
         self._subnet = subnet
         self._enter: list[str] = []
         self._process: subprocess.Popen[bytes] | None = None
@@ -76,10 +79,8 @@ class Machine:
 
     def start(self) -> None:
         command = [str(PROGRAM), self.role, f"--dir={self.disk}"]
-        command += [f"--listen={self.address}", f"--advertise={self.address}", *self.options]
-        variables = {**os.environ, "COPPICE_DIR": str(self._fleet)}
-        if self.role == "host":
-            variables |= {"LD_PRELOAD": str(WRONG_CLOCK), "WRONG_CLOCK": str(self._clock)}
+        command += [f"--listen={self.listen}", f"--advertise={self.address}", *self.options]
+        variables = {**os.environ, "COPPICE_DIR": str(self._fleet), **self.variables}
         with open(self.log, "a") as log:
             self._process = subprocess.Popen(
                 [*self._enter, *command], env=variables, stdout=log, stderr=log
