@@ -14,7 +14,7 @@ from .. import arguments, errors, file_chunks, values
 from ..arguments import Clock, Command, Data, GuestPath, Machines, Strings
 from ..v1 import coppice_pb2 as api
 from ..values import Moment, Result
-from . import past, tasks
+from . import past, runtime, tasks
 from .connection import Channel, Connection, Reply
 from .machine import Machine
 
@@ -156,8 +156,16 @@ class Clusters(ABC):
 
     async def __aexit__(self, *_: object) -> None:
         """A `with` block prunes it at the end, or those of its members that are not protected."""
-        unprotected = (member for member in self._members() if not member.protected)
-        await Group(self._connection, unprotected).prune()
+        await self._prune_unprotected()
+
+    async def _prune_unprotected(self) -> None:
+        rest = Group(self._connection, (each for each in self._members() if not each.protected))
+        try:
+            await rest.prune()
+        except errors.Protected:  # Through another handle, or by a call that was interrupted.
+            for member in rest:
+                with suppress(errors.Protected):
+                    await member.prune(missing_ok=True)
 
     async def _inject(self, **kind: Any) -> None:
         request = api.InjectRequest(request_id=arguments.request_id(), fault=api.Fault(**kind))
@@ -291,8 +299,17 @@ class Cluster(Clusters):
             replay_to=api.Moment(**vars(at)) if isinstance(at, Moment) else None,
             at_ns=None if isinstance(at, Moment) else arguments.guest_ns("at", at),
         )
-        reply = await self._connection.call("Fork", request, api.ForkReply, [self._record])
-        group = Group(self._connection, (Cluster(self._connection, r) for r in reply.clusters))
+
+        async def ask_again(channel: Channel, timeout: float) -> Any:
+            return (await channel.methods["Fork"](request, timeout=timeout)).clusters
+
+        try:
+            reply = await self._connection.call("Fork", request, api.ForkReply, [self._record])
+            group = Group(self._connection, (Cluster(self._connection, r) for r in reply.clusters))
+        except runtime.Interruption:
+            if not request_id:
+                await self._connection.undo(ask_again)
+            raise
         group.cut = values.Cut(
             Moment(reply.cut.instant_ns, reply.cut.input_count),
             reply.frames_in_flight,

@@ -1,5 +1,6 @@
 """Gets each request to a host, again and again until one answers."""
 
+import logging
 import random
 import threading
 import time
@@ -22,6 +23,7 @@ _FIRST_CONTACT_S = 5.0
 _LONGEST_BACKOFF_S = 0.1
 _RECONNECT_S = 0.25
 _SHUNNED_S = 5.0
+_UNDO_S = 30.0
 
 
 class Channel:
@@ -121,6 +123,20 @@ class Connection:
             await runtime.sleep(random.uniform(0, backoff_s))
             backoff_s = min(2 * backoff_s, _LONGEST_BACKOFF_S)
             address = await self._find_another()
+
+    async def undo(self, ask_again: Callable[[Channel, float], Any]) -> None:
+        """Prunes what an interrupted request has made, since nobody will ever learn the ids.
+
+        `ask_again` repeats the request within a timeout, and gives its clusters. It is tried only
+        once, because whoever interrupted it is waiting.
+        """
+        try:
+            channel = self._channel(self._choose(self._last_answered))
+            ids = [record.id for record in await ask_again(channel, _UNDO_S)]
+            request = api.PruneRequest(clusters=ids, missing_ok=True)
+            await channel.methods["Prune"](request, timeout=_UNDO_S)
+        except (grpc.RpcError, errors.Error) as error:
+            logging.getLogger("coppice").debug("an interrupted request was not undone: %s", error)
 
     async def events(self, after_revision: int) -> AsyncIterator[api.Event]:
         """Follows the stream of events across broken connections, giving each event once."""

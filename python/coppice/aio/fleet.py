@@ -61,11 +61,11 @@ class Fleet(runtime.Awaited):
         folder = path.parent if path.name == "environment.toml" else path
         if (folder / "environment.toml").is_file():
             request.environment_folder = folder.resolve().name
-            return await self._create(request, folder, progress)
+            return await self._create(request, folder, progress, undo=not request_id)
         if not isinstance(env, str) or os.sep in env:
             raise errors.BadEnvironment(f"{folder} is not a folder with an environment.toml")
         request.bundled = env
-        return await self._create(request, None, progress)
+        return await self._create(request, None, progress, undo=not request_id)
 
     async def import_(
         self,
@@ -88,7 +88,7 @@ class Fleet(runtime.Awaited):
             export_folder=folder.resolve().name,
             settings=arguments.settings(clock, paused, ttl, labels),
         )
-        return await self._create(request, folder, None)
+        return await self._create(request, folder, None, undo=not request_id)
 
     async def get(self, id: str) -> Cluster:
         """Raises NotFound if there is no such cluster, or it was pruned."""
@@ -150,6 +150,7 @@ class Fleet(runtime.Awaited):
         first: api.CreateRequest,
         folder: Path | None,
         progress: Callable[[str], object] | None,
+        undo: bool,
     ) -> Cluster:
         unreadable: builtins.list[OSError] = []
 
@@ -180,4 +181,15 @@ class Fleet(runtime.Awaited):
                 raise errors.Error(f"the host at {channel.address} ended a create with no cluster")
             return record
 
-        return Cluster(self._connection, await self._connection.retry(attempt, api.Cluster))
+        # With no source, a repeat waits for the first request and tells what it made, if anything.
+        async def ask_again(channel: Channel, timeout: float) -> builtins.list[api.Cluster]:
+            repeat = iter([api.CreateRequest(request_id=first.request_id)])
+            stream = channel.methods["Create"](repeat, timeout=timeout)
+            return [reply.cluster async for reply in stream if reply.HasField("cluster")]
+
+        try:
+            return Cluster(self._connection, await self._connection.retry(attempt, api.Cluster))
+        except runtime.Interruption:
+            if undo:
+                await self._connection.undo(ask_again)
+            raise

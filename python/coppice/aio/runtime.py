@@ -10,6 +10,7 @@ import grpc
 Item = TypeVar("Item")
 Value = TypeVar("Value")
 
+Interruption = (asyncio.CancelledError, KeyboardInterrupt)
 Lock = asyncio.Lock
 secure_channel = grpc.aio.secure_channel
 sleep = asyncio.sleep

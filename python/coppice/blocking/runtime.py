@@ -12,6 +12,7 @@ import grpc
 Item = TypeVar("Item")
 Value = TypeVar("Value")
 
+Interruption = KeyboardInterrupt
 Lock = threading.Lock
 secure_channel = grpc.secure_channel
 sleep = time.sleep

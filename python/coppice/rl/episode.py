@@ -126,8 +126,7 @@ class Episode:
 def close_all(episodes: Sequence[Episode]) -> None:
     """Closes them in one request."""
     if episodes:
-        clusters = (each.cluster for each in episodes if not each.cluster.protected)
-        episodes[0]._lease.fleet.group(clusters).prune()
+        episodes[0]._lease.fleet.group(each.cluster for each in episodes)._prune_unprotected()
 
 
 @contextmanager

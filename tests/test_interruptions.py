@@ -1,0 +1,78 @@
+"""A Python client that is interrupted leaves no cluster that it was not told of."""
+
+import asyncio
+
+import pytest
+
+import coppice
+from coppice.aio.connection import Connection as AsyncConnection
+from coppice.blocking.connection import Connection
+
+
+@pytest.fixture
+def parent(fleet) -> coppice.Cluster:
+    return fleet.create("minimal", paused=True)
+
+
+@pytest.fixture
+def interrupt_next_call(monkeypatch):
+    """At the worst moment: the fleet has done it, and the caller has not yet heard."""
+    monkeypatch.setattr("coppice.blocking.connection._UNDO_S", None)  # The machine may be slow.
+    retry = Connection.retry
+
+    def interrupted(*arguments):
+        monkeypatch.setattr(Connection, "retry", retry)
+        retry(*arguments)
+        raise KeyboardInterrupt
+
+    return lambda: monkeypatch.setattr(Connection, "retry", interrupted)
+
+
+@pytest.mark.parametrize("call", ["fork", "create"])
+def test_ctrl_c_prunes_what_was_made_unless_it_can_be_asked_for(
+    fleet, parent, interrupt_next_call, call
+):
+    def make(**options):
+        if call == "fork":
+            return parent.fork(3, paused=True, **options)
+        return [fleet.create("minimal", paused=True, **options)]
+
+    interrupt_next_call()
+    with pytest.raises(KeyboardInterrupt):
+        make()
+    assert fleet.list() == [parent]
+
+    interrupt_next_call()
+    with pytest.raises(KeyboardInterrupt):
+        make(request_id=parent.id)
+    kept = set(fleet.list()) - {parent}
+    assert kept == set(make(request_id=parent.id))
+
+
+def test_a_cancelled_task_prunes_its_fork(local, fleet, parent, monkeypatch):
+    monkeypatch.setattr("coppice.aio.connection._UNDO_S", None)
+    retry = AsyncConnection.retry
+
+    async def cancelled(*arguments):
+        await retry(*arguments)
+        asyncio.current_task().cancel()
+        await asyncio.sleep(0)
+
+    async def main():
+        async with coppice.aio.connect(local.dir) as connection:
+            handle = await connection.get(parent.id)
+            monkeypatch.setattr(AsyncConnection, "retry", cancelled)
+            with pytest.raises(asyncio.CancelledError):
+                await asyncio.create_task(handle.fork(3, paused=True))
+
+    asyncio.run(main())
+    assert fleet.list() == [parent]
+
+
+def test_a_block_prunes_the_rest_of_a_group_whose_keep_was_interrupted(
+    fleet, parent, interrupt_next_call
+):
+    with pytest.raises(KeyboardInterrupt), parent.fork(3, paused=True) as group:
+        interrupt_next_call()
+        group.keep(group[0])
+    assert set(fleet.list()) == {parent, group[0]}
