@@ -12,11 +12,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-absl::Status Failed(std::string_view verb, const fs::path& path) {
-  const int error = errno;
-  return absl::ErrnoToStatus(error, fmt::format("cannot {} {}", verb, path.string()));
-}
-
 FileDescriptor Create(const fs::path& path, int flags, mode_t mode) {
   std::error_code reported_by_open;
   fs::create_directories(path.parent_path(), reported_by_open);
@@ -27,11 +22,11 @@ FileDescriptor Create(const fs::path& path, int flags, mode_t mode) {
 
 absl::StatusOr<std::string> ReadFile(const fs::path& path) {
   const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (!file.valid()) return Failed("read", path);
+  if (!file.valid()) return FileError(errno, "read", path);
   std::string content;
   for (char buffer[65536];;) {
     const ssize_t size = TEMP_FAILURE_RETRY(::read(file.get(), buffer, sizeof(buffer)));
-    if (size < 0) return Failed("read", path);
+    if (size < 0) return FileError(errno, "read", path);
     if (size == 0) return content;
     content.append(buffer, size);
   }
@@ -39,10 +34,10 @@ absl::StatusOr<std::string> ReadFile(const fs::path& path) {
 
 absl::Status WriteFile(const fs::path& path, std::string_view content, mode_t mode) {
   const FileDescriptor file = Create(path, O_TRUNC, mode);
-  if (!file.valid()) return Failed("write", path);
+  if (!file.valid()) return FileError(errno, "write", path);
   while (!content.empty()) {
     const ssize_t size = TEMP_FAILURE_RETRY(::write(file.get(), content.data(), content.size()));
-    if (size < 0) return Failed("write", path);
+    if (size < 0) return FileError(errno, "write", path);
     content.remove_prefix(size);
   }
   return absl::OkStatus();
@@ -53,14 +48,14 @@ absl::Status WriteFileAtomically(const fs::path& path, std::string_view content,
   RETURN_IF_ERROR(WriteFile(draft, content, mode));
   ASSIGN_OR_RETURN(const OpenFile file, OpenFile::Open(draft, O_RDONLY));
   RETURN_IF_ERROR(file.Sync());
-  if (::rename(draft.c_str(), path.c_str()) != 0) return Failed("replace", path);
+  if (::rename(draft.c_str(), path.c_str()) != 0) return FileError(errno, "replace", path);
   return SyncFolder(fs::absolute(path).parent_path());
 }
 
 absl::StatusOr<FileDescriptor> LockFile(const fs::path& path, bool wait) {
   FileDescriptor file = Create(path, 0, 0644);
   if (!file.valid() || TEMP_FAILURE_RETRY(::flock(file.get(), LOCK_EX | (wait ? 0 : LOCK_NB)))) {
-    return Failed("lock", path);
+    return FileError(errno, "lock", path);
   }
   return file;
 }
@@ -75,10 +70,11 @@ fs::path CacheFolder() {
   return fs::absolute(".cache/coppice");
 }
 
-std::filesystem::path ShareFolder() {
+fs::path ProgramFolder() {
   std::error_code ignored;
-  return std::filesystem::read_symlink("/proc/self/exe", ignored).parent_path().parent_path() /
-         "share/coppice";
+  return fs::read_symlink("/proc/self/exe", ignored).parent_path();
 }
+
+fs::path ShareFolder() { return ProgramFolder().parent_path() / "share/coppice"; }
 
 }  // namespace coppice

@@ -25,6 +25,8 @@ absl::StatusOr<FileDescriptor> LockFile(const std::filesystem::path& path, bool 
 
 // $COPPICE_CACHE, or "coppice" in the user's cache folder.
 std::filesystem::path CacheFolder();
+// The bin that this program is in, with the others that it runs.
+std::filesystem::path ProgramFolder();
 // What came with this program: share/coppice, beside its bin.
 std::filesystem::path ShareFolder();
 

@@ -28,10 +28,6 @@ std::string KernelSetting(const char* path) {
   return line;
 }
 
-fs::path Beside(const std::string& name) {
-  return fs::read_symlink("/proc/self/exe").replace_filename(name);
-}
-
 bool IsProgram(const fs::path& path) { return access(path.c_str(), X_OK) == 0; }
 
 bool IsOnPath(const std::string& name) {
@@ -79,11 +75,11 @@ void ExamineKernel(Findings& findings) {
 
 void ExaminePrograms(Findings& findings) {
   for (const char* name : {"coppice-engine", "coppice-image"}) {
-    if (IsProgram(Beside(name))) continue;
-    findings.Problem("programs", Beside(name).string() + " is missing",
+    if (IsProgram(ProgramFolder() / name)) continue;
+    findings.Problem("programs", (ProgramFolder() / name).string() + " is missing",
                      "Run `make`, or unpack the whole package. Link to `coppice`; don't copy it.");
   }
-  if (!IsProgram(Beside("etcd")) && !IsOnPath("etcd")) {
+  if (!IsProgram(ProgramFolder() / "etcd") && !IsOnPath("etcd")) {
     findings.Problem("programs", "There is no etcd", "Run `apt-get install etcd-server`.");
   }
   findings.OtherwiseOk("programs", "The engine, the image builder and etcd are here");

@@ -6,6 +6,7 @@
 #include <cstring>
 #include <vector>
 
+#include "base/file.h"
 #include "cli/command_line.h"
 
 namespace coppice::cli {
@@ -21,7 +22,7 @@ struct Mcp {
 
   absl::Status Run(Invocation& invocation) const {
     using Seconds = std::chrono::duration<double>;
-    const auto python = std::filesystem::read_symlink("/proc/self/exe").replace_filename("python");
+    const std::filesystem::path python = ProgramFolder() / "python";
     // -P keeps a folder named coppice, where the client happens to be, from hiding the package.
     std::vector<std::string> words = {
         python,

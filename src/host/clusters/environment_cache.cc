@@ -20,8 +20,6 @@ constexpr uint64_t kMaxBytes = 8_GiB;
 
 fs::path Root() { return CacheFolder() / "environments"; }
 
-fs::path ProgramFolder() { return fs::read_symlink("/proc/self/exe").parent_path(); }
-
 uint64_t BytesIn(const fs::path& folder) {
   uint64_t bytes = 0;
   std::error_code error;
@@ -85,7 +83,7 @@ absl::StatusOr<std::string> KeyOf(const Environment& environment) {
 
 std::optional<fs::path> Find(const std::string& key) {
   std::error_code ignored;
-  for (const fs::path& root : {Root(), ProgramFolder().parent_path() / "share/coppice/booted"}) {
+  for (const fs::path& root : {Root(), ShareFolder() / "booted"}) {
     if (fs::exists(root / key / "record", ignored)) return root / key;
   }
   return std::nullopt;
