@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "cli/local_fleet.h"
+#include "host/loop/errors.h"
 #include "tls/credentials.h"
 #include "tree/journal.h"
 
@@ -12,8 +13,6 @@ namespace {
 
 using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
-
-constexpr char kErrorTrailer[] = "coppice-error-bin";
 
 absl::Status WithReason(absl::Status status, v1::Error::Reason reason) {
   status.SetPayload(kErrorTrailer, absl::Cord(v1::Error::Reason_Name(reason)));
@@ -51,7 +50,7 @@ std::string ReasonOf(const absl::Status& status) {
 
 absl::StatusOr<Client> Client::Open(const std::filesystem::path& folder,
                                     std::chrono::nanoseconds patience) {
-  const std::vector<std::string> addresses = ReadAddresses(folder / "endpoints");
+  const std::vector<std::string> addresses = ReadAddresses(folder / kEndpoints);
   if (addresses.empty()) return NoFleetError(folder);
   ASSIGN_OR_RETURN(const auto credentials, Credentials::Load(folder / "tls", Role::kClient));
   Client client;

@@ -126,4 +126,24 @@ CLI::Option* AddSize(CLI::App& app, const std::string& name, uint64_t& bytes,
   return app.add_option_function<std::string>(name, parse, description)->type_name("SIZE");
 }
 
+CLI::Option* AddLabels(CLI::App& app, const std::string& name, Labels& labels,
+                       const std::string& description) {
+  const auto parse = [name, &labels](const std::vector<std::string>& pairs) {
+    for (const std::string& pair : pairs) {
+      const size_t equals = pair.find('=');
+      if (equals == 0 || equals == std::string::npos) {
+        throw CLI::ValidationError(name, "'" + pair + "' is not KEY=VALUE");
+      }
+      labels[pair.substr(0, equals)] = pair.substr(equals + 1);
+    }
+  };
+  return app.add_option_function<std::vector<std::string>>(name, parse, description)
+      ->type_name("KEY=VALUE")
+      ->allow_extra_args(!name.starts_with('-'));
+}
+
+uint64_t ToMicroseconds(std::chrono::nanoseconds duration) {
+  return std::chrono::ceil<std::chrono::microseconds>(duration).count();
+}
+
 }  // namespace coppice::cli

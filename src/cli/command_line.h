@@ -71,10 +71,17 @@ CLI::Option* AddDuration(CLI::App& app, const std::string& name, std::chrono::na
                          const std::string& description);
 CLI::Option* AddSize(CLI::App& app, const std::string& name, uint64_t& bytes,
                      const std::string& description);
+// KEY=VALUE, any number of times.
+using Labels = google::protobuf::Map<std::string, std::string>;
+CLI::Option* AddLabels(CLI::App& app, const std::string& name, Labels& labels,
+                       const std::string& description);
+// Rounded up, since to the API a TTL of 0 is none.
+uint64_t ToMicroseconds(std::chrono::nanoseconds duration);
 
 void AddFleetCommands(CommandLine& line);
 void AddDeploymentCommands(CommandLine& line);
 void AddOperationsCommands(CommandLine& line);
+void AddBirthCommands(CommandLine& line);
 void AddTreeCommands(CommandLine& line);
 void AddTaskCommands(CommandLine& line);
 void AddFaultCommands(CommandLine& line);

@@ -64,8 +64,11 @@ Parsed Parse(const CLI::App& top, std::span<const std::string> words, Invocation
     } else {
       const auto named = parsed.command->get_subcommands(
           [&](const CLI::App* command) { return command->check_name(word); });
-      if (named.empty()) parsed.operands.push_back(word);
-      if (!named.empty()) parsed.command = named[0];
+      if (named.empty()) {
+        parsed.operands.push_back(word);
+      } else {
+        parsed.command = named[0];
+      }
     }
   }
   return parsed;

@@ -43,7 +43,7 @@ void ExamineKeys(const fs::path& tls_dir, Findings& findings) {
 
 // Returns whether any answers.
 bool ExamineEndpoints(const Invocation& invocation, const Credentials& tls, Findings& findings) {
-  const std::vector<std::string> addresses = ReadAddresses(invocation.Folder() / "endpoints");
+  const std::vector<std::string> addresses = ReadAddresses(invocation.Folder() / kEndpoints);
   auto answers = AskEach(addresses, [&](const std::string& address) {
     grpc::ClientContext context;
     context.set_deadline(std::chrono::system_clock::now() + invocation.patience);
@@ -180,7 +180,7 @@ void ExamineHosts(const Invocation& invocation, Findings& findings) {
     findings.Warning("hosts", fmt::format("They run versions {}", fmt::join(versions, " and ")),
                      "Finish the upgrade.");
   }
-  if (const uint64_t memory = 2 * DefaultBudget();
+  if (const uint64_t memory = MachineMemoryBytes();
       budgets > memory && LocalFleet::Load(invocation.Folder()).ok()) {
     findings.Warning("load",
                      fmt::format("Their budgets come to {}, and this machine has {}",
@@ -198,7 +198,7 @@ void ExamineHosts(const Invocation& invocation, Findings& findings) {
 
 void ExamineFleet(const Invocation& invocation, Findings& findings) {
   const fs::path folder = invocation.Folder();
-  if (ReadAddresses(folder / "endpoints").empty()) {
+  if (ReadAddresses(folder / kEndpoints).empty()) {
     return findings.Warning("fleet", "There is none in " + folder.string(),
                             "Run `coppice up`, or set COPPICE_DIR to a fleet's folder.");
   }

@@ -66,7 +66,7 @@ struct Up {
       text += fmt::format("To use it: export COPPICE_DIR={}\n", invocation.Folder().string());
     }
     const uint64_t budgets = hosts.size() * hosts[0]["budget_bytes"].get<uint64_t>();
-    if (const uint64_t memory = 2 * DefaultBudget(); budgets > memory) {
+    if (const uint64_t memory = MachineMemoryBytes(); budgets > memory) {
       text += fmt::format(
           "This machine has only {}, so the kernel may kill a host that fills its budget. To be "
           "safe, run `coppice down`, then `coppice up` with less --memory.\n",

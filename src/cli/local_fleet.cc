@@ -1,6 +1,5 @@
 #include "cli/local_fleet.h"
 
-#include <absl/strings/str_split.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -20,7 +19,6 @@ using namespace std::chrono_literals;
 constexpr uint64_t kMinBudgetBytes = 64_MiB;
 
 constexpr char kDescription[] = "fleet.json";
-constexpr char kEndpoints[] = "endpoints";
 constexpr char kLock[] = "lock";
 constexpr char kStoppedMark[] = "run/stopped";
 // All that a fleet ever makes in its folder, which may hold the user's own files too.
@@ -41,23 +39,6 @@ bool Serves(const std::shared_ptr<grpc::Channel>& channel, const std::string& na
 }
 
 }  // namespace
-
-absl::Status NoFleetError(const fs::path& folder) {
-  return absl::UnavailableError(fmt::format(
-      "There is no fleet in {}. Run `coppice up`, or set COPPICE_DIR to a fleet's folder.",
-      folder.string()));
-}
-
-absl::Status WriteEndpoints(const fs::path& folder, const std::vector<std::string>& hosts,
-                            const std::vector<std::string>& etcd) {
-  const auto lines = [](const auto& list) { return fmt::format("{}\n", fmt::join(list, "\n")); };
-  RETURN_IF_ERROR(WriteFileAtomically(folder / kEtcdEndpoints, lines(etcd)));
-  return WriteFileAtomically(folder / kEndpoints, lines(hosts));
-}
-
-std::vector<std::string> ReadAddresses(const fs::path& file) {
-  return absl::StrSplit(ReadFile(file).value_or(""), absl::ByAnyChar(" \r\n"), absl::SkipEmpty());
-}
 
 absl::StatusOr<LocalFleet> LocalFleet::Load(const fs::path& folder) {
   const absl::StatusOr<std::string> text = ReadFile(folder / kDescription);
@@ -327,11 +308,10 @@ Json LocalFleet::Describe() const {
   return description;
 }
 
-uint64_t DefaultBudget() {
-  uint64_t bytes = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
+uint64_t MachineMemoryBytes() {
+  const uint64_t bytes = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
   const uint64_t limit = std::atoll(ReadFile("/sys/fs/cgroup/memory.max").value_or("").c_str());
-  if (limit != 0) bytes = std::min(bytes, limit);
-  return bytes / 2;
+  return limit == 0 ? bytes : std::min(bytes, limit);
 }
 
 }  // namespace coppice::cli

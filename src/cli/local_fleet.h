@@ -6,21 +6,16 @@
 #include <vector>
 
 #include "base/status.h"
+#include "cli/endpoints.h"
 #include "cli/output.h"
 #include "tree/daemon.h"
 #include "tree/local_etcd.h"
 
 namespace coppice::cli {
 
-absl::Status NoFleetError(const std::filesystem::path& folder);
-// Where hosts and etcd's members are: the files in a fleet's folder that clients and hosts read.
-inline constexpr char kEtcdEndpoints[] = "etcd-endpoints";
-absl::Status WriteEndpoints(const std::filesystem::path& folder,
-                            const std::vector<std::string>& hosts,
-                            const std::vector<std::string>& etcd);
-std::vector<std::string> ReadAddresses(const std::filesystem::path& file);
-// Half of the memory that this machine, or this container, has.
-uint64_t DefaultBudget();
+// The memory that this machine, or this container, has.
+uint64_t MachineMemoryBytes();
+inline uint64_t DefaultBudget() { return MachineMemoryBytes() / 2; }
 
 // An etcd and some hosts on this machine, as a folder describes them (see docs/cli.md).
 class LocalFleet {

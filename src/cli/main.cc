@@ -9,6 +9,7 @@ int main(int argc, char** argv) {
   coppice::cli::CommandLine line;
   AddFleetCommands(line);
   AddInitCommand(line);
+  AddBirthCommands(line);
   AddTreeCommands(line);
   AddTaskCommands(line);
   AddCopyCommand(line);

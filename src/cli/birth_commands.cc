@@ -1,0 +1,197 @@
+// Making clusters. These print only the new ids on stdout, so that a shell can capture them.
+
+#include "cli/command_line.h"
+#include "cli/folder_chunks.h"
+#include "cli/signals.h"
+
+namespace coppice::cli {
+namespace {
+
+namespace fs = std::filesystem;
+using Clock = std::chrono::steady_clock;
+
+// The options of every command that makes clusters.
+struct Birth {
+  void Declare(CLI::App& app) {
+    app.add_option("--clock", clock, "live runs at wall pace; stepped, only during commands")
+        ->check(CLI::IsMember({"live", "stepped"}));
+    app.add_flag("--paused", paused, "Hold still until `resume`");
+    AddDuration(app, "--ttl", ttl, "Prune after this long, unless protected");
+    AddDuration(
+        app, "--history", history,
+        "Guest time to retain for `fork --at` and `capture` [default: the parent's, or 10m]");
+    AddLabels(app, "-l,--label", labels, "May be repeated");
+    app.add_option("--on", hosts, "Share evenly among these hosts [default: where there is room]")
+        ->delimiter(',')
+        ->allow_extra_args(false);
+    app.add_option("--request-id", request_id, "Repeating a request with this id repeats nothing");
+  }
+
+  template <typename Request>
+  void Fill(Request& request) const {
+    request.set_request_id(request_id.empty() ? NewRequestId() : request_id);
+    v1::Settings& settings = *request.mutable_settings();
+    if (!clock.empty()) settings.set_clock(clock == "live" ? v1::CLOCK_LIVE : v1::CLOCK_STEPPED);
+    settings.set_paused(paused);
+    settings.set_ttl_us(ToMicroseconds(ttl));
+    if (history.count() >= 0) settings.set_history_ns(history.count());
+    *settings.mutable_labels() = labels;
+    settings.mutable_hosts()->Assign(hosts.begin(), hosts.end());
+  }
+
+  // After Ctrl-C nobody will learn the ids of what was made, unless they can ask for it again.
+  template <typename Clusters>
+  absl::Status Undo(const Client& client, const Clusters& made) const {
+    if (!request_id.empty() && !made.empty()) {
+      return absl::CancelledError("Interrupted, but too late. Repeat the command for the ids.");
+    }
+    v1::PruneRequest prune;
+    for (const v1::Cluster& cluster : made) prune.add_clusters(cluster.id());
+    prune.set_missing_ok(true);
+    if (!made.empty()) RETURN_IF_ERROR(client.Call(&Stub::Prune, prune).status());
+    return absl::CancelledError("Interrupted. No cluster was left behind.");
+  }
+
+  std::string clock;
+  bool paused = false;
+  std::chrono::nanoseconds ttl{};
+  std::chrono::nanoseconds history{-1};
+  Labels labels;
+  std::vector<std::string> hosts;
+  std::string request_id;
+};
+
+struct Create {
+  void Declare(CLI::App& app) {
+    const char* description =
+        from_export ? "Made by `export`" : "minimal, swarm, or a folder with environment.toml";
+    app.add_option(from_export ? "FOLDER" : "ENVIRONMENT", source, description)->required();
+    birth.Declare(app);
+  }
+
+  // Returns the folder to send, if there is one.
+  absl::StatusOr<fs::path> NameSource(v1::CreateRequest& request) const {
+    std::error_code ignored;
+    fs::path folder = fs::weakly_canonical(fs::absolute(source), ignored);
+    if (folder.filename() == "environment.toml" || !folder.has_filename()) {
+      folder = folder.parent_path();
+    }
+    if (from_export && fs::exists(folder / "cluster.state", ignored)) {
+      request.set_export_folder(folder.filename());
+    } else if (!from_export && fs::exists(folder / "environment.toml", ignored)) {
+      request.set_environment_folder(folder.filename());
+    } else if (!from_export && source.find('/') == std::string::npos) {
+      request.set_bundled(source);
+      folder.clear();
+    } else {
+      return absl::NotFoundError(
+          fmt::format("{} is not a folder {}.", source,
+                      from_export ? "that `coppice export` wrote: it has no cluster.state"
+                                  : "with environment.toml"));
+    }
+    return folder;
+  }
+
+  static absl::StatusOr<v1::Cluster> Call(const Client& client, const v1::CreateRequest& request,
+                                          const fs::path& folder, const std::stop_token& stop) {
+    const Clock::time_point began = Clock::now();
+    v1::Cluster cluster;
+    absl::Status read;
+    const absl::Status sent = client.Retry([&](Stub& stub, grpc::ClientContext& context) {
+      const std::stop_callback cancel(stop, [&] { context.TryCancel(); });
+      const auto stream = stub.Create(&context);
+      if (stream->Write(request) && !folder.empty()) {
+        read = ReadFolder(folder, [&](const v1::FileChunk& chunk) {
+          v1::CreateRequest piece;
+          *piece.mutable_chunk() = chunk;
+          return stream->Write(piece);
+        });
+      }
+      read.ok() ? void(stream->WritesDone()) : context.TryCancel();
+      for (v1::CreateReply reply; stream->Read(&reply);) {
+        if (reply.has_cluster()) cluster = reply.cluster();
+        if (!reply.has_progress()) continue;
+        const std::chrono::duration<double> elapsed = Clock::now() - began;
+        Progress(fmt::format("[{:5.1f} s] {}", elapsed.count(), reply.progress()));
+      }
+      return stream->Finish();
+    });
+    RETURN_IF_ERROR(read);
+    RETURN_IF_ERROR(sent);
+    return cluster;
+  }
+
+  absl::Status Run(Invocation& invocation) const {
+    v1::CreateRequest request;
+    birth.Fill(request);
+    ASSIGN_OR_RETURN(const fs::path folder, NameSource(request));
+    ASSIGN_OR_RETURN(const Client client, invocation.Connect());
+    const Interruption interruption;
+    absl::StatusOr<v1::Cluster> cluster = Call(client, request, folder, interruption.token());
+    if (interruption.happened()) {
+      // With no source, a repeat waits for the first request and tells what it made, if anything.
+      request.clear_source();
+      if (!cluster.ok()) cluster = Call(client, request, {}, {});
+      if (absl::IsUnavailable(cluster.status())) return cluster.status();
+      return birth.Undo(client, cluster.ok() ? std::vector{*cluster} : std::vector<v1::Cluster>());
+    }
+    RETURN_IF_ERROR(cluster.status());
+    invocation.Report(ToJson(*cluster), cluster->id() + "\n");
+    return absl::OkStatus();
+  }
+
+  bool from_export = false;
+  std::string source;
+  Birth birth;
+};
+
+struct Fork {
+  void Declare(CLI::App& app) {
+    app.add_option("CLUSTER", parent)->required();
+    app.add_option("-n,--count", count, "How many copies [default: 1]");
+    app.add_flag("--reseed", reseed, "Give each copy fresh entropy, so that they diverge");
+    AddDuration(app, "--at", at, "Copy it as it was at this guest time, as `history` shows them")
+        ->type_name("TIME");
+    birth.Declare(app);
+  }
+
+  absl::Status Run(Invocation& invocation) const {
+    ASSIGN_OR_RETURN(const Client client, invocation.Connect());
+    v1::ForkRequest request;
+    birth.Fill(request);
+    ASSIGN_OR_RETURN(*request.mutable_cluster(), client.Resolve(parent));
+    request.set_count(count);
+    request.set_reseed(reseed);
+    if (at.count() >= 0) request.set_at_ns(at.count());
+    const Clock::time_point began = Clock::now();
+    const Interruption interruption;
+    ASSIGN_OR_RETURN(const v1::ForkReply reply, client.Call(&Stub::Fork, request));
+    if (interruption.happened()) return birth.Undo(client, reply.clusters());
+    const std::string took = FormatDuration(Clock::now() - began);
+    std::string ids;
+    for (const v1::Cluster& cluster : reply.clusters()) ids += cluster.id() + "\n";
+    invocation.Report(ToJson(reply.clusters()), ids);
+    if (!invocation.json && isatty(STDERR_FILENO)) {
+      Progress(fmt::format("{} ready in {}, with {} in flight.", Count(count, "fork"), took,
+                           Count(reply.frames_in_flight(), "frame")));
+    }
+    return absl::OkStatus();
+  }
+
+  std::string parent;
+  uint32_t count = 1;
+  bool reseed = false;
+  std::chrono::nanoseconds at{-1};
+  Birth birth;
+};
+
+}  // namespace
+
+void AddBirthCommands(CommandLine& line) {
+  line.Heading("The tree of clusters");
+  line.Add<Create>("create", "Start a cluster from an environment");
+  line.Add("import", "Start a cluster from an export", Create{.from_export = true});
+  line.Add<Fork>("fork", "Copy a running cluster into exact siblings");
+}
+
+}  // namespace coppice::cli
