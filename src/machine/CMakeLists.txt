@@ -10,9 +10,10 @@ coppice_library(machine
     devices/agent_port.cc devices/balloon.cc devices/block.cc devices/net.cc devices/plic.cc
     devices/rng.cc devices/uart.cc devices/virtio.cc devices/virtqueue.cc
     memory/mmu.cc memory/tlb.cc
-    translator/assembler.cc translator/code_store.cc translator/emit_float.cc
-    translator/emit_integer.cc translator/emit_jumps.cc translator/emit_memory.cc translator/emit_system.cc
-    translator/emitter.cc translator/region.cc translator/routines.cc translator/runner.cc
+    translator/assembler.cc translator/code_store.cc translator/emit_bits.cc
+    translator/emit_float.cc translator/emit_integer.cc translator/emit_jumps.cc
+    translator/emit_memory.cc translator/emit_system.cc translator/emitter.cc translator/region.cc
+    translator/routines.cc translator/runner.cc
   DEPS pages machine_float absl::inlined_vector fdt PkgConfig::xxhash)
 
 # Otherwise GCC merges the handlers' indirect jumps back into one.

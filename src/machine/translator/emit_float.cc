@@ -104,7 +104,8 @@ bool Emitter::EmitDoubleConversion(Word word) {
   if (!from_or_to_32 && word.rs2() != 2) return false;  // Unsigned.
 
   if (word.funct5() == kFloatFromInteger && RoundsToNearest(word)) {
-    from_or_to_32&& word.funct3() == 0 ? RequireFloatDirty() : RequireHostFloat();
+    const bool is_exact = from_or_to_32 && word.funct3() == 0;
+    is_exact ? RequireFloatDirty() : RequireHostFloat();
     vpxor(xmm0, xmm0, xmm0);
     vcvtsi2sd(xmm0, xmm0, from_or_to_32 ? W(word.rs1()) : X(word.rs1()));
     vmovsd(ptr[F(word.rd())], xmm0);

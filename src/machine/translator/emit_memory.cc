@@ -81,14 +81,15 @@ Xbyak::RegExp Emitter::OpenWindow(Rest rest) {
   bool shared = false;
 
   int64_t moved = 0;
+  const auto take_in_sp = [&] {
+    wider = {base, Access::kWrite, std::min(wider.begin, moved), std::max(wider.end, moved + 1)};
+  };
   for (size_t i = 1; i < rest.size() && !apart_; ++i) {
-    if (on_stack)
-      wider = {base, Access::kWrite, std::min(wider.begin, moved), std::max(wider.end, moved + 1)};
+    if (on_stack) take_in_sp();
     const std::optional<int64_t> move = MoveOf(rest[i - 1], base);
     if (!move) break;
     moved += *move;
-    if (on_stack)
-      wider = {base, Access::kWrite, std::min(wider.begin, moved), std::max(wider.end, moved + 1)};
+    if (on_stack) take_in_sp();
     const std::optional<Reach> next = ReachOf(rest[i]);
     if (!next || rest[i].word.rs1() != base) {
       if (on_stack || UsesOnlyRax(rest[i].op) || (next && stack_ && rest[i].word.rs1() == kSp))

@@ -112,12 +112,14 @@ class Emitter : public Assembler {
   bool EmitArithmetic(isa::Op op, isa::Word word);
   bool EmitImmediate(isa::Op op, isa::Word word);
   bool EmitMultiply(isa::Op op, isa::Word word);
-  bool EmitBitManipulation(isa::Op op, isa::Word word);
   void EmitDivide(isa::Word word);
   void EmitAddImmediate(isa::Word word);
   void Compare(unsigned left, unsigned right);
   void SetIf(Condition condition, unsigned rd);
   void SetExtended(unsigned rd, const Reg64& value);
+
+  // emit_bits.cc
+  bool EmitBitManipulation(isa::Op op, isa::Word word);
 
   // emit_memory.cc
   bool EmitLoadOrStore(Rest rest);
