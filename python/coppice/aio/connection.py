@@ -140,18 +140,14 @@ class Connection:
 
     async def events(self, after_revision: int) -> AsyncIterator[api.Event]:
         """Follows the stream of events across broken connections, giving each event once."""
-        given: list[api.Event] = []  # Of the latest revision, whose rest may be yet to come.
         while True:
             await self.call("Hosts", api.HostsRequest(this_host_only=True), api.HostsReply)
             channel = self._channel(self._choose(self._last_answered))
             stream = channel.methods["Events"](api.EventsRequest(after_revision=after_revision))
             try:
                 async for event in stream:
-                    if event.revision - 1 > after_revision:
-                        after_revision, given = event.revision - 1, []
-                    if event not in given:
-                        given.append(event)
-                        yield event
+                    after_revision = event.revision
+                    yield event
             except grpc.RpcError as call:
                 if not isinstance(error := errors.from_call(call), errors.Unavailable):
                     raise error from None
