@@ -211,3 +211,47 @@ def test_a_command_whose_client_has_gone_is_killed(local, base):
     eventually(lambda: not base["m0"].exec(running).ok, "it has been killed")
     with pytest.raises(coppice.TaskFailed, match="no client"):
         base["m0"].exec(["sleep", "1d"], request_id="orphan")
+
+
+def test_a_checkpoint_that_outlasts_its_group_is_not_given_to_the_next_parent():
+    def costly(name: str) -> coppice.Cluster:
+        """Its past takes long enough to replay that a fork of it gets a checkpoint."""
+        cluster = fleet.create("minimal", clock="stepped")
+        cluster["m0"].write("/run/name", name)
+        while cluster.status().activity.replay_seconds < 6:
+            cluster["m0"].exec("head -c 8M /dev/zero | md5sum").check()
+        return cluster
+
+    with LocalFleet("4GiB", env={"COPPICE_PLANT": "checkpoint.outlast_the_group"}) as local:
+        with local.connect() as fleet:
+            first, second = costly("first"), costly("second")
+            group = first.fork(1)
+            log = local.dir / "logs/h0.log"
+            eventually(lambda: "holding a checkpoint" in log.read_text(), "the cut is saved")
+            group.prune()
+            second.fork(1)
+            eventually(lambda: counter(fleet, "checkpoints_taken") > 0, "the cut is recorded")
+            crash(local)
+            assert second["m0"].read("/run/name") == b"second"
+
+
+def test_a_watcher_is_told_of_the_events_that_a_restart_has_lost(local, fleet, base):
+    created = next(event for event in fleet.events(after_revision=1) if base.id in event.clusters)
+    base.label({"unseen": "yes"})
+    crash(local)
+    base.protect()
+    events = fleet.events(after_revision=created.revision)
+    of_the_tree = (event for event in events if event.kind != "warning")
+    assert next(of_the_tree).kind == "missed"
+    assert next(of_the_tree).detail == "protected"
+
+
+def test_a_retried_fork_tells_of_the_same_cut(local, fleet):
+    parent = fleet.create("minimal", clock="stepped")
+    parent.delay("m0", seconds=1000)
+    parent["m0"].exec("ping -c1 -W0.1 m1")
+    first = parent.fork(1, request_id="retried").cut
+    crash(local)
+    again = parent.fork(1, request_id="retried").cut
+    assert (again.moment, again.frames_in_flight) == (first.moment, first.frames_in_flight)
+    assert again.frames_in_flight > 0

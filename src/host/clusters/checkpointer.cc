@@ -161,6 +161,10 @@ absl::Status Checkpointer::TakeAtFork(const ForkCut& fork) {
   RETURN_IF_ERROR(replicator_.CheckHosts(Replicator::Need::kAllCopies));
   const Storage::Hold hold = storage_.TakeHold();
   ASSIGN_OR_RETURN(tree::Checkpoint checkpoint, Write(fork.cut, /*background=*/true));
+  if (BugPlanted("checkpoint.outlast_the_group")) {
+    spdlog::info("holding a checkpoint back");
+    while (HasForkCutOf(fork.parent)) Sleep(100ms);
+  }
   const absl::Status recorded = Record(fork.parent, checkpoint);
   // The whole family may have been pruned meanwhile, or the parent moved.
   return absl::IsNotFound(recorded) || absl::IsFailedPrecondition(recorded) ? absl::OkStatus()
@@ -172,8 +176,10 @@ absl::StatusOr<bool> Checkpointer::TakeMostDue(EngineLink& engine) {
   // Until a group's cut is saved, each sibling seems to need a checkpoint of its own.
   if (!fork_cuts_.empty()) {
     if (WallClock::now() < fork_cuts_.front().due) return false;
-    const absl::Cleanup done = [this] { fork_cuts_.pop_front(); };
-    const ForkCut& fork = fork_cuts_.front();
+    const ForkCut fork = fork_cuts_.front();  // A copy, since TakeSoon may drop it meanwhile.
+    const absl::Cleanup done = [&] {
+      std::erase_if(fork_cuts_, [&](const ForkCut& each) { return each.cut.cut == fork.cut.cut; });
+    };
     RETURN_IF_ERROR(WithContext(TakeAtFork(fork), "a fork of cluster " + fork.parent));
     return true;
   }
