@@ -57,6 +57,7 @@ struct ForkRequest {
   Position cut;
   std::vector<Member> members;
   Settings settings;
+  uint64_t frames_in_flight = 0;
 };
 
 struct CreateRequest {

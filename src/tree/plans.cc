@@ -157,6 +157,7 @@ absl::StatusOr<Group> Planner::Fork(const ForkRequest& request) {
     node.set_parent_id(parent->id());
     node.set_generation(parent->generation() + 1);
     *node.mutable_origin() = *group.mutable_cut() = request.cut;
+    group.set_frames_in_flight(request.frames_in_flight);
     *node.mutable_settings() = Timed(tree, request.settings);
     for (const auto& [id, owner] : request.members) {
       RETURN_IF_ERROR(AddMember(*this, node, id, owner, group));

@@ -39,7 +39,7 @@ absl::StatusOr<v1::ForkReply> ForkOnce(Host& host, const v1::ForkRequest& reques
   }
 
   const tree::ForkRequest record{request.request_id(), parent->id(), cut.position,
-                                 children.members(), settings};
+                                 children.members(),   settings,     cut.taken.frames_in_flight()};
   ASSIGN_OR_RETURN(const tree::Group group, Blocking([&] { return host.journal.Fork(record); }));
   FaultPoint("fork.recorded");
 
@@ -48,7 +48,6 @@ absl::StatusOr<v1::ForkReply> ForkOnce(Host& host, const v1::ForkRequest& reques
   if (to_be_checkpointed) host.checkpointer.TakeSoon(parent->id(), cut);
 
   ASSIGN_OR_RETURN(v1::ForkReply reply, DescribeFork(host.journal, request, group));
-  reply.set_frames_in_flight(cut.taken.frames_in_flight());
   reply.set_parent_pause_us(cut.taken.pause_wall_ns() / 1000);
   return reply;
 }

@@ -124,6 +124,7 @@ absl::StatusOr<v1::ForkReply> DescribeFork(const tree::Journal& journal,
   }
   v1::ForkReply reply;
   *reply.mutable_cut() = Describe(group.cut());
+  reply.set_frames_in_flight(group.frames_in_flight());
   journal.Read([&](const tree::Tree& tree) {
     for (const tree::ClusterId& id : group.members()) {
       *reply.add_clusters() = Describe(tree, id);
