@@ -114,15 +114,13 @@ absl::Status Host::Recompute(const tree::ClusterId& id, const tree::Position& po
 
 void Host::OnChange(const std::optional<tree::Node>& before, const std::optional<tree::Node>& after,
                     int64_t revision) {
-  events.Follow(revision);
-  if (after) events.AddChange(before, *after);
+  events.AddChange(before, after, revision);
   if (after && after->owner() == options.name) reservations.NoteArrival();
   if (before && after && before->epoch() != after->epoch() && before->owner() == options.name) {
     residents.Remove(before->id(), absl::UnavailableError(fmt::format(
                                        "cluster {} has moved to {}", after->id(), after->owner())));
   }
   if (!before || before->pruned() || (after && !after->pruned())) return;
-  if (!after) events.Add("pruned", before->id(), before->owner());
   residents.Remove(before->id(),
                    absl::NotFoundError(fmt::format("cluster {} was pruned", before->id())));
   keeper.NoteGarbage();

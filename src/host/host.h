@@ -60,7 +60,7 @@ class Host {
   Seating seating{journal, peers, gauge, reservations};
   Standbys standbys{journal, storage, replicator, lender, recorder, residents, checkpointer};
   Failover failover{journal, peers, seating};
-  EventLog events;
+  EventLog events{journal.revision()};
   Calls calls;
   uint64_t engine_exits = 0;
   uint64_t disk_free_bytes = 0;  // As of a few seconds ago, since asking may block.

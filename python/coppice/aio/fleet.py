@@ -117,7 +117,10 @@ class Fleet(runtime.Awaited):
         return [values.from_message(values.Activity, each) for h in hosts for each in h.activity]
 
     async def events(self, after_revision: int = 0) -> AsyncIterator[values.Event]:
-        """Changes to the tree, from now on or after a revision, for ever."""
+        """Changes to the tree, from now on or after a revision, for ever.
+
+        One of the kind "missed" stands for any that the host no longer remembers.
+        """
         async for event in self._connection.events(after_revision):
             yield values.from_message(values.Event, event)
 

@@ -20,20 +20,33 @@ std::string WhatChanged(const tree::Settings& before, const tree::Settings& afte
   return "";
 }
 
+// The events of a transaction are numbered from just after this.
+uint64_t Before(int64_t journal_revision) {
+  return static_cast<uint64_t>(journal_revision) << kPlaceBits;
+}
+
+v1::Event Missed(uint64_t revision) {
+  v1::Event event;
+  event.set_revision(revision);
+  event.set_time_us(api::UnixMsNow() * 1000);
+  event.set_kind("missed");
+  event.set_detail("this host does not remember what came before. List the clusters afresh");
+  return event;
+}
+
 }  // namespace
 
-void EventLog::Follow(int64_t journal_revision) {
-  const uint64_t first = static_cast<uint64_t>(journal_revision) << kPlaceBits;
-  if (first <= revision_) return;
-  revision_ = first;
-  last_is_open_ = false;
-}
+EventLog::EventLog(int64_t journal_revision)
+    : began_at_(journal_revision), revision_(Before(journal_revision)), forgotten_(revision_) {}
 
 void EventLog::Add(std::string kind, const tree::ClusterId& cluster, const std::string& host,
                    std::string detail) {
   if (!last_is_open_ || events_.back().kind() != kind || events_.back().detail() != detail ||
       events_.back().host() != host) {
-    if (events_.size() == kMaxEvents) events_.pop_front();
+    if (events_.size() == kMaxEvents) {
+      forgotten_ = events_.front().revision();
+      events_.pop_front();
+    }
     v1::Event& event = events_.emplace_back();
     event.set_revision(++revision_);
     event.set_time_us(api::UnixMsNow() * 1000);
@@ -50,17 +63,25 @@ void EventLog::Add(std::string kind, const tree::ClusterId& cluster, const std::
   });
 }
 
-void EventLog::AddChange(const std::optional<tree::Node>& before, const tree::Node& after) {
-  if (!before && after.parent_id().empty()) {
-    Add("created", after.id(), after.owner(), after.environment());
+void EventLog::AddChange(const std::optional<tree::Node>& before,
+                         const std::optional<tree::Node>& after, int64_t journal_revision) {
+  if (journal_revision <= began_at_) return;
+  if (Before(journal_revision) > revision_) {
+    revision_ = Before(journal_revision);
+    last_is_open_ = false;
+  }
+  if (!after) {
+    if (before && !before->pruned()) Add("pruned", before->id(), before->owner());
+  } else if (!before && after->parent_id().empty()) {
+    Add("created", after->id(), after->owner(), after->environment());
   } else if (!before) {
-    Add("forked", after.id(), after.owner(), "from " + after.parent_id());
-  } else if (before->owner() != after.owner()) {
-    Add("moved", after.id(), after.owner(), "from " + before->owner());
-  } else if (!after.pruned()) {
-    Add("updated", after.id(), after.owner(), WhatChanged(before->settings(), after.settings()));
+    Add("forked", after->id(), after->owner(), "from " + after->parent_id());
+  } else if (before->owner() != after->owner()) {
+    Add("moved", after->id(), after->owner(), "from " + before->owner());
+  } else if (!after->pruned()) {
+    Add("updated", after->id(), after->owner(), WhatChanged(before->settings(), after->settings()));
   } else if (!before->pruned()) {
-    Add("pruned", after.id(), after.owner());
+    Add("pruned", after->id(), after->owner());
   }
 }
 
@@ -70,8 +91,11 @@ absl::Status EventLog::Stream(const v1::EventsRequest& request, const Writer<v1:
   const auto next = [&] {
     return std::ranges::upper_bound(events_, sent, {}, &v1::Event::revision);
   };
-  while (call.Await(added_, [&] { return events_.end() - next() > (last_is_open_ ? 1 : 0); })) {
-    const v1::Event event = *next();
+  const auto has_news = [&] {
+    return sent < forgotten_ || events_.end() - next() > (last_is_open_ ? 1 : 0);
+  };
+  while (call.Await(added_, has_news)) {
+    const v1::Event event = sent < forgotten_ ? Missed(forgotten_) : *next();
     sent = event.revision();
     if (!write(event)) break;
   }
