@@ -6,7 +6,7 @@ import { showForkTimes, showHosts } from "./hosts.js";
 import { drawTree, onPick, reveal } from "./tree.js";
 import { count, number, plural, size } from "./words.js";
 
-const STATES = ["live", "stepped", "paused", "behind", "recovering", "stalled"];
+const STATES = ["live", "stepped", "paused", "behind", "recovering", "stalled", "quarantined"];
 
 let nodes = null; // Until the first answer.
 let drawn = null; // The ids in the last drawing.
@@ -20,7 +20,7 @@ const selected = () => location.hash.slice(1).replace(/\W/g, "");
 const hostIsDown = (name) => hosts.some((host) => host.name === name && !host.serving);
 
 function stateOf(node) {
-  if (node.state === "pruned") return "pruned";
+  if (["pruned", "quarantined"].includes(node.state)) return node.state;
   return troubles.get(node.id) ?? (hostIsDown(node.host) ? "stalled" : node.state);
 }
 

@@ -74,6 +74,12 @@ groups:
         annotations:
           action: Run `coppice status` to see what those on {{ $labels.instance }} wait for.
 
+      - alert: CoppiceClustersQuarantined
+        expr: coppice_clusters_troubled{trouble="quarantined"} > 0
+        labels: {severity: ticket}
+        annotations:
+          action: A guest on {{ $labels.instance }} found a bug in the engine. See `coppice status`.
+
       - alert: CoppiceClustersBehind
         expr: coppice_clusters_troubled{trouble="behind"} / ignoring (trouble) coppice_clusters > 0.25
         for: 15m

@@ -47,6 +47,7 @@ tests:
       - {series: 'coppice_requests_total{method="Fork", result="BUDGET_EXCEEDED"}', values: 0 1x19 2+1x20}
       - {series: 'coppice_clusters_troubled{instance="a", trouble="stalled"}', values: 0 3 0x18 3x20}
       - {series: 'coppice_clusters_troubled{instance="a", trouble="behind"}', values: 2x20 30x20}
+      - {series: 'coppice_clusters_troubled{instance="a", trouble="quarantined"}', values: 0x30 1x10}
       - {series: 'coppice_clusters{instance="a"}', values: 60x41}
     promql_expr_test:
       - *quiet
@@ -56,6 +57,7 @@ tests:
         exp_samples:
           - {labels: '{alertname="CoppiceForksRefused"}', value: 1}
           - {labels: '{alertname="CoppiceClustersStalled"}', value: 1}
+          - {labels: '{alertname="CoppiceClustersQuarantined"}', value: 1}
           - {labels: '{alertname="CoppiceClustersBehind"}', value: 1}
 
   - name: one disk fills, and others go bad

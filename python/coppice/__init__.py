@@ -23,6 +23,7 @@ from .errors import (
     OutputLimit,
     Paused,
     Protected,
+    Quarantined,
     TaskFailed,
     Unavailable,
 )
@@ -75,6 +76,7 @@ __all__ = [
     "Paused",
     "Process",
     "Protected",
+    "Quarantined",
     "Result",
     "Status",
     "TaskFailed",

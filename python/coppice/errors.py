@@ -33,6 +33,10 @@ class Paused(Error):
     """The cluster must be resumed first."""
 
 
+class Quarantined(Error):
+    """The cluster kept crashing its host's engine. Prune it, or release it."""
+
+
 class MachineDown(Error):
     """The machine panicked, powered off or rebooted."""
 
@@ -68,6 +72,7 @@ _BY_REASON: dict[int, type[Error]] = {
     api.Error.DISK_FULL: DiskFull,
     api.Error.PROTECTED: Protected,
     api.Error.PAUSED: Paused,
+    api.Error.QUARANTINED: Quarantined,
     api.Error.MACHINE_DOWN: MachineDown,
     api.Error.BAD_ENVIRONMENT: BadEnvironment,
     api.Error.OUTPUT_LIMIT: OutputLimit,

@@ -102,6 +102,7 @@ class Activity:
     """About what it would hold if it shared nothing."""
     replay_seconds: float
     """The CPU time that recovering it would take."""
+    quarantined: bool
 
 
 @dataclass(frozen=True)

@@ -7,6 +7,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <cstdint>
 #include <string_view>
 
@@ -30,6 +31,10 @@ struct SchedulingAttributes {
 constexpr int kPromptNice = -15;
 constexpr std::string_view kPromptNiceText = "-15";
 
+// Whether threads may have begun as prompt, and whether those that this one starts do.
+std::atomic<bool> promptness_is_inherited = false;
+thread_local bool passes_on_promptness = false;
+
 bool Apply(const SchedulingAttributes& attributes) {
   return ::syscall(SYS_sched_setattr, 0, &attributes, 0) == 0;
 }
@@ -44,9 +49,10 @@ bool MayRise(int nice) { return nice == 0; }
 // one that asked for a longer slice, since Linux 6.12.
 void TakeRole(ThreadRole role) {
   SchedulingAttributes attributes{.nice = ::getpriority(PRIO_PROCESS, 0)};
+  if (role != ThreadRole::kPrompt && promptness_is_inherited) attributes.nice = 0;
   switch (role) {
     case ThreadRole::kPrompt: {
-      attributes.flags = SCHED_FLAG_RESET_ON_FORK;
+      if (!passes_on_promptness) attributes.flags = SCHED_FLAG_RESET_ON_FORK;
       attributes.slice_ns = 100'000;
       SchedulingAttributes raised = attributes;
       raised.nice = kPromptNice;
@@ -64,6 +70,13 @@ void TakeRole(ThreadRole role) {
       break;
   }
   Apply(attributes);
+}
+
+void PassOnPromptness() {
+  passes_on_promptness = true;
+  const int before = ::getpriority(PRIO_PROCESS, 0);
+  TakeRole(ThreadRole::kPrompt);
+  promptness_is_inherited = ::getpriority(PRIO_PROCESS, 0) != before;
 }
 
 // Many kernels share the CPUs among sessions first, and a thread's own weight counts only within

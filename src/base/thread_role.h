@@ -13,6 +13,10 @@ enum class ThreadRole {
 // only latency suffers.
 void TakeRole(ThreadRole role);
 
+// Makes the calling thread prompt, and lets the threads that it starts be so, even once the process
+// has given up the privilege. They begin as prompt, so each must take a role.
+void PassOnPromptness();
+
 // Makes a process with one thread prompt, with all that it will start. It must lead a session of
 // its own. Safe between fork and exec.
 void MakeSessionPrompt();

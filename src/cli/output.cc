@@ -103,7 +103,11 @@ std::string FormatDuration(std::chrono::nanoseconds duration) {
 std::string DescribeState(const v1::Cluster& cluster) {
   if (cluster.pruned()) return "pruned";
   std::string state = cluster.clock() == v1::CLOCK_STEPPED ? "stepped" : "live";
-  if (cluster.paused()) state += ", paused";
+  if (!cluster.quarantined().empty()) {
+    state += ", quarantined";
+  } else if (cluster.paused()) {
+    state += ", paused";
+  }
   if (cluster.is_protected()) return state + ", protected";
   if (cluster.expires_us() == 0) return state;
   const std::chrono::nanoseconds left = std::chrono::microseconds(cluster.expires_us()) -

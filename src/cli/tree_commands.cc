@@ -130,6 +130,8 @@ void AddTreeCommands(CommandLine& line) {
   line.Add("protect", "Keep clusters from expiring, and from being pruned without force",
            Setting(&UpdateRequest::set_is_protected, true));
   line.Add("unprotect", "Undo that", Setting(&UpdateRequest::set_is_protected, false));
+  line.Add("release", "Bring quarantined clusters back, paused",
+           Setting(&UpdateRequest::set_release, true));
   line.Add<Update>("update", "Change clusters' labels or time to live");
   line.Add<Prune>("prune", "Remove clusters. Their descendants live on");
 }

@@ -75,7 +75,8 @@ class Drawing {
 
   bool Alike(const v1::Cluster& a, const v1::Cluster& b) {
     const auto looks = [](const v1::Cluster& c) {
-      return std::tuple(c.group_id(), c.host(), c.paused(), c.is_protected(), DescribeLabels(c));
+      return std::tuple(c.group_id(), c.host(), c.paused(), c.quarantined().empty(),
+                        c.is_protected(), DescribeLabels(c));
     };
     return !every_sibling_ && children_[a.id()].empty() && children_[b.id()].empty() &&
            looks(a) == looks(b);

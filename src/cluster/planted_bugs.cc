@@ -34,4 +34,10 @@ void CommitPlantedBugs(Cut& cut) {
   if (BugPlanted("late-member")) CutOneWindowLate(cut.members.back(), cut);
 }
 
+void CrashIfPlantedAndAsked(const Cluster& cluster, int member) {
+  static const bool is_planted = BugPlanted("fragile-console");
+  if (!is_planted || cluster.console(member).find("crash the engine") == std::string::npos) return;
+  *const_cast<volatile char*>("read-only") = 0;
+}
+
 }  // namespace coppice

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/cluster.h"
 #include "cluster/cut.h"
 
 namespace coppice {
@@ -9,5 +10,9 @@ namespace coppice {
 // is left to the guests and to a comparison with a replay. It is for a fork's cut alone: a wrong
 // checkpoint would outlive the test, in the cache of environments.
 void CommitPlantedBugs(Cut& cut);
+
+// Stands for a bug in the emulator that a guest can reach. If "fragile-console" is planted, and the
+// member has written "crash the engine" to its console, this writes to memory that is read-only.
+void CrashIfPlantedAndAsked(const Cluster& cluster, int member);
 
 }  // namespace coppice

@@ -1,16 +1,17 @@
 # The daemon's end, and what the two ends share.
 coppice_library(engine
-  SOURCES blob_server.cc channel.cc engine_process.cc
+  SOURCES blob_server.cc channel.cc complaints.cc engine_process.cc expectation.cc
   DEPS base engine_messages pages)
 
 # The child process.
 pkg_check_modules(SECCOMP REQUIRED IMPORTED_TARGET libseccomp)
 add_library(engine_core STATIC
-  blob_client.cc budget.cc confinement.cc engine.cc engine_clusters.cc engine_cuts.cc meter.cc
+  blame.cc blob_client.cc budget.cc confinement.cc engine.cc engine_clusters.cc engine_cuts.cc
+  meter.cc privileges.cc
   pacer.cc pilot.cc pilot_replay.cc reclaimer.cc scheduler.cc tenant.cc
   work_queue.cc)
 target_link_libraries(engine_core PUBLIC engine cluster absl::any_invocable absl::flat_hash_set
-                      PkgConfig::SECCOMP)
+                      absl::cleanup PkgConfig::SECCOMP)
 
 add_executable(coppice-engine main.cc)
 target_link_libraries(coppice-engine PRIVATE engine_core heap)
@@ -30,3 +31,12 @@ coppice_test(confinement_test SOURCES confinement_test.cc DEPS engine_core engin
 coppice_test(budget_test SOURCES budget_test.cc DEPS engine_core engine_testing SLOW)
 # The engine is killed, not left to exit, so a race must end it there and then.
 set_property(TEST engine_test APPEND PROPERTY ENVIRONMENT TSAN_OPTIONS=halt_on_error=1)
+
+add_executable(rogue-engine testing/rogue_engine.cc)
+set_target_properties(rogue-engine PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test)
+target_link_libraries(rogue-engine PRIVATE engine_core)
+coppice_test(containment_test SOURCES blame_test.cc engine_process_test.cc privileges_test.cc
+             DEPS engine_core engine_testing)
+target_compile_definitions(containment_test
+  PRIVATE COPPICE_ROGUE_ENGINE="$<TARGET_FILE:rogue-engine>")
+add_dependencies(containment_test rogue-engine)

@@ -13,6 +13,7 @@ namespace coppice {
 namespace {
 
 constexpr size_t kBufferBytes = 64_KiB;
+constexpr size_t kTrustedBytes = 8_MiB;
 constexpr WallDuration kLongestSpin = std::chrono::microseconds(150);
 constexpr int kMaxBackOff = 32;
 
@@ -115,8 +116,11 @@ absl::Status Channel::Fill(size_t bytes) {
   if (end_ - begin_ >= bytes) return absl::OkStatus();
   std::memmove(received_.data(), received_.data() + begin_, end_ - begin_);
   end_ -= std::exchange(begin_, 0);
-  received_.resize(std::max(bytes, kBufferBytes));
   while (end_ < bytes) {
+    // It grows as bytes come, so that a false length costs nothing.
+    if (received_.size() == end_) {
+      received_.resize(std::max(std::min(bytes, 2 * end_ + kTrustedBytes), kBufferBytes));
+    }
     ssize_t got = ::recv(socket_.get(), &received_[end_], received_.size() - end_, 0);
     if (got < 0 && errno == EINTR) continue;
     if (got <= 0) return absl::UnavailableError("the channel has closed");

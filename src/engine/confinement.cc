@@ -2,11 +2,14 @@
 
 #include <sched.h>
 #include <seccomp.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <unistd.h>
 
 #include <csignal>
 #include <memory>
+
+#include "engine/privileges.h"
 
 namespace coppice {
 namespace {
@@ -16,8 +19,7 @@ constexpr int kAllowed[] = {
     SCMP_SYS(read), SCMP_SYS(pread64), SCMP_SYS(write), SCMP_SYS(writev), SCMP_SYS(recvfrom),
     SCMP_SYS(sendto), SCMP_SYS(shutdown), SCMP_SYS(close),
 
-    SCMP_SYS(brk), SCMP_SYS(mmap), SCMP_SYS(mremap), SCMP_SYS(munmap), SCMP_SYS(mprotect),
-    SCMP_SYS(madvise),
+    SCMP_SYS(brk), SCMP_SYS(mremap), SCMP_SYS(munmap), SCMP_SYS(madvise),
 
     SCMP_SYS(futex), SCMP_SYS(sched_yield), SCMP_SYS(rseq), SCMP_SYS(set_robust_list),
     SCMP_SYS(getpid), SCMP_SYS(gettid), SCMP_SYS(getpriority), SCMP_SYS(sched_getaffinity),
@@ -33,12 +35,18 @@ constexpr int kAllowed[] = {
 }  // namespace
 
 absl::Status Confine() {
+  RETURN_IF_ERROR(DropPrivileges());
+  // After that, since a change of user undoes it.
   if (::prctl(PR_SET_PDEATHSIG, SIGKILL) != 0) return absl::ErrnoToStatus(errno, "prctl");
 
   const std::unique_ptr<void, decltype(&seccomp_release)> filter(
       seccomp_init(SCMP_ACT_ERRNO(EPERM)), seccomp_release);
   if (!filter) return absl::InternalError("cannot make a seccomp filter");
   int error = seccomp_attr_set(filter.get(), SCMP_FLTATR_CTL_TSYNC, 1);
+  // For a call of another ABI, such as i386's. By default that would end only the one thread.
+  if (error == 0) {
+    error = seccomp_attr_set(filter.get(), SCMP_FLTATR_ACT_BADARCH, SCMP_ACT_KILL_PROCESS);
+  }
   const auto add = [&](uint32_t action, int call, std::initializer_list<scmp_arg_cmp> only_if) {
     if (error != 0) return;
     error = seccomp_rule_add_array(filter.get(), action, call, only_if.size(), only_if.begin());
@@ -49,6 +57,9 @@ absl::Status Confine() {
   // The sanitizers find out whether an address can be read by writing from it to a pipe.
   add(SCMP_ACT_ALLOW, SCMP_SYS(pipe2), {});
 #endif
+  for (const int call : {SCMP_SYS(mmap), SCMP_SYS(mprotect)}) {
+    add(SCMP_ACT_ALLOW, call, {{2, SCMP_CMP_MASKED_EQ, PROT_EXEC, 0}});
+  }
   const scmp_datum_t self = ::getpid();
   add(SCMP_ACT_ALLOW, SCMP_SYS(kill), {{0, SCMP_CMP_EQ, self}});
   add(SCMP_ACT_ALLOW, SCMP_SYS(tgkill), {{0, SCMP_CMP_EQ, self}});

@@ -11,6 +11,7 @@
 
 #include "base/invariant.h"
 #include "base/thread_role.h"
+#include "engine/complaints.h"
 #include "engine/wire.h"
 
 namespace coppice {
@@ -46,7 +47,8 @@ std::vector<char*> EngineEnvironment() {
 }
 
 absl::StatusOr<int> SpawnChild(const EngineProcess::Options& options,
-                               std::span<const FileDescriptor> sockets) {
+                               std::span<const FileDescriptor> sockets,
+                               const FileDescriptor& complaints) {
   std::vector<std::string> words = {options.program,
                                     fmt::format("--budget={}", options.budget_bytes),
                                     fmt::format("--threads={}", options.threads),
@@ -58,6 +60,7 @@ absl::StatusOr<int> SpawnChild(const EngineProcess::Options& options,
 
   posix_spawn_file_actions_t files;
   ::posix_spawn_file_actions_init(&files);
+  ::posix_spawn_file_actions_adddup2(&files, complaints.get(), STDERR_FILENO);
   int number = kRequestSocket;
   for (const FileDescriptor& socket : sockets) {
     ::posix_spawn_file_actions_adddup2(&files, socket.get(), number++);
@@ -92,18 +95,21 @@ absl::StatusOr<std::unique_ptr<EngineProcess>> EngineProcess::Spawn(Options opti
     ours.push_back(std::move(blobs.ours));
     theirs.push_back(std::move(blobs.theirs));
   }
+  ASSIGN_OR_RETURN(SocketPair complaints, MakeSocketPair());
   process->blob_server_.emplace(std::move(ours), *process->options_.store);
 
   // The kernel kills the engine when the thread that started it ends, so the receiver starts it.
   std::promise<absl::Status> started;
   std::future<absl::Status> outcome = started.get_future();
-  process->receiver_ = std::jthread(
-      [self = process.get(), started = std::move(started), theirs = std::move(theirs)]() mutable {
-        const absl::StatusOr<int> pid = SpawnChild(self->options_, theirs);
+  process->receiver_ =
+      std::jthread([self = process.get(), started = std::move(started), theirs = std::move(theirs),
+                    complaints = std::move(complaints)]() mutable {
+        const absl::StatusOr<int> pid = SpawnChild(self->options_, theirs, complaints.theirs);
         theirs.clear();
+        complaints.theirs = FileDescriptor();
         self->pid_ = pid.value_or(0);
         started.set_value(pid.status());
-        if (pid.ok()) self->ReceiveReports();
+        if (pid.ok()) self->Attend(complaints.ours);
       });
   RETURN_IF_ERROR(outcome.get());
   return process;
@@ -124,7 +130,9 @@ void EngineProcess::Call(engine::Request request, Done done) {
     Lock lock(mutex_);
     ended = ended_;
     request.set_id(++last_id_);
-    if (ended.ok() && done) open_.emplace(last_id_, std::exchange(done, nullptr));
+    if (ended.ok() && done) {
+      open_.emplace(last_id_, Open{Expectation(request), std::exchange(done, nullptr)});
+    }
   }
   if (done) return done(ended);
   channel_.Send(request);
@@ -137,22 +145,19 @@ absl::StatusOr<engine::Reply> EngineProcess::Call(engine::Request request) {
   return reply->get_future().get();
 }
 
-void EngineProcess::ReceiveReports() {
+void EngineProcess::Attend(const FileDescriptor& complaints) {
+  uint64_t culprit = 0;
+  std::jthread hearing([&] { culprit = HearComplaints(complaints, options_.on_complaint); });
   TakeRole(ThreadRole::kPrompt);
-  for (engine::Report report; channel_.Receive(report).ok();) {
-    if (report.has_event()) {
-      if (options_.on_event) options_.on_event(std::move(*report.mutable_event()));
-    } else if (const Done done = TakeCallback(report.reply().id())) {
-      if (absl::Status error = ToStatus(report.reply().error()); !error.ok()) {
-        done(std::move(error));
-      } else {
-        done(std::move(*report.mutable_reply()));
-      }
-    }
-  }
+  absl::Status heard;
+  while (heard.ok()) heard = ReceiveReport();
 
-  const absl::Status ended = Reap();
-  std::map<uint64_t, Done> unanswered;
+  absl::Status ended = Reap();
+  hearing.join();
+  if (absl::IsDataLoss(heard)) {
+    ended = absl::UnavailableError("the engine was killed, since " + std::string(heard.message()));
+  }
+  std::map<uint64_t, Open> unanswered;
   bool asked = false;
   {
     Lock lock(mutex_);
@@ -160,14 +165,30 @@ void EngineProcess::ReceiveReports() {
     unanswered.swap(open_);
     asked = closing_;
   }
-  if (!asked && options_.on_exit) options_.on_exit(ended);
-  for (const auto& [id, done] : unanswered) done(ended);
+  if (!asked && options_.on_exit) options_.on_exit(ended, culprit);
+  for (const auto& [id, open] : unanswered) open.done(ended);
 }
 
-EngineProcess::Done EngineProcess::TakeCallback(uint64_t id) {
-  Lock lock(mutex_);
-  auto entry = open_.extract(id);
-  return entry ? std::move(entry.mapped()) : nullptr;
+absl::Status EngineProcess::ReceiveReport() {
+  engine::Report report;
+  RETURN_IF_ERROR(channel_.Receive(report));
+  if (report.has_event()) {
+    if (options_.on_event) options_.on_event(std::move(*report.mutable_event()));
+    return absl::OkStatus();
+  }
+  const absl::Status error = ToStatus(report.reply().error());
+  Done done;
+  {
+    Lock lock(mutex_);
+    const auto open = open_.find(report.reply().id());
+    if (open == open_.end()) return absl::OkStatus();  // No one waits for it.
+    if (error.ok() && !open->second.expectation.IsMetBy(report.reply())) {
+      return absl::DataLossError("a reply did not fit its request");
+    }
+    done = std::move(open_.extract(open).mapped().done);
+  }
+  error.ok() ? done(std::move(*report.mutable_reply())) : done(error);
+  return absl::OkStatus();
 }
 
 absl::Status EngineProcess::Reap() {

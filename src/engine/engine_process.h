@@ -10,11 +10,13 @@
 #include "coppice/engine.pb.h"
 #include "engine/blob_server.h"
 #include "engine/channel.h"
+#include "engine/expectation.h"
 
 namespace coppice {
 
 // The daemon's end of an engine: it starts the child process, and carries requests to it and
-// replies and events back. What they mean is in proto/coppice/engine.proto. Thread-safe.
+// replies and events back. What they mean is in proto/coppice/engine.proto. An engine that says
+// what cannot be true is killed. Thread-safe.
 //
 // All callbacks run on one thread of this object's, in the order in which the engine sent their
 // messages. They must not block, and must not destroy this object.
@@ -29,8 +31,13 @@ class EngineProcess {
     bool translate = true;          // False runs everything in the interpreter.
     BlobStore* store = nullptr;     // Required, and must outlive this. Called on other threads.
     std::function<void(engine::Event)> on_event;
-    // Called once if the engine ends unasked. Every cluster and cut is then gone.
-    std::function<void(absl::Status)> on_exit;
+    // Called once if the engine ends unasked. Every cluster and cut is then gone. `culprit` is the
+    // cluster that crashed it, or 0 if none did.
+    std::function<void(absl::Status why, uint64_t culprit)> on_exit;
+    // Each line of its standard error, on another thread, and before `on_exit`.
+    std::function<void(std::string_view)> on_complaint = [](std::string_view line) {
+      fmt::print(stderr, "coppice-engine: {}\n", line);
+    };
   };
 
   static absl::StatusOr<std::unique_ptr<EngineProcess>> Spawn(Options options);
@@ -47,9 +54,14 @@ class EngineProcess {
   int pid() const { return pid_; }
 
  private:
+  struct Open {
+    Expectation expectation;
+    Done done;
+  };
+
   EngineProcess(Options options, FileDescriptor socket);
-  void ReceiveReports();
-  Done TakeCallback(uint64_t id);
+  void Attend(const FileDescriptor& complaints);
+  absl::Status ReceiveReport();
   absl::Status Reap();
 
   const Options options_;
@@ -59,7 +71,7 @@ class EngineProcess {
 
   Mutex mutex_;
   uint64_t last_id_ ABSL_GUARDED_BY(mutex_) = 0;
-  std::map<uint64_t, Done> open_ ABSL_GUARDED_BY(mutex_);
+  std::map<uint64_t, Open> open_ ABSL_GUARDED_BY(mutex_);
   bool closing_ ABSL_GUARDED_BY(mutex_) = false;
   absl::Status ended_ ABSL_GUARDED_BY(mutex_);
 

@@ -6,6 +6,8 @@
 #include <csignal>
 #include <cstdlib>
 
+#include "base/thread_role.h"
+#include "engine/blame.h"
 #include "engine/blob_client.h"
 #include "engine/confinement.h"
 #include "engine/engine.h"
@@ -34,8 +36,10 @@ int UsableCpus() {
       translate ? CodeCache::Create({.capacity_bytes = budget_bytes / kBudgetPerCodeByte})
                 : nullptr;
 
+  PassOnPromptness();
+  NameCulpritsOfCrashes();
   if (const absl::Status confined = Confine(); !confined.ok()) {
-    fmt::print(stderr, "coppice-engine: {}\n", std::string(confined.message()));
+    fmt::print(stderr, "{}\n", std::string(confined.message()));
     std::_Exit(EXIT_FAILURE);
   }
   const Engine::Options options = {.budget_bytes = budget_bytes,

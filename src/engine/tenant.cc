@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include "cluster/planted_bugs.h"
+#include "engine/blame.h"
 #include "pages/pager.h"
 
 namespace coppice {
@@ -115,6 +117,7 @@ Urgency Tenant::urgency() const {
 }
 
 std::optional<Scheduler::Wakeup> Tenant::Run(const Scheduler::Turn& turn) {
+  const Suspect suspect(id_);
   const WallDuration cpu_before = ThreadCpuTime();
   Stay stay;
   ++threads_;
@@ -197,6 +200,7 @@ bool Tenant::RunMember(int member, uint64_t allowance, Stay& stay) {
   const uint64_t pages_before = cluster.machine(member).pages_allocated();
   const WallTime began = WallClock::now();
   const bool finished = cluster.RunMember(member, allowance);
+  CrashIfPlantedAndAsked(cluster, member);
   stay.last_member = member;
   const WallDuration cost = WallClock::now() - began;
   stay.last_was_heavy = cost > kHeavy;

@@ -7,10 +7,13 @@
 
 namespace coppice {
 
-// The engine starts with these open, its standard error, and nothing else.
+// The engine starts with these sockets open, one more as its standard error, and nothing else.
 inline constexpr int kRequestSocket = 3;
 inline constexpr int kFirstBlobSocket = 4;
 inline constexpr int kBlobSockets = 16;
+
+// What an engine that crashes may say last on its standard error, followed by a cluster's id.
+inline constexpr std::string_view kAccusation = "this crash came from its cluster number ";
 
 inline engine::Error ToWire(const absl::Status& status) {
   engine::Error error;

@@ -28,7 +28,7 @@ Host::Host(HostOptions host_options, tree::Journal& tree_journal, Peers& host_pe
       borrower(journal, peers, storage, std::bind_front(&Host::Recompute, this)),
       recorder(journal, storage, replicator),
       replayer(journal, storage, borrower, recorder),
-      residents(journal, replayer, engine, [this] { return keeper.Scrub().ok(); }),
+      residents(journal, replayer, quarantine, engine, [this] { return keeper.Scrub().ok(); }),
       checkpointer(journal, storage, replicator, recorder, residents),
       environments(journal, storage, copies, replicator, recorder),
       keeper(journal, storage, copies, replicator, borrower, environments, checkpointer,
@@ -120,6 +120,10 @@ void Host::OnChange(const std::optional<tree::Node>& before, const std::optional
     residents.Remove(before->id(), absl::UnavailableError(fmt::format(
                                        "cluster {} has moved to {}", after->id(), after->owner())));
   }
+  // Another host may have decided that, while it replayed the cluster's past for a client.
+  if (after && !after->settings().quarantined().empty() && residents.Find(after->id()) != nullptr) {
+    residents.Remove(after->id(), absl::UnavailableError("the cluster is being quarantined"));
+  }
   if (!before || before->pruned() || (after && !after->pruned())) return;
   residents.Remove(before->id(),
                    absl::NotFoundError(fmt::format("cluster {} was pruned", before->id())));
@@ -132,17 +136,18 @@ absl::Status Host::StartEngine() {
   engine_options.store = &storage.fleet();
   engine_options.budget_bytes = options.memory_bytes;
   engine_options.threads = options.threads;
-  ASSIGN_OR_RETURN(engine,
-                   EngineLink::Start(std::move(engine_options),
-                                     [this](const absl::Status& why) { OnEngineExit(why); }));
+  ASSIGN_OR_RETURN(engine, EngineLink::Start(std::move(engine_options),
+                                             std::bind_front(&Host::OnEngineExit, this)));
   return absl::OkStatus();
 }
 
 // Every resident has ended with it. They are recovered as after a restart.
-void Host::OnEngineExit(const absl::Status& why) {
-  spdlog::error("the engine stopped: {}", why.ToString());
+void Host::OnEngineExit(const absl::Status& why, const tree::ClusterId& culprit) {
+  spdlog::error("the engine stopped{}: {}", culprit.empty() ? "" : " while running " + culprit,
+                why.ToString());
   ++engine_exits;
-  events.Add("engine stopped", "", options.name, std::string(why.message()));
+  events.Add("engine stopped", culprit, options.name, std::string(why.message()));
+  if (!culprit.empty()) quarantine.Blame(culprit, why);
   keeper.NoteGarbage();
   Spawn([this] {
     Sleep(engine_started_ + kShortestEngineLife - WallClock::now());

@@ -49,6 +49,7 @@ class Host {
   Borrower borrower;
   Recorder recorder;
   Replayer replayer;
+  Quarantine quarantine{journal};
   Residents residents;
   Checkpointer checkpointer;
   Environments environments;
@@ -74,7 +75,7 @@ class Host {
 
  private:
   absl::Status StartEngine();
-  void OnEngineExit(const absl::Status& why);
+  void OnEngineExit(const absl::Status& why, const tree::ClusterId& culprit);
   // Does a job for ever, and logs when it begins to fail.
   void Keep(std::string name, WallClock::duration rest, std::function<absl::Status()> job);
   absl::Status TakeDueCheckpoints();

@@ -18,7 +18,7 @@ class Slab::Chunk {
     constexpr uint64_t kSlack = kChunkBytes - kPageBytes;
     void* mapping = mmap(nullptr, kChunkBytes + kSlack, PROT_READ | PROT_WRITE,
                          MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-    INVARIANT(mapping != MAP_FAILED);
+    if (mapping == MAP_FAILED) throw std::bad_alloc();
     auto* start = static_cast<std::byte*>(mapping);
     const uint64_t before = -reinterpret_cast<uintptr_t>(start) % kChunkBytes;
     if (before != 0) munmap(start, before);

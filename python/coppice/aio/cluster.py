@@ -122,6 +122,10 @@ class Clusters(ABC):
         """Undoes `protect`. One whose TTL has run out meanwhile is then pruned."""
         await self._update(request_id, is_protected=False)
 
+    async def release(self, *, request_id: str | None = None) -> None:
+        """Ends a quarantine. It comes back paused, from before the crash, with its past intact."""
+        await self._update(request_id, release=True)
+
     async def label(self, labels: Strings) -> None:
         """Adds or changes labels. An empty value removes one."""
         await self._update(labels=arguments.strings(labels))
@@ -236,6 +240,11 @@ class Cluster(Clusters):
     def protected(self) -> bool:
         """Whether it outlives its TTL, and is pruned only by force."""
         return self._record.is_protected
+
+    @property
+    def quarantined(self) -> str:
+        """Why no host will run it, if it kept crashing one's engine. Otherwise empty."""
+        return self._record.quarantined
 
     @property
     def labels(self) -> dict[str, str]:

@@ -18,7 +18,7 @@ TestEngine::TestEngine(const Options& options) {
       .threads = options.threads,
       .store = this,
       .on_event = [this](const engine::Event& event) { Note(event); },
-      .on_exit = [](const absl::Status& why) { OrDie<int>(why); },
+      .on_exit = [](const absl::Status& why, uint64_t /*culprit*/) { OrDie<int>(why); },
   }));
 }
 

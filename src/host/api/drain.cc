@@ -12,9 +12,16 @@ namespace {
 constexpr size_t kMovesAtOnce = 4;
 constexpr std::chrono::milliseconds kRestWhileAwaited{50};
 
+// One that is quarantined cannot be run, so it moves as its history stands.
+absl::Status Checkpoint(Host& host, const tree::ClusterId& id) {
+  const absl::StatusOr<ResidentPtr> cluster = host.residents.Get(id);
+  if (cluster.ok()) return host.checkpointer.Take(*cluster, /*background=*/false).status();
+  const bool quarantined = ToError(cluster.status()).reason() == v1::Error::QUARANTINED;
+  return quarantined ? absl::OkStatus() : cluster.status();
+}
+
 absl::Status Move(Host& host, const tree::ClusterId& id) {
-  ASSIGN_OR_RETURN(const ResidentPtr cluster, host.residents.Get(id));
-  RETURN_IF_ERROR(host.checkpointer.Take(cluster, /*background=*/false).status());
+  RETURN_IF_ERROR(Checkpoint(host, id));
   ASSIGN_OR_RETURN(const tree::Node node, host.journal.Get(id));
   ASSIGN_OR_RETURN(
       Seating::Seats seat,

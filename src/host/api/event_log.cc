@@ -13,6 +13,9 @@ constexpr int kPlaceBits = 12;
 constexpr std::chrono::milliseconds kGatherFor{2};
 
 std::string WhatChanged(const tree::Settings& before, const tree::Settings& after) {
+  if (before.quarantined().empty() != after.quarantined().empty()) {
+    return after.quarantined().empty() ? "released" : "quarantined";
+  }
   if (before.paused() != after.paused()) return after.paused() ? "paused" : "resumed";
   if (before.is_protected() != after.is_protected()) {
     return after.is_protected() ? "protected" : "unprotected";

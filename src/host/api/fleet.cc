@@ -39,8 +39,10 @@ void AddCounters(const google::protobuf::Message& message,
 v1::Activity ActivityOfAbsent(const Host& host, const tree::ClusterId& id) {
   v1::Activity activity;
   activity.set_cluster(id);
-  const absl::Status failure = host.residents.LastFailure(id);
-  activity.set_recovering(!absl::IsDataLoss(failure));
+  const absl::Status quarantined = CheckNotQuarantined(host.journal.Get(id).value_or(tree::Node()));
+  const absl::Status failure = quarantined.ok() ? host.residents.LastFailure(id) : quarantined;
+  activity.set_quarantined(!quarantined.ok());
+  activity.set_recovering(quarantined.ok() && !absl::IsDataLoss(failure));
   activity.set_stalled(std::string(failure.message()));
   return activity;
 }

@@ -19,6 +19,10 @@ bool HasLabels(const tree::Node& node, const v1::ListRequest& request) {
 
 void Edit(tree::Settings& settings, const v1::UpdateRequest& request) {
   if (request.has_paused()) settings.set_paused(request.paused());
+  if (request.release() && !settings.quarantined().empty()) {
+    settings.clear_quarantined();
+    settings.set_paused(true);
+  }
   if (request.has_is_protected()) settings.set_is_protected(request.is_protected());
   if (request.has_ttl_us()) SetTimeToLive(settings, request.ttl_us());
   for (const auto& [key, value] : request.labels()) {

@@ -85,6 +85,7 @@ absl::StatusOr<Place> Locate(Host& host, const v1::Target& target) {
 
 absl::StatusOr<size_t> CountMachines(const Host& host, const v1::Target& target) {
   ASSIGN_OR_RETURN(const tree::Node node, host.journal.Get(target.cluster()));
+  RETURN_IF_ERROR(CheckNotQuarantined(node));
   if (node.settings().paused()) return Paused(node.id());
   if (target.machine().empty()) return node.machines_size();
   RETURN_IF_ERROR(MachineIndex(node, target.machine()).status());

@@ -92,6 +92,7 @@ v1::Cluster Describe(const tree::Tree& tree, const tree::Node& node) {
   cluster.set_clock(node.settings().stepped() ? v1::CLOCK_STEPPED : v1::CLOCK_LIVE);
   cluster.set_paused(node.settings().paused());
   cluster.set_is_protected(node.settings().is_protected());
+  cluster.set_quarantined(node.settings().quarantined());
   cluster.set_pruned(node.pruned());
   *cluster.mutable_labels() = node.settings().labels();
   cluster.set_generation(node.generation());

@@ -1,11 +1,14 @@
 #include "host/clusters/engine_link.h"
 
 #include <absl/strings/numbers.h>
+#include <spdlog/spdlog.h>
+
+#include "host/loop/errors.h"
 
 namespace coppice {
 
-absl::StatusOr<std::shared_ptr<EngineLink>> EngineLink::Start(
-    EngineProcess::Options options, std::function<void(absl::Status)> on_exit) {
+absl::StatusOr<std::shared_ptr<EngineLink>> EngineLink::Start(EngineProcess::Options options,
+                                                              OnEnd on_exit) {
   auto link = std::make_shared<EngineLink>();
   const std::weak_ptr weak = link;
   options.on_event = [weak](engine::Event event) {
@@ -13,12 +16,14 @@ absl::StatusOr<std::shared_ptr<EngineLink>> EngineLink::Start(
       if (const auto self = weak.lock()) self->OnEvent(event);
     });
   };
-  options.on_exit = [weak, on_exit = std::move(on_exit)](const absl::Status& why) {
-    Post([weak, on_exit, why] {
-      if (const auto self = weak.lock()) self->OnExit();
-      on_exit(why);
+  options.on_exit = [weak, on_exit = std::move(on_exit)](const absl::Status& why,
+                                                         uint64_t culprit) {
+    Post([weak, on_exit, why, culprit] {
+      const auto self = weak.lock();
+      on_exit(why, self != nullptr ? self->OnExit(why, culprit) : "");
     });
   };
+  options.on_complaint = [](std::string_view line) { spdlog::error("the engine says: {}", line); };
   ASSIGN_OR_RETURN(link->process_, EngineProcess::Spawn(std::move(options)));
   return link;
 }
@@ -45,9 +50,10 @@ void EngineLink::Tell(engine::Request request) {
   process_->Call(std::move(request), nullptr);
 }
 
-void EngineLink::Listen(uint64_t cluster, std::function<void(engine::Event&)> on_event,
+void EngineLink::Listen(uint64_t cluster, std::string node,
+                        std::function<void(engine::Event&)> on_event,
                         std::function<void(const absl::Status&)> on_lost) {
-  listeners_[cluster] = {std::move(on_event), std::move(on_lost)};
+  listeners_[cluster] = {std::move(node), std::move(on_event), std::move(on_lost)};
 }
 
 void EngineLink::OnEvent(engine::Event& event) {
@@ -56,8 +62,20 @@ void EngineLink::OnEvent(engine::Event& event) {
   if (listener != listeners_.end()) std::function(listener->second.on_event)(event);
 }
 
-void EngineLink::OnExit() {
-  for (const auto& [cluster, listener] : std::exchange(listeners_, {})) listener.on_lost(Lost());
+// Returns the culprit's node. One that has none, such as an environment's first boot, would be run
+// again only by its client's retry, so it gets an error that is not retried.
+std::string EngineLink::OnExit(const absl::Status& why, uint64_t culprit) {
+  std::string node;
+  for (const auto& [cluster, listener] : std::exchange(listeners_, {})) {
+    if (cluster == culprit) node = listener.node;
+    listener.on_lost(cluster != culprit || !node.empty()
+                         ? Lost()
+                         : Refuse(v1::Error::MACHINE_DOWN,
+                                  "its machines crashed the host's engine, which is a bug in "
+                                  "Coppice: {}",
+                                  std::string(why.message())));
+  }
+  return node;
 }
 
 absl::Status EngineLink::Lost() {

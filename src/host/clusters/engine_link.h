@@ -14,9 +14,11 @@ namespace coppice {
 // the host makes a new link: so nothing meant for one engine can reach the next.
 class EngineLink : public std::enable_shared_from_this<EngineLink> {
  public:
-  // `on_exit` runs on the loop.
-  static absl::StatusOr<std::shared_ptr<EngineLink>> Start(
-      EngineProcess::Options options, std::function<void(absl::Status)> on_exit);
+  // It runs on the loop. `culprit` is the node of the tree that crashed the engine, if one did.
+  using OnEnd = std::function<void(const absl::Status& why, const std::string& culprit)>;
+
+  static absl::StatusOr<std::shared_ptr<EngineLink>> Start(EngineProcess::Options options,
+                                                           OnEnd on_exit);
 
   // Waits for the reply. By the time that the caller runs again later events may have been handled,
   // so whatever must see the world exactly as of the reply goes in `on_reply`, which must not wait.
@@ -26,8 +28,9 @@ class EngineLink : public std::enable_shared_from_this<EngineLink> {
 
   // A name for a cluster or a cut.
   uint64_t NewId() { return ++last_id_; }
-  // Until the cluster is dropped. `on_lost` is called if the engine ends.
-  void Listen(uint64_t cluster, std::function<void(engine::Event&)> on_event,
+  // Until the cluster is dropped. `on_lost` is called if the engine ends. `node` is the node of the
+  // tree on whose behalf it runs, if any, which answers for its crashes.
+  void Listen(uint64_t cluster, std::string node, std::function<void(engine::Event&)> on_event,
               std::function<void(const absl::Status&)> on_lost);
   // These are gathered, and sent before the next request or when the loop is next idle.
   void DropCluster(uint64_t cluster);
@@ -40,12 +43,13 @@ class EngineLink : public std::enable_shared_from_this<EngineLink> {
 
  private:
   struct Listener {
+    std::string node;
     std::function<void(engine::Event&)> on_event;
     std::function<void(const absl::Status&)> on_lost;
   };
 
   void OnEvent(engine::Event& event);
-  void OnExit();
+  std::string OnExit(const absl::Status& why, uint64_t culprit);
   engine::Drop& PendingDrop();
   void SendDrops();
 

@@ -258,7 +258,7 @@ const Waypoint* Replayer::Nearest(const std::shared_ptr<EngineLink>& engine,
 
 absl::StatusOr<Waypoint> Replayer::Play(const Segment& segment, Waypoint from, const Goal& goal) {
   if (KeyOf(from.position) == KeyOf(segment.end)) return from;
-  Resident scratch(from.cut->engine());
+  Resident scratch(from.cut->engine(), goal.cluster);
   RETURN_IF_ERROR(StartScratch(scratch, from));
   engine::Replay manner;
   manner.set_background(goal.background);

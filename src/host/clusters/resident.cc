@@ -8,15 +8,15 @@
 namespace coppice {
 
 Resident::Resident(std::shared_ptr<EngineLink> engine, tree::Journal& journal, tree::ClusterId id)
-    : Resident(std::move(engine)) {
+    : Resident(std::move(engine), id) {
   journal_ = &journal;
   id_ = std::move(id);
 }
 
-Resident::Resident(std::shared_ptr<EngineLink> engine)
+Resident::Resident(std::shared_ptr<EngineLink> engine, const tree::ClusterId& on_behalf_of)
     : engine_(std::move(engine)), engine_id_(engine_->NewId()) {
   engine_->Listen(
-      engine_id_, [this](engine::Event& event) { OnEvent(event); },
+      engine_id_, on_behalf_of, [this](engine::Event& event) { OnEvent(event); },
       [this](const absl::Status& why) { End(why); });
 }
 

@@ -23,8 +23,9 @@ class Resident {
 
   // Only names it. The caller then asks the engine to start it.
   Resident(std::shared_ptr<EngineLink> engine, tree::Journal& journal, tree::ClusterId id);
-  // One that is no node of the tree, and whose inputs are not recorded.
-  explicit Resident(std::shared_ptr<EngineLink> engine);
+  // One that is no node of the tree, and whose inputs are not recorded. If it crashes the engine,
+  // that counts against `on_behalf_of`.
+  explicit Resident(std::shared_ptr<EngineLink> engine, const tree::ClusterId& on_behalf_of = "");
   Resident(const Resident&) = delete;
   Resident& operator=(const Resident&) = delete;
   ~Resident();

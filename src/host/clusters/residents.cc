@@ -120,6 +120,10 @@ absl::StatusOr<ResidentPtr> Residents::FindOrRecover(const tree::ClusterId& id, 
     return absl::UnavailableError(fmt::format("cluster {} is on host {}, and this is {}", id,
                                               node.owner(), journal_.host().name()));
   }
+  if (quarantine_.Holds(node)) {
+    RETURN_IF_ERROR(quarantine_.Refuse(id));
+    return FindOrRecover(id, background);
+  }
   // One that is running will be asked for soon, and a replay cannot be hurried once it has begun.
   background = background && node.settings().paused();
   const ResidentPtr cluster = Add(id);
@@ -155,7 +159,9 @@ void Residents::RecoverTheRest() {
   std::vector<tree::ClusterId> missing = Hosted();
   // One that is lost waits to be asked for again.
   std::erase_if(missing, [&](const tree::ClusterId& id) {
-    return Find(id) != nullptr || absl::IsDataLoss(LastFailure(id));
+    if (Find(id) != nullptr || absl::IsDataLoss(LastFailure(id))) return true;
+    const absl::StatusOr<tree::Node> node = journal_.Get(id);
+    return !node.ok() || quarantine_.Holds(*node);
   });
   size_t next = 0;
   InParallel(std::min(missing.size(), kBackgroundRecoveries), [&](size_t) {

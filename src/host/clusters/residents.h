@@ -5,6 +5,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "host/clusters/quarantine.h"
 #include "host/clusters/replayer.h"
 
 namespace coppice {
@@ -14,11 +15,15 @@ namespace coppice {
 class Residents {
  public:
   // `repair` is called when a recovery meets damage, and says whether to try again.
-  Residents(tree::Journal& journal, Replayer& replayer, const std::shared_ptr<EngineLink>& engine,
-            std::function<bool()> repair)
-      : journal_(journal), replayer_(replayer), engine_(engine), repair_(std::move(repair)) {}
+  Residents(tree::Journal& journal, Replayer& replayer, Quarantine& quarantine,
+            const std::shared_ptr<EngineLink>& engine, std::function<bool()> repair)
+      : journal_(journal),
+        replayer_(replayer),
+        quarantine_(quarantine),
+        engine_(engine),
+        repair_(std::move(repair)) {}
 
-  // Waits until the cluster is open.
+  // Waits until the cluster is open. One that is quarantined is refused.
   absl::StatusOr<ResidentPtr> Get(const tree::ClusterId& id);
   absl::StatusOr<std::vector<ResidentPtr>> Get(std::span<const tree::ClusterId> ids);
   // Null unless it is open now.
@@ -46,6 +51,7 @@ class Residents {
 
   tree::Journal& journal_;
   Replayer& replayer_;
+  Quarantine& quarantine_;
   const std::shared_ptr<EngineLink>& engine_;  // The current one.
   std::function<bool()> repair_;
 

@@ -66,13 +66,18 @@ void AddHost(const v1::Host& self, Reading& reading) {
 
 void AddClusters(const v1::Host& self, Reading& reading) {
   reading.Add("clusters", "Clusters that this host owns.", self.cluster_count());
-  std::map<std::string, int> troubles = {{"behind", 0}, {"recovering", 0}, {"stalled", 0}};
+  std::map<std::string, int> troubles = {
+      {"behind", 0}, {"quarantined", 0}, {"recovering", 0}, {"stalled", 0}};
   for (const v1::Activity& each : self.activity()) {
-    ++troubles[each.recovering() ? "recovering" : each.stalled().empty() ? "behind" : "stalled"];
+    ++troubles[each.quarantined()       ? "quarantined"
+               : each.recovering()      ? "recovering"
+               : each.stalled().empty() ? "behind"
+                                        : "stalled"];
   }
   for (const auto& [trouble, count] : troubles) {
-    reading.Add("clusters_troubled", "Those that are behind wall pace, recovering, or stalled.",
-                count, {{"trouble", trouble}});
+    reading.Add("clusters_troubled",
+                "Those that are behind wall pace, recovering, stalled, or quarantined.", count,
+                {{"trouble", trouble}});
   }
 }
 

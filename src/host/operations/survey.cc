@@ -40,10 +40,11 @@ Json Describe(const tree::Node& node) {
                 {"index", node.index()},
                 {"created_ms", node.created_unix_ms()},
                 {"host", node.owner()},
-                {"state", node.pruned()        ? "pruned"
-                          : settings.paused()  ? "paused"
-                          : settings.stepped() ? "stepped"
-                                               : "live"}};
+                {"state", node.pruned()                     ? "pruned"
+                          : !settings.quarantined().empty() ? "quarantined"
+                          : settings.paused()               ? "paused"
+                          : settings.stepped()              ? "stepped"
+                                                            : "live"}};
   if (node.parent_id().empty()) entry["environment"] = node.environment();
   if (settings.is_protected()) entry["protected"] = true;
   for (const auto& [key, value] : settings.labels()) entry["labels"][key] = value;

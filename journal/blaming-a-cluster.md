@@ -1,0 +1,1 @@
+# Blaming a cluster

@@ -1,0 +1,64 @@
+#include "host/clusters/quarantine.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "host/loop/errors.h"
+#include "host/loop/patience.h"
+
+namespace coppice {
+
+void Quarantine::Blame(const tree::ClusterId& id, const absl::Status& crash) {
+  const absl::StatusOr<tree::Node> node = journal_.Get(id);
+  if (!node.ok() || Holds(*node)) return;
+  const WallClock::time_point now = WallClock::now();
+  while (!crashes_.empty() && now - crashes_.front().when > kRememberedFor) crashes_.pop_front();
+  crashes_.push_back({now, node->group_id()});
+  if (std::ranges::count(crashes_, node->group_id(), &Crash::group_id) < kCrashes) return;
+
+  unrecorded_.insert(id);
+  Spawn([this, id,
+         why = fmt::format("while it ran on host {}, {}", journal_.host().name(),
+                           std::string(crash.message()))] { Record(id, why); });
+}
+
+// It is paused too, so that no host reserves room for it to run.
+void Quarantine::Record(const tree::ClusterId& id, const std::string& why) {
+  const auto edit = [&](tree::Settings& settings) {
+    settings.set_quarantined(why);
+    settings.set_paused(true);
+  };
+  while (true) {
+    const absl::Status status = Blocking([&] { return journal_.Update({&id, 1}, edit); });
+    if (status.ok()) spdlog::error("cluster {} is quarantined: {}", id, why);
+    if (status.ok() || absl::IsNotFound(status)) break;
+    Sleep(kHealthCheckEvery);
+  }
+  unrecorded_.erase(id);
+  recorded_.Notify();
+}
+
+bool Quarantine::Holds(const tree::Node& node) const {
+  return !node.settings().quarantined().empty() || unrecorded_.contains(node.id());
+}
+
+absl::Status Quarantine::Refuse(const tree::ClusterId& id) {
+  if (!recorded_.AwaitFor(kHealthCheckEvery, [&] { return !unrecorded_.contains(id); })) {
+    return absl::UnavailableError(
+        fmt::format("cluster {} crashed the engine, and is being quarantined", id));
+  }
+  RETURN_IF_ERROR(Blocking([&] { return journal_.CatchUp(); }));
+  ASSIGN_OR_RETURN(const tree::Node node, journal_.Get(id));
+  return CheckNotQuarantined(node);
+}
+
+absl::Status CheckNotQuarantined(const tree::Node& node) {
+  if (node.settings().quarantined().empty()) return absl::OkStatus();
+  return Refuse(v1::Error::QUARANTINED,
+                "cluster {0} is quarantined, because it keeps crashing its host's engine: {1}. "
+                "Nothing is lost. Prune it, or bring it back paused with `coppice release {0}`",
+                node.id(), node.settings().quarantined());
+}
+
+}  // namespace coppice
