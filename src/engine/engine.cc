@@ -6,6 +6,7 @@
 
 #include <list>
 
+#include "machine/code_cache.h"
 #include "pages/recount.h"
 
 namespace coppice {
@@ -158,6 +159,7 @@ Engine::Reply Engine::ReadStatus(const engine::ReadStatus& request) {
   status.set_saved_pages(pager_.counts().saved_pages);
   status.set_evicted_pages(pager_.counts().evicted_pages);
   status.set_fetched_pages(pager_.counts().fetched_pages);
+  if (code_cache_ != nullptr) status.set_code_cache_flushes(code_cache_->flush_count());
 
   if (request.all_clusters()) {
     for (const auto& tenant : tenants_.All()) *status.add_clusters() = tenant->status();

@@ -11,6 +11,7 @@ constexpr const char* kUsage = R"(Each of these but `settle` goes on in the back
   probe memory MIB                rewrite memory, flat out
   probe disk PATH MIB             rewrite a file with O_DIRECT, flat out
   probe flood ADDRESS             send packets, flat out
+  probe code                      write new code and run it until it is hot, flat out
 These run to their end:
   probe write PATH MIB SEED       write bytes that don't compress
   probe verify PATH MIB SEED      fail unless the file holds them
@@ -25,6 +26,7 @@ int main(int argc, char** argv) {
   if (mode == "settle" && argc == 2) return probe::SettlePackets();
   if (mode == "memory" && argc == 3) return probe::RewriteMemory(std::stoul(argv[2]));
   if (mode == "disk" && argc == 4) return probe::RewriteDisk(argv[2], std::stoul(argv[3]));
+  if (mode == "code" && argc == 2) return probe::RewriteCode();
   if (mode == "flood" && argc == 3) return probe::Flood(argv[2]);
   if ((mode == "write" || mode == "verify") && argc == 5) {
     const auto work = mode == "write" ? probe::WriteNoise : probe::VerifyNoise;

@@ -11,6 +11,9 @@ namespace coppice::probe {
 
 using Arguments = std::span<char*>;
 
+// code.cc
+int RewriteCode();
+
 // noise.cc
 int WriteNoise(const char* path, size_t mebibytes, uint64_t seed);
 int VerifyNoise(const char* path, size_t mebibytes, uint64_t seed);

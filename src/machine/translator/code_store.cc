@@ -17,6 +17,8 @@ constexpr uint64_t RoundUp(uint64_t value, uint64_t unit) {
   return (value + unit - 1) / unit * unit;
 }
 
+constinit thread_local uint64_t bytes_added = 0;
+
 }  // namespace
 
 CodeStore::CodeStore(uint64_t capacity_bytes, bool eager)
@@ -72,17 +74,21 @@ void CodeStore::Prepare(const Layout& layout) {
   INVARIANT(layout == layout_);
 }
 
-CodePage* CodeStore::FindOrAdd(const Hash& hash, Privilege privilege) {
+uint64_t CodeStore::TakeBytesAdded() { return std::exchange(bytes_added, 0); }
+
+CodePage* CodeStore::FindOrAdd(const Hash& hash, Privilege privilege, bool may_add) {
   uint64_t start;
   std::memcpy(&start, hash.data(), sizeof start);
   for (uint64_t probe = start;; ++probe) {
     std::atomic<CodePage*>& slot = index_[probe & (index_.size() - 1)];
     CodePage* page = slot.load(std::memory_order_acquire);
     if (page == nullptr) {
+      if (!may_add) return nullptr;
       const Lock lock(mutex_);
       page = slot.load(std::memory_order_relaxed);
       if (page == nullptr) {
         if (!Charge(sizeof(CodePage))) return nullptr;
+        bytes_added += sizeof(CodePage);
         page = reinterpret_cast<CodePage*>(pages_.get()) + page_count_++;
         page->hash = hash;
         page->privilege = privilege;
@@ -104,6 +110,7 @@ std::optional<CodeOffset> CodeStore::Allocate(Warmth warmth, uint64_t bytes) {
     room = {chunks_end_, chunks_end_ + kChunkBytes};
     chunks_end_ = room.end;
   }
+  bytes_added += bytes;
   return std::exchange(room.start, RoundUp(room.start + bytes, kAlignment));
 }
 

@@ -54,8 +54,11 @@ class CodeStore {
     return routines_[static_cast<int>(privilege)];
   }
 
+  // How many bytes the calling thread has added to any store since it last asked.
+  static uint64_t TakeBytesAdded();
+
   // These two fail when the store is full.
-  CodePage* FindOrAdd(const Hash& hash, Privilege privilege);
+  CodePage* FindOrAdd(const Hash& hash, Privilege privilege, bool may_add);
   std::optional<CodeOffset> Allocate(Warmth warmth, uint64_t bytes);
 
   // Points the jump that ends at `end` elsewhere, while other threads may be running it. Its last

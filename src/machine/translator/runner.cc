@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/fault_point.h"
 #include "machine/cpu/interpreter.h"
 #include "machine/float/float.h"
 #include "machine/translator/emitter.h"
@@ -66,8 +67,9 @@ const std::byte* Runner::FindCode() {
     page->EntryAt(offset).compare_exchange_weak(entry, entry + 1, std::memory_order_relaxed);
     return nullptr;
   }
-  if (entry < CodePage::kFirstCode) {
+  if (entry < CodePage::kFirstCode && MayAddCode()) {
     Translate(store_, *page, RunningPage(), offset);
+    PayForCode();
     entry = page->ValueAt(offset);
   }
   return entry >= CodePage::kFirstCode ? store_.executable(entry) : nullptr;
@@ -93,13 +95,15 @@ CodePage* Runner::FindCodePage() {
   if (!hash && !IsWorthHashing(page)) return nullptr;
 
   mmu.Protect(page);
-  CodePage* code_page = store_.FindOrAdd(hash ? *hash : mmu.ram().PageHash(page), state_.privilege);
+  CodePage* code_page =
+      store_.FindOrAdd(hash ? *hash : mmu.ram().PageHash(page), state_.privilege, MayAddCode());
+  PayForCode();
   if (code_page != nullptr) mmu.AttachTranslation(address, page, code_page);
   return code_page;
 }
 
 // A page that keeps changing waits twice as long each time, so code that rewrites itself is left to
-// the interpreter, and cannot flood the store that other guests share.
+// the interpreter.
 bool Runner::IsWorthHashing(PageIndex page) {
   if (store_.eager()) return true;
   const auto number = static_cast<uint32_t>(page);
@@ -109,6 +113,12 @@ bool Runner::IsWorthHashing(PageIndex page) {
   heat = {number, 0, std::min(heat.times_hashed + 1, kMaxBackoff)};
   return true;
 }
+
+bool Runner::MayAddCode() const {
+  return ration_.IsLeft(state_.now_ns) || store_.eager() || BugPlanted("translator.no_ration");
+}
+
+void Runner::PayForCode() { ration_.Spend(CodeStore::TakeBytesAdded(), state_.now_ns); }
 
 Exit Runner::Enter(const std::byte* code, uint64_t count) {
   page_address = state_.pc - state_.pc % kPageBytes;
@@ -191,6 +201,7 @@ const std::byte* Runner::Locate(Link link, uint64_t address) {
     entry = link.kind == Link::kApart
                 ? TranslateApart(store_, *page, RunningPage(), offset).value_or(0)
                 : page->ValueAt(offset);
+    PayForCode();
   });
   if (disturbed || entry < CodePage::kFirstCode) return store_.executable(CodePage::kFirstCode);
 

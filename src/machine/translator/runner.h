@@ -5,6 +5,7 @@
 
 #include "machine/cpu/hart.h"
 #include "machine/translator/code_store.h"
+#include "machine/translator/ration.h"
 
 namespace coppice::translator {
 
@@ -36,6 +37,8 @@ class Runner : private Frame {
   const std::byte* FindCode();
   CodePage* FindCodePage();
   bool IsWorthHashing(PageIndex page);
+  bool MayAddCode() const;
+  void PayForCode();
   Exit Enter(const std::byte* code, uint64_t count);
   void RefreshConditions();
   Exit TakeStep(Step step, uint32_t system_word);
@@ -53,6 +56,7 @@ class Runner : private Frame {
   uint64_t translations_lost_ = 0;  // By the TLB, before translated code was entered.
   std::exception_ptr thrown_;       // Nothing can unwind through translated code.
   std::array<Heat, 256> heat_;
+  Ration ration_;
 };
 
 }  // namespace coppice::translator
