@@ -28,7 +28,7 @@ def exports_of_one_cut_are_the_same_bytes(history: History) -> Iterator[str]:
 
 
 def what_was_written_stays_written(history: History) -> Iterator[str]:
-    """In a protected fork too, long after its ancestors were pruned. And its Swarm never notices."""
+    """In a protected fork too, long after its ancestors were pruned. Its Swarm never notices."""
     hoards = {call["request"]: call for call in history.answered("hoard")}
     counts = history.answered("count")
     for call in counts:

@@ -114,7 +114,7 @@ class LongClient(FleetClient):
 
 
 class LongLoad(WideLoad):
-    """Three more threads. One whose story is broken off, which the checker will see, begins again."""
+    """Three more threads. A story that is broken off, as the checker will see, begins again."""
 
     client_type = LongClient
 

@@ -5,7 +5,7 @@
 
 The first three machines are etcd's members, and all are hosts, as in docs/deployment.md. Each draws
 the same timetable from the seed, so none needs to hear from another. After a power loss, run the
-same command again. It sets the machine's clock and routes, so use one that is good for nothing else.
+same command again. It sets the machine's clock and routes, so use one that does nothing else.
 """
 
 import argparse
@@ -38,7 +38,7 @@ ANY_TIME = [
     ("kill_host", "hosts", 1),
     ("restart_host", "hosts", 2),
     ("kill_engine", "hosts", 1),
-    ("kill_engine", "hosts", 2),
+    ("crash_engine", "hosts", 2),
     ("pause_host", "hosts", 1),
     ("pause_engine", "hosts", 1),
     ("pause_machine", "hosts", 1),
@@ -63,6 +63,7 @@ LOST_DISKS = [
     ("wipe_member", "members", 1),
     ("roll_back_machine", "members", 1),
     ("wipe_machine", "members", 1),
+    ("damage_store", "hosts", 1),
 ]
 
 
@@ -147,8 +148,9 @@ class Server:
     def _take(self, turn: int) -> None:
         seconds, faults = timetable(self._options.seed, turn, self._options.machines)
         with ExitStack() as stack:
+            lost = {each for fault in faults.items() for each in self._unreachable(*fault)}
+            stack.enter_context(self._dropping(lost))
             for name, victims in faults.items():
-                stack.enter_context(self._dropping(self._unreachable(name, victims)))
                 if self._me in victims and self._is_fair(name):
                     stack.enter_context(contextmanager(self._fault)(name))
                     entry = dict(turn=turn, name=name, victims=victims, began=self._now())
@@ -163,7 +165,7 @@ class Server:
         return self._others if name in ("cut_off", "mute") else []
 
     def _is_fair(self, name: str) -> bool:
-        """Three members survive the loss of one disk, and one that is rejoining has lost its own."""
+        """Three members survive the loss of one disk, and one that rejoins has lost its own."""
         if not name.startswith(("wipe", "roll_back")) or name.endswith("host"):
             return True
         addresses = [f"{each}:7379" for each in self._options.machines[:MEMBERS]]
@@ -175,19 +177,20 @@ class Server:
         parts = {"host": [self._host], "member": self._members, "quorum": self._members}
         processes = parts.get(part, self._all)
         if part == "engine":
-            yield from self._signal_engine(signal.SIGKILL if act == "kill" else signal.SIGSTOP)
+            signals = {"kill": signal.SIGKILL, "crash": signal.SIGSEGV, "pause": signal.SIGSTOP}
+            yield from self._signal_engine(signals[act])
         elif act == "pause":
             with self._paused(processes):
                 yield
         elif act in ("kill", "restart", "wipe", "roll_back"):
             yield from self._stop(processes, act)
-        elif name in ("jump_clock", "fill_disk", "drain"):
+        elif name in ("jump_clock", "fill_disk", "damage_store", "drain"):
             yield from getattr(self, f"_{name}")()
         else:
             yield
 
     @contextmanager
-    def _dropping(self, machines: list[str]) -> Iterator[None]:
+    def _dropping(self, machines: set[str]) -> Iterator[None]:
         drop = f"priority {RULE_PRIORITY} blackhole"
         rules = [f"to {socket.gethostbyname(each)} {drop}" for each in machines]
         ip(f"rule add {rule}" for rule in rules)
@@ -250,6 +253,14 @@ class Server:
                     step //= 2
         yield
         self._ballast.unlink()
+
+    def _damage_store(self) -> Fault:
+        packs = list(self._host.disk.rglob("*.pack"))
+        for pack in random.sample(packs, min(len(packs), 20)):
+            with suppress(FileNotFoundError), open(pack, "r+b") as file:
+                file.seek(random.randrange(pack.stat().st_size))
+                file.write(random.randbytes(8))
+        yield
 
     def _drain(self) -> Fault:
         command = [str(PROGRAM), "drain", self._host.address]

@@ -23,6 +23,7 @@ from . import checker, record
 from .faults import Faults, await_everyone
 from .fleet_load import PATIENCE_S, FleetLoad
 from .load import audit
+from .long_load import LongLoad
 from .testbed import Testbed
 from .wide_load import WideLoad
 
@@ -84,7 +85,8 @@ def run(bed: Testbed, history: Path, options: argparse.Namespace) -> None:
     with coppice.connect(bed.fleet, patience=PATIENCE_S) as fleet:
         await_everyone(bed, fleet)
         terms = bed.fleet, recorder, "minimal", rng.getrandbits(32)
-        with WideLoad(*terms, toil_mib=2) if options.wide else FleetLoad(*terms) as load:
+        wide = LongLoad if options.long else WideLoad if options.wide else None
+        with wide(*terms, toil_mib=2) if wide else FleetLoad(*terms) as load:
             faults = Faults(bed, fleet, load, recorder, rng)
             try:
                 go_through(faults, load, options.plan)
@@ -111,6 +113,7 @@ def main() -> None:
     parser.add_argument("--members", type=int, default=3, help="of etcd")
     parser.add_argument("--memory", default="8GiB", help="each host's budget")
     parser.add_argument("--wide", action="store_true", help="the load of wide_load.py")
+    parser.add_argument("--long", action="store_true", help="the load of long_load.py")
     parser.add_argument("--stop-early", action="store_true", help="at the first wrong answer")
     parser.add_argument("--seed", type=int, default=random.getrandbits(32))
     options = parser.parse_intermixed_args()
