@@ -86,6 +86,10 @@ def test_faults_are_in_the_digest_and_the_export(fleet, cluster, tmp_path):
     assert fleet.import_(hurt.export(tmp_path / "hurt"), paused=True).faults() == hurt.faults()
     hurt.heal()
     assert hurt.digest() == whole.digest()
+    for harm in lambda: hurt.partition(["m0"]), lambda: hurt.delay("m0", seconds=0.1):
+        harm()
+        assert hurt.digest() != whole.digest()
+        hurt.heal()
 
 
 def test_a_crashed_machine_stays_off_and_reboots_with_its_disk_and_the_time(cluster):
