@@ -1,1 +1,1 @@
-coppice_library(tls SOURCES credentials.cc DEPS base OpenSSL::Crypto PkgConfig::GRPC)
+coppice_library(tls SOURCES credentials.cc DEPS base absl::synchronization OpenSSL::Crypto PkgConfig::GRPC)

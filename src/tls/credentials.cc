@@ -1,5 +1,6 @@
 #include "tls/credentials.h"
 
+#include <absl/synchronization/mutex.h>
 #include <arpa/inet.h>
 #include <openssl/pem.h>
 #include <openssl/rand.h>
@@ -121,6 +122,9 @@ absl::Status Credentials::Issue(const fs::path& tls_dir,
 }
 
 absl::StatusOr<Credentials> Credentials::Load(const fs::path& tls_dir, Role role) {
+  // Every use of gRPC starts here. Debian's Abseil is built for debugging, so each of gRPC's locks
+  // would also take one global lock to update a graph of their order, and abort at a cycle in it.
+  absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
   Credentials credentials;
   credentials.dir_ = tls_dir / NameOf(role);
   ASSIGN_OR_RETURN(credentials.authority_, ReadFile(credentials.dir_ / "ca.pem"));
