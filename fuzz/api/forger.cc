@@ -87,6 +87,8 @@ std::string Forger::Text(const Field& field, uint8_t choice) {
 }
 
 uint64_t Forger::Number(const Field& field, uint8_t choice) {
+  if (choice < 16 && field.name() == "task_id") return 1;
+  if (choice >= 8 && choice < 24 && field.name().ends_with("_offset")) return (choice - 8) * 8'000;
   if (choice < 24) return field.name().ends_with("_ns") ? (choice + 1) * 70'000 : choice % 4 + 1;
   if (choice == 24) return 0;
   const uint64_t value = Dice(tape_.Number(2)).Edgy();

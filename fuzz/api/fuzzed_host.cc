@@ -67,6 +67,7 @@ FuzzedHost::FuzzedHost() : etcd_(tree::LocalEtcd::Prepare(folder_->path()).value
   channel_ = Credentials::Load(options.tls_dir, Role::kClient).value().Connect(options.listen);
   stub_ = v1::Coppice::NewStub(channel_);
   CreateRoot();
+  StartTasks();
 }
 
 template <typename Request, typename Reply>
@@ -109,6 +110,20 @@ void FuzzedHost::CreateRoot() {
   protect.add_clusters(root_);
   protect.set_is_protected(true);
   Ask(&Stub::Update, protect);
+}
+
+// Every fork inherits these, so that Send and Receive have something to find. One says enough to
+// need a grant of more room.
+void FuzzedHost::StartTasks() {
+  for (const auto& [machine, command] : {std::pair("m0", "talk 200"), {"m1", "talk 2"}}) {
+    v1::StartRequest request;
+    request.set_request_id(machine);
+    request.mutable_target()->set_cluster(root_);
+    request.mutable_target()->set_machine(machine);
+    request.mutable_task()->mutable_command()->add_argv(command);
+    const uint64_t task_id = Ask(&Stub::Start, request).task_id();
+    Require(task_id == 1, "a machine's first task is number {}", task_id);
+  }
 }
 
 std::vector<std::string> FuzzedHost::Fork(int count) {

@@ -37,6 +37,7 @@ class FuzzedHost {
  private:
   FuzzedHost();
   void CreateRoot();
+  void StartTasks();
   template <typename Request, typename Reply>
   Reply Ask(grpc::Status (v1::Coppice::Stub::*method)(grpc::ClientContext*, const Request&, Reply*),
             const Request& request);

@@ -7,10 +7,12 @@
 //   storm N   exits at once, and from then on writes a word to each page of N MiB, round and round
 //   churn N   the same, but it writes every word
 //   print N   outputs N KiB, up to what a frame holds
+//   talk N    outputs N KiB, and ends only when its input does, or it is cancelled
 //
 // With tick=N among its arguments, it also wakes every N microseconds.
 
 #include <cstring>
+#include <optional>
 
 #include "guest/protocol/frame.h"
 #include "machine/testing/runtime/drivers.h"
@@ -29,6 +31,7 @@ uint64_t filled_words = 0;
 uint64_t fill_seed = 0;
 uint64_t storm_bytes = 0;
 uint64_t storm_stride = 0;
+std::optional<uint64_t> talker;
 
 void Send(Type type, uint64_t id, std::string_view payload) {
   static char frame[40'000];
@@ -46,13 +49,19 @@ void Send(Type type, uint64_t id, std::string_view payload) {
   SendToHost({frame, size});
 }
 
+void Print(Type stream, uint64_t id, uint64_t kib) {
+  static char text[32 << 10];
+  std::memset(text, 'x', kib << 10);
+  Send(stream, id, {text, kib << 10});
+}
+
 uint64_t Word(uint64_t index) {
   const uint64_t mixed = (fill_seed + index) * 0x9e3779b97f4a7c15;
   return (mixed ^ mixed >> 29) * 0xbf58476d1ce4e5b9;
 }
 
-// Returns the exit code.
-uint8_t Run(uint64_t id, std::string_view command) {
+// Returns the exit code, if the command has ended.
+std::optional<uint8_t> Run(uint64_t id, std::string_view command) {
   uint64_t number = 0;
   const auto is = [&](std::string_view verb) {
     size_t at = command.find(verb);
@@ -80,11 +89,25 @@ uint8_t Run(uint64_t id, std::string_view command) {
     storm_bytes = number << 20;
     storm_stride = dense ? 8 : 4096;
   } else if (is("print ")) {
-    static char text[32 << 10];
-    std::memset(text, 'x', sizeof(text));
-    Send(Type::kOutput, id, {text, number << 10});
+    Print(Type::kOutput, id, number);
+  } else if (is("talk ")) {
+    for (uint64_t i = 0; i < number; ++i) Print(i % 2 ? Type::kError : Type::kOutput, id, 1);
+    talker = id;
+    return std::nullopt;
   }
   return 0;
+}
+
+void Obey(std::string_view frame) {
+  const auto type = static_cast<Type>(frame[0]);
+  uint64_t id;
+  std::memcpy(&id, frame.data() + 1, sizeof(id));
+  std::optional<uint8_t> exit_code;
+  if (type == Type::kExec) exit_code = Run(id, frame);
+  if (id == talker && (type == Type::kInputEnd || type == Type::kCancel)) exit_code = 0;
+  if (!exit_code) return;
+  const char result[9] = {0, static_cast<char>(*exit_code)};
+  Send(Type::kDone, id, {result, sizeof(result)});
 }
 
 void Receive(char byte) {
@@ -98,11 +121,8 @@ void Receive(char byte) {
   } else if (byte != kEnd) {
     frame[size++ % sizeof(frame)] = escaped ? byte ^ 0x20 : byte;
     escaped = false;
-  } else if (frame[0] == static_cast<char>(Type::kExec)) {
-    uint64_t id;
-    std::memcpy(&id, &frame[1], sizeof(id));
-    const char result[9] = {0, static_cast<char>(Run(id, {frame, size}))};
-    Send(Type::kDone, id, {result, sizeof(result)});
+  } else {
+    Obey({frame, size});
   }
 }
 
