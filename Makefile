@@ -3,7 +3,8 @@
 JOBS ?= $(shell nproc)
 CTEST = ctest --output-on-failure --no-tests=error -j$(JOBS)
 
-.PHONY: all setup demo package wheel docs test quick unit fleet sanitize fuzz lint format clean
+.PHONY: all setup demo package wheel docs test quick unit fleet sanitize races overruns fuzz lint
+.PHONY: format clean
 .NOTPARALLEL:
 
 all: setup  ## Install what is missing, and build build/bin/coppice and build/bin/python.
@@ -42,6 +43,12 @@ sanitize: setup
 	  cmake --preset $$preset >/dev/null && cmake --build --preset $$preset -j$(JOBS) && \
 	  $(CTEST) --test-dir build/$$preset --label-regex sanitized || exit 1; \
 	done
+
+races: setup  ## The whole suite, hosts included, under TSan. It takes hours (docs/sanitizers.md).
+	scripts/sanitize-suite races -j$(JOBS) $(if $(TESTS),--tests-regex '$(TESTS)')
+
+overruns: setup  ## The same under ASan and UBSan.
+	scripts/sanitize-suite asan -j$(JOBS) $(if $(TESTS),--tests-regex '$(TESTS)')
 
 FUZZ_SECONDS ?= 60
 fuzz: setup  ## Every fuzzer, or those in FUZZERS, under ASan and UBSan (docs/fuzzing.md).

@@ -55,8 +55,6 @@ if(COPPICE_FUZZ)
   foreach(library machine machine_float machine_trials pages)
     target_compile_options(${library} PRIVATE -fno-sanitize-coverage=trace-cmp)
   endforeach()
-  # Boost's fibers leave their stacks without telling ASan, which would misjudge the next to use one.
-  target_compile_options(host PRIVATE "SHELL:-mllvm -asan-stack=0")
   # The engine's confinement looks for the mark that GCC sets.
   target_compile_definitions(engine_core PRIVATE __SANITIZE_ADDRESS__)
 endif()

@@ -18,6 +18,12 @@ add_executable(free-address free_address.cc)
 set_target_properties(free-address PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test)
 target_link_libraries(free-address PRIVATE tree)
 
+# These run under a sanitizer only in `make races` and `make overruns`, as on a slow machine.
+if(COPPICE_SANITIZE)
+  math(EXPR SLOWNESS "${SLOWNESS} * 3")
+  math(EXPR TEST_TIMEOUT_S "${TEST_TIMEOUT_S} * 3")
+endif()
+
 # python_test(NAME ARGUMENTS...) runs Python so that it can leave nothing behind.
 function(python_test name)
   set(python ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/python -B)
@@ -69,3 +75,6 @@ set_tests_properties(test_gymnasium test_mcp test_reward_spread test_tasks
                      PROPERTIES FIXTURES_REQUIRED "minimal;swarm")
 
 add_subdirectory(linux)
+if(COPPICE_SANITIZE)
+  add_subdirectory(sanitizers)
+endif()

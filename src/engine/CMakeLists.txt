@@ -30,7 +30,8 @@ coppice_test(engine_parts_test SOURCES channel_test.cc pacer_test.cc scheduler_t
 coppice_test(confinement_test SOURCES confinement_test.cc DEPS engine_core engine_testing)
 coppice_test(budget_test SOURCES budget_test.cc DEPS engine_core engine_testing SLOW)
 # The engine is killed, not left to exit, so a race must end it there and then.
-set_property(TEST engine_test APPEND PROPERTY ENVIRONMENT TSAN_OPTIONS=halt_on_error=1)
+set_property(TEST engine_test PROPERTY ENVIRONMENT_MODIFICATION
+             TSAN_OPTIONS=path_list_append:halt_on_error=1)
 
 add_executable(rogue-engine testing/rogue_engine.cc)
 set_target_properties(rogue-engine PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test)

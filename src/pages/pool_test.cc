@@ -1,5 +1,6 @@
 #include "pages/pool.h"
 
+#include <absl/base/config.h>
 #include <gtest/gtest.h>
 
 #include <fstream>
@@ -55,7 +56,7 @@ double AnonymousBytes() {
 }
 
 TEST(PoolTest, AccountsMatchTheKernels) {
-#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+#if defined(ABSL_HAVE_ADDRESS_SANITIZER) || defined(ABSL_HAVE_THREAD_SANITIZER)
   GTEST_SKIP() << "the sanitizer's shadow memory is resident too";
 #endif
   Pool pool;

@@ -11,8 +11,11 @@ coppice_test(architecture_test SOURCES architecture_test.cc DEPS machine_trials 
 coppice_test(machine_test SOURCES machine_test.cc DEPS machine_trials SANITIZED)
 if(COPPICE_SANITIZE STREQUAL thread)
   # Only one of these tests has threads, and this sanitizer makes the others take many minutes.
-  set_property(TEST architecture_test PROPERTY ENVIRONMENT GTEST_FILTER=*Tangled* COPPICE_ROUNDS=0.2)
-  set_property(TEST machine_test PROPERTY DISABLED TRUE)
+  # So they are left to `make races`.
+  set_tests_properties(architecture_test machine_test PROPERTIES LABELS slow TIMEOUT 7200)
+  add_test(NAME tangled_test COMMAND architecture_test --gtest_filter=*Tangled*)
+  set_tests_properties(tangled_test PROPERTIES LABELS sanitized TIMEOUT ${TEST_TIMEOUT_S}
+                       ENVIRONMENT COPPICE_ROUNDS=0.2)
 endif()
 
 coppice_test(qemu_agreement_test SOURCES qemu_agreement_test.cc DEPS machine_trials SLOW)

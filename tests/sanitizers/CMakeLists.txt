@@ -1,0 +1,15 @@
+# What a sanitizer must be told, to watch whole hosts (docs/sanitizers.md). None is in a release.
+
+# link_into(TARGET NAME) puts NAME.cc in TARGET, or in every program that links it.
+function(link_into target name)
+  add_library(${name} OBJECT ${name}.cc)
+  target_compile_options(${name} PRIVATE -fno-sanitize=all)
+  target_link_libraries(${target} PUBLIC $<TARGET_OBJECTS:${name}>)
+  add_dependencies(${target} ${name})
+endfunction()
+
+link_into(coppice-engine engine_report)
+link_into(host fibers)
+if(COPPICE_SANITIZE STREQUAL thread)
+  link_into(tls handovers)
+endif()
