@@ -2,7 +2,7 @@
 
 #include <pthread.h>
 
-#include <boost/fiber/future.hpp>
+#include <future>
 #include <thread>
 
 #include "base/thread_role.h"
@@ -19,8 +19,8 @@ constexpr auto kAskEvery = 100ms;
 // In a larger fleet, most pairs of hosts seldom speak.
 constexpr size_t kMaxConnectedAhead = 63;
 
-// Every tag on the completion queue is one of these, and is deleted once it has been kept.
-using Promise = boost::fibers::promise<bool>;
+// Every tag on the completion queue is one of these, and is deleted once it has been called.
+using Tag = absl::AnyInvocable<void(bool ok)>;
 
 }  // namespace
 
@@ -32,7 +32,7 @@ Peers::Peers(const tree::Journal& journal, Credentials credentials)
       TakeRole(ThreadRole::kPrompt);
       void* tag = nullptr;
       for (bool ok = false; queue_.Next(&tag, &ok);) {
-        std::unique_ptr<Promise>(static_cast<Promise*>(tag))->set_value(ok);
+        (*std::unique_ptr<Tag>(static_cast<Tag*>(tag)))(ok);
       }
     }).detach();
   }
@@ -90,13 +90,24 @@ absl::Status Peers::Exchange::Open() {
   return absl::OkStatus();
 }
 
+// A fiber's future would serve threads too. But whoever keeps its promise goes on using the woken
+// thread's scheduler, and a spare thread may have ended by then.
 bool Peers::Exchange::Complete(absl::FunctionRef<void(void* tag)> start) {
-  auto promise = std::make_unique<Promise>();
-  boost::fibers::future<bool> done = promise->get_future();
-  start(promise.release());
-  while (terms_.still_wanted && done.wait_for(kAskEvery) != boost::fibers::future_status::ready) {
-    if (!terms_.still_wanted()) context_.TryCancel();
+  const auto await = [&](auto is_done_soon) {
+    while (terms_.still_wanted && !is_done_soon()) {
+      if (!terms_.still_wanted()) context_.TryCancel();
+    }
+  };
+  if (IsOnLoop()) {
+    Awaited<bool> done;
+    start(new Tag([&](bool ok) { done.Supply(ok); }));
+    await([&] { return done.AwaitFor(kAskEvery); });
+    return done.Take();
   }
+  std::promise<bool> promise;
+  std::future<bool> done = promise.get_future();
+  start(new Tag([promise = std::move(promise)](bool ok) mutable { promise.set_value(ok); }));
+  await([&] { return done.wait_for(kAskEvery) == std::future_status::ready; });
   return done.get();
 }
 

@@ -25,6 +25,8 @@ constexpr size_t kMaxSpareThreads = 64;
 constexpr size_t kIdleSpareThreads = 4;
 constexpr std::chrono::seconds kKeepSpareThreads{10};
 
+thread_local bool is_loop = false;
+
 // Guarded stacks, reused because mapping and faulting in a new one costs more than most requests.
 class Stacks {
  public:
@@ -62,6 +64,7 @@ class Loop {
  private:
   [[noreturn]] void Run() {
     pthread_setname_np(pthread_self(), "loop");
+    is_loop = true;
     TakeRole(ThreadRole::kPrompt);
     for (std::vector<Work> batch;; batch.clear()) {
       {
@@ -130,6 +133,8 @@ void Post(Work work) {
   static auto& loop = *new Loop;
   loop.Post(std::move(work));
 }
+
+bool IsOnLoop() { return is_loop; }
 
 void RunOnSpareThread(Work work) {
   static auto& threads = *new SpareThreads;

@@ -25,6 +25,9 @@ inline double SecondsSince(WallClock::time_point began) {
 // Runs `work` on the loop, after all that was posted before it. It must not wait. Any thread.
 void Post(Work work);
 
+// Whether this is the loop's thread.
+bool IsOnLoop();
+
 // Runs `work` in a new fiber, once the caller has given way. On the loop only, as is all below.
 void Spawn(Work work);
 
@@ -68,6 +71,11 @@ class Awaited {
       value_ = std::move(value);
       supplied_.Notify();
     });
+  }
+
+  // False if it has still not been supplied after `limit`.
+  bool AwaitFor(WallClock::duration limit) {
+    return supplied_.AwaitFor(limit, [this] { return value_.has_value(); });
   }
 
   T Take() {
