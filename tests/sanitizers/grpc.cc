@@ -1,13 +1,10 @@
-// Debian's gRPC and Boost are compiled without ThreadSanitizer, which then cannot see their queues
-// and locks. These take the place of the few functions through which our data passes from thread to
-// thread inside them. Each tells it of the order that the library promises, and of no more.
+// Debian's gRPC is compiled without ThreadSanitizer, which then cannot see its queues and locks.
+// These take the place of the few functions through which our data passes from thread to thread
+// inside it. Each tells of the order that gRPC promises, and of no more.
 
 #include <dlfcn.h>
 #include <grpc/grpc.h>
 #include <sanitizer/tsan_interface.h>
-
-#include <boost/fiber/future.hpp>
-#include <boost/fiber/mutex.hpp>
 
 extern "C" void AnnotateIgnoreWritesBegin(const char* file, int line);
 extern "C" void AnnotateIgnoreWritesEnd(const char* file, int line);
@@ -69,6 +66,12 @@ grpc_event grpc_completion_queue_pluck(grpc_completion_queue* queue, void* tag,
   return Completed(real(queue, tag, deadline, reserved));
 }
 
+void grpc_channel_destroy(grpc_channel* channel) {
+  static auto* const real = Real<decltype(grpc_channel_destroy)>(__func__);
+  const InsideGrpc inside;
+  real(channel);
+}
+
 // Whichever thread is in gRPC does its queued work here.
 namespace grpc_core {
 struct ExecCtx {
@@ -95,30 +98,6 @@ bool Queue::Step() {
   return real(this);
 }
 }  // namespace grpc_event_engine::experimental::ThreadPool
-
-// A fiber's future is guarded by one of these.
-
-void boost::fibers::mutex::lock() {
-  static auto* const real = Real<void(mutex*)>("_ZN5boost6fibers5mutex4lockEv");
-  real(this);
-  __tsan_acquire(this);
-}
-
-void boost::fibers::mutex::unlock() {
-  static auto* const real = Real<void(mutex*)>("_ZN5boost6fibers5mutex6unlockEv");
-  __tsan_release(this);
-  real(this);
-}
-
-// Its last owner frees it after a fence, and ThreadSanitizer does not follow fences.
-namespace boost::fibers::detail {
-template <>
-[[gnu::used]] void
-shared_state_object<bool, std::allocator<promise_base<bool>>>::deallocate_future() noexcept {
-  __tsan_acquire(reinterpret_cast<void**>(this) + 1);  // The count of its owners.
-  destroy_(alloc_, this);
-}
-}  // namespace boost::fibers::detail
 
 // The C library's functions are watched whoever calls them. These libraries' own locks are not, so
 // each buffer that they pass between their threads would be reported. What our code does to the
