@@ -55,8 +55,7 @@ one for long (exports, image builds) are limited in number, or slow clients coul
 Journal syncs share one thread, however many commands wait for them.
 
 Every reply is serialized on the loop, so a 100 MiB result delays other calls by a copy of that size.
-And Debian's Boost switches stacks without telling the sanitizers, so the daemon as a whole is not run
-under them.
+And Debian's Boost switches stacks without telling the sanitizers, so [we have to](sanitizing-a-host.md).
 
 ## A wrong turn next door
 

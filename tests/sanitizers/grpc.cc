@@ -104,5 +104,6 @@ bool Queue::Step() {
 // same memory is still watched.
 extern "C" const char* __tsan_default_suppressions() {
   return "called_from_lib:libgrpc.so\n"
-         "called_from_lib:libgpr.so\n";
+         "called_from_lib:libgpr.so\n"
+         "called_from_lib:libabsl_random_internal_pool_urbg.so\n";  // Only gRPC uses it.
 }

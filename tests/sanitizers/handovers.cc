@@ -1,0 +1,129 @@
+// Debian's gRPC and Boost are compiled without ThreadSanitizer, which then cannot see their queues
+// and locks. These take the place of the few functions through which our data passes from thread to
+// thread inside them. Each tells it of the order that the library promises, and of no more.
+
+#include <dlfcn.h>
+#include <grpc/grpc.h>
+#include <sanitizer/tsan_interface.h>
+
+#include <boost/fiber/future.hpp>
+#include <boost/fiber/mutex.hpp>
+
+extern "C" void AnnotateIgnoreWritesBegin(const char* file, int line);
+extern "C" void AnnotateIgnoreWritesEnd(const char* file, int line);
+
+namespace {
+
+template <typename Function>
+Function* Real(const char* symbol) {
+  return reinterpret_cast<Function*>(dlsym(RTLD_NEXT, symbol));
+}
+
+// While one lives, nothing that this thread does is watched. gRPC's core calls none of our code,
+// but it does call the C library, and our copies of the templates that we both use.
+struct InsideGrpc {
+  InsideGrpc() { AnnotateIgnoreWritesBegin(__FILE__, __LINE__); }
+  ~InsideGrpc() { AnnotateIgnoreWritesEnd(__FILE__, __LINE__); }
+};
+
+grpc_event Completed(grpc_event event) {
+  if (event.type == GRPC_OP_COMPLETE) __tsan_acquire(event.tag);
+  return event;
+}
+
+}  // namespace
+
+// What comes before the start of an operation comes before its completion.
+
+grpc_call_error grpc_call_start_batch(grpc_call* call, const grpc_op* ops, size_t count, void* tag,
+                                      void* reserved) {
+  static auto* const real = Real<decltype(grpc_call_start_batch)>(__func__);
+  __tsan_release(tag);
+  const InsideGrpc inside;
+  return real(call, ops, count, tag, reserved);
+}
+
+grpc_call_error grpc_server_request_registered_call(grpc_server* server, void* method,
+                                                    grpc_call** call, gpr_timespec* deadline,
+                                                    grpc_metadata_array* metadata,
+                                                    grpc_byte_buffer** payload,
+                                                    grpc_completion_queue* for_call,
+                                                    grpc_completion_queue* for_tag, void* tag) {
+  static auto* const real = Real<decltype(grpc_server_request_registered_call)>(__func__);
+  __tsan_release(tag);
+  const InsideGrpc inside;
+  return real(server, method, call, deadline, metadata, payload, for_call, for_tag, tag);
+}
+
+grpc_event grpc_completion_queue_next(grpc_completion_queue* queue, gpr_timespec deadline,
+                                      void* reserved) {
+  static auto* const real = Real<decltype(grpc_completion_queue_next)>(__func__);
+  const InsideGrpc inside;
+  return Completed(real(queue, deadline, reserved));
+}
+
+grpc_event grpc_completion_queue_pluck(grpc_completion_queue* queue, void* tag,
+                                       gpr_timespec deadline, void* reserved) {
+  static auto* const real = Real<decltype(grpc_completion_queue_pluck)>(__func__);
+  const InsideGrpc inside;
+  return Completed(real(queue, tag, deadline, reserved));
+}
+
+// Whichever thread is in gRPC does its queued work here.
+namespace grpc_core {
+struct ExecCtx {
+  bool Flush();
+};
+
+bool ExecCtx::Flush() {
+  static auto* const real = Real<bool(ExecCtx*)>("_ZN9grpc_core7ExecCtx5FlushEv");
+  const InsideGrpc inside;
+  return real(this);
+}
+}  // namespace grpc_core
+
+// And its pool of threads does the rest here.
+namespace grpc_event_engine::experimental::ThreadPool {
+struct Queue {
+  bool Step();
+};
+
+bool Queue::Step() {
+  static auto* const real =
+      Real<bool(Queue*)>("_ZN17grpc_event_engine12experimental10ThreadPool5Queue4StepEv");
+  const InsideGrpc inside;
+  return real(this);
+}
+}  // namespace grpc_event_engine::experimental::ThreadPool
+
+// A fiber's future is guarded by one of these.
+
+void boost::fibers::mutex::lock() {
+  static auto* const real = Real<void(mutex*)>("_ZN5boost6fibers5mutex4lockEv");
+  real(this);
+  __tsan_acquire(this);
+}
+
+void boost::fibers::mutex::unlock() {
+  static auto* const real = Real<void(mutex*)>("_ZN5boost6fibers5mutex6unlockEv");
+  __tsan_release(this);
+  real(this);
+}
+
+// Its last owner frees it after a fence, and ThreadSanitizer does not follow fences.
+namespace boost::fibers::detail {
+template <>
+[[gnu::used]] void
+shared_state_object<bool, std::allocator<promise_base<bool>>>::deallocate_future() noexcept {
+  __tsan_acquire(reinterpret_cast<void**>(this) + 1);  // The count of its owners.
+  destroy_(alloc_, this);
+}
+}  // namespace boost::fibers::detail
+
+// The C library's functions are watched whoever calls them. These libraries' own locks are not, so
+// each buffer that they pass between their threads would be reported. What our code does to the
+// same memory is still watched.
+extern "C" const char* __tsan_default_suppressions() {
+  return "called_from_lib:libgrpc.so\n"
+         "called_from_lib:libgpr.so\n";
+}
