@@ -1,15 +1,9 @@
 # What a sanitizer must be told, to watch whole hosts (docs/sanitizers.md). None is in a release.
 
-<<<<<<< Updated upstream
 # link_into(TARGET SOURCE) puts SOURCE.cc in TARGET, or in every program that links it.
 function(link_into target source)
   set(name watch_${source})
   add_library(${name} OBJECT ${source}.cc)
-=======
-# link_into(TARGET NAME) puts NAME.cc in TARGET, or in every program that links it.
-function(link_into target name)
-  add_library(${name} OBJECT ${name}.cc)
->>>>>>> Stashed changes
   target_compile_options(${name} PRIVATE -fno-sanitize=all)
   target_link_libraries(${target} PUBLIC $<TARGET_OBJECTS:${name}>)
   add_dependencies(${target} ${name})
@@ -18,9 +12,5 @@ endfunction()
 link_into(coppice-engine engine_report)
 link_into(host fibers)
 if(COPPICE_SANITIZE STREQUAL thread)
-<<<<<<< Updated upstream
   link_into(tls grpc)
-=======
-  link_into(tls handovers)
->>>>>>> Stashed changes
 endif()

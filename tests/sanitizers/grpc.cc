@@ -105,5 +105,5 @@ bool Queue::Step() {
 extern "C" const char* __tsan_default_suppressions() {
   return "called_from_lib:libgrpc.so\n"
          "called_from_lib:libgpr.so\n"
-         "called_from_lib:libabsl_random_internal_pool_urbg.so\n";  // Only gRPC uses it.
+         "called_from_lib:libabsl_random_internal_pool_urbg.so\n";
 }
