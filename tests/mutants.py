@@ -1,0 +1,262 @@
+"""Bugs that are planted by editing the source, for the promises that COPPICE_PLANT has none for.
+
+    build/bin/python tests/mutants.py [NAME ...]
+
+Each is built, shown to its test, and taken out again. Use a checkout that nothing else is using.
+"""
+
+import subprocess
+import sys
+from pathlib import Path
+from typing import NamedTuple
+
+ROOT = Path(__file__).parents[1]
+
+
+class Mutant(NamedTuple):
+    file: str
+    right: str
+    wrong: str
+    test: str
+    """A file of tests/ or a program of build/test/, and a part of a test's name."""
+
+
+MUTANTS = {
+    "admit-everyone": Mutant(
+        "src/engine/budget.cc",
+        "if (bytes <= Reservable()) return",
+        "if (count > 0) return",
+        "test_forking.py a_fork_that_does_not_fit",
+    ),
+    "record-half-a-group": Mutant(
+        "src/tree/plans.cc",
+        "node.set_epoch(1);\n  PutNode(",
+        "node.set_epoch(1);\n  if (group.members_size() % 2 == 1) PutNode(",
+        "journal_test TheLargestGroupIsOneTransaction",
+    ),
+    "prune-the-protected": Mutant(
+        "src/tree/plans.cc",
+        "is_protected() && !how.force",
+        "is_protected() && how.missing_ok && !how.missing_ok",
+        "test_forking.py pruned_only_by_force",
+    ),
+    "prune-descendants": Mutant(
+        "src/tree/plans.cc",
+        "how.recursive ? tree.Subtree",
+        "!id.empty() ? tree.Subtree",
+        "test_forking.py one_node_unless_recursive",
+    ),
+    "forget-tree-requests": Mutant(
+        "src/tree/plans.cc",
+        "if (!request_id.empty()) {",
+        "if (kind != Group::FORK && !request_id.empty()) {",
+        "test_forking.py a_repeated_request_happens_once",
+    ),
+    "expire-the-protected": Mutant(
+        "src/tree/journal.cc",
+        "!settings.is_protected()) ids",
+        "settings.due_ms() != 0) ids",
+        "journal_test OnlyTheUnprotectedExpire",
+    ),
+    "grant-from-an-old-clock": Mutant(
+        "src/host/fleet/router.cc",
+        "ttl_us != 0 && HasCompany()",
+        "ttl_us == 1 && HasCompany()",
+        "test_fleet.py time_to_live_in_full",
+    ),
+    "children-start-earlier": Mutant(
+        "src/cluster/member.cc",
+        "Cut::Member Member::Clone(GuestTime now) {\n  CatchUp(now);",
+        "Cut::Member Member::Clone(GuestTime) {",
+        "test_forking.py members_clocks_agree",
+    ),
+    "run-ahead-of-the-wall": Mutant(
+        "src/engine/pacer.cc",
+        "origin_.guest + (wall - origin_.wall);",
+        "origin_.guest + 2 * (wall - origin_.wall);",
+        "test_forking.py never_ahead_of_the_wall",
+    ),
+    "losses-by-wall-clock": Mutant(
+        "src/cluster/switch.cc",
+        "{seed, static_cast<uint64_t>(frame.source)",
+        "{seed + __builtin_ia32_rdtsc(), static_cast<uint64_t>(frame.source)",
+        "test_injected_faults.py siblings_lose_the_same_frames",
+    ),
+    "seed-by-wall-clock": Mutant(
+        "src/cluster/cluster.cc",
+        "  RETURN_IF_ERROR(members_[member]->Apply(input, now_));",
+        "  members_[member]->Reseed(__builtin_ia32_rdtsc(), now_);\n"
+        "  RETURN_IF_ERROR(members_[member]->Apply(input, now_));",
+        "test_exactness.py whatever_the_threads_and_the_load",
+    ),
+    "a-cut-stirs-its-parent": Mutant(
+        "src/cluster/cluster.cc",
+        "  RETURN_IF_ERROR(CheckConsistent(cut));",
+        "  members_[0]->Reseed(1, now_);\n  RETURN_IF_ERROR(CheckConsistent(cut));",
+        "test_exactness.py does_not_change_its_future",
+    ),
+    "reseed-all-alike": Mutant(
+        "src/cluster/cluster.cc",
+        "DeriveSeed(input.reseed().seed(), i)",
+        "DeriveSeed(1, i)",
+        "test_exactness.py unless_reseeded",
+    ),
+    "faults-not-saved": Mutant(
+        "src/cluster/cut_files.cc",
+        "if (fault == LinkFault()) continue;",
+        "if (fault == LinkFault() || fault.partitioned) continue;",
+        "test_injected_faults.py in_the_digest_and_the_export",
+    ),
+    "await-inherited-commands": Mutant(
+        "src/cluster/cluster.cc",
+        "awaited_commands(inherited[i])",
+        "awaited_commands(0 * inherited[i])",
+        "test_forking.py moves_no_stepped_clock",
+    ),
+    "expire-by-the-wall": Mutant(
+        "src/tree/journal.cc",
+        "settings.due_ms() > tree.clock_ms()",
+        "settings.expires_unix_ms() > NowUnixMs()",
+        "test_failover.py wall_clock",
+    ),
+    "never-stall": Mutant(
+        "src/engine/budget.cc",
+        "if (budget_.unpromised_bytes() > floor)",
+        "if (floor >= 0)",
+        "budget_test WithAFullDiskOnlyTheHog",
+    ),
+    "wait-for-slow-hosts": Mutant(
+        "src/host/fleet/seating.cc",
+        "kPromptly = 50ms",
+        "kPromptly = 1h",
+        "test_fleet.py at_the_real_deadline",
+    ),
+    "lease-without-ttl": Mutant(
+        "python/coppice/lease.py",
+        '"ttl": self.ttl, "labels": labels}',
+        '"labels": {}}',
+        "test_rl.py as_long_as_their_trainer",
+    ),
+    "believe-any-replay": Mutant(
+        "src/engine/pilot_replay.cc",
+        "expected.fingerprint() == 0 ||",
+        "expected.fingerprint() != 1 ||",
+        "test_recovery.py a_replay_that_differs",
+    ),
+    "believe-any-blob": Mutant(
+        "src/store/pack.cc",
+        "if (HashOfBlob(blob) != entry.hash) {",
+        "if (blob.empty()) {",
+        "store_test NoFlippedBitIsEverServed",
+    ),
+    "prune-what-can-be": Mutant(
+        "src/tree/plans.cc",
+        "        Stamp(*this, *found);\n        if (",
+        "        if (found->settings().is_protected() && !how.force && ids.size() > 1) continue;\n"
+        "        Stamp(*this, *found);\n        if (",
+        "test_fleet.py clusters_or_none",
+    ),
+    "use-drained-hosts": Mutant(
+        "src/tree/plans.cc",
+        "  if (drained) {",
+        "  if (drained && name.empty()) {",
+        "test_fleet.py a_drained_host_loses_its_clusters",
+    ),
+    "no-certificate-needed": Mutant(
+        "src/tls/credentials.cc",
+        "GRPC_SSL_REQUEST_AND_REQUIRE_CLIENT_CERTIFICATE_AND_VERIFY",
+        "GRPC_SSL_REQUEST_CLIENT_CERTIFICATE_AND_VERIFY",
+        "test_bad_input.py no_certificate",
+    ),
+    "any-client-is-a-host": Mutant(
+        "src/host/loop/rpc_server.cc",
+        "hosts_only ? call.forwarded_ :",
+        "hosts_only ? true :",
+        "test_fleet.py only_a_host_may",
+    ),
+    "engine-may-open": Mutant(
+        "src/engine/confinement.cc",
+        "SCMP_SYS(read),",
+        "SCMP_SYS(read), SCMP_SYS(openat), SCMP_SYS(socket),",
+        "confinement_test NothingElse",
+    ),
+    "quarantine-late": Mutant(
+        "src/host/clusters/quarantine.cc",
+        "&Crash::group_id) < kCrashes",
+        "&Crash::group_id) < 2 * kCrashes",
+        "test_quarantine.py only_the_culprit",
+    ),
+    "unpack-anywhere": Mutant(
+        "python/coppice/archives.py",
+        'if name.is_absolute() or ".." in name.parts:',
+        "if name.is_absolute():",
+        "test_folders.py reaches_nothing_outside",
+    ),
+    "any-secret-will-do": Mutant(
+        "src/cli/gateway.cc",
+        "secret.data(), secret.size()) == 0",
+        "secret.data(), 1) == 0",
+        "test_web.py without_the_secret",
+    ),
+    "text-as-html": Mutant(
+        "web/dom.js",
+        "  element.append(...children.flat());",
+        "  for (const child of children.flat()) {\n"
+        '    if (typeof child === "string") element.insertAdjacentHTML("beforeend", child);\n'
+        "    else element.append(child);\n  }",
+        "test_web.py hostile_text",
+    ),
+    "count-relayed-calls": Mutant(
+        "src/host/operations/calls.cc",
+        "if (call.forwarded || call.method.empty())",
+        "if (call.method.empty())",
+        "test_operations.py counted_once",
+    ),
+    "judge-the-original": Mutant(
+        "python/coppice/rl/episode.py",
+        "self.task.judge(copy, self._baseline)",
+        "self.task.judge(copy and self.cluster, self._baseline)",
+        "test_rl.py scoring_leaves_no_trace",
+    ),
+}
+
+
+def build() -> None:
+    subprocess.run(["ninja", "-C", ROOT / "build"], check=True, stdout=subprocess.DEVNULL)
+
+
+def failure_of(test: str) -> str:
+    """Its first complaint, or nothing if it passes."""
+    place, name = test.split()
+    command = (
+        ["build/bin/python", "-m", "pytest", "-x", f"tests/{place}", "-k", name]
+        if place.endswith(".py")
+        else [f"build/test/{place}", f"--gtest_filter=*{name}*"]
+    )
+    done = subprocess.run(command, cwd=ROOT, capture_output=True, text=True, errors="replace")
+    lines = (done.stdout + done.stderr).splitlines()
+    complaints = [line for line in lines if line.startswith("E ") or ": Failure" in line]
+    return complaints[0] if done.returncode and complaints else ""
+
+
+def is_caught(name: str) -> bool:
+    mutant = MUTANTS[name]
+    path = ROOT / mutant.file
+    source = path.read_text()
+    if source.count(mutant.right) != 1:
+        print(f"{name}: STALE, since {mutant.file} has changed", flush=True)
+        return False
+    try:
+        path.write_text(source.replace(mutant.right, mutant.wrong))
+        build()
+        failure = failure_of(mutant.test)
+    finally:
+        path.write_text(source)
+    print(f"{name}: {failure or 'SURVIVED':.200}", flush=True)
+    return bool(failure)
+
+
+if __name__ == "__main__":
+    verdicts = [is_caught(name) for name in sys.argv[1:] or MUTANTS]
+    build()
+    sys.exit(0 if all(verdicts) else 1)
