@@ -7,6 +7,10 @@ import shutil
 import signal
 import socket
 import subprocess
+import sys
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -51,6 +55,35 @@ def test_up_starts_only_what_is_missing_and_down_keeps_everything():
         assert host["budget_bytes"] == 4 << 30 and host["used_bytes"] > 0
         assert host["dir"] == str(local.dir / "hosts" / host["name"])
         assert host["pid"] == pids(local)["h0"]
+
+
+@contextmanager
+def slow_to_die(pid: int) -> Iterator[None]:
+    """A thread that is traced lasts until its tracer has seen it end. If tracing is not allowed
+    here, the process dies as slowly as it happens to."""
+    seize_and_hold = (
+        "import ctypes, sys; ctypes.CDLL(None).ptrace(0x4206, int(sys.argv[1]), None, None);"
+        "print(flush=True); sys.stdin.read()"
+    )
+    thread = min({int(each) for each in os.listdir(f"/proc/{pid}/task")} - {pid})
+    command = [sys.executable, "-c", seize_and_hold, str(thread)]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as tracer:
+        assert tracer.stdout and tracer.stdout.readline()
+        yield
+
+
+@pytest.mark.parametrize("name", ["h0", "etcd0"])
+def test_up_starts_a_process_that_was_killed_but_is_not_yet_gone(name):
+    with LocalFleet("4GiB") as local, ThreadPoolExecutor(1) as pool:
+        cluster = output(local, "create", "minimal").strip()
+        dying = pids(local)[name]
+        with slow_to_die(dying):
+            os.kill(dying, signal.SIGKILL)
+            up = pool.submit(local.up)
+            wait([up], timeout=2)  # For it to look. The test holds even if it has not yet.
+        up.result()
+        assert pids(local)[name] not in (None, dying)
+        assert output(local, "exec", cluster, "m0", "--", "echo served") == "served\n"
 
 
 def test_down_says_so_if_it_could_not_checkpoint():

@@ -1,5 +1,7 @@
 """A minority of etcd's members may be lost in any way, and none votes on data that it has lost."""
 
+import base64
+import itertools
 import shutil
 import socket
 import subprocess
@@ -10,7 +12,7 @@ from contextlib import suppress
 from pathlib import Path
 
 import pytest
-from outages import etcd_addresses, etcdctl, free_address, kill, log_of, paused
+from outages import etcd_addresses, etcdctl, free_address, kill, log_of, paused, running, stopped
 from waiting import eventually
 
 import coppice
@@ -36,6 +38,11 @@ def replace_folder(folder: Path, copy: Path | None) -> None:
     shutil.rmtree(folder)
     if copy:
         shutil.copytree(copy, folder)
+
+
+def peer_port_taken(address: str) -> socket.socket:
+    """The member there does all but start etcd: if it rejoins, it is left with no vote or data."""
+    return socket.create_server(("127.0.0.1", int(address.split(":")[1]) + 1))
 
 
 class Work:
@@ -136,6 +143,20 @@ def test_up_keeps_a_write_that_one_member_missed_and_another_forgot(local, tmp_p
             work.check()
 
 
+def test_up_resumes_from_the_one_disk_that_is_left_if_it_has_every_write(local):
+    with local.connect() as fleet:
+        work = Work(fleet)
+        kill(local, "etcd2")
+        with peer_port_taken(etcd_addresses(local.dir)[2]), pytest.raises(coppice.Error):
+            local.up()
+        assert not (local.dir / "etcd/etcd2/member").exists()
+        work.step()
+        local.json("down", "--force")
+        replace_folder(local.dir / "etcd/etcd1", None)
+        local.up()
+        work.check()
+
+
 class Members:
     """Three of `coppice etcd`, as on three machines."""
 
@@ -161,6 +182,16 @@ class Members:
         with suppress(KeyError):
             self.processes[i].terminate()
             self.processes.pop(i).wait()
+
+    def pid(self, i: int) -> int:
+        """Of its etcd."""
+        return int((self.folder / f"{i}/etcd.pid").read_text().split()[0])
+
+    def crash(self, i: int) -> None:
+        pid, process = self.pid(i), self.processes.pop(i)
+        process.kill()
+        process.wait()
+        eventually(lambda: not running(pid), "its etcd has died with it")
 
     def ask(self, i: int, *arguments: str):
         return etcdctl(self.folder, [self.addresses[i]], "--command-timeout=2s", *arguments)
@@ -240,6 +271,88 @@ def test_a_member_that_was_replaced_makes_way(three, tmp_path):
         three.start(i)
     for i in range(3):
         assert three.answer(i, "get", "key")["count"] == 1
+
+
+def await_log(capfd: pytest.CaptureFixture[str], words: str) -> None:
+    said = []
+
+    def is_said() -> bool:
+        said.append("".join(capfd.readouterr()))
+        return words in "".join(said)
+
+    try:
+        eventually(is_said, f"a member says '{words}'")
+    finally:
+        print(*said, sep="")
+
+
+@pytest.mark.parametrize("survivor", ["runs", "crashes"])
+def test_a_disk_that_is_lost_while_another_member_rejoins_costs_no_write(three, survivor):
+    three.stop(2)
+    with peer_port_taken(three.addresses[2]):
+        eventually(lambda: three.serves(0), "the other two have a quorum")
+        three.start(2)
+        eventually(lambda: not (three.folder / "2/member").exists(), "it has given up its disk")
+        three.stop(2)
+
+    saved: set[str] = set()
+
+    def write(writer: int) -> None:
+        for key in (f"saved/{writer}/{i}" for i in itertools.count()):
+            if 1 not in three.processes:
+                return
+            if three.ask(1, "put", key, ""):
+                saved.add(key)
+
+    with ThreadPoolExecutor(4) as pool:
+        try:
+            pool.map(write, range(4))
+            eventually(lambda: len(saved) >= 40, "writes are under way")
+        finally:
+            three.crash(1)
+    replace_folder(three.folder / "1", None)
+    if survivor == "crashes":  # Its disk then says that the last write is not yet committed.
+        three.crash(0)
+        three.start(0)
+    three.start(1)
+    three.start(2)
+    for i in range(3):
+        found = three.answer(i, "get", "--prefix", "saved/")["kvs"]
+        assert saved <= {base64.b64decode(each["key"]).decode() for each in found}
+    three.stop(0)
+    three.answer(1, "put", "key", "the other two vote again")
+
+
+@pytest.mark.parametrize("plant", ["", "etcd.any_survivor"])
+def test_one_disk_that_may_have_missed_a_write_is_not_enough(three, capfd, plant):
+    leave_a_write_on_the_last_alone(three, None)
+    replace_folder(three.folder / "2", None)
+    three.env["COPPICE_PLANT"] = plant
+    for i in range(3):
+        three.start(i)
+    if not plant:
+        await_log(capfd, "the rest may lack a confirmed write")
+        assert not three.serves(0)
+        three.stop(1)
+        three.start(1, "--accept-loss")
+    assert "count" not in three.answer(2, "get", "key")
+
+
+@pytest.mark.parametrize("plant", ["", "etcd.no_interruption"])
+def test_no_process_that_may_hold_a_forgotten_vote_outlives_a_resumption(three, capfd, plant):
+    """journal/experiments/two_leaders.py shows what comes of one that does."""
+    three.stop(2)
+    three.answer(1, "put", "key", "saved")
+    three.crash(1)
+    three.env["COPPICE_PLANT"] = plant
+    old = three.pid(0)
+    capfd.readouterr()
+    with stopped(old):
+        three.start(1)
+        three.start(2)
+        await_log(capfd, "Resuming from the disk" if plant else "is paused")
+    assert three.answer(1, "get", "key")["count"] == 1
+    assert running(old) == bool(plant)
 
 
 def test_an_operator_can_vouch_for_a_disk_when_a_member_is_gone_for_good(three):

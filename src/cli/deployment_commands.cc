@@ -113,8 +113,11 @@ struct EtcdMember {
     server.Declare(app);
     CLI::Option* founding =
         app.add_flag("--found", found, "Only prepare its folder for a new fleet. Do this once");
-    app.add_flag("--trust-disk", trust_disk,
+    app.add_flag("--trust-disk", risks.trust_disk,
                  "Without a quorum, vote at once. An old disk can then lose writes")
+        ->excludes(founding);
+    app.add_flag("--accept-loss", risks.accept_loss,
+                 "If most disks are lost, go on from what is left, which may lack the last writes")
         ->excludes(founding);
   }
 
@@ -131,12 +134,12 @@ struct EtcdMember {
     StartLog(address);
     return tree::LocalEtcd({"etcd", address, server.listen, server.etcd, server.dir, server.tls_dir,
                             server.dir / "etcd.pid", server.dir / "etcd.log"})
-        .Supervise(trust_disk, [] { return stop.load(); });
+        .Supervise(risks, [] { return stop.load(); });
   }
 
   Server server;
   bool found = false;
-  bool trust_disk = false;
+  tree::LocalEtcd::Risks risks;
 };
 
 struct Host {

@@ -137,6 +137,11 @@ std::optional<pid_t> Daemon::pid() const {
   return pid;
 }
 
+bool Daemon::is_paused() const {
+  return FirstLine(fmt::format("/proc/{}/stat", pid().value_or(0))).find(") T ") !=
+         std::string::npos;
+}
+
 void Daemon::Signal(int signal) const {
   if (const auto running = pid()) kill(*running, signal);
 }

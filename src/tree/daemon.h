@@ -29,6 +29,7 @@ class Daemon {
                             std::chrono::seconds timeout) const;
 
   std::optional<pid_t> pid() const;  // If it is running.
+  bool is_paused() const;
   void Signal(int signal) const;
   bool AwaitExit(std::chrono::milliseconds timeout) const;
   // A process that has been killed lasts until its last thread has run, which on a busy machine is

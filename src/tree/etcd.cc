@@ -261,6 +261,16 @@ bool Etcd::HasQuorum() {
                              [&](auto&) { return Read(KeyRange{keys::kChanged}).ok(); });
 }
 
+bool Etcd::AwaitQuorum(std::chrono::milliseconds limit, absl::FunctionRef<bool()> hopeful) {
+  const auto deadline = std::chrono::steady_clock::now() + limit;
+  while (hopeful()) {
+    if (HasQuorum()) return true;
+    if (std::chrono::steady_clock::now() >= deadline) break;
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
+  return false;
+}
+
 template <typename Request, typename Reply>
 absl::StatusOr<Reply> Etcd::CallCluster(
     grpc::Status (pb::Cluster::Stub::*method)(grpc::ClientContext*, const Request&, Reply*),

@@ -77,6 +77,8 @@ class Etcd {
   absl::StatusOr<etcdserverpb::StatusResponse> Status();
   // Whether any member can answer a linearizable read just now.
   bool HasQuorum();
+  // Whether that comes to be so within `limit`, and while `hopeful` holds.
+  bool AwaitQuorum(std::chrono::milliseconds limit, absl::FunctionRef<bool()> hopeful);
 
   // Makes whichever member has this URL a new one: a learner, which has no vote. Returns every
   // member's URL. The member must not be running.

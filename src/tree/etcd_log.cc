@@ -5,6 +5,7 @@
 #include <fstream>
 #include <set>
 
+#include "base/file.h"
 #include "base/units.h"
 #include "etcd/etcd.pb.h"
 
@@ -33,34 +34,92 @@ bool ReadRecord(std::istream& file, pb::LogRecord& record) {
   return ~crc;
 }
 
+// What the records of a log add up to.
+class Replay {
+ public:
+  void Take(const pb::LogRecord& record) {
+    const auto is = [&](pb::LogRecord::Type type, google::protobuf::Message& message) {
+      return record.type() == type && message.ParseFromString(record.data());
+    };
+    if (pb::LogEntry entry; is(pb::LogRecord::ENTRY, entry)) {
+      // An entry replaces any that were at or after its index.
+      log_.end = {entry.term(), entry.index()};
+      changes_.erase(changes_.lower_bound(entry.index()), changes_.end());
+      if (entry.changes_members()) changes_[entry.index()].ParseFromString(entry.data());
+    } else if (pb::LogSnapshot snapshot; is(pb::LogRecord::SNAPSHOT, snapshot)) {
+      snapshot_ = std::max(snapshot_, {snapshot.term(), snapshot.index()});
+      log_.end = std::max(log_.end, snapshot_);
+    } else if (pb::LogState state; is(pb::LogRecord::STATE, state)) {
+      log_.committed = state.committed();
+    } else if (pb::LogOwner owner; is(pb::LogRecord::OWNER, owner)) {
+      log_.identity = {owner.cluster_id(), owner.member_id()};
+    }
+  }
+
+  EtcdLog Finish(const fs::path& folder) && {
+    const std::string name = fmt::format("{:016x}-{:016x}.snap", snapshot_.term, snapshot_.index);
+    pb::SnapshotFile snapshot;
+    snapshot.ParseFromString(ReadFile(folder / "snap" / name).value_or(""));
+    EtcdRoster roster = EtcdRoster::InSnapshot(snapshot.content().json());
+    changes_.erase(changes_.begin(), changes_.upper_bound(snapshot_.index));
+    for (const auto& [index, change] : changes_) {
+      if (index > log_.committed) log_.rosters.push_back(roster.voters());
+      roster.Apply(change);
+    }
+    log_.rosters.push_back(roster.voters());
+    std::erase(log_.rosters, Voters());
+    return std::move(log_);
+  }
+
+ private:
+  EtcdLog log_;
+  EtcdLogEnd snapshot_;                           // The latest.
+  std::map<uint64_t, pb::MemberChange> changes_;  // By index.
+};
+
 }  // namespace
 
-std::optional<EtcdLogEnd> ReadEtcdLogEnd(const fs::path& wal_folder) {
+std::optional<EtcdLog> ReadEtcdLog(const fs::path& folder) {
   std::set<fs::path> files;
   std::error_code ignored;
-  for (const fs::path& path : fs::directory_iterator(wal_folder, ignored)) {
+  for (const fs::path& path : fs::directory_iterator(folder / "wal", ignored)) {
     if (path.extension() == ".wal") files.insert(path);
   }
   if (files.empty()) return std::nullopt;
 
-  EtcdLogEnd end;
+  Replay replay;
   for (const fs::path& path : files) {
     std::ifstream file(path, std::ios::binary);
     uint32_t crc = 0;
     for (pb::LogRecord record; ReadRecord(file, record); crc = record.crc()) {
       // A power cut may leave zeros in the last record. It still parses, but etcd will drop it.
       if (record.type() != pb::LogRecord::CRC && record.crc() != Crc32c(crc, record.data())) break;
-      pb::LogEntry entry;
-      pb::LogSnapshot snapshot;
-      if (record.type() == pb::LogRecord::ENTRY && entry.ParseFromString(record.data())) {
-        end = {entry.term(), entry.index()};
-      } else if (record.type() == pb::LogRecord::SNAPSHOT &&
-                 snapshot.ParseFromString(record.data())) {
-        end = std::max(end, {snapshot.term(), snapshot.index()});
-      }
+      replay.Take(record);
     }
   }
-  return end;
+  return std::move(replay).Finish(folder);
+}
+
+absl::Status WriteBlankEtcdLog(const fs::path& folder, EtcdIdentity identity) {
+  std::string file;
+  pb::LogRecord record;
+  const auto append = [&](pb::LogRecord::Type type, const std::string& data) {
+    record.set_type(type);
+    record.set_crc(Crc32c(record.crc(), data));
+    record.set_data(data);
+    const uint64_t size_bytes = record.ByteSizeLong();
+    const uint64_t padding = -size_bytes % 8;
+    const uint64_t header = size_bytes | (padding == 0 ? 0 : (0x80 | padding) << 56);
+    file.append(reinterpret_cast<const char*>(&header), sizeof header);
+    file += record.SerializeAsString() + std::string(padding, '\0');
+  };
+  pb::LogOwner owner;
+  owner.set_cluster_id(identity.cluster);
+  owner.set_member_id(identity.member);
+  append(pb::LogRecord::CRC, "");
+  append(pb::LogRecord::OWNER, owner.SerializeAsString());
+  append(pb::LogRecord::SNAPSHOT, pb::LogSnapshot().SerializeAsString());
+  return WriteFileAtomically(folder / "wal/0000000000000000-0000000000000000.wal", file, 0600);
 }
 
 }  // namespace coppice::tree

@@ -4,6 +4,10 @@
 #include <cstdint>
 #include <filesystem>
 #include <optional>
+#include <vector>
+
+#include "base/status.h"
+#include "tree/etcd_roster.h"
 
 namespace coppice::tree {
 
@@ -14,7 +18,26 @@ struct EtcdLogEnd {
   auto operator<=>(const EtcdLogEnd&) const = default;
 };
 
-// Reads the write-ahead log of a member that is not running. Nothing if there is none.
-std::optional<EtcdLogEnd> ReadEtcdLogEnd(const std::filesystem::path& wal_folder);
+// Whose log it is. A member gets a new identity each time that it rejoins.
+struct EtcdIdentity {
+  uint64_t cluster = 0;
+  uint64_t member = 0;
+};
+
+// What a member's disk says about its place in etcd.
+struct EtcdLog {
+  EtcdLogEnd end;
+  EtcdIdentity identity;
+  uint64_t committed = 0;  // The last index that it knew to be. More may have been.
+  // Who votes as of that index, and then after each later change. Any of them may be in force.
+  std::vector<Voters> rosters;
+};
+
+// From etcd's `member` folder. Nothing if there is no log.
+std::optional<EtcdLog> ReadEtcdLog(const std::filesystem::path& folder);
+
+// The log that a member had before its first entry. etcd resumes on it as that member, cannot stand
+// for election, and is sent everything by the next leader.
+absl::Status WriteBlankEtcdLog(const std::filesystem::path& folder, EtcdIdentity identity);
 
 }  // namespace coppice::tree

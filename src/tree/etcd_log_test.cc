@@ -2,16 +2,18 @@
 
 #include <gtest/gtest.h>
 
+#include <thread>
+
 #include "base/file.h"
 #include "tree/journal_fixture.h"
 
 namespace coppice::tree {
 namespace {
 
-class EtcdLog : public testing::Test, public JournalFixture {};
+class RealEtcdLog : public testing::Test, public JournalFixture {};
 
 // If it counted, a member that lacks a write could pass for one that has the longest log.
-TEST_F(EtcdLog, AnEntryThatAPowerCutToreDoesNotCount) {
+TEST_F(RealEtcdLog, AnEntryThatAPowerCutToreDoesNotCount) {
   journal.reset();
   const std::string value(10'000, 'v');
   Writes writes;
@@ -19,15 +21,44 @@ TEST_F(EtcdLog, AnEntryThatAPowerCutToreDoesNotCount) {
   const uint64_t revision = Ok(Client().Transact(writes.ToRequest())).header().revision();
   etcd.daemon().Kill();
 
-  const std::filesystem::path folder = etcd.dir() / "member/wal";
-  const EtcdLogEnd whole = ReadEtcdLogEnd(folder).value_or(EtcdLogEnd());
+  const std::filesystem::path folder = etcd.dir() / "member";
+  const EtcdLogEnd whole = ReadEtcdLog(folder).value_or(EtcdLog()).end;
   ASSERT_GE(whole.index, revision);
 
-  const std::filesystem::path file = folder / "0000000000000000-0000000000000000.wal";
+  const std::filesystem::path file = folder / "wal/0000000000000000-0000000000000000.wal";
   std::string log = Ok(ReadFile(file));
   log.replace(log.find(value) + 5000, 4096, 4096, '\0');
   Ok(WriteFile(file, log));
-  EXPECT_LT(ReadEtcdLogEnd(folder), whole);
+  EXPECT_LT(ReadEtcdLog(folder).value_or(EtcdLog()).end, whole);
+}
+
+TEST_F(RealEtcdLog, TheVotersAreKnownFromEntriesAndFromASnapshot) {
+  journal.reset();
+  Etcd client = Client();
+  const auto expect_one_voter = [&] {
+    const EtcdLog log = ReadEtcdLog(etcd.dir() / "member").value_or(EtcdLog());
+    const uint64_t id = Ok(client.Status()).header().member_id();
+    EXPECT_EQ(log.identity.member, id);
+    EXPECT_EQ(log.rosters.back(), (Voters{{id, "https://" + PortsAbove(etcd.address(), 1)}}));
+  };
+  Ok(client.Readmit("https://127.0.0.1:1"));
+  expect_one_voter();
+
+  const auto has_snapshot = [&] {
+    return std::ranges::any_of(std::filesystem::directory_iterator(etcd.dir() / "member/snap"),
+                               [](auto& file) { return file.path().extension() == ".snap"; });
+  };
+  Writes writes;
+  writes.puts["key"] = "value";
+  std::vector<std::jthread> writers;
+  for (int i = 0; i < 32; ++i) {
+    writers.emplace_back([&] {
+      while (!has_snapshot()) client.Transact(writes.ToRequest()).IgnoreError();
+    });
+  }
+  writers.clear();
+  Ok(client.Readmit("https://127.0.0.1:1"));
+  expect_one_voter();
 }
 
 }  // namespace

@@ -66,8 +66,8 @@ bool LocalEtcd::is_founder() const {
   return fs::exists(dir() / kFounderMark, ignored) && !fs::exists(dir() / kData / "wal", ignored);
 }
 
-std::optional<EtcdLogEnd> LocalEtcd::log_end() const {
-  return is_founder() ? EtcdLogEnd() : ReadEtcdLogEnd(dir() / kData / "wal");
+std::optional<EtcdLog> LocalEtcd::log() const {
+  return is_founder() ? EtcdLog() : ReadEtcdLog(dir() / kData);
 }
 
 std::vector<std::string> LocalEtcd::Others() const {
@@ -85,11 +85,27 @@ absl::Status LocalEtcd::Resume(Daemon::Lifetime lifetime) {
 absl::Status LocalEtcd::Rejoin(const Credentials& tls, Daemon::Lifetime lifetime) {
   RETURN_IF_ERROR(CheckAddressIsFree(options_.listen));
   ASSIGN_OR_RETURN(const auto peer_urls, Etcd(Others(), tls).Readmit(PeerUrlOf(address())));
+  RETURN_IF_ERROR(Erase());
+  return Launch(peer_urls, /*is_new=*/false, lifetime);
+}
+
+absl::Status LocalEtcd::StandInIfNeeded(std::span<const Standing> others, bool accept_loss) const {
+  const std::optional<Vacancy> vacancy = FindVacancy(PeerUrlOf(address()), {log()}, others);
+  if (!vacancy) return absl::OkStatus();
+  if (!vacancy->loses_nothing && !accept_loss) {
+    return absl::DataLossError(
+        "So many of etcd's members have lost their data that the rest may lack a confirmed write. "
+        "Put the data back. If it is gone for good, see `coppice etcd --accept-loss`.");
+  }
+  RETURN_IF_ERROR(Erase());
+  return WriteBlankEtcdLog(dir() / kData, vacancy->identity);
+}
+
+absl::Status LocalEtcd::Erase() const {
   std::error_code error;
   fs::remove(dir() / kFounderMark, error);
   fs::remove_all(dir() / kData, error);
-  if (error) return absl::ErrnoToStatus(error.value(), "Cannot empty " + dir().string());
-  return Launch(peer_urls, /*is_new=*/false, lifetime);
+  return absl::ErrnoToStatus(error.value(), "Cannot empty " + dir().string());
 }
 
 absl::Status LocalEtcd::AwaitVote(const Credentials& tls, std::chrono::seconds timeout,

@@ -8,7 +8,7 @@
 #include "base/units.h"
 #include "tls/credentials.h"
 #include "tree/daemon.h"
-#include "tree/roll_call.h"
+#include "tree/standing.h"
 
 namespace coppice::tree {
 
@@ -17,7 +17,7 @@ namespace coppice::tree {
 // Raft assumes that a member never forgets what it has acknowledged, and nothing on a disk can show
 // that the disk has not been rolled back. So a member that starts while the others have a quorum
 // does not use its disk at all: it rejoins as a learner, and gets its vote once it has caught up.
-// If they have none, it compares its log with all of theirs first (roll_call.h).
+// If they have none, it compares its log with all of theirs first (standing.h).
 class LocalEtcd {
  public:
   static constexpr uint64_t kQuotaBytes = 8_GiB;  // Beyond it, etcd refuses every write.
@@ -48,9 +48,15 @@ class LocalEtcd {
   // all the members that there are.
   static absl::Status StartAll(std::span<LocalEtcd> members, Daemon::Lifetime lifetime);
   absl::Status Start(Daemon::Lifetime lifetime) { return StartAll({this, 1}, lifetime); }
+
+  // What an operator may allow for a member's first start. Either can lose confirmed writes.
+  struct Risks {
+    bool trust_disk = false;   // It resumes with no roll call.
+    bool accept_loss = false;  // It stands in, though the others may not have every write.
+  };
   // Runs a member whose peers are on other machines, and starts it again whenever it stops, until
-  // `stop` says so. With `trust_disk`, its first start does not wait for a roll call.
-  absl::Status Supervise(bool trust_disk, const std::function<bool()>& stop);
+  // `stop` says so.
+  absl::Status Supervise(Risks risks, const std::function<bool()>& stop);
   void Stop() const;
 
   const Daemon& daemon() const { return daemon_; }
@@ -59,14 +65,20 @@ class LocalEtcd {
   absl::StatusOr<Credentials> credentials() const;
 
  private:
+  class Supervisor;
+
+  // Several elections' time. Members that have a quorum among them have a leader by then.
+  static constexpr std::chrono::seconds kElectionTime{5};
+
   bool is_founder() const;
-  std::optional<EtcdLogEnd> log_end() const;  // Nothing if it has lost its data.
+  std::optional<EtcdLog> log() const;  // Nothing if it has lost its data.
   std::vector<std::string> Others() const;
   static absl::Status RegainQuorum(std::span<LocalEtcd> members, const Credentials& tls,
                                    Daemon::Lifetime lifetime);
 
-  // An error that says what it waits for, unless it may vote on what its disk holds.
-  absl::Status CheckMayResume(const RollCall& roll_call) const;
+  // If the others can have no quorum without the vote that was lost with its disk, and they have
+  // every write, gives it a blank log under its old identity.
+  absl::Status StandInIfNeeded(std::span<const Standing> others, bool accept_loss) const;
   // Starts it on what its disk holds.
   absl::Status Resume(Daemon::Lifetime lifetime);
   // Has the others forget it, empties its folder, and starts it as a learner.
@@ -75,6 +87,7 @@ class LocalEtcd {
   absl::Status AwaitVote(
       const Credentials& tls, std::chrono::seconds timeout,
       const std::function<bool()>& stop = [] { return false; }) const;
+  absl::Status Erase() const;
   absl::Status Launch(const std::vector<std::string>& peer_urls, bool is_new,
                       Daemon::Lifetime lifetime);
 

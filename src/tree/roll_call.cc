@@ -1,8 +1,5 @@
 #include "tree/roll_call.h"
 
-#include <algorithm>
-
-#include "base/fault_point.h"
 #include "coppice/roll_call.grpc.pb.h"
 #include "tree/daemon.h"
 
@@ -13,47 +10,61 @@ using namespace std::chrono_literals;
 
 constexpr int kPortsAboveEtcd = 2;
 
+void Encode(const Standing& standing, roll_call::Answer& answer) {
+  answer.set_takes_part(standing.takes_part);
+  if (!standing.log) return;
+  answer.set_has_log(true);
+  answer.set_term(standing.log->end.term);
+  answer.set_index(standing.log->end.index);
+  answer.set_cluster_id(standing.log->identity.cluster);
+  answer.set_member_id(standing.log->identity.member);
+  answer.set_committed(standing.log->committed);
+  for (const Voters& voters : standing.log->rosters) {
+    answer.add_rosters()->mutable_voters()->insert(voters.begin(), voters.end());
+  }
+}
+
+Standing Decode(const roll_call::Answer& answer) {
+  if (!answer.has_log()) return {.takes_part = answer.takes_part()};
+  EtcdLog log{.end = {answer.term(), answer.index()},
+              .identity = {answer.cluster_id(), answer.member_id()},
+              .committed = answer.committed()};
+  for (const roll_call::Roster& roster : answer.rosters()) {
+    log.rosters.emplace_back(roster.voters().begin(), roster.voters().end());
+  }
+  return {std::move(log), answer.takes_part()};
+}
+
 class Service : public roll_call::Member::Service {
  public:
-  explicit Service(std::function<Standing()> standing) : standing_(std::move(standing)) {}
+  explicit Service(RollCall::Answers answers) : answers_(std::move(answers)) {}
 
   grpc::Status Stand(grpc::ServerContext*, const roll_call::Question*,
                      roll_call::Answer* answer) override {
-    const Standing standing = standing_();
-    answer->set_takes_part(standing.takes_part);
-    if (standing.log_end) {
-      answer->set_has_log(true);
-      answer->set_term(standing.log_end->term);
-      answer->set_index(standing.log_end->index);
-    }
+    Encode(answers_.standing(), *answer);
     return grpc::Status::OK;
   }
 
+  grpc::Status Interrupt(grpc::ServerContext*, const roll_call::Question*,
+                         roll_call::Interrupted*) override {
+    const absl::Status status = answers_.interrupt();
+    if (status.ok()) return grpc::Status::OK;
+    return {grpc::StatusCode::FAILED_PRECONDITION, std::string(status.message())};
+  }
+
  private:
-  std::function<Standing()> standing_;
+  RollCall::Answers answers_;
 };
 
 }  // namespace
 
-bool IsBehind(const Standing& member, std::span<const Standing> others) {
-  return std::ranges::any_of(others, [&](auto& other) { return other.log_end > member.log_end; });
-}
-
-bool MayResume(const Standing& member, std::span<const Standing> others) {
-  if (!member.log_end) return false;
-  if (!IsBehind(member, others) || BugPlanted("etcd.any_majority")) return true;
-  const size_t others_behind = std::ranges::count_if(
-      others, [&](const Standing& other) { return other.takes_part && IsBehind(other, others); });
-  return 2 * (others_behind + 1) <= others.size() + 1;
-}
-
 absl::StatusOr<std::unique_ptr<RollCall>> RollCall::Listen(const std::string& address,
                                                            const Credentials& tls,
-                                                           std::function<Standing()> standing) {
+                                                           Answers answers) {
   const std::string own = PortsAbove(address, kPortsAboveEtcd);
   RETURN_IF_ERROR(CheckAddressIsFree(own));
   std::unique_ptr<RollCall> call(new RollCall(tls));
-  call->service_ = std::make_unique<Service>(std::move(standing));
+  call->service_ = std::make_unique<Service>(std::move(answers));
   call->server_ = grpc::ServerBuilder()
                       .AddListeningPort(own, tls.ForServer())
                       .RegisterService(call->service_.get())
@@ -68,20 +79,37 @@ RollCall::~RollCall() {
   if (server_ != nullptr) server_->Shutdown(std::chrono::system_clock::now());
 }
 
+template <typename Reply, typename Method>
+absl::StatusOr<Reply> RollCall::Call(const std::string& member, Method method) const {
+  const std::string address = PortsAbove(member, kPortsAboveEtcd);
+  grpc::ClientContext context;
+  context.set_deadline(std::chrono::system_clock::now() + 5s);
+  Reply reply;
+  const auto stub = roll_call::Member::NewStub(tls_.Connect(address));
+  const grpc::Status status = (*stub.*method)(&context, {}, &reply);
+  if (status.ok()) return reply;
+  if (status.error_code() == grpc::StatusCode::FAILED_PRECONDITION) {
+    return absl::UnavailableError(status.error_message());
+  }
+  return absl::UnavailableError(fmt::format("{} does not answer", address));
+}
+
 absl::StatusOr<std::vector<Standing>> RollCall::Ask(std::span<const std::string> members) const {
   std::vector<Standing> standings;
   for (const std::string& member : members) {
-    const std::string address = PortsAbove(member, kPortsAboveEtcd);
-    grpc::ClientContext context;
-    context.set_deadline(std::chrono::system_clock::now() + 5s);
-    roll_call::Answer answer;
-    if (!roll_call::Member::NewStub(tls_.Connect(address))->Stand(&context, {}, &answer).ok()) {
-      return absl::UnavailableError(fmt::format("{} does not answer", address));
-    }
-    Standing& standing = standings.emplace_back(Standing{.takes_part = answer.takes_part()});
-    if (answer.has_log()) standing.log_end = {answer.term(), answer.index()};
+    ASSIGN_OR_RETURN(const auto answer,
+                     Call<roll_call::Answer>(member, &roll_call::Member::Stub::Stand));
+    standings.push_back(Decode(answer));
   }
   return standings;
+}
+
+absl::Status RollCall::Interrupt(std::span<const std::string> members) const {
+  for (const std::string& member : members) {
+    RETURN_IF_ERROR(
+        Call<roll_call::Interrupted>(member, &roll_call::Member::Stub::Interrupt).status());
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace coppice::tree

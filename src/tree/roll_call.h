@@ -2,47 +2,37 @@
 
 #include <functional>
 #include <memory>
-#include <optional>
 #include <span>
 #include <string>
 #include <vector>
 
 #include "tls/credentials.h"
-#include "tree/etcd_log.h"
+#include "tree/standing.h"
 
 namespace coppice::tree {
-
-// What a member of etcd would bring to an election.
-struct Standing {
-  std::optional<EtcdLogEnd> log_end;  // Nothing if it has lost its data.
-  bool takes_part = false;            // It runs, or is about to.
-};
-
-// Whether some member's log is longer, so that this one may lack an acknowledged write.
-bool IsBehind(const Standing& member, std::span<const Standing> others);
-
-// Whether a member may vote on what its disk holds, given the standing of every other member.
-//
-// Whichever minority of disks has been rolled back, the longest log has every acknowledged write,
-// and its holder votes for nobody with less. So it is enough that those who are behind are never a
-// majority of their own. Members that decide at the same time must each say that they take part
-// before they ask.
-bool MayResume(const Standing& member, std::span<const Standing> others);
 
 // Tells other machines a member's standing, and asks for theirs. It listens two ports above etcd.
 class RollCall {
  public:
-  // `standing` is called on other threads.
+  // What this member does when it is asked, on other threads.
+  struct Answers {
+    std::function<Standing()> standing;
+    std::function<absl::Status()> interrupt;
+  };
   static absl::StatusOr<std::unique_ptr<RollCall>> Listen(const std::string& address,
-                                                          const Credentials& tls,
-                                                          std::function<Standing()> standing);
+                                                          const Credentials& tls, Answers answers);
   ~RollCall();
 
   // Everyone's, or an error that names who is missing.
   absl::StatusOr<std::vector<Standing>> Ask(std::span<const std::string> members) const;
+  // Has each of them end its etcd process, if it has one, and start another from the same disk.
+  absl::Status Interrupt(std::span<const std::string> members) const;
 
  private:
   explicit RollCall(Credentials tls);
+
+  template <typename Reply, typename Method>
+  absl::StatusOr<Reply> Call(const std::string& member, Method method) const;
 
   Credentials tls_;
   std::unique_ptr<grpc::Service> service_;
