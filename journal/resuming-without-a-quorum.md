@@ -45,3 +45,5 @@ taken out, the staged test loses the write.
 
 The fleet now stays down in a case where it used to carry on: no quorum, and one member's machine
 unreachable. `--trust-disk` is the operator's way out.
+
+Two holes were left in this, which [the next entry](one-disk-left.md) closes.

@@ -162,6 +162,7 @@ class Members:
 
     def __init__(self, folder: Path, plant: str = "") -> None:
         self.folder = folder
+        self.log = folder.with_suffix(".log")
         self.env = {"COPPICE_DIR": str(folder), "COPPICE_PLANT": plant}
         self.addresses = [free_address() for _ in range(3)]
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
@@ -172,7 +173,11 @@ class Members:
         eventually(lambda: all(self.serves(i) for i in range(3)), "all three serve")
 
     def _run(self, *arguments: str) -> subprocess.Popen[bytes]:
-        return subprocess.Popen([PROGRAM, *arguments], env=self.env)
+        with self.log.open("a") as log:
+            return subprocess.Popen([PROGRAM, *arguments], env=self.env, stdout=log, stderr=log)
+
+    def await_log(self, words: str, since: int = 0) -> None:
+        eventually(lambda: words.encode() in self.log.read_bytes()[since:], f"one says '{words}'")
 
     def start(self, i: int, *options: str) -> None:
         where = [f"--dir={self.folder}/{i}", f"--listen={self.addresses[i]}"]
@@ -217,6 +222,7 @@ def three(tmp_path, request) -> Iterator[Members]:
     yield members
     for i in range(3):
         members.stop(i)
+    print(members.log.read_text())
 
 
 def leave_a_write_on_the_last_alone(three: Members, old: Path | None) -> None:
@@ -273,19 +279,6 @@ def test_a_member_that_was_replaced_makes_way(three, tmp_path):
         assert three.answer(i, "get", "key")["count"] == 1
 
 
-def await_log(capfd: pytest.CaptureFixture[str], words: str) -> None:
-    said = []
-
-    def is_said() -> bool:
-        said.append("".join(capfd.readouterr()))
-        return words in "".join(said)
-
-    try:
-        eventually(is_said, f"a member says '{words}'")
-    finally:
-        print(*said, sep="")
-
-
 @pytest.mark.parametrize("survivor", ["runs", "crashes"])
 def test_a_disk_that_is_lost_while_another_member_rejoins_costs_no_write(three, survivor):
     three.stop(2)
@@ -311,7 +304,7 @@ def test_a_disk_that_is_lost_while_another_member_rejoins_costs_no_write(three, 
         finally:
             three.crash(1)
     replace_folder(three.folder / "1", None)
-    if survivor == "crashes":  # Its disk then says that the last write is not yet committed.
+    if survivor == "crashes":  # Its disk may then say that the last write is not yet committed.
         three.crash(0)
         three.start(0)
     three.start(1)
@@ -324,14 +317,14 @@ def test_a_disk_that_is_lost_while_another_member_rejoins_costs_no_write(three, 
 
 
 @pytest.mark.parametrize("plant", ["", "etcd.any_survivor"])
-def test_one_disk_that_may_have_missed_a_write_is_not_enough(three, capfd, plant):
+def test_one_disk_that_may_have_missed_a_write_is_not_enough(three, plant):
     leave_a_write_on_the_last_alone(three, None)
     replace_folder(three.folder / "2", None)
     three.env["COPPICE_PLANT"] = plant
     for i in range(3):
         three.start(i)
     if not plant:
-        await_log(capfd, "the rest may lack a confirmed write")
+        three.await_log("the rest may lack a confirmed write")
         assert not three.serves(0)
         three.stop(1)
         three.start(1, "--accept-loss")
@@ -339,18 +332,17 @@ def test_one_disk_that_may_have_missed_a_write_is_not_enough(three, capfd, plant
 
 
 @pytest.mark.parametrize("plant", ["", "etcd.no_interruption"])
-def test_no_process_that_may_hold_a_forgotten_vote_outlives_a_resumption(three, capfd, plant):
+def test_no_process_that_may_hold_a_forgotten_vote_outlives_a_resumption(three, plant):
     """journal/experiments/two_leaders.py shows what comes of one that does."""
     three.stop(2)
     three.answer(1, "put", "key", "saved")
     three.crash(1)
     three.env["COPPICE_PLANT"] = plant
-    old = three.pid(0)
-    capfd.readouterr()
+    old, so_far = three.pid(0), three.log.stat().st_size
     with stopped(old):
         three.start(1)
         three.start(2)
-        await_log(capfd, "Resuming from the disk" if plant else "is paused")
+        three.await_log("Resuming from the disk" if plant else "is paused", since=so_far)
     assert three.answer(1, "get", "key")["count"] == 1
     assert running(old) == bool(plant)
 
