@@ -74,8 +74,7 @@ def slow_to_die(pid: int) -> Iterator[None]:
 
 @pytest.mark.parametrize("name", ["h0", "etcd0"])
 def test_up_starts_a_process_that_was_killed_but_is_not_yet_gone(name):
-    with LocalFleet("4GiB") as local, ThreadPoolExecutor(1) as pool:
-        cluster = output(local, "create", "minimal").strip()
+    with LocalFleet("4GiB", hosts=2, threads=2) as local, ThreadPoolExecutor(1) as pool:
         dying = pids(local)[name]
         with slow_to_die(dying):
             os.kill(dying, signal.SIGKILL)
@@ -83,7 +82,7 @@ def test_up_starts_a_process_that_was_killed_but_is_not_yet_gone(name):
             wait([up], timeout=2)  # For it to look. The test holds even if it has not yet.
         up.result()
         assert pids(local)[name] not in (None, dying)
-        assert output(local, "exec", cluster, "m0", "--", "echo served") == "served\n"
+        assert all(host["serving"] for host in local.json("hosts"))
 
 
 def test_down_says_so_if_it_could_not_checkpoint():

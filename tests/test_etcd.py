@@ -40,9 +40,15 @@ def replace_folder(folder: Path, copy: Path | None) -> None:
         shutil.copytree(copy, folder)
 
 
-def peer_port_taken(address: str) -> socket.socket:
+def peer_port_taken(address: str):
     """The member there does all but start etcd: if it rejoins, it is left with no vote or data."""
-    return socket.create_server(("127.0.0.1", int(address.split(":")[1]) + 1))
+
+    def take() -> socket.socket | None:
+        with suppress(OSError):  # A process that was killed has it until its last thread is gone.
+            return socket.create_server(("127.0.0.1", int(address.split(":")[1]) + 1))
+        return None
+
+    return eventually(take, "the port is free")
 
 
 class Work:
@@ -244,7 +250,7 @@ def test_a_member_that_lost_a_write_does_not_outvote_it(three, tmp_path, disk):
     assert not three.serves_within(0, seconds=12)
 
     three.start(2)
-    eventually(lambda: three.serves(1), "it has caught up")
+    eventually(lambda: all(map(three.serves, range(3))), "it has caught up, and so has member 0")
     three.stop(2)
     eventually(lambda: three.serves(1), "it has a vote")
     assert three.answer(1, "get", "key")["count"] == 1
