@@ -4,7 +4,7 @@ import os
 import signal
 import subprocess
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import contextmanager
 
 import probe
@@ -91,6 +91,23 @@ def test_replays_after_a_crash_take_no_room_from_clients():
                 sleeper.pause()
                 assert fleet.hosts()[0].reserved_bytes < 11 * 40 * MIB
             assert all(result.ok for result in recovering.result())
+
+
+def test_replays_of_paused_clusters_reserve_no_more_than_paused_clusters_do():
+    """A running cluster's replay only takes the room that the cluster will, and so hides in it."""
+    with LocalFleet(memory="1GiB") as local, local.connect() as fleet:
+        root = fleet.create("minimal", clock="stepped")
+        group = root.fork(10)
+        group.exec("head -c 4M /dev/zero | md5sum", machine="m0")
+        root.pause()
+        group.pause()
+        digests = [each.digest() for each in group]
+        os.kill(fleet.hosts()[0].engine_pid, signal.SIGKILL)
+        with ThreadPoolExecutor(len(group)) as pool:
+            recovering = [pool.submit(each.digest) for each in group]
+            while wait(recovering, timeout=0.02).not_done:
+                assert fleet.hosts()[0].reserved_bytes < 40 * MIB  # What one takes to run.
+            assert [each.result() for each in recovering] == digests
 
 
 @contextmanager
