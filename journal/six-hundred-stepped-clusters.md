@@ -43,7 +43,7 @@ compressed in RAM on the left, spilled on the right. A host that holds many cold
 budget. We did not build a tier inside the engine. It would save most of the 45 µs, at the price of compressing each
 page a second time, just when memory is short.
 
-## At scale, it is missed
+## At scale, that was not enough
 
 Our one run of all 600, on 32 cores, had not finished when we stopped it after 700 s, and printed no figures. So we ran
 262 in 28 GiB, the same share for each, on an 8-core host with almost no memory beyond the budget. They fitted, in 26.3
@@ -55,3 +55,22 @@ which are stored, were being dropped again and again while finished clusters sta
 `experiments/eviction/spill-those-at-rest-first.patch`. With 80 clusters in 6 GiB neither version showed the trouble
 (136 and 175 MiB fetched during the rollouts), so we have no evidence for it and left it out. It is the first thing to
 try at full size.
+
+## Recalling a member in bulk
+
+The slow answers were those that met a garbage collection in the guest: 15,000 faults, one after another, on one core of
+eight. Reading ahead had failed because the faulting thread did the reading. So now other threads do. When a member has waited
+for 200 pages since its cluster rested, and cores are idle, up to six threads fetch all that it has written. "All that it has
+written" needs no record: it is whatever in its tree has no other parent. At most a sixty-fourth of the budget, or 256 MiB, is fetched.
+
+We thought of keeping each resting cluster's most recent pages instead, and did not build it. Go allocates from the memory that it
+has used least lately, and a collection reads all of it, so recency would foresee little. [Far siblings](commands-on-a-full-host.md) had shown the same.
+
+| [one host of 8 cores](../bench/results/stepped-clusters.txt), one run each; ms | p50 | worst | from the disk: p50 | worst | over a second | MiB fetched, p50 |
+|---|---|---|---|---|---|---|
+| 80 in 8 GiB, a page at a time | 245 | 648 | 367 | 1,223 | 2 | 20 |
+| **80 in 8 GiB, recalled** | 232 | 437 | 327 | 581 | 0 | 149 |
+| **262 in 28 GiB, recalled** | 261 | 866 | 293 | 801 | 0 | 162 |
+
+It does little for the median and halves the worst, for seven times the pages. That is a fair price only because the cores were
+idle, so a busy host does not pay it. The run of 262 above had 57 over a second, but on another machine, which may have been slower.

@@ -60,6 +60,7 @@ class Engine {
   Reply Boot(const engine::Boot& request);
   Reply Load(const engine::Load& request);
   Reply KeepCut(uint64_t id, Cut cut, uint64_t input_count, ReplayCost cost = {});
+  void Recall(const std::shared_ptr<Tenant>& tenant, int member);
   Reply Warm(const HeldCut& held, const engine::Warm& request);
   Reply Save(const HeldCut& held);
   Reply Share(const HeldCut& held, const engine::Share& request);

@@ -117,7 +117,8 @@ void Engine::StartSiblings(const engine::Start& request, const std::shared_ptr<c
     const uint64_t id = request.clusters(i);
     tenants_.Add(id, tenants_.Adopt(std::make_unique<Tenant>(
                          id, cut, request.clock(), std::move(reservations[i]),
-                         Tenant::Surroundings{scheduler_, channel_, code_cache_})));
+                         Tenant::Surroundings{scheduler_, channel_, code_cache_,
+                                              std::bind_front(&Engine::Recall, this)})));
   }
 }
 

@@ -12,6 +12,7 @@ constexpr WallDuration kFirstRank = WallDuration::min();
 constexpr size_t kThreadsPerSlot = 8;
 
 thread_local Scheduler::Turn* current_turn = nullptr;
+thread_local uint64_t times_blocked = 0;
 
 }  // namespace
 
@@ -164,7 +165,10 @@ bool Scheduler::Turn::Over(Urgency urgency, WallTime now) const {
          scheduler_.Rank(had_ + spent, urgency) - kSlice;
 }
 
+uint64_t Scheduler::Blocked::count() { return times_blocked; }
+
 Scheduler::Blocked::Blocked() : since_(WallClock::now()) {
+  ++times_blocked;
   if (current_turn == nullptr) return;
   Scheduler& scheduler = current_turn->scheduler_;
   Lock lock(scheduler.mutex_);

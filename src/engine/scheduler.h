@@ -52,6 +52,8 @@ class Scheduler {
 
     // Whether there is a slot to spare for each thread that is Blocked, and one for its server.
     bool slots_are_idle() const { return slots_are_idle_; }
+    // How many the calling thread has made.
+    static uint64_t count();
 
    private:
     WallTime since_;

@@ -22,6 +22,9 @@ constexpr GuestDuration kShortestStep = GuestDuration(100);
 constexpr GuestDuration kStepAfterVisit = microseconds(2);
 // A cluster that is being replayed answers nobody, while one that is short of time is only slow.
 constexpr int kReplayShares = 64;
+// A member that waits for this many pages after a rest this long was probably spilled meanwhile.
+constexpr int kColdWaits = 200;
+constexpr WallDuration kLongRest = std::chrono::seconds(2);
 constexpr WallDuration kStallRetry = std::chrono::milliseconds(5);
 
 Budget::Errand ErrandFor(Urgency urgency, bool replaying) {
@@ -129,7 +132,8 @@ std::optional<Scheduler::Wakeup> Tenant::Run(const Scheduler::Turn& turn) {
   cpu_ += cpu;
   if (stay.last_member >= 0) {
     replay_cost_.Add(cpu);
-    last_run_ = WallClock::now();
+    const WallTime before = std::exchange(last_run_, WallClock::now());
+    if (before != WallTime() && last_run_ - before > kLongRest) waits_left_.fill(kColdWaits);
   }
   return stay.wakeup;
 }
@@ -199,8 +203,10 @@ bool Tenant::RunMember(int member, uint64_t allowance, Stay& stay) {
   Cluster& cluster = pilot_.cluster();
   const uint64_t pages_before = cluster.machine(member).pages_allocated();
   const WallTime began = WallClock::now();
+  const uint64_t waits_before = Scheduler::Blocked::count();
   const bool finished = cluster.RunMember(member, allowance);
   CrashIfPlantedAndAsked(cluster, member);
+  if (const int waits = Scheduler::Blocked::count() - waits_before) NoteWaits(member, waits);
   stay.last_member = member;
   const WallDuration cost = WallClock::now() - began;
   stay.last_was_heavy = cost > kHeavy;
@@ -215,6 +221,15 @@ bool Tenant::RunMember(int member, uint64_t allowance, Stay& stay) {
   if (!finished) unclaimed_ |= bit;
   heavy_ = stay.last_was_heavy || !finished ? heavy_ | bit : heavy_ & ~bit;
   return true;
+}
+
+void Tenant::NoteWaits(int member, int waits) {
+  {
+    Lock lock(mutex_);
+    int& left = waits_left_[member];
+    if (left <= 0 || (left -= waits) > 0) return;
+  }
+  surroundings_.on_cold(shared_from_this(), member);
 }
 
 bool Tenant::TurnWindow(Stay& stay) {

@@ -3,6 +3,7 @@
 #include <absl/functional/any_invocable.h>
 
 #include <deque>
+#include <functional>
 
 #include "engine/budget.h"
 #include "engine/pilot.h"
@@ -24,6 +25,8 @@ class Tenant : public Scheduler::Task, public std::enable_shared_from_this<Tenan
     Scheduler& scheduler;
     Channel& channel;
     CodeCache* code_cache;
+    // Told of a member that keeps waiting for pages after a rest. It must not block.
+    std::function<void(const std::shared_ptr<Tenant>&, int member)> on_cold;
   };
 
   // Keeps every other thread out, for as long as it exists. Making one waits only for the members
@@ -82,6 +85,7 @@ class Tenant : public Scheduler::Task, public std::enable_shared_from_this<Tenan
   bool WantsAnotherThread() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   Urgency urgency() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void Lose(const absl::Status& why);
+  void NoteWaits(int member, int waits);
   void NoteStalled(bool stalled, WallTime now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void Vacate() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
@@ -106,6 +110,8 @@ class Tenant : public Scheduler::Task, public std::enable_shared_from_this<Tenan
   uint32_t heavy_ ABSL_GUARDED_BY(mutex_) = 0;  // Members whose last run took long.
   std::atomic<int> threads_ = 0;                // That are in it.
   std::array<WallDuration, kMaxMembers> step_cost_ ABSL_GUARDED_BY(mutex_) = {};
+  // How many more waits for pages show that a member is cold. Zero unless it has just rested.
+  std::array<int, kMaxMembers> waits_left_ ABSL_GUARDED_BY(mutex_) = {};
   GuestDuration longest_step_ ABSL_GUARDED_BY(mutex_) = kMaxWindow;
   Urgency planned_urgency_ ABSL_GUARDED_BY(mutex_) = Urgency::kBackground;
 

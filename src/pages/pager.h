@@ -76,7 +76,7 @@ class Pager {
     std::function<bool(const Hash&)> wanted;  // Which pages and branches. By default, all.
     size_t threads = 1;
     // What sets a tree apart was written lately. What others share and have not needed is cold.
-    bool only_unshared = false;
+    uint32_t max_parents = UINT32_MAX;
   };
   void Warm(std::span<const PageTree* const> trees, const Warming& how);
 

@@ -25,8 +25,8 @@ void Pager::Warm(std::span<const PageTree* const> trees, const Warming& how) try
       const HeldChildren children(pool_, node.get());
       for (uint64_t slot = 0; slot < kFanout; ++slot) {
         Node* child = children[slot];
-        // One reference is its parent's, and one is ours.
-        if (child != nullptr && !(how.only_unshared && child->references > 2)) list(child);
+        // One reference is ours.
+        if (child != nullptr && child->references - 1 <= how.max_parents) list(child);
       }
     }
   }

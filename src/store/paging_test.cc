@@ -69,7 +69,7 @@ TEST_F(PagingTest, WarmingItsOwnLeavesWhatAnotherTreeShares) {
 
   StateFiles files = pager_->Open(second).value();
   const PageTree* tree = &MemoryOf(files);
-  pager_->Warm({&tree, 1}, {.only_unshared = true});
+  pager_->Warm({&tree, 1}, {.max_parents = 1});
   EXPECT_EQ(pool_.frame_count(), resident + 3);
   EXPECT_EQ(ReadBack(MemoryOf(files), bytes), OkStatus());
 }
