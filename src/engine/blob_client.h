@@ -14,6 +14,9 @@ namespace coppice {
 // waiting for them and a write may be waiting for the disk.
 class BlobClient final : public BlobStore {
  public:
+  // Threads that one bulk fetch may use: half of the sockets that faults come through.
+  static constexpr int kBulkReaders = 6;
+
   explicit BlobClient(std::vector<FileDescriptor> sockets);
 
   absl::StatusOr<std::vector<std::string>> Get(std::span<const Hash> hashes) override;

@@ -101,6 +101,11 @@ int64_t Budget::excess_bytes() const { return margin_bytes_ - unpromised_bytes()
 
 bool Budget::running_out() const { return room_bytes_.load(kRelaxed) < margin_bytes_ / 2; }
 
+uint64_t Budget::RoomForGuesses() const {
+  if (unpromised_bytes() < margin_bytes_ / 2) return 0;
+  return std::min<uint64_t>(margin_bytes_ / 4, 256_MiB);
+}
+
 void Budget::NoteUsage(Usage usage) {
   Lock lock(mutex_);
   usage_ = usage;

@@ -64,8 +64,8 @@ class Budget {
   // Whether even the clusters within their reservation are near stalling.
   bool running_out() const;
 
-  // Whether a sixty-fourth of the budget can go on pages that no allowance covers, and none stall.
-  bool has_room_for_guesses() const { return unpromised_bytes() > margin_bytes_ / 2; }
+  // How much may go on pages that no allowance covers, and stall no one.
+  uint64_t RoomForGuesses() const;
 
   uint64_t limit_bytes() const { return limit_bytes_; }
   // How much free memory the pool may keep for reuse.

@@ -107,6 +107,23 @@ TEST_F(BudgetTest, FourTimesTheBudgetIsSpilledAndComesBack) {
   EXPECT_TRUE(Eventually([&] { return engine_.status().resident_bytes() < kBudget / 3; }));
 }
 
+TEST_F(BudgetTest, AClusterThatWasSpilledAtRestGetsMoreBackThanItAsksFor) {
+  const Ids sleeper = StartErrands(1);
+  ASSERT_TRUE(engine_.Run(sleeper, "fill 32", 1));
+  std::this_thread::sleep_for(std::chrono::seconds(3));  // Long enough to count as a rest.
+  const Ids hog = StartErrands(1);
+  ASSERT_TRUE(engine_.Run(hog, "fill 384", 2));
+  engine_.Drop(hog);
+  ASSERT_TRUE(Eventually([&] { return engine_.status().pool_bytes() < 16_MiB; }));
+  ASSERT_TRUE(Eventually([&] { return engine_.status().resident_bytes() < kBudget / 2; }));
+
+  const uint64_t before = engine_.status().fetched_pages();
+  EXPECT_TRUE(engine_.Run(sleeper, "peek 32", 1));  // That is 512 pages.
+  EXPECT_TRUE(Eventually([&] { return engine_.status().fetched_pages() - before > 1024; }));
+  EXPECT_TRUE(engine_.Run(sleeper, "verify 0", 1));
+  EXPECT_EQ(engine_.Recount(), absl::OkStatus());
+}
+
 TEST_F(BudgetTest, AHogThatTouchesMoreThanTheBudgetInOneWindowGoesOn) {
   const Ids hog = StartErrands(1, CLOCK_LIVE);
   ASSERT_TRUE(engine_.Run(hog, "storm 400", 2));

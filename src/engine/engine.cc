@@ -175,6 +175,7 @@ Engine::Reply Engine::ReadStatus(const engine::ReadStatus& request) {
 Engine::Reply Engine::Recount() {
   for (WorkQueue* queue : {&errands_, &loads_, &peeks_, &warming_, &checkpoints_}) queue->Drain();
   const Reclaimer::Halt no_reclaiming(reclaimer_);
+  const auto no_recalling = recaller_.Halt();
   absl::flat_hash_set<std::shared_ptr<Tenant>> held;
   std::list<Tenant::Hold> holds;
   // A fork that was under way adds clusters, and one that was dropped may still have a thread in

@@ -4,6 +4,7 @@
 #include "engine/channel.h"
 #include "engine/held_cut.h"
 #include "engine/meter.h"
+#include "engine/recaller.h"
 #include "engine/reclaimer.h"
 #include "engine/roster.h"
 #include "engine/scheduler.h"
@@ -60,7 +61,6 @@ class Engine {
   Reply Boot(const engine::Boot& request);
   Reply Load(const engine::Load& request);
   Reply KeepCut(uint64_t id, Cut cut, uint64_t input_count, ReplayCost cost = {});
-  void Recall(const std::shared_ptr<Tenant>& tenant, int member);
   Reply Warm(const HeldCut& held, const engine::Warm& request);
   Reply Save(const HeldCut& held);
   Reply Share(const HeldCut& held, const engine::Share& request);
@@ -91,6 +91,7 @@ class Engine {
   absl::flat_hash_map<uint64_t, Budget::Reservations> rooms_;
   Meter meter_;
   Reclaimer reclaimer_;
+  Recaller recaller_{pool_, pager_, budget_, scheduler_};
 };
 
 }  // namespace coppice

@@ -118,7 +118,7 @@ void Engine::StartSiblings(const engine::Start& request, const std::shared_ptr<c
     tenants_.Add(id, tenants_.Adopt(std::make_unique<Tenant>(
                          id, cut, request.clock(), std::move(reservations[i]),
                          Tenant::Surroundings{scheduler_, channel_, code_cache_,
-                                              std::bind_front(&Engine::Recall, this)})));
+                                              std::bind_front(&Recaller::Recall, &recaller_)})));
   }
 }
 

@@ -2,16 +2,11 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "engine/blob_client.h"
 #include "engine/engine.h"
 #include "pages/hash.h"
 
 namespace coppice {
-namespace {
-
-// At most half of the sockets that faults come through.
-size_t WarmingThreads(int slots) { return std::clamp(slots, 1, 6); }
-
-}  // namespace
 namespace {
 
 absl::StatusOr<StateFiles> Open(Pager& pager, const std::string& checkpoint) {
@@ -59,31 +54,15 @@ Engine::Reply Engine::KeepCut(uint64_t id, Cut cut, uint64_t input_count, Replay
   return reply;
 }
 
-// A cluster that was spilled while at rest needs thousands of pages back, and asks for one at a
-// time. Idle cores can fetch all that a member has written in less time than that takes.
-void Engine::Recall(const std::shared_ptr<Tenant>& tenant, int member) {
-  if (pager_.counts().evicted_pages == 0) return;
-  warming_.Post([this, weak = std::weak_ptr(tenant), member] {
-    const std::shared_ptr<Tenant> tenant = weak.lock();
-    if (tenant == nullptr || !scheduler_.has_spare_slot() || !budget_.has_room_for_guesses())
-      return;
-    const PageTree memory = std::move(Tenant::Hold(*tenant).pilot().ClonePages()[2 * member]);
-    // The clone is one parent, and the running member may be another.
-    pager_.Warm(std::array{&memory},
-                {.limit_bytes = pool_.used_bytes() + std::min(budget_.limit_bytes() / 64, 256_MiB),
-                 .threads = WarmingThreads(scheduler_.slots() - scheduler_.demand()),
-                 .max_parents = 2});
-  });
-}
-
 // A guest that scans its heap would otherwise wait for a hundred pages, one by one, within a step.
 // Every fork and command of its cluster would wait with it.
 Engine::Reply Engine::Warm(const HeldCut& held, const engine::Warm& request) {
   const std::vector<Hash> only = HashesFromBytes(request.only());
   const absl::flat_hash_set<Hash> listed(only.begin(), only.end());
   // A guess about all of it must not crowd out what is in use. Listed pages are few, and known.
-  Pager::Warming how = {.limit_bytes = budget_.limit_bytes() / (listed.empty() ? 4 : 2),
-                        .threads = WarmingThreads(scheduler_.slots())};
+  Pager::Warming how = {
+      .limit_bytes = budget_.limit_bytes() / (listed.empty() ? 4 : 2),
+      .threads = static_cast<size_t>(std::min(scheduler_.slots(), BlobClient::kBulkReaders))};
   if (!listed.empty()) how.wanted = [&](const Hash& hash) { return listed.contains(hash); };
   if (request.only_its_own()) {
     // No allowance covers these, so they must fit in the budget's margin.

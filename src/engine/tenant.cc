@@ -132,8 +132,7 @@ std::optional<Scheduler::Wakeup> Tenant::Run(const Scheduler::Turn& turn) {
   cpu_ += cpu;
   if (stay.last_member >= 0) {
     replay_cost_.Add(cpu);
-    const WallTime before = std::exchange(last_run_, WallClock::now());
-    if (before != WallTime() && last_run_ - before > kLongRest) waits_left_.fill(kColdWaits);
+    last_run_ = WallClock::now();
   }
   return stay.wakeup;
 }
@@ -158,6 +157,10 @@ bool Tenant::Work(const Scheduler::Turn& turn, Stay& stay) {
       if (allowance == 0) {
         stay.wakeup = {urgency(), now + kStallRetry};
         return false;
+      }
+      if (last_run_ != WallTime() && now - last_run_ > kLongRest) {
+        last_run_ = now;
+        waits_left_.fill(kColdWaits);
       }
       member = ClaimMember(stay);
       if (WantsAnotherThread()) recruit = urgency();

@@ -4,6 +4,7 @@
 //   sleep N   idles for that long
 //   fill N    writes N MiB that do not compress, and that no other machine has
 //   verify 0  exits with 1 unless the last fill is still there
+//   peek N    reads a word from every sixteenth page of the first N MiB of it
 //   storm N   exits at once, and from then on writes a word to each page of N MiB, round and round
 //   churn N   the same, but it writes every word
 //   print N   outputs N KiB, up to what a frame holds
@@ -83,6 +84,10 @@ std::optional<uint8_t> Run(uint64_t id, std::string_view command) {
     for (uint64_t i = 0; i < filled_words; ++i) At<uint64_t>(kData + 8 * i) = Word(i);
   } else if (is("verify ")) {
     for (uint64_t i = 0; i < filled_words; ++i) {
+      if (At<uint64_t>(kData + 8 * i) != Word(i)) return 1;
+    }
+  } else if (is("peek ")) {
+    for (uint64_t i = 0; i < number << 17; i += 16 * 512) {
       if (At<uint64_t>(kData + 8 * i) != Word(i)) return 1;
     }
   } else if (const bool dense = is("churn "); dense || is("storm ")) {
