@@ -49,7 +49,6 @@ std::optional<Mmu::Translation> Hart::TranslateToRam(uint64_t address, Access ac
 Flow Hart::AfterSlowStore() const { return OverPageLimit() ? Flow::kYield : Flow::kRefetch; }
 
 const std::byte* Hart::Fetch(uint64_t address) {
-  mmu_.Wake(address, Access::kFetch);
   if (const std::byte* host = Cached(address, 2, Access::kFetch)) return host;
   const auto translation = TranslateToRam(address, Access::kFetch);
   return translation ? mmu_.OpenForRead(address, Access::kFetch, *translation) : nullptr;

@@ -85,8 +85,8 @@ class Hart {
 
   // Translates an address that must lead to RAM. If it does not, traps.
   std::optional<Mmu::Translation> TranslateToRam(uint64_t address, Access access);
-  std::byte* Cached(uint64_t address, unsigned bytes, Access access) const {
-    return mmu_.tlb().Find(state_.privilege, access, address, bytes);
+  std::byte* Cached(uint64_t address, unsigned bytes, Access access) {
+    return mmu_.Find(address, bytes, access);
   }
   Flow AfterSlowStore() const;
 

@@ -82,7 +82,7 @@ Mmu::Translation Mmu::Translate(uint64_t address, Access access) {
 const std::byte* Mmu::OpenForRead(uint64_t address, Access access, const Translation& translation) {
   const PageIndex page = PageOf(translation.physical);
   const std::byte* host = ram_.ReadablePage(page);
-  tlb_.Insert(hart_.privilege, access, address, page, host, translation.borrowed);
+  tlb_.Insert(KeyOf(address, access), page, host, translation.borrowed);
   return host + address % kPageBytes;
 }
 
@@ -90,14 +90,22 @@ std::byte* Mmu::OpenForWrite(uint64_t address, unsigned bytes, const Translation
   // Inserted first, so that it goes with the rest if this store stops the watch on its own tables.
   const PageIndex page = PageOf(translation.physical);
   std::byte* host = ram_.WritablePage(page);
-  tlb_.Insert(hart_.privilege, Access::kWrite, address, page, host, translation.borrowed);
+  tlb_.Insert(KeyOf(address, Access::kWrite), page, host, translation.borrowed);
   if (NoteWrite(page, host, address % kPageBytes, bytes)) Protect(page);
   return host + address % kPageBytes;
 }
 
+void Mmu::AttachTranslation(uint64_t address, PageIndex page, const void* translation) {
+  tlb_.Insert(KeyOf(address, Access::kTranslated), page, static_cast<const std::byte*>(translation),
+              false);
+}
+
+Tlb::Key Mmu::KeyOf(uint64_t address, Access access) const {
+  return {hart_.privilege, access, address, PageOf(RootOf(hart_.satp))};
+}
+
 bool Mmu::Wake(uint64_t address, Access access) {
-  return tlb_.Wake(hart_.privilege, access, address, PageOf(RootOf(hart_.satp)),
-                   hart_.sstatus & kStatusSum);
+  return tlb_.Wake(KeyOf(address, access), hart_.sstatus & kStatusSum);
 }
 
 bool Mmu::Refill(uint64_t address, Access access) {
@@ -150,14 +158,15 @@ void Mmu::Protect(PageIndex page) {
 
 void Mmu::SatpChanged(uint64_t old_satp) {
   if (hart_.satp == old_satp) return;
-  // Only a switch between two roots in RAM carries over, so no other root ever finds sleepers.
+  // Only a switch between two roots in RAM carries over, so no other root finds any mappings.
   if (!CarryOverUpperHalf(old_satp)) return ForgetAll();
   tlb_.SuspendLowerHalf(PageOf(RootOf(old_satp)));
+  tlb_.ResumeLowerHalf(PageOf(RootOf(hart_.satp)));
 }
 
 void Mmu::StatusChanged(uint64_t old_sstatus) {
   const uint64_t cleared = old_sstatus & ~hart_.sstatus;
-  if (cleared & kStatusSum) tlb_.SuspendBorrowed(PageOf(RootOf(hart_.satp)));
+  if (cleared & kStatusSum) tlb_.SuspendBorrowed();
   if (cleared & kStatusMxr) ForgetAll();
 }
 
@@ -197,11 +206,6 @@ const std::byte* Mmu::Watch(PageIndex page, int level, uint64_t address) {
   return table.host;
 }
 
-// Processes use the same addresses, and one that ends should not cost the others their entries.
-Tlb::Owner Mmu::OwnerOf(const Table& table) const {
-  return {table.root, !table.root || table.root == PageOf(RootOf(hart_.satp))};
-}
-
 // No entry depends on such a root's upper half. It is watched only so that its kin stays true.
 bool Mmu::IsRootAtRest(const Tables& tables, Tables::iterator table) const {
   return &tables == &tables_[1] && table->second.level == kRootLevel && !table->second.aliased &&
@@ -212,9 +216,9 @@ void Mmu::Unwatch(Tables& tables, Tables::iterator found) {
   const Table& table = found->second;
   if (IsRootAtRest(tables, found)) return tables.erase(found);
   if (!table.aliased && table.level != kRootLevel) {
-    tlb_.ForgetRange(table.first_address, BytesPerEntry(table.level + 1), OwnerOf(table));
+    tlb_.ForgetRange(table.first_address, BytesPerEntry(table.level + 1), table.root);
   } else if (&tables == &tables_[0]) {
-    tlb_.ForgetLowerHalf(OwnerOf(table));
+    tlb_.ForgetLowerHalf(table.root);
   } else {
     tlb_.ForgetAll();
   }
@@ -243,7 +247,7 @@ bool Mmu::NoteWrite(PageIndex page, const std::byte* host, uint64_t offset, uint
     const uint64_t span = BytesPerEntry(table.level);
     for (uint64_t index = offset / kEntryBytes; index * kEntryBytes < offset + bytes; ++index) {
       if (!(EntryAt(host, index) & kValid)) continue;  // Faults are never cached.
-      tlb_.ForgetRange(Canonical(table.first_address + index * span), span, OwnerOf(table));
+      tlb_.ForgetRange(Canonical(table.first_address + index * span), span, table.root);
     }
   }
   return watched;

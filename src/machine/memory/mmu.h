@@ -58,16 +58,16 @@ class Mmu {
   const std::byte* OpenForRead(uint64_t address, Access access, const Translation& translation);
   std::byte* OpenForWrite(uint64_t address, unsigned bytes, const Translation& translation);
 
-  // Brings back an entry that a change of satp, or of sstatus.SUM, had only put to sleep.
-  bool Wake(uint64_t address, Access access);
+  // What either level of the TLB has for `bytes` on one page, or null. The front then has it.
+  std::byte* Find(uint64_t address, unsigned bytes, Access access) {
+    if (std::byte* host = tlb_.Find(hart_.privilege, access, address, bytes)) return host;
+    return Wake(address, access) ? tlb_.Find(hart_.privilege, access, address, bytes) : nullptr;
+  }
   // Makes the entry that a read or write is about to need. False if it has one, or can have none.
   bool Refill(uint64_t address, Access access);
 
   // Follows a Translate for a fetch, and a Protect. The entry lasts until the page is written.
-  void AttachTranslation(uint64_t address, PageIndex page, const void* translation) {
-    tlb_.Insert(hart_.privilege, Access::kTranslated, address, page,
-                static_cast<const std::byte*>(translation), false);
-  }
+  void AttachTranslation(uint64_t address, PageIndex page, const void* translation);
 
   // Physical access. The range must be RAM.
   void Read(uint64_t physical, std::span<std::byte> out) const;
@@ -104,9 +104,10 @@ class Mmu {
   using Tables = absl::flat_hash_map<PageIndex, Table>;
 
   Tables& TablesFor(uint64_t address) { return tables_[address >> 63]; }
+  Tlb::Key KeyOf(uint64_t address, Access access) const;
+  bool Wake(uint64_t address, Access access);
   const std::byte* Watch(PageIndex page, int level, uint64_t address);
   bool IsRootAtRest(const Tables& tables, Tables::iterator table) const;
-  Tlb::Owner OwnerOf(const Table& table) const;
   void Unwatch(Tables& tables, Tables::iterator table);
   bool NoteWrite(PageIndex page, const std::byte* host, uint64_t offset, uint64_t bytes);
   bool CarryOverUpperHalf(uint64_t old_satp);

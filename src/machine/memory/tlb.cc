@@ -1,74 +1,169 @@
 #include "machine/memory/tlb.h"
 
+#include <algorithm>
+#include <bit>
+#include <utility>
+
 namespace coppice {
+namespace {
+
+// Nothing tells which entries are still used, so at each switch one in so many has to show that by
+// missing again.
+constexpr unsigned kDroppedOneIn = 7;
+constexpr size_t kPrefetchAhead = 16;
+
+constexpr uint64_t EmptyAddress(unsigned place) { return (place + 1) * kPageBytes; }
+constexpr bool IsUpper(uint64_t address) { return static_cast<int64_t>(address) < 0; }
+
+}  // namespace
 
 Tlb::Tlb() {
-  for (Id id = 0; id < kEntries; ++id) entries_[id] = {EmptyAddress(id), nullptr};
-  for (Id id = 0; id < kEntries + kChains; ++id) links_[id] = {0, id, id};
+  for (unsigned place = 0; place < kPlaces; ++place) front_[place] = {EmptyAddress(place)};
+  chains_.fill(kNone);
 }
 
-void Tlb::Insert(Privilege privilege, Access access, uint64_t address, PageIndex page,
-                 const std::byte* host, bool borrowed) {
-  const Id id = IdOf(privilege, access, address);
-  NoteLoss(id);
-  entries_[id] = {address & ~(kPageBytes - 1), const_cast<std::byte*>(host)};
-  filled_.Assign(id, true);
-  lower_half_.Assign(id, static_cast<int64_t>(address) >= 0);
-  borrowed_.Assign(id, borrowed);
+// A root that does not fit is not in RAM, so it can only be that of a hart which is not paging.
+inline uint64_t Tlb::Qualified(uint64_t address, PageIndex root) {
+  return address | (static_cast<uint64_t>(root) * kLowerHalfBytes & INT64_MAX);
+}
 
-  Link& link = links_[id];
-  if (PageIndex{link.page} == page && link.next != id) return;
-  links_[link.previous].next = link.next;
-  links_[link.next].previous = link.previous;
-  const Id head = ChainOf(page);
-  link = {static_cast<uint32_t>(page), head, links_[head].next};
-  links_[link.next].previous = id;
-  links_[head].next = id;
+inline uint64_t Tlb::AddressOf(Tag tag) {
+  return tag & (IsUpper(tag) ? -kPageBytes : kLowerHalfBytes - kPageBytes);
+}
+
+inline unsigned Tlb::PlaceOf(Tag tag) {
+  return PlaceOf(static_cast<Privilege>(tag / kAccessKinds % 2), AccessOf(tag), tag);
+}
+
+inline Tlb::Tag Tlb::TagOf(const Key& key) {
+  return Qualified(key.address & -kPageBytes, key.root) | kFilled |
+         static_cast<unsigned>(key.privilege) * kAccessKinds | static_cast<unsigned>(key.access);
+}
+
+// Processes use the same addresses, so each has them in other sets. All mappings of one page are in
+// one set, and the next page's are in the next.
+inline Tlb::Id Tlb::FirstOfSet(Tag tag) {
+  constexpr uint64_t kGolden = 0x9e37'79b9'7f4a'7c15;
+  const uint64_t page = tag / kPageBytes;
+  return (page + (page / kSets * kGolden >> 48)) % kSets * kWays;
+}
+
+inline unsigned Tlb::Match(Id first, Tag tag, Tag ignored) const {
+  unsigned ways = 0;
+#pragma GCC unroll 8
+  for (unsigned way = 0; way < kWays; ++way)
+    ways |= ((tags_[first + way] & ~ignored) == tag) << way;
+  return ways;
+}
+
+inline void Tlb::Show(Id id) {
+  const Tag tag = tags_[id];
+  const unsigned place = PlaceOf(tag);
+  front_[place] = {AddressOf(tag), mappings_[id].host};
+  shown_[place] = id;
+  lower_half_.Assign(place, !IsUpper(tag));
+  borrowed_.Assign(place, tag & kBorrowed);
+}
+
+inline void Tlb::Hide(unsigned place) {
+  front_[place].address = EmptyAddress(place);
+  lower_half_.Assign(place, false);
+  borrowed_.Assign(place, false);
+}
+
+void Tlb::Insert(const Key& key, PageIndex page, const std::byte* host, bool borrowed) {
+  const Tag tag = TagOf(key);
+  const Id first = FirstOfSet(tag);
+  unsigned ways = Match(first, tag, kBorrowed);
+  if (ways == 0) ways = Match(first, kEmpty, 0);
+  const Id id = first + (ways != 0 ? std::countr_zero(ways) : ++evictions_ % kWays);
+  if (tags_[id] != kEmpty) Forget(id);
+
+  tags_[id] = tag | (borrowed ? kBorrowed : 0);
+  filled_.Assign(id, true);
+  writes_.Assign(id, key.access == Access::kWrite);
+  mappings_[id].host = const_cast<std::byte*>(host);
+  if (PageIndex{mappings_[id].page} != page) MoveToChain(id, page);
+  Show(id);
+}
+
+void Tlb::MoveToChain(Id id, PageIndex page) {
+  Mapping& mapping = mappings_[id];
+  if (mapping.next != kNone) mappings_[mapping.next].previous = mapping.previous;
+  if (mapping.previous != kNone) {
+    mappings_[mapping.previous].next = mapping.next;
+  } else if (mapping.page != Mapping::kNoPage) {
+    chains_[ChainOf(PageIndex{mapping.page})] = mapping.next;
+  }
+  const Id next = std::exchange(chains_[ChainOf(page)], id);
+  mapping = {mapping.host, static_cast<uint32_t>(page), kNone, next};
+  if (next != kNone) mappings_[next].previous = id;
+}
+
+bool Tlb::Wake(const Key& key, bool may_borrow) {
+  // An address that is in neither half could spell another root.
+  if (key.address + kLowerHalfBytes >= 2 * kLowerHalfBytes) return false;
+  const Tag tag = TagOf(key);
+  const Id first = FirstOfSet(tag);
+  __builtin_prefetch(&mappings_[first]);
+  __builtin_prefetch(&mappings_[first + kWays / 2]);
+  const unsigned ways = Match(first, tag, may_borrow ? kBorrowed : 0);
+  if (ways != 0) Show(first + std::countr_zero(ways));
+  return ways != 0;
 }
 
 void Tlb::SuspendLowerHalf(PageIndex root) {
-  SuspendBorrowed(root);
-  lower_half_.ForEach([&](Id id) { Hide(id, AsleepAddress(entries_[id].address, root)); });
-}
-
-void Tlb::SuspendBorrowed(PageIndex root) {
-  borrowed_.ForEach([&](Id id) {
-    const uint64_t address = entries_[id].address;
-    address < kLowerHalfBytes ? Hide(id, AsleepAddress(address, root) | kBorrowed) : Forget(id);
+  ++translations_lost_;
+  auto* space = std::ranges::find(suspended_, root, &Suspended::root);
+  if (space == suspended_.end())
+    space = std::ranges::min_element(suspended_, {}, &Suspended::switches);
+  space->root = root;
+  space->switches = ++switches_;
+  space->ids.clear();
+  lower_half_.ForEach([&](unsigned place) {
+    if ((place + switches_) % kDroppedOneIn != 0) space->ids.push_back(shown_[place]);
+    Hide(place);
   });
 }
 
-bool Tlb::Wake(Privilege privilege, Access access, uint64_t address, PageIndex root,
-               bool may_borrow) {
-  if (address >= kLowerHalfBytes) return false;
-  address &= ~(kPageBytes - 1);
-  const Id id = IdOf(privilege, access, address);
-  const uint64_t difference = entries_[id].address ^ AsleepAddress(address, root);
-  if (difference != 0 && !(difference == kBorrowed && may_borrow)) return false;
-  entries_[id].address = address;
-  lower_half_.Assign(id, true);
-  borrowed_.Assign(id, difference == kBorrowed);
-  return true;
+void Tlb::ResumeLowerHalf(PageIndex root) {
+  const auto* space = std::ranges::find(suspended_, root, &Suspended::root);
+  if (space == suspended_.end()) return;
+  const std::vector<Id>& ids = space->ids;
+  const Tag its_own = Qualified(0, root) | kFilled;
+  for (size_t i = 0; i < ids.size(); ++i) {
+    const Id later = ids[std::min(i + kPrefetchAhead, ids.size() - 1)];
+    __builtin_prefetch(&tags_[later]);
+    __builtin_prefetch(&mappings_[later]);
+    if ((tags_[ids[i]] & (-kLowerHalfBytes | kFilled | kBorrowed)) == its_own) Show(ids[i]);
+  }
 }
 
-void Tlb::ForgetRange(uint64_t address, uint64_t bytes, Owner owner) {
+void Tlb::SuspendBorrowed() {
+  borrowed_.ForEach([this](unsigned place) { Hide(place); });
+}
+
+void Tlb::Forget(Id id) {
+  const Tag tag = tags_[id];
+  const unsigned place = PlaceOf(tag);
+  if (front_[place].address == AddressOf(tag)) Hide(place);
+  translations_lost_ += AccessOf(tag) == Access::kTranslated;
+  tags_[id] = kEmpty;
+  filled_.Assign(id, false);
+  writes_.Assign(id, false);
+}
+
+void Tlb::ForgetRange(uint64_t address, uint64_t bytes, std::optional<PageIndex> root) {
+  const bool in_one_space = root || IsUpper(address);
+  const uint64_t start = Qualified(address, root.value_or(PageIndex{}));
   const auto forget_if_meant = [&](Id id) {
-    const uint64_t its = entries_[id].address;
-    const bool owned = its & kAsleep ? !owner.root || PageIndex{its / kLowerHalfBytes} == owner.root
-                                     : owner.is_current;
-    if (owned && AwakeAddress(its) - address < bytes) Forget(id);
+    const Tag tag = tags_[id];
+    if ((in_one_space ? tag : AddressOf(tag)) - start < bytes && tag != kEmpty) Forget(id);
   };
-  for (const Privilege privilege : {Privilege::kUser, Privilege::kSupervisor}) {
-    for (const Access access :
-         {Access::kRead, Access::kWrite, Access::kFetch, Access::kTranslated}) {
-      const Id first = IdOf(privilege, access, address);
-      if (bytes > kPageBytes) {
-        filled_.ForEachAmong(first, std::min<uint64_t>(bytes / kPageBytes, SlotsFor(access)),
-                             forget_if_meant);
-      } else if (filled_.Contains(first)) {
-        forget_if_meant(first);
-      }
-    }
+  if (!in_one_space || bytes > kSets * kPageBytes) return filled_.ForEach(forget_if_meant);
+  for (uint64_t offset = 0; offset < bytes; offset += kPageBytes) {
+    const Id first = FirstOfSet(start + offset);
+    for (unsigned way = 0; way < kWays; ++way) forget_if_meant(first + way);
   }
 }
 
@@ -77,10 +172,7 @@ void Tlb::ForgetAll() {
 }
 
 void Tlb::ForgetWrites() {
-  for (const Privilege privilege : {Privilege::kUser, Privilege::kSupervisor}) {
-    filled_.ForEachAmong(IdOf(privilege, Access::kWrite, 0), SlotsFor(Access::kWrite),
-                         [this](Id id) { Forget(id); });
-  }
+  writes_.ForEach([this](Id id) { Forget(id); });
 }
 
 }  // namespace coppice

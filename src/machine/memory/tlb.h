@@ -1,12 +1,13 @@
 #pragma once
 
 #include <array>
-#include <bit>
 #include <cstddef>
 #include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "machine/cpu/hart_state.h"
+#include "machine/memory/id_set.h"
 #include "pages/page.h"
 
 namespace coppice {
@@ -19,17 +20,27 @@ enum class Access : uint8_t {
 };
 inline constexpr unsigned kAccessKinds = 4;
 
-// Maps virtual pages straight to frames of the pool, with one direct-mapped table for each
-// privilege and kind of access. It can also find entries by the page of RAM that they point to,
-// which is what lets the Mmu keep it exact.
+// Maps virtual pages straight to frames of the pool. It has two levels.
 //
-// An entry that is true, but not for now, sleeps: it keeps its slot, no look-up finds it, and it is
-// forgotten by the same rules as any other. Waking one costs far less than a walk.
+// The back holds mappings of every address space, eight to a set. It can also find them by the page
+// of RAM that they point to, which is what lets the Mmu keep it exact.
+//
+// The front is what running code looks in: one direct-mapped table for each privilege and kind of
+// access. Its entries are copies of mappings that hold just now, and go when those do. So one may
+// be overwritten with no more ado, and waking it again costs far less than a walk.
 class Tlb {
  public:
   struct Entry {
     uint64_t address;  // Of the virtual page. In an empty slot, of a page that maps to another.
     std::byte* host;
+  };
+
+  // What a mapping is for. All address spaces share the upper half, so there the root is ignored.
+  struct Key {
+    Privilege privilege;
+    Access access;
+    uint64_t address;
+    PageIndex root;
   };
 
   Tlb();
@@ -40,11 +51,11 @@ class Tlb {
   }
 
   const Entry* table(Privilege privilege, Access access) const {
-    return &entries_[IdOf(privilege, access, 0)];
+    return &front_[PlaceOf(privilege, access, 0)];
   }
 
   static constexpr int32_t OffsetOfTable(Privilege privilege, Access access) {
-    return IdOf(privilege, access, 0) * sizeof(Entry);
+    return PlaceOf(privilege, access, 0) * sizeof(Entry);
   }
 
   // Null unless all `bytes` are on one page that `table` holds.
@@ -62,157 +73,124 @@ class Tlb {
   }
 
   // `borrowed` marks a user page that the supervisor may reach only while sstatus.SUM is set.
-  void Insert(Privilege privilege, Access access, uint64_t address, PageIndex page,
-              const std::byte* host, bool borrowed);
+  void Insert(const Key& key, PageIndex page, const std::byte* host, bool borrowed);
+  // Copies a mapping to the front. False if there is none.
+  bool Wake(const Key& key, bool may_borrow);
 
-  // Forgets those entries for one page of RAM for which `stale(access, host)` holds.
+  // These take entries out of the front, and leave their mappings.
+  void SuspendLowerHalf(PageIndex root);
+  void SuspendBorrowed();
+  // Wakes most of what that address space last had at the front. A process does much the same each
+  // time that it runs, and this way the host's cache misses overlap.
+  void ResumeLowerHalf(PageIndex root);
+
+  // Forgets those mappings to one page of RAM for which `stale(access, host)` holds.
   template <typename Predicate>
   void ForgetPage(PageIndex page, Predicate stale) {
-    for (Id id = links_[ChainOf(page)].next; id < kEntries; id = links_[id].next) {
-      if (PageIndex{links_[id].page} == page && stale(AccessOf(id), entries_[id].host)) Forget(id);
+    for (Id id = chains_[ChainOf(page)]; id != kNone; id = mappings_[id].next) {
+      const Mapping& mapping = mappings_[id];
+      if (PageIndex{mapping.page} != page || tags_[id] == kEmpty) continue;
+      if (stale(AccessOf(tags_[id]), mapping.host)) Forget(id);
     }
   }
 
-  // Forgets the entries that read from a frame for which `gone(host)` holds. A frame that is being
+  // Forgets the mappings that read from a frame for which `gone(host)` holds. A frame that is being
   // written is the machine's own, and nobody takes that away.
   template <typename Predicate>
   void ForgetFrames(Predicate gone) {
-    for (const Privilege privilege : {Privilege::kUser, Privilege::kSupervisor}) {
-      for (const Access access : {Access::kRead, Access::kFetch}) {
-        filled_.ForEachAmong(IdOf(privilege, access, 0), SlotsFor(access), [&](Id id) {
-          if (gone(entries_[id].host)) Forget(id);
-        });
+    filled_.ForEach([&](Id id) {
+      const Access access = AccessOf(tags_[id]);
+      if ((access == Access::kRead || access == Access::kFetch) && gone(mappings_[id].host)) {
+        Forget(id);
       }
-    }
+    });
   }
 
-  // These put entries of the lower half to sleep, as belonging to the address space with this root.
-  void SuspendLowerHalf(PageIndex root);
-  void SuspendBorrowed(PageIndex root);
-  // False if no such entry sleeps.
-  bool Wake(Privilege privilege, Access access, uint64_t address, PageIndex root, bool may_borrow);
-
-  // Whose entries are meant. By default, those of every address space.
-  struct Owner {
-    std::optional<PageIndex> root;
-    bool is_current = true;  // So the entries that are awake are its own.
-  };
-  // The range is a power of two in size, and aligned to it.
-  void ForgetRange(uint64_t address, uint64_t bytes, Owner owner);
-  void ForgetLowerHalf(Owner owner) { ForgetRange(0, kLowerHalfBytes, owner); }
+  // The range is a power of two in size, and aligned to it. With no `root`, it is in every space.
+  void ForgetRange(uint64_t address, uint64_t bytes, std::optional<PageIndex> root);
+  void ForgetLowerHalf(std::optional<PageIndex> root) { ForgetRange(0, kLowerHalfBytes, root); }
   void ForgetWrites();
   void ForgetAll();
 
-  // How often a look-up for a translation has ceased to find what it did.
+  // How often a translation that had been found may have ceased to hold.
   uint64_t translations_lost() const { return translations_lost_; }
 
  private:
-  using Id = uint16_t;
-  // By Access. Only the interpreter fetches. More gain little, and each fork fills them in.
-  static constexpr std::array<unsigned, kAccessKinds> kSlots = {4096, 2048, 256, 2048};
-  static constexpr std::array<unsigned, kAccessKinds + 1> kFirstIds = {
+  // By Access. Only the interpreter fetches.
+  static constexpr std::array<unsigned, kAccessKinds> kSlots = {4096, 2048, 256, 4096};
+  static constexpr std::array<unsigned, kAccessKinds + 1> kFirstPlaces = {
       0, kSlots[0], kSlots[0] + kSlots[1], kSlots[0] + kSlots[1] + kSlots[2],
       kSlots[0] + kSlots[1] + kSlots[2] + kSlots[3]};
-  static constexpr unsigned kEntries = 2 * kFirstIds.back();
-  static constexpr unsigned kChains = 4096;
-  static_assert(kEntries + kChains <= UINT16_MAX);
+  static constexpr unsigned kPlaces = 2 * kFirstPlaces.back();
 
-  // A set of entries that can be listed in time that follows its size.
-  class Set {
-   public:
-    void Assign(Id id, bool member) {
-      words_[id / 64] = (words_[id / 64] & ~Bit(id)) | (member ? Bit(id) : 0);
-      if (member) used_words_[id / 64 / 64] |= Bit(id / 64);
-    }
+  using Id = uint16_t;
+  static constexpr unsigned kWays = 8;  // A set's tags fill one cache line.
+  static constexpr unsigned kSets = 2048;
+  static constexpr unsigned kMappings = kSets * kWays;
+  static constexpr unsigned kChains = kMappings;
+  static constexpr Id kNone = UINT16_MAX;
+  static_assert(kMappings <= kNone);
 
-    bool Contains(Id id) const { return words_[id / 64] & Bit(id); }
-
-    // `visit` may remove members.
-    template <typename Visit>
-    void ForEach(Visit visit) {
-      for (unsigned group = 0; group < used_words_.size(); ++group) {
-        for (uint64_t used = used_words_[group]; used != 0; used &= used - 1) {
-          const unsigned word = group * 64 + std::countr_zero(used);
-          ForEachAmong(word * 64, 64, visit);
-          if (words_[word] == 0) used_words_[group] &= ~Bit(word);
-        }
-      }
-    }
-
-    // Likewise, for those among `count` ids from `first`, which are both multiples of 64.
-    template <typename Visit>
-    void ForEachAmong(Id first, unsigned count, Visit visit) {
-      for (unsigned word = first / 64; word < (first + count) / 64; ++word) {
-        for (uint64_t bits = words_[word]; bits != 0; bits &= bits - 1) {
-          visit(static_cast<Id>(word * 64 + std::countr_zero(bits)));
-        }
-      }
-    }
-
-   private:
-    static constexpr uint64_t Bit(unsigned index) { return uint64_t{1} << index % 64; }
-
-    std::array<uint64_t, kEntries / 64> words_ = {};
-    std::array<uint64_t, (kEntries / 64 + 63) / 64> used_words_ = {};
-  };
-
-  // Entries whose pages hash alike form a ring, with a head at an id past the entries. An entry
-  // stays in its ring when it is forgotten, and moves only when its slot is filled again.
-  struct Link {
-    uint32_t page;
-    Id previous;
-    Id next;
-  };
-
-  static constexpr Id IdOf(Privilege privilege, Access access, uint64_t address) {
-    return static_cast<unsigned>(privilege) * kFirstIds.back() +
-           kFirstIds[static_cast<int>(access)] + SlotOf(access, address);
-  }
-  static constexpr Access AccessOf(Id id) {
-    const unsigned within = id % kFirstIds.back();
-    return static_cast<Access>((within >= kFirstIds[1]) + (within >= kFirstIds[2]) +
-                               (within >= kFirstIds[3]));
-  }
-  static constexpr Id ChainOf(PageIndex page) {
-    return kEntries + static_cast<uint64_t>(page) % kChains;
-  }
-  static constexpr uint64_t EmptyAddress(Id id) { return uint64_t{id + 1u} << kPageShift; }
-
-  // A sleeper has the address of a page that maps to another slot, with its root in the bits above
-  // the lower half and flags in those below the page.
+  // A Key in one word: the page's address, with the root in the bits above the lower half, and the
+  // rest in those below the page.
+  using Tag = uint64_t;
   static constexpr uint64_t kLowerHalfBytes = uint64_t{1} << 38;
-  static constexpr uint64_t kOtherSlot = 4 * kPageBytes;
-  static constexpr uint64_t kAsleep = 1;
-  static constexpr uint64_t kBorrowed = 2;
-  static constexpr uint64_t AsleepAddress(uint64_t address, PageIndex root) {
-    return static_cast<uint64_t>(root) * kLowerHalfBytes | (address ^ kOtherSlot) | kAsleep;
-  }
-  static constexpr uint64_t AwakeAddress(uint64_t address) {
-    return address & kAsleep ? (address & (kLowerHalfBytes - kPageBytes)) ^ kOtherSlot : address;
-  }
+  static constexpr Tag kEmpty = 0;
+  static constexpr Tag kFilled = 8;
+  static constexpr Tag kBorrowed = 16;
 
-  void Forget(Id id) {
-    Hide(id, EmptyAddress(id));
-    filled_.Assign(id, false);
-  }
-  void NoteLoss(Id id) {
-    const uint64_t address = entries_[id].address;
-    translations_lost_ +=
-        AccessOf(id) == Access::kTranslated && address != EmptyAddress(id) && !(address & kAsleep);
-  }
-  void Hide(Id id, uint64_t address) {
-    NoteLoss(id);
-    entries_[id].address = address;
-    lower_half_.Assign(id, false);
-    borrowed_.Assign(id, false);
-  }
+  // Mappings whose pages hash alike form a chain. One stays in its chain when it is forgotten, and
+  // moves only when its way is filled again.
+  struct Mapping {
+    static constexpr uint32_t kNoPage = UINT32_MAX;
 
-  alignas(64) std::array<Entry, kEntries> entries_;
-  std::array<Link, kEntries + kChains> links_;
+    std::byte* host = nullptr;
+    uint32_t page = kNoPage;
+    Id previous = kNone;
+    Id next = kNone;
+  };
+
+  // What an address space had at the front when it was left. The ids are only hints.
+  struct Suspended {
+    PageIndex root{};
+    uint64_t switches = 0;  // By then.
+    std::vector<Id> ids;
+  };
+
+  static constexpr unsigned PlaceOf(Privilege privilege, Access access, uint64_t address) {
+    return static_cast<unsigned>(privilege) * kFirstPlaces.back() +
+           kFirstPlaces[static_cast<int>(access)] + SlotOf(access, address);
+  }
+  static constexpr unsigned ChainOf(PageIndex page) {
+    return static_cast<uint64_t>(page) % kChains;
+  }
+  static constexpr Access AccessOf(Tag tag) { return static_cast<Access>(tag % kAccessKinds); }
+  static uint64_t Qualified(uint64_t address, PageIndex root);
+  static uint64_t AddressOf(Tag tag);
+  static unsigned PlaceOf(Tag tag);
+  static Tag TagOf(const Key& key);
+  static Id FirstOfSet(Tag tag);
+
+  // A bit for each way of a set whose tag is `tag`, but for the bits in `ignored`.
+  unsigned Match(Id first, Tag tag, Tag ignored) const;
+  void Show(Id id);
+  void Hide(unsigned place);
+  void Forget(Id id);
+  void MoveToChain(Id id, PageIndex page);
+
+  alignas(64) std::array<Entry, kPlaces> front_;
+  std::array<Id, kPlaces> shown_ = {};  // Of which mapping each entry of the front is a copy.
+  alignas(64) std::array<Tag, kMappings> tags_ = {};
+  std::array<Mapping, kMappings> mappings_;
+  std::array<Id, kChains> chains_;
+  std::array<Suspended, 8> suspended_;
+  uint64_t switches_ = 0;
   uint64_t translations_lost_ = 0;
-  Set filled_;
-  Set lower_half_;  // These two hold no sleepers.
-  Set borrowed_;
+  uint32_t evictions_ = 0;
+  IdSet<kMappings> filled_;
+  IdSet<kMappings> writes_;
+  IdSet<kPlaces> lower_half_;
+  IdSet<kPlaces> borrowed_;
 };
 
 }  // namespace coppice

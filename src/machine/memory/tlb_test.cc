@@ -2,7 +2,11 @@
 
 #include <gtest/gtest.h>
 
+#include <map>
 #include <memory>
+#include <random>
+
+#include "base/test_seed.h"
 
 namespace coppice {
 namespace {
@@ -13,7 +17,7 @@ constexpr PageIndex kPage{7}, kRoot{1}, kOtherRoot{2};
 class SleepingEntryTest : public testing::Test {
  protected:
   SleepingEntryTest() {
-    tlb_->Insert(Privilege::kUser, Access::kRead, kAddress, kPage, &frame_, false);
+    tlb_->Insert({Privilege::kUser, Access::kRead, kAddress, kRoot}, kPage, &frame_, false);
     tlb_->SuspendLowerHalf(kRoot);
   }
 
@@ -21,7 +25,7 @@ class SleepingEntryTest : public testing::Test {
     return tlb_->Find(Privilege::kUser, Access::kRead, address, 1) != nullptr;
   }
   bool Wake(uint64_t address, PageIndex root) {
-    return tlb_->Wake(Privilege::kUser, Access::kRead, address, root, false);
+    return tlb_->Wake({Privilege::kUser, Access::kRead, address, root}, false);
   }
 
   const std::byte frame_{};
@@ -44,6 +48,121 @@ TEST_F(SleepingEntryTest, NoOtherAddressReachesIt) {
     EXPECT_FALSE(Found(address)) << bit;
     for (const PageIndex root : {PageIndex{0}, kRoot}) EXPECT_FALSE(Wake(address, root)) << bit;
   }
+}
+
+TEST_F(SleepingEntryTest, ComesBackWithItsOwnSpaceUnlessItWasForgotten) {
+  int returns = 0;
+  for (int i = 0; i < 4; ++i) {
+    tlb_->ResumeLowerHalf(kOtherRoot);
+    EXPECT_FALSE(Found(kAddress));
+    tlb_->ResumeLowerHalf(kRoot);
+    returns += Found(kAddress);
+    EXPECT_TRUE(Wake(kAddress, kRoot));
+    tlb_->SuspendLowerHalf(kRoot);
+  }
+  EXPECT_GE(returns, 3);
+
+  tlb_->ForgetRange(kAddress, kPageBytes, kRoot);
+  tlb_->ResumeLowerHalf(kRoot);
+  EXPECT_FALSE(Found(kAddress));
+}
+
+// The Tlb may lose a mapping at any time, but must never give one that a plain map does not hold.
+// There are so many that sets overflow, and pages share chains.
+class TlbModel {
+ public:
+  void Step() {
+    const Tlb::Key key = AnyKey();
+    const uint64_t choice = random_() % 4000;
+    if (choice >= 2000) return Insert(key);
+    if (choice >= 30) return Check(key);
+    if (choice >= 20) return Switch();
+    if (choice >= 10) return ForgetPage(AnyPage());
+    if (choice >= 5) return ForgetRange(key, kPageBytes << random_() % 2 * 9);
+    if (choice >= 1) {
+      may_borrow_ = !may_borrow_;
+      if (!may_borrow_) tlb_->SuspendBorrowed();
+    } else if (random_() % 10 == 0) {
+      tlb_->ForgetWrites();
+      std::erase_if(held_, [](auto& each) { return std::get<1>(each.first) == Access::kWrite; });
+    }
+  }
+
+  int hits() const { return hits_; }
+
+ private:
+  using Name = std::tuple<Privilege, Access, uint64_t, PageIndex>;
+  struct Held {
+    PageIndex page;
+    const std::byte* host;
+    bool borrowed;
+  };
+
+  static bool IsUpper(uint64_t address) { return address >> 63; }
+  static Name NameOf(const Tlb::Key& key) {
+    return {key.privilege, key.access, key.address, IsUpper(key.address) ? PageIndex{} : key.root};
+  }
+  PageIndex AnyPage() { return PageIndex{random_() % 100 + random_() % 4 * 65536}; }
+  Tlb::Key AnyKey() {
+    const uint64_t address = (random_() % 256 + random_() % 2 * 8192) * kPageBytes;
+    return {Privilege{random_() % 2}, static_cast<Access>(random_() % kAccessKinds),
+            random_() % 4 == 0 ? address - (uint64_t{1} << 38) : address, root_};
+  }
+
+  void Insert(const Tlb::Key& key) {
+    const Held held = {AnyPage(), &frames_[random_() % frames_.size()],
+                       may_borrow_ && random_() % 8 == 0};
+    tlb_->Insert(key, held.page, held.host, held.borrowed);
+    held_[NameOf(key)] = held;
+    EXPECT_EQ(tlb_->Find(key.privilege, key.access, key.address, 1), held.host);
+  }
+
+  void Check(const Tlb::Key& key) {
+    if (random_() % 2 == 0) tlb_->Wake(key, may_borrow_);
+    const std::byte* host = tlb_->Find(key.privilege, key.access, key.address, 1);
+    if (host == nullptr) return;
+    ++hits_;
+    const auto held = held_.find(NameOf(key));
+    ASSERT_TRUE(held != held_.end());
+    ASSERT_EQ(host, held->second.host);
+    ASSERT_TRUE(may_borrow_ || !held->second.borrowed);
+  }
+
+  void Switch() {
+    tlb_->SuspendLowerHalf(root_);
+    root_ = PageIndex{random_() % 10};
+    tlb_->ResumeLowerHalf(root_);
+  }
+
+  void ForgetPage(PageIndex page) {
+    tlb_->ForgetPage(page, [](Access, const std::byte*) { return true; });
+    std::erase_if(held_, [&](auto& each) { return each.second.page == page; });
+  }
+
+  void ForgetRange(const Tlb::Key& key, uint64_t bytes) {
+    const uint64_t start = key.address & -bytes;
+    std::optional<PageIndex> only;
+    if (random_() % 4 != 0) only = PageIndex{random_() % 10};
+    tlb_->ForgetRange(start, bytes, only);
+    std::erase_if(held_, [&](auto& each) {
+      const auto& [privilege, access, address, root] = each.first;
+      return address - start < bytes && (IsUpper(address) || only.value_or(root) == root);
+    });
+  }
+
+  std::mt19937_64 random_{TestSeed()};
+  const std::unique_ptr<Tlb> tlb_ = std::make_unique<Tlb>();
+  std::map<Name, Held> held_;
+  std::array<std::byte, 1000> frames_ = {};
+  PageIndex root_{};
+  bool may_borrow_ = false;
+  int hits_ = 0;
+};
+
+TEST(TlbTest, GivesOnlyWhatAModelHolds) {
+  TlbModel model;
+  for (int step = 0; step < 200'000 && !HasFailure(); ++step) model.Step();
+  EXPECT_GT(model.hits(), 1000);
 }
 
 }  // namespace

@@ -84,8 +84,7 @@ std::span<const std::byte, kPageBytes> Runner::RunningPage() {
 CodePage* Runner::FindCodePage() {
   Mmu& mmu = hart_.mmu();
   const uint64_t address = state_.pc - state_.pc % kPageBytes;
-  mmu.Wake(address, Access::kTranslated);
-  if (std::byte* known = mmu.tlb().Find(state_.privilege, Access::kTranslated, address, 1)) {
+  if (std::byte* known = mmu.Find(address, 1, Access::kTranslated)) {
     return reinterpret_cast<CodePage*>(known);
   }
   const Mmu::Translation translation = mmu.Translate(address, Access::kFetch);
