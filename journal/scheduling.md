@@ -19,7 +19,7 @@ start made no difference to the median time until its siblings had answered (2.4
 newcomer is level with the front of the queue anyway. It shows in the slowest of 30: 4.0 and 4.2 ms with
 it, 29.5 and 9.7 ms without.
 
-We later [made the head start 2 s](commands-on-a-full-host.md).
+We later [made the head start 2 s](commands-on-a-full-host.md), and [made shares follow use](who-falls-behind.md).
 
 Our first version kept that urgency for 200 ms after any output. So in a group of 48, siblings that had
 answered went on with their background work at the same rank as those that had not. Ending the urgency
@@ -57,7 +57,7 @@ and 1.54 with). What batching saves is the wakeups: for the whole process it was
 against 1.66 and 1.71. Batches of 100 ms were not clearly better, and make clocks coarser. The lag has a use
 as well: a short command finds 25 ms of credit, and runs at full speed without getting ahead of the wall.
 
-A cluster that falls behind may catch up by one second, and gives up the rest. With no limit, an overload
+A cluster that falls behind may catch up by one second ([now five](who-falls-behind.md)), and gives up the rest. With no limit, an overload
 would be followed by as long a time in which every guest's timers ran fast. With none allowed, each burst
 of work, such as a swarm's handshakes every four seconds, would cost pace for good.
 

@@ -98,7 +98,7 @@ later, while we had thirty more hosts busy, cost 0.117 to 0.173.
 
 We had suspected that `Pacer::kMaxLag` [wasted cores](sixty-live-clusters.md). It does not: a host that is behind now has
 7.6 to 7.9 of its 8 busy. Five seconds raises the median a little and does nothing for the slowest, and the price is
-that guests' timers run fast for longer, so we kept one second.
+that guests' timers run fast for longer, so we kept one second, [for a while](who-falls-behind.md).
 
 ## Less for the guests to do
 

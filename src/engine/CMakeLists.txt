@@ -24,8 +24,8 @@ add_dependencies(engine_testing coppice-engine)
 
 coppice_test(engine_test SOURCES engine_test.cc
              DEPS engine_testing restless_guest token_guest SANITIZED)
-coppice_test(engine_parts_test SOURCES channel_test.cc pacer_test.cc scheduler_test.cc
-             DEPS engine_core SANITIZED)
+coppice_test(engine_parts_test SOURCES channel_test.cc pacer_test.cc pilot_test.cc scheduler_test.cc
+             DEPS engine_core cluster_testing errand_guest SANITIZED)
 coppice_test(confinement_test SOURCES confinement_test.cc DEPS engine_core engine_testing)
 coppice_test(budget_test SOURCES budget_test.cc DEPS engine_core engine_testing SLOW)
 # The engine is killed, not left to exit, so a race must end it there and then.

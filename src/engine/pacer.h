@@ -9,8 +9,9 @@ namespace coppice {
 class Pacer {
  public:
   // A cluster that is further behind than this gives the rest up. Otherwise an hour of overload
-  // would be followed by an hour in which every guest's timers ran fast.
-  static constexpr GuestDuration kMaxLag = std::chrono::seconds(1);
+  // would be followed by an hour in which every guest's timers ran fast. It is long enough to
+  // ride out a burst, such as when all siblings collect their garbage at the same instant.
+  static constexpr GuestDuration kMaxLag = std::chrono::seconds(5);
 
   Pacer(GuestTime guest, WallTime wall);
 

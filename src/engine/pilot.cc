@@ -14,6 +14,14 @@ constexpr WallDuration kBatch = milliseconds(25);
 // it.
 constexpr WallDuration kAttention = milliseconds(200);
 constexpr WallDuration kLongestSleep = milliseconds(500);
+// A cluster that is being replayed answers nobody, while one that is short of time is only slow.
+constexpr double kReplayShares = 64;
+// So that a cluster does not pay for an ordinary command by standing still until the next.
+constexpr double kFreshCommandShares = 4;
+// Most of a group is done long before its slowest rollout, and only waits to be pruned. No client
+// says so, but the longer a cluster has gone unused, the less likely that anyone will look at it.
+constexpr WallDuration kInUse = std::chrono::seconds(10);
+constexpr double kFewestShares = 1.0 / 64;
 // Beyond this much that the daemon has not read, clusters that have output wait for it.
 constexpr uint64_t kMaxBacklogBytes = 8_MiB;
 
@@ -124,6 +132,7 @@ engine::Reply Pilot::ReadLinks() {
 }
 
 void Pilot::Submit(engine::Submit::Batch batch) {
+  last_used_ = last_told_ = WallClock::now();
   engine::Event event;
   for (engine::Submit::Tagged& tagged : *batch.mutable_inputs()) {
     Input& input = *tagged.mutable_input();
@@ -144,7 +153,10 @@ void Pilot::Submit(engine::Submit::Batch batch) {
 void Pilot::Control(engine::Control::Run run, engine::Clock clock) {
   if (clock != engine::CLOCK_UNCHANGED) gauges_.clock = clock;
   if (run == engine::Control::PAUSE) gauges_.paused = true;
-  if (run == engine::Control::RESUME) gauges_.paused = false;
+  if (run == engine::Control::RESUME) {
+    gauges_.paused = false;
+    last_used_ = WallClock::now();
+  }
   if (gauges_.paused || gauges_.clock != engine::CLOCK_LIVE) StopPacing();
   if (run == engine::Control::PAUSE) {
     for (auto& [until, responder] : std::exchange(advances_, {})) {
@@ -270,6 +282,16 @@ Pilot::Plan Pilot::Decide(WallTime wall) {
   // With nothing ever to wake it, a command that cannot end would take it to the end of time.
   if (!IsAwaited() || cluster().next_activity() == GuestTime::max()) return {};
   return {.run_until = kEndOfTime, .urgency = Urgency::kCommand};
+}
+
+double Pilot::Shares(WallTime wall) {
+  const bool awaited = !advances_.empty() || (cluster_ && IsAwaited());
+  if (replay_ || awaited) last_used_ = wall;
+  if (replay_) return kReplayShares;
+  if (awaited && wall - last_told_ <= kInUse) return kFreshCommandShares;
+  if (wall - last_used_ <= kInUse) return 1;
+  const double freshness = std::chrono::duration<double>(kInUse) / (wall - last_used_);
+  return std::max(freshness * freshness, kFewestShares);
 }
 
 Pilot::Plan Pilot::PlanLive(WallTime wall) {

@@ -59,6 +59,8 @@ class Pilot {
   // Brings a live cluster's clock up to date, if it has only been idle.
   void SkipIdleTime(WallTime wall);
   Plan Decide(WallTime wall);
+  // Its claim on a host that is short of time, where a cluster that is in use has 1.
+  double Shares(WallTime wall);
 
   // Gives up everything but the state, if it is at rest. The guests cannot tell.
   void Hibernate();
@@ -113,7 +115,9 @@ class Pilot {
   // input would find each sibling at another instant.
   std::array<uint64_t, kMaxMembers> inherited_ = {};
   std::optional<Replaying> replay_;
-  WallTime last_exchange_;  // When an input or an output last passed.
+  WallTime last_exchange_;                 // When an input or an output last passed.
+  WallTime last_told_;                     // When an input last came.
+  WallTime last_used_ = WallClock::now();  // When it was made, resumed, told or awaited.
 };
 
 }  // namespace coppice

@@ -42,6 +42,16 @@ void Scheduler::Wake(const std::shared_ptr<Task>& task, Wakeup wakeup) {
   CallWorkers();
 }
 
+// With few shares, one turn puts a task far ahead. That must not outlast their being few.
+void Scheduler::Charge(Task& task, WallDuration spent) {
+  const double shares = task.shares_.load(std::memory_order_relaxed);
+  const double before = std::exchange(task.charged_shares_, shares);
+  if (shares > before && task.had_ > level_) {
+    task.had_ = level_ + std::chrono::round<WallDuration>((task.had_ - level_) * before / shares);
+  }
+  task.had_ += std::chrono::round<WallDuration>(spent / shares);
+}
+
 void Scheduler::Add(const std::shared_ptr<Task>& task, Wakeup wakeup) {
   if (wakeup.at != WallTime()) {
     const Wakeup earlier = task->alarm_.value_or(Wakeup{Urgency::kBackground, WallTime::max()});
@@ -102,7 +112,7 @@ void Scheduler::Work(Worker& worker) {
     {
       Lock lock(mutex_);
       if (last) {
-        last->had_ += spent;
+        Charge(*last, spent);
         if (again) Add(last, *again);
       }
       if (idle) {
@@ -130,7 +140,7 @@ void Scheduler::Work(Worker& worker) {
     current_turn = &turn;
     again = task->Run(turn);
     current_turn = nullptr;
-    spent = (WallClock::now() - turn.began_) / task->shares_.load(std::memory_order_relaxed);
+    spent = WallClock::now() - turn.began_;
   }
 }
 

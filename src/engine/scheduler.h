@@ -82,6 +82,7 @@ class Scheduler {
   WallDuration Rank(WallDuration had, Urgency urgency) const;
   void Work(Worker& worker);
   void RingAlarms();
+  void Charge(Task& task, WallDuration spent) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void Add(const std::shared_ptr<Task>& task, Wakeup wakeup) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void CallWorkers() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void Publish() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -135,15 +136,16 @@ class Scheduler::Task {
   virtual std::optional<Wakeup> Run(const Turn& turn) = 0;
 
   // It gets as much time as this many ordinary tasks.
-  void set_shares(int shares) { shares_.store(shares, std::memory_order_relaxed); }
+  void set_shares(double shares) { shares_.store(shares, std::memory_order_relaxed); }
 
  private:
   friend class Scheduler;
 
-  std::atomic<int> shares_ = 1;
+  std::atomic<double> shares_ = 1;
 
   // All guarded by the scheduler's mutex.
-  WallDuration had_ = {};
+  WallDuration had_ = {};      // Each turn's time, over the shares that it had then.
+  double charged_shares_ = 1;  // At the last of those.
   std::optional<Queue::iterator> queued_;
   std::optional<Wakeup> alarm_;
 };

@@ -7,6 +7,7 @@
 #include <functional>
 #include <future>
 #include <latch>
+#include <semaphore>
 
 #include "base/thread_role.h"
 
@@ -80,6 +81,32 @@ TEST(Scheduler, TimeFollowsShares) {
     std::this_thread::sleep_for(1ms);
   }
   EXPECT_GT(favoured_ns, 3 * ordinary_ns);
+}
+
+TEST(Scheduler, WhatATaskHadWithFewSharesDoesNotCostItsNextCommandTheHeadStart) {
+  std::latch occupied(1), queued(1), done(2);
+  std::counting_semaphore<> turns(0);
+  std::string order;
+  int turn = 0;
+  std::shared_ptr<FunctionTask> task;
+  task = Once([&] {
+    if (++turn == 3) return order += "command ", done.count_down();
+    task->set_shares(turn == 1 ? 1e-6 : 1);
+    std::this_thread::sleep_for(10ms);  // The first of these counts as hours.
+    turns.release();
+  });
+  Scheduler scheduler(1, 1h);
+  for (const Urgency urgency : {Urgency::kBackground, Urgency::kRequest}) {
+    scheduler.Wake(task, {urgency});
+    turns.acquire();
+  }
+  scheduler.Wake(Once([&] { occupied.count_down(), queued.wait(); }), {Urgency::kRequest});
+  occupied.wait();
+  scheduler.Wake(Once([&] { order += "other ", done.count_down(); }), {Urgency::kBackground});
+  scheduler.Wake(task, {Urgency::kCommand});
+  queued.count_down();
+  done.wait();
+  EXPECT_EQ(order, "command other ");
 }
 
 TEST(Scheduler, ALatecomerHasNothingSavedUp) {

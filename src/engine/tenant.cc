@@ -20,8 +20,6 @@ constexpr WallDuration kLinger = microseconds(150);
 constexpr WallDuration kSlowStep = microseconds(1000);
 constexpr GuestDuration kShortestStep = GuestDuration(100);
 constexpr GuestDuration kStepAfterVisit = microseconds(2);
-// A cluster that is being replayed answers nobody, while one that is short of time is only slow.
-constexpr int kReplayShares = 64;
 // A member that waits for this many pages after a rest this long was probably spilled meanwhile.
 constexpr int kColdWaits = 200;
 constexpr WallDuration kLongRest = std::chrono::seconds(2);
@@ -263,7 +261,7 @@ bool Tenant::TurnWindow(Stay& stay) {
   NoteStalled(stalled, wall);
   if (!stalled && !plan.run_until) held_up_ = false;
   visits_held_ = pilot_.replaying();
-  set_shares(pilot_.replaying() ? kReplayShares : 1);
+  set_shares(pilot_.Shares(wall));
   if (plan.run_until || urgency() == Urgency::kRequest) return true;
   if (plan.ask_again) stay.wakeup = {plan.urgency, *plan.ask_again};
   return false;
