@@ -87,5 +87,19 @@ own threads, which `fsync` waits for and which we do not raise. We have not show
 
 Under training load, the second slowest of 100 groups was usable after 660 to 890 ms, against 190 to 280 before. The slow ones came while the host's memory was growing,
 needed only 1 to 3 ms of guest time, and left much of the CPUs idle. We suspected that threads which grow the pool wait for each other in the kernel, since each chunk is a
-change to the address space. Mapping 128 chunks at a time (`experiments/map-many-chunks.patch`) gave a slowest of 228, 359 and 383 ms in three short runs, against 369, 256 and 768.
-That shows nothing, so we left it out. One run without the raised priorities had no slow group, but it came straight after another, on memory that had just been used. The cause is open.
+change to the address space. Mapping 128 chunks at a time gave a slowest of 228, 359 and 383 ms in three short runs, against 369, 256 and 768.
+That shows nothing, so we left it out. One run without the raised priorities had no slow group, but it came straight after another, on memory that had just been used.
+
+The guess was right, and the test was poor. The tail needs memory that the virtual machine has never touched, which a second run on one host no longer has: a new host's slowest
+group took 542 ms, and 174 ms when we ran it again. So we timed the growth alone, with four threads and a GiB of such memory, ten times each way.
+
+| | seconds |
+|---|---|
+| each chunk mapped as it is needed | 1.8 to 2.3, which is what one thread takes |
+| **all mapped beforehand** | 0.46 to 0.66 |
+
+A new chunk joins its neighbour's mapping, and so waits for the 4 ms fault that another thread is taking there. Once a load had used up the pool's spare memory, a group's few hundred
+MiB came at the speed of one thread. [Chunks are now mapped many at a time](../src/pages/chunk_addresses.h). We also tried keeping 3 GiB spare instead of one, and saw no gain for the memory.
+
+Looking at this, we found that six minutes into a training run only 44% of the engine's memory was still in huge pages. What a pruned group left was given back after 20 s, page by page, which
+splits a chunk for good, and the next group had to fault it in again. Spare memory now goes back when it has been unneeded for five minutes, when the budget wants it, or when the last cluster goes.

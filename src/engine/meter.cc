@@ -12,8 +12,9 @@ namespace {
 
 using std::chrono::milliseconds;
 
-// The memory of pruned clusters is kept for this long, since the next group will want it.
-constexpr WallDuration kKeepSpares = std::chrono::seconds(20);
+// The memory of pruned clusters is kept for later groups, until it has gone unneeded for this long.
+// Giving it back breaks up huge pages, and a virtual host is slow to supply it again.
+constexpr WallDuration kKeepSpares = std::chrono::minutes(5);
 constexpr uint64_t kPrefaultStepBytes = 32_MiB;
 
 FileDescriptor OpenStatm(int pid) {
@@ -66,18 +67,20 @@ void Meter::KeepMeasuring(const std::stop_token& stop) {
 // A new group's first writes must not wait for the kernel to find and clear memory.
 void Meter::KeepSpares(const std::stop_token& stop) {
   TakeRole(ThreadRole::kBackground);
-  WallTime last_needed = WallClock::now();
+  WallTime since = WallClock::now();
+  uint64_t unneeded = 0;  // The least surplus since then.
   while (!stop.stop_requested()) {
     const Budget::Usage usage = budget_.usage();
     const uint64_t room = budget_.RoomForSpares(usage);
     const uint64_t wanted = std::min({room / 2, 16 * budget_.reserved_bytes(), 1_GiB});
     const WallTime now = WallClock::now();
-    if (usage.spare_bytes <= wanted + 2 * kPrefaultStepBytes) last_needed = now;
+    const uint64_t surplus = Less(usage.spare_bytes, wanted);
+    unneeded = budget_.reserved_bytes() == 0 ? surplus : std::min(unneeded, surplus);
 
-    if (usage.spare_bytes > wanted + 8_MiB &&
-        (budget_.reserved_bytes() == 0 || now - last_needed > kKeepSpares)) {
-      pool_.Trim(wanted);
-      last_needed = now;
+    if (budget_.reserved_bytes() == 0 || now - since > kKeepSpares) {
+      if (unneeded > 8_MiB) pool_.Trim(usage.spare_bytes - unneeded);
+      since = now;
+      unneeded = UINT64_MAX;
     } else if (usage.spare_bytes + kPrefaultStepBytes / 4 < wanted) {
       pool_.Prefault(std::min(wanted, usage.spare_bytes + kPrefaultStepBytes));
       Measure();

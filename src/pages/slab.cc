@@ -15,18 +15,8 @@ namespace coppice {
 class Slab::Chunk {
  public:
   static Chunk* Map(uint32_t block_bytes) {
-    constexpr uint64_t kSlack = kChunkBytes - kPageBytes;
-    void* mapping = mmap(nullptr, kChunkBytes + kSlack, PROT_READ | PROT_WRITE,
-                         MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-    if (mapping == MAP_FAILED) throw std::bad_alloc();
-    auto* start = static_cast<std::byte*>(mapping);
-    const uint64_t before = -reinterpret_cast<uintptr_t>(start) % kChunkBytes;
-    if (before != 0) munmap(start, before);
-    if (before != kSlack) munmap(start + before + kChunkBytes, kSlack - before);
-    start += before;
-
+    std::byte* start = ChunkAddresses::Get().Take();
     // Without huge pages, each small one must be touched for the accounts to match the kernel's.
-    madvise(start, kChunkBytes, MADV_HUGEPAGE);
     for (uint64_t offset = 0; offset < kChunkBytes; offset += kPageBytes) start[offset] = {};
     return new (start) Chunk(block_bytes);
   }
@@ -37,7 +27,7 @@ class Slab::Chunk {
 
   void Unmap() {
     ASAN_UNPOISON_MEMORY_REGION(this, kChunkBytes);
-    munmap(this, kChunkBytes);
+    ChunkAddresses::Get().GiveBack(reinterpret_cast<std::byte*>(this));
   }
 
   void* Pop() {

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/mutex.h"
+#include "pages/chunk_addresses.h"
 #include "pages/stripe.h"
 
 namespace coppice {
@@ -14,7 +15,7 @@ namespace coppice {
 // a page, so freed blocks are kept for reuse until Trim gives them back. Thread-safe.
 class Slab {
  public:
-  static constexpr uint64_t kChunkBytes = 2 << 20;
+  static constexpr uint64_t kChunkBytes = ChunkAddresses::kChunkBytes;
 
   explicit Slab(uint32_t block_bytes);
   ~Slab();
