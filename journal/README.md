@@ -1,0 +1,77 @@
+# The journal
+
+Each entry is about one choice or one investigation: what we tried, what we measured, and where we
+were wrong. Its figures are those of its day. [The documents](../docs/README.md) say how things are
+now. (The *tree journal*, in etcd, is another thing.)
+
+## Start here
+
+These five explain the three ideas of [the architecture](../ARCHITECTURE.md), and the rest assume them.
+
+1. [Why we built a machine](our-own-machine.md), instead of using one that exists.
+2. [Page trees](page-trees.md), and not `mmap` or `fork()`.
+3. [The cut](the-cut.md): copying five machines that are in the middle of talking.
+4. [What "saved" means](replay-or-write.md): replay from lineage, or write the pages first.
+5. [Testing a system that heals itself](testing-from-outside.md), and the times that it fooled us.
+
+Then take the part that you mean to change. Within each, later entries build on earlier ones.
+
+## The machine
+
+- [Keeping the TLB invisible](the-invisible-tlb.md), since a clone starts with an empty one.
+- [Floating point](floating-point.md) that is the same on every host.
+- [The translator](the-translator.md), and [traces and doors](traces-and-doors.md), which overturned
+  several of its conclusions.
+- [How we know that it is right](testing-the-machine.md), and [fuzzing it](fuzzing-the-machine.md).
+
+## Inside the guests
+
+- [Building an image](image-building.md) for RISC-V without privileges.
+- [systemd, behind a small init](guest-init.md), and [the agent and its channel](guest-agent.md).
+- [What an idle swarm costs](an-idle-swarm.md).
+- [Caching a set-up](caching-set-up.md), entry by entry.
+
+## Clusters, and what a fork does to them
+
+- [How long is a window?](window-length.md) And [cutting in a write storm](cutting-in-a-storm.md),
+  when one takes too long.
+- [Faults live in the switch](faults-in-the-switch.md), and not in `tc` or `iptables`.
+- What becomes of [a running command](a-command-at-the-cut.md) and of
+  [a forwarded connection](connections-at-a-fork.md) at a fork.
+
+## One host
+
+- [How the daemon waits](daemon-concurrency.md), and [its channel to the engine](engine-channel.md).
+- Time: [scheduling and pacing](scheduling.md), [sixty live clusters](sixty-live-clusters.md) on
+  sixteen cores, and [commands on a full host](commands-on-a-full-host.md).
+- Memory: [keeping to the budget](budget.md), [making room](making-room.md), and
+  [six hundred stepped clusters](six-hundred-stepped-clusters.md).
+- [The slowest forks](the-slowest-forks.md), read one by one.
+
+## Losing nothing
+
+- [How the tree lies in etcd](tree-journal-layout.md), and
+  [journalling before each answer](group-commit.md) without a write for each.
+- [A retried command happens once](retries-across-a-crash.md), and gets its result.
+- [The store](the-store.md) of checkpoints.
+- [Resuming etcd without a quorum](resuming-without-a-quorum.md).
+
+## Many hosts
+
+- [Where a group goes](placement.md), and whether a far sibling should
+  [fetch or replay](fetch-or-replay.md).
+- [Three copies](three-copies.md), [losing a host](failover.md), and the [standbys](standbys.md) that
+  shorten its replays.
+- [What coordination costs](the-control-plane.md) as the fleet grows.
+- [What thirty hosts showed](thirty-hosts.md).
+
+## For those who train
+
+- [Judging an outcome](judging-an-outcome.md), and [how much of a reward is noise](reward-noise.md).
+- [A trainer that dies](a-trainer-that-dies.md), and the clusters that it leaves.
+- [Going back](going-back.md) to any moment of a rollout.
+- [One client](one-client-for-threads-and-asyncio.md) for threads and asyncio, and
+  [the web page](the-web-page.md).
+
+[The baseline](baseline.md) is the commit that later work is compared with.
+[experiments/](experiments) has the programs and patches behind the entries' comparisons.
