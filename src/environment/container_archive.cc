@@ -21,6 +21,8 @@ using Json = nlohmann::json;
 constexpr char kOurPlatform[] = "linux/riscv64";
 constexpr int64_t kMaxDocumentBytes = 4_MiB;
 constexpr size_t kMaxDocuments = 4096;
+// A host holds them all at once, at many times their size, and they compress to next to nothing.
+constexpr size_t kMaxTotalBytes = 16_MiB;
 constexpr int kMaxDepth = 100;
 
 // The archive's JSON files. Only their content tells them from layers.
@@ -49,7 +51,8 @@ bool IsTooDeep(std::string_view json) {
 absl::StatusOr<Documents> ReadDocuments(const fs::path& archive) {
   ASSIGN_OR_RETURN(TarReader tar, TarReader::Open(archive));
   Documents documents;
-  while (documents.size() < kMaxDocuments) {
+  size_t total_bytes = 0;
+  while (documents.size() < kMaxDocuments && total_bytes < kMaxTotalBytes) {
     ASSIGN_OR_RETURN(archive_entry* const entry, tar.Next());
     if (entry == nullptr) break;
     if (archive_entry_size(entry) > kMaxDocumentBytes) continue;
@@ -61,6 +64,7 @@ absl::StatusOr<Documents> ReadDocuments(const fs::path& archive) {
     if (IsTooDeep(text)) continue;
     Json document = Json::parse(text, nullptr, /*allow_exceptions=*/false);
     if (document.is_discarded()) continue;
+    total_bytes += text.size();
     documents[fs::path(archive_entry_pathname(entry)).lexically_normal()] = std::move(document);
   }
   return documents;

@@ -51,7 +51,9 @@ class EnvironmentFile : public testing::Test {
   void WriteArchive(const std::string& name, const Files& files) {
     std::filesystem::remove_all(folder_ / "parts");
     for (const auto& [path, content] : files) Write("parts/" + path, content);
-    ASSERT_TRUE(RunProgram({"tar", "-caf", folder_ / name, "-C", folder_ / "parts", "."}).ok());
+    ASSERT_TRUE(
+        RunProgram({"tar", "--sort=name", "-caf", folder_ / name, "-C", folder_ / "parts", "."})
+            .ok());
   }
   absl::StatusOr<Environment> Read(std::string_view text) {
     Write("environment.toml", text);
@@ -163,6 +165,13 @@ TEST_F(EnvironmentFile, AnImageThatCannotRunIsRefusedWithTheReason) {
   }
   Write("app.tar", "some text");
   EXPECT_THAT(Read("images = 'app.tar'").status().ToString(), HasSubstr("not a whole tar archive"));
+}
+
+TEST_F(EnvironmentFile, OnlySoMuchOfAnArchivesJsonIsHeld) {
+  Files files = DockerArchive("riscv64");
+  for (int i = 0; i < 6; ++i) files[fmt::format("a{}", i)] = std::string(3_MiB, ' ') + "[]";
+  WriteArchive("app.tar.gz", files);
+  EXPECT_THAT(Read("images = 'app.tar.gz'").status().ToString(), HasSubstr("no container image"));
 }
 
 TEST_F(EnvironmentFile, IsFoundByNameOrPath) {
