@@ -101,7 +101,7 @@ void MeasureIdling(TestEngine& engine, const Ids& clusters, int seconds) {
 
 void MeasureForks(TestEngine& engine, uint64_t parent, const Settings& settings) {
   engine::Clock clock = settings.stepped ? engine::CLOCK_STEPPED : engine::CLOCK_LIVE;
-  if (settings.paused) clock = engine::CLOCK_UNCHANGED;
+  if (settings.paused) clock = engine::CLOCK_UNSPECIFIED;
   Samples pause, forked, usable, again;
   Totals sum;
   for (int round = 0; round < settings.rounds; ++round) {

@@ -40,7 +40,6 @@ absl::Status Engine::TakeCut(engine::TakeCut request, Responder& responder) {
   ASSIGN_OR_RETURN(const std::shared_ptr<Tenant> parent, tenants_.Find(request.cluster()));
   if (request.cut() != 0) RETURN_IF_ERROR(cuts_.CheckUnused(request.cut()));
   ASSIGN_OR_RETURN(Budget::Reservations reservations, Reserve(request.start(), parent->need()));
-  if (request.pause()) parent->reservation().ShrinkToPaused();
   parent->Post([this, &parent = *parent, request = std::move(request),
                 reservations = std::move(reservations),
                 responder = std::move(responder)](Pilot& pilot) mutable {
@@ -52,7 +51,6 @@ absl::Status Engine::TakeCut(engine::TakeCut request, Responder& responder) {
 Engine::Reply Engine::CutAndStart(const engine::TakeCut& request, Tenant& parent, Pilot& pilot,
                                   Budget::Reservations reservations) {
   const WallTime began = WallClock::now();
-  if (request.pause()) pilot.Control(engine::Control::PAUSE, engine::CLOCK_UNCHANGED);
   ASSIGN_OR_RETURN(Cut cut, pilot.TakeCut());
   if (request.has_start()) CommitPlantedBugs(cut);
   const std::shared_ptr<const HeldCut> held = cuts_.Adopt(std::make_unique<HeldCut>(
@@ -135,8 +133,8 @@ absl::Status Engine::Control(const engine::Control& request, Responder& responde
 
   const auto readings = std::make_shared<ClockReadings>(tenants.size(), std::move(responder));
   for (size_t i = 0; i < tenants.size(); ++i) {
-    tenants[i]->Post([readings, i, run = request.run(), clock = request.clock()](Pilot& pilot) {
-      pilot.Control(run, clock);
+    tenants[i]->Post([readings, i, run = request.run()](Pilot& pilot) {
+      pilot.Control(run);
       readings->Set(i, pilot.position());
     });
   }

@@ -9,6 +9,7 @@
 #include <cstring>
 #include <future>
 
+#include "base/file.h"
 #include "base/invariant.h"
 #include "base/thread_role.h"
 #include "engine/complaints.h"
@@ -80,10 +81,7 @@ absl::StatusOr<int> SpawnChild(const EngineProcess::Options& options,
 
 absl::StatusOr<std::unique_ptr<EngineProcess>> EngineProcess::Spawn(Options options) {
   INVARIANT(options.store != nullptr);
-  if (options.program.empty()) {
-    options.program =
-        std::filesystem::read_symlink("/proc/self/exe").replace_filename("coppice-engine");
-  }
+  if (options.program.empty()) options.program = ProgramFolder() / "coppice-engine";
   ASSIGN_OR_RETURN(SocketPair requests, MakeSocketPair());
   std::unique_ptr<EngineProcess> process(
       new EngineProcess(std::move(options), std::move(requests.ours)));

@@ -37,7 +37,7 @@ Pilot::Pilot(uint64_t id, std::shared_ptr<const HeldCut> origin, engine::Clock c
     : id_(id), channel_(channel), code_cache_(code_cache), origin_(std::move(origin)) {
   gauges_.now = gauges_.done = origin_->cut.instant;
   gauges_.input_count = origin_->position.input_count();
-  if (clock != engine::CLOCK_UNCHANGED) gauges_.clock = clock;
+  if (clock != engine::CLOCK_UNSPECIFIED) gauges_.clock = clock;
   for (size_t i = 0; i < origin_->cut.members.size(); ++i) {
     gauges_.power[i] = origin_->cut.members[i].machine.registers.power;
     inherited_[i] = origin_->cut.members[i].agent.commands_started;
@@ -150,8 +150,7 @@ void Pilot::Submit(engine::Submit::Batch batch) {
   ReadGauges();
 }
 
-void Pilot::Control(engine::Control::Run run, engine::Clock clock) {
-  if (clock != engine::CLOCK_UNCHANGED) gauges_.clock = clock;
+void Pilot::Control(engine::Control::Run run) {
   if (run == engine::Control::PAUSE) gauges_.paused = true;
   if (run == engine::Control::RESUME) {
     gauges_.paused = false;
@@ -230,7 +229,6 @@ void Pilot::Report(engine::Event event) {
   if (replay_ && replay_->request.quiet()) return;
   event.set_cluster(id_);
   *event.mutable_position() = position();
-  event.set_replayed(replaying());
   engine::Report report;
   *report.mutable_event() = std::move(event);
   channel_.Send(report);

@@ -43,7 +43,7 @@ class Pilot {
         CodeCache* code_cache);
 
   void Submit(engine::Submit::Batch batch);
-  void Control(engine::Control::Run run, engine::Clock clock);
+  void Control(engine::Control::Run run);
   void Advance(uint64_t until_ns, Responder responder);
   void Attend(const engine::Attend& attend);
   void OwnCommands(uint32_t machine, uint64_t first_command);

@@ -67,7 +67,7 @@ uint64_t TestEngine::Load(const std::string& checkpoint, uint64_t input_count) {
 TestEngine::Ids TestEngine::NewIds(int count, engine::Clock clock, engine::Start& start) {
   for (int i = 0; i < count; ++i) start.add_clusters(NewId());
   start.set_clock(clock);
-  start.set_stay_paused(clock == engine::CLOCK_UNCHANGED);
+  start.set_stay_paused(clock == engine::CLOCK_UNSPECIFIED);
   return {start.clusters().begin(), start.clusters().end()};
 }
 
@@ -76,7 +76,7 @@ TestEngine::Ids TestEngine::Start(uint64_t cut, int count, engine::Clock clock) 
   request.mutable_start()->set_cut(cut);
   Ids siblings = NewIds(count, clock, *request.mutable_start());
   Must(request);
-  if (clock != engine::CLOCK_UNCHANGED) OrDie(Control(siblings, engine::Control::RESUME));
+  if (clock != engine::CLOCK_UNSPECIFIED) OrDie(Control(siblings, engine::Control::RESUME));
   return siblings;
 }
 
@@ -87,7 +87,7 @@ absl::StatusOr<TestEngine::Forked> TestEngine::Fork(uint64_t parent, int count,
   Forked forked{.siblings = NewIds(count, clock, *request.mutable_take_cut()->mutable_start())};
   ASSIGN_OR_RETURN(const engine::Reply reply, process_->Call(request));
   forked.cut = reply.cut_taken();
-  if (clock != engine::CLOCK_UNCHANGED) {
+  if (clock != engine::CLOCK_UNSPECIFIED) {
     RETURN_IF_ERROR(Control(forked.siblings, engine::Control::RESUME).status());
   }
   return forked;

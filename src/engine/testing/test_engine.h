@@ -46,9 +46,9 @@ class TestEngine final : private BlobStore {
   uint64_t Load(const std::string& checkpoint, uint64_t input_count = 0);
 
   // Without a clock, the siblings stay paused.
-  Ids Start(uint64_t cut, int count, engine::Clock clock = engine::CLOCK_UNCHANGED);
+  Ids Start(uint64_t cut, int count, engine::Clock clock = engine::CLOCK_UNSPECIFIED);
   absl::StatusOr<Forked> Fork(uint64_t parent, int count,
-                              engine::Clock clock = engine::CLOCK_UNCHANGED);
+                              engine::Clock clock = engine::CLOCK_UNSPECIFIED);
   absl::StatusOr<engine::Clocks> Control(const Ids& clusters, engine::Control::Run run);
   absl::StatusOr<engine::Position> Advance(uint64_t cluster, GuestDuration since_power_on);
   void Drop(const Ids& clusters, const Ids& cuts = {});
