@@ -110,11 +110,6 @@ void Transfer(Node node, const std::string& owner, Writes& writes) {
 
 }  // namespace
 
-int64_t NowUnixMs() {
-  using namespace std::chrono;
-  return duration_cast<milliseconds>(system_clock::now().time_since_epoch()).count();
-}
-
 absl::StatusOr<const Node*> FindOwned(const Tree& tree, const std::string& host,
                                       const ClusterId& id) {
   ASSIGN_OR_RETURN(const Node* node, tree.FindLive(id));

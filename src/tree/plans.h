@@ -13,8 +13,6 @@
 
 namespace coppice::tree {
 
-int64_t NowUnixMs();
-
 // A live cluster that `host` owns.
 absl::StatusOr<const Node*> FindOwned(const Tree& tree, const std::string& host,
                                       const ClusterId& id);

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <chrono>
 #include <cstdlib>
 
 #include "tree/keys.h"
@@ -32,6 +33,11 @@ void EraseWithin(Map& map, const ClusterId& id, const Member& member) {
 }
 
 }  // namespace
+
+int64_t NowUnixMs() {
+  using namespace std::chrono;
+  return duration_cast<milliseconds>(system_clock::now().time_since_epoch()).count();
+}
 
 std::vector<std::string> RootsOf(const Checkpoint& checkpoint) {
   if (checkpoint.tasks().empty()) return {checkpoint.manifest()};

@@ -23,6 +23,9 @@ inline PositionKey KeyOf(const Position& position) {
   return {position.instant_ns(), position.inputs()};
 }
 
+// This host's wall clock, in the unit of the journal's records.
+int64_t NowUnixMs();
+
 // The stored objects that it names.
 std::vector<std::string> RootsOf(const Checkpoint& checkpoint);
 

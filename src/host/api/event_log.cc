@@ -31,7 +31,7 @@ uint64_t Before(int64_t journal_revision) {
 v1::Event Missed(uint64_t revision) {
   v1::Event event;
   event.set_revision(revision);
-  event.set_time_us(api::UnixMsNow() * 1000);
+  event.set_time_us(tree::NowUnixMs() * 1000);
   event.set_kind("missed");
   event.set_detail("this host does not remember what came before. List the clusters afresh");
   return event;
@@ -52,7 +52,7 @@ void EventLog::Add(std::string kind, const tree::ClusterId& cluster, const std::
     }
     v1::Event& event = events_.emplace_back();
     event.set_revision(++revision_);
-    event.set_time_us(api::UnixMsNow() * 1000);
+    event.set_time_us(tree::NowUnixMs() * 1000);
     event.set_kind(std::move(kind));
     event.set_host(host);
     event.set_detail(PrintableText(std::move(detail)));

@@ -58,9 +58,4 @@ void PendingGroup::Launch(const tree::Group& recorded) {
   residents_.Launch(std::exchange(own_, {}), settings_, origin_);
 }
 
-absl::Status AsBudgetRefusal(const absl::Status& status) {
-  if (!absl::IsResourceExhausted(status)) return status;
-  return Refusal(v1::Error::BUDGET_EXCEEDED, std::string(status.message()));
-}
-
 }  // namespace coppice

@@ -38,7 +38,4 @@ class PendingGroup {
   std::vector<ResidentPtr> own_;
 };
 
-// Gives an engine's refusal for want of memory its reason, and passes on any other status.
-absl::Status AsBudgetRefusal(const absl::Status& status);
-
 }  // namespace coppice

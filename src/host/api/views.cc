@@ -9,15 +9,11 @@
 
 namespace coppice::api {
 
-int64_t UnixMsNow() {
-  return std::chrono::system_clock::now().time_since_epoch() / std::chrono::milliseconds(1);
-}
-
 void SetTimeToLive(tree::Settings& settings, uint64_t ttl_us) {
   constexpr uint64_t kLongestMs = std::chrono::milliseconds(std::chrono::years(1000)).count();
   const auto ttl_ms = static_cast<int64_t>(std::clamp<uint64_t>(ttl_us / 1000, 1, kLongestMs));
   settings.set_ttl_ms(ttl_us == 0 ? 0 : ttl_ms);
-  settings.set_expires_unix_ms(ttl_us == 0 ? 0 : UnixMsNow() + ttl_ms);
+  settings.set_expires_unix_ms(ttl_us == 0 ? 0 : tree::NowUnixMs() + ttl_ms);
   settings.clear_due_ms();
 }
 

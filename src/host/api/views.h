@@ -9,7 +9,6 @@
 // Between the API's messages and the journal's records.
 namespace coppice::api {
 
-int64_t UnixMsNow();
 // Zero means never.
 void SetTimeToLive(tree::Settings& settings, uint64_t ttl_us);
 

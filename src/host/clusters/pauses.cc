@@ -1,6 +1,6 @@
 #include "host/clusters/pauses.h"
 
-#include "host/api/pending_group.h"
+#include "host/loop/errors.h"
 
 namespace coppice {
 namespace {

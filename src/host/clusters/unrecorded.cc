@@ -1,6 +1,6 @@
 #include "host/clusters/unrecorded.h"
 
-#include "host/api/pending_group.h"
+#include "host/loop/errors.h"
 
 namespace coppice {
 

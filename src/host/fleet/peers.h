@@ -40,7 +40,7 @@ class Peers {
   // It must last as long as the process.
   Peers(const tree::Journal& journal, Credentials credentials);
 
-  // For example, Call("h2", &PeerStub::AsyncReadLoad, {}, {.limit = 1s}). The error is the
+  // For example, Call("h2", &PeerStub::AsyncCut, request, {.limit = 1s}). The error is the
   // handler's own, or Unavailable if the host is down, hangs, or is slower than the terms allow.
   // The call may then have happened or not.
   template <typename Stub, typename Request, typename Reply>

@@ -55,6 +55,11 @@ absl::Status Refusal(Error::Reason reason, const std::string& message) {
   return status;
 }
 
+absl::Status AsBudgetRefusal(const absl::Status& status) {
+  if (!absl::IsResourceExhausted(status)) return status;
+  return Refusal(v1::Error::BUDGET_EXCEEDED, std::string(status.message()));
+}
+
 Error ToError(const absl::Status& status) {
   Error error;
   error.set_reason(ReasonOf(status));

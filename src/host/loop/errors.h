@@ -18,6 +18,9 @@ absl::Status Refuse(v1::Error::Reason reason, fmt::format_string<Arguments...> f
   return Refusal(reason, fmt::format(format, std::forward<Arguments>(arguments)...));
 }
 
+// Gives an engine's refusal for want of memory its reason, and passes on any other status.
+absl::Status AsBudgetRefusal(const absl::Status& status);
+
 // What a client is told of `status`. One that no Refusal made gets the usual reason for its code.
 v1::Error ToError(const absl::Status& status);
 

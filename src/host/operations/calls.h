@@ -20,9 +20,8 @@ class Calls {
   void Note(const Served& call);
 
   google::protobuf::RepeatedPtrField<v1::Bucket> ForkTimes() const;
-  std::vector<prometheus::MetricFamily> Collect() const {
-    return registry_.Collect();
-  }  // Any thread.
+  // For any thread.
+  std::vector<prometheus::MetricFamily> Collect() const { return registry_.Collect(); }
 
  private:
   prometheus::Counter& CountOf(std::string_view method, std::string_view result);
