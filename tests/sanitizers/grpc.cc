@@ -2,6 +2,7 @@
 // These take the place of the few functions through which our data passes from thread to thread
 // inside it. Each tells of the order that gRPC promises, and of no more.
 
+#include <absl/status/status.h>
 #include <dlfcn.h>
 #include <grpc/grpc.h>
 #include <sanitizer/tsan_interface.h>
@@ -18,9 +19,9 @@ Function* Real(const char* symbol) {
 
 // While one lives, nothing that this thread does is watched. gRPC's core calls none of our code,
 // but it does call the C library, and our copies of the templates that we both use.
-struct InsideGrpc {
-  InsideGrpc() { AnnotateIgnoreWritesBegin(__FILE__, __LINE__); }
-  ~InsideGrpc() { AnnotateIgnoreWritesEnd(__FILE__, __LINE__); }
+struct Unwatched {
+  Unwatched() { AnnotateIgnoreWritesBegin(__FILE__, __LINE__); }
+  ~Unwatched() { AnnotateIgnoreWritesEnd(__FILE__, __LINE__); }
 };
 
 grpc_event Completed(grpc_event event) {
@@ -36,7 +37,7 @@ grpc_call_error grpc_call_start_batch(grpc_call* call, const grpc_op* ops, size_
                                       void* reserved) {
   static auto* const real = Real<decltype(grpc_call_start_batch)>(__func__);
   __tsan_release(tag);
-  const InsideGrpc inside;
+  const Unwatched unwatched;
   return real(call, ops, count, tag, reserved);
 }
 
@@ -48,27 +49,27 @@ grpc_call_error grpc_server_request_registered_call(grpc_server* server, void* m
                                                     grpc_completion_queue* for_tag, void* tag) {
   static auto* const real = Real<decltype(grpc_server_request_registered_call)>(__func__);
   __tsan_release(tag);
-  const InsideGrpc inside;
+  const Unwatched unwatched;
   return real(server, method, call, deadline, metadata, payload, for_call, for_tag, tag);
 }
 
 grpc_event grpc_completion_queue_next(grpc_completion_queue* queue, gpr_timespec deadline,
                                       void* reserved) {
   static auto* const real = Real<decltype(grpc_completion_queue_next)>(__func__);
-  const InsideGrpc inside;
+  const Unwatched unwatched;
   return Completed(real(queue, deadline, reserved));
 }
 
 grpc_event grpc_completion_queue_pluck(grpc_completion_queue* queue, void* tag,
                                        gpr_timespec deadline, void* reserved) {
   static auto* const real = Real<decltype(grpc_completion_queue_pluck)>(__func__);
-  const InsideGrpc inside;
+  const Unwatched unwatched;
   return Completed(real(queue, tag, deadline, reserved));
 }
 
 void grpc_channel_destroy(grpc_channel* channel) {
   static auto* const real = Real<decltype(grpc_channel_destroy)>(__func__);
-  const InsideGrpc inside;
+  const Unwatched unwatched;
   real(channel);
 }
 
@@ -80,7 +81,7 @@ struct ExecCtx {
 
 bool ExecCtx::Flush() {
   static auto* const real = Real<bool(ExecCtx*)>("_ZN9grpc_core7ExecCtx5FlushEv");
-  const InsideGrpc inside;
+  const Unwatched unwatched;
   return real(this);
 }
 }  // namespace grpc_core
@@ -94,10 +95,17 @@ struct Queue {
 bool Queue::Step() {
   static auto* const real =
       Real<bool(Queue*)>("_ZN17grpc_event_engine12experimental10ThreadPool5Queue4StepEv");
-  const InsideGrpc inside;
+  const Unwatched unwatched;
   return real(this);
 }
 }  // namespace grpc_event_engine::experimental::ThreadPool
+
+// Copies of an error share its text. Abseil counts them, and frees it, out of sight.
+void absl::Status::UnrefNonInlined(uintptr_t rep) {
+  static auto* const real = Real<void(uintptr_t)>("_ZN4absl7debian36Status15UnrefNonInlinedEm");
+  const Unwatched unwatched;
+  real(rep);
+}
 
 // The C library's functions are watched whoever calls them. These libraries' own locks are not, so
 // each buffer that they pass between their threads would be reported. What our code does to the
