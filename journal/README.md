@@ -18,7 +18,8 @@ Then take the part that you mean to change. Within each, later entries build on 
 
 ## The machine
 
-- [Keeping the TLB invisible](the-invisible-tlb.md), since a clone starts with an empty one.
+- [Keeping the TLB invisible](the-invisible-tlb.md), since a clone starts with an empty one, and
+  [a second TLB](a-second-tlb.md) behind it.
 - [Floating point](floating-point.md) that is the same on every host.
 - [The translator](the-translator.md), and [traces and doors](traces-and-doors.md), which overturned
   several of its conclusions.
@@ -43,10 +44,13 @@ Then take the part that you mean to change. Within each, later entries build on 
 
 - [How the daemon waits](daemon-concurrency.md), and [its channel to the engine](engine-channel.md).
 - Time: [scheduling and pacing](scheduling.md), [sixty live clusters](sixty-live-clusters.md) on
-  sixteen cores, and [commands on a full host](commands-on-a-full-host.md).
+  sixteen cores, [commands on a full host](commands-on-a-full-host.md), and
+  [who falls behind](who-falls-behind.md).
 - Memory: [keeping to the budget](budget.md), [making room](making-room.md), and
   [six hundred stepped clusters](six-hundred-stepped-clusters.md).
 - [The slowest forks](the-slowest-forks.md), read one by one.
+- [Blaming a cluster](blaming-a-cluster.md) whose guest crashes the engine again in every replay.
+- [Sanitizing a whole host](sanitizing-a-host.md), fibers and all.
 
 ## Losing nothing
 
@@ -54,7 +58,8 @@ Then take the part that you mean to change. Within each, later entries build on 
   [journalling before each answer](group-commit.md) without a write for each.
 - [A retried command happens once](retries-across-a-crash.md), and gets its result.
 - [The store](the-store.md) of checkpoints.
-- [Resuming etcd without a quorum](resuming-without-a-quorum.md).
+- [Resuming etcd without a quorum](resuming-without-a-quorum.md), and
+  [the two holes that it left](one-disk-left.md).
 
 ## Many hosts
 
