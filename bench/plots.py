@@ -59,7 +59,10 @@ def series(figure: Figure, runs: Runs) -> None:
     rate.set_title("Rollouts an hour, over the last minute")
     rate.yaxis.set_major_formatter(PLAIN)
 
-    live = [count * share for count, share in zip(column("clusters"), column("live_share"))]
+    if "live_clusters" in run["series"][0]:
+        live = column("live_clusters")
+    else:  # A run from when all clusters had equal shares, and those in a rollout stood for all.
+        live = [count * share for count, share in zip(column("clusters"), column("live_share"))]
     clusters.plot(minutes, column("clusters"), label="all")
     clusters.plot(minutes, live, label="live")
     clusters.set(title="Clusters", ylim=0)

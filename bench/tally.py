@@ -56,6 +56,7 @@ class Tally:
             "ready_ms_each": [round(1000 * each, 1) for each in sorted(self.values("ready"))],
             "hosts": max(self.values("serving_hosts"), default=0),
             "most_clusters": max(self.values("clusters"), default=0),
+            "most_live_clusters": max(self.values("live_clusters"), default=0),
             "most_pressure": round(max(self.values("pressure"), default=0), 2),
             "sent_mib": {
                 "in_all": round(sent_mib),
@@ -78,11 +79,13 @@ class Tally:
         return [{"second": PERIOD_S * (i + 1)} | each._row() for i, each in enumerate(periods)]
 
     def _row(self) -> dict[str, float]:
-        """`live_share` is of the clusters that are in a rollout. What has no samples is NaN."""
+        """`live_share` is of the clusters that are in a rollout, which a full host favours, and
+        `live_clusters` is of them all. What has no samples is NaN."""
         paces = self.values("recent_pace")
         row = {outcome: sum(self.values(outcome)) for outcome in OUTCOMES} | {
             "hosts": min(self.values("serving_hosts"), default=math.nan),
             "clusters": max(self.values("clusters"), default=math.nan),
+            "live_clusters": max(self.values("live_clusters"), default=math.nan),
             "live_share": sum(p >= LIVE_PACE for p in paces) / len(paces) if paces else math.nan,
             "pace": percentile(paces, 50),
         }

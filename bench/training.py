@@ -28,7 +28,7 @@ from typing import Any
 import figures
 from figures import MISS, Traffic, note
 from rollout import Operator, SwarmState
-from tally import Tally
+from tally import LIVE_PACE, Tally
 
 import coppice
 
@@ -36,6 +36,7 @@ BURST_CHANCE, BURST_STEPS = 0.1, 3
 STRAGGLER_CHANCE, STRAGGLER_SLOWNESS = 0.05, 3
 WINNERS = 2
 LOOK_EVERY_S = 2
+LOOKS_A_CENSUS = 4
 PACE_OVER_S = 10
 SHORT = {"commands": [3, 6], "think": 0.5}
 
@@ -194,6 +195,9 @@ def watch(fleet: coppice.Fleet, runs: list[Future[Tally]], tally: Tally) -> None
         try:
             hosts = [host for host in fleet.hosts() if host.serving]
             tally.note("sent_mib", traffic.mib_since_last())
+            if look % LOOKS_A_CENSUS == 0:
+                paces = [each.pace for each in fleet.activity()]
+                tally.note("live_clusters", sum(pace >= LIVE_PACE for pace in paces))
         except coppice.Error as error:
             note(f"cannot see the hosts: {error}")
             hosts = []
