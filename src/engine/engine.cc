@@ -103,7 +103,7 @@ absl::Status Engine::Dispatch(engine::Request& request, Responder& responder) {
       return Later(loads_, responder, [this, load = request.load()] { return Load(load); });
     case Request::kWarm: {
       ASSIGN_OR_RETURN(const auto cut, cuts_.Find(request.warm().cut()));
-      return Later(warming_, responder,
+      return Later(request.warm().part() == engine::Warm::ALL ? guesses_ : warming_, responder,
                    [this, cut, warm = request.warm()] { return Warm(*cut, warm); });
     }
     case Request::kSave: {
@@ -173,7 +173,8 @@ Engine::Reply Engine::ReadStatus(const engine::ReadStatus& request) {
 
 // No request is read meanwhile, so once the work in hand has stopped, nothing moves.
 Engine::Reply Engine::Recount() {
-  for (WorkQueue* queue : {&errands_, &loads_, &peeks_, &warming_, &checkpoints_}) queue->Drain();
+  for (WorkQueue* queue : {&errands_, &loads_, &peeks_, &warming_, &guesses_, &checkpoints_})
+    queue->Drain();
   const Reclaimer::Halt no_reclaiming(reclaimer_);
   const auto no_recalling = recaller_.Halt();
   absl::flat_hash_set<std::shared_ptr<Tenant>> held;

@@ -82,7 +82,8 @@ class Engine {
   WorkQueue errands_{4, ThreadRole::kGuests};  // A client is waiting for these.
   WorkQueue loads_{4, ThreadRole::kPrompt};    // And for these, which are short.
   WorkQueue peeks_{2, ThreadRole::kPrompt};    // Apart, since a load may wait for a peer's peek.
-  WorkQueue warming_{3, ThreadRole::kGuests};
+  WorkQueue warming_{4, ThreadRole::kGuests};
+  WorkQueue guesses_{1, ThreadRole::kGuests};  // These take seconds, and must hold up no loan.
   WorkQueue checkpoints_{3, ThreadRole::kBackground};
   Roster<Tenant> tenants_{"cluster", reaper_};
   Roster<const HeldCut> cuts_{"cut", reaper_};

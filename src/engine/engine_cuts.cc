@@ -57,18 +57,39 @@ Engine::Reply Engine::KeepCut(uint64_t id, Cut cut, uint64_t input_count, Replay
 // A guest that scans its heap would otherwise wait for a hundred pages, one by one, within a step.
 // Every fork and command of its cluster would wait with it.
 Engine::Reply Engine::Warm(const HeldCut& held, const engine::Warm& request) {
-  const std::vector<Hash> only = HashesFromBytes(request.only());
-  const absl::flat_hash_set<Hash> listed(only.begin(), only.end());
-  // A guess about all of it must not crowd out what is in use. Listed pages are few, and known.
+  // A parent that has written far more than this is unlikely to read it all again soon, and the
+  // pages that it does read would queue behind the rest.
+  constexpr uint64_t kMaxGuessedPages = 256_MiB / kPageBytes;
+  const std::vector<Hash> hashes = HashesFromBytes(request.listed());
+  const absl::flat_hash_set<Hash> listed(hashes.begin(), hashes.end());
+  // A guess about all of it must not crowd out what is in use.
   Pager::Warming how = {
-      .limit_bytes = budget_.limit_bytes() / (listed.empty() ? 4 : 2),
+      .limit_bytes = budget_.limit_bytes() / 4,
       .threads = static_cast<size_t>(std::min(scheduler_.slots(), BlobClient::kBulkReaders))};
-  if (!listed.empty()) how.wanted = [&](const Hash& hash) { return listed.contains(hash); };
-  if (request.only_its_own()) {
+  if (request.part() != engine::Warm::ALL) {
     // No allowance covers these, so they must fit in the budget's margin.
     if (budget_.excess_bytes() > 0) return engine::Reply();
-    how.limit_bytes = pool_.used_bytes() + budget_.limit_bytes() / 32;
-    how.max_parents = 1;
+    how.limit_bytes =
+        std::max(pool_.used_bytes() + budget_.limit_bytes() / 32, budget_.limit_bytes() / 2);
+  }
+  const auto is_listed = [&](const Hash& hash) { return listed.contains(hash); };
+  switch (request.part()) {
+    case engine::Warm::LISTED: how.wanted = is_listed; break;
+    case engine::Warm::ITS_OWN:
+      how.max_parents = 1;
+      how.max_pages = budget_.limit_bytes() / 32 / kPageBytes;
+      break;
+    case engine::Warm::FAR:
+      how.only_far = true;
+      how.urgent = is_listed;
+      how.max_pages = kMaxGuessedPages;
+      break;
+    case engine::Warm::AROUND:
+      how.wanted = is_listed;
+      how.with_neighbours = true;
+      how.max_pages = kMaxGuessedPages;
+      break;
+    default: break;
   }
   std::vector<const PageTree*> memories;
   memories.reserve(held.cut.members.size());

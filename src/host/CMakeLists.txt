@@ -25,7 +25,7 @@ coppice_library(host
     storage/borrower.cc storage/copies.cc storage/environment_spreader.cc storage/fleet_store.cc
     storage/frame_cache.cc
     storage/holders.cc storage/lender.cc storage/replicator.cc storage/replicator_repair.cc
-    storage/sources.cc storage/storage.cc storage/store_keeper.cc
+    storage/sources.cc storage/storage.cc storage/store_keeper.cc storage/whereabouts.cc
   DEPS api engine environment peer_api store task_log_records tree Boost::fiber Boost::context
        absl::any_invocable absl::cleanup absl::cord spdlog::spdlog
        health_api http reflection_api absl::time nlohmann_json::nlohmann_json PkgConfig::PROMETHEUS)

@@ -70,6 +70,7 @@ absl::Status Host::Start() {
   Keep("garbage collection", 1s, [this] { return keeper.CollectIfDue(std::shared_ptr(engine)); });
   Keep("storing fetched pages", 500ms, [this] {
     lender.Sweep();
+    borrower.Sweep();
     return Blocking([&] { return storage.fleet().Flush(); });
   });
   Keep("fetching environments", 500ms, [this] { return spreader.FetchDue(); });

@@ -33,7 +33,8 @@ Node* CopyOf(Pool& pool, Node* original, int level) {
     return page;
   }
   if (original == nullptr) return pool.NewNode(level);
-  const Children& children = pool.ChildrenOf(*original);
+  // Whatever is used through the copy is the original's too, and makes that hot.
+  const Children& children = pool.ChildrenOf(pool.NoteUse(*original));
   Node* branch = pool.NewNode(level);
   Children& copies = pool.ChildrenOf(*branch);
   // Each count is in a cache line of its own, and the atomic adds would wait for them one by one.

@@ -4,6 +4,7 @@
 #include <span>
 #include <stdexcept>
 
+#include "base/mutex.h"
 #include "base/status.h"
 #include "pages/blob_store.h"
 #include "pages/state_files.h"
@@ -74,9 +75,13 @@ class Pager {
   struct Warming {
     uint64_t limit_bytes = UINT64_MAX;        // It stops once the pool uses this much.
     std::function<bool(const Hash&)> wanted;  // Which pages and branches. By default, all.
+    bool with_neighbours = false;             // All the pages of a branch that is wanted.
+    std::function<bool(const Hash&)> urgent;  // What is under these branches comes first.
     size_t threads = 1;
     // What sets a tree apart was written lately. What others share and have not needed is cold.
     uint32_t max_parents = UINT32_MAX;
+    bool only_far = false;  // What the store can Get, but does not itself have.
+    uint64_t max_pages = UINT64_MAX;
   };
   void Warm(std::span<const PageTree* const> trees, const Warming& how);
 
@@ -104,6 +109,10 @@ class Pager {
   uint64_t FetchAround(Node& page, const Children& siblings);
   // Returns the first node's body. The others are only wanted if they come easily.
   void* FetchAll(std::span<Node* const> nodes, std::span<const Hash> neighbours = {});
+  // Takes out those that the store has whole.
+  void KeepOnlyFar(std::vector<HeldNode>& nodes);
+  void BeginBatch();
+  void EndBatch();
   // False if it gave up.
   bool FetchInBatches(std::span<const HeldNode> nodes, const Warming& how);
   void* BodyFromBlob(int level, std::string_view blob);
@@ -120,6 +129,11 @@ class Pager {
   BlobStore& store_;
   // Each operation that learns what the store has is a reader, for KeepStored to wait for.
   Epochs transfers_;
+  // Half of the sockets that faults come through, however many trees are being warmed.
+  static constexpr int kMaxBatchesUnderWay = 6;
+  Mutex batches_mutex_;
+  std::condition_variable batch_ended_;
+  int batches_ ABSL_GUARDED_BY(batches_mutex_) = 0;
   std::atomic<size_t> next_shard_{0};
   Counts counts_;
 };

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <list>
 #include <thread>
 
 #include "base/fault_point.h"
@@ -34,6 +35,12 @@ class Pager::Merger {
     HeldNode indexed(pool_, pool_.index_.FindOrInsert(*node));
     if (indexed.get() != node) Reconcile(*indexed.get(), *node);
     return indexed;
+  }
+
+  // A release waits for every running machine to end its step, so threads that merge side by side
+  // leave theirs to one that began before them.
+  void TakeOverReplaced(Merger& later) {
+    std::ranges::copy(std::exchange(later.replaced_, {}), std::back_inserter(replaced_));
   }
 
  private:
@@ -252,21 +259,22 @@ absl::Status Pager::Merge(const StateFiles& files, int threads) try {
       if (threads > 1) AddUnmerged(pool_, tree->root(), parts);
     }
   }
+  Merger merger(*this);
   std::atomic<size_t> next = 0;
+  std::list<Merger> mergers;
   std::vector<std::jthread> workers;
   while (workers.size() < std::min<size_t>(threads, parts.size())) {
-    workers.emplace_back([&] {
+    workers.emplace_back([&, own = &mergers.emplace_back(*this)] {
       try {
-        Merger merger(*this);
-        for (size_t i = next++; i < parts.size(); i = next++) merger.Merge(parts[i].get());
+        for (size_t i = next++; i < parts.size(); i = next++) own->Merge(parts[i].get());
       } catch (const PageUnavailable&) {
         next = parts.size();  // The pass below reports it, if it lasts.
       }
     });
   }
   workers.clear();
+  for (Merger& finished : mergers) merger.TakeOverReplaced(finished);
 
-  Merger merger(*this);
   for (Node* root : roots) merger.Merge(root);
   return absl::OkStatus();
 } catch (const PageUnavailable& unavailable) {

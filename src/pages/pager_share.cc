@@ -1,8 +1,7 @@
 // Letting another pool open trees that are only in this one.
 
-#include <absl/container/flat_hash_map.h>
-
 #include <algorithm>
+#include <climits>
 
 #include "pages/merkle.h"
 #include "pages/pager.h"
@@ -53,34 +52,34 @@ std::vector<std::string> Pager::Peek(std::span<const Hash> hashes) {
 }
 
 std::vector<Hash> Pager::Hottest(const StateFiles& files, size_t limit) {
-  // A branch's own age says little, since the first write below it leaves it behind. So every page
-  // is looked at, and a branch is as young as its youngest.
-  absl::flat_hash_map<Node*, uint16_t> ages;
-  uint16_t youngest = UINT16_MAX;
-  const auto is_hot = [&](uint16_t age) { return age < UINT16_MAX && age - kHotTicks <= youngest; };
-  const auto visit = [&](const auto& self, Node* node) -> uint16_t {
+  const Pool::Access access(pool_);
+  std::vector<Node*> roots;
+  int oldest_hot = UINT16_MAX;
+  for (const auto& [name, file] : files) {
+    const auto* tree = std::get_if<PageTree>(&file);
+    if (tree == nullptr || tree->root() == nullptr) continue;
+    roots.push_back(tree->root());
+    oldest_hot = std::min(oldest_hot, AgeOf(*tree->root()) + kHotTicks);
+  }
+  // A cold branch has no hot pages. But the first write below one leaves it behind, so a warm one
+  // is as young as its youngest page.
+  std::vector<std::tuple<int, int, Node*>> ranked;
+  const auto visit = [&](const auto& self, Node* node) -> int {
     const void* body = node == nullptr ? nullptr : node->body.load();
-    if (body == nullptr) return UINT16_MAX;
-    uint16_t age = node->level == 0 ? AgeOf(*node) : UINT16_MAX;
+    if (body == nullptr || AgeOf(*node) > oldest_hot) return INT_MAX;
+    int age = node->level == 0 ? AgeOf(*node) : INT_MAX;
     if (node->level > 0) {
       const auto& children = *static_cast<const Children*>(body);
       for (const auto& child : children) __builtin_prefetch(child.load(std::memory_order_relaxed));
       for (Node* child : children) age = std::min(age, self(self, child));
     }
-    youngest = std::min(youngest, age);
-    if (is_hot(age)) ages.emplace(node, age);
+    if (age != INT_MAX) ranked.emplace_back(age, -node->level, node);
     return age;
   };
-  const Pool::Access access(pool_);
-  for (const auto& [name, file] : files) {
-    if (const auto* tree = std::get_if<PageTree>(&file)) visit(visit, tree->root());
-  }
+  for (Node* root : roots) visit(visit, root);
 
-  std::vector<std::tuple<uint16_t, int, Node*>> ranked;
-  for (const auto& [node, age] : ages) {
-    if (is_hot(age)) ranked.emplace_back(age, -node->level, node);
-  }
   std::ranges::sort(ranked);
+  ranked.erase(std::ranges::unique(ranked).begin(), ranked.end());
   ranked.resize(std::min(ranked.size(), limit));
   std::vector<Hash> hashes;
   hashes.reserve(ranked.size());

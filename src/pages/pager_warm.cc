@@ -1,5 +1,6 @@
 // Filling trees ahead of need.
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <thread>
@@ -7,6 +8,17 @@
 #include "pages/pager.h"
 
 namespace coppice {
+namespace {
+
+void PutFirst(std::vector<HeldNode>& nodes, const std::function<bool(const Hash&)>& urgent) {
+  std::vector<HeldNode> others;
+  for (HeldNode& node : std::exchange(nodes, {})) {
+    (node->Is(Node::kHashed) && urgent(node->hash) ? nodes : others).push_back(std::move(node));
+  }
+  for (HeldNode& node : others) nodes.push_back(std::move(node));
+}
+
+}  // namespace
 
 // A level at a time, so that branches come in batches too, and what trees share is fetched once.
 void Pager::Warm(std::span<const PageTree* const> trees, const Warming& how) try {
@@ -14,11 +26,18 @@ void Pager::Warm(std::span<const PageTree* const> trees, const Warming& how) try
   absl::flat_hash_set<Node*> listed;
   const auto list = [&](Node* node) {
     if (node == nullptr) return;
-    if (node->IsResident() ? node->level == 0 : how.wanted && !how.wanted(node->hash)) return;
+    if (node->level == 0 && node->IsResident()) return;
+    const bool comes_along = how.with_neighbours && node->level == 0;
+    if (how.wanted && !comes_along && node->Is(Node::kHashed) && !how.wanted(node->hash)) return;
     if (listed.insert(node).second) level.emplace_back(pool_, Pool::Acquire(node));
   };
   for (const PageTree* tree : trees) list(tree->root());
-  while (!level.empty() && FetchInBatches(level, how)) {
+  while (!level.empty()) {
+    if (how.only_far) KeepOnlyFar(level);
+    if (how.urgent && !level.empty() && level.front()->level > 0) PutFirst(level, how.urgent);
+    // A level of branches is a thirtieth as long as the one below it.
+    while (level.size() > how.max_pages) level.pop_back();
+    if (!FetchInBatches(level, how)) return;
     listed.clear();
     for (const HeldNode& node : std::exchange(level, {})) {
       if (node->level == 0) continue;
@@ -33,6 +52,36 @@ void Pager::Warm(std::span<const PageTree* const> trees, const Warming& how) try
 } catch (const PageUnavailable&) {
 }
 
+void Pager::KeepOnlyFar(std::vector<HeldNode>& nodes) {
+  std::vector<HeldNode> far;
+  for (std::span rest(nodes); !rest.empty();) {
+    const std::span batch = rest.first(std::min(rest.size(), BlobStore::kMaxHashesPerCall));
+    rest = rest.subspan(batch.size());
+    std::vector<Hash> hashes;
+    for (const HeldNode& node : batch) {
+      hashes.push_back(node->Is(Node::kHashed) ? node->hash : kHoleHash);
+    }
+    const absl::StatusOr<std::vector<bool>> has = store_.Has(hashes);
+    if (!has.ok() || has->size() != batch.size()) break;
+    for (size_t i = 0; i < batch.size(); ++i) {
+      if (!(*has)[i]) far.push_back(std::move(batch[i]));
+    }
+  }
+  nodes = std::move(far);
+}
+
+void Pager::BeginBatch() {
+  Lock lock(batches_mutex_);
+  while (batches_ == kMaxBatchesUnderWay) lock.Wait(batch_ended_);
+  ++batches_;
+}
+
+void Pager::EndBatch() {
+  const Lock lock(batches_mutex_);
+  --batches_;
+  batch_ended_.notify_one();
+}
+
 bool Pager::FetchInBatches(std::span<const HeldNode> nodes, const Warming& how) {
   constexpr size_t kBatch = 128;
   constexpr uint16_t kAgeOfAGuess = 100;
@@ -40,6 +89,8 @@ bool Pager::FetchInBatches(std::span<const HeldNode> nodes, const Warming& how) 
   std::atomic<bool> given_up = false;
   const auto work = [&] {
     for (size_t first = 0; !given_up && (first = next.fetch_add(kBatch)) < nodes.size();) {
+      BeginBatch();
+      const absl::Cleanup done = [this] { EndBatch(); };
       std::vector<Node*> absent;
       for (const HeldNode& node : nodes.subspan(first, std::min(nodes.size() - first, kBatch))) {
         if (!node->IsResident()) absent.push_back(node.get());

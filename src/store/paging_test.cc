@@ -53,6 +53,27 @@ TEST_F(PagingTest, WarmingFillsATreeUpToALimit) {
   EXPECT_EQ(MemoryOf(files).pages_allocated(), 0);
 }
 
+TEST_F(PagingTest, WarmingBringsNeighboursAndBeginsWithWhatIsUrgent) {
+  const std::string bytes = Noise(8_MiB);
+  const Hash checkpoint = pager_->Save(FilesOf(bytes)).value();
+  Restart();
+  StateFiles files = pager_->Open(checkpoint).value();
+  const PageTree* tree = &MemoryOf(files);
+  const auto read = [&](uint64_t page) {
+    std::byte byte{};
+    tree->Read(page * kPageBytes, {&byte, 1});
+  };
+  read(1500);
+  const std::vector<Hash> hot = pager_->Hottest(files, 100);
+  const auto is_hot = [&](const Hash& hash) { return std::ranges::count(hot, hash) > 0; };
+
+  pager_->Warm({&tree, 1}, {.urgent = is_hot, .max_pages = 8});
+  read(1500 / kFanout * kFanout);
+  EXPECT_EQ(pool_.frame_count(), 1 + 8);
+  pager_->Warm({&tree, 1}, {.wanted = is_hot, .with_neighbours = true});
+  EXPECT_EQ(pool_.frame_count(), kFanout);
+}
+
 TEST_F(PagingTest, WarmingItsOwnLeavesWhatAnotherTreeShares) {
   std::string bytes = Noise(8_MiB);
   const Hash first = pager_->Save(FilesOf(bytes)).value();

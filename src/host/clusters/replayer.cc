@@ -39,10 +39,7 @@ void WarmFor(const tree::Recipe& recipe, const Waypoint& start) {
   constexpr uint64_t kShortReplayNs = 1'000'000'000;
   if (recipe.segments.back().end.instant_ns() < start.position.instant_ns() + kShortReplayNs)
     return;
-  engine::Request request;
-  request.mutable_warm()->set_cut(start.cut->id());
-  request.mutable_warm()->set_only_its_own(true);
-  start.cut->engine()->Call(std::move(request)).IgnoreError();
+  Warm(start, engine::Warm::ITS_OWN);
 }
 
 }  // namespace

@@ -37,10 +37,11 @@ absl::StatusOr<Waypoint> LoadWaypoint(const std::shared_ptr<EngineLink>& engine,
 }
 
 // If the engine has stopped, whatever uses the cut next will say so.
-void Warm(const Waypoint& cut, const std::string& only) {
+void Warm(const Waypoint& cut, engine::Warm::Part part, const std::string& listed) {
   engine::Request request;
   request.mutable_warm()->set_cut(cut.cut->id());
-  request.mutable_warm()->set_only(only);
+  request.mutable_warm()->set_part(part);
+  request.mutable_warm()->set_listed(listed);
   cut.cut->engine()->Call(std::move(request)).IgnoreError();
 }
 

@@ -26,8 +26,9 @@ absl::StatusOr<Waypoint> LoadWaypoint(const std::shared_ptr<EngineLink>& engine,
                                       const std::string& manifest, uint64_t inputs,
                                       const std::string& tasks, uint64_t replay_cost_ns = 0);
 
-// Has the engine fetch its memory ahead of need: all of it, or `only` the blobs with these hashes.
-void Warm(const Waypoint& cut, const std::string& only = "");
+// Has the engine fetch its memory ahead of need.
+void Warm(const Waypoint& cut, engine::Warm::Part part = engine::Warm::ALL,
+          const std::string& listed = "");
 
 // Starts `cluster` there, paused. It was admitted once, so the budget does not refuse it now.
 absl::Status StartAgain(Resident& cluster, const Waypoint& from, const tree::Settings& settings);

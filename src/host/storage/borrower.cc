@@ -14,7 +14,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr size_t kHotFetchers = 3;  // Enough to fill a link, while others hash and compress.
-// The siblings' first commands have the link to themselves.
+// What the siblings are likely to need has the link to itself.
 constexpr auto kRestBeforeTheRest = 1s;
 constexpr auto kRenewEvery = 1s;
 constexpr auto kShunFailedLoan = 2s;
@@ -28,6 +28,10 @@ peer::CutName NameOf(const tree::ClusterId& id, const tree::Position& position) 
   return name;
 }
 
+bool HasDescendants(const tree::Tree& tree, const tree::ClusterId& id) {
+  return tree.Find(id) != nullptr && !tree.Children(id).empty();
+}
+
 // Their hashes are computed, so a wrong one is merely a blob that nothing names.
 std::vector<FramedBlob> LooseBlobs(peer::Loan& loan) {
   std::vector<FramedBlob> blobs;
@@ -38,6 +42,16 @@ std::vector<FramedBlob> LooseBlobs(peer::Loan& loan) {
     blobs.push_back({hash, *std::move(blob), std::move(frame)});
   }
   return blobs;
+}
+
+// No list foresees much of what a busy guest touches next, and a page that it waits for costs
+// thirty that come in batches. So whatever else this host lacks follows at once, and then what is
+// on its disk.
+void FetchAhead(const Waypoint& cut, const std::string& hot) {
+  Warm(cut, engine::Warm::LISTED, hot);
+  if (BugPlanted("data.fetch_only_on_demand") || BugPlanted("data.fetch_too_late")) return;
+  Warm(cut, engine::Warm::FAR, hot);
+  Warm(cut, engine::Warm::AROUND, hot);
 }
 
 }  // namespace
@@ -100,7 +114,11 @@ absl::Status Borrower::Open(const std::shared_ptr<EngineLink>& engine, Loan& loa
     fleet.sources().Suggest(host);
   }
   fleet.sources().Suggest(loan.lender);
-  fleet.Accept(Blocking([&] { return LooseBlobs(terms); }));
+  fleet.Accept(Blocking([&] {
+    std::vector<FramedBlob> blobs = LooseBlobs(terms);
+    fleet.sources().NoteSender(blobs, loan.lender);
+    return blobs;
+  }));
   if (BugPlanted("data.nothing_is_hot")) terms.clear_hot();
   Spawn([this, lender = loan.lender, hot = terms.hot(), hold] { FetchHot(lender, hot); });
 
@@ -111,7 +129,7 @@ absl::Status Borrower::Open(const std::shared_ptr<EngineLink>& engine, Loan& loa
       (!recorded.empty() && cut.position.fingerprint() != recorded)) {
     return absl::DataLossError("it is not the cut that the journal records");
   }
-  if (!terms.hot().empty()) Spawn([cut, hot = terms.hot()] { Warm(cut, hot); });
+  if (!terms.hot().empty()) Spawn([cut, hot = terms.hot()] { FetchAhead(cut, hot); });
   loan.manifest = terms.manifest();
   loan.cut = std::move(cut);
   return absl::OkStatus();
@@ -174,7 +192,14 @@ void Borrower::KeepRenewing(Loan& loan) {
     Renew(loan).IgnoreError();
     Sleep(kRenewEvery);
   } while (loan.fetching || loan.cut->cut.use_count() > 1);
+  if (!loan.siblings.empty()) last_ended_ = {loan.cluster, loan.cut->cut};
   loan.cut.reset();
+}
+
+void Borrower::Sweep() {
+  const bool goes_on = journal_.Read(
+      [&](const tree::Tree& tree) { return HasDescendants(tree, last_ended_.cluster); });
+  if (!goes_on) last_ended_ = {};
 }
 
 // A descendant on a third host counts, since it finds here what it lacks.
@@ -191,8 +216,8 @@ std::set<std::string> Borrower::Roots() const {
   return journal_.Read([&](const tree::Tree& tree) {
     std::set<std::string> roots;
     for (const std::shared_ptr<Loan>& loan : loans_) {
-      if (loan->manifest.empty() || tree.Find(loan->cluster) == nullptr) continue;
-      if (!tree.Children(loan->cluster).empty()) roots.insert(loan->manifest);
+      if (!loan->manifest.empty() && HasDescendants(tree, loan->cluster))
+        roots.insert(loan->manifest);
     }
     return roots;
   });

@@ -11,8 +11,8 @@
 namespace coppice {
 
 // Opens cuts that other hosts have offered, which spares this one a replay. A cut opens before any
-// of its pages have come: the hot ones are fetched at once, others when a machine needs them, and
-// the rest in the background, after which the lender is no longer needed.
+// of its pages have come: its memory is fetched at once, hot pages first, or when a machine needs
+// it. The rest comes in the background, after which the lender is no longer needed.
 class Borrower {
  public:
   // `recompute` replays a cut and saves it, for when its lender is lost with pages yet to send.
@@ -33,6 +33,8 @@ class Borrower {
   // The checkpoints of the latest loans. The next generation's cut will share most of its pages
   // with one of them, so the store keeps them even if no cluster here does.
   std::set<std::string> Roots() const;
+  // The very latest stays in RAM too, until this finds that its line has ended.
+  void Sweep();
 
   uint64_t borrowed() const { return borrowed_; }
   size_t open_loans() const;
@@ -63,6 +65,11 @@ class Borrower {
 
   std::deque<std::shared_ptr<Loan>> loans_;  // The latest first.
   Turns turns_;                              // By cluster and position.
+  // Without it, a host that is empty between two groups would read gigabytes from disk for each.
+  struct {
+    tree::ClusterId cluster;
+    std::shared_ptr<const HeldCut> cut;
+  } last_ended_;
   uint64_t borrowed_ = 0;
 };
 

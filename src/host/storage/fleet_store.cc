@@ -10,8 +10,8 @@ namespace {
 
 constexpr size_t kReadAhead = 7;        // More saved no round trips, and cost bytes.
 constexpr uint64_t kPackBytes = 8_MiB;  // Before compression.
-// With this much waiting for the disk, faults wait for it too.
-constexpr uint64_t kMaxArrivedBytes = 32_MiB;
+// With this much waiting for the disk, fetches wait for it too.
+constexpr uint64_t kMaxArrivedBytes = 160_MiB;
 
 }  // namespace
 

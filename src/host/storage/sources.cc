@@ -28,15 +28,25 @@ std::vector<std::string> Sources::suggested() const {
   return {suggested_.begin(), suggested_.end()};
 }
 
+void Sources::NoteSender(std::span<const FramedBlob> blobs, const std::string& host) {
+  for (const FramedBlob& framed : blobs) {
+    const absl::StatusOr<std::vector<Hash>> named = ReferencesOf(framed.blob);
+    if (named.ok() && !named->empty()) whereabouts_.Note(*named, host);
+  }
+}
+
 std::vector<FramedBlob> Sources::Fetch(std::vector<Hash> hashes, const std::string& first) {
   std::vector<FramedBlob> found;
+  const std::string likeliest =
+      first.empty() && !hashes.empty() ? whereabouts_.Guess(hashes.front()) : first;
   for (const WallClock::duration limit : kLimitOfRound) {
-    for (const std::string& host : Candidates(first)) {
+    for (const std::string& host : Candidates(likeliest)) {
       if (hashes.empty()) return found;
       if (WouldBeSilent(host, limit)) continue;
       const size_t found_before = found.size();
       const WallClock::time_point began = WallClock::now();
       if (Ask(host, limit, hashes, found)) {
+        NoteSender(std::span(found).subspan(found_before), host);
         if (first.empty() && found.size() > found_before) Suggest(host);
       } else if (WallClock::now() - began >= limit / 2) {
         const Lock lock(mutex_);

@@ -8,12 +8,14 @@
 
 #include "host/fleet/peers.h"
 #include "host/storage/traffic.h"
+#include "host/storage/whereabouts.h"
 #include "store/frame.h"
 
 namespace coppice {
 
-// Finds blobs on other hosts. A hash says nothing about where its blob is, so it asks those that
-// were named or were useful lately, and then everyone. Thread-safe, and Fetch blocks.
+// Finds blobs on other hosts. A hash says nothing about where its blob is, so it asks the host
+// whose branch named it, those that were suggested or useful lately, and then everyone.
+// Thread-safe, and Fetch blocks.
 class Sources {
  public:
   Sources(Peers& peers, Traffic& traffic) : peers_(peers), traffic_(traffic) {}
@@ -21,6 +23,9 @@ class Sources {
   // Says that a host has something that is about to be needed.
   void Suggest(const std::string& host);
   std::vector<std::string> suggested() const;
+
+  // Says that a host sent these, and so is likely to have all that they name.
+  void NoteSender(std::span<const FramedBlob> blobs, const std::string& host);
 
   // Those that anyone has, verified. It asks `first` first, if that is not empty.
   std::vector<FramedBlob> Fetch(std::vector<Hash> hashes, const std::string& first);
@@ -40,6 +45,7 @@ class Sources {
 
   Peers& peers_;
   Traffic& traffic_;
+  Whereabouts whereabouts_;
 
   mutable Mutex mutex_;
   std::deque<std::string> suggested_ ABSL_GUARDED_BY(mutex_);  // The latest first.
