@@ -19,6 +19,7 @@ namespace fs = std::filesystem;
 constexpr uint64_t kMaxBytes = 8_GiB;
 
 fs::path Root() { return CacheFolder() / "environments"; }
+fs::path Bundle() { return ShareFolder() / "booted"; }
 
 uint64_t BytesIn(const fs::path& folder) {
   uint64_t bytes = 0;
@@ -83,10 +84,15 @@ absl::StatusOr<std::string> KeyOf(const Environment& environment) {
 
 std::optional<fs::path> Find(const std::string& key) {
   std::error_code ignored;
-  for (const fs::path& root : {Root(), ShareFolder() / "booted"}) {
+  for (const fs::path& root : {Root(), Bundle()}) {
     if (fs::exists(root / key / "record", ignored)) return root / key;
   }
   return std::nullopt;
+}
+
+bool IsBundled(const std::string& key) {
+  std::error_code ignored;
+  return fs::exists(Bundle() / key / "record", ignored);
 }
 
 absl::StatusOr<FileDescriptor> TryLock(const std::string& key) {

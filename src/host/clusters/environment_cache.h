@@ -19,6 +19,7 @@ std::vector<std::string> ImageCommand(const Environment& environment);
 // build one can still use a cut that was booted elsewhere.
 absl::StatusOr<std::string> KeyOf(const Environment& environment);
 std::optional<std::filesystem::path> Find(const std::string& key);
+bool IsBundled(const std::string& key);
 
 // For whoever boots it, so that the others can wait for the result. Unavailable if it is held.
 absl::StatusOr<FileDescriptor> TryLock(const std::string& key);

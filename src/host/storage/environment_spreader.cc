@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "host/clusters/environment_cache.h"
 #include "host/storage/holders.h"
 
 namespace coppice {
@@ -29,6 +30,7 @@ absl::Status EnvironmentSpreader::FetchDue() {
       continue;
     }
     if (!wanted) continue;
+    if (!missed_since_.contains(manifest) && Unbundle(environment)) continue;
     const auto since = missed_since_.try_emplace(manifest, WallClock::now()).first->second;
     missed_since[manifest] = since;
 
@@ -47,6 +49,15 @@ absl::Status EnvironmentSpreader::FetchDue() {
   missed_since_ = std::move(missed_since);
   held_ = held;
   return status;
+}
+
+bool EnvironmentSpreader::Unbundle(const tree::Environment& environment) {
+  const Storage::Hold hold = storage_.TakeHold();
+  const bool copied = Blocking([&] {
+    return environment_cache::IsBundled(environment.key()) &&
+           environment_cache::CopyOut(environment.key(), storage_.store()).ok();
+  });
+  return copied && storage_.Has(environment.checkpoint().manifest());
 }
 
 std::string EnvironmentSpreader::HostAbove(const std::string& manifest) const {

@@ -10,8 +10,9 @@ namespace coppice {
 // Fetches each of the fleet's environments before this host needs it, since nearly every cut that
 // it will be asked to run shares most of its pages with one.
 //
-// For each environment the hosts form a binary tree, and each waits for the one above it. So a host
-// feeds two others at most, and all of them have it after as many transfers as the tree is deep.
+// One that came with the package is copied from there. For any other the hosts form a binary tree,
+// and each waits for the one above it. So a host feeds two others at most, and all of them have it
+// after as many transfers as the tree is deep.
 class EnvironmentSpreader {
  public:
   EnvironmentSpreader(const tree::Journal& journal, Storage& storage, Copies& copies)
@@ -22,6 +23,8 @@ class EnvironmentSpreader {
   size_t held() const { return held_; }
 
  private:
+  // Whether this host's own package had it.
+  bool Unbundle(const tree::Environment& environment);
   // Empty for the host at the top.
   std::string HostAbove(const std::string& manifest) const;
 
