@@ -91,15 +91,8 @@ absl::StatusOr<tree::Checkpoint> Checkpointer::Write(const Waypoint& cut, bool b
 absl::Status Checkpointer::Record(const tree::ClusterId& id, tree::Checkpoint& checkpoint) {
   const WallClock::time_point began = WallClock::now();
   const std::vector<std::string> roots = tree::RootsOf(checkpoint);
-  // Hosts that run children of this very cut are fetching it anyway.
-  std::vector<std::string> preferred;
-  journal_.Read([&](const tree::Tree& tree) {
-    for (const tree::ClusterId& child_id : tree.Children(id)) {
-      const tree::Node& child = *tree.Find(child_id);
-      if (tree::KeyOf(child.origin()) != tree::KeyOf(checkpoint.position())) continue;
-      preferred.push_back(child.owner());
-    }
-  });
+  const std::vector<std::string> preferred = journal_.Read(
+      [&](const tree::Tree& tree) { return holders::Nearest(tree, id, checkpoint.position()); });
   ASSIGN_OR_RETURN(const Replicator::Spread spread, Replicate(roots, preferred));
   checkpoint.mutable_hosts()->Assign(spread.hosts.begin(), spread.hosts.end());
   sent_bytes_ += spread.sent_bytes;

@@ -27,6 +27,37 @@ std::vector<std::string> From(const tree::Tree& tree, const std::string& host) {
   return hosts;
 }
 
+std::vector<std::string> Of(const tree::Tree& tree, const tree::ClusterId& id) {
+  std::vector<std::string> hosts;
+  const tree::Node* node = tree.Find(id);
+  if (node == nullptr) return hosts;
+  if (const tree::Standby* standby = tree.FindStandby(id)) hosts.push_back(standby->host());
+  // A root starts out with its environment's, which every host has.
+  const tree::Checkpoint* latest = tree.LatestCheckpoint(id);
+  if (latest != nullptr && tree::KeyOf(latest->position()) > tree::KeyOf(node->origin())) {
+    hosts.insert(hosts.end(), latest->hosts().begin(), latest->hosts().end());
+  }
+  return hosts;
+}
+
+std::vector<std::string> Nearest(const tree::Tree& tree, const tree::ClusterId& id,
+                                 const tree::Position& position) {
+  std::vector<std::string> hosts;
+  const auto add_children = [&](const tree::ClusterId& parent, const tree::Position& origin) {
+    for (const tree::ClusterId& child_id : tree.Children(parent)) {
+      const tree::Node& child = *tree.Find(child_id);
+      if (tree::KeyOf(child.origin()) == tree::KeyOf(origin)) hosts.push_back(child.owner());
+    }
+  };
+  add_children(id, position);
+  std::ranges::copy(Of(tree, id), std::back_inserter(hosts));
+  if (const tree::Node* node = tree.Find(id); node != nullptr && !node->parent_id().empty()) {
+    add_children(node->parent_id(), node->origin());
+    std::ranges::copy(Of(tree, node->parent_id()), std::back_inserter(hosts));
+  }
+  return hosts;
+}
+
 void Rank(const std::string& root, std::vector<std::string>& hosts) {
   std::map<Hash, std::string> ranked;
   for (std::string& host : hosts) {

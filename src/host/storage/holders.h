@@ -16,6 +16,13 @@ size_t Wanted(const tree::Tree& tree);
 // copies go to the first of them, which have its earlier ones, so only what changed is sent.
 std::vector<std::string> From(const tree::Tree& tree, const std::string& host);
 
+// The hosts that were given the cluster's standby and its latest checkpoint.
+std::vector<std::string> Of(const tree::Tree& tree, const tree::ClusterId& id);
+// Those that are likely to lack least of its cut at this position, the likeliest first: hosts of
+// that cut's children, of its earlier cuts, of its siblings, and of its parent's cuts.
+std::vector<std::string> Nearest(const tree::Tree& tree, const tree::ClusterId& id,
+                                 const tree::Position& position);
+
 // An order of hosts that is different for each object, and that every host agrees on for ever.
 void Rank(const std::string& root, std::vector<std::string>& hosts);
 

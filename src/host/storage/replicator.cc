@@ -51,8 +51,9 @@ absl::StatusOr<Replicator::Spread> Replicator::Replicate(const std::vector<std::
     if (!tree.IsDrained(self)) spread.hosts.push_back(self);
     return holders::From(tree, self);
   });
-  std::ranges::stable_partition(
-      candidates, [&](const std::string& host) { return std::ranges::count(preferred, host) > 0; });
+  std::ranges::stable_sort(candidates, {}, [&](const std::string& host) {
+    return std::ranges::find(preferred, host) - preferred.begin();
+  });
   const absl::Status refused = AddCopies(roots, self, std::move(candidates), spread);
   if (spread.hosts.size() < CopiesNeeded(need)) {
     return absl::UnavailableError(fmt::format("only {} of {} copies could be made: {}",

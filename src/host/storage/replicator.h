@@ -37,7 +37,7 @@ class Replicator {
 
   // Unavailable unless enough hosts are alive.
   absl::Status CheckHosts(Need need) const;
-  // Has this host and others make them whole. `preferred` are hosts that may have much of them.
+  // Has this host and others make them whole. `preferred` may have much of them, the best first.
   absl::StatusOr<Spread> Replicate(const std::vector<std::string>& roots, Need need,
                                    const std::vector<std::string>& preferred = {});
   // Has just one other host make them whole, from what this one stores or lends.
