@@ -69,8 +69,9 @@ def restart(local: LocalFleet, host: str, **env: str) -> None:
 
 @pytest.fixture(scope="module")
 def local() -> Iterator[LocalFleet]:
-    # On a busy machine, a sound host would now and then be passed over as one that hangs.
-    env = {"COPPICE_PLANT": "seating.lenient"}
+    # On a busy machine, a sound host would now and then be passed over as one that hangs. And a
+    # slow test would see its clusters settle, and leave more than SEATS.
+    env = {"COPPICE_PLANT": "seating.lenient,seating.always_new"}
     with LocalFleet(memory="8GiB", hosts=len(HOSTS), threads=4, env=env) as local:
         yield local
 
@@ -303,6 +304,14 @@ def test_a_busy_host_takes_fewer_than_its_memory_would_hold(fleet, base):
     base.exec("while :; do :; done </dev/null >/dev/null 2>&1 &")
     eventually(lambda: host_named(fleet, "h0").pressure > 0.5, "the load shows")
     assert hosts_of(base.fork(3)).get("h0", 0) <= 1
+
+
+def test_clusters_that_have_stayed_idle_leave_room_for_more():
+    with LocalFleet("16GiB", hosts=2, threads=2) as local, local.connect() as fleet:
+        base = fleet.create("minimal", host="h0", clock="stepped")
+        base.fork(3, hosts=["h0"])  # While they are new, four take all of its threads.
+        eventually(lambda: host_named(fleet, "h0").pressure < 0.3, "they are seen to be idle")
+        assert hosts_of(base.fork(2)) == {"h0": 2}
 
 
 def test_forks_at_once_do_not_herd(fleet):

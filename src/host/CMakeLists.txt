@@ -18,7 +18,7 @@ coppice_library(host
     clusters/quarantine.cc
     clusters/replayer.cc clusters/resident.cc clusters/residents.cc clusters/task_log.cc
     clusters/unrecorded.cc clusters/waypoint.cc
-    fleet/failover.cc fleet/gauge.cc fleet/heirs.cc fleet/peers.cc fleet/placement.cc
+    fleet/failover.cc fleet/gauge.cc fleet/heirs.cc fleet/neighbours.cc fleet/peers.cc fleet/placement.cc
     fleet/reservations.cc fleet/router.cc fleet/seating.cc fleet/standbys.cc
     operations/calls.cc operations/metrics.cc operations/site.cc operations/standard_services.cc
     operations/survey.cc

@@ -66,6 +66,10 @@ absl::Status Host::Start() {
   Keep("sending standbys", 500ms, [this] { return standbys.SendDue(*std::shared_ptr(engine)); });
   Keep("settling pauses", 1s, [this] { return pauses.SettleTheRest(); });
   Keep("measuring the load", 500ms, [this] { return gauge.Measure(*std::shared_ptr(engine)); });
+  Keep("asking the neighbours", 500ms, [this] {
+    neighbours.AskSome();
+    return absl::OkStatus();
+  });
   Keep("sweeping tasks", 1s, [this] { return SweepTasks(); });
   Keep("garbage collection", 1s, [this] { return keeper.CollectIfDue(std::shared_ptr(engine)); });
   Keep("storing fetched pages", 500ms, [this] {

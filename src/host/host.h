@@ -58,7 +58,8 @@ class Host {
   Pauses pauses{journal, recorder, residents};
   Gauge gauge{journal, residents};
   Reservations reservations{journal, engine, router, residents, gauge};
-  Seating seating{journal, peers, gauge, reservations};
+  Neighbours neighbours{journal, peers};
+  Seating seating{journal, peers, gauge, neighbours, reservations};
   Standbys standbys{journal, storage, replicator, lender, recorder, residents, checkpointer};
   Failover failover{journal, peers, seating};
   EventLog events{journal.revision()};

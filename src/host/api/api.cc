@@ -93,6 +93,8 @@ void ServePeers(Host& host, RpcServer& server) {
   server.Serve(&Service::RequestReserve, [&host](const peer::ReserveRequest& request, Call&) {
     return host.reservations.Reserve(request);
   });
+  server.Serve(&Service::RequestReadExcess,
+               [&host](const peer::Done&, Call&) { return host.gauge.excess(); });
   server.Serve(&Service::RequestRelease, [&host](const peer::ReleaseRequest& request, Call&) {
     host.reservations.Release(request.first_cluster());
     return peer::Done();

@@ -10,8 +10,8 @@
 
 namespace coppice {
 
-// Knows how full this host is: the least that its clusters are taken to need, what some of them are
-// seen to use beyond that, and what is promised to those on their way.
+// Knows how full this host is: what its clusters would usually need, how much more or less they are
+// seen to use, and what is promised to those on their way.
 class Gauge {
  public:
   Gauge(const tree::Journal& journal, const Residents& residents)
@@ -41,9 +41,10 @@ class Gauge {
 
  private:
   struct Reading {
+    WallClock::time_point first_taken = WallClock::now();
     uint64_t cpu_ns = 0;
     double cores = 0;     // That it has lately used, or would have if it could.
-    peer::Demand excess;  // Over the least.
+    peer::Demand excess;  // Over the usual, or under it.
   };
 
   const tree::Journal& journal_;
@@ -55,6 +56,6 @@ class Gauge {
   uint64_t promised_clusters_ = 0;
 };
 
-peer::Demand LeastDemand(const tree::Node& node);
+peer::Demand UsualDemand(const tree::Node& node);
 
 }  // namespace coppice

@@ -47,7 +47,7 @@ std::optional<std::string> Heirs::Choose(const tree::Node& node) {
     // A replay keeps about one core busy, and the heir's own clusters need some too.
     const size_t at_once = std::max<size_t>(host.cores() / 2, even_share_);
     return std::tuple(heir.clusters < at_once, heir.families.contains(node.parent_id()),
-                      Pressure(LeastLoad(tree_, host)) < 1, -static_cast<int64_t>(heir.clusters),
+                      Pressure(UsualLoad(tree_, host)) < 1, -static_cast<int64_t>(heir.clusters),
                       std::hash<std::string>()(node.parent_id() + name));
   };
   auto& [name, heir] = *std::ranges::max_element(heirs_, {}, merit);

@@ -3,6 +3,7 @@
 #include <absl/random/distributions.h>
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 
 #include "tree/journal.h"
@@ -16,29 +17,36 @@ constexpr double kPartOfGuestMemory = 0.05;
 
 // A coarse step leaves a full fleet's hosts with gaps that are worth a fetch.
 constexpr double kCeilingStep = 1.25;
-constexpr double kAboutAsGood = 0.2;  // Of pressure.
+constexpr double kAboutAsGood = 0.2;      // Of pressure.
+constexpr double kNotWorthAFetch = 0.25;  // Of what an empty host holds.
 constexpr double kRoundingError = 1e-6;
 
 }  // namespace
 
-peer::Demand LeastDemand(tree::Tree::Tally running) {
+peer::Demand UsualDemand(tree::Tree::Tally running) {
   peer::Demand demand;
   demand.set_cores(static_cast<double>(running.machines) * kCoresPerMachine);
   demand.set_bytes(static_cast<double>(running.memory_bytes) * kPartOfGuestMemory);
   return demand;
 }
 
-peer::Load LeastLoad(const tree::Tree& tree, const tree::Host& host) {
+peer::Load UsualLoad(const tree::Tree& tree, const tree::Host& host) {
   peer::Load load;
   load.mutable_capacity()->set_cores(std::max(host.cores(), 1U));
   load.mutable_capacity()->set_bytes(std::max(static_cast<double>(host.budget_bytes()), 1.0));
-  *load.mutable_demand() = LeastDemand(tree.RunningOn(host.name()));
+  *load.mutable_demand() = UsualDemand(tree.RunningOn(host.name()));
   return load;
 }
 
 void Add(peer::Demand& total, const peer::Demand& each, double count) {
   total.set_cores(total.cores() + count * each.cores());
   total.set_bytes(total.bytes() + count * each.bytes());
+}
+
+void Correct(peer::Load& usual, const peer::Demand& excess) {
+  peer::Demand& demand = *usual.mutable_demand();
+  demand.set_cores(std::max(demand.cores() + excess.cores(), 0.0));
+  demand.set_bytes(std::max(demand.bytes() + excess.bytes(), 0.0));
 }
 
 double Pressure(const peer::Load& load) {
@@ -55,38 +63,89 @@ uint32_t Seats(const peer::Load& load, const peer::Demand& each, double ceiling)
   return static_cast<uint32_t>(std::clamp<double>(seats + kRoundingError, 0, tree::kMaxGroupSize));
 }
 
-Plan ShareOut(uint32_t count, const peer::Demand& each, std::span<const Candidate> candidates,
-              absl::BitGenRef random) {
-  Plan plan{.counts = std::vector<uint32_t>(candidates.size())};
-  if (candidates.empty()) return plan;
+namespace {
 
-  std::vector<uint32_t> seats(candidates.size());
-  for (;; plan.ceiling *= kCeilingStep) {
-    std::ranges::transform(candidates, seats.begin(), [&](const Candidate& candidate) {
-      return Seats(candidate.load, each, plan.ceiling);
-    });
-    if (std::reduce(seats.begin(), seats.end()) >= count) break;
-  }
-  std::vector<double> fullness;
-  for (const Candidate& candidate : candidates) {
-    fullness.push_back(Pressure(candidate.load) + absl::Uniform(random, 0.0, kAboutAsGood));
-  }
-
-  // Siblings beside the cut cost nothing. Elsewhere, kinship is worth as much as more seats.
+// Gives each host in turn all that it can seat, the most fitting first. Some may be left over.
+std::vector<uint32_t> Deal(uint32_t count, std::vector<uint32_t> seats,
+                           std::span<const Candidate> candidates,
+                           std::span<const double> fullness) {
+  std::vector<uint32_t> counts(candidates.size());
+  // Siblings beside the cut cost nothing. Elsewhere, kinship is worth as much as some more seats.
+  const auto merit = [&](size_t i) {
+    const Candidate::Kinship kinship = candidates[i].kinship;
+    return std::tuple(seats[i] > 0 && kinship == Candidate::kCut,
+                      std::min(seats[i], count) * (2 + kinship), -fullness[i]);
+  };
   while (count > 0) {
-    const auto merit = [&](size_t i) {
-      const Candidate::Kinship kinship = candidates[i].kinship;
-      return std::tuple(seats[i] > 0 && kinship == Candidate::kCut,
-                        std::min(seats[i], count) * (1 + kinship), -fullness[i]);
-    };
     size_t best = 0;
     for (size_t i = 1; i < candidates.size(); ++i) {
       if (merit(i) > merit(best)) best = i;
     }
-    plan.counts[best] = std::min(std::exchange(seats[best], 0), count);
-    count -= plan.counts[best];
+    if (seats[best] == 0) break;
+    counts[best] = std::min(std::exchange(seats[best], 0), count);
+    count -= counts[best];
   }
-  return plan;
+  return counts;
+}
+
+// Whether about as many hosts would have to fetch the cut if they were empty.
+bool IsCompact(std::span<const uint32_t> counts, const peer::Demand& each,
+               std::span<const Candidate> candidates) {
+  double hostfuls = 0;
+  int fetches = 0;
+  for (size_t i = 0; i < candidates.size(); ++i) {
+    if (counts[i] == 0 || candidates[i].kinship == Candidate::kCut) continue;
+    peer::Load empty = candidates[i].load;
+    empty.clear_demand();
+    hostfuls += static_cast<double>(counts[i]) / std::max(Seats(empty, each, 1), 1U);
+    ++fetches;
+  }
+  return fetches <= std::max(std::ceil(hostfuls - kNotWorthAFetch), 1.0);
+}
+
+// Moves clusters from the fullest of the chosen hosts to the emptiest, while the fullest is above a
+// pressure of 1 and they come closer.
+void Level(std::vector<uint32_t>& counts, const peer::Demand& each,
+           std::span<const Candidate> candidates) {
+  std::vector<size_t> chosen;
+  for (size_t i = 0; i < counts.size(); ++i) {
+    if (counts[i] > 0) chosen.push_back(i);
+  }
+  const auto pressure = [&](size_t i, uint32_t more) {
+    peer::Load load = candidates[i].load;
+    Add(*load.mutable_demand(), each, counts[i] + more);
+    return Pressure(load);
+  };
+  while (!chosen.empty()) {
+    const size_t from = std::ranges::max(chosen, {}, [&](size_t i) { return pressure(i, 0); });
+    const size_t to = std::ranges::min(chosen, {}, [&](size_t i) { return pressure(i, 1); });
+    if (pressure(from, 0) <= std::max(pressure(to, 1), 1.0) + kRoundingError) return;
+    ++counts[to];
+    if (--counts[from] == 0) std::erase(chosen, from);
+  }
+}
+
+}  // namespace
+
+Plan ShareOut(uint32_t count, const peer::Demand& each, std::span<const Candidate> candidates,
+              absl::BitGenRef random, Packing packing) {
+  if (candidates.empty()) return {};
+  std::vector<double> fullness;
+  for (const Candidate& candidate : candidates) {
+    fullness.push_back(Pressure(candidate.load) + absl::Uniform(random, 0.0, kAboutAsGood));
+  }
+  // It ends, since under a high enough ceiling one host takes them all.
+  for (Plan plan;; plan.ceiling *= kCeilingStep) {
+    std::vector<uint32_t> seats;
+    for (const Candidate& candidate : candidates) {
+      seats.push_back(Seats(candidate.load, each, plan.ceiling));
+    }
+    plan.counts = Deal(count, std::move(seats), candidates, fullness);
+    if (std::reduce(plan.counts.begin(), plan.counts.end()) < count) continue;
+    if (packing == Packing::kCompact && !IsCompact(plan.counts, each, candidates)) continue;
+    Level(plan.counts, each, candidates);
+    return plan;
+  }
 }
 
 }  // namespace coppice

@@ -13,13 +13,15 @@
 
 namespace coppice {
 
-// What running machines are taken to need, however idle they are now: most of a rollout's work is
+// What running machines are taken to need until they have been watched: most of a rollout's work is
 // still to come when it is placed.
-peer::Demand LeastDemand(tree::Tree::Tally running);
-// A host's load if none of its clusters needs more than that. Any host can tell it from the tree.
-peer::Load LeastLoad(const tree::Tree& tree, const tree::Host& host);
+peer::Demand UsualDemand(tree::Tree::Tally running);
+// A host's load if all of its clusters need just that. Any host can tell it from the tree.
+peer::Load UsualLoad(const tree::Tree& tree, const tree::Host& host);
 
 void Add(peer::Demand& total, const peer::Demand& each, double count = 1);
+// Adds what a host has measured, perhaps of clusters that have gone since.
+void Correct(peer::Load& usual, const peer::Demand& excess);
 
 // The fuller of its memory and its CPUs. Above 1, clusters spill to disk or fall behind.
 double Pressure(const peer::Load& load);
@@ -40,10 +42,15 @@ struct Plan {
   double ceiling = 1;            // No host's pressure need pass this.
 };
 
+enum class Packing {
+  kLevel,    // No host goes above a pressure of 1 while another has room.
+  kCompact,  // Some may, so that about as few must fetch the cut as if they were all empty.
+};
+
 // Uses few hosts, since each that is not the parent's must fetch the cut, and the nearest kin
 // first. It goes above a pressure of 1 only if it must, and then everywhere alike. Among hosts that
 // are about as good it draws lots, so that planners who cannot see each other choose differently.
 Plan ShareOut(uint32_t count, const peer::Demand& each, std::span<const Candidate> candidates,
-              absl::BitGenRef random);
+              absl::BitGenRef random, Packing packing = Packing::kLevel);
 
 }  // namespace coppice

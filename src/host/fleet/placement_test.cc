@@ -58,6 +58,23 @@ TEST_F(Placement, PrefersTheNearestKin) {
   EXPECT_THAT(Share(48).counts, ElementsAre(0, 0, 48));
 }
 
+TEST_F(Placement, ACompactGroupOverloadsOneHostALittleRatherThanFillManyGaps) {
+  AddHost(30, 0, Candidate::kCut);
+  for (int i = 0; i < 8; ++i) AddHost(0, 54);
+  EXPECT_THAT(Share(48).counts, testing::Contains(6).Times(8));
+
+  const Plan plan = ShareOut(48, Of(0.5, 1), hosts, random, Packing::kCompact);
+  EXPECT_THAT(plan.counts, testing::Contains(0).Times(7));
+  EXPECT_EQ(plan.counts[0], 21) << "and the other, with 27, is then as full";
+  EXPECT_LT(plan.ceiling, 2);
+}
+
+TEST_F(Placement, ACompactGroupStillSpansAsManyHostsAsItFills) {
+  for (int i = 0; i < 8; ++i) AddHost(0, 0);
+  const Plan plan = ShareOut(180, Of(0.5, 1), hosts, random, Packing::kCompact);
+  EXPECT_THAT(plan.counts, testing::Contains(60).Times(3));
+}
+
 TEST_F(Placement, PlannersWhoCannotSeeEachOtherChooseDifferently) {
   for (int i = 0; i < 10; ++i) AddHost(0, i / 4.0);
   std::set<std::vector<uint32_t>> plans;

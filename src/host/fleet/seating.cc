@@ -7,6 +7,7 @@
 
 #include "base/fault_point.h"
 #include "host/loop/errors.h"
+#include "host/storage/holders.h"
 
 namespace coppice {
 namespace {
@@ -16,17 +17,18 @@ using namespace std::chrono_literals;
 // A host that takes longer is passed over, and is waited for only if nobody else has room.
 constexpr auto kPromptly = 50ms;
 constexpr auto kPatiently = 3s;
-constexpr auto kNewsLasts = 2s;
+constexpr auto kRememberSilence = 2s;
 // After this many, hosts take what they are asked to, however busy, so long as the budget allows.
 constexpr int kChoosyRounds = 8;
 
-// Hosts that own a child of `id` have opened one of its cuts.
+// Hosts that own a child of `id` have opened one of its cuts, and others may have stored one.
 void NoteKin(const tree::Tree& tree, const tree::ClusterId& id, Candidate::Kinship kinship,
              std::map<std::string, Candidate::Kinship>& kin) {
   for (const tree::ClusterId& child : tree.Children(id)) {
     const tree::Node* node = tree.Find(child);
     if (!node->pruned()) kin.emplace(node->owner(), kinship);
   }
+  for (const std::string& host : holders::Of(tree, id)) kin.emplace(host, kinship);
 }
 
 }  // namespace
@@ -44,8 +46,7 @@ class Seating::Search {
   absl::StatusOr<Seats> Anywhere() {
     std::vector<Candidate> candidates;
     for (Candidate& candidate : seating_.Survey(wish_)) {
-      const News* news = seating_.RecentNews(candidate.name);
-      (news != nullptr && news->slow ? slow_ : candidates).push_back(std::move(candidate));
+      (seating_.WasSlowLately(candidate.name) ? slow_ : candidates).push_back(std::move(candidate));
     }
     Fill(std::move(candidates), BugPlanted("seating.lenient") ? 20 * kPromptly : kPromptly);
     Fill(std::exchange(slow_, {}), kPatiently);
@@ -67,7 +68,9 @@ class Seating::Search {
   void Fill(std::vector<Candidate> candidates, WallClock::duration limit) {
     static absl::BitGen& random = *new absl::BitGen;
     for (int round = 0; wanted_ > 0 && !candidates.empty(); ++round) {
-      const Plan plan = ShareOut(wanted_, each_, candidates, random);
+      // Roots have nothing to fetch, and orphans need CPUs for their replays more than pages.
+      const Packing packing = wish_.like.id().empty() ? Packing::kLevel : Packing::kCompact;
+      const Plan plan = ShareOut(wanted_, each_, candidates, random, packing);
       const auto ceiling = round < kChoosyRounds ? std::optional(plan.ceiling) : std::nullopt;
       candidates = Ask(std::move(candidates), plan.counts, ceiling, limit);
     }
@@ -168,14 +171,14 @@ std::vector<Candidate> Seating::Survey(const Wish& wish) const {
     NoteKin(tree, wish.like.parent_id(), Candidate::kGrandparent, kin);
     for (const auto& [name, host] : tree.hosts()) {
       if (tree.IsDrained(name) || (name == self ? wish.moving : !tree.IsAlive(name))) continue;
-      candidates.push_back({name, LeastLoad(tree, host), kin[name]});
+      candidates.push_back({name, UsualLoad(tree, host), kin[name]});
     }
   });
   for (Candidate& candidate : candidates) {
     if (candidate.name == self) {
       candidate.load = gauge_.load();
-    } else if (const News* news = RecentNews(candidate.name)) {
-      Add(*candidate.load.mutable_demand(), news->excess);
+    } else {
+      Correct(candidate.load, neighbours_.ExcessOf(candidate.name));
     }
   }
   return candidates;
@@ -188,10 +191,10 @@ uint64_t Seating::EpochOf(const std::string& host) const {
   });
 }
 
-const Seating::News* Seating::RecentNews(const std::string& host) const {
-  const auto found = news_.find(host);
-  const bool recent = found != news_.end() && WallClock::now() - found->second.heard < kNewsLasts;
-  return recent && found->second.epoch == EpochOf(host) ? &found->second : nullptr;
+bool Seating::WasSlowLately(const std::string& host) const {
+  const auto found = silences_.find(host);
+  return found != silences_.end() && WallClock::now() < found->second.at + kRememberSilence &&
+         found->second.epoch == EpochOf(host);
 }
 
 absl::StatusOr<peer::ReserveReply> Seating::Reserve(const std::string& host,
@@ -201,10 +204,11 @@ absl::StatusOr<peer::ReserveReply> Seating::Reserve(const std::string& host,
   const uint64_t epoch = EpochOf(host);
   absl::StatusOr<peer::ReserveReply> reply =
       peers_.Call(host, &PeerStub::AsyncReserve, request, {.limit = limit});
-  news_[host] = {.heard = WallClock::now(), .epoch = epoch, .slow = !reply.ok()};
   if (reply.ok()) {
-    news_[host].excess = reply->excess();
+    silences_.erase(host);
+    neighbours_.Note(host, reply->excess());
   } else {
+    silences_[host] = {WallClock::now(), epoch};
     spdlog::info("passed over {}, which had {} ms to reserve: {}", host, limit / 1ms,
                  std::string(reply.status().message()));
     Release(host, request.clusters(0));

@@ -4,12 +4,13 @@
 #include <span>
 #include <vector>
 
+#include "host/fleet/neighbours.h"
 #include "host/fleet/reservations.h"
 
 namespace coppice {
 
-// Finds hosts for new clusters, and reserves room on them. It plans from what the tree shows, which
-// costs no traffic, and learns the rest from the hosts that it asks.
+// Finds hosts for new clusters, and reserves room on them. It plans from what the tree shows, and
+// what its neighbours last said, and learns the rest from the hosts that it asks.
 class Seating {
  public:
   struct Wish {
@@ -46,8 +47,13 @@ class Seating {
     std::vector<Block> blocks_;
   };
 
-  Seating(const tree::Journal& journal, Peers& peers, Gauge& gauge, Reservations& reservations)
-      : journal_(journal), peers_(peers), gauge_(gauge), reservations_(reservations) {}
+  Seating(const tree::Journal& journal, Peers& peers, Gauge& gauge, Neighbours& neighbours,
+          Reservations& reservations)
+      : journal_(journal),
+        peers_(peers),
+        gauge_(gauge),
+        neighbours_(neighbours),
+        reservations_(reservations) {}
 
   // For all or none. BudgetExceeded only if every host that could take some has said how many.
   absl::StatusOr<Seats> Find(const Wish& wish);
@@ -55,17 +61,15 @@ class Seating {
  private:
   class Search;
 
-  // What a host's answer, or its silence, showed that the tree does not.
-  struct News {
-    WallClock::time_point heard;
+  // When a host last failed to answer in time.
+  struct Silence {
+    WallClock::time_point at;
     uint64_t epoch = 0;  // It says nothing of the host's next process.
-    peer::Demand excess;
-    bool slow = false;
   };
 
   std::vector<Candidate> Survey(const Wish& wish) const;
   uint64_t EpochOf(const std::string& host) const;
-  const News* RecentNews(const std::string& host) const;
+  bool WasSlowLately(const std::string& host) const;
   absl::StatusOr<peer::ReserveReply> Reserve(const std::string& host,
                                              const peer::ReserveRequest& request,
                                              WallClock::duration limit);
@@ -74,8 +78,9 @@ class Seating {
   const tree::Journal& journal_;
   Peers& peers_;
   Gauge& gauge_;
+  Neighbours& neighbours_;
   Reservations& reservations_;
-  std::map<std::string, News> news_;
+  std::map<std::string, Silence> silences_;
 };
 
 }  // namespace coppice
