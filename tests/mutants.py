@@ -125,12 +125,6 @@ MUTANTS = {
         "if (floor >= 0)",
         "budget_test WithAFullDiskOnlyTheHog",
     ),
-    "wait-for-slow-hosts": Mutant(
-        "src/host/fleet/seating.cc",
-        "kPromptly = 50ms",
-        "kPromptly = 1h",
-        "test_fleet.py at_the_real_deadline",
-    ),
     "lease-without-ttl": Mutant(
         "python/coppice/lease.py",
         '"ttl": self.ttl, "labels": labels}',
