@@ -64,6 +64,7 @@ LOST_DISKS = [
     ("roll_back_machine", "members", 1),
     ("wipe_machine", "members", 1),
     ("damage_store", "hosts", 1),
+    ("wipe_during_rejoin", "members", 2),
 ]
 
 
@@ -152,7 +153,7 @@ class Server:
             stack.enter_context(self._dropping(lost))
             for name, victims in faults.items():
                 if self._me in victims and self._is_fair(name):
-                    stack.enter_context(contextmanager(self._fault)(name))
+                    stack.enter_context(contextmanager(self._fault)(name, victims))
                     entry = dict(turn=turn, name=name, victims=victims, began=self._now())
                     stack.callback(self._log, **entry)
             self._wait_until(self._now() + seconds)
@@ -165,20 +166,22 @@ class Server:
         return self._others if name in ("cut_off", "mute") else []
 
     def _is_fair(self, name: str) -> bool:
-        """Three members survive the loss of one disk, and one that rejoins has lost its own."""
+        """A member's disk is lost only if all three vote, so that no two losses overlap by chance."""
         if not name.startswith(("wipe", "roll_back")) or name.endswith("host"):
             return True
         addresses = [f"{each}:7379" for each in self._options.machines[:MEMBERS]]
         replies = etcdctl(FleetFolder(None).path, addresses, "endpoint", "status") or []
         return sum(not reply["Status"].get("isLearner") for reply in replies) == MEMBERS
 
-    def _fault(self, name: str) -> Fault:
+    def _fault(self, name: str, victims: list[str]) -> Fault:
         act, _, part = name.rpartition("_")
         parts = {"host": [self._host], "member": self._members, "quorum": self._members}
         processes = parts.get(part, self._all)
         if part == "engine":
             signals = {"kill": signal.SIGKILL, "crash": signal.SIGSEGV, "pause": signal.SIGSTOP}
             yield from self._signal_engine(signals[act])
+        elif name == "wipe_during_rejoin":
+            yield from self._fail_to_rejoin() if self._me == victims[0] else self._wipe_a_voter()
         elif act == "pause":
             with self._paused(processes):
                 yield
@@ -235,6 +238,22 @@ class Server:
         for process in off:
             self._meant_off.remove(process)
             process.start()
+
+    def _fail_to_rejoin(self) -> Fault:
+        """With its peers' port taken, a member gives up its vote and its data, and gets no further."""
+        self._wait_until(self._now() + 2)  # The other victim looks whether this is fair.
+        self._members[0].kill()
+        with socket.create_server(("", 7380)):
+            self._members[0].start()
+            self._wait_until(self._now() + 14)
+        yield
+
+    def _wipe_a_voter(self) -> Fault:
+        self._wait_until(self._now() + 12)
+        listed = etcdctl(FleetFolder(None).path, [f"{self._me}:7379"], "member", "list") or {}
+        learners = [each.get("isLearner", False) for each in listed.get("members", ())]
+        self._log(learners=learners)
+        yield from self._stop(self._members if any(learners) else [], "wipe")
 
     def _jump_clock(self) -> Fault:
         jump_s = random.choice([-1, 1]) * random.choice([30, 3600, 400 * 86400])
