@@ -47,10 +47,15 @@ cluster, and only figures in one column can be compared.
 | **that, with 16,384 mappings again, and a chain for each** | | | 0.100 | 0.114 |
 | … with 8,192 | | | | 0.124 |
 
-We had hoped that a small front would stay in the host's cache, and it only missed more. The largest variant is 2% better than ours, for 400 KB more a machine, which each
+With a command every 2 s instead of every 9, and much still to translate, the first row, ours and the largest took 0.318, 0.305 and 0.296.
+
+We had hoped that a small front would stay in the host's cache, and it only missed more. The largest variant is 2 to 3% better than ours, for 400 KB more a machine, which each
 fork has to fill in. Ours takes 0.8 MB where the old one took 0.45.
 
 Huge pages for translated code, a third time (`experiments/tlb/huge-code.patch`), gave 2.3% on each of six cores, and for the TLBs 2% in one run. We left both out: the first
 needs `MADV_COLLAPSE` on shared memory, which failed now and then, and the second an allocator of its own.
 
-**That is 9%, and 0.10 is not reached under a training load.** What is left is the guests' own instructions, at about a nanosecond each.
+**That is 4 to 9%, and 0.10 is not reached under a training load.** What is left is the guests' own instructions, at about a nanosecond each.
+
+`tlb_test` now checks the TLB against a plain map, with enough mappings that sets overflow. We planted eight bugs, in eviction, the chains, the switch and each kind of forgetting,
+and it caught all eight.
