@@ -100,6 +100,7 @@ absl::StatusOr<Cut> Pilot::TakeCut() {
 }
 
 absl::StatusOr<engine::Reply> Pilot::ReadConsole(uint32_t machine) {
+  last_used_ = WallClock::now();
   if (machine >= static_cast<uint32_t>(cluster().size())) {
     return absl::InvalidArgumentError(fmt::format("there is no machine {}", machine));
   }

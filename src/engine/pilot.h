@@ -117,7 +117,7 @@ class Pilot {
   std::optional<Replaying> replay_;
   WallTime last_exchange_;                 // When an input or an output last passed.
   WallTime last_told_;                     // When an input last came.
-  WallTime last_used_ = WallClock::now();  // When it was made, resumed, told or awaited.
+  WallTime last_used_ = WallClock::now();  // When it was made, resumed, told, read or awaited.
 };
 
 }  // namespace coppice
