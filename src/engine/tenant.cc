@@ -228,7 +228,9 @@ void Tenant::NoteWaits(int member, int waits) {
   {
     Lock lock(mutex_);
     int& left = waits_left_[member];
-    if (left <= 0 || (left -= waits) > 0) return;
+    if (left <= 0) return;
+    left -= waits;
+    if (left > 0) return;
   }
   surroundings_.on_cold(shared_from_this(), member);
 }
