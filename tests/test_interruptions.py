@@ -55,7 +55,9 @@ def test_a_cancelled_task_prunes_its_fork(local, fleet, parent, monkeypatch):
 
     async def cancelled(*arguments):
         await retry(*arguments)
-        asyncio.current_task().cancel()
+        task = asyncio.current_task()
+        assert task
+        task.cancel()
         await asyncio.sleep(0)
 
     async def main():
