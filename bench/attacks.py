@@ -10,7 +10,7 @@ ATTACKS = {
     "console-flood": "yes > /dev/console",
     "new-code": "probe code",
     "full-memory": "for i in $(seq 999); do probe write /dev/shm/$i 64 $i$$ || break; done; "
-    "while :; do probe memory 256; done",
+    "while :; do probe memory 64; done",
     "full-disk": "while :; do probe write /root/$((i += 1)) 64 $i$$ || rm /root/1*; done",
 }
 
