@@ -61,3 +61,13 @@ thread, but `capset` does not. So that thread is stopped meanwhile.
 Reading the daemon as a rogue engine would, we found three holes. A reply with too many clock readings was used to index
 an array. Four bytes that claimed a length made the daemon allocate and clear a gibibyte, on each of 17 sockets. And the
 engine's standard error was the daemon's own: the log, or the operator's terminal, open for reading too.
+
+## What it costs
+
+Nothing that we can measure. `bench/forks.py idle --forks 300 --usable-every 5` on 16 cores of a machine that ran
+nothing else, by turns, in milliseconds:
+
+| | ready p50 | ready p99 | usable p50 | a command, p50 |
+|---|---|---|---|---|
+| before | 4.7, 4.2, 6.1 | 11.2, 9.6, 13.8 | 83, 77, 100 | 6.0, 5.2, 7.4 |
+| after | 4.7, 4.5, 5.6 | 10.0, 9.1, 11.5 | 85, 82, 94 | 5.7, 5.6, 6.9 |
