@@ -15,10 +15,10 @@ namespace {
 constexpr double kCoresPerMachine = 0.1;
 constexpr double kPartOfGuestMemory = 0.05;
 
-// A coarse step leaves a full fleet's hosts with gaps that are worth a fetch.
-constexpr double kCeilingStep = 1.25;
-constexpr double kAboutAsGood = 0.2;      // Of pressure.
-constexpr double kNotWorthAFetch = 0.25;  // Of what an empty host holds.
+constexpr double kCeilingStep = 1.1;
+constexpr double kAboutAsGood = 0.2;        // Of pressure.
+constexpr double kNotWorthAFetch = 0.25;    // Of what an empty host holds.
+constexpr double kWorthOneMoreFetch = 1.5;  // Of pressure.
 constexpr double kRoundingError = 1e-6;
 
 }  // namespace
@@ -67,14 +67,17 @@ namespace {
 
 // Gives each host in turn all that it can seat, the most fitting first. Some may be left over.
 std::vector<uint32_t> Deal(uint32_t count, std::vector<uint32_t> seats,
-                           std::span<const Candidate> candidates,
-                           std::span<const double> fullness) {
+                           std::span<const Candidate> candidates, std::span<const double> fullness,
+                           double ceiling) {
   std::vector<uint32_t> counts(candidates.size());
-  // Siblings beside the cut cost nothing. Elsewhere, kinship is worth as much as some more seats.
+  // Siblings beside the cut cost nothing. Elsewhere, kinship is worth as much as some more seats,
+  // but few once hosts are overloaded: a fetch is soon over, and a host stays behind for minutes.
+  const double worth = ceiling > 1 ? 0.1 : 0.5;
   const auto merit = [&](size_t i) {
     const Candidate::Kinship kinship = candidates[i].kinship;
     return std::tuple(seats[i] > 0 && kinship == Candidate::kCut,
-                      std::min(seats[i], count) * (2 + kinship), -fullness[i]);
+                      std::min(seats[i], count) * (1 + worth * static_cast<int>(kinship)),
+                      -fullness[i]);
   };
   while (count > 0) {
     size_t best = 0;
@@ -89,8 +92,8 @@ std::vector<uint32_t> Deal(uint32_t count, std::vector<uint32_t> seats,
 }
 
 // Whether about as many hosts would have to fetch the cut if they were empty.
-bool IsCompact(std::span<const uint32_t> counts, const peer::Demand& each,
-               std::span<const Candidate> candidates) {
+bool IsCompact(const Plan& plan, const peer::Demand& each, std::span<const Candidate> candidates) {
+  const std::vector<uint32_t>& counts = plan.counts;
   double hostfuls = 0;
   int fetches = 0;
   for (size_t i = 0; i < candidates.size(); ++i) {
@@ -100,7 +103,8 @@ bool IsCompact(std::span<const uint32_t> counts, const peer::Demand& each,
     hostfuls += static_cast<double>(counts[i]) / std::max(Seats(empty, each, 1), 1U);
     ++fetches;
   }
-  return fetches <= std::max(std::ceil(hostfuls - kNotWorthAFetch), 1.0);
+  return fetches <= std::max(std::ceil(hostfuls - kNotWorthAFetch), 1.0) +
+                        (plan.ceiling > kWorthOneMoreFetch ? 1 : 0);
 }
 
 // Moves clusters from the fullest of the chosen hosts to the emptiest, while the fullest is above a
@@ -140,10 +144,12 @@ Plan ShareOut(uint32_t count, const peer::Demand& each, std::span<const Candidat
     for (const Candidate& candidate : candidates) {
       seats.push_back(Seats(candidate.load, each, plan.ceiling));
     }
-    plan.counts = Deal(count, std::move(seats), candidates, fullness);
+    plan.counts = Deal(count, std::move(seats), candidates, fullness, plan.ceiling);
     if (std::reduce(plan.counts.begin(), plan.counts.end()) < count) continue;
-    if (packing == Packing::kCompact && !IsCompact(plan.counts, each, candidates)) continue;
+    if (packing == Packing::kCompact && !IsCompact(plan, each, candidates)) continue;
     Level(plan.counts, each, candidates);
+    // A host that is a little fuller than was thought should not send one cluster to yet another.
+    if (plan.ceiling > 1) plan.ceiling *= kCeilingStep;
     return plan;
   }
 }

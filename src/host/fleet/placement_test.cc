@@ -69,6 +69,14 @@ TEST_F(Placement, ACompactGroupOverloadsOneHostALittleRatherThanFillManyGaps) {
   EXPECT_LT(plan.ceiling, 2);
 }
 
+TEST_F(Placement, KinshipIsNoReasonToOverloadAHostMuch) {
+  AddHost(60, 0, Candidate::kCut);
+  AddHost(26, 0, Candidate::kParent);
+  AddHost(15, 0);
+  EXPECT_THAT(ShareOut(48, Of(0.5, 1), hosts, random, Packing::kCompact).counts,
+              ElementsAre(0, 0, 48));
+}
+
 TEST_F(Placement, ACompactGroupStillSpansAsManyHostsAsItFills) {
   for (int i = 0; i < 8; ++i) AddHost(0, 0);
   const Plan plan = ShareOut(180, Of(0.5, 1), hosts, random, Packing::kCompact);
