@@ -16,7 +16,7 @@ from typing import Any
 
 from figures import milliseconds, percentile, report, summary
 
-OUTCOMES = "finished", "failed", "refused", "wrong_answers"
+OUTCOMES = "started", "finished", "failed", "refused", "wrong_answers"
 TIMES = "generator_lag", "command", "keep", "pause", "usable", "ready"
 LIVE_PACE = 0.95
 PERIOD_S = 10

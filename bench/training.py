@@ -21,6 +21,7 @@ import random
 import sys
 import time
 from concurrent.futures import Future, ProcessPoolExecutor, wait
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -71,16 +72,21 @@ class Training:
         rate = self._options.rate / self._options.processes
         mean_gap = 3600 * self._options.group * steps_per_burst / rate
         self._tally.note("began", self._options.seconds)
+        with suppress(TimeoutError):
+            limit = self._options.seconds + self._options.linger
+            await asyncio.wait_for(self._offer(rng, mean_gap, at_once=index == 0), limit)
+        self._tally.note("ended")
+        return self._tally
+
+    async def _offer(self, rng: random.Random, mean_gap: float, at_once: bool) -> None:
         began = time.perf_counter()
-        due = began + (rng.expovariate(1 / mean_gap) if index else 0)
+        due = began + (0 if at_once else rng.expovariate(1 / mean_gap))
         async with asyncio.TaskGroup() as steps:
             while due < began + self._options.seconds:
                 await asyncio.sleep(due - time.perf_counter())
                 for _ in range(BURST_STEPS if rng.random() < BURST_CHANCE else 1):
                     steps.create_task(self._step(due, random.Random(rng.getrandbits(64))))
                 due += rng.expovariate(1 / mean_gap)
-        self._tally.note("ended")
-        return self._tally
 
     async def _step(self, due: float, rng: random.Random) -> None:
         zipf = [1 / rank for rank in range(1, len(self._parents) + 1)]
@@ -117,6 +123,7 @@ class Training:
         finally:
             self._forking.remove(parent)
         self._tally.note("ready", time.perf_counter() - due)
+        self._tally.note("started", len(group))
         self._tally.note("pause", group.cut.parent_pause)
         self._tally.note("hosts", len({cluster.host for cluster in group}))
 
@@ -231,6 +238,7 @@ def measure(options: argparse.Namespace, folder: Path, tally: Tally) -> dict[str
 def parse_command_line(description: str | None) -> argparse.Namespace:
     parser = figures.command_line(description)
     parser.add_argument("--seconds", type=float, default=600, help="for which steps arrive")
+    parser.add_argument("--linger", type=float, default=3600, help="then, for the last rollouts")
     parser.add_argument("--rate", type=float, default=1500, help="rollouts offered an hour")
     parser.add_argument("--think", type=float, default=1, help="mean seconds between commands")
     parser.add_argument("--commands", type=int, nargs=2, default=[20, 50], metavar=("MIN", "MAX"))
