@@ -16,7 +16,7 @@ from typing import Any
 
 from figures import milliseconds, percentile, report, summary
 
-OUTCOMES = "started", "finished", "failed", "refused", "wrong_answers"
+OUTCOMES = "finished", "failed", "refused", "wrong_answers"
 TIMES = "generator_lag", "command", "keep", "pause", "usable", "ready"
 LIVE_PACE = 0.95
 PERIOD_S = 10
@@ -63,7 +63,8 @@ class Tally:
                 "a_rollout": round(sent_mib / max(finished, 1), 2),
             },
             "seconds": round(seconds, 1),
-            "rollouts": {outcome: sum(self.values(outcome)) for outcome in OUTCOMES},
+            "rollouts": {outcome: sum(self.values(outcome)) for outcome in OUTCOMES}
+            | {"unfinished": sum(self.values("started")) - finished - sum(self.values("failed"))},
             "rollouts_an_hour": round(3600 * finished / seconds),
             "steady_rollouts_an_hour": round(3600 * steady / ((1 - WARM_UP) * arriving)),
             "hosts_a_group": summary(self.values("hosts")),

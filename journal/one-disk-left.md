@@ -30,7 +30,7 @@ to build, to do what etcd's leader does anyway.
 rolled-back member resume, so long as those who are behind are no majority. The empty one lacks only its
 identity, and the survivor's log has that. So it writes itself a log of three records and no entries, and
 resumes under the usual rule. It cannot stand for election, the survivor is elected with its whole log,
-and nothing is confirmed until both have it. No flag of etcd's is involved, nor any operator. In the same
+and nothing is confirmed until both have it. No flag of etcd's is involved. In the same
 four runs all five writes came back, 6.7 to 8.1 s after the members were started, and 12.9 s in the run
 with 45,000 entries and a snapshot. (The machine was heavily loaded. Five of those seconds are spent looking for a quorum.)
 
@@ -38,6 +38,9 @@ This is the one case in which an empty member votes before it has caught up. It 
 members cannot otherwise have a quorum, and at least half of the voters still have their logs, so that
 every quorum there ever was included one of them. With three voters and one disk left that is not so,
 and the members wait. `--accept-loss` overrides them, and replaces the old recipe.
+
+At first it stood in by itself. But we promise that an empty disk catches up before it votes, and an argument that an exception is safe
+does not make it ours to take. So it now waits for an operator's `--stand-in`, at the price of an outage until one comes.
 
 To know who the voters are, the roll call now reads the changes of membership in each log and its
 snapshot. A change that is not known to be committed counts both ways. That showed us two more mistakes

@@ -159,7 +159,9 @@ def test_up_resumes_from_the_one_disk_that_is_left_if_it_has_every_write(local):
         work.step()
         local.json("down", "--force")
         replace_folder(local.dir / "etcd/etcd1", None)
-        local.up()
+        with pytest.raises(coppice.Error, match="--stand-in"):
+            local.up()
+        local.json("up", "--stand-in")
         work.check()
 
 
@@ -315,6 +317,10 @@ def test_a_disk_that_is_lost_while_another_member_rejoins_costs_no_write(three, 
         three.start(0)
     three.start(1)
     three.start(2)
+    three.await_log("start it with --stand-in")
+    assert not three.serves(0)
+    three.stop(1)
+    three.start(1, "--stand-in")
     for i in range(3):
         found = three.answer(i, "get", "--prefix", "saved/")["kvs"]
         assert saved <= {base64.b64decode(each["key"]).decode() for each in found}
@@ -328,7 +334,7 @@ def test_one_disk_that_may_have_missed_a_write_is_not_enough(three, plant):
     replace_folder(three.folder / "2", None)
     three.env["COPPICE_PLANT"] = plant
     for i in range(3):
-        three.start(i)
+        three.start(i, "--stand-in")
     if not plant:
         three.await_log("the rest may lack a confirmed write")
         assert not three.serves(0)

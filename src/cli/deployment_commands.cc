@@ -113,10 +113,13 @@ struct EtcdMember {
     server.Declare(app);
     CLI::Option* founding =
         app.add_flag("--found", found, "Only prepare its folder for a new fleet. Do this once");
-    app.add_flag("--trust-disk", risks.trust_disk,
+    app.add_flag("--trust-disk", leave.trust_disk,
                  "Without a quorum, vote at once. An old disk can then lose writes")
         ->excludes(founding);
-    app.add_flag("--accept-loss", risks.accept_loss,
+    app.add_flag("--stand-in", leave.stand_in,
+                 "If a quorum needs it, vote on an empty disk, provided that no write is lost")
+        ->excludes(founding);
+    app.add_flag("--accept-loss", leave.accept_loss,
                  "If most disks are lost, go on from what is left, which may lack the last writes")
         ->excludes(founding);
   }
@@ -134,12 +137,12 @@ struct EtcdMember {
     StartLog(address);
     return tree::LocalEtcd({"etcd", address, server.listen, server.etcd, server.dir, server.tls_dir,
                             server.dir / "etcd.pid", server.dir / "etcd.log"})
-        .Supervise(risks, [] { return stop.load(); });
+        .Supervise(leave, [] { return stop.load(); });
   }
 
   Server server;
   bool found = false;
-  tree::LocalEtcd::Risks risks;
+  tree::LocalEtcd::Leave leave;
 };
 
 struct Host {

@@ -52,6 +52,9 @@ struct Up {
     app.add_option("--port", wishes.port, "The first host's [default: a free one]")
         ->check(CLI::Range(1, 65535));
     app.add_flag("--web", wishes.web, "Have each host serve HTTPS too, for Prometheus");
+    app.add_flag(
+        "--stand-in", wishes.etcd.stand_in,
+        "If etcd's quorum needs it, let an empty member vote, provided that no write is lost");
   }
 
   absl::Status Run(Invocation& invocation) const {

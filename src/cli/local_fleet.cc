@@ -108,7 +108,7 @@ absl::StatusOr<LocalFleet> LocalFleet::Launch(const fs::path& folder, const Wish
   RETURN_IF_ERROR(fleet->Grant(wishes));
   RETURN_IF_ERROR(fleet->GrantEtcd(wishes));
   RETURN_IF_ERROR(fleet->Save());
-  RETURN_IF_ERROR(fleet->Start(started));
+  RETURN_IF_ERROR(fleet->Start(wishes.etcd, started));
   return fleet;
 }
 
@@ -184,7 +184,7 @@ absl::Status LocalFleet::GrantEtcd(const Wishes& wishes) {
   return absl::OkStatus();
 }
 
-absl::Status LocalFleet::Start(std::vector<Daemon>& started) {
+absl::Status LocalFleet::Start(tree::LocalEtcd::Leave leave, std::vector<Daemon>& started) {
   for (const Host& host : hosts_) {
     DaemonOf(host).AwaitExitIfKilled();
     if (DaemonOf(host).pid()) continue;
@@ -195,7 +195,7 @@ absl::Status LocalFleet::Start(std::vector<Daemon>& started) {
     member.daemon().AwaitExitIfKilled();
     if (!member.daemon().pid()) started.push_back(member.daemon());
   }
-  RETURN_IF_ERROR(tree::LocalEtcd::StartAll(members, Daemon::Lifetime::kIndependent));
+  RETURN_IF_ERROR(tree::LocalEtcd::StartAll(members, Daemon::Lifetime::kIndependent, leave));
 
   std::vector<Daemon> daemons;
   for (const Host& host : hosts_) {
@@ -241,7 +241,7 @@ absl::StatusOr<std::vector<std::string>> LocalFleet::Down(const fs::path& folder
   // Hosts need etcd to record their checkpoints. If it cannot start, they lose only those.
   if (!running.empty() && !force) {
     for (const tree::LocalEtcd& member : members) member.daemon().Signal(SIGCONT);
-    force = !tree::LocalEtcd::StartAll(members, Daemon::Lifetime::kIndependent).ok();
+    force = !tree::LocalEtcd::StartAll(members, Daemon::Lifetime::kIndependent, {}).ok();
   }
   for (const Daemon& host : running) {
     host.Signal(force ? SIGKILL : SIGTERM);

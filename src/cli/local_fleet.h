@@ -28,6 +28,7 @@ class LocalFleet {
     int threads = 0;
     int port = 0;      // The first host's. The others follow it.
     bool web = false;  // Whether hosts also serve HTTPS, each on a free port.
+    tree::LocalEtcd::Leave etcd;
   };
 
   // Starts whatever is not running, and returns once it all serves. If that fails, it stops what it
@@ -56,7 +57,7 @@ class LocalFleet {
   absl::StatusOr<std::string> NewAddress() const;
   absl::Status Grant(const Wishes& wishes);
   absl::Status GrantEtcd(const Wishes& wishes);
-  absl::Status Start(std::vector<Daemon>& started);
+  absl::Status Start(tree::LocalEtcd::Leave leave, std::vector<Daemon>& started);
   absl::Status Save() const;
   std::vector<tree::LocalEtcd> EtcdMembers() const;
   Daemon DaemonOf(const Host& host) const;

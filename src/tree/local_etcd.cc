@@ -89,13 +89,19 @@ absl::Status LocalEtcd::Rejoin(const Credentials& tls, Daemon::Lifetime lifetime
   return Launch(peer_urls, /*is_new=*/false, lifetime);
 }
 
-absl::Status LocalEtcd::StandInIfNeeded(std::span<const Standing> others, bool accept_loss) const {
+absl::Status LocalEtcd::StandInIfNeeded(std::span<const Standing> others, Leave leave) const {
   const std::optional<Vacancy> vacancy = FindVacancy(PeerUrlOf(address()), {log()}, others);
   if (!vacancy) return absl::OkStatus();
-  if (!vacancy->loses_nothing && !accept_loss) {
+  if (!vacancy->loses_nothing && !leave.accept_loss) {
     return absl::DataLossError(
         "So many of etcd's members have lost their data that the rest may lack a confirmed write. "
         "Put the data back. If it is gone for good, see `coppice etcd --accept-loss`.");
+  }
+  if (!leave.stand_in && !leave.accept_loss) {
+    return absl::FailedPreconditionError(
+        "etcd can have no quorum without the vote of a member that has lost its data. The others "
+        "have every confirmed write. To let it vote before it has caught up, start it with "
+        "--stand-in.");
   }
   RETURN_IF_ERROR(Erase());
   return WriteBlankEtcdLog(dir() / kData, vacancy->identity);

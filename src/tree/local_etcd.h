@@ -44,19 +44,22 @@ class LocalEtcd {
   // data.
   absl::Status Found() const;
 
+  // What an operator may allow, for one start, if there is no quorum.
+  struct Leave {
+    bool stand_in = false;  // An empty member votes, if the others are shown to have every write.
+    bool accept_loss = false;  // Likewise, though they may not have.
+    bool trust_disk = false;   // A member resumes with no roll call, which can lose writes too.
+  };
+
   // Starts those that are not running, in the safest way, and returns once they serve. They must be
   // all the members that there are.
-  static absl::Status StartAll(std::span<LocalEtcd> members, Daemon::Lifetime lifetime);
-  absl::Status Start(Daemon::Lifetime lifetime) { return StartAll({this, 1}, lifetime); }
+  static absl::Status StartAll(std::span<LocalEtcd> members, Daemon::Lifetime lifetime,
+                               Leave leave);
+  absl::Status Start(Daemon::Lifetime lifetime) { return StartAll({this, 1}, lifetime, {}); }
 
-  // What an operator may allow for a member's first start. Either can lose confirmed writes.
-  struct Risks {
-    bool trust_disk = false;   // It resumes with no roll call.
-    bool accept_loss = false;  // It stands in, though the others may not have every write.
-  };
   // Runs a member whose peers are on other machines, and starts it again whenever it stops, until
   // `stop` says so.
-  absl::Status Supervise(Risks risks, const std::function<bool()>& stop);
+  absl::Status Supervise(Leave leave, const std::function<bool()>& stop);
   void Stop() const;
 
   const Daemon& daemon() const { return daemon_; }
@@ -74,11 +77,11 @@ class LocalEtcd {
   std::optional<EtcdLog> log() const;  // Nothing if it has lost its data.
   std::vector<std::string> Others() const;
   static absl::Status RegainQuorum(std::span<LocalEtcd> members, const Credentials& tls,
-                                   Daemon::Lifetime lifetime);
+                                   Daemon::Lifetime lifetime, Leave leave);
 
-  // If the others can have no quorum without the vote that was lost with its disk, and they have
-  // every write, gives it a blank log under its old identity.
-  absl::Status StandInIfNeeded(std::span<const Standing> others, bool accept_loss) const;
+  // If the others can have no quorum without the vote that was lost with its disk, and it has
+  // leave, gives it a blank log under its old identity.
+  absl::Status StandInIfNeeded(std::span<const Standing> others, Leave leave) const;
   // Starts it on what its disk holds.
   absl::Status Resume(Daemon::Lifetime lifetime);
   // Has the others forget it, empties its folder, and starts it as a learner.

@@ -28,7 +28,7 @@ absl::Status NoQuorumError(std::span<const LocalEtcd> members) {
 }  // namespace
 
 absl::Status LocalEtcd::RegainQuorum(std::span<LocalEtcd> members, const Credentials& tls,
-                                     Daemon::Lifetime lifetime) {
+                                     Daemon::Lifetime lifetime, Leave leave) {
   Etcd etcd(members[0].options_.members, tls);
   const bool is_new = std::ranges::all_of(members, &LocalEtcd::is_founder);
   const size_t wanted = is_new ? members.size() : members.size() / 2 + 1;
@@ -56,8 +56,10 @@ absl::Status LocalEtcd::RegainQuorum(std::span<LocalEtcd> members, const Credent
   std::vector<const LocalEtcd*> resumed;
   for (const auto& [end, member] : in_turn) {
     if (enough_run()) return absl::OkStatus();
-    // If it cannot, it has no vote, and NoQuorumError names its folder.
-    if (!member->StandInIfNeeded(all_but(*member), /*accept_loss=*/false).ok()) continue;
+    if (absl::Status status = member->StandInIfNeeded(all_but(*member), leave); !status.ok()) {
+      if (absl::IsFailedPrecondition(status)) return WithContext(status, member->dir().string());
+      continue;  // It has no vote, and NoQuorumError names its folder.
+    }
     if (!HasVote({member->log()}, all_but(*member))) continue;
     // If those who run have made no quorum, one of them has no vote, and may be in the way.
     for (const LocalEtcd& other : members) {
@@ -80,11 +82,12 @@ absl::Status LocalEtcd::RegainQuorum(std::span<LocalEtcd> members, const Credent
   return NoQuorumError(members);
 }
 
-absl::Status LocalEtcd::StartAll(std::span<LocalEtcd> members, Daemon::Lifetime lifetime) {
+absl::Status LocalEtcd::StartAll(std::span<LocalEtcd> members, Daemon::Lifetime lifetime,
+                                 Leave leave) {
   ASSIGN_OR_RETURN(const Credentials tls, members[0].credentials());
   std::vector<std::optional<pid_t>> before;
   for (const LocalEtcd& member : members) before.push_back(member.daemon().pid());
-  RETURN_IF_ERROR(RegainQuorum(members, tls, lifetime));
+  RETURN_IF_ERROR(RegainQuorum(members, tls, lifetime, leave));
   std::vector<LocalEtcd*> stopped;
   for (size_t i = 0; i < members.size(); ++i) {
     if (!before[i] || members[i].daemon().pid() != before[i]) stopped.push_back(&members[i]);

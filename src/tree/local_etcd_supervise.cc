@@ -43,8 +43,8 @@ absl::Status Waiting(const absl::Status& silence) {
 // Decides how the member starts, each time that it is not running, and answers the roll call.
 class LocalEtcd::Supervisor {
  public:
-  Supervisor(LocalEtcd& member, Credentials tls, Risks risks, std::function<bool()> stop)
-      : member_(member), tls_(std::move(tls)), stop_(std::move(stop)), risks_(risks) {}
+  Supervisor(LocalEtcd& member, Credentials tls, Leave leave, std::function<bool()> stop)
+      : member_(member), tls_(std::move(tls)), stop_(std::move(stop)), leave_(leave) {}
 
   absl::Status Run() {
     ASSIGN_OR_RETURN(roll_call_,
@@ -63,7 +63,7 @@ class LocalEtcd::Supervisor {
       absl::Status status = runs() ? absl::OkStatus() : Start();
       takes_part_ = status.ok();
       if (status.ok()) {
-        risks_ = {};
+        leave_ = {};
         status = member_.AwaitVote(tls_, 4 * kElectionTime, stop_);
       }
       votes = status.ok();
@@ -91,7 +91,7 @@ class LocalEtcd::Supervisor {
       takes_part_ = true;
       return member_.Rejoin(tls_, kLifetime);
     }
-    if (!risks_.trust_disk || !member_.log()) RETURN_IF_ERROR(TakePlace());
+    if (!leave_.trust_disk || !member_.log()) RETURN_IF_ERROR(TakePlace());
     takes_part_ = true;
     const EtcdLogEnd end = member_.log().value_or(EtcdLog()).end;
     spdlog::info("There is no quorum. Resuming from the disk: term {}, entry {}.", end.term,
@@ -119,7 +119,7 @@ class LocalEtcd::Supervisor {
 
   absl::Status CallRoll() const {
     const absl::StatusOr<std::vector<Standing>> others = roll_call_->Ask(member_.Others());
-    if (others.ok()) RETURN_IF_ERROR(member_.StandInIfNeeded(*others, risks_.accept_loss));
+    if (others.ok()) RETURN_IF_ERROR(member_.StandInIfNeeded(*others, leave_));
     const Standing own{member_.log()};
     if (!own.log || (others.ok() && !HasVote(own, *others))) {
       return absl::UnavailableError(
@@ -163,7 +163,7 @@ class LocalEtcd::Supervisor {
   LocalEtcd& member_;
   const Credentials tls_;
   const std::function<bool()> stop_;
-  Risks risks_;
+  Leave leave_;
   bool has_interrupted_others_ = false;  // Since it last served.
   std::atomic<bool> takes_part_ = false;
   Mutex mutex_;
@@ -171,10 +171,10 @@ class LocalEtcd::Supervisor {
   std::unique_ptr<RollCall> roll_call_;  // Last, since its threads use the rest.
 };
 
-absl::Status LocalEtcd::Supervise(Risks risks, const std::function<bool()>& stop) {
+absl::Status LocalEtcd::Supervise(Leave leave, const std::function<bool()>& stop) {
   ASSIGN_OR_RETURN(Credentials tls, credentials());
   RETURN_IF_ERROR(AwaitFreeAddress(options_.listen));
-  return Supervisor(*this, std::move(tls), risks, stop).Run();
+  return Supervisor(*this, std::move(tls), leave, stop).Run();
 }
 
 }  // namespace coppice::tree
