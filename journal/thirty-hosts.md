@@ -14,7 +14,7 @@ We have not separated the causes. These are the candidates, most likely first.
 
 - **The head start.** A command goes first for 2 s of CPU time. On a host where some command is always waiting, time
   between commands gets nothing. One overloaded host had shown that commands gain by it. We did not try it over a
-  whole run, and a command's p99 here was 29 s, against 10 before.
+  whole run, and a command's p99 here was 29 s, against 10 before. [We later found](who-falls-behind.md) that equal shares were to blame as well.
 - **More load.** We offered 22,000 an hour, so that 20,000 would finish. A slow group lives longer, so there were more
   clusters, up to 3,344. From the twelfth minute hosts were at their memory budget as well.
 - **Being a fleet costs CPU.** In one look at a host under short rollouts, guests' threads had 2.7 cores. The daemon had

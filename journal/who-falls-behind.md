@@ -56,8 +56,21 @@ We took the last row, except that the four shares end 10 s after the last input,
 We had [kept the lag at one second](traces-and-doors.md) because five did little under equal shares. It matters now: siblings share their timers, so
 their bursts of work come at the same instant, and a host that has enough CPU on average needs somewhere to put them.
 
+## A whole host
+
+We then gave one host of 8 cores and 28 GiB what it should carry: 700 rollouts an hour in groups of 12, beside 24 clusters that only wait, for 330 s. It had 61 clusters
+for a third of that time, and 74 for another. Each is one run, and the second has all of our changes to the TLB and [the pool](the-slowest-forks.md) too.
+
+| | cores a cluster | pace: p10, median | live | pace of all | a command: median, p90, p99 |
+|---|---|---|---|---|---|
+| before | 0.135 | 0.12, 0.81 | 34% | 0.83 | 0.09, 0.30, 1.3 s |
+| **after** | 0.118 | 0.98, 1.0 | 93% | 0.88 | 0.07, 0.19, 0.9 s |
+
+After, the clusters together kept 0.95 of wall pace in 74 of 110 looks, against 36. The long dips came about 140 s apart. We suspect the collection that Go forces every
+two minutes, which all of a family begin together.
+
 ## What this does not do
 
-It makes no CPU time. The column for all clusters is no better, and is a little worse where the time goes to busy clusters, whose seconds cost more.
+It makes no CPU time. In the first two tables the column for all clusters is no better, and is a little worse where the time goes to busy clusters, whose seconds cost more.
 An overloaded host still has clusters that are not live; they are now the ones that nobody is using, and their status says so. Someone who leaves a
 cluster alone for minutes on such a host, and expects minutes to have passed in it, is worse off than before, and should `advance` it instead.
