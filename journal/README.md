@@ -49,7 +49,8 @@ Then take the part that you mean to change. Within each, later entries build on 
 - Memory: [keeping to the budget](budget.md), [making room](making-room.md), and
   [six hundred stepped clusters](six-hundred-stepped-clusters.md).
 - [The slowest forks](the-slowest-forks.md), read one by one.
-- [Blaming a cluster](blaming-a-cluster.md) whose guest crashes the engine again in every replay.
+- [Hostile neighbours](hostile-neighbours.md), and [blaming a cluster](blaming-a-cluster.md) whose
+  guest crashes the engine again in every replay.
 - [Sanitizing a whole host](sanitizing-a-host.md), fibers and all.
 
 ## Losing nothing
