@@ -115,7 +115,7 @@ TEST_F(BudgetTest, AClusterThatWasSpilledAtRestGetsMoreBackThanItAsksFor) {
   ASSERT_TRUE(engine_.Run(hog, "fill 384", 2));
   engine_.Drop(hog);
   ASSERT_TRUE(Eventually([&] { return engine_.status().pool_bytes() < 16_MiB; }));
-  ASSERT_TRUE(Eventually([&] { return engine_.status().resident_bytes() < kBudget / 2; }));
+  ASSERT_TRUE(Eventually([&] { return engine_.status().used_bytes() < kBudget / 2; }));
 
   const uint64_t before = engine_.status().fetched_pages();
   EXPECT_TRUE(engine_.Run(sleeper, "peek 32", 1));  // That is 512 pages.
