@@ -4,6 +4,7 @@
     ../build/bin/python -m history load FILE --seconds 60    # as often as you like, on one FILE
     ../build/bin/python -m history audit FILE                # once the fleet is back
     ../build/bin/python -m history check FILE                # needs no fleet
+    ../build/bin/python -m history empty FILE                # prunes all, and looks for leaks
 
 With --fleet, clients also enter by each of the fleet's endpoints, which must be its hosts' names.
 Each request is on disk before it is sent, so the load itself may die in the fault.
@@ -22,12 +23,13 @@ from . import checker, record
 from .client import Client
 from .load import Load, audit
 from .long_load import LongLoad
+from .trial import assert_nothing_is_left
 from .wide_load import WideLoad
 
 parser = argparse.ArgumentParser(
     "history", description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
 )
-parser.add_argument("command", choices=["load", "audit", "check"])
+parser.add_argument("command", choices=["load", "audit", "check", "empty"])
 parser.add_argument("file", type=Path)
 parser.add_argument("--seconds", type=float, default=60)
 parser.add_argument("--environment", default="minimal")
@@ -39,6 +41,11 @@ parser.add_argument("--threads", type=int, default=8)
 parser.add_argument("--patience", type=float, default=120, help="seconds until a call is given up")
 parser.add_argument("--seed", type=int, default=random.getrandbits(32))
 options = parser.parse_args()
+
+if options.command == "empty":
+    with coppice.connect(patience=options.patience) as fleet:
+        assert_nothing_is_left(fleet)
+    sys.exit(0)
 
 if options.command != "check":
     with coppice.connect(patience=options.patience) as fleet:

@@ -72,7 +72,7 @@ def timetable(seed: int, turn: int, names: list[str]) -> tuple[float, dict[str, 
     """How long this turn's faults last, and the machines that each strikes."""
     rng = random.Random(f"{seed} {turn}")
     if turn % 4 == 3:
-        faults = [LOST_DISKS[turn // 4 % len(LOST_DISKS)]]
+        faults = [LOST_DISKS[(seed + turn // 4) % len(LOST_DISKS)]]
     else:
         faults = rng.sample(ANY_TIME, rng.choice([1, 1, 2]))
     among = {"hosts": names, "members": names[:MEMBERS]}
