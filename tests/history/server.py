@@ -91,6 +91,8 @@ class Server:
         self._all = [self._host, *self._members]
         self._meant_off: list[Machine] = []
         self._ballast: Path = options.data / "ballast"
+        self._leave: Path = options.logs / "may_stand_in"  # The operator's, until all vote again.
+        self._pass_on_leave()
 
         # The wall clock is about to become useless, and this process may not live to put it right.
         offset = options.logs / "clock_offset"
@@ -148,6 +150,9 @@ class Server:
 
     def _take(self, turn: int) -> None:
         seconds, faults = timetable(self._options.seed, turn, self._options.machines)
+        if self._leave.exists() and self._all_vote():
+            self._leave.unlink()
+            self._pass_on_leave()
         with ExitStack() as stack:
             lost = {each for fault in faults.items() for each in self._unreachable(*fault)}
             stack.enter_context(self._dropping(lost))
@@ -166,9 +171,12 @@ class Server:
         return self._others if name in ("cut_off", "mute") else []
 
     def _is_fair(self, name: str) -> bool:
-        """A member's disk is lost only if all three vote, so that no two losses overlap by chance."""
+        """A member's disk is lost only if all three vote, so that no losses overlap by chance."""
         if not name.startswith(("wipe", "roll_back")) or name.endswith("host"):
             return True
+        return self._all_vote()
+
+    def _all_vote(self) -> bool:
         addresses = [f"{each}:7379" for each in self._options.machines[:MEMBERS]]
         replies = etcdctl(FleetFolder(None).path, addresses, "endpoint", "status") or []
         return sum(not reply["Status"].get("isLearner") for reply in replies) == MEMBERS
@@ -240,7 +248,7 @@ class Server:
             process.start()
 
     def _fail_to_rejoin(self) -> Fault:
-        """With its peers' port taken, a member gives up its vote and its data, and gets no further."""
+        """With its port taken, a member gives up its vote and its data, and gets no further."""
         self._wait_until(self._now() + 2)  # The other victim looks whether this is fair.
         self._members[0].kill()
         with socket.create_server(("", 7380)):
@@ -253,7 +261,14 @@ class Server:
         listed = etcdctl(FleetFolder(None).path, [f"{self._me}:7379"], "member", "list") or {}
         learners = [each.get("isLearner", False) for each in listed.get("members", ())]
         self._log(learners=learners)
+        if any(learners):
+            self._leave.touch()
+            self._pass_on_leave()
         yield from self._stop(self._members if any(learners) else [], "wipe")
+
+    def _pass_on_leave(self) -> None:
+        for member in self._members:
+            member.options = ["--stand-in"] if self._leave.exists() else []
 
     def _jump_clock(self) -> Fault:
         jump_s = random.choice([-1, 1]) * random.choice([30, 3600, 400 * 86400])
