@@ -73,4 +73,4 @@ each page once for all its borrowers, and a fault's few pages take the connectio
 the 50 ms for which a fork waits for a host, and the slowest forks of the thirty came in the first minute.
 
 **So a group that spans hosts is still usable only after about a second, or several.** We would next run one copy ahead on the lender, to learn which pages the far ones
-will want, and let a guest overwrite a whole page without fetching it.
+will want, and let a guest overwrite a whole page without fetching it. [Neither was needed](fewer-hosts.md).

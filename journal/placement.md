@@ -54,6 +54,8 @@ to balance better. They did not, and they broke groups up more:
 | 10% | 27.3% | 2.01 |
 | **25%** | **22.0%** | **1.61** |
 
+We [later](fewer-hosts.md) limited the fetches directly, took steps of 10%, and let a cluster that stays idle count for less.
+
 The simulation flatters us in one way: its planners know others' true load up to the burst, and ours
 know only the floor until they have asked. Nor does it model the preference for hosts that hold an
 ancestor.
