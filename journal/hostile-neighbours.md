@@ -39,5 +39,6 @@ over a thousand readings each, with the rule and without, none was ever stalled.
 What the counters do show is eviction. Every two seconds or so, up to 450 MiB were spilled, and 10 to 90 MiB were
 read back. The only pages that can be dropped at once are those already on disk, and the hogs' are new. So any
 page of the environment that a neighbour has not touched for a second goes, and then that neighbour waits for a disk
-that is busy with the spill. Sparing pages for longer would slow every honest cluster that overflows the budget by as
-much. Sparing only pages that have been read back once, as Linux does for its page cache, is what we would try next.
+that is busy with the spill. That is our explanation, and we have not proved it. Sparing pages for ten seconds did not
+cure it: the least pace was 0.19 and 0.00, against 0.06 and 0.11, and the slowest commands took five times as long or
+more. Sparing only pages that have been read back once, as Linux does for its page cache, is what we would try next.
