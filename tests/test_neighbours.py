@@ -21,7 +21,8 @@ JOB = "for i in $(seq 20); do cat /proc/sys/kernel/random/uuid /proc/uptime; don
 
 @pytest.fixture(scope="module")
 def local() -> Iterator[LocalFleet]:
-    with LocalFleet(memory="1GiB", threads=2) as local:
+    # With a second thread, neighbours would get on even if the attacker never gave way.
+    with LocalFleet(memory="1GiB", threads=1) as local:
         yield local
 
 
