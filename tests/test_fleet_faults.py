@@ -122,7 +122,8 @@ def test_the_wide_load_fails_when_a_bug_is_planted(trial, bug, plan, long, monke
         ("journal.no_fence,journal.no_stamp", ["cut_host_from_etcd", *RESTARTS] * 16),
         ("router.never_catches_up", ["cut_host_from_etcd"] * 4),
         ("data.one_copy", ["roll_back_hosts+kill_engine"] * 8),
-        ("host.answer_before_journal", ["cut_host_from_etcd"] * 4),
+        # Three rounds in four find it.
+        ("host.answer_before_journal", ["cut_host_from_etcd"] * 16),
     ],
 )
 def test_that_check_fails_when_a_bug_is_planted(trial, bug, plan, monkeypatch):
