@@ -52,6 +52,9 @@ With a command every 2 s instead of every 9, and much still to translate, the fi
 We had hoped that a small front would stay in the host's cache, and it only missed more. The largest variant is 2 to 3% better than ours, for 400 KB more a machine, which each
 fork has to fill in. Ours takes 0.8 MB where the old one took 0.45.
 
+[On a quiet host](../bench/results/full-host.txt), 60 live clusters cost 0.138 to 0.164 of a core each, against 0.154 to 0.182; those ranges overlap. The price shows there too. A group of 48 is usable
+in 98 ms at the median against 93 (123 against 99 in the worst pair of runs), and the parent's pause is 0.2 ms against 0.12. We suppose that is the larger TLB, to fill in and to take writes out of.
+
 Huge pages for translated code, a third time (`experiments/tlb/huge-code.patch`), gave 2.3% on each of six cores, and for the TLBs 2% in one run. We left both out: the first
 needs `MADV_COLLAPSE` on shared memory, which failed now and then, and the second an allocator of its own.
 

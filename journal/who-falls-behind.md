@@ -69,6 +69,9 @@ for a third of that time, and 74 for another. Each is one run, and the second ha
 After, the clusters together kept 0.95 of wall pace in 74 of 110 looks, against 36. The long dips came about 140 s apart. We suspect the collection that Go forces every
 two minutes, which all of a family begin together.
 
+On 8 cores of a quiet machine, overloaded, the builds then [took turns three times](../bench/results/full-host.txt). The median pace of rollouts went from 0.16–0.28 to 0.71–0.79,
+and that of all clusters from 0.53–0.60 to 0.43–0.48. With 60 clusters that are all in use, but think for 9 s, the median rose, and the slowest was slower in two runs of three.
+
 ## What this does not do
 
 It makes no CPU time. In the first two tables the column for all clusters is no better, and is a little worse where the time goes to busy clusters, whose seconds cost more.
