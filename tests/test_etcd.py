@@ -179,6 +179,8 @@ class Members:
             self._run("etcd", f"--dir={folder}/{i}", "--found").wait()
             self.start(i)
         eventually(lambda: all(self.serves(i) for i in range(3)), "all three serve")
+        # Tests copy these folders, and a member removes its mark just after it begins to serve.
+        eventually(lambda: not any(folder.glob("*/founder")), "none is marked as a founder")
 
     def _run(self, *arguments: str) -> subprocess.Popen[bytes]:
         with self.log.open("a") as log:
