@@ -293,6 +293,16 @@ def test_events_mean_the_same_at_every_host(at, base):
     assert [kind for _, kind, _, _ in seen[0]] == ["forked"] * 3 + ["pruned"] * 3
 
 
+def test_no_host_splits_a_transaction_into_events_of_its_own(at, base):
+    created = next(e for e in at["h0"].events(after_revision=1) if e.clusters == [base.id])
+    for _ in range(10):
+        base.fork(300, paused=True, hosts=["h0"]).prune()
+    for name in HOSTS:
+        events = at[name].events(after_revision=created.revision)
+        forks = (event for event in events if event.kind == "forked")
+        assert [len(next(forks).clusters) for _ in range(10)] == [300] * 10
+
+
 def test_groups_stay_with_their_parent_until_it_is_full(base):
     assert hosts_of(base.fork(SEATS - 1)) == {"h0": SEATS - 1}
     [(second, _)] = hosts_of(base.fork(SEATS - 2)).items()

@@ -117,9 +117,13 @@ absl::Status Host::Recompute(const tree::ClusterId& id, const tree::Position& po
   return Save(cut, /*background=*/false).status();
 }
 
-void Host::OnChange(const std::optional<tree::Node>& before, const std::optional<tree::Node>& after,
-                    int64_t revision) {
-  events.AddChange(before, after, revision);
+void Host::OnChanges(std::span<const tree::NodeChange> changes) {
+  events.AddChanges(changes);
+  for (const tree::NodeChange& change : changes) OnChange(change.before, change.after);
+}
+
+void Host::OnChange(const std::optional<tree::Node>& before,
+                    const std::optional<tree::Node>& after) {
   if (after && after->owner() == options.name) reservations.NoteArrival();
   if (before && after && before->epoch() != after->epoch() && before->owner() == options.name) {
     residents.Remove(before->id(), absl::UnavailableError(fmt::format(

@@ -26,9 +26,8 @@ class Host {
 
   // Starts the engine and the background work.
   absl::Status Start();
-  // Follows the journal: a node was added, changed or collected.
-  void OnChange(const std::optional<tree::Node>& before, const std::optional<tree::Node>& after,
-                int64_t revision);
+  // Follows the journal.
+  void OnChanges(std::span<const tree::NodeChange> changes);
   // Checkpoints every cluster, so that the next start needs no replay.
   absl::Status Stop();
   // Waits, if this host is doing that.
@@ -75,6 +74,7 @@ class Host {
   Slots pages{4};
 
  private:
+  void OnChange(const std::optional<tree::Node>& before, const std::optional<tree::Node>& after);
   absl::Status StartEngine();
   void OnEngineExit(const absl::Status& why, const tree::ClusterId& culprit);
   // Does a job for ever, and logs when it begins to fail.

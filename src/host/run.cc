@@ -32,10 +32,6 @@ struct Daemon {
   std::_Exit(code);
 }
 
-std::optional<tree::Node> Copy(const tree::Node* node) {
-  return node == nullptr ? std::nullopt : std::optional(*node);
-}
-
 // If others have adopted this host's clusters, it has nothing to keep, and joins afresh. If another
 // process has taken its name, doing so would only depose that one in turn.
 void OnDeposed(Daemon& daemon) {
@@ -85,9 +81,9 @@ absl::StatusOr<std::unique_ptr<tree::Journal>> OpenJournal(const HostOptions& op
   journal.host.set_budget_bytes(options.memory_bytes);
   journal.host.set_cores(options.threads != 0 ? options.threads
                                               : std::thread::hardware_concurrency());
-  journal.on_change = [&host](const tree::Node* before, const tree::Node* after, int64_t revision) {
-    Post([&host, before = Copy(before), after = Copy(after), revision] {
-      if (host != nullptr) host->OnChange(before, after, revision);
+  journal.on_change = [&host](std::vector<tree::NodeChange> changes) {
+    Post([&host, changes = std::move(changes)] {
+      if (host != nullptr) host->OnChanges(changes);
     });
   };
   journal.on_deposed = [&daemon] { Post([&daemon] { Spawn([&daemon] { OnDeposed(daemon); }); }); };

@@ -62,9 +62,11 @@ struct Journal::Parts {
     return absl::OkStatus();
   }
 
-  void OnChange(const Node* before, const Node* after, int64_t revision) {
-    if (started && before != nullptr && before->owner() == name()) logs->Forget(before->id());
-    if (options.on_change) options.on_change(before, after, revision);
+  void OnChange(std::vector<NodeChange> changes) {
+    for (const auto& [before, after, revision] : changes) {
+      if (started && before && before->owner() == name()) logs->Forget(before->id());
+    }
+    if (options.on_change) options.on_change(std::move(changes));
   }
 
   // One host does the upkeep for all. It does no harm if two think that they are that one.

@@ -41,8 +41,8 @@ struct JournalOptions {
   int64_t witnessed_revision = 0;
 
   // These run on the journal's threads, and may read the journal but not write to it.
-  // A node was added (`before` is null), changed, or collected (`after` is null), by any host.
-  std::function<void(const Node* before, const Node* after, int64_t revision)> on_change;
+  // Some host changed nodes. A transaction's changes all come in one call.
+  std::function<void(std::vector<NodeChange> changes)> on_change;
   // Another process took this host's name or clusters. Every write now fails: drop all clusters.
   std::function<void()> on_deposed;
 };

@@ -152,7 +152,7 @@ TEST_F(JournalTest, OnlyTheUnprotectedExpire) {
 TEST_F(JournalTest, AnotherHostSeesEveryChangeButCannotAddToAHistory) {
   std::atomic<int> changes = 0;
   JournalOptions options = Options("b");
-  options.on_change = [&](const Node*, const Node*, int64_t) { ++changes; };
+  options.on_change = [&](const std::vector<NodeChange>& more) { changes += more.size(); };
   const auto other = Ok(Journal::Open(options));
   Prune(Fork(root, 2)[0]);
   EXPECT_TRUE(Eventually([&] { return changes == 3; }));

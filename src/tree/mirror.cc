@@ -130,10 +130,7 @@ void Mirror::Apply(const KeyValue& record, bool deleted) {
 }
 
 void Mirror::Announce() {
-  for (const auto& [before, after, revision] : unannounced_) {
-    on_change_(before ? &*before : nullptr, after ? &*after : nullptr, revision);
-  }
-  unannounced_.clear();
+  if (!unannounced_.empty()) on_change_(std::exchange(unannounced_, {}));
   Lock lock(mutex_);
   announced_revision_ = revision_;
   advanced_.notify_all();

@@ -15,7 +15,7 @@ namespace coppice::tree {
 // arrive that way, so the Tree is always exactly what etcd held at some revision, never a mixture.
 class Mirror {
  public:
-  using OnChange = std::function<void(const Node* before, const Node* after, int64_t revision)>;
+  using OnChange = std::function<void(std::vector<NodeChange> changes)>;
 
   // Loads the tree. `on_change` is called for later changes, in order and with no lock held.
   static absl::StatusOr<std::unique_ptr<Mirror>> Open(Etcd& etcd, OnChange on_change);
@@ -38,12 +38,6 @@ class Mirror {
   absl::StatusOr<int64_t> CatchUp();
 
  private:
-  struct NodeChange {
-    std::optional<Node> before;
-    std::optional<Node> after;
-    int64_t revision = 0;
-  };
-
   explicit Mirror(Etcd& etcd) : etcd_(etcd) {}
   void Run(const std::stop_token& stop);
   absl::Status Load();

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <string_view>
@@ -97,6 +98,13 @@ class Tree {
   std::set<std::string> alive_;
   int64_t clock_ms_ = 0;
   std::unordered_map<std::string, Tally> running_;
+};
+
+// A node was added (there is no `before`), changed, or collected (there is no `after`).
+struct NodeChange {
+  std::optional<Node> before;
+  std::optional<Node> after;
+  int64_t revision = 0;
 };
 
 }  // namespace coppice::tree

@@ -10,7 +10,6 @@ namespace {
 
 constexpr size_t kMaxEvents = 4096;
 constexpr int kPlaceBits = 12;
-constexpr std::chrono::milliseconds kGatherFor{2};
 
 std::string WhatChanged(const tree::Settings& before, const tree::Settings& after) {
   if (before.quarantined().empty() != after.quarantined().empty()) {
@@ -44,6 +43,22 @@ EventLog::EventLog(int64_t journal_revision)
 
 void EventLog::Add(std::string kind, const tree::ClusterId& cluster, const std::string& host,
                    std::string detail) {
+  Gather(std::move(kind), cluster, host, std::move(detail));
+  Publish();
+}
+
+void EventLog::AddChanges(std::span<const tree::NodeChange> changes) {
+  for (const tree::NodeChange& change : changes) AddChange(change);
+  Publish();
+}
+
+void EventLog::Publish() {
+  last_is_open_ = false;
+  added_.Notify();
+}
+
+void EventLog::Gather(std::string kind, const tree::ClusterId& cluster, const std::string& host,
+                      std::string detail) {
   if (!last_is_open_ || events_.back().kind() != kind || events_.back().detail() != detail ||
       events_.back().host() != host) {
     if (events_.size() == kMaxEvents) {
@@ -58,33 +73,29 @@ void EventLog::Add(std::string kind, const tree::ClusterId& cluster, const std::
     event.set_detail(PrintableText(std::move(detail)));
   }
   if (!cluster.empty()) events_.back().add_clusters(cluster);
-  if (std::exchange(last_is_open_, true)) return;
-  Spawn([this] {
-    Sleep(kGatherFor);
-    last_is_open_ = false;
-    added_.Notify();
-  });
+  last_is_open_ = true;
 }
 
-void EventLog::AddChange(const std::optional<tree::Node>& before,
-                         const std::optional<tree::Node>& after, int64_t journal_revision) {
+void EventLog::AddChange(const tree::NodeChange& change) {
+  const auto& [before, after, journal_revision] = change;
   if (journal_revision <= began_at_) return;
   if (Before(journal_revision) > revision_) {
     revision_ = Before(journal_revision);
     last_is_open_ = false;
   }
   if (!after) {
-    if (before && !before->pruned()) Add("pruned", before->id(), before->owner());
+    if (before && !before->pruned()) Gather("pruned", before->id(), before->owner());
   } else if (!before && after->parent_id().empty()) {
-    Add("created", after->id(), after->owner(), after->environment());
+    Gather("created", after->id(), after->owner(), after->environment());
   } else if (!before) {
-    Add("forked", after->id(), after->owner(), "from " + after->parent_id());
+    Gather("forked", after->id(), after->owner(), "from " + after->parent_id());
   } else if (before->owner() != after->owner()) {
-    Add("moved", after->id(), after->owner(), "from " + before->owner());
+    Gather("moved", after->id(), after->owner(), "from " + before->owner());
   } else if (!after->pruned()) {
-    Add("updated", after->id(), after->owner(), WhatChanged(before->settings(), after->settings()));
+    Gather("updated", after->id(), after->owner(),
+           WhatChanged(before->settings(), after->settings()));
   } else if (!before->pruned()) {
-    Add("pruned", after->id(), after->owner());
+    Gather("pruned", after->id(), after->owner());
   }
 }
 
@@ -94,9 +105,7 @@ absl::Status EventLog::Stream(const v1::EventsRequest& request, const Writer<v1:
   const auto next = [&] {
     return std::ranges::upper_bound(events_, sent, {}, &v1::Event::revision);
   };
-  const auto has_news = [&] {
-    return sent < forgotten_ || events_.end() - next() > (last_is_open_ ? 1 : 0);
-  };
+  const auto has_news = [&] { return sent < forgotten_ || next() != events_.end(); };
   while (call.Await(added_, has_news)) {
     const v1::Event event = sent < forgotten_ ? Missed(forgotten_) : *next();
     sent = event.revision();

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <deque>
-#include <optional>
+#include <span>
 
 #include "host/loop/rpc_server.h"
 #include "tree/tree.h"
@@ -16,8 +16,8 @@ class EventLog {
   // It will hear of every change after this revision of etcd's.
   explicit EventLog(int64_t journal_revision);
 
-  void AddChange(const std::optional<tree::Node>& before, const std::optional<tree::Node>& after,
-                 int64_t journal_revision);
+  // No transaction may be split between two calls, or hosts would number its events differently.
+  void AddChanges(std::span<const tree::NodeChange> changes);
   // It counts as having happened just after the latest change.
   void Add(std::string kind, const tree::ClusterId& cluster, const std::string& host,
            std::string detail = "");
@@ -27,11 +27,17 @@ class EventLog {
   absl::Status Stream(const v1::EventsRequest& request, const Writer<v1::Event>& write, Call& call);
 
  private:
+  void AddChange(const tree::NodeChange& change);
+  // Joins the last event if that is open and alike, and leaves it open.
+  void Gather(std::string kind, const tree::ClusterId& cluster, const std::string& host,
+              std::string detail = "");
+  void Publish();
+
   const int64_t began_at_;  // A revision of etcd's.
   std::deque<v1::Event> events_;
   uint64_t revision_;
   uint64_t forgotten_;         // It has every event after this one.
-  bool last_is_open_ = false;  // Changes that come together are one event.
+  bool last_is_open_ = false;  // Like changes of one transaction are one event.
   Condition added_;
 };
 
