@@ -2,7 +2,7 @@
 
 We had made a swarm a quarter cheaper, given commands [a longer head start](commands-on-a-full-host.md) and added
 [standbys](standbys.md), each measured on one to eight hosts. We expected thirty to carry 1,800 clusters at nearly wall
-pace. [They did not](../docs/performance.md#thirty-hosts-for-35-minutes). Each figure is from one run, and for most of
+pace. [They did not](../docs/performance.md#thirty-hosts). Each figure is from one run, and for most of
 this one a second fleet of thirty was running beside it, perhaps on the same physical machines.
 
 ## Pace collapsed
@@ -39,3 +39,14 @@ hosts were still fetching the environment, and did not check.
 
 No rollout of 135,000 failed, no answer was wrong, and no host passed its budget. A killed host's clusters were all back
 in 56 s, where it had taken 212. A host's descriptors stayed near 150 throughout, and etcd's folder under 240 MiB.
+
+## The second time
+
+We ran the same arrivals again after [shares came to follow use](who-falls-behind.md), [cuts were fetched whole](fewer-hosts.md) and
+[the TLB grew a second level](a-second-tlb.md), though for only 15.5 minutes. Over that stretch the median rollout's pace went from 0.25 to 1.0, *usable*
+from 2.6 to 0.76 s, and the slowest *ready* from 573 to 115 ms. Of our guesses above, the head start was half right, and the 2,000 serial waits
+were real but of our own making. Fewer hosts to a group did little: the median is still four.
+
+What is left is capacity. Nearly all clusters are live up to 50 a host, and the goal is 60. Beyond that they grow until hosts spill, which takes a
+quarter of the CPU time that was already short, so groups live longer and there are more of them. Favouring the clusters in use delays that spiral and
+does not end it. Nothing yet turns work away, or lets a full host finish its oldest groups first, and that is what we would build next.
