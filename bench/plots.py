@@ -68,7 +68,7 @@ def series(figure: Figure, runs: Runs) -> None:
     clusters.set(title="Clusters", ylim=0)
 
     for name in "ready", "usable":
-        times.plot(minutes, column(f"{name}_p99_ms"), label=name)
+        times.plot(minutes, column(f"{name}_p99_ms"), ".", label=name)
     times.axhline(GOAL_MS, color="grey", linestyle=":", label="goal for ready")
     times.set_title(f"The slowest fork of each {PERIOD_S} s, in ms")
     logarithmic(times, "y")

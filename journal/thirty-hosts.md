@@ -47,6 +47,6 @@ We ran the same arrivals again after [shares came to follow use](who-falls-behin
 from 2.6 to 0.76 s, and the slowest *ready* from 573 to 115 ms. Of our guesses above, the head start was half right, and the 2,000 serial waits
 were real but of our own making. Fewer hosts to a group did little: the median is still four.
 
-What is left is capacity. Nearly all clusters are live up to 50 a host, and the goal is 60. Beyond that they grow until hosts spill, which takes a
+What is left is capacity. Nine clusters in ten are live up to 50 a host, and the goal is 60. Beyond that they grow until hosts spill, which takes a
 quarter of the CPU time that was already short, so groups live longer and there are more of them. Favouring the clusters in use delays that spiral and
 does not end it. Nothing yet turns work away, or lets a full host finish its oldest groups first, and that is what we would build next.
