@@ -15,3 +15,9 @@ if(COPPICE_SANITIZE STREQUAL thread)
   link_into(tls grpc)
   link_into(cli resets)
 endif()
+
+# It is preloaded into other programs too, which have no sanitizer.
+target_compile_options(wrong_clock PRIVATE -fno-sanitize=all)
+target_link_options(wrong_clock PRIVATE -fno-sanitize=all)
+# With ASan, GCC 12 reports this inside the standard library's own streams.
+target_compile_options(cli PRIVATE $<$<CXX_COMPILER_ID:GNU>:-Wno-stringop-overflow>)
