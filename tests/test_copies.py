@@ -201,8 +201,8 @@ def assert_too_few_hosts_weaken_nothing(local, fleet, rng) -> None:
     # Work goes on, on two copies, but nothing that has three may be replaced by it.
     [child] = treasure.cluster.fork(1, hosts=["h0"])
     child["m0"].write("/root/more", data := rng.randbytes(MIB))
-    child.protect()
     taken = total(fleet, "checkpoints_taken")
+    child.protect()
     eventually(
         lambda: "3 copies are needed" in log_of(local, "h0")
         or total(fleet, "checkpoints_taken") > taken,
