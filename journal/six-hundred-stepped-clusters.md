@@ -45,7 +45,7 @@ page a second time, just when memory is short.
 
 ## At scale, that was not enough
 
-Our one run of all 600, on 32 cores, had not finished when we stopped it after 700 s, and printed no figures. So we ran
+Our first run of all 600, on 32 cores, had not finished when we stopped it after 700 s, and printed no figures. So we ran
 262 in 28 GiB, the same share for each, on an 8-core host with almost no memory beyond the budget. They fitted, in 26.3
 GiB and 10 GiB of disk, and every answer was right. But the median answer took 0.64 s (0.75 s from the disk), and 57 of
 the 262 took over a second. Each fetched 22 MiB at the median.
@@ -53,8 +53,7 @@ the 262 took over a second. Each fetched 22 MiB at the median.
 Late in that run the rollouts slowed by half, and fetched 40 MiB a second. We guessed that the environment's pages,
 which are stored, were being dropped again and again while finished clusters stayed in RAM unspilled, and wrote
 `experiments/eviction/spill-those-at-rest-first.patch`. With 80 clusters in 6 GiB neither version showed the trouble
-(136 and 175 MiB fetched during the rollouts), so we have no evidence for it and left it out. It is the first thing to
-try at full size.
+(136 and 175 MiB fetched during the rollouts), so we have no evidence for it and left it out.
 
 ## Recalling a member in bulk
 
@@ -74,3 +73,22 @@ has used least lately, and a collection reads all of it, so recency would forese
 
 It does little for the median and halves the worst, for seven times the pages. That is a fair price only because the cores were
 idle, so a busy host does not pay it. The run of 262 above had 57 over a second, but on another machine, which may have been slower.
+
+## All six hundred
+
+With recall, we ran the full size again, [once](../bench/results/stepped-clusters.txt), on 32 cores at 28f26a3. It took 607 s, of which the rollouts
+were 336. The clusters fitted in 59.3 GiB and 20 GiB of disk, and all 21,515 answers were right.
+
+| 600 in 64 GiB; ms | n | p50 | p99 | worst |
+|---|---|---|---|---|
+| a cold cluster's answer | 300 | 328 | 759 | 1,182 |
+| … once the kernel's cache was dropped | 300 | 412 | 901 | 1,070 |
+| asked again at once | 150 | 165 | 618 | 1,613 |
+| any command during the rollouts | 20,765 | 161 | 2,869 | 26,282 |
+
+Five cold answers of the 600 took over a second, so we miss the goal, by 0.18 s. We did not find out why. The slowest of these questions
+was in a cluster that had just answered, so being cold may not be what is left.
+
+The first run may only have needed more time than we gave it, since the questions are asked one at a time and took 268 s even here. The slowing that we
+saw with 262 is there too: fifty rollouts took 15 to 23 s at first, and 24 to 40 s once the budget was full, with the CPUs 12 to 14% idle. Nor have we explained
+the command that took 26 s. The patch that spills resting clusters first is still untried at this size.
