@@ -287,8 +287,9 @@ def test_disks_stay_level_over_generations_and_a_clean_stop_checkpoints_all(rng,
             group = winner.fork(3, hosts=["h0", "h1", "h2"])
             winner.prune(force=True)
             group.exec("cat > /root/note", machine="m0", stdin=(note := rng.randbytes(MIB // 2)))
-            [winner] = group.keep(group[generation % 3])
-            checkpoint(fleet, winner)
+            before = total(fleet, "checkpoints_taken")
+            [winner] = group.keep(group[generation % 3])  # Which protects it.
+            eventually(lambda: total(fleet, "checkpoints_taken") > before, "it has a checkpoint")
         winner["m0"].exec("cat > /root/last", stdin="saved").check()
         local.down()
         local.up(env={"COPPICE_PLANT": "host.replay_without_stdin"})  # So that a replay would fail.
