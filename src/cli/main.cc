@@ -1,3 +1,5 @@
+#include <openssl/crypto.h>
+
 #include <cstdlib>
 
 #include "cli/command_line.h"
@@ -6,6 +8,8 @@ int main(int argc, char** argv) {
   // The system's resolver knows names that DNS does not, and does not wait for a DNS that is
   // absent.
   setenv("GRPC_DNS_RESOLVER", "native", /*replace=*/0);
+  // gRPC's threads may outlive this function, so OpenSSL must not be torn down under them.
+  OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
   coppice::cli::CommandLine line;
   AddFleetCommands(line);
   AddInitCommand(line);
