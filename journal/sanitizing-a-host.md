@@ -39,6 +39,11 @@ variable. A spare thread can see the flag, finish its job and end in between, an
 saw it crash. Threads now wait on the standard library's future and fibers on the loop, which also did away with all
 our annotations of Boost's locks.
 
+## At exit
+
+One run of a command, among all that the tests made, reported OpenSSL's exit handler freeing locks that a thread of gRPC's had
+used. We could not make it happen again, or crash. Nothing needs that handler, so it is no longer installed.
+
 ## Clang, and time
 
 `make races` uses Clang's TSan, where `make sanitize` uses GCC's. A fork starts a fiber for each sibling, TSan counts
