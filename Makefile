@@ -44,10 +44,10 @@ sanitize: setup
 	  $(CTEST) --test-dir build/$$preset --label-regex sanitized || exit 1; \
 	done
 
-races: setup  ## The whole suite, hosts included, under TSan. It takes hours (docs/sanitizers.md).
+races: all  ## The whole suite, hosts included, under TSan. It takes hours (docs/sanitizers.md).
 	scripts/sanitize-suite races -j$(JOBS) $(if $(TESTS),--tests-regex '$(TESTS)')
 
-overruns: setup  ## The same under ASan and UBSan.
+overruns: all  ## The same under ASan and UBSan.
 	scripts/sanitize-suite asan -j$(JOBS) $(if $(TESTS),--tests-regex '$(TESTS)')
 
 FUZZ_SECONDS ?= 60
