@@ -25,7 +25,7 @@ of other faults: a rejoining member, a full disk, a drain.
 Our own mistakes cost more than the system's:
 
 - A story of the load took a refusal by a drained host for a failure, began again, and left a busy cluster behind each time. We restarted the run.
-- Two faults at once added the same route twice. The timetable died, and left one machine mute for two minutes. The fleet went on.
+- The timetable died twice on one machine, and once left it mute for two minutes. The fleet went on.
 - We ran 17 minutes on the wrong programs, because an old copy had stayed on the machines. We had printed their checksum, and not compared it.
 
 ## What an hour did not find

@@ -12,8 +12,9 @@ Each request is on disk before it is sent, so the load itself may die in the fau
 
 import argparse
 import random
+import signal
 import sys
-import time
+import threading
 from pathlib import Path
 
 import coppice
@@ -31,7 +32,7 @@ parser = argparse.ArgumentParser(
 )
 parser.add_argument("command", choices=["load", "audit", "check", "empty"])
 parser.add_argument("file", type=Path)
-parser.add_argument("--seconds", type=float, default=60)
+parser.add_argument("--seconds", type=float, default=60, help="or until SIGTERM")
 parser.add_argument("--environment", default="minimal")
 parser.add_argument("--fleet", action="store_true", help="the load for several hosts")
 parser.add_argument("--long", action="store_true", help="that, and the stories of long_load.py")
@@ -64,7 +65,9 @@ if options.command != "check":
                 if options.fleet or options.long
                 else Load(client, *terms, options.threads)
             ):
-                time.sleep(options.seconds)
+                enough = threading.Event()
+                signal.signal(signal.SIGTERM, lambda *_: enough.set())
+                enough.wait(options.seconds)
 
 calls = record.read(options.file, options.faults)
 broken = checker.broken_promises(calls)

@@ -22,6 +22,7 @@ from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 from outages import etcdctl
+from waiting import eventually
 
 from coppice.fleet_folder import FleetFolder
 from coppice.local import PROGRAM
@@ -77,6 +78,12 @@ def timetable(seed: int, turn: int, names: list[str]) -> tuple[float, dict[str, 
         faults = rng.sample(ANY_TIME, rng.choice([1, 1, 2]))
     among = {"hosts": names, "members": names[:MEMBERS]}
     return rng.uniform(2, 14), {name: rng.sample(among[kind], n) for name, kind, n in faults}
+
+
+def take_peer_port() -> socket.socket | None:
+    with suppress(OSError):
+        return socket.create_server(("", 7380))
+    return None
 
 
 class Server:
@@ -251,7 +258,9 @@ class Server:
         """With its port taken, a member gives up its vote and its data, and gets no further."""
         self._wait_until(self._now() + 2)  # The other victim looks whether this is fair.
         self._members[0].kill()
-        with socket.create_server(("", 7380)):
+        port = eventually(take_peer_port, "the last thread of etcd is gone")
+        assert port
+        with port:
             self._members[0].start()
             self._wait_until(self._now() + 14)
         yield
@@ -259,12 +268,12 @@ class Server:
     def _wipe_a_voter(self) -> Fault:
         self._wait_until(self._now() + 12)
         listed = etcdctl(FleetFolder(None).path, [f"{self._me}:7379"], "member", "list") or {}
-        learners = [each.get("isLearner", False) for each in listed.get("members", ())]
-        self._log(learners=learners)
-        if any(learners):
+        voters = sum(not each.get("isLearner") for each in listed.get("members", ()))
+        self._log(voters=voters)
+        if voters == 2:
             self._leave.touch()
             self._pass_on_leave()
-        yield from self._stop(self._members if any(learners) else [], "wipe")
+        yield from self._stop(self._members if voters == 2 else [], "wipe")
 
     def _pass_on_leave(self) -> None:
         for member in self._members:
