@@ -13,6 +13,7 @@ These five explain the three ideas of [the architecture](../ARCHITECTURE.md), an
 3. [The cut](the-cut.md): copying five machines that are in the middle of talking.
 4. [What "saved" means](replay-or-write.md): replay from lineage, or write the pages first.
 5. [Testing a system that heals itself](testing-from-outside.md), and the times that it fooled us.
+   Then [the tests that failed by chance](failing-by-chance.md).
 
 Then take the part that you mean to change. Within each, later entries build on earlier ones.
 
