@@ -24,7 +24,9 @@ foreach(part
     model
     python
     tests
-    fuzz
     bench)
   add_subdirectory(${part})
 endforeach()
+if(COPPICE_TEST_HOOKS)
+  add_subdirectory(fuzz)
+endif()

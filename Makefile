@@ -3,13 +3,17 @@
 JOBS ?= $(shell nproc)
 CTEST = ctest --output-on-failure --no-tests=error -j$(JOBS)
 
-.PHONY: all setup demo package wheel docs test quick unit fleet sanitize races overruns fuzz lint
-.PHONY: format clean
+.PHONY: all testing setup demo package wheel docs test quick unit fleet release sanitize races
+.PHONY: overruns fuzz lint format clean
 .NOTPARALLEL:
 
 all: setup  ## Install what is missing, and build build/bin/coppice and build/bin/python.
 	@test -f build/build.ninja || cmake --preset release
 	@cmake --build --preset release -j$(JOBS)
+
+testing: setup  ## The same in build/testing, with planted bugs, fault points and every test.
+	@test -f build/testing/build.ninja || cmake --preset testing
+	@cmake --build --preset testing -j$(JOBS)
 
 setup:
 	@scripts/install-packages
@@ -21,22 +25,25 @@ ENVIRONMENTS ?= minimal swarm
 package: all  ## build/coppice.tar.gz, with these environments booted (docs/deployment.md).
 	scripts/package build/coppice.tar.gz $(ENVIRONMENTS)
 
-docs: all  ## docs/api.md, from the docstrings.
-	scripts/api-reference > build/api.md && mv build/api.md docs/api.md
+docs: testing  ## docs/api.md, from the docstrings.
+	build/testing/bin/python -B scripts/api-reference > build/api.md && mv build/api.md docs/api.md
 
 wheel: all  ## build/coppice-VERSION-py3-none-any.whl, the Python package.
 	@scripts/wheel build
 
-test: lint unit fleet sanitize  ## Every check.
+test: lint unit fleet release sanitize  ## Every check.
 
-quick: all  ## The checks that take seconds.
-	$(CTEST) --test-dir build --label-exclude slow
+quick: testing  ## The checks that take seconds.
+	$(CTEST) --test-dir build/testing --label-exclude slow
 
-unit: all
-	$(CTEST) --test-dir build --label-exclude fleet
+unit: testing
+	$(CTEST) --test-dir build/testing --label-exclude fleet
 
-fleet: all  ## The tests with several hosts.
-	$(CTEST) --test-dir build --label-regex fleet
+fleet: testing  ## The tests with several hosts.
+	$(CTEST) --test-dir build/testing --label-regex fleet
+
+release: all  ## The main end-to-end tests, on the build that users run.
+	$(CTEST) --test-dir build --label-regex release
 
 sanitize: setup
 	for preset in asan tsan; do \
@@ -55,7 +62,7 @@ fuzz: setup  ## Every fuzzer, or those in FUZZERS, under ASan and UBSan (docs/fu
 	cmake --preset fuzz >/dev/null && cmake --build --preset fuzz -j$(JOBS)
 	scripts/fuzz $(FUZZ_SECONDS) $(FUZZERS)
 
-lint: all
+lint: testing
 	scripts/lint
 
 format: setup

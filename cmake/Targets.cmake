@@ -25,7 +25,8 @@ endfunction()
 
 # coppice_test(NAME SOURCES ... [DEPS ...] [SLOW] [SANITIZED])
 #
-# SLOW leaves the test out of `make quick`. SANITIZED also runs it under ASan, UBSan and TSan.
+# SLOW leaves the test out of `make quick`. SANITIZED also runs it under ASan, UBSan and TSan. The
+# release neither builds nor runs these tests, since many of them plant bugs.
 function(coppice_test name)
   cmake_parse_arguments(ARG "SLOW;SANITIZED" "" "SOURCES;DEPS" ${ARGN})
   add_executable(${name} ${ARG_SOURCES})
@@ -33,6 +34,9 @@ function(coppice_test name)
   target_link_libraries(${name} PRIVATE ${ARG_DEPS} GTest::gmock GTest::gtest_main)
   add_test(NAME ${name} COMMAND ${name})
   set_property(TEST ${name} PROPERTY TIMEOUT ${TEST_TIMEOUT_S})
+  if(NOT COPPICE_TEST_HOOKS)
+    set_property(TARGET ${name} PROPERTY EXCLUDE_FROM_ALL ON)
+  endif()
   if(ARG_SLOW)
     set_property(TEST ${name} APPEND PROPERTY LABELS slow)
   endif()

@@ -13,6 +13,11 @@ if(CMAKE_CXX_COMPILER_ID STREQUAL GNU)
   add_compile_options(-Wno-restrict -Wno-maybe-uninitialized)
 endif()
 
+option(COPPICE_TEST_HOOKS "Compile in the planted bugs and fault points, and build every test" OFF)
+if(COPPICE_TEST_HOOKS)
+  add_compile_definitions(COPPICE_TEST_HOOKS)
+endif()
+
 set(COPPICE_SANITIZE "" CACHE STRING "Sanitizers to build with, as for -fsanitize=")
 if(COPPICE_SANITIZE)
   add_compile_options(-fsanitize=${COPPICE_SANITIZE} -fno-sanitize-recover=all

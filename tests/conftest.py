@@ -1,15 +1,20 @@
-"""Fixtures for the end-to-end tests. Run one file with `build/bin/python -m pytest tests/FILE`."""
+"""Fixtures for the end-to-end tests.
+
+Run one file with `build/testing/bin/python -m pytest tests/FILE`, or on the release with
+`build/bin/python`.
+"""
 
 import os
 import random
 import shutil
+import sys
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 
 import coppice
-from coppice.local import LocalFleet
+from coppice.local import PROGRAM, LocalFleet
 
 pytest.register_assert_rewrite("command", "echo_server", "probe", "waiting")
 FAILED = pytest.StashKey[bool]()
@@ -18,6 +23,18 @@ FAILED = pytest.StashKey[bool]()
 def pytest_addoption(parser):
     parser.addoption("--long", action="store_true", help="run each test's long form")
     parser.addoption("--seed", type=int, default=random.getrandbits(32), help="for random choices")
+
+
+def pytest_configure():
+    if b"COPPICE_PLANT" not in PROGRAM.read_bytes():
+        sys.addaudithook(skip_if_hooks_are_needed)
+
+
+def skip_if_hooks_are_needed(event: str, arguments: tuple) -> None:
+    """The release ignores planted bugs and fault points, so a test that sets one cannot run on it."""
+    if event == "subprocess.Popen" and (env := arguments[3]):
+        if env.get("COPPICE_PLANT") or env.get("COPPICE_CRASH_AT"):
+            pytest.skip("it needs a planted bug or a fault point, and the release has none")
 
 
 def pytest_report_header(config):

@@ -1,6 +1,6 @@
 """Bugs that are planted by editing the source, for the promises that COPPICE_PLANT has none for.
 
-    build/bin/python tests/mutants.py [NAME ...]
+    build/testing/bin/python tests/mutants.py [NAME ...]
 
 Each is built, shown to its test, and taken out again. Use a checkout that nothing else is using.
 """
@@ -18,7 +18,7 @@ class Mutant(NamedTuple):
     right: str
     wrong: str
     test: str
-    """A file of tests/ or a program of build/test/, and a part of a test's name."""
+    """A file of tests/ or a program of build/testing/test/, and a part of a test's name."""
 
 
 MUTANTS = {
@@ -216,16 +216,16 @@ MUTANTS = {
 
 
 def build() -> None:
-    subprocess.run(["ninja", "-C", ROOT / "build"], check=True, stdout=subprocess.DEVNULL)
+    subprocess.run(["make", "-C", ROOT, "testing"], check=True, stdout=subprocess.DEVNULL)
 
 
 def failure_of(test: str) -> str:
     """Its first complaint, or nothing if it passes."""
     place, name = test.split()
     command = (
-        ["build/bin/python", "-m", "pytest", "-x", f"tests/{place}", "-k", name]
+        ["build/testing/bin/python", "-m", "pytest", "-x", f"tests/{place}", "-k", name]
         if place.endswith(".py")
-        else [f"build/test/{place}", f"--gtest_filter=*{name}*"]
+        else [f"build/testing/test/{place}", f"--gtest_filter=*{name}*"]
     )
     done = subprocess.run(command, cwd=ROOT, capture_output=True, text=True, errors="replace")
     lines = (done.stdout + done.stderr).splitlines()

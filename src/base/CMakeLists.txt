@@ -1,7 +1,10 @@
 coppice_library(base
-  SOURCES fault_point.cc file.cc open_file.cc run_program.cc size.cc thread_role.cc invariant.cc
+  SOURCES file.cc open_file.cc run_program.cc size.cc thread_role.cc invariant.cc
   DEPS absl::status absl::statusor absl::strings absl::function_ref absl::flat_hash_map fmt::fmt
        Threads::Threads)
+if(COPPICE_TEST_HOOKS)
+  target_sources(base PRIVATE fault_point.cc)
+endif()
 
 # The allocator of the programs that live within a memory budget. A sanitizer brings its own.
 add_library(heap OBJECT heap.cc)

@@ -1,11 +1,18 @@
 #pragma once
 
-// Named places where a test can make production code go wrong. Both kinds are off unless the
-// process starts with them in its environment, as a comma-separated list of names.
+// Named places where a test can make production code go wrong.
+//
+// They exist only in a build with COPPICE_TEST_HOOKS, where each is off unless the process starts
+// with its name in an environment variable that holds a comma-separated list. In the release they
+// are constants, so the compiler removes the planted bugs and their names.
 
 #include <string_view>
 
 namespace coppice {
+
+#ifdef COPPICE_TEST_HOOKS
+
+inline constexpr bool kHasTestHooks = true;
 
 // Kills this process with SIGKILL if COPPICE_CRASH_AT holds `name`, or holds `name:N` and this is
 // the Nth time that it is reached. It tests that a crash at this point loses nothing.
@@ -24,5 +31,14 @@ class PlantedBug {
   PlantedBug(const PlantedBug&) = delete;
   PlantedBug& operator=(const PlantedBug&) = delete;
 };
+
+#else
+
+inline constexpr bool kHasTestHooks = false;
+constexpr void FaultPoint(std::string_view /*name*/) {}
+constexpr bool BugPlanted(std::string_view /*name*/) { return false; }
+constexpr bool AnyBugPlanted() { return false; }
+
+#endif
 
 }  // namespace coppice

@@ -9,6 +9,7 @@
 #include <cstring>
 #include <future>
 
+#include "base/fault_point.h"
 #include "base/file.h"
 #include "base/invariant.h"
 #include "base/thread_role.h"
@@ -39,8 +40,10 @@ absl::StatusOr<SocketPair> MakeSocketPair() {
 std::vector<char*> EngineEnvironment() {
   std::vector<char*> kept;
   for (char** entry = environ; *entry != nullptr; ++entry) {
-    for (const char* name : {"COPPICE_CRASH_AT=", "COPPICE_PLANT=", "ASAN_", "TSAN_", "UBSAN_"}) {
-      if (std::string_view(*entry).starts_with(name)) kept.push_back(*entry);
+    if constexpr (kHasTestHooks) {
+      for (const char* name : {"COPPICE_CRASH_AT=", "COPPICE_PLANT=", "ASAN_", "TSAN_", "UBSAN_"}) {
+        if (std::string_view(*entry).starts_with(name)) kept.push_back(*entry);
+      }
     }
   }
   kept.push_back(nullptr);
