@@ -31,7 +31,7 @@ def pytest_configure():
 
 
 def skip_if_hooks_are_needed(event: str, arguments: tuple) -> None:
-    """The release ignores planted bugs and fault points, so a test that sets one cannot run on it."""
+    """The release ignores planted bugs and fault points, so a test that sets one is skipped."""
     if event == "subprocess.Popen" and (env := arguments[3]):
         if env.get("COPPICE_PLANT") or env.get("COPPICE_CRASH_AT"):
             pytest.skip("it needs a planted bug or a fault point, and the release has none")
