@@ -142,7 +142,7 @@ uint64_t LoadEnvironment(TestEngine& engine, const std::string& name) {
   const std::filesystem::path image = OrDie(BuildImage({environment.packages}));
   const std::filesystem::path note =
       CacheFolder() / "engine-load" /
-      fmt::format("{}-{}-{}", ToHex(environment.key), image.filename().string(), kReplayVersion);
+      fmt::format("{}-{}-{}", ToHex(environment.key), image.filename().string(), kNewestMachineVersion);
   if (!std::filesystem::exists(note)) {
     INVARIANT(WriteFile(note, OrDie(engine.Save(SetUpCut(engine, environment, image)))).ok());
   }

@@ -209,6 +209,8 @@ class Host:
     drained: bool
     pressure: float
     """The fuller of its CPUs and its memory, as placement sees them. Above 1 it is overloaded."""
+    machine_versions: list[int]
+    """Those that it can run."""
 
 
 @dataclass(frozen=True)

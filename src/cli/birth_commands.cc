@@ -66,6 +66,10 @@ struct Create {
     const char* description =
         from_export ? "Made by `export`" : "minimal, swarm, or a folder with environment.toml";
     app.add_option(from_export ? "FOLDER" : "ENVIRONMENT", source, description)->required();
+    if (!from_export) {
+      app.add_option("--machine-version", machine_version,
+                     "[default: the newest that every host runs]");
+    }
     birth.Declare(app);
   }
 
@@ -124,6 +128,7 @@ struct Create {
   absl::Status Run(Invocation& invocation) const {
     v1::CreateRequest request;
     birth.Fill(request);
+    request.set_machine_version(machine_version);
     ASSIGN_OR_RETURN(const fs::path folder, NameSource(request));
     ASSIGN_OR_RETURN(const Client client, invocation.Connect());
     const Interruption interruption;
@@ -142,6 +147,7 @@ struct Create {
 
   bool from_export = false;
   std::string source;
+  uint32_t machine_version = 0;
   Birth birth;
 };
 

@@ -175,11 +175,15 @@ struct Host {
 };
 
 struct Cached {
-  void Declare(CLI::App& app) { app.add_option("environment", environment)->required(); }
+  void Declare(CLI::App& app) {
+    app.add_option("environment", environment)->required();
+    app.add_option("--machine-version", machine_version, "[default: the newest]");
+  }
 
   absl::Status Run(Invocation& invocation) const {
     ASSIGN_OR_RETURN(const fs::path source, FindEnvironment(environment));
-    ASSIGN_OR_RETURN(const Environment read, ReadEnvironment(source));
+    ASSIGN_OR_RETURN(Environment read, ReadEnvironment(source));
+    read.config.set_machine_version(machine_version);
     ASSIGN_OR_RETURN(const std::string key, environment_cache::KeyOf(read));
     const std::optional<fs::path> folder = environment_cache::Find(key);
     if (!folder) {
@@ -191,6 +195,7 @@ struct Cached {
   }
 
   std::string environment;
+  uint32_t machine_version = 0;
 };
 
 }  // namespace

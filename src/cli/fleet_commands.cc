@@ -10,7 +10,8 @@ namespace coppice::cli {
 namespace {
 
 std::string HostTable(const v1::HostsReply& reply) {
-  Table rows = {{"HOST", "ADDRESS", "STATE", "PID", "CLUSTERS", "MEMORY", "BUDGET", "DISK"}};
+  Table rows = {{"HOST", "ADDRESS", "STATE", "PID", "CLUSTERS", "MEMORY", "BUDGET", "DISK",
+                 "MACHINE VERSIONS"}};
   for (const v1::Host& host : reply.hosts()) {
     if (!host.serving()) {
       rows.push_back({host.name(), host.address(), "down"});
@@ -19,7 +20,8 @@ std::string HostTable(const v1::HostsReply& reply) {
     rows.push_back({host.name(), host.address(), host.drained() ? "drained" : "serving",
                     std::to_string(host.pid()), std::to_string(host.cluster_count()),
                     FormatSize(host.used_bytes()), FormatSize(host.budget_bytes()),
-                    FormatSize(host.store_bytes())});
+                    FormatSize(host.store_bytes()),
+                    fmt::format("{}", fmt::join(host.machine_versions(), ","))});
   }
   return Align(rows);
 }

@@ -5,6 +5,7 @@
 #include "base/size.h"
 #include "cli/command_line.h"
 #include "cli/folder_chunks.h"
+#include "machine/version.h"
 
 namespace coppice::cli {
 namespace {
@@ -25,6 +26,8 @@ struct Inspect {
         {"parent", found.parent_id()},
         {"generation", std::to_string(found.generation())},
         {"environment", found.environment()},
+        {"machine version",
+         std::to_string(std::max(found.machine_version(), kOldestMachineVersion))},
         {"host", found.host()},
         {"state", DescribeState(found)},
         {"labels", DescribeLabels(found)},

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/invariant.h"
+#include "cluster/input_versions.h"
 #include "cluster/member.h"
 #include "cluster/switch.h"
 
@@ -121,6 +122,12 @@ absl::Status Cluster::CheckAtRest() const {
 
 absl::Status Cluster::Apply(const Input& input) {
   RETURN_IF_ERROR(CheckAtRest());
+  if (const MachineVersion needed = FirstVersionWith(input); needed > version()) {
+    return absl::InvalidArgumentError(
+        fmt::format("this request needs machine version {}, and the cluster has {}, as do its "
+                    "forks. Create a new cluster for it",
+                    needed, version()));
+  }
   if (input.has_mark()) return absl::OkStatus();
   if (input.has_set_links()) return SetLinks(input.set_links(), ports_);
   if (input.has_reseed()) {

@@ -77,7 +77,8 @@ class Cluster {
   // A hash of the registers, clocks and counters, in some microseconds, to check a replay with.
   uint64_t Fingerprint();
 
-  // These four may be called within a window, too.
+  // These five may be called within a window, too.
+  MachineVersion version() const { return machine(0).version(); }
   GuestTime now() const { return now_; }
   GuestDuration window() const { return window_; }
   bool in_window() const { return in_window_; }

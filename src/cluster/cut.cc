@@ -34,6 +34,10 @@ uint64_t DeriveSeed(uint64_t seed, uint64_t index) {
   return XXH3_64bits(&words, sizeof(words));
 }
 
+MachineVersion VersionOf(const ClusterConfig& config) {
+  return config.machine_version() != 0 ? config.machine_version() : kNewestMachineVersion;
+}
+
 absl::StatusOr<Cut> PowerOn(const Image& image, const ClusterConfig& config) {
   protocol::Identity identity{.members = {}};
   for (const auto& member : config.members()) identity.members.push_back(member.name());
@@ -49,7 +53,8 @@ absl::StatusOr<Cut> PowerOn(const Image& image, const ClusterConfig& config) {
                                      .mac = MemberMac(static_cast<int>(identity.index)),
                                      .seed = DeriveSeed(config.seed(), identity.index),
                                      .kernel_arguments = protocol::KernelArguments(identity) + " " +
-                                                         config.kernel_arguments()});
+                                                         config.kernel_arguments(),
+                                     .version = VersionOf(config)});
     RETURN_IF_ERROR(WithContext(machine.status(), member.name()));
     cut.members.push_back({.name = member.name(), .machine = *std::move(machine)});
   }
@@ -63,6 +68,11 @@ absl::Status CheckConsistent(const Cut& cut) {
       return absl::InternalError(
           fmt::format("the cut is not consistent: it is at {} ns, but {} is at {} ns",
                       ToNs(cut.instant), member.name, ToNs(member.machine.now())));
+    }
+    if (member.machine.version != cut.version()) {
+      return absl::InternalError(
+          fmt::format("the cut is not consistent: it has machine version {}, but {} has {}",
+                      cut.version(), member.name, member.machine.version));
     }
     RETURN_IF_ERROR(CheckLinksTo(cut, i));
   }

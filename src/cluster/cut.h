@@ -30,7 +30,12 @@ struct Cut {
   GuestTime instant;
   GuestDuration window;
   std::vector<Member> members;
+
+  MachineVersion version() const { return members.front().machine.version; }  // Every member's.
 };
+
+// The version that `config` gives a cluster.
+MachineVersion VersionOf(const ClusterConfig& config);
 
 // A cluster at guest time zero, with every member about to boot `image`.
 absl::StatusOr<Cut> PowerOn(const Image& image, const ClusterConfig& config);
@@ -38,16 +43,13 @@ absl::StatusOr<Cut> PowerOn(const Image& image, const ClusterConfig& config);
 // The `index`th of the unrelated seeds that `seed` gives.
 uint64_t DeriveSeed(uint64_t seed, uint64_t index);
 
-// Every member's clock reads the cut's instant, and on every link, sent = delivered + in flight +
-// dropped.
+// The members have one version, each one's clock reads the cut's instant, and on every link, sent =
+// delivered + in flight + dropped.
 absl::Status CheckConsistent(const Cut& cut);
 
 // For each member NAME/memory, disk, clock, registers, network, agent and console; and
 // "cluster.state". They hold nothing that tells siblings apart. Reading trusts nothing in them.
 StateFiles ToStateFiles(const Cut& cut);
 absl::StatusOr<Cut> CutFromStateFiles(const StateFiles& files);
-
-// Changes whenever the same cut and inputs could lead to a different future.
-inline constexpr uint32_t kReplayVersion = kMachineVersion * 1000 + 1;
 
 }  // namespace coppice

@@ -45,6 +45,7 @@ Engine::Reply Engine::KeepCut(uint64_t id, Cut cut, uint64_t input_count, Replay
   engine::Reply reply;
   for (const Cut::Member& member : cut.members) reply.add_machines(member.name);
   reply.set_memory_bytes(MemoryBytes(cut));
+  reply.set_machine_version(cut.version());
   engine::Position& position = *reply.mutable_position();
   position.set_instant_ns(ToNs(cut.instant));
   position.set_input_count(input_count);
@@ -102,6 +103,7 @@ Engine::Reply Engine::Save(const HeldCut& held) {
   ASSIGN_OR_RETURN(const Hash checkpoint, pager_.Save(ToStateFiles(held.cut)));
   held.replay_cost.NoteSaved();
   engine::Reply reply;
+  reply.set_machine_version(held.cut.version());
   reply.mutable_saved()->set_checkpoint(std::string(HashBytes(checkpoint)));
   return reply;
 }
@@ -111,6 +113,7 @@ Engine::Reply Engine::Share(const HeldCut& held, const engine::Share& request) {
   ASSIGN_OR_RETURN(Pager::Shared made,
                    pager_.Share(files, request.background() ? 1 : scheduler_.slots()));
   engine::Reply reply;
+  reply.set_machine_version(held.cut.version());
   engine::Shared& shared = *reply.mutable_shared();
   shared.set_checkpoint(std::string(HashBytes(made.checkpoint)));
   for (std::string& blob : made.loose) shared.add_loose(std::move(blob));

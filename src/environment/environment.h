@@ -37,7 +37,7 @@ struct Environment {
   std::vector<Step> steps;
 
   // A hash of all the above that can affect the cluster, the files' contents included. A cached cut
-  // also depends on the image and on kReplayVersion.
+  // also depends on the image and on the machine version.
   Hash key = {};
 };
 

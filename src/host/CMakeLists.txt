@@ -19,7 +19,7 @@ coppice_library(host
     clusters/replayer.cc clusters/resident.cc clusters/residents.cc clusters/task_log.cc
     clusters/unrecorded.cc clusters/waypoint.cc
     fleet/failover.cc fleet/gauge.cc fleet/heirs.cc fleet/neighbours.cc fleet/peers.cc fleet/placement.cc
-    fleet/reservations.cc fleet/router.cc fleet/seating.cc fleet/standbys.cc
+    fleet/reservations.cc fleet/router.cc fleet/seating.cc fleet/standbys.cc fleet/stranded.cc
     operations/calls.cc operations/metrics.cc operations/site.cc operations/standard_services.cc
     operations/survey.cc
     storage/borrower.cc storage/copies.cc storage/environment_spreader.cc storage/fleet_store.cc

@@ -4,6 +4,7 @@
 
 #include "base/fault_point.h"
 #include "base/file.h"
+#include "host/fleet/stranded.h"
 #include "host/storage/holders.h"
 
 namespace coppice {
@@ -44,6 +45,8 @@ absl::Status Host::Start() {
     return absl::OkStatus();
   });
   Keep("failover", 100ms, [this] { return failover.AdoptOrphans(); });
+  Keep("moving stranded clusters", 100ms,
+       [this] { return MoveStrandedClusters(journal, seating); });
   Keep("connecting", 1s, [this] {
     peers.ConnectAhead();
     return absl::OkStatus();

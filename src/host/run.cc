@@ -9,6 +9,7 @@
 #include "host/api/api.h"
 #include "host/operations/site.h"
 #include "host/restart.h"
+#include "machine/version.h"
 #include "tree/etcd.h"
 
 namespace coppice {
@@ -77,6 +78,7 @@ absl::StatusOr<std::unique_ptr<tree::Journal>> OpenJournal(const HostOptions& op
         fmt::format("{}:{}", address.substr(0, address.rfind(':')), daemon.web->port()));
   }
   journal.host.set_pid(getpid());
+  journal.host.set_newest_machine_version(kNewestMachineVersion);
   journal.host.set_dir(options.dir);
   journal.host.set_budget_bytes(options.memory_bytes);
   journal.host.set_cores(options.threads != 0 ? options.threads

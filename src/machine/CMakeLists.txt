@@ -4,7 +4,7 @@ add_subdirectory(float)
 
 coppice_library(machine
   SOURCES
-    board.cc boot.cc code_cache.cc device_tree.cc machine.cc sbi.cc state.cc
+    board.cc boot.cc code_cache.cc device_tree.cc machine.cc sbi.cc state.cc version.cc
     cpu/access.cc cpu/compressed.cc cpu/csr.cc cpu/decode.cc cpu/floating_point.cc cpu/hart.cc
     cpu/interpreter.cc
     devices/agent_port.cc devices/balloon.cc devices/block.cc devices/net.cc devices/plic.cc

@@ -80,6 +80,7 @@ void Append(const PageTree& file, PageTree& disk) {
 }  // namespace
 
 absl::StatusOr<MachineState> PowerOn(const Image& image, const MachineConfig& config) {
+  RETURN_IF_ERROR(CheckMachineVersion(config.version));
   RETURN_IF_ERROR(CheckSizes(image, config));
   ASSIGN_OR_RETURN(BootPlan plan, PlanBoot(image, config.memory_bytes));
   const DeviceTree device_tree = MakeDeviceTree(
@@ -87,7 +88,8 @@ absl::StatusOr<MachineState> PowerOn(const Image& image, const MachineConfig& co
   plan.seed_offset = device_tree.seed_offset;
 
   Pool& pool = image.kernel.pool();
-  MachineState state{PageTree(pool, PagesFor(config.memory_bytes)), image.disk, Registers{}};
+  MachineState state{PageTree(pool, PagesFor(config.memory_bytes)), image.disk, Registers{},
+                     config.version};
   state.disk.Grow(std::max(PagesFor(config.disk_bytes), image.disk.page_count()));
   state.registers.disk_capacity_bytes = state.disk.size_bytes();
   state.registers.random.seed = config.seed;

@@ -21,6 +21,7 @@ struct MachineConfig {
   uint64_t seed = 0;
   // Follows the arguments that choose the console and make a panic known to us.
   std::string kernel_arguments;
+  MachineVersion version = kNewestMachineVersion;
 };
 
 // A machine at guest time zero, about to run the kernel's first instruction.

@@ -64,7 +64,10 @@ uint64_t Machine::instructions_retired() const {
   return state().registers.hart.now_ns - state().registers.hart.idle_ns;
 }
 
-uint64_t Machine::fingerprint() const { return XXH3_64bits(&state().registers, sizeof(Registers)); }
+uint64_t Machine::fingerprint() const {
+  const std::string_view bytes = state().register_bytes();
+  return XXH3_64bits(bytes.data(), bytes.size());
+}
 
 uint64_t Machine::pages_allocated() const {
   return state().memory.pages_allocated() + state().disk.pages_allocated();

@@ -61,6 +61,7 @@ class Machine {
   // Cuts the power until the next Reset. What was in memory is lost.
   void PowerOff();
 
+  MachineVersion version() const { return state().version; }
   GuestTime now() const;
   // When it will next run an instruction if nothing is delivered: now(), or later if it is idle.
   GuestTime next_activity() const;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <cstddef>
 #include <cstdint>
 #include <type_traits>
 
@@ -11,6 +12,7 @@
 #include "machine/devices/uart.h"
 #include "machine/devices/virtio_state.h"
 #include "machine/layout.h"
+#include "machine/version.h"
 
 namespace coppice {
 
@@ -44,7 +46,16 @@ struct Registers {
   uint64_t disk_capacity_bytes;
   MacAddress mac;
   Power power;
+
+  // A later machine version adds its state here, and nowhere above. Older versions leave it zero.
 };
+
+// How many of the struct's leading bytes a version has. A released version's count never changes.
+constexpr size_t RegisterBytesOf(MachineVersion version) {
+  constexpr size_t kVersion2Bytes = 1936;
+  static_assert(offsetof(Registers, power) + sizeof(Power) == kVersion2Bytes);
+  return version == 2 ? kVersion2Bytes : sizeof(Registers);
+}
 
 // They are hashed and exported as they lie in memory, so every byte must be a field's.
 static_assert(std::has_unique_object_representations_v<Registers>);

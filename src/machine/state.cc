@@ -1,21 +1,27 @@
 #include "machine/state.h"
 
+#include <algorithm>
 #include <cstring>
 
+#include "base/invariant.h"
 #include "machine/boot.h"
 #include "machine/cpu/hart.h"
 
 namespace coppice {
 namespace {
 
-constexpr uint64_t kMagic = 0x3436'5652'0000'0000 | kMachineVersion;  // Ends in "RV64".
 // A cluster's clock stops here, and what it has then must still load.
 constexpr uint64_t kLatestNs = uint64_t{1} << 62;
 
-struct RegistersFile {
-  uint64_t magic;
-  Registers registers;
+// The file "registers" is this header, and then the version's part of Registers.
+struct RegistersHeader {
+  static constexpr uint32_t kMagic = 0x3436'5652;  // "RV64"
+
+  MachineVersion version = 0;
+  uint32_t magic = 0;
 };
+// It leaves room for later versions' registers, so that their header can be read.
+constexpr uint64_t kMaxSmallFileBytes = 1_MiB;
 
 std::string ClockText(const MachineState& state) { return fmt::format("{}\n", ToNs(state.now())); }
 
@@ -35,7 +41,7 @@ absl::StatusOr<PageTree> FindTree(const StateFiles& files, const std::string& na
 // A file that is too long to be one of the small ones counts as empty, and so as damaged.
 absl::StatusOr<std::string> FindBytes(const StateFiles& files, const std::string& name) {
   ASSIGN_OR_RETURN(const StateFile* file, Find(files, name));
-  return SizeOf(*file) <= sizeof(RegistersFile) ? BytesOf(*file) : "";
+  return SizeOf(*file) <= kMaxSmallFileBytes ? BytesOf(*file) : "";
 }
 
 bool BootPlanFits(const MachineState& state) {
@@ -70,13 +76,21 @@ bool IsSound(const MachineState& state) {
 
 GuestTime MachineState::now() const { return GuestTimeFromNs(registers.hart.now_ns); }
 
+std::string_view MachineState::register_bytes() const {
+  return AsText(std::as_bytes(std::span(&registers, 1))).substr(0, RegisterBytesOf(version));
+}
+
 void AddStateFiles(const MachineState& state, const std::string& prefix, StateFiles& files) {
-  const RegistersFile file = {kMagic, state.registers};
+  const auto unsaved =
+      std::as_bytes(std::span(&state.registers, 1)).subspan(RegisterBytesOf(state.version));
+  INVARIANT(std::ranges::all_of(unsaved, [](std::byte each) { return each == std::byte{0}; }));
+  const RegistersHeader header = {state.version, RegistersHeader::kMagic};
+  std::string registers(AsText(std::as_bytes(std::span(&header, 1))));
+  registers += state.register_bytes();
   files.insert_or_assign(prefix + "memory", state.memory);
   files.insert_or_assign(prefix + "disk", state.disk);
   files.insert_or_assign(prefix + "clock", ClockText(state));
-  files.insert_or_assign(prefix + "registers",
-                         std::string(reinterpret_cast<const char*>(&file), sizeof file));
+  files.insert_or_assign(prefix + "registers", std::move(registers));
 }
 
 absl::StatusOr<MachineState> MachineFromStateFiles(const StateFiles& files,
@@ -86,14 +100,17 @@ absl::StatusOr<MachineState> MachineFromStateFiles(const StateFiles& files,
   ASSIGN_OR_RETURN(const std::string clock, FindBytes(files, prefix + "clock"));
   ASSIGN_OR_RETURN(const std::string bytes, FindBytes(files, prefix + "registers"));
 
-  RegistersFile file = {};
-  if (bytes.size() == sizeof file) std::memcpy(&file, bytes.data(), sizeof file);
-  if (file.magic != kMagic) {
-    return absl::InvalidArgumentError(
-        fmt::format("{}registers is not from machine version {}", prefix, kMachineVersion));
-  }
-  MachineState state{std::move(memory), std::move(disk), file.registers};
-  if (!IsSound(state) || clock != ClockText(state)) {
+  RegistersHeader header;
+  if (bytes.size() >= sizeof header) std::memcpy(&header, bytes.data(), sizeof header);
+  const bool has_header = header.magic == RegistersHeader::kMagic;
+  if (has_header) RETURN_IF_ERROR(CheckMachineVersion(header.version));
+  const bool is_whole =
+      has_header && bytes.size() == sizeof header + RegisterBytesOf(header.version);
+
+  MachineState state{std::move(memory), std::move(disk), Registers{}, header.version};
+  if (is_whole)
+    bytes.copy(reinterpret_cast<char*>(&state.registers), std::string::npos, sizeof header);
+  if (!is_whole || !IsSound(state) || clock != ClockText(state)) {
     return absl::InvalidArgumentError(fmt::format(
         "{}registers is damaged, or does not belong with the memory, disk and clock beside it",
         prefix));

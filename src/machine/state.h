@@ -3,6 +3,7 @@
 #include "base/status.h"
 #include "base/units.h"
 #include "machine/registers.h"
+#include "machine/version.h"
 #include "pages/page_tree.h"
 #include "pages/state_files.h"
 
@@ -14,16 +15,16 @@ struct MachineState {
   PageTree memory;
   PageTree disk;  // Ends with the kernel and initramfs, past the capacity that the guest is told.
   Registers registers;
+  MachineVersion version = kNewestMachineVersion;  // It never changes.
 
   GuestTime now() const;
+  // The part of `registers` that this version has, as it is saved and hashed.
+  std::string_view register_bytes() const;
 };
 
 // The files "memory", "disk", "clock" and "registers", each with `prefix` before its name.
 void AddStateFiles(const MachineState& state, const std::string& prefix, StateFiles& files);
 absl::StatusOr<MachineState> MachineFromStateFiles(const StateFiles& files,
                                                    const std::string& prefix);
-
-// Changes whenever the same state and inputs could lead to a different future.
-inline constexpr uint32_t kMachineVersion = 2;
 
 }  // namespace coppice

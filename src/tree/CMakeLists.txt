@@ -4,7 +4,7 @@ coppice_library(tree
   SOURCES check.cc collector.cc daemon.cc disk_watch.cc etcd.cc etcd_log.cc etcd_roster.cc
           input_logs.cc journal.cc local_etcd.cc local_etcd_start.cc local_etcd_supervise.cc
           mirror.cc needs.cc plans.cc recipe.cc registration.cc roll_call.cc standing.cc ticker.cc
-          tree.cc writer.cc
+          tree.cc versions.cc writer.cc
   DEPS base tls tree_records etcd_api roll_call_api absl::random_random
        nlohmann_json::nlohmann_json spdlog::spdlog)
 

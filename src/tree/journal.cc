@@ -308,6 +308,10 @@ absl::Status Journal::Adopt(const std::string& from_host, std::span<const Beques
   return parts_->Commit([&](Planner planner) { return planner.Adopt(from_host, bequests); });
 }
 
+absl::Status Journal::MoveStranded(const std::string& from_host, std::span<const Bequest> moves) {
+  return parts_->Commit([&](Planner planner) { return planner.MoveStranded(from_host, moves); });
+}
+
 absl::Status Journal::HandOver(std::span<const ClusterId> ids, const std::string& to_host) {
   return parts_->Commit([&](Planner planner) { return planner.HandOver(ids, to_host); });
 }

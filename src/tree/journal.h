@@ -179,8 +179,7 @@ class Journal {
                                                      uint64_t end);
 
   // The checkpoint must be durable in the store: what it replaces is collected soon afterwards.
-  // Recording one at the same position again replaces it. Its machine version becomes the
-  // cluster's, so after an upgrade record it again before giving the cluster an input.
+  // Recording one at the same position again replaces it.
   absl::Status RecordCheckpoint(const ClusterId& id, const Checkpoint& checkpoint);
   // It takes the place of the cluster's last. Its position must have been revealed and synced.
   absl::Status RecordStandby(const ClusterId& id, const Standby& standby);
@@ -194,6 +193,9 @@ class Journal {
   // Deposes a host whose lease has lapsed, and gives up to kMaxGroupSize of its clusters to others.
   // FailedPrecondition if the host is alive, or if someone else was first.
   absl::Status Adopt(const std::string& from_host, std::span<const Bequest> bequests);
+  // Takes clusters from a living host that cannot run them, and so has nothing of theirs to lose.
+  // FailedPrecondition if it can run one, or no longer owns it.
+  absl::Status MoveStranded(const std::string& from_host, std::span<const Bequest> moves);
   // Gives clusters to another host, after making their queued inputs durable. Stop them first.
   absl::Status HandOver(std::span<const ClusterId> ids, const std::string& to_host);
   absl::Status SetDrained(const std::string& host, bool drained);

@@ -6,6 +6,7 @@
 #include "tree/keys.h"
 #include "tree/needs.h"
 #include "tree/ticker.h"
+#include "tree/versions.h"
 
 namespace coppice::tree {
 namespace {
@@ -212,13 +213,6 @@ absl::Status Planner::RecordCheckpoint(const ClusterId& id, const Checkpoint& ch
     return absl::InternalError(fmt::format("A checkpoint of {} is from before its origin.", id));
   }
   writes.Put(keys::Checkpoint(id, position), checkpoint);
-  // What follows the latest checkpoint is all that its forks will ever replay.
-  if (!node->pruned() && node->machine_version() != checkpoint.machine_version() &&
-      !checkpoint.machine_version().empty()) {
-    Node upgraded = *node;
-    upgraded.set_machine_version(checkpoint.machine_version());
-    PutNode(upgraded, writes);
-  }
   return absl::OkStatus();
 }
 
@@ -255,6 +249,24 @@ absl::Status Planner::Adopt(const std::string& from_host, std::span<const Beques
     if (absl::IsNotFound(node.status())) continue;
     RETURN_IF_ERROR(node.status());
     Stamp(*this, **node);  // Until it is deposed, the old owner can still write.
+    Transfer(**node, heir, writes);
+  }
+  return absl::OkStatus();
+}
+
+absl::Status Planner::MoveStranded(const std::string& from_host, std::span<const Bequest> moves) {
+  // A process that could run them would have had to register first.
+  const std::string key = keys::Of(keys::kHosts, from_host);
+  writes.expected[key] = tree.RevisionOf(key);
+  for (const auto& [id, heir] : moves) {
+    const absl::StatusOr<const Node*> node = FindOwned(tree, from_host, id);
+    if (absl::IsNotFound(node.status())) continue;
+    RETURN_IF_ERROR(node.status());
+    if (!IsStranded(tree, **node)) {
+      return absl::FailedPreconditionError(
+          fmt::format("Host {} can run cluster {}.", from_host, id));
+    }
+    Stamp(*this, **node);
     Transfer(**node, heir, writes);
   }
   return absl::OkStatus();

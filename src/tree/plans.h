@@ -33,6 +33,7 @@ struct Planner {
   void ForgetCheckpoint(const std::string& manifest);
 
   absl::Status Adopt(const std::string& from_host, std::span<const Bequest> bequests);
+  absl::Status MoveStranded(const std::string& from_host, std::span<const Bequest> moves);
   absl::Status HandOver(std::span<const ClusterId> ids, const std::string& to_host);
   absl::Status SetDrained(const std::string& name, bool drained);
 

@@ -6,6 +6,7 @@
 #include <cstdlib>
 
 #include "tree/keys.h"
+#include "tree/versions.h"
 
 namespace coppice::tree {
 namespace {
@@ -113,8 +114,17 @@ Tree::Tally Tree::RunningOn(const std::string& host) const {
   return tally != nullptr ? *tally : Tally();
 }
 
+uint32_t Tree::NewestMachineVersionOn(const std::string& host) const {
+  const auto* counts = FindIn(versions_, host);
+  return counts != nullptr ? counts->rbegin()->first : 0;
+}
+
 void Tree::Count(const Node& node, int sign) {
-  if (node.pruned() || node.settings().paused()) return;
+  if (node.pruned() || node.owner().empty()) return;
+  const uint32_t version = MachineVersionOf(node);
+  if ((versions_[node.owner()][version] += sign) == 0)
+    EraseWithin(versions_, node.owner(), version);
+  if (node.settings().paused()) return;
   Tally& tally = running_[node.owner()];
   tally.machines += int64_t{sign} * node.machines_size();
   tally.memory_bytes += sign * static_cast<int64_t>(node.memory_bytes());

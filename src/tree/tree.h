@@ -63,6 +63,8 @@ class Tree {
     int64_t memory_bytes = 0;
   };
   Tally RunningOn(const std::string& host) const;
+  // Of the clusters that a host owns, paused or not. Zero if it has none.
+  uint32_t NewestMachineVersionOn(const std::string& host) const;
 
   int64_t clock_ms() const { return clock_ms_; }
 
@@ -98,6 +100,8 @@ class Tree {
   std::set<std::string> alive_;
   int64_t clock_ms_ = 0;
   std::unordered_map<std::string, Tally> running_;
+  // For each host, how many clusters it owns of each machine version.
+  std::unordered_map<std::string, std::map<uint32_t, int64_t>> versions_;
 };
 
 // A node was added (there is no `before`), changed, or collected (there is no `after`).

@@ -222,6 +222,11 @@ class Cluster(Clusters):
         return self._record.generation
 
     @property
+    def machine_version(self) -> int:
+        """How its machines behave, bit for bit. Its forks and exports keep it, across upgrades."""
+        return self._record.machine_version or 2  # Hosts that run only version 2 don't say.
+
+    @property
     def host(self) -> str:
         """The name of the host that runs it."""
         return self._record.host

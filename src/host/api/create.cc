@@ -9,6 +9,8 @@
 #include "host/api/views.h"
 #include "host/loop/errors.h"
 #include "host/loop/patience.h"
+#include "machine/version.h"
+#include "tree/versions.h"
 
 namespace coppice::api {
 namespace {
@@ -21,18 +23,28 @@ absl::Status AsClientsError(const absl::Status& status, v1::Error::Reason reason
   return Refusal(reason, absl::StrReplaceAll(status.message(), {{upload.folder().string(), name}}));
 }
 
+absl::StatusOr<MachineVersion> VersionFor(Host& host, const v1::CreateRequest& request) {
+  const MachineVersion version = request.machine_version() != 0
+                                     ? request.machine_version()
+                                     : host.journal.Read(tree::FleetMachineVersion);
+  RETURN_IF_ERROR(WithContext(CheckMachineVersion(version), "cannot create the cluster"));
+  return version;
+}
+
 absl::StatusOr<tree::Environment> FromBundled(Host& host, const std::string& name,
+                                              MachineVersion version,
                                               const Environments::Progress& progress, Call& call) {
-  ASSIGN_OR_RETURN(const Environment environment, Blocking([&]() -> absl::StatusOr<Environment> {
+  ASSIGN_OR_RETURN(Environment environment, Blocking([&]() -> absl::StatusOr<Environment> {
                      ASSIGN_OR_RETURN(const fs::path folder, FindBundledEnvironment(name));
                      return ReadEnvironment(folder);
                    }));
+  environment.config.set_machine_version(version);
   return host.environments.Prepare(std::shared_ptr(host.engine), environment,
                                    /*cache_stages=*/false, progress, call);
 }
 
 absl::StatusOr<tree::Environment> FromFolder(Host& host, const Upload& upload,
-                                             const std::string& name,
+                                             const std::string& name, MachineVersion version,
                                              const Environments::Progress& progress, Call& call) {
   absl::StatusOr<Environment> environment =
       Blocking([&] { return ReadEnvironment(upload.folder()); });
@@ -40,6 +52,7 @@ absl::StatusOr<tree::Environment> FromFolder(Host& host, const Upload& upload,
     return AsClientsError(environment.status(), v1::Error::BAD_ENVIRONMENT, upload, name);
   }
   environment->name = fs::path(name).filename();
+  environment->config.set_machine_version(version);
   absl::StatusOr<tree::Environment> prepared = host.environments.Prepare(
       std::shared_ptr(host.engine), *environment, /*cache_stages=*/true, progress, call);
   if (!prepared.ok()) {
@@ -63,7 +76,6 @@ absl::StatusOr<tree::Environment> FromExport(Host& host, const Upload& upload,
   imported.set_name(fs::path(name).filename());
   tree::Checkpoint& checkpoint = *imported.mutable_checkpoint();
   checkpoint.set_manifest(*manifest);
-  checkpoint.set_machine_version(ReplayVersion());
 
   const HeldCut cut(host.engine);
   engine::Request load;
@@ -72,6 +84,7 @@ absl::StatusOr<tree::Environment> FromExport(Host& host, const Upload& upload,
   const absl::StatusOr<engine::Reply> loaded = cut.engine()->Call(std::move(load));
   if (!loaded.ok()) return not_an_export(loaded.status());
   *checkpoint.mutable_position() = ToRecord(loaded->position());
+  checkpoint.set_machine_version(tree::VersionTag(loaded->machine_version()));
   *imported.mutable_machines() = loaded->machines();
   return imported;
 }
@@ -79,7 +92,8 @@ absl::StatusOr<tree::Environment> FromExport(Host& host, const Upload& upload,
 absl::StatusOr<tree::Environment> SourceOf(Host& host, const v1::CreateRequest& request,
                                            const Reader<v1::CreateRequest>& read,
                                            const Environments::Progress& progress, Call& call) {
-  if (request.has_bundled()) return FromBundled(host, request.bundled(), progress, call);
+  ASSIGN_OR_RETURN(const MachineVersion version, VersionFor(host, request));
+  if (request.has_bundled()) return FromBundled(host, request.bundled(), version, progress, call);
   if (request.source_case() == v1::CreateRequest::SOURCE_NOT_SET) {
     return Refuse(v1::Error::INVALID_REQUEST, "name an environment to create");
   }
@@ -87,7 +101,7 @@ absl::StatusOr<tree::Environment> SourceOf(Host& host, const v1::CreateRequest& 
   RETURN_IF_ERROR(upload.Receive(read));
   if (call.abandoned()) return absl::CancelledError("the client has gone");
   if (request.has_export_folder()) return FromExport(host, upload, request.export_folder());
-  return FromFolder(host, upload, request.environment_folder(), progress, call);
+  return FromFolder(host, upload, request.environment_folder(), version, progress, call);
 }
 
 absl::StatusOr<tree::Group> StartRoot(Host& host, const v1::CreateRequest& request,
@@ -106,6 +120,7 @@ absl::StatusOr<tree::Group> StartRoot(Host& host, const v1::CreateRequest& reque
   tree::Node like;
   *like.mutable_machines() = from.machines();
   like.set_memory_bytes(cut.memory_bytes);
+  like.set_machine_version(from.checkpoint().machine_version());
   ASSIGN_OR_RETURN(Seating::Seats seat, host.seating.Find(WishFor(like, 1, request.settings())));
   PendingGroup root(host.residents, std::move(seat), settings);
   RETURN_IF_ERROR(root.StartFrom(cut));

@@ -1,6 +1,8 @@
 #include "host/api/activity.h"
 #include "host/api/api.h"
 #include "host/loop/patience.h"
+#include "machine/version.h"
+#include "tree/versions.h"
 
 namespace coppice::api {
 namespace {
@@ -18,6 +20,9 @@ v1::Host Describe(const tree::Tree& tree, const tree::Host& record) {
   host.set_pid(record.pid());
   host.set_dir(record.dir());
   host.set_budget_bytes(record.budget_bytes());
+  for (MachineVersion version = kOldestMachineVersion; tree::CanRun(record, version); ++version) {
+    host.add_machine_versions(version);
+  }
   return host;
 }
 
@@ -135,7 +140,10 @@ void AskForFigures(Host& host, v1::HostsRequest request, v1::Host& other) {
                                request.with_weights() ? WallClock::duration() : kAnswersWithin};
   const auto reply = host.peers.Call(other.name(), &ApiStub::AsyncHosts, request, terms);
   other.set_serving(false);
-  if (reply.ok() && reply->hosts(0).name() == other.name()) other = reply->hosts(0);
+  if (!reply.ok() || reply->hosts(0).name() != other.name()) return;
+  const auto recorded_versions = other.machine_versions();  // An older host leaves these out.
+  other = reply->hosts(0);
+  *other.mutable_machine_versions() = recorded_versions;
 }
 
 absl::StatusOr<v1::CheckReply> CheckHere(Host& host) {

@@ -6,6 +6,7 @@
 
 #include "cluster/shape.h"
 #include "host/loop/errors.h"
+#include "tree/versions.h"
 
 namespace coppice::api {
 
@@ -85,6 +86,7 @@ v1::Cluster Describe(const tree::Tree& tree, const tree::Node& node) {
     cluster.set_host_address(owner->second.address());
   }
   cluster.set_epoch(node.epoch());
+  cluster.set_machine_version(tree::MachineVersionOf(node));
   cluster.set_clock(node.settings().stepped() ? v1::CLOCK_STEPPED : v1::CLOCK_LIVE);
   cluster.set_paused(node.settings().paused());
   cluster.set_is_protected(node.settings().is_protected());

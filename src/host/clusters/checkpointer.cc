@@ -6,6 +6,7 @@
 
 #include "base/fault_point.h"
 #include "host/storage/holders.h"
+#include "tree/versions.h"
 
 namespace coppice {
 namespace {
@@ -42,7 +43,7 @@ absl::StatusOr<tree::Checkpoint> Save(const Waypoint& cut, bool background) {
   tree::Checkpoint checkpoint;
   *checkpoint.mutable_position() = cut.position;
   checkpoint.set_manifest(reply.saved().checkpoint());
-  checkpoint.set_machine_version(ReplayVersion());
+  checkpoint.set_machine_version(tree::VersionTag(reply.machine_version()));
   return checkpoint;
 }
 

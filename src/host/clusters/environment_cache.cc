@@ -6,10 +6,11 @@
 #include "base/file.h"
 #include "base/run_program.h"
 #include "base/units.h"
-#include "host/clusters/replayer.h"
+#include "cluster/cut.h"
 #include "host/storage/storage.h"
 #include "pages/hash.h"
 #include "store/checkpoints.h"
+#include "tree/versions.h"
 
 namespace coppice::environment_cache {
 namespace {
@@ -70,8 +71,9 @@ absl::StatusOr<std::vector<Stage>> StagesOf(const Environment& environment) {
   for (size_t done = 0; const Environment::Step& step : environment.steps) {
     ++done;
     if (!step.key) continue;
-    const std::string inputs = fmt::format("{} {} {}", ToHex(*step.key),
-                                           image.substr(0, image.find('\n')), ReplayVersion());
+    const std::string inputs =
+        fmt::format("{} {} {}", ToHex(*step.key), image.substr(0, image.find('\n')),
+                    tree::VersionTag(VersionOf(environment.config)));
     stages.push_back({done, ToHex(Sha256(AsBytes(inputs)))});
   }
   return stages;

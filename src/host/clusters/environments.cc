@@ -5,6 +5,7 @@
 #include "host/clusters/environment_cache.h"
 #include "host/loop/patience.h"
 #include "pages/hash.h"
+#include "tree/versions.h"
 
 namespace coppice {
 namespace {
@@ -62,7 +63,10 @@ absl::StatusOr<tree::Environment> Environments::Prepare(const std::shared_ptr<En
   const auto write = [this, known, record] {
     // Those that it replaces are still in the cache, and their clusters name their checkpoints.
     for (const auto& [old_key, old] : known) {
-      if (old.name() == record.name()) RETURN_IF_ERROR(journal_.ForgetEnvironment(old_key));
+      const bool is_newer =
+          tree::MachineVersionOf(old.checkpoint()) > tree::MachineVersionOf(record.checkpoint());
+      if (old.name() == record.name() && !is_newer)
+        RETURN_IF_ERROR(journal_.ForgetEnvironment(old_key));
     }
     return journal_.RecordEnvironment(record);
   };

@@ -3,9 +3,10 @@
 #include <algorithm>
 
 #include "base/fault_point.h"
-#include "cluster/cut.h"
 #include "host/clusters/input_record.h"
+#include "machine/version.h"
 #include "tree/needs.h"
+#include "tree/versions.h"
 
 namespace coppice {
 namespace {
@@ -14,17 +15,6 @@ using tree::KeyOf;
 
 // A long history goes to the engine in parts of about this size.
 constexpr size_t kMaxPartBytes = 8_MiB;
-
-// Inputs mean nothing to another version of the machine, but a checkpoint does.
-absl::Status CheckVersion(const tree::Recipe& recipe) {
-  const tree::Checkpoint& checkpoint = recipe.checkpoint;
-  if (checkpoint.machine_version() == ReplayVersion()) return absl::OkStatus();
-  if (KeyOf(recipe.segments.back().end) == KeyOf(checkpoint.position())) return absl::OkStatus();
-  return absl::DataLossError(fmt::format(
-      "its history was recorded by machine version {}, and this is {}. Start the old version, stop "
-      "it with `coppice down`, which checkpoints everything, and then start this one",
-      checkpoint.machine_version(), ReplayVersion()));
-}
 
 // Paused, or the room that it reserved would be denied to clients just after a crash.
 absl::Status StartScratch(Resident& scratch, const Waypoint& from) {
@@ -43,8 +33,6 @@ void WarmFor(const tree::Recipe& recipe, const Waypoint& start) {
 }
 
 }  // namespace
-
-std::string ReplayVersion() { return std::to_string(kReplayVersion); }
 
 std::optional<tree::Checkpoint> LatestCheckpoint(const tree::Journal& journal,
                                                  const tree::ClusterId& id) {
@@ -73,7 +61,7 @@ absl::StatusOr<Waypoint> Replayer::Reach(const std::shared_ptr<EngineLink>& engi
 absl::StatusOr<Waypoint> Replayer::Replay(const std::shared_ptr<EngineLink>& engine,
                                           const Goal& goal, Shortcuts& shortcuts) {
   ASSIGN_OR_RETURN(tree::Recipe recipe, SoundRecipe(goal));
-  RETURN_IF_ERROR(CheckVersion(recipe));
+  RETURN_IF_ERROR(CheckMachineVersion(tree::MachineVersionOf(recipe.checkpoint)));
   const tree::PositionKey recorded = KeyOf(recipe.checkpoint.position());
   const uint64_t skipped_cost_ns = shortcuts.allowed ? SkipToStandby(recipe) : 0;
   shortcuts.taken = KeyOf(recipe.checkpoint.position()) != recorded;
@@ -188,7 +176,7 @@ uint64_t Replayer::SkipToStandby(tree::Recipe& recipe) {
       const tree::Standby* found = tree.FindStandby(segment.cluster);
       return found == nullptr ? std::nullopt : std::optional(*found);
     });
-    if (!standby || standby->cut().machine_version() != ReplayVersion()) continue;
+    if (!standby) continue;
     const tree::PositionKey position = KeyOf(standby->cut().position());
     if (position <= KeyOf(recipe.checkpoint.position()) || position > KeyOf(segment.end)) continue;
     if (!CanRead(*standby)) continue;

@@ -13,8 +13,6 @@
 
 namespace coppice {
 
-// What a journal's records must say, for this program to replay them.
-std::string ReplayVersion();
 // The cluster's own, and not an ancestor's.
 std::optional<tree::Checkpoint> LatestCheckpoint(const tree::Journal& journal,
                                                  const tree::ClusterId& id);

@@ -8,6 +8,7 @@
 #include "base/fault_point.h"
 #include "host/loop/patience.h"
 #include "pages/hash.h"
+#include "tree/versions.h"
 
 namespace coppice {
 namespace {
@@ -25,17 +26,6 @@ Input ReseedFor(const tree::ClusterId& id) {
   Input input;
   input.mutable_reseed()->set_seed(seed);
   return input;
-}
-
-// Inputs are replayed on the version of the checkpoint before them. So after an upgrade, and before
-// the cluster takes any more, its checkpoint is recorded again as this version's.
-absl::Status AdoptOlderVersion(tree::Journal& journal, const tree::ClusterId& id,
-                               const tree::Position& position) {
-  std::optional<tree::Checkpoint> checkpoint = LatestCheckpoint(journal, id);
-  if (!checkpoint || checkpoint->machine_version() == ReplayVersion()) return absl::OkStatus();
-  checkpoint->set_machine_version(ReplayVersion());
-  *checkpoint->mutable_position() = position;
-  return Blocking([&] { return journal.RecordCheckpoint(id, *checkpoint); });
 }
 
 }  // namespace
@@ -120,6 +110,8 @@ absl::StatusOr<ResidentPtr> Residents::FindOrRecover(const tree::ClusterId& id, 
     return absl::UnavailableError(fmt::format("cluster {} is on host {}, and this is {}", id,
                                               node.owner(), journal_.host().name()));
   }
+  RETURN_IF_ERROR(
+      journal_.Read([&](const tree::Tree& tree) { return tree::CheckNotStranded(tree, id); }));
   if (quarantine_.Holds(node)) {
     RETURN_IF_ERROR(quarantine_.Refuse(id));
     return FindOrRecover(id, background);
@@ -147,7 +139,6 @@ absl::Status Residents::Recover(const ResidentPtr& cluster, bool background) {
       const Waypoint horizon,
       replayer_.Reach(cluster->engine(), {.cluster = cluster->id(), .background = background}));
   ASSIGN_OR_RETURN(const tree::Node node, journal_.Get(cluster->id()));
-  RETURN_IF_ERROR(AdoptOlderVersion(journal_, node.id(), horizon.position));
   RETURN_IF_ERROR(StartAgain(*cluster, horizon, node.settings()));
   FaultPoint("recovery.started");
   Launch({&cluster, 1}, node.settings(), node.origin());

@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "host/fleet/placement.h"
+#include "tree/versions.h"
 
 namespace coppice {
 
@@ -31,6 +32,7 @@ Heirs::Heirs(const tree::Tree& tree, const std::string& owner, const std::set<st
 const tree::Standby* Heirs::StandbyOf(const tree::Node& node) const {
   const tree::Standby* standby = tree_.FindStandby(node.id());
   if (standby == nullptr || !heirs_.contains(standby->host())) return nullptr;
+  if (!CanRun(standby->host(), node)) return nullptr;
   const tree::Checkpoint* latest = tree_.LatestCheckpoint(node.id());
   const bool is_overtaken = latest != nullptr && tree::KeyOf(latest->position()) >=
                                                      tree::KeyOf(standby->cut().position());
@@ -46,13 +48,19 @@ std::optional<std::string> Heirs::Choose(const tree::Node& node) {
     const tree::Host& host = tree_.hosts().at(name);
     // A replay keeps about one core busy, and the heir's own clusters need some too.
     const size_t at_once = std::max<size_t>(host.cores() / 2, even_share_);
-    return std::tuple(heir.clusters < at_once, heir.families.contains(node.parent_id()),
+    return std::tuple(CanRun(name, node), heir.clusters < at_once,
+                      heir.families.contains(node.parent_id()),
                       Pressure(UsualLoad(tree_, host)) < 1, -static_cast<int64_t>(heir.clusters),
                       std::hash<std::string>()(node.parent_id() + name));
   };
   auto& [name, heir] = *std::ranges::max_element(heirs_, {}, merit);
+  if (!CanRun(name, node)) return std::nullopt;
   Give(node, heir);
   return name;
+}
+
+bool Heirs::CanRun(const std::string& host, const tree::Node& node) const {
+  return tree::CanRun(tree_.hosts().at(host), tree::MachineVersionOf(node));
 }
 
 void Heirs::Give(const tree::Node& node, Heir& heir) {

@@ -30,6 +30,7 @@ class Heirs {
     std::set<tree::ClusterId> families;  // By parent.
   };
 
+  bool CanRun(const std::string& host, const tree::Node& node) const;
   static void Give(const tree::Node& node, Heir& heir);
 
   const tree::Tree& tree_;

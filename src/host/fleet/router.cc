@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/fault_point.h"
+#include "tree/versions.h"
 
 namespace coppice {
 namespace {
@@ -13,6 +14,13 @@ constexpr int kMaxAttempts = 4;
 absl::Status Moved(Router::Ids ids) {
   return absl::UnavailableError(
       fmt::format("cluster {} is moving between hosts. Send the request again", ids[0]));
+}
+
+absl::Status CheckNoneStranded(const tree::Journal& journal, Router::Ids ids) {
+  return journal.Read([&](const tree::Tree& tree) {
+    for (const tree::ClusterId& id : ids) RETURN_IF_ERROR(tree::CheckNotStranded(tree, id));
+    return absl::OkStatus();
+  });
 }
 
 }  // namespace
@@ -59,6 +67,7 @@ absl::Status Router::Follow(
     const std::vector<int64_t> revisions = Revisions(ids);
     const std::string owner = OwnerOf(ids);
     if (owner.empty() || (owner != self && call.forwarded())) break;
+    RETURN_IF_ERROR(CheckNoneStranded(journal_, ids));
     // A prune is for the owner to report, since it may have an answer on its way.
     const auto still_wanted = [&] {
       return !call.abandoned() && (OwnerOf(ids) == owner || !Split(ids).ok());

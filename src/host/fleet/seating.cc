@@ -8,6 +8,7 @@
 #include "base/fault_point.h"
 #include "host/loop/errors.h"
 #include "host/storage/holders.h"
+#include "tree/versions.h"
 
 namespace coppice {
 namespace {
@@ -29,6 +30,23 @@ void NoteKin(const tree::Tree& tree, const tree::ClusterId& id, Candidate::Kinsh
     if (!node->pruned()) kin.emplace(node->owner(), kinship);
   }
   for (const std::string& host : holders::Of(tree, id)) kin.emplace(host, kinship);
+}
+
+absl::Status CheckNamedHosts(const tree::Tree& tree, const Seating::Wish& wish) {
+  const uint32_t version = tree::MachineVersionOf(wish.like);
+  for (const std::string& name : wish.hosts) {
+    const auto host = tree.hosts().find(name);
+    if (host == tree.hosts().end()) {
+      return Refuse(v1::Error::NOT_FOUND, "there is no host '{}'. `coppice hosts` lists them",
+                    name);
+    }
+    if (tree::CanRun(host->second, version)) continue;
+    return Refuse(v1::Error::INVALID_REQUEST,
+                  "the cluster has machine version {}, and host {} runs none later than {}. "
+                  "Upgrade that host, or choose another",
+                  version, name, tree::NewestMachineVersionOf(host->second));
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace
@@ -148,15 +166,15 @@ class Seating::Search {
   uint32_t wanted_;
   std::vector<Candidate> slow_;
   absl::Status silence_;
-  std::string refusal_ = "Every host is drained: add one, or use `coppice drain --undo`";
+  std::string refusal_ = fmt::format(
+      "Every host is drained, or too old for machine version {}: add or upgrade one, or use "
+      "`coppice drain --undo`",
+      tree::MachineVersionOf(wish_.like));
 };
 
 absl::StatusOr<Seating::Seats> Seating::Find(const Wish& wish) {
-  for (const std::string& name : wish.hosts) {
-    if (journal_.Read([&](const tree::Tree& tree) { return tree.hosts().contains(name); }))
-      continue;
-    return Refuse(v1::Error::NOT_FOUND, "there is no host '{}'. `coppice hosts` lists them", name);
-  }
+  RETURN_IF_ERROR(
+      journal_.Read([&](const tree::Tree& tree) { return CheckNamedHosts(tree, wish); }));
   Search search(*this, wish);
   return wish.hosts.empty() ? search.Anywhere() : search.AsNamed();
 }
@@ -171,6 +189,7 @@ std::vector<Candidate> Seating::Survey(const Wish& wish) const {
     NoteKin(tree, wish.like.parent_id(), Candidate::kGrandparent, kin);
     for (const auto& [name, host] : tree.hosts()) {
       if (tree.IsDrained(name) || (name == self ? wish.moving : !tree.IsAlive(name))) continue;
+      if (!tree::CanRun(host, tree::MachineVersionOf(wish.like))) continue;
       candidates.push_back({name, UsualLoad(tree, host), kin[name]});
     }
   });

@@ -14,7 +14,7 @@ namespace coppice {
 class Seating {
  public:
   struct Wish {
-    // The parent, or what stands for a root: its machines and memory, and no id.
+    // The parent, or what stands for a root: its machines, memory and version, and no id.
     tree::Node like;
     uint32_t count = 1;
     bool paused = false;

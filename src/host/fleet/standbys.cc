@@ -4,6 +4,7 @@
 
 #include "base/fault_point.h"
 #include "host/fleet/heirs.h"
+#include "tree/versions.h"
 
 namespace coppice {
 namespace {
@@ -99,7 +100,7 @@ absl::Status Standbys::Send(const Errand& errand) {
   tree::Checkpoint& record = *standby.mutable_cut();
   *record.mutable_position() = cut.position;
   record.set_manifest(exhibit.manifest);
-  record.set_machine_version(ReplayVersion());
+  record.set_machine_version(tree::VersionTag(exhibit.machine_version));
   RETURN_IF_ERROR(SaveTasks(storage_, cut, record));
 
   ASSIGN_OR_RETURN(const Replicator::Spread copy,

@@ -6,7 +6,8 @@
 #include <ranges>
 
 #include "base/fault_point.h"
-#include "cluster/cut.h"
+#include "machine/version.h"
+#include "tree/versions.h"
 
 namespace coppice {
 namespace {
@@ -103,9 +104,7 @@ absl::Status Borrower::Open(const std::shared_ptr<EngineLink>& engine, Loan& loa
   ASSIGN_OR_RETURN(peer::Loan terms,
                    peers_.Call(loan.lender, &PeerStub::AsyncBorrow,
                                NameOf(loan.cluster, loan.position), {.lane = Peers::Lane::kBulk}));
-  if (terms.machine_version() != std::to_string(kReplayVersion)) {
-    return absl::FailedPreconditionError("it runs machine version " + terms.machine_version());
-  }
+  RETURN_IF_ERROR(CheckMachineVersion(tree::MachineVersionOf(terms)));
   const Storage::Hold hold = storage_.TakeHold();
   FleetStore& fleet = storage_.fleet();
   fleet.traffic().fetched_bytes += terms.ByteSizeLong();

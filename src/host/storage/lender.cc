@@ -1,7 +1,7 @@
 #include "host/storage/lender.h"
 
 #include "base/fault_point.h"
-#include "cluster/cut.h"
+#include "tree/versions.h"
 
 namespace coppice {
 namespace {
@@ -37,7 +37,7 @@ absl::StatusOr<peer::Loan> Lender::Describe(const Waypoint& cut) {
 
   peer::Loan loan;
   loan.set_manifest(shared.checkpoint());
-  loan.set_machine_version(std::to_string(kReplayVersion));
+  loan.set_machine_version(tree::VersionTag(reply.machine_version()));
   loan.set_hot(shared.hot());
   loan.set_replay_cost_ns(shared.replay_cost_ns());
   for (const std::string& host : storage_.fleet().sources().suggested()) loan.add_sources(host);
@@ -56,7 +56,7 @@ absl::StatusOr<Lender::Exhibit> Lender::Show(const Waypoint& cut) {
   const engine::Shared& shared = reply.shared();
   const std::vector<std::string> loose(shared.loose().begin(), shared.loose().end());
   RETURN_IF_ERROR(Blocking([&] { return storage_.store().Put(loose); }));
-  return Exhibit{shared.checkpoint(), shared.replay_cost_ns(), exhibits_};
+  return Exhibit{shared.checkpoint(), shared.replay_cost_ns(), reply.machine_version(), exhibits_};
 }
 
 void Lender::Sweep() {

@@ -32,6 +32,7 @@ class Lender {
   struct Exhibit {
     std::string manifest;
     uint64_t replay_cost_ns = 0;
+    uint32_t machine_version = 0;
     std::shared_ptr<const void> open;
   };
   // The caller must keep the cut, and have a Storage::Hold.
