@@ -62,11 +62,11 @@ def show_that_they_are_identical(group: coppice.Group) -> None:
     line(f"all {len(group)} are identical, byte for byte: {digest[:16]}")
 
 
-def run_rollouts(group: coppice.Group) -> list[coppice.Cluster]:
-    """Returns the copies, best first."""
+def run_rollouts(group: coppice.Group) -> coppice.Group:
+    """Returns the best two. Each of the others is pruned as soon as two have beaten it."""
     plans = [random.sample(list(ACTIONS), ACTIONS_EACH) for _ in group]
 
-    with Board(len(group), ACTIONS_EACH + 1, BEST_REWARD) as board:
+    with Board(len(group), ACTIONS_EACH + 1, BEST_REWARD) as board, group.best(2) as best:
 
         def rollout(index: int) -> int:
             manager = group[index]["m0"]
@@ -75,6 +75,7 @@ def run_rollouts(group: coppice.Group) -> list[coppice.Cluster]:
                 board.advance(index)
             reward = int(manager.exec(JUDGE, timeout=120).check().stdout)
             board.finish(index, reward)
+            best.offer(group[index], reward)
             return reward
 
         with ThreadPoolExecutor(len(group)) as threads:
@@ -83,7 +84,7 @@ def run_rollouts(group: coppice.Group) -> list[coppice.Cluster]:
     ranking = sorted(range(len(group)), key=lambda index: -rewards[index])
     for title, index in ("best", ranking[0]), ("second", ranking[1]), ("worst", ranking[-1]):
         line(f"{title:6} {group[index].id}  reward {rewards[index]:2}  {', '.join(plans[index])}")
-    return [group[index] for index in ranking]
+    return best.winners
 
 
 def main(fleet: coppice.Fleet, copies: int) -> None:
@@ -102,15 +103,13 @@ def main(fleet: coppice.Fleet, copies: int) -> None:
     group, ready, usable = fork(base, copies)
     show_that_they_are_identical(group)
 
-    heading("Try a different repair in each")
-    began = time.perf_counter()
-    ranking = run_rollouts(group)
-    rollouts = time.perf_counter() - began
     touched = sum(activity.touched_bytes for activity in fleet.activity(weigh=True))
     used = sum(host.used_bytes for host in fleet.hosts())
 
-    heading("Keep two, and prune the rest")
-    winners = group.keep(ranking[:2])
+    heading("Try a different repair in each, and keep the best two")
+    began = time.perf_counter()
+    winners = run_rollouts(group)
+    rollouts = time.perf_counter() - began
     line(f"{len(fleet.list())} clusters remain: the original, {winners[0].id} and {winners[1].id}")
 
     heading(f"Fork the winner into {copies}, for the next step")
@@ -121,8 +120,8 @@ def main(fleet: coppice.Fleet, copies: int) -> None:
     line(f"usable    {usable * 1000:.0f} ms, then {usable_again * 1000:.0f} ms")
     line(f"rollouts  {copies} in {rollouts:.1f} s, on {len(os.sched_getaffinity(0))} cores")
     line(
-        f"memory    {size(used)} held {copies + 1} clusters, which unshared would take "
-        f"{size(touched)}: {touched / used:.0f} times as much"
+        f"memory    {size(used)} held {copies + 1} clusters just after the fork. Unshared, "
+        f"they would take {size(touched)}: {touched / used:.0f} times as much"
     )
 
 

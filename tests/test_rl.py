@@ -89,6 +89,25 @@ def test_a_group_rollout(fleet, start, rng):
     assert start.cluster.digest() == before
 
 
+def test_a_rollout_closes_the_beaten_while_the_slowest_still_plays(fleet, start):
+    plans = iter(["3", "31", "", "312"])
+    chosen: dict[rl.Episode, str] = {}
+
+    def policy(episode: rl.Episode) -> str:
+        plan = chosen[episode] = chosen[episode] if episode.steps else next(plans)
+        if plan == DIGITS and not episode.steps:
+            eventually(lambda: len(fleet.list()) == 3, "only the start, a leader and this are left")
+        return dial(plan[len(episode.steps)]) if len(episode.steps) < len(plan) else rl.DONE
+
+    group = rl.rollout(start, policy, n=4, keep=1)
+    assert sorted(group.rewards) == [0, 1 / 3, 2 / 3, 1]
+    with pytest.raises(coppice.InvalidRequest, match="keep=1"):
+        group.keep(2)
+    [winner] = group.keep(1)
+    assert chosen[winner] == DIGITS and fleet.list() == [start.cluster, winner.cluster]
+    assert not any(cluster.protected for cluster in fleet.list())
+
+
 def test_a_crash_of_the_host_changes_no_reward(rng):
     actions = [*map(dial, DIGITS), "m2: date +%N; head -c8 /dev/urandom | od", rl.DONE]
     calls, fatal_call = itertools.count(), rng.randrange(8 * len(actions))

@@ -10,7 +10,7 @@ Any thread may use any of these objects. coppice.aio has the same ones for async
 """
 
 from . import aio
-from .blocking import Cluster, Fleet, Forward, Group, Machine, Process, connect
+from .blocking import Best, Cluster, Fleet, Forward, Group, Machine, Process, connect
 from .errors import (
     BadEnvironment,
     BudgetExceeded,
@@ -48,6 +48,7 @@ from .values import (
 __all__ = [
     "Activity",
     "BadEnvironment",
+    "Best",
     "BudgetExceeded",
     "Check",
     "Cluster",

@@ -1,9 +1,10 @@
 """The client's handles: a fleet, its clusters, and their machines."""
 
+from .best import Best
 from .cluster import Cluster, Group
 from .fleet import Fleet, connect
 from .forward import Forward
 from .machine import Machine
 from .process import Process
 
-__all__ = ["Cluster", "Fleet", "Forward", "Group", "Machine", "Process", "connect"]
+__all__ = ["Best", "Cluster", "Fleet", "Forward", "Group", "Machine", "Process", "connect"]

@@ -15,6 +15,7 @@ from ..arguments import Clock, Command, Data, GuestPath, Machines, Strings
 from ..v1 import coppice_pb2 as api
 from ..values import Moment, Result
 from . import past, runtime, tasks
+from .best import Best
 from .connection import Channel, Connection, Reply
 from .machine import Machine
 
@@ -458,6 +459,16 @@ class Group(Clusters, Sequence[Cluster]):
         await kept.protect()
         await rest.prune()
         return kept
+
+    def best(self, k: int, *, protect: bool = True) -> Best:
+        """Keeps the k best, and prunes each of the others as soon as k have beaten it.
+
+        In `with group.best(2) as best:`, call `best.offer(cluster, score)` as each rollout ends.
+        Afterwards `best.winners` alone are left, and are protected unless `protect` is false.
+        """
+        if not isinstance(k, Integral) or k < 0:
+            raise errors.InvalidRequest(f"cannot keep the best {k!r}: give a count, 0 or more")
+        return Best(self, k, protect)
 
     async def digests(self) -> list[str]:
         """Each member's `digest`, in order."""

@@ -10,7 +10,7 @@ from contextlib import contextmanager
 
 from .. import errors
 from ..arguments import Clock
-from ..blocking import Cluster, Fleet
+from ..blocking import Cluster, Fleet, Group
 from ..lease import DEFAULT_TTL_S, Lease
 from . import actions
 from .actions import DONE, Step
@@ -126,7 +126,12 @@ class Episode:
 def close_all(episodes: Sequence[Episode]) -> None:
     """Closes them in one request."""
     if episodes:
-        episodes[0]._lease.fleet.group(each.cluster for each in episodes)._prune_unprotected()
+        clusters_of(episodes)._prune_unprotected()
+
+
+def clusters_of(episodes: Sequence[Episode]) -> Group:
+    """Requires at least one episode."""
+    return episodes[0]._lease.fleet.group(each.cluster for each in episodes)
 
 
 @contextmanager

@@ -9,7 +9,7 @@ from typing import TypeVar, overload
 
 from .. import errors
 from ..arguments import Clock
-from .episode import Episode, close_all
+from .episode import Episode, close_all, clusters_of
 from .task import Score
 
 Item = TypeVar("Item")
@@ -24,7 +24,10 @@ class Rollouts(Sequence[Episode]):
     scores: list[Score]
     rewards: list[float]
 
-    def __init__(self, episodes: Sequence[Episode], scores: Sequence[Score]) -> None:
+    def __init__(
+        self, episodes: Sequence[Episode], scores: Sequence[Score], kept: int | None = None
+    ) -> None:
+        self._kept = len(episodes) if kept is None else kept
         self._episodes = list(episodes)
         self.scores = list(scores)
         self.rewards = [score.reward for score in scores]
@@ -36,7 +39,11 @@ class Rollouts(Sequence[Episode]):
 
     def keep(self, count: int) -> list[Episode]:
         """Returns the best few, best first, and closes the rest. Fewer steps break a tie."""
-        order = sorted(range(len(self)), key=lambda i: (-self.rewards[i], len(self[i].steps)))
+        if min(count, len(self)) > self._kept:
+            raise errors.InvalidRequest(f"cannot keep {count}: rollout was given keep={self._kept}")
+        order = sorted(
+            range(len(self)), key=lambda i: _merit(self[i], self.scores[i]), reverse=True
+        )
         close_all([self[i] for i in order[count:]])
         return [self[i] for i in order[:count]]
 
@@ -74,23 +81,38 @@ def rollout(
     n: int = 48,
     max_steps: int = 20,
     *,
+    keep: int | None = None,
     clock: Clock | None = None,
     reseed: bool = False,
 ) -> Rollouts:
     """Forks `start` n ways, plays each until it is done or out of steps, and scores it.
 
     `start` is not changed. If the policy raises, the others stop, and all are closed.
+
+    Args:
+        keep: Closes each episode as soon as so many others have beaten it, which frees its memory
+            for those still playing. `Rollouts.keep` then gives the ones that are left.
     """
+    if keep is not None and keep < 0:
+        raise errors.InvalidRequest(f"cannot keep {keep} episodes: give a count, 0 or more")
     episodes = start.fork(n, clock=clock, reseed=reseed)
+    # The winners stay under the lease, so that they do not outlive the trainer.
+    best = clusters_of(episodes).best(n if keep is None else keep, protect=False)
 
     def play(episode: Episode) -> Score:
         for _ in range(max_steps):
             episode.act(policy(episode))
             if episode.done:
                 break
-        return episode.score()
+        score = episode.score()
+        best.offer(episode.cluster, _merit(episode, score))
+        return score
 
-    return Rollouts(episodes, _at_once(play, episodes, or_close=episodes))
+    return Rollouts(episodes, _at_once(play, episodes, or_close=episodes), keep)
+
+
+def _merit(episode: Episode, score: Score) -> tuple[float, int]:
+    return score.reward, -len(episode.steps)
 
 
 def beam_search(
