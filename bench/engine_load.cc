@@ -140,9 +140,9 @@ void MeasureForks(TestEngine& engine, uint64_t parent, const Settings& settings)
 uint64_t LoadEnvironment(TestEngine& engine, const std::string& name) {
   const Environment environment = OrDie(ReadEnvironment(OrDie(FindEnvironment(name))));
   const std::filesystem::path image = OrDie(BuildImage({environment.packages}));
-  const std::filesystem::path note =
-      CacheFolder() / "engine-load" /
-      fmt::format("{}-{}-{}", ToHex(environment.key), image.filename().string(), kNewestMachineVersion);
+  const std::filesystem::path note = CacheFolder() / "engine-load" /
+                                     fmt::format("{}-{}-{}", ToHex(environment.key),
+                                                 image.filename().string(), kNewestMachineVersion);
   if (!std::filesystem::exists(note)) {
     INVARIANT(WriteFile(note, OrDie(engine.Save(SetUpCut(engine, environment, image)))).ok());
   }

@@ -84,6 +84,7 @@ set_tests_properties(test_gymnasium test_mcp test_reward_spread test_tasks
                      PROPERTIES FIXTURES_REQUIRED "minimal;swarm")
 
 add_subdirectory(linux)
+add_subdirectory(machine_versions)
 if(COPPICE_SANITIZE)
   add_subdirectory(sanitizers)
 endif()

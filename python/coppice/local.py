@@ -22,11 +22,13 @@ class LocalFleet:
     """Runs `coppice up` in a temporary folder. On the way out it stops the fleet and removes that.
 
     Its arguments are the options of `coppice up`, and `env` is added to the environment of the
-    fleet's processes.
+    fleet's processes. `program` is the `coppice` to run, if not this package's own.
     """
 
     dir: Path
     """The fleet's folder, which others may take as $COPPICE_DIR."""
+    program: Path
+    """The `coppice` that `up` and the other commands run. Change it to try an upgrade."""
 
     def __init__(
         self,
@@ -34,8 +36,10 @@ class LocalFleet:
         hosts: int = 1,
         threads: int | None = None,
         env: Mapping[str, str] | None = None,
+        program: str | os.PathLike[str] = PROGRAM,
     ) -> None:
-        if not shutil.which(PROGRAM):
+        self.program = Path(program)
+        if not shutil.which(program):
             raise Error("a local fleet needs the `coppice` program. Put its folder on PATH.")
         self.dir = Path(tempfile.mkdtemp(prefix="coppice-"))
         self._env = dict(env or {})
@@ -71,7 +75,7 @@ class LocalFleet:
     ) -> subprocess.CompletedProcess[str]:
         """Runs the `coppice` command on this fleet."""
         return subprocess.run(
-            [PROGRAM, *map(str, arguments)],
+            [self.program, *map(str, arguments)],
             env={**os.environ, **self._env, **(env or {}), "COPPICE_DIR": str(self.dir)},
             input=stdin,
             capture_output=True,
