@@ -84,7 +84,9 @@ set_tests_properties(test_gymnasium test_mcp test_reward_spread test_tasks
                      PROPERTIES FIXTURES_REQUIRED "minimal;swarm")
 
 add_subdirectory(linux)
-add_subdirectory(machine_versions)
+if(COPPICE_TEST_HOOKS)
+  add_subdirectory(machine_versions)  # It uses the fuzzers' programs.
+endif()
 if(COPPICE_SANITIZE)
   add_subdirectory(sanitizers)
 endif()
