@@ -106,6 +106,9 @@ std::unique_ptr<Request> Agent::Open(const protocol::Frame& frame) {
     }
     case Type::kConnectSocket: return std::make_unique<Connection>(link_, frame.id, frame.payload);
     case Type::kReseed: Reseed(frame); return nullptr;
+    case Type::kPing:
+      link_.Send(Type::kDone, frame.id, protocol::Encode(protocol::Result()));
+      return nullptr;
     default: break;
   }
   Refuse(frame.id, EINVAL, "the request is malformed");

@@ -1,33 +1,26 @@
 #include "agent/link.h"
 
-#include <fcntl.h>
-
-#include <filesystem>
+#include <cerrno>
 
 #include "protocol/messages.h"
+#include "protocol/port.h"
 
 namespace coppice::agent {
 namespace {
 
-namespace fs = std::filesystem;
 using protocol::Type;
 
 constexpr useconds_t kRetryMicroseconds = 10'000;
+constexpr useconds_t kBusyRetryMicroseconds = 500'000;
 // The driver's buffers are this large. A shorter read means that there is no more for now.
 constexpr ssize_t kPortBufferBytes = 4096;
 
 FileDescriptor OpenPort() {
-  for (;; usleep(kRetryMicroseconds)) {
-    std::error_code none_yet;
-    for (const fs::path& port : fs::directory_iterator("/sys/class/virtio-ports", none_yet)) {
-      char name[64] = {};
-      const FileDescriptor label(open((port / "name").c_str(), O_RDONLY));
-      if (read(label.get(), name, sizeof(name) - 1) <= 0) continue;
-      if (!std::string_view(name).starts_with(protocol::kPortName)) continue;
-      const fs::path device = "/dev" / port.filename();
-      FileDescriptor file(open(device.c_str(), O_RDWR | O_NONBLOCK | O_CLOEXEC));
-      if (file.valid()) return file;
-    }
+  for (;;) {
+    FileDescriptor port = protocol::TryOpenPort();
+    if (port.valid()) return port;
+    // An agent that was started beside systemd may keep the port for good.
+    usleep(errno == EBUSY ? kBusyRetryMicroseconds : kRetryMicroseconds);
   }
 }
 

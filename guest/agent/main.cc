@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "agent/agent.h"
+#include "agent/supervisor.h"
 
 namespace {
 
@@ -22,7 +23,10 @@ namespace {
 }  // namespace
 
 int main(int count, char** arguments) {
-  if (count > 1 && std::string_view(arguments[1]) == "--spare") HoldSpareMemory();
+  const std::string_view role = count > 1 ? arguments[1] : "";
+  if (role == "--spare") HoldSpareMemory();
+  if (role == "--standby" && coppice::agent::AwaitSystemdsAgent()) return 0;
+  if (role == "--standby" || role == "--supervise") coppice::agent::Supervise();
   static coppice::agent::Agent agent;
   agent.Serve();
 }

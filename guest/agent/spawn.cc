@@ -5,16 +5,32 @@
 
 #include <algorithm>
 #include <csignal>
+#include <cstdlib>
 
 #include "base/file_descriptor.h"
+#include "protocol/boot.h"
 
 namespace coppice::agent {
 namespace {
 
 constexpr char kHome[] = "/root";
-constexpr std::string_view kDefaultEnvironment[] = {
-    "PATH=/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin", "HOME=/root", "USER=root",
-    "LOGNAME=root"};
+
+// The rescue shell comes first in a rescue boot, and last if the disk has no shell to offer.
+std::vector<std::string> DefaultEnvironment() {
+  const std::string own = protocol::kOwnFolder;
+  std::string path = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin";
+  std::vector<std::string> variables = {"HOME=/root", "USER=root", "LOGNAME=root"};
+  if (const char* why = getenv(protocol::kRescueVariable)) {
+    path = own + ':' + path;
+    variables.push_back(std::string(protocol::kRescueVariable) + '=' + why);
+  } else if (access("/bin/sh", X_OK) != 0) {
+    path += ':' + own;
+  }
+  variables.insert(variables.begin(), "PATH=" + path);
+  return variables;
+}
+
+const std::vector<std::string> kDefaultEnvironment = DefaultEnvironment();
 
 std::vector<char*> Pointers(const std::vector<std::string>& strings) {
   std::vector<char*> pointers;

@@ -106,14 +106,18 @@ absl::StatusOr<std::vector<fs::path>> Apt::Download(
                   kSuite, name.str(1) + name.str(2)));
 }
 
+absl::StatusOr<fs::path> Apt::DownloadAlone(const std::string& package) const {
+  ASSIGN_OR_RETURN(const std::vector<fs::path> files, Fetch({"apt-get", "download", package}));
+  if (files.empty()) return absl::NotFoundError(fmt::format("apt has no file for {}", package));
+  return files[0];
+}
+
 absl::StatusOr<fs::path> Apt::DownloadKernel() const {
   ASSIGN_OR_RETURN(const std::string depends, Run({"apt-cache", "depends", kKernelPackage}));
-  std::vector<fs::path> files;
   if (std::smatch name; std::regex_search(depends, name, std::regex("Depends: (linux-\\S+)"))) {
-    ASSIGN_OR_RETURN(files, Fetch({"apt-get", "download", name[1]}));
+    return DownloadAlone(name[1]);
   }
-  if (files.empty()) return absl::NotFoundError(fmt::format("{} names no kernel", kKernelPackage));
-  return files[0];
+  return absl::NotFoundError(fmt::format("{} names no kernel", kKernelPackage));
 }
 
 }  // namespace coppice::image

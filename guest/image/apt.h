@@ -23,6 +23,9 @@ class Apt {
   absl::StatusOr<std::vector<std::filesystem::path>> Download(
       const std::vector<std::string>& packages) const;
 
+  // The file of one package, without what it depends on.
+  absl::StatusOr<std::filesystem::path> DownloadAlone(const std::string& package) const;
+
   // The file of the current kernel, without the boot-time tools that it depends on.
   absl::StatusOr<std::filesystem::path> DownloadKernel() const;
 

@@ -116,7 +116,22 @@ absl::Status BuildRoot(const std::vector<std::string>& names, const fs::path& fo
   return FinishExt4(folder / "disk");
 }
 
-absl::Status AssembleImage(const fs::path& root, const fs::path& folder) {
+// A shell with the usual programs built in, which needs no library from the machine's disk.
+absl::StatusOr<std::string> RescueShell(const Progress& progress) {
+  const fs::path folder = CacheFolder() / "shells" / kSuite;
+  RETURN_IF_ERROR(BuildOnce(folder, progress, [](const fs::path& partial) -> absl::Status {
+    ASSIGN_OR_RETURN(const Apt apt, Apt::Open(CacheFolder() / "apt"));
+    ASSIGN_OR_RETURN(const fs::path deb, apt.DownloadAlone("busybox-static"));
+    ASSIGN_OR_RETURN(const Package package, ReadPackage(deb));
+    const auto program = package.data.find("/usr/bin/busybox");
+    if (program == package.data.end()) return absl::DataLossError(deb.string() + " holds no shell");
+    return WriteFile(partial / "busybox", program->second.content);
+  }));
+  return ReadFile(folder / "busybox");
+}
+
+absl::Status AssembleImage(const fs::path& root, const fs::path& folder, const Progress& progress) {
+  ASSIGN_OR_RETURN(std::string shell, RescueShell(progress));
   for (const char* name : {"kernel", "disk"}) {
     if (::link((root / name).c_str(), (folder / name).c_str()) != 0) {
       return absl::ErrnoToStatus(errno, "cannot link to " + (root / name).string());
@@ -124,6 +139,7 @@ absl::Status AssembleImage(const fs::path& root, const fs::path& folder) {
   }
   return WriteInitramfs(folder / "initramfs", root,
                         {{"coppice-agent", {std::string(AgentProgram()), S_IFREG | 0755}},
+                         {"sh", {std::move(shell), S_IFREG | 0755}},
                          {"coppice-agent.service", {std::string(AgentUnit())}},
                          {"coppice-spare.service", {std::string(SpareUnit())}}});
 }
@@ -152,7 +168,7 @@ absl::StatusOr<fs::path> Build(const ImageSpec& spec, const Progress& progress) 
     RETURN_IF_ERROR(BuildOnce(root, progress, [&](const fs::path& partial_root) {
       return BuildRoot({names.begin(), names.end()}, partial_root, progress);
     }));
-    return AssembleImage(root, partial);
+    return AssembleImage(root, partial, progress);
   }));
   return folder;
 }

@@ -1,6 +1,6 @@
 // The first process of every boot, and the only program that the initramfs runs. It does in a few
 // million instructions what initramfs-tools, udev and a network service would, then becomes
-// systemd.
+// systemd. If the host asks for it, or the disk will not do, it starts the agent alone instead.
 
 #include <fcntl.h>
 #include <sys/ioctl.h>
@@ -10,17 +10,22 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
+#include <csignal>
 #include <cstdlib>
+#include <cstring>
 #include <filesystem>
 #include <vector>
 
 #include "init/identity.h"
+#include "init/rescue.h"
 #include "init/system.h"
 
 namespace coppice::init {
 namespace {
 
 namespace fs = std::filesystem;
+using protocol::BootMode;
 
 constexpr char kDisk[] = "/dev/vda";
 constexpr unsigned long kResizeExt4 = _IOW('f', 16, uint64_t);  // EXT4_IOC_RESIZE_FS
@@ -50,6 +55,31 @@ void GrowToFillDisk() {
          "growing the file system");
 }
 
+bool HasMountPoints() {
+  return std::ranges::all_of(std::array{"dev", "proc", "run", "sys"}, [](const std::string& name) {
+    const std::string path = "/root/" + name;
+    mkdir(path.c_str(), 0755);
+    struct stat found {};
+    return lstat(path.c_str(), &found) == 0 && S_ISDIR(found.st_mode);
+  });
+}
+
+// Mounts the disk at /root, or returns why it cannot be the root.
+std::optional<std::string> MountDisk(BootMode mode) {
+  if (mode == BootMode::kDiskless) return "the machine did not come up with /dev/vda mounted";
+  mkdir("/root", 0755);
+  // Inode tables that were never written read as zeros already. A superblock can ask for a panic at
+  // the first error.
+  std::string options = "discard,noinit_itable";
+  if (mode == BootMode::kRescue) options += ",errors=remount-ro";
+  if (mount(kDisk, "/root", "ext4", MS_NOATIME, options.c_str()) != 0) {
+    return std::string("/dev/vda cannot be mounted: ") + strerror(errno);
+  }
+  if (HasMountPoints()) return std::nullopt;
+  umount("/root");
+  return "one of /dev, /proc, /run and /sys is not a folder on /dev/vda";
+}
+
 // The agent lives in memory, read-only, where neither `rm -rf` nor a full disk can reach it. This
 // also keeps it out of the disk, which therefore outlives new versions of it.
 void InstallAgent() {
@@ -76,12 +106,25 @@ void SwitchRoot() {
   Require(chroot("."), "chroot");
 }
 
+// Returns, with the reason, only if the disk's init cannot be started.
+std::string RunInitFromDisk() {
+  // The kernel passes arguments that it does not know as the environment.
+  const char* next = getenv("coppice_init");
+  if (next == nullptr) next = "/sbin/init";
+  const pid_t standby = Start({protocol::kAgentProgram, protocol::kAgentProgram, "--standby"});
+  execl(next, next, nullptr);
+  const std::string why = std::string(next) + " cannot be run: " + strerror(errno);
+  kill(standby, SIGKILL);
+  return why;
+}
+
 void Boot() {
   Mount("devtmpfs", "/dev", "devtmpfs", MS_NOSUID);
   Mount("proc", "/proc", "proc", MS_NOSUID | MS_NODEV | MS_NOEXEC);
   Mount("sysfs", "/sys", "sysfs", MS_NOSUID | MS_NODEV | MS_NOEXEC);
   const auto identity =
       protocol::ParseKernelArguments(ReadFile("/proc/cmdline")).value_or(protocol::Identity());
+  const std::string& name = identity.members[identity.index];
   SetClock(identity);
 
   LoadModules();
@@ -90,17 +133,27 @@ void Boot() {
   WriteFile("/sys/module/page_reporting/parameters/page_reporting_order", "2");
   SetAddress(identity);
 
-  // Inode tables that were never written read as zeros already.
-  Mount(kDisk, "/root", "ext4", MS_NOATIME, "discard,noinit_itable");
-  GrowToFillDisk();
+  const BootMode mode = ReadBootMode();
+  // Otherwise the kernel itself would run the disk's modprobe.
+  if (mode != BootMode::kNormal) WriteFile("/proc/sys/kernel/modprobe", "\n");
+  const std::optional<std::string> why_diskless = MountDisk(mode);
+  if (why_diskless) {
+    Mount("rescue", "/root", "tmpfs", 0, "mode=0755");
+  } else if (mode == BootMode::kNormal) {
+    GrowToFillDisk();
+  }
   InstallAgent();
   SwitchRoot();
-  SetNames(identity);
 
-  // The kernel passes arguments that it does not know as the environment.
-  const char* next = getenv("coppice_init");
-  if (next == nullptr) next = "/sbin/init";
-  Require(execl(next, next, nullptr), next);
+  if (why_diskless) {
+    FurnishEmptyRoot();
+    RunAgentAlone(name, *why_diskless + ", so the root is in memory");
+  } else if (mode == BootMode::kNormal) {
+    SetNames(identity);
+    RunAgentAlone(name, RunInitFromDisk());
+  } else {
+    RunAgentAlone(name, "it was asked for, or the normal boot did not bring the agent up");
+  }
 }
 
 }  // namespace

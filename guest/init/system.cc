@@ -17,6 +17,16 @@ void Require(long result, const char* what) {
   if (result < 0) exit(1);
 }
 
+pid_t Start(std::vector<const char*> words) {
+  words.push_back(nullptr);
+  const pid_t child = fork();
+  Require(child, words[0]);
+  if (child != 0) return child;
+  setsid();
+  execv(words[0], const_cast<char**>(&words[1]));
+  _exit(1);
+}
+
 std::string ReadFile(const char* path) {
   char content[4096];
   const ssize_t size = read(FileDescriptor(open(path, O_RDONLY)).get(), content, sizeof(content));

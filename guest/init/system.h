@@ -2,6 +2,7 @@
 
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/file_descriptor.h"
 
@@ -12,6 +13,9 @@ namespace coppice::init {
 void Expect(long result, const char* what);
 // Likewise, but exits, which the kernel answers with a panic.
 void Require(long result, const char* what);
+
+// Starts a program in a session of its own. The words are its path, its name and its arguments.
+pid_t Start(std::vector<const char*> words);
 
 // For the kernel's small files.
 std::string ReadFile(const char* path);

@@ -53,6 +53,10 @@ enum class Type : uint8_t {
   kConnect,        // Count: a TCP port of the guest. Done once both directions have ended.
   kReseed,         // Bytes to mix into the kernel's generator, which has been rekeyed by kDone.
   kConnectSocket,  // The path of a Unix socket. Otherwise as kConnect.
+  kPing,  // Done at once. An agent that does not know it refuses it, which is an answer too.
+
+  // From the host to init, which looks for it in the port before it mounts the disk.
+  kBootMode,  // Count: a BootMode.
 };
 
 struct Frame {

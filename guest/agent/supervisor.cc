@@ -1,0 +1,57 @@
+#include "agent/supervisor.h"
+
+#include <fcntl.h>
+#include <sched.h>
+#include <sys/resource.h>
+#include <sys/wait.h>
+
+#include <chrono>
+#include <thread>
+
+#include "protocol/boot.h"
+#include "protocol/port.h"
+
+namespace coppice::agent {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Four times what systemd usually takes, and less than the host waits for a machine that is idle.
+constexpr auto kSystemdsTurn = 10s;
+constexpr auto kPause = 100ms;
+
+// The settings of coppice-agent.service. A limit that is refused is no reason to have no agent.
+void BecomeAgent() {
+  const sched_param no_priority{};
+  sched_setscheduler(0, SCHED_OTHER | SCHED_RESET_ON_FORK, &no_priority);
+  setpriority(PRIO_PROCESS, 0, -20);
+  const rlimit open_files{.rlim_cur = 65536, .rlim_max = 524288};
+  setrlimit(RLIMIT_NOFILE, &open_files);
+  [[maybe_unused]] const int stays_in_root = chdir("/root");
+  execl(protocol::kAgentProgram, protocol::kAgentProgram, nullptr);
+}
+
+}  // namespace
+
+bool AwaitSystemdsAgent() {
+  for (auto waited = 0ms; waited < kSystemdsTurn; waited += kPause) {
+    std::this_thread::sleep_for(kPause);
+    if (!protocol::TryOpenPort().valid() && errno == EBUSY) return true;
+  }
+  return false;
+}
+
+void Supervise() {
+  [[maybe_unused]] const ssize_t best_effort =
+      write(FileDescriptor(open("/proc/self/oom_score_adj", O_WRONLY)).get(), "-1000", 5);
+  for (;; std::this_thread::sleep_for(kPause)) {
+    const pid_t agent = fork();
+    if (agent == 0) {
+      BecomeAgent();
+      _exit(1);
+    }
+    while (agent > 0 && wait(nullptr) != agent) continue;
+  }
+}
+
+}  // namespace coppice::agent
