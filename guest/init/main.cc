@@ -131,6 +131,8 @@ void Boot() {
   // The balloon's driver has just set this to 2 MiB blocks, which leaves most freed pages
   // unreported.
   WriteFile("/sys/module/page_reporting/parameters/page_reporting_order", "2");
+  // Nor are freed pages reported while they are on a per-CPU list, so keep those lists short.
+  WriteFile("/proc/sys/vm/percpu_pagelist_high_fraction", "100000");
   SetAddress(identity);
 
   const BootMode mode = ReadBootMode();
