@@ -1,8 +1,14 @@
 """One exception for each reason that the API gives for an error."""
 
+from collections.abc import Sequence
+from typing import TYPE_CHECKING
+
 import grpc
 
 from .v1 import coppice_pb2 as api
+
+if TYPE_CHECKING:
+    from .values import Result
 
 
 class Error(Exception):
@@ -53,6 +59,15 @@ class TaskFailed(Error):
     """The guest refused, such as a write to its full disk."""
 
 
+class DeadlineExceeded(Error, TimeoutError):
+    """The call's `deadline` passed, and its work is ended. What the work had done stays done.
+
+    After an `exec`, `results` has each machine's result or output so far, if the hosts gave them.
+    """
+
+    results: Sequence["Result"] = ()
+
+
 class DataLoss(Error):
     """Stored state is damaged beyond repair, or a replay differed from the first run."""
 
@@ -77,6 +92,7 @@ _BY_REASON: dict[int, type[Error]] = {
     api.Error.BAD_ENVIRONMENT: BadEnvironment,
     api.Error.OUTPUT_LIMIT: OutputLimit,
     api.Error.TASK_FAILED: TaskFailed,
+    api.Error.DEADLINE_EXCEEDED: DeadlineExceeded,
     api.Error.DATA_LOSS: DataLoss,
     api.Error.FLEET_UNAVAILABLE: Unavailable,
 }
@@ -86,15 +102,27 @@ def from_message(error: api.Error) -> Error:
     return _BY_REASON.get(error.reason, Error)(error.message)
 
 
+def _answer(call: grpc.RpcError) -> api.Error | None:
+    for key, value in call.trailing_metadata() or ():
+        if key == _TRAILER:
+            return api.Error.FromString(value)
+    return None
+
+
 def is_answer(call: grpc.RpcError) -> bool:
     """Whether the error is a host's, and not the connection's."""
-    return any(key == _TRAILER for key, _ in call.trailing_metadata() or ())
+    return _answer(call) is not None
+
+
+def was_interrupted(call: grpc.RpcError) -> bool:
+    """Whether a host says that the request was being served until it failed."""
+    answer = _answer(call)
+    return answer is not None and answer.interrupted
 
 
 def from_call(call: grpc.RpcError) -> Error:
-    for key, value in call.trailing_metadata() or ():
-        if key == _TRAILER:
-            return from_message(api.Error.FromString(value))
+    if (answer := _answer(call)) is not None:
+        return from_message(answer)
     # With no trailer, the error is gRPC's own. A host that shuts down cancels its calls.
     if call.code() in (grpc.StatusCode.UNAVAILABLE, grpc.StatusCode.CANCELLED):
         return Unavailable(call.details())

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "cli/local_fleet.h"
+#include "cli/signals.h"
 #include "host/loop/errors.h"
 #include "tls/credentials.h"
 #include "tree/journal.h"
@@ -14,21 +15,39 @@ namespace {
 using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 
+constexpr auto kGrace = 2s;
+// An attempt that fails sooner than this does not show that an outage had ended.
+constexpr auto kServed = 1s;
+// An attempt that has lasted this long had a connection, since making one is given less.
+constexpr auto kConnected = 6s;
+
 absl::Status WithReason(absl::Status status, v1::Error::Reason reason) {
   status.SetPayload(kErrorTrailer, absl::Cord(v1::Error::Reason_Name(reason)));
   return status;
 }
 
-absl::Status FromCall(const grpc::Status& call, const grpc::ClientContext& context) {
-  absl::Status status(static_cast<absl::StatusCode>(call.error_code()), call.error_message());
+std::optional<v1::Error> AnswerOf(const grpc::ClientContext& context) {
   const auto trailer = context.GetServerTrailingMetadata().find(kErrorTrailer);
   v1::Error error;
   if (trailer == context.GetServerTrailingMetadata().end() ||
       !error.ParseFromArray(trailer->second.data(), trailer->second.size())) {
-    return status;
+    return std::nullopt;
   }
-  return WithReason({status.code(), error.message().empty() ? status.message() : error.message()},
-                    error.reason());
+  return error;
+}
+
+absl::Status FromCall(const grpc::Status& call, const std::optional<v1::Error>& answer) {
+  absl::Status status(static_cast<absl::StatusCode>(call.error_code()), call.error_message());
+  if (!answer) return status;
+  return WithReason(
+      {status.code(), answer->message().empty() ? status.message() : answer->message()},
+      answer->reason());
+}
+
+// On the monotonic clock, which nobody can set.
+gpr_timespec ToGrpc(Clock::time_point at) {
+  return gpr_time_add(gpr_now(GPR_CLOCK_MONOTONIC),
+                      gpr_time_from_nanos((at - Clock::now()) / 1ns, GPR_TIMESPAN));
 }
 
 }  // namespace
@@ -63,27 +82,90 @@ absl::StatusOr<Client> Client::Open(const std::filesystem::path& folder,
   return client;
 }
 
+Client Client::Within(std::chrono::nanoseconds allowed) const {
+  Client limited = *this;
+  if (allowed > 0s) limited.deadline_ = {allowed, Clock::now() + allowed, kGrace};
+  return limited;
+}
+
+Client Client::Until(std::stop_token stop) const {
+  Client stoppable = *this;
+  stoppable.stop_ = std::move(stop);
+  return stoppable;
+}
+
+v1::Deadline Client::DeadlineNow() const {
+  v1::Deadline deadline;
+  deadline.set_allowed_us(std::chrono::ceil<std::chrono::microseconds>(deadline_->allowed).count());
+  deadline.set_spent_us((deadline_->allowed - (deadline_->at - Clock::now())) / 1us);
+  return deadline;
+}
+
+absl::Status Client::CheckLimits(const std::string& cause) const {
+  if (stop_.stop_requested()) return absl::CancelledError("Interrupted.");
+  if (!deadline_ || Clock::now() < deadline_->at) return absl::OkStatus();
+  return WithReason(
+      absl::DeadlineExceededError(fmt::format(
+          "The deadline of {:g} s of wall time passed{}. What is left of the work is being "
+          "cancelled. Allow it longer, or see whether the cluster is slow, stalled or out of reach "
+          "with `coppice inspect`.",
+          deadline_->allowed / 1.0s, cause)),
+      v1::Error::DEADLINE_EXCEEDED);
+}
+
+absl::Status Client::AwaitReadable(int fd, const std::stop_token& stop) const {
+  while (!cli::AwaitReadable(fd, stop, 100ms)) {
+    if (stop.stop_requested()) return absl::CancelledError("Interrupted.");
+    RETURN_IF_ERROR(CheckLimits());
+  }
+  return absl::OkStatus();
+}
+
+void Client::CancelIfGivenUp(const absl::Status& outcome, const std::string& request_id,
+                             const std::vector<std::string>& clusters) const {
+  const bool late = deadline_ && absl::IsDeadlineExceeded(outcome);
+  if (!late && !(absl::IsCancelled(outcome) && stop_.stop_requested())) return;
+  v1::CancelRequest request;
+  request.set_cancelled_request_id(request_id);
+  request.mutable_clusters()->Assign(clusters.begin(), clusters.end());
+  if (late) request.set_allowed_us(DeadlineNow().allowed_us());
+  Client brief = Until({});
+  brief.deadline_ = {kGrace, (late ? deadline_->at : Clock::now()) + kGrace, 0s};
+  brief.Call(&Stub::Cancel, request).IgnoreError();
+}
+
 absl::Status Client::Retry(
     absl::FunctionRef<grpc::Status(Stub&, grpc::ClientContext&)> attempt) const {
   Clock::time_point give_up;
+  std::string cause;
   for (size_t tries = 0, next = *first_;; ++tries, ++next) {
     // A host that hangs would hold the call for seconds.
     for (size_t left = endpoints_.size(); left > 0 && (tries > 0 || left > 1); --left) {
       grpc::Channel& channel = *endpoints_[next % endpoints_.size()].channel;
       if (channel.WaitForConnected(std::chrono::system_clock::now() + 200ms)) break;
+      RETURN_IF_ERROR(CheckLimits(cause));
       ++next;
     }
+    RETURN_IF_ERROR(CheckLimits(cause));
     const Endpoint& endpoint = endpoints_[*first_ = next % endpoints_.size()];
     grpc::ClientContext context;
+    if (deadline_) context.set_deadline(ToGrpc(deadline_->at + deadline_->grace));
+    const std::stop_callback cancel(stop_, [&] { context.TryCancel(); });
+    const bool connected = endpoint.channel->GetState(false) == GRPC_CHANNEL_READY;
     const Clock::time_point began = Clock::now();
     const grpc::Status call = attempt(*endpoint.stub, context);
     if (call.ok()) return absl::OkStatus();
-    absl::Status status = FromCall(call, context);
+    const std::optional<v1::Error> answer = AnswerOf(context);
+    const bool answered = answer.has_value();
+    absl::Status status = FromCall(call, answer);
+    if (!answered) RETURN_IF_ERROR(CheckLimits(", and " + endpoint.address + " has not answered"));
     if (!absl::IsUnavailable(status)) return status;
 
-    const bool answered = status.GetPayload(kErrorTrailer).has_value();
-    // A call that was under way for long before its connection broke starts the count again.
-    if (tries == 0 || (!answered && Clock::now() - began > 30s)) give_up = Clock::now() + patience_;
+    cause = fmt::format(" while the fleet was unavailable ({})", std::string(status.message()));
+    // Patience is for one outage, and a call that was being served has met a new one.
+    const Clock::duration lasted = Clock::now() - began;
+    const bool was_served = answered ? answer->interrupted() : connected || lasted > kConnected;
+    if (tries == 0 || (was_served && lasted > kServed)) give_up = Clock::now() + patience_;
     if (const auto local = LocalFleet::Load(folder_); local.ok() && local->stopped()) {
       return absl::UnavailableError(
           fmt::format("The fleet in {} is down. Start it with `coppice up`.", folder_.string()));

@@ -6,6 +6,8 @@
 #include <chrono>
 #include <filesystem>
 #include <memory>
+#include <optional>
+#include <stop_token>
 #include <string>
 #include <vector>
 
@@ -28,7 +30,16 @@ class Client {
   static absl::StatusOr<Client> Open(const std::filesystem::path& folder,
                                      std::chrono::nanoseconds patience);
 
-  // Gives the request an id if it takes one, so that a retry cannot make it happen twice.
+  // The same connections, for calls that fail with DeadlineExceeded once `allowed` has passed from
+  // now. Zero means no limit.
+  Client Within(std::chrono::nanoseconds allowed) const;
+  // The same connections, for calls that fail with Cancelled once a stop is requested.
+  Client Until(std::stop_token stop) const;
+  // Waits for input, as far as those two allow, and until `stop`.
+  absl::Status AwaitReadable(int fd, const std::stop_token& stop) const;
+
+  // Gives the request an id if it takes one, so that a retry cannot make it happen twice. If it is
+  // ended by the deadline or the stop, so is its work.
   template <typename Request, typename Reply>
   absl::StatusOr<Reply> Call(grpc::Status (Stub::*method)(grpc::ClientContext*, const Request&,
                                                           Reply*),
@@ -37,11 +48,22 @@ class Client {
       if (request.request_id().empty()) request.set_request_id(NewRequestId());
     }
     Reply reply;
-    RETURN_IF_ERROR(Retry([&](Stub& stub, grpc::ClientContext& context) {
+    const absl::Status status = Retry([&](Stub& stub, grpc::ClientContext& context) {
+      if constexpr (requires { request.deadline(); }) {
+        if (deadline_) *request.mutable_deadline() = DeadlineNow();
+      }
       return (stub.*method)(&context, request, &reply);
-    }));
+    });
+    if constexpr (requires { request.deadline(); }) {
+      CancelIfGivenUp(status, request.request_id(), ClustersOf(request));
+    }
+    RETURN_IF_ERROR(status);
     return reply;
   }
+
+  // Ends a request's work, if `outcome` comes of the deadline or the stop. It tries only briefly.
+  void CancelIfGivenUp(const absl::Status& outcome, const std::string& request_id,
+                       const std::vector<std::string>& clusters) const;
 
   // For streams. `attempt` makes the whole call, and may be run again.
   absl::Status Retry(absl::FunctionRef<grpc::Status(Stub&, grpc::ClientContext&)> attempt) const;
@@ -58,13 +80,36 @@ class Client {
   struct Endpoint {
     std::string address;
     std::shared_ptr<grpc::Channel> channel;
-    std::unique_ptr<Stub> stub;
+    std::shared_ptr<Stub> stub;
   };
+  struct Deadline {
+    std::chrono::nanoseconds allowed;
+    std::chrono::steady_clock::time_point at;
+    std::chrono::nanoseconds grace;  // How much longer it waits for a host to say what happened.
+  };
+
+  template <typename Request>
+  static std::vector<std::string> ClustersOf(const Request& request) {
+    if constexpr (requires { request.targets(); }) {
+      std::vector<std::string> ids;
+      for (const v1::Target& target : request.targets()) ids.push_back(target.cluster());
+      return ids;
+    } else if constexpr (requires { request.target(); }) {
+      return {request.target().cluster()};
+    } else {
+      return {request.clusters().begin(), request.clusters().end()};
+    }
+  }
+  v1::Deadline DeadlineNow() const;
+  // An error if the deadline has passed or the stop has come. `cause` is a clause, or empty.
+  absl::Status CheckLimits(const std::string& cause = "") const;
 
   std::filesystem::path folder_;
   std::chrono::nanoseconds patience_{};
   std::vector<Endpoint> endpoints_;
-  std::unique_ptr<std::atomic<size_t>> first_ = std::make_unique<std::atomic<size_t>>();
+  std::shared_ptr<std::atomic<size_t>> first_ = std::make_shared<std::atomic<size_t>>();
+  std::optional<Deadline> deadline_;
+  std::stop_token stop_;
 };
 
 }  // namespace coppice::cli

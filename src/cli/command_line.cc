@@ -116,6 +116,10 @@ CLI::Option* AddDuration(CLI::App& app, const std::string& name, std::chrono::na
   return app.add_option_function<std::string>(name, parse, description)->type_name("DURATION");
 }
 
+CLI::Option* AddDeadline(CLI::App& app, std::chrono::nanoseconds& value) {
+  return AddDuration(app, "--deadline", value, "End it, and fail, after this much wall time");
+}
+
 CLI::Option* AddSize(CLI::App& app, const std::string& name, uint64_t& bytes,
                      const std::string& description) {
   const auto parse = [name, &bytes](const std::string& text) {

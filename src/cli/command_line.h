@@ -69,6 +69,8 @@ class CommandLine {
 // Options with units: "1.5", which is in seconds, "200ms" or "2h30m"; and "16GiB".
 CLI::Option* AddDuration(CLI::App& app, const std::string& name, std::chrono::nanoseconds& value,
                          const std::string& description);
+// --deadline, for Client::Within.
+CLI::Option* AddDeadline(CLI::App& app, std::chrono::nanoseconds& value);
 CLI::Option* AddSize(CLI::App& app, const std::string& name, uint64_t& bytes,
                      const std::string& description);
 // KEY=VALUE, any number of times.

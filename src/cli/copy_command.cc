@@ -4,7 +4,6 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
-#include <csignal>
 #include <regex>
 
 #include "base/file.h"
@@ -22,6 +21,9 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr uint64_t kOneInputBytes = 16_MiB;
+// Nothing reads tar's complaints while the archive is being sent, and too many would block it.
+constexpr char kUnpack[] = R"(e=$({ mkdir -p -- "$0" && tar -xmof - -C "$0"; } 2>&1) ||
+                              { s=$?; printf '%.4000s\n' "$e" >&2; exit $s; })";
 
 // A file with no name. tar reaches it through `path`.
 struct ScratchFile {
@@ -44,7 +46,7 @@ class Copier {
     if (S_ISDIR(info.st_mode)) {
       const ScratchFile archive;
       RETURN_IF_ERROR(RunProgram({"tar", "-cf", archive.path, "-C", from, "."}).status());
-      return Send(Script(R"(mkdir -p -- "$0" && tar -xmof - -C "$0")", to), archive.path,
+      return Send(Script(kUnpack, to), archive.path,
                   archive.fd.get());
     }
     const FileDescriptor file(open(from.c_str(), O_RDONLY | O_CLOEXEC));
@@ -111,7 +113,7 @@ class Copier {
     return result.stdout();
   }
 
-  // On a stepped cluster a copy is one input if it can be, so that siblings stay identical.
+  // On a stepped cluster a small copy is one input.
   absl::Status Send(const v1::Task& task, const fs::path& file, int input) const {
     std::error_code unknown;
     if (!stepped_ || fs::file_size(file, unknown) > kOneInputBytes) {
@@ -144,11 +146,7 @@ class Copier {
   absl::Status Stream(const v1::Task& task, int input, int output) const {
     ASSIGN_OR_RETURN(RemoteTask remote, RemoteTask::Start(client_, target_, task));
     remote.GoInBulk();
-    const Interruption interruption;
-    const std::stop_callback kill(interruption.token(),
-                                  [&] { remote.Signal(SIGKILL).IgnoreError(); });
     ASSIGN_OR_RETURN(const v1::TaskEnd end, remote.Join(input, output, STDERR_FILENO));
-    if (interruption.happened()) return absl::CancelledError("Interrupted.");
     return Check(task, end);
   }
 
@@ -168,6 +166,7 @@ struct Copy {
   void Declare(CLI::App& app) {
     app.add_option("FROM", from, "A path here, or CLUSTER:MACHINE:PATH")->required();
     app.add_option("TO", to, "The other kind")->required();
+    AddDeadline(app, deadline);
   }
 
   absl::Status Run(Invocation& invocation) const {
@@ -179,7 +178,9 @@ struct Copy {
           "Exactly one of the two must be in a machine, written as CLUSTER:MACHINE:PATH.");
     }
     std::regex_match(upload ? to : from, remote, remote_form);
-    ASSIGN_OR_RETURN(const Client client, invocation.Connect());
+    ASSIGN_OR_RETURN(const Client unlimited, invocation.Connect());
+    const Interruption interruption;
+    const Client client = unlimited.Within(deadline).Until(interruption.token());
     ASSIGN_OR_RETURN(const v1::Cluster cluster, client.Find(remote[1]));
     v1::Target target;
     target.set_cluster(cluster.id());
@@ -193,6 +194,7 @@ struct Copy {
 
   std::string from;
   std::string to;
+  std::chrono::nanoseconds deadline{};
 };
 
 }  // namespace

@@ -9,15 +9,19 @@
 namespace coppice::cli {
 
 absl::Status WriteAll(int fd, std::string_view data);
+// Gives less only at the end of the input. The client's deadline and stop end the wait.
+absl::StatusOr<std::string> ReadUpTo(const Client& client, int fd, size_t bytes);
 
 // A task in a machine, joined to local file descriptors. Both directions go by offset, so a broken
-// connection or a restarted host neither loses nor repeats a byte.
+// connection or a restarted host neither loses nor repeats a byte. If this process dies, the host
+// kills the task.
 class RemoteTask {
  public:
   static absl::StatusOr<RemoteTask> Start(const Client& client, const v1::Target& target,
                                           const v1::Task& task);
 
-  // It is a transfer, so both directions go in large pieces.
+  // It is a transfer. All its input goes before any output is read, and both go in large pieces of
+  // fixed sizes. So a stepped cluster runs only to move data, and siblings are given the same inputs.
   void GoInBulk() { in_bulk_ = true; }
 
   // Copies until the task ends. With `input` of -1, its stdin is closed at once. A task that ends
@@ -29,19 +33,26 @@ class RemoteTask {
   absl::Status Resize(int rows, int columns) const;
 
  private:
-  RemoteTask(const Client& client, v1::Target target, uint64_t id, const v1::Task& task)
+  RemoteTask(const Client& client, const v1::StartRequest& request, uint64_t id)
       : client_(&client),
-        target_(std::move(target)),
+        request_id_(request.request_id()),
+        target_(request.target()),
         id_(id),
-        takes_input_(!task.has_read_file()),
-        on_terminal_(task.command().terminal()) {}
+        attached_(request.attached()),
+        takes_input_(!request.task().has_read_file()),
+        on_terminal_(request.task().command().terminal()) {}
   absl::Status Send(v1::SendRequest request) const;
+  void KeepAlive(const std::stop_token& stop) const;
+  absl::StatusOr<v1::TaskEnd> CopyInTurn(int input, int output, int errors) const;
+  absl::StatusOr<v1::TaskEnd> CopyAtOnce(int input, int output, int errors) const;
   absl::Status SendInput(int input, const std::stop_token& stop) const;
-  absl::StatusOr<v1::TaskEnd> ReceiveOutput(int output, int errors) const;
+  absl::StatusOr<v1::TaskEnd> ReceiveOutput(int output, int errors, const std::atomic<bool>& input_open) const;
 
   const Client* client_;
+  std::string request_id_;
   v1::Target target_;
   uint64_t id_;
+  bool attached_;
   bool takes_input_;
   bool on_terminal_;
   bool in_bulk_ = false;

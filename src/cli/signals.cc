@@ -28,11 +28,11 @@ void Catch(int signal) {
 
 }  // namespace
 
-bool AwaitReadable(int fd, const std::stop_token& stop) {
+bool AwaitReadable(int fd, const std::stop_token& stop, std::chrono::milliseconds limit) {
   const FileDescriptor stopped(eventfd(0, EFD_CLOEXEC));
   const std::stop_callback wake(stop, [&] { eventfd_write(stopped.get(), 1); });
   pollfd watched[] = {{fd, POLLIN}, {stopped.get(), POLLIN}};
-  return TEMP_FAILURE_RETRY(poll(watched, 2, -1)) > 0 && !stop.stop_requested();
+  return TEMP_FAILURE_RETRY(poll(watched, 2, static_cast<int>(limit.count()))) > 0 && !stop.stop_requested();
 }
 
 void DieOf(int signal) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <functional>
 #include <initializer_list>
 #include <map>
@@ -10,8 +11,9 @@
 
 namespace coppice::cli {
 
-// Returns false if it is stopped first.
-bool AwaitReadable(int fd, const std::stop_token& stop);
+// Returns false if it is stopped first, or if `limit` passes and is not negative.
+bool AwaitReadable(int fd, const std::stop_token& stop,
+                   std::chrono::milliseconds limit = std::chrono::milliseconds(-1));
 
 // Ends this process as if the signal had not been caught.
 void DieOf(int signal);

@@ -5,7 +5,6 @@
 #include <termios.h>
 
 #include <csignal>
-#include <iostream>
 
 #include "cli/command_line.h"
 #include "cli/remote_task.h"
@@ -95,6 +94,7 @@ struct Exec {
     app.add_option("MACHINE", machine, "A name such as m0, or `all`")->required();
     app.add_option("COMMAND", words, "After `--`. A single word goes to `sh -c`")->required();
     AddDuration(app, "--timeout", timeout, "Kill it after this much guest time");
+    AddDeadline(app, deadline);
     app.add_option("-e,--env", variables, "May be repeated")
         ->type_name("NAME=VALUE")
         ->allow_extra_args(false);
@@ -122,7 +122,8 @@ struct Exec {
 
   absl::Status Run(Invocation& invocation) const {
     invocation.error_exit_code = kErrorExitCode;
-    ASSIGN_OR_RETURN(const Client client, invocation.Connect());
+    ASSIGN_OR_RETURN(const Client unlimited, invocation.Connect());
+    const Client client = unlimited.Within(deadline);
     ASSIGN_OR_RETURN(const v1::Cluster found, client.Find(cluster));
     const bool on_all = machine == "all" && std::ranges::count(found.machines(), machine) == 0;
     v1::Target target;
@@ -143,12 +144,15 @@ struct Exec {
     *request.mutable_task() = Task();
     // Reading to the end by default would hang on a pipe that was only inherited.
     if (int waiting = 0; with_input) {
-      request.set_stdin(std::string(std::istreambuf_iterator(std::cin), {}));
+      ASSIGN_OR_RETURN(*request.mutable_stdin(), ReadUpTo(client, STDIN_FILENO, SIZE_MAX));
     } else if (!without_input && !isatty(STDIN_FILENO) &&
                ioctl(STDIN_FILENO, FIONREAD, &waiting) == 0 && waiting > 0) {
       Progress("coppice: Ignoring stdin. Use -i to pass it on, or -n to silence this.");
     }
-    ASSIGN_OR_RETURN(const v1::ExecReply reply, client.Call(&Stub::Exec, request));
+    ASSIGN_OR_RETURN(const v1::ExecReply reply, [&] {
+      const Interruption interruption;
+      return client.Until(interruption.token()).Call(&Stub::Exec, request);
+    }());
 
     const bool on_all = target.machine().empty();
     Json report = Json::array();
@@ -175,6 +179,7 @@ struct Exec {
   std::string machine;
   std::vector<std::string> words;
   std::chrono::nanoseconds timeout{};
+  std::chrono::nanoseconds deadline{};
   std::vector<std::string> variables;
   std::string cwd;
   bool terminal = false;

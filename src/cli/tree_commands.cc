@@ -1,6 +1,7 @@
 // Listing, changing and pruning clusters.
 
 #include "cli/command_line.h"
+#include "cli/signals.h"
 #include "cli/tree_drawing.h"
 
 namespace coppice::cli {
@@ -75,10 +76,13 @@ struct Advance {
   void Declare(CLI::App& app) {
     app.add_option("CLUSTER", cluster)->required();
     AddDuration(app, "DURATION", duration, "Of guest time, such as 60 or 500ms")->required();
+    AddDeadline(app, deadline);
   }
 
   absl::Status Run(Invocation& invocation) const {
-    ASSIGN_OR_RETURN(const Client client, invocation.Connect());
+    ASSIGN_OR_RETURN(const Client unlimited, invocation.Connect());
+    const Interruption interruption;
+    const Client client = unlimited.Within(deadline).Until(interruption.token());
     v1::AdvanceRequest request;
     ASSIGN_OR_RETURN(*request.add_clusters(), client.Resolve(cluster));
     request.set_duration_ns(duration.count());
@@ -93,6 +97,7 @@ struct Advance {
 
   std::string cluster;
   std::chrono::nanoseconds duration{};
+  std::chrono::nanoseconds deadline{};
 };
 
 struct Prune {

@@ -233,6 +233,13 @@ int Cluster::awaited_commands(const std::array<uint64_t, kMaxMembers>& inherited
   return count;
 }
 
+const saved::CommandProgress* Cluster::FindCommand(uint32_t member, uint64_t command) const {
+  if (member >= members_.size()) return nullptr;
+  const auto& commands = members_[member]->agent().state().commands;
+  const auto found = commands.find(command);
+  return found == commands.end() ? nullptr : &found->second.progress;
+}
+
 bool Cluster::has_commands() const {
   return std::ranges::any_of(
       members_, [](const auto& member) { return !member->agent().state().commands.empty(); });

@@ -89,6 +89,8 @@ class Cluster {
   // Running commands that are not `background`. A stepped cluster moves while there are any.
   // Each member's that are numbered up to `inherited` are left out.
   int awaited_commands(const std::array<uint64_t, kMaxMembers>& inherited = {}) const;
+  // Null unless that member is running that command.
+  const saved::CommandProgress* FindCommand(uint32_t member, uint64_t command) const;
   bool has_commands() const;  // Of either kind.
 
   const std::string& name(int member) const;

@@ -62,8 +62,8 @@ absl::Status Engine::Dispatch(engine::Request& request, Responder& responder) {
     case Request::kDrop: Drop(request.drop()); return Now(responder, engine::Reply());
     case Request::kAdvance:
       return Visit(request.advance().cluster(), responder,
-                   [until_ns = request.advance().until_ns()](Pilot& pilot, Responder responder) {
-                     pilot.Advance(until_ns, std::move(responder));
+                   [advance = request.advance()](Pilot& pilot, Responder responder) {
+                     pilot.Advance(advance, std::move(responder));
                    });
     case Request::kAttend:
       return Visit(request.attend().cluster(), responder,
@@ -71,10 +71,10 @@ absl::Status Engine::Dispatch(engine::Request& request, Responder& responder) {
                      pilot.Attend(attend);
                      responder.Send(engine::Reply());
                    });
-    case Request::kOwnCommands:
-      return Visit(request.own_commands().cluster(), responder,
-                   [own = request.own_commands()](Pilot& pilot, Responder responder) {
-                     pilot.OwnCommands(own.machine(), own.first_command());
+    case Request::kAwaitCommand:
+      return Visit(request.await_command().cluster(), responder,
+                   [command = request.await_command()](Pilot& pilot, Responder responder) {
+                     pilot.AwaitCommand(command);
                      responder.Send(engine::Reply());
                    });
     case Request::kReplay: {

@@ -30,6 +30,18 @@ bool HasCommands(const Cut& cut) {
       cut.members, [](const Cut::Member& member) { return !member.agent.commands.empty(); });
 }
 
+bool IsMet(const engine::Attend& attend, uint64_t output_bytes, uint64_t consumed_bytes) {
+  return output_bytes >= attend.until_bytes() ||
+         (attend.until_consumed_bytes() != 0 && consumed_bytes >= attend.until_consumed_bytes());
+}
+
+bool Ends(const Output& output, const engine::Attend& attend) {
+  if (attend.machine() != output.machine() || attend.command() != output.command()) return false;
+  const Output::Data& data = output.data();
+  return output.has_ended() || data.end() ||
+         IsMet(attend, data.offset() + data.bytes().size(), output.consumed().total_bytes());
+}
+
 }  // namespace
 
 Pilot::Pilot(uint64_t id, std::shared_ptr<const HeldCut> origin, engine::Clock clock,
@@ -159,15 +171,20 @@ void Pilot::Control(engine::Control::Run run) {
   }
   if (gauges_.paused || gauges_.clock != engine::CLOCK_LIVE) StopPacing();
   if (run == engine::Control::PAUSE) {
-    for (auto& [until, responder] : std::exchange(advances_, {})) {
-      responder.Send(absl::AbortedError(fmt::format(
+    for (auto& [until, advance] : std::exchange(advances_, {})) {
+      advance.responder.Send(absl::AbortedError(fmt::format(
           "the cluster was paused at {} ns, on its way to {} ns", ToNs(gauges_.now), ToNs(until))));
     }
     Hibernate();  // Its caches are ten times what it now has reserved.
   }
 }
 
-void Pilot::Advance(uint64_t until_ns, Responder responder) {
+void Pilot::Advance(const engine::Advance& advance, Responder responder) {
+  if (advance.stop()) {
+    StopAdvance(advance.tag());
+    return responder.Send(position());
+  }
+  const uint64_t until_ns = advance.until_ns();
   const GuestDuration window = cluster().window();
   if (until_ns > ToNs(kEndOfTime - window)) {
     return responder.Send(absl::InvalidArgumentError(
@@ -175,26 +192,50 @@ void Pilot::Advance(uint64_t until_ns, Responder responder) {
   }
   const GuestTime until = GuestTimeFromNs(until_ns);
   if (until <= gauges_.now) return responder.Send(position());
-  advances_.emplace(RoundedUp(until), std::move(responder));
+  advances_.emplace(RoundedUp(until), Advancing{advance.tag(), std::move(responder)});
   StopPacing();
+}
+
+void Pilot::StopAdvance(uint64_t tag) {
+  const auto found =
+      std::ranges::find(advances_, tag, [](const auto& entry) { return entry.second.tag; });
+  if (found != advances_.end()) advances_.extract(found).mapped().responder.Send(position());
 }
 
 void Pilot::Attend(const engine::Attend& attend) {
   std::erase_if(attended_, [&](const engine::Attend& each) { return each.tag() == attend.tag(); });
-  if (!attend.stop()) attended_.push_back(attend);
+  if (attend.stop()) return;
+  const saved::CommandProgress* progress =
+      cluster().FindCommand(attend.machine(), attend.command());
+  if (progress == nullptr) return;
+  if (attend.until_bytes() == 0 ||
+      !IsMet(attend, progress->output_received(), progress->input_sent())) {
+    attended_.push_back(attend);
+  }
 }
 
-void Pilot::OwnCommands(uint32_t machine, uint64_t first_command) {
-  uint64_t& last = inherited_[machine % kMaxMembers];
-  last = std::min(last, first_command - 1);
+void Pilot::AwaitCommand(const engine::AwaitCommand& command) {
+  if (cluster().FindCommand(command.machine(), command.command()) == nullptr) return;
+  awaited_[{command.machine(), command.command()}] = command.awaited();
 }
 
-bool Pilot::IsAwaited() { return cluster().awaited_commands(inherited_) > 0 || !attended_.empty(); }
+int Pilot::CountAwaitedCommands() {
+  int count = cluster().awaited_commands(inherited_);
+  for (const auto& [key, awaited] : awaited_) {
+    const auto [machine, command] = key;
+    if (cluster().FindCommand(machine, command) == nullptr) continue;
+    const bool counted = command > inherited_[machine];
+    if (awaited != counted) count += awaited ? 1 : -1;
+  }
+  return count;
+}
+
+bool Pilot::IsAwaited() { return CountAwaitedCommands() > 0 || !attended_.empty(); }
 
 bool Pilot::KeepsWallPace() {
   if (gauges_.clock == engine::CLOCK_LIVE) return true;
   return !attended_.empty() && std::ranges::all_of(attended_, &engine::Attend::at_wall_pace) &&
-         cluster().awaited_commands(inherited_) == 0;
+         CountAwaitedCommands() == 0;
 }
 
 GuestTime Pilot::RoundedUp(GuestTime time) {
@@ -210,20 +251,15 @@ void Pilot::FinishWindow() {
     ReadGauges();
   }
   while (!advances_.empty() && advances_.begin()->first <= gauges_.now) {
-    advances_.extract(advances_.begin()).mapped().Send(position());
+    advances_.extract(advances_.begin()).mapped().responder.Send(position());
   }
 }
 
 // Sends the event together with the cluster's outputs, unless there is nothing to say.
 void Pilot::Report(engine::Event event) {
   for (Output& output : cluster().TakeOutputs()) {
-    std::erase_if(attended_, [&](const engine::Attend& each) {
-      const Output::Data& data = output.data();
-      const bool too_little = !output.has_ended() && !data.end() &&
-                              data.offset() + data.bytes().size() < each.until_bytes();
-      return each.machine() == output.machine() && each.command() == output.command() &&
-             !too_little;
-    });
+    std::erase_if(attended_, [&](const engine::Attend& each) { return Ends(output, each); });
+    if (output.has_ended()) awaited_.erase({output.machine(), output.command()});
     *event.add_outputs() = std::move(output);
   }
   if (event.outputs().empty() && event.stamped().empty() && event.refused().empty()) return;

@@ -44,9 +44,9 @@ class Pilot {
 
   void Submit(engine::Submit::Batch batch);
   void Control(engine::Control::Run run);
-  void Advance(uint64_t until_ns, Responder responder);
+  void Advance(const engine::Advance& advance, Responder responder);
   void Attend(const engine::Attend& attend);
-  void OwnCommands(uint32_t machine, uint64_t first_command);
+  void AwaitCommand(const engine::AwaitCommand& command);
   // Requests that come after it must wait until it is over.
   void Replay(engine::Replay replay, Responder responder);
   absl::StatusOr<Cut> TakeCut();
@@ -87,6 +87,12 @@ class Pilot {
     WallTime began = WallClock::now();
   };
 
+  struct Advancing {
+    uint64_t tag = 0;
+    Responder responder;
+  };
+
+  void StopAdvance(uint64_t tag);
   void ContinueReplay();
   void GatherTapped();
   absl::Status ApplyRecordedInputs();
@@ -94,6 +100,7 @@ class Pilot {
   void Report(engine::Event event);
   void ReadGauges();
   void StopPacing();
+  int CountAwaitedCommands();
   bool IsAwaited();
   bool KeepsWallPace();
   GuestTime RoundedUp(GuestTime time);
@@ -109,11 +116,13 @@ class Pilot {
   std::optional<Cluster> cluster_;
 
   Gauges gauges_;
-  std::multimap<GuestTime, Responder> advances_;
+  std::multimap<GuestTime, Advancing> advances_;
   std::vector<engine::Attend> attended_;
   // Each member's last command from before the fork. If those moved a stepped clock, the first
   // input would find each sibling at another instant.
   std::array<uint64_t, kMaxMembers> inherited_ = {};
+  // Exceptions to that rule, by machine and command: whether a running command moves the clock.
+  std::map<std::pair<uint32_t, uint64_t>, bool> awaited_;
   std::optional<Replaying> replay_;
   WallTime last_exchange_;                 // When an input or an output last passed.
   WallTime last_told_;                     // When an input last came.

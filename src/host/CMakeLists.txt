@@ -11,6 +11,7 @@ coppice_library(host
     api/tasks.cc api/upload.cc api/views.cc
     api/capture.cc api/faults.cc api/guest_files.cc api/history.cc api/input_text.cc
     api/parting.cc api/past.cc
+    api/advance.cc api/cancel.cc
     loop/errors.cc loop/log.cc loop/loop.cc loop/rpc_server.cc
     clusters/checkpointer.cc clusters/engine_link.cc clusters/environment_cache.cc
     clusters/environments.cc

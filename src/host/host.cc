@@ -5,6 +5,7 @@
 #include "base/fault_point.h"
 #include "base/file.h"
 #include "host/fleet/stranded.h"
+#include "host/api/tasks.h"
 #include "host/storage/holders.h"
 
 namespace coppice {
@@ -190,12 +191,19 @@ absl::Status Host::TakeDueCheckpoints() {
 }
 
 absl::Status Host::SweepTasks() {
+  // No client can wait for its task while the journal is out of reach, so that time does not count.
+  if (!journal.Health().ok()) return absl::OkStatus();
+  waiting_clients.Sweep();
   std::vector<Recorder::Delivery> cancels;
   for (const ResidentPtr& cluster : residents.AllOpen()) {
     for (const auto& task : cluster->tasks().Sweep()) {
+      const std::string key = cluster->tasks().RequestOf(task->record);
+      if (waiting_clients.Has(api::RequestIdOfTask(key))) continue;
       Input& cancel = cancels.emplace_back(cluster).input;
       cancel.set_machine(task->record.machine());
       cancel.mutable_cancel()->set_command(task->record.command());
+      if (task->record.is_connection()) continue;
+      cancel.mutable_cancel()->mutable_cancellation()->set_abandoned(true);
     }
   }
   if (cancels.empty()) return absl::OkStatus();

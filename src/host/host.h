@@ -5,6 +5,7 @@
 
 #include "host/api/event_log.h"
 #include "host/clusters/pauses.h"
+#include "host/clusters/waiting_clients.h"
 #include "host/fleet/failover.h"
 #include "host/fleet/seating.h"
 #include "host/fleet/standbys.h"
@@ -68,6 +69,7 @@ class Host {
 
   Turns requests;  // By request id.
   Turns streams;   // By task and direction.
+  WaitingClients waiting_clients;
   // Each of these holds a spare thread and some memory for long, and the journal needs threads too.
   Slots exports{8};
   Slots creates{16};

@@ -10,7 +10,7 @@ from numbers import Integral
 from pathlib import Path
 from typing import Any, TypeVar, overload
 
-from .. import arguments, errors, file_chunks, values
+from .. import arguments, deadlines, errors, file_chunks, values
 from ..arguments import Clock, Command, Data, GuestPath, Machines, Strings
 from ..v1 import coppice_pb2 as api
 from ..values import Moment, Result
@@ -41,13 +41,15 @@ class Clusters(ABC):
         env: Strings | None = None,
         cwd: GuestPath | None = None,
         max_output: int | None = None,
+        deadline: float | None = None,
         request_id: str | None = None,
     ) -> list[Result]:
         """Runs a command at once on every machine, or on each cluster's `machine`.
 
         The results are in order: the first cluster's machines, then the second's. A machine that
-        gives no exit code doesn't spoil the others' results: its own has an `error`. Otherwise this
-        is like `Machine.exec`.
+        gives no exit code doesn't spoil the others' results: its own has an `error`. If any is still
+        running at the `deadline`, this raises DeadlineExceeded, whose `results` has them all.
+        Otherwise this is like `Machine.exec`.
         """
         if not isinstance(machine, str | None):
             raise errors.InvalidRequest(
@@ -56,9 +58,10 @@ class Clusters(ABC):
             )
         records = [member._record for member in self._members()]
         task = arguments.command(cmd, timeout, env, cwd)
-        return await tasks.run(
-            self._connection, records, machine, task, stdin, max_output, request_id
-        )
+        with deadlines.limit(deadline):
+            return await tasks.run(
+                self._connection, records, machine, task, stdin, max_output, request_id
+            )
 
     async def pause(self) -> None:
         """Stops guest time, so that no pause, however long, trips a timeout inside."""
@@ -68,13 +71,19 @@ class Clusters(ABC):
         """Undoes `pause`. Raises BudgetExceeded if there is no longer room to run."""
         await self._update(paused=False)
 
-    async def advance(self, seconds: float, *, request_id: str | None = None) -> None:
-        """Runs this much guest time as fast as it can. What was paused is paused afterwards."""
+    async def advance(self, seconds: float, *, deadline: float | None = None, request_id: str | None = None) -> None:
+        """Runs this much guest time as fast as it can. What was paused is paused afterwards.
+
+        After `deadline` wall seconds it stops where it is, and raises DeadlineExceeded.
+        """
+        records = [member._record for member in self._members()]
         request = api.AdvanceRequest(
             request_id=arguments.request_id(request_id),
             duration_ns=arguments.ticks("the time to advance", seconds or None, 10**9),
         )
-        await self._call("Advance", request, api.AdvanceReply)
+        with deadlines.limit(deadline):
+            async with self._connection.cancelling(request.request_id, records):
+                await self._call("Advance", request, api.AdvanceReply)
 
     async def partition(self, *sides: Machines, one_way: bool = False) -> None:
         """Loses every frame between the sides, until `heal`. A lone side is parted from the rest.
@@ -189,7 +198,8 @@ class Clusters(ABC):
         if not members:
             return reply_type()
         request.clusters.extend(member.id for member in members)
-        return await self._connection.call(method, request, reply_type, [members[0]._record])
+        records = [member._record for member in members]
+        return await self._connection.call(method, request, reply_type, records)
 
 
 class Cluster(Clusters):

@@ -5,13 +5,14 @@ import random
 import threading
 import time
 from collections.abc import AsyncIterator, Callable, Sequence
-from contextlib import suppress
+from contextlib import asynccontextmanager, suppress
 from typing import Any, TypeVar
 
 import grpc
 from google.protobuf.message import Message
 
-from .. import errors
+from .. import deadlines, errors
+from ..cancellations import PendingCancellations
 from ..fleet_folder import CHANNEL_OPTIONS, FleetFolder
 from ..v1 import coppice_pb2 as api
 from . import runtime
@@ -24,6 +25,12 @@ _LONGEST_BACKOFF_S = 0.1
 _RECONNECT_S = 0.25
 _SHUNNED_S = 5.0
 _UNDO_S = 30.0
+# An attempt that fails sooner than this does not show that an outage had ended.
+_SERVED_S = 1.0
+# An attempt that has lasted this long had a connection: see CHANNEL_OPTIONS.
+_CONNECTED_S = 6.0
+# These only read or write the journal, and must work while a cluster takes no input.
+_JOURNAL_METHODS = ("List", "Prune", "Update")
 
 
 class Channel:
@@ -73,6 +80,7 @@ class Connection:
         self._channels: dict[str, Channel] = {}  # By address.
         self._channels_lock = threading.Lock()
         self._last_answered: str | None = None
+        self._cancellations = PendingCancellations()
         self._closed = False
 
     async def call(
@@ -82,8 +90,37 @@ class Connection:
         reply_type: type[Reply],
         about: Sequence[api.Cluster] = (),
     ) -> Reply:
-        """Makes a unary call."""
-        return await self.retry(lambda channel: channel.methods[method](request), reply_type, about)
+        """Makes a unary call, within the current deadline if there is one."""
+
+        async def attempt(channel: Channel) -> Any:
+            if method not in _JOURNAL_METHODS:
+                await self._deliver_cancellations(channel, about)
+            deadline = deadlines.current()
+            if deadline and "deadline" in request.DESCRIPTOR.fields_by_name:
+                getattr(request, "deadline").CopyFrom(deadline.to_message())
+            return await channel.methods[method](request, timeout=deadlines.timeout_s())
+
+        return await self.retry(attempt, reply_type, about)
+
+    @asynccontextmanager
+    async def cancelling(self, request_id: str, about: Sequence[api.Cluster]) -> AsyncIterator[None]:
+        """Ends the request's work if the block is interrupted, or outlasts its deadline."""
+        try:
+            yield
+        except BaseException as error:
+            has_ended = isinstance(error, errors.Error | GeneratorExit)
+            if isinstance(error, errors.DeadlineExceeded) or not has_ended:
+                await self.cancel(request_id, about, error)
+            raise
+
+    async def cancel(
+        self, request_id: str, about: Sequence[api.Cluster], why: BaseException
+    ) -> None:
+        """Tries only briefly, because whoever gave up on the request is waiting."""
+        deadline = deadlines.current() if isinstance(why, errors.DeadlineExceeded) else None
+        self._cancellations.add(request_id, about, deadline.allowed_us if deadline else 0)
+        with deadlines.replaced(deadlines.for_clean_up()), suppress(errors.Error):
+            await self.retry(lambda to: self._deliver_cancellations(to, about), object, about)
 
     async def retry(
         self,
@@ -94,9 +131,15 @@ class Connection:
         """Returns what `attempt` gives, the first time that it finds the fleet available."""
         owner = about[0].host_address if about else None
         address = self._choose(owner, self._last_answered)
-        deadline = None
+        deadline = deadlines.current()
+        outage_began = None
+        responded = False
+        cause = ""
         backoff_s = 0.005
         while True:
+            if deadline and deadline.left_s() <= 0:
+                raise deadline.error(cause)
+            began = time.monotonic()
             try:
                 reply: Reply = await attempt(self._channel(address))
                 self._last_answered = address
@@ -106,6 +149,11 @@ class Connection:
                 return reply
             except grpc.RpcError as call:
                 error, answered = errors.from_call(call), errors.is_answer(call)
+                lasted_s = time.monotonic() - began
+                connected = responded or lasted_s > _CONNECTED_S
+                was_served = errors.was_interrupted(call) if answered else connected
+                if deadline and not answered and call.code() == grpc.StatusCode.DEADLINE_EXCEEDED:
+                    error = deadline.error(f", and {address} has not answered")
             if not isinstance(error, errors.Unavailable):
                 raise error
             # One that only passed on the owner's failure is still good for other calls.
@@ -114,15 +162,17 @@ class Connection:
             patience_s = self._patience_s
             if not self._last_answered:
                 patience_s = min(patience_s, _FIRST_CONTACT_S)
-            deadline = deadline or time.monotonic() + patience_s
-            if time.monotonic() >= deadline:
+            if outage_began is None or (was_served and lasted_s > _SERVED_S):
+                outage_began = time.monotonic()
+            cause = f" while the fleet was unavailable ({address}: {error})"
+            if time.monotonic() - outage_began >= patience_s:
                 raise errors.Unavailable(
                     f"the fleet in {self._folder.path} did not answer for {patience_s:g} s "
                     f"({address}: {error}). See `coppice status`; `coppice up` starts it again."
                 )
             await runtime.sleep(random.uniform(0, backoff_s))
             backoff_s = min(2 * backoff_s, _LONGEST_BACKOFF_S)
-            address = await self._find_another()
+            address, responded = await self._find_another()
 
     async def undo(self, ask_again: Callable[[Channel, float], Any]) -> None:
         """Prunes what an interrupted request has made, since nobody will ever learn the ids.
@@ -162,6 +212,17 @@ class Connection:
         for channel in channels.values():
             await channel.grpc.close()
 
+    async def _deliver_cancellations(self, channel: Channel, about: Sequence[api.Cluster]) -> None:
+        for request in self._cancellations.about(about):
+            try:
+                await channel.methods["Cancel"](request, timeout=deadlines.timeout_s())
+            except grpc.RpcError as call:
+                timed_out = call.code() == grpc.StatusCode.DEADLINE_EXCEEDED
+                if timed_out or isinstance(errors.from_call(call), errors.Unavailable):
+                    raise
+                logging.getLogger("coppice").debug("a request was not cancelled: %s", call)
+            self._cancellations.remove(request)
+
     def _choose(self, *preferred: str | None) -> str:
         """One that has not failed lately, or else the one that failed longest ago."""
         forgiven = time.monotonic() - _SHUNNED_S
@@ -171,22 +232,29 @@ class Connection:
         shuffled = random.sample(self._endpoints, len(self._endpoints))
         return min(shuffled, key=lambda each: max(self._failed_at.get(each, forgiven), forgiven))
 
-    async def _find_another(self) -> str:
-        """A host that hangs would hold a call for seconds, so each is asked a question first."""
+    async def _find_another(self) -> tuple[str, bool]:
+        """An address, and whether it has just responded.
+
+        A host that hangs would hold a call for seconds, so each is asked a question first.
+        """
+        deadline = deadlines.current()
         # Hosts may have come back at other addresses.
         with suppress(errors.Unavailable):
             self._endpoints = self._folder.endpoints()
         for _ in self._endpoints:
             address = self._choose()
             if await self._channel(address).responds():
-                break
+                return address, True
             self._failed_at[address] = time.monotonic()
-        return address
+            if deadline and deadline.left_s() <= 0:
+                break
+        return address, False
 
     async def _relocate(self, records: Sequence[api.Cluster], address: str) -> None:
         request = api.ListRequest(clusters=[record.id for record in records])
+        timeout_s = min(_SHUNNED_S, deadlines.timeout_s() or _SHUNNED_S)
         with suppress(grpc.RpcError):
-            reply = await self._channel(address).methods["List"](request, timeout=_SHUNNED_S)
+            reply = await self._channel(address).methods["List"](request, timeout=timeout_s)
             for record, now in zip(records, reply.clusters):
                 record.host, record.host_address = now.host, now.host_address
 

@@ -7,10 +7,12 @@ import io
 import os
 import stat
 import tempfile
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
 from pathlib import Path
 from typing import IO
 
-from .. import archives, arguments, errors
+from .. import archives, arguments, deadlines, errors
 from ..arguments import Command, Data, GuestPath, Strings
 from ..v1 import coppice_pb2 as api
 from ..values import Result
@@ -19,10 +21,15 @@ from .connection import Connection
 from .forward import Forward
 from .process import Process
 
-# A file up to this size travels in one call. It is then one input, so stepped siblings stay equal.
+# A file up to this size travels in one call, and a larger one in pieces.
 _ONE_CALL_BYTES = 16 << 20
 # A read that turns out to be too large for one call starts again, so a live cluster tries less.
 _TRIAL_BYTES = 2 << 20
+# Nothing reads tar's complaints while the archive is being sent, and too many would block it.
+_UNPACK = (
+    'e=$({ mkdir -p -- "$0" && tar -xmf - -C "$0"; } 2>&1) '
+    '|| { s=$?; printf "%.4000s\\n" "$e" >&2; exit $s; }'
+)
 
 
 def _writing(path: GuestPath, mode: int) -> api.Task:
@@ -55,21 +62,25 @@ class Machine(str):
         cwd: GuestPath | None = None,
         *,
         max_output: int | None = None,
+        deadline: float | None = None,
         request_id: str | None = None,
     ) -> Result:
         """Runs a command as root, and waits for it. What it leaves in the background lives on.
 
-        A non-zero exit is a result, not an exception, and so is a timeout.
+        A non-zero exit is a result, not an exception, and so is a timeout. If the call is
+        interrupted, by Ctrl-C or by cancelling its task, the command is killed.
 
         Args:
             cmd: A string goes to `sh -c`. A list is a program and its arguments.
             timeout: Guest seconds after which it is killed.
-            max_output: Bytes (16 MiB by default) beyond which it is killed, and this raises
-                OutputLimit. `start` has no such limit.
+            max_output: Bytes (16 MiB by default, and 192 MiB at most) beyond which it is killed,
+                and this raises OutputLimit. `start` has no such limit.
+            deadline: Wall seconds after which it is killed, and this raises DeadlineExceeded.
             request_id: A command with an id that was used before doesn't run again.
         """
         task = arguments.command(cmd, timeout, env, cwd)
-        return await self._run(task, stdin, max_output, request_id)
+        with deadlines.limit(deadline):
+            return await self._run(task, stdin, max_output, request_id)
 
     async def start(
         self,
@@ -85,14 +96,18 @@ class Machine(str):
         if terminal:
             task.command.terminal = True
             task.command.rows, task.command.columns = terminal
-        return await self._start(task)
+        return await self._start(api.StartRequest(task=task))
 
-    async def write(self, path: GuestPath, data: Data, mode: int = 0o644) -> None:
-        """Replaces a file, whole or not at all, and makes its folders."""
-        await self._send(_writing(path, mode), io.BytesIO(arguments.to_bytes(data)))
+    async def write(self, path: GuestPath, data: Data, mode: int = 0o644, *, deadline: float | None = None) -> None:
+        """Replaces a file, whole or not at all, and makes its folders.
+
+        Like every transfer, it raises DeadlineExceeded after `deadline` wall seconds.
+        """
+        with deadlines.limit(deadline):
+            await self._send(_writing(path, mode), io.BytesIO(arguments.to_bytes(data)))
 
     async def read(
-        self, path: GuestPath, timeout: float | None = None, max_bytes: int | None = None
+        self, path: GuestPath, timeout: float | None = None, max_bytes: int | None = None, *, deadline: float | None = None
     ) -> bytes:
         """Raises NotFound if there is no such file.
 
@@ -102,18 +117,51 @@ class Machine(str):
         timeout_ns = arguments.ticks("timeout", timeout, 10**9)
         task = api.Task(read_file=os.fspath(path), timeout_ns=timeout_ns)
         file = io.BytesIO()
-        if max_bytes:
-            result = await self._run(task, max_output=max_bytes)
-            file.write(result.stdout_bytes)
-        else:
-            result = await self._fetch(task, file)
+        with deadlines.limit(deadline):
+            if max_bytes:
+                result = await self._run(task, max_output=max_bytes)
+                file.write(result.stdout_bytes)
+            else:
+                result = await self._fetch(task, file)
         if result.timed_out:
             raise errors.TaskFailed(f"reading {path} on {self.name} took over {timeout} s")
         return file.getvalue()
 
-    async def upload(self, local: str | os.PathLike[str], remote: GuestPath) -> None:
+    async def upload(self, local: str | os.PathLike[str], remote: GuestPath, *, deadline: float | None = None) -> None:
         """Copies a file to this path in the machine, or all that is in a folder into this one."""
-        source = Path(local)
+        with deadlines.limit(deadline):
+            await self._upload(Path(local), remote)
+
+    async def download(self, remote: GuestPath, local: str | os.PathLike[str], *, deadline: float | None = None) -> None:
+        """The reverse of `upload`. A guest is not trusted: it can write nothing outside `local`.
+
+        Devices, pipes and links that lead out of the folder are left out, with a warning.
+        """
+        with deadlines.limit(deadline):
+            await self._download(remote, Path(local))
+
+    def forward(self, port: int | GuestPath, local_port: int = 0) -> Forward:
+        """A context manager whose `.port`, on 127.0.0.1, leads to this TCP port in the machine.
+
+        `port` may also be the path of a Unix socket there, such as "/run/docker.sock". A connection
+        stays with this cluster when it is forked, and the forks see it reset. While one is open, a
+        stepped cluster runs at wall pace.
+        """
+        if isinstance(port, int) and 0 < port < 65536:
+            task = api.Task(connect_port=port)
+        elif str(port).startswith("/"):
+            task = api.Task(connect_socket=str(port))
+        else:
+            raise errors.InvalidRequest(f"{port!r} is neither a TCP port nor an absolute path")
+        return Forward(lambda: self._start(api.StartRequest(task=task)), local_port)
+
+    async def console(self) -> str:
+        """The latest output on its serial console, where the kernel reports trouble."""
+        request = api.ConsoleRequest(target=self._target())
+        reply = await self._connection.call("Console", request, api.ConsoleReply, [self._cluster])
+        return reply.data.decode(errors="replace")
+
+    async def _upload(self, source: Path, remote: GuestPath) -> None:
         if not source.is_dir():
             with open(source, "rb") as file:
                 await self._send(_writing(remote, stat.S_IMODE(source.stat().st_mode)), file)
@@ -121,14 +169,9 @@ class Machine(str):
         with tempfile.TemporaryFile() as archive:
             archives.pack(source, archive)
             archive.seek(0)
-            await self._send(_script('mkdir -p -- "$0" && tar -xmf - -C "$0"', remote), archive)
+            await self._send(_script(_UNPACK, remote), archive)
 
-    async def download(self, remote: GuestPath, local: str | os.PathLike[str]) -> None:
-        """The reverse of `upload`. A guest is not trusted: it can write nothing outside `local`.
-
-        Devices, pipes and links that lead out of the folder are left out, with a warning.
-        """
-        target = Path(local)
+    async def _download(self, remote: GuestPath, target: Path) -> None:
         found = await self._run(_script('stat -Lc %A -- "$0"', remote))
         if not found.ok:
             raise errors.NotFound(f"cannot download {remote}: {found.stderr.strip()}")
@@ -150,34 +193,22 @@ class Machine(str):
                 await self._fetch(api.Task(read_file=os.fspath(remote)), file)
             draft.replace(target)
 
-    def forward(self, port: int | GuestPath, local_port: int = 0) -> Forward:
-        """A context manager whose `.port`, on 127.0.0.1, leads to this TCP port in the machine.
-
-        `port` may also be the path of a Unix socket there, such as "/run/docker.sock". A connection
-        stays with this cluster when it is forked, and the forks see it reset. While one is open, a
-        stepped cluster runs at wall pace.
-        """
-        if isinstance(port, int) and 0 < port < 65536:
-            task = api.Task(connect_port=port)
-        elif str(port).startswith("/"):
-            task = api.Task(connect_socket=str(port))
-        else:
-            raise errors.InvalidRequest(f"{port!r} is neither a TCP port nor an absolute path")
-        return Forward(lambda: self._start(task), local_port)
-
-    async def console(self) -> str:
-        """The latest output on its serial console, where the kernel reports trouble."""
-        request = api.ConsoleRequest(target=self._target())
-        reply = await self._connection.call("Console", request, api.ConsoleReply, [self._cluster])
-        return reply.data.decode(errors="replace")
+    @asynccontextmanager
+    async def _transfer(self, task: api.Task, attached: bool = True) -> AsyncIterator[Process]:
+        """Its pieces go in one direction at a time, and so enter stepped siblings alike."""
+        request = api.StartRequest(request_id=arguments.request_id(), task=task, attached=attached)
+        async with self._connection.cancelling(request.request_id, [self._cluster]):
+            process = await self._start(request)
+            process._in_bulk = True
+            yield process
 
     async def _send(self, task: api.Task, file: IO[bytes]) -> None:
         data = file.read(_ONE_CALL_BYTES)
         if len(data) < _ONE_CALL_BYTES:
             (await self._run(task, data)).check()
             return
-        async with await self._start(task) as process:
-            process._in_bulk = True
+        # A pipe may be silent for so long that the host would take this client for dead.
+        async with self._transfer(task, attached=file.seekable()) as process:
             while data:
                 await process.write(data)
                 data = file.read(_ONE_CALL_BYTES)
@@ -189,8 +220,7 @@ class Machine(str):
             result = await self._run(task, max_output=_ONE_CALL_BYTES if stepped else _TRIAL_BYTES)
             file.write(result.stdout_bytes)
         except errors.OutputLimit:
-            async with await self._start(task) as process:
-                process._in_bulk = True
+            async with self._transfer(task) as process:
                 complaints = b""
                 async for output in process:
                     file.write(output.stdout)
@@ -226,9 +256,10 @@ class Machine(str):
             raise result.error
         return result
 
-    async def _start(self, task: api.Task) -> Process:
+    async def _start(self, request: api.StartRequest) -> Process:
         target = self._target()
-        request = api.StartRequest(request_id=arguments.request_id(), target=target, task=task)
+        request.target.CopyFrom(target)
+        request.request_id = request.request_id or arguments.request_id()
         reply = await self._connection.call("Start", request, api.StartReply, [self._cluster])
         return Process(self._connection, self._cluster, target, reply.task_id)
 

@@ -39,7 +39,10 @@ class Job:
 async def map_at_once(
     function: Callable[[Item], Awaitable[Value]], items: Iterable[Item]
 ) -> list[Value]:
-    return await asyncio.gather(*map(function, items))
+    """Waits for them all, even if one fails."""
+    tasks = [asyncio.ensure_future(function(item)) for item in items]
+    await asyncio.gather(*tasks, return_exceptions=True)
+    return [task.result() for task in tasks]
 
 
 async def accept(listener: socket.socket) -> socket.socket:

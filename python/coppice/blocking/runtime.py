@@ -4,7 +4,8 @@ import socket
 import threading
 import time
 from collections.abc import Callable, Iterable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, wait
+from contextvars import copy_context
 from typing import Any, TypeVar
 
 import grpc
@@ -37,11 +38,22 @@ class Job:
 
 
 def map_at_once(function: Callable[[Item], Value], items: Iterable[Item]) -> list[Value]:
+    """Waits for them all, even if one fails. Ctrl-C does not wait for them, nor does an exit."""
     items = list(items)
     if len(items) <= 1:
         return [function(item) for item in items]
-    with ThreadPoolExecutor(len(items)) as threads:
-        return list(threads.map(function, items))
+    futures: list[Future[Value]] = [Future() for _ in items]
+
+    def run(item: Item, future: Future[Value]) -> None:
+        try:
+            future.set_result(function(item))
+        except BaseException as error:
+            future.set_exception(error)
+
+    for item, future in zip(items, futures):
+        Job(copy_context().run, run, item, future)
+    wait(futures)
+    return [future.result() for future in futures]
 
 
 def accept(listener: socket.socket) -> socket.socket:

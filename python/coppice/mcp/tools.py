@@ -12,6 +12,7 @@ from ..rl.actions import LONGEST_OBSERVATION, shorten
 from .server import Json, read_only
 
 _MOST_OUTPUT_BYTES = 1 << 20
+_DEADLINE_S = 600
 
 
 class FleetTools:
@@ -46,10 +47,12 @@ class FleetTools:
         """Lists the fleet's clusters, oldest first, each with its parent."""
         return {"clusters": [_describe(each) for each in self._fleet.list()]}
 
-    def exec(self, cluster: str, machine: str, command: str, timeout: float = 60) -> Json:
-        """Runs a shell command as root, and kills it after `timeout` seconds of the cluster's."""
+    def exec(self, cluster: str, machine: str, command: str, timeout: float = 60, deadline: float = _DEADLINE_S) -> Json:
+        """Runs a shell command as root, and kills it after `timeout` seconds of the cluster's, or
+        `deadline` seconds of real time.
+        """
         target = self._fleet.get(cluster)[machine]
-        result = target.exec(command, timeout, max_output=_MOST_OUTPUT_BYTES)
+        result = target.exec(command, timeout, max_output=_MOST_OUTPUT_BYTES, deadline=deadline)
         return {
             "exit_code": result.exit_code,
             "stdout": shorten(result.stdout),
@@ -59,17 +62,19 @@ class FleetTools:
 
     def read_file(self, cluster: str, machine: str, path: str) -> str:
         """Reads a text file of up to 1 MiB. The middle of a long one is left out."""
-        data = self._fleet.get(cluster)[machine].read(path, 5, _MOST_OUTPUT_BYTES)
+        data = self._fleet.get(cluster)[machine].read(path, 5, _MOST_OUTPUT_BYTES, deadline=_DEADLINE_S)
         return shorten(data.decode(errors="replace"), 4 * LONGEST_OBSERVATION)
 
     def write_file(self, cluster: str, machine: str, path: str, text: str) -> str:
         """Replaces a file, and makes its folders."""
-        self._fleet.get(cluster)[machine].write(path, text)
+        self._fleet.get(cluster)[machine].write(path, text, deadline=_DEADLINE_S)
         return "Written."
 
-    def advance(self, cluster: str, seconds: float) -> str:
-        """Lets so many of the cluster's seconds pass, faster than waiting would."""
-        self._fleet.get(cluster).advance(seconds)
+    def advance(self, cluster: str, seconds: float, deadline: float = _DEADLINE_S) -> str:
+        """Lets so many of the cluster's seconds pass, faster than waiting would. It stops early
+        after `deadline` seconds of real time.
+        """
+        self._fleet.get(cluster).advance(seconds, deadline=deadline)
         return "Advanced."
 
     def set_link(
@@ -132,11 +137,13 @@ class FleetTools:
         return {**_describe(episode.cluster), "prompt": episode.task.prompt}
 
     @read_only
-    def score(self, cluster: str) -> Json:
-        """Judges a cluster from `start_task`, or a fork of one, and leaves it as it is."""
+    def score(self, cluster: str, deadline: float = _DEADLINE_S) -> Json:
+        """Judges a cluster from `start_task`, or a fork of one, and leaves it as it is. It gives up
+        after `deadline` seconds of real time.
+        """
         if cluster not in self._episodes:
             raise errors.NotFound(f"{cluster} did not come from start_task, so it has no score")
-        return _report(self._episodes[cluster].score())
+        return _report(self._episodes[cluster].score(deadline=deadline))
 
 
 class TaskTools:
@@ -163,13 +170,13 @@ class TaskTools:
         with self._turn:
             if self._in_play().done:
                 raise errors.InvalidRequest("your turn is over. `submit` gives the score.")
-            return self._in_play().act(action).observation
+            return self._in_play().act(action, deadline=_DEADLINE_S).observation
 
     def submit(self) -> Json:
         """Ends your turn, and gives the score."""
         with self._turn:
             self._in_play().act(DONE)
-            return _report(self._in_play().score())
+            return _report(self._in_play().score(deadline=_DEADLINE_S))
 
     def _in_play(self) -> Episode:
         if self._episode is None:

@@ -6,9 +6,9 @@ import logging
 import random
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
-from .. import errors
+from .. import deadlines, errors
 from ..arguments import Clock
 from ..blocking import Cluster, Fleet, Group
 from ..lease import DEFAULT_TTL_S, Lease
@@ -91,14 +91,21 @@ class Episode:
         steps = (f"> {step.action}\n{step.observation}".rstrip() for step in self.steps)
         return "\n\n".join([self.prompt, *steps])
 
-    def act(self, action: str) -> Step:
-        """Does "MACHINE: COMMAND", "power-cycle MACHINE" or "done"."""
-        self.steps.append(actions.perform(self.cluster, action))
+    def act(self, action: str, *, deadline: float | None = None) -> Step:
+        """Does "MACHINE: COMMAND", "power-cycle MACHINE" or "done".
+
+        After `deadline` wall seconds the command is killed, and this raises DeadlineExceeded.
+        """
+        with deadlines.limit(deadline):
+            self.steps.append(actions.perform(self.cluster, action))
         return self.steps[-1]
 
-    def score(self) -> Score:
-        """Judges a fork, so the episode can go on, and the agent finds no trace of the judge."""
-        with _throwaway_copy(self._lease, self.cluster) as copy:
+    def score(self, *, deadline: float | None = None) -> Score:
+        """Judges a fork, so the episode can go on, and the agent finds no trace of the judge.
+
+        After `deadline` wall seconds it gives no score, and raises DeadlineExceeded.
+        """
+        with deadlines.limit(deadline), _throwaway_copy(self._lease, self.cluster) as copy:
             return self.task.judge(copy, self._baseline)
 
     def fork(
@@ -147,5 +154,10 @@ def _throwaway_copy(lease: Lease, cluster: Cluster) -> Iterator[Cluster]:
                 raise
             logging.getLogger(__name__).info("a judge is waiting for room: %s", error)
             time.sleep(random.SystemRandom().uniform(0.1, 1))  # Leaves the caller's seed alone.
-    with copy:
+    try:
         yield copy
+    finally:
+        # Under a deadline this is tried only briefly. The lease prunes what is left.
+        with deadlines.replaced(deadlines.current() and deadlines.for_clean_up()):
+            with suppress(errors.DeadlineExceeded):
+                copy._prune_unprotected()

@@ -145,9 +145,10 @@ void Serve(Host& host, RpcServer& server) {
   server.Serve(&Service::RequestAdvance, Repeatable<v1::AdvanceRequest>(with_call(ScatterAdvance)));
 
   server.Serve(&Service::RequestExec, Repeatable<v1::ExecRequest>(with_call(ScatterExec)));
-  server.Serve(&Service::RequestStart, at_owner(&ApiStub::AsyncStart, Plain(host, Start)));
+  server.Serve(&Service::RequestStart, at_owner(&ApiStub::AsyncStart, with_call(Start)));
   server.Serve(&Service::RequestSend, at_owner(&ApiStub::AsyncSend, with_call(Send)));
   server.Serve(&Service::RequestReceive, at_owner(&ApiStub::AsyncReceive, with_call(Receive)));
+  server.Serve(&Service::RequestCancel, with_call(ScatterCancel));
 
   server.Serve(&Service::RequestInject, Repeatable<v1::InjectRequest>(with_call(ScatterInject)));
   server.Serve(&Service::RequestLinks, at_owner(&ApiStub::AsyncLinks, Plain(host, Links)));

@@ -21,11 +21,18 @@ absl::StatusOr<v1::ForkReply> Fork(Host& host, const v1::ForkRequest& request);
 absl::StatusOr<v1::ListReply> List(Host& host, const v1::ListRequest& request);
 absl::StatusOr<v1::UpdateReply> Update(Host& host, const v1::UpdateRequest& request);
 absl::StatusOr<v1::PruneReply> Prune(Host& host, const v1::PruneRequest& request);
-absl::StatusOr<v1::AdvanceReply> Advance(Host& host, const v1::AdvanceRequest& request);
 absl::StatusOr<peer::Done> PreparePause(Host& host, const peer::PauseRequest& request);
 absl::StatusOr<peer::Done> SettlePause(Host& host, const peer::PauseRequest& request);
 
+// advance.cc
+absl::StatusOr<v1::AdvanceReply> Advance(Host& host, const v1::AdvanceRequest& request, Call& call);
+
+// cancel.cc
+absl::StatusOr<v1::CancelReply> Cancel(Host& host, const v1::CancelRequest& request);
+
 // scatter.cc
+absl::StatusOr<v1::CancelReply> ScatterCancel(Host& host, const v1::CancelRequest& request,
+                                              Call& call);
 absl::StatusOr<v1::ExecReply> ScatterExec(Host& host, const v1::ExecRequest& request, Call& call);
 absl::StatusOr<v1::AdvanceReply> ScatterAdvance(Host& host, const v1::AdvanceRequest& request,
                                                 Call& call);
@@ -43,7 +50,7 @@ absl::StatusOr<v1::LinksReply> Links(Host& host, const v1::LinksRequest& request
 absl::StatusOr<v1::ExecReply> Exec(Host& host, const v1::ExecRequest& request, Call& call);
 
 // streams.cc
-absl::StatusOr<v1::StartReply> Start(Host& host, const v1::StartRequest& request);
+absl::StatusOr<v1::StartReply> Start(Host& host, const v1::StartRequest& request, Call& call);
 absl::StatusOr<v1::SendReply> Send(Host& host, const v1::SendRequest& request, Call& call);
 absl::StatusOr<v1::ReceiveReply> Receive(Host& host, const v1::ReceiveRequest& request, Call& call);
 

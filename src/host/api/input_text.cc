@@ -103,6 +103,12 @@ Text OfLinks(const tree::Node& node, const Input::SetLinks& links) {
 
 std::string Task(uint64_t number) { return fmt::format("task {}", number); }
 
+std::string Cause(const Cancellation& cancellation) {
+  if (cancellation.abandoned()) return ", whose client had gone";
+  if (cancellation.allowed_us() == 0) return "";
+  return fmt::format(", at its deadline of {:g} s", cancellation.allowed_us() / 1e6);
+}
+
 Text TextOf(const tree::Node& node, const Input& input) {
   switch (input.kind_case()) {
     case Input::kStart: return OfStart(input.start());
@@ -119,9 +125,12 @@ Text TextOf(const tree::Node& node, const Input& input) {
     case Input::kResize:
       return {"resize", fmt::format("{} to {} rows of {}", Task(input.resize().command()),
                                     input.resize().size().rows(), input.resize().size().columns())};
-    case Input::kCancel: return {"cancel", Task(input.cancel().command())};
+    case Input::kCancel:
+      return {"cancel", Task(input.cancel().command()) + Cause(input.cancel().cancellation())};
     case Input::kReseed: return {"reseed"};
-    case Input::kMark: return {"advance", Seconds(input.mark().advance_ns())};
+    case Input::kMark:
+      if (!input.mark().has_cancellation()) return {"advance", Seconds(input.mark().advance_ns())};
+      return {"cancel", "a request" + Cause(input.mark().cancellation())};
     case Input::kSetLinks: return OfLinks(node, input.set_links());
     case Input::kCrash: return {"crash"};
     case Input::kReset: return {"reboot"};

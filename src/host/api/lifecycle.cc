@@ -8,8 +8,6 @@
 namespace coppice::api {
 namespace {
 
-constexpr uint64_t kLongestAdvanceNs = uint64_t{1} << 55;  // Over a year.
-
 bool HasLabels(const tree::Node& node, const v1::ListRequest& request) {
   return std::ranges::all_of(request.labels(), [&](const auto& wanted) {
     const auto found = node.settings().labels().find(wanted.first);
@@ -68,21 +66,6 @@ absl::Status PauseOrResume(Host& host, std::vector<tree::ClusterId> ids,
       AskOwners(host, ids, request.paused(), &PeerStub::AsyncSettlePause, SettlePause);
   if (!status.ok() || settled.ok()) return status;
   return absl::UnavailableError(settled.message());  // It is recorded, so this is no refusal.
-}
-
-absl::Status AdvanceFromMark(Resident& cluster, const std::string& mark, uint64_t duration_ns) {
-  RETURN_IF_ERROR(cluster.status());
-  const RequestRecord* began = cluster.tasks().FindRequest(mark);
-  if (began == nullptr) return absl::OkStatus();  // A very late retry, whose mark has just expired.
-  engine::Request request;
-  request.mutable_advance()->set_cluster(cluster.engine_id());
-  request.mutable_advance()->set_until_ns(began->instant_ns() + duration_ns);
-  const absl::StatusOr<engine::Reply> reply = cluster.Call(std::move(request));
-  if (absl::IsAborted(reply.status())) {
-    return Refuse(v1::Error::PAUSED, "cluster {} was paused before it had advanced", cluster.id());
-  }
-  if (reply.ok()) cluster.Reached(ToRecord(reply->position()));
-  return reply.status();
 }
 
 }  // namespace
@@ -165,35 +148,6 @@ absl::StatusOr<v1::PruneReply> Prune(Host& host, const v1::PruneRequest& request
   v1::PruneReply reply;
   reply.mutable_pruned()->Assign(pruned.begin(), pruned.end());
   return reply;
-}
-
-// A mark in each cluster's log says where the request began, so a retry ends at the same instant.
-absl::StatusOr<v1::AdvanceReply> Advance(Host& host, const v1::AdvanceRequest& request) {
-  RETURN_IF_ERROR(CheckRequestId(request.request_id()));
-  if (request.duration_ns() > kLongestAdvanceNs) {
-    return Refuse(v1::Error::INVALID_REQUEST, "cannot advance by {} ns: the limit is {}",
-                  request.duration_ns(), kLongestAdvanceNs);
-  }
-  const std::set<tree::ClusterId> ids(request.clusters().begin(), request.clusters().end());
-  const std::string& mark = request.request_id();
-  const auto turn = host.requests.Take(mark);
-  ASSIGN_OR_RETURN(const std::vector<ResidentPtr> clusters,
-                   host.residents.Get(std::vector(ids.begin(), ids.end())));
-
-  std::vector<Recorder::Delivery> marks;
-  for (const ResidentPtr& cluster : clusters) {
-    marks.emplace_back(cluster, mark).input.mutable_mark()->set_advance_ns(request.duration_ns());
-  }
-  ASSIGN_OR_RETURN(const std::vector<absl::Status> taken, host.recorder.Give(std::move(marks)));
-  for (const absl::Status& status : taken) RETURN_IF_ERROR(status);
-
-  absl::Status status;
-  InParallel(clusters.size(), [&](size_t i) {
-    status.Update(AdvanceFromMark(*clusters[i], mark, request.duration_ns()));
-  });
-  RETURN_IF_ERROR(status);
-  RETURN_IF_ERROR(host.recorder.Confirm(clusters));
-  return v1::AdvanceReply();
 }
 
 }  // namespace coppice::api

@@ -11,6 +11,8 @@ namespace {
 
 using Share = Router::Share;
 
+constexpr std::chrono::milliseconds kRestBeforeRetry{250};
+
 template <typename Reply>
 struct Answered {
   Share share;
@@ -74,11 +76,38 @@ v1::ExecRequest PartOf(const v1::ExecRequest& request, const Share& share) {
   return part;
 }
 
+bool IsOutage(const absl::Status& status) {
+  return !status.ok() && ToError(status).reason() == v1::Error::FLEET_UNAVAILABLE;
+}
+
+// A share whose owner has failed is asked for again as long as another is running. The client
+// retries only once all have ended, and by then its tasks there would have been killed as abandoned.
+std::vector<Answered<v1::ExecReply>> ExecEach(Host& host, std::vector<Share> shares,
+                                              const v1::ExecRequest& request, Call& call) {
+  std::vector<Answered<v1::ExecReply>> answers(shares.size());
+  size_t running = shares.size();
+  InParallel(shares.size(), [&](size_t i) {
+    const v1::ExecRequest part = PartOf(request, shares[i]);
+    auto& [share, reply] = answers[i];
+    share = std::move(shares[i]);
+    reply = host.router.AskOwner(share.ids, &ApiStub::AsyncExec, part, call,
+                                 [&] { return Exec(host, part, call); });
+    while (--running > 0 && IsOutage(reply.status()) && !call.abandoned()) {
+      Sleep(kRestBeforeRetry);
+      if (running == 0) return;
+      ++running;
+      reply = ScatterExec(host, part, call);
+    }
+  });
+  return answers;
+}
+
 }  // namespace
 
 // Owners all see the whole request, and so disagree only if a cluster was paused or pruned while it
 // was on its way. That does not cost the client the others' results.
 absl::StatusOr<v1::ExecReply> ScatterExec(Host& host, const v1::ExecRequest& request, Call& call) {
+  const auto waiting = host.waiting_clients.Add(request.request_id());
   std::vector<tree::ClusterId> ids;
   for (const v1::Target& target : request.targets()) ids.push_back(target.cluster());
   if (!request.alongside().empty() && ids.size() == 1) RETURN_IF_ERROR(host.router.CatchUp());
@@ -87,6 +116,9 @@ absl::StatusOr<v1::ExecReply> ScatterExec(Host& host, const v1::ExecRequest& req
     return host.router.AskOwner(ids, &ApiStub::AsyncExec, request, call,
                                 [&] { return Exec(host, request, call); });
   }
+  if (call.forwarded()) {
+    return absl::UnavailableError("the clusters are now on several hosts. Send the request again");
+  }
 
   std::vector<std::vector<v1::ExecReply::Result>> results;
   host.journal.Read([&](const tree::Tree& tree) {
@@ -94,15 +126,10 @@ absl::StatusOr<v1::ExecReply> ScatterExec(Host& host, const v1::ExecRequest& req
       results.push_back(BlankResults(tree, target));
     }
   });
-  auto answers = AskEach(
-      host, std::move(shares), call, &ApiStub::AsyncExec,
-      [&](const Share& share) { return PartOf(request, share); },
-      [&](const v1::ExecRequest& part) { return Exec(host, part, call); });
+  auto answers = ExecEach(host, std::move(shares), request, call);
 
   for (auto& [share, reply] : answers) {
-    if (!reply.ok() && ToError(reply.status()).reason() == v1::Error::FLEET_UNAVAILABLE) {
-      return reply.status();
-    }
+    if (IsOutage(reply.status())) return reply.status();
     for (int next = 0; const int place : share.places) {
       for (v1::ExecReply::Result& result : results[place]) {
         if (reply.ok()) {
@@ -127,12 +154,26 @@ absl::StatusOr<v1::AdvanceReply> ScatterAdvance(Host& host, const v1::AdvanceReq
                                                 Call& call) {
   const std::vector<tree::ClusterId> ids(request.clusters().begin(), request.clusters().end());
   ASSIGN_OR_RETURN(std::vector<Share> shares, SplitAfresh(host, ids));
-  const auto advance = [&](const v1::AdvanceRequest& part) { return Advance(host, part); };
+  const auto advance = [&](const v1::AdvanceRequest& part) { return Advance(host, part, call); };
   for (const auto& [share, reply] :
        AskEach(host, std::move(shares), call, &ApiStub::AsyncAdvance, SameFor(request), advance)) {
     RETURN_IF_ERROR(reply.status());
   }
   return v1::AdvanceReply();
+}
+
+absl::StatusOr<v1::CancelReply> ScatterCancel(Host& host, const v1::CancelRequest& request,
+                                              Call& call) {
+  RETURN_IF_ERROR(host.router.CatchUp());
+  std::vector<tree::ClusterId> ids(request.clusters().begin(), request.clusters().end());
+  std::erase_if(ids, [&](const tree::ClusterId& id) { return !host.journal.Get(id).ok(); });
+  ASSIGN_OR_RETURN(std::vector<Share> shares, host.router.Split(ids));
+  const auto cancel = [&](const v1::CancelRequest& part) { return Cancel(host, part); };
+  for (const auto& [share, reply] :
+       AskEach(host, std::move(shares), call, &ApiStub::AsyncCancel, SameFor(request), cancel)) {
+    RETURN_IF_ERROR(reply.status());
+  }
+  return v1::CancelReply();
 }
 
 absl::StatusOr<v1::InjectReply> ScatterInject(Host& host, const v1::InjectRequest& request,

@@ -16,10 +16,16 @@ constexpr std::chrono::seconds kLongestWait{10};
 constexpr uint64_t kBulkBytes = TaskLog::kWindowBytes / 2;
 // Each piece of input waits for three disks. A file is always read, so it may be further ahead.
 constexpr uint64_t kFileWindowBytes = 4_MiB;
+// Of an Exec's output, in one reply. A streaming task never has as much waiting.
+constexpr uint64_t kMaxReplyBytes = 16_MiB;
 
 absl::StatusOr<TaskPtr> FindStream(const Place& place, uint64_t task_id) {
   const TaskPtr task = place.cluster->tasks().FindTask(place.machine, task_id);
-  if (task != nullptr && task->record.streaming()) return task;
+  // An Exec may have had no room for its task's output.
+  if (task != nullptr && (task->record.streaming() || task->record.has_ended())) {
+    task->unwanted_for = {};
+    return task;
+  }
   return Refuse(v1::Error::NOT_FOUND, "{} of cluster {} has no task {}, or it ended long ago",
                 place.machine_name, place.cluster->id(), task_id);
 }
@@ -38,6 +44,7 @@ class Attendance {
   struct Manner {
     bool at_wall_pace = false;
     uint64_t until_bytes = 0;  // Output short of this, in all, does not stop the cluster.
+    uint64_t until_consumed_bytes = 0;  // If not 0, the task's taking this much input does.
   };
 
   Attendance(Resident& cluster, const TaskRecord& task, Manner manner) : cluster_(cluster) {
@@ -48,6 +55,7 @@ class Attendance {
     attend.set_command(task.command());
     attend.set_at_wall_pace(manner.at_wall_pace);
     attend.set_until_bytes(manner.until_bytes);
+    attend.set_until_consumed_bytes(manner.until_consumed_bytes);
     cluster.engine()->Tell(request_);
   }
   Attendance(const Attendance&) = delete;
@@ -104,8 +112,13 @@ absl::Status WriteInput(Host& host, const Place& place, const TaskLog::Task& str
            task.input_bytes() - task.consumed_bytes() <= window_bytes;
   };
   while (!call.abandoned()) {
-    if (!AwaitTask(*place.cluster, stream, {.at_wall_pace = task.is_connection()}, call, may_write))
-      continue;
+    // A stepped cluster stops where there is first room, so each piece enters siblings alike.
+    Attendance::Manner manner{.at_wall_pace = task.is_connection()};
+    if (!task.is_connection() && task.input_bytes() > window_bytes) {
+      manner.until_bytes = UINT64_MAX;
+      manner.until_consumed_bytes = task.input_bytes() - window_bytes;
+    }
+    if (!AwaitTask(*place.cluster, stream, manner, call, may_write)) continue;
     if (done()) return absl::OkStatus();
     const uint64_t from = std::min(task.input_bytes(), end) - request.stdin_offset();
     Input input = InputFor(task);
@@ -155,6 +168,7 @@ Unread UnreadOutput(const TaskRecord& task, const v1::ReceiveRequest& request) {
   reply.set_stderr_skipped(at[1] - std::min(at[1], wanted[1]));
 
   for (const Output::Data& data : task.output()) {
+    if (reply.stdout().size() + reply.stderr().size() >= kMaxReplyBytes) return unread;
     const size_t stream = data.is_stderr() ? 1 : 0;
     const uint64_t size = data.bytes().size();
     const uint64_t had = std::clamp(wanted[stream], at[stream], at[stream] + size) - at[stream];
@@ -183,16 +197,18 @@ absl::Status GrantReceived(Host& host, const Place& place, const TaskRecord& tas
 
 }  // namespace
 
-absl::StatusOr<v1::StartReply> Start(Host& host, const v1::StartRequest& request) {
+absl::StatusOr<v1::StartReply> Start(Host& host, const v1::StartRequest& request, Call& call) {
   ASSIGN_OR_RETURN(const Place place, Locate(host, request.target()));
   ASSIGN_OR_RETURN(Input::Start start, StartOf(request.task()));
   start.set_streaming(true);
   start.set_background(true);
+  start.set_attached(request.attached());
   start.set_more_input(!start.has_read_file());
   start.set_output_bytes(TaskLog::kWindowBytes);
-  ASSIGN_OR_RETURN(const auto tasks, StartOnce(host, request.request_id(), {&place, 1}, start));
-  ASSIGN_OR_RETURN(const TaskPtr task, tasks[0]);
+  ASSIGN_OR_RETURN(const auto tasks, StartOnce(host, request.request_id(), {&place, 1}, start,
+                                               Deadline(request.deadline(), call)));
   RETURN_IF_ERROR(host.recorder.Confirm(place.cluster));
+  ASSIGN_OR_RETURN(const TaskPtr task, tasks[0]);
 
   v1::StartReply reply;
   reply.set_task_id(task->record.command());
@@ -238,6 +254,8 @@ absl::StatusOr<v1::ReceiveReply> Receive(Host& host, const v1::ReceiveRequest& r
            reply.stdout_closed() != request.stdout_closed();
   };
   const bool news = AwaitTask(*place.cluster, *task, manner, call, has_news);
+  // Where a slow host had got to must not decide the offsets of a transfer's later pieces.
+  if (!news && least_bytes > 1) return v1::ReceiveReply();
   if (!news && reply.stdout().empty() && reply.stderr().empty()) return reply;
   RETURN_IF_ERROR(host.recorder.Confirm(place.cluster));
   if (reply.has_end()) task->delivered = true;

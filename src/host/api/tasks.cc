@@ -4,6 +4,8 @@
 #include <cerrno>
 #include <csignal>
 
+#include "base/size.h"
+#include "cluster/shape.h"
 #include "host/api/views.h"
 #include "host/loop/errors.h"
 
@@ -31,12 +33,27 @@ absl::StatusOr<Input::Start::Run> RunOf(const v1::Task::Command& command) {
 }
 
 // It does not depend on which other clusters the request names, since they may be elsewhere.
-std::string KeyOf(const std::string& request_id, const Place& place, int repeat) {
-  return fmt::format("{}/{}/{}", request_id, place.machine, repeat);
+std::string KeyOf(const std::string& request_id, uint32_t machine, int repeat) {
+  return fmt::format("{}/{}/{}", request_id, machine, repeat);
 }
 
 absl::Status Paused(const tree::ClusterId& id) {
   return Refuse(v1::Error::PAUSED, "cluster {} is paused. Resume it first", id);
+}
+
+absl::Status CheckNotCancelled(const Place& place, const std::string& request_id,
+                               const std::string& key) {
+  const RequestRecord* mark = FindCancellation(*place.cluster, request_id);
+  if (mark == nullptr || place.cluster->tasks().FindRequest(key) != nullptr) {
+    return absl::OkStatus();
+  }
+  return DescribeCancellation(mark->cancellation(), "the task was not started");
+}
+
+std::vector<ResidentPtr> ClustersOf(std::span<const Place> places) {
+  std::set<ResidentPtr> clusters;
+  for (const Place& place : places) clusters.insert(place.cluster);
+  return {clusters.begin(), clusters.end()};
 }
 
 absl::StatusOr<TaskPtr> AwaitStarted(const Place& place, const std::string& key) {
@@ -94,7 +111,7 @@ absl::StatusOr<size_t> CountMachines(const Host& host, const v1::Target& target)
 
 bool HasBegun(const std::string& request_id, std::span<const Place> places) {
   return std::ranges::any_of(places, [&](const Place& place) {
-    return place.cluster->tasks().FindRequest(KeyOf(request_id, place, 0)) != nullptr;
+    return place.cluster->tasks().FindRequest(KeyOf(request_id, place.machine, 0)) != nullptr;
   });
 }
 
@@ -124,15 +141,21 @@ absl::StatusOr<Input::Start> StartOf(const v1::Task& task) {
 absl::StatusOr<std::vector<absl::StatusOr<TaskPtr>>> StartOnce(Host& host,
                                                                const std::string& request_id,
                                                                std::span<const Place> places,
-                                                               const Input::Start& start) {
+                                                               const Input::Start& start,
+                                                               const Deadline& deadline) {
   RETURN_IF_ERROR(CheckRequestId(request_id));
+  if (deadline.passed()) {
+    RETURN_IF_ERROR(CancelWork(host, ClustersOf(places), request_id, deadline.cancellation()));
+  }
   const auto turn = host.requests.Take(request_id);
 
   std::map<std::pair<Resident*, uint32_t>, int> repeats;
   std::vector<std::string> keys;
   std::vector<Recorder::Delivery> deliveries;
+  std::vector<absl::Status> cancelled;
   for (const Place& place : places) {
-    keys.push_back(KeyOf(request_id, place, repeats[{place.cluster.get(), place.machine}]++));
+    keys.push_back(KeyOf(request_id, place.machine, repeats[{place.cluster.get(), place.machine}]++));
+    if (!cancelled.emplace_back(CheckNotCancelled(place, request_id, keys.back())).ok()) continue;
     if (place.paused && place.cluster->tasks().FindRequest(keys.back()) == nullptr) {
       return Paused(place.cluster->id());
     }
@@ -145,9 +168,14 @@ absl::StatusOr<std::vector<absl::StatusOr<TaskPtr>>> StartOnce(Host& host,
                    host.recorder.Give(std::move(deliveries)));
 
   std::vector<absl::StatusOr<TaskPtr>> tasks;
-  for (size_t i = 0; i < places.size(); ++i) {
+  for (size_t place = 0, given = 0; place < places.size(); ++place) {
+    if (!cancelled[place].ok()) {
+      tasks.emplace_back(cancelled[place]);
+      continue;
+    }
+    const size_t i = given++;
     if (taken[i].ok()) {
-      tasks.push_back(AwaitStarted(places[i], keys[i]));
+      tasks.push_back(AwaitStarted(places[place], keys[place]));
     } else if (absl::IsFailedPrecondition(taken[i])) {
       tasks.emplace_back(Refusal(v1::Error::MACHINE_DOWN, std::string(taken[i].message())));
     } else if (absl::IsResourceExhausted(taken[i])) {
@@ -158,7 +186,31 @@ absl::StatusOr<std::vector<absl::StatusOr<TaskPtr>>> StartOnce(Host& host,
       tasks.emplace_back(taken[i]);
     }
   }
+  if (deadline.is_set()) {
+    for (const ResidentPtr& cluster : ClustersOf(places)) {
+      CancelAtDeadline(host, cluster, request_id, deadline);
+    }
+  }
   return tasks;
+}
+
+std::vector<TaskPtr> TasksOf(Resident& cluster, const std::string& request_id) {
+  std::vector<TaskPtr> tasks;
+  for (uint32_t machine = 0; machine < kMaxMembers; ++machine) {
+    for (int repeat = 0;; ++repeat) {
+      const RequestRecord* request = cluster.tasks().FindRequest(KeyOf(request_id, machine, repeat));
+      if (request == nullptr) break;
+      if (TaskPtr task = cluster.tasks().FindTask(machine, request->command())) {
+        tasks.push_back(std::move(task));
+      }
+    }
+  }
+  return tasks;
+}
+
+std::string RequestIdOfTask(const std::string& key) {
+  const std::string without_repeat = key.substr(0, key.rfind('/'));
+  return without_repeat.substr(0, without_repeat.rfind('/'));
 }
 
 v1::TaskEnd DescribeEnd(const TaskRecord& task) {
@@ -178,12 +230,15 @@ v1::TaskEnd DescribeEnd(const TaskRecord& task) {
         *end.mutable_error() = ToError(Refuse(
             v1::Error::TASK_FAILED,
             "the connection stayed with the parent at the fork. Open a new one to this cluster"));
-      } else if (task.streaming()) {
+      } else if (task.has_cancellation()) {
+        *end.mutable_error() = ToError(DescribeCancellation(
+            task.cancellation(), fmt::format("the {} was killed, with the guest's clock at {} s",
+                                             task.is_command() ? "command" : "transfer",
+                                             FormatInstant(task.ended_ns()))));
+      } else if (task.streaming() && (task.is_command() || task.is_connection())) {
         end.set_exit_code(kKilledExitCode);
       } else {
-        *end.mutable_error() = ToError(Refuse(
-            v1::Error::TASK_FAILED, "it was killed, after no client had waited for it for {} s",
-            TaskLog::kAbandonedAfter.count()));
+        fail(v1::Error::TASK_FAILED);
       }
       break;
     case Output::Ended::FAILED:

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "coppice/v1/coppice.pb.h"
+#include "host/api/cancel.h"
 #include "host/host.h"
 
 // What running a task to its end and streaming one have in common.
@@ -28,12 +29,19 @@ bool HasBegun(const std::string& request_id, std::span<const Place> places);
 absl::StatusOr<Input::Start> StartOf(const v1::Task& task);
 
 // Starts a task in each place, unless this request has already, and gives each one's task or why
-// there is none. It is an error, and nothing starts, if a cluster is paused.
+// there is none. It is an error, and nothing starts, if a cluster is paused. Those that are still
+// running at the deadline are cancelled then, whether or not a call waits for them.
 using TaskPtr = std::shared_ptr<TaskLog::Task>;
 absl::StatusOr<std::vector<absl::StatusOr<TaskPtr>>> StartOnce(Host& host,
                                                                const std::string& request_id,
                                                                std::span<const Place> places,
-                                                               const Input::Start& start);
+                                                               const Input::Start& start,
+                                                               const Deadline& deadline);
+
+// The tasks that a request has started in a cluster, and that are still known.
+std::vector<TaskPtr> TasksOf(Resident& cluster, const std::string& request_id);
+// The client's request id, from the key under which the task log has one of its tasks.
+std::string RequestIdOfTask(const std::string& key);
 
 v1::TaskEnd DescribeEnd(const TaskRecord& task);
 

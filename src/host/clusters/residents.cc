@@ -81,14 +81,6 @@ void Residents::Launch(std::span<const ResidentPtr> clusters, const tree::Settin
       if (BugPlanted("host.forks_keep_connections")) break;
       cluster->Offer("", std::move(hang_up), "", *first_inputs.mutable_submit());
     }
-    for (const auto& [machine, command] : cluster->tasks().RunningExecs()) {
-      engine::Request request;
-      engine::OwnCommands& own = *request.mutable_own_commands();
-      own.set_cluster(cluster->engine_id());
-      own.set_machine(machine);
-      own.set_first_command(command);
-      engine_->Tell(std::move(request));
-    }
     if (!settings.paused()) cluster->Tell(engine::Control::RESUME, *resume.mutable_control());
     cluster->Open();
   }

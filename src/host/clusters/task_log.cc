@@ -47,6 +47,7 @@ TaskLog::Snapshot TaskLog::Snapshot::Inherited() const {
     TaskRecord& inherited = *record.add_tasks() = task;
     ForgetOutput(inherited, UINT64_MAX);
     inherited.set_severed(task.is_connection());
+    inherited.set_attached(false);
   }
   return Snapshot(std::move(record));
 }
@@ -55,7 +56,9 @@ TaskLog::TaskLog(const Snapshot& snapshot) {
   const TaskLogRecord record = snapshot.ToRecord();
   for (const TaskRecord& task : record.tasks()) {
     RecordOf(task.machine(), task.command()) = task;
-    if (task.has_ended()) NoteEnded(*FindTask(task.machine(), task.command()));
+    Task& restored = *FindTask(task.machine(), task.command());
+    restored.suspended = true;  // As is every command that an engine finds in a cut.
+    if (task.has_ended()) NoteEnded(restored);
   }
   for (const auto& [id, request] : record.requests()) entries_->requests[id].record = request;
 }
@@ -74,10 +77,13 @@ void TaskLog::Note(const std::string& request_id, const Input& input) {
     Request& request = entries_->requests[request_id];
     request.record.set_instant_ns(input.instant_ns());
     request.record.set_machine(input.machine());
+    if (input.mark().has_cancellation()) {
+      *request.record.mutable_cancellation() = input.mark().cancellation();
+    }
     request.noted_at = ++changes_;
   }
   if (input.has_start()) {
-    starting_[input.sequence()] = {request_id, input.start().streaming(),
+    starting_[input.sequence()] = {request_id, input.start().streaming(), input.start().attached(),
                                    input.start().kind_case()};
   } else if (input.has_write()) {
     TaskRecord& task = RecordOf(input.machine(), input.write().command());
@@ -89,6 +95,10 @@ void TaskLog::Note(const std::string& request_id, const Input& input) {
     if (task.has_ended()) return;
     task.set_granted_bytes(task.granted_bytes() + input.grant().bytes());
     ForgetOutput(task, task.granted_bytes());
+  } else if (input.cancel().has_cancellation()) {
+    TaskRecord& task = RecordOf(input.machine(), input.cancel().command());
+    if (task.has_ended() || task.has_cancellation()) return;
+    *task.mutable_cancellation() = input.cancel().cancellation();
   }
 }
 
@@ -129,6 +139,7 @@ void TaskLog::NoteStarted(const Output& output) {
   if (start.empty()) return;
   TaskRecord& task = RecordOf(output.machine(), output.command());
   task.set_streaming(start.mapped().streaming);
+  task.set_attached(start.mapped().attached);
   task.set_is_command(start.mapped().kind == Input::Start::kRun);
   task.set_is_connection(start.mapped().kind == Input::Start::kConnect);
   const auto request = entries_->requests.find(start.mapped().request_id);
@@ -145,12 +156,13 @@ std::shared_ptr<TaskLog::Task> TaskLog::FindTask(uint32_t machine, uint64_t comm
   return found == entries_->tasks.end() ? nullptr : found->second;
 }
 
-std::vector<std::pair<uint32_t, uint64_t>> TaskLog::RunningExecs() const {
-  std::vector<std::pair<uint32_t, uint64_t>> execs;
-  for (const auto& [machine, command] : running_) {
-    if (!FindTask(machine, command)->record.streaming()) execs.emplace_back(machine, command);
+std::string TaskLog::RequestOf(const TaskRecord& task) const {
+  for (const auto& [id, request] : entries_->requests) {
+    if (request.record.machine() == task.machine() && request.record.command() == task.command()) {
+      return id;
+    }
   }
-  return execs;
+  return "";
 }
 
 std::vector<Input> TaskLog::HangUps() const {
@@ -186,15 +198,20 @@ std::vector<std::shared_ptr<TaskLog::Task>> TaskLog::Sweep() {
   std::erase_if(entries_->tasks, [&](const auto& entry) {
     Task& task = *entry.second;
     if (!task.record.has_ended()) {
+      if (task.record.has_cancellation()) return false;
       // A connection's client always has a call waiting, unless it is dead or its peer has stalled.
-      if ((task.awaited && task.unwanted_for > kAbandonedAfter) ||
+      const bool has_client = !task.record.streaming() || task.record.attached();
+      if ((has_client && task.unwanted_for > kAbandonedAfter) ||
           (task.record.is_connection() && task.unwanted_for > kRetention)) {
         abandoned.push_back(entry.second);
+        task.unwanted_for = {};
       }
       return false;
     }
     // Whoever started a streaming task may come for its end at any time.
-    if (task.record.streaming() && !task.record.is_connection() && !task.delivered) return false;
+    const bool detached =
+        task.record.streaming() && !task.record.is_connection() && !task.record.attached();
+    if (detached && !task.delivered) return false;
     if (task.delivered && held_bytes > kRetainedBytes && task.unwanted_for > kBriefRetention) {
       held_bytes -= HeldBytes(task.record);
       return true;

@@ -36,7 +36,10 @@ class TaskLog {
     TaskRecord record;
     std::chrono::seconds unwanted_for{0};
     uint64_t outputs_noted = 0;
-    bool awaited = false;    // A client has waited for its end, since this host started.
+    int waiting_calls = 0;   // Exec calls that wait for its end.
+    bool suspended = false;  // It moves no stepped clock, until a call waits for it again.
+    // When a timer will cancel it.
+    std::chrono::steady_clock::time_point deadline = std::chrono::steady_clock::time_point::max();
     bool delivered = false;  // Its end has been sent to a client, who may not have received it.
     uint64_t ended_at = UINT64_MAX;  // In the log's count of changes. Its record is then final.
   };
@@ -75,8 +78,9 @@ class TaskLog {
   const RequestRecord* FindRequest(const std::string& request_id) const;
   std::shared_ptr<Task> FindTask(uint32_t machine, uint64_t command) const;
 
-  // The machine and number of each running task that is not streaming. A fork begins with none.
-  std::vector<std::pair<uint32_t, uint64_t>> RunningExecs() const;
+  // The request that started a task, or empty. It searches all the requests.
+  std::string RequestOf(const TaskRecord& task) const;
+
   // The inputs that close the severed connections which are still open.
   std::vector<Input> HangUps() const;
 
@@ -94,6 +98,7 @@ class TaskLog {
   struct Starting {
     std::string request_id;
     bool streaming = false;
+    bool attached = false;
     Input::Start::KindCase kind = Input::Start::KIND_NOT_SET;
   };
 

@@ -116,13 +116,18 @@ TEST_F(TaskLogTest, AGrantForgetsTheSameWhetherItIsNotedBeforeOrAfterTheOutput) 
 }
 
 TEST_F(TaskLogTest, ATaskIsAbandonedOnlyOnceItsClientHasBeenGoneAWhile) {
-  Start("never awaited");
+  Start("left to itself", /*streaming=*/true);
   auto task = Start("awaited");
-  task->awaited = true;
   EXPECT_EQ(SweepFor(TaskLog::kAbandonedAfter * 2), 0);
   task.reset();
   EXPECT_EQ(SweepFor(TaskLog::kAbandonedAfter), 0);
   EXPECT_EQ(SweepFor(std::chrono::seconds(1)), 1);
+}
+
+TEST_F(TaskLogTest, ATaskThatNoClientReturnsForAfterARecoveryIsAbandoned) {
+  Start("a");
+  log_ = TaskLog(log_.Snap());
+  EXPECT_EQ(SweepFor(TaskLog::kAbandonedAfter + std::chrono::seconds(1)), 1);
 }
 
 TEST_F(TaskLogTest, ALargeResultGoesSoonAfterDeliveryButItsRequestIsRemembered) {

@@ -82,6 +82,7 @@ absl::StatusOr<std::shared_ptr<const Peers::Link>> Peers::LinkTo(const std::stri
 
 absl::Status Peers::Exchange::Open() {
   ASSIGN_OR_RETURN(link_, peers_.LinkTo(host_, terms_.lane));
+  was_connected_ = link_->channel->GetState(/*try_to_connect=*/false) == GRPC_CHANNEL_READY;
   context_.AddMetadata(kForwardedHeader, "yes");
   if (terms_.limit == WallClock::duration::zero()) return absl::OkStatus();
   // On the monotonic clock, which nobody can set.
@@ -117,10 +118,17 @@ absl::Status Peers::Exchange::Outcome() const {
   const auto found = trailers.find(kErrorTrailer);
   v1::Error error;
   if (found != trailers.end() && error.ParseFromArray(found->second.data(), found->second.size())) {
-    return Refusal(error.reason(), error.message());
+    const absl::Status refusal = Refusal(error.reason(), error.message());
+    return error.interrupted() ? AsInterruption(refusal) : refusal;
   }
-  return absl::UnavailableError(fmt::format("host {} at {} did not answer: {}", host_,
-                                            link_->address, ending_.error_message()));
+  if (ending_.error_code() == grpc::StatusCode::UNIMPLEMENTED) {
+    return absl::UnimplementedError(
+        fmt::format("host {} runs an older version, which lacks this call. Upgrade it", host_));
+  }
+  const absl::Status silence = absl::UnavailableError(fmt::format(
+      "host {} at {} did not answer: {}", host_, link_->address, ending_.error_message()));
+  const bool broke = was_connected_ && ending_.error_code() == grpc::StatusCode::UNAVAILABLE;
+  return broke ? AsInterruption(silence) : silence;
 }
 
 }  // namespace coppice

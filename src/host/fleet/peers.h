@@ -119,6 +119,7 @@ class Peers {
     const std::string host_;
     const Terms terms_;
     std::shared_ptr<const Link> link_;
+    bool was_connected_ = false;
     grpc::ClientContext context_;
     grpc::Status ending_;
   };

@@ -44,6 +44,13 @@ class Router {
     RETURN_IF_ERROR(Follow(
         ids, call, [&] { return (reply = answer()).status(); },
         [&](const std::string& owner, const Peers::Terms& terms) {
+          if constexpr (requires { request.deadline(); }) {
+            if (request.has_deadline()) {
+              Request updated = request;
+              *updated.mutable_deadline() = call.Updated(request.deadline());
+              return (reply = peers_.Call(owner, method, updated, terms)).status();
+            }
+          }
           return (reply = peers_.Call(owner, method, request, terms)).status();
         }));
     return reply;

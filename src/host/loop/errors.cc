@@ -9,6 +9,7 @@ using absl::StatusCode;
 using v1::Error;
 
 constexpr char kReasonPayload[] = "coppice.v1.Error.Reason";
+constexpr char kInterruptedPayload[] = "coppice.v1.Error.interrupted";
 
 // The first reason with a code is that code's usual reason.
 constexpr std::pair<Error::Reason, StatusCode> kCodes[] = {
@@ -27,6 +28,7 @@ constexpr std::pair<Error::Reason, StatusCode> kCodes[] = {
     {Error::FLEET_UNAVAILABLE, StatusCode::kUnavailable},
     {Error::FLEET_UNAVAILABLE, StatusCode::kDeadlineExceeded},
     {Error::FLEET_UNAVAILABLE, StatusCode::kCancelled},
+    {Error::DEADLINE_EXCEEDED, StatusCode::kDeadlineExceeded},
 };
 
 Error::Reason ReasonOf(const absl::Status& status) {
@@ -55,6 +57,11 @@ absl::Status Refusal(Error::Reason reason, const std::string& message) {
   return status;
 }
 
+absl::Status AsInterruption(absl::Status status) {
+  if (absl::IsUnavailable(status)) status.SetPayload(kInterruptedPayload, {});
+  return status;
+}
+
 absl::Status AsBudgetRefusal(const absl::Status& status) {
   if (!absl::IsResourceExhausted(status)) return status;
   return Refusal(v1::Error::BUDGET_EXCEEDED, std::string(status.message()));
@@ -64,6 +71,7 @@ Error ToError(const absl::Status& status) {
   Error error;
   error.set_reason(ReasonOf(status));
   error.set_message(PrintableText(std::string(status.message())));
+  error.set_interrupted(status.GetPayload(kInterruptedPayload).has_value());
   return error;
 }
 

@@ -28,6 +28,14 @@ std::string Shortened(const std::string& message) {
 
 }  // namespace
 
+v1::Deadline Call::Updated(v1::Deadline deadline) const {
+  const uint64_t here_us = (WallClock::now() - began_) / std::chrono::microseconds(1);
+  const uint64_t left_us =
+      deadline.allowed_us() - std::min(deadline.spent_us(), deadline.allowed_us());
+  deadline.set_spent_us(deadline.allowed_us() - (left_us - std::min(here_us, left_us)));
+  return deadline;
+}
+
 absl::Status RpcServer::Listen(const std::string& address,
                                std::shared_ptr<grpc::ServerCredentials> credentials) {
   grpc::ServerBuilder builder;
@@ -90,13 +98,13 @@ void RpcServer::KeepAccepting(const std::function<void(Exchange&)>& serve) {
 RpcServer::Exchange::Exchange(grpc::ServerCompletionQueue& queue, Work on_accept)
     : queue_(queue), on_accept_(std::move(on_accept)), on_done_([this](bool) {
         call.abandoned_ = true;
-        if (call.awaited_ != nullptr) call.awaited_->Notify();
+        for (Condition* awaited : call.awaited_) awaited->Notify();
       }) {
   context.AsyncNotifyWhenDone(&on_done_);
 }
 
 bool RpcServer::Exchange::Admit(RpcServer& server, bool hosts_only) {
-  began_ = WallClock::now();
+  call.began_ = WallClock::now();
   on_accept_();
   call.forwarded_ = context.client_metadata().contains(kForwardedHeader) &&
                     Credentials::IsHost(*context.auth_context());
@@ -109,7 +117,7 @@ bool RpcServer::Exchange::Admit(RpcServer& server, bool hosts_only) {
 
 grpc::Status RpcServer::Exchange::Report(const absl::Status& status) {
   if (status.ok()) return grpc::Status::OK;
-  v1::Error error = ToError(status);
+  v1::Error error = ToError(call.has_waited_ ? AsInterruption(status) : status);
   error.set_message(Shortened(error.message()));
   context.AddTrailingMetadata(kErrorTrailer, error.SerializeAsString());
   return {static_cast<grpc::StatusCode>(CodeOf(error.reason())), error.message()};
@@ -117,7 +125,7 @@ grpc::Status RpcServer::Exchange::Report(const absl::Status& status) {
 
 void RpcServer::Exchange::Finish(const absl::Status& status, Operation send_status) {
   served_.forwarded = call.forwarded_;
-  served_.seconds = SecondsSince(began_);
+  served_.seconds = SecondsSince(call.began_);
   served_.status = status;
   Complete([&](void* tag) {
     send_status(tag);

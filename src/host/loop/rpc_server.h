@@ -3,6 +3,7 @@
 #include <grpcpp/grpcpp.h>
 
 #include <functional>
+#include <list>
 #include <memory>
 #include <set>
 
@@ -24,12 +25,18 @@ class Call {
   // Whether another host sent it, in which case it must not be passed on.
   bool forwarded() const { return forwarded_; }
 
+  // The request's deadline as it stands now, with the time that this host has had it counted in.
+  v1::Deadline Updated(v1::Deadline deadline) const;
+
   // Waits on `changed` until `holds`. False if the call is abandoned or `limit` passes first.
+  // Several fibers may wait at once.
   template <typename Predicate>
   bool Await(Condition& changed, Predicate holds, WallClock::duration limit = kNoLimit) {
-    awaited_ = &changed;
+    if (holds()) return true;
+    has_waited_ = true;
+    const auto awaited = awaited_.insert(awaited_.end(), &changed);
     changed.AwaitFor(limit, [&] { return abandoned_ || holds(); });
-    awaited_ = nullptr;
+    awaited_.erase(awaited);
     return holds();
   }
 
@@ -39,7 +46,9 @@ class Call {
 
   bool abandoned_ = false;
   bool forwarded_ = false;
-  Condition* awaited_ = nullptr;
+  bool has_waited_ = false;  // For its work, which was therefore under way.
+  WallClock::time_point began_;
+  std::list<Condition*> awaited_;
 };
 
 // A call of the public API that has been answered.
@@ -187,7 +196,6 @@ class RpcServer {
     Work on_accept_;
     Tag on_done_;
     const RpcServer* observed_by_ = nullptr;
-    WallClock::time_point began_;
     Served served_;
     std::optional<RequestScope> log_scope_;
   };

@@ -1,0 +1,77 @@
+"""Limits in wall time. One applies to every call that its thread or task makes within a block."""
+
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from contextvars import ContextVar
+
+from . import arguments, errors
+from .v1 import coppice_pb2 as api
+
+# How long past a deadline a client waits to hear that the work has been ended.
+GRACE_S = 2.0
+
+
+class Deadline:
+    """Runs from when it is made."""
+
+    def __init__(self, seconds: float, grace_s: float = GRACE_S) -> None:
+        self.allowed_us = arguments.ticks("deadline", seconds, 10**6)
+        self._seconds = seconds
+        self._grace_s = grace_s
+        self._at = time.monotonic() + seconds
+
+    def left_s(self) -> float:
+        return self._at - time.monotonic()
+
+    def timeout_s(self) -> float:
+        """How much longer to wait for any answer."""
+        return self.left_s() + self._grace_s
+
+    def to_message(self) -> api.Deadline:
+        spent_us = self.allowed_us - int(self.left_s() * 10**6)
+        return api.Deadline(allowed_us=self.allowed_us, spent_us=max(spent_us, 0))
+
+    def error(self, cause: str = "") -> errors.DeadlineExceeded:
+        """For when no host has said what became of the work."""
+        return errors.DeadlineExceeded(
+            f"the deadline of {self._seconds:g} s of wall time passed{cause}. What is left of the "
+            "work is being cancelled. Allow it longer, or see whether the cluster is slow, stalled "
+            "or out of reach with `coppice inspect`."
+        )
+
+
+_current: ContextVar[Deadline | None] = ContextVar("deadline", default=None)
+
+
+def current() -> Deadline | None:
+    return _current.get()
+
+
+def timeout_s() -> float | None:
+    """The gRPC timeout for a call that is made now."""
+    deadline = current()
+    return deadline.timeout_s() if deadline else None
+
+
+@contextmanager
+def limit(seconds: float | None) -> Iterator[None]:
+    """Adds a deadline, unless there is an earlier one already."""
+    both = [current(), None if seconds is None else Deadline(seconds)]
+    with replaced(min(filter(None, both), key=Deadline.left_s, default=None)):
+        yield
+
+
+@contextmanager
+def replaced(deadline: Deadline | None) -> Iterator[None]:
+    token = _current.set(deadline)
+    try:
+        yield
+    finally:
+        _current.reset(token)
+
+
+def for_clean_up() -> Deadline:
+    """What is left of the current deadline's grace, and never more than that grace."""
+    left_s = timeout_s()
+    return Deadline(GRACE_S if left_s is None else min(max(left_s, 0.001), GRACE_S), grace_s=0)

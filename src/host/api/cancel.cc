@@ -1,0 +1,131 @@
+#include "host/api/cancel.h"
+
+#include <algorithm>
+
+#include "host/api/api.h"
+#include "host/api/tasks.h"
+#include "host/api/views.h"
+#include "host/loop/errors.h"
+#include "host/loop/patience.h"
+
+namespace coppice::api {
+namespace {
+
+constexpr std::chrono::microseconds kLongestDeadline = std::chrono::years(10);
+// A retry names its deadline again, and should not need a timer of its own for that.
+constexpr std::chrono::milliseconds kSameDeadline{100};
+
+std::string MarkKey(const std::string& request_id) { return request_id + "/cancelled"; }
+
+}  // namespace
+
+Deadline::Deadline(const v1::Deadline& deadline, const Call& call)
+    : allowed_us_(deadline.allowed_us()) {
+  uint64_t left_us = kLongestDeadline.count();
+  if (is_set()) left_us = std::min(left_us, allowed_us_ - call.Updated(deadline).spent_us());
+  at_ = WallClock::now() + std::chrono::microseconds(left_us);
+}
+
+Cancellation Deadline::cancellation() const {
+  Cancellation cancellation;
+  cancellation.set_allowed_us(allowed_us_);
+  return cancellation;
+}
+
+absl::Status CancelWork(Host& host, std::span<const ResidentPtr> clusters,
+                        const std::string& request_id, const Cancellation& cancellation) {
+  std::vector<Recorder::Delivery> deliveries;
+  const auto turn = host.requests.Take(request_id);
+  for (const ResidentPtr& cluster : clusters) {
+    const std::vector<TaskPtr> tasks = TasksOf(*cluster, request_id);
+    if (tasks.empty()) {
+      Input& mark = deliveries.emplace_back(cluster, MarkKey(request_id)).input;
+      *mark.mutable_mark()->mutable_cancellation() = cancellation;
+    }
+    for (const TaskPtr& task : tasks) {
+      if (task->record.has_ended()) continue;
+      Input& cancel = deliveries.emplace_back(cluster).input;
+      cancel.set_machine(task->record.machine());
+      cancel.mutable_cancel()->set_command(task->record.command());
+      *cancel.mutable_cancel()->mutable_cancellation() = cancellation;
+    }
+  }
+  ASSIGN_OR_RETURN(const std::vector<absl::Status> taken,
+                   host.recorder.Give(std::move(deliveries)));
+  for (const absl::Status& status : taken) {
+    if (!absl::IsNotFound(status)) RETURN_IF_ERROR(status);
+  }
+  return absl::OkStatus();
+}
+
+void CancelAtDeadline(Host& host, const ResidentPtr& cluster, const std::string& request_id,
+                      const Deadline& deadline) {
+  // Held weakly, since a task that someone holds never counts as abandoned.
+  std::vector<std::weak_ptr<TaskLog::Task>> watched;
+  for (const TaskPtr& task : TasksOf(*cluster, request_id)) {
+    if (task->record.has_ended() || task->deadline <= deadline.at() + kSameDeadline) continue;
+    task->deadline = deadline.at();
+    watched.push_back(task);
+  }
+  if (watched.empty()) return;
+  Spawn([&host, cluster, request_id, deadline, watched = std::move(watched)] {
+    const auto over = [&] {
+      return !cluster->status().ok() || std::ranges::all_of(watched, [](const auto& weak) {
+        const TaskPtr task = weak.lock();
+        return task == nullptr || task->record.has_ended();
+      });
+    };
+    for (auto wait = deadline.left(); !cluster->changed().AwaitFor(wait, over);) {
+      // This fails while the journal is out of reach.
+      if (CancelWork(host, {&cluster, 1}, request_id, deadline.cancellation()).ok()) {
+        return host.recorder.Confirm(cluster).IgnoreError();
+      }
+      wait = kHealthCheckEvery;
+    }
+  });
+}
+
+const RequestRecord* FindCancellation(Resident& cluster, const std::string& request_id) {
+  const RequestRecord* mark = cluster.tasks().FindRequest(MarkKey(request_id));
+  return mark != nullptr && mark->has_cancellation() ? mark : nullptr;
+}
+
+absl::Status DescribeCancellation(const Cancellation& cancellation, std::string_view outcome) {
+  if (cancellation.abandoned()) {
+    return Refuse(v1::Error::TASK_FAILED, "no client had waited for {} s, and {}",
+                  TaskLog::kAbandonedAfter.count(), outcome);
+  }
+  if (cancellation.allowed_us() == 0) {
+    return Refuse(v1::Error::TASK_FAILED,
+                  "the request was cancelled, and {}. To run it again, give it a new id", outcome);
+  }
+  return Refuse(v1::Error::DEADLINE_EXCEEDED,
+                "the deadline of {:g} s of wall time passed, and {}. Allow it longer, or see "
+                "whether the cluster is slow or stalled with `coppice inspect`",
+                cancellation.allowed_us() / 1e6, outcome);
+}
+
+absl::StatusOr<v1::CancelReply> Cancel(Host& host, const v1::CancelRequest& request) {
+  const std::string& request_id = request.cancelled_request_id();
+  if (request_id.empty()) return Refuse(v1::Error::INVALID_REQUEST, "name the request to cancel");
+  RETURN_IF_ERROR(CheckRequestId(request_id));
+  Cancellation cancellation;
+  cancellation.set_allowed_us(request.allowed_us());
+
+  // Each by itself, so that one which is being recovered does not keep the others running.
+  const std::set<tree::ClusterId> distinct(request.clusters().begin(), request.clusters().end());
+  const std::vector<tree::ClusterId> ids(distinct.begin(), distinct.end());
+  absl::Status status;
+  InParallel(ids.size(), [&](size_t i) {
+    const absl::Status ended = [&]() -> absl::Status {
+      ASSIGN_OR_RETURN(const ResidentPtr cluster, host.residents.Get(ids[i]));
+      RETURN_IF_ERROR(CancelWork(host, {&cluster, 1}, request_id, cancellation));
+      return host.recorder.Confirm(cluster);
+    }();
+    if (!absl::IsNotFound(ended)) status.Update(ended);
+  });
+  RETURN_IF_ERROR(status);
+  return v1::CancelReply();
+}
+
+}  // namespace coppice::api

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "host/host.h"
+#include "host/loop/rpc_server.h"
+
+// Ending a request's work early. It is always done by a recorded input, so a replay ends it at the
+// same instant, and a retry of the request gets the same answer from any host.
+namespace coppice::api {
+
+// A request's limit in wall time, on this host's clock.
+class Deadline {
+ public:
+  Deadline(const v1::Deadline& deadline, const Call& call);
+
+  bool is_set() const { return allowed_us_ != 0; }
+  WallClock::time_point at() const { return at_; }
+  bool passed() const { return left() <= WallClock::duration::zero(); }
+  WallClock::duration left() const { return at_ - WallClock::now(); }  // Years, if it is not set.
+  Cancellation cancellation() const;
+
+ private:
+  uint64_t allowed_us_;
+  WallClock::time_point at_;
+};
+
+// Kills the request's running tasks. A cluster in which it has no task is given a mark instead,
+// which stops an advance and refuses a request that comes late. It takes the request's turn, and
+// does not wait for the journal.
+absl::Status CancelWork(Host& host, std::span<const ResidentPtr> clusters,
+                        const std::string& request_id, const Cancellation& cancellation);
+
+// Does that in the background, unless the request's tasks in the cluster end first.
+void CancelAtDeadline(Host& host, const ResidentPtr& cluster, const std::string& request_id,
+                      const Deadline& deadline);
+
+// The mark that CancelWork gave, or null.
+const RequestRecord* FindCancellation(Resident& cluster, const std::string& request_id);
+
+// The client's error. `outcome` is a clause that says what became of the work.
+absl::Status DescribeCancellation(const Cancellation& cancellation, std::string_view outcome);
+
+}  // namespace coppice::api

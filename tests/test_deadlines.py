@@ -1,0 +1,277 @@
+"""Every call ends: at its deadline, when it is cancelled, or when its client dies."""
+
+import asyncio
+import json
+import os
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+
+import endless
+import pytest
+from command import spawn
+from endless import LATE_S, SLEEP, YEAR_S, cancels, is_sleeping, now_ns, stands_still
+from outages import running, stopped
+from waiting import PATIENCE_S, eventually
+
+import coppice
+from coppice import rl
+from coppice.local import LocalFleet
+from coppice.v1 import coppice_pb2 as api
+
+MIB = 1 << 20
+SILENT_PIPE = "mkfifo /run/pipe; exec 3<>/run/pipe; sleep infinity &"
+
+
+@pytest.fixture
+def stepped(fleet) -> coppice.Cluster:
+    return fleet.create("minimal", clock="stepped")
+
+
+def crash(local: LocalFleet) -> None:
+    local.json("down", "--force")
+    local.up()
+
+
+def outlasts(call, deadline_s: float = 1) -> coppice.DeadlineExceeded:
+    began = time.monotonic()
+    with pytest.raises(coppice.DeadlineExceeded, match=f"deadline of {deadline_s:g} s") as raised:
+        call(deadline=deadline_s)
+    assert deadline_s <= time.monotonic() - began < deadline_s + LATE_S
+    return raised.value
+
+
+def answer_to(call) -> coppice.DeadlineExceeded:
+    """What the host says to a retry, which has no deadline to hurry it."""
+    with pytest.raises(coppice.DeadlineExceeded) as raised:
+        call()
+    return raised.value
+
+
+@pytest.mark.parametrize("clock", ["live", "stepped"])
+def test_a_command_is_killed_at_its_deadline_and_a_retry_hears_the_same(local, fleet, clock):
+    cluster = fleet.create("minimal", clock=clock)
+    assert cluster["m0"].exec("echo soon", deadline=PATIENCE_S).stdout == "soon\n"
+
+    def run(**options):
+        return cluster.exec(f"[ $(hostname) != m0 ] || {{ {SLEEP}; }}", request_id=cluster.id, **options)
+
+    outlasts(run, 3)
+    first = answer_to(run)
+    assert [each.exit_code for each in first.results] == [-1, 0, 0, 0, 0]
+    assert first.results[0].stdout == "begun\n"
+    assert [detail.endswith("at its deadline of 3 s") for detail in cancels(cluster)] == [True]
+    crash(local)
+    assert str(answer_to(run)) == str(first)
+    assert not is_sleeping(cluster)
+    assert cluster["m0"].read("/run/runs") == b"once\n"
+
+
+def test_the_host_keeps_a_deadline_without_the_clients_help(fleet, stepped):
+    request = api.ExecRequest(
+        targets=[api.Target(cluster=stepped.id, machine="m0")],
+        task=api.Task(command=api.Task.Command(argv=["sleep", "infinity"])),
+        deadline=api.Deadline(allowed_us=3600 * 10**6, spent_us=3599 * 10**6),
+    )
+    [result] = fleet._connection.call("Exec", request, api.ExecReply).results
+    assert result.end.error.reason == api.Error.DEADLINE_EXCEEDED
+
+
+def test_an_advance_stops_at_its_deadline_and_a_retry_moves_no_clock(local, stepped):
+    group = stepped.fork(2)
+
+    def run(**options):
+        return group.advance(YEAR_S, request_id="far", **options)
+
+    outlasts(run)
+    first = answer_to(run)
+    digests = group.digests()
+    crash(local)
+    assert str(answer_to(run)) == str(first)
+    assert group.digests() == digests
+    group.advance(1, deadline=PATIENCE_S)
+
+
+def test_transfers_end_at_their_deadline(stepped, tmp_path):
+    machine = stepped["m0"]
+    machine.exec(SILENT_PIPE).check()
+    machine.write("/usr/local/bin/tar", f"#!/bin/sh\n{SLEEP}", 0o755)
+    (tmp_path / "file").write_bytes(bytes(17 * MIB))
+    outlasts(lambda **limit: machine.upload(tmp_path, "/root/folder", **limit))
+    outlasts(lambda **limit: machine.download("/etc", tmp_path / "back", **limit))
+    outlasts(lambda **limit: machine.download("/dev/zero", tmp_path / "back", **limit), 2)
+    outlasts(lambda **limit: machine.read("/run/pipe", **limit))
+    assert stands_still(stepped)
+    assert machine.exec("sleep 0.2; grep -lsx sleep /proc/*/comm | wc -l").stdout == "1\n"
+    assert sorted(tmp_path.iterdir()) == [tmp_path / "file"]
+
+
+@pytest.mark.parametrize("process", ["pid", "engine_pid"])
+def test_a_deadline_holds_while_the_host_is_frozen(fleet, stepped, process):
+    def run(**options):
+        return stepped["m0"].exec(SLEEP, request_id=f"frozen {process}", **options)
+
+    with stopped(getattr(fleet.hosts()[0], process)):
+        outlasts(run, 0.5)
+        outlasts(lambda **limit: stepped["m0"].write("/root/file", "data", **limit), 0.5)
+    answer_to(run)
+    assert not is_sleeping(stepped)
+
+
+def test_a_deadline_holds_while_the_host_is_down_and_the_work_ends_when_it_is_back(local, base):
+    with ThreadPoolExecutor() as threads:
+        call = threads.submit(base["m0"].exec, SLEEP, deadline=6, request_id="down")
+        eventually(lambda: call.done() or is_sleeping(base), "it has started")
+        local.json("down", "--force")
+        try:
+            assert isinstance(call.exception(LATE_S + 6), coppice.DeadlineExceeded)
+        finally:
+            local.up()
+    assert not is_sleeping(base)
+    answer_to(lambda: base["m0"].exec(SLEEP, request_id="down"))
+
+
+def test_a_request_that_arrives_after_its_cancellation_does_nothing(fleet, stepped):
+    for id in ("exec", "advance"):
+        request = api.CancelRequest(cancelled_request_id=id, clusters=[stepped.id, "0" * 12])
+        fleet._connection.call("Cancel", request, api.CancelReply)
+    before = stepped.digest()
+    with pytest.raises(coppice.TaskFailed, match="cancelled.*not started"):
+        stepped["m0"].exec("true", request_id="exec")
+    with pytest.raises(coppice.TaskFailed, match="cancelled.*not advanced"):
+        stepped.advance(1, request_id="advance")
+    assert stepped.digest() == before
+
+
+@pytest.mark.parametrize("work", ["exec", "advance"])
+def test_cancelling_an_asyncio_task_ends_its_work(local, stepped, work):
+    async def main():
+        async with coppice.aio.connect(local.dir) as fleet:
+            cluster = await fleet.get(stepped.id)
+            began_ns = now_ns(stepped)
+            task = asyncio.create_task(eval(endless.CALLS[work], {"cluster": cluster, "name": cluster.id}))
+            await asyncio.to_thread(endless.await_running, stepped, began_ns)
+            task.cancel()
+            with pytest.raises(asyncio.CancelledError):
+                await task
+            await cluster.status()
+            assert stands_still(stepped) and len(cancels(stepped)) == 1
+            assert not is_sleeping(stepped)
+
+    asyncio.run(main())
+
+
+@pytest.mark.parametrize("work", ["exec", "advance"])
+def test_a_stepped_clock_stops_when_its_client_dies_and_a_retry_goes_on(local, stepped, work):
+    cluster, twin = stepped.fork(2)
+    call = endless.CALLS[work].replace("infinity", "150").replace(str(YEAR_S), "150")
+    began_ns = now_ns(cluster)
+    with endless.client(local.dir, [cluster.id], call):
+        endless.await_running(cluster, began_ns)
+    eventually(lambda: stands_still(cluster), "its clock has stopped")
+    stopped_ns = now_ns(cluster)
+    crash(local)
+    assert stands_still(cluster) and now_ns(cluster) == stopped_ns < began_ns + 150 * 10**9
+
+    for each in (cluster, twin):
+        eval(call, {"cluster": each, "name": each.id})
+    assert cluster.digest() == twin.digest()
+
+
+def test_the_tasks_of_dead_clients_are_killed_after_a_recovery_too(local, base, tmp_path):
+    """And those of live clients are not, however long they go without a call."""
+    of_python, of_command, of_slow_reader = base.fork(3)
+    count = "seq 1000000"
+    with ExitStack() as stack:
+        python = stack.enter_context(endless.client(local.dir, [of_python.id], endless.CALLS["exec"]))
+        command = stack.enter_context(spawn(local, "exec", of_command.id, "m0", "--", SLEEP))
+        slow = stack.enter_context(
+            spawn(local, "exec", "--patience=10m", of_slow_reader.id, "m0", "--", count)
+        )
+        stack.callback(slow.kill)
+        stack.callback(command.kill)
+        assert slow.stdout.readline() == b"1\n"
+        eventually(lambda: is_sleeping(of_python) and is_sleeping(of_command), "they have started")
+        python.kill()
+        command.kill()
+        crash(local)
+        for cluster in (of_python, of_command):
+            eventually(lambda: cancels(cluster), "the task has been killed")
+            assert "client had gone" in cancels(cluster)[0] and not is_sleeping(cluster)
+        time.sleep(2)
+        assert slow.stdout.read().endswith(b"\n1000000\n") and slow.wait() == 0
+
+
+@pytest.mark.parametrize("how", ["--deadline=1", "ctrl-c"])
+@pytest.mark.parametrize("work", ["exec", "advance", "cp"])
+def test_the_command_line_ends_its_work(local, stepped, tmp_path, work, how):
+    stepped["m0"].exec(SILENT_PIPE).check()
+    arguments = {
+        "exec": [stepped.id, "m0", "--", SLEEP],
+        "advance": [stepped.id, str(YEAR_S)],
+        "cp": [f"{stepped.id}:m0:/run/pipe", tmp_path / "copy"],
+    }[work]
+    began_ns = now_ns(stepped)
+    options = ["--json"] if how == "ctrl-c" else ["--json", how]
+    with spawn(local, work, *options, *arguments) as command:
+        try:
+            if how == "ctrl-c":
+                endless.await_running(stepped, began_ns)
+                command.send_signal(signal.SIGINT)
+            report = json.loads(command.communicate(timeout=LATE_S)[0])
+        finally:
+            command.kill()
+    assert command.returncode == (-signal.SIGINT if how == "ctrl-c" else 125 if work == "exec" else 1)
+    assert report["error"]["reason"] == ("INTERRUPTED" if how == "ctrl-c" else "DEADLINE_EXCEEDED")
+    eventually(lambda: stands_still(stepped), "its clock has stopped")
+    assert list(tmp_path.iterdir()) == []
+
+
+def test_a_streamed_command_ends_at_its_deadline(local, base):
+    done = local.run("exec", "--deadline=2", base.id, "m0", "--", SLEEP)
+    assert done.returncode == 125 and "deadline of 2 s" in done.stderr
+    eventually(lambda: not is_sleeping(base), "it has been killed", LATE_S)
+
+
+def test_a_score_ends_at_its_deadline_and_leaves_no_copy(fleet):
+    task = rl.Task(
+        name="endless",
+        prompt="",
+        environment="minimal",
+        inject=lambda cluster: None,
+        goals={"never": lambda cluster: cluster.exec(SLEEP)},
+    )
+    with rl.start(fleet, task) as episode:
+        outlasts(episode.score, 2)
+        outlasts(lambda **limit: episode.act("m0: while :; do :; done", **limit))
+    assert fleet.list() == []
+
+
+@pytest.mark.parametrize("process", ["pid", "engine_pid"])
+def test_patience_is_for_each_outage(process):
+    """Two brief outages are further apart than either client's patience."""
+    patience_s = PATIENCE_S / 15
+    wait = "until [ -e /run/go ]; do sleep 0.2; done; echo done"
+    with LocalFleet(memory="2GiB", threads=2) as local, local.connect() as fleet:
+        base = fleet.create("minimal")
+        hasty = local.connect(patience=patience_s).get(base.id)
+        with ThreadPoolExecutor() as threads:
+            calls = [
+                threads.submit(hasty["m0"].exec, wait),
+                threads.submit(
+                    local.run, "exec", f"--patience={patience_s}", base.id, "all", "--", wait
+                ),
+            ]
+            try:
+                eventually(lambda: len(base.history()) == 6, "both have begun")
+                for apart_s in (0, patience_s + 1):
+                    time.sleep(apart_s)
+                    host = fleet.hosts()[0]
+                    os.kill(getattr(host, process), signal.SIGKILL)
+                    eventually(lambda: not running(getattr(host, process)), "it died")
+                    local.up()
+                    base.status()
+            finally:
+                base.exec("touch /run/go")
+            assert [call.result().stdout.count("done") for call in calls] == [1, 5]

@@ -1,0 +1,69 @@
+"""Large outputs and transfers give the same result however they are carried."""
+
+import hashlib
+
+import pytest
+from command import output
+
+import coppice
+
+MIB = 1 << 20
+
+
+@pytest.fixture
+def stepped(fleet) -> coppice.Cluster:
+    return fleet.create("minimal", clock="stepped")
+
+
+def test_a_command_has_as_much_output_in_a_group_as_alone(stepped):
+    """One reply has room for 2.4 MiB from each of these 80 machines."""
+    script = (
+        "[ $(hostname) = m0 ] && { echo a >&2; seq 100000; head -c 17M /dev/zero; echo b >&2; }"
+        "; exit 3"
+    )
+    group = stepped.fork(16)
+    expected = stepped["m0"].exec(script, max_output=20 * MIB)
+    assert len(expected.stdout_bytes) > 17 * MIB
+    group[1:].exec("hostname other", "m0")
+
+    first, *rest = group.exec(script, max_output=20 * MIB)
+    assert (first.error, first.exit_code, first.stderr) == (None, 3, "a\nb\n")
+    assert first.stdout_bytes == expected.stdout_bytes
+    assert {(each.exit_code, each.stdout) for each in rest} == {(3, "")}
+
+    over, *_ = group.exec(script, max_output=3 * MIB)
+    assert isinstance(over.error, coppice.OutputLimit) and str(3 * MIB) in str(over.error)
+
+
+@pytest.mark.parametrize("client", ["cp", "python"])
+@pytest.mark.parametrize("kind", ["file", "folder"])
+def test_a_large_copy_keeps_stepped_siblings_identical(local, stepped, tmp_path, rng, client, kind):
+    data = rng.randbytes(MIB) * 21
+    (tmp_path / "in").mkdir()
+    (tmp_path / "in/data").write_bytes(data)
+    source = tmp_path / ("in" if kind == "folder" else "in/data")
+    group = stepped.fork(2)
+    began_ns = stepped.status().moment.instant_ns
+
+    for copy in group:
+        back = tmp_path / copy.id
+        if client == "cp":
+            output(local, "cp", source, f"{copy.id}:m0:/root/copy")
+            output(local, "cp", f"{copy.id}:m0:/root/copy", back)
+        else:
+            copy["m0"].upload(source, "/root/copy")
+            copy["m0"].download("/root/copy", back)
+        returned = (back / "data" if kind == "folder" else back).read_bytes()
+        assert hashlib.sha256(returned).digest() == hashlib.sha256(data).digest()
+        assert copy.status().moment.instant_ns - began_ns < 10 * 10**9
+    assert len(set(group.digests())) == 1
+
+
+def test_a_large_folder_that_cannot_be_unpacked_is_an_error(local, stepped, tmp_path):
+    """Its complaints are more than a stream holds while nobody reads it."""
+    for index in range(4000):
+        (tmp_path / f"{index:0200}").touch()
+    (tmp_path / "large").write_bytes(bytes(17 * MIB))
+    with pytest.raises(coppice.TaskFailed, match="Cannot open"):
+        stepped["m0"].upload(tmp_path, "/proc")
+    assert "Cannot open" in local.run("cp", f"{tmp_path}/.", f"{stepped.id}:m0:/proc").stderr
