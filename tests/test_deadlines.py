@@ -55,7 +55,9 @@ def test_a_command_is_killed_at_its_deadline_and_a_retry_hears_the_same(local, f
     assert cluster["m0"].exec("echo soon", deadline=PATIENCE_S).stdout == "soon\n"
 
     def run(**options):
-        return cluster.exec(f"[ $(hostname) != m0 ] || {{ {SLEEP}; }}", request_id=cluster.id, **options)
+        return cluster.exec(
+            f"[ $(hostname) != m0 ] || {{ {SLEEP}; }}", request_id=cluster.id, **options
+        )
 
     outlasts(run, 3)
     first = answer_to(run)
@@ -150,7 +152,9 @@ def test_cancelling_an_asyncio_task_ends_its_work(local, stepped, work):
         async with coppice.aio.connect(local.dir) as fleet:
             cluster = await fleet.get(stepped.id)
             began_ns = now_ns(stepped)
-            task = asyncio.create_task(eval(endless.CALLS[work], {"cluster": cluster, "name": cluster.id}))
+            task = asyncio.create_task(
+                eval(endless.CALLS[work], {"cluster": cluster, "name": cluster.id})
+            )
             await asyncio.to_thread(endless.await_running, stepped, began_ns)
             task.cancel()
             with pytest.raises(asyncio.CancelledError):
@@ -184,7 +188,9 @@ def test_the_tasks_of_dead_clients_are_killed_after_a_recovery_too(local, base, 
     of_python, of_command, of_slow_reader = base.fork(3)
     count = "seq 1000000"
     with ExitStack() as stack:
-        python = stack.enter_context(endless.client(local.dir, [of_python.id], endless.CALLS["exec"]))
+        python = stack.enter_context(
+            endless.client(local.dir, [of_python.id], endless.CALLS["exec"])
+        )
         command = stack.enter_context(spawn(local, "exec", of_command.id, "m0", "--", SLEEP))
         slow = stack.enter_context(
             spawn(local, "exec", "--patience=10m", of_slow_reader.id, "m0", "--", count)
@@ -222,7 +228,9 @@ def test_the_command_line_ends_its_work(local, stepped, tmp_path, work, how):
             report = json.loads(command.communicate(timeout=LATE_S)[0])
         finally:
             command.kill()
-    assert command.returncode == (-signal.SIGINT if how == "ctrl-c" else 125 if work == "exec" else 1)
+    assert command.returncode == (
+        -signal.SIGINT if how == "ctrl-c" else 125 if work == "exec" else 1
+    )
     assert report["error"]["reason"] == ("INTERRUPTED" if how == "ctrl-c" else "DEADLINE_EXCEEDED")
     eventually(lambda: stands_still(stepped), "its clock has stopped")
     assert list(tmp_path.iterdir()) == []

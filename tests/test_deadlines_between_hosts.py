@@ -44,7 +44,9 @@ def endless_request(work: str, pair: coppice.Group, script: str = SLEEP):
 
 
 @pytest.mark.parametrize("work", ["Exec", "Advance"])
-def test_a_relayed_call_moves_clocks_only_while_it_waits_and_ends_at_its_deadline(local, pair, work):
+def test_a_relayed_call_moves_clocks_only_while_it_waits_and_ends_at_its_deadline(
+    local, pair, work
+):
     request = endless_request(work, pair)
     began_ns = now_ns(pair[0])
     call = relayed(local, work, request)

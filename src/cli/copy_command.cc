@@ -46,8 +46,7 @@ class Copier {
     if (S_ISDIR(info.st_mode)) {
       const ScratchFile archive;
       RETURN_IF_ERROR(RunProgram({"tar", "-cf", archive.path, "-C", from, "."}).status());
-      return Send(Script(kUnpack, to), archive.path,
-                  archive.fd.get());
+      return Send(Script(kUnpack, to), archive.path, archive.fd.get());
     }
     const FileDescriptor file(open(from.c_str(), O_RDONLY | O_CLOEXEC));
     if (!file.valid()) return FileError(errno, "read", from);

@@ -134,7 +134,8 @@ absl::Status RemoteTask::SendInput(int input, const std::stop_token& stop) const
   return absl::OkStatus();
 }
 
-absl::StatusOr<v1::TaskEnd> RemoteTask::ReceiveOutput(int output, int errors, const std::atomic<bool>& input_open) const {
+absl::StatusOr<v1::TaskEnd> RemoteTask::ReceiveOutput(int output, int errors,
+                                                      const std::atomic<bool>& input_open) const {
   v1::ReceiveRequest request;
   *request.mutable_target() = target_;
   request.set_task_id(id_);

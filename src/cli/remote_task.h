@@ -21,7 +21,8 @@ class RemoteTask {
                                           const v1::Task& task);
 
   // It is a transfer. All its input goes before any output is read, and both go in large pieces of
-  // fixed sizes. So a stepped cluster runs only to move data, and siblings are given the same inputs.
+  // fixed sizes. So a stepped cluster runs only to move data, and siblings are given the same
+  // inputs.
   void GoInBulk() { in_bulk_ = true; }
 
   // Copies until the task ends. With `input` of -1, its stdin is closed at once. A task that ends
@@ -46,7 +47,8 @@ class RemoteTask {
   absl::StatusOr<v1::TaskEnd> CopyInTurn(int input, int output, int errors) const;
   absl::StatusOr<v1::TaskEnd> CopyAtOnce(int input, int output, int errors) const;
   absl::Status SendInput(int input, const std::stop_token& stop) const;
-  absl::StatusOr<v1::TaskEnd> ReceiveOutput(int output, int errors, const std::atomic<bool>& input_open) const;
+  absl::StatusOr<v1::TaskEnd> ReceiveOutput(int output, int errors,
+                                            const std::atomic<bool>& input_open) const;
 
   const Client* client_;
   std::string request_id_;

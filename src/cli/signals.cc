@@ -32,7 +32,8 @@ bool AwaitReadable(int fd, const std::stop_token& stop, std::chrono::millisecond
   const FileDescriptor stopped(eventfd(0, EFD_CLOEXEC));
   const std::stop_callback wake(stop, [&] { eventfd_write(stopped.get(), 1); });
   pollfd watched[] = {{fd, POLLIN}, {stopped.get(), POLLIN}};
-  return TEMP_FAILURE_RETRY(poll(watched, 2, static_cast<int>(limit.count()))) > 0 && !stop.stop_requested();
+  return TEMP_FAILURE_RETRY(poll(watched, 2, static_cast<int>(limit.count()))) > 0 &&
+         !stop.stop_requested();
 }
 
 void DieOf(int signal) {

@@ -2,7 +2,12 @@
 
 namespace coppice {
 
-MachineVersion FirstVersionWith([[maybe_unused]] const Input& input) {
+MachineVersion FirstVersionWith(const Input& input) {
+  // The daemon removes these before an input reaches a cluster of any version.
+  if (input.start().attached() || input.cancel().has_cancellation() ||
+      input.mark().has_cancellation()) {
+    return 3;
+  }
   return kOldestMachineVersion;
 }
 

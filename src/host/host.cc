@@ -4,8 +4,8 @@
 
 #include "base/fault_point.h"
 #include "base/file.h"
-#include "host/fleet/stranded.h"
 #include "host/api/tasks.h"
+#include "host/fleet/stranded.h"
 #include "host/storage/holders.h"
 
 namespace coppice {

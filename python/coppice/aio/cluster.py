@@ -71,7 +71,9 @@ class Clusters(ABC):
         """Undoes `pause`. Raises BudgetExceeded if there is no longer room to run."""
         await self._update(paused=False)
 
-    async def advance(self, seconds: float, *, deadline: float | None = None, request_id: str | None = None) -> None:
+    async def advance(
+        self, seconds: float, *, deadline: float | None = None, request_id: str | None = None
+    ) -> None:
         """Runs this much guest time as fast as it can. What was paused is paused afterwards.
 
         After `deadline` wall seconds it stops where it is, and raises DeadlineExceeded.

@@ -103,7 +103,9 @@ class Connection:
         return await self.retry(attempt, reply_type, about)
 
     @asynccontextmanager
-    async def cancelling(self, request_id: str, about: Sequence[api.Cluster]) -> AsyncIterator[None]:
+    async def cancelling(
+        self, request_id: str, about: Sequence[api.Cluster]
+    ) -> AsyncIterator[None]:
         """Ends the request's work if the block is interrupted, or outlasts its deadline."""
         try:
             yield

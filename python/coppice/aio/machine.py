@@ -98,7 +98,9 @@ class Machine(str):
             task.command.rows, task.command.columns = terminal
         return await self._start(api.StartRequest(task=task))
 
-    async def write(self, path: GuestPath, data: Data, mode: int = 0o644, *, deadline: float | None = None) -> None:
+    async def write(
+        self, path: GuestPath, data: Data, mode: int = 0o644, *, deadline: float | None = None
+    ) -> None:
         """Replaces a file, whole or not at all, and makes its folders.
 
         Like every transfer, it raises DeadlineExceeded after `deadline` wall seconds.
@@ -107,7 +109,12 @@ class Machine(str):
             await self._send(_writing(path, mode), io.BytesIO(arguments.to_bytes(data)))
 
     async def read(
-        self, path: GuestPath, timeout: float | None = None, max_bytes: int | None = None, *, deadline: float | None = None
+        self,
+        path: GuestPath,
+        timeout: float | None = None,
+        max_bytes: int | None = None,
+        *,
+        deadline: float | None = None,
     ) -> bytes:
         """Raises NotFound if there is no such file.
 
@@ -127,12 +134,16 @@ class Machine(str):
             raise errors.TaskFailed(f"reading {path} on {self.name} took over {timeout} s")
         return file.getvalue()
 
-    async def upload(self, local: str | os.PathLike[str], remote: GuestPath, *, deadline: float | None = None) -> None:
+    async def upload(
+        self, local: str | os.PathLike[str], remote: GuestPath, *, deadline: float | None = None
+    ) -> None:
         """Copies a file to this path in the machine, or all that is in a folder into this one."""
         with deadlines.limit(deadline):
             await self._upload(Path(local), remote)
 
-    async def download(self, remote: GuestPath, local: str | os.PathLike[str], *, deadline: float | None = None) -> None:
+    async def download(
+        self, remote: GuestPath, local: str | os.PathLike[str], *, deadline: float | None = None
+    ) -> None:
         """The reverse of `upload`. A guest is not trusted: it can write nothing outside `local`.
 
         Devices, pipes and links that lead out of the folder are left out, with a warning.

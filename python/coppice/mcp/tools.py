@@ -47,7 +47,14 @@ class FleetTools:
         """Lists the fleet's clusters, oldest first, each with its parent."""
         return {"clusters": [_describe(each) for each in self._fleet.list()]}
 
-    def exec(self, cluster: str, machine: str, command: str, timeout: float = 60, deadline: float = _DEADLINE_S) -> Json:
+    def exec(
+        self,
+        cluster: str,
+        machine: str,
+        command: str,
+        timeout: float = 60,
+        deadline: float = _DEADLINE_S,
+    ) -> Json:
         """Runs a shell command as root, and kills it after `timeout` seconds of the cluster's, or
         `deadline` seconds of real time.
         """
@@ -62,7 +69,9 @@ class FleetTools:
 
     def read_file(self, cluster: str, machine: str, path: str) -> str:
         """Reads a text file of up to 1 MiB. The middle of a long one is left out."""
-        data = self._fleet.get(cluster)[machine].read(path, 5, _MOST_OUTPUT_BYTES, deadline=_DEADLINE_S)
+        data = self._fleet.get(cluster)[machine].read(
+            path, 5, _MOST_OUTPUT_BYTES, deadline=_DEADLINE_S
+        )
         return shorten(data.decode(errors="replace"), 4 * LONGEST_OBSERVATION)
 
     def write_file(self, cluster: str, machine: str, path: str, text: str) -> str:

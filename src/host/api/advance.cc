@@ -1,5 +1,5 @@
-// A mark in each cluster's log says where an Advance began, so a retry ends at the same instant. The
-// cluster runs only while a call waits for it.
+// A mark in each cluster's log says where an Advance began, so a retry ends at the same instant.
+// The cluster runs only while a call waits for it.
 
 #include "base/size.h"
 #include "host/api/api.h"
@@ -26,7 +26,8 @@ absl::Status GiveMarks(Host& host, std::span<const ResidentPtr> clusters,
   return absl::OkStatus();
 }
 
-// Returns early, with no error, if the request is cancelled, its deadline passes or its client goes.
+// Returns early, with no error, if the request is cancelled, its deadline passes or its client
+// goes.
 absl::Status RunUntil(Resident& cluster, uint64_t until_ns, const std::string& request_id,
                       const Deadline& deadline, Call& call) {
   engine::Request request;

@@ -81,7 +81,8 @@ bool IsOutage(const absl::Status& status) {
 }
 
 // A share whose owner has failed is asked for again as long as another is running. The client
-// retries only once all have ended, and by then its tasks there would have been killed as abandoned.
+// retries only once all have ended, and by then its tasks there would have been killed as
+// abandoned.
 std::vector<Answered<v1::ExecReply>> ExecEach(Host& host, std::vector<Share> shares,
                                               const v1::ExecRequest& request, Call& call) {
   std::vector<Answered<v1::ExecReply>> answers(shares.size());

@@ -43,7 +43,7 @@ class Attendance {
  public:
   struct Manner {
     bool at_wall_pace = false;
-    uint64_t until_bytes = 0;  // Output short of this, in all, does not stop the cluster.
+    uint64_t until_bytes = 0;           // Output short of this, in all, does not stop the cluster.
     uint64_t until_consumed_bytes = 0;  // If not 0, the task's taking this much input does.
   };
 

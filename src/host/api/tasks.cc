@@ -154,7 +154,8 @@ absl::StatusOr<std::vector<absl::StatusOr<TaskPtr>>> StartOnce(Host& host,
   std::vector<Recorder::Delivery> deliveries;
   std::vector<absl::Status> cancelled;
   for (const Place& place : places) {
-    keys.push_back(KeyOf(request_id, place.machine, repeats[{place.cluster.get(), place.machine}]++));
+    keys.push_back(
+        KeyOf(request_id, place.machine, repeats[{place.cluster.get(), place.machine}]++));
     if (!cancelled.emplace_back(CheckNotCancelled(place, request_id, keys.back())).ok()) continue;
     if (place.paused && place.cluster->tasks().FindRequest(keys.back()) == nullptr) {
       return Paused(place.cluster->id());
@@ -198,7 +199,8 @@ std::vector<TaskPtr> TasksOf(Resident& cluster, const std::string& request_id) {
   std::vector<TaskPtr> tasks;
   for (uint32_t machine = 0; machine < kMaxMembers; ++machine) {
     for (int repeat = 0;; ++repeat) {
-      const RequestRecord* request = cluster.tasks().FindRequest(KeyOf(request_id, machine, repeat));
+      const RequestRecord* request =
+          cluster.tasks().FindRequest(KeyOf(request_id, machine, repeat));
       if (request == nullptr) break;
       if (TaskPtr task = cluster.tasks().FindTask(machine, request->command())) {
         tasks.push_back(std::move(task));

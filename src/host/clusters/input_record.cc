@@ -26,6 +26,13 @@ tree::Input ToRecord(const std::string& request_id, const Input& stamped,
   return record;
 }
 
+Input WithoutHostFields(Input input) {
+  if (input.has_start()) input.mutable_start()->clear_attached();
+  if (input.has_cancel()) input.mutable_cancel()->clear_cancellation();
+  if (input.has_mark()) input.mutable_mark()->clear_cancellation();
+  return input;
+}
+
 absl::StatusOr<Input> FetchInput(Storage& storage, const tree::Input& record) {
   std::string blob;
   if (!record.blob().empty()) {

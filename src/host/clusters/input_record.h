@@ -22,4 +22,8 @@ tree::Input ToRecord(const std::string& request_id, const Input& stamped,
 // The reverse. It waits for the store if the record names a blob.
 absl::StatusOr<Input> FetchInput(Storage& storage, const tree::Input& record);
 
+// What the engine is given. The fields that are left out are only for the task log, so a host that
+// does not know them replays the input alike.
+Input WithoutHostFields(Input input);
+
 }  // namespace coppice

@@ -299,10 +299,10 @@ absl::Status Replayer::RunTo(Resident& cluster, std::span<const tree::Input> inp
     std::span rest = inputs;
     for (size_t bytes = 0; !rest.empty() && bytes < kMaxPartBytes; rest = rest.subspan(1)) {
       const tree::Input& record = rest.front();
-      ASSIGN_OR_RETURN(*replay.add_inputs(), FetchInput(storage_, record));
-      const Input& input = *replay.inputs().rbegin();
+      ASSIGN_OR_RETURN(Input input, FetchInput(storage_, record));
       if (!manner.quiet()) cluster.tasks().Note(record.request_id(), input);
       bytes += input.ByteSizeLong();
+      *replay.add_inputs() = WithoutHostFields(std::move(input));
       replay.mutable_until()->set_instant_ns(record.instant_ns());
       replay.mutable_until()->set_input_count(record.sequence() + 1);
     }

@@ -70,7 +70,7 @@ Resident::Receipt Resident::Offer(std::string request_id, Input input, std::stri
   }
   engine::Submit::Tagged& tagged = *submit.mutable_batches()->rbegin()->add_inputs();
   tagged.set_tag(engine_->NewId());
-  *tagged.mutable_input() = input;
+  *tagged.mutable_input() = WithoutHostFields(input);
   offered_[tagged.tag()] = {std::move(request_id), std::move(input), std::move(blob), receipt};
   return receipt;
 }

@@ -18,7 +18,8 @@ absl::Status Refuse(v1::Error::Reason reason, fmt::format_string<Arguments...> f
   return Refusal(reason, fmt::format(format, std::forward<Arguments>(arguments)...));
 }
 
-// Marks Unavailable as the failure of a request that was being served. Any other status is unchanged.
+// Marks Unavailable as the failure of a request that was being served. Any other status is
+// unchanged.
 absl::Status AsInterruption(absl::Status status);
 
 // Gives an engine's refusal for want of memory its reason, and passes on any other status.
