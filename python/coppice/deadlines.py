@@ -57,8 +57,11 @@ def timeout_s() -> float | None:
 @contextmanager
 def limit(seconds: float | None) -> Iterator[None]:
     """Adds a deadline, unless there is an earlier one already."""
-    both = [current(), None if seconds is None else Deadline(seconds)]
-    with replaced(min(filter(None, both), key=Deadline.left_s, default=None)):
+    deadline = current()
+    if seconds is not None:
+        added = Deadline(seconds)
+        deadline = deadline if deadline and deadline.left_s() < added.left_s() else added
+    with replaced(deadline):
         yield
 
 

@@ -47,8 +47,8 @@ class Clusters(ABC):
         """Runs a command at once on every machine, or on each cluster's `machine`.
 
         The results are in order: the first cluster's machines, then the second's. A machine that
-        gives no exit code doesn't spoil the others' results: its own has an `error`. If any is still
-        running at the `deadline`, this raises DeadlineExceeded, whose `results` has them all.
+        gives no exit code doesn't spoil the others' results: its own has an `error`. If any is
+        still running at the `deadline`, this raises DeadlineExceeded, whose `results` has them all.
         Otherwise this is like `Machine.exec`.
         """
         if not isinstance(machine, str | None):
