@@ -40,6 +40,9 @@ foreach(environment minimal swarm)
   set_tests_properties(boot_${environment} PROPERTIES FIXTURES_SETUP ${environment} COST 1000)
 endforeach()
 
+python_test(build_earlier_release ${CMAKE_CURRENT_SOURCE_DIR}/earlier_release.py)
+set_tests_properties(build_earlier_release PROPERTIES FIXTURES_SETUP earlier_release COST 1000)
+
 # Each file is one test, with a fleet of its own for each of its processes.
 if(SLOWNESS EQUAL 1)
   set(test_crashes_options --numprocesses=4)
@@ -50,6 +53,7 @@ if(SLOWNESS EQUAL 1)
   set(test_tasks_options --numprocesses=4)
   set(test_own_environment_options --numprocesses=3)
   set(test_fleet_options --numprocesses=2)
+  set(test_upgrade_options --numprocesses=3)
   set(test_etcd_options --numprocesses=3)
   set(test_fleet_faults_options --numprocesses=3)
 endif()
@@ -82,6 +86,8 @@ set_tests_properties(test_swarm test_own_environment test_real_clients test_docu
                      PROPERTIES FIXTURES_REQUIRED "minimal;swarm")
 set_tests_properties(test_gymnasium test_mcp test_reward_spread test_tasks
                      PROPERTIES FIXTURES_REQUIRED "minimal;swarm")
+set_tests_properties(test_upgrade test_rolling_upgrade
+                     PROPERTIES FIXTURES_REQUIRED "minimal;earlier_release")
 
 add_subdirectory(linux)
 if(COPPICE_TEST_HOOKS)

@@ -1,5 +1,6 @@
 """One exception for each reason that the API gives for an error."""
 
+import re
 from collections.abc import Sequence
 from typing import TYPE_CHECKING
 
@@ -80,6 +81,11 @@ class Unavailable(Error, ConnectionError):
 
 
 _TRAILER = "coppice-error-bin"
+# A host that runs only machine version 2 reports a cluster of a later version as lost or damaged.
+_HOST_IS_TOO_OLD = re.compile(
+    r"(cluster \w+ cannot be recovered: |[^:]+ is not a whole export: )?"
+    r"(its history was recorded by|[\w-]+/registers is not from) machine version"
+)
 _BY_REASON: dict[int, type[Error]] = {
     api.Error.INVALID_REQUEST: InvalidRequest,
     api.Error.NOT_FOUND: NotFound,
@@ -98,7 +104,21 @@ _BY_REASON: dict[int, type[Error]] = {
 }
 
 
+def _from_old_host(message: str) -> Error:
+    if message.startswith("cluster "):
+        return Unavailable(
+            "the cluster's host is too old for its machine version. Nothing is lost: it moves to a "
+            "newer host as soon as one has room. If there is none, upgrade a host"
+        )
+    return InvalidRequest(
+        "the request needs a later machine version than its host runs. Upgrade every host: "
+        "`coppice hosts` shows which are left"
+    )
+
+
 def from_message(error: api.Error) -> Error:
+    if _HOST_IS_TOO_OLD.match(error.message):
+        return _from_old_host(error.message)
     return _BY_REASON.get(error.reason, Error)(error.message)
 
 

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "cli/local_fleet.h"
+#include "cli/old_hosts.h"
 #include "cli/signals.h"
 #include "host/loop/errors.h"
 #include "tls/credentials.h"
@@ -39,6 +40,10 @@ std::optional<v1::Error> AnswerOf(const grpc::ClientContext& context) {
 absl::Status FromCall(const grpc::Status& call, const std::optional<v1::Error>& answer) {
   absl::Status status(static_cast<absl::StatusCode>(call.error_code()), call.error_message());
   if (!answer) return status;
+  if (const absl::Status truth = CheckNotFromOldHost(answer->message()); !truth.ok()) {
+    return WithReason(truth, absl::IsUnavailable(truth) ? v1::Error::FLEET_UNAVAILABLE
+                                                        : v1::Error::INVALID_REQUEST);
+  }
   return WithReason(
       {status.code(), answer->message().empty() ? status.message() : answer->message()},
       answer->reason());

@@ -9,6 +9,11 @@
 namespace coppice::cli {
 namespace {
 
+std::string MachineVersionsOf(const v1::Host& host) {
+  if (host.machine_versions().empty()) return "2";  // Such a host does not say.
+  return fmt::format("{}", fmt::join(host.machine_versions(), ","));
+}
+
 std::string HostTable(const v1::HostsReply& reply) {
   Table rows = {{"HOST", "ADDRESS", "STATE", "PID", "CLUSTERS", "MEMORY", "BUDGET", "DISK",
                  "MACHINE VERSIONS"}};
@@ -20,8 +25,7 @@ std::string HostTable(const v1::HostsReply& reply) {
     rows.push_back({host.name(), host.address(), host.drained() ? "drained" : "serving",
                     std::to_string(host.pid()), std::to_string(host.cluster_count()),
                     FormatSize(host.used_bytes()), FormatSize(host.budget_bytes()),
-                    FormatSize(host.store_bytes()),
-                    fmt::format("{}", fmt::join(host.machine_versions(), ","))});
+                    FormatSize(host.store_bytes()), MachineVersionsOf(host)});
   }
   return Align(rows);
 }

@@ -7,13 +7,14 @@ import shutil
 import signal
 import subprocess
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from itertools import product
 
 from waiting import eventually, is_stopped
 
 import coppice
+from coppice.local import PROGRAM
 
 from . import record
 from .fleet_load import FleetLoad
@@ -228,6 +229,35 @@ class Faults:
                 raise
         yield
         self._fleet.drain(host.address, undo=True)
+
+    def _upgrade(self, machines: list[Machine], stop: Callable[[Machine], None]) -> Fault:
+        """One that runs another build, once the fleet is whole."""
+        await_everyone(self._bed, self._fleet)
+        [machine] = self._choose([each for each in machines if each.program != PROGRAM])
+        stop(machine)
+        machine.program = PROGRAM
+        machine.start()
+        yield
+
+    def upgrade_host(self) -> Fault:
+        yield from self._upgrade(self._bed.hosts, Machine.stop)
+
+    def upgrade_killed_host(self) -> Fault:
+        yield from self._upgrade(self._bed.hosts, Machine.kill)
+
+    def upgrade_member(self) -> Fault:
+        yield from self._upgrade(self._bed.etcd, Machine.stop)
+
+    def downgrade_host(self) -> Fault:
+        """It then owns clusters that it cannot run. It stays so until it is upgraded again."""
+        await_everyone(self._bed, self._fleet)
+        [host] = self._choose(self._bed.hosts)
+        self._load.start_new_family_on(host.address, self._rng)
+        self._recorder.begin("fault", {"name": "too_old", "host": host.address})
+        with self._off([host]):
+            host.program = self._bed.first_program
+        self._load.visit_all()
+        yield
 
     def kill_leader(self) -> Fault:
         with self._off(self._leader()):

@@ -48,6 +48,7 @@ class Machine:
         self.listen = self.address
         self.disk = folder / self.name
         self.log = folder / f"{self.name}.log"
+        self.program = PROGRAM  # What it runs when it is next started.
         self.options: list[str] = []
         self._fleet = folder / "fleet"
         self._clock = folder / f"{self.name}.clock"
@@ -78,7 +79,7 @@ class Machine:
         ip([*inside, f"route add default via {self._subnet}.1"], self._enter)
 
     def start(self) -> None:
-        command = [str(PROGRAM), self.role, f"--dir={self.disk}"]
+        command = [str(self.program), self.role, f"--dir={self.disk}"]
         command += [f"--listen={self.listen}", f"--advertise={self.address}", *self.options]
         variables = {**os.environ, "COPPICE_DIR": str(self._fleet), **self.variables}
         with open(self.log, "a") as log:
@@ -106,6 +107,13 @@ class Machine:
                 os.kill(pid, number)
         self._process.send_signal(number)
 
+    def stop(self) -> None:
+        """As systemd would, so a host checkpoints its clusters first."""
+        assert self._process
+        self._process.terminate()
+        eventually(lambda: not self.runs, f"{self} has stopped")
+        self._process = None
+
     def kill(self) -> None:
         if self._process:
             self._process.send_signal(signal.SIGSTOP)  # So that it starts no other child.
@@ -122,7 +130,10 @@ class Machine:
 
 
 class Testbed:
-    def __init__(self, folder: Path, hosts: int, members: int, memory: str) -> None:
+    def __init__(
+        self, folder: Path, hosts: int, members: int, memory: str, program: Path = PROGRAM
+    ) -> None:
+        self.first_program = program
         self.isolated = os.getpid() == 1
         self.fleet = folder / "fleet"
         self._priorities = itertools.count(1)
@@ -130,6 +141,8 @@ class Testbed:
         self.hosts = [Machine(folder, "host", i, f"{prefix}.{10 + i}", 7400) for i in range(hosts)]
         self.etcd = [Machine(folder, "etcd", i, f"{prefix}.{i}", 7379) for i in range(members)]
         self.machines = self.hosts + self.etcd
+        for machine in self.machines:
+            machine.program = program
         for host in self.hosts:
             host.options = [f"--memory={memory}", "--threads=3"]
 
@@ -142,12 +155,14 @@ class Testbed:
         init = [f"--etcd={each.address}" for each in self.etcd]
         init += [f"--hosts={each.address}" for each in self.hosts]
         subprocess.run(
-            [PROGRAM, "init-fleet", "--dir", self.fleet, *init],
+            [self.first_program, "init-fleet", "--dir", self.fleet, *init],
             check=True,
             stdout=subprocess.DEVNULL,
         )
         for member in self.etcd:
-            subprocess.run([PROGRAM, "etcd", "--dir", member.disk, "--found"], check=True)
+            subprocess.run(
+                [self.first_program, "etcd", "--dir", member.disk, "--found"], check=True
+            )
         for machine in self.machines:
             machine.start()
         return self

@@ -18,6 +18,7 @@ from pathlib import Path
 from waiting import eventually
 
 import coppice
+from coppice.local import PROGRAM
 
 from . import checker, record
 from .faults import Faults, await_everyone
@@ -112,6 +113,7 @@ def main() -> None:
     parser.add_argument("--hosts", type=int, default=4)
     parser.add_argument("--members", type=int, default=3, help="of etcd")
     parser.add_argument("--memory", default="8GiB", help="each host's budget")
+    parser.add_argument("--program", type=Path, default=PROGRAM, help="until it is upgraded")
     parser.add_argument("--wide", action="store_true", help="the load of wide_load.py")
     parser.add_argument("--long", action="store_true", help="the load of long_load.py")
     parser.add_argument("--stop-early", action="store_true", help="at the first wrong answer")
@@ -121,7 +123,8 @@ def main() -> None:
 
     options.folder.mkdir(parents=True, exist_ok=True)
     history = options.folder / "history"
-    with Testbed(options.folder.resolve(), options.hosts, options.members, options.memory) as bed:
+    shape = options.hosts, options.members, options.memory
+    with Testbed(options.folder.resolve(), *shape, options.program) as bed:
         run(bed, history, options)
 
 

@@ -92,8 +92,10 @@ void RunToRest(Cluster& cluster, GuestTime limit) {
   }
 }
 
-Cut PowerOnErratic(Pool& pool, const Setting& setting, int members, GuestDuration window) {
+Cut PowerOnErratic(Pool& pool, const Setting& setting, int members, GuestDuration window,
+                   const std::string& arguments = "") {
   ClusterConfig config;
+  config.set_kernel_arguments(arguments);
   SetVersion(config, setting.version);
   config.set_seed(members);
   config.set_window_ns(window.count());
@@ -104,6 +106,11 @@ Cut PowerOnErratic(Pool& pool, const Setting& setting, int members, GuestDuratio
     member.set_disk_bytes(16_MiB);
   }
   return PowerOn(FrozenImage(pool, "erratic_guest.bin"), config).value();
+}
+
+void AddOutput(Output output, Transcript& transcript) {
+  if (output.has_ended()) output.mutable_ended()->clear_message();  // It may be reworded.
+  transcript.Add(output.SerializeAsString());
 }
 
 std::string RunCluster(const Setting& setting, int members, GuestDuration window) {
@@ -121,8 +128,7 @@ std::string RunCluster(const Setting& setting, int members, GuestDuration window
     transcript.Add(static_cast<uint64_t>(cluster.Apply(input).code()));
     for (Output& output : cluster.TakeOutputs()) {
       if (output.has_started()) started[output.machine()] = output.command();
-      if (output.has_ended()) output.mutable_ended()->clear_message();  // It may be reworded.
-      transcript.Add(output.SerializeAsString());
+      AddOutput(std::move(output), transcript);
     }
     transcript.Add(cluster.Fingerprint());
     transcript.Add(cluster.awaited_commands());
@@ -134,6 +140,23 @@ std::string RunCluster(const Setting& setting, int members, GuestDuration window
   return transcript.Hex();
 }
 
+// The guests overdo one thing, and `count` commands with `input_bytes` each are started on one.
+std::string RunToLimit(const Setting& setting, const std::string& overdo, GuestDuration duration,
+                       int count = 1, size_t input_bytes = 0) {
+  Pool pool;
+  Cluster cluster(PowerOnErratic(pool, setting, 2, 500us, "overdo=" + overdo), setting.code_cache);
+  Transcript transcript;
+  Input input;
+  input.mutable_start()->mutable_run()->add_arguments("true");
+  input.mutable_start()->mutable_input()->resize(input_bytes);
+  for (int i = 0; i < count; ++i)
+    transcript.Add(static_cast<uint64_t>(cluster.Apply(input).code()));
+  cluster.RunUntil(GuestTime(duration));
+  for (Output& output : cluster.TakeOutputs()) AddOutput(std::move(output), transcript);
+  transcript.Add(ToStateFiles(cluster.TakeCut().value()));
+  return transcript.Hex();
+}
+
 }  // namespace
 
 void AddClusterDigests(const Setting& setting, Digests& digests) {
@@ -141,6 +164,13 @@ void AddClusterDigests(const Setting& setting, Digests& digests) {
   digests["cluster/2-members"] = RunCluster(setting, 2, 30us);
   digests["cluster/3-members"] = RunCluster(setting, 3, 200us);
   digests["cluster/5-members"] = RunCluster(setting, 5, 200us);
+  digests["limit/agent-bytes"] = RunToLimit(setting, "agent", 3ms);
+  digests["limit/commands"] = RunToLimit(setting, "console", 1ms, 1100);
+  digests["limit/console"] = RunToLimit(setting, "console", 10ms);
+  digests["limit/frame-bytes"] = RunToLimit(setting, "large-frames", 5ms);
+  digests["limit/frames"] = RunToLimit(setting, "small-frames", 10ms);
+  digests["limit/input"] = RunToLimit(setting, "console", 1ms, 70, 1_MiB);
+  digests["limit/output"] = RunToLimit(setting, "output", 250ms);
 }
 
 }  // namespace coppice::pins

@@ -117,11 +117,26 @@ void Step(Xorshift& random) {
   }
 }
 
+// Sends without end, and reads no frame, until it meets the host's limits.
+[[noreturn]] void Overdo(std::string_view what) {
+  for (uint64_t turn = 0;; ++turn) {
+    if (what == "agent") SendToHost({reinterpret_cast<char*>(kFreeMemory), 65536});
+    if (what == "console") PrintHex(turn);
+    if (what == "small-frames") SendFrame({scratch, 20});
+    if (what == "large-frames") SendFrame({scratch, 30'000});
+    if (what != "output") continue;
+    Send(kOutput, 1, {scratch, sizeof(scratch)});
+    ReceiveFromHost();
+    SleepUntil(Now() + 50'000);
+  }
+}
+
 }  // namespace
 
 void Main() {
   Xorshift random;
   SendCount(kHello, Now(), 1);
+  if (!Argument("overdo").empty()) Overdo(Argument("overdo"));
   for (;;) Step(random);
 }
 

@@ -108,6 +108,9 @@ class Fleet(runtime.Awaited):
     async def hosts(self) -> builtins.list[values.Host]:
         """Every host, and how full it is."""
         reply = await self._connection.call("Hosts", api.HostsRequest(), api.HostsReply)
+        for host in reply.hosts:
+            if not host.machine_versions:  # A host that runs only version 2 does not say.
+                host.machine_versions.append(2)
         return [values.from_message(values.Host, host) for host in reply.hosts]
 
     async def activity(self, weigh: bool = False) -> builtins.list[values.Activity]:

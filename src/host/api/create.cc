@@ -66,8 +66,9 @@ absl::StatusOr<tree::Environment> FromExport(Host& host, const Upload& upload,
                                              const std::string& name) {
   const auto not_an_export = [&](const absl::Status& why) {
     if (absl::IsResourceExhausted(why) || absl::IsUnavailable(why)) return why;
-    return AsClientsError(WithContext(why, name + " is not a whole export"),
-                          v1::Error::INVALID_REQUEST, upload, name);
+    return AsClientsError(
+        WithContext(why, name + " is not a whole export, or not one for this build"),
+        v1::Error::INVALID_REQUEST, upload, name);
   };
   const absl::StatusOr<std::string> manifest = host.storage.Import(upload.folder());
   if (!manifest.ok()) return not_an_export(manifest.status());
