@@ -4,6 +4,7 @@ As a program, it also boots the environments that those tests need.
 """
 
 import fcntl
+import filecmp
 import os
 import shutil
 import subprocess
@@ -40,6 +41,12 @@ def _unpack() -> None:
     draft.rename(_SOURCE)
 
 
+def _update(source: str, copy: str) -> None:
+    """Gives the copy a new time only if it changes, since that is what ninja goes by."""
+    if not os.path.exists(copy) or not filecmp.cmp(source, copy, shallow=False):
+        shutil.copyfile(source, copy)
+
+
 def build() -> None:
     """The commit's own `coppice`, and today's `print-pins` on the commit's machine."""
     _SOURCE.parent.mkdir(parents=True, exist_ok=True)
@@ -48,7 +55,9 @@ def build() -> None:
         if not _SOURCE.exists():
             _unpack()
         workloads = "tests/machine_versions"
-        shutil.copytree(REPOSITORY / workloads, _SOURCE / workloads, dirs_exist_ok=True)
+        shutil.copytree(
+            REPOSITORY / workloads, _SOURCE / workloads, copy_function=_update, dirs_exist_ok=True
+        )
         if not (_SOURCE / "build/build.ninja").exists():
             subprocess.run(["cmake", "--preset", "release"], cwd=_SOURCE, check=True)
         subprocess.run(["ninja", "-C", _SOURCE / "build", "coppice", "print-pins"], check=True)
