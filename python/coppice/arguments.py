@@ -22,7 +22,8 @@ _CLOCKS = {None: api.CLOCK_DEFAULT, "live": api.CLOCK_LIVE, "stepped": api.CLOCK
 
 
 def request_id(chosen: str | None = None) -> str:
-    return chosen or secrets.token_hex(12)
+    """The prefix spares the fleet a write to make sure that no other request has had this id."""
+    return chosen or "random:" + secrets.token_hex(12)
 
 
 def to_bytes(data: Data | None) -> bytes:

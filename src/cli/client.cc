@@ -57,7 +57,8 @@ gpr_timespec ToGrpc(Clock::time_point at) {
 
 }  // namespace
 
-std::string NewRequestId() { return "cli-" + tree::NewClusterId() + tree::NewClusterId(); }
+// The prefix spares the fleet a write to make sure that no other request has had this id.
+std::string NewRequestId() { return "random:" + tree::NewClusterId() + tree::NewClusterId(); }
 
 absl::Status ToStatus(const v1::Error& error) {
   return WithReason(absl::AbortedError(error.message()), error.reason());

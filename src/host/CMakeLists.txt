@@ -10,7 +10,7 @@ coppice_library(host
     api/fork.cc api/inspect.cc api/lifecycle.cc api/pending_group.cc api/scatter.cc api/streams.cc
     api/tasks.cc api/upload.cc api/views.cc
     api/capture.cc api/faults.cc api/guest_files.cc api/history.cc api/input_text.cc
-    api/parting.cc api/past.cc
+    api/parting.cc api/past.cc api/request_ids.cc
     api/advance.cc api/cancel.cc
     loop/errors.cc loop/log.cc loop/loop.cc loop/rpc_server.cc
     clusters/checkpointer.cc clusters/engine_link.cc clusters/environment_cache.cc
@@ -35,6 +35,7 @@ file(CREATE_LINK ${PROJECT_SOURCE_DIR}/web ${PROJECT_BINARY_DIR}/share/coppice/w
 add_dependencies(host coppice-engine coppice-image)
 
 coppice_test(task_log_test SOURCES clusters/task_log_test.cc DEPS host)
+coppice_test(request_ids_test SOURCES api/request_ids_test.cc DEPS host)
 coppice_test(placement_test SOURCES fleet/placement_test.cc DEPS host)
 coppice_test(heirs_test SOURCES fleet/heirs_test.cc DEPS host)
 coppice_test(frame_cache_test SOURCES storage/frame_cache_test.cc DEPS host)

@@ -112,15 +112,17 @@ void Collector::SweepRequests(const Tree& tree, Sweep& sweep) {
          std::next(sightings_.begin())->first + remember_requests_ <= now) {
     sightings_.erase(sightings_.begin());
   }
-  const auto [seen_at, old_revision] = *sightings_.begin();
-  if (seen_at + remember_requests_ > now) return;
+  const auto [seen_at, seen_revision] = *sightings_.begin();
+  const int64_t old_revision = seen_at + remember_requests_ > now ? 0 : seen_revision;
   const auto remains = [&](const ClusterId& id) {
     const Node* node = tree.Find(id);
     return node != nullptr && !node->pruned();
   };
   for (const auto& [request_id, group] : tree.requests()) {
     if (sweep.full()) return;
-    if (tree.RevisionOf(keys::Of(keys::kRequests, request_id)) > old_revision) continue;
+    const bool has_lapsed = group.kind() == Group::INPUT && !tree.FindRequest(request_id);
+    if (!has_lapsed && tree.RevisionOf(keys::Of(keys::kRequests, request_id)) > old_revision)
+      continue;
     const bool made_them = group.kind() == Group::CREATE || group.kind() == Group::FORK;
     if (made_them && std::ranges::any_of(group.members(), remains)) continue;
     sweep.writes.deletes.push_back({keys::Of(keys::kRequests, request_id)});

@@ -190,9 +190,10 @@ absl::StatusOr<Group> Journal::Fork(const ForkRequest& request) {
 
 absl::Status Journal::Update(std::span<const ClusterId> ids,
                              const std::function<void(Settings&)>& edit,
-                             const std::string& request_id) {
-  return parts_->Commit(
-      [&](Planner planner) { return planner.Update(ids, edit, request_id).status(); });
+                             const std::string& request_id, uint64_t request_digest) {
+  return parts_->Commit([&](Planner planner) {
+    return planner.Update(ids, edit, request_id, request_digest).status();
+  });
 }
 
 absl::StatusOr<std::vector<ClusterId>> Journal::Prune(std::span<const ClusterId> ids,
@@ -218,6 +219,14 @@ absl::StatusOr<std::vector<ClusterId>> Journal::PruneExpired() {
     return planner.Prune(expired(planner.tree), {});
   }));
   return std::vector(pruned.members().begin(), pruned.members().end());
+}
+
+absl::Status Journal::Claim(const InputClaim& claim) {
+  const auto plan = [&](Planner planner) { return planner.Claim(claim); };
+  // A retry finds its claim in the mirror, and needs no write.
+  Writes writes;
+  RETURN_IF_ERROR(Read([&](const Tree& tree) { return plan({parts_->name(), tree, writes}); }));
+  return writes.puts.empty() ? absl::OkStatus() : parts_->Commit(plan, Company::kCommutes);
 }
 
 absl::Status Journal::Append(const ClusterId& id, Input input) {

@@ -58,6 +58,7 @@ struct ForkRequest {
   std::vector<Member> members;
   Settings settings;
   uint64_t frames_in_flight = 0;
+  uint64_t request_digest = 0;  // See Group.
 };
 
 struct CreateRequest {
@@ -67,6 +68,15 @@ struct CreateRequest {
   Settings settings;
   uint64_t memory_bytes = 0;
   std::string owner;  // Empty for this host.
+  uint64_t request_digest = 0;
+  uint64_t folder_digest = 0;
+};
+
+// The id of a request that gives inputs. See Group::INPUT.
+struct InputClaim {
+  std::string request_id;
+  uint64_t request_digest = 0;
+  std::vector<std::string> targets;  // Sorted.
 };
 
 struct Bequest {
@@ -129,7 +139,8 @@ class Journal {
   // The tree.
 
   // Both record a whole group in one transaction. If the request id is known, they record nothing
-  // and return the first request's group: compare its members with your own.
+  // and return the first request's group: compare its members with your own. Here and below, an id
+  // that is known from a different request is InvalidArgument.
   absl::StatusOr<Group> Create(const CreateRequest& request);
   // The parent's inputs up to the cut must have been appended; they and the cut's instant become
   // durable too. Aborted if a later checkpoint has made that point's history garbage: cut again.
@@ -137,19 +148,23 @@ class Journal {
 
   // Changes the settings of all of them or none. `edit` must not call the journal.
   absl::Status Update(std::span<const ClusterId> ids, const std::function<void(Settings&)>& edit,
-                      const std::string& request_id = "");
+                      const std::string& request_id = "", uint64_t request_digest = 0);
 
   struct PruneOptions {
     bool force = false;      // Without it, one protected cluster refuses the whole request.
     bool recursive = false;  // Also their descendants.
     bool missing_ok = true;  // Whether to pass over ids that are already gone.
     std::string request_id;
+    uint64_t request_digest = 0;
   };
   // Returns those that it pruned.
   absl::StatusOr<std::vector<ClusterId>> Prune(std::span<const ClusterId> ids,
                                                const PruneOptions& how);
   // Prunes this host's unprotected clusters whose time to live is over.
   absl::StatusOr<std::vector<ClusterId>> PruneExpired();
+
+  // Keeps the id from every different request. A retry may name fewer targets, but no others.
+  absl::Status Claim(const InputClaim& claim);
 
   // Inputs. Append and Reveal only queue, and never block; Sync makes all that was queued before it
   // durable, in one write that it shares with other callers. So, before results leave the host:

@@ -1,5 +1,6 @@
 #include "tree/plans.h"
 
+#include <algorithm>
 #include <set>
 
 #include "base/fault_point.h"
@@ -32,26 +33,30 @@ Settings Timed(const Tree& tree, Settings settings) {
 // Answers a retry as it was answered first. Otherwise lets `plan` fill in the members, and records
 // the answer together with the plan's own writes.
 template <typename Plan>
-absl::StatusOr<Group> Once(const Planner& planner, const std::string& request_id, Group::Kind kind,
-                           const ClusterId& parent, Plan plan) {
+absl::StatusOr<Group> Once(const Planner& planner, const std::string& request_id,
+                           uint64_t request_digest, Group::Kind kind, const ClusterId& parent,
+                           Plan plan) {
   if (request_id.size() > kMaxRequestIdBytes) {
     return absl::InvalidArgumentError(fmt::format(
         "A request id may have {} bytes, and this has {}.", kMaxRequestIdBytes, request_id.size()));
   }
   if (const Group* first = planner.tree.FindRequest(request_id)) {
-    if (first->kind() == kind && first->parent_id() == parent) return *first;
-    return absl::InvalidArgumentError(
-        fmt::format("The id '{}' was used for a different request. Choose a new one.", request_id));
+    if (IsRetryOf(*first, kind, request_digest) && first->parent_id() == parent) return *first;
+    return RequestIdReused(request_id);
   }
   Group group;
   group.set_request_id(request_id);
+  group.set_request_digest(request_digest);
   group.set_kind(kind);
   group.set_parent_id(parent);
   group.set_created_unix_ms(NowUnixMs());
   RETURN_IF_ERROR(plan(group));
   if (!request_id.empty()) {
     const std::string key = keys::Of(keys::kRequests, request_id);
-    planner.writes.expected[key] = 0;  // The same request may have gone to another host too.
+    // The same request may have gone to another host too.
+    planner.writes.expected[key] = planner.tree.RevisionOf(key);
+    // This replaces a claim that has lapsed, which the collector may be about to delete.
+    if (planner.tree.RevisionOf(key) != 0) Guard(planner.tree, planner.writes);
     planner.writes.Put(key, group);
   }
   return group;
@@ -125,19 +130,21 @@ void Guard(const Tree& tree, Writes& writes) {
 }
 
 absl::StatusOr<Group> Planner::Create(const CreateRequest& request) {
-  return Once(*this, request.request_id, Group::CREATE, "", [&](Group& group) {
-    RETURN_IF_ERROR(CheckSettings(request.settings));
-    const Checkpoint& checkpoint = request.from.checkpoint();
-    Node node;
-    *node.mutable_origin() = *group.mutable_cut() = checkpoint.position();
-    node.set_environment(request.from.name());
-    *node.mutable_machines() = request.from.machines();
-    node.set_memory_bytes(request.memory_bytes);
-    node.set_machine_version(checkpoint.machine_version());
-    *node.mutable_settings() = Timed(tree, request.settings);
-    writes.Put(keys::Checkpoint(request.id, KeyOf(checkpoint.position())), checkpoint);
-    return AddMember(*this, node, request.id, request.owner, group);
-  });
+  return Once(*this, request.request_id, request.request_digest, Group::CREATE, "",
+              [&](Group& group) {
+                RETURN_IF_ERROR(CheckSettings(request.settings));
+                group.set_folder_digest(request.folder_digest);
+                const Checkpoint& checkpoint = request.from.checkpoint();
+                Node node;
+                *node.mutable_origin() = *group.mutable_cut() = checkpoint.position();
+                node.set_environment(request.from.name());
+                *node.mutable_machines() = request.from.machines();
+                node.set_memory_bytes(request.memory_bytes);
+                node.set_machine_version(checkpoint.machine_version());
+                *node.mutable_settings() = Timed(tree, request.settings);
+                writes.Put(keys::Checkpoint(request.id, KeyOf(checkpoint.position())), checkpoint);
+                return AddMember(*this, node, request.id, request.owner, group);
+              });
 }
 
 absl::StatusOr<Group> Planner::Fork(const ForkRequest& request) {
@@ -160,13 +167,13 @@ absl::StatusOr<Group> Planner::Fork(const ForkRequest& request) {
     }
     return absl::OkStatus();
   };
-  return Once(*this, request.request_id, Group::FORK, request.parent, plan);
+  return Once(*this, request.request_id, request.request_digest, Group::FORK, request.parent, plan);
 }
 
 absl::StatusOr<Group> Planner::Update(std::span<const ClusterId> ids,
                                       const std::function<void(Settings&)>& edit,
-                                      const std::string& request_id) {
-  return Once(*this, request_id, Group::UPDATE, "", [&](Group&) -> absl::Status {
+                                      const std::string& request_id, uint64_t request_digest) {
+  return Once(*this, request_id, request_digest, Group::UPDATE, "", [&](Group&) -> absl::Status {
     for (const ClusterId& id : ids) {
       ASSIGN_OR_RETURN(const Node* found, tree.FindLive(id));
       Stamp(*this, *found);
@@ -182,26 +189,39 @@ absl::StatusOr<Group> Planner::Update(std::span<const ClusterId> ids,
 
 absl::StatusOr<Group> Planner::Prune(std::span<const ClusterId> ids,
                                      const Journal::PruneOptions& how) {
-  return Once(*this, how.request_id, Group::PRUNE, "", [&](Group& group) -> absl::Status {
-    std::set<const Node*> seen;
-    for (const ClusterId& id : ids) {
-      if (!how.missing_ok) RETURN_IF_ERROR(tree.FindLive(id).status());
-      for (const Node* found : how.recursive ? tree.Subtree(id) : std::vector{tree.Find(id)}) {
-        if (found == nullptr || found->pruned() || !seen.insert(found).second) continue;
-        Stamp(*this, *found);
-        if (found->settings().is_protected() && !how.force) {
-          return absl::FailedPreconditionError(fmt::format(
-              "Cluster {} is protected. Unprotect it, or prune with force.", found->id()));
+  return Once(
+      *this, how.request_id, how.request_digest, Group::PRUNE, "",
+      [&](Group& group) -> absl::Status {
+        std::set<const Node*> seen;
+        for (const ClusterId& id : ids) {
+          if (!how.missing_ok) RETURN_IF_ERROR(tree.FindLive(id).status());
+          for (const Node* found : how.recursive ? tree.Subtree(id) : std::vector{tree.Find(id)}) {
+            if (found == nullptr || found->pruned() || !seen.insert(found).second) continue;
+            Stamp(*this, *found);
+            if (found->settings().is_protected() && !how.force) {
+              return absl::FailedPreconditionError(fmt::format(
+                  "Cluster {} is protected. Unprotect it, or prune with force.", found->id()));
+            }
+            Node node = *found;
+            node.set_pruned(true);
+            node.clear_settings();
+            PutNode(node, writes);
+            group.add_members(node.id());
+          }
         }
-        Node node = *found;
-        node.set_pruned(true);
-        node.clear_settings();
-        PutNode(node, writes);
-        group.add_members(node.id());
-      }
-    }
+        return absl::OkStatus();
+      });
+}
+
+absl::Status Planner::Claim(const InputClaim& claim) {
+  const auto plan = [&](Group& group) {
+    group.mutable_targets()->Assign(claim.targets.begin(), claim.targets.end());
     return absl::OkStatus();
-  });
+  };
+  ASSIGN_OR_RETURN(const Group first,
+                   Once(*this, claim.request_id, claim.request_digest, Group::INPUT, "", plan));
+  if (std::ranges::includes(first.targets(), claim.targets)) return absl::OkStatus();
+  return RequestIdReused(claim.request_id);
 }
 
 absl::Status Planner::RecordCheckpoint(const ClusterId& id, const Checkpoint& checkpoint) {

@@ -26,8 +26,9 @@ struct Planner {
   absl::StatusOr<Group> Fork(const ForkRequest& request);
   absl::StatusOr<Group> Update(std::span<const ClusterId> ids,
                                const std::function<void(Settings&)>& edit,
-                               const std::string& request_id);
+                               const std::string& request_id, uint64_t request_digest);
   absl::StatusOr<Group> Prune(std::span<const ClusterId> ids, const Journal::PruneOptions& how);
+  absl::Status Claim(const InputClaim& claim);
 
   absl::Status RecordCheckpoint(const ClusterId& id, const Checkpoint& checkpoint);
   void ForgetCheckpoint(const std::string& manifest);

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <chrono>
 #include <cstdlib>
 
@@ -45,6 +46,17 @@ std::vector<std::string> RootsOf(const Checkpoint& checkpoint) {
   return {checkpoint.manifest(), checkpoint.tasks()};
 }
 
+bool IsRetryOf(const Group& first, Group::Kind kind, uint64_t request_digest) {
+  return first.kind() == kind && DigestsMatch(first.request_digest(), request_digest);
+}
+
+bool DigestsMatch(uint64_t a, uint64_t b) { return a == b || a == 0 || b == 0; }
+
+absl::Status RequestIdReused(const std::string& request_id) {
+  return absl::InvalidArgumentError(fmt::format(
+      "The request id '{}' was used for a different request. Choose a new one.", request_id));
+}
+
 const Node* Tree::Find(const ClusterId& id) const { return FindIn(nodes_, id); }
 
 absl::StatusOr<const Node*> Tree::FindLive(const ClusterId& id) const {
@@ -56,7 +68,13 @@ absl::StatusOr<const Node*> Tree::FindLive(const ClusterId& id) const {
 }
 
 const Group* Tree::FindRequest(const std::string& request_id) const {
-  return FindIn(requests_, request_id);
+  const Group* group = FindIn(requests_, request_id);
+  if (group == nullptr || group->kind() != Group::INPUT) return group;
+  const auto is_live = [&](const std::string& target) {
+    const Node* node = Find(target.substr(0, target.find('/')));
+    return node != nullptr && !node->pruned();
+  };
+  return std::ranges::any_of(group->targets(), is_live) ? group : nullptr;
 }
 
 const Environment* Tree::FindEnvironment(const std::string& key) const {

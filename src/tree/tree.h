@@ -30,6 +30,11 @@ int64_t NowUnixMs();
 // The stored objects that it names.
 std::vector<std::string> RootsOf(const Checkpoint& checkpoint);
 
+// Whether a request could be the one that `first` records. A digest of zero matches any.
+bool IsRetryOf(const Group& first, Group::Kind kind, uint64_t request_digest);
+bool DigestsMatch(uint64_t a, uint64_t b);
+absl::Status RequestIdReused(const std::string& request_id);
+
 // The journal as it stood at one etcd revision, in memory, without the input logs.
 class Tree {
  public:
@@ -37,6 +42,7 @@ class Tree {
   const Node* Find(const ClusterId& id) const;
   // NotFound, with a message for the user, if it is unknown or pruned.
   absl::StatusOr<const Node*> FindLive(const ClusterId& id) const;
+  // A claim (Group::INPUT) lapses, and is not found, once none of its clusters is live.
   const Group* FindRequest(const std::string& request_id) const;
   const Environment* FindEnvironment(const std::string& key) const;
 

@@ -4,6 +4,7 @@
 #include "base/size.h"
 #include "host/api/api.h"
 #include "host/api/cancel.h"
+#include "host/api/request_ids.h"
 #include "host/api/views.h"
 #include "host/loop/errors.h"
 
@@ -21,7 +22,8 @@ absl::Status GiveMarks(Host& host, std::span<const ResidentPtr> clusters,
     if (FindCancellation(*cluster, id) != nullptr) continue;
     marks.emplace_back(cluster, id).input.mutable_mark()->set_advance_ns(request.duration_ns());
   }
-  ASSIGN_OR_RETURN(const std::vector<absl::Status> taken, host.recorder.Give(std::move(marks)));
+  ASSIGN_OR_RETURN(const std::vector<absl::Status> taken,
+                   host.recorder.Give(std::move(marks), DigestOf(request)));
   for (const absl::Status& status : taken) RETURN_IF_ERROR(status);
   return absl::OkStatus();
 }

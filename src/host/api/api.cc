@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "host/api/request_ids.h"
 #include "host/loop/patience.h"
 #include "host/operations/site.h"
 #include "host/operations/standard_services.h"
@@ -36,10 +37,14 @@ std::vector<tree::ClusterId> ClustersOf(const Request& request) {
   }
 }
 
-// A request may be repeated on its way to an owner, so one that has no id is given one.
+// A request may be repeated on its way to an owner, so one that has no id is given one. An id
+// that the client chose is claimed here, where the request is still whole.
 template <typename Request, typename Handler>
-auto Repeatable(Handler handle) {
-  return [handle](const Request& request, Call& call) {
+auto Repeatable(Host& host, Handler handle) {
+  return [&host, handle](const Request& request, Call& call) -> decltype(handle(request, call)) {
+    if constexpr (requires { ClaimRequestId(host, request); }) {
+      if (!call.forwarded()) RETURN_IF_ERROR(ClaimRequestId(host, request));
+    }
     if constexpr (requires { request.request_id(); }) {
       if (request.request_id().empty()) {
         Request named = request;
@@ -56,7 +61,7 @@ template <typename Reader, typename Stub, typename Request, typename Handler>
 auto AtOwner(Host& host,
              Reader (Stub::*method)(grpc::ClientContext*, const Request&, grpc::CompletionQueue*),
              Handler handle) {
-  return Repeatable<Request>([&host, method, handle](const Request& request, Call& call) {
+  return Repeatable<Request>(host, [&host, method, handle](const Request& request, Call& call) {
     return host.router.AskOwner(ClustersOf(request), method, request, call,
                                 [&] { return handle(request, call); });
   });
@@ -142,15 +147,17 @@ void Serve(Host& host, RpcServer& server) {
   server.Serve(&Service::RequestList, Plain(host, List));
   server.Serve(&Service::RequestUpdate, Writing(host, Update));
   server.Serve(&Service::RequestPrune, Writing(host, Prune));
-  server.Serve(&Service::RequestAdvance, Repeatable<v1::AdvanceRequest>(with_call(ScatterAdvance)));
+  server.Serve(&Service::RequestAdvance,
+               Repeatable<v1::AdvanceRequest>(host, with_call(ScatterAdvance)));
 
-  server.Serve(&Service::RequestExec, Repeatable<v1::ExecRequest>(with_call(ScatterExec)));
+  server.Serve(&Service::RequestExec, Repeatable<v1::ExecRequest>(host, with_call(ScatterExec)));
   server.Serve(&Service::RequestStart, at_owner(&ApiStub::AsyncStart, with_call(Start)));
   server.Serve(&Service::RequestSend, at_owner(&ApiStub::AsyncSend, with_call(Send)));
   server.Serve(&Service::RequestReceive, at_owner(&ApiStub::AsyncReceive, with_call(Receive)));
   server.Serve(&Service::RequestCancel, with_call(ScatterCancel));
 
-  server.Serve(&Service::RequestInject, Repeatable<v1::InjectRequest>(with_call(ScatterInject)));
+  server.Serve(&Service::RequestInject,
+               Repeatable<v1::InjectRequest>(host, with_call(ScatterInject)));
   server.Serve(&Service::RequestLinks, at_owner(&ApiStub::AsyncLinks, Plain(host, Links)));
 
   server.Serve(&Service::RequestInspect, at_owner(&ApiStub::AsyncInspect, Plain(host, Inspect)));

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "host/api/api.h"
+#include "host/api/request_ids.h"
 #include "host/api/tasks.h"
 #include "host/api/views.h"
 #include "host/loop/errors.h"

@@ -5,6 +5,7 @@
 #include "base/fault_point.h"
 #include "host/api/api.h"
 #include "host/api/pending_group.h"
+#include "host/api/request_ids.h"
 #include "host/api/upload.h"
 #include "host/api/views.h"
 #include "host/loop/errors.h"
@@ -106,7 +107,7 @@ absl::StatusOr<tree::Environment> SourceOf(Host& host, const v1::CreateRequest& 
 }
 
 absl::StatusOr<tree::Group> StartRoot(Host& host, const v1::CreateRequest& request,
-                                      tree::Environment from) {
+                                      tree::Environment from, uint64_t folder_digest) {
   const Storage::Hold hold = host.storage.TakeHold();
   ASSIGN_OR_RETURN(const tree::Settings settings, SettingsFrom(request.settings()));
   RETURN_IF_ERROR(host.router.CatchUpToGrant(request.settings().ttl_us()));
@@ -128,8 +129,9 @@ absl::StatusOr<tree::Group> StartRoot(Host& host, const v1::CreateRequest& reque
   FaultPoint("create.reserved");
 
   const auto& [id, owner] = root.members()[0];
-  const tree::CreateRequest record{request.request_id(), id,   from, settings,
-                                   cut.memory_bytes,     owner};
+  const tree::CreateRequest record{
+      request.request_id(), id,           from, settings, cut.memory_bytes, owner,
+      DigestOf(request),    folder_digest};
   ASSIGN_OR_RETURN(const tree::Group group, Blocking([&] { return host.journal.Create(record); }));
   FaultPoint("create.recorded");
   root.Launch(group);
@@ -151,17 +153,33 @@ absl::Status Create(Host& host, const Reader<v1::CreateRequest>& read,
   };
 
   const auto turn = host.requests.Take(request.request_id());
-  std::optional<tree::Group> group = FindRequest(host.journal, request.request_id());
-  if (!group) {
+  // A repeat that names no source only asks what the first request made.
+  const bool has_source = request.source_case() != v1::CreateRequest::SOURCE_NOT_SET;
+  ASSIGN_OR_RETURN(std::optional<tree::Group> group,
+                   FindEarlier(host.journal, request.request_id(), tree::Group::CREATE,
+                               has_source ? DigestOf(request) : 0));
+  FolderDigest folder;
+  const Reader<v1::CreateRequest> read_folder = [&](v1::CreateRequest& piece) {
+    if (!read(piece)) return false;
+    folder.Add(piece.chunk());
+    return true;
+  };
+  if (group && has_source && group->folder_digest() != 0) {
+    for (v1::CreateRequest piece; read_folder(piece);) continue;
+    if (call.abandoned()) return absl::CancelledError("the client has gone");
+  } else if (!group) {
     const auto slot = host.creates.Take();
     const Storage::Hold hold = host.storage.TakeHold();
-    ASSIGN_OR_RETURN(const tree::Environment from, SourceOf(host, request, read, progress, call));
+    ASSIGN_OR_RETURN(const tree::Environment from,
+                     SourceOf(host, request, read_folder, progress, call));
     if (call.abandoned()) return absl::CancelledError("the client has gone");
-    const auto start = [&host, request, from] { return StartRoot(host, request, from); };
+    const auto start = [&host, request, from, digest = folder.Finish()] {
+      return StartRoot(host, request, from, digest);
+    };
     ASSIGN_OR_RETURN(group, WhileJournalAnswers(host.journal, start));
   }
-  if (!group->parent_id().empty() || group->members_size() != 1) {
-    return RequestIdReused(request.request_id());
+  if (!tree::DigestsMatch(group->folder_digest(), folder.Finish())) {
+    return tree::RequestIdReused(request.request_id());
   }
   v1::CreateReply reply;
   *reply.mutable_cluster() =

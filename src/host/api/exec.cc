@@ -5,6 +5,7 @@
 
 #include "base/fault_point.h"
 #include "host/api/api.h"
+#include "host/api/request_ids.h"
 #include "host/api/tasks.h"
 #include "host/loop/errors.h"
 
@@ -156,9 +157,9 @@ absl::StatusOr<v1::ExecReply> Exec(Host& host, const v1::ExecRequest& request, C
   ASSIGN_OR_RETURN(const size_t all_places, CountPlaces(host, request, places));
   ASSIGN_OR_RETURN(const Input::Start start, StartOf(request, all_places));
   if (call.abandoned()) return absl::CancelledError("the client has gone");
-  ASSIGN_OR_RETURN(
-      std::vector<absl::StatusOr<TaskPtr>> tasks,
-      StartOnce(host, request.request_id(), places, start, Deadline(request.deadline(), call)));
+  ASSIGN_OR_RETURN(std::vector<absl::StatusOr<TaskPtr>> tasks,
+                   StartOnce(host, request.request_id(), DigestOf(request), places, start,
+                             Deadline(request.deadline(), call)));
   RETURN_IF_ERROR(AwaitEnds(places, tasks, call));
   FaultPoint("command.ended");
   RETURN_IF_ERROR(ConfirmThoseLeft(host, places, tasks));

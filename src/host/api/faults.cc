@@ -5,6 +5,7 @@
 
 #include "cluster/port.h"
 #include "host/api/api.h"
+#include "host/api/request_ids.h"
 #include "host/api/views.h"
 #include "host/loop/errors.h"
 
@@ -127,7 +128,7 @@ absl::StatusOr<v1::InjectReply> Inject(Host& host, const v1::InjectRequest& requ
     deliveries.push_back({cluster, request.request_id(), std::move(input)});
   }
   ASSIGN_OR_RETURN(const std::vector<absl::Status> taken,
-                   host.recorder.Give(std::move(deliveries)));
+                   host.recorder.Give(std::move(deliveries), DigestOf(request)));
   for (const absl::Status& status : taken) RETURN_IF_ERROR(status);
   RETURN_IF_ERROR(host.recorder.Confirm(clusters));
   return v1::InjectReply();

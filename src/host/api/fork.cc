@@ -5,6 +5,7 @@
 #include "host/api/api.h"
 #include "host/api/past.h"
 #include "host/api/pending_group.h"
+#include "host/api/request_ids.h"
 #include "host/api/views.h"
 #include "host/loop/errors.h"
 
@@ -39,7 +40,8 @@ absl::StatusOr<v1::ForkReply> ForkOnce(Host& host, const v1::ForkRequest& reques
   }
 
   const tree::ForkRequest record{request.request_id(), parent->id(), cut.position,
-                                 children.members(),   settings,     cut.taken.frames_in_flight()};
+                                 children.members(),   settings,     cut.taken.frames_in_flight(),
+                                 DigestOf(request)};
   ASSIGN_OR_RETURN(const tree::Group group, Blocking([&] { return host.journal.Fork(record); }));
   FaultPoint("fork.recorded");
 
@@ -64,9 +66,10 @@ absl::StatusOr<v1::ForkReply> Fork(Host& host, const v1::ForkRequest& request) {
   RETURN_IF_ERROR(CheckRequestId(request.request_id()));
 
   const auto turn = host.requests.Take(request.request_id());
-  if (const std::optional<tree::Group> earlier = FindRequest(host.journal, request.request_id())) {
-    return DescribeFork(host.journal, request, *earlier);
-  }
+  ASSIGN_OR_RETURN(
+      const std::optional<tree::Group> earlier,
+      FindEarlier(host.journal, request.request_id(), tree::Group::FORK, DigestOf(request)));
+  if (earlier) return DescribeFork(host.journal, request, *earlier);
   absl::StatusOr<v1::ForkReply> reply = ForkOnce(host, request);
   // A checkpoint of the parent overtook the cut, and the history before it may be gone.
   if (absl::IsAborted(reply.status())) reply = ForkOnce(host, request);

@@ -2,6 +2,7 @@
 
 #include "base/fault_point.h"
 #include "host/api/api.h"
+#include "host/api/request_ids.h"
 #include "host/api/views.h"
 #include "host/loop/errors.h"
 
@@ -32,7 +33,8 @@ void Edit(tree::Settings& settings, const v1::UpdateRequest& request) {
 absl::Status Record(Host& host, std::span<const tree::ClusterId> ids,
                     const v1::UpdateRequest& request) {
   const auto edit = [&](tree::Settings& settings) { Edit(settings, request); };
-  return Blocking([&] { return host.journal.Update(ids, edit, request.request_id()); });
+  return Blocking(
+      [&] { return host.journal.Update(ids, edit, request.request_id(), DigestOf(request)); });
 }
 
 // Has each owner take one step of a pause or a resumption, all at once.
@@ -55,8 +57,11 @@ absl::Status AskOwners(Host& host, std::span<const tree::ClusterId> ids, bool pa
 // journal must have. They go last too, to follow the journal, whatever came of the request.
 absl::Status PauseOrResume(Host& host, std::vector<tree::ClusterId> ids,
                            const v1::UpdateRequest& request) {
+  ASSIGN_OR_RETURN(
+      const std::optional<tree::Group> earlier,
+      FindEarlier(host.journal, request.request_id(), tree::Group::UPDATE, DigestOf(request)));
   absl::Status status;
-  if (!FindRequest(host.journal, request.request_id())) {
+  if (!earlier) {
     status = AskOwners(host, ids, request.paused(), &PeerStub::AsyncPreparePause, PreparePause);
     FaultPoint("fleet.pause_prepared");
     if (status.ok()) status = Record(host, ids, request);
@@ -139,7 +144,8 @@ absl::StatusOr<v1::PruneReply> Prune(Host& host, const v1::PruneRequest& request
   const tree::Journal::PruneOptions how{.force = request.force(),
                                         .recursive = request.recursive(),
                                         .missing_ok = request.missing_ok(),
-                                        .request_id = request.request_id()};
+                                        .request_id = request.request_id(),
+                                        .request_digest = DigestOf(request)};
   FaultPoint("prune.received");
   RETURN_IF_ERROR(how.recursive ? host.router.CatchUp() : host.router.CatchUpUnlessOwn(ids));
   ASSIGN_OR_RETURN(const std::vector<tree::ClusterId> pruned,

@@ -4,6 +4,7 @@
 #include <csignal>
 
 #include "host/api/api.h"
+#include "host/api/request_ids.h"
 #include "host/api/tasks.h"
 #include "host/api/views.h"
 #include "host/loop/errors.h"
@@ -140,7 +141,7 @@ absl::Status SignalAndResize(Host& host, const Place& place, const TaskRecord& t
     input.mutable_resize()->mutable_size()->set_rows(request.rows());
     input.mutable_resize()->mutable_size()->set_columns(request.columns());
     const std::string key = request.request_id().empty() ? "" : request.request_id() + "/resize";
-    RETURN_IF_ERROR(host.recorder.Give(place.cluster, key, std::move(input)));
+    RETURN_IF_ERROR(host.recorder.Give(place.cluster, key, std::move(input), DigestOf(request)));
   }
   if (request.signal() == 0 || task.has_ended()) return absl::OkStatus();
   Input input = InputFor(task);
@@ -150,7 +151,8 @@ absl::Status SignalAndResize(Host& host, const Place& place, const TaskRecord& t
     input.mutable_signal()->set_command(task.command());
     input.mutable_signal()->set_signal(request.signal());
   }
-  return host.recorder.Give(place.cluster, request.request_id(), std::move(input));
+  return host.recorder.Give(place.cluster, request.request_id(), std::move(input),
+                            DigestOf(request));
 }
 
 // What a task has output, seen from a client's offsets.
@@ -205,8 +207,9 @@ absl::StatusOr<v1::StartReply> Start(Host& host, const v1::StartRequest& request
   start.set_attached(request.attached());
   start.set_more_input(!start.has_read_file());
   start.set_output_bytes(TaskLog::kWindowBytes);
-  ASSIGN_OR_RETURN(const auto tasks, StartOnce(host, request.request_id(), {&place, 1}, start,
-                                               Deadline(request.deadline(), call)));
+  ASSIGN_OR_RETURN(const auto tasks,
+                   StartOnce(host, request.request_id(), DigestOf(request), {&place, 1}, start,
+                             Deadline(request.deadline(), call)));
   RETURN_IF_ERROR(host.recorder.Confirm(place.cluster));
   ASSIGN_OR_RETURN(const TaskPtr task, tasks[0]);
 

@@ -6,6 +6,7 @@
 
 #include "base/size.h"
 #include "cluster/shape.h"
+#include "host/api/request_ids.h"
 #include "host/api/views.h"
 #include "host/loop/errors.h"
 
@@ -138,11 +139,9 @@ absl::StatusOr<Input::Start> StartOf(const v1::Task& task) {
   }
 }
 
-absl::StatusOr<std::vector<absl::StatusOr<TaskPtr>>> StartOnce(Host& host,
-                                                               const std::string& request_id,
-                                                               std::span<const Place> places,
-                                                               const Input::Start& start,
-                                                               const Deadline& deadline) {
+absl::StatusOr<std::vector<absl::StatusOr<TaskPtr>>> StartOnce(
+    Host& host, const std::string& request_id, uint64_t request_digest,
+    std::span<const Place> places, const Input::Start& start, const Deadline& deadline) {
   RETURN_IF_ERROR(CheckRequestId(request_id));
   if (deadline.passed()) {
     RETURN_IF_ERROR(CancelWork(host, ClustersOf(places), request_id, deadline.cancellation()));
@@ -166,7 +165,7 @@ absl::StatusOr<std::vector<absl::StatusOr<TaskPtr>>> StartOnce(Host& host,
     deliveries.push_back({place.cluster, keys.back(), std::move(input)});
   }
   ASSIGN_OR_RETURN(const std::vector<absl::Status> taken,
-                   host.recorder.Give(std::move(deliveries)));
+                   host.recorder.Give(std::move(deliveries), request_digest));
 
   std::vector<absl::StatusOr<TaskPtr>> tasks;
   for (size_t place = 0, given = 0; place < places.size(); ++place) {

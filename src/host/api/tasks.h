@@ -32,11 +32,9 @@ absl::StatusOr<Input::Start> StartOf(const v1::Task& task);
 // there is none. It is an error, and nothing starts, if a cluster is paused. Those that are still
 // running at the deadline are cancelled then, whether or not a call waits for them.
 using TaskPtr = std::shared_ptr<TaskLog::Task>;
-absl::StatusOr<std::vector<absl::StatusOr<TaskPtr>>> StartOnce(Host& host,
-                                                               const std::string& request_id,
-                                                               std::span<const Place> places,
-                                                               const Input::Start& start,
-                                                               const Deadline& deadline);
+absl::StatusOr<std::vector<absl::StatusOr<TaskPtr>>> StartOnce(
+    Host& host, const std::string& request_id, uint64_t request_digest,
+    std::span<const Place> places, const Input::Start& start, const Deadline& deadline);
 
 // The tasks that a request has started in a cluster, and that are still known.
 std::vector<TaskPtr> TasksOf(Resident& cluster, const std::string& request_id);

@@ -18,26 +18,6 @@ void SetTimeToLive(tree::Settings& settings, uint64_t ttl_us) {
   settings.clear_due_ms();
 }
 
-absl::Status CheckRequestId(const std::string& request_id) {
-  if (request_id.size() <= tree::kMaxRequestIdBytes) return absl::OkStatus();
-  return Refuse(v1::Error::INVALID_REQUEST, "the request id has {} bytes, and the limit is {}",
-                request_id.size(), tree::kMaxRequestIdBytes);
-}
-
-absl::Status RequestIdReused(const std::string& request_id) {
-  return Refuse(v1::Error::INVALID_REQUEST,
-                "the request id '{}' was used for a different request. Choose a new one",
-                request_id);
-}
-
-std::optional<tree::Group> FindRequest(const tree::Journal& journal,
-                                       const std::string& request_id) {
-  return journal.Read([&](const tree::Tree& tree) -> std::optional<tree::Group> {
-    const tree::Group* group = request_id.empty() ? nullptr : tree.FindRequest(request_id);
-    return group == nullptr ? std::nullopt : std::optional(*group);
-  });
-}
-
 absl::StatusOr<tree::Settings> SettingsFrom(const v1::Settings& settings,
                                             const tree::Node* parent) {
   constexpr GuestDuration kDefaultHistory = std::chrono::minutes(10);
@@ -119,7 +99,7 @@ absl::StatusOr<v1::ForkReply> DescribeFork(const tree::Journal& journal,
                                            const tree::Group& group) {
   if (group.parent_id() != request.cluster() ||
       std::cmp_not_equal(group.members_size(), request.count())) {
-    return RequestIdReused(request.request_id());
+    return tree::RequestIdReused(request.request_id());
   }
   v1::ForkReply reply;
   *reply.mutable_cut() = Describe(group.cut());

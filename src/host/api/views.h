@@ -1,7 +1,5 @@
 #pragma once
 
-#include <optional>
-
 #include "coppice/v1/coppice.pb.h"
 #include "host/fleet/seating.h"
 #include "tree/journal.h"
@@ -11,11 +9,6 @@ namespace coppice::api {
 
 // Zero means never.
 void SetTimeToLive(tree::Settings& settings, uint64_t ttl_us);
-
-absl::Status CheckRequestId(const std::string& request_id);
-absl::Status RequestIdReused(const std::string& request_id);
-// What an earlier request with this id recorded.
-std::optional<tree::Group> FindRequest(const tree::Journal& journal, const std::string& request_id);
 
 absl::StatusOr<tree::Settings> SettingsFrom(const v1::Settings& settings,
                                             const tree::Node* parent = nullptr);

@@ -16,8 +16,15 @@ bool IsLarge(const Recorder::Delivery& delivery) {
 
 }  // namespace
 
-absl::StatusOr<std::vector<absl::Status>> Recorder::Give(std::vector<Delivery> deliveries) {
+absl::StatusOr<std::vector<absl::Status>> Recorder::Give(std::vector<Delivery> deliveries,
+                                                         uint64_t request_digest) {
   RETURN_IF_ERROR(journal_.Health());
+  for (const Delivery& delivery : deliveries) {
+    const RequestRecord* first = delivery.to->tasks().FindRequest(delivery.request_id);
+    if (first != nullptr && !tree::DigestsMatch(first->request_digest(), request_digest)) {
+      return tree::RequestIdReused(delivery.request_id);
+    }
+  }
   // Every store's collector syncs this journal, so it is enough to hold on until they are appended.
   std::optional<Storage::Hold> hold;
   if (std::ranges::any_of(deliveries, IsLarge)) hold.emplace(storage_.TakeHold());
@@ -36,7 +43,8 @@ absl::StatusOr<std::vector<absl::Status>> Recorder::Give(std::vector<Delivery> d
   for (size_t i = 0; i < deliveries.size(); ++i) {
     auto& [to, request_id, input] = deliveries[i];
     if (to->tasks().FindRequest(request_id) != nullptr) continue;
-    receipts[i] = to->Offer(request_id, std::move(input), blobs[i], *request.mutable_submit());
+    receipts[i] = to->Offer(request_id, std::move(input), blobs[i], *request.mutable_submit(),
+                            request_digest);
     if (to->status().ok()) engine = to->engine();
   }
   if (engine != nullptr) engine->Tell(std::move(request));
@@ -50,10 +58,12 @@ absl::StatusOr<std::vector<absl::Status>> Recorder::Give(std::vector<Delivery> d
   return outcomes;
 }
 
-absl::Status Recorder::Give(const ResidentPtr& to, const std::string& request_id, Input input) {
+absl::Status Recorder::Give(const ResidentPtr& to, const std::string& request_id, Input input,
+                            uint64_t request_digest) {
   std::vector<Delivery> deliveries;
   deliveries.push_back({to, request_id, std::move(input)});
-  ASSIGN_OR_RETURN(const std::vector<absl::Status> outcomes, Give(std::move(deliveries)));
+  ASSIGN_OR_RETURN(const std::vector<absl::Status> outcomes,
+                   Give(std::move(deliveries), request_digest));
   return outcomes[0];
 }
 

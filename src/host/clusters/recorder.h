@@ -23,10 +23,13 @@ class Recorder {
       : journal_(journal), storage_(storage), replicator_(replicator) {}
 
   // Gives each input to its cluster, unless that has had its request id before. Returns, for each,
-  // whether the cluster took it. The caller must hold the request's turn.
-  absl::StatusOr<std::vector<absl::Status>> Give(std::vector<Delivery> deliveries);
+  // whether the cluster took it. The caller must hold the request's turn. If a cluster has had an
+  // id with another digest, that refuses them all.
+  absl::StatusOr<std::vector<absl::Status>> Give(std::vector<Delivery> deliveries,
+                                                 uint64_t request_digest = 0);
   // The same for one cluster, and any refusal is the result.
-  absl::Status Give(const ResidentPtr& to, const std::string& request_id, Input input);
+  absl::Status Give(const ResidentPtr& to, const std::string& request_id, Input input,
+                    uint64_t request_digest = 0);
 
   // Waits until the clusters' inputs so far, and the instants that they have reached, are durable.
   absl::Status Confirm(std::span<const ResidentPtr> clusters);

@@ -300,7 +300,8 @@ absl::Status Replayer::RunTo(Resident& cluster, std::span<const tree::Input> inp
     for (size_t bytes = 0; !rest.empty() && bytes < kMaxPartBytes; rest = rest.subspan(1)) {
       const tree::Input& record = rest.front();
       ASSIGN_OR_RETURN(Input input, FetchInput(storage_, record));
-      if (!manner.quiet()) cluster.tasks().Note(record.request_id(), input);
+      if (!manner.quiet())
+        cluster.tasks().Note(record.request_id(), input, record.request_digest());
       bytes += input.ByteSizeLong();
       *replay.add_inputs() = WithoutHostFields(std::move(input));
       replay.mutable_until()->set_instant_ns(record.instant_ns());

@@ -59,7 +59,7 @@ absl::StatusOr<engine::Reply> Resident::Call(
 }
 
 Resident::Receipt Resident::Offer(std::string request_id, Input input, std::string blob,
-                                  engine::Submit& submit) {
+                                  engine::Submit& submit, uint64_t request_digest) {
   auto receipt = std::make_shared<std::optional<absl::Status>>();
   if (!status_.ok()) {
     *receipt = status_;
@@ -71,7 +71,8 @@ Resident::Receipt Resident::Offer(std::string request_id, Input input, std::stri
   engine::Submit::Tagged& tagged = *submit.mutable_batches()->rbegin()->add_inputs();
   tagged.set_tag(engine_->NewId());
   *tagged.mutable_input() = WithoutHostFields(input);
-  offered_[tagged.tag()] = {std::move(request_id), std::move(input), std::move(blob), receipt};
+  offered_[tagged.tag()] = {std::move(request_id), std::move(input), std::move(blob), receipt,
+                            request_digest};
   return receipt;
 }
 
@@ -96,12 +97,13 @@ void Resident::OnEvent(engine::Event& event) {
 }
 
 void Resident::Record(Offered& offered) {
-  tasks_.Note(offered.request_id, offered.input);
+  tasks_.Note(offered.request_id, offered.input, offered.request_digest);
   if (journal_ != nullptr) {
     FaultPoint("command.stamped");
     if (BugPlanted("host.forget_request_id")) offered.request_id.clear();
-    const absl::Status appended =
-        journal_->Append(id_, ToRecord(offered.request_id, offered.input, offered.blob));
+    tree::Input record = ToRecord(offered.request_id, offered.input, offered.blob);
+    record.set_request_digest(offered.request_digest);
+    const absl::Status appended = journal_->Append(id_, std::move(record));
     // The cluster has had an input that its history lacks, so nothing more may come of it.
     if (!appended.ok()) End(appended);
   }

@@ -55,7 +55,8 @@ class Resident {
 
   // Adds an input to a request that the caller then sends. `blob` is its hash, if it is in the
   // store.
-  Receipt Offer(std::string request_id, Input input, std::string blob, engine::Submit& submit);
+  Receipt Offer(std::string request_id, Input input, std::string blob, engine::Submit& submit,
+                uint64_t request_digest = 0);
 
   // The latest point that it is known to have reached. All the inputs up to it have been appended.
   const tree::Position& position() const { return position_; }
@@ -69,6 +70,7 @@ class Resident {
     Input input;
     std::string blob;
     std::shared_ptr<std::optional<absl::Status>> receipt;
+    uint64_t request_digest = 0;
   };
 
   void OnEvent(engine::Event& event);

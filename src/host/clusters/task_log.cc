@@ -72,11 +72,12 @@ TaskLog::Snapshot TaskLog::Snap() const {
   return snapshot;
 }
 
-void TaskLog::Note(const std::string& request_id, const Input& input) {
+void TaskLog::Note(const std::string& request_id, const Input& input, uint64_t request_digest) {
   if (!request_id.empty()) {
     Request& request = entries_->requests[request_id];
     request.record.set_instant_ns(input.instant_ns());
     request.record.set_machine(input.machine());
+    request.record.set_request_digest(request_digest);
     if (input.mark().has_cancellation()) {
       *request.record.mutable_cancellation() = input.mark().cancellation();
     }

@@ -71,7 +71,7 @@ class TaskLog {
   Snapshot Snap() const;
 
   // A stamped input may be noted any time before the outputs that follow it.
-  void Note(const std::string& request_id, const Input& input);
+  void Note(const std::string& request_id, const Input& input, uint64_t request_digest = 0);
   void Note(Output& output);
 
   // Null if unknown. A task is not forgotten while someone holds it.

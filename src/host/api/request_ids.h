@@ -1,0 +1,52 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "host/host.h"
+#include "host/loop/rpc_server.h"
+
+// Tells a retry, which gets the first answer, from a different request under the same id, which is
+// refused. Whatever records a request records its digest too. A request that changes the tree is
+// recorded in the tree, which every host sees. One that gives inputs is recorded by its clusters
+// alone, so its id is first claimed in the tree.
+namespace coppice::api {
+
+// A client that draws an id at random for one request says so with this prefix. Such an id cannot
+// collide, and is spared the claim, which costs a write to etcd.
+inline constexpr std::string_view kRandomIdPrefix = "random:";
+
+absl::Status CheckRequestId(const std::string& request_id);
+
+// A hash of the request's type and arguments, which is never zero. It leaves out what may differ
+// between retries: deadlines, the order of clusters, and, for a request that hosts split among
+// themselves, the clusters too. Digests are stored, so that of a given request must never change.
+uint64_t DigestOf(const google::protobuf::Message& request);
+
+// What an earlier request with this id recorded in the tree. An error if that was a different one.
+absl::StatusOr<std::optional<tree::Group>> FindEarlier(const tree::Journal& journal,
+                                                       const std::string& request_id,
+                                                       tree::Group::Kind kind, uint64_t digest);
+
+// The host that a client calls does this, before the request goes to any owner.
+absl::Status ClaimRequestId(Host& host, const v1::ExecRequest& request);
+absl::Status ClaimRequestId(Host& host, const v1::StartRequest& request);
+absl::Status ClaimRequestId(Host& host, const v1::SendRequest& request);
+absl::Status ClaimRequestId(Host& host, const v1::AdvanceRequest& request);
+absl::Status ClaimRequestId(Host& host, const v1::InjectRequest& request);
+
+// Tells apart uploaded folders that have the same name: by the names and sizes of their files, and
+// the contents of the small ones, which include environment.toml and an export's clocks. It does
+// not depend on the order of the files, nor on how they are cut into chunks.
+class FolderDigest {
+ public:
+  void Add(const v1::FileChunk& chunk);
+  uint64_t Finish();
+
+ private:
+  std::string file_;  // The current file's path and size. Empty between files.
+  std::string contents_;
+  uint64_t sum_ = 0;
+};
+
+}  // namespace coppice::api

@@ -1,0 +1,48 @@
+#include "host/api/request_ids.h"
+
+#include <google/protobuf/text_format.h>
+#include <gtest/gtest.h>
+
+namespace coppice::api {
+namespace {
+
+template <typename Message>
+Message Parse(const std::string& text) {
+  Message message;
+  EXPECT_TRUE(google::protobuf::TextFormat::ParseFromString(text, &message));
+  return message;
+}
+
+// If these changed, an upgrade would refuse the retries of requests from before it.
+TEST(RequestDigest, NeverChanges) {
+  EXPECT_EQ(DigestOf(Parse<v1::ExecRequest>(R"(
+      task { command { argv: "env" env { key: "B" value: "2" } env { key: "A" value: "1" } } }
+      stdin: "text" max_output_bytes: 100)")),
+            16554797371765458169U);
+  EXPECT_EQ(DigestOf(Parse<v1::UpdateRequest>("clusters: ['b', 'a'] paused: false")),
+            9969509723279439836U);
+}
+
+TEST(RequestDigest, TellsClustersApartOnlyWhereARequestCannotBeSplit) {
+  const auto prune = [](const char* text) { return DigestOf(Parse<v1::PruneRequest>(text)); };
+  EXPECT_EQ(prune("clusters: ['a', 'b']"), prune("clusters: ['b', 'a']"));
+  EXPECT_NE(prune("clusters: ['a', 'b']"), prune("clusters: 'a'"));
+  EXPECT_EQ(DigestOf(Parse<v1::AdvanceRequest>("clusters: ['a', 'b']")),
+            DigestOf(Parse<v1::AdvanceRequest>("clusters: 'a'")));
+  EXPECT_NE(DigestOf(v1::AdvanceRequest()), DigestOf(v1::InjectRequest()));
+}
+
+TEST(FolderDigest, DependsOnContentsAndNotOnChunks) {
+  const auto digest = [](std::initializer_list<const char*> chunks) {
+    FolderDigest folder;
+    for (const char* chunk : chunks) folder.Add(Parse<v1::FileChunk>(chunk));
+    return folder.Finish();
+  };
+  const uint64_t whole = digest({"path: 'a' file_bytes: 3 data: 'x\\0z'", "path: 'b'"});
+  EXPECT_EQ(whole, digest({"path: 'b'", "path: 'a' file_bytes: 3 data: 'x'",
+                           "path: 'a' file_bytes: 3 offset: 2 data: 'z'"}));
+  EXPECT_NE(whole, digest({"path: 'a' file_bytes: 3 data: 'xyz'", "path: 'b'"}));
+}
+
+}  // namespace
+}  // namespace coppice::api
