@@ -230,7 +230,8 @@ def test_a_retry_gets_the_first_answer_from_whichever_host(fleet, at, base):
     with ThreadPoolExecutor() as threads:
         replies = list(threads.map(lambda h: exec_at(at[h], groups[0], script, "exec"), HOSTS))
     assert [result.stdout for reply in replies for result in reply] == [b"once\n"] * 9
-    assert [r.stdout for r in groups[0].exec(script, "m0", request_id="exec")] == ["once\n"] * 3
+    again = groups[0].exec(script, "m0", timeout=60, request_id="exec")
+    assert [result.stdout for result in again] == ["once\n"] * 3
 
     pruned = [group.prune(request_id="prune") for group in groups]
     assert pruned == [[cluster.id for cluster in groups[0]]] * 3

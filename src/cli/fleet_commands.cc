@@ -194,9 +194,12 @@ struct Events {
     return client.Retry([&](Stub& stub, grpc::ClientContext& context) {
       v1::EventsRequest request;
       request.set_after_revision(revision);
+      request.set_with_start(true);
       const auto stream = stub.Events(&context, request);
-      for (v1::Event event; count > 0 && stream->Read(&event); --count) {
+      for (v1::Event event; count > 0 && stream->Read(&event);) {
         revision = event.revision();
+        if (event.kind() == "start") continue;
+        --count;
         invocation.Report(ToJson(event), Describe(event));
       }
       if (count == 0) context.TryCancel();

@@ -88,6 +88,11 @@ absl::StatusOr<std::unique_ptr<tree::Journal>> OpenJournal(const HostOptions& op
       if (host != nullptr) host->OnChanges(changes);
     });
   };
+  journal.on_gap = [&host](int64_t revision) {
+    Post([&host, revision] {
+      if (host != nullptr) host->events.AddGap(revision);
+    });
+  };
   journal.on_deposed = [&daemon] { Post([&daemon] { Spawn([&daemon] { OnDeposed(daemon); }); }); };
   absl::StatusOr<std::unique_ptr<tree::Journal>> opened = tree::Journal::Open(journal);
   if (absl::IsUnavailable(opened.status())) {

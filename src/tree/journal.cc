@@ -44,7 +44,8 @@ struct Journal::Parts {
     RETURN_IF_ERROR(CheckNotRolledBack(etcd, options.witnessed_revision));
     // Registering comes first: once it has moved the fence, what we load can no longer change.
     ASSIGN_OR_RETURN(registration, Registration::Claim(etcd, options.host, options.lease));
-    ASSIGN_OR_RETURN(mirror, Mirror::Open(etcd, std::bind_front(&Parts::OnChange, this)));
+    ASSIGN_OR_RETURN(mirror,
+                     Mirror::Open(etcd, std::bind_front(&Parts::OnChange, this), options.on_gap));
     logs.emplace(etcd, *mirror, name());
     RETURN_IF_ERROR(logs->Load());
     started = true;

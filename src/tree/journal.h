@@ -43,6 +43,9 @@ struct JournalOptions {
   // These run on the journal's threads, and may read the journal but not write to it.
   // Some host changed nodes. A transaction's changes all come in one call.
   std::function<void(std::vector<NodeChange> changes)> on_change;
+  // The tree was loaded afresh at this revision, since etcd had compacted the changes that led to
+  // it. The next on_change tells only of their net effect, in no order.
+  std::function<void(int64_t revision)> on_gap;
   // Another process took this host's name or clusters. Every write now fails: drop all clusters.
   std::function<void()> on_deposed;
 };

@@ -13,10 +13,11 @@ using namespace std::chrono_literals;
 
 constexpr auto kRetryEvery = 50ms;
 
-absl::StatusOr<std::unique_ptr<Mirror>> Mirror::Open(Etcd& etcd, OnChange on_change) {
+absl::StatusOr<std::unique_ptr<Mirror>> Mirror::Open(Etcd& etcd, OnChange on_change, OnGap on_gap) {
   std::unique_ptr<Mirror> mirror(new Mirror(etcd));
   RETURN_IF_ERROR(mirror->Load());
   mirror->on_change_ = std::move(on_change);
+  mirror->on_gap_ = std::move(on_gap);
   mirror->thread_ = std::jthread(std::bind_front(&Mirror::Run, mirror.get()));
   return mirror;
 }
@@ -80,8 +81,10 @@ absl::Status Mirror::Load() {
   ASSIGN_OR_RETURN(const auto snapshot, etcd_.Read(KeyRange::Under(keys::kMirrored)));
   std::unordered_set<std::string_view> present;
   for (const KeyValue& record : snapshot.records) present.insert(record.key());
+  bool has_changed = false;
   {
     Lock lock(mutex_);
+    const int64_t last_change = tree_.RevisionOf(keys::kChanged);
     std::vector<KeyValue> gone;
     for (const auto& [key, revision] : tree_.revisions()) {
       if (!present.contains(key)) gone.emplace_back().set_key(key);
@@ -91,7 +94,9 @@ absl::Status Mirror::Load() {
       if (tree_.RevisionOf(record.key()) != record.mod_revision()) Apply(record, false);
     }
     revision_ = snapshot.revision;
+    has_changed = tree_.RevisionOf(keys::kChanged) != last_change;
   }
+  if (has_changed && on_gap_) on_gap_(snapshot.revision);
   Announce();
   return absl::OkStatus();
 }

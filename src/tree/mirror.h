@@ -16,9 +16,11 @@ namespace coppice::tree {
 class Mirror {
  public:
   using OnChange = std::function<void(std::vector<NodeChange> changes)>;
+  using OnGap = std::function<void(int64_t revision)>;
 
   // Loads the tree. `on_change` is called for later changes, in order and with no lock held.
-  static absl::StatusOr<std::unique_ptr<Mirror>> Open(Etcd& etcd, OnChange on_change);
+  // `on_gap` is as in JournalOptions.
+  static absl::StatusOr<std::unique_ptr<Mirror>> Open(Etcd& etcd, OnChange on_change, OnGap on_gap);
 
   Mutex& mutex() const { return mutex_; }
   const Tree& tree() const { return tree_; }  // Requires mutex().
@@ -48,6 +50,7 @@ class Mirror {
 
   Etcd& etcd_;
   OnChange on_change_;
+  OnGap on_gap_;
   std::vector<NodeChange> unannounced_;  // Only the thread touches it.
 
   mutable Mutex mutex_;

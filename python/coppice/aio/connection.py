@@ -195,11 +195,13 @@ class Connection:
         while True:
             await self.call("Hosts", api.HostsRequest(this_host_only=True), api.HostsReply)
             channel = self._channel(self._choose(self._last_answered))
-            stream = channel.methods["Events"](api.EventsRequest(after_revision=after_revision))
+            request = api.EventsRequest(after_revision=after_revision, with_start=True)
+            stream = channel.methods["Events"](request)
             try:
                 async for event in stream:
                     after_revision = event.revision
-                    yield event
+                    if event.kind != "start":
+                        yield event
             except grpc.RpcError as call:
                 if not isinstance(error := errors.from_call(call), errors.Unavailable):
                     raise error from None

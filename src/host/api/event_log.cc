@@ -10,6 +10,8 @@ namespace {
 
 constexpr size_t kMaxEvents = 4096;
 constexpr int kPlaceBits = 12;
+// No transaction changes so many nodes. The places above are left for events that Add makes.
+constexpr uint64_t kLastPlaceOfAChange = 3072;
 
 std::string WhatChanged(const tree::Settings& before, const tree::Settings& after) {
   if (before.quarantined().empty() != after.quarantined().empty()) {
@@ -27,6 +29,9 @@ uint64_t Before(int64_t journal_revision) {
   return static_cast<uint64_t>(journal_revision) << kPlaceBits;
 }
 
+// No event of this transaction, at any host, is numbered later.
+uint64_t After(int64_t journal_revision) { return Before(journal_revision) + kLastPlaceOfAChange; }
+
 v1::Event Missed(uint64_t revision) {
   v1::Event event;
   event.set_revision(revision);
@@ -39,10 +44,28 @@ v1::Event Missed(uint64_t revision) {
 }  // namespace
 
 EventLog::EventLog(int64_t journal_revision)
-    : began_at_(journal_revision), revision_(Before(journal_revision)), forgotten_(revision_) {}
+    : skip_through_(journal_revision), revision_(After(journal_revision)), forgotten_(revision_) {}
+
+void EventLog::AddGap(int64_t journal_revision) {
+  if (journal_revision <= skip_through_) return;
+  skip_through_ = journal_revision;
+  revision_ = After(journal_revision);
+  Push(Missed(revision_));
+  Publish();
+}
+
+void EventLog::Push(v1::Event event) {
+  if (events_.size() == kMaxEvents) {
+    forgotten_ = events_.front().revision();
+    events_.pop_front();
+  }
+  events_.push_back(std::move(event));
+}
 
 void EventLog::Add(std::string kind, const tree::ClusterId& cluster, const std::string& host,
                    std::string detail) {
+  // With the next transaction's number, it would hide that one's first event at another host.
+  if ((revision_ + 1) >> kPlaceBits != revision_ >> kPlaceBits) return;
   Gather(std::move(kind), cluster, host, std::move(detail));
   Publish();
 }
@@ -61,16 +84,13 @@ void EventLog::Gather(std::string kind, const tree::ClusterId& cluster, const st
                       std::string detail) {
   if (!last_is_open_ || events_.back().kind() != kind || events_.back().detail() != detail ||
       events_.back().host() != host) {
-    if (events_.size() == kMaxEvents) {
-      forgotten_ = events_.front().revision();
-      events_.pop_front();
-    }
-    v1::Event& event = events_.emplace_back();
+    v1::Event event;
     event.set_revision(++revision_);
     event.set_time_us(tree::NowUnixMs() * 1000);
     event.set_kind(std::move(kind));
     event.set_host(host);
     event.set_detail(PrintableText(std::move(detail)));
+    Push(std::move(event));
   }
   if (!cluster.empty()) events_.back().add_clusters(cluster);
   last_is_open_ = true;
@@ -78,7 +98,7 @@ void EventLog::Gather(std::string kind, const tree::ClusterId& cluster, const st
 
 void EventLog::AddChange(const tree::NodeChange& change) {
   const auto& [before, after, journal_revision] = change;
-  if (journal_revision <= began_at_) return;
+  if (journal_revision <= skip_through_) return;
   if (Before(journal_revision) > revision_) {
     revision_ = Before(journal_revision);
     last_is_open_ = false;
@@ -102,6 +122,12 @@ void EventLog::AddChange(const tree::NodeChange& change) {
 absl::Status EventLog::Stream(const v1::EventsRequest& request, const Writer<v1::Event>& write,
                               Call& call) {
   uint64_t sent = request.after_revision() == 0 ? revision_ : request.after_revision();
+  if (request.after_revision() == 0 && request.with_start()) {
+    v1::Event start;
+    start.set_revision(sent);
+    start.set_kind("start");
+    if (!write(start)) return absl::OkStatus();
+  }
   const auto next = [&] {
     return std::ranges::upper_bound(events_, sent, {}, &v1::Event::revision);
   };

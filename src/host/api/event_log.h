@@ -18,6 +18,8 @@ class EventLog {
 
   // No transaction may be split between two calls, or hosts would number its events differently.
   void AddChanges(std::span<const tree::NodeChange> changes);
+  // The changes up to this revision of etcd's will not be heard of one by one.
+  void AddGap(int64_t journal_revision);
   // It counts as having happened just after the latest change.
   void Add(std::string kind, const tree::ClusterId& cluster, const std::string& host,
            std::string detail = "");
@@ -31,9 +33,10 @@ class EventLog {
   // Joins the last event if that is open and alike, and leaves it open.
   void Gather(std::string kind, const tree::ClusterId& cluster, const std::string& host,
               std::string detail = "");
+  void Push(v1::Event event);
   void Publish();
 
-  const int64_t began_at_;  // A revision of etcd's.
+  int64_t skip_through_;  // The revision of etcd's at the start, or at the latest gap.
   std::deque<v1::Event> events_;
   uint64_t revision_;
   uint64_t forgotten_;         // It has every event after this one.

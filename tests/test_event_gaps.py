@@ -1,0 +1,97 @@
+"""A stream of events tells of every change, or says that it has missed some."""
+
+import subprocess
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from itertools import count
+
+import grpc
+import pytest
+from outages import Wire, connect_to, etcd_addresses, etcdctl, joined, log_of
+from waiting import PATIENCE_S, eventually
+
+import coppice
+from coppice.fleet_folder import CHANNEL_OPTIONS, FleetFolder
+from coppice.local import LocalFleet
+
+
+@pytest.fixture
+def local() -> Iterator[LocalFleet]:
+    with LocalFleet("4GiB", threads=2) as local:
+        yield local
+
+
+def of_the_tree(events):
+    return (event for event in events if event.kind != "warning")
+
+
+def test_a_host_that_fell_behind_a_compaction_says_what_it_missed(local):
+    etcd = etcd_addresses(local.dir)
+    wire = Wire(etcd[0])
+    with (
+        local.connect() as fleet,
+        joined(local, "behind", [wire.address]),
+        connect_to(local, "behind", PATIENCE_S) as direct,
+    ):
+        base = fleet.create("minimal", paused=True, host="h0")
+        base.protect()
+        seen = next(event for event in direct.events(1) if event.detail == "protected")
+        wire.cut = {"requests", "replies"}
+        eventually(lambda: "Lost touch" in log_of(local, "behind"), "its watch has broken")
+        base.label({"first": "change"})
+        base.label({"second": "change"})
+        revision = etcdctl(local.dir, etcd, "put", "elsewhere", "1")["header"]["revision"]
+        tls = local.dir / "tls/etcd"
+        keys = [f"--cacert={tls}/ca.pem", f"--cert={tls}/cert.pem", f"--key={tls}/key.pem"]
+        subprocess.run(["etcdctl", *keys, f"--endpoints={etcd[0]}", "compact", str(revision)])
+        wire.cut = set()
+
+        events = of_the_tree(direct.events(seen.revision))
+        assert next(events).kind == "missed"
+        base.unprotect()
+        assert next(events).detail == "unprotected"
+    wire.close()
+
+
+@pytest.mark.parametrize("client", ["python", "command"])
+def test_a_stream_that_breaks_before_its_first_event_skips_nothing(local, fleet, tmp_path, client):
+    """The client calls a relay, which breaks the first stream just as the cluster is protected."""
+    base = fleet.create("minimal", paused=True)
+    folder = FleetFolder(local.dir)
+    host = grpc.secure_channel(folder.endpoints()[0], folder.credentials(), CHANNEL_OPTIONS)
+    streams = count()
+
+    def relay_events(request: bytes, context: grpc.ServicerContext) -> Iterator[bytes]:
+        events = host.unary_stream("/coppice.v1.Coppice/Events")(request, timeout=PATIENCE_S)
+        if next(streams) > 0:
+            time.sleep(0.5)  # For the host to see the call, which matters only if this test fails.
+            base.unprotect()
+            yield next(events)
+            return
+        if request:  # It asks where the stream starts.
+            yield next(events)
+        base.protect()
+        context.abort(grpc.StatusCode.UNAVAILABLE, "the connection broke")
+
+    handlers = {
+        "Hosts": grpc.unary_unary_rpc_method_handler(lambda *_: b""),
+        "Events": grpc.unary_stream_rpc_method_handler(relay_events),
+    }
+    relay = grpc.server(
+        ThreadPoolExecutor(), [grpc.method_handlers_generic_handler("coppice.v1.Coppice", handlers)]
+    )
+    key = [(local.dir / "tls/host" / name).read_bytes() for name in ("key.pem", "cert.pem")]
+    port = relay.add_secure_port("127.0.0.1:0", grpc.ssl_server_credentials([key]))
+    (tmp_path / "tls").symlink_to(local.dir / "tls")
+    (tmp_path / "endpoints").write_text(f"127.0.0.1:{port}")
+    relay.start()
+    try:
+        if client == "python":
+            with coppice.connect(tmp_path) as watcher:
+                assert next(watcher.events()).detail == "protected"
+        else:
+            assert local.json("events", "-n1", f"--dir={tmp_path}")["detail"] == "protected"
+    finally:
+        relay.stop(None)
+        host.close()
