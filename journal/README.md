@@ -62,6 +62,7 @@ Then take the part that you mean to change. Within each, later entries build on 
 - [The store](the-store.md) of checkpoints.
 - [Resuming etcd without a quorum](resuming-without-a-quorum.md), and
   [the two holes that it left](one-disk-left.md).
+- [Upgrades that keep exactness](machine-versions.md): a cluster keeps its machine version.
 - [An hour of faults](an-hour-of-faults.md) on real machines, and what it did not find.
 
 ## Many hosts

@@ -192,6 +192,36 @@ MUTANTS = {
         "secret.data(), 1) == 0",
         "test_web.py without_the_secret",
     ),
+    "slower-devices": Mutant(
+        "src/machine/devices/virtqueue.h",
+        "kRequestNs = 200",
+        "kRequestNs = 201",
+        "pinned_test Interpreter",
+    ),
+    "load-as-newest": Mutant(
+        "src/machine/state.cc",
+        "Registers{}, header.version}",
+        "Registers{}}",
+        "test_upgrade.py old_fleet_folder",
+    ),
+    "create-the-newest": Mutant(
+        "src/tree/versions.cc",
+        "std::min(version.value_or(UINT32_MAX),",
+        "std::max(version.value_or(0),",
+        "test_upgrade.py until_the_last",
+    ),
+    "place-on-old-hosts": Mutant(
+        "src/host/fleet/seating.cc",
+        "if (!tree::CanRun(host, tree::MachineVersionOf(wish.like))) continue;",
+        "",
+        "test_upgrade.py never_placed",
+    ),
+    "leave-them-stranded": Mutant(
+        "src/host/fleet/stranded.cc",
+        "if (moves.empty())",
+        "if (!held.empty() || moves.empty())",
+        "test_upgrade.py rolled_back",
+    ),
     "text-as-html": Mutant(
         "web/dom.js",
         "  element.append(...children.flat());",

@@ -144,7 +144,7 @@ std::string RunCluster(const Setting& setting, int members, GuestDuration window
 std::string RunToLimit(const Setting& setting, const std::string& overdo, GuestDuration duration,
                        int count = 1, size_t input_bytes = 0) {
   Pool pool;
-  Cluster cluster(PowerOnErratic(pool, setting, 2, 500us, "overdo=" + overdo), setting.code_cache);
+  Cluster cluster(PowerOnErratic(pool, setting, 3, 500us, "overdo=" + overdo), setting.code_cache);
   Transcript transcript;
   Input input;
   input.mutable_start()->mutable_run()->add_arguments("true");
@@ -164,7 +164,8 @@ void AddClusterDigests(const Setting& setting, Digests& digests) {
   digests["cluster/2-members"] = RunCluster(setting, 2, 30us);
   digests["cluster/3-members"] = RunCluster(setting, 3, 200us);
   digests["cluster/5-members"] = RunCluster(setting, 5, 200us);
-  digests["limit/agent-bytes"] = RunToLimit(setting, "agent", 3ms);
+  digests["limit/agent-bytes"] = RunToLimit(setting, "agent", 40ms);
+  digests["limit/bytes-to-agent"] = RunToLimit(setting, "listening", 5ms, 4, 1_MiB);
   digests["limit/commands"] = RunToLimit(setting, "console", 1ms, 1100);
   digests["limit/console"] = RunToLimit(setting, "console", 10ms);
   digests["limit/frame-bytes"] = RunToLimit(setting, "large-frames", 5ms);

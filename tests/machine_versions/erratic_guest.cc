@@ -1,11 +1,12 @@
 // Uses every device at random, and plays an agent that keeps to the protocol most of the time. All
 // that it receives, and when, goes into its choices, so any difference changes its whole future.
 
-#include <cstring>
+#include <linux/virtio_console.h>
 
 #include "cluster/testing/xorshift.h"
 #include "machine/testing/runtime/drivers.h"
 #include "machine/testing/runtime/runtime.h"
+#include "machine/testing/runtime/virtio.h"
 
 namespace bare {
 namespace {
@@ -117,13 +118,42 @@ void Step(Xorshift& random) {
   }
 }
 
+// Starts the agent's port again, with far more room than the usual driver gives it.
+void ListenGreedily() {
+  static Queue unused[3], control_out, in, out;
+  Device(Slot::kConsole)
+      .Start(1 << VIRTIO_CONSOLE_F_MULTIPORT,
+             {&unused[0], &unused[1], &unused[2], &control_out, &in, &out});
+  for (uint16_t event :
+       {VIRTIO_CONSOLE_DEVICE_READY, VIRTIO_CONSOLE_PORT_READY, VIRTIO_CONSOLE_PORT_OPEN}) {
+    const virtio_console_control message = {.id = 1, .event = event, .value = 1};
+    control_out.Transact({ToDevice(&message, sizeof(message))});
+  }
+  for (;;) PrintHex(in.Transact({{kFreeMemory, 200 << 10, /*device_writes=*/true}}));
+}
+
+void PrintDeviceRegisters() {
+  for (Slot slot : {Slot::kBlock, Slot::kNet, Slot::kRandom, Slot::kBalloon, Slot::kConsole}) {
+    for (uint32_t offset = 0; offset < 0x180; offset += 4) PrintHex(Device(slot)[offset]);
+  }
+}
+
+// Within each millisecond's first half, a little more than in the one before.
+void FloodAgentPort(uint64_t turn) {
+  SleepUntil((turn + 1) * 1'000'000);
+  for (uint64_t i = 0; i < 40 + turn; ++i)
+    SendToHost({reinterpret_cast<char*>(kFreeMemory), 65536});
+}
+
 // Sends without end, and reads no frame, until it meets the host's limits.
-[[noreturn]] void Overdo(std::string_view what) {
+[[noreturn]] void Overdo(std::string_view what, Xorshift& random) {
   for (uint64_t turn = 0;; ++turn) {
-    if (what == "agent") SendToHost({reinterpret_cast<char*>(kFreeMemory), 65536});
+    for (uint64_t delay = random.Below(100); delay > 0; --delay) asm volatile("");
+    if (what == "agent") FloodAgentPort(turn);
+    if (what == "listening") ListenGreedily();
     if (what == "console") PrintHex(turn);
     if (what == "small-frames") SendFrame({scratch, 20});
-    if (what == "large-frames") SendFrame({scratch, 30'000});
+    if (what == "large-frames") SendFrame({scratch, turn < 32 ? 20 : 30'000 + turn % 100});
     if (what != "output") continue;
     Send(kOutput, 1, {scratch, sizeof(scratch)});
     ReceiveFromHost();
@@ -136,7 +166,8 @@ void Step(Xorshift& random) {
 void Main() {
   Xorshift random;
   SendCount(kHello, Now(), 1);
-  if (!Argument("overdo").empty()) Overdo(Argument("overdo"));
+  PrintDeviceRegisters();
+  if (!Argument("overdo").empty()) Overdo(Argument("overdo"), random);
   for (;;) Step(random);
 }
 
