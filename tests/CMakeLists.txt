@@ -1,7 +1,8 @@
 # End-to-end tests: pytest, through the public API, on real hosts with real Linux guests.
 
 set(probe ${PROJECT_BINARY_DIR}/test/probe)
-set(probe_sources probe/code.cc probe/main.cc probe/noise.cc probe/packets.cc probe/storms.cc)
+set(probe_sources probe/code.cc probe/frames.cc probe/main.cc probe/noise.cc probe/packets.cc
+                  probe/storms.cc)
 add_custom_command(
   OUTPUT ${probe}
   COMMAND ${CMAKE_COMMAND} -E make_directory ${PROJECT_BINARY_DIR}/test

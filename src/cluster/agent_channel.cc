@@ -15,6 +15,9 @@ using Ended = Output::Ended;
 // Larger amounts of bytes or nanoseconds count as this, so that no sum overflows.
 constexpr uint64_t kUnlimited = uint64_t{1} << 61;
 
+// Until this many outputs wait to be taken, they keep the order in which the guest spoke.
+constexpr size_t kMaxOrderedOutputs = 64;
+
 uint64_t Sum(uint64_t a, uint64_t b) { return std::min(a + std::min(b, kUnlimited), kUnlimited); }
 
 bool IsOpened(const AgentState::Command& command) { return command.progress.request().empty(); }
@@ -182,16 +185,11 @@ void AgentChannel::ReceiveOutput(protocol::Frame frame, Command& command) {
   if (too_much) frame.payload.resize(progress.output_limit() - offset);
   progress.set_output_received(offset + frame.payload.size());
 
-  const bool is_stderr = frame.type == Type::kError;
-  Output* last = outputs_.empty() ? nullptr : &outputs_.back();
-  if (last && last->command() == frame.id && last->has_data() && !last->data().end() &&
-      last->data().is_stderr() == is_stderr) {
-    last->mutable_data()->mutable_bytes()->append(frame.payload);
-  } else if (!frame.payload.empty()) {
-    Output::Data& data = *AddOutput(frame.id).mutable_data();
-    data.set_is_stderr(is_stderr);
-    data.set_offset(offset);
-    data.set_bytes(std::move(frame.payload));
+  if (!frame.payload.empty()) {
+    Output::Data& data = *OutputToExtend(frame.id, frame.type).mutable_data();
+    data.set_is_stderr(frame.type == Type::kError);
+    data.mutable_bytes()->append(frame.payload);
+    data.set_offset(progress.output_received() - data.bytes().size());
   }
 
   if (!too_much) return Advance(frame.id, command);
@@ -216,7 +214,8 @@ void AgentChannel::Advance(uint64_t number, Command& command) {
   }
   if (progress.input_open()) {
     if (progress.input_sent() != sent_before) {
-      AddOutput(number).mutable_consumed()->set_total_bytes(progress.input_sent());
+      Output& output = OutputToExtend(number, Type::kCredit);
+      output.mutable_consumed()->set_total_bytes(progress.input_sent());
     }
   } else if (command.input.empty() && progress.owes_input_end()) {
     progress.set_owes_input_end(false);
@@ -297,7 +296,19 @@ void AgentChannel::Report(Output::Change change) {
   }
 }
 
+Output& AgentChannel::OutputToExtend(uint64_t number, Type type) {
+  const auto latest = latest_outputs_.find({number, type});
+  if (latest != latest_outputs_.end() && !outputs_.empty()) {
+    const bool continues = type != Type::kCredit && latest->second + 1 == outputs_.size();
+    if (continues || outputs_.size() >= kMaxOrderedOutputs) return outputs_[latest->second];
+  }
+  Output& output = AddOutput(number);
+  latest_outputs_[{number, type}] = outputs_.size() - 1;
+  return output;
+}
+
 Output& AgentChannel::AddOutput(uint64_t number) {
+  if (outputs_.empty()) latest_outputs_.clear();
   Output& output = outputs_.emplace_back();
   output.set_command(number);
   return output;

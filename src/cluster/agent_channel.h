@@ -44,7 +44,8 @@ class AgentChannel {
   size_t waiting_bytes() const;
   const AgentState& state() const { return state_; }
 
-  // Without their instant and machine. The caller takes them out.
+  // Without their instant and machine. The caller takes all of them out at once. However the guest
+  // frames what it says, there are only a few for each command.
   std::vector<Output>& outputs() { return outputs_; }
   void Report(Output::Change change);
 
@@ -66,11 +67,14 @@ class AgentChannel {
   void Send(protocol::Type type, uint64_t number, std::string_view payload = {});
 
   Output& AddOutput(uint64_t number);
+  // The untaken output into which the next of this type for this command goes, which may be new.
+  Output& OutputToExtend(uint64_t number, protocol::Type type);
   void End(uint64_t number, Output::Ended ended);
   void Abort(uint64_t number, Output::Ended::Reason reason, std::string_view why);
 
   AgentState state_;
   std::vector<Output> outputs_;
+  std::map<std::pair<uint64_t, protocol::Type>, size_t> latest_outputs_;  // Indexes in outputs_.
 };
 
 }  // namespace coppice

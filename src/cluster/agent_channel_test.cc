@@ -65,6 +65,36 @@ class Channel : public testing::Test {
   uint64_t credit_ = kWindowBytes;
 };
 
+TEST_F(Channel, TinyFramesMakeFewOutputs) {
+  start_.mutable_start()->set_more_input(true);
+  start_.mutable_start()->set_input(std::string(kWindowBytes + 5000, 'i'));
+  Hello();
+  Give(start_);
+  Give(start_);
+  for (int window = 1; window <= 2; ++window) {
+    channel_.outputs().clear();
+    for (int i = 0; i < 2000; ++i) {
+      for (const uint64_t command : {1, 2}) {
+        Say(Type::kOutput, command, "o");
+        Say(Type::kError, command, "e");
+        Say(Type::kCredit, command, Encode<Count>(1));
+      }
+    }
+    EXPECT_LT(channel_.outputs().size(), 100);
+    std::array<std::string, 2> streams;
+    uint64_t end = 0, consumed = 0;
+    for (const Output& output : channel_.outputs()) {
+      if (output.command() != 2) continue;
+      streams[output.data().is_stderr()] += output.data().bytes();
+      end = std::max(end, output.data().offset() + output.data().bytes().size());
+      if (output.has_consumed()) consumed = output.consumed().total_bytes();
+    }
+    EXPECT_THAT(streams, ElementsAre(std::string(2000, 'o'), std::string(2000, 'e')));
+    EXPECT_EQ(end, window * 4000);
+    EXPECT_EQ(consumed, kWindowBytes + window * 2000);
+  }
+}
+
 TEST_F(Channel, CommandsAndSeedsWaitForTheGreeting) {
   Give(start_);
   channel_.Reseed("seed");

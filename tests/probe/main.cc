@@ -15,6 +15,7 @@ constexpr const char* kUsage = R"(Each of these but `settle` goes on in the back
 These run to their end:
   probe write PATH MIB SEED       write bytes that don't compress
   probe verify PATH MIB SEED      fail unless the file holds them
+  probe frames COMMAND KIB        as the agent, give a command KIB on each stream, a byte a frame
 )";
 
 }  // namespace
@@ -28,6 +29,9 @@ int main(int argc, char** argv) {
   if (mode == "disk" && argc == 4) return probe::RewriteDisk(argv[2], std::stoul(argv[3]));
   if (mode == "code" && argc == 2) return probe::RewriteCode();
   if (mode == "flood" && argc == 3) return probe::Flood(argv[2]);
+  if (mode == "frames" && argc == 4) {
+    return probe::AnswerInTinyFrames(std::stoul(argv[2]), std::stoul(argv[3]));
+  }
   if ((mode == "write" || mode == "verify") && argc == 5) {
     const auto work = mode == "write" ? probe::WriteNoise : probe::VerifyNoise;
     return work(argv[2], std::stoul(argv[3]), std::stoul(argv[4]));

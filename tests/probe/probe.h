@@ -14,6 +14,9 @@ using Arguments = std::span<char*>;
 // code.cc
 int RewriteCode();
 
+// frames.cc
+int AnswerInTinyFrames(uint64_t command, size_t kibibytes);
+
 // noise.cc
 int WriteNoise(const char* path, size_t mebibytes, uint64_t seed);
 int VerifyNoise(const char* path, size_t mebibytes, uint64_t seed);

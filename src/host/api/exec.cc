@@ -132,6 +132,7 @@ v1::ExecReply::Result Describe(const Place& place, const absl::StatusOr<TaskPtr>
   uint64_t bytes = 0;
   for (const Output::Data& data : record.output()) bytes += data.bytes().size();
   if (bytes > room_bytes) {
+    (*task)->promised = true;
     result.set_receive_task_id(record.command());
     result.clear_end();
     *result.mutable_end()->mutable_error() = ToError(Refuse(

@@ -7,6 +7,7 @@
 #include "host/api/request_ids.h"
 #include "host/api/tasks.h"
 #include "host/api/views.h"
+#include "host/clusters/input_record.h"
 #include "host/loop/errors.h"
 
 namespace coppice::api {
@@ -19,6 +20,8 @@ constexpr uint64_t kBulkBytes = TaskLog::kWindowBytes / 2;
 constexpr uint64_t kFileWindowBytes = 4_MiB;
 // Of an Exec's output, in one reply. A streaming task never has as much waiting.
 constexpr uint64_t kMaxReplyBytes = 16_MiB;
+// With its other fields, a write of this much is kept in the journal, and needs no store.
+constexpr uint64_t kInlineWriteBytes = kMaxInlineInputBytes - 64;
 
 absl::StatusOr<TaskPtr> FindStream(const Place& place, uint64_t task_id) {
   const TaskPtr task = place.cluster->tasks().FindTask(place.machine, task_id);
@@ -112,6 +115,7 @@ absl::Status WriteInput(Host& host, const Place& place, const TaskLog::Task& str
     return done() || task.input_bytes() >= end ||
            task.input_bytes() - task.consumed_bytes() <= window_bytes;
   };
+  uint64_t piece_bytes = window_bytes;
   while (!call.abandoned()) {
     // A stepped cluster stops where there is first room, so each piece enters siblings alike.
     Attendance::Manner manner{.at_wall_pace = task.is_connection()};
@@ -125,9 +129,15 @@ absl::Status WriteInput(Host& host, const Place& place, const TaskLog::Task& str
     Input input = InputFor(task);
     Input::Write& write = *input.mutable_write();
     write.set_command(task.command());
-    write.set_bytes(request.stdin().substr(from, window_bytes));
+    write.set_bytes(request.stdin().substr(from, piece_bytes));
     write.set_close(request.close_stdin() && from + write.bytes().size() == request.stdin().size());
-    RETURN_IF_ERROR(host.recorder.Give(place.cluster, "", std::move(input)));
+    const bool needs_store = write.bytes().size() > kInlineWriteBytes;
+    const absl::Status given = host.recorder.Give(place.cluster, "", std::move(input));
+    if (given.ok()) continue;
+    // An error would reset a connection, and it may be another cluster that has filled the disks.
+    // Other tasks must be given the same pieces in every sibling, and their clients can try again.
+    if (!needs_store || !task.is_connection()) return given;
+    piece_bytes = kInlineWriteBytes;
   }
   return absl::CancelledError("the client has gone");
 }
@@ -155,6 +165,16 @@ absl::Status SignalAndResize(Host& host, const Place& place, const TaskRecord& t
                             DigestOf(request));
 }
 
+// It copies nothing, so it can be asked at each of a cluster's events.
+uint64_t CountUnread(const TaskRecord& task, const v1::ReceiveRequest& request) {
+  const std::array<uint64_t, 2> forgotten = {task.forgotten_stdout_bytes(),
+                                             task.forgotten_stderr_bytes()};
+  std::array<uint64_t, 2> end = forgotten;
+  for (const Output::Data& data : task.output()) end[data.is_stderr()] += data.bytes().size();
+  return end[0] - std::clamp(request.stdout_offset(), forgotten[0], end[0]) + end[1] -
+         std::clamp(request.stderr_offset(), forgotten[1], end[1]);
+}
+
 // What a task has output, seen from a client's offsets.
 struct Unread {
   v1::ReceiveReply reply;
@@ -169,12 +189,21 @@ Unread UnreadOutput(const TaskRecord& task, const v1::ReceiveRequest& request) {
   reply.set_stdout_skipped(at[0] - std::min(at[0], wanted[0]));
   reply.set_stderr_skipped(at[1] - std::min(at[1], wanted[1]));
 
+  // Pieces may have been joined across each other. Only where those so far are all of the output up
+  // to some offset can that offset be granted, or else a replay might forget bytes that are unread.
+  uint64_t latest_end = unread.received_bytes;
   for (const Output::Data& data : task.output()) {
     if (reply.stdout().size() + reply.stderr().size() >= kMaxReplyBytes) return unread;
     const size_t stream = data.is_stderr() ? 1 : 0;
     const uint64_t size = data.bytes().size();
     const uint64_t had = std::clamp(wanted[stream], at[stream], at[stream] + size) - at[stream];
-    if (reply.stdout().empty() && reply.stderr().empty()) unread.received_bytes += had;
+    const uint64_t before = at[0] + at[1];
+    const bool in_place = latest_end == before && data.offset() == before;
+    latest_end = std::max(latest_end, data.offset() + size);
+    if (reply.stdout().empty() && reply.stderr().empty() &&
+        (in_place || (had == size && latest_end == before + size))) {
+      unread.received_bytes = before + had;
+    }
     (data.is_stderr() ? reply.mutable_stderr() : reply.mutable_stdout())->append(data.bytes(), had);
     at[stream] += size;
   }
@@ -250,15 +279,14 @@ absl::StatusOr<v1::ReceiveReply> Receive(Host& host, const v1::ReceiveRequest& r
     manner.until_bytes = UnreadOutput(task->record, request).received_bytes + kBulkBytes;
   }
 
-  v1::ReceiveReply reply;
   const auto has_news = [&] {
-    reply = UnreadOutput(task->record, request).reply;
-    return reply.stdout().size() + reply.stderr().size() >= least_bytes || reply.has_end() ||
-           reply.stdout_closed() != request.stdout_closed();
+    return CountUnread(task->record, request) >= least_bytes || task->record.has_ended() ||
+           task->record.output_closed() != request.stdout_closed();
   };
   const bool news = AwaitTask(*place.cluster, *task, manner, call, has_news);
   // Where a slow host had got to must not decide the offsets of a transfer's later pieces.
   if (!news && least_bytes > 1) return v1::ReceiveReply();
+  v1::ReceiveReply reply = UnreadOutput(task->record, request).reply;
   if (!news && reply.stdout().empty() && reply.stderr().empty()) return reply;
   RETURN_IF_ERROR(host.recorder.Confirm(place.cluster));
   if (reply.has_end()) task->delivered = true;

@@ -1,21 +1,52 @@
 #include "host/clusters/task_log.h"
 
+#include <algorithm>
+
 namespace coppice {
 namespace {
 
 using namespace std::chrono_literals;
 
-uint64_t HeldBytes(const TaskRecord& task) {
-  uint64_t bytes = 0;
-  for (const Output::Data& data : task.output()) bytes += data.bytes().size();
-  return bytes;
+// About what a task, and each piece of its output, take in memory besides the output itself.
+constexpr uint64_t kTaskOverheadBytes = 512;
+constexpr uint64_t kPieceOverheadBytes = 96;
+// Once a task has this many pieces of output, those of one stream that end in the same block of its
+// output are joined. So the overhead is a few percent, even if the streams alternate at every byte.
+constexpr int kMaxUnjoinedPieces = 64;
+constexpr uint64_t kBlockBytes = 4_KiB;
+
+uint64_t EndOf(const Output::Data& data) { return data.offset() + data.bytes().size(); }
+
+Output::Data* PieceToExtend(TaskRecord& task, const Output::Data& data) {
+  if (task.output_size() < kMaxUnjoinedPieces) return nullptr;
+  for (const int back : {1, 2}) {
+    Output::Data& piece = *task.mutable_output(task.output_size() - back);
+    if (piece.is_stderr() != data.is_stderr()) continue;
+    return EndOf(piece) / kBlockBytes == EndOf(data) / kBlockBytes ? &piece : nullptr;
+  }
+  return nullptr;
 }
 
-void ForgetOutput(TaskRecord& task, uint64_t before_offset) {
+// Returns how much more memory the task takes.
+uint64_t AppendOutput(TaskRecord& task, Output::Data data) {
+  const uint64_t size = data.bytes().size();
+  if (Output::Data* piece = PieceToExtend(task, data)) {
+    piece->set_offset(data.offset() - piece->bytes().size());
+    piece->mutable_bytes()->append(data.bytes());
+    return size;
+  }
+  *task.add_output() = std::move(data);
+  return size + kPieceOverheadBytes;
+}
+
+// Returns how much less memory the task takes.
+uint64_t ForgetOutput(TaskRecord& task, uint64_t before_offset) {
   int count = 0;
+  uint64_t freed_bytes = 0;
   for (const Output::Data& data : task.output()) {
     const uint64_t size = data.bytes().size();
-    if (data.offset() + size > before_offset) break;
+    if (EndOf(data) > before_offset) break;
+    freed_bytes += size + kPieceOverheadBytes;
     if (data.is_stderr()) {
       task.set_forgotten_stderr_bytes(task.forgotten_stderr_bytes() + size);
     } else {
@@ -24,6 +55,7 @@ void ForgetOutput(TaskRecord& task, uint64_t before_offset) {
     ++count;
   }
   task.mutable_output()->DeleteSubrange(0, count);
+  return freed_bytes;
 }
 
 }  // namespace
@@ -53,12 +85,15 @@ TaskLog::Snapshot TaskLog::Snapshot::Inherited() const {
 }
 
 TaskLog::TaskLog(const Snapshot& snapshot) {
-  const TaskLogRecord record = snapshot.ToRecord();
-  for (const TaskRecord& task : record.tasks()) {
-    RecordOf(task.machine(), task.command()) = task;
-    Task& restored = *FindTask(task.machine(), task.command());
-    restored.suspended = true;  // As is every command that an engine finds in a cut.
-    if (task.has_ended()) NoteEnded(restored);
+  TaskLogRecord record = snapshot.ToRecord();
+  for (TaskRecord& saved : *record.mutable_tasks()) {
+    auto pieces = std::move(*saved.mutable_output());
+    saved.clear_output();
+    RecordOf(saved.machine(), saved.command()) = saved;
+    Task& task = *FindTask(saved.machine(), saved.command());
+    for (Output::Data& data : pieces) Charge(task, AppendOutput(task.record, std::move(data)));
+    task.suspended = true;  // As is every command that an engine finds in a cut.
+    if (saved.has_ended()) NoteEnded(task);
   }
   for (const auto& [id, request] : record.requests()) entries_->requests[id].record = request;
 }
@@ -95,7 +130,7 @@ void TaskLog::Note(const std::string& request_id, const Input& input, uint64_t r
     TaskRecord& task = RecordOf(input.machine(), input.grant().command());
     if (task.has_ended()) return;
     task.set_granted_bytes(task.granted_bytes() + input.grant().bytes());
-    ForgetOutput(task, task.granted_bytes());
+    ForgetGranted(*FindTask(task.machine(), task.command()));
   } else if (input.cancel().has_cancellation()) {
     TaskRecord& task = RecordOf(input.machine(), input.cancel().command());
     if (task.has_ended() || task.has_cancellation()) return;
@@ -112,8 +147,9 @@ void TaskLog::Note(Output& output) {
   TaskRecord& record = task->record;
   if (output.has_data()) {
     if (output.data().end()) record.set_output_closed(true);
-    if (!output.data().bytes().empty()) *record.add_output() = std::move(*output.mutable_data());
-    ForgetOutput(record, record.granted_bytes());
+    if (output.data().bytes().empty()) return;
+    Charge(*task, AppendOutput(record, std::move(*output.mutable_data())));
+    ForgetGranted(*task);
   } else if (output.has_consumed()) {
     record.set_consumed_bytes(output.consumed().total_bytes());
   } else if (output.has_ended()) {
@@ -122,10 +158,49 @@ void TaskLog::Note(Output& output) {
       Output::Data& complaint = *record.add_output();
       complaint.set_is_stderr(true);
       complaint.set_bytes(output.ended().message() + "\n");
+      Charge(*task, complaint.bytes().size() + kPieceOverheadBytes);
     }
     *record.mutable_ended() = output.ended();
     record.set_ended_ns(output.instant_ns());
     NoteEnded(*task);
+    LimitResults();
+  }
+}
+
+void TaskLog::Charge(Task& task, int64_t bytes) {
+  task.held_bytes += bytes;
+  held_bytes_ += bytes;
+}
+
+void TaskLog::ForgetGranted(Task& task) {
+  Charge(task, -static_cast<int64_t>(ForgetOutput(task.record, task.record.granted_bytes())));
+}
+
+// It frees an eighth more than it must, so that it seldom has to look through all the tasks.
+void TaskLog::LimitResults() {
+  if (held_bytes_ <= kMaxResultBytes) return;
+  std::vector<const Task*> results;
+  uint64_t result_bytes = 0;
+  std::map<uint32_t, uint64_t> last_ended_at;  // By machine.
+  for (const auto& [key, task] : entries_->tasks) {
+    uint64_t& last = last_ended_at[key.first];
+    if (task->record.has_ended()) last = std::max(last, task->ended_at);
+  }
+  for (const auto& [key, task] : entries_->tasks) {
+    if (!task->record.has_ended() || task.use_count() > 1) continue;
+    if (task->ended_at == last_ended_at[key.first]) continue;
+    if (task->promised && !task->delivered && task->unwanted_for <= kAbandonedAfter) continue;
+    results.push_back(task.get());
+    result_bytes += task->held_bytes;
+  }
+  if (result_bytes <= kMaxResultBytes) return;
+  std::ranges::sort(results, {},
+                    [](const Task* task) { return std::pair(!task->delivered, task->ended_at); });
+  for (const Task* task : results) {
+    if (result_bytes <= kMaxResultBytes / 8 * 7) break;
+    result_bytes -= task->held_bytes;
+    held_bytes_ -= task->held_bytes;
+    entries_->tasks.erase({task->record.machine(), task->record.command()});
   }
 }
 
@@ -184,15 +259,17 @@ TaskRecord& TaskLog::RecordOf(uint32_t machine, uint64_t command) {
     task->record.set_machine(machine);
     task->record.set_command(command);
     running_.insert({machine, command});
+    Charge(*task, kTaskOverheadBytes);
   }
   return task->record;
 }
 
 std::vector<std::shared_ptr<TaskLog::Task>> TaskLog::Sweep() {
-  uint64_t held_bytes = 0;
+  LimitResults();
+  uint64_t delivered_bytes = 0;
   for (const auto& [key, task] : entries_->tasks) {
     task->unwanted_for = task.use_count() > 1 ? 0s : task->unwanted_for + 1s;
-    if (task->delivered) held_bytes += HeldBytes(task->record);
+    if (task->delivered) delivered_bytes += task->held_bytes - kTaskOverheadBytes;
   }
 
   std::vector<std::shared_ptr<Task>> abandoned;
@@ -213,12 +290,14 @@ std::vector<std::shared_ptr<TaskLog::Task>> TaskLog::Sweep() {
     const bool detached =
         task.record.streaming() && !task.record.is_connection() && !task.record.attached();
     if (detached && !task.delivered) return false;
-    if (task.delivered && held_bytes > kRetainedBytes && task.unwanted_for > kBriefRetention) {
-      held_bytes -= HeldBytes(task.record);
+    if (task.delivered && delivered_bytes > kRetainedBytes && task.unwanted_for > kBriefRetention) {
+      delivered_bytes -= task.held_bytes - kTaskOverheadBytes;
       return true;
     }
     return task.unwanted_for > kRetention;
   });
+  held_bytes_ = 0;
+  for (const auto& [key, task] : entries_->tasks) held_bytes_ += task->held_bytes;
 
   for (auto& [id, request] : entries_->requests) {
     const bool has_task =

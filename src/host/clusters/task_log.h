@@ -29,6 +29,10 @@ class TaskLog {
   // ...but one that was delivered only briefly, if the cluster's results are over this size.
   static constexpr uint64_t kRetainedBytes = 1_MiB;
   static constexpr std::chrono::seconds kBriefRetention{10};
+  // Results never take more than this, even in a replay, which is not swept. Those that were
+  // delivered go first, and then the oldest. It leaves out each machine's last result, and those
+  // that a client is waiting for or fetching.
+  static constexpr uint64_t kMaxResultBytes = 256_MiB;
   // A client that waits for a task and then goes has this long to come back, or the task is killed.
   static constexpr std::chrono::seconds kAbandonedAfter{30};
 
@@ -36,10 +40,12 @@ class TaskLog {
     TaskRecord record;
     std::chrono::seconds unwanted_for{0};
     uint64_t outputs_noted = 0;
+    uint64_t held_bytes = 0;
     int waiting_calls = 0;   // Exec calls that wait for its end.
     bool suspended = false;  // It moves no stepped clock, until a call waits for it again.
     // When a timer will cancel it.
     std::chrono::steady_clock::time_point deadline = std::chrono::steady_clock::time_point::max();
+    bool promised = false;  // A client has been told to fetch its output in pages.
     bool delivered = false;  // Its end has been sent to a client, who may not have received it.
     uint64_t ended_at = UINT64_MAX;  // In the log's count of changes. Its record is then final.
   };
@@ -81,6 +87,9 @@ class TaskLog {
   // The request that started a task, or empty. It searches all the requests.
   std::string RequestOf(const TaskRecord& task) const;
 
+  // About how much memory the tasks and their output take.
+  uint64_t held_bytes() const { return held_bytes_; }
+
   // The inputs that close the severed connections which are still open.
   std::vector<Input> HangUps() const;
 
@@ -110,10 +119,14 @@ class TaskLog {
   TaskRecord& RecordOf(uint32_t machine, uint64_t command);
   void NoteStarted(const Output& output);
   void NoteEnded(Task& task);
+  void Charge(Task& task, int64_t bytes);
+  void ForgetGranted(Task& task);
+  void LimitResults();
 
   std::shared_ptr<Entries> entries_ = std::make_shared<Entries>();
   std::set<TaskKey> running_;
   uint64_t changes_ = 0;
+  uint64_t held_bytes_ = 0;
   std::unordered_map<uint64_t, Starting> starting_;  // By input sequence, until they have a number.
 };
 

@@ -115,6 +115,50 @@ TEST_F(TaskLogTest, AGrantForgetsTheSameWhetherItIsNotedBeforeOrAfterTheOutput) 
   }
 }
 
+TEST_F(TaskLogTest, OutputInSingleBytesTakesLittleMoreThanItsSize) {
+  const auto task = Start("a", /*streaming=*/true);
+  constexpr uint64_t kBytes = 400'000;
+  for (uint64_t i = 0; i < kBytes; ++i) Print(1, i, i % 2 == 0 ? "o" : "e", i % 2 != 0);
+  EXPECT_LT(task->record.SpaceUsedLong(), 2.2 * kBytes);
+  EXPECT_NEAR(log_.held_bytes(), 1.05 * kBytes, 0.05 * kBytes);
+  EXPECT_EQ(TaskLog(log_.Snap()).held_bytes(), log_.held_bytes());
+
+  // Neither stream loses a byte that lies beyond the grant.
+  Grant(1, 100'001);
+  EXPECT_NEAR(task->record.forgotten_stdout_bytes(), 48'001, 2000);
+  EXPECT_NEAR(task->record.forgotten_stderr_bytes(), 48'000, 2000);
+  Grant(1, kBytes - 100'001);
+  EXPECT_EQ(task->record.forgotten_stdout_bytes(), kBytes / 2);
+  EXPECT_LT(log_.held_bytes(), 1000);
+}
+
+TEST_F(TaskLogTest, ResultsOverTheCapAreKeptWhileAClientFetchesThem) {
+  for (const uint64_t command : {1, 2}) {
+    Start(std::to_string(command))->promised = command == 1;
+    Print(command, 0, std::string(TaskLog::kMaxResultBytes + 1, 'x'));
+    End(command);
+  }
+  SweepFor(TaskLog::kAbandonedAfter);
+  EXPECT_NE(log_.FindTask(0, 1), nullptr);
+  SweepFor(std::chrono::seconds(2));
+  EXPECT_EQ(log_.FindTask(0, 1), nullptr);
+  EXPECT_NE(log_.FindTask(0, 2), nullptr);
+}
+
+TEST_F(TaskLogTest, ResultsAreCappedWithoutASweepAndTheDeliveredGoFirst) {
+  const auto held = Start("held");
+  for (uint64_t command = 1; command <= 19; ++command) {
+    if (command > 1) Start(std::to_string(command))->delivered = command == 5;
+    Print(command, 0, std::string(TaskLog::kMaxResultBytes / 16, 'x'));
+    End(command);
+    EXPECT_LE(log_.held_bytes(),
+              TaskLog::kMaxResultBytes + 2 * held->held_bytes);  // And the latest.
+  }
+  for (const uint64_t kept : {1, 4, 6, 19}) EXPECT_NE(log_.FindTask(0, kept), nullptr) << kept;
+  for (const uint64_t gone : {2, 3, 5}) EXPECT_EQ(log_.FindTask(0, gone), nullptr) << gone;
+  EXPECT_NE(log_.FindRequest("2"), nullptr);
+}
+
 TEST_F(TaskLogTest, ATaskIsAbandonedOnlyOnceItsClientHasBeenGoneAWhile) {
   Start("left to itself", /*streaming=*/true);
   auto task = Start("awaited");
