@@ -2,19 +2,18 @@
 
 import os
 import signal
-import subprocess
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import contextmanager
 
 import probe
 import pytest
 from host_meter import MIB, HostMeter, weigh
 from probe import Noise
+from small_disk import fill_up, on_a_small_disk
 from waiting import eventually
 
 import coppice
-from coppice.local import PROGRAM, LocalFleet
+from coppice.local import LocalFleet
 
 
 @pytest.fixture(scope="module")
@@ -110,31 +109,10 @@ def test_replays_of_paused_clusters_reserve_no_more_than_paused_clusters_do():
             assert [each.result() for each in recovering] == digests
 
 
-@contextmanager
-def on_a_small_disk() -> Iterator[LocalFleet]:
-    """A fleet whose store is a file system of its own, in a mount namespace of its own."""
-    with LocalFleet(memory="1GiB") as local:
-        with local.connect() as fleet:
-            store = f"{fleet.hosts()[0].dir}/store"
-        local.down()
-        script = 'mount -t tmpfs -o size=3g small "$0" && exec "$1" up --memory=1GiB'
-        subprocess.run(
-            ["unshare", "--map-root-user", "--mount", "sh", "-c", script, store, PROGRAM],
-            env={**os.environ, "COPPICE_DIR": str(local.dir)},
-            check=True,
-        )
-        yield local
-
-
 def test_on_a_full_disk_only_the_hog_stalls_and_it_goes_on_when_space_returns(tmp_path):
-    if subprocess.run(["unshare", "--map-root-user", "--mount", "true"]).returncode != 0:
-        pytest.skip("this kernel allows no mount namespace")
     with on_a_small_disk() as local, local.connect() as fleet, HostMeter(fleet) as meter:
         modest, hog = with_probe(fleet).fork(2)
-        ballast = meter.store / "ballast"
-        space = os.statvfs(meter.store)
-        with open(ballast, "wb") as file:
-            os.posix_fallocate(file.fileno(), 0, space.f_bavail * space.f_frsize)
+        ballast = fill_up(meter.store)
 
         def why_stalled() -> dict[str, str]:
             return {each.cluster: each.stalled for each in fleet.activity() if each.stalled}

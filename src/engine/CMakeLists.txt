@@ -7,7 +7,7 @@ coppice_library(engine
 pkg_check_modules(SECCOMP REQUIRED IMPORTED_TARGET libseccomp)
 add_library(engine_core STATIC
   blame.cc blob_client.cc budget.cc confinement.cc engine.cc engine_clusters.cc engine_cuts.cc
-  meter.cc pacer.cc pilot.cc pilot_replay.cc privileges.cc recaller.cc reclaimer.cc scheduler.cc
+  event_window.cc meter.cc pacer.cc pilot.cc pilot_replay.cc privileges.cc recaller.cc reclaimer.cc scheduler.cc
   tenant.cc work_queue.cc)
 target_link_libraries(engine_core PUBLIC engine cluster absl::any_invocable absl::flat_hash_set
                       absl::cleanup PkgConfig::SECCOMP)
@@ -24,7 +24,8 @@ add_dependencies(engine_testing coppice-engine)
 
 coppice_test(engine_test SOURCES engine_test.cc
              DEPS engine_testing restless_guest token_guest SANITIZED)
-coppice_test(engine_parts_test SOURCES channel_test.cc pacer_test.cc pilot_test.cc scheduler_test.cc
+coppice_test(engine_parts_test
+             SOURCES channel_test.cc event_window_test.cc pacer_test.cc pilot_test.cc scheduler_test.cc
              DEPS engine_core cluster_testing errand_guest SANITIZED)
 coppice_test(confinement_test SOURCES confinement_test.cc DEPS engine_core engine_testing)
 coppice_test(budget_test SOURCES budget_test.cc DEPS engine_core engine_testing SLOW)

@@ -16,8 +16,8 @@ constexpr int64_t kBufferBytes = 48_MiB;
 constexpr double kReservablePart = 0.7;
 // Buffers and caches come and go, and must not decide whether a modest load is admitted.
 constexpr double kAlwaysReservablePart = 0.5;
-// After this long without a stall, what clusters allocated earlier no longer counts against them.
-constexpr auto kCalmPeriod = std::chrono::seconds(5);
+// However far a cluster is over its share, it need leave no more than this part of the budget free.
+constexpr double kMaxHeadroomPart = 0.25;
 // A burst by unattended clusters takes half of the room at most, and the rest comes to them about
 // as fast as pages can be spilled. So there is room for a cluster that someone starts to wait for.
 constexpr double kReleasedBytesPerSecond = 512_MiB;
@@ -44,6 +44,7 @@ Budget::Budget(uint64_t limit_bytes)
       buffer_bytes_(std::min<int64_t>(kBufferBytes, limit_bytes / 8)),
       // The last part is for what grows between two measurements.
       usable_bytes_(limit_bytes - buffer_bytes_ - std::min(limit_bytes / 16, 128_MiB)),
+      share_bytes_(usable_bytes_),
       room_bytes_(usable_bytes_) {}
 
 // Not the margin, where a burst of buffers would land before the spares could be given back.
@@ -89,7 +90,8 @@ uint64_t Budget::Reservable() const {
   const int64_t for_pages = limit_bytes_ - static_cast<int64_t>(usage_.other_bytes);
   const double most = std::max(for_pages * kReservablePart, limit_bytes_ * kAlwaysReservablePart);
   int64_t bytes = static_cast<int64_t>(most) - reserved_bytes_;
-  if (!stuck_.ok()) bytes = std::min(bytes, unpromised_bytes());
+  // What a heavy cluster has had to leave free is for those that were admitted already.
+  if (!stuck_.ok()) bytes = std::min(bytes, margin_bytes_ / 2 - excess_bytes());
   return std::max<int64_t>(bytes, 0);
 }
 
@@ -97,7 +99,26 @@ int64_t Budget::unpromised_bytes() const {
   return room_bytes_.load(kRelaxed) - promised_bytes_.load(kRelaxed) - margin_bytes_;
 }
 
-int64_t Budget::excess_bytes() const { return margin_bytes_ - unpromised_bytes(); }
+int64_t Budget::excess_bytes() const {
+  return excess_for_light_bytes() + HeadroomFor(largest_bytes_.load(kRelaxed));
+}
+
+int64_t Budget::HeadroomFor(int64_t private_bytes) const {
+  return std::clamp<int64_t>(private_bytes - share_bytes_.load(kRelaxed), 0,
+                             limit_bytes_ * kMaxHeadroomPart);
+}
+
+// Among hundreds of clusters that mostly rest, any that is in use is over an equal share.
+bool Budget::IsAmongLargest(const MemoryUse& use) const {
+  return std::cmp_greater(use.footprint_bytes(), largest_bytes_.load(kRelaxed) / 2);
+}
+
+bool Budget::IsHeavy(const MemoryUse& use) const {
+  return std::cmp_greater(use.footprint_bytes(), share_bytes_.load(kRelaxed)) &&
+         IsAmongLargest(use);
+}
+
+void Budget::NoteLargest(uint64_t private_bytes) { largest_bytes_.store(private_bytes, kRelaxed); }
 
 bool Budget::running_out() const { return room_bytes_.load(kRelaxed) < margin_bytes_ / 2; }
 
@@ -118,17 +139,15 @@ void Budget::NoteUsage(Usage usage) {
       usable_bytes_ - static_cast<int64_t>(usage.pool_bytes) - charged_other_bytes_;
   room_bytes_.store(room, kRelaxed);
   measure_at_bytes_.store(room - std::min<int64_t>(margin_bytes_ / 8, 16_MiB), kRelaxed);
+  const int64_t for_clusters = std::max(usable_bytes_ - other, usable_bytes_ / 4);
+  const int64_t share = for_clusters / std::max<int64_t>(running_count_, 1);
+  // While no room can be made, what a pruned cluster leaves does not go to those that filled it.
+  if (stuck_.ok() || share < share_bytes_) share_bytes_.store(share, kRelaxed);
 
   const auto now = std::chrono::steady_clock::now();
   const std::chrono::duration<double> passed = now - std::exchange(measured_, now);
   const double still_held = held_back_bytes_ - kReleasedBytesPerSecond * passed.count();
   held_back_bytes_.store(std::max({still_held, unpromised_bytes() / 2.0, 0.0}), kRelaxed);
-  if (unpromised_bytes() <= held_back_bytes_ || !stuck_.ok()) {
-    calm_since_ = now;
-  } else if (now - calm_since_ >= kCalmPeriod) {
-    calm_since_ = now;
-    calm_periods_.fetch_add(1, kRelaxed);
-  }
 }
 
 void Budget::NoteStuck(absl::Status stuck) {
@@ -159,7 +178,10 @@ uint64_t Budget::reservable_bytes() const {
 }
 
 void Budget::Resize(Reservation& reservation, int64_t bytes) {
-  reserved_bytes_ += bytes - reservation.bytes_.exchange(bytes);
+  const int64_t before = reservation.bytes_.exchange(bytes);
+  const int64_t paused_bytes = reservation.need_.paused_bytes;
+  reserved_bytes_ += bytes - before;
+  running_count_ += int{bytes > paused_bytes} - int{before > paused_bytes};
   const int64_t promised = std::max<int64_t>(bytes - reservation.allocated_bytes_, 0);
   promised_bytes_ += promised - reservation.promised_bytes_.exchange(promised);
 }
@@ -174,25 +196,24 @@ void Budget::Reservation::Release() {
   budget_.Resize(*this, 0);
 }
 
-int64_t Budget::Reservation::recent_bytes() const {
-  if (calm_period_.load(kRelaxed) != budget_.calm_periods_.load(kRelaxed)) return 0;
-  return allocated_bytes_.load(kRelaxed) - forgiven_bytes_.load(kRelaxed);
-}
-
-uint64_t Budget::Reservation::Allowance(Errand errand) const {
-  const int64_t floor = errand == Errand::kUnattended ? budget_.held_back_bytes_.load(kRelaxed) : 0;
+uint64_t Budget::Reservation::Allowance(Errand errand, const MemoryUse& use) const {
+  int64_t floor = 0;
+  if (budget_.IsHeavy(use)) {
+    floor = budget_.margin_bytes_ / 2 + budget_.HeadroomFor(use.private_bytes());
+  }
+  if (errand == Errand::kUnattended && budget_.IsAmongLargest(use)) {
+    floor = std::max(floor, budget_.held_back_bytes_.load(kRelaxed));
+  }
   if (budget_.unpromised_bytes() > floor) return kAllowancePages;
-  const int64_t entitled = errand == Errand::kReplay ? need_.running_bytes : bytes_.load(kRelaxed);
-  const bool within = errand == Errand::kRequest || recent_bytes() < entitled;
+  const uint64_t entitled = errand == Errand::kReplay ? need_.running_bytes : bytes();
+  const bool within = errand == Errand::kRequest || use.private_bytes() < entitled;
   return within && budget_.room_bytes_.load(kRelaxed) > 0 ? kAllowancePages : 0;
 }
 
 void Budget::Reservation::Spend(uint64_t pages) {
   if (pages == 0) return;
   const int64_t bytes = pages * kPageBytes;
-  const int64_t before = allocated_bytes_.fetch_add(bytes, kRelaxed);
-  const uint64_t period = budget_.calm_periods_.load(kRelaxed);
-  if (calm_period_.exchange(period, kRelaxed) != period) forgiven_bytes_.store(before, kRelaxed);
+  allocated_bytes_.fetch_add(bytes, kRelaxed);
 
   int64_t promised = promised_bytes_.load(kRelaxed);
   while (promised > 0 &&
@@ -208,18 +229,19 @@ void Budget::Reservation::Spend(uint64_t pages) {
   }
 }
 
-bool Budget::Reservation::IsLivingOnCrumbs() const {
+bool Budget::Reservation::IsLivingOnCrumbs(const MemoryUse& use) const {
   Lock lock(budget_.mutex_);
-  return !budget_.stuck_.ok() && recent_bytes() >= bytes_;
+  return !budget_.stuck_.ok() && use.private_bytes() >= bytes();
 }
 
-std::string Budget::Reservation::WhyStalled() const {
+std::string Budget::Reservation::WhyStalled(const MemoryUse& use) const {
+  std::string cause = "nothing is left";
+  if (use.private_bytes() >= bytes()) {
+    cause = fmt::format("it holds {} in RAM and {} on disk, over its reservation of {}",
+                        InMiB(use.private_bytes()), InMiB(use.spilled_bytes), InMiB(bytes_));
+    if (budget_.IsHeavy(use)) cause += " and its share of " + InMiB(budget_.share_bytes_);
+  }
   Lock lock(budget_.mutex_);
-  const std::string cause =
-      recent_bytes() < bytes_
-          ? "nothing is left"
-          : fmt::format("it has lately allocated {}, over its reservation of {}",
-                        InMiB(recent_bytes()), InMiB(bytes_));
   return fmt::format(
       "waiting for memory: the host's budget of {} is {}, and {}; {}", InMiB(budget_.limit_bytes_),
       budget_.stuck_.ok() && budget_.unpromised_bytes() > 0 ? "filling fast" : "full", cause,

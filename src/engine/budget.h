@@ -8,6 +8,7 @@
 #include "base/mutex.h"
 #include "base/status.h"
 #include "cluster/cut.h"
+#include "engine/memory_account.h"
 
 namespace coppice {
 
@@ -17,9 +18,12 @@ uint64_t MemoryBytes(const Cut& cut);
 // Decides which clusters may start, and which may allocate more pages. It only keeps the accounts:
 // a Meter measures the memory, and a Reclaimer makes room. Thread-safe.
 //
-// Each cluster reserves some memory. Those that have allocated less than that may go on while any
-// room is left. The others stall sooner, when what is left is promised or is the last margin,
-// and those that no one waits for stall sooner still, if memory is going very fast.
+// The more a cluster holds, by its MemoryAccount, the sooner it stalls as memory fills:
+// - One that holds less than it has reserved may go on while any room is left.
+// - The others stall when what is left is promised, or is the last margin.
+// - A heavy one, which holds more than an equal share and is among the largest, must leave as much
+//   free as it is over that share. So the others have room to grow even if nothing can be spilled.
+// - If memory is going very fast, the larger of those that no one waits for are slowed.
 class Budget {
  public:
   // What the two processes hold.
@@ -57,10 +61,16 @@ class Budget {
   // For the Meter and the Reclaimer. `stuck` is why no more room can be made, if that is so.
   void NoteUsage(Usage usage);
   void NoteStuck(absl::Status stuck);
+  // The most private bytes that any cluster holds, of those that want to run.
+  void NoteLargest(uint64_t private_bytes);
+  bool IsHeavy(const MemoryUse& use) const;
   // Waits until enough has been allocated to be worth measuring again, or until the deadline.
   void AwaitSpending(std::chrono::steady_clock::time_point deadline);
   // How much should be freed for no one to be near stalling. Less than zero if there is room.
   int64_t excess_bytes() const;
+  // The same for the clusters that are not heavy. They stall when it reaches margin_bytes().
+  int64_t excess_for_light_bytes() const { return margin_bytes_ - unpromised_bytes(); }
+  int64_t margin_bytes() const { return margin_bytes_; }
   // Whether even the clusters within their reservation are near stalling.
   bool running_out() const;
 
@@ -79,6 +89,9 @@ class Budget {
   void Resize(Reservation& reservation, int64_t bytes) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   uint64_t Reservable() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   int64_t unpromised_bytes() const;
+  bool IsAmongLargest(const MemoryUse& use) const;
+  // What a heavy cluster must leave free for being over its share.
+  int64_t HeadroomFor(int64_t private_bytes) const;
 
   const int64_t limit_bytes_;
   const int64_t margin_bytes_;
@@ -91,15 +104,15 @@ class Budget {
   int64_t charged_other_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
   absl::Status stuck_ ABSL_GUARDED_BY(mutex_);
   int64_t reserved_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
+  int64_t running_count_ ABSL_GUARDED_BY(mutex_) = 0;  // Reservations with room to run.
+  std::atomic<int64_t> share_bytes_;
+  std::atomic<int64_t> largest_bytes_ = 0;
 
   // As last measured, less what has been allocated since.
   alignas(64) std::atomic<int64_t> room_bytes_;
   std::atomic<int64_t> promised_bytes_ = 0;   // Reserved, and never yet allocated.
   std::atomic<int64_t> held_back_bytes_ = 0;  // From unattended clusters over their reservation.
   std::atomic<int64_t> measure_at_bytes_ = 0;
-  // Counts the stretches of time in which no cluster had to stall.
-  std::atomic<uint64_t> calm_periods_ = 0;
-  std::chrono::steady_clock::time_point calm_since_ ABSL_GUARDED_BY(mutex_);
   std::chrono::steady_clock::time_point measured_ ABSL_GUARDED_BY(mutex_);
 };
 
@@ -113,27 +126,23 @@ class Budget::Reservation {
   void Release();
 
   // How many pages a member may allocate before it must ask again. Zero stalls it.
-  uint64_t Allowance(Errand errand) const;
+  uint64_t Allowance(Errand errand, const MemoryUse& use) const;
   void Spend(uint64_t pages);
   // Whether it is over its reservation, and gets only what happens to fall free.
-  bool IsLivingOnCrumbs() const;
-  std::string WhyStalled() const;
+  bool IsLivingOnCrumbs(const MemoryUse& use) const;
+  std::string WhyStalled(const MemoryUse& use) const;
 
   uint64_t bytes() const { return bytes_.load(std::memory_order_relaxed); }
   uint64_t allocated_bytes() const { return allocated_bytes_.load(std::memory_order_relaxed); }
 
  private:
   friend class Budget;
-  int64_t recent_bytes() const;
 
   Budget& budget_;
   const Need need_;
   std::atomic<int64_t> bytes_ = 0;
   std::atomic<int64_t> promised_bytes_ = 0;
   std::atomic<int64_t> allocated_bytes_ = 0;
-  // What it had allocated when it first did so in the latest calm period.
-  std::atomic<int64_t> forgiven_bytes_ = 0;
-  std::atomic<uint64_t> calm_period_ = 0;
 };
 
 }  // namespace coppice

@@ -66,11 +66,29 @@ TEST(BudgetAccountsTest, ABurstThatNoOneWaitsForLeavesRoomForCommands) {
   const Budget::Reservations two = OrDie(budget.Reserve(2, Budget::Need::Of(5, 20_GiB), true));
   Budget::Reservation& hog = *two[0];
   hog.Spend(budget.limit_bytes() / 4 / kPageBytes);
-  EXPECT_GT(hog.Allowance(kUnattended), 0);
+  EXPECT_GT(hog.Allowance(kUnattended, {hog.allocated_bytes()}), 0);
   hog.Spend(budget.limit_bytes() / 4 / kPageBytes);
-  EXPECT_EQ(hog.Allowance(kUnattended), 0);
-  EXPECT_GT(hog.Allowance(kCommand), 0);
-  EXPECT_GT(two[1]->Allowance(kUnattended), 0);
+  EXPECT_EQ(hog.Allowance(kUnattended, {hog.allocated_bytes()}), 0);
+  EXPECT_GT(hog.Allowance(kCommand, {hog.allocated_bytes()}), 0);
+  EXPECT_GT(two[1]->Allowance(kUnattended, {}), 0);
+}
+
+TEST(BudgetAccountsTest, WhoeverHoldsMostStallsFirstWhereverItIsHeld) {
+  using enum Budget::Errand;
+  Budget budget(16_GiB);
+  const Budget::Reservations all = OrDie(budget.Reserve(8, Budget::Need::Of(5, 20_GiB), true));
+  const auto may_run = [&](const MemoryUse& use) { return all[0]->Allowance(kCommand, use) > 0; };
+  budget.NoteUsage({.pool_bytes = 12_GiB});
+  budget.NoteLargest(8_GiB);
+  EXPECT_FALSE(may_run({.private_page_bytes = 8_GiB}));
+  EXPECT_FALSE(may_run({.daemon_bytes = 8_GiB}));
+  EXPECT_FALSE(may_run({.queue_bytes = 8_GiB}));
+  EXPECT_TRUE(may_run({.private_page_bytes = 1_GiB, .shared_page_bytes = 8_GiB}));
+  EXPECT_TRUE(may_run({.private_page_bytes = 1_GiB, .spilled_bytes = 8_GiB}));
+
+  budget.NoteUsage({.pool_bytes = 14_GiB + 256_MiB});
+  EXPECT_FALSE(may_run({.private_page_bytes = 1_GiB, .spilled_bytes = 8_GiB}));
+  EXPECT_TRUE(may_run({.private_page_bytes = 1_GiB}));
 }
 
 TEST(BudgetAccountsTest, HalfCanBeReservedHoweverMuchIsInBuffers) {
@@ -110,7 +128,7 @@ TEST_F(BudgetTest, FourTimesTheBudgetIsSpilledAndComesBack) {
 TEST_F(BudgetTest, AClusterThatWasSpilledAtRestGetsMoreBackThanItAsksFor) {
   const Ids sleeper = StartErrands(1);
   ASSERT_TRUE(engine_.Run(sleeper, "fill 32", 1));
-  std::this_thread::sleep_for(std::chrono::seconds(3));  // Long enough to count as a rest.
+  std::this_thread::sleep_for(std::chrono::seconds(11));  // Long enough to count as a rest.
   const Ids hog = StartErrands(1);
   ASSERT_TRUE(engine_.Run(hog, "fill 384", 2));
   engine_.Drop(hog);
@@ -122,6 +140,29 @@ TEST_F(BudgetTest, AClusterThatWasSpilledAtRestGetsMoreBackThanItAsksFor) {
   EXPECT_TRUE(Eventually([&] { return engine_.status().fetched_pages() - before > 1024; }));
   EXPECT_TRUE(engine_.Run(sleeper, "verify 0", 1));
   EXPECT_EQ(engine_.Recount(), absl::OkStatus());
+}
+
+TEST_F(BudgetTest, AHogIsSpilledAndItsNeighbourIsNot) {
+  const Ids neighbour = StartErrands(1);
+  const Ids hog = StartErrands(1);
+  ASSERT_TRUE(engine_.Run(neighbour, "fill 8", 1));
+  // So its pages are on disk already, and the cheapest to drop.
+  ASSERT_TRUE(engine_.Save(engine_.TakeCut(neighbour[0])).ok());
+  std::jthread in_use([&](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); std::this_thread::sleep_for(std::chrono::milliseconds(100))) {
+      engine_.Run(neighbour, "spin 1", 1);
+    }
+  });
+  std::this_thread::sleep_for(std::chrono::milliseconds(1500));  // They are cold, too.
+  ASSERT_TRUE(engine_.Run(hog, "fill 256", 2));
+
+  const engine::ClusterStatus spared = engine_.StatusOf(neighbour[0]);
+  EXPECT_GT(spared.memory().resident_bytes(), 8_MiB);
+  EXPECT_EQ(spared.memory().spilled_bytes(), 0);
+  EXPECT_EQ(spared.stalled_wall_ns(), 0);
+  const engine::MemoryUse hogged = engine_.StatusOf(hog[0]).memory();
+  EXPECT_LT(hogged.resident_bytes(), kBudget);
+  EXPECT_NEAR(hogged.resident_bytes() + hogged.spilled_bytes(), 512_MiB, 16_MiB);
 }
 
 TEST_F(BudgetTest, AHogThatTouchesMoreThanTheBudgetInOneWindowGoesOn) {

@@ -60,6 +60,11 @@ absl::Status Engine::Dispatch(engine::Request& request, Responder& responder) {
       Submit(std::move(*request.mutable_submit()));
       return Now(responder, engine::Reply());
     case Request::kDrop: Drop(request.drop()); return Now(responder, engine::Reply());
+    case Request::kCharge:
+      if (const auto tenant = tenants_.Find(request.charge().cluster()); tenant.ok()) {
+        (*tenant)->Charge(request.charge());
+      }
+      return Now(responder, engine::Reply());
     case Request::kAdvance:
       return Visit(request.advance().cluster(), responder,
                    [advance = request.advance()](Pilot& pilot, Responder responder) {

@@ -22,8 +22,6 @@ constexpr double kFreshCommandShares = 4;
 // says so, but the longer a cluster has gone unused, the less likely that anyone will look at it.
 constexpr WallDuration kInUse = std::chrono::seconds(10);
 constexpr double kFewestShares = 1.0 / 64;
-// Beyond this much that the daemon has not read, clusters that have output wait for it.
-constexpr uint64_t kMaxBacklogBytes = 8_MiB;
 
 bool HasCommands(const Cut& cut) {
   return std::ranges::any_of(
@@ -88,6 +86,10 @@ std::vector<const PageTree*> Pilot::trees() const {
 
 uint64_t Pilot::PrivateBytes() const {
   return origin_.use_count() > 1 ? 0 : coppice::PrivateBytes(trees());
+}
+
+uint64_t Pilot::QueueBytes() const {
+  return cluster_ ? cluster_->cache_bytes() + events_.unacknowledged_bytes() : 0;
 }
 
 std::vector<PageTree> Pilot::ClonePages() {
@@ -266,10 +268,11 @@ void Pilot::Report(engine::Event event) {
   if (replay_ && replay_->request.quiet()) return;
   event.set_cluster(id_);
   *event.mutable_position() = position();
+  last_exchange_ = WallClock::now();
+  events_.NoteSending(event, last_exchange_);
   engine::Report report;
   *report.mutable_event() = std::move(event);
   channel_.Send(report);
-  last_exchange_ = WallClock::now();
 }
 
 void Pilot::ReadGauges() {
@@ -300,9 +303,9 @@ void Pilot::SkipIdleTime(WallTime wall) {
 }
 
 Pilot::Plan Pilot::Decide(WallTime wall) {
-  if (channel_.backlog_bytes() > kMaxBacklogBytes && wall - last_exchange_ < kAttention) {
-    last_exchange_ = wall;
-    return {.ask_again = wall + milliseconds(2), .urgency = Urgency::kCommand};
+  // Only at rest, where it can still take requests.
+  if (const std::optional<WallTime> until = events_.ClosedUntil(wall); until && at_rest()) {
+    return {.ask_again = until, .urgency = Urgency::kCommand};
   }
   if (replay_) return PlanReplay();
   if (!advances_.empty()) {

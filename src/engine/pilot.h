@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "cluster/cluster.h"
+#include "engine/event_window.h"
 #include "engine/held_cut.h"
 #include "engine/pacer.h"
 #include "engine/responder.h"
@@ -72,6 +73,10 @@ class Pilot {
   std::vector<const PageTree*> trees() const;
   std::vector<PageTree> ClonePages();
   uint64_t PrivateBytes() const;
+  // What it holds apart from pages: caches, queues, and events that the daemon has yet to take.
+  uint64_t QueueBytes() const;
+  // This one may be called on any thread.
+  void Acknowledge(uint64_t acknowledged) { events_.Acknowledge(acknowledged); }
 
   Cluster& cluster();
   engine::Position position();
@@ -116,6 +121,7 @@ class Pilot {
   std::optional<Cluster> cluster_;
 
   Gauges gauges_;
+  EventWindow events_;
   std::multimap<GuestTime, Advancing> advances_;
   std::vector<engine::Attend> attended_;
   // Each member's last command from before the fork. If those moved a stepped clock, the first

@@ -11,7 +11,11 @@ using std::chrono::seconds;
 
 constexpr WallDuration kTick = milliseconds(100);
 constexpr uint16_t kColdAfterTicks = 10;
+// A page that has gone unused for this long may be taken, whoever it is charged to.
+constexpr uint16_t kStaleAfterTicks = 1200;
 constexpr WallDuration kIdle = seconds(1);
+// A cluster that has run within this long is in use. A stepped one rests while its client thinks.
+constexpr WallDuration kInUse = seconds(10);
 // With less that is new, a cluster is not worth a write to disk and the copying that follows.
 constexpr uint64_t kLeastSpillBytes = 256_KiB;
 // Nothing is written until all is hashed, so one with more than this goes a tree at a time.
@@ -40,6 +44,7 @@ void Reclaimer::Watch(const std::stop_token& stop) {
   WallTime ticked = WallClock::now();
   while (!stop.stop_requested()) {
     const WallTime began = WallClock::now();
+    if (ticked + kTick <= began || budget_.excess_bytes() > 0) ReadAccounts();
     for (; ticked + kTick <= began; ticked += kTick) pager_.Tick();
 
     const int64_t excess = budget_.excess_bytes();
@@ -55,18 +60,66 @@ void Reclaimer::Watch(const std::stop_token& stop) {
   }
 }
 
+void Reclaimer::ReadAccounts() {
+  const Lock lock(working_);
+  const std::vector<std::shared_ptr<Tenant>> tenants = tenants_.All();
+  std::vector<Tenant*> active;
+  uint64_t largest_bytes = 0;
+  for (const auto& tenant : tenants) {
+    if (!tenant->IsActive(kInUse)) continue;
+    active.push_back(tenant.get());
+    largest_bytes = std::max(largest_bytes, tenant->account().use().private_bytes());
+  }
+  budget_.NoteLargest(largest_bytes);
+
+  spared_.clear();
+  any_heavy_ = false;
+  for (const Tenant* tenant : active) {
+    if (budget_.IsHeavy(tenant->account().use())) {
+      any_heavy_ = true;
+    } else if (!tenant->IsAtRest(kInUse)) {
+      spared_.insert(tenant->account().pages().id());
+    }
+  }
+}
+
 bool Reclaimer::MakeRoom(uint64_t bytes) {
   const Lock lock(working_);
   DropIdleCaches();
-  uint64_t freed = pager_.Evict(bytes, kColdAfterTicks);
-  const bool spilling = freed < bytes && StartSpills();
-  // While spills go on, it is better that those over their reservation wait, and so grow cold, than
-  // that everyone's working set goes. But those within it must not run out.
-  if (freed < bytes && (!spilling || budget_.running_out())) freed += pager_.Evict(bytes - freed);
+  uint64_t freed = Take(bytes, From::kHeavyOrResting);
 
-  if (spilling || freed >= std::min(bytes, kLeastSpillBytes)) progressed_ = WallClock::now();
+  // While heavy clusters wait for their spills or for the disk, the others give up pages only when
+  // they are about to stall, and never enough for a heavy one to go on.
+  meter_.Measure();
+  const int64_t margin = budget_.margin_bytes();
+  const int64_t excess = budget_.excess_for_light_bytes();
+  if (open_first_spills_ > 0 || (any_heavy_ && !refusal().ok())) {
+    if (excess > margin * 3 / 4) freed += Take(excess - margin / 2, From::kAnyone);
+  } else if (freed < bytes && excess > 0) {
+    freed += Take(excess + margin / 4, From::kAnyone);
+  }
+
+  if (freed >= std::min(bytes, kLeastSpillBytes) || excess <= 0) progressed_ = WallClock::now();
   budget_.NoteStuck(WhyStuck());
   return freed >= bytes;
+}
+
+uint64_t Reclaimer::Take(uint64_t bytes, From from) {
+  Pager::MayTake may_take;
+  if (from == From::kHeavyOrResting) {
+    may_take = [this](AccountId user, uint16_t age_ticks) {
+      return age_ticks >= kStaleAfterTicks || (user != kNoAccount && !spared_.contains(user));
+    };
+  }
+  uint64_t freed = pager_.Evict(bytes, kColdAfterTicks, may_take);
+  const bool spilling = freed < bytes && StartSpills(from);
+  if (spilling) progressed_ = WallClock::now();
+  // While spills go on, it is better that those over their reservation wait, and so grow cold, than
+  // that their working sets go. But those within it must not run out.
+  if (freed < bytes && (!spilling || budget_.running_out())) {
+    freed += pager_.Evict(bytes - freed, 0, may_take);
+  }
+  return freed;
 }
 
 bool Reclaimer::HasAmpleRoom() const {
@@ -82,7 +135,7 @@ absl::Status Reclaimer::RetryRefusedSpills() {
   }
   if (refusal().ok()) return absl::OkStatus();
   const Lock lock(working_);
-  StartSpills();
+  StartSpills(any_heavy_ ? From::kHeavyOrResting : From::kAnyone);
   return refusal();
 }
 
@@ -105,11 +158,12 @@ void Reclaimer::DropIdleCaches() {
 }
 
 // Returns whether any is under way, or was a moment ago.
-bool Reclaimer::StartSpills() {
+bool Reclaimer::StartSpills(From from) {
+  const int first = from == From::kHeavyOrResting ? 1 : 0;
   bool spilling = open_spills_ > 0;
   while (open_spills_ < max_spills_) {
-    Victim victim = ChooseCluster();
-    if (victim.trees.empty()) victim = ChooseCut();
+    Victim victim = ChooseCluster(from);
+    if (victim.trees.empty() && from == From::kAnyone) victim = ChooseCut();
     if (victim.trees.empty()) {
       if (spilling || WallClock::now() - round_began_ < kShortestRound) return spilling;
       round_began_ = WallClock::now();
@@ -121,10 +175,12 @@ bool Reclaimer::StartSpills() {
     }
     spilling = true;
     ++open_spills_;
-    spills_.Post([this, victim = std::move(victim)]() mutable {
+    open_first_spills_ += first;
+    spills_.Post([this, first, victim = std::move(victim)]() mutable {
       const uint64_t saved_before = pager_.counts().saved_pages;
       absl::Status outcome = Spill(victim);
       NoteSpilled(victim.cluster, std::move(outcome), pager_.counts().saved_pages > saved_before);
+      open_first_spills_ -= first;
       --open_spills_;
     });
   }
@@ -160,7 +216,7 @@ void Reclaimer::NoteSpilled(uint64_t cluster, absl::Status outcome, bool wrote) 
 }
 
 // The one with most that is new. That of one at rest counts for more, since it will stay cold.
-Reclaimer::Victim Reclaimer::ChooseCluster() {
+Reclaimer::Victim Reclaimer::ChooseCluster(From from) {
   Victim victim;
   std::shared_ptr<Tenant> best;
   {
@@ -178,6 +234,7 @@ Reclaimer::Victim Reclaimer::ChooseCluster() {
         spilled.insert(*before);
       }
       if (new_bytes < kLeastSpillBytes || being_spilled_.contains(tenant->id())) continue;
+      if (from != From::kAnyone && spared_.contains(tenant->account().pages().id())) continue;
       const uint64_t worth = new_bytes * (tenant->IsAtRest(kIdle) ? 8 : 1);
       if (worth <= best_worth) continue;
       std::tie(best, best_worth, best_allocated) = std::tuple(tenant, worth, allocated);

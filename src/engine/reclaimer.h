@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <set>
 #include <thread>
 
@@ -12,10 +14,13 @@
 
 namespace coppice {
 
-// Makes room when the budget runs short, by the cheapest means that is left: it drops the caches of
-// idle clusters, then cold pages that the store has; then it merges and spills the clusters with
-// most that is new, so that their pages can be dropped in turn; and only last does it take pages
-// that are in use. It never ends a cluster. If it falls behind, the Budget stalls some.
+// Makes room when the budget runs short. It takes first from the clusters that are heavy or at
+// rest, and from the others, and the pages that clusters share, only if they would otherwise stall.
+//
+// From each of the two it takes by the cheapest means that is left: it drops cold pages that the
+// store has; then it merges and spills the clusters with most that is new, so that their pages can
+// be dropped in turn; and only last does it take pages that are in use. It never ends a cluster. If
+// it falls behind, the Budget stalls some.
 class Reclaimer {
  public:
   Reclaimer(Pager& pager, Budget& budget, Meter& meter, Roster<Tenant>& tenants,
@@ -31,6 +36,7 @@ class Reclaimer {
   };
 
  private:
+  enum class From { kHeavyOrResting, kAnyone };
   struct Victim {
     std::vector<PageTree> trees;
     std::weak_ptr<const void> owner;  // A cluster or cut. If it goes, so does the need to spill.
@@ -39,16 +45,18 @@ class Reclaimer {
   };
 
   void Watch(const std::stop_token& stop);
+  void ReadAccounts();
   bool MakeRoom(uint64_t bytes);
+  uint64_t Take(uint64_t bytes, From from);
   void DropIdleCaches();
   bool HasAmpleRoom() const;
   absl::Status RetryRefusedSpills();
   absl::Status refusal();
   absl::Status WhyStuck();
-  bool StartSpills();
+  bool StartSpills(From from);
   absl::Status Spill(Victim& victim);
   void NoteSpilled(uint64_t cluster, absl::Status outcome, bool wrote);
-  Victim ChooseCluster();
+  Victim ChooseCluster(From from);
   Victim ChooseCut();
 
   Pager& pager_;
@@ -59,6 +67,8 @@ class Reclaimer {
   const int max_spills_;
 
   Mutex working_;
+  absl::flat_hash_set<AccountId> spared_;  // Of the clusters that are in use, and not heavy.
+  bool any_heavy_ = false;
   WallTime caches_dropped_;
   WallTime progressed_;
   // `spilled_cuts_` and `spilled_at_bytes_`, which is what each cluster had allocated when it was
@@ -73,6 +83,7 @@ class Reclaimer {
   absl::flat_hash_map<uint64_t, uint64_t> spilled_at_bytes_ ABSL_GUARDED_BY(spills_mutex_);
   std::set<uint64_t> being_spilled_ ABSL_GUARDED_BY(spills_mutex_);
   std::atomic<int> open_spills_ = 0;
+  std::atomic<int> open_first_spills_ = 0;  // Of those, the ones From::kHeavyOrResting.
   WorkQueue spills_;
   std::jthread thread_;
 };

@@ -24,6 +24,7 @@ constexpr GuestDuration kStepAfterVisit = microseconds(2);
 constexpr int kColdWaits = 200;
 constexpr WallDuration kLongRest = std::chrono::seconds(2);
 constexpr WallDuration kStallRetry = std::chrono::milliseconds(5);
+constexpr WallDuration kWeighQueuesEvery = std::chrono::milliseconds(10);
 
 Budget::Errand ErrandFor(Urgency urgency, bool replaying) {
   if (replaying) return Budget::Errand::kReplay;
@@ -46,6 +47,7 @@ Tenant::Tenant(uint64_t id, const std::shared_ptr<const HeldCut>& origin, engine
       need_(Budget::Need::Of(origin->cut)),
       surroundings_(surroundings),
       reservation_(std::move(reservation)),
+      account_(origin->cut.members.front().machine.memory.pool().ledger()),
       pilot_(id, origin, clock, surroundings.channel, surroundings.code_cache),
       gauges_(pilot_.gauges()),
       replay_cost_(origin->replay_cost.ForSibling()) {}
@@ -66,12 +68,19 @@ bool Tenant::IsAtRest(WallDuration idle) const {
   return gauges_.paused || (!stalled_since_ && WallClock::now() - last_run_ >= idle);
 }
 
+bool Tenant::IsActive(WallDuration idle) const {
+  Lock lock(mutex_);
+  return stalled_since_ || WallClock::now() - last_run_ < idle;
+}
+
 void Tenant::HibernateIfIdle(WallDuration idle) {
   {
     Lock lock(mutex_);
     if (!gauges_.has_caches || gauges_.pacer || WallClock::now() - last_run_ < idle) return;
   }
-  Hold(*this).pilot().Hibernate();
+  const Hold hold(*this);
+  pilot_.Hibernate();
+  account_.set_queue_bytes(pilot_.QueueBytes());
 }
 
 Tenant::Hold::Hold(Tenant& tenant) : tenant_(tenant) {
@@ -105,6 +114,11 @@ void Tenant::Close() {
   abandoned.swap(visits_);
 }
 
+void Tenant::Charge(const engine::Charge& charge) {
+  account_.set_daemon_bytes(charge.daemon_bytes());
+  pilot_.Acknowledge(charge.acknowledged());
+}
+
 void Tenant::Lose(const absl::Status& why) {
   engine::Report report;
   report.mutable_event()->set_cluster(id_);
@@ -119,6 +133,7 @@ Urgency Tenant::urgency() const {
 
 std::optional<Scheduler::Wakeup> Tenant::Run(const Scheduler::Turn& turn) {
   const Suspect suspect(id_);
+  const Ledger::Account::Scope charging(account_.pages());
   const WallDuration cpu_before = ThreadCpuTime();
   Stay stay;
   ++threads_;
@@ -150,7 +165,7 @@ bool Tenant::Work(const Scheduler::Turn& turn, Stay& stay) {
       return false;
     }
     if (has_work && unclaimed_ != 0) {
-      allowance = reservation_->Allowance(ErrandFor(urgency(), visits_held_));
+      allowance = reservation_->Allowance(ErrandFor(urgency(), visits_held_), account_.use());
       NoteStalled(allowance == 0, now);
       if (allowance == 0) {
         stay.wakeup = {urgency(), now + kStallRetry};
@@ -246,7 +261,12 @@ bool Tenant::TurnWindow(Stay& stay) {
   const bool at_rest = pilot_.at_rest();
   // Between windows if it can, where it answers requests without allocating another page.
   const Budget::Errand errand = ErrandFor(plan.urgency, pilot_.replaying());
-  const bool stalled = plan.run_until && at_rest && reservation_->Allowance(errand) == 0;
+  if (!plan.run_until || wall - queues_weighed_ >= kWeighQueuesEvery) {
+    queues_weighed_ = wall;
+    account_.set_queue_bytes(pilot_.QueueBytes());
+  }
+  const bool stalled =
+      plan.run_until && at_rest && reservation_->Allowance(errand, account_.use()) == 0;
   if (stalled) plan = {.ask_again = wall + kStallRetry, .urgency = plan.urgency};
   uint32_t busy = 0;
   if (plan.run_until) {
@@ -323,6 +343,13 @@ engine::ClusterStatus Tenant::status() const {
   status.set_cluster(id_);
   status.set_reserved_bytes(reservation_->bytes());
   status.set_allocated_bytes(reservation_->allocated_bytes());
+  const MemoryUse use = account_.use();
+  engine::MemoryUse& memory = *status.mutable_memory();
+  memory.set_resident_bytes(use.resident_bytes());
+  memory.set_spilled_bytes(use.spilled_bytes);
+  memory.set_shared_bytes(use.shared_page_bytes);
+  memory.set_queue_bytes(use.queue_bytes);
+  memory.set_daemon_bytes(use.daemon_bytes);
 
   Lock lock(mutex_);
   const WallTime now = WallClock::now();
@@ -339,8 +366,8 @@ engine::ClusterStatus Tenant::status() const {
     status.set_pace(pacer->pace());
   }
   status.set_behind_ns(behind.count());
-  if (stalled_since_ || (held_up_ && reservation_->IsLivingOnCrumbs())) {
-    status.set_stalled(reservation_->WhyStalled());
+  if (stalled_since_ || (held_up_ && reservation_->IsLivingOnCrumbs(use))) {
+    status.set_stalled(reservation_->WhyStalled(use));
   }
   status.set_stalled_wall_ns((stalled_ + (now - stalled_since_.value_or(now))).count());
   status.set_cpu_ns(cpu_.count());

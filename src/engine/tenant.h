@@ -52,15 +52,19 @@ class Tenant : public Scheduler::Task, public std::enable_shared_from_this<Tenan
   void Post(Visit visit);
   // Whether it is paused, or has had nothing to do for this long.
   bool IsAtRest(WallDuration idle) const;
+  // Whether it is stalled, or has run within this long, as even a paused one does in a replay.
+  bool IsActive(WallDuration idle) const;
   // Gives up its caches, if it has not run for this long.
   void HibernateIfIdle(WallDuration idle);
   // It stops for good, and the visits that wait are destroyed without being called.
   void Close();
+  void Charge(const engine::Charge& charge);
 
   uint64_t id() const { return id_; }
   engine::ClusterStatus status() const;
   ReplayCost replay_cost() const;
   Budget::Reservation& reservation() { return *reservation_; }
+  const MemoryAccount& account() const { return account_; }
   Budget::Need need() const { return need_; }
 
   std::optional<Scheduler::Wakeup> Run(const Scheduler::Turn& turn) override;
@@ -94,8 +98,10 @@ class Tenant : public Scheduler::Task, public std::enable_shared_from_this<Tenan
   const Budget::Need need_;
   const Surroundings surroundings_;
   const std::unique_ptr<Budget::Reservation> reservation_;
+  MemoryAccount account_;
   // Belongs to the thread that is `turning_`, but for the members that others have claimed.
   Pilot pilot_;
+  WallTime queues_weighed_;  // Belongs to the same thread.
 
   mutable Mutex mutex_;
   std::deque<Visit> visits_ ABSL_GUARDED_BY(mutex_);

@@ -205,6 +205,7 @@ absl::Status Host::SweepTasks() {
       if (task->record.is_connection()) continue;
       cancel.mutable_cancel()->mutable_cancellation()->set_abandoned(true);
     }
+    cluster->ReportCharge();
   }
   if (cancels.empty()) return absl::OkStatus();
   RETURN_IF_ERROR(recorder.Give(std::move(cancels)).status());

@@ -1,5 +1,5 @@
 coppice_library(pages
-  SOURCES blob.cc chunk_addresses.cc epochs.cc footprint.cc hash.cc merkle.cc node_index.cc
+  SOURCES blob.cc chunk_addresses.cc epochs.cc footprint.cc hash.cc ledger.cc merkle.cc node_index.cc
           page_tree.cc pager.cc pager_evict.cc pager_save.cc pager_share.cc pager_warm.cc pool.cc
           recount.cc slab.cc state_files.cc
   DEPS base OpenSSL::Crypto absl::flat_hash_map absl::flat_hash_set absl::inlined_vector)

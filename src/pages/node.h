@@ -4,6 +4,7 @@
 #include <atomic>
 #include <cstdint>
 
+#include "pages/charge.h"
 #include "pages/page.h"
 
 namespace coppice {
@@ -34,12 +35,14 @@ struct Node {
 
   bool Is(Flag flag) const { return (flags.load(std::memory_order_acquire) & flag) != 0; }
   bool IsResident() const { return body.load(std::memory_order_relaxed) != nullptr; }
+  uint64_t body_bytes() const { return level == 0 ? kPageBytes : kFanout * sizeof(Node*); }
 
   std::atomic<uint32_t> references{1};
   std::atomic<uint8_t> flags{0};
   uint8_t level = 0;
   std::atomic<uint16_t> used_at{0};  // The pool's tick when a tree last read or wrote through it.
   std::atomic<void*> body{nullptr};
+  std::atomic<Charge> charge{};
   Hash hash;
 };
 

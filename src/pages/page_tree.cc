@@ -110,6 +110,7 @@ inline Node& PageTree::Own(Slot& slot, int level) {
     const uint8_t flags = node->flags.load(std::memory_order_relaxed);
     if ((flags & Node::kIndexed) == 0) {
       if (flags != 0) node->flags.store(0, std::memory_order_relaxed);
+      pool_->ledger().NoteWritten(*node);
       return pool_->NoteUse(*node);
     }
   }

@@ -127,6 +127,7 @@ void* Pager::BodyFromBlob(int level, std::string_view blob) {
 }
 
 void* Pager::Install(Node& node, void* body) {
+  pool_.ledger().NoteFetched(node, body);
   void* present = nullptr;
   if (node.body.compare_exchange_strong(present, body)) return body;
   pool_.FreeBody(node.level, body);

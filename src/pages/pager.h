@@ -88,7 +88,10 @@ class Pager {
   // Frees about `bytes` of saved pages and branches, those unused for longest, and none that was
   // used in the last `spared_ticks`. Returns how much. A branch goes in a later call than what is
   // under it. Each call that frees anything empties every TLB, so ask for megabytes at a time.
-  uint64_t Evict(uint64_t bytes, uint16_t spared_ticks = 0);
+  //
+  // With `may_take`, it frees only what that allows. `user` is as in Ledger::SoleUserOf.
+  using MayTake = std::function<bool(AccountId user, uint16_t age_ticks)>;
+  uint64_t Evict(uint64_t bytes, uint16_t spared_ticks = 0, const MayTake& may_take = {});
   // Moves on the time by which pages age.
   void Tick() { ++pool_.tick_; }
 
@@ -123,7 +126,8 @@ class Pager {
 
   // It wraps around, which at worst lets a cold page stay a little longer.
   uint16_t AgeOf(const Node& node) const;
-  uint16_t EstimateCutoffAge(uint64_t bytes, uint16_t spared_ticks);
+  bool MayEvict(const Node& node, uint16_t least_age, const MayTake& may_take) const;
+  uint16_t EstimateCutoffAge(uint64_t bytes, uint16_t spared_ticks, const MayTake& may_take);
 
   Pool& pool_;
   BlobStore& store_;

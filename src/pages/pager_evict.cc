@@ -22,8 +22,6 @@ bool IsEvictable(const Node& node) {
          });
 }
 
-uint64_t BodyBytes(const Node& node) { return node.level == 0 ? kPageBytes : sizeof(Children); }
-
 }  // namespace
 
 uint16_t Pager::AgeOf(const Node& node) const {
@@ -32,14 +30,20 @@ uint16_t Pager::AgeOf(const Node& node) const {
   return pool_.tick_.load() - used_at;
 }
 
+bool Pager::MayEvict(const Node& node, uint16_t least_age, const MayTake& may_take) const {
+  const uint16_t age = AgeOf(node);
+  return age >= least_age && IsEvictable(node) &&
+         (!may_take || may_take(Ledger::SoleUserOf(node), age));
+}
+
 // Aims at twice as much as is wanted, so that half a turn of the index finds enough.
-uint16_t Pager::EstimateCutoffAge(uint64_t bytes, uint16_t spared_ticks) {
+uint16_t Pager::EstimateCutoffAge(uint64_t bytes, uint16_t spared_ticks, const MayTake& may_take) {
   std::vector<std::pair<uint16_t, uint64_t>> sample;
   size_t shards = 0;
   for (; shards < NodeIndex::kShards && sample.size() < kSampleSize; ++shards) {
     pool_.index_.VisitShard((next_shard_ + shards) % NodeIndex::kShards, [&](Node& node) {
-      const uint16_t age = AgeOf(node);
-      if (age >= spared_ticks && IsEvictable(node)) sample.emplace_back(age, BodyBytes(node));
+      if (!MayEvict(node, spared_ticks, may_take)) return;
+      sample.emplace_back(AgeOf(node), node.body_bytes());
     });
   }
   if (sample.empty()) return kNothingToEvict;
@@ -52,19 +56,20 @@ uint16_t Pager::EstimateCutoffAge(uint64_t bytes, uint16_t spared_ticks) {
   return spared_ticks;
 }
 
-uint64_t Pager::Evict(uint64_t bytes, uint16_t spared_ticks) {
+uint64_t Pager::Evict(uint64_t bytes, uint16_t spared_ticks, const MayTake& may_take) {
   // The planted bug takes the pages that are in use too, and fences them, so that it never hides.
   const bool early_free = BugPlanted("early_free");
-  const uint16_t cutoff_age = early_free ? 0 : EstimateCutoffAge(bytes, spared_ticks);
+  const uint16_t cutoff_age = early_free ? 0 : EstimateCutoffAge(bytes, spared_ticks, may_take);
   if (cutoff_age == kNothingToEvict) return 0;
 
   std::vector<std::pair<int, void*>> evicted;
   uint64_t freed_bytes = 0;
   for (size_t step = 0; step < NodeIndex::kShards && freed_bytes < bytes; ++step) {
     pool_.index_.VisitShard(next_shard_++ % NodeIndex::kShards, [&](Node& node) {
-      if (AgeOf(node) < cutoff_age || !IsEvictable(node)) return;
+      if (!MayEvict(node, cutoff_age, may_take)) return;
       evicted.emplace_back(node.level, node.body.exchange(nullptr));
-      freed_bytes += BodyBytes(node);
+      pool_.ledger().NoteEvicted(node, evicted.back().second);
+      freed_bytes += node.body_bytes();
       if (node.level == 0) ++counts_.evicted_pages;
     });
   }

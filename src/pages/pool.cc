@@ -34,12 +34,14 @@ Node* Pool::NewNode(int level) {
   Node* node = new (nodes_.Allocate()) Node;
   node->level = level;
   node->body.store(NewBody(level), std::memory_order_relaxed);
+  ledger_->NoteAllocated(*node);
   return &NoteUse(*node);
 }
 
 void Pool::Release(Node* node) {
   if (node == nullptr || node->references.fetch_sub(1, std::memory_order_acq_rel) != 1) return;
   if (node->Is(Node::kIndexed)) index_.Erase(*node);
+  ledger_->NoteFreed(*node);
   FreeBody(node->level, node->body.load(std::memory_order_acquire));
   nodes_.Free(node);
 }

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "pages/epochs.h"
+#include "pages/ledger.h"
 #include "pages/node.h"
 #include "pages/node_index.h"
 #include "pages/page.h"
@@ -34,6 +35,7 @@ class Pool {
   };
 
   const RetiredFrames& retired_frames() const { return *retired_frames_; }
+  Ledger& ledger() { return *ledger_; }
 
   // What the trees hold. It is exact whenever no other thread is changing one.
   uint64_t used_bytes() const;
@@ -62,6 +64,7 @@ class Pool {
     const uint16_t tick = tick_.load(std::memory_order_relaxed);
     if (node.used_at.load(std::memory_order_relaxed) != tick) {
       node.used_at.store(tick, std::memory_order_relaxed);
+      ledger_->NoteUsed(node);
     }
     return node;
   }
@@ -89,6 +92,7 @@ class Pool {
   Slab nodes_{sizeof(Node)};
   Epochs epochs_;
   const std::unique_ptr<RetiredFrames> retired_frames_ = std::make_unique<RetiredFrames>();
+  const std::unique_ptr<Ledger> ledger_ = std::make_unique<Ledger>();
   NodeIndex index_;
   Pager* pager_ = nullptr;
   std::atomic<uint16_t> tick_{0};

@@ -150,6 +150,12 @@ TestEngine::Ids TestEngine::Submit(const Ids& clusters, const std::vector<Input>
 }
 
 void TestEngine::Note(const engine::Event& event) {
+  if (event.acknowledge() != 0) {
+    engine::Request request;
+    request.mutable_charge()->set_cluster(event.cluster());
+    request.mutable_charge()->set_acknowledged(event.acknowledge());
+    process_->Call(std::move(request), nullptr);
+  }
   Lock lock(mutex_);
   Record& record = records_[event.cluster()];
   History& history = record.history;

@@ -6,6 +6,12 @@
 #include "host/clusters/input_record.h"
 
 namespace coppice {
+namespace {
+
+// A smaller change in what the daemon holds for a cluster is not worth a message to the engine.
+constexpr uint64_t kChargeStepBytes = 64_KiB;
+
+}  // namespace
 
 Resident::Resident(std::shared_ptr<EngineLink> engine, tree::Journal& journal, tree::ClusterId id)
     : Resident(std::move(engine), id) {
@@ -71,6 +77,8 @@ Resident::Receipt Resident::Offer(std::string request_id, Input input, std::stri
   engine::Submit::Tagged& tagged = *submit.mutable_batches()->rbegin()->add_inputs();
   tagged.set_tag(engine_->NewId());
   *tagged.mutable_input() = WithoutHostFields(input);
+  offered_bytes_ += input.ByteSizeLong();
+  ReportCharge();
   offered_[tagged.tag()] = {std::move(request_id), std::move(input), std::move(blob), receipt,
                             request_digest};
   return receipt;
@@ -81,6 +89,7 @@ void Resident::OnEvent(engine::Event& event) {
   for (const engine::Event::Stamped& stamped : event.stamped()) {
     auto offered = offered_.extract(stamped.tag());
     if (offered.empty()) return;  // It has just ended.
+    offered_bytes_ -= offered.mapped().input.ByteSizeLong();
     offered.mapped().input.set_sequence(stamped.sequence());
     offered.mapped().input.set_instant_ns(event.position().instant_ns());
     Record(offered.mapped());
@@ -88,12 +97,26 @@ void Resident::OnEvent(engine::Event& event) {
   for (const engine::Event::Refused& refused : event.refused()) {
     const auto offered = offered_.extract(refused.tag());
     if (offered.empty()) return;
+    offered_bytes_ -= offered.mapped().input.ByteSizeLong();
     *offered.mapped().receipt = absl::Status(static_cast<absl::StatusCode>(refused.error().code()),
                                              refused.error().message());
   }
   for (Output& output : *event.mutable_outputs()) tasks_.Note(output);
   Reached(ToRecord(event.position()));
   changed_.Notify();
+  ReportCharge(event.acknowledge());
+}
+
+void Resident::ReportCharge(uint64_t acknowledged) {
+  const uint64_t bytes = tasks_.held_bytes() + offered_bytes_;
+  const uint64_t change = std::max(bytes, charged_bytes_) - std::min(bytes, charged_bytes_);
+  if (acknowledged == 0 && change < kChargeStepBytes) return;
+  charged_bytes_ = bytes;
+  engine::Request request;
+  request.mutable_charge()->set_cluster(engine_id_);
+  request.mutable_charge()->set_daemon_bytes(bytes);
+  request.mutable_charge()->set_acknowledged(acknowledged);
+  engine_->Tell(std::move(request));
 }
 
 void Resident::Record(Offered& offered) {

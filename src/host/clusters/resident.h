@@ -64,6 +64,10 @@ class Resident {
   // Queues position() for the journal. After the next sync, no recovery stops short of it.
   absl::Status Reveal();
 
+  // Has the engine charge the cluster for what the daemon holds for it, if that has changed.
+  // `acknowledged` is as in engine::Charge.
+  void ReportCharge(uint64_t acknowledged = 0);
+
  private:
   struct Offered {
     std::string request_id;
@@ -87,6 +91,8 @@ class Resident {
   tree::Position position_;
   TaskLog tasks_;
   std::unordered_map<uint64_t, Offered> offered_;  // By tag.
+  uint64_t offered_bytes_ = 0;
+  uint64_t charged_bytes_ = 0;
   Condition changed_;
 };
 

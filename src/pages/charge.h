@@ -1,0 +1,28 @@
+#pragma once
+
+#include <cstdint>
+
+namespace coppice {
+
+using AccountId = uint32_t;
+inline constexpr AccountId kNoAccount = 0;
+
+// Which account pays for one node of a tree, and for what. It is changed as a whole, atomically.
+struct Charge {
+  enum Kind : uint32_t {
+    kNone = 0,
+    kWritten = 1,  // In RAM, with bytes that the account's cluster wrote.
+    kFetched = 2,  // In RAM, as a copy of something that was in the store already.
+    kSpilled = 3,  // Written, and since evicted.
+  };
+
+  bool is_resident() const { return kind == kWritten || kind == kFetched; }
+
+  AccountId account : 29 = kNoAccount;
+  Kind kind : 2 = kNone;
+  uint32_t shared : 1 = 0;  // Another account's cluster has used it too.
+  // One for a page. An evicted branch has no nodes below it, so it carries their count.
+  uint32_t spilled_pages = 0;
+};
+
+}  // namespace coppice

@@ -1,0 +1,154 @@
+#include "pages/ledger.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+
+namespace coppice {
+namespace {
+
+constexpr auto kRelaxed = std::memory_order_relaxed;
+// Some closed accounts keep pages for as long as a descendant lives, so a few are tried.
+constexpr int kReuseAttempts = 4;
+
+static_assert(sizeof(Charge) == 8 && std::atomic<Charge>::is_always_lock_free);
+
+}  // namespace
+
+Ledger::Ledger() { blocks_[0] = &owned_blocks_.emplace_back(); }
+
+void Ledger::NoteAllocated(Node& node) {
+  if (current_ == kNoAccount) return;
+  Change(node, node.charge.load(kRelaxed), {.account = current_, .kind = Charge::kWritten});
+}
+
+void Ledger::ShareOrAdopt(Node& node) {
+  const Charge from = node.charge.load(kRelaxed);
+  if (from.kind == Charge::kSpilled || !node.IsResident()) return;
+  Charge to = from;
+  if (IsOpen(from.account).load(kRelaxed)) {
+    if (from.shared) return;
+    to.shared = true;
+  } else {
+    to = {.account = current_, .kind = from.is_resident() ? from.kind : Charge::kFetched};
+  }
+  Change(node, from, to);
+}
+
+void Ledger::NoteFetched(Node& node, const void* body) {
+  const Charge from = node.charge.load(kRelaxed);
+  if (from.is_resident()) return;
+  if (from.kind == Charge::kNone) {
+    if (current_ != kNoAccount) Change(node, from, {.account = current_, .kind = Charge::kFetched});
+    return;
+  }
+  if (!Change(node, from, {.account = from.account, .kind = Charge::kWritten})) return;
+  if (node.level > 0) Distribute(from, *static_cast<const Children*>(body));
+}
+
+// Which of the children were the account's is not known any more, so the count is spread evenly.
+void Ledger::Distribute(Charge spilled, const Children& children) {
+  absl::InlinedVector<Node*, kFanout> heirs;
+  for (Node* child : children) {
+    if (child == nullptr || child->IsResident()) continue;
+    if (child->charge.load(kRelaxed).kind == Charge::kNone) heirs.push_back(child);
+  }
+  for (uint64_t left = spilled.spilled_pages; left > 0 && !heirs.empty(); heirs.pop_back()) {
+    Node& heir = *heirs.back();
+    spilled.spilled_pages = std::min((left - 1) / heirs.size() + 1, PagesUnder(heir.level));
+    if (Change(heir, {}, spilled)) left -= spilled.spilled_pages;
+  }
+}
+
+void Ledger::NoteEvicted(Node& node, const void* body) {
+  const Charge from = node.charge.load(kRelaxed);
+  if (!from.is_resident()) return;
+  uint32_t pages = node.level == 0 && from.kind == Charge::kWritten ? 1 : 0;
+  if (node.level > 0) {
+    for (Node* child : *static_cast<const Children*>(body)) {
+      const Charge below = child != nullptr ? child->charge.load(kRelaxed) : Charge{};
+      if (below.kind != Charge::kSpilled || below.account != from.account) continue;
+      if (Change(*child, below, {})) pages += below.spilled_pages;
+    }
+  }
+  const Charge spilled = {
+      .account = from.account, .kind = Charge::kSpilled, .spilled_pages = pages};
+  const Charge to = pages > 0 ? spilled : Charge{};
+  Post(node, to, 1);
+  Post(node, node.charge.exchange(to, kRelaxed), -1);
+}
+
+AccountId Ledger::SoleUserOf(const Node& node) {
+  const Charge charge = node.charge.load(kRelaxed);
+  return charge.shared ? kNoAccount : AccountId{charge.account};
+}
+
+bool Ledger::Change(Node& node, Charge from, Charge to) {
+  if (!node.charge.compare_exchange_strong(from, to, kRelaxed)) return false;
+  Post(node, to, 1);
+  Post(node, from, -1);
+  return true;
+}
+
+void Ledger::Post(const Node& node, Charge charge, int sign) {
+  if (charge.kind == Charge::kNone) return;
+  Totals& totals = TotalsOf(charge.account);
+  if (charge.kind == Charge::kSpilled) {
+    totals.spilled_bytes.fetch_add(sign * int64_t{charge.spilled_pages} * int64_t{kPageBytes},
+                                   kRelaxed);
+  } else {
+    const int64_t bytes = sizeof(Node) + node.body_bytes();
+    (charge.shared ? totals.shared_bytes : totals.private_bytes).fetch_add(sign * bytes, kRelaxed);
+  }
+}
+
+// With millions of accounts in use it returns kNoAccount, and that cluster goes uncharged.
+AccountId Ledger::Open() {
+  const Lock lock(mutex_);
+  AccountId id = kNoAccount;
+  for (int attempt = 0; attempt < kReuseAttempts && id == kNoAccount && !closed_.empty();
+       ++attempt) {
+    const AccountId oldest = closed_.front();
+    closed_.pop_front();
+    const Totals& totals = TotalsOf(oldest);
+    if (totals.private_bytes == 0 && totals.shared_bytes == 0 && totals.spilled_bytes == 0) {
+      id = oldest;
+    } else {
+      closed_.push_back(oldest);
+    }
+  }
+  if (id == kNoAccount) {
+    if (last_id_ + 1 == blocks_.size() * kAccountsPerBlock) return kNoAccount;
+    id = ++last_id_;
+    if (id % kAccountsPerBlock == 0)
+      blocks_[id / kAccountsPerBlock] = &owned_blocks_.emplace_back();
+  }
+  IsOpen(id) = true;
+  return id;
+}
+
+void Ledger::Close(AccountId id) {
+  if (id == kNoAccount) return;
+  IsOpen(id) = false;
+  const Lock lock(mutex_);
+  closed_.push_back(id);
+}
+
+Ledger::Totals& Ledger::TotalsOf(AccountId id) const {
+  return blocks_[id / kAccountsPerBlock].load()->totals[id % kAccountsPerBlock];
+}
+
+std::atomic<bool>& Ledger::IsOpen(AccountId id) const {
+  return blocks_[id / kAccountsPerBlock].load()->open[id % kAccountsPerBlock];
+}
+
+// A total is below zero for a moment if two threads post one node's changes out of order.
+Ledger::Account::Balance Ledger::Account::balance() const {
+  const auto read = [](const std::atomic<int64_t>& bytes) {
+    return static_cast<uint64_t>(std::max<int64_t>(bytes.load(kRelaxed), 0));
+  };
+  const Totals& totals = ledger_.TotalsOf(id_);
+  return {read(totals.private_bytes), read(totals.shared_bytes), read(totals.spilled_bytes)};
+}
+
+}  // namespace coppice

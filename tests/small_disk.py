@@ -1,0 +1,40 @@
+"""A fleet whose disk a test can fill."""
+
+import os
+import subprocess
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+import pytest
+
+from coppice.local import PROGRAM, LocalFleet
+
+
+@contextmanager
+def on_a_small_disk(memory: str = "1GiB") -> Iterator[LocalFleet]:
+    """A fleet whose store is a file system of its own, in a mount namespace of its own."""
+    if subprocess.run(["unshare", "--map-root-user", "--mount", "true"]).returncode != 0:
+        pytest.skip("this kernel allows no mount namespace")
+    with LocalFleet(memory) as local:
+        with local.connect() as fleet:
+            store = f"{fleet.hosts()[0].dir}/store"
+        local.down()
+        script = 'mount -t tmpfs -o size=3g small "$0" && exec "$1" up --memory="$2"'
+        subprocess.run(
+            ["unshare", "--map-root-user", "--mount", "sh", "-c", script, store, PROGRAM, memory],
+            env={**os.environ, "COPPICE_DIR": str(local.dir)},
+            check=True,
+        )
+        yield local
+
+
+def fill_up(folder: Path, leaving_bytes: int = 0) -> Path:
+    """Returns a file that takes the rest of the folder's disk."""
+    ballast = folder / "ballast"
+    space = os.statvfs(folder)
+    with open(ballast, "ab") as file:
+        os.posix_fallocate(
+            file.fileno(), file.tell(), space.f_bavail * space.f_frsize - leaving_bytes
+        )
+    return ballast
