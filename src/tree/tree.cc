@@ -140,8 +140,9 @@ uint32_t Tree::NewestMachineVersionOn(const std::string& host) const {
 void Tree::Count(const Node& node, int sign) {
   if (node.pruned() || node.owner().empty()) return;
   const uint32_t version = MachineVersionOf(node);
-  if ((versions_[node.owner()][version] += sign) == 0)
-    EraseWithin(versions_, node.owner(), version);
+  int64_t& count = versions_[node.owner()][version];
+  count += sign;
+  if (count == 0) EraseWithin(versions_, node.owner(), version);
   if (node.settings().paused()) return;
   Tally& tally = running_[node.owner()];
   tally.machines += int64_t{sign} * node.machines_size();
