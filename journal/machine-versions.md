@@ -36,7 +36,7 @@ until there is something to find.
 
 We first guarded against wrong errors on the hosts alone: a new host answers `Unavailable` for such a cluster, and it checked `diff`. The tests showed that to be too little. Clients go straight to the owner,
 and an old owner answers `DATA_LOSS`. No record that we could write changes that answer, so both clients now recognize the old host's two messages, and the check of `diff` was dropped.
-In five rollbacks on a busy machine the clusters had moved before any client asked, but when no new host is left there is no race to win.
+In five rollbacks on a busy machine the clusters had moved within 50 ms of the old host serving, but a client can ask sooner, and there may be no new host left.
 
 The price of waiting for the last host is that a new host must create the older version, so a package holds each environment twice: 130 MB more for `minimal`, and 354 MB for `swarm`.
 Reusing the fleet's existing cut by name would have been free, but a user's folder can have a bundled environment's name.
@@ -46,7 +46,7 @@ Reusing the fleet's existing cut by name would have been free, but a user's fold
 A digest of a booted Debian would change with the mirror, and one of a compiled test guest with the compiler. So the pinned guests are binaries in the repository, and the fuzzers'
 programs come from seeds. The same workloads are built into a checkout of 2e434e9, which shows that version 2's pins are really that commit's.
 
-The first workloads ran 85 to 100% of the lines of each file of the CPU, MMU and devices, and 95% of the switch and the agent channel. That told us less than we thought. Limits are constants, and a line that
+The first workloads ran 88 to 100% of the lines of each file of the CPU, MMU and devices, and 95% of the switch and the agent channel. That told us less than we thought. Limits are constants, and a line that
 compares with one runs without reaching it. We added workloads for the limits, and then made 20 small changes, one at a time. Five were missed: both limits on the agent's bytes in a window, the limit on queued bytes, the order
 in which a full switch drops frames, and a number in the disk's configuration space. Each now has a workload, and all 20 are caught. One version takes about 4 s to check.
 
