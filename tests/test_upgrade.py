@@ -190,7 +190,7 @@ def test_a_new_cluster_is_never_placed_on_an_old_host(local):
         assert hosts_of(fleet, group) == {"h1"}
         with pytest.raises(coppice.BudgetExceeded, match=f"too old for machine version {version}"):
             fleet.drain("h1")
-        assert "too old" not in log_of(local, "h1"), "a cluster had to be taken from h0"
+        assert "Gave them" not in log_of(local, "h1"), "a cluster had to be taken from h0"
 
 
 @three_hosts

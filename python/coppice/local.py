@@ -36,10 +36,10 @@ class LocalFleet:
         hosts: int = 1,
         threads: int | None = None,
         env: Mapping[str, str] | None = None,
-        program: str | os.PathLike[str] = PROGRAM,
+        program: str | os.PathLike[str] | None = None,
     ) -> None:
-        self.program = Path(program)
-        if not shutil.which(program):
+        self.program = Path(program or PROGRAM)
+        if not shutil.which(self.program):
             raise Error("a local fleet needs the `coppice` program. Put its folder on PATH.")
         self.dir = Path(tempfile.mkdtemp(prefix="coppice-"))
         self._env = dict(env or {})
