@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <ctime>
 #include <utility>
 
 namespace coppice {
@@ -21,6 +22,13 @@ class Stopwatch {
 
   Clock::time_point started_ = Clock::now();
 };
+
+// Unlike wall time, it leaves out the time for which other programs had the CPU.
+inline double ThreadCpuSeconds() {
+  timespec time;
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) / 1e9;
+}
 
 double SecondsOf(const auto& work) {
   const Stopwatch stopwatch;

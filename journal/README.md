@@ -56,6 +56,7 @@ Then take the part that you mean to change. Within each, later entries build on 
 
 ## Losing nothing
 
+- [Checking a replay's memory and disks](checking-a-replay.md), without making a fork or a command wait.
 - [How the tree lies in etcd](tree-journal-layout.md), and
   [journalling before each answer](group-commit.md) without a write for each.
 - [A retried command happens once](retries-across-a-crash.md), and gets its result.

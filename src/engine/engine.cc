@@ -127,6 +127,11 @@ absl::Status Engine::Dispatch(engine::Request& request, Responder& responder) {
       ASSIGN_OR_RETURN(const auto cut, cuts_.Find(request.digest_cut().cut()));
       return Later(errands_, responder, [cut] { return Digest(*cut); });
     }
+    case Request::kDigestPages: {
+      ASSIGN_OR_RETURN(const auto cut, cuts_.Find(request.digest_pages().cut()));
+      return Later(request.digest_pages().background() ? digests_ : errands_, responder,
+                   [cut] { return DigestPages(*cut); });
+    }
     case Request::kDiffCuts: {
       ASSIGN_OR_RETURN(const auto cut, cuts_.Find(request.diff_cuts().cut()));
       ASSIGN_OR_RETURN(const auto other, cuts_.Find(request.diff_cuts().other()));

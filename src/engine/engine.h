@@ -66,6 +66,7 @@ class Engine {
   Reply Share(const HeldCut& held, const engine::Share& request);
   Reply Peek(const engine::Peek& request);
   static Reply Digest(const HeldCut& held);
+  static Reply DigestPages(const HeldCut& held);
   static Reply Diff(const HeldCut& left, const HeldCut& right);
 
   Reply ReadStatus(const engine::ReadStatus& request);
@@ -85,6 +86,7 @@ class Engine {
   WorkQueue warming_{4, ThreadRole::kGuests};
   WorkQueue guesses_{1, ThreadRole::kGuests};  // These take seconds, and must hold up no loan.
   WorkQueue checkpoints_{3, ThreadRole::kBackground};
+  WorkQueue digests_{1, ThreadRole::kBackground};  // Apart, since a save may wait for a disk.
   Roster<Tenant> tenants_{"cluster", reaper_};
   Roster<const HeldCut> cuts_{"cut", reaper_};
 

@@ -24,6 +24,9 @@ bool Expectation::IsMetBy(const engine::Reply& reply) const {
     case Request::kReserve: return reply.reserved().count() <= count_;
     case Request::kPeek: return std::cmp_equal(reply.peeked().blobs_size(), count_);
     case Request::kSave: return reply.saved().checkpoint().size() == sizeof(Hash);
+    case Request::kDigestPages:
+      return reply.pages_digest().memory().size() == sizeof(Hash) &&
+             reply.pages_digest().disks().size() == sizeof(Hash);
     case Request::kDigestCut: return reply.digest().sha256().size() == sizeof(Hash);
     case Request::kShare:
       return reply.shared().checkpoint().size() == sizeof(Hash) &&

@@ -1,6 +1,7 @@
 // A replay takes the same path as the first run did: each input is applied when the clock reaches
 // it.
 
+#include "base/fault_point.h"
 #include "engine/pilot.h"
 
 namespace coppice {
@@ -11,9 +12,22 @@ namespace {
 constexpr size_t kMaxTappedBytes = 4_MiB;
 constexpr WallDuration kLongestTap = std::chrono::seconds(1);
 
+// Changes one byte that Linux never reads, so that no register shows it: a reserved byte in the
+// header of the kernel in memory, or the padding at the end of the disk.
+void PlantWrongByte(std::shared_ptr<const HeldCut>& origin) {
+  const bool in_memory = BugPlanted("replay.wrong_memory_byte");
+  if (!origin || !(in_memory || BugPlanted("replay.wrong_disk_byte"))) return;
+  auto wrong = std::make_shared<HeldCut>(*origin);
+  MachineState& machine = wrong->cut.members.back().machine;
+  PageTree& tree = in_memory ? machine.memory : machine.disk;
+  tree.Write(in_memory ? 2_MiB + 40 : tree.size_bytes() - 1, AsBytes("!"));
+  origin = std::move(wrong);
+}
+
 }  // namespace
 
 void Pilot::Replay(engine::Replay replay, Responder responder) {
+  PlantWrongByte(origin_);
   replay_.emplace(Replaying{std::move(replay), std::move(responder)});
   StopPacing();
   ContinueReplay();

@@ -16,7 +16,7 @@ coppice_library(host
     clusters/checkpointer.cc clusters/engine_link.cc clusters/environment_cache.cc
     clusters/environments.cc
           clusters/first_boot.cc clusters/input_record.cc clusters/pauses.cc clusters/recorder.cc
-    clusters/quarantine.cc
+    clusters/page_digests.cc clusters/quarantine.cc
     clusters/replayer.cc clusters/resident.cc clusters/residents.cc clusters/task_log.cc
     clusters/unrecorded.cc clusters/waypoint.cc
     fleet/failover.cc fleet/gauge.cc fleet/heirs.cc fleet/neighbours.cc fleet/peers.cc fleet/placement.cc

@@ -67,6 +67,7 @@ absl::Status Host::Start() {
     return absl::ErrnoToStatus(error.value(), options.dir.string());
   });
   Keep("checkpointing", 500ms, [this] { return TakeDueCheckpoints(); });
+  Keep("digesting pages", 250ms, [this] { return digester.RecordDue(); });
   Keep("sending standbys", 500ms, [this] { return standbys.SendDue(*std::shared_ptr(engine)); });
   Keep("settling pauses", 1s, [this] { return pauses.SettleTheRest(); });
   Keep("measuring the load", 500ms, [this] { return gauge.Measure(*std::shared_ptr(engine)); });

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "host/api/event_log.h"
+#include "host/clusters/page_digests.h"
 #include "host/clusters/pauses.h"
 #include "host/clusters/waiting_clients.h"
 #include "host/fleet/failover.h"
@@ -52,6 +53,7 @@ class Host {
   Quarantine quarantine{journal};
   Residents residents;
   Checkpointer checkpointer;
+  PageDigester digester{journal, residents};
   Environments environments;
   StoreKeeper keeper;
   Router router{journal, peers};

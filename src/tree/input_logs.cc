@@ -59,7 +59,7 @@ absl::Status InputLogs::Append(const ClusterId& id, Input input) {
           input.sequence(), input.instant_ns(), log.horizon.inputs(), log.horizon.instant_ns(),
           id));
     }
-    log.horizon.Clear();
+    log.horizon.clear_fingerprint();
     log.horizon.set_instant_ns(input.instant_ns());
     log.horizon.set_inputs(input.sequence() + 1);
     log.unwritten.push_back(std::move(input));
@@ -83,6 +83,19 @@ absl::Status InputLogs::Reveal(const ClusterId& id, uint64_t instant_ns, const P
     if (state != nullptr && KeyOf(*state) == KeyOf(log.horizon) &&
         log.horizon.fingerprint().empty() && !state->fingerprint().empty()) {
       log.horizon.set_fingerprint(state->fingerprint());
+      Queue(id, log);
+    }
+    return absl::OkStatus();
+  });
+}
+
+absl::Status InputLogs::RecordDigest(const ClusterId& id, const PagesDigest& digest) {
+  return With(id, [&](Log& log) ABSL_NO_THREAD_SAFETY_ANALYSIS {
+    if (digest.instant_ns() > log.horizon.instant_ns() || digest.inputs() > log.horizon.inputs()) {
+      return absl::InternalError(fmt::format("A digest of cluster {} is past its horizon.", id));
+    }
+    if (!log.horizon.has_digest() || KeyOfDigest(digest) > KeyOfDigest(log.horizon.digest())) {
+      *log.horizon.mutable_digest() = digest;
       Queue(id, log);
     }
     return absl::OkStatus();

@@ -29,6 +29,7 @@ class InputLogs {
   absl::Status Append(const ClusterId& id, Input input);
   // `state`, if given, is the position at `instant`, which must be covered by the log.
   absl::Status Reveal(const ClusterId& id, uint64_t instant_ns, const Position* state);
+  absl::Status RecordDigest(const ClusterId& id, const PagesDigest& digest);
   absl::StatusOr<Position> Horizon(const ClusterId& id);
   // Lets go of a cluster that is no longer this host's, or no longer live.
   void Forget(const ClusterId& id);

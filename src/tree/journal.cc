@@ -246,6 +246,10 @@ absl::Status Journal::Reveal(const ClusterId& id, const Position& position) {
   return parts_->logs->Reveal(id, position.instant_ns(), &position);
 }
 
+absl::Status Journal::RecordDigest(const ClusterId& id, const PagesDigest& digest) {
+  return parts_->logs->RecordDigest(id, digest);
+}
+
 absl::Status Journal::Sync() { return parts_->writer->Sync(); }
 
 absl::StatusOr<Position> Journal::Horizon(const ClusterId& id) {
@@ -263,6 +267,7 @@ absl::StatusOr<Recipe> Journal::RecipeFor(const ClusterId& id, std::optional<Pos
       ASSIGN_OR_RETURN(Recipe found,
                        Read([&](const Tree& tree) { return Outline(tree, id, end, damaged); }));
       RETURN_IF_ERROR(FetchInputs(parts_->etcd, found));
+      RETURN_IF_ERROR(FetchDigests(parts_->etcd, found));
       return found;
     });
     if (!absl::IsDataLoss(recipe.status()) || attempts_left == 0) return recipe;

@@ -93,6 +93,7 @@ struct Recipe {
     ClusterId cluster;
     std::vector<Input> inputs;
     Position end;  // Run to here after the inputs, and check the fingerprint if there is one.
+    std::optional<PagesDigest> digest;  // The cluster's latest, which may be outside the segment.
   };
   Checkpoint checkpoint;
   std::vector<Segment> segments;  // Oldest first. The last ends at the cluster's horizon.
@@ -180,6 +181,8 @@ class Journal {
   absl::Status Reveal(const ClusterId& id, GuestTime instant);
   // The same, with a fingerprint for recovery to check.
   absl::Status Reveal(const ClusterId& id, const Position& position);
+  // Keeps the digest with the horizon, which must have reached it, unless a later one is there.
+  absl::Status RecordDigest(const ClusterId& id, const PagesDigest& digest);
   absl::Status Sync();
   absl::StatusOr<Position> Horizon(const ClusterId& id);  // Includes what is still queued.
 

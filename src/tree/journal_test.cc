@@ -112,6 +112,35 @@ TEST_F(JournalTest, ARecipeFollowsTheLineageToTheHorizon) {
   EXPECT_FALSE(journal->Append(grandchild, too_early).ok());
 }
 
+TEST_F(JournalTest, ARecipeHasTheLatestDigestOfEachCluster) {
+  const auto record = [&](const ClusterId& id, const Position& at, const std::string& memory) {
+    PagesDigest digest;
+    digest.set_instant_ns(at.instant_ns());
+    digest.set_inputs(at.inputs());
+    digest.set_memory(memory);
+    return journal->RecordDigest(id, digest);
+  };
+  Give(root, "a");
+  const ClusterId child = Fork(root)[0];
+  const Position origin = Ok(journal->Horizon(child));
+  Give(child, "b");
+  const ClusterId grandchild = Fork(child)[0];
+  Ok(record(root, origin, "root's"));
+  Ok(record(grandchild, Ok(journal->Horizon(grandchild)), "later"));
+  Ok(record(grandchild, origin, "earlier"));
+  EXPECT_FALSE(record(grandchild, At(1'000'000, 2), "past the horizon").ok());
+  Give(grandchild, "c");
+  Ok(journal->Sync());
+  Reopen(Options("a"));
+
+  std::vector<std::string> found;
+  const Recipe recipe = Ok(journal->RecipeFor(grandchild));
+  for (const Recipe::Segment& segment : recipe.segments) {
+    found.push_back(segment.digest.value_or(PagesDigest()).memory());
+  }
+  EXPECT_EQ(found, (std::vector<std::string>{"root's", "", "later"}));
+}
+
 TEST_F(JournalTest, RebuildsAChainOfFiveHundredGenerations) {
   ClusterId last = root;
   std::string expected = "root";

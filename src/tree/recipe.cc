@@ -78,6 +78,25 @@ absl::Status FetchInputs(Etcd& etcd, Recipe& recipe) {
   return absl::OkStatus();
 }
 
+absl::Status FetchDigests(Etcd& etcd, Recipe& recipe) {
+  std::vector<KeyRange> ranges;
+  ranges.reserve(recipe.segments.size());
+  for (const Recipe::Segment& segment : recipe.segments) {
+    ranges.push_back({keys::Of(keys::kHorizons, segment.cluster)});
+  }
+  ASSIGN_OR_RETURN(const std::vector<KeyValue> records, ReadAll(etcd, ranges));
+
+  auto record = records.begin();
+  for (size_t i = 0; i < ranges.size() && record != records.end(); ++i) {
+    if (record->key() != keys::Of(keys::kHorizons, recipe.segments[i].cluster)) continue;
+    Position horizon;
+    if (horizon.ParseFromString((record++)->value()) && horizon.has_digest()) {
+      recipe.segments[i].digest = horizon.digest();
+    }
+  }
+  return absl::OkStatus();
+}
+
 std::vector<KeyRange> InputRanges(const Tree& tree, const ClusterId& id, uint64_t first,
                                   uint64_t end) {
   std::vector<KeyRange> ranges;

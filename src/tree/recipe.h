@@ -13,6 +13,8 @@ absl::StatusOr<Recipe> Outline(const Tree& tree, const ClusterId& id, const Posi
 
 // Reads an outline's inputs. DataLoss if one is missing.
 absl::Status FetchInputs(Etcd& etcd, Recipe& recipe);
+// Reads the digest of each segment's cluster that has one.
+absl::Status FetchDigests(Etcd& etcd, Recipe& recipe);
 
 // Where the inputs from `first` up to `end` of the cluster's lineage are in etcd, oldest first.
 std::vector<KeyRange> InputRanges(const Tree& tree, const ClusterId& id, uint64_t first,

@@ -23,6 +23,9 @@ using PositionKey = std::pair<uint64_t, uint64_t>;
 inline PositionKey KeyOf(const Position& position) {
   return {position.instant_ns(), position.inputs()};
 }
+inline PositionKey KeyOfDigest(const PagesDigest& digest) {
+  return {digest.instant_ns(), digest.inputs()};
+}
 
 // This host's wall clock, in the unit of the journal's records.
 int64_t NowUnixMs();

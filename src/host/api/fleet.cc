@@ -104,6 +104,7 @@ absl::Status AddOwnFigures(Host& host, const v1::HostsRequest& request, v1::Host
   AddCounters(reply.status(), counters);
   counters["open_clusters"] = host.residents.AllOpen().size();
   counters["checkpoints_taken"] = host.checkpointer.taken();
+  counters["digests_recorded"] = host.digester.recorded();
   counters["standbys_sent"] = host.standbys.sent();
   counters["standby_sent_bytes"] = host.standbys.sent_bytes();
   counters["store_collections"] = host.keeper.collections();

@@ -47,6 +47,7 @@ absl::StatusOr<v1::ForkReply> ForkOnce(Host& host, const v1::ForkRequest& reques
 
   children.Launch(group);
   FaultPoint("fork.started");
+  host.digester.NoteFork(cut, children.members());
   if (to_be_checkpointed) host.checkpointer.TakeSoon(parent->id(), cut);
 
   ASSIGN_OR_RETURN(v1::ForkReply reply, DescribeFork(host.journal, request, group));

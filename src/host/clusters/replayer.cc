@@ -4,6 +4,7 @@
 
 #include "base/fault_point.h"
 #include "host/clusters/input_record.h"
+#include "host/clusters/page_digests.h"
 #include "machine/version.h"
 #include "tree/needs.h"
 #include "tree/versions.h"
@@ -30,6 +31,12 @@ void WarmFor(const tree::Recipe& recipe, const Waypoint& start) {
   if (recipe.segments.back().end.instant_ns() < start.position.instant_ns() + kShortReplayNs)
     return;
   Warm(start, engine::Warm::ITS_OWN);
+}
+
+absl::Status CheckPagesIfRecorded(const tree::Recipe::Segment& segment, const Waypoint& reached) {
+  if (!segment.digest || KeyOfDigest(*segment.digest) != KeyOf(reached.position))
+    return absl::OkStatus();
+  return CheckPages(reached, *segment.digest);
 }
 
 }  // namespace
@@ -242,6 +249,7 @@ const Waypoint* Replayer::Nearest(const std::shared_ptr<EngineLink>& engine,
 }
 
 absl::StatusOr<Waypoint> Replayer::Play(const Segment& segment, Waypoint from, const Goal& goal) {
+  RETURN_IF_ERROR(CheckPagesIfRecorded(segment, from));
   if (KeyOf(from.position) == KeyOf(segment.end)) return from;
   Resident scratch(from.cut->engine(), goal.cluster);
   RETURN_IF_ERROR(StartScratch(scratch, from));
@@ -255,6 +263,7 @@ absl::StatusOr<Waypoint> Replayer::Play(const Segment& segment, Waypoint from, c
     manner.set_roughly(goal.roughly && stop.fingerprint().empty());
     RETURN_IF_ERROR(RunTo(scratch, {before(from.position), before(stop)}, stop, manner));
     ASSIGN_OR_RETURN(from, TakeWaypoint(scratch));
+    RETURN_IF_ERROR(CheckPagesIfRecorded(segment, from));
     reached_[segment.cluster][KeyOf(from.position)] = from;
   }
   return from;
@@ -263,6 +272,11 @@ absl::StatusOr<Waypoint> Replayer::Play(const Segment& segment, Waypoint from, c
 std::vector<tree::Position> Replayer::Stops(const Segment& segment,
                                             const tree::Position& from) const {
   std::map<tree::PositionKey, tree::Position> stops = {{KeyOf(segment.end), segment.end}};
+  if (const auto& digest = segment.digest;
+      digest && KeyOfDigest(*digest) > KeyOf(from) && KeyOfDigest(*digest) < KeyOf(segment.end)) {
+    stops[KeyOfDigest(*digest)].set_instant_ns(digest->instant_ns());
+    stops[KeyOfDigest(*digest)].set_inputs(digest->inputs());
+  }
   journal_.Read([&](const tree::Tree& tree) {
     for (const tree::ClusterId& child : tree.Children(segment.cluster)) {
       const tree::Position& origin = tree.Find(child)->origin();

@@ -18,7 +18,7 @@ std::optional<tree::Checkpoint> LatestCheckpoint(const tree::Journal& journal,
                                                  const tree::ClusterId& id);
 
 // Recomputes any recorded point of the tree: the nearest checkpoint or standby, then the inputs
-// along the lineage, checking each fingerprint on the way.
+// along the lineage, checking each fingerprint and each digest of pages on the way.
 //
 // It takes a cut wherever a child left the history that it is replaying, and keeps those cuts until
 // Forget. So a family replays its common past once, and shares its pages again afterwards.

@@ -21,6 +21,7 @@ constexpr struct {
     {"pages_evicted_total", "evicted_pages", "Pages dropped from RAM to keep within the budget."},
     {"pages_fetched_total", "fetched_pages", "Pages brought back to RAM."},
     {"checkpoints_total", "checkpoints_taken", "Checkpoints taken."},
+    {"digests_total", "digests_recorded", "Digests of memory and disks recorded for replays."},
     {"objects_short_of_copies", "objects_short_of_copies",
      "Checkpoints and inputs in this host's care that are on too few hosts."},
     {"store_damaged_blobs", "store_damaged_blobs", "Stored blobs that fail their hash."},
