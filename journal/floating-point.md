@@ -49,3 +49,5 @@ lost sticky bit in a sum.
 Results that are zero or subnormal, other rounding modes, and a program that keeps clearing its
 flags all pay the first column. The fast path assumes that nothing in our process changes the host's
 rounding mode or turns on flush-to-zero.
+
+The integer path was later [rewritten on 64 bits](slow-loops.md), which made it three to ten times as fast.

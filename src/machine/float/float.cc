@@ -30,6 +30,13 @@ bool Settles(Bits result, const Environment& env) {
          magnitude > P::kMinNormal && magnitude < P::kInfinity;
 }
 
+// Whether the host's unit is worth asking. Some take a hundred cycles over a subnormal operand.
+template <typename... Bits>
+bool MaySettle(const Environment& env, Bits... operands) {
+  return env.rounding == Rounding::kNearestEven &&
+         ((Packed<Bits>{operands}.magnitude() >= Packed<Bits>::kMinNormal) && ...);
+}
+
 template <typename Bits>
 Bits Nan(bool invalid, Environment& env) {
   if (invalid) env.flags |= kInvalid;
@@ -39,7 +46,7 @@ Bits Nan(bool invalid, Environment& env) {
 // The cases that Settles leaves are out of line, so that the common one needs no stack frame.
 
 template <typename Bits, typename P = Packed<Bits>>
-[[gnu::noinline]] Bits SoftAdd(P a, P b, Environment& env) {
+[[gnu::noinline, gnu::flatten]] Bits SoftAdd(P a, P b, Environment& env) {
   if (a.nan() || b.nan()) return Nan<Bits>(a.signaling() || b.signaling(), env);
   if (a.infinite() && b.infinite() && a.bits != b.bits) return Nan<Bits>(true, env);
   if (a.infinite()) return a.bits;
@@ -48,7 +55,7 @@ template <typename Bits, typename P = Packed<Bits>>
 }
 
 template <typename Bits, typename P = Packed<Bits>>
-[[gnu::noinline]] Bits SoftMultiply(P a, P b, Environment& env) {
+[[gnu::noinline, gnu::flatten]] Bits SoftMultiply(P a, P b, Environment& env) {
   if (a.nan() || b.nan()) return Nan<Bits>(a.signaling() || b.signaling(), env);
   if (a.infinite() || b.infinite()) {
     if (a.zero() || b.zero()) return Nan<Bits>(true, env);
@@ -58,7 +65,7 @@ template <typename Bits, typename P = Packed<Bits>>
 }
 
 template <typename Bits, typename P = Packed<Bits>>
-[[gnu::noinline]] Bits SoftDivide(P a, P b, Environment& env) {
+[[gnu::noinline, gnu::flatten]] Bits SoftDivide(P a, P b, Environment& env) {
   if (a.nan() || b.nan()) return Nan<Bits>(a.signaling() || b.signaling(), env);
   if ((a.infinite() && b.infinite()) || (a.zero() && b.zero())) return Nan<Bits>(true, env);
   const bool negative = a.negative() != b.negative();
@@ -72,7 +79,7 @@ template <typename Bits, typename P = Packed<Bits>>
 }
 
 template <typename Bits, typename P = Packed<Bits>>
-[[gnu::noinline]] Bits SoftSquareRoot(P a, Environment& env) {
+[[gnu::noinline, gnu::flatten]] Bits SoftSquareRoot(P a, Environment& env) {
   if (a.nan()) return Nan<Bits>(a.signaling(), env);
   if (a.zero() || a.bits == P::kInfinity) return a.bits;
   if (a.negative()) return Nan<Bits>(true, env);
@@ -80,7 +87,7 @@ template <typename Bits, typename P = Packed<Bits>>
 }
 
 template <typename Bits, typename P = Packed<Bits>>
-[[gnu::noinline]] Bits SoftMultiplyAdd(P a, P b, P c, Environment& env) {
+[[gnu::noinline, gnu::flatten]] Bits SoftMultiplyAdd(P a, P b, P c, Environment& env) {
   // RISC-V makes this invalid even when the addend is a quiet NaN.
   if ((a.infinite() && b.zero()) || (a.zero() && b.infinite())) return Nan<Bits>(true, env);
   if (a.nan() || b.nan() || c.nan()) {
@@ -90,7 +97,7 @@ template <typename Bits, typename P = Packed<Bits>>
     return SoftAdd<Bits>(P{P::Signed(a.negative() != b.negative(), P::kInfinity)}, c, env);
   }
   if (c.infinite()) return c.bits;
-  return P::Round(Sum(Product(a.exact(), b.exact()), c.exact(), env.rounding), env);
+  return P::Round(ProductPlus(a.exact(), b.exact(), c.exact(), env.rounding), env);
 }
 
 // The order of two values that are not NaNs, with -0 below +0.
@@ -121,8 +128,11 @@ Integer ToInteger(P a, Environment& env) {
   const bool negative = a.negative() && !a.nan();
   const Exact exact = a.exact();
   // Infinities and NaNs fail this test too.
-  if (exact.exponent + exact.width() <= 64) {
-    const Rounded rounded = RoundToUnit(exact, 0, env.rounding);
+  if (exact.exponent < 64) {
+    const int fraction_bits = Exact::kTopBit - exact.exponent;
+    const Rounded rounded = fraction_bits > 0
+                                ? RoundOff(negative, exact.significand, fraction_bits, env.rounding)
+                                : Rounded{exact.significand << -fraction_bits, false};
     const auto magnitude = static_cast<__int128>(rounded.magnitude);
     const __int128 value = negative ? -magnitude : magnitude;
     if (value >= Limits::min() && value <= Limits::max()) {
@@ -141,7 +151,7 @@ Bits FromInteger(bool negative, uint64_t magnitude, Environment& env) {
     const auto native = static_cast<Native<Bits>>(static_cast<int64_t>(magnitude));
     return P::Signed(negative, std::bit_cast<Bits>(native));
   }
-  return P::Round({negative, 0, magnitude}, env);
+  return P::Round(Normalized(negative, Exact::kTopBit, magnitude), env);
 }
 
 template <typename To, typename From>
@@ -167,24 +177,28 @@ Bits Float<Bits>::Subtract(Bits a, Bits b, Environment& env) {
 
 template <typename Bits>
 Bits Float<Bits>::Multiply(Bits a, Bits b, Environment& env) {
+  if (!MaySettle(env, a, b)) return SoftMultiply<Bits>({a}, {b}, env);
   const auto result = std::bit_cast<Bits>(ToNative(a) * ToNative(b));
   return Settles(result, env) ? result : SoftMultiply<Bits>({a}, {b}, env);
 }
 
 template <typename Bits>
 Bits Float<Bits>::Divide(Bits a, Bits b, Environment& env) {
+  if (!MaySettle(env, a, b)) return SoftDivide<Bits>({a}, {b}, env);
   const auto result = std::bit_cast<Bits>(ToNative(a) / ToNative(b));
   return Settles(result, env) ? result : SoftDivide<Bits>({a}, {b}, env);
 }
 
 template <typename Bits>
 Bits Float<Bits>::SquareRoot(Bits a, Environment& env) {
+  if (!MaySettle(env, a)) return SoftSquareRoot<Bits>({a}, env);
   const auto result = std::bit_cast<Bits>(std::sqrt(ToNative(a)));
   return Settles(result, env) ? result : SoftSquareRoot<Bits>({a}, env);
 }
 
 template <typename Bits>
 Bits Float<Bits>::MultiplyAdd(Bits a, Bits b, Bits c, Environment& env) {
+  if (!MaySettle(env, a, b)) return SoftMultiplyAdd<Bits>({a}, {b}, {c}, env);
   const auto result = std::bit_cast<Bits>(std::fma(ToNative(a), ToNative(b), ToNative(c)));
   return Settles(result, env) ? result : SoftMultiplyAdd<Bits>({a}, {b}, {c}, env);
 }
