@@ -13,6 +13,7 @@ coppice_benchmark(crowd SOURCES crowd.cc DEPS environment_testing page_files)
 coppice_benchmark(engine-load SOURCES engine_load.cc DEPS engine_testing environment image)
 coppice_benchmark(journal SOURCES journal.cc DEPS tree)
 coppice_benchmark(paging SOURCES pages/paging.cc DEPS store)
+coppice_benchmark(slow-loops SOURCES machine/slow_loops.cc DEPS machine_testing slow_loops)
 coppice_benchmark(ways-to-share SOURCES pages/ways_to_share.cc DEPS pages)
 coppice_benchmark(windows SOURCES windows.cc DEPS environment_testing)
 

@@ -19,7 +19,7 @@ Board::Board(MachineState state, Outbox& outbox, CodeCache* code_cache)
     : state_(std::move(state)),
       outbox_(outbox),
       code_cache_(code_cache),
-      hart_(registers_.hart, state_.memory, *this),
+      hart_(registers_.hart, state_.memory, *this, stalls_),
       block_(registers_.virtio[kBlockSlot], hart_.mmu(), state_.disk,
              registers_.disk_capacity_bytes),
       net_(registers_.virtio[kNetSlot], hart_.mmu(), registers_.hart, registers_.mac, outbox),
@@ -56,7 +56,10 @@ Stop Board::RunUntil(uint64_t limit_ns, uint64_t page_allowance) {
 
   return WithPages([&] {
     while (const uint64_t count = hart_.Prepare(limit_ns)) {
+      const uint64_t began_ns = registers_.hart.now_ns;
       translated ? runner_->Run(count) : void(Interpret(hart_, count));
+      hart_.BeginStall();
+      hart_.mmu().NoteElapsed(registers_.hart.now_ns - began_ns);
       if (power_request_ != PowerRequest::kNone) return ObeyPowerRequest();
       if (registers_.hart.now_ns == limit_ns) break;
       if (OutboxIsFull()) return Stop::kOutboxFull;
@@ -117,7 +120,7 @@ bool Board::StoreToDevice(uint64_t physical, unsigned bytes, uint64_t value) {
   if (kVirtioRegion.Contains(physical)) {
     const uint64_t offset = physical - kVirtioRegion.base;
     const std::optional<uint64_t> cost_ns =
-        slots_[offset / kVirtioSlotBytes]->Store(offset % kVirtioSlotBytes, bytes, value);
+        slots_[offset / kVirtioSlotBytes]->Store(offset % kVirtioSlotBytes, bytes, value, stalls_);
     if (cost_ns) registers_.hart.stalled_until_ns = registers_.hart.now_ns + *cost_ns;
     return cost_ns.has_value();
   }

@@ -52,6 +52,7 @@ class Board final : private Bus {
   Registers& registers_ = state_.registers;
   Outbox& outbox_;
   CodeCache* const code_cache_;
+  const Stalls stalls_ = Stalls::Of(state_.version);
   Hart hart_;
   std::optional<translator::Runner> runner_;
   BlockDevice block_;

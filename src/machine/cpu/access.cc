@@ -56,11 +56,11 @@ const std::byte* Hart::Fetch(uint64_t address) {
 
 Flow Hart::Load(uint64_t address, unsigned bytes, uint64_t& value) {
   value = 0;
+  if (bytes > BytesLeftOnPage(address)) return LoadAcrossPages(address, bytes, value);
   if (const std::byte* host = Cached(address, bytes, Access::kRead)) {
     CopySmall(&value, host, bytes);
     return Flow::kNext;
   }
-  if (bytes > BytesLeftOnPage(address)) return LoadAcrossPages(address, bytes, value);
 
   const Mmu::Translation translation = mmu_.Translate(address, Access::kRead);
   if (translation.fault) return Raise(*translation.fault, address);
@@ -71,15 +71,15 @@ Flow Hart::Load(uint64_t address, unsigned bytes, uint64_t& value) {
   const std::optional<uint64_t> answer = bus_.Load(translation.physical, bytes);
   if (!answer) return Raise(Exception::kLoadAccess, address);
   value = *answer & ~uint64_t{0} >> (64 - 8 * bytes);
-  return Flow::kYield;
+  return Slow(Flow::kYield);
 }
 
 Flow Hart::Store(uint64_t address, unsigned bytes, uint64_t value) {
+  if (bytes > BytesLeftOnPage(address)) return StoreAcrossPages(address, bytes, value);
   if (std::byte* host = Cached(address, bytes, Access::kWrite)) {
     CopySmall(host, &value, bytes);
     return Flow::kNext;
   }
-  if (bytes > BytesLeftOnPage(address)) return StoreAcrossPages(address, bytes, value);
 
   const Mmu::Translation translation = mmu_.Translate(address, Access::kWrite);
   if (translation.fault) return Raise(*translation.fault, address);
@@ -88,7 +88,7 @@ Flow Hart::Store(uint64_t address, unsigned bytes, uint64_t value) {
     return AfterSlowStore();
   }
   return bus_.Store(translation.physical, bytes, value & ~uint64_t{0} >> (64 - 8 * bytes))
-             ? Flow::kYield
+             ? Slow(Flow::kYield)
              : Raise(Exception::kStoreAccess, address);
 }
 
@@ -102,21 +102,32 @@ std::optional<Hart::Straddle> Hart::TranslateAcrossPages(uint64_t address, Acces
   return Straddle{first->physical, second->physical, first_bytes};
 }
 
+// The next access across the same two pages then needs no walk. These walk afresh, since a store
+// may have changed the tables.
+void Hart::RefillBothPages(uint64_t address, Access access) {
+  mmu_.Refill(address, access);
+  mmu_.Refill(address + BytesLeftOnPage(address), access);
+}
+
 Flow Hart::LoadAcrossPages(uint64_t address, unsigned bytes, uint64_t& value) {
+  if (mmu_.tlb().LoadAcrossPages(state_.privilege, address, bytes, value)) return Flow::kNext;
   const auto straddle = TranslateAcrossPages(address, Access::kRead);
   if (!straddle) return Flow::kDiverted;
   const auto out = std::as_writable_bytes(std::span(&value, 1)).first(bytes);
   mmu_.Read(straddle->first, out.first(straddle->first_bytes));
   mmu_.Read(straddle->second, out.subspan(straddle->first_bytes));
+  RefillBothPages(address, Access::kRead);
   return Flow::kNext;
 }
 
 Flow Hart::StoreAcrossPages(uint64_t address, unsigned bytes, uint64_t value) {
+  if (mmu_.tlb().StoreAcrossPages(state_.privilege, address, bytes, value)) return Flow::kNext;
   const auto straddle = TranslateAcrossPages(address, Access::kWrite);
   if (!straddle) return Flow::kDiverted;
   const auto in = std::as_bytes(std::span(&value, 1)).first(bytes);
   mmu_.Write(straddle->first, in.first(straddle->first_bytes));
   mmu_.Write(straddle->second, in.subspan(straddle->first_bytes));
+  RefillBothPages(address, Access::kWrite);
   return AfterSlowStore();
 }
 

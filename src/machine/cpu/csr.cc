@@ -94,7 +94,12 @@ Flow Hart::WriteCsr(unsigned number, uint64_t value) {
       s.frm = value & 7;
       s.sstatus |= kStatusFloatDirty;
       break;
-    case kSstatus: mmu_.StatusChanged(std::exchange(s.sstatus, StatusAfterWriting(value))); break;
+    case kSstatus: {
+      const uint64_t old = std::exchange(s.sstatus, StatusAfterWriting(value));
+      mmu_.StatusChanged(old);
+      if (old & ~value & kStatusMxr) return Slow(Flow::kYield);
+      break;
+    }
     case kSie: s.sie = value & kInterrupts; break;
     case kStvec: s.stvec = value & ~uint64_t{2}; break;
     case kScounteren: s.scounteren = value & 7; break;
@@ -103,12 +108,15 @@ Flow Hart::WriteCsr(unsigned number, uint64_t value) {
     case kScause: s.scause = value; break;
     case kStval: s.stval = value; break;
     case kSip: s.sip = (s.sip & ~kSoftwareInterrupt) | (value & kSoftwareInterrupt); break;
-    case kStimecmp: s.stimecmp = value; return Flow::kYield;
+    case kStimecmp:
+      s.stimecmp = value;
+      if (value > s.now_ns && value < run_end_ns_) return Flow::kYield;
+      break;
     case kSatp:
       // A write of a mode that is not offered has no effect, which is how a kernel finds that out.
       if (!IsOffered(value)) break;
       mmu_.SatpChanged(std::exchange(s.satp, value & ~kSatpAsid));
-      return Flow::kYield;
+      return Slow(Flow::kYield);
     default: break;
   }
   return InterruptDue() ? Flow::kYield : Flow::kNext;

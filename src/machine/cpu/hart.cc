@@ -36,8 +36,13 @@ uint64_t Hart::Prepare(uint64_t limit_ns) {
                            : due & kSoftwareInterrupt ? kSoftwareInterrupt
                                                       : kTimerInterrupt;
     EnterTrap(kInterruptCause | std::countr_zero(first), 0);
+    if (slow_instruction_ns_ != 0) {
+      state_.stalled_until_ns = start_ns + slow_instruction_ns_;
+      return Prepare(limit_ns);
+    }
   }
-  return (start_ns < state_.stimecmp ? std::min(state_.stimecmp, limit_ns) : limit_ns) - start_ns;
+  run_end_ns_ = start_ns < state_.stimecmp ? std::min(state_.stimecmp, limit_ns) : limit_ns;
+  return run_end_ns_ - start_ns;
 }
 
 bool Hart::InterruptDue() const {
@@ -61,7 +66,7 @@ void Hart::EnterTrap(uint64_t cause, uint64_t value) {
 
 Flow Hart::Raise(Exception exception, uint64_t value) {
   EnterTrap(static_cast<uint64_t>(exception), value);
-  return Flow::kDiverted;
+  return Slow(Flow::kDiverted);
 }
 
 Flow Hart::ReturnFromTrap() {
@@ -71,7 +76,7 @@ Flow Hart::ReturnFromTrap() {
               (s.sstatus & kStatusSpie ? kStatusSie : 0);
   s.reservation = kNoReservation;
   s.pc = s.sepc;
-  return Flow::kDiverted;
+  return Slow(Flow::kDiverted);
 }
 
 Flow Hart::ExecuteSystem(isa::Word word) {
@@ -81,9 +86,9 @@ Flow Hart::ExecuteSystem(isa::Word word) {
     return word.bits == kEcall ? Raise(Exception::kUserCall, 0) : ExecuteIllegal(word);
   }
   switch (word.bits) {
-    case kEcall: bus_.CallFirmware(); return Flow::kYield;
+    case kEcall: bus_.CallFirmware(); return Slow(Flow::kYield);
     case kSret: return ReturnFromTrap();
-    case kWfi: state_.waiting = true; return Flow::kYield;
+    case kWfi: state_.waiting = true; return Slow(Flow::kYield);
     default: return IsSfenceVma(word) ? Flow::kNext : ExecuteIllegal(word);
   }
 }

@@ -1,10 +1,13 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
+#include <utility>
 
 #include "machine/cpu/decode.h"
 #include "machine/cpu/hart_state.h"
 #include "machine/memory/mmu.h"
+#include "machine/stalls.h"
 
 namespace coppice {
 
@@ -33,7 +36,11 @@ enum class Flow : uint8_t {
 // interpreter and the translator run the simple ones themselves, and call this for the rest.
 class Hart {
  public:
-  Hart(HartState& state, PageTree& ram, Bus& bus) : state_(state), bus_(bus), mmu_(state, ram) {}
+  Hart(HartState& state, PageTree& ram, Bus& bus, const Stalls& stalls)
+      : state_(state),
+        bus_(bus),
+        slow_instruction_ns_(stalls.slow_instruction_ns),
+        mmu_(state, ram) {}
 
   HartState& state() { return state_; }
   Mmu& mmu() { return mmu_; }
@@ -45,6 +52,14 @@ class Hart {
   // Skips idle time and takes a pending interrupt. Returns how many instructions may then run
   // without another look, which is zero only if the clock has reached `limit_ns`.
   uint64_t Prepare(uint64_t limit_ns);
+
+  // Begins the stall that the last instruction has earned, if any. Such an instruction always
+  // yields or is diverted, so call this whenever the interpreter or the translator has returned.
+  void BeginStall() {
+    if (owed_ns_ == 0) return;
+    state_.stalled_until_ns =
+        std::max(state_.stalled_until_ns, state_.now_ns) + std::exchange(owed_ns_, 0);
+  }
 
   // When the next instruction will run, unless a device interrupts first.
   static uint64_t NextActivityNs(const HartState& state);
@@ -82,6 +97,11 @@ class Hart {
   void EnterTrap(uint64_t cause, uint64_t value);
   Flow Raise(Exception exception, uint64_t value);
   Flow ReturnFromTrap();
+  // Ends an instruction that is slow on the host. `flow` is kYield or kDiverted.
+  Flow Slow(Flow flow) {
+    owed_ns_ = slow_instruction_ns_;
+    return flow;
+  }
 
   // Translates an address that must lead to RAM. If it does not, traps.
   std::optional<Mmu::Translation> TranslateToRam(uint64_t address, Access access);
@@ -97,6 +117,7 @@ class Hart {
     unsigned first_bytes;
   };
   std::optional<Straddle> TranslateAcrossPages(uint64_t address, Access access);
+  void RefillBothPages(uint64_t address, Access access);
   Flow LoadAcrossPages(uint64_t address, unsigned bytes, uint64_t& value);
   Flow StoreAcrossPages(uint64_t address, unsigned bytes, uint64_t value);
 
@@ -111,6 +132,9 @@ class Hart {
 
   HartState& state_;
   Bus& bus_;
+  const uint64_t slow_instruction_ns_;
+  uint64_t owed_ns_ = 0;
+  uint64_t run_end_ns_ = 0;  // Of the instructions that Prepare last allowed.
   uint64_t page_limit_ = UINT64_MAX;
   Mmu mmu_;
 };

@@ -67,7 +67,7 @@ struct HartState {
   // Every instruction takes 1 ns, even one that traps, so time cannot stand still.
   uint64_t now_ns = 0;
   uint64_t idle_ns = 0;           // The part of now_ns in which no instruction ran.
-  uint64_t stalled_until_ns = 0;  // A device is working for it.
+  uint64_t stalled_until_ns = 0;  // A device is working for it, or it has earned one of Stalls.
   uint64_t waiting = 0;           // In WFI.
 };
 

@@ -25,6 +25,7 @@ uint64_t BalloonDevice::Notify(unsigned queue) {
     if (queue != kReportingQueue) return;
     while (const std::optional<PageIndex> page = request.out.TakeWholePage()) {
       mmu_.DiscardPage(*page);
+      ++work_.reported_pages;
     }
   });
   return transfer_ns / kDiscount;

@@ -1,5 +1,6 @@
 #include "machine/devices/rng.h"
 
+#define XXH_INLINE_ALL
 #include <xxhash.h>
 
 #include "base/units.h"
@@ -22,9 +23,11 @@ RngDevice::RngDevice(VirtioState& state, Mmu& mmu, RandomStream& random)
 uint64_t RngDevice::Notify(unsigned queue) {
   return Queue(queue).ServeAll(UINT32_MAX, [this](Request& request) {
     // A device may fill less than it is given.
-    while (request.out.remaining() > 0 && request.out.consumed() < 4_KiB) {
-      request.out.WriteValue(random_.Next());
-    }
+    std::array<uint64_t, 4_KiB / 8> words;
+    const auto drawn =
+        std::span(words).first(std::min(words.size(), (request.out.remaining() + 7) / 8));
+    for (uint64_t& word : drawn) word = random_.Next();
+    request.out.Write(std::as_bytes(drawn));
   });
 }
 

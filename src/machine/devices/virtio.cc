@@ -50,7 +50,8 @@ std::optional<uint64_t> VirtioDevice::Load(uint64_t offset, unsigned bytes) cons
   return value;
 }
 
-std::optional<uint64_t> VirtioDevice::Store(uint64_t offset, unsigned bytes, uint32_t value) {
+std::optional<uint64_t> VirtioDevice::Store(uint64_t offset, unsigned bytes, uint32_t value,
+                                            const Stalls& stalls) {
   if (offset >= kConfiguration) return 0;
   if (bytes != 4 || offset % 4 != 0) return {};
   switch (offset) {
@@ -60,12 +61,19 @@ std::optional<uint64_t> VirtioDevice::Store(uint64_t offset, unsigned bytes, uin
       SetHalf(state_.driver_features, state_.driver_features_half, value);
       break;
     case kQueueSelect: state_.selected_queue = value; break;
-    case kQueueNotify: return value < identity_.queue_count ? Notify(value) : 0;
+    case kQueueNotify: return value < identity_.queue_count ? NotifyAndCharge(value, stalls) : 0;
     case kInterruptAcknowledge: state_.interrupts &= ~value; break;
     case kStatus: StoreStatus(value); break;
     default: StoreQueueRegister(offset, value);
   }
   return 0;
+}
+
+uint64_t VirtioDevice::NotifyAndCharge(unsigned queue, const Stalls& stalls) {
+  work_ = {};
+  const uint64_t transfer_ns = Notify(queue);
+  return transfer_ns + work_.descriptors * stalls.descriptor_ns +
+         work_.reported_pages * stalls.reported_page_ns;
 }
 
 uint64_t VirtioDevice::features() const { return identity_.features | kFeatureVersion1; }

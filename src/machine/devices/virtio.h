@@ -4,6 +4,7 @@
 #include <string>
 
 #include "machine/devices/virtqueue.h"
+#include "machine/stalls.h"
 
 namespace coppice {
 
@@ -23,7 +24,8 @@ class VirtioDevice {
 
   std::optional<uint64_t> Load(uint64_t offset, unsigned bytes) const;
   // Returns the guest nanoseconds of work that the store caused.
-  std::optional<uint64_t> Store(uint64_t offset, unsigned bytes, uint32_t value);
+  std::optional<uint64_t> Store(uint64_t offset, unsigned bytes, uint32_t value,
+                                const Stalls& stalls);
 
   bool interrupting() const { return state_.interrupts != 0; }
 
@@ -36,7 +38,7 @@ class VirtioDevice {
   // Serves a queue, and returns the guest nanoseconds that it took.
   virtual uint64_t Notify(unsigned queue) = 0;
 
-  Virtqueue Queue(unsigned index) { return {state_, index, mmu_}; }
+  Virtqueue Queue(unsigned index) { return {state_, index, mmu_, work_.descriptors}; }
 
   template <typename T>
   static std::string BytesOf(const T& value) {
@@ -46,8 +48,14 @@ class VirtioDevice {
 
   VirtioState& state_;
   Mmu& mmu_;
+  // What the notification that is being served has caused so far, as Stalls counts it.
+  struct Work {
+    uint64_t descriptors = 0;
+    uint64_t reported_pages = 0;
+  } work_;
 
  private:
+  uint64_t NotifyAndCharge(unsigned queue, const Stalls& stalls);
   uint64_t features() const;
   QueueState* selected_queue() const;
   uint32_t LoadRegister(uint64_t offset) const;

@@ -120,6 +120,7 @@ std::optional<Request> Virtqueue::FollowChain(uint16_t head, uint64_t max_bytes)
   // A chain longer than the table has a loop in it.
   for (uint32_t length = 0; length < queue_.size && index < queue_.size; ++length) {
     const auto descriptor = Load<Descriptor>(queue_.descriptors + sizeof(Descriptor) * index);
+    ++descriptors_read_;
     const bool writes = descriptor.flags & Descriptor::kDeviceWrites;
     if ((descriptor.flags & Descriptor::kIndirect) || descriptor.bytes > max_bytes ||
         !mmu_.IsRam(descriptor.address, descriptor.bytes) ||

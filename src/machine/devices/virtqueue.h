@@ -68,8 +68,12 @@ class Virtqueue {
  public:
   static constexpr uint32_t kMaxSize = 256;
 
-  Virtqueue(VirtioState& device, unsigned index, Mmu& mmu)
-      : device_(device), queue_(device.queues[index]), mmu_(mmu) {}
+  // It adds to `descriptors_read`.
+  Virtqueue(VirtioState& device, unsigned index, Mmu& mmu, uint64_t& descriptors_read)
+      : device_(device),
+        queue_(device.queues[index]),
+        mmu_(mmu),
+        descriptors_read_(descriptors_read) {}
 
   // The oldest request that is not complete. One of over `max_bytes` breaks the rules.
   std::optional<Request> Front(uint64_t max_bytes);
@@ -114,6 +118,7 @@ class Virtqueue {
   VirtioState& device_;
   QueueState& queue_;
   Mmu& mmu_;
+  uint64_t& descriptors_read_;
 };
 
 }  // namespace coppice

@@ -60,11 +60,17 @@ Mmu::Translation Mmu::Translate(uint64_t address, Access access) {
   if (address != Canonical(address)) return page_fault;
   if (TablesFor(address).size() > kMaxWatchedTables) ForgetAll();
 
+  LastTable& last = LastTableFor(address);
+  const LastTable wanted = {address / BytesPerEntry(1), hart_.satp, tables_changed_};
+  const bool is_known = last.range == wanted.range && last.satp == wanted.satp &&
+                        last.tables_changed == wanted.tables_changed;
   uint64_t target = RootOf(hart_.satp);
-  for (int level = kRootLevel; level >= 0; --level) {
+  for (int level = is_known ? 0 : kRootLevel; level >= 0; --level) {
     if (!IsRam(target)) return {AccessFault(access)};
     const uint64_t span = BytesPerEntry(level);
-    const uint64_t entry = EntryAt(Watch(PageOf(target), level, address), address / span % 512);
+    const std::byte* table = is_known ? last.host : Watch(PageOf(target), level, address);
+    if (level == 0 && !is_known) (last = wanted).host = table;
+    const uint64_t entry = EntryAt(table, address / span % 512);
     if (!(entry & kValid) || (entry & kReserved)) break;
     target = entry >> 10 << kPageShift;
     if (!(entry & (kReadable | kWritable | kExecutable))) {
@@ -171,6 +177,7 @@ void Mmu::StatusChanged(uint64_t old_sstatus) {
 }
 
 void Mmu::ForgetRetired(uint64_t then, uint64_t now) {
+  ++tables_changed_;
   const RetiredFrames& retired = ram_.pool().retired_frames();
   if (!retired.CanTell(then, now)) return ForgetAll();
   const auto gone = [&](const std::byte* frame) { return retired.MayBeGone(frame, then, now); };
@@ -183,6 +190,7 @@ void Mmu::ForgetRetired(uint64_t then, uint64_t now) {
 }
 
 void Mmu::ForgetAll() {
+  ++tables_changed_;
   tlb_.ForgetAll();
   for (Tables& tables : tables_) tables.clear();
 }
@@ -214,6 +222,7 @@ bool Mmu::IsRootAtRest(const Tables& tables, Tables::iterator table) const {
 
 void Mmu::Unwatch(Tables& tables, Tables::iterator found) {
   const Table& table = found->second;
+  ++tables_changed_;
   if (IsRootAtRest(tables, found)) return tables.erase(found);
   if (!table.aliased && table.level != kRootLevel) {
     tlb_.ForgetRange(table.first_address, BytesPerEntry(table.level + 1), table.root);
@@ -242,6 +251,11 @@ bool Mmu::NoteWrite(PageIndex page, const std::byte* host, uint64_t offset, uint
       continue;
     }
     watched = true;
+    if (table.level == 0 && table.host == host) {
+      LastTableFor(table.first_address) = {};  // So that the next walk resets `stores`.
+    } else {
+      ++tables_changed_;
+    }
     table.host = host;
     table.kin = 0;
     const uint64_t span = BytesPerEntry(table.level);

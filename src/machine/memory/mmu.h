@@ -85,6 +85,9 @@ class Mmu {
   void SatpChanged(uint64_t old_satp);
   void StatusChanged(uint64_t old_sstatus);
 
+  // As in Tlb.
+  void NoteElapsed(uint64_t guest_ns) { tlb_.NoteElapsed(guest_ns); }
+
   // Drops the pointers that the pool may have made bad between two of its epochs.
   void ForgetRetired(uint64_t then, uint64_t now);
   void ForgetAll();
@@ -103,6 +106,18 @@ class Mmu {
   };
   using Tables = absl::flat_hash_map<PageIndex, Table>;
 
+  // Where a walk found the last table for 2 MiB of addresses, so that the next can begin there. It
+  // holds until a higher table is written, or any table moves or ceases to be watched.
+  struct LastTable {
+    uint64_t range = 0;
+    uint64_t satp = 0;
+    uint64_t tables_changed = 0;
+    const std::byte* host = nullptr;
+  };
+
+  LastTable& LastTableFor(uint64_t address) {
+    return last_tables_[(address >> 21) % last_tables_.size()];
+  }
   Tables& TablesFor(uint64_t address) { return tables_[address >> 63]; }
   Tlb::Key KeyOf(uint64_t address, Access access) const;
   bool Wake(uint64_t address, Access access);
@@ -120,6 +135,8 @@ class Mmu {
   // of others that agree there.
   std::array<Tables, 2> tables_;
   uint64_t last_kin_ = 0;
+  uint64_t tables_changed_ = 0;
+  std::array<LastTable, 512> last_tables_;
   Tlb tlb_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cstring>
 #include <utility>
 
 namespace coppice {
@@ -14,6 +15,18 @@ constexpr size_t kPrefetchAhead = 16;
 
 constexpr uint64_t EmptyAddress(unsigned place) { return (place + 1) * kPageBytes; }
 constexpr bool IsUpper(uint64_t address) { return static_cast<int64_t>(address) < 0; }
+constexpr uint64_t MaskOf(unsigned bytes) { return ~uint64_t{0} >> (64 - 8 * bytes); }
+
+uint64_t WordAt(const std::byte* host) {
+  uint64_t word;
+  std::memcpy(&word, host, sizeof word);
+  return word;
+}
+
+void StoreUnderMask(std::byte* host, uint64_t value, uint64_t mask) {
+  const uint64_t word = (WordAt(host) & ~mask) | (value & mask);
+  std::memcpy(host, &word, sizeof word);
+}
 
 }  // namespace
 
@@ -71,6 +84,29 @@ inline void Tlb::Hide(unsigned place) {
   borrowed_.Assign(place, false);
 }
 
+// Both of these work on the last word of the first page and the first word of the second.
+
+bool Tlb::LoadAcrossPages(Privilege privilege, uint64_t address, unsigned bytes,
+                          uint64_t& value) const {
+  const std::byte* low = Find(privilege, Access::kRead, address & -8, 8);
+  const std::byte* high = Find(privilege, Access::kRead, (address & -8) + 8, 8);
+  if (low == nullptr || high == nullptr) return false;
+  const unsigned shift = 8 * (address % 8);
+  value = (WordAt(low) >> shift | WordAt(high) << (64 - shift)) & MaskOf(bytes);
+  return true;
+}
+
+bool Tlb::StoreAcrossPages(Privilege privilege, uint64_t address, unsigned bytes,
+                           uint64_t value) const {
+  std::byte* low = Find(privilege, Access::kWrite, address & -8, 8);
+  std::byte* high = Find(privilege, Access::kWrite, (address & -8) + 8, 8);
+  if (low == nullptr || high == nullptr) return false;
+  const unsigned shift = 8 * (address % 8);
+  StoreUnderMask(low, value << shift, MaskOf(bytes) << shift);
+  StoreUnderMask(high, value >> (64 - shift), MaskOf(bytes) >> (64 - shift));
+  return true;
+}
+
 void Tlb::Insert(const Key& key, PageIndex page, const std::byte* host, bool borrowed) {
   const Tag tag = TagOf(key);
   const Id first = FirstOfSet(tag);
@@ -80,6 +116,7 @@ void Tlb::Insert(const Key& key, PageIndex page, const std::byte* host, bool bor
   if (tags_[id] != kEmpty) Forget(id);
 
   tags_[id] = tag | (borrowed ? kBorrowed : 0);
+  ++filled_count_;
   filled_.Assign(id, true);
   writes_.Assign(id, key.access == Access::kWrite);
   mappings_[id].host = const_cast<std::byte*>(host);
@@ -149,8 +186,24 @@ void Tlb::Forget(Id id) {
   if (front_[place].address == AddressOf(tag)) Hide(place);
   translations_lost_ += AccessOf(tag) == Access::kTranslated;
   tags_[id] = kEmpty;
+  --filled_count_;
   filled_.Assign(id, false);
   writes_.Assign(id, false);
+}
+
+bool Tlb::PayForSearch(uint64_t cost) {
+  if (cost > search_credit_) return false;
+  search_credit_ -= cost;
+  return true;
+}
+
+// `id` is not the first of its chain.
+void Tlb::ForgetChainFrom(Id id) {
+  mappings_[mappings_[id].previous].next = kNone;
+  while (id != kNone) {
+    if (tags_[id] != kEmpty) Forget(id);
+    id = std::exchange(mappings_[id], {}).next;
+  }
 }
 
 void Tlb::ForgetRange(uint64_t address, uint64_t bytes, std::optional<PageIndex> root) {
@@ -160,7 +213,10 @@ void Tlb::ForgetRange(uint64_t address, uint64_t bytes, std::optional<PageIndex>
     const Tag tag = tags_[id];
     if ((in_one_space ? tag : AddressOf(tag)) - start < bytes && tag != kEmpty) Forget(id);
   };
-  if (!in_one_space || bytes > kSets * kPageBytes) return filled_.ForEach(forget_if_meant);
+  const uint64_t in_their_sets = in_one_space ? bytes / kPageBytes * kWays : kMappings;
+  const uint64_t searched = std::min<uint64_t>(in_their_sets, filled_count_);
+  if (searched > 4 * kWays && !PayForSearch(searched)) return ForgetAll();
+  if (in_their_sets >= filled_count_) return filled_.ForEach(forget_if_meant);
   for (uint64_t offset = 0; offset < bytes; offset += kPageBytes) {
     const Id first = FirstOfSet(start + offset);
     for (unsigned way = 0; way < kWays; ++way) forget_if_meant(first + way);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstddef>
 #include <cstdint>
@@ -72,6 +73,12 @@ class Tlb {
     return Find(table(privilege, access), access, address, bytes);
   }
 
+  // For 2 to 8 bytes that lie on two pages. They do nothing, and fail, unless the front has both.
+  bool LoadAcrossPages(Privilege privilege, uint64_t address, unsigned bytes,
+                       uint64_t& value) const;
+  bool StoreAcrossPages(Privilege privilege, uint64_t address, unsigned bytes,
+                        uint64_t value) const;
+
   // `borrowed` marks a user page that the supervisor may reach only while sstatus.SUM is set.
   void Insert(const Key& key, PageIndex page, const std::byte* host, bool borrowed);
   // Copies a mapping to the front. False if there is none.
@@ -87,7 +94,9 @@ class Tlb {
   // Forgets those mappings to one page of RAM for which `stale(access, host)` holds.
   template <typename Predicate>
   void ForgetPage(PageIndex page, Predicate stale) {
+    unsigned visited = 0;
     for (Id id = chains_[ChainOf(page)]; id != kNone; id = mappings_[id].next) {
+      if (++visited > kShortChain && !PayForSearch(kChainLinkCost)) return ForgetChainFrom(id);
       const Mapping& mapping = mappings_[id];
       if (PageIndex{mapping.page} != page || tags_[id] == kEmpty) continue;
       if (stale(AccessOf(tags_[id]), mapping.host)) Forget(id);
@@ -112,6 +121,13 @@ class Tlb {
   void ForgetWrites();
   void ForgetAll();
 
+  // A guest can make every search for stale mappings a long one, by mapping one page thousands of
+  // times or by rewriting a high table. So searches are paid for in guest time, and one that cannot
+  // be paid for forgets all that it would have looked at, which makes the next one short.
+  void NoteElapsed(uint64_t guest_ns) {
+    search_credit_ = std::min(search_credit_ + guest_ns, kMaxSearchCredit);
+  }
+
   // How often a translation that had been found may have ceased to hold.
   uint64_t translations_lost() const { return translations_lost_; }
 
@@ -130,6 +146,12 @@ class Tlb {
   static constexpr unsigned kChains = kMappings;
   static constexpr Id kNone = UINT16_MAX;
   static_assert(kMappings <= kNone);
+
+  // Credit is in mappings looked at. Linux needs a small part of the one that each nanosecond
+  // earns.
+  static constexpr uint64_t kMaxSearchCredit = 64 * kMappings;
+  static constexpr uint64_t kChainLinkCost = 4;  // Each waits for the one before.
+  static constexpr unsigned kShortChain = 4;     // So many links are free.
 
   // A Key in one word: the page's address, with the root in the bits above the lower half, and the
   // rest in those below the page.
@@ -176,6 +198,8 @@ class Tlb {
   void Show(Id id);
   void Hide(unsigned place);
   void Forget(Id id);
+  bool PayForSearch(uint64_t cost);
+  void ForgetChainFrom(Id id);
   void MoveToChain(Id id, PageIndex page);
 
   alignas(64) std::array<Entry, kPlaces> front_;
@@ -186,6 +210,8 @@ class Tlb {
   std::array<Suspended, 8> suspended_;
   uint64_t switches_ = 0;
   uint64_t translations_lost_ = 0;
+  uint64_t search_credit_ = kMaxSearchCredit;
+  uint32_t filled_count_ = 0;
   uint32_t evictions_ = 0;
   IdSet<kMappings> filled_;
   IdSet<kMappings> writes_;

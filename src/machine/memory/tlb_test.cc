@@ -67,13 +67,35 @@ TEST_F(SleepingEntryTest, ComesBackWithItsOwnSpaceUnlessItWasForgotten) {
   EXPECT_FALSE(Found(kAddress));
 }
 
+TEST(TlbTest, SearchesAreBoundedByGuestTimeAndStillFindWhatIsStale) {
+  constexpr uint64_t kAliases = 4000, kSearches = 10'000;
+  const auto tlb = std::make_unique<Tlb>();
+  const std::byte frame{};
+  for (uint64_t i = 0; i < kAliases; ++i) {
+    tlb->Insert({Privilege::kUser, Access::kRead, i * kPageBytes, kRoot}, kPage, &frame, false);
+  }
+  uint64_t looked_at = 0;
+  for (uint64_t i = 0; i < kSearches; ++i) {
+    tlb->ForgetPage(kPage, [&](Access, const std::byte*) { return ++looked_at == 0; });
+  }
+  EXPECT_LT(looked_at, kSearches * kAliases / 100);
+
+  tlb->ForgetPage(kPage, [](Access, const std::byte*) { return true; });
+  for (uint64_t i = 0; i < kAliases; ++i) {
+    ASSERT_EQ(tlb->Find(Privilege::kUser, Access::kRead, i * kPageBytes, 1), nullptr) << i;
+  }
+}
+
 // The Tlb may lose a mapping at any time, but must never give one that a plain map does not hold.
 // There are so many that sets overflow, and pages share chains.
 class TlbModel {
  public:
+  explicit TlbModel(uint64_t ns_per_step) : ns_per_step_(ns_per_step) {}
+
   void Step() {
     const Tlb::Key key = AnyKey();
     const uint64_t choice = random_() % 4000;
+    tlb_->NoteElapsed(ns_per_step_);
     if (choice >= 2000) return Insert(key);
     if (choice >= 30) return Check(key);
     if (choice >= 20) return Switch();
@@ -150,6 +172,7 @@ class TlbModel {
     });
   }
 
+  const uint64_t ns_per_step_;
   std::mt19937_64 random_{TestSeed()};
   const std::unique_ptr<Tlb> tlb_ = std::make_unique<Tlb>();
   std::map<Name, Held> held_;
@@ -160,9 +183,12 @@ class TlbModel {
 };
 
 TEST(TlbTest, GivesOnlyWhatAModelHolds) {
-  TlbModel model;
-  for (int step = 0; step < 200'000 && !HasFailure(); ++step) model.Step();
-  EXPECT_GT(model.hits(), 1000);
+  // With no time, searches soon cannot be paid for.
+  for (const uint64_t ns_per_step : {1000, 0}) {
+    TlbModel model(ns_per_step);
+    for (int step = 0; step < 200'000 && !HasFailure(); ++step) model.Step();
+    EXPECT_GT(model.hits(), 1000);
+  }
 }
 
 }  // namespace

@@ -1,6 +1,8 @@
 coppice_bare_metal(cases
   guests/calls.cc guests/cases.cc guests/devices.cc guests/hostile.cc guests/interrupts.cc
   guests/memory.cc guests/tangle.cc guests/traps.cc)
+coppice_bare_metal(slow_loops
+  guests/cases.cc guests/slow_devices.cc guests/slow_instructions.cc guests/slow_memory.cc)
 coppice_bare_metal(user_mode guests/user_mode.cc)
 
 add_library(machine_trials STATIC
@@ -9,6 +11,7 @@ target_link_libraries(machine_trials PUBLIC machine_testing cases user_mode)
 
 coppice_test(architecture_test SOURCES architecture_test.cc DEPS machine_trials SANITIZED)
 coppice_test(machine_test SOURCES machine_test.cc DEPS machine_trials SANITIZED)
+coppice_test(slow_loops_test SOURCES slow_loops_test.cc DEPS machine_trials slow_loops)
 if(COPPICE_SANITIZE STREQUAL thread)
   # Only one of these tests has threads, and this sanitizer makes the others take many minutes.
   # So they are left to `make races`.

@@ -187,9 +187,11 @@ Emitter::Hole Emitter::JumpIf(Condition condition, bool movable) {
 }
 
 void Emitter::EmitStep(const Instruction& instruction) {
-  const bool is_system = instruction.op == Op::kSystem && instruction.bytes == 4;
-  if (is_system) mov(edx, instruction.word.bits);
-  CallWith(is_system ? routines_.system_step : routines_.step, instruction);
+  const Op op = instruction.op;
+  const bool with_word = instruction.bytes == 4 &&
+                         (op == Op::kSystem || op == Op::kFloat || op == Op::kFloatMultiplyAdd);
+  if (with_word) mov(edx, instruction.word.bits);
+  CallWith(with_word ? routines_.word_step : routines_.step, instruction);
 }
 
 void Emitter::CallWith(CodeOffset routine, const Instruction& instruction) {

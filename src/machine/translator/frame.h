@@ -45,7 +45,7 @@ struct Frame {
   uint64_t page_address;  // Of the running code. Translations do not depend on it.
   uint64_t deadline_ns;
   uint64_t budget;  // Nanoseconds to the deadline. A block pays for itself as it starts.
-  Exit (*step)(Frame*, Step, uint32_t system_word);
+  Exit (*step)(Frame*, Step, uint32_t word);
   bool (*refill)(Frame*, Access, uint64_t address);
   const std::byte* (*locate)(Frame*, Link, uint64_t address);
   void* stack_base;  // The host's stack pointer, with no guest call under way.
@@ -76,8 +76,8 @@ struct Routines {
   CodeOffset return_to_ra;
   // These are called with a Step in eax.
   CodeOffset step;
-  CodeOffset system_step;  // With the instruction in edx, which saves fetching it.
-  CodeOffset back_out;     // Refunds what is unfinished, and returns its guest address in rax.
+  CodeOffset word_step;  // With the instruction in edx, which saves fetching it.
+  CodeOffset back_out;   // Refunds what is unfinished, and returns its guest address in rax.
   // For reads and writes. Called after a ProbeTlb of rdx by rax has missed, and clears the zero
   // flag if it has mended that.
   std::array<CodeOffset, 2> refill;

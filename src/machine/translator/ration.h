@@ -7,24 +7,30 @@
 
 namespace coppice::translator {
 
-// How much more one machine may add to the store of translations. All guests share that store, and
-// it is emptied when it fills, so one that writes new code without end would keep the others cold.
-// Beyond its ration, a machine's new code is interpreted, which no guest can tell.
+// A token bucket that guest time fills, by one unit each `kNsPerUnit`, up to `kBurst`. When a
+// machine has used up a ration, it is interpreted instead, which no guest can tell.
+template <uint64_t kBurst, uint64_t kNsPerUnit>
 class Ration {
  public:
-  // Half as much again as a machine adds while it boots and runs Docker.
-  static constexpr uint64_t kBurstBytes = 128_MiB;
-  // After that, about 2 MB a second of guest time.
-  static constexpr uint64_t kNsPerByte = 512;
+  bool IsLeft(uint64_t now_ns) const { return repaid_at_ns_ < now_ns + kBurst * kNsPerUnit; }
 
-  bool IsLeft(uint64_t now_ns) const { return repaid_at_ns_ < now_ns + kBurstBytes * kNsPerByte; }
-
-  void Spend(uint64_t bytes, uint64_t now_ns) {
-    repaid_at_ns_ = std::max(repaid_at_ns_, now_ns) + bytes * kNsPerByte;
+  void Spend(uint64_t units, uint64_t now_ns) {
+    repaid_at_ns_ = std::max(repaid_at_ns_, now_ns) + units * kNsPerUnit;
   }
 
  private:
   uint64_t repaid_at_ns_ = 0;
 };
+
+// How many more bytes one machine may add to the store of translations. All guests share that
+// store, and it is emptied when it fills, so one that writes new code without end would keep the
+// others cold. The burst is half as much again as a machine adds while it boots and runs Docker,
+// and after that it gets about 2 MB a second of guest time.
+using CodeRation = Ration<128_MiB, 512>;
+
+// How much a machine may spend on getting into and out of translated code, counted in the
+// instructions that could have been interpreted for the same cost. If that is more than it runs, as
+// in a loop of traps or in code that keeps changing, the interpreter is the faster.
+using DetourRation = Ration<256 * 1024, 1>;
 
 }  // namespace coppice::translator

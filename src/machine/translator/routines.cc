@@ -41,7 +41,7 @@ class RoutineWriter : public Assembler {
     WriteBackOut();
     routines.step = Start();
     xor_(edx, edx);
-    routines.system_step = getSize();
+    routines.word_step = getSize();
     WriteStep();
     for (const Access access : {Access::kRead, Access::kWrite}) {
       routines.refill[static_cast<int>(access)] = Start();

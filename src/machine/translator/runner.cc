@@ -15,6 +15,13 @@ constexpr uint32_t kBlocksBeforeHashing = 64;
 constexpr uint32_t kMaxBackoff = 14;
 // Each may be a call, which takes 16 bytes of the host's stack.
 constexpr uint64_t kMaxInstructionsAtOnce = 32768;
+// How many are interpreted at a time while the DetourRation is used up.
+constexpr uint64_t kInstructionsPerRest = 256;
+// What detours take from that ration: a block that has no code or an exit from one that has, a
+// step, and a refill.
+constexpr uint64_t kExitCost = 16;
+constexpr uint64_t kStepCost = 4;
+constexpr uint64_t kRefillCost = 3;
 
 int32_t Distance(const void* from, const void* to) {
   return reinterpret_cast<intptr_t>(to) - reinterpret_cast<intptr_t>(from);
@@ -44,15 +51,20 @@ void Runner::Synchronize() {
 void Runner::Run(uint64_t count) {
   for (const uint64_t end_ns = state_.now_ns + count; state_.now_ns < end_ns;) {
     const uint64_t left = end_ns - state_.now_ns;
+    if (!detours_.IsLeft(state_.now_ns) && !store_.eager()) {
+      if (Interpret(hart_, std::min(left, kInstructionsPerRest))) return;
+      continue;
+    }
     if (const std::byte* code = FindCode()) {
       const Exit exit = Enter(code, std::min(left, kMaxInstructionsAtOnce));
-      if (exit == Exit::kInterrupted) return;
+      if (exit == Exit::kInterrupted) return detours_.Spend(kExitCost, state_.now_ns);
       if (exit == Exit::kOutOfBudget && deadline_ns == end_ns) {
         if (budget > 0) Interpret(hart_, budget);
         return;
       }
       if (end_ns - state_.now_ns < left) continue;
     }
+    detours_.Spend(kExitCost, state_.now_ns);
     if (InterpretBlock(hart_, left)) return;
   }
 }
@@ -124,10 +136,12 @@ Exit Runner::Enter(const std::byte* code, uint64_t count) {
   deadline_ns = state_.now_ns + count;
   budget = count;
   disturbed = false;
+  detour_cost_ = 0;
   translations_lost_ = hart_.mmu().tlb().translations_lost();
   RefreshConditions();
   auto* enter = const_cast<std::byte*>(store_.executable(store_.routines(state_.privilege).enter));
   const Exit exit = reinterpret_cast<Exit (*)(HartState*, const void*)>(enter)(&state_, code);
+  detours_.Spend(detour_cost_, deadline_ns - count);
   if (thrown_) std::rethrow_exception(std::exchange(thrown_, nullptr));
   if (exit == Exit::kUntranslated || exit == Exit::kOutOfBudget) {
     state_.now_ns = deadline_ns - budget;
@@ -158,23 +172,32 @@ void Runner::Watched(Work work) {
                (stack != nullptr && stack != tlb.Find(privilege, Access::kWrite, sp, 1));
 }
 
-Exit Runner::TakeStep(Step it, uint32_t system_word) {
+Exit Runner::TakeStep(Step it, uint32_t bits) {
   state_.pc = page_address + it.offset;
   state_.now_ns = deadline_ns - budget - it.unfinished;
   const uint64_t resume_pc = state_.pc + it.bytes;
+  const isa::Word word = {bits};
+  detour_cost_ += kStepCost;
   bool interrupted = true;
-  Watched(
-      [&] { interrupted = system_word != 0 ? ExecuteSystem({system_word}) : Interpret(hart_, 1); });
+  switch (bits == 0 ? isa::Op::kUndecided : decoder_.Decode(word)) {
+    // These two touch no memory, so they can neither throw nor disturb.
+    case isa::Op::kFloat: interrupted = Finish(hart_.ExecuteFloat(word), resume_pc); break;
+    case isa::Op::kFloatMultiplyAdd:
+      interrupted = Finish(hart_.ExecuteFloatMultiplyAdd(word), resume_pc);
+      break;
+    case isa::Op::kSystem:
+      Watched([&] { interrupted = Finish(hart_.ExecuteSystem(word), resume_pc); });
+      break;
+    default: Watched([&] { interrupted = Interpret(hart_, 1); });
+  }
   if (interrupted) return Exit::kInterrupted;
   if (state_.pc != resume_pc || disturbed) return Exit::kStepped;
   RefreshConditions();
   return Exit::kNone;
 }
 
-// As Interpret would.
-bool Runner::ExecuteSystem(isa::Word word) {
-  const uint64_t next_pc = state_.pc + sizeof word;
-  const Flow flow = hart_.ExecuteSystem(word);
+// Ends an instruction as Interpret would, and returns what that would.
+bool Runner::Finish(Flow flow, uint64_t next_pc) {
   ++state_.now_ns;
   if (flow != Flow::kDiverted) state_.pc = next_pc;
   return flow == Flow::kYield || flow == Flow::kDiverted;
@@ -183,6 +206,7 @@ bool Runner::ExecuteSystem(isa::Word word) {
 // A step would do as well, but it has to fetch and decode, and this is by far the commonest cause.
 bool Runner::Refill(Access access, uint64_t address) {
   bool refilled = false;
+  detour_cost_ += kRefillCost;
   Watched([&] { refilled = !hart_.OverPageLimit() && hart_.mmu().Refill(address, access); });
   return refilled && !disturbed;
 }

@@ -41,8 +41,8 @@ class Runner : private Frame {
   void PayForCode();
   Exit Enter(const std::byte* code, uint64_t count);
   void RefreshConditions();
-  Exit TakeStep(Step step, uint32_t system_word);
-  bool ExecuteSystem(isa::Word word);
+  Exit TakeStep(Step step, uint32_t word);
+  bool Finish(Flow flow, uint64_t next_pc);
   bool Refill(Access access, uint64_t address);
   const std::byte* Locate(Link link, uint64_t address);
   std::span<const std::byte, kPageBytes> RunningPage();
@@ -52,11 +52,14 @@ class Runner : private Frame {
   Hart& hart_;
   HartState& state_;
   CodeStore& store_;
+  const isa::Decoder& decoder_ = isa::Decoder::Get();
   uint64_t generation_;
   uint64_t translations_lost_ = 0;  // By the TLB, before translated code was entered.
   std::exception_ptr thrown_;       // Nothing can unwind through translated code.
   std::array<Heat, 256> heat_;
-  Ration ration_;
+  CodeRation ration_;
+  DetourRation detours_;
+  uint64_t detour_cost_ = 0;  // Since translated code was entered.
 };
 
 }  // namespace coppice::translator

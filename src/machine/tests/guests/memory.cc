@@ -166,6 +166,40 @@ CASE(AccessAcrossTwoPagesIsAllOrNothing) {
   REQUIRE_RESULT(Load(edge - 3), 0x8877'6655'4433'2211);
 }
 
+template <typename T>
+void CheckEachSplitOf(uint64_t first, uint64_t second) {
+  const auto byte_at = [&](int64_t from_edge) -> volatile uint8_t& {
+    return At<uint8_t>(from_edge < 0 ? first + kPage + from_edge : second + from_edge);
+  };
+  constexpr int64_t kBytes = sizeof(T);
+  for (int run = 0; run < kHot; ++run) {
+    const int64_t start = -1 - run % (kBytes - 1);
+    const auto value = static_cast<T>(0x8877'6655'4433'2211 * (2 * run + 1));
+    for (int64_t i = -8; i < 8; ++i) byte_at(i) = 0xee;
+    At<T>(kHere + kPage + start) = value;
+    for (int64_t i = -8; i < 8; ++i) {
+      const bool stored = i >= start && i < start + kBytes;
+      REQUIRE_EQ(byte_at(i), stored ? uint8_t(value >> 8 * (i - start)) : 0xee);
+    }
+    REQUIRE_EQ(At<T>(kHere + kPage + start), value);
+  }
+}
+
+CASE(RepeatedAccessAcrossTwoPagesTouchesOnlyItsBytes) {
+  ActiveSpace space;
+  for (int mapping = 0; mapping < 2; ++mapping) {
+    const uint64_t second = NewPage(), first = NewPage();
+    space.Map(kHere, first, kAll);
+    space.Map(kHere + kPage, second, kAll);
+    CheckEachSplitOf<uint16_t>(first, second);
+    CheckEachSplitOf<int32_t>(first, second);
+    CheckEachSplitOf<uint32_t>(first, second);
+    CheckEachSplitOf<uint64_t>(first, second);
+  }
+  space.EntryFor(kHere + kPage) = space.EntryFor(kHere + kPage) & ~kWrite;
+  REQUIRE_TRAP(Store(kHere + kPage - 3, 0), kStorePageFault, kHere + kPage);
+}
+
 CASE(InstructionAcrossTwoPages) {
   ActiveSpace space;
   const uint64_t first = NewPage(), edge = kHere + kPage;

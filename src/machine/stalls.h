@@ -1,0 +1,27 @@
+#pragma once
+
+#include <cstdint>
+
+#include "machine/version.h"
+
+namespace coppice {
+
+// For how long the hart stalls after work that costs the host far more than an instruction does.
+// This keeps a guest's hold on a host thread in proportion to its own clock. Only what the guest
+// itself decides can be charged for: never a miss in the TLB, or the copying of a shared page.
+struct Stalls {
+  static constexpr Stalls Of(MachineVersion version) {
+    if (version == 2) return {};
+    return {.slow_instruction_ns = 16, .descriptor_ns = 8, .reported_page_ns = 32};
+  }
+
+  // A trap or an interrupt; sret, wfi or an SBI call; a write of satp, or one that clears
+  // sstatus.MXR; and a load or store that reaches a device.
+  uint64_t slow_instruction_ns = 0;
+  // Each virtio descriptor that a notification has the device read.
+  uint64_t descriptor_ns = 0;
+  // Each page that is reported free, since the host must clear it again when it is next written.
+  uint64_t reported_page_ns = 0;
+};
+
+}  // namespace coppice
