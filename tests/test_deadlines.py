@@ -7,6 +7,7 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from typing import Any
 
 import endless
 import pytest
@@ -265,7 +266,7 @@ def test_patience_is_for_each_outage(process):
         base = fleet.create("minimal")
         hasty = local.connect(patience=patience_s).get(base.id)
         with ThreadPoolExecutor() as threads:
-            calls = [
+            calls: list[Any] = [
                 threads.submit(hasty["m0"].exec, wait),
                 threads.submit(
                     local.run, "exec", f"--patience={patience_s}", base.id, "all", "--", wait

@@ -2,6 +2,7 @@
 
 import signal
 from collections.abc import Iterator
+from typing import Any
 
 import endless
 import pytest
@@ -31,7 +32,8 @@ def relayed(local: LocalFleet, method: str, request, **options):
     """Starts a call at h0, which owns neither sibling."""
     connection = connect_to(local, "h0")._connection
     channel = connection._channel(connection._choose())
-    return channel.methods[method].future(request, **options)
+    call: Any = channel.methods[method]
+    return call.future(request, **options)
 
 
 def endless_request(work: str, pair: coppice.Group, script: str = SLEEP):
