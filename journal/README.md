@@ -61,6 +61,7 @@ Then take the part that you mean to change. Within each, later entries build on 
 - [How the tree lies in etcd](tree-journal-layout.md), and
   [journalling before each answer](group-commit.md) without a write for each.
 - [A retried command happens once](retries-across-a-crash.md), and gets its result.
+- [Ending a call](ending-a-call.md): deadlines, cancellation, and clients that die.
 - [The store](the-store.md) of checkpoints.
 - [Resuming etcd without a quorum](resuming-without-a-quorum.md), and
   [the two holes that it left](one-disk-left.md).

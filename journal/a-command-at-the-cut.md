@@ -23,3 +23,4 @@ the load that had found the fault. We took that change out again.
 of scheduling, which no guest can see, so nothing in the cut changed. The engine takes every command that a cluster
 starts with to be its parent's. After a crash or a move that is wrong, since a client may still be waiting, so the host
 then names the cluster's own. `test_forking.py` has a test for each half, and each fails with its half taken out.
+(Now the client's retry names them: see [ending a call](ending-a-call.md).)

@@ -113,6 +113,12 @@ MUTANTS = {
         "awaited_commands(0 * inherited[i])",
         "test_forking.py moves_no_stepped_clock",
     ),
+    "relay-gives-up-on-a-share": Mutant(
+        "src/host/api/scatter.cc",
+        "--running > 0 &&",
+        "--running > 99 &&",
+        "test_deadlines_between_hosts.py after_a_failover",
+    ),
     "expire-by-the-wall": Mutant(
         "src/tree/journal.cc",
         "settings.due_ms() > tree.clock_ms()",

@@ -4,6 +4,7 @@ import asyncio
 import json
 import os
 import signal
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
@@ -56,15 +57,19 @@ def test_a_command_is_killed_at_its_deadline_and_a_retry_hears_the_same(local, f
     assert cluster["m0"].exec("echo soon", deadline=PATIENCE_S).stdout == "soon\n"
 
     def run(**options):
-        return cluster.exec(
-            f"[ $(hostname) != m0 ] || {{ {SLEEP}; }}", request_id=cluster.id, **options
-        )
+        script = f"[ $(hostname) != m0 ] || {{ sleep 0.5; {SLEEP}; }}"
+        return cluster.exec(script, request_id=cluster.id, **options)
 
-    outlasts(run, 3)
-    first = answer_to(run)
+    with ThreadPoolExecutor() as threads:
+        without_deadline = threads.submit(answer_to, run)
+        try:
+            eventually(lambda: cluster["m0"].exec("test -e /run/runs").ok, "it has begun")
+        finally:
+            outlasts(run)
+    first = without_deadline.result()
     assert [each.exit_code for each in first.results] == [-1, 0, 0, 0, 0]
     assert first.results[0].stdout == "begun\n"
-    assert [detail.endswith("at its deadline of 3 s") for detail in cancels(cluster)] == [True]
+    assert [detail.endswith("at its deadline of 1 s") for detail in cancels(cluster)] == [True]
     crash(local)
     assert str(answer_to(run)) == str(first)
     assert not is_sleeping(cluster)
@@ -122,6 +127,14 @@ def test_a_deadline_holds_while_the_host_is_frozen(fleet, stepped, process):
     assert not is_sleeping(stepped)
 
 
+def test_a_deadline_holds_while_the_agent_is_frozen(base):
+    machine = base["m0"]
+    machine.exec("(sleep 0.1; kill -STOP $PPID) >/dev/null 2>&1 &").check()
+    base.advance(1)
+    outlasts(lambda **limit: machine.exec("true", **limit))
+    outlasts(lambda **limit: machine.write("/root/file", bytes(17 * MIB), **limit))
+
+
 def test_a_deadline_holds_while_the_host_is_down_and_the_work_ends_when_it_is_back(local, base):
     with ThreadPoolExecutor() as threads:
         call = threads.submit(base["m0"].exec, SLEEP, deadline=6, request_id="down")
@@ -169,18 +182,20 @@ def test_cancelling_an_asyncio_task_ends_its_work(local, stepped, work):
 
 @pytest.mark.parametrize("work", ["exec", "advance"])
 def test_a_stepped_clock_stops_when_its_client_dies_and_a_retry_goes_on(local, stepped, work):
+    # An idle cluster would get to the end before its client could be killed.
+    stepped.exec("while :; do :; done >/dev/null 2>&1 &", "m1")
     cluster, twin = stepped.fork(2)
-    call = endless.CALLS[work].replace("infinity", "150").replace(str(YEAR_S), "150")
+    call = endless.CALLS[work].replace("infinity", "4").replace(str(YEAR_S), "4")
     began_ns = now_ns(cluster)
     with endless.client(local.dir, [cluster.id], call):
         endless.await_running(cluster, began_ns)
     eventually(lambda: stands_still(cluster), "its clock has stopped")
     stopped_ns = now_ns(cluster)
     crash(local)
-    assert stands_still(cluster) and now_ns(cluster) == stopped_ns < began_ns + 150 * 10**9
+    assert stands_still(cluster) and now_ns(cluster) == stopped_ns < began_ns + 4 * 10**9
 
-    for each in (cluster, twin):
-        eval(call, {"cluster": each, "name": each.id})
+    with ThreadPoolExecutor() as threads:
+        list(threads.map(lambda c: eval(call, {"cluster": c, "name": c.id}), (cluster, twin)))
     assert cluster.digest() == twin.digest()
 
 
@@ -235,6 +250,24 @@ def test_the_command_line_ends_its_work(local, stepped, tmp_path, work, how):
     assert report["error"]["reason"] == ("INTERRUPTED" if how == "ctrl-c" else "DEADLINE_EXCEEDED")
     eventually(lambda: stands_still(stepped), "its clock has stopped")
     assert list(tmp_path.iterdir()) == []
+
+
+def test_a_tool_call_that_a_model_cancels_is_ended(local, stepped):
+    def tell(**message) -> None:
+        server.stdin.write(json.dumps({"jsonrpc": "2.0", **message}).encode() + b"\n")
+        server.stdin.flush()
+
+    began_ns = now_ns(stepped)
+    arguments = {"cluster": stepped.id, "seconds": YEAR_S}
+    with spawn(local, "mcp", stdin=subprocess.PIPE) as server:
+        tell(id=1, method="tools/call", params={"name": "advance", "arguments": arguments})
+        endless.await_running(stepped, began_ns)
+        tell(method="notifications/cancelled", params={"requestId": 1})
+        eventually(lambda: cancels(stepped) and stands_still(stepped), "it has stopped")
+        limited = {**arguments, "deadline": 0.5}
+        tell(id=2, method="tools/call", params={"name": "advance", "arguments": limited})
+        answer = json.loads(server.stdout.readline())
+        assert answer["id"] == 2 and "deadline of 0.5 s" in answer["result"]["content"][0]["text"]
 
 
 def test_a_streamed_command_ends_at_its_deadline(local, base):

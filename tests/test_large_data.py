@@ -1,11 +1,14 @@
 """Large outputs and transfers give the same result however they are carried."""
 
 import hashlib
+import subprocess
+import time
 
 import pytest
-from command import output
+from command import output, spawn
 
 import coppice
+from coppice.local import LocalFleet
 
 MIB = 1 << 20
 
@@ -35,6 +38,16 @@ def test_a_command_has_as_much_output_in_a_group_as_alone(stepped):
     assert isinstance(over.error, coppice.OutputLimit) and str(3 * MIB) in str(over.error)
 
 
+def test_a_group_whose_output_would_fill_its_host_is_told_so():
+    with LocalFleet(memory="1GiB", threads=2) as local, local.connect() as fleet:
+        group = fleet.create("minimal", clock="stepped").fork(2)
+        results = group.exec("cat /dev/zero", max_output=190 * MIB)
+        assert all(isinstance(each.error, coppice.OutputLimit) for each in results)
+        assert "over 256 MiB together" in str(results[0].error)
+        assert sum(len(each.stdout_bytes) for each in results) < 1024 * MIB
+        assert all(each.ok for each in group.exec("true"))
+
+
 @pytest.mark.parametrize("client", ["cp", "python"])
 @pytest.mark.parametrize("kind", ["file", "folder"])
 def test_a_large_copy_keeps_stepped_siblings_identical(local, stepped, tmp_path, rng, client, kind):
@@ -56,6 +69,18 @@ def test_a_large_copy_keeps_stepped_siblings_identical(local, stepped, tmp_path,
         returned = (back / "data" if kind == "folder" else back).read_bytes()
         assert hashlib.sha256(returned).digest() == hashlib.sha256(data).digest()
         assert copy.status().moment.instant_ns - began_ns < 10 * 10**9
+    assert len(set(group.digests())) == 1
+
+
+def test_a_stepped_clock_waits_for_a_slow_source(local, stepped):
+    group = stepped.fork(2)
+    for copy, rest_s in zip(group, (0, 0.5)):
+        with spawn(local, "cp", "/dev/stdin", f"{copy.id}:m0:/root/x", stdin=subprocess.PIPE) as cp:
+            for _ in range(3):
+                cp.stdin.write(bytes(3 * MIB))
+                time.sleep(rest_s)
+        assert cp.returncode == 0
+        assert copy.status().moment.instant_ns - stepped.status().moment.instant_ns < 10**9
     assert len(set(group.digests())) == 1
 
 

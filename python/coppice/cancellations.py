@@ -1,9 +1,12 @@
-"""The cancellations that a client has yet to deliver."""
+"""What a client keeps so that it can cancel its requests."""
 
 import threading
 import time
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
+from contextvars import ContextVar
 
+from . import errors
 from .v1 import coppice_pb2 as api
 
 # By then a host has killed the work as abandoned, or has been down for so long that it soon will.
@@ -44,3 +47,45 @@ class PendingCancellations:
                 entry[0].difference_update(delivered.clusters)
                 if not entry[0]:
                     del self._by_request[delivered.cancelled_request_id]
+
+
+class CancelScope:
+    """Lets another thread end the work of the blocking calls that are made within `applied`."""
+
+    def __init__(self) -> None:
+        self.cancelled = False
+        self._lock = threading.Lock()
+        self._ways_to_cancel: set[Callable[[], object]] = set()
+
+    @contextmanager
+    def applied(self) -> Iterator[None]:
+        token = _scope.set(self)
+        try:
+            yield
+        finally:
+            _scope.reset(token)
+
+    def cancel(self) -> None:
+        with self._lock:
+            self.cancelled = True
+            ways = list(self._ways_to_cancel)
+        for cancel in ways:
+            cancel()
+
+
+_scope: ContextVar[CancelScope | None] = ContextVar("scope", default=None)
+
+
+@contextmanager
+def in_scope(cancel: Callable[[], object]) -> Iterator[None]:
+    """Has the current scope, if there is one, call `cancel` if it is cancelled during the block."""
+    scope = _scope.get() or CancelScope()
+    with scope._lock:
+        if scope.cancelled:
+            raise errors.Error("the call was cancelled")
+        scope._ways_to_cancel.add(cancel)
+    try:
+        yield
+    finally:
+        with scope._lock:
+            scope._ways_to_cancel.remove(cancel)

@@ -12,7 +12,7 @@ import grpc
 from google.protobuf.message import Message
 
 from .. import deadlines, errors
-from ..cancellations import PendingCancellations
+from ..cancellations import PendingCancellations, in_scope
 from ..fleet_folder import CHANNEL_OPTIONS, FleetFolder
 from ..v1 import coppice_pb2 as api
 from . import runtime
@@ -108,7 +108,8 @@ class Connection:
     ) -> AsyncIterator[None]:
         """Ends the request's work if the block is interrupted, or outlasts its deadline."""
         try:
-            yield
+            with in_scope(lambda: self.cancel(request_id, about)):
+                yield
         except BaseException as error:
             has_ended = isinstance(error, errors.Error | GeneratorExit)
             if isinstance(error, errors.DeadlineExceeded) or not has_ended:
@@ -116,7 +117,7 @@ class Connection:
             raise
 
     async def cancel(
-        self, request_id: str, about: Sequence[api.Cluster], why: BaseException
+        self, request_id: str, about: Sequence[api.Cluster], why: BaseException | None = None
     ) -> None:
         """Tries only briefly, because whoever gave up on the request is waiting."""
         deadline = deadlines.current() if isinstance(why, errors.DeadlineExceeded) else None

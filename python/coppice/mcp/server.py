@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Any, Literal, TextIO, TypeVar
 
 from .. import errors
+from ..cancellations import CancelScope
 
 Json = dict[str, Any]
 Method = TypeVar("Method", bound=Callable[..., object])
@@ -91,6 +92,7 @@ class Server:
         self._output = output
         self._writing = threading.Lock()
         self._threads = ThreadPoolExecutor(_CALLS_AT_ONCE)
+        self._calls: dict[str, CancelScope] = {}  # Those under way, by their ids as JSON.
 
     def serve(self, lines: Iterable[bytes]) -> None:
         """Returns when the client hangs up."""
@@ -104,6 +106,10 @@ class Server:
                 self._refuse(None, _INVALID_REQUEST, "a message and its params are JSON objects")
             elif "id" in message and "method" in message:  # Nothing else wants an answer.
                 self._answer(message["id"], message["method"], message.get("params", {}))
+            elif message.get("method") == "notifications/cancelled":
+                id = json.dumps(message.get("params", {}).get("requestId"))
+                if scope := self._calls.get(id):
+                    threading.Thread(target=scope.cancel, daemon=True).start()
 
     def _answer(self, id: object, method: object, params: Json) -> None:
         if method == "initialize":
@@ -123,10 +129,17 @@ class Server:
                 known = ", ".join(self._tools)
                 self._refuse(id, _INVALID_PARAMS, f"call one of {known}, with named arguments")
             else:
-                call = tool.call
-                self._threads.submit(lambda: self._send(id, result=call(arguments)))
+                scope = self._calls[json.dumps(id)] = CancelScope()
+                self._threads.submit(self._call, id, tool, arguments, scope)
         else:
             self._refuse(id, _NO_SUCH_METHOD, f"this server has only tools, and no {method}")
+
+    def _call(self, id: object, tool: Tool, arguments: Json, scope: CancelScope) -> None:
+        with scope.applied():
+            result = tool.call(arguments)
+        self._calls.pop(json.dumps(id), None)
+        if not scope.cancelled:  # The protocol wants no answer to those.
+            self._send(id, result=result)
 
     def _refuse(self, id: object, code: int, message: str) -> None:
         self._send(id, error={"code": code, "message": message})

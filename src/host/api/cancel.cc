@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/size.h"
 #include "host/api/api.h"
 #include "host/api/request_ids.h"
 #include "host/api/tasks.h"
@@ -95,6 +96,14 @@ absl::Status DescribeCancellation(const Cancellation& cancellation, std::string_
   if (cancellation.abandoned()) {
     return Refuse(v1::Error::TASK_FAILED, "no client had waited for {} s, and {}",
                   TaskLog::kAbandonedAfter.count(), outcome);
+  }
+  if (cancellation.held_limit_bytes() != 0) {
+    return Refuse(
+        v1::Error::OUTPUT_LIMIT,
+        "the request's commands wrote over {} together, which is the most that their host "
+        "holds for one request, and {}. Run it on fewer machines at a time, or send the "
+        "output to files",
+        FormatSize(cancellation.held_limit_bytes()), outcome);
   }
   if (cancellation.allowed_us() == 0) {
     return Refuse(v1::Error::TASK_FAILED,

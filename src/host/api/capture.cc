@@ -44,8 +44,9 @@ uint64_t StartOf(const v1::CaptureRequest& request, const Past& past, uint64_t t
 }  // namespace
 
 absl::Status Capture(Host& host, const v1::CaptureRequest& request,
-                     const Writer<v1::CaptureChunk>& write, Call&) {
+                     const Writer<v1::CaptureChunk>& write, Call& call) {
   const auto slot = host.exports.Take();
+  if (call.abandoned()) return absl::CancelledError("the client has gone");
   ASSIGN_OR_RETURN(const ResidentPtr cluster, host.residents.Get(request.cluster()));
   engine::Tap tap;
   if (!request.machine().empty()) {

@@ -12,7 +12,7 @@
 namespace coppice::api {
 namespace {
 
-constexpr std::chrono::seconds kCheckOthersEvery{1};
+constexpr std::chrono::milliseconds kCheckAllEvery{100};
 constexpr uint64_t kDefaultOutputBytes = 16_MiB;
 // For all the targets together, each way, so that the answer fits in a message.
 constexpr uint64_t kMaxTotalBytes = 192_MiB;
@@ -93,24 +93,41 @@ class TaskWait {
   TaskLog::Task& task_;
 };
 
-// A cluster that must be recovered ends the wait for all, since its task is taken for abandoned
-// unless the client's retry comes soon.
-absl::Status AwaitEnds(std::span<const Place> places,
+// No output can be fetched before all the tasks have ended. So if it filled the host's budget,
+// their clusters would stall for ever.
+absl::Status LimitHeldOutput(Host& host, const std::string& request_id,
+                             std::span<const Place> places,
+                             std::span<const absl::StatusOr<TaskPtr>> tasks) {
+  Cancellation cancellation;
+  cancellation.set_held_limit_bytes(std::max(host.options.memory_bytes / 4, TaskLog::kMaxResultBytes));
+  uint64_t bytes = 0;
+  for (const absl::StatusOr<TaskPtr>& task : tasks) {
+    if (task.ok()) bytes += (*task)->held_bytes;
+  }
+  if (bytes <= cancellation.held_limit_bytes()) return absl::OkStatus();
+  return CancelWork(host, ClustersOf(places), request_id, cancellation);
+}
+
+absl::Status AwaitEnds(Host& host, const std::string& request_id, std::span<const Place> places,
                        std::span<const absl::StatusOr<TaskPtr>> tasks, Call& call) {
   std::deque<TaskWait> waits;
   for (size_t i = 0; i < places.size(); ++i) {
     if (tasks[i].ok()) waits.emplace_back(*places[i].cluster, **tasks[i]);
   }
+  WallClock::time_point next_check = WallClock::now() + kCheckAllEvery;
   for (size_t i = 0; i < places.size(); ++i) {
     Resident& cluster = *places[i].cluster;
     const auto over = [&] {
       return !tasks[i].ok() || (*tasks[i])->record.has_ended() || !cluster.status().ok();
     };
-    while (!call.Await(cluster.changed(), over, kCheckOthersEvery)) {
+    while (!call.Await(cluster.changed(), over, next_check - WallClock::now())) {
       if (call.abandoned()) return absl::CancelledError("the client has gone");
+      // A recovered cluster's task is taken for abandoned, unless the client's retry comes soon.
       for (const Place& other : places) {
         if (absl::IsUnavailable(other.cluster->status())) return other.cluster->status();
       }
+      RETURN_IF_ERROR(LimitHeldOutput(host, request_id, places, tasks));
+      next_check = WallClock::now() + kCheckAllEvery;
     }
     if (absl::IsUnavailable(cluster.status())) return cluster.status();
   }
@@ -161,7 +178,7 @@ absl::StatusOr<v1::ExecReply> Exec(Host& host, const v1::ExecRequest& request, C
   ASSIGN_OR_RETURN(std::vector<absl::StatusOr<TaskPtr>> tasks,
                    StartOnce(host, request.request_id(), DigestOf(request), places, start,
                              Deadline(request.deadline(), call)));
-  RETURN_IF_ERROR(AwaitEnds(places, tasks, call));
+  RETURN_IF_ERROR(AwaitEnds(host, request.request_id(), places, tasks, call));
   FaultPoint("command.ended");
   RETURN_IF_ERROR(ConfirmThoseLeft(host, places, tasks));
   FaultPoint("command.confirmed");

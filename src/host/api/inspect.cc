@@ -157,8 +157,9 @@ absl::StatusOr<v1::DiffReply> Diff(Host& host, const v1::DiffRequest& request, C
 
 // By way of the store, so that a slow client holds no memory in the engine.
 absl::Status Export(Host& host, const v1::ExportRequest& request,
-                    const Writer<v1::FileChunk>& write, Call&) {
+                    const Writer<v1::FileChunk>& write, Call& call) {
   const auto slot = host.exports.Take();
+  if (call.abandoned()) return absl::CancelledError("the client has gone");
   ASSIGN_OR_RETURN(const ResidentPtr cluster, host.residents.Get(request.cluster()));
   const Storage::Hold hold = host.storage.TakeHold();
   const absl::StatusOr<tree::Checkpoint> checkpoint = host.checkpointer.TakeForReading(cluster);

@@ -51,12 +51,6 @@ absl::Status CheckNotCancelled(const Place& place, const std::string& request_id
   return DescribeCancellation(mark->cancellation(), "the task was not started");
 }
 
-std::vector<ResidentPtr> ClustersOf(std::span<const Place> places) {
-  std::set<ResidentPtr> clusters;
-  for (const Place& place : places) clusters.insert(place.cluster);
-  return {clusters.begin(), clusters.end()};
-}
-
 absl::StatusOr<TaskPtr> AwaitStarted(const Place& place, const std::string& key) {
   Resident& cluster = *place.cluster;
   const RequestRecord* request = nullptr;
@@ -99,6 +93,12 @@ absl::StatusOr<Place> Locate(Host& host, const v1::Target& target) {
   if (target.machine().empty()) return Refuse(v1::Error::INVALID_REQUEST, "name a machine");
   ASSIGN_OR_RETURN(const std::vector<Place> places, Locate(host, {&target, 1}));
   return places[0];
+}
+
+std::vector<ResidentPtr> ClustersOf(std::span<const Place> places) {
+  std::set<ResidentPtr> clusters;
+  for (const Place& place : places) clusters.insert(place.cluster);
+  return {clusters.begin(), clusters.end()};
 }
 
 absl::StatusOr<size_t> CountMachines(const Host& host, const v1::Target& target) {

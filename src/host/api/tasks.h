@@ -21,6 +21,7 @@ struct Place {
 // One place for each target, or for each machine of a target that names none.
 absl::StatusOr<std::vector<Place>> Locate(Host& host, std::span<const v1::Target> targets);
 absl::StatusOr<Place> Locate(Host& host, const v1::Target& target);
+std::vector<ResidentPtr> ClustersOf(std::span<const Place> places);  // Each of them once.
 
 // How many machines a target names, wherever it is, or why no task can start on them.
 absl::StatusOr<size_t> CountMachines(const Host& host, const v1::Target& target);
