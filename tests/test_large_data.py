@@ -1,11 +1,15 @@
 """Large outputs and transfers give the same result however they are carried."""
 
 import hashlib
+import os
+import signal
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from command import output, spawn
+from waiting import eventually
 
 import coppice
 from coppice.local import LocalFleet
@@ -70,6 +74,26 @@ def test_a_large_copy_keeps_stepped_siblings_identical(local, stepped, tmp_path,
         assert hashlib.sha256(returned).digest() == hashlib.sha256(data).digest()
         assert copy.status().moment.instant_ns - began_ns < 10 * 10**9
     assert len(set(group.digests())) == 1
+
+
+def test_a_crash_during_a_transfer_leaves_siblings_identical(rng):
+    data = rng.randbytes(MIB) * 24
+
+    def round_trip(copy: coppice.Cluster) -> bytes:
+        copy["m0"].write("/root/data", data)
+        return copy["m0"].read("/root/data")
+
+    with LocalFleet(memory="2GiB", threads=2) as local, local.connect() as fleet:
+        calm, shaken = group = fleet.create("minimal", clock="stepped").fork(2)
+        first = calm.status().moment.input_count
+        assert round_trip(calm) == data
+        with ThreadPoolExecutor() as threads:
+            call = threads.submit(round_trip, shaken)
+            for inputs in (3, 20):  # While it is sent, and while it is fetched.
+                eventually(lambda: shaken.status().moment.input_count > first + inputs, "it is due")
+                os.kill(fleet.hosts()[0].engine_pid, signal.SIGKILL)
+            assert call.result() == data
+        assert len(set(group.digests())) == 1
 
 
 def test_a_stepped_clock_waits_for_a_slow_source(local, stepped):

@@ -37,7 +37,7 @@ class Deadline:
         return errors.DeadlineExceeded(
             f"the deadline of {self._seconds:g} s of wall time passed{cause}. What is left of the "
             "work is being cancelled. Allow it longer, or see whether the cluster is slow, stalled "
-            "or out of reach with `coppice inspect`."
+            "or out of reach with `coppice status`."
         )
 
 

@@ -114,7 +114,7 @@ absl::Status Client::CheckLimits(const std::string& cause) const {
       absl::DeadlineExceededError(fmt::format(
           "The deadline of {:g} s of wall time passed{}. What is left of the work is being "
           "cancelled. Allow it longer, or see whether the cluster is slow, stalled or out of reach "
-          "with `coppice inspect`.",
+          "with `coppice status`.",
           deadline_->allowed / 1.0s, cause)),
       v1::Error::DEADLINE_EXCEEDED);
 }

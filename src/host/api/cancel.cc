@@ -111,7 +111,7 @@ absl::Status DescribeCancellation(const Cancellation& cancellation, std::string_
   }
   return Refuse(v1::Error::DEADLINE_EXCEEDED,
                 "the deadline of {:g} s of wall time passed, and {}. Allow it longer, or see "
-                "whether the cluster is slow or stalled with `coppice inspect`",
+                "whether the cluster is slow or stalled with `coppice status`",
                 cancellation.allowed_us() / 1e6, outcome);
 }
 

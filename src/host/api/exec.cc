@@ -99,7 +99,8 @@ absl::Status LimitHeldOutput(Host& host, const std::string& request_id,
                              std::span<const Place> places,
                              std::span<const absl::StatusOr<TaskPtr>> tasks) {
   Cancellation cancellation;
-  cancellation.set_held_limit_bytes(std::max(host.options.memory_bytes / 4, TaskLog::kMaxResultBytes));
+  cancellation.set_held_limit_bytes(
+      std::max(host.options.memory_bytes / 4, TaskLog::kMaxResultBytes));
   uint64_t bytes = 0;
   for (const absl::StatusOr<TaskPtr>& task : tasks) {
     if (task.ok()) bytes += (*task)->held_bytes;

@@ -45,7 +45,7 @@ class TaskLog {
     bool suspended = false;  // It moves no stepped clock, until a call waits for it again.
     // When a timer will cancel it.
     std::chrono::steady_clock::time_point deadline = std::chrono::steady_clock::time_point::max();
-    bool promised = false;  // A client has been told to fetch its output in pages.
+    bool promised = false;   // A client has been told to fetch its output in pages.
     bool delivered = false;  // Its end has been sent to a client, who may not have received it.
     uint64_t ended_at = UINT64_MAX;  // In the log's count of changes. Its record is then final.
   };
