@@ -15,6 +15,9 @@ add_custom_target(probe ALL DEPENDS ${probe})
 add_library(wrong_clock MODULE wrong_clock.cc)
 set_target_properties(wrong_clock PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test)
 
+add_library(failing_disk MODULE failing_disk.cc)
+set_target_properties(failing_disk PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test)
+
 add_executable(free-address free_address.cc)
 set_target_properties(free-address PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test)
 target_link_libraries(free-address PRIVATE tree)
@@ -48,6 +51,7 @@ set_tests_properties(build_earlier_release PROPERTIES FIXTURES_SETUP earlier_rel
 if(SLOWNESS EQUAL 1)
   set(test_crashes_options --numprocesses=4)
   set(test_exactness_options --numprocesses=3)
+  set(test_failing_disk_options --numprocesses=3)
   set(test_store_damage_options --numprocesses=2)
   set(test_documents_options --numprocesses=3)
   set(test_rl_options --numprocesses=2)

@@ -26,6 +26,7 @@ groups:
       - alert: CoppiceDataDamaged
         expr: >
           coppice_store_damaged_blobs > 0 or
+          min_over_time(coppice_store_packs_in_doubt[2m]) > 0 or
           sum without (method, result) (increase(coppice_requests_total{result="DATA_LOSS"}[10m])) > 0
         labels: {severity: page}
         annotations:

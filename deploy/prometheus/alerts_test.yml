@@ -67,6 +67,8 @@ tests:
       - {series: 'coppice_disk_free_bytes{instance="a"}', values: 100000000000-1000000000x30}
       - {series: 'coppice_disk_free_bytes{instance="b"}', values: 100000000000-1000000x30}
       - {series: 'coppice_store_damaged_blobs{instance="b"}', values: 0x20 1x10}
+      - {series: 'coppice_store_packs_in_doubt{instance="a"}', values: 0x20 5x10}
+      - {series: 'coppice_store_packs_in_doubt{instance="d"}', values: 0x29 5}
       - {series: 'coppice_requests_total{instance="c", method="Exec", result="DATA_LOSS"}', values: 0x25 1x5}
       - {series: 'coppice_objects_short_of_copies{instance="a"}', values: 0 4 0x8 4x20}
       - {series: 'coppice_engine_exits_total{instance="b"}', values: 2x20 3x10}
@@ -76,6 +78,6 @@ tests:
         eval_time: 30m
         exp_samples:
           - {labels: '{alertname="CoppiceDiskFilling"}', value: 1}
-          - {labels: '{alertname="CoppiceDataDamaged"}', value: 2}
+          - {labels: '{alertname="CoppiceDataDamaged"}', value: 3}
           - {labels: '{alertname="CoppiceCopiesMissing"}', value: 1}
           - {labels: '{alertname="CoppiceEngineDied"}', value: 1}

@@ -44,6 +44,13 @@ absl::Status OpenFile::Resize(uint64_t size_bytes) const {
   return absl::OkStatus();
 }
 
+absl::Status OpenFile::Allocate(uint64_t size_bytes) const {
+  if (fallocate(fd_.get(), 0, 0, size_bytes) != 0) return FileError(errno, "allocate", path_);
+  return absl::OkStatus();
+}
+
+void OpenFile::DropCache() const { posix_fadvise(fd_.get(), 0, 0, POSIX_FADV_DONTNEED); }
+
 absl::Status OpenFile::Sync() const {
   if (fsync(fd_.get()) != 0) return FileError(errno, "sync", path_);
   return absl::OkStatus();
@@ -69,6 +76,8 @@ absl::Status FileError(int error_number, std::string_view action,
                        const std::filesystem::path& path) {
   const std::string what = fmt::format("cannot {} {}", action, path.string());
   const absl::Status status = absl::ErrnoToStatus(error_number, what);
+  if (error_number == EIO || error_number == ESTALE)
+    return absl::UnavailableError(status.message());
   return error_number == EFBIG ? absl::ResourceExhaustedError(status.message()) : status;
 }
 

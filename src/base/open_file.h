@@ -9,8 +9,8 @@
 
 namespace coppice {
 
-// A file that is read and written by offset. Errors name the file, and a full disk is
-// RESOURCE_EXHAUSTED. Thread-safe.
+// A file that is read and written by offset. Errors name the file. A full disk is
+// RESOURCE_EXHAUSTED, and one that fails is UNAVAILABLE. Thread-safe.
 class OpenFile {
  public:
   // `flags` are those of open(2).
@@ -20,7 +20,11 @@ class OpenFile {
   absl::Status ReadAt(uint64_t offset_bytes, std::span<std::byte> out) const;
   absl::Status WriteAt(uint64_t offset_bytes, std::span<const std::byte> in) const;
   absl::Status Resize(uint64_t size_bytes) const;
+  // Has the file system set aside blocks for this many bytes.
+  absl::Status Allocate(uint64_t size_bytes) const;
   absl::Status Sync() const;
+  // Asks the kernel to take the next reads from the disk, and not from its cache.
+  void DropCache() const;
 
   absl::StatusOr<uint64_t> Size() const;
   // The first offset from this one on that is not in a hole, if there is one.

@@ -143,6 +143,32 @@ void ExamineHost(const v1::Host& host, Findings& findings) {
     findings.Problem("disks", name + " has found damage in its store",
                      "Run `coppice check`, which repairs what it can, and test that disk.");
   }
+  if (count("store_packs_in_doubt") > 0) {
+    findings.Problem(
+        "disks",
+        fmt::format("{} fails to read {}", name, Count(count("store_packs_in_doubt"), "pack")),
+        "Nothing is deleted meanwhile. Its log has the error. Test that disk, and its mount.");
+  } else if (count("store_failed_reads") > 0) {
+    findings.Warning(
+        "disks",
+        fmt::format("{} has had {}", name, Count(count("store_failed_reads"), "failed read")),
+        "Test that disk.");
+  }
+  if (count("store_pinned_bytes") > 0) {
+    findings.Warning("disks",
+                     fmt::format("{} keeps {} that a damaged checkpoint may need", name,
+                                 FormatSize(count("store_pinned_bytes"))),
+                     "Run `coppice check`, and prune the clusters that it cannot repair.");
+  }
+  if (count("store_set_aside_bytes") > 0) {
+    findings.Warning(
+        "disks",
+        fmt::format("{} has set aside {} of damaged packs", name,
+                    FormatSize(count("store_set_aside_bytes"))),
+        fmt::format("Nothing uses them. Once `coppice check` finds no problem, you may "
+                    "delete {}/store/*.damaged.",
+                    host.dir()));
+  }
   if (count("objects_short_of_copies") > 0) {
     findings.Warning("copies", name + " has checkpoints that are on too few hosts",
                      "Hosts copy them by themselves. If it lasts, look for a full disk.");

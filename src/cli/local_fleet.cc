@@ -43,7 +43,8 @@ bool Serves(const std::shared_ptr<grpc::Channel>& channel, const std::string& na
 absl::StatusOr<LocalFleet> LocalFleet::Load(const fs::path& folder) {
   const absl::StatusOr<std::string> text = ReadFile(folder / kDescription);
   if (absl::IsNotFound(text.status())) return NoFleetError(folder);
-  RETURN_IF_ERROR(text.status());
+  // Callers take Unavailable to mean that there is no fleet, and may then make one.
+  if (!text.ok()) return absl::FailedPreconditionError(text.status().message());
   try {
     const Json saved = Json::parse(*text);
     LocalFleet fleet(folder);
@@ -79,7 +80,8 @@ absl::StatusOr<LocalFleet> LocalFleet::Up(const fs::path& folder, const Wishes& 
   ASSIGN_OR_RETURN(const FileDescriptor lock, LockFile(folder / kLock));
   std::vector<fs::path> absent = {folder / kLock};
   for (const char* name : kContents) {
-    if (!fs::exists(folder / name, ignored)) absent.push_back(folder / name);
+    std::error_code unknown;
+    if (!fs::exists(folder / name, unknown) && !unknown) absent.push_back(folder / name);
   }
   const absl::StatusOr<LocalFleet> before = Load(folder);
 

@@ -330,6 +330,7 @@ absl::StatusOr<Environment> ReadEnvironment(const fs::path& folder) {
     return absl::InvalidArgumentError(
         fmt::format("{}:{}: {}", path, error.source().begin.line, error.description()));
   } catch (const fs::filesystem_error& error) {
+    if (error.code() == std::errc::io_error) return absl::UnavailableError(error.what());
     return absl::InvalidArgumentError(fmt::format("{}: {}", path, error.what()));
   }
 }

@@ -26,7 +26,8 @@ Host::Host(HostOptions host_options, tree::Journal& tree_journal, Peers& host_pe
       uploads(options.dir / "uploads"),
       journal(tree_journal),
       peers(host_peers),
-      storage(std::move(store), journal, peers),
+      storage(std::move(store), journal, peers,
+              [this] { keeper.MakeRoom(std::shared_ptr(engine)).IgnoreError(); }),
       borrower(journal, peers, storage, std::bind_front(&Host::Recompute, this)),
       recorder(journal, storage, replicator),
       replayer(journal, storage, borrower, recorder),
@@ -57,7 +58,8 @@ absl::Status Host::Start() {
   Keep("witnessing etcd", 1s, [this, noted = int64_t{0}]() mutable {
     const int64_t revision = journal.revision();
     if (std::exchange(noted, revision) == revision) return absl::OkStatus();
-    return Blocking([&] { return WriteFile(options.dir / kWitness, std::to_string(revision)); });
+    return Blocking(
+        [&] { return WriteFileAtomically(options.dir / kWitness, std::to_string(revision)); });
   });
   disk_free_bytes = std::filesystem::space(options.dir, ignored).available;
   Keep("measuring the disk", 5s, [this] {
@@ -77,6 +79,12 @@ absl::Status Host::Start() {
   });
   Keep("sweeping tasks", 1s, [this] { return SweepTasks(); });
   Keep("garbage collection", 1s, [this] { return keeper.CollectIfDue(std::shared_ptr(engine)); });
+  Keep("making room on the disk", 250ms,
+       [this] { return keeper.MakeRoom(std::shared_ptr(engine)); });
+  Keep("reading the store", 500ms, [this] {
+    keeper.Recheck();
+    return storage.store().Doubt();
+  });
   Keep("storing fetched pages", 500ms, [this] {
     lender.Sweep();
     borrower.Sweep();

@@ -6,6 +6,7 @@
 #include <cstdlib>
 
 #include "base/file.h"
+#include "base/units.h"
 #include "host/api/api.h"
 #include "host/operations/site.h"
 #include "host/restart.h"
@@ -16,6 +17,9 @@ namespace coppice {
 namespace {
 
 using namespace std::chrono_literals;
+
+// Enough to rewrite several packs on a disk that something else has filled to the last byte.
+constexpr uint64_t kSpareDiskBytes = 32_MiB;
 
 // What has threads of its own, and so is never destroyed.
 struct Daemon {
@@ -67,7 +71,9 @@ absl::StatusOr<std::unique_ptr<tree::Journal>> OpenJournal(const HostOptions& op
   const int port = daemon.server.port();
   const std::unique_ptr<Host>& host = daemon.host;
   tree::JournalOptions journal{.etcd = options.etcd, .credentials = credentials};
-  journal.witnessed_revision = std::atoll(ReadFile(options.dir / kWitness).value_or("").c_str());
+  const absl::StatusOr<std::string> witness = ReadFile(options.dir / kWitness);
+  if (!absl::IsNotFound(witness.status())) RETURN_IF_ERROR(witness.status());
+  journal.witnessed_revision = std::atoll(witness.value_or("").c_str());
   journal.host.set_name(options.name);
   journal.host.set_address(
       fmt::format("{}:{}", options.listen.substr(0, options.listen.rfind(':')), port));
@@ -130,7 +136,8 @@ absl::Status RunHost(const HostOptions& options) {
   if (!options.web.empty()) {
     ASSIGN_OR_RETURN(daemon.web, HttpServer::Listen(options.web, &credentials));
   }
-  ASSIGN_OR_RETURN(std::unique_ptr<Store> store, Store::Open(options.dir / "store"));
+  ASSIGN_OR_RETURN(std::unique_ptr<Store> store,
+                   Store::Open(options.dir / "store", {.spare_bytes = kSpareDiskBytes}));
   ASSIGN_OR_RETURN(daemon.journal, OpenJournal(options, for_etcd, daemon));
   daemon.peers = std::make_unique<Peers>(*daemon.journal, credentials);
 

@@ -313,7 +313,8 @@ absl::StatusOr<Hash> Pager::Save(const StateFiles& files) try {
   RETURN_IF_ERROR(saver.Send(blob));
   ASSIGN_OR_RETURN(const std::vector<bool> whole, store_.Has({&checkpoint, 1}));
   if (whole != std::vector{true}) {
-    return absl::AbortedError("the store lost part of a checkpoint as it was written; try again");
+    return absl::UnavailableError(
+        "the store lost part of a checkpoint as it was written; try again");
   }
   return checkpoint;
 } catch (const PageUnavailable& unavailable) {

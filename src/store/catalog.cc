@@ -2,14 +2,18 @@
 
 namespace coppice {
 
-void Catalog::Place(uint32_t pack, const PackEntry& placed, bool wanted) {
+void Catalog::Place(uint32_t pack, const PackEntry& placed, bool wanted, Health health) {
   Change(shards_[placed.hash.back()], [&](Map& entries) {
-    Entry& entry = entries[placed.hash];
+    const auto [found, is_new] = entries.try_emplace(placed.hash);
+    Entry& entry = found->second;
+    if (wanted) entry.wanted_at = now_;
+    const std::pair rank(health == Health::kSound, pack);
+    if (!is_new && rank < std::pair(entry.is_sound(), entry.pack)) return;
     entry.pack = pack;
     entry.offset_bytes = placed.offset_bytes;
     entry.size_bytes = placed.size_bytes;
     entry.is_leaf = placed.is_leaf;
-    if (wanted) entry.wanted_at = now_;
+    entry.health = health;
   });
 }
 
@@ -23,21 +27,22 @@ std::optional<Catalog::Entry> Catalog::Update(const Hash& hash,
   return found->second;
 }
 
-bool Catalog::Forget(uint32_t pack, const PackEntry& forgotten) {
-  bool there = false;
-  Change(shards_[forgotten.hash.back()], [&](Map& entries) {
-    const auto found = entries.find(forgotten.hash);
-    there = found != entries.end() && found->second.IsAt(pack, forgotten);
-    if (there) entries.erase(found);
+std::optional<Catalog::Health> Catalog::SetHealth(uint32_t pack, const PackEntry& read,
+                                                  Health health) {
+  std::optional<Health> before;
+  Update(read.hash, [&](Entry& entry) {
+    if (!entry.IsAt(pack, read)) return;
+    before = Health{entry.health};
+    entry.health = health;
   });
-  return there;
+  return before;
 }
 
 // Nearly every look-up misses the CPU's caches, so several are kept under way.
-std::vector<Catalog::Placed> Catalog::Mark(std::span<const Hash> hashes) {
+Catalog::Marked Catalog::Mark(std::span<const Hash> hashes) {
   std::array<std::vector<Hash>, kShards> by_shard;
   for (const Hash& hash : hashes) by_shard[hash.back()].push_back(hash);
-  std::vector<Placed> branches;
+  Marked marked;
   for (size_t i = 0; i < kShards; ++i) {
     constexpr size_t kLookAhead = 8;
     const std::vector<Hash>& wanted = by_shard[i];
@@ -46,12 +51,13 @@ std::vector<Catalog::Placed> Catalog::Mark(std::span<const Hash> hashes) {
     for (size_t next = 0; next < wanted.size(); ++next) {
       if (next + kLookAhead < wanted.size()) entries.prefetch(wanted[next + kLookAhead]);
       const auto found = entries.find(wanted[next]);
+      marked.some_absent |= found == entries.end();
       if (found == entries.end() || found->second.marked) continue;
       found->second.marked = true;
-      if (!found->second.is_leaf) branches.emplace_back(*found);
+      if (!found->second.is_leaf) marked.branches.emplace_back(*found);
     }
   }
-  return branches;
+  return marked;
 }
 
 void Catalog::Filter(absl::FunctionRef<bool(const Hash&, Entry&)> keep) {

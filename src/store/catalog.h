@@ -19,23 +19,29 @@ namespace coppice {
 // tables are read again at each start. Thread-safe.
 class Catalog {
  public:
+  // What came of the last read of a blob.
+  enum class Health : uint32_t { kSound, kUnreadable, kCorrupt };
+
   struct Entry {
     PackEntry InPack(const Hash& hash) const { return {hash, offset_bytes, size_bytes, is_leaf}; }
     bool IsAt(uint32_t in_pack, const PackEntry& entry) const {
       return pack == in_pack && offset_bytes == entry.offset_bytes;
     }
+    bool is_sound() const { return health == Health::kSound; }
 
     uint32_t pack;
     uint32_t offset_bytes;
-    uint32_t size_bytes : 30;
+    uint32_t size_bytes : 27;
     uint32_t is_leaf : 1;
     uint32_t marked : 1;
+    uint32_t pinned : 1;  // A damaged branch may name it.
+    Health health : 2;
     uint32_t wanted_at;  // A reading of now().
     uint32_t whole_at;   // The store's count of losses when all below it was last seen to be there.
   };
 
-  // Adds a blob, or moves it to a newer pack.
-  void Place(uint32_t pack, const PackEntry& placed, bool wanted);
+  // Adds a blob. Of two copies it keeps the sound one, or else the one in the newer pack.
+  void Place(uint32_t pack, const PackEntry& placed, bool wanted, Health health = Health::kSound);
   // Returns the entry as `change` left it.
   std::optional<Entry> Update(const Hash& hash, absl::FunctionRef<void(Entry&)> change);
   std::optional<Entry> Find(const Hash& hash) {
@@ -44,11 +50,15 @@ class Catalog {
   std::optional<Entry> Want(const Hash& hash) {
     return Update(hash, [&](Entry& entry) { entry.wanted_at = now_; });
   }
-  // Unless it has moved. Returns whether it did.
-  bool Forget(uint32_t pack, const PackEntry& forgotten);
-  // Marks those that it has, and returns the branches that were not marked before.
+  // Returns the health that the blob had, or nothing if it is no longer at that place.
+  std::optional<Health> SetHealth(uint32_t pack, const PackEntry& read, Health health);
+
   using Placed = std::pair<Hash, Entry>;
-  std::vector<Placed> Mark(std::span<const Hash> hashes);
+  struct Marked {
+    std::vector<Placed> branches;  // Those that were not marked before.
+    bool some_absent = false;
+  };
+  Marked Mark(std::span<const Hash> hashes);
   // Visits all, a few at a time, and keeps those for which `keep` is true.
   void Filter(absl::FunctionRef<bool(const Hash&, Entry&)> keep);
 

@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include <algorithm>
+
 #include "base/fault_point.h"
 #include "base/invariant.h"
 #include "base/units.h"
@@ -13,6 +15,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr uint64_t kMaxEntries = 1 << 20;
+constexpr uint64_t kMaxFrameBytes = 2 * kMaxBlobBytes;
 constexpr std::array<char, 8> kMagic = {'c', 'o', 'p', 'p', 'a', 'c', 'k', '1'};
 
 struct Header {
@@ -21,12 +24,22 @@ struct Header {
   Hash table_hash;
 };
 
-// Only a shortage or a lack of permission says nothing about the file itself.
-absl::Status AsDamage(const absl::Status& status) {
-  if (status.ok() || absl::IsResourceExhausted(status) || absl::IsPermissionDenied(status)) {
-    return status;
-  }
-  return absl::DataLossError(status.message());
+absl::Status AsUnavailable(const absl::Status& status) {
+  return status.ok() ? status : absl::UnavailableError(status.message());
+}
+
+// A folder that has gone with the file is more likely unmounted than deleted.
+bool IsSurelyMissing(const fs::path& path) {
+  std::error_code error;
+  return fs::status(path, error).type() == fs::file_type::not_found &&
+         fs::is_directory(path.parent_path(), error);
+}
+
+absl::Status RenameToNewName(const fs::path& from, const fs::path& to) {
+  if (renameat2(AT_FDCWD, from.c_str(), AT_FDCWD, to.c_str(), RENAME_NOREPLACE) == 0) return {};
+  // Some file systems do not know the flag.
+  if (errno == EINVAL && rename(from.c_str(), to.c_str()) == 0) return {};
+  return FileError(errno, "rename", from);
 }
 
 absl::Status WriteDurably(const fs::path& partial, const fs::path& path, std::string_view head,
@@ -37,9 +50,11 @@ absl::Status WriteDurably(const fs::path& partial, const fs::path& path, std::st
   RETURN_IF_ERROR(file.WriteAt(head.size(), AsBytes(frames)));
   RETURN_IF_ERROR(file.Sync());
   FaultPoint("store.pack_synced");
-  if (rename(partial.c_str(), path.c_str()) != 0) return FileError(errno, "rename", partial);
+  RETURN_IF_ERROR(RenameToNewName(partial, path));
   FaultPoint("store.pack_renamed");
-  return SyncFolder(path.parent_path());
+  absl::Status synced = SyncFolder(path.parent_path());
+  if (!synced.ok()) unlink(path.c_str());
+  return synced;
 }
 
 }  // namespace
@@ -71,47 +86,82 @@ absl::StatusOr<std::vector<PackEntry>> PackBuilder::Write(const fs::path& path) 
   const fs::path partial = fs::path(path).replace_extension(kPartialExtension);
   if (absl::Status status = WriteDurably(partial, path, head, frames_); !status.ok()) {
     unlink(partial.c_str());
-    unlink(path.c_str());
-    return status;
+    return absl::IsResourceExhausted(status) ? status : AsUnavailable(status);
   }
   return entries;
 }
 
-absl::StatusOr<PackReader> PackReader::Open(const fs::path& path) {
-  auto file = OpenFile::Open(path, O_RDONLY);
-  if (!file.ok()) return AsDamage(file.status());
-  return PackReader(*std::move(file));
+template <typename Attempt>
+auto PackReader::WithRetry(Attempt attempt) {
+  auto first = attempt();
+  if (first.ok()) return first;
+  DropCache();
+  file_.reset();
+  auto second = attempt();
+  return absl::IsDataLoss(second.status()) ? first : second;
 }
 
-absl::StatusOr<std::vector<PackEntry>> PackReader::ReadTable() const {
-  Header header;
-  RETURN_IF_ERROR(AsDamage(file_.ReadAt(0, std::as_writable_bytes(std::span(&header, 1)))));
-  if (header.magic != kMagic || header.entry_count > kMaxEntries) {
-    return absl::DataLossError("a pack's header is damaged");
+absl::StatusOr<PackReader::Table> PackReader::ReadTable() {
+  return WithRetry([&] { return ReadTableOnce(); });
+}
+
+absl::StatusOr<PackReader::Record> PackReader::Read(const PackEntry& entry) {
+  return WithRetry([&] { return ReadOnce(entry); });
+}
+
+void PackReader::DropCache() {
+  if (Open().ok()) file_->DropCache();
+}
+
+absl::Status PackReader::Open() {
+  if (file_) return absl::OkStatus();
+  absl::StatusOr<OpenFile> file = OpenFile::Open(path_, O_RDONLY);
+  if (file.ok()) file_ = *std::move(file);
+  if (absl::IsNotFound(file.status()) && IsSurelyMissing(path_)) {
+    return absl::DataLossError(file.status().message());
   }
+  return AsUnavailable(file.status());
+}
+
+absl::Status PackReader::ReadAt(uint64_t offset_bytes, std::span<std::byte> out) {
+  RETURN_IF_ERROR(Open());
+  const absl::Status read = file_->ReadAt(offset_bytes, out);
+  const bool is_short =
+      absl::IsOutOfRange(read) && file_->Size().value_or(UINT64_MAX) < offset_bytes + out.size();
+  return is_short ? absl::DataLossError(read.message()) : AsUnavailable(read);
+}
+
+absl::StatusOr<PackReader::Table> PackReader::ReadTableOnce() {
+  Header header;
+  RETURN_IF_ERROR(ReadAt(0, std::as_writable_bytes(std::span(&header, 1))));
+  if (header.magic != kMagic || header.entry_count > kMaxEntries) return Damaged("the header");
   std::vector<PackEntry> entries(header.entry_count);
   const std::span table = std::as_writable_bytes(std::span(entries));
-  RETURN_IF_ERROR(AsDamage(file_.ReadAt(sizeof(header), table)));
-  if (Sha256(table) != header.table_hash) return absl::DataLossError("a pack's table is damaged");
-  return entries;
+  RETURN_IF_ERROR(ReadAt(sizeof(header), table));
+  const auto is_too_large = [](const PackEntry& entry) {
+    return entry.size_bytes > kMaxFrameBytes;
+  };
+  if (Sha256(table) != header.table_hash || std::ranges::any_of(entries, is_too_large)) {
+    return Damaged("the table");
+  }
+  const absl::StatusOr<uint64_t> file_bytes = file_->Size();
+  RETURN_IF_ERROR(AsUnavailable(file_bytes.status()));
+  return Table{*file_bytes, std::move(entries)};
 }
 
-absl::StatusOr<PackReader::Record> PackReader::ReadUnchecked(const PackEntry& entry) const {
-  if (entry.size_bytes > 2 * kMaxBlobBytes) return absl::DataLossError("a pack's table is damaged");
+absl::StatusOr<PackReader::Record> PackReader::ReadOnce(const PackEntry& entry) {
   Record record{.frame = std::string(entry.size_bytes, '\0')};
-  RETURN_IF_ERROR(
-      AsDamage(file_.ReadAt(entry.offset_bytes, std::as_writable_bytes(std::span(record.frame)))));
-  return record;
-}
-
-absl::StatusOr<PackReader::Record> PackReader::Read(const PackEntry& entry) const {
-  ASSIGN_OR_RETURN(Record record, ReadUnchecked(entry));
   auto& [frame, blob] = record;
+  RETURN_IF_ERROR(ReadAt(entry.offset_bytes, std::as_writable_bytes(std::span(frame))));
   blob = BlobOfFrame(frame).value_or("");
   if (HashOfBlob(blob) != entry.hash) {
-    return absl::DataLossError(fmt::format("blob {} is damaged", ToHex(entry.hash)));
+    return Damaged("blob " + ToHex(entry.hash));
   }
   return record;
+}
+
+absl::Status PackReader::Damaged(std::string_view part) const {
+  return absl::DataLossError(fmt::format("{} of {} is damaged", part, path_.string()));
 }
 
 }  // namespace coppice

@@ -4,6 +4,7 @@
 // for each blob. The table comes first so that a truncated pack loses only its tail.
 
 #include <filesystem>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -28,8 +29,9 @@ class PackBuilder {
   bool empty() const { return entries_.empty(); }
   uint64_t size_bytes() const;
 
-  // The file is durable and whole on success, and leaves nothing behind on failure. A crash may
-  // leave it under kPartialExtension.
+  // The file is durable and whole on success, and leaves nothing behind on failure, which is
+  // RESOURCE_EXHAUSTED or UNAVAILABLE. It replaces no file. A crash may leave it under
+  // kPartialExtension.
   absl::StatusOr<std::vector<PackEntry>> Write(const std::filesystem::path& path) const;
   static constexpr std::string_view kPartialExtension = ".partial";
 
@@ -38,25 +40,39 @@ class PackBuilder {
   std::string frames_;
 };
 
-// Errors are DATA_LOSS if the pack is missing or damaged. Others may pass.
+// Reads one pack. A read that fails is made once more, from the disk and through a new descriptor.
+// The error is DATA_LOSS only if both times the file was seen to be missing, short or wrong. Any
+// other is UNAVAILABLE, and says nothing about what the file holds.
 class PackReader {
  public:
-  static absl::StatusOr<PackReader> Open(const std::filesystem::path& path);
+  explicit PackReader(std::filesystem::path path) : path_(std::move(path)) {}
 
-  absl::StatusOr<std::vector<PackEntry>> ReadTable() const;
+  struct Table {
+    uint64_t file_bytes;
+    std::vector<PackEntry> entries;
+  };
+  absl::StatusOr<Table> ReadTable();
 
   struct Record {
     std::string frame;
     std::string blob;  // It has the entry's hash.
   };
-  absl::StatusOr<Record> Read(const PackEntry& entry) const;
-  // Only the frame, for moving it to another pack. Whoever reads it there will find any damage.
-  absl::StatusOr<Record> ReadUnchecked(const PackEntry& entry) const;
+  absl::StatusOr<Record> Read(const PackEntry& entry);
+
+  // Makes the next read come from the disk.
+  void DropCache();
 
  private:
-  explicit PackReader(OpenFile file) : file_(std::move(file)) {}
+  template <typename Attempt>
+  auto WithRetry(Attempt attempt);
+  absl::Status Open();
+  absl::Status ReadAt(uint64_t offset_bytes, std::span<std::byte> out);
+  absl::StatusOr<Table> ReadTableOnce();
+  absl::StatusOr<Record> ReadOnce(const PackEntry& entry);
+  absl::Status Damaged(std::string_view part) const;
 
-  OpenFile file_;
+  std::filesystem::path path_;
+  std::optional<OpenFile> file_;
 };
 
 }  // namespace coppice

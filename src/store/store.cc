@@ -1,8 +1,10 @@
-// Opening, reading and writing a store. Garbage collection is in store_collect.cc.
+// Opening, reading and writing a store. Looking for damage is in store_check.cc, and garbage
+// collection in store_collect.cc.
 
 #include "store/store.h"
 
-#include <absl/strings/numbers.h>
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
 
 #include <future>
 
@@ -13,171 +15,141 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::string_view kPackExtension = ".pack";
 // No real checkpoint is deeper: a manifest, eight branches and a page.
 constexpr int kMaxDepth = 10;
-// The journal may be on the same disk, and it needs room to record the prunes that would free some.
-constexpr uint64_t kReserveBytes = 256_MiB;
 constexpr size_t kCopyThreads = 6;
+
+// The journal may be on the same disk, and it needs room to record the prunes that would free some.
+uint64_t ReserveBytes(const fs::space_info& space) {
+  return std::min<uint64_t>(256_MiB, space.capacity / 8);
+}
 
 }  // namespace
 
-// Keeps the last pack open, since blobs that are read together were mostly written together.
-class Store::Cursor {
- public:
-  absl::StatusOr<PackReader::Record> Read(const Store& store, uint32_t pack,
-                                          const PackEntry& entry) {
-    if (pack != pack_) reader_ = PackReader::Open(store.PathOf(pack));
-    pack_ = pack;
-    RETURN_IF_ERROR(reader_.status());
-    return reader_->Read(entry);
+absl::StatusOr<std::unique_ptr<Store>> Store::Open(const fs::path& folder, const Options& options) {
+  std::error_code reported_by_listing;
+  if (fs::create_directories(folder, reported_by_listing)) {
+    RETURN_IF_ERROR(SyncFolder(folder / ".."));
   }
-
- private:
-  uint32_t pack_ = 0;
-  absl::StatusOr<PackReader> reader_;
-};
-
-absl::StatusOr<std::unique_ptr<Store>> Store::Open(const fs::path& folder) {
-  std::error_code error;
-  if (fs::create_directories(folder, error)) RETURN_IF_ERROR(SyncFolder(folder / ".."));
-  std::set<uint32_t> packs;
-  for (fs::directory_iterator entry(folder, error); !error && entry != end(entry);
-       entry.increment(error)) {
-    const fs::path& path = entry->path();
-    if (path.extension() == PackBuilder::kPartialExtension) unlink(path.c_str());
-    uint32_t pack = 0;
-    if (path.extension() == kPackExtension && absl::SimpleAtoi(path.stem().string(), &pack)) {
-      packs.insert(pack);
-    }
-  }
-  if (error) return FileError(error.value(), "open the store in", folder);
-  // The last writer may have died between naming a pack and making the name durable.
-  RETURN_IF_ERROR(SyncFolder(folder));
-
-  // In order, because a blob is written again only if the older copy was bad or is going.
-  std::unique_ptr<Store> store(new Store(folder));
-  for (const uint32_t pack : packs) RETURN_IF_ERROR(store->LoadPack(pack));
-  return store;
+  std::unique_ptr<Store> opened(new Store(folder, options));
+  Store& store = *opened;
+  const Lock collecting(store.collecting_);
+  const Lock loading(store.loading_);
+  RETURN_IF_ERROR(store.LoadFolder(/*wanted=*/false));
+  store.TakeSpareRoom();
+  return opened;
 }
 
-absl::Status Store::LoadPack(uint32_t pack) {
-  std::error_code error;
-  const uint64_t size_bytes = fs::file_size(PathOf(pack), error);
-  last_pack_ = pack;
-  {
-    const Lock lock(packs_mutex_);
-    packs_[pack] = {.size_bytes = error ? 0 : size_bytes};
-  }
-  const auto reader = PackReader::Open(PathOf(pack));
-  const auto table = reader.ok() ? reader->ReadTable() : reader.status();
-  if (absl::IsDataLoss(table.status())) {
-    NoteDamage(pack, 1);
-    return absl::OkStatus();
-  }
-  RETURN_IF_ERROR(table.status());
-  for (const PackEntry& entry : *table) {
-    if (entry.offset_bytes + entry.size_bytes <= size_bytes) {
-      catalog_.Place(pack, entry, /*wanted=*/false);
-    } else {
-      NoteDamage(pack, 1);
-    }
-  }
-  return absl::OkStatus();
-}
-
-fs::path Store::PathOf(uint32_t pack) const {
-  return folder_ / fmt::format("{:010}{}", pack, kPackExtension);
-}
-
-std::map<uint32_t, Store::Pack> Store::ListPacks() const {
-  const Lock lock(packs_mutex_);
-  return packs_;
+// The file has no name, so its room is given back however the process ends.
+void Store::TakeSpareRoom() {
+  if (spare_room_ || options_.spare_bytes == 0) return;
+  absl::StatusOr<OpenFile> file = OpenFile::Open(packs_.folder(), O_TMPFILE | O_WRONLY);
+  if (file.ok() && file->Allocate(options_.spare_bytes).ok()) spare_room_ = *std::move(file);
 }
 
 absl::StatusOr<std::vector<std::string>> Store::Get(std::span<const Hash> hashes) {
+  Reading reading = ReadBlobs(hashes);
+  RETURN_IF_ERROR(reading.doubt);
+  return std::move(reading.parts);
+}
+
+Store::Reading Store::ReadBlobs(std::span<const Hash> hashes) {
   return ReadAll(hashes, &PackReader::Record::blob);
 }
 
-absl::StatusOr<std::vector<std::string>> Store::GetFrames(std::span<const Hash> hashes) {
+Store::Reading Store::ReadFrames(std::span<const Hash> hashes) {
   return ReadAll(hashes, &PackReader::Record::frame);
 }
 
-absl::StatusOr<std::vector<std::string>> Store::ReadAll(std::span<const Hash> hashes,
-                                                        std::string PackReader::Record::*part) {
-  std::vector<std::string> parts(hashes.size());
+Store::Reading Store::ReadAll(std::span<const Hash> hashes, std::string PackReader::Record::*part) {
+  // This comes first, since a table may be loaded just after a blob was not found.
+  const absl::Status if_absent = packs_.MissingTables().doubt;
+  Reading reading{.parts = std::vector<std::string>(hashes.size())};
   Cursor cursor;
   for (size_t i = 0; i < hashes.size(); ++i) {
     catalog_.Want(hashes[i]);
-    ASSIGN_OR_RETURN(PackReader::Record record, Read(hashes[i], cursor));
-    parts[i] = std::move(record.*part);
+    absl::StatusOr<PackReader::Record> record = Read(hashes[i], cursor);
+    if (record.ok()) reading.parts[i] = std::move(*record.*part);
+    if (absl::IsUnavailable(record.status())) reading.doubt.Update(record.status());
+    if (absl::IsNotFound(record.status())) reading.doubt.Update(if_absent);
   }
-  return parts;
+  return reading;
 }
 
 absl::StatusOr<PackReader::Record> Store::Read(const Hash& hash, Cursor& cursor) {
-  // Each turn ends with the blob forgotten, unless a collection has just moved it.
+  // There is another turn only if a collection has just moved the blob.
   while (const auto entry = catalog_.Find(hash)) {
-    auto record = cursor.Read(*this, entry->pack, entry->InPack(hash));
-    if (!absl::IsDataLoss(record.status())) return record;
-    if (!catalog_.Forget(entry->pack, entry->InPack(hash))) continue;
-    NoteDamage(entry->pack, 1);
+    const uint32_t pack = entry->pack;
+    if (!cursor.reader || cursor.pack != pack) cursor = {pack, PackReader(packs_.PathOf(pack))};
+    absl::StatusOr<PackReader::Record> record = cursor.reader->Read(entry->InPack(hash));
+    if (record.ok() && entry->is_sound()) return record;
+    const bool is_still_there = NoteRead(pack, entry->InPack(hash), record.status());
+    if (record.ok()) return record;
+    if (!is_still_there) continue;
     // Damage seldom stops at one blob, and each that is found by use costs a replay.
-    RETURN_IF_ERROR(CheckPack(entry->pack, [](const PackEntry&, std::string_view) {}));
+    if (absl::IsDataLoss(record.status()) && entry->health != Health::kCorrupt) {
+      CheckPacks({&pack, 1});
+    }
+    if (packs_.Find(pack).state != PackList::State::kDamaged) return record;
+    return absl::DataLossError(record.status().message());
   }
-  return PackReader::Record();
+  return absl::NotFoundError("");
 }
 
-absl::StatusOr<std::optional<std::vector<Hash>>> Store::ReadReferences(const Hash& hash) {
-  Cursor cursor;
-  ASSIGN_OR_RETURN(const PackReader::Record record, Read(hash, cursor));
-  auto references = ReferencesOf(record.blob);
-  if (!references.ok()) return std::nullopt;
-  return *std::move(references);
-}
-
-absl::StatusOr<std::vector<Hash>> Store::ReferencesOfAll(std::span<const Hash> hashes) {
-  std::vector<Hash> all;
-  Cursor cursor;
-  for (const Hash& hash : hashes) {
-    ASSIGN_OR_RETURN(const PackReader::Record record, Read(hash, cursor));
-    const auto references = ReferencesOf(record.blob);
-    if (references.ok()) all.insert(all.end(), references->begin(), references->end());
-  }
-  return all;
+bool Store::Contains(const Hash& hash) {
+  const auto entry = catalog_.Find(hash);
+  return entry && entry->is_sound();
 }
 
 absl::StatusOr<std::vector<bool>> Store::Has(std::span<const Hash> hashes) {
   const std::shared_lock not_sweeping(sweeping_);
   std::vector<bool> has(hashes.size());
   for (size_t i = 0; i < hashes.size(); ++i) {
-    if (!catalog_.Want(hashes[i])) continue;
-    ASSIGN_OR_RETURN(has[i], IsWhole(hashes[i], 0));
+    has[i] =
+        catalog_.Want(hashes[i]) && HealthBelow(hashes[i], 0, Health::kCorrupt) == Health::kSound;
   }
   return has;
 }
 
 // Nothing is assumed from the order in which packs were written, since any of them may be lost.
-absl::StatusOr<bool> Store::IsWhole(const Hash& hash, int depth) {
+Store::Health Store::HealthBelow(const Hash& hash, int depth, Health if_absent) {
   const uint32_t losses = losses_;
   const auto entry = catalog_.Find(hash);
-  if (!entry || depth == kMaxDepth) return false;
-  if (entry->is_leaf || entry->whole_at == losses) return true;
-  ASSIGN_OR_RETURN(const auto references, ReadReferences(hash));
-  if (!references) return false;
+  if (!entry) return if_absent;
+  if (depth == kMaxDepth) return Health::kCorrupt;
+  if (!entry->is_sound() || entry->is_leaf || entry->whole_at == losses) return entry->health;
+
+  const absl::StatusOr<PackReader::Record> record = [&] {
+    Cursor cursor;
+    return Read(hash, cursor);
+  }();
+  if (!record.ok()) {
+    const auto failed = catalog_.Find(hash);
+    return failed && failed->health == Health::kCorrupt ? Health::kCorrupt : Health::kUnreadable;
+  }
+  const absl::StatusOr<std::vector<Hash>> references = ReferencesOf(record->blob);
+  if (!references.ok()) return Health::kCorrupt;
   for (const Hash& reference : *references) {
-    ASSIGN_OR_RETURN(const bool whole, IsWhole(reference, depth + 1));
-    if (!whole) return false;
+    const Health below = HealthBelow(reference, depth + 1, if_absent);
+    if (below != Health::kSound) return below;
   }
   catalog_.Update(hash, [&](Catalog::Entry& found) { found.whole_at = losses; });
-  return true;
+  return Health::kSound;
 }
 
 absl::Status Store::Find(const Hash& checkpoint) {
-  ASSIGN_OR_RETURN(const std::vector<bool> has, Has({&checkpoint, 1}));
-  if (has[0]) return absl::OkStatus();
+  const Health if_absent =
+      packs_.MissingTables().some_unreadable ? Health::kUnreadable : Health::kCorrupt;
+  const std::shared_lock not_sweeping(sweeping_);
+  catalog_.Want(checkpoint);
+  const Health health = HealthBelow(checkpoint, 0, if_absent);
+  if (health == Health::kSound) return absl::OkStatus();
+  if (health == Health::kUnreadable) {
+    return WithContext(packs_.last_read_error(),
+                       fmt::format("the disk fails to read checkpoint {}", ToHex(checkpoint)));
+  }
   return absl::DataLossError(fmt::format("checkpoint {} is missing from {}, or damaged",
-                                         ToHex(checkpoint), folder_.string()));
+                                         ToHex(checkpoint), packs_.folder().string()));
 }
 
 absl::Status Store::Put(std::span<const std::string> blobs) {
@@ -201,16 +173,14 @@ absl::Status Store::PutFrames(std::span<const FramedBlob* const> blobs) {
 }
 
 absl::Status Store::CopyAllFrom(Store& other) {
-  std::vector<uint32_t> packs;
-  for (const auto& [pack, unused] : other.ListPacks()) packs.push_back(pack);
+  const std::vector<uint32_t> packs = other.packs_.Numbers();
   std::atomic<size_t> next = 0;
   const auto copy = [&] {
     for (size_t i = next++; i < packs.size(); i = next++) {
       PackBuilder builder;
-      RETURN_IF_ERROR(
-          other.CheckPack(packs[i], [&](const PackEntry& entry, std::string_view frame) {
-            if (!Keep(entry.hash)) builder.AddCompressed(entry, frame);
-          }));
+      other.CheckPacks({&packs[i], 1}, [&](const PackEntry& entry, std::string_view frame) {
+        if (!Keep(entry.hash)) builder.AddCompressed(entry, frame);
+      });
       RETURN_IF_ERROR(AddNewBlobs(builder));
     }
     return absl::OkStatus();
@@ -224,105 +194,53 @@ absl::Status Store::CopyAllFrom(Store& other) {
 
 bool Store::Keep(const Hash& hash) {
   const std::shared_lock not_sweeping(sweeping_);
-  return catalog_.Want(hash).has_value();
+  const auto entry = catalog_.Want(hash);
+  return entry && entry->is_sound();
 }
 
 absl::Status Store::AddNewBlobs(const PackBuilder& builder) {
   if (builder.empty()) return absl::OkStatus();
   std::error_code error;
-  const fs::space_info space = fs::space(folder_, error);
-  const uint64_t reserve_bytes = std::min(kReserveBytes, space.capacity / 8);
-  if (error || space.available >= builder.size_bytes() + reserve_bytes) {
+  const fs::space_info space = fs::space(packs_.folder(), error);
+  if (error || space.available >= builder.size_bytes() + ReserveBytes(space)) {
+    refused_bytes_ = 0;
     return AddPack(builder, /*wanted=*/true);
   }
+  refused_bytes_ = builder.size_bytes();
   return absl::ResourceExhaustedError(fmt::format(
       "the disk that holds {} is full: {} MiB are free, and {} MiB are kept for the journal; free "
       "some space, or prune clusters",
-      folder_.string(), space.available / 1_MiB, reserve_bytes / 1_MiB));
+      packs_.folder().string(), space.available / 1_MiB, ReserveBytes(space) / 1_MiB));
+}
+
+bool Store::IsFull() const {
+  std::error_code error;
+  const fs::space_info space = fs::space(packs_.folder(), error);
+  return !error && space.available < ReserveBytes(space) * 3 / 2 + refused_bytes_;
 }
 
 absl::Status Store::AddPack(const PackBuilder& builder, bool wanted) {
-  const uint32_t pack = ++last_pack_;
-  ASSIGN_OR_RETURN(const std::vector<PackEntry> entries, builder.Write(PathOf(pack)));
+  const uint32_t pack = packs_.BeginWrite();
+  const absl::Cleanup written = [&] { packs_.EndWrite(pack); };
+  ASSIGN_OR_RETURN(const std::vector<PackEntry> entries, builder.Write(packs_.PathOf(pack)));
   const std::shared_lock not_sweeping(sweeping_);
-  {
-    const Lock lock(packs_mutex_);
-    packs_[pack] = {.size_bytes = builder.size_bytes()};
-  }
+  packs_.NoteLoaded(pack, builder.size_bytes());
   for (const PackEntry& entry : entries) catalog_.Place(pack, entry, wanted);
   return absl::OkStatus();
 }
 
-absl::StatusOr<uint64_t> Store::Scrub() {
-  const uint64_t before = damaged_blobs_;
-  const Lock lock(scrubbing_);
-  RETURN_IF_ERROR(CheckAllPacks());
-  return damaged_blobs_ - before;
-}
-
-absl::Status Store::ScrubIfSuspect() {
-  if (damaged_blobs_ == scrubbed_damage_) return absl::OkStatus();
-  const Lock lock(scrubbing_);
-  return damaged_blobs_ == scrubbed_damage_ ? absl::OkStatus() : CheckAllPacks();
-}
-
-absl::Status Store::CheckAllPacks() {
-  for (const auto& [pack, unused] : ListPacks()) {
-    RETURN_IF_ERROR(CheckPack(pack, [](const PackEntry&, std::string_view) {}));
-  }
-  scrubbed_damage_ = damaged_blobs_.load();
-  return absl::OkStatus();
-}
-
-absl::Status Store::CheckPack(uint32_t pack,
-                              absl::FunctionRef<void(const PackEntry&, std::string_view)> visit,
-                              decltype(&PackReader::Read) read) {
-  const auto reader = PackReader::Open(PathOf(pack));
-  auto table = reader.ok() ? reader->ReadTable() : reader.status();
-  if (absl::IsDataLoss(table.status())) {
-    table = EntriesInCatalog(pack);
-    if (!table->empty()) NoteDamage(pack, reader.ok() ? 1 : 0);
-  }
-  RETURN_IF_ERROR(table.status());
-  for (const PackEntry& entry : *table) {
-    const auto current = catalog_.Find(entry.hash);
-    if (!current || !current->IsAt(pack, entry)) continue;
-    const auto record = reader.ok() ? (*reader.*read)(entry) : reader.status();
-    if (record.ok()) {
-      visit(entry, record->frame);
-    } else if (!absl::IsDataLoss(record.status())) {
-      return record.status();
-    } else if (catalog_.Forget(pack, entry)) {
-      NoteDamage(pack, 1);
-    }
-  }
-  return absl::OkStatus();
-}
-
-std::vector<PackEntry> Store::EntriesInCatalog(uint32_t pack) {
-  std::vector<PackEntry> entries;
-  catalog_.Filter([&](const Hash& hash, const Catalog::Entry& entry) {
-    if (entry.pack == pack) entries.push_back(entry.InPack(hash));
-    return true;
-  });
-  return entries;
-}
-
-void Store::NoteDamage(uint32_t pack, uint64_t blobs) {
-  ++losses_;
-  damaged_blobs_ += blobs;
-  const Lock lock(packs_mutex_);
-  if (const auto found = packs_.find(pack); found != packs_.end()) found->second.damaged = true;
-}
-
 Store::Usage Store::usage() const {
-  Usage usage{.blobs = catalog_.size(),
-              .memory_bytes = catalog_.memory_bytes(),
-              .damaged_blobs = damaged_blobs_};
-  const Lock lock(packs_mutex_);
-  usage.packs = packs_.size();
-  for (const auto& [number, pack] : packs_) usage.disk_bytes += pack.size_bytes;
-  return usage;
+  const PackList::Totals totals = packs_.totals();
+  return {.blobs = catalog_.size(),
+          .packs = totals.packs,
+          .disk_bytes = totals.bytes,
+          .memory_bytes = catalog_.memory_bytes(),
+          .packs_in_doubt = totals.in_doubt,
+          .damaged_packs = totals.damaged,
+          .set_aside_bytes = totals.set_aside_bytes,
+          .pinned_bytes = pinned_bytes_,
+          .damaged_blobs = packs_.damage(),
+          .failed_reads = totals.failed_reads};
 }
 
 }  // namespace coppice

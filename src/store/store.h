@@ -2,42 +2,69 @@
 
 #include <filesystem>
 #include <functional>
-#include <map>
 #include <memory>
 #include <shared_mutex>
 
 #include "pages/blob_store.h"
 #include "store/catalog.h"
 #include "store/frame.h"
+#include "store/pack_list.h"
 
 namespace coppice {
 
-// A host's checkpoints and spilled pages: compressed blobs in a folder of immutable packs. Whatever
-// is read is checked against its hash; what fails is forgotten, so that the next save replaces it.
+// A host's checkpoints and spilled pages: compressed blobs in a folder of immutable packs.
+//
+// Whatever is read is checked against its hash. A blob that fails, or cannot be read, stops
+// counting as here, so that the next save or fetch replaces it. But it stays listed, and counts
+// again once a read of it succeeds. PackList says when a failure is taken for damage.
 //
 // Thread-safe, and every call blocks. One process at a time may write to a folder.
 class Store final : public BlobStore {
  public:
-  // Makes the folder if need be. Damage does not make it fail.
-  static absl::StatusOr<std::unique_ptr<Store>> Open(const std::filesystem::path& folder);
+  struct Options {
+    // How long a pack must stay unreadable, on a disk that reads others, to count as damaged.
+    std::chrono::milliseconds lasting_failure = std::chrono::seconds(10);
+    // Room that is held on the disk, for a collection to use when there is no other.
+    uint64_t spare_bytes = 0;
+  };
+  // Makes the folder if need be. Packs that are damaged or unreadable do not make it fail.
+  static absl::StatusOr<std::unique_ptr<Store>> Open(const std::filesystem::path& folder,
+                                                     const Options& options);
+  static absl::StatusOr<std::unique_ptr<Store>> Open(const std::filesystem::path& folder) {
+    return Open(folder, {});
+  }
 
+  // UNAVAILABLE if a blob is in doubt.
   absl::StatusOr<std::vector<std::string>> Get(std::span<const Hash> hashes) override;
   absl::StatusOr<std::vector<bool>> Has(std::span<const Hash> hashes) override;
   absl::Status Put(std::span<const std::string> blobs) override;
 
-  // Get and Put for blobs on their way between hosts, which stay compressed.
-  absl::StatusOr<std::vector<std::string>> GetFrames(std::span<const Hash> hashes);
+  // Get, for a caller that has other places to look. Frames are for other hosts.
+  struct Reading {
+    std::vector<std::string> parts;  // One for each hash. It is empty unless it could be read.
+    absl::Status doubt;              // UNAVAILABLE if an empty one may be readable soon.
+  };
+  Reading ReadBlobs(std::span<const Hash> hashes);
+  Reading ReadFrames(std::span<const Hash> hashes);
   absl::Status PutFrames(std::span<const FramedBlob* const> blobs);
-  // Whether the blob itself is here, whatever it leads to. It reads nothing, and never waits.
-  bool Contains(const Hash& hash) { return catalog_.Find(hash).has_value(); }
 
-  // OK if a checkpoint is whole as far as is known, which reads no page. Otherwise DATA_LOSS.
+  // These are about the blob itself, whatever it leads to. They read nothing, and never wait.
+  bool Contains(const Hash& hash);
+  bool Lists(const Hash& hash) { return catalog_.Find(hash).has_value(); }  // Sound or not.
+
+  // OK if a checkpoint is whole as far as is known, which reads no page. UNAVAILABLE if a part of
+  // it cannot be read, for however long. DATA_LOSS if a part is missing or wrong.
   absl::Status Find(const Hash& checkpoint);
-  // Reads and checks every blob, and returns how many were damaged or lost. Find is then exact, and
-  // the next Collect rewrites the packs that they were in.
+
+  // Reads again the packs whose reads have failed, and so ends doubts. Call it every second or so.
+  void Recheck();
+  // Reads and checks every blob, and returns how many were damaged or lost. Find is then exact.
   absl::StatusOr<uint64_t> Scrub();
-  // Scrubs if damage has been met since the last scrub ended.
+  // Scrubs if damage has been met since the last scrub ended. UNAVAILABLE while a pack is in doubt.
   absl::Status ScrubIfSuspect();
+  // Says that nothing depends on the damaged blobs, so that a collection need keep nothing for
+  // their sake. Returns false, and does nothing, if Usage::damaged_blobs has moved on.
+  bool WriteOffDamage(uint64_t damaged_blobs);
 
   // Takes every sound blob that it lacks from another store. It works a pack at a time, on several
   // threads, and compresses nothing again, so it is many times faster than CopyCheckpoint.
@@ -50,67 +77,90 @@ class Store final : public BlobStore {
 
   // Deletes all that is not reachable from a root or kept by a hold. `find_roots` lists the
   // checkpoints, and must also have each pool that pages from this store run Pager::KeepStored.
+  //
+  // If a reachable branch is in doubt, it frees nothing and is UNAVAILABLE. If one is damaged, all
+  // that the store held when that was found is kept. A damaged pack is set aside, never deleted.
   absl::Status Collect(const std::function<absl::StatusOr<std::vector<Hash>>()>& find_roots);
+
+  // Whether writes are refused for want of room, or are about to be.
+  bool IsFull() const;
 
   struct Usage {
     uint64_t blobs;
     uint64_t packs;
     uint64_t disk_bytes;
     uint64_t memory_bytes;
-    uint64_t damaged_blobs;  // Found since it was opened.
+    uint64_t packs_in_doubt;
+    uint64_t damaged_packs;    // That have not been set aside yet.
+    uint64_t set_aside_bytes;  // Not part of `disk_bytes`.
+    uint64_t pinned_bytes;     // Garbage, unless a damaged branch names it.
+    // These count from when the store was opened.
+    uint64_t damaged_blobs;
+    uint64_t failed_reads;
   };
   Usage usage() const;
+  // Why a pack is in doubt, if one is.
+  absl::Status Doubt() const { return packs_.Doubt(); }
 
  private:
   class Collector;
-  class Cursor;
+  using Health = Catalog::Health;
+  using Visit = absl::FunctionRef<void(const PackEntry&, std::string_view frame)>;
 
-  struct Pack {
-    uint64_t size_bytes;
-    bool damaged;
+  // Keeps the last pack open, since blobs that are read together were mostly written together.
+  struct Cursor {
+    uint32_t pack = 0;
+    std::optional<PackReader> reader;
   };
 
-  explicit Store(std::filesystem::path folder) : folder_(std::move(folder)) {}
-  absl::Status LoadPack(uint32_t pack);
-  std::filesystem::path PathOf(uint32_t pack) const;
-  std::map<uint32_t, Pack> ListPacks() const;
+  Store(std::filesystem::path folder, const Options& options)
+      : options_(options), packs_(std::move(folder), options.lasting_failure) {}
 
-  // Empty if it is missing or damaged.
+  // NOT_FOUND if it is not listed, UNAVAILABLE if it is in doubt, and DATA_LOSS if it is damaged.
   absl::StatusOr<PackReader::Record> Read(const Hash& hash, Cursor& cursor);
-  absl::StatusOr<std::vector<std::string>> ReadAll(std::span<const Hash> hashes,
-                                                   std::string PackReader::Record::*part);
-  // What a blob names, or nothing if it cannot be read.
-  absl::StatusOr<std::optional<std::vector<Hash>>> ReadReferences(const Hash& hash);
-  // The same for many, of which those that cannot be read name nothing.
-  absl::StatusOr<std::vector<Hash>> ReferencesOfAll(std::span<const Hash> hashes);
-  absl::StatusOr<bool> IsWhole(const Hash& hash, int depth);
+  Reading ReadAll(std::span<const Hash> hashes, std::string PackReader::Record::*part);
+  // The health of the first blob that is not sound, of this one and all that it leads to.
+  Health HealthBelow(const Hash& hash, int depth, Health if_absent);
 
   // Whether the blob itself is here, and will outlast a collection that is under way.
   bool Keep(const Hash& hash);
   absl::Status AddNewBlobs(const PackBuilder& builder);
   absl::Status AddPack(const PackBuilder& builder, bool wanted);
+  void TakeSpareRoom() ABSL_EXCLUSIVE_LOCKS_REQUIRED(collecting_);
 
+  // Lists the folder, and adds to the catalog the packs whose tables it lacks.
+  absl::Status LoadFolder(bool wanted) ABSL_EXCLUSIVE_LOCKS_REQUIRED(loading_);
+  void LoadPack(uint32_t pack, bool wanted) ABSL_EXCLUSIVE_LOCKS_REQUIRED(loading_);
   absl::Status CheckAllPacks() ABSL_EXCLUSIVE_LOCKS_REQUIRED(scrubbing_);
-  // Visits the pack's blobs that are in use and sound, and forgets those that are not sound.
-  absl::Status CheckPack(uint32_t pack,
-                         absl::FunctionRef<void(const PackEntry&, std::string_view frame)> visit,
-                         decltype(&PackReader::Read) read = &PackReader::Read);
-  std::vector<PackEntry> EntriesInCatalog(uint32_t pack);
-  void NoteDamage(uint32_t pack, uint64_t blobs);
+  // Reads the packs' blobs that are in use, notes the health of each, and visits the sound ones.
+  // Returns whether all were sound.
+  bool CheckPacks(
+      std::span<const uint32_t> packs, Visit visit = [](const PackEntry&, std::string_view) {});
+  bool CheckEntries(uint32_t pack, PackReader& reader, std::span<const PackEntry> entries,
+                    Visit visit);
+  // Reads all of a suspect pack, and ends the suspicion if nothing fails.
+  void RecheckPack(uint32_t pack);
+  bool DiskAnswers() const;
+  // Notes what came of reading a blob. False if it is no longer at that place.
+  bool NoteRead(uint32_t pack, const PackEntry& entry, const absl::Status& outcome);
 
-  const std::filesystem::path folder_;
+  const Options options_;
   Catalog catalog_;
-  std::atomic<uint32_t> last_pack_{0};
+  PackList packs_;
   std::atomic<uint32_t> losses_{1};
-  std::atomic<uint64_t> damaged_blobs_{0};
-  std::atomic<uint64_t> scrubbed_damage_{0};  // The same, when the last scrub ended.
+  std::atomic<uint64_t> scrubbed_damage_{0};  // PackList::damage() when the last scrub ended.
+  std::atomic<uint64_t> pinned_bytes_{0};
+  std::atomic<uint64_t> refused_bytes_{0};  // The size of the last write, if it found no room.
 
   Mutex scrubbing_;
   Mutex collecting_;
+  // PackList::damage() when blobs were last pinned, if they still are.
+  std::optional<uint64_t> pinned_damage_ ABSL_GUARDED_BY(collecting_);
+  std::optional<OpenFile> spare_room_ ABSL_GUARDED_BY(collecting_);
+  // Held while tables are loaded or written off, and by a collection once it has its roots.
+  Mutex loading_;
   // Shared by whatever tells a caller that a blob is here, and exclusive while garbage is swept.
   std::shared_mutex sweeping_;
-  mutable Mutex packs_mutex_;
-  std::map<uint32_t, Pack> packs_ ABSL_GUARDED_BY(packs_mutex_);
 };
 
 }  // namespace coppice

@@ -10,6 +10,9 @@ namespace coppice {
 namespace {
 
 constexpr uint64_t kRewrittenPackBytes = 4_MiB;
+// A pack is rewritten if less than this share of it is in use.
+constexpr double kLeastLiveShare = 2.0 / 3;
+constexpr double kLeastLiveShareOnFullDisk = 0.9;
 // Small packs are joined, but only several at a time, or each collection would rewrite the last.
 constexpr uint64_t kSmallPackBytes = 256_KiB;
 constexpr size_t kSmallPacksToJoin = 16;
@@ -22,7 +25,11 @@ class Store::Collector {
   explicit Collector(Store& store)
       : store_(store), hold_(store.TakeHold()), oldest_hold_(store.catalog_.OldestHold()) {}
 
+  // The caller holds the store's `collecting_` and `loading_`.
   absl::Status Run(const std::vector<Hash>& roots) {
+    const PackList::Missing tables = store_.packs_.MissingTables();
+    RETURN_IF_ERROR(tables.doubt);
+    lacks_tables_ = tables.some;
     store_.catalog_.Filter([](const Hash&, Catalog::Entry& entry) {
       entry.marked = false;
       return true;
@@ -37,31 +44,54 @@ class Store::Collector {
     }
     FaultPoint("store.collect_swept");
     // Deleting comes first, because it needs no room.
-    for (const auto& [pack, unused] : packs_) {
-      if (!live_bytes_.contains(pack)) RETURN_IF_ERROR(Delete(pack));
+    absl::Status status;
+    for (const auto& [number, pack] : packs_) {
+      if (!live_bytes_.contains(number) && (pack.loaded || !marking_incomplete_)) {
+        status.Update(Remove(number));
+      }
     }
-    return Rewrite(ChoosePacksToRewrite());
+    status.Update(Rewrite(ChoosePacksToRewrite()));
+    return status;
   }
 
  private:
   // A level of the trees at a time, in the order in which its branches lie on the disk.
   absl::Status Mark(const std::vector<Hash>& roots) {
-    for (std::vector<Catalog::Placed> level = store_.catalog_.Mark(roots); !level.empty();) {
+    for (std::vector<Catalog::Placed> level = MarkEach(roots); !level.empty();) {
       std::ranges::sort(level, {}, [](const Catalog::Placed& branch) {
         return std::pair(branch.second.pack, branch.second.offset_bytes);
       });
       std::vector<Catalog::Placed> below;
-      for (size_t first = 0; first < level.size(); first += kBranchesAtOnce) {
-        std::vector<Hash> branches;
-        for (size_t i = first; i < std::min(first + kBranchesAtOnce, level.size()); ++i) {
-          branches.push_back(level[i].first);
-        }
-        ASSIGN_OR_RETURN(const std::vector<Hash> references, store_.ReferencesOfAll(branches));
-        std::ranges::copy(store_.catalog_.Mark(references), std::back_inserter(below));
+      for (std::span rest(level); !rest.empty();) {
+        const std::span batch = rest.first(std::min(rest.size(), kBranchesAtOnce));
+        rest = rest.subspan(batch.size());
+        ASSIGN_OR_RETURN(const std::vector<Hash> references, ReferencesOfAll(batch));
+        std::ranges::copy(MarkEach(references), std::back_inserter(below));
       }
       level = std::move(below);
     }
     return absl::OkStatus();
+  }
+
+  // A blob that is not listed is as a rule on another host. But a damaged table may have listed it.
+  std::vector<Catalog::Placed> MarkEach(std::span<const Hash> hashes) {
+    Catalog::Marked marked = store_.catalog_.Mark(hashes);
+    marking_incomplete_ |= marked.some_absent && lacks_tables_;
+    return std::move(marked.branches);
+  }
+
+  absl::StatusOr<std::vector<Hash>> ReferencesOfAll(std::span<const Catalog::Placed> branches) {
+    std::vector<Hash> all;
+    Cursor cursor;
+    for (const auto& [hash, entry] : branches) {
+      const absl::StatusOr<PackReader::Record> record = store_.Read(hash, cursor);
+      if (absl::IsUnavailable(record.status())) return record.status();
+      marking_incomplete_ |= !record.ok();
+      if (!record.ok()) continue;
+      const auto references = ReferencesOf(record->blob);
+      if (references.ok()) all.insert(all.end(), references->begin(), references->end());
+    }
+    return all;
   }
 
   absl::Status MarkWanted() {
@@ -78,63 +108,93 @@ class Store::Collector {
     return Mark(branches);
   }
 
-  void Sweep() {
-    packs_ = store_.ListPacks();
-    store_.catalog_.Filter([&](const Hash&, const Catalog::Entry& entry) {
-      if (entry.marked) live_bytes_[entry.pack] += sizeof(PackEntry) + entry.size_bytes;
-      return entry.marked;
+  // A damaged branch may name any blob that was here when the damage was found. Those are pinned
+  // until a marking is complete again, and only what came later is collected.
+  void Sweep() ABSL_NO_THREAD_SAFETY_ANALYSIS {
+    const uint64_t damage = store_.packs_.damage();
+    const bool pin_all = store_.pinned_damage_ != damage;
+    store_.pinned_damage_ = marking_incomplete_ ? std::optional(damage) : std::nullopt;
+    // A pinned branch may outlive something that it names.
+    if (marking_incomplete_) ++store_.losses_;
+
+    uint64_t pinned_bytes = 0;
+    packs_ = store_.packs_.All();
+    store_.catalog_.Filter([&](const Hash&, Catalog::Entry& entry) {
+      entry.pinned = marking_incomplete_ && (pin_all || entry.pinned);
+      if (!entry.marked && !entry.pinned) return false;
+      const uint64_t bytes = sizeof(PackEntry) + entry.size_bytes;
+      if (!entry.marked) pinned_bytes += bytes;
+      live_bytes_[entry.pack] += entry.is_sound() ? bytes : 0;
+      return true;
     });
+    store_.pinned_bytes_ = pinned_bytes;
   }
 
   std::vector<uint32_t> ChoosePacksToRewrite() const {
+    const bool is_full = store_.IsFull();
+    const double least_share = is_full ? kLeastLiveShareOnFullDisk : kLeastLiveShare;
     std::vector<uint32_t> chosen;
     std::vector<uint32_t> small;
     for (const auto& [number, pack] : packs_) {
       const auto live = live_bytes_.find(number);
-      if (live == live_bytes_.end()) continue;
-      if (pack.damaged || live->second < pack.size_bytes * 2 / 3) {
+      if (live == live_bytes_.end() || live->second == 0) continue;
+      if (pack.state == PackList::State::kInDoubt) continue;
+      const uint64_t rewritten_bytes = PackBuilder().size_bytes() + live->second;
+      if (pack.state != PackList::State::kSound ||
+          rewritten_bytes < pack.size_bytes * least_share) {
         chosen.push_back(number);
       } else if (pack.size_bytes < kSmallPackBytes) {
         small.push_back(number);
       }
     }
+    // Each must make room for the next.
+    if (is_full) {
+      std::ranges::sort(chosen, {}, [&](uint32_t pack) { return live_bytes_.at(pack); });
+    }
     if (small.size() >= kSmallPacksToJoin) chosen.insert(chosen.end(), small.begin(), small.end());
     return chosen;
   }
 
-  // An old pack goes only once the new one is durable. This may use the disk's reserve.
+  // An old pack goes only once all that is used of it has been read, checked, and made durable in
+  // the new one.
   absl::Status Rewrite(const std::vector<uint32_t>& packs) {
     for (auto next = packs.begin(); next != packs.end();) {
-      const auto first = next;
       PackBuilder builder;
+      const auto add = [&](const PackEntry& entry, std::string_view frame) {
+        builder.AddCompressed(entry, frame);
+      };
+      std::vector<uint32_t> emptied;
       for (; next != packs.end() && builder.size_bytes() < kRewrittenPackBytes; ++next) {
-        const auto add = [&](const PackEntry& entry, std::string_view frame) {
-          builder.AddCompressed(entry, frame);
-        };
-        const auto read = packs_.at(*next).damaged ? &PackReader::Read : &PackReader::ReadUnchecked;
-        RETURN_IF_ERROR(store_.CheckPack(*next, add, read));
+        if (store_.CheckPacks({&*next, 1}, add)) emptied.push_back(*next);
       }
-      if (!builder.empty()) RETURN_IF_ERROR(store_.AddPack(builder, /*wanted=*/false));
+      if (!builder.empty()) RETURN_IF_ERROR(Write(builder));
       FaultPoint("store.collect_rewrote");
-      for (const uint32_t pack : std::span(first, next)) RETURN_IF_ERROR(Delete(pack));
+      for (const uint32_t pack : emptied) RETURN_IF_ERROR(Remove(pack));
     }
     return absl::OkStatus();
   }
 
-  // If a crash undoes this, the garbage is merely collected again.
-  absl::Status Delete(uint32_t pack) {
-    const std::filesystem::path path = store_.PathOf(pack);
-    if (unlink(path.c_str()) != 0 && errno != ENOENT) return FileError(errno, "delete", path);
+  // This may use the disk's reserve, and then the store's spare room.
+  absl::Status Write(const PackBuilder& builder) ABSL_NO_THREAD_SAFETY_ANALYSIS {
+    absl::Status status = store_.AddPack(builder, /*wanted=*/false);
+    if (!absl::IsResourceExhausted(status) || !store_.spare_room_) return status;
+    store_.spare_room_.reset();
+    return store_.AddPack(builder, /*wanted=*/false);
+  }
+
+  absl::Status Remove(uint32_t pack) {
+    RETURN_IF_ERROR(store_.packs_.Remove(pack));
     FaultPoint("store.collect_deleted");
-    const Lock lock(store_.packs_mutex_);
-    store_.packs_.erase(pack);
     return absl::OkStatus();
   }
 
   Store& store_;
   const Hold hold_;
   const uint32_t oldest_hold_;
-  std::map<uint32_t, Pack> packs_;
+  bool lacks_tables_ = false;
+  bool marking_incomplete_ = false;  // Damage hides some of what is reachable.
+  std::map<uint32_t, PackList::Pack> packs_;
+  // For each pack that has a blob in use, the size of those that are also sound.
   absl::flat_hash_map<uint32_t, uint64_t> live_bytes_;
 };
 
@@ -143,7 +203,12 @@ absl::Status Store::Collect(const std::function<absl::StatusOr<std::vector<Hash>
   // The holds are read before the roots, so that no checkpoint can slip from one to the other.
   Collector collector(*this);
   ASSIGN_OR_RETURN(const std::vector<Hash> roots, find_roots());
-  return collector.Run(roots);
+  const Lock loading(loading_);
+  // A pack that the last listing missed may hold the branches that lead to the others.
+  RETURN_IF_ERROR(LoadFolder(/*wanted=*/true));
+  absl::Status status = collector.Run(roots);
+  TakeSpareRoom();
+  return status;
 }
 
 }  // namespace coppice

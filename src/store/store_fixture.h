@@ -18,10 +18,10 @@ class StoreFixture : public testing::Test {
   StoreFixture() { Restart(); }
 
   // Forgets all that is not on disk. No tree may be left.
-  void Restart() {
+  void Restart(const Store::Options& options = {}) {
     EXPECT_EQ(pool_.node_count(), 0);
     pager_.reset();
-    store_ = Store::Open(folder()).value();
+    store_ = Store::Open(folder(), options).value();
     pager_.emplace(pool_, *store_);
   }
 

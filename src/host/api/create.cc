@@ -49,6 +49,7 @@ absl::StatusOr<tree::Environment> FromFolder(Host& host, const Upload& upload,
                                              const Environments::Progress& progress, Call& call) {
   absl::StatusOr<Environment> environment =
       Blocking([&] { return ReadEnvironment(upload.folder()); });
+  if (absl::IsUnavailable(environment.status())) return environment.status();
   if (!environment.ok()) {
     return AsClientsError(environment.status(), v1::Error::BAD_ENVIRONMENT, upload, name);
   }
@@ -91,17 +92,23 @@ absl::StatusOr<tree::Environment> FromExport(Host& host, const Upload& upload,
   return imported;
 }
 
+// It takes `hold` only once the upload has ended, since a client may stall for any length of time.
 absl::StatusOr<tree::Environment> SourceOf(Host& host, const v1::CreateRequest& request,
                                            const Reader<v1::CreateRequest>& read,
-                                           const Environments::Progress& progress, Call& call) {
+                                           const Environments::Progress& progress, Call& call,
+                                           Storage::Hold& hold) {
   ASSIGN_OR_RETURN(const MachineVersion version, VersionFor(host, request));
-  if (request.has_bundled()) return FromBundled(host, request.bundled(), version, progress, call);
+  if (request.has_bundled()) {
+    hold = host.storage.TakeHoldToWrite();
+    return FromBundled(host, request.bundled(), version, progress, call);
+  }
   if (request.source_case() == v1::CreateRequest::SOURCE_NOT_SET) {
     return Refuse(v1::Error::INVALID_REQUEST, "name an environment to create");
   }
   Upload upload(host.uploads);
   RETURN_IF_ERROR(upload.Receive(read));
   if (call.abandoned()) return absl::CancelledError("the client has gone");
+  hold = host.storage.TakeHoldToWrite();
   if (request.has_export_folder()) return FromExport(host, upload, request.export_folder());
   return FromFolder(host, upload, request.environment_folder(), version, progress, call);
 }
@@ -169,9 +176,9 @@ absl::Status Create(Host& host, const Reader<v1::CreateRequest>& read,
     if (call.abandoned()) return absl::CancelledError("the client has gone");
   } else if (!group) {
     const auto slot = host.creates.Take();
-    const Storage::Hold hold = host.storage.TakeHold();
+    Storage::Hold hold;
     ASSIGN_OR_RETURN(const tree::Environment from,
-                     SourceOf(host, request, read_folder, progress, call));
+                     SourceOf(host, request, read_folder, progress, call, hold));
     if (call.abandoned()) return absl::CancelledError("the client has gone");
     const auto start = [&host, request, from, digest = folder.Finish()] {
       return StartRoot(host, request, from, digest);

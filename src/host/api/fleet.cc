@@ -111,6 +111,11 @@ absl::Status AddOwnFigures(Host& host, const v1::HostsRequest& request, v1::Host
   counters["store_blobs"] = store.blobs;
   counters["store_packs"] = store.packs;
   counters["store_damaged_blobs"] = store.damaged_blobs;
+  counters["store_failed_reads"] = store.failed_reads;
+  counters["store_packs_in_doubt"] = store.packs_in_doubt;
+  counters["store_damaged_packs"] = store.damaged_packs;
+  counters["store_set_aside_bytes"] = store.set_aside_bytes;
+  counters["store_pinned_bytes"] = store.pinned_bytes;
   counters["peer_call_bytes"] = host.peers.bytes();
   counters["checkpoint_sent_bytes"] = host.checkpointer.sent_bytes();
   const Traffic& traffic = host.storage.fleet().traffic();
@@ -152,9 +157,14 @@ absl::StatusOr<v1::CheckReply> CheckHere(Host& host) {
   auto& counters = *reply.mutable_counters();
 
   ASSIGN_OR_RETURN(StoreKeeper::Findings findings, host.keeper.Repair());
+  // That is something to report, and no reason to ask again.
+  const auto is_disk_failing = [&] {
+    const Store::Usage store = host.storage.store().usage();
+    return !findings.problems.empty() && store.packs_in_doubt + store.damaged_packs > 0;
+  };
   for (const tree::ClusterId& id : host.residents.Hosted()) {
     const absl::Status status = host.residents.Get(id).status();
-    if (absl::IsUnavailable(status)) return status;
+    if (absl::IsUnavailable(status) && !is_disk_failing()) return status;
     if (!status.ok() && !absl::IsNotFound(status)) findings.problems.emplace_back(status.message());
     ++counters["clusters"];
   }
@@ -172,7 +182,9 @@ absl::StatusOr<v1::CheckReply> CheckHere(Host& host) {
     AddCounters(recounted->recounted(), counters);
   }
 
-  RETURN_IF_ERROR(host.keeper.Collect(engine));
+  if (absl::Status collected = host.keeper.Collect(engine); !collected.ok() && !is_disk_failing()) {
+    return collected;
+  }
   counters["blobs"] = host.storage.store().usage().blobs;
   reply.mutable_problems()->Assign(findings.problems.begin(), findings.problems.end());
   reply.mutable_repaired()->Assign(findings.repaired.begin(), findings.repaired.end());

@@ -161,10 +161,13 @@ absl::Status Export(Host& host, const v1::ExportRequest& request,
   const auto slot = host.exports.Take();
   if (call.abandoned()) return absl::CancelledError("the client has gone");
   ASSIGN_OR_RETURN(const ResidentPtr cluster, host.residents.Get(request.cluster()));
-  const Storage::Hold hold = host.storage.TakeHold();
+  Storage::Hold hold = host.storage.TakeHoldToWrite();
   const absl::StatusOr<tree::Checkpoint> checkpoint = host.checkpointer.TakeForReading(cluster);
   RETURN_IF_ERROR(RecoverIfDamaged(host, {&request.cluster(), 1}, checkpoint.status()));
   ASSIGN_OR_RETURN(const Hash manifest, ParseHash(checkpoint->manifest()));
+  // A hold would keep all that is written for as long as the client takes to read.
+  const Copies::Claim claim = host.copies.TakeClaim({checkpoint->manifest()});
+  hold.reset();
 
   const auto send = [&](const FilePiece& piece) {
     v1::FileChunk chunk;

@@ -6,7 +6,7 @@
 
 #include <algorithm>
 
-#include "base/file_descriptor.h"
+#include "base/open_file.h"
 #include "host/loop/errors.h"
 #include "tree/journal.h"
 
@@ -18,9 +18,7 @@ namespace fs = std::filesystem;
 // Exports come in small pieces, and each trip to a spare thread costs about as much as one.
 constexpr size_t kBatchBytes = 4_MiB;
 
-absl::Status FailureOf(const std::string& path) {
-  return absl::ErrnoToStatus(errno, "cannot receive " + path);
-}
+absl::Status FailureOf(const std::string& path) { return FileError(errno, "receive", path); }
 
 }  // namespace
 
@@ -62,8 +60,9 @@ absl::Status Upload::Write(const v1::FileChunk& chunk) const {
                   chunk.path());
   }
   const fs::path path = folder_ / relative;
-  std::error_code ignored;
-  fs::create_directories(S_ISDIR(chunk.mode()) ? path : path.parent_path(), ignored);
+  std::error_code error;
+  fs::create_directories(S_ISDIR(chunk.mode()) ? path : path.parent_path(), error);
+  if (error) return FileError(error.value(), "receive", chunk.path());
   if (S_ISDIR(chunk.mode())) return absl::OkStatus();
 
   const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));

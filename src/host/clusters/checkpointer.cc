@@ -118,7 +118,7 @@ absl::StatusOr<Replicator::Spread> Checkpointer::Replicate(
   }
   auto spread = replicator_.Replicate(roots, Replicator::Need::kAllCopies, preferred);
   if (!absl::IsDataLoss(spread.status())) return spread;
-  return absl::AbortedError(
+  return absl::UnavailableError(
       "the store lost part of a checkpoint before it was recorded; try again");
 }
 
@@ -226,9 +226,11 @@ absl::Status Checkpointer::TakeDespiteDamage(const tree::ClusterId& id, engine::
   absl::Status status;
   for (int attempt = 0; attempt < kMaxAttemptsAmidDamage; ++attempt) {
     ASSIGN_OR_RETURN(const ResidentPtr cluster, residents_.Get(id));
+    const uint64_t damaged_blobs = storage_.store().usage().damaged_blobs;
     status = Control({&cluster, 1}, run);
     if (status.ok()) status = Take(cluster, /*background=*/false).status();
-    if (cluster->status().ok() && !absl::IsAborted(status)) break;
+    const bool spoilt = !status.ok() && storage_.store().usage().damaged_blobs != damaged_blobs;
+    if (cluster->status().ok() && !spoilt) break;
   }
   return status;
 }

@@ -37,14 +37,16 @@ void MakeRoom() {
   std::vector<std::pair<fs::file_time_type, fs::path>> entries;
   std::error_code error;
   for (const fs::directory_entry& entry : fs::directory_iterator(Root(), error)) {
-    if (entry.is_directory(error)) entries.emplace_back(entry.last_write_time(error), entry.path());
+    if (!entry.is_directory(error)) continue;
+    const fs::file_time_type used = entry.last_write_time(error);
+    if (!error) entries.emplace_back(used, entry.path());
   }
   std::ranges::sort(entries, std::greater());
   uint64_t bytes = 0;
   for (const auto& [used, folder] : entries) {
     bytes += BytesIn(folder / "store");
     if (bytes <= kMaxBytes) continue;
-    if (const auto lock = TryLock(folder.filename()); lock.ok()) fs::remove_all(folder, error);
+    if (const auto lock = TryLock(folder.stem()); lock.ok()) fs::remove_all(folder, error);
   }
 }
 
@@ -103,12 +105,14 @@ absl::StatusOr<FileDescriptor> TryLock(const std::string& key) {
 
 absl::StatusOr<tree::Environment> CopyOut(const std::string& key, Store& store) {
   const fs::path folder = Find(key).value_or(Root() / key);
-  ASSIGN_OR_RETURN(const std::string bytes, ReadFile(folder / "record"));
+  const absl::StatusOr<std::string> bytes = ReadFile(folder / "record");
+  if (!bytes.ok()) return absl::NotFoundError(bytes.status().message());
   tree::Environment record;
-  if (!record.ParseFromString(bytes)) return absl::DataLossError("the cached record is damaged");
+  if (!record.ParseFromString(*bytes)) return absl::DataLossError("the cached record is damaged");
   ASSIGN_OR_RETURN(const Hash manifest, ParseHash(record.checkpoint().manifest()));
-  ASSIGN_OR_RETURN(const std::unique_ptr<Store> cached, Store::Open(folder / "store"));
-  RETURN_IF_ERROR(store.CopyAllFrom(*cached));
+  const absl::StatusOr<std::unique_ptr<Store>> cached = Store::Open(folder / "store");
+  if (!cached.ok()) return absl::NotFoundError(cached.status().message());
+  RETURN_IF_ERROR(store.CopyAllFrom(**cached));
   RETURN_IF_ERROR(store.Find(manifest));
   std::error_code ignored;
   fs::last_write_time(folder, fs::file_time_type::clock::now(), ignored);
@@ -117,13 +121,18 @@ absl::StatusOr<tree::Environment> CopyOut(const std::string& key, Store& store) 
 
 absl::Status CopyIn(const tree::Environment& record, Store& store) {
   if (AnyBugPlanted()) return absl::OkStatus();  // Sound hosts would boot from it ever after.
+  // An entry that could not be read may be sound, so it stays until its replacement is whole.
   const fs::path folder = Root() / record.key();
-  std::error_code ignored;
-  fs::remove_all(folder, ignored);
+  const fs::path draft = folder.string() + ".draft";
+  std::error_code error;
+  fs::remove_all(draft, error);
   MakeRoom();
-  ASSIGN_OR_RETURN(const std::unique_ptr<Store> cached, Store::Open(folder / "store"));
+  ASSIGN_OR_RETURN(const std::unique_ptr<Store> cached, Store::Open(draft / "store"));
   RETURN_IF_ERROR(CopyCut(store, *cached, record.checkpoint()));
-  return WriteFileAtomically(folder / "record", record.SerializeAsString());
+  RETURN_IF_ERROR(WriteFileAtomically(draft / "record", record.SerializeAsString()));
+  fs::remove_all(folder, error);
+  fs::rename(draft, folder, error);
+  return error ? FileError(error.value(), "rename", draft) : SyncFolder(Root());
 }
 
 absl::StatusOr<tree::Checkpoint> CopyStageOut(const Stage& boot, const Stage& stage, Store& store) {

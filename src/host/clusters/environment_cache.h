@@ -24,7 +24,8 @@ bool IsBundled(const std::string& key);
 // For whoever boots it, so that the others can wait for the result. Unavailable if it is held.
 absl::StatusOr<FileDescriptor> TryLock(const std::string& key);
 
-// Copies it into `store`, which also replaces whatever of it was damaged there.
+// Copies it into `store`, which also replaces whatever of it was damaged there. Unavailable and
+// ResourceExhausted are about `store`. Any other error means that the cache cannot give it.
 absl::StatusOr<tree::Environment> CopyOut(const std::string& key, Store& store);
 
 // The caller must hold the lock. It makes room by deleting those that were least recently used.

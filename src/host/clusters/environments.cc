@@ -88,7 +88,10 @@ absl::StatusOr<tree::Environment> Environments::RestoreOrBoot(
     const std::string& key, absl::FunctionRef<absl::StatusOr<tree::Environment>()> boot,
     const Progress& progress, Call& call) {
   absl::StatusOr<tree::Environment> record = Restore(key);
-  if (record.ok() || absl::IsResourceExhausted(record.status())) return record;
+  // A boot would need the same disk.
+  if (record.ok() || absl::IsResourceExhausted(record.status()) ||
+      absl::IsUnavailable(record.status()))
+    return record;
   ASSIGN_OR_RETURN(const FileDescriptor lock, LockCache(key, progress, call));
   if (record = Restore(key); record.ok()) return record;
 

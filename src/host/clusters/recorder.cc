@@ -27,7 +27,7 @@ absl::StatusOr<std::vector<absl::Status>> Recorder::Give(std::vector<Delivery> d
   }
   // Every store's collector syncs this journal, so it is enough to hold on until they are appended.
   std::optional<Storage::Hold> hold;
-  if (std::ranges::any_of(deliveries, IsLarge)) hold.emplace(storage_.TakeHold());
+  if (std::ranges::any_of(deliveries, IsLarge)) hold.emplace(storage_.TakeHoldToWrite());
   ASSIGN_OR_RETURN(std::vector<std::string> blobs, StoreLarge(deliveries));
   Replicator::Spread copies;
   if (hold) {

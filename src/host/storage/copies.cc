@@ -15,7 +15,7 @@ constexpr std::chrono::milliseconds kAskAgainAfter{300};
 // Any host may have given a copy to this one's last process.
 Copies::Copies(tree::Journal& journal, Peers& peers, Storage& storage)
     : journal_(journal), peers_(peers), storage_(storage) {
-  if (storage_.store().usage().blobs == 0) return;
+  if (storage_.store().usage().packs == 0) return;
   journal_.Read([&](const tree::Tree& tree) {
     for (const auto& [name, host] : tree.hosts()) {
       if (name != journal_.host().name() && tree.IsAlive(name)) claimants_[name] = {host.epoch()};
@@ -65,7 +65,7 @@ absl::StatusOr<std::set<std::string>> Copies::Roots() {
   }));
   std::erase_if(surplus_, [&](const std::string& root) {
     const std::optional<Hash> hash = HashFromBytes(root);
-    return !hash || !storage_.store().Contains(*hash);
+    return !hash || !storage_.store().Lists(*hash);
   });
   std::set<std::string> roots = LikelyRoots();
   roots.insert(own_claims.begin(), own_claims.end());
@@ -139,11 +139,15 @@ absl::StatusOr<peer::Copies> Copies::Find(const peer::Objects& request) {
     // Asking the store about one that is to go would keep it.
     ASSIGN_OR_RETURN(hashes.emplace_back(), IsSurplus(root) ? kHoleHash : ParseHash(root));
   }
-  ASSIGN_OR_RETURN(const std::vector<bool> whole,
-                   Blocking([&] { return storage_.store().Has(hashes); }));
-  peer::Copies reply;
-  reply.mutable_whole()->Add(whole.begin(), whole.end());
-  return reply;
+  return Blocking([&] {
+    peer::Copies reply;
+    for (const Hash& hash : hashes) {
+      const absl::Status found = storage_.store().Find(hash);
+      reply.add_whole(found.ok());
+      reply.add_unreadable(absl::IsUnavailable(found));
+    }
+    return reply;
+  });
 }
 
 void Copies::Drop(const peer::Objects& request) {

@@ -1,6 +1,7 @@
 #include "host/storage/fleet_store.h"
 
 #include <algorithm>
+#include <thread>
 
 #include "base/fault_point.h"
 #include "base/units.h"
@@ -13,34 +14,57 @@ constexpr uint64_t kPackBytes = 8_MiB;  // Before compression.
 // With this much waiting for the disk, fetches wait for it too.
 constexpr uint64_t kMaxArrivedBytes = 160_MiB;
 
+// Long enough for the store to decide whether a failure lasts. Giving up costs the cluster a
+// replay.
+constexpr std::chrono::seconds kWaitForDisk{20};
+constexpr std::chrono::milliseconds kReadAgainAfter{100};
+
 }  // namespace
 
 absl::StatusOr<std::vector<std::string>> FleetStore::GetNear(std::span<const Hash> hashes,
                                                              std::span<const Hash> neighbours) {
   std::vector<std::string> blobs(hashes.size());
-  ASSIGN_OR_RETURN(std::vector<Hash> lacking, Fill(hashes, &Store::Get, &FramedBlob::blob, blobs));
-  if (lacking.empty()) return blobs;
+  Lacking lacking = Fill(hashes, &Store::ReadBlobs, &FramedBlob::blob, blobs);
+  if (lacking.hashes.empty()) return blobs;
 
   ++traffic_.waits;
   neighbours = neighbours.first(std::min(neighbours.size(), kReadAhead));
-  lacking.insert(lacking.end(), neighbours.begin(), neighbours.end());
-  for (size_t i = 0; i < lacking.size(); i += kMaxBlobsPerFetch) {
-    Prefetch(std::span(lacking).subspan(i, std::min(lacking.size() - i, kMaxBlobsPerFetch)), "");
+  lacking.hashes.insert(lacking.hashes.end(), neighbours.begin(), neighbours.end());
+  const WallClock::time_point deadline = WallClock::now() + kWaitForDisk;
+  while (true) {
+    const uint64_t replies_in_doubt = traffic_.replies_in_doubt;
+    for (std::span rest(lacking.hashes); !rest.empty();) {
+      const std::span batch = rest.first(std::min(rest.size(), kMaxBlobsPerFetch));
+      rest = rest.subspan(batch.size());
+      Prefetch(batch, "");
+    }
+    lacking = FillFetched(hashes, replies_in_doubt, blobs);
+    if (lacking.doubt.ok()) return blobs;
+    if (WallClock::now() > deadline) return lacking.doubt;
+    std::this_thread::sleep_for(kReadAgainAfter);
   }
-  RETURN_IF_ERROR(Fill(hashes, &Store::Get, &FramedBlob::blob, blobs).status());
-  return blobs;
 }
 
-absl::StatusOr<std::vector<std::string>> FleetStore::OwnFrames(std::span<const Hash> hashes) {
-  std::vector<std::string> frames(hashes.size());
-  RETURN_IF_ERROR(Fill(hashes, &Store::GetFrames, &FramedBlob::frame, frames).status());
+Store::Reading FleetStore::OwnFrames(std::span<const Hash> hashes) {
+  Store::Reading frames{.parts = std::vector<std::string>(hashes.size())};
+  frames.doubt = Fill(hashes, &Store::ReadFrames, &FramedBlob::frame, frames.parts).doubt;
   return frames;
 }
 
+FleetStore::Lacking FleetStore::FillFetched(std::span<const Hash> hashes, uint64_t replies_in_doubt,
+                                            std::vector<std::string>& blobs) {
+  Lacking lacking = Fill(hashes, &Store::ReadBlobs, &FramedBlob::blob, blobs);
+  if (!lacking.hashes.empty() && traffic_.replies_in_doubt != replies_in_doubt) {
+    lacking.doubt.Update(absl::UnavailableError(
+        fmt::format("another host's disk fails to read blob {}", ToHex(lacking.hashes.front()))));
+  }
+  return lacking;
+}
+
 // In the order in which a blob moves, so that it cannot slip between the two.
-absl::StatusOr<std::vector<Hash>> FleetStore::Fill(std::span<const Hash> hashes, Read read,
-                                                   std::string FramedBlob::*part,
-                                                   std::vector<std::string>& parts) {
+FleetStore::Lacking FleetStore::Fill(std::span<const Hash> hashes, Read read,
+                                     std::string FramedBlob::*part,
+                                     std::vector<std::string>& parts) {
   std::vector<size_t> places;
   std::vector<Hash> rest;
   {
@@ -55,10 +79,10 @@ absl::StatusOr<std::vector<Hash>> FleetStore::Fill(std::span<const Hash> hashes,
       }
     }
   }
-  ASSIGN_OR_RETURN(std::vector<std::string> stored, (own_.*read)(rest));
-  std::vector<Hash> lacking;
+  auto [stored, doubt] = (own_.*read)(rest);
+  Lacking lacking{.doubt = std::move(doubt)};
   for (size_t i = 0; i < rest.size(); ++i) {
-    if (stored[i].empty()) lacking.push_back(rest[i]);
+    if (stored[i].empty()) lacking.hashes.push_back(rest[i]);
     parts[places[i]] = std::move(stored[i]);
   }
   return lacking;
@@ -157,8 +181,9 @@ absl::StatusOr<uint64_t> FleetStore::Pull(std::span<const Hash> roots, const std
       }
       pending.resize(pending.size() - next.size());
     }
+    const uint64_t replies_in_doubt = traffic_.replies_in_doubt;
     bytes += Prefetch(batch, from);
-    RETURN_IF_ERROR(Expand(batch, seen, pending));
+    RETURN_IF_ERROR(Expand(batch, replies_in_doubt, seen, pending));
     if (arrived_bytes() >= kPackBytes) RETURN_IF_ERROR(Flush());
   }
   RETURN_IF_ERROR(Flush());
@@ -166,11 +191,11 @@ absl::StatusOr<uint64_t> FleetStore::Pull(std::span<const Hash> roots, const std
   return bytes;
 }
 
-absl::Status FleetStore::Expand(std::span<const Hash> hashes, absl::flat_hash_set<Hash>& seen,
-                                std::vector<Hash>& pending) {
+absl::Status FleetStore::Expand(std::span<const Hash> hashes, uint64_t replies_in_doubt,
+                                absl::flat_hash_set<Hash>& seen, std::vector<Hash>& pending) {
   std::vector<std::string> blobs(hashes.size());
-  ASSIGN_OR_RETURN(const std::vector<Hash> lacking,
-                   Fill(hashes, &Store::Get, &FramedBlob::blob, blobs));
+  const auto [lacking, doubt] = FillFetched(hashes, replies_in_doubt, blobs);
+  RETURN_IF_ERROR(doubt);
   if (!lacking.empty()) {
     return absl::DataLossError(
         fmt::format("no host that answers has blob {}", ToHex(lacking.front())));

@@ -22,6 +22,8 @@ class FleetStore final : public BlobStore {
 
   FleetStore(Store& own, Peers& peers) : own_(own), sources_(peers, traffic_) {}
 
+  // These wait for a disk that fails to read a blob, here or on a peer, as for one that is slow.
+  // They are UNAVAILABLE if the doubt does not end.
   absl::StatusOr<std::vector<std::string>> Get(std::span<const Hash> hashes) override {
     return GetNear(hashes, {});
   }
@@ -32,7 +34,8 @@ class FleetStore final : public BlobStore {
   absl::Status Put(std::span<const std::string> blobs) override { return own_.Put(blobs); }
 
   // Makes the host's own store hold these and all that they lead to, and returns how many bytes
-  // that fetched. DataLoss if some blob is not to be had. `from` may name a host that has them.
+  // that fetched. DataLoss if some blob is not to be had, or Unavailable if one is in doubt.
+  // `from` may name a host that has them.
   absl::StatusOr<uint64_t> Pull(std::span<const Hash> roots, const std::string& from,
                                 const std::function<bool()>& still_wanted = {});
   // Fetches just these, up to kMaxBlobsPerFetch of them, and says how many bytes that took.
@@ -45,22 +48,28 @@ class FleetStore final : public BlobStore {
   absl::Status Flush();
 
   // For a peer: one frame for each hash, which is empty unless this host has it.
-  absl::StatusOr<std::vector<std::string>> OwnFrames(std::span<const Hash> hashes);
+  Store::Reading OwnFrames(std::span<const Hash> hashes);
 
   Sources& sources() { return sources_; }
   Traffic& traffic() { return traffic_; }
 
  private:
   using Arrival = std::shared_ptr<const FramedBlob>;
-  using Read = absl::StatusOr<std::vector<std::string>> (Store::*)(std::span<const Hash>);
+  using Read = Store::Reading (Store::*)(std::span<const Hash>);
 
+  struct Lacking {
+    std::vector<Hash> hashes;
+    absl::Status doubt;  // Why one of them may be readable soon.
+  };
   // Fills in those of `parts` that are empty and have arrived or are stored. Returns the rest.
-  absl::StatusOr<std::vector<Hash>> Fill(std::span<const Hash> hashes, Read read,
-                                         std::string FramedBlob::*part,
-                                         std::vector<std::string>& parts);
+  Lacking Fill(std::span<const Hash> hashes, Read read, std::string FramedBlob::*part,
+               std::vector<std::string>& parts);
+  // The same for blobs, after a fetch that began when traffic had this many `replies_in_doubt`.
+  Lacking FillFetched(std::span<const Hash> hashes, uint64_t replies_in_doubt,
+                      std::vector<std::string>& blobs);
   // Notes the blobs that these branches name, and that have not been seen yet.
-  absl::Status Expand(std::span<const Hash> hashes, absl::flat_hash_set<Hash>& seen,
-                      std::vector<Hash>& pending);
+  absl::Status Expand(std::span<const Hash> hashes, uint64_t replies_in_doubt,
+                      absl::flat_hash_set<Hash>& seen, std::vector<Hash>& pending);
   uint64_t arrived_bytes() const;
 
   Store& own_;

@@ -93,7 +93,7 @@ absl::StatusOr<peer::Frames> Lender::Fetch(const peer::FetchRequest& request) {
   if (hashes.size() > FleetStore::kMaxBlobsPerFetch) {
     return absl::InvalidArgumentError("too many blobs in one call");
   }
-  ASSIGN_OR_RETURN(std::vector<std::string> frames, storage_.fleet().OwnFrames(hashes));
+  auto [frames, doubt] = storage_.fleet().OwnFrames(hashes);
   std::vector<Hash> unsaved;
   for (size_t i = 0; i < hashes.size(); ++i) {
     if (frames[i].empty()) unsaved.push_back(hashes[i]);
@@ -116,6 +116,7 @@ absl::StatusOr<peer::Frames> Lender::Fetch(const peer::FetchRequest& request) {
     if (!frame.empty() && BugPlanted("data.serve_wrong_bytes")) {
       frame = FrameOfBlob(NodeBlob(0, AsBytes(std::string(kPageBytes, 'x'))));
     }
+    if (frame.empty() && !doubt.ok()) reply.set_in_doubt(true);
     storage_.fleet().traffic().sent_bytes += frame.size();
     reply.add_frames(std::move(frame));
   }

@@ -67,6 +67,7 @@ bool Sources::Ask(const std::string& host, WallClock::duration limit, std::vecto
       peers_.Call(host, &PeerStub::AsyncFetch, request, {.limit = limit, .lane = lane});
   if (!reply.ok() || std::cmp_not_equal(reply->frames_size(), wanted.size())) return false;
 
+  if (reply->in_doubt()) ++traffic_.replies_in_doubt;
   std::vector<Hash> lacking;
   for (int i = 0; std::string & frame : *reply->mutable_frames()) {
     const Hash& hash = wanted[i++];

@@ -22,6 +22,11 @@ absl::StatusOr<std::string> AsRecorded(const absl::StatusOr<Hash>& hash) {
 
 Storage::Hold Storage::TakeHold() { return store_->TakeHold(); }
 
+Storage::Hold Storage::TakeHoldToWrite() {
+  make_room_();
+  return TakeHold();
+}
+
 absl::StatusOr<std::string> Storage::Put(std::string bytes) {
   return AsRecorded(Blocking([&] { return PutBytes(*store_, std::move(bytes)); }));
 }
@@ -39,12 +44,16 @@ bool Storage::Has(const std::string& hash) {
   return parsed.ok() && Blocking([&] { return store_->Find(*parsed); }).ok();
 }
 
-absl::StatusOr<std::vector<bool>> Storage::HasOn(const std::string& host,
-                                                 std::span<const std::string> hashes) {
+absl::StatusOr<peer::Copies> Storage::Ask(const std::string& host,
+                                          std::span<const std::string> hashes) {
   peer::Objects request;
   request.mutable_roots()->Add(hashes.begin(), hashes.end());
-  ASSIGN_OR_RETURN(const peer::Copies reply,
-                   peers_.Call(host, &PeerStub::AsyncFindCopies, request, {.limit = kAskLimit}));
+  return peers_.Call(host, &PeerStub::AsyncFindCopies, request, {.limit = kAskLimit});
+}
+
+absl::StatusOr<std::vector<bool>> Storage::HasOn(const std::string& host,
+                                                 std::span<const std::string> hashes) {
+  ASSIGN_OR_RETURN(const peer::Copies reply, Ask(host, hashes));
   std::vector<bool> whole(reply.whole().begin(), reply.whole().end());
   whole.resize(hashes.size());
   return whole;
@@ -53,7 +62,7 @@ absl::StatusOr<std::vector<bool>> Storage::HasOn(const std::string& host,
 absl::Status Storage::Find(const std::string& hash) {
   ASSIGN_OR_RETURN(const Hash parsed, ParseHash(hash));
   absl::Status here = Blocking([&] { return store_->Find(parsed); });
-  if (!absl::IsDataLoss(here)) return here;
+  if (here.ok()) return here;
 
   const auto turn = finds_.Take(hash);
   std::erase_if(found_,
@@ -63,6 +72,7 @@ absl::Status Storage::Find(const std::string& hash) {
   // The first that has it will do, so the calls may outlast this one.
   struct Search {
     std::set<std::string> unheard;
+    std::set<std::string> failing;
     size_t open_calls = 0;
     std::string holder;
     Condition changed;
@@ -77,9 +87,13 @@ absl::Status Storage::Find(const std::string& hash) {
   search->open_calls = others.size();
   for (const std::string& host : others) {
     Spawn([this, search, host, hash] {
-      const absl::StatusOr<std::vector<bool>> whole = HasOn(host, {&hash, 1});
-      if (whole.ok()) search->unheard.erase(host);
-      if (whole.ok() && (*whole)[0] && search->holder.empty()) search->holder = host;
+      if (const absl::StatusOr<peer::Copies> reply = Ask(host, {&hash, 1}); reply.ok()) {
+        search->unheard.erase(host);
+        if (std::ranges::count(reply->unreadable(), true) > 0) search->failing.insert(host);
+        if (std::ranges::count(reply->whole(), true) > 0 && search->holder.empty()) {
+          search->holder = host;
+        }
+      }
       --search->open_calls;
       search->changed.Notify();
     });
@@ -92,7 +106,15 @@ absl::Status Storage::Find(const std::string& hash) {
   }
 
   // Copies that are each damaged may still add up to one.
-  if (!others.empty() && Pull(hash, "").ok()) return absl::OkStatus();
+  if (!others.empty()) {
+    absl::Status pulled = Pull(hash, "").status();
+    if (pulled.ok() || absl::IsUnavailable(pulled)) return pulled;
+  }
+  if (!search->failing.empty()) {
+    return absl::UnavailableError(fmt::format("the disk of {} fails to read checkpoint {}",
+                                              absl::StrJoin(search->failing, " and "),
+                                              ToHex(parsed)));
+  }
   if (search->unheard.empty()) return here;
   return absl::UnavailableError(fmt::format(
       "checkpoint {} is on no host that answers. Bring back {}, or drain those that are gone",
@@ -105,8 +127,13 @@ absl::StatusOr<uint64_t> Storage::Pull(const std::string& hash, const std::strin
   if (Has(hash)) return 0;
   const auto turn = pulls_.Take(hash);
   const auto slot = pulling_.Take();
-  return Blocking([&] {
-    return fleet_.Pull({&root, 1}, from, [&] { return !still_wanted || OnLoop(still_wanted); });
+  return Blocking([&]() -> absl::StatusOr<uint64_t> {
+    absl::StatusOr<uint64_t> bytes =
+        fleet_.Pull({&root, 1}, from, [&] { return !still_wanted || OnLoop(still_wanted); });
+    if (!absl::IsDataLoss(bytes.status())) return bytes;
+    // What this host's disk fails to read is not known to be lost.
+    const absl::Status here = store_->Find(root);
+    return absl::IsUnavailable(here) ? here : bytes;
   });
 }
 

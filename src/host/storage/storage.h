@@ -16,8 +16,14 @@ namespace coppice {
 // go by the bytes of their hash, as in the journal. Writes go to this host alone.
 class Storage {
  public:
-  Storage(std::unique_ptr<Store> store, const tree::Journal& journal, Peers& peers)
-      : store_(std::move(store)), fleet_(*store_, peers), journal_(journal), peers_(peers) {}
+  // `make_room` collects garbage if the disk is full.
+  Storage(std::unique_ptr<Store> store, const tree::Journal& journal, Peers& peers,
+          std::function<void()> make_room)
+      : store_(std::move(store)),
+        fleet_(*store_, peers),
+        journal_(journal),
+        peers_(peers),
+        make_room_(std::move(make_room)) {}
 
   // For the engine, and for work that is on a spare thread already.
   Store& store() { return *store_; }
@@ -26,6 +32,8 @@ class Storage {
   // Keeps whatever is written or read meanwhile from being collected.
   using Hold = Store::Hold;
   Hold TakeHold();
+  // The same, for writing what a client waits for. If the disk is full, garbage is collected first.
+  Hold TakeHoldToWrite();
 
   absl::StatusOr<std::string> Put(std::string bytes);
   absl::StatusOr<std::string> Get(const std::string& hash);
@@ -36,7 +44,7 @@ class Storage {
   absl::StatusOr<std::vector<bool>> HasOn(const std::string& host,
                                           std::span<const std::string> hashes);
   // Whether it can be read, here or from peers. DataLoss if not, or Unavailable if a host that may
-  // have it is out of reach.
+  // have it is out of reach, or fails to read it.
   absl::Status Find(const std::string& hash);
   // Makes it whole on this host, and returns how many bytes that fetched. See FleetStore::Pull.
   absl::StatusOr<uint64_t> Pull(const std::string& hash, const std::string& from,
@@ -47,10 +55,13 @@ class Storage {
   absl::StatusOr<std::string> Import(const std::map<std::string, std::filesystem::path>& files);
 
  private:
+  absl::StatusOr<peer::Copies> Ask(const std::string& host, std::span<const std::string> hashes);
+
   std::unique_ptr<Store> store_;
   FleetStore fleet_;
   const tree::Journal& journal_;
   Peers& peers_;
+  const std::function<void()> make_room_;
 
   Turns pulls_;  // By hash.
   // A pull keeps a spare thread while it waits for a peer, which needs one of its own to answer.

@@ -15,6 +15,8 @@ constexpr int kRestFactor = 20;
 constexpr uint64_t kSmallStoreBytes = 1_GiB;
 // The engine frees a dropped cluster's pages a little later, so one collection may come too soon.
 constexpr int kQuietCollections = 3;
+// On a full disk, collections are this far apart, or as far as the CPU time that they take.
+constexpr std::chrono::milliseconds kUrgentRest{100};
 
 }  // namespace
 
@@ -35,9 +37,28 @@ absl::Status StoreKeeper::CollectIfDue(const std::shared_ptr<EngineLink>& engine
       disk_bytes > kSmallStoreBytes &&
       (disk_bytes > collected_disk_bytes_ * 3 / 2 || roots.size() < collected_roots_.size() / 2);
   if (!pressing && WallClock::now() < next_collection_) return absl::OkStatus();
-  const bool changed = collections_since_garbage_ < kQuietCollections ||
-                       roots != collected_roots_ || disk_bytes != collected_disk_bytes_;
-  return changed ? Collect(engine) : absl::OkStatus();
+  // On a full disk nothing grows, so there is no sign of the pages that running clusters let go.
+  const bool due = MayHaveGarbage(roots) || Blocking([&] { return storage_.store().IsFull(); });
+  return due ? Collect(engine) : absl::OkStatus();
+}
+
+bool StoreKeeper::MayHaveGarbage(const std::set<std::string>& roots) const {
+  return collections_since_garbage_ < kQuietCollections || roots != collected_roots_ ||
+         storage_.store().usage().disk_bytes != collected_disk_bytes_;
+}
+
+absl::Status StoreKeeper::MakeRoom(const std::shared_ptr<EngineLink>& engine) {
+  // Those who wait together share collections.
+  const uint64_t enough = collections_ + kQuietCollections + 1;
+  while (Blocking([&] { return storage_.store().IsFull(); })) {
+    const auto turn = turns_.Take("make room");
+    if (collections_ >= enough || !MayHaveGarbage(WithLoans(copies_.LikelyRoots()))) break;
+    Sleep(next_urgent_collection_ - WallClock::now());
+    // The journal names a pruned cluster's checkpoints until it is collected too.
+    Blocking([&] { return journal_.Collect(); }).IgnoreError();
+    RETURN_IF_ERROR(Collect(engine));
+  }
+  return absl::OkStatus();
 }
 
 absl::Status StoreKeeper::Collect(const std::shared_ptr<EngineLink>& engine) {
@@ -69,6 +90,7 @@ absl::Status StoreKeeper::Collect(const std::shared_ptr<EngineLink>& engine) {
   collected_disk_bytes_ = storage_.store().usage().disk_bytes;
   if (!status.ok() || collected_disk_bytes_ != disk_bytes_before) NoteGarbage();
   next_collection_ = WallClock::now() + cpu * kRestFactor;
+  next_urgent_collection_ = WallClock::now() + std::max<WallDuration>(cpu, kUrgentRest);
   if (status.ok()) ++collections_;
   if (disk_bytes_before > kSmallStoreBytes) {
     spdlog::info("collected the store from {} to {} MiB, with {:.3f} s of CPU time",
@@ -78,11 +100,24 @@ absl::Status StoreKeeper::Collect(const std::shared_ptr<EngineLink>& engine) {
   return status;
 }
 
+void StoreKeeper::Recheck() {
+  const Store::Usage before = storage_.store().usage();
+  if (before.packs_in_doubt + before.damaged_packs == 0) return;
+  const Store::Usage after = Blocking([&] {
+    storage_.store().Recheck();
+    return storage_.store().usage();
+  });
+  // Collections have passed over these packs.
+  if (after.packs_in_doubt < before.packs_in_doubt || after.damaged_packs < before.damaged_packs) {
+    NoteGarbage();
+  }
+}
+
 std::vector<std::string> StoreKeeper::HeldRoots() {
   std::vector<std::string> held;
   for (const std::string& root : Roots()) {
     const std::optional<Hash> hash = HashFromBytes(root);
-    if (hash && storage_.store().Contains(*hash) && !copies_.IsSurplus(root)) held.push_back(root);
+    if (hash && storage_.store().Lists(*hash) && !copies_.IsSurplus(root)) held.push_back(root);
   }
   return held;
 }
@@ -120,6 +155,10 @@ absl::StatusOr<StoreKeeper::Findings> StoreKeeper::Repair() {
   const auto turn = turns_.Take("repair");
   ASSIGN_OR_RETURN(Findings findings, Scrub());
   repaired_damage_ = storage_.store().usage().damaged_blobs;
+  if (const absl::Status doubt = storage_.store().Doubt(); !doubt.ok()) {
+    findings.problems.push_back(fmt::format("reads of the store are failing, so test its disk: {}",
+                                            std::string(doubt.message())));
+  }
 
   for (const tree::ClusterId& id : Endangered()) {
     const absl::Status status = checkpointer_.TakeDespiteDamage(id, engine::Control::RUN_UNCHANGED);
@@ -138,7 +177,23 @@ absl::StatusOr<StoreKeeper::Findings> StoreKeeper::Repair() {
     std::ranges::copy(survey.problems, std::back_inserter(findings.problems));
   }
   for (const std::string& line : findings.problems) spdlog::error("{}", line);
+  if (storage_.store().usage().damaged_packs > 0) {
+    if (findings.problems.empty() && CanWriteOffDamage()) {
+      Blocking([&, damage = repaired_damage_] { return storage_.store().WriteOffDamage(damage); });
+    }
+    NoteGarbage();
+  }
   return findings;
+}
+
+// On a host that is alone, every cluster has just been seen to be whole, so what is lost is only a
+// part of some cluster's past. Other hosts' clusters may need anything.
+bool StoreKeeper::CanWriteOffDamage() {
+  const bool alone = journal_.Read([](const tree::Tree& tree) { return tree.hosts().size() == 1; });
+  return std::ranges::all_of(Roots(), [&](const std::string& root) {
+    const absl::Status found = storage_.Find(root);
+    return found.ok() || (alone && absl::IsDataLoss(found));
+  });
 }
 
 absl::Status StoreKeeper::RepairIfNeeded() {
@@ -150,10 +205,17 @@ bool StoreKeeper::NeedsRepair() const {
   return storage_.store().usage().damaged_blobs != repaired_damage_;
 }
 
+bool StoreKeeper::IsLostOrUnreadable(const std::string& root) {
+  const absl::Status found = storage_.Find(root);
+  if (found.ok() || absl::IsDataLoss(found)) return !found.ok();
+  const std::optional<Hash> hash = HashFromBytes(root);
+  return hash && absl::IsUnavailable(Blocking([&] { return storage_.store().Find(*hash); }));
+}
+
 std::vector<tree::ClusterId> StoreKeeper::Endangered() {
   std::map<std::string, bool> lost = {{"", false}};
   const auto is_lost = [&](const std::string& root) {
-    if (!lost.contains(root)) lost[root] = absl::IsDataLoss(storage_.Find(root));
+    if (!lost.contains(root)) lost[root] = IsLostOrUnreadable(root);
     return lost[root];
   };
   std::vector<tree::ClusterId> endangered;

@@ -31,11 +31,15 @@ class StoreKeeper {
 
   // Collects garbage if there may be some. It keeps to its share of the time, unless there is much.
   absl::Status CollectIfDue(const std::shared_ptr<EngineLink>& engine);
+  // If the disk is full, collects at once, until there is room or no garbage is left.
+  absl::Status MakeRoom(const std::shared_ptr<EngineLink>& engine);
   absl::Status Collect(const std::shared_ptr<EngineLink>& engine);
   // A cluster that was dropped may have had pages spilled.
   void NoteGarbage() { collections_since_garbage_ = 0; }
   uint64_t collections() const { return collections_; }  // That have ended well.
 
+  // Reads again what the store has failed to read.
+  void Recheck();
   // Reads the whole store, and mends what is damaged from peers, or from the user's cache.
   absl::StatusOr<Findings> Scrub();
   // Scrubs, and then replaces each other damaged checkpoint: with a new one if the cluster is
@@ -45,11 +49,16 @@ class StoreKeeper {
   absl::Status RepairIfNeeded();
 
  private:
+  bool MayHaveGarbage(const std::set<std::string>& roots) const;
   bool NeedsRepair() const;
+  // Whether all that the journal names can do without this host's damaged blobs.
+  bool CanWriteOffDamage();
   std::set<std::string> Roots() const;
   std::set<std::string> WithLoans(std::set<std::string> roots) const;
   // Those that this host has some of, even if only the top.
   std::vector<std::string> HeldRoots();
+  // As opposed to whole somewhere, or on a host that is down.
+  bool IsLostOrUnreadable(const std::string& root);
   // The hosted clusters that cannot be rebuilt from the checkpoint that they should be.
   std::vector<tree::ClusterId> Endangered();
 
@@ -67,6 +76,7 @@ class StoreKeeper {
   std::set<std::string> collected_roots_;
   uint64_t collected_disk_bytes_ = 0;
   WallClock::time_point next_collection_;
+  WallClock::time_point next_urgent_collection_;
   uint64_t collections_ = 0;
 
   uint64_t repaired_damage_ = 0;

@@ -11,8 +11,9 @@ struct Traffic {
   std::atomic<uint64_t> sent_bytes{0};
   std::atomic<uint64_t> fetched_bytes{0};
   std::atomic<uint64_t> fetched_blobs{0};
-  std::atomic<uint64_t> rejected_blobs{0};  // They did not have the hash that was asked for.
-  std::atomic<uint64_t> waits{0};           // Reads that had to wait for a peer.
+  std::atomic<uint64_t> replies_in_doubt{0};  // A peer's disk failed to read what was asked for.
+  std::atomic<uint64_t> rejected_blobs{0};    // They did not have the hash that was asked for.
+  std::atomic<uint64_t> waits{0};             // Reads that had to wait for a peer.
 };
 
 }  // namespace coppice
