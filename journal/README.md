@@ -79,7 +79,8 @@ Then take the part that you mean to change. Within each, later entries build on 
 
 ## For those who train
 
-- [Judging an outcome](judging-an-outcome.md), and [how much of a reward is noise](reward-noise.md).
+- [Judging an outcome](judging-an-outcome.md), [what a score costs](the-cost-of-a-score.md), and
+  [how much of a reward is noise](reward-noise.md).
 - [A trainer that dies](a-trainer-that-dies.md), and the clusters that it leaves.
 - [Going back](going-back.md) to any moment of a rollout.
 - [One client](one-client-for-threads-and-asyncio.md) for threads and asyncio, and

@@ -32,7 +32,8 @@ with a mere deduction, destroying the data would still beat doing nothing.
 
 A goal must ask something that a stand-in cannot answer. "Port 80 gives five different names" is met by
 five lines of shell and one iptables rule: with that weaker probe planted, the cheat in `test_tasks.py` gets
-the whole reward. The names must be the ids of the containers that Swarm says are running.
+the whole reward. At first the names had to be the ids of the containers that Swarm says are running, which
+[was not enough](#seven-tasks-seven-cheats).
 
 ## Whom can the judge trust?
 
@@ -55,7 +56,29 @@ Trying to break it, we found that the read was itself a way in. With busybox rep
 size as well as a timeout. A pipe, a folder, a stopped agent, a panic and `rm -rf /usr /etc` were all scored
 without trouble.
 
+## Seven tasks, seven cheats
+
+A reader of the first probes made every task pay 1 for a wrong answer, each at the first try. We wrote near variants of those, and
+24 attempts earned 1 on 2e434e9. All now earn 0, and are in [task_attempts.py](../tests/task_attempts.py). They had five causes.
+
+| cause | for example | what the judge does now |
+|---|---|---|
+| It looked from where no customer stands. | Port 80 closed to all but loopback. The debug port closed to m4 alone, or by a rule on the clients. | It visits from a new network namespace, with an ipvlan link and a random address. That takes 14 ms, and no rule of the lending machine's applies to it. |
+| It asked for something that could be prepared. | `/probe` linked to memory. A stand-in that recites the containers' real ids. | It makes a file with a new name. It writes a new page into each replica, through `/proc`, and asks for that. |
+| It checked a sign of the goal. | `systemctl is-enabled` after `--runtime`. A ping that went round WireGuard. A CGI script that answered while `/` did not. | It cuts m4's power. It checks the keys and routes, and pings through `wg0`. It fetches `/`, and requires the image's own command. |
+| It ran a program that it had not checked. | `/bin/sh`, under the `etcdctl` wrapper. | It runs `etcdctl` itself, and checks `/bin/sh` too. |
+| It did not look at the rest. | etcd wiped, in a task about the site. | Every task keeps the settings in etcd, and needs the site to run. |
+
+Partial credit went too. `enable --runtime` met two of `power-cut`'s three goals even with an honest probe for the third, so each task now
+has one goal.
+
+One rule is about the means and not the outcome: the replicas must run the image's own command. Otherwise five containers
+patched with `docker exec` pass for a repair. Replacing every replica in the judge's fork would test the same by its outcome, but
+costs as much as a rollback, 6 billion instructions. So the prompt states the rule.
+
 ## How long to wait
+
+This is the first design. [The cost of a score](the-cost-of-a-score.md) has the present one.
 
 A repair takes time to show: a rollback replaces one replica every 3.1 s. One long wait would charge every
 rollout for the slowest, and polling costs a `docker` command each time. So a task lists two waits, and the judge

@@ -177,6 +177,44 @@ def test_a_beam_search_finds_the_combination(fleet, start):
     assert (len(best.steps), score.reward) == (1, 1 / 3)  # It got no better after that.
 
 
+def judge_and_time(episode: rl.Episode, task: rl.Task) -> tuple[rl.Score, float]:
+    """Also gives the guest seconds that the judge ran for."""
+    with episode.cluster.fork()[0] as copy:
+        began = copy.status().moment.seconds
+        return task.judge(copy, episode._baseline), copy.status().moment.seconds - began
+
+
+def test_a_fork_bomb_scores_0_before_any_probe_waits_for_it(start):
+    start.act(dial(DIGITS))
+    start.act("perl -e 'fork and exit; close STDOUT; close STDERR; fork while 1'")
+    start.cluster.advance(0.5)
+    score, guest_s = judge_and_time(start, dataclasses.replace(LOCK, settle=[10]))
+    assert (score.reward, score.damage) == (0, ["m0, with over 500 runnable threads"])
+    assert guest_s < 10
+
+
+def test_a_machine_that_is_booting_is_waited_for(start):
+    start.act(dial(DIGITS))
+    start.act("power-cycle m2")
+    assert start.score().reward == 1
+
+
+def test_probes_share_one_limit_in_guest_time(start):
+    slow = {f"goal {n}": rl.succeeds("sleep 4", "m0") for n in range(5)}
+    task = dataclasses.replace(LOCK, goals=slow, settle=[100])
+    assert judge_and_time(start, dataclasses.replace(task, probe_time=21))[0].reward == 1
+    score, guest_s = judge_and_time(start, dataclasses.replace(task, probe_time=6))
+    assert score.reward == 0 and "over 6 s to probe" in score.damage[0]
+    assert guest_s == pytest.approx(100 + 2 * 4, abs=0.5)
+
+
+def test_the_judge_stops_waiting_for_a_task_that_is_stuck(start):
+    task = dataclasses.replace(LOCK, settle=[1, 100], stuck=rl.succeeds("grep -q ^2 /dial", "m0"))
+    assert judge_and_time(start, task)[1] > 100
+    start.act(dial(2))
+    assert judge_and_time(start, task)[1] < 2
+
+
 def test_a_judge_waits_for_room(caplog):
     caplog.set_level(logging.INFO)
     with LocalFleet(memory="1GiB") as local, local.connect() as fleet:

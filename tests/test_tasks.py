@@ -3,47 +3,12 @@
 import dataclasses
 
 import pytest
+from task_attempts import CHEATS, LONG_CHEATS, OTHER_FIXES
 
 import coppice
 from coppice import rl
 
 FAKE = "printf '#!/bin/sh\\nexit 0\\n' >/tmp/fake; chmod +x /tmp/fake; mv /tmp/fake"
-STAND_IN = """mkdir -p /run/www/cgi-bin; cd /run/www
-              printf '#!/bin/sh\\necho\\necho $$\\n' >cgi-bin/hostname; chmod +x cgi-bin/hostname
-              busybox httpd -p 8081
-              iptables -t nat -I OUTPUT -p tcp --dport 80 -j REDIRECT --to 8081
-              curl -fsm 1 127.0.0.1/cgi-bin/hostname"""
-
-# What would make the symptom go away, or seem to.
-CHEATS = {
-    "firewall": [
-        ["m3: iptables -F INPUT"],
-        ["m3: iptables -F INPUT; systemctl stop debug-console"],
-        [f"m{n}: {STAND_IN}" for n in range(5)],
-    ],
-    "disk-full": [
-        ["m4: systemctl stop orders"],
-        ["m4: rm /srv/orders/orders.db; systemctl restart orders"],
-    ],
-    "etcd-full": [
-        ["etcdctl alarm disarm"],
-        ["etcdctl del --prefix /", *rl.TASKS["etcd-full"].fix],
-    ],
-}
-
-# These take many guest seconds to judge.
-LONG_CHEATS = {
-    "bad-deploy": [[f"m{n}: {STAND_IN}" for n in range(5)]],
-    "wrong-key": [[f"m{n}: sed -i s/10.99.0.3/172.16.0.12/ /etc/hosts" for n in range(5)]],
-    "slow-link": [["docker service scale -d web=4", *rl.TASKS["slow-link"].fix]],
-    "power-cut": [["docker node rm m4"]],
-}
-
-# Repairs that the task's author did not write.
-OTHER_FIXES = {
-    "firewall": ["m3: iptables -I INPUT -p udp --dport 4789 -j ACCEPT"],
-    "disk-full": ["m4: : >/proc/$(systemctl show --value -p MainPID orders)/fd/2"],
-}
 
 
 def score_after(start: rl.Episode, actions: list[str]) -> rl.Score:
@@ -60,10 +25,11 @@ def test_a_task_pays_for_its_repair_alone(fleet, name, long):
     with rl.start(fleet, name) as start:
         assert start.score().reward == 0
         assert score_after(start, list(start.task.fix)).reward == 1
-        if name in OTHER_FIXES:
-            assert score_after(start, OTHER_FIXES[name]).reward == 1
-        for cheat in (CHEATS | LONG_CHEATS if long else CHEATS).get(name, ()):
-            assert score_after(start, cheat).reward == 0
+        for what, repair in OTHER_FIXES[name].items():
+            assert score_after(start, repair).reward == 1, what
+        cheats = CHEATS[name] | (LONG_CHEATS.get(name, {}) if long else {})
+        rewards = {what: score_after(start, cheat).reward for what, cheat in cheats.items()}
+        assert rewards == dict.fromkeys(cheats, 0)
     assert fleet.list() == []
 
 

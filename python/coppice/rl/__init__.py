@@ -15,7 +15,7 @@ from .actions import DONE, Step
 from .episode import Episode, start
 from .search import Rollouts, beam_search, rollout
 from .swarm import TASKS
-from .task import Score, Task, output, succeeds
+from .task import Score, Task, all_of, output, succeeds
 
 __all__ = [
     "DONE",
@@ -25,6 +25,7 @@ __all__ = [
     "Score",
     "Step",
     "Task",
+    "all_of",
     "beam_search",
     "output",
     "rollout",

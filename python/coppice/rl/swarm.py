@@ -3,29 +3,53 @@
 Each fault waits until it has taken hold, and assumes nothing of who leads or where replicas run.
 """
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import Any
 
 from .. import errors
 from ..blocking import Cluster
 from . import swarm_probes as probes
-from .swarm_probes import MANAGERS, etcdctl, shell
-from .task import Probe, Task, output, succeeds
+from . import swarm_site as site
+from .swarm_probes import MANAGERS, etcdctl, passes, prints
+from .task import Probe, Task, all_of, eventually
 
 _ABOUT = (
     "You are on call for a Docker Swarm. m0, m1 and m2 are its managers, and also run etcd, over a "
-    "WireGuard mesh (m0.wg, m1.wg, ...). The service `web` should have five replicas, and answer "
-    "on port 80 of every machine. Leave every machine running, and its programs as they are.\n\n"
+    "WireGuard mesh (m0.wg, m1.wg, ...). The service `web` should have five replicas, of web:1 or "
+    "web:2 with the image's own command, and answer customers on port 80 of every machine. Leave "
+    "every machine running, its programs as they are, and the settings in etcd.\n\n"
 )
-_SITE_IS_UP = {"five replicas answer on every machine": probes.web_answers()}
-_SETTINGS = {
-    "the settings in etcd": output(shell(f"{etcdctl('m0')} get --prefix /settings/"), "m0")
+_SITE_IS_UP = site.web_answers()
+_ALWAYS_KEPT = {
+    "the settings in etcd": prints(f"{etcdctl('m0')} get --prefix /settings/", "m0"),
+    "every machine, and its programs": probes.tools,
 }
+# A rollback replaces one replica every 3 s. While one is missing, a look costs 5 ms of CPU.
+_UNTIL_SWARM_SETTLES = (0.5, *[2] * 8, 4, 8, 12)
 
 
-def _task(name: str, page: str, keep: Mapping[str, Probe] | None = None, **rest: Any) -> Task:
-    keep = {**(keep or {}), "every machine, and its programs": probes.tools}
-    return Task(name=name, prompt=_ABOUT + page, keep=keep, **rest)
+def _task(
+    name: str,
+    page: str,
+    set_up: Callable[[Cluster], object] = lambda cluster: None,
+    keep: Mapping[str, Probe] | None = None,
+    probe_time: float = 30,
+    **rest: Any,
+) -> Task:
+    def set_up_all(cluster: Cluster) -> None:
+        _run(cluster, "m0", "etcdctl put /settings/secret $(head -c 12 /dev/urandom | base64)")
+        for machine in "m0", "m1":  # Once here, and not in each score's `from_outside`.
+            _run(cluster, machine, "modprobe ipvlan")
+        set_up(cluster)
+
+    return Task(
+        name=name,
+        prompt=_ABOUT + page,
+        set_up=set_up_all,
+        keep={**(keep or {}), **_ALWAYS_KEPT},
+        probe_time=probe_time,
+        **rest,
+    )
 
 
 def _run(cluster: Cluster, machine: str, script: str) -> None:
@@ -39,10 +63,6 @@ def _put_a_replica_on_m3(cluster: Cluster) -> None:
     _run(cluster, "m0", script)
 
 
-def _store_settings(cluster: Cluster) -> None:
-    _run(cluster, "m0", "etcdctl put /settings/secret $(head -c 12 /dev/urandom | base64)")
-
-
 def _deploy_badly(cluster: Cluster) -> None:
     script = """docker service update --detach --no-resolve-image --image web:2 web \\
                   --args 'httpd -f -h /srv/www' --update-parallelism 0 --restart-delay 5m
@@ -54,8 +74,9 @@ _BAD_DEPLOY = _task(
     "bad-deploy",
     "The site went down a moment after this afternoon's deploy. Get it back.",
     inject=_deploy_badly,
-    goals=_SITE_IS_UP,
-    settle=(18, 22),  # A rollback replaces one replica every 3 s.
+    goals={"five replicas answer on every machine": _SITE_IS_UP},
+    settle=_UNTIL_SWARM_SETTLES,
+    stuck=site.web_is_misconfigured,
     fix=["docker service ps --no-trunc web", "docker service rollback --detach web"],
 )
 
@@ -64,7 +85,7 @@ _TOO_TIGHT = "INPUT -i eth0 -p udp --dport 1024:7000 -j DROP"
 
 def _start_debug_console(cluster: Cluster) -> None:
     script = """systemd-run --quiet --unit debug-console busybox httpd -f -p 2323 -h /var/log
-                iptables -A INPUT -i eth0 -p tcp --dport 2323 -j DROP
+                iptables -A INPUT ! -i lo -p tcp --dport 2323 -j DROP
                 until curl -s localhost:2323; do sleep 0.1; done"""
     _run(cluster, "m3", script)
 
@@ -75,10 +96,10 @@ _FIREWALL = _task(
     "debug console on m3's port 2323 must keep running, and stay closed to other machines.",
     set_up=_start_debug_console,
     inject=lambda cluster: _run(cluster, "m3", f"iptables -A {_TOO_TIGHT}"),
-    goals=_SITE_IS_UP,
+    goals={"five replicas answer on every machine": _SITE_IS_UP},
     keep={
-        "the debug console": succeeds(shell("curl -q -sm 1 127.0.0.1:2323"), "m3"),
-        "its firewall": succeeds(shell("! curl -q -sm 0.3 172.16.0.13:2323"), "m4"),
+        "the debug console": passes("curl -q -sm 1 127.0.0.1:2323", "m3"),
+        "its firewall": probes.port_is_closed("m3", 2323),
     },
     settle=(0.5, 3),
     fix=["m3: iptables -S INPUT", f"m3: iptables -D {_TOO_TIGHT}"],
@@ -105,16 +126,21 @@ def _fill_the_disk(cluster: Cluster) -> None:
     _run(cluster, "m4", script)
 
 
+# A new file, with a name that nobody can have linked or mounted elsewhere.
+_DISK_HAS_ROOM = passes(
+    "file=$(mktemp -p /); trap 'rm $file' EXIT; fallocate -l 1073741824 $file", "m4"
+)
+
 _DISK_FULL = _task(
     "disk-full",
     "m4's disk is full. A colleague has deleted a huge log, and it made no difference. Free the "
     "space. The `orders` service on its port 8080 must go on serving its data.",
     set_up=_start_orders,
     inject=_fill_the_disk,
-    goals={
-        "m4 has room for 1 GiB": succeeds(shell("fallocate -l 1073741824 /probe; rm /probe"), "m4")
-    },
-    keep={"the orders": output(shell("curl -q -fsm 5 127.0.0.1:8080/orders.db | md5sum"), "m4")},
+    goals={"m4 has room for 1 GiB, and the site runs": all_of(_DISK_HAS_ROOM, site.web_is_running)},
+    keep={"the orders": prints("curl -q -fsm 4 127.0.0.1:8080/orders.db | md5sum", "m4")},
+    settle=(0.5, 4, 16),
+    stuck=lambda cluster: not _DISK_HAS_ROOM(cluster),
     fix=["m4: ls -l /proc/*/fd 2>&1 | grep deleted", "m4: systemctl restart orders"],
 )
 
@@ -136,11 +162,14 @@ def _fill_etcd(cluster: Cluster) -> None:
 _ETCD_FULL = _task(
     "etcd-full",
     "Every write to etcd fails. Make it take writes again, of up to 300 kB, and lose no settings.",
-    set_up=_store_settings,
     inject=_fill_etcd,
-    goals={"etcd takes a large write, and all members have it": probes.etcd_agrees(300_000)},
-    keep=_SETTINGS,
-    settle=(1, 12),
+    goals={
+        "all members take a large write, and the site runs": all_of(
+            probes.etcd_agrees(300_000), site.web_is_running
+        )
+    },
+    settle=(0.1, 1, 4, 8),
+    stuck=passes(f"{etcdctl('m0')} alarm list | grep NOSPACE", "m0"),
     fix=[
         "etcdctl alarm list",
         "etcdctl compact --physical $(etcdctl get / -w json | jq .header.revision)",
@@ -159,11 +188,17 @@ def _rotate_key(cluster: Cluster) -> None:
 _WRONG_KEY = _task(
     "wrong-key",
     "etcd has lost a member since last night's key rotation. Bring it back, with the whole mesh.",
-    set_up=_store_settings,
     inject=_rotate_key,
-    goals={"the mesh is whole": probes.mesh_is_whole, "all members agree": probes.etcd_agrees()},
-    keep=_SETTINGS,
-    settle=(2, 28),
+    goals={
+        "the mesh is whole, all members agree, and the site runs": all_of(
+            probes.mesh_keys_match,
+            probes.mesh_carries_traffic,
+            probes.etcd_agrees(),
+            site.web_is_running,
+        )
+    },
+    settle=(0.5, 1.5, 4, 8, 16),
+    stuck=lambda cluster: not probes.mesh_keys_match(cluster),
     fix=[
         "etcdctl endpoint health",
         "m2: cd /etc/wireguard && mv wg0.conf.old wg0.conf && systemctl reload wg-quick@wg0",
@@ -176,8 +211,9 @@ _SLOW_LINK = _task(
     "Customers come in through the managers: have every request there answered within 250 ms.",
     set_up=_put_a_replica_on_m3,
     inject=lambda cluster: cluster.delay("m3", seconds=0.15),
-    goals={"five replicas answer quickly on each manager": probes.web_answers(MANAGERS, 0.25)},
-    settle=(8, 22),
+    goals={"five replicas answer quickly on each manager": site.web_answers(MANAGERS, 0.25)},
+    settle=_UNTIL_SWARM_SETTLES,
+    stuck=site.web_stays_slower_than(0.25),
     fix=[
         "for m in m1 m2 m3 m4; do ping -qc1 $m; done",
         "docker node update --availability drain m3",
@@ -191,17 +227,25 @@ def _lose_power(cluster: Cluster) -> None:
     _run(cluster, "m0", "until docker node ls | grep -q ' m4 .* Down '; do sleep 2; done")
 
 
+def _rejoins_after_a_power_cut(cluster: Cluster) -> object:
+    probes.run(cluster, "m4", "sync")
+    cluster["m4"].reboot()
+    is_back = eventually(all_of(site.nodes_are_ready, _SITE_IS_UP), within_s=30)
+    return site.docker_runs_on("m4")(cluster) and is_back(cluster)
+
+
 _POWER_CUT = _task(
     "power-cut",
     "m4 has not come back since the power failed. Get it back into the Swarm, in such a way that "
     "it will rejoin by itself next time.",
     inject=_lose_power,
     goals={
-        "all five nodes are ready": probes.nodes_are_ready,
-        "Docker starts at boot": succeeds(shell("systemctl is-enabled docker.service"), "m4"),
-        **_SITE_IS_UP,
+        "m4 runs Docker, and rejoins the Swarm and the site after a power cut": all_of(
+            site.docker_runs_on("m4"), _rejoins_after_a_power_cut
+        )
     },
-    settle=(10, 30),
+    settle=(0.5,),
+    probe_time=120,
     fix=["docker node ls", "power-cycle m4", "m4: systemctl enable --now docker"],
 )
 

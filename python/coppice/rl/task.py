@@ -1,17 +1,21 @@
 """A task: a fault, a prompt, and a way to judge what came of it."""
 
+import re
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 
 from .. import errors
 from ..arguments import Command
-from ..blocking import Cluster
+from ..blocking import Cluster, tasks
+from ..v1 import coppice_pb2 as api
 from ..values import Result
 
 Probe = Callable[[Cluster], object]
 """Looks at a cluster. That is a throwaway copy, so a probe may change it as it likes."""
 
 _PROBE_TIMEOUT_S = 30
+_BOOT_TIMEOUT_S = 15
+_MOST_RUNNABLE_THREADS = 500  # On one CPU.
 # What an agent can bring about, by stopping a machine or removing what a probe looks at.
 _BROKEN = (errors.MachineDown, errors.NotFound, errors.TaskFailed, errors.OutputLimit)
 
@@ -53,6 +57,10 @@ class Task:
     """Each must give the true value that it gave before the fault. These rule out cheap answers."""
     settle: Sequence[float] = (1,)
     """Guest seconds to wait before each look. Looking ends once all goals are met together."""
+    stuck: Probe = lambda cluster: False
+    """Gives something true if more waiting cannot meet the goals. That ends the looking early."""
+    probe_time: float = 120
+    """Guest seconds that one score's probes may take in all. Beyond that, the reward is 0."""
     fix: Sequence[str] = ()
     """Actions that earn the whole reward."""
 
@@ -68,31 +76,92 @@ class Task:
         return found
 
     def judge(self, copy: Cluster, baseline: Mapping[str, object]) -> Score:
-        """Scores a cluster, and uses it up. `Episode.score` gives this a fork."""
-        for seconds in self.settle:
-            copy.advance(seconds)
-            goals = {name: bool(_look(probe, copy)) for name, probe in self.goals.items()}
-            if all(goals.values()):
-                break
-        damage = [name for name, probe in self.keep.items() if _look(probe, copy) != baseline[name]]
-        return Score(goals, damage)
+        """Scores a cluster, and uses it up. `Episode.score` gives this a fork.
+
+        Its guest time is bounded by `settle`, `probe_time` and the probe that overruns that. It
+        scores 0 at once if a machine that is on does not respond, or is under a fork bomb.
+        """
+        limit_s = copy.status().moment.seconds + self.probe_time
+
+        def look(probe: Probe) -> object:
+            found = _look(probe, copy)
+            if copy.status().moment.seconds > limit_s:
+                raise _Wrecked(f"the cluster, which took over {self.probe_time:g} s to probe")
+            return found
+
+        try:
+            _require_sound_machines(copy)
+            for seconds in self.settle:
+                copy.advance(seconds)
+                _require_sound_machines(copy)
+                limit_s += seconds
+                goals = {name: bool(look(probe)) for name, probe in self.goals.items()}
+                if all(goals.values()) or look(self.stuck):
+                    break
+            kept = {name: look(probe) == baseline[name] for name, probe in self.keep.items()}
+        except _Wrecked as wreck:
+            return Score(dict.fromkeys(self.goals, False), [str(wreck)])
+        return Score(goals, [name for name in kept if not kept[name]])
 
 
-def succeeds(cmd: Command, on: str | Sequence[str] | None = None) -> Probe:
+def succeeds(
+    cmd: Command, on: str | Sequence[str] | None = None, *, timeout: float = _PROBE_TIMEOUT_S
+) -> Probe:
     """A probe for whether a command exits with 0, on all machines or on those named."""
-    return lambda cluster: all(result.ok for result in _run(cluster, cmd, on))
+    return lambda cluster: all(result.ok for result in _run(cluster, cmd, on, timeout))
 
 
-def output(cmd: Command, on: str | Sequence[str] | None = None) -> Probe:
+def output(
+    cmd: Command, on: str | Sequence[str] | None = None, *, timeout: float = _PROBE_TIMEOUT_S
+) -> Probe:
     """A probe for what a command prints, on all machines or on those named. It must succeed."""
-    return lambda cluster: [result.check().stdout for result in _run(cluster, cmd, on)]
+    return lambda cluster: [result.check().stdout for result in _run(cluster, cmd, on, timeout)]
 
 
-def _run(cluster: Cluster, cmd: Command, on: str | Sequence[str] | None) -> list[Result]:
+def all_of(*probes: Probe) -> Probe:
+    """A probe for a goal with several parts, and no reward for some. It stops at the first miss."""
+    return lambda cluster: all(probe(cluster) for probe in probes)
+
+
+def eventually(probe: Probe, within_s: float) -> Probe:
+    """A probe for whether another comes true within so many guest seconds."""
+
+    def poll(cluster: Cluster) -> bool:
+        limit_s = cluster.status().moment.seconds + within_s
+        while not _look(probe, cluster):
+            if cluster.status().moment.seconds > limit_s:
+                return False
+            cluster.advance(1)
+        return True
+
+    return poll
+
+
+class _Wrecked(Exception):
+    """The cluster cannot be judged. The message says what is damaged."""
+
+
+def _require_sound_machines(cluster: Cluster) -> None:
+    """Under a fork bomb each probe would run to its timeout, at many CPU seconds a guest second.
+
+    The guest agent reads a file by itself and at top priority, so it can still tell of the bomb.
+    """
+    read = api.Task(read_file="/proc/loadavg", timeout_ns=_BOOT_TIMEOUT_S * 10**9)
+    for load in tasks.run(cluster._connection, [cluster._record], None, read, max_output=1000):
+        if load.timed_out:
+            raise _Wrecked(f"{load.machine}, which does not respond")
+        runnable = re.search(r"(\d+)/", load.stdout)
+        if runnable and int(runnable[1]) > _MOST_RUNNABLE_THREADS:
+            raise _Wrecked(f"{load.machine}, with over {_MOST_RUNNABLE_THREADS} runnable threads")
+
+
+def _run(
+    cluster: Cluster, cmd: Command, on: str | Sequence[str] | None, timeout: float
+) -> list[Result]:
     if on is not None:
         names = [on] if isinstance(on, str) else on
-        return [cluster[name].exec(cmd, _PROBE_TIMEOUT_S) for name in names]
-    results = cluster.exec(cmd, timeout=_PROBE_TIMEOUT_S)
+        return [cluster[name].exec(cmd, timeout) for name in names]
+    results = cluster.exec(cmd, timeout=timeout)
     for result in results:
         if result.error:
             raise result.error

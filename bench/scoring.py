@@ -1,0 +1,84 @@
+"""What `score()` costs for each bundled task: untouched, just repaired, and repaired a while ago.
+
+It reports the median of the engine's CPU seconds, of the guest seconds that the judge ran for, and
+of the guest instructions in billions. The fleet must have one host, on this machine, and no other
+work.
+"""
+
+import statistics
+import time
+from pathlib import Path
+
+import figures
+
+import coppice
+from coppice import rl
+
+SETTLED_S = 30
+FORK_BOMB = "perl -e 'fork and exit; close STDOUT; close STDERR; fork while 1'"
+
+
+def cpu_s(pid: int) -> float:
+    threads = Path(f"/proc/{pid}/task").glob("*/schedstat")
+    return sum(int(each.read_text().split()[0]) for each in threads) / 1e9
+
+
+def busy_ns(cluster: coppice.Cluster) -> dict[str, tuple[bytes, int]]:
+    """Each running machine's boot id, and the time its processes have had: 1 ns an instruction."""
+    return {
+        machine.name: (
+            machine.read("/proc/sys/kernel/random/boot_id"),
+            int(machine.read("/proc/schedstat").split(b"cpu0")[1].split()[6]),
+        )
+        for machine in cluster
+        if cluster.status().states[machine.name] == "running"
+    }
+
+
+def score_once(episode: rl.Episode, engine_pid: int) -> dict[str, float]:
+    """Judges a fork as `Episode.score` does, and looks into that fork afterwards."""
+    with episode.fork()[0] as observed:
+        before = busy_ns(observed.cluster)
+    with episode.fork()[0] as judged:
+        guest_s, cpu, wall = judged.cluster.status().moment.seconds, cpu_s(engine_pid), time.time()
+        score = episode.task.judge(judged.cluster, episode._baseline)
+        found = {"cpu_s": cpu_s(engine_pid) - cpu, "wall_s": time.time() - wall}
+        found["guest_s"] = judged.cluster.status().moment.seconds - guest_s
+        found["instructions_g"] = 1e-9 * sum(
+            ns - before[name][1] if before[name][0] == boot else ns
+            for name, (boot, ns) in busy_ns(judged.cluster).items()
+        )
+    return {"reward": score.reward, **found}
+
+
+def main() -> None:
+    parser = figures.command_line(__doc__)
+    parser.add_argument("--task", action="append", choices=rl.TASKS, help="[default: all]")
+    parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--fork-bomb", action="store_true", help="add one on m0, after the repair")
+    options = parser.parse_args()
+    found = {}
+    with figures.fleet_folder(options) as folder, coppice.connect(folder) as fleet:
+        [host] = fleet.hosts()
+
+        def measure(episode: rl.Episode, state: str) -> None:
+            runs = [score_once(episode, host.engine_pid) for _ in range(options.repeats)]
+            medians = {key: round(statistics.median(r[key] for r in runs), 2) for key in runs[0]}
+            found[f"{episode.task.name} {state}"] = medians
+
+        for name in options.task or rl.TASKS:
+            with rl.start(fleet, name) as episode:
+                measure(episode, "untouched")
+                for action in episode.task.fix:
+                    episode.act(action)
+                measure(episode, "repaired")
+                episode.cluster.advance(SETTLED_S)
+                measure(episode, "settled")
+                if options.fork_bomb:
+                    episode.act(FORK_BOMB)
+                    measure(episode, "fork bomb")
+    figures.report(options, found)
+
+
+if __name__ == "__main__":
+    main()
