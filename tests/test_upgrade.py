@@ -15,7 +15,9 @@ from outages import connect_to, kill, log_of
 from waiting import eventually
 
 import coppice
+from coppice import errors
 from coppice.local import PROGRAM, LocalFleet
+from coppice.v1 import coppice_pb2 as api
 
 OLD, NEW = earlier_release.PROGRAM, PROGRAM
 
@@ -34,7 +36,7 @@ def local(request) -> Iterator[LocalFleet]:
         yield local
 
 
-three_hosts = pytest.mark.parametrize("local", [3], indirect=True)
+three_hosts = pytest.mark.parametrize("local", [3], indirect=True, scope="function")
 
 
 def restart(local: LocalFleet, program: Path, *hosts: str) -> None:
@@ -226,6 +228,12 @@ def test_hosts_that_are_rolled_back_lose_nothing(local):
         restart(local, NEW, "h1")
         assert group.digests() == digests
         assert {result.stdout for result in group.exec("cat /run/note", "m0")} == {"root\n"}
+
+
+def test_a_guest_cannot_pass_its_failure_off_as_an_old_host():
+    words = "cluster abc cannot be recovered: its history was recorded by machine version 3001"
+    for reason, kind in ("DATA_LOSS", coppice.Unavailable), ("TASK_FAILED", coppice.TaskFailed):
+        assert type(errors.from_message(api.Error(reason=reason, message=words))) is kind
 
 
 def test_the_pins_of_version_2_are_what_that_commit_gives():

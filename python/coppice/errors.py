@@ -117,7 +117,9 @@ def _from_old_host(message: str) -> Error:
 
 
 def from_message(error: api.Error) -> Error:
-    if _HOST_IS_TOO_OLD.match(error.message):
+    # A guest can choose the text of errors of other reasons.
+    is_hosts = error.reason in (api.Error.DATA_LOSS, api.Error.INVALID_REQUEST)
+    if is_hosts and _HOST_IS_TOO_OLD.match(error.message):
         return _from_old_host(error.message)
     return _BY_REASON.get(error.reason, Error)(error.message)
 

@@ -40,7 +40,7 @@ std::optional<v1::Error> AnswerOf(const grpc::ClientContext& context) {
 absl::Status FromCall(const grpc::Status& call, const std::optional<v1::Error>& answer) {
   absl::Status status(static_cast<absl::StatusCode>(call.error_code()), call.error_message());
   if (!answer) return status;
-  if (const absl::Status truth = CheckNotFromOldHost(answer->message()); !truth.ok()) {
+  if (const absl::Status truth = CheckNotFromOldHost(*answer); !truth.ok()) {
     return WithReason(truth, absl::IsUnavailable(truth) ? v1::Error::FLEET_UNAVAILABLE
                                                         : v1::Error::INVALID_REQUEST);
   }
