@@ -1,5 +1,5 @@
 coppice_library(base
-  SOURCES file.cc open_file.cc run_program.cc size.cc thread_role.cc invariant.cc
+  SOURCES file.cc open_file.cc run_program.cc size.cc thread_role.cc invariant.cc watchdog.cc
   DEPS absl::status absl::statusor absl::strings absl::function_ref absl::flat_hash_map fmt::fmt
        Threads::Threads)
 if(COPPICE_TEST_HOOKS)
@@ -13,3 +13,5 @@ if(NOT COPPICE_SANITIZE)
   target_link_libraries(heap PUBLIC -Wl,--push-state,--no-as-needed ${JEMALLOC_LINK_LIBRARIES}
                         -Wl,--pop-state)
 endif()
+
+coppice_test(watchdog_test SOURCES watchdog_test.cc DEPS base SANITIZED)

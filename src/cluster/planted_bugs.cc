@@ -1,5 +1,7 @@
 #include "cluster/planted_bugs.h"
 
+#include <thread>
+
 #include "base/fault_point.h"
 #include "machine/machine.h"
 
@@ -36,7 +38,12 @@ void CommitPlantedBugs(Cut& cut) {
 
 void CrashIfPlantedAndAsked(const Cluster& cluster, int member) {
   static const bool is_planted = BugPlanted("fragile-console");
-  if (!is_planted || cluster.console(member).find("crash the engine") == std::string::npos) return;
+  if (!is_planted) return;
+  const auto asked = [&](std::string_view words) {
+    return cluster.console(member).find(words) != std::string::npos;
+  };
+  while (asked("hang the engine")) std::this_thread::yield();
+  if (!asked("crash the engine")) return;
   *const_cast<volatile char*>("read-only") = 0;
 }
 

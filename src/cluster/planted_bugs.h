@@ -12,7 +12,8 @@ namespace coppice {
 void CommitPlantedBugs(Cut& cut);
 
 // Stands for a bug in the emulator that a guest can reach. If "fragile-console" is planted, and the
-// member has written "crash the engine" to its console, this writes to memory that is read-only.
+// member has written "crash the engine" to its console, this writes to memory that is read-only. If
+// it has written "hang the engine", this never returns.
 void CrashIfPlantedAndAsked(const Cluster& cluster, int member);
 
 }  // namespace coppice

@@ -98,11 +98,24 @@ void NameCulpritsOfCrashes() {
   }
 }
 
+void ExitHung(const Hang& hang) {
+  std::array<char, 160> line;
+  const auto said =
+      fmt::format_to_n(line.data(), line.size(), "its thread \"{}\" has hung\n", hang.thread_name);
+  std::ignore = ::write(STDERR_FILENO, line.data(), said.out - line.data());
+  if (hang.tag != 0) Accuse(hang.tag);
+  std::_Exit(kHungExitCode);
+}
+
 Suspect::Suspect(uint64_t cluster) {
   thread_local const SpareStack stack;
   suspect.store(cluster, std::memory_order_relaxed);
+  TagThisThread(cluster);
 }
 
-Suspect::~Suspect() { suspect.store(0, std::memory_order_relaxed); }
+Suspect::~Suspect() {
+  suspect.store(0, std::memory_order_relaxed);
+  TagThisThread(0);
+}
 
 }  // namespace coppice

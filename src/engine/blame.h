@@ -2,6 +2,8 @@
 
 #include <cstdint>
 
+#include "base/watchdog.h"
+
 namespace coppice {
 
 // From now on, a thread that crashes this process first says on standard error which cluster it
@@ -9,7 +11,11 @@ namespace coppice {
 // memory or threads, since no cluster is to blame for those.
 void NameCulpritsOfCrashes();
 
-// While one exists, a crash of the calling thread is blamed on this cluster.
+// Ends the process, and names the cluster that the thread was running, as a crash would. It takes
+// no lock and allocates nothing.
+[[noreturn]] void ExitHung(const Hang& hang);
+
+// While one exists, a crash or a hang of the calling thread is blamed on this cluster.
 class Suspect {
  public:
   explicit Suspect(uint64_t cluster);

@@ -1,5 +1,6 @@
 #include "engine/blob_client.h"
 
+#include "base/watchdog.h"
 #include "engine/scheduler.h"
 #include "engine/wire.h"
 
@@ -69,6 +70,7 @@ std::unique_ptr<Channel> BlobClient::Lines::Take() {
 }
 
 absl::StatusOr<engine::BlobAnswer> BlobClient::Lines::Call(const engine::BlobCall& call) {
+  const OutsideWait for_the_daemon;
   std::unique_ptr<Channel> channel = Take();
   channel->SendAndWait(call);
   if (call.eager()) channel->Expect();

@@ -13,11 +13,16 @@
 #include "base/file.h"
 #include "base/invariant.h"
 #include "base/thread_role.h"
+#include "base/watchdog.h"
 #include "engine/complaints.h"
 #include "engine/wire.h"
 
 namespace coppice {
 namespace {
+
+// A dying engine is waited for, so that the next one finds its memory free. But a process that is
+// stuck in the kernel, or that a debugger holds, may never be gone.
+constexpr std::chrono::seconds kLongestDeath{5};
 
 struct SocketPair {
   FileDescriptor ours;
@@ -146,6 +151,12 @@ absl::StatusOr<engine::Reply> EngineProcess::Call(engine::Request request) {
   return reply->get_future().get();
 }
 
+void EngineProcess::Kill(std::string why) {
+  Lock lock(mutex_);
+  killed_because_ = std::move(why);
+  channel_.Shutdown();
+}
+
 void EngineProcess::Attend(const FileDescriptor& complaints) {
   uint64_t culprit = 0;
   std::jthread hearing([&] { culprit = HearComplaints(complaints, options_.on_complaint); });
@@ -154,14 +165,16 @@ void EngineProcess::Attend(const FileDescriptor& complaints) {
   while (heard.ok()) heard = ReceiveReport();
 
   absl::Status ended = Reap();
+  ::shutdown(complaints.get(), SHUT_RD);
   hearing.join();
-  if (absl::IsDataLoss(heard)) {
-    ended = absl::UnavailableError("the engine was killed, since " + std::string(heard.message()));
-  }
   std::map<uint64_t, Open> unanswered;
   bool asked = false;
   {
     Lock lock(mutex_);
+    if (absl::IsDataLoss(heard)) killed_because_ = std::string(heard.message());
+    if (!killed_because_.empty()) {
+      ended = absl::UnavailableError("the engine was killed, since " + killed_because_);
+    }
     ended_ = ended;
     unanswered.swap(open_);
     asked = closing_;
@@ -194,8 +207,21 @@ absl::Status EngineProcess::ReceiveReport() {
 
 absl::Status EngineProcess::Reap() {
   ::kill(pid_, SIGKILL);
-  int status = 0;
-  while (::waitpid(pid_, &status, 0) < 0 && errno == EINTR) continue;
+  std::packaged_task wait([pid = pid_] {
+    int status = 0;
+    while (::waitpid(pid, &status, 0) < 0 && errno == EINTR) continue;
+    return status;
+  });
+  std::future<int> death = wait.get_future();
+  std::thread(std::move(wait)).detach();
+  if (death.wait_for(kLongestDeath) != std::future_status::ready) {
+    return absl::UnavailableError("the engine stopped, and its process has yet to end");
+  }
+  const int status = death.get();
+  if (WIFEXITED(status) && WEXITSTATUS(status) == kHungExitCode) {
+    return absl::UnavailableError(
+        fmt::format("a thread of the engine hung for {} s", kHungAfter.count()));
+  }
   return absl::UnavailableError(
       WIFSIGNALED(status)
           ? fmt::format("the engine was ended by SIG{}", ::sigabbrev_np(WTERMSIG(status)))

@@ -51,6 +51,9 @@ class EngineProcess {
   // Waits for the reply, so it is not for use in a callback.
   absl::StatusOr<engine::Reply> Call(engine::Request request);
 
+  // For an engine that has stopped answering. It ends as if it had crashed, for the reason given.
+  void Kill(std::string why);
+
   int pid() const { return pid_; }
 
  private:
@@ -73,6 +76,7 @@ class EngineProcess {
   uint64_t last_id_ ABSL_GUARDED_BY(mutex_) = 0;
   std::map<uint64_t, Open> open_ ABSL_GUARDED_BY(mutex_);
   bool closing_ ABSL_GUARDED_BY(mutex_) = false;
+  std::string killed_because_ ABSL_GUARDED_BY(mutex_);
   absl::Status ended_ ABSL_GUARDED_BY(mutex_);
 
   std::jthread receiver_;

@@ -45,6 +45,7 @@ int UsableCpus() {
   const Engine::Options options = {.budget_bytes = budget_bytes,
                                    .threads = threads > 0 ? threads : UsableCpus(),
                                    .code_cache = code_cache.get()};
+  const Watchdog watchdog(ExitHung);
   (new Engine(options, channel, store, std::move(resident)))->Serve();
   std::_Exit(EXIT_SUCCESS);
 }

@@ -5,6 +5,7 @@
 #include <cinttypes>
 
 #include "base/thread_role.h"
+#include "base/watchdog.h"
 #include "engine/wall_clock.h"
 
 namespace coppice {
@@ -55,7 +56,9 @@ void Meter::Measure() {
 
 void Meter::KeepMeasuring(const std::stop_token& stop) {
   TakeRole(ThreadRole::kPrompt);
+  WatchThisThread("meter", SignOfLife::kCpuTime);
   while (!stop.stop_requested()) {
+    Heartbeat();
     budget_.AwaitSpending(WallClock::now() + milliseconds(budget_.excess_bytes() > 0 ? 5 : 50));
     Measure();
     const Budget::Usage usage = budget_.usage();

@@ -2,6 +2,7 @@
 
 #include "base/fault_point.h"
 #include "base/thread_role.h"
+#include "base/watchdog.h"
 
 namespace coppice {
 namespace {
@@ -40,9 +41,11 @@ Reclaimer::Reclaimer(Pager& pager, Budget& budget, Meter& meter, Roster<Tenant>&
 
 void Reclaimer::Watch(const std::stop_token& stop) {
   TakeRole(ThreadRole::kBackground);
+  WatchThisThread("reclaimer", SignOfLife::kCpuTime);
   const int64_t step_bytes = budget_.limit_bytes() / 64;
   WallTime ticked = WallClock::now();
   while (!stop.stop_requested()) {
+    Heartbeat();
     const WallTime began = WallClock::now();
     if (ticked + kTick <= began || budget_.excess_bytes() > 0) ReadAccounts();
     for (; ticked + kTick <= began; ticked += kTick) pager_.Tick();

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/thread_role.h"
+#include "base/watchdog.h"
 
 namespace coppice {
 namespace {
@@ -102,6 +103,7 @@ void Scheduler::Publish() {
 
 void Scheduler::Work(Worker& worker) {
   TakeRole(ThreadRole::kGuests);
+  WatchThisThread("guests", SignOfLife::kHeartbeats);
   bool idle = true;
   std::shared_ptr<Task> task;
   std::optional<Wakeup> again;
@@ -116,7 +118,7 @@ void Scheduler::Work(Worker& worker) {
         if (again) Add(last, *again);
       }
       if (idle) {
-        while (!worker.has_slot && !stopping_) lock.Wait(worker.called);
+        while (!worker.has_slot && !stopping_) WaitIdle(lock, worker.called);
         --called_;
       }
       if (stopping_) return;
@@ -140,22 +142,22 @@ void Scheduler::Work(Worker& worker) {
     current_turn = &turn;
     again = task->Run(turn);
     current_turn = nullptr;
+    Heartbeat();
     spent = WallClock::now() - turn.began_;
   }
 }
 
 void Scheduler::RingAlarms() {
   TakeRole(ThreadRole::kPrompt);
+  WatchThisThread("alarms", SignOfLife::kHeartbeats);
   while (true) {
     std::vector<std::shared_ptr<Task>> woken;  // If this ends one, that is outside the lock.
     Lock lock(mutex_);
     if (stopping_) return;
     const WallTime now = WallClock::now();
-    if (alarms_.empty()) {
-      lock.Wait(alarms_changed_);
-    } else if (const WallTime next = alarms_.begin()->first; next > now) {
-      lock.WaitUntil(alarms_changed_, next);
-    }
+    Heartbeat();
+    const WallTime next = alarms_.empty() ? WallTime::max() : alarms_.begin()->first;
+    if (next > now) WaitIdle(lock, alarms_changed_, next);
     while (!alarms_.empty() && alarms_.begin()->first <= now) {
       const auto alarm = alarms_.extract(alarms_.begin());
       const std::shared_ptr<Task>& task = woken.emplace_back(alarm.mapped().lock());

@@ -15,6 +15,9 @@ inline constexpr int kBlobSockets = 16;
 // What an engine that crashes may say last on its standard error, followed by a cluster's id.
 inline constexpr std::string_view kAccusation = "this crash came from its cluster number ";
 
+// The exit code of an engine that has found one of its threads hung.
+inline constexpr int kHungExitCode = 70;
+
 inline engine::Error ToWire(const absl::Status& status) {
   engine::Error error;
   error.set_code(status.raw_code());

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/watchdog.h"
+
 namespace coppice {
 
 WorkQueue::~WorkQueue() {
@@ -28,11 +30,12 @@ void WorkQueue::Drain() {
 
 void WorkQueue::Work() {
   TakeRole(role_);
+  WatchThisThread("jobs", SignOfLife::kCpuTime);
   while (true) {
     absl::AnyInvocable<void()> job;
     {
       Lock lock(mutex_);
-      while (jobs_.empty() && !stopping_) lock.Wait(posted_);
+      while (jobs_.empty() && !stopping_) WaitIdle(lock, posted_);
       if (jobs_.empty()) return;
       job = std::move(jobs_.front());
       jobs_.pop_front();

@@ -5,7 +5,7 @@ pkg_check_modules(PROMETHEUS REQUIRED IMPORTED_TARGET prometheus-cpp-core)
 
 coppice_library(host
   SOURCES
-    host.cc restart.cc run.cc
+    host.cc loop_watchdog.cc restart.cc run.cc
     api/activity.cc api/api.cc api/create.cc api/drain.cc api/event_log.cc api/exec.cc api/fleet.cc
     api/fork.cc api/inspect.cc api/lifecycle.cc api/pending_group.cc api/scatter.cc api/streams.cc
     api/tasks.cc api/upload.cc api/views.cc

@@ -4,6 +4,7 @@
 
 #include "base/fault_point.h"
 #include "base/file.h"
+#include "base/watchdog.h"
 #include "host/api/tasks.h"
 #include "host/fleet/stranded.h"
 #include "host/storage/holders.h"
@@ -42,6 +43,10 @@ absl::Status Host::Start() {
   std::filesystem::remove_all(uploads, ignored);
   RETURN_IF_ERROR(StartEngine());
 
+  // Also while the host stops, which a hung engine would put off for ever.
+  Spawn([this] {
+    for (;; Sleep(kLookForHangsEvery)) engine->KillIfHung();
+  });
   Keep("recovery", 250ms, [this] {
     residents.RecoverTheRest();
     return absl::OkStatus();

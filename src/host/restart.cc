@@ -1,7 +1,6 @@
 #include "host/restart.h"
 
 #include <absl/strings/str_split.h>
-#include <spdlog/spdlog.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -29,7 +28,6 @@ void Restart(pid_t engine) {
   for (char** variable = environ; *variable != nullptr; ++variable) variables.push_back(*variable);
   variables.push_back(nullptr);
 
-  spdlog::default_logger()->flush();
   close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);
   // By its name if it still has one, which is then what `ps` shows.
   execve(std::filesystem::read_symlink("/proc/self/exe").c_str(), argv.data(), variables.data());

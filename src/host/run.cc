@@ -8,6 +8,7 @@
 #include "base/file.h"
 #include "base/units.h"
 #include "host/api/api.h"
+#include "host/loop_watchdog.h"
 #include "host/operations/site.h"
 #include "host/restart.h"
 #include "machine/version.h"
@@ -28,6 +29,7 @@ struct Daemon {
   std::unique_ptr<tree::Journal> journal;
   std::unique_ptr<Peers> peers;
   std::unique_ptr<Host> host;  // Null until the journal has loaded the tree.
+  LoopWatchdog watchdog;
   bool stopping = false;
 };
 
@@ -99,6 +101,7 @@ absl::StatusOr<std::unique_ptr<tree::Journal>> OpenJournal(const HostOptions& op
       if (host != nullptr) host->events.AddGap(revision);
     });
   };
+  journal.is_stuck = [&daemon] { return daemon.watchdog.loop_is_stuck(); };
   journal.on_deposed = [&daemon] { Post([&daemon] { Spawn([&daemon] { OnDeposed(daemon); }); }); };
   absl::StatusOr<std::unique_ptr<tree::Journal>> opened = tree::Journal::Open(journal);
   if (absl::IsUnavailable(opened.status())) {
@@ -144,6 +147,7 @@ absl::Status RunHost(const HostOptions& options) {
   RETURN_IF_ERROR(OnLoop([&] {
     daemon.host = std::make_unique<Host>(options, *daemon.journal, *daemon.peers, std::move(store));
     RETURN_IF_ERROR(daemon.host->Start());
+    daemon.watchdog.Start([] { return daemon.host->engine->pid(); });
     api::Serve(*daemon.host, daemon.server);
     if (daemon.web != nullptr) ServePages(*daemon.host, *daemon.web);
     return absl::OkStatus();

@@ -7,6 +7,7 @@
 
 #include "base/fault_point.h"
 #include "base/invariant.h"
+#include "base/watchdog.h"
 #include "pages/merkle.h"
 #include "pages/pager.h"
 
@@ -265,6 +266,7 @@ absl::Status Pager::Merge(const StateFiles& files, int threads) try {
   std::vector<std::jthread> workers;
   while (workers.size() < std::min<size_t>(threads, parts.size())) {
     workers.emplace_back([&, own = &mergers.emplace_back(*this)] {
+      WatchThisThread("merging", SignOfLife::kCpuTime);
       try {
         for (size_t i = next++; i < parts.size(); i = next++) own->Merge(parts[i].get());
       } catch (const PageUnavailable&) {

@@ -5,6 +5,7 @@
 
 #include <thread>
 
+#include "base/watchdog.h"
 #include "pages/pager.h"
 
 namespace coppice {
@@ -108,8 +109,12 @@ bool Pager::FetchInBatches(std::span<const HeldNode> nodes, const Warming& how) 
     }
   };
   std::vector<std::jthread> others;
-  while (others.size() + 1 < std::min(how.threads, nodes.size() / kBatch))
-    others.emplace_back(work);
+  while (others.size() + 1 < std::min(how.threads, nodes.size() / kBatch)) {
+    others.emplace_back([&work] {
+      WatchThisThread("warming", SignOfLife::kCpuTime);
+      work();
+    });
+  }
   work();
   others.clear();
   return !given_up;

@@ -51,7 +51,7 @@ struct Journal::Parts {
     started = true;
     writer.emplace(etcd, *mirror, *logs, registration->host(), options.patience,
                    options.on_deposed);
-    registration->Keep([this] { writer->Depose(); });
+    registration->Keep(options.is_stuck, [this] { writer->Depose(); });
     collector.emplace(*mirror, *writer, options.remember_requests);
     collecting = Periodically(options.collect_every, [this] {
       if (IsJanitor()) collector->Collect().IgnoreError();  // The next round tries again.

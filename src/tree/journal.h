@@ -40,6 +40,9 @@ struct JournalOptions {
   // A revision that this host has seen. An etcd that is behind it has lost acknowledged writes.
   int64_t witnessed_revision = 0;
 
+  // While it returns true the lease is not renewed, so that other hosts take over. Any thread.
+  std::function<bool()> is_stuck = [] { return false; };
+
   // These run on the journal's threads, and may read the journal but not write to it.
   // Some host changed nodes. A transaction's changes all come in one call.
   std::function<void(std::vector<NodeChange> changes)> on_change;

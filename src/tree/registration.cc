@@ -37,14 +37,16 @@ Registration::~Registration() {
   if (lease_ != 0) etcd_.RevokeLease(lease_).IgnoreError();  // It lapses anyway.
 }
 
-void Registration::Keep(std::function<void()> on_deposed) {
+void Registration::Keep(std::function<bool()> is_stuck, std::function<void()> on_deposed) {
   const auto pause = std::chrono::milliseconds(duration_) / 5;
-  thread_ = Periodically(pause, [this, on_deposed = std::move(on_deposed)] {
-    // A member that has failed is passed over at once, while the lease still holds.
-    absl::StatusOr<bool> ours = Renew();
-    for (int retries = 2; !ours.ok() && retries > 0; --retries) ours = Renew();
-    if (!ours.value_or(true) && !BugPlanted("journal.no_fence")) on_deposed();
-  });
+  thread_ = Periodically(
+      pause, [this, is_stuck = std::move(is_stuck), on_deposed = std::move(on_deposed)] {
+        if (is_stuck()) return;
+        // A member that has failed is passed over at once, while the lease still holds.
+        absl::StatusOr<bool> ours = Renew();
+        for (int retries = 2; !ours.ok() && retries > 0; --retries) ours = Renew();
+        if (!ours.value_or(true) && !BugPlanted("journal.no_fence")) on_deposed();
+      });
 }
 
 // Returns whether the name is still ours.

@@ -25,8 +25,9 @@ class Registration {
   // The fence's value after this epoch's `count`th transaction.
   static std::string Fence(uint64_t epoch, uint64_t count);
 
-  // Renews the lease from now on. `on_deposed` is called whenever it finds the name taken.
-  void Keep(std::function<void()> on_deposed);
+  // Renews the lease from now on, except while `is_stuck`. `on_deposed` is called whenever it finds
+  // the name taken.
+  void Keep(std::function<bool()> is_stuck, std::function<void()> on_deposed);
 
  private:
   Registration(Etcd& etcd, Host host, std::chrono::seconds duration)

@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
+#include "base/watchdog.h"
 #include "host/loop/errors.h"
 
 namespace coppice {
@@ -33,6 +34,8 @@ absl::StatusOr<engine::Reply> EngineLink::Call(
   const std::shared_ptr<EngineLink> self = shared_from_this();
   std::optional<absl::StatusOr<engine::Reply>> result;
   Condition replied;
+  const int recounts = request.has_recount() ? 1 : 0;
+  open_recounts_ += recounts;
   SendDrops();
   process_->Call(std::move(request), [&](absl::StatusOr<engine::Reply> reply) {
     Post([&, reply = std::move(reply)]() mutable {
@@ -42,12 +45,28 @@ absl::StatusOr<engine::Reply> EngineLink::Call(
     });
   });
   replied.Await([&] { return result.has_value(); });
+  open_recounts_ -= recounts;
   return *std::move(result);
 }
 
 void EngineLink::Tell(engine::Request request) {
   SendDrops();
   process_->Call(std::move(request), nullptr);
+}
+
+void EngineLink::KillIfHung() {
+  if (open_recounts_ > 0) return;  // The engine reads no request during one.
+  if (!looks_unanswered_) {
+    looks_unanswered_ = 0;
+    Spawn([self = shared_from_this()] {
+      engine::Request question;
+      question.mutable_read_status();
+      self->Call(std::move(question)).IgnoreError();
+      self->looks_unanswered_.reset();
+    });
+  } else if (++*looks_unanswered_ == kLooksUntilHung) {
+    process_->Kill(fmt::format("it had not answered for {} s", kHungAfter.count()));
+  }
 }
 
 void EngineLink::Listen(uint64_t cluster, std::string node,

@@ -26,6 +26,10 @@ class EngineLink : public std::enable_shared_from_this<EngineLink> {
       engine::Request request, const std::function<void(const engine::Reply&)>& on_reply = {});
   void Tell(engine::Request request);
 
+  // Call it every kLookForHangsEvery. It kills an engine that has left a question unanswered for
+  // kHungAfter. The engine watches its own threads, but not the one that reads requests.
+  void KillIfHung();
+
   // A name for a cluster or a cut.
   uint64_t NewId() { return ++last_id_; }
   // Until the cluster is dropped. `on_lost` is called if the engine ends. `node` is the node of the
@@ -57,6 +61,8 @@ class EngineLink : public std::enable_shared_from_this<EngineLink> {
   uint64_t last_id_ = 0;
   std::unordered_map<uint64_t, Listener> listeners_;
   engine::Request drops_;
+  std::optional<int> looks_unanswered_;  // Since KillIfHung asked.
+  int open_recounts_ = 0;
 };
 
 // A cut that an engine keeps for as long as this exists.

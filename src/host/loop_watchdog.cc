@@ -1,0 +1,41 @@
+#include "host/loop_watchdog.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/file.h"
+#include "host/loop/loop.h"
+#include "host/restart.h"
+
+namespace coppice {
+namespace {
+
+constexpr std::chrono::milliseconds kTimeToLog{200};
+
+bool WaitsForDisk(pid_t thread) {
+  const std::string stat = ReadFile(fmt::format("/proc/self/task/{}/stat", thread)).value_or("");
+  return stat.find(") D ") != std::string::npos;
+}
+
+}  // namespace
+
+void LoopWatchdog::Start(std::function<pid_t()> engine_pid) {
+  WatchThisThread("loop", SignOfLife::kHeartbeats);
+  Spawn([this, engine_pid = std::move(engine_pid)] {
+    for (;; Sleep(kLookForHangsEvery)) {
+      engine_pid_ = engine_pid();
+      Heartbeat();
+    }
+  });
+}
+
+void LoopWatchdog::OnHang(const Hang& hang) const {
+  if (WaitsForDisk(hang.thread_id)) return;
+  // The loop may be stuck in the log, with its lock held.
+  std::thread([] {
+    spdlog::critical("the daemon's loop has been stuck for {} s. Restarting", kHungAfter.count());
+  }).detach();
+  std::this_thread::sleep_for(kTimeToLog);
+  Restart(engine_pid_);
+}
+
+}  // namespace coppice
