@@ -12,6 +12,7 @@ Any thread may use any of these objects. coppice.aio has the same ones for async
 from . import aio
 from .blocking import Best, Cluster, Fleet, Forward, Group, Machine, Process, connect
 from .errors import (
+    AgentDown,
     BadEnvironment,
     BudgetExceeded,
     DataLoss,
@@ -48,6 +49,7 @@ from .values import (
 
 __all__ = [
     "Activity",
+    "AgentDown",
     "BadEnvironment",
     "Best",
     "BudgetExceeded",

@@ -48,6 +48,10 @@ class MachineDown(Error):
     """The machine panicked, powered off or rebooted."""
 
 
+class AgentDown(Error):
+    """The machine is on, and its agent does not answer. `reboot` brings it back."""
+
+
 class BadEnvironment(Error):
     """The environment's file is broken, or its set-up failed."""
 
@@ -95,6 +99,7 @@ _BY_REASON: dict[int, type[Error]] = {
     api.Error.PAUSED: Paused,
     api.Error.QUARANTINED: Quarantined,
     api.Error.MACHINE_DOWN: MachineDown,
+    api.Error.AGENT_DOWN: AgentDown,
     api.Error.BAD_ENVIRONMENT: BadEnvironment,
     api.Error.OUTPUT_LIMIT: OutputLimit,
     api.Error.TASK_FAILED: TaskFailed,

@@ -100,10 +100,7 @@ class WatchedThread {
   int stuck_looks_ = 0;
 };
 
-std::optional<Hang> Look() {
-  Registry& registry = TheRegistry();
-  const Lock lock(registry.mutex);
-  const std::set<WatchedThread*>& threads = registry.threads;
+std::optional<Hang> LookAt(const std::set<WatchedThread*>& threads) {
   for (WatchedThread* thread : threads) thread->Sample();
   const bool any_slow_wait = std::ranges::any_of(threads, &WatchedThread::in_slow_wait);
   const bool any_long_job = std::ranges::any_of(threads, &WatchedThread::in_long_job);
@@ -112,6 +109,11 @@ std::optional<Hang> Look() {
   const auto worst = std::ranges::max_element(threads, {}, &WatchedThread::stuckness);
   if (worst == threads.end() || (*worst)->stuckness().first < kLooksUntilHung) return std::nullopt;
   return (*worst)->hang();
+}
+
+std::optional<Hang> Look() {
+  const Lock lock(TheRegistry().mutex);
+  return LookAt(TheRegistry().threads);
 }
 
 }  // namespace

@@ -32,10 +32,10 @@ absl::Status Inject(Invocation& invocation, const std::string& cluster, const v1
   ASSIGN_OR_RETURN(*request.add_clusters(), client.Resolve(cluster));
   *request.mutable_fault() = fault;
   RETURN_IF_ERROR(client.Call(&Stub::Inject, request).status());
-  if (fault.has_crash() || fault.has_reboot()) {
+  if (fault.has_crash() || fault.has_reboot() || fault.has_rescue()) {
     invocation.Report(ToJson(fault), fault.has_crash()
                                          ? fault.crash() + " is off, until `coppice reboot`.\n"
-                                         : fault.reboot() + " is booting.\n");
+                                         : fault.reboot() + fault.rescue() + " is booting.\n");
     return absl::OkStatus();
   }
   ASSIGN_OR_RETURN(const v1::LinksReply reply, ReadLinks(client, request.clusters(0)));
@@ -148,15 +148,20 @@ struct CutPower {
   void Declare(CLI::App& app) {
     app.add_option("CLUSTER", cluster)->required();
     app.add_option("MACHINE", machine)->required();
+    if (boot_again) {
+      app.add_flag("--rescue", rescue, "Start the agent alone, and nothing from the disk");
+    }
   }
 
   absl::Status Run(Invocation& invocation) const {
     v1::Fault fault;
     boot_again ? fault.set_reboot(machine) : fault.set_crash(machine);
+    if (rescue) fault.set_rescue(machine);
     return Inject(invocation, cluster, fault);
   }
 
   bool boot_again = false;
+  bool rescue = false;
   std::string cluster;
   std::string machine;
 };

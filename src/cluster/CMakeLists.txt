@@ -15,8 +15,8 @@ foreach(name messages saved)
 endforeach()
 
 coppice_library(cluster
-  SOURCES agent_channel.cc byte_queue.cc cluster.cc console_log.cc cut.cc cut_files.cc
-          input_versions.cc member.cc planted_bugs.cc request.cc shape.cc switch.cc
+  SOURCES agent_channel.cc agent_monitor.cc byte_queue.cc cluster.cc console_log.cc cut.cc
+          cut_files.cc input_versions.cc member.cc planted_bugs.cc request.cc shape.cc switch.cc
   DEPS base cluster_messages cluster_saved machine pages protocol)
 
 coppice_bare_metal(restless_guest testing/restless_guest.cc)

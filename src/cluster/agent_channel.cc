@@ -128,14 +128,50 @@ void AgentChannel::Reseed(std::string seed) {
   }
 }
 
-void AgentChannel::Receive(std::string_view bytes) {
+bool AgentChannel::Receive(std::string_view bytes) {
+  bool heard = false;
   while (std::optional<protocol::Frame> frame = state_.from_guest.Next(bytes)) {
     if (frame->type == Type::kHello) {
       Greet(*frame);
     } else if (Command* command = Find(frame->id); command && IsOpened(*command)) {
       Receive(*std::move(frame), *command);
     }
+    heard = state_.greeted;
   }
+  return heard;
+}
+
+GuestTime AgentChannel::next_check() const {
+  return state_.monitor.NextCheck(state_.commands.empty() ? std::nullopt
+                                                          : std::optional(FirstDeadline()));
+}
+
+// It is asked again and again, since a ping can be lost with a flood. They must not pile up.
+void AgentChannel::Ping(bool again) {
+  if (state_.greeted && (!again || state_.to_guest.empty())) Send(Type::kPing, 0);
+}
+
+void AgentChannel::NoteAnswer(GuestTime now) {
+  const bool was_down = state_.monitor.is_down();
+  state_.monitor.NoteAnswer(now);
+  if (!was_down) return;
+  for (auto& [number, command] : state_.commands) Advance(number, command);
+}
+
+void AgentChannel::EndAllAsAgentDown() {
+  const char* how = state_.greeted ? "does not answer" : "has not started since it booted";
+  while (!state_.commands.empty()) {
+    const auto& [number, command] = *state_.commands.begin();
+    Abort(number, Ended::AGENT_DOWN,
+          fmt::format("the machine is on, but its agent {}. {}", how,
+                      IsOpened(command) ? "The request may have run, in whole or in part"
+                                        : "The request was not started"));
+  }
+}
+
+void AgentChannel::RequestBoot(protocol::BootMode mode) {
+  if (mode == protocol::BootMode::kNormal) return;
+  Send(Type::kBootMode, 0, protocol::Encode(static_cast<protocol::Count>(mode)));
 }
 
 void AgentChannel::Greet(const protocol::Frame& hello) {
@@ -200,7 +236,7 @@ void AgentChannel::ReceiveOutput(protocol::Frame frame, Command& command) {
 }
 
 void AgentChannel::Advance(uint64_t number, Command& command) {
-  if (!state_.greeted) return;
+  if (!state_.greeted || state_.monitor.is_down()) return;
   saved::CommandProgress& progress = command.progress;
   state_.to_guest.Push(std::exchange(*progress.mutable_request(), {}));
 
@@ -245,13 +281,19 @@ void AgentChannel::Disconnect(std::string_view why) {
 }
 
 void AgentChannel::EndAll(std::string_view why) {
+  state_.monitor = {};
   Disconnect(why);
   while (!state_.commands.empty()) {
     End(state_.commands.begin()->first, EndedBy(Ended::MACHINE_STOPPED, why));
   }
 }
 
+bool AgentChannel::HoldsTimeouts() const {
+  return state_.monitor.is_down() || (state_.greeted && state_.monitor.awaits_answer());
+}
+
 bool AgentChannel::Expire(GuestTime instant) {
+  if (HoldsTimeouts()) return false;
   const size_t count_before = state_.commands.size();
   for (auto next = state_.commands.begin(); next != state_.commands.end();) {
     const auto& [number, command] = *next++;
@@ -265,6 +307,10 @@ bool AgentChannel::Expire(GuestTime instant) {
 }
 
 GuestTime AgentChannel::next_deadline() const {
+  return HoldsTimeouts() ? GuestTime::max() : FirstDeadline();
+}
+
+GuestTime AgentChannel::FirstDeadline() const {
   GuestTime next = GuestTime::max();
   for (const auto& [number, command] : state_.commands) {
     const uint64_t deadline_ns = command.progress.deadline_ns();

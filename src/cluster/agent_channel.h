@@ -27,7 +27,8 @@ class AgentChannel {
   absl::Status Apply(const Input& input, GuestTime now);
   void Reseed(std::string seed);
 
-  void Receive(std::string_view bytes);
+  // Returns whether the bytes completed a frame from an agent that has been greeted.
+  bool Receive(std::string_view bytes);
   ByteQueue& to_guest() { return state_.to_guest; }
 
   // Gives up the commands that the agent may have seen, and all that it has yet to read.
@@ -36,8 +37,18 @@ class AgentChannel {
   void Disconnect(std::string_view why);
   // The machine is off.
   void EndAll(std::string_view why);
-  // Ends the commands whose deadline is before `instant`. Returns whether there were any.
+  // Ends the commands whose deadline is before `instant`. Returns whether there were any. While the
+  // agent's answer is awaited none ends, since it is not yet known whether a command was to blame.
   bool Expire(GuestTime instant);
+
+  // The channel only reads the monitor. Its owner keeps that up to date, and calls these for it.
+  AgentMonitor& monitor() { return state_.monitor; }
+  GuestTime next_check() const;
+  void Ping(bool again);
+  void NoteAnswer(GuestTime now);
+  void EndAllAsAgentDown();
+  // For a machine that has just been reset.
+  void RequestBoot(protocol::BootMode mode);
 
   GuestTime next_deadline() const;
   int awaited_commands(uint64_t after = 0) const;  // Of those with a higher number.
@@ -52,6 +63,8 @@ class AgentChannel {
  private:
   using Command = AgentState::Command;
 
+  bool HoldsTimeouts() const;
+  GuestTime FirstDeadline() const;
   absl::Status CheckRoom(size_t bytes) const;
   absl::Status Start(const Input& input, GuestTime now);
   absl::Status Write(const Input::Write& write);

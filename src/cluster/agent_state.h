@@ -3,6 +3,7 @@
 #include <map>
 #include <string>
 
+#include "cluster/agent_monitor.h"
 #include "cluster/byte_queue.h"
 #include "cluster/saved.pb.h"
 #include "protocol/frame.h"
@@ -23,6 +24,7 @@ struct AgentState {
   std::string pending_seed;  // From a reseed that came before the greeting.
   ByteQueue to_guest;
   protocol::FrameReader from_guest;
+  AgentMonitor monitor;
 };
 
 }  // namespace coppice

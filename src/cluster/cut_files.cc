@@ -124,7 +124,15 @@ std::string SaveAgent(const AgentState& agent) {
   saved.set_pending_seed(agent.pending_seed);
   saved.set_to_guest(agent.to_guest.Front(agent.to_guest.size()));
   saved.set_from_guest(agent.from_guest.partial);
+  if (agent.monitor.state().ByteSizeLong() != 0) *saved.mutable_monitor() = agent.monitor.state();
   return saved.SerializeAsString();
+}
+
+bool IsSound(const saved::AgentMonitor& monitor) {
+  const uint64_t latest_ns = ToNs(kEndOfTime + AgentMonitor::kCheckEvery);
+  return std::max({monitor.quiet_since_ns(), monitor.idle_ns(), monitor.check_ns()}) <= latest_ns &&
+         monitor.fallback() <= static_cast<uint32_t>(protocol::BootMode::kDiskless) &&
+         (monitor.asked() || !monitor.down());
 }
 
 absl::StatusOr<AgentState> LoadAgent(const StateFiles& files, const std::string& name) {
@@ -132,7 +140,8 @@ absl::StatusOr<AgentState> LoadAgent(const StateFiles& files, const std::string&
   AgentState agent{.greeted = saved.greeted(),
                    .commands_started = saved.commands_started(),
                    .pending_seed = saved.pending_seed(),
-                   .from_guest = {saved.from_guest()}};
+                   .from_guest = {saved.from_guest()},
+                   .monitor = AgentMonitor(saved.monitor())};
   agent.to_guest.Push(saved.to_guest());
   for (const saved::Agent::Command& saved_command : saved.commands()) {
     const saved::CommandProgress& progress = saved_command.progress();
@@ -145,7 +154,7 @@ absl::StatusOr<AgentState> LoadAgent(const StateFiles& files, const std::string&
     command.progress = progress;
     command.input.Push(saved_command.input());
   }
-  if (agent.commands.size() > AgentChannel::kMaxCommands ||
+  if (agent.commands.size() > AgentChannel::kMaxCommands || !IsSound(saved.monitor()) ||
       agent.pending_seed.size() > protocol::kMaxPayloadBytes) {
     return Damaged(name);
   }

@@ -8,6 +8,7 @@ MachineVersion FirstVersionWith(const Input& input) {
       input.mark().has_cancellation()) {
     return 3;
   }
+  if (input.reset().rescue()) return 3;
   return kOldestMachineVersion;
 }
 

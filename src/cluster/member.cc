@@ -31,8 +31,12 @@ GuestTime Member::NextWork(GuestTime now) const {
   const bool frame_waits =
       !port_.in_flight.empty() && port_.in_flight.front().released() + link_latency_ < now;
   if (!stalled_ && (frame_waits || !agent_.state().to_guest.empty())) return now;
-  return std::max(
-      now, std::min({machine_.next_activity(), FirstArrivalFrom(now), agent_.next_deadline()}));
+  return std::max(now, std::min({machine_.next_activity(), FirstArrivalFrom(now),
+                                 agent_.next_deadline(), NextCheck()}));
+}
+
+GuestTime Member::NextCheck() const {
+  return has_monitor() ? agent_.next_check() : GuestTime::max();
 }
 
 GuestTime Member::FirstArrivalFrom(GuestTime time) const {
@@ -66,13 +70,54 @@ bool Member::Run(uint64_t page_allowance) {
     const Stop stop = machine_.now() <= target ? machine_.RunUntil(target, page_allowance - spent)
                                                : Stop::kReachedLimit;
     EmptyOutbox();
-    NotePower(stop);
+    if (!FallsBack(stop)) NotePower(stop);
     if (stop == Stop::kPageAllowance) return false;
     if (stop != Stop::kReachedLimit) continue;
     reached_ = target;
     if (!finished_step()) OfferFrames();
   }
   if (OnGrid(step_end_) && agent_.Expire(step_end_)) stalled_ = false;
+  if (OnGrid(step_end_) && NextCheck() < step_end_) CheckAgent();
+  return true;
+}
+
+AgentMonitor::Clock Member::MonitorClock(GuestTime now) const {
+  return {now, GuestDuration(machine_.state().registers.hart.idle_ns)};
+}
+
+// What happens within a window is dated to its end, which does not depend on how it was divided.
+GuestTime Member::WindowEnd() const {
+  return step_end_ + (link_latency_ - step_end_.time_since_epoch() % link_latency_) % link_latency_;
+}
+
+void Member::CheckAgent() {
+  stalled_ = false;
+  AgentMonitor& monitor = agent_.monitor();
+  agent_.Ping(/*again=*/monitor.awaits_answer());
+  monitor.Check(MonitorClock(step_end_));
+  if (!monitor.is_down()) return;
+  if (const auto mode = monitor.fallback()) return PowerCycle(*mode, step_end_);
+  agent_.EndAllAsAgentDown();
+}
+
+void Member::PowerCycle(protocol::BootMode mode, GuestTime now) {
+  machine_.Reset();
+  NotePower(Stop::kRebooted);
+  if (!has_monitor()) return;
+  agent_.RequestBoot(mode);
+  agent_.monitor().BeginTrial(mode, MonitorClock(now));
+}
+
+// Tells the monitor how the machine stopped, and starts the next boot if one on trial has failed.
+bool Member::FallsBack(Stop stop) {
+  if (!has_monitor()) return false;
+  AgentMonitor& monitor = agent_.monitor();
+  const bool failed = stop == Stop::kRebooted
+                          ? monitor.NoteReboot(agent_.state().greeted, WindowEnd())
+                          : stop == Stop::kPoweredOff || stop == Stop::kPanicked;
+  const auto mode = monitor.fallback();
+  if (!failed || !mode) return false;
+  PowerCycle(*mode, WindowEnd());
   return true;
 }
 
@@ -127,7 +172,8 @@ void Member::EmptyOutbox() {
 
 void Member::ReceiveAgentBytes(std::string_view bytes) {
   if (agent_bytes_ > kBytesFromAgentPerWindow) return;
-  agent_.Receive(bytes.substr(0, kBytesFromAgentPerWindow - agent_bytes_));
+  const bool heard = agent_.Receive(bytes.substr(0, kBytesFromAgentPerWindow - agent_bytes_));
+  if (heard && has_monitor()) agent_.NoteAnswer(WindowEnd());
   agent_bytes_ += bytes.size();
   if (agent_bytes_ > kBytesFromAgentPerWindow) {
     agent_.EndOpened(Output::Ended::AGENT_LOST, "the machine flooded its agent's channel");
@@ -161,8 +207,8 @@ absl::Status Member::Apply(const Input& input, GuestTime now) {
   stalled_ = false;
   if (input.has_reset()) {
     CatchUp(now);
-    machine_.Reset();
-    NotePower(Stop::kRebooted);
+    using protocol::BootMode;
+    PowerCycle(input.reset().rescue() ? BootMode::kRescue : BootMode::kNormal, now);
     return absl::OkStatus();
   }
   if (input.has_crash()) {
@@ -172,7 +218,9 @@ absl::Status Member::Apply(const Input& input, GuestTime now) {
     agent_.EndAll("the machine crashed while the command was running");
     return absl::OkStatus();
   }
+  const bool had_no_command = agent_.state().commands.empty();
   RETURN_IF_ERROR(agent_.Apply(input, now));
+  if (has_monitor() && had_no_command && input.has_start()) agent_.monitor().NoteFirstCommand(now);
   if (machine_.power() == Power::kOff) {
     agent_.EndAll("the machine is powered off: reboot it first");
   } else if (machine_.power() == Power::kPanicked) {

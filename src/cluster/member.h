@@ -63,6 +63,14 @@ class Member {
   void ReceiveAgentBytes(std::string_view bytes);
   void NotePower(Stop stop);
 
+  bool has_monitor() const { return machine_.version() >= 3; }
+  AgentMonitor::Clock MonitorClock(GuestTime now) const;
+  GuestTime WindowEnd() const;
+  GuestTime NextCheck() const;
+  void CheckAgent();
+  void PowerCycle(protocol::BootMode mode, GuestTime now);
+  bool FallsBack(Stop stop);
+
   std::string name_;
   GuestDuration link_latency_;
   Machine machine_;

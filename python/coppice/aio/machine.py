@@ -243,9 +243,13 @@ class Machine(str):
         """Cuts its power, until `reboot`. What it had not written to its disk is lost."""
         await self._inject(api.Fault(crash=self.name))
 
-    async def reboot(self) -> None:
-        """Cuts its power if it is on, and starts it booting. The next command waits for that."""
-        await self._inject(api.Fault(reboot=self.name))
+    async def reboot(self, rescue: bool = False) -> None:
+        """Cuts its power if it is on, and starts it booting. The next command waits for that.
+
+        With `rescue`, or if the boot fails, the agent starts alone: no program from the disk is
+        run, `sh` is BusyBox, and `$COPPICE_RESCUE` says why.
+        """
+        await self._inject(api.Fault(rescue=self.name) if rescue else api.Fault(reboot=self.name))
 
     async def _inject(self, fault: api.Fault) -> None:
         request = api.InjectRequest(

@@ -111,7 +111,10 @@ class FleetTools:
     def power(self, cluster: str, machine: str, action: Literal["off", "cycle"]) -> str:
         """Cuts a machine's power. "cycle" then turns it on, and the next command waits for it."""
         target = self._fleet.get(cluster)[machine]
-        (target.crash if action == "off" else target.reboot)()
+        if action == "off":
+            target.crash()
+        else:
+            target.reboot()
         return "Done."
 
     @read_only

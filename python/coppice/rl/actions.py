@@ -61,6 +61,8 @@ def _run(machine: Machine, command: str) -> tuple[str, int | None]:
         result = machine.exec(command, _TIMEOUT_S, max_output=_MOST_OUTPUT_BYTES)
     except errors.MachineDown:
         return f"[{machine} is down]", None
+    except errors.AgentDown:
+        return f"[{machine} does not answer]", None
     except errors.OutputLimit:
         return f"[killed for writing over {_MOST_OUTPUT_BYTES} bytes]", None
     except errors.TaskFailed:

@@ -17,7 +17,13 @@ _PROBE_TIMEOUT_S = 30
 _BOOT_TIMEOUT_S = 15
 _MOST_RUNNABLE_THREADS = 500  # On one CPU.
 # What an agent can bring about, by stopping a machine or removing what a probe looks at.
-_BROKEN = (errors.MachineDown, errors.NotFound, errors.TaskFailed, errors.OutputLimit)
+_BROKEN = (
+    errors.AgentDown,
+    errors.MachineDown,
+    errors.NotFound,
+    errors.TaskFailed,
+    errors.OutputLimit,
+)
 
 
 @dataclass(frozen=True)

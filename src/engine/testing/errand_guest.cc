@@ -27,6 +27,8 @@ using namespace std::string_view_literals;
 
 constexpr char kStart = '\xf8', kEnd = '\xf9', kEscape = '\xfa';
 constexpr uint64_t kData = kRam + (32 << 20);
+// It reads no ping while it runs a command, so it speaks before it would be sent one.
+constexpr uint64_t kShowLifeEveryNs = 4'000'000'000;
 
 uint64_t filled_words = 0;
 uint64_t fill_seed = 0;
@@ -77,7 +79,12 @@ std::optional<uint8_t> Run(uint64_t id, std::string_view command) {
       for (int i = 0; i < 100; ++i) asm volatile("");
     }
   } else if (is("sleep ")) {
-    SleepUntil(Now() + number * 1000);
+    const uint64_t end = Now() + number * 1000;
+    while (Now() + kShowLifeEveryNs < end) {
+      SleepUntil(Now() + kShowLifeEveryNs);
+      Send(Type::kDone, 0, {});
+    }
+    SleepUntil(end);
   } else if (is("fill ")) {
     ReadRandom(&fill_seed, sizeof(fill_seed));
     filled_words = number << 17;
@@ -109,6 +116,7 @@ void Obey(std::string_view frame) {
   std::memcpy(&id, frame.data() + 1, sizeof(id));
   std::optional<uint8_t> exit_code;
   if (type == Type::kExec) exit_code = Run(id, frame);
+  if (type == Type::kPing) exit_code = 0;
   if (id == talker && (type == Type::kInputEnd || type == Type::kCancel)) exit_code = 0;
   if (!exit_code) return;
   const char result[9] = {0, static_cast<char>(*exit_code)};

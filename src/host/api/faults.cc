@@ -91,11 +91,13 @@ absl::StatusOr<Input> InputFor(const Host& host, const tree::ClusterId& id,
                                const v1::Fault& fault) {
   ASSIGN_OR_RETURN(const tree::Node node, host.journal.Get(id));
   Input input;
-  if (fault.has_crash() || fault.has_reboot()) {
+  if (fault.has_crash() || fault.has_reboot() || fault.has_rescue()) {
+    // Only one of the three is set.
     ASSIGN_OR_RETURN(const uint32_t machine,
-                     MachineIndex(node, fault.has_crash() ? fault.crash() : fault.reboot()));
+                     MachineIndex(node, fault.crash() + fault.reboot() + fault.rescue()));
     input.set_machine(machine);
-    fault.has_crash() ? void(input.mutable_crash()) : void(input.mutable_reset());
+    fault.has_crash() ? void(input.mutable_crash())
+                      : input.mutable_reset()->set_rescue(fault.has_rescue());
     return input;
   }
   RETURN_IF_ERROR(Translate(node, fault, *input.mutable_set_links()));

@@ -134,7 +134,7 @@ Text TextOf(const tree::Node& node, const Input& input) {
       return {"cancel", "a request" + Cause(input.mark().cancellation())};
     case Input::kSetLinks: return OfLinks(node, input.set_links());
     case Input::kCrash: return {"crash"};
-    case Input::kReset: return {"reboot"};
+    case Input::kReset: return {input.reset().rescue() ? "rescue" : "reboot"};
     case Input::KIND_NOT_SET: break;
   }
   return {"large", "over 16 KiB, and no longer kept"};

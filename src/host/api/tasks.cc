@@ -38,6 +38,13 @@ std::string KeyOf(const std::string& request_id, uint32_t machine, int repeat) {
   return fmt::format("{}/{}/{}", request_id, machine, repeat);
 }
 
+v1::Error AgentDown(std::string_view what) {
+  return ToError(Refuse(v1::Error::AGENT_DOWN,
+                        "{}. Power-cycle the machine with `coppice reboot` or reboot(). If the "
+                        "agent is lost again at every boot, add --rescue or rescue=True",
+                        what));
+}
+
 absl::Status Paused(const tree::ClusterId& id) {
   return Refuse(v1::Error::PAUSED, "cluster {} is paused. Resume it first", id);
 }
@@ -251,6 +258,7 @@ v1::TaskEnd DescribeEnd(const TaskRecord& task) {
       break;
     case Output::Ended::OUTPUT_LIMIT: fail(v1::Error::OUTPUT_LIMIT); break;
     case Output::Ended::MACHINE_STOPPED: fail(v1::Error::MACHINE_DOWN); break;
+    case Output::Ended::AGENT_DOWN: *end.mutable_error() = AgentDown(ended.message()); break;
     default: fail(v1::Error::TASK_FAILED);
   }
   return end;

@@ -21,6 +21,7 @@ constexpr std::pair<Error::Reason, StatusCode> kCodes[] = {
     {Error::PROTECTED, StatusCode::kFailedPrecondition},
     {Error::PAUSED, StatusCode::kFailedPrecondition},
     {Error::MACHINE_DOWN, StatusCode::kFailedPrecondition},
+    {Error::AGENT_DOWN, StatusCode::kFailedPrecondition},
     {Error::QUARANTINED, StatusCode::kFailedPrecondition},
     {Error::OUTPUT_LIMIT, StatusCode::kOutOfRange},
     {Error::TASK_FAILED, StatusCode::kAborted},
