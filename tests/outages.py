@@ -19,6 +19,19 @@ import coppice
 from coppice.local import BUILD, PROGRAM, LocalFleet
 
 
+LOSSES_OF_AGENT = {
+    "masked": "systemctl mask coppice-agent; systemctl kill -s KILL coppice-agent",
+    "frozen": "systemctl freeze coppice-agent",
+    "suspended": "echo freeze > /sys/power/state",
+}
+
+
+def lose_agent(cluster: coppice.Cluster, act: str) -> None:
+    """Of m0, a second after the command that arranges it has ended."""
+    cluster["m0"].exec(["systemd-run", "sh", "-c", f"sleep 1; {LOSSES_OF_AGENT[act]}"]).check()
+    cluster.advance(2)
+
+
 def free_address() -> str:
     """This port and the next two are free, as a member of etcd needs."""
     return subprocess.check_output([BUILD / "test/free-address"], text=True).strip()

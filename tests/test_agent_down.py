@@ -5,18 +5,11 @@ from contextlib import suppress
 
 import pytest
 from command import output
-from outages import kill
+from outages import LOSSES_OF_AGENT, kill, lose_agent
 from waiting import PATIENCE_S
 
 import coppice
 from coppice.local import LocalFleet
-
-
-ACTS = {
-    "masked": "systemctl mask coppice-agent; systemctl kill -s KILL coppice-agent",
-    "frozen": "systemctl freeze coppice-agent",
-    "suspended": "echo freeze > /sys/power/state",
-}
 
 
 @pytest.fixture
@@ -24,18 +17,13 @@ def cluster(fleet) -> coppice.Cluster:
     return fleet.create("minimal", clock="stepped")
 
 
-def do(cluster: coppice.Cluster, act: str) -> None:
-    cluster["m0"].exec(["systemd-run", "sh", "-c", f"sleep 1; {ACTS[act]}"]).check()
-    cluster.advance(2)
-
-
 def seconds(cluster: coppice.Cluster) -> float:
     return cluster.clock_ns()["m0"] / 1e9
 
 
-@pytest.mark.parametrize("act", ACTS)
+@pytest.mark.parametrize("act", LOSSES_OF_AGENT)
 def test_a_lost_agent_is_not_a_slow_command_and_a_power_cycle_brings_it_back(cluster, act):
-    do(cluster, act)
+    lose_agent(cluster, act)
     began = seconds(cluster)
     with pytest.raises(coppice.AgentDown, match="does not answer.*coppice reboot"):
         cluster["m0"].exec("true", timeout=2)
@@ -49,7 +37,7 @@ def test_a_lost_agent_is_not_a_slow_command_and_a_power_cycle_brings_it_back(clu
 def test_every_kind_of_call_ends(local, cluster, tmp_path):
     machine = cluster["m0"]
     process = machine.start("sleep 1d")
-    do(cluster, "frozen")
+    lose_agent(cluster, "frozen")
     began = seconds(cluster)
     (tmp_path / "file").write_bytes(bytes(20 << 20))
     for call in (
@@ -83,7 +71,7 @@ def test_every_kind_of_call_ends(local, cluster, tmp_path):
 
 def test_a_command_that_loses_the_agent_is_not_reported_as_timed_out(cluster):
     with pytest.raises(coppice.AgentDown, match="may have run"):
-        cluster["m0"].exec("sleep 1; " + ACTS["frozen"], timeout=3)
+        cluster["m0"].exec("sleep 1; " + LOSSES_OF_AGENT["frozen"], timeout=3)
 
 
 def test_an_agent_that_returns_is_used_again_and_runs_nothing_that_was_refused(cluster):
@@ -117,7 +105,7 @@ def test_siblings_and_replays_give_up_at_the_same_instant():
     with LocalFleet("4GiB", threads=2) as local, local.connect(patience=PATIENCE_S) as fleet:
         base = fleet.create("minimal", clock="stepped")
         base["m1"].exec("ln -sf /bin/false /sbin/init; sync").check()
-        do(base, "frozen")
+        lose_agent(base, "frozen")
         base["m0"].start("true")
         base.advance(10)  # The fork is taken while an answer is awaited.
         group = base.fork(3)
@@ -158,7 +146,7 @@ def test_a_machine_that_reboots_itself_and_never_starts_its_agent_is_down(cluste
 
 def test_a_rescue_boot_gets_past_a_service_that_stops_the_agent(local, cluster):
     machine = cluster["m0"]
-    unit = f"[Service]\nExecStart=sh -c 'sleep 1; {ACTS['frozen']}'\n"
+    unit = f"[Service]\nExecStart=sh -c 'sleep 1; {LOSSES_OF_AGENT['frozen']}'\n"
     machine.write("/etc/systemd/system/x.service", unit)
     machine.exec("systemctl add-wants multi-user.target x.service; sync").check()
     machine.reboot()

@@ -11,7 +11,7 @@ from pathlib import Path
 
 import earlier_release
 import pytest
-from outages import connect_to, kill, log_of
+from outages import LOSSES_OF_AGENT, connect_to, kill, log_of, lose_agent
 from waiting import eventually
 
 import coppice
@@ -239,3 +239,22 @@ def test_a_guest_cannot_pass_its_failure_off_as_an_old_host():
 def test_the_pins_of_version_2_are_what_that_commit_gives():
     pins = Path(__file__).parent / "machine_versions/version-2.txt"
     assert subprocess.check_output([earlier_release.PRINT_PINS, "2"], text=True) == pins.read_text()
+
+
+@pytest.mark.parametrize("act", LOSSES_OF_AGENT)
+def test_an_old_cluster_reports_agent_down_and_the_old_build_can_replay_that(local, act):
+    with local.connect() as fleet:
+        root = fleet.create("minimal", clock="stepped")
+        lose_agent(root, act)
+        restart(local, NEW, "h0")
+        assert root["m1"].exec("kill -STOP $PPID; sleep 70").ok
+        group = root.fork(2)
+        for sibling in group:
+            with pytest.raises(coppice.AgentDown, match="machine version 2"):
+                sibling["m0"].exec("true")
+            with pytest.raises(coppice.AgentDown):
+                sibling["m0"].write("/root/large", bytes(1 << 20))
+        assert group[0].clock_ns()["m0"] - root.clock_ns()["m0"] < 30e9
+        [digest] = set(group.digests())
+        restart(local, OLD, "h0")
+        assert group[0].digest() == digest

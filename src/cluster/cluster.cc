@@ -248,6 +248,7 @@ bool Cluster::has_commands() const {
 const std::string& Cluster::name(int member) const { return members_[member]->name(); }
 std::string_view Cluster::console(int member) const { return members_[member]->console().text(); }
 uint64_t Cluster::console_offset(int member) const { return members_[member]->console().offset(); }
+const AgentState& Cluster::agent(int member) const { return members_[member]->agent().state(); }
 const Machine& Cluster::machine(int member) const { return members_[member]->machine(); }
 
 uint64_t Cluster::pages_allocated() const {

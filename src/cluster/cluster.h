@@ -97,6 +97,7 @@ class Cluster {
   std::string_view console(int member) const;
   uint64_t console_offset(int member) const;
   const Machine& machine(int member) const;
+  const AgentState& agent(int member) const;
   const Port& port(int member) const { return *ports_[member]; }
 
   // Host-side figures, summed over the members. cache_bytes is all that they hold outside the pool.

@@ -154,6 +154,7 @@ void Pilot::Submit(engine::Submit::Batch batch) {
     input.set_sequence(gauges_.input_count);
     input.set_instant_ns(ToNs(cluster().now()));
     if (const absl::Status status = cluster().Apply(input); status.ok()) {
+      if (input.has_reset()) stalled_agents_.Forget(input.machine());
       engine::Event::Stamped& stamped = *event.add_stamped();
       stamped.set_tag(tagged.tag());
       stamped.set_sequence(gauges_.input_count++);
@@ -251,6 +252,7 @@ void Pilot::FinishWindow() {
   } else {
     Report({});
     ReadGauges();
+    LookForStalledAgents();
   }
   while (!advances_.empty() && advances_.begin()->first <= gauges_.now) {
     advances_.extract(advances_.begin()).mapped().responder.Send(position());
@@ -264,7 +266,10 @@ void Pilot::Report(engine::Event event) {
     if (output.has_ended()) awaited_.erase({output.machine(), output.command()});
     *event.add_outputs() = std::move(output);
   }
-  if (event.outputs().empty() && event.stamped().empty() && event.refused().empty()) return;
+  if (event.outputs().empty() && event.stamped().empty() && event.refused().empty() &&
+      event.unanswered().empty()) {
+    return;
+  }
   if (replay_ && replay_->request.quiet()) return;
   event.set_cluster(id_);
   *event.mutable_position() = position();
@@ -302,7 +307,25 @@ void Pilot::SkipIdleTime(WallTime wall) {
   ReadGauges();
 }
 
+bool Pilot::watches_agents() const { return cluster_ && cluster_->version() == 2 && !replay_; }
+
+void Pilot::LookForStalledAgents() {
+  if (!watches_agents()) return;
+  engine::Event event;
+  stalled_agents_.Look(*cluster_, event);
+  if (!event.unanswered().empty()) Report(std::move(event));
+}
+
 Pilot::Plan Pilot::Decide(WallTime wall) {
+  LookForStalledAgents();
+  Plan plan = PlanRun(wall);
+  if (!watches_agents() || !plan.run_until) return plan;
+  if (stalled_agents_.AwaitsDaemon(*cluster_)) return {};
+  plan.run_until = std::min(*plan.run_until, RoundedUp(StalledAgents::NextLook(gauges_.now)));
+  return plan;
+}
+
+Pilot::Plan Pilot::PlanRun(WallTime wall) {
   // Only at rest, where it can still take requests.
   if (const std::optional<WallTime> until = events_.ClosedUntil(wall); until && at_rest()) {
     return {.ask_again = until, .urgency = Urgency::kCommand};
@@ -318,7 +341,9 @@ Pilot::Plan Pilot::Decide(WallTime wall) {
   StopPacing();
   if (!cluster_ && !HasCommands(origin_->cut)) return {};
   // With nothing ever to wake it, a command that cannot end would take it to the end of time.
-  if (!IsAwaited() || cluster().next_activity() == GuestTime::max()) return {};
+  if (!IsAwaited()) return {};
+  const bool may_be_found_down = watches_agents() && StalledAgents::AnyIsStalled(cluster());
+  if (cluster().next_activity() == GuestTime::max() && !may_be_found_down) return {};
   return {.run_until = kEndOfTime, .urgency = Urgency::kCommand};
 }
 

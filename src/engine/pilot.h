@@ -9,6 +9,7 @@
 #include "engine/pacer.h"
 #include "engine/responder.h"
 #include "engine/scheduler.h"
+#include "engine/stalled_agents.h"
 
 namespace coppice {
 
@@ -109,6 +110,9 @@ class Pilot {
   bool IsAwaited();
   bool KeepsWallPace();
   GuestTime RoundedUp(GuestTime time);
+  bool watches_agents() const;
+  void LookForStalledAgents();
+  Plan PlanRun(WallTime wall);
   Plan PlanReplay() const;
   Plan PlanLive(WallTime wall);
 
@@ -130,6 +134,7 @@ class Pilot {
   // Exceptions to that rule, by machine and command: whether a running command moves the clock.
   std::map<std::pair<uint32_t, uint64_t>, bool> awaited_;
   std::optional<Replaying> replay_;
+  StalledAgents stalled_agents_;
   WallTime last_exchange_;                 // When an input or an output last passed.
   WallTime last_told_;                     // When an input last came.
   WallTime last_used_ = WallClock::now();  // When it was made, resumed, told, read or awaited.

@@ -106,6 +106,7 @@ std::string Task(uint64_t number) { return fmt::format("task {}", number); }
 std::string Cause(const Cancellation& cancellation) {
   if (cancellation.abandoned()) return ", whose client had gone";
   if (cancellation.held_limit_bytes() != 0) return ", for its request's output";
+  if (cancellation.agent_down()) return ", since the agent was down";
   if (cancellation.allowed_us() == 0) return "";
   return fmt::format(", at its deadline of {:g} s", cancellation.allowed_us() / 1e6);
 }

@@ -238,6 +238,13 @@ v1::TaskEnd DescribeEnd(const TaskRecord& task) {
         *end.mutable_error() = ToError(Refuse(
             v1::Error::TASK_FAILED,
             "the connection stayed with the parent at the fork. Open a new one to this cluster"));
+      } else if (task.cancellation().agent_down()) {
+        *end.mutable_error() = ToError(Refuse(
+            v1::Error::AGENT_DOWN,
+            "the machine is on, but its agent does not answer. The request may have run, in whole "
+            "or in part. Power-cycle the machine with `coppice reboot` or reboot(). This cluster "
+            "has machine version 2, so that fails if the cause is on the disk: then fork the "
+            "cluster from an earlier moment"));
       } else if (task.has_cancellation()) {
         *end.mutable_error() = ToError(DescribeCancellation(
             task.cancellation(), fmt::format("the {} was killed, with the guest's clock at {} s",

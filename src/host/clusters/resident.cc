@@ -103,8 +103,22 @@ void Resident::OnEvent(engine::Event& event) {
   }
   for (Output& output : *event.mutable_outputs()) tasks_.Note(output);
   Reached(ToRecord(event.position()));
+  if (!event.unanswered().empty()) CancelUnanswered(event);
   changed_.Notify();
   ReportCharge(event.acknowledge());
+}
+
+// Whoever is told that such a command has ended confirms the input first, as for any result.
+void Resident::CancelUnanswered(const engine::Event& event) {
+  engine::Request request;
+  for (const engine::Event::Unanswered& unanswered : event.unanswered()) {
+    Input input;
+    input.set_machine(unanswered.machine());
+    input.mutable_cancel()->set_command(unanswered.command());
+    input.mutable_cancel()->mutable_cancellation()->set_agent_down(true);
+    Offer("", std::move(input), "", *request.mutable_submit());
+  }
+  engine_->Tell(std::move(request));
 }
 
 void Resident::ReportCharge(uint64_t acknowledged) {

@@ -78,6 +78,7 @@ class Resident {
   };
 
   void OnEvent(engine::Event& event);
+  void CancelUnanswered(const engine::Event& event);
   void Record(Offered& offered);
 
   const std::shared_ptr<EngineLink> engine_;

@@ -1,5 +1,7 @@
 #include "machine/devices/agent_port.h"
 
+#include "machine/layout.h"
+
 namespace coppice {
 namespace {
 
@@ -45,6 +47,19 @@ size_t AgentPort::Deliver(std::string_view bytes) {
     queue.Complete(*request);
   }
   return taken;
+}
+
+std::optional<uint16_t> AgentPort::StalledAt(const MachineState& machine) {
+  const VirtioState& device = machine.registers.virtio[kAgentSlot];
+  const QueueState& queue = device.queues[kToGuest];
+  uint16_t offered = 0;
+  const uint64_t offset = queue.available + sizeof(uint16_t) - kRamBase;  // After the ring's flags.
+  if (offset > machine.memory.size_bytes() - sizeof(offered)) return offered;
+  machine.memory.Read(offset, std::as_writable_bytes(std::span(&offered, 1)));
+  // Linux keeps the ring full, and offers each buffer again once it has been read.
+  const bool all_read = static_cast<uint16_t>(offered - queue.next) == queue.size;
+  if (all_read && (device.device_flags & kOpenInGuest)) return std::nullopt;
+  return offered;
 }
 
 std::string AgentPort::Configuration() const { return BytesOf(ConfigurationSpace{}); }

@@ -2,6 +2,7 @@
 
 #include "machine/devices/virtio.h"
 #include "machine/outbox.h"
+#include "machine/state.h"
 
 namespace coppice {
 
@@ -14,6 +15,10 @@ class AgentPort final : public VirtioDevice {
   // Returns how many bytes the guest took. It takes none while no program has the port open, since
   // Linux would throw them away.
   size_t Deliver(std::string_view bytes);
+
+  // If no program has the port open, or Linux holds delivered bytes that none has read: how many
+  // buffers the guest has offered, which changes when one is read. The guest cannot tell.
+  static std::optional<uint16_t> StalledAt(const MachineState& machine);
 
  private:
   std::string Configuration() const override;
