@@ -201,12 +201,12 @@ TEST_F(LinuxTest, EachWayOfStoppingIsReportedAndItComesBack) {
                                    stop_by("echo c >/proc/sysrq-trigger", Stop::kPanicked)};
 }
 
-TEST_F(LinuxTest, WrongDiskIsAPanicThatSaysSo) {
+TEST_F(LinuxTest, WrongDiskIsARescueBootThatSaysSo) {
   image_.disk = TreeOfBytes(pool_, std::string(1_MiB, 'x'));
   Guest guest(PoweredOn(), code_cache_.get());
-  guest.RunFor(Guest::kPatience);
-  EXPECT_EQ(guest.last_power_event(), Stop::kPanicked);
-  EXPECT_THAT(guest.console(), HasSubstr("coppice"));
+  AwaitAgent(guest);
+  EXPECT_THAT(OutputOf(guest, "echo $COPPICE_RESCUE"), HasSubstr("/dev/vda cannot be mounted"));
+  EXPECT_THAT(guest.console(), HasSubstr("coppice-init: rescue boot"));
 }
 
 }  // namespace
