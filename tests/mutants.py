@@ -54,8 +54,8 @@ MUTANTS = {
     ),
     "expire-the-protected": Mutant(
         "src/tree/journal.cc",
-        "!settings.is_protected()) ids",
-        "settings.due_ms() != 0) ids",
+        "settings.is_protected()) continue",
+        "settings.due_ms() == 0) continue",
         "journal_test OnlyTheUnprotectedExpire",
     ),
     "grant-from-an-old-clock": Mutant(

@@ -86,6 +86,19 @@ def test_a_killed_host_loses_nothing_and_returns_on_any_disk(local, tmp_path, di
         assert fleet.check().problems == []
 
 
+def test_clusters_with_many_labels_all_leave_a_lost_host(local):
+    """Together their records are over twice the size of a transaction."""
+    with local.connect() as fleet:
+        root = fleet.create("minimal", paused=True, host="h2")
+        for _ in range(4):
+            root.fork(
+                128, paused=True, hosts=["h2"], labels=dict.fromkeys(map(str, range(250)), "x")
+            )
+        kill(local, "h2")
+        await_adoption(fleet, "h2")
+        assert len(fleet.list()) == 513
+
+
 def test_a_host_that_was_paused_answers_nothing_old_and_rejoins(local):
     with local.connect() as fleet, connect_to(local, "h2") as direct, ThreadPoolExecutor() as pool:
         root = root_on(fleet, "h2")

@@ -93,14 +93,18 @@ void Collector::SweepHistory(const Tree& tree, Sweep& sweep) const {
   for (const auto& [id, node] : tree.nodes()) {
     if (sweep.full()) return;
     if (sweep.removed.contains(id)) continue;
-    Needs::InputRanges spare = needs.SpareInputs(node);
+    const Needs::InputRanges spare = needs.SpareInputs(node);
     const auto done = trimmed_.find(id);
     if (spare.empty() || (done != trimmed_.end() && done->second == spare)) continue;
+    // One node with many children may have more ranges than a transaction can delete.
+    Needs::InputRanges& trimmed = sweep.trimmed[id];
     for (const auto& range : spare) {
-      if (done != trimmed_.end() && std::ranges::binary_search(done->second, range)) continue;
-      DeleteInputs(tree, id, range, sweep.writes);
+      if (done == trimmed_.end() || !std::ranges::binary_search(done->second, range)) {
+        if (sweep.full()) continue;
+        DeleteInputs(tree, id, range, sweep.writes);
+      }
+      trimmed.push_back(range);
     }
-    sweep.trimmed[id] = std::move(spare);
   }
 }
 

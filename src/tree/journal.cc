@@ -108,6 +108,23 @@ struct Journal::Parts {
     return result;
   }
 
+  // Commits `plan` for as many of the bequests as fit in a transaction, until none is left.
+  template <typename Plan>
+  absl::Status CommitInBatches(std::span<const Bequest> bequests, Plan plan) {
+    do {
+      size_t count = 0;
+      RETURN_IF_ERROR(Commit([&](Planner planner) {
+        BatchLimit limit;
+        count = 0;
+        while (count < bequests.size() && limit.Admit(planner.tree.Find(bequests[count].id)))
+          ++count;
+        return plan(planner, bequests.first(count));
+      }));
+      bequests = bequests.subspan(count);
+    } while (!bequests.empty());
+    return absl::OkStatus();
+  }
+
   // Repeats a read while etcd is out of reach, which a change of leader makes it for a moment.
   template <typename Read>
   auto Patiently(Read read) const {
@@ -207,11 +224,13 @@ absl::StatusOr<std::vector<ClusterId>> Journal::Prune(std::span<const ClusterId>
 absl::StatusOr<std::vector<ClusterId>> Journal::PruneExpired() {
   const auto expired = [this](const Tree& tree) {
     std::vector<ClusterId> ids;
+    BatchLimit limit;
     for (const auto& [id, node] : tree.nodes()) {
       const Settings& settings = node.settings();
       if (settings.due_ms() == 0 || settings.due_ms() > tree.clock_ms()) continue;
-      if (node.owner() == parts_->name() && !settings.is_protected()) ids.push_back(id);
-      if (ids.size() == kMaxGroupSize) break;
+      if (node.owner() != parts_->name() || settings.is_protected()) continue;
+      if (!limit.Admit(&node)) break;
+      ids.push_back(id);
     }
     return ids;
   };
@@ -320,11 +339,13 @@ absl::Status Journal::ForgetEnvironment(const std::string& key) {
 }
 
 absl::Status Journal::Adopt(const std::string& from_host, std::span<const Bequest> bequests) {
-  return parts_->Commit([&](Planner planner) { return planner.Adopt(from_host, bequests); });
+  return parts_->CommitInBatches(
+      bequests, [&](Planner planner, auto batch) { return planner.Adopt(from_host, batch); });
 }
 
 absl::Status Journal::MoveStranded(const std::string& from_host, std::span<const Bequest> moves) {
-  return parts_->Commit([&](Planner planner) { return planner.MoveStranded(from_host, moves); });
+  return parts_->CommitInBatches(
+      moves, [&](Planner planner, auto batch) { return planner.MoveStranded(from_host, batch); });
 }
 
 absl::Status Journal::HandOver(std::span<const ClusterId> ids, const std::string& to_host) {

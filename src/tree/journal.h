@@ -214,7 +214,8 @@ class Journal {
 
   // Ownership.
 
-  // Deposes a host whose lease has lapsed, and gives up to kMaxGroupSize of its clusters to others.
+  // Deposes a host whose lease has lapsed, and gives its clusters to others. If they need several
+  // transactions, those before a failure stand.
   // FailedPrecondition if the host is alive, or if someone else was first.
   absl::Status Adopt(const std::string& from_host, std::span<const Bequest> bequests);
   // Takes clusters from a living host that cannot run them, and so has nothing of theirs to lose.

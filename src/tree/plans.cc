@@ -13,6 +13,9 @@ namespace coppice::tree {
 namespace {
 
 constexpr size_t kMaxStamps = 56;
+constexpr size_t kMaxNameBytes = 255;
+// Half of what the writer takes, which leaves room for keys and for new owners' names.
+constexpr size_t kMaxBatchBytes = 500_KiB;
 
 absl::Status CheckSettings(const Settings& settings) {
   size_t bytes = 0;
@@ -124,27 +127,37 @@ absl::StatusOr<const Node*> FindOwned(const Tree& tree, const std::string& host,
       fmt::format("Cluster {} belongs to host {}, not {}.", id, node->owner(), host));
 }
 
+bool BatchLimit::Admit(const Node* node) {
+  if (node != nullptr) bytes_ += node->ByteSizeLong();
+  return ++count_ == 1 || (count_ <= kMaxGroupSize && bytes_ <= kMaxBatchBytes);
+}
+
 void Guard(const Tree& tree, Writes& writes) {
   writes.expected[keys::kGuard] = tree.RevisionOf(keys::kGuard);
   writes.puts[keys::kGuard];
 }
 
 absl::StatusOr<Group> Planner::Create(const CreateRequest& request) {
-  return Once(*this, request.request_id, request.request_digest, Group::CREATE, "",
-              [&](Group& group) {
-                RETURN_IF_ERROR(CheckSettings(request.settings));
-                group.set_folder_digest(request.folder_digest);
-                const Checkpoint& checkpoint = request.from.checkpoint();
-                Node node;
-                *node.mutable_origin() = *group.mutable_cut() = checkpoint.position();
-                node.set_environment(request.from.name());
-                *node.mutable_machines() = request.from.machines();
-                node.set_memory_bytes(request.memory_bytes);
-                node.set_machine_version(checkpoint.machine_version());
-                *node.mutable_settings() = Timed(tree, request.settings);
-                writes.Put(keys::Checkpoint(request.id, KeyOf(checkpoint.position())), checkpoint);
-                return AddMember(*this, node, request.id, request.owner, group);
-              });
+  const auto plan = [&](Group& group) {
+    if (request.from.name().size() > kMaxNameBytes) {
+      return absl::InvalidArgumentError(
+          fmt::format("A folder's name may have {} bytes, and this has {}.", kMaxNameBytes,
+                      request.from.name().size()));
+    }
+    RETURN_IF_ERROR(CheckSettings(request.settings));
+    group.set_folder_digest(request.folder_digest);
+    const Checkpoint& checkpoint = request.from.checkpoint();
+    Node node;
+    *node.mutable_origin() = *group.mutable_cut() = checkpoint.position();
+    node.set_environment(request.from.name());
+    *node.mutable_machines() = request.from.machines();
+    node.set_memory_bytes(request.memory_bytes);
+    node.set_machine_version(checkpoint.machine_version());
+    *node.mutable_settings() = Timed(tree, request.settings);
+    writes.Put(keys::Checkpoint(request.id, KeyOf(checkpoint.position())), checkpoint);
+    return AddMember(*this, node, request.id, request.owner, group);
+  };
+  return Once(*this, request.request_id, request.request_digest, Group::CREATE, "", plan);
 }
 
 absl::StatusOr<Group> Planner::Fork(const ForkRequest& request) {
@@ -189,28 +202,27 @@ absl::StatusOr<Group> Planner::Update(std::span<const ClusterId> ids,
 
 absl::StatusOr<Group> Planner::Prune(std::span<const ClusterId> ids,
                                      const Journal::PruneOptions& how) {
-  return Once(
-      *this, how.request_id, how.request_digest, Group::PRUNE, "",
-      [&](Group& group) -> absl::Status {
-        std::set<const Node*> seen;
-        for (const ClusterId& id : ids) {
-          if (!how.missing_ok) RETURN_IF_ERROR(tree.FindLive(id).status());
-          for (const Node* found : how.recursive ? tree.Subtree(id) : std::vector{tree.Find(id)}) {
-            if (found == nullptr || found->pruned() || !seen.insert(found).second) continue;
-            Stamp(*this, *found);
-            if (found->settings().is_protected() && !how.force) {
-              return absl::FailedPreconditionError(fmt::format(
-                  "Cluster {} is protected. Unprotect it, or prune with force.", found->id()));
-            }
-            Node node = *found;
-            node.set_pruned(true);
-            node.clear_settings();
-            PutNode(node, writes);
-            group.add_members(node.id());
-          }
+  const auto plan = [&](Group& group) -> absl::Status {
+    std::set<const Node*> seen;
+    for (const ClusterId& id : ids) {
+      if (!how.missing_ok) RETURN_IF_ERROR(tree.FindLive(id).status());
+      for (const Node* found : how.recursive ? tree.Subtree(id) : std::vector{tree.Find(id)}) {
+        if (found == nullptr || found->pruned() || !seen.insert(found).second) continue;
+        Stamp(*this, *found);
+        if (found->settings().is_protected() && !how.force) {
+          return absl::FailedPreconditionError(fmt::format(
+              "Cluster {} is protected. Unprotect it, or prune with force.", found->id()));
         }
-        return absl::OkStatus();
-      });
+        Node node = *found;
+        node.set_pruned(true);
+        node.clear_settings();
+        PutNode(node, writes);
+        group.add_members(node.id());
+      }
+    }
+    return absl::OkStatus();
+  };
+  return Once(*this, how.request_id, how.request_digest, Group::PRUNE, "", plan);
 }
 
 absl::Status Planner::Claim(const InputClaim& claim) {

@@ -20,6 +20,17 @@ absl::StatusOr<const Node*> FindOwned(const Tree& tree, const std::string& host,
 // Makes `writes` fail if another guarded write, which the tree does not show yet, came first.
 void Guard(const Tree& tree, Writes& writes);
 
+// Bounds, by count and by bytes, the nodes that the fleet's own upkeep rewrites in one transaction.
+class BatchLimit {
+ public:
+  // Whether this one still fits. The first always does.
+  bool Admit(const Node* node);
+
+ private:
+  size_t count_ = 0;
+  size_t bytes_ = 0;
+};
+
 // Who is planning, on what, and where the writes go.
 struct Planner {
   absl::StatusOr<Group> Create(const CreateRequest& request);

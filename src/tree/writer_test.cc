@@ -112,6 +112,41 @@ TEST_F(LeaseTest, OnlyALostHostIsAdoptedFromAndItIsThenDeposed) {
   EXPECT_EQ(Play(Ok((second_won ? second : third)->RecipeFor(root))), "root saved");
 }
 
+TEST_F(LeaseTest, AnAdoptionMayHaveMoreBytesThanATransaction) {
+  std::vector<Bequest> bequests;
+  for (int fork = 0; fork < 4; ++fork) {
+    ForkRequest request = Request(root, 128);
+    for (int i = 0; i < 250; ++i) (*request.settings.mutable_labels())[std::to_string(i)] = "x";
+    Ok(journal->Fork(request));
+    for (const auto& member : request.members) bequests.push_back({member.id, "b"});
+  }
+  journal.reset();
+  const auto heir = Open("b");
+  Ok(heir->Adopt("a", bequests));
+  for (const Bequest& bequest : bequests) ASSERT_EQ(Ok(heir->Get(bequest.id)).owner(), "b");
+}
+
+TEST_F(WriterTest, ACollectionMayHaveMoreRangesOfOneClusterThanATransaction) {
+  constexpr int kChildren = 3100;
+  Writes writes;
+  for (int i = 0; i < kChildren; ++i) {
+    Give(root, "spare");
+    Node child;
+    child.set_id(NewClusterId());
+    child.set_parent_id(root);
+    child.set_owner("a");
+    *child.mutable_origin() = Ok(journal->Horizon(root));
+    writes.Put(keys::Of(keys::kNodes, child.id()), child);
+    writes.Put(keys::Checkpoint(root, KeyOf(child.origin())), CheckpointAt(child.origin(), "cut"));
+    writes.puts[keys::kChanged];
+    if (i % 100 == 99) Ok(Client().Transact(std::exchange(writes, {}).ToRequest()));
+  }
+  Ok(journal->Sync());
+  Ok(journal->CatchUp());
+  Ok(journal->Collect());
+  EXPECT_EQ(CountKeys(keys::kInputs), 0);
+}
+
 TEST_F(LeaseTest, AHostWhoseLeaseLapsedUnnoticedCarriesOn) {
   JournalOptions options = Options("a");
   options.lease = 2s;

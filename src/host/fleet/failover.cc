@@ -79,7 +79,8 @@ std::vector<std::string> Failover::Overdue() {
 }
 
 // Those that are running come first, in case there is not room for all.
-std::vector<Failover::Family> Failover::FamiliesOf(const std::string& lost) const {
+std::vector<Failover::Family> Failover::FamiliesOf(const std::string& lost,
+                                                   size_t passed_over) const {
   std::map<std::tuple<bool, tree::ClusterId, std::string>, Family> found;
   journal_.Read([&](const tree::Tree& tree) {
     std::vector<const tree::Node*> orphans;
@@ -89,6 +90,7 @@ std::vector<Failover::Family> Failover::FamiliesOf(const std::string& lost) cons
     std::ranges::sort(orphans, {}, [](const tree::Node* node) {
       return std::tuple(node->settings().paused(), node->parent_id(), node->group_id());
     });
+    orphans.erase(orphans.begin(), orphans.begin() + std::min(passed_over, orphans.size()));
     orphans.resize(std::min<size_t>(orphans.size(), tree::kMaxGroupSize));
     Heirs heirs(tree, lost);
     for (const tree::Node* node : orphans) {
@@ -127,7 +129,9 @@ absl::StatusOr<Seating::Seats> Failover::Seat(Family& family) {
 }
 
 absl::Status Failover::ShareOut(const std::string& lost) {
-  std::vector<Family> families = FamiliesOf(lost);
+  std::vector<Family> families = FamiliesOf(lost, passed_over_[lost]);
+  size_t count = 0;
+  for (const Family& family : families) count += family.members.size();
   std::list<Seating::Seats> held;
   std::vector<tree::Bequest> bequests;
   absl::Status no_room;
@@ -139,6 +143,9 @@ absl::Status Failover::ShareOut(const std::string& lost) {
     }
     held.push_back(*std::move(seats));
   });
+  // Those that fit nowhere must not hold up the ones behind them, which may be paused or smaller.
+  const bool go_further = bequests.empty() && count == tree::kMaxGroupSize;
+  passed_over_[lost] = go_further ? passed_over_[lost] + count : 0;
   if (bequests.empty()) return no_room;
 
   FaultPoint("fleet.adoption_planned");

@@ -31,7 +31,8 @@ class Failover {
 
   // The lost hosts that this one should deal with now.
   std::vector<std::string> Overdue();
-  std::vector<Family> FamiliesOf(const std::string& lost) const;
+  // A round's worth of its clusters, after passing over so many.
+  std::vector<Family> FamiliesOf(const std::string& lost, size_t passed_over) const;
   absl::StatusOr<Seating::Seats> Seat(Family& family);
   absl::Status ShareOut(const std::string& lost);
 
@@ -41,6 +42,8 @@ class Failover {
 
   WallClock::time_point in_touch_since_ = WallClock::now();  // With etcd.
   std::map<std::string, WallClock::time_point> lost_since_;
+  // How many of a lost host's clusters have found no room, since any last did.
+  std::map<std::string, size_t> passed_over_;
 };
 
 }  // namespace coppice
