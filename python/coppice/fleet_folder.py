@@ -34,7 +34,7 @@ class FleetFolder:
     def endpoints(self) -> list[str]:
         addresses = self._read("endpoints").decode().split()
         if not addresses:
-            raise Unavailable(f"the fleet in {self.path} has no hosts. Run `coppice up`.")
+            raise Unavailable(f"the fleet in {self.path} has no hosts. {self._how_to_mend()}")
         return addresses
 
     def credentials(self) -> grpc.ChannelCredentials:
@@ -44,11 +44,27 @@ class FleetFolder:
             certificate_chain=self._read("tls/client/cert.pem"),
         )
 
+    def how_to_start(self) -> str:
+        if self._is_of_another_fleet():
+            return "`coppice doctor` says which `coppice host` or `coppice etcd` to start again."
+        return "See `coppice status`; `coppice up` starts it again."
+
+    def _how_to_mend(self) -> str:
+        if self._is_of_another_fleet():
+            return "Copy `endpoints` and `tls/client` from the folder that its hosts use."
+        return "Run `coppice up`, or set COPPICE_DIR to a fleet's folder."
+
+    def _is_of_another_fleet(self) -> bool:
+        """Whether `init-fleet` made it, or it is a client's copy. `coppice up` refuses those."""
+        if os.path.exists(self.path / "fleet.json"):
+            return False
+        return any(os.path.exists(self.path / name) for name in ("endpoints", "tls"))
+
     def _read(self, name: str) -> bytes:
         try:
             return (self.path / name).read_bytes()
         except OSError as error:
             raise Unavailable(
                 f"there is no fleet in {self.path} ({name}: {error.strerror}). "
-                "Run `coppice up`, or set COPPICE_DIR to a fleet's folder."
+                + self._how_to_mend()
             ) from None

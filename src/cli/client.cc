@@ -178,9 +178,8 @@ absl::Status Client::Retry(
     }
     if (Clock::now() >= give_up && (!answered || tries + 1 >= endpoints_.size())) {
       if (answered) return status;
-      return absl::UnavailableError(
-          fmt::format("No host answers ({}: {}). `coppice up` restarts those that have stopped.",
-                      endpoint.address, call.error_message()));
+      return absl::UnavailableError(fmt::format("No host answers ({}: {}). {}", endpoint.address,
+                                                call.error_message(), HowToStart(folder_, "host")));
     }
     if (tries + 1 >= endpoints_.size()) std::this_thread::sleep_for(50ms);
   }

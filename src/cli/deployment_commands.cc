@@ -87,7 +87,8 @@ struct InitFleet {
   absl::Status Run(Invocation& invocation) const {
     const fs::path folder = invocation.Folder();
     std::error_code ignored;
-    if (fs::exists(folder / "tls", ignored)) {
+    if (IsOfAnotherFleet(folder) || fs::exists(folder / "tls", ignored) ||
+        fs::exists(folder / kDescription, ignored)) {
       return absl::FailedPreconditionError(
           fmt::format("There is a fleet in {} already. Use another folder.", folder.string()));
     }

@@ -61,7 +61,7 @@ bool ExamineEndpoints(const Invocation& invocation, const Credentials& tls, Find
     } else if (why.find("refused") != std::string::npos) {
       findings.Problem(
           "endpoints", "Nothing listens at " + addresses[i],
-          "Run `coppice up`, or start its `coppice host`. It listens once etcd answers.");
+          HowToStart(invocation.Folder(), "host") + " A host listens once etcd answers.");
     } else if (why.find("handshake failed") != std::string::npos) {
       findings.Problem("endpoints", addresses[i] + " has another fleet's credentials",
                        "Copy tls/client again from the folder that its hosts use.");
@@ -94,9 +94,8 @@ void ExamineEtcd(const Invocation& invocation, Findings& findings) {
     if (answer.ok()) {
       largest = std::max(largest, answer->file_bytes());
     } else {
-      findings.Problem(
-          "etcd", fmt::format("The member at {} does not answer", members[i]),
-          "Run `coppice up`, or start its `coppice etcd`. Most must be up at all times.");
+      findings.Problem("etcd", fmt::format("The member at {} does not answer", members[i]),
+                       HowToStart(invocation.Folder(), "etcd") + " Most must be up at all times.");
     }
   }
   const std::string size =
@@ -226,8 +225,7 @@ void ExamineHosts(const Invocation& invocation, Findings& findings) {
 void ExamineFleet(const Invocation& invocation, Findings& findings) {
   const fs::path folder = invocation.Folder();
   if (ReadAddresses(folder / kEndpoints).empty()) {
-    return findings.Warning("fleet", "There is none in " + folder.string(),
-                            "Run `coppice up`, or set COPPICE_DIR to a fleet's folder.");
+    return findings.Warning("fleet", "There is none in " + folder.string(), HowToFindHosts(folder));
   }
   if (const auto local = LocalFleet::Load(folder); local.ok() && local->stopped()) {
     return findings.Problem("fleet", fmt::format("The one in {} is down", folder.string()),

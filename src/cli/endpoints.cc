@@ -8,10 +8,32 @@ namespace coppice::cli {
 
 namespace fs = std::filesystem;
 
+bool IsOfAnotherFleet(const fs::path& folder) {
+  const auto has = [&](const char* name) {
+    std::error_code ignored;
+    return fs::exists(folder / name, ignored);
+  };
+  if (has(kDescription)) return false;
+  // A first `up` that was killed may have left credentials and no description.
+  return has(kEndpoints) || has(kEtcdEndpoints) || (has("tls") && !has(kLock));
+}
+
+std::string HowToStart(const fs::path& folder, std::string_view command) {
+  if (!IsOfAnotherFleet(folder)) return "`coppice up` restarts those that have stopped.";
+  return fmt::format(
+      "Start `coppice {0}` on its machine as before (with systemd, `systemctl start coppice-{0}`).",
+      command);
+}
+
+std::string HowToFindHosts(const fs::path& folder) {
+  if (IsOfAnotherFleet(folder))
+    return "Copy the file `endpoints` from the folder that its hosts use.";
+  return "Run `coppice up`, or set COPPICE_DIR to a fleet's folder.";
+}
+
 absl::Status NoFleetError(const fs::path& folder) {
-  return absl::UnavailableError(fmt::format(
-      "There is no fleet in {}. Run `coppice up`, or set COPPICE_DIR to a fleet's folder.",
-      folder.string()));
+  return absl::UnavailableError(
+      fmt::format("There is no fleet in {}. {}", folder.string(), HowToFindHosts(folder)));
 }
 
 absl::Status WriteEndpoints(const fs::path& folder, const std::vector<std::string>& hosts,

@@ -12,6 +12,17 @@ namespace coppice::cli {
 
 inline constexpr char kEndpoints[] = "endpoints";
 inline constexpr char kEtcdEndpoints[] = "etcd-endpoints";
+// Only `coppice up` makes these two, and the lock first.
+inline constexpr char kDescription[] = "fleet.json";
+inline constexpr char kLock[] = "lock";
+
+// Whether the folder is for a fleet that `coppice up` does not run from it: one that `init-fleet`
+// made, or a client's copy of some of a folder's files.
+bool IsOfAnotherFleet(const std::filesystem::path& folder);
+// A sentence that says how to start this fleet's `coppice host` or `coppice etcd`.
+std::string HowToStart(const std::filesystem::path& folder, std::string_view command);
+// A sentence that says what to do about a folder that names no host.
+std::string HowToFindHosts(const std::filesystem::path& folder);
 
 absl::Status WriteEndpoints(const std::filesystem::path& folder,
                             const std::vector<std::string>& hosts,

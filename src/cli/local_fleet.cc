@@ -18,8 +18,6 @@ using namespace std::chrono_literals;
 
 constexpr uint64_t kMinBudgetBytes = 64_MiB;
 
-constexpr char kDescription[] = "fleet.json";
-constexpr char kLock[] = "lock";
 constexpr char kStoppedMark[] = "run/stopped";
 // All that a fleet ever makes in its folder, which may hold the user's own files too.
 constexpr const char* kContents[] = {kDescription, kEndpoints, kEtcdEndpoints, "etcd", "hosts",
@@ -36,6 +34,16 @@ bool Serves(const std::shared_ptr<grpc::Channel>& channel, const std::string& na
          std::ranges::any_of(reply.hosts(), [&](const v1::Host& host) {
            return host.name() == name && host.serving() && static_cast<pid_t>(host.pid()) == pid;
          });
+}
+
+absl::Status CheckIsLocal(const fs::path& folder) {
+  if (!IsOfAnotherFleet(folder)) return absl::OkStatus();
+  return absl::FailedPreconditionError(fmt::format(
+      "{} has a fleet's addresses or credentials but no {}, so `up` and `down` do not run that "
+      "fleet, and "
+      "nothing was changed. Start and stop `coppice etcd` and `coppice host` on its machines; "
+      "`coppice doctor` says which are down. For a new fleet on this machine, use another --dir.",
+      folder.string(), kDescription));
 }
 
 }  // namespace
@@ -74,6 +82,7 @@ absl::Status LocalFleet::Save() const {
 }
 
 absl::StatusOr<LocalFleet> LocalFleet::Up(const fs::path& folder, const Wishes& wishes) {
+  RETURN_IF_ERROR(CheckIsLocal(folder));
   std::error_code ignored;
   const bool made_folder = fs::create_directories(folder, ignored);
   if (made_folder) chmod(folder.c_str(), 0700);
@@ -230,6 +239,7 @@ absl::Status LocalFleet::Start(tree::LocalEtcd::Leave leave, std::vector<Daemon>
 }
 
 absl::StatusOr<std::vector<std::string>> LocalFleet::Down(const fs::path& folder, bool force) {
+  RETURN_IF_ERROR(CheckIsLocal(folder));
   std::vector<std::string> names;
   if (absl::IsUnavailable(Load(folder).status())) return names;
   ASSIGN_OR_RETURN(const FileDescriptor lock, LockFile(folder / kLock));

@@ -32,7 +32,7 @@ class LocalFleet {
   };
 
   // Starts whatever is not running, and returns once it all serves. If that fails, it stops what it
-  // started and leaves the folder as it was.
+  // started and leaves the folder as it was. Both this and Down refuse another fleet's folder.
   static absl::StatusOr<LocalFleet> Up(const std::filesystem::path& folder, const Wishes& wishes);
   // Stops the hosts, which checkpoint first unless `force`, and then etcd. Returns their names.
   static absl::StatusOr<std::vector<std::string>> Down(const std::filesystem::path& folder,

@@ -109,9 +109,10 @@ absl::StatusOr<std::unique_ptr<tree::Journal>> OpenJournal(const HostOptions& op
     Restart(/*engine=*/0);
   }
   if (!absl::IsDataLoss(opened.status())) return opened;
-  return absl::DataLossError(fmt::format("{}. To go on from what etcd has now, remove {}.",
-                                         std::string(opened.status().message()),
-                                         (options.dir / kWitness).string()));
+  return absl::DataLossError(
+      fmt::format("{}. See that --etcd names this fleet's members, and that they have their latest "
+                  "disks. Only to give up the writes that etcd lacks, remove {}.",
+                  std::string(opened.status().message()), (options.dir / kWitness).string()));
 }
 
 }  // namespace

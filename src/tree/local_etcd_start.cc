@@ -20,8 +20,9 @@ absl::Status NoQuorumError(std::span<const LocalEtcd> members) {
   }
   if (folders.empty()) return absl::FailedPreconditionError("etcd runs, but has no quorum.");
   return absl::FailedPreconditionError(
-      fmt::format("etcd has no quorum, and there is no data in {}. Put it back, or remove the "
-                  "fleet's folder to begin a new fleet.",
+      fmt::format("etcd has no quorum, and there is no data in {}. Put it back. If it is gone for "
+                  "good, keep this folder, whose other members and hosts hold all that is left, "
+                  "and begin a new fleet in another.",
                   fmt::join(folders, " or ")));
 }
 

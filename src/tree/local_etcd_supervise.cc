@@ -32,10 +32,11 @@ absl::Status AwaitFreeAddress(const std::string& address) {
 }
 
 absl::Status Waiting(const absl::Status& silence) {
-  return absl::UnavailableError(
-      fmt::format("There is no quorum, and {}. Waiting for it, since it may hold a write that this "
-                  "disk has forgotten. If it is gone for good, see --trust-disk.",
-                  std::string(silence.message())));
+  return absl::UnavailableError(fmt::format(
+      "There is no quorum, and {}. Waiting for it, since it may hold a write that this "
+      "disk has forgotten. If its machine is gone for good, start `coppice etcd` on an empty "
+      "folder at its address. Failing that, see --trust-disk, which can lose writes.",
+      std::string(silence.message())));
 }
 
 }  // namespace
@@ -123,8 +124,9 @@ class LocalEtcd::Supervisor {
     const Standing own{member_.log()};
     if (!own.log || (others.ok() && !HasVote(own, *others))) {
       return absl::UnavailableError(
-          "This member has no data to vote on, so it waits for the others. (The members of a new "
-          "etcd need `coppice etcd --found` first.)");
+          "This member has no data to vote on, so it waits for the others. (Only in a fleet that "
+          "has never run does each member need `coppice etcd --found` first. On one that has lost "
+          "its data, that can lose writes.)");
     }
     if (!others.ok()) return Waiting(others.status());
     if (MayResume(own, *others)) return absl::OkStatus();

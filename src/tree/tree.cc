@@ -21,7 +21,10 @@ const typename Map::mapped_type* FindIn(const Map& map, const std::string& key) 
 // Carrying on without a record could collect what it refers to, so an unreadable one is fatal.
 void Decode(const std::string& key, const std::string& value, google::protobuf::Message& record) {
   if (record.ParseFromString(value)) return;
-  spdlog::critical("The record {} in etcd is damaged. Restore etcd from a backup.", key);
+  spdlog::critical(
+      "The record {} in etcd is damaged. Save a copy of etcd before you change it: restoring a "
+      "backup loses every later write.",
+      key);
   std::abort();
 }
 

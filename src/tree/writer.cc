@@ -42,8 +42,7 @@ bool PutsUnder(const Writes& writes, std::string_view prefix) {
 
 absl::Status OutOfReach(const absl::Status& cause) {
   return absl::UnavailableError(
-      fmt::format("The tree journal cannot be written: {}. `coppice up` restarts a local etcd that "
-                  "has stopped.",
+      fmt::format("The tree journal cannot be written: {}. `coppice doctor` says what to do.",
                   cause.ok() ? "etcd is too slow" : std::string(cause.message())));
 }
 

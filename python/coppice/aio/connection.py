@@ -171,7 +171,7 @@ class Connection:
             if time.monotonic() - outage_began >= patience_s:
                 raise errors.Unavailable(
                     f"the fleet in {self._folder.path} did not answer for {patience_s:g} s "
-                    f"({address}: {error}). See `coppice status`; `coppice up` starts it again."
+                    f"({address}: {error}). {self._folder.how_to_start()}"
                 )
             await runtime.sleep(random.uniform(0, backoff_s))
             backoff_s = min(2 * backoff_s, _LONGEST_BACKOFF_S)
