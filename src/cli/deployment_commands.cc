@@ -112,6 +112,8 @@ struct InitFleet {
 struct EtcdMember {
   void Declare(CLI::App& app) {
     server.Declare(app);
+    AddSize(app, "--quota", quota_bytes,
+            "The most that it may hold, alike for all [default: 8GiB]");
     CLI::Option* founding =
         app.add_flag("--found", found, "Only prepare its folder for a new fleet. Do this once");
     app.add_flag("--trust-disk", leave.trust_disk,
@@ -128,6 +130,7 @@ struct EtcdMember {
   absl::Status Run(Invocation& invocation) {
     if (found) return tree::LocalEtcd({.dir = server.dir}).Found();
     RETURN_IF_ERROR(server.FillIn(invocation));
+    RETURN_IF_ERROR(CheckEtcdQuota(quota_bytes));
     const std::string address = server.advertise.empty() ? server.listen : server.advertise;
     if (std::ranges::count(server.etcd, address) == 0) {
       return absl::InvalidArgumentError(fmt::format("{} is not among etcd's members, which are {}.",
@@ -137,12 +140,13 @@ struct EtcdMember {
     for (const int signal : {SIGTERM, SIGINT}) std::signal(signal, [](int) { stop = true; });
     StartLog(address);
     return tree::LocalEtcd({"etcd", address, server.listen, server.etcd, server.dir, server.tls_dir,
-                            server.dir / "etcd.pid", server.dir / "etcd.log"})
+                            server.dir / "etcd.pid", server.dir / "etcd.log", quota_bytes})
         .Supervise(leave, [] { return stop.load(); });
   }
 
   Server server;
   bool found = false;
+  uint64_t quota_bytes = tree::LocalEtcd::kDefaultQuotaBytes;
   tree::LocalEtcd::Leave leave;
 };
 

@@ -8,6 +8,8 @@
 #include "cli/doctor.h"
 #include "cli/local_fleet.h"
 #include "tree/etcd.h"
+#include "tree/etcd_quota.h"
+#include "tree/space.h"
 
 namespace coppice::cli {
 namespace {
@@ -88,21 +90,34 @@ void ExamineEtcd(const Invocation& invocation, Findings& findings) {
       std::this_thread::sleep_for(std::chrono::milliseconds(100));
     }
   });
-  uint64_t largest = 0;
+  tree::EtcdSpace space{.quota_bytes = 0};
   for (size_t i = 0; i < members.size(); ++i) {
     const auto answer = answers[i].get();
     if (answer.ok()) {
-      largest = std::max(largest, answer->file_bytes());
+      space.used_bytes = std::max(space.used_bytes, answer->used_bytes());
+      space.alarm |= tree::HasSpaceAlarm(*answer);
+      if (space.quota_bytes == 0)
+        space.quota_bytes = tree::ReadEtcdQuota(members[i], *tls).value_or(0);
     } else {
       findings.Problem("etcd", fmt::format("The member at {} does not answer", members[i]),
                        HowToStart(invocation.Folder(), "etcd") + " Most must be up at all times.");
     }
   }
-  const std::string size =
-      fmt::format("{}, holding {} of at most {}", Count(members.size(), "member"),
-                  FormatSize(largest), FormatSize(tree::LocalEtcd::kQuotaBytes));
-  if (largest > tree::LocalEtcd::kQuotaBytes / 4 * 3) {
-    findings.Warning("etcd", size, "Prune clusters, then run `etcdctl defrag` on each in turn.");
+  std::string size =
+      fmt::format("{}, holding {}", Count(members.size(), "member"), FormatSize(space.used_bytes));
+  if (space.quota_bytes != 0) size += " of at most " + FormatSize(space.quota_bytes);
+  const std::string raise =
+      IsOfAnotherFleet(invocation.Folder())
+          ? "restart its members in turn with a larger --quota."
+          : "run `coppice down`, then `coppice up` with a larger --etcd-quota.";
+  if (space.alarm) {
+    findings.Problem("etcd", size + ". It refuses writes",
+                     "Hosts make room by themselves. If it lasts, " + raise);
+  } else if (space.quota_bytes != 0 && space.room_bytes() == 0) {
+    findings.Problem("etcd", size + ". Forks and commands are refused",
+                     "Prune clusters, or " + raise);
+  } else if (space.quota_bytes != 0 && space.is_tight()) {
+    findings.Warning("etcd", size, "Start any hosts that are down, prune clusters, or " + raise);
   }
   findings.OtherwiseOk("etcd", size);
 }

@@ -51,6 +51,8 @@ struct Up {
         ->check(CLI::Range(1, 1000));
     app.add_option("--etcd-members", wishes.etcd_members, "[default: 1 for one host, or else 3]")
         ->check(CLI::IsMember({1, 3, 5}));
+    AddSize(app, "--etcd-quota", wishes.etcd_quota_bytes,
+            "The most that etcd may hold [default: 8GiB]");
     AddSize(app, "--memory", wishes.memory_bytes,
             "Each host's budget [default: a share of half this machine's]");
     app.add_option("--threads", wishes.threads, "Each host's, for guests [default: one a CPU]")

@@ -62,6 +62,7 @@ absl::StatusOr<LocalFleet> LocalFleet::Load(const fs::path& folder) {
     }
     fleet.memory_bytes_ = saved.at("memory_bytes");
     fleet.threads_ = saved.at("threads");
+    fleet.etcd_quota_bytes_ = saved.value("etcd_quota_bytes", fleet.etcd_quota_bytes_);
     return fleet;
   } catch (const Json::exception& error) {
     return absl::InvalidArgumentError(
@@ -70,7 +71,9 @@ absl::StatusOr<LocalFleet> LocalFleet::Load(const fs::path& folder) {
 }
 
 absl::Status LocalFleet::Save() const {
-  Json saved = {{"memory_bytes", memory_bytes_}, {"threads", threads_}};
+  Json saved = {{"memory_bytes", memory_bytes_},
+                {"threads", threads_},
+                {"etcd_quota_bytes", etcd_quota_bytes_}};
   for (const std::string& address : etcd_) saved["etcd"].push_back({{"address", address}});
   std::vector<std::string> endpoints;
   for (const auto& [name, address, web] : hosts_) {
@@ -184,6 +187,16 @@ absl::Status LocalFleet::GrantEtcd(const Wishes& wishes) {
                     "folder.",
                     folder_.string(), Count(etcd_.size(), "member")));
   }
+  if (wishes.etcd_quota_bytes != 0 && wishes.etcd_quota_bytes != etcd_quota_bytes_) {
+    RETURN_IF_ERROR(CheckEtcdQuota(wishes.etcd_quota_bytes));
+    for (const tree::LocalEtcd& member : EtcdMembers()) {
+      if (!member.daemon().pid()) continue;
+      return absl::FailedPreconditionError(
+          fmt::format("etcd is running with a quota of {}. Run `coppice down` first.",
+                      FormatSize(etcd_quota_bytes_)));
+    }
+    etcd_quota_bytes_ = wishes.etcd_quota_bytes;
+  }
   const bool is_new = etcd_.empty();
   const size_t usual = wishes.hosts > 1 ? 3 : 1;
   while (etcd_.size() < (wishes.etcd_members != 0 ? wishes.etcd_members : usual)) {
@@ -293,7 +306,7 @@ std::vector<tree::LocalEtcd> LocalFleet::EtcdMembers() const {
   std::vector<tree::LocalEtcd> members;
   members.reserve(etcd_.size());
   for (size_t i = 0; i < etcd_.size(); ++i) {
-    members.push_back(tree::LocalEtcd::InFolder(folder_, etcd_, i));
+    members.push_back(tree::LocalEtcd::InFolder(folder_, etcd_, i, etcd_quota_bytes_));
   }
   return members;
 }
@@ -318,6 +331,13 @@ Json LocalFleet::Describe() const {
     description["hosts"].back()["budget_bytes"] = memory_bytes_;
   }
   return description;
+}
+
+absl::Status CheckEtcdQuota(uint64_t bytes) {
+  if (bytes >= tree::LocalEtcd::kMinQuotaBytes) return absl::OkStatus();
+  return absl::InvalidArgumentError(fmt::format("etcd needs a quota of at least {}, not {}.",
+                                                FormatSize(tree::LocalEtcd::kMinQuotaBytes),
+                                                FormatSize(bytes)));
 }
 
 uint64_t MachineMemoryBytes() {

@@ -17,6 +17,9 @@ namespace coppice::cli {
 uint64_t MachineMemoryBytes();
 inline uint64_t DefaultBudget() { return MachineMemoryBytes() / 2; }
 
+// Refuses a quota that is too small to work in.
+absl::Status CheckEtcdQuota(uint64_t bytes);
+
 // An etcd and some hosts on this machine, as a folder describes them (see docs/cli.md).
 class LocalFleet {
  public:
@@ -24,6 +27,7 @@ class LocalFleet {
   struct Wishes {
     size_t hosts = 0;
     size_t etcd_members = 0;
+    uint64_t etcd_quota_bytes = 0;
     uint64_t memory_bytes = 0;
     int threads = 0;
     int port = 0;      // The first host's. The others follow it.
@@ -64,6 +68,7 @@ class LocalFleet {
 
   std::filesystem::path folder_;
   std::vector<std::string> etcd_;  // Its members' addresses.
+  uint64_t etcd_quota_bytes_ = tree::LocalEtcd::kDefaultQuotaBytes;
   std::vector<Host> hosts_;
   uint64_t memory_bytes_ = 0;
   int threads_ = 0;

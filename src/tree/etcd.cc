@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/invariant.h"
+#include "tree/etcd_quota.h"
 #include "tree/keys.h"
 
 namespace coppice::tree {
@@ -15,7 +16,8 @@ namespace pb = etcdserverpb;
 using std::chrono::seconds;
 
 constexpr seconds kTimeout{2};
-constexpr seconds kReadTimeout{10};  // A range may be large.
+constexpr seconds kReadTimeout{10};     // A range may be large.
+constexpr seconds kUpkeepTimeout{600};  // It may rewrite the whole file.
 // A member with a slow disk may answer within the timeout for ever, while the others are quick.
 constexpr std::chrono::milliseconds kSlowWrite{200};
 constexpr int kSlowWritesInARow = 3;
@@ -140,6 +142,9 @@ absl::StatusOr<Reply> Etcd::Call(seconds timeout, Send send) {
   Reply reply;
   const grpc::Status status = send(member, &context, &reply);
   if (status.ok()) return reply;
+  if (status.error_message().ends_with("database space exceeded")) {
+    return absl::UnavailableError("etcd has reached its quota, and hosts are trying to make room");
+  }
   MoveOnFrom(member, status.error_code() == grpc::StatusCode::DEADLINE_EXCEEDED);
   return absl::UnavailableError(
       fmt::format("etcd at {} failed ({})", member.address, status.error_message()));
@@ -176,15 +181,59 @@ absl::StatusOr<pb::TxnResponse> Etcd::Transact(const pb::TxnRequest& request) {
   });
 }
 
-absl::Status Etcd::Compact(int64_t revision) {
+absl::Status Etcd::Compact(int64_t revision, bool wait) {
   pb::CompactionRequest request;
   request.set_revision(revision);
+  request.set_physical(wait);
   const auto send = [&](const Member& member, auto context, auto reply) {
     const grpc::Status status = member.store->Compact(context, request, reply);
     const bool done_already = status.error_code() == grpc::StatusCode::OUT_OF_RANGE;
     return done_already ? grpc::Status::OK : status;
   };
-  return Call<pb::CompactionResponse>(kTimeout, send).status();
+  return Call<pb::CompactionResponse>(wait ? kUpkeepTimeout : kTimeout, send).status();
+}
+
+absl::StatusOr<int64_t> Etcd::Delete(const KeyRange& range) {
+  pb::DeleteRangeRequest request;
+  request.set_key(range.begin);
+  request.set_range_end(range.end);
+  const auto send = [&](const Member& member, auto context, auto reply) {
+    return member.store->DeleteRange(context, request, reply);
+  };
+  ASSIGN_OR_RETURN(const auto reply, Call<pb::DeleteRangeResponse>(kReadTimeout, send));
+  return reply.header().revision();
+}
+
+absl::StatusOr<uint64_t> Etcd::Quota() {
+  std::string address;
+  {
+    Lock lock(mutex_);
+    address = addresses_[index_];
+  }
+  return ReadEtcdQuota(address, credentials_);
+}
+
+absl::Status Etcd::Defragment() {
+  const auto send = [](const Member& member, auto context, auto reply) {
+    return pb::Maintenance::NewStub(member.channel)->Defragment(context, {}, reply);
+  };
+  return Call<pb::DefragmentResponse>(kUpkeepTimeout, send).status();
+}
+
+absl::Status Etcd::DisarmSpaceAlarms() {
+  pb::AlarmRequest request;
+  const auto send = [&](const Member& member, auto context, auto reply) {
+    return pb::Maintenance::NewStub(member.channel)->Alarm(context, request, reply);
+  };
+  ASSIGN_OR_RETURN(const auto raised, Call<pb::AlarmResponse>(kReadTimeout, send));
+  for (const pb::AlarmResponse::Raised& alarm : raised.alarms()) {
+    if (alarm.alarm() != pb::NOSPACE) continue;
+    request.set_action(pb::AlarmRequest::DEACTIVATE);
+    request.set_member_id(alarm.member_id());
+    request.set_alarm(pb::NOSPACE);
+    RETURN_IF_ERROR(Call<pb::AlarmResponse>(kReadTimeout, send).status());
+  }
+  return absl::OkStatus();
 }
 
 absl::StatusOr<int64_t> Etcd::GrantLease(seconds duration) {
@@ -345,6 +394,12 @@ absl::StatusOr<bool> Etcd::GiveUpLead() {
   // It may well go through after the call has timed out.
   Call<pb::MoveLeaderResponse>(kReadTimeout, send).IgnoreError();
   return true;
+}
+
+bool HasSpaceAlarm(const pb::StatusResponse& status) {
+  return std::ranges::any_of(status.errors(), [](const std::string& error) {
+    return error.find("NOSPACE") != std::string::npos;
+  });
 }
 
 absl::Status CheckNotRolledBack(Etcd& etcd, int64_t witnessed_revision) {

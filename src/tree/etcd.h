@@ -61,7 +61,14 @@ class Etcd {
   absl::StatusOr<Snapshot> Read(std::span<const KeyRange> ranges);
   absl::StatusOr<Snapshot> Read(const KeyRange& range) { return Read({&range, 1}); }
   absl::StatusOr<etcdserverpb::TxnResponse> Transact(const etcdserverpb::TxnRequest& request);
-  absl::Status Compact(int64_t revision);
+  // With `wait`, it returns once the member has freed the space.
+  absl::Status Compact(int64_t revision, bool wait = false);
+
+  // These work while etcd is full.
+  absl::StatusOr<int64_t> Delete(const KeyRange& range);  // Returns etcd's revision.
+  absl::StatusOr<uint64_t> Quota();
+  absl::Status Defragment();  // For a client of one member, which serves nobody meanwhile.
+  absl::Status DisarmSpaceAlarms();
 
   absl::StatusOr<int64_t> GrantLease(std::chrono::seconds duration);
   absl::StatusOr<bool> RenewLease(int64_t lease);  // False if it has lapsed.
@@ -117,6 +124,9 @@ class Etcd {
   std::chrono::steady_clock::time_point stay_until_ ABSL_GUARDED_BY(mutex_);
   grpc::ClientContext* watch_ ABSL_GUARDED_BY(mutex_) = nullptr;
 };
+
+// Whether some member has reached its quota, so that all refuse puts.
+bool HasSpaceAlarm(const etcdserverpb::StatusResponse& status);
 
 // DataLoss if etcd is behind a revision that was seen earlier.
 absl::Status CheckNotRolledBack(Etcd& etcd, int64_t witnessed_revision);

@@ -1,10 +1,14 @@
 #include "tree/input_logs.h"
 
 #include "tree/keys.h"
+#include "tree/needs.h"
 #include "tree/plans.h"
 
 namespace coppice::tree {
 namespace {
+
+// A record's key, and etcd's own bookkeeping for it.
+constexpr uint64_t kRecordOverheadBytes = 128;
 
 absl::Status Decode(const KeyValue& record, Position& horizon) {
   if (horizon.ParseFromString(record.value())) return absl::OkStatus();
@@ -62,6 +66,8 @@ absl::Status InputLogs::Append(const ClusterId& id, Input input) {
     log.horizon.clear_fingerprint();
     log.horizon.set_instant_ns(input.instant_ns());
     log.horizon.set_inputs(input.sequence() + 1);
+    log.bytes_before.push_back(log.total_bytes);
+    log.total_bytes += input.ByteSizeLong() + kRecordOverheadBytes * (input.blob().empty() ? 1 : 2);
     log.unwritten.push_back(std::move(input));
     Queue(id, log);
     return absl::OkStatus();
@@ -109,6 +115,32 @@ absl::StatusOr<Position> InputLogs::Horizon(const ClusterId& id) {
     return absl::OkStatus();
   }));
   return horizon;
+}
+
+// Inputs that only a replay of the past or a descendant still needs are not counted: no further
+// checkpoint of this cluster could be had without more inputs, so counting them could bar it for
+// ever.
+InputAccount InputLogs::AccountOf(const ClusterId& id) {
+  Lock lock(mutex_);
+  Lock tree_lock(mirror_.mutex());
+  const auto found = logs_.find(id);
+  const Node* node = mirror_.tree().Find(id);
+  if (found == logs_.end() || node == nullptr) return {};
+  Log& log = found->second;
+  // How many of the latest inputs are held, if there is a checkpoint after so many.
+  const auto count_held = [&](uint64_t inputs) {
+    const uint64_t first = node->settings().history_ns() == 0 ? inputs : FirstListed(inputs);
+    return std::min<uint64_t>(log.horizon.inputs() - first, log.bytes_before.size());
+  };
+  const auto bytes_of_latest = [&](uint64_t count) {
+    return count == 0 ? 0 : log.total_bytes - *(log.bytes_before.end() - count);
+  };
+  const Checkpoint* latest = mirror_.tree().LatestCheckpoint(id);
+  const uint64_t held = count_held((latest ? latest->position() : node->origin()).inputs());
+  log.bytes_before.erase(log.bytes_before.begin(), log.bytes_before.end() - held);
+  return {.held_bytes = bytes_of_latest(held),
+          .releasable_bytes =
+              bytes_of_latest(held) - bytes_of_latest(count_held(log.horizon.inputs()))};
 }
 
 void InputLogs::Forget(const ClusterId& id) {

@@ -10,6 +10,7 @@
 #include "base/units.h"
 #include "tree/etcd.h"
 #include "tree/mirror.h"
+#include "tree/space.h"
 
 namespace coppice::tree {
 
@@ -31,6 +32,8 @@ class InputLogs {
   absl::Status Reveal(const ClusterId& id, uint64_t instant_ns, const Position* state);
   absl::Status RecordDigest(const ClusterId& id, const PagesDigest& digest);
   absl::StatusOr<Position> Horizon(const ClusterId& id);
+  // All but its `space`. It never waits for etcd.
+  InputAccount AccountOf(const ClusterId& id);
   // Lets go of a cluster that is no longer this host's, or no longer live.
   void Forget(const ClusterId& id);
 
@@ -45,6 +48,9 @@ class InputLogs {
     Position horizon;
     std::deque<Input> unwritten;
     bool queued = false;
+    // What all the inputs so far take in etcd, and the same before each that is still held there.
+    uint64_t total_bytes = 0;
+    std::deque<uint64_t> bytes_before;
   };
 
   // Calls `use` with the log of a live cluster that this host owns.

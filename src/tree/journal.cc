@@ -9,12 +9,16 @@
 #include "tree/plans.h"
 #include "tree/recipe.h"
 #include "tree/registration.h"
+#include "tree/space_keeper.h"
 #include "tree/ticker.h"
 
 namespace coppice::tree {
 
 using namespace std::chrono_literals;
 using Company = Writer::Company;
+
+constexpr auto kMeasureEvery = 500ms;
+constexpr std::chrono::milliseconds kCompactWhenTightEvery = 1s;
 
 // Sixty bits, in letters that are hard to misread.
 ClusterId NewClusterId() {
@@ -28,12 +32,15 @@ ClusterId NewClusterId() {
 // the logs what to forget and the registration tells the writer when it is deposed.
 struct Journal::Parts {
   explicit Parts(JournalOptions journal_options)
-      : options(std::move(journal_options)), etcd(options.etcd, options.credentials) {}
+      : options(std::move(journal_options)),
+        etcd(options.etcd, options.credentials),
+        space(etcd, options.etcd, options.credentials) {}
 
   ~Parts() {
     if (writer) writer->Close();
     collecting = {};
     compacting = {};
+    measuring = {};
     ticking = {};
     registration.reset();
     writer.reset();
@@ -42,6 +49,7 @@ struct Journal::Parts {
 
   absl::Status Start() {
     RETURN_IF_ERROR(CheckNotRolledBack(etcd, options.witnessed_revision));
+    RETURN_IF_ERROR(MakeRoomToRegister());
     // Registering comes first: once it has moved the fence, what we load can no longer change.
     ASSIGN_OR_RETURN(registration, Registration::Claim(etcd, options.host, options.lease));
     ASSIGN_OR_RETURN(mirror,
@@ -56,11 +64,30 @@ struct Journal::Parts {
     collecting = Periodically(options.collect_every, [this] {
       if (IsJanitor()) collector->Collect().IgnoreError();  // The next round tries again.
     });
-    compacting = Periodically(options.compact_every, [this] { Compact(); });
+    compacting = Periodically(std::min(options.compact_every, kCompactWhenTightEvery),
+                              [this] { Compact(); });
+    measuring = Periodically(kMeasureEvery, [this] {
+      if (space.Measure().ok()) space.Maintain(IsJanitor()).IgnoreError();
+    });
     ticking = Periodically(Ticker::kPeriod, [this, ticker = Ticker(*mirror, *writer)]() mutable {
       if (IsJanitor()) ticker.Tick().IgnoreError();
     });
     return absl::OkStatus();
+  }
+
+  // A full etcd grants no lease, so if no host is running, one that starts must see to it.
+  absl::Status MakeRoomToRegister() {
+    RETURN_IF_ERROR(space.Measure());
+    if (!space.space().alarm) return absl::OkStatus();
+    ASSIGN_OR_RETURN(const auto alive, etcd.Read(KeyRange::Under(keys::kAlive)));
+    const absl::Status status = space.Maintain(/*responsible=*/alive.records.empty());
+    if (!status.ok()) std::this_thread::sleep_for(options.patience);
+    return status.ok() ? status : absl::UnavailableError(status.message());
+  }
+
+  // Lets a retry through, since that writes nothing.
+  absl::Status CheckRoom(const Tree& tree, const std::string& request_id) const {
+    return tree.FindRequest(request_id) ? absl::OkStatus() : space.space().CheckRoom();
   }
 
   void OnChange(std::vector<NodeChange> changes) {
@@ -82,7 +109,12 @@ struct Journal::Parts {
 
   // Keeps one period of history, so that a watch that is a little behind need not start afresh.
   void Compact() {
-    if (!IsJanitor()) return;
+    const auto now = std::chrono::steady_clock::now();
+    const bool is_tight = space.space().is_tight();
+    if (!IsJanitor() || (!is_tight && now < compacted_at + options.compact_every)) return;
+    compacted_at = now;
+    // etcd counts pages as free only a write or two after it has compacted them.
+    if (is_tight) writer->Sync().IgnoreError();
     if (next_compaction != 0 && !etcd.Compact(next_compaction).ok()) return;
     const auto status = etcd.Status();
     if (!status.ok()) return;
@@ -140,16 +172,19 @@ struct Journal::Parts {
 
   const JournalOptions options;
   Etcd etcd;
+  SpaceKeeper space;
   std::unique_ptr<Registration> registration;
   std::unique_ptr<Mirror> mirror;
   std::optional<InputLogs> logs;
   std::atomic<bool> started = false;
   std::optional<Writer> writer;
   std::optional<Collector> collector;
+  std::chrono::steady_clock::time_point compacted_at = std::chrono::steady_clock::now();
   int64_t next_compaction = 0;
   int64_t last_seen_revision = 0;
   std::jthread collecting;
   std::jthread compacting;
+  std::jthread measuring;
   std::jthread ticking;
 };
 
@@ -177,6 +212,14 @@ const Tree& Journal::tree() const { return parts_->mirror->tree(); }
 const Host& Journal::host() const { return parts_->registration->host(); }
 absl::Status Journal::Health() const { return parts_->writer->Health(); }
 
+EtcdSpace Journal::space() const { return parts_->space.space(); }
+
+InputAccount Journal::AccountOf(const ClusterId& id) {
+  InputAccount account = parts_->logs->AccountOf(id);
+  account.space = space();
+  return account;
+}
+
 int64_t Journal::revision() const { return parts_->mirror->revision(); }
 
 absl::Status Journal::CatchUp() {
@@ -190,8 +233,12 @@ absl::StatusOr<Node> Journal::Get(const ClusterId& id) const {
 }
 
 absl::StatusOr<Group> Journal::Create(const CreateRequest& request) {
-  return parts_->Commit([&](Planner planner) { return planner.Create(request); },
-                        Company::kCommutes);
+  return parts_->Commit(
+      [&](Planner planner) -> absl::StatusOr<Group> {
+        RETURN_IF_ERROR(parts_->CheckRoom(planner.tree, request.request_id));
+        return planner.Create(request);
+      },
+      Company::kCommutes);
 }
 
 absl::StatusOr<Group> Journal::Fork(const ForkRequest& request) {
@@ -201,6 +248,7 @@ absl::StatusOr<Group> Journal::Fork(const ForkRequest& request) {
   return parts_->Commit(
       [&](Planner planner) -> absl::StatusOr<Group> {
         if (!planner.tree.FindRequest(request.request_id)) RETURN_IF_ERROR(revealed);
+        RETURN_IF_ERROR(parts_->CheckRoom(planner.tree, request.request_id));
         return planner.Fork(request);
       },
       Company::kCommutes);
@@ -242,7 +290,10 @@ absl::StatusOr<std::vector<ClusterId>> Journal::PruneExpired() {
 }
 
 absl::Status Journal::Claim(const InputClaim& claim) {
-  const auto plan = [&](Planner planner) { return planner.Claim(claim); };
+  const auto plan = [&](Planner planner) {
+    RETURN_IF_ERROR(parts_->CheckRoom(planner.tree, claim.request_id));
+    return planner.Claim(claim);
+  };
   // A retry finds its claim in the mirror, and needs no write.
   Writes writes;
   RETURN_IF_ERROR(Read([&](const Tree& tree) { return plan({parts_->name(), tree, writes}); }));

@@ -12,6 +12,7 @@
 #include "base/units.h"
 #include "coppice/tree.pb.h"
 #include "tls/credentials.h"
+#include "tree/space.h"
 #include "tree/tree.h"
 
 namespace coppice::tree {
@@ -119,7 +120,7 @@ struct GivenInput {
 // closing journal: it says Unavailable, and the next owner finds the outcome in etcd.
 //
 // In the background it keeps the host's lease, deletes what no surviving cluster needs, and
-// compacts etcd.
+// compacts etcd, or makes room in it if it is full.
 class Journal {
  public:
   // Registers the host under a new epoch, which deposes any earlier process of that name, and
@@ -141,6 +142,8 @@ class Journal {
   // Waits until Read shows, and on_change has told of, every change that was committed before the
   // call. Without it, what other hosts have done may be missing, in reads and in refusals alike.
   absl::Status CatchUp();
+  // As of a moment ago. Without room, Create, Fork and Claim refuse what is not a retry.
+  EtcdSpace space() const;
   int64_t revision() const;  // The one that Read shows.
 
   // The tree.
@@ -187,6 +190,8 @@ class Journal {
   // Keeps the digest with the horizon, which must have reached it, unless a later one is there.
   absl::Status RecordDigest(const ClusterId& id, const PagesDigest& digest);
   absl::Status Sync();
+  // Append cannot refuse an input that has entered its cluster, so ask this first.
+  InputAccount AccountOf(const ClusterId& id);
   absl::StatusOr<Position> Horizon(const ClusterId& id);  // Includes what is still queued.
 
   // Recovery.

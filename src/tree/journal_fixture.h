@@ -37,7 +37,8 @@ inline Checkpoint CheckpointAt(const Position& position, const std::string& mani
 // only when asked to.
 class JournalFixture {
  public:
-  JournalFixture() {
+  explicit JournalFixture(uint64_t quota_bytes = LocalEtcd::kDefaultQuotaBytes)
+      : etcd(Ok(LocalEtcd::Prepare(folder.path(), quota_bytes))) {
     Ok(etcd.Start(Daemon::Lifetime::kDiesWithThisThread));
     journal = Open("a");
   }
@@ -110,7 +111,7 @@ class JournalFixture {
   void Prune(const ClusterId& id) const { Ok(journal->Prune({&id, 1}, {})); }
 
   const TemporaryFolder folder;
-  LocalEtcd etcd = Ok(LocalEtcd::Prepare(folder.path()));
+  LocalEtcd etcd;
   std::unique_ptr<Journal> journal;
 };
 

@@ -38,6 +38,9 @@ inline constexpr std::string_view kInputs = "coppice/input/";
 inline constexpr std::string_view kHorizons = "coppice/horizon/";
 inline constexpr std::string_view kFences = "coppice/fence/";
 
+// No part of the journal (see SpaceKeeper).
+inline constexpr std::string_view kBallast = "coppice/ballast/";
+
 inline std::string Of(std::string_view prefix, std::string_view name) {
   return fmt::format("{}{}", prefix, name);
 }

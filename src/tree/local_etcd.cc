@@ -28,7 +28,7 @@ LocalEtcd::LocalEtcd(Options options)
     : options_(std::move(options)), daemon_(options_.name, options_.pid_file, options_.log_file) {}
 
 LocalEtcd LocalEtcd::InFolder(const fs::path& folder, const std::vector<std::string>& members,
-                              size_t index) {
+                              size_t index, uint64_t quota_bytes) {
   const std::string name = fmt::format("etcd{}", index);
   return LocalEtcd({.name = name,
                     .address = members[index],
@@ -37,13 +37,14 @@ LocalEtcd LocalEtcd::InFolder(const fs::path& folder, const std::vector<std::str
                     .dir = folder / "etcd" / name,
                     .tls_dir = folder / "tls",
                     .pid_file = folder / "run" / (name + ".pid"),
-                    .log_file = folder / "logs" / (name + ".log")});
+                    .log_file = folder / "logs" / (name + ".log"),
+                    .quota_bytes = quota_bytes});
 }
 
-absl::StatusOr<LocalEtcd> LocalEtcd::Prepare(const fs::path& folder) {
+absl::StatusOr<LocalEtcd> LocalEtcd::Prepare(const fs::path& folder, uint64_t quota_bytes) {
   RETURN_IF_ERROR(Credentials::Issue(folder / "tls"));
   ASSIGN_OR_RETURN(const std::string address, FreeLoopbackAddress());
-  LocalEtcd member = InFolder(folder, {address}, 0);
+  LocalEtcd member = InFolder(folder, {address}, 0, quota_bytes);
   RETURN_IF_ERROR(member.Found());
   return member;
 }
@@ -165,7 +166,7 @@ absl::Status LocalEtcd::Launch(const std::vector<std::string>& peer_urls, bool i
       "--snapshot-count=5000",
       "--max-snapshots=2",
       "--max-wals=2",
-      fmt::format("--quota-backend-bytes={}", kQuotaBytes),
+      fmt::format("--quota-backend-bytes={}", options_.quota_bytes),
   };
   ASSIGN_OR_RETURN(const Credentials tls, credentials());
   for (const std::string_view side : {"--", "--peer-"}) {

@@ -20,7 +20,8 @@ namespace coppice::tree {
 // If they have none, it compares its log with all of theirs first (standing.h).
 class LocalEtcd {
  public:
-  static constexpr uint64_t kQuotaBytes = 8_GiB;  // Beyond it, etcd refuses every write.
+  static constexpr uint64_t kDefaultQuotaBytes = 8_GiB;
+  static constexpr uint64_t kMinQuotaBytes = 16_MiB;
 
   struct Options {
     std::string name;
@@ -31,14 +32,17 @@ class LocalEtcd {
     std::filesystem::path tls_dir;
     std::filesystem::path pid_file;
     std::filesystem::path log_file;
+    uint64_t quota_bytes = kDefaultQuotaBytes;  // Beyond it, etcd refuses every put.
   };
   explicit LocalEtcd(Options options);
 
   // Member `index` of those on loopback that a fleet's folder holds.
   static LocalEtcd InFolder(const std::filesystem::path& folder,
-                            const std::vector<std::string>& members, size_t index);
+                            const std::vector<std::string>& members, size_t index,
+                            uint64_t quota_bytes = kDefaultQuotaBytes);
   // The only member of a new etcd, on free ports, with new credentials if `folder` has none.
-  static absl::StatusOr<LocalEtcd> Prepare(const std::filesystem::path& folder);
+  static absl::StatusOr<LocalEtcd> Prepare(const std::filesystem::path& folder,
+                                           uint64_t quota_bytes = kDefaultQuotaBytes);
 
   // Marks its empty folder as that of a new etcd's member. Any other empty folder has lost its
   // data.

@@ -31,6 +31,10 @@ std::array<PositionKey, 2> AtMilestones(const Tree& tree, const Node& node, uint
 
 }  // namespace
 
+uint64_t FirstListed(uint64_t inputs) {
+  return (std::max<uint64_t>(inputs / kRetainedInputs, 1) - 1) * kRetainedInputs;
+}
+
 PositionKey RetainedFrom(const Tree& tree, const Node& node) {
   return std::ranges::max(AtMilestones(tree, node, 1));
 }
@@ -70,7 +74,7 @@ Needs::Needs(const Tree& tree) {
 void Needs::List(const Tree& tree, const Node& survivor) {
   const Checkpoint* latest = tree.LatestCheckpoint(survivor.id());
   const uint64_t inputs = (latest ? latest->position() : survivor.origin()).inputs();
-  const uint64_t first = (std::max<uint64_t>(inputs / kRetainedInputs, 1) - 1) * kRetainedInputs;
+  const uint64_t first = FirstListed(inputs);
   uint64_t end = kForever.second;
   for (const Node* node = &survivor; node != nullptr && first < end;
        node = tree.Find(node->parent_id())) {

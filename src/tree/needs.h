@@ -14,6 +14,9 @@ inline constexpr PositionKey kForever = {-1, -1};
 // inputs of its lineage can also be listed, whether or not they can still be replayed.
 inline constexpr uint64_t kRetainedInputs = 2000;
 
+// The first input that a cluster lists, if it retains any past and has a checkpoint after `inputs`.
+uint64_t FirstListed(uint64_t inputs);
+
 // The earliest point of a live cluster's own history that it retains. It never moves back.
 PositionKey RetainedFrom(const Tree& tree, const Node& node);
 

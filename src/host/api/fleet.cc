@@ -131,6 +131,8 @@ absl::Status AddOwnFigures(Host& host, const v1::HostsRequest& request, v1::Host
   counters["objects_in_care"] = host.replicator.last_survey().objects;
   counters["objects_short_of_copies"] = host.replicator.last_survey().short_of_copies;
   counters["journal_reachable"] = host.journal.Health().ok() ? 1 : 0;
+  counters["etcd_used_bytes"] = host.journal.space().used_bytes;
+  counters["etcd_quota_bytes"] = host.journal.space().quota_bytes;
   counters["engine_exits"] = host.engine_exits;
   if (request.with_activity()) {
     AddActivity(host, reply.status(), request.with_weights(), self);

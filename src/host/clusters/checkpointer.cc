@@ -204,6 +204,7 @@ absl::StatusOr<ResidentPtr> Checkpointer::MostDue(EngineLink& engine) {
 }
 
 double Checkpointer::Urgency(const Resident& cluster, uint64_t replay_cost_ns) const {
+  const bool fills_etcd = journal_.AccountOf(cluster.id()).needs_checkpoint();
   return journal_.Read([&](const tree::Tree& tree) {
     const tree::Node* node = tree.Find(cluster.id());
     if (node == nullptr) return 0.0;
@@ -218,7 +219,8 @@ double Checkpointer::Urgency(const Resident& cluster, uint64_t replay_cost_ns) c
     const double limit_ns =
         holders::Wanted(tree) > 1 ? kMaxReplayCostInFleetNs : kMaxReplayCostAloneNs;
     return std::max({static_cast<double>(replay_cost_ns) / limit_ns, inputs / kMaxInputs,
-                     owed_.contains(cluster.id()) ? 1.0 : 0.0, newly_kept ? 2.0 : 0.0});
+                     owed_.contains(cluster.id()) ? 1.0 : 0.0,
+                     newly_kept || fills_etcd ? 2.0 : 0.0});
   });
 }
 

@@ -8,11 +8,10 @@
 namespace coppice {
 namespace {
 
-bool IsLarge(const Recorder::Delivery& delivery) {
-  // That bug spares what is in the journal itself, so a short test might meet no loss.
-  if (BugPlanted("data.one_copy")) return true;
-  return delivery.input.ByteSizeLong() > kMaxInlineInputBytes;
-}
+// A smaller input takes hardly more of etcd than the records that would name it in the store.
+constexpr size_t kMaxUnspilledInputBytes = 512;
+
+bool EndsWork(const Input& input) { return input.has_cancel() || input.mark().has_cancellation(); }
 
 }  // namespace
 
@@ -25,10 +24,13 @@ absl::StatusOr<std::vector<absl::Status>> Recorder::Give(std::vector<Delivery> d
       return tree::RequestIdReused(delivery.request_id);
     }
   }
+  RETURN_IF_ERROR(CheckRoom(deliveries));
+  std::vector<bool> large(deliveries.size());
+  for (size_t i = 0; i < deliveries.size(); ++i) large[i] = IsLarge(deliveries[i]);
   // Every store's collector syncs this journal, so it is enough to hold on until they are appended.
   std::optional<Storage::Hold> hold;
-  if (std::ranges::any_of(deliveries, IsLarge)) hold.emplace(storage_.TakeHoldToWrite());
-  ASSIGN_OR_RETURN(std::vector<std::string> blobs, StoreLarge(deliveries));
+  if (std::ranges::count(large, true) > 0) hold.emplace(storage_.TakeHoldToWrite());
+  ASSIGN_OR_RETURN(std::vector<std::string> blobs, StoreLarge(deliveries, large));
   Replicator::Spread copies;
   if (hold) {
     std::set<std::string> roots(blobs.begin(), blobs.end());
@@ -67,13 +69,37 @@ absl::Status Recorder::Give(const ResidentPtr& to, const std::string& request_id
   return outcomes[0];
 }
 
+absl::Status Recorder::CheckRoom(const std::vector<Delivery>& deliveries) {
+  if (BugPlanted("journal.no_shares")) return absl::OkStatus();
+  for (const auto& [to, request_id, input] : deliveries) {
+    // Nothing is recorded of a cluster that has no id, nor of a retry.
+    if (to->id().empty() || to->tasks().FindRequest(request_id) != nullptr) continue;
+    const absl::Status room = journal_.AccountOf(to->id()).CheckRoom(to->id(), EndsWork(input));
+    if (room.ok()) continue;
+    const absl::Status hosts = replicator_.CheckHosts(Replicator::Need::kAllCopies);
+    if (hosts.ok()) return room;
+    return absl::ResourceExhaustedError(fmt::format("{}. No checkpoint can be taken now: {}",
+                                                    std::string(room.message()),
+                                                    std::string(hosts.message())));
+  }
+  return absl::OkStatus();
+}
+
+bool Recorder::IsLarge(const Delivery& delivery) {
+  // That bug spares what is in the journal itself, so a short test might meet no loss.
+  if (BugPlanted("data.one_copy")) return true;
+  const size_t bytes = delivery.input.ByteSizeLong();
+  return bytes > kMaxInlineInputBytes ||
+         (bytes > kMaxUnspilledInputBytes && journal_.AccountOf(delivery.to->id()).should_spill());
+}
+
 absl::StatusOr<std::vector<std::string>> Recorder::StoreLarge(
-    const std::vector<Delivery>& deliveries) {
+    const std::vector<Delivery>& deliveries, const std::vector<bool>& large) {
   std::vector<std::string> hashes(deliveries.size());
   std::string last_blob;
   std::string last_hash;
   for (size_t i = 0; i < deliveries.size(); ++i) {
-    if (!IsLarge(deliveries[i])) continue;
+    if (!large[i]) continue;
     if (std::string blob = BlobOf(deliveries[i].input); blob != last_blob) {
       ASSIGN_OR_RETURN(last_hash, storage_.Put(blob));
       last_blob = std::move(blob);

@@ -39,8 +39,12 @@ class Recorder {
   absl::Status Sync() { return syncing_.Run(); }
 
  private:
+  // Refuses them all if one would take its cluster over its share of etcd.
+  absl::Status CheckRoom(const std::vector<Delivery>& deliveries);
+  bool IsLarge(const Delivery& delivery);
   // For each, the hash under which it was stored, or nothing if it is small.
-  absl::StatusOr<std::vector<std::string>> StoreLarge(const std::vector<Delivery>& deliveries);
+  absl::StatusOr<std::vector<std::string>> StoreLarge(const std::vector<Delivery>& deliveries,
+                                                      const std::vector<bool>& large);
 
   tree::Journal& journal_;
   Storage& storage_;

@@ -15,6 +15,8 @@ constexpr struct {
   const char* help;
 } kFromCounters[] = {
     {"etcd_reachable", "journal_reachable", "Whether this host can reach a quorum of etcd."},
+    {"etcd_used_bytes", "etcd_used_bytes", "What etcd holds. At 3/4 of its quota, forks stop."},
+    {"etcd_quota_bytes", "etcd_quota_bytes", "The most that etcd may hold."},
     {"engine_exits_total", "engine_exits", "Crashes of the engine. Each is healed by replay."},
     {"guest_threads", "threads", "Threads that may run guests."},
     {"guest_threads_wanted", "wanted_threads", "Those running, and clusters that wait for one."},

@@ -1,0 +1,66 @@
+#include "tree/etcd_quota.h"
+
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+
+#include <array>
+#include <cstdlib>
+#include <ctime>
+#include <memory>
+
+#include "base/units.h"
+
+namespace coppice::tree {
+namespace {
+
+constexpr int kTimeoutSeconds = 2;
+constexpr int kPollMs = 5;
+constexpr size_t kMaxPageBytes = 4_MiB;
+constexpr std::string_view kMetric = "\netcd_server_quota_backend_bytes ";
+
+// As much of the page as arrives in time.
+std::string GetMetrics(const std::string& address, const std::filesystem::path& tls_dir) {
+  const std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)> tls(SSL_CTX_new(TLS_client_method()),
+                                                              SSL_CTX_free);
+  if (tls == nullptr || SSL_CTX_load_verify_file(tls.get(), (tls_dir / "ca.pem").c_str()) != 1 ||
+      SSL_CTX_use_certificate_chain_file(tls.get(), (tls_dir / "cert.pem").c_str()) != 1 ||
+      SSL_CTX_use_PrivateKey_file(tls.get(), (tls_dir / "key.pem").c_str(), SSL_FILETYPE_PEM) !=
+          1) {
+    return "";
+  }
+  SSL_CTX_set_verify(tls.get(), SSL_VERIFY_PEER, nullptr);
+  SSL_CTX_set_quiet_shutdown(tls.get(), 1);
+  const std::unique_ptr<BIO, decltype(&BIO_free_all)> stream(BIO_new_ssl_connect(tls.get()),
+                                                             BIO_free_all);
+  if (stream == nullptr || BIO_set_conn_hostname(stream.get(), address.c_str()) != 1 ||
+      BIO_do_connect_retry(stream.get(), kTimeoutSeconds, kPollMs) != 1 ||
+      BIO_puts(stream.get(), "GET /metrics HTTP/1.0\r\n\r\n") <= 0) {
+    return "";
+  }
+  const time_t deadline = time(nullptr) + kTimeoutSeconds;
+  std::string page;
+  std::array<char, 16_KiB> buffer;
+  while (page.size() < kMaxPageBytes) {
+    if (const int count = BIO_read(stream.get(), buffer.data(), buffer.size()); count > 0) {
+      page.append(buffer.data(), count);
+    } else if (!BIO_should_retry(stream.get()) || BIO_wait(stream.get(), deadline, kPollMs) != 1) {
+      break;
+    }
+  }
+  return page;
+}
+
+}  // namespace
+
+absl::StatusOr<uint64_t> ReadEtcdQuota(const std::string& address, const Credentials& credentials) {
+  const std::string page = GetMetrics(address, credentials.dir());
+  ERR_clear_error();
+  if (const size_t at = page.find(kMetric); at != std::string::npos) {
+    char* end = nullptr;
+    const double bytes = std::strtod(&page[at + kMetric.size()], &end);
+    if (*end == '\n' && bytes >= 1 && bytes < 1e18) return static_cast<uint64_t>(bytes);
+  }
+  return absl::UnavailableError(fmt::format("etcd at {} does not tell its quota", address));
+}
+
+}  // namespace coppice::tree

@@ -1,0 +1,14 @@
+#pragma once
+
+#include <string>
+
+#include "base/status.h"
+#include "tls/credentials.h"
+
+namespace coppice::tree {
+
+// The size of file beyond which a member of etcd refuses writes. Its gRPC API does not say, so this
+// reads the member's metrics over HTTPS.
+absl::StatusOr<uint64_t> ReadEtcdQuota(const std::string& address, const Credentials& credentials);
+
+}  // namespace coppice::tree
