@@ -76,6 +76,8 @@ class Host {
   Slots exports{8};
   Slots creates{16};
   Slots pages{4};
+  // So many share a transaction. The rest wait here, where they hold no thread that a fork needs.
+  Slots prunes{32};
 
  private:
   void OnChange(const std::optional<tree::Node>& before, const std::optional<tree::Node>& after);

@@ -264,8 +264,12 @@ absl::Status Journal::Update(std::span<const ClusterId> ids,
 
 absl::StatusOr<std::vector<ClusterId>> Journal::Prune(std::span<const ClusterId> ids,
                                                       const PruneOptions& how) {
-  ASSIGN_OR_RETURN(const Group pruned,
-                   parts_->Commit([&](Planner planner) { return planner.Prune(ids, how); }));
+  // A fork in the same transaction counts as the earlier, which a recursive prune would have to
+  // see.
+  const Company company = how.recursive ? Company::kAlone : Company::kCommutes;
+  ASSIGN_OR_RETURN(
+      const Group pruned,
+      parts_->Commit([&](Planner planner) { return planner.Prune(ids, how); }, company));
   return std::vector(pruned.members().begin(), pruned.members().end());
 }
 

@@ -31,8 +31,11 @@ bool Fits(const Writes& a, const Writes& b) {
          a.expected.size() + b.expected.size() <= kMaxExpectations;
 }
 
+// A stamp has no value, so any number of plans may move it together.
 bool Collide(const Writes& a, const Writes& b) {
-  return std::ranges::any_of(b.puts, [&](const auto& put) { return a.puts.contains(put.first); });
+  return std::ranges::any_of(b.puts, [&](const auto& put) {
+    return a.puts.contains(put.first) && !put.first.starts_with(keys::kStamps);
+  });
 }
 
 bool PutsUnder(const Writes& writes, std::string_view prefix) {

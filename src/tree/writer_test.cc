@@ -33,6 +33,23 @@ TEST_F(WriterTest, AGroupsCommandsShareAWrite) {
   EXPECT_LE(Revision() - before, 4);
 }
 
+TEST_F(WriterTest, PrunesThatWaitTogetherShareAWriteWithAFork) {
+  const std::vector<ClusterId> group = Fork(root, 24);
+  const ForkRequest request = Request(root, 2);
+  const int64_t before = Revision();
+  etcd.daemon().Signal(SIGSTOP);
+  {
+    std::vector<std::jthread> callers;
+    for (const ClusterId& id : group) callers.emplace_back([&] { Prune(id); });
+    callers.emplace_back([&] { Ok(journal->Fork(request)); });
+    EXPECT_TRUE(Eventually([&] { return !journal->Health().ok(); }));
+    etcd.daemon().Signal(SIGCONT);
+  }
+  // The first goes alone, and on a busy machine a thread may start late.
+  EXPECT_LE(Revision() - before, 6);
+  for (const ClusterId& id : group) EXPECT_TRUE(absl::IsNotFound(journal->Get(id).status()));
+}
+
 // The first attempts time out while etcd is stopped, but they are in its socket all the same.
 TEST_F(WriterTest, AWriteThatTimesOutHappensOnce) {
   const ForkRequest request = Request(root, 48, "id");

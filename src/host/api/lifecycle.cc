@@ -148,6 +148,7 @@ absl::StatusOr<v1::PruneReply> Prune(Host& host, const v1::PruneRequest& request
                                         .request_digest = DigestOf(request)};
   FaultPoint("prune.received");
   RETURN_IF_ERROR(how.recursive ? host.router.CatchUp() : host.router.CatchUpUnlessOwn(ids));
+  const auto slot = host.prunes.Take();
   ASSIGN_OR_RETURN(const std::vector<tree::ClusterId> pruned,
                    Blocking([&] { return host.journal.Prune(ids, how); }));
   FaultPoint("prune.recorded");
