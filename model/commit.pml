@@ -2,7 +2,8 @@
 //
 // Two processes of one host overlap: the first was paused, cut off or killed, and the second took
 // its name. A transaction that was ever sent may arrive at any later time, any number of times, even
-// after its sender has gone. Replies get lost. Meanwhile other hosts make a key that plans expect to
+// after its sender has gone. Replies get lost, and a full etcd's refusal is treated as a lost
+// reply, since the write may have happened. Meanwhile other hosts make a key that plans expect to
 // be absent come and go.
 //
 // It shows that a write happens at most once, on the very tree that it was planned on, and that its

@@ -16,6 +16,13 @@ groups:
         annotations:
           action: No host can take requests. `coppice doctor` says whether hosts or etcd are at fault.
 
+      - alert: CoppiceEtcdFilling
+        expr: max(coppice_etcd_used_bytes / coppice_etcd_quota_bytes) > 0.5
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          action: Forks and commands stop at three quarters. Start any hosts that are down, or prune.
+
       - alert: CoppiceHostCutOff
         expr: coppice_etcd_reachable == 0
         for: 1m
