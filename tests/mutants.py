@@ -143,6 +143,12 @@ MUTANTS = {
         "expected.fingerprint() != 1 ||",
         "test_recovery.py a_replay_that_differs",
     ),
+    "believe-any-pages": Mutant(
+        "src/host/clusters/page_digests.cc",
+        "if (same_memory && same_disks)",
+        "if (same_memory || same_disks)",
+        "test_replay_checks.py a_wrong_byte",
+    ),
     "believe-any-blob": Mutant(
         "src/store/pack.cc",
         "if (HashOfBlob(blob) != entry.hash) {",
