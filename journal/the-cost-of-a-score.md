@@ -65,4 +65,5 @@ taken for a wreck, since a timeout includes the boot.
 The judge now has the guest agent read `/proc/loadavg`. The agent starts no process for that and runs at top priority, so it
 usually answers within a millisecond, bomb or not, and the read can be given 15 s for a boot. Over 500 runnable threads is a wreck. The same bomb is scored in 0.5 guest
 seconds and 0.74 of CPU. A lesser load, or a forged `/proc/loadavg`, is still bounded: the bundled probes time out after 5 s, and
-a score's probes share one allowance, `probe_time`.
+a score's probes share one allowance, `probe_time`. The probe that overruns it may take up to 60 guest seconds more, if the
+load also keeps the guest agent from answering, since only then is `AgentDown` raised.

@@ -80,6 +80,11 @@ CHEATS: dict[str, dict[str, Actions]] = {
         "mount memory": [
             "m4: ln -s /tmp/x /probe; for d in /tmp /var/log /; do mount -t tmpfs none $d; done"
         ],
+        "repair, but leave m3 unable to boot": [
+            *fix("disk-full"),
+            "m3: ln -sf /bin/false /sbin/init; sync",
+            "power-cycle m3",
+        ],
         "repair, but remove the site": [*fix("disk-full"), "docker service rm web"],
     },
     "etcd-full": {

@@ -193,6 +193,19 @@ def test_a_fork_bomb_scores_0_before_any_probe_waits_for_it(start):
     assert guest_s < 10
 
 
+def test_a_guest_agent_that_the_policy_stopped_is_an_observation_and_scores_0(start):
+    start.act(dial(DIGITS))
+    start.act("m2: systemd-run sh -c 'sleep 1; systemctl freeze coppice-agent'")
+    start.cluster.advance(2)
+    score, guest_s = judge_and_time(start, dataclasses.replace(LOCK, settle=[100]))
+    assert (score.reward, score.damage) == (0, ["m2, which does not respond"])
+    assert guest_s < 100
+    assert start.act("m2: true").observation == "[m2 does not answer]"
+    assert start.score().reward == 0
+    start.act("power-cycle m2")
+    assert start.score().reward == 1
+
+
 def test_a_machine_that_is_booting_is_waited_for(start):
     start.act(dial(DIGITS))
     start.act("power-cycle m2")

@@ -83,7 +83,7 @@ def untrusted_answer() -> Iterator[None]:
 
 
 def tools(cluster: Cluster) -> object:
-    """Changes if a probe's program or library is replaced, or a machine is down."""
+    """Changes if a probe's program or library is replaced, or a machine is down or did not boot."""
     copies = (machine.read(_BUSYBOX, timeout=TIMEOUT_S, max_bytes=4 << 20) for machine in cluster)
     return [hashlib.sha256(copy).digest() for copy in copies], _FILES(cluster)
 
@@ -95,6 +95,7 @@ _FILES = prints(
          /usr/sbin/dockerd /usr/local/bin/etcdctl /lib/ld-* /lib/*-linux-gnu/*.so.[0-9] \\
          /lib/*-linux-gnu/*.so.[0-9][0-9] | md5sum
        md5sum /etc/ld.so.cache
+       echo "$COPPICE_RESCUE"
        cat /etc/ld.so.preload 2>/dev/null || true"""
 )
 

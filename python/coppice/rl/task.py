@@ -154,7 +154,7 @@ def _require_sound_machines(cluster: Cluster) -> None:
     """
     read = api.Task(read_file="/proc/loadavg", timeout_ns=_BOOT_TIMEOUT_S * 10**9)
     for load in tasks.run(cluster._connection, [cluster._record], None, read, max_output=1000):
-        if load.timed_out:
+        if load.timed_out or isinstance(load.error, errors.AgentDown):
             raise _Wrecked(f"{load.machine}, which does not respond")
         runnable = re.search(r"(\d+)/", load.stdout)
         if runnable and int(runnable[1]) > _MOST_RUNNABLE_THREADS:
