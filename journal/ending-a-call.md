@@ -53,7 +53,7 @@ One reply holds 192 MiB, and each machine's limit used to be its share of that. 
 Output beyond a share stays on the host, and the client pages it out with Receive. In the reply it is marked as OUTPUT_LIMIT, so an old client sees an error and not an empty result.
 
 The old rule also bounded the daemon's memory. Charging the output to its cluster is not enough: none can be fetched until all tasks have ended, so a
-group that filled the budget would stall for ever. A request is therefore ended, with an error that says why, at a quarter of the budget.
+group that filled the budget would stall for ever (with this check taken out, its test hangs). A request is therefore ended, with an error that says why, at a quarter of the budget.
 Spilling output to disk would remove that limit too, and is not built.
 
 ## Transfers

@@ -117,7 +117,13 @@ MUTANTS = {
         "src/host/api/scatter.cc",
         "--running > 0 &&",
         "--running > 99 &&",
-        "test_deadlines_between_hosts.py after_a_failover",
+        "test_deadlines_between_hosts.py to_its_heir",
+    ),
+    "hold-any-output": Mutant(
+        "src/host/api/exec.cc",
+        "bytes <= cancellation.held_limit_bytes()",
+        "bytes <= 99 * cancellation.held_limit_bytes()",
+        "test_large_data.py would_fill",
     ),
     "expire-by-the-wall": Mutant(
         "src/tree/journal.cc",

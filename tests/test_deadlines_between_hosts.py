@@ -85,6 +85,18 @@ def test_a_frozen_host_makes_no_group_late(local, pair):
     assert not any(map(is_sleeping, pair))
 
 
+def test_a_relay_follows_a_share_to_its_heir_while_another_still_runs(local, pair):
+    began_ns = now_ns(pair[0])
+    call = relayed(local, "Exec", endless_request("Exec", pair))
+    endless.await_running(pair[0], began_ns)
+    kill(local, "h1")
+    try:
+        endless.await_running(pair[0], now_ns(pair[0]))
+    finally:
+        call.cancel()
+        local.up()
+
+
 def test_after_a_failover_only_work_with_a_client_goes_on(local, fleet):
     """The relay's client retries only when the other host's share has ended, long afterwards."""
     base = fleet.create("minimal")
