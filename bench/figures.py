@@ -29,6 +29,7 @@ def command_line(description: str | None) -> argparse.ArgumentParser:
     parser.add_argument("--hosts", type=int, help="start a fleet of this many instead [default: 1]")
     parser.add_argument("--memory", default="32GiB", help="each host's budget")
     parser.add_argument("--threads", type=int, help="each host's threads")
+    parser.add_argument("--overcommit", type=float, help="as in `coppice up`")
     return parser
 
 
@@ -37,7 +38,9 @@ def fleet_folder(options: argparse.Namespace) -> Iterator[Path]:
     if folder := options.dir or (not options.hosts and os.environ.get("COPPICE_DIR")):
         yield Path(folder)
         return
-    with LocalFleet(options.memory, options.hosts or 1, options.threads) as local:
+    # The client of `round-1` has no such option.
+    overcommit = {"overcommit": options.overcommit} if options.overcommit else {}
+    with LocalFleet(options.memory, options.hosts or 1, options.threads, **overcommit) as local:
         yield local.dir
 
 

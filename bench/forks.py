@@ -17,6 +17,7 @@ import os
 import random
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -41,6 +42,7 @@ class Setting:
     options: argparse.Namespace
     hosts: list[str]
     traffic: Traffic | None  # If there are several.
+    callers: ThreadPoolExecutor = field(default_factory=lambda: ThreadPoolExecutor(512))
 
     def spread(self, parent: coppice.Cluster) -> list[str]:
         """The parent's host and some others, or none if placement is left to the fleet."""
@@ -48,6 +50,10 @@ class Setting:
             return []
         others = [name for name in self.hosts if name != parent.host]
         return [parent.host, *random.sample(others, self.options.spread - 1)]
+
+
+def echo(cluster: coppice.Cluster, token: str) -> list[str]:
+    return [result.check().stdout for result in cluster.exec(["/bin/echo", token])]
 
 
 @dataclass
@@ -91,10 +97,10 @@ class ForkTimes:
         self.hosts.append(len({cluster.host for cluster in group}))
 
         if sampled and not options.paused:
-            results = group.exec(["/bin/true"])
+            tokens = [f"{mark}-{index}" for index in range(len(group))]
+            echoes = list(self.setting.callers.map(echo, group, tokens))
             self.usable.append(time.perf_counter() - began)
-            assert len(results) == len(group) * len(parent.machines)
-            assert all(result.check() for result in results)
+            assert echoes == [[token + "\n"] * len(parent.machines) for token in tokens]
         witness = random.choice(group)
         if checked:
             if options.paused:

@@ -2,7 +2,7 @@
 
 import random
 import re
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 
 MANAGERS = "m0", "m1", "m2"
@@ -16,6 +16,8 @@ class Command:
     script: str
     expected: str
     """A regular expression for all of its standard output."""
+    remember: Callable[[str], None] = lambda stdout: None
+    """Is given the output, if later commands' answers depend on it."""
 
     def accepts(self, stdout: str) -> bool:
         return re.fullmatch(self.expected, stdout.strip(), re.DOTALL) is not None
@@ -30,6 +32,8 @@ class SwarmState:
     drained: str | None = None
     keys: dict[str, str] = field(default_factory=dict)
     files: dict[tuple[str, str], str] = field(default_factory=dict)
+    checksums: dict[str, str] = field(default_factory=dict)
+    """Of the large file on each machine that has one."""
 
 
 class Operator:
@@ -40,7 +44,12 @@ class Operator:
         self._rng = rng
 
     def commands(self, count: int) -> Iterator[Command]:
-        weights = {
+        weights = self._weights()
+        for action in self._rng.choices(list(weights), list(weights.values()), k=count):
+            yield action()
+
+    def _weights(self) -> dict[Callable[[], Command], int]:
+        return {
             self.list_nodes: 8,
             self._list_services: 10,
             self._list_tasks: 6,
@@ -59,8 +68,6 @@ class Operator:
             self._drain_or_activate: 2,
             self._run_container: 2,
         }
-        for action in self._rng.choices(list(weights), list(weights.values()), k=count):
-            yield action()
 
     def _on_manager(self, script: str, expected: str) -> Command:
         return Command(self._rng.choice(MANAGERS), script, expected)

@@ -88,7 +88,7 @@ def row(tally: Tally, since: float, until: float) -> dict[str, float]:
 
 
 def main() -> int:
-    options = training.parse_command_line(__doc__)
+    options = training.parse_command_line(figures.command_line(__doc__))
     tally, done = Tally(), threading.Event()
     with figures.fleet_folder(options) as folder:
         watcher = threading.Thread(target=watch, args=(folder, tally, done), daemon=True)

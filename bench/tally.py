@@ -17,7 +17,7 @@ from typing import Any
 from figures import milliseconds, percentile, report, summary
 
 OUTCOMES = "finished", "failed", "refused", "wrong_answers"
-TIMES = "generator_lag", "command", "keep", "pause", "usable", "ready"
+TIMES = "generator_lag", "command", "keep", "pause", "wait", "node_list", "usable", "ready"
 LIVE_PACE = 0.95
 PERIOD_S = 10
 WARM_UP = 0.2  # Of the time for which steps arrive.
@@ -69,7 +69,21 @@ class Tally:
             "steady_rollouts_an_hour": round(3600 * steady / ((1 - WARM_UP) * arriving)),
             "hosts_a_group": summary(self.values("hosts")),
             "guest_pace": {f"p{n}": round(percentile(self.values("pace"), n), 3) for n in (1, 50)},
-        } | {f"{name}_ms": milliseconds(self.values(name)) for name in TIMES}
+            "pace_spread_in_a_group": summary(self.values("spread")),
+            **{f"{name}_ms": milliseconds(self.values(name)) for name in TIMES},
+            "good": self._good(arriving),
+        }
+
+    def _good(self, arriving: float) -> dict[str, float]:
+        """Rates are over the time for which steps arrived. A refused rollout was offered too."""
+        offered, good = sum(self.values("offered")), sum(self.values("good"))
+        return {
+            "offered": offered,
+            "good": good,
+            "share": round(good / max(offered, 1), 3),
+            "offered_an_hour": round(3600 * offered / arriving),
+            "good_an_hour": round(3600 * good / arriving),
+        }
 
     def _series(self, began: float, seconds: float) -> list[dict[str, float]]:
         periods = [Tally() for _ in range(math.ceil(seconds / PERIOD_S))]
@@ -83,7 +97,7 @@ class Tally:
         """`live_share` is of the clusters that are in a rollout, which a full host favours, and
         `live_clusters` is of them all. What has no samples is NaN."""
         paces = self.values("recent_pace")
-        row = {outcome: sum(self.values(outcome)) for outcome in OUTCOMES} | {
+        row = {outcome: sum(self.values(outcome)) for outcome in (*OUTCOMES, "good")} | {
             "hosts": min(self.values("serving_hosts"), default=math.nan),
             "clusters": max(self.values("clusters"), default=math.nan),
             "live_clusters": max(self.values("live_clusters"), default=math.nan),
