@@ -1,4 +1,8 @@
-# The baseline
+# The baselines
+
+The tag `round-1` is commit 2e434e9: the whole system, exact under every fault that was tried, and before the work on long life
+and on load. Upgrades are tested against it, and capacity is compared with it. `bench/training.py` and `bench/capacity.py` run with its
+client too, so both commits get the same load.
 
 The tag `baseline` is commit c80d046, the first that did the whole job: `make demo` forks a running
 five-machine Swarm into 48, runs a rollout in each, keeps two, and forks a winner again. The demo first
