@@ -48,11 +48,13 @@ Then take the part that you mean to change. Within each, later entries build on 
 - Time: [scheduling and pacing](scheduling.md), [sixty live clusters](sixty-live-clusters.md) on
   sixteen cores, [commands on a full host](commands-on-a-full-host.md), and
   [who falls behind](who-falls-behind.md).
+- Load: [counting good rollouts](good-rollouts.md), and [admission by CPU](admission.md).
 - Memory: [keeping to the budget](budget.md), [making room](making-room.md), and
   [six hundred stepped clusters](six-hundred-stepped-clusters.md).
 - [The slowest forks](the-slowest-forks.md), read one by one.
 - [Hostile neighbours](hostile-neighbours.md), and [blaming a cluster](blaming-a-cluster.md) whose
   guest crashes the engine again in every replay.
+- [Two builds](two-builds.md), so that the release holds no planted bug.
 - [Sanitizing a whole host](sanitizing-a-host.md), fibers and all.
 
 ## Losing nothing
@@ -86,5 +88,5 @@ Then take the part that you mean to change. Within each, later entries build on 
 - [One client](one-client-for-threads-and-asyncio.md) for threads and asyncio, and
   [the web page](the-web-page.md).
 
-[The baseline](baseline.md) is the commit that later work is compared with.
+[The baselines](baseline.md) are the commits that later work is compared with.
 [experiments/](experiments) has the programs and patches behind the entries' comparisons.

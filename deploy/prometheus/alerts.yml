@@ -69,7 +69,7 @@ groups:
           action: A fork waits for etcd's disk and for a CPU. Look at those, and coppice_pressure_ratio.
 
       - alert: CoppiceForksRefused
-        expr: sum(rate(coppice_requests_total{method="Fork", result="BUDGET_EXCEEDED"}[5m])) > 0
+        expr: sum(rate(coppice_requests_total{method="Fork", result=~"BUDGET_EXCEEDED|OVERLOADED"}[5m])) > 0
         for: 10m
         labels: {severity: page}
         annotations:

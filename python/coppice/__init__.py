@@ -23,6 +23,7 @@ from .errors import (
     MachineDown,
     NotFound,
     OutputLimit,
+    Overloaded,
     Paused,
     Protected,
     Quarantined,
@@ -31,6 +32,7 @@ from .errors import (
 )
 from .lease import Lease
 from .values import (
+    Account,
     Activity,
     Check,
     Cut,
@@ -48,6 +50,7 @@ from .values import (
 )
 
 __all__ = [
+    "Account",
     "Activity",
     "AgentDown",
     "BadEnvironment",
@@ -78,6 +81,7 @@ __all__ = [
     "NotFound",
     "Output",
     "OutputLimit",
+    "Overloaded",
     "Paused",
     "Process",
     "Protected",

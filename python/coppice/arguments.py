@@ -78,6 +78,7 @@ def settings(
     labels: Strings | None,
     hosts: Sequence[str] = (),
     history: float | None = None,
+    idle: float | None = None,
 ) -> api.Settings:
     if clock not in _CLOCKS:
         raise InvalidRequest(f'clock must be "live" or "stepped", not {clock!r}')
@@ -89,6 +90,7 @@ def settings(
         labels=strings(labels),
         hosts=[hosts] if isinstance(hosts, str) else hosts,
         history_ns=guest_ns("history", history),
+        idle_us=ticks("idle", idle, 10**6),
     )
 
 

@@ -28,6 +28,16 @@ class BudgetExceeded(Error):
     """The new clusters don't all fit in the fleet's memory, so none was made."""
 
 
+class Overloaded(Error):
+    """The fleet could hold the new clusters, but could not keep them and its others at wall pace.
+
+    Nothing has changed. Try again later, or pass `wait` to `fork`.
+    """
+
+    retry_after: float = 1.0
+    """An estimate of the seconds until there will be room."""
+
+
 class DiskFull(Error):
     """A host has no room to record the request."""
 
@@ -94,6 +104,7 @@ _BY_REASON: dict[int, type[Error]] = {
     api.Error.INVALID_REQUEST: InvalidRequest,
     api.Error.NOT_FOUND: NotFound,
     api.Error.BUDGET_EXCEEDED: BudgetExceeded,
+    api.Error.OVERLOADED: Overloaded,
     api.Error.DISK_FULL: DiskFull,
     api.Error.PROTECTED: Protected,
     api.Error.PAUSED: Paused,
@@ -126,7 +137,10 @@ def from_message(error: api.Error) -> Error:
     is_hosts = error.reason in (api.Error.DATA_LOSS, api.Error.INVALID_REQUEST)
     if is_hosts and _HOST_IS_TOO_OLD.match(error.message):
         return _from_old_host(error.message)
-    return _BY_REASON.get(error.reason, Error)(error.message)
+    exception = _BY_REASON.get(error.reason, Error)(error.message)
+    if isinstance(exception, Overloaded) and error.retry_after_us:
+        exception.retry_after = error.retry_after_us / 1e6
+    return exception
 
 
 def _answer(call: grpc.RpcError) -> api.Error | None:

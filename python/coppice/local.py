@@ -37,13 +37,14 @@ class LocalFleet:
         threads: int | None = None,
         env: Mapping[str, str] | None = None,
         program: str | os.PathLike[str] | None = None,
+        overcommit: float | None = None,
     ) -> None:
         self.program = Path(program or PROGRAM)
         if not shutil.which(self.program):
             raise Error("a local fleet needs the `coppice` program. Put its folder on PATH.")
         self.dir = Path(tempfile.mkdtemp(prefix="coppice-"))
         self._env = dict(env or {})
-        options = {"hosts": hosts, "memory": memory, "threads": threads}
+        options = {"hosts": hosts, "memory": memory, "threads": threads, "overcommit": overcommit}
         self._options = [f"--{name}={value}" for name, value in options.items() if value]
 
     def __enter__(self) -> "LocalFleet":

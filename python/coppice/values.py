@@ -83,7 +83,28 @@ class Cut:
     frames_in_flight: int
     """Network frames that were sent but not yet delivered. Every copy gets each of them once."""
     parent_pause: float
-    """The wall seconds for which the parent stood still."""
+    """The wall seconds for which the parent was held up: to bring its members level, and to cut."""
+    waited: float = 0
+    """The wall seconds for which the fork waited its turn for room."""
+
+
+@dataclass(frozen=True)
+class Account:
+    """What a cluster costs its host. Totals count from when that host last started it."""
+
+    cpu_seconds: float
+    cores: float
+    """Lately: what a live cluster needs for wall pace, or what a stepped one has used."""
+    background_cores: float
+    """What it needs between commands, and so what a fork of it is expected to."""
+    resident_bytes: int
+    """What it has allocated and not freed. A page stays its own, even once forks share it."""
+    spilled_bytes: int
+    """Those of its pages that are now only on disk."""
+    received_bytes: int
+    """The inputs that clients have given it."""
+    sent_bytes: int
+    """Its outputs for clients."""
 
 
 @dataclass(frozen=True)
@@ -103,6 +124,11 @@ class Activity:
     replay_seconds: float
     """The CPU time that recovering it would take."""
     quarantined: bool
+    in_use: bool
+    """Whether it was used lately. Those in use go strictly first when the CPU is short."""
+    idle: bool
+    """Whether `idle=` has stopped its clock."""
+    account: Account
 
 
 @dataclass(frozen=True)
@@ -237,9 +263,11 @@ class Check:
 def from_message(kind: type[Value], message: Message) -> Value:
     """Fills a dataclass from the message's fields of the same names."""
 
-    def plain(field: Any) -> Any:
-        if isinstance(field, (str, int, float)):
-            return field
-        return dict(field) if isinstance(field, Mapping) else list(field)
+    def plain(value: Any, declared: Any) -> Any:
+        if isinstance(value, (str, int, float)):
+            return value
+        if isinstance(value, Message):
+            return from_message(declared, value)
+        return dict(value) if isinstance(value, Mapping) else list(value)
 
-    return kind(**{field.name: plain(getattr(message, field.name)) for field in fields(kind)})
+    return kind(**{f.name: plain(getattr(message, f.name), f.type) for f in fields(kind)})

@@ -20,6 +20,8 @@ struct Birth {
     AddDuration(
         app, "--history", history,
         "Guest time to retain for `fork --at` and `capture` [default: the parent's, or 10m]");
+    AddDuration(app, "--idle", idle,
+                "Stop a live clock after this long unused, until the next use");
     AddLabels(app, "-l,--label", labels, "May be repeated");
     app.add_option("--on", hosts, "Share evenly among these hosts [default: where there is room]")
         ->delimiter(',')
@@ -34,6 +36,7 @@ struct Birth {
     if (!clock.empty()) settings.set_clock(clock == "live" ? v1::CLOCK_LIVE : v1::CLOCK_STEPPED);
     settings.set_paused(paused);
     settings.set_ttl_us(ToMicroseconds(ttl));
+    settings.set_idle_us(ToMicroseconds(idle));
     if (history.count() >= 0) settings.set_history_ns(history.count());
     *settings.mutable_labels() = labels;
     settings.mutable_hosts()->Assign(hosts.begin(), hosts.end());
@@ -55,6 +58,7 @@ struct Birth {
   std::string clock;
   bool paused = false;
   std::chrono::nanoseconds ttl{};
+  std::chrono::nanoseconds idle{};
   std::chrono::nanoseconds history{-1};
   Labels labels;
   std::vector<std::string> hosts;
@@ -158,6 +162,7 @@ struct Fork {
     app.add_flag("--reseed", reseed, "Give each copy fresh entropy, so that they diverge");
     AddDuration(app, "--at", at, "Copy it as it was at this guest time, as `history` shows them")
         ->type_name("TIME");
+    AddDuration(app, "--wait", wait, "If there is no room, wait this long for a turn");
     birth.Declare(app);
   }
 
@@ -168,10 +173,25 @@ struct Fork {
     ASSIGN_OR_RETURN(*request.mutable_cluster(), client.Resolve(parent));
     request.set_count(count);
     request.set_reseed(reseed);
+    request.set_wait_us(ToMicroseconds(wait));
     if (at.count() >= 0) request.set_at_ns(at.count());
     const Clock::time_point began = Clock::now();
     const Interruption interruption;
-    ASSIGN_OR_RETURN(const v1::ForkReply reply, client.Call(&Stub::Fork, request));
+    v1::ForkReply reply;
+    absl::Status forked = client.Retry([&](Stub& stub, grpc::ClientContext& context) {
+      const std::stop_callback cancel(interruption.token(), [&] {
+        if (request.wait_us() > 0) context.TryCancel();
+      });
+      return stub.Fork(&context, request, &reply);
+    });
+    if (interruption.happened() && !forked.ok() && request.wait_us() > 0) {
+      // Its turn may just have come. A repeat that does not wait tells what it made, if anything.
+      request.clear_wait_us();
+      const absl::StatusOr<v1::ForkReply> repeated = client.Call(&Stub::Fork, request);
+      forked = absl::IsUnavailable(repeated.status()) ? repeated.status() : absl::OkStatus();
+      reply = repeated.value_or(v1::ForkReply());
+    }
+    RETURN_IF_ERROR(forked);
     if (interruption.happened()) return birth.Undo(client, reply.clusters());
     const std::string took = FormatDuration(Clock::now() - began);
     std::string ids;
@@ -188,6 +208,7 @@ struct Fork {
   uint32_t count = 1;
   bool reseed = false;
   std::chrono::nanoseconds at{-1};
+  std::chrono::nanoseconds wait{};
   Birth birth;
 };
 

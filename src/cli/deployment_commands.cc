@@ -156,6 +156,9 @@ struct Host {
     AddSize(app, "--memory", options.memory_bytes, "Its budget [default: half this machine's]");
     app.add_option("--name", options.name, "[default: what it advertises, or its folder's]");
     app.add_option("--threads", options.threads, "For guests [default: one a CPU]");
+    app.add_option("--overcommit", options.overcommit,
+                   "Admit live clusters as if it had this many times its threads [default: 1]")
+        ->check(CLI::PositiveNumber);
     app.add_option("--web", options.web, "Serve its metrics and its page over HTTPS, here")
         ->transform(IsAddress())
         ->type_name("ADDRESS:PORT");

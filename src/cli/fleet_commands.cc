@@ -55,6 +55,9 @@ struct Up {
             "The most that etcd may hold [default: 8GiB]");
     AddSize(app, "--memory", wishes.memory_bytes,
             "Each host's budget [default: a share of half this machine's]");
+    app.add_option("--overcommit", wishes.overcommit,
+                   "Admit live clusters as if a host had this many times its threads [default: 1]")
+        ->check(CLI::PositiveNumber);
     app.add_option("--threads", wishes.threads, "Each host's, for guests [default: one a CPU]")
         ->check(CLI::Range(1, 4096));
     app.add_option("--port", wishes.port, "The first host's [default: a free one]")

@@ -63,6 +63,7 @@ absl::StatusOr<LocalFleet> LocalFleet::Load(const fs::path& folder) {
     fleet.memory_bytes_ = saved.at("memory_bytes");
     fleet.threads_ = saved.at("threads");
     fleet.etcd_quota_bytes_ = saved.value("etcd_quota_bytes", fleet.etcd_quota_bytes_);
+    fleet.overcommit_ = saved.value("overcommit", 1.0);
     return fleet;
   } catch (const Json::exception& error) {
     return absl::InvalidArgumentError(
@@ -73,6 +74,7 @@ absl::StatusOr<LocalFleet> LocalFleet::Load(const fs::path& folder) {
 absl::Status LocalFleet::Save() const {
   Json saved = {{"memory_bytes", memory_bytes_},
                 {"threads", threads_},
+                {"overcommit", overcommit_},
                 {"etcd_quota_bytes", etcd_quota_bytes_}};
   for (const std::string& address : etcd_) saved["etcd"].push_back({{"address", address}});
   std::vector<std::string> endpoints;
@@ -162,7 +164,8 @@ absl::Status LocalFleet::Grant(const Wishes& wishes) {
     const bool gains_web = hosts_[i].web.empty() && (wishes.web || !hosts_[0].web.empty());
     const bool changes = address != hosts_[i].address || gains_web ||
                          (wishes.memory_bytes != 0 && wishes.memory_bytes != memory_bytes_) ||
-                         (wishes.threads != 0 && wishes.threads != threads_);
+                         (wishes.threads != 0 && wishes.threads != threads_) ||
+                         (wishes.overcommit != 0 && wishes.overcommit != overcommit_);
     if (changes && DaemonOf(hosts_[i]).pid()) {
       return absl::FailedPreconditionError(fmt::format(
           "Host {} is running with other settings ({}, on {}). Run `coppice down` first.",
@@ -174,6 +177,7 @@ absl::Status LocalFleet::Grant(const Wishes& wishes) {
     }
   }
   if (wishes.threads != 0) threads_ = wishes.threads;
+  if (wishes.overcommit != 0) overcommit_ = wishes.overcommit;
   if (wishes.memory_bytes != 0) memory_bytes_ = wishes.memory_bytes;
   if (memory_bytes_ == 0) memory_bytes_ = DefaultBudget() / hosts_.size();
   return absl::OkStatus();
@@ -235,6 +239,7 @@ absl::Status LocalFleet::Start(tree::LocalEtcd::Leave leave, std::vector<Daemon>
                                         "--tls=" + (folder_ / "tls").string(),
                                         fmt::format("--memory={}", memory_bytes_),
                                         fmt::format("--threads={}", threads_)};
+    if (overcommit_ != 1) command.push_back(fmt::format("--overcommit={}", overcommit_));
     if (!host.web.empty()) command.push_back("--web=" + host.web);
     RETURN_IF_ERROR(daemon.Start(command, Daemon::Lifetime::kIndependent));
   }

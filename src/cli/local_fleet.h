@@ -30,6 +30,7 @@ class LocalFleet {
     uint64_t etcd_quota_bytes = 0;
     uint64_t memory_bytes = 0;
     int threads = 0;
+    double overcommit = 0;
     int port = 0;      // The first host's. The others follow it.
     bool web = false;  // Whether hosts also serve HTTPS, each on a free port.
     tree::LocalEtcd::Leave etcd;
@@ -72,6 +73,7 @@ class LocalFleet {
   std::vector<Host> hosts_;
   uint64_t memory_bytes_ = 0;
   int threads_ = 0;
+  double overcommit_ = 1;
 };
 
 }  // namespace coppice::cli

@@ -21,6 +21,7 @@ struct Inspect {
     ASSIGN_OR_RETURN(const v1::InspectReply reply, client.Call(&Stub::Inspect, request));
     const v1::Cluster& found = reply.cluster();
     const v1::Activity& activity = reply.activity();
+    const v1::Account& account = activity.account();
     Table rows = {
         {"cluster", found.id()},
         {"parent", found.parent_id()},
@@ -32,9 +33,17 @@ struct Inspect {
         {"state", DescribeState(found)},
         {"labels", DescribeLabels(found)},
         {"stalled", activity.stalled()},
-        {"pace", fmt::format("{:.2f} of the wall clock's", activity.pace())},
+        {"pace", activity.idle() ? "stopped until it is next used"
+                                 : fmt::format("{:.2f} of the wall clock's", activity.pace())},
+        {"cpu", fmt::format("{:.2f} cores, {:.2f} between commands, {:.1f} s in all",
+                            account.cores(), account.background_cores(), account.cpu_seconds())},
         {"memory", fmt::format("{} of its own, of {} touched", FormatSize(activity.private_bytes()),
                                FormatSize(activity.touched_bytes()))},
+        {"allocated", fmt::format("{} in RAM, and {} on disk", FormatSize(account.resident_bytes()),
+                                  FormatSize(account.spilled_bytes()))},
+        {"network",
+         fmt::format("{} from clients, and {} to them", FormatSize(account.received_bytes()),
+                     FormatSize(account.sent_bytes()))},
         {"inputs", std::to_string(reply.moment().input_count())},
     };
     std::erase_if(rows, [](const auto& row) { return row[1].empty(); });
@@ -146,7 +155,7 @@ struct Export {
 
 void AddLookCommands(CommandLine& line) {
   line.Heading("Looking at clusters");
-  line.Add<Inspect>("inspect", "Show a cluster's clocks, pace and memory");
+  line.Add<Inspect>("inspect", "Show a cluster's clocks, pace and costs");
   line.Add<Logs>("logs", "Print a machine's serial console");
   line.Add<Digest>("digest", "Hash clusters' whole state");
   line.Add<Export>("export", "Write a cluster's whole state as plain files");

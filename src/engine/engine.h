@@ -43,7 +43,7 @@ class Engine {
   // In engine_clusters.cc. Those that take a responder have moved it away if they return OK.
   absl::Status TakeCut(engine::TakeCut request, Responder& responder);
   Reply CutAndStart(const engine::TakeCut& request, Tenant& parent, Pilot& pilot,
-                    Budget::Reservations reservations);
+                    Budget::Reservations reservations, WallTime asked);
   Reply SetAside(const engine::Reserve& request);
   Reply Start(const engine::Start& request);
   absl::StatusOr<Budget::Reservations> Reserve(const engine::Start& request, Budget::Need need);

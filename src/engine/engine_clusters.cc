@@ -41,16 +41,15 @@ absl::Status Engine::TakeCut(engine::TakeCut request, Responder& responder) {
   if (request.cut() != 0) RETURN_IF_ERROR(cuts_.CheckUnused(request.cut()));
   ASSIGN_OR_RETURN(Budget::Reservations reservations, Reserve(request.start(), parent->need()));
   parent->Post([this, &parent = *parent, request = std::move(request),
-                reservations = std::move(reservations),
-                responder = std::move(responder)](Pilot& pilot) mutable {
-    responder.Send(CutAndStart(request, parent, pilot, std::move(reservations)));
+                reservations = std::move(reservations), responder = std::move(responder),
+                asked = WallClock::now()](Pilot& pilot) mutable {
+    responder.Send(CutAndStart(request, parent, pilot, std::move(reservations), asked));
   });
   return absl::OkStatus();
 }
 
 Engine::Reply Engine::CutAndStart(const engine::TakeCut& request, Tenant& parent, Pilot& pilot,
-                                  Budget::Reservations reservations) {
-  const WallTime began = WallClock::now();
+                                  Budget::Reservations reservations, WallTime asked) {
   ASSIGN_OR_RETURN(Cut cut, pilot.TakeCut());
   if (request.has_start()) CommitPlantedBugs(cut);
   const std::shared_ptr<const HeldCut> held = cuts_.Adopt(std::make_unique<HeldCut>(
@@ -67,15 +66,18 @@ Engine::Reply Engine::CutAndStart(const engine::TakeCut& request, Tenant& parent
     taken.set_frames_in_flight(taken.frames_in_flight() + member.port.in_flight.size() +
                                member.port.sending.size());
   }
-  taken.set_pause_wall_ns((WallClock::now() - began).count());
+  taken.set_pause_wall_ns((WallClock::now() - asked).count());
   return reply;
 }
 
 Engine::Reply Engine::SetAside(const engine::Reserve& request) {
   const auto need = Budget::Need::Of(request.machines(), request.memory_bytes());
   const uint64_t each_bytes = request.stay_paused() ? need.paused_bytes : need.running_bytes;
+  rooms_.erase(request.room());
   engine::Reply reply;
   engine::Reserved& reserved = *reply.mutable_reserved();
+  reserved.set_count_if_empty((budget_.reserved_bytes() + budget_.reservable_bytes()) /
+                              std::max<uint64_t>(each_bytes, 1));
   for (uint64_t count = request.count(); count > 0;) {
     auto reservations = budget_.Reserve(count, need, !request.stay_paused());
     if (reservations.ok()) {
@@ -111,10 +113,11 @@ absl::StatusOr<Budget::Reservations> Engine::Reserve(const engine::Start& reques
 
 void Engine::StartSiblings(const engine::Start& request, const std::shared_ptr<const HeldCut>& cut,
                            Budget::Reservations reservations) {
+  const Pilot::Timing timing{request.clock(), std::chrono::nanoseconds(request.idle_limit_ns())};
   for (int i = 0; i < request.clusters_size(); ++i) {
     const uint64_t id = request.clusters(i);
     tenants_.Add(id, tenants_.Adopt(std::make_unique<Tenant>(
-                         id, cut, request.clock(), std::move(reservations[i]),
+                         id, cut, timing, std::move(reservations[i]),
                          Tenant::Surroundings{scheduler_, channel_, code_cache_,
                                               std::bind_front(&Recaller::Recall, &recaller_)})));
   }

@@ -1,5 +1,6 @@
 #include "engine/pilot.h"
 
+#include "base/fault_point.h"
 #include "pages/footprint.h"
 
 namespace coppice {
@@ -18,10 +19,7 @@ constexpr WallDuration kLongestSleep = milliseconds(500);
 constexpr double kReplayShares = 64;
 // So that a cluster does not pay for an ordinary command by standing still until the next.
 constexpr double kFreshCommandShares = 4;
-// Most of a group is done long before its slowest rollout, and only waits to be pruned. No client
-// says so, but the longer a cluster has gone unused, the less likely that anyone will look at it.
-constexpr WallDuration kInUse = std::chrono::seconds(10);
-constexpr double kFewestShares = 1.0 / 64;
+constexpr WallDuration kFreshFor = std::chrono::seconds(10);
 
 bool HasCommands(const Cut& cut) {
   return std::ranges::any_of(
@@ -42,12 +40,16 @@ bool Ends(const Output& output, const engine::Attend& attend) {
 
 }  // namespace
 
-Pilot::Pilot(uint64_t id, std::shared_ptr<const HeldCut> origin, engine::Clock clock,
-             Channel& channel, CodeCache* code_cache)
-    : id_(id), channel_(channel), code_cache_(code_cache), origin_(std::move(origin)) {
+Pilot::Pilot(uint64_t id, std::shared_ptr<const HeldCut> origin, Timing timing, Channel& channel,
+             CodeCache* code_cache)
+    : id_(id),
+      idle_limit_(timing.idle_limit),
+      channel_(channel),
+      code_cache_(code_cache),
+      origin_(std::move(origin)) {
   gauges_.now = gauges_.done = origin_->cut.instant;
   gauges_.input_count = origin_->position.input_count();
-  if (clock != engine::CLOCK_UNSPECIFIED) gauges_.clock = clock;
+  if (timing.clock != engine::CLOCK_UNSPECIFIED) gauges_.clock = timing.clock;
   for (size_t i = 0; i < origin_->cut.members.size(); ++i) {
     gauges_.power[i] = origin_->cut.members[i].machine.registers.power;
     inherited_[i] = origin_->cut.members[i].agent.commands_started;
@@ -114,7 +116,7 @@ absl::StatusOr<Cut> Pilot::TakeCut() {
 }
 
 absl::StatusOr<engine::Reply> Pilot::ReadConsole(uint32_t machine) {
-  last_used_ = WallClock::now();
+  gauges_.recency.NoteUse(WallClock::now());
   if (machine >= static_cast<uint32_t>(cluster().size())) {
     return absl::InvalidArgumentError(fmt::format("there is no machine {}", machine));
   }
@@ -147,7 +149,8 @@ engine::Reply Pilot::ReadLinks() {
 }
 
 void Pilot::Submit(engine::Submit::Batch batch) {
-  last_used_ = last_told_ = WallClock::now();
+  last_told_ = WallClock::now();
+  gauges_.recency.NoteUse(last_told_);
   engine::Event event;
   for (engine::Submit::Tagged& tagged : *batch.mutable_inputs()) {
     Input& input = *tagged.mutable_input();
@@ -170,7 +173,7 @@ void Pilot::Control(engine::Control::Run run) {
   if (run == engine::Control::PAUSE) gauges_.paused = true;
   if (run == engine::Control::RESUME) {
     gauges_.paused = false;
-    last_used_ = WallClock::now();
+    gauges_.recency.NoteUse(WallClock::now());
   }
   if (gauges_.paused || gauges_.clock != engine::CLOCK_LIVE) StopPacing();
   if (run == engine::Control::PAUSE) {
@@ -326,6 +329,7 @@ Pilot::Plan Pilot::Decide(WallTime wall) {
 }
 
 Pilot::Plan Pilot::PlanRun(WallTime wall) {
+  gauges_.idle = false;
   // Only at rest, where it can still take requests.
   if (const std::optional<WallTime> until = events_.ClosedUntil(wall); until && at_rest()) {
     return {.ask_again = until, .urgency = Urgency::kCommand};
@@ -337,8 +341,10 @@ Pilot::Plan Pilot::PlanRun(WallTime wall) {
   // A window that has outputs is finished whatever the clock, so stepped siblings stop together.
   if (!at_rest()) return {.run_until = RoundedUp(gauges_.now), .urgency = Urgency::kCommand};
   if (gauges_.paused) return {};
-  if (KeepsWallPace()) return PlanLive(wall);
+  gauges_.idle = gauges_.clock == engine::CLOCK_LIVE && HasIdledOut(wall);
+  if (KeepsWallPace() && !gauges_.idle) return PlanLive(wall);
   StopPacing();
+  if (gauges_.idle) return {};
   if (!cluster_ && !HasCommands(origin_->cut)) return {};
   // With nothing ever to wake it, a command that cannot end would take it to the end of time.
   if (!IsAwaited()) return {};
@@ -347,14 +353,19 @@ Pilot::Plan Pilot::PlanRun(WallTime wall) {
   return {.run_until = kEndOfTime, .urgency = Urgency::kCommand};
 }
 
-double Pilot::Shares(WallTime wall) {
-  const bool awaited = !advances_.empty() || (cluster_ && IsAwaited());
-  if (replay_ || awaited) last_used_ = wall;
-  if (replay_) return kReplayShares;
-  if (awaited && wall - last_told_ <= kInUse) return kFreshCommandShares;
-  if (wall - last_used_ <= kInUse) return 1;
-  const double freshness = std::chrono::duration<double>(kInUse) / (wall - last_used_);
-  return std::max(freshness * freshness, kFewestShares);
+Pilot::Claim Pilot::ClaimAt(WallTime wall) {
+  const bool has_command = !attended_.empty() || (cluster_ && IsAwaited());
+  const bool awaited = has_command || !advances_.empty();
+  if (has_command) ++gauges_.command_windows;
+  if (replay_ || awaited) gauges_.recency.NoteUse(wall);
+  if (replay_) return {.shares = kReplayShares};
+  if (awaited && wall - last_told_ <= kFreshFor) return {.shares = kFreshCommandShares};
+  return {.priority = BugPlanted("scheduler.one_priority") ? 0 : gauges_.recency.Priority(wall)};
+}
+
+bool Pilot::HasIdledOut(WallTime wall) {
+  if (idle_limit_ == WallDuration() || gauges_.recency.UnusedFor(wall) < idle_limit_) return false;
+  return attended_.empty() && !(cluster_ && IsAwaited());
 }
 
 Pilot::Plan Pilot::PlanLive(WallTime wall) {

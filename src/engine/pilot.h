@@ -7,6 +7,7 @@
 #include "engine/event_window.h"
 #include "engine/held_cut.h"
 #include "engine/pacer.h"
+#include "engine/recency.h"
 #include "engine/responder.h"
 #include "engine/scheduler.h"
 #include "engine/stalled_agents.h"
@@ -18,6 +19,11 @@ namespace coppice {
 // time.
 class Pilot {
  public:
+  struct Timing {
+    engine::Clock clock = engine::CLOCK_LIVE;
+    WallDuration idle_limit = {};  // A live clock stops after this long unused. Zero for never.
+  };
+
   struct Plan {
     std::optional<GuestTime> run_until;
     std::optional<WallTime>
@@ -33,15 +39,18 @@ class Pilot {
     uint64_t instructions = 0;
     engine::Clock clock = engine::CLOCK_LIVE;
     bool paused = true;
+    bool idle = false;  // Its live clock is stopped until it is next used.
     bool has_caches = false;
-    std::optional<Pacer> pacer;   // While the wall clock moves it.
-    GuestDuration given_up = {};  // By earlier pacers.
+    Recency recency{WallClock::now()};  // A use is a resumption, an input, a read or a wait.
+    uint64_t command_windows = 0;       // Those in which a command was awaited.
+    std::optional<Pacer> pacer;         // While the wall clock moves it.
+    GuestDuration given_up = {};        // By earlier pacers.
     std::array<Power, kMaxMembers> power = {};
   };
 
   // It starts paused, and builds no machine until it has to, so a fork costs little for each
   // sibling.
-  Pilot(uint64_t id, std::shared_ptr<const HeldCut> origin, engine::Clock clock, Channel& channel,
+  Pilot(uint64_t id, std::shared_ptr<const HeldCut> origin, Timing timing, Channel& channel,
         CodeCache* code_cache);
 
   void Submit(engine::Submit::Batch batch);
@@ -61,8 +70,12 @@ class Pilot {
   // Brings a live cluster's clock up to date, if it has only been idle.
   void SkipIdleTime(WallTime wall);
   Plan Decide(WallTime wall);
-  // Its claim on a host that is short of time, where a cluster that is in use has 1.
-  double Shares(WallTime wall);
+  // Its place on a host that is short of time, as a Scheduler::Task's priority and shares.
+  struct Claim {
+    int priority = 0;
+    double shares = 1;
+  };
+  Claim ClaimAt(WallTime wall);
 
   // Gives up everything but the state, if it is at rest. The guests cannot tell.
   void Hibernate();
@@ -108,6 +121,7 @@ class Pilot {
   void StopPacing();
   int CountAwaitedCommands();
   bool IsAwaited();
+  bool HasIdledOut(WallTime wall);
   bool KeepsWallPace();
   GuestTime RoundedUp(GuestTime time);
   bool watches_agents() const;
@@ -117,6 +131,7 @@ class Pilot {
   Plan PlanLive(WallTime wall);
 
   const uint64_t id_;
+  const WallDuration idle_limit_;
   Channel& channel_;
   CodeCache* const code_cache_;
 
@@ -135,9 +150,8 @@ class Pilot {
   std::map<std::pair<uint32_t, uint64_t>, bool> awaited_;
   std::optional<Replaying> replay_;
   StalledAgents stalled_agents_;
-  WallTime last_exchange_;                 // When an input or an output last passed.
-  WallTime last_told_;                     // When an input last came.
-  WallTime last_used_ = WallClock::now();  // When it was made, resumed, told, read or awaited.
+  WallTime last_exchange_;  // When an input or an output last passed.
+  WallTime last_told_;      // When an input last came.
 };
 
 }  // namespace coppice

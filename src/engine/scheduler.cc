@@ -9,6 +9,8 @@ namespace coppice {
 namespace {
 
 constexpr WallDuration kFirstRank = WallDuration::min();
+// What each step down in priority adds to a rank. No task has had this much time.
+constexpr WallDuration kPriorityStep = std::chrono::years(32);
 // Threads that are Blocked can be this many times the slots. Beyond that, slots go unused.
 constexpr size_t kThreadsPerSlot = 8;
 
@@ -32,9 +34,9 @@ Scheduler::~Scheduler() {
   for (const auto& worker : workers) worker->thread.join();
 }
 
-WallDuration Scheduler::Rank(WallDuration had, Urgency urgency) const {
+WallDuration Scheduler::Rank(int priority, WallDuration had, Urgency urgency) const {
   if (urgency == Urgency::kRequest) return kFirstRank;
-  return urgency == Urgency::kCommand ? had - head_start_ : had;
+  return priority * kPriorityStep + (urgency == Urgency::kCommand ? had - head_start_ : had);
 }
 
 void Scheduler::Wake(const std::shared_ptr<Task>& task, Wakeup wakeup) {
@@ -44,11 +46,14 @@ void Scheduler::Wake(const std::shared_ptr<Task>& task, Wakeup wakeup) {
 }
 
 // With few shares, one turn puts a task far ahead. That must not outlast their being few.
-void Scheduler::Charge(Task& task, WallDuration spent) {
+void Scheduler::Charge(Task& task, int priority, WallDuration spent) {
+  --active_[priority];
+  if (priority != task.queued_priority_) return;
+  const WallDuration level = level_[priority];
   const double shares = task.shares_.load(std::memory_order_relaxed);
   const double before = std::exchange(task.charged_shares_, shares);
-  if (shares > before && task.had_ > level_) {
-    task.had_ = level_ + std::chrono::round<WallDuration>((task.had_ - level_) * before / shares);
+  if (shares > before && task.had_ > level) {
+    task.had_ = level + std::chrono::round<WallDuration>((task.had_ - level) * before / shares);
   }
   task.had_ += std::chrono::round<WallDuration>(spent / shares);
 }
@@ -62,13 +67,20 @@ void Scheduler::Add(const std::shared_ptr<Task>& task, Wakeup wakeup) {
     if (alarm == alarms_.begin()) alarms_changed_.notify_one();
     return;
   }
-  task->had_ = std::max(task->had_, level_);
-  const WallDuration rank = Rank(task->had_, wakeup.urgency);
+  const int priority = task->priority();
+  const WallDuration had = priority == task->queued_priority_
+                               ? std::max(task->had_, level_[priority])
+                               : level_[priority];
+  const WallDuration rank = Rank(priority, had, wakeup.urgency);
   if (task->queued_) {
     if ((*task->queued_)->first <= rank) return;
     queue_.erase(*task->queued_);
+    --active_[task->queued_priority_];
   }
+  task->had_ = had;
+  task->queued_priority_ = priority;
   task->queued_ = queue_.emplace(rank, task);
+  ++active_[priority];
 }
 
 void Scheduler::CallWorkers() {
@@ -92,11 +104,14 @@ void Scheduler::CallWorkers() {
 }
 
 void Scheduler::Publish() {
-  const int unclaimed = std::max<int>(std::ssize(queue_) - called_, 0);
-  demand_.store(used_slots_ + unclaimed, std::memory_order_relaxed);
+  for (int priority = 0, demand = 0; priority < kPriorities; ++priority) {
+    demand += active_[priority];
+    demand_up_to_[priority].store(demand, std::memory_order_relaxed);
+  }
   // No one need give way to tasks that a worker is already on its way to.
+  const bool unclaimed = std::ssize(queue_) > called_;
   best_waiting_.store(used_slots_ > slots_ ? kFirstRank
-                      : unclaimed > 0      ? queue_.begin()->first
+                      : unclaimed          ? queue_.begin()->first
                                            : WallDuration::max(),
                       std::memory_order_relaxed);
 }
@@ -107,6 +122,7 @@ void Scheduler::Work(Worker& worker) {
   bool idle = true;
   std::shared_ptr<Task> task;
   std::optional<Wakeup> again;
+  int priority = 0;
   WallDuration spent = {};
   while (true) {
     std::shared_ptr<Task> last = std::move(task);  // If this ends it, that is outside the lock.
@@ -114,7 +130,7 @@ void Scheduler::Work(Worker& worker) {
     {
       Lock lock(mutex_);
       if (last) {
-        Charge(*last, spent);
+        Charge(*last, priority, spent);
         if (again) Add(last, *again);
       }
       if (idle) {
@@ -134,11 +150,14 @@ void Scheduler::Work(Worker& worker) {
       task = std::move(next.mapped());
       task->queued_.reset();
       had = task->had_;
-      level_ = std::max(level_, next.key());
+      priority = task->queued_priority_;
+      if (next.key() != kFirstRank) {
+        level_[priority] = std::max(level_[priority], next.key() - priority * kPriorityStep);
+      }
       CallWorkers();
     }
     last.reset();
-    Turn turn(*this, had);
+    Turn turn(*this, *task, priority, had);
     current_turn = &turn;
     again = task->Run(turn);
     current_turn = nullptr;
@@ -173,8 +192,14 @@ bool Scheduler::Turn::Over(Urgency urgency, WallTime now) const {
   const WallDuration spent = now - began_;
   if (spent > kLongestTurn) return true;
   if (urgency == Urgency::kRequest) return false;
+  if (task_.priority() != priority_) return true;
   return scheduler_.best_waiting_.load(std::memory_order_relaxed) <
-         scheduler_.Rank(had_ + spent, urgency) - kSlice;
+         scheduler_.Rank(priority_, had_ + spent, urgency) - kSlice;
+}
+
+bool Scheduler::Turn::Wanted() const {
+  return scheduler_.best_waiting_.load(std::memory_order_relaxed) <
+         priority_ * kPriorityStep + kPriorityStep / 2;
 }
 
 uint64_t Scheduler::Blocked::count() { return times_blocked; }
@@ -185,6 +210,7 @@ Scheduler::Blocked::Blocked() : since_(WallClock::now()) {
   Scheduler& scheduler = current_turn->scheduler_;
   Lock lock(scheduler.mutex_);
   --scheduler.used_slots_;
+  --scheduler.active_[current_turn->priority_];
   scheduler.CallWorkers();
   slots_are_idle_ = scheduler.used_slots_ + 2 * ++scheduler.blocked_ <= scheduler.slots_;
 }
@@ -196,6 +222,7 @@ Scheduler::Blocked::~Blocked() {
   Scheduler& scheduler = current_turn->scheduler_;
   Lock lock(scheduler.mutex_);
   ++scheduler.used_slots_;
+  ++scheduler.active_[current_turn->priority_];
   --scheduler.blocked_;
   scheduler.Publish();
 }

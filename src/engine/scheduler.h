@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <map>
 #include <memory>
@@ -19,13 +20,15 @@ enum class Urgency {
   kBackground,  // No one.
 };
 
-// Shares a fixed number of slots among tasks, fairly by the time that each has had. Tasks give way
-// when asked to, and several threads may be in one at once. Thread-safe.
+// Shares a fixed number of slots among tasks. Tasks give way when asked to, and several threads may
+// be in one at once. Thread-safe.
 //
-// This is start-time fair queuing: the task that has had least goes next, and one that has slept
-// comes back level with the rest, with nothing saved up.
+// A task runs only while none of a better priority waits, unless it is Urgency::kRequest. Within a
+// priority this is start-time fair queuing: the task that has had least goes next, and one that has
+// slept comes back level with the rest, with nothing saved up.
 class Scheduler {
  public:
+  static constexpr int kPriorities = 5;  // 0 is the best.
   // How much more than the others a task may have had and still go first, while it is kCommand.
   // It covers nearly all that an operator types, so an overloaded host slows idle guests instead.
   static constexpr WallDuration kHeadStart = std::chrono::seconds(2);
@@ -67,22 +70,27 @@ class Scheduler {
   void Wake(const std::shared_ptr<Task>& task, Wakeup wakeup);
 
   int slots() const { return slots_; }
-  bool has_spare_slot() const { return demand_.load(std::memory_order_relaxed) < slots_; }
+  // Whether a slot is free, or is held by a task that would give way to this priority.
+  bool HasSlotFor(int priority) const {
+    return demand_up_to_[priority].load(std::memory_order_relaxed) < slots_;
+  }
   // Threads that are running, and tasks that wait for one.
-  int demand() const { return demand_.load(std::memory_order_relaxed); }
+  int demand() const { return demand_up_to_.back().load(std::memory_order_relaxed); }
 
  private:
   using Queue = std::multimap<WallDuration, std::shared_ptr<Task>>;
+  template <typename T>
+  using ByPriority = std::array<T, kPriorities>;
   struct Worker {
     std::condition_variable called;
     bool has_slot = false;
     std::jthread thread;
   };
 
-  WallDuration Rank(WallDuration had, Urgency urgency) const;
+  WallDuration Rank(int priority, WallDuration had, Urgency urgency) const;
   void Work(Worker& worker);
   void RingAlarms();
-  void Charge(Task& task, WallDuration spent) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void Charge(Task& task, int priority, WallDuration spent) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void Add(const std::shared_ptr<Task>& task, Wakeup wakeup) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void CallWorkers() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void Publish() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -93,7 +101,9 @@ class Scheduler {
   Mutex mutex_;
   Queue queue_ ABSL_GUARDED_BY(mutex_);  // By rank: the lowest goes first.
   std::multimap<WallTime, std::weak_ptr<Task>> alarms_ ABSL_GUARDED_BY(mutex_);
-  WallDuration level_ ABSL_GUARDED_BY(mutex_) = {};  // The highest rank that has had a turn.
+  // The most that a task had had, less its head start, when it got a turn.
+  ByPriority<WallDuration> level_ ABSL_GUARDED_BY(mutex_) = {};
+  ByPriority<int> active_ ABSL_GUARDED_BY(mutex_) = {};  // Queued tasks, and turns not Blocked.
   int used_slots_ ABSL_GUARDED_BY(mutex_) = 0;
   int blocked_ ABSL_GUARDED_BY(mutex_) = 0;
   int called_ ABSL_GUARDED_BY(mutex_) = 0;  // Workers that have a slot, and have yet to wake.
@@ -103,7 +113,7 @@ class Scheduler {
 
   // For running tasks, which look at these after every step.
   alignas(64) std::atomic<WallDuration> best_waiting_ = WallDuration::max();
-  std::atomic<int> demand_ = 0;
+  ByPriority<std::atomic<int>> demand_up_to_ = {};  // Of that priority and the better ones.
 
   alignas(64) std::condition_variable alarms_changed_;
   std::jthread alarm_thread_;
@@ -114,16 +124,17 @@ class Scheduler::Turn {
  public:
   // Whether to leave now, given who is waiting for this task. It takes no lock.
   bool Over(Urgency urgency, WallTime now) const;
-  // Whether any task at all is waiting for a slot.
-  bool Wanted() const {
-    return scheduler_.best_waiting_.load(std::memory_order_relaxed) != WallDuration::max();
-  }
+  // Whether a task of this one's priority, or of a better one, is waiting for a slot.
+  bool Wanted() const;
 
  private:
   friend class Scheduler;
-  Turn(Scheduler& scheduler, WallDuration had) : scheduler_(scheduler), had_(had) {}
+  Turn(Scheduler& scheduler, const Task& task, int priority, WallDuration had)
+      : scheduler_(scheduler), task_(task), priority_(priority), had_(had) {}
 
   Scheduler& scheduler_;
+  const Task& task_;
+  const int priority_;
   const WallDuration had_;
   WallTime began_ = WallClock::now();  // Moved on by time spent Blocked, which is not counted.
 };
@@ -135,17 +146,22 @@ class Scheduler::Task {
   // Works until there is nothing to do or the turn is over, and says when to be run again.
   virtual std::optional<Wakeup> Run(const Turn& turn) = 0;
 
-  // It gets as much time as this many ordinary tasks.
+  // Takes effect when the task is next queued, and ends the turns that it has now.
+  void set_priority(int priority) { priority_.store(priority, std::memory_order_relaxed); }
+  int priority() const { return priority_.load(std::memory_order_relaxed); }
+  // It gets as much time as this many ordinary tasks of its priority.
   void set_shares(double shares) { shares_.store(shares, std::memory_order_relaxed); }
 
  private:
   friend class Scheduler;
 
+  std::atomic<int> priority_ = 0;
   std::atomic<double> shares_ = 1;
 
   // All guarded by the scheduler's mutex.
   WallDuration had_ = {};      // Each turn's time, over the shares that it had then.
   double charged_shares_ = 1;  // At the last of those.
+  int queued_priority_ = 0;    // When it was last queued. `had_` counts within that priority.
   std::optional<Queue::iterator> queued_;
   std::optional<Wakeup> alarm_;
 };

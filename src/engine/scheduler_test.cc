@@ -109,6 +109,39 @@ TEST(Scheduler, WhatATaskHadWithFewSharesDoesNotCostItsNextCommandTheHeadStart) 
   EXPECT_EQ(order, "command other ");
 }
 
+TEST(Scheduler, AWorsePriorityRunsOnlyWhileNoBetterOneWaits) {
+  std::atomic<int64_t> better_ns = 0;
+  std::promise<int64_t> better_ns_before_worse;
+  std::latch queued(1);
+  const auto better = std::make_shared<FunctionTask>([&](const Scheduler::Turn& turn) {
+    queued.wait();
+    const WallTime began = WallClock::now();
+    while (!turn.Over(Urgency::kBackground, WallClock::now())) continue;
+    better_ns += (WallClock::now() - began).count();
+    return WallDuration(better_ns) < 200ms ? std::optional(Wakeup{Urgency::kBackground})
+                                           : std::nullopt;
+  });
+  const auto worse = Once([&] { better_ns_before_worse.set_value(better_ns); });
+  worse->set_priority(1);
+  Scheduler scheduler(1);
+  scheduler.Wake(better, {Urgency::kBackground});
+  scheduler.Wake(worse, {Urgency::kCommand});
+  queued.count_down();
+  EXPECT_GE(WallDuration(better_ns_before_worse.get_future().get()), 200ms);
+}
+
+TEST(Scheduler, ASlotThatAWorsePriorityHoldsIsThereForABetterOne) {
+  std::latch occupied(1), looked(1);
+  const auto worse = Once([&] { occupied.count_down(), looked.wait(); });
+  worse->set_priority(2);
+  Scheduler scheduler(1);
+  scheduler.Wake(worse, {Urgency::kBackground});
+  occupied.wait();
+  EXPECT_TRUE(scheduler.HasSlotFor(1));
+  EXPECT_FALSE(scheduler.HasSlotFor(2));
+  looked.count_down();
+}
+
 TEST(Scheduler, ALatecomerHasNothingSavedUp) {
   std::atomic<int64_t> early_ns = 0, late_ns = 0;
   Scheduler scheduler(1);

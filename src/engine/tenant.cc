@@ -40,7 +40,7 @@ void Relax() {
 
 }  // namespace
 
-Tenant::Tenant(uint64_t id, const std::shared_ptr<const HeldCut>& origin, engine::Clock clock,
+Tenant::Tenant(uint64_t id, const std::shared_ptr<const HeldCut>& origin, Pilot::Timing timing,
                std::unique_ptr<Budget::Reservation> reservation, Surroundings surroundings)
     : id_(id),
       size_(origin->cut.members.size()),
@@ -48,7 +48,7 @@ Tenant::Tenant(uint64_t id, const std::shared_ptr<const HeldCut>& origin, engine
       surroundings_(surroundings),
       reservation_(std::move(reservation)),
       account_(origin->cut.members.front().machine.memory.pool().ledger()),
-      pilot_(id, origin, clock, surroundings.channel, surroundings.code_cache),
+      pilot_(id, origin, timing, surroundings.channel, surroundings.code_cache),
       gauges_(pilot_.gauges()),
       replay_cost_(origin->replay_cost.ForSibling()) {}
 
@@ -143,6 +143,7 @@ std::optional<Scheduler::Wakeup> Tenant::Run(const Scheduler::Turn& turn) {
 
   Lock lock(mutex_);
   cpu_ += cpu;
+  spun_ += std::min(stay.spun, cpu);
   if (stay.last_member >= 0) {
     replay_cost_.Add(cpu);
     last_run_ = WallClock::now();
@@ -193,7 +194,9 @@ bool Tenant::Work(const Scheduler::Turn& turn, Stay& stay) {
     Vacate();
     return false;
   }
-  return std::exchange(stay.last_was_heavy, false) && Linger(turn);
+  if (!std::exchange(stay.last_was_heavy, false)) return false;
+  Linger(turn, stay);
+  return true;
 }
 
 // Its own last member if it can, since that one's memory is in this CPU's caches. Else a heavy one,
@@ -212,7 +215,7 @@ int Tenant::ClaimMember(const Stay& stay) {
 // A request does not wait for spare threads: it takes them from other clusters.
 bool Tenant::WantsAnotherThread() const {
   return std::popcount(unclaimed_ & heavy_) > threads_ - claimed_ &&
-         (urgency() == Urgency::kRequest || surroundings_.scheduler.has_spare_slot());
+         (urgency() == Urgency::kRequest || surroundings_.scheduler.HasSlotFor(priority()));
 }
 
 bool Tenant::RunMember(int member, uint64_t allowance, Stay& stay) {
@@ -257,6 +260,7 @@ bool Tenant::TurnWindow(Stay& stay) {
   }
   const WallTime wall = WallClock::now();
   ReceiveVisits(wall);
+  const Pilot::Claim claim = pilot_.ClaimAt(wall);
   Pilot::Plan plan = pilot_.Decide(WallClock::now());
   const bool at_rest = pilot_.at_rest();
   // Between windows if it can, where it answers requests without allocating another page.
@@ -283,7 +287,8 @@ bool Tenant::TurnWindow(Stay& stay) {
   NoteStalled(stalled, wall);
   if (!stalled && !plan.run_until) held_up_ = false;
   visits_held_ = pilot_.replaying();
-  set_shares(pilot_.Shares(wall));
+  set_priority(claim.priority);
+  set_shares(claim.shares);
   if (plan.run_until || urgency() == Urgency::kRequest) return true;
   if (plan.ask_again) stay.wakeup = {plan.urgency, *plan.ask_again};
   return false;
@@ -324,13 +329,14 @@ void Tenant::ReceiveVisits(WallTime wall) {
   }
 }
 
-bool Tenant::Linger(const Scheduler::Turn& turn) {
-  const WallTime deadline = WallClock::now() + kLinger;
-  while (unclaimed_.load(std::memory_order_relaxed) == 0 && !turn.Wanted() &&
-         WallClock::now() < deadline) {
+void Tenant::Linger(const Scheduler::Turn& turn, Stay& stay) {
+  const WallTime began = WallClock::now();
+  WallDuration spun = {};
+  while (unclaimed_.load(std::memory_order_relaxed) == 0 && !turn.Wanted() && spun < kLinger) {
     Relax();
+    spun = WallClock::now() - began;
   }
-  return true;
+  stay.spun += std::min(spun, kLinger);
 }
 
 ReplayCost Tenant::replay_cost() const {
@@ -371,6 +377,10 @@ engine::ClusterStatus Tenant::status() const {
   }
   status.set_stalled_wall_ns((stalled_ + (now - stalled_since_.value_or(now))).count());
   status.set_cpu_ns(cpu_.count());
+  status.set_spun_ns(spun_.count());
+  status.set_command_windows(gauges_.command_windows);
+  status.set_in_use(gauges_.recency.IsInUse(now));
+  status.set_idle(gauges_.idle);
   status.set_replay_cost_ns(replay_cost_.cost().count());
   return status;
 }

@@ -44,7 +44,7 @@ class Tenant : public Scheduler::Task, public std::enable_shared_from_this<Tenan
     Tenant& tenant_;
   };
 
-  Tenant(uint64_t id, const std::shared_ptr<const HeldCut>& origin, engine::Clock clock,
+  Tenant(uint64_t id, const std::shared_ptr<const HeldCut>& origin, Pilot::Timing timing,
          std::unique_ptr<Budget::Reservation> reservation, Surroundings surroundings);
 
   // Has `visit` called as soon as the members are level, ahead of all running. Visits keep their
@@ -74,14 +74,15 @@ class Tenant : public Scheduler::Task, public std::enable_shared_from_this<Tenan
   struct Stay {
     int last_member = -1;
     bool last_was_heavy = false;
+    WallDuration spun = {};                   // While it lingered.
     std::optional<Scheduler::Wakeup> wakeup;  // When it leaves.
   };
 
-  // Each returns false if the thread should leave.
+  // The first three return false if the thread should leave.
   bool Work(const Scheduler::Turn& turn, Stay& stay);
   bool RunMember(int member, uint64_t allowance, Stay& stay);
   bool TurnWindow(Stay& stay);
-  bool Linger(const Scheduler::Turn& turn);
+  void Linger(const Scheduler::Turn& turn, Stay& stay);
 
   GuestDuration ChooseStep();
   void ReceiveVisits(WallTime wall);
@@ -124,6 +125,7 @@ class Tenant : public Scheduler::Task, public std::enable_shared_from_this<Tenan
   Pilot::Gauges gauges_ ABSL_GUARDED_BY(mutex_);
   ReplayCost replay_cost_ ABSL_GUARDED_BY(mutex_);
   WallDuration cpu_ ABSL_GUARDED_BY(mutex_) = {};
+  WallDuration spun_ ABSL_GUARDED_BY(mutex_) = {};  // The part of `cpu_` that did no work.
   WallTime last_run_ ABSL_GUARDED_BY(mutex_);
   std::optional<WallTime> stalled_since_ ABSL_GUARDED_BY(mutex_);
   bool held_up_ ABSL_GUARDED_BY(mutex_) = false;  // It has stalled since it last ran out of work.

@@ -20,6 +20,7 @@ coppice_library(host
     clusters/replayer.cc clusters/resident.cc clusters/residents.cc clusters/task_log.cc
     clusters/unrecorded.cc clusters/waypoint.cc
     fleet/failover.cc fleet/gauge.cc fleet/heirs.cc fleet/neighbours.cc fleet/peers.cc fleet/placement.cc
+    fleet/cpu_account.cc fleet/fork_queue.cc
     fleet/reservations.cc fleet/router.cc fleet/seating.cc fleet/standbys.cc fleet/stranded.cc
     operations/calls.cc operations/metrics.cc operations/site.cc operations/standard_services.cc
     operations/survey.cc
@@ -37,5 +38,6 @@ add_dependencies(host coppice-engine coppice-image)
 coppice_test(task_log_test SOURCES clusters/task_log_test.cc DEPS host)
 coppice_test(request_ids_test SOURCES api/request_ids_test.cc DEPS host)
 coppice_test(placement_test SOURCES fleet/placement_test.cc DEPS host)
+coppice_test(cpu_account_test SOURCES fleet/cpu_account_test.cc DEPS host)
 coppice_test(heirs_test SOURCES fleet/heirs_test.cc DEPS host)
 coppice_test(frame_cache_test SOURCES storage/frame_cache_test.cc DEPS host)

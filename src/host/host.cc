@@ -142,6 +142,7 @@ void Host::OnChanges(std::span<const tree::NodeChange> changes) {
 
 void Host::OnChange(const std::optional<tree::Node>& before,
                     const std::optional<tree::Node>& after) {
+  gauge.OnChange(before, after);
   if (after && after->owner() == options.name) reservations.NoteArrival();
   if (before && after && before->epoch() != after->epoch() && before->owner() == options.name) {
     residents.Remove(before->id(), absl::UnavailableError(fmt::format(

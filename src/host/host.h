@@ -8,6 +8,7 @@
 #include "host/clusters/pauses.h"
 #include "host/clusters/waiting_clients.h"
 #include "host/fleet/failover.h"
+#include "host/fleet/fork_queue.h"
 #include "host/fleet/seating.h"
 #include "host/fleet/standbys.h"
 #include "host/operations/calls.h"
@@ -58,10 +59,11 @@ class Host {
   StoreKeeper keeper;
   Router router{journal, peers};
   Pauses pauses{journal, recorder, residents};
-  Gauge gauge{journal, residents};
+  Gauge gauge{journal, residents, options.overcommit};
   Reservations reservations{journal, engine, router, residents, gauge};
   Neighbours neighbours{journal, peers};
   Seating seating{journal, peers, gauge, neighbours, reservations};
+  ForkQueue fork_queue;
   Standbys standbys{journal, storage, replicator, lender, recorder, residents, checkpointer};
   Failover failover{journal, peers, seating};
   EventLog events{journal.revision()};

@@ -297,10 +297,13 @@ class Cluster(Clusters):
         at: float | Moment | None = None,
         hosts: Sequence[str] = (),
         history: float | None = None,
+        idle: float | None = None,
+        wait: float = 0,
     ) -> Group:
         """Makes n exact copies, all or none, and returns when they are saved and can run.
 
-        This cluster carries on. Raises BudgetExceeded if they don't fit.
+        This cluster carries on. Raises BudgetExceeded if they don't fit in memory, and Overloaded
+        if they are live and the fleet lacks the CPU to keep them at wall pace.
 
         Args:
             paused: Holds them at the cut, until `resume`.
@@ -312,6 +315,10 @@ class Cluster(Clusters):
                 Moment, or guest seconds, which mean before any input that entered then.
             hosts: Shares them evenly among these, in order, instead of wherever there is room.
             history: How many guest seconds of its past each retains. By default, as this one does.
+            idle: Stops each one's live clock after this many wall seconds unused. It goes on from
+                there at the next use. Forks do not inherit this.
+            wait: If there is no room, waits its turn for up to this many seconds, first come first
+                served, before it is refused. The cut is taken when its turn comes.
         """
         if not isinstance(n, Integral) or not 0 < n < 2**32:
             raise errors.InvalidRequest(
@@ -321,13 +328,15 @@ class Cluster(Clusters):
             request_id=arguments.request_id(request_id),
             cluster=self.id,
             count=n,
-            settings=arguments.settings(clock, paused, ttl, labels, hosts, history),
+            settings=arguments.settings(clock, paused, ttl, labels, hosts, history, idle),
+            wait_us=arguments.ticks("wait", wait or None, 10**6),
             reseed=reseed,
             replay_to=api.Moment(**vars(at)) if isinstance(at, Moment) else None,
             at_ns=None if isinstance(at, Moment) else arguments.guest_ns("at", at),
         )
 
         async def ask_again(channel: Channel, timeout: float) -> Any:
+            request.wait_us = 0
             return (await channel.methods["Fork"](request, timeout=timeout)).clusters
 
         try:
@@ -341,6 +350,7 @@ class Cluster(Clusters):
             Moment(reply.cut.instant_ns, reply.cut.input_count),
             reply.frames_in_flight,
             reply.parent_pause_us / 1e6,
+            reply.waited_us / 1e6,
         )
         return group
 

@@ -43,6 +43,7 @@ class Fleet(runtime.Awaited):
         progress: Callable[[str], object] | None = None,
         host: str | None = None,
         history: float | None = None,
+        idle: float | None = None,
         machine_version: int | None = None,
     ) -> Cluster:
         """Starts a cluster from a bundled environment, or from a folder with an environment.toml.
@@ -52,12 +53,13 @@ class Fleet(runtime.Awaited):
         emptiest hosts, unless `host` names one. It and its descendants each retain their last
         `history` guest seconds, 600 by default, for `fork(at=)` and `capture`. They all have its
         `machine_version`, which by default is the newest that every host runs.
+        `idle` is as in `Cluster.fork`.
         """
         request = api.CreateRequest(
             machine_version=machine_version,
             request_id=arguments.request_id(request_id),
             settings=arguments.settings(
-                clock, paused, ttl, labels, [host] if host else [], history
+                clock, paused, ttl, labels, [host] if host else [], history, idle
             ),
         )
         path = Path(env)

@@ -143,7 +143,7 @@ void Serve(Host& host, RpcServer& server) {
   const auto at_owner = [&](auto method, auto handle) { return AtOwner(host, method, handle); };
 
   server.Serve(&Service::RequestCreate, with_call(Create));
-  server.Serve(&Service::RequestFork, at_owner(&ApiStub::AsyncFork, Writing(host, Fork)));
+  server.Serve(&Service::RequestFork, at_owner(&ApiStub::AsyncFork, with_call(Fork)));
   server.Serve(&Service::RequestList, Plain(host, List));
   server.Serve(&Service::RequestUpdate, Writing(host, Update));
   server.Serve(&Service::RequestPrune, Writing(host, Prune));

@@ -15,7 +15,7 @@ absl::Status Create(Host& host, const Reader<v1::CreateRequest>& read,
                     const Writer<v1::CreateReply>& write, Call& call);
 
 // fork.cc
-absl::StatusOr<v1::ForkReply> Fork(Host& host, const v1::ForkRequest& request);
+absl::StatusOr<v1::ForkReply> Fork(Host& host, const v1::ForkRequest& request, Call& call);
 
 // lifecycle.cc
 absl::StatusOr<v1::ListReply> List(Host& host, const v1::ListRequest& request);

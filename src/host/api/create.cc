@@ -130,7 +130,8 @@ absl::StatusOr<tree::Group> StartRoot(Host& host, const v1::CreateRequest& reque
   *like.mutable_machines() = from.machines();
   like.set_memory_bytes(cut.memory_bytes);
   like.set_machine_version(from.checkpoint().machine_version());
-  ASSIGN_OR_RETURN(Seating::Seats seat, host.seating.Find(WishFor(like, 1, request.settings())));
+  ASSIGN_OR_RETURN(Seating::Seats seat,
+                   host.seating.Find(WishFor(like, 1, request.settings(), settings)));
   PendingGroup root(host.residents, std::move(seat), settings);
   RETURN_IF_ERROR(root.StartFrom(cut));
   FaultPoint("create.reserved");

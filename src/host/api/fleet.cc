@@ -59,7 +59,7 @@ void AddTroubles(const Host& host, std::span<const tree::ClusterId> hosted, v1::
     if (cluster == nullptr) {
       *self.add_activity() = ActivityOfAbsent(host, id);
     } else if (seen != host.gauge.troubled().end()) {
-      *self.add_activity() = ActivityOf(*cluster, seen->second);
+      *self.add_activity() = ActivityOf(host.gauge, *cluster, seen->second);
     }
   }
 }
@@ -73,7 +73,7 @@ void AddActivity(Host& host, const engine::Status& status, bool with_weights, v1
     v1::Activity& activity = *self.add_activity();
     const ResidentPtr cluster = host.residents.Find(id);
     if (cluster != nullptr && by_id.contains(cluster->engine_id())) {
-      activity = ActivityOf(*cluster, *by_id[cluster->engine_id()]);
+      activity = ActivityOf(host.gauge, *cluster, *by_id[cluster->engine_id()]);
       if (with_weights) AddWeight(*cluster, activity);
       continue;
     }
@@ -103,6 +103,10 @@ absl::Status AddOwnFigures(Host& host, const v1::HostsRequest& request, v1::Host
   auto& counters = *self.mutable_counters();
   AddCounters(reply.status(), counters);
   counters["open_clusters"] = host.residents.AllOpen().size();
+  const CpuBalance balance = host.gauge.balance();
+  counters["claimed_millicores"] = std::llround(1000 * balance.claimed_cores);
+  counters["claimable_millicores"] = std::llround(1000 * balance.capacity_cores);
+  counters["waiting_forks"] = host.fork_queue.size();
   counters["checkpoints_taken"] = host.checkpointer.taken();
   counters["digests_recorded"] = host.digester.recorded();
   counters["standbys_sent"] = host.standbys.sent();

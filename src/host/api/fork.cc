@@ -8,15 +8,22 @@
 #include "host/api/request_ids.h"
 #include "host/api/views.h"
 #include "host/loop/errors.h"
+#include "host/loop/patience.h"
 
 namespace coppice::api {
 namespace {
 
-absl::StatusOr<v1::ForkReply> ForkOnce(Host& host, const v1::ForkRequest& request) {
+absl::StatusOr<v1::ForkReply> ForkOnce(Host& host, const v1::ForkRequest& request,
+                                       ForkQueue::Ticket ticket) {
   ASSIGN_OR_RETURN(const ResidentPtr parent, host.residents.Get(request.cluster()));
   ASSIGN_OR_RETURN(const tree::Node parent_node, host.journal.Get(request.cluster()));
   ASSIGN_OR_RETURN(tree::Settings settings, SettingsFrom(request.settings(), &parent_node));
   settings.set_reseeded(request.reseed());
+  settings.set_inherited_cores(static_cast<float>(host.gauge.BackgroundCores(parent->id())));
+  const Seating::Wish wish = WishFor(parent_node, request.count(), request.settings(), settings);
+  // A stepped or paused fork, such as the one that scores a rollout, need not queue for cores.
+  if (wish.live_cores || request.wait_us() > 0)
+    RETURN_IF_ERROR(host.fork_queue.CheckNoneAhead(ticket));
   RETURN_IF_ERROR(host.journal.Health());
   RETURN_IF_ERROR(host.router.CatchUpToGrant(request.settings().ttl_us()));
 
@@ -25,8 +32,7 @@ absl::StatusOr<v1::ForkReply> ForkOnce(Host& host, const v1::ForkRequest& reques
   if (in_the_past) {
     ASSIGN_OR_RETURN(cut, Recompute(host, parent, request));
   }
-  ASSIGN_OR_RETURN(Seating::Seats seats,
-                   host.seating.Find(WishFor(parent_node, request.count(), request.settings())));
+  ASSIGN_OR_RETURN(Seating::Seats seats, host.seating.Find(wish));
   PendingGroup children(host.residents, std::move(seats), settings);
   if (in_the_past) {
     RETURN_IF_ERROR(children.StartFrom(cut));
@@ -55,9 +61,22 @@ absl::StatusOr<v1::ForkReply> ForkOnce(Host& host, const v1::ForkRequest& reques
   return reply;
 }
 
+absl::StatusOr<v1::ForkReply> Attempt(Host& host, const v1::ForkRequest& request,
+                                      ForkQueue::Ticket ticket) {
+  const auto turn = host.requests.Take(request.request_id());
+  ASSIGN_OR_RETURN(
+      const std::optional<tree::Group> earlier,
+      FindEarlier(host.journal, request.request_id(), tree::Group::FORK, DigestOf(request)));
+  if (earlier) return DescribeFork(host.journal, request, *earlier);
+  absl::StatusOr<v1::ForkReply> reply = ForkOnce(host, request, ticket);
+  // A checkpoint of the parent overtook the cut, and the history before it may be gone.
+  if (absl::IsAborted(reply.status())) reply = ForkOnce(host, request, ticket);
+  return reply;
+}
+
 }  // namespace
 
-absl::StatusOr<v1::ForkReply> Fork(Host& host, const v1::ForkRequest& request) {
+absl::StatusOr<v1::ForkReply> Fork(Host& host, const v1::ForkRequest& request, Call& call) {
   if (request.count() < 1 || request.count() > tree::kMaxGroupSize) {
     return Refuse(
         v1::Error::INVALID_REQUEST,
@@ -66,14 +85,15 @@ absl::StatusOr<v1::ForkReply> Fork(Host& host, const v1::ForkRequest& request) {
   }
   RETURN_IF_ERROR(CheckRequestId(request.request_id()));
 
-  const auto turn = host.requests.Take(request.request_id());
-  ASSIGN_OR_RETURN(
-      const std::optional<tree::Group> earlier,
-      FindEarlier(host.journal, request.request_id(), tree::Group::FORK, DigestOf(request)));
-  if (earlier) return DescribeFork(host.journal, request, *earlier);
-  absl::StatusOr<v1::ForkReply> reply = ForkOnce(host, request);
-  // A checkpoint of the parent overtook the cut, and the history before it may be gone.
-  if (absl::IsAborted(reply.status())) reply = ForkOnce(host, request);
+  const std::chrono::microseconds longest_wait(std::min(request.wait_us(), kLongestWaitUs));
+  ForkQueue::Place place(host.fork_queue, longest_wait);
+  absl::StatusOr<v1::ForkReply> reply;
+  do {
+    reply = WhileJournalAnswers(host.journal, [&host, request, ticket = place.ticket()] {
+      return Attempt(host, request, ticket);
+    });
+  } while (place.AwaitNextAttempt(reply.status(), call));
+  if (reply.ok()) reply->set_waited_us(place.waited() / std::chrono::microseconds(1));
   return reply;
 }
 

@@ -86,7 +86,7 @@ absl::StatusOr<v1::InspectReply> Inspect(Host& host, const v1::InspectRequest& r
   ASSIGN_OR_RETURN(const tree::Node node, host.journal.Get(cluster->id()));
   *reply.mutable_cluster() =
       host.journal.Read([&](const tree::Tree& tree) { return Describe(tree, node); });
-  *reply.mutable_activity() = ActivityOf(*cluster, status);
+  *reply.mutable_activity() = ActivityOf(host.gauge, *cluster, status);
   if (request.with_weights()) AddWeight(*cluster, *reply.mutable_activity());
   for (int i = 0; i < node.machines_size(); ++i) {
     v1::InspectReply::Machine& machine = *reply.add_machines();

@@ -26,8 +26,8 @@ uint64_t ShortHash(std::string_view bytes) {
 
 bool MayDifferBetweenRetries(const FieldDescriptor& field) {
   const std::string& name = field.name();
-  return name == "request_id" || name.starts_with("deadline") || name == "clusters" ||
-         name == "targets" || name == "alongside";
+  return name == "request_id" || name.starts_with("deadline") || name == "wait_us" ||
+         name == "clusters" || name == "targets" || name == "alongside";
 }
 
 // These happen to all of their clusters or to none, so a retry must name the same ones.

@@ -19,8 +19,9 @@ inline constexpr std::string_view kRandomIdPrefix = "random:";
 absl::Status CheckRequestId(const std::string& request_id);
 
 // A hash of the request's type and arguments, which is never zero. It leaves out what may differ
-// between retries: deadlines, the order of clusters, and, for a request that hosts split among
-// themselves, the clusters too. Digests are stored, so that of a given request must never change.
+// between retries: deadlines, waits, the order of clusters, and, for a request that hosts split
+// among themselves, the clusters too. Digests are stored, so that of a given request must never
+// change.
 uint64_t DigestOf(const google::protobuf::Message& request);
 
 // What an earlier request with this id recorded in the tree. An error if that was a different one.

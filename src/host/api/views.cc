@@ -35,16 +35,20 @@ absl::StatusOr<tree::Settings> SettingsFrom(const v1::Settings& settings,
   if (settings.has_history_ns()) {
     record.set_history_ns(std::min(settings.history_ns(), ToNs(kEndOfTime)));
   }
+  record.set_idle_limit_us(std::min(settings.idle_us(), kLongestWaitUs));
   SetTimeToLive(record, settings.ttl_us());
   *record.mutable_labels() = settings.labels();
   return record;
 }
 
-Seating::Wish WishFor(tree::Node like, uint32_t count, const v1::Settings& settings) {
-  return {std::move(like),
-          count,
-          settings.paused(),
-          {settings.hosts().begin(), settings.hosts().end()}};
+Seating::Wish WishFor(tree::Node like, uint32_t count, const v1::Settings& asked,
+                      const tree::Settings& settings) {
+  const bool live = !settings.paused() && !settings.stepped();
+  return {.like = std::move(like),
+          .count = count,
+          .paused = settings.paused(),
+          .hosts = {asked.hosts().begin(), asked.hosts().end()},
+          .live_cores = live ? std::optional<double>(settings.inherited_cores()) : std::nullopt};
 }
 
 absl::StatusOr<uint32_t> MachineIndex(const tree::Node& node, const std::string& machine) {

@@ -7,12 +7,16 @@
 // Between the API's messages and the journal's records.
 namespace coppice::api {
 
+// A client's wall durations are cut to this, so that adding one to a time cannot overflow.
+inline constexpr uint64_t kLongestWaitUs = std::chrono::microseconds(std::chrono::years(1)).count();
+
 // Zero means never.
 void SetTimeToLive(tree::Settings& settings, uint64_t ttl_us);
 
 absl::StatusOr<tree::Settings> SettingsFrom(const v1::Settings& settings,
                                             const tree::Node* parent = nullptr);
-Seating::Wish WishFor(tree::Node like, uint32_t count, const v1::Settings& settings);
+Seating::Wish WishFor(tree::Node like, uint32_t count, const v1::Settings& asked,
+                      const tree::Settings& settings);
 absl::StatusOr<uint32_t> MachineIndex(const tree::Node& node, const std::string& machine);
 
 v1::Cluster Describe(const tree::Tree& tree, const tree::Node& node);

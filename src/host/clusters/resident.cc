@@ -77,7 +77,9 @@ Resident::Receipt Resident::Offer(std::string request_id, Input input, std::stri
   engine::Submit::Tagged& tagged = *submit.mutable_batches()->rbegin()->add_inputs();
   tagged.set_tag(engine_->NewId());
   *tagged.mutable_input() = WithoutHostFields(input);
-  offered_bytes_ += input.ByteSizeLong();
+  const uint64_t bytes = input.ByteSizeLong();
+  offered_bytes_ += bytes;
+  received_bytes_ += bytes;
   ReportCharge();
   offered_[tagged.tag()] = {std::move(request_id), std::move(input), std::move(blob), receipt,
                             request_digest};
@@ -101,7 +103,10 @@ void Resident::OnEvent(engine::Event& event) {
     *offered.mapped().receipt = absl::Status(static_cast<absl::StatusCode>(refused.error().code()),
                                              refused.error().message());
   }
-  for (Output& output : *event.mutable_outputs()) tasks_.Note(output);
+  for (Output& output : *event.mutable_outputs()) {
+    sent_bytes_ += output.data().bytes().size();
+    tasks_.Note(output);
+  }
   Reached(ToRecord(event.position()));
   if (!event.unanswered().empty()) CancelUnanswered(event);
   changed_.Notify();

@@ -33,6 +33,9 @@ class Resident {
   const tree::ClusterId& id() const { return id_; }
   const std::shared_ptr<EngineLink>& engine() const { return engine_; }
   uint64_t engine_id() const { return engine_id_; }
+  // The sizes of its inputs and outputs so far.
+  uint64_t received_bytes() const { return received_bytes_; }
+  uint64_t sent_bytes() const { return sent_bytes_; }
   TaskLog& tasks() { return tasks_; }
   // Notified of every event, and when it opens or ends.
   Condition& changed() { return changed_; }
@@ -91,6 +94,8 @@ class Resident {
   absl::Status status_;
   tree::Position position_;
   TaskLog tasks_;
+  uint64_t received_bytes_ = 0;
+  uint64_t sent_bytes_ = 0;
   std::unordered_map<uint64_t, Offered> offered_;  // By tag.
   uint64_t offered_bytes_ = 0;
   uint64_t charged_bytes_ = 0;

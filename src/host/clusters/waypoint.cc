@@ -60,6 +60,7 @@ engine::Start StartWith(const tree::Settings& settings) {
   engine::Start start;
   start.set_clock(settings.stepped() ? engine::CLOCK_STEPPED : engine::CLOCK_LIVE);
   start.set_stay_paused(settings.paused());
+  start.set_idle_limit_ns(settings.idle_limit_us() * 1000);
   return start;
 }
 

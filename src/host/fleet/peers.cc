@@ -118,8 +118,7 @@ absl::Status Peers::Exchange::Outcome() const {
   const auto found = trailers.find(kErrorTrailer);
   v1::Error error;
   if (found != trailers.end() && error.ParseFromArray(found->second.data(), found->second.size())) {
-    const absl::Status refusal = Refusal(error.reason(), error.message());
-    return error.interrupted() ? AsInterruption(refusal) : refusal;
+    return FromError(error);
   }
   if (ending_.error_code() == grpc::StatusCode::UNIMPLEMENTED) {
     return absl::UnimplementedError(

@@ -8,8 +8,19 @@ namespace coppice {
 namespace {
 
 constexpr std::chrono::seconds kLapsesAfter{5};
+// For another reservation to be used or given back, before room that it holds is refused.
+constexpr std::chrono::milliseconds kLongestWaitForRival{15};
+constexpr int kMostAttempts = 3;
 
-using Promise = decltype(std::declval<Gauge>().Promise({}, 0));
+using Promise = decltype(std::declval<Gauge>().Promise({}, 0, 0));
+
+std::string LackOfCores(const CpuBalance& balance, uint32_t count, double cores_each) {
+  return fmt::format(
+      "{} would need {:.2f} cores each to keep wall pace, and the clusters in use claim {:.1f} of "
+      "the {:.1f} that it can promise. Fork fewer, use a stepped clock, or wait for room with "
+      "`wait`",
+      count, cores_each, balance.claimed_cores, balance.capacity_cores);
+}
 
 }  // namespace
 
@@ -19,6 +30,19 @@ struct Reservations::Reservation {
   Reservation& operator=(const Reservation&) = delete;
   ~Reservation() { engine->DropRoom(room); }
 
+  // Holds memory for as many of `count` clusters as fit, in place of any that it held before.
+  absl::StatusOr<engine::Reserved> SetAside(const peer::ReserveRequest& request, uint32_t count) {
+    engine::Request set_aside;
+    engine::Reserve& reserve = *set_aside.mutable_reserve();
+    reserve.set_room(room);
+    reserve.set_count(count);
+    reserve.set_machines(request.machines());
+    reserve.set_memory_bytes(request.memory_bytes());
+    reserve.set_stay_paused(request.paused());
+    ASSIGN_OR_RETURN(const engine::Reply answer, engine->Call(std::move(set_aside)));
+    return answer.reserved();
+  }
+
   const std::shared_ptr<EngineLink> engine;
   const uint64_t room = engine->NewId();
   std::vector<tree::ClusterId> clusters;
@@ -27,11 +51,33 @@ struct Reservations::Reservation {
 
 // A prune that was acknowledged elsewhere may have made room.
 absl::StatusOr<peer::ReserveReply> Reservations::Reserve(const peer::ReserveRequest& request) {
-  ASSIGN_OR_RETURN(peer::ReserveReply reply, TryToReserve(request));
+  ASSIGN_OR_RETURN(peer::ReserveReply reply, OutlastRivals(request));
   if (reply.refusal().empty() || !router_.HasCompany()) return reply;
   if (reply.count() > 0) Release(request.clusters(0));
   RETURN_IF_ERROR(router_.CatchUp());
-  return TryToReserve(request);
+  return OutlastRivals(request);
+}
+
+// Another fork may hold room here only until it learns that the rest of it fits nowhere. So a
+// refusal stands only if no other reservation was open meanwhile, or none ends soon. A request
+// holds nothing while it waits, so two cannot wait for each other.
+absl::StatusOr<peer::ReserveReply> Reservations::OutlastRivals(
+    const peer::ReserveRequest& request) {
+  const WallClock::time_point deadline = WallClock::now() + kLongestWaitForRival;
+  for (int attempt = 1;; ++attempt) {
+    const uint64_t releases_before = releases_;
+    ASSIGN_OR_RETURN(peer::ReserveReply reply, TryToReserve(request));
+    const bool room_was_released = releases_ != releases_before;
+    const bool has_rivals = awaited_.size() > (reply.count() > 0 ? 1 : 0);
+    const bool could_take_more = reply.count() < reply.count_if_empty();
+    if (reply.refusal().empty() || !could_take_more || !(room_was_released || has_rivals) ||
+        attempt == kMostAttempts || BugPlanted("admission.ignore_rivals")) {
+      return reply;
+    }
+    if (reply.count() > 0) Release(request.clusters(0));
+    if (room_was_released) continue;
+    changed_.AwaitFor(deadline - WallClock::now(), [&] { return awaited_.empty(); });
+  }
 }
 
 absl::StatusOr<peer::ReserveReply> Reservations::TryToReserve(const peer::ReserveRequest& request) {
@@ -40,6 +86,7 @@ absl::StatusOr<peer::ReserveReply> Reservations::TryToReserve(const peer::Reserv
   const std::string& self = journal_.host().name();
   if (journal_.Read([&](const tree::Tree& tree) { return tree.IsDrained(self); })) {
     reply.set_refusal("it is drained");
+    reply.set_count_if_empty(0);
     return reply;
   }
   uint32_t wanted = request.clusters_size();
@@ -47,19 +94,33 @@ absl::StatusOr<peer::ReserveReply> Reservations::TryToReserve(const peer::Reserv
     wanted = std::min(wanted, Seats(gauge_.load(), request.each(), request.ceiling()));
   }
 
+  const double cores_each =
+      request.has_live_cores() ? gauge_.ExpectedCores(request.live_cores(), request.machines()) : 0;
+  const CpuBalance balance = gauge_.balance();
+  const bool counts_cores = request.has_live_cores() && !BugPlanted("admission.ignore_cpu");
+  const uint32_t at_pace = counts_cores ? balance.Admits(wanted, cores_each) : wanted;
+
   auto reservation = std::make_shared<Reservation>(engine_);
-  reservation->promise.emplace(gauge_.Promise(request.each(), wanted));
-  engine::Request set_aside;
-  engine::Reserve& reserve = *set_aside.mutable_reserve();
-  reserve.set_room(reservation->room);
-  reserve.set_count(wanted);
-  reserve.set_machines(request.machines());
-  reserve.set_memory_bytes(request.memory_bytes());
-  reserve.set_stay_paused(request.paused());
-  ASSIGN_OR_RETURN(const engine::Reply answer, reservation->engine->Call(std::move(set_aside)));
-  reply.set_count(answer.reserved().count());
-  reply.set_refusal(answer.reserved().refusal());
-  reservation->promise.emplace(gauge_.Promise(request.each(), reply.count()));
+  reservation->promise.emplace(gauge_.Promise(request.each(), cores_each, at_pace));
+  // Memory is asked about all of them, so that a fork that would not fit is told that.
+  ASSIGN_OR_RETURN(const engine::Reserved memory, reservation->SetAside(request, wanted));
+  reply.set_count(memory.count());
+  reply.set_refusal(memory.refusal());
+  reply.set_count_if_empty(memory.count_if_empty());
+  if (at_pace < memory.count()) {
+    ASSIGN_OR_RETURN(const engine::Reserved fewer, reservation->SetAside(request, at_pace));
+    reply.set_count(fewer.count());
+    reply.set_overloaded(memory.refusal().empty());
+    if (reply.overloaded()) reply.set_refusal(LackOfCores(balance, wanted, cores_each));
+  }
+  if (counts_cores) {
+    const CpuBalance empty{.capacity_cores = balance.capacity_cores};
+    const auto by_memory =
+        static_cast<uint32_t>(std::min<uint64_t>(memory.count_if_empty(), UINT32_MAX));
+    reply.set_count_if_empty(empty.Admits(by_memory, cores_each));
+    reply.set_retry_after_seconds(balance.SecondsUntilRoom(wanted * cores_each));
+  }
+  reservation->promise.emplace(gauge_.Promise(request.each(), cores_each, reply.count()));
   *reply.mutable_load() = gauge_.load();
   *reply.mutable_excess() = gauge_.excess();
   if (reply.count() == 0) return reply;
@@ -82,6 +143,7 @@ void Reservations::Release(const tree::ClusterId& first) {
   const auto released = awaited_.extract(first);
   if (released.empty()) return;
   released.mapped()->promise.reset();
+  ++releases_;
   changed_.Notify();
 }
 
@@ -98,6 +160,7 @@ void Reservations::AwaitArrival(Reservation& reservation) {
   if (released()) return;
   awaited_.erase(first);
   reservation.promise.reset();
+  changed_.Notify();
   if (arrived()) residents_.Get(reservation.clusters).IgnoreError();
 }
 

@@ -10,7 +10,7 @@ namespace coppice {
 // Room on this host for clusters that are about to be recorded as its own. Each host decides for
 // itself how many it takes, so planners who all choose it at once cannot overfill it.
 //
-// Nothing depends on a reservation but the budget: a cluster that comes after its reservation has
+// Nothing depends on a reservation but admission: a cluster that comes after its reservation has
 // lapsed is recovered like any other.
 class Reservations {
  public:
@@ -29,6 +29,7 @@ class Reservations {
  private:
   struct Reservation;
 
+  absl::StatusOr<peer::ReserveReply> OutlastRivals(const peer::ReserveRequest& request);
   absl::StatusOr<peer::ReserveReply> TryToReserve(const peer::ReserveRequest& request);
   void AwaitArrival(Reservation& reservation);
 
@@ -39,6 +40,7 @@ class Reservations {
   Gauge& gauge_;
 
   std::map<tree::ClusterId, std::shared_ptr<Reservation>> awaited_;  // By the first cluster.
+  uint64_t releases_ = 0;
   Condition changed_;
 };
 

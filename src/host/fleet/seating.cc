@@ -19,6 +19,7 @@ using namespace std::chrono_literals;
 constexpr auto kPromptly = 50ms;
 constexpr auto kPatiently = 3s;
 constexpr auto kRememberSilence = 2s;
+constexpr auto kSoonestRetry = 1s;
 // After this many, hosts take what they are asked to, however busy, so long as the budget allows.
 constexpr int kChoosyRounds = 8;
 
@@ -125,13 +126,26 @@ class Seating::Search {
         candidate.kinship = Candidate::kCut;
       }
       if (!replies[i]->refusal().empty()) {
-        refusal_ = fmt::format("On {}, {}", candidate.name, replies[i]->refusal());
+        NoteRefusal(candidate.name, *replies[i]);
         continue;
       }
       candidate.load = replies[i]->load();
       remaining.push_back(std::move(candidate));
     }
     return remaining;
+  }
+
+  // Of the hosts' reasons, the client is told of a lack of CPU if there is one, since that host's
+  // memory would have held more.
+  void NoteRefusal(const std::string& host, const peer::ReserveReply& reply) {
+    // A host of an earlier release does not say what it could take.
+    count_if_empty_ += reply.has_count_if_empty() ? reply.count_if_empty() : wish_.count;
+    if (overloaded_ && !reply.overloaded()) return;
+    overloaded_ = reply.overloaded();
+    refusal_ = fmt::format("On {}, {}", host, reply.refusal());
+    retry_after_ = std::max<WallClock::duration>(
+        kSoonestRetry, std::chrono::round<WallClock::duration>(
+                           std::chrono::duration<double>(reply.retry_after_seconds())));
   }
 
   // Ids are new each time, so a late answer from a host that was passed over claims none in use.
@@ -145,6 +159,7 @@ class Seating::Search {
     request.set_machines(wish_.like.machines_size());
     request.set_memory_bytes(wish_.like.memory_bytes());
     request.set_paused(wish_.paused);
+    if (wish_.live_cores) request.set_live_cores(*wish_.live_cores);
     return request;
   }
 
@@ -156,7 +171,11 @@ class Seating::Search {
       return absl::UnavailableError(fmt::format("{} on the hosts that answer, and {}", found,
                                                 std::string(silence_.message())));
     }
-    return Refuse(v1::Error::BUDGET_EXCEEDED, "{}. {}", found, refusal_);
+    // Named hosts each take a fixed share, so those that refused must take all that is lacking.
+    const uint32_t needed = wish_.hosts.empty() ? wish_.count : wanted_;
+    return WithRetry(Refuse(overloaded_ ? v1::Error::OVERLOADED : v1::Error::BUDGET_EXCEEDED,
+                            "{}. {}", found, refusal_),
+                     {.after = retry_after_, .could_fit = count_if_empty_ >= needed});
   }
 
   Seating& seating_;
@@ -166,6 +185,9 @@ class Seating::Search {
   uint32_t wanted_;
   std::vector<Candidate> slow_;
   absl::Status silence_;
+  bool overloaded_ = false;
+  uint64_t count_if_empty_ = 0;  // Over the hosts that refused.
+  WallClock::duration retry_after_ = kSoonestRetry;
   std::string refusal_ = fmt::format(
       "Every host is drained, or too old for machine version {}: add or upgrade one, or use "
       "`coppice drain --undo`",

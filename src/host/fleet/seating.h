@@ -20,6 +20,9 @@ class Seating {
     bool paused = false;
     std::vector<std::string> hosts;  // If any, it is shared evenly among exactly these.
     bool moving = false;             // The one cluster is `like` itself.
+    // The background cost of each, if they are new and will run on a live clock. Hosts then refuse
+    // those that they cannot keep at wall pace. A cluster that moves was admitted before.
+    std::optional<double> live_cores;
   };
 
   // Room on some hosts. Unless it is kept, it is given back when this goes.
@@ -55,7 +58,8 @@ class Seating {
         neighbours_(neighbours),
         reservations_(reservations) {}
 
-  // For all or none. BudgetExceeded only if every host that could take some has said how many.
+  // For all or none. BudgetExceeded or Overloaded only if every host that could take some has said
+  // how many. Those two come with a Retry.
   absl::StatusOr<Seats> Find(const Wish& wish);
 
  private:

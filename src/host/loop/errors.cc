@@ -1,6 +1,7 @@
 #include "host/loop/errors.h"
 
 #include <absl/strings/cord.h>
+#include <absl/strings/numbers.h>
 
 namespace coppice {
 namespace {
@@ -10,6 +11,8 @@ using v1::Error;
 
 constexpr char kReasonPayload[] = "coppice.v1.Error.Reason";
 constexpr char kInterruptedPayload[] = "coppice.v1.Error.interrupted";
+constexpr char kRetryAfterPayload[] = "coppice.retry_after_ns";
+constexpr char kCouldFitPayload[] = "coppice.could_fit";
 
 // The first reason with a code is that code's usual reason.
 constexpr std::pair<Error::Reason, StatusCode> kCodes[] = {
@@ -18,6 +21,7 @@ constexpr std::pair<Error::Reason, StatusCode> kCodes[] = {
     {Error::NOT_FOUND, StatusCode::kNotFound},
     {Error::DISK_FULL, StatusCode::kResourceExhausted},
     {Error::BUDGET_EXCEEDED, StatusCode::kResourceExhausted},
+    {Error::OVERLOADED, StatusCode::kResourceExhausted},
     {Error::PROTECTED, StatusCode::kFailedPrecondition},
     {Error::PAUSED, StatusCode::kFailedPrecondition},
     {Error::MACHINE_DOWN, StatusCode::kFailedPrecondition},
@@ -63,6 +67,19 @@ absl::Status AsInterruption(absl::Status status) {
   return status;
 }
 
+absl::Status WithRetry(absl::Status refusal, Retry retry) {
+  refusal.SetPayload(kRetryAfterPayload, absl::Cord(std::to_string(retry.after.count())));
+  if (retry.could_fit) refusal.SetPayload(kCouldFitPayload, absl::Cord());
+  return refusal;
+}
+
+std::optional<Retry> RetryOf(const absl::Status& status) {
+  const auto after = status.GetPayload(kRetryAfterPayload);
+  int64_t after_ns = 0;
+  if (!after || !absl::SimpleAtoi(std::string(*after), &after_ns)) return std::nullopt;
+  return Retry{std::chrono::nanoseconds(after_ns), status.GetPayload(kCouldFitPayload).has_value()};
+}
+
 absl::Status AsBudgetRefusal(const absl::Status& status) {
   if (!absl::IsResourceExhausted(status)) return status;
   return Refusal(v1::Error::BUDGET_EXCEEDED, std::string(status.message()));
@@ -73,7 +90,15 @@ Error ToError(const absl::Status& status) {
   error.set_reason(ReasonOf(status));
   error.set_message(PrintableText(std::string(status.message())));
   error.set_interrupted(status.GetPayload(kInterruptedPayload).has_value());
+  if (const auto retry = RetryOf(status)) error.set_retry_after_us(retry->after.count() / 1000);
   return error;
+}
+
+absl::Status FromError(const Error& error) {
+  absl::Status status = Refusal(error.reason(), error.message());
+  if (error.interrupted()) return AsInterruption(status);
+  if (error.retry_after_us() == 0) return status;
+  return WithRetry(status, {.after = std::chrono::microseconds(error.retry_after_us())});
 }
 
 std::string PrintableText(std::string text) {

@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <chrono>
+#include <optional>
+
 #include "base/status.h"
 #include "coppice/v1/coppice.pb.h"
 
@@ -22,11 +25,22 @@ absl::Status Refuse(v1::Error::Reason reason, fmt::format_string<Arguments...> f
 // unchanged.
 absl::Status AsInterruption(absl::Status status);
 
+// What a refusal for want of room says about asking again.
+struct Retry {
+  std::chrono::nanoseconds after = {};
+  bool could_fit = false;  // Once other clusters have gone. Otherwise waiting cannot help.
+};
+absl::Status WithRetry(absl::Status refusal, Retry retry);
+std::optional<Retry> RetryOf(const absl::Status& status);
+
 // Gives an engine's refusal for want of memory its reason, and passes on any other status.
 absl::Status AsBudgetRefusal(const absl::Status& status);
 
 // What a client is told of `status`. One that no Refusal made gets the usual reason for its code.
 v1::Error ToError(const absl::Status& status);
+
+// The reverse, for an error that another host gave.
+absl::Status FromError(const v1::Error& error);
 
 absl::StatusCode CodeOf(v1::Error::Reason reason);
 

@@ -1,0 +1,72 @@
+#pragma once
+
+// What a cluster costs in CPU time, and whether a host can afford more. None of it waits or reads
+// a clock.
+
+#include <cstdint>
+
+namespace coppice {
+
+// The quotient of two sums, in which a sample's weight falls as the sums grow.
+class DecayingRatio {
+ public:
+  // It starts as if it had seen `initial` over `weight` of the denominator.
+  DecayingRatio(double memory, double initial, double weight)
+      : memory_(memory), numerator_(initial * weight), denominator_(weight) {}
+
+  void Add(double numerator, double denominator);
+  double value() const { return numerator_ / denominator_; }
+
+ private:
+  double memory_;
+  double numerator_;
+  double denominator_;
+};
+
+// One cluster's recent use of the CPU, in cores.
+//
+// A live cluster's cost is CPU time over guest time, which is the cores that it needs to keep wall
+// pace. Unlike CPU time over wall time, that does not fall when the host is overloaded.
+class CpuAccount {
+ public:
+  struct Interval {
+    double cpu_seconds = 0;
+    double guest_seconds = 0;
+    double wall_seconds = 0;
+    bool ran_a_command = false;
+    double spun_seconds = 0;  // Beside `cpu_seconds`, on threads that no other cluster wanted.
+  };
+
+  // `background_cores` is its parent's at the fork, and `command_cores` what commands will likely
+  // add to that. Both are zero for a root, whose cost is unknown.
+  CpuAccount(double background_cores, double command_cores);
+
+  void Add(const Interval& interval);
+
+  // What it needs for wall pace, its commands included.
+  double cores_at_wall_pace() const { return total_.value(); }
+  // The same between commands. A child inherits this, since a command that has ended costs it
+  // nothing, and a crash loop costs it as much as its parent.
+  double background_cores() const { return background_.value(); }
+  // What it has had, whatever its pace.
+  double used_cores() const { return used_.value(); }
+
+ private:
+  DecayingRatio total_;
+  DecayingRatio background_;
+  DecayingRatio used_;
+};
+
+// A host's cores, and the claims on them of the clusters in use and of those on their way.
+struct CpuBalance {
+  double capacity_cores = 0;
+  double claimed_cores = 0;
+  double mean_age_seconds = 0;  // Of the clusters in use, weighted by their claims.
+
+  // How many of `wanted` clusters it can add, and keep all at wall pace.
+  uint32_t Admits(uint32_t wanted, double cores_each) const;
+  // About how long it will be until clusters that end have made room for these.
+  double SecondsUntilRoom(double cores) const;
+};
+
+}  // namespace coppice

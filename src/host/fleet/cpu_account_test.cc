@@ -1,0 +1,55 @@
+#include "host/fleet/cpu_account.h"
+
+#include <gtest/gtest.h>
+
+namespace coppice {
+namespace {
+
+void AddSeconds(CpuAccount& account, int count, const CpuAccount::Interval& each) {
+  for (int i = 0; i < count; ++i) account.Add(each);
+}
+
+TEST(CpuAccount, AStarvedClusterCostsWhatItWouldNeedForWallPace) {
+  CpuAccount account(0, 0);
+  AddSeconds(account, 600, {.cpu_seconds = 0.05, .guest_seconds = 0.1, .wall_seconds = 1});
+  EXPECT_NEAR(account.cores_at_wall_pace(), 0.5, 0.01);
+  EXPECT_NEAR(account.used_cores(), 0.05, 0.001);
+}
+
+TEST(CpuAccount, AChildDoesNotInheritTheCostOfCommandsThatHaveEnded) {
+  CpuAccount account(0.1, 0);
+  AddSeconds(account, 60, {1, 1, 1, /*ran_a_command=*/true});
+  EXPECT_GT(account.cores_at_wall_pace(), 0.9);
+  EXPECT_NEAR(account.background_cores(), 0.1, 0.001);
+}
+
+TEST(CpuAccount, AChildStartsAtItsParentsCostAndARootSoonShowsItsOwn) {
+  EXPECT_DOUBLE_EQ(CpuAccount(1.5, 0.1).cores_at_wall_pace(), 1.6);
+  CpuAccount root(0, 0);
+  AddSeconds(root, 4, {1, 1, 1});
+  EXPECT_GT(root.background_cores(), 0.8);
+}
+
+TEST(CpuAccount, AStoppedClockKeepsItsCost) {
+  CpuAccount account(0.3, 0);
+  AddSeconds(account, 600, {.cpu_seconds = 0.001, .wall_seconds = 1});
+  EXPECT_DOUBLE_EQ(account.background_cores(), 0.3);
+}
+
+TEST(CpuBalance, AdmitsWhatTheSpareCoresKeepAtPace) {
+  const CpuBalance balance{.capacity_cores = 8, .claimed_cores = 6};
+  EXPECT_EQ(balance.Admits(48, 0.25), 8);
+  EXPECT_EQ(balance.Admits(3, 0.25), 3);
+  EXPECT_EQ(balance.Admits(48, 0), 48);
+  EXPECT_EQ((CpuBalance{.capacity_cores = 8, .claimed_cores = 9}.Admits(1, 0)), 0);
+}
+
+TEST(CpuBalance, TheWaitGrowsWithWhatIsLacking) {
+  const CpuBalance balance{.capacity_cores = 8, .claimed_cores = 8, .mean_age_seconds = 40};
+  EXPECT_DOUBLE_EQ(balance.SecondsUntilRoom(1), 10);
+  EXPECT_DOUBLE_EQ(balance.SecondsUntilRoom(4), 40);
+  EXPECT_DOUBLE_EQ((CpuBalance{.capacity_cores = 8}.SecondsUntilRoom(100)), 60);
+}
+
+}  // namespace
+}  // namespace coppice

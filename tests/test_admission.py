@@ -1,0 +1,254 @@
+"""A host takes only the live clusters that it can keep at wall pace, and serves those in use first.
+
+Costs are measured in CPU time, so these hold on a machine that is busy with other work.
+"""
+
+import asyncio
+import signal
+import subprocess
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from waiting import PATIENCE_S, eventually
+
+import coppice
+from coppice.local import PROGRAM, LocalFleet
+
+SPIN = "setsid sh -c 'while :; do :; done' </dev/null &>/dev/null &"
+
+
+@pytest.fixture(scope="module")
+def local() -> Iterator[LocalFleet]:
+    with LocalFleet(memory="8GiB", threads=8) as local:
+        yield local
+
+
+def spinning(fleet: coppice.Fleet) -> coppice.Cluster:
+    """A stepped cluster that would need a good part of a core to be live, and is known to."""
+    cluster = fleet.create("minimal", "stepped")
+    cluster["m0"].exec(["bash", "-c", SPIN]).check()
+    measure(cluster)
+    return cluster
+
+
+def measure(cluster: coppice.Cluster) -> None:
+    """Runs a stepped cluster for a while in which the host samples its cost."""
+    time.sleep(1.2)
+    cluster.advance(6)
+    eventually(lambda: cost(cluster) > 0, "its cost is known")
+    time.sleep(1.2)
+
+
+def cost(cluster: coppice.Cluster) -> float:
+    return cluster.status().activity.account.background_cores
+
+
+def counter(fleet: coppice.Fleet, name: str) -> int:
+    return fleet.hosts()[0].counters[name]
+
+
+@pytest.fixture
+def full() -> Iterator[tuple[LocalFleet, coppice.Fleet, coppice.Cluster, coppice.Group]]:
+    """A host whose clusters in use claim all of its cores, and a cheap parent to fork there."""
+    with LocalFleet("4GiB", threads=1) as local, local.connect() as fleet:
+        parent = fleet.create("minimal", "stepped")
+        # Resuming is not subject to admission, so these overfill the host.
+        busy = spinning(fleet).fork(12, clock="live", paused=True)
+        busy.resume()
+        with ThreadPoolExecutor() as pool:
+            pool.submit(busy.exec, "sleep 1d", "m1")
+            eventually(lambda: counter(fleet, "claimed_millicores") > 1000, "the host is full")
+            try:
+                yield local, fleet, parent, busy
+            finally:
+                busy.prune()
+
+
+def too_many_are_admitted(fleet: coppice.Fleet) -> bool:
+    parent = spinning(fleet)
+    try:
+        parent.fork(80, clock="live").prune()
+    except coppice.Overloaded as refusal:
+        assert "cores each" in str(refusal) and refusal.retry_after >= 1
+        assert fleet.list() == [parent]
+        return False
+    return True
+
+
+def test_a_child_is_expected_to_cost_what_its_parent_does(fleet):
+    assert not too_many_are_admitted(fleet)
+    [costly] = fleet.list()
+    assert cost(costly.fork(1, paused=True)[0]) == pytest.approx(cost(costly), rel=0.01)
+    assert len(costly.fork(80)) == 80, "stepped clusters have no pace to keep"
+
+
+def test_commands_that_have_ended_cost_a_child_nothing(fleet):
+    parent = fleet.create("minimal", "stepped")
+    measure(parent)
+    parent.exec("timeout 5 sh -c 'while :; do :; done'")
+    assert parent.status().activity.account.cpu_seconds > 1
+    assert len(parent.fork(8, clock="live")) == 8
+
+
+def test_the_account_follows_memory_and_the_network(local, fleet):
+    hog, sibling = fleet.create("minimal", "stepped").fork(2)
+    hog["m0"].write("/run/in", bytes(3 << 20))
+    hog["m0"].exec("head -c 100M /dev/urandom >/dev/shm/x; head -c 1M /dev/shm/x").check()
+    account, other = hog.status().activity.account, sibling.status().activity.account
+    assert 100 << 20 < account.resident_bytes < 400 << 20 and other.resident_bytes < 10 << 20
+    assert 3 << 20 < account.received_bytes < 4 << 20 and other.received_bytes == 0
+    assert account.sent_bytes == 1 << 20
+    assert "MiB in RAM" in local.run("inspect", hog.id).stdout
+
+
+def test_a_fork_is_overloaded_only_when_every_host_is():
+    with LocalFleet("4GiB", hosts=2, threads=4) as local, local.connect() as fleet:
+        parent = spinning(fleet)
+        one_too_many = int(counter(fleet, "claimable_millicores") / 1000 / min(cost(parent), 2)) + 1
+        with pytest.raises(coppice.Overloaded):
+            parent.fork(one_too_many, clock="live", hosts=["h1"])
+        group = parent.fork(one_too_many, clock="live", wait=PATIENCE_S)
+        assert {each.host for each in group} == {"h0", "h1"}
+
+
+def test_a_host_that_ignores_the_cpu_is_caught():
+    env = {"COPPICE_PLANT": "admission.ignore_cpu"}
+    with LocalFleet("8GiB", threads=8, env=env) as local, local.connect() as fleet:
+        assert too_many_are_admitted(fleet)
+
+
+def test_a_fork_that_could_never_fit_does_not_wait(fleet):
+    parent = spinning(fleet)
+    with pytest.raises(coppice.Overloaded):
+        parent.fork(80, clock="live", wait=10 * PATIENCE_S)
+    with pytest.raises(coppice.BudgetExceeded):
+        parent.fork(512, wait=10 * PATIENCE_S)
+
+
+def test_forks_wait_their_turn_and_are_cut_when_it_comes(full):
+    _, fleet, parent, busy = full
+    with pytest.raises(coppice.Overloaded):
+        parent.fork(1, clock="live", wait=0.3)
+
+    with ThreadPoolExecutor() as pool:
+        waiting = []
+        for count in 2, 1, 1:
+            waiting.append(pool.submit(parent.fork, count, clock="live", wait=10 * PATIENCE_S))
+            eventually(lambda: counter(fleet, "waiting_forks") == len(waiting), "it waits")
+        with pytest.raises(coppice.Overloaded, match="3 earlier forks"):
+            parent.fork(1, clock="live")
+        parent.fork(1).prune()  # Work that was admitted needs stepped forks, to be scored.
+        parent["m2"].write("/run/late", "written while they waited")
+
+        busy.prune()
+        groups = [each.result() for each in waiting]
+
+    assert [each for each in fleet.list() if each.parent_id == parent.id] == sum(
+        map(list, groups), []
+    )
+    for group in groups:
+        assert group.cut.waited > 0
+        assert group[0]["m2"].read("/run/late") == b"written while they waited"
+
+
+def test_a_waiting_fork_ends_with_its_client(full):
+    local, fleet, parent, busy = full
+    command = [str(PROGRAM), "fork", f"--dir={local.dir}", parent.id, "--clock=live", "--wait=1h"]
+    for ending in signal.SIGINT, signal.SIGKILL:
+        with subprocess.Popen(command) as client:
+            eventually(lambda: counter(fleet, "waiting_forks") == 1, "it waits")
+            client.send_signal(ending)
+        eventually(lambda: counter(fleet, "waiting_forks") == 0, "it has left the queue")
+    busy.prune()
+    assert not any(each.parent_id for each in fleet.list())
+
+
+def test_a_retry_gets_its_group_though_others_are_waiting(fleet):
+    parent = fleet.create("minimal", "stepped")
+    first = parent.fork(1, clock="live", request_id="first")
+    with ThreadPoolExecutor() as pool:
+        room = counter(fleet, "reservable_bytes") // (40 << 20)
+        filling = parent.fork(room - 2)
+        waiting = pool.submit(parent.fork, room // 2, wait=10 * PATIENCE_S)
+        eventually(lambda: counter(fleet, "waiting_forks") == 1, "it waits")
+        assert parent.fork(1, clock="live", request_id="first", wait=5) == first
+        filling.prune()
+        assert len(waiting.result()) == room // 2
+
+
+async def refusals_beside_a_doomed_fork(local: LocalFleet) -> int:
+    async with coppice.aio.connect(local.dir) as fleet:
+        base = await fleet.create("minimal", "stepped")
+        room = (await fleet.hosts())[0].counters["reservable_bytes"] // (40 << 20)
+        refusals = 0
+        for _ in range(50):
+            calls = base.fork(room + 20), base.fork(2)
+            doomed, small = await asyncio.gather(*calls, return_exceptions=True)
+            assert isinstance(doomed, coppice.BudgetExceeded)
+            if isinstance(small, BaseException):
+                refusals += 1
+            else:
+                await small.prune()
+        return refusals
+
+
+def test_a_doomed_fork_holds_nothing_that_another_could_use(local, fleet):
+    assert asyncio.run(refusals_beside_a_doomed_fork(local)) == 0
+
+
+def test_a_host_that_lets_it_hold_room_is_caught():
+    with LocalFleet("8GiB", threads=2, env={"COPPICE_PLANT": "admission.ignore_rivals"}) as local:
+        assert asyncio.run(refusals_beside_a_doomed_fork(local)) > 0
+
+
+def cpu_share_of_the_unused(env: dict[str, str]) -> float:
+    """On one thread, for which a cluster in use has more than enough work."""
+    with LocalFleet("4GiB", threads=1, env=env, overcommit=100) as local, local.connect() as fleet:
+        used, unused = spinning(fleet).fork(2, clock="live")
+        with ThreadPoolExecutor() as pool:
+            pool.submit(used.exec, "while :; do :; done")
+            eventually(lambda: not unused.status().activity.in_use, "it counts as unused")
+            time.sleep(1)
+
+            def cpu_seconds() -> list[float]:
+                accounts = {each.cluster: each.account for each in fleet.activity()}
+                return [accounts[each.id].cpu_seconds for each in (used, unused)]
+
+            before = cpu_seconds()
+            eventually(lambda: cpu_seconds()[0] > before[0] + 3, "the one in use has run")
+            had = [after - earlier for after, earlier in zip(cpu_seconds(), before)]
+            assert unused["m1"].exec("hostname").stdout == "m1\n"
+            used.prune()
+        return had[1] / sum(had)
+
+
+def test_clusters_in_use_come_strictly_first():
+    assert cpu_share_of_the_unused({}) < 0.02
+    assert cpu_share_of_the_unused({"COPPICE_PLANT": "scheduler.one_priority"}) > 0.1
+
+
+def test_an_idle_clock_stops_and_goes_on_from_there(fleet, base):
+    [idle], [always] = base.fork(1, idle=0.5), base.fork(1)
+    assert idle["m0"].exec("sleep 2; echo awake").stdout == "awake\n", "a command is a use"
+    eventually(lambda: idle.status().activity.idle, "its clock stops")
+    stopped, began = idle.status(), always.clock_ns()["m0"]
+    eventually(lambda: always.clock_ns()["m0"] > began + 3 * 10**9, "its sibling has run on")
+    assert idle.status().moment == stopped.moment and stopped.activity.pace == 0
+
+    ended_ns = idle["m0"].exec("true").ended_ns
+    assert ended_ns and 0 < ended_ns - stopped.moment.instant_ns < 10**9
+    [child] = idle.fork(1)
+    eventually(
+        lambda: child.clock_ns()["m0"] > ended_ns + 2 * 10**9, "a child does not inherit it"
+    )
+
+
+def test_the_idle_limit_outlives_a_restart():
+    with LocalFleet("4GiB", threads=2) as local, local.connect() as fleet:
+        cluster = fleet.create("minimal", idle=0.2)
+        local.down()
+        local.up()
+        cluster["m0"].exec("true").check()
+        eventually(lambda: cluster.status().activity.idle, "its clock stops")
