@@ -41,7 +41,7 @@ std::vector<tree::ClusterId> ClustersOf(const Request& request) {
 // that the client chose is claimed here, where the request is still whole.
 template <typename Request, typename Handler>
 auto Repeatable(Host& host, Handler handle) {
-  return [&host, handle](const Request& request, Call& call) -> decltype(handle(request, call)) {
+  return [&, handle](const Request& request, Call& call) -> decltype(handle(request, call)) {
     if constexpr (requires { ClaimRequestId(host, request); }) {
       if (!call.forwarded()) RETURN_IF_ERROR(ClaimRequestId(host, request));
     }
