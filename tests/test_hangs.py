@@ -43,11 +43,12 @@ def ends(call: Callable[[], T]) -> T:
 
 @contextmanager
 def held(pid: int, thread_name: str) -> Iterator[None]:
-    names = {
-        int(each.parent.name): each.read_text() for each in Path(f"/proc/{pid}").glob("task/*/comm")
-    }
-    thread = min(thread for thread, name in names.items() if name.strip() == thread_name)
-    command = [sys.executable, str(Path(__file__).with_name("hold_thread.py")), str(thread)]
+    # They are listed in the order of their starts. Later ones inherit their names.
+    threads = [Path(f"/proc/{pid}/task", each) for each in os.listdir(f"/proc/{pid}/task")]
+    thread = next(
+        each.name for each in threads if (each / "comm").read_text() == thread_name + "\n"
+    )
+    command = [sys.executable, str(Path(__file__).with_name("hold_thread.py")), thread]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as tracer:
         try:
             assert tracer.stdout and tracer.stdout.readline() == "held\n"

@@ -26,6 +26,7 @@ coppice_test(engine_test SOURCES engine_test.cc
              DEPS engine_testing restless_guest token_guest SANITIZED)
 coppice_test(engine_parts_test
              SOURCES channel_test.cc event_window_test.cc pacer_test.cc pilot_test.cc scheduler_test.cc
+                     silent_agent_test.cc
              DEPS engine_core cluster_testing errand_guest SANITIZED)
 coppice_test(confinement_test SOURCES confinement_test.cc DEPS engine_core engine_testing)
 coppice_test(budget_test SOURCES budget_test.cc DEPS engine_core engine_testing SLOW)

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "base/test_seed.h"
+#include "base/watchdog.h"
 #include "cluster/shape.h"
 #include "engine/testing/test_engine.h"
 
@@ -304,6 +305,25 @@ TEST(Engine, AClusterThatWaitsForAPageHoldsUpNoOther) {
   EXPECT_TRUE(engine.Run({resident[0]}, "spin 1000"));
   go_on.set_value();
   EXPECT_EQ(engine.Await(tag)->ended().exit_code(), 0);
+}
+
+TEST(Engine, ALongWaitForTheStoreIsNotAHang) {
+  TestEngine engine({});
+  const uint64_t origin = engine.BootBareMetal("errand_guest", 1);
+  const Ids first = engine.Start(origin, 1, CLOCK_STEPPED);
+  ASSERT_TRUE(engine.Run(first, "fill 1"));
+  const uint64_t cut = engine.TakeCut(first[0]);
+  const std::string checkpoint = engine.Save(cut).value();
+  engine.Drop(first, {cut});
+  ASSERT_TRUE(engine.Recount().ok());
+  const Ids stored = engine.Start(engine.Load(checkpoint), 1, CLOCK_STEPPED);
+
+  std::once_flag once;
+  engine.set_store_fault([&](engine::BlobCall::Kind) {
+    std::call_once(once, [] { std::this_thread::sleep_for(kHungAfter + 2s); });
+    return absl::OkStatus();
+  });
+  EXPECT_TRUE(engine.Run(stored, "verify 0"));
 }
 
 TEST(Engine, AClusterWhosePagesAreLostGivesNoAnswerAndHarmsNoOther) {

@@ -2,6 +2,7 @@
 //
 //   spin N    computes for N microseconds of guest time
 //   sleep N   idles for that long
+//   deaf N    the same, but it shows no sign of life meanwhile
 //   fill N    writes N MiB that do not compress, and that no other machine has
 //   verify 0  exits with 1 unless the last fill is still there
 //   peek N    reads a word from every sixteenth page of the first N MiB of it
@@ -85,6 +86,8 @@ std::optional<uint8_t> Run(uint64_t id, std::string_view command) {
       Send(Type::kDone, 0, {});
     }
     SleepUntil(end);
+  } else if (is("deaf ")) {
+    SleepUntil(Now() + number * 1000);
   } else if (is("fill ")) {
     ReadRandom(&fill_seed, sizeof(fill_seed));
     filled_words = number << 17;
