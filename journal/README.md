@@ -31,6 +31,7 @@ Then take the part that you mean to change. Within each, later entries build on 
 
 - [Building an image](image-building.md) for RISC-V without privileges.
 - [systemd, behind a small init](guest-init.md), and [the agent and its channel](guest-agent.md).
+- [An agent that is down](an-agent-that-is-down.md), and the power cycle that brings it back.
 - [What an idle swarm costs](an-idle-swarm.md).
 - [Caching a set-up](caching-set-up.md), entry by entry.
 
@@ -55,6 +56,7 @@ Then take the part that you mean to change. Within each, later entries build on 
 - [Hostile neighbours](hostile-neighbours.md), and [blaming a cluster](blaming-a-cluster.md) whose
   guest crashes the engine again in every replay.
 - [Two builds](two-builds.md), so that the release holds no planted bug.
+- [Hangs](hangs.md): telling a stuck thread from a slow one.
 - [Sanitizing a whole host](sanitizing-a-host.md), fibers and all.
 
 ## Losing nothing

@@ -86,7 +86,7 @@ def test_a_host_whose_loop_is_stuck_restarts(count):
         [daemon] = [host.pid for host in fleet.hosts() if host.name == "h0"]
         with held(daemon, "loop"):
             assert ends(lambda: cluster["m0"].exec(APPEND)).stdout == "once\n" * 2
-        assert log_of(local, "h0").count("the daemon's loop has been stuck") == 1
+        assert log_of(local, "h0").count("thread has been stuck") == 1
 
 
 def test_a_cluster_that_keeps_hanging_the_engine_is_quarantined():

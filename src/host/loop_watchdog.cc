@@ -30,9 +30,10 @@ void LoopWatchdog::Start(std::function<pid_t()> engine_pid) {
 
 void LoopWatchdog::OnHang(const Hang& hang) const {
   if (WaitsForDisk(hang.thread_id)) return;
-  // The loop may be stuck in the log, with its lock held.
-  std::thread([] {
-    spdlog::critical("the daemon's loop has been stuck for {} s. Restarting", kHungAfter.count());
+  // The thread may be stuck in the log, with its lock held.
+  std::thread([name = hang.thread_name] {
+    spdlog::critical("the daemon's {} thread has been stuck for {} s. Restarting", name,
+                     kHungAfter.count());
   }).detach();
   std::this_thread::sleep_for(kTimeToLog);
   Restart(engine_pid_);

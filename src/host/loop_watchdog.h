@@ -7,8 +7,8 @@
 
 namespace coppice {
 
-// Restarts the daemon if its loop hangs. Another thread renews the host's lease, so no other host
-// would ever take over.
+// Restarts the daemon if its loop hangs, or a thread that carries its calls. Another thread renews
+// the host's lease, so no other host would ever take over.
 //
 // A loop that waits for a disk is left to wait, since a new daemon would need the same disk. The
 // host should then let its lease lapse, until the loop turns again.

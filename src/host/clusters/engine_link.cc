@@ -5,6 +5,7 @@
 
 #include "base/watchdog.h"
 #include "host/loop/errors.h"
+#include "host/restart.h"
 
 namespace coppice {
 
@@ -66,6 +67,9 @@ void EngineLink::KillIfHung() {
     });
   } else if (++*looks_unanswered_ == kLooksUntilHung) {
     process_->Kill(fmt::format("it had not answered for {} s", kHungAfter.count()));
+  } else if (*looks_unanswered_ == 2 * kLooksUntilHung) {
+    spdlog::critical("the thread that listens to the engine has missed its end. Restarting");
+    Restart(pid());
   }
 }
 

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/thread_role.h"
+#include "host/loop/completions.h"
 #include "host/loop/errors.h"
 
 namespace coppice {
@@ -29,9 +30,10 @@ Peers::Peers(const tree::Journal& journal, Credentials credentials)
   for (int i = 0; i < kNetworkThreads; ++i) {
     std::thread([this] {
       pthread_setname_np(pthread_self(), "peers");
+      WatchThisThread("peers", SignOfLife::kHeartbeats);
       TakeRole(ThreadRole::kPrompt);
       void* tag = nullptr;
-      for (bool ok = false; queue_.Next(&tag, &ok);) {
+      for (bool ok = false; NextCompletion(queue_, tag, ok);) {
         (*std::unique_ptr<Tag>(static_cast<Tag*>(tag)))(ok);
       }
     }).detach();

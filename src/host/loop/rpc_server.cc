@@ -7,6 +7,7 @@
 #include "base/thread_role.h"
 #include "base/units.h"
 #include "host/fleet/peers.h"
+#include "host/loop/completions.h"
 #include "host/loop/errors.h"
 
 namespace coppice {
@@ -60,9 +61,10 @@ absl::Status RpcServer::Listen(const std::string& address,
   for (int i = 0; i < kNetworkThreads; ++i) {
     std::thread([this] {
       pthread_setname_np(pthread_self(), "network");
+      WatchThisThread("network", SignOfLife::kHeartbeats);
       TakeRole(ThreadRole::kPrompt);
       void* tag = nullptr;
-      for (bool ok = false; queue_->Next(&tag, &ok);) {
+      for (bool ok = false; NextCompletion(*queue_, tag, ok);) {
         Post([tag, ok] { (*static_cast<Tag*>(tag))(ok); });
       }
     }).detach();
