@@ -29,7 +29,7 @@ void LoopWatchdog::Start(std::function<pid_t()> engine_pid) {
 }
 
 void LoopWatchdog::OnHang(const Hang& hang) const {
-  if (WaitsForDisk(hang.thread_id)) return;
+  if (!deposed_ && WaitsForDisk(hang.thread_id)) return;
   // The thread may be stuck in the log, with its lock held.
   std::thread([name = hang.thread_name] {
     spdlog::critical("the daemon's {} thread has been stuck for {} s. Restarting", name,

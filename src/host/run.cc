@@ -102,7 +102,10 @@ absl::StatusOr<std::unique_ptr<tree::Journal>> OpenJournal(const HostOptions& op
     });
   };
   journal.is_stuck = [&daemon] { return daemon.watchdog.loop_is_stuck(); };
-  journal.on_deposed = [&daemon] { Post([&daemon] { Spawn([&daemon] { OnDeposed(daemon); }); }); };
+  journal.on_deposed = [&daemon] {
+    daemon.watchdog.NoteDeposed();
+    Post([&daemon] { Spawn([&daemon] { OnDeposed(daemon); }); });
+  };
   absl::StatusOr<std::unique_ptr<tree::Journal>> opened = tree::Journal::Open(journal);
   if (absl::IsUnavailable(opened.status())) {
     spdlog::warn("{}", std::string(opened.status().message()));

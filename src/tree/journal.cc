@@ -59,7 +59,11 @@ struct Journal::Parts {
     started = true;
     writer.emplace(etcd, *mirror, *logs, registration->host(), options.patience,
                    options.on_deposed);
-    registration->Keep(options.is_stuck, [this] { writer->Depose(); });
+    registration->Keep(options.is_stuck, [this] {
+      // The writer logs before it tells, and the log may be what the host is stuck on.
+      if (options.is_stuck() && options.on_deposed) options.on_deposed();
+      writer->Depose();
+    });
     collector.emplace(*mirror, *writer, options.remember_requests);
     collecting = Periodically(options.collect_every, [this] {
       if (IsJanitor()) collector->Collect().IgnoreError();  // The next round tries again.

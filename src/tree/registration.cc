@@ -41,7 +41,10 @@ void Registration::Keep(std::function<bool()> is_stuck, std::function<void()> on
   const auto pause = std::chrono::milliseconds(duration_) / 5;
   thread_ = Periodically(
       pause, [this, is_stuck = std::move(is_stuck), on_deposed = std::move(on_deposed)] {
-        if (is_stuck()) return;
+        if (is_stuck()) {
+          if (!IsNameOurs().value_or(true)) on_deposed();
+          return;
+        }
         // A member that has failed is passed over at once, while the lease still holds.
         absl::StatusOr<bool> ours = Renew();
         for (int retries = 2; !ours.ok() && retries > 0; --retries) ours = Renew();
@@ -56,6 +59,10 @@ absl::StatusOr<bool> Registration::Renew() {
     if (!held) lease_ = 0;
   }
   if (lease_ == 0) RETURN_IF_ERROR(Lease({}).status());
+  return IsNameOurs();
+}
+
+absl::StatusOr<bool> Registration::IsNameOurs() {
   ASSIGN_OR_RETURN(const auto snapshot, etcd_.Read(KeyRange{keys::Of(keys::kHosts, host_.name())}));
   return !snapshot.records.empty() && snapshot.records[0].mod_revision() == revision_;
 }

@@ -33,6 +33,7 @@ class Registration {
   Registration(Etcd& etcd, Host host, std::chrono::seconds duration)
       : etcd_(etcd), host_(std::move(host)), duration_(duration) {}
   absl::StatusOr<bool> Renew();
+  absl::StatusOr<bool> IsNameOurs();
   // Commits `writes` together with a new lease, unless the host's record has changed.
   absl::StatusOr<etcdserverpb::TxnResponse> Lease(Writes writes);
 
