@@ -38,7 +38,7 @@ longer for a turn, but a turn still ends within 20 ms. A cluster that is stalled
   The price is that a job that spins for ever is not found.
 - **A loop that waits for a disk**, as the kernel's state `D` shows. A new daemon would need the same disk, so this one only
   stops renewing its lease. That alone was not enough: with its log on a frozen file system, it still answered gRPC's pings, and
-  a client went on waiting for it. So it restarts once others have adopted its clusters.
+  a client went on waiting for it. So it restarts once others have adopted its clusters. That client was then answered after 25 s.
 
 We thought of doubling the limit after each restart, as a guard against restarting in a loop. But the third hang would then break
 the promise of 30 s, and a cluster is quarantined only at its third.
