@@ -44,7 +44,8 @@ TASK = dataclasses.replace(
 
 def play(start: rl.Episode, clock: Clock, thoughts: list[list[float]]) -> dict[str, Any]:
     began_ns, began = start.cluster.clock_ns()["m0"], time.monotonic()
-    episodes = start.fork(len(thoughts), clock=clock)
+    # No pause for thought may stop a live clock, since that would hide the noise.
+    episodes = start.fork(len(thoughts), clock=clock, idle=max(max(each) for each in thoughts) + 10)
 
     def act(episode: rl.Episode, pauses: list[float]) -> tuple[float, float]:
         for pause, action in zip(pauses, ACTIONS):
@@ -103,7 +104,8 @@ def main() -> bool:
 
     found: dict[Clock, dict[str, Any]] = {}
     clocks: list[Clock] = ["stepped", "live"]
-    with LocalFleet(options.memory) as local, local.connect() as fleet:
+    # A small machine runs the live siblings slowly, and says so, where it would refuse them.
+    with LocalFleet(options.memory, overcommit=100) as local, local.connect() as fleet:
         with rl.start(fleet, TASK, progress=print) as start:
             for clock in clocks:
                 found[clock] = play(start, clock, thoughts)

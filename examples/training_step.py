@@ -90,7 +90,8 @@ def run_rollouts(group: coppice.Group) -> coppice.Group:
 def main(fleet: coppice.Fleet, copies: int) -> None:
     heading("Start a five-machine Docker Swarm")
     with spinner("the first time, this builds and boots it, which takes minutes") as show:
-        base = fleet.create("swarm", progress=show)
+        # Once its copies are at work, nobody uses the original, and its live clock may stop.
+        base = fleet.create("swarm", progress=show, idle=10)
     columns = r"table {{.Hostname}}\t{{.Status}}\t{{.ManagerStatus}}"
     line(base["m0"].exec(["docker", "node", "ls", "--format", columns]).check().stdout)
 

@@ -108,6 +108,12 @@ def test_a_rollout_closes_the_beaten_while_the_slowest_still_plays(fleet, start)
     assert not any(cluster.protected for cluster in fleet.list())
 
 
+def test_a_finished_live_episode_stops_its_clock(start):
+    [episode] = rl.rollout(start, lambda episode: rl.DONE, n=1, clock="live", idle=0.2)
+    eventually(lambda: episode.cluster.status().activity.idle, "its clock stops")
+    assert episode.act("hostname").observation == "m0"
+
+
 def test_a_crash_of_the_host_changes_no_reward(rng):
     actions = [*map(dial, DIGITS), "m2: date +%N; head -c8 /dev/urandom | od", rl.DONE]
     calls, fatal_call = itertools.count(), rng.randrange(8 * len(actions))

@@ -17,6 +17,8 @@ from .actions import DONE, Step
 from .swarm import find_task
 from .task import Score, Task
 
+DEFAULT_IDLE_S = 60.0
+
 _PATIENCE_FOR_ROOM_S = 300
 
 
@@ -109,11 +111,22 @@ class Episode:
             return self.task.judge(copy, self._baseline)
 
     def fork(
-        self, n: int = 1, *, clock: Clock | None = None, reseed: bool = False
+        self,
+        n: int = 1,
+        *,
+        clock: Clock | None = None,
+        reseed: bool = False,
+        idle: float | None = DEFAULT_IDLE_S,
+        wait: float = 0,
     ) -> list[Episode]:
-        """Makes n exact copies, all or none. The options are those of `Cluster.fork`."""
+        """Makes n exact copies, all or none. The options are those of `Cluster.fork`.
+
+        Unless `idle` is None, a live clock stops while its episode is unused.
+        """
         labels = {"task": self.task.name}
-        group = self._lease.fork(self.cluster, n, clock=clock, reseed=reseed, labels=labels)
+        group = self._lease.fork(
+            self.cluster, n, clock=clock, reseed=reseed, labels=labels, idle=idle, wait=wait
+        )
         return [Episode(self._lease, self.task, self._baseline, c, self.steps) for c in group]
 
     def close(self) -> None:

@@ -9,7 +9,7 @@ from typing import TypeVar, overload
 
 from .. import errors
 from ..arguments import Clock
-from .episode import Episode, close_all, clusters_of
+from .episode import DEFAULT_IDLE_S, Episode, close_all, clusters_of
 from .task import Score
 
 Item = TypeVar("Item")
@@ -84,6 +84,8 @@ def rollout(
     keep: int | None = None,
     clock: Clock | None = None,
     reseed: bool = False,
+    idle: float | None = DEFAULT_IDLE_S,
+    wait: float = 0,
 ) -> Rollouts:
     """Forks `start` n ways, plays each until it is done or out of steps, and scores it.
 
@@ -92,10 +94,13 @@ def rollout(
     Args:
         keep: Closes each episode as soon as so many others have beaten it, which frees its memory
             for those still playing. `Rollouts.keep` then gives the ones that are left.
+        idle: Stops a live clock after so many wall seconds unused, as when its episode has ended.
+            Choose more than the policy's longest pause, or None.
+        wait: How many seconds to wait for room in a full fleet.
     """
     if keep is not None and keep < 0:
         raise errors.InvalidRequest(f"cannot keep {keep} episodes: give a count, 0 or more")
-    episodes = start.fork(n, clock=clock, reseed=reseed)
+    episodes = start.fork(n, clock=clock, reseed=reseed, idle=idle, wait=wait)
     # The winners stay under the lease, so that they do not outlive the trainer.
     best = clusters_of(episodes).best(n if keep is None else keep, protect=False)
 
