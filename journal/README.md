@@ -65,6 +65,9 @@ Then take the part that you mean to change. Within each, later entries build on 
 - [How the tree lies in etcd](tree-journal-layout.md), and
   [journalling before each answer](group-commit.md) without a write for each.
 - [A retried command happens once](retries-across-a-crash.md), and gets its result.
+  [A different request under its id](reused-request-ids.md) is refused.
+- [Keeping etcd from filling](a-full-etcd.md), and bringing back one that has.
+- [Single prunes](single-prunes.md) share transactions, so that forks do not queue behind them.
 - [Ending a call](ending-a-call.md): deadlines, cancellation, and clients that die.
 - [The store](the-store.md) of checkpoints.
 - [Resuming etcd without a quorum](resuming-without-a-quorum.md), and

@@ -1,6 +1,7 @@
 """Inputs cannot fill etcd, and one that is full anyway is brought back with no operator."""
 
 import os
+import time
 from collections.abc import Iterator
 from contextlib import suppress
 from itertools import count
@@ -41,6 +42,7 @@ def fill(local: LocalFleet) -> None:
     with grpc.secure_channel(etcd_addresses(local.dir)[0], credentials, CHANNEL_OPTIONS) as etcd:
         with pytest.raises(grpc.RpcError, match="space exceeded"):
             for i in count():
+                time.sleep(0.005)  # A faster writer could overshoot so small an etcd's ballast.
                 # A PutRequest, with a key of 10 bytes and a value of 64 KiB.
                 put = b"\x0a\x0a" + b"other/%04d" % i + b"\x12\x80\x80\x04" + bytes(1 << 16)
                 etcd.unary_unary("/etcdserverpb.KV/Put")(put)

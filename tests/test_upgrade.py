@@ -117,6 +117,32 @@ def test_an_old_fleet_folder_has_the_same_future(local, stop):
         assert fleet.check().problems == []
 
 
+def test_retries_get_their_first_answers_across_an_upgrade_and_a_rollback(local):
+    """The old version records no digest of a request, and must pass over those of the new."""
+    with local.connect() as fleet:
+        root = fleet.create("minimal", clock="stepped")
+
+        def requests(name: str) -> list[object]:
+            group = root.fork(2, request_id=f"{name} fork")
+            return [
+                group,
+                group[0].protect(request_id=f"{name} protect"),
+                group[1].prune(request_id=f"{name} prune"),
+                root["m0"].exec("echo x >> /run/tally; cat /run/tally", request_id=f"{name} exec"),
+                group[0].advance(1, request_id=f"{name} advance"),
+                group[0].digest(),
+            ]
+
+        old = requests("old")
+        restart(local, NEW, "h0")
+        assert requests("old") == old
+        with pytest.raises(coppice.InvalidRequest, match="different request"):
+            fleet.create("minimal", request_id="old prune")
+        new = requests("new")
+        restart(local, OLD, "h0")
+        assert requests("new") == new
+
+
 def test_an_old_export_has_the_same_future(local, tmp_path):
     with local.connect() as fleet:
         original = fleet.create("minimal", clock="stepped")

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "base/fault_point.h"
 #include "base/size.h"
 #include "base/units.h"
 #include "tree/keys.h"
@@ -57,7 +56,7 @@ absl::Status SpaceKeeper::Maintain(bool responsible) {
   if (began < answer_due_ || (!responsible && began < last_without_alarm_ + kStepInAfter)) {
     return absl::OkStatus();
   }
-  const absl::Status answered = AnswerAlarm();
+  absl::Status answered = AnswerAlarm();
   if (!answered.ok()) spdlog::error("etcd is still full: {}", std::string(answered.message()));
   // A member serves nobody while it is defragmented, so attempts that fail must be few.
   answer_due_ = Clock::now() + kRetryEvery + (answered.ok() ? 0 : 5) * (Clock::now() - began);
@@ -68,7 +67,6 @@ absl::Status SpaceKeeper::Maintain(bool responsible) {
 absl::Status SpaceKeeper::LayBallast() {
   const EtcdSpace now = space();
   if (now.used_bytes + kBallastLeadBytes < now.quota_bytes / 2) return absl::OkStatus();
-  if (BugPlanted("journal.no_ballast")) return absl::OkStatus();
   KeyRange range = KeyRange::Under(keys::kBallast);
   range.keys_only = true;
   ASSIGN_OR_RETURN(const Etcd::Snapshot laid, etcd_.Read(range));

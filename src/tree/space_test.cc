@@ -2,6 +2,7 @@
 
 #include "tree/journal_fixture.h"
 #include "tree/keys.h"
+#include "tree/space_keeper.h"
 
 namespace coppice::tree {
 namespace {
@@ -14,13 +15,19 @@ class SmallEtcd : public testing::Test, public JournalFixture {
     EXPECT_TRUE(Eventually([&] { return CountKeys(keys::kBallast) == 16; }));
   }
 
-  // Another program writes keys that nobody may delete, until etcd raises its alarm.
+  // Another program writes keys until etcd raises its alarm, and leaves nothing to defragment.
   void Fill() {
     Etcd other = Client();
-    for (int i = 0; !HasSpaceAlarm(Ok(other.Status())); ++i) {
+    for (int i = 0;; ++i) {
+      // etcd sizes its file ten times a second, so a faster writer overshoots this small ballast.
+      std::this_thread::sleep_for(std::chrono::milliseconds(10));
       Writes writes;
       writes.puts[fmt::format("other/{}", i)].resize(100_KiB);
-      if (!other.Transact(writes.ToRequest()).ok()) return;
+      if (other.Transact(writes.ToRequest()).ok() || !HasSpaceAlarm(Ok(other.Status()))) continue;
+      Ok(other.Compact(Ok(other.Status()).header().revision(), /*wait=*/true));
+      Ok(other.Defragment());
+      if (Ok(other.Status()).file_bytes() > kQuotaBytes - 200_KiB) return;
+      Ok(other.DisarmSpaceAlarms());
     }
   }
 
@@ -48,6 +55,17 @@ TEST_F(SmallEtcd, AHostStartsOnOneThatIsFullAndCanPrune) {
   Ok(Client().Delete(KeyRange::Under("other/")));
   EXPECT_TRUE(Eventually([&] { return journal->Fork(Request(root, 1)).ok(); }));
   EXPECT_TRUE(Eventually([&] { return CountKeys(keys::kBallast) == 16; }));
+}
+
+TEST_F(SmallEtcd, ThatIsTheBallastsDoing) {
+  journal.reset();
+  Etcd client = Client();
+  Ok(client.Delete(KeyRange::Under(keys::kBallast)));
+  Fill();
+  SpaceKeeper keeper(client, {etcd.address()}, Ok(etcd.credentials()));
+  ASSERT_TRUE(Eventually(
+      [&] { return keeper.Measure().ok() && keeper.space().quota_bytes == kQuotaBytes; }));
+  EXPECT_TRUE(absl::IsResourceExhausted(keeper.Maintain(/*responsible=*/true)));
 }
 
 TEST_F(SmallEtcd, AFileThatIsOverALoweredQuotaIsDefragmented) {

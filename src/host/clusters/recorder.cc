@@ -74,7 +74,7 @@ absl::Status Recorder::CheckRoom(const std::vector<Delivery>& deliveries) {
   for (const auto& [to, request_id, input] : deliveries) {
     // Nothing is recorded of a cluster that has no id, nor of a retry.
     if (to->id().empty() || to->tasks().FindRequest(request_id) != nullptr) continue;
-    const absl::Status room = journal_.AccountOf(to->id()).CheckRoom(to->id(), EndsWork(input));
+    absl::Status room = journal_.AccountOf(to->id()).CheckRoom(to->id(), EndsWork(input));
     if (room.ok()) continue;
     const absl::Status hosts = replicator_.CheckHosts(Replicator::Need::kAllCopies);
     if (hosts.ok()) return room;
