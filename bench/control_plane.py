@@ -18,7 +18,16 @@ from collections import Counter
 from pathlib import Path
 from typing import Any
 
-from figures import Traffic, command_line, milliseconds, note, peak_resident_mib, report, summary
+from figures import (
+    Traffic,
+    command_line,
+    local_fleet,
+    milliseconds,
+    note,
+    peak_resident_mib,
+    report,
+    summary,
+)
 
 import coppice
 from coppice.local import LocalFleet
@@ -154,7 +163,7 @@ def main() -> None:
     random.seed(options.seed)
     if options.dir:
         parser.error("it starts a fleet of its own")
-    with LocalFleet(options.memory, FIRST_HOSTS, options.threads) as local:
+    with local_fleet(options, FIRST_HOSTS) as local:
         figures = measure(options, local.dir, grow(options, local))
     report(options, figures)
 

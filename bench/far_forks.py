@@ -85,7 +85,7 @@ def relayed_fleet(options: argparse.Namespace) -> Iterator[Path]:
                 f"--dir={local.dir}/far{number}",
             ]
             command += [f"--memory={options.memory}", f"--threads={options.threads}"]
-            command += [f"--listen=127.0.0.1:{port}"]
+            command += [f"--listen=127.0.0.1:{port}", f"--overcommit={options.overcommit}"]
             command += [f"--advertise=127.0.0.1:{listener.getsockname()[1]}"]
             log = stack.enter_context(open(local.dir / f"logs/far{number}.log", "w"))
             variables = {**os.environ, "COPPICE_DIR": str(local.dir)}

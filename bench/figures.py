@@ -1,6 +1,7 @@
 """What the benchmarks of the whole system share: their fleet, and how they report."""
 
 import argparse
+import inspect
 import json
 import math
 import os
@@ -29,8 +30,15 @@ def command_line(description: str | None) -> argparse.ArgumentParser:
     parser.add_argument("--hosts", type=int, help="start a fleet of this many instead [default: 1]")
     parser.add_argument("--memory", default="32GiB", help="each host's budget")
     parser.add_argument("--threads", type=int, help="each host's threads")
-    parser.add_argument("--overcommit", type=float, help="as in `coppice up`")
+    # Most benchmarks measure what a host does with a given load, so it must not refuse that load.
+    parser.add_argument("--overcommit", type=float, default=100, help="as in `coppice up`")
     return parser
+
+
+def local_fleet(options: argparse.Namespace, hosts: int = 1) -> LocalFleet:
+    known = "overcommit" in inspect.signature(LocalFleet).parameters  # `round-1` lacks it.
+    extra = {"overcommit": options.overcommit} if known else {}
+    return LocalFleet(options.memory, hosts, options.threads, **extra)
 
 
 @contextmanager
@@ -38,9 +46,7 @@ def fleet_folder(options: argparse.Namespace) -> Iterator[Path]:
     if folder := options.dir or (not options.hosts and os.environ.get("COPPICE_DIR")):
         yield Path(folder)
         return
-    # The client of `round-1` has no such option.
-    overcommit = {"overcommit": options.overcommit} if options.overcommit else {}
-    with LocalFleet(options.memory, options.hosts or 1, options.threads, **overcommit) as local:
+    with local_fleet(options, options.hosts or 1) as local:
         yield local.dir
 
 

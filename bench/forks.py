@@ -26,6 +26,7 @@ from figures import (
     Traffic,
     command_line,
     fleet_folder,
+    local_fleet,
     milliseconds,
     note,
     peak_resident_mib,
@@ -34,7 +35,7 @@ from figures import (
 )
 
 import coppice
-from coppice.local import BUILD, LocalFleet
+from coppice.local import BUILD
 
 
 @dataclass
@@ -247,7 +248,7 @@ def generations(setting: Setting, parent: coppice.Cluster) -> dict[str, Any]:
 
 def recovery(options: argparse.Namespace) -> dict[str, Any]:
     times: dict[str, list[float]] = {"serving": [], "one_cluster": [], "all_clusters": []}
-    with LocalFleet(options.memory, threads=options.threads) as local, local.connect() as fleet:
+    with local_fleet(options) as local, local.connect() as fleet:
         base = fleet.create(options.environment, progress=note)
         for _ in range(options.crashes):
             group = base.fork(options.clusters, reseed=True)

@@ -392,6 +392,7 @@ def parse_command_line(parser: argparse.ArgumentParser) -> argparse.Namespace:
     parser.add_argument("--best", action="store_true", help="prune each rollout once it is beaten")
     parser.add_argument("--short", action="store_true", help=f"change the defaults to {SHORT}")
     parser.add_argument("--tally", metavar="FILE", help="also save every sample, for tally.py")
+    parser.set_defaults(overcommit=1)
     if parser.parse_args().short:
         parser.set_defaults(**SHORT)
     return parser.parse_args()

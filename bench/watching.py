@@ -14,10 +14,9 @@ from pathlib import Path
 from typing import Any
 
 import grpc
-from figures import command_line, milliseconds, percentile, report
+from figures import command_line, local_fleet, milliseconds, percentile, report
 
 from coppice.fleet_folder import FleetFolder
-from coppice.local import LocalFleet
 from coppice.v1 import coppice_pb2 as api
 
 KINDS = ["nobody", "page", "api", "page x10", "api x10", "scrapes x10"]
@@ -64,7 +63,7 @@ def main() -> None:
     options = parser.parse_args()
     rng = random.Random(options.seed)
     ready, loop = defaultdict(list), defaultdict(list)
-    with LocalFleet(options.memory, threads=options.threads) as local, local.connect() as fleet:
+    with local_fleet(options) as local, local.connect() as fleet:
         base = fleet.create(options.environment, clock="stepped")
         for _ in range(options.nodes // options.group):
             base.fork(options.group, paused=True)
