@@ -3,14 +3,17 @@
 The neighbours take turns at a small command, at a job of about half a second that runs a hundred
 programs, and at being forked. Every answer is checked. "spin" is the yardstick: an attacker that
 only computes, and so takes its fair share of the CPUs and nothing else. Use --threads 4 --memory
-8GiB for a host that the attackers can fill.
+8GiB for a host that the attackers can fill. `least_pace` is that of the slowest neighbour in its
+slowest 2 s, and `fetched_mib` is what the host read back from its store, for any cluster.
 """
 
 import hashlib
 import itertools
+import threading
 import time
 from collections import defaultdict
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import attacks
@@ -29,13 +32,36 @@ def job(cluster: coppice.Cluster, word: str) -> None:
     assert done.stdout.startswith(hashlib.sha256(lines.encode()).hexdigest())
 
 
-def flushes(fleet: coppice.Fleet) -> int:
-    return sum(host.counters["code_cache_flushes"] for host in fleet.hosts())
+def count(fleet: coppice.Fleet, counter: str) -> int:
+    return sum(host.counters[counter] for host in fleet.hosts())
+
+
+def least_pace(cluster: coppice.Cluster, stop: threading.Event) -> float:
+    readings = [(cluster.clock_ns()["m0"], time.monotonic_ns())]
+    while not stop.wait(2):
+        readings.append((cluster.clock_ns()["m0"], time.monotonic_ns()))
+    return min((b[0] - a[0]) / (b[1] - a[1]) for a, b in itertools.pairwise(readings))
 
 
 def watch(fleet: coppice.Fleet, neighbours: coppice.Group, seconds: float) -> dict[str, Any]:
+    before = {name: count(fleet, name) for name in ("code_cache_flushes", "fetched_pages")}
+    stop = threading.Event()
+    with ThreadPoolExecutor(len(neighbours)) as pool:
+        paces = [pool.submit(least_pace, cluster, stop) for cluster in neighbours]
+        try:
+            figures = take_turns(neighbours, seconds)
+        finally:
+            stop.set()
+    flushes, fetched = (count(fleet, name) - earlier for name, earlier in before.items())
+    return figures | {
+        "least_pace": round(min(pace.result() for pace in paces), 2),
+        "code_cache_flushes": flushes,
+        "fetched_mib": fetched // 256,
+    }
+
+
+def take_turns(neighbours: coppice.Group, seconds: float) -> dict[str, Any]:
     times = defaultdict(list)
-    paces = []
 
     def timed(name: str, work: Callable[..., Any], *arguments: object) -> Any:
         began = time.monotonic()
@@ -52,14 +78,12 @@ def watch(fleet: coppice.Fleet, neighbours: coppice.Group, seconds: float) -> di
         timed("job", job, cluster, f"{turn}.")
         with timed("fork", cluster.fork, 1) as copy:
             command(copy[0], "usable")
-        # The next has been left alone for the longest.
-        paces.append(neighbours[(turn + 1) % len(neighbours)].status().activity.pace)
     figures = {name: milliseconds(each) for name, each in times.items()}
     return {
         f"{name}_{rank}": round(each[rank], 1)
         for name, each in figures.items()
         for rank in ("p50", "p99")
-    } | {"turns": len(paces), "least_pace": round(min(paces), 2)}
+    } | {"turns": len(times["job"])}
 
 
 def main() -> None:
@@ -82,9 +106,7 @@ def main() -> None:
                 with base.fork(options.group, clock="live") as neighbours:
                     with attacks.launch(name, base, options.attackers):
                         time.sleep(3)
-                        before = flushes(fleet)
                         figures[name] = watch(fleet, neighbours, options.seconds)
-                        figures[name]["code_cache_flushes"] = flushes(fleet) - before
                 note(f"{name}: {figures[name]}")
         hosts = fleet.hosts()
         figures["peak_resident_mib"] = peak_resident_mib(hosts)
