@@ -143,7 +143,10 @@ TEST_F(BudgetTest, AClusterThatWasSpilledAtRestGetsMoreBackThanItAsksFor) {
 }
 
 TEST_F(BudgetTest, AHogIsSpilledAndItsNeighbourIsNot) {
-  const Ids neighbour = StartErrands(1);
+  const Ids parent = StartErrands(1);
+  ASSERT_TRUE(engine_.Run(parent, "fill 16", 1));
+  ASSERT_TRUE(engine_.Control(parent, Control::PAUSE).ok());
+  const Ids neighbour = OrDie(engine_.Fork(parent[0], 1, CLOCK_STEPPED)).siblings;
   const Ids hog = StartErrands(1);
   ASSERT_TRUE(engine_.Run(neighbour, "fill 8", 1));
   // So its pages are on disk already, and the cheapest to drop.
@@ -160,6 +163,7 @@ TEST_F(BudgetTest, AHogIsSpilledAndItsNeighbourIsNot) {
   EXPECT_GT(spared.memory().resident_bytes(), 8_MiB);
   EXPECT_EQ(spared.memory().spilled_bytes(), 0);
   EXPECT_EQ(spared.stalled_wall_ns(), 0);
+  EXPECT_EQ(engine_.StatusOf(parent[0]).memory().spilled_bytes(), 0);  // Its fork may need that.
   const engine::MemoryUse hogged = engine_.StatusOf(hog[0]).memory();
   EXPECT_LT(hogged.resident_bytes(), kBudget);
   EXPECT_NEAR(hogged.resident_bytes() + hogged.spilled_bytes(), 512_MiB, 16_MiB);

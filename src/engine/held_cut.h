@@ -55,6 +55,8 @@ struct HeldCut {
   Cut cut;
   engine::Position position;
   ReplayCost replay_cost;
+  // Of the cluster that it was taken from, and that one's nearest ancestors, who pay for its pages.
+  std::vector<AccountId> accounts;
 };
 
 inline std::vector<const PageTree*> TreesOf(const Cut& cut) {

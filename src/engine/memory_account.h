@@ -1,6 +1,9 @@
 #pragma once
 
+#include <algorithm>
 #include <atomic>
+#include <span>
+#include <vector>
 
 #include "pages/ledger.h"
 
@@ -23,9 +26,15 @@ struct MemoryUse {
 // All the memory that is charged to one cluster, in the engine and in the daemon. Thread-safe.
 class MemoryAccount {
  public:
-  explicit MemoryAccount(Ledger& ledger) : pages_(ledger) {}
+  MemoryAccount(Ledger& ledger, std::span<const AccountId> ancestors)
+      : pages_(ledger), lineage_{pages_.id()} {
+    ancestors = ancestors.first(std::min(ancestors.size(), kMaxAncestors));
+    lineage_.insert(lineage_.end(), ancestors.begin(), ancestors.end());
+  }
 
   const Ledger::Account& pages() const { return pages_; }
+  // The accounts whose pages the cluster may need: its own, and then its nearest ancestors'.
+  const std::vector<AccountId>& lineage() const { return lineage_; }
   void set_queue_bytes(uint64_t bytes) { queue_bytes_.store(bytes, std::memory_order_relaxed); }
   void set_daemon_bytes(uint64_t bytes) { daemon_bytes_.store(bytes, std::memory_order_relaxed); }
 
@@ -37,7 +46,10 @@ class MemoryAccount {
   }
 
  private:
+  static constexpr size_t kMaxAncestors = 16;
+
   Ledger::Account pages_;
+  std::vector<AccountId> lineage_;
   std::atomic<uint64_t> queue_bytes_ = 0;
   std::atomic<uint64_t> daemon_bytes_ = 0;
 };

@@ -76,14 +76,17 @@ void Reclaimer::ReadAccounts() {
   budget_.NoteLargest(largest_bytes);
 
   spared_.clear();
-  any_heavy_ = false;
+  std::vector<AccountId> heavy;
   for (const Tenant* tenant : active) {
-    if (budget_.IsHeavy(tenant->account().use())) {
-      any_heavy_ = true;
+    const MemoryAccount& account = tenant->account();
+    if (budget_.IsHeavy(account.use())) {
+      heavy.push_back(account.pages().id());
     } else if (!tenant->IsAtRest(kInUse)) {
-      spared_.insert(tenant->account().pages().id());
+      spared_.insert(account.lineage().begin(), account.lineage().end());
     }
   }
+  for (const AccountId id : heavy) spared_.erase(id);
+  any_heavy_ = !heavy.empty();
 }
 
 bool Reclaimer::MakeRoom(uint64_t bytes) {

@@ -67,7 +67,8 @@ class Reclaimer {
   const int max_spills_;
 
   Mutex working_;
-  absl::flat_hash_set<AccountId> spared_;  // Of the clusters that are in use, and not heavy.
+  // Of the clusters that are in use and not heavy, and of those from which they inherited pages.
+  absl::flat_hash_set<AccountId> spared_;
   bool any_heavy_ = false;
   WallTime caches_dropped_;
   WallTime progressed_;

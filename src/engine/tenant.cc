@@ -47,7 +47,7 @@ Tenant::Tenant(uint64_t id, const std::shared_ptr<const HeldCut>& origin, Pilot:
       need_(Budget::Need::Of(origin->cut)),
       surroundings_(surroundings),
       reservation_(std::move(reservation)),
-      account_(origin->cut.members.front().machine.memory.pool().ledger()),
+      account_(origin->cut.members.front().machine.memory.pool().ledger(), origin->accounts),
       pilot_(id, origin, timing, surroundings.channel, surroundings.code_cache),
       gauges_(pilot_.gauges()),
       replay_cost_(origin->replay_cost.ForSibling()) {}

@@ -78,9 +78,10 @@ void Ledger::NoteEvicted(Node& node, const void* body) {
   Post(node, node.charge.exchange(to, kRelaxed), -1);
 }
 
-AccountId Ledger::SoleUserOf(const Node& node) {
+AccountId Ledger::SoleUserOf(const Node& node) const {
   const Charge charge = node.charge.load(kRelaxed);
-  return charge.shared ? kNoAccount : AccountId{charge.account};
+  const bool left_behind = charge.kind == Charge::kFetched && !IsOpen(charge.account);
+  return charge.shared || left_behind ? kNoAccount : AccountId{charge.account};
 }
 
 bool Ledger::Change(Node& node, Charge from, Charge to) {

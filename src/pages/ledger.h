@@ -34,8 +34,9 @@ class Ledger {
   void NoteEvicted(Node& node, const void* body);
   void NoteFreed(Node& node) { Post(node, node.charge.load(std::memory_order_relaxed), -1); }
 
-  // The one account whose cluster has used the node, or kNoAccount.
-  static AccountId SoleUserOf(const Node& node);
+  // The one account whose cluster has used the node, or kNoAccount. So is a page that a pruned
+  // cluster only fetched, since it is as likely as any other to be one of the environment's.
+  AccountId SoleUserOf(const Node& node) const;
 
  private:
   struct alignas(kCacheLineBytes) Totals {

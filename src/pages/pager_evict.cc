@@ -33,7 +33,7 @@ uint16_t Pager::AgeOf(const Node& node) const {
 bool Pager::MayEvict(const Node& node, uint16_t least_age, const MayTake& may_take) const {
   const uint16_t age = AgeOf(node);
   return age >= least_age && IsEvictable(node) &&
-         (!may_take || may_take(Ledger::SoleUserOf(node), age));
+         (!may_take || may_take(pool_.ledger().SoleUserOf(node), age));
 }
 
 // Aims at twice as much as is wanted, so that half a turn of the index finds enough.
