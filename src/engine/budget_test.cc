@@ -166,7 +166,9 @@ TEST_F(BudgetTest, AHogIsSpilledAndItsNeighbourIsNot) {
   EXPECT_EQ(engine_.StatusOf(parent[0]).memory().spilled_bytes(), 0);  // Its fork may need that.
   const engine::MemoryUse hogged = engine_.StatusOf(hog[0]).memory();
   EXPECT_LT(hogged.resident_bytes(), kBudget);
-  EXPECT_NEAR(hogged.resident_bytes() + hogged.spilled_bytes(), 512_MiB, 16_MiB);
+  EXPECT_GT(hogged.daemon_bytes(), hogged.spilled_bytes() / 64);
+  EXPECT_NEAR(hogged.resident_bytes() - hogged.daemon_bytes() + hogged.spilled_bytes(), 512_MiB,
+              16_MiB);
 }
 
 TEST_F(BudgetTest, AHogThatTouchesMoreThanTheBudgetInOneWindowGoesOn) {

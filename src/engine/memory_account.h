@@ -40,13 +40,16 @@ class MemoryAccount {
 
   MemoryUse use() const {
     const Ledger::Account::Balance pages = pages_.balance();
+    const uint64_t catalog_bytes = pages.spilled_bytes / kPageBytes * kCatalogBytesPerPage;
     return {pages.private_bytes, pages.shared_bytes, pages.spilled_bytes,
             queue_bytes_.load(std::memory_order_relaxed),
-            daemon_bytes_.load(std::memory_order_relaxed)};
+            daemon_bytes_.load(std::memory_order_relaxed) + catalog_bytes};
   }
 
  private:
   static constexpr size_t kMaxAncestors = 16;
+  // The daemon remembers where each spilled page is: 53 bytes, in a table about two thirds full.
+  static constexpr uint64_t kCatalogBytesPerPage = 80;
 
   Ledger::Account pages_;
   std::vector<AccountId> lineage_;

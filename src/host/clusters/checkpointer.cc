@@ -48,9 +48,9 @@ absl::StatusOr<tree::Checkpoint> Save(const Waypoint& cut, bool background) {
 }
 
 absl::Status SaveTasks(Storage& storage, const Waypoint& cut, tree::Checkpoint& checkpoint) {
-  const std::string tasks = cut.tasks.ToRecord().SerializeAsString();
+  std::string tasks = SerializeTasks(cut);
   if (tasks.empty() || BugPlanted("host.checkpoint_without_tasks")) return absl::OkStatus();
-  ASSIGN_OR_RETURN(*checkpoint.mutable_tasks(), storage.Put(tasks));
+  ASSIGN_OR_RETURN(*checkpoint.mutable_tasks(), storage.Put(std::move(tasks)));
   return absl::OkStatus();
 }
 

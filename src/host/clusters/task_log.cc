@@ -14,6 +14,7 @@ constexpr uint64_t kPieceOverheadBytes = 96;
 // output are joined. So the overhead is a few percent, even if the streams alternate at every byte.
 constexpr int kMaxUnjoinedPieces = 64;
 constexpr uint64_t kBlockBytes = 4_KiB;
+constexpr uint64_t kSerializedPartBytes = 2_MiB;
 
 uint64_t EndOf(const Output::Data& data) { return data.offset() + data.bytes().size(); }
 
@@ -70,6 +71,37 @@ TaskLogRecord TaskLog::Snapshot::ToRecord() const {
     if (request.noted_at <= changes_) (*record.mutable_requests())[id] = request.record;
   }
   return record;
+}
+
+// Serialized messages that are put end to end parse as one.
+std::string TaskLog::Snapshot::Serialize(absl::FunctionRef<void()> pause) const {
+  std::string bytes = copied_.SerializeAsString();
+  if (shared_ == nullptr) return bytes;
+  TaskLogRecord part;
+  for (const auto& [id, request] : shared_->requests) {
+    if (request.noted_at <= changes_) (*part.mutable_requests())[id] = request.record;
+  }
+  std::vector<TaskKey> ended;
+  uint64_t most_bytes = bytes.size() + part.ByteSizeLong();
+  for (const auto& [key, task] : shared_->tasks) {
+    if (task->ended_at > changes_) continue;
+    ended.push_back(key);
+    most_bytes += task->held_bytes;
+  }
+  bytes.reserve(most_bytes);
+  uint64_t part_bytes = 0;
+  for (const TaskKey& key : ended) {
+    const auto task = shared_->tasks.find(key);
+    if (task == shared_->tasks.end() || task->second->ended_at > changes_) continue;
+    *part.add_tasks() = task->second->record;
+    part_bytes += task->second->held_bytes;
+    if (part_bytes < kSerializedPartBytes) continue;
+    std::exchange(part, {}).AppendToString(&bytes);
+    part_bytes = 0;
+    pause();
+  }
+  part.AppendToString(&bytes);
+  return bytes;
 }
 
 TaskLog::Snapshot TaskLog::Snapshot::Inherited() const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <chrono>
 #include <map>
 #include <memory>
@@ -59,6 +61,8 @@ class TaskLog {
 
     // Without what the log has forgotten since.
     TaskLogRecord ToRecord() const;
+    // The same, serialized. After each few mebibytes it calls `pause`, in which the log may change.
+    std::string Serialize(absl::FunctionRef<void()> pause) const;
     // What a fork starts with: the streaming tasks that are still running, without their output so
     // far. Connections among them are marked as severed.
     Snapshot Inherited() const;

@@ -132,6 +132,26 @@ TEST_F(TaskLogTest, OutputInSingleBytesTakesLittleMoreThanItsSize) {
   EXPECT_LT(log_.held_bytes(), 1000);
 }
 
+TEST_F(TaskLogTest, ALargeLogIsSerializedInPartsWhileItChanges) {
+  for (const uint64_t command : {1, 2, 3}) {
+    Start(std::to_string(command));
+    Print(command, 0, std::string(4_MiB, 'x'));
+    if (command < 3) End(command);
+  }
+  int pauses = 0;
+  TaskLogRecord record;
+  ASSERT_TRUE(record.ParseFromString(log_.Snap().Serialize([&] {
+    End(3);
+    Start("later " + std::to_string(++pauses));
+  })));
+  EXPECT_EQ(pauses, 2);
+  EXPECT_EQ(record.tasks_size(), 3);
+  EXPECT_EQ(record.requests_size(), 3);
+  const TaskLog restored{TaskLog::Snapshot(record)};
+  EXPECT_EQ(restored.FindTask(0, 2)->record.output(0).bytes().size(), 4_MiB);
+  EXPECT_FALSE(restored.FindTask(0, 3)->record.has_ended());
+}
+
 TEST_F(TaskLogTest, ResultsOverTheCapAreKeptWhileAClientFetchesThem) {
   for (const uint64_t command : {1, 2}) {
     Start(std::to_string(command))->promised = command == 1;

@@ -18,6 +18,10 @@ absl::StatusOr<Waypoint> TakeWaypoint(Resident& cluster, std::optional<engine::S
   return waypoint;
 }
 
+std::string SerializeTasks(const Waypoint& cut) {
+  return cut.tasks.Serialize([] { Sleep(std::chrono::microseconds(100)); });
+}
+
 absl::StatusOr<Waypoint> LoadWaypoint(const std::shared_ptr<EngineLink>& engine,
                                       const std::string& manifest, uint64_t inputs,
                                       const std::string& tasks, uint64_t replay_cost_ns) {

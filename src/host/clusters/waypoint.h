@@ -21,6 +21,9 @@ struct Waypoint {
 absl::StatusOr<Waypoint> TakeWaypoint(Resident& cluster,
                                       std::optional<engine::Start> siblings = std::nullopt);
 
+// Its TaskLogRecord. Guests decide how large that is, so other fibers run meanwhile.
+std::string SerializeTasks(const Waypoint& cut);
+
 // Opens a checkpoint, whose pages are fetched as they are needed. `tasks` is a TaskLogRecord.
 absl::StatusOr<Waypoint> LoadWaypoint(const std::shared_ptr<EngineLink>& engine,
                                       const std::string& manifest, uint64_t inputs,

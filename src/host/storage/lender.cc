@@ -41,7 +41,7 @@ absl::StatusOr<peer::Loan> Lender::Describe(const Waypoint& cut) {
   loan.set_hot(shared.hot());
   loan.set_replay_cost_ns(shared.replay_cost_ns());
   for (const std::string& host : storage_.fleet().sources().suggested()) loan.add_sources(host);
-  loan.set_tasks(cut.tasks.ToRecord().SerializeAsString());
+  loan.set_tasks(SerializeTasks(cut));
   return Blocking([&] {
     for (const std::string& blob : shared.loose()) loan.add_frames(FrameOfBlob(blob));
     return std::move(loan);
