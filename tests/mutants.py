@@ -131,6 +131,18 @@ MUTANTS = {
         "settings.expires_unix_ms() > NowUnixMs()",
         "test_failover.py wall_clock",
     ),
+    "no-headroom": Mutant(
+        "src/engine/budget.cc",
+        "kMaxHeadroomPart = 0.25",
+        "kMaxHeadroomPart = 0",
+        "test_isolation.py swarms_run_docker",
+    ),
+    "spare-no-one": Mutant(
+        "src/engine/reclaimer.cc",
+        "  any_heavy_ = !heavy.empty();",
+        "  spared_.clear();",
+        "budget_test AHogIsSpilledAndItsNeighbourIsNot",
+    ),
     "never-stall": Mutant(
         "src/engine/budget.cc",
         "if (budget_.unpromised_bytes() > floor)",

@@ -107,6 +107,8 @@ def test_a_neighbour_keeps_its_connections_when_a_hog_has_filled_the_disk(rng):
         store = HostMeter(fleet).store
         fill_up(store, leaving_bytes=500 * MIB)
         with neighbour["m0"].forward(8000) as forward, filling(fleet, hog):
+            # Spills have stopped short of the end, so there is room for inputs.
+            neighbour["m0"].write("/root/large", rng.randbytes(8 * MIB))
             fill_up(store)
             with call(forward.port) as peer, ThreadPoolExecutor(1) as pool:
                 echoed = pool.submit(peer.makefile("rb").read)

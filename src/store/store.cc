@@ -152,14 +152,14 @@ absl::Status Store::Find(const Hash& checkpoint) {
                                          ToHex(checkpoint), packs_.folder().string()));
 }
 
-absl::Status Store::Put(std::span<const std::string> blobs) {
+absl::Status Store::Put(std::span<const std::string> blobs, Room room) {
   PackBuilder builder;
   for (const std::string& blob : blobs) {
     ASSIGN_OR_RETURN(const std::vector<Hash> references, ReferencesOf(blob));
     const Hash hash = HashOfBlob(blob);
     if (!Keep(hash)) builder.Add(hash, blob, references.empty());
   }
-  return AddNewBlobs(builder);
+  return AddNewBlobs(builder, room);
 }
 
 absl::Status Store::PutFrames(std::span<const FramedBlob* const> blobs) {
@@ -198,19 +198,22 @@ bool Store::Keep(const Hash& hash) {
   return entry && entry->is_sound();
 }
 
-absl::Status Store::AddNewBlobs(const PackBuilder& builder) {
+absl::Status Store::AddNewBlobs(const PackBuilder& builder, Room room) {
   if (builder.empty()) return absl::OkStatus();
   std::error_code error;
   const fs::space_info space = fs::space(packs_.folder(), error);
-  if (error || space.available >= builder.size_bytes() + ReserveBytes(space)) {
+  const uint64_t kept_bytes = ReserveBytes(space) / 4 * (room == Room::kAll ? 4 : 5);
+  if (error || space.available >= builder.size_bytes() + kept_bytes) {
     refused_bytes_ = 0;
     return AddPack(builder, /*wanted=*/true);
   }
   refused_bytes_ = builder.size_bytes();
-  return absl::ResourceExhaustedError(fmt::format(
-      "the disk that holds {} is full: {} MiB are free, and {} MiB are kept for the journal; free "
-      "some space, or prune clusters",
-      packs_.folder().string(), space.available / 1_MiB, ReserveBytes(space) / 1_MiB));
+  return absl::ResourceExhaustedError(
+      fmt::format("the disk that holds {} is full: {} MiB are free, and {} MiB are kept for the "
+                  "journal{}; free "
+                  "some space, or prune clusters",
+                  packs_.folder().string(), space.available / 1_MiB, kept_bytes / 1_MiB,
+                  room == Room::kAll ? "" : " and for inputs"));
 }
 
 bool Store::IsFull() const {

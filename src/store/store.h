@@ -37,7 +37,10 @@ class Store final : public BlobStore {
   // UNAVAILABLE if a blob is in doubt.
   absl::StatusOr<std::vector<std::string>> Get(std::span<const Hash> hashes) override;
   absl::StatusOr<std::vector<bool>> Has(std::span<const Hash> hashes) override;
-  absl::Status Put(std::span<const std::string> blobs) override;
+  absl::Status Put(std::span<const std::string> blobs) override { return Put(blobs, Room::kAll); }
+  // Guests decide how many pages there are to write, so those leave some of the disk for inputs.
+  enum class Room { kAll, kLeaveSomeForInputs };
+  absl::Status Put(std::span<const std::string> blobs, Room room);
 
   // Get, for a caller that has other places to look. Frames are for other hosts.
   struct Reading {
@@ -124,7 +127,7 @@ class Store final : public BlobStore {
 
   // Whether the blob itself is here, and will outlast a collection that is under way.
   bool Keep(const Hash& hash);
-  absl::Status AddNewBlobs(const PackBuilder& builder);
+  absl::Status AddNewBlobs(const PackBuilder& builder, Room room = Room::kAll);
   absl::Status AddPack(const PackBuilder& builder, bool wanted);
   void TakeSpareRoom() ABSL_EXCLUSIVE_LOCKS_REQUIRED(collecting_);
 

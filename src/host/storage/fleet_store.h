@@ -31,7 +31,9 @@ class FleetStore final : public BlobStore {
                                                    std::span<const Hash> neighbours) override;
   absl::StatusOr<std::vector<bool>> Has(std::span<const Hash> hashes) override;
   absl::StatusOr<std::vector<bool>> Gather(std::span<const Hash> hashes) override;
-  absl::Status Put(std::span<const std::string> blobs) override { return own_.Put(blobs); }
+  absl::Status Put(std::span<const std::string> blobs) override {
+    return own_.Put(blobs, Store::Room::kLeaveSomeForInputs);
+  }
 
   // Makes the host's own store hold these and all that they lead to, and returns how many bytes
   // that fetched. DataLoss if some blob is not to be had, or Unavailable if one is in doubt.
