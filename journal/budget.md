@@ -15,6 +15,8 @@ bounds how long a member in a write storm keeps its thread.
 
 ## What a reservation means
 
+[A memory account for each cluster](a-memory-account.md) has since replaced this rule.
+
 Once pages can be merged and spilled, "what a cluster holds" has no useful answer, and what it has allocated
 in its life passes any reservation in the end. So a cluster is over its reservation if it has allocated more
 than that *lately*, and the slate is wiped only after five seconds in which no one had to stall. We thought of

@@ -26,7 +26,9 @@ would never earn back what it spends after each honest emptying.
 | attack, no ration | 14, 17, 17 | 8.0, 10.6, 10.2 ms | 258, 356, 362 ms |
 | attack, with the ration | 1, 0, 0 | 5.6, 8.6, 8.0 ms | 185, 289, 281 ms |
 
-## Memory, which is not solved
+## Memory, which was not solved
+
+[A memory account for each cluster](a-memory-account.md) takes this up.
 
 Beside guests that fill their disks with noise, the neighbours' pace fell as low as 0.04.
 
