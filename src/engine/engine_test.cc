@@ -10,7 +10,10 @@
 #include "base/test_seed.h"
 #include "base/watchdog.h"
 #include "cluster/shape.h"
+#include "cluster/testing/clusters.h"
 #include "engine/testing/test_engine.h"
+#include "machine/testing/bare_metal.h"
+#include "store/checkpoints.h"
 
 namespace coppice {
 namespace {
@@ -185,6 +188,26 @@ TEST(Engine, AReplayReachesTheSameStateAndGivesTheSameOutputs) {
   changed = history.inputs;
   changed.back().set_instant_ns(end.instant_ns() + 1);
   EXPECT_TRUE(absl::IsDataLoss(Replay(engine, copies[4], changed, end).status()));
+}
+
+// A cancellation would be an input that the recorded history lacks.
+TEST(Engine, AReplayOfVersion2AsksForNoCancellationBetweenItsParts) {
+  TestEngine engine({});
+  ClusterConfig config = BareClusterConfig(1, /*seed=*/1, "");
+  config.set_machine_version(2);
+  const Hash image =
+      OrDie(ImportFiles(engine.store(), {{"kernel", BareMetalPath("errand_guest.bin")}}));
+  const uint64_t copy = engine.Start(engine.Boot(image, config), 1)[0];
+
+  std::vector<Input> inputs = {ShellInput(0, "deaf 1000000000")};
+  engine::Position until;
+  until.set_input_count(1);
+  for (int part = 1; part <= 6; ++part) {
+    until.set_instant_ns(ToNs(GuestTime(part * 30s)));
+    ASSERT_EQ(Replay(engine, copy, std::exchange(inputs, {}), until).status(), absl::OkStatus());
+    std::this_thread::sleep_for(20ms);  // So that the next part is not already waiting.
+  }
+  EXPECT_EQ(engine.HistoryOf(copy).unanswered, 0);
 }
 
 TEST(Engine, InAWriteStormCutsAndInputsDoNotWaitForTheWindowAndStillReplay) {

@@ -310,7 +310,10 @@ void Pilot::SkipIdleTime(WallTime wall) {
   ReadGauges();
 }
 
-bool Pilot::watches_agents() const { return cluster_ && cluster_->version() == 2 && !replay_; }
+// A replay comes in parts, and between them too it must take no input but the recorded ones.
+bool Pilot::watches_agents() const {
+  return cluster_ && cluster_->version() == 2 && !has_replayed_;
+}
 
 void Pilot::LookForStalledAgents() {
   if (!watches_agents()) return;

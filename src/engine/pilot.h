@@ -149,6 +149,7 @@ class Pilot {
   // Exceptions to that rule, by machine and command: whether a running command moves the clock.
   std::map<std::pair<uint32_t, uint64_t>, bool> awaited_;
   std::optional<Replaying> replay_;
+  bool has_replayed_ = false;  // From the start of its first Replay on.
   StalledAgents stalled_agents_;
   WallTime last_exchange_;  // When an input or an output last passed.
   WallTime last_told_;      // When an input last came.

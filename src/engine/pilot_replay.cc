@@ -28,6 +28,7 @@ void PlantWrongByte(std::shared_ptr<const HeldCut>& origin) {
 
 void Pilot::Replay(engine::Replay replay, Responder responder) {
   PlantWrongByte(origin_);
+  has_replayed_ = true;
   replay_.emplace(Replaying{std::move(replay), std::move(responder)});
   StopPacing();
   ContinueReplay();

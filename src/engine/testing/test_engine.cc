@@ -159,6 +159,7 @@ void TestEngine::Note(const engine::Event& event) {
   Lock lock(mutex_);
   Record& record = records_[event.cluster()];
   History& history = record.history;
+  history.unanswered += event.unanswered_size();
   history.lost.Update(ToStatus(event.lost()));
   for (const engine::Event::Refused& refused : event.refused()) {
     history.lost.Update(ToStatus(refused.error()));

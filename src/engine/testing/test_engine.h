@@ -30,6 +30,7 @@ class TestEngine final : private BlobStore {
     std::vector<Input> inputs;  // With their stamps.
     std::vector<Output> outputs;
     std::map<uint64_t, Output> ends;  // By tag.
+    int unanswered = 0;               // Commands that the daemon was asked to cancel.
     absl::Status lost;
   };
   // Called before each use of the store. It may take its time, or fail the call.
