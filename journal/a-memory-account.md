@@ -63,6 +63,8 @@ second pair, and with no attack at all the pace then fell to 0.21. So these runs
 | after, filling memory | 0.89, 0.68 | 31, 48 | 11, 1 |
 | after, filling the disk | 0.90, 0.19 | 32, 289 | 9, 2 |
 
+One more run, at a load of 40, gave 0.91, 20 ms and 7 MiB beside the disk fillers, and 0.92 and 15 ms beside guests that only compute.
+
 We first took pages from heavy clusters and from resting ones, and spared the rest. Counters in each cluster then showed that no neighbour was ever
 stalled or spilled, yet each waited for 130 to 280 pages in 25 s, against about 20 with no hog. We took those to be inherited pages that they had not
 yet touched, which are charged to their resting parent. Sparing the ancestors of a cluster in use brought that to 30 to 140, in one run each, with a hog that wrote
