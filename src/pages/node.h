@@ -33,6 +33,20 @@ struct Node {
     kMarked = 16,  // All that was in RAM below it has been given kStored too.
   };
 
+  // A guest can fill its disks with one page, so a count can reach any size. One that reaches
+  // kSaturatedFrom stops counting, as Linux's refcount_t does, and its node lives as long as the
+  // pool. It is put back to kSaturated at each change, which racing threads cannot move far enough
+  // from.
+  static constexpr uint32_t kSaturatedFrom = 1U << 31;
+  static constexpr uint32_t kSaturated = 3U << 30;
+
+  void AddReference() {
+    if (references.fetch_add(1, std::memory_order_relaxed) >= kSaturatedFrom) [[unlikely]] {
+      references.store(kSaturated, std::memory_order_relaxed);
+    }
+  }
+  bool IsSaturated() const { return references.load(std::memory_order_relaxed) >= kSaturatedFrom; }
+
   bool Is(Flag flag) const { return (flags.load(std::memory_order_acquire) & flag) != 0; }
   bool IsResident() const { return body.load(std::memory_order_relaxed) != nullptr; }
   uint64_t body_bytes() const { return level == 0 ? kPageBytes : kFanout * sizeof(Node*); }

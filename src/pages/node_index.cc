@@ -7,7 +7,8 @@ namespace {
 bool TryAcquire(Node& node) {
   uint32_t references = node.references.load();
   while (references != 0) {
-    if (node.references.compare_exchange_weak(references, references + 1)) return true;
+    const uint32_t more = references >= Node::kSaturatedFrom ? Node::kSaturated : references + 1;
+    if (node.references.compare_exchange_weak(references, more)) return true;
   }
   return false;
 }
@@ -25,7 +26,7 @@ Node* NodeIndex::FindOrInsert(Node& node) {
   shard.nodes.insert(&node);
   CountResize(capacity, shard.nodes.capacity());
   node.flags |= Node::kIndexed;
-  ++node.references;
+  node.AddReference();
   return &node;
 }
 

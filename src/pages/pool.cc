@@ -6,7 +6,21 @@
 namespace coppice {
 
 Pool::Pool() = default;
-Pool::~Pool() = default;
+
+// Parents come first, since freeing one releases its children.
+Pool::~Pool() {
+  for (int level = kLevels - 1; level >= 0; --level) {
+    for (Node* node : saturated_nodes()) {
+      if (node->level != level) continue;
+      {
+        const Lock lock(saturated_mutex_);
+        saturated_.erase(node);
+      }
+      node->references = 1;
+      Release(node);
+    }
+  }
+}
 
 uint64_t Pool::used_bytes() const {
   return frames_.used_bytes() + children_.used_bytes() + nodes_.used_bytes() + index_.bytes();
@@ -39,11 +53,26 @@ Node* Pool::NewNode(int level) {
 }
 
 void Pool::Release(Node* node) {
-  if (node == nullptr || node->references.fetch_sub(1, std::memory_order_acq_rel) != 1) return;
+  if (node == nullptr) return;
+  const uint32_t references = node->references.fetch_sub(1, std::memory_order_acq_rel);
+  if (references >= Node::kSaturatedFrom) [[unlikely]]
+    return NoteSaturated(*node);
+  if (references != 1) return;
   if (node->Is(Node::kIndexed)) index_.Erase(*node);
   ledger_->NoteFreed(*node);
   FreeBody(node->level, node->body.load(std::memory_order_acquire));
   nodes_.Free(node);
+}
+
+void Pool::NoteSaturated(Node& node) {
+  node.references.store(Node::kSaturated, std::memory_order_relaxed);
+  const Lock lock(saturated_mutex_);
+  saturated_.insert(&node);
+}
+
+std::vector<Node*> Pool::saturated_nodes() const {
+  const Lock lock(saturated_mutex_);
+  return {saturated_.begin(), saturated_.end()};
 }
 
 uint64_t Pool::FetchAround(Node& page, const Children& siblings) {

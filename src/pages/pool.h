@@ -2,7 +2,9 @@
 
 #include <cstdint>
 #include <memory>
+#include <set>
 #include <utility>
+#include <vector>
 
 #include "pages/epochs.h"
 #include "pages/ledger.h"
@@ -54,10 +56,12 @@ class Pool {
   // With one reference. A page's bytes are unspecified, and a branch's children are holes.
   Node* NewNode(int level);
   static Node* Acquire(Node* node) {
-    if (node != nullptr) node->references.fetch_add(1, std::memory_order_relaxed);
+    if (node != nullptr) node->AddReference();
     return node;
   }
   void Release(Node* node);
+  // The nodes that may outlive all of their references, because their counts are saturated.
+  std::vector<Node*> saturated_nodes() const;
 
   Node& NoteUse(Node& node) const {
     // Most nodes are shared between CPUs, which must not take turns to write to them.
@@ -84,6 +88,7 @@ class Pool {
     return body != nullptr ? body : Fetch(node);
   }
   void* Fetch(Node& node);
+  void NoteSaturated(Node& node);
   void* NewBody(int level);
   void FreeBody(int level, void* body);
 
@@ -96,6 +101,8 @@ class Pool {
   NodeIndex index_;
   Pager* pager_ = nullptr;
   std::atomic<uint16_t> tick_{0};
+  mutable Mutex saturated_mutex_;
+  std::set<Node*> saturated_ ABSL_GUARDED_BY(saturated_mutex_);
 };
 
 // One reference to a node, or to a hole.

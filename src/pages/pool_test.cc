@@ -45,6 +45,27 @@ TEST(PoolTest, RecountFindsLeaksWrongCountsAndStaleHashes) {
   EXPECT_TRUE(absl::IsDataLoss(Recount(pool, std::array{&tree}).status()));
 }
 
+// Real references to make up the count would take 43 GB.
+TEST(PoolTest, ACountThatWouldWrapLeavesItsPageSharedAndAlive) {
+  Pool pool;
+  {
+    PageTree memory(pool, 1);
+    memory.Write(0, AsBytes(std::string_view("a")));
+    const HeldChildren pages(pool, memory.root());
+    pages[0]->references = UINT32_MAX - 1;
+
+    PageTree disk(pool, 3);
+    for (uint64_t page = 0; page < 3; ++page) disk.ShareFrom(memory, PageIndex{0}, PageIndex{page});
+    memory.Write(0, AsBytes(std::string_view("b")));
+    disk.Discard(PageIndex{0}, 2);
+    const Pool::Access access(pool);
+    ASSERT_EQ(*disk.ReadablePage(PageIndex{2}), std::byte{'a'});
+    EXPECT_EQ(Recount(pool, std::array{&memory, &disk}).status(), absl::OkStatus());
+  }
+  EXPECT_EQ(pool.frame_count(), 1);
+  EXPECT_EQ(Recount(pool, {}).status(), absl::OkStatus());
+}
+
 double AnonymousBytes() {
   std::ifstream rollup("/proc/self/smaps_rollup");
   std::string word;

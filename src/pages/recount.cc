@@ -25,7 +25,7 @@ class Recounter {
 
   absl::StatusOr<Recounted> Compare(const Pool& pool) const {
     for (const auto& [node, references] : reached_) {
-      if (node->references == references) continue;
+      if (node->references == references || node->IsSaturated()) continue;
       return absl::DataLossError(fmt::format("a node of level {} counts {} references, but has {}",
                                              node->level, node->references.load(), references));
     }
@@ -54,6 +54,7 @@ class Recounter {
 absl::StatusOr<Recounted> Recount(Pool& pool, std::span<const PageTree* const> trees) {
   Recounter recounter;
   for (const PageTree* tree : trees) RETURN_IF_ERROR(recounter.Reach(tree->root()));
+  for (const Node* node : pool.saturated_nodes()) RETURN_IF_ERROR(recounter.Reach(node));
   return recounter.Compare(pool);
 }
 
