@@ -122,6 +122,7 @@ def test_a_lender_that_dies_before_the_background_fetch_is_replaced_by_a_replay(
         rebuilt = log.read_text().count("lost a page")
         assert sums(group) == {checksum}
         assert log.read_text().count("lost a page") == rebuilt
+        assert "DATA_LOSS" not in log.read_text()
 
 
 def test_a_lender_that_dies_during_the_background_fetch_is_replaced_by_a_replay():

@@ -190,7 +190,7 @@ void Host::Keep(std::string name, WallClock::duration rest, std::function<absl::
     for (absl::Status last; !stopping_; Sleep(last.ok() ? rest : kRestAfterFailure)) {
       const absl::Status status = job();
       if (!status.ok() && status.code() != last.code()) {
-        spdlog::warn("{} failed, and will be tried again: {}", name, status.ToString());
+        spdlog::warn("{} failed, and will be tried again: {}", name, std::string(status.message()));
         events.Add("warning", "", options.name, name + ": " + std::string(status.message()));
       }
       last = status;

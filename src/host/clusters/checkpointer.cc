@@ -116,10 +116,7 @@ absl::StatusOr<Replicator::Spread> Checkpointer::Replicate(
   if (!BugPlanted("checkpoint.trust_a_damaged_store")) {
     RETURN_IF_ERROR(Blocking([&] { return storage_.store().ScrubIfSuspect(); }));
   }
-  auto spread = replicator_.Replicate(roots, Replicator::Need::kAllCopies, preferred);
-  if (!absl::IsDataLoss(spread.status())) return spread;
-  return absl::UnavailableError(
-      "the store lost part of a checkpoint before it was recorded; try again");
+  return replicator_.Replicate(roots, Replicator::Need::kAllCopies, preferred);
 }
 
 bool Checkpointer::IsWorthOne(const engine::CutTaken& fork, const tree::Settings& settings) {

@@ -219,9 +219,8 @@ absl::StatusOr<Waypoint> Replayer::Load(const std::shared_ptr<EngineLink>& engin
   }
   absl::StatusOr<Waypoint> loaded = LoadWaypoint(
       engine, checkpoint.manifest(), checkpoint.position().inputs(), tasks, replay_cost_ns);
-  // The engine knows only that a blob did not come. Its host may be down, or its disk failing.
-  if (absl::IsDataLoss(loaded.status())) RETURN_IF_ERROR(storage_.Find(checkpoint.manifest()));
-  return loaded;
+  if (!absl::IsDataLoss(loaded.status())) return loaded;
+  return storage_.ExplainLoss(checkpoint.manifest(), loaded.status());
 }
 
 // Only a cluster that nothing has been asked of yet is still at its parent's cut.

@@ -44,7 +44,7 @@ absl::Status Standbys::SendDue(EngineLink& engine) {
       if (status.ok() || !errand.cluster->status().ok()) return;
       shunned_until_[errand.heir] = WallClock::now() + kShunFor;
       spdlog::warn("{} did not take a standby of {}: {}", errand.heir, errand.cluster->id(),
-                   status.ToString());
+                   std::string(status.message()));
     });
   }
   return absl::OkStatus();

@@ -77,7 +77,8 @@ std::optional<Waypoint> Borrower::Borrow(const std::shared_ptr<EngineLink>& engi
     const absl::Status opened = Open(engine, *loan);
     loans_.push_front(loan);
     if (!opened.ok()) {
-      spdlog::info("cannot borrow a cut of {} from {}: {}", id, *lender, opened.ToString());
+      spdlog::info("cannot borrow a cut of {} from {}: {}", id, *lender,
+                   std::string(opened.message()));
       loan->shunned_until = WallClock::now() + kShunFailedLoan;
       return std::nullopt;
     }

@@ -36,7 +36,16 @@ absl::StatusOr<std::string> Storage::Get(const std::string& hash) {
   absl::StatusOr<std::string> bytes = Blocking([&] { return GetBytes(fleet_, parsed); });
   if (!absl::IsDataLoss(bytes.status())) return bytes;
   RETURN_IF_ERROR(Find(hash));
-  return Blocking([&] { return GetBytes(fleet_, parsed); });
+  bytes = Blocking([&] { return GetBytes(fleet_, parsed); });
+  return absl::IsDataLoss(bytes.status()) ? ExplainLoss(hash, bytes.status()) : bytes;
+}
+
+absl::Status Storage::ExplainLoss(const std::string& hash, const absl::Status& loss) {
+  found_.erase(hash);
+  RETURN_IF_ERROR(Find(hash));
+  if (Has(hash)) return loss;
+  return absl::UnavailableError(
+      fmt::format("{}, though another host has it", std::string(loss.message())));
 }
 
 bool Storage::Has(const std::string& hash) {
@@ -107,7 +116,7 @@ absl::Status Storage::Find(const std::string& hash) {
 
   // Copies that are each damaged may still add up to one.
   if (!others.empty()) {
-    absl::Status pulled = Pull(hash, "").status();
+    absl::Status pulled = PullFromThoseUp(hash, "", {}).status();
     if (pulled.ok() || absl::IsUnavailable(pulled)) return pulled;
   }
   if (!search->failing.empty()) {
@@ -123,17 +132,19 @@ absl::Status Storage::Find(const std::string& hash) {
 
 absl::StatusOr<uint64_t> Storage::Pull(const std::string& hash, const std::string& from,
                                        const std::function<bool()>& still_wanted) {
+  absl::StatusOr<uint64_t> bytes = PullFromThoseUp(hash, from, still_wanted);
+  return absl::IsDataLoss(bytes.status()) ? absl::UnavailableError(bytes.status().message())
+                                          : bytes;
+}
+
+absl::StatusOr<uint64_t> Storage::PullFromThoseUp(const std::string& hash, const std::string& from,
+                                                  const std::function<bool()>& still_wanted) {
   ASSIGN_OR_RETURN(const Hash root, ParseHash(hash));
   if (Has(hash)) return 0;
   const auto turn = pulls_.Take(hash);
   const auto slot = pulling_.Take();
-  return Blocking([&]() -> absl::StatusOr<uint64_t> {
-    absl::StatusOr<uint64_t> bytes =
-        fleet_.Pull({&root, 1}, from, [&] { return !still_wanted || OnLoop(still_wanted); });
-    if (!absl::IsDataLoss(bytes.status())) return bytes;
-    // What this host's disk fails to read is not known to be lost.
-    const absl::Status here = store_->Find(root);
-    return absl::IsUnavailable(here) ? here : bytes;
+  return Blocking([&] {
+    return fleet_.Pull({&root, 1}, from, [&] { return !still_wanted || OnLoop(still_wanted); });
   });
 }
 

@@ -46,7 +46,10 @@ class Storage {
   // Whether it can be read, here or from peers. DataLoss if not, or Unavailable if a host that may
   // have it is out of reach, or fails to read it.
   absl::Status Find(const std::string& hash);
+  // What a client is to be told when reading it gave DataLoss. A peer may merely have been slow.
+  absl::Status ExplainLoss(const std::string& hash, const absl::Status& loss);
   // Makes it whole on this host, and returns how many bytes that fetched. See FleetStore::Pull.
+  // It is never DataLoss, since it does not ask the hosts that are down. Find does.
   absl::StatusOr<uint64_t> Pull(const std::string& hash, const std::string& from,
                                 const std::function<bool()>& still_wanted = {});
 
@@ -55,6 +58,9 @@ class Storage {
   absl::StatusOr<std::string> Import(const std::map<std::string, std::filesystem::path>& files);
 
  private:
+  // DataLoss if no host that answers has some blob.
+  absl::StatusOr<uint64_t> PullFromThoseUp(const std::string& hash, const std::string& from,
+                                           const std::function<bool()>& still_wanted);
   absl::StatusOr<peer::Copies> Ask(const std::string& host, std::span<const std::string> hashes);
 
   std::unique_ptr<Store> store_;
