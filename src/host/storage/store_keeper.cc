@@ -36,7 +36,8 @@ absl::Status StoreKeeper::CollectIfDue(const std::shared_ptr<EngineLink>& engine
   const bool pressing =
       disk_bytes > kSmallStoreBytes &&
       (disk_bytes > collected_disk_bytes_ * 3 / 2 || roots.size() < collected_roots_.size() / 2);
-  if (!pressing && WallClock::now() < next_collection_) return absl::OkStatus();
+  const bool was_full = collections_ < hurried_until_;
+  if (!pressing && !was_full && WallClock::now() < next_collection_) return absl::OkStatus();
   // On a full disk nothing grows, so there is no sign of the pages that running clusters let go.
   const bool due = MayHaveGarbage(roots) || Blocking([&] { return storage_.store().IsFull(); });
   return due ? Collect(engine) : absl::OkStatus();
@@ -57,6 +58,7 @@ absl::Status StoreKeeper::MakeRoom(const std::shared_ptr<EngineLink>& engine) {
     // The journal names a pruned cluster's checkpoints until it is collected too.
     Blocking([&] { return journal_.Collect(); }).IgnoreError();
     RETURN_IF_ERROR(Collect(engine));
+    hurried_until_ = collections_ + kQuietCollections;
   }
   return absl::OkStatus();
 }

@@ -78,6 +78,8 @@ class StoreKeeper {
   WallClock::time_point next_collection_;
   WallClock::time_point next_urgent_collection_;
   uint64_t collections_ = 0;
+  // The first room on a full disk may be only a little of it, so a few more follow with no rest.
+  uint64_t hurried_until_ = 0;
 
   uint64_t repaired_damage_ = 0;
   Turns turns_;
