@@ -70,7 +70,9 @@ Then take the part that you mean to change. Within each, later entries build on 
 - [Keeping etcd from filling](a-full-etcd.md), and bringing back one that has.
 - [Single prunes](single-prunes.md) share transactions, so that forks do not queue behind them.
 - [Ending a call](ending-a-call.md): deadlines, cancellation, and clients that die.
-- [The store](the-store.md) of checkpoints.
+- [The store](the-store.md) of checkpoints, and [what it does when a read fails](a-failed-read.md) or
+  [its disk is full](collecting-a-full-disk.md).
+- [Reference counts that saturate](reference-counts.md).
 - [Resuming etcd without a quorum](resuming-without-a-quorum.md), and
   [the two holes that it left](one-disk-left.md).
 - [Upgrades that keep exactness](machine-versions.md): a cluster keeps its machine version.

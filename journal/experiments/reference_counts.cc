@@ -23,7 +23,8 @@ int main() {
                1.0 * pool.used_bytes() / disk.page_count());
   }
 
-  // A fork's first write below each branch copies the branch, which counts 32 references up and down.
+  // A fork's first write below each branch copies the branch, which counts 32 references up and
+  // down.
   PageTree parent(pool, PagesFor(256_MiB));
   for (uint64_t offset = 0; offset < parent.size_bytes(); offset += kPageBytes) {
     parent.Write(offset, AsBytes(std::string_view("a")));
@@ -39,5 +40,6 @@ int main() {
     }
     best = std::min(best, std::clock() - began);
   }
-  fmt::print("{:.0f} ns a first write\n", 1e9 * best / CLOCKS_PER_SEC * kFanout / parent.page_count());
+  fmt::print("{:.0f} ns a first write\n",
+             1e9 * best / CLOCKS_PER_SEC * kFanout / parent.page_count());
 }

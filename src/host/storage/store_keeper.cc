@@ -17,6 +17,7 @@ constexpr uint64_t kSmallStoreBytes = 1_GiB;
 constexpr int kQuietCollections = 3;
 // On a full disk, collections are this far apart, or as far as the CPU time that they take.
 constexpr std::chrono::milliseconds kUrgentRest{100};
+constexpr std::chrono::milliseconds kLookForRoomEvery{5};
 
 }  // namespace
 
@@ -39,7 +40,7 @@ absl::Status StoreKeeper::CollectIfDue(const std::shared_ptr<EngineLink>& engine
   const bool was_full = collections_ < hurried_until_;
   if (!pressing && !was_full && WallClock::now() < next_collection_) return absl::OkStatus();
   // On a full disk nothing grows, so there is no sign of the pages that running clusters let go.
-  const bool due = MayHaveGarbage(roots) || Blocking([&] { return storage_.store().IsFull(); });
+  const bool due = MayHaveGarbage(roots) || IsDiskFull();
   return due ? Collect(engine) : absl::OkStatus();
 }
 
@@ -51,7 +52,7 @@ bool StoreKeeper::MayHaveGarbage(const std::set<std::string>& roots) const {
 absl::Status StoreKeeper::MakeRoom(const std::shared_ptr<EngineLink>& engine) {
   // Those who wait together share collections.
   const uint64_t enough = collections_ + kQuietCollections + 1;
-  while (Blocking([&] { return storage_.store().IsFull(); })) {
+  while (IsDiskFull()) {
     const auto turn = turns_.Take("make room");
     if (collections_ >= enough || !MayHaveGarbage(WithLoans(copies_.LikelyRoots()))) break;
     Sleep(next_urgent_collection_ - WallClock::now());
@@ -61,6 +62,22 @@ absl::Status StoreKeeper::MakeRoom(const std::shared_ptr<EngineLink>& engine) {
     hurried_until_ = collections_ + kQuietCollections;
   }
   return absl::OkStatus();
+}
+
+void StoreKeeper::AwaitRoom(std::shared_ptr<EngineLink> engine) {
+  if (!IsDiskFull()) return;
+  const auto ended = std::make_shared<bool>(false);
+  Spawn([this, engine = std::move(engine), ended] {
+    MakeRoom(engine).IgnoreError();
+    *ended = true;
+  });
+  do {
+    Sleep(kLookForRoomEvery);
+  } while (!*ended && IsDiskFull());
+}
+
+bool StoreKeeper::IsDiskFull() {
+  return Blocking([&] { return storage_.store().IsFull(); });
 }
 
 absl::Status StoreKeeper::Collect(const std::shared_ptr<EngineLink>& engine) {

@@ -33,6 +33,8 @@ class StoreKeeper {
   absl::Status CollectIfDue(const std::shared_ptr<EngineLink>& engine);
   // If the disk is full, collects at once, until there is room or no garbage is left.
   absl::Status MakeRoom(const std::shared_ptr<EngineLink>& engine);
+  // The same, but it returns as soon as there is room, while the collection goes on.
+  void AwaitRoom(std::shared_ptr<EngineLink> engine);
   absl::Status Collect(const std::shared_ptr<EngineLink>& engine);
   // A cluster that was dropped may have had pages spilled.
   void NoteGarbage() { collections_since_garbage_ = 0; }
@@ -50,6 +52,7 @@ class StoreKeeper {
 
  private:
   bool MayHaveGarbage(const std::set<std::string>& roots) const;
+  bool IsDiskFull();
   bool NeedsRepair() const;
   // Whether all that the journal names can do without this host's damaged blobs.
   bool CanWriteOffDamage();
