@@ -116,11 +116,12 @@ void PackReader::DropCache() {
 absl::Status PackReader::Open() {
   if (file_) return absl::OkStatus();
   absl::StatusOr<OpenFile> file = OpenFile::Open(path_, O_RDONLY);
-  if (file.ok()) file_ = *std::move(file);
   if (absl::IsNotFound(file.status()) && IsSurelyMissing(path_)) {
     return absl::DataLossError(file.status().message());
   }
-  return AsUnavailable(file.status());
+  RETURN_IF_ERROR(AsUnavailable(file.status()));
+  file_ = *std::move(file);
+  return absl::OkStatus();
 }
 
 absl::Status PackReader::ReadAt(uint64_t offset_bytes, std::span<std::byte> out) {
