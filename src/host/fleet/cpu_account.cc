@@ -11,6 +11,9 @@ constexpr double kMemorySeconds = 20;
 constexpr double kUsedMemorySeconds = 10;
 // A root starts at a cost of zero, which its first measurements must soon outweigh.
 constexpr double kRootWeightSeconds = 1;
+// Both leave 5.8 of 8 cores, at which nearly all admitted rollouts keep pace (journal/admission.md).
+constexpr double kSpareCoresPerRoot = 0.8;
+constexpr double kLargestSparePart = 0.28;
 constexpr double kSoonestRetrySeconds = 1;
 constexpr double kLatestRetrySeconds = 60;
 
@@ -37,6 +40,10 @@ void CpuAccount::Add(const Interval& interval) {
   if (interval.guest_seconds <= 0) return;
   total_.Add(interval.cpu_seconds, interval.guest_seconds);
   if (!interval.ran_a_command) background_.Add(interval.cpu_seconds, interval.guest_seconds);
+}
+
+double CoresToPromise(double cores) {
+  return cores - std::min(kSpareCoresPerRoot * std::sqrt(cores), kLargestSparePart * cores);
 }
 
 uint32_t CpuBalance::Admits(uint32_t wanted, double cores_each) const {

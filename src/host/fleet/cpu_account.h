@@ -57,6 +57,10 @@ class CpuAccount {
   DecayingRatio used_;
 };
 
+// How many of a host's cores admission may promise. The rest are for bursts, checkpoints and the
+// daemon. Bursts average out among more clusters, so the rest grows only as a square root.
+double CoresToPromise(double cores);
+
 // A host's cores, and the claims on them of the clusters in use and of those on their way.
 struct CpuBalance {
   double capacity_cores = 0;

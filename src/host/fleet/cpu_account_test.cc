@@ -44,6 +44,12 @@ TEST(CpuBalance, AdmitsWhatTheSpareCoresKeepAtPace) {
   EXPECT_EQ((CpuBalance{.capacity_cores = 8, .claimed_cores = 9}.Admits(1, 0)), 0);
 }
 
+TEST(CpuBalance, ALargerHostKeepsBackASmallerPartOfItsCores) {
+  EXPECT_DOUBLE_EQ(CoresToPromise(1), 0.72);
+  EXPECT_DOUBLE_EQ(CoresToPromise(16), 12.8);
+  EXPECT_DOUBLE_EQ(CoresToPromise(64), 57.6);
+}
+
 TEST(CpuBalance, TheWaitGrowsWithWhatIsLacking) {
   const CpuBalance balance{.capacity_cores = 8, .claimed_cores = 8, .mean_age_seconds = 40};
   EXPECT_DOUBLE_EQ(balance.SecondsUntilRoom(1), 10);

@@ -15,8 +15,6 @@ constexpr double kLivePace = 0.95;
 constexpr double kNewForSeconds = 10;
 constexpr double kLeastPartOfUsual = 0.2;
 
-// The rest is for bursts, checkpoints, the daemon, and clients that pause for longer than usual.
-constexpr double kPartOfCoresToPromise = 0.9;
 // A cluster that needs more, such as one with a fork bomb, will not keep pace whatever it is given.
 // Counting it in full would only let it turn others away.
 constexpr double kLargestClaimCores = 2;
@@ -152,7 +150,7 @@ peer::Demand Gauge::DemandOfCopy(const tree::Node& node) const {
 
 CpuBalance Gauge::balance() const {
   CpuBalance balance{
-      .capacity_cores = kPartOfCoresToPromise * overcommit_ * journal_.host().cores(),
+      .capacity_cores = overcommit_ * CoresToPromise(journal_.host().cores()),
       .claimed_cores = promised_claims_};
   const WallClock::time_point now = WallClock::now();
   double core_seconds = 0;
