@@ -63,10 +63,10 @@ def packs(store: Path) -> list[Path]:
     return sorted(store.glob("*.pack"))
 
 
-def keep_a_fork(local: LocalFleet, fleet: coppice.Fleet, **where: list[str]) -> coppice.Cluster:
+def keep_a_fork(local: LocalFleet, fleet: coppice.Fleet, *hosts: str) -> coppice.Cluster:
     """It is older than its retained history, so no replay could make its checkpoint again."""
     base = fleet.create("minimal", clock="stepped")
-    [kept] = base.fork(1, **where)
+    [kept] = base.fork(1, hosts=hosts)
     probe.install(kept)
     KEPT.write(kept)
     kept.protect()
@@ -207,7 +207,7 @@ def test_clusters_wait_for_a_disk_that_reads_nothing(local, fleet, disk):
 
 def test_packs_that_stay_unreadable_are_replaced_from_peers_and_set_aside(disk):
     with LocalFleet("2GiB", 3, 2, disk.env) as local, local.connect() as fleet:
-        kept = keep_a_fork(local, fleet, hosts=["h0"])
+        kept = keep_a_fork(local, fleet, "h0")
         fleet.check()
         store = local.dir / "hosts/h0/store"
         bad = packs(store)[-8:]
