@@ -77,6 +77,10 @@ absl::Status Budget::ReserveToRun(std::span<Reservation* const> reservations, bo
 
 absl::Status Budget::Admit(size_t count, uint64_t bytes) const {
   if (bytes <= Reservable()) return absl::OkStatus();
+  // A disk that fails, unlike one that is full, may work again with nothing pruned.
+  if (absl::IsUnavailable(stuck_) && std::cmp_less_equal(bytes, ReservableBySpilling())) {
+    return WithContext(stuck_, "no room can be made for now");
+  }
   return absl::ResourceExhaustedError(fmt::format(
       "{} clusters need {} reserved, and only {} can be: the budget is {}, with {} in use and {} "
       "reserved{}. Ask for fewer, prune or pause others, or give the host more memory",
@@ -86,10 +90,14 @@ absl::Status Budget::Admit(size_t count, uint64_t bytes) const {
 }
 
 // Pages in use do not count against a new cluster so long as they can be moved out of its way.
-uint64_t Budget::Reservable() const {
+int64_t Budget::ReservableBySpilling() const {
   const int64_t for_pages = limit_bytes_ - static_cast<int64_t>(usage_.other_bytes);
   const double most = std::max(for_pages * kReservablePart, limit_bytes_ * kAlwaysReservablePart);
-  int64_t bytes = static_cast<int64_t>(most) - reserved_bytes_;
+  return static_cast<int64_t>(most) - reserved_bytes_;
+}
+
+uint64_t Budget::Reservable() const {
+  int64_t bytes = ReservableBySpilling();
   // What a heavy cluster has had to leave free is for those that were admitted already.
   if (!stuck_.ok()) bytes = std::min(bytes, margin_bytes_ / 2 - excess_bytes());
   return std::max<int64_t>(bytes, 0);

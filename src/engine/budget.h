@@ -87,6 +87,7 @@ class Budget {
  private:
   absl::Status Admit(size_t count, uint64_t bytes) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void Resize(Reservation& reservation, int64_t bytes) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  int64_t ReservableBySpilling() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   uint64_t Reservable() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   int64_t unpromised_bytes() const;
   bool IsAmongLargest(const MemoryUse& use) const;

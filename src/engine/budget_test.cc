@@ -206,6 +206,21 @@ TEST_F(BudgetTest, WithAFullDiskOnlyTheHogStallsAndItGoesOnWhenThereIsRoom) {
   EXPECT_TRUE(engine_.Fork(quiet[0], 8, CLOCK_LIVE).ok());
 }
 
+TEST_F(BudgetTest, AForkThatOnlyAFailingDiskPreventsIsWorthTryingAgain) {
+  const Ids quiet = StartErrands(1);
+  const Ids hog = StartErrands(1);
+  FailWrites(absl::UnavailableError("the disk fails"));
+  engine_.Submit(hog, "fill 600");
+  ASSERT_TRUE(Eventually([&] {
+    return engine_.StatusOf(hog[0]).stalled().find("the disk fails") != std::string::npos;
+  }));
+  EXPECT_TRUE(absl::IsUnavailable(engine_.Fork(quiet[0], 8, CLOCK_LIVE).status()));
+  EXPECT_TRUE(absl::IsResourceExhausted(engine_.Fork(quiet[0], 500, CLOCK_LIVE).status()));
+
+  FailWrites(absl::OkStatus());
+  EXPECT_TRUE(Eventually([&] { return engine_.Fork(quiet[0], 8, CLOCK_LIVE).ok(); }));
+}
+
 TEST_F(BudgetTest, AHogOnAFullDiskStaysStalledThoughALittleFallsFree) {
   const Ids crumbs = StartErrands(4);
   ASSERT_TRUE(engine_.Run(crumbs, "fill 2", 2));

@@ -86,6 +86,7 @@ Engine::Reply Engine::SetAside(const engine::Reserve& request) {
       reserved.set_count(count);
       break;
     }
+    if (absl::IsUnavailable(reservations.status())) return reservations.status();
     if (reserved.refusal().empty())
       reserved.set_refusal(std::string(reservations.status().message()));
     count = std::min(count - 1, budget_.reservable_bytes() / each_bytes);
