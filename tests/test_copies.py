@@ -266,13 +266,17 @@ def assert_collection_spares_what_is_about_to_be_named(local, fleet, rng, watch_
     assert len(holders(local, data[5000:5032])) == 3
 
 
+# A repair would hide a lost copy, and a restart of the stopped engine would end the wait.
+NO_REMEDIES = "data.no_repair,host.wait_for_a_hung_engine"
+
+
 def test_collection_spares_copies_that_the_journal_is_about_to_name(rng):
-    with own_fleet(bug="data.no_repair") as (local, fleet):
+    with own_fleet(bug=NO_REMEDIES) as (local, fleet):
         assert_collection_spares_what_is_about_to_be_named(local, fleet, rng, watch_s=10)
 
 
 def test_that_fails_when_claims_are_ignored(rng):
-    with own_fleet(bug="data.no_repair,data.ignore_claims") as (local, fleet):
+    with own_fleet(bug=f"{NO_REMEDIES},data.ignore_claims") as (local, fleet):
         with pytest.raises(AssertionError, match="a copy was collected"):
             assert_collection_spares_what_is_about_to_be_named(local, fleet, rng, watch_s=60)
 

@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
+#include "base/fault_point.h"
 #include "base/watchdog.h"
 #include "host/loop/errors.h"
 #include "host/restart.h"
@@ -56,6 +57,7 @@ void EngineLink::Tell(engine::Request request) {
 }
 
 void EngineLink::KillIfHung() {
+  if (BugPlanted("host.wait_for_a_hung_engine")) return;
   if (open_recounts_ > 0) return;  // The engine reads no request during one.
   if (!looks_unanswered_) {
     looks_unanswered_ = 0;
