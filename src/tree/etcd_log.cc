@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/file.h"
+#include "base/open_file.h"
 #include "base/units.h"
 #include "etcd/etcd.pb.h"
 
@@ -56,10 +57,12 @@ class Replay {
     }
   }
 
-  EtcdLog Finish(const fs::path& folder) && {
+  absl::StatusOr<EtcdLog> Finish(const fs::path& folder) && {
     const std::string name = fmt::format("{:016x}-{:016x}.snap", snapshot_.term, snapshot_.index);
+    const absl::StatusOr<std::string> file = ReadFile(folder / "snap" / name);
+    if (!absl::IsNotFound(file.status())) RETURN_IF_ERROR(file.status());
     pb::SnapshotFile snapshot;
-    snapshot.ParseFromString(ReadFile(folder / "snap" / name).value_or(""));
+    snapshot.ParseFromString(file.value_or(""));
     EtcdRoster roster = EtcdRoster::InSnapshot(snapshot.content().json());
     changes_.erase(changes_.begin(), changes_.upper_bound(snapshot_.index));
     for (const auto& [index, change] : changes_) {
@@ -79,23 +82,30 @@ class Replay {
 
 }  // namespace
 
-std::optional<EtcdLog> ReadEtcdLog(const fs::path& folder) {
+absl::StatusOr<std::optional<EtcdLog>> ReadEtcdLog(const fs::path& folder) {
   std::set<fs::path> files;
-  std::error_code ignored;
-  for (const fs::path& path : fs::directory_iterator(folder / "wal", ignored)) {
-    if (path.extension() == ".wal") files.insert(path);
+  std::error_code error;
+  for (fs::directory_iterator each(folder / "wal", error), end; !error && each != end;
+       each.increment(error)) {
+    if (each->path().extension() == ".wal") files.insert(each->path());
+  }
+  if (error && error != std::errc::no_such_file_or_directory) {
+    return FileError(error.value(), "list", folder / "wal");
   }
   if (files.empty()) return std::nullopt;
 
   Replay replay;
   for (const fs::path& path : files) {
     std::ifstream file(path, std::ios::binary);
+    if (!file && errno == ENOENT) continue;  // A running member removes its oldest files.
+    if (!file) return FileError(errno, "read", path);
     uint32_t crc = 0;
     for (pb::LogRecord record; ReadRecord(file, record); crc = record.crc()) {
       // A power cut may leave zeros in the last record. It still parses, but etcd will drop it.
       if (record.type() != pb::LogRecord::CRC && record.crc() != Crc32c(crc, record.data())) break;
       replay.Take(record);
     }
+    if (file.bad()) return FileError(errno, "read", path);
   }
   return std::move(replay).Finish(folder);
 }

@@ -33,8 +33,9 @@ struct EtcdLog {
   std::vector<Voters> rosters;
 };
 
-// From etcd's `member` folder. Nothing if there is no log.
-std::optional<EtcdLog> ReadEtcdLog(const std::filesystem::path& folder);
+// From etcd's `member` folder. Nothing if there is no log. A read that fails is an error, since a
+// log that seemed shorter than it is could be outvoted by one that lacks a confirmed write.
+absl::StatusOr<std::optional<EtcdLog>> ReadEtcdLog(const std::filesystem::path& folder);
 
 // The log that a member had before its first entry. etcd resumes on it as that member, cannot stand
 // for election, and is sent everything by the next leader.

@@ -22,21 +22,40 @@ TEST_F(RealEtcdLog, AnEntryThatAPowerCutToreDoesNotCount) {
   etcd.daemon().Kill();
 
   const std::filesystem::path folder = etcd.dir() / "member";
-  const EtcdLogEnd whole = ReadEtcdLog(folder).value_or(EtcdLog()).end;
+  const EtcdLogEnd whole = Ok(ReadEtcdLog(folder)).value_or(EtcdLog()).end;
   ASSERT_GE(whole.index, revision);
 
   const std::filesystem::path file = folder / "wal/0000000000000000-0000000000000000.wal";
   std::string log = Ok(ReadFile(file));
   log.replace(log.find(value) + 5000, 4096, 4096, '\0');
   Ok(WriteFile(file, log));
-  EXPECT_LT(ReadEtcdLog(folder).value_or(EtcdLog()).end, whole);
+  EXPECT_LT(Ok(ReadEtcdLog(folder)).value_or(EtcdLog()).end, whole);
+}
+
+// A folder in a file's place fails to be read, and a link to itself fails to be opened or listed.
+TEST_F(RealEtcdLog, OneThatCannotBeReadIsNeitherShortNorAbsent) {
+  journal.reset();
+  etcd.daemon().Kill();
+  const std::filesystem::path folder = etcd.dir() / "member";
+  const std::filesystem::path next = folder / "wal/0000000000000001-0000000000000100.wal";
+  std::filesystem::create_directory(next);
+  EXPECT_FALSE(ReadEtcdLog(folder).ok());
+
+  std::filesystem::remove(next);
+  std::filesystem::create_symlink(next, next);
+  EXPECT_FALSE(ReadEtcdLog(folder).ok());
+
+  std::filesystem::remove_all(folder / "wal");
+  EXPECT_FALSE(Ok(ReadEtcdLog(folder)).has_value());
+  std::filesystem::create_symlink(folder / "wal", folder / "wal");
+  EXPECT_FALSE(ReadEtcdLog(folder).ok());
 }
 
 TEST_F(RealEtcdLog, TheVotersAreKnownFromEntriesAndFromASnapshot) {
   journal.reset();
   Etcd client = Client();
   const auto expect_one_voter = [&] {
-    const EtcdLog log = ReadEtcdLog(etcd.dir() / "member").value_or(EtcdLog());
+    const EtcdLog log = Ok(ReadEtcdLog(etcd.dir() / "member")).value_or(EtcdLog());
     const uint64_t id = Ok(client.Status()).header().member_id();
     EXPECT_EQ(log.identity.member, id);
     EXPECT_EQ(log.rosters.back(), (Voters{{id, "https://" + PortsAbove(etcd.address(), 1)}}));

@@ -63,12 +63,14 @@ absl::Status LocalEtcd::Found() const {
 }
 
 bool LocalEtcd::is_founder() const {
-  std::error_code ignored;
-  return fs::exists(dir() / kFounderMark, ignored) && !fs::exists(dir() / kData / "wal", ignored);
+  std::error_code unknown;
+  return fs::exists(dir() / kFounderMark, unknown) && !fs::exists(dir() / kData / "wal", unknown) &&
+         !unknown;
 }
 
-std::optional<EtcdLog> LocalEtcd::log() const {
-  return is_founder() ? EtcdLog() : ReadEtcdLog(dir() / kData);
+absl::StatusOr<std::optional<EtcdLog>> LocalEtcd::ReadLog() const {
+  if (is_founder()) return EtcdLog();
+  return ReadEtcdLog(dir() / kData);
 }
 
 std::vector<std::string> LocalEtcd::Others() const {
@@ -91,7 +93,8 @@ absl::Status LocalEtcd::Rejoin(const Credentials& tls, Daemon::Lifetime lifetime
 }
 
 absl::Status LocalEtcd::StandInIfNeeded(std::span<const Standing> others, Leave leave) const {
-  const std::optional<Vacancy> vacancy = FindVacancy(PeerUrlOf(address()), {log()}, others);
+  ASSIGN_OR_RETURN(const std::optional<EtcdLog> log, ReadLog());
+  const std::optional<Vacancy> vacancy = FindVacancy(PeerUrlOf(address()), {log}, others);
   if (!vacancy) return absl::OkStatus();
   if (!vacancy->loses_nothing && !leave.accept_loss) {
     return absl::DataLossError(

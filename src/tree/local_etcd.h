@@ -78,7 +78,7 @@ class LocalEtcd {
   static constexpr std::chrono::seconds kElectionTime{5};
 
   bool is_founder() const;
-  std::optional<EtcdLog> log() const;  // Nothing if it has lost its data.
+  absl::StatusOr<std::optional<EtcdLog>> ReadLog() const;  // Nothing if it has lost its data.
   std::vector<std::string> Others() const;
   static absl::Status RegainQuorum(std::span<LocalEtcd> members, const Credentials& tls,
                                    Daemon::Lifetime lifetime, Leave leave);

@@ -1,6 +1,7 @@
 // Starting the members of an etcd that are all on this machine.
 
 #include <algorithm>
+#include <map>
 
 #include "base/fault_point.h"
 #include "tree/etcd.h"
@@ -37,39 +38,49 @@ absl::Status LocalEtcd::RegainQuorum(std::span<LocalEtcd> members, const Credent
   const auto enough_run = [&] {
     return running() >= wanted && etcd.AwaitQuorum(4 * kElectionTime, [] { return true; });
   };
+  std::map<const LocalEtcd*, std::optional<EtcdLog>> logs;
+  const auto read_logs = [&]() -> absl::Status {
+    for (const LocalEtcd& member : members) {
+      ASSIGN_OR_RETURN(logs[&member], member.ReadLog());
+    }
+    return absl::OkStatus();
+  };
   const auto all_but = [&](const LocalEtcd& member) {
     std::vector<Standing> others;
     for (const LocalEtcd& other : members) {
-      if (&other != &member) others.push_back({other.log(), Runs(other)});
+      if (&other != &member) others.push_back({logs[&other], Runs(other)});
     }
     return others;
   };
   if (enough_run() || (running() > 0 && etcd.HasQuorum())) return absl::OkStatus();
 
   // No process may go on counting on what a stopped member promised it, and may have forgotten.
+  for (LocalEtcd& member : members) member.daemon().Kill();
+  RETURN_IF_ERROR(read_logs());
   std::vector<std::pair<EtcdLogEnd, LocalEtcd*>> in_turn;
   for (LocalEtcd& member : members) {
-    member.daemon().Kill();
-    in_turn.emplace_back(member.log().value_or(EtcdLog()).end, &member);
+    in_turn.emplace_back(logs[&member].value_or(EtcdLog()).end, &member);
   }
   // Longest log first, so that no more are needed than may resume.
   if (!BugPlanted("etcd.any_majority")) std::ranges::sort(in_turn, std::greater());
   std::vector<const LocalEtcd*> resumed;
   for (const auto& [end, member] : in_turn) {
     if (enough_run()) return absl::OkStatus();
+    RETURN_IF_ERROR(read_logs());  // Those that have resumed may have written more.
     if (absl::Status status = member->StandInIfNeeded(all_but(*member), leave); !status.ok()) {
-      if (absl::IsFailedPrecondition(status)) return WithContext(status, member->dir().string());
+      if (!absl::IsDataLoss(status)) return WithContext(status, member->dir().string());
       continue;  // It has no vote, and NoQuorumError names its folder.
     }
-    if (!HasVote({member->log()}, all_but(*member))) continue;
+    ASSIGN_OR_RETURN(logs[member], member->ReadLog());  // It may have been given a blank one.
+    if (!HasVote({logs[member]}, all_but(*member))) continue;
     // If those who run have made no quorum, one of them has no vote, and may be in the way.
     for (const LocalEtcd& other : members) {
-      if (MayResume({member->log()}, all_but(*member))) break;
-      if (!IsBehind({other.log()}, all_but(other))) continue;
+      if (MayResume({logs[member]}, all_but(*member))) break;
+      if (!IsBehind({logs[&other]}, all_but(other))) continue;
       other.Stop();
       std::erase(resumed, &other);
     }
-    if (!MayResume({member->log()}, all_but(*member))) continue;
+    if (!MayResume({logs[member]}, all_but(*member))) continue;
     RETURN_IF_ERROR(member->Resume(lifetime));
     resumed.push_back(member);
   }

@@ -48,13 +48,9 @@ class LocalEtcd::Supervisor {
       : member_(member), tls_(std::move(tls)), stop_(std::move(stop)), leave_(leave) {}
 
   absl::Status Run() {
-    ASSIGN_OR_RETURN(roll_call_,
-                     RollCall::Listen(member_.options_.listen, tls_,
-                                      {.standing =
-                                           [&] {
-                                             return Standing{member_.log(), takes_part_};
-                                           },
-                                       .interrupt = [&] { return Interrupt(); }}));
+    ASSIGN_OR_RETURN(roll_call_, RollCall::Listen(member_.options_.listen, tls_,
+                                                  {.standing = [&] { return ReadStanding(); },
+                                                   .interrupt = [&] { return Interrupt(); }}));
     const std::jthread disk_watch = WatchDisk(member_.address(), member_.dir(), tls_);
     const auto runs = [&] { return member_.daemon().pid().has_value(); };
     bool votes = false;
@@ -81,9 +77,15 @@ class LocalEtcd::Supervisor {
   }
 
  private:
+  absl::StatusOr<Standing> ReadStanding() const {
+    ASSIGN_OR_RETURN(std::optional<EtcdLog> log, member_.ReadLog());
+    return Standing{std::move(log), takes_part_};
+  }
+
   absl::Status Start() {
+    ASSIGN_OR_RETURN(std::optional<EtcdLog> log, member_.ReadLog());
     // Its disk has been in use all along, so it has forgotten nothing.
-    if (Lock lock(mutex_); std::exchange(interrupted_, false) && member_.log()) {
+    if (Lock lock(mutex_); std::exchange(interrupted_, false) && log) {
       return member_.Resume(kLifetime);
     }
     takes_part_ = false;
@@ -92,9 +94,10 @@ class LocalEtcd::Supervisor {
       takes_part_ = true;
       return member_.Rejoin(tls_, kLifetime);
     }
-    if (!leave_.trust_disk || !member_.log()) RETURN_IF_ERROR(TakePlace());
+    if (!leave_.trust_disk || !log) RETURN_IF_ERROR(TakePlace());
     takes_part_ = true;
-    const EtcdLogEnd end = member_.log().value_or(EtcdLog()).end;
+    ASSIGN_OR_RETURN(log, member_.ReadLog());  // It may have been given a blank one.
+    const EtcdLogEnd end = log.value_or(EtcdLog()).end;
     spdlog::info("There is no quorum. Resuming from the disk: term {}, entry {}.", end.term,
                  end.index);
     return member_.Resume(kLifetime);
@@ -121,7 +124,8 @@ class LocalEtcd::Supervisor {
   absl::Status CallRoll() const {
     const absl::StatusOr<std::vector<Standing>> others = roll_call_->Ask(member_.Others());
     if (others.ok()) RETURN_IF_ERROR(member_.StandInIfNeeded(*others, leave_));
-    const Standing own{member_.log()};
+    Standing own;
+    ASSIGN_OR_RETURN(own.log, member_.ReadLog());
     if (!own.log || (others.ok() && !HasVote(own, *others))) {
       return absl::UnavailableError(
           "This member has no data to vote on, so it waits for the others. (Only in a fleet that "
@@ -159,7 +163,8 @@ class LocalEtcd::Supervisor {
   // It takes a place and has brought no quorum, so perhaps its vote does not count.
   bool IsInTheWay() const {
     const absl::StatusOr<std::vector<Standing>> others = roll_call_->Ask(member_.Others());
-    return others.ok() && IsBehind({member_.log()}, *others) && !OthersHaveQuorum(0s);
+    const absl::StatusOr<std::optional<EtcdLog>> log = member_.ReadLog();
+    return others.ok() && log.ok() && IsBehind({*log}, *others) && !OthersHaveQuorum(0s);
   }
 
   LocalEtcd& member_;

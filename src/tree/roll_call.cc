@@ -41,7 +41,11 @@ class Service : public roll_call::Member::Service {
 
   grpc::Status Stand(grpc::ServerContext*, const roll_call::Question*,
                      roll_call::Answer* answer) override {
-    Encode(answers_.standing(), *answer);
+    const absl::StatusOr<Standing> standing = answers_.standing();
+    if (!standing.ok()) {
+      return {grpc::StatusCode::FAILED_PRECONDITION, std::string(standing.status().message())};
+    }
+    Encode(*standing, *answer);
     return grpc::Status::OK;
   }
 

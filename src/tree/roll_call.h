@@ -16,7 +16,7 @@ class RollCall {
  public:
   // What this member does when it is asked, on other threads.
   struct Answers {
-    std::function<Standing()> standing;
+    std::function<absl::StatusOr<Standing>()> standing;
     std::function<absl::Status()> interrupt;
   };
   static absl::StatusOr<std::unique_ptr<RollCall>> Listen(const std::string& address,
