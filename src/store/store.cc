@@ -210,8 +210,7 @@ absl::Status Store::AddNewBlobs(const PackBuilder& builder, Room room) {
   refused_bytes_ = builder.size_bytes();
   return absl::ResourceExhaustedError(
       fmt::format("the disk that holds {} is full: {} MiB are free, and {} MiB are kept for the "
-                  "journal{}; free "
-                  "some space, or prune clusters",
+                  "journal{}; free some space, or prune clusters",
                   packs_.folder().string(), space.available / 1_MiB, kept_bytes / 1_MiB,
                   room == Room::kAll ? "" : " and for inputs"));
 }

@@ -132,7 +132,7 @@ absl::Status WriteInput(Host& host, const Place& place, const TaskLog::Task& str
     write.set_bytes(request.stdin().substr(from, piece_bytes));
     write.set_close(request.close_stdin() && from + write.bytes().size() == request.stdin().size());
     const bool needs_store = write.bytes().size() > kInlineWriteBytes;
-    const absl::Status given = host.recorder.Give(place.cluster, "", std::move(input));
+    absl::Status given = host.recorder.Give(place.cluster, "", std::move(input));
     if (given.ok()) continue;
     // An error would reset a connection, and it may be another cluster that has filled the disks.
     // Other tasks must be given the same pieces in every sibling, and their clients can try again.

@@ -11,7 +11,7 @@ constexpr double kMemorySeconds = 20;
 constexpr double kUsedMemorySeconds = 10;
 // A root starts at a cost of zero, which its first measurements must soon outweigh.
 constexpr double kRootWeightSeconds = 1;
-// Both leave 5.8 of 8 cores, at which nearly all admitted rollouts keep pace (journal/admission.md).
+// Both leave 5.8 of 8 cores, at which nearly all admitted rollouts were seen to keep pace.
 constexpr double kSpareCoresPerRoot = 0.8;
 constexpr double kLargestSparePart = 0.28;
 constexpr double kSoonestRetrySeconds = 1;

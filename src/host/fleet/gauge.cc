@@ -149,9 +149,8 @@ peer::Demand Gauge::DemandOfCopy(const tree::Node& node) const {
 }
 
 CpuBalance Gauge::balance() const {
-  CpuBalance balance{
-      .capacity_cores = overcommit_ * CoresToPromise(journal_.host().cores()),
-      .claimed_cores = promised_claims_};
+  CpuBalance balance{.capacity_cores = overcommit_ * CoresToPromise(journal_.host().cores()),
+                     .claimed_cores = promised_claims_};
   const WallClock::time_point now = WallClock::now();
   double core_seconds = 0;
   for (const auto& [id, account] : accounts_) {
