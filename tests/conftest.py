@@ -18,6 +18,7 @@ from coppice.local import PROGRAM, LocalFleet
 
 pytest.register_assert_rewrite("command", "echo_server", "probe", "waiting")
 FAILED = pytest.StashKey[bool]()
+SKIPPED = pytest.StashKey[bool]()
 
 
 def pytest_addoption(parser):
@@ -46,6 +47,7 @@ def pytest_runtest_makereport(item):
     """Shows the end of the hosts' logs beside a failure, since their folder will be removed."""
     report = (yield).get_result()
     item.stash[FAILED] = item.stash.get(FAILED, False) or report.failed
+    item.stash[SKIPPED] = report.skipped
     if report.failed and (local := getattr(item, "funcargs", {}).get("local")):
         for log in sorted(local.dir.glob("logs/h*.log")):
             lines = log.read_text(errors="replace").splitlines()
@@ -78,11 +80,13 @@ def local() -> Iterator[LocalFleet]:
 
 
 @pytest.fixture
-def fleet(local) -> Iterator[coppice.Fleet]:
+def fleet(local, request) -> Iterator[coppice.Fleet]:
     """A connection to that fleet. Each test finds it empty, and must leave it sound."""
     with local.connect() as fleet, open(local.dir / "logs/h0.log", errors="replace") as log:
         log.seek(0, os.SEEK_END)
         yield fleet
+        if request.node.stash[SKIPPED]:
+            local.up()  # It may have stopped the fleet, to start it again with a planted bug.
         fleet.list().prune(force=True, missing_ok=True)
         assert fleet.check().problems == []
         # A host heals after a crash of its engine, so no client would notice one.
