@@ -312,9 +312,11 @@ def test_groups_stay_with_their_parent_until_it_is_full(base):
 
 
 def test_a_busy_host_takes_fewer_than_its_memory_would_hold(fleet, base):
-    base.exec("while :; do :; done </dev/null >/dev/null 2>&1 &")
+    # Starting programs needs about a core for each machine. An empty loop needs under half of one.
+    base.exec("while /bin/true; do :; done </dev/null >/dev/null 2>&1 &")
     eventually(lambda: host_named(fleet, "h0").pressure > 0.5, "the load shows")
-    assert hosts_of(base.fork(3)).get("h0", 0) <= 1
+    # Stepped copies are placed alike, and admission cannot refuse them or make the choice.
+    assert hosts_of(base.fork(3, clock="stepped")).get("h0", 0) <= 1
 
 
 def test_clusters_that_have_stayed_idle_leave_room_for_more():
