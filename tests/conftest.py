@@ -18,7 +18,8 @@ from coppice.local import PROGRAM, LocalFleet
 
 pytest.register_assert_rewrite("command", "echo_server", "probe", "waiting")
 FAILED = pytest.StashKey[bool]()
-SKIPPED = pytest.StashKey[bool]()
+NEEDED_HOOKS = pytest.StashKey[bool]()
+NO_HOOKS = "it needs a planted bug or a fault point, and the release has none"
 
 
 def pytest_addoption(parser):
@@ -35,7 +36,7 @@ def skip_if_hooks_are_needed(event: str, arguments: tuple) -> None:
     """The release ignores planted bugs and fault points, so a test that sets one is skipped."""
     if event == "subprocess.Popen" and (env := arguments[3]):
         if env.get("COPPICE_PLANT") or env.get("COPPICE_CRASH_AT"):
-            pytest.skip("it needs a planted bug or a fault point, and the release has none")
+            pytest.skip(NO_HOOKS)
 
 
 def pytest_report_header(config):
@@ -47,7 +48,7 @@ def pytest_runtest_makereport(item):
     """Shows the end of the hosts' logs beside a failure, since their folder will be removed."""
     report = (yield).get_result()
     item.stash[FAILED] = item.stash.get(FAILED, False) or report.failed
-    item.stash[SKIPPED] = report.skipped
+    item.stash[NEEDED_HOOKS] = report.skipped and NO_HOOKS in str(report.longrepr)
     if report.failed and (local := getattr(item, "funcargs", {}).get("local")):
         for log in sorted(local.dir.glob("logs/h*.log")):
             lines = log.read_text(errors="replace").splitlines()
@@ -85,7 +86,7 @@ def fleet(local, request) -> Iterator[coppice.Fleet]:
     with local.connect() as fleet, open(local.dir / "logs/h0.log", errors="replace") as log:
         log.seek(0, os.SEEK_END)
         yield fleet
-        if request.node.stash[SKIPPED]:
+        if request.node.stash[NEEDED_HOOKS]:
             local.up()  # It may have stopped the fleet, to start it again with a planted bug.
         fleet.list().prune(force=True, missing_ok=True)
         assert fleet.check().problems == []
