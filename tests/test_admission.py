@@ -4,6 +4,7 @@ Costs are measured in CPU time, so these hold on a machine that is busy with oth
 """
 
 import asyncio
+import os
 import signal
 import subprocess
 import time
@@ -111,6 +112,16 @@ def test_a_fork_is_overloaded_only_when_every_host_is():
             parent.fork(one_too_many, clock="live", hosts=["h1"])
         group = parent.fork(one_too_many, clock="live", wait=PATIENCE_S)
         assert {each.host for each in group} == {"h0", "h1"}
+
+
+def test_a_host_promises_only_the_cpus_that_it_may_use():
+    allowed = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, sorted(allowed)[:2])
+    try:
+        with LocalFleet("1GiB") as local, local.connect() as fleet:
+            assert 0 < counter(fleet, "claimable_millicores") <= 2000
+    finally:
+        os.sched_setaffinity(0, allowed)
 
 
 def test_a_host_that_ignores_the_cpu_is_caught():

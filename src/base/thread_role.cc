@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <linux/sched.h>
+#include <sched.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
@@ -87,6 +88,11 @@ void MakeSessionPrompt() {
   const FileDescriptor session(::open("/proc/self/autogroup", O_WRONLY | O_CLOEXEC));
   [[maybe_unused]] const ssize_t best_effort =
       ::write(session.get(), kPromptNiceText.data(), kPromptNiceText.size());
+}
+
+int UsableCpus() {
+  cpu_set_t cpus;
+  return ::sched_getaffinity(0, sizeof cpus, &cpus) == 0 ? CPU_COUNT(&cpus) : 1;
 }
 
 }  // namespace coppice

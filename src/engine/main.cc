@@ -1,7 +1,5 @@
 // coppice-engine: the child process in which a host's guests run. The daemon starts it.
 
-#include <sched.h>
-
 #include <CLI/CLI.hpp>
 #include <csignal>
 #include <cstdlib>
@@ -17,11 +15,6 @@ namespace coppice {
 namespace {
 
 constexpr uint64_t kBudgetPerCodeByte = 8;
-
-int UsableCpus() {
-  cpu_set_t cpus;
-  return ::sched_getaffinity(0, sizeof cpus, &cpus) == 0 ? CPU_COUNT(&cpus) : 1;
-}
 
 [[noreturn]] void Run(uint64_t budget_bytes, int threads, bool translate) {
   // These reach the whole process group, and the daemon still needs us while it shuts down.

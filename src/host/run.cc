@@ -6,6 +6,7 @@
 #include <cstdlib>
 
 #include "base/file.h"
+#include "base/thread_role.h"
 #include "base/units.h"
 #include "host/api/api.h"
 #include "host/loop_watchdog.h"
@@ -89,8 +90,7 @@ absl::StatusOr<std::unique_ptr<tree::Journal>> OpenJournal(const HostOptions& op
   journal.host.set_newest_machine_version(kNewestMachineVersion);
   journal.host.set_dir(options.dir);
   journal.host.set_budget_bytes(options.memory_bytes);
-  journal.host.set_cores(options.threads != 0 ? options.threads
-                                              : std::thread::hardware_concurrency());
+  journal.host.set_cores(options.threads != 0 ? options.threads : UsableCpus());
   journal.on_change = [&host](std::vector<tree::NodeChange> changes) {
     Post([&host, changes = std::move(changes)] {
       if (host != nullptr) host->OnChanges(changes);
