@@ -64,6 +64,7 @@ second pair, and with no attack at all the pace then fell to 0.21. So these runs
 | after, filling the disk | 0.90, 0.19 | 32, 289 | 9, 2 |
 
 One more run, at a load of 40, gave 0.91, 20 ms and 7 MiB beside the disk fillers, and 0.92 and 15 ms beside guests that only compute.
+On a quiet machine, [three later runs](../bench/results/neighbours-with-accounts.txt) all kept 0.95 or better beside both kinds of filler.
 
 We first took pages from heavy clusters and from resting ones, and spared the rest. Counters in each cluster then showed that no neighbour was ever
 stalled or spilled, yet each waited for 130 to 280 pages in 25 s, against about 20 with no hog. We took those to be inherited pages that they had not

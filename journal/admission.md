@@ -66,7 +66,20 @@ Earliest deadline at 0.9 makes the most good rollouts, by 4%. But one in six of 
 is known, and can wait. We chose the lower ceiling. At that ceiling the other scheduler gained nothing, so we kept the simpler one.
 
 Round 1 kept 60 clusters at 0.95 or better on 16 cores while they used 13.2, which is 0.82. A fixed part would refuse that load. Bursts average out as the square root of the number of clusters, so a host keeps back
-0.8 times the square root of its cores, and at most 28%. That gives 5.8 of 8 and 12.8 of 16. **Only the figure for 8 cores was measured with admission.**
+0.8 times the square root of its cores, and at most 28%. That gives 5.8 of 8 and 12.8 of 16.
+
+## On 16 cores
+
+The light load with groups of 8, and the client unchanged. Each cell is one run.
+
+| good (refused) | offered | `round-1` | a host that took itself to have 32 cores | told that it has 16 |
+|---|---|---|---|---|
+| 2,000 an hour | 136 | 132 | 132 | |
+| 3,000 an hour | 200 | 99 | 94 | 164 (32), and 2 unfinished |
+| … its widest spread | | 0.75 | 0.70 | 0.12 |
+
+The middle column found a bug. Under `taskset` the engine counted the CPUs that it might use, and the daemon all of the machine's, so admission promised twice too much.
+Both now ask the same function. The last column had a less busy neighbour than the others, and its median command was a fifth faster, so it flatters the gain.
 
 ## Why a crash loop costs the daemon a quarter of a core
 

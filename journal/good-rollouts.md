@@ -48,6 +48,6 @@ not run on a host. The benchmark's runs and `coppice.rl` use `idle=60`.
 
 ## What is missing
 
-- Capacity has not been searched for on 16 cores with groups of 8. One trial takes over five minutes, and a comparison needs about 24 for each load.
+- Capacity has not been searched for. On 16 cores with groups of 8, single runs put `round-1` between 2,000 and 3,000 an hour of the light load. One trial takes over five minutes, and a comparison needs about 24 for each load.
 - A stepped run settles after each command (`--settle`), but does not score at the end.
 - With 20 steps in a run, one refused group is 5%. A run that is to tell 94% from 96% needs some hundreds of steps.
