@@ -3,6 +3,7 @@
   live     all at once, for a fixed time: do their clocks keep up with the wall, and at what cost?
   stepped  a group at a time, all of them kept: how soon does each then answer a command?
            Half are asked with the store's files in the kernel's cache, and half without.
+           Whole groups can be forked and pruned meanwhile, to see that making room delays no fork.
 """
 
 import argparse
@@ -20,6 +21,8 @@ from figures import MISS, milliseconds, note, percentile
 from rollout import Command, Operator, SwarmState
 
 import coppice
+
+MEMORY_PARTS = "used", "pool", "compressed"
 
 
 class Commands:
@@ -105,6 +108,27 @@ def forget_cached_files(folder: Path) -> None:
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
+async def time_forks(
+    fleet: coppice.aio.Fleet, base: coppice.aio.Cluster, count: int, seconds: dict[str, list[float]]
+) -> None:
+    """Forks a group twice a second, and sorts the times by what the host was doing."""
+
+    async def made_room() -> list[int]:
+        [host] = await fleet.hosts()
+        return [host.counters.get(name, 0) for name in ("evicted_pages", "compressed_pages")]
+
+    while count:
+        before = await made_room()
+        await asyncio.sleep(0.25)
+        began = time.perf_counter()
+        group = await base.fork(count, clock="stepped")
+        took = time.perf_counter() - began
+        await asyncio.sleep(0.25)
+        evicted, compressed = (now > then for now, then in zip(await made_room(), before))
+        seconds["evicting" if evicted else "compressing" if compressed else "calm"].append(took)
+        await group.prune()
+
+
 async def stepped(options: argparse.Namespace, fleet: coppice.aio.Fleet) -> dict[str, Any]:
     base = await fleet.create(options.environment, progress=note)
     count = options.clusters or 600
@@ -121,30 +145,43 @@ async def stepped(options: argparse.Namespace, fleet: coppice.aio.Fleet) -> dict
                 await rollouts.run(cluster, command)
         kept.append((cluster, operator))
         if len(kept) % 50 == 0:
-            note(f"{len(kept)} rollouts")
+            [host] = await fleet.hosts()
+            used = {name: host.counters.get(f"{name}_bytes", 0) >> 20 for name in MEMORY_PARTS}
+            note(f"{len(kept)} rollouts after {time.perf_counter() - began:.0f} s, in MiB: {used}")
 
+    fork_seconds: dict[str, list[float]] = {"calm": [], "compressing": [], "evicting": []}
+    forking = asyncio.create_task(time_forks(fleet, base, options.timed_fork, fork_seconds))
     began = time.perf_counter()
     await asyncio.gather(*(roll_out(random.Random(random.getrandbits(64))) for _ in range(count)))
     seconds = time.perf_counter() - began
+    forking.cancel()
+    with suppress(asyncio.CancelledError):
+        await forking
 
     # The same kind of command for all, since some of an operator's take over a second anywhere.
-    fetched_mib = []
+    paged_mib: dict[str, list[float]] = {"fetched": [], "decompressed": []}
     for index, (cluster, operator) in enumerate(random.sample(kept, count)):
         [before] = await fleet.hosts()
         if index == count // 2:
             forget_cached_files(Path(before.dir) / "store")
         await (answers if index < count // 2 else from_disk).run(cluster, operator.list_nodes())
         [after] = await fleet.hosts()
-        fetched_mib.append(
-            (after.counters["fetched_pages"] - before.counters["fetched_pages"]) / 256
-        )
+        for name, mib in paged_mib.items():
+            first, last = (host.counters.get(f"{name}_pages", 0) for host in (before, after))
+            mib.append((last - first) / 256)
         if index % 4 == 0:
             await again.run(cluster, operator.list_nodes())
+    ids = {cluster.id for cluster, _ in kept}
+    held_bytes = [
+        each.account.resident_bytes for each in await fleet.activity() if each.cluster in ids
+    ]
     return {
         "wrong_answers": sum(each.wrong_answers for each in (rollouts, answers, from_disk, again)),
         "rollout_seconds": round(seconds),
         "command_ms": milliseconds(rollouts.seconds),
-        "fetched_mib": figures.summary(fetched_mib),
+        **{f"ready_{name}_ms": milliseconds(each) for name, each in fork_seconds.items()},
+        **{f"{name}_mib": figures.summary(each) for name, each in paged_mib.items()},
+        "held_mib_a_cluster": figures.summary([each / 2**20 for each in held_bytes]),
         "again_ms": milliseconds(again.seconds),
         "from_disk_ms": milliseconds(from_disk.seconds),
         "answer_ms": milliseconds(answers.seconds),
@@ -157,11 +194,15 @@ async def measure(options: argparse.Namespace, folder: Path) -> dict[str, Any]:
         scenario = {"live": live, "stepped": stepped}[options.scenario]
         summary = await scenario(options, fleet)
         [host] = await fleet.hosts()
-        names = "checkpoints_taken", "merged_pages", "saved_pages", "evicted_pages", "fetched_pages"
+        moves = "merged", "saved", "evicted", "fetched", "compressed", "decompressed"
+        names = ["checkpoints_taken", *(f"{move}_pages" for move in moves)]
         return {
             "peak_resident_mib": figures.peak_resident_mib([host]),
             "store_mib": host.store_bytes >> 20,
-            "counters": {name: host.counters[name] for name in names},
+            "counters": {name: host.counters.get(name, 0) for name in names},
+            "memory_mib": {
+                name: host.counters.get(f"{name}_bytes", 0) >> 20 for name in MEMORY_PARTS
+            },
             **summary,
         }
 
@@ -175,6 +216,7 @@ def main() -> int:
     parser.add_argument("--think", type=float, default=9, help="live: mean s between commands")
     parser.add_argument("--guest-think", type=float, default=0.2, help="stepped: the same")
     parser.add_argument("--commands", type=int, nargs=2, default=[20, 50], metavar=("MIN", "MAX"))
+    parser.add_argument("--timed-fork", type=int, default=0, metavar="COPIES", help="stepped")
     options = parser.parse_args()
     random.seed(options.seed)
     with figures.fleet_folder(options) as folder:

@@ -51,8 +51,8 @@ Then take the part that you mean to change. Within each, later entries build on 
   [who falls behind](who-falls-behind.md).
 - Load: [counting good rollouts](good-rollouts.md), and [admission by CPU](admission.md).
 - Memory: [keeping to the budget](budget.md), [making room](making-room.md),
-  [a memory account for each cluster](a-memory-account.md), and
-  [six hundred stepped clusters](six-hundred-stepped-clusters.md).
+  [a memory account for each cluster](a-memory-account.md),
+  [six hundred stepped clusters](six-hundred-stepped-clusters.md), and [compressing them in RAM](compressed-ram.md).
 - [The slowest forks](the-slowest-forks.md), read one by one.
 - [Hostile neighbours](hostile-neighbours.md), and [blaming a cluster](blaming-a-cluster.md) whose
   guest crashes the engine again in every replay.

@@ -1,7 +1,9 @@
 """Each way in which a host makes room, and what it does when there is none."""
 
+import itertools
 import os
 import signal
+import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor, wait
 
@@ -74,6 +76,45 @@ def test_a_paused_cluster_gives_up_its_memory_to_one_that_needs_it(fleet, meter)
     assert sleeper.digest() == digest
     sleeper.resume()
     noise.verify(sleeper)
+
+
+def test_a_cluster_that_was_compressed_at_rest_is_like_a_twin_that_never_was(tmp_path):
+    def counter(name: str) -> int:
+        return fleet.hosts()[0].counters[name]
+
+    def held_bytes(cluster: coppice.Cluster) -> int:
+        return cluster.status().activity.account.resident_bytes
+
+    def begin(cluster: coppice.Cluster) -> str:
+        cluster["m0"].exec("seq -f %0120.0f 400000 >/dev/shm/lines", timeout=600).check()
+        return cluster.digest()
+
+    def go_on(cluster: coppice.Cluster) -> tuple[list[str], str]:
+        script = "echo more >>/dev/shm/lines; md5sum /dev/shm/lines; cat /proc/uptime"
+        return probe.run_everywhere(cluster, script), cluster.digest()
+
+    with LocalFleet(memory="1GiB") as local, local.connect() as fleet:
+        twin, sleeper, hog = with_probe(fleet).fork(3)
+        begun, expected = begin(twin), go_on(twin)
+        twin.prune()
+        assert begin(sleeper) == begun
+        whole_bytes = held_bytes(sleeper)
+        time.sleep(11)  # Long enough to count as a rest.
+        assert counter("compressed_pages") == 0, "memory is not short yet"
+
+        for seed in itertools.takewhile(
+            lambda _: held_bytes(sleeper) > whole_bytes / 4, range(128)
+        ):
+            Noise(8, seed).write(hog)
+        hog.prune()
+        assert sleeper.digest() == begun
+        sleeper.export(tmp_path / "export")
+        assert held_bytes(sleeper) < whole_bytes / 4
+        assert fleet.check().problems == []
+
+        [child] = sleeper.fork(1)
+        assert go_on(child) == go_on(sleeper) == expected
+        assert counter("decompressed_pages") * 4096 > 32 * MIB
 
 
 def test_replays_after_a_crash_take_no_room_from_clients():

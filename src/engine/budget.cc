@@ -16,6 +16,8 @@ constexpr int64_t kBufferBytes = 48_MiB;
 constexpr double kReservablePart = 0.7;
 // Buffers and caches come and go, and must not decide whether a modest load is admitted.
 constexpr double kAlwaysReservablePart = 0.5;
+// A resting cluster keeps this part of its reservation, which bounds what waking them all can ask.
+constexpr double kLeastRestingPart = 0.25;
 // However far a cluster is over its share, it need leave no more than this part of the budget free.
 constexpr double kMaxHeadroomPart = 0.25;
 // A burst by unattended clusters takes half of the room at most, and the rest comes to them about
@@ -69,7 +71,7 @@ absl::Status Budget::ReserveToRun(std::span<Reservation* const> reservations, bo
   Lock lock(mutex_);
   uint64_t more_bytes = 0;
   for (const Reservation* each : reservations)
-    more_bytes += each->need_.running_bytes - each->bytes();
+    more_bytes += each->need_.running_bytes - each->entitled_bytes();
   if (!unchecked) RETURN_IF_ERROR(Admit(reservations.size(), more_bytes));
   for (Reservation* each : reservations) Resize(*each, each->need_.running_bytes);
   return absl::OkStatus();
@@ -147,7 +149,7 @@ void Budget::NoteUsage(Usage usage) {
       usable_bytes_ - static_cast<int64_t>(usage.pool_bytes) - charged_other_bytes_;
   room_bytes_.store(room, kRelaxed);
   measure_at_bytes_.store(room - std::min<int64_t>(margin_bytes_ / 8, 16_MiB), kRelaxed);
-  const int64_t for_clusters = std::max(usable_bytes_ - other, usable_bytes_ / 4);
+  const int64_t for_clusters = std::max(usable_bytes_ - other - resting_bytes_, usable_bytes_ / 4);
   const int64_t share = for_clusters / std::max<int64_t>(running_count_, 1);
   // While no room can be made, what a pruned cluster leaves does not go to those that filled it.
   if (stuck_.ok() || share < share_bytes_) share_bytes_.store(share, kRelaxed);
@@ -185,11 +187,14 @@ uint64_t Budget::reservable_bytes() const {
   return Reservable();
 }
 
-void Budget::Resize(Reservation& reservation, int64_t bytes) {
+void Budget::Resize(Reservation& reservation, int64_t bytes, bool resting) {
   const int64_t before = reservation.bytes_.exchange(bytes);
+  const bool was_resting = reservation.resting_.exchange(resting);
   const int64_t paused_bytes = reservation.need_.paused_bytes;
   reserved_bytes_ += bytes - before;
-  running_count_ += int{bytes > paused_bytes} - int{before > paused_bytes};
+  resting_bytes_ += (resting ? bytes : 0) - (was_resting ? before : 0);
+  running_count_ +=
+      int{!resting && bytes > paused_bytes} - int{!was_resting && before > paused_bytes};
   const int64_t promised = std::max<int64_t>(bytes - reservation.allocated_bytes_, 0);
   promised_bytes_ += promised - reservation.promised_bytes_.exchange(promised);
 }
@@ -197,6 +202,13 @@ void Budget::Resize(Reservation& reservation, int64_t bytes) {
 void Budget::Reservation::ShrinkToPaused() {
   Lock lock(budget_.mutex_);
   budget_.Resize(*this, need_.paused_bytes);
+}
+
+void Budget::Reservation::ShrinkWhileResting(uint64_t held_bytes) {
+  Lock lock(budget_.mutex_);
+  if (entitled_bytes() != need_.running_bytes) return;
+  const uint64_t least_bytes = need_.running_bytes * kLeastRestingPart;
+  budget_.Resize(*this, std::clamp(held_bytes, least_bytes, need_.running_bytes), true);
 }
 
 void Budget::Reservation::Release() {
@@ -213,13 +225,17 @@ uint64_t Budget::Reservation::Allowance(Errand errand, const MemoryUse& use) con
     floor = std::max(floor, budget_.held_back_bytes_.load(kRelaxed));
   }
   if (budget_.unpromised_bytes() > floor) return kAllowancePages;
-  const uint64_t entitled = errand == Errand::kReplay ? need_.running_bytes : bytes();
+  const uint64_t entitled = errand == Errand::kReplay ? need_.running_bytes : entitled_bytes();
   const bool within = errand == Errand::kRequest || use.private_bytes() < entitled;
   return within && budget_.room_bytes_.load(kRelaxed) > 0 ? kAllowancePages : 0;
 }
 
 void Budget::Reservation::Spend(uint64_t pages) {
   if (pages == 0) return;
+  if (resting_.load(kRelaxed)) {
+    Lock lock(budget_.mutex_);
+    if (resting_) budget_.Resize(*this, need_.running_bytes);
+  }
   const int64_t bytes = pages * kPageBytes;
   allocated_bytes_.fetch_add(bytes, kRelaxed);
 
@@ -239,14 +255,15 @@ void Budget::Reservation::Spend(uint64_t pages) {
 
 bool Budget::Reservation::IsLivingOnCrumbs(const MemoryUse& use) const {
   Lock lock(budget_.mutex_);
-  return !budget_.stuck_.ok() && use.private_bytes() >= bytes();
+  return !budget_.stuck_.ok() && use.private_bytes() >= entitled_bytes();
 }
 
 std::string Budget::Reservation::WhyStalled(const MemoryUse& use) const {
   std::string cause = "nothing is left";
-  if (use.private_bytes() >= bytes()) {
-    cause = fmt::format("it holds {} in RAM and {} on disk, over its reservation of {}",
-                        InMiB(use.private_bytes()), InMiB(use.spilled_bytes), InMiB(bytes_));
+  if (use.private_bytes() >= entitled_bytes()) {
+    cause =
+        fmt::format("it holds {} in RAM and {} on disk, over its reservation of {}",
+                    InMiB(use.private_bytes()), InMiB(use.spilled_bytes), InMiB(entitled_bytes()));
     if (budget_.IsHeavy(use)) cause += " and its share of " + InMiB(budget_.share_bytes_);
   }
   Lock lock(budget_.mutex_);

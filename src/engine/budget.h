@@ -86,7 +86,8 @@ class Budget {
 
  private:
   absl::Status Admit(size_t count, uint64_t bytes) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void Resize(Reservation& reservation, int64_t bytes) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void Resize(Reservation& reservation, int64_t bytes, bool resting = false)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   int64_t ReservableBySpilling() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   uint64_t Reservable() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   int64_t unpromised_bytes() const;
@@ -106,6 +107,7 @@ class Budget {
   absl::Status stuck_ ABSL_GUARDED_BY(mutex_);
   int64_t reserved_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
   int64_t running_count_ ABSL_GUARDED_BY(mutex_) = 0;  // Reservations with room to run.
+  int64_t resting_bytes_ ABSL_GUARDED_BY(mutex_) = 0;  // Those that have shrunk for a rest.
   std::atomic<int64_t> share_bytes_;
   std::atomic<int64_t> largest_bytes_ = 0;
 
@@ -124,6 +126,9 @@ class Budget::Reservation {
   ~Reservation() { Release(); }
 
   void ShrinkToPaused();
+  // For a running cluster that rests, and now holds only this much. It gets the rest back,
+  // unchecked, when it next allocates, and is entitled to that meanwhile.
+  void ShrinkWhileResting(uint64_t held_bytes);
   void Release();
 
   // How many pages a member may allocate before it must ask again. Zero stalls it.
@@ -139,8 +144,11 @@ class Budget::Reservation {
  private:
   friend class Budget;
 
+  uint64_t entitled_bytes() const { return resting_ ? need_.running_bytes : bytes(); }
+
   Budget& budget_;
   const Need need_;
+  std::atomic<bool> resting_ = false;  // Changed only under the budget's lock.
   std::atomic<int64_t> bytes_ = 0;
   std::atomic<int64_t> promised_bytes_ = 0;
   std::atomic<int64_t> allocated_bytes_ = 0;

@@ -97,6 +97,23 @@ TEST(BudgetAccountsTest, HalfCanBeReservedHoweverMuchIsInBuffers) {
   EXPECT_EQ(budget.reservable_bytes(), 512_MiB);
 }
 
+TEST(BudgetAccountsTest, ARestingClusterReservesWhatItHoldsUntilItAllocatesAgain) {
+  Budget budget(1_GiB);
+  const Budget::Reservations two = OrDie(budget.Reserve(2, Budget::Need::Of(5, 20_GiB), true));
+  two[0]->ShrinkWhileResting(16_MiB);
+  two[1]->ShrinkToPaused();
+  two[1]->ShrinkWhileResting(16_MiB);
+  EXPECT_EQ(budget.reserved_bytes(), 16_MiB + 5 * 64_KiB);
+
+  budget.NoteUsage({.pool_bytes = 900_MiB});
+  EXPECT_GT(two[0]->Allowance(Budget::Errand::kCommand, {.private_page_bytes = 39_MiB}), 0);
+  EXPECT_EQ(two[0]->Allowance(Budget::Errand::kCommand, {.private_page_bytes = 40_MiB}), 0);
+  two[0]->Spend(1);
+  EXPECT_EQ(two[0]->bytes(), 40_MiB);
+  two[0]->ShrinkWhileResting(0);
+  EXPECT_EQ(two[0]->bytes(), 10_MiB);
+}
+
 TEST_F(BudgetTest, AForkThatDoesNotFitIsRefusedWhole) {
   const uint64_t parent = StartErrands(1)[0];
   const engine::Status before = engine_.status();

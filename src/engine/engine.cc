@@ -169,6 +169,9 @@ Engine::Reply Engine::ReadStatus(const engine::ReadStatus& request) {
   status.set_saved_pages(pager_.counts().saved_pages);
   status.set_evicted_pages(pager_.counts().evicted_pages);
   status.set_fetched_pages(pager_.counts().fetched_pages);
+  status.set_compressed_pages(pager_.counts().compressed_pages);
+  status.set_decompressed_pages(pager_.counts().decompressed_pages);
+  status.set_compressed_bytes(pool_.compressed_pages().bytes());
   if (code_cache_ != nullptr) status.set_code_cache_flushes(code_cache_->flush_count());
 
   if (request.all_clusters()) {

@@ -16,6 +16,7 @@ struct MemoryUse {
   uint64_t spilled_bytes = 0;
   uint64_t queue_bytes = 0;
   uint64_t daemon_bytes = 0;
+  uint64_t compressed_bytes = 0;  // A part of the private and shared pages' bytes.
 
   // The RAM that serves this cluster alone. Stalling and eviction go by this and by the footprint.
   uint64_t private_bytes() const { return private_page_bytes + queue_bytes + daemon_bytes; }
@@ -41,9 +42,12 @@ class MemoryAccount {
   MemoryUse use() const {
     const Ledger::Account::Balance pages = pages_.balance();
     const uint64_t catalog_bytes = pages.spilled_bytes / kPageBytes * kCatalogBytesPerPage;
-    return {pages.private_bytes, pages.shared_bytes, pages.spilled_bytes,
+    return {pages.private_bytes,
+            pages.shared_bytes,
+            pages.spilled_bytes,
             queue_bytes_.load(std::memory_order_relaxed),
-            daemon_bytes_.load(std::memory_order_relaxed) + catalog_bytes};
+            daemon_bytes_.load(std::memory_order_relaxed) + catalog_bytes,
+            pages.compressed_bytes};
   }
 
  private:

@@ -37,6 +37,7 @@ Reclaimer::Reclaimer(Pager& pager, Budget& budget, Meter& meter, Roster<Tenant>&
       // Each has some 20 MiB of buffers, in the two processes.
       max_spills_(std::clamp<uint64_t>(budget.limit_bytes() / 512_MiB, 1, 4)),
       spills_(max_spills_, ThreadRole::kBackground),
+      compressor_(pager, budget, tenants, {kInUse, kInUse / kTick / 2}, max_spills_),
       thread_([this](const std::stop_token& stop) { Watch(stop); }) {}
 
 void Reclaimer::Watch(const std::stop_token& stop) {
@@ -49,6 +50,7 @@ void Reclaimer::Watch(const std::stop_token& stop) {
     const WallTime began = WallClock::now();
     if (ticked + kTick <= began || budget_.excess_bytes() > 0) ReadAccounts();
     for (; ticked + kTick <= began; ticked += kTick) pager_.Tick();
+    CompressIfShort();
 
     const int64_t excess = budget_.excess_bytes();
     if (excess <= 0) {
@@ -87,6 +89,11 @@ void Reclaimer::ReadAccounts() {
   }
   for (const AccountId id : heavy) spared_.erase(id);
   any_heavy_ = !heavy.empty();
+}
+
+void Reclaimer::CompressIfShort() {
+  const Lock lock(working_);
+  compressor_.StartIfShort();
 }
 
 bool Reclaimer::MakeRoom(uint64_t bytes) {

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "engine/budget.h"
+#include "engine/compressor.h"
 #include "engine/meter.h"
 #include "engine/roster.h"
 #include "engine/tenant.h"
@@ -14,8 +15,9 @@
 
 namespace coppice {
 
-// Makes room when the budget runs short. It takes first from the clusters that are heavy or at
-// rest, and from the others, and the pages that clusters share, only if they would otherwise stall.
+// Makes room when the budget runs short. Before that, it has the Compressor shrink the clusters
+// that rest. If that is not enough, it takes first from the clusters that are heavy or at rest, and
+// from the others, and the pages that clusters share, only if they would otherwise stall.
 //
 // From each of the two it takes by the cheapest means that is left: it drops cold pages that the
 // store has; then it merges and spills the clusters with most that is new, so that their pages can
@@ -29,7 +31,10 @@ class Reclaimer {
   // The reclaimer does not touch the pool while one of these exists.
   class Halt {
    public:
-    explicit Halt(Reclaimer& reclaimer) : lock_(reclaimer.working_) { reclaimer.spills_.Drain(); }
+    explicit Halt(Reclaimer& reclaimer) : lock_(reclaimer.working_) {
+      reclaimer.compressor_.Drain();
+      reclaimer.spills_.Drain();
+    }
 
    private:
     const std::lock_guard<Mutex> lock_;
@@ -46,6 +51,7 @@ class Reclaimer {
 
   void Watch(const std::stop_token& stop);
   void ReadAccounts();
+  void CompressIfShort();
   bool MakeRoom(uint64_t bytes);
   uint64_t Take(uint64_t bytes, From from);
   void DropIdleCaches();
@@ -86,6 +92,7 @@ class Reclaimer {
   std::atomic<int> open_spills_ = 0;
   std::atomic<int> open_first_spills_ = 0;  // Of those, the ones From::kHeavyOrResting.
   WorkQueue spills_;
+  Compressor compressor_;
   std::jthread thread_;
 };
 

@@ -73,6 +73,11 @@ bool Tenant::IsActive(WallDuration idle) const {
   return stalled_since_ || WallClock::now() - last_run_ < idle;
 }
 
+WallTime Tenant::resting_since() const {
+  Lock lock(mutex_);
+  return std::max(started_, last_run_);
+}
+
 void Tenant::HibernateIfIdle(WallDuration idle) {
   {
     Lock lock(mutex_);
@@ -353,6 +358,7 @@ engine::ClusterStatus Tenant::status() const {
   engine::MemoryUse& memory = *status.mutable_memory();
   memory.set_resident_bytes(use.resident_bytes());
   memory.set_spilled_bytes(use.spilled_bytes);
+  memory.set_compressed_bytes(use.compressed_bytes);
   memory.set_shared_bytes(use.shared_page_bytes);
   memory.set_queue_bytes(use.queue_bytes);
   memory.set_daemon_bytes(use.daemon_bytes);

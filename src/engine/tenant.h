@@ -54,6 +54,8 @@ class Tenant : public Scheduler::Task, public std::enable_shared_from_this<Tenan
   bool IsAtRest(WallDuration idle) const;
   // Whether it is stalled, or has run within this long, as even a paused one does in a replay.
   bool IsActive(WallDuration idle) const;
+  // When a member last ran, or else when the cluster was started.
+  WallTime resting_since() const;
   // Gives up its caches, if it has not run for this long.
   void HibernateIfIdle(WallDuration idle);
   // It stops for good, and the visits that wait are destroyed without being called.
@@ -96,6 +98,7 @@ class Tenant : public Scheduler::Task, public std::enable_shared_from_this<Tenan
 
   const uint64_t id_;
   const int size_;
+  const WallTime started_ = WallClock::now();
   const Budget::Need need_;
   const Surroundings surroundings_;
   const std::unique_ptr<Budget::Reservation> reservation_;

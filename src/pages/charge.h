@@ -9,7 +9,7 @@ inline constexpr AccountId kNoAccount = 0;
 
 // Which account pays for one node of a tree, and for what. It is changed as a whole, atomically.
 struct Charge {
-  enum Kind : uint32_t {
+  enum Kind : uint64_t {
     kNone = 0,
     kWritten = 1,  // In RAM, with bytes that the account's cluster wrote.
     kFetched = 2,  // In RAM, as a copy of something that was in the store already.
@@ -18,11 +18,16 @@ struct Charge {
 
   bool is_resident() const { return kind == kWritten || kind == kFetched; }
 
-  AccountId account : 29 = kNoAccount;
+  static constexpr int kAccountBits = 22;
+
+  uint64_t account : kAccountBits = kNoAccount;
   Kind kind : 2 = kNone;
-  uint32_t shared : 1 = 0;  // Another account's cluster has used it too.
+  uint64_t shared : 1 = 0;  // Another account's cluster has used it too.
+  // Of a page in RAM: the size of its compressed copy, and whether that copy is all that is there.
+  uint64_t compressed_units : 7 = 0;
+  uint64_t frame_dropped : 1 = 0;
   // One for a page. An evicted branch has no nodes below it, so it carries their count.
-  uint32_t spilled_pages = 0;
+  uint64_t spilled_pages : 31 = 0;
 };
 
 }  // namespace coppice

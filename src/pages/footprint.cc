@@ -28,8 +28,11 @@ class Tally {
       return 0;
     }
     const void* body = node->body.load(std::memory_order_acquire);
+    if (node->level == 0) {
+      const CompressedPage* copy = node->compressed.load();
+      return sizeof(Node) + (body ? kPageBytes : 0) + (copy ? copy->footprint_bytes() : 0);
+    }
     if (body == nullptr) return sizeof(Node);
-    if (node->level == 0) return sizeof(Node) + kPageBytes;
     uint64_t bytes = sizeof(Node) + sizeof(Children);
     for (const auto& child : *static_cast<const Children*>(body)) bytes += BytesUnder(child);
     return bytes;

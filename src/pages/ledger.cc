@@ -12,6 +12,7 @@ constexpr auto kRelaxed = std::memory_order_relaxed;
 constexpr int kReuseAttempts = 4;
 
 static_assert(sizeof(Charge) == 8 && std::atomic<Charge>::is_always_lock_free);
+static_assert(CompressedPage::kMaxBytes / CompressedPage::kUnitBytes < 128);
 
 }  // namespace
 
@@ -30,14 +31,16 @@ void Ledger::ShareOrAdopt(Node& node) {
     if (from.shared) return;
     to.shared = true;
   } else {
-    to = {.account = current_, .kind = from.is_resident() ? from.kind : Charge::kFetched};
+    to.account = current_;
+    to.shared = false;
+    if (!from.is_resident()) to.kind = Charge::kFetched;
   }
   Change(node, from, to);
 }
 
 void Ledger::NoteFetched(Node& node, const void* body) {
   const Charge from = node.charge.load(kRelaxed);
-  if (from.is_resident()) return;
+  if (from.is_resident()) return EditResident(node, [](Charge& to) { to.frame_dropped = false; });
   if (from.kind == Charge::kNone) {
     if (current_ != kNoAccount) Change(node, from, {.account = current_, .kind = Charge::kFetched});
     return;
@@ -50,12 +53,13 @@ void Ledger::NoteFetched(Node& node, const void* body) {
 void Ledger::Distribute(Charge spilled, const Children& children) {
   absl::InlinedVector<Node*, kFanout> heirs;
   for (Node* child : children) {
-    if (child == nullptr || child->IsResident()) continue;
+    if (child == nullptr || child->IsInRam()) continue;
     if (child->charge.load(kRelaxed).kind == Charge::kNone) heirs.push_back(child);
   }
   for (uint64_t left = spilled.spilled_pages; left > 0 && !heirs.empty(); heirs.pop_back()) {
     Node& heir = *heirs.back();
-    spilled.spilled_pages = std::min((left - 1) / heirs.size() + 1, PagesUnder(heir.level));
+    spilled.spilled_pages =
+        std::min<uint64_t>((left - 1) / heirs.size() + 1, PagesUnder(heir.level));
     if (Change(heir, {}, spilled)) left -= spilled.spilled_pages;
   }
 }
@@ -78,10 +82,30 @@ void Ledger::NoteEvicted(Node& node, const void* body) {
   Post(node, node.charge.exchange(to, kRelaxed), -1);
 }
 
+void Ledger::NoteCompressed(Node& page, uint32_t footprint_bytes) {
+  EditResident(page, [&](Charge& to) {
+    to.compressed_units = footprint_bytes / CompressedPage::kUnitBytes;
+  });
+}
+
+void Ledger::NoteFrameDropped(Node& page) {
+  EditResident(page, [](Charge& to) { to.frame_dropped = true; });
+}
+
+void Ledger::EditResident(Node& node, absl::FunctionRef<void(Charge&)> edit) {
+  while (true) {
+    const Charge from = node.charge.load(kRelaxed);
+    if (!from.is_resident()) return;
+    Charge to = from;
+    edit(to);
+    if (Change(node, from, to)) return;
+  }
+}
+
 AccountId Ledger::SoleUserOf(const Node& node) const {
   const Charge charge = node.charge.load(kRelaxed);
   const bool left_behind = charge.kind == Charge::kFetched && !IsOpen(charge.account);
-  return charge.shared || left_behind ? kNoAccount : AccountId{charge.account};
+  return charge.shared || left_behind ? kNoAccount : static_cast<AccountId>(charge.account);
 }
 
 bool Ledger::Change(Node& node, Charge from, Charge to) {
@@ -95,10 +119,13 @@ void Ledger::Post(const Node& node, Charge charge, int sign) {
   if (charge.kind == Charge::kNone) return;
   Totals& totals = TotalsOf(charge.account);
   if (charge.kind == Charge::kSpilled) {
-    totals.spilled_bytes.fetch_add(sign * int64_t{charge.spilled_pages} * int64_t{kPageBytes},
+    totals.spilled_bytes.fetch_add(sign * static_cast<int64_t>(charge.spilled_pages * kPageBytes),
                                    kRelaxed);
   } else {
-    const int64_t bytes = sizeof(Node) + node.body_bytes();
+    const int64_t compressed = int64_t{CompressedPage::kUnitBytes} * charge.compressed_units;
+    if (compressed != 0) totals.compressed_bytes.fetch_add(sign * compressed, kRelaxed);
+    const int64_t bytes =
+        sizeof(Node) + compressed + (charge.frame_dropped ? 0 : node.body_bytes());
     (charge.shared ? totals.shared_bytes : totals.private_bytes).fetch_add(sign * bytes, kRelaxed);
   }
 }
@@ -149,7 +176,8 @@ Ledger::Account::Balance Ledger::Account::balance() const {
     return static_cast<uint64_t>(std::max<int64_t>(bytes.load(kRelaxed), 0));
   };
   const Totals& totals = ledger_.TotalsOf(id_);
-  return {read(totals.private_bytes), read(totals.shared_bytes), read(totals.spilled_bytes)};
+  return {read(totals.private_bytes), read(totals.shared_bytes), read(totals.spilled_bytes),
+          read(totals.compressed_bytes)};
 }
 
 }  // namespace coppice

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <array>
 #include <atomic>
 #include <deque>
@@ -32,6 +34,9 @@ class Ledger {
   // `body` is about to be installed, or has just been taken out and is not yet freed.
   void NoteFetched(Node& node, const void* body);
   void NoteEvicted(Node& node, const void* body);
+  // A page has gained a compressed copy, or has lost its frame and is left with that copy.
+  void NoteCompressed(Node& page, uint32_t footprint_bytes);
+  void NoteFrameDropped(Node& page);
   void NoteFreed(Node& node) { Post(node, node.charge.load(std::memory_order_relaxed), -1); }
 
   // The one account whose cluster has used the node, or kNoAccount. So is a page that a pruned
@@ -43,6 +48,7 @@ class Ledger {
     std::atomic<int64_t> private_bytes = 0;
     std::atomic<int64_t> shared_bytes = 0;
     std::atomic<int64_t> spilled_bytes = 0;
+    std::atomic<int64_t> compressed_bytes = 0;
   };
   static constexpr size_t kAccountsPerBlock = 1024;
   struct Block {
@@ -59,6 +65,8 @@ class Ledger {
   void Distribute(Charge spilled, const Children& children);
   // False if the node's charge was no longer `from`. The other thread's change then stands.
   bool Change(Node& node, Charge from, Charge to);
+  // Applies `edit` to the charge of a node, if that is charged as being in RAM.
+  void EditResident(Node& node, absl::FunctionRef<void(Charge&)> edit);
   void Post(const Node& node, Charge charge, int sign);
 
   AccountId Open();
@@ -68,7 +76,8 @@ class Ledger {
 
   static inline constinit thread_local AccountId current_ = kNoAccount;
 
-  std::array<std::atomic<Block*>, 4096> blocks_ = {};  // For reading without the lock.
+  // For reading without the lock.
+  std::array<std::atomic<Block*>, (1 << Charge::kAccountBits) / kAccountsPerBlock> blocks_ = {};
   Mutex mutex_;
   std::deque<Block> owned_blocks_ ABSL_GUARDED_BY(mutex_);
   AccountId last_id_ ABSL_GUARDED_BY(mutex_) = kNoAccount;
@@ -82,6 +91,7 @@ class Ledger::Account {
     uint64_t private_bytes = 0;  // In RAM, and used by no other cluster.
     uint64_t shared_bytes = 0;   // In RAM.
     uint64_t spilled_bytes = 0;
+    uint64_t compressed_bytes = 0;  // The part of those in RAM that compressed copies take.
   };
 
   // While one exists, the account is current on the calling thread.

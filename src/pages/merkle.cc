@@ -15,9 +15,10 @@ bool IsHashed(const Node* node) { return node == nullptr || node->Is(Node::kHash
 bool PagesDiffer(Pool& pool, Node* left, Node* right) {
   const Pool::Access access(pool);
   if (left == nullptr) std::swap(left, right);
-  const std::span bytes(pool.FrameOf(*left), kPageBytes);
+  std::array<std::byte, kPageBytes> left_scratch, right_scratch;
+  const PageBytes bytes = pool.BytesOf(*left, left_scratch);
   if (right == nullptr) return !IsAllZero(bytes);
-  return std::memcmp(bytes.data(), pool.FrameOf(*right), kPageBytes) != 0;
+  return std::memcmp(bytes.data(), pool.BytesOf(*right, right_scratch).data(), kPageBytes) != 0;
 }
 
 }  // namespace
@@ -39,7 +40,8 @@ const Hash& HashOf(Pool& pool, Node* node) {
 std::string BlobOf(Pool& pool, Node& node) {
   if (node.level == 0) {
     const Pool::Access access(pool);
-    return NodeBlob(0, {pool.FrameOf(node), kPageBytes});
+    std::array<std::byte, kPageBytes> scratch;
+    return NodeBlob(0, pool.BytesOf(node, scratch));
   }
   const HeldChildren children(pool, &node);
   std::array<Hash, kFanout> hashes;

@@ -5,6 +5,7 @@
 #include <cstdint>
 
 #include "pages/charge.h"
+#include "pages/compressed_pages.h"
 #include "pages/page.h"
 
 namespace coppice {
@@ -23,14 +24,16 @@ constexpr uint64_t SlotOf(PageIndex index, int level) {
 // A page (level 0) or a branch of a tree. It is apart from its body, which is a frame or Children,
 // so that the body can leave RAM and come back without any tree being told. Null is a hole.
 //
-// Only a node's sole owner may change its bytes, and nobody may once it is indexed.
+// Only a node's sole owner may change its bytes, and nobody may once it is indexed. An indexed page
+// may also have a compressed copy, from which its body can be made again.
 struct Node {
   enum Flag : uint8_t {
-    kHashing = 1,  // Some thread has claimed the right to set `hash`.
-    kHashed = 2,   // `hash` is set, here and in all nodes below.
-    kIndexed = 4,  // It is the pool's one node with this hash, and so are all nodes below.
-    kStored = 8,   // The blob store can get it, so its body may be dropped.
-    kMarked = 16,  // All that was in RAM below it has been given kStored too.
+    kHashing = 1,          // Some thread has claimed the right to set `hash`.
+    kHashed = 2,           // `hash` is set, here and in all nodes below.
+    kIndexed = 4,          // It is the pool's one node with this hash, and so are all nodes below.
+    kStored = 8,           // The blob store can get it, so its body may be dropped.
+    kMarked = 16,          // All that was in RAM below it has been given kStored too.
+    kIncompressible = 32,  // It is an indexed page, and compressing it has been tried in vain.
   };
 
   // A guest can fill its disks with one page, so a count can reach any size. One that reaches
@@ -49,6 +52,9 @@ struct Node {
 
   bool Is(Flag flag) const { return (flags.load(std::memory_order_acquire) & flag) != 0; }
   bool IsResident() const { return body.load(std::memory_order_relaxed) != nullptr; }
+  // Whether its bytes can be had without the store. A copy is made before the body goes, so the two
+  // are read in the other order.
+  bool IsInRam() const { return body.load() != nullptr || compressed.load() != nullptr; }
   uint64_t body_bytes() const { return level == 0 ? kPageBytes : kFanout * sizeof(Node*); }
 
   std::atomic<uint32_t> references{1};
@@ -56,6 +62,7 @@ struct Node {
   uint8_t level = 0;
   std::atomic<uint16_t> used_at{0};  // The pool's tick when a tree last read or wrote through it.
   std::atomic<void*> body{nullptr};
+  std::atomic<const CompressedPage*> compressed{nullptr};  // It is freed as a body is.
   std::atomic<Charge> charge{};
   Hash hash;
 };

@@ -57,15 +57,19 @@ Node* Pager::StoredNode(const Hash& hash, int level) {
                                });
   Node* node = pool_.index_.FindOrInsert(*absent.get());
   // One that is in RAM may be the only copy, which the host that named it has yet to fetch from us.
-  if (!node->IsResident() || BugPlanted("pages.drop_lent_page")) node->flags |= Node::kStored;
+  if (!node->IsInRam() || BugPlanted("pages.drop_lent_page")) node->flags |= Node::kStored;
   return node;
 }
 
-void* Pager::Fetch(Node& node) { return FetchAll(std::array{&node}); }
+void* Pager::Fetch(Node& node) {
+  void* frame = Decompress(node);
+  return frame != nullptr ? frame : FetchAll(std::array{&node});
+}
 
 // Most faults are scattered, and a page costs about as much to fetch as the round trip does. So it
 // reads ahead only of a scan, up or down, by as many pages as the scan has just used.
 uint64_t Pager::FetchAround(Node& page, const Children& siblings) {
+  if (Decompress(page) != nullptr) return 1;
   const uint64_t slot = std::find(siblings.begin(), siblings.end(), &page) - siblings.begin();
   const auto sibling = [&](int64_t distance) {
     return slot + distance < kFanout ? siblings[slot + distance].load() : nullptr;
@@ -76,13 +80,13 @@ uint64_t Pager::FetchAround(Node& page, const Children& siblings) {
       const Node* behind = sibling(-step);
       if (behind == nullptr || !behind->IsResident() || AgeOf(*behind) > 1) break;
       Node* ahead = sibling(step);
-      if (ahead != nullptr && !ahead->IsResident()) wanted.push_back(ahead);
+      if (ahead != nullptr && !ahead->IsInRam()) wanted.push_back(ahead);
     }
   }
   absl::InlinedVector<Hash, kFanout> neighbours;
   for (int64_t distance = 1; distance < int64_t{kFanout}; ++distance) {
     for (const Node* near : {sibling(distance), sibling(-distance)}) {
-      if (near != nullptr && !near->IsResident()) neighbours.push_back(near->hash);
+      if (near != nullptr && !near->IsInRam()) neighbours.push_back(near->hash);
     }
   }
   FetchAll(wanted, neighbours);
@@ -140,7 +144,7 @@ absl::Status Pager::KeepStored() {
   std::vector<Hash> hashes;
   for (size_t shard = 0; shard < NodeIndex::kShards; ++shard) {
     pool_.index_.VisitShard(shard, [&](Node& node) {
-      if (!node.IsResident() || node.Is(Node::kStored)) hashes.push_back(node.hash);
+      if (!node.IsInRam() || node.Is(Node::kStored)) hashes.push_back(node.hash);
     });
     const bool last = shard + 1 == NodeIndex::kShards;
     while (hashes.size() > (last ? 0 : BlobStore::kMaxHashesPerCall)) {

@@ -29,6 +29,7 @@ class PageUnavailable : public std::runtime_error {
 
 // Makes a pool a cache of a blob store. Checkpoints, spilling and remote pages are all this one
 // mechanism: Save gives pages a copy, Evict drops those that have one, and use brings them back.
+// Compress does the same with a copy that stays in RAM.
 //
 // Thread-safe. A pool has at most one, which outlives all use of its trees. Calls block, and the
 // caller must hold no Pool::Access. Nobody may be writing a tree that is passed in: pass a copy.
@@ -39,6 +40,8 @@ class Pager {
     std::atomic<uint64_t> saved_pages{0};
     std::atomic<uint64_t> evicted_pages{0};
     std::atomic<uint64_t> fetched_pages{0};
+    std::atomic<uint64_t> compressed_pages{0};
+    std::atomic<uint64_t> decompressed_pages{0};
   };
 
   Pager(Pool& pool, BlobStore& store);
@@ -47,6 +50,18 @@ class Pager {
   // Frees the pages that are zero, or equal to one that was merged before, also for the trees that
   // share them. It costs what changed since the last merge, and needs no disk.
   absl::Status Merge(const StateFiles& files, int threads = 1);
+
+  // Merges, and leaves the cold pages only as compressed copies, also for the trees that share
+  // them. A page that is used gets its frame back and keeps its copy. Saving, hashing, comparing
+  // and peeking do not count as use. It needs no disk, and gives up with CANCELLED.
+  struct Compression {
+    // Each page is compressed against the one at the same index here. The result does not depend on
+    // this tree's staying alive or in RAM.
+    const PageTree* similar = nullptr;
+    uint16_t spared_ticks = 0;  // A page that was used in these is not cold.
+    std::function<bool()> wanted;
+  };
+  absl::Status Compress(const PageTree& tree, const Compression& how);
 
   // Merges, and sends the store what it lacks. Returns the checkpoint's name, which is the Digest.
   // Even if it fails, the pages that were sent can be evicted.
@@ -87,7 +102,8 @@ class Pager {
 
   // Frees about `bytes` of saved pages and branches, those unused for longest, and none that was
   // used in the last `spared_ticks`. Returns how much. A branch goes in a later call than what is
-  // under it. Each call that frees anything empties every TLB, so ask for megabytes at a time.
+  // under it, and a compressed copy in a later call than its page's frame, which need not be saved.
+  // Each call that frees anything empties every TLB, so ask for megabytes at a time.
   //
   // With `may_take`, it frees only what that allows. `user` is as in Ledger::SoleUserOf.
   using MayTake = std::function<bool(AccountId user, uint16_t age_ticks)>;
@@ -102,13 +118,17 @@ class Pager {
 
  private:
   friend class Pool;
+  class Compressor;
   class Merger;
   class Saver;
 
+  void MergeUnder(Node* root, const std::function<bool()>& wanted);
   // Merges the files, has `saver` queue them, and returns their manifest.
   absl::StatusOr<std::string> Prepare(const StateFiles& files, Saver& saver);
 
   void* Fetch(Node& node);
+  // Gives a page its frame back, or returns null if it has no compressed copy.
+  void* Decompress(Node& page);
   uint64_t FetchAround(Node& page, const Children& siblings);
   // Returns the first node's body. The others are only wanted if they come easily.
   void* FetchAll(std::span<Node* const> nodes, std::span<const Hash> neighbours = {});

@@ -14,12 +14,21 @@ constexpr uint16_t kNothingToEvict = UINT16_MAX;
 
 bool IsEvictable(const Node& node) {
   const void* body = node.body.load();
+  // A copy that is the base of others would stay in RAM anyway.
+  if (const CompressedPage* copy = node.compressed.load()) {
+    return body != nullptr || (node.Is(Node::kStored) && copy->references() == 1);
+  }
   if (body == nullptr || !node.Is(Node::kStored)) return false;
   // A branch must not take with it more than was asked for.
   return node.level == 0 ||
          std::ranges::none_of(*static_cast<const Children*>(body), [](const Node* child) {
-           return child != nullptr && child->IsResident() && child->references == 1;
+           return child != nullptr && child->IsInRam() && child->references == 1;
          });
+}
+
+uint64_t EvictableBytes(const Node& node) {
+  const CompressedPage* copy = node.compressed.load();
+  return copy != nullptr && !node.IsResident() ? copy->footprint_bytes() : node.body_bytes();
 }
 
 }  // namespace
@@ -41,9 +50,10 @@ uint16_t Pager::EstimateCutoffAge(uint64_t bytes, uint16_t spared_ticks, const M
   std::vector<std::pair<uint16_t, uint64_t>> sample;
   size_t shards = 0;
   for (; shards < NodeIndex::kShards && sample.size() < kSampleSize; ++shards) {
+    const Pool::Access access(pool_);
     pool_.index_.VisitShard((next_shard_ + shards) % NodeIndex::kShards, [&](Node& node) {
       if (!MayEvict(node, spared_ticks, may_take)) return;
-      sample.emplace_back(AgeOf(node), node.body_bytes());
+      sample.emplace_back(AgeOf(node), EvictableBytes(node));
     });
   }
   if (sample.empty()) return kNothingToEvict;
@@ -63,13 +73,26 @@ uint64_t Pager::Evict(uint64_t bytes, uint16_t spared_ticks, const MayTake& may_
   if (cutoff_age == kNothingToEvict) return 0;
 
   std::vector<std::pair<int, void*>> evicted;
+  std::vector<const CompressedPage*> evicted_copies;
   uint64_t freed_bytes = 0;
   for (size_t step = 0; step < NodeIndex::kShards && freed_bytes < bytes; ++step) {
+    const Pool::Access access(pool_);
     pool_.index_.VisitShard(next_shard_++ % NodeIndex::kShards, [&](Node& node) {
       if (!MayEvict(node, cutoff_age, may_take)) return;
-      evicted.emplace_back(node.level, node.body.exchange(nullptr));
-      pool_.ledger().NoteEvicted(node, evicted.back().second);
-      freed_bytes += node.body_bytes();
+      void* body = node.body.exchange(nullptr);
+      if (body != nullptr) {
+        evicted.emplace_back(node.level, body);
+        freed_bytes += node.body_bytes();
+        if (node.compressed.load() != nullptr) return pool_.ledger().NoteFrameDropped(node);
+      } else {
+        // It may have been chosen for its frame, which a compression has taken since.
+        if (!node.Is(Node::kStored)) return;
+        const CompressedPage* copy = node.compressed.exchange(nullptr);
+        if (copy == nullptr) return;
+        evicted_copies.push_back(copy);
+        freed_bytes += copy->footprint_bytes();
+      }
+      pool_.ledger().NoteEvicted(node, body);
       if (node.level == 0) ++counts_.evicted_pages;
     });
   }
@@ -83,6 +106,7 @@ uint64_t Pager::Evict(uint64_t bytes, uint16_t spared_ticks, const MayTake& may_
   // Once a branch is out, any page under it may be freed without notice.
   pool_.epochs_.Advance([&](uint64_t epoch) { pool_.retired_frames_->NoteAll(epoch); });
   for (const auto& [level, body] : evicted) pool_.FreeBody(level, body);
+  for (const CompressedPage* copy : evicted_copies) pool_.compressed_.Release(copy);
   return freed_bytes;
 }
 

@@ -68,8 +68,9 @@ class Pager::Merger {
   void Reconcile(Node& indexed, Node& twin) {
     const Pool::Access access(pool_);
     const void* body = indexed.body.load();
-    if (body == nullptr) body = pager_.Install(indexed, CopyOfBody(twin));
     if (pager_.AgeOf(twin) < pager_.AgeOf(indexed)) indexed.used_at = twin.used_at.load();
+    if (body == nullptr && indexed.IsInRam()) return;  // It stays compressed.
+    if (body == nullptr) body = pager_.Install(indexed, CopyOfBody(twin));
     if (twin.level == 0) INVARIANT(std::memcmp(body, pool_.FrameOf(twin), kPageBytes) == 0);
   }
 
@@ -163,7 +164,7 @@ class Pager::Saver {
     std::vector<size_t> places;
     std::vector<Hash> hashes;
     for (size_t i = 0; i < nodes.size(); ++i) {
-      if (has[i] || nodes[i]->IsResident()) continue;
+      if (has[i] || nodes[i]->IsInRam()) continue;
       places.push_back(i);
       hashes.push_back(nodes[i]->hash);
     }
@@ -176,7 +177,7 @@ class Pager::Saver {
 
   absl::Status NoteLacking(Node& node) {
     node.flags &= ~Node::kStored;
-    if ((absent_ == Absent::kLeave && !node.IsResident()) || IsLost(node)) return absl::OkStatus();
+    if ((absent_ == Absent::kLeave && !node.IsInRam()) || IsLost(node)) return absl::OkStatus();
     lacking_[node.level].emplace_back(pool_, Pool::Acquire(&node));
     if (node.level == 0) return absl::OkStatus();
     const HeldChildren children(pool_, &node);
@@ -188,7 +189,7 @@ class Pager::Saver {
   // The rest is still sent, or one lost page would keep a whole cluster in RAM.
   bool IsLost(Node& node) try {
     const Pool::Access access(pool_);
-    pool_.BodyOf(node);
+    if (!node.IsInRam()) pool_.BodyOf(node);
     return false;
   } catch (const PageUnavailable& unavailable) {
     if (!absl::IsDataLoss(unavailable.status())) throw;
@@ -281,6 +282,10 @@ absl::Status Pager::Merge(const StateFiles& files, int threads) try {
   return absl::OkStatus();
 } catch (const PageUnavailable& unavailable) {
   return unavailable.status();
+}
+
+void Pager::MergeUnder(Node* root, const std::function<bool()>& wanted) {
+  Merger(*this, wanted).Merge(root);
 }
 
 absl::StatusOr<std::string> Pager::Prepare(const StateFiles& files, Saver& saver) {

@@ -46,7 +46,7 @@ std::vector<std::string> Pager::Peek(std::span<const Hash> hashes) {
   std::vector<std::string> blobs(hashes.size());
   for (size_t i = 0; i < hashes.size(); ++i) {
     const HeldNode node(pool_, pool_.index_.Find(hashes[i]));
-    if (node.get() != nullptr && node->IsResident()) blobs[i] = BlobOf(pool_, *node.get());
+    if (node.get() != nullptr && node->IsInRam()) blobs[i] = BlobOf(pool_, *node.get());
   }
   return blobs;
 }

@@ -27,7 +27,7 @@ void Pager::Warm(std::span<const PageTree* const> trees, const Warming& how) try
   absl::flat_hash_set<Node*> listed;
   const auto list = [&](Node* node) {
     if (node == nullptr) return;
-    if (node->level == 0 && node->IsResident()) return;
+    if (node->level == 0 && node->IsInRam()) return;
     const bool comes_along = how.with_neighbours && node->level == 0;
     if (how.wanted && !comes_along && node->Is(Node::kHashed) && !how.wanted(node->hash)) return;
     if (listed.insert(node).second) level.emplace_back(pool_, Pool::Acquire(node));
@@ -94,7 +94,7 @@ bool Pager::FetchInBatches(std::span<const HeldNode> nodes, const Warming& how) 
       const absl::Cleanup done = [this] { EndBatch(); };
       std::vector<Node*> absent;
       for (const HeldNode& node : nodes.subspan(first, std::min(nodes.size() - first, kBatch))) {
-        if (!node->IsResident()) absent.push_back(node.get());
+        if (!node->IsInRam()) absent.push_back(node.get());
       }
       try {
         if (pool_.used_bytes() >= how.limit_bytes) given_up = true;

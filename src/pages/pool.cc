@@ -23,12 +23,13 @@ Pool::~Pool() {
 }
 
 uint64_t Pool::used_bytes() const {
-  return frames_.used_bytes() + children_.used_bytes() + nodes_.used_bytes() + index_.bytes();
+  return frames_.used_bytes() + children_.used_bytes() + nodes_.used_bytes() + index_.bytes() +
+         compressed_.bytes();
 }
 
 uint64_t Pool::resident_bytes() const {
   return frames_.resident_bytes() + children_.resident_bytes() + nodes_.resident_bytes() +
-         index_.bytes();
+         index_.bytes() + compressed_.bytes();
 }
 
 // Scattered writes copy up to a branch for each page, but far fewer as a rule.
@@ -61,6 +62,7 @@ void Pool::Release(Node* node) {
   if (node->Is(Node::kIndexed)) index_.Erase(*node);
   ledger_->NoteFreed(*node);
   FreeBody(node->level, node->body.load(std::memory_order_acquire));
+  compressed_.Release(node->compressed.load(std::memory_order_acquire));
   nodes_.Free(node);
 }
 
@@ -78,6 +80,15 @@ std::vector<Node*> Pool::saturated_nodes() const {
 uint64_t Pool::FetchAround(Node& page, const Children& siblings) {
   INVARIANT(pager_ != nullptr);
   return pager_->FetchAround(page, siblings);
+}
+
+PageBytes Pool::BytesOf(Node& page, std::array<std::byte, kPageBytes>& scratch) {
+  const auto* frame = static_cast<const std::byte*>(page.body.load());
+  if (frame != nullptr) return PageBytes(frame, kPageBytes);
+  const CompressedPage* copy = page.compressed.load();
+  if (copy == nullptr) return PageBytes(FrameOf(page), kPageBytes);
+  copy->Decompress(scratch.data());
+  return scratch;
 }
 
 void* Pool::Fetch(Node& node) {

@@ -43,6 +43,7 @@ class Pool {
   uint64_t used_bytes() const;
   uint64_t frame_count() const { return frames_.used_blocks(); }
   uint64_t node_count() const { return nodes_.used_blocks(); }
+  const CompressedPages& compressed_pages() const { return compressed_; }
   // What the kernel charges the process for: used_bytes, and the spare memory kept for reuse.
   uint64_t resident_bytes() const;
 
@@ -79,6 +80,8 @@ class Pool {
   // These need an Access, and may block to bring the body into RAM.
   std::byte* FrameOf(Node& page) { return static_cast<std::byte*>(BodyOf(page)); }
   Children& ChildrenOf(Node& branch) { return *static_cast<Children*>(BodyOf(branch)); }
+  // For reading a page once. One that is compressed stays so, and its bytes are put in `scratch`.
+  PageBytes BytesOf(Node& page, std::array<std::byte, kPageBytes>& scratch);
 
  private:
   friend class Pager;
@@ -95,6 +98,7 @@ class Pool {
   Slab frames_{kPageBytes};
   Slab children_{sizeof(Children)};
   Slab nodes_{sizeof(Node)};
+  CompressedPages compressed_;
   Epochs epochs_;
   const std::unique_ptr<RetiredFrames> retired_frames_ = std::make_unique<RetiredFrames>();
   const std::unique_ptr<Ledger> ledger_ = std::make_unique<Ledger>();

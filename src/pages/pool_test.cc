@@ -102,7 +102,7 @@ TEST(PoolTest, AccountsMatchTheKernels) {
   // No chunk falls empty, and still the memory goes back.
   for (uint64_t page = 0; page < tree.page_count(); page += 4) tree.Discard(PageIndex{page}, 3);
   pool.Trim(0);
-  EXPECT_LT(pool.resident_bytes(), 64_MiB + 8_MiB);
+  EXPECT_LT(pool.resident_bytes(), 64_MiB + 10_MiB);  // Nodes and branches take four chunks.
   expect_match();
 
   fill(tree);

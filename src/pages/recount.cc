@@ -15,10 +15,13 @@ class Recounter {
     // than it says is counted twice, and so makes the totals wrong.
     if (node->references != 1 && ++reached_[node] > 1) return absl::OkStatus();
     ++found_.nodes;
+    RETURN_IF_ERROR(CheckCopy(*node));
     const void* body = node->body;
     if (body == nullptr) return absl::OkStatus();
-    if (node->level == 0)
+    if (node->level == 0) {
+      ++found_.pages;
       return CheckPage(*node, {static_cast<const std::byte*>(body), kPageBytes});
+    }
     for (const auto& child : *static_cast<const Children*>(body)) RETURN_IF_ERROR(Reach(child));
     return absl::OkStatus();
   }
@@ -29,6 +32,16 @@ class Recounter {
       return absl::DataLossError(fmt::format("a node of level {} counts {} references, but has {}",
                                              node->level, node->references.load(), references));
     }
+    for (const auto& [copy, references] : copies_) {
+      if (copy->references() == references) continue;
+      return absl::DataLossError(fmt::format("a compressed page counts {} references, but has {}",
+                                             copy->references(), references));
+    }
+    if (copies_.size() != pool.compressed_pages().count()) {
+      return absl::DataLossError(
+          fmt::format("the pool holds {} compressed pages, but its trees reach {}",
+                      pool.compressed_pages().count(), copies_.size()));
+    }
     if (found_.pages == pool.frame_count() && found_.nodes == pool.node_count()) return found_;
     return absl::DataLossError(
         fmt::format("the pool holds {} pages and {} nodes, but its trees reach {} and {}",
@@ -36,8 +49,17 @@ class Recounter {
   }
 
  private:
-  absl::Status CheckPage(const Node& page, std::span<const std::byte> bytes) {
-    ++found_.pages;
+  absl::Status CheckCopy(const Node& page) {
+    const CompressedPage* copy = page.compressed;
+    if (copy == nullptr) return absl::OkStatus();
+    const CompressedPage* link = copy;
+    while (link != nullptr && ++copies_[link] == 1) link = link->base();
+    std::array<std::byte, kPageBytes> bytes;
+    copy->Decompress(bytes.data());
+    return CheckPage(page, bytes);
+  }
+
+  static absl::Status CheckPage(const Node& page, std::span<const std::byte> bytes) {
     if (!page.Is(Node::kHashed)) return absl::OkStatus();
     const Hash hash = IsAllZero(bytes) ? kHoleHash : HashOfBlob(NodeBlob(0, bytes));
     if (hash == page.hash) return absl::OkStatus();
@@ -46,6 +68,7 @@ class Recounter {
   }
 
   absl::flat_hash_map<const Node*, uint32_t> reached_;
+  absl::flat_hash_map<const CompressedPage*, uint32_t> copies_;
   Recounted found_{};
 };
 

@@ -6,5 +6,6 @@ coppice_library(store
   DEPS page_files PkgConfig::ZSTD)
 
 coppice_test(store_test SOURCES charging_test.cc failure_test.cc merging_test.cc paging_test.cc sharing_test.cc store_test.cc
+  compressing_test.cc
   DEPS machine store pages_testing SANITIZED)
 coppice_test(store_crash_test SOURCES crash_test.cc DEPS store)

@@ -1,0 +1,137 @@
+#include "engine/compressor.h"
+
+#include <algorithm>
+
+namespace coppice {
+namespace {
+
+// Compression begins this part of the budget ahead of the Reclaimer.
+constexpr int64_t kLeadPart = 16;
+
+// How many forks lie between two clusters, by way of their nearest common ancestor.
+size_t ForksBetween(const std::vector<AccountId>& left, const std::vector<AccountId>& right) {
+  const auto common = std::ranges::find_first_of(left, right);
+  if (common == left.end()) return SIZE_MAX;
+  return (common - left.begin()) + (std::ranges::find(right, *common) - right.begin());
+}
+
+std::vector<PageTree> ClonePages(const std::weak_ptr<Tenant>& cluster) {
+  const std::shared_ptr<Tenant> alive = cluster.lock();
+  return alive ? Tenant::Hold(*alive).pilot().ClonePages() : std::vector<PageTree>();
+}
+
+}  // namespace
+
+Compressor::Compressor(Pager& pager, Budget& budget, Roster<Tenant>& tenants, Rest rest,
+                       int threads)
+    : pager_(pager),
+      budget_(budget),
+      tenants_(tenants),
+      rest_(rest),
+      threads_(threads),
+      queue_(threads, ThreadRole::kBackground) {}
+
+int64_t Compressor::shortage_bytes() const {
+  return budget_.excess_bytes() + static_cast<int64_t>(budget_.limit_bytes()) / kLeadPart;
+}
+
+void Compressor::StartIfShort() {
+  const auto wants_more = [&] {
+    const Lock lock(mutex_);
+    int64_t bytes = shortage_bytes();
+    for (const auto& [cluster, expected] : expected_bytes_) bytes -= expected;
+    return bytes > 0 && std::ssize(expected_bytes_) < threads_;
+  };
+  const Lock choosing(choosing_);
+  if (!wants_more()) return;
+  const std::vector<Resting> resting = ListResting();
+  for (const Resting& each : resting) {
+    if (each.compressed) continue;
+    Start(each, NearestRelative(*each.tenant, resting));
+    if (!wants_more()) return;
+  }
+}
+
+// Those that have rested longest come first.
+std::vector<Compressor::Resting> Compressor::ListResting() {
+  const WallTime now = WallClock::now();
+  std::vector<Resting> resting;
+  for (std::shared_ptr<Tenant>& tenant : tenants_.All()) {
+    const WallTime since = tenant->resting_since();
+    if (now - since < rest_.duration || tenant->IsActive(rest_.duration)) continue;
+    resting.push_back({std::move(tenant), since});
+  }
+  std::ranges::sort(resting, {},
+                    [](const Resting& each) { return std::pair(each.since, each.tenant->id()); });
+
+  absl::flat_hash_map<uint64_t, WallTime> still_valid;
+  const Lock lock(mutex_);
+  for (Resting& each : resting) {
+    const auto begun = begun_.find(each.tenant->id());
+    if (begun != begun_.end() && begun->second == each.since) still_valid.insert(*begun);
+    each.compressed =
+        still_valid.contains(each.tenant->id()) || expected_bytes_.contains(each.tenant->id());
+  }
+  begun_ = std::move(still_valid);
+  return resting;
+}
+
+// Only one that is compressed already, since its copies are the bases. Among equals it is the one
+// that has rested longest, so that a group of siblings all choose the same.
+std::shared_ptr<Tenant> Compressor::NearestRelative(const Tenant& of,
+                                                    std::span<const Resting> resting) {
+  std::shared_ptr<Tenant> nearest;
+  size_t least_forks = SIZE_MAX;
+  for (const Resting& each : resting) {
+    if (!each.compressed) continue;
+    const size_t forks = ForksBetween(of.account().lineage(), each.tenant->account().lineage());
+    if (forks < least_forks) std::tie(nearest, least_forks) = std::tie(each.tenant, forks);
+  }
+  return nearest;
+}
+
+void Compressor::Start(const Resting& chosen, const std::shared_ptr<Tenant>& relative) {
+  const uint64_t id = chosen.tenant->id();
+  const MemoryUse use = chosen.tenant->account().use();
+  {
+    const Lock lock(mutex_);
+    begun_[id] = chosen.since;
+    expected_bytes_[id] =
+        use.resident_bytes() - std::min(use.resident_bytes(), use.compressed_bytes);
+  }
+  queue_.Post([this, id, cluster = std::weak_ptr(chosen.tenant), since = chosen.since,
+               relative = std::weak_ptr(relative)] {
+    const bool finished = Compress(cluster, since, relative);
+    {
+      const Lock lock(mutex_);
+      expected_bytes_.erase(id);
+      if (!finished) begun_.erase(id);
+    }
+    StartIfShort();
+  });
+}
+
+// Returns false if it gave up because the cluster ran or went, or because room appeared.
+bool Compressor::Compress(const std::weak_ptr<Tenant>& cluster, WallTime since,
+                          const std::weak_ptr<Tenant>& relative) {
+  if (const std::shared_ptr<Tenant> alive = cluster.lock()) alive->HibernateIfIdle(rest_.duration);
+  const std::vector<PageTree> trees = ClonePages(cluster);
+  const std::vector<PageTree> similar = ClonePages(relative);
+  Pager::Compression how = {.spared_ticks = rest_.spared_ticks, .wanted = [&] {
+                              const std::shared_ptr<Tenant> alive = cluster.lock();
+                              return alive && alive->resting_since() == since &&
+                                     shortage_bytes() >
+                                         -static_cast<int64_t>(budget_.limit_bytes()) / kLeadPart;
+                            }};
+  for (size_t i = 0; i < trees.size(); ++i) {
+    how.similar = i < similar.size() ? &similar[i] : nullptr;
+    // A page that cannot be fetched is for whoever needs it to report.
+    if (absl::IsCancelled(pager_.Compress(trees[i], how))) return false;
+  }
+  if (const std::shared_ptr<Tenant> alive = cluster.lock()) {
+    alive->reservation().ShrinkWhileResting(alive->account().use().resident_bytes());
+  }
+  return true;
+}
+
+}  // namespace coppice

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "engine/budget.h"
+#include "engine/roster.h"
+#include "engine/tenant.h"
+#include "engine/work_queue.h"
+#include "pages/pager.h"
+
+namespace coppice {
+
+// Compresses the pages of resting clusters in RAM, those that have rested longest first. That costs
+// CPU time, so it begins only shortly before the Reclaimer would have to use the disk, and does no
+// more than the shortage needs.
+//
+// Each cluster is compressed against its nearest relative that is also at rest. Thread-safe.
+class Compressor {
+ public:
+  struct Rest {
+    WallDuration duration;  // A cluster that has not run for this long is at rest.
+    uint16_t spared_ticks;  // As in Pager::Compression.
+  };
+
+  Compressor(Pager& pager, Budget& budget, Roster<Tenant>& tenants, Rest rest, int threads);
+
+  // Starts what the budget calls for, and does not wait. It goes on by itself while that lasts.
+  void StartIfShort();
+  // Waits for what has been started.
+  void Drain() { queue_.Drain(); }
+
+ private:
+  struct Resting {
+    std::shared_ptr<Tenant> tenant;
+    WallTime since;
+    bool compressed = false;  // It has not run since it was last compressed.
+  };
+
+  int64_t shortage_bytes() const;
+  std::vector<Resting> ListResting();
+  static std::shared_ptr<Tenant> NearestRelative(const Tenant& of,
+                                                 std::span<const Resting> resting);
+  void Start(const Resting& chosen, const std::shared_ptr<Tenant>& relative);
+  bool Compress(const std::weak_ptr<Tenant>& cluster, WallTime since,
+                const std::weak_ptr<Tenant>& relative);
+
+  Pager& pager_;
+  Budget& budget_;
+  Roster<Tenant>& tenants_;
+  const Rest rest_;
+  const int threads_;
+
+  Mutex choosing_;  // Taken before `mutex_`.
+  Mutex mutex_;
+  // For each cluster whose compression is done or under way, when its rest began.
+  absl::flat_hash_map<uint64_t, WallTime> begun_ ABSL_GUARDED_BY(mutex_);
+  absl::flat_hash_map<uint64_t, int64_t> expected_bytes_ ABSL_GUARDED_BY(mutex_);  // If under way.
+  WorkQueue queue_;
+};
+
+}  // namespace coppice
