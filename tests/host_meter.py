@@ -4,6 +4,8 @@ import threading
 from contextlib import suppress
 from pathlib import Path
 
+from small_disk import store_of
+
 import coppice
 
 MIB = 1 << 20
@@ -25,7 +27,7 @@ class HostMeter:
         self._fleet = fleet
         [self.host] = fleet.hosts()
         # Through the process, which may have mounts of its own.
-        self.store = Path(f"/proc/{self.host.pid}/root{self.host.dir}/store")
+        self.store = store_of(self.host)
         self._peak_bytes = 0
         self._stop = threading.Event()
         self._watcher = threading.Thread(target=self._watch)

@@ -8,15 +8,16 @@ from pathlib import Path
 
 import pytest
 
+import coppice
 from coppice.local import PROGRAM, LocalFleet
 
 
 @contextmanager
-def on_a_small_disk(memory: str = "1GiB") -> Iterator[LocalFleet]:
-    """A fleet whose store is a file system of its own, in a mount namespace of its own."""
+def on_a_small_disk(memory: str = "1GiB", hosts: int = 1) -> Iterator[LocalFleet]:
+    """A fleet whose first host's store is a file system of its own, in a mount namespace of its own."""
     if subprocess.run(["unshare", "--map-root-user", "--mount", "true"]).returncode != 0:
         pytest.skip("this kernel allows no mount namespace")
-    with LocalFleet(memory) as local:
+    with LocalFleet(memory, hosts) as local:
         with local.connect() as fleet:
             store = f"{fleet.hosts()[0].dir}/store"
         local.down()
@@ -27,6 +28,11 @@ def on_a_small_disk(memory: str = "1GiB") -> Iterator[LocalFleet]:
             check=True,
         )
         yield local
+
+
+def store_of(host: coppice.Host) -> Path:
+    """As the host sees it, in its own mount namespace."""
+    return Path(f"/proc/{host.pid}/root{host.dir}/store")
 
 
 def fill_up(folder: Path, leaving_bytes: int = 0) -> Path:

@@ -311,12 +311,20 @@ def test_groups_stay_with_their_parent_until_it_is_full(base):
     assert hosts_of(base.fork(2)) == {second: 2}, "it holds the parent's pages"
 
 
-def test_a_busy_host_takes_fewer_than_its_memory_would_hold(fleet, base):
+def test_a_busy_host_takes_fewer_than_its_memory_would_hold(fleet):
+    """What a machine costs depends on this computer, so the seats follow from what is measured."""
+    base = fleet.create("minimal", host="h0", clock="stepped")
     # Starting programs needs about a core for each machine. An empty loop needs under half of one.
     base.exec("while /bin/true; do :; done </dev/null >/dev/null 2>&1 &")
-    eventually(lambda: host_named(fleet, "h0").pressure > 0.5, "the load shows")
+
+    def cores() -> float:
+        base.advance(1)
+        return min(base.status().activity.account.background_cores, len(base.machines))
+
+    eventually(lambda: cores() > 1, "it is seen to be busier than SEATS allows for")
     # Stepped copies are placed alike, and admission cannot refuse them or make the choice.
-    assert hosts_of(base.fork(3, clock="stepped")).get("h0", 0) <= 1
+    least_cores = min(cores(), cores())
+    assert hosts_of(base.fork(SEATS - 1)).get("h0", 0) <= 4 / least_cores + 1 < SEATS - 1
 
 
 def test_clusters_that_have_stayed_idle_leave_room_for_more():

@@ -22,7 +22,17 @@ function factsOfOwner({ cluster, moment, machines, activity }) {
     fact("Machines", `${machines.length} `, faint(cluster.environment), " ",
       html("span", { class: "trouble" }, down.map(({ name, state }) => `${name} ${state}`).join(", "))),
     cluster.expires_us && !cluster.is_protected ? fact("Expires", `in ${duration(Math.max(expiry, 0))}`) : [],
+    activity.account ? factsOfAccount(activity.account) : [],
   ].flat();
+}
+
+function factsOfAccount(account) {
+  const bytes = (field) => size(number(account[field]));
+  return [
+    ...fact("CPU", (account.cores ?? 0).toFixed(2), faint(" cores")),
+    ...fact("On disk", bytes("disk_bytes"), faint(" held, "), bytes("disk_bytes_per_second"), faint(" a second")),
+    ...fact("Between hosts", bytes("peer_fetched_bytes"), faint(" fetched, "), bytes("peer_sent_bytes"), faint(" sent")),
+  ];
 }
 
 function factOfMemory(memory) {

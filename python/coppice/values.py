@@ -105,6 +105,16 @@ class Account:
     """The inputs that clients have given it."""
     sent_bytes: int
     """Its outputs for clients."""
+    disk_bytes: int
+    """About what its checkpoints, spilled pages and large inputs hold in its host's store."""
+    disk_written_bytes: int
+    """All that has been written there for it."""
+    disk_bytes_per_second: float
+    """How fast that has lately been."""
+    peer_sent_bytes: int
+    """Copies of its checkpoints and inputs, to other hosts."""
+    peer_fetched_bytes: int
+    """Its share of the inherited pages that its host fetched from others."""
 
 
 @dataclass(frozen=True)
@@ -234,7 +244,7 @@ class Host:
     counters: dict[str, int]
     drained: bool
     pressure: float
-    """The fuller of its CPUs and its memory, as placement sees them. Above 1 it is overloaded."""
+    """The fullest of its CPUs, memory and disk, as placement sees it. Above 1 it is overloaded."""
     machine_versions: list[int]
     """Those that it can run."""
 

@@ -1,5 +1,5 @@
 coppice_library(base
-  SOURCES file.cc open_file.cc run_program.cc size.cc thread_role.cc invariant.cc watchdog.cc
+  SOURCES cpus.cc file.cc open_file.cc run_program.cc size.cc thread_role.cc invariant.cc watchdog.cc
   DEPS absl::status absl::statusor absl::strings absl::function_ref absl::flat_hash_map fmt::fmt
        Threads::Threads)
 if(COPPICE_TEST_HOOKS)
@@ -14,4 +14,5 @@ if(NOT COPPICE_SANITIZE)
                         -Wl,--pop-state)
 endif()
 
+coppice_test(cpus_test SOURCES cpus_test.cc DEPS base)
 coppice_test(watchdog_test SOURCES watchdog_test.cc DEPS base SANITIZED)

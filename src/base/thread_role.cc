@@ -90,9 +90,4 @@ void MakeSessionPrompt() {
       ::write(session.get(), kPromptNiceText.data(), kPromptNiceText.size());
 }
 
-int UsableCpus() {
-  cpu_set_t cpus;
-  return ::sched_getaffinity(0, sizeof cpus, &cpus) == 0 ? CPU_COUNT(&cpus) : 1;
-}
-
 }  // namespace coppice

@@ -21,7 +21,4 @@ void PassOnPromptness();
 // its own. Safe between fork and exec.
 void MakeSessionPrompt();
 
-// How many CPUs the calling thread may run on, which `taskset` or a container can restrict.
-int UsableCpus();
-
 }  // namespace coppice

@@ -4,8 +4,8 @@
 #include <unistd.h>
 
 #include <fstream>
-#include <thread>
 
+#include "base/cpus.h"
 #include "base/file.h"
 #include "base/size.h"
 #include "base/units.h"
@@ -40,7 +40,7 @@ void ExamineHardware(Findings& findings) {
   if (__builtin_cpu_supports("avx2") && __builtin_cpu_supports("bmi2") &&
       __builtin_cpu_supports("fma")) {
     findings.Ok("cpu",
-                Count(std::thread::hardware_concurrency(), "CPU") + ", with AVX2, BMI2 and FMA");
+                Count(UsableCpus(), "usable CPU") + ", with AVX2, BMI2 and FMA");
   } else {
     findings.Warning("cpu", "Without AVX2, BMI2 and FMA, guests are interpreted, and very slow",
                      "Use a newer CPU. In a virtual machine, pass the host's CPU model through.");

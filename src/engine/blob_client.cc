@@ -55,6 +55,12 @@ absl::Status BlobClient::Put(std::span<const std::string> blobs) {
   return writes_.Call(call).status();
 }
 
+absl::StatusOr<std::vector<uint32_t>> BlobClient::StoredSizes(std::span<const Hash> hashes) {
+  ASSIGN_OR_RETURN(const engine::BlobAnswer answer,
+                   writes_.Call(About(engine::BlobCall::STORED_SIZES, hashes)));
+  return std::vector<uint32_t>(answer.stored_sizes().begin(), answer.stored_sizes().end());
+}
+
 void BlobClient::Lines::Add(std::unique_ptr<Channel> channel) {
   Lock lock(mutex_);
   free_.push_back(std::move(channel));

@@ -25,6 +25,7 @@ class BlobClient final : public BlobStore {
   absl::StatusOr<std::vector<bool>> Has(std::span<const Hash> hashes) override;
   absl::StatusOr<std::vector<bool>> Gather(std::span<const Hash> hashes) override;
   absl::Status Put(std::span<const std::string> blobs) override;
+  absl::StatusOr<std::vector<uint32_t>> StoredSizes(std::span<const Hash> hashes) override;
 
  private:
   class Lines {

@@ -29,6 +29,11 @@ absl::Status Answer(engine::BlobCall& call, BlobStore& store, engine::BlobAnswer
     answer.mutable_has()->Add(has.begin(), has.end());
     return absl::OkStatus();
   }
+  if (call.kind() == engine::BlobCall::STORED_SIZES) {
+    ASSIGN_OR_RETURN(const std::vector<uint32_t> sizes, store.StoredSizes(hashes));
+    answer.mutable_stored_sizes()->Add(sizes.begin(), sizes.end());
+    return absl::OkStatus();
+  }
   return store.Put(TakeBlobs(*call.mutable_blobs()));
 }
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "engine/reserved_bytes.h"
+
 namespace coppice {
 namespace {
 
@@ -31,7 +33,8 @@ std::string InMiB(int64_t bytes) { return fmt::format("{:.1f} MiB", bytes / doub
 Budget::Need Budget::Need::Of(const Cut& cut) { return Of(cut.members.size(), MemoryBytes(cut)); }
 
 Budget::Need Budget::Need::Of(size_t machines, uint64_t memory_bytes) {
-  return {machines * 64_KiB, std::max(memory_bytes / 512, machines * 1_MiB)};
+  return {ReservedBytes(machines, memory_bytes, /*paused=*/true),
+          ReservedBytes(machines, memory_bytes, /*paused=*/false)};
 }
 
 uint64_t MemoryBytes(const Cut& cut) {

@@ -4,6 +4,7 @@
 #include <csignal>
 #include <cstdlib>
 
+#include "base/cpus.h"
 #include "base/thread_role.h"
 #include "engine/blame.h"
 #include "engine/blob_client.h"
@@ -29,6 +30,7 @@ constexpr uint64_t kBudgetPerCodeByte = 8;
       translate ? CodeCache::Create({.capacity_bytes = budget_bytes / kBudgetPerCodeByte})
                 : nullptr;
 
+  if (threads <= 0) threads = UsableCpus();  // It reads files, which confinement forbids.
   PassOnPromptness();
   NameCulpritsOfCrashes();
   if (const absl::Status confined = Confine(); !confined.ok()) {
@@ -36,7 +38,7 @@ constexpr uint64_t kBudgetPerCodeByte = 8;
     std::_Exit(EXIT_FAILURE);
   }
   const Engine::Options options = {.budget_bytes = budget_bytes,
-                                   .threads = threads > 0 ? threads : UsableCpus(),
+                                   .threads = threads,
                                    .code_cache = code_cache.get()};
   const Watchdog watchdog(ExitHung);
   (new Engine(options, channel, store, std::move(resident)))->Serve();

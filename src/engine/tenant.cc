@@ -362,6 +362,9 @@ engine::ClusterStatus Tenant::status() const {
   memory.set_shared_bytes(use.shared_page_bytes);
   memory.set_queue_bytes(use.queue_bytes);
   memory.set_daemon_bytes(use.daemon_bytes);
+  const Ledger::Account::Stored stored = account_.pages().stored();
+  memory.set_stored_pages(stored.pages);
+  memory.set_stored_bytes(stored.bytes);
 
   Lock lock(mutex_);
   const WallTime now = WallClock::now();

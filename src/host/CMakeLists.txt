@@ -20,10 +20,11 @@ coppice_library(host
     clusters/replayer.cc clusters/resident.cc clusters/residents.cc clusters/task_log.cc
     clusters/unrecorded.cc clusters/waypoint.cc
     fleet/failover.cc fleet/gauge.cc fleet/heirs.cc fleet/neighbours.cc fleet/peers.cc fleet/placement.cc
-    fleet/cpu_account.cc fleet/fork_queue.cc
+    fleet/account.cc fleet/admission.cc fleet/cpu_account.cc fleet/fork_history.cc
+    fleet/fork_queue.cc fleet/load_report.cc
     fleet/reservations.cc fleet/router.cc fleet/seating.cc fleet/standbys.cc fleet/stranded.cc
     operations/calls.cc operations/metrics.cc operations/site.cc operations/standard_services.cc
-    operations/survey.cc
+    operations/cluster_series.cc operations/survey.cc
     storage/borrower.cc storage/copies.cc storage/environment_spreader.cc storage/fleet_store.cc
     storage/frame_cache.cc
     storage/holders.cc storage/lender.cc storage/replicator.cc storage/replicator_repair.cc
@@ -38,6 +39,8 @@ add_dependencies(host coppice-engine coppice-image)
 coppice_test(task_log_test SOURCES clusters/task_log_test.cc DEPS host)
 coppice_test(request_ids_test SOURCES api/request_ids_test.cc DEPS host)
 coppice_test(placement_test SOURCES fleet/placement_test.cc DEPS host)
+coppice_test(account_test DEPS host SOURCES fleet/account_test.cc fleet/admission_test.cc
+  fleet/load_report_test.cc operations/cluster_series_test.cc)
 coppice_test(cpu_account_test SOURCES fleet/cpu_account_test.cc DEPS host)
 coppice_test(heirs_test SOURCES fleet/heirs_test.cc DEPS host)
 coppice_test(frame_cache_test SOURCES storage/frame_cache_test.cc DEPS host)

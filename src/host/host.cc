@@ -65,18 +65,13 @@ absl::Status Host::Start() {
     return Blocking(
         [&] { return WriteFileAtomically(options.dir / kWitness, std::to_string(revision)); });
   });
-  disk_free_bytes = std::filesystem::space(options.dir, ignored).available;
-  Keep("measuring the disk", 5s, [this] {
-    std::error_code error;
-    disk_free_bytes =
-        Blocking([&] { return std::filesystem::space(options.dir, error).available; });
-    return absl::ErrnoToStatus(error.value(), options.dir.string());
-  });
+  MeasureDisk().IgnoreError();
+  Keep("measuring the disk", 250ms, [this] { return MeasureDisk(); });
   Keep("checkpointing", 500ms, [this] { return TakeDueCheckpoints(); });
   Keep("digesting pages", 250ms, [this] { return digester.RecordDue(); });
   Keep("sending standbys", 500ms, [this] { return standbys.SendDue(*std::shared_ptr(engine)); });
   Keep("settling pauses", 1s, [this] { return pauses.SettleTheRest(); });
-  Keep("measuring the load", 500ms, [this] { return gauge.Measure(*std::shared_ptr(engine)); });
+  Keep("measuring the load", 500ms, [this] { return gauge.Measure(*std::shared_ptr(engine), storage.fleet().traffic().inherited_bytes); });
   Keep("asking the neighbours", 500ms, [this] {
     neighbours.AskSome();
     return absl::OkStatus();
@@ -195,6 +190,19 @@ void Host::Keep(std::string name, WallClock::duration rest, std::function<absl::
       last = status;
     }
   });
+}
+
+absl::Status Host::MeasureDisk() {
+  const std::filesystem::path folder = options.dir / "store";
+  std::error_code error;
+  Gauge::Disk disk{.collections = keeper.collections()};
+  disk_free_bytes = Blocking([&] {
+    disk.free_bytes = storage.store().FreeBytes();
+    return std::filesystem::space(folder, error).available;
+  });
+  disk.held_bytes = storage.store().usage().disk_bytes;
+  gauge.NoteDisk(disk);
+  return absl::ErrnoToStatus(error.value(), folder.string());
 }
 
 absl::Status Host::TakeDueCheckpoints() {

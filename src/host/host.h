@@ -12,6 +12,7 @@
 #include "host/fleet/seating.h"
 #include "host/fleet/standbys.h"
 #include "host/operations/calls.h"
+#include "host/operations/cluster_series.h"
 #include "host/run.h"
 #include "host/storage/environment_spreader.h"
 #include "host/storage/store_keeper.h"
@@ -62,14 +63,15 @@ class Host {
   Gauge gauge{journal, residents, options.overcommit};
   Reservations reservations{journal, engine, router, residents, gauge};
   Neighbours neighbours{journal, peers};
-  Seating seating{journal, peers, gauge, neighbours, reservations};
+  Seating seating{journal, peers, router, gauge, neighbours, reservations};
   ForkQueue fork_queue;
-  Standbys standbys{journal, storage, replicator, lender, recorder, residents, checkpointer};
+  Standbys standbys{journal, storage, replicator, lender, recorder, residents, checkpointer, neighbours};
   Failover failover{journal, peers, seating};
   EventLog events{journal.revision()};
   Calls calls;
+  ClusterSeries cluster_series;
   uint64_t engine_exits = 0;
-  uint64_t disk_free_bytes = 0;  // As of a few seconds ago, since asking may block.
+  uint64_t disk_free_bytes = 0;  // As of a moment ago, since asking may block.
 
   Turns requests;  // By request id.
   Turns streams;   // By task and direction.
@@ -87,6 +89,7 @@ class Host {
   void OnEngineExit(const absl::Status& why, const tree::ClusterId& culprit);
   // Does a job for ever, and logs when it begins to fail.
   void Keep(std::string name, WallClock::duration rest, std::function<absl::Status()> job);
+  absl::Status MeasureDisk();
   absl::Status TakeDueCheckpoints();
   absl::Status SweepTasks();
   absl::Status Recompute(const tree::ClusterId& id, const tree::Position& position);

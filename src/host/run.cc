@@ -5,6 +5,7 @@
 #include <csignal>
 #include <cstdlib>
 
+#include "base/cpus.h"
 #include "base/file.h"
 #include "base/thread_role.h"
 #include "base/units.h"

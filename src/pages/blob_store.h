@@ -40,6 +40,11 @@ class BlobStore {
 
   // They are durable on return. RESOURCE_EXHAUSTED if there is no room.
   virtual absl::Status Put(std::span<const std::string> blobs) = 0;
+
+  // For each hash, the bytes that the blob itself takes on disk, or zero if that is unknown.
+  virtual absl::StatusOr<std::vector<uint32_t>> StoredSizes(std::span<const Hash> hashes) {
+    return std::vector<uint32_t>(hashes.size());
+  }
 };
 
 }  // namespace coppice

@@ -130,6 +130,14 @@ void Ledger::Post(const Node& node, Charge charge, int sign) {
   }
 }
 
+void Ledger::NoteStored(const Node& node, uint64_t bytes) {
+  const AccountId account = node.charge.load(kRelaxed).account;
+  if (account == kNoAccount) return;
+  Totals& totals = TotalsOf(account);
+  if (node.level == 0) totals.stored_pages.fetch_add(1, kRelaxed);
+  totals.stored_bytes.fetch_add(bytes, kRelaxed);
+}
+
 // With millions of accounts in use it returns kNoAccount, and that cluster goes uncharged.
 AccountId Ledger::Open() {
   const Lock lock(mutex_);
@@ -151,6 +159,8 @@ AccountId Ledger::Open() {
     if (id % kAccountsPerBlock == 0)
       blocks_[id / kAccountsPerBlock] = &owned_blocks_.emplace_back();
   }
+  TotalsOf(id).stored_pages = 0;
+  TotalsOf(id).stored_bytes = 0;
   IsOpen(id) = true;
   return id;
 }
@@ -168,6 +178,11 @@ Ledger::Totals& Ledger::TotalsOf(AccountId id) const {
 
 std::atomic<bool>& Ledger::IsOpen(AccountId id) const {
   return blocks_[id / kAccountsPerBlock].load()->open[id % kAccountsPerBlock];
+}
+
+Ledger::Account::Stored Ledger::Account::stored() const {
+  const Totals& totals = ledger_.TotalsOf(id_);
+  return {totals.stored_pages.load(kRelaxed), totals.stored_bytes.load(kRelaxed)};
 }
 
 // A total is below zero for a moment if two threads post one node's changes out of order.

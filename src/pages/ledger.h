@@ -38,6 +38,8 @@ class Ledger {
   void NoteCompressed(Node& page, uint32_t footprint_bytes);
   void NoteFrameDropped(Node& page);
   void NoteFreed(Node& node) { Post(node, node.charge.load(std::memory_order_relaxed), -1); }
+  // The node has been written to a store, where it takes `bytes`. Its own account pays.
+  void NoteStored(const Node& node, uint64_t bytes);
 
   // The one account whose cluster has used the node, or kNoAccount. So is a page that a pruned
   // cluster only fetched, since it is as likely as any other to be one of the environment's.
@@ -49,6 +51,8 @@ class Ledger {
     std::atomic<int64_t> shared_bytes = 0;
     std::atomic<int64_t> spilled_bytes = 0;
     std::atomic<int64_t> compressed_bytes = 0;
+    std::atomic<uint64_t> stored_pages = 0;
+    std::atomic<uint64_t> stored_bytes = 0;
   };
   static constexpr size_t kAccountsPerBlock = 1024;
   struct Block {
@@ -94,6 +98,12 @@ class Ledger::Account {
     uint64_t compressed_bytes = 0;  // The part of those in RAM that compressed copies take.
   };
 
+  // What has been written to a store since the account was opened.
+  struct Stored {
+    uint64_t pages = 0;
+    uint64_t bytes = 0;
+  };
+
   // While one exists, the account is current on the calling thread.
   class Scope {
    public:
@@ -113,6 +123,7 @@ class Ledger::Account {
 
   AccountId id() const { return id_; }
   Balance balance() const;
+  Stored stored() const;
 
  private:
   Ledger& ledger_;

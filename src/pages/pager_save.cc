@@ -215,10 +215,21 @@ class Pager::Saver {
     return blobs_.size() == BlobStore::kMaxBlobsPerCall ? Flush() : absl::OkStatus();
   }
 
+  // The accounts are only for show and for admission, so a failure here does not fail the save.
+  void ChargeForQueued() {
+    std::vector<Hash> hashes;
+    hashes.reserve(queued_.size());
+    for (const Node* node : queued_) hashes.push_back(node->hash);
+    const absl::StatusOr<std::vector<uint32_t>> sizes = pager_.store_.StoredSizes(hashes);
+    if (!sizes.ok() || sizes->size() != queued_.size()) return;
+    for (size_t i = 0; i < queued_.size(); ++i) pool_.ledger().NoteStored(*queued_[i], (*sizes)[i]);
+  }
+
   absl::Status Flush() {
     if (wanted_ && !wanted_()) return Unwanted();
     RETURN_IF_ERROR(pager_.store_.Put(blobs_));
     FaultPoint("checkpoint.sent_batch");
+    ChargeForQueued();
     for (Node* node : queued_) {
       node->flags |= Node::kStored;
       if (node->level == 0) ++pager_.counts_.saved_pages;

@@ -221,6 +221,23 @@ bool Store::IsFull() const {
   return !error && space.available < ReserveBytes(space) * 3 / 2 + refused_bytes_;
 }
 
+uint64_t Store::FreeBytes() const {
+  std::error_code error;
+  const fs::space_info space = fs::space(packs_.folder(), error);
+  // As a write does, this takes a disk that will not say for one that has room.
+  if (error) return INT64_MAX;
+  return space.available - std::min<uint64_t>(space.available, ReserveBytes(space) * 3 / 2);
+}
+
+absl::StatusOr<std::vector<uint32_t>> Store::StoredSizes(std::span<const Hash> hashes) {
+  std::vector<uint32_t> sizes;
+  for (const Hash& hash : hashes) {
+    const std::optional<Catalog::Entry> entry = catalog_.Find(hash);
+    sizes.push_back(entry ? entry->size_bytes : 0);
+  }
+  return sizes;
+}
+
 absl::Status Store::AddPack(const PackBuilder& builder, bool wanted) {
   const uint32_t pack = packs_.BeginWrite();
   const absl::Cleanup written = [&] { packs_.EndWrite(pack); };

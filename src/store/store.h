@@ -87,6 +87,9 @@ class Store final : public BlobStore {
 
   // Whether writes are refused for want of room, or are about to be.
   bool IsFull() const;
+  // How much more can be written before that.
+  uint64_t FreeBytes() const;
+  absl::StatusOr<std::vector<uint32_t>> StoredSizes(std::span<const Hash> hashes) override;
 
   struct Usage {
     uint64_t blobs;

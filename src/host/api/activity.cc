@@ -11,10 +11,9 @@ v1::Activity ActivityOf(const Gauge& gauge, const Resident& cluster,
   activity.set_replay_seconds(static_cast<double>(status.replay_cost_ns()) / 1e9);
   activity.set_in_use(status.in_use());
   activity.set_idle(status.idle());
-  v1::Account& account = *activity.mutable_account();
+  // What the caller has just read is newer than the account.
+  v1::Account& account = *activity.mutable_account() = gauge.Describe(cluster.id());
   account.set_cpu_seconds(static_cast<double>(status.cpu_ns()) / 1e9);
-  account.set_cores(gauge.Cores(cluster.id()));
-  account.set_background_cores(gauge.BackgroundCores(cluster.id()));
   account.set_resident_bytes(status.memory().resident_bytes());
   account.set_spilled_bytes(status.memory().spilled_bytes());
   account.set_received_bytes(cluster.received_bytes());

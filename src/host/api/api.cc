@@ -99,7 +99,7 @@ void ServePeers(Host& host, RpcServer& server) {
     return host.reservations.Reserve(request);
   });
   server.Serve(&Service::RequestReadExcess,
-               [&host](const peer::Done&, Call&) { return host.gauge.excess(); });
+               [&host](const peer::Done&, Call&) { return host.reservations.Report(); });
   server.Serve(&Service::RequestRelease, [&host](const peer::ReleaseRequest& request, Call&) {
     host.reservations.Release(request.first_cluster());
     return peer::Done();

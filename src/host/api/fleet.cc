@@ -106,6 +106,9 @@ absl::Status AddOwnFigures(Host& host, const v1::HostsRequest& request, v1::Host
   const CpuBalance balance = host.gauge.balance();
   counters["claimed_millicores"] = std::llround(1000 * balance.claimed_cores);
   counters["claimable_millicores"] = std::llround(1000 * balance.capacity_cores);
+  const peer::Headroom headroom = host.gauge.headroom();
+  counters["claimed_disk_bytes"] = std::llround(std::max(ClaimedDiskBytes(headroom), 0.0));
+  counters["claimable_disk_bytes"] = static_cast<uint64_t>(headroom.free_disk_bytes());
   counters["waiting_forks"] = host.fork_queue.size();
   counters["checkpoints_taken"] = host.checkpointer.taken();
   counters["digests_recorded"] = host.digester.recorded();

@@ -20,6 +20,7 @@ absl::StatusOr<v1::ForkReply> ForkOnce(Host& host, const v1::ForkRequest& reques
   ASSIGN_OR_RETURN(tree::Settings settings, SettingsFrom(request.settings(), &parent_node));
   settings.set_reseeded(request.reseed());
   settings.set_inherited_cores(static_cast<float>(host.gauge.BackgroundCores(parent->id())));
+  *settings.mutable_expected() = host.gauge.ExpectedOfChild(parent_node, settings);
   const Seating::Wish wish = WishFor(parent_node, request.count(), request.settings(), settings);
   // A stepped or paused fork, such as the one that scores a rollout, need not queue for cores.
   if (wish.live_cores || request.wait_us() > 0)

@@ -48,7 +48,10 @@ Seating::Wish WishFor(tree::Node like, uint32_t count, const v1::Settings& asked
           .count = count,
           .paused = settings.paused(),
           .hosts = {asked.hosts().begin(), asked.hosts().end()},
-          .live_cores = live ? std::optional<double>(settings.inherited_cores()) : std::nullopt};
+          .live_cores = live ? std::optional<double>(settings.inherited_cores()) : std::nullopt,
+          .expected = settings.expected(),
+          // A rollout is scored in one stepped copy, and must be, so that it can be pruned.
+          .need_disk = live || (!settings.paused() && count > 1)};
 }
 
 absl::StatusOr<uint32_t> MachineIndex(const tree::Node& node, const std::string& machine) {

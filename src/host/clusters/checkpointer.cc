@@ -97,6 +97,7 @@ absl::Status Checkpointer::Record(const tree::ClusterId& id, tree::Checkpoint& c
   ASSIGN_OR_RETURN(const Replicator::Spread spread, Replicate(roots, preferred));
   checkpoint.mutable_hosts()->Assign(spread.hosts.begin(), spread.hosts.end());
   sent_bytes_ += spread.sent_bytes;
+  if (const ResidentPtr cluster = residents_.Find(id)) cluster->NoteCopied(spread.sent_bytes);
   rest_until_ = began + std::chrono::duration_cast<WallClock::duration>(
                             1s * (spread.sent_bytes / kMaxSentBytesPerSecond));
   FaultPoint("checkpoint.stored");

@@ -13,6 +13,19 @@ constexpr size_t kMaxUnspilledInputBytes = 512;
 
 bool EndsWork(const Input& input) { return input.has_cancel() || input.mark().has_cancellation(); }
 
+// Clusters that are given the same input share its cost. It is counted before compression.
+void ChargeForLarge(std::span<const Recorder::Delivery> deliveries,
+                    std::span<const std::string> blobs, uint64_t copied_bytes) {
+  std::map<std::string_view, uint64_t> sharers;
+  for (const std::string& blob : blobs) ++sharers[blob];
+  const uint64_t large = blobs.size() - sharers[""];
+  for (size_t i = 0; i < blobs.size(); ++i) {
+    if (blobs[i].empty()) continue;
+    deliveries[i].to->NoteStoredInput(deliveries[i].input.ByteSizeLong() / sharers[blobs[i]]);
+    deliveries[i].to->NoteCopied(copied_bytes / large);
+  }
+}
+
 }  // namespace
 
 absl::StatusOr<std::vector<absl::Status>> Recorder::Give(std::vector<Delivery> deliveries,
@@ -37,6 +50,7 @@ absl::StatusOr<std::vector<absl::Status>> Recorder::Give(std::vector<Delivery> d
     roots.erase("");
     ASSIGN_OR_RETURN(
         copies, replicator_.Replicate({roots.begin(), roots.end()}, Replicator::Need::kMostCopies));
+    ChargeForLarge(deliveries, blobs, copies.sent_bytes);
   }
 
   engine::Request request;

@@ -36,6 +36,11 @@ class Resident {
   // The sizes of its inputs and outputs so far.
   uint64_t received_bytes() const { return received_bytes_; }
   uint64_t sent_bytes() const { return sent_bytes_; }
+  // What the daemon has put in the store for it, and has copied to other hosts.
+  uint64_t stored_input_bytes() const { return stored_input_bytes_; }
+  uint64_t copied_bytes() const { return copied_bytes_; }
+  void NoteStoredInput(uint64_t bytes) { stored_input_bytes_ += bytes; }
+  void NoteCopied(uint64_t bytes) { copied_bytes_ += bytes; }
   TaskLog& tasks() { return tasks_; }
   // Notified of every event, and when it opens or ends.
   Condition& changed() { return changed_; }
@@ -96,6 +101,8 @@ class Resident {
   TaskLog tasks_;
   uint64_t received_bytes_ = 0;
   uint64_t sent_bytes_ = 0;
+  uint64_t stored_input_bytes_ = 0;
+  uint64_t copied_bytes_ = 0;
   std::unordered_map<uint64_t, Offered> offered_;  // By tag.
   uint64_t offered_bytes_ = 0;
   uint64_t charged_bytes_ = 0;

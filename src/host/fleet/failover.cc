@@ -92,7 +92,7 @@ std::vector<Failover::Family> Failover::FamiliesOf(const std::string& lost,
     });
     orphans.erase(orphans.begin(), orphans.begin() + std::min(passed_over, orphans.size()));
     orphans.resize(std::min<size_t>(orphans.size(), tree::kMaxGroupSize));
-    Heirs heirs(tree, lost);
+    Heirs heirs(tree, lost, {}, seating_.BusyHosts());
     for (const tree::Node* node : orphans) {
       const std::string heir = heirs.Choose(*node).value_or("");
       const tree::ClusterId& parent = node->parent_id().empty() ? node->id() : node->parent_id();

@@ -4,16 +4,28 @@
 #include <cmath>
 
 #include "base/fault_point.h"
+#include "engine/reserved_bytes.h"
+#include "host/fleet/load_report.h"
 
 namespace coppice {
 namespace {
 
 constexpr double kLivePace = 0.95;
-// For placement, a new cluster is taken to need the usual, and by twice this age the CPU that it is
-// seen to use, or else a small part of the usual. Most of a group are idle long before its slowest
-// rollout ends. They keep their memory, though, and the others' is still growing.
-constexpr double kNewForSeconds = 10;
-constexpr double kLeastPartOfUsual = 0.2;
+// One that is quarantined, or cannot be recovered, stays on this host and does not run.
+constexpr double kInUseUnopenedSeconds = 10;
+// What an idle machine that runs Docker needs. A cluster in use is never expected to need less.
+constexpr double kLeastCoresPerMachine = 0.02;
+// The engine begins to spill a little before its budget is full.
+constexpr double kUnspilledPartOfBudget = 7.0 / 8;
+// Until a host has stored much more than this, it takes pages to compress as a Swarm's do.
+constexpr double kUsualStoredRatio = 0.2;
+constexpr double kUsualStoredWeightBytes = 64_MiB;
+// A full disk counts as this large, so that its pressure is finite.
+constexpr double kLeastDiskCapacityBytes = 64_MiB;
+// The collection that is under way when a cluster leaves may miss its pages.
+constexpr uint64_t kCollectionsToFree = 2;
+// A host fetches nearly all that a cluster inherits within this long of its arrival.
+constexpr std::chrono::seconds kFetchesFor{10};
 
 // A cluster that needs more, such as one with a fork bomb, will not keep pace whatever it is given.
 // Counting it in full would only let it turn others away.
@@ -24,74 +36,167 @@ constexpr double kCommandMemory = 2000;
 // So that one group of unusually hard work does not make every later fork look as hard.
 constexpr double kMostCommandCoresPerMachine = 0.04;
 
-double PartOfUsual(double age_seconds) {
-  if (BugPlanted("seating.always_new")) return 1;
-  return std::clamp(2 - age_seconds / kNewForSeconds, kLeastPartOfUsual, 1.0);
+peer::Demand Larger(peer::Demand a, const peer::Demand& b) {
+  a.set_cores(std::max(a.cores(), b.cores()));
+  a.set_bytes(std::max(a.bytes(), b.bytes()));
+  a.set_disk_bytes(std::max(a.disk_bytes(), b.disk_bytes()));
+  return a;
 }
 
-double Seconds(uint64_t nanoseconds) { return static_cast<double>(nanoseconds) / 1e9; }
+// It is what the engine reserves for the cluster.
+peer::Demand LeastDemand(const tree::Node& node, bool paused) {
+  if (!paused && BugPlanted("seating.always_new")) {
+    return NominalDemand({node.machines_size(), static_cast<int64_t>(node.memory_bytes())});
+  }
+  peer::Demand least;
+  least.set_bytes(static_cast<double>(ReservedBytes(node.machines_size(), node.memory_bytes(), paused)));
+  return least;
+}
+
+peer::Demand AsDemand(const tree::Expectation& expected, int machines) {
+  peer::Demand demand;
+  demand.set_cores(std::max<double>(expected.cores(), kLeastCoresPerMachine * machines));
+  demand.set_bytes(expected.bytes());
+  demand.set_disk_bytes(expected.disk_bytes());
+  return demand;
+}
+
+uint64_t RootHashOf(const tree::Node& node) {
+  const uint64_t inherited = node.settings().expected().family();
+  return inherited != 0 ? inherited : std::hash<std::string>()(node.id());
+}
+
+Account::State StateOf(const engine::ClusterStatus& status) {
+  if (status.paused() || status.idle()) return Account::State::kStopped;
+  return status.in_use() ? Account::State::kInUse : Account::State::kUnused;
+}
+
+Account::Meters MetersOf(const Resident& cluster, const engine::ClusterStatus& status) {
+  return {.instant_ns = status.position().instant_ns(),
+          .resident_bytes = status.memory().resident_bytes(),
+          .spilled_bytes = status.memory().spilled_bytes(),
+          .work_ns = status.cpu_ns() - status.spun_ns(),
+          .spun_ns = status.spun_ns(),
+          .command_windows = status.command_windows(),
+          .stored_pages = status.memory().stored_pages(),
+          .stored_page_bytes = status.memory().stored_bytes(),
+          .stored_input_bytes = cluster.stored_input_bytes(),
+          .peer_sent_bytes = cluster.copied_bytes(),
+          .client_received_bytes = cluster.received_bytes(),
+          .client_sent_bytes = cluster.sent_bytes()};
+}
+
+// A root starts out with its environment's checkpoint, which holds none of its own pages.
+void NoteOwnCheckpoints(const tree::Tree& tree, const tree::Node& node, Account& account) {
+  const auto found = tree.checkpoints().find(node.id());
+  if (found == tree.checkpoints().end()) return;
+  const auto first = found->second.upper_bound(tree::KeyOf(node.origin()));
+  if (first == found->second.end()) return;
+  account.NoteCheckpoints(first->first.first, found->second.rbegin()->first.first);
+}
 
 }  // namespace
 
-peer::Demand UsualDemand(const tree::Node& node) {
-  return UsualDemand({node.machines_size(), static_cast<int64_t>(node.memory_bytes())});
+peer::Demand DemandOfNew(const tree::Node& like, const tree::Expectation& expected, bool paused) {
+  // A paused group is likely to be resumed where it is, so it is spread as if it ran.
+  peer::Demand demand = AsDemand(expected, like.machines_size());
+  if (paused) {
+    demand.clear_bytes();
+    demand.clear_disk_bytes();
+  }
+  return Larger(demand, LeastDemand(like, paused));
+}
+
+void Gauge::Sums::Add(const Sums& part, int sign) {
+  coppice::Add(demand, part.demand, sign);
+  coppice::Add(growth, part.growth, sign);
+  machines += sign * part.machines;
 }
 
 Gauge::Gauge(const tree::Journal& journal, const Residents& residents, double overcommit)
     : journal_(journal),
       residents_(residents),
       overcommit_(overcommit),
-      command_cores_(kCommandMemory, 0, kCommandMemory / 4) {}
+      command_cores_(kCommandMemory, 0, kCommandMemory / 4),
+      stored_ratio_(kUsualStoredRatio) {}
 
 void Gauge::OnChange(const std::optional<tree::Node>& before,
                      const std::optional<tree::Node>& after) {
-  if (after && !after->pruned() && after->owner() == journal_.host().name()) {
-    Open(*after);
+  const std::string& self = journal_.host().name();
+  if (after && !after->pruned() && after->owner() == self) {
+    Entry& entry = Open(*after);
+    if (before && before->owner() != self) entry.inherits_from_afar = true;
+    entry.paused = after->settings().paused();
+    entry.least = LeastDemand(*after, entry.paused);
+    if (entry.paused) entry.account.set_state(Account::State::kStopped);
+    Count(entry);
   } else if (before) {
-    accounts_.erase(before->id());
+    Close(before->id());
   }
 }
 
-Gauge::Account& Gauge::Open(const tree::Node& node) {
+Gauge::Entry& Gauge::Open(const tree::Node& node) {
+  if (const auto found = accounts_.find(node.id()); found != accounts_.end()) return found->second;
   const tree::Settings& settings = node.settings();
   const double background = settings.inherited_cores();
   const double commands = ExpectedCores(0, node.machines_size());
-  const Account opened{.cpu = CpuAccount(background, commands),
-                       .live = !settings.stepped(),
-                       .in_use = !settings.paused()};
-  return accounts_.try_emplace(node.id(), opened).first->second;
+  Entry opened{.account = Account(node.machines_size(), !settings.stepped(), Account::State::kInUse,
+                                  CpuAccount(background, commands),
+                                  AsDemand(settings.expected(), node.machines_size())),
+               .least = LeastDemand(node, settings.paused()),
+               .paused = settings.paused()};
+  if (!node.parent_id().empty()) {
+    opened.family = {RootHashOf(node), !settings.stepped()};
+    opened.inherits_from_afar = !accounts_.contains(node.parent_id());
+  }
+  return accounts_.emplace(node.id(), std::move(opened)).first->second;
 }
 
-void Gauge::Update(Account& account, const tree::Node& node, const engine::ClusterStatus& status) {
-  account.in_use = status.in_use() && !status.paused() && !status.idle();
-  const Totals now{WallClock::now(), status.cpu_ns() - status.spun_ns(), status.spun_ns(),
-                   status.position().instant_ns(), status.command_windows()};
-  const std::optional<Totals> before = std::exchange(account.totals, now);
-  // A recovery starts the totals again.
-  if (!before || now.work_ns < before->work_ns || now.spun_ns < before->spun_ns ||
-      now.instant_ns < before->instant_ns)
-    return;
-  const CpuAccount::Interval interval{
-      .cpu_seconds = Seconds(now.work_ns - before->work_ns),
-      .guest_seconds = Seconds(now.instant_ns - before->instant_ns),
-      .wall_seconds = SecondsSince(before->taken),
-      .ran_a_command = now.command_windows != before->command_windows,
-      .spun_seconds = Seconds(now.spun_ns - before->spun_ns)};
-  account.cpu.Add(interval);
+void Gauge::Close(const tree::ClusterId& id) {
+  const auto closed = accounts_.extract(id);
+  if (closed.empty()) return;
+  const auto& [account, family] = std::tie(closed.mapped().account, closed.mapped().family);
+  sums_.Add(closed.mapped().counted, -1);
+  if (family) history_.Note(*family, id, account.Attained(), account.seconds_in_use());
+  garbage_bytes_[disk_.collections] += account.disk_bytes();
+}
+
+void Gauge::Count(Entry& entry) {
+  sums_.Add(entry.counted, -1);
+  entry.counted = {.demand = Larger(entry.account.Demand(), entry.least),
+                   .growth = entry.account.Growth(),
+                   .machines = entry.paused ? 0 : entry.account.machines()};
+  sums_.Add(entry.counted, 1);
+}
+
+void Gauge::Update(Entry& entry, const tree::Node& node, const Resident& cluster,
+                   const engine::ClusterStatus& status) {
+  Account& account = entry.account;
+  const bool was_in_use = account.in_use();
+  const double disk_bytes_before = account.disk_bytes();
+  account.set_state(StateOf(status));
+  const double wall_seconds = SecondsSince(std::exchange(entry.measured, WallClock::now()));
+  const auto interval = account.Update(MetersOf(cluster, status), wall_seconds);
+  // One that has only just begun would displace those that say more.
+  const bool has_run = was_in_use && !(account.in_use() && account.is_new());
+  if (entry.family && (has_run || account.disk_bytes() > disk_bytes_before)) {
+    history_.Note(*entry.family, node.id(), account.Attained(), account.seconds_in_use());
+  }
+  if (!interval) return;
 
   const double inherited = node.settings().inherited_cores();
-  if (account.live && account.in_use && inherited > 0) {
+  if (account.live() && account.in_use() && inherited > 0) {
     // An advance covers guest time in which its client gives no commands.
-    const double seconds = std::min(interval.guest_seconds, interval.wall_seconds);
-    command_cores_.Add(interval.cpu_seconds - inherited * interval.guest_seconds,
+    const double seconds = std::min(interval->guest_seconds, interval->wall_seconds);
+    command_cores_.Add(interval->cpu_seconds - inherited * interval->guest_seconds,
                        seconds * node.machines_size());
   }
 }
 
-absl::Status Gauge::Measure(EngineLink& engine) {
+absl::Status Gauge::Measure(EngineLink& engine, uint64_t inherited_bytes) {
   engine::Request request;
   request.mutable_read_status()->set_all_clusters(true);
-  ASSIGN_OR_RETURN(const engine::Reply reply, engine.Call(std::move(request)));
+  ASSIGN_OR_RETURN(engine::Reply reply, engine.Call(std::move(request)));
 
   std::unordered_map<uint64_t, const engine::ClusterStatus*> by_id;
   for (const engine::ClusterStatus& status : reply.status().clusters()) {
@@ -99,65 +204,158 @@ absl::Status Gauge::Measure(EngineLink& engine) {
   }
 
   troubled_.clear();
-  // One that is quarantined, or cannot be recovered, stays on this host and does not run.
-  for (auto& [id, account] : accounts_)
-    account.in_use &= SecondsSince(account.opened) < kNewForSeconds;
+  double page_bytes = kUsualStoredWeightBytes;
+  double stored_bytes = kUsualStoredRatio * page_bytes;
   for (const ResidentPtr& cluster : residents_.AllOpen()) {
-    const absl::StatusOr<tree::Node> node = journal_.Get(cluster->id());
-    if (!node.ok() || !by_id.contains(cluster->engine_id())) continue;
+    if (!by_id.contains(cluster->engine_id())) continue;
     const engine::ClusterStatus& status = *by_id[cluster->engine_id()];
-    const bool behind = !status.paused() && status.pace() > 0 && status.pace() < kLivePace;
-    if (behind || !status.stalled().empty()) troubled_[cluster->id()] = status;
-    Account& account = Open(*node);
-    Update(account, *node, status);
-
-    const peer::Demand usual = node->settings().paused() ? peer::Demand() : UsualDemand(*node);
-    const double bytes = static_cast<double>(status.memory().resident_bytes());
-    const double cores = status.paused() || status.idle()
-                             ? 0
-                             : std::min<double>(account.wanted_cores(), node->machines_size());
-    const double part = PartOfUsual(SecondsSince(account.opened));
-    account.excess.set_cores(std::max(cores, part * usual.cores()) - usual.cores());
-    account.excess.set_bytes(std::max(bytes - usual.bytes(), 0.0));
+    journal_.Read([&](const tree::Tree& tree) {
+      const tree::Node* node = tree.Find(cluster->id());
+      if (node == nullptr || node->pruned() || node->owner() != journal_.host().name()) return;
+      const bool behind = !status.paused() && status.pace() > 0 && status.pace() < kLivePace;
+      if (behind || !status.stalled().empty()) troubled_[cluster->id()] = status;
+      Entry& entry = Open(*node);
+      Update(entry, *node, *cluster, status);
+      NoteOwnCheckpoints(tree, *node, entry.account);
+    });
+    page_bytes += static_cast<double>(status.memory().stored_pages() * kPageBytes);
+    stored_bytes += static_cast<double>(status.memory().stored_bytes());
   }
+  stored_ratio_ = stored_bytes / page_bytes;
+  ShareFetched(inherited_bytes - std::exchange(inherited_bytes_, inherited_bytes));
+
+  sums_ = {};  // Of rounding errors.
+  for (auto& [id, entry] : accounts_) {
+    if (residents_.Find(id) == nullptr && SecondsSince(entry.opened) > kInUseUnopenedSeconds) {
+      entry.account.set_state(Account::State::kStopped);
+    }
+    entry.counted = {};
+    Count(entry);
+  }
+  reply.mutable_status()->clear_clusters();
+  engine_ = reply.status();
   return absl::OkStatus();
 }
 
+// A page crosses the network once for all the siblings on a host, so they share its cost.
+void Gauge::ShareFetched(uint64_t bytes) {
+  if (bytes == 0) return;
+  std::vector<Entry*> sharers;
+  for (auto& [id, entry] : accounts_) {
+    if (entry.inherits_from_afar) sharers.push_back(&entry);
+  }
+  if (sharers.empty()) return;
+  const WallClock::time_point latest = std::ranges::max(sharers, {}, &Entry::opened)->opened;
+  std::erase_if(sharers, [&](const Entry* entry) { return entry->opened < latest - kFetchesFor; });
+  for (Entry* entry : sharers) entry->account.AddFetched(bytes / sharers.size());
+}
+
+void Gauge::NoteDisk(const Disk& disk) {
+  disk_ = disk;
+  std::erase_if(garbage_bytes_, [&](const auto& garbage) {
+    return garbage.first + kCollectionsToFree <= disk.collections;
+  });
+}
+
+void Gauge::AddPromised(const Applicants& applicants, uint32_t machines_each, int64_t count) {
+  Add(promised_.demand, applicants.each, static_cast<double>(count));
+  promised_.claimed_cores += applicants.claimed_cores.value_or(0) * static_cast<double>(count);
+  promised_.machines += machines_each * count;
+  promised_.clusters += count;
+  if (promised_.clusters == 0) promised_ = {};  // Of rounding errors.
+}
+
+peer::Headroom Gauge::HeadroomWithoutPromises() const {
+  peer::Headroom room;
+  const CpuBalance cpu = balance();
+  room.set_capacity_cores(cpu.capacity_cores);
+  room.set_claimed_cores(cpu.claimed_cores - promised_.claimed_cores);
+  room.set_mean_age_seconds(cpu.mean_age_seconds);
+  room.set_command_cores(ExpectedCores(0, 1));
+
+  const double unspilled_bytes =
+      kUnspilledPartOfBudget * static_cast<double>(journal_.host().budget_bytes());
+  room.set_held_memory_bytes(std::min<double>(engine_.used_bytes(), unspilled_bytes));
+  room.set_free_memory_bytes(unspilled_bytes - room.held_memory_bytes());
+  room.set_claimed_memory_bytes(sums_.growth.bytes());
+  room.set_reservable_bytes(engine_.reservable_bytes());
+
+  double garbage_bytes = 0;
+  for (const auto& [collections, bytes] : garbage_bytes_) garbage_bytes += bytes;
+  garbage_bytes = std::min<double>(garbage_bytes, disk_.held_bytes);
+  room.set_free_disk_bytes(static_cast<double>(disk_.free_bytes) + garbage_bytes);
+  room.set_held_disk_bytes(static_cast<double>(disk_.held_bytes) - garbage_bytes);
+  room.set_claimed_disk_bytes(sums_.growth.disk_bytes());
+  room.set_stored_ratio(stored_ratio_);
+  room.set_machines(sums_.machines);
+  return room;
+}
+
+peer::Headroom Gauge::headroom() const {
+  peer::Headroom room = HeadroomWithoutPromises();
+  Claim(room, {.each = promised_.demand, .claimed_cores = promised_.claimed_cores}, 1);
+  return room;
+}
+
 peer::Load Gauge::load() const {
-  peer::Load load =
-      journal_.Read([&](const tree::Tree& tree) { return UsualLoad(tree, journal_.host()); });
-  Correct(load, excess());
-  Add(*load.mutable_demand(), promised_);
+  peer::Load load;
+  *load.mutable_capacity() = CapacityOf(journal_.host());
+  *load.mutable_demand() = sums_.demand;
+  Add(*load.mutable_demand(), promised_.demand);
+  const peer::Headroom room = headroom();
+  load.mutable_capacity()->set_disk_bytes(
+      std::max(room.free_disk_bytes(), kLeastDiskCapacityBytes));
+  load.mutable_demand()->set_disk_bytes(ClaimedDiskBytes(room));
   return load;
 }
 
-peer::Demand Gauge::excess() const {
-  peer::Demand total;
-  for (const auto& [id, account] : accounts_) {
-    if (residents_.Find(id) != nullptr) Add(total, account.excess);
-  }
-  return total;
+peer::LoadReport Gauge::report() const {
+  peer::LoadReport report;
+  *report.mutable_load() = load();
+  report.set_machines(sums_.machines + promised_.machines);
+  *report.mutable_headroom() = HeadroomWithoutPromises();
+  return report;
+}
+
+tree::Expectation Gauge::ExpectedOfChild(const tree::Node& parent,
+                                         const tree::Settings& child) const {
+  tree::Expectation expected;
+  const auto found = accounts_.find(parent.id());
+  if (!parent.id().empty()) expected.set_family(RootHashOf(parent));
+  if (found == accounts_.end()) return expected;
+  const peer::Demand demand =
+      found->second.account.ExpectedOfChild(history_.Typical({expected.family(), !child.stepped()}));
+  const double claim = ExpectedCores(child.inherited_cores(), parent.machines_size());
+  expected.set_cores(static_cast<float>(std::max(demand.cores(), child.stepped() ? 0 : claim)));
+  expected.set_bytes(static_cast<float>(demand.bytes()));
+  expected.set_disk_bytes(static_cast<float>(demand.disk_bytes()));
+  return expected;
 }
 
 peer::Demand Gauge::DemandOfCopy(const tree::Node& node) const {
-  peer::Demand demand = UsualDemand(node);
-  if (const auto found = accounts_.find(node.id()); found != accounts_.end()) {
-    const double cores = std::min<double>(found->second.wanted_cores(), node.machines_size());
-    demand.set_cores(std::max(demand.cores(), cores));
-  }
-  return demand;
+  const peer::Demand demand =
+      DemandOfNew(node, node.settings().expected(), node.settings().paused());
+  const auto found = accounts_.find(node.id());
+  return found != accounts_.end() ? Larger(demand, found->second.account.Demand()) : demand;
+}
+
+double Gauge::CutDiskBytes(const tree::ClusterId& id) const {
+  const auto found = accounts_.find(id);
+  if (found == accounts_.end()) return 0;
+  const peer::Demand attained = found->second.account.Attained();
+  return std::max(attained.disk_bytes(), attained.bytes() * stored_ratio_);
 }
 
 CpuBalance Gauge::balance() const {
   CpuBalance balance{.capacity_cores = overcommit_ * CoresToPromise(journal_.host().cores()),
-                     .claimed_cores = promised_claims_};
+                     .claimed_cores = promised_.claimed_cores};
   const WallClock::time_point now = WallClock::now();
   double core_seconds = 0;
-  for (const auto& [id, account] : accounts_) {
-    if (!account.in_use) continue;
-    const double claim = std::min(account.cores(), kLargestClaimCores);
+  for (const auto& [id, entry] : accounts_) {
+    if (!entry.account.in_use()) continue;
+    const double claim = std::min(entry.account.cores(), kLargestClaimCores);
     balance.claimed_cores += claim;
-    core_seconds += claim * std::chrono::duration<double>(now - account.opened).count();
+    core_seconds += claim * std::chrono::duration<double>(now - entry.opened).count();
   }
   if (balance.claimed_cores > 0) balance.mean_age_seconds = core_seconds / balance.claimed_cores;
   return balance;
@@ -165,12 +363,19 @@ CpuBalance Gauge::balance() const {
 
 double Gauge::BackgroundCores(const tree::ClusterId& id) const {
   const auto found = accounts_.find(id);
-  return found != accounts_.end() ? found->second.cpu.background_cores() : 0;
+  return found != accounts_.end() ? found->second.account.cpu().background_cores() : 0;
 }
 
-double Gauge::Cores(const tree::ClusterId& id) const {
+v1::Account Gauge::Describe(const tree::ClusterId& id) const {
   const auto found = accounts_.find(id);
-  return found != accounts_.end() ? found->second.cores() : 0;
+  return found != accounts_.end() ? found->second.account.Describe() : v1::Account();
+}
+
+std::vector<std::pair<tree::ClusterId, v1::Account>> Gauge::DescribeAll() const {
+  std::vector<std::pair<tree::ClusterId, v1::Account>> all;
+  all.reserve(accounts_.size());
+  for (const auto& [id, entry] : accounts_) all.emplace_back(id, entry.account.Describe());
+  return all;
 }
 
 double Gauge::ExpectedCores(double background_cores, uint32_t machines) const {

@@ -6,91 +6,118 @@
 #include <unordered_map>
 
 #include "host/clusters/residents.h"
-#include "host/fleet/cpu_account.h"
+#include "host/fleet/account.h"
+#include "host/fleet/admission.h"
+#include "host/fleet/fork_history.h"
 #include "host/fleet/placement.h"
 
 namespace coppice {
 
-// Keeps an account of what each of this host's clusters costs, and of what is promised to those on
-// their way. Admission reads it as balance(), and placement as load().
+// Keeps the Account of each of this host's clusters, and counts what is promised to those on their
+// way. Admission reads the sum as headroom(), and placement as load().
 class Gauge {
  public:
   // `overcommit` multiplies the cores that admission may promise.
   Gauge(const tree::Journal& journal, const Residents& residents, double overcommit);
 
-  absl::Status Measure(EngineLink& engine);
+  // `inherited_bytes` is as in Traffic.
+  absl::Status Measure(EngineLink& engine, uint64_t inherited_bytes);
+  struct Disk {
+    uint64_t free_bytes = 0;  // That the store may still write.
+    uint64_t held_bytes = 0;
+    uint64_t collections = 0;  // Of garbage, so far.
+  };
+  void NoteDisk(const Disk& disk);
   // Opens the account of a cluster that has come to this host, or closes that of one that has gone.
   void OnChange(const std::optional<tree::Node>& before, const std::optional<tree::Node>& after);
 
   peer::Load load() const;
-  peer::Demand excess() const;
-  // What a copy of the cluster would take. It goes on with the same work, on pages that it shares.
+  peer::Headroom headroom() const;
+  peer::Headroom HeadroomWithoutPromises() const;
+  peer::LoadReport report() const;
+
+  // What a fork of `parent` is expected to come to. A root's parent has no id.
+  tree::Expectation ExpectedOfChild(const tree::Node& parent, const tree::Settings& child) const;
+  // What the cluster would take on another host.
   peer::Demand DemandOfCopy(const tree::Node& node) const;
+  // About what another host's disk must take to open a cut of the cluster.
+  double CutDiskBytes(const tree::ClusterId& id) const;
 
   CpuBalance balance() const;
   // Zero if the cluster has no account here.
   double BackgroundCores(const tree::ClusterId& id) const;
-  // As Account.cores in the API.
-  double Cores(const tree::ClusterId& id) const;
+  // As of the last measurement. It is empty if the cluster has no account here.
+  v1::Account Describe(const tree::ClusterId& id) const;
+  std::vector<std::pair<tree::ClusterId, v1::Account>> DescribeAll() const;
   // What a new live cluster with this background cost will claim, commands included.
   double ExpectedCores(double background_cores, uint32_t machines) const;
 
   // Counts clusters that the tree does not show yet, for as long as the result lasts.
-  [[nodiscard]] auto Promise(const peer::Demand& each, double claimed_cores_each, uint32_t count) {
-    Add(promised_, each, count);
-    promised_claims_ += claimed_cores_each * count;
-    promised_clusters_ += count;
-    return absl::Cleanup([this, each, claimed_cores_each, count] {
-      Add(promised_, each, -static_cast<double>(count));
-      promised_claims_ -= claimed_cores_each * count;
-      promised_clusters_ -= count;
-      if (promised_clusters_ > 0) return;
-      promised_.Clear();  // Of rounding errors.
-      promised_claims_ = 0;
+  [[nodiscard]] auto Promise(const Applicants& applicants, uint32_t machines_each, uint32_t count) {
+    AddPromised(applicants, machines_each, count);
+    return absl::Cleanup([this, applicants, machines_each, count] {
+      AddPromised(applicants, machines_each, -int64_t{count});
     });
   }
-  uint64_t promised_clusters() const { return promised_clusters_; }
+  uint64_t promised_clusters() const { return promised_.clusters; }
 
   // The clusters that were last seen stalled, or too slow to be called live.
   const std::map<tree::ClusterId, engine::ClusterStatus>& troubled() const { return troubled_; }
 
  private:
-  // The engine's totals for a cluster at one measurement.
-  struct Totals {
-    WallClock::time_point taken;
-    uint64_t work_ns = 0;
-    uint64_t spun_ns = 0;
-    uint64_t instant_ns = 0;
-    uint64_t command_windows = 0;
+  struct Sums {
+    peer::Demand demand;
+    peer::Demand growth;
+    int64_t machines = 0;  // That are not paused.
+
+    void Add(const Sums& part, int sign);
   };
-  struct Account {
-    CpuAccount cpu;
-    bool live = false;
-    bool in_use = false;  // And not paused.
+  struct Entry {
+    Account account;
+    std::optional<ForkHistory::Family> family;  // Unless it is a root.
+    peer::Demand least;                         // That placement counts it as.
+    bool paused = false;
+    bool inherits_from_afar = false;  // It came from another host, or its parent is on one.
     WallClock::time_point opened = WallClock::now();
-    std::optional<Totals> totals;
-    peer::Demand excess;  // Over the usual, or under it.
-
-    double cores() const { return live ? cpu.cores_at_wall_pace() : cpu.used_cores(); }
-    // Placement spreads clusters by the threads that they would occupy if they could.
-    double wanted_cores() const { return std::max(cores(), cpu.used_cores()); }
+    WallClock::time_point measured = opened;
+    Sums counted;  // Its part of `sums_`.
+  };
+  struct Promised {
+    peer::Demand demand;
+    double claimed_cores = 0;
+    int64_t clusters = 0;
+    int64_t machines = 0;
   };
 
-  Account& Open(const tree::Node& node);
-  void Update(Account& account, const tree::Node& node, const engine::ClusterStatus& status);
+  Entry& Open(const tree::Node& node);
+  void Close(const tree::ClusterId& id);
+  void Update(Entry& entry, const tree::Node& node, const Resident& cluster,
+              const engine::ClusterStatus& status);
+  // Brings the entry's part of the sums up to date.
+  void Count(Entry& entry);
+  void ShareFetched(uint64_t bytes);
+  void AddPromised(const Applicants& applicants, uint32_t machines_each, int64_t count);
 
   const tree::Journal& journal_;
   const Residents& residents_;
   const double overcommit_;
-  std::unordered_map<tree::ClusterId, Account> accounts_;
+  std::unordered_map<tree::ClusterId, Entry> accounts_;
+  Sums sums_;
+  ForkHistory history_;
   // What live forks in use have cost on this host beyond what they inherited, for each machine.
   DecayingRatio command_cores_;
   std::map<tree::ClusterId, engine::ClusterStatus> troubled_;
-  peer::Demand promised_;
-  double promised_claims_ = 0;
-  uint64_t promised_clusters_ = 0;
+  Promised promised_;
+
+  engine::Status engine_;  // Without its clusters.
+  double stored_ratio_;
+  uint64_t inherited_bytes_ = 0;
+  Disk disk_;
+  // What clusters held on the disk when they left, by Disk::collections at the time.
+  std::map<uint64_t, double> garbage_bytes_;
 };
 
-peer::Demand UsualDemand(const tree::Node& node);
+// What placement counts a new cluster with these machines as.
+peer::Demand DemandOfNew(const tree::Node& like, const tree::Expectation& expected, bool paused);
 
 }  // namespace coppice

@@ -3,16 +3,15 @@
 #include <algorithm>
 #include <tuple>
 
-#include "host/fleet/placement.h"
 #include "tree/versions.h"
 
 namespace coppice {
 
-Heirs::Heirs(const tree::Tree& tree, const std::string& owner, const std::set<std::string>& shunned)
+Heirs::Heirs(const tree::Tree& tree, const std::string& owner, const std::set<std::string>& shunned, const std::set<std::string>& busy)
     : tree_(tree) {
   for (const auto& [name, host] : tree.hosts()) {
     if (name == owner || shunned.contains(name)) continue;
-    if (tree.IsAlive(name) && !tree.IsDrained(name)) heirs_[name];
+    if (tree.IsAlive(name) && !tree.IsDrained(name)) heirs_[name].busy = busy.contains(name);
   }
   if (heirs_.empty()) return;
 
@@ -50,7 +49,7 @@ std::optional<std::string> Heirs::Choose(const tree::Node& node) {
     const size_t at_once = std::max<size_t>(host.cores() / 2, even_share_);
     return std::tuple(CanRun(name, node), heir.clusters < at_once,
                       heir.families.contains(node.parent_id()),
-                      Pressure(UsualLoad(tree_, host)) < 1, -static_cast<int64_t>(heir.clusters),
+                      !heir.busy, -static_cast<int64_t>(heir.clusters),
                       std::hash<std::string>()(node.parent_id() + name));
   };
   auto& [name, heir] = *std::ranges::max_element(heirs_, {}, merit);

@@ -16,8 +16,9 @@ namespace coppice {
 // It refers to the tree, so it must not outlast the read.
 class Heirs {
  public:
-  Heirs(const tree::Tree& tree, const std::string& owner,
-        const std::set<std::string>& shunned = {});
+  // A host that is `shunned` inherits nothing, and one that is `busy` is a last choice.
+  Heirs(const tree::Tree& tree, const std::string& owner, const std::set<std::string>& shunned = {},
+        const std::set<std::string>& busy = {});
 
   // The host of its standby, if that can inherit. Ask once for each cluster, since it keeps count.
   std::optional<std::string> Choose(const tree::Node& node);
@@ -26,6 +27,7 @@ class Heirs {
 
  private:
   struct Heir {
+    bool busy = false;
     size_t clusters = 0;
     std::set<tree::ClusterId> families;  // By parent.
   };

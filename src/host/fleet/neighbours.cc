@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "host/fleet/admission.h"
+#include "host/fleet/load_report.h"
 #include "host/fleet/placement.h"
 #include "host/storage/holders.h"
 
@@ -13,42 +15,67 @@ using namespace std::chrono_literals;
 constexpr size_t kNeighbours = 32;
 constexpr size_t kAskedAtOnce = 8;
 constexpr auto kAskLimit = 500ms;
-constexpr auto kReportLasts = 5s;
 
 }  // namespace
 
 void Neighbours::AskSome() {
   const std::string& self = journal_.host().name();
-  if (MachinesOn(self) == 0) return;
-  std::vector<std::string> hosts =
-      journal_.Read([&](const tree::Tree& tree) { return holders::From(tree, self); });
+  std::vector<std::string> hosts = journal_.Read([&](const tree::Tree& tree) {
+    return tree.RunningOn(self).machines > 0 ? holders::From(tree, self)
+                                             : std::vector<std::string>();
+  });
   std::erase(hosts, self);
   hosts.resize(std::min(hosts.size(), kNeighbours));
-  InParallel(std::min(hosts.size(), kAskedAtOnce), [&](size_t) {
-    const std::string& host = hosts[turn_++ % hosts.size()];
-    const auto excess = peers_.Call(host, &PeerStub::AsyncReadExcess, {}, {.limit = kAskLimit});
-    if (excess.ok()) Note(host, *excess);
+  std::vector<std::string> next(std::min(hosts.size(), kAskedAtOnce));
+  for (std::string& host : next) host = hosts[turn_++ % hosts.size()];
+  Ask(next, kAskLimit);
+}
+
+void Neighbours::Ask(std::span<const std::string> hosts, WallClock::duration limit) {
+  InParallel(hosts.size(), [&](size_t i) {
+    const auto report = peers_.Call(hosts[i], &PeerStub::AsyncReadExcess, {}, {.limit = limit});
+    if (report.ok()) {
+      Note(hosts[i], *report);
+    } else {
+      reports_.erase(hosts[i]);
+    }
   });
 }
 
-void Neighbours::Note(const std::string& host, const peer::Demand& excess) {
-  reports_[host] = {WallClock::now(), MachinesOn(host), excess};
+void Neighbours::Note(const std::string& host, const peer::LoadReport& report) {
+  journal_.Read([&](const tree::Tree& tree) {
+    const auto sender = tree.hosts().find(host);
+    if (sender == tree.hosts().end()) return;
+    reports_[host] = {WallClock::now(), WithLoad(report, sender->second, tree.RunningOn(host))};
+  });
 }
 
-peer::Demand Neighbours::ExcessOf(const std::string& host) const {
+const peer::LoadReport* Neighbours::ReportOf(const std::string& host,
+                                             WallClock::duration age) const {
   const auto found = reports_.find(host);
-  peer::Demand excess;
-  if (found == reports_.end() || WallClock::now() > found->second.heard + kReportLasts)
-    return excess;
-  // Clusters that have gone since took their part of it along.
-  const Report& report = found->second;
-  Add(excess, report.excess, std::min(MachinesOn(host) / std::max(report.machines, 1.0), 1.0));
-  return excess;
+  const bool is_recent = found != reports_.end() && WallClock::now() <= found->second.at + age;
+  return is_recent ? &found->second.report : nullptr;
 }
 
-double Neighbours::MachinesOn(const std::string& host) const {
-  return static_cast<double>(
-      journal_.Read([&](const tree::Tree& tree) { return tree.RunningOn(host).machines; }));
+peer::Load Neighbours::LoadOf(const tree::Tree& tree, const tree::Host& host,
+                              const peer::Demand& per_machine) const {
+  const int64_t machines = tree.RunningOn(host.name()).machines;
+  const peer::LoadReport* report = ReportOf(host.name(), kReportLasts);
+  return report != nullptr ? Extrapolate(*report, machines, per_machine)
+                           : Extrapolate(EmptyReport(host), machines, per_machine);
+}
+
+std::set<std::string> Neighbours::Busy() const {
+  std::set<std::string> busy;
+  for (const auto& [host, heard] : reports_) {
+    const peer::LoadReport* report = ReportOf(host, kReportLasts);
+    if (report == nullptr) continue;
+    const bool disk_is_full =
+        report->has_headroom() &&
+        CountAdmitted(report->headroom(), {.count = 1, .need_disk = true}) == 0;
+    if (disk_is_full || Pressure(report->load()) > 1) busy.insert(host);
+  }
+  return busy;
 }
 
 }  // namespace coppice

@@ -1,13 +1,15 @@
 #pragma once
 
 #include <map>
+#include <set>
+#include <span>
 #include <string>
 
 #include "host/fleet/peers.h"
 
 namespace coppice {
 
-// Knows how much more or less some other hosts use than the tree suggests. It asks a fixed number,
+// Keeps other hosts' latest reports of their load. In the background it asks only a fixed number,
 // the next by name, so that the traffic does not grow with the square of the fleet.
 class Neighbours {
  public:
@@ -15,22 +17,29 @@ class Neighbours {
 
   // Asks the next few in turn, unless this host runs nothing that could be forked.
   void AskSome();
-  void Note(const std::string& host, const peer::Demand& excess);
-  // Nothing, if the host has not been heard from lately.
-  peer::Demand ExcessOf(const std::string& host) const;
+  // Asks these at once. One that takes longer than `limit` is forgotten.
+  void Ask(std::span<const std::string> hosts, WallClock::duration limit);
+  void Note(const std::string& host, const peer::LoadReport& report);
+
+  // It has a load. Null if the host has not been heard from within `age`.
+  const peer::LoadReport* ReportOf(const std::string& host, WallClock::duration age) const;
+  // As well as is known. Machines that it has not reported are taken to need `per_machine`.
+  peer::Load LoadOf(const tree::Tree& tree, const tree::Host& host,
+                    const peer::Demand& per_machine) const;
+  // Those that have lately reported a pressure above 1, or a full disk.
+  std::set<std::string> Busy() const;
+
+  static constexpr std::chrono::seconds kReportLasts{5};
 
  private:
-  struct Report {
-    WallClock::time_point heard;
-    double machines = 0;  // That were running there.
-    peer::Demand excess;
+  struct Heard {
+    WallClock::time_point at;
+    peer::LoadReport report;
   };
-
-  double MachinesOn(const std::string& host) const;
 
   const tree::Journal& journal_;
   Peers& peers_;
-  std::map<std::string, Report> reports_;
+  std::map<std::string, Heard> reports_;
   size_t turn_ = 0;
 };
 

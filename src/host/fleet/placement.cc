@@ -11,55 +11,44 @@
 namespace coppice {
 namespace {
 
-// So 32 cores and 64 GiB are full at 64 clusters of five 4 GiB machines.
-constexpr double kCoresPerMachine = 0.1;
-constexpr double kPartOfGuestMemory = 0.05;
-
 constexpr double kCeilingStep = 1.1;
 constexpr double kAboutAsGood = 0.2;        // Of pressure.
 constexpr double kNotWorthAFetch = 0.25;    // Of what an empty host holds.
 constexpr double kWorthOneMoreFetch = 1.5;  // Of pressure.
+// Hosts with little room cannot be made to take a group compactly by any ceiling.
+constexpr int kMostStepsForCompactness = 32;
 constexpr double kRoundingError = 1e-6;
 
+// A capacity of zero is unknown, and limits nothing.
+using Amount = double (peer::Demand::*)() const;
+constexpr Amount kAmounts[] = {&peer::Demand::cores, &peer::Demand::bytes,
+                               &peer::Demand::disk_bytes};
+
 }  // namespace
-
-peer::Demand UsualDemand(tree::Tree::Tally running) {
-  peer::Demand demand;
-  demand.set_cores(static_cast<double>(running.machines) * kCoresPerMachine);
-  demand.set_bytes(static_cast<double>(running.memory_bytes) * kPartOfGuestMemory);
-  return demand;
-}
-
-peer::Load UsualLoad(const tree::Tree& tree, const tree::Host& host) {
-  peer::Load load;
-  load.mutable_capacity()->set_cores(std::max(host.cores(), 1U));
-  load.mutable_capacity()->set_bytes(std::max(static_cast<double>(host.budget_bytes()), 1.0));
-  *load.mutable_demand() = UsualDemand(tree.RunningOn(host.name()));
-  return load;
-}
 
 void Add(peer::Demand& total, const peer::Demand& each, double count) {
   total.set_cores(total.cores() + count * each.cores());
   total.set_bytes(total.bytes() + count * each.bytes());
-}
-
-void Correct(peer::Load& usual, const peer::Demand& excess) {
-  peer::Demand& demand = *usual.mutable_demand();
-  demand.set_cores(std::max(demand.cores() + excess.cores(), 0.0));
-  demand.set_bytes(std::max(demand.bytes() + excess.bytes(), 0.0));
+  total.set_disk_bytes(total.disk_bytes() + count * each.disk_bytes());
 }
 
 double Pressure(const peer::Load& load) {
-  return std::max(load.demand().cores() / load.capacity().cores(),
-                  load.demand().bytes() / load.capacity().bytes());
+  double pressure = 0;
+  for (const Amount amount : kAmounts) {
+    const double capacity = (load.capacity().*amount)();
+    if (capacity > 0) pressure = std::max(pressure, (load.demand().*amount)() / capacity);
+  }
+  return pressure;
 }
 
 uint32_t Seats(const peer::Load& load, const peer::Demand& each, double ceiling) {
-  const auto by = [&](double (peer::Demand::*amount)() const) {
-    const double room = ceiling * (load.capacity().*amount)() - (load.demand().*amount)();
-    return room / std::max((each.*amount)(), kRoundingError);
-  };
-  const double seats = std::min(by(&peer::Demand::cores), by(&peer::Demand::bytes));
+  double seats = tree::kMaxGroupSize;
+  for (const Amount amount : kAmounts) {
+    const double capacity = (load.capacity().*amount)();
+    if (capacity <= 0) continue;
+    const double room = ceiling * capacity - (load.demand().*amount)();
+    seats = std::min(seats, room / std::max((each.*amount)(), kRoundingError));
+  }
   return static_cast<uint32_t>(std::clamp<double>(seats + kRoundingError, 0, tree::kMaxGroupSize));
 }
 
@@ -110,12 +99,13 @@ bool IsCompact(const Plan& plan, const peer::Demand& each, std::span<const Candi
 // Moves clusters from the fullest of the chosen hosts to the emptiest, while the fullest is above a
 // pressure of 1 and they come closer.
 void Level(std::vector<uint32_t>& counts, const peer::Demand& each,
-           std::span<const Candidate> candidates) {
+           std::span<const Candidate> candidates, std::span<const uint32_t> room) {
   std::vector<size_t> chosen;
   for (size_t i = 0; i < counts.size(); ++i) {
     if (counts[i] > 0) chosen.push_back(i);
   }
   const auto pressure = [&](size_t i, uint32_t more) {
+    if (counts[i] + more > room[i]) return HUGE_VAL;
     peer::Load load = candidates[i].load;
     Add(*load.mutable_demand(), each, counts[i] + more);
     return Pressure(load);
@@ -138,16 +128,25 @@ Plan ShareOut(uint32_t count, const peer::Demand& each, std::span<const Candidat
   for (const Candidate& candidate : candidates) {
     fullness.push_back(Pressure(candidate.load) + absl::Uniform(random, 0.0, kAboutAsGood));
   }
-  // It ends, since under a high enough ceiling one host takes them all.
-  for (Plan plan;; plan.ceiling *= kCeilingStep) {
+  Plan plan;
+  std::vector<uint32_t> room;
+  for (const Candidate& candidate : candidates) room.push_back(candidate.room);
+  plan.within_room = std::accumulate(room.begin(), room.end(), uint64_t{0}) >= count;
+  if (!plan.within_room) std::ranges::fill(room, count);
+
+  // It ends, since under a high enough ceiling each host fills its room.
+  for (int compacting_steps = 0;; plan.ceiling *= kCeilingStep) {
     std::vector<uint32_t> seats;
-    for (const Candidate& candidate : candidates) {
-      seats.push_back(Seats(candidate.load, each, plan.ceiling));
+    for (size_t i = 0; i < candidates.size(); ++i) {
+      seats.push_back(std::min(Seats(candidates[i].load, each, plan.ceiling), room[i]));
     }
     plan.counts = Deal(count, std::move(seats), candidates, fullness, plan.ceiling);
     if (std::reduce(plan.counts.begin(), plan.counts.end()) < count) continue;
-    if (packing == Packing::kCompact && !IsCompact(plan, each, candidates)) continue;
-    Level(plan.counts, each, candidates);
+    if (packing == Packing::kCompact && !IsCompact(plan, each, candidates) &&
+        ++compacting_steps < kMostStepsForCompactness) {
+      continue;
+    }
+    Level(plan.counts, each, candidates, room);
     // A host that is a little fuller than was thought should not send one cluster to yet another.
     if (plan.ceiling > 1) plan.ceiling *= kCeilingStep;
     return plan;

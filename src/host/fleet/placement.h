@@ -1,7 +1,6 @@
 #pragma once
 
-// The arithmetic of placement: what a cluster is expected to take, how full a host is, and how a
-// group is shared out. None of it waits.
+// The arithmetic of placement: how full a host is, and how a group is shared out. None of it waits.
 
 #include <absl/random/bit_gen_ref.h>
 
@@ -9,21 +8,12 @@
 #include <vector>
 
 #include "coppice/peer.pb.h"
-#include "tree/tree.h"
 
 namespace coppice {
 
-// What running machines are taken to need until they have been watched: most of a rollout's work is
-// still to come when it is placed.
-peer::Demand UsualDemand(tree::Tree::Tally running);
-// A host's load if all of its clusters need just that. Any host can tell it from the tree.
-peer::Load UsualLoad(const tree::Tree& tree, const tree::Host& host);
-
 void Add(peer::Demand& total, const peer::Demand& each, double count = 1);
-// Adds what a host has measured, perhaps of clusters that have gone since.
-void Correct(peer::Load& usual, const peer::Demand& excess);
 
-// The fuller of its memory and its CPUs. Above 1, clusters spill to disk or fall behind.
+// The fullest of its CPUs, its memory and its disk. Above 1, clusters fall behind, spill or stall.
 double Pressure(const peer::Load& load);
 // How many more it can take without its pressure passing `ceiling`.
 uint32_t Seats(const peer::Load& load, const peer::Demand& each, double ceiling);
@@ -35,11 +25,13 @@ struct Candidate {
   std::string name;
   peer::Load load;
   Kinship kinship = kNone;
+  uint32_t room = UINT32_MAX;  // The most that it is thought to admit, under any ceiling.
 };
 
 struct Plan {
   std::vector<uint32_t> counts;  // For each candidate.
   double ceiling = 1;            // No host's pressure need pass this.
+  bool within_room = true;       // False if the candidates' room was too little, and was ignored.
 };
 
 enum class Packing {

@@ -51,6 +51,30 @@ TEST_F(Placement, FreeMemoryIsNoUseWithoutCpus) {
   EXPECT_THAT(Share(8).counts, ElementsAre(0, 4, 4));
 }
 
+TEST_F(Placement, NoCeilingSendsAHostMoreThanItHasRoomFor) {
+  AddHost(0, 0, Candidate::kCut);
+  AddHost(90, 0);
+  AddHost(90, 0);
+  hosts[0].room = 3;
+  hosts[1].room = 0;
+  for (const Packing packing : {Packing::kLevel, Packing::kCompact}) {
+    EXPECT_THAT(ShareOut(48, Of(0.5, 1), hosts, random, packing).counts, ElementsAre(3, 0, 45));
+  }
+  hosts[2].room = 0;
+  EXPECT_FALSE(Share(48).within_room);
+  EXPECT_THAT(Share(48).counts, ElementsAre(48, 0, 0)) << "the host has the last word";
+}
+
+TEST_F(Placement, AHostWhoseDiskIsFillingTakesFewer) {
+  AddHost(0, 0, Candidate::kCut);
+  AddHost(0, 0);
+  hosts[0].load.mutable_capacity()->set_disk_bytes(100);
+  hosts[0].load.mutable_demand()->set_disk_bytes(80);
+  peer::Demand each = Of(0.5, 1);
+  each.set_disk_bytes(2);
+  EXPECT_THAT(ShareOut(48, each, hosts, random).counts, ElementsAre(10, 38));
+}
+
 TEST_F(Placement, PrefersTheNearestKin) {
   AddHost(0, 0);
   AddHost(0, 10, Candidate::kGrandparent);

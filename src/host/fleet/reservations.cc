@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/fault_point.h"
+#include "host/fleet/load_report.h"
 
 namespace coppice {
 namespace {
@@ -14,12 +15,15 @@ constexpr int kMostAttempts = 3;
 
 using Promise = decltype(std::declval<Gauge>().Promise({}, 0, 0));
 
-std::string LackOfCores(const CpuBalance& balance, uint32_t count, double cores_each) {
-  return fmt::format(
-      "{} would need {:.2f} cores each to keep wall pace, and the clusters in use claim {:.1f} of "
-      "the {:.1f} that it can promise. Fork fewer, use a stepped clock, or wait for room with "
-      "`wait`",
-      count, cores_each, balance.claimed_cores, balance.capacity_cores);
+// A planner of an earlier release says which clusters are new only if they are live.
+Applicants ApplicantsOf(const peer::ReserveRequest& request, const Gauge& gauge) {
+  Applicants applicants{.count = static_cast<uint32_t>(request.clusters_size()),
+                        .each = request.each(),
+                        .need_disk = request.need_disk() || request.has_live_cores()};
+  if (request.has_live_cores() && !BugPlanted("admission.ignore_cpu")) {
+    applicants.claimed_cores = gauge.ExpectedCores(request.live_cores(), request.machines());
+  }
+  return applicants;
 }
 
 }  // namespace
@@ -89,40 +93,37 @@ absl::StatusOr<peer::ReserveReply> Reservations::TryToReserve(const peer::Reserv
     reply.set_count_if_empty(0);
     return reply;
   }
-  uint32_t wanted = request.clusters_size();
+  const peer::Headroom headroom = gauge_.headroom();
+  Applicants applicants = ApplicantsOf(request, gauge_);
   if (request.has_ceiling()) {
-    wanted = std::min(wanted, Seats(gauge_.load(), request.each(), request.ceiling()));
+    // Those that cannot be refused for lack of disk still look elsewhere first.
+    const Applicants by_disk{.count = applicants.count,
+                             .each = applicants.each,
+                             .need_disk = !applicants.need_disk};
+    applicants.count = std::min(CountAdmitted(headroom, by_disk),
+                                Seats(gauge_.load(), request.each(), request.ceiling()));
   }
-
-  const double cores_each =
-      request.has_live_cores() ? gauge_.ExpectedCores(request.live_cores(), request.machines()) : 0;
-  const CpuBalance balance = gauge_.balance();
-  const bool counts_cores = request.has_live_cores() && !BugPlanted("admission.ignore_cpu");
-  const uint32_t at_pace = counts_cores ? balance.Admits(wanted, cores_each) : wanted;
+  const Verdict verdict = Admit(headroom, applicants);
 
   auto reservation = std::make_shared<Reservation>(engine_);
-  reservation->promise.emplace(gauge_.Promise(request.each(), cores_each, at_pace));
+  reservation->promise.emplace(gauge_.Promise(applicants, request.machines(), verdict.count));
   // Memory is asked about all of them, so that a fork that would not fit is told that.
-  ASSIGN_OR_RETURN(const engine::Reserved memory, reservation->SetAside(request, wanted));
+  ASSIGN_OR_RETURN(const engine::Reserved memory, reservation->SetAside(request, applicants.count));
   reply.set_count(memory.count());
   reply.set_refusal(memory.refusal());
-  reply.set_count_if_empty(memory.count_if_empty());
-  if (at_pace < memory.count()) {
-    ASSIGN_OR_RETURN(const engine::Reserved fewer, reservation->SetAside(request, at_pace));
+  reply.set_count_if_empty(std::min<uint64_t>(memory.count_if_empty(), verdict.count_if_empty));
+  reply.set_retry_after_seconds(verdict.retry_after_seconds);
+  if (verdict.count < memory.count()) {
+    ASSIGN_OR_RETURN(const engine::Reserved fewer, reservation->SetAside(request, verdict.count));
     reply.set_count(fewer.count());
-    reply.set_overloaded(memory.refusal().empty());
-    if (reply.overloaded()) reply.set_refusal(LackOfCores(balance, wanted, cores_each));
+    if (memory.refusal().empty()) {
+      reply.set_refusal(verdict.refusal);
+      reply.set_overloaded(verdict.overloaded);
+    }
   }
-  if (counts_cores) {
-    const CpuBalance empty{.capacity_cores = balance.capacity_cores};
-    const auto by_memory =
-        static_cast<uint32_t>(std::min<uint64_t>(memory.count_if_empty(), UINT32_MAX));
-    reply.set_count_if_empty(empty.Admits(by_memory, cores_each));
-    reply.set_retry_after_seconds(balance.SecondsUntilRoom(wanted * cores_each));
-  }
-  reservation->promise.emplace(gauge_.Promise(request.each(), cores_each, reply.count()));
-  *reply.mutable_load() = gauge_.load();
-  *reply.mutable_excess() = gauge_.excess();
+  reservation->promise.emplace(gauge_.Promise(applicants, request.machines(), reply.count()));
+  *reply.mutable_report() = Report();
+  *reply.mutable_load() = reply.report().load();
   if (reply.count() == 0) return reply;
 
   reservation->clusters.assign(request.clusters().begin(),
@@ -131,6 +132,15 @@ absl::StatusOr<peer::ReserveReply> Reservations::TryToReserve(const peer::Reserv
   Spawn([this, reservation] { AwaitArrival(*reservation); });
   FaultPoint("fleet.room_reserved");
   return reply;
+}
+
+peer::LoadReport Reservations::Report() const {
+  peer::LoadReport report = gauge_.report();
+  const tree::Host& self = journal_.host();
+  AddForEarlierReleases(report, self, journal_.Read([&](const tree::Tree& tree) {
+    return tree.RunningOn(self.name());
+  }));
+  return report;
 }
 
 void Reservations::Vacate(const tree::ClusterId& first) {

@@ -23,6 +23,9 @@ class Seating {
     // The background cost of each, if they are new and will run on a live clock. Hosts then refuse
     // those that they cannot keep at wall pace. A cluster that moves was admitted before.
     std::optional<double> live_cores;
+    // What each is expected to come to, if they are new.
+    std::optional<tree::Expectation> expected;
+    bool need_disk = false;  // Hosts refuse those that their disks are not expected to hold.
   };
 
   // Room on some hosts. Unless it is kept, it is given back when this goes.
@@ -50,17 +53,19 @@ class Seating {
     std::vector<Block> blocks_;
   };
 
-  Seating(const tree::Journal& journal, Peers& peers, Gauge& gauge, Neighbours& neighbours,
+  Seating(const tree::Journal& journal, Peers& peers, Router& router, Gauge& gauge, Neighbours& neighbours,
           Reservations& reservations)
       : journal_(journal),
         peers_(peers),
+        router_(router),
         gauge_(gauge),
         neighbours_(neighbours),
         reservations_(reservations) {}
 
   // For all or none. BudgetExceeded or Overloaded only if every host that could take some has said
-  // how many. Those two come with a Retry.
+  // how many, now or within the last second. Those two come with a Retry.
   absl::StatusOr<Seats> Find(const Wish& wish);
+  std::set<std::string> BusyHosts() const { return neighbours_.Busy(); }
 
  private:
   class Search;
@@ -71,7 +76,11 @@ class Seating {
     uint64_t epoch = 0;  // It says nothing of the host's next process.
   };
 
-  std::vector<Candidate> Survey(const Wish& wish) const;
+  std::vector<Candidate> Survey(const Wish& wish, const peer::Demand& each) const;
+  // Nothing if the host has not reported it within `age`, or has lost a cluster since.
+  std::optional<peer::Headroom> HeadroomOf(const std::string& host, WallClock::duration age) const;
+  // Has HeadroomOf know of all that has been acknowledged, for those of the hosts that answer.
+  absl::Status RefreshHeadroom(std::span<const Candidate> hosts);
   uint64_t EpochOf(const std::string& host) const;
   bool WasSlowLately(const std::string& host) const;
   absl::StatusOr<peer::ReserveReply> Reserve(const std::string& host,
@@ -81,6 +90,7 @@ class Seating {
 
   const tree::Journal& journal_;
   Peers& peers_;
+  Router& router_;
   Gauge& gauge_;
   Neighbours& neighbours_;
   Reservations& reservations_;

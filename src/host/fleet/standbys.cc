@@ -70,7 +70,7 @@ std::vector<Standbys::Errand> Standbys::MostDue(const engine::Status& status) {
       if (node == nullptr || static_cast<double>(cost_ns) < limit_ns) continue;
       if (under_way_.contains(node->id()) || checkpointer_.HasForkCutOf(node->parent_id()))
         continue;
-      if (!heirs) heirs.emplace(tree, journal_.host().name(), shunned);
+      if (!heirs) heirs.emplace(tree, journal_.host().name(), shunned, neighbours_.Busy());
       const tree::Standby* last = heirs->StandbyOf(*node);
       // The engine counts from the last checkpoint, which a fork may have added before the standby.
       if (last != nullptr && last->replay_cost_ns() <= cost_ns) cost_ns -= last->replay_cost_ns();
@@ -106,6 +106,7 @@ absl::Status Standbys::Send(const Errand& errand) {
   ASSIGN_OR_RETURN(const Replicator::Spread copy,
                    replicator_.CopyOnce(tree::RootsOf(record), heir, kLongestCopy));
   sent_bytes_ += copy.sent_bytes;
+  cluster->NoteCopied(copy.sent_bytes);
   rest_until_ = std::max(rest_until_, began) + std::chrono::duration_cast<WallClock::duration>(
                                                    1s * (copy.sent_bytes / kMaxSentBytesPerSecond));
   FaultPoint("fleet.standby_stored");

@@ -4,6 +4,7 @@
 #include <set>
 #include <string>
 
+#include "host/fleet/neighbours.h"
 #include "host/clusters/checkpointer.h"
 #include "host/storage/lender.h"
 
@@ -17,14 +18,14 @@ namespace coppice {
 class Standbys {
  public:
   Standbys(tree::Journal& journal, Storage& storage, Replicator& replicator, Lender& lender,
-           Recorder& recorder, Residents& residents, const Checkpointer& checkpointer)
+           Recorder& recorder, Residents& residents, const Checkpointer& checkpointer, const Neighbours& neighbours)
       : journal_(journal),
         storage_(storage),
         replicator_(replicator),
         lender_(lender),
         recorder_(recorder),
         residents_(residents),
-        checkpointer_(checkpointer) {}
+        checkpointer_(checkpointer), neighbours_(neighbours) {}
 
   // Starts sending those that are most needed. It does not wait for them.
   absl::Status SendDue(EngineLink& engine);
@@ -48,6 +49,7 @@ class Standbys {
   Recorder& recorder_;
   Residents& residents_;
   const Checkpointer& checkpointer_;
+  const Neighbours& neighbours_;
 
   std::set<tree::ClusterId> under_way_;
   std::map<std::string, WallClock::time_point> shunned_until_;  // Hosts that failed to take one.

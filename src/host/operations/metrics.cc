@@ -23,6 +23,8 @@ constexpr struct {
     {"cpu_claimed_millicores", "claimed_millicores",
      "What the clusters in use need for wall pace."},
     {"cpu_claimable_millicores", "claimable_millicores", "Beyond this, live forks are refused."},
+    {"disk_claimed_bytes", "claimed_disk_bytes", "What the clusters in use have still to write."},
+    {"disk_claimable_bytes", "claimable_disk_bytes", "Beyond this, forks are refused."},
     {"forks_waiting", "waiting_forks", "Forks that are waiting their turn for room."},
     {"pages_evicted_total", "evicted_pages", "Pages dropped from RAM to keep within the budget."},
     {"pages_fetched_total", "fetched_pages", "Pages brought back to RAM."},
@@ -73,7 +75,7 @@ void AddHost(const v1::Host& self, Reading& reading) {
   reading.Add("memory_reserved_bytes", "Promised to running clusters.", self.reserved_bytes());
   reading.Add("store_bytes", "Checkpoints and spilled pages on disk.", self.store_bytes());
   reading.Add("disk_free_bytes", "On the store's file system.", self.disk_free_bytes());
-  reading.Add("pressure_ratio", "The fuller of its CPUs and its memory. Above 1 it is overloaded.",
+  reading.Add("pressure_ratio", "The fullest of CPUs, memory and disk. Above 1 it is overloaded.",
               self.pressure());
   for (const auto& [name, counter, help] : kFromCounters) {
     const auto found = self.counters().find(counter);
@@ -98,6 +100,24 @@ void AddClusters(const v1::Host& self, Reading& reading) {
   }
 }
 
+// These are all gauges, since the sum of the others falls when a cluster leaves it.
+void AddAccount(const std::string& cluster, const v1::Account& account, Reading& reading) {
+  const auto add = [&](std::string_view name, const char* help, double value) {
+    reading.Add(fmt::format("cluster_{}", name), help, value, {{"cluster", cluster}});
+  };
+  add("cpu_cores", "What it needs for wall pace, or has lately used if stepped.", account.cores());
+  add("cpu_seconds", "Its CPU time so far.", account.cpu_seconds());
+  add("resident_bytes", "The RAM that it has allocated.", account.resident_bytes());
+  add("spilled_bytes", "Its pages that are now only on disk.", account.spilled_bytes());
+  add("disk_bytes", "About what the store holds for it.", account.disk_bytes());
+  add("disk_written_bytes", "Written to the store for it so far.", account.disk_written_bytes());
+  add("disk_bytes_per_second", "Written for it lately.", account.disk_bytes_per_second());
+  add("peer_sent_bytes", "Copied to other hosts for it so far.", account.peer_sent_bytes());
+  add("peer_fetched_bytes", "Fetched from other hosts for it so far.", account.peer_fetched_bytes());
+  add("client_received_bytes", "Its inputs so far.", account.received_bytes());
+  add("client_sent_bytes", "Its outputs so far.", account.sent_bytes());
+}
+
 void AddFleet(const tree::Journal& journal, Reading& reading) {
   std::map<std::string, int> states = {{"down", 0}, {"drained", 0}, {"serving", 0}};
   const size_t nodes = journal.Read([&](const tree::Tree& tree) {
@@ -120,8 +140,11 @@ absl::StatusOr<std::string> Metrics(Host& host) {
   request.set_with_troubles(true);
   Call call;
   ASSIGN_OR_RETURN(const v1::HostsReply reply, api::Hosts(host, request, call));
+  const std::vector<ClusterSeries::Named> accounts =
+      host.cluster_series.Choose(host.gauge.DescribeAll(), SecondsSince({}));
   return Blocking([&] {
     Reading reading;
+    for (const auto& [cluster, account] : accounts) AddAccount(cluster, account, reading);
     for (const v1::Host& self : reply.hosts()) {
       AddHost(self, reading);
       AddClusters(self, reading);

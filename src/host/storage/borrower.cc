@@ -109,6 +109,7 @@ absl::Status Borrower::Open(const std::shared_ptr<EngineLink>& engine, Loan& loa
   const Storage::Hold hold = storage_.TakeHold();
   FleetStore& fleet = storage_.fleet();
   fleet.traffic().fetched_bytes += terms.ByteSizeLong();
+  fleet.traffic().inherited_bytes += terms.ByteSizeLong();
   // The lender may itself be borrowing some of it.
   for (const std::string& host : terms.sources() | std::views::reverse) {
     fleet.sources().Suggest(host);
@@ -147,7 +148,7 @@ void Borrower::FetchHot(const std::string& lender, const std::string& hashes) {
     while (!rest.empty()) {
       const std::span batch = rest.first(std::min(rest.size(), FleetStore::kMaxBlobsPerFetch));
       rest = rest.subspan(batch.size());
-      Blocking([&] { return fleet.Prefetch(batch, lender); });
+      fleet.traffic().inherited_bytes += Blocking([&] { return fleet.Prefetch(batch, lender); });
     }
   });
 }
@@ -167,6 +168,7 @@ void Borrower::FetchTheRest(Loan& loan) {
     bytes = storage_.Pull(loan.manifest, loan.lender, [&] { return IsNeeded(loan); });
   }
   if (bytes.ok()) {
+    storage_.fleet().traffic().inherited_bytes += *bytes;
     spdlog::info("fetched the last {} bytes of a cut of {} from {} in {:.3f} s", *bytes,
                  loan.cluster, loan.lender, SecondsSince(began));
     Warm(*loan.cut);

@@ -36,7 +36,7 @@ absl::StatusOr<std::vector<std::string>> FleetStore::GetNear(std::span<const Has
     for (std::span rest(lacking.hashes); !rest.empty();) {
       const std::span batch = rest.first(std::min(rest.size(), kMaxBlobsPerFetch));
       rest = rest.subspan(batch.size());
-      Prefetch(batch, "");
+      traffic_.inherited_bytes += Prefetch(batch, "");
     }
     lacking = FillFetched(hashes, replies_in_doubt, blobs);
     if (lacking.doubt.ok()) return blobs;

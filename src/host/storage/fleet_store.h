@@ -34,6 +34,9 @@ class FleetStore final : public BlobStore {
   absl::Status Put(std::span<const std::string> blobs) override {
     return own_.Put(blobs, Store::Room::kLeaveSomeForInputs);
   }
+  absl::StatusOr<std::vector<uint32_t>> StoredSizes(std::span<const Hash> hashes) override {
+    return own_.StoredSizes(hashes);
+  }
 
   // Makes the host's own store hold these and all that they lead to, and returns how many bytes
   // that fetched. DataLoss if some blob is not to be had, or Unavailable if one is in doubt.

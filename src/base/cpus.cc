@@ -1,0 +1,59 @@
+#include "base/cpus.h"
+
+#include <absl/strings/str_split.h>
+#include <sched.h>
+
+#include <algorithm>
+#include <cmath>
+#include <fstream>
+
+namespace coppice {
+namespace {
+
+namespace fs = std::filesystem;
+
+// "max" in version 2, and -1 in version 1, mean that there is none.
+std::optional<double> QuotaOf(const fs::path& group) {
+  double quota_us = 0;
+  double period_us = 0;
+  if (std::ifstream both(group / "cpu.max"); both.is_open()) {
+    both >> quota_us >> period_us;
+  } else {
+    std::ifstream(group / "cpu.cfs_quota_us") >> quota_us;
+    std::ifstream(group / "cpu.cfs_period_us") >> period_us;
+  }
+  if (quota_us <= 0 || period_us <= 0) return std::nullopt;
+  return quota_us / period_us;
+}
+
+}  // namespace
+
+// A container may see its own group at the top of the mount, whatever its name, so the top is
+// always read, and a folder that is absent is passed over.
+std::optional<double> CpuQuota(const fs::path& root) {
+  std::optional<double> tightest;
+  const auto read = [&](const fs::path& group) {
+    const std::optional<double> quota = QuotaOf(group);
+    if (quota && (!tightest || *quota < *tightest)) tightest = quota;
+  };
+  std::ifstream memberships(root / "proc/self/cgroup");
+  for (std::string line; std::getline(memberships, line);) {
+    const std::vector<std::string> fields = absl::StrSplit(line, absl::MaxSplits(':', 2));
+    if (fields.size() < 3) continue;
+    const std::vector<std::string> controllers = absl::StrSplit(fields[1], ',');
+    if (!fields[1].empty() && std::ranges::count(controllers, "cpu") == 0) continue;
+    fs::path group = root / "sys/fs/cgroup" / fields[1];
+    read(group);
+    for (const fs::path& part : fs::path(fields[2]).relative_path()) read(group /= part);
+  }
+  return tightest;
+}
+
+int UsableCpus() {
+  cpu_set_t cpus;
+  const int allowed = ::sched_getaffinity(0, sizeof cpus, &cpus) == 0 ? CPU_COUNT(&cpus) : 1;
+  // A thread more than the quota pays for would have them all stopped for part of each period.
+  return static_cast<int>(std::clamp<double>(std::floor(CpuQuota().value_or(allowed)), 1, allowed));
+}
+
+}  // namespace coppice

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "base/units.h"
+
+namespace coppice {
+
+// What the budget reserves for one cluster. `memory_bytes` is that of all its machines.
+constexpr uint64_t ReservedBytes(uint64_t machines, uint64_t memory_bytes, bool paused) {
+  return paused ? machines * 64_KiB : std::max(memory_bytes / 512, machines * 1_MiB);
+}
+
+}  // namespace coppice

@@ -1,0 +1,31 @@
+#pragma once
+
+// What one host tells another of its load, and what that implies a moment later. Nothing here waits
+// or reads a clock.
+
+#include "coppice/peer.pb.h"
+#include "tree/tree.h"
+
+namespace coppice {
+
+// What placement may fill. The disk is left out, since only its own host knows that.
+peer::Demand CapacityOf(const tree::Host& host);
+
+// Hosts of earlier releases count every running machine as a fixed cost, and tell each other only
+// how far their measurements differ from that.
+peer::Demand NominalDemand(tree::Tree::Tally running);
+// Adds to a report what such a host reads of it.
+void AddForEarlierReleases(peer::LoadReport& report, const tree::Host& self,
+                           tree::Tree::Tally running);
+// Gives a report from such a host the load that it implies. Any other is returned as it is.
+peer::LoadReport WithLoad(peer::LoadReport report, const tree::Host& sender,
+                          tree::Tree::Tally running);
+// Stands for a report of a host that has not been heard from.
+peer::LoadReport EmptyReport(const tree::Host& host);
+
+// A host's load now that it runs `machines`. Those that have gone since the report took an equal
+// part of its load along, and each that has come is taken to need `per_machine`.
+peer::Load Extrapolate(const peer::LoadReport& report, int64_t machines,
+                       const peer::Demand& per_machine);
+
+}  // namespace coppice
