@@ -91,6 +91,5 @@ We left it. Three times the interval would treble the replay after a crash or a 
 
 ## What is not done
 
-- Admission does not look at the disk, and placement still guesses half a core for a new Swarm.
 - Nothing makes siblings keep *one* pace. They keep it only while the host has room for all, and the goal of 0.05 is missed.
 - Forks wait in a queue at their parent's host, so the fleet has no one order.

@@ -25,12 +25,13 @@ class NotFound(Error, LookupError):
 
 
 class BudgetExceeded(Error):
-    """The new clusters don't all fit in the fleet's memory, so none was made."""
+    """The new clusters don't all fit in the fleet's memory or on its disks, so none was made."""
 
 
 class Overloaded(Error):
     """The fleet could hold the new clusters, but could not keep them and its others at wall pace.
 
+    Or its disks could, but not beside what its others have still to write.
     Nothing has changed. Try again later, or pass `wait` to `fork`.
     """
 

@@ -39,8 +39,7 @@ bool IsOnPath(const std::string& name) {
 void ExamineHardware(Findings& findings) {
   if (__builtin_cpu_supports("avx2") && __builtin_cpu_supports("bmi2") &&
       __builtin_cpu_supports("fma")) {
-    findings.Ok("cpu",
-                Count(UsableCpus(), "usable CPU") + ", with AVX2, BMI2 and FMA");
+    findings.Ok("cpu", Count(UsableCpus(), "usable CPU") + ", with AVX2, BMI2 and FMA");
   } else {
     findings.Warning("cpu", "Without AVX2, BMI2 and FMA, guests are interpreted, and very slow",
                      "Use a newer CPU. In a virtual machine, pass the host's CPU model through.");

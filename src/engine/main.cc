@@ -37,9 +37,8 @@ constexpr uint64_t kBudgetPerCodeByte = 8;
     fmt::print(stderr, "{}\n", std::string(confined.message()));
     std::_Exit(EXIT_FAILURE);
   }
-  const Engine::Options options = {.budget_bytes = budget_bytes,
-                                   .threads = threads,
-                                   .code_cache = code_cache.get()};
+  const Engine::Options options = {
+      .budget_bytes = budget_bytes, .threads = threads, .code_cache = code_cache.get()};
   const Watchdog watchdog(ExitHung);
   (new Engine(options, channel, store, std::move(resident)))->Serve();
   std::_Exit(EXIT_SUCCESS);

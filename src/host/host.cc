@@ -71,7 +71,9 @@ absl::Status Host::Start() {
   Keep("digesting pages", 250ms, [this] { return digester.RecordDue(); });
   Keep("sending standbys", 500ms, [this] { return standbys.SendDue(*std::shared_ptr(engine)); });
   Keep("settling pauses", 1s, [this] { return pauses.SettleTheRest(); });
-  Keep("measuring the load", 500ms, [this] { return gauge.Measure(*std::shared_ptr(engine), storage.fleet().traffic().inherited_bytes); });
+  Keep("measuring the load", 500ms, [this] {
+    return gauge.Measure(*std::shared_ptr(engine), storage.fleet().traffic().inherited_bytes);
+  });
   Keep("asking the neighbours", 500ms, [this] {
     neighbours.AskSome();
     return absl::OkStatus();

@@ -65,7 +65,8 @@ class Host {
   Neighbours neighbours{journal, peers};
   Seating seating{journal, peers, router, gauge, neighbours, reservations};
   ForkQueue fork_queue;
-  Standbys standbys{journal, storage, replicator, lender, recorder, residents, checkpointer, neighbours};
+  Standbys standbys{journal,  storage,   replicator,   lender,
+                    recorder, residents, checkpointer, neighbours};
   Failover failover{journal, peers, seating};
   EventLog events{journal.revision()};
   Calls calls;

@@ -52,7 +52,11 @@ class Account {
 
   // `expected` is what the cluster was expected to come to when it was forked.
   Account(uint32_t machines, bool live, State state, CpuAccount cpu, peer::Demand expected)
-      : machines_(machines), live_(live), state_(state), cpu_(cpu), expected_(std::move(expected)) {}
+      : machines_(machines),
+        live_(live),
+        state_(state),
+        cpu_(cpu),
+        expected_(std::move(expected)) {}
 
   // Takes the meters as they are `wall_seconds` after the last call. Returns what the CPU did in
   // between, unless that is unknown.

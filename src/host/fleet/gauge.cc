@@ -49,7 +49,8 @@ peer::Demand LeastDemand(const tree::Node& node, bool paused) {
     return NominalDemand({node.machines_size(), static_cast<int64_t>(node.memory_bytes())});
   }
   peer::Demand least;
-  least.set_bytes(static_cast<double>(ReservedBytes(node.machines_size(), node.memory_bytes(), paused)));
+  least.set_bytes(
+      static_cast<double>(ReservedBytes(node.machines_size(), node.memory_bytes(), paused)));
   return least;
 }
 
@@ -323,8 +324,8 @@ tree::Expectation Gauge::ExpectedOfChild(const tree::Node& parent,
   const auto found = accounts_.find(parent.id());
   if (!parent.id().empty()) expected.set_family(RootHashOf(parent));
   if (found == accounts_.end()) return expected;
-  const peer::Demand demand =
-      found->second.account.ExpectedOfChild(history_.Typical({expected.family(), !child.stepped()}));
+  const peer::Demand demand = found->second.account.ExpectedOfChild(
+      history_.Typical({expected.family(), !child.stepped()}));
   const double claim = ExpectedCores(child.inherited_cores(), parent.machines_size());
   expected.set_cores(static_cast<float>(std::max(demand.cores(), child.stepped() ? 0 : claim)));
   expected.set_bytes(static_cast<float>(demand.bytes()));

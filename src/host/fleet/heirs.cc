@@ -7,7 +7,8 @@
 
 namespace coppice {
 
-Heirs::Heirs(const tree::Tree& tree, const std::string& owner, const std::set<std::string>& shunned, const std::set<std::string>& busy)
+Heirs::Heirs(const tree::Tree& tree, const std::string& owner, const std::set<std::string>& shunned,
+             const std::set<std::string>& busy)
     : tree_(tree) {
   for (const auto& [name, host] : tree.hosts()) {
     if (name == owner || shunned.contains(name)) continue;
@@ -48,8 +49,8 @@ std::optional<std::string> Heirs::Choose(const tree::Node& node) {
     // A replay keeps about one core busy, and the heir's own clusters need some too.
     const size_t at_once = std::max<size_t>(host.cores() / 2, even_share_);
     return std::tuple(CanRun(name, node), heir.clusters < at_once,
-                      heir.families.contains(node.parent_id()),
-                      !heir.busy, -static_cast<int64_t>(heir.clusters),
+                      heir.families.contains(node.parent_id()), !heir.busy,
+                      -static_cast<int64_t>(heir.clusters),
                       std::hash<std::string>()(node.parent_id() + name));
   };
   auto& [name, heir] = *std::ranges::max_element(heirs_, {}, merit);

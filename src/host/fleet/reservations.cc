@@ -97,9 +97,8 @@ absl::StatusOr<peer::ReserveReply> Reservations::TryToReserve(const peer::Reserv
   Applicants applicants = ApplicantsOf(request, gauge_);
   if (request.has_ceiling()) {
     // Those that cannot be refused for lack of disk still look elsewhere first.
-    const Applicants by_disk{.count = applicants.count,
-                             .each = applicants.each,
-                             .need_disk = !applicants.need_disk};
+    const Applicants by_disk{
+        .count = applicants.count, .each = applicants.each, .need_disk = !applicants.need_disk};
     applicants.count = std::min(CountAdmitted(headroom, by_disk),
                                 Seats(gauge_.load(), request.each(), request.ceiling()));
   }

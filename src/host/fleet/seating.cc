@@ -251,8 +251,8 @@ class Seating::Search {
 
   absl::StatusOr<Seats> Outcome() {
     if (wanted_ == 0) return std::move(seats_);
-    const std::string found =
-        fmt::format("there is room for only {} of {} clusters", wish_.count - wanted_ + unasked_room_, wish_.count);
+    const std::string found = fmt::format("there is room for only {} of {} clusters",
+                                          wish_.count - wanted_ + unasked_room_, wish_.count);
     if (!slow_.empty()) {
       return absl::UnavailableError(fmt::format("{} on the hosts that answer, and {}", found,
                                                 std::string(silence_.message())));

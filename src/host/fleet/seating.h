@@ -53,8 +53,8 @@ class Seating {
     std::vector<Block> blocks_;
   };
 
-  Seating(const tree::Journal& journal, Peers& peers, Router& router, Gauge& gauge, Neighbours& neighbours,
-          Reservations& reservations)
+  Seating(const tree::Journal& journal, Peers& peers, Router& router, Gauge& gauge,
+          Neighbours& neighbours, Reservations& reservations)
       : journal_(journal),
         peers_(peers),
         router_(router),

@@ -4,8 +4,8 @@
 #include <set>
 #include <string>
 
-#include "host/fleet/neighbours.h"
 #include "host/clusters/checkpointer.h"
+#include "host/fleet/neighbours.h"
 #include "host/storage/lender.h"
 
 namespace coppice {
@@ -18,14 +18,16 @@ namespace coppice {
 class Standbys {
  public:
   Standbys(tree::Journal& journal, Storage& storage, Replicator& replicator, Lender& lender,
-           Recorder& recorder, Residents& residents, const Checkpointer& checkpointer, const Neighbours& neighbours)
+           Recorder& recorder, Residents& residents, const Checkpointer& checkpointer,
+           const Neighbours& neighbours)
       : journal_(journal),
         storage_(storage),
         replicator_(replicator),
         lender_(lender),
         recorder_(recorder),
         residents_(residents),
-        checkpointer_(checkpointer), neighbours_(neighbours) {}
+        checkpointer_(checkpointer),
+        neighbours_(neighbours) {}
 
   // Starts sending those that are most needed. It does not wait for them.
   absl::Status SendDue(EngineLink& engine);

@@ -113,7 +113,8 @@ void AddAccount(const std::string& cluster, const v1::Account& account, Reading&
   add("disk_written_bytes", "Written to the store for it so far.", account.disk_written_bytes());
   add("disk_bytes_per_second", "Written for it lately.", account.disk_bytes_per_second());
   add("peer_sent_bytes", "Copied to other hosts for it so far.", account.peer_sent_bytes());
-  add("peer_fetched_bytes", "Fetched from other hosts for it so far.", account.peer_fetched_bytes());
+  add("peer_fetched_bytes", "Fetched from other hosts for it so far.",
+      account.peer_fetched_bytes());
   add("client_received_bytes", "Its inputs so far.", account.received_bytes());
   add("client_sent_bytes", "Its outputs so far.", account.sent_bytes());
 }
