@@ -14,7 +14,7 @@ from coppice.local import PROGRAM, LocalFleet
 
 @contextmanager
 def on_a_small_disk(memory: str = "1GiB", hosts: int = 1) -> Iterator[LocalFleet]:
-    """A fleet whose first host's store is a file system of its own, in a mount namespace of its own."""
+    """A fleet whose first host's store is a file system of its own, in a mount namespace."""
     if subprocess.run(["unshare", "--map-root-user", "--mount", "true"]).returncode != 0:
         pytest.skip("this kernel allows no mount namespace")
     with LocalFleet(memory, hosts) as local:

@@ -1,4 +1,4 @@
-"""A cluster's account has its disk and its traffic, and no fork goes where the disk cannot hold it."""
+"""An account has its cluster's disk and traffic, and no fork goes where the disk cannot hold it."""
 
 import os
 from concurrent.futures import ThreadPoolExecutor

@@ -311,20 +311,13 @@ def test_groups_stay_with_their_parent_until_it_is_full(base):
     assert hosts_of(base.fork(2)) == {second: 2}, "it holds the parent's pages"
 
 
-def test_a_busy_host_takes_fewer_than_its_memory_would_hold(fleet):
-    """What a machine costs depends on this computer, so the seats follow from what is measured."""
-    base = fleet.create("minimal", host="h0", clock="stepped")
+def test_a_busy_host_takes_fewer_than_its_memory_would_hold(fleet, base):
     # Starting programs needs about a core for each machine. An empty loop needs under half of one.
     base.exec("while /bin/true; do :; done </dev/null >/dev/null 2>&1 &")
-
-    def cores() -> float:
-        base.advance(1)
-        return min(base.status().activity.account.background_cores, len(base.machines))
-
-    eventually(lambda: cores() > 1, "it is seen to be busier than SEATS allows for")
+    # This is the figure that a copy inherits. It does not depend on what else the computer runs.
+    eventually(lambda: base.status().activity.account.cores > 2, "the load shows")
     # Stepped copies are placed alike, and admission cannot refuse them or make the choice.
-    least_cores = min(cores(), cores())
-    assert hosts_of(base.fork(SEATS - 1)).get("h0", 0) <= 4 / least_cores + 1 < SEATS - 1
+    assert hosts_of(base.fork(3, clock="stepped")).get("h0", 0) <= 1
 
 
 def test_clusters_that_have_stayed_idle_leave_room_for_more():
@@ -360,7 +353,8 @@ def test_a_host_that_hangs_is_passed_over(local, fleet, base):
 
 def test_a_living_host_that_never_reserves_is_passed_over_at_the_real_deadline():
     """Only its engine is stopped, so it keeps its lease, and no slowness of ours can hide it."""
-    with LocalFleet("8GiB", len(HOSTS), threads=4) as local, local.connect() as fleet:
+    env = {"COPPICE_PLANT": "seating.always_new"}  # So that each host has SEATS.
+    with LocalFleet("8GiB", len(HOSTS), threads=4, env=env) as local, local.connect() as fleet:
         base = fleet.create("minimal", clock="stepped", host="h0")
         engine = host_named(fleet, "h1").engine_pid
         os.kill(engine, signal.SIGSTOP)

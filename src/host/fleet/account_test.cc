@@ -2,8 +2,12 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
+
+#include "base/test_seed.h"
 #include "base/units.h"
 #include "host/fleet/fork_history.h"
+#include "host/fleet/placement.h"
 #include "pages/page.h"
 
 namespace coppice {
@@ -58,6 +62,21 @@ TEST_F(AccountTest, ACopyOfABusyClusterIsAsBusyAndOneOfAnIdleClusterIsNot) {
   EXPECT_NEAR(account.Demand().cores(), 3, 0.05);
   EXPECT_NEAR(account.ExpectedOfChild({}).cores(), 3, 0.05);
   EXPECT_NEAR(account.ExpectedOfChild(Of(0.2, 0, 0)).cores(), 3, 0.05) << "whatever others cost";
+}
+
+TEST_F(AccountTest, ABusyHostTakesFewerCopiesThanItsMemoryWouldHold) {
+  const auto copies_beside_the_parent = [&] {
+    std::vector<Candidate> hosts(3);
+    for (Candidate& host : hosts) *host.load.mutable_capacity() = Of(8, 8_GiB, 0);
+    *hosts[0].load.mutable_demand() = account.Demand();
+    hosts[0].kinship = Candidate::kCut;
+    std::mt19937_64 random(TestSeed());
+    return ShareOut(6, account.ExpectedOfChild({}), hosts, random).counts[0];
+  };
+  Run(60, {.cores = 0.1});
+  EXPECT_EQ(copies_beside_the_parent(), 6);
+  Run(120, {.cores = 3});
+  EXPECT_EQ(copies_beside_the_parent(), 2);
 }
 
 TEST_F(AccountTest, EarlierForksSayMoreOfAChildsCommandsThanItsParentsDo) {
