@@ -37,7 +37,8 @@ Hashing each object to three hosts is the usual way, and we rejected it on paper
 only on a host that has the one before it, and each would have gone to three new hosts, as a whole
 cluster instead of 28 MB. Hashing by family keeps that, but all of a training run is one family. So a
 host's copies go to the next two hosts by name: each receives from two, and has their last checkpoints.
-Hosts that are next to each other by name should therefore not share a rack.
+Names often run through one rack and then the next, so hosts that name their racks are ordered by their place in a rack first. Skipping to the next
+rack by name would have sent a whole rack's copies to one host.
 
 ## Nothing records where they are
 
@@ -48,7 +49,8 @@ more writes. Now they are only asked. That left two races to close without a tra
 **Dropping a surplus copy.** Two hosts may both believe that an object is in their care, and each could
 drop the copy that the other is counting on. So a copy may go only if three hosts that rank above it for
 that object have just said that they hold it. The ranking is a hash of the two names, and never depends
-on who is alive, so the three best-ranked copies cannot be dropped by anyone.
+on who is alive, so the three best-ranked copies cannot be dropped by anyone. With racks, a copy also stays if no copy above it shares its rack and those span
+fewer than three. That can keep five copies. Keeping just the best of each rack would let a host that knows no racks drop one of them at the same moment.
 
 **Collecting a copy that is not yet named.** A grace period would do until a host is paused for longer.
 Instead the sender keeps a claim in memory, and the holder asks for it before it collects, and reads the

@@ -144,6 +144,22 @@ def test_a_lost_holder_is_replaced_and_the_surplus_goes_when_it_returns(rng):
         treasure.assert_whole()
 
 
+def test_copies_avoid_sharing_a_rack_and_spread_once_racks_are_named(rng):
+    with own_fleet(hosts=4) as (local, fleet):
+        cluster = fleet.create("minimal", "stepped", host="h0")
+        earlier, later = rng.randbytes(64 << 10), rng.randbytes(64 << 10)
+        cluster["m0"].write("/root/earlier", earlier)
+        assert holders(local, earlier[5000:5100]) == ["h0", "h1", "h2"]
+
+        kill(local, "h0", "h1")
+        local.up({"COPPICE_RACK": "first"})
+        assert [host.rack for host in fleet.hosts()] == ["first", "first", "", ""]
+        cluster["m0"].write("/root/later", later)
+        assert holders(local, later[5000:5100]) == ["h0", "h2", "h3"]
+        assert fleet.check().problems == []
+        assert {"h2", "h3"} < set(holders(local, earlier[5000:5100]))
+
+
 def test_hosts_that_join_are_given_copies_and_environments_unasked(rng):
     with own_fleet(hosts=1) as (local, fleet):
         treasure = Treasure(fleet, rng)

@@ -247,6 +247,8 @@ class Host:
     """The fullest of its CPUs, memory and disk, as placement sees it. Above 1 it is overloaded."""
     machine_versions: list[int]
     """Those that it can run."""
+    rack: str
+    """Empty unless it has named one."""
 
 
 @dataclass(frozen=True)

@@ -155,6 +155,8 @@ struct Host {
     server.Declare(app);
     AddSize(app, "--memory", options.memory_bytes, "Its budget [default: half this machine's]");
     app.add_option("--name", options.name, "[default: what it advertises, or its folder's]");
+    app.add_option("--rack", options.rack, "Copies avoid hosts that name the same one")
+        ->envname("COPPICE_RACK");
     app.add_option("--threads", options.threads, "For guests [default: one a CPU]");
     app.add_option("--overcommit", options.overcommit,
                    "Admit live clusters as if it had this many times its threads [default: 1]")

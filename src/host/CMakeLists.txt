@@ -26,7 +26,7 @@ coppice_library(host
     operations/calls.cc operations/metrics.cc operations/site.cc operations/standard_services.cc
     operations/cluster_series.cc operations/survey.cc
     storage/borrower.cc storage/copies.cc storage/environment_spreader.cc storage/fleet_store.cc
-    storage/frame_cache.cc
+    storage/frame_cache.cc storage/racks.cc
     storage/holders.cc storage/lender.cc storage/replicator.cc storage/replicator_repair.cc
     storage/sources.cc storage/storage.cc storage/store_keeper.cc storage/whereabouts.cc
   DEPS api engine environment peer_api store task_log_records tree Boost::fiber Boost::context
@@ -43,4 +43,5 @@ coppice_test(account_test DEPS host SOURCES fleet/account_test.cc fleet/admissio
   fleet/load_report_test.cc operations/cluster_series_test.cc)
 coppice_test(cpu_account_test SOURCES fleet/cpu_account_test.cc DEPS host)
 coppice_test(heirs_test SOURCES fleet/heirs_test.cc DEPS host)
+coppice_test(racks_test SOURCES storage/racks_test.cc DEPS host)
 coppice_test(frame_cache_test SOURCES storage/frame_cache_test.cc DEPS host)

@@ -110,8 +110,8 @@ absl::Status Host::Stop() {
     return taken;
   }();
   // If the whole fleet is stopping, the hosts before this one still need it for their copies.
-  std::vector<std::string> others =
-      journal.Read([&](const tree::Tree& tree) { return holders::From(tree, options.name); });
+  std::vector<std::string> others = journal.Read(
+      [&](const tree::Tree& tree) { return holders::ForCopiesOf(tree, options.name); });
   std::erase(others, options.name);
   std::ranges::reverse(others);
   others.resize(std::min(others.size(), journal.Read(holders::Wanted)));

@@ -15,6 +15,7 @@ struct HostOptions {
   std::string advertise;          // What others call, if it is not `listen`.
   std::vector<std::string> etcd;  // Likewise.
   std::string web;                // Where to serve its pages over HTTPS too, if anywhere.
+  std::string rack;               // What it may fail together with, if anything.
   std::filesystem::path dir;
   std::filesystem::path tls_dir;
   uint64_t memory_bytes = 0;

@@ -17,6 +17,7 @@ v1::Host Describe(const tree::Tree& tree, const tree::Host& record) {
   host.set_serving(tree.IsAlive(record.name()));
   host.set_drained(tree.IsDrained(record.name()));
   host.set_web_address(record.web_address());
+  host.set_rack(record.rack());
   host.set_pid(record.pid());
   host.set_dir(record.dir());
   host.set_budget_bytes(record.budget_bytes());

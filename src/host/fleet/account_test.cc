@@ -71,12 +71,12 @@ TEST_F(AccountTest, ABusyHostTakesFewerCopiesThanItsMemoryWouldHold) {
     *hosts[0].load.mutable_demand() = account.Demand();
     hosts[0].kinship = Candidate::kCut;
     std::mt19937_64 random(TestSeed());
-    return ShareOut(6, account.ExpectedOfChild({}), hosts, random).counts[0];
+    return ShareOut(5, account.ExpectedOfChild({}), hosts, random).counts[0];
   };
   Run(60, {.cores = 0.1});
-  EXPECT_EQ(copies_beside_the_parent(), 6);
+  EXPECT_EQ(copies_beside_the_parent(), 5);
   Run(120, {.cores = 3});
-  EXPECT_EQ(copies_beside_the_parent(), 2);
+  EXPECT_EQ(copies_beside_the_parent(), 1);
 }
 
 TEST_F(AccountTest, EarlierForksSayMoreOfAChildsCommandsThanItsParentsDo) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "host/storage/racks.h"
 #include "tree/versions.h"
 
 namespace coppice {
@@ -10,9 +11,11 @@ namespace coppice {
 Heirs::Heirs(const tree::Tree& tree, const std::string& owner, const std::set<std::string>& shunned,
              const std::set<std::string>& busy)
     : tree_(tree) {
+  const Racks racks(tree);
   for (const auto& [name, host] : tree.hosts()) {
     if (name == owner || shunned.contains(name)) continue;
-    if (tree.IsAlive(name) && !tree.IsDrained(name)) heirs_[name].busy = busy.contains(name);
+    if (!tree.IsAlive(name) || tree.IsDrained(name)) continue;
+    heirs_[name] = {.busy = busy.contains(name), .shares_rack = racks.Shares(name, {&owner, 1})};
   }
   if (heirs_.empty()) return;
 
@@ -48,7 +51,7 @@ std::optional<std::string> Heirs::Choose(const tree::Node& node) {
     const tree::Host& host = tree_.hosts().at(name);
     // A replay keeps about one core busy, and the heir's own clusters need some too.
     const size_t at_once = std::max<size_t>(host.cores() / 2, even_share_);
-    return std::tuple(CanRun(name, node), heir.clusters < at_once,
+    return std::tuple(CanRun(name, node), heir.clusters < at_once, !heir.shares_rack,
                       heir.families.contains(node.parent_id()), !heir.busy,
                       -static_cast<int64_t>(heir.clusters),
                       std::hash<std::string>()(node.parent_id() + name));

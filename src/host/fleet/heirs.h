@@ -28,6 +28,7 @@ class Heirs {
  private:
   struct Heir {
     bool busy = false;
+    bool shares_rack = false;  // With the owner, so a standby there may be lost with it.
     size_t clusters = 0;
     std::set<tree::ClusterId> families;  // By parent.
   };

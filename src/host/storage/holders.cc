@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/units.h"
+#include "host/storage/racks.h"
 #include "pages/hash.h"
 
 namespace coppice::holders {
@@ -24,6 +25,12 @@ std::vector<std::string> From(const tree::Tree& tree, const std::string& host) {
     if (tree.IsAlive(name) && !tree.IsDrained(name)) hosts.push_back(name);
   }
   std::ranges::rotate(hosts, std::ranges::lower_bound(hosts, host));
+  return hosts;
+}
+
+std::vector<std::string> ForCopiesOf(const tree::Tree& tree, const std::string& host) {
+  std::vector<std::string> hosts = From(tree, host);
+  Racks(tree).Interleave(hosts, host);
   return hosts;
 }
 

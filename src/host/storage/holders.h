@@ -12,9 +12,11 @@ namespace coppice::holders {
 // Three, or all the hosts if there are fewer. A host that is down counts until it is drained.
 size_t Wanted(const tree::Tree& tree);
 
-// The hosts that are alive and not drained, starting with `host` or the next by name. A host's
-// copies go to the first of them, which have its earlier ones, so only what changed is sent.
+// The hosts that are alive and not drained, starting with `host` or the next by name.
 std::vector<std::string> From(const tree::Tree& tree, const std::string& host);
+// The same, as Racks::Interleave orders them. A host's copies go to the first of them, which have
+// its earlier ones, so only what changed is sent.
+std::vector<std::string> ForCopiesOf(const tree::Tree& tree, const std::string& host);
 
 // The hosts that were given the cluster's standby and its latest checkpoint.
 std::vector<std::string> Of(const tree::Tree& tree, const tree::ClusterId& id);

@@ -49,7 +49,7 @@ absl::StatusOr<Replicator::Spread> Replicator::Replicate(const std::vector<std::
 
   Hosts candidates = journal_.Read([&](const tree::Tree& tree) {
     if (!tree.IsDrained(self)) spread.hosts.push_back(self);
-    return holders::From(tree, self);
+    return holders::ForCopiesOf(tree, self);
   });
   std::ranges::stable_sort(candidates, {}, [&](const std::string& host) {
     return std::ranges::find(preferred, host) - preferred.begin();
@@ -84,13 +84,23 @@ absl::Status Replicator::AddCopies(const std::vector<std::string>& roots, const 
       candidates, [&](const std::string& host) { return !slow_until_.contains(host); });
   const size_t wanted = journal_.Read(holders::Wanted);
   absl::Status refused;
-  size_t next = 0;
+  const Racks racks = journal_.Read([](const tree::Tree& tree) { return Racks(tree); });
+  Hosts chosen = spread.hosts;  // And those that are being sent a copy.
   InParallel(wanted - std::min(wanted, spread.hosts.size()), [&](size_t) {
-    while (next < candidates.size()) {
-      const std::string& host = candidates[next++];
+    while (!candidates.empty()) {
+      // A client may be waiting, so a slow host is no better for being in another rack.
+      auto next = std::ranges::find_if(candidates, [&](const std::string& host) {
+        return !slow_until_.contains(host) && !racks.Shares(host, chosen);
+      });
+      if (next == candidates.end()) next = candidates.begin();
+      const std::string host = chosen.emplace_back(*next);
+      candidates.erase(next);
       const absl::StatusOr<uint64_t> bytes = CopyTo(host, roots, from);
       refused.Update(WithContext(bytes.status(), "host " + host));
-      if (!bytes.ok()) continue;
+      if (!bytes.ok()) {
+        std::erase(chosen, host);
+        continue;
+      }
       spread.hosts.push_back(host);
       spread.sent_bytes += *bytes;
       return;

@@ -5,10 +5,12 @@
 #include <vector>
 
 #include "host/storage/copies.h"
+#include "host/storage/racks.h"
 
 namespace coppice {
 
 // Puts stored objects on three hosts before the journal names them, and keeps them on three.
+// Those are in different racks whenever enough racks have a host that takes a copy.
 class Replicator {
  public:
   // What to do while too few hosts are alive.
@@ -59,13 +61,15 @@ class Replicator {
   // Adds hosts to `spread` until it has as many as are wanted, or there are no more to try.
   absl::Status AddCopies(const std::vector<std::string>& roots, const std::string& from,
                          Hosts candidates, Spread& spread);
+  // Copies an object that has enough copies to the racks that it should be in and is not.
+  void SpreadOverRacks(const std::string& root, Hosts& holders, const Racks& racks, Survey& survey);
   absl::StatusOr<uint64_t> CopyTo(const std::string& host, const std::vector<std::string>& roots,
                                   const std::string& from, WallClock::duration limit = {});
   // For each object, which of the hosts that it is listed with have it.
   std::map<std::string, Hosts> FindHolders(const std::map<std::string, Hosts>& suspects);
   Survey LookAfter(const std::vector<std::string>& roots);
   void Mend(const std::string& root, Hosts& holders, Survey& survey);
-  void Trim(const std::string& root, Hosts& holders);
+  void Trim(const std::string& root, Hosts& holders, const Racks& racks);
 
   tree::Journal& journal_;
   Peers& peers_;

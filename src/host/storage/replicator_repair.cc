@@ -96,10 +96,15 @@ Replicator::Survey Replicator::LookAfter(const std::vector<std::string>& roots) 
   std::vector<std::pair<std::string, Hosts>> in_order(found.begin(), found.end());
   std::ranges::stable_sort(in_order, {}, [](const auto& entry) { return entry.second.size(); });
   Survey survey{.objects = in_order.size()};
+  const auto [racks, racks_wanted] = journal_.Read([](const tree::Tree& tree) {
+    const Racks all(tree);
+    return std::pair(all, std::min(holders::Wanted(tree), all.Count(holders::From(tree, ""))));
+  });
   for (auto& [root, hosts] : in_order) {
     Mend(root, hosts, survey);
+    if (racks.Count(hosts) < racks_wanted) SpreadOverRacks(root, hosts, racks, survey);
     seen_on_[root].insert(hosts.begin(), hosts.end());
-    Trim(root, hosts);
+    Trim(root, hosts, racks);
   }
   return survey;
 }
@@ -134,7 +139,7 @@ void Replicator::Mend(const std::string& root, Hosts& holders, Survey& survey) {
   const std::string from = holders.empty() ? "" : holders.front();
   const auto [wanted, candidates] = journal_.Read([&](const tree::Tree& tree) {
     std::erase_if(holders, [&](const std::string& host) { return tree.IsDrained(host); });
-    return std::pair(holders::Wanted(tree), holders::From(tree, journal_.host().name()));
+    return std::pair(holders::Wanted(tree), holders::ForCopiesOf(tree, journal_.host().name()));
   });
   const auto is_named = [&] {
     return journal_.Read([&](const tree::Tree& tree) { return tree.StoreRoots().contains(root); });
@@ -159,9 +164,25 @@ void Replicator::Mend(const std::string& root, Hosts& holders, Survey& survey) {
                   refused.ok() ? "too few hosts are alive" : std::string(refused.message())));
 }
 
+// A rack that takes no copy is no problem to report, since the object has all its copies.
+void Replicator::SpreadOverRacks(const std::string& root, Hosts& holders, const Racks& racks,
+                                 Survey& survey) {
+  const auto [wanted, candidates] = journal_.Read([&](const tree::Tree& tree) {
+    return std::pair(holders::Wanted(tree), holders::ForCopiesOf(tree, journal_.host().name()));
+  });
+  if (holders.size() < wanted) return;
+  for (const std::string& host : candidates) {
+    if (racks.Count(holders) >= wanted) return;
+    if (racks.Shares(host, holders) || !CopyTo(host, {root}, holders.front()).ok()) continue;
+    holders.push_back(host);
+    spdlog::info("{}", survey.repaired.emplace_back(fmt::format(
+                           "{} was in too few racks, and was copied to {}", NameOf(root), host)));
+  }
+}
+
 // Two hosts may both think that an object is in their care, and each may know of other copies. But
 // they rank hosts alike, so neither can drop one of the best-ranked copies that exist.
-void Replicator::Trim(const std::string& root, Hosts& holders) {
+void Replicator::Trim(const std::string& root, Hosts& holders, const Racks& racks) {
   const size_t wanted = journal_.Read(holders::Wanted);
   const bool is_environment = journal_.Read([&](const tree::Tree& tree) {
     return std::ranges::any_of(tree.environments(), [&](const auto& entry) {
@@ -172,7 +193,7 @@ void Replicator::Trim(const std::string& root, Hosts& holders) {
   holders::Rank(root, holders);
   peer::Objects request;
   request.add_roots(root);
-  for (const std::string& host : std::span(holders).subspan(wanted)) {
+  for (const std::string& host : racks.Surplus(holders, wanted)) {
     if (host == journal_.host().name()) {
       copies_.Drop(request);
     } else {
