@@ -206,7 +206,7 @@ def test_a_new_cluster_is_never_placed_on_an_old_host(local):
 
         # The others are overloaded by these, and the old host is empty.
         roots = [fleet.create("minimal", clock="stepped", machine_version=version) for _ in "abc"]
-        group = fleet.group([root, *roots, *root.fork(12)])
+        group = fleet.group([root, *roots, *root.fork(40)])
         assert {cluster.host for cluster in group} == {"h1", "h2"}
 
         older = fleet.create("minimal", paused=True, host="h0")
