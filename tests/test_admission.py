@@ -114,6 +114,35 @@ def test_a_fork_is_overloaded_only_when_every_host_is():
         assert {each.host for each in group} == {"h0", "h1"}
 
 
+def test_a_prune_on_another_host_ends_an_overload_at_once():
+    with LocalFleet("4GiB", hosts=2, threads=1) as local, local.connect() as fleet:
+        parent = spinning(fleet)
+        far_host = "h1" if parent.host == "h0" else "h0"
+        near, far = (
+            parent.fork(6, clock="live", paused=True, hosts=[host])
+            for host in (parent.host, far_host)
+        )
+        cheap = fleet.create("minimal", "stepped", host=parent.host)
+        with ThreadPoolExecutor() as pool:
+            for group in near, far:
+                group.resume()
+                pool.submit(group.exec, "sleep 1d", "m1")
+
+            def is_overloaded() -> bool:
+                try:
+                    cheap.fork(1, clock="live").prune()
+                except coppice.Overloaded:
+                    return True
+                return False
+
+            try:
+                eventually(is_overloaded, "both hosts are full")
+                far.prune()
+                assert cheap.fork(1, clock="live")[0].host == far_host
+            finally:
+                parent.prune(recursive=True)
+
+
 def test_a_host_promises_only_the_cpus_that_it_may_use():
     allowed = os.sched_getaffinity(0)
     os.sched_setaffinity(0, sorted(allowed)[:2])

@@ -99,6 +99,8 @@ class Account:
     """What it needs between commands, and so what a fork of it is expected to."""
     resident_bytes: int
     """What it has allocated and not freed. A page stays its own, even once forks share it."""
+    compressed_bytes: int
+    """The part of those that is kept compressed, while it rests."""
     spilled_bytes: int
     """Those of its pages that are now only on disk."""
     received_bytes: int

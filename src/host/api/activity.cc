@@ -15,6 +15,7 @@ v1::Activity ActivityOf(const Gauge& gauge, const Resident& cluster,
   v1::Account& account = *activity.mutable_account() = gauge.Describe(cluster.id());
   account.set_cpu_seconds(static_cast<double>(status.cpu_ns()) / 1e9);
   account.set_resident_bytes(status.memory().resident_bytes());
+  account.set_compressed_bytes(status.memory().compressed_bytes());
   account.set_spilled_bytes(status.memory().spilled_bytes());
   account.set_received_bytes(cluster.received_bytes());
   account.set_sent_bytes(cluster.sent_bytes());

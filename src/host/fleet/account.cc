@@ -35,6 +35,7 @@ std::optional<CpuAccount::Interval> Account::Update(const Meters& now, double wa
   const double footprint_before = footprint_bytes();
   const uint64_t written_before = written_bytes();
   const Meters before = std::exchange(last_, now);
+  largest_footprint_bytes_ = std::max(largest_footprint_bytes_, footprint_bytes());
   if (!std::exchange(measured_, true) || HasStartedAgain(before, now)) {
     checkpoints_.clear();
     return std::nullopt;
@@ -80,7 +81,7 @@ double Account::disk_bytes() const {
   const uint64_t later_bytes = checkpoints_.empty()
                                    ? last_.stored_input_bytes
                                    : written_bytes() - checkpoints_.front().written_bytes;
-  return std::min<double>(written_bytes(), footprint_bytes() * stored_ratio() + later_bytes);
+  return std::min<double>(written_bytes(), largest_footprint_bytes_ * stored_ratio() + later_bytes);
 }
 
 peer::Demand Account::Attained() const {
@@ -134,6 +135,7 @@ v1::Account Account::Describe() const {
   account.set_cores(cores());
   account.set_background_cores(cpu_.background_cores());
   account.set_resident_bytes(last_.resident_bytes);
+  account.set_compressed_bytes(last_.compressed_bytes);
   account.set_spilled_bytes(last_.spilled_bytes);
   account.set_received_bytes(last_.client_received_bytes);
   account.set_sent_bytes(last_.client_sent_bytes);

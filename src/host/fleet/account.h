@@ -27,11 +27,12 @@ class RecentRate {
 
 class Account {
  public:
-  // The engine's and the daemon's meters for the cluster, at one moment. All but the first three
+  // The engine's and the daemon's meters for the cluster, at one moment. All but the first four
   // start again from zero when the cluster is recovered.
   struct Meters {
     uint64_t instant_ns = 0;
     uint64_t resident_bytes = 0;
+    uint64_t compressed_bytes = 0;  // A part of those.
     uint64_t spilled_bytes = 0;
     uint64_t work_ns = 0;
     uint64_t spun_ns = 0;
@@ -107,6 +108,7 @@ class Account {
 
   bool measured_ = false;
   Meters last_;
+  double largest_footprint_bytes_ = 0;  // A footprint shrinks when its pages are compressed.
   double seconds_in_use_ = 0;
   double cpu_seconds_in_use_ = 0;
   // Of its footprint, over guest time between commands. Growth counts only if both show it.

@@ -75,6 +75,7 @@ Account::State StateOf(const engine::ClusterStatus& status) {
 Account::Meters MetersOf(const Resident& cluster, const engine::ClusterStatus& status) {
   return {.instant_ns = status.position().instant_ns(),
           .resident_bytes = status.memory().resident_bytes(),
+          .compressed_bytes = status.memory().compressed_bytes(),
           .spilled_bytes = status.memory().spilled_bytes(),
           .work_ns = status.cpu_ns() - status.spun_ns(),
           .spun_ns = status.spun_ns(),
