@@ -17,6 +17,11 @@ foreach(bug owner_does_not_compare others_do_not_compare owner_does_not_stamp ot
   model_test(stamp_${bug} stamp.pml --planted ${bug})
 endforeach()
 
+model_test(splice splice.pml)
+foreach(bug splice_needed_inputs splice_needed_checkpoint stub_keeps_the_id no_guard)
+  model_test(splice_${bug} splice.pml --planted ${bug})
+endforeach()
+
 # All the bounds at once would take too long, so each shape stretches some of them.
 set(long_history -DFORKS=1 -DTICKS=3)
 set(two_commands -DFORKS=1 -DTICKS=3 -DCOMMANDS=2)

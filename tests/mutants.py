@@ -53,9 +53,9 @@ MUTANTS = {
         "test_forking.py a_repeated_request_happens_once",
     ),
     "expire-the-protected": Mutant(
-        "src/tree/journal.cc",
-        "settings.is_protected()) continue",
-        "settings.due_ms() == 0) continue",
+        "src/tree/tree.cc",
+        "settings.is_protected() ? protected_from_expiry_",
+        "settings.due_ms() == 0 ? protected_from_expiry_",
         "journal_test OnlyTheUnprotectedExpire",
     ),
     "grant-from-an-old-clock": Mutant(
@@ -127,8 +127,8 @@ MUTANTS = {
     ),
     "expire-by-the-wall": Mutant(
         "src/tree/journal.cc",
-        "settings.due_ms() > tree.clock_ms()",
-        "settings.expires_unix_ms() > NowUnixMs()",
+        "due_ms > tree.clock_ms()",
+        "node->settings().expires_unix_ms() > NowUnixMs()",
         "test_failover.py wall_clock",
     ),
     "no-headroom": Mutant(

@@ -31,11 +31,10 @@ function boxOf(members, children, { from = null, skipped = 0, across = 0 } = {})
 // A search that keeps one winner a step leaves a long line of pruned clusters. It becomes one link.
 function boxAfter(stem, children, across) {
   let members = children.get(stem.id);
-  let skipped = 0;
   while (members.length === 1 && members[0].state === "pruned" && children.has(members[0].id)) {
     members = children.get(members[0].id);
-    ++skipped;
   }
+  const skipped = members[0].generation - stem.generation - 1; // With those that were spliced out.
   return boxOf(members, children, { from: stem, skipped, across });
 }
 

@@ -63,12 +63,14 @@ class Drawing {
     row = {branch + cluster->id(), DescribeState(*cluster),
            cluster->pruned() ? "" : cluster->host(), root ? cluster->environment() : "",
            DescribeLabels(*cluster)};
-    size_t generations = 1;
-    for (; cluster->pruned(); ++generations) {
+    const uint64_t first_generation = cluster->generation();
+    while (cluster->pruned()) {
       const Siblings& children = children_[cluster->id()];
       if (children.size() != 1 || !children[0]->pruned()) break;
       cluster = children[0];
     }
+    // Some of them may have been spliced out, and are not listed.
+    const uint64_t generations = cluster->generation() - first_generation + 1;
     if (generations > 1) row[1] = fmt::format("{} generations pruned", generations);
     return cluster;
   }

@@ -22,8 +22,8 @@ class TreeDrawingTest : public testing::Test {
 
 TEST_F(TreeDrawingTest, FoldsWhatLooksAlike) {
   Add("base", "");
-  Add("p1", "base", true);
-  Add("p2", "p1", true);
+  Add("p1", "base", true).set_generation(1);
+  Add("p2", "p1", true).set_generation(2);
   for (const char* id : {"a", "b", "c", "d", "e"}) Add(id, "p2");
   Add("kept", "p2").set_is_protected(true);
   Add("other", "base");

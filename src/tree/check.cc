@@ -1,5 +1,6 @@
 #include "tree/check.h"
 
+#include <algorithm>
 #include <optional>
 #include <set>
 
@@ -21,7 +22,7 @@ std::optional<std::string> FindGap(const Tree& tree, const Needs& needs, const N
   if (!log.inputs.empty() && *log.inputs.rbegin() >= horizon.second) {
     return "has inputs beyond its horizon";
   }
-  for (const Needs::Stretch& stretch : needs.Of(node.id())) {
+  for (const Needs::Stretch& stretch : needs.stretches()) {
     const PositionKey to = stretch.to == kForever ? horizon : stretch.to;
     if (to > horizon || stretch.from > horizon) return "has a fork or checkpoint past its horizon";
     if (node.parent_id().empty() && tree.LatestCheckpoint(node.id(), to) == nullptr) {
@@ -32,6 +33,13 @@ std::optional<std::string> FindGap(const Tree& tree, const Needs& needs, const N
     }
   }
   return std::nullopt;
+}
+
+std::vector<const Node*> DeepestFirst(const Tree& tree) {
+  std::vector<const Node*> nodes;
+  for (const auto& [id, node] : tree.nodes()) nodes.push_back(&node);
+  std::ranges::sort(nodes, std::greater(), &Node::generation);
+  return nodes;
 }
 
 }  // namespace
@@ -67,12 +75,18 @@ absl::StatusOr<std::vector<std::string>> CheckJournal(Etcd& etcd) {
   for (const auto& [id, log] : logs) {
     if (tree.Find(id) == nullptr) report(id, "is gone, but its log was left behind");
   }
-  const Needs needs(tree);
-  for (const auto& [id, node] : tree.nodes()) {
+  std::unordered_map<const Node*, Demand> demands;
+  for (const Node* next : DeepestFirst(tree)) {
+    const Node& node = *next;
+    const ClusterId& id = node.id();
+    const Needs needs(tree, node, [&](const Node& child) { return demands[&child]; });
+    demands[&node] = needs.demand();
     if (!node.parent_id().empty() && tree.Find(node.parent_id()) == nullptr) {
       report(id, "has lost its parent's record");
     }
-    if (!tree.hosts().contains(node.owner())) report(id, "belongs to an unknown host");
+    if (!node.pruned() && !tree.hosts().contains(node.owner())) {
+      report(id, "belongs to an unknown host");
+    }
     if (const auto gap = FindGap(tree, needs, node, logs[id])) report(id, *gap);
   }
   return problems;

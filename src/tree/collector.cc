@@ -1,136 +1,88 @@
 #include "tree/collector.h"
 
 #include <algorithm>
+#include <thread>
 
 #include "base/fault_point.h"
 #include "tree/keys.h"
 #include "tree/plans.h"
+#include "tree/versions.h"
 
 namespace coppice::tree {
 namespace {
 
-void DeleteInputs(const Tree& tree, const ClusterId& id, const Needs::InputRange& range,
-                  Writes& writes) {
-  const auto [from, to, listed] = range;
-  if (!listed) {
-    writes.deletes.push_back(
-        {keys::Numbered(keys::kInputs, id, from), keys::Numbered(keys::kInputs, id, to)});
-  }
-  KeyRange blobs{keys::Numbered(keys::kBlobs, id, from), keys::Numbered(keys::kBlobs, id, to)};
-  const auto first = tree.blobs().lower_bound(blobs.begin);
-  if (first != tree.blobs().end() && first->first < blobs.end) writes.deletes.push_back(blobs);
-}
+constexpr std::chrono::milliseconds kLongestRest{20};
 
 }  // namespace
 
 absl::Status Collector::Collect() {
   Lock lock(mutex_);
+  const Sweep::OldRevisions old = FindOldRevisions();
   while (true) {
-    Sweep sweep;
-    {
-      Lock tree_lock(mirror_.mutex());
-      const Tree& tree = mirror_.tree();
-      std::erase_if(trimmed_, [&](const auto& entry) { return !tree.Find(entry.first); });
-      sweep = Survey(tree);
-    }
-    if (sweep.writes.deletes.empty()) return absl::OkStatus();
-
-    FaultPoint("journal.before_collect");
-    const absl::Status status = writer_.Commit([&](const Tree& tree, Writes& writes) {
-      if (tree.RevisionOf(keys::kGuard) != sweep.guard_revision) return absl::AbortedError("");
-      writes = sweep.writes;
-      Guard(tree, writes);
-      return absl::OkStatus();
-    });
-    if (absl::IsAborted(status)) continue;
-    RETURN_IF_ERROR(status);
-    for (auto& [id, ranges] : sweep.trimmed) trimmed_[id] = std::move(ranges);
-    if (!sweep.full()) return absl::OkStatus();
-  }
-}
-
-Collector::Sweep Collector::Survey(const Tree& tree) {
-  Sweep sweep{.guard_revision = tree.RevisionOf(keys::kGuard)};
-  SweepNodes(tree, sweep);
-  SweepHistory(tree, sweep);
-  SweepRequests(tree, sweep);
-  return sweep;
-}
-
-// Counts references down from the pruned leaves, so a node never goes before its children.
-void Collector::SweepNodes(const Tree& tree, Sweep& sweep) {
-  std::unordered_map<const Node*, size_t> released;
-  for (const auto& [id, leaf] : tree.nodes()) {
-    if (!leaf.pruned() || !tree.Children(id).empty()) continue;
-    for (const Node* node = &leaf; !sweep.full();) {
-      sweep.writes.deletes.push_back({keys::Of(keys::kNodes, node->id())});
-      sweep.writes.deletes.push_back({keys::Of(keys::kHorizons, node->id())});
-      DeleteInputs(tree, node->id(), Needs::InputRange(), sweep.writes);
-      sweep.removed.insert(node->id());
-      node = tree.Find(node->parent_id());
-      if (node == nullptr || !node->pruned()) break;
-      if (++released[node] < tree.Children(node->id()).size()) break;
-    }
-  }
-}
-
-void Collector::SweepHistory(const Tree& tree, Sweep& sweep) const {
-  const Needs needs(tree);
-  for (const auto& [id, checkpoints] : tree.checkpoints()) {
-    const std::vector<Needs::Stretch>& stretches = needs.Of(id);
-    for (const auto& [position, checkpoint] : checkpoints) {
-      if (sweep.full()) return;
-      if (std::ranges::binary_search(stretches, position, {}, &Needs::Stretch::from)) continue;
-      sweep.writes.deletes.push_back({keys::Checkpoint(id, position)});
-    }
-  }
-  // If this deletes a newer one that has just taken its place, the owner sends another.
-  for (const auto& [id, standby] : tree.standbys()) {
-    if (sweep.full()) return;
-    if (needs.Covers(id, KeyOf(standby.cut().position()))) continue;
-    sweep.writes.deletes.push_back({keys::Of(keys::kStandbys, id)});
-  }
-  for (const auto& [id, node] : tree.nodes()) {
-    if (sweep.full()) return;
-    if (sweep.removed.contains(id)) continue;
-    const Needs::InputRanges spare = needs.SpareInputs(node);
-    const auto done = trimmed_.find(id);
-    if (spare.empty() || (done != trimmed_.end() && done->second == spare)) continue;
-    // One node with many children may have more ranges than a transaction can delete.
-    Needs::InputRanges& trimmed = sweep.trimmed[id];
-    for (const auto& range : spare) {
-      if (done == trimmed_.end() || !std::ranges::binary_search(done->second, range)) {
-        if (sweep.full()) continue;
-        DeleteInputs(tree, id, range, sweep.writes);
-      }
-      trimmed.push_back(range);
-    }
+    RETURN_IF_ERROR(writer_.Health());
+    const Clock::time_point began = Clock::now();
+    ASSIGN_OR_RETURN(const bool more, SweepOnce(old));
+    if (!more) return absl::OkStatus();
+    // Forks need the mirror's mutex, etcd and sometimes the guard, so leave them half of the time.
+    std::this_thread::sleep_for(std::min<Clock::duration>(Clock::now() - began, kLongestRest));
   }
 }
 
 // Ages are measured here, from first sight, since wall clocks differ and jump.
-void Collector::SweepRequests(const Tree& tree, Sweep& sweep) {
+Sweep::OldRevisions Collector::FindOldRevisions() {
+  const auto [revision, may_splice] = mirror_.Read([](const Tree& tree) {
+    return std::pair(tree.RevisionOf(keys::kChanged), !HasEarlierJournal(tree));
+  });
   const Clock::time_point now = Clock::now();
-  sightings_.try_emplace(now, tree.RevisionOf(keys::kChanged));
-  while (sightings_.size() > 1 &&
-         std::next(sightings_.begin())->first + remember_requests_ <= now) {
-    sightings_.erase(sightings_.begin());
-  }
-  const auto [seen_at, seen_revision] = *sightings_.begin();
-  const int64_t old_revision = seen_at + remember_requests_ > now ? 0 : seen_revision;
-  const auto remains = [&](const ClusterId& id) {
-    const Node* node = tree.Find(id);
-    return node != nullptr && !node->pruned();
+  sightings_[now] = revision;
+  const auto oldest =
+      sightings_.upper_bound(now - std::max(options_.remember_requests, options_.splice_after));
+  if (oldest != sightings_.begin()) sightings_.erase(sightings_.begin(), std::prev(oldest));
+
+  const auto seen_before = [&](Clock::time_point time) ABSL_NO_THREAD_SAFETY_ANALYSIS {
+    const auto after = sightings_.upper_bound(time);
+    return after == sightings_.begin() ? 0 : std::prev(after)->second;
   };
-  for (const auto& [request_id, group] : tree.requests()) {
-    if (sweep.full()) return;
-    const bool has_lapsed = group.kind() == Group::INPUT && !tree.FindRequest(request_id);
-    if (!has_lapsed && tree.RevisionOf(keys::Of(keys::kRequests, request_id)) > old_revision)
-      continue;
-    const bool made_them = group.kind() == Group::CREATE || group.kind() == Group::FORK;
-    if (made_them && std::ranges::any_of(group.members(), remains)) continue;
-    sweep.writes.deletes.push_back({keys::Of(keys::kRequests, request_id)});
+  return {.requests = seen_before(now - options_.remember_requests),
+          .ancestors = may_splice ? seen_before(now - options_.splice_after) : 0};
+}
+
+absl::StatusOr<bool> Collector::SweepOnce(Sweep::OldRevisions old) {
+  std::optional<Sweep> sweep;
+  Writes writes;
+  {
+    Lock lock(mirror_.mutex());
+    const Tree& tree = mirror_.tree();
+    // Whoever deposes this process rewrites or deletes its host's record.
+    const auto record = tree.hosts().find(host_.name());
+    if (record == tree.hosts().end() || record->second.epoch() != host_.epoch()) {
+      return absl::UnavailableError("Another process has taken over from this host.");
+    }
+    const std::string key = keys::Of(keys::kHosts, host_.name());
+    writes.expected[key] = tree.RevisionOf(key);
+    Guard(tree, writes);
+    sweep.emplace(tree, mirror_.backlog(), old);
   }
+
+  absl::Status status;
+  if (sweep->writes().operations() > 0) {
+    writes.Merge(sweep->writes());
+    status = Commit(std::move(writes));
+  }
+  Lock lock(mirror_.mutex());
+  status.ok() ? sweep->NoteCommitted() : sweep->NoteFailed();
+  if (absl::IsAborted(status)) return true;
+  RETURN_IF_ERROR(status);
+  return sweep->leaves_work();
+}
+
+absl::Status Collector::Commit(Writes writes) {
+  writes.puts[keys::kChanged];
+  FaultPoint("journal.before_collect");
+  ASSIGN_OR_RETURN(const auto reply, etcd_.Transact(writes.ToRequest()));
+  if (reply.succeeded() && mirror_.Await(reply.header().revision())) return absl::OkStatus();
+  RETURN_IF_ERROR(mirror_.CatchUp().status());
+  return reply.succeeded() ? absl::OkStatus() : absl::AbortedError("");
 }
 
 }  // namespace coppice::tree

@@ -2,53 +2,47 @@
 
 #include <chrono>
 #include <map>
-#include <unordered_map>
-#include <unordered_set>
 
 #include "base/mutex.h"
+#include "tree/journal.h"
 #include "tree/mirror.h"
-#include "tree/needs.h"
+#include "tree/sweep.h"
 #include "tree/writer.h"
 
 namespace coppice::tree {
 
-// Deletes from etcd what no survivor needs: pruned nodes with no live descendant, the inputs and
-// checkpoints that no recipe goes through, and old request ids. Any host may, for the whole tree.
+// Deletes from etcd what no survivor needs: pruned nodes with no live descendant, redundant
+// ancestors, the inputs and checkpoints that no recipe goes through, and old request ids. Any host
+// may, for the whole tree. It examines only what has changed, so an idle tree costs it nothing.
+//
+// Its transactions do not queue in the writer, where forks would wait for them. Each compares and
+// moves the guard, so it happens at most once, and only if no other has since it was planned.
 class Collector {
  public:
-  Collector(const Mirror& mirror, Writer& writer, std::chrono::milliseconds remember_requests)
-      : mirror_(mirror), writer_(writer), remember_requests_(remember_requests) {}
+  Collector(Etcd& etcd, Mirror& mirror, const Writer& writer, const Host& host,
+            const JournalOptions& options)
+      : etcd_(etcd), mirror_(mirror), writer_(writer), host_(host), options_(options) {}
 
-  // Returns once nothing is left to delete.
+  // Returns once nothing is left to delete. After an error, the next call takes up the same work.
   absl::Status Collect();
 
  private:
   using Clock = std::chrono::steady_clock;
-  using Trimmed = std::unordered_map<ClusterId, Needs::InputRanges>;
 
-  // One transaction's worth of garbage. Small, since forks may be waiting behind it.
-  struct Sweep {
-    bool full() const { return writes.operations() >= 200; }
+  Sweep::OldRevisions FindOldRevisions() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Returns whether there is more to do.
+  absl::StatusOr<bool> SweepOnce(Sweep::OldRevisions old);
+  // Returns once the mirror shows the outcome. Aborted if a comparison failed.
+  absl::Status Commit(Writes writes);
 
-    Writes writes;
-    std::unordered_set<ClusterId> removed;
-    Trimmed trimmed;
-    int64_t guard_revision = 0;
-  };
+  Etcd& etcd_;
+  Mirror& mirror_;
+  const Writer& writer_;
+  const Host& host_;
+  const JournalOptions& options_;
 
-  Sweep Survey(const Tree& tree) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  static void SweepNodes(const Tree& tree, Sweep& sweep);
-  void SweepHistory(const Tree& tree, Sweep& sweep) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void SweepRequests(const Tree& tree, Sweep& sweep) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-
-  const Mirror& mirror_;
-  Writer& writer_;
-  const std::chrono::milliseconds remember_requests_;
-
-  Mutex mutex_;
-  // Inputs are not mirrored, so this remembers which have been deleted. Losing it is harmless.
-  Trimmed trimmed_ ABSL_GUARDED_BY(mutex_);
-  // The revision of the tree at each recent sweep.
+  Mutex mutex_;  // Taken before the mirror's.
+  // The revision of the tree at each recent collection.
   std::map<Clock::time_point, int64_t> sightings_ ABSL_GUARDED_BY(mutex_);
 };
 

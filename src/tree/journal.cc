@@ -20,6 +20,16 @@ using Company = Writer::Company;
 constexpr auto kMeasureEvery = 500ms;
 constexpr std::chrono::milliseconds kCompactWhenTightEvery = 1s;
 
+namespace {
+
+const absl::Status& StatusOf(const absl::Status& status) { return status; }
+template <typename T>
+const absl::Status& StatusOf(const absl::StatusOr<T>& result) {
+  return result.status();
+}
+
+}  // namespace
+
 // Sixty bits, in letters that are hard to misread.
 ClusterId NewClusterId() {
   thread_local absl::BitGen random;
@@ -64,7 +74,7 @@ struct Journal::Parts {
       if (options.is_stuck() && options.on_deposed) options.on_deposed();
       writer->Depose();
     });
-    collector.emplace(*mirror, *writer, options.remember_requests);
+    collector.emplace(etcd, *mirror, *writer, registration->host(), options);
     collecting = Periodically(options.collect_every, [this] {
       if (IsJanitor()) collector->Collect().IgnoreError();  // The next round tries again.
     });
@@ -133,11 +143,7 @@ struct Journal::Parts {
     const absl::Status status = writer->Commit(
         [&](const Tree& tree, Writes& writes) {
           result = plan(Planner{name(), tree, writes});
-          if constexpr (std::is_same_v<decltype(result), absl::Status>) {
-            return result;
-          } else {
-            return result.status();
-          }
+          return StatusOf(result);
         },
         company);
     if (!status.ok()) result = status;
@@ -167,7 +173,7 @@ struct Journal::Parts {
     const auto deadline = std::chrono::steady_clock::now() + options.patience;
     for (;; std::this_thread::sleep_for(20ms)) {
       auto result = read();
-      if (!absl::IsUnavailable(result.status())) return result;
+      if (!absl::IsUnavailable(StatusOf(result))) return result;
       if (std::chrono::steady_clock::now() > deadline) return result;
     }
   }
@@ -281,12 +287,11 @@ absl::StatusOr<std::vector<ClusterId>> Journal::PruneExpired() {
   const auto expired = [this](const Tree& tree) {
     std::vector<ClusterId> ids;
     BatchLimit limit;
-    for (const auto& [id, node] : tree.nodes()) {
-      const Settings& settings = node.settings();
-      if (settings.due_ms() == 0 || settings.due_ms() > tree.clock_ms()) continue;
-      if (node.owner() != parts_->name() || settings.is_protected()) continue;
-      if (!limit.Admit(&node)) break;
-      ids.push_back(id);
+    for (const auto& [due_ms, node] : tree.expiring()) {
+      if (due_ms > tree.clock_ms()) break;
+      if (node->owner() != parts_->name()) continue;
+      if (!limit.Admit(node)) break;
+      ids.push_back(node->id());
     }
     return ids;
   };
@@ -415,7 +420,9 @@ absl::Status Journal::SetDrained(const std::string& host, bool drained) {
   return parts_->Commit([&](Planner planner) { return planner.SetDrained(host, drained); });
 }
 
-absl::Status Journal::Collect() { return parts_->collector->Collect(); }
+absl::Status Journal::Collect() {
+  return parts_->Patiently([&] { return parts_->collector->Collect(); });
+}
 
 absl::StatusOr<std::vector<std::string>> Journal::Check() {
   return parts_->Patiently([&] { return CheckJournal(parts_->etcd); });

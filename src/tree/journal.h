@@ -38,6 +38,9 @@ struct JournalOptions {
   std::chrono::milliseconds compact_every{10'000};
   // A request id is remembered while a member of its group is, and for at least this long.
   std::chrono::milliseconds remember_requests{600'000};
+  // A pruned ancestor is spliced out no sooner than this, so that a checkpoint or a loan of its cut
+  // that is under way can finish.
+  std::chrono::milliseconds splice_after{30'000};
   // A revision that this host has seen. An etcd that is behind it has lost acknowledged writes.
   int64_t witnessed_revision = 0;
 
@@ -232,7 +235,7 @@ class Journal {
 
   // Upkeep.
 
-  // Collects now instead of within `collect_every`.
+  // Collects and splices now instead of within `collect_every`.
   absl::Status Collect();
   // Reads all of etcd afresh and describes whatever is inconsistent, missing or leaked.
   absl::StatusOr<std::vector<std::string>> Check();

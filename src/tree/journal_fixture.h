@@ -52,7 +52,7 @@ class JournalFixture {
     options.host.set_name(name);
     options.patience = std::chrono::minutes(1);
     options.collect_every = std::chrono::hours(1);
-    options.remember_requests = {};
+    options.remember_requests = options.splice_after = {};
     return options;
   }
   std::unique_ptr<Journal> Open(const std::string& name) const {

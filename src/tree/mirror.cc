@@ -128,7 +128,9 @@ void Mirror::Apply(const KeyValue& record, bool deleted) {
     return node != nullptr ? std::optional(*node) : std::nullopt;
   };
   if (announced) unannounced_.push_back({current()});
+  backlog_.BeforeChange(tree_, key);
   deleted ? tree_.Delete(key) : tree_.Put(key, record.value(), record.mod_revision());
+  backlog_.AfterChange(tree_, key);
   if (!announced) return;
   unannounced_.back().after = current();
   unannounced_.back().revision = record.mod_revision();

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/mutex.h"
+#include "tree/backlog.h"
 #include "tree/etcd.h"
 #include "tree/tree.h"
 
@@ -24,6 +25,7 @@ class Mirror {
 
   Mutex& mutex() const { return mutex_; }
   const Tree& tree() const { return tree_; }  // Requires mutex().
+  Backlog& backlog() { return backlog_; }     // Likewise.
   template <typename Reader>
   auto Read(Reader read) const {
     Lock lock(mutex_);
@@ -56,6 +58,7 @@ class Mirror {
   mutable Mutex mutex_;
   std::condition_variable advanced_;
   Tree tree_;
+  Backlog backlog_;
   int64_t revision_ ABSL_GUARDED_BY(mutex_) = 0;
   int64_t announced_revision_ ABSL_GUARDED_BY(mutex_) = 0;
   absl::Status health_ ABSL_GUARDED_BY(mutex_);

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <unordered_set>
 
 #include "base/fault_point.h"
 
@@ -39,68 +38,59 @@ PositionKey RetainedFrom(const Tree& tree, const Node& node) {
   return std::ranges::max(AtMilestones(tree, node, 1));
 }
 
-Needs::Needs(const Tree& tree) {
-  std::unordered_set<const Node*> reached_origin;
-  const bool forget_pruned = BugPlanted("journal.collect_early");
-  const bool forget_the_past = BugPlanted("journal.retain_nothing");
-  // What leads to `start`, and all that the survivor has done since.
-  const auto add = [&](const Node& survivor, PositionKey start) {
-    PositionKey to = kForever;
-    for (const Node* node = &survivor; node != nullptr; node = tree.Find(node->parent_id())) {
-      if (forget_pruned && node->pruned()) break;
-      const Checkpoint* checkpoint = tree.LatestCheckpoint(node->id(), start);
-      const PositionKey from = KeyOf(checkpoint ? checkpoint->position() : node->origin());
-      stretches_[node->id()].push_back({from, to});
-      if (checkpoint != nullptr || !reached_origin.insert(node).second) break;
-      start = to = from;
-    }
-  };
-  for (const auto& [id, survivor] : tree.nodes()) {
-    if (survivor.pruned()) continue;
-    add(survivor, kForever);
-    if (survivor.settings().history_ns() == 0 || forget_the_past) continue;
-    List(tree, survivor);
-    if (!tree.checkpoints().contains(id)) continue;
-    const PositionKey earliest = RetainedFrom(tree, survivor);
-    add(survivor, earliest);
-    for (const PositionKey& next : AtMilestones(tree, survivor, 0)) {
-      if (next > earliest) add(survivor, next);
-    }
+Needs::Needs(const Tree& tree, const Node& node,
+             absl::FunctionRef<Demand(const Node& child)> demand_of)
+    : origin_inputs_(node.origin().inputs()) {
+  if (!node.pruned()) AddOwn(tree, node);
+  const bool forget_replays = node.pruned() && BugPlanted("journal.collect_early");
+  for (const ClusterId& id : tree.Children(node.id())) {
+    const Node& child = *tree.Find(id);
+    const Demand demand = demand_of(child);
+    const PositionKey cut = KeyOf(child.origin());
+    if (demand.replays && !forget_replays) AddReplay(tree, node, cut, cut);
+    AddListed(demand.first_listed, cut.second);
   }
-  for (auto& [id, stretches] : stretches_) std::ranges::sort(stretches, {}, &Stretch::from);
+  std::ranges::sort(stretches_, {}, &Stretch::from);
 }
 
-// It starts at a milestone, which relatives share, so that few of them walk far.
-void Needs::List(const Tree& tree, const Node& survivor) {
-  const Checkpoint* latest = tree.LatestCheckpoint(survivor.id());
-  const uint64_t inputs = (latest ? latest->position() : survivor.origin()).inputs();
-  const uint64_t first = FirstListed(inputs);
-  uint64_t end = kForever.second;
-  for (const Node* node = &survivor; node != nullptr && first < end;
-       node = tree.Find(node->parent_id())) {
-    const auto [range, is_new] = listed_.try_emplace(node, InputRange{first, end});
-    range->second.end = std::max(range->second.end, end);
-    if (!is_new && range->second.first <= first) break;
-    range->second.first = first;
-    end = node->origin().inputs();
+void Needs::AddOwn(const Tree& tree, const Node& node) {
+  AddReplay(tree, node, kForever, kForever);
+  if (node.settings().history_ns() == 0 || BugPlanted("journal.retain_nothing")) return;
+  const Checkpoint* latest = tree.LatestCheckpoint(node.id());
+  AddListed(FirstListed((latest ? latest->position() : node.origin()).inputs()), kForever.second);
+  if (latest == nullptr) return;
+  const PositionKey earliest = RetainedFrom(tree, node);
+  AddReplay(tree, node, earliest, kForever);
+  for (const PositionKey& next : AtMilestones(tree, node, 0)) {
+    if (next > earliest) AddReplay(tree, node, next, kForever);
   }
 }
 
-const std::vector<Needs::Stretch>& Needs::Of(const ClusterId& id) const {
-  static const std::vector<Stretch> kNone;
-  const auto found = stretches_.find(id);
-  return found != stretches_.end() ? found->second : kNone;
+// What leads to `start`, and all that follows it up to `to`.
+void Needs::AddReplay(const Tree& tree, const Node& node, PositionKey start, PositionKey to) {
+  const Checkpoint* checkpoint = tree.LatestCheckpoint(node.id(), start);
+  stretches_.push_back({KeyOf(checkpoint ? checkpoint->position() : node.origin()), to});
+  if (checkpoint == nullptr) demand_.replays = true;
 }
 
-bool Needs::Covers(const ClusterId& id, PositionKey position) const {
-  return std::ranges::any_of(Of(id), [&](const Stretch& stretch) {
+void Needs::AddListed(uint64_t first, uint64_t end) {
+  if (first >= end) return;
+  listed_ = {std::min(listed_.first, first), std::max(listed_.end, end)};
+  if (listed_.first < origin_inputs_) demand_.first_listed = listed_.first;
+}
+
+bool Needs::Covers(PositionKey position) const {
+  return std::ranges::any_of(stretches_, [&](const Stretch& stretch) {
     return stretch.from <= position && position <= stretch.to;
   });
 }
 
-Needs::InputRanges Needs::SpareInputs(const Node& node) const {
-  const auto found = listed_.find(&node);
-  const InputRange listed = found != listed_.end() ? found->second : InputRange{0, 0};
+bool Needs::NeedsCheckpointAt(PositionKey position) const {
+  return std::ranges::binary_search(stretches_, position, {}, &Stretch::from);
+}
+
+Needs::InputRanges Needs::SpareInputs() const {
+  const InputRange listed = listed_.first < listed_.end ? listed_ : InputRange{0, 0};
   InputRanges spare;
   const auto add = [&](uint64_t first, uint64_t end) {
     for (const InputRange& part : {InputRange{first, std::min(end, listed.first)},
@@ -109,13 +99,40 @@ Needs::InputRanges Needs::SpareInputs(const Node& node) const {
       if (part.first < part.end) spare.push_back(part);
     }
   };
-  uint64_t next = node.origin().inputs();
-  for (const Stretch& stretch : Of(node.id())) {
+  uint64_t next = origin_inputs_;
+  for (const Stretch& stretch : stretches_) {
     add(next, stretch.from.second);
     next = std::max(next, stretch.to.second);
   }
   add(next, kForever.second);
   return spare;
+}
+
+bool IsNeeded(const Tree& tree, const Node& node, PositionKey position) {
+  const auto alone = [&](const Node& it) {
+    return Needs(tree, it, [](const Node&) { return Demand(); });
+  };
+  if (position < KeyOf(node.origin())) return false;
+  if (alone(node).Covers(position)) return true;
+
+  // Those whose replay, if they have one, goes through the position.
+  std::vector<const Node*> candidates;
+  const auto add_children = [&](const Node& parent, PositionKey from, const Checkpoint* start) {
+    for (const ClusterId& id : tree.Children(parent.id())) {
+      const Node* child = tree.Find(id);
+      const PositionKey cut = KeyOf(child->origin());
+      if (cut < from || tree.LatestCheckpoint(parent.id(), cut) != start) continue;
+      candidates.push_back(child);
+    }
+  };
+  add_children(node, position, tree.LatestCheckpoint(node.id(), position));
+  while (!candidates.empty()) {
+    const Node& descendant = *candidates.back();
+    candidates.pop_back();
+    if (alone(descendant).demand().replays) return true;
+    add_children(descendant, {}, nullptr);
+  }
+  return false;
 }
 
 }  // namespace coppice::tree

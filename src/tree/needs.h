@@ -1,6 +1,7 @@
 #pragma once
 
-#include <unordered_map>
+#include <absl/functional/function_ref.h>
+
 #include <vector>
 
 #include "tree/tree.h"
@@ -20,23 +21,33 @@ uint64_t FirstListed(uint64_t inputs);
 // The earliest point of a live cluster's own history that it retains. It never moves back.
 PositionKey RetainedFrom(const Tree& tree, const Node& node);
 
-// The stretches of each cluster's history that the recipe for some live cluster, or for a point
-// that it retains, goes through. Whatever lies outside them is garbage.
+// What the live clusters of a subtree need of the history that led to its top node's origin.
+struct Demand {
+  bool operator==(const Demand&) const = default;
+
+  bool replays = false;                     // Some recipe starts before the origin.
+  uint64_t first_listed = kForever.second;  // The first input listed, if that is before the origin.
+};
+
+// The stretches of one cluster's history that the recipe for some live cluster, or for a point that
+// it retains, goes through. Whatever lies outside them is garbage. They follow from the cluster's
+// own records and its children's demands, so a change affects only the nodes above it.
 //
 // Prunes and checkpoints only shrink them, and a fork from a live cluster's own stretch needs no
 // more than its parent did. So garbage stays garbage, and a collector may act on an old tree.
 class Needs {
  public:
-  // Its cost is linear in the size of the tree, however deep that is.
-  explicit Needs(const Tree& tree);
+  Needs(const Tree& tree, const Node& node, absl::FunctionRef<Demand(const Node& child)> demand_of);
 
   // It starts at a checkpoint or at the cluster's origin, and includes both its ends.
   struct Stretch {
     PositionKey from;
     PositionKey to;
   };
-  const std::vector<Stretch>& Of(const ClusterId& id) const;  // In order of `from`.
-  bool Covers(const ClusterId& id, PositionKey position) const;
+  const std::vector<Stretch>& stretches() const { return stretches_; }  // In order of `from`.
+  bool Covers(PositionKey position) const;
+  bool NeedsCheckpointAt(PositionKey position) const;
+  const Demand& demand() const { return demand_; }  // On its parent.
 
   // The ranges of the node's own inputs that no replay needs.
   struct InputRange {
@@ -47,13 +58,21 @@ class Needs {
     bool listed = false;  // Some history still shows them, so only their blobs are garbage.
   };
   using InputRanges = std::vector<InputRange>;
-  InputRanges SpareInputs(const Node& node) const;
+  InputRanges SpareInputs() const;
 
  private:
-  void List(const Tree& tree, const Node& survivor);
+  void AddOwn(const Tree& tree, const Node& node);
+  void AddReplay(const Tree& tree, const Node& node, PositionKey start, PositionKey to);
+  void AddListed(uint64_t first, uint64_t end);
 
-  std::unordered_map<ClusterId, std::vector<Stretch>> stretches_;
-  std::unordered_map<const Node*, InputRange> listed_;
+  uint64_t origin_inputs_;
+  std::vector<Stretch> stretches_;
+  InputRange listed_{kForever.second, 0};
+  Demand demand_;
 };
+
+// Whether the cluster's Needs cover the position. It visits only the descendants that left the
+// cluster after that position and have no checkpoint to start from, until one of them is live.
+bool IsNeeded(const Tree& tree, const Node& node, PositionKey position);
 
 }  // namespace coppice::tree

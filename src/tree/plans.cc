@@ -105,7 +105,7 @@ absl::Status KeepHistory(const Tree& tree, const Node& parent, PositionKey cut, 
   const Checkpoint* latest = tree.LatestCheckpoint(parent.id());
   if (cut >= KeyOf(latest != nullptr ? latest->position() : parent.origin())) return {};
   Guard(tree, writes);
-  if (Needs(tree).Covers(parent.id(), cut) || BugPlanted("journal.fork_from_garbage")) return {};
+  if (IsNeeded(tree, parent, cut) || BugPlanted("journal.fork_from_garbage")) return {};
   return absl::AbortedError(
       fmt::format("The history of cluster {} at {} ns is no longer kept. Fork it as it is now.",
                   parent.id(), cut.first));

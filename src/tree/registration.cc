@@ -3,6 +3,7 @@
 #include "base/fault_point.h"
 #include "tree/keys.h"
 #include "tree/periodic.h"
+#include "tree/versions.h"
 
 namespace coppice::tree {
 
@@ -21,6 +22,7 @@ absl::StatusOr<std::unique_ptr<Registration>> Registration::Claim(Etcd& etcd, Ho
     self->revision_ = record.mod_revision();
   }
   self->host_.set_epoch(previous.epoch() + 1);
+  self->host_.set_journal_version(kJournalVersion);
 
   Writes writes;
   writes.Put(key, self->host_);

@@ -11,9 +11,7 @@ absl::Status Ticker::Tick() {
   const auto passed = duration_cast<std::chrono::milliseconds>(now - std::exchange(seen_at_, now));
   const std::chrono::milliseconds added = std::min(passed, kLongestTick);
   const auto is_due = [&](const Tree& tree) {
-    return tree.clock_ms() == seen_ms_ && std::ranges::any_of(tree.nodes(), [&](const auto& entry) {
-             return entry.second.settings().due_ms() > tree.clock_ms();
-           });
+    return tree.clock_ms() == seen_ms_ && tree.LatestDueMs() > tree.clock_ms();
   };
   const auto plan = [&](const Tree& tree, Writes& writes) {
     if (!is_due(tree)) return absl::OkStatus();

@@ -60,6 +60,18 @@ absl::Status RequestIdReused(const std::string& request_id) {
       "The request id '{}' was used for a different request. Choose a new one.", request_id));
 }
 
+std::vector<ClusterId> ClustersKeeping(const Group& request) {
+  if (request.kind() == Group::CREATE || request.kind() == Group::FORK) {
+    return {request.members().begin(), request.members().end()};
+  }
+  std::vector<ClusterId> ids;
+  ids.reserve(request.targets_size());
+  for (const std::string& target : request.targets()) {
+    ids.push_back(target.substr(0, target.find('/')));
+  }
+  return ids;
+}
+
 const Node* Tree::Find(const ClusterId& id) const { return FindIn(nodes_, id); }
 
 absl::StatusOr<const Node*> Tree::FindLive(const ClusterId& id) const {
@@ -73,11 +85,11 @@ absl::StatusOr<const Node*> Tree::FindLive(const ClusterId& id) const {
 const Group* Tree::FindRequest(const std::string& request_id) const {
   const Group* group = FindIn(requests_, request_id);
   if (group == nullptr || group->kind() != Group::INPUT) return group;
-  const auto is_live = [&](const std::string& target) {
-    const Node* node = Find(target.substr(0, target.find('/')));
+  const auto is_live = [&](const ClusterId& id) {
+    const Node* node = Find(id);
     return node != nullptr && !node->pruned();
   };
-  return std::ranges::any_of(group->targets(), is_live) ? group : nullptr;
+  return std::ranges::any_of(ClustersKeeping(*group), is_live) ? group : nullptr;
 }
 
 const Environment* Tree::FindEnvironment(const std::string& key) const {
@@ -140,13 +152,33 @@ uint32_t Tree::NewestMachineVersionOn(const std::string& host) const {
   return counts != nullptr ? counts->rbegin()->first : 0;
 }
 
-void Tree::Count(const Node& node, int sign) {
+const std::unordered_set<const Node*>& Tree::OwnedBy(const std::string& host) const {
+  static const std::unordered_set<const Node*> kNone;
+  const auto* owned = FindIn(owned_, host);
+  return owned != nullptr ? *owned : kNone;
+}
+
+int64_t Tree::LatestDueMs() const {
+  const auto latest = [](const ByDueTime& all) { return all.empty() ? 0 : all.rbegin()->first; };
+  return std::max(latest(expiring_), latest(protected_from_expiry_));
+}
+
+void Tree::Index(const Node& node, int sign) {
   if (node.pruned() || node.owner().empty()) return;
+  const Settings& settings = node.settings();
+  ByDueTime& by_due_time = settings.is_protected() ? protected_from_expiry_ : expiring_;
+  if (sign > 0) {
+    owned_[node.owner()].insert(&node);
+    if (settings.due_ms() != 0) by_due_time.emplace(settings.due_ms(), &node);
+  } else {
+    EraseWithin(owned_, node.owner(), &node);
+    by_due_time.erase({settings.due_ms(), &node});
+  }
   const uint32_t version = MachineVersionOf(node);
   int64_t& count = versions_[node.owner()][version];
   count += sign;
   if (count == 0) EraseWithin(versions_, node.owner(), version);
-  if (node.settings().paused()) return;
+  if (settings.paused()) return;
   Tally& tally = running_[node.owner()];
   tally.machines += int64_t{sign} * node.machines_size();
   tally.memory_bytes += sign * static_cast<int64_t>(node.memory_bytes());
@@ -165,9 +197,10 @@ void Tree::Put(const std::string& key, const std::string& value, int64_t revisio
   revisions_[key] = revision;
   if (key.starts_with(keys::kNodes)) {
     Node& node = nodes_[key.substr(keys::kNodes.size())];
-    Count(node, -1);
+    Index(node, -1);
+    EraseWithin(children_, node.parent_id(), node.id());  // A splice gives a node another parent.
     Decode(key, value, node);
-    Count(node, +1);
+    Index(node, +1);
     if (!node.parent_id().empty()) children_[node.parent_id()].insert(node.id());
   } else if (key.starts_with(keys::kCheckpoints)) {
     const auto [id, numbers] = keys::Parse(keys::kCheckpoints, key);
@@ -193,7 +226,7 @@ void Tree::Delete(const std::string& key) {
   if (revisions_.erase(key) == 0) return;
   if (key.starts_with(keys::kNodes)) {
     const auto node = nodes_.extract(key.substr(keys::kNodes.size()));
-    Count(node.mapped(), -1);
+    Index(node.mapped(), -1);
     EraseWithin(children_, node.mapped().parent_id(), node.key());
   } else if (key.starts_with(keys::kCheckpoints)) {
     const auto [id, numbers] = keys::Parse(keys::kCheckpoints, key);

@@ -7,6 +7,7 @@
 #include <string>
 #include <string_view>
 #include <unordered_map>
+#include <unordered_set>
 #include <utility>
 #include <vector>
 
@@ -38,10 +39,19 @@ bool IsRetryOf(const Group& first, Group::Kind kind, uint64_t request_digest);
 bool DigestsMatch(uint64_t a, uint64_t b);
 absl::Status RequestIdReused(const std::string& request_id);
 
-// The journal as it stood at one etcd revision, in memory, without the input logs.
+// The clusters for whose sake a request is remembered: those that it made, or that it claims.
+std::vector<ClusterId> ClustersKeeping(const Group& request);
+
+// The journal as it stood at one etcd revision, in memory, without the input logs. Forks wait while
+// it is read, so work that recurs should use its indexes, and not go through all of `nodes()`.
 class Tree {
  public:
-  // Null if there is none. A pruned node is found for as long as it has descendants.
+  Tree() = default;
+  Tree(const Tree&) = delete;  // Its indexes point into it.
+  Tree& operator=(const Tree&) = delete;
+
+  // Null if there is none. A pruned node is found while it has descendants, until it is spliced
+  // out.
   const Node* Find(const ClusterId& id) const;
   // NotFound, with a message for the user, if it is unknown or pruned.
   absl::StatusOr<const Node*> FindLive(const ClusterId& id) const;
@@ -66,6 +76,8 @@ class Tree {
   // It is to be given nothing new.
   bool IsDrained(const std::string& host) const;
 
+  // The nodes that a host owns and that are not pruned.
+  const std::unordered_set<const Node*>& OwnedBy(const std::string& host) const;
   // What a host owns that is neither paused nor pruned.
   struct Tally {
     int64_t machines = 0;
@@ -76,6 +88,12 @@ class Tree {
   uint32_t NewestMachineVersionOn(const std::string& host) const;
 
   int64_t clock_ms() const { return clock_ms_; }
+  // The unprotected nodes that have a time to live, by `due_ms`.
+  using ByDueTime = std::set<std::pair<int64_t, const Node*>>;
+  const ByDueTime& expiring() const { return expiring_; }
+  // When the last time to live runs out, counting those of protected clusters. Zero if none has
+  // one.
+  int64_t LatestDueMs() const;
 
   using Checkpoints = std::map<PositionKey, Checkpoint>;
   const std::unordered_map<ClusterId, Node>& nodes() const { return nodes_; }
@@ -95,7 +113,8 @@ class Tree {
   const std::map<std::string, std::string>& blobs() const { return blobs_; }  // By key.
 
  private:
-  void Count(const Node& node, int sign);
+  // Adds the node to the indexes, or with a negative sign takes it out.
+  void Index(const Node& node, int sign);
 
   std::unordered_map<std::string, int64_t> revisions_;
   std::unordered_map<ClusterId, Node> nodes_;
@@ -108,6 +127,9 @@ class Tree {
   std::map<std::string, Host> hosts_;
   std::set<std::string> alive_;
   int64_t clock_ms_ = 0;
+  ByDueTime expiring_;
+  ByDueTime protected_from_expiry_;
+  std::unordered_map<std::string, std::unordered_set<const Node*>> owned_;
   std::unordered_map<std::string, Tally> running_;
   // For each host, how many clusters it owns of each machine version.
   std::unordered_map<std::string, std::map<uint32_t, int64_t>> versions_;

@@ -53,4 +53,10 @@ uint32_t FleetMachineVersion(const Tree& tree) {
   return version.value_or(kUnstatedVersion);
 }
 
+bool HasEarlierJournal(const Tree& tree) {
+  return std::ranges::any_of(tree.hosts(), [&](const auto& entry) {
+    return entry.second.journal_version() < kJournalVersion && tree.IsAlive(entry.first);
+  });
+}
+
 }  // namespace coppice::tree

@@ -1,7 +1,7 @@
 #pragma once
 
 // Machine versions (machine/version.h) in the journal's records: which one a cluster has, and which
-// hosts can run it.
+// hosts can run it. Also the version of the journal itself.
 
 #include <cstdint>
 #include <string>
@@ -30,5 +30,11 @@ absl::Status CheckNotStranded(const Tree& tree, const ClusterId& id);
 // The version that new clusters get: the newest that every host can run, so that any host can
 // adopt them. A host that is down counts, unless it is drained.
 uint32_t FleetMachineVersion(const Tree& tree);
+
+// Hosts of this version of the journal expect stubs (splice.h), and that a host's record may be
+// deleted. Earlier ones say zero. They read such a tree rightly, but announce each stub as a fork.
+inline constexpr uint32_t kJournalVersion = 1;
+// Whether a living host has an earlier version.
+bool HasEarlierJournal(const Tree& tree);
 
 }  // namespace coppice::tree

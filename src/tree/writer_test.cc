@@ -151,6 +151,7 @@ TEST_F(WriterTest, ACollectionMayHaveMoreRangesOfOneClusterThanATransaction) {
     Node child;
     child.set_id(NewClusterId());
     child.set_parent_id(root);
+    child.set_generation(1);
     child.set_owner("a");
     *child.mutable_origin() = Ok(journal->Horizon(root));
     writes.Put(keys::Of(keys::kNodes, child.id()), child);

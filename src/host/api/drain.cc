@@ -96,9 +96,7 @@ absl::StatusOr<v1::DrainReply> Drain(Host& host, const v1::DrainRequest& request
 
   // One that is down is emptied by others' adopting its clusters.
   const bool done = host.journal.Read([&](const tree::Tree& tree) {
-    return !tree.IsAlive(request.host()) && std::ranges::none_of(tree.nodes(), [&](const auto& it) {
-      return !it.second.pruned() && it.second.owner() == request.host();
-    });
+    return !tree.IsAlive(request.host()) && tree.OwnedBy(request.host()).empty();
   });
   if (done) return v1::DrainReply();
   return host.peers.Call(request.host(), &ApiStub::AsyncDrain, request,

@@ -105,6 +105,8 @@ void EventLog::AddChange(const tree::NodeChange& change) {
   }
   if (!after) {
     if (before && !before->pruned()) Gather("pruned", before->id(), before->owner());
+  } else if (!before && after->pruned()) {
+    return;  // A stub, which stands for ancestors that were spliced out.
   } else if (!before && after->parent_id().empty()) {
     Gather("created", after->id(), after->owner(), after->environment());
   } else if (!before) {

@@ -126,7 +126,7 @@ absl::Status Replayer::CheckWasThere(const Resident& cluster, const tree::Positi
   const bool is_garbage = journal_.Read([&](const tree::Tree& tree) {
     const tree::Node* node = tree.Find(cluster.id());
     return node != nullptr && KeyOf(moment) >= KeyOf(node->origin()) &&
-           !tree::Needs(tree).Covers(cluster.id(), KeyOf(moment));
+           !tree::IsNeeded(tree, *node, KeyOf(moment));
   });
   if (is_garbage || absl::IsDataLoss(recipe.status()) || moment.inputs() + next.size() < next_end ||
       (recipe.ok() && recipe->checkpoint.position().inputs() > moment.inputs())) {

@@ -165,11 +165,9 @@ std::vector<tree::ClusterId> Residents::Hosted() const {
   return journal_.Read([&](const tree::Tree& tree) {
     // The keys are copied out, since a sort that reads the nodes misses the cache at every step.
     std::vector<std::tuple<bool, int64_t, const tree::ClusterId*>> keys;
-    const std::string& self = journal_.host().name();
-    for (const auto& [id, node] : tree.nodes()) {
-      if (node.pruned() || node.owner() != self) continue;
-      const bool can_wait = node.settings().paused() || node.settings().stepped();
-      keys.emplace_back(can_wait, node.created_unix_ms(), &id);
+    for (const tree::Node* node : tree.OwnedBy(journal_.host().name())) {
+      const bool can_wait = node->settings().paused() || node->settings().stepped();
+      keys.emplace_back(can_wait, node->created_unix_ms(), &node->id());
     }
     std::ranges::sort(keys);
     std::vector<tree::ClusterId> ids;

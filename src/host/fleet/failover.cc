@@ -36,15 +36,14 @@ struct Census {
 Census TakeCensus(const tree::Tree& tree, const std::string& self) {
   Census census;
   for (const auto& [name, host] : tree.hosts()) {
-    if (name != self && !tree.IsAlive(name)) continue;
-    ++census.living;
-    if (name < self) ++census.rank;
+    if (name == self || tree.IsAlive(name)) {
+      ++census.living;
+      if (name < self) ++census.rank;
+    } else if (!tree.OwnedBy(name).empty()) {
+      census.lost.insert(name);
+    }
   }
-  if (census.living == tree.hosts().size() || census.rank >= kPlanners) return census;
-  for (const auto& [id, node] : tree.nodes()) {
-    if (node.pruned() || node.owner() == self || tree.IsAlive(node.owner())) continue;
-    census.lost.insert(node.owner());
-  }
+  if (census.rank >= kPlanners) census.lost.clear();
   return census;
 }
 
@@ -83,10 +82,7 @@ std::vector<Failover::Family> Failover::FamiliesOf(const std::string& lost,
                                                    size_t passed_over) const {
   std::map<std::tuple<bool, tree::ClusterId, std::string>, Family> found;
   journal_.Read([&](const tree::Tree& tree) {
-    std::vector<const tree::Node*> orphans;
-    for (const auto& [id, node] : tree.nodes()) {
-      if (!node.pruned() && node.owner() == lost) orphans.push_back(&node);
-    }
+    std::vector orphans(tree.OwnedBy(lost).begin(), tree.OwnedBy(lost).end());
     std::ranges::sort(orphans, {}, [](const tree::Node* node) {
       return std::tuple(node->settings().paused(), node->parent_id(), node->group_id());
     });

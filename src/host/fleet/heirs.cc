@@ -19,17 +19,19 @@ Heirs::Heirs(const tree::Tree& tree, const std::string& owner, const std::set<st
   }
   if (heirs_.empty()) return;
 
-  size_t estate = 0;
-  for (const auto& [id, node] : tree.nodes()) {
-    if (node.pruned()) continue;
-    if (node.owner() == owner) {
-      ++estate;
-      if (const tree::Standby* standby = StandbyOf(node)) Give(node, heirs_[standby->host()]);
-    } else if (const auto heir = heirs_.find(node.owner()); heir != heirs_.end()) {
-      heir->second.families.insert(node.parent_id());
+  std::set<tree::ClusterId> parents;
+  for (const tree::Node* node : tree.OwnedBy(owner)) {
+    parents.insert(node->parent_id());
+    if (const tree::Standby* standby = StandbyOf(*node)) Give(*node, heirs_[standby->host()]);
+  }
+  for (const tree::ClusterId& parent : parents) {
+    for (const tree::ClusterId& id : tree.Children(parent)) {
+      const tree::Node& sibling = *tree.Find(id);
+      const auto heir = heirs_.find(sibling.owner());
+      if (!sibling.pruned() && heir != heirs_.end()) heir->second.families.insert(parent);
     }
   }
-  even_share_ = (estate + heirs_.size() - 1) / heirs_.size();
+  even_share_ = (tree.OwnedBy(owner).size() + heirs_.size() - 1) / heirs_.size();
 }
 
 const tree::Standby* Heirs::StandbyOf(const tree::Node& node) const {

@@ -28,9 +28,9 @@ std::vector<tree::Node> FindStranded(const tree::Tree& tree, const std::string& 
   for (const auto& [name, host] : tree.hosts()) {
     if (!tree.IsAlive(name) || tree::CanRun(host, tree.NewestMachineVersionOn(name))) continue;
     std::vector<tree::Node> stranded;
-    for (const auto& [id, node] : tree.nodes()) {
-      if (node.owner() != name || !tree::IsStranded(tree, node)) continue;
-      stranded.push_back(node);
+    for (const tree::Node* node : tree.OwnedBy(name)) {
+      if (!tree::IsStranded(tree, *node)) continue;
+      stranded.push_back(*node);
       if (stranded.size() == kMovesAtOnce) break;
     }
     return stranded;

@@ -36,6 +36,7 @@ Json Describe(const tree::Node& node) {
   const tree::Settings& settings = node.settings();
   Json entry = {{"id", node.id()},
                 {"parent", node.parent_id()},
+                {"generation", node.generation()},
                 {"group", node.group_id()},
                 {"index", node.index()},
                 {"created_ms", node.created_unix_ms()},

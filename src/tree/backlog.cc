@@ -1,0 +1,98 @@
+#include "tree/backlog.h"
+
+#include "tree/keys.h"
+
+namespace coppice::tree {
+
+void Backlog::BeforeChange(const Tree& tree, const std::string& key) {
+  if (key.starts_with(keys::kNodes)) {
+    const Node* node = tree.Find(key.substr(keys::kNodes.size()));
+    if (node == nullptr) return;
+    nodes_.erase({node->generation(), node->id()});
+    postponed_nodes_.erase({tree.RevisionOf(key), node->id()});
+    AddCluster(tree, node->parent_id());
+  } else if (key.starts_with(keys::kRequests)) {
+    const auto request = tree.requests().find(key.substr(keys::kRequests.size()));
+    if (request == tree.requests().end()) return;
+    const auto& [request_id, group] = *request;
+    requests_.erase(request_id);
+    young_requests_.erase({tree.RevisionOf(key), request_id});
+    for (ClusterId& id : ClustersKeeping(group)) {
+      postponed_requests_.erase({std::move(id), request_id});
+    }
+  }
+}
+
+void Backlog::AfterChange(const Tree& tree, const std::string& key) {
+  if (key.starts_with(keys::kNodes)) {
+    AfterNodeChange(tree, key.substr(keys::kNodes.size()));
+  } else if (key.starts_with(keys::kCheckpoints)) {
+    AddCluster(tree, keys::Parse(keys::kCheckpoints, key).id);
+  } else if (key.starts_with(keys::kStandbys)) {
+    AddCluster(tree, key.substr(keys::kStandbys.size()));
+  } else if (key.starts_with(keys::kRequests)) {
+    const auto request = tree.requests().find(key.substr(keys::kRequests.size()));
+    if (request == tree.requests().end()) return;
+    young_requests_.emplace(tree.RevisionOf(key), request->first);
+    if (request->second.kind() == Group::INPUT) requests_.insert(request->first);
+  }
+}
+
+void Backlog::AfterNodeChange(const Tree& tree, const ClusterId& id) {
+  AddCluster(tree, id);
+  const Node* node = tree.Find(id);
+  if (node == nullptr) {
+    findings_.erase(id);
+  } else {
+    AddCluster(tree, node->parent_id());
+    if (!node->pruned()) return;
+  }
+  auto postponed = postponed_requests_.lower_bound({id, ""});
+  while (postponed != postponed_requests_.end() && postponed->first == id) {
+    requests_.insert(postponed->second);
+    postponed = postponed_requests_.erase(postponed);
+  }
+}
+
+void Backlog::AddCluster(const Tree& tree, const ClusterId& id) {
+  orphans_.erase(id);
+  if (const Node* node = tree.Find(id)) {
+    nodes_.emplace(node->generation(), id);
+  } else if (tree.checkpoints().contains(id) || tree.FindStandby(id) != nullptr) {
+    orphans_.insert(id);
+  }
+}
+
+void Backlog::AddRequest(const Tree& tree, const std::string& request_id) {
+  if (tree.requests().contains(request_id)) requests_.insert(request_id);
+}
+
+void Backlog::PostponeNode(const Tree& tree, const ClusterId& id) {
+  postponed_nodes_.emplace(tree.RevisionOfNode(id), id);
+}
+
+void Backlog::PostponeRequest(const std::string& request_id, const ClusterId& until_pruned) {
+  postponed_requests_.emplace(until_pruned, request_id);
+}
+
+void Backlog::ReleaseNodes(const Tree& tree, int64_t revision) {
+  constexpr int kAtOnce = 256;  // The mirror's mutex is held.
+  for (int i = 0; i < kAtOnce && !postponed_nodes_.empty(); ++i) {
+    if (postponed_nodes_.begin()->first > revision) return;
+    AddCluster(tree, postponed_nodes_.extract(postponed_nodes_.begin()).value().second);
+  }
+}
+
+std::optional<ClusterId> Backlog::TakeCluster() {
+  if (!nodes_.empty()) return std::move(nodes_.extract(std::prev(nodes_.end())).value().second);
+  if (!orphans_.empty()) return std::move(orphans_.extract(orphans_.begin()).value());
+  return std::nullopt;
+}
+
+std::optional<std::string> Backlog::TakeRequest(int64_t old_revision) {
+  if (!requests_.empty()) return std::move(requests_.extract(requests_.begin()).value());
+  if (young_requests_.empty() || young_requests_.begin()->first > old_revision) return std::nullopt;
+  return std::move(young_requests_.extract(young_requests_.begin()).value().second);
+}
+
+}  // namespace coppice::tree

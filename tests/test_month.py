@@ -1,0 +1,47 @@
+"""What a fleet forgets as it ages, and what it must not."""
+
+from waiting import eventually
+
+import coppice
+from coppice.local import LocalFleet
+
+NOTE = "cat /proc/sys/kernel/random/uuid >> /root/notes; cat /root/notes"
+
+
+def succeed(cluster: coppice.Cluster, generations: int) -> coppice.Cluster:
+    """Each ancestor runs with no input, is forked, and goes its own way before it is pruned."""
+    for _ in range(generations):
+        [child] = cluster.fork(1, clock="live")
+        cluster["m0"].exec("echo later >> /root/notes").check()
+        cluster.prune()
+        cluster = child
+    return cluster
+
+
+def test_spliced_ancestors_take_nothing_with_them(local: LocalFleet, fleet: coppice.Fleet):
+    base = fleet.create("minimal", clock="stepped")
+    [first] = base.fork(1)
+    first["m0"].exec(NOTE).check()
+    branch = succeed(first, 10)
+    [side] = branch.fork(1, clock="stepped")
+    parent = succeed(branch, 10)
+    [last] = parent.fork(1, clock="stepped", request_id="the last fork")
+    parent.prune()
+    before = last.digest()
+    notes = last["m0"].exec(NOTE).stdout
+    digest, history = last.digest(), list(last.history())
+
+    # The root, two with an input or a branch, two stubs, a parent, and two that are live.
+    eventually(lambda: len(local.json("tree")) == 8, "the other ancestors are spliced out")
+    assert "10 generations pruned" in local.run("tree").stdout
+    local.json("down", "--force")
+    local.up()
+
+    assert fleet.get(last.id).parent_id == parent.id
+    assert (last.digest(), list(last.history())) == (digest, history)
+    assert [each.cluster_id for each in history] == [first.id, last.id]
+    assert last.fork(1, at=history[-1].moment)[0].digest() == before
+    assert last.diff(side).ancestor == branch.id
+    assert parent.fork(1, clock="stepped", request_id="the last fork")[0].id == last.id
+    assert last["m0"].exec("cat /root/notes").stdout == notes
+    assert {last.id, side.id} < set(base.prune(recursive=True))
