@@ -83,6 +83,41 @@ void ForksAndCommands() {
                 {"48 commands, from one caller", [&] { Command(on, group); }}});
 }
 
+// Forks while 32 callers each do one kind of chore, again and again.
+void BehindChores() {
+  const JournalFixture on;
+  const ClusterId root = on.Create();
+  const std::vector<ClusterId> busy = on.Fork(root, 32);
+  const std::map<std::string, std::function<void(const ClusterId&)>> chores = {
+      {"nothing", [](const ClusterId&) { std::this_thread::sleep_for(10ms); }},
+      {"renewals",
+       [&](const ClusterId& id) {
+         Ok(on.journal->Update({&id, 1}, [](Settings& it) { it.set_ttl_ms(600'000); }));
+       }},
+      {"checkpoints", [&](const ClusterId& id) { on.Save(id, "manifest"); }},
+      {"recursive prunes", [&](const ClusterId&) {
+         const ClusterId gone = NewClusterId();
+         Ok(on.journal->Prune({&gone, 1}, {.recursive = true, .request_id = gone}));
+       }}};
+  for (const auto& [name, chore] : chores) {
+    std::atomic<int> done = 0;
+    std::vector<std::jthread> callers;
+    callers.reserve(busy.size());
+    for (const ClusterId& id : busy) {
+      callers.emplace_back([&](const std::stop_token& stop) {
+        for (; !stop.stop_requested(); ++done) chore(id);
+      });
+    }
+    Samples forks;
+    const Stopwatch stopwatch;
+    for (int i = 0; i < 100; ++i, std::this_thread::sleep_for(10ms)) {
+      forks.Add(SecondsOf([&] { on.Fork(root, kGroup); }));
+    }
+    forks.Print(fmt::format("fork 48 behind {}, {:.0f}/s", name, done / stopwatch.Seconds()));
+  }
+  fmt::print("\n");
+}
+
 void Restarts() {
   JournalFixture on;
   const ClusterId root = on.Create();
@@ -125,6 +160,7 @@ void Size() {
 int main() {
   coppice::tree::Layouts();
   coppice::tree::ForksAndCommands();
+  coppice::tree::BehindChores();
   coppice::tree::Restarts();
   coppice::tree::Size();
 }

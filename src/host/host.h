@@ -82,7 +82,7 @@ class Host {
   Slots creates{16};
   Slots pages{4};
   // So many share a transaction. The rest wait here, where they hold no thread that a fork needs.
-  Slots prunes{32};
+  Slots chores{32};  // Prunes and updates.
 
  private:
   void OnChange(const std::optional<tree::Node>& before, const std::optional<tree::Node>& after);

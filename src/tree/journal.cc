@@ -248,7 +248,7 @@ absl::StatusOr<Group> Journal::Create(const CreateRequest& request) {
         RETURN_IF_ERROR(parts_->CheckRoom(planner.tree, request.request_id));
         return planner.Create(request);
       },
-      Company::kCommutes);
+      Company::kUrgent);
 }
 
 absl::StatusOr<Group> Journal::Fork(const ForkRequest& request) {
@@ -261,22 +261,22 @@ absl::StatusOr<Group> Journal::Fork(const ForkRequest& request) {
         RETURN_IF_ERROR(parts_->CheckRoom(planner.tree, request.request_id));
         return planner.Fork(request);
       },
-      Company::kCommutes);
+      Company::kUrgent);
 }
 
 absl::Status Journal::Update(std::span<const ClusterId> ids,
                              const std::function<void(Settings&)>& edit,
                              const std::string& request_id, uint64_t request_digest) {
-  return parts_->Commit([&](Planner planner) {
-    return planner.Update(ids, edit, request_id, request_digest).status();
-  });
+  return parts_->Commit(
+      [&](Planner planner) {
+        return planner.Update(ids, edit, request_id, request_digest).status();
+      },
+      Company::kChore);
 }
 
 absl::StatusOr<std::vector<ClusterId>> Journal::Prune(std::span<const ClusterId> ids,
                                                       const PruneOptions& how) {
-  // A fork in the same transaction counts as the earlier, which a recursive prune would have to
-  // see.
-  const Company company = how.recursive ? Company::kAlone : Company::kCommutes;
+  const Company company = how.recursive ? Company::kAmongChores : Company::kChore;
   ASSIGN_OR_RETURN(
       const Group pruned,
       parts_->Commit([&](Planner planner) { return planner.Prune(ids, how); }, company));
@@ -296,9 +296,10 @@ absl::StatusOr<std::vector<ClusterId>> Journal::PruneExpired() {
     return ids;
   };
   if (Read(expired).empty()) return std::vector<ClusterId>();
-  ASSIGN_OR_RETURN(const Group pruned, parts_->Commit([&](Planner planner) {
-    return planner.Prune(expired(planner.tree), {});
-  }));
+  ASSIGN_OR_RETURN(
+      const Group pruned,
+      parts_->Commit([&](Planner planner) { return planner.Prune(expired(planner.tree), {}); },
+                     Company::kChore));
   return std::vector(pruned.members().begin(), pruned.members().end());
 }
 
@@ -310,7 +311,7 @@ absl::Status Journal::Claim(const InputClaim& claim) {
   // A retry finds its claim in the mirror, and needs no write.
   Writes writes;
   RETURN_IF_ERROR(Read([&](const Tree& tree) { return plan({parts_->name(), tree, writes}); }));
-  return writes.puts.empty() ? absl::OkStatus() : parts_->Commit(plan, Company::kCommutes);
+  return writes.puts.empty() ? absl::OkStatus() : parts_->Commit(plan, Company::kUrgent);
 }
 
 absl::Status Journal::Append(const ClusterId& id, Input input) {
@@ -370,15 +371,18 @@ absl::StatusOr<std::vector<GivenInput>> Journal::ReadInputs(const ClusterId& id,
 absl::Status Journal::RecordCheckpoint(const ClusterId& id, const Checkpoint& checkpoint) {
   const absl::Status revealed = Reveal(id, checkpoint.position());
   if (!absl::IsNotFound(revealed)) RETURN_IF_ERROR(revealed);
-  return parts_->Commit([&](Planner planner) { return planner.RecordCheckpoint(id, checkpoint); });
+  return parts_->Commit([&](Planner planner) { return planner.RecordCheckpoint(id, checkpoint); },
+                        Company::kChore);
 }
 
 absl::Status Journal::RecordStandby(const ClusterId& id, const Standby& standby) {
-  return parts_->Commit([&](Planner planner) {
-    RETURN_IF_ERROR(FindOwned(planner.tree, planner.host, id).status());
-    planner.writes.Put(keys::Of(keys::kStandbys, id), standby);
-    return absl::OkStatus();
-  });
+  return parts_->Commit(
+      [&](Planner planner) {
+        RETURN_IF_ERROR(FindOwned(planner.tree, planner.host, id).status());
+        planner.writes.Put(keys::Of(keys::kStandbys, id), standby);
+        return absl::OkStatus();
+      },
+      Company::kChore);
 }
 
 absl::Status Journal::ForgetCheckpoint(const std::string& manifest) {

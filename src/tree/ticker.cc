@@ -20,7 +20,7 @@ absl::Status Ticker::Tick() {
     return absl::OkStatus();
   };
   const absl::Status status =
-      mirror_.Read(is_due) ? writer_.Commit(plan, Writer::Company::kCommutes) : absl::OkStatus();
+      mirror_.Read(is_due) ? writer_.Commit(plan, Writer::Company::kChore) : absl::OkStatus();
   // A time to live that began during a slow commit is charged for this tick too.
   seen_at_ = std::max(seen_at_, std::chrono::steady_clock::now() - (kLongestTick - added));
   RETURN_IF_ERROR(status);

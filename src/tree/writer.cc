@@ -21,6 +21,11 @@ constexpr size_t kMaxPlanOperations = 3000;
 constexpr size_t kMaxPlanBytes = 1000_KiB;
 constexpr size_t kMaxExpectations = 62;
 
+// Chores add this much to a transaction at most, which bounds the wait of a fork that is in it or
+// just behind it. Only one that leads may be larger.
+constexpr size_t kMaxChoreOperationsWithUrgent = 64;
+constexpr size_t kMaxChoreOperations = 256;
+
 constexpr int kMaxConflicts = 200;
 // An input that nobody waits for is written after this long. Most share their result's write.
 constexpr auto kLinger = 100ms;
@@ -51,6 +56,60 @@ absl::Status OutOfReach(const absl::Status& cause) {
 
 }  // namespace
 
+// Fills one transaction with plans, in the order in which they are offered.
+class Writer::Packer {
+ public:
+  Packer(const Mirror& mirror, bool urgent_waits, Writes& writes)
+      : mirror_(mirror), urgent_waits_(urgent_waits), writes_(writes) {}
+
+  // Runs the request's plan and adds its writes, unless it has to wait for another transaction.
+  bool Add(Request& request) {
+    const bool is_urgent = request.company == Company::kUrgent;
+    const bool leads = is_empty_ && (!urgent_waits_ || request.is_overdue());
+    if (is_closed_ || (is_urgent && bars_urgent_)) return false;
+    if (request.company == Company::kAmongChores && urgent_waits_ && !leads && !bars_urgent_) {
+      return false;
+    }
+    if (request.company == Company::kAlone && !leads) return false;
+
+    Writes planned = RunPlan(request);
+    const size_t limit =
+        urgent_waits_ && !bars_urgent_ ? kMaxChoreOperationsWithUrgent : kMaxChoreOperations;
+    if (!is_urgent) chore_operations_ += planned.operations();
+    is_closed_ = !Fits(writes_, planned) || Collide(writes_, planned) ||
+                 (!is_urgent && !leads && chore_operations_ > limit);
+    if (is_closed_) return false;
+    writes_.Merge(std::move(planned));
+    request.taken = true;
+    is_empty_ = false;
+    is_closed_ = request.company == Company::kAlone;
+    bars_urgent_ |= request.company == Company::kAmongChores;
+    return true;
+  }
+
+ private:
+  Writes RunPlan(Request& request) const {
+    Writes planned;
+    request.planned =
+        mirror_.Read([&](const Tree& tree) { return (*request.plan)(tree, planned); });
+    if (request.planned.ok() && !Fits(planned, {})) {
+      request.planned = absl::InvalidArgumentError(
+          fmt::format("The request changes {} records of {} bytes in all, but the limits are {} "
+                      "and {}. Split it.",
+                      planned.operations(), planned.bytes(), kMaxPlanOperations, kMaxPlanBytes));
+    }
+    return request.planned.ok() ? std::move(planned) : Writes();
+  }
+
+  const Mirror& mirror_;
+  const bool urgent_waits_;
+  Writes& writes_;
+  size_t chore_operations_ = 0;
+  bool is_empty_ = true;
+  bool is_closed_ = false;
+  bool bars_urgent_ = false;
+};
+
 Writer::Writer(Etcd& etcd, Mirror& mirror, InputLogs& logs, const Host& host,
                std::chrono::milliseconds patience, std::function<void()> on_deposed)
     : etcd_(etcd),
@@ -69,7 +128,7 @@ Writer::~Writer() { Close(); }
 
 absl::Status Writer::Commit(const Plan& plan, Company company) { return Submit(&plan, company); }
 
-absl::Status Writer::Sync() { return Submit(nullptr, Company::kCommutes); }
+absl::Status Writer::Sync() { return Submit(nullptr, Company::kChore); }
 
 absl::Status Writer::Submit(const Plan* plan, Company company) {
   const auto request = std::make_shared<Request>(plan, company, logs_.Ticket());
@@ -169,34 +228,27 @@ bool Writer::AwaitWork() {
   return false;
 }
 
-// Takes the longest run of requests that can share a transaction, and every Sync that it satisfies.
+// Takes the requests that can share the next transaction, and every Sync that it satisfies.
 Writer::Batch Writer::Gather(uint64_t drained, Writes& writes) {
   Lock lock(mutex_);
+  const auto is_urgent = [](const auto& request) { return request->company == Company::kUrgent; };
+  const bool urgent_waits = std::ranges::any_of(queue_, is_urgent);
+  Batch in_order(queue_.begin(), queue_.end());
+  // One that is overdue leads, and the urgent ones follow.
+  auto rest = in_order.begin();
+  const auto overdue = std::ranges::find_if(in_order, &Request::is_overdue);
+  if (overdue != in_order.end()) std::rotate(rest++, overdue, overdue + 1);
+  std::stable_partition(rest, in_order.end(), is_urgent);
+
+  Packer packer(mirror_, urgent_waits, writes);
   Batch batch;
-  bool has_plan = false;
-  bool closed = false;
-  const auto admit = [&](Request& request) {
-    if (request.ticket > drained) return false;
-    if (request.plan == nullptr) return true;
-    if (closed || (has_plan && request.company == Company::kAlone)) return !(closed = true);
-    Writes planned;
-    request.planned =
-        mirror_.Read([&](const Tree& tree) { return (*request.plan)(tree, planned); });
-    if (request.planned.ok() && !Fits(planned, {})) {
-      request.planned = absl::InvalidArgumentError(
-          fmt::format("The request changes {} records of {} bytes in all, but the limits are {} "
-                      "and {}. Split it.",
-                      planned.operations(), planned.bytes(), kMaxPlanOperations, kMaxPlanBytes));
+  for (const auto& request : in_order) {
+    if (request->ticket <= drained && (request->plan == nullptr || packer.Add(*request))) {
+      batch.push_back(request);
+      std::erase(queue_, request);
+    } else if (urgent_waits && !is_urgent(request)) {
+      ++request->overtaken;
     }
-    if (!request.planned.ok()) planned = {};
-    if (!Fits(writes, planned) || Collide(writes, planned)) return !(closed = true);
-    writes.Merge(std::move(planned));
-    has_plan = request.taken = true;
-    closed = request.company == Company::kAlone;
-    return true;
-  };
-  for (auto& request : std::exchange(queue_, {})) {
-    admit(*request) ? batch.push_back(std::move(request)) : queue_.push_back(std::move(request));
   }
   return batch;
 }

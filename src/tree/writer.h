@@ -15,7 +15,8 @@
 namespace coppice::tree {
 
 // Makes all of a host's writes, one transaction at a time. Whatever arrives while one is under way
-// shares the next.
+// shares the next. Urgent plans go first, and take only a few chores along. A plan that cannot go
+// along is put off for a few transactions at most.
 //
 // Each transaction requires the host's fence key to hold the value that the last one wrote, and
 // writes a new one. That does two jobs. Once anyone else has moved the fence, this host can commit
@@ -29,9 +30,13 @@ class Writer {
   // Looks at the tree, which includes all of this host's earlier writes, and either refuses or says
   // what to write. It runs again if a key that it expects has changed.
   using Plan = std::function<absl::Status(const Tree&, Writes&)>;
+  // Plans that share a transaction all see the tree as it was before. That is sound if they could
+  // have run in some order with the same results, and two that write one key never share.
   enum class Company {
-    kAlone,     // No other plan is in its transaction.
-    kCommutes,  // It neither affects nor is affected by others of this kind, unless keys collide.
+    kUrgent,       // Such as a fork. It counts as earlier than the chores that it shares with.
+    kChore,        // Besides the records that it writes, it depends on nothing that others change.
+    kAmongChores,  // The same, except that it must see every fork before it.
+    kAlone,        // No other plan is in its transaction.
   };
 
   Writer(Etcd& etcd, Mirror& mirror, InputLogs& logs, const Host& host,
@@ -50,18 +55,23 @@ class Writer {
 
  private:
   using Clock = std::chrono::steady_clock;
+  static constexpr int kMaxOvertaken = 8;
 
   struct Request {
+    bool is_overdue() const { return plan != nullptr && overtaken >= kMaxOvertaken; }
+
     const Plan* plan = nullptr;  // Null for a Sync.
-    Company company = Company::kCommutes;
+    Company company = Company::kChore;
     uint64_t ticket = 0;
     bool taken = false;  // Its plan has been sent, so its caller must await the outcome.
     int conflicts = 0;
+    int overtaken = 0;  // By how many transactions that had an urgent plan.
     absl::Status planned;
     std::optional<absl::Status> outcome;
     std::condition_variable finished;
   };
   using Batch = std::vector<std::shared_ptr<Request>>;
+  class Packer;
   enum class Outcome { kCommitted, kConflict, kStopped };
 
   absl::Status Submit(const Plan* plan, Company company);

@@ -2,6 +2,7 @@
 
 #include <csignal>
 #include <future>
+#include <latch>
 
 #include "base/fault_point.h"
 #include "tree/journal_fixture.h"
@@ -48,6 +49,61 @@ TEST_F(WriterTest, PrunesThatWaitTogetherShareAWriteWithAFork) {
   // The first goes alone, and on a busy machine a thread may start late.
   EXPECT_LE(Revision() - before, 6);
   for (const ClusterId& id : group) EXPECT_TRUE(absl::IsNotFound(journal->Get(id).status()));
+}
+
+TEST_F(WriterTest, ChoresAreBatchedAndAForkGoesAheadOfThem) {
+  const std::vector<ClusterId> renewed = Fork(root, 12);
+  const std::vector<ClusterId> pruned = Fork(root, 12);
+  const ForkRequest request = Request(root, 1);
+  const int64_t before = Revision();
+  etcd.daemon().Signal(SIGSTOP);
+  {
+    std::vector<std::jthread> callers;
+    callers.emplace_back([&] { Ok(journal->Sync()); });
+    EXPECT_TRUE(Eventually([&] { return !journal->Health().ok(); }));
+    std::latch started(1 + std::ssize(renewed) + std::ssize(pruned));
+    const auto call = [&](auto work) {
+      callers.emplace_back([&started, work] {
+        started.count_down();
+        Ok(work());
+      });
+    };
+    for (const ClusterId& id : pruned) {
+      call([&] { return journal->Prune({&id, 1}, {.recursive = true}); });
+    }
+    for (const ClusterId& id : renewed) {
+      call([&] { return journal->Update({&id, 1}, [](Settings& it) { it.set_ttl_ms(60'000); }); });
+    }
+    call([&] { return journal->Fork(request); });
+    started.wait();
+    std::this_thread::sleep_for(500ms);  // For each to go from the latch into the queue.
+    etcd.daemon().Signal(SIGCONT);
+  }
+  journal->Read([&](const Tree& tree) {
+    const int64_t forked = tree.RevisionOfNode(request.members[0].id);
+    for (const ClusterId& id : pruned) EXPECT_GT(tree.RevisionOfNode(id), forked);
+    for (const ClusterId& id : renewed) EXPECT_GE(tree.RevisionOfNode(id), forked);
+    for (const ClusterId& id : pruned) EXPECT_LE(tree.RevisionOfNode(id) - before, 6);
+    for (const ClusterId& id : renewed) EXPECT_LE(tree.RevisionOfNode(id) - before, 6);
+  });
+}
+
+// The forks end only with the prune, which would otherwise wait for ever or miss one of them.
+TEST_F(WriterTest, ARecursivePruneGetsThroughEndlessForksAndTakesThemAll) {
+  {
+    std::vector<std::jthread> callers;
+    std::latch forking(8);
+    for (int i = 0; i < 8; ++i) {
+      callers.emplace_back([&] {
+        Fork(root);
+        forking.count_down();
+        while (journal->Fork({.parent = root, .members = {{NewClusterId()}}}).ok()) continue;
+      });
+    }
+    forking.wait();
+    Ok(journal->Prune({&root, 1}, {.recursive = true}));
+  }
+  EXPECT_TRUE(journal->Read([](const Tree& tree) { return tree.OwnedBy("a").empty(); }));
 }
 
 // The first attempts time out while etcd is stopped, but they are in its socket all the same.

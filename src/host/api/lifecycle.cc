@@ -33,6 +33,7 @@ void Edit(tree::Settings& settings, const v1::UpdateRequest& request) {
 absl::Status Record(Host& host, std::span<const tree::ClusterId> ids,
                     const v1::UpdateRequest& request) {
   const auto edit = [&](tree::Settings& settings) { Edit(settings, request); };
+  const auto slot = host.chores.Take();
   return Blocking(
       [&] { return host.journal.Update(ids, edit, request.request_id(), DigestOf(request)); });
 }
@@ -148,7 +149,7 @@ absl::StatusOr<v1::PruneReply> Prune(Host& host, const v1::PruneRequest& request
                                         .request_digest = DigestOf(request)};
   FaultPoint("prune.received");
   RETURN_IF_ERROR(how.recursive ? host.router.CatchUp() : host.router.CatchUpUnlessOwn(ids));
-  const auto slot = host.prunes.Take();
+  const auto slot = host.chores.Take();
   ASSIGN_OR_RETURN(const std::vector<tree::ClusterId> pruned,
                    Blocking([&] { return host.journal.Prune(ids, how); }));
   FaultPoint("prune.recorded");
