@@ -22,6 +22,8 @@ struct Options {
   int batch_ms = 25;
   double think = 9;
   std::filesystem::path script;
+  std::string first;
+  bool fork_again = false;
 };
 
 // Each line is a machine's number, a space, and a command.
@@ -35,6 +37,14 @@ std::vector<Input> ReadScript(const std::filesystem::path& path) {
   return inputs;
 }
 
+absl::Status Start(Cluster& fork, uint64_t seed, const std::string& command) {
+  Input reseed;
+  reseed.mutable_reseed()->set_seed(seed);
+  RETURN_IF_ERROR(fork.Apply(reseed));
+  if (command.empty()) return absl::OkStatus();
+  return fork.Apply(ShellInput(1, command, std::chrono::minutes(2)));
+}
+
 absl::Status Run(const Options& options) {
   Pool pool;
   ASSIGN_OR_RETURN(const Cut ready, ReadyCut(pool, options.cut));
@@ -42,18 +52,19 @@ absl::Status Run(const Options& options) {
   const std::vector<Input> script = ReadScript(options.script);
 
   std::vector<Cluster> clusters;
-  for (int i = 0; i < options.clusters; ++i) {
-    Input reseed;
-    reseed.mutable_reseed()->set_seed(i);
-    RETURN_IF_ERROR(clusters.emplace_back(ready, code_cache.get()).Apply(reseed));
-  }
-
+  uint64_t forks = 0;
   std::mt19937_64 random(1);
   std::bernoulli_distribution has_thought(options.batch_ms / (1e3 * options.think));
   size_t commands = 0;
   GuestTime now = ready.instant;
   for (const int seconds : {options.warm_up, options.seconds}) {
+    if (options.fork_again) clusters.clear();
     const std::clock_t start = std::clock();
+    while (std::ssize(clusters) < options.clusters) {
+      RETURN_IF_ERROR(
+          Start(clusters.emplace_back(ready, code_cache.get()), forks++, options.first));
+      now = ready.instant;
+    }
     double instructions = 0;
     for (const Cluster& cluster : clusters) instructions -= Instructions(cluster);
     for (const GuestTime end = now + std::chrono::seconds(seconds); now < end;) {
@@ -90,6 +101,8 @@ int main(int argc, char** argv) {
   app.add_option("--warm-up", options.warm_up, "Likewise")->check(CLI::PositiveNumber);
   app.add_option("--batch-ms", options.batch_ms, "A turn")->check(CLI::PositiveNumber);
   app.add_option("--script", options.script, "From rollout.py; without one, they idle");
+  app.add_option("--first", options.first, "A command that each fork starts with, on machine 1");
+  app.add_flag("--fork-again", options.fork_again, "Start from fresh forks after the warm-up");
   app.add_option("--think", options.think, "Mean seconds between a cluster's commands");
   CLI11_PARSE(app, argc, argv);
   const absl::Status status = coppice::Run(options);
