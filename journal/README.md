@@ -20,10 +20,10 @@ Then take the part that you mean to change. Within each, later entries build on 
 ## The machine
 
 - [Keeping the TLB invisible](the-invisible-tlb.md), since a clone starts with an empty one, and
-  [a second TLB](a-second-tlb.md) behind it.
+  [a second TLB](a-second-tlb.md) behind it, which now [grows with use](a-growing-tlb.md).
 - [Floating point](floating-point.md) that is the same on every host.
 - [The translator](the-translator.md), and [traces and doors](traces-and-doors.md), which overturned
-  several of its conclusions.
+  several of its conclusions. [Old and young code](old-and-young-code.md) is what a full store keeps.
 - [The costliest loops](slow-loops.md): which were made fast, which are charged for, and which are still slow.
 - [How we know that it is right](testing-the-machine.md), and [fuzzing it](fuzzing-the-machine.md).
 

@@ -1,5 +1,6 @@
 #include "engine/confinement.h"
 
+#include <asm/prctl.h>
 #include <sched.h>
 #include <seccomp.h>
 #include <sys/mman.h>
@@ -65,6 +66,7 @@ absl::Status Confine() {
   add(SCMP_ACT_ALLOW, SCMP_SYS(tgkill), {{0, SCMP_CMP_EQ, self}});
   add(SCMP_ACT_ALLOW, SCMP_SYS(sched_setattr), {{0, SCMP_CMP_EQ, 0}});
   add(SCMP_ACT_ALLOW, SCMP_SYS(prctl), {{0, SCMP_CMP_EQ, PR_SET_NAME}});
+  add(SCMP_ACT_ALLOW, SCMP_SYS(arch_prctl), {{0, SCMP_CMP_EQ, ARCH_SET_GS}});
   add(SCMP_ACT_ALLOW, SCMP_SYS(clone), {{0, SCMP_CMP_MASKED_EQ, CLONE_THREAD, CLONE_THREAD}});
   // A filter cannot see clone3's flags. This answer makes the C library fall back on clone.
   add(SCMP_ACT_ERRNO(ENOSYS), SCMP_SYS(clone3), {});

@@ -9,7 +9,7 @@ coppice_library(machine
     cpu/interpreter.cc
     devices/agent_port.cc devices/balloon.cc devices/block.cc devices/net.cc devices/plic.cc
     devices/rng.cc devices/uart.cc devices/virtio.cc devices/virtqueue.cc
-    memory/mmu.cc memory/tlb.cc
+    memory/mmu.cc memory/tlb.cc memory/tlb_memory.cc
     translator/assembler.cc translator/code_store.cc translator/emit_bits.cc
     translator/emit_float.cc translator/emit_integer.cc translator/emit_jumps.cc
     translator/emit_memory.cc translator/emit_system.cc translator/emitter.cc translator/region.cc
@@ -22,6 +22,7 @@ if(CMAKE_CXX_COMPILER_ID STREQUAL GNU)
     "-fno-gcse;-fno-crossjumping;--param=max-goto-duplication-insns=40")
 endif()
 
+coppice_test(code_store_test SOURCES translator/code_store_test.cc DEPS machine SANITIZED)
 coppice_test(tlb_test SOURCES memory/tlb_test.cc DEPS machine SANITIZED)
 
 add_subdirectory(testing)

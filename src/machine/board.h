@@ -21,6 +21,7 @@ class Board final : private Bus {
   MachineState& state() { return state_; }
 
   // As in Machine.
+  uint64_t cache_bytes() { return sizeof(Board) + hart_.mmu().tlb().heap_bytes(); }
   MachineState Clone();
   Stop RunUntil(uint64_t limit_ns, uint64_t page_allowance);
   bool DeliverFrame(std::string_view frame);

@@ -17,8 +17,8 @@ class CodeStore;
 class CodeCache {
  public:
   struct Options {
-    // When this is used up, everything is thrown away and translated again as needed. It is taken
-    // to be at least 4 MiB, and at most 1 GiB.
+    // When this is used up, code is thrown away and translated again as needed, but code that
+    // machines share is spared if it can be. It is taken to be at least 4 MiB, and at most 1 GiB.
     uint64_t capacity_bytes = 512_MiB;
     // Whether to translate code the first time that it runs, instead of once it is hot. For tests.
     bool eager = false;

@@ -33,7 +33,8 @@ void Machine::DropCaches() {
 }
 
 uint64_t Machine::cache_bytes() const {
-  return std::holds_alternative<MachineState>(body_) ? 0 : sizeof(Board);
+  const auto* board = std::get_if<std::unique_ptr<Board>>(&body_);
+  return board != nullptr ? (*board)->cache_bytes() : 0;
 }
 
 MachineState Machine::Clone() { return cache_bytes() == 0 ? state() : board().Clone(); }

@@ -87,7 +87,9 @@ Mmu::Translation Mmu::Translate(uint64_t address, Access access) {
 
 const std::byte* Mmu::OpenForRead(uint64_t address, Access access, const Translation& translation) {
   const PageIndex page = PageOf(translation.physical);
+  tlb_.PrefetchChain(page);
   const std::byte* host = ram_.ReadablePage(page);
+  __builtin_prefetch(host + address % kPageBytes);
   tlb_.Insert(KeyOf(address, access), page, host, translation.borrowed);
   return host + address % kPageBytes;
 }
@@ -95,7 +97,9 @@ const std::byte* Mmu::OpenForRead(uint64_t address, Access access, const Transla
 std::byte* Mmu::OpenForWrite(uint64_t address, unsigned bytes, const Translation& translation) {
   // Inserted first, so that it goes with the rest if this store stops the watch on its own tables.
   const PageIndex page = PageOf(translation.physical);
+  tlb_.PrefetchChain(page);
   std::byte* host = ram_.WritablePage(page);
+  __builtin_prefetch(host + address % kPageBytes);
   tlb_.Insert(KeyOf(address, Access::kWrite), page, host, translation.borrowed);
   if (NoteWrite(page, host, address % kPageBytes, bytes)) Protect(page);
   return host + address % kPageBytes;
@@ -114,8 +118,15 @@ bool Mmu::Wake(uint64_t address, Access access) {
   return tlb_.Wake(KeyOf(address, access), hart_.sstatus & kStatusSum);
 }
 
+// The last table may be a stale one, or another's, which does a prefetch no harm.
+void Mmu::PrefetchWalk(uint64_t address) {
+  const auto table = reinterpret_cast<uintptr_t>(LastTableFor(address).host);
+  __builtin_prefetch(reinterpret_cast<void*>(table + address / kPageBytes % 512 * kEntryBytes));
+}
+
 bool Mmu::Refill(uint64_t address, Access access) {
   if (tlb_.Find(hart_.privilege, access, address, 1) != nullptr) return false;
+  PrefetchWalk(address);
   if (Wake(address, access)) return true;
   const Translation translation = Translate(address, access);
   if (translation.fault || !IsRam(translation.physical)) return false;
@@ -166,8 +177,7 @@ void Mmu::SatpChanged(uint64_t old_satp) {
   if (hart_.satp == old_satp) return;
   // Only a switch between two roots in RAM carries over, so no other root finds any mappings.
   if (!CarryOverUpperHalf(old_satp)) return ForgetAll();
-  tlb_.SuspendLowerHalf(PageOf(RootOf(old_satp)));
-  tlb_.ResumeLowerHalf(PageOf(RootOf(hart_.satp)));
+  tlb_.SwitchSpace(PageOf(RootOf(old_satp)), PageOf(RootOf(hart_.satp)));
 }
 
 void Mmu::StatusChanged(uint64_t old_sstatus) {

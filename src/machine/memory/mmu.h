@@ -121,6 +121,7 @@ class Mmu {
   Tables& TablesFor(uint64_t address) { return tables_[address >> 63]; }
   Tlb::Key KeyOf(uint64_t address, Access access) const;
   bool Wake(uint64_t address, Access access);
+  void PrefetchWalk(uint64_t address);
   const std::byte* Watch(PageIndex page, int level, uint64_t address);
   bool IsRootAtRest(const Tables& tables, Tables::iterator table) const;
   void Unwatch(Tables& tables, Tables::iterator table);

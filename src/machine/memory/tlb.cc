@@ -8,11 +8,6 @@
 namespace coppice {
 namespace {
 
-// Nothing tells which entries are still used, so at each switch one in so many has to show that by
-// missing again.
-constexpr unsigned kDroppedOneIn = 7;
-constexpr size_t kPrefetchAhead = 16;
-
 constexpr uint64_t EmptyAddress(unsigned place) { return (place + 1) * kPageBytes; }
 constexpr bool IsUpper(uint64_t address) { return static_cast<int64_t>(address) < 0; }
 constexpr uint64_t MaskOf(unsigned bytes) { return ~uint64_t{0} >> (64 - 8 * bytes); }
@@ -30,10 +25,20 @@ void StoreUnderMask(std::byte* host, uint64_t value, uint64_t mask) {
 
 }  // namespace
 
-Tlb::Tlb() {
-  for (unsigned place = 0; place < kPlaces; ++place) front_[place] = {EmptyAddress(place)};
-  chains_.fill(kNone);
+Tlb::Front::Front() {
+  for (unsigned place = 0; place < kPlaces; ++place) entries[place] = {EmptyAddress(place)};
 }
+
+inline void Tlb::Front::Hide(unsigned place) {
+  entries[place].address = EmptyAddress(place);
+  lower_half.Assign(place, false);
+}
+
+void Tlb::Front::HideLowerHalf() {
+  lower_half.ForEach([this](unsigned place) { Hide(place); });
+}
+
+Tlb::Tlb() { Resize(kSizes.front()); }
 
 // A root that does not fit is not in RAM, so it can only be that of a hart which is not paging.
 inline uint64_t Tlb::Qualified(uint64_t address, PageIndex root) {
@@ -44,9 +49,9 @@ inline uint64_t Tlb::AddressOf(Tag tag) {
   return tag & (IsUpper(tag) ? -kPageBytes : kLowerHalfBytes - kPageBytes);
 }
 
-inline unsigned Tlb::PlaceOf(Tag tag) {
-  return PlaceOf(static_cast<Privilege>(tag / kAccessKinds % 2), AccessOf(tag), tag);
-}
+inline unsigned Tlb::PlaceOf(Tag tag) { return PlaceOf(AccessOf(tag), tag); }
+
+inline Privilege Tlb::PrivilegeOf(Tag tag) { return Privilege{tag / kAccessKinds % 2}; }
 
 inline Tlb::Tag Tlb::TagOf(const Key& key) {
   return Qualified(key.address & -kPageBytes, key.root) | kFilled |
@@ -55,33 +60,27 @@ inline Tlb::Tag Tlb::TagOf(const Key& key) {
 
 // Processes use the same addresses, so each has them in other sets. All mappings of one page are in
 // one set, and the next page's are in the next.
-inline Tlb::Id Tlb::FirstOfSet(Tag tag) {
+inline Tlb::Id Tlb::FirstOfSet(Tag tag) const {
   constexpr uint64_t kGolden = 0x9e37'79b9'7f4a'7c15;
   const uint64_t page = tag / kPageBytes;
-  return (page + (page / kSets * kGolden >> 48)) % kSets * kWays;
+  return ((page + (page / kSizes.front().sets * kGolden >> 48)) & (tags_.size() - 1)) * kWays;
 }
 
 inline unsigned Tlb::Match(Id first, Tag tag, Tag ignored) const {
   unsigned ways = 0;
 #pragma GCC unroll 8
   for (unsigned way = 0; way < kWays; ++way)
-    ways |= ((tags_[first + way] & ~ignored) == tag) << way;
+    ways |= ((tags_[first / kWays].ways[way] & ~ignored) == tag) << way;
   return ways;
 }
 
 inline void Tlb::Show(Id id) {
-  const Tag tag = tags_[id];
+  const Tag tag = TagAt(id);
   const unsigned place = PlaceOf(tag);
-  front_[place] = {AddressOf(tag), mappings_[id].host};
-  shown_[place] = id;
-  lower_half_.Assign(place, !IsUpper(tag));
-  borrowed_.Assign(place, tag & kBorrowed);
-}
-
-inline void Tlb::Hide(unsigned place) {
-  front_[place].address = EmptyAddress(place);
-  lower_half_.Assign(place, false);
-  borrowed_.Assign(place, false);
+  Front& front = FrontOf(PrivilegeOf(tag));
+  front.entries[place] = {AddressOf(tag), mappings_[id].host};
+  if (!IsUpper(tag)) front.lower_half.Assign(place, true);
+  if (tag & kBorrowed) borrowed_.Assign(place, true);
 }
 
 // Both of these work on the last word of the first page and the first word of the second.
@@ -108,20 +107,45 @@ bool Tlb::StoreAcrossPages(Privilege privilege, uint64_t address, unsigned bytes
 }
 
 void Tlb::Insert(const Key& key, PageIndex page, const std::byte* host, bool borrowed) {
-  const Tag tag = TagOf(key);
+  Show(Add(TagOf(key) | (borrowed ? kBorrowed : 0), page, const_cast<std::byte*>(host)));
+}
+
+inline Tlb::Id Tlb::Add(Tag tag, PageIndex page, std::byte* host) {
   const Id first = FirstOfSet(tag);
-  unsigned ways = Match(first, tag, kBorrowed);
+  unsigned ways = Match(first, tag & ~kBorrowed, kBorrowed);
   if (ways == 0) ways = Match(first, kEmpty, 0);
   const Id id = first + (ways != 0 ? std::countr_zero(ways) : ++evictions_ % kWays);
-  if (tags_[id] != kEmpty) Forget(id);
+  if (TagAt(id) != kEmpty) Forget(id);
 
-  tags_[id] = tag | (borrowed ? kBorrowed : 0);
+  TagAt(id) = tag;
   ++filled_count_;
   filled_.Assign(id, true);
-  writes_.Assign(id, key.access == Access::kWrite);
-  mappings_[id].host = const_cast<std::byte*>(host);
+  writes_.Assign(id, AccessOf(tag) == Access::kWrite);
+  mappings_[id].host = host;
   if (PageIndex{mappings_[id].page} != page) MoveToChain(id, page);
-  Show(id);
+  return id;
+}
+
+// The mappings are kept, and the new fronts are empty.
+void Tlb::Resize(Size size) {
+  const unsigned ids = size.sets * kWays, front_count = current_.size() + size.parked_fronts;
+  const TlbMemory old_memory = std::exchange(
+      memory_,
+      TlbMemory(front_count * sizeof(Front) + ids * (sizeof(Tag) + sizeof(Mapping) + sizeof(Id))));
+  const std::span<Front> fronts = memory_.Make<Front>(front_count);
+  current_ = {fronts.data(), &fronts[1]};
+  parked_.clear();
+  for (Front& front : fronts.subspan(current_.size())) parked_.push_back({kNoRoot, &front});
+
+  const std::span<TagSet> tags = std::exchange(tags_, memory_.Make<TagSet>(size.sets));
+  const std::span<Mapping> mappings = std::exchange(mappings_, memory_.Make<Mapping>(ids));
+  chains_ = memory_.Make<Id>(ids);
+  std::ranges::fill(chains_, kNone);
+  filled_count_ = evictions_ = 0;
+  writes_ = {};
+  std::exchange(filled_, {}).ForEach([&](Id id) {
+    Add(tags[id / kWays].ways[id % kWays], PageIndex{mappings[id].page}, mappings[id].host);
+  });
 }
 
 void Tlb::MoveToChain(Id id, PageIndex page) {
@@ -145,47 +169,48 @@ bool Tlb::Wake(const Key& key, bool may_borrow) {
   __builtin_prefetch(&mappings_[first]);
   __builtin_prefetch(&mappings_[first + kWays / 2]);
   const unsigned ways = Match(first, tag, may_borrow ? kBorrowed : 0);
-  if (ways != 0) Show(first + std::countr_zero(ways));
-  return ways != 0;
+  if (ways == 0) return false;
+  const Id id = first + std::countr_zero(ways);
+  __builtin_prefetch(mappings_[id].host + key.address % kPageBytes);
+  Show(id);
+  return true;
 }
 
-void Tlb::SuspendLowerHalf(PageIndex root) {
+void Tlb::SwitchSpace(PageIndex from_root, PageIndex to_root) {
   ++translations_lost_;
-  auto* space = std::ranges::find(suspended_, root, &Suspended::root);
-  if (space == suspended_.end())
-    space = std::ranges::min_element(suspended_, {}, &Suspended::switches);
-  space->root = root;
-  space->switches = ++switches_;
-  space->ids.clear();
-  lower_half_.ForEach([&](unsigned place) {
-    if ((place + switches_) % kDroppedOneIn != 0) space->ids.push_back(shown_[place]);
-    Hide(place);
-  });
-}
-
-void Tlb::ResumeLowerHalf(PageIndex root) {
-  const auto* space = std::ranges::find(suspended_, root, &Suspended::root);
-  if (space == suspended_.end()) return;
-  const std::vector<Id>& ids = space->ids;
-  const Tag its_own = Qualified(0, root) | kFilled;
-  for (size_t i = 0; i < ids.size(); ++i) {
-    const Id later = ids[std::min(i + kPrefetchAhead, ids.size() - 1)];
-    __builtin_prefetch(&tags_[later]);
-    __builtin_prefetch(&mappings_[later]);
-    if ((tags_[ids[i]] & (-kLowerHalfBytes | kFilled | kBorrowed)) == its_own) Show(ids[i]);
+  FrontOf(Privilege::kSupervisor).HideLowerHalf();
+  Front*& front = current_[static_cast<int>(Privilege::kUser)];
+  parked_.push_back({Qualified(0, from_root), front});
+  auto next = std::ranges::find(parked_, Qualified(0, to_root), &Parked::root_bits);
+  if (next == parked_.end()) {
+    next = parked_.begin();
+    next->front->HideLowerHalf();
   }
+  front = next->front;
+  parked_.erase(next);
 }
 
 void Tlb::SuspendBorrowed() {
-  borrowed_.ForEach([this](unsigned place) { Hide(place); });
+  borrowed_.ForEach([this](unsigned place) {
+    FrontOf(Privilege::kSupervisor).Hide(place);
+    borrowed_.Assign(place, false);
+  });
 }
 
 void Tlb::Forget(Id id) {
-  const Tag tag = tags_[id];
+  const Tag tag = TagAt(id);
   const unsigned place = PlaceOf(tag);
-  if (front_[place].address == AddressOf(tag)) Hide(place);
+  const auto hide_in = [&](Front& front) {
+    if (front.entries[place].address == AddressOf(tag)) front.Hide(place);
+  };
+  hide_in(FrontOf(PrivilegeOf(tag)));
+  if (PrivilegeOf(tag) == Privilege::kUser) {
+    for (const Parked& parked : parked_) {
+      if (IsUpper(tag) || parked.root_bits == (tag & -kLowerHalfBytes)) hide_in(*parked.front);
+    }
+  }
   translations_lost_ += AccessOf(tag) == Access::kTranslated;
-  tags_[id] = kEmpty;
+  TagAt(id) = kEmpty;
   --filled_count_;
   filled_.Assign(id, false);
   writes_.Assign(id, false);
@@ -201,7 +226,7 @@ bool Tlb::PayForSearch(uint64_t cost) {
 void Tlb::ForgetChainFrom(Id id) {
   mappings_[mappings_[id].previous].next = kNone;
   while (id != kNone) {
-    if (tags_[id] != kEmpty) Forget(id);
+    if (TagAt(id) != kEmpty) Forget(id);
     id = std::exchange(mappings_[id], {}).next;
   }
 }
@@ -210,10 +235,10 @@ void Tlb::ForgetRange(uint64_t address, uint64_t bytes, std::optional<PageIndex>
   const bool in_one_space = root || IsUpper(address);
   const uint64_t start = Qualified(address, root.value_or(PageIndex{}));
   const auto forget_if_meant = [&](Id id) {
-    const Tag tag = tags_[id];
+    const Tag tag = TagAt(id);
     if ((in_one_space ? tag : AddressOf(tag)) - start < bytes && tag != kEmpty) Forget(id);
   };
-  const uint64_t in_their_sets = in_one_space ? bytes / kPageBytes * kWays : kMappings;
+  const uint64_t in_their_sets = in_one_space ? bytes / kPageBytes * kWays : capacity();
   const uint64_t searched = std::min<uint64_t>(in_their_sets, filled_count_);
   if (searched > 4 * kWays && !PayForSearch(searched)) return ForgetAll();
   if (in_their_sets >= filled_count_) return filled_.ForEach(forget_if_meant);

@@ -5,10 +5,12 @@
 #include <cstddef>
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "machine/cpu/hart_state.h"
 #include "machine/memory/id_set.h"
+#include "machine/memory/tlb_memory.h"
 #include "pages/page.h"
 
 namespace coppice {
@@ -28,7 +30,8 @@ inline constexpr unsigned kAccessKinds = 4;
 //
 // The front is what running code looks in: one direct-mapped table for each privilege and kind of
 // access. Its entries are copies of mappings that hold just now, and go when those do. So one may
-// be overwritten with no more ado, and waking it again costs far less than a walk.
+// be overwritten with no more ado, and waking it again costs far less than a walk. User
+// mode has a front for each of the last few address spaces, so a switch moves no entries.
 class Tlb {
  public:
   struct Entry {
@@ -51,12 +54,14 @@ class Tlb {
     return (address >> kPageShift) & (SlotsFor(access) - 1);
   }
 
+  // It is good until the next SwitchSpace or NoteElapsed.
   const Entry* table(Privilege privilege, Access access) const {
-    return &front_[PlaceOf(privilege, access, 0)];
+    return &current_[static_cast<int>(privilege)]->entries[PlaceOf(access, 0)];
   }
 
-  static constexpr int32_t OffsetOfTable(Privilege privilege, Access access) {
-    return PlaceOf(privilege, access, 0) * sizeof(Entry);
+  // In bytes from the table for reads, which the one for writes comes just before.
+  static constexpr int32_t OffsetOfTable(Access access) {
+    return (PlaceOf(access, 0) - PlaceOf(Access::kRead, 0)) * int{sizeof(Entry)};
   }
 
   // Null unless all `bytes` are on one page that `table` holds.
@@ -81,15 +86,14 @@ class Tlb {
 
   // `borrowed` marks a user page that the supervisor may reach only while sstatus.SUM is set.
   void Insert(const Key& key, PageIndex page, const std::byte* host, bool borrowed);
+  void PrefetchChain(PageIndex page) const { __builtin_prefetch(&chains_[ChainOf(page)]); }
   // Copies a mapping to the front. False if there is none.
   bool Wake(const Key& key, bool may_borrow);
 
-  // These take entries out of the front, and leave their mappings.
-  void SuspendLowerHalf(PageIndex root);
+  // Makes the front that of another address space, whose upper half is the same.
+  void SwitchSpace(PageIndex from_root, PageIndex to_root);
+  // Takes entries out of the front, and leaves their mappings.
   void SuspendBorrowed();
-  // Wakes most of what that address space last had at the front. A process does much the same each
-  // time that it runs, and this way the host's cache misses overlap.
-  void ResumeLowerHalf(PageIndex root);
 
   // Forgets those mappings to one page of RAM for which `stale(access, host)` holds.
   template <typename Predicate>
@@ -98,8 +102,8 @@ class Tlb {
     for (Id id = chains_[ChainOf(page)]; id != kNone; id = mappings_[id].next) {
       if (++visited > kShortChain && !PayForSearch(kChainLinkCost)) return ForgetChainFrom(id);
       const Mapping& mapping = mappings_[id];
-      if (PageIndex{mapping.page} != page || tags_[id] == kEmpty) continue;
-      if (stale(AccessOf(tags_[id]), mapping.host)) Forget(id);
+      if (PageIndex{mapping.page} != page || TagAt(id) == kEmpty) continue;
+      if (stale(AccessOf(TagAt(id)), mapping.host)) Forget(id);
     }
   }
 
@@ -108,7 +112,7 @@ class Tlb {
   template <typename Predicate>
   void ForgetFrames(Predicate gone) {
     filled_.ForEach([&](Id id) {
-      const Access access = AccessOf(tags_[id]);
+      const Access access = AccessOf(TagAt(id));
       if ((access == Access::kRead || access == Access::kFetch) && gone(mappings_[id].host)) {
         Forget(id);
       }
@@ -124,9 +128,15 @@ class Tlb {
   // A guest can make every search for stale mappings a long one, by mapping one page thousands of
   // times or by rewriting a high table. So searches are paid for in guest time, and one that cannot
   // be paid for forgets all that it would have looked at, which makes the next one short.
+  // This is also when the Tlb grows.
   void NoteElapsed(uint64_t guest_ns) {
     search_credit_ = std::min(search_credit_ + guest_ns, kMaxSearchCredit);
+    if (evictions_ > tags_.size() / 4 && size_index_ + 1 < kSizes.size())
+      Resize(kSizes[++size_index_]);
   }
+
+  // What the Tlb holds outside its own object.
+  uint64_t heap_bytes() const { return memory_.bytes(); }
 
   // How often a translation that had been found may have ceased to hold.
   uint64_t translations_lost() const { return translations_lost_; }
@@ -134,22 +144,25 @@ class Tlb {
  private:
   // By Access. Only the interpreter fetches.
   static constexpr std::array<unsigned, kAccessKinds> kSlots = {4096, 2048, 256, 4096};
-  static constexpr std::array<unsigned, kAccessKinds + 1> kFirstPlaces = {
-      0, kSlots[0], kSlots[0] + kSlots[1], kSlots[0] + kSlots[1] + kSlots[2],
-      kSlots[0] + kSlots[1] + kSlots[2] + kSlots[3]};
-  static constexpr unsigned kPlaces = 2 * kFirstPlaces.back();
+  static constexpr std::array<unsigned, kAccessKinds> kFirstPlaces = {
+      kSlots[1], 0, kSlots[0] + kSlots[1], kSlots[0] + kSlots[1] + kSlots[2]};
+  static constexpr unsigned kPlaces = kFirstPlaces.back() + kSlots.back();
 
   using Id = uint16_t;
   static constexpr unsigned kWays = 8;  // A set's tags fill one cache line.
-  static constexpr unsigned kSets = 2048;
-  static constexpr unsigned kMappings = kSets * kWays;
-  static constexpr unsigned kChains = kMappings;
+  // A Tlb starts small, since a fresh fork has to fill it in, and grows when its sets overflow.
+  struct Size {
+    unsigned sets;
+    unsigned parked_fronts;
+  };
+  static constexpr std::array<Size, 3> kSizes = {{{256, 0}, {1024, 1}, {4096, 3}}};
+  static constexpr unsigned kMaxMappings = kSizes.back().sets * kWays;
   static constexpr Id kNone = UINT16_MAX;
-  static_assert(kMappings <= kNone);
+  static_assert(kMaxMappings <= kNone);
 
   // Credit is in mappings looked at. Linux needs a small part of the one that each nanosecond
   // earns.
-  static constexpr uint64_t kMaxSearchCredit = 64 * kMappings;
+  static constexpr uint64_t kMaxSearchCredit = 32 * kMaxMappings;
   static constexpr uint64_t kChainLinkCost = 4;  // Each waits for the one before.
   static constexpr unsigned kShortChain = 4;     // So many links are free.
 
@@ -160,6 +173,11 @@ class Tlb {
   static constexpr Tag kEmpty = 0;
   static constexpr Tag kFilled = 8;
   static constexpr Tag kBorrowed = 16;
+  static constexpr Tag kNoRoot = 1;
+
+  struct alignas(64) TagSet {
+    std::array<Tag, kWays> ways = {};
+  };
 
   // Mappings whose pages hash alike form a chain. One stays in its chain when it is forgotten, and
   // moves only when its way is filled again.
@@ -172,51 +190,61 @@ class Tlb {
     Id next = kNone;
   };
 
-  // What an address space had at the front when it was left. The ids are only hints.
-  struct Suspended {
-    PageIndex root{};
-    uint64_t switches = 0;  // By then.
-    std::vector<Id> ids;
+  // The tables of one privilege.
+  struct Front {
+    Front();
+    void Hide(unsigned place);
+    void HideLowerHalf();
+
+    alignas(64) std::array<Entry, kPlaces> entries;
+    IdSet<kPlaces> lower_half;  // And places that have been filled again since.
   };
 
-  static constexpr unsigned PlaceOf(Privilege privilege, Access access, uint64_t address) {
-    return static_cast<unsigned>(privilege) * kFirstPlaces.back() +
-           kFirstPlaces[static_cast<int>(access)] + SlotOf(access, address);
+  // An address space that is not running, and the front that user mode had there.
+  struct Parked {
+    Tag root_bits;
+    Front* front;
+  };
+
+  static constexpr int PlaceOf(Access access, uint64_t address) {
+    return kFirstPlaces[static_cast<int>(access)] + SlotOf(access, address);
   }
-  static constexpr unsigned ChainOf(PageIndex page) {
-    return static_cast<uint64_t>(page) % kChains;
-  }
+  unsigned ChainOf(PageIndex page) const { return static_cast<uint64_t>(page) & (capacity() - 1); }
+  unsigned capacity() const { return mappings_.size(); }
   static constexpr Access AccessOf(Tag tag) { return static_cast<Access>(tag % kAccessKinds); }
   static uint64_t Qualified(uint64_t address, PageIndex root);
   static uint64_t AddressOf(Tag tag);
   static unsigned PlaceOf(Tag tag);
+  static Privilege PrivilegeOf(Tag tag);
   static Tag TagOf(const Key& key);
-  static Id FirstOfSet(Tag tag);
+  Id FirstOfSet(Tag tag) const;
 
+  Tag& TagAt(Id id) { return tags_[id / kWays].ways[id % kWays]; }
   // A bit for each way of a set whose tag is `tag`, but for the bits in `ignored`.
   unsigned Match(Id first, Tag tag, Tag ignored) const;
+  Id Add(Tag tag, PageIndex page, std::byte* host);
+  void Resize(Size size);
   void Show(Id id);
-  void Hide(unsigned place);
   void Forget(Id id);
+  Front& FrontOf(Privilege privilege) { return *current_[static_cast<int>(privilege)]; }
   bool PayForSearch(uint64_t cost);
   void ForgetChainFrom(Id id);
   void MoveToChain(Id id, PageIndex page);
 
-  alignas(64) std::array<Entry, kPlaces> front_;
-  std::array<Id, kPlaces> shown_ = {};  // Of which mapping each entry of the front is a copy.
-  alignas(64) std::array<Tag, kMappings> tags_ = {};
-  std::array<Mapping, kMappings> mappings_;
-  std::array<Id, kChains> chains_;
-  std::array<Suspended, 8> suspended_;
-  uint64_t switches_ = 0;
+  TlbMemory memory_;
+  std::array<Front*, 2> current_;  // By Privilege.
+  std::vector<Parked> parked_;     // The one that ran last is last.
+  std::span<TagSet> tags_;
+  std::span<Mapping> mappings_;
+  std::span<Id> chains_;
+  unsigned size_index_ = 0;  // In kSizes.
   uint64_t translations_lost_ = 0;
   uint64_t search_credit_ = kMaxSearchCredit;
   uint32_t filled_count_ = 0;
   uint32_t evictions_ = 0;
-  IdSet<kMappings> filled_;
-  IdSet<kMappings> writes_;
-  IdSet<kPlaces> lower_half_;
-  IdSet<kPlaces> borrowed_;
+  IdSet<kMaxMappings> filled_;
+  IdSet<kMaxMappings> writes_;
+  IdSet<kPlaces> borrowed_;  // Likewise, in the supervisor's front.
 };
 
 }  // namespace coppice

@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <random>
+#include <utility>
 
 #include "base/test_seed.h"
 
@@ -18,7 +19,7 @@ class SleepingEntryTest : public testing::Test {
  protected:
   SleepingEntryTest() {
     tlb_->Insert({Privilege::kUser, Access::kRead, kAddress, kRoot}, kPage, &frame_, false);
-    tlb_->SuspendLowerHalf(kRoot);
+    tlb_->SwitchSpace(kRoot, kOtherRoot);
   }
 
   bool Found(uint64_t address) const {
@@ -36,9 +37,10 @@ TEST_F(SleepingEntryTest, WakesOnlyInItsOwnSpaceEveryTime) {
   for (int i = 0; i < 3; ++i) {
     EXPECT_FALSE(Wake(kAddress, kOtherRoot));
     EXPECT_FALSE(Found(kAddress));
+    tlb_->SwitchSpace(kOtherRoot, kRoot);
     EXPECT_TRUE(Wake(kAddress, kRoot));
     EXPECT_TRUE(Found(kAddress));
-    tlb_->SuspendLowerHalf(kRoot);
+    tlb_->SwitchSpace(kRoot, kOtherRoot);
   }
 }
 
@@ -51,20 +53,45 @@ TEST_F(SleepingEntryTest, NoOtherAddressReachesIt) {
 }
 
 TEST_F(SleepingEntryTest, ComesBackWithItsOwnSpaceUnlessItWasForgotten) {
-  int returns = 0;
-  for (int i = 0; i < 4; ++i) {
-    tlb_->ResumeLowerHalf(kOtherRoot);
-    EXPECT_FALSE(Found(kAddress));
-    tlb_->ResumeLowerHalf(kRoot);
-    returns += Found(kAddress);
-    EXPECT_TRUE(Wake(kAddress, kRoot));
-    tlb_->SuspendLowerHalf(kRoot);
+  // Only a Tlb that has grown has fronts to spare.
+  for (uint64_t page = 0; page < 4000; ++page) {
+    tlb_->Insert({Privilege::kUser, Access::kFetch, page * kPageBytes, kOtherRoot}, kPage, &frame_,
+                 false);
+    tlb_->NoteElapsed(1);
   }
-  EXPECT_GE(returns, 3);
+  tlb_->SwitchSpace(kOtherRoot, kRoot);
+  tlb_->Insert({Privilege::kUser, Access::kRead, kAddress, kRoot}, kPage, &frame_, false);
+  for (int i = 0; i < 4; ++i) {
+    tlb_->SwitchSpace(kRoot, kOtherRoot);
+    EXPECT_FALSE(Found(kAddress));
+    tlb_->SwitchSpace(kOtherRoot, kRoot);
+    EXPECT_TRUE(Found(kAddress));
+  }
 
+  tlb_->SwitchSpace(kRoot, kOtherRoot);
   tlb_->ForgetRange(kAddress, kPageBytes, kRoot);
-  tlb_->ResumeLowerHalf(kRoot);
+  tlb_->SwitchSpace(kOtherRoot, kRoot);
   EXPECT_FALSE(Found(kAddress));
+}
+
+TEST(TlbTest, GrowsUntilItHoldsWhatIsUsed) {
+  constexpr uint64_t kPages = 10'000;
+  const auto tlb = std::make_unique<Tlb>();
+  const uint64_t first_bytes = tlb->heap_bytes();
+  const std::byte frame{};
+  uint64_t misses = 0;
+  for (int pass = 0; pass < 3; ++pass) {
+    misses = 0;
+    for (uint64_t i = 0; i < kPages; ++i) {
+      const Tlb::Key key = {Privilege::kUser, Access::kRead, i * kPageBytes, kRoot};
+      if (tlb->Wake(key, false)) continue;
+      ++misses;
+      tlb->Insert(key, PageIndex{i}, &frame, false);
+      tlb->NoteElapsed(1);
+    }
+  }
+  EXPECT_LT(misses, kPages / 10);
+  EXPECT_GT(tlb->heap_bytes(), first_bytes);
 }
 
 TEST(TlbTest, SearchesAreBoundedByGuestTimeAndStillFindWhatIsStale) {
@@ -132,8 +159,9 @@ class TlbModel {
   }
 
   void Insert(const Tlb::Key& key) {
-    const Held held = {AnyPage(), &frames_[random_() % frames_.size()],
-                       may_borrow_ && random_() % 8 == 0};
+    const Held held = {
+        AnyPage(), &frames_[random_() % frames_.size()],
+        may_borrow_ && key.privilege == Privilege::kSupervisor && random_() % 4 == 0};
     tlb_->Insert(key, held.page, held.host, held.borrowed);
     held_[NameOf(key)] = held;
     EXPECT_EQ(tlb_->Find(key.privilege, key.access, key.address, 1), held.host);
@@ -151,9 +179,8 @@ class TlbModel {
   }
 
   void Switch() {
-    tlb_->SuspendLowerHalf(root_);
-    root_ = PageIndex{random_() % 10};
-    tlb_->ResumeLowerHalf(root_);
+    const PageIndex left = std::exchange(root_, PageIndex{random_() % 10});
+    if (left != root_) tlb_->SwitchSpace(left, root_);
   }
 
   void ForgetPage(PageIndex page) {

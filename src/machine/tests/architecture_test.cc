@@ -87,6 +87,30 @@ TEST(ArchitectureTest, CodeMayBeFlushedWhileAMachineIsPaused) {
   }
 }
 
+TEST(ArchitectureTest, CodeThatMachinesShareOutlastsWhatOthersGenerate) {
+  Pool pool;
+  const auto cache = CodeCache::Create({.capacity_bytes = 8_MiB, .eager = true});
+  if (cache == nullptr) GTEST_SKIP() << "this host has no translator";
+  const auto run = [&](uint64_t seed, CodeCache* code_cache) {
+    const std::string arguments = fmt::format("case=TangleMemory seed={}", TestSeed() + seed);
+    Machine machine(PowerOnBareMetal(pool, "cases", arguments), code_cache);
+    machine.RunUntil(machine.now() + std::chrono::microseconds(300));
+    return machine.fingerprint();
+  };
+  const uint64_t interpreted = run(0, nullptr);
+  uint64_t last_seed = 0;
+  for (uint64_t round = 0; round < 5; ++round) {
+    const uint64_t bytes_before = cache->used_bytes();
+    for (int sibling = 0; sibling < 2; ++sibling) EXPECT_EQ(run(0, cache.get()), interpreted);
+    // The first flush shows what is shared, and that is translated once more.
+    if (round >= 2) {
+      EXPECT_EQ(cache->used_bytes(), bytes_before) << "round " << round;
+    }
+    ASSERT_EQ(cache->flush_count(), round);
+    while (cache->flush_count() == round) run(++last_seed, cache.get());
+  }
+}
+
 TEST(ArchitectureTest, CodeStaysWithinItsBoundAndIsNeverWritableWhereItRuns) {
   Pool pool;
   const Manner cramped = {Manner::kCramped};

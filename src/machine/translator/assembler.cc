@@ -19,6 +19,9 @@ constexpr Home kHomes[] = {
     {8, Operand::R13},   {9, Operand::R12},                                            // s0, s1
 };
 
+constexpr uint8_t kGsPrefix = 0x65;
+constexpr int kEntryShift = 4;
+static_assert(sizeof(Tlb::Entry) == 1 << kEntryShift);
 static_assert(offsetof(HartState, x) == 0);
 
 // An Operand is used by reference, as the base of a register or an address, so both are kept here.
@@ -104,17 +107,24 @@ void Assembler::StoreGuestRegisters() {
   for (const Home& home : kHomes) mov(qword[InState(8 * home.guest)], Reg64(home.host));
 }
 
-void Assembler::FindSlot(Access access, const Reg64& address, const Reg64& scratch) {
-  constexpr int kEntryShift = 4;
-  static_assert(sizeof(Tlb::Entry) == 1 << kEntryShift);
-  rorx(scratch.cvt32(), address.cvt32(), kPageShift - kEntryShift);
-  and_(scratch.cvt32(), (Tlb::SlotsFor(access) - 1) << kEntryShift);
+// The table for writes lies below gs and is indexed from its end, so that it needs no more than a
+// one-byte displacement either.
+void Assembler::FindSlot(Access access, const Reg64& address, const Reg64& slot) {
+  rorx(slot.cvt32(), address.cvt32(), kPageShift - kEntryShift);
+  const uint32_t mask = (Tlb::SlotsFor(access) - 1) << kEntryShift;
+  access == Access::kWrite ? or_(slot, ~mask) : and_(slot.cvt32(), mask);
 }
 
-Xbyak::Address Assembler::ProbeTlb(Access access, const Reg64& address, const Reg64& scratch) {
-  FindSlot(access, address, scratch);
-  sub(address, qword[TlbEntry(access, scratch) + offsetof(Tlb::Entry, address)]);
-  return qword[TlbEntry(access, scratch) + offsetof(Tlb::Entry, host)];
+void Assembler::ProbeTlb(Access access, const Reg64& address, const Reg64& slot) {
+  FindSlot(access, address, slot);
+  sub(address, qword[InTlb(access, slot, offsetof(Tlb::Entry, address))]);
+}
+
+Xbyak::RegExp Assembler::InTlb(Access access, const Reg64& slot, int32_t field) {
+  constexpr int32_t kFirstWriteSlot = ~((Tlb::SlotsFor(Access::kWrite) - 1) << kEntryShift);
+  db(kGsPrefix);
+  return slot +
+         (Tlb::OffsetOfTable(access) + field - (access == Access::kWrite ? kFirstWriteSlot : 0));
 }
 
 }  // namespace coppice::translator

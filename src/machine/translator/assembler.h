@@ -13,10 +13,10 @@ namespace coppice::translator {
 
 // Xbyak, and where translated code keeps things.
 //
-// rbp points into the HartState, r15 holds the budget, r14 points into the guest's stack, and rax
-// and rdx are scratch. The other ten hold the guest registers that compilers use most, in every
-// trace alike, so that a jump from one to another moves nothing. The remaining guest registers are
-// used where they lie in memory.
+// rbp points into the HartState, gs at the TLB's front, r15 holds the budget, r14 points into the
+// guest's stack, and rax and rdx are scratch. The other ten hold the guest registers that compilers
+// use most, in every trace alike, so that a jump from one to another moves nothing. The remaining
+// guest registers are used where they lie in memory.
 class Assembler : public Xbyak::CodeGenerator {
  public:
   using Operand = Xbyak::Operand;
@@ -60,14 +60,14 @@ class Assembler : public Xbyak::CodeGenerator {
   Xbyak::RegExp InFrame(int32_t offset) const { return InState(layout_.frame + offset); }
   static Xbyak::RegExp F(unsigned index) { return InState(offsetof(HartState, f) + 8 * index); }
 
-  // Leaves in `scratch` what TlbEntry needs to find the entry for `address`.
-  void FindSlot(Access access, const Reg64& address, const Reg64& scratch);
+  // Leaves in `slot` what InTlb needs to find the entry for `address`.
+  void FindSlot(Access access, const Reg64& address, const Reg64& slot);
   // Turns the guest address in `address` into its offset from the page that the TLB has in its
-  // slot, and returns where that entry keeps its host pointer.
-  Address ProbeTlb(Access access, const Reg64& address, const Reg64& scratch);
-  Xbyak::RegExp TlbEntry(Access access, const Reg64& scratch) const {
-    return InState(layout_.tlb + Tlb::OffsetOfTable(privilege_, access)) + scratch;
-  }
+  // slot.
+  void ProbeTlb(Access access, const Reg64& address, const Reg64& slot);
+  // A field of that entry, by offsetof. It emits a prefix, so it must be called as an operand of
+  // the next instruction.
+  Xbyak::RegExp InTlb(Access access, const Reg64& slot, int32_t field);
 
   // With this, every guest register is within a one-byte displacement of rbp.
   static constexpr int32_t kStateBias = 128;

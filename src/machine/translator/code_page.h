@@ -12,6 +12,10 @@ namespace coppice::translator {
 // A position in the code store.
 using CodeOffset = uint32_t;
 
+// The store drops its young code whenever it fills, and its old code only when that fills most of
+// it.
+enum class Age : uint8_t { kYoung, kOld };
+
 // What is known about one page of guest code, run at one privilege. It starts as zeros.
 struct CodePage {
   // An entry below this counts how often the interpreter has started there. The store begins with
@@ -35,10 +39,21 @@ struct CodePage {
   bool HasDoor(uint64_t offset) const { return doors[offset / 128] >> offset / 2 % 64 & 1; }
   void NoteDoor(uint64_t offset) { doors[offset / 128] |= uint64_t{1} << offset / 2 % 64; }
 
+  // `user` tells one machine from another, and is above zero.
+  void NoteUser(uint64_t user) {
+    const uint64_t before = users.load(std::memory_order_relaxed);
+    if (before == user || before == kManyUsers) return;
+    users.store(before == 0 ? user : kManyUsers, std::memory_order_relaxed);
+  }
+  bool IsShared() const { return users.load(std::memory_order_relaxed) == kManyUsers; }
+  static constexpr uint64_t kManyUsers = UINT64_MAX;
+
   std::array<std::atomic<CodeOffset>, kPageBytes / 2> entries;
   std::array<std::atomic<uint64_t>, kPageBytes / 128> doors;
   Hash hash;
   Privilege privilege;
+  std::atomic<uint64_t> users;  // The only one so far, or kManyUsers.
+  Age age;                      // Of the page, and of all its code.
   std::atomic<bool> being_translated;
 };
 

@@ -1,5 +1,6 @@
 #include "machine/translator/code_store.h"
 
+#include <algorithm>
 #include <bit>
 #include <cstring>
 #include <utility>
@@ -11,10 +12,24 @@
 namespace coppice::translator {
 namespace {
 
-constexpr uint64_t kChunkBytes = 1_MiB;  // Code is charged for in these.
+constexpr uint64_t kMaxChunkBytes = 2_MiB;
+constexpr uint64_t kMinChunks = 32;  // Four are only partly used.
 
 constexpr uint64_t RoundUp(uint64_t value, uint64_t unit) {
   return (value + unit - 1) / unit * unit;
+}
+
+uint64_t KeyOf(const Hash& hash, Privilege privilege) {
+  uint64_t key;
+  std::memcpy(&key, hash.data(), sizeof key);
+  return key + static_cast<uint64_t>(privilege);
+}
+
+// Zeroes the end of a private mapping, and gives its whole pages back to the kernel.
+void Clear(std::byte* mapping, uint64_t begin, uint64_t end) {
+  const uint64_t whole = RoundUp(begin, kPageBytes);
+  std::memset(mapping + begin, 0, whole - begin);
+  INVARIANT(madvise(mapping + whole, end - whole, MADV_DONTNEED) == 0);
 }
 
 constinit thread_local uint64_t bytes_added = 0;
@@ -23,11 +38,12 @@ constinit thread_local uint64_t bytes_added = 0;
 
 CodeStore::CodeStore(uint64_t capacity_bytes, bool eager)
     : capacity_bytes_(capacity_bytes),
+      chunk_bytes_(std::min(kMaxChunkBytes, std::bit_floor(capacity_bytes / kMinChunks))),
       eager_(eager),
       index_(std::bit_ceil(2 * capacity_bytes / sizeof(CodePage))) {}
 
 std::unique_ptr<CodeStore> CodeStore::Create(uint64_t capacity_bytes, bool eager) {
-  const uint64_t bytes = RoundUp(capacity_bytes, kChunkBytes);
+  const uint64_t bytes = RoundUp(capacity_bytes, kMaxChunkBytes);
   const auto own = [bytes](void* start) {
     return Mapping(start == MAP_FAILED ? nullptr : static_cast<std::byte*>(start), {bytes});
   };
@@ -61,7 +77,7 @@ CodeStore::Visit::Visit(CodeStore& store) : store_(&store) {
 }
 
 CodeStore::Visit::~Visit() {
-  if (admitted() && store_->visitors_.fetch_sub(1) == (kFull | 1)) store_->Empty();
+  if (admitted() && store_->visitors_.fetch_sub(1) == (kFull | 1)) store_->Flush();
 }
 
 void CodeStore::Prepare(const Layout& layout) {
@@ -69,7 +85,8 @@ void CodeStore::Prepare(const Layout& layout) {
     layout_ = layout;
     const Lock lock(mutex_);
     routines_end_ = WriteRoutines(layout, {writable(0), kPageBytes}, executable(0), routines_);
-    StartAfresh();
+    DropOldCode();
+    used_bytes_ = chunk_bytes_;
   });
   INVARIANT(layout == layout_);
 }
@@ -77,44 +94,71 @@ void CodeStore::Prepare(const Layout& layout) {
 uint64_t CodeStore::TakeBytesAdded() { return std::exchange(bytes_added, 0); }
 
 CodePage* CodeStore::FindOrAdd(const Hash& hash, Privilege privilege, bool may_add) {
-  uint64_t start;
-  std::memcpy(&start, hash.data(), sizeof start);
-  for (uint64_t probe = start;; ++probe) {
+  CodePage* page = SlotFor(hash, privilege).load(std::memory_order_acquire);
+  // Another thread may have filled an empty slot with another page.
+  if (page != nullptr && page->hash == hash && page->privilege == privilege) return page;
+  if (!may_add) return nullptr;
+  const Lock lock(mutex_);
+  std::atomic<CodePage*>& slot = SlotFor(hash, privilege);
+  if (slot == nullptr) slot.store(AddPage(hash, privilege), std::memory_order_release);
+  return slot;
+}
+
+// The slot of the index that holds that page, or else the empty one in which it belongs.
+std::atomic<CodePage*>& CodeStore::SlotFor(const Hash& hash, Privilege privilege) {
+  for (uint64_t probe = KeyOf(hash, privilege);; ++probe) {
     std::atomic<CodePage*>& slot = index_[probe & (index_.size() - 1)];
-    CodePage* page = slot.load(std::memory_order_acquire);
-    if (page == nullptr) {
-      if (!may_add) return nullptr;
-      const Lock lock(mutex_);
-      page = slot.load(std::memory_order_relaxed);
-      if (page == nullptr) {
-        if (!Charge(sizeof(CodePage))) return nullptr;
-        bytes_added += sizeof(CodePage);
-        page = reinterpret_cast<CodePage*>(pages_.get()) + page_count_++;
-        page->hash = hash;
-        page->privilege = privilege;
-        slot.store(page, std::memory_order_release);
-      }
-    }
-    if (page->hash == hash && page->privilege == privilege) return page;
+    const CodePage* page = slot.load(std::memory_order_acquire);
+    if (page == nullptr || (page->hash == hash && page->privilege == privilege)) return slot;
   }
 }
 
-std::optional<CodeOffset> CodeStore::Allocate(Warmth warmth, uint64_t bytes) {
-  INVARIANT(bytes <= kChunkBytes);
+CodePage* CodeStore::AddPage(const Hash& hash, Privilege privilege) {
+  if (!Charge(sizeof(CodePage))) return nullptr;
+  bytes_added += sizeof(CodePage);
+  const Age age = promoted_.erase(KeyOf(hash, privilege)) != 0 ? Age::kOld : Age::kYoung;
+  CodePage& page = PageAt(age, SpaceOf(age).page_count++);
+  page.hash = hash;
+  page.privilege = privilege;
+  page.age = age;
+  return &page;
+}
+
+CodePage& CodeStore::PageAt(Age age, uint64_t number) {
+  const uint64_t last = capacity_bytes_ / sizeof(CodePage) - 1;
+  return reinterpret_cast<CodePage*>(pages_.get())[age == Age::kOld ? number : last - number];
+}
+
+std::optional<CodeOffset> CodeStore::Allocate(Age age, Warmth warmth, uint64_t bytes) {
   const Lock lock(mutex_);
-  Room& room = rooms_[warmth];
+  Space& space = SpaceOf(age);
+  Room& room = space.rooms[warmth];
   if (room.start + bytes > room.end) {
-    if (!Charge(kChunkBytes)) return {};
+    const uint64_t taken = RoundUp(bytes, chunk_bytes_);
+    if (!Charge(taken)) return {};
     // The kernel counts a page once for each view that maps it, so the written part is unmapped.
-    madvise(writable(0), chunks_end_, MADV_DONTNEED);
-    room = {chunks_end_, chunks_end_ + kChunkBytes};
-    chunks_end_ = room.end;
+    madvise(writable(0), capacity_bytes_, MADV_DONTNEED);
+    space.chunk_bytes += taken;
+    room.start = age == Age::kOld ? space.chunk_bytes - taken : capacity_bytes_ - space.chunk_bytes;
+    room.end = room.start + taken;
   }
   bytes_added += bytes;
   return std::exchange(room.start, RoundUp(room.start + bytes, kAlignment));
 }
 
+bool CodeStore::IsYoung(CodeOffset offset) { return offset >= SpaceOf(Age::kOld).chunk_bytes; }
+
 void CodeStore::Redirect(CodeOffset end, CodeOffset target) {
+  const Lock lock(mutex_);
+  if (!IsYoung(end - 1) && IsYoung(target)) {
+    CodeOffset distance;
+    std::memcpy(&distance, executable(end - 4), sizeof distance);
+    if (!IsYoung(end + distance)) links_to_young_.push_back({end, end + distance});
+  }
+  WriteJump(end, target);
+}
+
+void CodeStore::WriteJump(CodeOffset end, CodeOffset target) {
   // One store, so that a CPU which fetches the jump meanwhile has the old target or the new.
   asm volatile("movl %1, (%0)" : : "r"(writable(end - 4)), "r"(target - end) : "memory");
 }
@@ -128,22 +172,40 @@ bool CodeStore::Charge(uint64_t bytes) {
   return true;
 }
 
-void CodeStore::StartAfresh() {
-  rooms_ = {Room{RoundUp(routines_end_, kAlignment), kChunkBytes}, Room{}};
-  used_bytes_ = chunks_end_ = kChunkBytes;
-  page_count_ = 0;
-}
-
-void CodeStore::Empty() {
+void CodeStore::Flush() {
   {
     const Lock lock(mutex_);
+    DropYoungCode();
+    const Space& old = SpaceOf(Age::kOld);
+    if (old.bytes() > capacity_bytes_ / 4 * 3) DropOldCode();
     for (std::atomic<CodePage*>& slot : index_) slot.store(nullptr, std::memory_order_relaxed);
-    INVARIANT(madvise(pages_.get(), capacity_bytes_, MADV_DONTNEED) == 0);
-    madvise(writable(kChunkBytes), capacity_bytes_ - kChunkBytes, MADV_REMOVE);
-    StartAfresh();
+    for (uint64_t number = 0; number < old.page_count; ++number) {
+      CodePage& page = PageAt(Age::kOld, number);
+      SlotFor(page.hash, page.privilege).store(&page, std::memory_order_relaxed);
+    }
+    Clear(pages_.get(), old.page_count * sizeof(CodePage), capacity_bytes_);
+    madvise(writable(old.chunk_bytes), capacity_bytes_ - old.chunk_bytes, MADV_REMOVE);
+    used_bytes_ = old.bytes();
     ++generation_;
   }
   visitors_.store(0);
+}
+
+void CodeStore::DropYoungCode() {
+  if (promoted_.size() > index_.size()) promoted_.clear();
+  for (uint64_t number = 0; number < SpaceOf(Age::kYoung).page_count; ++number) {
+    const CodePage& page = PageAt(Age::kYoung, number);
+    if (page.IsShared()) promoted_.insert(KeyOf(page.hash, page.privilege));
+  }
+  for (const LinkToYoung& link : links_to_young_) WriteJump(link.end, link.former_target);
+  links_to_young_.clear();
+  SpaceOf(Age::kYoung) = {};
+}
+
+// The routines stay.
+void CodeStore::DropOldCode() {
+  SpaceOf(Age::kOld) = {.rooms = {Room{RoundUp(routines_end_, kAlignment), chunk_bytes_}, Room{}},
+                        .chunk_bytes = chunk_bytes_};
 }
 
 }  // namespace coppice::translator

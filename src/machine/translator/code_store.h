@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
 #include <sys/mman.h>
 
 #include <atomic>
@@ -16,8 +17,12 @@ namespace coppice::translator {
 // The memory of translated code, and the CodePages that lead into it. Code is written through one
 // mapping, and run through another: no address is both writable and executable.
 //
-// It is emptied whole when it fills, and nobody waits for that. It turns newcomers away, who use
-// the interpreter meanwhile, and the last visitor to leave empties it.
+// When the store fills, it drops all young code. A page that several machines had run is old when
+// it is next added, so code that one guest generates for itself does not push out what all of them
+// use. Old code lies at the bottom of the store, and young code at the top.
+//
+// Nobody waits for a flush. The full store turns newcomers away, who use the interpreter meanwhile,
+// and the last visitor to leave flushes it.
 class CodeStore {
  public:
   static constexpr uint64_t kAlignment = 16;
@@ -27,7 +32,7 @@ class CodeStore {
   // Null if the kernel refuses the mappings.
   static std::unique_ptr<CodeStore> Create(uint64_t capacity_bytes, bool eager);
 
-  // Keeps the store from being emptied. Everything below the constructor needs one that is
+  // Keeps the store from being flushed. Everything below the constructor needs one that is
   // admitted.
   class Visit {
    public:
@@ -45,7 +50,7 @@ class CodeStore {
   // Writes the shared routines, the first time.
   void Prepare(const Layout& layout);
 
-  // How many times it has been emptied. Nothing found in it outlasts a generation.
+  // How many times it has been flushed. Nothing found in it outlasts a generation.
   uint64_t generation() const { return generation_.load(std::memory_order_relaxed); }
   uint64_t used_bytes() const { return used_bytes_.load(std::memory_order_relaxed); }
   bool eager() const { return eager_; }
@@ -54,12 +59,15 @@ class CodeStore {
     return routines_[static_cast<int>(privilege)];
   }
 
+  // A number for CodePage::NoteUser that no other machine has.
+  uint64_t NewUser() { return ++users_; }
+
   // How many bytes the calling thread has added to any store since it last asked.
   static uint64_t TakeBytesAdded();
 
   // These two fail when the store is full.
   CodePage* FindOrAdd(const Hash& hash, Privilege privilege, bool may_add);
-  std::optional<CodeOffset> Allocate(Warmth warmth, uint64_t bytes);
+  std::optional<CodeOffset> Allocate(Age age, Warmth warmth, uint64_t bytes);
 
   // Points the jump that ends at `end` elsewhere, while other threads may be running it. Its last
   // four bytes must lie within one unit of kAlignment.
@@ -81,14 +89,39 @@ class CodeStore {
     uint64_t end = 0;
   };
 
+  // A jump in old code that leads to young code, and where it led before.
+  struct LinkToYoung {
+    CodeOffset end;
+    CodeOffset former_target;
+  };
+
+  // What the code of one Age takes.
+  struct Space {
+    std::array<Room, 2> rooms;  // By Warmth.
+    uint64_t chunk_bytes = 0;
+    uint64_t page_count = 0;
+
+    uint64_t bytes() const { return chunk_bytes + page_count * sizeof(CodePage); }
+  };
+
   static constexpr uint64_t kFull = uint64_t{1} << 63;
 
   CodeStore(uint64_t capacity_bytes, bool eager);
   bool Charge(uint64_t bytes) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void StartAfresh() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void Empty();
+  Space& SpaceOf(Age age) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    return spaces_[static_cast<int>(age)];
+  }
+  CodePage& PageAt(Age age, uint64_t number);
+  CodePage* AddPage(const Hash& hash, Privilege privilege) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  std::atomic<CodePage*>& SlotFor(const Hash& hash, Privilege privilege);
+  bool IsYoung(CodeOffset offset) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void WriteJump(CodeOffset end, CodeOffset target);
+  void Flush();
+  void DropYoungCode() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void DropOldCode() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   const uint64_t capacity_bytes_;
+  const uint64_t chunk_bytes_;  // Code is charged for in these.
   const bool eager_;
   Mapping writable_;
   Mapping executable_;
@@ -101,9 +134,11 @@ class CodeStore {
   uint64_t routines_end_ = 0;
 
   Mutex mutex_;
-  std::array<Room, 2> rooms_ ABSL_GUARDED_BY(mutex_);  // By Warmth.
-  uint64_t chunks_end_ ABSL_GUARDED_BY(mutex_) = 0;
-  uint64_t page_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::array<Space, 2> spaces_ ABSL_GUARDED_BY(mutex_);  // By Age.
+  std::vector<LinkToYoung> links_to_young_ ABSL_GUARDED_BY(mutex_);
+  // The keys of shared pages that were dropped young, and have not been added since.
+  absl::flat_hash_set<uint64_t> promoted_ ABSL_GUARDED_BY(mutex_);
+  std::atomic<uint64_t> users_ = 0;
   std::atomic<uint64_t> used_bytes_ = 0;
   std::atomic<uint64_t> generation_ = 0;
   alignas(64) std::atomic<uint64_t> visitors_ = 0;  // And kFull.

@@ -19,13 +19,12 @@ bool IsOnPage(int64_t offset) { return static_cast<uint64_t>(offset) < kPageByte
 // Takes a guest address in rax.
 void Emitter::EmitDoor(uint16_t offset) {
   const auto with_32_bits = [&](uint32_t value) { rewrite(getSize() - 4, value, 4); };
-  const Xbyak::RegExp entry = TlbEntry(Access::kTranslated, rax);
   lea(rdx, ptr[rax + INT32_MAX]);
   with_32_bits(-offset);
   FindSlot(Access::kTranslated, rdx, rax);
-  cmp(rdx, qword[entry + offsetof(Tlb::Entry, address)]);
+  cmp(rdx, qword[InTlb(Access::kTranslated, rax, offsetof(Tlb::Entry, address))]);
   turned_away_.push_back(JumpIf(Condition::kNotEqual));
-  cmp(dword[entry + offsetof(Tlb::Entry, host)], INT32_MAX);
+  cmp(dword[InTlb(Access::kTranslated, rax, offsetof(Tlb::Entry, host))], INT32_MAX);
   with_32_bits(reinterpret_cast<uintptr_t>(&page_));  // All CodePages lie within 4 GiB.
   turned_away_.push_back(JumpIf(Condition::kNotEqual));
   mov(qword[InFrame(offsetof(Frame, page_address))], rdx);

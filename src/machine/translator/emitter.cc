@@ -78,8 +78,9 @@ void Emitter::EmitRegion(const std::vector<Trace>& traces) {
 }
 
 std::optional<CodeOffset> Emitter::Publish() {
-  const std::optional<CodeOffset> hot = store_.Allocate(CodeStore::kHot, hot_bytes_);
-  const std::optional<CodeOffset> cold = store_.Allocate(CodeStore::kCold, getSize() - hot_bytes_);
+  const std::optional<CodeOffset> hot = store_.Allocate(page_.age, CodeStore::kHot, hot_bytes_);
+  const std::optional<CodeOffset> cold =
+      store_.Allocate(page_.age, CodeStore::kCold, getSize() - hot_bytes_);
   if (!hot || !cold) return {};
   const auto place = [&](uint32_t at) {
     return at < hot_bytes_ ? *hot + at : *cold + at - hot_bytes_;

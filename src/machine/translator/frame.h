@@ -60,7 +60,6 @@ struct Frame {
 // Where things are, in bytes from the HartState. It is the same for every machine.
 struct Layout {
   int32_t frame;
-  int32_t tlb;
 
   bool operator==(const Layout&) const = default;
 };

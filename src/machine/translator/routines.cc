@@ -91,10 +91,10 @@ class RoutineWriter : public Assembler {
     mov(rdx, rax);
     and_(rdx, -static_cast<int32_t>(kPageBytes));
     mov(qword[InFrame(offsetof(Frame, page_address))], rdx);
-    const Address code_page = ProbeTlb(Access::kTranslated, rax, rdx);
+    ProbeTlb(Access::kTranslated, rax, rdx);
     cmp(rax, kPageBytes);
     jae(miss);
-    mov(rdx, code_page);
+    mov(rdx, qword[InTlb(Access::kTranslated, rdx, offsetof(Tlb::Entry, host))]);
     static_assert(offsetof(CodePage, entries) == 0 && sizeof(CodeOffset) == 4);
     mov(eax, dword[rdx + rax * 2]);
     add(rax, qword[rip + store_start]);
@@ -161,7 +161,7 @@ class RoutineWriter : public Assembler {
     Xbyak::Label straddles;
     cmp(rdx, kPageBytes);
     jb(straddles);
-    add(rdx, qword[TlbEntry(access, rax) + offsetof(Tlb::Entry, address)]);
+    add(rdx, qword[InTlb(access, rax, offsetof(Tlb::Entry, address))]);
     CallRunner(offsetof(Frame, refill), [&] { mov(esi, static_cast<int>(access)); });
     test(al, al);
     ret();

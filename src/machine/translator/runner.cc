@@ -1,8 +1,15 @@
 #include "machine/translator/runner.h"
 
+#include <asm/hwcap2.h>
+#include <asm/prctl.h>
+#include <sys/auxv.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
 #include <utility>
 
 #include "base/fault_point.h"
+#include "base/invariant.h"
 #include "machine/cpu/interpreter.h"
 #include "machine/float/float.h"
 #include "machine/translator/emitter.h"
@@ -27,6 +34,16 @@ int32_t Distance(const void* from, const void* to) {
   return reinterpret_cast<intptr_t>(to) - reinterpret_cast<intptr_t>(from);
 }
 
+// Points this thread's gs at `base`. Before Linux 5.9 that takes a system call.
+void SetSegmentBase(const void* base) {
+  static const bool has_instruction = getauxval(AT_HWCAP2) & HWCAP2_FSGSBASE;
+  if (has_instruction) {
+    asm volatile("wrgsbase %0" : : "r"(base) : "memory");
+  } else {
+    INVARIANT(syscall(SYS_arch_prctl, ARCH_SET_GS, base) == 0);
+  }
+}
+
 }  // namespace
 
 Runner::Runner(Hart& hart, CodeStore& store)
@@ -40,8 +57,7 @@ Runner::Runner(Hart& hart, CodeStore& store)
   locate = [](Frame* frame, Link link, uint64_t address) {
     return static_cast<Runner*>(frame)->Locate(link, address);
   };
-  store.Prepare({.frame = Distance(&state_, static_cast<Frame*>(this)),
-                 .tlb = Distance(&state_, hart.mmu().tlb().table(Privilege{}, Access{}))});
+  store.Prepare({.frame = Distance(&state_, static_cast<Frame*>(this))});
 }
 
 void Runner::Synchronize() {
@@ -109,7 +125,10 @@ CodePage* Runner::FindCodePage() {
   CodePage* code_page =
       store_.FindOrAdd(hash ? *hash : mmu.ram().PageHash(page), state_.privilege, MayAddCode());
   PayForCode();
-  if (code_page != nullptr) mmu.AttachTranslation(address, page, code_page);
+  if (code_page == nullptr) return nullptr;
+  __builtin_prefetch(&code_page->EntryAt(state_.pc % kPageBytes));
+  code_page->NoteUser(user_);
+  mmu.AttachTranslation(address, page, code_page);
   return code_page;
 }
 
@@ -139,6 +158,7 @@ Exit Runner::Enter(const std::byte* code, uint64_t count) {
   detour_cost_ = 0;
   translations_lost_ = hart_.mmu().tlb().translations_lost();
   RefreshConditions();
+  SetSegmentBase(hart_.mmu().tlb().table(state_.privilege, Access::kRead));
   auto* enter = const_cast<std::byte*>(store_.executable(store_.routines(state_.privilege).enter));
   const Exit exit = reinterpret_cast<Exit (*)(HartState*, const void*)>(enter)(&state_, code);
   detours_.Spend(detour_cost_, deadline_ns - count);

@@ -17,7 +17,7 @@ namespace coppice::translator {
 // is simply another page.
 class Runner : private Frame {
  public:
-  // It must lie at the same distance from its hart, and the hart's state, as every other Runner.
+  // It must lie at the same distance from its hart's state as every other Runner.
   Runner(Hart& hart, CodeStore& store);
 
   // Call at the start of each Visit.
@@ -53,6 +53,7 @@ class Runner : private Frame {
   HartState& state_;
   CodeStore& store_;
   const isa::Decoder& decoder_ = isa::Decoder::Get();
+  const uint64_t user_ = store_.NewUser();
   uint64_t generation_;
   uint64_t translations_lost_ = 0;  // By the TLB, before translated code was entered.
   std::exception_ptr thrown_;       // Nothing can unwind through translated code.
