@@ -73,6 +73,7 @@ Then take the part that you mean to change. Within each, later entries build on 
 - [Ending a call](ending-a-call.md): deadlines, cancellation, and clients that die.
 - [The store](the-store.md) of checkpoints, and [what it does when a read fails](a-failed-read.md) or
   [its disk is full](collecting-a-full-disk.md).
+- [Fewer and cheaper checkpoints](fewer-checkpoints.md), and what a recovery needs of them.
 - [Reference counts that saturate](reference-counts.md).
 - [Resuming etcd without a quorum](resuming-without-a-quorum.md), and
   [the two holes that it left](one-disk-left.md).

@@ -1,5 +1,7 @@
 #include "engine/blob_client.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/watchdog.h"
 #include "engine/scheduler.h"
 #include "engine/wire.h"
@@ -51,7 +53,13 @@ absl::StatusOr<std::vector<bool>> BlobClient::Gather(std::span<const Hash> hashe
 absl::Status BlobClient::Put(std::span<const std::string> blobs) {
   engine::BlobCall call;
   call.set_kind(engine::BlobCall::PUT);
-  call.mutable_blobs()->Add(blobs.begin(), blobs.end());
+  // The message only borrows the blobs, since a copy would be megabytes of fresh memory.
+  for (const std::string& blob : blobs) {
+    call.mutable_blobs()->UnsafeArenaAddAllocated(const_cast<std::string*>(&blob));
+  }
+  const absl::Cleanup give_back = [&] {
+    call.mutable_blobs()->UnsafeArenaExtractSubrange(0, call.blobs_size(), nullptr);
+  };
   return writes_.Call(call).status();
 }
 

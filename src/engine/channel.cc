@@ -1,5 +1,7 @@
 #include "engine/channel.h"
 
+#include <google/protobuf/io/coded_stream.h>
+#include <google/protobuf/io/zero_copy_stream_impl_lite.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -12,8 +14,9 @@
 namespace coppice {
 namespace {
 
+// Longer messages pass through this much at a time. A buffer for a whole batch of pages would be
+// fresh memory each time, which costs more to touch than the pages do to hash.
 constexpr size_t kBufferBytes = 64_KiB;
-constexpr size_t kTrustedBytes = 8_MiB;
 constexpr WallDuration kLongestSpin = std::chrono::microseconds(150);
 constexpr int kMaxBackOff = 32;
 
@@ -28,6 +31,47 @@ std::string Frame(const google::protobuf::MessageLite& message) {
 }
 
 }  // namespace
+
+class Channel::Sink final : public google::protobuf::io::CopyingOutputStream {
+ public:
+  explicit Sink(Channel& channel) : channel_(channel) {}
+  bool Write(const void* bytes, int size) override {
+    return channel_.Write({static_cast<const char*>(bytes), static_cast<size_t>(size)});
+  }
+
+ private:
+  Channel& channel_;
+};
+
+// Gives the parser the bytes of one message, as they arrive.
+class Channel::Source final : public google::protobuf::io::ZeroCopyInputStream {
+ public:
+  Source(Channel& channel, size_t length) : channel_(channel), length_(length) {}
+
+  bool Next(const void** bytes, int* size) override {
+    if (taken_ < length_) status_.Update(channel_.Fill(1));
+    if (taken_ == length_ || !status_.ok()) return false;
+    *bytes = &channel_.received_[channel_.begin_];
+    *size = static_cast<int>(std::min(length_ - taken_, channel_.end_ - channel_.begin_));
+    channel_.begin_ += *size;
+    taken_ += *size;
+    return true;
+  }
+  void BackUp(int count) override {
+    channel_.begin_ -= count;
+    taken_ -= count;
+  }
+  bool Skip(int /*count*/) override { return false; }  // The parser keeps unknown fields.
+  int64_t ByteCount() const override { return static_cast<int64_t>(taken_); }
+
+  const absl::Status& status() const { return status_; }
+
+ private:
+  Channel& channel_;
+  const size_t length_;
+  size_t taken_ = 0;
+  absl::Status status_;
+};
 
 Channel::Channel(FileDescriptor socket) : socket_(std::move(socket)) {}
 
@@ -57,15 +101,29 @@ void Channel::Send(const google::protobuf::MessageLite& message) {
   changed_.notify_one();
 }
 
-void Channel::SendAndWait(const google::protobuf::MessageLite& message) { Write(Frame(message)); }
+void Channel::SendAndWait(const google::protobuf::MessageLite& message) {
+  const size_t size = message.ByteSizeLong();
+  INVARIANT(size <= kMaxMessageBytes);
+  const uint32_t length = size;
+  Sink sink(*this);
+  google::protobuf::io::CopyingOutputStreamAdaptor buffer(
+      &sink, static_cast<int>(std::min(sizeof length + size, kBufferBytes)));
+  google::protobuf::io::CodedOutputStream stream(&buffer);
+  stream.WriteRaw(&length, sizeof length);
+  message.SerializeWithCachedSizes(&stream);
+}
 
-void Channel::Write(std::string_view bytes) {
+bool Channel::Write(std::string_view bytes) {
   while (!bytes.empty()) {
     ssize_t sent = ::send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
     if (sent < 0 && errno == EINTR) continue;
-    if (sent < 0) return Shutdown();
+    if (sent < 0) {
+      Shutdown();
+      return false;
+    }
     bytes.remove_prefix(sent);
   }
+  return true;
 }
 
 void Channel::SendBacklog() {
@@ -90,13 +148,9 @@ absl::Status Channel::Receive(google::protobuf::MessageLite& message) {
   if (length > kMaxMessageBytes) {
     return absl::DataLossError(fmt::format("a message claims to be {} bytes long", length));
   }
-  RETURN_IF_ERROR(Fill(length));
-  const bool parsed = message.ParseFromArray(&received_[begin_], length);
-  begin_ += length;
-  if (received_.size() > kBufferBytes && begin_ == end_) {
-    std::string().swap(received_);
-    begin_ = end_ = 0;
-  }
+  Source source(*this, length);
+  const bool parsed = message.ParseFromZeroCopyStream(&source);
+  RETURN_IF_ERROR(source.status());
   return parsed ? absl::OkStatus() : absl::DataLossError("a message could not be parsed");
 }
 
@@ -111,16 +165,13 @@ void Channel::Expect() {
   back_off_ = 0;
 }
 
-// Reads until the buffer holds this many bytes.
+// Reads until the buffer holds this many bytes, which are few.
 absl::Status Channel::Fill(size_t bytes) {
   if (end_ - begin_ >= bytes) return absl::OkStatus();
   std::memmove(received_.data(), received_.data() + begin_, end_ - begin_);
   end_ -= std::exchange(begin_, 0);
   while (end_ < bytes) {
-    // It grows as bytes come, so that a false length costs nothing.
-    if (received_.size() == end_) {
-      received_.resize(std::max(std::min(bytes, 2 * end_ + kTrustedBytes), kBufferBytes));
-    }
+    received_.resize(kBufferBytes);
     ssize_t got = ::recv(socket_.get(), &received_[end_], received_.size() - end_, 0);
     if (got < 0 && errno == EINTR) continue;
     if (got <= 0) return absl::UnavailableError("the channel has closed");

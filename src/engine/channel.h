@@ -37,8 +37,11 @@ class Channel {
   uint64_t backlog_bytes() const { return backlog_bytes_.load(std::memory_order_relaxed); }
 
  private:
+  class Sink;
+  class Source;
+
   void SendBacklog();
-  void Write(std::string_view bytes);
+  bool Write(std::string_view bytes);
   absl::Status Fill(size_t bytes);
 
   const FileDescriptor socket_;

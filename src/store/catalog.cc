@@ -39,24 +39,44 @@ std::optional<Catalog::Health> Catalog::SetHealth(uint32_t pack, const PackEntry
 }
 
 // Nearly every look-up misses the CPU's caches, so several are kept under way.
-Catalog::Marked Catalog::Mark(std::span<const Hash> hashes) {
-  std::array<std::vector<Hash>, kShards> by_shard;
-  for (const Hash& hash : hashes) by_shard[hash.back()].push_back(hash);
-  Marked marked;
-  for (size_t i = 0; i < kShards; ++i) {
-    constexpr size_t kLookAhead = 8;
-    const std::vector<Hash>& wanted = by_shard[i];
-    const Lock lock(shards_[i].mutex);
-    Map& entries = shards_[i].entries;
-    for (size_t next = 0; next < wanted.size(); ++next) {
-      if (next + kLookAhead < wanted.size()) entries.prefetch(wanted[next + kLookAhead]);
-      const auto found = entries.find(wanted[next]);
-      marked.some_absent |= found == entries.end();
-      if (found == entries.end() || found->second.marked) continue;
-      found->second.marked = true;
-      if (!found->second.is_leaf) marked.branches.emplace_back(*found);
+void Catalog::VisitEach(std::span<const Hash> hashes,
+                        absl::FunctionRef<void(size_t, Entry*)> visit) {
+  std::array<std::vector<uint32_t>, kShards> by_shard;
+  for (size_t i = 0; i < hashes.size(); ++i) by_shard[hashes[i].back()].push_back(i);
+  std::vector<Entry*> found;
+  for (size_t shard = 0; shard < kShards; ++shard) {
+    const std::vector<uint32_t>& places = by_shard[shard];
+    if (places.empty()) continue;
+    const Lock lock(shards_[shard].mutex);
+    Map& entries = shards_[shard].entries;
+    for (const uint32_t i : places) entries.prefetch(hashes[i]);
+    found.clear();
+    for (const uint32_t i : places) {
+      const auto entry = entries.find(hashes[i]);
+      found.push_back(entry == entries.end() ? nullptr : &entry->second);
     }
+    for (size_t next = 0; next < places.size(); ++next) visit(places[next], found[next]);
   }
+}
+
+std::vector<std::optional<Catalog::Entry>> Catalog::WantEach(std::span<const Hash> hashes) {
+  std::vector<std::optional<Entry>> entries(hashes.size());
+  VisitEach(hashes, [&](size_t i, Entry* entry) {
+    if (entry == nullptr) return;
+    entry->wanted_at = now_;
+    entries[i] = *entry;
+  });
+  return entries;
+}
+
+Catalog::Marked Catalog::Mark(std::span<const Hash> hashes) {
+  Marked marked;
+  VisitEach(hashes, [&](size_t i, Entry* entry) {
+    marked.some_absent |= entry == nullptr;
+    if (entry == nullptr || entry->marked) return;
+    entry->marked = true;
+    if (!entry->is_leaf) marked.branches.emplace_back(hashes[i], *entry);
+  });
   return marked;
 }
 

@@ -4,6 +4,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <atomic>
+#include <bit>
 #include <memory>
 #include <optional>
 #include <set>
@@ -50,6 +51,8 @@ class Catalog {
   std::optional<Entry> Want(const Hash& hash) {
     return Update(hash, [&](Entry& entry) { entry.wanted_at = now_; });
   }
+  // The same for many, at a fraction of the cost.
+  std::vector<std::optional<Entry>> WantEach(std::span<const Hash> hashes);
   // Returns the health that the blob had, or nothing if it is no longer at that place.
   std::optional<Health> SetHealth(uint32_t pack, const PackEntry& read, Health health);
 
@@ -78,13 +81,23 @@ class Catalog {
       return absl::Hash<size_t>()(bits);
     }
   };
-  using Map = absl::flat_hash_map<Hash, Entry, FirstBytes>;
+  // A call to the library's memcmp would keep the CPU from starting the next look-up meanwhile.
+  struct SameWords {
+    bool operator()(const Hash& left, const Hash& right) const {
+      using Words = std::array<uint64_t, sizeof(Hash) / sizeof(uint64_t)>;
+      const auto a = std::bit_cast<Words>(left), b = std::bit_cast<Words>(right);
+      return ((a[0] ^ b[0]) | (a[1] ^ b[1]) | (a[2] ^ b[2]) | (a[3] ^ b[3])) == 0;
+    }
+  };
+  using Map = absl::flat_hash_map<Hash, Entry, FirstBytes, SameWords>;
   // One table would stop every reader, and need half as much memory again, each time that it grew.
   struct Shard {
     Mutex mutex;
     Map entries;
   };
   void Change(Shard& shard, absl::FunctionRef<void(Map&)> change);
+  // Visits each hash by its index, with its entry or else null, in no particular order.
+  void VisitEach(std::span<const Hash> hashes, absl::FunctionRef<void(size_t, Entry*)> visit);
 
   static constexpr size_t kShards = 256;
   std::array<Shard, kShards> shards_;

@@ -104,9 +104,10 @@ bool Store::Contains(const Hash& hash) {
 absl::StatusOr<std::vector<bool>> Store::Has(std::span<const Hash> hashes) {
   const std::shared_lock not_sweeping(sweeping_);
   std::vector<bool> has(hashes.size());
-  for (size_t i = 0; i < hashes.size(); ++i) {
-    has[i] =
-        catalog_.Want(hashes[i]) && HealthBelow(hashes[i], 0, Health::kCorrupt) == Health::kSound;
+  for (size_t i = 0; const std::optional<Catalog::Entry>& entry : catalog_.WantEach(hashes)) {
+    has[i] = entry && entry->is_sound() &&
+             (entry->is_leaf || HealthBelow(hashes[i], 0, Health::kCorrupt) == Health::kSound);
+    ++i;
   }
   return has;
 }

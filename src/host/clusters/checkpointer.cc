@@ -13,7 +13,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr double kMaxReplayCostAloneNs = 10e9;
 // With other hosts, standbys keep replays short, and this matters only if one is lost as well. Few
 // rollouts reach it.
 constexpr double kMaxReplayCostInFleetNs = 150e9;
@@ -187,9 +186,13 @@ absl::StatusOr<ResidentPtr> Checkpointer::MostDue(EngineLink& engine) {
   request.mutable_read_status()->set_all_clusters(true);
   ASSIGN_OR_RETURN(const engine::Reply reply, engine.Call(std::move(request)));
   std::unordered_map<uint64_t, uint64_t> replay_cost_ns;
+  std::vector<ReplayDebts::Cluster> debts;
   for (const engine::ClusterStatus& status : reply.status().clusters()) {
     replay_cost_ns[status.cluster()] = status.replay_cost_ns();
+    debts.push_back({status.cluster(), status.replay_cost_ns() / 1e9, status.in_use()});
   }
+  debts_.Update(debts, SecondsSince(std::exchange(debts_updated_, WallClock::now())),
+                std::min<int>(reply.status().threads(), cpus_));
 
   ResidentPtr chosen;
   double highest = 0;
@@ -214,9 +217,10 @@ double Checkpointer::Urgency(const Resident& cluster, uint64_t replay_cost_ns) c
     const bool has_own =
         latest != nullptr && (inputs == 0 || since.inputs() > node->origin().inputs());
     const bool newly_kept = node->settings().is_protected() && !has_own;
-    const double limit_ns =
-        holders::Wanted(tree) > 1 ? kMaxReplayCostInFleetNs : kMaxReplayCostAloneNs;
-    return std::max({static_cast<double>(replay_cost_ns) / limit_ns, inputs / kMaxInputs,
+    const double by_cost = holders::Wanted(tree) > 1
+                               ? static_cast<double>(replay_cost_ns) / kMaxReplayCostInFleetNs
+                               : debts_.Urgency(cluster.engine_id());
+    return std::max({by_cost, inputs / kMaxInputs,
                      owed_.contains(cluster.id()) ? 1.0 : 0.0,
                      newly_kept || fills_etcd ? 2.0 : 0.0});
   });

@@ -3,6 +3,8 @@
 #include <deque>
 #include <set>
 
+#include "base/cpus.h"
+#include "host/clusters/replay_debts.h"
 #include "host/clusters/residents.h"
 
 namespace coppice {
@@ -69,6 +71,9 @@ class Checkpointer {
   std::deque<ForkCut> fork_cuts_;
   // Their last was saved but not recorded, and the engine counts their replay cost from it.
   std::set<tree::ClusterId> owed_;
+  const int cpus_ = UsableCpus();
+  ReplayDebts debts_;
+  WallClock::time_point debts_updated_;
   WallClock::time_point rest_until_;
   uint64_t taken_ = 0;
   uint64_t sent_bytes_ = 0;

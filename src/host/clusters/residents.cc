@@ -14,7 +14,8 @@ namespace coppice {
 namespace {
 
 // Each takes up to a core for each machine.
-constexpr size_t kBackgroundRecoveries = 8;
+constexpr int kMaxBackgroundRecoveries = 8;
+constexpr std::chrono::seconds kLongestYield{15};
 
 bool IsSettled(const Resident& cluster) { return cluster.is_open() || !cluster.status().ok(); }
 
@@ -109,11 +110,15 @@ absl::StatusOr<ResidentPtr> Residents::FindOrRecover(const tree::ClusterId& id, 
     return FindOrRecover(id, background);
   }
   // One that is running will be asked for soon, and a replay cannot be hurried once it has begun.
+  const bool awaited = !background;
   background = background && node.settings().paused();
   const ResidentPtr cluster = Add(id);
-  Spawn([this, cluster, background] {
+  awaited_recoveries_ += awaited;
+  Spawn([this, cluster, background, awaited] {
     absl::Status status = Recover(cluster, background);
     if (absl::IsDataLoss(status) && repair_()) status = Recover(cluster, background);
+    awaited_recoveries_ -= awaited;
+    recovery_ended_.Notify();
     if (!cluster->status().ok()) return;
     failures_.erase(cluster->id());
     if (status.ok()) return;
@@ -147,8 +152,12 @@ void Residents::RecoverTheRest() {
     return !node.ok() || quarantine_.Holds(*node);
   });
   size_t next = 0;
-  InParallel(std::min(missing.size(), kBackgroundRecoveries), [&](size_t) {
+  const size_t at_once = std::clamp(cpus_ / 2, 1, kMaxBackgroundRecoveries);
+  InParallel(std::min(missing.size(), at_once), [&](size_t) {
     while (next < missing.size()) {
+      // The wait is limited, since an awaited recovery may be held up by a disk or another host.
+      recovery_ended_.AwaitFor(kLongestYield, [&] { return awaited_recoveries_ == 0; });
+      if (next == missing.size()) break;
       const absl::StatusOr<ResidentPtr> cluster = FindOrRecover(missing[next++], true);
       if (cluster.ok()) (*cluster)->changed().Await([&] { return IsSettled(**cluster); });
     }

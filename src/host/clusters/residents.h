@@ -5,6 +5,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "base/cpus.h"
 #include "host/clusters/quarantine.h"
 #include "host/clusters/replayer.h"
 
@@ -40,7 +41,8 @@ class Residents {
               const tree::Position& origin);
   void Remove(const tree::ClusterId& id, const absl::Status& why);
 
-  // One round of recovering the clusters that nobody has asked for yet.
+  // One round of recovering the clusters that nobody has asked for yet. It leaves the cores to
+  // those that clients are waiting for.
   void RecoverTheRest();
   // Why a cluster could not be recovered, the last time that was tried.
   absl::Status LastFailure(const tree::ClusterId& id) const;
@@ -57,6 +59,9 @@ class Residents {
 
   std::unordered_map<tree::ClusterId, ResidentPtr> table_;
   std::unordered_map<tree::ClusterId, absl::Status> failures_;
+  const int cpus_ = UsableCpus();
+  int awaited_recoveries_ = 0;  // Under way, and begun for a client.
+  Condition recovery_ended_;
 };
 
 }  // namespace coppice

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <unordered_set>
+
 #include "base/fault_point.h"
 #include "host/fleet/heirs.h"
 #include "tree/versions.h"
@@ -21,10 +23,10 @@ constexpr auto kLongestCopy = 60s;
 constexpr auto kShunFor = 10s;
 
 // Siblings age together, so each has a limit of its own, or they would all come due at once.
-double LimitFor(const tree::ClusterId& id) {
+double LimitFor(const tree::ClusterId& id, bool in_use) {
   if (BugPlanted("standby.eager")) return 0.1e9;
   const double lot = static_cast<double>(std::hash<std::string>()(id) % 1000) / 1000;
-  return kMaxReplayCostNs * (1 - lot / 5);
+  return kMaxReplayCostNs * (1 - lot / 5) * (in_use ? 1 : kUnusedDebtFactor);
 }
 
 }  // namespace
@@ -52,8 +54,10 @@ absl::Status Standbys::SendDue(EngineLink& engine) {
 
 std::vector<Standbys::Errand> Standbys::MostDue(const engine::Status& status) {
   std::unordered_map<uint64_t, uint64_t> replay_cost_ns;
+  std::unordered_set<uint64_t> in_use;
   for (const engine::ClusterStatus& cluster : status.clusters()) {
     replay_cost_ns[cluster.cluster()] = cluster.replay_cost_ns();
+    if (cluster.in_use()) in_use.insert(cluster.cluster());
   }
   std::erase_if(shunned_until_, [](const auto& entry) { return entry.second < WallClock::now(); });
   std::set<std::string> shunned;
@@ -66,7 +70,7 @@ std::vector<Standbys::Errand> Standbys::MostDue(const engine::Status& status) {
     for (const ResidentPtr& cluster : residents_.AllOpen()) {
       const tree::Node* node = tree.Find(cluster->id());
       uint64_t cost_ns = replay_cost_ns[cluster->engine_id()];
-      const double limit_ns = LimitFor(cluster->id());
+      const double limit_ns = LimitFor(cluster->id(), in_use.contains(cluster->engine_id()));
       if (node == nullptr || static_cast<double>(cost_ns) < limit_ns) continue;
       if (under_way_.contains(node->id()) || checkpointer_.HasForkCutOf(node->parent_id()))
         continue;

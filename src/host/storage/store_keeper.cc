@@ -11,6 +11,8 @@ namespace {
 // After a collection, the next waits this many times the CPU time that it took. Most of its wall
 // time is spent waiting for saves, which is just when the disk fills fastest.
 constexpr int kRestFactor = 20;
+// A store in steady use always has a little garbage, which costs as much to collect as a lot does.
+constexpr int kRestFactorInSteadyUse = 200;
 // With less on the disk than this, garbage can wait.
 constexpr uint64_t kSmallStoreBytes = 1_GiB;
 // The engine frees a dropped cluster's pages a little later, so one collection may come too soon.
@@ -37,11 +39,20 @@ absl::Status StoreKeeper::CollectIfDue(const std::shared_ptr<EngineLink>& engine
   const bool pressing =
       disk_bytes > kSmallStoreBytes &&
       (disk_bytes > collected_disk_bytes_ * 3 / 2 || roots.size() < collected_roots_.size() / 2);
+  most_clusters_ = std::max(most_clusters_, residents_.AllOpen().size());
   const bool was_full = collections_ < hurried_until_;
-  if (!pressing && !was_full && WallClock::now() < next_collection_) return absl::OkStatus();
+  if (!pressing && !was_full && IsResting(disk_bytes)) return absl::OkStatus();
   // On a full disk nothing grows, so there is no sign of the pages that running clusters let go.
   const bool due = MayHaveGarbage(roots) || IsDiskFull();
   return due ? Collect(engine) : absl::OkStatus();
+}
+
+bool StoreKeeper::IsResting(uint64_t disk_bytes) const {
+  const bool grew_a_little =
+      disk_bytes > collected_disk_bytes_ && disk_bytes < collected_disk_bytes_ * 3 / 2;
+  const bool many_left = residents_.AllOpen().size() <= most_clusters_ / 2;
+  const int factor = grew_a_little && !many_left ? kRestFactorInSteadyUse : kRestFactor;
+  return WallClock::now() < collected_at_ + collection_cpu_ * factor;
 }
 
 bool StoreKeeper::MayHaveGarbage(const std::set<std::string>& roots) const {
@@ -108,7 +119,9 @@ absl::Status StoreKeeper::Collect(const std::shared_ptr<EngineLink>& engine) {
   // What was held or not yet freed this time may be garbage the next, so go on until none is found.
   collected_disk_bytes_ = storage_.store().usage().disk_bytes;
   if (!status.ok() || collected_disk_bytes_ != disk_bytes_before) NoteGarbage();
-  next_collection_ = WallClock::now() + cpu * kRestFactor;
+  collected_at_ = WallClock::now();
+  collection_cpu_ = cpu;
+  most_clusters_ = 0;
   next_urgent_collection_ = WallClock::now() + std::max<WallDuration>(cpu, kUrgentRest);
   if (status.ok()) ++collections_;
   if (disk_bytes_before > kSmallStoreBytes) {

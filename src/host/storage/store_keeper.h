@@ -51,6 +51,7 @@ class StoreKeeper {
   absl::Status RepairIfNeeded();
 
  private:
+  bool IsResting(uint64_t disk_bytes) const;
   bool MayHaveGarbage(const std::set<std::string>& roots) const;
   bool IsDiskFull();
   bool NeedsRepair() const;
@@ -78,7 +79,9 @@ class StoreKeeper {
   int collections_since_garbage_ = 0;
   std::set<std::string> collected_roots_;
   uint64_t collected_disk_bytes_ = 0;
-  WallClock::time_point next_collection_;
+  WallClock::time_point collected_at_;
+  WallClock::duration collection_cpu_{};
+  size_t most_clusters_ = 0;  // Since the last collection.
   WallClock::time_point next_urgent_collection_;
   uint64_t collections_ = 0;
   // The first room on a full disk may be only a little of it, so a few more follow with no rest.
