@@ -81,10 +81,16 @@ async def kill_and_ask(local: LocalFleet) -> dict[str, Any]:
 
     def figures(group: list[coppice.Activity], times: list[list[float]]) -> dict[str, float]:
         replay_s = [each.replay_seconds for each in group]
-        costs = {"replay_cpu_s": round(sum(replay_s), 1), "most": round(max(replay_s, default=0), 1)}
+        costs = {
+            "replay_cpu_s": round(sum(replay_s), 1),
+            "most": round(max(replay_s, default=0), 1),
+        }
         return {"n": len(group)} | costs | summary([each for some in times for each in some])
 
-    return {"in_use_answered_s": figures(used, at_once), "unused_answered_s": figures(unused, later)}
+    return {
+        "in_use_answered_s": figures(used, at_once),
+        "unused_answered_s": figures(unused, later),
+    }
 
 
 def measure(options: argparse.Namespace, rest: list[str], local: LocalFleet) -> dict[str, Any]:

@@ -86,6 +86,7 @@ Then take the part that you mean to change. Within each, later entries build on 
   [fetch or replay](fetch-or-replay.md).
 - [Three copies](three-copies.md), [losing a host](failover.md), and the [standbys](standbys.md) that
   shorten its replays.
+- [Pages are sent as deltas, and stored whole](deltas.md).
 - [What coordination costs](the-control-plane.md) as the fleet grows.
 - [What thirty hosts showed](thirty-hosts.md), and [what we did about a fleet's costs](fewer-hosts.md).
 

@@ -74,9 +74,11 @@ void Zstd(size_t batch, bool with_bases, int level, int hash_log = 0, int min_ma
                               inputs[i].base.data(), inputs[i].base.size());
     if (!out.starts_with(inputs[i].blob)) abort();
   }
-  fmt::print("zstd {:3} batch {:3} bases {:d} hash_log {:2} min_match {}: {:5.1f} MiB, {:4.1f} + "
-             "{:3.1f} us\n", level, batch, with_bases, hash_log, min_match, bytes / 1048576.0,
-             (packed - began) / pairs.size(), (Now() - packed) / pairs.size());
+  fmt::print(
+      "zstd {:3} batch {:3} bases {:d} hash_log {:2} min_match {}: {:5.1f} MiB, {:4.1f} + "
+      "{:3.1f} us\n",
+      level, batch, with_bases, hash_log, min_match, bytes / 1048576.0,
+      (packed - began) / pairs.size(), (Now() - packed) / pairs.size());
 }
 
 }  // namespace

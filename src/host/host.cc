@@ -32,7 +32,7 @@ Host::Host(HostOptions host_options, tree::Journal& tree_journal, Peers& host_pe
       recorder(journal, storage, replicator),
       replayer(journal, storage, borrower, recorder),
       residents(journal, replayer, quarantine, engine, [this] { return keeper.Scrub().ok(); }),
-      checkpointer(journal, storage, replicator, recorder, residents),
+      checkpointer(journal, storage, replicator, recorder, residents, borrower),
       environments(journal, storage, copies, replicator, recorder),
       keeper(journal, storage, copies, replicator, borrower, environments, checkpointer,
              residents) {}

@@ -1,11 +1,11 @@
 pkg_check_modules(ZSTD REQUIRED IMPORTED_TARGET libzstd)
 
 coppice_library(store
-  SOURCES catalog.cc checkpoints.cc frame.cc pack.cc pack_list.cc store.cc store_check.cc
+  SOURCES catalog.cc checkpoints.cc delta.cc frame.cc pack.cc pack_list.cc store.cc store_check.cc
     store_collect.cc
   DEPS page_files PkgConfig::ZSTD)
 
 coppice_test(store_test SOURCES charging_test.cc failure_test.cc merging_test.cc paging_test.cc sharing_test.cc store_test.cc
-  compressing_test.cc
+  compressing_test.cc delta_test.cc
   DEPS machine store pages_testing SANITIZED)
 coppice_test(store_crash_test SOURCES crash_test.cc DEPS store)

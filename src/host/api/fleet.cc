@@ -130,6 +130,7 @@ absl::Status AddOwnFigures(Host& host, const v1::HostsRequest& request, v1::Host
   counters["peer_sent_bytes"] = traffic.sent_bytes;
   counters["peer_fetched_bytes"] = traffic.fetched_bytes;
   counters["peer_fetched_blobs"] = traffic.fetched_blobs;
+  counters["peer_delta_blobs"] = traffic.delta_blobs;
   counters["peer_rejected_blobs"] = traffic.rejected_blobs;
   counters["peer_waits"] = traffic.waits;
   counters["cuts_on_offer"] = host.lender.offers();

@@ -27,6 +27,7 @@ constexpr size_t kMaxForkCuts = 16;
 constexpr double kMaxSentBytesPerSecond = 28e6;
 // Inputs cost little to replay, but they take up room in etcd.
 constexpr double kMaxInputs = 5000;
+constexpr int kMaxBaseGenerations = 8;
 constexpr size_t kParallelAtShutdown = 4;
 // Damage is found a pack at a time, and each find can spoil an attempt.
 constexpr int kMaxAttemptsAmidDamage = 8;
@@ -93,7 +94,8 @@ absl::Status Checkpointer::Record(const tree::ClusterId& id, tree::Checkpoint& c
   const std::vector<std::string> roots = tree::RootsOf(checkpoint);
   const std::vector<std::string> preferred = journal_.Read(
       [&](const tree::Tree& tree) { return holders::Nearest(tree, id, checkpoint.position()); });
-  ASSIGN_OR_RETURN(const Replicator::Spread spread, Replicate(roots, preferred));
+  ASSIGN_OR_RETURN(const Replicator::Spread spread,
+                   Replicate(roots, preferred, BasesFor(id, checkpoint.position())));
   checkpoint.mutable_hosts()->Assign(spread.hosts.begin(), spread.hosts.end());
   sent_bytes_ += spread.sent_bytes;
   if (const ResidentPtr cluster = residents_.Find(id)) cluster->NoteCopied(spread.sent_bytes);
@@ -112,11 +114,34 @@ absl::Status Checkpointer::Record(const tree::ClusterId& id, tree::Checkpoint& c
 // A save takes the store's word for what it has, and recording it gives up the history that could
 // recompute that. So once any damage has been met, all of it must be found first.
 absl::StatusOr<Replicator::Spread> Checkpointer::Replicate(
-    const std::vector<std::string>& roots, const std::vector<std::string>& preferred) {
+    const std::vector<std::string>& roots, const std::vector<std::string>& preferred,
+    std::vector<std::string> bases) {
   if (!BugPlanted("checkpoint.trust_a_damaged_store")) {
     RETURN_IF_ERROR(Blocking([&] { return storage_.store().ScrubIfSuspect(); }));
   }
-  return replicator_.Replicate(roots, Replicator::Need::kAllCopies, preferred);
+  return replicator_.Replicate(roots, Replicator::Need::kAllCopies, preferred, std::move(bases));
+}
+
+std::vector<std::string> Checkpointer::BasesFor(const tree::ClusterId& id,
+                                                const tree::Position& position) const {
+  std::vector<std::string> bases;
+  const auto offer = [&](const std::string& manifest) {
+    const std::optional<Hash> hash = HashFromBytes(manifest);
+    if (hash && storage_.store().Contains(*hash)) bases.push_back(manifest);
+  };
+  journal_.Read([&](const tree::Tree& tree) {
+    const tree::Node* node = tree.Find(id);
+    tree::PositionKey limit = tree::KeyOf(position);
+    for (int generation = 0; node != nullptr && generation < kMaxBaseGenerations; ++generation) {
+      if (const tree::Checkpoint* latest = tree.LatestCheckpoint(node->id(), limit)) {
+        offer(latest->manifest());
+      }
+      offer(borrower_.ManifestOf(node->parent_id(), node->origin()));
+      limit = tree::KeyOf(node->origin());
+      node = tree.Find(node->parent_id());
+    }
+  });
+  return bases;
 }
 
 bool Checkpointer::IsWorthOne(const engine::CutTaken& fork, const tree::Settings& settings) {
@@ -220,8 +245,7 @@ double Checkpointer::Urgency(const Resident& cluster, uint64_t replay_cost_ns) c
     const double by_cost = holders::Wanted(tree) > 1
                                ? static_cast<double>(replay_cost_ns) / kMaxReplayCostInFleetNs
                                : debts_.Urgency(cluster.engine_id());
-    return std::max({by_cost, inputs / kMaxInputs,
-                     owed_.contains(cluster.id()) ? 1.0 : 0.0,
+    return std::max({by_cost, inputs / kMaxInputs, owed_.contains(cluster.id()) ? 1.0 : 0.0,
                      newly_kept || fills_etcd ? 2.0 : 0.0});
   });
 }

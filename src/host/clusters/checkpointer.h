@@ -14,12 +14,13 @@ namespace coppice {
 class Checkpointer {
  public:
   Checkpointer(tree::Journal& journal, Storage& storage, Replicator& replicator, Recorder& recorder,
-               Residents& residents)
+               Residents& residents, const Borrower& borrower)
       : journal_(journal),
         storage_(storage),
         replicator_(replicator),
         recorder_(recorder),
-        residents_(residents) {}
+        residents_(residents),
+        borrower_(borrower) {}
 
   absl::StatusOr<tree::Checkpoint> Take(const ResidentPtr& cluster, bool background);
   // The same, but it is enough that this host's store has it. The caller must have a Storage::Hold.
@@ -39,6 +40,11 @@ class Checkpointer {
   // Stops every cluster where it is, and takes one of each.
   absl::Status StopAndTakeAll();
 
+  // The earlier cuts along a cluster's lineage that this host has, the nearest first. A host that
+  // has one too can be sent the cut at `position` compressed against it.
+  std::vector<std::string> BasesFor(const tree::ClusterId& id,
+                                    const tree::Position& position) const;
+
   uint64_t taken() const { return taken_; }
   uint64_t sent_bytes() const { return sent_bytes_; }
 
@@ -53,7 +59,8 @@ class Checkpointer {
   absl::StatusOr<tree::Checkpoint> Write(const Waypoint& cut, bool background);
   absl::Status Record(const tree::ClusterId& id, tree::Checkpoint& checkpoint);
   absl::StatusOr<Replicator::Spread> Replicate(const std::vector<std::string>& roots,
-                                               const std::vector<std::string>& preferred);
+                                               const std::vector<std::string>& preferred,
+                                               std::vector<std::string> bases);
   bool IsNeeded(const ForkCut& fork) const;
   absl::Status TakeAtFork(const ForkCut& fork);
   absl::StatusOr<ResidentPtr> MostDue(EngineLink& engine);
@@ -66,6 +73,7 @@ class Checkpointer {
   Replicator& replicator_;
   Recorder& recorder_;
   Residents& residents_;
+  const Borrower& borrower_;
 
   Turns turns_;  // By cluster.
   std::deque<ForkCut> fork_cuts_;

@@ -108,7 +108,8 @@ absl::Status Standbys::Send(const Errand& errand) {
   RETURN_IF_ERROR(SaveTasks(storage_, cut, record));
 
   ASSIGN_OR_RETURN(const Replicator::Spread copy,
-                   replicator_.CopyOnce(tree::RootsOf(record), heir, kLongestCopy));
+                   replicator_.CopyOnce(tree::RootsOf(record), heir, kLongestCopy,
+                                        checkpointer_.BasesFor(cluster->id(), cut.position)));
   sent_bytes_ += copy.sent_bytes;
   cluster->NoteCopied(copy.sent_bytes);
   rest_until_ = std::max(rest_until_, began) + std::chrono::duration_cast<WallClock::duration>(

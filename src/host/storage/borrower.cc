@@ -225,6 +225,13 @@ std::set<std::string> Borrower::Roots() const {
   });
 }
 
+std::string Borrower::ManifestOf(const tree::ClusterId& id, const tree::Position& position) const {
+  const auto found = std::ranges::find_if(loans_, [&](const auto& loan) {
+    return loan->cluster == id && tree::KeyOf(loan->position) == tree::KeyOf(position);
+  });
+  return found == loans_.end() ? "" : (*found)->manifest;
+}
+
 size_t Borrower::open_loans() const {
   return std::ranges::count_if(loans_, [](const auto& loan) { return loan->cut.has_value(); });
 }

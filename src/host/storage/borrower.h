@@ -33,6 +33,8 @@ class Borrower {
   // The checkpoints of the latest loans. The next generation's cut will share most of its pages
   // with one of them, so the store keeps them even if no cluster here does.
   std::set<std::string> Roots() const;
+  // Of that cut, if it is one of those loans. Else empty.
+  std::string ManifestOf(const tree::ClusterId& id, const tree::Position& position) const;
   // The very latest stays in RAM too, until this finds that its line has ended.
   void Sweep();
 

@@ -113,9 +113,9 @@ void Copies::AskClaimants() {
 }
 
 absl::StatusOr<uint64_t> Copies::Take(const std::string& root, const std::string& from,
-                                      const std::function<bool()>& still_wanted) {
+                                      const std::function<bool()>& still_wanted, const Hash& base) {
   surplus_.erase(root);
-  return storage_.Pull(root, from, still_wanted);
+  return storage_.Pull(root, from, still_wanted, base);
 }
 
 absl::StatusOr<peer::Kept> Copies::Keep(const peer::KeepRequest& request, Call& call) {
@@ -125,12 +125,23 @@ absl::StatusOr<peer::Kept> Copies::Keep(const peer::KeepRequest& request, Call& 
   ++claimant.keeps;
 
   peer::Kept reply;
-  for (const std::string& root : request.roots()) {
+  for (Hash base = ChooseBase(request); const std::string& root : request.roots()) {
     ASSIGN_OR_RETURN(const uint64_t bytes,
-                     Take(root, request.from(), [&] { return !call.abandoned(); }));
+                     Take(
+                         root, request.from(), [&] { return !call.abandoned(); },
+                         std::exchange(base, kHoleHash)));
     reply.set_fetched_bytes(reply.fetched_bytes() + bytes);
   }
   return reply;
+}
+
+Hash Copies::ChooseBase(const peer::KeepRequest& request) const {
+  for (const std::string& base : request.bases()) {
+    const std::optional<Hash> hash = HashFromBytes(base);
+    // Reading one that is to go would keep it.
+    if (hash && !IsSurplus(base) && storage_.store().Contains(*hash)) return *hash;
+  }
+  return kHoleHash;
 }
 
 absl::StatusOr<peer::Copies> Copies::Find(const peer::Objects& request) {

@@ -34,7 +34,8 @@ class Copies {
 
   // Makes an object whole here, and keeps it from now on.
   absl::StatusOr<uint64_t> Take(const std::string& root, const std::string& from,
-                                const std::function<bool()>& still_wanted = {});
+                                const std::function<bool()>& still_wanted = {},
+                                const Hash& base = kHoleHash);
   bool IsSurplus(const std::string& root) const { return surplus_.contains(root); }
 
   // The calls of other hosts.
@@ -51,6 +52,8 @@ class Copies {
     uint64_t keeps = 0;  // Tells whether one came during a call.
   };
   void AskClaimants();
+  // The first of the request's bases that this host has, or else kHoleHash.
+  Hash ChooseBase(const peer::KeepRequest& request) const;
 
   tree::Journal& journal_;
   Peers& peers_;

@@ -19,6 +19,13 @@ constexpr uint64_t kMaxArrivedBytes = 160_MiB;
 constexpr std::chrono::seconds kWaitForDisk{20};
 constexpr std::chrono::milliseconds kReadAgainAfter{100};
 
+std::vector<Hash> Column(std::span<const BasedHash> pairs, Hash BasedHash::*field) {
+  std::vector<Hash> hashes;
+  hashes.reserve(pairs.size());
+  for (const BasedHash& pair : pairs) hashes.push_back(pair.*field);
+  return hashes;
+}
+
 }  // namespace
 
 absl::StatusOr<std::vector<std::string>> FleetStore::GetNear(std::span<const Hash> hashes,
@@ -49,6 +56,12 @@ Store::Reading FleetStore::OwnFrames(std::span<const Hash> hashes) {
   Store::Reading frames{.parts = std::vector<std::string>(hashes.size())};
   frames.doubt = Fill(hashes, &Store::ReadFrames, &FramedBlob::frame, frames.parts).doubt;
   return frames;
+}
+
+Store::Reading FleetStore::OwnBlobs(std::span<const Hash> hashes) {
+  Store::Reading blobs{.parts = std::vector<std::string>(hashes.size())};
+  blobs.doubt = Fill(hashes, &Store::ReadBlobs, &FramedBlob::blob, blobs.parts).doubt;
+  return blobs;
 }
 
 FleetStore::Lacking FleetStore::FillFetched(std::span<const Hash> hashes, uint64_t replies_in_doubt,
@@ -93,7 +106,8 @@ bool FleetStore::Contains(const Hash& hash) {
   return arrived_.contains(hash) || own_.Contains(hash);
 }
 
-uint64_t FleetStore::Prefetch(std::span<const Hash> hashes, const std::string& from) {
+uint64_t FleetStore::Prefetch(std::span<const Hash> hashes, const std::string& from,
+                              const Sources::Bases& bases) {
   if (arrived_bytes() > kMaxArrivedBytes) Flush().IgnoreError();
   std::vector<Hash> ours;
   {
@@ -105,9 +119,9 @@ uint64_t FleetStore::Prefetch(std::span<const Hash> hashes, const std::string& f
   }
   uint64_t bytes = 0;
   if (!ours.empty()) {
-    std::vector<FramedBlob> fetched = sources_.Fetch(ours, from);
-    for (const FramedBlob& blob : fetched) bytes += blob.frame.size();
-    Accept(std::move(fetched));
+    Sources::Fetched fetched = sources_.Fetch(ours, from, bases);
+    bytes = fetched.bytes;
+    Accept(std::move(fetched.blobs));
   }
 
   Lock lock(mutex_);
@@ -165,25 +179,21 @@ absl::StatusOr<std::vector<bool>> FleetStore::Gather(std::span<const Hash> hashe
 // From the top down, so that it passes over whatever is whole here already, and deepest first, so
 // that it has little to remember.
 absl::StatusOr<uint64_t> FleetStore::Pull(std::span<const Hash> roots, const std::string& from,
-                                          const std::function<bool()>& still_wanted) {
+                                          const std::function<bool()>& still_wanted,
+                                          const Hash& base) {
   const Store::Hold hold = own_.TakeHold();
   uint64_t bytes = 0;
   absl::flat_hash_set<Hash> seen;
-  for (std::vector<Hash> pending(roots.begin(), roots.end()); !pending.empty();) {
+  std::vector<BasedHash> pending;
+  for (const Hash& root : roots) pending.push_back({root, base});
+  while (!pending.empty()) {
     if (still_wanted && !still_wanted()) return absl::CancelledError("it is no longer wanted");
-    std::vector<Hash> batch;
-    while (!pending.empty() && batch.size() < kMaxBlobsPerFetch) {
-      const std::span next =
-          std::span(pending).last(std::min(pending.size(), kMaxBlobsPerFetch - batch.size()));
-      ASSIGN_OR_RETURN(const std::vector<bool> whole, own_.Has(next));
-      for (size_t i = 0; i < next.size(); ++i) {
-        if (!whole[i]) batch.push_back(next[i]);
-      }
-      pending.resize(pending.size() - next.size());
-    }
+    ASSIGN_OR_RETURN(const std::vector<BasedHash> batch, TakeBatch(pending));
+    const std::vector<Hash> hashes = Column(batch, &BasedHash::hash);
+    const Sources::Bases bases = ReadBases(batch);
     const uint64_t replies_in_doubt = traffic_.replies_in_doubt;
-    bytes += Prefetch(batch, from);
-    RETURN_IF_ERROR(Expand(batch, replies_in_doubt, seen, pending));
+    bytes += Prefetch(hashes, from, bases);
+    RETURN_IF_ERROR(Expand(hashes, bases, replies_in_doubt, seen, pending));
     if (arrived_bytes() >= kPackBytes) RETURN_IF_ERROR(Flush());
   }
   RETURN_IF_ERROR(Flush());
@@ -191,8 +201,32 @@ absl::StatusOr<uint64_t> FleetStore::Pull(std::span<const Hash> roots, const std
   return bytes;
 }
 
-absl::Status FleetStore::Expand(std::span<const Hash> hashes, uint64_t replies_in_doubt,
-                                absl::flat_hash_set<Hash>& seen, std::vector<Hash>& pending) {
+absl::StatusOr<std::vector<BasedHash>> FleetStore::TakeBatch(std::vector<BasedHash>& pending) {
+  std::vector<BasedHash> batch;
+  while (!pending.empty() && batch.size() < kMaxBlobsPerFetch) {
+    const std::span next =
+        std::span(pending).last(std::min(pending.size(), kMaxBlobsPerFetch - batch.size()));
+    ASSIGN_OR_RETURN(const std::vector<bool> whole, own_.Has(Column(next, &BasedHash::hash)));
+    for (size_t i = 0; i < next.size(); ++i) {
+      if (!whole[i]) batch.push_back(next[i]);
+    }
+    pending.resize(pending.size() - next.size());
+  }
+  return batch;
+}
+
+Sources::Bases FleetStore::ReadBases(std::span<const BasedHash> batch) {
+  std::vector<std::string> blobs = OwnBlobs(Column(batch, &BasedHash::base)).parts;
+  Sources::Bases bases;
+  for (size_t i = 0; i < batch.size(); ++i) {
+    if (!blobs[i].empty()) bases[batch[i].hash] = {batch[i].base, std::move(blobs[i])};
+  }
+  return bases;
+}
+
+absl::Status FleetStore::Expand(std::span<const Hash> hashes, const Sources::Bases& bases,
+                                uint64_t replies_in_doubt, absl::flat_hash_set<Hash>& seen,
+                                std::vector<BasedHash>& pending) {
   std::vector<std::string> blobs(hashes.size());
   const auto [lacking, doubt] = FillFetched(hashes, replies_in_doubt, blobs);
   RETURN_IF_ERROR(doubt);
@@ -201,7 +235,8 @@ absl::Status FleetStore::Expand(std::span<const Hash> hashes, uint64_t replies_i
         fmt::format("no host that answers has blob {}", ToHex(lacking.front())));
   }
   for (size_t i = 0; i < hashes.size(); ++i) {
-    ASSIGN_OR_RETURN(const std::vector<Hash> references, ReferencesOf(blobs[i]));
+    ASSIGN_OR_RETURN(const std::vector<BasedHash> references,
+                     PairReferences(blobs[i], Sources::BaseOf(hashes[i], bases).blob));
     if (references.empty() || !seen.insert(hashes[i]).second) continue;
     pending.insert(pending.end(), references.rbegin(), references.rend());
   }

@@ -7,6 +7,7 @@
 #include <memory>
 
 #include "host/storage/sources.h"
+#include "store/delta.h"
 #include "store/store.h"
 
 namespace coppice {
@@ -40,11 +41,13 @@ class FleetStore final : public BlobStore {
 
   // Makes the host's own store hold these and all that they lead to, and returns how many bytes
   // that fetched. DataLoss if some blob is not to be had, or Unavailable if one is in doubt.
-  // `from` may name a host that has them.
+  // `from` may name a host that has them, and `base` a similar object that both hosts have.
   absl::StatusOr<uint64_t> Pull(std::span<const Hash> roots, const std::string& from,
-                                const std::function<bool()>& still_wanted = {});
+                                const std::function<bool()>& still_wanted = {},
+                                const Hash& base = kHoleHash);
   // Fetches just these, up to kMaxBlobsPerFetch of them, and says how many bytes that took.
-  uint64_t Prefetch(std::span<const Hash> hashes, const std::string& from);
+  uint64_t Prefetch(std::span<const Hash> hashes, const std::string& from,
+                    const Sources::Bases& bases = {});
   // Whether Get would need no peer.
   bool Contains(const Hash& hash);
   // Takes blobs that a peer sent unasked.
@@ -54,6 +57,7 @@ class FleetStore final : public BlobStore {
 
   // For a peer: one frame for each hash, which is empty unless this host has it.
   Store::Reading OwnFrames(std::span<const Hash> hashes);
+  Store::Reading OwnBlobs(std::span<const Hash> hashes);
 
   Sources& sources() { return sources_; }
   Traffic& traffic() { return traffic_; }
@@ -73,8 +77,13 @@ class FleetStore final : public BlobStore {
   Lacking FillFetched(std::span<const Hash> hashes, uint64_t replies_in_doubt,
                       std::vector<std::string>& blobs);
   // Notes the blobs that these branches name, and that have not been seen yet.
-  absl::Status Expand(std::span<const Hash> hashes, uint64_t replies_in_doubt,
-                      absl::flat_hash_set<Hash>& seen, std::vector<Hash>& pending);
+  absl::Status Expand(std::span<const Hash> hashes, const Sources::Bases& bases,
+                      uint64_t replies_in_doubt, absl::flat_hash_set<Hash>& seen,
+                      std::vector<BasedHash>& pending);
+  // Takes from the end of `pending` a fetch's worth of blobs that are not whole here.
+  absl::StatusOr<std::vector<BasedHash>> TakeBatch(std::vector<BasedHash>& pending);
+  // Leaves out the bases that cannot be read here.
+  Sources::Bases ReadBases(std::span<const BasedHash> batch);
   uint64_t arrived_bytes() const;
 
   Store& own_;

@@ -1,6 +1,7 @@
 #include "host/storage/lender.h"
 
 #include "base/fault_point.h"
+#include "store/delta.h"
 #include "tree/versions.h"
 
 namespace coppice {
@@ -9,6 +10,14 @@ namespace {
 // Several of a borrower's renewals.
 constexpr std::chrono::seconds kOfferLasts{8};
 constexpr uint32_t kMaxHotBlobs = 16384;
+
+std::vector<Hash> Unread(std::span<const Hash> hashes, std::span<const std::string> parts) {
+  std::vector<Hash> unread;
+  for (size_t i = 0; i < hashes.size(); ++i) {
+    if (parts[i].empty()) unread.push_back(hashes[i]);
+  }
+  return unread;
+}
 
 }  // namespace
 
@@ -93,19 +102,19 @@ absl::StatusOr<peer::Frames> Lender::Fetch(const peer::FetchRequest& request) {
   if (hashes.size() > FleetStore::kMaxBlobsPerFetch) {
     return absl::InvalidArgumentError("too many blobs in one call");
   }
-  auto [frames, doubt] = storage_.fleet().OwnFrames(hashes);
-  std::vector<Hash> unsaved;
-  for (size_t i = 0; i < hashes.size(); ++i) {
-    if (frames[i].empty()) unsaved.push_back(hashes[i]);
+  if (request.bases().size() == request.hashes().size()) {
+    return FetchAsDelta(hashes, HashesFromBytes(request.bases()));
   }
-  std::vector<std::string> from_ram = made_.Get(unsaved, [this](std::span<const Hash> wanted) {
-    const engine::Peeked peeked = OnLoop([&] { return Peek(wanted); });
-    std::vector<std::string> made;
-    for (const std::string& blob : peeked.blobs()) {
-      made.push_back(blob.empty() ? "" : FrameOfBlob(blob));
-    }
-    return made;
-  });
+  auto [frames, doubt] = storage_.fleet().OwnFrames(hashes);
+  std::vector<std::string> from_ram =
+      made_.Get(Unread(hashes, frames), [this](std::span<const Hash> wanted) {
+        const engine::Peeked peeked = OnLoop([&] { return Peek(wanted); });
+        std::vector<std::string> made;
+        for (const std::string& blob : peeked.blobs()) {
+          made.push_back(blob.empty() ? "" : FrameOfBlob(blob));
+        }
+        return made;
+      });
 
   peer::Frames reply;
   for (int next = 0; std::string & frame : frames) {
@@ -120,6 +129,33 @@ absl::StatusOr<peer::Frames> Lender::Fetch(const peer::FetchRequest& request) {
     storage_.fleet().traffic().sent_bytes += frame.size();
     reply.add_frames(std::move(frame));
   }
+  return reply;
+}
+
+peer::Frames Lender::FetchAsDelta(std::span<const Hash> hashes, std::span<const Hash> bases) {
+  auto [blobs, doubt] = storage_.fleet().OwnBlobs(hashes);
+  const std::vector<Hash> unsaved = Unread(hashes, blobs);
+  engine::Peeked peeked;
+  if (!unsaved.empty()) peeked = OnLoop([&] { return Peek(unsaved); });
+
+  peer::Frames reply;
+  peer::Delta& delta = *reply.mutable_delta();
+  for (int next = 0; std::string & blob : blobs) {
+    if (blob.empty() && next < peeked.blobs_size()) {
+      blob = std::move(*peeked.mutable_blobs(next++));
+      if (!blob.empty()) FaultPoint("fleet.blob_lent");
+    }
+    if (blob.empty() && !doubt.ok()) reply.set_in_doubt(true);
+    delta.add_sizes_bytes(blob.size());
+  }
+  std::string prefix;
+  for (const std::string& base : storage_.fleet().OwnBlobs(bases).parts) {
+    delta.add_used_base(!base.empty());
+    prefix += base;
+  }
+  if (BugPlanted("data.delta_against_wrong_bytes")) std::ranges::reverse(prefix);
+  delta.set_frame(EncodeDelta(blobs, prefix));
+  storage_.fleet().traffic().sent_bytes += delta.frame().size();
   return reply;
 }
 

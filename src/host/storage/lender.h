@@ -54,6 +54,7 @@ class Lender {
 
   absl::StatusOr<peer::Loan> Describe(const Waypoint& cut);
   absl::StatusOr<std::shared_ptr<Offered>> Extend(const peer::CutName& name);
+  peer::Frames FetchAsDelta(std::span<const Hash> hashes, std::span<const Hash> bases);
   engine::Peeked Peek(std::span<const Hash> hashes);
 
   const tree::Journal& journal_;

@@ -40,10 +40,11 @@ absl::Status Replicator::CheckHosts(Need need) const {
 }
 
 absl::StatusOr<Replicator::Spread> Replicator::Replicate(const std::vector<std::string>& roots,
-                                                         Need need, const Hosts& preferred) {
+                                                         Need need, const Hosts& preferred,
+                                                         std::vector<std::string> bases) {
   RETURN_IF_ERROR(CheckHosts(need));
   const std::string& self = journal_.host().name();
-  Spread spread{.claim = copies_.TakeClaim(roots)};
+  Spread spread{.claim = copies_.TakeClaim(roots), .bases = std::move(bases)};
   for (const std::string& root : roots) RETURN_IF_ERROR(copies_.Take(root, "").status());
   if (BugPlanted("data.one_copy")) return spread;
 
@@ -69,9 +70,10 @@ absl::StatusOr<Replicator::Spread> Replicator::Replicate(const std::vector<std::
 
 absl::StatusOr<Replicator::Spread> Replicator::CopyOnce(const std::vector<std::string>& roots,
                                                         const std::string& host,
-                                                        WallClock::duration limit) {
+                                                        WallClock::duration limit,
+                                                        const std::vector<std::string>& bases) {
   Spread spread{.claim = copies_.TakeClaim(roots), .hosts = {host}};
-  ASSIGN_OR_RETURN(spread.sent_bytes, CopyTo(host, roots, journal_.host().name(), limit));
+  ASSIGN_OR_RETURN(spread.sent_bytes, CopyTo(host, roots, journal_.host().name(), bases, limit));
   return spread;
 }
 
@@ -95,7 +97,7 @@ absl::Status Replicator::AddCopies(const std::vector<std::string>& roots, const 
       if (next == candidates.end()) next = candidates.begin();
       const std::string host = chosen.emplace_back(*next);
       candidates.erase(next);
-      const absl::StatusOr<uint64_t> bytes = CopyTo(host, roots, from);
+      const absl::StatusOr<uint64_t> bytes = CopyTo(host, roots, from, spread.bases);
       refused.Update(WithContext(bytes.status(), "host " + host));
       if (!bytes.ok()) {
         std::erase(chosen, host);
@@ -112,7 +114,9 @@ absl::Status Replicator::AddCopies(const std::vector<std::string>& roots, const 
 // There is no telling how long a copy should take. A host that hangs fails the connection's pings.
 absl::StatusOr<uint64_t> Replicator::CopyTo(const std::string& host,
                                             const std::vector<std::string>& roots,
-                                            const std::string& from, WallClock::duration limit) {
+                                            const std::string& from,
+                                            const std::vector<std::string>& bases,
+                                            WallClock::duration limit) {
   if (host == journal_.host().name()) {
     for (const std::string& root : roots) RETURN_IF_ERROR(copies_.Take(root, from).status());
     return 0;
@@ -120,6 +124,7 @@ absl::StatusOr<uint64_t> Replicator::CopyTo(const std::string& host,
   peer::KeepRequest request;
   request.mutable_roots()->Add(roots.begin(), roots.end());
   request.set_from(from);
+  request.mutable_bases()->Add(bases.begin(), bases.end());
   request.set_claimant(journal_.host().name());
   request.set_claimant_epoch(journal_.host().epoch());
   const auto alive = [&] {

@@ -25,6 +25,7 @@ class Replicator {
     Copies::Claim claim;  // Keep it until the journal has been told of the objects.
     std::vector<std::string> hosts;
     uint64_t sent_bytes = 0;
+    std::vector<std::string> bases;  // As in peer::KeepRequest.
   };
 
   struct Survey {
@@ -40,11 +41,13 @@ class Replicator {
   // Unavailable unless enough hosts are alive.
   absl::Status CheckHosts(Need need) const;
   // Has this host and others make them whole. `preferred` may have much of them, the best first.
+  // `bases` are as in peer::KeepRequest.
   absl::StatusOr<Spread> Replicate(const std::vector<std::string>& roots, Need need,
-                                   const std::vector<std::string>& preferred = {});
+                                   const std::vector<std::string>& preferred = {},
+                                   std::vector<std::string> bases = {});
   // Has just one other host make them whole, from what this one stores or lends.
   absl::StatusOr<Spread> CopyOnce(const std::vector<std::string>& roots, const std::string& host,
-                                  WallClock::duration limit);
+                                  WallClock::duration limit, const std::vector<std::string>& bases);
 
   // Asks after the copies of every object in this host's care, and makes those that are missing.
   Survey Repair();
@@ -64,7 +67,9 @@ class Replicator {
   // Copies an object that has enough copies to the racks that it should be in and is not.
   void SpreadOverRacks(const std::string& root, Hosts& holders, const Racks& racks, Survey& survey);
   absl::StatusOr<uint64_t> CopyTo(const std::string& host, const std::vector<std::string>& roots,
-                                  const std::string& from, WallClock::duration limit = {});
+                                  const std::string& from,
+                                  const std::vector<std::string>& bases = {},
+                                  WallClock::duration limit = {});
   // For each object, which of the hosts that it is listed with have it.
   std::map<std::string, Hosts> FindHolders(const std::map<std::string, Hosts>& suspects);
   Survey LookAfter(const std::vector<std::string>& roots);

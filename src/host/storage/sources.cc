@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "store/delta.h"
+
 namespace coppice {
 namespace {
 
@@ -15,6 +17,12 @@ constexpr size_t kFewBlobs = 16;
 constexpr size_t kMaxSuggested = 8;
 
 }  // namespace
+
+const Sources::Base& Sources::BaseOf(const Hash& hash, const Bases& bases) {
+  static const Base none;
+  const auto found = bases.find(hash);
+  return found == bases.end() ? none : found->second;
+}
 
 void Sources::Suggest(const std::string& host) {
   const Lock lock(mutex_);
@@ -35,19 +43,20 @@ void Sources::NoteSender(std::span<const FramedBlob> blobs, const std::string& h
   }
 }
 
-std::vector<FramedBlob> Sources::Fetch(std::vector<Hash> hashes, const std::string& first) {
-  std::vector<FramedBlob> found;
+Sources::Fetched Sources::Fetch(std::vector<Hash> hashes, const std::string& first,
+                                const Bases& bases) {
+  Fetched found;
   const std::string likeliest =
       first.empty() && !hashes.empty() ? whereabouts_.Guess(hashes.front()) : first;
   for (const WallClock::duration limit : kLimitOfRound) {
     for (const std::string& host : Candidates(likeliest)) {
       if (hashes.empty()) return found;
       if (WouldBeSilent(host, limit)) continue;
-      const size_t found_before = found.size();
+      const size_t found_before = found.blobs.size();
       const WallClock::time_point began = WallClock::now();
-      if (Ask(host, limit, hashes, found)) {
-        NoteSender(std::span(found).subspan(found_before), host);
-        if (first.empty() && found.size() > found_before) Suggest(host);
+      if (Ask(host, limit, bases, hashes, found)) {
+        NoteSender(std::span(found.blobs).subspan(found_before), host);
+        if (first.empty() && found.blobs.size() > found_before) Suggest(host);
       } else if (WallClock::now() - began >= limit / 2) {
         const Lock lock(mutex_);
         silences_[host] = {WallClock::now(), limit};
@@ -57,32 +66,81 @@ std::vector<FramedBlob> Sources::Fetch(std::vector<Hash> hashes, const std::stri
   return found;
 }
 
-bool Sources::Ask(const std::string& host, WallClock::duration limit, std::vector<Hash>& wanted,
-                  std::vector<FramedBlob>& found) {
+bool Sources::Ask(const std::string& host, WallClock::duration limit, const Bases& bases,
+                  std::vector<Hash>& wanted, Fetched& found) {
   peer::FetchRequest request;
   request.set_hashes(std::string(HashesBytes(wanted)));
+  for (size_t i = 0; !bases.empty() && i < wanted.size(); ++i) {
+    request.mutable_bases()->append(HashBytes(BaseOf(wanted[i], bases).hash));
+  }
   // A machine is waiting for so few, and they must not queue behind megabytes.
   const auto lane = wanted.size() <= kFewBlobs ? Peers::Lane::kControl : Peers::Lane::kBulk;
   absl::StatusOr<peer::Frames> reply =
       peers_.Call(host, &PeerStub::AsyncFetch, request, {.limit = limit, .lane = lane});
-  if (!reply.ok() || std::cmp_not_equal(reply->frames_size(), wanted.size())) return false;
+  if (!reply.ok()) return false;
 
   if (reply->in_doubt()) ++traffic_.replies_in_doubt;
+  if (reply->has_delta() && !bases.empty()) {
+    // Plain frames depend on nothing else, so they tell a bad blob from a bad base.
+    return TakeDelta(reply->delta(), bases, wanted, found) || Ask(host, limit, {}, wanted, found);
+  }
+  if (std::cmp_not_equal(reply->frames_size(), wanted.size())) return false;
+  TakeFrames(*reply, wanted, found);
+  return true;
+}
+
+void Sources::TakeFrames(peer::Frames& reply, std::vector<Hash>& wanted, Fetched& found) {
   std::vector<Hash> lacking;
-  for (int i = 0; std::string & frame : *reply->mutable_frames()) {
+  for (int i = 0; std::string & frame : *reply.mutable_frames()) {
     const Hash& hash = wanted[i++];
     traffic_.fetched_bytes += frame.size();
     std::optional<std::string> blob = BlobOfFrame(frame);
     if (blob && !frame.empty() && HashOfBlob(*blob) == hash) {
       ++traffic_.fetched_blobs;
-      found.push_back({hash, *std::move(blob), std::move(frame)});
+      found.bytes += frame.size();
+      found.blobs.push_back({hash, *std::move(blob), std::move(frame)});
     } else {
       if (!frame.empty()) ++traffic_.rejected_blobs;
       lacking.push_back(hash);
     }
   }
   wanted = std::move(lacking);
-  return true;
+}
+
+bool Sources::TakeDelta(const peer::Delta& delta, const Bases& bases, std::vector<Hash>& wanted,
+                        Fetched& found) {
+  traffic_.fetched_bytes += delta.frame().size();
+  if (std::cmp_not_equal(delta.sizes_bytes_size(), wanted.size()) ||
+      delta.used_base_size() != delta.sizes_bytes_size()) {
+    return false;
+  }
+  std::string prefix;
+  for (int i = 0; const Hash& hash : wanted) {
+    if (delta.used_base(i++)) prefix += BaseOf(hash, bases).blob;
+  }
+  std::optional<std::vector<std::string>> blobs =
+      DecodeDelta(delta.frame(), {delta.sizes_bytes().data(), wanted.size()}, prefix);
+  if (!blobs) return false;
+
+  bool all_sound = true;
+  const size_t found_before = found.blobs.size();
+  std::vector<Hash> lacking;
+  for (size_t i = 0; i < wanted.size(); ++i) {
+    std::string& blob = (*blobs)[i];
+    if (!blob.empty() && HashOfBlob(blob) == wanted[i]) {
+      ++traffic_.fetched_blobs;
+      traffic_.delta_blobs += delta.used_base(static_cast<int>(i));
+      std::string frame = FrameOfBlob(blob);
+      found.blobs.push_back({wanted[i], std::move(blob), std::move(frame)});
+    } else {
+      all_sound &= blob.empty();
+      traffic_.rejected_blobs += !blob.empty();
+      lacking.push_back(wanted[i]);
+    }
+  }
+  if (found.blobs.size() > found_before) found.bytes += delta.frame().size();
+  wanted = std::move(lacking);
+  return all_sound;
 }
 
 std::vector<std::string> Sources::Candidates(const std::string& first) const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <deque>
 #include <map>
 #include <span>
@@ -27,13 +29,30 @@ class Sources {
   // Says that a host sent these, and so is likely to have all that they name.
   void NoteSender(std::span<const FramedBlob> blobs, const std::string& host);
 
-  // Those that anyone has, verified. It asks `first` first, if that is not empty.
-  std::vector<FramedBlob> Fetch(std::vector<Hash> hashes, const std::string& first);
+  // For some of the blobs that are wanted, a similar one that this host has read.
+  struct Base {
+    Hash hash = kHoleHash;
+    std::string blob;
+  };
+  using Bases = absl::flat_hash_map<Hash, Base>;
+  static const Base& BaseOf(const Hash& hash, const Bases& bases);  // Empty if it has none.
+
+  struct Fetched {
+    std::vector<FramedBlob> blobs;
+    uint64_t bytes = 0;  // As they were sent.
+  };
+  // Those that anyone has, verified. It asks `first` first, if that is not empty. Bases save more
+  // than half of the bytes, and cost both hosts CPU time, so give none if a machine is waiting.
+  Fetched Fetch(std::vector<Hash> hashes, const std::string& first, const Bases& bases = {});
 
  private:
   // Moves what the host has from `wanted` to `found`. False if it did not answer.
-  bool Ask(const std::string& host, WallClock::duration limit, std::vector<Hash>& wanted,
-           std::vector<FramedBlob>& found);
+  bool Ask(const std::string& host, WallClock::duration limit, const Bases& bases,
+           std::vector<Hash>& wanted, Fetched& found);
+  // These take the sound blobs of a reply. TakeDelta returns whether all in it were sound.
+  void TakeFrames(peer::Frames& reply, std::vector<Hash>& wanted, Fetched& found);
+  bool TakeDelta(const peer::Delta& delta, const Bases& bases, std::vector<Hash>& wanted,
+                 Fetched& found);
   std::vector<std::string> Candidates(const std::string& first) const;
 
   // When each host last failed to answer in some time, and how long that was.

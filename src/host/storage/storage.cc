@@ -131,20 +131,23 @@ absl::Status Storage::Find(const std::string& hash) {
 }
 
 absl::StatusOr<uint64_t> Storage::Pull(const std::string& hash, const std::string& from,
-                                       const std::function<bool()>& still_wanted) {
-  absl::StatusOr<uint64_t> bytes = PullFromThoseUp(hash, from, still_wanted);
+                                       const std::function<bool()>& still_wanted,
+                                       const Hash& base) {
+  absl::StatusOr<uint64_t> bytes = PullFromThoseUp(hash, from, still_wanted, base);
   return absl::IsDataLoss(bytes.status()) ? absl::UnavailableError(bytes.status().message())
                                           : bytes;
 }
 
 absl::StatusOr<uint64_t> Storage::PullFromThoseUp(const std::string& hash, const std::string& from,
-                                                  const std::function<bool()>& still_wanted) {
+                                                  const std::function<bool()>& still_wanted,
+                                                  const Hash& base) {
   ASSIGN_OR_RETURN(const Hash root, ParseHash(hash));
   if (Has(hash)) return 0;
   const auto turn = pulls_.Take(hash);
   const auto slot = pulling_.Take();
   return Blocking([&] {
-    return fleet_.Pull({&root, 1}, from, [&] { return !still_wanted || OnLoop(still_wanted); });
+    return fleet_.Pull(
+        {&root, 1}, from, [&] { return !still_wanted || OnLoop(still_wanted); }, base);
   });
 }
 

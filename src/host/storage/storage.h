@@ -51,7 +51,8 @@ class Storage {
   // Makes it whole on this host, and returns how many bytes that fetched. See FleetStore::Pull.
   // It is never DataLoss, since it does not ask the hosts that are down. Find does.
   absl::StatusOr<uint64_t> Pull(const std::string& hash, const std::string& from,
-                                const std::function<bool()>& still_wanted = {});
+                                const std::function<bool()>& still_wanted = {},
+                                const Hash& base = kHoleHash);
 
   // These make a checkpoint.
   absl::StatusOr<std::string> Import(const std::filesystem::path& folder);
@@ -60,7 +61,8 @@ class Storage {
  private:
   // DataLoss if no host that answers has some blob.
   absl::StatusOr<uint64_t> PullFromThoseUp(const std::string& hash, const std::string& from,
-                                           const std::function<bool()>& still_wanted);
+                                           const std::function<bool()>& still_wanted,
+                                           const Hash& base = kHoleHash);
   absl::StatusOr<peer::Copies> Ask(const std::string& host, std::span<const std::string> hashes);
 
   std::unique_ptr<Store> store_;
