@@ -12,6 +12,7 @@ coppice_benchmark(commands SOURCES commands.cc DEPS environment_testing page_fil
 coppice_benchmark(crowd SOURCES crowd.cc DEPS environment_testing page_files)
 coppice_benchmark(engine-load SOURCES engine_load.cc DEPS engine_testing environment image)
 coppice_benchmark(generations SOURCES generations.cc DEPS tree)
+coppice_benchmark(fleet-simulation SOURCES fleet_simulation.cc DEPS host)
 coppice_benchmark(journal SOURCES journal.cc DEPS tree)
 coppice_benchmark(paging SOURCES pages/paging.cc DEPS store)
 coppice_benchmark(slow-loops SOURCES machine/slow_loops.cc DEPS machine_testing slow_loops)

@@ -21,7 +21,7 @@ coppice_library(host
     clusters/unrecorded.cc clusters/waypoint.cc
     fleet/failover.cc fleet/gauge.cc fleet/heirs.cc fleet/neighbours.cc fleet/peers.cc fleet/placement.cc
     fleet/account.cc fleet/admission.cc fleet/cpu_account.cc fleet/fork_history.cc
-    fleet/fork_queue.cc fleet/load_report.cc
+    fleet/fork_queue.cc fleet/load_report.cc fleet/room_search.cc
     fleet/reservations.cc fleet/router.cc fleet/seating.cc fleet/standbys.cc fleet/stranded.cc
     operations/calls.cc operations/metrics.cc operations/site.cc operations/standard_services.cc
     operations/cluster_series.cc operations/survey.cc
@@ -41,7 +41,7 @@ coppice_test(replay_debts_test SOURCES clusters/replay_debts_test.cc DEPS host)
 coppice_test(request_ids_test SOURCES api/request_ids_test.cc DEPS host)
 coppice_test(placement_test SOURCES fleet/placement_test.cc DEPS host)
 coppice_test(account_test DEPS host SOURCES fleet/account_test.cc fleet/admission_test.cc
-  fleet/load_report_test.cc operations/cluster_series_test.cc)
+  fleet/load_report_test.cc fleet/room_search_test.cc operations/cluster_series_test.cc)
 coppice_test(cpu_account_test SOURCES fleet/cpu_account_test.cc DEPS host)
 coppice_test(heirs_test SOURCES fleet/heirs_test.cc DEPS host)
 coppice_test(racks_test SOURCES storage/racks_test.cc DEPS host)

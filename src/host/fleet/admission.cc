@@ -4,9 +4,11 @@
 
 #include <algorithm>
 
+#include "base/fault_point.h"
 #include "base/size.h"
 #include "base/units.h"
 #include "host/fleet/cpu_account.h"
+#include "host/fleet/placement.h"
 
 namespace coppice {
 namespace {
@@ -82,6 +84,25 @@ std::string LackOfDisk(const peer::Headroom& host, const Applicants& applicants)
 }
 
 }  // namespace
+
+// A planner of an earlier release says which clusters are new only if they are live.
+Applicants ApplicantsOf(const peer::ReserveRequest& request, uint32_t count, double claimed_cores) {
+  Applicants applicants{.count = count,
+                        .each = request.each(),
+                        .need_disk = request.need_disk() || request.has_live_cores()};
+  if (request.has_live_cores() && !BugPlanted("admission.ignore_cpu")) {
+    applicants.claimed_cores = claimed_cores;
+  }
+  return applicants;
+}
+
+// Those that cannot be refused for lack of disk still look elsewhere first.
+uint32_t CountWithinCeiling(const peer::Headroom& host, const peer::Load& load,
+                            const Applicants& applicants, double ceiling) {
+  const Applicants unrefusable{
+      .count = applicants.count, .each = applicants.each, .need_disk = !applicants.need_disk};
+  return std::min(CountByDisk(host, unrefusable), Seats(load, applicants.each, ceiling));
+}
 
 uint32_t CountAdmitted(const peer::Headroom& host, const Applicants& applicants) {
   return std::min(CountByCpu(host, applicants), CountByDisk(host, applicants));

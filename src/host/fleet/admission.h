@@ -27,6 +27,13 @@ struct Verdict {
   double retry_after_seconds = 0;
 };
 
+// `claimed_cores` counts only if the request says that they are live.
+Applicants ApplicantsOf(const peer::ReserveRequest& request, uint32_t count, double claimed_cores);
+// How many of them a host cares to take, if it is not to pass a pressure of `ceiling`. A host may
+// admit fewer.
+uint32_t CountWithinCeiling(const peer::Headroom& host, const peer::Load& load,
+                            const Applicants& applicants, double ceiling);
+
 Verdict Admit(const peer::Headroom& host, const Applicants& applicants);
 // Verdict::count alone, which costs far less.
 uint32_t CountAdmitted(const peer::Headroom& host, const Applicants& applicants);

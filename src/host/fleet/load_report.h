@@ -3,10 +3,15 @@
 // What one host tells another of its load, and what that implies a moment later. Nothing here waits
 // or reads a clock.
 
+#include <chrono>
+
 #include "coppice/peer.pb.h"
 #include "tree/tree.h"
 
 namespace coppice {
+
+// An older report says less than the tree does.
+inline constexpr std::chrono::seconds kReportLasts{5};
 
 // What placement may fill. The disk is left out, since only its own host knows that.
 peer::Demand CapacityOf(const tree::Host& host);

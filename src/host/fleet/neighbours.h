@@ -29,8 +29,6 @@ class Neighbours {
   // Those that have lately reported a pressure above 1, or a full disk.
   std::set<std::string> Busy() const;
 
-  static constexpr std::chrono::seconds kReportLasts{5};
-
  private:
   struct Heard {
     WallClock::time_point at;

@@ -26,6 +26,7 @@ struct Candidate {
   peer::Load load;
   Kinship kinship = kNone;
   uint32_t room = UINT32_MAX;  // The most that it is thought to admit, under any ceiling.
+  bool is_guessed = false;     // It has not reported its load lately.
 };
 
 struct Plan {

@@ -15,17 +15,6 @@ constexpr int kMostAttempts = 3;
 
 using Promise = decltype(std::declval<Gauge>().Promise({}, 0, 0));
 
-// A planner of an earlier release says which clusters are new only if they are live.
-Applicants ApplicantsOf(const peer::ReserveRequest& request, const Gauge& gauge) {
-  Applicants applicants{.count = static_cast<uint32_t>(request.clusters_size()),
-                        .each = request.each(),
-                        .need_disk = request.need_disk() || request.has_live_cores()};
-  if (request.has_live_cores() && !BugPlanted("admission.ignore_cpu")) {
-    applicants.claimed_cores = gauge.ExpectedCores(request.live_cores(), request.machines());
-  }
-  return applicants;
-}
-
 }  // namespace
 
 struct Reservations::Reservation {
@@ -94,13 +83,11 @@ absl::StatusOr<peer::ReserveReply> Reservations::TryToReserve(const peer::Reserv
     return reply;
   }
   const peer::Headroom headroom = gauge_.headroom();
-  Applicants applicants = ApplicantsOf(request, gauge_);
+  Applicants applicants =
+      ApplicantsOf(request, request.clusters_size(),
+                   gauge_.ExpectedCores(request.live_cores(), request.machines()));
   if (request.has_ceiling()) {
-    // Those that cannot be refused for lack of disk still look elsewhere first.
-    const Applicants by_disk{
-        .count = applicants.count, .each = applicants.each, .need_disk = !applicants.need_disk};
-    applicants.count = std::min(CountAdmitted(headroom, by_disk),
-                                Seats(gauge_.load(), request.each(), request.ceiling()));
+    applicants.count = CountWithinCeiling(headroom, gauge_.load(), applicants, request.ceiling());
   }
   const Verdict verdict = Admit(headroom, applicants);
 

@@ -6,7 +6,7 @@
 #include <algorithm>
 
 #include "base/fault_point.h"
-#include "engine/reserved_bytes.h"
+#include "host/fleet/load_report.h"
 #include "host/loop/errors.h"
 #include "host/storage/holders.h"
 #include "tree/versions.h"
@@ -16,15 +16,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A host that takes longer is passed over, and is waited for only if nobody else has room.
-constexpr auto kPromptly = 50ms;
-constexpr auto kPatiently = 3s;
 constexpr auto kRememberSilence = 2s;
-constexpr auto kSoonestRetry = 1s;
-// A report of no room stands for a refusal this long, which is the soonest that a client retries.
-constexpr auto kRefusalLasts = kSoonestRetry;
-// After this many, hosts take what they are asked to, however busy, so long as the budget allows.
-constexpr int kChoosyRounds = 8;
 
 // Hosts that own a child of `id` have opened one of its cuts, and others may have stored one.
 void NoteKin(const tree::Tree& tree, const tree::ClusterId& id, Candidate::Kinship kinship,
@@ -53,242 +45,57 @@ absl::Status CheckNamedHosts(const tree::Tree& tree, const Seating::Wish& wish) 
   return absl::OkStatus();
 }
 
+absl::Status NoHostFor(const Seating::Wish& wish) {
+  return WithRetry(Refuse(v1::Error::BUDGET_EXCEEDED,
+                          "there is room for only 0 of {} clusters. Every host is drained, or too "
+                          "old for machine version {}: add or upgrade one, or use `coppice drain "
+                          "--undo`",
+                          wish.count, tree::MachineVersionOf(wish.like)),
+                   {.after = 1s});
+}
+
 }  // namespace
-
-// The rounds of asking for one wish.
-class Seating::Search {
- public:
-  Search(Seating& seating, const Wish& wish)
-      : seating_(seating),
-        wish_(wish),
-        each_(wish.expected ? DemandOfNew(wish.like, *wish.expected, wish.paused)
-                            : seating.gauge_.DemandOfCopy(wish.like)),
-        cut_disk_bytes_(seating.gauge_.CutDiskBytes(wish.like.id())),
-        seats_(seating),
-        wanted_(wish.count) {}
-
-  absl::StatusOr<Seats> Anywhere() {
-    std::vector<Candidate> candidates;
-    for (Candidate& candidate : seating_.Survey(wish_, each_)) {
-      EstimateRoom(candidate);
-      (seating_.WasSlowLately(candidate.name) ? slow_ : candidates).push_back(std::move(candidate));
-    }
-    Fill(std::move(candidates), BugPlanted("seating.lenient") ? 20 * kPromptly : kPromptly);
-    Fill(std::exchange(slow_, {}), kPatiently);
-    return Outcome();
-  }
-
-  absl::StatusOr<Seats> AsNamed() {
-    std::vector<Candidate> candidates;
-    std::vector<uint32_t> counts;
-    for (size_t i = 0; i < wish_.hosts.size(); ++i) {
-      candidates.push_back({wish_.hosts[i]});
-      counts.push_back((wish_.count + wish_.hosts.size() - 1 - i) / wish_.hosts.size());
-    }
-    Ask(std::move(candidates), counts, std::nullopt, kPatiently);
-    return Outcome();
-  }
-
- private:
-  void Fill(std::vector<Candidate> candidates, WallClock::duration limit) {
-    static absl::BitGen& random = *new absl::BitGen;
-    for (int round = 0; wanted_ > 0 && !candidates.empty(); ++round) {
-      // Roots have nothing to fetch, and orphans need CPUs for their replays more than pages.
-      const Packing packing = wish_.like.id().empty() ? Packing::kLevel : Packing::kCompact;
-      if (RefuseByReports(candidates)) return;
-      const Plan plan = ShareOut(wanted_, each_, candidates, random, packing);
-      const bool choosy = plan.within_room && round < kChoosyRounds;
-      const auto ceiling = choosy ? std::optional(plan.ceiling) : std::nullopt;
-      candidates = Ask(std::move(candidates), plan.counts, ceiling, limit);
-    }
-  }
-
-  // The clusters that are still wanted, as a host with this headroom would see them.
-  Applicants ApplicantsAt(const peer::Headroom& host) const {
-    Applicants applicants{.count = wanted_, .each = each_, .need_disk = wish_.need_disk};
-    if (wish_.live_cores && !BugPlanted("admission.ignore_cpu")) {
-      const int machines = wish_.like.machines_size();
-      applicants.claimed_cores =
-          std::min(seating_.gauge_.ExpectedCores(*wish_.live_cores, machines),
-                   *wish_.live_cores + host.command_cores() * machines);
-    }
-    return applicants;
-  }
-
-  // What is left of a host's headroom beside the room that this search holds there.
-  std::optional<peer::Headroom> HeadroomAt(const std::string& name, WallClock::duration age) const {
-    std::optional<peer::Headroom> host = seating_.HeadroomOf(name, age);
-    for (const Seats::Block& block : seats_.blocks_) {
-      if (host && block.host == name) Claim(*host, ApplicantsAt(*host), block.ids.size());
-    }
-    return host;
-  }
-
-  // Even clusters that cannot be refused for lack of disk keep away from a full one if they can.
-  void EstimateRoom(Candidate& candidate) const {
-    std::optional<peer::Headroom> host = HeadroomAt(candidate.name, Neighbours::kReportLasts);
-    candidate.room = UINT32_MAX;
-    if (!host) return;
-    if (candidate.kinship != Candidate::kCut) {
-      host->set_claimed_disk_bytes(host->claimed_disk_bytes() + cut_disk_bytes_);
-    }
-    Applicants applicants = ApplicantsAt(*host);
-    applicants.need_disk = true;
-    candidate.room = CountAdmitted(*host, applicants);
-  }
-
-  // Asking a full fleet for room would take a round for every few hosts, and would hold what room
-  // there is meanwhile. So if the hosts' reports show that their memory would hold the rest and
-  // that they would not admit them, this notes their refusals without asking, and returns true.
-  bool RefuseByReports(std::vector<Candidate>& candidates) {
-    if (!slow_.empty() || !(wish_.live_cores || wish_.need_disk)) return false;
-    uint64_t reported_room = 0;
-    for (const Candidate& candidate : candidates) {
-      if (candidate.room != UINT32_MAX) reported_room += candidate.room;
-    }
-    // Hosts that have not reported are presumed to have room, until another refuses.
-    const bool all_reported = !std::ranges::count(candidates, UINT32_MAX, &Candidate::room);
-    if (reported_room >= wanted_ || !(all_reported || any_refused_)) return false;
-    if (std::exchange(refreshed_, true) || !seating_.RefreshHeadroom(candidates).ok()) return false;
-    for (Candidate& candidate : candidates) EstimateRoom(candidate);
-
-    const uint64_t bytes_each =
-        ReservedBytes(wish_.like.machines_size(), wish_.like.memory_bytes(), wish_.paused);
-    std::vector<Verdict> verdicts;
-    uint64_t admitted = 0;
-    uint64_t held_by_memory = 0;
-    for (const Candidate& candidate : candidates) {
-      const auto host = HeadroomAt(candidate.name, kRefusalLasts + kPromptly);
-      if (!host) return false;
-      admitted += verdicts.emplace_back(Admit(*host, ApplicantsAt(*host))).count;
-      held_by_memory += host->reservable_bytes() / std::max<uint64_t>(bytes_each, 1);
-    }
-    if (admitted >= wanted_ || held_by_memory < wanted_) return false;
-    for (size_t i = 0; i < candidates.size(); ++i) NoteRefusal(candidates[i].name, verdicts[i]);
-    unasked_room_ = admitted;
-    return true;
-  }
-
-  // Returns the candidates that are worth asking again, with what is now known of them.
-  std::vector<Candidate> Ask(std::vector<Candidate> candidates, std::span<const uint32_t> counts,
-                             std::optional<double> ceiling, WallClock::duration limit) {
-    std::vector<Candidate> remaining;
-    std::vector<std::pair<Candidate, peer::ReserveRequest>> asked;
-    for (size_t i = 0; i < candidates.size(); ++i) {
-      if (counts[i] == 0) {
-        remaining.push_back(std::move(candidates[i]));
-      } else {
-        asked.emplace_back(std::move(candidates[i]), RequestFor(counts[i], ceiling));
-      }
-    }
-    std::vector<absl::StatusOr<peer::ReserveReply>> replies(asked.size());
-    InParallel(asked.size(), [&](size_t i) {
-      replies[i] = seating_.Reserve(asked[i].first.name, asked[i].second, limit);
-    });
-
-    for (size_t i = 0; i < asked.size(); ++i) {
-      auto& [candidate, request] = asked[i];
-      if (!replies[i].ok()) {
-        silence_ = replies[i].status();
-        slow_.push_back(std::move(candidate));
-        continue;
-      }
-      if (const uint32_t count = replies[i]->count(); count > 0) {
-        const auto first = request.clusters().begin();
-        seats_.blocks_.push_back({candidate.name, {first, first + count}});
-        wanted_ -= count;
-        candidate.kinship = Candidate::kCut;
-      }
-      if (!replies[i]->refusal().empty()) {
-        NoteRefusal(candidate.name, VerdictOf(*replies[i]));
-        continue;
-      }
-      candidate.load = replies[i]->load();
-      EstimateRoom(candidate);
-      remaining.push_back(std::move(candidate));
-    }
-    return remaining;
-  }
-
-  Verdict VerdictOf(const peer::ReserveReply& reply) const {
-    // A host of an earlier release does not say what it could take.
-    const uint64_t if_empty = reply.has_count_if_empty() ? reply.count_if_empty() : wish_.count;
-    return {.count = reply.count(),
-            .count_if_empty = static_cast<uint32_t>(std::min<uint64_t>(if_empty, UINT32_MAX)),
-            .refusal = reply.refusal(),
-            .overloaded = reply.overloaded(),
-            .retry_after_seconds = reply.retry_after_seconds()};
-  }
-
-  // Of the hosts' reasons, the client is told of an overload if there is one, since that host could
-  // have held more.
-  void NoteRefusal(const std::string& host, const Verdict& verdict) {
-    any_refused_ = true;
-    count_if_empty_ += verdict.count_if_empty;
-    if (overloaded_ && !verdict.overloaded) return;
-    overloaded_ = verdict.overloaded;
-    refusal_ = fmt::format("On {}, {}", host, verdict.refusal);
-    retry_after_ = std::max<WallClock::duration>(
-        kSoonestRetry, std::chrono::round<WallClock::duration>(
-                           std::chrono::duration<double>(verdict.retry_after_seconds)));
-  }
-
-  // Ids are new each time, so a late answer from a host that was passed over claims none in use.
-  peer::ReserveRequest RequestFor(uint32_t count, std::optional<double> ceiling) const {
-    peer::ReserveRequest request;
-    for (uint32_t i = 0; i < count; ++i) {
-      request.add_clusters(wish_.moving ? wish_.like.id() : tree::NewClusterId());
-    }
-    *request.mutable_each() = each_;
-    if (ceiling) request.set_ceiling(*ceiling);
-    request.set_machines(wish_.like.machines_size());
-    request.set_memory_bytes(wish_.like.memory_bytes());
-    request.set_paused(wish_.paused);
-    if (wish_.live_cores) request.set_live_cores(*wish_.live_cores);
-    request.set_need_disk(wish_.need_disk);
-    return request;
-  }
-
-  absl::StatusOr<Seats> Outcome() {
-    if (wanted_ == 0) return std::move(seats_);
-    const std::string found = fmt::format("there is room for only {} of {} clusters",
-                                          wish_.count - wanted_ + unasked_room_, wish_.count);
-    if (!slow_.empty()) {
-      return absl::UnavailableError(fmt::format("{} on the hosts that answer, and {}", found,
-                                                std::string(silence_.message())));
-    }
-    // Named hosts each take a fixed share, so those that refused must take all that is lacking.
-    const uint32_t needed = wish_.hosts.empty() ? wish_.count : wanted_;
-    return WithRetry(Refuse(overloaded_ ? v1::Error::OVERLOADED : v1::Error::BUDGET_EXCEEDED,
-                            "{}. {}", found, refusal_),
-                     {.after = retry_after_, .could_fit = count_if_empty_ >= needed});
-  }
-
-  Seating& seating_;
-  const Wish& wish_;
-  const peer::Demand each_;
-  const double cut_disk_bytes_;
-  Seats seats_;
-  uint32_t wanted_;
-  std::vector<Candidate> slow_;
-  absl::Status silence_;
-  bool any_refused_ = false;
-  bool refreshed_ = false;
-  uint64_t unasked_room_ = 0;  // On hosts that were refused by their reports.
-  bool overloaded_ = false;
-  uint64_t count_if_empty_ = 0;  // Over the hosts that refused.
-  WallClock::duration retry_after_ = kSoonestRetry;
-  std::string refusal_ = fmt::format(
-      "Every host is drained, or too old for machine version {}: add or upgrade one, or use "
-      "`coppice drain --undo`",
-      tree::MachineVersionOf(wish_.like));
-};
 
 absl::StatusOr<Seating::Seats> Seating::Find(const Wish& wish) {
   RETURN_IF_ERROR(
       journal_.Read([&](const tree::Tree& tree) { return CheckNamedHosts(tree, wish); }));
-  Search search(*this, wish);
-  return wish.hosts.empty() ? search.Anywhere() : search.AsNamed();
+  static absl::BitGen& random = *new absl::BitGen;
+  const RoomSearch::Group group = GroupOf(wish);
+  RoomSearch search(group, *this, random);
+  absl::Status found;
+  if (wish.hosts.empty()) {
+    std::vector<Candidate> prompt;
+    std::vector<Candidate> slow;
+    for (Candidate& candidate : Survey(wish, group.each.each())) {
+      (WasSlowLately(candidate.name) ? slow : prompt).push_back(std::move(candidate));
+    }
+    if (prompt.empty() && slow.empty()) return NoHostFor(wish);
+    found = search.Anywhere(std::move(prompt), std::move(slow));
+  } else {
+    found = search.EvenlyOn(wish.hosts);
+  }
+  Seats seats(*this, search.TakeBlocks());
+  RETURN_IF_ERROR(found);
+  return seats;
+}
+
+RoomSearch::Group Seating::GroupOf(const Wish& wish) const {
+  const tree::Node& like = wish.like;
+  RoomSearch::Group group{
+      .count = wish.count,
+      .new_id = [&wish] { return wish.moving ? wish.like.id() : tree::NewClusterId(); },
+      // Roots have nothing to fetch, and orphans need CPUs for their replays more than pages.
+      .packing = like.id().empty() ? Packing::kLevel : Packing::kCompact,
+      .claimed_cores = gauge_.ExpectedCores(wish.live_cores.value_or(0), like.machines_size()),
+      .cut_disk_bytes = gauge_.CutDiskBytes(like.id())};
+  *group.each.mutable_each() =
+      wish.expected ? DemandOfNew(like, *wish.expected, wish.paused) : gauge_.DemandOfCopy(like);
+  group.each.set_machines(like.machines_size());
+  group.each.set_memory_bytes(like.memory_bytes());
+  group.each.set_paused(wish.paused);
+  if (wish.live_cores) group.each.set_live_cores(*wish.live_cores);
+  group.each.set_need_disk(wish.need_disk);
+  return group;
 }
 
 std::vector<Candidate> Seating::Survey(const Wish& wish, const peer::Demand& each) const {
@@ -307,37 +114,43 @@ std::vector<Candidate> Seating::Survey(const Wish& wish, const peer::Demand& eac
       if (!tree::CanRun(host, tree::MachineVersionOf(wish.like))) continue;
       peer::Load load = name == self ? gauge_.load() : neighbours_.LoadOf(tree, host, per_machine);
       candidates.push_back({name, std::move(load), kin[name]});
+      candidates.back().is_guessed = name != self && !neighbours_.ReportOf(name, kReportLasts);
     }
   });
   return candidates;
 }
 
-std::optional<peer::Headroom> Seating::HeadroomOf(const std::string& host,
-                                                  WallClock::duration age) const {
-  peer::Headroom headroom;
+const peer::Headroom* Seating::HeadroomOf(const std::string& host, WallClock::duration age) {
+  const peer::Headroom* headroom = &own_headroom_;
   if (host == journal_.host().name()) {
-    headroom = gauge_.HeadroomWithoutPromises();
+    own_headroom_ = gauge_.HeadroomWithoutPromises();
   } else {
     const peer::LoadReport* report = neighbours_.ReportOf(host, age);
-    if (report == nullptr || !report->has_headroom()) return std::nullopt;
-    headroom = report->headroom();
+    if (report == nullptr || !report->has_headroom()) return nullptr;
+    headroom = &report->headroom();
   }
   const int64_t machines =
       journal_.Read([&](const tree::Tree& tree) { return tree.RunningOn(host).machines; });
-  if (machines < headroom.machines() && !BugPlanted("admission.trust_old_reports")) return {};
-  return headroom;
+  const bool has_lost_one = machines < headroom->machines();
+  return has_lost_one && !BugPlanted("admission.trust_old_reports") ? nullptr : headroom;
 }
 
-absl::Status Seating::RefreshHeadroom(std::span<const Candidate> hosts) {
+absl::Status Seating::Refresh(std::span<const Candidate> hosts, WallClock::duration age) {
   if (router_.HasCompany()) RETURN_IF_ERROR(router_.CatchUp());
   std::vector<std::string> stale;
   for (const Candidate& host : hosts) {
-    if (host.name != journal_.host().name() && !HeadroomOf(host.name, kRefusalLasts)) {
+    if (host.name != journal_.host().name() && HeadroomOf(host.name, age) == nullptr) {
       stale.push_back(host.name);
     }
   }
-  neighbours_.Ask(stale, kPromptly);
+  neighbours_.Ask(stale, RoomSearch::kPromptly);
   return absl::OkStatus();
+}
+
+void Seating::Reserve(std::span<RoomSearch::Question> questions, WallClock::duration limit) {
+  InParallel(questions.size(), [&](size_t i) {
+    questions[i].reply = ReserveOn(questions[i].host, questions[i].request, limit);
+  });
 }
 
 uint64_t Seating::EpochOf(const std::string& host) const {
@@ -353,9 +166,9 @@ bool Seating::WasSlowLately(const std::string& host) const {
          found->second.epoch == EpochOf(host);
 }
 
-absl::StatusOr<peer::ReserveReply> Seating::Reserve(const std::string& host,
-                                                    const peer::ReserveRequest& request,
-                                                    WallClock::duration limit) {
+absl::StatusOr<peer::ReserveReply> Seating::ReserveOn(const std::string& host,
+                                                      const peer::ReserveRequest& request,
+                                                      WallClock::duration limit) {
   if (host == journal_.host().name()) return reservations_.Reserve(request);
   const uint64_t epoch = EpochOf(host);
   absl::StatusOr<peer::ReserveReply> reply =
@@ -377,7 +190,8 @@ void Seating::Release(const std::string& host, const tree::ClusterId& first) {
   Spawn([this, host, first] {
     peer::ReleaseRequest request;
     request.set_first_cluster(first);
-    peers_.Call(host, &PeerStub::AsyncRelease, request, {.limit = kPatiently}).IgnoreError();
+    peers_.Call(host, &PeerStub::AsyncRelease, request, {.limit = RoomSearch::kPatiently})
+        .IgnoreError();
   });
 }
 

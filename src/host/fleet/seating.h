@@ -6,12 +6,13 @@
 
 #include "host/fleet/neighbours.h"
 #include "host/fleet/reservations.h"
+#include "host/fleet/room_search.h"
 
 namespace coppice {
 
 // Finds hosts for new clusters, and reserves room on them. It plans from what the tree shows, and
 // what its neighbours last said, and learns the rest from the hosts that it asks.
-class Seating {
+class Seating : private RoomSearch::Hosts {
  public:
   struct Wish {
     // The parent, or what stands for a root: its machines, memory and version, and no id.
@@ -43,11 +44,9 @@ class Seating {
 
    private:
     friend class Seating;
-    struct Block {
-      std::string host;
-      std::vector<tree::ClusterId> ids;
-    };
-    explicit Seats(Seating& seating) : seating_(seating) {}
+    using Block = RoomSearch::Block;
+    Seats(Seating& seating, std::vector<Block> blocks)
+        : seating_(seating), blocks_(std::move(blocks)) {}
 
     Seating& seating_;
     std::vector<Block> blocks_;
@@ -68,24 +67,23 @@ class Seating {
   std::set<std::string> BusyHosts() const { return neighbours_.Busy(); }
 
  private:
-  class Search;
-
   // When a host last failed to answer in time.
   struct Silence {
     WallClock::time_point at;
     uint64_t epoch = 0;  // It says nothing of the host's next process.
   };
 
+  void Reserve(std::span<RoomSearch::Question> questions, WallClock::duration limit) override;
+  const peer::Headroom* HeadroomOf(const std::string& host, WallClock::duration age) override;
+  absl::Status Refresh(std::span<const Candidate> hosts, WallClock::duration age) override;
+
+  RoomSearch::Group GroupOf(const Wish& wish) const;
   std::vector<Candidate> Survey(const Wish& wish, const peer::Demand& each) const;
-  // Nothing if the host has not reported it within `age`, or has lost a cluster since.
-  std::optional<peer::Headroom> HeadroomOf(const std::string& host, WallClock::duration age) const;
-  // Has HeadroomOf know of all that has been acknowledged, for those of the hosts that answer.
-  absl::Status RefreshHeadroom(std::span<const Candidate> hosts);
   uint64_t EpochOf(const std::string& host) const;
   bool WasSlowLately(const std::string& host) const;
-  absl::StatusOr<peer::ReserveReply> Reserve(const std::string& host,
-                                             const peer::ReserveRequest& request,
-                                             WallClock::duration limit);
+  absl::StatusOr<peer::ReserveReply> ReserveOn(const std::string& host,
+                                               const peer::ReserveRequest& request,
+                                               WallClock::duration limit);
   void Release(const std::string& host, const tree::ClusterId& first);
 
   const tree::Journal& journal_;
@@ -95,6 +93,7 @@ class Seating {
   Neighbours& neighbours_;
   Reservations& reservations_;
   std::map<std::string, Silence> silences_;
+  peer::Headroom own_headroom_;  // As HeadroomOf last gave it.
 };
 
 }  // namespace coppice
