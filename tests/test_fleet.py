@@ -486,6 +486,7 @@ def test_clients_move_on_from_a_host_that_hangs(local, fleet, base):
 def test_a_fork_is_refused_only_when_the_whole_fleet_is_full():
     with LocalFleet("1GiB", hosts=3, threads=2) as local, local.connect() as fleet:
         base = fleet.create("minimal", host="h0", clock="stepped")
+        base.status()  # If another host made it, h0 may still hold its room twice.
         before = reserved(fleet)
         with pytest.raises(coppice.BudgetExceeded, match="room for only"):
             base.fork(100)
