@@ -49,8 +49,8 @@ void Reclaimer::Watch(const std::stop_token& stop) {
     Heartbeat();
     const WallTime began = WallClock::now();
     if (ticked + kTick <= began || budget_.excess_bytes() > 0) ReadAccounts();
+    if (ticked + kTick <= began) CompressIfShort();
     for (; ticked + kTick <= began; ticked += kTick) pager_.Tick();
-    CompressIfShort();
 
     const int64_t excess = budget_.excess_bytes();
     if (excess <= 0) {
