@@ -128,6 +128,20 @@ TEST_F(Sharing, APageThatIsLentAndBorrowedBackIsNotDropped) {
   EXPECT_TRUE(ReadAfterBorrowingBack().ok());
 }
 
+TEST_F(Sharing, NorIsOneThatIsCompressed) {
+  PageTree memory(home_.pool, PagesFor(4_GiB));
+  while (bytes_.size() < 1_MiB) bytes_ += Noise(8) + std::string(kPageBytes - 8, 'x');
+  memory.Write(0, AsBytes(bytes_));
+  ASSERT_TRUE(home_.pager.Compress(memory, {}).ok());
+  StateFiles borrowed = away_.Borrow(home_, {{"memory", memory}});
+  MemoryOf(borrowed).Write(0, AsBytes(std::string_view("changed")));
+  StateFiles back = home_.Borrow(away_, borrowed);
+  ASSERT_TRUE(ReadBack(MemoryOf(back), "changed").ok());
+  while (home_.pager.Evict(UINT64_MAX) > 0) continue;
+  EXPECT_EQ(home_.pool.compressed_pages().count(), PagesFor(1_MiB));
+  EXPECT_TRUE(ReadBack(memory, bytes_).ok());
+}
+
 TEST_F(Sharing, ButItIsIfBeingNamedByAPeerCountsAsStored) {
   const PlantedBug bug("pages.drop_lent_page");
   EXPECT_TRUE(absl::IsDataLoss(ReadAfterBorrowingBack()));
