@@ -59,6 +59,31 @@ def test_what_init_writes_works_and_so_do_its_comments(local, fleet, tmp_path):
     assert (tmp_path / "copy/files/opt/setup/make-images").exists()
 
 
+def test_a_faster_cpu_works_sooner_keeps_time_and_survives_an_export(fleet, tmp_path):
+    def create(speed: str, **options) -> coppice.Cluster:
+        (tmp_path / speed).mkdir(exist_ok=True)
+        (tmp_path / speed / "environment.toml").write_text(f'cpu_speed = "{speed}"')
+        return fleet.create(tmp_path / speed, clock="stepped", **options)
+
+    def seconds(cluster: coppice.Cluster, script: str) -> float:
+        start_ns = cluster.clock_ns()["m0"]
+        cluster["m0"].exec(script).check()
+        return (cluster.clock_ns()["m0"] - start_ns) / 1e9
+
+    slow, fast = create("1GHz"), create("4GHz")
+    work = "perl -e '1 for 1..1e6'"
+    assert seconds(slow, work) / seconds(fast, work) == pytest.approx(4, rel=0.05)
+    assert seconds(fast, "sleep 2") == pytest.approx(2, rel=0.01)
+
+    fast.export(tmp_path / "export")
+    imported = fleet.import_(tmp_path / "export", clock="stepped")
+    assert seconds(imported, work) == seconds(fast, work)
+    assert imported.digest() == fast.digest()
+
+    with pytest.raises(coppice.Error, match="needs machine version 4"):
+        create("4GHz", machine_version=3)
+
+
 def test_an_edit_reruns_only_what_follows_it_and_changes_no_byte(fleet, cache, tmp_path):
     (tmp_path / "data").write_text("one")
 

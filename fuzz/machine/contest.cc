@@ -25,14 +25,15 @@ void RequireSameRegisters(const Registers& expected, const Registers& found, std
   const auto left = std::bit_cast<Words>(expected), right = std::bit_cast<Words>(found);
   const auto [wanted, got] = std::ranges::mismatch(left, right);
   Require(false, "at {} ns and pc {:#x}, word {} of the registers of {} is {:#x}, not {:#x}",
-          expected.hart.now_ns, expected.hart.pc, wanted - left.begin(), who, *got, *wanted);
+          expected.hart.now_cycles, expected.hart.pc, wanted - left.begin(), who, *got, *wanted);
 }
 
 void RequireSame(const MachineState& expected, const MachineState& found, std::string_view who) {
   RequireSameRegisters(expected.registers, found.registers, who);
   for (const FileDifference& difference : Diff(FilesOf(expected), FilesOf(found))) {
     Require(false, "at {} ns, the {} of {} differs from offset {:#x}",
-            expected.registers.hart.now_ns, difference.name, who, difference.first_offset_bytes);
+            expected.registers.hart.now_cycles, difference.name, who,
+            difference.first_offset_bytes);
   }
 }
 
@@ -55,10 +56,11 @@ class Reference {
   const Registers& registers() { return board_.state().registers; }
 
   void RunUntil(uint64_t limit_ns) {
-    for (const HartState& hart = registers().hart; hart.now_ns < limit_ns;) {
+    for (const HartState& hart = registers().hart; hart.now_cycles < limit_ns;) {
       if (forgetful_) board_.EmptyTlb();
-      board_.RunUntil(forgetful_ ? std::min(Hart::NextActivityNs(hart) + 1, limit_ns) : limit_ns,
-                      Machine::kNoPageLimit);
+      board_.RunUntil(
+          forgetful_ ? std::min(Hart::NextActivityCycles(hart) + 1, limit_ns) : limit_ns,
+          Machine::kNoPageLimit);
       Collect(outbox_, sent);
     }
   }
@@ -99,9 +101,9 @@ class Course {
   void Run(uint64_t instructions) {
     const HartState& hart = reference_.registers().hart;
     const uint64_t longest_leg = instructions / dice_.Pick({2, 8, 32});
-    for (int leg = 0; leg < kMaxLegs && hart.now_ns - hart.idle_ns < instructions; ++leg) {
-      const uint64_t next_ns = Hart::NextActivityNs(hart);
-      const uint64_t start_ns = next_ns < kNever / 4 ? next_ns : hart.now_ns;
+    for (int leg = 0; leg < kMaxLegs && hart.now_cycles - hart.idle_cycles < instructions; ++leg) {
+      const uint64_t next_ns = Hart::NextActivityCycles(hart);
+      const uint64_t start_ns = next_ns < kNever / 4 ? next_ns : hart.now_cycles;
       RunLeg(start_ns, start_ns + 1 + dice_.Below(longest_leg));
       Deliver();
       Disturb(rivals_[1].machine);

@@ -16,6 +16,9 @@ constexpr std::string_view kTuning =
     "quiet init_on_alloc=0 transparent_hugepage=madvise swiotlb=noforce nowatchdog audit=0 "
     "lsm=landlock,yama cryptomgr.notests randomize_kstack_offset=off hardened_usercopy=off "
     "cgroup_disable=pressure ";
+// Every page that a fork first writes must be copied. Charging the kernel's own objects to cgroups
+// writes to more pages, and so does spreading them over slabs of several pages.
+constexpr std::string_view kTuningSinceVersion4 = "cgroup.memory=nokmem slab_max_order=0 ";
 
 std::string_view ValueOf(std::string_view key, std::string_view arguments) {
   const size_t at = arguments.find(key);
@@ -32,8 +35,9 @@ bool ParseNumber(std::string_view text, uint64_t& number) {
 
 std::string MemberAddress(size_t index) { return "172.16.0." + std::to_string(10 + index); }
 
-std::string KernelArguments(const Identity& identity) {
+std::string KernelArguments(const Identity& identity, Tuning tuning) {
   std::string arguments(kTuning);
+  if (tuning == Tuning::kNewest) arguments += kTuningSinceVersion4;
   arguments += kMembers;
   for (const std::string& member : identity.members) arguments += member + ',';
   arguments.back() = ' ';

@@ -27,8 +27,11 @@ struct Identity {
 // The IPv4 address of a member's eth0, in a /24 that neither Docker nor Swarm picks by default.
 std::string MemberAddress(size_t index);
 
+// A machine version fixes the kernel arguments of its clusters, so earlier forms are kept.
+enum class Tuning { kBeforeVersion4, kNewest };
+
 // All that an image needs to boot with.
-std::string KernelArguments(const Identity& identity);
+std::string KernelArguments(const Identity& identity, Tuning tuning = Tuning::kNewest);
 // Null if the arguments hold no identity.
 std::optional<Identity> ParseKernelArguments(std::string_view arguments);
 

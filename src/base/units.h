@@ -11,7 +11,7 @@ constexpr uint64_t operator""_KiB(unsigned long long count) { return count << 10
 constexpr uint64_t operator""_MiB(unsigned long long count) { return count << 20; }
 constexpr uint64_t operator""_GiB(unsigned long long count) { return count << 30; }
 
-// Guest time is counted in instructions, one nanosecond each, from a cluster's first power-on. It
+// Guest time is counted in instructions, by default 1 ns each, from a cluster's first power-on. It
 // has no relation to the wall clock, and the types keep the two from mixing.
 struct GuestClock {
   using duration = std::chrono::nanoseconds;

@@ -24,6 +24,7 @@ coppice_bare_metal(token_guest testing/token_guest.cc)
 add_library(cluster_testing STATIC testing/clusters.cc)
 target_link_libraries(cluster_testing PUBLIC cluster machine_testing)
 
-coppice_test(cluster_test SOURCES agent_channel_test.cc cluster_test.cc faults_test.cc switch_test.cc
+coppice_test(cluster_test SOURCES agent_channel_test.cc cluster_test.cc cpu_speed_test.cc
+             faults_test.cc switch_test.cc
              DEPS cluster_testing restless_guest SANITIZED)
 coppice_test(exactly_once_test SOURCES exactly_once_test.cc DEPS cluster_testing token_guest SLOW)

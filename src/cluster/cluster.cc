@@ -9,7 +9,10 @@
 
 namespace coppice {
 
-Cluster::Cluster(const Cut& cut, CodeCache* code_cache) : now_(cut.instant), window_(cut.window) {
+Cluster::Cluster(const Cut& cut, CodeCache* code_cache)
+    : now_(cut.instant),
+      window_(cut.window),
+      end_of_time_(cut.members.front().machine.end_of_time()) {
   members_.reserve(cut.members.size());
   for (const Cut::Member& member : cut.members) {
     members_.push_back(std::make_unique<Member>(member, window_, code_cache));
@@ -22,7 +25,7 @@ Cluster& Cluster::operator=(Cluster&&) noexcept = default;
 Cluster::~Cluster() = default;
 
 GuestTime Cluster::GridInstantAtOrBefore(GuestTime time) const {
-  time = std::min(time, kEndOfTime);
+  time = std::min(time, end_of_time_);
   return time - time.time_since_epoch() % window_;
 }
 
@@ -37,7 +40,7 @@ GuestTime Cluster::NextWork() const {
 GuestTime Cluster::next_activity() const {
   const GuestTime work = NextWork();
   const GuestTime end =
-      work < kEndOfTime - window_ ? GridInstantAtOrBefore(work) + window_ : GuestTime::max();
+      work < end_of_time_ - window_ ? GridInstantAtOrBefore(work) + window_ : GuestTime::max();
   return scheduled_.empty() ? end : std::min(end, GuestTimeFromNs(scheduled_.front().instant_ns()));
 }
 
@@ -51,7 +54,7 @@ std::span<const int> Cluster::BeginStep(GuestTime limit, GuestDuration longest) 
   busy_.clear();
   if (!scheduled_.empty())
     limit = std::min(limit, GuestTimeFromNs(scheduled_.front().instant_ns()));
-  limit = std::clamp(limit, now_, kEndOfTime);
+  limit = std::clamp(limit, now_, end_of_time_);
 
   const GuestTime work = NextWork();
   if (work >= limit) {
@@ -150,7 +153,7 @@ absl::Status Cluster::Schedule(Input input) {
   INVARIANT(!in_window_);
   const uint64_t earliest_ns = scheduled_.empty() ? ToNs(now_) : scheduled_.back().instant_ns();
   const uint64_t instant_ns = input.instant_ns();
-  if (instant_ns < earliest_ns || instant_ns > ToNs(kEndOfTime)) {
+  if (instant_ns < earliest_ns || instant_ns > ToNs(end_of_time_)) {
     return absl::DataLossError(fmt::format("input {} is stamped {} ns, which is before {} ns",
                                            input.sequence(), instant_ns, earliest_ns));
   }

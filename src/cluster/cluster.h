@@ -77,9 +77,10 @@ class Cluster {
   // A hash of the registers, clocks and counters, in some microseconds, to check a replay with.
   uint64_t Fingerprint();
 
-  // These five may be called within a window, too.
+  // These six may be called within a window, too.
   MachineVersion version() const { return machine(0).version(); }
   GuestTime now() const { return now_; }
+  GuestTime end_of_time() const { return end_of_time_; }
   GuestDuration window() const { return window_; }
   bool in_window() const { return in_window_; }
   int size() const { return static_cast<int>(members_.size()); }
@@ -117,6 +118,7 @@ class Cluster {
 
   GuestTime now_;
   GuestDuration window_;
+  GuestTime end_of_time_;
   std::vector<std::unique_ptr<Member>> members_;
   std::vector<Port*> ports_;  // Theirs.
 

@@ -45,16 +45,19 @@ absl::StatusOr<Cut> PowerOn(const Image& image, const ClusterConfig& config) {
   Cut cut{.window = config.window_ns() != 0 ? GuestDuration(config.window_ns()) : kDefaultWindow};
   RETURN_IF_ERROR(CheckWindow(cut.window));
 
+  using protocol::Tuning;
+  const Tuning tuning = VersionOf(config) >= 4 ? Tuning::kNewest : Tuning::kBeforeVersion4;
   for (const ClusterConfig::Member& member : config.members()) {
     identity.index = cut.members.size();
-    absl::StatusOr<MachineState> machine =
-        PowerOn(image, MachineConfig{.memory_bytes = member.memory_bytes(),
-                                     .disk_bytes = member.disk_bytes(),
-                                     .mac = MemberMac(static_cast<int>(identity.index)),
-                                     .seed = DeriveSeed(config.seed(), identity.index),
-                                     .kernel_arguments = protocol::KernelArguments(identity) + " " +
-                                                         config.kernel_arguments(),
-                                     .version = VersionOf(config)});
+    absl::StatusOr<MachineState> machine = PowerOn(
+        image, MachineConfig{.memory_bytes = member.memory_bytes(),
+                             .disk_bytes = member.disk_bytes(),
+                             .cpu_gigahertz = std::max(config.cpu_gigahertz(), 1u),
+                             .mac = MemberMac(static_cast<int>(identity.index)),
+                             .seed = DeriveSeed(config.seed(), identity.index),
+                             .kernel_arguments = protocol::KernelArguments(identity, tuning) + " " +
+                                                 config.kernel_arguments(),
+                             .version = VersionOf(config)});
     RETURN_IF_ERROR(WithContext(machine.status(), member.name()));
     cut.members.push_back({.name = member.name(), .machine = *std::move(machine)});
   }
@@ -73,6 +76,12 @@ absl::Status CheckConsistent(const Cut& cut) {
       return absl::InternalError(
           fmt::format("the cut is not consistent: it has machine version {}, but {} has {}",
                       cut.version(), member.name, member.machine.version));
+    }
+    if (member.machine.registers.cycles_per_ns() !=
+        cut.members[0].machine.registers.cycles_per_ns()) {
+      return absl::InternalError(fmt::format(
+          "the cut is not consistent: {} has a CPU of another speed than the first member's",
+          member.name));
     }
     RETURN_IF_ERROR(CheckLinksTo(cut, i));
   }

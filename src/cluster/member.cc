@@ -82,7 +82,7 @@ bool Member::Run(uint64_t page_allowance) {
 }
 
 AgentMonitor::Clock Member::MonitorClock(GuestTime now) const {
-  return {now, GuestDuration(machine_.state().registers.hart.idle_ns)};
+  return {now, machine_.idle_time()};
 }
 
 // What happens within a window is dated to its end, which does not depend on how it was divided.

@@ -192,9 +192,10 @@ void Pilot::Advance(const engine::Advance& advance, Responder responder) {
   }
   const uint64_t until_ns = advance.until_ns();
   const GuestDuration window = cluster().window();
-  if (until_ns > ToNs(kEndOfTime - window)) {
+  const GuestTime end = cluster().end_of_time();
+  if (until_ns > ToNs(end - window)) {
     return responder.Send(absl::InvalidArgumentError(
-        fmt::format("guest time ends at {} ns, before {} ns", ToNs(kEndOfTime), until_ns)));
+        fmt::format("guest time ends at {} ns, before {} ns", ToNs(end), until_ns)));
   }
   const GuestTime until = GuestTimeFromNs(until_ns);
   if (until <= gauges_.now) return responder.Send(position());
@@ -286,8 +287,8 @@ void Pilot::Report(engine::Event event) {
 void Pilot::ReadGauges() {
   const Cluster& cluster = this->cluster();
   gauges_.now = cluster.now();
-  gauges_.done =
-      std::max(gauges_.now, std::min(cluster.next_activity(), kEndOfTime) - cluster.window());
+  gauges_.done = std::max(
+      gauges_.now, std::min(cluster.next_activity(), cluster.end_of_time()) - cluster.window());
   gauges_.instructions = 0;
   for (int i = 0; i < cluster.size(); ++i) {
     gauges_.instructions += cluster.machine(i).instructions_retired();

@@ -76,7 +76,7 @@ absl::Status Pilot::ApplyRecordedInputs() {
   const engine::Replay& request = replay_->request;
   const uint64_t now_ns = ToNs(cluster().now());
   const auto reachable = [&](uint64_t instant_ns) {
-    return instant_ns >= now_ns && instant_ns <= ToNs(kEndOfTime);
+    return instant_ns >= now_ns && instant_ns <= ToNs(cluster().end_of_time());
   };
   if (!reachable(request.until().instant_ns())) {
     return absl::UnknownError(

@@ -14,6 +14,7 @@
 #include "cluster/shape.h"
 #include "environment/container_archive.h"
 #include "environment/table.h"
+#include "machine/layout.h"
 #include "pages/hash.h"
 
 namespace coppice {
@@ -39,9 +40,11 @@ constexpr char kLoadWithManifest[] = R"(
   rm -r {0} {0}.d)";
 
 // A service that failed to start is no reason to stop: the set-up may be about to configure it.
+// The small programs are then read into the page cache, or else every fork would read them itself.
 constexpr char kAwaitBoot[] = R"(
   until test -S /run/systemd/private; do sleep 0.1; done
-  systemctl is-system-running --wait || true)";
+  systemctl is-system-running --wait || true
+  find /usr/bin /usr/sbin -type f -size -1024k -exec cat {} + >/dev/null || true)";
 
 constexpr char kAwaitReady[] = R"(
   end=$(($(date +%s) + {}))
@@ -60,6 +63,19 @@ std::vector<std::string> MachineNames(const Environment& environment) {
   std::vector<std::string> names;
   for (const auto& member : environment.config.members()) names.push_back(member.name());
   return names;
+}
+
+absl::Status ReadCpuSpeed(const Table& top, ClusterConfig& config) {
+  const toml::node* speed = top.Find("cpu_speed");
+  if (speed == nullptr) return absl::OkStatus();
+  for (uint32_t gigahertz = 1; gigahertz <= kMaxCpuGigahertz; ++gigahertz) {
+    if (speed->value<std::string>() != fmt::format("{}GHz", gigahertz)) continue;
+    if (gigahertz > 1) config.set_cpu_gigahertz(gigahertz);  // The default keeps its cache key.
+    return absl::OkStatus();
+  }
+  return top.ErrorIn(
+      "cpu_speed",
+      fmt::format(R"(expected a whole number of GHz from "1GHz" to "{}GHz")", kMaxCpuGigahertz));
 }
 
 absl::Status ReadMachines(const Table& top, ClusterConfig& config) {
@@ -255,10 +271,11 @@ absl::Status SetKeys(Environment& environment) {
 absl::StatusOr<Environment> Read(const toml::table& document, const fs::path& folder) {
   ASSIGN_OR_RETURN(
       const Table top,
-      Table::Of(document, {"machines", "memory", "disk", "link_latency_us", "seed",
+      Table::Of(document, {"machines", "memory", "disk", "cpu_speed", "link_latency_us", "seed",
                            "kernel_arguments", "packages", "files", "images", "setup", "ready"}));
   Environment environment{.name = fs::canonical(folder).filename()};
   RETURN_IF_ERROR(ReadMachines(top, environment.config));
+  RETURN_IF_ERROR(ReadCpuSpeed(top, environment.config));
   ASSIGN_OR_RETURN(environment.packages, ReadPackages(top));
 
   ASSIGN_OR_RETURN(Step boot, ReadStep(document, top, environment));

@@ -70,6 +70,7 @@ TEST_F(EnvironmentFile, GivesStepsInOrder) {
   const Environment environment = Read(R"(
     machines = ["db", "web"]
     memory = "512MiB"
+    cpu_speed = "2GHz"
     packages = ["jq", "curl", "jq"]
     ready = "true"
     setup = ["first", {run = "second", on = "web", timeout = 5}]
@@ -80,6 +81,7 @@ TEST_F(EnvironmentFile, GivesStepsInOrder) {
 
   EXPECT_EQ(environment.config.members(1).name(), "web");
   EXPECT_EQ(environment.config.members(1).memory_bytes(), 512_MiB);
+  EXPECT_EQ(environment.config.cpu_gigahertz(), 2);
   EXPECT_THAT(environment.packages, ElementsAre("curl", "docker-cli", "docker.io", "jq"));
   const auto named = [](const char* name) { return Field(&Step::description, name); };
   ASSERT_THAT(environment.steps, ElementsAre(named("boot"), named("copy tree"), named("copy tree"),
@@ -100,6 +102,7 @@ TEST_F(EnvironmentFile, ErrorsNameTheLine) {
            {R"(machines = ["a", "a"])", "two machines"},
            {R"(machines = ["../a"])", "cannot name a machine"},
            {"memory = 4", "such as \"4GiB\""},
+           {R"(cpu_speed = "2.5GHz")", R"("1GHz" to "4GHz")"},
            {"link_latency_us = 501", "from 1 to 500"},
            {R"(packages = ["--force"])", "not the name of a Debian package"},
            {"[[setup]]", "run: this key is required"},

@@ -22,7 +22,8 @@ Board::Board(MachineState state, Outbox& outbox, CodeCache* code_cache)
       hart_(registers_.hart, state_.memory, *this, stalls_),
       block_(registers_.virtio[kBlockSlot], hart_.mmu(), state_.disk,
              registers_.disk_capacity_bytes),
-      net_(registers_.virtio[kNetSlot], hart_.mmu(), registers_.hart, registers_.mac, outbox),
+      net_(registers_.virtio[kNetSlot], hart_.mmu(), registers_.hart, registers_.cycles_per_ns(),
+           registers_.mac, outbox),
       rng_(registers_.virtio[kRngSlot], hart_.mmu(), registers_.random),
       balloon_(registers_.virtio[kBalloonSlot], hart_.mmu()),
       agent_(registers_.virtio[kAgentSlot], hart_.mmu(), outbox) {
@@ -44,7 +45,7 @@ MachineState Board::Clone() {
   return state_;
 }
 
-Stop Board::RunUntil(uint64_t limit_ns, uint64_t page_allowance) {
+Stop Board::RunUntil(uint64_t limit_cycles, uint64_t page_allowance) {
   const uint64_t disk_pages_before = state_.disk.pages_allocated();
   const uint64_t page_limit =
       state_.memory.pages_allocated() + std::min(page_allowance, UINT64_MAX / 2);
@@ -55,13 +56,13 @@ Stop Board::RunUntil(uint64_t limit_ns, uint64_t page_allowance) {
   if (translated) runner_->Synchronize();
 
   return WithPages([&] {
-    while (const uint64_t count = hart_.Prepare(limit_ns)) {
-      const uint64_t began_ns = registers_.hart.now_ns;
+    while (const uint64_t count = hart_.Prepare(limit_cycles)) {
+      const uint64_t began_cycles = registers_.hart.now_cycles;
       translated ? runner_->Run(count) : void(Interpret(hart_, count));
       hart_.BeginStall();
-      hart_.mmu().NoteElapsed(registers_.hart.now_ns - began_ns);
+      hart_.mmu().NoteElapsed(registers_.hart.now_cycles - began_cycles);
       if (power_request_ != PowerRequest::kNone) return ObeyPowerRequest();
-      if (registers_.hart.now_ns == limit_ns) break;
+      if (registers_.hart.now_cycles == limit_cycles) break;
       if (OutboxIsFull()) return Stop::kOutboxFull;
       const uint64_t disk_pages = state_.disk.pages_allocated() - disk_pages_before;
       if (state_.memory.pages_allocated() + disk_pages >= page_limit) return Stop::kPageAllowance;
@@ -119,10 +120,11 @@ std::optional<uint64_t> Board::LoadFromDevice(uint64_t physical, unsigned bytes)
 bool Board::StoreToDevice(uint64_t physical, unsigned bytes, uint64_t value) {
   if (kVirtioRegion.Contains(physical)) {
     const uint64_t offset = physical - kVirtioRegion.base;
-    const std::optional<uint64_t> cost_ns =
+    const std::optional<uint64_t> cost_cycles =
         slots_[offset / kVirtioSlotBytes]->Store(offset % kVirtioSlotBytes, bytes, value, stalls_);
-    if (cost_ns) registers_.hart.stalled_until_ns = registers_.hart.now_ns + *cost_ns;
-    return cost_ns.has_value();
+    if (cost_cycles)
+      registers_.hart.stalled_until_cycles = registers_.hart.now_cycles + *cost_cycles;
+    return cost_cycles.has_value();
   }
   if (kPlicRegion.Contains(physical) && bytes == 4 && physical % 4 == 0) {
     registers_.plic.Store(physical - kPlicRegion.base, value);

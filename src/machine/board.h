@@ -20,10 +20,10 @@ class Board final : private Bus {
 
   MachineState& state() { return state_; }
 
-  // As in Machine.
+  // As in Machine, but in the hart's cycles.
   uint64_t cache_bytes() { return sizeof(Board) + hart_.mmu().tlb().heap_bytes(); }
   MachineState Clone();
-  Stop RunUntil(uint64_t limit_ns, uint64_t page_allowance);
+  Stop RunUntil(uint64_t limit_cycles, uint64_t page_allowance);
   bool DeliverFrame(std::string_view frame);
   size_t DeliverToAgent(std::string_view bytes);
   void Reset();

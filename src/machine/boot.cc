@@ -48,6 +48,20 @@ absl::Status CheckSizes(const Image& image, const MachineConfig& config) {
   return absl::OkStatus();
 }
 
+absl::Status CheckCpuSpeed(const MachineConfig& config) {
+  if (config.cpu_gigahertz < 1 || config.cpu_gigahertz > kMaxCpuGigahertz) {
+    return absl::InvalidArgumentError(fmt::format("a CPU's speed must be 1 to {} GHz, not {}",
+                                                  kMaxCpuGigahertz, config.cpu_gigahertz));
+  }
+  if (config.cpu_gigahertz > 1 && config.version < 4) {
+    return absl::InvalidArgumentError(
+        fmt::format("a CPU faster than 1 GHz needs machine version 4, and this cluster would have "
+                    "version {}. Upgrade every host, or leave out cpu_speed",
+                    config.version));
+  }
+  return absl::OkStatus();
+}
+
 // The kernel goes low, and the device tree and initramfs at the top.
 absl::StatusOr<BootPlan> PlanBoot(const Image& image, uint64_t memory_bytes) {
   ASSIGN_OR_RETURN(const uint64_t kernel_bytes, KernelMemoryBytes(image.kernel));
@@ -82,9 +96,11 @@ void Append(const PageTree& file, PageTree& disk) {
 absl::StatusOr<MachineState> PowerOn(const Image& image, const MachineConfig& config) {
   RETURN_IF_ERROR(CheckMachineVersion(config.version));
   RETURN_IF_ERROR(CheckSizes(image, config));
+  RETURN_IF_ERROR(CheckCpuSpeed(config));
   ASSIGN_OR_RETURN(BootPlan plan, PlanBoot(image, config.memory_bytes));
-  const DeviceTree device_tree = MakeDeviceTree(
-      config.memory_bytes, plan.initramfs, std::string(kOwnArguments) + config.kernel_arguments);
+  const DeviceTree device_tree =
+      MakeDeviceTree(config.memory_bytes, config.cpu_gigahertz, plan.initramfs,
+                     std::string(kOwnArguments) + config.kernel_arguments);
   plan.seed_offset = device_tree.seed_offset;
 
   Pool& pool = image.kernel.pool();
@@ -95,6 +111,7 @@ absl::StatusOr<MachineState> PowerOn(const Image& image, const MachineConfig& co
   state.registers.random.seed = config.seed;
   state.registers.boot = plan;
   state.registers.mac = config.mac;
+  state.registers.extra_cycles_per_ns = config.cpu_gigahertz - 1;
 
   Append(image.kernel, state.disk);
   Append(image.initramfs, state.disk);
@@ -120,8 +137,8 @@ void Reboot(MachineState& state) {
                      std::as_bytes(std::span(seed)));
 
   registers.hart = {.pc = plan.kernel.address,
-                    .now_ns = registers.hart.now_ns,
-                    .idle_ns = registers.hart.idle_ns};
+                    .now_cycles = registers.hart.now_cycles,
+                    .idle_cycles = registers.hart.idle_cycles};
   registers.hart.x[kA1] = plan.device_tree.address;
   registers.plic = {};
   registers.uart = {};

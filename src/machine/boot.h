@@ -16,7 +16,8 @@ struct Image {
 
 struct MachineConfig {
   uint64_t memory_bytes = 0;
-  uint64_t disk_bytes = 0;  // If larger than the image's disk, that is extended with zeros.
+  uint64_t disk_bytes = 0;     // If larger than the image's disk, that is extended with zeros.
+  uint64_t cpu_gigahertz = 1;  // Instructions in each nanosecond. More than 1 needs version 4.
   MacAddress mac = {};
   uint64_t seed = 0;
   // Follows the arguments that choose the console and make a panic known to us.

@@ -68,10 +68,10 @@ class Writer {
   std::string bytes_ = std::string(kPageBytes, '\0');
 };
 
-void WriteCpus(Writer& w) {
+void WriteCpus(Writer& w, uint64_t gigahertz) {
   w.Cells("#address-cells", {1});
   w.Cells("#size-cells", {0});
-  w.Cells("timebase-frequency", {1'000'000'000});
+  w.Cells("timebase-frequency", {static_cast<uint32_t>(gigahertz * 1'000'000'000)});
   w.Node("cpu@0", [&] {
     w.Text("device_type", "cpu");
     w.Cells("reg", {0});
@@ -114,8 +114,8 @@ void WriteDevices(Writer& w) {
 
 }  // namespace
 
-DeviceTree MakeDeviceTree(uint64_t memory_bytes, const BootPlan::File& initramfs,
-                          const std::string& kernel_arguments) {
+DeviceTree MakeDeviceTree(uint64_t memory_bytes, uint64_t cpu_gigahertz,
+                          const BootPlan::File& initramfs, const std::string& kernel_arguments) {
   Writer w;
   w.Node("", [&] {
     w.Cells("#address-cells", {2});
@@ -131,7 +131,7 @@ DeviceTree MakeDeviceTree(uint64_t memory_bytes, const BootPlan::File& initramfs
       w.Addresses("linux,initrd-end", {initramfs.address + initramfs.page_count * kPageBytes});
     });
     w.Node("memory", {kRamBase, memory_bytes}, [&] { w.Text("device_type", "memory"); });
-    w.Node("cpus", [&] { WriteCpus(w); });
+    w.Node("cpus", [&] { WriteCpus(w, cpu_gigahertz); });
     WriteDevices(w);
   });
 

@@ -12,7 +12,7 @@ struct DeviceTree {
 };
 
 // Describes the board of layout.h to the kernel.
-DeviceTree MakeDeviceTree(uint64_t memory_bytes, const BootPlan::File& initramfs,
-                          const std::string& kernel_arguments);
+DeviceTree MakeDeviceTree(uint64_t memory_bytes, uint64_t cpu_gigahertz,
+                          const BootPlan::File& initramfs, const std::string& kernel_arguments);
 
 }  // namespace coppice

@@ -30,5 +30,7 @@ inline constexpr unsigned kUartInterrupt = 10;
 inline constexpr uint64_t kMinMemoryBytes = 4_MiB;
 inline constexpr uint64_t kMaxMemoryBytes = 64_GiB;
 inline constexpr uint64_t kMaxDiskBytes = 1024_GiB;
+// Linux reads the frequency of the hart's clock from 32 bits of the device tree.
+inline constexpr uint64_t kMaxCpuGigahertz = 4;
 
 }  // namespace coppice

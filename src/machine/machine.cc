@@ -41,8 +41,12 @@ MachineState Machine::Clone() { return cache_bytes() == 0 ? state() : board().Cl
 
 Stop Machine::RunUntil(GuestTime limit, uint64_t page_allowance) {
   INVARIANT(limit >= now());
-  if (next_activity() < limit) return board().RunUntil(ToNs(limit), page_allowance);
-  Hart::IdleUntil(mutable_state().registers.hart, ToNs(limit));
+  Registers& registers = mutable_state().registers;
+  const uint64_t limit_cycles = ToNs(limit) * registers.cycles_per_ns();
+  if (Hart::NextActivityCycles(registers.hart) < limit_cycles) {
+    return board().RunUntil(limit_cycles, page_allowance);
+  }
+  if (registers.hart.now_cycles < limit_cycles) Hart::IdleUntil(registers.hart, limit_cycles);
   return Stop::kReachedLimit;
 }
 
@@ -56,13 +60,19 @@ void Machine::PowerOff() { board().PowerOff(); }
 GuestTime Machine::now() const { return state().now(); }
 
 GuestTime Machine::next_activity() const {
-  return GuestTimeFromNs(Hart::NextActivityNs(state().registers.hart));
+  const Registers& registers = state().registers;
+  const uint64_t cycles = Hart::NextActivityCycles(registers.hart);
+  return cycles == kNever ? GuestTime::max() : GuestTimeFromNs(cycles / registers.cycles_per_ns());
+}
+
+GuestDuration Machine::idle_time() const {
+  return GuestDuration(state().registers.hart.idle_cycles / state().registers.cycles_per_ns());
 }
 
 Power Machine::power() const { return state().registers.power; }
 
 uint64_t Machine::instructions_retired() const {
-  return state().registers.hart.now_ns - state().registers.hart.idle_ns;
+  return state().registers.hart.now_cycles - state().registers.hart.idle_cycles;
 }
 
 uint64_t Machine::fingerprint() const {

@@ -65,6 +65,8 @@ class Machine {
   GuestTime now() const;
   // When it will next run an instruction if nothing is delivered: now(), or later if it is idle.
   GuestTime next_activity() const;
+  // The part of now() in which it ran no instruction.
+  GuestDuration idle_time() const;
   Power power() const;
   uint64_t instructions_retired() const;
   // A hash of the registers and clock that takes about a microsecond, to check a replay with.

@@ -48,13 +48,16 @@ struct Registers {
   Power power;
 
   // A later machine version adds its state here, and nowhere above. Older versions leave it zero.
+  uint64_t extra_cycles_per_ns;  // Since version 4: the CPU's speed in GHz, less one.
+
+  uint64_t cycles_per_ns() const { return 1 + extra_cycles_per_ns; }
 };
 
 // How many of the struct's leading bytes a version has. A released version's count never changes.
 constexpr size_t RegisterBytesOf(MachineVersion version) {
   constexpr size_t kVersion2Bytes = 1936;
   static_assert(offsetof(Registers, power) + sizeof(Power) == kVersion2Bytes);
-  return version == 2 ? kVersion2Bytes : sizeof(Registers);
+  return version <= 3 ? kVersion2Bytes : sizeof(Registers);
 }
 
 // They are hashed and exported as they lie in memory, so every byte must be a field's.

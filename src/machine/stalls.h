@@ -12,16 +12,16 @@ namespace coppice {
 struct Stalls {
   static constexpr Stalls Of(MachineVersion version) {
     if (version == 2) return {};
-    return {.slow_instruction_ns = 16, .descriptor_ns = 8, .reported_page_ns = 32};
+    return {.slow_instruction_cycles = 16, .descriptor_cycles = 8, .reported_page_cycles = 32};
   }
 
   // A trap or an interrupt; sret, wfi or an SBI call; a write of satp, or one that clears
   // sstatus.MXR; and a load or store that reaches a device.
-  uint64_t slow_instruction_ns = 0;
+  uint64_t slow_instruction_cycles = 0;
   // Each virtio descriptor that a notification has the device read.
-  uint64_t descriptor_ns = 0;
+  uint64_t descriptor_cycles = 0;
   // Each page that is reported free, since the host must clear it again when it is next written.
-  uint64_t reported_page_ns = 0;
+  uint64_t reported_page_cycles = 0;
 };
 
 }  // namespace coppice

@@ -11,7 +11,7 @@ namespace coppice {
 namespace {
 
 // A cluster's clock stops here, and what it has then must still load.
-constexpr uint64_t kLatestNs = uint64_t{1} << 62;
+constexpr uint64_t kLatestCycle = uint64_t{1} << 62;
 
 // The file "registers" is this header, and then the version's part of Registers.
 struct RegistersHeader {
@@ -66,15 +66,22 @@ bool BootPlanFits(const MachineState& state) {
 bool IsSound(const MachineState& state) {
   const HartState& hart = state.registers.hart;
   return hart.x[0] == 0 && hart.pc % 2 == 0 && Hart::CsrsArePossible(hart) &&
-         hart.privilege <= Privilege::kSupervisor && hart.now_ns <= kLatestNs &&
-         hart.stalled_until_ns < kNever && state.registers.power <= Power::kPanicked &&
+         hart.privilege <= Privilege::kSupervisor && hart.now_cycles <= kLatestCycle &&
+         hart.stalled_until_cycles < kNever && state.registers.power <= Power::kPanicked &&
+         state.registers.extra_cycles_per_ns < kMaxCpuGigahertz &&
          state.memory.size_bytes() >= kMinMemoryBytes &&
          state.memory.size_bytes() <= kMaxMemoryBytes && BootPlanFits(state);
 }
 
 }  // namespace
 
-GuestTime MachineState::now() const { return GuestTimeFromNs(registers.hart.now_ns); }
+GuestTime MachineState::now() const {
+  return GuestTimeFromNs(registers.hart.now_cycles / registers.cycles_per_ns());
+}
+
+GuestTime MachineState::end_of_time() const {
+  return GuestTimeFromNs(kLatestCycle / registers.cycles_per_ns());
+}
 
 std::string_view MachineState::register_bytes() const {
   return AsText(std::as_bytes(std::span(&registers, 1))).substr(0, RegisterBytesOf(version));

@@ -17,7 +17,10 @@ struct MachineState {
   Registers registers;
   MachineVersion version = kNewestMachineVersion;  // It never changes.
 
+  // Rounded down, if a run was broken off between two cycles of one nanosecond.
   GuestTime now() const;
+  // The clock must not be run past this: 146 years at 1 GHz, and less for a faster CPU.
+  GuestTime end_of_time() const;
   // The part of `registers` that this version has, as it is saved and hashed.
   std::string_view register_bytes() const;
 };

@@ -14,7 +14,7 @@ using MachineVersion = uint32_t;
 
 // This build runs these two, and all between them.
 inline constexpr MachineVersion kOldestMachineVersion = 2;
-inline constexpr MachineVersion kNewestMachineVersion = 3;
+inline constexpr MachineVersion kNewestMachineVersion = 4;
 
 // InvalidArgument, with advice for the user, unless this build runs `version`.
 absl::Status CheckMachineVersion(MachineVersion version);

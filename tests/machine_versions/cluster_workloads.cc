@@ -93,10 +93,11 @@ void RunToRest(Cluster& cluster, GuestTime limit) {
 }
 
 Cut PowerOnErratic(Pool& pool, const Setting& setting, int members, GuestDuration window,
-                   const std::string& arguments = "") {
+                   const std::string& arguments = "", uint32_t gigahertz = 0) {
   ClusterConfig config;
   config.set_kernel_arguments(arguments);
   SetVersion(config, setting.version);
+  SetCpuSpeed(config, gigahertz);
   config.set_seed(members);
   config.set_window_ns(window.count());
   for (int i = 0; i < members; ++i) {
@@ -113,10 +114,12 @@ void AddOutput(Output output, Transcript& transcript) {
   transcript.Add(output.SerializeAsString());
 }
 
-std::string RunCluster(const Setting& setting, int members, GuestDuration window) {
+std::string RunCluster(const Setting& setting, int members, GuestDuration window,
+                       uint32_t gigahertz = 0) {
   constexpr int kInputs = 600;
   Pool pool;
-  Cluster cluster(PowerOnErratic(pool, setting, members, window), setting.code_cache);
+  Cluster cluster(PowerOnErratic(pool, setting, members, window, "", gigahertz),
+                  setting.code_cache);
   Dice dice(members);
   Transcript transcript;
   std::vector<uint64_t> started(members);
@@ -164,6 +167,10 @@ void AddClusterDigests(const Setting& setting, Digests& digests) {
   digests["cluster/2-members"] = RunCluster(setting, 2, 30us);
   digests["cluster/3-members"] = RunCluster(setting, 3, 200us);
   digests["cluster/5-members"] = RunCluster(setting, 5, 200us);
+  if (setting.version >= 4) {
+    digests["cluster/at-3-ghz"] = RunCluster(setting, 2, 200us, 3);
+    digests["cluster/at-4-ghz"] = RunCluster(setting, 2, 30us, 4);
+  }
   digests["limit/agent-bytes"] = RunToLimit(setting, "agent", 40ms);
   digests["limit/bytes-to-agent"] = RunToLimit(setting, "listening", 5ms, 4, 1_MiB);
   digests["limit/commands"] = RunToLimit(setting, "console", 1ms, 1100);

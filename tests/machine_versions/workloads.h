@@ -54,4 +54,10 @@ void SetVersion(Subject& subject, uint32_t version) {
   if constexpr (requires { subject.machine_version(); }) subject.set_machine_version(version);
 }
 
+// Nor has it a CPU's speed.
+template <typename Config>
+void SetCpuSpeed(Config& config, uint32_t gigahertz) {
+  if constexpr (requires { config.cpu_gigahertz(); }) config.set_cpu_gigahertz(gigahertz);
+}
+
 }  // namespace coppice::pins

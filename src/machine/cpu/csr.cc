@@ -76,8 +76,8 @@ std::optional<uint64_t> Hart::ReadCsr(unsigned number) const {
     case kStimecmp: return s.stimecmp;
     case kSatp: return s.satp;
     case kCycle:
-    case kTime: return s.now_ns;
-    case kInstret: return s.now_ns - s.idle_ns;
+    case kTime: return s.now_cycles;
+    case kInstret: return s.now_cycles - s.idle_cycles;
     default: return {};
   }
 }
@@ -110,7 +110,7 @@ Flow Hart::WriteCsr(unsigned number, uint64_t value) {
     case kSip: s.sip = (s.sip & ~kSoftwareInterrupt) | (value & kSoftwareInterrupt); break;
     case kStimecmp:
       s.stimecmp = value;
-      if (value > s.now_ns && value < run_end_ns_) return Flow::kYield;
+      if (value > s.now_cycles && value < run_end_cycles_) return Flow::kYield;
       break;
     case kSatp:
       // A write of a mode that is not offered has no effect, which is how a kernel finds that out.

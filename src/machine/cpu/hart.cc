@@ -16,18 +16,18 @@ constexpr uint32_t kWfi = 0x10500073;
 
 }  // namespace
 
-uint64_t Hart::NextActivityNs(const HartState& state) {
-  const uint64_t unstalled_ns = std::max(state.now_ns, state.stalled_until_ns);
-  if (!state.waiting || (state.sip & state.sie)) return unstalled_ns;
+uint64_t Hart::NextActivityCycles(const HartState& state) {
+  const uint64_t unstalled_cycles = std::max(state.now_cycles, state.stalled_until_cycles);
+  if (!state.waiting || (state.sip & state.sie)) return unstalled_cycles;
   if (!(state.sie & kTimerInterrupt)) return kNever;
-  return std::max(unstalled_ns, std::min(state.stimecmp, kNever));
+  return std::max(unstalled_cycles, std::min(state.stimecmp, kNever));
 }
 
-uint64_t Hart::Prepare(uint64_t limit_ns) {
-  const uint64_t start_ns = std::min(NextActivityNs(state_), limit_ns);
-  IdleUntil(state_, start_ns);
+uint64_t Hart::Prepare(uint64_t limit_cycles) {
+  const uint64_t start_cycles = std::min(NextActivityCycles(state_), limit_cycles);
+  IdleUntil(state_, start_cycles);
   // Nothing happens at the limit itself, so the state there is the same however it was reached.
-  if (start_ns == limit_ns) return 0;
+  if (start_cycles == limit_cycles) return 0;
 
   state_.waiting = false;
   if (InterruptDue()) {
@@ -36,13 +36,14 @@ uint64_t Hart::Prepare(uint64_t limit_ns) {
                            : due & kSoftwareInterrupt ? kSoftwareInterrupt
                                                       : kTimerInterrupt;
     EnterTrap(kInterruptCause | std::countr_zero(first), 0);
-    if (slow_instruction_ns_ != 0) {
-      state_.stalled_until_ns = start_ns + slow_instruction_ns_;
-      return Prepare(limit_ns);
+    if (slow_instruction_cycles_ != 0) {
+      state_.stalled_until_cycles = start_cycles + slow_instruction_cycles_;
+      return Prepare(limit_cycles);
     }
   }
-  run_end_ns_ = start_ns < state_.stimecmp ? std::min(state_.stimecmp, limit_ns) : limit_ns;
-  return run_end_ns_ - start_ns;
+  run_end_cycles_ =
+      start_cycles < state_.stimecmp ? std::min(state_.stimecmp, limit_cycles) : limit_cycles;
+  return run_end_cycles_ - start_cycles;
 }
 
 bool Hart::InterruptDue() const {

@@ -39,7 +39,7 @@ class Hart {
   Hart(HartState& state, PageTree& ram, Bus& bus, const Stalls& stalls)
       : state_(state),
         bus_(bus),
-        slow_instruction_ns_(stalls.slow_instruction_ns),
+        slow_instruction_cycles_(stalls.slow_instruction_cycles),
         mmu_(state, ram) {}
 
   HartState& state() { return state_; }
@@ -50,33 +50,33 @@ class Hart {
   bool OverPageLimit() const { return mmu_.ram().pages_allocated() >= page_limit_; }
 
   // Skips idle time and takes a pending interrupt. Returns how many instructions may then run
-  // without another look, which is zero only if the clock has reached `limit_ns`.
-  uint64_t Prepare(uint64_t limit_ns);
+  // without another look, which is zero only if the clock has reached `limit_cycles`.
+  uint64_t Prepare(uint64_t limit_cycles);
 
   // Begins the stall that the last instruction has earned, if any. Such an instruction always
   // yields or is diverted, so call this whenever the interpreter or the translator has returned.
   void BeginStall() {
-    if (owed_ns_ == 0) return;
-    state_.stalled_until_ns =
-        std::max(state_.stalled_until_ns, state_.now_ns) + std::exchange(owed_ns_, 0);
+    if (owed_cycles_ == 0) return;
+    state_.stalled_until_cycles =
+        std::max(state_.stalled_until_cycles, state_.now_cycles) + std::exchange(owed_cycles_, 0);
   }
 
   // When the next instruction will run, unless a device interrupts first.
-  static uint64_t NextActivityNs(const HartState& state);
-  static void IdleUntil(HartState& state, uint64_t time_ns) {
-    state.idle_ns += time_ns - state.now_ns;
-    state.now_ns = time_ns;
+  static uint64_t NextActivityCycles(const HartState& state);
+  static void IdleUntil(HartState& state, uint64_t time_cycles) {
+    state.idle_cycles += time_cycles - state.now_cycles;
+    state.now_cycles = time_cycles;
   }
 
   static uint64_t PendingInterrupts(const HartState& state) {
-    return state.sip | (state.now_ns >= state.stimecmp ? kTimerInterrupt : 0);
+    return state.sip | (state.now_cycles >= state.stimecmp ? kTimerInterrupt : 0);
   }
 
   // Whether a guest could have set them so. The tiers agree only on those that it could.
   static bool CsrsArePossible(const HartState& state);
 
-  // The rest need state().pc and state().now_ns to be those of the instruction. They leave it to
-  // the caller to count the instruction, and to step over it unless it was diverted.
+  // The rest need state().pc and state().now_cycles to be those of the instruction. They leave it
+  // to the caller to count the instruction, and to step over it unless it was diverted.
 
   // The host address of the code at `address`; or null, after a trap.
   const std::byte* Fetch(uint64_t address);
@@ -99,7 +99,7 @@ class Hart {
   Flow ReturnFromTrap();
   // Ends an instruction that is slow on the host. `flow` is kYield or kDiverted.
   Flow Slow(Flow flow) {
-    owed_ns_ = slow_instruction_ns_;
+    owed_cycles_ = slow_instruction_cycles_;
     return flow;
   }
 
@@ -132,9 +132,9 @@ class Hart {
 
   HartState& state_;
   Bus& bus_;
-  const uint64_t slow_instruction_ns_;
-  uint64_t owed_ns_ = 0;
-  uint64_t run_end_ns_ = 0;  // Of the instructions that Prepare last allowed.
+  const uint64_t slow_instruction_cycles_;
+  uint64_t owed_cycles_ = 0;
+  uint64_t run_end_cycles_ = 0;  // Of the instructions that Prepare last allowed.
   uint64_t page_limit_ = UINT64_MAX;
   Mmu mmu_;
 };

@@ -64,11 +64,12 @@ struct HartState {
   uint64_t stimecmp = UINT64_MAX;
   uint64_t satp = 0;
 
-  // Every instruction takes 1 ns, even one that traps, so time cannot stand still.
-  uint64_t now_ns = 0;
-  uint64_t idle_ns = 0;           // The part of now_ns in which no instruction ran.
-  uint64_t stalled_until_ns = 0;  // A device is working for it, or it has earned one of Stalls.
-  uint64_t waiting = 0;           // In WFI.
+  // The hart's clock, which the `time` register shows. Every instruction takes one cycle, even one
+  // that traps, so time cannot stand still. Machine converts between cycles and guest time.
+  uint64_t now_cycles = 0;
+  uint64_t idle_cycles = 0;           // The part of now_cycles in which no instruction ran.
+  uint64_t stalled_until_cycles = 0;  // A device is working for it, or it has earned one of Stalls.
+  uint64_t waiting = 0;               // In WFI.
 };
 
 }  // namespace coppice

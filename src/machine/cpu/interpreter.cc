@@ -30,7 +30,7 @@ bool Run(Hart& hart, uint64_t count) {
   uint64_t* const x = state.x;
   const Tlb::Entry* const reads = hart.mmu().tlb().table(state.privilege, Access::kRead);
   const Tlb::Entry* const writes = hart.mmu().tlb().table(state.privilege, Access::kWrite);
-  const uint64_t end_ns = state.now_ns + count;
+  const uint64_t end_cycles = state.now_cycles + count;
 
   uint64_t page_address;  // The virtual page that the code is on,
   const std::byte* page;  // and where that is in the host.
@@ -70,9 +70,9 @@ bool Run(Hart& hart, uint64_t count) {
   x[word.rd()] = (value); \
   x[0] = 0
 
-#define ASK_HART(call)              \
-  state.pc = page_address + offset; \
-  state.now_ns = end_ns - count;    \
+#define ASK_HART(call)                   \
+  state.pc = page_address + offset;      \
+  state.now_cycles = end_cycles - count; \
   flow = hart.call
 
 #define FOLLOW_FLOW()                   \
@@ -193,16 +193,16 @@ Interrupted:
   if (flow != Flow::kDiverted) state.pc = page_address + next;
   if (flow == Flow::kRefetch) {
     if (--count != 0 && !kOneBlock) goto NewPage;
-    state.now_ns = end_ns - count;
+    state.now_cycles = end_cycles - count;
     return false;
   }
 Diverted:
-  state.now_ns = end_ns - count + 1;
+  state.now_cycles = end_cycles - count + 1;
   return true;
 
 Done:
   state.pc = page_address + offset;
-  state.now_ns = end_ns - count;
+  state.now_cycles = end_cycles - count;
   return false;
 }
 

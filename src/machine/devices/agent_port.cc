@@ -69,11 +69,12 @@ uint64_t AgentPort::Notify(unsigned queue) {
     return Queue(queue).ServeAll(
         kMaxRequestBytes, [this](Request& request) { request.in.ReadRestInto(outbox_.agent); });
   }
-  const uint64_t cost_ns = Queue(kControlFromGuest).ServeAll(kMaxRequestBytes, [this](Request& it) {
-    ReceiveControl(it);
-  });
+  const uint64_t cost_cycles =
+      Queue(kControlFromGuest).ServeAll(kMaxRequestBytes, [this](Request& it) {
+        ReceiveControl(it);
+      });
   SendOwedControl();
-  return cost_ns;
+  return cost_cycles;
 }
 
 void AgentPort::ReceiveControl(Request& request) {

@@ -21,14 +21,14 @@ BalloonDevice::BalloonDevice(VirtioState& state, Mmu& mmu) : VirtioDevice(kIdent
 uint64_t BalloonDevice::Notify(unsigned queue) {
   // No bytes move, so this costs the guest far less than a transfer of that size.
   constexpr uint64_t kDiscount = 32;
-  const uint64_t transfer_ns = Queue(queue).ServeAll(kMaxRequestBytes, [&](Request& request) {
+  const uint64_t transfer_cycles = Queue(queue).ServeAll(kMaxRequestBytes, [&](Request& request) {
     if (queue != kReportingQueue) return;
     while (const std::optional<PageIndex> page = request.out.TakeWholePage()) {
       mmu_.DiscardPage(*page);
       ++work_.reported_pages;
     }
   });
-  return transfer_ns / kDiscount;
+  return transfer_cycles / kDiscount;
 }
 
 }  // namespace coppice

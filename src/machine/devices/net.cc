@@ -19,9 +19,13 @@ constexpr uint64_t kMaxRequestBytes = sizeof(Header) + kMaxFrameBytes;
 
 }  // namespace
 
-NetDevice::NetDevice(VirtioState& state, Mmu& mmu, const HartState& hart, const MacAddress& mac,
-                     Outbox& outbox)
-    : VirtioDevice(kIdentity, state, mmu), hart_(hart), mac_(mac), outbox_(outbox) {}
+NetDevice::NetDevice(VirtioState& state, Mmu& mmu, const HartState& hart, uint64_t cycles_per_ns,
+                     const MacAddress& mac, Outbox& outbox)
+    : VirtioDevice(kIdentity, state, mmu),
+      hart_(hart),
+      cycles_per_ns_(cycles_per_ns),
+      mac_(mac),
+      outbox_(outbox) {}
 
 bool NetDevice::Deliver(std::string_view frame) {
   Virtqueue queue = Queue(kReceiveQueue);
@@ -39,7 +43,7 @@ uint64_t NetDevice::Notify(unsigned queue) {
   if (queue != kTransmitQueue) return 0;
   return Queue(queue).ServeAll(kMaxRequestBytes, [this](Request& request) {
     if (request.in.Skip(sizeof(Header)) != sizeof(Header)) return;
-    outbox_.frames.push_back({.sent = GuestTimeFromNs(hart_.now_ns)});
+    outbox_.frames.push_back({.sent = GuestTimeFromNs(hart_.now_cycles / cycles_per_ns_)});
     request.in.ReadRestInto(outbox_.frames.back().bytes);
   });
 }

@@ -10,8 +10,8 @@ using MacAddress = std::array<uint8_t, 6>;
 // The Ethernet card. It holds no frames: one is either in the guest's RAM, or outside the machine.
 class NetDevice final : public VirtioDevice {
  public:
-  NetDevice(VirtioState& state, Mmu& mmu, const HartState& hart, const MacAddress& mac,
-            Outbox& outbox);
+  NetDevice(VirtioState& state, Mmu& mmu, const HartState& hart, uint64_t cycles_per_ns,
+            const MacAddress& mac, Outbox& outbox);
 
   // False if the guest has no buffer. A frame that is longer than the buffer is taken and lost.
   bool Deliver(std::string_view frame);
@@ -21,6 +21,7 @@ class NetDevice final : public VirtioDevice {
   uint64_t Notify(unsigned queue) override;
 
   const HartState& hart_;
+  const uint64_t cycles_per_ns_;
   const MacAddress& mac_;
   Outbox& outbox_;
 };

@@ -71,9 +71,9 @@ std::optional<uint64_t> VirtioDevice::Store(uint64_t offset, unsigned bytes, uin
 
 uint64_t VirtioDevice::NotifyAndCharge(unsigned queue, const Stalls& stalls) {
   work_ = {};
-  const uint64_t transfer_ns = Notify(queue);
-  return transfer_ns + work_.descriptors * stalls.descriptor_ns +
-         work_.reported_pages * stalls.reported_page_ns;
+  const uint64_t transfer_cycles = Notify(queue);
+  return transfer_cycles + work_.descriptors * stalls.descriptor_cycles +
+         work_.reported_pages * stalls.reported_page_cycles;
 }
 
 uint64_t VirtioDevice::features() const { return identity_.features | kFeatureVersion1; }

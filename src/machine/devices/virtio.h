@@ -23,7 +23,7 @@ class VirtioDevice {
   virtual ~VirtioDevice() = default;
 
   std::optional<uint64_t> Load(uint64_t offset, unsigned bytes) const;
-  // Returns the guest nanoseconds of work that the store caused.
+  // Returns the hart's cycles of work that the store caused.
   std::optional<uint64_t> Store(uint64_t offset, unsigned bytes, uint32_t value,
                                 const Stalls& stalls);
 
@@ -35,7 +35,7 @@ class VirtioDevice {
 
   // The device's configuration space. It reads as zero past this, and ignores writes.
   virtual std::string Configuration() const { return {}; }
-  // Serves a queue, and returns the guest nanoseconds that it took.
+  // Serves a queue, and returns the hart's cycles that it took.
   virtual uint64_t Notify(unsigned queue) = 0;
 
   Virtqueue Queue(unsigned index) { return {state_, index, mmu_, work_.descriptors}; }

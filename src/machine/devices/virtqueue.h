@@ -79,12 +79,12 @@ class Virtqueue {
   std::optional<Request> Front(uint64_t max_bytes);
   void Complete(const Request& request);
 
-  // Completes each request that is waiting after passing it to `serve`, and returns the guest
-  // nanoseconds that this costs. Charging for the work keeps a guest's hold on a host thread in
+  // Completes each request that is waiting after passing it to `serve`, and returns the hart's
+  // cycles that this costs. Charging for the work keeps a guest's hold on a host thread in
   // proportion to its own clock.
   template <typename Serve>
   uint64_t ServeAll(uint64_t max_bytes, Serve serve) {
-    uint64_t cost_ns = 0;
+    uint64_t cost_cycles = 0;
     uint64_t bytes_left = std::max(max_bytes, kMaxNotificationBytes);
     // Bounded, since a request may overwrite the ring and so submit more.
     for (uint32_t served = 0; served < kMaxSize; ++served) {
@@ -92,16 +92,16 @@ class Virtqueue {
       if (!request) break;
       const uint64_t bytes = request->in.remaining() + request->out.remaining();
       bytes_left -= bytes;
-      cost_ns += kRequestNs + bytes / kBytesPerNs;
+      cost_cycles += kRequestCycles + bytes / kBytesPerCycle;
       serve(*request);
       Complete(*request);
     }
-    return cost_ns;
+    return cost_cycles;
   }
 
  private:
-  static constexpr uint64_t kRequestNs = 200;
-  static constexpr uint64_t kBytesPerNs = 16;
+  static constexpr uint64_t kRequestCycles = 200;
+  static constexpr uint64_t kBytesPerCycle = 16;
   // One instruction serves them all, so this bounds how far it can overrun a page allowance or an
   // outbox. A driver that keeps to the sizes that a device offers cannot reach it.
   static constexpr uint64_t kMaxNotificationBytes = 17 << 20;

@@ -86,7 +86,7 @@ class Mmu {
   void StatusChanged(uint64_t old_sstatus);
 
   // As in Tlb.
-  void NoteElapsed(uint64_t guest_ns) { tlb_.NoteElapsed(guest_ns); }
+  void NoteElapsed(uint64_t guest_cycles) { tlb_.NoteElapsed(guest_cycles); }
 
   // Drops the pointers that the pool may have made bad between two of its epochs.
   void ForgetRetired(uint64_t then, uint64_t now);

@@ -129,8 +129,8 @@ class Tlb {
   // times or by rewriting a high table. So searches are paid for in guest time, and one that cannot
   // be paid for forgets all that it would have looked at, which makes the next one short.
   // This is also when the Tlb grows.
-  void NoteElapsed(uint64_t guest_ns) {
-    search_credit_ = std::min(search_credit_ + guest_ns, kMaxSearchCredit);
+  void NoteElapsed(uint64_t guest_cycles) {
+    search_credit_ = std::min(search_credit_ + guest_cycles, kMaxSearchCredit);
     if (evictions_ > tags_.size() / 4 && size_index_ + 1 < kSizes.size())
       Resize(kSizes[++size_index_]);
   }
@@ -160,7 +160,7 @@ class Tlb {
   static constexpr Id kNone = UINT16_MAX;
   static_assert(kMaxMappings <= kNone);
 
-  // Credit is in mappings looked at. Linux needs a small part of the one that each nanosecond
+  // Credit is in mappings looked at. Linux needs a small part of the one that each cycle
   // earns.
   static constexpr uint64_t kMaxSearchCredit = 32 * kMaxMappings;
   static constexpr uint64_t kChainLinkCost = 4;  // Each waits for the one before.

@@ -34,7 +34,7 @@ bool Emitter::EmitSystem(Word word, uint64_t unfinished) {
       test(byte[InState(offsetof(HartState, scounteren))], 1 << kTime % 32);
       StepIf(Condition::kEqual);
     }
-    mov(rax, qword[InFrame(offsetof(Frame, deadline_ns))]);
+    mov(rax, qword[InFrame(offsetof(Frame, deadline_cycles))]);
     sub(rax, budget);
     sub(rax, unfinished);
     Set(word.rd(), rax);

@@ -43,8 +43,8 @@ struct Link {
 // The working values of translated code. None is state.
 struct Frame {
   uint64_t page_address;  // Of the running code. Translations do not depend on it.
-  uint64_t deadline_ns;
-  uint64_t budget;  // Nanoseconds to the deadline. A block pays for itself as it starts.
+  uint64_t deadline_cycles;
+  uint64_t budget;  // Cycles to the deadline. A block pays for itself as it starts.
   Exit (*step)(Frame*, Step, uint32_t word);
   bool (*refill)(Frame*, Access, uint64_t address);
   const std::byte* (*locate)(Frame*, Link, uint64_t address);

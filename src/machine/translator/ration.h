@@ -7,19 +7,21 @@
 
 namespace coppice::translator {
 
-// A token bucket that guest time fills, by one unit each `kNsPerUnit`, up to `kBurst`. When a
+// A token bucket that guest time fills, by one unit each `kCyclesPerUnit`, up to `kBurst`. When a
 // machine has used up a ration, it is interpreted instead, which no guest can tell.
-template <uint64_t kBurst, uint64_t kNsPerUnit>
+template <uint64_t kBurst, uint64_t kCyclesPerUnit>
 class Ration {
  public:
-  bool IsLeft(uint64_t now_ns) const { return repaid_at_ns_ < now_ns + kBurst * kNsPerUnit; }
+  bool IsLeft(uint64_t now_cycles) const {
+    return repaid_at_cycles_ < now_cycles + kBurst * kCyclesPerUnit;
+  }
 
-  void Spend(uint64_t units, uint64_t now_ns) {
-    repaid_at_ns_ = std::max(repaid_at_ns_, now_ns) + units * kNsPerUnit;
+  void Spend(uint64_t units, uint64_t now_cycles) {
+    repaid_at_cycles_ = std::max(repaid_at_cycles_, now_cycles) + units * kCyclesPerUnit;
   }
 
  private:
-  uint64_t repaid_at_ns_ = 0;
+  uint64_t repaid_at_cycles_ = 0;
 };
 
 // How many more bytes one machine may add to the store of translations. All guests share that

@@ -65,22 +65,22 @@ void Runner::Synchronize() {
 }
 
 void Runner::Run(uint64_t count) {
-  for (const uint64_t end_ns = state_.now_ns + count; state_.now_ns < end_ns;) {
-    const uint64_t left = end_ns - state_.now_ns;
-    if (!detours_.IsLeft(state_.now_ns) && !store_.eager()) {
+  for (const uint64_t end_cycles = state_.now_cycles + count; state_.now_cycles < end_cycles;) {
+    const uint64_t left = end_cycles - state_.now_cycles;
+    if (!detours_.IsLeft(state_.now_cycles) && !store_.eager()) {
       if (Interpret(hart_, std::min(left, kInstructionsPerRest))) return;
       continue;
     }
     if (const std::byte* code = FindCode()) {
       const Exit exit = Enter(code, std::min(left, kMaxInstructionsAtOnce));
-      if (exit == Exit::kInterrupted) return detours_.Spend(kExitCost, state_.now_ns);
-      if (exit == Exit::kOutOfBudget && deadline_ns == end_ns) {
+      if (exit == Exit::kInterrupted) return detours_.Spend(kExitCost, state_.now_cycles);
+      if (exit == Exit::kOutOfBudget && deadline_cycles == end_cycles) {
         if (budget > 0) Interpret(hart_, budget);
         return;
       }
-      if (end_ns - state_.now_ns < left) continue;
+      if (end_cycles - state_.now_cycles < left) continue;
     }
-    detours_.Spend(kExitCost, state_.now_ns);
+    detours_.Spend(kExitCost, state_.now_cycles);
     if (InterpretBlock(hart_, left)) return;
   }
 }
@@ -145,14 +145,14 @@ bool Runner::IsWorthHashing(PageIndex page) {
 }
 
 bool Runner::MayAddCode() const {
-  return ration_.IsLeft(state_.now_ns) || store_.eager() || BugPlanted("translator.no_ration");
+  return ration_.IsLeft(state_.now_cycles) || store_.eager() || BugPlanted("translator.no_ration");
 }
 
-void Runner::PayForCode() { ration_.Spend(CodeStore::TakeBytesAdded(), state_.now_ns); }
+void Runner::PayForCode() { ration_.Spend(CodeStore::TakeBytesAdded(), state_.now_cycles); }
 
 Exit Runner::Enter(const std::byte* code, uint64_t count) {
   page_address = state_.pc - state_.pc % kPageBytes;
-  deadline_ns = state_.now_ns + count;
+  deadline_cycles = state_.now_cycles + count;
   budget = count;
   disturbed = false;
   detour_cost_ = 0;
@@ -161,10 +161,10 @@ Exit Runner::Enter(const std::byte* code, uint64_t count) {
   SetSegmentBase(hart_.mmu().tlb().table(state_.privilege, Access::kRead));
   auto* enter = const_cast<std::byte*>(store_.executable(store_.routines(state_.privilege).enter));
   const Exit exit = reinterpret_cast<Exit (*)(HartState*, const void*)>(enter)(&state_, code);
-  detours_.Spend(detour_cost_, deadline_ns - count);
+  detours_.Spend(detour_cost_, deadline_cycles - count);
   if (thrown_) std::rethrow_exception(std::exchange(thrown_, nullptr));
   if (exit == Exit::kUntranslated || exit == Exit::kOutOfBudget) {
-    state_.now_ns = deadline_ns - budget;
+    state_.now_cycles = deadline_cycles - budget;
   }
   return exit;
 }
@@ -194,7 +194,7 @@ void Runner::Watched(Work work) {
 
 Exit Runner::TakeStep(Step it, uint32_t bits) {
   state_.pc = page_address + it.offset;
-  state_.now_ns = deadline_ns - budget - it.unfinished;
+  state_.now_cycles = deadline_cycles - budget - it.unfinished;
   const uint64_t resume_pc = state_.pc + it.bytes;
   const isa::Word word = {bits};
   detour_cost_ += kStepCost;
@@ -218,7 +218,7 @@ Exit Runner::TakeStep(Step it, uint32_t bits) {
 
 // Ends an instruction as Interpret would, and returns what that would.
 bool Runner::Finish(Flow flow, uint64_t next_pc) {
-  ++state_.now_ns;
+  ++state_.now_cycles;
   if (flow != Flow::kDiverted) state_.pc = next_pc;
   return flow == Flow::kYield || flow == Flow::kDiverted;
 }
