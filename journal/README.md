@@ -32,7 +32,8 @@ Then take the part that you mean to change. Within each, later entries build on 
 - [Building an image](image-building.md) for RISC-V without privileges.
 - [systemd, behind a small init](guest-init.md), and [the agent and its channel](guest-agent.md).
 - [An agent that is down](an-agent-that-is-down.md), and the power cycle that brings it back.
-- [What an idle swarm costs](an-idle-swarm.md).
+- [What an idle swarm costs](an-idle-swarm.md), and [fewer instructions](fewer-guest-instructions.md) for a busy one.
+- [A faster CPU](a-faster-cpu.md), as an environment's setting.
 - [Caching a set-up](caching-set-up.md), entry by entry.
 
 ## Clusters, and what a fork does to them

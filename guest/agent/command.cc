@@ -20,6 +20,10 @@ constexpr int kTerminalBufferBytes = 128 << 10;
 // Longer timeouts are as good as none, and would overflow the clock.
 constexpr uint64_t kMaxTimeoutNs = uint64_t{1} << 62;
 
+// Each write or close of a pipe that is watched wakes the agent, at the cost of two switches of
+// address space. A command that ends this soon wakes it once, and is answered in one write.
+constexpr auto kQuietStart = std::chrono::milliseconds(3);
+
 // Opened when the agent starts, while /dev is sure to be whole.
 const FileDescriptor kNoInput(open("/dev/null", O_RDONLY | O_CLOEXEC));
 
@@ -46,8 +50,10 @@ Command::Command(Link& link, uint64_t id, const protocol::Command& command, Drai
     Fail("open the streams of", command.arguments[0]);
     return;
   }
+  const Clock::time_point now = Clock::now();
+  quiet_until_ = now + kQuietStart;
   if (command.timeout_ns > 0 && command.timeout_ns < kMaxTimeoutNs) {
-    deadline_ = Clock::now() + std::chrono::nanoseconds(command.timeout_ns);
+    deadline_ = now + std::chrono::nanoseconds(command.timeout_ns);
   }
 
   const int input = far.input.valid() ? far.input.get() : kNoInput.get();
@@ -133,6 +139,7 @@ void Command::Watch(Poller& poller) const {
   if (deadline_ && !result_) poller.WakeAt(*deadline_);
   if (!can_send()) return;
   if (result_) poller.WakeAt(Clock::now());
+  if (quiet_until_) return poller.WakeAt(*quiet_until_);
   for (const Output& output : outputs_) poller.Watch(output.file, POLLIN);
 }
 
@@ -142,6 +149,7 @@ void Command::Advance(const Poller& poller) {
     Signal(SIGKILL);
     End({Outcome::kTimedOut});
   }
+  if (quiet_until_ && (result_ || Clock::now() >= *quiet_until_)) quiet_until_.reset();
   AdvanceInput();
   for (Output& output : outputs_) AdvanceOutput(output, poller.Events(output.file));
 

@@ -43,6 +43,7 @@ class Command : public Request {
   FileDescriptor terminal_;
   pid_t pid_ = -1;
   std::optional<Clock::time_point> deadline_;
+  std::optional<Clock::time_point> quiet_until_;  // Its output is not watched before then.
   FileDescriptor input_file_;
   std::array<Output, 2> outputs_ = {{{protocol::Type::kOutput}, {protocol::Type::kError}}};
   std::optional<protocol::Result> result_;  // Set when it ends.

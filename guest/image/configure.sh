@@ -53,6 +53,25 @@ vm.compaction_proactiveness = 0
 vm.stat_interval = 60
 END
 
+# Settings for the daemons that are written in Go, where they are installed.
+configure_service() {
+  unit=/usr/lib/systemd/system/$1.service
+  [ -e "$unit" ] || return 0
+  mkdir -p "$unit.d"
+  cat >>"$unit.d/50-coppice.conf"
+}
+for service in containerd docker etcd; do
+  configure_service $service <<'END'
+[Service]
+# Go's monitor thread sleeps for 20 microseconds at a time, and each wakeup costs two switches.
+TimerSlackNSec=1ms
+END
+done
+configure_service containerd <<'END'
+# The runtime and the hooks that start each container inherit this, and exit before they collect.
+Environment=GOGC=400
+END
+
 # Do now what systemd would on every member's first boot.
 ldconfig
 journalctl --update-catalog

@@ -133,6 +133,8 @@ void Boot() {
   WriteFile("/sys/module/page_reporting/parameters/page_reporting_order", "2");
   // Nor are freed pages reported while they are on a per-CPU list, so keep those lists short.
   WriteFile("/proc/sys/vm/percpu_pagelist_high_fraction", "100000");
+  // The disk serves each request at once, so there is never a queue to sort.
+  WriteFile("/sys/block/vda/queue/scheduler", "none");
   SetAddress(identity);
 
   const BootMode mode = ReadBootMode();

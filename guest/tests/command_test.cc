@@ -113,6 +113,9 @@ TEST_F(Command, RunsOnATerminal) {
   agent.Send(Type::kResize, id, protocol::Encode(protocol::TerminalSize{50, 132}));
   agent.Write(id, "hello\r", /*last=*/false);
   AwaitOutput(id, "50 132\r\ngot hello\r\n");
+  // A shell that is interrupted while it starts a program waits for that program. So wait for cat.
+  agent.Write(id, "again\r", /*last=*/false);
+  AwaitOutput(id, "again\r\nagain\r\n");
   agent.Write(id, "\x03", /*last=*/false);
   EXPECT_THAT(guest.Wait(id), Ended(Outcome::kSignalled, SIGINT));
 
