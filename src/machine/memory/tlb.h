@@ -155,7 +155,7 @@ class Tlb {
     unsigned sets;
     unsigned parked_fronts;
   };
-  static constexpr std::array<Size, 3> kSizes = {{{256, 0}, {1024, 1}, {4096, 3}}};
+  static constexpr std::array<Size, 2> kSizes = {{{1024, 0}, {4096, 3}}};
   static constexpr unsigned kMaxMappings = kSizes.back().sets * kWays;
   static constexpr Id kNone = UINT16_MAX;
   static_assert(kMaxMappings <= kNone);

@@ -54,7 +54,7 @@ TEST_F(SleepingEntryTest, NoOtherAddressReachesIt) {
 
 TEST_F(SleepingEntryTest, ComesBackWithItsOwnSpaceUnlessItWasForgotten) {
   // Only a Tlb that has grown has fronts to spare.
-  for (uint64_t page = 0; page < 4000; ++page) {
+  for (uint64_t page = 0; page < 10'000; ++page) {
     tlb_->Insert({Privilege::kUser, Access::kFetch, page * kPageBytes, kOtherRoot}, kPage, &frame_,
                  false);
     tlb_->NoteElapsed(1);
@@ -75,7 +75,7 @@ TEST_F(SleepingEntryTest, ComesBackWithItsOwnSpaceUnlessItWasForgotten) {
 }
 
 TEST(TlbTest, GrowsUntilItHoldsWhatIsUsed) {
-  constexpr uint64_t kPages = 10'000;
+  constexpr uint64_t kPages = 16'000;
   const auto tlb = std::make_unique<Tlb>();
   const uint64_t first_bytes = tlb->heap_bytes();
   const std::byte frame{};
