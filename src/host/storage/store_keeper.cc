@@ -51,7 +51,10 @@ bool StoreKeeper::IsResting(uint64_t disk_bytes) const {
   const bool grew_a_little =
       disk_bytes > collected_disk_bytes_ && disk_bytes < collected_disk_bytes_ * 3 / 2;
   const bool many_left = residents_.AllOpen().size() <= most_clusters_ / 2;
-  const int factor = grew_a_little && !many_left ? kRestFactorInSteadyUse : kRestFactor;
+  // Admission takes garbage for room that is in use, so little may be left where room is short.
+  const bool is_steady = grew_a_little && !many_left &&
+                         Blocking([&] { return storage_.store().FreeBytes(); }) > disk_bytes;
+  const int factor = is_steady ? kRestFactorInSteadyUse : kRestFactor;
   return WallClock::now() < collected_at_ + collection_cpu_ * factor;
 }
 
