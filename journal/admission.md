@@ -88,6 +88,7 @@ In 40 s of one such Swarm the daemon used 0.23 of a core: 28% of it in zstd, 12%
 The same rule costs a host of ordinary rollouts about a tenth of its CPU.
 
 We left it. Three times the interval would treble the replay after a crash or a hang, and a full host would then miss its 30 s. Compressing a page against its earlier version would cut the bytes, but not the hashing.
+[A later entry](fewer-checkpoints.md) takes this up.
 
 ## What is not done
 
