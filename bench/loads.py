@@ -34,6 +34,9 @@ SMALLEST_FILE_BYTES, LARGEST_FILE_BYTES, FILE_SIZE_EXPONENT = 2 << 20, 1 << 30, 
 class ShellOperator(Operator):
     """For machines that run no service."""
 
+    def probes(self) -> list[Command]:
+        return list(self.commands(len(MACHINES)))
+
     def _weights(self) -> dict[Callable[[], Command], int]:
         return {self._look_around: 6, self._write_file: 2, self._read_file: 2}
 
@@ -75,6 +78,7 @@ class DatabaseOperator(ShellOperator):
 class Family:
     """A root cluster and its descendants."""
 
+    name: str
     environment: str
     popularity: float = 1
     operator: type[Operator] = Operator
@@ -87,11 +91,11 @@ class Family:
 
 
 MIXED_FAMILIES = [
-    Family("swarm", 1, work=WEB_TRAFFIC),
-    Family("swarm", 1 / 2, work=HEALTH_CHECKS),
-    Family(DATABASE, 1 / 3, DatabaseOperator, DATABASE_TRAFFIC),
-    Family("swarm", 1 / 4),
-    Family("minimal", 1 / 5, ShellOperator),
+    Family("web_traffic", "swarm", 1, work=WEB_TRAFFIC),
+    Family("health_checks", "swarm", 1 / 2, work=HEALTH_CHECKS),
+    Family("database", DATABASE, 1 / 3, DatabaseOperator, DATABASE_TRAFFIC),
+    Family("idle", "swarm", 1 / 4),
+    Family("bare", "minimal", 1 / 5, ShellOperator),
 ]
 
 

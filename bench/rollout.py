@@ -3,7 +3,7 @@
 import random
 import re
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 MANAGERS = "m0", "m1", "m2"
 WORKERS = "m3", "m4"
@@ -47,6 +47,11 @@ class Operator:
         weights = self._weights()
         for action in self._rng.choices(list(weights), list(weights.values()), k=count):
             yield action()
+
+    def probes(self) -> list[Command]:
+        """What a judge would run at the end: it looks at the Swarm, etcd and the site."""
+        pages = [replace(self._fetch_page(), machine=machine) for machine in MACHINES]
+        return [self.list_nodes(), self._list_services(), self._get_key(), *pages]
 
     def _weights(self) -> dict[Callable[[], Command], int]:
         return {

@@ -17,7 +17,7 @@ from typing import Any
 from figures import milliseconds, percentile, report, summary
 
 OUTCOMES = "finished", "failed", "refused", "wrong_answers"
-TIMES = "generator_lag", "command", "keep", "pause", "wait", "node_list", "usable", "ready"
+TIMES = "generator_lag", "command", "score", "keep", "pause", "wait", "node_list", "usable", "ready"
 LIVE_PACE = 0.95
 PERIOD_S = 10
 WARM_UP = 0.2  # Of the time for which steps arrive.
@@ -68,11 +68,17 @@ class Tally:
             "rollouts_an_hour": round(3600 * finished / seconds),
             "steady_rollouts_an_hour": round(3600 * steady / ((1 - WARM_UP) * arriving)),
             "hosts_a_group": summary(self.values("hosts")),
-            "guest_pace": {f"p{n}": round(percentile(self.values("pace"), n), 3) for n in (1, 50)},
+            "guest_pace": {f"p{n}": round(percentile(self.values("pace"), n), 3) for n in (1, 5, 50)},
             "pace_spread_in_a_group": summary(self.values("spread")),
             **{f"{name}_ms": milliseconds(self.values(name)) for name in TIMES},
+            "good_refused_offered": self._by_kind(),
             "good": self._good(arriving),
         }
+
+    def _by_kind(self) -> dict[str, list[float]]:
+        kinds = [name.split()[1] for name in self.samples if name.startswith("offered ")]
+        counts = "good", "refused", "offered"
+        return {kind: [sum(self.values(f"{each} {kind}")) for each in counts] for kind in kinds}
 
     def _good(self, arriving: float) -> dict[str, float]:
         """Rates are over the time for which steps arrived. A refused rollout was offered too."""

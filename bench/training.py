@@ -47,6 +47,7 @@ BURST_CHANCE, BURST_STEPS = 0.1, 3
 STRAGGLER_CHANCE, STRAGGLER_SLOWNESS = 0.05, 3
 CRASH_LOOP_EVERY, CRASH_LOOP_LEAD_S = 20, 15
 WINNERS = 2
+SETTLE_BEFORE_SCORE_S = 0.5
 LOOK_EVERY_S = 2
 LOOKS_A_CENSUS = 4
 PACE_OVER_S = 10
@@ -89,9 +90,15 @@ class Step(NamedTuple):
     crash_loop: bool
     seed: int
 
+    @property
+    def kind(self) -> str:
+        return "crash_loop" if self.crash_loop else self.family.name
+
 
 def families_of(options: argparse.Namespace) -> list[Family]:
-    return loads.MIXED_FAMILIES if options.load == "mixed" else [Family(options.environment)]
+    if options.load == "mixed":
+        return loads.MIXED_FAMILIES
+    return [Family("idle", options.environment)]
 
 
 def plan(options: argparse.Namespace, rng: random.Random) -> list[Step]:
@@ -150,6 +157,7 @@ class Training:
 
     async def _step(self, step: Step, due: float) -> None:
         self._tally.note("offered", self._options.group)
+        self._tally.note(f"offered {step.kind}", self._options.group)
         rng = random.Random(step.seed)
         parents = self._parents[step.family]
         [parent] = rng.choices(parents, [1 / rank for rank in range(1, len(parents) + 1)])
@@ -162,6 +170,7 @@ class Training:
         except coppice.Error as error:
             note(f"missed: {error}")
             self._tally.note("refused", self._options.group)
+            self._tally.note(f"refused {step.kind}", self._options.group)
             self._tally.note("ready", MISS)
             self._tally.note("usable", MISS)
             return
@@ -264,13 +273,34 @@ class Training:
                 self._tally.note("recent_pace", node.stamps[-1].pace_since(recent))
                 recent = node.stamps[-1]
 
+        if self._options.score and not await self._score(step.family, node, rng):
+            return self._tally.note("failed")
         self._tally.note("pace", node.pace)
         if recent is node.stamps[0]:
             self._tally.note("recent_pace", node.pace)
         self._tally.note("finished")
         if self._options.clock == "stepped" or node.pace >= LIVE_PACE:
             self._tally.note("good")
+            self._tally.note(f"good {step.kind}")
         node.reward = 1 + rng.random()
+
+    async def _score(self, family: Family, node: Node, rng: random.Random) -> bool:
+        """Probes a throwaway fork, as `coppice.rl` does. Returns whether every answer was right."""
+        began = time.perf_counter()
+        try:
+            options = self._fork_options | {"clock": "stepped"}
+            async with await node.cluster.fork(1, **options) as [judged]:
+                await judged.advance(SETTLE_BEFORE_SCORE_S)
+                for probe in family.operator(node.state, rng).probes():
+                    result = await judged[probe.machine].exec(probe.script, timeout=600)
+                    if not self._check(probe, result):
+                        return False
+        except coppice.Error as error:
+            note(f"missed: {error}")
+            self._tally.note("score", MISS)
+            return False
+        self._tally.note("score", time.perf_counter() - began)
+        return True
 
     async def _run(self, node: Node, command: Command) -> bool:
         """Whether the command gave the right answer."""
@@ -285,6 +315,9 @@ class Training:
             note(f"missed: {error}")
             self._tally.note("command", MISS)
             return False
+        return self._check(command, result)
+
+    def _check(self, command: Command, result: coppice.Result) -> bool:
         if not (result.ok and command.accepts(result.stdout)):
             note(f"wrong answer to {command}: {result}")
             self._tally.note("wrong_answers")
@@ -387,6 +420,7 @@ def parse_command_line(parser: argparse.ArgumentParser) -> argparse.Namespace:
     parser.add_argument("--processes", type=int, default=1, help="that generate the load")
     parser.add_argument("--clock", choices=["live", "stepped"], default="live")
     parser.add_argument("--settle", type=float, default=0, help="guest seconds after each command")
+    parser.add_argument("--score", action="store_true", help="probe a fork of each at its end")
     parser.add_argument("--wait", type=float, default=0, help="seconds that a fork waits for room")
     parser.add_argument("--idle", type=float, default=0, help="stop clocks unused for this long")
     parser.add_argument("--best", action="store_true", help="prune each rollout once it is beaten")

@@ -269,6 +269,28 @@ def test_clusters_in_use_come_strictly_first():
     assert cpu_share_of_the_unused({"COPPICE_PLANT": "scheduler.one_priority"}) > 0.1
 
 
+def guest_s_across_a_pause_of_the_engine(env: dict[str, str]) -> float:
+    """From one command's end to the next's, with the engine stopped for 2 s between them."""
+    with LocalFleet("4GiB", threads=2, env=env) as local, local.connect() as fleet:
+        machine, engine = fleet.create("minimal")["m0"], fleet.hosts()[0].engine_pid
+        machine.exec("systemd-run ping -qi 0.002 m1").check()
+        with ThreadPoolExecutor() as pool:
+            while True:
+                began, first = time.monotonic(), machine.exec("true")
+                os.kill(engine, signal.SIGSTOP)
+                second = pool.submit(machine.exec, "true")
+                time.sleep(2)
+                os.kill(engine, signal.SIGCONT)
+                guest_s = ((second.result().ended_ns or 0) - (first.ended_ns or 0)) / 1e9
+                if time.monotonic() - began < 4:  # Or else it was too far behind to wait for.
+                    return guest_s
+
+
+def test_a_command_waits_for_its_cluster_to_catch_up():
+    assert guest_s_across_a_pause_of_the_engine({}) > 1.5
+    assert guest_s_across_a_pause_of_the_engine({"COPPICE_PLANT": "pacer.never_wait"}) < 1
+
+
 def test_an_idle_clock_stops_and_goes_on_from_there(fleet, base):
     [idle], [always] = base.fork(1, idle=0.5), base.fork(1)
     assert idle["m0"].exec("sleep 2; echo awake").stdout == "awake\n", "a command is a use"

@@ -36,4 +36,10 @@ GuestTime Pacer::Limit(GuestTime done, WallTime wall) {
 
 WallTime Pacer::Due(GuestTime guest) const { return origin_.wall + (guest - origin_.guest); }
 
+bool Pacer::IsCatchingUp(GuestTime done, WallTime wall) const {
+  const GuestTime limit = origin_.guest + (wall - origin_.wall);
+  const GuestDuration lag = limit - std::min(done, limit);
+  return lag > kCaughtUp && lag < kMaxLag - 2 * kCaughtUp;
+}
+
 }  // namespace coppice

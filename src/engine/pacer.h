@@ -13,12 +13,18 @@ class Pacer {
   // ride out a burst, such as when all siblings collect their garbage at the same instant.
   static constexpr GuestDuration kMaxLag = std::chrono::seconds(5);
 
+  // A cluster has caught up once it is no further behind than this.
+  static constexpr GuestDuration kCaughtUp = std::chrono::milliseconds(250);
+
   Pacer(GuestTime guest, WallTime wall);
 
   // Notes that the cluster has no work left before `done`, and returns how far it may run.
   GuestTime Limit(GuestTime done, WallTime wall);
   // When Limit will reach this instant, which must not be centuries away.
   WallTime Due(GuestTime guest) const;
+  // Whether a cluster with no work before `done` is behind, but not by so much that it is giving
+  // time up. One that is may never catch up.
+  bool IsCatchingUp(GuestTime done, WallTime wall) const;
 
   // Guest time over wall time in the last few seconds.
   double pace() const { return pace_; }

@@ -16,6 +16,14 @@ TEST(Pacer, GuestTimeMayGoAsFarAsTheWallHas) {
   EXPECT_EQ(pacer.Due(kGuest + 7ms), kWall + 7ms);
 }
 
+TEST(Pacer, AClusterIsCatchingUpUnlessItIsOnTimeOrGivingTimeUp) {
+  const Pacer pacer(kGuest, kWall);
+  EXPECT_FALSE(pacer.IsCatchingUp(kGuest, kWall + 100ms));
+  EXPECT_TRUE(pacer.IsCatchingUp(kGuest, kWall + 1s));
+  EXPECT_FALSE(pacer.IsCatchingUp(kGuest + 1h, kWall + 1s));
+  EXPECT_FALSE(pacer.IsCatchingUp(kGuest, kWall + Pacer::kMaxLag));
+}
+
 TEST(Pacer, AnIdleClusterIsOnTimeHoweverLongItSleeps) {
   Pacer pacer(kGuest, kWall);
   EXPECT_EQ(pacer.Limit(kGuest + 2h, kWall + 1h), kGuest + 1h);

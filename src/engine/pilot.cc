@@ -1,6 +1,7 @@
 #include "engine/pilot.h"
 
 #include "base/fault_point.h"
+#include "base/invariant.h"
 #include "pages/footprint.h"
 
 namespace coppice {
@@ -151,6 +152,20 @@ engine::Reply Pilot::ReadLinks() {
 void Pilot::Submit(engine::Submit::Batch batch) {
   last_told_ = WallClock::now();
   gauges_.recency.NoteUse(last_told_);
+  INVARIANT(!waiting_);
+  const WallTime until = last_told_ + std::chrono::nanoseconds(batch.longest_wait_ns());
+  waiting_ = {std::move(batch), until};
+  if (until == last_told_ || !IsCatchingUp(last_told_)) ApplyWaitingInputs();
+}
+
+bool Pilot::IsCatchingUp(WallTime wall) const {
+  return gauges_.clock == engine::CLOCK_LIVE && gauges_.pacer &&
+         gauges_.pacer->IsCatchingUp(gauges_.done, wall) && !BugPlanted("pacer.never_wait");
+}
+
+void Pilot::ApplyWaitingInputs() {
+  if (!waiting_) return;
+  engine::Submit::Batch batch = std::exchange(waiting_, std::nullopt)->batch;
   engine::Event event;
   for (engine::Submit::Tagged& tagged : *batch.mutable_inputs()) {
     Input& input = *tagged.mutable_input();
@@ -237,7 +252,7 @@ int Pilot::CountAwaitedCommands() {
   return count;
 }
 
-bool Pilot::IsAwaited() { return CountAwaitedCommands() > 0 || !attended_.empty(); }
+bool Pilot::IsAwaited() { return CountAwaitedCommands() > 0 || !attended_.empty() || waiting_; }
 
 bool Pilot::KeepsWallPace() {
   if (gauges_.clock == engine::CLOCK_LIVE) return true;
@@ -324,6 +339,10 @@ void Pilot::LookForStalledAgents() {
 }
 
 Pilot::Plan Pilot::Decide(WallTime wall) {
+  if (waiting_ && at_rest()) {
+    const bool can_run = !events_.ClosedUntil(wall);
+    if (!can_run || wall >= waiting_->until || !IsCatchingUp(wall)) ApplyWaitingInputs();
+  }
   LookForStalledAgents();
   Plan plan = PlanRun(wall);
   if (!watches_agents() || !plan.run_until) return plan;

@@ -53,7 +53,11 @@ class Pilot {
   Pilot(uint64_t id, std::shared_ptr<const HeldCut> origin, Timing timing, Channel& channel,
         CodeCache* code_cache);
 
+  // If the batch allows it, a live cluster first catches up with the wall clock. So guest time
+  // keeps pace from command to command, and a client that asks too much is slowed in its place.
   void Submit(engine::Submit::Batch batch);
+  // Applies such a batch at once, if one is waiting. Call this before passing on any other request.
+  void ApplyWaitingInputs();
   void Control(engine::Control::Run run);
   void Advance(const engine::Advance& advance, Responder responder);
   void Attend(const engine::Attend& attend);
@@ -111,6 +115,12 @@ class Pilot {
     Responder responder;
   };
 
+  struct WaitingInputs {
+    engine::Submit::Batch batch;
+    WallTime until;
+  };
+
+  bool IsCatchingUp(WallTime wall) const;
   void StopAdvance(uint64_t tag);
   void ContinueReplay();
   void GatherTapped();
@@ -143,6 +153,7 @@ class Pilot {
   EventWindow events_;
   std::multimap<GuestTime, Advancing> advances_;
   std::vector<engine::Attend> attended_;
+  std::optional<WaitingInputs> waiting_;
   // Each member's last command from before the fork. If those moved a stepped clock, the first
   // input would find each sibling at another instant.
   std::array<uint64_t, kMaxMembers> inherited_ = {};

@@ -43,6 +43,55 @@ TEST_F(SharesTest, ACommandHasMoreAtFirstAndAnOrdinaryShareHoweverLongItTakes) {
   EXPECT_EQ(later.priority, 0);
 }
 
+// A live cluster with work in every millisecond, whose clock started half a second ago.
+class CatchingUpTest : public testing::Test {
+ protected:
+  CatchingUpTest() {
+    pilot_.Control(engine::Control::RESUME);
+    pilot_.cluster();
+    pilot_.Decide(now_ - 500ms);
+  }
+
+  void Tell(WallDuration longest_wait) {
+    engine::Submit::Batch batch;
+    *batch.add_inputs()->mutable_input() = ShellInput(0, "spin 1000");
+    batch.set_longest_wait_ns(longest_wait.count());
+    pilot_.Submit(std::move(batch));
+  }
+  bool IsWaiting() const { return pilot_.gauges().input_count == 0; }
+
+  Pool pool_;
+  Channel channel_{FileDescriptor()};
+  Pilot pilot_{1,
+               std::make_shared<HeldCut>(HeldCut{
+                   .cut = PowerOnBareCluster(pool_, "errand_guest", 1, /*seed=*/1, "tick=1000")}),
+               Pilot::Timing(), channel_, nullptr};
+  const WallTime now_ = WallClock::now();
+};
+
+TEST_F(CatchingUpTest, ACommandEntersOnceItsClusterHasCaughtUp) {
+  Tell(1h);
+  for (Pilot::Plan plan = pilot_.Decide(now_); IsWaiting(); plan = pilot_.Decide(now_)) {
+    ASSERT_EQ(plan.urgency, Urgency::kCommand);
+    pilot_.cluster().RunUntil(plan.run_until.value());
+    pilot_.FinishWindow();
+  }
+  EXPECT_NEAR((pilot_.gauges().now - GuestTime()) / 1ms, (500ms - Pacer::kCaughtUp) / 1ms, 2);
+}
+
+TEST_F(CatchingUpTest, ACommandWaitsNoLongerThanItMay) {
+  Tell(1s);
+  pilot_.Decide(now_);
+  EXPECT_TRUE(IsWaiting());
+  pilot_.Decide(WallClock::now() + 1s);
+  EXPECT_FALSE(IsWaiting());
+}
+
+TEST_F(CatchingUpTest, OtherInputsDoNotWait) {
+  Tell(0s);
+  EXPECT_FALSE(IsWaiting());
+}
+
 TEST(Recency, AClusterStaysInUseForLongerThanItsClientHasPausedBefore) {
   const WallTime start = WallClock::now();
   Recency recency(start);

@@ -321,16 +321,21 @@ void Tenant::NoteStalled(bool stalled, WallTime now) {
 void Tenant::ReceiveVisits(WallTime wall) {
   while (!pilot_.replaying() && pilot_.at_rest()) {
     Visit visit;
+    bool short_of_memory = false;
     {
       Lock lock(mutex_);
       if (visits_.empty()) return;
       visit = std::move(visits_.front());
       visits_.pop_front();
+      short_of_memory = held_up_;
       // If it is a cut, then every page will have to be copied before it is next written.
       longest_step_ = std::min(longest_step_, kStepAfterVisit);
     }
     pilot_.SkipIdleTime(wall);
+    pilot_.ApplyWaitingInputs();
     visit(pilot_);
+    // Catching up would spend the few pages that a stalled cluster is allowed for a command.
+    if (short_of_memory) pilot_.ApplyWaitingInputs();
   }
 }
 

@@ -15,6 +15,7 @@ namespace {
 
 constexpr int kKilledExitCode = 128 + SIGKILL;
 constexpr int kNotStartedExitCode = 127;
+constexpr auto kLongestCatchUp = std::chrono::seconds(3);
 
 absl::StatusOr<Input::Start::Run> RunOf(const v1::Task::Command& command) {
   if (command.argv().empty()) return Refuse(v1::Error::INVALID_REQUEST, "the command is empty");
@@ -31,6 +32,13 @@ absl::StatusOr<Input::Start::Run> RunOf(const v1::Task::Command& command) {
     run.mutable_terminal()->set_columns(command.columns() == 0 ? 80 : command.columns());
   }
   return run;
+}
+
+// How long a command may wait for its cluster to catch up with the wall clock. Transfers and
+// connections come in series, and do not wait.
+WallClock::duration TimeToCatchUp(const Input::Start& start, const Deadline& deadline) {
+  if (!start.has_run()) return {};
+  return std::clamp<WallClock::duration>(deadline.left() / 4, {}, kLongestCatchUp);
 }
 
 // It does not depend on which other clusters the request names, since they may be elsewhere.
@@ -172,7 +180,7 @@ absl::StatusOr<std::vector<absl::StatusOr<TaskPtr>>> StartOnce(
     deliveries.push_back({place.cluster, keys.back(), std::move(input)});
   }
   ASSIGN_OR_RETURN(const std::vector<absl::Status> taken,
-                   host.recorder.Give(std::move(deliveries), request_digest));
+                   host.recorder.Give(std::move(deliveries), request_digest, TimeToCatchUp(start, deadline)));
 
   std::vector<absl::StatusOr<TaskPtr>> tasks;
   for (size_t place = 0, given = 0; place < places.size(); ++place) {

@@ -29,7 +29,8 @@ void ChargeForLarge(std::span<const Recorder::Delivery> deliveries,
 }  // namespace
 
 absl::StatusOr<std::vector<absl::Status>> Recorder::Give(std::vector<Delivery> deliveries,
-                                                         uint64_t request_digest) {
+                                                         uint64_t request_digest,
+    std::chrono::nanoseconds longest_wait) {
   RETURN_IF_ERROR(journal_.Health());
   for (const Delivery& delivery : deliveries) {
     const RequestRecord* first = delivery.to->tasks().FindRequest(delivery.request_id);
@@ -62,6 +63,9 @@ absl::StatusOr<std::vector<absl::Status>> Recorder::Give(std::vector<Delivery> d
     receipts[i] = to->Offer(request_id, std::move(input), blobs[i], *request.mutable_submit(),
                             request_digest);
     if (to->status().ok()) engine = to->engine();
+  }
+  for (engine::Submit::Batch& batch : *request.mutable_submit()->mutable_batches()) {
+    batch.set_longest_wait_ns(longest_wait.count());
   }
   if (engine != nullptr) engine->Tell(std::move(request));
 

@@ -24,9 +24,11 @@ class Recorder {
 
   // Gives each input to its cluster, unless that has had its request id before. Returns, for each,
   // whether the cluster took it. The caller must hold the request's turn. If a cluster has had an
-  // id with another digest, that refuses them all.
+  // id with another digest, that refuses them all. A live cluster that is behind the wall clock
+  // has up to `longest_wait` to catch up first.
   absl::StatusOr<std::vector<absl::Status>> Give(std::vector<Delivery> deliveries,
-                                                 uint64_t request_digest = 0);
+                                                 uint64_t request_digest = 0,
+                                                 std::chrono::nanoseconds longest_wait = {});
   // The same for one cluster, and any refusal is the result.
   absl::Status Give(const ResidentPtr& to, const std::string& request_id, Input input,
                     uint64_t request_digest = 0);
