@@ -68,7 +68,9 @@ class Tally:
             "rollouts_an_hour": round(3600 * finished / seconds),
             "steady_rollouts_an_hour": round(3600 * steady / ((1 - WARM_UP) * arriving)),
             "hosts_a_group": summary(self.values("hosts")),
-            "guest_pace": {f"p{n}": round(percentile(self.values("pace"), n), 3) for n in (1, 5, 50)},
+            "guest_pace": {
+                f"p{n}": round(percentile(self.values("pace"), n), 3) for n in (1, 5, 50)
+            },
             "pace_spread_in_a_group": summary(self.values("spread")),
             **{f"{name}_ms": milliseconds(self.values(name)) for name in TIMES},
             "good_refused_offered": self._by_kind(),

@@ -36,9 +36,13 @@ GuestTime Pacer::Limit(GuestTime done, WallTime wall) {
 
 WallTime Pacer::Due(GuestTime guest) const { return origin_.wall + (guest - origin_.guest); }
 
-bool Pacer::IsCatchingUp(GuestTime done, WallTime wall) const {
+GuestDuration Pacer::Lag(GuestTime done, WallTime wall) const {
   const GuestTime limit = origin_.guest + (wall - origin_.wall);
-  const GuestDuration lag = limit - std::min(done, limit);
+  return limit - std::min(done, limit);
+}
+
+bool Pacer::IsCatchingUp(GuestTime done, WallTime wall) const {
+  const GuestDuration lag = Lag(done, wall);
   return lag > kCaughtUp && lag < kMaxLag - 2 * kCaughtUp;
 }
 

@@ -22,7 +22,9 @@ class Pacer {
   GuestTime Limit(GuestTime done, WallTime wall);
   // When Limit will reach this instant, which must not be centuries away.
   WallTime Due(GuestTime guest) const;
-  // Whether a cluster with no work before `done` is behind, but not by so much that it is giving
+  // How far behind a cluster is that has no work before `done`.
+  GuestDuration Lag(GuestTime done, WallTime wall) const;
+  // Whether it is behind, but not by so much that it is giving
   // time up. One that is may never catch up.
   bool IsCatchingUp(GuestTime done, WallTime wall) const;
 

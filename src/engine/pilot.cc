@@ -21,6 +21,10 @@ constexpr double kReplayShares = 64;
 // So that a cluster does not pay for an ordinary command by standing still until the next.
 constexpr double kFreshCommandShares = 4;
 constexpr WallDuration kFreshFor = std::chrono::seconds(10);
+// A live cluster that lags may borrow CPU time, so that a burst delays all clusters a little and
+// none by much. The loan is bounded, so one that can never catch up is soon only an equal.
+constexpr int kCreditPerLag = 4;
+constexpr WallDuration kMostCredit = std::chrono::seconds(8);
 
 bool HasCommands(const Cut& cut) {
   return std::ranges::any_of(
@@ -382,8 +386,13 @@ Pilot::Claim Pilot::ClaimAt(WallTime wall) {
   if (has_command) ++gauges_.command_windows;
   if (replay_ || awaited) gauges_.recency.NoteUse(wall);
   if (replay_) return {.shares = kReplayShares};
-  if (awaited && wall - last_told_ <= kFreshFor) return {.shares = kFreshCommandShares};
-  return {.priority = BugPlanted("scheduler.one_priority") ? 0 : gauges_.recency.Priority(wall)};
+  const WallDuration lag = gauges_.pacer ? gauges_.pacer->Lag(gauges_.done, wall) : WallDuration();
+  const WallDuration credit = std::min(kCreditPerLag * lag, kMostCredit);
+  if (awaited && wall - last_told_ <= kFreshFor) {
+    return {.shares = kFreshCommandShares, .credit = credit};
+  }
+  return {.priority = BugPlanted("scheduler.one_priority") ? 0 : gauges_.recency.Priority(wall),
+          .credit = credit};
 }
 
 bool Pilot::HasIdledOut(WallTime wall) {

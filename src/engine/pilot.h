@@ -74,10 +74,11 @@ class Pilot {
   // Brings a live cluster's clock up to date, if it has only been idle.
   void SkipIdleTime(WallTime wall);
   Plan Decide(WallTime wall);
-  // Its place on a host that is short of time, as a Scheduler::Task's priority and shares.
+  // Its place on a host that is short of time, as a Scheduler::Task's settings.
   struct Claim {
     int priority = 0;
     double shares = 1;
+    WallDuration credit = {};
   };
   Claim ClaimAt(WallTime wall);
 

@@ -34,8 +34,10 @@ Scheduler::~Scheduler() {
   for (const auto& worker : workers) worker->thread.join();
 }
 
-WallDuration Scheduler::Rank(int priority, WallDuration had, Urgency urgency) const {
+WallDuration Scheduler::Rank(const Task& task, int priority, WallDuration had,
+                             Urgency urgency) const {
   if (urgency == Urgency::kRequest) return kFirstRank;
+  had -= task.credit_.load(std::memory_order_relaxed);
   return priority * kPriorityStep + (urgency == Urgency::kCommand ? had - head_start_ : had);
 }
 
@@ -71,7 +73,7 @@ void Scheduler::Add(const std::shared_ptr<Task>& task, Wakeup wakeup) {
   const WallDuration had = priority == task->queued_priority_
                                ? std::max(task->had_, level_[priority])
                                : level_[priority];
-  const WallDuration rank = Rank(priority, had, wakeup.urgency);
+  const WallDuration rank = Rank(*task, priority, had, wakeup.urgency);
   if (task->queued_) {
     if ((*task->queued_)->first <= rank) return;
     queue_.erase(*task->queued_);
@@ -194,7 +196,7 @@ bool Scheduler::Turn::Over(Urgency urgency, WallTime now) const {
   if (urgency == Urgency::kRequest) return false;
   if (task_.priority() != priority_) return true;
   return scheduler_.best_waiting_.load(std::memory_order_relaxed) <
-         scheduler_.Rank(priority_, had_ + spent, urgency) - kSlice;
+         scheduler_.Rank(task_, priority_, had_ + spent, urgency) - kSlice;
 }
 
 bool Scheduler::Turn::Wanted() const {

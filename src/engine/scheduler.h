@@ -87,7 +87,7 @@ class Scheduler {
     std::jthread thread;
   };
 
-  WallDuration Rank(int priority, WallDuration had, Urgency urgency) const;
+  WallDuration Rank(const Task& task, int priority, WallDuration had, Urgency urgency) const;
   void Work(Worker& worker);
   void RingAlarms();
   void Charge(Task& task, int priority, WallDuration spent) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -151,12 +151,15 @@ class Scheduler::Task {
   int priority() const { return priority_.load(std::memory_order_relaxed); }
   // It gets as much time as this many ordinary tasks of its priority.
   void set_shares(double shares) { shares_.store(shares, std::memory_order_relaxed); }
+  // It is ranked as if it had had this much less time, beside any head start for its urgency.
+  void set_credit(WallDuration credit) { credit_.store(credit, std::memory_order_relaxed); }
 
  private:
   friend class Scheduler;
 
   std::atomic<int> priority_ = 0;
   std::atomic<double> shares_ = 1;
+  std::atomic<WallDuration> credit_ = WallDuration();
 
   // All guarded by the scheduler's mutex.
   WallDuration had_ = {};      // Each turn's time, over the shares that it had then.

@@ -294,6 +294,7 @@ bool Tenant::TurnWindow(Stay& stay) {
   visits_held_ = pilot_.replaying();
   set_priority(claim.priority);
   set_shares(claim.shares);
+  set_credit(claim.credit);
   if (plan.run_until || urgency() == Urgency::kRequest) return true;
   if (plan.ask_again) stay.wakeup = {plan.urgency, *plan.ask_again};
   return false;
@@ -381,8 +382,10 @@ engine::ClusterStatus Tenant::status() const {
   for (int i = 0; i < size_; ++i) status.add_power(engine::MachinePower(gauges_.power[i]));
   GuestDuration behind = gauges_.given_up;
   if (std::optional<Pacer> pacer = gauges_.pacer) {
-    const GuestTime limit = pacer->Limit(gauges_.done, now);
-    behind += pacer->given_up() + (limit - std::min(gauges_.done, limit));
+    pacer->Limit(gauges_.done, now);
+    const GuestDuration lag = pacer->Lag(gauges_.done, now);
+    behind += pacer->given_up() + lag;
+    status.set_lagging(lag > Pacer::kCaughtUp);
     status.set_pace(pacer->pace());
   }
   status.set_behind_ns(behind.count());

@@ -179,8 +179,9 @@ absl::StatusOr<std::vector<absl::StatusOr<TaskPtr>>> StartOnce(
     *input.mutable_start() = start;
     deliveries.push_back({place.cluster, keys.back(), std::move(input)});
   }
-  ASSIGN_OR_RETURN(const std::vector<absl::Status> taken,
-                   host.recorder.Give(std::move(deliveries), request_digest, TimeToCatchUp(start, deadline)));
+  ASSIGN_OR_RETURN(
+      const std::vector<absl::Status> taken,
+      host.recorder.Give(std::move(deliveries), request_digest, TimeToCatchUp(start, deadline)));
 
   std::vector<absl::StatusOr<TaskPtr>> tasks;
   for (size_t place = 0, given = 0; place < places.size(); ++place) {

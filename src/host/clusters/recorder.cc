@@ -30,7 +30,7 @@ void ChargeForLarge(std::span<const Recorder::Delivery> deliveries,
 
 absl::StatusOr<std::vector<absl::Status>> Recorder::Give(std::vector<Delivery> deliveries,
                                                          uint64_t request_digest,
-    std::chrono::nanoseconds longest_wait) {
+                                                         std::chrono::nanoseconds longest_wait) {
   RETURN_IF_ERROR(journal_.Health());
   for (const Delivery& delivery : deliveries) {
     const RequestRecord* first = delivery.to->tasks().FindRequest(delivery.request_id);

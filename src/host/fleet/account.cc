@@ -46,7 +46,8 @@ std::optional<CpuAccount::Interval> Account::Update(const Meters& now, double wa
       .guest_seconds = Seconds(now.instant_ns - before.instant_ns),
       .wall_seconds = wall_seconds,
       .ran_a_command = now.command_windows != before.command_windows,
-      .spun_seconds = Seconds(now.spun_ns - before.spun_ns)};
+      .spun_seconds = Seconds(now.spun_ns - before.spun_ns),
+      .lagging = now.lagging};
   cpu_.Add(interval);
   if (in_use()) {
     seconds_in_use_ += wall_seconds;

@@ -27,13 +27,14 @@ class RecentRate {
 
 class Account {
  public:
-  // The engine's and the daemon's meters for the cluster, at one moment. All but the first four
+  // The engine's and the daemon's meters for the cluster, at one moment. All but the first five
   // start again from zero when the cluster is recovered.
   struct Meters {
     uint64_t instant_ns = 0;
     uint64_t resident_bytes = 0;
     uint64_t compressed_bytes = 0;  // A part of those.
     uint64_t spilled_bytes = 0;
+    bool lagging = false;  // For want of CPU.
     uint64_t work_ns = 0;
     uint64_t spun_ns = 0;
     uint64_t command_windows = 0;

@@ -11,9 +11,8 @@ constexpr double kMemorySeconds = 20;
 constexpr double kUsedMemorySeconds = 10;
 // A root starts at a cost of zero, which its first measurements must soon outweigh.
 constexpr double kRootWeightSeconds = 1;
-// Both leave 5.8 of 8 cores, at which nearly all admitted rollouts were seen to keep pace.
-constexpr double kSpareCoresPerRoot = 0.8;
-constexpr double kLargestSparePart = 0.28;
+// See journal/catching-up.md.
+constexpr double kSpareCoresPerRoot = 0.25;
 constexpr double kSoonestRetrySeconds = 1;
 constexpr double kLatestRetrySeconds = 60;
 
@@ -35,6 +34,7 @@ CpuAccount::CpuAccount(double background_cores, double command_cores)
       used_(kUsedMemorySeconds, 0, kUsedMemorySeconds) {}
 
 void CpuAccount::Add(const Interval& interval) {
+  lagging_ = interval.lagging;
   used_.Add(interval.cpu_seconds + interval.spun_seconds, interval.wall_seconds);
   // A cluster whose clock stands still may be cut or read, which says nothing of its cost to run.
   if (interval.guest_seconds <= 0) return;
@@ -42,9 +42,12 @@ void CpuAccount::Add(const Interval& interval) {
   if (!interval.ran_a_command) background_.Add(interval.cpu_seconds, interval.guest_seconds);
 }
 
-double CoresToPromise(double cores) {
-  return cores - std::min(kSpareCoresPerRoot * std::sqrt(cores), kLargestSparePart * cores);
+double CpuAccount::ClaimedCores(bool live) const {
+  return std::clamp(live ? cores_at_wall_pace() : used_cores(), lagging_ ? 1.0 : 0.0,
+                    kLargestClaimCores);
 }
+
+double CoresToPromise(double cores) { return cores - kSpareCoresPerRoot * std::sqrt(cores); }
 
 uint32_t CpuBalance::Admits(uint32_t wanted, double cores_each) const {
   const double spare_cores = capacity_cores - claimed_cores;

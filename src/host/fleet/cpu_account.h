@@ -23,6 +23,10 @@ class DecayingRatio {
   double denominator_;
 };
 
+// A cluster that needs more, such as one with a fork bomb, will not keep pace whatever it is given.
+// Counting it in full would only let it turn others away.
+constexpr double kLargestClaimCores = 2;
+
 // One cluster's recent use of the CPU, in cores.
 //
 // A live cluster's cost is CPU time over guest time, which is the cores that it needs to keep wall
@@ -35,6 +39,7 @@ class CpuAccount {
     double wall_seconds = 0;
     bool ran_a_command = false;
     double spun_seconds = 0;  // Beside `cpu_seconds`, on threads that no other cluster wanted.
+    bool lagging = false;     // At its end, the cluster had work that was overdue.
   };
 
   // `background_cores` is its parent's at the fork, and `command_cores` what commands will likely
@@ -50,11 +55,15 @@ class CpuAccount {
   double background_cores() const { return background_.value(); }
   // What it has had, whatever its pace.
   double used_cores() const { return used_.value(); }
+  // What admission must set aside for it now. One that lags wants a whole thread until it has
+  // caught up, whatever its average. So a host that has misjudged its costs admits no more.
+  double ClaimedCores(bool live) const;
 
  private:
   DecayingRatio total_;
   DecayingRatio background_;
   DecayingRatio used_;
+  bool lagging_ = false;
 };
 
 // How many of a host's cores admission may promise. The rest are for bursts, checkpoints and the

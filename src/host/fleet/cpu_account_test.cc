@@ -44,10 +44,18 @@ TEST(CpuBalance, AdmitsWhatTheSpareCoresKeepAtPace) {
   EXPECT_EQ((CpuBalance{.capacity_cores = 8, .claimed_cores = 9}.Admits(1, 0)), 0);
 }
 
+TEST(CpuAccount, AClusterClaimsAWholeCoreWhileItLags) {
+  CpuAccount account(0.1, 0);
+  account.Add({.cpu_seconds = 0.01, .guest_seconds = 0.1, .wall_seconds = 1, .lagging = true});
+  EXPECT_DOUBLE_EQ(account.ClaimedCores(true), 1);
+  account.Add({.cpu_seconds = 0.19, .guest_seconds = 1.9, .wall_seconds = 1});
+  EXPECT_NEAR(account.ClaimedCores(true), 0.1, 1e-9);
+}
+
 TEST(CpuBalance, ALargerHostKeepsBackASmallerPartOfItsCores) {
-  EXPECT_DOUBLE_EQ(CoresToPromise(1), 0.72);
-  EXPECT_DOUBLE_EQ(CoresToPromise(16), 12.8);
-  EXPECT_DOUBLE_EQ(CoresToPromise(64), 57.6);
+  EXPECT_DOUBLE_EQ(CoresToPromise(1), 0.75);
+  EXPECT_DOUBLE_EQ(CoresToPromise(16), 15);
+  EXPECT_DOUBLE_EQ(CoresToPromise(64), 62);
 }
 
 TEST(CpuBalance, TheWaitGrowsWithWhatIsLacking) {

@@ -27,14 +27,13 @@ constexpr uint64_t kCollectionsToFree = 2;
 // A host fetches nearly all that a cluster inherits within this long of its arrival.
 constexpr std::chrono::seconds kFetchesFor{10};
 
-// A cluster that needs more, such as one with a fork bomb, will not keep pace whatever it is given.
-// Counting it in full would only let it turn others away.
-constexpr double kLargestClaimCores = 2;
-
 // In machine-seconds of use. It is a few rollouts' worth.
 constexpr double kCommandMemory = 2000;
 // So that one group of unusually hard work does not make every later fork look as hard.
-constexpr double kMostCommandCoresPerMachine = 0.04;
+constexpr double kMostCommandCoresPerMachine = 0.06;
+// What a host has learnt of commands fades, as if this many machines were always in use and ran
+// none. Otherwise a host that refused every group for its expected cost would never learn better.
+constexpr double kIdleMachines = 2;
 
 peer::Demand Larger(peer::Demand a, const peer::Demand& b) {
   a.set_cores(std::max(a.cores(), b.cores()));
@@ -77,6 +76,7 @@ Account::Meters MetersOf(const Resident& cluster, const engine::ClusterStatus& s
           .resident_bytes = status.memory().resident_bytes(),
           .compressed_bytes = status.memory().compressed_bytes(),
           .spilled_bytes = status.memory().spilled_bytes(),
+          .lagging = status.lagging() && status.stalled().empty(),
           .work_ns = status.cpu_ns() - status.spun_ns(),
           .spun_ns = status.spun_ns(),
           .command_windows = status.command_windows(),
@@ -119,7 +119,7 @@ Gauge::Gauge(const tree::Journal& journal, const Residents& residents, double ov
     : journal_(journal),
       residents_(residents),
       overcommit_(overcommit),
-      command_cores_(kCommandMemory, 0, kCommandMemory / 4),
+      command_cores_(kCommandMemory, 0, kCommandMemory / 20),
       stored_ratio_(kUsualStoredRatio) {}
 
 void Gauge::OnChange(const std::optional<tree::Node>& before,
@@ -205,6 +205,7 @@ absl::Status Gauge::Measure(EngineLink& engine, uint64_t inherited_bytes) {
     by_id[status.cluster()] = &status;
   }
 
+  command_cores_.Add(0, kIdleMachines * SecondsSince(std::exchange(measured_, WallClock::now())));
   troubled_.clear();
   double page_bytes = kUsualStoredWeightBytes;
   double stored_bytes = kUsualStoredRatio * page_bytes;
@@ -355,7 +356,7 @@ CpuBalance Gauge::balance() const {
   double core_seconds = 0;
   for (const auto& [id, entry] : accounts_) {
     if (!entry.account.in_use()) continue;
-    const double claim = std::min(entry.account.cores(), kLargestClaimCores);
+    const double claim = entry.account.cpu().ClaimedCores(entry.account.live());
     balance.claimed_cores += claim;
     core_seconds += claim * std::chrono::duration<double>(now - entry.opened).count();
   }

@@ -106,6 +106,7 @@ class Gauge {
   ForkHistory history_;
   // What live forks in use have cost on this host beyond what they inherited, for each machine.
   DecayingRatio command_cores_;
+  WallClock::time_point measured_ = WallClock::now();
   std::map<tree::ClusterId, engine::ClusterStatus> troubled_;
   Promised promised_;
 
