@@ -3,6 +3,7 @@
 **Decision:** each cluster has an account of its CPU time over its guest time. A host admits a live fork only while the clusters in use claim less than about 0.72 of its cores, or more of a larger host's.
 On an overloaded host, 98% of the admitted rollouts were then good, and the widest spread of pace in a group was 0.09. `round-1` had 31 to 57% good and spreads of up to 0.78.
 **Capacity has not been shown to rise.** Admission makes an overload harmless to the work that is taken, and makes no rollout cheaper.
+[A later change](catching-up.md) made siblings keep one pace, and raised the ceiling.
 
 ## The problem
 

@@ -69,6 +69,21 @@ TEST(Scheduler, ALongCommandKeepsOnlyItsHeadStart) {
   EXPECT_GT(background_ns, command_ns / 2);
 }
 
+TEST(Scheduler, ATaskWithCreditGoesFirstUntilItHasUsedThatUp) {
+  std::atomic<int64_t> borrower_ns = 0, ordinary_ns = 0;
+  constexpr WallDuration kCredit = 300ms;
+  std::latch queued(1);
+  Scheduler scheduler(1);
+  scheduler.Wake(Once([&] { queued.wait(); }), {Urgency::kRequest});
+  scheduler.Wake(Endless(Urgency::kBackground, ordinary_ns), {Urgency::kBackground});
+  const auto borrower = Endless(Urgency::kBackground, borrower_ns);
+  borrower->set_credit(kCredit);
+  scheduler.Wake(borrower, {Urgency::kBackground});
+  queued.count_down();
+  while (ordinary_ns == 0) std::this_thread::sleep_for(1ms);
+  EXPECT_GT(WallDuration(borrower_ns), kCredit / 2);
+}
+
 TEST(Scheduler, TimeFollowsShares) {
   std::atomic<int64_t> favoured_ns = 0, ordinary_ns = 0;
   Scheduler scheduler(1);
