@@ -115,3 +115,10 @@ def test_a_hostile_guest_reaches_nothing_outside(fleet, copy, tmp_path):
                 assert refused or path.resolve().is_relative_to(folder), name
             else:
                 assert path.is_dir() or path.is_file() and path.stat().st_mode & 0o6000 == 0, name
+
+
+def test_a_folder_downloads_while_one_of_its_files_grows(fleet, tmp_path):
+    machine = fleet.create("minimal", clock="stepped")["m0"]
+    machine.exec("mkdir logs; truncate -s 4M logs/log; while echo line; do :; done >>logs/log &")
+    machine.download("/root/logs", tmp_path / "logs")
+    assert (tmp_path / "logs/log").stat().st_size >= 4 << 20

@@ -24,6 +24,9 @@ constexpr uint64_t kOneInputBytes = 16_MiB;
 // Nothing reads tar's complaints while the archive is being sent, and too many would block it.
 constexpr char kUnpack[] = R"(e=$({ mkdir -p -- "$0" && tar -xmof - -C "$0"; } 2>&1) ||
                               { s=$?; printf '%.4000s\n' "$e" >&2; exit $s; })";
+// GNU tar exits with 1 if a file changed as it was read, which logs do all the time.
+constexpr char kPack[] = R"(tar -cf - --hard-dereference -C "$0" . ||
+                            { test $? = 1 && tar --version | grep -q GNU; })";
 
 // A file with no name. tar reaches it through `path`.
 struct ScratchFile {
@@ -66,8 +69,7 @@ class Copier {
     fs::create_directories(kind == "folder" ? to : to.parent_path(), error);
     if (kind == "folder") {
       const ScratchFile archive;
-      RETURN_IF_ERROR(
-          Fetch(Script(R"(tar -cf - --hard-dereference -C "$0" .)", from), archive.fd.get()));
+      RETURN_IF_ERROR(Fetch(Script(kPack, from), archive.fd.get()));
       ASSIGN_OR_RETURN(const std::vector<std::string> left_out, Unpack(archive.path, to));
       for (const std::string& name : left_out) {
         Progress(fmt::format(

@@ -188,9 +188,10 @@ class Machine(str):
             raise errors.NotFound(f"cannot download {remote}: {found.stderr.strip()}")
         if found.stdout.startswith("d"):
             with tempfile.TemporaryFile() as archive:
-                await self._fetch(
-                    _script('tar -cf - --hard-dereference -C "$0" .', remote), archive
-                )
+                # GNU tar exits with 1 if a file changed as it was read, which logs do all the time.
+                pack = """tar -cf - --hard-dereference -C "$0" . ||
+                          { test $? = 1 && tar --version | grep -q GNU; }"""
+                await self._fetch(_script(pack, remote), archive)
                 archive.seek(0)
                 archives.unpack(archive, target)
             return
