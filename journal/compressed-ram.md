@@ -73,9 +73,10 @@ An equal share among hundreds of resting clusters also made every running one *h
 | | GiB in use at the end | pages evicted | answer, ms: p50 | worst | over a second |
 |---|---|---|---|---|---|
 | **375 in 16 GiB** | 12.7 | 0 | 212; 158 with the kernel's cache dropped | 756 | 0 |
+| **280 in 12 GiB** | 9.5 | 0 | 187; 205 | 924 | 0 |
 | 150 in 6 GiB, before the change to shares | 4.8 | 3.8 million | 427; 529 | 1,835 | 19 |
 
-The second has nearly the same share for each, and does not fit. The environment, the processes and the clusters that are running or have only just stopped take about 3 GiB,
+The last has nearly the same share for each, and does not fit. The environment, the processes and the clusters that are running or have only just stopped take about 3 GiB,
 and partly spilled clusters are recalled as before.
 
 In the first, each further cluster added 17 MiB of copies. With its nodes and branches it holds 22 MiB. About 4 more are outside the pool: the heap's waste, and the store's catalog,
