@@ -173,6 +173,22 @@ def test_hosts_that_join_are_given_copies_and_environments_unasked(rng):
                 treasure.assert_whole()
 
 
+def test_a_host_fetches_only_environments_in_use_and_can_be_removed():
+    with own_fleet(hosts=3) as (local, fleet):
+        fleet.create("minimal", paused=True).prune()
+        with joined(local, "h3"):
+            eventually(lambda: total(fleet, "environments_held") == 3, "three have it")
+            assert fleet.check().problems == []
+            time.sleep(2)  # Four rounds of fetching.
+            assert not list(store_of(local, "h3").glob("*.pack"))
+            fleet.drain("h3")
+            with pytest.raises(coppice.InvalidRequest, match="h3 is up, drained"):
+                fleet.remove_host("h3")
+        eventually(lambda: local.run("hosts", "remove", "h3").returncode == 0, "it is removed")
+        assert [host.name for host in fleet.hosts()] == ["h0", "h1", "h2"]
+        assert fleet.check().problems == []
+
+
 def test_a_drained_host_holds_nothing_that_is_needed(rng):
     with own_fleet(hosts=4) as (local, fleet):
         treasure = Treasure(fleet, rng)

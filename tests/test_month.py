@@ -1,5 +1,6 @@
 """What a fleet forgets as it ages, and what it must not."""
 
+import pytest
 from waiting import eventually
 
 import coppice
@@ -45,3 +46,24 @@ def test_spliced_ancestors_take_nothing_with_them(local: LocalFleet, fleet: copp
     assert parent.fork(1, clock="stepped", request_id="the last fork")[0].id == last.id
     assert last["m0"].exec("cat /root/notes").stdout == notes
     assert {last.id, side.id} < set(base.prune(recursive=True))
+
+
+def test_a_removed_environment_leaves_its_clusters_and_then_the_disk(local, fleet):
+    cluster = fleet.create("minimal", paused=True)
+    digest = cluster.digest()
+    [listed] = fleet.environments()
+    assert (listed.name, listed.machines) == ("minimal", [str(each) for each in cluster.machines])
+    assert local.json("environments")[0]["cluster_count"] == listed.cluster_count == 1
+
+    assert local.run("environments", "remove", "minimal").stdout == "Removed minimal.\n"
+    assert fleet.environments() == []
+    with pytest.raises(coppice.NotFound, match="coppice environments"):
+        fleet.remove_environment("minimal")
+    assert fleet.check().problems == []
+    local.json("down", "--force")
+    local.up()
+    assert cluster.digest() == digest
+
+    cluster.prune()
+    eventually(lambda: fleet.hosts()[0].store_bytes < 1 << 20, "the disk is given back")
+    assert fleet.create("minimal", paused=True).digest() == digest

@@ -266,6 +266,17 @@ class Event:
 
 
 @dataclass(frozen=True)
+class Environment:
+    """A booted environment that the fleet keeps, so that a create of it is quick."""
+
+    name: str
+    machines: list[str]
+    machine_version: int
+    cluster_count: int
+    """How many clusters come from any environment of this name."""
+
+
+@dataclass(frozen=True)
 class Check:
     """The outcome of recounting every reference and verifying every stored hash."""
 

@@ -146,15 +146,60 @@ struct Status {
   }
 };
 
+// Declares `remove NAME`, below a command that lists things.
+const CLI::App* AddRemove(CLI::App& app, const std::string& operand, std::string& name,
+                          const std::string& summary) {
+  CLI::App* remove = app.add_subcommand("remove", summary)->fallthrough();
+  remove->add_option(operand, name, "Its name")->required();
+  return remove;
+}
+
 struct Hosts {
-  void Declare(CLI::App&) {}
+  void Declare(CLI::App& app) {
+    remove = AddRemove(app, "HOST", *removal.mutable_name(), "Forget one that is drained and down");
+  }
 
   absl::Status Run(Invocation& invocation) const {
     ASSIGN_OR_RETURN(const Client client, invocation.Connect());
+    if (remove->parsed()) {
+      ASSIGN_OR_RETURN(const v1::RemoveReply removed, client.Call(&Stub::RemoveHost, removal));
+      invocation.Report(ToJson(removed), fmt::format("Removed {}.\n", removal.name()));
+      return absl::OkStatus();
+    }
     ASSIGN_OR_RETURN(const v1::HostsReply reply, client.Call(&Stub::Hosts, {}));
     invocation.Report(ToJson(reply.hosts()), HostTable(reply));
     return absl::OkStatus();
   }
+
+  const CLI::App* remove = nullptr;
+  v1::RemoveHostRequest removal;
+};
+
+struct Environments {
+  void Declare(CLI::App& app) {
+    remove = AddRemove(app, "NAME", *removal.mutable_name(), "Forget one. Its clusters live on");
+  }
+
+  absl::Status Run(Invocation& invocation) const {
+    ASSIGN_OR_RETURN(const Client client, invocation.Connect());
+    if (remove->parsed()) {
+      ASSIGN_OR_RETURN(const auto removed, client.Call(&Stub::RemoveEnvironment, removal));
+      invocation.Report(ToJson(removed), fmt::format("Removed {}.\n", removal.name()));
+      return absl::OkStatus();
+    }
+    ASSIGN_OR_RETURN(const v1::EnvironmentsReply reply, client.Call(&Stub::Environments, {}));
+    Table rows = {{"ENVIRONMENT", "MACHINES", "MACHINE VERSION", "CLUSTERS"}};
+    for (const v1::Environment& each : reply.environments()) {
+      rows.push_back({each.name(), std::to_string(each.machines_size()),
+                      std::to_string(each.machine_version()),
+                      std::to_string(each.cluster_count())});
+    }
+    invocation.Report(ToJson(reply.environments()), Align(rows));
+    return absl::OkStatus();
+  }
+
+  const CLI::App* remove = nullptr;
+  v1::RemoveEnvironmentRequest removal;
 };
 
 struct Drain {
@@ -246,7 +291,8 @@ void AddFleetCommands(CommandLine& line) {
   line.Add<Up>("up", "Start etcd and hosts on this machine, or whichever have stopped");
   line.Add<Down>("down", "Checkpoint every cluster, and stop them all");
   line.Add<Status>("status", "Show what is running, and which clusters are stalled and why");
-  line.Add<Hosts>("hosts", "List the hosts and their memory");
+  line.Add<Hosts>("hosts", "List the hosts and their memory, or remove one");
+  line.Add<Environments>("environments", "List the environments that are kept, or remove one");
   line.Add<Drain>("drain", "Move a host's clusters to others, and keep new ones off it");
   line.Add<Events>("events", "Follow forks, prunes and other changes");
   line.Add<Check>("check", "Recount every reference and verify every stored hash");

@@ -7,7 +7,7 @@ coppice_library(host
   SOURCES
     host.cc loop_watchdog.cc restart.cc run.cc
     api/activity.cc api/api.cc api/create.cc api/drain.cc api/event_log.cc api/exec.cc api/fleet.cc
-    api/fork.cc api/inspect.cc api/lifecycle.cc api/pending_group.cc api/scatter.cc api/streams.cc
+    api/forgetting.cc api/fork.cc api/inspect.cc api/lifecycle.cc api/pending_group.cc api/scatter.cc api/streams.cc
     api/tasks.cc api/upload.cc api/views.cc
     api/capture.cc api/faults.cc api/guest_files.cc api/history.cc api/input_text.cc
     api/parting.cc api/past.cc api/request_ids.cc

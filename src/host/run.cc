@@ -47,8 +47,10 @@ void OnDeposed(Daemon& daemon) {
   while (daemon.host == nullptr) Sleep(10ms);
   tree::Journal& journal = *daemon.journal;
   while (!daemon.stopping && !Blocking([&] { return journal.CatchUp(); }).ok()) Sleep(100ms);
-  tree::Host record =
-      journal.Read([&](const tree::Tree& tree) { return tree.hosts().at(journal.host().name()); });
+  tree::Host record = journal.Read([&](const tree::Tree& tree) {
+    const auto found = tree.hosts().find(journal.host().name());
+    return found != tree.hosts().end() ? found->second : journal.host();  // It was removed.
+  });
   record.set_epoch(journal.host().epoch());
   if (daemon.stopping || record.SerializeAsString() != journal.host().SerializeAsString()) {
     spdlog::critical("another process has taken this host's name or its clusters");

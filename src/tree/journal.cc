@@ -4,6 +4,7 @@
 
 #include "tree/check.h"
 #include "tree/collector.h"
+#include "tree/disuse.h"
 #include "tree/keys.h"
 #include "tree/periodic.h"
 #include "tree/plans.h"
@@ -75,8 +76,13 @@ struct Journal::Parts {
       writer->Depose();
     });
     collector.emplace(etcd, *mirror, *writer, registration->host(), options);
+    disuse.emplace(*mirror, *writer, name(), options.forget_after);
     collecting = Periodically(options.collect_every, [this] {
-      if (IsJanitor()) collector->Collect().IgnoreError();  // The next round tries again.
+      disuse->Observe();
+      if (!IsJanitor()) return;
+      // The next round tries again.
+      disuse->ForgetOverdue().IgnoreError();
+      collector->Collect().IgnoreError();
     });
     compacting = Periodically(std::min(options.compact_every, kCompactWhenTightEvery),
                               [this] { Compact(); });
@@ -189,6 +195,7 @@ struct Journal::Parts {
   std::atomic<bool> started = false;
   std::optional<Writer> writer;
   std::optional<Collector> collector;
+  std::optional<Disuse> disuse;
   std::chrono::steady_clock::time_point compacted_at = std::chrono::steady_clock::now();
   int64_t next_compaction = 0;
   int64_t last_seen_revision = 0;
@@ -403,6 +410,20 @@ absl::Status Journal::ForgetEnvironment(const std::string& key) {
   return parts_->Commit([&](Planner planner) {
     planner.writes.deletes.push_back({keys::Of(keys::kEnvironments, key)});
     return absl::OkStatus();
+  });
+}
+
+absl::Status Journal::RemoveEnvironment(const std::string& name, const std::string& request_id,
+                                        uint64_t request_digest) {
+  return parts_->Commit([&](Planner planner) {
+    return planner.RemoveEnvironment(name, request_id, request_digest).status();
+  });
+}
+
+absl::Status Journal::RemoveHost(const std::string& name, const std::string& request_id,
+                                 uint64_t request_digest) {
+  return parts_->Commit([&](Planner planner) {
+    return planner.RemoveHost(name, request_id, request_digest).status();
   });
 }
 

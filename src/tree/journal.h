@@ -41,6 +41,8 @@ struct JournalOptions {
   // A pruned ancestor is spliced out no sooner than this, so that a checkpoint or a loan of its cut
   // that is under way can finish.
   std::chrono::milliseconds splice_after{30'000};
+  // An environment without clusters, or a host that is drained and down, is removed after this.
+  std::chrono::milliseconds forget_after = std::chrono::days(3);
   // A revision that this host has seen. An etcd that is behind it has lost acknowledged writes.
   int64_t witnessed_revision = 0;
 
@@ -219,6 +221,9 @@ class Journal {
   absl::Status ForgetCheckpoint(const std::string& manifest);
   absl::Status RecordEnvironment(const Environment& environment);
   absl::Status ForgetEnvironment(const std::string& key);
+  // Forgets all that have the name. NotFound if none has. Their clusters are not affected.
+  absl::Status RemoveEnvironment(const std::string& name, const std::string& request_id = "",
+                                 uint64_t request_digest = 0);
 
   // Ownership.
 
@@ -232,6 +237,9 @@ class Journal {
   // Gives clusters to another host, after making their queued inputs durable. Stop them first.
   absl::Status HandOver(std::span<const ClusterId> ids, const std::string& to_host);
   absl::Status SetDrained(const std::string& host, bool drained);
+  // Forgets a host that is drained and down and owns nothing. If it starts again, it is a new one.
+  absl::Status RemoveHost(const std::string& name, const std::string& request_id = "",
+                          uint64_t request_digest = 0);
 
   // Upkeep.
 

@@ -6,6 +6,7 @@
 #include "base/fault_point.h"
 #include "tree/keys.h"
 #include "tree/needs.h"
+#include "tree/registration.h"
 #include "tree/ticker.h"
 #include "tree/versions.h"
 
@@ -111,6 +112,26 @@ absl::Status KeepHistory(const Tree& tree, const Node& parent, PositionKey cut, 
                   parent.id(), cut.first));
 }
 
+absl::Status CheckHostIsKnown(const Tree& tree, const std::string& name) {
+  if (tree.hosts().contains(name)) return absl::OkStatus();
+  return absl::NotFoundError(
+      fmt::format("There is no host '{}'. `coppice hosts` lists them.", name.substr(0, 64)));
+}
+
+absl::Status CheckRemovable(const Tree& tree, const std::string& name) {
+  RETURN_IF_ERROR(CheckHostIsKnown(tree, name));
+  if (!HasDeparted(tree, name)) {
+    return absl::InvalidArgumentError(fmt::format(
+        "Host {0} is {1}, {2} and has {3} clusters. To remove it, run `coppice drain {0}`, stop it, "
+        "and let other hosts take its clusters.",
+        name, tree.IsAlive(name) ? "up" : "down", tree.IsDrained(name) ? "drained" : "not drained",
+        tree.OwnedBy(name).size()));
+  }
+  if (!HasEarlierJournal(tree)) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      "A host of an earlier build is running, which expects no host to be removed. Upgrade it.");
+}
+
 void Transfer(Node node, const std::string& owner, Writes& writes) {
   node.set_owner(owner);
   node.set_epoch(node.epoch() + 1);
@@ -125,6 +146,10 @@ absl::StatusOr<const Node*> FindOwned(const Tree& tree, const std::string& host,
   if (node->owner() == host) return node;
   return absl::FailedPreconditionError(
       fmt::format("Cluster {} belongs to host {}, not {}.", id, node->owner(), host));
+}
+
+bool HasDeparted(const Tree& tree, const std::string& host) {
+  return tree.IsDrained(host) && !tree.IsAlive(host) && tree.OwnedBy(host).empty();
 }
 
 bool BatchLimit::Admit(const Node* node) {
@@ -266,16 +291,20 @@ void Planner::ForgetCheckpoint(const std::string& manifest) {
 
 absl::Status Planner::Adopt(const std::string& from_host, std::span<const Bequest> bequests) {
   const auto lost = tree.hosts().find(from_host);
-  if (lost == tree.hosts().end() || tree.IsAlive(from_host)) {
+  // A fork that was planned before a host was removed may have given it clusters since.
+  const bool is_known = lost != tree.hosts().end();
+  if (tree.IsAlive(from_host) || (!is_known && tree.OwnedBy(from_host).empty())) {
     return absl::FailedPreconditionError(fmt::format("Host {} is not lost.", from_host));
   }
   writes.expected[keys::Of(keys::kAlive, from_host)] = 0;
   const std::string key = keys::Of(keys::kHosts, from_host);
   writes.expected[key] = tree.RevisionOf(key);
-  Host deposed = lost->second;
-  deposed.set_epoch(deposed.epoch() + 1);
-  writes.Put(key, deposed);
-  writes.puts[keys::Of(keys::kFences, from_host)] = "deposed";
+  if (is_known) {
+    Host deposed = lost->second;
+    deposed.set_epoch(deposed.epoch() + 1);
+    writes.Put(key, deposed);
+    writes.puts[keys::Of(keys::kFences, from_host)] = "deposed";
+  }
   for (const auto& [id, heir] : bequests) {
     const absl::StatusOr<const Node*> node = FindOwned(tree, from_host, id);
     if (absl::IsNotFound(node.status())) continue;
@@ -316,10 +345,9 @@ absl::Status Planner::HandOver(std::span<const ClusterId> ids, const std::string
 }
 
 absl::Status Planner::SetDrained(const std::string& name, bool drained) {
-  if (!tree.hosts().contains(name)) {
-    return absl::NotFoundError(
-        fmt::format("There is no host '{}'. `coppice hosts` lists them.", name.substr(0, 64)));
-  }
+  RETURN_IF_ERROR(CheckHostIsKnown(tree, name));
+  const std::string record = keys::Of(keys::kHosts, name);
+  writes.expected[record] = tree.RevisionOf(record);  // It may be being removed.
   const std::string key = keys::Of(keys::kDrained, name);
   if (drained) {
     writes.puts[key];
@@ -327,6 +355,38 @@ absl::Status Planner::SetDrained(const std::string& name, bool drained) {
     writes.deletes.push_back({key});
   }
   return absl::OkStatus();
+}
+
+// Each root has a record of its own first checkpoint, so no cluster depends on these.
+absl::StatusOr<Group> Planner::RemoveEnvironment(const std::string& name,
+                                                 const std::string& request_id,
+                                                 uint64_t request_digest) {
+  return Once(*this, request_id, request_digest, Group::UPDATE, "", [&](Group&) {
+    for (const auto& [key, environment] : tree.environments()) {
+      if (environment.name() != name) continue;
+      writes.deletes.push_back({keys::Of(keys::kEnvironments, key)});
+    }
+    if (!writes.deletes.empty()) return absl::OkStatus();
+    return absl::NotFoundError(fmt::format(
+        "There is no environment '{}'. `coppice environments` lists them.", name.substr(0, 64)));
+  });
+}
+
+// Its fence stays, to depose a process that is only cut off, and to give a later one a later epoch.
+// So does its stamp, since a plan may compare a stamp that it saw to be absent.
+absl::StatusOr<Group> Planner::RemoveHost(const std::string& name, const std::string& request_id,
+                                          uint64_t request_digest) {
+  return Once(*this, request_id, request_digest, Group::UPDATE, "", [&](Group&) -> absl::Status {
+    RETURN_IF_ERROR(CheckRemovable(tree, name));
+    for (const auto prefix : {keys::kHosts, keys::kAlive, keys::kDrained}) {
+      const std::string key = keys::Of(prefix, name);
+      writes.expected[key] = tree.RevisionOf(key);
+      writes.deletes.push_back({key});
+    }
+    writes.puts[keys::Of(keys::kFences, name)] =
+        Registration::Fence(tree.hosts().at(name).epoch() + 1, 0);
+    return absl::OkStatus();
+  });
 }
 
 }  // namespace coppice::tree

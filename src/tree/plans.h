@@ -20,6 +20,9 @@ absl::StatusOr<const Node*> FindOwned(const Tree& tree, const std::string& host,
 // Makes `writes` fail if another guarded write, which the tree does not show yet, came first.
 void Guard(const Tree& tree, Writes& writes);
 
+// Whether the host is drained and down, and owns no cluster.
+bool HasDeparted(const Tree& tree, const std::string& host);
+
 // Bounds, by count and by bytes, the nodes that the fleet's own upkeep rewrites in one transaction.
 class BatchLimit {
  public:
@@ -48,6 +51,11 @@ struct Planner {
   absl::Status MoveStranded(const std::string& from_host, std::span<const Bequest> moves);
   absl::Status HandOver(std::span<const ClusterId> ids, const std::string& to_host);
   absl::Status SetDrained(const std::string& name, bool drained);
+
+  absl::StatusOr<Group> RemoveEnvironment(const std::string& name, const std::string& request_id,
+                                          uint64_t request_digest);
+  absl::StatusOr<Group> RemoveHost(const std::string& name, const std::string& request_id,
+                                   uint64_t request_digest);
 
   const std::string& host;
   const Tree& tree;

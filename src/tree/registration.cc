@@ -1,5 +1,7 @@
 #include "tree/registration.h"
 
+#include <cstdlib>
+
 #include "base/fault_point.h"
 #include "tree/keys.h"
 #include "tree/periodic.h"
@@ -15,9 +17,18 @@ absl::StatusOr<std::unique_ptr<Registration>> Registration::Claim(Etcd& etcd, Ho
                                                                   std::chrono::seconds duration) {
   const std::string key = keys::Of(keys::kHosts, host.name());
   std::unique_ptr<Registration> self(new Registration(etcd, std::move(host), duration));
-  ASSIGN_OR_RETURN(const auto snapshot, etcd.Read(KeyRange{key}));
+  const std::string fence_key = keys::Of(keys::kFences, self->host_.name());
+  const KeyRange ranges[] = {{fence_key}, {key}};
+  ASSIGN_OR_RETURN(const auto snapshot, etcd.Read(ranges));
   Host previous;
+  int64_t fence_revision = 0;
   for (const KeyValue& record : snapshot.records) {
+    // A host that was removed has no record, and its fence begins with the last epoch.
+    if (record.key() == fence_key) {
+      previous.set_epoch(std::strtoull(record.value().c_str(), nullptr, 10));
+      fence_revision = record.mod_revision();
+      continue;
+    }
     if (!previous.ParseFromString(record.value())) return absl::DataLossError(key + " is damaged");
     self->revision_ = record.mod_revision();
   }
@@ -27,7 +38,8 @@ absl::StatusOr<std::unique_ptr<Registration>> Registration::Claim(Etcd& etcd, Ho
   Writes writes;
   writes.Put(key, self->host_);
   writes.puts[keys::kChanged];
-  writes.puts[keys::Of(keys::kFences, self->host_.name())] = Fence(self->host_.epoch(), 0);
+  writes.puts[fence_key] = Fence(self->host_.epoch(), 0);
+  if (self->revision_ == 0) writes.expected[fence_key] = fence_revision;
   ASSIGN_OR_RETURN(const auto reply, self->Lease(std::move(writes)));
   if (!reply.succeeded()) return absl::UnavailableError("another process is claiming the name");
   self->revision_ = reply.header().revision();

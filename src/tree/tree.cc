@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <chrono>
 #include <cstdlib>
+#include <ranges>
 
 #include "tree/keys.h"
 #include "tree/versions.h"
@@ -158,6 +159,16 @@ const std::unordered_set<const Node*>& Tree::OwnedBy(const std::string& host) co
   return owned != nullptr ? *owned : kNone;
 }
 
+std::vector<std::string> Tree::Owners() const {
+  const auto names = std::views::keys(owned_);
+  return {names.begin(), names.end()};
+}
+
+Tree::Use Tree::UseOf(const std::string& environment) const {
+  const Use* use = FindIn(uses_, environment);
+  return use != nullptr ? *use : Use();
+}
+
 int64_t Tree::LatestDueMs() const {
   const auto latest = [](const ByDueTime& all) { return all.empty() ? 0 : all.rbegin()->first; };
   return std::max(latest(expiring_), latest(protected_from_expiry_));
@@ -174,6 +185,12 @@ void Tree::Index(const Node& node, int sign) {
     EraseWithin(owned_, node.owner(), &node);
     by_due_time.erase({settings.due_ms(), &node});
   }
+  Use& use = uses_[node.environment()];
+  use.running += settings.paused() ? 0 : sign;
+  use.latest_created_unix_ms = std::max(use.latest_created_unix_ms, node.created_unix_ms());
+  use.clusters += sign;
+  if (use.clusters == 0) uses_.erase(node.environment());
+
   const uint32_t version = MachineVersionOf(node);
   int64_t& count = versions_[node.owner()][version];
   count += sign;
@@ -182,6 +199,7 @@ void Tree::Index(const Node& node, int sign) {
   Tally& tally = running_[node.owner()];
   tally.machines += int64_t{sign} * node.machines_size();
   tally.memory_bytes += sign * static_cast<int64_t>(node.memory_bytes());
+  if (tally.machines == 0 && tally.memory_bytes == 0) running_.erase(node.owner());
 }
 
 int64_t Tree::RevisionOf(const std::string& key) const {

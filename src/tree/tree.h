@@ -84,8 +84,18 @@ class Tree {
     int64_t memory_bytes = 0;
   };
   Tally RunningOn(const std::string& host) const;
+  // The hosts that own a live node. One of them may have been forgotten meanwhile.
+  std::vector<std::string> Owners() const;
   // Of the clusters that a host owns, paused or not. Zero if it has none.
   uint32_t NewestMachineVersionOn(const std::string& host) const;
+
+  // The live clusters that come from environments of one name.
+  struct Use {
+    int64_t clusters = 0;
+    int64_t running = 0;                 // Those that are not paused.
+    int64_t latest_created_unix_ms = 0;  // That one may have been pruned since.
+  };
+  Use UseOf(const std::string& environment) const;
 
   int64_t clock_ms() const { return clock_ms_; }
   // The unprotected nodes that have a time to live, by `due_ms`.
@@ -130,6 +140,7 @@ class Tree {
   ByDueTime expiring_;
   ByDueTime protected_from_expiry_;
   std::unordered_map<std::string, std::unordered_set<const Node*>> owned_;
+  std::unordered_map<std::string, Use> uses_;
   std::unordered_map<std::string, Tally> running_;
   // For each host, how many clusters it owns of each machine version.
   std::unordered_map<std::string, std::map<uint32_t, int64_t>> versions_;

@@ -142,6 +142,25 @@ class Fleet(runtime.Awaited):
         request = api.DrainRequest(host=host, undo=undo)
         return list((await self._connection.call("Drain", request, api.DrainReply)).moved)
 
+    async def remove_host(self, name: str) -> None:
+        """Forgets a host that is drained and down. If it starts again, it joins as a new one."""
+        request = api.RemoveHostRequest(name=name, request_id=arguments.request_id(None))
+        await self._connection.call("RemoveHost", request, api.RemoveReply)
+
+    async def environments(self) -> builtins.list[values.Environment]:
+        """The booted environments that the fleet keeps, by name."""
+        request = api.EnvironmentsRequest()
+        reply = await self._connection.call("Environments", request, api.EnvironmentsReply)
+        return [values.from_message(values.Environment, each) for each in reply.environments]
+
+    async def remove_environment(self, name: str) -> None:
+        """Forgets it, and frees what no cluster shares. Its clusters live on.
+
+        The next `create` copies it from the host's cache folder, or boots it again.
+        """
+        request = api.RemoveEnvironmentRequest(name=name, request_id=arguments.request_id(None))
+        await self._connection.call("RemoveEnvironment", request, api.RemoveReply)
+
     async def close(self) -> None:
         """Ends the connection. A `with` block does this."""
         await self._connection.close()

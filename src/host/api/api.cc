@@ -172,6 +172,9 @@ void Serve(Host& host, RpcServer& server) {
   server.Serve(&Service::RequestEvents, std::bind_front(&EventLog::Stream, &host.events));
   server.Serve(&Service::RequestCheck, with_call(Check));
   server.Serve(&Service::RequestDrain, with_call(Drain));
+  server.Serve(&Service::RequestRemoveHost, Writing(host, RemoveHost));
+  server.Serve(&Service::RequestEnvironments, Plain(host, ListEnvironments));
+  server.Serve(&Service::RequestRemoveEnvironment, Writing(host, RemoveEnvironment));
   server.Serve(&Service::RequestPage, Plain(host, Page));
 
   ServePeers(host, server);

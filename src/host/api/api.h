@@ -85,6 +85,12 @@ absl::Status CompareGuestFiles(Host& host, std::span<const Compared, 2> pair, v1
 // drain.cc
 absl::StatusOr<v1::DrainReply> Drain(Host& host, const v1::DrainRequest& request, Call& call);
 
+// forgetting.cc
+absl::StatusOr<v1::EnvironmentsReply> ListEnvironments(Host& host, const v1::EnvironmentsRequest&);
+absl::StatusOr<v1::RemoveReply> RemoveEnvironment(Host& host,
+                                                  const v1::RemoveEnvironmentRequest& request);
+absl::StatusOr<v1::RemoveReply> RemoveHost(Host& host, const v1::RemoveHostRequest& request);
+
 // fleet.cc
 absl::StatusOr<v1::HostsReply> Hosts(Host& host, const v1::HostsRequest& request, Call& call);
 absl::StatusOr<v1::CheckReply> Check(Host& host, const v1::CheckRequest& request, Call& call);

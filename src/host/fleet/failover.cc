@@ -36,14 +36,14 @@ struct Census {
 Census TakeCensus(const tree::Tree& tree, const std::string& self) {
   Census census;
   for (const auto& [name, host] : tree.hosts()) {
-    if (name == self || tree.IsAlive(name)) {
-      ++census.living;
-      if (name < self) ++census.rank;
-    } else if (!tree.OwnedBy(name).empty()) {
-      census.lost.insert(name);
-    }
+    if (name != self && !tree.IsAlive(name)) continue;
+    ++census.living;
+    if (name < self) ++census.rank;
   }
-  if (census.rank >= kPlanners) census.lost.clear();
+  if (census.rank >= kPlanners) return census;
+  for (const std::string& owner : tree.Owners()) {
+    if (owner != self && !tree.IsAlive(owner)) census.lost.insert(owner);
+  }
   return census;
 }
 

@@ -12,6 +12,14 @@ namespace {
 
 // After this the host above is taken to be stuck, and any other will do.
 constexpr std::chrono::seconds kPatience{60};
+// So long after a create or a fork, more forks are likely, even if every cluster is paused.
+constexpr std::chrono::milliseconds kInUseFor = std::chrono::hours(1);
+
+// Whether any host may soon be given a cluster of the environment, by a fork or a failover.
+bool IsInUse(const tree::Tree& tree, const tree::Environment& environment) {
+  const tree::Tree::Use use = tree.UseOf(environment.name());
+  return use.running > 0 || use.latest_created_unix_ms + kInUseFor.count() > tree::NowUnixMs();
+}
 
 }  // namespace
 
@@ -29,7 +37,8 @@ absl::Status EnvironmentSpreader::FetchDue() {
       ++held;
       continue;
     }
-    if (!wanted) continue;
+    const auto is_in_use = [&](const tree::Tree& tree) { return IsInUse(tree, environment); };
+    if (!wanted || !journal_.Read(is_in_use)) continue;
     if (!missed_since_.contains(manifest) && Unbundle(environment)) continue;
     const auto since = missed_since_.try_emplace(manifest, WallClock::now()).first->second;
     missed_since[manifest] = since;

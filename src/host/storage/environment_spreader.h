@@ -7,8 +7,9 @@
 
 namespace coppice {
 
-// Fetches each of the fleet's environments before this host needs it, since nearly every cut that
-// it will be asked to run shares most of its pages with one.
+// Fetches an environment that is in use before this host needs it, since nearly every cut that it
+// will be asked to run shares most of its pages with one. The others are left to the three hosts
+// that the Replicator chooses.
 //
 // One that came with the package is copied from there. For any other the hosts form a binary tree,
 // and each waits for the one above it. So a host feeds two others at most, and all of them have it

@@ -1,0 +1,48 @@
+// Listing the environments that the fleet keeps, and forgetting environments and hosts.
+
+#include <algorithm>
+
+#include "host/api/api.h"
+#include "host/api/request_ids.h"
+#include "tree/versions.h"
+
+namespace coppice::api {
+
+absl::StatusOr<v1::EnvironmentsReply> ListEnvironments(Host& host, const v1::EnvironmentsRequest&) {
+  RETURN_IF_ERROR(host.router.CatchUp());
+  v1::EnvironmentsReply reply;
+  host.journal.Read([&](const tree::Tree& tree) {
+    for (const auto& [key, record] : tree.environments()) {
+      v1::Environment& environment = *reply.add_environments();
+      environment.set_name(record.name());
+      *environment.mutable_machines() = record.machines();
+      environment.set_machine_version(tree::MachineVersionOf(record.checkpoint()));
+      environment.set_cluster_count(tree.UseOf(record.name()).clusters);
+    }
+  });
+  std::ranges::sort(*reply.mutable_environments(), {}, [](const v1::Environment& it) {
+    return std::pair(it.name(), it.machine_version());
+  });
+  return reply;
+}
+
+absl::StatusOr<v1::RemoveReply> RemoveEnvironment(Host& host,
+                                                  const v1::RemoveEnvironmentRequest& request) {
+  RETURN_IF_ERROR(CheckRequestId(request.request_id()));
+  RETURN_IF_ERROR(host.router.CatchUp());
+  RETURN_IF_ERROR(Blocking([&] {
+    return host.journal.RemoveEnvironment(request.name(), request.request_id(), DigestOf(request));
+  }));
+  return v1::RemoveReply();
+}
+
+absl::StatusOr<v1::RemoveReply> RemoveHost(Host& host, const v1::RemoveHostRequest& request) {
+  RETURN_IF_ERROR(CheckRequestId(request.request_id()));
+  RETURN_IF_ERROR(host.router.CatchUp());
+  RETURN_IF_ERROR(Blocking([&] {
+    return host.journal.RemoveHost(request.name(), request.request_id(), DigestOf(request));
+  }));
+  return v1::RemoveReply();
+}
+
+}  // namespace coppice::api

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <chrono>
+#include <map>
+#include <string>
+
+#include "tree/mirror.h"
+#include "tree/writer.h"
+
+namespace coppice::tree {
+
+// Forgets the environments that have had no cluster for a long time, and the hosts that have been
+// drained and down for as long. Time counts from when this process first saw them so.
+class Disuse {
+ public:
+  Disuse(const Mirror& mirror, Writer& writer, std::string host, std::chrono::milliseconds limit)
+      : mirror_(mirror), writer_(writer), host_(std::move(host)), limit_(limit) {}
+
+  // Every host keeps count, so that one that takes over the upkeep need not begin again.
+  void Observe();
+  absl::Status ForgetOverdue();
+
+ private:
+  using Since = std::map<std::string, std::chrono::steady_clock::time_point>;
+
+  const Mirror& mirror_;
+  Writer& writer_;
+  const std::string host_;
+  const std::chrono::milliseconds limit_;
+
+  Since environments_;  // By name.
+  Since hosts_;
+};
+
+}  // namespace coppice::tree
