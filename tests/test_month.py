@@ -67,3 +67,27 @@ def test_a_removed_environment_leaves_its_clusters_and_then_the_disk(local, flee
     cluster.prune()
     eventually(lambda: fleet.hosts()[0].store_bytes < 1 << 20, "the disk is given back")
     assert fleet.create("minimal", paused=True).digest() == digest
+
+
+def test_a_kept_cluster_that_nobody_uses_is_unloaded_and_comes_back_the_same():
+    with LocalFleet("4GiB", env={"COPPICE_PLANT": "host.unload_soon"}) as local:
+        with local.connect() as fleet:
+
+            def loaded() -> int:
+                return fleet.hosts()[0].counters.get("open_clusters", 0)
+
+            unprotected = fleet.create("minimal", clock="stepped")
+            [kept] = unprotected.fork(1)
+            kept.protect()
+            notes = kept["m0"].exec(NOTE, request_id="once").stdout
+            digest = kept.digest()
+            eventually(lambda: loaded() == 1, "it is unloaded")
+            assert not any(each.recovering for each in fleet.activity())
+            assert fleet.check().problems == []
+
+            local.json("down", "--force")
+            local.up()
+            eventually(lambda: not any(each.recovering for each in fleet.activity()), "it is up")
+            assert loaded() == 1
+            assert kept.digest() == digest
+            assert kept["m0"].exec(NOTE, request_id="once").stdout == notes

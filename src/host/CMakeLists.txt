@@ -18,7 +18,7 @@ coppice_library(host
           clusters/first_boot.cc clusters/input_record.cc clusters/pauses.cc clusters/recorder.cc
     clusters/page_digests.cc clusters/quarantine.cc clusters/replay_debts.cc
     clusters/replayer.cc clusters/resident.cc clusters/residents.cc clusters/task_log.cc
-    clusters/unrecorded.cc clusters/waypoint.cc
+    clusters/unloader.cc clusters/unrecorded.cc clusters/waypoint.cc
     fleet/failover.cc fleet/gauge.cc fleet/heirs.cc fleet/neighbours.cc fleet/peers.cc fleet/placement.cc
     fleet/account.cc fleet/admission.cc fleet/cpu_account.cc fleet/fork_history.cc
     fleet/fork_queue.cc fleet/load_report.cc fleet/room_search.cc

@@ -6,6 +6,7 @@
 #include "base/file.h"
 #include "base/watchdog.h"
 #include "host/api/tasks.h"
+#include "host/clusters/unloader.h"
 #include "host/fleet/stranded.h"
 #include "host/storage/holders.h"
 
@@ -68,6 +69,7 @@ absl::Status Host::Start() {
   MeasureDisk().IgnoreError();
   Keep("measuring the disk", 250ms, [this] { return MeasureDisk(); });
   Keep("checkpointing", 500ms, [this] { return TakeDueCheckpoints(); });
+  Keep("unloading", 5s, [this] { return UnloadUnused(journal, residents, checkpointer); });
   Keep("digesting pages", 250ms, [this] { return digester.RecordDue(); });
   Keep("sending standbys", 500ms, [this] { return standbys.SendDue(*std::shared_ptr(engine)); });
   Keep("settling pauses", 1s, [this] { return pauses.SettleTheRest(); });

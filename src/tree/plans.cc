@@ -121,11 +121,12 @@ absl::Status CheckHostIsKnown(const Tree& tree, const std::string& name) {
 absl::Status CheckRemovable(const Tree& tree, const std::string& name) {
   RETURN_IF_ERROR(CheckHostIsKnown(tree, name));
   if (!HasDeparted(tree, name)) {
-    return absl::InvalidArgumentError(fmt::format(
-        "Host {0} is {1}, {2} and has {3} clusters. To remove it, run `coppice drain {0}`, stop it, "
-        "and let other hosts take its clusters.",
-        name, tree.IsAlive(name) ? "up" : "down", tree.IsDrained(name) ? "drained" : "not drained",
-        tree.OwnedBy(name).size()));
+    return absl::InvalidArgumentError(
+        fmt::format("Host {0} is {1}, {2} and has {3} clusters. To remove it, run `coppice drain "
+                    "{0}`, stop it, "
+                    "and let other hosts take its clusters.",
+                    name, tree.IsAlive(name) ? "up" : "down",
+                    tree.IsDrained(name) ? "drained" : "not drained", tree.OwnedBy(name).size()));
   }
   if (!HasEarlierJournal(tree)) return absl::OkStatus();
   return absl::InvalidArgumentError(

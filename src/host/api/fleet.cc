@@ -45,6 +45,7 @@ void AddCounters(const google::protobuf::Message& message,
 v1::Activity ActivityOfAbsent(const Host& host, const tree::ClusterId& id) {
   v1::Activity activity;
   activity.set_cluster(id);
+  if (host.residents.IsUnloaded(id)) return activity;
   const absl::Status quarantined = CheckNotQuarantined(host.journal.Get(id).value_or(tree::Node()));
   const absl::Status failure = quarantined.ok() ? host.residents.LastFailure(id) : quarantined;
   activity.set_quarantined(!quarantined.ok());
@@ -57,6 +58,7 @@ void AddTroubles(const Host& host, std::span<const tree::ClusterId> hosted, v1::
   for (const tree::ClusterId& id : hosted) {
     const ResidentPtr cluster = host.residents.Find(id);
     const auto seen = host.gauge.troubled().find(id);
+    if (host.residents.IsUnloaded(id)) continue;
     if (cluster == nullptr) {
       *self.add_activity() = ActivityOfAbsent(host, id);
     } else if (seen != host.gauge.troubled().end()) {
@@ -174,10 +176,11 @@ absl::StatusOr<v1::CheckReply> CheckHere(Host& host) {
     return !findings.problems.empty() && store.packs_in_doubt + store.damaged_packs > 0;
   };
   for (const tree::ClusterId& id : host.residents.Hosted()) {
+    ++counters["clusters"];
+    if (host.residents.IsUnloaded(id)) continue;  // The repair has verified its checkpoint.
     const absl::Status status = host.residents.Get(id).status();
     if (absl::IsUnavailable(status) && !is_disk_failing()) return status;
     if (!status.ok() && !absl::IsNotFound(status)) findings.problems.emplace_back(status.message());
-    ++counters["clusters"];
   }
 
   RETURN_IF_ERROR(Blocking([&] { return host.journal.Collect(); }));

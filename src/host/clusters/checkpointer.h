@@ -47,6 +47,8 @@ class Checkpointer {
 
   uint64_t taken() const { return taken_; }
   uint64_t sent_bytes() const { return sent_bytes_; }
+  // Whether its latest checkpoint is of the latest point that it is known to have reached.
+  bool IsCurrent(const Resident& cluster) const;
 
  private:
   struct ForkCut {
@@ -66,7 +68,6 @@ class Checkpointer {
   absl::StatusOr<ResidentPtr> MostDue(EngineLink& engine);
   // How many times over it has passed the point where it should have one.
   double Urgency(const Resident& cluster, uint64_t replay_cost_ns) const;
-  bool IsCurrent(const Resident& cluster) const;
 
   tree::Journal& journal_;
   Storage& storage_;

@@ -16,6 +16,8 @@ using tree::KeyOf;
 
 // A long history goes to the engine in parts of about this size.
 constexpr size_t kMaxPartBytes = 8_MiB;
+// A search that forks the past again and again starts each replay from the cuts of so many others.
+constexpr uint64_t kRecentReplays = 32;
 
 // Paused, or the room that it reserved would be denied to clients just after a crash.
 absl::Status StartScratch(Resident& scratch, const Waypoint& from) {
@@ -52,8 +54,8 @@ std::optional<tree::Checkpoint> LatestCheckpoint(const tree::Journal& journal,
 absl::StatusOr<Waypoint> Replayer::Reach(const std::shared_ptr<EngineLink>& engine,
                                          const Goal& goal) {
   if (std::optional<Waypoint> borrowed = Shortcut(engine, goal)) return *std::move(borrowed);
-  ++under_way_;
-  const absl::Cleanup finished = [this] { --under_way_; };
+  under_way_.insert(++begun_);
+  const absl::Cleanup finished = [this, number = begun_] { under_way_.erase(number); };
   Shortcuts shortcuts;
   absl::StatusOr<Waypoint> reached = Replay(engine, goal, shortcuts);
   if (reached.ok() || !shortcuts.taken) return reached;
@@ -84,7 +86,7 @@ absl::StatusOr<Waypoint> Replayer::Replay(const std::shared_ptr<EngineLink>& eng
       shortcuts.taken = true;
     } else if (is_first) {
       ASSIGN_OR_RETURN(at, Load(engine, recipe.checkpoint, skipped_cost_ns));
-      reached_[segment.cluster][KeyOf(at.position)] = at;
+      Remember(segment.cluster, at);
       FaultPoint("recovery.loaded");
       WarmFor(recipe, at);
     } else {
@@ -241,13 +243,19 @@ std::optional<Waypoint> Replayer::Shortcut(const std::shared_ptr<EngineLink>& en
 }
 
 const Waypoint* Replayer::Nearest(const std::shared_ptr<EngineLink>& engine,
-                                  const tree::ClusterId& id, const tree::Position& limit) const {
+                                  const tree::ClusterId& id, const tree::Position& limit) {
   const auto waypoints = reached_.find(id);
   if (waypoints == reached_.end()) return nullptr;
   const auto after = waypoints->second.upper_bound(KeyOf(limit));
   if (after == waypoints->second.begin()) return nullptr;
-  const Waypoint& nearest = std::prev(after)->second;
-  return nearest.cut->engine() == engine ? &nearest : nullptr;
+  Reached& nearest = std::prev(after)->second;
+  if (nearest.waypoint.cut->engine() != engine) return nullptr;
+  nearest.used = begun_;
+  return &nearest.waypoint;
+}
+
+void Replayer::Remember(const tree::ClusterId& id, const Waypoint& waypoint) {
+  reached_[id][KeyOf(waypoint.position)] = {waypoint, begun_};
 }
 
 absl::StatusOr<Waypoint> Replayer::Play(const Segment& segment, Waypoint from, const Goal& goal) {
@@ -266,7 +274,7 @@ absl::StatusOr<Waypoint> Replayer::Play(const Segment& segment, Waypoint from, c
     RETURN_IF_ERROR(RunTo(scratch, {before(from.position), before(stop)}, stop, manner));
     ASSIGN_OR_RETURN(from, TakeWaypoint(scratch));
     RETURN_IF_ERROR(CheckPagesIfRecorded(segment, from));
-    reached_[segment.cluster][KeyOf(from.position)] = from;
+    Remember(segment.cluster, from);
   }
   return from;
 }
@@ -336,7 +344,12 @@ absl::Status Replayer::RunTo(Resident& cluster, std::span<const tree::Input> inp
 }
 
 void Replayer::Forget() {
-  if (under_way_ == 0) reached_.clear();
+  if (under_way_.empty()) return reached_.clear();
+  const uint64_t oldest = *under_way_.begin() - std::min(*under_way_.begin(), kRecentReplays);
+  for (auto& [id, waypoints] : reached_) {
+    std::erase_if(waypoints, [&](const auto& entry) { return entry.second.used < oldest; });
+  }
+  std::erase_if(reached_, [](const auto& entry) { return entry.second.empty(); });
 }
 
 }  // namespace coppice

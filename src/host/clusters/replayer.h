@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 #include <unordered_map>
 
@@ -47,7 +48,7 @@ class Replayer {
   absl::StatusOr<Waypoint> Load(const std::shared_ptr<EngineLink>& engine,
                                 const tree::Checkpoint& checkpoint, uint64_t replay_cost_ns = 0);
 
-  // Lets go of the cuts, unless a replay is under way.
+  // Lets go of the cuts. While replays are under way, it keeps those that recent ones have used.
   void Forget();
 
  private:
@@ -60,7 +61,11 @@ class Replayer {
                                   Shortcuts& shortcuts);
 
   using Segment = tree::Recipe::Segment;
-  using Waypoints = std::map<tree::PositionKey, Waypoint>;
+  struct Reached {
+    Waypoint waypoint;
+    uint64_t used = 0;  // How many replays had begun by its last use.
+  };
+  using Waypoints = std::map<tree::PositionKey, Reached>;
 
   absl::Status CheckWasThere(const Resident& cluster, const tree::Position& moment);
   // The point as another host still holds it, if one does.
@@ -72,7 +77,8 @@ class Replayer {
   bool CanRead(const tree::Standby& standby);
   // The latest point of the cluster's own history that has been reached, up to `limit`.
   const Waypoint* Nearest(const std::shared_ptr<EngineLink>& engine, const tree::ClusterId& id,
-                          const tree::Position& limit) const;
+                          const tree::Position& limit);
+  void Remember(const tree::ClusterId& id, const Waypoint& waypoint);
   absl::StatusOr<Waypoint> Play(const Segment& segment, Waypoint from, const Goal& goal);
   std::vector<tree::Position> Stops(const Segment& segment, const tree::Position& from) const;
   // `manner` is the engine's request, less its cluster, inputs and end.
@@ -87,7 +93,8 @@ class Replayer {
 
   std::unordered_map<tree::ClusterId, Waypoints> reached_;
   Turns turns_;  // By cluster.
-  int under_way_ = 0;
+  uint64_t begun_ = 0;
+  std::set<uint64_t> under_way_;  // Each one's value of `begun_`.
 };
 
 }  // namespace coppice

@@ -17,6 +17,17 @@ namespace {
 constexpr int kMaxBackgroundRecoveries = 8;
 constexpr std::chrono::seconds kLongestYield{15};
 
+std::chrono::milliseconds UnloadAfter() {
+  return BugPlanted("host.unload_soon") ? std::chrono::seconds(2) : std::chrono::minutes(15);
+}
+
+// Whether it is kept, and its clock does not move while nobody uses it.
+bool MayBeUnloaded(const tree::Settings& settings) {
+  const std::chrono::microseconds idle_limit(settings.idle_limit_us());
+  const bool stops = idle_limit.count() != 0 && idle_limit < UnloadAfter();
+  return settings.is_protected() && (settings.paused() || settings.stepped() || stops);
+}
+
 bool IsSettled(const Resident& cluster) { return cluster.is_open() || !cluster.status().ok(); }
 
 // Ids are random, and the journal has them. So a crash between a fork and its reseeding loses
@@ -40,6 +51,7 @@ absl::StatusOr<std::vector<ResidentPtr>> Residents::Get(std::span<const tree::Cl
   std::vector<ResidentPtr> clusters;
   for (const tree::ClusterId& id : ids) {
     ASSIGN_OR_RETURN(clusters.emplace_back(), FindOrRecover(id, /*background=*/false));
+    NoteUse(id);
   }
   for (const ResidentPtr& cluster : clusters) {
     // A recovery or a move may be in a write that has no outcome until etcd is back.
@@ -65,6 +77,8 @@ std::vector<ResidentPtr> Residents::AllOpen() const {
 }
 
 ResidentPtr Residents::Add(const tree::ClusterId& id) {
+  unloaded_.erase(id);
+  used_[id] = WallClock::now();
   return table_[id] = std::make_shared<Resident>(engine_, journal_, id);
 }
 
@@ -91,7 +105,53 @@ void Residents::Launch(std::span<const ResidentPtr> clusters, const tree::Settin
 
 void Residents::Remove(const tree::ClusterId& id, const absl::Status& why) {
   failures_.erase(id);
+  used_.erase(id);
+  unloaded_.erase(id);
   if (const auto removed = table_.extract(id)) removed.mapped()->End(why);
+}
+
+void Residents::NoteUse(const tree::ClusterId& id) {
+  if (const auto used = used_.find(id); used != used_.end()) used->second = WallClock::now();
+}
+
+bool Residents::IsLongUnused(const tree::ClusterId& id) const {
+  const auto used = used_.find(id);
+  if (used == used_.end() || WallClock::now() < used->second + UnloadAfter()) return false;
+  const absl::StatusOr<tree::Node> node = journal_.Get(id);
+  return node.ok() && MayBeUnloaded(node->settings());
+}
+
+std::vector<tree::ClusterId> Residents::LongUnused() const {
+  std::vector<tree::ClusterId> ids;
+  for (const auto& [id, cluster] : table_) {
+    if (IsLongUnused(id)) ids.push_back(id);
+  }
+  return ids;
+}
+
+void Residents::UnloadIfUnused(const ResidentPtr& cluster) {
+  const tree::ClusterId id = cluster->id();
+  // A call that has waited since before then still has a pointer, besides the table and the caller.
+  if (!cluster->is_open() || cluster.use_count() > 2 || !IsLongUnused(id)) return;
+  Remove(id, absl::UnavailableError(fmt::format("cluster {} was unloaded", id)));
+  unloaded_.insert(id);
+}
+
+// An old cluster with a checkpoint at its horizon would only be unloaded again.
+bool Residents::NeedsNoLoading(const tree::Node& node) {
+  const tree::ClusterId& id = node.id();
+  if (!MayBeUnloaded(node.settings())) return false;
+  if (IsUnloaded(id)) return true;
+  if (tree::NowUnixMs() < node.created_unix_ms() + UnloadAfter().count()) return false;
+  const std::optional<tree::Checkpoint> latest = LatestCheckpoint(journal_, id);
+  if (!latest || table_.contains(id)) return false;
+  const auto horizon = Blocking([&] { return journal_.Horizon(id); });
+  if (!horizon.ok() || KeyOf(*horizon) != KeyOf(latest->position())) return false;
+  // It may have been asked for, pruned or moved during that wait.
+  const absl::StatusOr<tree::Node> now = journal_.Get(id);
+  if (table_.contains(id) || !now.ok() || now->epoch() != node.epoch()) return false;
+  unloaded_.insert(id);
+  return true;
 }
 
 absl::StatusOr<ResidentPtr> Residents::FindOrRecover(const tree::ClusterId& id, bool background) {
@@ -149,7 +209,7 @@ void Residents::RecoverTheRest() {
   std::erase_if(missing, [&](const tree::ClusterId& id) {
     if (Find(id) != nullptr || absl::IsDataLoss(LastFailure(id))) return true;
     const absl::StatusOr<tree::Node> node = journal_.Get(id);
-    return !node.ok() || quarantine_.Holds(*node);
+    return !node.ok() || quarantine_.Holds(*node) || NeedsNoLoading(*node);
   });
   size_t next = 0;
   const size_t at_once = std::clamp(cpus_ / 2, 1, kMaxBackgroundRecoveries);

@@ -3,6 +3,7 @@
 #include <functional>
 #include <span>
 #include <unordered_map>
+#include <unordered_set>
 #include <vector>
 
 #include "base/cpus.h"
@@ -41,8 +42,14 @@ class Residents {
               const tree::Position& origin);
   void Remove(const tree::ClusterId& id, const absl::Status& why);
 
-  // One round of recovering the clusters that nobody has asked for yet. It leaves the cores to
-  // those that clients are waiting for.
+  // For UnloadUnused. A cluster that is unloaded stays so until it is asked for.
+  std::vector<tree::ClusterId> LongUnused() const;
+  void UnloadIfUnused(const ResidentPtr& cluster);
+  void NoteUse(const tree::ClusterId& id);
+  bool IsUnloaded(const tree::ClusterId& id) const { return unloaded_.contains(id); }
+
+  // One round of recovering the clusters that nobody has asked for yet, unless they may stay
+  // unloaded. It leaves the cores to those that clients are waiting for.
   void RecoverTheRest();
   // Why a cluster could not be recovered, the last time that was tried.
   absl::Status LastFailure(const tree::ClusterId& id) const;
@@ -50,6 +57,8 @@ class Residents {
  private:
   absl::StatusOr<ResidentPtr> FindOrRecover(const tree::ClusterId& id, bool background);
   absl::Status Recover(const ResidentPtr& cluster, bool background);
+  bool IsLongUnused(const tree::ClusterId& id) const;
+  bool NeedsNoLoading(const tree::Node& node);
 
   tree::Journal& journal_;
   Replayer& replayer_;
@@ -62,6 +71,8 @@ class Residents {
   const int cpus_ = UsableCpus();
   int awaited_recoveries_ = 0;  // Under way, and begun for a client.
   Condition recovery_ended_;
+  std::unordered_map<tree::ClusterId, WallClock::time_point> used_;  // Of those in the table.
+  std::unordered_set<tree::ClusterId> unloaded_;
 };
 
 }  // namespace coppice

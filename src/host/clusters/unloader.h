@@ -1,0 +1,14 @@
+#pragma once
+
+#include "host/clusters/checkpointer.h"
+#include "host/clusters/residents.h"
+
+namespace coppice {
+
+// Takes out of the engine each protected cluster that stands still and that nobody has asked for in
+// a long time. To the cluster that is an engine crash just after a checkpoint, so it loses nothing,
+// and the next request for it recovers it without a replay.
+absl::Status UnloadUnused(const tree::Journal& journal, Residents& residents,
+                          Checkpointer& checkpointer);
+
+}  // namespace coppice
