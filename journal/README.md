@@ -70,7 +70,8 @@ Then take the part that you mean to change. Within each, later entries build on 
 - [A retried command happens once](retries-across-a-crash.md), and gets its result.
   [A different request under its id](reused-request-ids.md) is refused.
 - [Keeping etcd from filling](a-full-etcd.md), and bringing back one that has.
-- [Single prunes](single-prunes.md) share transactions, so that forks do not queue behind them.
+- [Single prunes](single-prunes.md) and other chores share transactions, so that forks do not queue behind them.
+- [A month of forks](a-month-of-forks.md): splicing out dead ancestors, and collecting only what has changed.
 - [Ending a call](ending-a-call.md): deadlines, cancellation, and clients that die.
 - [The store](the-store.md) of checkpoints, and [what it does when a read fails](a-failed-read.md) or
   [its disk is full](collecting-a-full-disk.md).
