@@ -1,10 +1,10 @@
 # A fork costs the same after a month
 
 Dead chains of ancestors are replaced by one stub, and the collector examines only what has changed, outside the queue that forks use.
-After 300,000 generations and a restart, a 48-way fork took 4.7 s at the median, and the idle host used a whole core. The tree now has 4 records, and
-forks take 7 to 9 ms and the idle host 0.009 of a core, against 7 to 8 ms and 0.008 on a new fleet.
+After 300,000 generations and a restart, a 48-way fork took 4.7 s at the median, and the idle host used a whole core. Now forks take
+7 to 9 ms, against 5 to 8 on a new fleet. The idle host uses 0.009 of a core, as a new one does, but up to 0.05 while it splices the last minute's ancestors.
 
-[bench/month.py](../bench/month.py) made these figures, on 4 cores of a machine with a load of 35 to 50. The history goes through the real journal, on
+[bench/month.py](../bench/month.py) made these figures, on 4 cores of a machine with a load of 16 to 50. The history goes through the real journal, on
 etcd. [bench/results/month.txt](../bench/results/month.txt) has every run. The tails mostly measure the neighbours.
 
 ## The problem
@@ -63,6 +63,8 @@ A tree of 300,000 that an earlier build left answered 3.6 s after the upgrade, a
 
 ## What is left
 
+- In six pairs of runs, the old fleet's p99 was 0.4 to 1.26 times the new one's, and its median 0.85 to 1.27 times. Its idle CPU was 1.0 to 1.3 times, but 2.0 and 3.7 times just after the history was written,
+  at 440 to 600 generations a second. A splice rewrites the node below it, which then waits 30 s again, so the last few thousand records take minutes to go.
 - A lineage keeps the ancestors that gave it its last 2,000 to 4,000 inputs, for `history`.
 - A recursive prune that names a spliced ancestor no longer reaches its descendants.
 - Work still grows with what is live. Examining a node visits all its children, and each host lists the store's roots once a second, under the lock.
