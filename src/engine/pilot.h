@@ -58,6 +58,7 @@ class Pilot {
   void Submit(engine::Submit::Batch batch);
   // Applies such a batch at once, if one is waiting. Call this before passing on any other request.
   void ApplyWaitingInputs();
+  bool has_waiting_inputs() const { return waiting_.has_value(); }
   void Control(engine::Control::Run run);
   void Advance(const engine::Advance& advance, Responder responder);
   void Attend(const engine::Attend& attend);

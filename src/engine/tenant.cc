@@ -133,7 +133,8 @@ void Tenant::Lose(const absl::Status& why) {
 }
 
 Urgency Tenant::urgency() const {
-  return !visits_.empty() && !visits_held_ ? Urgency::kRequest : planned_urgency_;
+  const bool has_request = (!visits_.empty() && !visits_held_) || (inputs_wait_ && held_up_);
+  return has_request ? Urgency::kRequest : planned_urgency_;
 }
 
 std::optional<Scheduler::Wakeup> Tenant::Run(const Scheduler::Turn& turn) {
@@ -265,6 +266,8 @@ bool Tenant::TurnWindow(Stay& stay) {
   }
   const WallTime wall = WallClock::now();
   ReceiveVisits(wall);
+  // A cluster that is short of memory may never catch up.
+  if (pilot_.has_waiting_inputs() && pilot_.at_rest() && IsHeldUp()) pilot_.ApplyWaitingInputs();
   const Pilot::Claim claim = pilot_.ClaimAt(wall);
   Pilot::Plan plan = pilot_.Decide(WallClock::now());
   const bool at_rest = pilot_.at_rest();
@@ -292,12 +295,18 @@ bool Tenant::TurnWindow(Stay& stay) {
   NoteStalled(stalled, wall);
   if (!stalled && !plan.run_until) held_up_ = false;
   visits_held_ = pilot_.replaying();
+  inputs_wait_ = pilot_.has_waiting_inputs();
   set_priority(claim.priority);
   set_shares(claim.shares);
   set_credit(claim.credit);
   if (plan.run_until || urgency() == Urgency::kRequest) return true;
   if (plan.ask_again) stay.wakeup = {plan.urgency, *plan.ask_again};
   return false;
+}
+
+bool Tenant::IsHeldUp() const {
+  Lock lock(mutex_);
+  return held_up_;
 }
 
 GuestDuration Tenant::ChooseStep() {
@@ -322,21 +331,17 @@ void Tenant::NoteStalled(bool stalled, WallTime now) {
 void Tenant::ReceiveVisits(WallTime wall) {
   while (!pilot_.replaying() && pilot_.at_rest()) {
     Visit visit;
-    bool short_of_memory = false;
     {
       Lock lock(mutex_);
       if (visits_.empty()) return;
       visit = std::move(visits_.front());
       visits_.pop_front();
-      short_of_memory = held_up_;
       // If it is a cut, then every page will have to be copied before it is next written.
       longest_step_ = std::min(longest_step_, kStepAfterVisit);
     }
     pilot_.SkipIdleTime(wall);
     pilot_.ApplyWaitingInputs();
     visit(pilot_);
-    // Catching up would spend the few pages that a stalled cluster is allowed for a command.
-    if (short_of_memory) pilot_.ApplyWaitingInputs();
   }
 }
 

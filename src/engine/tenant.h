@@ -86,6 +86,7 @@ class Tenant : public Scheduler::Task, public std::enable_shared_from_this<Tenan
   bool TurnWindow(Stay& stay);
   void Linger(const Scheduler::Turn& turn, Stay& stay);
 
+  bool IsHeldUp() const;
   GuestDuration ChooseStep();
   void ReceiveVisits(WallTime wall);
   int ClaimMember(const Stay& stay) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -110,6 +111,7 @@ class Tenant : public Scheduler::Task, public std::enable_shared_from_this<Tenan
   mutable Mutex mutex_;
   std::deque<Visit> visits_ ABSL_GUARDED_BY(mutex_);
   bool visits_held_ ABSL_GUARDED_BY(mutex_) = false;  // Until a replay is over.
+  bool inputs_wait_ ABSL_GUARDED_BY(mutex_) = false;  // In the pilot, for the cluster to catch up.
   bool closed_ ABSL_GUARDED_BY(mutex_) = false;
   bool turning_ ABSL_GUARDED_BY(mutex_) = false;
   int holds_waiting_ ABSL_GUARDED_BY(mutex_) = 0;
