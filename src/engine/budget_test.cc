@@ -119,7 +119,7 @@ TEST_F(BudgetTest, AForkThatDoesNotFitIsRefusedWhole) {
   const engine::Status before = engine_.status();
   const absl::Status refused = engine_.Fork(parent, 100, CLOCK_LIVE).status();
   EXPECT_TRUE(absl::IsResourceExhausted(refused));
-  EXPECT_THAT(std::string(refused.message()), HasSubstr("100 clusters need 400.0 MiB"));
+  EXPECT_THAT(std::string(refused.message()), HasSubstr("100 clusters need 600.0 MiB"));
   EXPECT_EQ(engine_.status().cluster_count(), before.cluster_count());
   EXPECT_EQ(engine_.status().reserved_bytes(), before.reserved_bytes());
 

@@ -7,9 +7,10 @@
 
 namespace coppice {
 
-// What the budget reserves for one cluster. `memory_bytes` is that of all its machines.
+// What the budget reserves for one cluster. `memory_bytes` is that of all its machines. A running
+// machine needs 2 MiB for its TLB before it has written a page.
 constexpr uint64_t ReservedBytes(uint64_t machines, uint64_t memory_bytes, bool paused) {
-  return paused ? machines * 64_KiB : std::max(memory_bytes / 512, machines * 1_MiB);
+  return paused ? machines * 64_KiB : std::max(memory_bytes / 512, machines * 3_MiB);
 }
 
 }  // namespace coppice
