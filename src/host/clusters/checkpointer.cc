@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <unordered_set>
 
 #include "base/fault_point.h"
 #include "host/storage/holders.h"
@@ -211,8 +212,12 @@ absl::StatusOr<ResidentPtr> Checkpointer::MostDue(EngineLink& engine) {
   request.mutable_read_status()->set_all_clusters(true);
   ASSIGN_OR_RETURN(const engine::Reply reply, engine.Call(std::move(request)));
   std::unordered_map<uint64_t, uint64_t> replay_cost_ns;
+  // The engine also runs builds and scratch replays, which no checkpoint can be taken of.
+  std::unordered_set<uint64_t> recorded;
+  for (const ResidentPtr& cluster : residents_.AllOpen()) recorded.insert(cluster->engine_id());
   std::vector<ReplayDebts::Cluster> debts;
   for (const engine::ClusterStatus& status : reply.status().clusters()) {
+    if (!recorded.contains(status.cluster())) continue;
     replay_cost_ns[status.cluster()] = status.replay_cost_ns();
     debts.push_back({status.cluster(), status.replay_cost_ns() / 1e9, status.in_use()});
   }
