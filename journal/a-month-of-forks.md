@@ -52,7 +52,7 @@ A tree of 300,000 that an earlier build left answered 3.6 s after the upgrade, a
 - An environment without clusters, and a host that is drained and down, are forgotten after three days. A host that is only down never is: it still counts towards three copies.
   A removed host's fence stays, or a new host of that name would use its epochs again. A fork that was planned earlier may still name it as an owner, so failover goes by owners, and not by hosts' records.
 - A host fetches an environment ahead of need only while it is in use. "While this host has a cluster of it" would have been too late for a group's first command.
-- A protected cluster that stands still is unloaded after 15 minutes unused. That is an engine crash just after a checkpoint, so it needed no new protocol.
+- A protected cluster that stands still is unloaded after 15 minutes unused. That is an engine crash just after a checkpoint, so it needed no new protocol. Our first version did that on a lone host too, where RAM is the only thing that a damaged checkpoint can be repaired from. A review found it, and a lone host now leaves such clusters to be compressed and spilled.
 - Overlapping `fork(at=)` calls did retain cuts, since the replayer let go of them only when no replay was under way. With four callers for 15 s, one run each:
 
 | the replayer keeps | most memory in use | forks made |

@@ -1,5 +1,7 @@
 """What a fleet forgets as it ages, and what it must not."""
 
+import time
+
 import pytest
 from waiting import eventually
 
@@ -70,11 +72,11 @@ def test_a_removed_environment_leaves_its_clusters_and_then_the_disk(local, flee
 
 
 def test_a_kept_cluster_that_nobody_uses_is_unloaded_and_comes_back_the_same():
-    with LocalFleet("4GiB", env={"COPPICE_PLANT": "host.unload_soon"}) as local:
+    with LocalFleet("4GiB", hosts=3, env={"COPPICE_PLANT": "host.unload_soon"}) as local:
         with local.connect() as fleet:
 
             def loaded() -> int:
-                return fleet.hosts()[0].counters.get("open_clusters", 0)
+                return sum(host.counters.get("open_clusters", 0) for host in fleet.hosts())
 
             unprotected = fleet.create("minimal", clock="stepped")
             [kept] = unprotected.fork(1)
@@ -91,3 +93,11 @@ def test_a_kept_cluster_that_nobody_uses_is_unloaded_and_comes_back_the_same():
             assert loaded() == 1
             assert kept.digest() == digest
             assert kept["m0"].exec(NOTE, request_id="once").stdout == notes
+
+
+def test_a_lone_host_keeps_in_ram_what_a_damaged_checkpoint_is_repaired_from():
+    with LocalFleet("4GiB", env={"COPPICE_PLANT": "host.unload_soon"}) as local:
+        with local.connect() as fleet:
+            fleet.create("minimal", clock="stepped").protect()
+            time.sleep(12)  # Two rounds of unloading.
+            assert fleet.hosts()[0].counters["open_clusters"] == 1

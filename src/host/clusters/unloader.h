@@ -7,7 +7,7 @@ namespace coppice {
 
 // Takes out of the engine each protected cluster that stands still and that nobody has asked for in
 // a long time. To the cluster that is an engine crash just after a checkpoint, so it loses nothing,
-// and the next request for it recovers it without a replay.
+// and the next request for it recovers it without a replay. A host that is alone unloads nothing.
 absl::Status UnloadUnused(const tree::Journal& journal, Residents& residents,
                           Checkpointer& checkpointer);
 
