@@ -30,9 +30,8 @@ absl::Status Collector::Collect() {
 
 // Ages are measured here, from first sight, since wall clocks differ and jump.
 Sweep::OldRevisions Collector::FindOldRevisions() {
-  const auto [revision, may_splice] = mirror_.Read([](const Tree& tree) {
-    return std::pair(tree.RevisionOf(keys::kChanged), !HasEarlierJournal(tree));
-  });
+  const auto revision =
+      mirror_.Read([](const Tree& tree) { return tree.RevisionOf(keys::kChanged); });
   const Clock::time_point now = Clock::now();
   sightings_[now] = revision;
   const auto oldest =
@@ -44,7 +43,7 @@ Sweep::OldRevisions Collector::FindOldRevisions() {
     return after == sightings_.begin() ? 0 : std::prev(after)->second;
   };
   return {.requests = seen_before(now - options_.remember_requests),
-          .ancestors = may_splice ? seen_before(now - options_.splice_after) : 0};
+          .ancestors = seen_before(now - options_.splice_after)};
 }
 
 absl::StatusOr<bool> Collector::SweepOnce(Sweep::OldRevisions old) {
@@ -61,6 +60,7 @@ absl::StatusOr<bool> Collector::SweepOnce(Sweep::OldRevisions old) {
     const std::string key = keys::Of(keys::kHosts, host_.name());
     writes.expected[key] = tree.RevisionOf(key);
     Guard(tree, writes);
+    if (HasEarlierJournal(tree)) old.ancestors = 0;  // Such a host cannot follow a splice.
     sweep.emplace(tree, mirror_.backlog(), old);
   }
 
