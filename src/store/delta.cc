@@ -12,6 +12,8 @@
 namespace coppice {
 namespace {
 
+// A frame of a few bytes can claim any size. Blobs of more than this travel one by one.
+constexpr uint64_t kMaxDecodedBytes = 8 << 20;
 // On a swarm's pages, level 3 takes a third longer, for 6% fewer bytes.
 constexpr int kCompressionLevel = 2;
 // A page must be able to reach its base, which lies a whole batch before it.
@@ -41,6 +43,7 @@ std::optional<std::vector<std::string>> DecodeDelta(std::string_view frame,
     if (size_bytes > kMaxBlobBytes) return std::nullopt;
     total_bytes += size_bytes;
   }
+  if (total_bytes > kMaxDecodedBytes) return std::nullopt;
   const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(),
                                                                      ZSTD_freeDCtx);
   ZSTD_DCtx_refPrefix(context.get(), bases.data(), bases.size());
