@@ -72,8 +72,8 @@ MUTANTS = {
     ),
     "run-ahead-of-the-wall": Mutant(
         "src/engine/pacer.cc",
-        "origin_.guest + (wall - origin_.wall);",
-        "origin_.guest + 2 * (wall - origin_.wall);",
+        "  GuestTime limit = origin_.guest + (wall - origin_.wall);",
+        "  GuestTime limit = origin_.guest + 2 * (wall - origin_.wall);",
         "test_forking.py never_ahead_of_the_wall",
     ),
     "losses-by-wall-clock": Mutant(
@@ -224,8 +224,8 @@ MUTANTS = {
     ),
     "slower-devices": Mutant(
         "src/machine/devices/virtqueue.h",
-        "kRequestNs = 200",
-        "kRequestNs = 201",
+        "kRequestCycles = 200",
+        "kRequestCycles = 201",
         "pinned_test Interpreter",
     ),
     "load-as-newest": Mutant(

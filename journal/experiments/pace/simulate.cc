@@ -15,20 +15,21 @@
 #include <vector>
 
 std::map<std::string, double> option = {
-    {"cores", 16},     {"group", 8},     {"rate", 3000},    {"hours", 1},     {"wait", 30},
-    {"useful", 0.88},  // The part of the cores that checkpoints, the daemon and the client leave.
-    {"ceiling", 0.8},  // The part of the cores that admission promises.
-    {"deadline", 0},   // Earliest deadline first, with this bonus for a command, in seconds.
-    {"credit", 0},     // Seconds of head start for each second of lag,
-    {"most", 0},       // up to this.
-    {"in_use", 10},    // The least time for which a cluster is in use after a command.
-    {"claim", 0},      // If set, a cluster claims cores only for this long after a command.
-    {"backlog", 1e9},  // No fork is admitted while the mean lag of clusters in use is over this.
-    {"hold", 1e9},     // A command waits while its cluster is further behind than this,
-    {"longest", 5},    // for at most this long.
-    {"hopeless", 1e9}, // It does not wait for a cluster that is this far behind.
-    {"lagging", 0},    // The least that a cluster claims while it is behind.
-    {"head_start", 2}, // For a command.
+    {"cores", 16},     {"group", 8},     {"rate", 3000}, {"hours", 1},
+    {"wait", 30},      {"useful", 0.88},  // The part of the cores that checkpoints, the daemon and
+                                          // the client leave.
+    {"ceiling", 0.8},                     // The part of the cores that admission promises.
+    {"deadline", 0},    // Earliest deadline first, with this bonus for a command, in seconds.
+    {"credit", 0},      // Seconds of head start for each second of lag,
+    {"most", 0},        // up to this.
+    {"in_use", 10},     // The least time for which a cluster is in use after a command.
+    {"claim", 0},       // If set, a cluster claims cores only for this long after a command.
+    {"backlog", 1e9},   // No fork is admitted while the mean lag of clusters in use is over this.
+    {"hold", 1e9},      // A command waits while its cluster is further behind than this,
+    {"longest", 5},     // for at most this long.
+    {"hopeless", 1e9},  // It does not wait for a cluster that is this far behind.
+    {"lagging", 0},     // The least that a cluster claims while it is behind.
+    {"head_start", 2},  // For a command.
     {"memory", 20},    {"seed", 1}};
 
 constexpr double kBin = 0.02, kTick = 0.004, kMaxLag = 5;
@@ -110,7 +111,8 @@ int main(int argc, char** argv) {
       double claimed = 0, lag = 0, claiming = 0;
       for (const Cluster& c : clusters) {
         if (now - c.used > (option["claim"] ? option["claim"] : c.in_use_for)) continue;
-        claimed += std::max(c.cpu_sum / c.guest_sum, (now - c.origin - c.guest > 0.25) * option["lagging"]);
+        claimed += std::max(c.cpu_sum / c.guest_sum,
+                            (now - c.origin - c.guest > 0.25) * option["lagging"]);
         lag += now - c.origin - c.guest;
         ++claiming;
       }
@@ -118,12 +120,17 @@ int main(int argc, char** argv) {
           lag <= option["backlog"] * claiming) {
         Group& group = groups.emplace_back(size);
         for (int i = 0; i < size; ++i) {
-          clusters.push_back({.group = &group, .born = now, .origin = now, .had = level,
+          clusters.push_back({.group = &group,
+                              .born = now,
+                              .origin = now,
+                              .had = level,
                               .segment = random() % segments.size(),
                               .commands_left = int(20 + random() % 31),
                               .slowness = uniform(random) < 0.05 ? 3. : 1.,
-                              .next_command = now + uniform(random), .used = now,
-                              .in_use_for = option["in_use"], .cpu_sum = usual * memory,
+                              .next_command = now + uniform(random),
+                              .used = now,
+                              .in_use_for = option["in_use"],
+                              .cpu_sum = usual * memory,
                               .guest_sum = memory});
         }
       } else if (now - arrivals.front() > option["wait"]) {
@@ -157,7 +164,8 @@ int main(int argc, char** argv) {
       if (!c.waiting) c.had = std::max(c.had, level);
       c.waiting = true;
       c.rank = deadline ? -lag - attended * deadline
-                        : c.had - attended * head_start - (lag < hopeless) * std::min(credit * lag, most);
+                        : c.had - attended * head_start -
+                              (lag < hopeless) * std::min(credit * lag, most);
       if (now - c.used > c.in_use_for) c.rank = 1e9 - c.used;
       runnable.push_back(&c);
     }
@@ -194,13 +202,15 @@ int main(int argc, char** argv) {
       good += pace >= 0.95;
       std::vector<double>& paces = c->group->paces;
       paces.push_back(pace);
-      if (--c->group->left == 0) spreads.push_back(std::ranges::max(paces) - std::ranges::min(paces));
+      if (--c->group->left == 0)
+        spreads.push_back(std::ranges::max(paces) - std::ranges::min(paces));
     }
     clusters.remove_if([](const Cluster& c) { return c.group->left == 0; });
   }
-  std::printf("good %.3f refused %.3f of admitted %.3f spread p99 %.3f command p50 %.2f p90 %.2f "
-              "p99 %.2f busy %.2f\n",
-              good / offered, refused / offered, good / (offered - refused),
-              Percentile(spreads, 0.99), Percentile(latencies, 0.5), Percentile(latencies, 0.9),
-              Percentile(latencies, 0.99),               busy / seconds / cores);
+  std::printf(
+      "good %.3f refused %.3f of admitted %.3f spread p99 %.3f command p50 %.2f p90 %.2f "
+      "p99 %.2f busy %.2f\n",
+      good / offered, refused / offered, good / (offered - refused), Percentile(spreads, 0.99),
+      Percentile(latencies, 0.5), Percentile(latencies, 0.9), Percentile(latencies, 0.99),
+      busy / seconds / cores);
 }

@@ -2,8 +2,8 @@
 // it to bench/CMakeLists.txt as `crowd` is.
 //
 // Usage: trace KEEP_FOLDER SCRIPT SEED COUNT. For each command it prints a line: the guest seconds
-// until its end, and then, for every 20 ms of guest time until the next, the CPU microseconds of all
-// members and those of the slowest member of each window. The first line has no command.
+// until its end, and then, for every 20 ms of guest time until the next, the CPU microseconds of
+// all members and those of the slowest member of each window. The first line has no command.
 
 #include <fstream>
 #include <random>
