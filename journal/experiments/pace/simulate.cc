@@ -15,10 +15,13 @@
 #include <vector>
 
 std::map<std::string, double> option = {
-    {"cores", 16},     {"group", 8},     {"rate", 3000}, {"hours", 1},
-    {"wait", 30},      {"useful", 0.88},  // The part of the cores that checkpoints, the daemon and
-                                          // the client leave.
-    {"ceiling", 0.8},                     // The part of the cores that admission promises.
+    {"cores", 16},      // Of the host.
+    {"group", 8},       // Copies in a fork.
+    {"rate", 3000},     // Rollouts offered an hour,
+    {"hours", 1},       // for this long.
+    {"wait", 30},       // Seconds that a fork waits for room.
+    {"useful", 0.88},   // The part of the cores that checkpoints, the daemon and the client leave.
+    {"ceiling", 0.8},   // The part of the cores that admission promises.
     {"deadline", 0},    // Earliest deadline first, with this bonus for a command, in seconds.
     {"credit", 0},      // Seconds of head start for each second of lag,
     {"most", 0},        // up to this.
@@ -27,10 +30,12 @@ std::map<std::string, double> option = {
     {"backlog", 1e9},   // No fork is admitted while the mean lag of clusters in use is over this.
     {"hold", 1e9},      // A command waits while its cluster is further behind than this,
     {"longest", 5},     // for at most this long.
-    {"hopeless", 1e9},  // It does not wait for a cluster that is this far behind.
+    {"hopeless", 1e9},  // A cluster that is this far behind is not waited for, and has no credit.
     {"lagging", 0},     // The least that a cluster claims while it is behind.
     {"head_start", 2},  // For a command.
-    {"memory", 20},    {"seed", 1}};
+    {"memory", 20},     // Seconds over which a cluster's cost is averaged.
+    {"seed", 1},        // Of all that is random.
+};
 
 constexpr double kBin = 0.02, kTick = 0.004, kMaxLag = 5;
 
