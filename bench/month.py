@@ -38,7 +38,12 @@ def grow(options: argparse.Namespace, local: LocalFleet, generations: int) -> tu
         [first] = fleet.create(options.environment, paused=True).fork(1, paused=True)
         digest = first.digest()
     kill_host(local)
-    command = [BUILD / "bench/bench-generations", local.dir, first.id, str(generations)]
+    command: list[str | Path] = [
+        BUILD / "bench/bench-generations",
+        local.dir,
+        first.id,
+        str(generations),
+    ]
     began = time.monotonic()
     last = subprocess.check_output(command + ["unspliced"] * options.unspliced, text=True)
     note(f"{generations} generations took {time.monotonic() - began:.0f} s")

@@ -288,7 +288,7 @@ class Training:
         """Probes a throwaway fork, as `coppice.rl` does. Returns whether every answer was right."""
         began = time.perf_counter()
         try:
-            options = self._fork_options | {"clock": "stepped"}
+            options: dict[str, Any] = self._fork_options | {"clock": "stepped"}
             async with await node.cluster.fork(1, **options) as [judged]:
                 await judged.advance(SETTLE_BEFORE_SCORE_S)
                 for probe in family.operator(node.state, rng).probes():
