@@ -63,6 +63,9 @@ Their speed varied by a factor of two between runs, and the last two variants we
 The simulation had made the loan look optional, and we nearly left it out. On real hosts it was the part that mattered most, because real estimates are further off than we had assumed.
 The ceiling now matters little, so a host promises all but a quarter of the square root of its cores.
 
+**Not every lag is a lack of CPU.** Our first version counted each lag as a core, and the fault tests caught it: a host of three threads refused a fork that needed 0.04 of a core, because three
+of its clusters were behind. They had just come from another host, or their host had been paused. A lag now counts only while the clusters in use have lately had 70% of the cores. The runs above predate that.
+
 ## What this costs
 
 A wait is time that the guest lives through, so a rollout under overload is longer on both clocks, as if its agent had thought for longer. Before, the guest had lived through *less* than its agent had waited,

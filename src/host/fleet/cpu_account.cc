@@ -13,6 +13,8 @@ constexpr double kUsedMemorySeconds = 10;
 constexpr double kRootWeightSeconds = 1;
 // See journal/catching-up.md.
 constexpr double kSpareCoresPerRoot = 0.25;
+// A host is busy if its clusters in use have lately had this part of what it may promise.
+constexpr double kBusyPart = 0.7;
 constexpr double kSoonestRetrySeconds = 1;
 constexpr double kLatestRetrySeconds = 60;
 
@@ -42,9 +44,17 @@ void CpuAccount::Add(const Interval& interval) {
   if (!interval.ran_a_command) background_.Add(interval.cpu_seconds, interval.guest_seconds);
 }
 
-double CpuAccount::ClaimedCores(bool live) const {
-  return std::clamp(live ? cores_at_wall_pace() : used_cores(), lagging_ ? 1.0 : 0.0,
-                    kLargestClaimCores);
+double CpuClaims::Add(const CpuAccount& account, bool live) {
+  const double claim =
+      std::min(live ? account.cores_at_wall_pace() : account.used_cores(), kLargestClaimCores);
+  usual_cores_ += claim;
+  if (account.lagging()) catching_up_cores_ += std::max(1 - claim, 0.0);
+  used_cores_ += account.used_cores();
+  return claim;
+}
+
+double CpuClaims::Total(double capacity_cores) const {
+  return usual_cores_ + (used_cores_ >= kBusyPart * capacity_cores ? catching_up_cores_ : 0);
 }
 
 double CoresToPromise(double cores) { return cores - kSpareCoresPerRoot * std::sqrt(cores); }

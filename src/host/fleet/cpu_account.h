@@ -55,15 +55,30 @@ class CpuAccount {
   double background_cores() const { return background_.value(); }
   // What it has had, whatever its pace.
   double used_cores() const { return used_.value(); }
-  // What admission must set aside for it now. One that lags wants a whole thread until it has
-  // caught up, whatever its average. So a host that has misjudged its costs admits no more.
-  double ClaimedCores(bool live) const;
+  bool lagging() const { return lagging_; }
 
  private:
   DecayingRatio total_;
   DecayingRatio background_;
   DecayingRatio used_;
   bool lagging_ = false;
+};
+
+// Adds up what admission must set aside for the clusters in use.
+//
+// On a busy host, a cluster that lags claims a whole core until it has caught up, so a host that
+// has misjudged its costs admits no more. On any other host a lag has another cause, such as pages
+// that are being fetched, and a refusal would not help.
+class CpuClaims {
+ public:
+  // Returns the cluster's usual claim.
+  double Add(const CpuAccount& account, bool live);
+  double Total(double capacity_cores) const;
+
+ private:
+  double usual_cores_ = 0;
+  double catching_up_cores_ = 0;  // Beyond the usual.
+  double used_cores_ = 0;
 };
 
 // How many of a host's cores admission may promise. The rest are for bursts, checkpoints and the

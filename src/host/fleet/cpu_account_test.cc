@@ -44,12 +44,15 @@ TEST(CpuBalance, AdmitsWhatTheSpareCoresKeepAtPace) {
   EXPECT_EQ((CpuBalance{.capacity_cores = 8, .claimed_cores = 9}.Admits(1, 0)), 0);
 }
 
-TEST(CpuAccount, AClusterClaimsAWholeCoreWhileItLags) {
-  CpuAccount account(0.1, 0);
-  account.Add({.cpu_seconds = 0.01, .guest_seconds = 0.1, .wall_seconds = 1, .lagging = true});
-  EXPECT_DOUBLE_EQ(account.ClaimedCores(true), 1);
-  account.Add({.cpu_seconds = 0.19, .guest_seconds = 1.9, .wall_seconds = 1});
-  EXPECT_NEAR(account.ClaimedCores(true), 0.1, 1e-9);
+TEST(CpuClaims, AClusterThatLagsClaimsAWholeCoreOnlyOnABusyHost) {
+  CpuAccount account(0.25, 0);
+  for (int second = 0; second < 60; ++second) {
+    account.Add({.cpu_seconds = 0.2, .guest_seconds = 0.8, .wall_seconds = 1, .lagging = true});
+  }
+  CpuClaims claims;
+  for (int i = 0; i < 10; ++i) claims.Add(account, /*live=*/true);
+  EXPECT_NEAR(claims.Total(/*capacity_cores=*/2.6), 10, 1e-6);
+  EXPECT_NEAR(claims.Total(/*capacity_cores=*/7.3), 2.5, 1e-6);
 }
 
 TEST(CpuBalance, ALargerHostKeepsBackASmallerPartOfItsCores) {

@@ -353,14 +353,17 @@ CpuBalance Gauge::balance() const {
   CpuBalance balance{.capacity_cores = overcommit_ * CoresToPromise(journal_.host().cores()),
                      .claimed_cores = promised_.claimed_cores};
   const WallClock::time_point now = WallClock::now();
+  CpuClaims claims;
+  double cores = balance.claimed_cores;
   double core_seconds = 0;
   for (const auto& [id, entry] : accounts_) {
     if (!entry.account.in_use()) continue;
-    const double claim = entry.account.cpu().ClaimedCores(entry.account.live());
-    balance.claimed_cores += claim;
+    const double claim = claims.Add(entry.account.cpu(), entry.account.live());
+    cores += claim;
     core_seconds += claim * std::chrono::duration<double>(now - entry.opened).count();
   }
-  if (balance.claimed_cores > 0) balance.mean_age_seconds = core_seconds / balance.claimed_cores;
+  balance.claimed_cores += claims.Total(balance.capacity_cores);
+  if (cores > 0) balance.mean_age_seconds = core_seconds / cores;
   return balance;
 }
 
