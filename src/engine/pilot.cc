@@ -18,7 +18,9 @@ constexpr WallDuration kAttention = milliseconds(200);
 constexpr WallDuration kLongestSleep = milliseconds(500);
 // A cluster that is being replayed answers nobody, while one that is short of time is only slow.
 constexpr double kReplayShares = 64;
-// So that a cluster does not pay for an ordinary command by standing still until the next.
+// So that a live cluster does not pay for an ordinary command by standing still until the next.
+// Shares multiply the head start too. With these, a whole stepped rollout would fit within its head
+// start, and a stream of new ones would starve any that ran longer.
 constexpr double kFreshCommandShares = 4;
 constexpr WallDuration kFreshFor = std::chrono::seconds(10);
 // A live cluster that lags may borrow CPU time, so that a burst delays all clusters a little and
@@ -388,7 +390,7 @@ Pilot::Claim Pilot::ClaimAt(WallTime wall) {
   if (replay_) return {.shares = kReplayShares};
   const WallDuration lag = gauges_.pacer ? gauges_.pacer->Lag(gauges_.done, wall) : WallDuration();
   const WallDuration credit = std::min(kCreditPerLag * lag, kMostCredit);
-  if (awaited && wall - last_told_ <= kFreshFor) {
+  if (awaited && gauges_.clock == engine::CLOCK_LIVE && wall - last_told_ <= kFreshFor) {
     return {.shares = kFreshCommandShares, .credit = credit};
   }
   return {.priority = BugPlanted("scheduler.one_priority") ? 0 : gauges_.recency.Priority(wall),

@@ -43,6 +43,18 @@ TEST_F(SharesTest, ACommandHasMoreAtFirstAndAnOrdinaryShareHoweverLongItTakes) {
   EXPECT_EQ(later.priority, 0);
 }
 
+TEST(Shares, ASteppedClustersCommandHasAnOrdinaryShare) {
+  Pool pool;
+  Channel channel{FileDescriptor()};
+  const auto cut = std::make_shared<HeldCut>(
+      HeldCut{.cut = PowerOnBareCluster(pool, "errand_guest", 1, /*seed=*/1)});
+  Pilot pilot(1, cut, {.clock = engine::CLOCK_STEPPED}, channel, nullptr);
+  engine::Submit::Batch batch;
+  *batch.add_inputs()->mutable_input() = ShellInput(0, "spin 1000");
+  pilot.Submit(std::move(batch));
+  EXPECT_EQ(pilot.ClaimAt(WallClock::now()).shares, 1);
+}
+
 // A live cluster with work in every millisecond, whose clock started half a second ago.
 class CatchingUpTest : public testing::Test {
  protected:
