@@ -189,9 +189,25 @@ def test_a_host_that_is_behind_catches_up_before_it_answers(local, fleet):
     assert stale_answers(local, 40) == 0
 
 
+def await_all_hosts_at_each(local: LocalFleet) -> None:
+    addresses: set[str] = set()
+
+    def lists_all(fleet: coppice.Fleet) -> bool:
+        hosts = fleet.hosts()
+        addresses.update(host.address for host in hosts)
+        return len(hosts) == len(HOSTS)
+
+    with local.connect() as fleet:
+        eventually(lambda: lists_all(fleet), "one host knows of all")
+    for address in sorted(addresses):
+        with coppice.Fleet(Pinned(local, address)) as fleet:
+            eventually(lambda: lists_all(fleet), f"{address} knows of all")
+
+
 def test_one_that_does_not_is_caught():
     plant = {"COPPICE_PLANT": "router.never_catches_up"}
     with LocalFleet("2GiB", hosts=3, threads=2, env=plant) as local:
+        await_all_hosts_at_each(local)  # The planted bug makes `hosts` stale too.
         assert stale_answers(local, 40) > 0
 
 
