@@ -332,9 +332,9 @@ def test_a_busy_host_takes_fewer_than_its_memory_would_hold(fleet, base):
     base.exec("while /bin/true; do :; done </dev/null >/dev/null 2>&1 &")
     # This is the figure that a copy inherits. It does not depend on what else the computer runs.
     eventually(lambda: base.status().activity.account.cores > 2, "the load shows")
-    eventually(lambda: host_named(fleet, "h0").pressure > 0.5, "and in the host's pressure")
     # Stepped copies are placed alike, and admission cannot refuse them or make the choice.
     assert hosts_of(base.fork(3, clock="stepped")).get("h0", 0) <= 1
+    eventually(lambda: host_named(fleet, "h0").pressure > 0.5, "its pressure shows the load")
 
 
 def test_clusters_that_have_stayed_idle_leave_room_for_more():

@@ -53,6 +53,11 @@ TEST(CpuClaims, AClusterThatLagsClaimsAWholeCoreOnlyOnABusyHost) {
   for (int i = 0; i < 10; ++i) claims.Add(account, /*live=*/true);
   EXPECT_NEAR(claims.Total(/*capacity_cores=*/2.6), 10, 1e-6);
   EXPECT_NEAR(claims.Total(/*capacity_cores=*/7.3), 2.5, 1e-6);
+
+  account.Add({.cpu_seconds = 0.25, .guest_seconds = 1, .wall_seconds = 1});
+  CpuClaims caught_up;
+  for (int i = 0; i < 10; ++i) caught_up.Add(account, /*live=*/true);
+  EXPECT_NEAR(caught_up.Total(/*capacity_cores=*/2.6), 2.5, 1e-6);
 }
 
 TEST(CpuBalance, ALargerHostKeepsBackASmallerPartOfItsCores) {

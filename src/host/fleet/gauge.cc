@@ -362,7 +362,7 @@ CpuBalance Gauge::balance() const {
     cores += claim;
     core_seconds += claim * std::chrono::duration<double>(now - entry.opened).count();
   }
-  balance.claimed_cores += claims.Total(balance.capacity_cores);
+  balance.claimed_cores += claims.Total(CoresToPromise(journal_.host().cores()));
   if (cores > 0) balance.mean_age_seconds = core_seconds / cores;
   return balance;
 }
