@@ -187,6 +187,14 @@ def test_a_host_that_starts_on_a_failing_disk_deletes_nothing(local, fleet, disk
     assert_survives(local, kept)
 
 
+def test_wrong_bytes_that_come_and_go_are_not_damage(local, fleet, disk):
+    """A pack's table takes two reads, so every third read can spoil two attempts in a row."""
+    fleet.create("minimal", paused=True)
+    with disk.failing("read", "wrong bytes", local.dir / "hosts/h0/store", every=3):
+        fleet.check()
+    assert disk.hits > 0 and count(fleet, "store_damaged_blobs") == 0
+
+
 def test_clusters_wait_for_a_disk_that_reads_nothing(local, fleet, disk):
     kept = keep_a_fork(local, fleet)
     [doomed] = kept.fork(1, paused=True)

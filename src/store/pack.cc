@@ -95,10 +95,14 @@ template <typename Attempt>
 auto PackReader::WithRetry(Attempt attempt) {
   auto first = attempt();
   if (first.ok()) return first;
-  DropCache();
-  file_.reset();
-  auto second = attempt();
-  return absl::IsDataLoss(second.status()) ? first : second;
+  // An attempt may take several reads, so wrong bytes that come and go can spoil two in a row.
+  for (int retry = 0; retry < 2; ++retry) {
+    DropCache();
+    file_.reset();
+    auto again = attempt();
+    if (!absl::IsDataLoss(again.status())) return again;
+  }
+  return first;
 }
 
 absl::StatusOr<PackReader::Table> PackReader::ReadTable() {

@@ -40,7 +40,7 @@ class PackBuilder {
   std::string frames_;
 };
 
-// Reads one pack. A read that fails is made once more, from the disk and through a new descriptor.
+// Reads one pack. A read that fails is made up to twice more, from the disk, by a new descriptor.
 // The error is DATA_LOSS only if both times the file was seen to be missing, short or wrong. Any
 // other is UNAVAILABLE, and says nothing about what the file holds.
 class PackReader {
