@@ -12,7 +12,7 @@ namespace {
 // time is spent waiting for saves, which is just when the disk fills fastest.
 constexpr int kRestFactor = 20;
 // A store in steady use always has a little garbage, which costs as much to collect as a lot does.
-constexpr int kRestFactorInSteadyUse = 200;
+constexpr int kRestFactorInSteadyUse = 60;
 // With less on the disk than this, garbage can wait.
 constexpr uint64_t kSmallStoreBytes = 1_GiB;
 // The engine frees a dropped cluster's pages a little later, so one collection may come too soon.
