@@ -66,3 +66,8 @@ A damaged pack is renamed in place. A folder for them would have to be made on a
 
 `tests/failing_disk.cc` is preloaded, so it needs no hook in the program. The test's first run against 2e434e9 failed for the wrong reason:
 it waited for a listing, and that commit lists its folder only at start-up. With those faults left out, it failed with a protected cluster's DATA_LOSS.
+
+## Two attempts were too few
+
+The test of failing file operations once counted a sound pack as damaged, in an order where wrong bytes came straight after failed opens. We lost that run's log, but found a way for it to happen: a pack's table takes two reads,
+so wrong bytes in every third read spoil both the first attempt and the retry. A check of the store under that fault condemned 39 packs. With a third attempt it condemns none.

@@ -93,5 +93,6 @@ We left it. Three times the interval would treble the replay after a crash or a 
 
 ## What is not done
 
-- Nothing makes siblings keep *one* pace. They keep it only while the host has room for all, and the goal of 0.05 is missed.
+- A stepped group is never refused for CPU, even if it has chosen to wait. Offered 1.4 times what it can do, a host finishes fewer stepped rollouts than at its capacity.
+- A group that needs most of the host, such as one with a crash loop, heads the queue for up to its whole `wait`. We suspect that this is why others are refused on the mixed load.
 - Forks wait in a queue at their parent's host, so the fleet has no one order.

@@ -72,3 +72,16 @@ A wait is time that the guest lives through, so a rollout under overload is long
 by different amounts in each sibling. The first is a slower step, and the second is reward noise. But pace alone no longer shows an overload, so read it beside the commands' tail.
 
 A cluster that cannot keep pace at all would make every command wait in vain. So nothing waits for one that is 4.5 s behind, or for longer than 3 s.
+
+## A starved command
+
+Commands had four shares, so that a live cluster would not pay for one by standing still. Shares multiply the head start of 2 s, so a stepped cluster's first 8 s of CPU time went before anything older, and that is about a whole rollout.
+While new rollouts kept coming, one that needed more got nothing: in a run of 650 stepped rollouts, one command took 768 of the 788 s. Only live clusters now have the extra shares.
+
+| one run each, on 8 cores | command p50, p99, max: four shares | one share |
+|---|---|---|
+| 650 stepped rollouts, as fast as they go | 0.12, 1.5, 768 s | 0.23, 4.6, 18 s |
+| 2,480 offered an hour | 0.12, 4.8, 140 s | 0.14, 8.7, 22 s |
+| 3,520 offered an hour, which is too many | 0.13, 5.8, 262 s; 136 of 176 finished | 0.18, 19, 91 s; 98 finished |
+
+Equal shares are worse at the median and at p99, and finish fewer rollouts in an overload, since all advance together. We took them because a group waits for its slowest rollout. The overload needs admission, which stepped groups lack.
