@@ -500,6 +500,12 @@ def test_clients_move_on_from_a_host_that_hangs(local, fleet, base):
         assert far in fleet.list()
 
 
+def fill(parent: coppice.Cluster, *hosts: str) -> None:
+    with pytest.raises(coppice.BudgetExceeded):
+        while True:
+            parent.fork(1, hosts=hosts)
+
+
 def test_a_fork_is_refused_only_when_the_whole_fleet_is_full():
     with LocalFleet("1GiB", hosts=3, threads=2) as local, local.connect() as fleet:
         base = fleet.create("minimal", host="h0", clock="stepped")
@@ -513,17 +519,24 @@ def test_a_fork_is_refused_only_when_the_whole_fleet_is_full():
         eventually(lambda: reserved(fleet) == before, "the room is given back")
 
         still = base.fork(2, paused=True, hosts=["h1", "h2"])
-        assert set(hosts_of(base.fork(36))) == set(HOSTS), "no two hosts could hold these"
-        with pytest.raises(coppice.BudgetExceeded):
-            while True:
-                base.fork(1, hosts=["h2"])
+        group = base.fork(36)
+        assert set(hosts_of(group)) == set(HOSTS), "no two hosts could hold these"
+
+        # Placement may have filled any two hosts. Leave room on h1 alone, whichever they were.
+        fleet.group([cluster for cluster in group if cluster.host == "h1"]).prune()
+        fill(base, "h0")
+        fill(base, "h2")
         base.fork(1)
 
-        # The one host has room to resume its share, and must not.
+        # h1 has room to resume its share, and must not.
         clock = still[0].clock_ns()
         with pytest.raises(coppice.BudgetExceeded):
             still.resume()
         assert still[0].clock_ns() == clock and still[0].paused
+
+        # Half of a budget can always be reserved, and each of these clusters needs 40 MiB.
+        fill(base)
+        assert min(reserved(fleet).values()) > (512 - 40) << 20
 
 
 def test_only_a_host_may_make_the_calls_between_hosts(local, fleet):
