@@ -73,8 +73,26 @@ class Tally:
             },
             "pace_spread_in_a_group": summary(self.values("spread")),
             **{f"{name}_ms": milliseconds(self.values(name)) for name in TIMES},
+            **self._host_loss(),
             "good_refused_offered": self._by_kind(),
             "good": self._good(arriving),
+        }
+
+    def _host_loss(self) -> dict[str, Any]:
+        """Of the first host that died. An `orphan` is dated by that, and is the time to answer."""
+        if not self.samples["orphan"]:
+            return {}
+        died = min(self.samples["orphan"])[0]
+        answers = sorted(took for at, took in self.samples["orphan"] if at == died)
+        return {
+            "loss_at_second": round(died - min(self.samples["began"])[0], 1),
+            "loss_answered_ms": milliseconds(answers),
+            "loss_answered_s_each": [round(took, 2) for took in answers],
+            **{
+                f"loss_{name}_{when}_ms": milliseconds(self.values(name, since, since + 60))
+                for name in ("ready", "usable", "command")
+                for when, since in (("minute_before", died - 60), ("minute_after", died))
+            },
         }
 
     def _by_kind(self) -> dict[str, list[float]]:
@@ -130,7 +148,8 @@ def main() -> None:
     for name in options.files:
         saved = json.loads(Path(name).read_text())
         if settings:
-            saved["samples"].pop("sent_mib", None)  # Each watched the whole fleet.
+            for whole_fleet in "sent_mib", "orphan":
+                saved["samples"].pop(whole_fleet, None)
         tally.add(saved["samples"])
         settings.append(saved["settings"])
     rate = sum(each["rate"] for each in settings)

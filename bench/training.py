@@ -13,7 +13,8 @@ refusal or an error counts as slower than any answer.
 With --processes, each process offers its share of the rate, from a tree of its own. Use more if
 `generator_lag_ms`, which is how late its own timers fire, comes near the times that it reports.
 To use several machines, give each a share of --rate and a --tally, and add those up with tally.py.
-With --json the report has a time series, which plots.py draws.
+With --json the report has a time series, which plots.py draws. If a host dies meanwhile, the report
+says how soon its clusters answered, and what forks and commands took in that minute.
 
 It runs with the client of any commit since `round-1`. One that has no `wait=` ignores --wait.
 """
@@ -35,6 +36,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 import figures
+import host_loss
 import loads
 from figures import MISS, Traffic, note
 from loads import Family
@@ -401,7 +403,10 @@ def measure(options: argparse.Namespace, folder: Path, tally: Tally) -> dict[str
             pool.submit(train_in_process, options, folder, roots, index)
             for index, roots in enumerate(trees)
         ]
-        watch(fleet, runs, tally)
+        with host_loss.watching(folder) as losses:
+            watch(fleet, runs, tally)
+        for loss in losses:
+            tally.samples["orphan"] += [(loss.died, took) for took in loss.answers]
         for run in runs:
             tally.add(dict(run.result().samples))
         if options.tally:
