@@ -12,7 +12,7 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from waiting import PATIENCE_S, eventually
+from waiting import PATIENCE_S, eventually, is_stopped
 
 import coppice
 from coppice.local import PROGRAM, LocalFleet
@@ -269,15 +269,21 @@ def test_clusters_in_use_come_strictly_first():
     assert cpu_share_of_the_unused({"COPPICE_PLANT": "scheduler.one_priority"}) > 0.1
 
 
-def guest_s_across_a_pause_of_the_engine(env: dict[str, str]) -> float:
+def guest_s_across_a_pause_of_the_engine(env: dict[str, str], ping_every_s: float) -> float:
     """From one command's end to the next's, with the engine stopped for 2 s between them."""
     with LocalFleet("4GiB", threads=2, env=env) as local, local.connect() as fleet:
-        machine, engine = fleet.create("minimal")["m0"], fleet.hosts()[0].engine_pid
-        machine.exec("systemd-run ping -qi 0.002 m1").check()
+        cluster, engine = fleet.create("minimal"), fleet.hosts()[0].engine_pid
+        machine = cluster["m0"]
+        machine.exec(f"systemd-run ping -qi {ping_every_s} m1").check()
         with ThreadPoolExecutor() as pool:
             while True:
-                began, first = time.monotonic(), machine.exec("true")
+                # A pause forgives all lag, so the lag below is at most the time since `began`.
+                cluster.pause()
+                began = time.monotonic()
+                cluster.resume()
+                first = machine.exec("true")
                 os.kill(engine, signal.SIGSTOP)
+                eventually(lambda: is_stopped(engine), "all its threads have stopped")
                 second = pool.submit(machine.exec, "true")
                 time.sleep(2)
                 os.kill(engine, signal.SIGCONT)
@@ -287,8 +293,10 @@ def guest_s_across_a_pause_of_the_engine(env: dict[str, str]) -> float:
 
 
 def test_a_command_waits_for_its_cluster_to_catch_up():
-    assert guest_s_across_a_pause_of_the_engine({}) > 1.5
-    assert guest_s_across_a_pause_of_the_engine({"COPPICE_PLANT": "pacer.never_wait"}) < 1
+    # With little work, even a slow computer catches up before the command's wait is over.
+    assert guest_s_across_a_pause_of_the_engine({}, 0.05) > 1.5
+    # With much, not even a fast one catches up before the engine has read the command.
+    assert guest_s_across_a_pause_of_the_engine({"COPPICE_PLANT": "pacer.never_wait"}, 0.002) < 1
 
 
 def test_an_idle_clock_stops_and_goes_on_from_there(fleet, base):
