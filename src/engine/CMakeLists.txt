@@ -8,7 +8,7 @@ pkg_check_modules(SECCOMP REQUIRED IMPORTED_TARGET libseccomp)
 add_library(engine_core STATIC
   blame.cc blob_client.cc budget.cc compressor.cc confinement.cc engine.cc engine_clusters.cc
   engine_cuts.cc event_window.cc meter.cc pacer.cc pilot.cc pilot_replay.cc privileges.cc recaller.cc recency.cc
-  reclaimer.cc scheduler.cc stalled_agents.cc tenant.cc work_queue.cc)
+  reclaimer.cc scheduler.cc stalled_agents.cc tenant.cc thread_spreader.cc work_queue.cc)
 target_link_libraries(engine_core PUBLIC engine cluster absl::any_invocable absl::flat_hash_set
                       absl::cleanup PkgConfig::SECCOMP)
 
@@ -26,7 +26,7 @@ coppice_test(engine_test SOURCES engine_test.cc
              DEPS engine_testing restless_guest token_guest SANITIZED)
 coppice_test(engine_parts_test
              SOURCES channel_test.cc event_window_test.cc pacer_test.cc pilot_test.cc scheduler_test.cc
-                     silent_agent_test.cc
+                     silent_agent_test.cc thread_spreader_test.cc
              DEPS engine_core cluster_testing errand_guest SANITIZED)
 coppice_test(confinement_test SOURCES confinement_test.cc DEPS engine_core engine_testing)
 coppice_test(budget_test SOURCES budget_test.cc DEPS engine_core engine_testing SLOW)

@@ -64,7 +64,9 @@ absl::Status Confine() {
   const scmp_datum_t self = ::getpid();
   add(SCMP_ACT_ALLOW, SCMP_SYS(kill), {{0, SCMP_CMP_EQ, self}});
   add(SCMP_ACT_ALLOW, SCMP_SYS(tgkill), {{0, SCMP_CMP_EQ, self}});
-  add(SCMP_ACT_ALLOW, SCMP_SYS(sched_setattr), {{0, SCMP_CMP_EQ, 0}});
+  for (const int call : {SCMP_SYS(sched_setattr), SCMP_SYS(sched_setaffinity)}) {
+    add(SCMP_ACT_ALLOW, call, {{0, SCMP_CMP_EQ, 0}});
+  }
   add(SCMP_ACT_ALLOW, SCMP_SYS(prctl), {{0, SCMP_CMP_EQ, PR_SET_NAME}});
   add(SCMP_ACT_ALLOW, SCMP_SYS(arch_prctl), {{0, SCMP_CMP_EQ, ARCH_SET_GS}});
   add(SCMP_ACT_ALLOW, SCMP_SYS(clone), {{0, SCMP_CMP_MASKED_EQ, CLONE_THREAD, CLONE_THREAD}});

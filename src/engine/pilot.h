@@ -75,6 +75,8 @@ class Pilot {
   // Brings a live cluster's clock up to date, if it has only been idle.
   void SkipIdleTime(WallTime wall);
   Plan Decide(WallTime wall);
+  // Whether clients wait for more than one command, which other threads could then share.
+  bool AwaitsSeveralCommands() { return cluster_ && CountAwaitedCommands() > 1; }
   // Its place on a host that is short of time, as a Scheduler::Task's settings.
   struct Claim {
     int priority = 0;

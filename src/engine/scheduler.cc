@@ -81,6 +81,7 @@ void Scheduler::Add(const std::shared_ptr<Task>& task, Wakeup wakeup) {
   }
   task->had_ = had;
   task->queued_priority_ = priority;
+  task->queued_urgency_ = wakeup.urgency;
   task->queued_ = queue_.emplace(rank, task);
   ++active_[priority];
 }
@@ -112,6 +113,9 @@ void Scheduler::Publish() {
   }
   // No one need give way to tasks that a worker is already on its way to.
   const bool unclaimed = std::ssize(queue_) > called_;
+  awaited_is_next_.store(
+      unclaimed && queue_.begin()->second->queued_urgency_ != Urgency::kBackground,
+      std::memory_order_relaxed);
   best_waiting_.store(used_slots_ > slots_ ? kFirstRank
                       : unclaimed          ? queue_.begin()->first
                                            : WallDuration::max(),
@@ -121,6 +125,7 @@ void Scheduler::Publish() {
 void Scheduler::Work(Worker& worker) {
   TakeRole(ThreadRole::kGuests);
   WatchThisThread("guests", SignOfLife::kHeartbeats);
+  ThreadSpreader::Claim cpu(spreader_);
   bool idle = true;
   std::shared_ptr<Task> task;
   std::optional<Wakeup> again;
@@ -137,11 +142,12 @@ void Scheduler::Work(Worker& worker) {
       }
       if (idle) {
         while (!worker.has_slot && !stopping_) WaitIdle(lock, worker.called);
-        --called_;
+        if (worker.has_slot) --called_;
       }
       if (stopping_) return;
       idle = queue_.empty() || used_slots_ > slots_;
       if (idle) {
+        cpu.Release();
         worker.has_slot = false;
         --used_slots_;
         idle_.push_back(&worker);
@@ -159,7 +165,8 @@ void Scheduler::Work(Worker& worker) {
       CallWorkers();
     }
     last.reset();
-    Turn turn(*this, *task, priority, had);
+    cpu.Renew();
+    Turn turn(*this, *task, priority, had, cpu);
     current_turn = &turn;
     again = task->Run(turn);
     current_turn = nullptr;
@@ -209,6 +216,7 @@ uint64_t Scheduler::Blocked::count() { return times_blocked; }
 Scheduler::Blocked::Blocked() : since_(WallClock::now()) {
   ++times_blocked;
   if (current_turn == nullptr) return;
+  current_turn->cpu_.Release();
   Scheduler& scheduler = current_turn->scheduler_;
   Lock lock(scheduler.mutex_);
   --scheduler.used_slots_;

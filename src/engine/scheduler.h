@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/mutex.h"
+#include "engine/thread_spreader.h"
 #include "engine/wall_clock.h"
 
 namespace coppice {
@@ -74,6 +75,8 @@ class Scheduler {
   bool HasSlotFor(int priority) const {
     return demand_up_to_[priority].load(std::memory_order_relaxed) < slots_;
   }
+  // Whether the task that is next in line for a slot is one that a client waits for.
+  bool IsAwaitedTaskNext() const { return awaited_is_next_.load(std::memory_order_relaxed); }
   // Threads that are running, and tasks that wait for one.
   int demand() const { return demand_up_to_.back().load(std::memory_order_relaxed); }
 
@@ -97,6 +100,7 @@ class Scheduler {
 
   const int slots_;
   const WallDuration head_start_;
+  ThreadSpreader spreader_;
 
   Mutex mutex_;
   Queue queue_ ABSL_GUARDED_BY(mutex_);  // By rank: the lowest goes first.
@@ -113,6 +117,7 @@ class Scheduler {
 
   // For running tasks, which look at these after every step.
   alignas(64) std::atomic<WallDuration> best_waiting_ = WallDuration::max();
+  std::atomic<bool> awaited_is_next_ = false;
   ByPriority<std::atomic<int>> demand_up_to_ = {};  // Of that priority and the better ones.
 
   alignas(64) std::condition_variable alarms_changed_;
@@ -126,16 +131,20 @@ class Scheduler::Turn {
   bool Over(Urgency urgency, WallTime now) const;
   // Whether a task of this one's priority, or of a better one, is waiting for a slot.
   bool Wanted() const;
+  // Call this often. It moves the thread, if the kernel has put it on the CPU of another turn.
+  void RenewCpuClaim() const { cpu_.Renew(); }
 
  private:
   friend class Scheduler;
-  Turn(Scheduler& scheduler, const Task& task, int priority, WallDuration had)
-      : scheduler_(scheduler), task_(task), priority_(priority), had_(had) {}
+  Turn(Scheduler& scheduler, const Task& task, int priority, WallDuration had,
+       ThreadSpreader::Claim& cpu)
+      : scheduler_(scheduler), task_(task), priority_(priority), had_(had), cpu_(cpu) {}
 
   Scheduler& scheduler_;
   const Task& task_;
   const int priority_;
   const WallDuration had_;
+  ThreadSpreader::Claim& cpu_;
   WallTime began_ = WallClock::now();  // Moved on by time spent Blocked, which is not counted.
 };
 
@@ -165,6 +174,7 @@ class Scheduler::Task {
   WallDuration had_ = {};      // Each turn's time, over the shares that it had then.
   double charged_shares_ = 1;  // At the last of those.
   int queued_priority_ = 0;    // When it was last queued. `had_` counts within that priority.
+  Urgency queued_urgency_ = Urgency::kBackground;
   std::optional<Queue::iterator> queued_;
   std::optional<Wakeup> alarm_;
 };

@@ -157,6 +157,19 @@ TEST(Scheduler, ASlotThatAWorsePriorityHoldsIsThereForABetterOne) {
   looked.count_down();
 }
 
+TEST(Scheduler, TellsWhetherAClientWaitsForTheNextTask) {
+  std::latch occupied(1), looked(1);
+  Scheduler scheduler(1);
+  scheduler.Wake(Once([&] { occupied.count_down(), looked.wait(); }), {Urgency::kCommand});
+  occupied.wait();
+  EXPECT_FALSE(scheduler.IsAwaitedTaskNext());
+  scheduler.Wake(Once([] {}), {Urgency::kBackground});
+  EXPECT_FALSE(scheduler.IsAwaitedTaskNext());
+  scheduler.Wake(Once([] {}), {Urgency::kCommand});
+  EXPECT_TRUE(scheduler.IsAwaitedTaskNext());
+  looked.count_down();
+}
+
 TEST(Scheduler, ALatecomerHasNothingSavedUp) {
   std::atomic<int64_t> early_ns = 0, late_ns = 0;
   Scheduler scheduler(1);

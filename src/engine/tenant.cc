@@ -15,6 +15,10 @@ using std::chrono::microseconds;
 constexpr WallDuration kHeavy = microseconds(20);
 // A thread that has finished its member spins this long for the next window, if no one needs it.
 constexpr WallDuration kLinger = microseconds(150);
+// Commands on several machines take threads from clusters that nobody waits for, until they have
+// run for this long in all. Sharing out members wastes CPU time, so longer ones use idle threads
+// only.
+constexpr WallDuration kShortCommands = std::chrono::milliseconds(50);
 // A request waits for the slowest member to finish its step. One that touches a new page with every
 // few instructions takes a thousand times as long as one that computes, so its steps are shortened.
 constexpr WallDuration kSlowStep = microseconds(1000);
@@ -143,7 +147,7 @@ std::optional<Scheduler::Wakeup> Tenant::Run(const Scheduler::Turn& turn) {
   const WallDuration cpu_before = ThreadCpuTime();
   Stay stay;
   ++threads_;
-  while (Work(turn, stay)) continue;
+  while (Work(turn, stay)) turn.RenewCpuClaim();
   --threads_;
   const WallDuration cpu = ThreadCpuTime() - cpu_before;
 
@@ -221,7 +225,13 @@ int Tenant::ClaimMember(const Stay& stay) {
 // A request does not wait for spare threads: it takes them from other clusters.
 bool Tenant::WantsAnotherThread() const {
   return std::popcount(unclaimed_ & heavy_) > threads_ - claimed_ &&
-         (urgency() == Urgency::kRequest || surroundings_.scheduler.HasSlotFor(priority()));
+         (urgency() == Urgency::kRequest || surroundings_.scheduler.HasSlotFor(priority()) ||
+          displaces_background());
+}
+
+bool Tenant::displaces_background() const {
+  return displacing_left_.load(std::memory_order_relaxed) > WallDuration() &&
+         !surroundings_.scheduler.IsAwaitedTaskNext();
 }
 
 bool Tenant::RunMember(int member, uint64_t allowance, Stay& stay) {
@@ -243,6 +253,7 @@ bool Tenant::RunMember(int member, uint64_t allowance, Stay& stay) {
   --claimed_;
   Vacate();
   step_cost_[member] += cost;
+  displacing_left_.store(displacing_left_.load() - cost, std::memory_order_relaxed);
   if (!finished) unclaimed_ |= bit;
   heavy_ = stay.last_was_heavy || !finished ? heavy_ | bit : heavy_ & ~bit;
   return true;
@@ -280,6 +291,7 @@ bool Tenant::TurnWindow(Stay& stay) {
   const bool stalled =
       plan.run_until && at_rest && reservation_->Allowance(errand, account_.use()) == 0;
   if (stalled) plan = {.ask_again = wall + kStallRetry, .urgency = plan.urgency};
+  const bool has_several_commands = pilot_.AwaitsSeveralCommands();
   uint32_t busy = 0;
   if (plan.run_until) {
     for (const int member : pilot_.cluster().BeginStep(*plan.run_until, ChooseStep()))
@@ -292,6 +304,9 @@ bool Tenant::TurnWindow(Stay& stay) {
   unclaimed_ = busy;
   if (at_rest) gauges_ = pilot_.gauges();  // A replay could not stop anywhere else.
   planned_urgency_ = plan.urgency;
+  if (std::exchange(had_several_commands_, has_several_commands) != has_several_commands) {
+    displacing_left_ = has_several_commands ? kShortCommands : WallDuration();
+  }
   NoteStalled(stalled, wall);
   if (!stalled && !plan.run_until) held_up_ = false;
   visits_held_ = pilot_.replaying();
@@ -348,7 +363,8 @@ void Tenant::ReceiveVisits(WallTime wall) {
 void Tenant::Linger(const Scheduler::Turn& turn, Stay& stay) {
   const WallTime began = WallClock::now();
   WallDuration spun = {};
-  while (unclaimed_.load(std::memory_order_relaxed) == 0 && !turn.Wanted() && spun < kLinger) {
+  while (unclaimed_.load(std::memory_order_relaxed) == 0 && spun < kLinger &&
+         (!turn.Wanted() || displaces_background())) {
     Relax();
     spun = WallClock::now() - began;
   }
