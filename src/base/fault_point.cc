@@ -22,14 +22,19 @@ std::vector<std::string> NamesIn(const char* variable) {
 
 using Countdowns = std::map<std::string, std::atomic<long>, std::less<>>;
 
-Countdowns ReadCountdowns() {
+Countdowns ReadCountdowns(const char* variable) {
   Countdowns countdowns;
-  for (const std::string& entry : NamesIn("COPPICE_CRASH_AT")) {
+  for (const std::string& entry : NamesIn(variable)) {
     const size_t colon = entry.find(':');
     countdowns[entry.substr(0, colon)] =
         colon == std::string::npos ? 1 : std::atol(entry.c_str() + colon + 1);
   }
   return countdowns;
+}
+
+bool CountDown(Countdowns& countdowns, std::string_view name) {
+  const auto countdown = countdowns.find(name);
+  return countdown != countdowns.end() && --countdown->second == 0;
 }
 
 std::vector<std::string>& PlantedBugs() {
@@ -40,10 +45,11 @@ std::vector<std::string>& PlantedBugs() {
 }  // namespace
 
 void FaultPoint(std::string_view name) {
-  static Countdowns countdowns = ReadCountdowns();
-  const auto countdown = countdowns.find(name);
-  if (countdown == countdowns.end() || --countdown->second != 0) return;
-  std::fprintf(stderr, "crashing at fault point %s\n", countdown->first.c_str());
+  static Countdowns crashes = ReadCountdowns("COPPICE_CRASH_AT");
+  static Countdowns freezes = ReadCountdowns("COPPICE_FREEZE_AT");
+  if (CountDown(freezes, name)) std::raise(SIGSTOP);
+  if (!CountDown(crashes, name)) return;
+  std::fprintf(stderr, "crashing at fault point %s\n", std::string(name).c_str());
   kill(getpid(), SIGKILL);
 }
 

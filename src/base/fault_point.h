@@ -16,6 +16,7 @@ inline constexpr bool kHasTestHooks = true;
 
 // Kills this process with SIGKILL if COPPICE_CRASH_AT holds `name`, or holds `name:N` and this is
 // the Nth time that it is reached. It tests that a crash at this point loses nothing.
+// COPPICE_FREEZE_AT does the same with SIGSTOP, so that a test can break something else there.
 void FaultPoint(std::string_view name);
 
 // Whether COPPICE_PLANT holds `name`. The caller then commits that bug on purpose, which tests that

@@ -223,6 +223,25 @@ struct Drain {
   v1::DrainRequest request;
 };
 
+struct Move {
+  void Declare(CLI::App& app) {
+    app.add_option("CLUSTER", cluster)->required();
+    app.add_option("HOST", *request.mutable_host(), "Where to")->required();
+  }
+
+  absl::Status Run(Invocation& invocation) {
+    ASSIGN_OR_RETURN(const Client client, invocation.Connect());
+    ASSIGN_OR_RETURN(*request.mutable_cluster(), client.Resolve(cluster));
+    ASSIGN_OR_RETURN(const v1::MoveReply reply, client.Call(&Stub::Move, request));
+    invocation.Report(ToJson(reply.cluster()),
+                      fmt::format("{} is on {}.\n", request.cluster(), request.host()));
+    return absl::OkStatus();
+  }
+
+  std::string cluster;
+  v1::MoveRequest request;
+};
+
 struct Events {
   void Declare(CLI::App& app) {
     app.add_option("--after", revision, "Begin after this revision [default: now]");
@@ -294,6 +313,7 @@ void AddFleetCommands(CommandLine& line) {
   line.Add<Hosts>("hosts", "List the hosts and their memory, or remove one");
   line.Add<Environments>("environments", "List the environments that are kept, or remove one");
   line.Add<Drain>("drain", "Move a host's clusters to others, and keep new ones off it");
+  line.Add<Move>("move", "Move a cluster to another host while it runs");
   line.Add<Events>("events", "Follow forks, prunes and other changes");
   line.Add<Check>("check", "Recount every reference and verify every stored hash");
 }

@@ -62,6 +62,7 @@ Engine::Reply Engine::CutAndStart(const engine::TakeCut& request, Tenant& parent
   engine::Reply reply;
   engine::CutTaken& taken = *reply.mutable_cut_taken();
   *taken.mutable_position() = held->position;
+  taken.set_due_instant_ns(ToNs(pilot.DueInstant(WallClock::now())));
   taken.set_replay_cost_ns(held->replay_cost.cost().count());
   for (const Cut::Member& member : held->cut.members) {
     taken.set_frames_in_flight(taken.frames_in_flight() + member.port.in_flight.size() +
@@ -138,8 +139,10 @@ absl::Status Engine::Control(const engine::Control& request, Responder& responde
 
   const auto readings = std::make_shared<ClockReadings>(tenants.size(), std::move(responder));
   for (size_t i = 0; i < tenants.size(); ++i) {
-    tenants[i]->Post([readings, i, run = request.run()](Pilot& pilot) {
+    tenants[i]->Post([readings, i, run = request.run(),
+                      due = GuestTimeFromNs(request.due_instant_ns())](Pilot& pilot) {
       pilot.Control(run);
+      pilot.CatchUpWith(due, WallClock::now());
       readings->Set(i, pilot.position());
     });
   }

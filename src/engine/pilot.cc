@@ -206,6 +206,18 @@ void Pilot::Control(engine::Control::Run run) {
   }
 }
 
+GuestTime Pilot::DueInstant(WallTime wall) const {
+  if (gauges_.clock != engine::CLOCK_LIVE || !gauges_.pacer) return {};
+  return gauges_.now + gauges_.pacer->Lag(gauges_.now, wall);
+}
+
+void Pilot::CatchUpWith(GuestTime due, WallTime wall) {
+  if (gauges_.clock != engine::CLOCK_LIVE || gauges_.paused || !advances_.empty()) return;
+  if (due <= std::max(gauges_.now, DueInstant(wall))) return;
+  StopPacing();
+  gauges_.pacer.emplace(gauges_.now, wall - std::min(due - gauges_.now, Pacer::kMaxLag));
+}
+
 void Pilot::Advance(const engine::Advance& advance, Responder responder) {
   if (advance.stop()) {
     StopAdvance(advance.tag());

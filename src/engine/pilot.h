@@ -60,6 +60,10 @@ class Pilot {
   void ApplyWaitingInputs();
   bool has_waiting_inputs() const { return waiting_.has_value(); }
   void Control(engine::Control::Run run);
+  // What a live clock would show if it had no lag. Zero if no such clock is running.
+  GuestTime DueInstant(WallTime wall) const;
+  // Has a running live clock make up the time to `due`, as if it had fallen that far behind.
+  void CatchUpWith(GuestTime due, WallTime wall);
   void Advance(const engine::Advance& advance, Responder responder);
   void Attend(const engine::Attend& attend);
   void AwaitCommand(const engine::AwaitCommand& command);

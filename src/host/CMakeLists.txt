@@ -23,6 +23,7 @@ coppice_library(host
     fleet/account.cc fleet/admission.cc fleet/cpu_account.cc fleet/fork_history.cc
     fleet/fork_queue.cc fleet/load_report.cc fleet/room_search.cc
     fleet/reservations.cc fleet/router.cc fleet/seating.cc fleet/standbys.cc fleet/stranded.cc
+    api/move.cc clusters/replayer_bookmarks.cc fleet/arrivals.cc fleet/mover.cc
     operations/calls.cc operations/metrics.cc operations/site.cc operations/standard_services.cc
     operations/cluster_series.cc operations/survey.cc
     storage/borrower.cc storage/copies.cc storage/environment_spreader.cc storage/fleet_store.cc

@@ -80,6 +80,10 @@ absl::Status Host::Start() {
     neighbours.AskSome();
     return absl::OkStatus();
   });
+  Keep("forgetting moves that were given up", 1s, [this] {
+    arrivals.Sweep();
+    return absl::OkStatus();
+  });
   Keep("sweeping tasks", 1s, [this] { return SweepTasks(); });
   Keep("garbage collection", 1s, [this] { return keeper.CollectIfDue(std::shared_ptr(engine)); });
   Keep("making room on the disk", 250ms,
@@ -141,7 +145,10 @@ void Host::OnChanges(std::span<const tree::NodeChange> changes) {
 void Host::OnChange(const std::optional<tree::Node>& before,
                     const std::optional<tree::Node>& after) {
   gauge.OnChange(before, after);
-  if (after && after->owner() == options.name) reservations.NoteArrival();
+  if (after && after->owner() == options.name) {
+    reservations.NoteArrival();
+    if (before && before->owner() != options.name) arrivals.NoteArrival(after->id());
+  }
   if (before && after && before->epoch() != after->epoch() && before->owner() == options.name) {
     residents.Remove(before->id(), absl::UnavailableError(fmt::format(
                                        "cluster {} has moved to {}", after->id(), after->owner())));

@@ -7,8 +7,10 @@
 #include "host/clusters/page_digests.h"
 #include "host/clusters/pauses.h"
 #include "host/clusters/waiting_clients.h"
+#include "host/fleet/arrivals.h"
 #include "host/fleet/failover.h"
 #include "host/fleet/fork_queue.h"
+#include "host/fleet/mover.h"
 #include "host/fleet/seating.h"
 #include "host/fleet/standbys.h"
 #include "host/operations/calls.h"
@@ -68,6 +70,8 @@ class Host {
   Standbys standbys{journal,  storage,   replicator,   lender,
                     recorder, residents, checkpointer, neighbours};
   Failover failover{journal, peers, seating};
+  Arrivals arrivals{journal, engine, router, borrower, replayer, residents, gauge, reservations};
+  Mover mover{journal, peers, recorder, replayer, residents, gauge, seating, standbys};
   EventLog events{journal.revision()};
   Calls calls;
   ClusterSeries cluster_series;

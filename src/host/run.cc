@@ -90,6 +90,7 @@ absl::StatusOr<std::unique_ptr<tree::Journal>> OpenJournal(const HostOptions& op
         fmt::format("{}:{}", address.substr(0, address.rfind(':')), daemon.web->port()));
   }
   journal.host.set_rack(options.rack);
+  journal.host.set_knows_moves(true);
   journal.host.set_pid(getpid());
   journal.host.set_newest_machine_version(kNewestMachineVersion);
   journal.host.set_dir(options.dir);

@@ -44,6 +44,11 @@ absl::Status CheckNotStranded(const Tree& tree, const ClusterId& id) {
                   id, MachineVersionOf(*node), node->owner(), node->owner()));
 }
 
+bool KnowsMoves(const Tree& tree, const std::string& host) {
+  const auto found = tree.hosts().find(host);
+  return found != tree.hosts().end() && found->second.knows_moves();
+}
+
 uint32_t FleetMachineVersion(const Tree& tree) {
   std::optional<uint32_t> version;
   for (const auto& [name, host] : tree.hosts()) {

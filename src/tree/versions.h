@@ -27,6 +27,9 @@ bool IsStranded(const Tree& tree, const Node& node);
 // Unavailable if so, since a host that can run the cluster will take it.
 absl::Status CheckNotStranded(const Tree& tree, const ClusterId& id);
 
+// Whether the host serves Move, Follow and Prolong.
+bool KnowsMoves(const Tree& tree, const std::string& host);
+
 // The version that new clusters get: the newest that every host can run, so that any host can
 // adopt them. A host that is down counts, unless it is drained.
 uint32_t FleetMachineVersion(const Tree& tree);

@@ -284,6 +284,15 @@ class Cluster(Clusters):
     def __iter__(self) -> Iterator[Machine]:
         return iter(self.machines)
 
+    async def move(self, host: str) -> None:
+        """Moves it to that host while it runs. Its commands and connections only wait a moment.
+
+        Rebalancing then leaves it there. Raises BudgetExceeded if the host has no room.
+        """
+        request = api.MoveRequest(cluster=self.id, host=host)
+        reply = await self._connection.call("Move", request, api.MoveReply, [self._record])
+        self._record.CopyFrom(reply.cluster)
+
     async def fork(
         self,
         n: int = 1,

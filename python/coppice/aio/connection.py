@@ -147,7 +147,7 @@ class Connection:
                 reply: Reply = await attempt(self._channel(address))
                 self._last_answered = address
                 self._failed_at.pop(address, None)
-                if about and address != owner:
+                if about and (address != owner or getattr(reply, "relayed", False)):
                     await self._relocate(about, address)
                 return reply
             except grpc.RpcError as call:

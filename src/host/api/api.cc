@@ -56,6 +56,18 @@ auto Repeatable(Host& host, Handler handle) {
   };
 }
 
+// For a request that may name several clusters. If some of them move, it is shared out afresh.
+template <typename Request, typename Reply>
+auto Scattered(Host& host, absl::StatusOr<Reply> (*scatter)(Host&, const Request&, Call&)) {
+  return [&host, scatter](const Request& request, Call& call) {
+    absl::StatusOr<Reply> reply = scatter(host, request, call);
+    while (IsMoving(reply.status()) && !call.forwarded() && !call.abandoned()) {
+      reply = scatter(host, request, call);
+    }
+    return reply;
+  };
+}
+
 // `handle` runs on the owner of the request's clusters, which `method` reaches.
 template <typename Reader, typename Stub, typename Request, typename Handler>
 auto AtOwner(Host& host,
@@ -104,6 +116,13 @@ void ServePeers(Host& host, RpcServer& server) {
     host.reservations.Release(request.first_cluster());
     return peer::Done();
   });
+  server.Serve(&Service::RequestProlong, [&host](const peer::ReleaseRequest& request, Call&) {
+    host.reservations.Prolong(request.first_cluster());
+    return peer::Done();
+  });
+  server.Serve(&Service::RequestFollow, [&host](const peer::FollowRequest& request, Call&) {
+    return host.arrivals.Follow(request);
+  });
   server.Serve(&Service::RequestPreparePause,
                AtOwner(host, &PeerStub::AsyncPreparePause, Plain(host, PreparePause)));
   server.Serve(&Service::RequestSettlePause,
@@ -148,21 +167,22 @@ void Serve(Host& host, RpcServer& server) {
   server.Serve(&Service::RequestUpdate, Writing(host, Update));
   server.Serve(&Service::RequestPrune, Writing(host, Prune));
   server.Serve(&Service::RequestAdvance,
-               Repeatable<v1::AdvanceRequest>(host, with_call(ScatterAdvance)));
+               Repeatable<v1::AdvanceRequest>(host, Scattered(host, ScatterAdvance)));
 
-  server.Serve(&Service::RequestExec, Repeatable<v1::ExecRequest>(host, with_call(ScatterExec)));
+  server.Serve(&Service::RequestExec,
+               Repeatable<v1::ExecRequest>(host, Scattered(host, ScatterExec)));
   server.Serve(&Service::RequestStart, at_owner(&ApiStub::AsyncStart, with_call(Start)));
   server.Serve(&Service::RequestSend, at_owner(&ApiStub::AsyncSend, with_call(Send)));
   server.Serve(&Service::RequestReceive, at_owner(&ApiStub::AsyncReceive, with_call(Receive)));
-  server.Serve(&Service::RequestCancel, with_call(ScatterCancel));
+  server.Serve(&Service::RequestCancel, Scattered(host, ScatterCancel));
 
   server.Serve(&Service::RequestInject,
-               Repeatable<v1::InjectRequest>(host, with_call(ScatterInject)));
+               Repeatable<v1::InjectRequest>(host, Scattered(host, ScatterInject)));
   server.Serve(&Service::RequestLinks, at_owner(&ApiStub::AsyncLinks, Plain(host, Links)));
 
   server.Serve(&Service::RequestInspect, at_owner(&ApiStub::AsyncInspect, Plain(host, Inspect)));
   server.Serve(&Service::RequestConsole, at_owner(&ApiStub::AsyncConsole, Plain(host, Console)));
-  server.Serve(&Service::RequestDigest, with_call(ScatterDigest));
+  server.Serve(&Service::RequestDigest, Scattered(host, ScatterDigest));
   server.Serve(&Service::RequestDiff, at_owner(&ApiStub::AsyncDiff, with_call(Diff)));
   server.Serve(&Service::RequestHistory, at_owner(&ApiStub::AsyncHistory, Plain(host, History)));
   server.Serve(&Service::RequestCapture, StreamAtOwner(host, &ApiStub::AsyncCapture, Capture));
@@ -172,6 +192,7 @@ void Serve(Host& host, RpcServer& server) {
   server.Serve(&Service::RequestEvents, std::bind_front(&EventLog::Stream, &host.events));
   server.Serve(&Service::RequestCheck, with_call(Check));
   server.Serve(&Service::RequestDrain, with_call(Drain));
+  server.Serve(&Service::RequestMove, with_call(Move));
   server.Serve(&Service::RequestRemoveHost, Writing(host, RemoveHost));
   server.Serve(&Service::RequestEnvironments, Plain(host, ListEnvironments));
   server.Serve(&Service::RequestRemoveEnvironment, Writing(host, RemoveEnvironment));

@@ -85,6 +85,9 @@ absl::Status CompareGuestFiles(Host& host, std::span<const Compared, 2> pair, v1
 // drain.cc
 absl::StatusOr<v1::DrainReply> Drain(Host& host, const v1::DrainRequest& request, Call& call);
 
+// move.cc. Any host may get it.
+absl::StatusOr<v1::MoveReply> Move(Host& host, const v1::MoveRequest& request, Call& call);
+
 // forgetting.cc
 absl::StatusOr<v1::EnvironmentsReply> ListEnvironments(Host& host, const v1::EnvironmentsRequest&);
 absl::StatusOr<v1::RemoveReply> RemoveEnvironment(Host& host,

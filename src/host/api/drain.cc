@@ -1,7 +1,5 @@
-// A cluster moves as it would if its host had died, but from a checkpoint taken a moment before. So
-// it stops only for the replay of that moment, and needs nothing more of the host that it leaves.
+// Empties a host: its clusters move to others, and then its copies of checkpoints do.
 
-#include "base/fault_point.h"
 #include "host/api/api.h"
 #include "host/loop/errors.h"
 #include "host/loop/patience.h"
@@ -11,33 +9,6 @@ namespace {
 
 constexpr size_t kMovesAtOnce = 4;
 constexpr std::chrono::milliseconds kRestWhileAwaited{50};
-
-// One that is quarantined cannot be run, so it moves as its history stands.
-absl::Status Checkpoint(Host& host, const tree::ClusterId& id) {
-  const absl::StatusOr<ResidentPtr> cluster = host.residents.Get(id);
-  if (cluster.ok()) return host.checkpointer.Take(*cluster, /*background=*/false).status();
-  const bool quarantined = ToError(cluster.status()).reason() == v1::Error::QUARANTINED;
-  return quarantined ? absl::OkStatus() : cluster.status();
-}
-
-absl::Status Move(Host& host, const tree::ClusterId& id) {
-  RETURN_IF_ERROR(Checkpoint(host, id));
-  ASSIGN_OR_RETURN(const tree::Node node, host.journal.Get(id));
-  ASSIGN_OR_RETURN(
-      Seating::Seats seat,
-      host.seating.Find({.like = node, .paused = node.settings().paused(), .moving = true}));
-
-  // Requests wait at the empty place, and then go to whoever owns the cluster.
-  const absl::Status moving = absl::UnavailableError(fmt::format("cluster {} is moving", id));
-  host.residents.Remove(id, moving);
-  host.residents.Add(id);
-  const absl::Cleanup vacate = [&] { host.residents.Remove(id, moving); };
-  FaultPoint("fleet.move_stopped");
-  const std::string to = seat.members()[0].owner;
-  RETURN_IF_ERROR(Blocking([&] { return host.journal.HandOver({&id, 1}, to); }));
-  seat.Keep();
-  return absl::OkStatus();
-}
 
 // Forks that were under way may add clusters meanwhile.
 absl::StatusOr<v1::DrainReply> MoveAll(Host& host, const Call& call) {
@@ -58,7 +29,7 @@ absl::StatusOr<v1::DrainReply> MoveAll(Host& host, const Call& call) {
         const tree::ClusterId id = std::move(ids.back());
         ids.pop_back();
         const absl::Status moved =
-            WhileJournalAnswers(host.journal, [&host, id] { return Move(host, id); });
+            WhileJournalAnswers(host.journal, [&host, id] { return host.mover.Move(id); });
         if (moved.ok()) reply.add_moved(id);
         if (!absl::IsNotFound(moved)) status.Update(moved);
       }

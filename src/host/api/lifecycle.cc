@@ -51,7 +51,7 @@ absl::Status AskOwners(Host& host, std::span<const tree::ClusterId> ids, bool pa
     const auto here = [&] { return step(host, request); };
     status.Update(host.router.AskOwner(shares[i].ids, method, request, Call(), here).status());
   });
-  return status;
+  return IsMoving(status) ? AskOwners(host, ids, paused, method, step) : status;
 }
 
 // Owners go first, because one may refuse to resume, and because a pause has an instant that the

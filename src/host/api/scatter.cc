@@ -94,7 +94,7 @@ std::vector<Answered<v1::ExecReply>> ExecEach(Host& host, std::vector<Share> sha
     reply = host.router.AskOwner(share.ids, &ApiStub::AsyncExec, part, call,
                                  [&] { return Exec(host, part, call); });
     while (--running > 0 && IsOutage(reply.status()) && !call.abandoned()) {
-      Sleep(kRestBeforeRetry);
+      if (!IsMoving(reply.status())) Sleep(kRestBeforeRetry);
       if (running == 0) return;
       ++running;
       reply = ScatterExec(host, part, call);
@@ -114,8 +114,11 @@ absl::StatusOr<v1::ExecReply> ScatterExec(Host& host, const v1::ExecRequest& req
   if (!request.alongside().empty() && ids.size() == 1) RETURN_IF_ERROR(host.router.CatchUp());
   ASSIGN_OR_RETURN(std::vector<Share> shares, SplitAfresh(host, ids));
   if (shares.size() <= 1) {
-    return host.router.AskOwner(ids, &ApiStub::AsyncExec, request, call,
-                                [&] { return Exec(host, request, call); });
+    ASSIGN_OR_RETURN(v1::ExecReply reply,
+                     host.router.AskOwner(ids, &ApiStub::AsyncExec, request, call,
+                                          [&] { return Exec(host, request, call); }));
+    reply.set_relayed(!host.router.OwnsAll(ids));
+    return reply;
   }
   if (call.forwarded()) {
     return absl::UnavailableError("the clusters are now on several hosts. Send the request again");
@@ -145,6 +148,7 @@ absl::StatusOr<v1::ExecReply> ScatterExec(Host& host, const v1::ExecRequest& req
     return answers[0].reply.status();
   }
   v1::ExecReply reply;
+  reply.set_relayed(true);
   for (std::vector<v1::ExecReply::Result>& of_target : results) {
     for (v1::ExecReply::Result& result : of_target) *reply.add_results() = std::move(result);
   }

@@ -35,6 +35,7 @@ absl::StatusOr<tree::Settings> SettingsFrom(const v1::Settings& settings,
   if (settings.has_history_ns()) {
     record.set_history_ns(std::min(settings.history_ns(), ToNs(kEndOfTime)));
   }
+  record.set_may_move(settings.hosts().empty());
   record.set_idle_limit_us(std::min(settings.idle_us(), kLongestWaitUs));
   SetTimeToLive(record, settings.ttl_us());
   *record.mutable_labels() = settings.labels();

@@ -53,6 +53,7 @@ std::optional<tree::Checkpoint> LatestCheckpoint(const tree::Journal& journal,
 
 absl::StatusOr<Waypoint> Replayer::Reach(const std::shared_ptr<EngineLink>& engine,
                                          const Goal& goal) {
+  if (std::optional<Waypoint> followed = FromBookmark(engine, goal)) return *std::move(followed);
   if (std::optional<Waypoint> borrowed = Shortcut(engine, goal)) return *std::move(borrowed);
   under_way_.insert(++begun_);
   const absl::Cleanup finished = [this, number = begun_] { under_way_.erase(number); };

@@ -48,6 +48,14 @@ class Replayer {
   absl::StatusOr<Waypoint> Load(const std::shared_ptr<EngineLink>& engine,
                                 const tree::Checkpoint& checkpoint, uint64_t replay_cost_ns = 0);
 
+  // Replays the cluster's own inputs from one of its cuts to a later point that the journal has.
+  absl::StatusOr<Waypoint> PlayOn(const tree::ClusterId& id, Waypoint from,
+                                  const tree::Position& until);
+  // While the result lasts, the cluster's next recovery starts at this cut of its own. The journal
+  // must have the cut's position.
+  using Bookmark = std::shared_ptr<const Waypoint>;
+  [[nodiscard]] Bookmark SetBookmark(const tree::ClusterId& id, Waypoint cut);
+
   // Lets go of the cuts. While replays are under way, it keeps those that recent ones have used.
   void Forget();
 
@@ -70,6 +78,7 @@ class Replayer {
   absl::Status CheckWasThere(const Resident& cluster, const tree::Position& moment);
   // The point as another host still holds it, if one does.
   std::optional<Waypoint> Shortcut(const std::shared_ptr<EngineLink>& engine, const Goal& goal);
+  std::optional<Waypoint> FromBookmark(const std::shared_ptr<EngineLink>& engine, const Goal& goal);
   absl::StatusOr<tree::Recipe> SoundRecipe(const Goal& goal);
   // Makes the recipe begin at the latest standby on its way that can be had, if there is one.
   // Returns the replay cost of what that skips.
@@ -92,6 +101,7 @@ class Replayer {
   Recorder& recorder_;
 
   std::unordered_map<tree::ClusterId, Waypoints> reached_;
+  std::unordered_map<tree::ClusterId, std::weak_ptr<const Waypoint>> bookmarks_;
   Turns turns_;  // By cluster.
   uint64_t begun_ = 0;
   std::set<uint64_t> under_way_;  // Each one's value of `begun_`.

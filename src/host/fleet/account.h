@@ -63,6 +63,7 @@ class Account {
   // Takes the meters as they are `wall_seconds` after the last call. Returns what the CPU did in
   // between, unless that is unknown.
   std::optional<CpuAccount::Interval> Update(const Meters& now, double wall_seconds);
+  void set_cpu(const CpuAccount& cpu) { cpu_ = cpu; }
   void set_state(State state) { state_ = state; }
   // The instants of the first and the last of the cluster's own checkpoints that the journal names.
   void NoteCheckpoints(uint64_t first_ns, uint64_t last_ns);

@@ -154,6 +154,13 @@ Gauge::Entry& Gauge::Open(const tree::Node& node) {
   return accounts_.emplace(node.id(), std::move(opened)).first->second;
 }
 
+void Gauge::CarryOver(const tree::ClusterId& id, double cores, double background_cores) {
+  const auto found = accounts_.find(id);
+  if (found == accounts_.end() || !found->second.account.live()) return;
+  found->second.account.set_cpu(CpuAccount(background_cores, cores - background_cores));
+  Count(found->second);
+}
+
 void Gauge::Close(const tree::ClusterId& id) {
   const auto closed = accounts_.extract(id);
   if (closed.empty()) return;

@@ -31,6 +31,9 @@ class Gauge {
   // Opens the account of a cluster that has come to this host, or closes that of one that has gone.
   void OnChange(const std::optional<tree::Node>& before, const std::optional<tree::Node>& after);
 
+  // Starts the account of a cluster that has moved here at what its last host measured.
+  void CarryOver(const tree::ClusterId& id, double cores, double background_cores);
+
   peer::Load load() const;
   peer::Headroom headroom() const;
   peer::Headroom HeadroomWithoutPromises() const;

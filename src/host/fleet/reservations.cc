@@ -40,6 +40,7 @@ struct Reservations::Reservation {
   const uint64_t room = engine->NewId();
   std::vector<tree::ClusterId> clusters;
   std::optional<Promise> promise;
+  WallClock::time_point lapses = WallClock::now() + kLapsesAfter;
 };
 
 // A prune that was acknowledged elsewhere may have made room.
@@ -114,6 +115,7 @@ absl::StatusOr<peer::ReserveReply> Reservations::TryToReserve(const peer::Reserv
 
   reservation->clusters.assign(request.clusters().begin(),
                                request.clusters().begin() + reply.count());
+  Release(request.clusters(0));  // An earlier attempt to move the same cluster may have left one.
   awaited_[request.clusters(0)] = reservation;
   Spawn([this, reservation] { AwaitArrival(*reservation); });
   FaultPoint("fleet.room_reserved");
@@ -143,16 +145,32 @@ void Reservations::Release(const tree::ClusterId& first) {
   changed_.Notify();
 }
 
+void Reservations::Prolong(const tree::ClusterId& first) {
+  const auto found = awaited_.find(first);
+  if (found != awaited_.end()) found->second->lapses = WallClock::now() + kLapsesAfter;
+}
+
+bool Reservations::Awaits(const tree::ClusterId& id) const {
+  return std::ranges::any_of(awaited_, [&](const auto& entry) {
+    return std::ranges::count(entry.second->clusters, id) > 0;
+  });
+}
+
 void Reservations::AwaitArrival(Reservation& reservation) {
   const tree::ClusterId& first = reservation.clusters[0];
   const auto released = [&] { return !reservation.promise.has_value(); };
   const auto arrived = [&] {
     return journal_.Read([&](const tree::Tree& tree) {
-      const tree::Node* node = tree.Find(first);
-      return node != nullptr && node->owner() == journal_.host().name();
+      return std::ranges::any_of(reservation.clusters, [&](const tree::ClusterId& id) {
+        const tree::Node* node = tree.Find(id);
+        return node != nullptr && node->owner() == journal_.host().name();
+      });
     });
   };
-  changed_.AwaitFor(kLapsesAfter, [&] { return released() || arrived(); });
+  const auto over = [&] { return released() || arrived(); };
+  while (!changed_.AwaitFor(reservation.lapses - WallClock::now(), over) &&
+         WallClock::now() < reservation.lapses) {
+  }
   if (released()) return;
   awaited_.erase(first);
   reservation.promise.reset();

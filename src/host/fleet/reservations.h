@@ -25,6 +25,9 @@ class Reservations {
   // Frees the memory for the engine's next request, which must be the one that starts them.
   void Vacate(const tree::ClusterId& first);
   void Release(const tree::ClusterId& first);
+  // Starts the time after which the reservation lapses afresh.
+  void Prolong(const tree::ClusterId& first);
+  bool Awaits(const tree::ClusterId& id) const;
   // The journal has given this host a cluster.
   void NoteArrival() { changed_.Notify(); }
 

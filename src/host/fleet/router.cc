@@ -1,5 +1,7 @@
 #include "host/fleet/router.h"
 
+#include <absl/strings/cord.h>
+
 #include <algorithm>
 
 #include "base/fault_point.h"
@@ -8,13 +10,10 @@
 namespace coppice {
 namespace {
 
-// After that the client is told to send the request again.
+// At one owner. After that the client is told to send the request again.
 constexpr int kMaxAttempts = 4;
 
-absl::Status Moved(Router::Ids ids) {
-  return absl::UnavailableError(
-      fmt::format("cluster {} is moving between hosts. Send the request again", ids[0]));
-}
+constexpr char kMovingPayload[] = "coppice.moving";
 
 absl::Status CheckNoneStranded(const tree::Journal& journal, Router::Ids ids) {
   return journal.Read([&](const tree::Tree& tree) {
@@ -24,6 +23,15 @@ absl::Status CheckNoneStranded(const tree::Journal& journal, Router::Ids ids) {
 }
 
 }  // namespace
+
+absl::Status Moving(const tree::ClusterId& id) {
+  absl::Status status = absl::UnavailableError(
+      fmt::format("cluster {} is moving between hosts. Send the request again", id));
+  if (!BugPlanted("move.tell_the_client")) status.SetPayload(kMovingPayload, {});
+  return status;
+}
+
+bool IsMoving(const absl::Status& status) { return status.GetPayload(kMovingPayload).has_value(); }
 
 Router::Router(tree::Journal& journal, Peers& peers)
     : journal_(journal), peers_(peers), catching_up_([this] { return journal_.CatchUp(); }) {}
@@ -63,10 +71,10 @@ absl::Status Router::Follow(
   // The sender may know of a fork or a move that has yet to reach us.
   if (call.forwarded() || !Split(ids).ok()) RETURN_IF_ERROR(CatchUpUnlessOwn(ids));
 
-  for (int attempt = 0; attempt < kMaxAttempts; ++attempt) {
+  for (int attempt = 0; attempt < kMaxAttempts;) {
     const std::vector<int64_t> revisions = Revisions(ids);
     const std::string owner = OwnerOf(ids);
-    if (owner.empty() || (owner != self && call.forwarded())) break;
+    if (owner.empty() || (owner != self && call.forwarded())) return Moving(ids[0]);
     RETURN_IF_ERROR(CheckNoneStranded(journal_, ids));
     // A prune is for the owner to report, since it may have an answer on its way.
     const auto still_wanted = [&] {
@@ -76,10 +84,13 @@ absl::Status Router::Follow(
 
     if (status.ok() || absl::IsInvalidArgument(status) || call.abandoned()) return status;
     if (owner != self && !absl::IsUnavailable(status)) return status;
+    if (IsMoving(status)) continue;
     RETURN_IF_ERROR(CatchUp());
     if (Revisions(ids) == revisions) return status;
+    if (OwnerOf(ids) == owner) ++attempt;
   }
-  return Moved(ids);
+  return absl::UnavailableError(
+      fmt::format("cluster {} keeps changing. Send the request again", ids[0]));
 }
 
 bool Router::HasCompany() const {

@@ -9,6 +9,11 @@
 
 namespace coppice {
 
+// The error of a request whose cluster is changing hosts. The host that sees it asks again by
+// itself.
+absl::Status Moving(const tree::ClusterId& id);
+bool IsMoving(const absl::Status& status);
+
 // Gets each request to the owner of the clusters that it names. The mirror of the tree says who
 // that is, and may be behind: so a request is passed on once at most, and an error counts only if
 // it still holds after catching up.
@@ -63,13 +68,13 @@ class Router {
 
   // Whether there is, or has been, any other host.
   bool HasCompany() const;
+  bool OwnsAll(Ids ids) const;
 
  private:
   // Empty if they have several.
   std::string OwnerOf(Ids ids) const;
   // Changes whenever anything that is recorded of them does.
   std::vector<int64_t> Revisions(Ids ids) const;
-  bool OwnsAll(Ids ids) const;
 
   tree::Journal& journal_;
   Peers& peers_;

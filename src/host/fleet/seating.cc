@@ -17,6 +17,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr auto kRememberSilence = 2s;
+constexpr auto kProlongEvery = 1s;
 
 // Hosts that own a child of `id` have opened one of its cuts, and others may have stored one.
 void NoteKin(const tree::Tree& tree, const tree::ClusterId& id, Candidate::Kinship kinship,
@@ -94,6 +95,7 @@ RoomSearch::Group Seating::GroupOf(const Wish& wish) const {
   group.each.set_memory_bytes(like.memory_bytes());
   group.each.set_paused(wish.paused);
   if (wish.live_cores) group.each.set_live_cores(*wish.live_cores);
+  if (wish.ceiling) group.each.set_ceiling(*wish.ceiling);
   group.each.set_need_disk(wish.need_disk);
   return group;
 }
@@ -218,5 +220,22 @@ std::vector<tree::ClusterId> Seating::Seats::TakeOwn() {
 }
 
 void Seating::Seats::Keep() { blocks_.clear(); }
+
+std::shared_ptr<const void> Seating::Seats::Prolong() const {
+  const auto wanted = std::make_shared<char>();
+  for (const Block& block : blocks_) {
+    const auto is_able = [&](const tree::Tree& tree) { return tree::KnowsMoves(tree, block.host); };
+    if (!seating_.journal_.Read(is_able)) continue;
+    Spawn([&peers = seating_.peers_, block, wanted = std::weak_ptr(wanted)] {
+      peer::ReleaseRequest request;
+      request.set_first_cluster(block.ids[0]);
+      for (Sleep(kProlongEvery); !wanted.expired(); Sleep(kProlongEvery)) {
+        peers.Call(block.host, &PeerStub::AsyncProlong, request, {.limit = kProlongEvery})
+            .IgnoreError();
+      }
+    });
+  }
+  return wanted;
+}
 
 }  // namespace coppice

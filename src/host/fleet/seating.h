@@ -26,7 +26,8 @@ class Seating : private RoomSearch::Hosts {
     std::optional<double> live_cores;
     // What each is expected to come to, if they are new.
     std::optional<tree::Expectation> expected;
-    bool need_disk = false;  // Hosts refuse those that their disks are not expected to hold.
+    std::optional<double> ceiling;  // A named host takes none that would put its pressure above it.
+    bool need_disk = false;         // Hosts refuse those that their disks are not expected to hold.
   };
 
   // Room on some hosts. Unless it is kept, it is given back when this goes.
@@ -41,6 +42,8 @@ class Seating : private RoomSearch::Hosts {
     std::vector<tree::ClusterId> TakeOwn();
     // The journal has them. Other hosts now start theirs.
     void Keep();
+    // Keeps the room on other hosts from lapsing, while the result lasts.
+    [[nodiscard]] std::shared_ptr<const void> Prolong() const;
 
    private:
     friend class Seating;

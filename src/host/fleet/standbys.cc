@@ -41,7 +41,7 @@ absl::Status Standbys::SendDue(EngineLink& engine) {
   for (Errand& errand : MostDue(reply.status())) {
     under_way_.insert(errand.cluster->id());
     Spawn([this, errand = std::move(errand)] {
-      const absl::Status status = Send(errand);
+      const absl::Status status = Send(errand).status();
       under_way_.erase(errand.cluster->id());
       if (status.ok() || !errand.cluster->status().ok()) return;
       shunned_until_[errand.heir] = WallClock::now() + kShunFor;
@@ -90,7 +90,7 @@ std::vector<Standbys::Errand> Standbys::MostDue(const engine::Status& status) {
   });
 }
 
-absl::Status Standbys::Send(const Errand& errand) {
+absl::StatusOr<tree::Standby> Standbys::Send(const Errand& errand) {
   const auto& [cluster, heir] = errand;
   const WallClock::time_point began = WallClock::now();
   ASSIGN_OR_RETURN(const Waypoint cut, TakeWaypoint(*cluster));
@@ -119,7 +119,7 @@ absl::Status Standbys::Send(const Errand& errand) {
   ++sent_;
   spdlog::info("sent {} a standby of {}, {} bytes in {:.3f} s", heir, cluster->id(),
                copy.sent_bytes, SecondsSince(began));
-  return absl::OkStatus();
+  return standby;
 }
 
 }  // namespace coppice

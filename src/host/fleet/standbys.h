@@ -32,6 +32,11 @@ class Standbys {
   // Starts sending those that are most needed. It does not wait for them.
   absl::Status SendDue(EngineLink& engine);
 
+  // Sends one to `host` whether or not it is due, and returns its record.
+  absl::StatusOr<tree::Standby> SendNow(const ResidentPtr& cluster, const std::string& host) {
+    return Send({cluster, host});
+  }
+
   uint64_t sent() const { return sent_; }
   uint64_t sent_bytes() const { return sent_bytes_; }
 
@@ -42,7 +47,7 @@ class Standbys {
   };
 
   std::vector<Errand> MostDue(const engine::Status& status);
-  absl::Status Send(const Errand& errand);
+  absl::StatusOr<tree::Standby> Send(const Errand& errand);
 
   tree::Journal& journal_;
   Storage& storage_;

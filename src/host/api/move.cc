@@ -1,0 +1,50 @@
+// Moves one cluster to the host that a client names.
+
+#include "host/api/api.h"
+#include "host/api/views.h"
+#include "host/loop/errors.h"
+#include "host/loop/patience.h"
+#include "tree/versions.h"
+
+namespace coppice::api {
+namespace {
+
+absl::StatusOr<v1::MoveReply> MoveFromHere(Host& host, const v1::MoveRequest& request) {
+  const tree::ClusterId& id = request.cluster();
+  if (request.host() != host.options.name) {
+    RETURN_IF_ERROR(host.mover.Move(id, {.host = request.host()}));
+  }
+  // Rebalancing must not undo the client's choice.
+  const auto pin = [](tree::Settings& settings) { settings.set_may_move(false); };
+  RETURN_IF_ERROR(Blocking([&] { return host.journal.Update({&id, 1}, pin); }));
+
+  v1::MoveReply reply;
+  *reply.mutable_cluster() =
+      host.journal.Read([&](const tree::Tree& tree) { return Describe(tree, id); });
+  if (reply.cluster().host() == request.host()) return reply;
+  return absl::UnavailableError(
+      fmt::format("cluster {} has just moved to {}. Ask again", id, reply.cluster().host()));
+}
+
+}  // namespace
+
+absl::StatusOr<v1::MoveReply> Move(Host& host, const v1::MoveRequest& request, Call& call) {
+  if (request.host().empty()) return Refuse(v1::Error::INVALID_REQUEST, "name a host to move to");
+  RETURN_IF_ERROR(host.router.CatchUp());
+  ASSIGN_OR_RETURN(const tree::Node node, host.journal.Get(request.cluster()));
+  const bool owner_is_old = host.journal.Read([&](const tree::Tree& tree) {
+    return tree.IsAlive(node.owner()) && !tree::KnowsMoves(tree, node.owner());
+  });
+  if (owner_is_old) {
+    return Refuse(v1::Error::INVALID_REQUEST,
+                  "cluster {} is on {}, whose release cannot move a single cluster. Upgrade that "
+                  "host, or drain it",
+                  node.id(), node.owner());
+  }
+  return host.router.AskOwner({&node.id(), 1}, &ApiStub::AsyncMove, request, call, [&] {
+    return WhileJournalAnswers(host.journal,
+                               [&host, request] { return MoveFromHere(host, request); });
+  });
+}
+
+}  // namespace coppice::api

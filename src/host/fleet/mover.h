@@ -1,0 +1,82 @@
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string>
+
+#include "host/fleet/seating.h"
+#include "host/fleet/standbys.h"
+
+namespace coppice {
+
+// Moves running clusters to other hosts, in three steps:
+//
+// 1. While a cluster runs, the other host is sent a cut of it.
+// 2. That host replays the cluster's inputs since the cut, in rounds that get shorter (Arrivals).
+// 3. The cluster stops here, and one transaction hands it over. The other host replays the last
+//    few milliseconds, and requests that were under way go on there.
+//
+// Only the transaction changes who may answer, and the other host replays nothing that the journal
+// lacks. So a move that fails at any step leaves nothing to finish or undo.
+class Mover {
+ public:
+  Mover(tree::Journal& journal, Peers& peers, Recorder& recorder, Replayer& replayer,
+        Residents& residents, const Gauge& gauge, Seating& seating, Standbys& standbys)
+      : journal_(journal),
+        peers_(peers),
+        recorder_(recorder),
+        replayer_(replayer),
+        residents_(residents),
+        gauge_(gauge),
+        seating_(seating),
+        standbys_(standbys) {}
+
+  struct Destination {
+    std::string host;               // If it is empty, placement chooses.
+    std::optional<double> ceiling;  // The host refuses if its pressure would pass this.
+  };
+  // OK once the cluster is another host's, also if a concurrent move took it somewhere else.
+  absl::Status Move(const tree::ClusterId& id, const Destination& destination = {});
+  // Moves new siblings together to the one host where `room` is theirs. That host borrows the cut
+  // that they were forked from, which must be on offer, and is sent no pages of their own.
+  absl::Status MoveSiblings(Seating::Seats room);
+
+  const std::set<tree::ClusterId>& moving() const { return moving_; }
+  struct Counts {
+    uint64_t moved = 0;
+    uint64_t failed = 0;
+    uint64_t stopped_us = 0;  // From each stop until the journal had the new owner.
+  };
+  const Counts& counts() const { return counts_; }
+
+ private:
+  struct Departure {
+    ResidentPtr cluster;
+    peer::FollowRequest request;  // The next.
+    Replayer::Bookmark cut;       // To go on from here, if the transaction fails.
+  };
+
+  // Waits until none of them is moving, and marks them as moving while the result lasts.
+  std::shared_ptr<const void> Claim(std::vector<tree::ClusterId> ids);
+  absl::Status MoveTo(Seating::Seats& room, bool from_origin);
+  absl::Status Prepare(std::vector<Departure>& departures, const std::string& host,
+                       bool from_origin);
+  absl::Status SendStandby(Departure& departure, const std::string& host);
+  absl::Status HaveFollowed(Departure& departure, const std::string& host);
+  absl::Status HandOver(std::vector<tree::ClusterId> ids, const std::string& host);
+
+  tree::Journal& journal_;
+  Peers& peers_;
+  Recorder& recorder_;
+  Replayer& replayer_;
+  Residents& residents_;
+  const Gauge& gauge_;
+  Seating& seating_;
+  Standbys& standbys_;
+
+  std::set<tree::ClusterId> moving_;
+  Condition move_ended_;
+  Counts counts_;
+};
+
+}  // namespace coppice

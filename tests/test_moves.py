@@ -1,0 +1,271 @@
+"""A running cluster moves to another host, and its clients only wait, whatever fails meanwhile."""
+
+import os
+import random
+import signal
+import threading
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+
+import pytest
+from echo_server import SERVER, call, echoes
+from outages import kill, log_of, pid_of
+from waiting import eventually, is_stopped
+
+import coppice
+from coppice.local import LocalFleet
+
+# On a busy machine, a sound host would now and then be passed over as one that hangs.
+LENIENT = "seating.lenient"
+# The cluster is given an input between the other host's last replay and the stop.
+LATE = LENIENT + ",move.stop_late"
+HOSTS = ["h0", "h1", "h2"]
+WRONG_ANSWERS = (AssertionError, OSError, coppice.NotFound)
+OWNERS_STEPS = ["reserved", "sent", "followed", "stopped", "recorded"]
+RECEIVERS_STEPS = ["opened", "replayed", "arrived"]
+
+
+@pytest.fixture(scope="module")
+def local() -> Iterator[LocalFleet]:
+    with LocalFleet("4GiB", hosts=len(HOSTS), threads=2, env={"COPPICE_PLANT": LENIENT}) as local:
+        yield local
+
+
+@contextmanager
+def restarted(local: LocalFleet, host: str, **env: str) -> Iterator[None]:
+    kill(local, host)
+    local.up(env)
+    try:
+        yield
+    finally:
+        local.up()
+        kill(local, host)
+        local.up()
+
+
+class Clients:
+    """Commands, a stream, transfers and a connection, all at once, with every answer checked."""
+
+    def __init__(self, cluster: coppice.Cluster, rng: random.Random) -> None:
+        self._cluster, self._rng = cluster, rng
+        self._done = threading.Event()
+        self._rounds = [0] * 4
+
+    @contextmanager
+    def running(self) -> Iterator["Clients"]:
+        self._cluster["m0"].exec(SERVER).check()
+        self._process = self._cluster["m1"].start("cat")
+        self._output = iter(self._process)
+        steps = [self._count, self._stream, self._transfer, self._echo]
+        with (
+            self._cluster["m0"].forward(8000) as forward,
+            call(forward.port) as self._peer,
+            ThreadPoolExecutor() as threads,
+        ):
+            self._jobs = [threads.submit(self._repeat, *each) for each in enumerate(steps)]
+            try:
+                self.await_answers()
+                yield self
+                self.await_answers()
+            finally:
+                self._done.set()
+            for job in self._jobs:
+                job.result()
+
+    def await_answers(self) -> None:
+        """To requests that have yet to be sent."""
+        wanted = [count + 2 for count in self._rounds]
+
+        def have_come() -> bool:
+            for job in filter(lambda job: job.done(), self._jobs):
+                job.result()
+            return all(count >= least for count, least in zip(self._rounds, wanted))
+
+        eventually(have_come, "every client has been answered")
+
+    def _repeat(self, index: int, step: Callable[[int], None]) -> None:
+        while not self._done.wait(0.05):
+            step(self._rounds[index] + 1)
+            self._rounds[index] += 1
+
+    def _count(self, count: int) -> None:
+        assert self._cluster["m2"].exec("echo >> /run/n; wc -l < /run/n").stdout == f"{count}\n"
+
+    def _stream(self, count: int) -> None:
+        line, heard = b"%d\n" % count, b""
+        self._process.write(line)
+        while len(heard) < len(line):
+            heard += next(self._output).stdout
+        assert heard == line
+
+    def _transfer(self, _: int) -> None:
+        data = self._rng.randbytes(2000)
+        self._cluster["m3"].write("/run/data", data)
+        assert self._cluster["m3"].read("/run/data") == data
+
+    def _echo(self, _: int) -> None:
+        assert echoes(self._peer, self._rng.randbytes(2000))
+
+
+def counter(fleet: coppice.Fleet, name: str) -> int:
+    return sum(host.counters.get(name, 0) for host in fleet.hosts())
+
+
+def refusals(local: LocalFleet) -> int:
+    """How often a client has been told to ask again because of a move."""
+    lines = [line for host in HOSTS for line in log_of(local, host).splitlines()]
+    return sum("is moving between hosts" in line and '"forwarded":false' in line for line in lines)
+
+
+def move_under_load(fleet: coppice.Fleet, rng: random.Random, *hosts: str) -> None:
+    cluster = fleet.create("minimal", host="h0")
+    with Clients(cluster, rng).running() as clients:
+        for host in hosts:
+            fleet.get(cluster.id).move(host)
+            clients.await_answers()
+            eventually(
+                lambda: cluster.host == host, "a handle that did not ask for it has followed"
+            )
+
+
+def test_clients_only_wait(local, fleet, rng):
+    arrived, refused = counter(fleet, "moves_in"), refusals(local)
+    move_under_load(fleet, rng, "h1", "h2", "h0")
+    assert (counter(fleet, "moves_in"), refusals(local)) == (arrived + 3, refused)
+
+
+def test_that_fails_if_tasks_are_left_behind(local, fleet, rng):
+    with restarted(local, "h1", COPPICE_PLANT=LENIENT + ",move.leave_tasks_behind"):
+        with pytest.raises(WRONG_ANSWERS):
+            move_under_load(fleet, rng, "h1")
+
+
+def move_one_of_two(local: LocalFleet, fleet: coppice.Fleet) -> None:
+    """A command that runs in both ends only after the move."""
+    pair = fleet.create("minimal", host="h0").fork(2, hosts=["h0"])
+    script = "echo >> /run/n; until [ -e /run/go ]; do sleep .05; done; wc -l < /run/n"
+    refused = refusals(local)
+    with ThreadPoolExecutor() as threads:
+        running = threads.submit(pair.exec, script, "m0")
+        pair.exec("until [ -e /run/n ]; do sleep .05; done", "m0")
+        fleet.get(pair[0].id).move("h1")
+        for cluster in pair:
+            fleet.get(cluster.id)["m0"].exec("touch /run/go")
+        assert [result.stdout for result in running.result()] == ["1\n"] * 2
+    assert refusals(local) == refused, "the client had to ask again"
+
+
+def test_a_request_follows_its_clusters_when_they_part(local, fleet):
+    move_one_of_two(local, fleet)
+
+
+def test_that_fails_if_the_client_must_ask_again(local, fleet):
+    with restarted(local, "h0", COPPICE_PLANT=LENIENT + ",move.tell_the_client"):
+        with pytest.raises(AssertionError, match="had to ask again"):
+            move_one_of_two(local, fleet)
+
+
+def test_it_ends_as_a_twin_that_stayed(fleet, rng):
+    moved, twin = fleet.create("minimal", "stepped", host="h0").fork(2, hosts=["h0"])
+    data = rng.randbytes(700_000)
+    moves = [0]
+
+    def work(cluster: coppice.Cluster, rounds: Callable[[int], bool]) -> list[object]:
+        seen: list[object] = []
+        cluster["m1"].start("ping -i 0.05 m2 > /run/pings")
+        while rounds(len(seen)):
+            cluster["m0"].write("/run/data", data)
+            cluster.advance(1)
+            seen.append(cluster["m0"].exec("md5sum - /run/data; date +%N", stdin="x").stdout)
+        return seen
+
+    with ThreadPoolExecutor() as threads:
+        working = threads.submit(work, moved, lambda count: count < 2 or moves[0] < 3)
+        while not working.done():
+            fleet.get(moved.id).move(HOSTS[(moves[0] + 1) % 3])
+            moves[0] += 1
+    seen = working.result()
+    assert work(twin, lambda count: count < len(seen)) == seen
+    assert moved.digest() == twin.digest()
+
+
+def test_what_cannot_be_moved_is_refused(local, fleet):
+    cluster = fleet.create("minimal", paused=True, host="h0")
+    digest = cluster.digest()
+    with pytest.raises(coppice.NotFound, match="no host 'h9'"):
+        cluster.move("h9")
+    fleet.drain("h2")
+    try:
+        with pytest.raises(coppice.BudgetExceeded, match="drained"):
+            cluster.move("h2")
+    finally:
+        fleet.drain("h2", undo=True)
+    for _ in "once", "again":
+        assert local.json("move", cluster.id[:6], "h1")["host"] == "h1"
+    assert fleet.get(cluster.id).paused and cluster.digest() == digest
+
+
+@contextmanager
+def moving(
+    local: LocalFleet, fleet: coppice.Fleet, rng: random.Random, host: str, **env: str
+) -> Iterator[Clients]:
+    """From h0 to h1, under load. The caller breaks something, and mends it."""
+    with restarted(local, host, **env), ThreadPoolExecutor() as threads:
+        cluster = fleet.create("minimal", host="h0")
+        with Clients(cluster, rng).running() as clients:
+            move = threads.submit(fleet.get(cluster.id).move, "h1")
+            yield clients
+            move.result()
+        assert fleet.get(cluster.id).host == "h1"
+        cluster.pause()
+        digest = cluster.digest()
+        kill(local, "h1")
+        local.up()
+        assert cluster.digest() == digest, "the journal has the history that clients saw"
+
+
+def die_at(local: LocalFleet, fleet: coppice.Fleet, rng: random.Random, step: str, bug="") -> None:
+    host, point = "h0" if step in OWNERS_STEPS else "h1", f"fleet.move_{step}"
+    deaths = log_of(local, host).count(point)
+    with moving(local, fleet, rng, host, COPPICE_CRASH_AT=point, COPPICE_PLANT=f"{LATE},{bug}"):
+        eventually(lambda: log_of(local, host).count(point) > deaths, "it has died")
+        local.up()
+
+
+@pytest.mark.parametrize("step", OWNERS_STEPS + RECEIVERS_STEPS)
+def test_a_host_that_dies_at_any_step_loses_nothing(local, fleet, rng, step):
+    die_at(local, fleet, rng, step)
+
+
+def test_that_fails_if_the_cut_that_was_sent_lacks_something(local, fleet, rng):
+    with pytest.raises(WRONG_ANSWERS):
+        die_at(local, fleet, rng, "stopped", "host.checkpoint_without_tasks")
+
+
+@contextmanager
+def frozen(local: LocalFleet, host: str) -> Iterator[None]:
+    """Waits until the host has frozen itself, and wakes it afterwards."""
+    pid = pid_of(local, host)
+    eventually(lambda: is_stopped(pid), f"{host} has frozen")
+    try:
+        yield
+    finally:
+        os.kill(pid, signal.SIGCONT)
+
+
+@pytest.mark.parametrize("step", ["followed", "stopped"])
+def test_an_owner_that_is_cut_off_cannot_hand_over_what_it_has_lost(local, fleet, rng, step):
+    at = f"fleet.move_{step}"
+    with moving(local, fleet, rng, "h0", COPPICE_FREEZE_AT=at, COPPICE_PLANT=LATE) as clients:
+        with frozen(local, "h0"):
+            clients.await_answers()
+
+
+@pytest.mark.parametrize("lost", ["h1", "etcd"])
+def test_the_others_may_die_while_the_cluster_is_stopped(local, fleet, rng, lost):
+    at = "fleet.move_stopped"
+    with moving(local, fleet, rng, "h0", COPPICE_FREEZE_AT=at, COPPICE_PLANT=LATE):
+        with frozen(local, "h0"):
+            kill(local, *(each.stem for each in local.dir.glob(f"run/{lost}*.pid")))
+        local.up()
