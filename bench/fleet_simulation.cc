@@ -186,7 +186,7 @@ class Fleet final : public RoomSearch::Hosts {
   RoomSearch::Group NewGroup() const {
     RoomSearch::Group group{.count = kGroup,
                             .new_id = [] { return "id"; },
-                            .packing = Packing::kCompact,
+                            .packing = Packing::kSpread,
                             .claimed_cores = kCoresEach};
     *group.each.mutable_each() = each_;
     group.each.set_machines(kMachines);

@@ -91,7 +91,7 @@ Then take the part that you mean to change. Within each, later entries build on 
   shorten its replays.
 - [Pages are sent as deltas, and stored whole](deltas.md).
 - [What coordination costs](the-control-plane.md) as the fleet grows.
-- [What thirty hosts showed](thirty-hosts.md), and [what we did about a fleet's costs](fewer-hosts.md).
+- [What thirty hosts showed](thirty-hosts.md), [what we did about a fleet's costs](fewer-hosts.md), and [why a group is now spread](spreading-a-group.md).
 
 ## For those who train
 

@@ -320,11 +320,13 @@ def test_no_host_splits_a_transaction_into_events_of_its_own(at, base):
         assert [len(next(forks).clusters) for _ in range(10)] == [300] * 10
 
 
-def test_groups_stay_with_their_parent_until_it_is_full(base):
-    assert hosts_of(base.fork(SEATS - 1)) == {"h0": SEATS - 1}
-    [(second, _)] = hosts_of(base.fork(SEATS - 2)).items()
-    assert second != "h0"
-    assert hosts_of(base.fork(2)) == {second: 2}, "it holds the parent's pages"
+def test_groups_stay_with_their_parent_until_it_is_busy(fleet, base):
+    assert hosts_of(base.fork(2)) == {"h0": 2}
+    # Every host then has three clusters.
+    base.fork(3, hosts=["h2"])
+    fleet.create("minimal", host="h1").fork(2, hosts=["h1"])
+    assert hosts_of(base.fork(1)) == {"h0": 1}, "one copy is not worth a fetch"
+    assert hosts_of(base.fork(2)) == {"h0": 1, "h2": 1}, "h2 holds the parent's pages"
 
 
 def test_a_busy_host_takes_fewer_than_its_memory_would_hold(fleet, base):

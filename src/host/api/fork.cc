@@ -1,6 +1,8 @@
 // A fork is: reserve; cut; one journal transaction; start. Nothing is visible before the
 // transaction, and nothing can be refused after it.
 
+#include <spdlog/spdlog.h>
+
 #include "base/fault_point.h"
 #include "host/api/api.h"
 #include "host/api/past.h"
@@ -13,8 +15,31 @@
 namespace coppice::api {
 namespace {
 
+// Times the steps of a fork, so that the log can say which of them made it slow.
+class StepTimes {
+ public:
+  void End(std::string_view step) {
+    const WallClock::time_point now = WallClock::now();
+    text_ += fmt::format("{}{} {:.1f}", text_.empty() ? "" : ", ", step,
+                         Milliseconds(now - std::exchange(latest_, now)).count());
+  }
+
+  void LogIfSlow(const tree::ClusterId& parent) const {
+    if (latest_ - began_ > kSlow) spdlog::info("a fork of {} was slow, in ms: {}", parent, text_);
+  }
+
+ private:
+  using Milliseconds = std::chrono::duration<double, std::milli>;
+  static constexpr std::chrono::milliseconds kSlow{25};
+
+  const WallClock::time_point began_ = WallClock::now();
+  WallClock::time_point latest_ = began_;
+  std::string text_;
+};
+
 absl::StatusOr<v1::ForkReply> ForkOnce(Host& host, const v1::ForkRequest& request,
                                        ForkQueue::Ticket ticket) {
+  StepTimes times;
   ASSIGN_OR_RETURN(const ResidentPtr parent, host.residents.Get(request.cluster()));
   ASSIGN_OR_RETURN(const tree::Node parent_node, host.journal.Get(request.cluster()));
   ASSIGN_OR_RETURN(tree::Settings settings, SettingsFrom(request.settings(), &parent_node));
@@ -33,7 +58,9 @@ absl::StatusOr<v1::ForkReply> ForkOnce(Host& host, const v1::ForkRequest& reques
   if (in_the_past) {
     ASSIGN_OR_RETURN(cut, Recompute(host, parent, request));
   }
+  times.End("preparing");
   ASSIGN_OR_RETURN(Seating::Seats seats, host.seating.Find(wish));
+  times.End("reserving");
   PendingGroup children(host.residents, std::move(seats), settings);
   if (in_the_past) {
     RETURN_IF_ERROR(children.StartFrom(cut));
@@ -41,6 +68,7 @@ absl::StatusOr<v1::ForkReply> ForkOnce(Host& host, const v1::ForkRequest& reques
     ASSIGN_OR_RETURN(cut, children.StartFrom(*parent));
   }
   FaultPoint("fork.reserved");
+  times.End("cutting");
   const bool to_be_checkpointed = Checkpointer::IsWorthOne(cut.taken, settings);
   if (children.spans_hosts()) {
     host.lender.Offer(parent->id(), cut, to_be_checkpointed);
@@ -51,6 +79,7 @@ absl::StatusOr<v1::ForkReply> ForkOnce(Host& host, const v1::ForkRequest& reques
                                  DigestOf(request)};
   ASSIGN_OR_RETURN(const tree::Group group, Blocking([&] { return host.journal.Fork(record); }));
   FaultPoint("fork.recorded");
+  times.End("recording");
 
   children.Launch(group);
   FaultPoint("fork.started");
@@ -59,6 +88,8 @@ absl::StatusOr<v1::ForkReply> ForkOnce(Host& host, const v1::ForkRequest& reques
 
   ASSIGN_OR_RETURN(v1::ForkReply reply, DescribeFork(host.journal, request, group));
   reply.set_parent_pause_us(cut.taken.pause_wall_ns() / 1000);
+  times.End("starting");
+  times.LogIfSlow(parent->id());
   return reply;
 }
 

@@ -36,13 +36,14 @@ struct Plan {
 };
 
 enum class Packing {
-  kLevel,    // No host goes above a pressure of 1 while another has room.
-  kCompact,  // Some may, so that about as few must fetch the cut as if they were all empty.
+  kLevel,   // Fills each host to a pressure of 1 before it uses another.
+  kSpread,  // Then adds the least busy hosts, while each spares the group enough waiting for CPUs.
 };
 
-// Uses few hosts, since each that is not the parent's must fetch the cut, and the nearest kin
-// first. It goes above a pressure of 1 only if it must, and then everywhere alike. Among hosts that
-// are about as good it draws lots, so that planners who cannot see each other choose differently.
+// Each host that is not the parent's must fetch the cut, so this uses no more than `packing` asks
+// for, and the nearest kin first. It goes above a pressure of 1 only if it must, and then
+// everywhere alike. Among hosts that are about as good it draws lots, so that planners who cannot
+// see each other choose differently.
 Plan ShareOut(uint32_t count, const peer::Demand& each, std::span<const Candidate> candidates,
               absl::BitGenRef random, Packing packing = Packing::kLevel);
 

@@ -32,6 +32,9 @@ class Placement : public testing::Test {
     host.kinship = kinship;
   }
   Plan Share(uint32_t count) { return ShareOut(count, Of(0.5, 1), hosts, random); }
+  Plan Spread(uint32_t count) {
+    return ShareOut(count, Of(0.5, 1), hosts, random, Packing::kSpread);
+  }
 
   std::vector<Candidate> hosts;
   std::mt19937_64 random{TestSeed()};
@@ -57,7 +60,7 @@ TEST_F(Placement, NoCeilingSendsAHostMoreThanItHasRoomFor) {
   AddHost(90, 0);
   hosts[0].room = 3;
   hosts[1].room = 0;
-  for (const Packing packing : {Packing::kLevel, Packing::kCompact}) {
+  for (const Packing packing : {Packing::kLevel, Packing::kSpread}) {
     EXPECT_THAT(ShareOut(48, Of(0.5, 1), hosts, random, packing).counts, ElementsAre(3, 0, 45));
   }
   hosts[2].room = 0;
@@ -82,29 +85,54 @@ TEST_F(Placement, PrefersTheNearestKin) {
   EXPECT_THAT(Share(48).counts, ElementsAre(0, 0, 48));
 }
 
-TEST_F(Placement, ACompactGroupOverloadsOneHostALittleRatherThanFillManyGaps) {
-  AddHost(30, 0, Candidate::kCut);
-  for (int i = 0; i < 8; ++i) AddHost(0, 54);
-  EXPECT_THAT(Share(48).counts, testing::Contains(6).Times(8));
+TEST_F(Placement, AGroupStaysOnItsParentsHostWhileThatHasCpusToSpare) {
+  AddHost(3, 0, Candidate::kCut);
+  AddHost(0, 0, Candidate::kParent);
+  EXPECT_THAT(Spread(24).counts, ElementsAre(24, 0));
+}
 
-  const Plan plan = ShareOut(48, Of(0.5, 1), hosts, random, Packing::kCompact);
-  EXPECT_THAT(plan.counts, testing::Contains(0).Times(7));
-  EXPECT_EQ(plan.counts[0], 21) << "and the other, with 27, is then as full";
-  EXPECT_LT(plan.ceiling, 2);
+TEST_F(Placement, AGroupThatWouldFillOneHostIsSpreadOverAFewOfTheLeastBusy) {
+  AddHost(12, 0, Candidate::kCut);
+  AddHost(27, 0, Candidate::kParent);
+  for (int i = 0; i < 8; ++i) AddHost(12, 0);
+  const std::vector<uint32_t> counts = Spread(48).counts;
+  EXPECT_THAT(counts, testing::Contains(12).Times(4));
+  EXPECT_EQ(counts[0], 12);
+  EXPECT_EQ(counts[1], 0);
+}
+
+TEST_F(Placement, AHostThatTwoPlannersChooseDoesNotTakeBothShares) {
+  for (int i = 0; i < 6; ++i) AddHost(0, 0);
+  const Plan plan = Spread(48);
+  const uint32_t share = std::ranges::max(plan.counts);
+  EXPECT_LT(Seats(hosts[0].load, Of(0.5, 1), plan.ceiling), 2 * share);
+}
+
+TEST_F(Placement, AGroupIsSpreadOverKinFirst) {
+  AddHost(12, 0, Candidate::kCut);
+  for (int i = 0; i < 3; ++i) AddHost(12, 0);
+  for (int i = 0; i < 3; ++i) AddHost(12, 0, Candidate::kParent);
+  EXPECT_THAT(Spread(48).counts, ElementsAre(12, 0, 0, 0, 12, 12, 12));
+}
+
+TEST_F(Placement, AHostWithIdleCpusAndOneSeatDoesNotEndTheSpreading) {
+  AddHost(6, 0, Candidate::kCut);
+  AddHost(0, 59);
+  AddHost(6, 0);
+  EXPECT_THAT(Spread(48).counts, ElementsAre(24, 0, 24));
+}
+
+TEST_F(Placement, OneCheapCopyStaysBesideItsParentOnABusyHost) {
+  AddHost(28, 0, Candidate::kCut);
+  AddHost(0, 0);
+  EXPECT_THAT(Spread(1).counts, ElementsAre(1, 0));
 }
 
 TEST_F(Placement, KinshipIsNoReasonToOverloadAHostMuch) {
   AddHost(60, 0, Candidate::kCut);
   AddHost(26, 0, Candidate::kParent);
   AddHost(15, 0);
-  EXPECT_THAT(ShareOut(48, Of(0.5, 1), hosts, random, Packing::kCompact).counts,
-              ElementsAre(0, 0, 48));
-}
-
-TEST_F(Placement, ACompactGroupStillSpansAsManyHostsAsItFills) {
-  for (int i = 0; i < 8; ++i) AddHost(0, 0);
-  const Plan plan = ShareOut(180, Of(0.5, 1), hosts, random, Packing::kCompact);
-  EXPECT_THAT(plan.counts, testing::Contains(60).Times(3));
+  EXPECT_THAT(Spread(48).counts, ElementsAre(0, 13, 35));
 }
 
 TEST_F(Placement, PlannersWhoCannotSeeEachOtherChooseDifferently) {
@@ -122,7 +150,7 @@ TEST_F(Placement, PlacesEveryoneAndOverloadsNoHostWhileAnotherHasRoom) {
               Candidate::Kinship(absl::Uniform(random, 0, 4)));
     }
     const uint32_t count = absl::Uniform(random, 1, 513);
-    const Plan plan = Share(count);
+    const Plan plan = trial % 2 == 0 ? Share(count) : Spread(count);
     ASSERT_EQ(std::reduce(plan.counts.begin(), plan.counts.end()), count);
 
     uint32_t easy_seats = 0;
@@ -131,7 +159,7 @@ TEST_F(Placement, PlacesEveryoneAndOverloadsNoHostWhileAnotherHasRoom) {
       Add(*hosts[i].load.mutable_demand(), Of(0.5, 1), plan.counts[i]);
       ASSERT_TRUE(plan.counts[i] == 0 || Pressure(hosts[i].load) <= plan.ceiling + 1e-6);
     }
-    ASSERT_EQ(plan.ceiling == 1, easy_seats >= count);
+    ASSERT_EQ(plan.ceiling <= 1, easy_seats >= count);
   }
 }
 

@@ -86,7 +86,7 @@ RoomSearch::Group Seating::GroupOf(const Wish& wish) const {
       .count = wish.count,
       .new_id = [&wish] { return wish.moving ? wish.like.id() : tree::NewClusterId(); },
       // Roots have nothing to fetch, and orphans need CPUs for their replays more than pages.
-      .packing = like.id().empty() ? Packing::kLevel : Packing::kCompact,
+      .packing = like.id().empty() ? Packing::kLevel : Packing::kSpread,
       .claimed_cores = gauge_.ExpectedCores(wish.live_cores.value_or(0), like.machines_size()),
       .cut_disk_bytes = gauge_.CutDiskBytes(like.id())};
   *group.each.mutable_each() =
