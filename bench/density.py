@@ -46,9 +46,21 @@ class Commands:
             self.wrong_answers += 1
 
 
-def cpu_seconds(pid: int) -> float:
-    user, system = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11:13]
+def cpu_seconds(task: Path) -> float:
+    user, system = (task / "stat").read_text().rpartition(")")[2].split()[11:13]
     return (int(user) + int(system)) / os.sysconf("SC_CLK_TCK")
+
+
+def cpu_seconds_by_part(host: coppice.Host) -> dict[str, float]:
+    """The engine's background threads make room and save. Their time is a part of the engine's."""
+    engine = Path(f"/proc/{host.engine_pid}")
+    background = 0.0
+    for thread in (engine / "task").iterdir():
+        with suppress(FileNotFoundError, ProcessLookupError):
+            if (thread / "comm").read_text() == "background\n":
+                background += cpu_seconds(thread)
+    daemon = cpu_seconds(Path(f"/proc/{host.pid}"))
+    return {"engine": cpu_seconds(engine), "background": background, "daemon": daemon}
 
 
 async def clocks(cluster: coppice.aio.Cluster) -> tuple[float, float]:
@@ -83,20 +95,19 @@ async def live(options: argparse.Namespace, fleet: coppice.aio.Fleet) -> dict[st
     await base.prune()
 
     [host] = await fleet.hosts()
-    pids = {"engine": host.engine_pid, "daemon": host.pid}
-    cpu_before = {name: cpu_seconds(pid) for name, pid in pids.items()}
+    cpu_before = cpu_seconds_by_part(host)
     first = await asyncio.gather(*map(clocks, group))
     commands = await operate(group, options.think, options.seconds)
     last = await asyncio.gather(*map(clocks, group))
-    cpu = {name: cpu_seconds(pid) - cpu_before[name] for name, pid in pids.items()}
+    cpu = {name: used - cpu_before[name] for name, used in cpu_seconds_by_part(host).items()}
 
     paces = [(end[0] - start[0]) / (end[1] - start[1]) for start, end in zip(first, last)]
     guest_seconds = sum(end[0] - start[0] for start, end in zip(first, last))
     return {
         "wrong_answers": warm_up.wrong_answers + commands.wrong_answers,
         "command_ms": milliseconds(commands.seconds),
-        "busy_cores": {name: round(used / options.seconds, 2) for name, used in cpu.items()},
-        "cores_a_cluster": round(sum(cpu.values()) / guest_seconds, 4),
+        "busy_cores": {name: round(used / options.seconds, 3) for name, used in cpu.items()},
+        "cores_a_cluster": round((cpu["engine"] + cpu["daemon"]) / guest_seconds, 4),
         "guest_pace": {f"p{rank}": round(percentile(paces, rank), 3) for rank in (0, 50)},
     }
 

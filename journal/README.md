@@ -55,6 +55,7 @@ Then take the part that you mean to change. Within each, later entries build on 
 - Memory: [keeping to the budget](budget.md), [making room](making-room.md),
   [a memory account for each cluster](a-memory-account.md),
   [six hundred stepped clusters](six-hundred-stepped-clusters.md), and [compressing them in RAM](compressed-ram.md).
+- [Merging and compressing the cold pages of running clusters](cold-pages.md).
 - [The slowest forks](the-slowest-forks.md), read one by one, and [a group's first commands](first-commands.md).
 - [Hostile neighbours](hostile-neighbours.md), and [blaming a cluster](blaming-a-cluster.md) whose
   guest crashes the engine again in every replay.

@@ -12,7 +12,7 @@ import pytest
 from host_meter import MIB, HostMeter, weigh
 from probe import Noise
 from small_disk import fill_up, on_a_small_disk
-from waiting import eventually
+from waiting import PATIENCE_S, eventually
 
 import coppice
 from coppice.local import LocalFleet
@@ -86,7 +86,8 @@ def test_a_cluster_that_was_compressed_at_rest_is_like_a_twin_that_never_was(tmp
         return cluster.status().activity.account.resident_bytes
 
     def begin(cluster: coppice.Cluster) -> str:
-        cluster["m0"].exec("seq -f %0120.0f 400000 >/dev/shm/lines", timeout=600).check()
+        # Ten times the 20 MiB or so in its account that compressing it leaves as they are.
+        cluster["m0"].exec("seq -f %0500.0f 400000 >/dev/shm/lines", timeout=600).check()
         return cluster.digest()
 
     def go_on(cluster: coppice.Cluster) -> tuple[list[str], str]:
@@ -110,11 +111,40 @@ def test_a_cluster_that_was_compressed_at_rest_is_like_a_twin_that_never_was(tmp
         assert sleeper.digest() == begun
         sleeper.export(tmp_path / "export")
         assert held_bytes(sleeper) < whole_bytes / 4
+        assert sleeper.status().activity.account.spilled_bytes == 0
         assert fleet.check().problems == []
 
         [child] = sleeper.fork(1)
         assert go_on(child) == go_on(sleeper) == expected
-        assert counter("decompressed_pages") * 4096 > 32 * MIB
+        assert counter("decompressed_pages") * 4096 > 128 * MIB
+
+
+def test_a_cluster_that_was_compressed_as_it_ran_is_like_a_twin_that_never_was(tmp_path):
+    """It writes more than the budget, never rests, and can spill nothing."""
+
+    def overflow(cluster: coppice.Cluster) -> tuple[str, str]:
+        script = """cd /dev/shm; head -c 50M /dev/zero >zeros; seq -f %04000.0f 240000 >lines
+                    echo more | tee -a zeros >>lines; cksum zeros lines; cat /proc/uptime"""
+        return cluster["m0"].exec(script, timeout=600).check().stdout, cluster.digest()
+
+    with on_a_small_disk() as local, local.connect() as fleet, HostMeter(fleet) as meter:
+        cluster = with_probe(fleet)
+        export = cluster.export(tmp_path / "export")
+        with LocalFleet(memory="4GiB") as roomy, roomy.connect() as other:
+            expected = overflow(other.import_(export, clock="stepped"))
+            assert other.hosts()[0].counters["compressed_pages"] == 0
+
+        ballast = fill_up(meter.store)
+        with ThreadPoolExecutor(1) as pool:
+            try:
+                running = pool.submit(overflow, cluster)
+                eventually(running.done, "its cold pages made room", 4 * PATIENCE_S)
+            finally:
+                ballast.unlink()
+        assert running.result() == expected
+        assert fleet.hosts()[0].counters["decompressed_pages"] * 4096 > 100 * MIB
+        assert fleet.check().problems == []
+        meter.assert_within_budget()
 
 
 def test_replays_after_a_crash_take_no_room_from_clients():

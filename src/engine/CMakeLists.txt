@@ -6,7 +6,8 @@ coppice_library(engine
 # The child process.
 pkg_check_modules(SECCOMP REQUIRED IMPORTED_TARGET libseccomp)
 add_library(engine_core STATIC
-  blame.cc blob_client.cc budget.cc compressor.cc confinement.cc engine.cc engine_clusters.cc
+  blame.cc blob_client.cc budget.cc cold_page_scanner.cc compressor.cc confinement.cc engine.cc
+  engine_clusters.cc
   engine_cuts.cc event_window.cc meter.cc pacer.cc pilot.cc pilot_replay.cc privileges.cc recaller.cc recency.cc
   reclaimer.cc scheduler.cc stalled_agents.cc tenant.cc thread_spreader.cc work_queue.cc)
 target_link_libraries(engine_core PUBLIC engine cluster absl::any_invocable absl::flat_hash_set

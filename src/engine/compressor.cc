@@ -15,11 +15,6 @@ size_t ForksBetween(const std::vector<AccountId>& left, const std::vector<Accoun
   return (common - left.begin()) + (std::ranges::find(right, *common) - right.begin());
 }
 
-std::vector<PageTree> ClonePages(const std::weak_ptr<Tenant>& cluster) {
-  const std::shared_ptr<Tenant> alive = cluster.lock();
-  return alive ? Tenant::Hold(*alive).pilot().ClonePages() : std::vector<PageTree>();
-}
-
 }  // namespace
 
 Compressor::Compressor(Pager& pager, Budget& budget, Roster<Tenant>& tenants, Rest rest,
@@ -30,6 +25,24 @@ Compressor::Compressor(Pager& pager, Budget& budget, Roster<Tenant>& tenants, Re
       rest_(rest),
       threads_(threads),
       queue_(threads, ThreadRole::kBackground) {}
+
+bool Compressor::IsBusy() {
+  const Lock lock(mutex_);
+  return !expected_bytes_.empty();
+}
+
+bool Compressor::IsAtRest(const Tenant& tenant) const {
+  return WallClock::now() - tenant.resting_since() >= rest_.duration &&
+         !tenant.IsActive(rest_.duration);
+}
+
+bool Compressor::IsPending(const Tenant& tenant) {
+  if (!IsAtRest(tenant)) return false;
+  const WallTime since = tenant.resting_since();
+  const Lock lock(mutex_);
+  const auto begun = begun_.find(tenant.id());
+  return begun == begun_.end() || begun->second != since || expected_bytes_.contains(tenant.id());
+}
 
 int64_t Compressor::shortage_bytes() const {
   return budget_.excess_bytes() + static_cast<int64_t>(budget_.limit_bytes()) / kLeadPart;
@@ -54,11 +67,10 @@ void Compressor::StartIfShort() {
 
 // Those that have rested longest come first.
 std::vector<Compressor::Resting> Compressor::ListResting() {
-  const WallTime now = WallClock::now();
   std::vector<Resting> resting;
   for (std::shared_ptr<Tenant>& tenant : tenants_.All()) {
     const WallTime since = tenant->resting_since();
-    if (now - since < rest_.duration || tenant->IsActive(rest_.duration)) continue;
+    if (!IsAtRest(*tenant)) continue;
     resting.push_back({std::move(tenant), since});
   }
   std::ranges::sort(resting, {},
@@ -115,8 +127,8 @@ void Compressor::Start(const Resting& chosen, const std::shared_ptr<Tenant>& rel
 bool Compressor::Compress(const std::weak_ptr<Tenant>& cluster, WallTime since,
                           const std::weak_ptr<Tenant>& relative) {
   if (const std::shared_ptr<Tenant> alive = cluster.lock()) alive->HibernateIfIdle(rest_.duration);
-  const std::vector<PageTree> trees = ClonePages(cluster);
-  const std::vector<PageTree> similar = ClonePages(relative);
+  const std::vector<PageTree> trees = ClonePagesIfAlive(cluster);
+  const std::vector<PageTree> similar = ClonePagesIfAlive(relative);
   Pager::Compression how = {.spared_ticks = rest_.spared_ticks, .wanted = [&] {
                               const std::shared_ptr<Tenant> alive = cluster.lock();
                               return alive && alive->resting_since() == since &&

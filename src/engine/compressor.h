@@ -26,6 +26,9 @@ class Compressor {
 
   // Starts what the budget calls for, and does not wait. It goes on by itself while that lasts.
   void StartIfShort();
+  bool IsBusy();
+  // Whether the cluster is at rest, and has yet to be compressed in full.
+  bool IsPending(const Tenant& tenant);
   // Waits for what has been started.
   void Drain() { queue_.Drain(); }
 
@@ -37,6 +40,7 @@ class Compressor {
   };
 
   int64_t shortage_bytes() const;
+  bool IsAtRest(const Tenant& tenant) const;
   std::vector<Resting> ListResting();
   static std::shared_ptr<Tenant> NearestRelative(const Tenant& of,
                                                  std::span<const Resting> resting);

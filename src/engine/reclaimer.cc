@@ -14,6 +14,7 @@ constexpr WallDuration kTick = milliseconds(100);
 constexpr uint16_t kColdAfterTicks = 10;
 // A page that has gone unused for this long may be taken, whoever it is charged to.
 constexpr uint16_t kStaleAfterTicks = 1200;
+constexpr ColdPageScanner::Ages kScannedAges = {.merge_ticks = 50, .compress_ticks = 300};
 constexpr WallDuration kIdle = seconds(1);
 // A cluster that has run within this long is in use. A stepped one rests while its client thinks.
 constexpr WallDuration kInUse = seconds(10);
@@ -38,6 +39,7 @@ Reclaimer::Reclaimer(Pager& pager, Budget& budget, Meter& meter, Roster<Tenant>&
       max_spills_(std::clamp<uint64_t>(budget.limit_bytes() / 512_MiB, 1, 4)),
       spills_(max_spills_, ThreadRole::kBackground),
       compressor_(pager, budget, tenants, {kInUse, kInUse / kTick / 2}, max_spills_),
+      scanner_(pager, budget, tenants, kScannedAges, max_spills_),
       thread_([this](const std::stop_token& stop) { Watch(stop); }) {}
 
 void Reclaimer::Watch(const std::stop_token& stop) {
@@ -94,6 +96,7 @@ void Reclaimer::ReadAccounts() {
 void Reclaimer::CompressIfShort() {
   const Lock lock(working_);
   compressor_.StartIfShort();
+  if (!compressor_.IsBusy()) scanner_.StartIfShort();
 }
 
 bool Reclaimer::MakeRoom(uint64_t bytes) {
@@ -228,7 +231,8 @@ void Reclaimer::NoteSpilled(uint64_t cluster, absl::Status outcome, bool wrote) 
   refused_this_round_ = true;
 }
 
-// The one with most that is new. That of one at rest counts for more, since it will stay cold.
+// The one with most that is new. That of one at rest counts for more, since it will stay cold. But
+// no cluster at rest goes to disk before it has been compressed, which may make room enough.
 Reclaimer::Victim Reclaimer::ChooseCluster(From from) {
   Victim victim;
   std::shared_ptr<Tenant> best;
@@ -249,7 +253,7 @@ Reclaimer::Victim Reclaimer::ChooseCluster(From from) {
       if (new_bytes < kLeastSpillBytes || being_spilled_.contains(tenant->id())) continue;
       if (from != From::kAnyone && spared_.contains(tenant->account().pages().id())) continue;
       const uint64_t worth = new_bytes * (tenant->IsAtRest(kIdle) ? 8 : 1);
-      if (worth <= best_worth) continue;
+      if (worth <= best_worth || compressor_.IsPending(*tenant)) continue;
       std::tie(best, best_worth, best_allocated) = std::tuple(tenant, worth, allocated);
       victim = {.owner = tenant, .cluster = tenant->id(), .new_bytes = new_bytes};
     }

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "engine/budget.h"
+#include "engine/cold_page_scanner.h"
 #include "engine/compressor.h"
 #include "engine/meter.h"
 #include "engine/roster.h"
@@ -16,8 +17,9 @@
 namespace coppice {
 
 // Makes room when the budget runs short. Before that, it has the Compressor shrink the clusters
-// that rest. If that is not enough, it takes first from the clusters that are heavy or at rest, and
-// from the others, and the pages that clusters share, only if they would otherwise stall.
+// that rest, and the ColdPageScanner those that run. If that is not enough, it takes first from the
+// clusters that are heavy or at rest, and from the others, and the pages that clusters share, only
+// if they would otherwise stall.
 //
 // From each of the two it takes by the cheapest means that is left: it drops cold pages that the
 // store has; then it merges and spills the clusters with most that is new, so that their pages can
@@ -33,6 +35,7 @@ class Reclaimer {
    public:
     explicit Halt(Reclaimer& reclaimer) : lock_(reclaimer.working_) {
       reclaimer.compressor_.Drain();
+      reclaimer.scanner_.Drain();
       reclaimer.spills_.Drain();
     }
 
@@ -93,6 +96,7 @@ class Reclaimer {
   std::atomic<int> open_first_spills_ = 0;  // Of those, the ones From::kHeavyOrResting.
   WorkQueue spills_;
   Compressor compressor_;
+  ColdPageScanner scanner_;
   std::jthread thread_;
 };
 

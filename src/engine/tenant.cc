@@ -112,6 +112,11 @@ Tenant::Hold::~Hold() {
   tenant_.surroundings_.scheduler.Wake(tenant_.shared_from_this(), {urgency});
 }
 
+std::vector<PageTree> ClonePagesIfAlive(const std::weak_ptr<Tenant>& cluster) {
+  const std::shared_ptr<Tenant> alive = cluster.lock();
+  return alive ? Tenant::Hold(*alive).pilot().ClonePages() : std::vector<PageTree>();
+}
+
 void Tenant::Vacate() {
   if (holds_waiting_ > 0) vacated_.notify_all();
 }

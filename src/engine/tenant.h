@@ -142,4 +142,7 @@ class Tenant : public Scheduler::Task, public std::enable_shared_from_this<Tenan
   WallDuration stalled_ ABSL_GUARDED_BY(mutex_) = {};
 };
 
+// Copies of the cluster's memories and disks, or none if it has gone.
+std::vector<PageTree> ClonePagesIfAlive(const std::weak_ptr<Tenant>& cluster);
+
 }  // namespace coppice

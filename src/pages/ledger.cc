@@ -28,7 +28,7 @@ void Ledger::ShareOrAdopt(Node& node) {
   if (from.kind == Charge::kSpilled || !node.IsResident()) return;
   Charge to = from;
   if (IsOpen(from.account).load(kRelaxed)) {
-    if (from.shared) return;
+    if (from.shared || from.merged) return;
     to.shared = true;
   } else {
     to.account = current_;
@@ -38,6 +38,10 @@ void Ledger::ShareOrAdopt(Node& node) {
   Change(node, from, to);
 }
 
+void Ledger::NoteMerged(Node& kept) {
+  EditResident(kept, [](Charge& to) { to.merged |= to.kind == Charge::kWritten && !to.shared; });
+}
+
 void Ledger::NoteFetched(Node& node, const void* body) {
   const Charge from = node.charge.load(kRelaxed);
   if (from.is_resident()) return EditResident(node, [](Charge& to) { to.frame_dropped = false; });
@@ -45,7 +49,8 @@ void Ledger::NoteFetched(Node& node, const void* body) {
     if (current_ != kNoAccount) Change(node, from, {.account = current_, .kind = Charge::kFetched});
     return;
   }
-  if (!Change(node, from, {.account = from.account, .kind = Charge::kWritten})) return;
+  const Charge to = {.account = from.account, .kind = Charge::kWritten, .merged = from.merged};
+  if (!Change(node, from, to)) return;
   if (node.level > 0) Distribute(from, *static_cast<const Children*>(body));
 }
 
@@ -68,15 +73,17 @@ void Ledger::NoteEvicted(Node& node, const void* body) {
   const Charge from = node.charge.load(kRelaxed);
   if (!from.is_resident()) return;
   uint32_t pages = node.level == 0 && from.kind == Charge::kWritten ? 1 : 0;
+  bool merged = from.merged;
   if (node.level > 0) {
     for (Node* child : *static_cast<const Children*>(body)) {
       const Charge below = child != nullptr ? child->charge.load(kRelaxed) : Charge{};
       if (below.kind != Charge::kSpilled || below.account != from.account) continue;
       if (Change(*child, below, {})) pages += below.spilled_pages;
+      merged |= below.merged;
     }
   }
   const Charge spilled = {
-      .account = from.account, .kind = Charge::kSpilled, .spilled_pages = pages};
+      .account = from.account, .kind = Charge::kSpilled, .merged = merged, .spilled_pages = pages};
   const Charge to = pages > 0 ? spilled : Charge{};
   Post(node, to, 1);
   Post(node, node.charge.exchange(to, kRelaxed), -1);

@@ -31,6 +31,8 @@ class Ledger {
   void NoteUsed(Node& node) {
     if (IsForeign(node)) ShareOrAdopt(node);
   }
+  // An equal node is about to be replaced by this one.
+  void NoteMerged(Node& kept);
   // `body` is about to be installed, or has just been taken out and is not yet freed.
   void NoteFetched(Node& node, const void* body);
   void NoteEvicted(Node& node, const void* body);

@@ -63,6 +63,13 @@ class Pager {
   };
   absl::Status Compress(const PageTree& tree, const Compression& how);
 
+  // The two halves of Compress, for trees whose originals are still being written. A page that was
+  // used in the last `spared_ticks` is not hashed, and its owner can go on writing it in place.
+  absl::Status MergeCold(std::span<const PageTree> trees, uint16_t spared_ticks,
+                         const std::function<bool()>& wanted = {});
+  absl::Status CompressMerged(std::span<const PageTree> trees, uint16_t spared_ticks,
+                              const std::function<bool()>& wanted = {});
+
   // Merges, and sends the store what it lacks. Returns the checkpoint's name, which is the Digest.
   // Even if it fails, the pages that were sent can be evicted.
   absl::StatusOr<Hash> Save(const StateFiles& files);

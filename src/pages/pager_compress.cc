@@ -111,6 +111,16 @@ absl::Status Pager::Compress(const PageTree& tree, const Compression& how) try {
   return unavailable.status();
 }
 
+absl::Status Pager::CompressMerged(std::span<const PageTree> trees, uint16_t spared_ticks,
+                                   const std::function<bool()>& wanted) try {
+  const Compression how = {.spared_ticks = spared_ticks, .wanted = wanted};
+  Compressor compressor(*this, how);
+  for (const PageTree& tree : trees) compressor.CompressUnder(tree.root(), nullptr);
+  return absl::OkStatus();
+} catch (const PageUnavailable& unavailable) {
+  return unavailable.status();
+}
+
 void* Pager::Decompress(Node& page) {
   const CompressedPage* copy = page.compressed.load();
   if (copy == nullptr) return nullptr;

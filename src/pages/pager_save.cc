@@ -22,19 +22,27 @@ absl::Status Unwanted() { return absl::CancelledError("the save is no longer wan
 // that any tree shows changes, so it is safe in branches that running machines share.
 class Pager::Merger {
  public:
-  explicit Merger(Pager& pager, std::function<bool()> wanted = {})
-      : pager_(pager), pool_(pager.pool_), wanted_(std::move(wanted)) {}
+  explicit Merger(Pager& pager, std::function<bool()> wanted = {}, uint16_t spared_ticks = 0)
+      : pager_(pager),
+        pool_(pager.pool_),
+        wanted_(std::move(wanted)),
+        spared_ticks_(spared_ticks) {}
   ~Merger() { ReleaseReplaced(); }
 
-  // The indexed node with the same bytes, or a hole.
+  // The indexed node with the same bytes, or a hole. A page that was used in the spared ticks is
+  // returned as it is, and so is every branch above it.
   HeldNode Merge(Node* node) {
     if (node == nullptr || node->Is(Node::kIndexed)) return {pool_, Pool::Acquire(node)};
     // Hashing gigabytes takes seconds, and keeps them in RAM after their owner has gone.
     if (node->level == 2 && wanted_ && !wanted_()) throw PageUnavailable(Unwanted());
-    if (node->level > 0) MergeChildren(*node);
+    const bool may_merge =
+        node->level > 0 ? MergeChildren(*node) : pager_.AgeOf(*node) >= spared_ticks_;
+    if (!may_merge) return {pool_, Pool::Acquire(node)};
     if (HashOf(pool_, node) == kHoleHash) return {pool_, nullptr};
     HeldNode indexed(pool_, pool_.index_.FindOrInsert(*node));
-    if (indexed.get() != node) Reconcile(*indexed.get(), *node);
+    if (indexed.get() == node) return indexed;
+    Reconcile(*indexed.get(), *node);
+    if (node->level == 0) pool_.ledger().NoteMerged(*indexed.get());
     return indexed;
   }
 
@@ -48,11 +56,14 @@ class Pager::Merger {
   // Each batch has every machine look through its TLB.
   static constexpr size_t kMaxReplaced = 4096;
 
-  void MergeChildren(Node& branch) {
+  // Returns whether none was spared.
+  bool MergeChildren(Node& branch) {
     const HeldChildren children(pool_, &branch);
+    bool all_merged = true;
     for (uint64_t slot = 0; slot < kFanout; ++slot) {
       Node* child = children[slot];
       HeldNode indexed = Merge(child);
+      all_merged &= indexed.get() == nullptr || indexed->Is(Node::kIndexed);
       if (indexed.get() == child) continue;
       const Pool::Access access(pool_);
       if (!pool_.ChildrenOf(branch)[slot].compare_exchange_strong(child, indexed.get())) continue;
@@ -61,6 +72,7 @@ class Pager::Merger {
       if (child->level == 0) ++pager_.counts_.merged_pages;
     }
     if (replaced_.size() >= kMaxReplaced) ReleaseReplaced();
+    return all_merged;
   }
 
   // Compares the bytes of two nodes with one hash. If the indexed one is not in RAM, it gets those
@@ -100,6 +112,7 @@ class Pager::Merger {
   Pager& pager_;
   Pool& pool_;
   const std::function<bool()> wanted_;
+  const uint16_t spared_ticks_;
   uint64_t since_epoch_ = Pool::Access(pool_).epoch();
   std::vector<Node*> replaced_;  // Each has a reference, since a CPU may still be reading it.
 };
@@ -297,6 +310,15 @@ absl::Status Pager::Merge(const StateFiles& files, int threads) try {
 
 void Pager::MergeUnder(Node* root, const std::function<bool()>& wanted) {
   Merger(*this, wanted).Merge(root);
+}
+
+absl::Status Pager::MergeCold(std::span<const PageTree> trees, uint16_t spared_ticks,
+                              const std::function<bool()>& wanted) try {
+  Merger merger(*this, wanted, spared_ticks);
+  for (const PageTree& tree : trees) merger.Merge(tree.root());
+  return absl::OkStatus();
+} catch (const PageUnavailable& unavailable) {
+  return unavailable.status();
 }
 
 absl::StatusOr<std::string> Pager::Prepare(const StateFiles& files, Saver& saver) {

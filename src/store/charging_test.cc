@@ -52,6 +52,19 @@ TEST_F(ChargingTest, AForkPaysOnlyForWhatItWrites) {
   EXPECT_NEAR(second_.balance().private_bytes, kBytes / 2, kNodesBytes);
 }
 
+TEST_F(ChargingTest, PagesThatTwoWroteAlikeCountAgainstOneOfThem) {
+  StateFiles firsts = WriteAs(first_, bytes_);
+  StateFiles seconds = WriteAs(second_, bytes_);
+  ASSERT_TRUE(pager_->Spill(firsts).ok());
+  ASSERT_TRUE(pager_->Spill(seconds).ok());
+  for (int round = 0; round < 2; ++round) {
+    ReadAs(first_, firsts);
+    ReadAs(second_, seconds);
+    EXPECT_NEAR(first_.balance().private_bytes, kBytes, kNodesBytes);
+    EvictAll();
+  }
+}
+
 TEST_F(ChargingTest, APrunedParentsPagesPassToTheForkThatUsesThem) {
   StateFiles child = WriteAs(Account(pool_.ledger()), bytes_);
   const Account later(pool_.ledger());

@@ -84,6 +84,32 @@ TEST_F(CompressingTest, WarmPagesAndNoiseKeepTheirFrames) {
   EXPECT_EQ(pool_.frame_count(), kPages + 5);
 }
 
+TEST_F(CompressingTest, OnlyColdPagesAreMergedAndWarmOnesStayWritableInPlace) {
+  const std::string zeros(kBytes, '\0');
+  StateFiles files = FilesOf(bytes_ + bytes_ + bytes_);
+  PageTree& memory = MemoryOf(files);
+  memory.Write(2 * kBytes, AsBytes(zeros));
+  pager_->Tick();
+  const uint64_t warm_offsets[] = {0, kBytes, 2 * kBytes};
+  for (const uint64_t offset : warm_offsets) memory.Write(offset, AsBytes("x"));
+
+  ASSERT_EQ(pager_->MergeCold(std::array{memory}, /*spared_ticks=*/1), OkStatus());
+  EXPECT_EQ(pool_.frame_count(), (kPages - 1) + 3);
+  ASSERT_EQ(pager_->CompressMerged(std::array{memory}, /*spared_ticks=*/0), OkStatus());
+  EXPECT_EQ(pool_.frame_count(), 3);
+
+  std::string expected = bytes_ + bytes_ + zeros;
+  const uint64_t allocated = memory.pages_allocated();
+  for (const uint64_t offset : warm_offsets) {
+    memory.Write(offset, AsBytes("y"));
+    expected[offset] = 'y';
+  }
+  EXPECT_EQ(memory.pages_allocated(), allocated);
+  EXPECT_EQ(ReadBack(memory, expected), OkStatus());
+  EXPECT_EQ(memory.RootHash(), std::get<PageTree>(FilesOf(expected).at("memory")).RootHash());
+  EXPECT_EQ(RecountOnly(files), OkStatus());
+}
+
 TEST_F(CompressingTest, AWriteToACompressedPageIsTheWritersAlone) {
   StateFiles parent = FilesOf(bytes_);
   Compress(parent);
@@ -234,6 +260,32 @@ TEST_F(CompressingTest, TreesAgreeWithPlainArraysWhileCompressingRacesWithPaging
     last.reset();
     EXPECT_EQ(Recount(pool_, run.trees()).status(), OkStatus());
   }
+  EXPECT_GT(pager_->counts().decompressed_pages, 0);
+  EXPECT_EQ(pool_.used_bytes(), 0);
+}
+
+TEST_F(CompressingTest, TreesAgreeWithPlainArraysWhileTheirColdPagesAreTakenAsTheyAreWritten) {
+  {
+    Mutex mutex;
+    std::vector<PageTree> last;  // A clone of a tree that another thread has gone on writing.
+    ModelRun run(pool_, [&](ModelledTree& modelled, std::mt19937_64& random) {
+      std::vector<PageTree> clones = {modelled.tree};
+      {
+        const Lock lock(mutex);
+        std::swap(clones, last);
+      }
+      pager_->Tick();
+      EXPECT_EQ(pager_->MergeCold(clones, random() % 8), OkStatus());
+      EXPECT_EQ(pager_->CompressMerged(clones, random() % 16), OkStatus());
+      if (random() % 8 != 0) return;
+      EXPECT_EQ(pager_->Spill({{"tree", modelled.tree}}), OkStatus());
+      pager_->Evict(64_KiB);
+    });
+    run.Run(/*threads=*/6, /*steps_each=*/2'500);
+    last.clear();
+    EXPECT_EQ(Recount(pool_, run.trees()).status(), OkStatus());
+  }
+  EXPECT_GT(pager_->counts().merged_pages, 0);
   EXPECT_GT(pager_->counts().decompressed_pages, 0);
   EXPECT_EQ(pool_.used_bytes(), 0);
 }
