@@ -105,6 +105,7 @@ class Wire:
 
     def __init__(self, target: str) -> None:
         self.cut: set[str] = set()  # Of "requests" and "replies".
+        self.target = target
         self._target = ("127.0.0.1", int(target.rpartition(":")[2]))
         self._listener = socket.create_server(("127.0.0.1", 0))
         self.address = f"127.0.0.1:{self._listener.getsockname()[1]}"
@@ -135,11 +136,17 @@ class Wire:
 
 @contextmanager
 def joined(
-    local: LocalFleet, name: str, etcd: list[str] | None = None, env: dict[str, str] | None = None
+    local: LocalFleet,
+    name: str,
+    etcd: list[str] | None = None,
+    env: dict[str, str] | None = None,
+    behind: Wire | None = None,
 ) -> Iterator[subprocess.Popen[bytes]]:
     """A host that joins as one on another machine would."""
     command = [str(PROGRAM), "host", f"--dir={local.dir}/hosts/{name}", "--memory=4GiB"]
-    command += ["--threads=2", f"--listen={free_address()}", *(f"--etcd={a}" for a in etcd or [])]
+    command += ["--threads=2", *(f"--etcd={a}" for a in etcd or [])]
+    command += [f"--listen={behind.target if behind else free_address()}"]
+    command += [f"--name={name}", f"--advertise={behind.address}"] if behind else []
     variables = {**os.environ, **(env or {}), "COPPICE_DIR": str(local.dir)}
     with open(local.dir / f"logs/{name}.log", "a") as log:
         process = subprocess.Popen(command, env=variables, stdout=log, stderr=log)

@@ -16,9 +16,9 @@ CHANNEL_OPTIONS = (
     # A restarted host is back within a second or two; gRPC would wait for up to two minutes.
     ("grpc.initial_reconnect_backoff_ms", 100),
     ("grpc.max_reconnect_backoff_ms", 100),
-    # A host that is frozen or cut off closes no connection.
-    ("grpc.keepalive_time_ms", 2000),
-    ("grpc.keepalive_timeout_ms", 5000),
+    # A host that is frozen or cut off closes no connection. Its clusters move after about 5 s.
+    ("grpc.keepalive_time_ms", 1000),
+    ("grpc.keepalive_timeout_ms", 3500),
     ("grpc.min_reconnect_backoff_ms", 5000),  # The time allowed to connect.
     ("grpc.http2.max_pings_without_data", 0),
 )

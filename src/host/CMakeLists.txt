@@ -18,6 +18,7 @@ coppice_library(host
           clusters/first_boot.cc clusters/input_record.cc clusters/pauses.cc clusters/recorder.cc
     clusters/page_digests.cc clusters/quarantine.cc clusters/replay_debts.cc
     clusters/replayer.cc clusters/resident.cc clusters/residents.cc clusters/task_log.cc
+    clusters/replay_queue.cc fleet/failure_detector.cc fleet/speculation.cc
     clusters/unloader.cc clusters/unrecorded.cc clusters/waypoint.cc
     fleet/failover.cc fleet/gauge.cc fleet/heirs.cc fleet/neighbours.cc fleet/peers.cc fleet/placement.cc
     fleet/account.cc fleet/admission.cc fleet/cpu_account.cc fleet/fork_history.cc
@@ -38,7 +39,8 @@ file(CREATE_LINK ${PROJECT_SOURCE_DIR}/web ${PROJECT_BINARY_DIR}/share/coppice/w
 add_dependencies(host coppice-engine coppice-image)
 
 coppice_test(task_log_test SOURCES clusters/task_log_test.cc DEPS host)
-coppice_test(replay_debts_test SOURCES clusters/replay_debts_test.cc DEPS host)
+coppice_test(replay_debts_test SOURCES clusters/replay_debts_test.cc clusters/replay_queue_test.cc
+  DEPS host)
 coppice_test(request_ids_test SOURCES api/request_ids_test.cc DEPS host)
 coppice_test(placement_test SOURCES fleet/placement_test.cc DEPS host)
 coppice_test(account_test DEPS host SOURCES fleet/account_test.cc fleet/admission_test.cc

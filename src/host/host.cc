@@ -51,6 +51,10 @@ absl::Status Host::Start() {
     residents.RecoverTheRest();
     return absl::OkStatus();
   });
+  Keep("watching the next host", 0ms, [this] {
+    failure_detector.Look();
+    return absl::OkStatus();
+  });
   Keep("failover", 100ms, [this] { return failover.AdoptOrphans(); });
   Keep("moving stranded clusters", 100ms,
        [this] { return MoveStrandedClusters(journal, seating); });
@@ -71,7 +75,10 @@ absl::Status Host::Start() {
   Keep("checkpointing", 500ms, [this] { return TakeDueCheckpoints(); });
   Keep("unloading", 5s, [this] { return UnloadUnused(journal, residents, checkpointer); });
   Keep("digesting pages", 250ms, [this] { return digester.RecordDue(); });
-  Keep("sending standbys", 500ms, [this] { return standbys.SendDue(*std::shared_ptr(engine)); });
+  Keep("sending standbys", 500ms, [this] {
+    // Each cluster that is adopted needs a new one, but those still being replayed come first.
+    return replayer.queue().empty() ? standbys.SendDue(*std::shared_ptr(engine)) : absl::OkStatus();
+  });
   Keep("settling pauses", 1s, [this] { return pauses.SettleTheRest(); });
   Keep("measuring the load", 500ms, [this] {
     return gauge.Measure(*std::shared_ptr(engine), storage.fleet().traffic().inherited_bytes);

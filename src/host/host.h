@@ -9,6 +9,7 @@
 #include "host/clusters/waiting_clients.h"
 #include "host/fleet/arrivals.h"
 #include "host/fleet/failover.h"
+#include "host/fleet/failure_detector.h"
 #include "host/fleet/fork_queue.h"
 #include "host/fleet/mover.h"
 #include "host/fleet/seating.h"
@@ -69,9 +70,11 @@ class Host {
   ForkQueue fork_queue;
   Standbys standbys{journal,  storage,   replicator,   lender,
                     recorder, residents, checkpointer, neighbours};
-  Failover failover{journal, peers, seating};
   Arrivals arrivals{journal, engine, router, borrower, replayer, residents, gauge, reservations};
   Mover mover{journal, peers, recorder, replayer, residents, gauge, seating, standbys};
+  Speculation speculation{journal, peers, replayer, residents, engine};
+  FailureDetector failure_detector{journal, peers, neighbours, speculation};
+  Failover failover{journal, peers, seating, speculation};
   EventLog events{journal.revision()};
   Calls calls;
   ClusterSeries cluster_series;

@@ -17,6 +17,13 @@ absl::Status Decode(const KeyValue& record, Position& horizon) {
 
 }  // namespace
 
+absl::StatusOr<Position> ReadHorizon(Etcd& etcd, const Node& node) {
+  ASSIGN_OR_RETURN(const auto snapshot, etcd.Read(KeyRange{keys::Of(keys::kHorizons, node.id())}));
+  Position horizon = node.origin();
+  for (const KeyValue& record : snapshot.records) RETURN_IF_ERROR(Decode(record, horizon));
+  return horizon;
+}
+
 absl::Status InputLogs::Load() {
   ASSIGN_OR_RETURN(const auto snapshot, etcd_.Read(KeyRange::Under(keys::kHorizons)));
   Lock lock(mutex_);

@@ -67,4 +67,7 @@ class InputLogs {
   uint64_t drained_ ABSL_GUARDED_BY(mutex_) = 0;
 };
 
+// As etcd has it now, whichever host owns the cluster.
+absl::StatusOr<Position> ReadHorizon(Etcd& etcd, const Node& node);
+
 }  // namespace coppice::tree

@@ -347,6 +347,11 @@ absl::StatusOr<Position> Journal::Horizon(const ClusterId& id) {
   return parts_->Patiently([&] { return parts_->logs->Horizon(id); });
 }
 
+absl::StatusOr<Position> Journal::RecordedHorizon(const ClusterId& id) {
+  ASSIGN_OR_RETURN(const Node node, Get(id));
+  return parts_->Patiently([&] { return ReadHorizon(parts_->etcd, node); });
+}
+
 absl::StatusOr<Recipe> Journal::RecipeFor(const ClusterId& id, std::optional<Position> until,
                                           const std::set<std::string>& damaged) {
   // An input may be missing because it is still queued, or because the collector has seen a

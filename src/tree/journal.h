@@ -198,6 +198,8 @@ class Journal {
   // Append cannot refuse an input that has entered its cluster, so ask this first.
   InputAccount AccountOf(const ClusterId& id);
   absl::StatusOr<Position> Horizon(const ClusterId& id);  // Includes what is still queued.
+  // The same for any host's cluster, as etcd has it now. Its owner may yet move it further.
+  absl::StatusOr<Position> RecordedHorizon(const ClusterId& id);
 
   // Recovery.
 

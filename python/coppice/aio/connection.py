@@ -1,6 +1,7 @@
 """Gets each request to a host, again and again until one answers."""
 
 import logging
+import math
 import random
 import threading
 import time
@@ -229,13 +230,12 @@ class Connection:
             self._cancellations.remove(request)
 
     def _choose(self, *preferred: str | None) -> str:
-        """One that has not failed lately, or else the one that failed longest ago."""
-        forgiven = time.monotonic() - _SHUNNED_S
+        """One that is not known to have failed, or else the one that failed longest ago."""
         for address in preferred:
-            if address and self._failed_at.get(address, forgiven) <= forgiven:
+            if address and address not in self._failed_at:
                 return address
         shuffled = random.sample(self._endpoints, len(self._endpoints))
-        return min(shuffled, key=lambda each: max(self._failed_at.get(each, forgiven), forgiven))
+        return min(shuffled, key=lambda each: self._failed_at.get(each, -math.inf))
 
     async def _find_another(self) -> tuple[str, bool]:
         """An address, and whether it has just responded.
@@ -262,6 +262,9 @@ class Connection:
             reply = await self._channel(address).methods["List"](request, timeout=timeout_s)
             for record, now in zip(records, reply.clusters):
                 record.host, record.host_address = now.host, now.host_address
+                # Dialling a dead host takes seconds, so only one that has answered is forgiven.
+                if self._failed_at.get(now.host_address, math.inf) < time.monotonic() - _SHUNNED_S:
+                    self._failed_at.pop(now.host_address, None)
 
     def _channel(self, address: str) -> Channel:
         with self._channels_lock:

@@ -107,6 +107,13 @@ void ServePeers(Host& host, RpcServer& server) {
                  RETURN_IF_ERROR(host.router.CatchUp());
                  return done;
                });
+  server.Serve(&Service::RequestEcho,
+               [](const peer::Done& done, Call&) -> absl::StatusOr<peer::Done> { return done; });
+  server.Serve(&Service::RequestWarn,
+               [&host](const peer::Warning& warning, Call&) -> absl::StatusOr<peer::Done> {
+                 host.speculation.Begin(warning);
+                 return peer::Done();
+               });
   server.Serve(&Service::RequestReserve, [&host](const peer::ReserveRequest& request, Call&) {
     return host.reservations.Reserve(request);
   });

@@ -122,6 +122,7 @@ absl::Status AddOwnFigures(Host& host, const v1::HostsRequest& request, v1::Host
   counters["moves_in"] = host.arrivals.arrived();
   counters["moves_failed"] = host.mover.counts().failed;
   counters["move_stopped_us"] = host.mover.counts().stopped_us;
+  counters["speculative_replays"] = host.speculation.replayed();
   counters["store_collections"] = host.keeper.collections();
   counters["store_blobs"] = store.blobs;
   counters["store_packs"] = store.packs;

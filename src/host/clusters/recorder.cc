@@ -62,10 +62,10 @@ absl::StatusOr<std::vector<absl::Status>> Recorder::Give(std::vector<Delivery> d
     if (to->tasks().FindRequest(request_id) != nullptr) continue;
     receipts[i] = to->Offer(request_id, std::move(input), blobs[i], *request.mutable_submit(),
                             request_digest);
-    if (to->status().ok()) engine = to->engine();
-  }
-  for (engine::Submit::Batch& batch : *request.mutable_submit()->mutable_batches()) {
-    batch.set_longest_wait_ns(longest_wait.count());
+    if (!to->status().ok()) continue;
+    engine = to->engine();
+    engine::Submit::Batch& batch = *request.mutable_submit()->mutable_batches()->rbegin();
+    batch.set_longest_wait_ns(to->WasJustRecovered() ? 0 : longest_wait.count());
   }
   if (engine != nullptr) engine->Tell(std::move(request));
 

@@ -1,7 +1,10 @@
 #include "host/clusters/replayer.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
+#include "base/cpus.h"
 #include "base/fault_point.h"
 #include "host/clusters/input_record.h"
 #include "host/clusters/page_digests.h"
@@ -18,6 +21,18 @@ using tree::KeyOf;
 constexpr size_t kMaxPartBytes = 8_MiB;
 // A search that forks the past again and again starts each replay from the cuts of so many others.
 constexpr uint64_t kRecentReplays = 32;
+// A recovery runs so much guest time in its first turn, and adjusts that to the wall time.
+constexpr uint64_t kFirstTurnNs = 250'000'000;
+constexpr uint64_t kShortestTurnNs = 1'000'000;
+constexpr std::chrono::milliseconds kTurn{100};
+
+std::span<const tree::Input> InputsBetween(const tree::Recipe::Segment& segment,
+                                           const tree::Position& from, const tree::Position& to) {
+  const auto before = [&](const tree::Position& position) {
+    return std::ranges::lower_bound(segment.inputs, position.inputs(), {}, &tree::Input::sequence);
+  };
+  return {before(from), before(to)};
+}
 
 // Paused, or the room that it reserved would be denied to clients just after a crash.
 absl::Status StartScratch(Resident& scratch, const Waypoint& from) {
@@ -51,12 +66,18 @@ std::optional<tree::Checkpoint> LatestCheckpoint(const tree::Journal& journal,
   });
 }
 
+Replayer::Replayer(tree::Journal& journal, Storage& storage, Borrower& borrower, Recorder& recorder)
+    : journal_(journal),
+      storage_(storage),
+      borrower_(borrower),
+      recorder_(recorder),
+      queue_(std::min<int>(journal.host().cores(), UsableCpus())) {}
+
 absl::StatusOr<Waypoint> Replayer::Reach(const std::shared_ptr<EngineLink>& engine,
                                          const Goal& goal) {
   if (std::optional<Waypoint> followed = FromBookmark(engine, goal)) return *std::move(followed);
   if (std::optional<Waypoint> borrowed = Shortcut(engine, goal)) return *std::move(borrowed);
-  under_way_.insert(++begun_);
-  const absl::Cleanup finished = [this, number = begun_] { under_way_.erase(number); };
+  const auto retained = Retain();
   Shortcuts shortcuts;
   absl::StatusOr<Waypoint> reached = Replay(engine, goal, shortcuts);
   if (reached.ok() || !shortcuts.taken) return reached;
@@ -70,12 +91,14 @@ absl::StatusOr<Waypoint> Replayer::Reach(const std::shared_ptr<EngineLink>& engi
 
 absl::StatusOr<Waypoint> Replayer::Replay(const std::shared_ptr<EngineLink>& engine,
                                           const Goal& goal, Shortcuts& shortcuts) {
+  const WallClock::time_point began = WallClock::now();
   ASSIGN_OR_RETURN(tree::Recipe recipe, SoundRecipe(goal));
   RETURN_IF_ERROR(CheckMachineVersion(tree::MachineVersionOf(recipe.checkpoint)));
   const tree::PositionKey recorded = KeyOf(recipe.checkpoint.position());
   const uint64_t skipped_cost_ns = shortcuts.allowed ? SkipToStandby(recipe) : 0;
   shortcuts.taken = KeyOf(recipe.checkpoint.position()) != recorded;
 
+  const uint64_t end_ns = recipe.segments.back().end.instant_ns();
   Waypoint at;
   for (const Segment& segment : recipe.segments) {
     const auto turn = turns_.Take(segment.cluster);
@@ -90,10 +113,11 @@ absl::StatusOr<Waypoint> Replayer::Replay(const std::shared_ptr<EngineLink>& eng
       Remember(segment.cluster, at);
       FaultPoint("recovery.loaded");
       WarmFor(recipe, at);
+      if (goal.recovery) spdlog::info("loaded {} in {:.3f} s", goal.cluster, SecondsSince(began));
     } else {
       at.tasks = at.tasks.Inherited();
     }
-    ASSIGN_OR_RETURN(at, Play(segment, std::move(at), goal));
+    ASSIGN_OR_RETURN(at, Play(segment, std::move(at), goal, end_ns));
   }
   FaultPoint("recovery.replayed");
   return at;
@@ -229,6 +253,7 @@ absl::StatusOr<Waypoint> Replayer::Load(const std::shared_ptr<EngineLink>& engin
 // Only a cluster that nothing has been asked of yet is still at its parent's cut.
 std::optional<Waypoint> Replayer::Shortcut(const std::shared_ptr<EngineLink>& engine,
                                            const Goal& goal) {
+  if (goal.until && goal.recovery) return std::nullopt;  // Its owner is silent.
   if (goal.until) return borrower_.Borrow(engine, goal.cluster, *goal.until);
   const absl::StatusOr<tree::Node> node = journal_.Get(goal.cluster);
   if (!node.ok() || node->parent_id().empty()) return std::nullopt;
@@ -259,25 +284,61 @@ void Replayer::Remember(const tree::ClusterId& id, const Waypoint& waypoint) {
   reached_[id][KeyOf(waypoint.position)] = {waypoint, begun_};
 }
 
-absl::StatusOr<Waypoint> Replayer::Play(const Segment& segment, Waypoint from, const Goal& goal) {
+absl::StatusOr<Waypoint> Replayer::Play(const Segment& segment, Waypoint from, const Goal& goal,
+                                        uint64_t end_ns) {
   RETURN_IF_ERROR(CheckPagesIfRecorded(segment, from));
   if (KeyOf(from.position) == KeyOf(segment.end)) return from;
+  const WallClock::time_point began = WallClock::now();
+  const uint64_t began_ns = from.position.instant_ns();
+  const uint64_t cost_ns = from.taken.replay_cost_ns();
   Resident scratch(from.cut->engine(), goal.cluster);
   RETURN_IF_ERROR(StartScratch(scratch, from));
-  engine::Replay manner;
-  manner.set_background(goal.background);
   for (const tree::Position& stop : Stops(segment, from.position)) {
-    const auto before = [&](const tree::Position& position) {
-      return std::ranges::lower_bound(segment.inputs, position.inputs(), {},
-                                      &tree::Input::sequence);
-    };
-    manner.set_roughly(goal.roughly && stop.fingerprint().empty());
-    RETURN_IF_ERROR(RunTo(scratch, {before(from.position), before(stop)}, stop, manner));
+    if (goal.recovery) {
+      RETURN_IF_ERROR(RunInTurns(scratch, segment, from.position, stop, goal, end_ns));
+    } else {
+      engine::Replay manner;
+      manner.set_roughly(goal.roughly && stop.fingerprint().empty());
+      RETURN_IF_ERROR(
+          RunTo(scratch, InputsBetween(segment, from.position, stop), stop, manner).status());
+    }
     ASSIGN_OR_RETURN(from, TakeWaypoint(scratch));
     RETURN_IF_ERROR(CheckPagesIfRecorded(segment, from));
     Remember(segment.cluster, from);
   }
+  if (goal.recovery) {
+    spdlog::info("replayed {:.1f} s of {} in {:.3f} s, with {:.3f} s of CPU time",
+                 (segment.end.instant_ns() - began_ns) / 1e9, segment.cluster, SecondsSince(began),
+                 (std::max(from.taken.replay_cost_ns(), cost_ns) - cost_ns) / 1e9);
+  }
   return from;
+}
+
+absl::Status Replayer::RunInTurns(Resident& scratch, const Segment& segment, tree::Position at,
+                                  const tree::Position& stop, const Goal& goal, uint64_t end_ns) {
+  ReplayQueue::Place place(queue_, goal.cluster, end_ns - at.instant_ns());
+  for (uint64_t turn_ns = kFirstTurnNs;;) {
+    place.Await(end_ns - at.instant_ns());
+    if (!goal.recovery()) return absl::CancelledError("the replay is no longer wanted");
+    const bool is_last = stop.instant_ns() <= at.instant_ns() + turn_ns;
+    tree::Position until = stop;
+    std::span inputs = InputsBetween(segment, at, stop);
+    if (!is_last) {
+      until.Clear();
+      until.set_instant_ns(at.instant_ns() + turn_ns);
+      inputs = {inputs.begin(),
+                std::ranges::lower_bound(inputs, until.instant_ns(), {}, &tree::Input::instant_ns)};
+      until.set_inputs(at.inputs() + inputs.size());
+    }
+    engine::Replay manner;
+    manner.set_background(goal.background && !place.is_asked_for());
+    manner.set_roughly(!is_last);
+    const WallClock::time_point began = WallClock::now();
+    ASSIGN_OR_RETURN(at, RunTo(scratch, inputs, until, manner));
+    if (is_last) return absl::OkStatus();
+    turn_ns =
+        WallClock::now() - began < kTurn ? 2 * turn_ns : std::max(turn_ns / 2, kShortestTurnNs);
+  }
 }
 
 std::vector<tree::Position> Replayer::Stops(const Segment& segment,
@@ -311,12 +372,13 @@ absl::Status Replayer::Listen(const Waypoint& from, std::span<const tree::Input>
   manner.set_quiet(true);
   manner.set_roughly(until.fingerprint().empty());
   *manner.mutable_tap() = tap;
-  return RunTo(scratch, inputs, until, manner, hear);
+  return RunTo(scratch, inputs, until, manner, hear).status();
 }
 
-absl::Status Replayer::RunTo(Resident& cluster, std::span<const tree::Input> inputs,
-                             const tree::Position& stop, const engine::Replay& manner,
-                             const Hear& hear) {
+absl::StatusOr<tree::Position> Replayer::RunTo(Resident& cluster,
+                                               std::span<const tree::Input> inputs,
+                                               const tree::Position& stop,
+                                               const engine::Replay& manner, const Hear& hear) {
   while (true) {
     engine::Request request;
     engine::Replay& replay = *request.mutable_replay() = manner;
@@ -337,10 +399,10 @@ absl::Status Replayer::RunTo(Resident& cluster, std::span<const tree::Input> inp
     if (hear) RETURN_IF_ERROR(hear(reply));
 
     // A tap may have ended it early.
-    const tree::Position reached = ToRecord(reply.position());
+    tree::Position reached = ToRecord(reply.position());
     inputs = {std::ranges::lower_bound(inputs, reached.inputs(), {}, &tree::Input::sequence),
               inputs.end()};
-    if (inputs.empty() && reached.instant_ns() >= stop.instant_ns()) return absl::OkStatus();
+    if (inputs.empty() && reached.instant_ns() >= stop.instant_ns()) return reached;
   }
 }
 

@@ -8,6 +8,7 @@
 #include <unordered_map>
 
 #include "host/clusters/recorder.h"
+#include "host/clusters/replay_queue.h"
 #include "host/clusters/waypoint.h"
 #include "host/loop/turns.h"
 #include "host/storage/borrower.h"
@@ -28,12 +29,14 @@ class Replayer {
   struct Goal {
     tree::ClusterId cluster;
     std::optional<tree::Position> until;  // By default, as far as the journal goes.
-    bool background = false;              // No client is waiting for it.
+    bool background = false;              // It can wait, unless a client asks for the cluster.
     bool roughly = false;                 // As in engine::Replay.
+    // If set, the replay is to recover the cluster. It takes turns in the ReplayQueue, and is
+    // Cancelled once this returns false.
+    std::function<bool()> recovery;
   };
 
-  Replayer(tree::Journal& journal, Storage& storage, Borrower& borrower, Recorder& recorder)
-      : journal_(journal), storage_(storage), borrower_(borrower), recorder_(recorder) {}
+  Replayer(tree::Journal& journal, Storage& storage, Borrower& borrower, Recorder& recorder);
 
   // DataLoss if the store is damaged, or if the replay differs from what was recorded.
   absl::StatusOr<Waypoint> Reach(const std::shared_ptr<EngineLink>& engine, const Goal& goal);
@@ -56,6 +59,13 @@ class Replayer {
   using Bookmark = std::shared_ptr<const Waypoint>;
   [[nodiscard]] Bookmark SetBookmark(const tree::ClusterId& id, Waypoint cut);
 
+  ReplayQueue& queue() { return queue_; }
+
+  // While the result lasts, Forget spares the cuts that replays reach from now on.
+  [[nodiscard]] auto Retain() {
+    under_way_.insert(++begun_);
+    return absl::Cleanup([this, number = begun_] { under_way_.erase(number); });
+  }
   // Lets go of the cuts. While replays are under way, it keeps those that recent ones have used.
   void Forget();
 
@@ -88,12 +98,17 @@ class Replayer {
   const Waypoint* Nearest(const std::shared_ptr<EngineLink>& engine, const tree::ClusterId& id,
                           const tree::Position& limit);
   void Remember(const tree::ClusterId& id, const Waypoint& waypoint);
-  absl::StatusOr<Waypoint> Play(const Segment& segment, Waypoint from, const Goal& goal);
+  // `end_ns` is the instant at which the last segment ends.
+  absl::StatusOr<Waypoint> Play(const Segment& segment, Waypoint from, const Goal& goal,
+                                uint64_t end_ns);
+  // Runs to `stop` in parts that each take a moment, and waits for its turn before each.
+  absl::Status RunInTurns(Resident& scratch, const Segment& segment, tree::Position at,
+                          const tree::Position& stop, const Goal& goal, uint64_t end_ns);
   std::vector<tree::Position> Stops(const Segment& segment, const tree::Position& from) const;
   // `manner` is the engine's request, less its cluster, inputs and end.
-  absl::Status RunTo(Resident& cluster, std::span<const tree::Input> inputs,
-                     const tree::Position& stop, const engine::Replay& manner,
-                     const Hear& hear = {});
+  absl::StatusOr<tree::Position> RunTo(Resident& cluster, std::span<const tree::Input> inputs,
+                                       const tree::Position& stop, const engine::Replay& manner,
+                                       const Hear& hear = {});
 
   tree::Journal& journal_;
   Storage& storage_;
@@ -103,6 +118,7 @@ class Replayer {
   std::unordered_map<tree::ClusterId, Waypoints> reached_;
   std::unordered_map<tree::ClusterId, std::weak_ptr<const Waypoint>> bookmarks_;
   Turns turns_;  // By cluster.
+  ReplayQueue queue_;
   uint64_t begun_ = 0;
   std::set<uint64_t> under_way_;  // Each one's value of `begun_`.
 };

@@ -31,7 +31,7 @@ absl::StatusOr<Waypoint> Replayer::PlayOn(const tree::ClusterId& id, Waypoint fr
     }
     for (tree::GivenInput& given : inputs) segment.inputs.push_back(std::move(given.input));
   }
-  return Play(segment, std::move(from), {.cluster = id});
+  return Play(segment, std::move(from), {.cluster = id}, until.instant_ns());
 }
 
 // Any failure only means that the caller must replay from a checkpoint.

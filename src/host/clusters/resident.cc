@@ -10,6 +10,7 @@ namespace {
 
 // A smaller change in what the daemon holds for a cluster is not worth a message to the engine.
 constexpr uint64_t kChargeStepBytes = 64_KiB;
+constexpr std::chrono::seconds kWarmsUpWithin{3};
 
 }  // namespace
 
@@ -40,6 +41,10 @@ void Resident::End(absl::Status why) {
   for (auto& [tag, offered] : offered_) *offered.receipt = status_;
   offered_.clear();
   changed_.Notify();
+}
+
+bool Resident::WasJustRecovered() const {
+  return recovered_ && WallClock::now() < *recovered_ + kWarmsUpWithin;
 }
 
 absl::Status Resident::LosePage(absl::string_view why) {

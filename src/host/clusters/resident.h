@@ -53,6 +53,11 @@ class Resident {
   bool is_open() const { return open_ && status_.ok(); }
   const absl::Status& status() const { return status_; }
 
+  // A cluster that has just been recovered lags while it fetches its pages. Its clients have waited
+  // already, so for a few seconds their commands do not wait for it to catch up.
+  void NoteRecovered() { recovered_ = WallClock::now(); }
+  bool WasJustRecovered() const;
+
   // Whether the engine was last told to pause it, to resume it, or to make room for that.
   engine::Control::Run last_told() const { return last_told_; }
   void Tell(engine::Control::Run run, engine::Control& request);
@@ -95,6 +100,7 @@ class Resident {
   tree::ClusterId id_;
 
   bool open_ = false;
+  std::optional<WallClock::time_point> recovered_;
   engine::Control::Run last_told_ = engine::Control::PAUSE;
   absl::Status status_;
   tree::Position position_;

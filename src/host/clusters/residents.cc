@@ -13,9 +13,8 @@
 namespace coppice {
 namespace {
 
-// Each takes up to a core for each machine.
+// Each loads its cut into memory before its turn in the ReplayQueue comes.
 constexpr int kMaxBackgroundRecoveries = 8;
-constexpr std::chrono::seconds kLongestYield{15};
 
 std::chrono::milliseconds UnloadAfter() {
   return BugPlanted("host.unload_soon") ? std::chrono::seconds(2) : std::chrono::minutes(15);
@@ -49,8 +48,10 @@ absl::StatusOr<ResidentPtr> Residents::Get(const tree::ClusterId& id) {
 
 absl::StatusOr<std::vector<ResidentPtr>> Residents::Get(std::span<const tree::ClusterId> ids) {
   std::vector<ResidentPtr> clusters;
+  std::vector<decltype(replayer_.queue().AskFor(""))> asking;
   for (const tree::ClusterId& id : ids) {
-    ASSIGN_OR_RETURN(clusters.emplace_back(), FindOrRecover(id, /*background=*/false));
+    ASSIGN_OR_RETURN(clusters.emplace_back(), FindOrRecover(id));
+    if (!IsSettled(*clusters.back())) asking.push_back(replayer_.queue().AskFor(id));
     NoteUse(id);
   }
   for (const ResidentPtr& cluster : clusters) {
@@ -154,7 +155,7 @@ bool Residents::NeedsNoLoading(const tree::Node& node) {
   return true;
 }
 
-absl::StatusOr<ResidentPtr> Residents::FindOrRecover(const tree::ClusterId& id, bool background) {
+absl::StatusOr<ResidentPtr> Residents::FindOrRecover(const tree::ClusterId& id) {
   const auto found = table_.find(id);
   if (found != table_.end() && found->second->status().ok()) return found->second;
 
@@ -167,18 +168,13 @@ absl::StatusOr<ResidentPtr> Residents::FindOrRecover(const tree::ClusterId& id, 
       journal_.Read([&](const tree::Tree& tree) { return tree::CheckNotStranded(tree, id); }));
   if (quarantine_.Holds(node)) {
     RETURN_IF_ERROR(quarantine_.Refuse(id));
-    return FindOrRecover(id, background);
+    return FindOrRecover(id);
   }
-  // One that is running will be asked for soon, and a replay cannot be hurried once it has begun.
-  const bool awaited = !background;
-  background = background && node.settings().paused();
   const ResidentPtr cluster = Add(id);
-  awaited_recoveries_ += awaited;
-  Spawn([this, cluster, background, awaited] {
+  // One that is running will be asked for soon.
+  Spawn([this, cluster, background = node.settings().paused()] {
     absl::Status status = Recover(cluster, background);
     if (absl::IsDataLoss(status) && repair_()) status = Recover(cluster, background);
-    awaited_recoveries_ -= awaited;
-    recovery_ended_.Notify();
     if (!cluster->status().ok()) return;
     failures_.erase(cluster->id());
     if (status.ok()) return;
@@ -192,12 +188,14 @@ absl::StatusOr<ResidentPtr> Residents::FindOrRecover(const tree::ClusterId& id, 
 
 absl::Status Residents::Recover(const ResidentPtr& cluster, bool background) {
   const WallClock::time_point began = WallClock::now();
-  ASSIGN_OR_RETURN(
-      const Waypoint horizon,
-      replayer_.Reach(cluster->engine(), {.cluster = cluster->id(), .background = background}));
+  const Replayer::Goal goal = {.cluster = cluster->id(), .background = background, .recovery = [&] {
+                                 return cluster->status().ok();
+                               }};
+  ASSIGN_OR_RETURN(const Waypoint horizon, replayer_.Reach(cluster->engine(), goal));
   ASSIGN_OR_RETURN(const tree::Node node, journal_.Get(cluster->id()));
   RETURN_IF_ERROR(StartAgain(*cluster, horizon, node.settings()));
   FaultPoint("recovery.started");
+  if (KeyOf(horizon.position) != KeyOf(node.origin())) cluster->NoteRecovered();
   Launch({&cluster, 1}, node.settings(), node.origin());
   spdlog::info("recovered {} in {:.3f} s", cluster->id(), SecondsSince(began));
   return absl::OkStatus();
@@ -215,10 +213,7 @@ void Residents::RecoverTheRest() {
   const size_t at_once = std::clamp(cpus_ / 2, 1, kMaxBackgroundRecoveries);
   InParallel(std::min(missing.size(), at_once), [&](size_t) {
     while (next < missing.size()) {
-      // The wait is limited, since an awaited recovery may be held up by a disk or another host.
-      recovery_ended_.AwaitFor(kLongestYield, [&] { return awaited_recoveries_ == 0; });
-      if (next == missing.size()) break;
-      const absl::StatusOr<ResidentPtr> cluster = FindOrRecover(missing[next++], true);
+      const absl::StatusOr<ResidentPtr> cluster = FindOrRecover(missing[next++]);
       if (cluster.ok()) (*cluster)->changed().Await([&] { return IsSettled(**cluster); });
     }
   });

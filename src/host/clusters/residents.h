@@ -55,7 +55,7 @@ class Residents {
   absl::Status LastFailure(const tree::ClusterId& id) const;
 
  private:
-  absl::StatusOr<ResidentPtr> FindOrRecover(const tree::ClusterId& id, bool background);
+  absl::StatusOr<ResidentPtr> FindOrRecover(const tree::ClusterId& id);
   absl::Status Recover(const ResidentPtr& cluster, bool background);
   bool IsLongUnused(const tree::ClusterId& id) const;
   bool NeedsNoLoading(const tree::Node& node);
@@ -69,8 +69,6 @@ class Residents {
   std::unordered_map<tree::ClusterId, ResidentPtr> table_;
   std::unordered_map<tree::ClusterId, absl::Status> failures_;
   const int cpus_ = UsableCpus();
-  int awaited_recoveries_ = 0;  // Under way, and begun for a client.
-  Condition recovery_ended_;
   std::unordered_map<tree::ClusterId, WallClock::time_point> used_;  // Of those in the table.
   std::unordered_set<tree::ClusterId> unloaded_;
 };

@@ -37,6 +37,7 @@ absl::StatusOr<Waypoint> LoadWaypoint(const std::shared_ptr<EngineLink>& engine,
   ASSIGN_OR_RETURN(const engine::Reply reply, engine->Call(std::move(request)));
   waypoint.position = ToRecord(reply.position());
   waypoint.memory_bytes = reply.memory_bytes();
+  waypoint.taken.set_replay_cost_ns(replay_cost_ns);
   return waypoint;
 }
 

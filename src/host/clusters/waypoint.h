@@ -13,7 +13,7 @@ struct Waypoint {
   tree::Position position;
   TaskLog::Snapshot tasks;
   uint64_t memory_bytes = 0;  // Of all its machines. Set only if it was loaded.
-  engine::CutTaken taken;     // Set only if it was taken from a cluster.
+  engine::CutTaken taken;     // If it was loaded, this has only its replay cost.
 };
 
 // Cuts a cluster as soon as its members are level, and lets it run on. Any `siblings` are made from

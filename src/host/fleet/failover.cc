@@ -54,7 +54,10 @@ absl::Status Failover::AdoptOrphans() {
   absl::Status status;
   InParallel(overdue.size(), [&](size_t i) {
     // One that can still reach etcd is about to take a new lease.
-    if (peers_.Call(overdue[i], &PeerStub::AsyncPing, {}, {.limit = kPingLimit}).ok()) return;
+    if (!peers_.IsSuspected(overdue[i]) &&
+        peers_.Call(overdue[i], &PeerStub::AsyncPing, {}, {.limit = kPingLimit}).ok()) {
+      return;
+    }
     status.Update(WithContext(ShareOut(overdue[i]), "the clusters of " + overdue[i]));
   });
   return status;
@@ -77,20 +80,16 @@ std::vector<std::string> Failover::Overdue() {
   return overdue;
 }
 
-// Those that are running come first, in case there is not room for all.
 std::vector<Failover::Family> Failover::FamiliesOf(const std::string& lost,
                                                    size_t passed_over) const {
   std::map<std::tuple<bool, tree::ClusterId, std::string>, Family> found;
   journal_.Read([&](const tree::Tree& tree) {
-    std::vector orphans(tree.OwnedBy(lost).begin(), tree.OwnedBy(lost).end());
-    std::ranges::sort(orphans, {}, [](const tree::Node* node) {
-      return std::tuple(node->settings().paused(), node->parent_id(), node->group_id());
-    });
+    std::vector orphans = OrphansInOrder(tree, lost);
     orphans.erase(orphans.begin(), orphans.begin() + std::min(passed_over, orphans.size()));
     orphans.resize(std::min<size_t>(orphans.size(), tree::kMaxGroupSize));
-    Heirs heirs(tree, lost, {}, seating_.BusyHosts());
+    Heirs heirs(tree, lost, peers_.Suspects(), seating_.BusyHosts());
     for (const tree::Node* node : orphans) {
-      const std::string heir = heirs.Choose(*node).value_or("");
+      const std::string heir = heirs.Choose(*node, speculation_.HeirOf(*node)).value_or("");
       const tree::ClusterId& parent = node->parent_id().empty() ? node->id() : node->parent_id();
       Family& family = found[{node->settings().paused(), parent, heir}];
       family.members.push_back(*node);

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "host/fleet/seating.h"
+#include "host/fleet/speculation.h"
 
 namespace coppice {
 
@@ -16,8 +17,8 @@ namespace coppice {
 // only spares the fleet replays that it can do without.
 class Failover {
  public:
-  Failover(tree::Journal& journal, Peers& peers, Seating& seating)
-      : journal_(journal), peers_(peers), seating_(seating) {}
+  Failover(tree::Journal& journal, Peers& peers, Seating& seating, const Speculation& speculation)
+      : journal_(journal), peers_(peers), seating_(seating), speculation_(speculation) {}
 
   // One look at the fleet. It fails if some clusters have nowhere to go yet.
   absl::Status AdoptOrphans();
@@ -39,6 +40,7 @@ class Failover {
   tree::Journal& journal_;
   Peers& peers_;
   Seating& seating_;
+  const Speculation& speculation_;
 
   WallClock::time_point in_touch_since_ = WallClock::now();  // With etcd.
   std::map<std::string, WallClock::time_point> lost_since_;

@@ -44,8 +44,13 @@ const tree::Standby* Heirs::StandbyOf(const tree::Node& node) const {
   return is_overtaken ? nullptr : standby;
 }
 
-std::optional<std::string> Heirs::Choose(const tree::Node& node) {
-  if (const tree::Standby* standby = StandbyOf(node)) return standby->host();
+std::optional<std::string> Heirs::Choose(const tree::Node& node, const std::string& replaying) {
+  const tree::Standby* standby = StandbyOf(node);
+  if (heirs_.contains(replaying) && CanRun(replaying, node)) {
+    if (standby == nullptr) Give(node, heirs_[replaying]);
+    return replaying;
+  }
+  if (standby != nullptr) return standby->host();
   if (heirs_.empty()) return std::nullopt;
 
   const auto merit = [&](const std::pair<const std::string, Heir>& entry) {
@@ -71,6 +76,15 @@ bool Heirs::CanRun(const std::string& host, const tree::Node& node) const {
 void Heirs::Give(const tree::Node& node, Heir& heir) {
   ++heir.clusters;
   heir.families.insert(node.parent_id());
+}
+
+std::vector<const tree::Node*> OrphansInOrder(const tree::Tree& tree, const std::string& owner) {
+  std::vector orphans(tree.OwnedBy(owner).begin(), tree.OwnedBy(owner).end());
+  std::ranges::sort(orphans, {}, [](const tree::Node* node) {
+    return std::tuple<bool, const std::string&, const std::string&, const std::string&>(
+        node->settings().paused(), node->parent_id(), node->group_id(), node->id());
+  });
+  return orphans;
 }
 
 }  // namespace coppice

@@ -4,6 +4,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "tree/tree.h"
 
@@ -20,8 +21,9 @@ class Heirs {
   Heirs(const tree::Tree& tree, const std::string& owner, const std::set<std::string>& shunned = {},
         const std::set<std::string>& busy = {});
 
-  // The host of its standby, if that can inherit. Ask once for each cluster, since it keeps count.
-  std::optional<std::string> Choose(const tree::Node& node);
+  // The host that is `replaying` it already, or else that of its standby, if they can inherit. Ask
+  // once for each cluster, since it keeps count.
+  std::optional<std::string> Choose(const tree::Node& node, const std::string& replaying = "");
   // Its standby, if an heir has that and it is later than any checkpoint.
   const tree::Standby* StandbyOf(const tree::Node& node) const;
 
@@ -40,5 +42,9 @@ class Heirs {
   std::map<std::string, Heir> heirs_;
   size_t even_share_ = 0;
 };
+
+// A host's clusters, with siblings together. Those that are running come first, in case there is
+// not room for all.
+std::vector<const tree::Node*> OrphansInOrder(const tree::Tree& tree, const std::string& owner);
 
 }  // namespace coppice

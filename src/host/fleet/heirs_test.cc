@@ -106,6 +106,15 @@ TEST_F(HeirsTest, AStandbyDecidesUnlessItsHostIsLostOrDrained) {
   EXPECT_THAT(SharesOf("h0"), ElementsAre(Pair("h1", 1)));
 }
 
+TEST_F(HeirsTest, AHostThatIsReplayingItAlreadyDecidesUnlessItIsLost) {
+  AddHosts(4);
+  AddSiblings("h0", 1);
+  AddStandby("h0-0", "h2");
+  EXPECT_EQ(Heirs(tree_, "h0").Choose(*tree_.Find("h0-0"), "h3"), "h3");
+  tree_.Delete(tree::keys::Of(tree::keys::kAlive, "h3"));
+  EXPECT_EQ(Heirs(tree_, "h0").Choose(*tree_.Find("h0-0"), "h3"), "h2");
+}
+
 TEST_F(HeirsTest, AHostThatIsAloneHasNone) {
   AddHosts(1);
   AddSiblings("h0", 2);

@@ -12,7 +12,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr size_t kNeighbours = 32;
 constexpr size_t kAskedAtOnce = 8;
 constexpr auto kAskLimit = 500ms;
 
@@ -25,7 +24,7 @@ void Neighbours::AskSome() {
                                              : std::vector<std::string>();
   });
   std::erase(hosts, self);
-  hosts.resize(std::min(hosts.size(), kNeighbours));
+  hosts.resize(std::min(hosts.size(), kCount));
   std::vector<std::string> next(std::min(hosts.size(), kAskedAtOnce));
   for (std::string& host : next) host = hosts[turn_++ % hosts.size()];
   Ask(next, kAskLimit);

@@ -13,6 +13,8 @@ namespace coppice {
 // the next by name, so that the traffic does not grow with the square of the fleet.
 class Neighbours {
  public:
+  static constexpr size_t kCount = 32;
+
   Neighbours(const tree::Journal& journal, Peers& peers) : journal_(journal), peers_(peers) {}
 
   // Asks the next few in turn, unless this host runs nothing that could be forked.

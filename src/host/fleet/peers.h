@@ -1,11 +1,13 @@
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
 #include <grpcpp/grpcpp.h>
 
 #include <atomic>
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 
 #include "base/mutex.h"
@@ -85,6 +87,16 @@ class Peers {
   // So that no fork waits for a handshake, which can take longer than it waits for a host.
   void ConnectAhead();
 
+  // Whether the host replies to a call that does nothing.
+  bool Answers(const std::string& host, WallClock::duration limit);
+  // While the result lasts, the host is thought to be down. Those who have a choice ask it last.
+  [[nodiscard]] auto Suspect(const std::string& host) {
+    SetSuspected(host, true);
+    return absl::Cleanup([this, host] { SetSuspected(host, false); });
+  }
+  bool IsSuspected(const std::string& host) const;
+  std::set<std::string> Suspects() const;
+
   // Of the messages, both ways, in the calls that this host has made.
   uint64_t bytes() const { return bytes_; }
 
@@ -125,13 +137,15 @@ class Peers {
   };
 
   absl::StatusOr<std::shared_ptr<const Link>> LinkTo(const std::string& host, Lane lane);
+  void SetSuspected(const std::string& host, bool suspected);
 
   const tree::Journal& journal_;
   const Credentials credentials_;
   grpc::CompletionQueue queue_;
   std::atomic<uint64_t> bytes_ = 0;
 
-  Mutex mutex_;
+  mutable Mutex mutex_;
+  std::set<std::string> suspects_ ABSL_GUARDED_BY(mutex_);
   std::map<std::pair<std::string, Lane>, std::shared_ptr<const Link>> links_
       ABSL_GUARDED_BY(mutex_);
 };

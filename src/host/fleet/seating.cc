@@ -163,6 +163,7 @@ uint64_t Seating::EpochOf(const std::string& host) const {
 }
 
 bool Seating::WasSlowLately(const std::string& host) const {
+  if (peers_.IsSuspected(host)) return true;
   const auto found = silences_.find(host);
   return found != silences_.end() && WallClock::now() < found->second.at + kRememberSilence &&
          found->second.epoch == EpochOf(host);

@@ -82,8 +82,10 @@ absl::Status Replicator::AddCopies(const std::vector<std::string>& roots, const 
   std::erase_if(candidates,
                 [&](const std::string& host) { return std::ranges::count(spread.hosts, host); });
   std::erase_if(slow_until_, [](const auto& entry) { return entry.second < WallClock::now(); });
-  std::ranges::stable_partition(
-      candidates, [&](const std::string& host) { return !slow_until_.contains(host); });
+  const auto is_prompt = [&](const std::string& host) {
+    return !slow_until_.contains(host) && !peers_.IsSuspected(host);
+  };
+  std::ranges::stable_partition(candidates, is_prompt);
   const size_t wanted = journal_.Read(holders::Wanted);
   absl::Status refused;
   const Racks racks = journal_.Read([](const tree::Tree& tree) { return Racks(tree); });
@@ -92,7 +94,7 @@ absl::Status Replicator::AddCopies(const std::vector<std::string>& roots, const 
     while (!candidates.empty()) {
       // A client may be waiting, so a slow host is no better for being in another rack.
       auto next = std::ranges::find_if(candidates, [&](const std::string& host) {
-        return !slow_until_.contains(host) && !racks.Shares(host, chosen);
+        return is_prompt(host) && !racks.Shares(host, chosen);
       });
       if (next == candidates.end()) next = candidates.begin();
       const std::string host = chosen.emplace_back(*next);

@@ -154,6 +154,7 @@ std::vector<std::string> Sources::Candidates(const std::string& first) const {
 }
 
 bool Sources::WouldBeSilent(const std::string& host, WallClock::duration limit) const {
+  if (limit < kLimitOfRound.back() && peers_.IsSuspected(host)) return true;
   const Lock lock(mutex_);
   const auto found = silences_.find(host);
   return found != silences_.end() && found->second.limit >= limit &&

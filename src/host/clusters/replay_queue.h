@@ -1,0 +1,66 @@
+#pragma once
+
+#include <absl/cleanup/cleanup.h>
+
+#include <list>
+#include <set>
+#include <string>
+
+#include "host/loop/loop.h"
+
+namespace coppice {
+
+// The order in which a host replays the clusters that it is recovering. It reads no clock.
+struct ReplayRank {
+  bool unasked = true;        // No client is waiting for the cluster.
+  uint64_t remaining_ns = 0;  // Of guest time. The shortest go first, which lowers the median.
+
+  auto operator<=>(const ReplayRank&) const = default;
+  // Replays that nobody has asked for leave half of the cores to the host's other clusters.
+  bool MayRun(int replays_ahead, int cores) const;
+};
+
+// Lets recoveries run in that order. A replay runs in short parts and waits here before each, so
+// one that a client asks for overtakes the others at any point.
+class ReplayQueue {
+ public:
+  // A replay's place in the queue, which it keeps between its parts.
+  class Place {
+   public:
+    Place(ReplayQueue& queue, std::string cluster, uint64_t remaining_ns);
+    Place(const Place&) = delete;
+    Place& operator=(const Place&) = delete;
+    ~Place();
+
+    // Waits until the next part may run.
+    void Await(uint64_t remaining_ns);
+    bool MayRun() const;
+    bool is_asked_for() const { return queue_.asked_for_.contains(cluster_); }
+
+   private:
+    ReplayRank rank() const { return {!is_asked_for(), remaining_ns_}; }
+
+    ReplayQueue& queue_;
+    const std::string cluster_;
+    uint64_t remaining_ns_;
+    WallClock::time_point running_since_ = WallClock::time_point::max();
+  };
+
+  explicit ReplayQueue(int cores) : cores_(cores) {}
+
+  bool empty() const { return places_.empty(); }
+  // While the result lasts, a client is waiting for the cluster.
+  [[nodiscard]] auto AskFor(const std::string& cluster) {
+    const auto entry = asked_for_.insert(cluster);
+    changed_.Notify();
+    return absl::Cleanup([this, entry] { asked_for_.erase(entry); });
+  }
+
+ private:
+  const int cores_;
+  std::list<const Place*> places_;  // Oldest first.
+  std::multiset<std::string> asked_for_;
+  Condition changed_;
+};
+
+}  // namespace coppice

@@ -1,0 +1,108 @@
+#include "host/fleet/failure_detector.h"
+
+#include <spdlog/spdlog.h>
+
+#include <ranges>
+
+#include "host/fleet/heirs.h"
+#include "host/storage/holders.h"
+
+namespace coppice {
+namespace {
+
+// A rack may fail as a whole, and its hosts may have adjacent names.
+constexpr size_t kMaxWatched = 4;
+constexpr std::chrono::seconds kWarnLimit{1};
+
+}  // namespace
+
+void FailureDetector::Look() {
+  const WallClock::time_point began = WallClock::now();
+  const std::vector<std::string> watched = Watched();
+  std::erase_if(misses_,
+                [&](const auto& entry) { return std::ranges::count(watched, entry.first) == 0; });
+  InParallel(watched.size(), [&](size_t i) {
+    const std::string& host = watched[i];
+    if (peers_.Answers(host, kCallEvery)) {
+      misses_.erase(host);
+    } else if (++misses_[host] == kMissesUntilSilent) {
+      Spawn([this, host] { Warn(host); });
+    }
+  });
+  Sleep(began + kCallEvery - WallClock::now());
+}
+
+std::vector<std::string> FailureDetector::Watched() const {
+  const std::string& self = journal_.host().name();
+  return journal_.Read([&](const tree::Tree& tree) {
+    std::vector<std::string> watched;
+    auto next = tree.hosts().upper_bound(self);
+    for (size_t i = 0; i < tree.hosts().size() && watched.size() < kMaxWatched; ++i, ++next) {
+      if (next == tree.hosts().end()) next = tree.hosts().begin();
+      const std::string& name = next->first;
+      if (name == self || !tree.IsAlive(name)) continue;
+      const auto missed = misses_.find(name);
+      if (tree.RunningOn(name).machines > 0) watched.push_back(name);
+      if (missed == misses_.end() || missed->second < kMissesUntilSilent) break;
+    }
+    return watched;
+  });
+}
+
+void FailureDetector::Warn(const std::string& silent) {
+  const std::string& self = journal_.host().name();
+  const std::set<std::string> shunned = peers_.Suspects();
+  const std::set<std::string> busy = neighbours_.Busy();
+  peer::Warning warning;
+  std::vector<std::string> others;
+  journal_.Read([&](const tree::Tree& tree) {
+    warning = PlanWarning(tree, silent, shunned, busy);
+    for (const std::string& host : HostsToWarn(tree, warning)) {
+      if (host != self && !shunned.contains(host)) others.push_back(host);
+    }
+  });
+  spdlog::warn("{} is silent. Warning the heirs of its {} running clusters", silent,
+               warning.heirs_size());
+  // If no other host answers, it is this one that is cut off.
+  bool heeded = false;
+  const auto heed = [&] {
+    if (!std::exchange(heeded, true)) speculation_.Begin(warning);
+  };
+  if (others.empty()) heed();
+  InParallel(others.size(), [&](size_t i) {
+    const auto reply = peers_.Call(others[i], &PeerStub::AsyncWarn, warning, {.limit = kWarnLimit});
+    if (!absl::IsUnavailable(reply.status())) heed();
+  });
+}
+
+peer::Warning PlanWarning(const tree::Tree& tree, const std::string& silent,
+                          const std::set<std::string>& shunned, const std::set<std::string>& busy) {
+  peer::Warning warning;
+  warning.set_silent_host(silent);
+  Heirs heirs(tree, silent, shunned, busy);
+  for (const tree::Node* node : OrphansInOrder(tree, silent)) {
+    if (node->settings().paused() || warning.heirs_size() == tree::kMaxGroupSize) break;
+    if (const auto heir = heirs.Choose(*node)) (*warning.mutable_heirs())[node->id()] = *heir;
+  }
+  return warning;
+}
+
+std::set<std::string> HostsToWarn(const tree::Tree& tree, const peer::Warning& warning) {
+  std::set<std::string> hosts;
+  for (const auto& [cluster, heir] : warning.heirs()) hosts.insert(heir);
+  for (const auto& [name, host] : tree.hosts()) {
+    if (tree.IsAlive(name) && name != warning.silent_host()) {
+      hosts.insert(name);
+      break;
+    }
+  }
+  const std::vector<std::string> ring = holders::From(tree, warning.silent_host());
+  for (const std::string& name :
+       ring | std::views::reverse | std::views::take(Neighbours::kCount)) {
+    hosts.insert(name);
+  }
+  hosts.erase(warning.silent_host());
+  return hosts;
+}
+
+}  // namespace coppice
