@@ -60,7 +60,9 @@ absl::StatusOr<bool> Collector::SweepOnce(Sweep::OldRevisions old) {
     const std::string key = keys::Of(keys::kHosts, host_.name());
     writes.expected[key] = tree.RevisionOf(key);
     Guard(tree, writes);
-    if (HasEarlierJournal(tree)) old.ancestors = 0;  // Such a host cannot follow a splice.
+    // A host of an earlier build cannot follow a splice, and one may be joining just now.
+    if (HasEarlierJournal(tree)) old.ancestors = 0;
+    if (old.ancestors != 0) ExpectNoNewHost(tree, writes);
     sweep.emplace(tree, mirror_.backlog(), old);
   }
 

@@ -51,6 +51,7 @@ KeyRange KeyRange::Under(std::string_view prefix) {
 
 void Writes::Merge(Writes other) {
   expected.merge(other.expected);
+  unwritten_since.merge(other.unwritten_since);
   other.puts.merge(puts);  // Where both have a key, the later value wins.
   puts.swap(other.puts);
   std::move(other.deletes.begin(), other.deletes.end(), std::back_inserter(deletes));
@@ -78,6 +79,15 @@ pb::TxnRequest Writes::ToRequest() const {
     compare.set_target(pb::Compare::MOD);
     compare.set_key(key);
     compare.set_mod_revision(revision);
+  }
+  for (const auto& [prefix, revision] : unwritten_since) {
+    const KeyRange range = KeyRange::Under(prefix);
+    pb::Compare& compare = *request.add_compare();
+    compare.set_result(pb::Compare::LESS);
+    compare.set_target(pb::Compare::MOD);
+    compare.set_key(range.begin);
+    compare.set_range_end(range.end);
+    compare.set_mod_revision(revision + 1);
   }
   for (const auto& [key, value] : puts) {
     pb::PutRequest& put = *add()->mutable_put();

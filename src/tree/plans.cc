@@ -163,6 +163,14 @@ void Guard(const Tree& tree, Writes& writes) {
   writes.puts[keys::kGuard];
 }
 
+void ExpectNoNewHost(const Tree& tree, Writes& writes) {
+  int64_t latest = 0;
+  for (const auto& [name, host] : tree.hosts()) {
+    latest = std::max(latest, tree.RevisionOf(keys::Of(keys::kAlive, name)));
+  }
+  writes.unwritten_since.emplace(keys::kAlive, latest);
+}
+
 absl::StatusOr<Group> Planner::Create(const CreateRequest& request) {
   const auto plan = [&](Group& group) {
     if (request.from.name().size() > kMaxNameBytes) {
@@ -379,6 +387,7 @@ absl::StatusOr<Group> Planner::RemoveHost(const std::string& name, const std::st
                                           uint64_t request_digest) {
   return Once(*this, request_id, request_digest, Group::UPDATE, "", [&](Group&) -> absl::Status {
     RETURN_IF_ERROR(CheckRemovable(tree, name));
+    ExpectNoNewHost(tree, writes);  // It could be of an earlier build.
     for (const auto prefix : {keys::kHosts, keys::kAlive, keys::kDrained}) {
       const std::string key = keys::Of(prefix, name);
       writes.expected[key] = tree.RevisionOf(key);

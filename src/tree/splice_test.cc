@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <latch>
 #include <random>
 
 #include "base/fault_point.h"
@@ -31,6 +32,13 @@ class SpliceTest : public testing::Test, public JournalFixture {
       id = Succeed(id);
     }
     return id;
+  }
+
+  void JoinEarlierBuild() {
+    Writes earlier;
+    earlier.Put(keys::Of(keys::kHosts, "earlier"), Host());
+    earlier.puts[keys::Of(keys::kAlive, "earlier")];
+    Ok(Client().Transact(earlier.ToRequest()));
   }
 
   // After a collection, from the cluster up to its root.
@@ -123,16 +131,34 @@ TEST_F(SpliceTest, NothingIsSplicedTooSoonOrWhileAnEarlierBuildRuns) {
   Reopen(options);
   EXPECT_THAT(Generations(last), ElementsAre(4, 3, 2, 1, 0));
 
-  Writes earlier;
-  earlier.Put(keys::Of(keys::kHosts, "earlier"), Host());
-  earlier.puts[keys::Of(keys::kAlive, "earlier")];
-  Ok(Client().Transact(earlier.ToRequest()));
+  JoinEarlierBuild();
   Reopen(Options("a"));
   EXPECT_THAT(Generations(last), ElementsAre(4, 3, 2, 1, 0));
 
   Open("earlier");  // It is upgraded.
   Ok(journal->CatchUp());
   EXPECT_THAT(Generations(last), ElementsAre(4, 3, 1, 0));
+}
+
+TEST_F(SpliceTest, ASpliceThatWasPlannedBeforeAnEarlierBuildJoinedFails) {
+  const ClusterId last = Succeed(root, 4, "");
+  std::latch mirror_is_held(1);
+  std::latch released(1);
+  JournalOptions options = Options("behind");
+  options.on_change = [&](const std::vector<NodeChange>&) {
+    if (released.try_wait()) return;
+    mirror_is_held.count_down();
+    released.wait();
+  };
+  const std::unique_ptr<Journal> behind = Ok(Journal::Open(options));
+  Create();
+  mirror_is_held.wait();
+
+  JoinEarlierBuild();
+  EXPECT_FALSE(behind->Collect().ok()) << "its mirror cannot show the outcome";
+  released.count_down();
+  Reopen(Options("a"));
+  EXPECT_THAT(Generations(last), ElementsAre(4, 3, 2, 1, 0));
 }
 
 // Two other hosts collect and splice all the while, each from a mirror that may lag.
