@@ -71,9 +71,9 @@ MUTANTS = {
         "test_forking.py members_clocks_agree",
     ),
     "run-ahead-of-the-wall": Mutant(
-        "src/engine/pacer.cc",
-        "  GuestTime limit = origin_.guest + (wall - origin_.wall);",
-        "  GuestTime limit = origin_.guest + 2 * (wall - origin_.wall);",
+        "src/engine/pacer.h",
+        "origin_.guest + (wall - origin_.wall);",
+        "origin_.guest + 2 * (wall - origin_.wall);",
         "test_forking.py never_ahead_of_the_wall",
     ),
     "losses-by-wall-clock": Mutant(

@@ -17,7 +17,7 @@ Pacer::Pacer(GuestTime guest, WallTime wall)
     : origin_{guest, wall}, older_(origin_), newer_(origin_) {}
 
 GuestTime Pacer::Limit(GuestTime done, WallTime wall) {
-  GuestTime limit = origin_.guest + (wall - origin_.wall);
+  GuestTime limit = GuestTimeAt(wall);
   done = std::min(done, limit);
   if (limit - done > kMaxLag) {
     given_up_ += limit - done - kMaxLag;
@@ -37,8 +37,7 @@ GuestTime Pacer::Limit(GuestTime done, WallTime wall) {
 WallTime Pacer::Due(GuestTime guest) const { return origin_.wall + (guest - origin_.guest); }
 
 GuestDuration Pacer::Lag(GuestTime done, WallTime wall) const {
-  const GuestTime limit = origin_.guest + (wall - origin_.wall);
-  return limit - std::min(done, limit);
+  return std::max(GuestTimeAt(wall) - done, GuestDuration::zero());
 }
 
 bool Pacer::IsCatchingUp(GuestTime done, WallTime wall) const {

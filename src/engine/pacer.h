@@ -24,8 +24,8 @@ class Pacer {
   WallTime Due(GuestTime guest) const;
   // How far behind a cluster is that has no work before `done`.
   GuestDuration Lag(GuestTime done, WallTime wall) const;
-  // Whether it is behind, but not by so much that it is giving
-  // time up. One that is may never catch up.
+  // Whether it is behind, but not by so much that it is giving time up. One that is may never
+  // catch up.
   bool IsCatchingUp(GuestTime done, WallTime wall) const;
 
   // Guest time over wall time in the last few seconds.
@@ -37,6 +37,9 @@ class Pacer {
     GuestTime guest;
     WallTime wall;
   };
+
+  // Where a cluster that is exactly on time would be.
+  GuestTime GuestTimeAt(WallTime wall) const { return origin_.guest + (wall - origin_.wall); }
 
   Mark origin_;
   Mark older_;
