@@ -3,6 +3,8 @@
 import time
 
 import pytest
+from outages import kill
+from test_copies import checkpoint
 from waiting import eventually
 
 import coppice
@@ -99,5 +101,17 @@ def test_a_lone_host_keeps_in_ram_what_a_damaged_checkpoint_is_repaired_from():
     with LocalFleet("4GiB", env={"COPPICE_PLANT": "host.unload_soon"}) as local:
         with local.connect() as fleet:
             fleet.create("minimal", clock="stepped").protect()
+            time.sleep(12)  # Two rounds of unloading.
+            assert fleet.hosts()[0].counters["open_clusters"] == 1
+
+
+def test_so_does_a_host_whose_fellow_holders_are_down():
+    with LocalFleet("4GiB", hosts=3, threads=2, env={"COPPICE_PLANT": "host.unload_soon"}) as local:
+        with local.connect() as fleet:
+            kept = fleet.create("minimal", clock="stepped", host="h0")
+            kept["m0"].exec(NOTE).check()
+            checkpoint(fleet, kept)
+            kill(local, "h1", "h2")
+            kept.digest()  # This loads it again, if it was unloaded while they were up.
             time.sleep(12)  # Two rounds of unloading.
             assert fleet.hosts()[0].counters["open_clusters"] == 1

@@ -73,7 +73,7 @@ absl::Status Host::Start() {
   MeasureDisk().IgnoreError();
   Keep("measuring the disk", 250ms, [this] { return MeasureDisk(); });
   Keep("checkpointing", 500ms, [this] { return TakeDueCheckpoints(); });
-  Keep("unloading", 5s, [this] { return UnloadUnused(journal, residents, checkpointer); });
+  Keep("unloading", 5s, [this] { return UnloadUnused(journal, residents, checkpointer, storage); });
   Keep("digesting pages", 250ms, [this] { return digester.RecordDue(); });
   Keep("sending standbys", 500ms, [this] {
     // Each cluster that is adopted needs a new one, but those still being replayed come first.

@@ -1,23 +1,41 @@
 #include "host/clusters/unloader.h"
 
+#include <algorithm>
+
 #include "host/storage/holders.h"
 
 namespace coppice {
 namespace {
 
-bool HasCopies(const tree::Journal& journal, const tree::ClusterId& id) {
-  return journal.Read([&](const tree::Tree& tree) {
-    const tree::Checkpoint* latest = tree.LatestCheckpoint(id);
-    return latest != nullptr && latest->hosts_size() > 1;
+// The hosts that were given the checkpoint, and those that a repair would have copied it to.
+std::vector<std::string> LikelyHolders(const tree::Tree& tree, const tree::Checkpoint& checkpoint,
+                                       const std::string& self) {
+  std::vector<std::string> hosts = holders::ForCopiesOf(tree, self);
+  hosts.resize(std::min(hosts.size(), holders::Wanted(tree)));
+  hosts.insert(hosts.begin(), checkpoint.hosts().begin(), checkpoint.hosts().end());
+  std::erase_if(hosts, [&](const std::string& host) {
+    return host == self || !tree.IsAlive(host) || tree.IsDrained(host);
+  });
+  return hosts;
+}
+
+// The hosts are asked, since the journal cannot know of a disk that was wiped.
+bool HasCopyElsewhere(const tree::Journal& journal, Storage& storage, const tree::ClusterId& id) {
+  const std::optional<tree::Checkpoint> latest = LatestCheckpoint(journal, id);
+  if (!latest) return false;
+  const std::vector<std::string> roots = tree::RootsOf(*latest);
+  const std::vector<std::string> hosts = journal.Read(
+      [&](const tree::Tree& tree) { return LikelyHolders(tree, *latest, journal.host().name()); });
+  return std::ranges::any_of(hosts, [&](const std::string& host) {
+    const absl::StatusOr<std::vector<bool>> whole = storage.HasOn(host, roots);
+    return whole.ok() && std::ranges::count(*whole, false) == 0;
   });
 }
 
 }  // namespace
 
 absl::Status UnloadUnused(const tree::Journal& journal, Residents& residents,
-                          Checkpointer& checkpointer) {
-  // Without copies on other hosts, RAM is all that a damaged checkpoint can be repaired from.
-  if (journal.Read(holders::Wanted) <= 1) return absl::OkStatus();
+                          Checkpointer& checkpointer, Storage& storage) {
   absl::Status status;
   for (const tree::ClusterId& id : residents.LongUnused()) {
     const ResidentPtr cluster = residents.Find(id);
@@ -28,8 +46,8 @@ absl::Status UnloadUnused(const tree::Journal& journal, Residents& residents,
       if (cluster->status().ok()) status.Update(WithContext(taken, "cluster " + id));
       if (!Control({&cluster, 1}, engine::Control::RUN_UNCHANGED).ok()) continue;
     }
-    const bool is_saved =
-        journal.Health().ok() && checkpointer.IsCurrent(*cluster) && HasCopies(journal, id);
+    const bool is_saved = HasCopyElsewhere(journal, storage, id) && journal.Health().ok() &&
+                          checkpointer.IsCurrent(*cluster);
     is_saved ? residents.UnloadIfUnused(cluster) : residents.NoteUse(id);
   }
   return status;
