@@ -8,6 +8,7 @@ import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from functools import partial
 from typing import Any
 
 import endless
@@ -125,6 +126,31 @@ def test_a_deadline_holds_while_the_host_is_frozen(fleet, stepped, process):
         outlasts(lambda **limit: stepped["m0"].write("/root/file", "data", **limit), 0.5)
     answer_to(run)
     assert not is_sleeping(stepped)
+
+
+@pytest.mark.parametrize("process", ["pid", "engine_pid"])
+def test_calls_that_only_read_end_at_their_deadline(fleet, stepped, tmp_path, process):
+    export = partial(stepped.export, tmp_path / "export")
+    with stopped(getattr(fleet.hosts()[0], process)):
+        for call in stepped.status, stepped.digest, fleet.group([stepped]).digests, export:
+            outlasts(call, 0.3)
+    assert list(tmp_path.iterdir()) == []
+    assert stepped.digest(deadline=PATIENCE_S) == stepped.digest()
+
+
+def test_a_fork_makes_nothing_after_its_deadline(fleet, stepped):
+    with stopped(fleet.hosts()[0].engine_pid):
+        outlasts(partial(stepped.fork, 2, request_id="late"), 0.5)
+    # This waits for the first to end. Had that made a group, the id could not be used for another.
+    group = stepped.fork(3, request_id="late", deadline=PATIENCE_S)
+    assert fleet.list() == [stepped, *group]
+
+
+def test_a_fork_stops_waiting_for_room_at_its_deadline(fleet, stepped):
+    room = fleet.hosts()[0].counters["reservable_bytes"] // (40 * MIB)
+    stepped.fork(room * 3 // 4)
+    outlasts(partial(stepped.fork, room // 2, wait=10 * PATIENCE_S))
+    eventually(lambda: fleet.hosts()[0].counters["waiting_forks"] == 0, "it has left the queue")
 
 
 def test_a_deadline_holds_while_the_agent_is_frozen(base):

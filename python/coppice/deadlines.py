@@ -55,11 +55,14 @@ def timeout_s() -> float | None:
 
 
 @contextmanager
-def limit(seconds: float | None) -> Iterator[None]:
-    """Adds a deadline, unless there is an earlier one already."""
+def limit(seconds: float | None, grace_s: float = GRACE_S) -> Iterator[None]:
+    """Adds a deadline, unless there is an earlier one already.
+
+    A call that only reads has no work for a host to end, and so needs no grace.
+    """
     deadline = current()
     if seconds is not None:
-        added = Deadline(seconds)
+        added = Deadline(seconds, grace_s)
         deadline = deadline if deadline and deadline.left_s() < added.left_s() else added
     with replaced(deadline):
         yield

@@ -54,7 +54,8 @@ class Client {
       }
       return (stub.*method)(&context, request, &reply);
     });
-    if constexpr (requires { request.deadline(); }) {
+    // A fork leaves no work running in a cluster.
+    if constexpr (requires { request.deadline(); } && !std::is_same_v<Request, v1::ForkRequest>) {
       CancelIfGivenUp(status, request.request_id(), ClustersOf(request));
     }
     RETURN_IF_ERROR(status);

@@ -183,6 +183,10 @@ class Clusters(ABC):
                 with suppress(errors.Protected):
                     await member.prune(missing_ok=True)
 
+    async def _digests(self, deadline: float | None) -> list[str]:
+        with deadlines.limit(deadline, grace_s=0):
+            return list((await self._call("Digest", api.DigestRequest(), api.DigestReply)).digests)
+
     async def _inject(self, **kind: Any) -> None:
         request = api.InjectRequest(request_id=arguments.request_id(), fault=api.Fault(**kind))
         await self._call("Inject", request, api.InjectReply)
@@ -308,6 +312,7 @@ class Cluster(Clusters):
         history: float | None = None,
         idle: float | None = None,
         wait: float = 0,
+        deadline: float | None = None,
     ) -> Group:
         """Makes n exact copies, all or none, and returns when they are saved and can run.
 
@@ -328,6 +333,9 @@ class Cluster(Clusters):
                 there at the next use. Forks do not inherit this.
             wait: If there is no room, waits its turn for up to this many seconds, first come first
                 served, before it is refused. The cut is taken when its turn comes.
+            deadline: Wall seconds after which this raises DeadlineExceeded, and no fork is made.
+                If the host itself was frozen or cut off, the group may exist all the same: a
+                repeat with the `request_id` returns it, and a `ttl` prunes it.
         """
         if not isinstance(n, Integral) or not 0 < n < 2**32:
             raise errors.InvalidRequest(
@@ -349,7 +357,8 @@ class Cluster(Clusters):
             return (await channel.methods["Fork"](request, timeout=timeout)).clusters
 
         try:
-            reply = await self._connection.call("Fork", request, api.ForkReply, [self._record])
+            with deadlines.limit(deadline):
+                reply = await self._connection.call("Fork", request, api.ForkReply, [self._record])
             group = Group(self._connection, (Cluster(self._connection, r) for r in reply.clusters))
         except runtime.Interruption:
             if not request_id:
@@ -363,10 +372,13 @@ class Cluster(Clusters):
         )
         return group
 
-    async def status(self) -> values.Status:
+    async def status(self, *, deadline: float | None = None) -> values.Status:
         """Asks how it is doing, and brings its properties up to date."""
         request = api.InspectRequest(cluster=self.id)
-        reply = await self._connection.call("Inspect", request, api.InspectReply, [self._record])
+        with deadlines.limit(deadline, grace_s=0):
+            reply = await self._connection.call(
+                "Inspect", request, api.InspectReply, [self._record]
+            )
         self._record = reply.cluster
         return values.Status(
             values.from_message(Moment, reply.moment),
@@ -389,9 +401,9 @@ class Cluster(Clusters):
         """The links that are partitioned, delayed or lossy. `status` tells of crashed machines."""
         return [link for link in await self.links() if link.partitioned or link.delay or link.loss]
 
-    async def digest(self) -> str:
+    async def digest(self, *, deadline: float | None = None) -> str:
         """A hash of all that `export` would write."""
-        return (await self._call("Digest", api.DigestRequest(), api.DigestReply)).digests[0]
+        return (await self._digests(deadline))[0]
 
     async def diff(self, other: Cluster, files: bool = False) -> values.Diff:
         """Where the two clusters' exports would differ, and why. Empty if they are identical.
@@ -434,12 +446,16 @@ class Cluster(Clusters):
         )
         return await past.capture(self._connection, self._record, request, Path(path))
 
-    async def export(self, dir: str | os.PathLike[str]) -> Path:
-        """Writes its whole state at one instant as plain files, in a new or empty folder."""
+    async def export(self, dir: str | os.PathLike[str], *, deadline: float | None = None) -> Path:
+        """Writes its whole state at one instant as plain files, in a new or empty folder.
+
+        After `deadline` wall seconds it raises DeadlineExceeded, and has written nothing.
+        """
+        request = api.ExportRequest(cluster=self.id)
 
         async def attempt(channel: Channel) -> Path:
             with file_chunks.FolderWriter(Path(dir)) as writer:
-                stream = channel.methods["Export"](api.ExportRequest(cluster=self.id))
+                stream = channel.methods["Export"](request, timeout=deadlines.timeout_s())
                 try:
                     async for chunk in stream:
                         writer.write(chunk)
@@ -447,7 +463,8 @@ class Cluster(Clusters):
                     stream.cancel()
             return Path(dir)
 
-        return await self._connection.retry(attempt, Path, [self._record])
+        with deadlines.limit(deadline, grace_s=0):
+            return await self._connection.retry(attempt, Path, [self._record])
 
     def _members(self) -> Sequence[Cluster]:
         return (self,)
@@ -501,9 +518,9 @@ class Group(Clusters, Sequence[Cluster]):
             raise errors.InvalidRequest(f"cannot keep the best {k!r}: give a count, 0 or more")
         return Best(self, k, protect)
 
-    async def digests(self) -> list[str]:
+    async def digests(self, *, deadline: float | None = None) -> list[str]:
         """Each member's `digest`, in order."""
-        return list((await self._call("Digest", api.DigestRequest(), api.DigestReply)).digests)
+        return await self._digests(deadline)
 
     def _members(self) -> Sequence[Cluster]:
         return self._clusters

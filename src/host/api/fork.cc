@@ -5,6 +5,7 @@
 
 #include "base/fault_point.h"
 #include "host/api/api.h"
+#include "host/api/cancel.h"
 #include "host/api/past.h"
 #include "host/api/pending_group.h"
 #include "host/api/request_ids.h"
@@ -37,8 +38,16 @@ class StepTimes {
   std::string text_;
 };
 
+absl::Status TooLate(const Deadline& deadline) {
+  return Refuse(v1::Error::DEADLINE_EXCEEDED,
+                "the deadline of {:g} s of wall time passed, and no fork was made. Allow it "
+                "longer, or see whether the parent is stalled or the fleet full with `coppice "
+                "status`",
+                deadline.cancellation().allowed_us() / 1e6);
+}
+
 absl::StatusOr<v1::ForkReply> ForkOnce(Host& host, const v1::ForkRequest& request,
-                                       ForkQueue::Ticket ticket) {
+                                       ForkQueue::Ticket ticket, const Deadline& deadline) {
   StepTimes times;
   ASSIGN_OR_RETURN(const ResidentPtr parent, host.residents.Get(request.cluster()));
   ASSIGN_OR_RETURN(const tree::Node parent_node, host.journal.Get(request.cluster()));
@@ -69,6 +78,7 @@ absl::StatusOr<v1::ForkReply> ForkOnce(Host& host, const v1::ForkRequest& reques
   }
   FaultPoint("fork.reserved");
   times.End("cutting");
+  if (deadline.passed()) return TooLate(deadline);
   const bool to_be_checkpointed = Checkpointer::IsWorthOne(cut.taken, settings);
   if (children.spans_hosts()) {
     host.lender.Offer(parent->id(), cut, to_be_checkpointed);
@@ -94,15 +104,15 @@ absl::StatusOr<v1::ForkReply> ForkOnce(Host& host, const v1::ForkRequest& reques
 }
 
 absl::StatusOr<v1::ForkReply> Attempt(Host& host, const v1::ForkRequest& request,
-                                      ForkQueue::Ticket ticket) {
+                                      ForkQueue::Ticket ticket, const Deadline& deadline) {
   const auto turn = host.requests.Take(request.request_id());
   ASSIGN_OR_RETURN(
       const std::optional<tree::Group> earlier,
       FindEarlier(host.journal, request.request_id(), tree::Group::FORK, DigestOf(request)));
   if (earlier) return DescribeFork(host.journal, request, *earlier);
-  absl::StatusOr<v1::ForkReply> reply = ForkOnce(host, request, ticket);
+  absl::StatusOr<v1::ForkReply> reply = ForkOnce(host, request, ticket, deadline);
   // A checkpoint of the parent overtook the cut, and the history before it may be gone.
-  if (absl::IsAborted(reply.status())) reply = ForkOnce(host, request, ticket);
+  if (absl::IsAborted(reply.status())) reply = ForkOnce(host, request, ticket, deadline);
   return reply;
 }
 
@@ -118,13 +128,16 @@ absl::StatusOr<v1::ForkReply> Fork(Host& host, const v1::ForkRequest& request, C
   RETURN_IF_ERROR(CheckRequestId(request.request_id()));
 
   const std::chrono::microseconds longest_wait(std::min(request.wait_us(), kLongestWaitUs));
-  ForkQueue::Place place(host.fork_queue, longest_wait);
+  const Deadline deadline(request.deadline(), call);
+  ForkQueue::Place place(host.fork_queue,
+                         std::min<WallClock::duration>(longest_wait, deadline.left()));
   absl::StatusOr<v1::ForkReply> reply;
   do {
-    reply = WhileJournalAnswers(host.journal, [&host, request, ticket = place.ticket()] {
-      return Attempt(host, request, ticket);
+    reply = WhileJournalAnswers(host.journal, [&host, request, deadline, ticket = place.ticket()] {
+      return Attempt(host, request, ticket, deadline);
     });
   } while (place.AwaitNextAttempt(reply.status(), call));
+  if (RetryOf(reply.status()) && deadline.passed()) return TooLate(deadline);
   if (reply.ok()) reply->set_waited_us(place.waited() / std::chrono::microseconds(1));
   return reply;
 }
