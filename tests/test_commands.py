@@ -117,6 +117,22 @@ def test_a_process_takes_signals_and_a_terminal(machine):
     assert process.wait().exit_code == 128 + signal.SIGTERM
 
 
+def test_an_exchange_with_a_port_is_the_same_in_every_sibling(fleet):
+    parent = fleet.create("minimal", clock="stepped")
+    parent["m0"].exec(SHOUTING_SERVER).check()
+    group = parent.fork(2)
+    assert [each["m0"].exchange(8000, "hello\n").stdout for each in group] == ["HELLO\n"] * 2
+    assert len(set(group.digests())) == 1
+
+
+def test_a_file_is_read_on_every_machine_at_once(base):
+    base.exec("hostname > /run/name")
+    base["m3"].exec("rm /run/name").check()
+    results = base.read("/run/name")
+    assert [each.stdout for each in results] == ["m0\n", "m1\n", "m2\n", "", "m4\n"]
+    assert isinstance(results[3].error, coppice.NotFound)
+
+
 def test_a_forwarded_port_carries_connections_both_ways(machine):
     machine.exec(SHOUTING_SERVER).check()
 

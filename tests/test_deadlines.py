@@ -149,8 +149,10 @@ def test_a_fork_makes_nothing_after_its_deadline(fleet, stepped):
 def test_a_fork_stops_waiting_for_room_at_its_deadline(fleet, stepped):
     room = fleet.hosts()[0].counters["reservable_bytes"] // (40 * MIB)
     stepped.fork(room * 3 // 4)
-    outlasts(partial(stepped.fork, room // 2, wait=10 * PATIENCE_S))
-    eventually(lambda: fleet.hosts()[0].counters["waiting_forks"] == 0, "it has left the queue")
+    request = api.ForkRequest(cluster=stepped.id, count=room // 2, wait_us=3600 * 10**6)
+    request.deadline.allowed_us = 10**6
+    with pytest.raises(coppice.DeadlineExceeded, match="no fork was made"):
+        fleet._connection.call("Fork", request, api.ForkReply)
 
 
 def test_a_deadline_holds_while_the_agent_is_frozen(base):

@@ -94,6 +94,19 @@ def settings(
     )
 
 
+def reading(path: GuestPath, timeout: float | None) -> api.Task:
+    return api.Task(read_file=os.fspath(path), timeout_ns=ticks("timeout", timeout, 10**9))
+
+
+def connecting(port: int | GuestPath, timeout: float | None = None) -> api.Task:
+    timeout_ns = ticks("timeout", timeout, 10**9)
+    if isinstance(port, int) and 0 < port < 65536:
+        return api.Task(connect_port=port, timeout_ns=timeout_ns)
+    if str(port).startswith("/"):
+        return api.Task(connect_socket=str(port), timeout_ns=timeout_ns)
+    raise InvalidRequest(f"{port!r} is neither a TCP port nor an absolute path")
+
+
 def command(
     cmd: Command, timeout: float | None, env: Strings | None, cwd: GuestPath | None
 ) -> api.Task:

@@ -47,7 +47,7 @@ class Lease:
         """Prunes its clusters, except those that are protected."""
         if not self._closed.is_set():
             self._closed.set()
-            self.clusters()._prune_unprotected()
+            self.clusters().prune_unprotected()
 
     def __enter__(self) -> "Lease":
         return self

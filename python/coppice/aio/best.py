@@ -107,7 +107,7 @@ class Best(runtime.Awaited):
 
     async def _prune(self, clusters: Iterable[Cluster]) -> None:
         losers = self._as_group(each for each in clusters if each not in self._out)
-        await losers._prune_unprotected()
+        await losers.prune_unprotected()
         self._out.update(losers)
 
     def _as_group(self, clusters: Iterable[Cluster]) -> Group:

@@ -63,6 +63,25 @@ class Clusters(ABC):
                 self._connection, records, machine, task, stdin, max_output, request_id
             )
 
+    async def read(
+        self,
+        path: GuestPath,
+        machine: str | None = None,
+        *,
+        timeout: float | None = None,
+        max_bytes: int | None = None,
+        deadline: float | None = None,
+    ) -> list[Result]:
+        """Reads a small file at once on every machine, or on each cluster's `machine`.
+
+        The results are like those of `exec`, with the file as their output. The guest agent reads
+        it without starting a process, so this works on a machine that can start none.
+        """
+        records = [member._record for member in self._members()]
+        task = arguments.reading(path, timeout)
+        with deadlines.limit(deadline):
+            return await tasks.run(self._connection, records, machine, task, max_output=max_bytes)
+
     async def pause(self) -> None:
         """Stops guest time, so that no pause, however long, trips a timeout inside."""
         await self._update(paused=True)
@@ -167,14 +186,8 @@ class Clusters(ABC):
         )
         return list((await self._call("Prune", request, api.PruneReply)).pruned)
 
-    async def __aenter__(self: Self) -> Self:
-        return self
-
-    async def __aexit__(self, *_: object) -> None:
-        """A `with` block prunes it at the end, or those of its members that are not protected."""
-        await self._prune_unprotected()
-
-    async def _prune_unprotected(self) -> None:
+    async def prune_unprotected(self) -> None:
+        """Prunes it unless it is protected, or those of its members that are not."""
         rest = Group(self._connection, (each for each in self._members() if not each.protected))
         try:
             await rest.prune()
@@ -182,6 +195,13 @@ class Clusters(ABC):
             for member in rest:
                 with suppress(errors.Protected):
                     await member.prune(missing_ok=True)
+
+    async def __aenter__(self: Self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        """A `with` block prunes it at the end, or those of its members that are not protected."""
+        await self.prune_unprotected()
 
     async def _digests(self, deadline: float | None) -> list[str]:
         with deadlines.limit(deadline, grace_s=0):

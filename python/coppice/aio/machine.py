@@ -121,8 +121,7 @@ class Machine(str):
         A file may be a pipe or a device that never ends. This raises TaskFailed after `timeout`
         guest seconds, and OutputLimit beyond `max_bytes`.
         """
-        timeout_ns = arguments.ticks("timeout", timeout, 10**9)
-        task = api.Task(read_file=os.fspath(path), timeout_ns=timeout_ns)
+        task = arguments.reading(path, timeout)
         file = io.BytesIO()
         with deadlines.limit(deadline):
             if max_bytes:
@@ -158,13 +157,26 @@ class Machine(str):
         stays with this cluster when it is forked, and the forks see it reset. While one is open, a
         stepped cluster runs at wall pace.
         """
-        if isinstance(port, int) and 0 < port < 65536:
-            task = api.Task(connect_port=port)
-        elif str(port).startswith("/"):
-            task = api.Task(connect_socket=str(port))
-        else:
-            raise errors.InvalidRequest(f"{port!r} is neither a TCP port nor an absolute path")
+        task = arguments.connecting(port)
         return Forward(lambda: self._start(api.StartRequest(task=task)), local_port)
+
+    async def exchange(
+        self,
+        port: int | GuestPath,
+        request: Data,
+        timeout: float | None = None,
+        *,
+        max_output: int | None = None,
+        deadline: float | None = None,
+    ) -> Result:
+        """Sends `request` to a TCP port or a Unix socket in the machine, and awaits the answer.
+
+        The result's output is all that the server sent before it closed the connection. Unlike
+        `forward`, this is a single input, so stepped siblings stay identical. The rest is as for
+        `exec`.
+        """
+        with deadlines.limit(deadline):
+            return await self._run(arguments.connecting(port, timeout), request, max_output)
 
     async def console(self) -> str:
         """The latest output on its serial console, where the kernel reports trouble."""

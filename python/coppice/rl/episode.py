@@ -146,7 +146,7 @@ class Episode:
 def close_all(episodes: Sequence[Episode]) -> None:
     """Closes them in one request."""
     if episodes:
-        clusters_of(episodes)._prune_unprotected()
+        clusters_of(episodes).prune_unprotected()
 
 
 def clusters_of(episodes: Sequence[Episode]) -> Group:
@@ -173,4 +173,4 @@ def _throwaway_copy(lease: Lease, cluster: Cluster) -> Iterator[Cluster]:
         # Under a deadline this is tried only briefly. The lease prunes what is left.
         with deadlines.replaced(deadlines.current() and deadlines.for_clean_up()):
             with suppress(errors.DeadlineExceeded):
-                copy._prune_unprotected()
+                copy.prune_unprotected()

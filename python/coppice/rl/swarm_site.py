@@ -8,7 +8,6 @@ from itertools import groupby
 from typing import Any
 
 from ..blocking import Cluster
-from ..v1 import coppice_pb2 as api
 from .swarm_probes import MACHINES, TIMEOUT_S, address, from_outside, run, shell, untrusted_answer
 from .task import Probe, succeeds
 
@@ -18,9 +17,8 @@ _MOST_ANSWER_BYTES = 4 << 20
 
 def _ask_docker(cluster: Cluster, path: str) -> Any:
     """The guest agent connects to m0's daemon, in 2 guest ms. `docker` takes 60 to start."""
-    task = api.Task(connect_socket="/run/docker.sock", timeout_ns=TIMEOUT_S * 10**9)
     request = f"GET {path} HTTP/1.0\r\n\r\n"
-    answer = cluster["m0"]._run(task, stdin=request, max_output=_MOST_ANSWER_BYTES)
+    answer = cluster["m0"].exchange("/run/docker.sock", request, TIMEOUT_S, max_output=_MOST_ANSWER_BYTES)
     return json.loads(answer.stdout.partition("\r\n\r\n")[2])
 
 

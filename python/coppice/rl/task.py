@@ -6,8 +6,7 @@ from dataclasses import dataclass, field
 
 from .. import errors
 from ..arguments import Command
-from ..blocking import Cluster, tasks
-from ..v1 import coppice_pb2 as api
+from ..blocking import Cluster
 from ..values import Result
 
 Probe = Callable[[Cluster], object]
@@ -152,8 +151,7 @@ def _require_sound_machines(cluster: Cluster) -> None:
 
     The guest agent reads a file by itself and at top priority, so it can still tell of the bomb.
     """
-    read = api.Task(read_file="/proc/loadavg", timeout_ns=_BOOT_TIMEOUT_S * 10**9)
-    for load in tasks.run(cluster._connection, [cluster._record], None, read, max_output=1000):
+    for load in cluster.read("/proc/loadavg", timeout=_BOOT_TIMEOUT_S, max_bytes=1000):
         if load.timed_out or isinstance(load.error, errors.AgentDown):
             raise _Wrecked(f"{load.machine}, which does not respond")
         runnable = re.search(r"(\d+)/", load.stdout)
