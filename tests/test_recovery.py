@@ -3,12 +3,14 @@
 import hashlib
 import os
 import signal
+import subprocess
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
 import pytest
+from command import spawn
 from waiting import eventually
 
 import coppice
@@ -156,12 +158,33 @@ def test_a_costly_history_gets_a_checkpoint_and_a_cheap_one_none(fleet, base):
     cluster["m0"].exec("true").check()
     time.sleep(2)
     assert counter(fleet, "checkpoints_taken") == before
+    work_until_checkpointed(fleet, cluster)
+
+
+def work_until_checkpointed(fleet: coppice.Fleet, cluster: coppice.Cluster) -> None:
+    before = counter(fleet, "checkpoints_taken")
 
     def checkpointed() -> bool:
         cluster.exec("head -c 32M /dev/zero | md5sum")
         return counter(fleet, "checkpoints_taken") > before
 
     eventually(checkpointed, "the cluster has a checkpoint")
+
+
+def test_a_costlier_build_does_not_keep_a_cluster_from_its_checkpoint(tmp_path):
+    """The cluster with the most to replay is saved first, and a build can never be saved."""
+    (tmp_path / "environment.toml").write_text(
+        'machines = 2\nmemory = "256MiB"\n[[setup]]\nrun = "md5sum /dev/zero"\n'
+    )
+    with LocalFleet("4GiB", threads=2) as local, local.connect() as fleet:
+        cluster = fleet.create("minimal", clock="stepped")
+        with spawn(local, "create", tmp_path, stderr=subprocess.PIPE, text=True) as build:
+            try:
+                next(line for line in build.stderr if "md5sum" in line)
+                work_until_checkpointed(fleet, cluster)
+                assert build.poll() is None
+            finally:
+                build.kill()
 
 
 @pytest.mark.parametrize("how", [signal.SIGKILL, signal.SIGSTOP], ids=lambda how: how.name)

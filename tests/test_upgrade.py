@@ -204,10 +204,12 @@ def test_a_new_cluster_is_never_placed_on_an_old_host(local):
         with pytest.raises(coppice.InvalidRequest, match="host h0 runs none later than 2"):
             root.fork(2, hosts=["h1", "h0"])
 
-        # The others are overloaded by these, and the old host is empty.
         roots = [fleet.create("minimal", clock="stepped", machine_version=version) for _ in "abc"]
         group = fleet.group([root, *roots, *root.fork(40)])
         assert {cluster.host for cluster in group} == {"h1", "h2"}
+        # Each host's memory holds at most 71. The empty old host would make room for these.
+        with pytest.raises(coppice.BudgetExceeded, match="room for only .* On h[12]"):
+            root.fork(2 * 71 - len(group) + 1)
 
         older = fleet.create("minimal", paused=True, host="h0")
         assert root.diff(older)

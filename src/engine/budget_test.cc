@@ -5,9 +5,11 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <csignal>
 #include <fstream>
 #include <thread>
 
+#include "cluster/testing/clusters.h"
 #include "engine/testing/test_engine.h"
 
 namespace coppice {
@@ -221,6 +223,20 @@ TEST_F(BudgetTest, WithAFullDiskOnlyTheHogStallsAndItGoesOnWhenThereIsRoom) {
   EXPECT_TRUE(engine_.Await(filling).ok());
   EXPECT_TRUE(engine_.Run(hog, "verify 0"));
   EXPECT_TRUE(engine_.Fork(quiet[0], 8, CLOCK_LIVE).ok());
+}
+
+TEST_F(BudgetTest, ACommandStopsWaitingForALaggingClusterThatStalls) {
+  const Ids hog = StartErrands(1, CLOCK_LIVE);
+  FailWrites(absl::ResourceExhaustedError("the disk is full"));
+  engine_.Submit(hog, "fill 600");
+  ASSERT_TRUE(Eventually([&] { return !engine_.HistoryOf(hog[0]).inputs.empty(); }));
+  ::kill(engine_.process().pid(), SIGSTOP);
+  std::this_thread::sleep_for(std::chrono::seconds(2));  // More than it can catch up in its budget.
+  ::kill(engine_.process().pid(), SIGCONT);
+
+  // Any other request to the cluster would end the wait, and reading its history makes none.
+  engine_.Submit(hog, {ShellInput(1, "spin 1")}, std::chrono::hours(1));
+  EXPECT_TRUE(Eventually([&] { return engine_.HistoryOf(hog[0]).inputs.size() == 2; }));
 }
 
 TEST_F(BudgetTest, AForkThatOnlyAFailingDiskPreventsIsWorthTryingAgain) {

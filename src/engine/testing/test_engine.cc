@@ -129,7 +129,7 @@ TestEngine::Ids TestEngine::Submit(const Ids& clusters, const std::string& comma
   return Submit(clusters, inputs);
 }
 
-TestEngine::Ids TestEngine::Submit(const Ids& clusters, const std::vector<Input>& inputs) {
+TestEngine::Ids TestEngine::Submit(const Ids& clusters, const std::vector<Input>& inputs, std::chrono::nanoseconds longest_wait) {
   engine::Request request;
   Ids tags;
   {
@@ -137,6 +137,7 @@ TestEngine::Ids TestEngine::Submit(const Ids& clusters, const std::vector<Input>
     for (const uint64_t cluster : clusters) {
       engine::Submit::Batch& batch = *request.mutable_submit()->add_batches();
       batch.set_cluster(cluster);
+      batch.set_longest_wait_ns(longest_wait.count());
       for (const Input& input : inputs) {
         engine::Submit::Tagged& tagged = *batch.add_inputs();
         tagged.set_tag(tags.emplace_back(NewId()));

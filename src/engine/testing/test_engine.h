@@ -54,8 +54,10 @@ class TestEngine final : private BlobStore {
   absl::StatusOr<engine::Position> Advance(uint64_t cluster, GuestDuration since_power_on);
   void Drop(const Ids& clusters, const Ids& cuts = {});
 
-  // Gives each cluster these inputs, at one instant. Returns the tag of each.
-  Ids Submit(const Ids& clusters, const std::vector<Input>& inputs);
+  // Gives each cluster these inputs, at one instant. Returns the tag of each. They wait for up to
+  // `longest_wait` for a live cluster to catch up with the wall clock.
+  Ids Submit(const Ids& clusters, const std::vector<Input>& inputs,
+             std::chrono::nanoseconds longest_wait = {});
   // Starts a command on the first `machines` of each cluster. Returns the tag of each.
   Ids Submit(const Ids& clusters, const std::string& command, int machines = 1);
   // The Ended output, or why there will be none.
