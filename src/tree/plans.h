@@ -20,7 +20,8 @@ absl::StatusOr<const Node*> FindOwned(const Tree& tree, const std::string& host,
 // Makes `writes` fail if another guarded write, which the tree does not show yet, came first.
 void Guard(const Tree& tree, Writes& writes);
 
-// Makes `writes` fail if a host has come up, or renewed a lapsed lease, that the tree does not show.
+// Makes `writes` fail if a host has come up, or renewed a lapsed lease, that the tree does not
+// show.
 void ExpectNoNewHost(const Tree& tree, Writes& writes);
 
 // Whether the host is drained and down, and owns no cluster.

@@ -18,7 +18,9 @@ _MOST_ANSWER_BYTES = 4 << 20
 def _ask_docker(cluster: Cluster, path: str) -> Any:
     """The guest agent connects to m0's daemon, in 2 guest ms. `docker` takes 60 to start."""
     request = f"GET {path} HTTP/1.0\r\n\r\n"
-    answer = cluster["m0"].exchange("/run/docker.sock", request, TIMEOUT_S, max_output=_MOST_ANSWER_BYTES)
+    answer = cluster["m0"].exchange(
+        "/run/docker.sock", request, TIMEOUT_S, max_output=_MOST_ANSWER_BYTES
+    )
     return json.loads(answer.stdout.partition("\r\n\r\n")[2])
 
 

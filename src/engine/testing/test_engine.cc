@@ -129,7 +129,8 @@ TestEngine::Ids TestEngine::Submit(const Ids& clusters, const std::string& comma
   return Submit(clusters, inputs);
 }
 
-TestEngine::Ids TestEngine::Submit(const Ids& clusters, const std::vector<Input>& inputs, std::chrono::nanoseconds longest_wait) {
+TestEngine::Ids TestEngine::Submit(const Ids& clusters, const std::vector<Input>& inputs,
+                                   std::chrono::nanoseconds longest_wait) {
   engine::Request request;
   Ids tags;
   {
