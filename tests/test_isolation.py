@@ -3,6 +3,7 @@
 import os
 import signal
 import socket
+import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -83,13 +84,15 @@ def test_streams_that_take_turns_are_read_whole_across_a_crash():
     assert stderr.decode() + rest.stderr == "".join(f"{i:099}\n" for i in range(1, 4001))
 
 
-def test_swarms_run_docker_while_a_hog_has_filled_both_memory_and_disk():
+@pytest.mark.parametrize("rest_s", [0, 11])  # After ten seconds, they are compressed to make room.
+def test_swarms_run_docker_while_a_hog_has_filled_both_memory_and_disk(rest_s):
     work = """docker service scale --detach web=7 > /dev/null && docker node ls --quiet | wc -l &&
               head -c 64M /dev/urandom > /dev/shm/work && docker service ls --format '{{.Name}}'"""
     with on_a_small_disk("3GiB") as local, local.connect() as fleet, HostMeter(fleet) as meter:
         base = fleet.create("swarm", clock="stepped")
         bystanders = base.fork(3)
         [hog] = base.fork(1, clock="live")
+        time.sleep(rest_s)
         probe.install(hog)
         fill_up(meter.store)
         with ThreadPoolExecutor(1) as pool, filling(fleet, hog):

@@ -153,7 +153,9 @@ void Budget::NoteUsage(Usage usage) {
   room_bytes_.store(room, kRelaxed);
   measure_at_bytes_.store(room - std::min<int64_t>(margin_bytes_ / 8, 16_MiB), kRelaxed);
   const int64_t for_clusters = std::max(usable_bytes_ - other - resting_bytes_, usable_bytes_ / 4);
-  const int64_t share = for_clusters / std::max<int64_t>(running_count_, 1);
+  // Resting clusters may wake, so together they have one share. A hog then leaves them headroom.
+  const int64_t sharers = running_count_ + (resting_bytes_ > 0 ? 1 : 0);
+  const int64_t share = for_clusters / std::max<int64_t>(sharers, 1);
   // While no room can be made, what a pruned cluster leaves does not go to those that filled it.
   if (stuck_.ok() || share < share_bytes_) share_bytes_.store(share, kRelaxed);
 

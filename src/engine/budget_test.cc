@@ -99,6 +99,20 @@ TEST(BudgetAccountsTest, HalfCanBeReservedHoweverMuchIsInBuffers) {
   EXPECT_EQ(budget.reservable_bytes(), 512_MiB);
 }
 
+TEST(BudgetAccountsTest, AHogLeavesHeadroomForNeighboursThatRest) {
+  Budget budget(16_GiB);
+  const Budget::Reservations two = OrDie(budget.Reserve(2, Budget::Need::Of(5, 20_GiB), true));
+  const auto hog_may_run = [&] {
+    budget.NoteUsage({.pool_bytes = 12_GiB});
+    budget.NoteLargest(12_GiB);
+    return two[0]->Allowance(Budget::Errand::kCommand, {.private_page_bytes = 12_GiB}) > 0;
+  };
+  two[1]->ShrinkWhileResting(16_MiB);
+  EXPECT_FALSE(hog_may_run());
+  two[1]->ShrinkToPaused();
+  EXPECT_TRUE(hog_may_run());
+}
+
 TEST(BudgetAccountsTest, ARestingClusterReservesWhatItHoldsUntilItAllocatesAgain) {
   Budget budget(1_GiB);
   const Budget::Reservations two = OrDie(budget.Reserve(2, Budget::Need::Of(5, 20_GiB), true));
