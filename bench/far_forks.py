@@ -8,19 +8,29 @@ import argparse
 import multiprocessing
 import os
 import queue
+import random
 import socket
 import subprocess
 import threading
 import time
+from collections import Counter
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
 from figures import command_line, milliseconds, note, report
+from rollout import Operator, SwarmState
 
 import coppice
 from coppice.local import PROGRAM, LocalFleet
+
+# Random digits compress to a little over half, and random bytes not at all.
+FILL = {
+    "digits": "head -c $(({} * 512))K /dev/urandom | basenc --base16 -w0",
+    "bytes": "head -c {}M /dev/urandom",
+}
+PHASE_COUNTERS = "borrow_", "cuts_borrowed", "peer_demand_", "preload_", "checkpoint_sent"
 
 
 class Direction:
@@ -99,48 +109,68 @@ def relayed_fleet(options: argparse.Namespace) -> Iterator[Path]:
         yield local.dir
 
 
-def total(fleet: coppice.Fleet, counter: str) -> int:
-    return sum(host.counters.get(counter, 0) for host in fleet.hosts())
+def totals(fleet: coppice.Fleet) -> Counter[str]:
+    sums: Counter[str] = Counter()
+    for host in fleet.hosts():
+        sums.update(host.counters)
+    return sums
 
 
-def await_total(fleet: coppice.Fleet, counter: str, wanted: int) -> None:
-    while total(fleet, counter) != wanted:
-        time.sleep(0.1)
-
-
-def one_round(fleet: coppice.Fleet, base: coppice.Cluster, hosts: list[str], options) -> dict:
-    [parent] = base.fork(1, reseed=True, hosts=hosts[:1])
-    # Random digits, which compress to a little under half, much as a guest's real pages do.
-    fill = "head -c {}M /dev/urandom | basenc --base16 -w0 > /var/tmp/hoard"
-    size_mib = options.dirty_mib // len(parent.machines) // 2
-    for result in parent.exec(fill.format(size_mib), timeout=600):
+def make_parent(base: coppice.Cluster, host: str, options, rng: random.Random) -> coppice.Cluster:
+    """Like the winner of a training step: it has done a rollout, and has then been kept."""
+    idle = options.stop_after or None
+    [parent, *losers] = base.fork(options.group, paused=True, reseed=True, hosts=[host], idle=idle)
+    for loser in losers:
+        loser.prune()
+    parent.resume()
+    for command in Operator(SwarmState(), rng).commands(options.commands):
+        parent[command.machine].exec(command.script, timeout=600).check()
+    size_mib = options.dirty_mib // len(parent.machines)
+    for result in parent.exec(
+        f"{FILL[options.data].format(size_mib)} >{options.file}", timeout=600
+    ):
         result.check()
-    check = "tail -c 1M /var/tmp/hoard | md5sum"
-    expected = parent["m0"].exec(check).check().stdout
-    parent.exec("true")
-    time.sleep(options.idle)
-    figures = {"replay_cpu_s": parent.status().activity.replay_seconds}
+    return parent
 
-    counters = ["peer_sent_bytes", "peer_waits"]
-    before = [total(fleet, counter) for counter in counters]
-    began = time.monotonic()
-    group = parent.fork(options.group, hosts=hosts)
-    figures["ready_s"] = time.monotonic() - began
-    assert all(result.ok for result in group.exec("true"))
-    figures["usable_s"] = time.monotonic() - began
-    figures["usable_sent_mb"] = (total(fleet, counters[0]) - before[0]) / 1e6
-    figures["usable_waits"] = total(fleet, counters[1]) - before[1]
 
-    worked, waits = time.monotonic(), total(fleet, counters[1])
-    assert all(result.ok for result in group.exec(options.command, machine="m0"))
-    figures["command_s"] = time.monotonic() - worked
-    figures["command_waits"] = total(fleet, counters[1]) - waits
-    assert {result.stdout for result in group.exec(check, machine="m0")} == {expected}
-    if not options.hurry:
-        await_total(fleet, "open_loans", 0)
-        figures["independent_s"] = time.monotonic() - began
-        figures["all_sent_mb"] = (total(fleet, counters[0]) - before[0]) / 1e6
-    (group + [parent]).prune()
+def one_round(fleet: coppice.Fleet, parent: coppice.Cluster, hosts: list[str], options) -> dict:
+    figures: dict[str, float] = {}
+
+    @contextmanager
+    def phase(name: str) -> Iterator[None]:
+        before, began = totals(fleet), time.monotonic()
+        yield
+        figures[f"{name}_s"] = time.monotonic() - began
+        grown = totals(fleet) - before
+        figures[f"{name}_sent_mb"] = grown["peer_sent_bytes"] / 1e6
+        figures[f"{name}_waits"] = grown["peer_waits"]
+        figures[f"{name}_faults"] = grown["page_faults"]
+
+    read = f"cksum <{options.file}"
+    expected = [result.check().stdout for result in parent.exec(read)]
+    at_first = totals(fleet)
+    with phase("kept"):
+        if options.keep:
+            parent.protect()
+        time.sleep(options.idle)
+    with phase("usable"):
+        began = time.monotonic()
+        group = parent.fork(options.group, hosts=() if options.placed else hosts)
+        figures["ready_s"] = time.monotonic() - began
+        figures["hosts"] = len({cluster.host for cluster in group})
+        assert {result.stdout for result in group.exec(["/bin/echo", "up"])} == {"up\n"}
+    with phase("command"):
+        assert all(result.ok for result in group.exec(options.command, machine="m0"))
+    with phase("read"):
+        answers = [result.stdout for result in group.exec(read, timeout=600)]
+        assert answers == expected * len(group)
+    with phase("rest"):
+        while not options.hurry and totals(fleet)["open_loans"]:
+            time.sleep(0.1)
+    grown = totals(fleet) - at_first
+    figures |= {name: grown[name] for name in at_first if name.startswith(PHASE_COUNTERS)}
+    group.prune()
+    parent.prune(force=True)
     return {name: round(value, 3) for name, value in figures.items()}
 
 
@@ -149,6 +179,14 @@ def main() -> None:
     parser.set_defaults(hosts=4, threads=4)
     parser.add_argument("--rounds", type=int, default=5)
     parser.add_argument("--dirty-mib", type=int, default=1024, help="written by each parent")
+    parser.add_argument("--data", choices=FILL, default="digits")
+    parser.add_argument("--file", default="/var/tmp/hoard", help="/dev/shm/hoard is only in RAM")
+    parser.add_argument("--commands", type=int, default=0, help="an operator's, in each parent")
+    parser.add_argument("--keep", action="store_true", help="protect each parent, as a winner is")
+    parser.add_argument("--stop-after", type=float, default=0, help="each parent's `idle=`")
+    parser.add_argument("--placed", action="store_true", help="let placement choose the hosts")
+    parser.add_argument("--busy", action="store_true", help="fill each host with spinning guests")
+    parser.add_argument("--far-only", action="store_true", help="no sibling beside the parent")
     parser.add_argument("--idle", type=float, default=3, help="seconds from then until its fork")
     parser.add_argument("--command", default="docker node ls", help="run once they are usable")
     parser.add_argument("--hurry", action="store_true", help="don't wait for the background fetch")
@@ -168,9 +206,17 @@ def main() -> None:
         ):
             time.sleep(0.1)
         note(f"every host had the environment after {time.monotonic() - began:.1f} s")
+        for host in hosts if options.busy else ():
+            spinners = base.fork(options.threads, clock="live", hosts=[host])
+            stack.callback(spinners.prune)
+            spinners.exec("systemd-run sh -c 'while :; do :; done'")
         rounds = []
+        rng = random.Random(options.seed)
         for _ in range(options.rounds):
-            rounds.append(one_round(fleet, base, hosts[: options.hosts], options))
+            parent = make_parent(base, hosts[0], options, rng)
+            rounds.append(
+                one_round(fleet, parent, hosts[options.far_only : options.hosts], options)
+            )
             note(str(rounds[-1]))
     summary: dict[str, Any] = {name: [figures[name] for figures in rounds] for name in rounds[0]}
     for name in ("ready", "usable"):

@@ -161,6 +161,9 @@ struct Host {
     app.add_option("--overcommit", options.overcommit,
                    "Admit live clusters as if it had this many times its threads [default: 1]")
         ->check(CLI::PositiveNumber);
+    app.add_option("--warm-hosts", options.warm_hosts,
+                   "Keep a likely parent's pages on up to this many others [default: 12]")
+        ->envname("COPPICE_WARM_HOSTS");
     app.add_option("--web", options.web, "Serve its metrics and its page over HTTPS, here")
         ->transform(IsAddress())
         ->type_name("ADDRESS:PORT");

@@ -39,7 +39,9 @@ Engine::Engine(Options options, Channel& channel, BlobStore& store, ResidentMemo
       budget_(options.budget_bytes),
       scheduler_(options.threads),
       meter_(pool_, budget_, std::move(resident)),
-      reclaimer_(pager_, budget_, meter_, tenants_, cuts_) {}
+      reclaimer_(pager_, budget_, meter_, tenants_, cuts_) {
+  pager_.OnScan(std::bind_front(&Engine::ReadAhead, this));
+}
 
 void Engine::Serve() {
   TakeRole(ThreadRole::kPrompt);
@@ -108,7 +110,8 @@ absl::Status Engine::Dispatch(engine::Request& request, Responder& responder) {
       return Later(loads_, responder, [this, load = request.load()] { return Load(load); });
     case Request::kWarm: {
       ASSIGN_OR_RETURN(const auto cut, cuts_.Find(request.warm().cut()));
-      return Later(request.warm().part() == engine::Warm::ALL ? guesses_ : warming_, responder,
+      WorkQueue& queue = request.warm().part() == engine::Warm::ALL ? guesses_ : warming_;
+      return Later(request.warm().has_urgent_machine() ? urgent_warming_ : queue, responder,
                    [this, cut, warm = request.warm()] { return Warm(*cut, warm); });
     }
     case Request::kSave: {
@@ -120,6 +123,11 @@ absl::Status Engine::Dispatch(engine::Request& request, Responder& responder) {
       ASSIGN_OR_RETURN(const auto cut, cuts_.Find(request.share().cut()));
       return Later(request.share().background() ? checkpoints_ : errands_, responder,
                    [this, cut, share = request.share()] { return Share(*cut, share); });
+    }
+    case Request::kListHot: {
+      ASSIGN_OR_RETURN(const auto cut, cuts_.Find(request.list_hot().cut()));
+      return Later(request.list_hot().traces().empty() ? errands_ : loads_, responder,
+                   [this, cut, list = request.list_hot()] { return ListHot(*cut, list); });
     }
     case Request::kPeek:
       return Later(peeks_, responder, [this, peek = request.peek()] { return Peek(peek); });
@@ -169,6 +177,7 @@ Engine::Reply Engine::ReadStatus(const engine::ReadStatus& request) {
   status.set_saved_pages(pager_.counts().saved_pages);
   status.set_evicted_pages(pager_.counts().evicted_pages);
   status.set_fetched_pages(pager_.counts().fetched_pages);
+  status.set_page_faults(pager_.counts().faults);
   status.set_compressed_pages(pager_.counts().compressed_pages);
   status.set_decompressed_pages(pager_.counts().decompressed_pages);
   status.set_compressed_bytes(pool_.compressed_pages().bytes());
@@ -186,7 +195,8 @@ Engine::Reply Engine::ReadStatus(const engine::ReadStatus& request) {
 
 // No request is read meanwhile, so once the work in hand has stopped, nothing moves.
 Engine::Reply Engine::Recount() {
-  for (WorkQueue* queue : {&errands_, &loads_, &peeks_, &warming_, &guesses_, &checkpoints_})
+  for (WorkQueue* queue :
+       {&errands_, &loads_, &peeks_, &warming_, &urgent_warming_, &guesses_, &checkpoints_})
     queue->Drain();
   const Reclaimer::Halt no_reclaiming(reclaimer_);
   const auto no_recalling = recaller_.Halt();
@@ -200,6 +210,7 @@ Engine::Reply Engine::Recount() {
     }
     std::this_thread::sleep_for(std::chrono::microseconds(100));
   }
+  reading_ahead_.Drain();
   reaper_.Drain();
 
   absl::flat_hash_set<const PageTree*> trees;

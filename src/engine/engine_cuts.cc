@@ -21,6 +21,25 @@ PageTree TreeNamed(Pool& pool, const StateFiles& files, const std::string& name)
   return file == files.end() ? PageTree(pool, 0) : TreeOf(pool, file->second);
 }
 
+// The machines run side by side, so their traces are interleaved.
+std::vector<Hash> TracedBlobs(const Cut& cut, const engine::ListHot& request) {
+  const std::vector<const PageTree*> trees = TreesOf(cut);
+  std::vector<Hash> hashes;
+  absl::flat_hash_set<Hash> listed;
+  for (int step = 0, longest = 1; step < longest; ++step) {
+    for (int i = 0; i < std::min<int>(request.traces_size(), trees.size()); ++i) {
+      const engine::Trace& trace = request.traces(i);
+      longest = std::max(longest, trace.pages_size());
+      if (step >= trace.pages_size() || trace.pages(step) >= trees[i]->page_count()) continue;
+      trees[i]->VisitHashesTo(PageIndex{trace.pages(step)}, [&](const Hash& hash) {
+        if (hashes.size() < request.max_blobs() && listed.insert(hash).second)
+          hashes.push_back(hash);
+      });
+    }
+  }
+  return hashes;
+}
+
 }  // namespace
 
 Engine::Reply Engine::Boot(const engine::Boot& request) {
@@ -58,45 +77,48 @@ Engine::Reply Engine::KeepCut(uint64_t id, Cut cut, uint64_t input_count, Replay
 // A guest that scans its heap would otherwise wait for a hundred pages, one by one, within a step.
 // Every fork and command of its cluster would wait with it.
 Engine::Reply Engine::Warm(const HeldCut& held, const engine::Warm& request) {
-  // A parent that has written far more than this is unlikely to read it all again soon, and the
-  // pages that it does read would queue behind the rest.
-  constexpr uint64_t kMaxGuessedPages = 256_MiB / kPageBytes;
   const std::vector<Hash> hashes = HashesFromBytes(request.listed());
   const absl::flat_hash_set<Hash> listed(hashes.begin(), hashes.end());
   // A guess about all of it must not crowd out what is in use.
   Pager::Warming how = {
       .limit_bytes = budget_.limit_bytes() / 4,
       .threads = static_cast<size_t>(std::min(scheduler_.slots(), BlobClient::kBulkReaders))};
-  if (request.part() != engine::Warm::ALL) {
-    // No allowance covers these, so they must fit in the budget's margin.
-    if (budget_.excess_bytes() > 0) return engine::Reply();
-    how.limit_bytes =
-        std::max(pool_.used_bytes() + budget_.limit_bytes() / 32, budget_.limit_bytes() / 2);
+  if (request.part() != engine::Warm::ALL) how.limit_bytes = LimitForGuesses();
+  if (request.part() == engine::Warm::ITS_OWN) {
+    how.max_parents = 1;
+    how.max_pages = budget_.limit_bytes() / 32 / kPageBytes;
   }
-  const auto is_listed = [&](const Hash& hash) { return listed.contains(hash); };
-  switch (request.part()) {
-    case engine::Warm::LISTED: how.wanted = is_listed; break;
-    case engine::Warm::ITS_OWN:
-      how.max_parents = 1;
-      how.max_pages = budget_.limit_bytes() / 32 / kPageBytes;
-      break;
-    case engine::Warm::FAR:
-      how.only_far = true;
-      how.urgent = is_listed;
-      how.max_pages = kMaxGuessedPages;
-      break;
-    case engine::Warm::AROUND:
-      how.wanted = is_listed;
-      how.with_neighbours = true;
-      how.max_pages = kMaxGuessedPages;
-      break;
-    default: break;
+  std::vector<const PageTree*> trees;
+  if (request.part() == engine::Warm::LISTED) {
+    how.wanted = [&](const Hash& hash) { return listed.contains(hash); };
+    trees = TreesOf(held.cut);
+  } else {
+    for (const Cut::Member& member : held.cut.members) trees.push_back(&member.machine.memory);
   }
-  std::vector<const PageTree*> memories;
-  memories.reserve(held.cut.members.size());
-  for (const Cut::Member& member : held.cut.members) memories.push_back(&member.machine.memory);
-  pager_.Warm(memories, how);
+  if (request.has_urgent_machine()) {
+    const MachineState& machine = held.cut.members.at(request.urgent_machine()).machine;
+    trees = {&machine.memory, &machine.disk};
+    how.threads = 1;
+  }
+  pager_.Warm(trees, how);
   return engine::Reply();
+}
+
+// No allowance covers a guess, so it must fit in the budget's margin.
+uint64_t Engine::LimitForGuesses() const {
+  if (budget_.excess_bytes() > 0) return 0;
+  return std::max(pool_.used_bytes() + budget_.limit_bytes() / 32, budget_.limit_bytes() / 2);
+}
+
+// A host that is short of memory would only evict something else for these.
+void Engine::ReadAhead(std::vector<HeldNode> nodes) {
+  constexpr int kMaxRegionsToRead = 24;
+  if (regions_to_read_ >= kMaxRegionsToRead || budget_.RoomForGuesses() == 0) return;
+  ++regions_to_read_;
+  reading_ahead_.Post([this, nodes = std::move(nodes)]() mutable {
+    pager_.Warm(std::move(nodes), {.limit_bytes = LimitForGuesses(), .threads = 2});
+    --regions_to_read_;
+  });
 }
 
 Engine::Reply Engine::Save(const HeldCut& held) {
@@ -117,10 +139,18 @@ Engine::Reply Engine::Share(const HeldCut& held, const engine::Share& request) {
   engine::Shared& shared = *reply.mutable_shared();
   shared.set_checkpoint(std::string(HashBytes(made.checkpoint)));
   for (std::string& blob : made.loose) shared.add_loose(std::move(blob));
-  if (!request.background()) {
-    shared.set_hot(std::string(HashesBytes(pager_.Hottest(files, request.max_hot()))));
-  }
   shared.set_replay_cost_ns(held.replay_cost.cost().count());
+  return reply;
+}
+
+Engine::Reply Engine::ListHot(const HeldCut& held, const engine::ListHot& request) {
+  const auto ticks = std::chrono::nanoseconds(request.period_ns()) / Reclaimer::kTick;
+  const std::vector<Hash> hashes = request.traces().empty()
+                                       ? pager_.Hottest(ToStateFiles(held.cut), request.max_blobs(),
+                                                        std::min<int64_t>(ticks, INT16_MAX))
+                                       : TracedBlobs(held.cut, request);
+  engine::Reply reply;
+  reply.mutable_hot()->set_hashes(std::string(HashesBytes(hashes)));
   return reply;
 }
 

@@ -14,7 +14,7 @@ Expectation::Expectation(const Request& request) : kind_(request.kind_case()) {
   if (request.has_control()) count_ = request.control().clusters_size();
   if (request.has_reserve()) count_ = request.reserve().count();
   if (request.has_peek()) count_ = request.peek().hashes().size() / sizeof(Hash);
-  if (request.has_share()) count_ = request.share().max_hot();
+  if (request.has_list_hot()) count_ = request.list_hot().max_blobs();
 }
 
 bool Expectation::IsMetBy(const engine::Reply& reply) const {
@@ -28,9 +28,8 @@ bool Expectation::IsMetBy(const engine::Reply& reply) const {
       return reply.pages_digest().memory().size() == sizeof(Hash) &&
              reply.pages_digest().disks().size() == sizeof(Hash);
     case Request::kDigestCut: return reply.digest().sha256().size() == sizeof(Hash);
-    case Request::kShare:
-      return reply.shared().checkpoint().size() == sizeof(Hash) &&
-             reply.shared().hot().size() <= count_ * sizeof(Hash);
+    case Request::kShare: return reply.shared().checkpoint().size() == sizeof(Hash);
+    case Request::kListHot: return reply.hot().hashes().size() <= count_ * sizeof(Hash);
     case Request::kReadConsole:
       return reply.console().offset() <= std::numeric_limits<int64_t>::max();
     default: return true;

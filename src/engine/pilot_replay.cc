@@ -24,11 +24,22 @@ void PlantWrongByte(std::shared_ptr<const HeldCut>& origin) {
   origin = std::move(wrong);
 }
 
+void AddTraces(std::span<const PageTree* const> trees, engine::Reply& reply) {
+  for (const PageTree* tree : trees) {
+    engine::Trace& trace = *reply.add_traces();
+    for (const PageIndex page : tree->TakeTrace()) trace.add_pages(static_cast<uint64_t>(page));
+  }
+}
+
 }  // namespace
 
 void Pilot::Replay(engine::Replay replay, Responder responder) {
   PlantWrongByte(origin_);
   has_replayed_ = true;
+  if (replay.trace()) {
+    cluster();
+    for (const PageTree* tree : trees()) tree->TakeTrace();
+  }
   replay_.emplace(Replaying{std::move(replay), std::move(responder)});
   StopPacing();
   ContinueReplay();
@@ -53,6 +64,7 @@ void Pilot::ContinueReplay() {
   cluster().StopTapping();
   if (status.ok()) {
     *replay_->reply.mutable_position() = position();
+    if (replay_->request.trace()) AddTraces(trees(), replay_->reply);
     replay_->responder.Send(std::move(replay_->reply));
   } else {
     replay_->responder.Send(

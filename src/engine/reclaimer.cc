@@ -10,7 +10,6 @@ namespace {
 using std::chrono::milliseconds;
 using std::chrono::seconds;
 
-constexpr WallDuration kTick = milliseconds(100);
 constexpr uint16_t kColdAfterTicks = 10;
 // A page that has gone unused for this long may be taken, whoever it is charged to.
 constexpr uint16_t kStaleAfterTicks = 1200;

@@ -27,6 +27,9 @@ namespace coppice {
 // it falls behind, the Budget stalls some.
 class Reclaimer {
  public:
+  // Pages age by this much at a time.
+  static constexpr WallDuration kTick = std::chrono::milliseconds(100);
+
   Reclaimer(Pager& pager, Budget& budget, Meter& meter, Roster<Tenant>& tenants,
             Roster<const HeldCut>& cuts);
 

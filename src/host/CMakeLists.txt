@@ -28,6 +28,8 @@ coppice_library(host
     operations/calls.cc operations/metrics.cc operations/site.cc operations/standard_services.cc
     operations/cluster_series.cc operations/survey.cc
     storage/borrower.cc storage/copies.cc storage/environment_spreader.cc storage/fleet_store.cc
+    fleet/warmer.cc storage/borrowed_cut.cc storage/fleet_store_pull.cc storage/forecast.cc
+    storage/preloads.cc
     storage/frame_cache.cc storage/racks.cc
     storage/holders.cc storage/lender.cc storage/replicator.cc storage/replicator_repair.cc
     storage/sources.cc storage/storage.cc storage/store_keeper.cc storage/whereabouts.cc

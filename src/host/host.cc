@@ -29,7 +29,7 @@ Host::Host(HostOptions host_options, tree::Journal& tree_journal, Peers& host_pe
       journal(tree_journal),
       peers(host_peers),
       storage(std::move(store), journal, peers, [this] { keeper.AwaitRoom(engine); }),
-      borrower(journal, peers, storage, std::bind_front(&Host::Recompute, this)),
+      borrower(journal, peers, storage, preloads, std::bind_front(&Host::Recompute, this)),
       recorder(journal, storage, replicator),
       replayer(journal, storage, borrower, recorder),
       residents(journal, replayer, quarantine, engine, [this] { return keeper.Scrub().ok(); }),
@@ -79,6 +79,7 @@ absl::Status Host::Start() {
     // Each cluster that is adopted needs a new one, but those still being replayed come first.
     return replayer.queue().empty() ? standbys.SendDue(*std::shared_ptr(engine)) : absl::OkStatus();
   });
+  Keep("warming", 250ms, [this] { return warmer.SendDue(*std::shared_ptr(engine)); });
   Keep("settling pauses", 1s, [this] { return pauses.SettleTheRest(); });
   Keep("measuring the load", 500ms, [this] {
     return gauge.Measure(*std::shared_ptr(engine), storage.fleet().traffic().inherited_bytes);
@@ -102,6 +103,7 @@ absl::Status Host::Start() {
   Keep("storing fetched pages", 500ms, [this] {
     lender.Sweep();
     borrower.Sweep();
+    preloads.Sweep();
     return Blocking([&] { return storage.fleet().Flush(); });
   });
   Keep("fetching environments", 500ms, [this] { return spreader.FetchDue(); });
@@ -152,6 +154,7 @@ void Host::OnChanges(std::span<const tree::NodeChange> changes) {
 void Host::OnChange(const std::optional<tree::Node>& before,
                     const std::optional<tree::Node>& after) {
   gauge.OnChange(before, after);
+  warmer.OnChange(before, after);
   if (after && after->owner() == options.name) {
     reservations.NoteArrival();
     if (before && before->owner() != options.name) arrivals.NoteArrival(after->id());

@@ -14,6 +14,7 @@
 #include "host/fleet/mover.h"
 #include "host/fleet/seating.h"
 #include "host/fleet/standbys.h"
+#include "host/fleet/warmer.h"
 #include "host/operations/calls.h"
 #include "host/operations/cluster_series.h"
 #include "host/run.h"
@@ -51,7 +52,8 @@ class Host {
   Copies copies{journal, peers, storage};
   Replicator replicator{journal, peers, storage, copies};
   EnvironmentSpreader spreader{journal, storage, copies};
-  Lender lender{journal, storage, engine};
+  Lender lender{journal, storage, engine, std::bind_front(&Checkpointer::BasesFor, &checkpointer)};
+  Preloads preloads{journal, peers, storage};
   Borrower borrower;
   Recorder recorder;
   Replayer replayer;
@@ -70,6 +72,7 @@ class Host {
   ForkQueue fork_queue;
   Standbys standbys{journal,  storage,   replicator,   lender,
                     recorder, residents, checkpointer, neighbours};
+  Warmer warmer{journal, peers, lender, residents, gauge, seating, options.warm_hosts};
   Arrivals arrivals{journal, engine, router, borrower, replayer, residents, gauge, reservations};
   Mover mover{journal, peers, recorder, replayer, residents, gauge, seating, standbys};
   Speculation speculation{journal, peers, replayer, residents, engine};

@@ -19,8 +19,9 @@ struct HostOptions {
   std::filesystem::path dir;
   std::filesystem::path tls_dir;
   uint64_t memory_bytes = 0;
-  int threads = 0;        // That run guests. By default, one for each CPU.
-  double overcommit = 1;  // Admits live clusters as if it had this many times its threads.
+  int threads = 0;         // That run guests. By default, one for each CPU.
+  double overcommit = 1;   // Admits live clusters as if it had this many times its threads.
+  size_t warm_hosts = 12;  // The most other hosts that it keeps a likely parent warm on.
 };
 
 // Makes this process a host. On SIGTERM or SIGINT it checkpoints every cluster and exits, so this

@@ -65,6 +65,7 @@ PageTree::PageTree(const PageTree& other)
 PageTree::PageTree(PageTree&& other) noexcept
     : PageTree(*other.pool_, other.page_count_, other.root_.exchange(nullptr)) {
   pages_allocated_ = other.pages_allocated();
+  trace_ = std::move(other.trace_);
 }
 
 PageTree& PageTree::operator=(const PageTree& other) { return *this = PageTree(other); }
@@ -80,8 +81,30 @@ PageTree& PageTree::operator=(PageTree&& other) noexcept {
 
 PageTree::~PageTree() { pool_->Release(root()); }
 
+void PageTree::Trace(PageIndex index) const {
+  constexpr size_t kMaxTraced = 1 << 14;
+  if (trace_->size() < kMaxTraced) trace_->push_back(index);
+}
+
+std::vector<PageIndex> PageTree::TakeTrace() const {
+  if (trace_ == nullptr) trace_ = std::make_unique<std::vector<PageIndex>>();
+  return std::exchange(*trace_, {});
+}
+
+void PageTree::VisitHashesTo(PageIndex index, absl::FunctionRef<void(const Hash&)> visit) const {
+  INVARIANT(static_cast<uint64_t>(index) < page_count_);
+  const Pool::Access access(*pool_);
+  for (Node* node = root(); node != nullptr;) {
+    visit(HashOf(*pool_, node));
+    node = node->level == 0 ? nullptr : pool_->ChildrenOf(*node)[SlotOf(index, node->level)].load();
+  }
+}
+
 inline const Children* PageTree::FindSiblings(PageIndex index) const {
   INVARIANT(static_cast<uint64_t>(index) < page_count_);
+  if (trace_ != nullptr) [[unlikely]] {
+    Trace(index);
+  }
   Node* node = root();
   for (int level = height_; level > 1 && node != nullptr; --level) {
     node = pool_->ChildrenOf(pool_->NoteUse(*node))[SlotOf(index, level)];
@@ -98,7 +121,7 @@ inline const std::byte* PageTree::BytesOfChild(const Children* siblings, PageInd
   Node* page = siblings != nullptr ? (*siblings)[SlotOf(index, 1)].load() : nullptr;
   if (page == nullptr) return kZeroPage;
   if (!page->IsResident()) [[unlikely]] {
-    pages_allocated_ += pool_->FetchAround(*page, *siblings);
+    pages_allocated_ += pool_->FetchAround(*this, index, *siblings);
   }
   return pool_->FrameOf(pool_->NoteUse(*page));
 }
@@ -123,6 +146,9 @@ inline Node& PageTree::Own(Slot& slot, int level) {
 
 inline Children& PageTree::OwnPathTo(PageIndex index) {
   INVARIANT(static_cast<uint64_t>(index) < page_count_);
+  if (trace_ != nullptr) [[unlikely]] {
+    Trace(index);
+  }
   Children* children = &pool_->ChildrenOf(Own(root_, height_));
   for (int level = height_; level > 1; --level) {
     children = &pool_->ChildrenOf(Own((*children)[SlotOf(index, level)], level - 1));

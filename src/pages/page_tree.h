@@ -2,8 +2,10 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <memory>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "pages/page.h"
 #include "pages/pool.h"
@@ -67,14 +69,23 @@ class PageTree {
   // from zero.
   uint64_t pages_allocated() const { return pages_allocated_.load(std::memory_order_relaxed); }
 
+  // From the first call on, this object notes the pages that are asked of it, up to a limit. Each
+  // call returns those since the last, in order and with repeats. A copy notes nothing.
+  std::vector<PageIndex> TakeTrace() const;
+  // Visits the hashes of the branches above a page, and then its own. The tree must be hashed.
+  void VisitHashesTo(PageIndex index, absl::FunctionRef<void(const Hash&)> visit) const;
+
   // For the code in this folder. The second constructor takes over a reference to `root`.
   static int HeightFor(uint64_t page_count);
   PageTree(Pool& pool, uint64_t page_count, Node* root);
+  // Records that a scan has reached this region of the tree, and returns the one it reached before.
+  uint64_t NoteScanned(uint64_t region) const { return scanned_region_.exchange(region); }
   Node* root() const { return root_.load(std::memory_order_relaxed); }
 
  private:
   using Slot = std::atomic<Node*>;
 
+  void Trace(PageIndex index) const;
   const Children* FindSiblings(PageIndex index) const;
   Node* FindPage(PageIndex index) const;
   const std::byte* BytesOfChild(const Children* siblings, PageIndex index) const;
@@ -88,6 +99,8 @@ class PageTree {
   uint64_t page_count_;
   int height_;
   mutable std::atomic<uint64_t> pages_allocated_ = 0;
+  mutable std::atomic<uint64_t> scanned_region_ = UINT64_MAX;
+  mutable std::unique_ptr<std::vector<PageIndex>> trace_;
 };
 
 }  // namespace coppice

@@ -12,6 +12,8 @@
 namespace coppice {
 namespace {
 
+constexpr size_t kPagesThatShowAScan = 8;
+
 absl::Status Lost(const Hash& hash) {
   return absl::DataLossError(fmt::format("blob {} is missing or damaged", ToHex(hash)));
 }
@@ -63,14 +65,18 @@ Node* Pager::StoredNode(const Hash& hash, int level) {
 
 void* Pager::Fetch(Node& node) {
   void* frame = Decompress(node);
-  return frame != nullptr ? frame : FetchAll(std::array{&node});
+  if (frame != nullptr) return frame;
+  ++counts_.faults;
+  return FetchAll(std::array{&node});
 }
 
 // Most faults are scattered, and a page costs about as much to fetch as the round trip does. So it
 // reads ahead only of a scan, up or down, by as many pages as the scan has just used.
-uint64_t Pager::FetchAround(Node& page, const Children& siblings) {
+uint64_t Pager::FetchAround(const PageTree& tree, PageIndex index, const Children& siblings) {
+  const uint64_t slot = SlotOf(index, 1);
+  Node& page = *siblings[slot];  // It is indexed, so no merge has replaced it.
   if (Decompress(page) != nullptr) return 1;
-  const uint64_t slot = std::find(siblings.begin(), siblings.end(), &page) - siblings.begin();
+  ++counts_.faults;
   const auto sibling = [&](int64_t distance) {
     return slot + distance < kFanout ? siblings[slot + distance].load() : nullptr;
   };
@@ -83,6 +89,7 @@ uint64_t Pager::FetchAround(Node& page, const Children& siblings) {
       if (ahead != nullptr && !ahead->IsInRam()) wanted.push_back(ahead);
     }
   }
+  if (wanted.size() > kPagesThatShowAScan && read_ahead_) ReadAheadOf(tree, index);
   absl::InlinedVector<Hash, kFanout> neighbours;
   for (int64_t distance = 1; distance < int64_t{kFanout}; ++distance) {
     for (const Node* near : {sibling(distance), sibling(-distance)}) {

@@ -40,6 +40,7 @@ class Pager {
     std::atomic<uint64_t> saved_pages{0};
     std::atomic<uint64_t> evicted_pages{0};
     std::atomic<uint64_t> fetched_pages{0};
+    std::atomic<uint64_t> faults{0};  // Times that the user of a tree had to wait for the store.
     std::atomic<uint64_t> compressed_pages{0};
     std::atomic<uint64_t> decompressed_pages{0};
   };
@@ -86,8 +87,9 @@ class Pager {
   absl::StatusOr<Shared> Share(const StateFiles& files, int threads);
   // One blob for each hash, which is empty unless it is merged and in RAM.
   std::vector<std::string> Peek(std::span<const Hash> hashes);
-  // The pages of shared files that were used last, by any tree. Each follows the branches above it.
-  std::vector<Hash> Hottest(const StateFiles& files, size_t limit);
+  // The pages of shared files that were used last, by any tree, down to those used `ticks` before
+  // the very last. Each follows the branches above it.
+  std::vector<Hash> Hottest(const StateFiles& files, size_t limit, uint16_t ticks);
 
   // Reads only the strings. The trees fill as they are used, and share what is already in the pool.
   absl::StatusOr<StateFiles> Open(const Hash& checkpoint);
@@ -97,15 +99,18 @@ class Pager {
   struct Warming {
     uint64_t limit_bytes = UINT64_MAX;        // It stops once the pool uses this much.
     std::function<bool(const Hash&)> wanted;  // Which pages and branches. By default, all.
-    bool with_neighbours = false;             // All the pages of a branch that is wanted.
-    std::function<bool(const Hash&)> urgent;  // What is under these branches comes first.
     size_t threads = 1;
     // What sets a tree apart was written lately. What others share and have not needed is cold.
     uint32_t max_parents = UINT32_MAX;
-    bool only_far = false;  // What the store can Get, but does not itself have.
     uint64_t max_pages = UINT64_MAX;
   };
   void Warm(std::span<const PageTree* const> trees, const Warming& how);
+  void Warm(std::vector<HeldNode> nodes, const Warming& how);
+
+  // When a tree is being scanned, `read_ahead` is given the nodes that are likely to come next. It
+  // is called by the scanning thread, so it should have another thread Warm them. Set it first.
+  using ReadAhead = std::function<void(std::vector<HeldNode>)>;
+  void OnScan(ReadAhead read_ahead) { read_ahead_ = std::move(read_ahead); }
 
   // Frees about `bytes` of saved pages and branches, those unused for longest, and none that was
   // used in the last `spared_ticks`. Returns how much. A branch goes in a later call than what is
@@ -136,11 +141,10 @@ class Pager {
   void* Fetch(Node& node);
   // Gives a page its frame back, or returns null if it has no compressed copy.
   void* Decompress(Node& page);
-  uint64_t FetchAround(Node& page, const Children& siblings);
+  uint64_t FetchAround(const PageTree& tree, PageIndex index, const Children& siblings);
+  void ReadAheadOf(const PageTree& tree, PageIndex index);
   // Returns the first node's body. The others are only wanted if they come easily.
   void* FetchAll(std::span<Node* const> nodes, std::span<const Hash> neighbours = {});
-  // Takes out those that the store has whole.
-  void KeepOnlyFar(std::vector<HeldNode>& nodes);
   void BeginBatch();
   void EndBatch();
   // False if it gave up.
@@ -167,6 +171,7 @@ class Pager {
   int batches_ ABSL_GUARDED_BY(batches_mutex_) = 0;
   std::atomic<size_t> next_shard_{0};
   Counts counts_;
+  ReadAhead read_ahead_;
 };
 
 }  // namespace coppice

@@ -9,9 +9,6 @@
 namespace coppice {
 namespace {
 
-// A page that was last used this long before the latest is not worth a place in the list.
-constexpr uint16_t kHotTicks = 20;
-
 void AddAllBlobs(Pool& pool, Node* node, std::vector<std::string>& blobs) {
   if (HashOf(pool, node) == kHoleHash) return;
   blobs.push_back(BlobOf(pool, *node));
@@ -51,7 +48,7 @@ std::vector<std::string> Pager::Peek(std::span<const Hash> hashes) {
   return blobs;
 }
 
-std::vector<Hash> Pager::Hottest(const StateFiles& files, size_t limit) {
+std::vector<Hash> Pager::Hottest(const StateFiles& files, size_t limit, uint16_t ticks) {
   const Pool::Access access(pool_);
   std::vector<Node*> roots;
   int oldest_hot = UINT16_MAX;
@@ -59,7 +56,7 @@ std::vector<Hash> Pager::Hottest(const StateFiles& files, size_t limit) {
     const auto* tree = std::get_if<PageTree>(&file);
     if (tree == nullptr || tree->root() == nullptr) continue;
     roots.push_back(tree->root());
-    oldest_hot = std::min(oldest_hot, AgeOf(*tree->root()) + kHotTicks);
+    oldest_hot = std::min(oldest_hot, AgeOf(*tree->root()) + ticks);
   }
   // A cold branch has no hot pages. But the first write below one leaves it behind, so a warm one
   // is as young as its youngest page.

@@ -11,31 +11,67 @@
 namespace coppice {
 namespace {
 
-void PutFirst(std::vector<HeldNode>& nodes, const std::function<bool(const Hash&)>& urgent) {
-  std::vector<HeldNode> others;
-  for (HeldNode& node : std::exchange(nodes, {})) {
-    (node->Is(Node::kHashed) && urgent(node->hash) ? nodes : others).push_back(std::move(node));
+// Linux hands out memory, and ext4 blocks, in runs of up to about this size: 4 MiB.
+constexpr int kRegionLevel = 2;
+
+// A node that is not in RAM is indexed, so holding it cannot make its tree copy anything.
+void AddAbsent(Pool& pool, Node* node, std::vector<HeldNode>& absent) {
+  if (node == nullptr) return;
+  if (!node->IsInRam()) return absent.push_back({pool, Pool::Acquire(node)});
+  const void* body = node->body.load();
+  if (node->level == 0 || body == nullptr) return;
+  for (Node* child : *static_cast<const Children*>(body)) AddAbsent(pool, child, absent);
+}
+
+// The branch above a region, unless a branch on the way to it is not in RAM.
+Node* RegionOf(const PageTree& tree, uint64_t region) {
+  if (region >= (tree.page_count() + PagesUnder(kRegionLevel) - 1) / PagesUnder(kRegionLevel)) {
+    return nullptr;
   }
-  for (HeldNode& node : others) nodes.push_back(std::move(node));
+  const PageIndex first{region * PagesUnder(kRegionLevel)};
+  Node* node = tree.root();
+  while (node != nullptr && node->level > kRegionLevel) {
+    const auto* children = static_cast<const Children*>(node->body.load());
+    node = children == nullptr ? nullptr : (*children)[SlotOf(first, node->level)].load();
+  }
+  return node;
 }
 
 }  // namespace
 
+// A scan that has come from a neighbouring region is taken to go on through the next few.
+void Pager::ReadAheadOf(const PageTree& tree, PageIndex index) {
+  constexpr int64_t kRegionsAhead = 3;
+  const uint64_t region = static_cast<uint64_t>(index) / PagesUnder(kRegionLevel);
+  const auto moved = static_cast<int64_t>(region - tree.NoteScanned(region));
+  if (moved == 0) return;
+  const int64_t ahead = std::abs(moved) <= kRegionsAhead + 1 ? kRegionsAhead : 0;
+  const Pool::Access access(pool_);
+  for (int64_t step = 0; step <= ahead; ++step) {
+    std::vector<HeldNode> absent;
+    AddAbsent(pool_, RegionOf(tree, region + (moved > 0 ? step : -step)), absent);
+    if (!absent.empty()) read_ahead_(std::move(absent));
+  }
+}
+
+void Pager::Warm(std::span<const PageTree* const> trees, const Warming& how) {
+  std::vector<HeldNode> roots;
+  for (const PageTree* tree : trees) roots.emplace_back(pool_, Pool::Acquire(tree->root()));
+  Warm(std::move(roots), how);
+}
+
 // A level at a time, so that branches come in batches too, and what trees share is fetched once.
-void Pager::Warm(std::span<const PageTree* const> trees, const Warming& how) try {
+void Pager::Warm(std::vector<HeldNode> nodes, const Warming& how) try {
   std::vector<HeldNode> level;
   absl::flat_hash_set<Node*> listed;
   const auto list = [&](Node* node) {
     if (node == nullptr) return;
     if (node->level == 0 && node->IsInRam()) return;
-    const bool comes_along = how.with_neighbours && node->level == 0;
-    if (how.wanted && !comes_along && node->Is(Node::kHashed) && !how.wanted(node->hash)) return;
+    if (how.wanted && node->Is(Node::kHashed) && !how.wanted(node->hash)) return;
     if (listed.insert(node).second) level.emplace_back(pool_, Pool::Acquire(node));
   };
-  for (const PageTree* tree : trees) list(tree->root());
+  for (const HeldNode& node : std::exchange(nodes, {})) list(node.get());
   while (!level.empty()) {
-    if (how.only_far) KeepOnlyFar(level);
-    if (how.urgent && !level.empty() && level.front()->level > 0) PutFirst(level, how.urgent);
     // A level of branches is a thirtieth as long as the one below it.
     while (level.size() > how.max_pages) level.pop_back();
     if (!FetchInBatches(level, how)) return;
@@ -51,24 +87,6 @@ void Pager::Warm(std::span<const PageTree* const> trees, const Warming& how) try
     }
   }
 } catch (const PageUnavailable&) {
-}
-
-void Pager::KeepOnlyFar(std::vector<HeldNode>& nodes) {
-  std::vector<HeldNode> far;
-  for (std::span rest(nodes); !rest.empty();) {
-    const std::span batch = rest.first(std::min(rest.size(), BlobStore::kMaxHashesPerCall));
-    rest = rest.subspan(batch.size());
-    std::vector<Hash> hashes;
-    for (const HeldNode& node : batch) {
-      hashes.push_back(node->Is(Node::kHashed) ? node->hash : kHoleHash);
-    }
-    const absl::StatusOr<std::vector<bool>> has = store_.Has(hashes);
-    if (!has.ok() || has->size() != batch.size()) break;
-    for (size_t i = 0; i < batch.size(); ++i) {
-      if (!(*has)[i]) far.push_back(std::move(batch[i]));
-    }
-  }
-  nodes = std::move(far);
 }
 
 void Pager::BeginBatch() {

@@ -77,9 +77,9 @@ std::vector<Node*> Pool::saturated_nodes() const {
   return {saturated_.begin(), saturated_.end()};
 }
 
-uint64_t Pool::FetchAround(Node& page, const Children& siblings) {
+uint64_t Pool::FetchAround(const PageTree& tree, PageIndex index, const Children& siblings) {
   INVARIANT(pager_ != nullptr);
-  return pager_->FetchAround(page, siblings);
+  return pager_->FetchAround(tree, index, siblings);
 }
 
 PageBytes Pool::BytesOf(Node& page, std::array<std::byte, kPageBytes>& scratch) {

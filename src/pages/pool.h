@@ -16,6 +16,7 @@
 
 namespace coppice {
 
+class PageTree;
 class Pager;
 
 // The frames and tree nodes of all the page trees on a host. Thread-safe; outlives its trees.
@@ -75,7 +76,7 @@ class Pool {
   }
 
   // Brings a page into RAM, and perhaps some of its siblings. Returns how many.
-  uint64_t FetchAround(Node& page, const Children& siblings);
+  uint64_t FetchAround(const PageTree& tree, PageIndex index, const Children& siblings);
 
   // These need an Access, and may block to bring the body into RAM.
   std::byte* FrameOf(Node& page) { return static_cast<std::byte*>(BodyOf(page)); }

@@ -1,5 +1,6 @@
 // A pool paging from a real store.
 
+#include <set>
 #include <thread>
 
 #include "base/fault_point.h"
@@ -53,25 +54,56 @@ TEST_F(PagingTest, WarmingFillsATreeUpToALimit) {
   EXPECT_EQ(MemoryOf(files).pages_allocated(), 0);
 }
 
-TEST_F(PagingTest, WarmingBringsNeighboursAndBeginsWithWhatIsUrgent) {
-  const std::string bytes = Noise(8_MiB);
-  const Hash checkpoint = pager_->Save(FilesOf(bytes)).value();
+TEST_F(PagingTest, WarmingWhatWasTracedSparesEveryFault) {
+  const Hash checkpoint = pager_->Save(FilesOf(Noise(8_MiB))).value();
+  const auto use = [](PageTree& sibling) {
+    std::byte byte{};
+    for (const uint64_t page : {1500, 3, 700}) sibling.Read(page * kPageBytes, {&byte, 1});
+    sibling.Write(2000 * kPageBytes, {&byte, 1});
+  };
+  std::set<Hash> traced;
+  {
+    StateFiles files = pager_->Open(checkpoint).value();
+    PageTree scout = MemoryOf(files);
+    scout.TakeTrace();
+    use(scout);
+    for (const PageIndex page : scout.TakeTrace()) {
+      MemoryOf(files).VisitHashesTo(page, [&](const Hash& hash) { traced.insert(hash); });
+    }
+  }
   Restart();
   StateFiles files = pager_->Open(checkpoint).value();
   const PageTree* tree = &MemoryOf(files);
-  const auto read = [&](uint64_t page) {
-    std::byte byte{};
-    tree->Read(page * kPageBytes, {&byte, 1});
-  };
-  read(1500);
-  const std::vector<Hash> hot = pager_->Hottest(files, 100);
-  const auto is_hot = [&](const Hash& hash) { return std::ranges::count(hot, hash) > 0; };
+  pager_->Warm({&tree, 1}, {.wanted = [&](const Hash& hash) { return traced.contains(hash); }});
+  EXPECT_EQ(pool_.frame_count(), 4);
+  const uint64_t faults = pager_->counts().faults;
+  use(MemoryOf(files));
+  EXPECT_EQ(pager_->counts().faults, faults);
+}
 
-  pager_->Warm({&tree, 1}, {.urgent = is_hot, .max_pages = 8});
-  read(1500 / kFanout * kFanout);
-  EXPECT_EQ(pool_.frame_count(), 1 + 8);
-  pager_->Warm({&tree, 1}, {.wanted = is_hot, .with_neighbours = true});
-  EXPECT_EQ(pool_.frame_count(), kFanout);
+TEST_F(PagingTest, AScanIsReadAheadOfAndScatteredReadsAreNot) {
+  const std::string bytes = Noise(32_MiB);
+  const Hash checkpoint = pager_->Save(FilesOf(bytes)).value();
+  Restart();
+  int regions = 0;
+  std::vector<HeldNode> ahead;
+  pager_->OnScan([&](std::vector<HeldNode> nodes) {
+    ++regions;
+    for (HeldNode& node : nodes) ahead.push_back(std::move(node));
+  });
+  StateFiles files = pager_->Open(checkpoint).value();
+  std::string page(kPageBytes, '\0');
+  const auto read = [&](uint64_t index) {
+    MemoryOf(files).Read(index * kPageBytes, std::as_writable_bytes(std::span(page)));
+    ASSERT_EQ(page, bytes.substr(index * kPageBytes, kPageBytes));
+    pager_->Warm(std::exchange(ahead, {}), {});
+  };
+  for (uint64_t index = 0; index < bytes.size() / kPageBytes; index += 1001) read(index);
+  EXPECT_EQ(regions, 0);
+
+  const uint64_t faults = pager_->counts().faults;
+  for (uint64_t index = 0; index < bytes.size() / kPageBytes; ++index) read(index);
+  EXPECT_LT(pager_->counts().faults - faults, 40) << "without it there are about 1,800";
 }
 
 TEST_F(PagingTest, WarmingItsOwnLeavesWhatAnotherTreeShares) {

@@ -98,30 +98,9 @@ TEST_F(Sharing, TheHottestAreThoseThatAnyTreeUsedLast) {
   PageTree sibling = MemoryOf(files);
   sibling.Write(OffsetOf(PageIndex{77}), AsBytes(std::string_view("used")));
 
-  const std::vector<Hash> hot = home_.pager.Hottest(files, 1000);
+  const std::vector<Hash> hot = home_.pager.Hottest(files, 1000, /*ticks=*/20);
   ASSERT_EQ(hot.size(), 1 + PageTree::HeightFor(sibling.page_count()));
   EXPECT_EQ(hot.back(), MemoryOf(files).PageHash(PageIndex{77}));
-}
-
-TEST_F(Sharing, WarmingWhatIsFarLeavesWhatTheStoreHas) {
-  StateFiles files = NewFiles();
-  {
-    StateFiles earlier = away_.Borrow(home_, files);
-    ASSERT_TRUE(ReadBack(MemoryOf(earlier), bytes_).ok());
-    ASSERT_TRUE(away_.pager.Save(earlier).ok());
-  }
-  for (const uint64_t page : {3, 700, 2000}) {
-    ++bytes_[page * kPageBytes];
-    MemoryOf(files).Write(page * kPageBytes, AsBytes(bytes_.substr(page * kPageBytes, 1)));
-  }
-  StateFiles borrowed = away_.Borrow(home_, files);
-  const PageTree* tree = &MemoryOf(borrowed);
-  const uint64_t fetched = away_.pager.counts().fetched_pages;
-  away_.pager.Warm({&tree, 1}, {.only_far = true, .max_pages = 2});
-  EXPECT_EQ(away_.pager.counts().fetched_pages - fetched, 2);
-  away_.pager.Warm({&tree, 1}, {.only_far = true});
-  EXPECT_EQ(away_.pager.counts().fetched_pages - fetched, 3);
-  EXPECT_TRUE(ReadBack(*tree, bytes_).ok());
 }
 
 TEST_F(Sharing, APageThatIsLentAndBorrowedBackIsNotDropped) {

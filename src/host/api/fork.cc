@@ -55,7 +55,8 @@ absl::StatusOr<v1::ForkReply> ForkOnce(Host& host, const v1::ForkRequest& reques
   settings.set_reseeded(request.reseed());
   settings.set_inherited_cores(static_cast<float>(host.gauge.BackgroundCores(parent->id())));
   *settings.mutable_expected() = host.gauge.ExpectedOfChild(parent_node, settings);
-  const Seating::Wish wish = WishFor(parent_node, request.count(), request.settings(), settings);
+  Seating::Wish wish = WishFor(parent_node, request.count(), request.settings(), settings);
+  wish.warm_hosts = host.warmer.HostsOf(parent->id());
   // A stepped or paused fork, such as the one that scores a rollout, need not queue for cores.
   if (wish.live_cores || request.wait_us() > 0)
     RETURN_IF_ERROR(host.fork_queue.CheckNoneAhead(ticket));
@@ -82,6 +83,7 @@ absl::StatusOr<v1::ForkReply> ForkOnce(Host& host, const v1::ForkRequest& reques
   const bool to_be_checkpointed = Checkpointer::IsWorthOne(cut.taken, settings);
   if (children.spans_hosts()) {
     host.lender.Offer(parent->id(), cut, to_be_checkpointed);
+    host.warmer.Announce(parent->id(), cut.position, children.members());
   }
 
   const tree::ForkRequest record{request.request_id(), parent->id(), cut.position,

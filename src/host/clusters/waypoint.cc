@@ -18,6 +18,11 @@ absl::StatusOr<Waypoint> TakeWaypoint(Resident& cluster, std::optional<engine::S
   return waypoint;
 }
 
+bool IsAt(const Waypoint& cut, const tree::Position& position) {
+  return tree::KeyOf(cut.position) == tree::KeyOf(position) &&
+         (position.fingerprint().empty() || cut.position.fingerprint() == position.fingerprint());
+}
+
 std::string SerializeTasks(const Waypoint& cut) {
   return cut.tasks.Serialize([] { Sleep(std::chrono::microseconds(100)); });
 }
@@ -38,6 +43,7 @@ absl::StatusOr<Waypoint> LoadWaypoint(const std::shared_ptr<EngineLink>& engine,
   waypoint.position = ToRecord(reply.position());
   waypoint.memory_bytes = reply.memory_bytes();
   waypoint.taken.set_replay_cost_ns(replay_cost_ns);
+  waypoint.machines = reply.machines_size();
   return waypoint;
 }
 

@@ -13,6 +13,7 @@ struct Waypoint {
   tree::Position position;
   TaskLog::Snapshot tasks;
   uint64_t memory_bytes = 0;  // Of all its machines. Set only if it was loaded.
+  int machines = 0;           // Likewise.
   engine::CutTaken taken;     // If it was loaded, this has only its replay cost.
 };
 
@@ -20,6 +21,9 @@ struct Waypoint {
 // the cut in the same round trip to the engine.
 absl::StatusOr<Waypoint> TakeWaypoint(Resident& cluster,
                                       std::optional<engine::Start> siblings = std::nullopt);
+
+// Whether the cut is at this position, with the same fingerprint if the position has one.
+bool IsAt(const Waypoint& cut, const tree::Position& position);
 
 // Its TaskLogRecord. Guests decide how large that is, so other fibers run meanwhile.
 std::string SerializeTasks(const Waypoint& cut);

@@ -19,8 +19,9 @@ double Pressure(const peer::Load& load);
 uint32_t Seats(const peer::Load& load, const peer::Demand& each, double ceiling);
 
 struct Candidate {
-  // The nearest of the group's ancestors whose pages it is likely to hold.
-  enum Kinship { kNone, kGrandparent, kParent, kCut };
+  // The nearest of the group's ancestors whose pages it is likely to hold. A warm host has a
+  // recent cut of the parent in RAM.
+  enum Kinship { kNone, kGrandparent, kParent, kWarm, kCut };
 
   std::string name;
   peer::Load load;

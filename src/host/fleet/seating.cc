@@ -4,6 +4,8 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <random>
+#include <ranges>
 
 #include "base/fault_point.h"
 #include "host/fleet/load_report.h"
@@ -80,6 +82,20 @@ absl::StatusOr<Seating::Seats> Seating::Find(const Wish& wish) {
   return seats;
 }
 
+std::vector<std::string> Seating::Predict(const Wish& wish) const {
+  // The same lots each time, so that the answer changes only when the load does.
+  std::mt19937_64 lots(std::hash<std::string>()(wish.like.id()));
+  const peer::Demand each = GroupOf(wish).each.each();
+  const std::vector<Candidate> candidates = Survey(wish, each);
+  const Plan plan = ShareOut(wish.count, each, candidates, lots, Packing::kSpread);
+  std::multimap<uint32_t, std::string, std::greater<>> shares;
+  for (size_t i = 0; i < plan.counts.size(); ++i) {
+    if (plan.counts[i] > 0) shares.emplace(plan.counts[i], candidates[i].name);
+  }
+  const auto names = std::views::values(shares);
+  return {names.begin(), names.end()};
+}
+
 RoomSearch::Group Seating::GroupOf(const Wish& wish) const {
   const tree::Node& like = wish.like;
   RoomSearch::Group group{
@@ -109,6 +125,7 @@ std::vector<Candidate> Seating::Survey(const Wish& wish, const peer::Demand& eac
   journal_.Read([&](const tree::Tree& tree) {
     std::map<std::string, Candidate::Kinship> kin;
     if (!wish.like.id().empty()) kin[self] = Candidate::kCut;
+    for (const std::string& host : wish.warm_hosts) kin.emplace(host, Candidate::kWarm);
     NoteKin(tree, wish.like.id(), Candidate::kParent, kin);
     NoteKin(tree, wish.like.parent_id(), Candidate::kGrandparent, kin);
     for (const auto& [name, host] : tree.hosts()) {

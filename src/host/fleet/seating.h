@@ -28,6 +28,7 @@ class Seating : private RoomSearch::Hosts {
     std::optional<tree::Expectation> expected;
     std::optional<double> ceiling;  // A named host takes none that would put its pressure above it.
     bool need_disk = false;         // Hosts refuse those that their disks are not expected to hold.
+    std::set<std::string> warm_hosts;  // That have preloaded the parent.
   };
 
   // Room on some hosts. Unless it is kept, it is given back when this goes.
@@ -67,6 +68,9 @@ class Seating : private RoomSearch::Hosts {
   // For all or none. BudgetExceeded or Overloaded only if every host that could take some has said
   // how many, now or within the last second. Those two come with a Retry.
   absl::StatusOr<Seats> Find(const Wish& wish);
+  // The hosts that Find would ask first as things stand, those with the largest shares first. It
+  // asks nobody, and does not wait.
+  std::vector<std::string> Predict(const Wish& wish) const;
   std::set<std::string> BusyHosts() const { return neighbours_.Busy(); }
 
  private:

@@ -48,6 +48,13 @@ constexpr struct {
     {"store_set_aside_bytes", "store_set_aside_bytes", "Damaged packs that a person may delete."},
     {"store_pinned_bytes", "store_pinned_bytes", "Garbage that is kept until damage is repaired."},
     {"peer_sent_bytes_total", "peer_sent_bytes", "Pages sent to other hosts."},
+    {"page_faults_total", "page_faults", "Waits for a page that was not in RAM."},
+    {"cuts_borrowed_total", "cuts_borrowed", "Other hosts' cuts that were opened here."},
+    {"cuts_borrowed_warm_total", "cuts_borrowed_warm", "Those that had been preloaded."},
+    {"borrow_opening_microseconds_total", "borrow_opening_us", "Until those cuts were open."},
+    {"borrow_holding_microseconds_total", "borrow_holding_us",
+     "From then until their siblings could start."},
+    {"preload_sent_bytes_total", "preload_sent_bytes", "Sent to keep likely parents warm."},
     {"peer_fetched_bytes_total", "peer_fetched_bytes", "Pages fetched from other hosts."},
 };
 

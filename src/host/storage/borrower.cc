@@ -3,56 +3,32 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <ranges>
 
 #include "base/fault_point.h"
-#include "machine/version.h"
-#include "tree/versions.h"
 
 namespace coppice {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr size_t kHotFetchers = 3;  // Enough to fill a link, while others hash and compress.
-// What the siblings are likely to need has the link to itself.
+// The siblings' first commands have the CPUs to themselves, and a group that is pruned at once
+// needs nothing more.
+constexpr auto kRestBeforeRecentlyUsed = 200ms;
 constexpr auto kRestBeforeTheRest = 1s;
-constexpr auto kRenewEvery = 1s;
+// A sibling that starts before its first pages are in RAM waits for them one at a time, each time
+// behind every other thread that wants a CPU, and its clock falls behind meanwhile.
+constexpr auto kLongestHold = 1s;
+constexpr auto kRenewEvery = BorrowedCut::kRenewEvery;
 constexpr auto kShunFailedLoan = 2s;
 constexpr size_t kEndedLoansKept = 8;
-
-peer::CutName NameOf(const tree::ClusterId& id, const tree::Position& position) {
-  peer::CutName name;
-  name.set_cluster(id);
-  name.set_instant_ns(position.instant_ns());
-  name.set_inputs(position.inputs());
-  return name;
-}
 
 bool HasDescendants(const tree::Tree& tree, const tree::ClusterId& id) {
   return tree.Find(id) != nullptr && !tree.Children(id).empty();
 }
 
-// Their hashes are computed, so a wrong one is merely a blob that nothing names.
-std::vector<FramedBlob> LooseBlobs(peer::Loan& loan) {
-  std::vector<FramedBlob> blobs;
-  for (std::string& frame : *loan.mutable_frames()) {
-    std::optional<std::string> blob = BlobOfFrame(frame);
-    if (!blob || !ReferencesOf(*blob).ok()) continue;
-    const Hash hash = HashOfBlob(*blob);
-    blobs.push_back({hash, *std::move(blob), std::move(frame)});
-  }
-  return blobs;
-}
-
-// No list foresees much of what a busy guest touches next, and a page that it waits for costs
-// thirty that come in batches. So whatever else this host lacks follows at once, and then what is
-// on its disk.
-void FetchAhead(const Waypoint& cut, const std::string& hot) {
-  Warm(cut, engine::Warm::LISTED, hot);
-  if (BugPlanted("data.fetch_only_on_demand") || BugPlanted("data.fetch_too_late")) return;
-  Warm(cut, engine::Warm::FAR, hot);
-  Warm(cut, engine::Warm::AROUND, hot);
+void Add(Borrower::Phase& phase, WallClock::time_point began, uint64_t bytes) {
+  phase.microseconds += (WallClock::now() - began) / 1us;
+  phase.bytes += bytes;
 }
 
 }  // namespace
@@ -60,36 +36,59 @@ void FetchAhead(const Waypoint& cut, const std::string& hot) {
 std::optional<Waypoint> Borrower::Borrow(const std::shared_ptr<EngineLink>& engine,
                                          const tree::ClusterId& id, const tree::Position& position,
                                          const tree::ClusterId& sibling) {
-  const std::optional<std::string> lender = LenderOf(id);
-  if (!lender) return std::nullopt;
+  const std::shared_ptr<Loan> loan = FindOrOpen(engine, id, position, sibling);
+  if (loan == nullptr) return std::nullopt;
+  Waypoint cut = loan->cut->cut();
+  if (!sibling.empty()) {
+    loan->siblings.insert(sibling);
+    StartFetching(loan);
+    can_start_.AwaitFor(kLongestHold, [&] { return loan->can_start; });
+  }
+  return cut;
+}
 
-  const auto turn = turns_.Take(NameOf(id, position).SerializeAsString());
+void Borrower::Prepare(const std::shared_ptr<EngineLink>& engine, const tree::ClusterId& id,
+                       const tree::Position& position) {
+  if (const std::shared_ptr<Loan> loan = FindOrOpen(engine, id, position, "")) StartFetching(loan);
+}
+
+std::shared_ptr<Borrower::Loan> Borrower::FindOrOpen(const std::shared_ptr<EngineLink>& engine,
+                                                     const tree::ClusterId& id,
+                                                     const tree::Position& position,
+                                                     const tree::ClusterId& sibling) {
+  const std::optional<std::string> lender = LenderOf(id);
+  if (!lender) return nullptr;
+
+  const auto turn =
+      turns_.Take(fmt::format("{} {} {}", id, position.instant_ns(), position.inputs()));
   std::shared_ptr<Loan> loan;
   for (const std::shared_ptr<Loan>& earlier : loans_) {
     if (earlier->cluster != id || tree::KeyOf(earlier->position) != tree::KeyOf(position)) continue;
     if (WallClock::now() < earlier->shunned_until || earlier->siblings.contains(sibling)) return {};
-    if (earlier->cut && earlier->cut->cut->engine() == engine) loan = earlier;
+    if (earlier->cut == nullptr || earlier->cut->cut().cut->engine() != engine) continue;
+    // It may have been prepared for a fork that was never recorded, before its parent was rebuilt.
+    if (IsAt(earlier->cut->cut(), position)) loan = earlier;
   }
-  if (loan == nullptr) {
-    size_t ended = 0;
-    std::erase_if(loans_, [&](const auto& old) { return !old->cut && ++ended > kEndedLoansKept; });
-    loan = std::make_shared<Loan>(id, position, *lender);
-    const absl::Status opened = Open(engine, *loan);
-    loans_.push_front(loan);
-    if (!opened.ok()) {
-      spdlog::info("cannot borrow a cut of {} from {}: {}", id, *lender,
-                   std::string(opened.message()));
-      loan->shunned_until = WallClock::now() + kShunFailedLoan;
-      return std::nullopt;
-    }
-    ++borrowed_;
-    Spawn([this, loan] { KeepRenewing(*loan); });
+  if (loan != nullptr) return loan;
+
+  size_t ended = 0;
+  std::erase_if(loans_, [&](const auto& old) { return !old->cut && ++ended > kEndedLoansKept; });
+  const WallClock::time_point began = WallClock::now();
+  const Storage::Hold hold = storage_.TakeHold();
+  auto opened = BorrowedCut::Open(engine, peers_, storage_, *lender, id, position);
+  loan = loans_.emplace_front(std::make_shared<Loan>(id, position, *lender));
+  if (!opened.ok()) {
+    spdlog::info("cannot borrow a cut of {} from {}: {}", id, *lender,
+                 std::string(opened.status().message()));
+    loan->shunned_until = WallClock::now() + kShunFailedLoan;
+    return nullptr;
   }
-  if (!sibling.empty()) {
-    loan->siblings.insert(sibling);
-    if (!std::exchange(loan->fetching, true)) Spawn([this, loan] { FetchTheRest(*loan); });
-  }
-  return loan->cut;
+  loan->cut = *std::move(opened);
+  loan->manifest = loan->cut->manifest();
+  ++totals_.borrowed;
+  Add(totals_.opening, began, 0);
+  Spawn([this, loan] { KeepRenewing(*loan); });
+  return loan;
 }
 
 std::optional<std::string> Borrower::LenderOf(const tree::ClusterId& id) const {
@@ -100,78 +99,62 @@ std::optional<std::string> Borrower::LenderOf(const tree::ClusterId& id) const {
   });
 }
 
-absl::Status Borrower::Open(const std::shared_ptr<EngineLink>& engine, Loan& loan) {
-  // Hashing takes as long as it takes, and a lender that hangs fails the connection's pings.
-  ASSIGN_OR_RETURN(peer::Loan terms,
-                   peers_.Call(loan.lender, &PeerStub::AsyncBorrow,
-                               NameOf(loan.cluster, loan.position), {.lane = Peers::Lane::kBulk}));
-  RETURN_IF_ERROR(CheckMachineVersion(tree::MachineVersionOf(terms)));
-  const Storage::Hold hold = storage_.TakeHold();
-  FleetStore& fleet = storage_.fleet();
-  fleet.traffic().fetched_bytes += terms.ByteSizeLong();
-  fleet.traffic().inherited_bytes += terms.ByteSizeLong();
-  // The lender may itself be borrowing some of it.
-  for (const std::string& host : terms.sources() | std::views::reverse) {
-    fleet.sources().Suggest(host);
-  }
-  fleet.sources().Suggest(loan.lender);
-  fleet.Accept(Blocking([&] {
-    std::vector<FramedBlob> blobs = LooseBlobs(terms);
-    fleet.sources().NoteSender(blobs, loan.lender);
-    return blobs;
-  }));
-  if (BugPlanted("data.nothing_is_hot")) terms.clear_hot();
-  Spawn([this, lender = loan.lender, hot = terms.hot(), hold] { FetchHot(lender, hot); });
-
-  ASSIGN_OR_RETURN(Waypoint cut, LoadWaypoint(engine, terms.manifest(), loan.position.inputs(),
-                                              terms.tasks(), terms.replay_cost_ns()));
-  const std::string& recorded = loan.position.fingerprint();
-  if (tree::KeyOf(cut.position) != tree::KeyOf(loan.position) ||
-      (!recorded.empty() && cut.position.fingerprint() != recorded)) {
-    return absl::DataLossError("it is not the cut that the journal records");
-  }
-  if (!terms.hot().empty()) Spawn([cut, hot = terms.hot()] { FetchAhead(cut, hot); });
-  loan.manifest = terms.manifest();
-  loan.cut = std::move(cut);
-  return absl::OkStatus();
+void Borrower::StartFetching(const std::shared_ptr<Loan>& loan) {
+  if (std::exchange(loan->fetching, true)) return;
+  Spawn([this, loan] {
+    const WallClock::time_point began = WallClock::now();
+    if (!std::exchange(loan->fetched_ahead, true)) FetchAhead(*loan);
+    Sleep(began + kRestBeforeTheRest - WallClock::now());
+    FetchTheRest(*loan);
+    loan->fetching = false;
+  });
 }
 
-void Borrower::FetchHot(const std::string& lender, const std::string& hashes) {
-  FleetStore& fleet = storage_.fleet();
-  const std::vector<Hash> lacking = Blocking([&] {
-    std::vector<Hash> hot = HashesFromBytes(hashes);
-    std::erase_if(hot, [&](const Hash& hash) { return fleet.Contains(hash); });
-    return hot;
-  });
-  std::span rest(lacking);
-  InParallel(kHotFetchers, [&](size_t) {
-    while (!rest.empty()) {
-      const std::span batch = rest.first(std::min(rest.size(), FleetStore::kMaxBlobsPerFetch));
-      rest = rest.subspan(batch.size());
-      fleet.traffic().inherited_bytes += Blocking([&] { return fleet.Prefetch(batch, lender); });
-    }
-  });
+void Borrower::FetchAhead(Loan& loan) {
+  const std::string preloaded = preloads_.Use(loan.cluster);
+  if (!preloaded.empty())
+    ++(preloaded == loan.manifest ? totals_.preloaded : totals_.preloaded_earlier);
+  WallClock::time_point began = WallClock::now();
+  const auto let_start = [&] {
+    if (std::exchange(loan.can_start, true)) return;
+    totals_.holding_microseconds += (WallClock::now() - began) / 1us;
+    can_start_.Notify();
+  };
+  if (preloaded == loan.manifest || BugPlanted("data.nothing_is_hot")) return let_start();
+  const uint64_t first_bytes = loan.cut->FetchForFirstCommand(let_start);
+  let_start();
+  Add(totals_.first_command, began, first_bytes);
+  storage_.fleet().traffic().inherited_bytes += first_bytes;
+  spdlog::info("fetched {} bytes of a cut of {} from {} for first commands in {:.3f} s",
+               first_bytes, loan.cluster, loan.lender, SecondsSince(began));
+  if (BugPlanted("data.fetch_only_on_demand") || BugPlanted("data.fetch_too_late")) return;
+
+  Sleep(began + kRestBeforeRecentlyUsed - WallClock::now());
+  if (!IsNeeded(loan)) return;
+  began = WallClock::now();
+  const uint64_t recent_bytes = loan.cut->FetchRecentlyUsed([&] { return IsNeeded(loan); });
+  Add(totals_.recently_used, began, recent_bytes);
+  storage_.fleet().traffic().inherited_bytes += recent_bytes;
 }
 
 void Borrower::FetchTheRest(Loan& loan) {
-  const absl::Cleanup done = [&] { loan.fetching = false; };
-  Sleep(kRestBeforeTheRest);
   if (BugPlanted("data.fetch_only_on_demand")) {
     while (IsNeeded(loan)) Sleep(kRenewEvery);
   }
   if (BugPlanted("data.fetch_too_late")) {
-    while (IsNeeded(loan) && Renew(loan).ok()) Sleep(kRenewEvery);
+    while (IsNeeded(loan) && loan.cut->Renew().ok()) Sleep(kRenewEvery);
   }
   const WallClock::time_point began = WallClock::now();
   absl::StatusOr<uint64_t> bytes = absl::CancelledError();
   while (absl::IsCancelled(bytes.status()) && IsNeeded(loan)) {
-    bytes = storage_.Pull(loan.manifest, loan.lender, [&] { return IsNeeded(loan); });
+    bytes = loan.cut->FetchTheRest([&] { return IsNeeded(loan); });
   }
   if (bytes.ok()) {
+    Add(totals_.rest, began, *bytes);
     storage_.fleet().traffic().inherited_bytes += *bytes;
     spdlog::info("fetched the last {} bytes of a cut of {} from {} in {:.3f} s", *bytes,
                  loan.cluster, loan.lender, SecondsSince(began));
-    Warm(*loan.cut);
+    Warm(loan.cut->cut());
   } else if (IsNeeded(loan)) {
     // A sibling that needs a lost page before this ends is rebuilt, and the others never notice.
     loan.shunned_until = WallClock::time_point::max();
@@ -182,19 +165,12 @@ void Borrower::FetchTheRest(Loan& loan) {
   }
 }
 
-absl::Status Borrower::Renew(const Loan& loan) {
-  return peers_
-      .Call(loan.lender, &PeerStub::AsyncRenew, NameOf(loan.cluster, loan.position),
-            {.limit = kRenewEvery})
-      .status();
-}
-
 void Borrower::KeepRenewing(Loan& loan) {
   do {
-    Renew(loan).IgnoreError();
+    loan.cut->Renew().IgnoreError();
     Sleep(kRenewEvery);
-  } while (loan.fetching || loan.cut->cut.use_count() > 1);
-  if (!loan.siblings.empty()) last_ended_ = {loan.cluster, loan.cut->cut};
+  } while (loan.fetching || loan.cut->cut().cut.use_count() > 1);
+  if (!loan.siblings.empty()) last_ended_ = {loan.cluster, loan.cut->cut().cut};
   loan.cut.reset();
 }
 
@@ -216,9 +192,9 @@ bool Borrower::IsNeeded(const Loan& loan) const {
 
 std::set<std::string> Borrower::Roots() const {
   return journal_.Read([&](const tree::Tree& tree) {
-    std::set<std::string> roots;
+    std::set<std::string> roots = preloads_.Roots();
     for (const std::shared_ptr<Loan>& loan : loans_) {
-      if (!loan->manifest.empty() && HasDescendants(tree, loan->cluster))
+      if (loan->cut || (!loan->manifest.empty() && HasDescendants(tree, loan->cluster)))
         roots.insert(loan->manifest);
     }
     return roots;
@@ -233,7 +209,7 @@ std::string Borrower::ManifestOf(const tree::ClusterId& id, const tree::Position
 }
 
 size_t Borrower::open_loans() const {
-  return std::ranges::count_if(loans_, [](const auto& loan) { return loan->cut.has_value(); });
+  return std::ranges::count_if(loans_, [](const auto& loan) { return loan->cut != nullptr; });
 }
 
 }  // namespace coppice

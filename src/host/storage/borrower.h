@@ -7,6 +7,7 @@
 #include <set>
 
 #include "host/storage/lender.h"
+#include "host/storage/preloads.h"
 
 namespace coppice {
 
@@ -17,8 +18,13 @@ class Borrower {
  public:
   // `recompute` replays a cut and saves it, for when its lender is lost with pages yet to send.
   using Recompute = std::function<absl::Status(const tree::ClusterId&, const tree::Position&)>;
-  Borrower(const tree::Journal& journal, Peers& peers, Storage& storage, Recompute recompute)
-      : journal_(journal), peers_(peers), storage_(storage), recompute_(std::move(recompute)) {}
+  Borrower(const tree::Journal& journal, Peers& peers, Storage& storage, Preloads& preloads,
+           Recompute recompute)
+      : journal_(journal),
+        peers_(peers),
+        storage_(storage),
+        preloads_(preloads),
+        recompute_(std::move(recompute)) {}
 
   // The cut of another host's cluster at this position, if that is on offer. `sibling` names the
   // cluster that will start from it, if any; one that has done so before has lost a page, and is
@@ -27,18 +33,35 @@ class Borrower {
                                  const tree::ClusterId& id, const tree::Position& position,
                                  const tree::ClusterId& sibling = "");
 
+  // Opens a cut whose siblings the journal is about to give this host, and begins to fetch it.
+  void Prepare(const std::shared_ptr<EngineLink>& engine, const tree::ClusterId& id,
+               const tree::Position& position);
+
   // Its owner, if that is another host, and alive.
   std::optional<std::string> LenderOf(const tree::ClusterId& id) const;
 
-  // The checkpoints of the latest loans. The next generation's cut will share most of its pages
-  // with one of them, so the store keeps them even if no cluster here does.
+  // The checkpoints of preloads and the latest loans. The next generation's cut will share most of
+  // its pages with one of them, so the store keeps them even if no cluster here does.
   std::set<std::string> Roots() const;
   // Of that cut, if it is one of those loans. Else empty.
   std::string ManifestOf(const tree::ClusterId& id, const tree::Position& position) const;
   // The very latest stays in RAM too, until this finds that its line has ended.
   void Sweep();
 
-  uint64_t borrowed() const { return borrowed_; }
+  // Sums over all loans. Each phase begins as the one before it ends, except that the last waits.
+  struct Phase {
+    uint64_t microseconds = 0;
+    uint64_t bytes = 0;
+  };
+  struct Totals {
+    uint64_t borrowed = 0;
+    uint64_t preloaded = 0;          // This very cut had been preloaded.
+    uint64_t preloaded_earlier = 0;  // Another cut of the cluster had been.
+    uint64_t holding_microseconds =
+        0;  // From the start of the second phase until siblings may run.
+    Phase opening, first_command, recently_used, rest;
+  };
+  const Totals& totals() const { return totals_; }
   size_t open_loans() const;
 
  private:
@@ -47,22 +70,28 @@ class Borrower {
     tree::Position position;
     std::string lender;
     std::string manifest;
-    std::optional<Waypoint> cut;  // Until the loan ends.
+    std::shared_ptr<BorrowedCut> cut;  // Until the loan ends.
     std::set<tree::ClusterId> siblings;
     bool fetching = false;
+    bool fetched_ahead = false;
+    bool can_start = false;               // Its first commands would not have to wait for pages.
     WallClock::time_point shunned_until;  // If it failed. The same cut may be offered again.
   };
 
-  absl::Status Open(const std::shared_ptr<EngineLink>& engine, Loan& loan);
-  void FetchHot(const std::string& lender, const std::string& hashes);
+  // Null if the cut is not on offer, or must not be borrowed for this sibling.
+  std::shared_ptr<Loan> FindOrOpen(const std::shared_ptr<EngineLink>& engine,
+                                   const tree::ClusterId& id, const tree::Position& position,
+                                   const tree::ClusterId& sibling);
+  void StartFetching(const std::shared_ptr<Loan>& loan);
+  void FetchAhead(Loan& loan);
   void FetchTheRest(Loan& loan);
-  absl::Status Renew(const Loan& loan);
   void KeepRenewing(Loan& loan);
   bool IsNeeded(const Loan& loan) const;
 
   const tree::Journal& journal_;
   Peers& peers_;
   Storage& storage_;
+  Preloads& preloads_;
   const Recompute recompute_;
 
   std::deque<std::shared_ptr<Loan>> loans_;  // The latest first.
@@ -72,7 +101,8 @@ class Borrower {
     tree::ClusterId cluster;
     std::shared_ptr<const HeldCut> cut;
   } last_ended_;
-  uint64_t borrowed_ = 0;
+  Condition can_start_;
+  Totals totals_;
 };
 
 }  // namespace coppice

@@ -115,7 +115,7 @@ void Copies::AskClaimants() {
 absl::StatusOr<uint64_t> Copies::Take(const std::string& root, const std::string& from,
                                       const std::function<bool()>& still_wanted, const Hash& base) {
   surplus_.erase(root);
-  return storage_.Pull(root, from, still_wanted, base);
+  return storage_.Pull(root, {from, still_wanted, base});
 }
 
 absl::StatusOr<peer::Kept> Copies::Keep(const peer::KeepRequest& request, Call& call) {

@@ -1,16 +1,18 @@
 #include "host/storage/fleet_store.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <thread>
 
 #include "base/fault_point.h"
 #include "base/units.h"
+#include "pages/node.h"
 
 namespace coppice {
 namespace {
 
-constexpr size_t kReadAhead = 7;        // More saved no round trips, and cost bytes.
-constexpr uint64_t kPackBytes = 8_MiB;  // Before compression.
+constexpr size_t kReadAhead = 7;  // More saved no round trips, and cost bytes.
 // With this much waiting for the disk, fetches wait for it too.
 constexpr uint64_t kMaxArrivedBytes = 160_MiB;
 
@@ -18,13 +20,7 @@ constexpr uint64_t kMaxArrivedBytes = 160_MiB;
 // replay.
 constexpr std::chrono::seconds kWaitForDisk{20};
 constexpr std::chrono::milliseconds kReadAgainAfter{100};
-
-std::vector<Hash> Column(std::span<const BasedHash> pairs, Hash BasedHash::*field) {
-  std::vector<Hash> hashes;
-  hashes.reserve(pairs.size());
-  for (const BasedHash& pair : pairs) hashes.push_back(pair.*field);
-  return hashes;
-}
+constexpr std::chrono::milliseconds kLongestYield{100};
 
 }  // namespace
 
@@ -35,6 +31,13 @@ absl::StatusOr<std::vector<std::string>> FleetStore::GetNear(std::span<const Has
   if (lacking.hashes.empty()) return blobs;
 
   ++traffic_.waits;
+  const int batches = lacking.hashes.size() > kFanout ? 1 : 0;
+  const auto count_batches = [this](int more) {
+    const Lock lock(mutex_);
+    if ((engine_batches_ += more) == 0 && more != 0) landed_.notify_all();
+  };
+  count_batches(batches);
+  const absl::Cleanup landed = [&] { count_batches(-batches); };
   neighbours = neighbours.first(std::min(neighbours.size(), kReadAhead));
   lacking.hashes.insert(lacking.hashes.end(), neighbours.begin(), neighbours.end());
   const WallClock::time_point deadline = WallClock::now() + kWaitForDisk;
@@ -43,12 +46,22 @@ absl::StatusOr<std::vector<std::string>> FleetStore::GetNear(std::span<const Has
     for (std::span rest(lacking.hashes); !rest.empty();) {
       const std::span batch = rest.first(std::min(rest.size(), kMaxBlobsPerFetch));
       rest = rest.subspan(batch.size());
-      traffic_.inherited_bytes += Prefetch(batch, "");
+      const uint64_t bytes = Prefetch(batch, "");
+      traffic_.inherited_bytes += bytes;
+      traffic_.demand_bytes += bytes;
     }
     lacking = FillFetched(hashes, replies_in_doubt, blobs);
     if (lacking.doubt.ok()) return blobs;
     if (WallClock::now() > deadline) return lacking.doubt;
     std::this_thread::sleep_for(kReadAgainAfter);
+  }
+}
+
+void FleetStore::YieldToEngine() {
+  const auto deadline = std::chrono::steady_clock::now() + kLongestYield;
+  Lock lock(mutex_);
+  while (engine_batches_ > 0 && std::chrono::steady_clock::now() < deadline) {
+    lock.WaitUntil(landed_, deadline);
   }
 }
 
@@ -171,76 +184,9 @@ absl::StatusOr<std::vector<bool>> FleetStore::Has(std::span<const Hash> hashes) 
 }
 
 absl::StatusOr<std::vector<bool>> FleetStore::Gather(std::span<const Hash> hashes) {
-  const absl::Status pulled = Pull(hashes, "").status();
+  const absl::Status pulled = Pull(hashes, {}).status();
   if (!absl::IsDataLoss(pulled)) RETURN_IF_ERROR(pulled);
   return own_.Has(hashes);
-}
-
-// From the top down, so that it passes over whatever is whole here already, and deepest first, so
-// that it has little to remember.
-absl::StatusOr<uint64_t> FleetStore::Pull(std::span<const Hash> roots, const std::string& from,
-                                          const std::function<bool()>& still_wanted,
-                                          const Hash& base) {
-  const Store::Hold hold = own_.TakeHold();
-  uint64_t bytes = 0;
-  absl::flat_hash_set<Hash> seen;
-  std::vector<BasedHash> pending;
-  for (const Hash& root : roots) pending.push_back({root, base});
-  while (!pending.empty()) {
-    if (still_wanted && !still_wanted()) return absl::CancelledError("it is no longer wanted");
-    ASSIGN_OR_RETURN(const std::vector<BasedHash> batch, TakeBatch(pending));
-    const std::vector<Hash> hashes = Column(batch, &BasedHash::hash);
-    const Sources::Bases bases = ReadBases(batch);
-    const uint64_t replies_in_doubt = traffic_.replies_in_doubt;
-    bytes += Prefetch(hashes, from, bases);
-    RETURN_IF_ERROR(Expand(hashes, bases, replies_in_doubt, seen, pending));
-    if (arrived_bytes() >= kPackBytes) RETURN_IF_ERROR(Flush());
-  }
-  RETURN_IF_ERROR(Flush());
-  for (const Hash& root : roots) RETURN_IF_ERROR(own_.Find(root));
-  return bytes;
-}
-
-absl::StatusOr<std::vector<BasedHash>> FleetStore::TakeBatch(std::vector<BasedHash>& pending) {
-  std::vector<BasedHash> batch;
-  while (!pending.empty() && batch.size() < kMaxBlobsPerFetch) {
-    const std::span next =
-        std::span(pending).last(std::min(pending.size(), kMaxBlobsPerFetch - batch.size()));
-    ASSIGN_OR_RETURN(const std::vector<bool> whole, own_.Has(Column(next, &BasedHash::hash)));
-    for (size_t i = 0; i < next.size(); ++i) {
-      if (!whole[i]) batch.push_back(next[i]);
-    }
-    pending.resize(pending.size() - next.size());
-  }
-  return batch;
-}
-
-Sources::Bases FleetStore::ReadBases(std::span<const BasedHash> batch) {
-  std::vector<std::string> blobs = OwnBlobs(Column(batch, &BasedHash::base)).parts;
-  Sources::Bases bases;
-  for (size_t i = 0; i < batch.size(); ++i) {
-    if (!blobs[i].empty()) bases[batch[i].hash] = {batch[i].base, std::move(blobs[i])};
-  }
-  return bases;
-}
-
-absl::Status FleetStore::Expand(std::span<const Hash> hashes, const Sources::Bases& bases,
-                                uint64_t replies_in_doubt, absl::flat_hash_set<Hash>& seen,
-                                std::vector<BasedHash>& pending) {
-  std::vector<std::string> blobs(hashes.size());
-  const auto [lacking, doubt] = FillFetched(hashes, replies_in_doubt, blobs);
-  RETURN_IF_ERROR(doubt);
-  if (!lacking.empty()) {
-    return absl::DataLossError(
-        fmt::format("no host that answers has blob {}", ToHex(lacking.front())));
-  }
-  for (size_t i = 0; i < hashes.size(); ++i) {
-    ASSIGN_OR_RETURN(const std::vector<BasedHash> references,
-                     PairReferences(blobs[i], Sources::BaseOf(hashes[i], bases).blob));
-    if (references.empty() || !seen.insert(hashes[i]).second) continue;
-    pending.insert(pending.end(), references.rbegin(), references.rend());
-  }
-  return absl::OkStatus();
 }
 
 }  // namespace coppice

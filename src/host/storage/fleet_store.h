@@ -12,6 +12,14 @@
 
 namespace coppice {
 
+// How to pull an object from other hosts.
+struct Pulling {
+  std::string from;                    // A host that has it, if one is known.
+  std::function<bool()> still_wanted;  // Asked before each batch.
+  Hash base = kHoleHash;               // A similar object that both hosts have.
+  size_t threads = 1;                  // Each has one batch under way. A few fill a link.
+};
+
 // The whole fleet's blobs, as one host reads them: from its own store, or else from a peer.
 //
 // A blob crosses the network once, however many ask for it at the same time, since what arrives is
@@ -41,10 +49,7 @@ class FleetStore final : public BlobStore {
 
   // Makes the host's own store hold these and all that they lead to, and returns how many bytes
   // that fetched. DataLoss if some blob is not to be had, or Unavailable if one is in doubt.
-  // `from` may name a host that has them, and `base` a similar object that both hosts have.
-  absl::StatusOr<uint64_t> Pull(std::span<const Hash> roots, const std::string& from,
-                                const std::function<bool()>& still_wanted = {},
-                                const Hash& base = kHoleHash);
+  absl::StatusOr<uint64_t> Pull(std::span<const Hash> roots, const Pulling& how);
   // Fetches just these, up to kMaxBlobsPerFetch of them, and says how many bytes that took.
   uint64_t Prefetch(std::span<const Hash> hashes, const std::string& from,
                     const Sources::Bases& bases = {});
@@ -63,6 +68,7 @@ class FleetStore final : public BlobStore {
   Traffic& traffic() { return traffic_; }
 
  private:
+  class Puller;
   using Arrival = std::shared_ptr<const FramedBlob>;
   using Read = Store::Reading (Store::*)(std::span<const Hash>);
 
@@ -76,14 +82,8 @@ class FleetStore final : public BlobStore {
   // The same for blobs, after a fetch that began when traffic had this many `replies_in_doubt`.
   Lacking FillFetched(std::span<const Hash> hashes, uint64_t replies_in_doubt,
                       std::vector<std::string>& blobs);
-  // Notes the blobs that these branches name, and that have not been seen yet.
-  absl::Status Expand(std::span<const Hash> hashes, const Sources::Bases& bases,
-                      uint64_t replies_in_doubt, absl::flat_hash_set<Hash>& seen,
-                      std::vector<BasedHash>& pending);
-  // Takes from the end of `pending` a fetch's worth of blobs that are not whole here.
-  absl::StatusOr<std::vector<BasedHash>> TakeBatch(std::vector<BasedHash>& pending);
-  // Leaves out the bases that cannot be read here.
-  Sources::Bases ReadBases(std::span<const BasedHash> batch);
+  // Waits, for a moment at most, while the engine is reading whole batches from other hosts.
+  void YieldToEngine();
   uint64_t arrived_bytes() const;
 
   Store& own_;
@@ -94,6 +94,7 @@ class FleetStore final : public BlobStore {
   mutable Mutex mutex_;
   std::condition_variable landed_;
   absl::flat_hash_set<Hash> in_flight_ ABSL_GUARDED_BY(mutex_);
+  int engine_batches_ ABSL_GUARDED_BY(mutex_) = 0;  // That are on their way from other hosts.
   // A blob leaves this only once the store has it.
   absl::flat_hash_map<Hash, Arrival> arrived_ ABSL_GUARDED_BY(mutex_);
   uint64_t arrived_bytes_ ABSL_GUARDED_BY(mutex_) = 0;

@@ -9,7 +9,9 @@ namespace {
 
 // Several of a borrower's renewals.
 constexpr std::chrono::seconds kOfferLasts{8};
+// For a borrower of an earlier release, which asks for no forecast.
 constexpr uint32_t kMaxHotBlobs = 16384;
+constexpr std::chrono::seconds kHotFor{2};
 
 std::vector<Hash> Unread(std::span<const Hash> hashes, std::span<const std::string> parts) {
   std::vector<Hash> unread;
@@ -23,31 +25,51 @@ std::vector<Hash> Unread(std::span<const Hash> hashes, std::span<const std::stri
 
 void Lender::Offer(const tree::ClusterId& id, Waypoint cut, bool to_be_checkpointed) {
   if (BugPlanted("data.never_lend")) return;
+  uint64_t max_cost_ns = cut.taken.has_position() ? cut.taken.replay_cost_ns() : UINT64_MAX;
+  if (to_be_checkpointed) max_cost_ns = 0;
   std::shared_ptr<Offered>& offered = offers_[{id, tree::KeyOf(cut.position)}];
-  const bool is_new = offered == nullptr || offered->cut.cut->engine() != cut.cut->engine();
+  const bool is_new = offered == nullptr || offered->cut.cut->engine() != cut.cut->engine() ||
+                      !IsAt(offered->cut, cut.position);
   if (is_new) offered = std::make_shared<Offered>(std::move(cut));
   offered->lapses = WallClock::now() + kOfferLasts;
+  offered->max_replay_cost_ns = std::min(offered->max_replay_cost_ns, max_cost_ns);
   if (!is_new) return;
-  Spawn([this, offered, to_be_checkpointed] {
+  Spawn([this, offered, id] {
     absl::StatusOr<peer::Loan> loan = Describe(offered->cut);
-    if (loan.ok() && to_be_checkpointed) loan->clear_replay_cost_ns();
+    if (loan.ok()) {
+      for (const std::string& base : find_bases_(id, offered->cut.position)) loan->add_bases(base);
+    }
     offered->loan = std::move(loan);
     offered->lapses = WallClock::now() + kOfferLasts;
     offered->hashed.Notify();
   });
 }
 
+void Lender::StartForecast(const tree::ClusterId& id, const tree::Position& position) {
+  const auto found = offers_.find({id, tree::KeyOf(position)});
+  if (found == offers_.end() || found->second->forecast) return;
+  const int machines = journal_.Read([&](const tree::Tree& tree) {
+    const tree::Node* node = tree.Find(id);
+    return node == nullptr ? 0 : node->machines_size();
+  });
+  found->second->forecast.emplace(found->second->cut, id, machines);
+  Spawn([offered = found->second] {
+    offered->forecast->Run([&] {
+      offered->hashed.Await([&] { return offered->loan.has_value(); });
+      return offered->loan->ok();
+    });
+  });
+}
+
 absl::StatusOr<peer::Loan> Lender::Describe(const Waypoint& cut) {
   engine::Request request;
   request.mutable_share()->set_cut(cut.cut->id());
-  request.mutable_share()->set_max_hot(kMaxHotBlobs);
   ASSIGN_OR_RETURN(const engine::Reply reply, cut.cut->engine()->Call(std::move(request)));
   const engine::Shared& shared = reply.shared();
 
   peer::Loan loan;
   loan.set_manifest(shared.checkpoint());
   loan.set_machine_version(tree::VersionTag(reply.machine_version()));
-  loan.set_hot(shared.hot());
   loan.set_replay_cost_ns(shared.replay_cost_ns());
   for (const std::string& host : storage_.fleet().sources().suggested()) loan.add_sources(host);
   loan.set_tasks(SerializeTasks(cut));
@@ -86,12 +108,39 @@ absl::StatusOr<std::shared_ptr<Lender::Offered>> Lender::Extend(const peer::CutN
   return found->second;
 }
 
-absl::StatusOr<peer::Loan> Lender::Borrow(const peer::CutName& name) {
-  ASSIGN_OR_RETURN(const std::shared_ptr<Offered> offered, Extend(name));
+absl::StatusOr<std::shared_ptr<Lender::Offered>> Lender::AwaitHashed(const peer::CutName& name) {
+  ASSIGN_OR_RETURN(std::shared_ptr<Offered> offered, Extend(name));
   offered->hashed.Await([&] { return offered->loan.has_value(); });
-  ASSIGN_OR_RETURN(peer::Loan loan, absl::StatusOr<peer::Loan>(*offered->loan));
+  RETURN_IF_ERROR(offered->loan->status());
+  return offered;
+}
+
+absl::StatusOr<peer::Loan> Lender::Borrow(const peer::CutName& name) {
+  ASSIGN_OR_RETURN(const std::shared_ptr<Offered> offered, AwaitHashed(name));
+  peer::Loan loan = **offered->loan;
+  loan.set_replay_cost_ns(std::min(loan.replay_cost_ns(), offered->max_replay_cost_ns));
+  if (!name.without_hot()) loan.set_hot(ListHot(offered->cut, kMaxHotBlobs, kHotFor));
   storage_.fleet().traffic().sent_bytes += loan.ByteSizeLong();
   return loan;
+}
+
+absl::Status Lender::SendForecast(const peer::ForecastRequest& request,
+                                  const std::function<bool(const peer::Blobs&)>& write) {
+  ASSIGN_OR_RETURN(const std::shared_ptr<Offered> offered, AwaitHashed(request.cut()));
+  StartForecast(request.cut().cluster(), offered->cut.position);
+  if (!offered->forecast) return absl::NotFoundError("that cut is no longer on offer");
+  const auto send = [&](const std::string& hashes) {
+    peer::Blobs blobs;
+    blobs.set_hashes(hashes);
+    storage_.fleet().traffic().sent_bytes += hashes.size();
+    return write(blobs);
+  };
+  if (request.period() == peer::ForecastRequest::FIRST_COMMAND) {
+    offered->forecast->Follow(send);
+  } else {
+    send(offered->forecast->RecentlyUsed());
+  }
+  return absl::OkStatus();
 }
 
 void Lender::Renew(const peer::CutName& name) { Extend(name).IgnoreError(); }

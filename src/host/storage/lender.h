@@ -6,6 +6,7 @@
 
 #include "coppice/peer.pb.h"
 #include "host/clusters/waypoint.h"
+#include "host/storage/forecast.h"
 #include "host/storage/frame_cache.h"
 #include "host/storage/storage.h"
 
@@ -18,12 +19,18 @@ using CutName = std::pair<tree::ClusterId, tree::PositionKey>;
 // straight from the engine's pool. An offer is only a shortcut, and may be withdrawn at any time.
 class Lender {
  public:
-  Lender(const tree::Journal& journal, Storage& storage, const std::shared_ptr<EngineLink>& engine)
-      : journal_(journal), storage_(storage), engine_(engine) {}
+  // `find_bases` lists earlier cuts of a cluster's lineage that this host has, the nearest first.
+  using FindBases =
+      std::function<std::vector<std::string>(const tree::ClusterId&, const tree::Position&)>;
+  Lender(const tree::Journal& journal, Storage& storage, const std::shared_ptr<EngineLink>& engine,
+         FindBases find_bases)
+      : journal_(journal), storage_(storage), engine_(engine), find_bases_(std::move(find_bases)) {}
 
   // Starts hashing a cut of the cluster, and keeps it while other hosts say that they need it.
   // It does not wait. If the cut is about to be checkpointed, borrowers inherit no replay cost.
   void Offer(const tree::ClusterId& id, Waypoint cut, bool to_be_checkpointed = false);
+  // Starts the Forecast of an offered cut, which would otherwise wait until a borrower asks.
+  void StartForecast(const tree::ClusterId& id, const tree::Position& position);
   // Lets go of the cuts that nobody needs.
   void Sweep();
   size_t offers() const { return offers_.size(); }
@@ -40,6 +47,8 @@ class Lender {
 
   // The calls of other hosts.
   absl::StatusOr<peer::Loan> Borrow(const peer::CutName& name);  // NotFound unless it is on offer.
+  absl::Status SendForecast(const peer::ForecastRequest& request,
+                            const std::function<bool(const peer::Blobs&)>& write);
   void Renew(const peer::CutName& name);
   // On a spare thread.
   absl::StatusOr<peer::Frames> Fetch(const peer::FetchRequest& request);
@@ -50,16 +59,20 @@ class Lender {
     WallClock::time_point lapses;
     std::optional<absl::StatusOr<peer::Loan>> loan;
     Condition hashed;
+    uint64_t max_replay_cost_ns = UINT64_MAX;  // It falls if the cut is saved while on offer.
+    std::optional<Forecast> forecast;          // Once a borrower has asked for one.
   };
 
   absl::StatusOr<peer::Loan> Describe(const Waypoint& cut);
   absl::StatusOr<std::shared_ptr<Offered>> Extend(const peer::CutName& name);
+  absl::StatusOr<std::shared_ptr<Offered>> AwaitHashed(const peer::CutName& name);
   peer::Frames FetchAsDelta(std::span<const Hash> hashes, std::span<const Hash> bases);
   engine::Peeked Peek(std::span<const Hash> hashes);
 
   const tree::Journal& journal_;
   Storage& storage_;
   const std::shared_ptr<EngineLink>& engine_;  // The current one.
+  const FindBases find_bases_;
   std::map<CutName, std::shared_ptr<Offered>> offers_;
   const std::shared_ptr<const void> exhibits_ = std::make_shared<char>();  // Each has a copy.
   FrameCache made_;

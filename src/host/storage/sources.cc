@@ -12,6 +12,8 @@ using namespace std::chrono_literals;
 // A slow host is passed over at first, in case another has the blobs, and waited for only if none
 // has. The second round also finds a blob that moved while the first went by.
 constexpr std::array<WallClock::duration, 2> kLimitOfRound = {250ms, 4s};
+// A batch may queue behind those of several other hosts, and one that is given up on is sent twice.
+constexpr auto kLimitForEachBlob = 8ms;
 constexpr auto kRememberSilence = 2s;
 constexpr size_t kFewBlobs = 16;
 constexpr size_t kMaxSuggested = 8;
@@ -76,7 +78,8 @@ bool Sources::Ask(const std::string& host, WallClock::duration limit, const Base
   // A machine is waiting for so few, and they must not queue behind megabytes.
   const auto lane = wanted.size() <= kFewBlobs ? Peers::Lane::kControl : Peers::Lane::kBulk;
   absl::StatusOr<peer::Frames> reply =
-      peers_.Call(host, &PeerStub::AsyncFetch, request, {.limit = limit, .lane = lane});
+      peers_.Call(host, &PeerStub::AsyncFetch, request,
+                  {.limit = limit + kLimitForEachBlob * wanted.size(), .lane = lane});
   if (!reply.ok()) return false;
 
   if (reply->in_doubt()) ++traffic_.replies_in_doubt;

@@ -116,7 +116,7 @@ absl::Status Storage::Find(const std::string& hash) {
 
   // Copies that are each damaged may still add up to one.
   if (!others.empty()) {
-    absl::Status pulled = PullFromThoseUp(hash, "", {}).status();
+    absl::Status pulled = PullFromThoseUp(hash, {}).status();
     if (pulled.ok() || absl::IsUnavailable(pulled)) return pulled;
   }
   if (!search->failing.empty()) {
@@ -130,25 +130,19 @@ absl::Status Storage::Find(const std::string& hash) {
       ToHex(parsed), absl::StrJoin(search->unheard, ", ")));
 }
 
-absl::StatusOr<uint64_t> Storage::Pull(const std::string& hash, const std::string& from,
-                                       const std::function<bool()>& still_wanted,
-                                       const Hash& base) {
-  absl::StatusOr<uint64_t> bytes = PullFromThoseUp(hash, from, still_wanted, base);
+absl::StatusOr<uint64_t> Storage::Pull(const std::string& hash, Pulling how) {
+  absl::StatusOr<uint64_t> bytes = PullFromThoseUp(hash, std::move(how));
   return absl::IsDataLoss(bytes.status()) ? absl::UnavailableError(bytes.status().message())
                                           : bytes;
 }
 
-absl::StatusOr<uint64_t> Storage::PullFromThoseUp(const std::string& hash, const std::string& from,
-                                                  const std::function<bool()>& still_wanted,
-                                                  const Hash& base) {
+absl::StatusOr<uint64_t> Storage::PullFromThoseUp(const std::string& hash, Pulling how) {
   ASSIGN_OR_RETURN(const Hash root, ParseHash(hash));
   if (Has(hash)) return 0;
   const auto turn = pulls_.Take(hash);
   const auto slot = pulling_.Take();
-  return Blocking([&] {
-    return fleet_.Pull(
-        {&root, 1}, from, [&] { return !still_wanted || OnLoop(still_wanted); }, base);
-  });
+  if (how.still_wanted) how.still_wanted = [ask = how.still_wanted] { return OnLoop(ask); };
+  return Blocking([&] { return fleet_.Pull({&root, 1}, how); });
 }
 
 absl::StatusOr<std::string> Storage::Import(const std::filesystem::path& folder) {

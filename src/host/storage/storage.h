@@ -50,9 +50,7 @@ class Storage {
   absl::Status ExplainLoss(const std::string& hash, const absl::Status& loss);
   // Makes it whole on this host, and returns how many bytes that fetched. See FleetStore::Pull.
   // It is never DataLoss, since it does not ask the hosts that are down. Find does.
-  absl::StatusOr<uint64_t> Pull(const std::string& hash, const std::string& from,
-                                const std::function<bool()>& still_wanted = {},
-                                const Hash& base = kHoleHash);
+  absl::StatusOr<uint64_t> Pull(const std::string& hash, Pulling how);
 
   // These make a checkpoint.
   absl::StatusOr<std::string> Import(const std::filesystem::path& folder);
@@ -60,9 +58,7 @@ class Storage {
 
  private:
   // DataLoss if no host that answers has some blob.
-  absl::StatusOr<uint64_t> PullFromThoseUp(const std::string& hash, const std::string& from,
-                                           const std::function<bool()>& still_wanted,
-                                           const Hash& base = kHoleHash);
+  absl::StatusOr<uint64_t> PullFromThoseUp(const std::string& hash, Pulling how);
   absl::StatusOr<peer::Copies> Ask(const std::string& host, std::span<const std::string> hashes);
 
   std::unique_ptr<Store> store_;

@@ -12,6 +12,7 @@ struct Traffic {
   std::atomic<uint64_t> fetched_bytes{0};
   // The part of those that this host's own clusters needed, as opposed to copies that it keeps.
   std::atomic<uint64_t> inherited_bytes{0};
+  std::atomic<uint64_t> demand_bytes{0};  // The part of those that the engine asked for.
   std::atomic<uint64_t> fetched_blobs{0};
   std::atomic<uint64_t> delta_blobs{0};       // Those of them that came compressed against a base.
   std::atomic<uint64_t> replies_in_doubt{0};  // A peer's disk failed to read what was asked for.

@@ -1,0 +1,176 @@
+#include "host/storage/borrowed_cut.h"
+
+#include <ranges>
+
+#include "machine/version.h"
+#include "tree/versions.h"
+
+namespace coppice {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr size_t kFetchers = 3;  // Enough to fill a link, while others hash and compress.
+constexpr size_t kPartBytes = 8192 * sizeof(Hash);  // Of a long list.
+constexpr auto kLongestForecast = 3s;
+
+// Their hashes are computed, so a wrong one is merely a blob that nothing names.
+std::vector<FramedBlob> LooseBlobs(peer::Loan& loan) {
+  std::vector<FramedBlob> blobs;
+  for (std::string& frame : *loan.mutable_frames()) {
+    std::optional<std::string> blob = BlobOfFrame(frame);
+    if (!blob || !ReferencesOf(*blob).ok()) continue;
+    const Hash hash = HashOfBlob(*blob);
+    blobs.push_back({hash, *std::move(blob), std::move(frame)});
+  }
+  return blobs;
+}
+
+void CountAsFetched(const google::protobuf::MessageLite& message, Traffic& traffic) {
+  traffic.fetched_bytes += message.ByteSizeLong();
+  traffic.inherited_bytes += message.ByteSizeLong();
+}
+
+}  // namespace
+
+absl::StatusOr<std::shared_ptr<BorrowedCut>> BorrowedCut::Open(
+    const std::shared_ptr<EngineLink>& engine, Peers& peers, Storage& storage,
+    const std::string& lender, const tree::ClusterId& id, const tree::Position& position) {
+  peer::CutName name;
+  name.set_cluster(id);
+  name.set_instant_ns(position.instant_ns());
+  name.set_inputs(position.inputs());
+  name.set_without_hot(true);
+  // Hashing takes as long as it takes, and a lender that hangs fails the connection's pings.
+  ASSIGN_OR_RETURN(peer::Loan terms, peers.Call(lender, &PeerStub::AsyncBorrow, name, {}));
+  RETURN_IF_ERROR(CheckMachineVersion(tree::MachineVersionOf(terms)));
+  const Storage::Hold hold = storage.TakeHold();
+  FleetStore& fleet = storage.fleet();
+  CountAsFetched(terms, fleet.traffic());
+  // The lender may itself be borrowing some of it.
+  for (const std::string& host : terms.sources() | std::views::reverse) {
+    fleet.sources().Suggest(host);
+  }
+  fleet.sources().Suggest(lender);
+  fleet.Accept(Blocking([&] {
+    std::vector<FramedBlob> blobs = LooseBlobs(terms);
+    fleet.sources().NoteSender(blobs, lender);
+    return blobs;
+  }));
+
+  ASSIGN_OR_RETURN(Waypoint cut, LoadWaypoint(engine, terms.manifest(), position.inputs(),
+                                              terms.tasks(), terms.replay_cost_ns()));
+  if (!IsAt(cut, position))
+    return absl::DataLossError("it is not the cut that the journal records");
+  terms.clear_frames();
+  terms.clear_tasks();
+  return std::make_shared<BorrowedCut>(peers, storage, lender, std::move(name), std::move(terms),
+                                       std::move(cut));
+}
+
+BorrowedCut::BorrowedCut(Peers& peers, Storage& storage, std::string lender, peer::CutName name,
+                         peer::Loan terms, Waypoint cut)
+    : peers_(peers),
+      storage_(storage),
+      lender_(std::move(lender)),
+      name_(std::move(name)),
+      terms_(std::move(terms)),
+      cut_(std::move(cut)) {}
+
+// The engine goes down the trees a level at a time. Meanwhile the daemon asks for all levels at
+// once, so the engine finds most of what it wants already here.
+uint64_t BorrowedCut::FetchForFirstCommand(const std::function<void()>& can_start) {
+  uint64_t bytes = 0;
+  std::string listed;
+  const auto fetch = [&](const std::string& hashes) {
+    listed += hashes;
+    InParallel(2, [&](size_t i) {
+      if (i == 0) bytes += FetchListed(hashes);
+      if (i == 1) WarmUrgently(listed);
+    });
+    can_start();
+  };
+  // An older lender makes no forecast, and sends this instead.
+  if (!terms_.hot().empty()) {
+    fetch(terms_.hot());
+  } else {
+    Forecast(peer::ForecastRequest::FIRST_COMMAND, fetch);
+  }
+  return bytes;
+}
+
+uint64_t BorrowedCut::FetchRecentlyUsed(const std::function<bool()>& still_wanted) {
+  std::string listed;
+  Forecast(peer::ForecastRequest::ROLLOUT, [&](const std::string& hashes) { listed += hashes; });
+  uint64_t bytes = 0;
+  for (size_t done = 0; done < listed.size() && still_wanted(); done += kPartBytes) {
+    bytes += FetchListed(std::string_view(listed).substr(done, kPartBytes));
+    Warm(cut_, engine::Warm::LISTED, listed.substr(0, done + kPartBytes));
+  }
+  return bytes;
+}
+
+absl::StatusOr<uint64_t> BorrowedCut::FetchTheRest(const std::function<bool()>& still_wanted) {
+  Pulling how{.from = lender_, .still_wanted = still_wanted, .threads = kFetchers};
+  for (const std::string& base : terms_.bases()) {
+    const std::optional<Hash> hash = HashFromBytes(base);
+    if (!hash || base == manifest() || !storage_.store().Contains(*hash)) continue;
+    how.base = *hash;
+    break;
+  }
+  return storage_.Pull(manifest(), std::move(how));
+}
+
+absl::Status BorrowedCut::Renew() const {
+  return peers_.Call(lender_, &PeerStub::AsyncRenew, name_, {.limit = kRenewEvery}).status();
+}
+
+void BorrowedCut::Forecast(peer::ForecastRequest::Period period,
+                           const std::function<void(const std::string&)>& take) const {
+  peer::ForecastRequest request;
+  *request.mutable_cut() = name_;
+  request.set_period(period);
+  peers_
+      .Stream(lender_, &PeerStub::AsyncForecast, request,
+              {.limit = kLongestForecast, .lane = Peers::Lane::kBulk},
+              [&](const peer::Blobs& blobs) {
+                CountAsFetched(blobs, storage_.fleet().traffic());
+                take(blobs.hashes());
+                return true;
+              })
+      .IgnoreError();
+}
+
+uint64_t BorrowedCut::FetchListed(std::string_view hashes) {
+  const Storage::Hold hold = storage_.TakeHold();
+  FleetStore& fleet = storage_.fleet();
+  const std::vector<Hash> lacking = Blocking([&] {
+    std::vector<Hash> listed = HashesFromBytes(hashes);
+    std::erase_if(listed, [&](const Hash& hash) { return fleet.Contains(hash); });
+    return listed;
+  });
+  uint64_t bytes = 0;
+  std::span rest(lacking);
+  InParallel(kFetchers, [&](size_t) {
+    while (!rest.empty()) {
+      const std::span batch = rest.first(std::min(rest.size(), FleetStore::kMaxBlobsPerFetch));
+      rest = rest.subspan(batch.size());
+      bytes += Blocking([&] { return fleet.Prefetch(batch, lender_); });
+    }
+  });
+  return bytes;
+}
+
+void BorrowedCut::WarmUrgently(const std::string& listed) const {
+  InParallel(cut_.machines, [&](size_t machine) {
+    engine::Request request;
+    engine::Warm& warm = *request.mutable_warm();
+    warm.set_cut(cut_.cut->id());
+    warm.set_part(engine::Warm::LISTED);
+    warm.set_listed(listed);
+    warm.set_urgent_machine(machine);
+    cut_.cut->engine()->Call(std::move(request)).IgnoreError();
+  });
+}
+
+}  // namespace coppice

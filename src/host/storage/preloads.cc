@@ -1,0 +1,59 @@
+#include "host/storage/preloads.h"
+
+#include "base/units.h"
+
+namespace coppice {
+namespace {
+
+constexpr size_t kMaxHeld = 8;
+constexpr int kMaxUnderWay = 2;
+constexpr uint64_t kLeastFreeDiskBytes = 1_GiB;
+
+}  // namespace
+
+absl::StatusOr<peer::Preloaded> Preloads::Fetch(const std::shared_ptr<EngineLink>& engine,
+                                                const std::string& lender,
+                                                const peer::PreloadRequest& request,
+                                                const std::function<bool()>& still_wanted) {
+  if (under_way_ == kMaxUnderWay) return absl::ResourceExhaustedError("it is busy with others");
+  ++under_way_;
+  const absl::Cleanup done = [this] { --under_way_; };
+  if (Blocking([&] { return storage_.store().FreeBytes(); }) < kLeastFreeDiskBytes) {
+    return absl::ResourceExhaustedError("its disk is nearly full");
+  }
+  const Storage::Hold hold = storage_.TakeHold();
+  ASSIGN_OR_RETURN(
+      const std::shared_ptr<BorrowedCut> cut,
+      BorrowedCut::Open(engine, peers_, storage_, lender, request.cluster(), request.position()));
+  const uint64_t recent_bytes = cut->FetchRecentlyUsed(still_wanted);
+  ASSIGN_OR_RETURN(const uint64_t other_bytes, cut->FetchTheRest(still_wanted));
+
+  std::erase_if(held_, [&](const Held& held) { return held.cluster == request.cluster(); });
+  held_.push_front({request.cluster(), cut});
+  if (held_.size() > kMaxHeld) held_.pop_back();
+  peer::Preloaded reply;
+  reply.set_fetched_bytes(recent_bytes + other_bytes);
+  return reply;
+}
+
+void Preloads::Sweep() {
+  std::erase_if(held_, [&](const Held& held) {
+    return WallClock::now() > held.used + kKeptFor || !journal_.Get(held.cluster).ok();
+  });
+}
+
+std::string Preloads::Use(const tree::ClusterId& id) {
+  const auto found = std::ranges::find(held_, id, &Held::cluster);
+  if (found == held_.end()) return "";
+  found->used = WallClock::now();
+  held_.splice(held_.begin(), held_, found);
+  return found->cut->manifest();
+}
+
+std::set<std::string> Preloads::Roots() const {
+  std::set<std::string> roots;
+  for (const Held& held : held_) roots.insert(held.cut->manifest());
+  return roots;
+}
+
+}  // namespace coppice

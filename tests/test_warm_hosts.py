@@ -1,0 +1,75 @@
+"""A likely parent is preloaded by other hosts, and a far sibling's first pages are foreseen."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from outages import kill
+from waiting import eventually
+
+import coppice
+from coppice.local import LocalFleet
+
+HOARD_MIB = 24
+SUM = "md5sum /run/hoard"
+GROUP = 40  # Placement would not give so many to one host of two threads.
+
+
+@contextmanager
+def own_fleet(**env: str) -> Iterator[tuple[LocalFleet, coppice.Fleet, coppice.Cluster, str]]:
+    """Two hosts, and on h0 the last of a large group, with pages that are nowhere else."""
+    with LocalFleet("4GiB", 2, 2, env) as local, local.connect() as fleet:
+        root = fleet.create("minimal", clock="stepped", host="h0")
+        group = root.fork(GROUP, paused=True, hosts=["h0"])
+        group[1:].prune()
+        winner = group[0]
+        winner.resume()
+        winner["m0"].exec(f"head -c {HOARD_MIB}M /dev/urandom > /run/hoard").check()
+        yield local, fleet, winner, winner["m0"].exec(SUM).check().stdout
+
+
+def counters(fleet: coppice.Fleet, name: str) -> dict[str, int]:
+    return next(host.counters for host in fleet.hosts() if host.name == name)
+
+
+def growth_on_h1(fleet: coppice.Fleet, parent: coppice.Cluster, script: str, expected: str):
+    before = counters(fleet, "h1")
+    [sibling] = parent.fork(1, hosts=["h1"])
+    assert sibling["m0"].exec(script).check().stdout == expected
+    return {name: value - before[name] for name, value in counters(fleet, "h1").items()}
+
+
+def test_a_winner_is_preloaded_until_it_is_pruned():
+    with own_fleet() as (_, fleet, winner, checksum):
+        winner.protect()
+        eventually(lambda: counters(fleet, "h1")["preloads_held"] == 1, "h1 has preloaded it")
+        grew = growth_on_h1(fleet, winner, SUM, checksum)
+        assert grew["cuts_borrowed_warm"] == 1
+        assert grew["peer_demand_bytes"] == grew["borrow_first_bytes"] == 0
+
+        # A parent that has run on is forked as it is now, and not as it was preloaded.
+        winner["m0"].exec("echo later >> /run/hoard").check()
+        later = winner["m0"].exec(SUM).check().stdout
+        assert growth_on_h1(fleet, winner, SUM, later)["cuts_borrowed_stale"] == 1
+
+        winner.prune(force=True)
+        eventually(lambda: counters(fleet, "h1")["preloads_held"] == 0, "h1 has let it go")
+
+
+def test_a_sibling_of_a_preloaded_cut_never_needs_the_lender():
+    with own_fleet() as (local, fleet, winner, checksum):
+        winner.protect()
+        eventually(lambda: counters(fleet, "h1")["preloads_held"] == 1, "h1 has preloaded it")
+        [sibling] = winner.fork(1, hosts=["h1"])
+        sibling["m1"].exec("true").check()
+        # The journal's one member is not a host's process, so h1 goes on without h0.
+        kill(local, "h0")
+        assert sibling["m0"].exec(SUM).check().stdout == checksum
+        assert "lost a page" not in (local.dir / "logs/h1.log").read_text()
+
+
+def test_warming_can_be_switched_off():
+    with own_fleet(COPPICE_WARM_HOSTS="0") as (_, fleet, winner, checksum):
+        winner.protect()
+        eventually(lambda: counters(fleet, "h0")["checkpoints_taken"], "it has been checkpointed")
+        assert growth_on_h1(fleet, winner, SUM, checksum)["cuts_borrowed_warm"] == 0
+        assert counters(fleet, "h0")["preloads_sent"] == 0
