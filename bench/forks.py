@@ -1,7 +1,9 @@
 """Times forks at the client, one after another, and checks that each copy is of the latest state.
 
   idle         of a running cluster that has nothing to do
-  storm        of one whose machines all rewrite memory as fast as they can
+  loaded       of the same, on a host that also runs training.py's light load at --rate
+  storm        of one whose machines all rewrite memory as fast as they can. Unless --paused, the
+               last group is still storming while the next is forked
   spilling     of an idle one, by turns alone and beside a hog that spills; use --memory 4GiB
   far          of one that is --dirty-mib from its environment, over --spread hosts; "fresh" forks
                are the first since all of that was written anew, and "again" are the rest
@@ -13,12 +15,16 @@
 
 import argparse
 import itertools
+import json
 import os
 import random
 import signal
+import subprocess
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
+from pathlib import Path
 from typing import Any
 
 from figures import (
@@ -82,20 +88,11 @@ class ForkTimes:
         else:
             time.sleep(random.expovariate(50))  # So that the parent has written something.
 
-        hosts = self.setting.spread(parent)
         if self.setting.traffic:
             self.setting.traffic.mib_since_last()
         began = time.perf_counter()
-        try:
-            group = parent.fork(options.group, paused=options.paused, hosts=hosts)
-        except coppice.Error as error:
-            note(f"missed: {error}")
-            self.ready.append(MISS)
-            self.usable.append(MISS)
+        if not (group := self.fork(parent)):
             return
-        self.ready.append(time.perf_counter() - began)
-        self.pause.append(group.cut.parent_pause)
-        self.hosts.append(len({cluster.host for cluster in group}))
 
         if sampled and not options.paused:
             tokens = [f"{mark}-{index}" for index in range(len(group))]
@@ -111,7 +108,24 @@ class ForkTimes:
             self.sent_mib.append(self.setting.traffic.mib_since_last())
         if verify:
             witness.exec(verify, random.choice(parent.machines).name)[0].check()
+        self.prune_group(group)
 
+    def fork(self, parent: coppice.Cluster) -> coppice.Group | None:
+        options, hosts = self.setting.options, self.setting.spread(parent)
+        began = time.perf_counter()
+        try:
+            group = parent.fork(options.group, paused=options.paused, hosts=hosts)
+        except coppice.Error as error:
+            note(f"missed: {error}")
+            self.ready.append(MISS)
+            self.usable.append(MISS)
+            return None
+        self.ready.append(time.perf_counter() - began)
+        self.pause.append(group.cut.parent_pause)
+        self.hosts.append(len({cluster.host for cluster in group}))
+        return group
+
+    def prune_group(self, group: coppice.Group) -> None:
         began = time.perf_counter()
         group.prune()
         self.prune.append(time.perf_counter() - began)
@@ -134,6 +148,23 @@ def idle(setting: Setting, parent: coppice.Cluster) -> dict[str, Any]:
         times.measure(parent)
     each = [round(1000 * seconds, 1) for seconds in sorted(times.ready)]
     return {"ready_ms_each": each} | times.figures()
+
+
+def loaded(setting: Setting, parent: coppice.Cluster) -> dict[str, Any]:
+    options = setting.options
+    seconds = options.warm_up + options.forks * options.gap
+    load = {"dir": options.dir, "rate": options.rate, "seconds": seconds, "seed": options.seed}
+    load |= {"environment": options.environment, "group": 8, "wait": 30, "linger": 30}
+    command = [sys.executable, str(Path(__file__).with_name("training.py")), "--json"]
+    command += [f"--{name}={value}" for name, value in load.items()]
+    times = ForkTimes(setting)
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as training:
+        first_due = time.monotonic() + options.warm_up
+        for count in range(options.forks):
+            time.sleep(max(first_due + count * options.gap - time.monotonic(), 0))
+            times.measure(parent)
+        trained = json.loads(training.communicate()[0])
+    return {"load_rollouts": trained["rollouts"]} | times.figures()
 
 
 def round_trip(setting: Setting, parent: coppice.Cluster) -> dict[str, Any]:
@@ -177,7 +208,22 @@ def storm(setting: Setting, parent: coppice.Cluster) -> dict[str, Any]:
         machine.upload(BUILD / "test/probe", "/usr/local/bin/probe")
     note(f"dirtying {options.storm_mib} MiB on each machine")
     assert all(result.check() for result in parent.exec(f"probe memory {options.storm_mib}"))
-    return idle(setting, parent)
+    if options.paused:
+        return idle(setting, parent)
+
+    # A command can wait for a guest to rewrite all of its memory, so most forks run none. The
+    # parent's clock shows that none of their cuts is older than the last.
+    times = ForkTimes(setting)
+    running = parent.fork(options.group)
+    for count in range(1, options.forks + 1):
+        time.sleep(random.expovariate(1 / options.gap))
+        if count % options.usable_every == 0:
+            times.measure(parent)
+        elif group := times.fork(parent):
+            assert group.cut.moment.instant_ns >= running.cut.moment.instant_ns
+            times.prune_group(running)
+            running = group
+    return times.figures()
 
 
 def spilling(setting: Setting, parent: coppice.Cluster) -> dict[str, Any]:
@@ -271,6 +317,7 @@ def recovery(options: argparse.Namespace) -> dict[str, Any]:
 def main() -> None:
     scenarios = {
         "idle": idle,
+        "loaded": loaded,
         "storm": storm,
         "far": far,
         "spilling": spilling,
@@ -283,6 +330,9 @@ def main() -> None:
     parser.add_argument("--forks", type=int, default=1000)
     parser.add_argument("--usable-every", type=int, default=1, help="time usable on every Nth fork")
     parser.add_argument("--paused", action="store_true", help="run one copy of every Nth fork only")
+    parser.add_argument("--gap", type=float, default=0.5, help="seconds, in `loaded` and `storm`")
+    parser.add_argument("--rate", type=float, default=2200, help="of the load, in rollouts an hour")
+    parser.add_argument("--warm-up", type=float, default=120, help="seconds of load before a fork")
     parser.add_argument("--spread", type=int, help="share each group among this many hosts")
     parser.add_argument("--dirty-mib", type=int, default=1024)
     parser.add_argument("--fresh-every", type=int, default=10, help="forks between writings")
