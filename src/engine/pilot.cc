@@ -15,6 +15,8 @@ constexpr WallDuration kBatch = milliseconds(25);
 // For this long after a background command's input or output, someone is taken to be waiting for
 // it.
 constexpr WallDuration kAttention = milliseconds(200);
+// Enough for every machine to start a small program with cold caches.
+constexpr WallDuration kFirstCommandCpu = milliseconds(50);
 constexpr WallDuration kLongestSleep = milliseconds(500);
 // A cluster that is being replayed answers nobody, while one that is short of time is only slow.
 constexpr double kReplayShares = 64;
@@ -271,6 +273,14 @@ int Pilot::CountAwaitedCommands() {
 }
 
 bool Pilot::IsAwaited() { return CountAwaitedCommands() > 0 || !attended_.empty() || waiting_; }
+
+// A command that has ended is no longer awaited, but its result leaves only with its window.
+bool Pilot::HasFirstCommand(WallDuration cpu) {
+  if (!cluster_ || replay_) return false;
+  if (!cpu_before_first_command_ && IsAwaited()) cpu_before_first_command_ = cpu;
+  return cpu_before_first_command_ && cpu - *cpu_before_first_command_ < kFirstCommandCpu &&
+         (IsAwaited() || !at_rest());
+}
 
 bool Pilot::KeepsWallPace() {
   if (gauges_.clock == engine::CLOCK_LIVE) return true;

@@ -79,8 +79,9 @@ class Pilot {
   // Brings a live cluster's clock up to date, if it has only been idle.
   void SkipIdleTime(WallTime wall);
   Plan Decide(WallTime wall);
-  // Whether clients wait for more than one command, which other threads could then share.
-  bool AwaitsSeveralCommands() { return cluster_ && CountAwaitedCommands() > 1; }
+  // Whether a client waits for the cluster's first command, and that has had little CPU time so
+  // far. `cpu` is all that the cluster has had.
+  bool HasFirstCommand(WallDuration cpu);
   // Its place on a host that is short of time, as a Scheduler::Task's settings.
   struct Claim {
     int priority = 0;
@@ -170,6 +171,7 @@ class Pilot {
   std::optional<Replaying> replay_;
   bool has_replayed_ = false;  // From the start of its first Replay on.
   StalledAgents stalled_agents_;
+  std::optional<WallDuration> cpu_before_first_command_;
   WallTime last_exchange_;  // When an input or an output last passed.
   WallTime last_told_;      // When an input last came.
 };

@@ -43,6 +43,28 @@ TEST_F(SharesTest, ACommandHasMoreAtFirstAndAnOrdinaryShareHoweverLongItTakes) {
   EXPECT_EQ(later.priority, 0);
 }
 
+TEST_F(SharesTest, ACommandCountsAsTheFirstOnlyOnceAndForLittleCpuTime) {
+  pilot_.cluster();
+  EXPECT_FALSE(pilot_.HasFirstCommand(/*cpu=*/1s));
+  Tell(ShellInput(0, "spin 1000"));
+  EXPECT_TRUE(pilot_.HasFirstCommand(5s));
+  EXPECT_TRUE(pilot_.HasFirstCommand(5s + 20ms));
+  EXPECT_FALSE(pilot_.HasFirstCommand(6s));
+  Tell(ShellInput(0, "spin 1000"));
+  EXPECT_FALSE(pilot_.HasFirstCommand(6s));
+}
+
+TEST_F(SharesTest, AFirstCommandCountsUntilItsResultHasLeft) {
+  Tell(ShellInput(0, "spin 1"));
+  Cluster& cluster = pilot_.cluster();
+  for (bool ended = false; !ended;) {
+    ASSERT_TRUE(pilot_.HasFirstCommand(0s));
+    RunStep(cluster, GuestTime(10s), /*longest=*/1us);
+    for (const Output& output : cluster.TakeOutputs()) ended |= output.has_ended();
+  }
+  EXPECT_FALSE(pilot_.HasFirstCommand(0s));
+}
+
 TEST(Shares, ASteppedClustersCommandHasAnOrdinaryShare) {
   Pool pool;
   Channel channel{FileDescriptor()};

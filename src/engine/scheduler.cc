@@ -9,6 +9,8 @@ namespace coppice {
 namespace {
 
 constexpr WallDuration kFirstRank = WallDuration::min();
+// Tasks of equal rank keep their order, so boosted ones finish one by one.
+constexpr WallDuration kBoostedRank = kFirstRank / 2;
 // What each step down in priority adds to a rank. No task has had this much time.
 constexpr WallDuration kPriorityStep = std::chrono::years(32);
 // Threads that are Blocked can be this many times the slots. Beyond that, slots go unused.
@@ -37,6 +39,7 @@ Scheduler::~Scheduler() {
 WallDuration Scheduler::Rank(const Task& task, int priority, WallDuration had,
                              Urgency urgency) const {
   if (urgency == Urgency::kRequest) return kFirstRank;
+  if (task.boosted()) return kBoostedRank;
   had -= task.credit_.load(std::memory_order_relaxed);
   return priority * kPriorityStep + (urgency == Urgency::kCommand ? had - head_start_ : had);
 }
@@ -81,7 +84,6 @@ void Scheduler::Add(const std::shared_ptr<Task>& task, Wakeup wakeup) {
   }
   task->had_ = had;
   task->queued_priority_ = priority;
-  task->queued_urgency_ = wakeup.urgency;
   task->queued_ = queue_.emplace(rank, task);
   ++active_[priority];
 }
@@ -113,9 +115,6 @@ void Scheduler::Publish() {
   }
   // No one need give way to tasks that a worker is already on its way to.
   const bool unclaimed = std::ssize(queue_) > called_;
-  awaited_is_next_.store(
-      unclaimed && queue_.begin()->second->queued_urgency_ != Urgency::kBackground,
-      std::memory_order_relaxed);
   best_waiting_.store(used_slots_ > slots_ ? kFirstRank
                       : unclaimed          ? queue_.begin()->first
                                            : WallDuration::max(),
@@ -159,7 +158,7 @@ void Scheduler::Work(Worker& worker) {
       task->queued_.reset();
       had = task->had_;
       priority = task->queued_priority_;
-      if (next.key() != kFirstRank) {
+      if (next.key() > kBoostedRank) {
         level_[priority] = std::max(level_[priority], next.key() - priority * kPriorityStep);
       }
       CallWorkers();
@@ -209,6 +208,10 @@ bool Scheduler::Turn::Over(Urgency urgency, WallTime now) const {
 bool Scheduler::Turn::Wanted() const {
   return scheduler_.best_waiting_.load(std::memory_order_relaxed) <
          priority_ * kPriorityStep + kPriorityStep / 2;
+}
+
+bool Scheduler::Turn::IsBoostedPastAll() const {
+  return task_.boosted() && scheduler_.best_waiting_.load(std::memory_order_relaxed) > kBoostedRank;
 }
 
 uint64_t Scheduler::Blocked::count() { return times_blocked; }

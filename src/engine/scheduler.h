@@ -75,8 +75,6 @@ class Scheduler {
   bool HasSlotFor(int priority) const {
     return demand_up_to_[priority].load(std::memory_order_relaxed) < slots_;
   }
-  // Whether the task that is next in line for a slot is one that a client waits for.
-  bool IsAwaitedTaskNext() const { return awaited_is_next_.load(std::memory_order_relaxed); }
   // Threads that are running, and tasks that wait for one.
   int demand() const { return demand_up_to_.back().load(std::memory_order_relaxed); }
 
@@ -117,7 +115,6 @@ class Scheduler {
 
   // For running tasks, which look at these after every step.
   alignas(64) std::atomic<WallDuration> best_waiting_ = WallDuration::max();
-  std::atomic<bool> awaited_is_next_ = false;
   ByPriority<std::atomic<int>> demand_up_to_ = {};  // Of that priority and the better ones.
 
   alignas(64) std::condition_variable alarms_changed_;
@@ -131,6 +128,8 @@ class Scheduler::Turn {
   bool Over(Urgency urgency, WallTime now) const;
   // Whether a task of this one's priority, or of a better one, is waiting for a slot.
   bool Wanted() const;
+  // Whether the task is boosted, and no boosted task or request is waiting for a slot.
+  bool IsBoostedPastAll() const;
   // Call this often. It moves the thread, if the kernel has put it on the CPU of another turn.
   void RenewCpuClaim() const { cpu_.Renew(); }
 
@@ -158,6 +157,10 @@ class Scheduler::Task {
   // Takes effect when the task is next queued, and ends the turns that it has now.
   void set_priority(int priority) { priority_.store(priority, std::memory_order_relaxed); }
   int priority() const { return priority_.load(std::memory_order_relaxed); }
+  // A boosted task goes before all but requests, whatever it has had, so keep one boosted for very
+  // little time. This takes effect when the task is next queued.
+  void set_boosted(bool boosted) { boosted_.store(boosted, std::memory_order_relaxed); }
+  bool boosted() const { return boosted_.load(std::memory_order_relaxed); }
   // It gets as much time as this many ordinary tasks of its priority.
   void set_shares(double shares) { shares_.store(shares, std::memory_order_relaxed); }
   // It is ranked as if it had had this much less time, beside any head start for its urgency.
@@ -166,6 +169,7 @@ class Scheduler::Task {
  private:
   friend class Scheduler;
 
+  std::atomic<bool> boosted_ = false;
   std::atomic<int> priority_ = 0;
   std::atomic<double> shares_ = 1;
   std::atomic<WallDuration> credit_ = WallDuration();
@@ -174,7 +178,6 @@ class Scheduler::Task {
   WallDuration had_ = {};      // Each turn's time, over the shares that it had then.
   double charged_shares_ = 1;  // At the last of those.
   int queued_priority_ = 0;    // When it was last queued. `had_` counts within that priority.
-  Urgency queued_urgency_ = Urgency::kBackground;
   std::optional<Queue::iterator> queued_;
   std::optional<Wakeup> alarm_;
 };

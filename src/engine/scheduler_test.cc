@@ -157,17 +157,29 @@ TEST(Scheduler, ASlotThatAWorsePriorityHoldsIsThereForABetterOne) {
   looked.count_down();
 }
 
-TEST(Scheduler, TellsWhetherAClientWaitsForTheNextTask) {
-  std::latch occupied(1), looked(1);
+TEST(Scheduler, BoostedTasksGoInOrderBetweenRequestsAndCommands) {
+  std::latch done(5);
+  std::string order;
   Scheduler scheduler(1);
-  scheduler.Wake(Once([&] { occupied.count_down(), looked.wait(); }), {Urgency::kCommand});
-  occupied.wait();
-  EXPECT_FALSE(scheduler.IsAwaitedTaskNext());
-  scheduler.Wake(Once([] {}), {Urgency::kBackground});
-  EXPECT_FALSE(scheduler.IsAwaitedTaskNext());
-  scheduler.Wake(Once([] {}), {Urgency::kCommand});
-  EXPECT_TRUE(scheduler.IsAwaitedTaskNext());
-  looked.count_down();
+  const auto queue = [&](char name, Urgency urgency, bool boosted) {
+    const auto task = Once([&, name] { order += name, done.count_down(); });
+    task->set_boosted(boosted);
+    scheduler.Wake(task, {urgency});
+  };
+  const auto first = std::make_shared<FunctionTask>([&](const Scheduler::Turn& turn) {
+    queue('c', Urgency::kCommand, false);
+    EXPECT_TRUE(turn.IsBoostedPastAll());
+    queue('1', Urgency::kCommand, true);
+    queue('2', Urgency::kCommand, true);
+    EXPECT_FALSE(turn.IsBoostedPastAll());
+    queue('r', Urgency::kRequest, false);
+    done.count_down();
+    return std::nullopt;
+  });
+  first->set_boosted(true);
+  scheduler.Wake(first, {Urgency::kCommand});
+  done.wait();
+  EXPECT_EQ(order, "r12c");
 }
 
 TEST(Scheduler, ALatecomerHasNothingSavedUp) {

@@ -15,10 +15,6 @@ using std::chrono::microseconds;
 constexpr WallDuration kHeavy = microseconds(20);
 // A thread that has finished its member spins this long for the next window, if no one needs it.
 constexpr WallDuration kLinger = microseconds(150);
-// Commands on several machines take threads from clusters that nobody waits for, until they have
-// run for this long in all. Sharing out members wastes CPU time, so longer ones use idle threads
-// only.
-constexpr WallDuration kShortCommands = std::chrono::milliseconds(50);
 // A request waits for the slowest member to finish its step. One that touches a new page with every
 // few instructions takes a thousand times as long as one that computes, so its steps are shortened.
 constexpr WallDuration kSlowStep = microseconds(1000);
@@ -171,6 +167,7 @@ bool Tenant::Work(const Scheduler::Turn& turn, Stay& stay) {
   int member = -1;
   uint64_t allowance = 0;
   bool turns = false;
+  WallDuration cpu = {};
   std::optional<Urgency> recruit;
   {
     Lock lock(mutex_);
@@ -192,15 +189,16 @@ bool Tenant::Work(const Scheduler::Turn& turn, Stay& stay) {
         waits_left_.fill(kColdWaits);
       }
       member = ClaimMember(stay);
-      if (WantsAnotherThread()) recruit = urgency();
+      if (WantsAnotherThread(turn)) recruit = urgency();
     } else if (has_work) {
       turns = turning_ = true;
+      cpu = cpu_;
     }
   }
   if (recruit) surroundings_.scheduler.Wake(shared_from_this(), {*recruit});
   try {
     if (member >= 0) return RunMember(member, allowance, stay);
-    if (turns) return TurnWindow(stay);
+    if (turns) return TurnWindow(cpu, stay);
   } catch (const PageUnavailable& unavailable) {
     Lose(unavailable.status());
     Lock lock(mutex_);
@@ -227,16 +225,12 @@ int Tenant::ClaimMember(const Stay& stay) {
   return member;
 }
 
-// A request does not wait for spare threads: it takes them from other clusters.
-bool Tenant::WantsAnotherThread() const {
+// A request does not wait for spare threads: it takes them from other clusters. So does a first
+// command, once no other is waiting. Sharing out members wastes CPU time, so later ones do not.
+bool Tenant::WantsAnotherThread(const Scheduler::Turn& turn) const {
   return std::popcount(unclaimed_ & heavy_) > threads_ - claimed_ &&
          (urgency() == Urgency::kRequest || surroundings_.scheduler.HasSlotFor(priority()) ||
-          displaces_background());
-}
-
-bool Tenant::displaces_background() const {
-  return displacing_left_.load(std::memory_order_relaxed) > WallDuration() &&
-         !surroundings_.scheduler.IsAwaitedTaskNext();
+          turn.IsBoostedPastAll());
 }
 
 bool Tenant::RunMember(int member, uint64_t allowance, Stay& stay) {
@@ -258,7 +252,6 @@ bool Tenant::RunMember(int member, uint64_t allowance, Stay& stay) {
   --claimed_;
   Vacate();
   step_cost_[member] += cost;
-  displacing_left_.store(displacing_left_.load() - cost, std::memory_order_relaxed);
   if (!finished) unclaimed_ |= bit;
   heavy_ = stay.last_was_heavy || !finished ? heavy_ | bit : heavy_ & ~bit;
   return true;
@@ -275,7 +268,7 @@ void Tenant::NoteWaits(int member, int waits) {
   surroundings_.on_cold(shared_from_this(), member);
 }
 
-bool Tenant::TurnWindow(Stay& stay) {
+bool Tenant::TurnWindow(WallDuration cpu, Stay& stay) {
   if (pilot_.in_window()) {
     pilot_.cluster().EndWindow();
     pilot_.FinishWindow();
@@ -287,6 +280,7 @@ bool Tenant::TurnWindow(Stay& stay) {
   const Pilot::Claim claim = pilot_.ClaimAt(wall);
   Pilot::Plan plan = pilot_.Decide(WallClock::now());
   const bool at_rest = pilot_.at_rest();
+  const bool has_first_command = pilot_.HasFirstCommand(cpu);
   // Between windows if it can, where it answers requests without allocating another page.
   const Budget::Errand errand = ErrandFor(plan.urgency, pilot_.replaying());
   if (!plan.run_until || wall - queues_weighed_ >= kWeighQueuesEvery) {
@@ -296,7 +290,6 @@ bool Tenant::TurnWindow(Stay& stay) {
   const bool stalled =
       plan.run_until && at_rest && reservation_->Allowance(errand, account_.use()) == 0;
   if (stalled) plan = {.ask_again = wall + kStallRetry, .urgency = plan.urgency};
-  const bool has_several_commands = pilot_.AwaitsSeveralCommands();
   uint32_t busy = 0;
   if (plan.run_until) {
     for (const int member : pilot_.cluster().BeginStep(*plan.run_until, ChooseStep()))
@@ -309,9 +302,7 @@ bool Tenant::TurnWindow(Stay& stay) {
   unclaimed_ = busy;
   if (at_rest) gauges_ = pilot_.gauges();  // A replay could not stop anywhere else.
   planned_urgency_ = plan.urgency;
-  if (std::exchange(had_several_commands_, has_several_commands) != has_several_commands) {
-    displacing_left_ = has_several_commands ? kShortCommands : WallDuration();
-  }
+  set_boosted(has_first_command);
   NoteStalled(stalled, wall);
   if (!stalled && !plan.run_until) held_up_ = false;
   visits_held_ = pilot_.replaying();
@@ -369,7 +360,7 @@ void Tenant::Linger(const Scheduler::Turn& turn, Stay& stay) {
   const WallTime began = WallClock::now();
   WallDuration spun = {};
   while (unclaimed_.load(std::memory_order_relaxed) == 0 && spun < kLinger &&
-         (!turn.Wanted() || displaces_background())) {
+         (!turn.Wanted() || turn.IsBoostedPastAll())) {
     Relax();
     spun = WallClock::now() - began;
   }

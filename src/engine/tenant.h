@@ -83,15 +83,14 @@ class Tenant : public Scheduler::Task, public std::enable_shared_from_this<Tenan
   // The first three return false if the thread should leave.
   bool Work(const Scheduler::Turn& turn, Stay& stay);
   bool RunMember(int member, uint64_t allowance, Stay& stay);
-  bool TurnWindow(Stay& stay);
+  bool TurnWindow(WallDuration cpu, Stay& stay);
   void Linger(const Scheduler::Turn& turn, Stay& stay);
 
   bool IsHeldUp() const;
   GuestDuration ChooseStep();
   void ReceiveVisits(WallTime wall);
   int ClaimMember(const Stay& stay) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  bool WantsAnotherThread() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  bool displaces_background() const;
+  bool WantsAnotherThread(const Scheduler::Turn& turn) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   Urgency urgency() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void Lose(const absl::Status& why);
   void NoteWaits(int member, int waits);
@@ -125,10 +124,6 @@ class Tenant : public Scheduler::Task, public std::enable_shared_from_this<Tenan
   std::array<WallDuration, kMaxMembers> step_cost_ ABSL_GUARDED_BY(mutex_) = {};
   // How many more waits for pages show that a member is cold. Zero unless it has just rested.
   std::array<int, kMaxMembers> waits_left_ ABSL_GUARDED_BY(mutex_) = {};
-  // How much longer members may run on threads that are taken from clusters in the background.
-  // Changed only under the lock.
-  std::atomic<WallDuration> displacing_left_ = WallDuration();
-  bool had_several_commands_ ABSL_GUARDED_BY(mutex_) = false;
   GuestDuration longest_step_ ABSL_GUARDED_BY(mutex_) = kMaxWindow;
   Urgency planned_urgency_ ABSL_GUARDED_BY(mutex_) = Urgency::kBackground;
 
