@@ -35,10 +35,29 @@ of a test. It costs almost no CPU, and one run covers every line. We would now d
   rounds. So four rounds would miss about once in 250 runs, and it may now take sixteen. The other searches of the crash and fleet trials
   found their bug in the first round, but for the missing fence, which already had sixteen.
 
+## After placement and admission changed
+
+A third `make test` failed on one test, and we looked again: each end-to-end file ran beside two others on three cores,
+with the machine's load at 80 to 200. That is three to five times slower than usual. Each cause was then forced, so that the
+failure came every time.
+
+| test | cause | at fault | forced by |
+|---|---|---|---|
+| `fleet: whole_fleet_is_full` | Idle clusters were packed onto few hosts, and lots were drawn for the second. In 7 of 14 trials 36 forks filled h0 and h1, so the fleet was truly full once the test had filled h2. | the test, which now leaves room on a host that it names | printing each trial's placement |
+| `admission: catch_up` | A cluster that is 4.5 s behind gives time up, and its commands do not wait. The test bounded the lag that it added, and not the lag that was there already. | the test, which now forgives all lag first | stopping the engine for 6 s beforehand |
+| `isolation: swarms_run_docker` | A cluster that is compressed at rest did not count towards the equal share. If the hog needed over 10 s, its neighbours rested, it seemed to be alone, and it took 2,500 MiB of 3,072. They stalled as they woke. | **the system**. Resting clusters now count as one, and the hog stops at 1,760 MiB | waiting 11 s before the hog starts |
+
+The first had been a toss of a coin since the change of placement, and had passed its few runs by luck. A test that leaves a choice to
+placement should be run at least ten times, or have its placement printed.
+
+For the third, our first guess was that the test's hosts were starved, since they live in a user namespace and cannot raise their priority. We had written that
+fix before we saw that the other tests of the file had not been slow, and that only etcd's session is raised anyway. Printing each cluster's
+account and its reason for stalling showed the cause in the second trial. A timeout on a loaded machine is not evidence of load.
+
 ## What we left
 
 At a load of about 280, `test_fleet_faults` ran out of time: in one trial its clients had a few dozen answers in two minutes.
-As root, each host raises its session's priority to 29 times the ordinary, and this test's hosts cannot, since they
+As root, each member of etcd raises its session's priority to 29 times the ordinary, and this test's members cannot, since they
 live in a user namespace. We believe that the other fleets on the machine starved it. In `make test` it took 135 of its 900 seconds.
 
 On a starved host, `test_a_busy_host_takes_fewer_than_its_memory_would_hold` never saw the load, because a
