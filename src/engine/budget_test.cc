@@ -240,17 +240,22 @@ TEST_F(BudgetTest, WithAFullDiskOnlyTheHogStallsAndItGoesOnWhenThereIsRoom) {
 }
 
 TEST_F(BudgetTest, ACommandStopsWaitingForALaggingClusterThatStalls) {
-  const Ids hog = StartErrands(1, CLOCK_LIVE);
+  // With more busy machines than threads, it stalls after some have taken a step and before others.
+  constexpr int kMachines = 16;
+  const uint64_t cut = engine_.BootBareMetal("errand_guest", kMachines, "", 128_MiB);
+  const Ids hog = engine_.Start(cut, 1, CLOCK_LIVE);
   FailWrites(absl::ResourceExhaustedError("the disk is full"));
-  engine_.Submit(hog, "fill 600");
-  ASSERT_TRUE(Eventually([&] { return !engine_.HistoryOf(hog[0]).inputs.empty(); }));
+  engine_.Submit(hog, "sleep 500000", kMachines);
+  engine_.Submit(hog, "fill 64", kMachines);
+  const auto entered = [&] { return std::ssize(engine_.HistoryOf(hog[0]).inputs); };
+  ASSERT_TRUE(Eventually([&] { return entered() == 2 * kMachines; }));
   ::kill(engine_.process().pid(), SIGSTOP);
-  std::this_thread::sleep_for(std::chrono::seconds(2));  // More than it can catch up in its budget.
+  std::this_thread::sleep_for(std::chrono::seconds(2));
   ::kill(engine_.process().pid(), SIGCONT);
 
   // Any other request to the cluster would end the wait, and reading its history makes none.
   engine_.Submit(hog, {ShellInput(1, "spin 1")}, std::chrono::hours(1));
-  EXPECT_TRUE(Eventually([&] { return engine_.HistoryOf(hog[0]).inputs.size() == 2; }));
+  EXPECT_TRUE(Eventually([&] { return entered() > 2 * kMachines; }));
 }
 
 TEST_F(BudgetTest, AForkThatOnlyAFailingDiskPreventsIsWorthTryingAgain) {

@@ -150,7 +150,12 @@ TEST_F(SpliceTest, ASpliceThatWasPlannedBeforeAnEarlierBuildJoinedFails) {
     mirror_is_held.count_down();
     released.wait();
   };
-  const std::unique_ptr<Journal> behind = Ok(Journal::Open(options));
+  options.patience = std::chrono::seconds(3);  // For which its collection tries again in vain.
+  std::unique_ptr<Journal> behind;
+  ASSERT_TRUE(Eventually([&] {
+    if (behind == nullptr) behind = Journal::Open(options).value_or(nullptr);
+    return behind != nullptr;
+  }));
   Create();
   mirror_is_held.wait();
 
