@@ -87,7 +87,7 @@ Then take the part that you mean to change. Within each, later entries build on 
 
 - [Where a group goes](placement.md), and whether a far sibling should
   [fetch or replay](fetch-or-replay.md).
-- [Moving a running cluster](moving.md).
+- [Moving a running cluster](moving.md), and [rebalancing](rebalancing.md).
 - [Three copies](three-copies.md), [losing a host](failover.md), and the [standbys](standbys.md) that
   shorten its replays.
 - [Pages are sent as deltas, and stored whole](deltas.md).

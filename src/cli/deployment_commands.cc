@@ -164,6 +164,14 @@ struct Host {
     app.add_option("--warm-hosts", options.warm_hosts,
                    "Keep a likely parent's pages on up to this many others [default: 12]")
         ->envname("COPPICE_WARM_HOSTS");
+    app.add_option("--rebalance", options.rebalance,
+                   "Move clusters away while it cannot keep them at pace [default: on]")
+        ->envname("COPPICE_REBALANCE")
+        ->type_name("on|off");
+    app.add_option("--start-here-ms", options.start_here_ms,
+                   "Run a whole fork here for this long, and then move it [default: 0]")
+        ->envname("COPPICE_START_HERE_MS")
+        ->check(CLI::Range(0, 3000));
     app.add_option("--web", options.web, "Serve its metrics and its page over HTTPS, here")
         ->transform(IsAddress())
         ->type_name("ADDRESS:PORT");

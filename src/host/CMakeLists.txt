@@ -25,6 +25,7 @@ coppice_library(host
     fleet/fork_queue.cc fleet/load_report.cc fleet/room_search.cc
     fleet/reservations.cc fleet/router.cc fleet/seating.cc fleet/standbys.cc fleet/stranded.cc
     api/move.cc clusters/replayer_bookmarks.cc fleet/arrivals.cc fleet/mover.cc
+    fleet/rebalancer.cc fleet/shedding.cc
     operations/calls.cc operations/metrics.cc operations/site.cc operations/standard_services.cc
     operations/cluster_series.cc operations/survey.cc
     storage/borrower.cc storage/copies.cc storage/environment_spreader.cc storage/fleet_store.cc
@@ -48,6 +49,7 @@ coppice_test(placement_test SOURCES fleet/placement_test.cc DEPS host)
 coppice_test(account_test DEPS host SOURCES fleet/account_test.cc fleet/admission_test.cc
   fleet/load_report_test.cc fleet/room_search_test.cc operations/cluster_series_test.cc)
 coppice_test(cpu_account_test SOURCES fleet/cpu_account_test.cc DEPS host)
+coppice_test(shedding_test SOURCES fleet/shedding_test.cc DEPS host)
 coppice_test(heirs_test SOURCES fleet/heirs_test.cc DEPS host)
 coppice_test(racks_test SOURCES storage/racks_test.cc DEPS host)
 coppice_test(frame_cache_test SOURCES storage/frame_cache_test.cc DEPS host)

@@ -88,6 +88,12 @@ absl::Status Host::Start() {
     neighbours.AskSome();
     return absl::OkStatus();
   });
+  if (options.rebalance) {
+    Keep("rebalancing", 250ms, [this] {
+      rebalancer.MoveDue();
+      return absl::OkStatus();
+    });
+  }
   Keep("forgetting moves that were given up", 1s, [this] {
     arrivals.Sweep();
     return absl::OkStatus();

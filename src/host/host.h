@@ -11,7 +11,7 @@
 #include "host/fleet/failover.h"
 #include "host/fleet/failure_detector.h"
 #include "host/fleet/fork_queue.h"
-#include "host/fleet/mover.h"
+#include "host/fleet/rebalancer.h"
 #include "host/fleet/seating.h"
 #include "host/fleet/standbys.h"
 #include "host/fleet/warmer.h"
@@ -74,7 +74,8 @@ class Host {
                     recorder, residents, checkpointer, neighbours};
   Warmer warmer{journal, peers, lender, residents, gauge, seating, options.warm_hosts};
   Arrivals arrivals{journal, engine, router, borrower, replayer, residents, gauge, reservations};
-  Mover mover{journal, peers, recorder, replayer, residents, gauge, seating, standbys};
+  Mover mover{journal, peers, lender, recorder, replayer, residents, gauge, seating, standbys};
+  Rebalancer rebalancer{journal, peers, gauge, neighbours, mover};
   Speculation speculation{journal, peers, replayer, residents, engine};
   FailureDetector failure_detector{journal, peers, neighbours, speculation};
   Failover failover{journal, peers, seating, speculation};

@@ -22,6 +22,9 @@ struct HostOptions {
   int threads = 0;         // That run guests. By default, one for each CPU.
   double overcommit = 1;   // Admits live clusters as if it had this many times its threads.
   size_t warm_hosts = 12;  // The most other hosts that it keeps a likely parent warm on.
+  bool rebalance = true;   // Moves clusters away while it cannot keep them at pace.
+  // If not zero, siblings that are placed on other hosts first run here for this long.
+  uint32_t start_here_ms = 0;
 };
 
 // Makes this process a host. On SIGTERM or SIGINT it checkpoints every cluster and exits, so this

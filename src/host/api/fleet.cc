@@ -119,6 +119,7 @@ absl::Status AddOwnFigures(Host& host, const v1::HostsRequest& request, v1::Host
   counters["standby_sent_bytes"] = host.standbys.sent_bytes();
   counters["clusters_moving"] = host.mover.moving().size();
   counters["moves_out"] = host.mover.counts().moved;
+  counters["moves_to_rebalance"] = host.rebalancer.moved();
   counters["moves_in"] = host.arrivals.arrived();
   counters["moves_failed"] = host.mover.counts().failed;
   counters["move_stopped_us"] = host.mover.counts().stopped_us;

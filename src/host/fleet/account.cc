@@ -113,6 +113,14 @@ peer::Demand Account::Demand() const {
   return demand;
 }
 
+peer::Demand Account::Need() const {
+  peer::Demand need = Growth();
+  if (!in_use()) return need;
+  need.set_cores(std::min<double>(live_ ? cpu_.recent_cores() : cpu_.used_cores(), machines_));
+  need.set_bytes(footprint_bytes());
+  return need;
+}
+
 // A child goes on with whatever its parent does between commands. Its own commands are likelier to
 // resemble those of earlier forks than those that set its parent up. A wrong guess of CPU only
 // spreads a group, so without earlier forks the parent's commands count. A wrong guess of size can

@@ -87,6 +87,9 @@ class Account {
   peer::Demand Growth() const;
   // For placement: the threads that it would occupy if it could, its RAM, and its Growth.
   peer::Demand Demand() const;
+  // For rebalancing: the CPU that it needs now, the RAM that would hold it unspilled, and what it
+  // has still to write. Only a cluster in use needs anything.
+  peer::Demand Need() const;
   // What a fork of it is expected to come to. `earlier_forks` is what others of its family did.
   peer::Demand ExpectedOfChild(const std::optional<peer::Demand>& earlier_forks) const;
 

@@ -41,6 +41,7 @@ void CpuAccount::Add(const Interval& interval) {
   // A cluster whose clock stands still may be cut or read, which says nothing of its cost to run.
   if (interval.guest_seconds <= 0) return;
   total_.Add(interval.cpu_seconds, interval.guest_seconds);
+  recent_.Add(interval.cpu_seconds, interval.guest_seconds);
   if (!interval.ran_a_command) background_.Add(interval.cpu_seconds, interval.guest_seconds);
 }
 

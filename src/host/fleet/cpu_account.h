@@ -53,14 +53,19 @@ class CpuAccount {
   // The same between commands. A child inherits this, since a command that has ended costs it
   // nothing, and a crash loop costs it as much as its parent.
   double background_cores() const { return background_.value(); }
+  // The same as cores_at_wall_pace, over only the last few seconds.
+  double recent_cores() const { return recent_.value(); }
   // What it has had, whatever its pace.
   double used_cores() const { return used_.value(); }
   bool lagging() const { return lagging_; }
 
  private:
+  static constexpr double kRecentSeconds = 2;
+
   DecayingRatio total_;
   DecayingRatio background_;
   DecayingRatio used_;
+  DecayingRatio recent_{kRecentSeconds, total_.value(), kRecentSeconds};
   bool lagging_ = false;
 };
 

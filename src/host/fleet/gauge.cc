@@ -11,6 +11,8 @@ namespace coppice {
 namespace {
 
 constexpr double kLivePace = 0.95;
+// A stepped cluster that has lately used less than this is mostly waiting for its client.
+constexpr double kRestingCores = 0.5;
 // One that is quarantined, or cannot be recovered, stays on this host and does not run.
 constexpr double kInUseUnopenedSeconds = 10;
 // What an idle machine that runs Docker needs. A cluster in use is never expected to need less.
@@ -59,6 +61,13 @@ peer::Demand AsDemand(const tree::Expectation& expected, int machines) {
   demand.set_bytes(expected.bytes());
   demand.set_disk_bytes(expected.disk_bytes());
   return demand;
+}
+
+// Otherwise one cluster with a fork bomb would drive all the others off its host.
+peer::Demand CappedNeed(const Account& account) {
+  peer::Demand need = account.Need();
+  need.set_cores(std::min(need.cores(), kLargestClaimCores));
+  return need;
 }
 
 uint64_t RootHashOf(const tree::Node& node) {
@@ -322,9 +331,49 @@ peer::Load Gauge::load() const {
 peer::LoadReport Gauge::report() const {
   peer::LoadReport report;
   *report.mutable_load() = load();
+  *report.mutable_need() = NeedOfAll();
   report.set_machines(sums_.machines + promised_.machines);
   *report.mutable_headroom() = HeadroomWithoutPromises();
   return report;
+}
+
+std::vector<ClusterNeed> Gauge::Needs() const {
+  std::vector<ClusterNeed> needs;
+  for (const auto& [id, entry] : accounts_) {
+    const Account& account = entry.account;
+    if (!account.in_use()) continue;
+    const auto trouble = troubled_.find(id);
+    const bool stalled = trouble != troubled_.end() && !trouble->second.stalled().empty();
+    // One that would lag on any host, or that computes flat out, takes its trouble along.
+    const bool is_insatiable = account.live() ? account.Need().cores() > kLargestClaimCores
+                                              : !stalled && account.Need().cores() > kRestingCores;
+    needs.push_back({.id = id,
+                     .need = CappedNeed(account),
+                     .move_bytes = CutDiskBytes(id),
+                     .suffers = account.cpu().lagging() || stalled,
+                     .may_move = !is_insatiable && residents_.Find(id) != nullptr,
+                     .seconds_here = SecondsSince(entry.opened)});
+  }
+  return needs;
+}
+
+peer::Load Gauge::NeedOfAll() const {
+  peer::Load need = load();
+  need.mutable_demand()->set_cores(promised_.demand.cores());
+  need.mutable_demand()->set_bytes(promised_.demand.bytes());
+  need.mutable_capacity()->set_bytes(kUnspilledPartOfBudget * need.capacity().bytes());
+  for (const auto& [id, entry] : accounts_) {
+    peer::Demand each = CappedNeed(entry.account);
+    each.clear_disk_bytes();  // The load has that already.
+    Add(*need.mutable_demand(), each);
+  }
+  return need;
+}
+
+double Gauge::CoresOf(const tree::ClusterId& id) const {
+  const auto found = accounts_.find(id);
+  if (found == accounts_.end()) return 0;
+  return std::max(found->second.account.cores(), found->second.account.Need().cores());
 }
 
 tree::Expectation Gauge::ExpectedOfChild(const tree::Node& parent,
@@ -346,7 +395,8 @@ peer::Demand Gauge::DemandOfCopy(const tree::Node& node) const {
   const peer::Demand demand =
       DemandOfNew(node, node.settings().expected(), node.settings().paused());
   const auto found = accounts_.find(node.id());
-  return found != accounts_.end() ? Larger(demand, found->second.account.Demand()) : demand;
+  if (found == accounts_.end()) return demand;
+  return Larger(demand, Larger(found->second.account.Demand(), found->second.account.Need()));
 }
 
 double Gauge::CutDiskBytes(const tree::ClusterId& id) const {

@@ -10,6 +10,7 @@
 #include "host/fleet/admission.h"
 #include "host/fleet/fork_history.h"
 #include "host/fleet/placement.h"
+#include "host/fleet/shedding.h"
 
 namespace coppice {
 
@@ -38,6 +39,12 @@ class Gauge {
   peer::Headroom headroom() const;
   peer::Headroom HeadroomWithoutPromises() const;
   peer::LoadReport report() const;
+
+  // For rebalancing: the clusters in use, without their kin; and their sum, with what is promised.
+  std::vector<ClusterNeed> Needs() const;
+  peer::Load NeedOfAll() const;
+  // What a live cluster needs for wall pace: its account's figure, or more if it has lately risen.
+  double CoresOf(const tree::ClusterId& id) const;
 
   // What a fork of `parent` is expected to come to. A root's parent has no id.
   tree::Expectation ExpectedOfChild(const tree::Node& parent, const tree::Settings& child) const;

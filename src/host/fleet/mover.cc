@@ -22,12 +22,14 @@ constexpr int kMostRounds = 8;
 constexpr double kStalemate = 0.8;
 
 // Repeats `round` until it is short, or has stopped getting shorter.
-absl::Status Converge(WallClock::duration short_enough, absl::FunctionRef<absl::Status()> round) {
+absl::Status Converge(WallClock::duration short_enough, std::vector<int64_t>& rounds_ms,
+                      absl::FunctionRef<absl::Status()> round) {
   WallClock::duration last = WallClock::duration::max();
   for (int count = 0; count < kMostRounds; ++count) {
     const WallClock::time_point began = WallClock::now();
     RETURN_IF_ERROR(round());
     const WallClock::duration took = WallClock::now() - began;
+    rounds_ms.push_back(took / 1ms);
     if (took < short_enough || took > kStalemate * std::exchange(last, took)) break;
   }
   return absl::OkStatus();
@@ -60,9 +62,18 @@ absl::Status Mover::Move(const tree::ClusterId& id, const Destination& destinati
   return journal_.Get(id).status();
 }
 
-absl::Status Mover::MoveSiblings(Seating::Seats room) {
-  const auto claim = Claim(IdsOf(room));
-  return MoveTo(room, /*from_origin=*/true);
+void Mover::Disperse(std::vector<Seating::Seats> rooms, const tree::ClusterId& parent, Waypoint cut,
+                     WallClock::duration delay) {
+  for (Seating::Seats& room : rooms) {
+    Spawn([this, room = std::move(room), parent, cut, delay]() mutable {
+      const auto claim = Claim(IdsOf(room));
+      Sleep(delay);
+      lender_.Offer(parent, cut);
+      if (const absl::Status status = MoveTo(room, /*from_origin=*/true); !status.ok()) {
+        spdlog::info("children of {} stay here: {}", parent, std::string(status.message()));
+      }
+    });
+  }
 }
 
 std::shared_ptr<const void> Mover::Claim(std::vector<tree::ClusterId> ids) {
@@ -95,7 +106,8 @@ absl::Status Mover::MoveTo(Seating::Seats& room, bool from_origin) {
       status.Update(cluster.status());
     }
   }
-  if (status.ok()) status = Prepare(departures, host, from_origin);
+  Rounds rounds;
+  if (status.ok()) status = Prepare(departures, host, from_origin, rounds);
   if (status.ok() && BugPlanted("move.stop_late")) AwaitAnotherInput(*departures[0].cluster);
   if (status.ok()) status = HandOver(ids, host);
   if (!status.ok()) {
@@ -105,12 +117,14 @@ absl::Status Mover::MoveTo(Seating::Seats& room, bool from_origin) {
     return status;
   }
   if (std::ranges::any_of(ids, [&](const auto& id) { return journal_.Get(id).ok(); })) room.Keep();
-  spdlog::info("moved {} to {} in {:.3f} s", fmt::join(ids, ", "), host, SecondsSince(began));
+  spdlog::info("moved {} to {} in {:.3f} s. Pages took [{}] ms, and replays [{}] ms",
+               fmt::join(ids, ", "), host, SecondsSince(began), fmt::join(rounds.pages_ms, ", "),
+               fmt::join(rounds.replays_ms, ", "));
   return absl::OkStatus();
 }
 
 absl::Status Mover::Prepare(std::vector<Departure>& departures, const std::string& host,
-                            bool from_origin) {
+                            bool from_origin, Rounds& rounds) {
   // One that is pruned meanwhile does not keep the others here.
   const auto for_all = [&](absl::Status (Mover::*step)(Departure&, const std::string&)) {
     absl::Status status;
@@ -123,14 +137,16 @@ absl::Status Mover::Prepare(std::vector<Departure>& departures, const std::strin
   if (from_origin) {
     for (Departure& departure : departures) departure.request.set_origin(true);
   } else {
-    RETURN_IF_ERROR(Converge(kShortRoundOfPages, [&] { return for_all(&Mover::SendStandby); }));
+    RETURN_IF_ERROR(Converge(kShortRoundOfPages, rounds.pages_ms,
+                             [&] { return for_all(&Mover::SendStandby); }));
   }
   FaultPoint("fleet.move_sent");
   // A host of an earlier release replays from the standby once the cluster is its own.
   if (!journal_.Read([&](const tree::Tree& tree) { return tree::KnowsMoves(tree, host); })) {
     return absl::OkStatus();
   }
-  return Converge(kShortRoundOfReplay, [&] { return for_all(&Mover::HaveFollowed); });
+  return Converge(kShortRoundOfReplay, rounds.replays_ms,
+                  [&] { return for_all(&Mover::HaveFollowed); });
 }
 
 absl::Status Mover::SendStandby(Departure& departure, const std::string& host) {
@@ -152,9 +168,8 @@ absl::Status Mover::HaveFollowed(Departure& departure, const std::string& host) 
   *request.mutable_until() = cut.position;
   if (horizon.has_digest()) *request.mutable_until()->mutable_digest() = horizon.digest();
   request.set_warm(departure.cluster->last_told() == engine::Control::RESUME);
-  const v1::Account account = gauge_.Describe(id);
-  request.set_cores(account.cores());
-  request.set_background_cores(account.background_cores());
+  request.set_cores(gauge_.CoresOf(id));
+  request.set_background_cores(gauge_.BackgroundCores(id));
   if (const uint64_t due_ns = cut.taken.due_instant_ns(); due_ns != 0) {
     request.set_due_instant_ns(due_ns + (WallClock::now() - taken) / 1ns);
   }

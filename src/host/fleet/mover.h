@@ -20,10 +20,12 @@ namespace coppice {
 // lacks. So a move that fails at any step leaves nothing to finish or undo.
 class Mover {
  public:
-  Mover(tree::Journal& journal, Peers& peers, Recorder& recorder, Replayer& replayer,
-        Residents& residents, const Gauge& gauge, Seating& seating, Standbys& standbys)
+  Mover(tree::Journal& journal, Peers& peers, Lender& lender, Recorder& recorder,
+        Replayer& replayer, Residents& residents, const Gauge& gauge, Seating& seating,
+        Standbys& standbys)
       : journal_(journal),
         peers_(peers),
+        lender_(lender),
         recorder_(recorder),
         replayer_(replayer),
         residents_(residents),
@@ -33,13 +35,14 @@ class Mover {
 
   struct Destination {
     std::string host;               // If it is empty, placement chooses.
-    std::optional<double> ceiling;  // The host refuses if its pressure would pass this.
+    std::optional<double> ceiling;  // As in Seating::Wish.
   };
   // OK once the cluster is another host's, also if a concurrent move took it somewhere else.
   absl::Status Move(const tree::ClusterId& id, const Destination& destination = {});
-  // Moves new siblings together to the one host where `room` is theirs. That host borrows the cut
-  // that they were forked from, which must be on offer, and is sent no pages of their own.
-  absl::Status MoveSiblings(Seating::Seats room);
+  // After `delay`, moves new siblings to the hosts where these rooms are theirs, and does not wait
+  // for that. Each host borrows `cut`, which they were forked from, and replays all that they did.
+  void Disperse(std::vector<Seating::Seats> rooms, const tree::ClusterId& parent, Waypoint cut,
+                WallClock::duration delay);
 
   const std::set<tree::ClusterId>& moving() const { return moving_; }
   struct Counts {
@@ -56,17 +59,23 @@ class Mover {
     Replayer::Bookmark cut;       // To go on from here, if the transaction fails.
   };
 
+  struct Rounds {
+    std::vector<int64_t> pages_ms;
+    std::vector<int64_t> replays_ms;
+  };
+
   // Waits until none of them is moving, and marks them as moving while the result lasts.
   std::shared_ptr<const void> Claim(std::vector<tree::ClusterId> ids);
   absl::Status MoveTo(Seating::Seats& room, bool from_origin);
   absl::Status Prepare(std::vector<Departure>& departures, const std::string& host,
-                       bool from_origin);
+                       bool from_origin, Rounds& rounds);
   absl::Status SendStandby(Departure& departure, const std::string& host);
   absl::Status HaveFollowed(Departure& departure, const std::string& host);
   absl::Status HandOver(std::vector<tree::ClusterId> ids, const std::string& host);
 
   tree::Journal& journal_;
   Peers& peers_;
+  Lender& lender_;
   Recorder& recorder_;
   Replayer& replayer_;
   Residents& residents_;

@@ -90,6 +90,10 @@ absl::StatusOr<peer::ReserveReply> Reservations::TryToReserve(const peer::Reserv
   if (request.has_ceiling()) {
     applicants.count = CountWithinCeiling(headroom, gauge_.load(), applicants, request.ceiling());
   }
+  if (request.has_need_ceiling()) {
+    applicants.count =
+        CountWithinCeiling(headroom, gauge_.NeedOfAll(), applicants, request.need_ceiling());
+  }
   const Verdict verdict = Admit(headroom, applicants);
 
   auto reservation = std::make_shared<Reservation>(engine_);

@@ -26,8 +26,9 @@ class Seating : private RoomSearch::Hosts {
     std::optional<double> live_cores;
     // What each is expected to come to, if they are new.
     std::optional<tree::Expectation> expected;
-    std::optional<double> ceiling;  // A named host takes none that would put its pressure above it.
-    bool need_disk = false;         // Hosts refuse those that their disks are not expected to hold.
+    // A host takes none that would put the pressure of its clusters in use above this.
+    std::optional<double> ceiling;
+    bool need_disk = false;  // Hosts refuse those that their disks are not expected to hold.
     std::set<std::string> warm_hosts;  // That have preloaded the parent.
   };
 
@@ -71,6 +72,9 @@ class Seating : private RoomSearch::Hosts {
   // The hosts that Find would ask first as things stand, those with the largest shares first. It
   // asks nobody, and does not wait.
   std::vector<std::string> Predict(const Wish& wish) const;
+  // Gives `seats` room on this host too for those that it has on others, as far as memory allows.
+  // Returns the room on each of those others, for them to move to.
+  std::vector<Seats> BringHere(Seats& seats, const Wish& wish);
   std::set<std::string> BusyHosts() const { return neighbours_.Busy(); }
 
  private:

@@ -34,6 +34,7 @@ constexpr struct {
     {"checkpoints_total", "checkpoints_taken", "Checkpoints taken."},
     {"clusters_moving", "clusters_moving", "Clusters that are on their way to another host."},
     {"moves_out_total", "moves_out", "Clusters that this host has handed to another."},
+    {"moves_to_rebalance_total", "moves_to_rebalance", "Those that it could not keep at pace."},
     {"moves_in_total", "moves_in", "Clusters that this host has taken over while they ran."},
     {"moves_failed_total", "moves_failed", "Moves that were given up. Those clusters stayed."},
     {"digests_total", "digests_recorded", "Digests of memory and disks recorded for replays."},

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <absl/random/random.h>
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "host/fleet/mover.h"
+#include "host/fleet/shedding.h"
+
+namespace coppice {
+
+// Moves clusters away while this host cannot keep them at pace and another can. Each host decides
+// for itself, by its accounts, and the receiver's reservation keeps several from filling one host.
+class Rebalancer {
+ public:
+  Rebalancer(const tree::Journal& journal, const Peers& peers, const Gauge& gauge,
+             const Neighbours& neighbours, Mover& mover)
+      : journal_(journal), peers_(peers), gauge_(gauge), neighbours_(neighbours), mover_(mover) {}
+
+  // Starts the moves that are due, and does not wait for them.
+  void MoveDue();
+
+  uint64_t moved() const { return moved_; }
+
+ private:
+  void ConsultTree(std::span<ClusterNeed> clusters) const;
+  std::vector<Receiver> Receivers() const;
+  void Move(const PlannedMove& move, double pressure);
+
+  const tree::Journal& journal_;
+  const Peers& peers_;
+  const Gauge& gauge_;
+  const Neighbours& neighbours_;
+  Mover& mover_;
+
+  OverloadDetector detector_;
+  WallClock::time_point looked_ = WallClock::now();
+  std::set<tree::ClusterId> under_way_;
+  // The clusters and hosts of moves that have failed.
+  std::map<std::string, WallClock::time_point> shunned_until_;
+  absl::BitGen random_;
+  uint64_t moved_ = 0;
+};
+
+}  // namespace coppice

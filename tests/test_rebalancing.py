@@ -1,0 +1,86 @@
+"""A host that cannot keep its clusters at pace moves some to one that can."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from outages import joined
+from waiting import eventually
+
+import coppice
+from coppice.local import LocalFleet
+
+# It computes for about a fifth of the time, until it is told to end.
+BUSY = """echo >> /run/n; perl -e 'until (-e "/run/end") {
+    $x += $_ for 1 .. 20000; select $u, $u, $u, .05 }'; wc -l < /run/n"""
+
+
+def counter(fleet: coppice.Fleet, name: str) -> int:
+    return sum(host.counters.get(name, 0) for host in fleet.hosts())
+
+
+def overload_and_add_a_host(bug: str = "") -> None:
+    env = {"COPPICE_PLANT": bug}
+    with (
+        LocalFleet("8GiB", threads=1, env=env, overcommit=100) as local,
+        local.connect() as fleet,
+        ThreadPoolExecutor(100) as threads,
+    ):
+        root = fleet.create("minimal", paused=True)
+        commands = []
+
+        def add(**placement) -> coppice.Cluster:
+            [cluster] = root.fork(1, **placement)
+            commands.append(threads.submit(cluster["m0"].exec, BUSY, timeout=3600))
+            eventually(lambda: cluster.status().activity.account.cpu_seconds > 0.1, "it computes")
+            return cluster
+
+        def host_of(cluster: coppice.Cluster) -> str:
+            return fleet.get(cluster.id).host
+
+        # However fast this machine is, they come to need more than the host's one thread.
+        named = [add(hosts=["h0"]) for _ in range(3)]
+        while sum(cluster.status().activity.account.cores for cluster in named) < 1.2:
+            named.append(add(hosts=["h0"]))
+        free = add()
+        with joined(local, "new"):
+            try:
+                eventually(
+                    lambda: counter(fleet, "moves_to_rebalance") > 0
+                    and counter(fleet, "clusters_moving") == 0,
+                    "it has moved what it would",
+                )
+                assert {host_of(cluster) for cluster in named} == {"h0"}, "their host was named"
+                assert host_of(free) == "new"
+            finally:
+                fleet.group([*named, free]).exec("touch /run/end", "m0")
+            assert {command.result().stdout for command in commands} == {"1\n"}
+        events = fleet.events(after_revision=1)
+        moved = next(event for event in events if event.kind == "moved")
+        assert (list(moved.clusters), moved.host, moved.detail) == ([free.id], "new", "from h0")
+
+
+def test_it_moves_those_whose_host_was_not_named():
+    overload_and_add_a_host()
+
+
+def test_that_fails_if_it_moves_any():
+    with pytest.raises(AssertionError, match="their host was named"):
+        overload_and_add_a_host("rebalance.ignore_named_hosts")
+
+
+def test_siblings_can_start_beside_their_parent_and_move_on():
+    # Each host then has room for four.
+    env = {"COPPICE_PLANT": "seating.lenient,seating.always_new", "COPPICE_START_HERE_MS": "100"}
+    with LocalFleet("8GiB", hosts=2, threads=2, env=env) as local, local.connect() as fleet:
+        root = fleet.create("minimal", "stepped", host="h0")
+        root["m0"].exec("head -c 1M /dev/urandom > /run/noise").check()
+        group = root.fork(6)
+        assert {cluster.host for cluster in group} == {"h0"}
+        script = "md5sum /run/noise; head -c 9 /dev/urandom | base64"
+        assert len({result.check().stdout for result in group.exec(script, "m0")}) == 1
+        eventually(lambda: counter(fleet, "moves_in") > 0, "some have moved")
+        assert len({result.check().stdout for result in group.exec(script, "m0")}) == 1
+        assert {cluster.host for cluster in group} == {"h0", "h1"}
+        assert len(set(group.digests())) == 1
+        assert counter(fleet, "standbys_sent") == 0, "they were replayed from their parent's cut"
+        assert {cluster.host for cluster in root.fork(2, hosts=["h1"])} == {"h1"}
