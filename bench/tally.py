@@ -20,6 +20,7 @@ OUTCOMES = "finished", "failed", "refused", "wrong_answers"
 TIMES = "generator_lag", "command", "score", "keep", "pause", "wait", "node_list", "usable", "ready"
 LIVE_PACE = 0.95
 PERIOD_S = 10
+NO_WAIT_S = 1
 WARM_UP = 0.2  # Of the time for which steps arrive.
 
 Sample = tuple[float, float]  # The Unix time at which it was taken, and its value.
@@ -76,7 +77,24 @@ class Tally:
             **self._host_loss(),
             "good_refused_offered": self._by_kind(),
             "good": self._good(arriving),
+        } | self._recovery()
+
+    def _recovery(self) -> dict[str, dict[str, float]]:
+        if not self.samples["rate_changes_in"]:
+            return {}
+        changed = sum(min(self.samples["rate_changes_in"]))
+        is_live = bool(self.samples["spread"])
+        times = {
+            "refusal": [at for at, _ in self.samples["refused"]],
+            "wait": [at for at, seconds in self.samples["wait"] if seconds > NO_WAIT_S],
+            "slow_rollout": [
+                at for at, pace in self.samples["pace"] if is_live and pace < LIVE_PACE
+            ],
         }
+        last = {
+            f"last_{name}": round(max([changed, *at]) - changed, 1) for name, at in times.items()
+        }
+        return {"seconds_after_the_change": last}
 
     def _host_loss(self) -> dict[str, Any]:
         """Of the first host that died. An `orphan` is dated by that, and is the time to answer."""

@@ -10,6 +10,9 @@ it. A group is **usable** once every machine has echoed a token that is differen
 Times count from when a step was due, less its `wait` for room, which is reported beside them. A
 refusal or an error counts as slower than any answer.
 
+With --then, the rate changes once, and `seconds_after_the_change` says when the last step was
+refused, the last stopped waiting, and the last live rollout ended behind its pace.
+
 With --processes, each process offers its share of the rate, from a tree of its own. Use more if
 `generator_lag_ms`, which is how late its own timers fire, comes near the times that it reports.
 To use several machines, give each a share of --rate and a --tally, and add those up with tally.py.
@@ -97,20 +100,33 @@ class Step(NamedTuple):
         return "crash_loop" if self.crash_loop else self.family.name
 
 
+class Phase(NamedTuple):
+    """A time for which steps arrive at one rate."""
+
+    start: float
+    rate: float
+    seconds: float
+
+
+def phases_of(options: argparse.Namespace) -> list[Phase]:
+    first = Phase(0, options.rate, options.seconds)
+    return [first, Phase(first.seconds, *options.then)] if options.then else [first]
+
+
 def families_of(options: argparse.Namespace) -> list[Family]:
     if options.load == "mixed":
         return loads.MIXED_FAMILIES
     return [Family("idle", options.environment)]
 
 
-def plan(options: argparse.Namespace, rng: random.Random) -> list[Step]:
+def plan(options: argparse.Namespace, phase: Phase, rng: random.Random) -> list[Step]:
     """Draws when steps arrive and what they fork. So that a short run offers the rate and the mix
     that were asked for, their number is fixed, and each family gets its share of them."""
-    count = round(options.rate / options.processes * options.seconds / 3600 / options.group) or 1
+    count = round(phase.rate / options.processes * phase.seconds / 3600 / options.group) or 1
     times: list[float] = []
     while len(times) < count:
         burst = BURST_STEPS if rng.random() < BURST_CHANCE else 1
-        times += [rng.uniform(0, options.seconds)] * burst
+        times += [phase.start + rng.uniform(0, phase.seconds)] * burst
 
     families = families_of(options)
     limits = list(itertools.accumulate(family.popularity for family in families))
@@ -143,10 +159,14 @@ class Training:
             self._fork_options["wait"] = options.wait
 
     async def run(self, index: int) -> Tally:
-        steps = plan(self._options, random.Random(self._options.seed + index))
-        self._tally.note("began", self._options.seconds)
+        rng, phases = random.Random(self._options.seed + index), phases_of(self._options)
+        steps = [step for phase in phases for step in plan(self._options, phase, rng)]
+        seconds = sum(phase.seconds for phase in phases)
+        self._tally.note("began", seconds)
+        if self._options.then:
+            self._tally.note("rate_changes_in", self._options.seconds)
         with suppress(TimeoutError):
-            await asyncio.wait_for(self._offer(steps), self._options.seconds + self._options.linger)
+            await asyncio.wait_for(self._offer(steps), seconds + self._options.linger)
         self._tally.note("ended")
         return self._tally
 
@@ -419,6 +439,7 @@ def parse_command_line(parser: argparse.ArgumentParser) -> argparse.Namespace:
     parser.add_argument("--seconds", type=float, default=600, help="for which steps arrive")
     parser.add_argument("--linger", type=float, default=3600, help="then, for the last rollouts")
     parser.add_argument("--rate", type=float, default=1500, help="rollouts offered an hour")
+    parser.add_argument("--then", type=float, nargs=2, metavar=("RATE", "SECONDS"), help="next")
     parser.add_argument("--think", type=float, default=1, help="mean seconds between commands")
     parser.add_argument("--commands", type=int, nargs=2, default=[20, 50], metavar=("MIN", "MAX"))
     parser.add_argument("--parents", type=int, default=8, help="winners kept, by each process")

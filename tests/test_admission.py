@@ -193,6 +193,45 @@ def test_forks_wait_their_turn_and_are_cut_when_it_comes(full):
         assert group[0]["m2"].read("/run/late") == b"written while they waited"
 
 
+def test_a_rollout_is_scored_while_forks_wait_for_it_to_end(full):
+    _, fleet, parent, busy = full
+    with ThreadPoolExecutor() as pool:
+        waiting = pool.submit(parent.fork, 2, wait=10 * PATIENCE_S)
+        try:
+            eventually(lambda: counter(fleet, "waiting_forks") == 1, "a stepped group waits")
+            assert len(parent.fork(1, wait=0.3)) == 1
+            assert len(parent.fork(2)) == 2, "a stepped group that does not wait is not refused"
+        finally:
+            busy.prune()
+        assert len(waiting.result()) == 2
+
+
+def test_a_stepped_group_that_waits_fits_an_empty_host_whatever_its_size(fleet):
+    assert len(spinning(fleet).fork(80, wait=PATIENCE_S)) == 80
+
+
+def stepped_work_turns_a_group_away(env: dict[str, str]) -> bool:
+    with LocalFleet("4GiB", threads=1, env=env) as local, local.connect() as fleet:
+        parent = fleet.create("minimal", "stepped")
+        busy = parent.fork(12, wait=PATIENCE_S)
+        with ThreadPoolExecutor() as pool:
+            pool.submit(busy.exec, "while :; do :; done", "m0")
+            try:
+                # They have one thread, so only what they would use if they could comes to more.
+                eventually(lambda: counter(fleet, "claimed_millicores") > 1050, "they want more")
+                parent.fork(2, wait=0.3)
+            except coppice.Overloaded as refusal:
+                return "2 stepped clusters" in str(refusal)
+            finally:
+                busy.prune()
+    return False
+
+
+def test_a_stepped_group_waits_while_others_want_all_of_the_cpu():
+    assert stepped_work_turns_a_group_away({})
+    assert not stepped_work_turns_a_group_away({"COPPICE_PLANT": "admission.ignore_rollouts"})
+
+
 def test_a_waiting_fork_ends_with_its_client(full):
     local, fleet, parent, busy = full
     command = [str(PROGRAM), "fork", f"--dir={local.dir}", parent.id, "--clock=live", "--wait=1h"]

@@ -19,9 +19,9 @@ Pacer::Pacer(GuestTime guest, WallTime wall)
 GuestTime Pacer::Limit(GuestTime done, WallTime wall) {
   GuestTime limit = GuestTimeAt(wall);
   done = std::min(done, limit);
-  if (limit - done > kMaxLag) {
-    given_up_ += limit - done - kMaxLag;
-    limit = done + kMaxLag;
+  if (limit - done > max_lag_) {
+    given_up_ += limit - done - max_lag_;
+    limit = done + max_lag_;
     origin_ = {limit, wall};
   }
 
@@ -42,7 +42,7 @@ GuestDuration Pacer::Lag(GuestTime done, WallTime wall) const {
 
 bool Pacer::IsCatchingUp(GuestTime done, WallTime wall) const {
   const GuestDuration lag = Lag(done, wall);
-  return lag > kCaughtUp && lag < kMaxLag - 2 * kCaughtUp;
+  return lag > kCaughtUp && lag < max_lag_ - 2 * kCaughtUp;
 }
 
 }  // namespace coppice

@@ -8,9 +8,8 @@ namespace coppice {
 // Ties one stretch of a live cluster's guest time to the wall clock, and measures how it keeps up.
 class Pacer {
  public:
-  // A cluster that is further behind than this gives the rest up. Otherwise an hour of overload
-  // would be followed by an hour in which every guest's timers ran fast. It is long enough to
-  // ride out a burst, such as when all siblings collect their garbage at the same instant.
+  // By default, a cluster that is further behind than this gives the rest up. Otherwise an hour of
+  // overload would be followed by an hour in which every guest's timers ran fast.
   static constexpr GuestDuration kMaxLag = std::chrono::seconds(5);
 
   // A cluster has caught up once it is no further behind than this.
@@ -18,6 +17,8 @@ class Pacer {
 
   Pacer(GuestTime guest, WallTime wall);
 
+  // Takes the place of kMaxLag, from the next call of Limit on.
+  void set_max_lag(GuestDuration lag) { max_lag_ = lag; }
   // Notes that the cluster has no work left before `done`, and returns how far it may run.
   GuestTime Limit(GuestTime done, WallTime wall);
   // When Limit will reach this instant, which must not be centuries away.
@@ -41,6 +42,7 @@ class Pacer {
   // Where a cluster that is exactly on time would be.
   GuestTime GuestTimeAt(WallTime wall) const { return origin_.guest + (wall - origin_.wall); }
 
+  GuestDuration max_lag_ = kMaxLag;
   Mark origin_;
   Mark older_;
   Mark newer_;

@@ -27,8 +27,14 @@ constexpr double kFreshCommandShares = 4;
 constexpr WallDuration kFreshFor = std::chrono::seconds(10);
 // A live cluster that lags may borrow CPU time, so that a burst delays all clusters a little and
 // none by much. The loan is bounded, so one that can never catch up is soon only an equal.
-constexpr int kCreditPerLag = 4;
 constexpr WallDuration kMostCredit = std::chrono::seconds(8);
+// A cluster that was used within this long makes up as much lag, so that its guests live through
+// the time that its client waited. That covers a heavy command, and a long pause on a full host.
+constexpr WallDuration kMakesUp = std::chrono::seconds(60);
+// A cluster that is this far behind may never catch up. Inputs wait for it only for a trial, and
+// then while it is gaining.
+constexpr GuestDuration kDoubtfulLag = std::chrono::seconds(10);
+constexpr WallDuration kTrial = milliseconds(250);
 
 bool HasCommands(const Cut& cut) {
   return std::ranges::any_of(
@@ -162,13 +168,27 @@ void Pilot::Submit(engine::Submit::Batch batch) {
   gauges_.recency.NoteUse(last_told_);
   INVARIANT(!waiting_);
   const WallTime until = last_told_ + std::chrono::nanoseconds(batch.longest_wait_ns());
-  waiting_ = {std::move(batch), until};
-  if (until == last_told_ || !IsCatchingUp(last_told_)) ApplyWaitingInputs();
+  waiting_ = {.batch = std::move(batch), .since = last_told_, .until = until};
+  if (gauges_.pacer) waiting_->lag = gauges_.pacer->Lag(gauges_.done, last_told_);
+  if (!IsWorthWaiting(last_told_)) ApplyWaitingInputs();
 }
 
-bool Pilot::IsCatchingUp(WallTime wall) const {
-  return gauges_.clock == engine::CLOCK_LIVE && gauges_.pacer &&
-         gauges_.pacer->IsCatchingUp(gauges_.done, wall) && !BugPlanted("pacer.never_wait");
+bool Pilot::IsWorthWaiting(WallTime wall) const {
+  if (wall >= waiting_->until || gauges_.clock != engine::CLOCK_LIVE || !gauges_.pacer ||
+      !gauges_.pacer->IsCatchingUp(gauges_.done, wall) || BugPlanted("pacer.never_wait")) {
+    return false;
+  }
+  return wall < waiting_->since + kTrial ||
+         gauges_.pacer->Lag(gauges_.done, wall) < std::max(waiting_->lag, kDoubtfulLag);
+}
+
+GuestTime Pilot::PacedLimit(WallTime wall) {
+  const Recency& recency = gauges_.recency;
+  const bool may_be_used_again = recency.IsInUse(wall) || recency.UnusedFor(wall) <= kMakesUp;
+  const bool makes_up =
+      gauges_.clock == engine::CLOCK_LIVE && may_be_used_again && !HasIdledOut(wall);
+  gauges_.pacer->set_max_lag(makes_up ? kMakesUp : Pacer::kMaxLag);
+  return gauges_.pacer->Limit(gauges_.done, wall);
 }
 
 void Pilot::ApplyWaitingInputs() {
@@ -347,7 +367,7 @@ void Pilot::StopPacing() {
 // It stays one batch behind, so that a short command can run at once and still not get ahead.
 void Pilot::SkipIdleTime(WallTime wall) {
   if (!gauges_.pacer) return;
-  const GuestTime limit = gauges_.pacer->Limit(gauges_.done, wall);
+  const GuestTime limit = PacedLimit(wall);
   const GuestTime idle_until = std::min(gauges_.done, limit - kBatch);
   if (idle_until <= gauges_.now) return;
   cluster().RunUntil(idle_until);
@@ -369,7 +389,7 @@ void Pilot::LookForStalledAgents() {
 Pilot::Plan Pilot::Decide(WallTime wall) {
   if (waiting_ && at_rest()) {
     const bool can_run = !events_.ClosedUntil(wall);
-    if (!can_run || wall >= waiting_->until || !IsCatchingUp(wall)) ApplyWaitingInputs();
+    if (!can_run || !IsWorthWaiting(wall)) ApplyWaitingInputs();
   }
   LookForStalledAgents();
   Plan plan = PlanRun(wall);
@@ -410,13 +430,16 @@ Pilot::Claim Pilot::ClaimAt(WallTime wall) {
   if (has_command) ++gauges_.command_windows;
   if (replay_ || awaited) gauges_.recency.NoteUse(wall);
   if (replay_) return {.shares = kReplayShares};
-  const WallDuration lag = gauges_.pacer ? gauges_.pacer->Lag(gauges_.done, wall) : WallDuration();
-  const WallDuration credit = std::min(kCreditPerLag * lag, kMostCredit);
-  if (awaited && gauges_.clock == engine::CLOCK_LIVE && wall - last_told_ <= kFreshFor) {
-    return {.shares = kFreshCommandShares, .credit = credit};
+  Claim claim;
+  if (gauges_.pacer) {
+    claim.most_credit = kMostCredit;
+    claim.due = gauges_.pacer->Due(std::min(gauges_.done, gauges_.now + kMakesUp));
   }
-  return {.priority = BugPlanted("scheduler.one_priority") ? 0 : gauges_.recency.Priority(wall),
-          .credit = credit};
+  if (awaited && gauges_.clock == engine::CLOCK_LIVE && wall - last_told_ <= kFreshFor) {
+    claim.shares = kFreshCommandShares;
+  }
+  if (!BugPlanted("scheduler.one_priority")) claim.priority = gauges_.recency.Priority(wall);
+  return claim;
 }
 
 bool Pilot::HasIdledOut(WallTime wall) {
@@ -436,7 +459,7 @@ Pilot::Plan Pilot::PlanLive(WallTime wall) {
   const Urgency urgency = attended ? Urgency::kCommand : Urgency::kBackground;
 
   if (!gauges_.pacer) gauges_.pacer.emplace(gauges_.now, wall);
-  const GuestTime limit = gauges_.pacer->Limit(gauges_.done, wall);
+  const GuestTime limit = PacedLimit(wall);
   const GuestTime next = RoundedUp(gauges_.done + GuestDuration(1));
   if (next <= limit) return {.run_until = next, .urgency = urgency};
 

@@ -86,7 +86,8 @@ class Pilot {
   struct Claim {
     int priority = 0;
     double shares = 1;
-    WallDuration credit = {};
+    WallDuration most_credit = {};
+    WallTime due = {};
   };
   Claim ClaimAt(WallTime wall);
 
@@ -126,10 +127,14 @@ class Pilot {
 
   struct WaitingInputs {
     engine::Submit::Batch batch;
+    WallTime since;
     WallTime until;
+    GuestDuration lag = {};  // When they came.
   };
 
-  bool IsCatchingUp(WallTime wall) const;
+  bool IsWorthWaiting(WallTime wall) const;
+  // Pacer::Limit, with as much lag as the cluster may now keep.
+  GuestTime PacedLimit(WallTime wall);
   void StopAdvance(uint64_t tag);
   void ContinueReplay();
   void GatherTapped();

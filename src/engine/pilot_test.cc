@@ -121,6 +121,27 @@ TEST_F(CatchingUpTest, ACommandWaitsNoLongerThanItMay) {
   EXPECT_FALSE(IsWaiting());
 }
 
+TEST_F(CatchingUpTest, AClusterMakesUpAllOfItsLagUnlessItHasLongBeenUnused) {
+  pilot_.Decide(now_ + 30s);
+  EXPECT_EQ(pilot_.gauges().pacer.value().given_up(), 0s);
+  pilot_.Decide(now_ + 90s);
+  EXPECT_EQ(pilot_.gauges().pacer.value().Lag(pilot_.gauges().done, now_ + 90s), Pacer::kMaxLag);
+}
+
+TEST_F(CatchingUpTest, AClusterThatIsFarBehindIsWaitedForOnlyWhileItGains) {
+  pilot_.Control(engine::Control::PAUSE);
+  pilot_.Control(engine::Control::RESUME);
+  pilot_.cluster();
+  pilot_.Decide(now_ - 20s);
+  Tell(1h);
+  pilot_.cluster().RunUntil(GuestTime(2s));
+  pilot_.FinishWindow();
+  pilot_.Decide(now_ + 1s);
+  EXPECT_TRUE(IsWaiting());
+  pilot_.Decide(WallClock::now() + 3s);
+  EXPECT_FALSE(IsWaiting());
+}
+
 TEST_F(CatchingUpTest, OtherInputsDoNotWait) {
   Tell(0s);
   EXPECT_FALSE(IsWaiting());

@@ -1,5 +1,6 @@
 #include "engine/scheduler.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/thread_role.h"
@@ -36,12 +37,24 @@ Scheduler::~Scheduler() {
   for (const auto& worker : workers) worker->thread.join();
 }
 
-WallDuration Scheduler::Rank(const Task& task, int priority, WallDuration had,
-                             Urgency urgency) const {
+WallDuration Scheduler::Rank(const Task& task, int priority, WallDuration had, Urgency urgency,
+                             WallTime now) const {
   if (urgency == Urgency::kRequest) return kFirstRank;
   if (task.boosted()) return kBoostedRank;
-  had -= task.credit_.load(std::memory_order_relaxed);
+  had -= std::clamp(kCreditPerLag * (now - task.due_.load(std::memory_order_relaxed)),
+                    WallDuration(), task.most_credit_.load(std::memory_order_relaxed));
   return priority * kPriorityStep + (urgency == Urgency::kCommand ? had - head_start_ : had);
+}
+
+void Scheduler::RankAgainIfDue(WallTime now) {
+  if (now - ranked_at_ < kLongestTurn) return;
+  ranked_at_ = now;
+  for (Queue stale = std::exchange(queue_, {}); !stale.empty();) {
+    auto entry = stale.extract(stale.begin());
+    Task& task = *entry.mapped();
+    entry.key() = Rank(task, task.queued_priority_, task.had_, task.queued_urgency_, now);
+    task.queued_ = queue_.insert(queue_.end(), std::move(entry));
+  }
 }
 
 void Scheduler::Wake(const std::shared_ptr<Task>& task, Wakeup wakeup) {
@@ -76,14 +89,18 @@ void Scheduler::Add(const std::shared_ptr<Task>& task, Wakeup wakeup) {
   const WallDuration had = priority == task->queued_priority_
                                ? std::max(task->had_, level_[priority])
                                : level_[priority];
-  const WallDuration rank = Rank(*task, priority, had, wakeup.urgency);
+  const WallTime now = WallClock::now();
+  const WallDuration rank = Rank(*task, priority, had, wakeup.urgency, now);
   if (task->queued_) {
     if ((*task->queued_)->first <= rank) return;
     queue_.erase(*task->queued_);
     --active_[task->queued_priority_];
+  } else {
+    task->queued_at_ = now;
   }
   task->had_ = had;
   task->queued_priority_ = priority;
+  task->queued_urgency_ = wakeup.urgency;
   task->queued_ = queue_.emplace(rank, task);
   ++active_[priority];
 }
@@ -153,9 +170,12 @@ void Scheduler::Work(Worker& worker) {
         Publish();
         continue;
       }
+      const WallTime now = WallClock::now();
+      RankAgainIfDue(now);
       auto next = queue_.extract(queue_.begin());
       task = std::move(next.mapped());
       task->queued_.reset();
+      task->waited_.store(task->waited() + (now - task->queued_at_), std::memory_order_relaxed);
       had = task->had_;
       priority = task->queued_priority_;
       if (next.key() > kBoostedRank) {
@@ -202,7 +222,7 @@ bool Scheduler::Turn::Over(Urgency urgency, WallTime now) const {
   if (urgency == Urgency::kRequest) return false;
   if (task_.priority() != priority_) return true;
   return scheduler_.best_waiting_.load(std::memory_order_relaxed) <
-         scheduler_.Rank(task_, priority_, had_ + spent, urgency) - kSlice;
+         scheduler_.Rank(task_, priority_, had_ + spent, urgency, now) - kSlice;
 }
 
 bool Scheduler::Turn::Wanted() const {

@@ -37,6 +37,8 @@ class Scheduler {
   static constexpr WallDuration kSlice = std::chrono::milliseconds(4);
   // A task's time is added up, and its place reconsidered, at least this often.
   static constexpr WallDuration kLongestTurn = std::chrono::milliseconds(20);
+  // The seconds of credit that a task gains for each second by which its work is overdue.
+  static constexpr int kCreditPerLag = 4;
 
   struct Wakeup {
     Urgency urgency;
@@ -88,7 +90,10 @@ class Scheduler {
     std::jthread thread;
   };
 
-  WallDuration Rank(const Task& task, int priority, WallDuration had, Urgency urgency) const;
+  WallDuration Rank(const Task& task, int priority, WallDuration had, Urgency urgency,
+                    WallTime now) const;
+  // Tasks gain credit while they wait, which changes their order.
+  void RankAgainIfDue(WallTime now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void Work(Worker& worker);
   void RingAlarms();
   void Charge(Task& task, int priority, WallDuration spent) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -102,6 +107,7 @@ class Scheduler {
 
   Mutex mutex_;
   Queue queue_ ABSL_GUARDED_BY(mutex_);  // By rank: the lowest goes first.
+  WallTime ranked_at_ ABSL_GUARDED_BY(mutex_);
   std::multimap<WallTime, std::weak_ptr<Task>> alarms_ ABSL_GUARDED_BY(mutex_);
   // The most that a task had had, less its head start, when it got a turn.
   ByPriority<WallDuration> level_ ABSL_GUARDED_BY(mutex_) = {};
@@ -163,8 +169,14 @@ class Scheduler::Task {
   bool boosted() const { return boosted_.load(std::memory_order_relaxed); }
   // It gets as much time as this many ordinary tasks of its priority.
   void set_shares(double shares) { shares_.store(shares, std::memory_order_relaxed); }
-  // It is ranked as if it had had this much less time, beside any head start for its urgency.
-  void set_credit(WallDuration credit) { credit_.store(credit, std::memory_order_relaxed); }
+  // It is ranked as if it had had less time, beside any head start for its urgency. That credit
+  // grows from when its work was `due`, also while it waits, up to `most`.
+  void set_credit(WallDuration most, WallTime due = {}) {
+    most_credit_.store(most, std::memory_order_relaxed);
+    due_.store(due, std::memory_order_relaxed);
+  }
+  // How long it has waited for slots, up to the start of its latest turn.
+  WallDuration waited() const { return waited_.load(std::memory_order_relaxed); }
 
  private:
   friend class Scheduler;
@@ -172,13 +184,17 @@ class Scheduler::Task {
   std::atomic<bool> boosted_ = false;
   std::atomic<int> priority_ = 0;
   std::atomic<double> shares_ = 1;
-  std::atomic<WallDuration> credit_ = WallDuration();
+  std::atomic<WallDuration> most_credit_ = WallDuration();
+  std::atomic<WallTime> due_ = WallTime();
+  std::atomic<WallDuration> waited_ = WallDuration();  // Changed only under the scheduler's mutex.
 
   // All guarded by the scheduler's mutex.
   WallDuration had_ = {};      // Each turn's time, over the shares that it had then.
   double charged_shares_ = 1;  // At the last of those.
   int queued_priority_ = 0;    // When it was last queued. `had_` counts within that priority.
+  Urgency queued_urgency_ = Urgency::kBackground;
   std::optional<Queue::iterator> queued_;
+  WallTime queued_at_;
   std::optional<Wakeup> alarm_;
 };
 

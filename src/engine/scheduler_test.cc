@@ -84,6 +84,23 @@ TEST(Scheduler, ATaskWithCreditGoesFirstUntilItHasUsedThatUp) {
   EXPECT_GT(WallDuration(borrower_ns), kCredit / 2);
 }
 
+TEST(Scheduler, ATaskGainsCreditWhileItWaits) {
+  std::latch occupied(1), queued(1), done(2);
+  std::string order;
+  constexpr WallDuration kHeadStart = 400ms;
+  Scheduler scheduler(1, kHeadStart);
+  scheduler.Wake(Once([&] { occupied.count_down(), queued.wait(); }), {Urgency::kBackground});
+  occupied.wait();
+  scheduler.Wake(Once([&] { order += "command ", done.count_down(); }), {Urgency::kCommand});
+  const auto overdue = Once([&] { order += "overdue ", done.count_down(); });
+  overdue->set_credit(2 * kHeadStart, WallClock::now());
+  scheduler.Wake(overdue, {Urgency::kBackground});
+  std::this_thread::sleep_for(2 * kHeadStart / Scheduler::kCreditPerLag);
+  queued.count_down();
+  done.wait();
+  EXPECT_EQ(order, "overdue command ");
+}
+
 TEST(Scheduler, TimeFollowsShares) {
   std::atomic<int64_t> favoured_ns = 0, ordinary_ns = 0;
   Scheduler scheduler(1);

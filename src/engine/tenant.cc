@@ -309,7 +309,7 @@ bool Tenant::TurnWindow(WallDuration cpu, Stay& stay) {
   inputs_wait_ = pilot_.has_waiting_inputs();
   set_priority(claim.priority);
   set_shares(claim.shares);
-  set_credit(claim.credit);
+  set_credit(claim.most_credit, claim.due);
   if (plan.run_until || urgency() == Urgency::kRequest) return true;
   if (plan.ask_again) stay.wakeup = {plan.urgency, *plan.ask_again};
   return false;
@@ -412,6 +412,7 @@ engine::ClusterStatus Tenant::status() const {
   status.set_stalled_wall_ns((stalled_ + (now - stalled_since_.value_or(now))).count());
   status.set_cpu_ns(cpu_.count());
   status.set_spun_ns(spun_.count());
+  status.set_queued_ns(waited().count());
   status.set_command_windows(gauges_.command_windows);
   status.set_in_use(gauges_.recency.IsInUse(now));
   status.set_idle(gauges_.idle);

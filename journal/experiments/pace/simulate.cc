@@ -30,14 +30,22 @@ std::map<std::string, double> option = {
     {"backlog", 1e9},   // No fork is admitted while the mean lag of clusters in use is over this.
     {"hold", 1e9},      // A command waits while its cluster is further behind than this,
     {"longest", 5},     // for at most this long.
-    {"hopeless", 1e9},  // A cluster that is this far behind is not waited for, and has no credit.
+    {"hopeless", 1e9},  // A cluster that is this far behind is not waited for.
     {"lagging", 0},     // The least that a cluster claims while it is behind.
     {"head_start", 2},  // For a command.
     {"memory", 20},     // Seconds over which a cluster's cost is averaged.
+    {"rescue", 1e9},    // Beyond this lag, a cluster that has savings gets
+    {"steep", 100},     // this much more head start for each second of lag.
+    {"earns", 1},       // Its savings grow by this much CPU time for each guest second,
+    {"savings", 20},    // up to this, where they also start.
+    {"hostile", 0},     // Clusters that need 3 cores. Each is replaced every minute.
+    {"stale", 0},       // If set, a cluster's lag counts as it was when the cluster last ran.
+    {"max_lag", 5},     // A cluster that is further behind gives the rest up.
+    {"trial", 0},       // A hopeless one is waited for this long, and then while its lag shrinks.
     {"seed", 1},        // Of all that is random.
 };
 
-constexpr double kBin = 0.02, kTick = 0.004, kMaxLag = 5;
+constexpr double kBin = 0.02, kTick = 0.004;
 
 struct Segment {
   double command_seconds;
@@ -59,9 +67,11 @@ struct Cluster {
   int commands_left;
   double slowness, next_command, command_end = -1, asked = 0, used, in_use_for, think = 0;
   double cpu_sum, guest_sum;
-  bool waiting = false;
+  double savings = option["savings"], seen_lag = 0, lag_when_asked = 0;
+  bool waiting = false, hostile = false;
 
   double Cost(size_t bin) const {
+    if (hostile) return 3 * kBin;
     return bin < cpu.size() && cpu[bin] >= 0 ? cpu[bin] : idle[bin % idle.size()];
   }
 };
@@ -96,6 +106,9 @@ int main(int argc, char** argv) {
   const double deadline = option["deadline"], credit = option["credit"], most = option["most"];
   const double memory = option["memory"], hold = option["hold"], longest = option["longest"];
   const double hopeless = option["hopeless"], head_start = option["head_start"];
+  const double rescue = option["rescue"], steep = option["steep"], earns = option["earns"];
+  const double savings = option["savings"], stale = option["stale"];
+  const double max_lag = option["max_lag"], trial = option["trial"];
   std::mt19937_64 random(option["seed"]);
   std::uniform_real_distribution<double> uniform;
   std::deque<double> arrivals;
@@ -106,6 +119,7 @@ int main(int argc, char** argv) {
   const double offered = arrivals.size() * size;
 
   std::list<Group> groups;
+  Group hostile{1};
   std::list<Cluster> clusters;
   std::vector<Cluster*> runnable;
   std::vector<double> latencies, spreads;
@@ -146,12 +160,27 @@ int main(int argc, char** argv) {
       arrivals.pop_front();
     }
 
+    for (int i = 0; tick % long(60 / kTick) == 0 && i < option["hostile"] && now < seconds; ++i) {
+      clusters.push_back({.group = &hostile,
+                          .born = now,
+                          .origin = now,
+                          .had = level,
+                          .used = now,
+                          .in_use_for = 60,
+                          .cpu_sum = 1,
+                          .guest_sum = 1e9,
+                          .hostile = true});
+    }
+
     runnable.clear();
     for (Cluster& c : clusters) {
       const bool asked = c.command_end < 0 && c.commands_left > 0 && now >= c.next_command;
       if (asked) c.in_use_for = std::clamp((now - c.used) * 1.5, c.in_use_for, 120.);
       const double behind = now - c.origin - c.guest;
-      if (asked && (behind <= hold || behind >= hopeless || now >= c.next_command + longest)) {
+      if (asked && now < c.next_command + kTick) c.lag_when_asked = behind;
+      const bool in_vain =
+          behind >= hopeless && now >= c.next_command + trial && behind >= c.lag_when_asked - 1e-6;
+      if (asked && (behind <= hold || in_vain || now >= c.next_command + longest)) {
         const Segment& segment = segments[c.segment++ % segments.size()];
         const size_t first = c.guest / kBin + 1;
         c.cpu.resize(std::max(c.cpu.size(), first + segment.cpu.size()), -1);
@@ -163,14 +192,16 @@ int main(int argc, char** argv) {
       }
       const bool attended = asked || c.command_end >= 0;
       if (attended) c.used = now;
-      c.origin = std::max(c.origin, now - c.guest - kMaxLag);
-      const double lag = now - c.origin - c.guest;
-      if (!c.waiting && lag < (attended ? 0 : 0.025)) continue;
+      c.origin = std::max(c.origin, now - c.guest - max_lag);
+      if (!c.waiting && now - c.origin - c.guest < (attended ? 0 : 0.025)) continue;
+      if (!stale || !c.waiting || (asked && now < c.next_command + kTick))
+        c.seen_lag = now - c.origin - c.guest;
+      const double lag = c.seen_lag;
       if (!c.waiting) c.had = std::max(c.had, level);
       c.waiting = true;
       c.rank = deadline ? -lag - attended * deadline
-                        : c.had - attended * head_start -
-                              (lag < hopeless) * std::min(credit * lag, most);
+                        : c.had - attended * head_start - std::min(credit * lag, most);
+      if (c.savings > 0 && lag > rescue) c.rank -= steep * (lag - rescue);
       if (now - c.used > c.in_use_for) c.rank = 1e9 - c.used;
       runnable.push_back(&c);
     }
@@ -194,6 +225,8 @@ int main(int argc, char** argv) {
       const double kept = 1 - (c->guest - before) / memory;
       c->cpu_sum = c->cpu_sum * kept + spent;
       c->guest_sum = c->guest_sum * kept + c->guest - before;
+      c->seen_lag = now - c->origin - c->guest;
+      c->savings = std::min(savings, c->savings + earns * (c->guest - before) - spent);
       if (c->rank > 1e8) continue;
       busy += spent / useful;
       level = std::max(level, c->rank);
@@ -210,12 +243,13 @@ int main(int argc, char** argv) {
       if (--c->group->left == 0)
         spreads.push_back(std::ranges::max(paces) - std::ranges::min(paces));
     }
-    clusters.remove_if([](const Cluster& c) { return c.group->left == 0; });
+    clusters.remove_if(
+        [&](const Cluster& c) { return c.hostile ? now > c.born + 60 : c.group->left == 0; });
   }
   std::printf(
       "good %.3f refused %.3f of admitted %.3f spread p99 %.3f command p50 %.2f p90 %.2f "
-      "p99 %.2f busy %.2f\n",
+      "p99 %.2f max %.0f busy %.2f\n",
       good / offered, refused / offered, good / (offered - refused), Percentile(spreads, 0.99),
       Percentile(latencies, 0.5), Percentile(latencies, 0.9), Percentile(latencies, 0.99),
-      busy / seconds / cores);
+      Percentile(latencies, 1), busy / seconds / cores);
 }

@@ -352,7 +352,8 @@ class Cluster(Clusters):
             idle: Stops each one's live clock after this many wall seconds unused. It goes on from
                 there at the next use. Forks do not inherit this.
             wait: If there is no room, waits its turn for up to this many seconds, first come first
-                served, before it is refused. The cut is taken when its turn comes.
+                served, before it is refused. The cut is taken when its turn comes. A stepped group
+                then waits for CPU too, and may be Overloaded.
             deadline: Wall seconds after which this raises DeadlineExceeded, and no fork is made.
                 If the host itself was frozen or cut off, the group may exist all the same: a
                 repeat with the `request_id` returns it, and a `ttl` prunes it.

@@ -55,10 +55,14 @@ absl::StatusOr<v1::ForkReply> ForkOnce(Host& host, const v1::ForkRequest& reques
   settings.set_reseeded(request.reseed());
   settings.set_inherited_cores(static_cast<float>(host.gauge.BackgroundCores(parent->id())));
   *settings.mutable_expected() = host.gauge.ExpectedOfChild(parent_node, settings);
+  const bool waits = request.wait_us() > 0;
+  if (waits) host.gauge.ExpectRollouts(parent_node, request.count(), settings);
   Seating::Wish wish = WishFor(parent_node, request.count(), request.settings(), settings);
   wish.warm_hosts = host.warmer.HostsOf(parent->id());
-  // A stepped or paused fork, such as the one that scores a rollout, need not queue for cores.
-  if (wish.live_cores || request.wait_us() > 0)
+  // A paused fork or a single stepped copy, such as the one that scores a rollout, needs no cores.
+  // It must not queue behind forks that are waiting for that rollout to end.
+  const bool needs_cores = wish.live_cores || settings.expected().has_rollout_cores();
+  if (needs_cores || (waits && !host.fork_queue.first_is_overloaded()))
     RETURN_IF_ERROR(host.fork_queue.CheckNoneAhead(ticket));
   RETURN_IF_ERROR(host.journal.Health());
   RETURN_IF_ERROR(host.router.CatchUpToGrant(request.settings().ttl_us()));

@@ -20,7 +20,8 @@ double Seconds(uint64_t nanoseconds) { return static_cast<double>(nanoseconds) /
 
 bool HasStartedAgain(const Account::Meters& before, const Account::Meters& now) {
   return now.instant_ns < before.instant_ns || now.work_ns < before.work_ns ||
-         now.spun_ns < before.spun_ns || now.stored_page_bytes < before.stored_page_bytes ||
+         now.spun_ns < before.spun_ns || now.queued_ns < before.queued_ns ||
+         now.stored_page_bytes < before.stored_page_bytes ||
          now.stored_input_bytes < before.stored_input_bytes;
 }
 
@@ -47,11 +48,13 @@ std::optional<CpuAccount::Interval> Account::Update(const Meters& now, double wa
       .wall_seconds = wall_seconds,
       .ran_a_command = now.command_windows != before.command_windows,
       .spun_seconds = Seconds(now.spun_ns - before.spun_ns),
-      .lagging = now.lagging};
+      .lagging = now.lagging,
+      .queued_seconds = Seconds(now.queued_ns - before.queued_ns)};
   cpu_.Add(interval);
   if (in_use()) {
     seconds_in_use_ += wall_seconds;
     cpu_seconds_in_use_ += interval.cpu_seconds;
+    measured_seconds_in_use_ += live_ ? wall_seconds : interval.unqueued_seconds();
   }
   if (!interval.ran_a_command) {
     brief_growth_.Add(footprint_bytes() - footprint_before, interval.guest_seconds);
@@ -87,7 +90,8 @@ double Account::disk_bytes() const {
 
 peer::Demand Account::Attained() const {
   peer::Demand attained;
-  attained.set_cores(seconds_in_use_ > 0 ? cpu_seconds_in_use_ / seconds_in_use_ : 0);
+  attained.set_cores(measured_seconds_in_use_ > 0 ? cpu_seconds_in_use_ / measured_seconds_in_use_
+                                                  : 0);
   attained.set_bytes(footprint_bytes());
   attained.set_disk_bytes(disk_bytes());
   return attained;

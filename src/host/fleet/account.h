@@ -37,6 +37,7 @@ class Account {
     bool lagging = false;  // For want of CPU.
     uint64_t work_ns = 0;
     uint64_t spun_ns = 0;
+    uint64_t queued_ns = 0;
     uint64_t command_windows = 0;
     uint64_t stored_pages = 0;        // That it wrote, and a checkpoint or spill put in the store.
     uint64_t stored_page_bytes = 0;   // What those took there.
@@ -76,12 +77,13 @@ class Account {
   // Whether it has been in use too briefly to show what it costs.
   bool is_new() const;
   const CpuAccount& cpu() const { return cpu_; }
-  // What a live cluster needs for wall pace, or what a stepped one has lately used.
-  double cores() const { return live_ ? cpu_.cores_at_wall_pace() : cpu_.used_cores(); }
+  // What a live cluster needs for wall pace, or what a stepped one has lately wanted.
+  double cores() const { return live_ ? cpu_.cores_at_wall_pace() : cpu_.stepped_cores(); }
   // About what the store holds for it: its pages, their earlier versions in checkpoints that are
   // still named, and its large inputs. The store shares equal pages, so it may free less.
   double disk_bytes() const;
-  // Its mean CPU while in use, and the memory and disk that it holds.
+  // Its mean CPU while in use, and the memory and disk that it holds. A stepped cluster's waits
+  // for a thread are left out of that mean.
   peer::Demand Attained() const;
   // What it is still expected to add to its memory and disk. Only a cluster in use grows.
   peer::Demand Growth() const;
@@ -116,6 +118,7 @@ class Account {
   double largest_footprint_bytes_ = 0;  // A footprint shrinks when its pages are compressed.
   double seconds_in_use_ = 0;
   double cpu_seconds_in_use_ = 0;
+  double measured_seconds_in_use_ = 0;  // What Attained divides those by.
   // Of its footprint, over guest time between commands. Growth counts only if both show it.
   RecentRate brief_growth_{3};
   RecentRate lasting_growth_{20};

@@ -60,6 +60,13 @@ peer::Headroom Emptied(const peer::Headroom& host) {
 }
 
 std::string LackOfCores(const peer::Headroom& host, const Applicants& applicants) {
+  if (applicants.stepped) {
+    return fmt::format(
+        "{} stepped clusters would need {:.2f} cores each, and the clusters in use claim {:.1f} of "
+        "the {:.1f} that it can promise. Wait for longer, or fork without `wait` and slow them all",
+        applicants.count, applicants.claimed_cores.value_or(0), host.claimed_cores(),
+        host.capacity_cores());
+  }
   return fmt::format(
       "{} would need {:.2f} cores each to keep wall pace, and the clusters in use claim {:.1f} of "
       "the {:.1f} that it can promise. Fork fewer, use a stepped clock, or wait for room with "
@@ -92,6 +99,11 @@ Applicants ApplicantsOf(const peer::ReserveRequest& request, uint32_t count, dou
                         .need_disk = request.need_disk() || request.has_live_cores()};
   if (request.has_live_cores() && !BugPlanted("admission.ignore_cpu")) {
     applicants.claimed_cores = claimed_cores;
+  }
+  if (request.has_least_cores() && !BugPlanted("admission.ignore_rollouts")) {
+    applicants.claimed_cores =
+        std::max(applicants.claimed_cores.value_or(0), request.least_cores());
+    applicants.stepped = !request.has_live_cores();
   }
   return applicants;
 }

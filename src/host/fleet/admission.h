@@ -14,8 +14,9 @@ namespace coppice {
 struct Applicants {
   uint32_t count = 0;
   peer::Demand each;
-  std::optional<double> claimed_cores;  // By each, if they must keep wall pace.
+  std::optional<double> claimed_cores;  // By each, if they can be refused for lack of CPU.
   bool need_disk = false;               // Whether they can be refused for lack of it.
+  bool stepped = false;
 };
 
 struct Verdict {

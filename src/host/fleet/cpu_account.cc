@@ -35,9 +35,14 @@ CpuAccount::CpuAccount(double background_cores, double command_cores)
       background_(kMemorySeconds, background_cores, WeightOf(background_cores)),
       used_(kUsedMemorySeconds, 0, kUsedMemorySeconds) {}
 
+void CpuAccount::ExpectStepped(double cores) {
+  wanted_.emplace(kUsedMemorySeconds, cores, kUsedMemorySeconds);
+}
+
 void CpuAccount::Add(const Interval& interval) {
   lagging_ = interval.lagging;
   used_.Add(interval.cpu_seconds + interval.spun_seconds, interval.wall_seconds);
+  if (wanted_) wanted_->Add(interval.cpu_seconds, interval.unqueued_seconds());
   // A cluster whose clock stands still may be cut or read, which says nothing of its cost to run.
   if (interval.guest_seconds <= 0) return;
   total_.Add(interval.cpu_seconds, interval.guest_seconds);
@@ -45,9 +50,8 @@ void CpuAccount::Add(const Interval& interval) {
   if (!interval.ran_a_command) background_.Add(interval.cpu_seconds, interval.guest_seconds);
 }
 
-double CpuClaims::Add(const CpuAccount& account, bool live) {
-  const double claim =
-      std::min(live ? account.cores_at_wall_pace() : account.used_cores(), kLargestClaimCores);
+double CpuClaims::Add(double cores, const CpuAccount& account) {
+  const double claim = std::min(cores, kLargestClaimCores);
   usual_cores_ += claim;
   if (account.lagging()) catching_up_cores_ += std::max(1 - claim, 0.0);
   used_cores_ += account.used_cores();
@@ -59,6 +63,12 @@ double CpuClaims::Total(double capacity_cores) const {
 }
 
 double CoresToPromise(double cores) { return cores - kSpareCoresPerRoot * std::sqrt(cores); }
+
+double CoresToFind(double expected_cores, uint32_t count, uint32_t hosts,
+                   double least_capacity_cores) {
+  const double most_on_a_host = std::ceil(static_cast<double>(count) / std::max(hosts, 1U));
+  return std::min(expected_cores, least_capacity_cores / 2 / most_on_a_host);
+}
 
 uint32_t CpuBalance::Admits(uint32_t wanted, double cores_each) const {
   const double spare_cores = capacity_cores - claimed_cores;

@@ -3,7 +3,9 @@
 // What a cluster costs in CPU time, and whether a host can afford more. None of it waits or reads
 // a clock.
 
+#include <algorithm>
 #include <cstdint>
+#include <optional>
 
 namespace coppice {
 
@@ -30,7 +32,8 @@ constexpr double kLargestClaimCores = 2;
 // One cluster's recent use of the CPU, in cores.
 //
 // A live cluster's cost is CPU time over guest time, which is the cores that it needs to keep wall
-// pace. Unlike CPU time over wall time, that does not fall when the host is overloaded.
+// pace. A stepped cluster's is CPU time over the wall time in which it was not waiting for a
+// thread. Unlike CPU time over all wall time, neither falls when the host is overloaded.
 class CpuAccount {
  public:
   struct Interval {
@@ -38,14 +41,20 @@ class CpuAccount {
     double guest_seconds = 0;
     double wall_seconds = 0;
     bool ran_a_command = false;
-    double spun_seconds = 0;  // Beside `cpu_seconds`, on threads that no other cluster wanted.
-    bool lagging = false;     // At its end, the cluster had work that was overdue.
+    double spun_seconds = 0;    // Beside `cpu_seconds`, on threads that no other cluster wanted.
+    bool lagging = false;       // At its end, the cluster had work that was overdue.
+    double queued_seconds = 0;  // Of `wall_seconds`, in which it waited for a thread.
+
+    // A wait is reported when it ends, so it can be longer than the interval.
+    double unqueued_seconds() const { return std::max(wall_seconds - queued_seconds, 0.0); }
   };
 
   // `background_cores` is its parent's at the fork, and `command_cores` what commands will likely
   // add to that. Both are zero for a root, whose cost is unknown.
   CpuAccount(double background_cores, double command_cores);
 
+  // For a stepped cluster that was admitted by CPU, and is expected to want this many cores.
+  void ExpectStepped(double cores);
   void Add(const Interval& interval);
 
   // What it needs for wall pace, its commands included.
@@ -57,6 +66,8 @@ class CpuAccount {
   double recent_cores() const { return recent_.value(); }
   // What it has had, whatever its pace.
   double used_cores() const { return used_.value(); }
+  // After ExpectStepped, what it would have had on an empty host. Otherwise used_cores().
+  double stepped_cores() const { return wanted_.value_or(used_).value(); }
   bool lagging() const { return lagging_; }
 
  private:
@@ -66,6 +77,7 @@ class CpuAccount {
   DecayingRatio background_;
   DecayingRatio used_;
   DecayingRatio recent_{kRecentSeconds, total_.value(), kRecentSeconds};
+  std::optional<DecayingRatio> wanted_;
   bool lagging_ = false;
 };
 
@@ -76,8 +88,8 @@ class CpuAccount {
 // that are being fetched, and a refusal would not help.
 class CpuClaims {
  public:
-  // Returns the cluster's usual claim.
-  double Add(const CpuAccount& account, bool live);
+  // `cores` is as in Account::cores. Returns the cluster's usual claim.
+  double Add(double cores, const CpuAccount& account);
   double Total(double capacity_cores) const;
 
  private:
@@ -89,6 +101,12 @@ class CpuClaims {
 // How many of a host's cores admission may promise. The rest are for bursts, checkpoints and the
 // daemon. Bursts average out among more clusters, so the rest grows only as a square root.
 double CoresToPromise(double cores);
+
+// How much of `expected_cores` each of a waiting group must find room for, among `hosts` that can
+// each promise at least `least_capacity_cores`. An expectation alone never keeps a group from hosts
+// that are half empty. Once admitted the group claims all of it, so the next one waits.
+double CoresToFind(double expected_cores, uint32_t count, uint32_t hosts,
+                   double least_capacity_cores);
 
 // A host's cores, and the claims on them of the clusters in use and of those on their way.
 struct CpuBalance {

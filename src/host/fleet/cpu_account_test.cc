@@ -36,6 +36,27 @@ TEST(CpuAccount, AStoppedClockKeepsItsCost) {
   EXPECT_DOUBLE_EQ(account.background_cores(), 0.3);
 }
 
+TEST(CpuAccount, AStarvedSteppedClusterCostsWhatItWouldHaveOnAnEmptyHost) {
+  CpuAccount account(0, 0);
+  account.ExpectStepped(0.1);
+  EXPECT_DOUBLE_EQ(account.stepped_cores(), 0.1);
+  AddSeconds(account, 600, {.cpu_seconds = 0.05, .wall_seconds = 1, .queued_seconds = 0.8});
+  EXPECT_NEAR(account.stepped_cores(), 0.25, 0.001);
+  AddSeconds(account, 60, {.wall_seconds = 1});
+  EXPECT_NEAR(account.stepped_cores(), 0, 0.001);
+}
+
+TEST(CpuBalance, AWaitingGroupOfAnySizeFitsOnHostsThatAreHalfEmpty) {
+  const CpuBalance nearly_half_full{.capacity_cores = 8, .claimed_cores = 3.99};
+  for (const uint32_t count : {2, 7, 48, 512}) {
+    for (const uint32_t hosts : {1, 3, 30}) {
+      const double each = CoresToFind(5, count, hosts, 8);
+      EXPECT_GE(hosts * nearly_half_full.Admits(count, each), count);
+    }
+  }
+  EXPECT_DOUBLE_EQ(CoresToFind(0.25, 48, 30, 8), 0.25);
+}
+
 TEST(CpuBalance, AdmitsWhatTheSpareCoresKeepAtPace) {
   const CpuBalance balance{.capacity_cores = 8, .claimed_cores = 6};
   EXPECT_EQ(balance.Admits(48, 0.25), 8);
@@ -50,13 +71,13 @@ TEST(CpuClaims, AClusterThatLagsClaimsAWholeCoreOnlyOnABusyHost) {
     account.Add({.cpu_seconds = 0.2, .guest_seconds = 0.8, .wall_seconds = 1, .lagging = true});
   }
   CpuClaims claims;
-  for (int i = 0; i < 10; ++i) claims.Add(account, /*live=*/true);
+  for (int i = 0; i < 10; ++i) claims.Add(account.cores_at_wall_pace(), account);
   EXPECT_NEAR(claims.Total(/*capacity_cores=*/2.6), 10, 1e-6);
   EXPECT_NEAR(claims.Total(/*capacity_cores=*/7.3), 2.5, 1e-6);
 
   account.Add({.cpu_seconds = 0.25, .guest_seconds = 1, .wall_seconds = 1});
   CpuClaims caught_up;
-  for (int i = 0; i < 10; ++i) caught_up.Add(account, /*live=*/true);
+  for (int i = 0; i < 10; ++i) caught_up.Add(account.cores_at_wall_pace(), account);
   EXPECT_NEAR(caught_up.Total(/*capacity_cores=*/2.6), 2.5, 1e-6);
 }
 

@@ -32,6 +32,7 @@ bool ForkQueue::Place::AwaitNextAttempt(const absl::Status& outcome, Call& call)
   const auto is_first = [&] { return *queue_.waiting_.begin() == ticket_; };
   if (is_first()) {
     queue_.retry_after_ = retry->after;
+    queue_.first_is_overloaded_ = ToError(outcome).reason() == v1::Error::OVERLOADED;
     const auto pause = std::max(kBetweenAttempts, kPausePerAttempt * (now - attempted_));
     call.Await(
         queue_.shortened_, [] { return false; }, std::min(pause, deadline_ - now));

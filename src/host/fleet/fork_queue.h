@@ -37,12 +37,15 @@ class ForkQueue {
 
   // Refuses a fork as OVERLOADED if an earlier one is waiting.
   absl::Status CheckNoneAhead(Ticket ticket) const;
+  // Whether the first in the queue waits for clusters to go out of use, and not for memory.
+  bool first_is_overloaded() const { return first_is_overloaded_; }
   size_t size() const { return waiting_.size(); }
 
  private:
   Ticket issued_ = 0;
   std::set<Ticket> waiting_;
   WallClock::duration retry_after_ = {};  // As the first in the queue was last told.
+  bool first_is_overloaded_ = false;
   Condition shortened_;
 };
 

@@ -31,6 +31,9 @@ constexpr std::chrono::seconds kFetchesFor{10};
 
 // In machine-seconds of use. It is a few rollouts' worth.
 constexpr double kCommandMemory = 2000;
+// What an operator's commands add to a Swarm, at one a second. It stands for a family's own figure
+// until that is known.
+constexpr double kUsualCommandCoresPerMachine = 0.03;
 // So that one group of unusually hard work does not make every later fork look as hard.
 constexpr double kMostCommandCoresPerMachine = 0.06;
 // What a host has learnt of commands fades, as if this many machines were always in use and ran
@@ -88,6 +91,7 @@ Account::Meters MetersOf(const Resident& cluster, const engine::ClusterStatus& s
           .lagging = status.lagging() && status.stalled().empty(),
           .work_ns = status.cpu_ns() - status.spun_ns(),
           .spun_ns = status.spun_ns(),
+          .queued_ns = status.queued_ns(),
           .command_windows = status.command_windows(),
           .stored_pages = status.memory().stored_pages(),
           .stored_page_bytes = status.memory().stored_bytes(),
@@ -150,10 +154,12 @@ Gauge::Entry& Gauge::Open(const tree::Node& node) {
   if (const auto found = accounts_.find(node.id()); found != accounts_.end()) return found->second;
   const tree::Settings& settings = node.settings();
   const double background = settings.inherited_cores();
-  const double commands = ExpectedCores(0, node.machines_size());
+  const double rollout = settings.expected().rollout_cores();
+  CpuAccount cpu(background,
+                 std::max(ExpectedCores(0, node.machines_size()), rollout - background));
+  if (settings.stepped() && settings.expected().has_rollout_cores()) cpu.ExpectStepped(rollout);
   Entry opened{.account = Account(node.machines_size(), !settings.stepped(), Account::State::kInUse,
-                                  CpuAccount(background, commands),
-                                  AsDemand(settings.expected(), node.machines_size())),
+                                  cpu, AsDemand(settings.expected(), node.machines_size())),
                .least = LeastDemand(node, settings.paused()),
                .paused = settings.paused()};
   if (!node.parent_id().empty()) {
@@ -391,6 +397,19 @@ tree::Expectation Gauge::ExpectedOfChild(const tree::Node& parent,
   return expected;
 }
 
+// Stepped forks are often made only to rest, and a guess that is too low merely slows them.
+void Gauge::ExpectRollouts(const tree::Node& parent, uint32_t count, tree::Settings& child) const {
+  const bool live = !child.stepped();
+  if (child.paused() || (!live && count == 1)) return;
+  const std::optional<peer::Demand> earlier = history_.Typical({RootHashOf(parent), live});
+  const double commands = live ? kUsualCommandCoresPerMachine * parent.machines_size() : 0;
+  const double typical = earlier ? earlier->cores() : child.inherited_cores() + commands;
+  const auto cores = static_cast<float>(std::min(typical, kLargestClaimCores));
+  tree::Expectation& expected = *child.mutable_expected();
+  expected.set_rollout_cores(cores);
+  expected.set_cores(std::max(expected.cores(), cores));
+}
+
 peer::Demand Gauge::DemandOfCopy(const tree::Node& node) const {
   const peer::Demand demand =
       DemandOfNew(node, node.settings().expected(), node.settings().paused());
@@ -415,7 +434,7 @@ CpuBalance Gauge::balance() const {
   double core_seconds = 0;
   for (const auto& [id, entry] : accounts_) {
     if (!entry.account.in_use()) continue;
-    const double claim = claims.Add(entry.account.cpu(), entry.account.live());
+    const double claim = claims.Add(entry.account.cores(), entry.account.cpu());
     cores += claim;
     core_seconds += claim * std::chrono::duration<double>(now - entry.opened).count();
   }

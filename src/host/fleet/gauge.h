@@ -48,6 +48,9 @@ class Gauge {
 
   // What a fork of `parent` is expected to come to. A root's parent has no id.
   tree::Expectation ExpectedOfChild(const tree::Node& parent, const tree::Settings& child) const;
+  // For a fork that has chosen to wait for room: adds what each child will claim, by its family's
+  // earlier forks. A paused fork or a single stepped copy claims nothing.
+  void ExpectRollouts(const tree::Node& parent, uint32_t count, tree::Settings& child) const;
   // What the cluster would take on another host.
   peer::Demand DemandOfCopy(const tree::Node& node) const;
   // About what another host's disk must take to open a cut of the cluster.

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <cmath>
 #include <random>
 #include <ranges>
 
@@ -46,6 +47,20 @@ absl::Status CheckNamedHosts(const tree::Tree& tree, const Seating::Wish& wish) 
                   version, name, tree::NewestMachineVersionOf(host->second));
   }
   return absl::OkStatus();
+}
+
+double LeastCoresEach(const tree::Tree& tree, const Seating::Wish& wish) {
+  uint32_t hosts = 0;
+  double least_cores = HUGE_VAL;
+  for (const auto& [name, host] : tree.hosts()) {
+    const bool may_be_asked = wish.hosts.empty()
+                                  ? tree.IsAlive(name) && !tree.IsDrained(name)
+                                  : std::ranges::find(wish.hosts, name) != wish.hosts.end();
+    if (!may_be_asked) continue;
+    ++hosts;
+    least_cores = std::min(least_cores, CapacityOf(host).cores());
+  }
+  return CoresToFind(wish.expected->rollout_cores(), wish.count, hosts, least_cores);
 }
 
 absl::Status NoHostFor(const Seating::Wish& wish) {
@@ -133,6 +148,10 @@ RoomSearch::Group Seating::GroupOf(const Wish& wish) const {
   group.each.set_paused(wish.paused);
   if (wish.live_cores) group.each.set_live_cores(*wish.live_cores);
   if (wish.ceiling) group.each.set_need_ceiling(*wish.ceiling);
+  if (wish.expected && wish.expected->has_rollout_cores()) {
+    group.each.set_least_cores(
+        journal_.Read([&](const tree::Tree& tree) { return LeastCoresEach(tree, wish); }));
+  }
   group.each.set_need_disk(wish.need_disk);
   return group;
 }
