@@ -50,7 +50,8 @@ Then take the part that you mean to change. Within each, later entries build on 
 - Time: [scheduling and pacing](scheduling.md), [sixty live clusters](sixty-live-clusters.md) on
   sixteen cores, [commands on a full host](commands-on-a-full-host.md), and
   [who falls behind](who-falls-behind.md).
-- Load: [counting good rollouts](good-rollouts.md), [admission by CPU](admission.md), [keeping siblings at one pace](catching-up.md), and
+- Load: [counting good rollouts](good-rollouts.md), [admission by CPU](admission.md), [keeping siblings at one pace](catching-up.md), [lag and rank](lag-and-rank.md),
+  [admitting stepped groups](admitting-stepped-groups.md), and
   [one account, for the disk and placement too](one-account.md).
 - Memory: [keeping to the budget](budget.md), [making room](making-room.md),
   [a memory account for each cluster](a-memory-account.md),

@@ -93,6 +93,6 @@ We left it. Three times the interval would treble the replay after a crash or a 
 
 ## What is not done
 
-- A stepped group is never refused for CPU, even if it has chosen to wait. Offered 1.4 times what it can do, a host finishes fewer stepped rollouts than at its capacity.
-- A group that needs most of the host, such as one with a crash loop, heads the queue for up to its whole `wait`. We suspect that this is why others are refused on the mixed load.
+- Stepped groups were [admitted later](admitting-stepped-groups.md). That entry also explains the refusals on the mixed load.
+- A group that needs most of the host heads the queue for up to its whole `wait`.
 - Forks wait in a queue at their parent's host, so the fleet has no one order.
