@@ -58,7 +58,7 @@ Then take the part that you mean to change. Within each, later entries build on 
   [six hundred stepped clusters](six-hundred-stepped-clusters.md), and [compressing them in RAM](compressed-ram.md).
 - [Merging and compressing the cold pages of running clusters](cold-pages.md).
 - [The slowest forks](the-slowest-forks.md), read one by one, and [a group's first commands](first-commands.md).
-- [Hostile neighbours](hostile-neighbours.md), and [blaming a cluster](blaming-a-cluster.md) whose
+- [Hostile neighbours](hostile-neighbours.md), [what their attacks cost](what-an-attack-costs.md), and [blaming a cluster](blaming-a-cluster.md) whose
   guest crashes the engine again in every replay.
 - [Two builds](two-builds.md), so that the release holds no planted bug.
 - [Hangs](hangs.md): telling a stuck thread from a slow one.

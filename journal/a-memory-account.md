@@ -96,5 +96,5 @@ Looking for more of the kind, we found and bounded these:
 ## Not done
 
 The disk has no shares: spills only leave 64 MiB for inputs, and a connection falls back to pieces that etcd holds. Garbage that a hog leaves in the store is
-charged to nobody until it is collected. Two hostile siblings that use the same pages make them shared, and so escape being heavy. A fork still copies
+charged to nobody until it is collected. Hostile siblings that wrote the same pages escaped being heavy, [until later](what-an-attack-costs.md#siblings-that-write-alike). A fork still copies
 the output of its parent's running commands on the loop, and a recovery parses a task log there.

@@ -43,7 +43,20 @@ trust the other's store, and each blob is still checked against its hash. Naming
 The last row decided it: promise 74 says that a rolled-back host loses nothing. We measured the bytes and the codec, and did not build the rest. The saving is also smaller than it looks. Under the load below a
 host's store is about 400 MiB at the median, and over half of that is the environment, which has no base.
 
-The price is that a receiver compresses each blob again, and that both hosts read its base. By the figures above that is about 20 µs a blob.
+We came back to this with [a model of such a store](experiments/stored-deltas), on four generations of three Swarms that each ran 30 commands. A delta names its base in 32 bytes, and a base is always whole.
+
+| MiB, in one run | whole | as deltas | of which only bases | most deltas on one base |
+|---|---|---|---|---|
+| the environment | 368 | 368 | | |
+| and all twelve checkpoints | 720 | 582 | 0 | 114 |
+| and two of the first generation | 423 | 399 | 0 | 27 |
+| and two of the fourth, their ancestors pruned | 454 | 428 | 3 | 26 |
+
+We had expected the bases of pruned ancestors to eat the saving. They do not, since the environment or a survivor still uses nearly every base. But the saving is 12 MiB a checkpoint, or 6% of a store that keeps two of a group,
+and one damaged page would take up to 114 others with it. A lone host would then lose checkpoints that had overwritten the damaged page, and no longer contain it. The decision stands.
+If disks come to matter, the first step is a release that reads deltas and writes none, so that the next one can be rolled back.
+
+The price of sending deltas is that a receiver compresses each blob again, and that both hosts read its base. By the figures above that is about 20 µs a blob.
 
 ## Three hosts
 

@@ -66,10 +66,15 @@ void BlobServer::AwaitFirstCalls() {
 }
 
 void BlobServer::Serve(Channel& channel) {
-  TakeRole(ThreadRole::kPrompt);
-  while (true) {
+  for (bool is_first = true;; is_first = false) {
     engine::BlobCall call;
     if (!channel.Receive(call).ok()) return channel.Shutdown();
+    // The engine uses a socket either for reads or for writes. A machine waits for a read, while
+    // writes can keep a core busy for as long as a guest goes on allocating.
+    if (is_first) {
+      TakeRole(call.kind() == engine::BlobCall::GET ? ThreadRole::kPrompt
+                                                    : ThreadRole::kBackground);
+    }
     engine::BlobAnswer answer;
     *answer.mutable_error() = ToWire(Answer(call, store_, answer));
     channel.SendAndWait(answer);

@@ -122,6 +122,7 @@ void Engine::ReadAhead(std::vector<HeldNode> nodes) {
 }
 
 Engine::Reply Engine::Save(const HeldCut& held) {
+  const Scheduler::OutsideWork saving(scheduler_);
   ASSIGN_OR_RETURN(const Hash checkpoint, pager_.Save(ToStateFiles(held.cut)));
   held.replay_cost.NoteSaved();
   engine::Reply reply;

@@ -216,6 +216,7 @@ absl::Status Reclaimer::Spill(Victim& victim) {
     outcome = pager_.Spill(files, wanted);
   }
   victim.trees.clear();
+  victim.throttle.reset();
   return outcome;
 }
 
@@ -262,6 +263,9 @@ Reclaimer::Victim Reclaimer::ChooseCluster(From from) {
     being_spilled_.insert(victim.cluster);
   }
   victim.trees = Tenant::Hold(*best).pilot().ClonePages();
+  if (budget_.IsHeavy(best->account().use())) {
+    victim.throttle = std::make_unique<Tenant::Throttle>(best);
+  }
   return victim;
 }
 

@@ -53,6 +53,7 @@ class Reclaimer {
     std::weak_ptr<const void> owner;  // A cluster or cut. If it goes, so does the need to spill.
     uint64_t cluster = 0;
     uint64_t new_bytes = 0;
+    std::unique_ptr<Tenant::Throttle> throttle;  // If it is a heavy cluster.
   };
 
   void Watch(const std::stop_token& stop);

@@ -66,6 +66,18 @@ class Scheduler {
     bool slots_are_idle_ = false;
   };
 
+  // While one exists, a thread that holds no slot counts as using a CPU, in SpareCpusFor.
+  class OutsideWork {
+   public:
+    explicit OutsideWork(Scheduler& scheduler) : count_(scheduler.outside_work_) { ++count_; }
+    ~OutsideWork() { --count_; }
+    OutsideWork(const OutsideWork&) = delete;
+    OutsideWork& operator=(const OutsideWork&) = delete;
+
+   private:
+    std::atomic<int>& count_;
+  };
+
   explicit Scheduler(int slots, WallDuration head_start = kHeadStart);
   ~Scheduler();
 
@@ -76,6 +88,11 @@ class Scheduler {
   // Whether a slot is free, or is held by a task that would give way to this priority.
   bool HasSlotFor(int priority) const {
     return demand_up_to_[priority].load(std::memory_order_relaxed) < slots_;
+  }
+  // What tasks of this priority or better and OutsideWork leave. Negative if they want more.
+  int SpareCpusFor(int priority) const {
+    return slots_ - demand_up_to_[priority].load(std::memory_order_relaxed) -
+           outside_work_.load(std::memory_order_relaxed);
   }
   // Threads that are running, and tasks that wait for one.
   int demand() const { return demand_up_to_.back().load(std::memory_order_relaxed); }
@@ -121,6 +138,7 @@ class Scheduler {
 
   // For running tasks, which look at these after every step.
   alignas(64) std::atomic<WallDuration> best_waiting_ = WallDuration::max();
+  std::atomic<int> outside_work_ = 0;
   ByPriority<std::atomic<int>> demand_up_to_ = {};  // Of that priority and the better ones.
 
   alignas(64) std::condition_variable alarms_changed_;

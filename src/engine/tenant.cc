@@ -108,6 +108,20 @@ Tenant::Hold::~Hold() {
   tenant_.surroundings_.scheduler.Wake(tenant_.shared_from_this(), {urgency});
 }
 
+Tenant::Throttle::Throttle(const std::shared_ptr<Tenant>& tenant)
+    : tenant_(tenant), spill_(tenant->surroundings_.scheduler) {
+  ++tenant->throttles_;
+}
+
+Tenant::Throttle::~Throttle() {
+  if (const std::shared_ptr<Tenant> alive = tenant_.lock()) --alive->throttles_;
+}
+
+bool Tenant::IsThrottled() const {
+  return throttles_.load(std::memory_order_relaxed) > 0 && urgency() != Urgency::kRequest &&
+         !visits_held_;
+}
+
 std::vector<PageTree> ClonePagesIfAlive(const std::weak_ptr<Tenant>& cluster) {
   const std::shared_ptr<Tenant> alive = cluster.lock();
   return alive ? Tenant::Hold(*alive).pilot().ClonePages() : std::vector<PageTree>();
@@ -173,6 +187,8 @@ bool Tenant::Work(const Scheduler::Turn& turn, Stay& stay) {
     Lock lock(mutex_);
     if (closed_ || holds_waiting_ > 0) return false;
     const bool has_work = !turning_ && (unclaimed_ != 0 || claimed_ == 0);
+    // The thread that runs the other member goes on with this work, so this one needs no wakeup.
+    if (has_work && claimed_ > 0 && !MayKeepExtraThread(turn)) return false;
     if (has_work && turn.Over(urgency(), now)) {
       stay.wakeup = {urgency()};
       return false;
@@ -180,7 +196,8 @@ bool Tenant::Work(const Scheduler::Turn& turn, Stay& stay) {
     if (has_work && unclaimed_ != 0) {
       allowance = reservation_->Allowance(ErrandFor(urgency(), visits_held_), account_.use());
       NoteStalled(allowance == 0, now);
-      if (allowance == 0) {
+      if (allowance == 0 ||
+          (IsThrottled() && surroundings_.scheduler.SpareCpusFor(priority()) < 0)) {
         stay.wakeup = {urgency(), now + kStallRetry};
         return false;
       }
@@ -228,9 +245,17 @@ int Tenant::ClaimMember(const Stay& stay) {
 // A request does not wait for spare threads: it takes them from other clusters. So does a first
 // command, once no other is waiting. Sharing out members wastes CPU time, so later ones do not.
 bool Tenant::WantsAnotherThread(const Scheduler::Turn& turn) const {
+  if (IsThrottled() && surroundings_.scheduler.SpareCpusFor(priority()) <= 0) return false;
   return std::popcount(unclaimed_ & heavy_) > threads_ - claimed_ &&
          (urgency() == Urgency::kRequest || surroundings_.scheduler.HasSlotFor(priority()) ||
           turn.IsBoostedPastAll());
+}
+
+// A head start or a loan puts a cluster ahead on one thread only. Otherwise one whose members all
+// compute would spend it on every slot at once, and stop the clusters that need little.
+bool Tenant::MayKeepExtraThread(const Scheduler::Turn& turn) const {
+  return !turn.Wanted() || turn.IsBoostedPastAll() || urgency() == Urgency::kRequest ||
+         visits_held_;
 }
 
 bool Tenant::RunMember(int member, uint64_t allowance, Stay& stay) {

@@ -44,6 +44,20 @@ class Tenant : public Scheduler::Task, public std::enable_shared_from_this<Tenan
     Tenant& tenant_;
   };
 
+  // While one exists, the cluster runs only on CPUs that nothing else wants, but for requests and
+  // replays. So the CPU time of a spill is taken from the cluster that made it necessary.
+  class Throttle {
+   public:
+    explicit Throttle(const std::shared_ptr<Tenant>& tenant);
+    ~Throttle();
+    Throttle(const Throttle&) = delete;
+    Throttle& operator=(const Throttle&) = delete;
+
+   private:
+    const std::weak_ptr<Tenant> tenant_;
+    const Scheduler::OutsideWork spill_;
+  };
+
   Tenant(uint64_t id, const std::shared_ptr<const HeldCut>& origin, Pilot::Timing timing,
          std::unique_ptr<Budget::Reservation> reservation, Surroundings surroundings);
 
@@ -91,6 +105,8 @@ class Tenant : public Scheduler::Task, public std::enable_shared_from_this<Tenan
   void ReceiveVisits(WallTime wall);
   int ClaimMember(const Stay& stay) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   bool WantsAnotherThread(const Scheduler::Turn& turn) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  bool MayKeepExtraThread(const Scheduler::Turn& turn) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  bool IsThrottled() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   Urgency urgency() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void Lose(const absl::Status& why);
   void NoteWaits(int member, int waits);
@@ -120,7 +136,8 @@ class Tenant : public Scheduler::Task, public std::enable_shared_from_this<Tenan
   // A bit for each member with work in the window and no thread. Changed only under the lock.
   std::atomic<uint32_t> unclaimed_ = 0;
   uint32_t heavy_ ABSL_GUARDED_BY(mutex_) = 0;  // Members whose last run took long.
-  std::atomic<int> threads_ = 0;                // That are in it.
+  std::atomic<int> throttles_ = 0;
+  std::atomic<int> threads_ = 0;  // That are in it.
   std::array<WallDuration, kMaxMembers> step_cost_ ABSL_GUARDED_BY(mutex_) = {};
   // How many more waits for pages show that a member is cold. Zero unless it has just rested.
   std::array<int, kMaxMembers> waits_left_ ABSL_GUARDED_BY(mutex_) = {};

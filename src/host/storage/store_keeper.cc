@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/thread_role.h"
 #include "base/units.h"
 #include "engine/wall_clock.h"
 
@@ -20,6 +21,16 @@ constexpr int kQuietCollections = 3;
 // On a full disk, collections are this far apart, or as far as the CPU time that they take.
 constexpr std::chrono::milliseconds kUrgentRest{100};
 constexpr std::chrono::milliseconds kLookForRoomEvery{5};
+
+// Like Blocking, for work that keeps a CPU busy. Spare threads run ahead of guests, and this must
+// not.
+absl::Status BlockingInBackground(absl::FunctionRef<absl::Status()> work) {
+  const auto in_background = [work] {
+    TakeRole(ThreadRole::kBackground);
+    return work();
+  };
+  return Blocking([&] { return std::async(std::launch::async, in_background).get(); });
+}
 
 }  // namespace
 
@@ -112,7 +123,7 @@ absl::Status StoreKeeper::Collect(const std::shared_ptr<EngineLink>& engine) {
     return roots;
   };
   WallDuration cpu;
-  absl::Status status = Blocking([&] {
+  absl::Status status = BlockingInBackground([&] {
     const WallDuration before = ThreadCpuTime();
     absl::Status collected = storage_.store().Collect([&] { return OnLoop(find_roots); });
     cpu = ThreadCpuTime() - before;
