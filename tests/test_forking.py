@@ -190,6 +190,11 @@ def test_a_live_clock_runs_but_never_ahead_of_the_wall(base):
     guest_s = (cluster.clock_ns()["m0"] - before_ns) / 1e9
     assert 1 <= guest_s <= time.monotonic() - began + 0.01
 
+    # On a slow computer the command kept it behind. While idle, it goes as far as it may.
+    time.sleep(2)
+    guest_s = (cluster.clock_ns()["m0"] - before_ns) / 1e9
+    assert guest_s <= time.monotonic() - began + 0.01
+
 
 def test_a_repeated_request_happens_once(fleet, base):
     assert base.fork(3, request_id="fork") == base.fork(3, request_id="fork")
