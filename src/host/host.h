@@ -53,7 +53,7 @@ class Host {
   Replicator replicator{journal, peers, storage, copies};
   EnvironmentSpreader spreader{journal, storage, copies};
   Lender lender{journal, storage, engine, std::bind_front(&Checkpointer::BasesFor, &checkpointer)};
-  Preloads preloads{journal, peers, storage};
+  Preloads preloads{journal, peers, storage, options.memory_bytes};
   Borrower borrower;
   Recorder recorder;
   Replayer replayer;

@@ -64,8 +64,9 @@ TEST_F(PagingTest, WarmingWhatWasTracedSparesEveryFault) {
   std::set<Hash> traced;
   {
     StateFiles files = pager_->Open(checkpoint).value();
-    PageTree scout = MemoryOf(files);
-    scout.TakeTrace();
+    PageTree unbuilt = MemoryOf(files);
+    unbuilt.TakeTrace();
+    PageTree scout = std::move(unbuilt);  // As a machine's is, when it first runs.
     use(scout);
     for (const PageIndex page : scout.TakeTrace()) {
       MemoryOf(files).VisitHashesTo(page, [&](const Hash& hash) { traced.insert(hash); });

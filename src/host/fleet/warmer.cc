@@ -15,13 +15,15 @@ constexpr size_t kMaxParents = 4;
 constexpr auto kLikelyFor = 5min;
 constexpr uint64_t kMaxBytesForParent = 768_MiB;
 constexpr double kMaxSentBytesPerSecond = 60e6;
-constexpr size_t kMaxUnderWay = 2;
+constexpr size_t kMaxUnderWay = 2;  // Parents.
+constexpr size_t kHostsAtOnce = 3;  // For each.
 
 // A running parent rewrites the same pages over and over, so a copy that is a second old lacks
 // most of what one that is a minute old does. A copy is therefore replaced only this seldom, but
 // for one last time as soon as the parent's clock has stopped.
 constexpr auto kRefreshEvery = 60s;
 constexpr auto kRestAfterFork = 2s;  // The link is for the siblings that are starting.
+constexpr auto kShunFor = 10s;
 constexpr auto kLongestPreload = 60s;
 constexpr auto kLongestAnnouncement = 5s;
 
@@ -154,13 +156,13 @@ std::vector<std::string> Warmer::DueHosts(const tree::ClusterId& id,
   for (const std::string& host : seating_.Predict(wish)) {
     if (std::ranges::count(hosts, host) == 0) hosts.push_back(host);
   }
-  size_t copies = parent.copies.size();
+  size_t copies = wish.warm_hosts.size();
   std::erase_if(hosts, [&](const std::string& host) {
-    if (host == journal_.host().name() || parent.refused.contains(host)) return true;
-    if (peers_.IsSuspected(host)) return true;
-    const auto found = parent.copies.find(host);
-    if (found == parent.copies.end()) return ++copies > max_hosts_;
-    const Parent::Copy& copy = found->second;
+    if (host == journal_.host().name() || peers_.IsSuspected(host)) return true;
+    const auto shunned = parent.shunned_until.find(host);
+    if (shunned != parent.shunned_until.end() && WallClock::now() < shunned->second) return true;
+    if (!wish.warm_hosts.contains(host)) return ++copies > max_hosts_;
+    const Parent::Copy& copy = parent.copies.at(host);
     if (!IsRunning(status) && copy.was_running) return false;
     const bool has_moved = copy.position < tree::KeyOf(ToRecord(status.position()));
     return !has_moved || WallClock::now() < copy.sent + kRefreshEvery;
@@ -168,45 +170,49 @@ std::vector<std::string> Warmer::DueHosts(const tree::ClusterId& id,
   return hosts;
 }
 
-// One host at a time, so that the first is ready soon, and the limit on bytes can end it.
+// A few hosts at a time, so that the likeliest are ready soon, and the limit on bytes can end it.
 void Warmer::Send(const ResidentPtr& cluster, bool is_running, std::span<const std::string> hosts) {
-  const tree::ClusterId& id = cluster->id();
   const absl::StatusOr<Waypoint> cut = TakeWaypoint(*cluster);
   if (!cut.ok()) return;
-  for (const std::string& host : hosts) {
-    Sleep(rest_until_ - WallClock::now());
-    const WallClock::time_point began = WallClock::now();
-    const absl::StatusOr<uint64_t> bytes = SendTo(host, id, *cut);
-    const auto found = parents_.find(id);
-    if (found == parents_.end()) return;
-    Parent& parent = found->second;
-    if (!bytes.ok()) {
-      spdlog::info("{} did not preload {}: {}", host, id, std::string(bytes.status().message()));
-      parent.refused.insert(host);
-      continue;
+  InParallel(kHostsAtOnce, [&](size_t) {
+    while (!hosts.empty()) {
+      const std::string& host = hosts.front();
+      hosts = hosts.subspan(1);
+      Sleep(rest_until_ - WallClock::now());
+      SendTo(host, cluster->id(), *cut, is_running);
     }
-    parent.copies[host] = {tree::KeyOf(cut->position), is_running, WallClock::now()};
-    parent.sent_bytes += *bytes;
-    rest_until_ = std::max(rest_until_, began) + std::chrono::duration_cast<WallClock::duration>(
-                                                     1s * (*bytes / kMaxSentBytesPerSecond));
-    spdlog::info("{} preloaded {}, {} bytes in {:.3f} s", host, id, *bytes, SecondsSince(began));
-    if (parent.sent_bytes >= kMaxBytesForParent) return;
-  }
+  });
 }
 
-absl::StatusOr<uint64_t> Warmer::SendTo(const std::string& host, const tree::ClusterId& id,
-                                        const Waypoint& cut) {
+void Warmer::SendTo(const std::string& host, const tree::ClusterId& id, const Waypoint& cut,
+                    bool is_running) {
+  if (!parents_.contains(id) || parents_.at(id).sent_bytes >= kMaxBytesForParent) return;
   const auto keep_offering = [&] {
-    lender_.Offer(id, cut);
+    if (parents_.contains(id)) lender_.Offer(id, cut);
     return parents_.contains(id);
   };
-  if (!keep_offering()) return absl::CancelledError();
-  ASSIGN_OR_RETURN(const peer::Preloaded preloaded,
-                   peers_.Call(host, &PeerStub::AsyncPreload, RequestFor(id, cut.position),
-                               {.limit = kLongestPreload, .still_wanted = keep_offering}));
+  keep_offering();
+  const WallClock::time_point began = WallClock::now();
+  const absl::StatusOr<peer::Preloaded> preloaded =
+      peers_.Call(host, &PeerStub::AsyncPreload, RequestFor(id, cut.position),
+                  {.limit = kLongestPreload, .still_wanted = keep_offering});
+  if (!parents_.contains(id)) return;
+  Parent& parent = parents_.at(id);
+  if (!preloaded.ok()) {
+    spdlog::info("{} did not preload {}: {}", host, id, std::string(preloaded.status().message()));
+    const bool may_change = !absl::IsUnimplemented(preloaded.status());
+    parent.shunned_until[host] =
+        may_change ? WallClock::now() + kShunFor : parent.since + kLikelyFor;
+    return;
+  }
+  const uint64_t bytes = preloaded->fetched_bytes();
+  parent.copies[host] = {tree::KeyOf(cut.position), is_running, WallClock::now()};
+  parent.sent_bytes += bytes;
   ++sent_;
-  sent_bytes_ += preloaded.fetched_bytes();
-  return preloaded.fetched_bytes();
+  sent_bytes_ += bytes;
+  rest_until_ = std::max(rest_until_, began) + std::chrono::duration_cast<WallClock::duration>(
+                                                   1s * (bytes / kMaxSentBytesPerSecond));
+  spdlog::info("{} preloaded {}, {} bytes in {:.3f} s", host, id, bytes, SecondsSince(began));
 }
 
 }  // namespace coppice

@@ -45,7 +45,7 @@ class Warmer {
     uint32_t group_size = 0;
     WallClock::time_point since;
     uint64_t sent_bytes = 0;
-    std::set<std::string> refused;
+    std::map<std::string, WallClock::time_point> shunned_until;  // Hosts that refused, or failed.
     struct Copy {
       tree::PositionKey position;
       bool was_running = false;
@@ -61,8 +61,8 @@ class Warmer {
   std::vector<std::string> DueHosts(const tree::ClusterId& id,
                                     const engine::ClusterStatus& status) const;
   void Send(const ResidentPtr& cluster, bool is_running, std::span<const std::string> hosts);
-  absl::StatusOr<uint64_t> SendTo(const std::string& host, const tree::ClusterId& id,
-                                  const Waypoint& cut);
+  void SendTo(const std::string& host, const tree::ClusterId& id, const Waypoint& cut,
+              bool is_running);
 
   const tree::Journal& journal_;
   Peers& peers_;

@@ -10,7 +10,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr size_t kFetchers = 3;  // Enough to fill a link, while others hash and compress.
+constexpr size_t kFetchers = 4;  // Enough to fill a link, while others hash and compress.
 constexpr size_t kPartBytes = 8192 * sizeof(Hash);  // Of a long list.
 constexpr auto kLongestForecast = 3s;
 

@@ -5,16 +5,26 @@
 namespace coppice {
 namespace {
 
-constexpr size_t kMaxHeld = 8;
+// A cut brings at most 192 MiB into RAM, so together they take no more than a tenth of the budget.
+constexpr uint64_t kBudgetBytesForEach = 2_GiB;
+constexpr size_t kMaxHeld = 12;
 constexpr int kMaxUnderWay = 2;
 constexpr uint64_t kLeastFreeDiskBytes = 1_GiB;
 
 }  // namespace
 
+Preloads::Preloads(const tree::Journal& journal, Peers& peers, Storage& storage,
+                   uint64_t budget_bytes)
+    : journal_(journal),
+      peers_(peers),
+      storage_(storage),
+      max_held_(std::min<size_t>(budget_bytes / kBudgetBytesForEach, kMaxHeld)) {}
+
 absl::StatusOr<peer::Preloaded> Preloads::Fetch(const std::shared_ptr<EngineLink>& engine,
                                                 const std::string& lender,
                                                 const peer::PreloadRequest& request,
                                                 const std::function<bool()>& still_wanted) {
+  if (max_held_ == 0) return absl::UnimplementedError("its memory budget is too small");
   if (under_way_ == kMaxUnderWay) return absl::ResourceExhaustedError("it is busy with others");
   ++under_way_;
   const absl::Cleanup done = [this] { --under_way_; };
@@ -30,7 +40,7 @@ absl::StatusOr<peer::Preloaded> Preloads::Fetch(const std::shared_ptr<EngineLink
 
   std::erase_if(held_, [&](const Held& held) { return held.cluster == request.cluster(); });
   held_.push_front({request.cluster(), cut});
-  if (held_.size() > kMaxHeld) held_.pop_back();
+  if (held_.size() > max_held_) held_.pop_back();
   peer::Preloaded reply;
   reply.set_fetched_bytes(recent_bytes + other_bytes);
   return reply;

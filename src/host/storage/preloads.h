@@ -12,8 +12,8 @@ namespace coppice {
 // room. A cut that is borrowed later finds those pages by their hashes.
 class Preloads {
  public:
-  Preloads(const tree::Journal& journal, Peers& peers, Storage& storage)
-      : journal_(journal), peers_(peers), storage_(storage) {}
+  // How many it keeps depends on the host's memory budget.
+  Preloads(const tree::Journal& journal, Peers& peers, Storage& storage, uint64_t budget_bytes);
 
   // Replaces any earlier cut of that cluster. RESOURCE_EXHAUSTED if this host is busy with others,
   // or its disk is nearly full.
@@ -42,6 +42,7 @@ class Preloads {
   const tree::Journal& journal_;
   Peers& peers_;
   Storage& storage_;
+  const size_t max_held_;
   std::list<Held> held_;  // The latest to be used comes first.
   int under_way_ = 0;
 };
