@@ -34,7 +34,8 @@ absl::StatusOr<std::vector<std::string>> FleetStore::GetNear(std::span<const Has
   const int batches = lacking.hashes.size() > kFanout ? 1 : 0;
   const auto count_batches = [this](int more) {
     const Lock lock(mutex_);
-    if ((engine_batches_ += more) == 0 && more != 0) landed_.notify_all();
+    engine_batches_ += more;
+    if (more < 0) landed_.notify_all();
   };
   count_batches(batches);
   const absl::Cleanup landed = [&] { count_batches(-batches); };
