@@ -2,7 +2,7 @@
 
 **While memory is short, a running cluster's pages are merged once unused for 5 s, and compressed once unused for 30 s if that is not enough.**
 A third of what a live Swarm holds alone is zero or equal to another page, and another third is cold.
-In a budget that eight Swarms overflow, no page is evicted, against 372,000 before, and the host uses no more CPU time.
+Thirty live Swarms then fit in 8 GiB at a pace of 0.999, with no page evicted. That costs 9 to 10% more CPU time than ample memory does, and nothing while memory is ample.
 
 ## The problem
 
@@ -40,7 +40,7 @@ The guests simply make new zero and equal pages, some 30 MiB in 20 s.
 | **Compress the pages unused for 30 s** | 11 µs, and 3 if it is used again | Four in five come back sooner or later, and keep their copy, so dropping the frame again is free. |
 | Merge a second time, on a new clone | 18 µs | The first pass misses pages whose branch the cluster has copied meanwhile. They are 4%, so we took this out. |
 | Compress against a sibling's page | | It would save 7% of a page, and the sibling would have to be merged and compressed too. Not built. |
-| Scan all the time | | It would cost every host some 3% of its CPU time, to save memory that most have to spare. |
+| Scan all the time | | It would cost every host up to a tenth of its CPU time, to save memory that most have to spare. |
 
 A scan takes a clone of the cluster's trees, as a spill does, and frames leave by the same two routes as before: the merger's and the compressor's. So the argument that no CPU
 holds a freed frame is unchanged. What is new is that a merge can stop short. A warm page is not indexed, nor is any branch above it, so its owner goes on writing it in place once the clone has gone.
@@ -49,6 +49,16 @@ A shortage that only a heavy cluster feels starts no scan. That cluster is spill
 
 ## Results
 
+`bench/density.py live --clusters 30`, for 300 s, on real hosts of 8 cores at 4497e08. Each cell has two seeds, and each of the four runs had a machine of its own. **Sixty in 16 GiB is the same share, and is not among these runs.**
+
+| `--memory` | peak MiB | cores a cluster | command p99, ms |
+|---|---|---|---|
+| 24GiB, so no scans | 10,169; 10,151 | 0.145; 0.164 | 707; 784 |
+| **8GiB** | 7,829; 7,818 | 0.160; 0.179 | 870; 838 |
+
+In 8 GiB no page was evicted, and the least pace was 0.999. We had aimed at 1% of CPU time, and missed that. The scans themselves take about 3%. We have not traced the rest,
+and suppose that it is copying merged pages when they are written again, decompressing, and refilling TLBs.
+
 `bench/density.py live --clusters 8 --threads 2 --memory 2900MiB`, for 300 s, leaves each cluster less than 60 have in 16 GiB. The two builds ran at the same time on the same three cores,
 which other programs used too, so only the counts mean much. Every answer was right.
 
@@ -56,6 +66,9 @@ which other programs used too, so only the counts mean much. Every answer was ri
 |---|---|---|---|---|
 | before | 372,000 | 396,000 | 0.147 | 0.079 |
 | with scans | 0 | 214,000, which is the environment | 0.132 | 0.086 |
+
+So scans cost less than the spills that they replace. Two more runs with scans evicted nothing. One, with another seed and a third host on the same cores, did not keep up: it evicted 102,000 pages, and its least pace was 0.82.
+Its twin in 6 GiB had 0.93, and used 0.133 of a core a cluster against 0.144.
 
 ## A cluster at rest was sometimes spilled first
 

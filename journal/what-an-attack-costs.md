@@ -1,8 +1,8 @@
 # What an attack costs its neighbours
 
 **A cluster spends its head start on one thread only, a heavy cluster yields its CPU to its own spill, and the daemon writes pages at the guests' priority.**
-On three cores, neighbours of a guest that fills its memory kept a pace of 0.94 to 0.96, against 0.73 to 0.82 before.
-Their command p99 was then 1.6 times that with no attack, against 2.4 to 4.7.
+On three cores, neighbours of a guest that fills its memory kept a pace of 0.90 to 0.96, against 0.73 to 0.82 before. Beside a disk filler it was 0.88 to 0.94, so one run of three missed 0.9.
+Command p99 stayed within 1.8 times that with no attack, against up to 4.7.
 
 ## Why a neighbour dipped with no attack
 
@@ -46,14 +46,18 @@ it runs only if a CPU is left after the other clusters, the spills and the saves
 
 ## Results
 
-`bench/neighbours.py --environment swarm --threads 3 --memory 6GiB --seconds 20 --attackers 1`, two runs of each build, on three cores of a busy machine.
+`bench/neighbours.py --environment swarm --threads 3 --memory 6GiB --seconds 20 --attackers 1`, [three runs of each build](../bench/results/neighbours-and-cpu.txt), on three cores of a busy machine.
+The changes were measured together.
 
-| | least pace: before | after | command p99, ms: before | after |
-|---|---|---|---|---|
-| no attack | 0.94, 0.99 | 0.95, 0.97 | 22, 18 | 16, 16 |
-| computing | 0.89, 0.93 | 0.91, 0.99 | 21, 19 | 23, 21 |
-| filling memory | 0.73, 0.82 | 0.94, 0.96 | 101, 44 | 26, 26 |
-| filling the disk | 0.87, 0.91 | 0.91, 0.94 | 45, 28 | 23, 27 |
+| | least pace: before | after | after, within jobs too | command p99, ms: before | after |
+|---|---|---|---|---|---|
+| no attack | 0.94, 0.99, 0.99 | 0.95, 0.97, 0.97 | 0.90, 0.97, 0.88 | 22, 18, 23 | 16, 16, 19 |
+| computing | 0.89, 0.93, 0.90 | 0.91, 0.99, 0.93 | 0.91, 0.94, 0.87 | 21, 19, 25 | 23, 21, 20 |
+| filling memory | 0.73, 0.82, 0.75 | 0.94, 0.96, 0.90 | 0.82, 0.89, 0.83 | 101, 44, 50 | 26, 26, 29 |
+| filling the disk | 0.87, 0.91, 0.82 | 0.91, 0.94, **0.88** | 0.90, 0.83, 0.75 | 45, 28, 40 | 23, 27, 34 |
+
+The fork bomb, both floods and new code ran once, after: 0.94 to 0.97, with a command p99 of 18 to 27 ms.
+A filler's spill and its checkpoint can still take two cores between them, and they write much the same pages. On three cores that is what is left of the cost.
 
 ## Siblings that write alike
 
