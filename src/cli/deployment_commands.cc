@@ -157,6 +157,11 @@ struct Host {
     app.add_option("--name", options.name, "[default: what it advertises, or its folder's]");
     app.add_option("--rack", options.rack, "Copies avoid hosts that name the same one")
         ->envname("COPPICE_RACK");
+    app.add_option("--standby-every", options.standby_every_cpu_seconds,
+                   "The CPU seconds that a cluster may have to replay if this host is lost "
+                   "[default: 18]")
+        ->envname("COPPICE_STANDBY_EVERY")
+        ->check(CLI::Range(1.0, 150.0));
     app.add_option("--threads", options.threads, "For guests [default: one a CPU]");
     app.add_option("--overcommit", options.overcommit,
                    "Admit live clusters as if it had this many times its threads [default: 1]")

@@ -77,7 +77,8 @@ absl::Status Host::Start() {
   Keep("digesting pages", 250ms, [this] { return digester.RecordDue(); });
   Keep("sending standbys", 500ms, [this] {
     // Each cluster that is adopted needs a new one, but those still being replayed come first.
-    return replayer.queue().empty() ? standbys.SendDue(*std::shared_ptr(engine)) : absl::OkStatus();
+    if (!replayer.queue().empty()) return absl::OkStatus();
+    return standbys.SendDue(*std::shared_ptr(engine), options.standby_every_cpu_seconds);
   });
   Keep("warming", 250ms, [this] { return warmer.SendDue(*std::shared_ptr(engine)); });
   Keep("settling pauses", 1s, [this] { return pauses.SettleTheRest(); });

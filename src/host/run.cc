@@ -1,6 +1,7 @@
 #include "host/run.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/resource.h>
 
 #include <csignal>
 #include <cstdlib>
@@ -58,6 +59,14 @@ void OnDeposed(Daemon& daemon) {
   }
   spdlog::warn("other hosts have adopted this one's clusters. Joining again");
   Restart(daemon.host->engine->pid());
+}
+
+// A host may come to have four connections with each other host.
+void AllowAllDescriptors() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
 }
 
 // Until then there is nothing to answer with, so it is better not to listen at all.
@@ -132,6 +141,7 @@ absl::Status RunHost(const HostOptions& options) {
   sigaddset(&stop_signals, SIGINT);
   pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
   std::signal(SIGPIPE, SIG_IGN);
+  AllowAllDescriptors();
   StartLog(options.name);
   const WallClock::time_point began = WallClock::now();
 

@@ -25,6 +25,9 @@ struct HostOptions {
   bool rebalance = true;   // Moves clusters away while it cannot keep them at pace.
   // If not zero, siblings that are placed on other hosts first run here for this long.
   uint32_t start_here_ms = 0;
+  // A cluster in use is sent to its heir for each so much CPU time. Less makes failover faster, and
+  // costs CPU time and traffic all the while.
+  double standby_every_cpu_seconds = 18;
 };
 
 // Makes this process a host. On SIGTERM or SIGINT it checkpoints every cluster and exits, so this

@@ -2,6 +2,7 @@
 
 #include <pthread.h>
 
+#include <algorithm>
 #include <future>
 #include <thread>
 
@@ -17,8 +18,8 @@ using namespace std::chrono_literals;
 // These read sockets, decrypt and parse.
 constexpr int kNetworkThreads = 2;
 constexpr auto kAskEvery = 100ms;
-// In a larger fleet, most pairs of hosts seldom speak.
-constexpr size_t kMaxConnectedAhead = 63;
+// The next hosts by name. In a larger fleet, most pairs of hosts seldom speak.
+constexpr size_t kMaxConnectedAhead = 127;
 
 // Every tag on the completion queue is one of these, and is deleted once it has been called.
 using Tag = absl::AnyInvocable<void(bool ok)>;
@@ -51,8 +52,9 @@ std::vector<std::string> Peers::Others() const {
 }
 
 void Peers::ConnectAhead() {
-  const std::vector<std::string> others = Others();
-  if (others.size() > kMaxConnectedAhead) return;
+  std::vector<std::string> others = Others();
+  std::ranges::rotate(others, std::ranges::lower_bound(others, journal_.host().name()));
+  others.resize(std::min(others.size(), kMaxConnectedAhead));
   for (const std::string& host : others) {
     for (const Lane lane : {Lane::kControl, Lane::kBulk}) {
       if (const auto link = LinkTo(host, lane); link.ok()) {

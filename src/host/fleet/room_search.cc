@@ -20,6 +20,10 @@ constexpr int kChoosyRounds = 8;
 // Hosts that have room for this many groups can take one without splitting it much.
 constexpr uint64_t kAmpleGroups = 4;
 
+bool IsKnown(const Candidate& candidate) {
+  return !candidate.is_guessed || candidate.kinship != Candidate::kNone;
+}
+
 Verdict VerdictOf(const peer::ReserveReply& reply) {
   // A host of an earlier release does not say what it could take.
   const uint64_t if_empty = reply.has_count_if_empty() ? reply.count_if_empty() : UINT32_MAX;
@@ -34,6 +38,7 @@ Verdict VerdictOf(const peer::ReserveReply& reply) {
 
 absl::Status RoomSearch::Anywhere(std::vector<Candidate> prompt, std::vector<Candidate> slow) {
   slow_ = std::move(slow);
+  if (group_.each.has_live_cores() || group_.each.need_disk()) Sample(prompt);
   Fill(std::move(prompt), BugPlanted("seating.lenient") ? 20 * kPromptly : kPromptly);
   Fill(std::exchange(slow_, {}), kPatiently);
   return Outcome(group_.count);
@@ -49,6 +54,26 @@ absl::Status RoomSearch::EvenlyOn(std::span<const std::string> hosts) {
   }
   Ask(std::move(candidates), counts, std::nullopt, kPatiently);
   return Outcome(wanted_);
+}
+
+// Hosts that have not reported are drawn by lot before the emptiest are kept. Otherwise all
+// planners would choose the same ones, and those would be the hosts that admit nobody.
+void RoomSearch::Sample(std::vector<Candidate>& candidates) {
+  if (candidates.size() <= kMostCandidates || BugPlanted("seating.ask_every_host")) return;
+  peer::Load empty = candidates[0].load;
+  empty.clear_demand();
+  const size_t kept = std::max<size_t>(
+      kMostCandidates, kAmpleGroups * wanted_ / std::max(Seats(empty, group_.each.each(), 1), 1U));
+  const auto strangers = std::ranges::partition(candidates, IsKnown);
+  std::ranges::shuffle(strangers, random_);
+  candidates.resize(candidates.size() - strangers.size() + std::min(strangers.size(), 2 * kept));
+  for (Candidate& candidate : candidates) {
+    if (!candidate.is_guessed) EstimateRoom(candidate);
+  }
+  std::ranges::sort(candidates, {}, [](const Candidate& candidate) {
+    return std::tuple(candidate.room == 0, !IsKnown(candidate), Pressure(candidate.load));
+  });
+  candidates.resize(std::min(candidates.size(), kept));
 }
 
 void RoomSearch::Fill(std::vector<Candidate> candidates, Duration limit) {
@@ -70,9 +95,7 @@ void RoomSearch::Fill(std::vector<Candidate> candidates, Duration limit) {
 // such as for a full disk. In a large fleet, finding them out one by one would take many rounds.
 std::span<const Candidate> RoomSearch::Shortlist(std::vector<Candidate>& candidates,
                                                  int round) const {
-  const auto strangers = std::ranges::partition(candidates, [](const Candidate& candidate) {
-    return !candidate.is_guessed || candidate.kinship != Candidate::kNone;
-  });
+  const auto strangers = std::ranges::partition(candidates, IsKnown);
   const std::span known(candidates.begin(), strangers.begin());
   uint64_t seats = 0;
   for (const Candidate& host : known) {

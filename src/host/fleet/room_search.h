@@ -60,8 +60,12 @@ class RoomSearch {
   // A host that takes longer is passed over, and is waited for only if nobody else has room.
   static constexpr std::chrono::milliseconds kPromptly{50};
   static constexpr std::chrono::seconds kPatiently{3};
+  // New clusters may be refused once so many of the likeliest hosts have no room for them.
+  static constexpr size_t kMostCandidates = 64;
 
  private:
+  // Leaves out most of a large fleet, so that no fork's cost grows with the fleet.
+  void Sample(std::vector<Candidate>& candidates);
   void Fill(std::vector<Candidate> candidates, Duration limit);
   // Returns the candidates that are worth asking again, with what is now known of them.
   std::vector<Candidate> Ask(std::vector<Candidate> candidates, std::span<const uint32_t> counts,

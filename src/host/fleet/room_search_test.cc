@@ -66,7 +66,8 @@ class RoomSearchTest : public testing::Test, public RoomSearch::Hosts {
     const Host& host = hosts[std::stoi(name)];
     return host.has_reported ? &host.headroom : nullptr;
   }
-  absl::Status Refresh(std::span<const Candidate>, RoomSearch::Duration) override {
+  absl::Status Refresh(std::span<const Candidate> asked, RoomSearch::Duration) override {
+    refreshed += asked.size();
     for (Host& host : hosts) host.has_reported = true;
     if (on_refresh) on_refresh();
     return absl::OkStatus();
@@ -75,6 +76,7 @@ class RoomSearchTest : public testing::Test, public RoomSearch::Hosts {
   std::vector<Host> hosts;
   std::function<void()> on_refresh;
   int rounds = 0;
+  size_t refreshed = 0;
 };
 
 TEST_F(RoomSearchTest, AFleetThatHasReportedNoRoomIsNotAsked) {
@@ -90,6 +92,20 @@ TEST_F(RoomSearchTest, OneThatHasNotReportedIsRefusedAfterOneRound) {
   AddHosts(300, 8, 1_GiB, false);
   EXPECT_EQ(ToError(Search(48)).reason(), v1::Error::OVERLOADED);
   EXPECT_EQ(rounds, 1);
+}
+
+TEST_F(RoomSearchTest, ARefusalAsksOnlySomeOfALargeFleet) {
+  AddHosts(1000, 8, 1_GiB, false);
+  const absl::Status refusal = Search(48);
+  EXPECT_EQ(ToError(refusal).reason(), v1::Error::OVERLOADED);
+  EXPECT_TRUE(RetryOf(refusal)->could_fit);
+  EXPECT_LE(refreshed, RoomSearch::kMostCandidates);
+}
+
+TEST_F(RoomSearchTest, TheOneHostWithRoomIsFoundIn120) {
+  AddHosts(119, 8, 1_GiB, false);
+  AddHosts(1, 0, 1_GiB, false);
+  EXPECT_TRUE(Search(32).ok());
 }
 
 TEST_F(RoomSearchTest, RoomThatWasMadeSinceTheReportsIsFound) {

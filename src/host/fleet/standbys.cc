@@ -13,32 +13,29 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// What an heir can replay in the 30 s that a failover may take, less the lease and a margin.
-constexpr double kMaxReplayCostNs = 18e9;
-// A host earns one every few seconds, and most of the time that each takes is spent waiting.
-constexpr size_t kMaxUnderWay = 6;
 // A quarter of a gigabit link. Beyond it, standbys wait and replays grow longer.
 constexpr double kMaxSentBytesPerSecond = 28e6;
 constexpr auto kLongestCopy = 60s;
 constexpr auto kShunFor = 10s;
 
-// Siblings age together, so each has a limit of its own, or they would all come due at once.
-double LimitFor(const tree::ClusterId& id, bool in_use) {
-  if (BugPlanted("standby.eager")) return 0.1e9;
-  const double lot = static_cast<double>(std::hash<std::string>()(id) % 1000) / 1000;
-  return kMaxReplayCostNs * (1 - lot / 5) * (in_use ? 1 : kUnusedDebtFactor);
-}
-
 }  // namespace
 
-absl::Status Standbys::SendDue(EngineLink& engine) {
+// Siblings age together, so each has a limit of its own, or they would all come due at once.
+double StandbyUrgency(const tree::ClusterId& id, double cpu_seconds, bool in_use,
+                      double limit_seconds) {
+  if (BugPlanted("standby.eager")) return cpu_seconds / 0.1;
+  const double lot = static_cast<double>(std::hash<std::string>()(id) % 1000) / 1000;
+  return cpu_seconds / (limit_seconds * (1 - lot / 5) * (in_use ? 1 : kUnusedDebtFactor));
+}
+
+absl::Status Standbys::SendDue(EngineLink& engine, double limit_seconds) {
   if (under_way_.size() == kMaxUnderWay || WallClock::now() < rest_until_) return {};
   if (journal_.Read([](const tree::Tree& tree) { return tree.hosts().size() == 1; })) return {};
   engine::Request request;
   request.mutable_read_status()->set_all_clusters(true);
   ASSIGN_OR_RETURN(const engine::Reply reply, engine.Call(std::move(request)));
 
-  for (Errand& errand : MostDue(reply.status())) {
+  for (Errand& errand : MostDue(reply.status(), limit_seconds)) {
     under_way_.insert(errand.cluster->id());
     Spawn([this, errand = std::move(errand)] {
       const absl::Status status = Send(errand).status();
@@ -52,7 +49,8 @@ absl::Status Standbys::SendDue(EngineLink& engine) {
   return absl::OkStatus();
 }
 
-std::vector<Standbys::Errand> Standbys::MostDue(const engine::Status& status) {
+std::vector<Standbys::Errand> Standbys::MostDue(const engine::Status& status,
+                                                double limit_seconds) {
   std::unordered_map<uint64_t, uint64_t> replay_cost_ns;
   std::unordered_set<uint64_t> in_use;
   for (const engine::ClusterStatus& cluster : status.clusters()) {
@@ -70,16 +68,18 @@ std::vector<Standbys::Errand> Standbys::MostDue(const engine::Status& status) {
     for (const ResidentPtr& cluster : residents_.AllOpen()) {
       const tree::Node* node = tree.Find(cluster->id());
       uint64_t cost_ns = replay_cost_ns[cluster->engine_id()];
-      const double limit_ns = LimitFor(cluster->id(), in_use.contains(cluster->engine_id()));
-      if (node == nullptr || static_cast<double>(cost_ns) < limit_ns) continue;
+      const auto urgency = [&] {
+        return StandbyUrgency(cluster->id(), cost_ns / 1e9, in_use.contains(cluster->engine_id()),
+                              limit_seconds);
+      };
+      if (node == nullptr || urgency() < 1) continue;
       if (under_way_.contains(node->id()) || checkpointer_.HasForkCutOf(node->parent_id()))
         continue;
       if (!heirs) heirs.emplace(tree, journal_.host().name(), shunned, neighbours_.Busy());
       const tree::Standby* last = heirs->StandbyOf(*node);
       // The engine counts from the last checkpoint, which a fork may have added before the standby.
       if (last != nullptr && last->replay_cost_ns() <= cost_ns) cost_ns -= last->replay_cost_ns();
-      const double urgency = static_cast<double>(cost_ns) / limit_ns;
-      if (urgency >= 1) due.emplace(urgency, cluster);
+      if (urgency() >= 1) due.emplace(urgency(), cluster);
     }
     std::vector<Errand> errands;
     for (const auto& [urgency, cluster] : due) {

@@ -10,6 +10,11 @@
 
 namespace coppice {
 
+// How many times over a cluster has passed the point where it should have a standby. `cpu_seconds`
+// is what it has used since its last, which for a cluster in use should not pass `limit_seconds`.
+double StandbyUrgency(const tree::ClusterId& id, double cpu_seconds, bool in_use,
+                      double limit_seconds);
+
 // Keeps a recent cut of each busy cluster on the disk of its heir, so that little is left to replay
 // if this host is lost, and nothing to fetch.
 //
@@ -17,6 +22,9 @@ namespace coppice {
 // unlike a checkpoint, it needs only one copy. That goes straight from this host's memory.
 class Standbys {
  public:
+  // A host earns one every few seconds, and most of the time that each takes is spent waiting.
+  static constexpr size_t kMaxUnderWay = 6;
+
   Standbys(tree::Journal& journal, Storage& storage, Replicator& replicator, Lender& lender,
            Recorder& recorder, Residents& residents, const Checkpointer& checkpointer,
            const Neighbours& neighbours)
@@ -30,7 +38,7 @@ class Standbys {
         neighbours_(neighbours) {}
 
   // Starts sending those that are most needed. It does not wait for them.
-  absl::Status SendDue(EngineLink& engine);
+  absl::Status SendDue(EngineLink& engine, double limit_seconds);
 
   // Sends one to `host` whether or not it is due, and returns its record.
   absl::StatusOr<tree::Standby> SendNow(const ResidentPtr& cluster, const std::string& host) {
@@ -46,7 +54,7 @@ class Standbys {
     std::string heir;
   };
 
-  std::vector<Errand> MostDue(const engine::Status& status);
+  std::vector<Errand> MostDue(const engine::Status& status, double limit_seconds);
   absl::StatusOr<tree::Standby> Send(const Errand& errand);
 
   tree::Journal& journal_;
