@@ -25,16 +25,16 @@ struct Model {
 
   // Copies.
   double standby_every_s = HostOptions().standby_every_cpu_seconds;
-  double standby_mib = 25;
-  double standby_send_s = 7.4;
+  double standby_mib = 21;
+  double standby_send_s = 5.6;
   double cut_mib = 35;  // For a host that has no cluster of the family.
 
   // Recovery.
   double speculate = 1;
   double client_notices_s = 4.5;
-  double load_s = 2;          // A standby, from the heir's own disk.
+  double load_s = 1.1;        // A standby, from the heir's own disk.
   double fetch_s = 1.5;       // More, if the pages are on other hosts.
-  double replay_cores = 0.6;  // What one replay uses, if it can have it.
+  double replay_cores = 0.7;  // What one replay uses, if it can have it.
   double first_command_s = 0.4;
 };
 

@@ -159,7 +159,7 @@ struct Host {
         ->envname("COPPICE_RACK");
     app.add_option("--standby-every", options.standby_every_cpu_seconds,
                    "The CPU seconds that a cluster may have to replay if this host is lost "
-                   "[default: 18]")
+                   "[default: 12]")
         ->envname("COPPICE_STANDBY_EVERY")
         ->check(CLI::Range(1.0, 150.0));
     app.add_option("--threads", options.threads, "For guests [default: one a CPU]");

@@ -429,7 +429,10 @@ Pilot::Claim Pilot::ClaimAt(WallTime wall) {
   const bool awaited = has_command || !advances_.empty();
   if (has_command) ++gauges_.command_windows;
   if (replay_ || awaited) gauges_.recency.NoteUse(wall);
-  if (replay_) return {.shares = kReplayShares};
+  if (replay_) {
+    return {.shares = kReplayShares,
+            .most_credit = replay_->request.overdue() ? kMostCredit : WallDuration()};
+  }
   Claim claim;
   if (gauges_.pacer) {
     claim.most_credit = kMostCredit;

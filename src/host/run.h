@@ -27,7 +27,7 @@ struct HostOptions {
   uint32_t start_here_ms = 0;
   // A cluster in use is sent to its heir for each so much CPU time. Less makes failover faster, and
   // costs CPU time and traffic all the while.
-  double standby_every_cpu_seconds = 18;
+  double standby_every_cpu_seconds = 12;
 };
 
 // Makes this process a host. On SIGTERM or SIGINT it checkpoints every cluster and exits, so this

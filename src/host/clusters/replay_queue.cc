@@ -34,7 +34,7 @@ void ReplayQueue::Place::Await(uint64_t remaining_ns) {
   running_since_ = WallClock::now();
 }
 
-bool ReplayQueue::Place::MayRun() const {
+int ReplayQueue::Place::CountAhead() const {
   const WallClock::time_point stuck_if_before = WallClock::now() - kStuckAfter;
   const ReplayRank own = rank();
   int ahead = 0;
@@ -44,7 +44,7 @@ bool ReplayQueue::Place::MayRun() const {
     if (other->running_since_ < stuck_if_before) continue;
     ahead += (is_older ? other->rank() <= own : other->rank() < own) ? 1 : 0;
   }
-  return own.MayRun(ahead, queue_.cores_);
+  return ahead;
 }
 
 }  // namespace coppice

@@ -34,11 +34,15 @@ class ReplayQueue {
 
     // Waits until the next part may run.
     void Await(uint64_t remaining_ns);
-    bool MayRun() const;
+    bool MayRun() const { return rank().MayRun(CountAhead(), queue_.cores_); }
+    // Whether it is among the first, which fill half of the cores. Those go ahead of clusters that
+    // lag, which on an overloaded host would otherwise leave them nothing.
+    bool is_in_front() const { return ReplayRank().MayRun(CountAhead(), queue_.cores_); }
     bool is_asked_for() const { return queue_.asked_for_.contains(cluster_); }
 
    private:
     ReplayRank rank() const { return {!is_asked_for(), remaining_ns_}; }
+    int CountAhead() const;
 
     ReplayQueue& queue_;
     const std::string cluster_;

@@ -332,6 +332,7 @@ absl::Status Replayer::RunInTurns(Resident& scratch, const Segment& segment, tre
     }
     engine::Replay manner;
     manner.set_background(goal.background && !place.is_asked_for());
+    manner.set_overdue(!manner.background() && place.is_in_front());
     manner.set_roughly(!is_last);
     const WallClock::time_point began = WallClock::now();
     ASSIGN_OR_RETURN(at, RunTo(scratch, inputs, until, manner));

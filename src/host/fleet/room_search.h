@@ -61,7 +61,7 @@ class RoomSearch {
   static constexpr std::chrono::milliseconds kPromptly{50};
   static constexpr std::chrono::seconds kPatiently{3};
   // New clusters may be refused once so many of the likeliest hosts have no room for them.
-  static constexpr size_t kMostCandidates = 64;
+  static constexpr size_t kMostCandidates = 128;
 
  private:
   // Leaves out most of a large fleet, so that no fork's cost grows with the fleet.

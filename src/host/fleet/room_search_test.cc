@@ -102,8 +102,8 @@ TEST_F(RoomSearchTest, ARefusalAsksOnlySomeOfALargeFleet) {
   EXPECT_LE(refreshed, RoomSearch::kMostCandidates);
 }
 
-TEST_F(RoomSearchTest, TheOneHostWithRoomIsFoundIn120) {
-  AddHosts(119, 8, 1_GiB, false);
+TEST_F(RoomSearchTest, TheOneHostWithRoomIsFoundAmong250) {
+  AddHosts(249, 8, 1_GiB, false);
   AddHosts(1, 0, 1_GiB, false);
   EXPECT_TRUE(Search(32).ok());
 }
