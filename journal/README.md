@@ -90,10 +90,10 @@ Then take the part that you mean to change. Within each, later entries build on 
   [fetch or replay](fetch-or-replay.md).
 - [Moving a running cluster](moving.md), and [rebalancing](rebalancing.md).
 - [Three copies](three-copies.md), [losing a host](failover.md), and the [standbys](standbys.md) that
-  shorten its replays.
+  shorten its replays. [Replaying before the lease lapses](speculative-replay.md).
 - [A scout foresees a far sibling's first pages, and likely parents are kept warm](warm-hosts.md).
 - [Pages are sent as deltas, and stored whole](deltas.md).
-- [What coordination costs](the-control-plane.md) as the fleet grows.
+- [What coordination costs](the-control-plane.md) as the fleet grows, and [a simulated fleet](fleet-simulation.md) of up to 1,000 hosts.
 - [What thirty hosts showed](thirty-hosts.md), [what we did about a fleet's costs](fewer-hosts.md), and [why a group is now spread](spreading-a-group.md).
 
 ## For those who train

@@ -63,7 +63,7 @@ is met on one host, and is not shown for a fleet. There a refusal now costs no m
 
 ## A thousand hosts
 
-`bench-fleet-simulation` drives the daemon's own search, placement and admission. It has not been calibrated against real hosts, and its calls take no time.
+`bench-fleet-simulation` drives the daemon's own search, placement and admission. These figures are from its first version, before [it was calibrated and refusals were bounded](fleet-simulation.md).
 
 | hosts | 30 | 100 | 300 | 1,000 |
 |---|---|---|---|---|
