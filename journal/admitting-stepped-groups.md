@@ -25,9 +25,10 @@ Live groups that wait use the family's figure too. Each host had learnt the cost
 | [one run each](../bench/results/lag-and-stepped-admission.txt), for 150 s, settled and scored | finished | refused | most clusters | peak GiB | command p99, worst | score p99 |
 |---|---|---|---|---|---|---|
 | before, 144 offered | 143 | 0 | 137 | 22.5 | 7.9 s, 25 s | 2.7 s |
+| now, 108 offered | 107 | 0 | 66 | 15.5 | 1.2 s, 7.9 s | 2.0 s |
 | now, 216 offered | 107 | 108 | 72 | 18.9 | 2.4 s, 8.1 s | 3.6 s |
 
-The first host finished its backlog in the 90 s after arrivals had stopped. While they went on, it finished 1,350 an hour, and the second 1,620, with both still filling.
+The first host finished its backlog in the 90 s after arrivals had stopped. While they went on, it finished 1,350 an hour, and the others 1,920 and 1,620. All were still filling, and one straggler outlasted each run.
 
 ## Where a rollout's CPU time goes
 

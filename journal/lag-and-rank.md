@@ -2,7 +2,7 @@
 
 **Decision:** the scheduler ranks its queue again every 20 ms, so a starved cluster's credit grows. A cluster that was used within a minute makes up a minute of lag, where it made up 5 s.
 On an overloaded host the widest spread of pace in a group fell from 0.11 to 0.04. On the mixed load all 60 rollouts were good, against 56, with a spread of 0.02 against 0.11.
-Those are single runs. In simulation, 99.9% of a group that needed far more than its host had were good, against 20%.
+Those are one or two runs each. In simulation, 99.9% of a group that needed far more than its host had were good, against 20%.
 
 ## The problem
 
@@ -41,8 +41,11 @@ Each cell is one run on 8 cores, with groups of 4, `wait=30` and one seed ([ever
 |---|---|---|---|
 | light, 160 offered at 3,200 an hour: before | 101 (56), and 2 not good | 0.11 | 3.5 s, 6.5 s |
 | … now | 95 (64), and none | 0.04 | 3.2 s, 4.0 s |
+| … now, and then 24 more at 1,000 an hour | 120 (64), and none | 0.03 | 1.4 s, 3.7 s |
 | mixed, 60 offered at 1,100 an hour: before | 56 (0), and 4 not good | 0.11 | 3.5 s, 64 s |
 | … now | 60 (0) | 0.02 | 3.3 s, 63 s |
+
+In the run whose rate fell, forks were still refused 51 s later, where the goal is 30. The queue then held 30 s of arrivals at twice the capacity, and they go first. Serving the newest first would end that sooner, but is not what `wait` promises.
 
 ## What this costs
 

@@ -237,7 +237,7 @@ void Pilot::CatchUpWith(GuestTime due, WallTime wall) {
   if (gauges_.clock != engine::CLOCK_LIVE || gauges_.paused || !advances_.empty()) return;
   if (due <= std::max(gauges_.now, DueInstant(wall))) return;
   StopPacing();
-  gauges_.pacer.emplace(gauges_.now, wall - std::min(due - gauges_.now, Pacer::kMaxLag));
+  gauges_.pacer.emplace(gauges_.now, wall - std::min(due - gauges_.now, kMakesUp));
 }
 
 void Pilot::Advance(const engine::Advance& advance, Responder responder) {

@@ -411,8 +411,7 @@ void Gauge::ExpectRollouts(const tree::Node& parent, uint32_t count, tree::Setti
 }
 
 peer::Demand Gauge::DemandOfCopy(const tree::Node& node) const {
-  const peer::Demand demand =
-      DemandOfNew(node, node.settings().expected(), node.settings().paused());
+  peer::Demand demand = DemandOfNew(node, node.settings().expected(), node.settings().paused());
   const auto found = accounts_.find(node.id());
   if (found == accounts_.end()) return demand;
   return Larger(demand, Larger(found->second.account.Demand(), found->second.account.Need()));
