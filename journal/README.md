@@ -81,6 +81,7 @@ Then take the part that you mean to change. Within each, later entries build on 
 - [Reference counts that saturate](reference-counts.md).
 - [Resuming etcd without a quorum](resuming-without-a-quorum.md), and
   [the two holes that it left](one-disk-left.md).
+- [Four of five](four-of-five.md): etcd comes back from a power cut without one of its machines.
 - [Upgrades that keep exactness](machine-versions.md): a cluster keeps its machine version.
 - [An hour of faults](an-hour-of-faults.md) on real machines, and what it did not find.
 

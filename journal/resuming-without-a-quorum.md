@@ -46,4 +46,4 @@ taken out, the staged test loses the write.
 The fleet now stays down in a case where it used to carry on: no quorum, and one member's machine
 unreachable. `--trust-disk` is the operator's way out.
 
-Two holes were left in this, which [the next entry](one-disk-left.md) closes.
+Two holes were left in this, which [the next entry](one-disk-left.md) closes. With five members, [one may now stay dead](four-of-five.md).

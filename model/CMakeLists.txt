@@ -22,6 +22,16 @@ foreach(bug splice_needed_inputs splice_needed_checkpoint stub_keeps_the_id no_g
   model_test(splice_${bug} splice.pml --planted ${bug})
 endforeach()
 
+model_test(roll_call_of_three roll_call.pml -DMEMBERS=3 -DSILENT=0 -DCAMPAIGNS=3)
+model_test(roll_call_of_five roll_call.pml)
+model_test(roll_call_no_interruption roll_call.pml --planted no_interruption -DMEMBERS=3 -DSILENT=0
+           -DCAMPAIGNS=3)
+model_test(roll_call_logs_may_change roll_call.pml --planted logs_may_change)
+# The model has more bugs, which need larger bounds: see journal/four-of-five.md.
+foreach(bug two_of_three three_of_five silent_member_is_stopped no_raise raise_own_term_only)
+  model_test(roll_call_${bug} roll_call.pml --planted ${bug} -DSTOPS=0)
+endforeach()
+
 # All the bounds at once would take too long, so each shape stretches some of them.
 set(long_history -DFORKS=1 -DTICKS=3)
 set(two_commands -DFORKS=1 -DTICKS=3 -DCOMMANDS=2)

@@ -4,7 +4,6 @@ import base64
 import itertools
 import shutil
 import socket
-import subprocess
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -12,11 +11,12 @@ from contextlib import suppress
 from pathlib import Path
 
 import pytest
-from outages import etcd_addresses, etcdctl, free_address, kill, log_of, paused, running, stopped
+from etcd_members import Members, replace_folder
+from outages import etcd_addresses, etcdctl, kill, log_of, paused, running, stopped
 from waiting import eventually
 
 import coppice
-from coppice.local import PROGRAM, LocalFleet
+from coppice.local import LocalFleet
 
 
 @pytest.fixture
@@ -32,12 +32,6 @@ def members(local: LocalFleet) -> tuple[str, list[str]]:
         status = etcdctl(local.dir, [address], "endpoint", "status")[0]["Status"]
         found[f"etcd{i}"] = status["leader"] == status["header"]["member_id"]
     return max(found, key=lambda name: found[name]), [name for name in found if not found[name]]
-
-
-def replace_folder(folder: Path, copy: Path | None) -> None:
-    shutil.rmtree(folder)
-    if copy:
-        shutil.copytree(copy, folder)
 
 
 def peer_port_taken(address: str):
@@ -163,67 +157,6 @@ def test_up_resumes_from_the_one_disk_that_is_left_if_it_has_every_write(local):
             local.up()
         local.json("up", "--stand-in")
         work.check()
-
-
-class Members:
-    """Three of `coppice etcd`, as on three machines."""
-
-    def __init__(self, folder: Path, plant: str = "") -> None:
-        self.folder = folder
-        self.log = folder.with_suffix(".log")
-        self.env = {"COPPICE_DIR": str(folder), "COPPICE_PLANT": plant}
-        self.addresses = [free_address() for _ in range(3)]
-        self.processes: dict[int, subprocess.Popen[bytes]] = {}
-        self._run("init-fleet", f"--etcd={','.join(self.addresses)}", "--hosts=127.0.0.1:1").wait()
-        for i in range(3):
-            self._run("etcd", f"--dir={folder}/{i}", "--found").wait()
-            self.start(i)
-        eventually(lambda: all(self.serves(i) for i in range(3)), "all three serve")
-        # Tests copy these folders, and a member removes its mark just after it begins to serve.
-        eventually(lambda: not any(folder.glob("*/founder")), "none is marked as a founder")
-
-    def _run(self, *arguments: str) -> subprocess.Popen[bytes]:
-        with self.log.open("a") as log:
-            return subprocess.Popen([PROGRAM, *arguments], env=self.env, stdout=log, stderr=log)
-
-    def await_log(self, words: str, since: int = 0) -> None:
-        eventually(lambda: words.encode() in self.log.read_bytes()[since:], f"one says '{words}'")
-
-    def start(self, i: int, *options: str) -> None:
-        where = [f"--dir={self.folder}/{i}", f"--listen={self.addresses[i]}"]
-        self.processes[i] = self._run("etcd", *where, *options)
-
-    def stop(self, i: int) -> None:
-        with suppress(KeyError):
-            self.processes[i].terminate()
-            self.processes.pop(i).wait()
-
-    def pid(self, i: int) -> int:
-        """Of its etcd."""
-        return int((self.folder / f"{i}/etcd.pid").read_text().split()[0])
-
-    def crash(self, i: int) -> None:
-        pid, process = self.pid(i), self.processes.pop(i)
-        process.kill()
-        process.wait()
-        eventually(lambda: not running(pid), "its etcd has died with it")
-
-    def ask(self, i: int, *arguments: str):
-        return etcdctl(self.folder, [self.addresses[i]], "--command-timeout=2s", *arguments)
-
-    def answer(self, i: int, *arguments: str):
-        """Its first. etcd drops a request while the lead changes hands, as a slow disk makes it."""
-        return eventually(lambda: self.ask(i, *arguments), f"member {i} answers {arguments}")
-
-    def serves(self, i: int) -> bool:
-        return self.ask(i, "get", "key") is not None
-
-    def serves_within(self, i: int, seconds: float) -> bool:
-        deadline = time.monotonic() + seconds
-        while time.monotonic() < deadline:
-            if self.serves(i):
-                return True
-        return False
 
 
 @pytest.fixture

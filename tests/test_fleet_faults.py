@@ -7,7 +7,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from history.faults import ENDURED, PARTITIONS, STAGED, SURVIVED
+from history.faults import ENDURED, PARTITIONS, POWER_CUTS, STAGED, SURVIVED
 from history.testbed import ISOLATE, why_not_isolated
 
 from coppice.local import BUILD, LocalFleet
@@ -77,6 +77,12 @@ def test_faults_at_random_and_at_once(trial, members, memory, rng, long):
     plan += ["+".join(rng.sample(OVERLAPPING, rng.randint(2, 3))) for _ in range(15)]
     options = "--hosts=5", f"--members={members}", f"--memory={memory}"
     assert trial(rng.sample(plan, len(plan)), *options).returncode == 0
+
+
+def test_power_cuts_after_which_a_member_and_a_host_stay_dead(trial, long):
+    if not long:
+        pytest.skip("it takes five minutes, so only with --long")
+    assert trial([*POWER_CUTS], "--hosts=5", "--members=5").returncode == 0
 
 
 def test_the_wide_load_while_disks_are_lost_at_the_worst_moment(trial, monkeypatch):

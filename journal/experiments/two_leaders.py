@@ -16,7 +16,7 @@ import time
 from pathlib import Path
 
 from outages import stopped
-from test_etcd import Members, replace_folder
+from etcd_members import Members, replace_folder
 from waiting import eventually
 
 

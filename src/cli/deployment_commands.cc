@@ -75,16 +75,41 @@ struct Server {
   fs::path tls_dir;
 };
 
+// An empty file in the fleet's folder, which gives every member --resume-without-one.
+constexpr char kResumeWithoutOne[] = "resume-without-one";
+
+absl::Status CheckMayResumeWithoutOne(const std::vector<std::string>& members) {
+  if (members.size() >= 5) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      fmt::format("--resume-without-one needs five members of etcd. With {} it could lose writes.",
+                  members.size()));
+}
+
 struct InitFleet {
   void Declare(CLI::App& app) {
-    AddAddresses(app, "--etcd", etcd, "Its members. Each also uses the next two ports")->required();
+    AddAddresses(app, "--etcd", etcd,
+                 "Its members. Each also uses the next two ports [default: port 7379 of the "
+                 "first five machines in --hosts, or three, or one]");
+    app.add_flag("--resume-without-one", resume_without_one,
+                 "Let four members of five resume after a power cut [default: unless --etcd is given]");
     AddAddresses(app, "--hosts", hosts, "Those that clients try first")->required();
     app.add_option("--spare", spares, "Other machines that may one day run a member of etcd")
         ->delimiter(',')
         ->type_name("NAME,");
   }
 
-  absl::Status Run(Invocation& invocation) const {
+  void ChooseMembers() {
+    for (const std::string& host : hosts) {
+      const std::string member = MachineOf(host) + ":7379";
+      if (std::ranges::count(etcd, member) == 0) etcd.push_back(member);
+    }
+    etcd.resize(std::min<size_t>(5, etcd.size() - 1 + etcd.size() % 2));
+    resume_without_one |= etcd.size() == 5;
+  }
+
+  absl::Status Run(Invocation& invocation) {
+    if (etcd.empty()) ChooseMembers();
+    if (resume_without_one) RETURN_IF_ERROR(CheckMayResumeWithoutOne(etcd));
     const fs::path folder = invocation.Folder();
     std::error_code ignored;
     if (IsOfAnotherFleet(folder) || fs::exists(folder / "tls", ignored) ||
@@ -97,16 +122,20 @@ struct InitFleet {
     if (fs::create_directories(folder, ignored)) fs::permissions(folder, fs::perms::owner_all);
     RETURN_IF_ERROR(Credentials::Issue(folder / "tls", machines));
     RETURN_IF_ERROR(WriteEndpoints(folder, hosts, etcd));
-    invocation.Report({{"dir", folder.string()}},
-                      fmt::format("Copy {} to each server. Clients need only its endpoints and "
-                                  "tls/client.\n",
-                                  folder.string()));
+    if (resume_without_one) RETURN_IF_ERROR(WriteFileAtomically(folder / kResumeWithoutOne, ""));
+    invocation.Report(
+        {{"dir", folder.string()}, {"etcd", etcd}, {"resume_without_one", resume_without_one}},
+        fmt::format("Copy {} to each server. Clients need only its endpoints and tls/client.\n"
+                    "etcd's members are {}. After a power cut {} must come back.\n",
+                    folder.string(), fmt::join(etcd, ", "),
+                    resume_without_one ? "all but one of them" : "all of them"));
     return absl::OkStatus();
   }
 
   std::vector<std::string> etcd;
   std::vector<std::string> hosts;
   std::vector<std::string> spares;
+  bool resume_without_one = false;
 };
 
 struct EtcdMember {
@@ -116,6 +145,10 @@ struct EtcdMember {
             "The most that it may hold, alike for all [default: 8GiB]");
     CLI::Option* founding =
         app.add_flag("--found", found, "Only prepare its folder for a new fleet. Do this once");
+    app.add_flag("--resume-without-one", resume_without_one,
+                 "Without a quorum, go on once four members of five are heard. Two old disks can "
+                 "then lose writes [default: as `init-fleet` was told]")
+        ->excludes(founding);
     app.add_flag("--trust-disk", leave.trust_disk,
                  "Without a quorum, vote at once. An old disk can then lose writes")
         ->excludes(founding);
@@ -136,16 +169,20 @@ struct EtcdMember {
       return absl::InvalidArgumentError(fmt::format("{} is not among etcd's members, which are {}.",
                                                     address, fmt::join(server.etcd, ", ")));
     }
+    if (resume_without_one) RETURN_IF_ERROR(CheckMayResumeWithoutOne(server.etcd));
+    std::error_code absent;
+    resume_without_one |= fs::exists(invocation.Folder() / kResumeWithoutOne, absent);
     static std::atomic<bool> stop = false;
     for (const int signal : {SIGTERM, SIGINT}) std::signal(signal, [](int) { stop = true; });
     StartLog(address);
     return tree::LocalEtcd({"etcd", address, server.listen, server.etcd, server.dir, server.tls_dir,
-                            server.dir / "etcd.pid", server.dir / "etcd.log", quota_bytes})
+                            server.dir / "etcd.pid", server.dir / "etcd.log", quota_bytes, resume_without_one})
         .Supervise(leave, [] { return stop.load(); });
   }
 
   Server server;
   bool found = false;
+  bool resume_without_one = false;
   uint64_t quota_bytes = tree::LocalEtcd::kDefaultQuotaBytes;
   tree::LocalEtcd::Leave leave;
 };

@@ -1,6 +1,7 @@
 #include <absl/strings/ascii.h>
 
 #include <future>
+#include <map>
 #include <set>
 
 #include "base/size.h"
@@ -9,6 +10,7 @@
 #include "cli/local_fleet.h"
 #include "tree/etcd.h"
 #include "tree/etcd_quota.h"
+#include "tree/roll_call.h"
 #include "tree/space.h"
 
 namespace coppice::cli {
@@ -63,7 +65,7 @@ bool ExamineEndpoints(const Invocation& invocation, const Credentials& tls, Find
     } else if (why.find("refused") != std::string::npos) {
       findings.Problem(
           "endpoints", "Nothing listens at " + addresses[i],
-          HowToStart(invocation.Folder(), "host") + " A host listens once etcd answers.");
+          HowToStart(invocation.Folder(), "host") + " A host listens once etcd answers, and `coppice doctor` on a server says what etcd waits for.");
     } else if (why.find("handshake failed") != std::string::npos) {
       findings.Problem("endpoints", addresses[i] + " has another fleet's credentials",
                        "Copy tls/client again from the folder that its hosts use.");
@@ -75,6 +77,28 @@ bool ExamineEndpoints(const Invocation& invocation, const Credentials& tls, Find
   }
   findings.OtherwiseOk("endpoints", fmt::format("{} of {} answer", answering, addresses.size()));
   return answering > 0;
+}
+
+// etcd answers nothing without a quorum, but the `coppice etcd` that supervises it does.
+void ExamineIdleMembers(const fs::path& folder, const Credentials& tls,
+                        const std::vector<std::string>& idle, Findings& findings) {
+  const tree::RollCall::Roll roll = tree::RollCall(tls).Ask(idle);
+  for (const std::string& member : idle) {
+    if (std::ranges::count(roll.heard, member) > 0) continue;
+    findings.Problem("etcd", fmt::format("The member at {} does not answer", member),
+                     HowToStart(folder, "etcd") + " Most must be up at all times.");
+  }
+  std::map<std::string, std::vector<std::string>> by_reason;
+  for (size_t i = 0; i < roll.heard.size(); ++i) {
+    by_reason[roll.standings[i].waits_for].push_back(roll.heard[i]);
+  }
+  for (const auto& [reason, members] : by_reason) {
+    findings.Problem(
+        "etcd", fmt::format("etcd is waiting at {}", fmt::join(members, ", ")),
+        !reason.empty() ? reason
+                        : "It runs, and has no leader. Start the members that are down, and see "
+                          "that all can reach each other on all three of their ports.");
+  }
 }
 
 void ExamineEtcd(const Invocation& invocation, Findings& findings) {
@@ -91,6 +115,7 @@ void ExamineEtcd(const Invocation& invocation, Findings& findings) {
     }
   });
   tree::EtcdSpace space{.quota_bytes = 0};
+  std::vector<std::string> idle;
   for (size_t i = 0; i < members.size(); ++i) {
     const auto answer = answers[i].get();
     if (answer.ok()) {
@@ -99,10 +124,10 @@ void ExamineEtcd(const Invocation& invocation, Findings& findings) {
       if (space.quota_bytes == 0)
         space.quota_bytes = tree::ReadEtcdQuota(members[i], *tls).value_or(0);
     } else {
-      findings.Problem("etcd", fmt::format("The member at {} does not answer", members[i]),
-                       HowToStart(invocation.Folder(), "etcd") + " Most must be up at all times.");
+      idle.push_back(members[i]);
     }
   }
+  ExamineIdleMembers(invocation.Folder(), *tls, idle, findings);
   std::string size =
       fmt::format("{}, holding {}", Count(members.size(), "member"), FormatSize(space.used_bytes));
   if (space.quota_bytes != 0) size += " of at most " + FormatSize(space.quota_bytes);

@@ -32,6 +32,34 @@ TEST_F(RealEtcdLog, AnEntryThatAPowerCutToreDoesNotCount) {
   EXPECT_LT(Ok(ReadEtcdLog(folder)).value_or(EtcdLog()).end, whole);
 }
 
+TEST_F(RealEtcdLog, EtcdTakesARaisedTermAfterATornEntryButDamageIsLeftAlone) {
+  journal.reset();
+  const std::string value(10'000, 'v');
+  Writes writes;
+  writes.puts["last"] = value;
+  Ok(Client().Transact(writes.ToRequest()));
+  etcd.daemon().Kill();
+  const std::filesystem::path folder = etcd.dir() / "member";
+  const std::filesystem::path file = folder / "wal/0000000000000000-0000000000000000.wal";
+  const std::string sound = Ok(ReadFile(file));
+  constexpr uint64_t kTerm = uint64_t{1} << 32;
+
+  std::string log = sound;
+  log[log.find(value) + 5000] = 'w';
+  Ok(WriteFile(file, log));
+  EXPECT_FALSE(RaiseEtcdTerm(folder, kTerm).ok());
+  EXPECT_TRUE(Ok(ReadFile(file)) == log);
+
+  log = sound;  // A record of 2,048 bytes, of which only the first few reached the disk.
+  log.replace((log.find_last_not_of('\0') + 8) / 8 * 8, 12, "\0\x08\0\0\0\0\0\0torn", 12);
+  Ok(WriteFile(file, log));
+  Ok(RaiseEtcdTerm(folder, kTerm));
+  Ok(etcd.Start(Daemon::Lifetime::kDiesWithThisThread));
+  EXPECT_EQ(Ok(Client().Read(KeyRange{"last"})).records.at(0).value(), value);
+  etcd.daemon().Kill();
+  EXPECT_GT(Ok(ReadEtcdLog(folder)).value_or(EtcdLog()).end.term, kTerm);
+}
+
 // A folder in a file's place fails to be read, and a link to itself fails to be opened or listed.
 TEST_F(RealEtcdLog, OneThatCannotBeReadIsNeitherShortNorAbsent) {
   journal.reset();
@@ -78,6 +106,29 @@ TEST_F(RealEtcdLog, TheVotersAreKnownFromEntriesAndFromASnapshot) {
   writers.clear();
   Ok(client.Readmit("https://127.0.0.1:1"));
   expect_one_voter();
+}
+
+// Two members that rejoin at once make such logs. If the refused learner counted, it would keep out
+// every later one, and the members that took their places would seem to have no vote.
+TEST(EtcdRoster, AnIdThatWasRemovedIsNotAddedAgain) {
+  using Change = etcdserverpb::MemberChange;
+  const std::string in_snapshot =
+      R"({"Root":{"Children":{"0":{"Children":{"removed_members":{"Children":{"a":{}}}}}}}})";
+  EtcdRoster roster = EtcdRoster::InSnapshot(in_snapshot);
+  const auto apply = [&](Change::Type type, uint64_t id, const std::string& json) {
+    Change change;
+    change.set_type(type);
+    change.set_member_id(id);
+    change.set_json(json);
+    roster.Apply(change);
+  };
+  apply(Change::ADD_LEARNER, 0xa, R"({"peerURLs":["first"]})");
+  apply(Change::ADD_LEARNER, 0xb, R"({"peerURLs":["first"]})");
+  apply(Change::REMOVE, 0xb, "");
+  apply(Change::ADD_LEARNER, 0xb, R"({"peerURLs":["first"]})");
+  apply(Change::ADD_LEARNER, 0xc, R"({"peerURLs":["second"]})");
+  apply(Change::ADD_OR_PROMOTE, 0xc, R"({"isPromote":true})");
+  EXPECT_EQ(roster.voters(), (Voters{{0xc, "second"}}));
 }
 
 }  // namespace

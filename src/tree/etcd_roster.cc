@@ -25,7 +25,12 @@ std::string TextAt(const Json& json, const char* path) {
 
 EtcdRoster EtcdRoster::InSnapshot(std::string_view json) {
   EtcdRoster roster;
-  const Json members = At(Parse(json), "/Root/Children/0/Children/members/Children");
+  const Json store = At(Parse(json), "/Root/Children/0/Children");
+  const Json members = At(store, "/members/Children");
+  const Json removed = At(store, "/removed_members/Children");
+  for (const auto& [id, node] : removed.items()) {
+    roster.removed_.insert(std::strtoull(id.c_str(), nullptr, 16));
+  }
   for (const auto& [id, node] : members.items()) {
     const Json member = Parse(TextAt(node, "/Children/raftAttributes/Value"));
     (At(member, "/isLearner") == true ? roster.learners_ : roster.voters_)
@@ -39,10 +44,11 @@ void EtcdRoster::Apply(const etcdserverpb::MemberChange& change) {
   const uint64_t id = change.member_id();
   const Json member = Parse(change.json());
   const std::string url = TextAt(member, "/peerURLs/0");
-  const bool is_taken = std::ranges::any_of(voters_, [&](auto& it) { return it.second == url; });
+  const auto clashes = [&](const auto& it) { return it.first == id || it.second == url; };
+  const bool is_taken = removed_.contains(id) || std::ranges::any_of(voters_, clashes) ||
+                        std::ranges::any_of(learners_, clashes);
   if (change.type() == Change::REMOVE) {
-    voters_.erase(id);
-    learners_.erase(id);
+    if (voters_.erase(id) + learners_.erase(id) > 0) removed_.insert(id);
   } else if (At(member, "/isPromote") == true) {
     voters_.insert(learners_.extract(id));
   } else if (change.type() == Change::ADD_OR_PROMOTE && !is_taken) {

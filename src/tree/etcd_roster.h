@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <set>
 #include <string>
 #include <string_view>
 
@@ -26,6 +27,8 @@ class EtcdRoster {
  private:
   Voters voters_;
   std::map<uint64_t, std::string> learners_;
+  // etcd makes an id of a URL and the time in seconds, so a quick retry may ask for one of these.
+  std::set<uint64_t> removed_;
 };
 
 }  // namespace coppice::tree

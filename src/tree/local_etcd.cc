@@ -1,5 +1,7 @@
 #include "tree/local_etcd.h"
 
+#include <absl/strings/numbers.h>
+
 #include <algorithm>
 #include <csignal>
 
@@ -14,6 +16,7 @@ namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 
 constexpr char kFounderMark[] = "founder";
+constexpr char kReservedTerm[] = "reserved-term";
 constexpr char kData[] = "member";  // All that etcd keeps is in this folder.
 
 std::string PeerAddressOf(const std::string& address) { return PortsAbove(address, 1); }
@@ -73,6 +76,23 @@ absl::StatusOr<std::optional<EtcdLog>> LocalEtcd::ReadLog() const {
   return ReadEtcdLog(dir() / kData);
 }
 
+absl::StatusOr<uint64_t> LocalEtcd::ReadReservedTerm() const {
+  const absl::StatusOr<std::string> text = ReadFile(dir() / kReservedTerm);
+  if (absl::IsNotFound(text.status())) return 0;
+  RETURN_IF_ERROR(text.status());
+  if (uint64_t term = 0; absl::SimpleAtoi(*text, &term)) return term;
+  return absl::FailedPreconditionError((dir() / kReservedTerm).string() + " is damaged");
+}
+
+absl::Status LocalEtcd::ReserveTerm(uint64_t term) const {
+  ASSIGN_OR_RETURN(const uint64_t reserved, ReadReservedTerm());
+  return WriteFileAtomically(dir() / kReservedTerm, fmt::format("{}\n", std::max(reserved, term)));
+}
+
+absl::Status LocalEtcd::RaiseTerm(uint64_t term) const {
+  return RaiseEtcdTerm(dir() / kData, term);
+}
+
 std::vector<std::string> LocalEtcd::Others() const {
   std::vector<std::string> others = options_.members;
   std::erase(others, address());
@@ -92,8 +112,7 @@ absl::Status LocalEtcd::Rejoin(const Credentials& tls, Daemon::Lifetime lifetime
   return Launch(peer_urls, /*is_new=*/false, lifetime);
 }
 
-absl::Status LocalEtcd::StandInIfNeeded(std::span<const Standing> others, Leave leave) const {
-  ASSIGN_OR_RETURN(const std::optional<EtcdLog> log, ReadLog());
+absl::Status LocalEtcd::StandInIfNeeded(std::optional<EtcdLog>& log, std::span<const Standing> others, Leave leave) const {
   const std::optional<Vacancy> vacancy = FindVacancy(PeerUrlOf(address()), {log}, others);
   if (!vacancy) return absl::OkStatus();
   if (!vacancy->loses_nothing && !leave.accept_loss) {
@@ -108,7 +127,9 @@ absl::Status LocalEtcd::StandInIfNeeded(std::span<const Standing> others, Leave 
         "--stand-in.");
   }
   RETURN_IF_ERROR(Erase());
-  return WriteBlankEtcdLog(dir() / kData, vacancy->identity);
+  RETURN_IF_ERROR(WriteBlankEtcdLog(dir() / kData, vacancy->identity));
+  ASSIGN_OR_RETURN(log, ReadLog());
+  return absl::OkStatus();
 }
 
 absl::Status LocalEtcd::Erase() const {

@@ -17,7 +17,7 @@ namespace coppice::tree {
 // Raft assumes that a member never forgets what it has acknowledged, and nothing on a disk can show
 // that the disk has not been rolled back. So a member that starts while the others have a quorum
 // does not use its disk at all: it rejoins as a learner, and gets its vote once it has caught up.
-// If they have none, it compares its log with all of theirs first (standing.h).
+// If they have none, it compares its log with theirs first (standing.h).
 class LocalEtcd {
  public:
   static constexpr uint64_t kDefaultQuotaBytes = 8_GiB;
@@ -33,6 +33,9 @@ class LocalEtcd {
     std::filesystem::path pid_file;
     std::filesystem::path log_file;
     uint64_t quota_bytes = kDefaultQuotaBytes;  // Beyond it, etcd refuses every put.
+    // Without a quorum, it may do without hearing from one member, if there are five. That bears one
+    // old or empty disk, as three members do. Five that must all be heard bear two.
+    bool resume_without_one = false;
   };
   explicit LocalEtcd(Options options);
 
@@ -79,13 +82,17 @@ class LocalEtcd {
 
   bool is_founder() const;
   absl::StatusOr<std::optional<EtcdLog>> ReadLog() const;  // Nothing if it has lost its data.
+  absl::StatusOr<uint64_t> ReadReservedTerm() const;
+  absl::Status ReserveTerm(uint64_t term) const;
+  absl::Status RaiseTerm(uint64_t term) const;  // It must not be running.
   std::vector<std::string> Others() const;
   static absl::Status RegainQuorum(std::span<LocalEtcd> members, const Credentials& tls,
                                    Daemon::Lifetime lifetime, Leave leave);
 
   // If the others can have no quorum without the vote that was lost with its disk, and it has
-  // leave, gives it a blank log under its old identity.
-  absl::Status StandInIfNeeded(std::span<const Standing> others, Leave leave) const;
+  // leave, gives it a blank log under its old identity, and updates `log`.
+  absl::Status StandInIfNeeded(std::optional<EtcdLog>& log, std::span<const Standing> others,
+                               Leave leave) const;
   // Starts it on what its disk holds.
   absl::Status Resume(Daemon::Lifetime lifetime);
   // Has the others forget it, empties its folder, and starts it as a learner.

@@ -39,12 +39,6 @@ absl::Status LocalEtcd::RegainQuorum(std::span<LocalEtcd> members, const Credent
     return running() >= wanted && etcd.AwaitQuorum(4 * kElectionTime, [] { return true; });
   };
   std::map<const LocalEtcd*, std::optional<EtcdLog>> logs;
-  const auto read_logs = [&]() -> absl::Status {
-    for (const LocalEtcd& member : members) {
-      ASSIGN_OR_RETURN(logs[&member], member.ReadLog());
-    }
-    return absl::OkStatus();
-  };
   const auto all_but = [&](const LocalEtcd& member) {
     std::vector<Standing> others;
     for (const LocalEtcd& other : members) {
@@ -56,29 +50,33 @@ absl::Status LocalEtcd::RegainQuorum(std::span<LocalEtcd> members, const Credent
 
   // No process may go on counting on what a stopped member promised it, and may have forgotten.
   for (LocalEtcd& member : members) member.daemon().Kill();
-  RETURN_IF_ERROR(read_logs());
+  // Each log is read once. None changes until a leader is elected, and that leader has every write.
   std::vector<std::pair<EtcdLogEnd, LocalEtcd*>> in_turn;
   for (LocalEtcd& member : members) {
+    ASSIGN_OR_RETURN(logs[&member], member.ReadLog());
     in_turn.emplace_back(logs[&member].value_or(EtcdLog()).end, &member);
   }
   // Longest log first, so that no more are needed than may resume.
   if (!BugPlanted("etcd.any_majority")) std::ranges::sort(in_turn, std::greater());
-  std::vector<const LocalEtcd*> resumed;
+  std::vector<LocalEtcd*> resumed;
   for (const auto& [end, member] : in_turn) {
     if (enough_run()) return absl::OkStatus();
-    RETURN_IF_ERROR(read_logs());  // Those that have resumed may have written more.
-    if (absl::Status status = member->StandInIfNeeded(all_but(*member), leave); !status.ok()) {
+    const absl::Status status = member->StandInIfNeeded(logs[member], all_but(*member), leave);
+    if (!status.ok()) {
       if (!absl::IsDataLoss(status)) return WithContext(status, member->dir().string());
       continue;  // It has no vote, and NoQuorumError names its folder.
     }
-    ASSIGN_OR_RETURN(logs[member], member->ReadLog());  // It may have been given a blank one.
     if (!HasVote({logs[member]}, all_but(*member))) continue;
     // If those who run have made no quorum, one of them has no vote, and may be in the way.
     for (const LocalEtcd& other : members) {
       if (MayResume({logs[member]}, all_but(*member))) break;
       if (!IsBehind({logs[&other]}, all_but(other))) continue;
       other.Stop();
-      std::erase(resumed, &other);
+      if (std::erase(resumed, &other) == 0) continue;
+      for (LocalEtcd* rest : resumed) {  // One of them may hold the vote of the one that stopped.
+        rest->daemon().Kill();
+        RETURN_IF_ERROR(rest->Resume(lifetime));
+      }
     }
     if (!MayResume({logs[member]}, all_but(*member))) continue;
     RETURN_IF_ERROR(member->Resume(lifetime));

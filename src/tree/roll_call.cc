@@ -1,5 +1,7 @@
 #include "tree/roll_call.h"
 
+#include <future>
+
 #include "coppice/roll_call.grpc.pb.h"
 #include "tree/daemon.h"
 
@@ -12,7 +14,10 @@ constexpr int kPortsAboveEtcd = 2;
 
 void Encode(const Standing& standing, roll_call::Answer& answer) {
   answer.set_takes_part(standing.takes_part);
+  answer.set_reserved_term(standing.reserved_term);
+  answer.set_waits_for(standing.waits_for);
   if (!standing.log) return;
+  answer.set_current_term(standing.log->current_term);
   answer.set_has_log(true);
   answer.set_term(standing.log->end.term);
   answer.set_index(standing.log->end.index);
@@ -25,14 +30,47 @@ void Encode(const Standing& standing, roll_call::Answer& answer) {
 }
 
 Standing Decode(const roll_call::Answer& answer) {
-  if (!answer.has_log()) return {.takes_part = answer.takes_part()};
+  Standing standing{.takes_part = answer.takes_part(),
+                    .reserved_term = answer.reserved_term(),
+                    .waits_for = answer.waits_for()};
+  if (!answer.has_log()) return standing;
   EtcdLog log{.end = {answer.term(), answer.index()},
               .identity = {answer.cluster_id(), answer.member_id()},
-              .committed = answer.committed()};
+              .committed = answer.committed(),
+ .current_term = answer.current_term()};
   for (const roll_call::Roster& roster : answer.rosters()) {
     log.rosters.emplace_back(roster.voters().begin(), roster.voters().end());
   }
-  return {std::move(log), answer.takes_part()};
+  standing.log = std::move(log);
+  return standing;
+}
+
+grpc::Status ToReply(const absl::Status& status) {
+  if (status.ok()) return grpc::Status::OK;
+  return {grpc::StatusCode::FAILED_PRECONDITION, std::string(status.message())};
+}
+
+template <typename Reply, typename Method>
+absl::StatusOr<Reply> Call(const Credentials& tls, const std::string& member, Method method,
+                           uint64_t term = 0) {
+  const std::string address = PortsAbove(member, kPortsAboveEtcd);
+  grpc::ClientContext context;
+  context.set_deadline(std::chrono::system_clock::now() + 5s);
+  roll_call::Question question;
+  question.set_term(term);
+  Reply reply;
+  const auto stub = roll_call::Member::NewStub(tls.Connect(address));
+  const grpc::Status status = (*stub.*method)(&context, question, &reply);
+  if (status.ok()) return reply;
+  switch (status.error_code()) {
+    case grpc::StatusCode::FAILED_PRECONDITION:
+      return absl::UnavailableError(fmt::format("{} says: {}", member, status.error_message()));
+    case grpc::StatusCode::UNIMPLEMENTED:
+      return absl::UnavailableError(
+          fmt::format("{} runs a build that must hear from every member", member));
+    default:
+      return absl::UnavailableError(fmt::format("{} does not answer at {}", member, address));
+  }
 }
 
 class Service : public roll_call::Member::Service {
@@ -42,18 +80,18 @@ class Service : public roll_call::Member::Service {
   grpc::Status Stand(grpc::ServerContext*, const roll_call::Question*,
                      roll_call::Answer* answer) override {
     const absl::StatusOr<Standing> standing = answers_.standing();
-    if (!standing.ok()) {
-      return {grpc::StatusCode::FAILED_PRECONDITION, std::string(standing.status().message())};
-    }
-    Encode(*standing, *answer);
-    return grpc::Status::OK;
+    if (standing.ok()) Encode(*standing, *answer);
+    return ToReply(standing.status());
   }
 
-  grpc::Status Interrupt(grpc::ServerContext*, const roll_call::Question*,
-                         roll_call::Interrupted*) override {
-    const absl::Status status = answers_.interrupt();
-    if (status.ok()) return grpc::Status::OK;
-    return {grpc::StatusCode::FAILED_PRECONDITION, std::string(status.message())};
+  grpc::Status Reserve(grpc::ServerContext*, const roll_call::Question* question,
+                       roll_call::Done*) override {
+    return ToReply(answers_.reserve(question->term()));
+  }
+
+  grpc::Status Interrupt(grpc::ServerContext*, const roll_call::Question* question,
+                         roll_call::Done*) override {
+    return ToReply(answers_.interrupt(question->term()));
   }
 
  private:
@@ -67,7 +105,7 @@ absl::StatusOr<std::unique_ptr<RollCall>> RollCall::Listen(const std::string& ad
                                                            Answers answers) {
   const std::string own = PortsAbove(address, kPortsAboveEtcd);
   RETURN_IF_ERROR(CheckAddressIsFree(own));
-  std::unique_ptr<RollCall> call(new RollCall(tls));
+  auto call = std::make_unique<RollCall>(tls);
   call->service_ = std::make_unique<Service>(std::move(answers));
   call->server_ = grpc::ServerBuilder()
                       .AddListeningPort(own, tls.ForServer())
@@ -83,35 +121,38 @@ RollCall::~RollCall() {
   if (server_ != nullptr) server_->Shutdown(std::chrono::system_clock::now());
 }
 
-template <typename Reply, typename Method>
-absl::StatusOr<Reply> RollCall::Call(const std::string& member, Method method) const {
-  const std::string address = PortsAbove(member, kPortsAboveEtcd);
-  grpc::ClientContext context;
-  context.set_deadline(std::chrono::system_clock::now() + 5s);
-  Reply reply;
-  const auto stub = roll_call::Member::NewStub(tls_.Connect(address));
-  const grpc::Status status = (*stub.*method)(&context, {}, &reply);
-  if (status.ok()) return reply;
-  if (status.error_code() == grpc::StatusCode::FAILED_PRECONDITION) {
-    return absl::UnavailableError(status.error_message());
-  }
-  return absl::UnavailableError(fmt::format("{} does not answer", address));
-}
-
-absl::StatusOr<std::vector<Standing>> RollCall::Ask(std::span<const std::string> members) const {
-  std::vector<Standing> standings;
+RollCall::Roll RollCall::Ask(std::span<const std::string> members) const {
+  // All at once, since each that is silent takes the whole deadline.
+  std::vector<std::future<absl::StatusOr<roll_call::Answer>>> answers;
   for (const std::string& member : members) {
-    ASSIGN_OR_RETURN(const auto answer,
-                     Call<roll_call::Answer>(member, &roll_call::Member::Stub::Stand));
-    standings.push_back(Decode(answer));
+    answers.push_back(std::async(std::launch::async, [&] {
+      return Call<roll_call::Answer>(tls_, member, &roll_call::Member::Stub::Stand);
+    }));
   }
-  return standings;
+  Roll roll;
+  for (size_t i = 0; i < members.size(); ++i) {
+    if (const absl::StatusOr<roll_call::Answer> answer = answers[i].get(); answer.ok()) {
+      roll.heard.push_back(members[i]);
+      roll.standings.push_back(Decode(*answer));
+    } else {
+      roll.silence.emplace_back(answer.status().message());
+    }
+  }
+  return roll;
 }
 
-absl::Status RollCall::Interrupt(std::span<const std::string> members) const {
+absl::Status RollCall::Reserve(std::span<const std::string> members, uint64_t term) const {
   for (const std::string& member : members) {
     RETURN_IF_ERROR(
-        Call<roll_call::Interrupted>(member, &roll_call::Member::Stub::Interrupt).status());
+        Call<roll_call::Done>(tls_, member, &roll_call::Member::Stub::Reserve, term).status());
+  }
+  return absl::OkStatus();
+}
+
+absl::Status RollCall::Interrupt(std::span<const std::string> members, uint64_t term) const {
+  for (const std::string& member : members) {
+    RETURN_IF_ERROR(
+        Call<roll_call::Done>(tls_, member, &roll_call::Member::Stub::Interrupt, term).status());
   }
   return absl::OkStatus();
 }

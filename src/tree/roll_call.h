@@ -17,23 +17,30 @@ class RollCall {
   // What this member does when it is asked, on other threads.
   struct Answers {
     std::function<absl::StatusOr<Standing>()> standing;
-    std::function<absl::Status()> interrupt;
+    std::function<absl::Status(uint64_t term)> reserve;
+    std::function<absl::Status(uint64_t term)> interrupt;
   };
+  // The others' answers.
+  struct Roll {
+    std::vector<std::string> heard;
+    std::vector<Standing> standings;   // Of each of those.
+    std::vector<std::string> silence;  // For each of the rest, a clause that says who and why.
+  };
+
+  // One that only asks.
+  explicit RollCall(Credentials tls);
   static absl::StatusOr<std::unique_ptr<RollCall>> Listen(const std::string& address,
                                                           const Credentials& tls, Answers answers);
   ~RollCall();
 
-  // Everyone's, or an error that names who is missing.
-  absl::StatusOr<std::vector<Standing>> Ask(std::span<const std::string> members) const;
-  // Has each of them end its etcd process, if it has one, and start another from the same disk.
-  absl::Status Interrupt(std::span<const std::string> members) const;
+  Roll Ask(std::span<const std::string> members) const;
+  // Has each of them note on its disk that the term may be used.
+  absl::Status Reserve(std::span<const std::string> members, uint64_t term) const;
+  // Has each of them end its etcd process, if it has one, and start another from the same disk. In
+  // between, a member whose term is earlier than `term` takes that one.
+  absl::Status Interrupt(std::span<const std::string> members, uint64_t term) const;
 
  private:
-  explicit RollCall(Credentials tls);
-
-  template <typename Reply, typename Method>
-  absl::StatusOr<Reply> Call(const std::string& member, Method method) const;
-
   Credentials tls_;
   std::unique_ptr<grpc::Service> service_;
   std::unique_ptr<grpc::Server> server_;

@@ -80,6 +80,46 @@ bool MayResume(const Standing& member, std::span<const Standing> others) {
   return 2 * votes <= others.size() + 1;
 }
 
+bool MayResumeWithoutOne(const Standing& member, std::span<const Standing> heard) {
+  if (!MayResume(member, heard)) return false;
+  if (BugPlanted("etcd.any_majority")) return true;
+  Logs logs = AllLogs(member, heard);
+  const EtcdLog longest = Longest(logs);
+  if (longest.rosters.empty()) return false;
+  logs.erase(std::ranges::find(logs, longest.identity.member,
+                               [](const EtcdLog* log) { return log->identity.member; }));
+  // If the silent member lacks a write, three that were heard had it, and two still do.
+  const EtcdLogEnd second = Longest(logs).end;
+
+  // The silent member may go by the voters of any time since the shortest log that would run. No
+  // identity is used twice, so those who vote in that log and in the longest have voted throughout.
+  Voters lasting = longest.rosters.front();
+  Logs running = LogsOf(member, heard, [](const Standing& other) { return other.takes_part; });
+  const auto count_behind = [&](const EtcdLogEnd& end) {
+    return static_cast<size_t>(std::ranges::count_if(
+        running, [&](const EtcdLog* log) { return log->end < end; }));
+  };
+  running.push_back(&longest);
+  for (const EtcdLog* log : running) {
+    if (log->rosters.empty()) return false;
+    for (const Voters& voters : log->rosters) {
+      std::erase_if(lasting, [&](auto& voter) { return !voters.contains(voter.first); });
+    }
+  }
+  const size_t majority = lasting.size() / 2 + 1;
+  if (majority < 3) return false;
+  return (member.log->end >= longest.end || count_behind(longest.end) < majority) &&
+         (member.log->end >= second || count_behind(second) + 1 < majority);
+}
+
+uint64_t FirstTermOfNextEra(const Standing& member, std::span<const Standing> heard) {
+  constexpr uint64_t kTermsInAnEra = uint64_t{1} << 32;  // An election takes a second or more.
+  uint64_t latest = member.reserved_term;
+  for (const Standing& other : heard) latest = std::max(latest, other.reserved_term);
+  for (const EtcdLog* log : AllLogs(member, heard)) latest = std::max(latest, log->current_term);
+  return (latest / kTermsInAnEra + 1) * kTermsInAnEra;
+}
+
 std::optional<Vacancy> FindVacancy(const std::string& peer_url, const Standing& member,
                                    std::span<const Standing> others) {
   if (HasVote(member, others)) return std::nullopt;

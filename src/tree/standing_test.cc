@@ -63,6 +63,57 @@ TEST(Standing, InAnyOrderAQuorumResumesAndNoneCanFormWithoutTheWrite) {
   }
 }
 
+// Has each try to resume in turn.
+void ResumeWithoutOne(std::vector<Standing>& heard) {
+  for (size_t i = 0; i < heard.size(); ++i) {
+    std::vector<Standing> others = heard;
+    others.erase(others.begin() + static_cast<ptrdiff_t>(i));
+    heard[i].takes_part = MayResumeWithoutOne(heard[i], others);
+  }
+}
+
+TEST(Standing, FourOfFiveResumeAndNoQuorumCanFormWithoutTheWrite) {
+  for (std::vector<Standing> heard : AllDisks(5)) {
+    const auto lacks_write = [](const Standing& it) { return !it.log || it.log->end < kWrite; };
+    const bool silent_lacks_write = lacks_write(heard.back());
+    if (std::ranges::count_if(heard, lacks_write) > 3) continue;  // Three had it, and one forgot.
+    heard.pop_back();
+    ResumeWithoutOne(heard);
+    int with_log = 0, resumed = 0, without_write = silent_lacks_write;
+    for (const Standing& member : heard) {
+      with_log += member.log.has_value();
+      resumed += member.takes_part;
+      without_write += member.takes_part && lacks_write(member);
+    }
+    ASSERT_LT(without_write, 3);
+    ASSERT_GE(resumed, std::min(with_log, 3));
+  }
+}
+
+TEST(Standing, NobodyDoesWithoutOneOfThreeVotersOrWithALogFromBeforeSuchATime) {
+  const auto resumes = [](std::vector<Voters> own, const std::vector<Voters>& latest) {
+    const std::vector heard = {Disk(2, kWrite, latest), Disk(3, kWrite, latest), Standing()};
+    return MayResumeWithoutOne(Disk(1, kEarlier, std::move(own)), heard);
+  };
+  const Voters five = Roster({1, 2, 3, 4, 5}), four = Roster({1, 2, 3, 4});
+  EXPECT_TRUE(resumes({five}, {five, four}));  // One member is rejoining.
+  EXPECT_TRUE(resumes({five}, {Roster({1, 2, 3, 4, 6})}));
+  EXPECT_FALSE(resumes({four}, {four, Roster({1, 2, 3})}));
+  EXPECT_FALSE(resumes({five}, {Roster({1, 2, 3, 6, 7})}));
+  EXPECT_FALSE(resumes({}, {five}));
+}
+
+TEST(Standing, AnEraThatAnyoneHasReservedOrReachedIsNotUsedAgain) {
+  std::vector heard = {Disk(2, kWrite, {}), Standing()};
+  const uint64_t first = FirstTermOfNextEra({}, heard);
+  heard[1].reserved_term = first;
+  const uint64_t second = FirstTermOfNextEra({}, heard);
+  heard[0].log = EtcdLog{.current_term = second + 9};
+  EXPECT_GT(first, 1'000'000'000);
+  EXPECT_EQ(second, 2 * first);
+  EXPECT_EQ(FirstTermOfNextEra({}, heard), 3 * first);
+}
+
 TEST(Standing, OldDisksDoNotMakeAMajorityOfATimeOfFewerVoters) {
   const Voters five = Roster({1, 2, 3, 4, 5});
   std::vector others = {Disk(2, kEarlier, {Roster({1, 2, 3})}), Disk(3, kWrite, {five}),

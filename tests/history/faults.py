@@ -48,6 +48,8 @@ STAGED = (
     "lose_host_and_heir",
     "lose_heir_of_restarted_host",
 )
+# These need five members of etcd.
+POWER_CUTS = "power_cut_with_a_dead_and_an_old_member", "power_cut_with_a_dead_and_an_empty_member"
 PARTITIONS = [name for name in SURVIVED + ENDURED if name.startswith(("cut", "drop"))]
 ROOMY_BYTES = 4 << 30  # Hosts with this budget hold the whole load, even without one of them.
 
@@ -314,6 +316,32 @@ class Faults:
 
     def wipe_member_without_quorum(self) -> Fault:
         yield from self._forget_without_quorum(roll_back=False)
+
+    def _power_cut_of_five_members(self, roll_back: bool) -> Fault:
+        """Three have the last writes. One forgets them, and one stays dead, as does a host."""
+        self.await_health()
+        (self._bed.fleet / "resume-without-one").touch()
+        forgetful, dead, _, *late = self._rng.sample(self._bed.etcd, 5)
+        self._recorder.note(f"{late} miss writes, {forgetful} forgets them, {dead} stays dead")
+        self._back_up([dead, forgetful] if roll_back else [dead])
+        for member in late:
+            member.kill()
+        self.await_answers(200)
+        gone = [dead, *self._choose(self._bed.hosts)]
+        with self._off(gone):
+            with self._off([machine for machine in self._bed.machines if machine not in gone]):
+                lose_disks([forgetful], roll_back)
+                lose_disks([dead], roll_back=True)
+            self._load.visit_all()
+            self.await_answers(50)
+            yield
+        self.await_health()
+
+    def power_cut_with_a_dead_and_an_old_member(self) -> Fault:
+        yield from self._power_cut_of_five_members(roll_back=True)
+
+    def power_cut_with_a_dead_and_an_empty_member(self) -> Fault:
+        yield from self._power_cut_of_five_members(roll_back=False)
 
     def _next_standby(self) -> tuple[Machine, Machine]:
         """The next host to send a standby, and the heir that has taken it."""
