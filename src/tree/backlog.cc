@@ -9,7 +9,7 @@ void Backlog::BeforeChange(const Tree& tree, const std::string& key) {
     const Node* node = tree.Find(key.substr(keys::kNodes.size()));
     if (node == nullptr) return;
     nodes_.erase({node->generation(), node->id()});
-    postponed_nodes_.erase({tree.RevisionOf(key), node->id()});
+    if (node->pruned()) postponed_nodes_.erase({FindingsOf(node->id()).pruned_revision, node->id()});
     AddCluster(tree, node->parent_id());
   } else if (key.starts_with(keys::kRequests)) {
     const auto request = tree.requests().find(key.substr(keys::kRequests.size()));
@@ -46,6 +46,8 @@ void Backlog::AfterNodeChange(const Tree& tree, const ClusterId& id) {
   } else {
     AddCluster(tree, node->parent_id());
     if (!node->pruned()) return;
+    int64_t& pruned_revision = FindingsOf(id).pruned_revision;
+    if (pruned_revision == 0) pruned_revision = tree.RevisionOfNode(id);
   }
   auto postponed = postponed_requests_.lower_bound({id, ""});
   while (postponed != postponed_requests_.end() && postponed->first == id) {
@@ -67,8 +69,8 @@ void Backlog::AddRequest(const Tree& tree, const std::string& request_id) {
   if (tree.requests().contains(request_id)) requests_.insert(request_id);
 }
 
-void Backlog::PostponeNode(const Tree& tree, const ClusterId& id) {
-  postponed_nodes_.emplace(tree.RevisionOfNode(id), id);
+void Backlog::PostponeNode(const ClusterId& id) {
+  postponed_nodes_.emplace(FindingsOf(id).pruned_revision, id);
 }
 
 void Backlog::PostponeRequest(const std::string& request_id, const ClusterId& until_pruned) {

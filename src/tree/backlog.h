@@ -28,17 +28,19 @@ class Backlog {
     Demand demand{.replays = true, .first_listed = 0};
     Needs::InputRanges deleted_inputs;  // Inputs are not mirrored. Forgetting these is harmless.
     bool could_be_spliced = false;
+    // When it was first seen pruned, or zero. A splice above it rewrites its record, but not this.
+    int64_t pruned_revision = 0;
   };
   Findings& FindingsOf(const ClusterId& id) { return findings_[id]; }
 
   // Has a cluster examined again, or if its node is gone, whatever records of it are left.
   void AddCluster(const Tree& tree, const ClusterId& id);
   void AddRequest(const Tree& tree, const std::string& request_id);
-  // The same, but only once ReleaseNodes is given the revision of the node's record.
-  void PostponeNode(const Tree& tree, const ClusterId& id);
+  // The same, but only once ReleaseNodes is given its `pruned_revision`.
+  void PostponeNode(const ClusterId& id);
   // The same, but only once that cluster has been pruned.
   void PostponeRequest(const std::string& request_id, const ClusterId& until_pruned);
-  // Adds the postponed nodes that were last written at or before the revision.
+  // Adds the postponed nodes that were pruned at or before the revision.
   void ReleaseNodes(const Tree& tree, int64_t revision);
 
   // These hand out the next to be examined, if there is one. Each request is handed out once its

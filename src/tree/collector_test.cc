@@ -15,7 +15,7 @@ class CollectorTest : public testing::Test, public JournalFixture {
  protected:
   std::set<std::string> CollectRoots() {
     Ok(journal->Collect());
-    return journal->Read([](const Tree& tree) { return tree.StoreRoots(); });
+    return journal->Read([](const Tree& tree) { return tree.ListStoreRoots(); });
   }
 
   const ClusterId root = Create();

@@ -44,7 +44,6 @@ class SpliceTest : public testing::Test, public JournalFixture {
   // After a collection, from the cluster up to its root.
   std::vector<uint64_t> Generations(const ClusterId& id) {
     Ok(journal->Collect());
-    Ok(journal->Collect());  // The node below a splice is old only from the next on.
     EXPECT_THAT(Ok(journal->Check()), IsEmpty());
     return journal->Read([&](const Tree& tree) {
       std::vector<uint64_t> generations;

@@ -85,11 +85,12 @@ bool Sweep::RemoveIfChildless(const Node& node) {
 // Splices out the node together with the redundant ancestors just above it, if there are any.
 bool Sweep::SpliceIfRedundant(const Node& node, const Needs& needs) {
   const auto is_old = [&](const Node& it) {
-    return (IsStub(it) && old_.ancestors != 0) || tree_.RevisionOfNode(it.id()) <= old_.ancestors;
+    return (IsStub(it) && old_.ancestors != 0) ||
+           backlog_.FindingsOf(it.id()).pruned_revision <= old_.ancestors;
   };
   const bool is_redundant = IsRedundant(tree_, node, needs);
   const bool is_ready = is_redundant && is_old(node);
-  if (is_redundant && !is_ready) backlog_.PostponeNode(tree_, node.id());
+  if (is_redundant && !is_ready) backlog_.PostponeNode(node.id());
   const bool was_ready = std::exchange(backlog_.FindingsOf(node.id()).could_be_spliced, is_ready);
   if (!is_ready) return false;
   const Node& below = *tree_.Find(*tree_.Children(node.id()).begin());

@@ -15,8 +15,8 @@ namespace coppice::tree {
 // is decided on one revision of the tree. Every method requires the mirror's mutex.
 class Sweep {
  public:
-  // Records that were last written at or before these revisions are old enough to go. Zero for
-  // none.
+  // Requests that were last written, and ancestors that were pruned, at or before these revisions
+  // are old enough to go. Zero for none.
   struct OldRevisions {
     int64_t requests = 0;
     int64_t ancestors = 0;

@@ -38,6 +38,12 @@ void EraseWithin(Map& map, const ClusterId& id, const Member& member) {
   if (found->second.empty()) map.erase(found);
 }
 
+auto BlobsOf(const std::map<std::string, std::string>& blobs, const ClusterId& id) {
+  if (blobs.empty()) return std::ranges::subrange(blobs.end(), blobs.end());
+  const std::string prefix = keys::Of(keys::kBlobs, id + "/");
+  return std::ranges::subrange(blobs.lower_bound(prefix), blobs.lower_bound(keys::EndOf(prefix)));
+}
+
 }  // namespace
 
 int64_t NowUnixMs() {
@@ -121,22 +127,35 @@ const Checkpoint* Tree::LatestCheckpoint(const ClusterId& id, PositionKey limit)
 
 const Standby* Tree::FindStandby(const ClusterId& id) const { return FindIn(standbys_, id); }
 
-std::set<std::string> Tree::StoreRoots() const {
+std::set<std::string> Tree::ListStoreRoots() const {
   std::set<std::string> roots;
-  ForEachStoreRoot([&](const std::string& root, const Node*) { roots.insert(root); });
+  ForEachStoreRoot([](auto&) { return true; }, [&](auto& root, auto&) { roots.insert(root); });
   return roots;
 }
 
 void Tree::ForEachStoreRoot(
-    const std::function<void(const std::string&, const Node*)>& visit) const {
-  const auto add = [&](const Checkpoint& checkpoint, const Node* node) {
-    for (const std::string& root : RootsOf(checkpoint)) visit(root, node);
+    const std::function<bool(const std::string&)>& wanted,
+    const std::function<void(const std::string&, const std::string&)>& visit) const {
+  const auto add = [&](const Checkpoint& checkpoint, const std::string& owner) {
+    for (const std::string& root : RootsOf(checkpoint)) visit(root, owner);
   };
-  for (const auto& [id, all] : checkpoints_) {
-    for (const auto& [position, checkpoint] : all) add(checkpoint, Find(id));
+  for (const auto& [owner, ids] : namers_) {
+    if (!wanted(owner)) continue;
+    for (const ClusterId& id : ids) {
+      if (const Checkpoints* all = FindIn(checkpoints_, id)) {
+        for (const auto& [position, checkpoint] : *all) add(checkpoint, owner);
+      }
+      for (const auto& [key, hash] : BlobsOf(blobs_, id)) visit(hash, owner);
+    }
   }
-  for (const auto& [key, environment] : environments_) add(environment.checkpoint(), nullptr);
-  for (const auto& [key, hash] : blobs_) visit(hash, Find(keys::Parse(keys::kBlobs, key).id));
+  if (!wanted("")) return;
+  for (const auto& [key, environment] : environments_) add(environment.checkpoint(), "");
+}
+
+const std::unordered_set<const Standby*>& Tree::StandbysOn(const std::string& host) const {
+  static const std::unordered_set<const Standby*> kNone;
+  const auto* standbys = FindIn(standbys_by_host_, host);
+  return standbys != nullptr ? *standbys : kNone;
 }
 
 bool Tree::IsDrained(const std::string& host) const {
@@ -202,6 +221,37 @@ void Tree::Index(const Node& node, int sign) {
   if (tally.machines == 0 && tally.memory_bytes == 0) running_.erase(node.owner());
 }
 
+void Tree::IndexRoots(const std::string& key, int sign) {
+  const auto count = [&](const Checkpoint& checkpoint) {
+    for (const std::string& root : RootsOf(checkpoint)) store_roots_.Count(root, sign);
+  };
+  const bool exists = revisions_.contains(key);
+  if (key.starts_with(keys::kNodes)) {
+    IndexNamer(key.substr(keys::kNodes.size()), sign);
+  } else if (key.starts_with(keys::kCheckpoints)) {
+    const auto [id, numbers] = keys::Parse(keys::kCheckpoints, key);
+    IndexNamer(id, sign);
+    if (exists) count(checkpoints_.at(id).at({numbers[0], numbers[1]}));
+  } else if (key.starts_with(keys::kBlobs)) {
+    IndexNamer(keys::Parse(keys::kBlobs, key).id, sign);
+    if (exists) store_roots_.Count(blobs_.at(key), sign);
+  } else if (exists && key.starts_with(keys::kEnvironments)) {
+    count(environments_.at(key.substr(keys::kEnvironments.size())).checkpoint());
+  } else if (exists && key.starts_with(keys::kStandbys)) {
+    const Standby& standby = standbys_.at(key.substr(keys::kStandbys.size()));
+    if (sign < 0) return EraseWithin(standbys_by_host_, standby.host(), &standby);
+    standbys_by_host_[standby.host()].insert(&standby);
+  }
+}
+
+void Tree::IndexNamer(const ClusterId& id, int sign) {
+  if (!checkpoints_.contains(id) && BlobsOf(blobs_, id).empty()) return;
+  const Node* node = Find(id);
+  const std::string owner = node != nullptr ? node->owner() : "";
+  if (sign < 0) return EraseWithin(namers_, owner, id);
+  namers_[owner].insert(id);
+}
+
 int64_t Tree::RevisionOf(const std::string& key) const {
   const int64_t* revision = FindIn(revisions_, key);
   return revision != nullptr ? *revision : 0;
@@ -212,7 +262,21 @@ int64_t Tree::RevisionOfNode(const ClusterId& id) const {
 }
 
 void Tree::Put(const std::string& key, const std::string& value, int64_t revision) {
+  IndexRoots(key, -1);
   revisions_[key] = revision;
+  PutRecord(key, value);
+  IndexRoots(key, +1);
+}
+
+void Tree::Delete(const std::string& key) {
+  if (!revisions_.contains(key)) return;
+  IndexRoots(key, -1);
+  revisions_.erase(key);
+  DeleteRecord(key);
+  IndexRoots(key, +1);
+}
+
+void Tree::PutRecord(const std::string& key, const std::string& value) {
   if (key.starts_with(keys::kNodes)) {
     Node& node = nodes_[key.substr(keys::kNodes.size())];
     Index(node, -1);
@@ -240,8 +304,7 @@ void Tree::Put(const std::string& key, const std::string& value, int64_t revisio
   }
 }
 
-void Tree::Delete(const std::string& key) {
-  if (revisions_.erase(key) == 0) return;
+void Tree::DeleteRecord(const std::string& key) {
   if (key.starts_with(keys::kNodes)) {
     const auto node = nodes_.extract(key.substr(keys::kNodes.size()));
     Index(node.mapped(), -1);

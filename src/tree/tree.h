@@ -14,6 +14,7 @@
 #include "base/mutex.h"
 #include "base/status.h"
 #include "coppice/tree.pb.h"
+#include "tree/store_roots.h"
 
 namespace coppice::tree {
 
@@ -68,9 +69,15 @@ class Tree {
   const Checkpoint* LatestCheckpoint(const ClusterId& id, PositionKey limit = {-1, -1}) const;
   const Standby* FindStandby(const ClusterId& id) const;
   // The manifests and blobs that the journal names, standbys apart. The store must keep these.
-  std::set<std::string> StoreRoots() const;
-  // The same, each time that one is named, with the node that names it, if any.
-  void ForEachStoreRoot(const std::function<void(const std::string&, const Node*)>& visit) const;
+  const StoreRoots& store_roots() const { return store_roots_; }
+  std::set<std::string> ListStoreRoots() const;
+  // The same, each time that one is named, with the owner of the cluster that names it, pruned or
+  // not, or "" if there is none. Owners that are not `wanted` cost nothing.
+  void ForEachStoreRoot(
+      const std::function<bool(const std::string& owner)>& wanted,
+      const std::function<void(const std::string& root, const std::string& owner)>& visit) const;
+  // Those that a host holds.
+  const std::unordered_set<const Standby*>& StandbysOn(const std::string& host) const;
 
   bool IsAlive(const std::string& host) const { return alive_.contains(host); }
   // It is to be given nothing new.
@@ -125,6 +132,11 @@ class Tree {
  private:
   // Adds the node to the indexes, or with a negative sign takes it out.
   void Index(const Node& node, int sign);
+  // Likewise for the stored objects that the record of this key names, and for its cluster.
+  void IndexRoots(const std::string& key, int sign);
+  void IndexNamer(const ClusterId& id, int sign);
+  void PutRecord(const std::string& key, const std::string& value);
+  void DeleteRecord(const std::string& key);
 
   std::unordered_map<std::string, int64_t> revisions_;
   std::unordered_map<ClusterId, Node> nodes_;
@@ -136,6 +148,10 @@ class Tree {
   std::map<std::string, std::string> blobs_;
   std::map<std::string, Host> hosts_;
   std::set<std::string> alive_;
+  StoreRoots store_roots_;
+  // By owner, the clusters that have checkpoints or blobs.
+  std::unordered_map<std::string, std::unordered_set<ClusterId>> namers_;
+  std::unordered_map<std::string, std::unordered_set<const Standby*>> standbys_by_host_;
   int64_t clock_ms_ = 0;
   ByDueTime expiring_;
   ByDueTime protected_from_expiry_;

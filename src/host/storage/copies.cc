@@ -56,7 +56,7 @@ absl::StatusOr<peer::Objects> Copies::ListClaims() {
 }
 
 // The claims come first, so that no object can slip from one list to the other.
-absl::StatusOr<std::set<std::string>> Copies::Roots() {
+absl::StatusOr<std::vector<Hash>> Copies::Roots(Summary& summary) {
   AskClaimants();
   const std::multiset<std::string> own_claims = claims_;
   RETURN_IF_ERROR(Blocking([&] {
@@ -67,26 +67,40 @@ absl::StatusOr<std::set<std::string>> Copies::Roots() {
     const std::optional<Hash> hash = HashFromBytes(root);
     return !hash || !storage_.store().Lists(*hash);
   });
-  std::set<std::string> roots = LikelyRoots();
-  roots.insert(own_claims.begin(), own_claims.end());
+  summary = Summarize();
+  summary.unnamed.insert(own_claims.begin(), own_claims.end());
+  std::vector<Hash> roots;
+  roots.reserve(summary.size());
+  for (const std::string& root : named_.roots()) {
+    if (surplus_.contains(root)) continue;
+    ASSIGN_OR_RETURN(roots.emplace_back(), ParseHash(root));
+  }
+  for (const std::string& root : summary.unnamed) {
+    ASSIGN_OR_RETURN(roots.emplace_back(), ParseHash(root));
+  }
   return roots;
 }
 
-std::set<std::string> Copies::LikelyRoots() const {
-  std::set<std::string> roots =
-      journal_.Read([](const tree::Tree& tree) { return tree.StoreRoots(); });
-  for (const std::string& root : surplus_) roots.erase(root);
-  journal_.Read([&](const tree::Tree& tree) {
-    for (const auto& [id, standby] : tree.standbys()) {
-      if (standby.host() != journal_.host().name() || BugPlanted("standby.not_kept")) continue;
-      for (std::string& root : tree::RootsOf(standby.cut())) roots.insert(std::move(root));
+Copies::Summary Copies::Summarize() {
+  Summary summary;
+  const std::vector<std::string> gone = journal_.Read([&](const tree::Tree& tree) {
+    for (const tree::Standby* standby : tree.StandbysOn(journal_.host().name())) {
+      if (BugPlanted("standby.not_kept")) break;
+      for (std::string& root : tree::RootsOf(standby->cut())) summary.unnamed.insert(std::move(root));
     }
+    return named_.CatchUp(tree.store_roots());
   });
-  if (BugPlanted("data.ignore_claims")) return roots;
-  for (const auto& [name, claimant] : claimants_) {
-    roots.insert(claimant.roots.begin(), claimant.roots.end());
+  for (const std::string& root : gone) {
+    const std::optional<Hash> hash = HashFromBytes(root);
+    releases_ += hash && storage_.store().Lists(*hash);
   }
-  return roots;
+  summary.named = named_.roots().size();
+  summary.releases = releases_;
+  if (BugPlanted("data.ignore_claims")) return summary;
+  for (const auto& [name, claimant] : claimants_) {
+    summary.unnamed.insert(claimant.roots.begin(), claimant.roots.end());
+  }
+  return summary;
 }
 
 // One that does not answer keeps its claims until it is deposed, and so can record nothing more.
@@ -162,7 +176,7 @@ absl::StatusOr<peer::Copies> Copies::Find(const peer::Objects& request) {
 }
 
 void Copies::Drop(const peer::Objects& request) {
-  surplus_.insert(request.roots().begin(), request.roots().end());
+  for (const std::string& root : request.roots()) releases_ += surplus_.insert(root).second;
 }
 
 }  // namespace coppice

@@ -27,10 +27,22 @@ class Copies {
   // but harmless to repeat, such as booting an environment, is then done once.
   Claim TakeSoleClaim(const std::string& root, const std::function<bool()>& keep_waiting);
 
-  // All that a collection must keep. Call it after the collection has begun.
-  absl::StatusOr<std::set<std::string>> Roots();
-  // The same from memory, which only tells whether that may have changed.
-  std::set<std::string> LikelyRoots() const;
+  // Stands for what a collection must keep, at a cost that does not grow with the fleet. While it
+  // stays the same, nothing in this host's store has stopped being a root.
+  struct Summary {
+    bool operator==(const Summary& other) const {
+      return releases == other.releases && unnamed == other.unnamed;
+    }
+    size_t size() const { return named + unnamed.size(); }
+
+    size_t named = 0;               // How many roots the journal has.
+    uint64_t releases = 0;          // How many of those that this host held have gone so far.
+    std::set<std::string> unnamed;  // The other roots.
+  };
+  // From memory, so it may be a little behind.
+  Summary Summarize();
+  // All that a collection must keep, and its summary. Call it after the collection has begun.
+  absl::StatusOr<std::vector<Hash>> Roots(Summary& summary);
 
   // Makes an object whole here, and keeps it from now on.
   absl::StatusOr<uint64_t> Take(const std::string& root, const std::string& from,
@@ -62,6 +74,8 @@ class Copies {
   std::multiset<std::string> claims_;
   std::map<std::string, Claimant> claimants_;
   std::set<std::string> surplus_;
+  tree::StoreRoots::Copy named_;
+  uint64_t releases_ = 0;
 };
 
 }  // namespace coppice

@@ -62,7 +62,7 @@ absl::Status Replicator::Evacuate() {
   const auto turn = turns_.Take("repair");
   std::vector<std::string> held;
   for (const std::string& root :
-       journal_.Read([](const tree::Tree& tree) { return tree.StoreRoots(); })) {
+       journal_.Read([](const tree::Tree& tree) { return tree.ListStoreRoots(); })) {
     if (storage_.Has(root)) held.push_back(root);
   }
   const Survey survey = LookAfter(held);
@@ -142,7 +142,7 @@ void Replicator::Mend(const std::string& root, Hosts& holders, Survey& survey) {
     return std::pair(holders::Wanted(tree), holders::ForCopiesOf(tree, journal_.host().name()));
   });
   const auto is_named = [&] {
-    return journal_.Read([&](const tree::Tree& tree) { return tree.StoreRoots().contains(root); });
+    return journal_.Read([&](const tree::Tree& tree) { return tree.store_roots().contains(root); });
   };
   if (holders.size() >= wanted || !is_named()) return;
 

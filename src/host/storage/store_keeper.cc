@@ -35,17 +35,18 @@ absl::Status BlockingInBackground(absl::FunctionRef<absl::Status()> work) {
 }  // namespace
 
 std::set<std::string> StoreKeeper::Roots() const {
-  return journal_.Read([](const tree::Tree& tree) { return tree.StoreRoots(); });
+  return journal_.Read([](const tree::Tree& tree) { return tree.ListStoreRoots(); });
 }
 
-std::set<std::string> StoreKeeper::WithLoans(std::set<std::string> roots) const {
-  roots.merge(borrower_.Roots());
+Copies::Summary StoreKeeper::SummarizeRoots() {
+  Copies::Summary roots = copies_.Summarize();
+  roots.unnamed.merge(borrower_.Roots());
   return roots;
 }
 
 absl::Status StoreKeeper::CollectIfDue(const std::shared_ptr<EngineLink>& engine) {
   const uint64_t disk_bytes = storage_.store().usage().disk_bytes;
-  const std::set<std::string> roots = WithLoans(copies_.LikelyRoots());
+  const Copies::Summary roots = SummarizeRoots();
   // The rest grows with the store, and the store with the rest. This keeps the two from spiralling.
   const bool pressing =
       disk_bytes > kSmallStoreBytes &&
@@ -69,7 +70,7 @@ bool StoreKeeper::IsResting(uint64_t disk_bytes) const {
   return WallClock::now() < collected_at_ + collection_cpu_ * factor;
 }
 
-bool StoreKeeper::MayHaveGarbage(const std::set<std::string>& roots) const {
+bool StoreKeeper::MayHaveGarbage(const Copies::Summary& roots) const {
   return collections_since_garbage_ < kQuietCollections || roots != collected_roots_ ||
          storage_.store().usage().disk_bytes != collected_disk_bytes_;
 }
@@ -79,7 +80,7 @@ absl::Status StoreKeeper::MakeRoom(const std::shared_ptr<EngineLink>& engine) {
   const uint64_t enough = collections_ + kQuietCollections + 1;
   while (IsDiskFull()) {
     const auto turn = turns_.Take("make room");
-    if (collections_ >= enough || !MayHaveGarbage(WithLoans(copies_.LikelyRoots()))) break;
+    if (collections_ >= enough || !MayHaveGarbage(SummarizeRoots())) break;
     Sleep(next_urgent_collection_ - WallClock::now());
     // The journal names a pruned cluster's checkpoints until it is collected too.
     Blocking([&] { return journal_.Collect(); }).IgnoreError();
@@ -109,17 +110,18 @@ absl::Status StoreKeeper::Collect(const std::shared_ptr<EngineLink>& engine) {
   const uint64_t disk_bytes_before = storage_.store().usage().disk_bytes;
   ++collections_since_garbage_;
   const auto find_roots = [&]() -> absl::StatusOr<std::vector<Hash>> {
-    ASSIGN_OR_RETURN(std::set<std::string> named, copies_.Roots());
+    Copies::Summary summary;
+    ASSIGN_OR_RETURN(std::vector<Hash> roots, copies_.Roots(summary));
     // What is below a branch can only be found once that is in the store.
     Blocking([&] { return storage_.fleet().Flush(); }).IgnoreError();
     engine::Request request;
     request.mutable_keep_stored();
     RETURN_IF_ERROR(engine->Call(std::move(request)).status());
-    collected_roots_ = WithLoans(std::move(named));
-    std::vector<Hash> roots;
-    for (const std::string& root : collected_roots_) {
+    for (const std::string& root : borrower_.Roots()) {
       ASSIGN_OR_RETURN(roots.emplace_back(), ParseHash(root));
+      summary.unnamed.insert(root);
     }
+    collected_roots_ = std::move(summary);
     return roots;
   };
   WallDuration cpu;

@@ -52,13 +52,13 @@ class StoreKeeper {
 
  private:
   bool IsResting(uint64_t disk_bytes) const;
-  bool MayHaveGarbage(const std::set<std::string>& roots) const;
+  bool MayHaveGarbage(const Copies::Summary& roots) const;
   bool IsDiskFull();
   bool NeedsRepair() const;
   // Whether all that the journal names can do without this host's damaged blobs.
   bool CanWriteOffDamage();
   std::set<std::string> Roots() const;
-  std::set<std::string> WithLoans(std::set<std::string> roots) const;
+  Copies::Summary SummarizeRoots();  // With loans.
   // Those that this host has some of, even if only the top.
   std::vector<std::string> HeldRoots();
   // As opposed to whole somewhere, or on a host that is down.
@@ -77,7 +77,7 @@ class StoreKeeper {
 
   // It starts at zero, since the last process may have died halfway through a checkpoint.
   int collections_since_garbage_ = 0;
-  std::set<std::string> collected_roots_;
+  Copies::Summary collected_roots_;
   uint64_t collected_disk_bytes_ = 0;
   WallClock::time_point collected_at_;
   WallClock::duration collection_cpu_{};
