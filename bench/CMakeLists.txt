@@ -17,6 +17,7 @@ coppice_benchmark(fleet-simulation DEPS host SOURCES simulation/failures.cc simu
   simulation/main.cc simulation/planners.cc simulation/training.cc)
 coppice_benchmark(journal SOURCES journal.cc DEPS tree)
 coppice_benchmark(paging SOURCES pages/paging.cc DEPS store)
+coppice_benchmark(eviction SOURCES pages/eviction.cc DEPS store)
 coppice_benchmark(slow-loops SOURCES machine/slow_loops.cc DEPS machine_testing slow_loops)
 coppice_benchmark(ways-to-share SOURCES pages/ways_to_share.cc DEPS pages)
 coppice_benchmark(windows SOURCES windows.cc DEPS environment_testing)

@@ -10,6 +10,9 @@ namespace coppice {
 namespace {
 
 constexpr size_t kSampleSize = 1024;
+// An eviction aims to look at no more nodes than this, however large the index is. A sample of this
+// many that has nothing to evict is taken to mean that there is nothing worth looking for.
+constexpr size_t kVisitsPerEviction = 256 * 1024;
 constexpr uint16_t kNothingToEvict = UINT16_MAX;
 
 bool IsEvictable(const Node& node) {
@@ -45,23 +48,30 @@ bool Pager::MayEvict(const Node& node, uint16_t least_age, const MayTake& may_ta
          (!may_take || may_take(pool_.ledger().SoleUserOf(node), age));
 }
 
-// Aims at twice as much as is wanted, so that half a turn of the index finds enough.
+// Aims to find enough in half a turn of the index, or in kVisitsPerEviction nodes if that is less.
 uint16_t Pager::EstimateCutoffAge(uint64_t bytes, uint16_t spared_ticks, const MayTake& may_take) {
   std::vector<std::pair<uint16_t, uint64_t>> sample;
-  size_t shards = 0;
-  for (; shards < NodeIndex::kShards && sample.size() < kSampleSize; ++shards) {
+  size_t shards = 0, visits = 0;
+  for (; shards < NodeIndex::kShards && sample.size() < kSampleSize && visits < kVisitsPerEviction;
+       ++shards) {
     const Pool::Access access(pool_);
     pool_.index_.VisitShard((next_shard_ + shards) % NodeIndex::kShards, [&](Node& node) {
+      ++visits;
       if (!MayEvict(node, spared_ticks, may_take)) return;
       sample.emplace_back(AgeOf(node), EvictableBytes(node));
     });
   }
-  if (sample.empty()) return kNothingToEvict;
+  if (sample.empty()) {
+    next_shard_ += shards;  // So that the next sample is another.
+    return kNothingToEvict;
+  }
+  const size_t shards_to_visit =
+      std::clamp<size_t>(kVisitsPerEviction * shards / visits, 1, NodeIndex::kShards / 2);
   std::ranges::sort(sample, std::greater());
   uint64_t older_bytes = 0;
   for (const auto& [age, body_bytes] : sample) {
-    older_bytes += body_bytes * NodeIndex::kShards / shards;
-    if (older_bytes / 2 >= bytes) return age;
+    older_bytes += body_bytes * shards_to_visit / shards;
+    if (older_bytes >= bytes) return age;
   }
   return spared_ticks;
 }
