@@ -90,8 +90,9 @@ struct InitFleet {
     AddAddresses(app, "--etcd", etcd,
                  "Its members. Each also uses the next two ports [default: port 7379 of the "
                  "first five machines in --hosts, or three, or one]");
-    app.add_flag("--resume-without-one", resume_without_one,
-                 "Let four members of five resume after a power cut [default: unless --etcd is given]");
+    app.add_flag(
+        "--resume-without-one", resume_without_one,
+        "Let four members of five resume after a power cut [default: unless --etcd is given]");
     AddAddresses(app, "--hosts", hosts, "Those that clients try first")->required();
     app.add_option("--spare", spares, "Other machines that may one day run a member of etcd")
         ->delimiter(',')
@@ -176,7 +177,8 @@ struct EtcdMember {
     for (const int signal : {SIGTERM, SIGINT}) std::signal(signal, [](int) { stop = true; });
     StartLog(address);
     return tree::LocalEtcd({"etcd", address, server.listen, server.etcd, server.dir, server.tls_dir,
-                            server.dir / "etcd.pid", server.dir / "etcd.log", quota_bytes, resume_without_one})
+                            server.dir / "etcd.pid", server.dir / "etcd.log", quota_bytes,
+                            resume_without_one})
         .Supervise(leave, [] { return stop.load(); });
   }
 

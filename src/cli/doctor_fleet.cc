@@ -63,9 +63,10 @@ bool ExamineEndpoints(const Invocation& invocation, const Credentials& tls, Find
     if (answer.ok()) {
       ++answering;
     } else if (why.find("refused") != std::string::npos) {
-      findings.Problem(
-          "endpoints", "Nothing listens at " + addresses[i],
-          HowToStart(invocation.Folder(), "host") + " A host listens once etcd answers, and `coppice doctor` on a server says what etcd waits for.");
+      findings.Problem("endpoints", "Nothing listens at " + addresses[i],
+                       HowToStart(invocation.Folder(), "host") +
+                           " A host listens once etcd answers, and `coppice doctor` on a server "
+                           "says what etcd waits for.");
     } else if (why.find("handshake failed") != std::string::npos) {
       findings.Problem("endpoints", addresses[i] + " has another fleet's credentials",
                        "Copy tls/client again from the folder that its hosts use.");
@@ -93,11 +94,11 @@ void ExamineIdleMembers(const fs::path& folder, const Credentials& tls,
     by_reason[roll.standings[i].waits_for].push_back(roll.heard[i]);
   }
   for (const auto& [reason, members] : by_reason) {
-    findings.Problem(
-        "etcd", fmt::format("etcd is waiting at {}", fmt::join(members, ", ")),
-        !reason.empty() ? reason
-                        : "It runs, and has no leader. Start the members that are down, and see "
-                          "that all can reach each other on all three of their ports.");
+    findings.Problem("etcd", fmt::format("etcd is waiting at {}", fmt::join(members, ", ")),
+                     !reason.empty()
+                         ? reason
+                         : "It runs, and has no leader. Start the members that are down, and see "
+                           "that all can reach each other on all three of their ports.");
   }
 }
 

@@ -9,7 +9,8 @@ void Backlog::BeforeChange(const Tree& tree, const std::string& key) {
     const Node* node = tree.Find(key.substr(keys::kNodes.size()));
     if (node == nullptr) return;
     nodes_.erase({node->generation(), node->id()});
-    if (node->pruned()) postponed_nodes_.erase({FindingsOf(node->id()).pruned_revision, node->id()});
+    if (node->pruned())
+      postponed_nodes_.erase({FindingsOf(node->id()).pruned_revision, node->id()});
     AddCluster(tree, node->parent_id());
   } else if (key.starts_with(keys::kRequests)) {
     const auto request = tree.requests().find(key.substr(keys::kRequests.size()));

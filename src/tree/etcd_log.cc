@@ -145,7 +145,8 @@ absl::StatusOr<std::optional<EtcdLog>> ReadToTail(const fs::path& folder, Tail& 
     tail = {.file = path};
     for (pb::LogRecord record; ReadRecord(file, record); tail.crc = record.crc()) {
       // A power cut may leave zeros in the last record. It still parses, but etcd will drop it.
-      if (record.type() != pb::LogRecord::CRC && record.crc() != Crc32c(tail.crc, record.data())) break;
+      if (record.type() != pb::LogRecord::CRC && record.crc() != Crc32c(tail.crc, record.data()))
+        break;
       replay.Take(record);
       tail.offset_bytes = static_cast<uint64_t>(file.tellg());
     }
@@ -184,13 +185,15 @@ absl::Status RaiseEtcdTerm(const fs::path& folder, uint64_t term) {
   pb::LogState state;  // With no vote.
   state.set_term(term);
   state.set_committed(log->committed);
-  const std::string record = EncodeRecord(pb::LogRecord::STATE, state.SerializeAsString(), tail.crc);
+  const std::string record =
+      EncodeRecord(pb::LogRecord::STATE, state.SerializeAsString(), tail.crc);
 
   ASSIGN_OR_RETURN(const OpenFile file, OpenFile::Open(tail.file, O_RDWR));
   ASSIGN_OR_RETURN(const uint64_t size_bytes, file.Size());
   RETURN_IF_ERROR(file.Resize(tail.offset_bytes));
   RETURN_IF_ERROR(file.Sync());
-  RETURN_IF_ERROR(file.Allocate(size_bytes));  // etcd's flushes are quicker if the file never grows.
+  RETURN_IF_ERROR(
+      file.Allocate(size_bytes));  // etcd's flushes are quicker if the file never grows.
   RETURN_IF_ERROR(file.WriteAt(tail.offset_bytes, std::as_bytes(std::span(record))));
   return file.Sync();
 }

@@ -112,7 +112,8 @@ absl::Status LocalEtcd::Rejoin(const Credentials& tls, Daemon::Lifetime lifetime
   return Launch(peer_urls, /*is_new=*/false, lifetime);
 }
 
-absl::Status LocalEtcd::StandInIfNeeded(std::optional<EtcdLog>& log, std::span<const Standing> others, Leave leave) const {
+absl::Status LocalEtcd::StandInIfNeeded(std::optional<EtcdLog>& log,
+                                        std::span<const Standing> others, Leave leave) const {
   const std::optional<Vacancy> vacancy = FindVacancy(PeerUrlOf(address()), {log}, others);
   if (!vacancy) return absl::OkStatus();
   if (!vacancy->loses_nothing && !leave.accept_loss) {

@@ -33,8 +33,8 @@ class LocalEtcd {
     std::filesystem::path pid_file;
     std::filesystem::path log_file;
     uint64_t quota_bytes = kDefaultQuotaBytes;  // Beyond it, etcd refuses every put.
-    // Without a quorum, it may do without hearing from one member, if there are five. That bears one
-    // old or empty disk, as three members do. Five that must all be heard bear two.
+    // Without a quorum, it may do without hearing from one member, if there are five. That bears
+    // one old or empty disk, as three members do. Five that must all be heard bear two.
     bool resume_without_one = false;
   };
   explicit LocalEtcd(Options options);

@@ -50,7 +50,8 @@ class LocalEtcd::Supervisor {
     RollCall::Answers answers{.standing = [&] { return ReadStanding(); },
                               .reserve = [&](uint64_t term) { return Reserve(term); },
                               .interrupt = [&](uint64_t term) { return Interrupt(term); }};
-    ASSIGN_OR_RETURN(roll_call_, RollCall::Listen(member_.options_.listen, tls_, std::move(answers)));
+    ASSIGN_OR_RETURN(roll_call_,
+                     RollCall::Listen(member_.options_.listen, tls_, std::move(answers)));
     const std::jthread disk_watch = WatchDisk(member_.address(), member_.dir(), tls_);
     const auto runs = [&] { return member_.daemon().pid().has_value(); };
     bool votes = false;
@@ -137,9 +138,10 @@ class LocalEtcd::Supervisor {
     return InterruptAndCallAgain(own, roll);
   }
 
-  // A vote or an acknowledgement that this disk has forgotten may live on in another member's memory
-  // or sockets, where the roll call cannot see it. Those that were heard end their processes. What a
-  // silent member holds is made useless, by a term that is later than any of its own.
+  // A vote or an acknowledgement that this disk has forgotten may live on in another member's
+  // memory or sockets, where the roll call cannot see it. Those that were heard end their
+  // processes. What a silent member holds is made useless, by a term that is later than any of its
+  // own.
   absl::Status InterruptAndCallAgain(const Standing& own, const RollCall::Roll& roll) {
     uint64_t term = 0;
     if (!roll.silence.empty() && !BugPlanted("etcd.no_new_term")) {

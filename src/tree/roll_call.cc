@@ -37,7 +37,7 @@ Standing Decode(const roll_call::Answer& answer) {
   EtcdLog log{.end = {answer.term(), answer.index()},
               .identity = {answer.cluster_id(), answer.member_id()},
               .committed = answer.committed(),
- .current_term = answer.current_term()};
+              .current_term = answer.current_term()};
   for (const roll_call::Roster& roster : answer.rosters()) {
     log.rosters.emplace_back(roster.voters().begin(), roster.voters().end());
   }

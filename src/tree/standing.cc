@@ -96,8 +96,8 @@ bool MayResumeWithoutOne(const Standing& member, std::span<const Standing> heard
   Voters lasting = longest.rosters.front();
   Logs running = LogsOf(member, heard, [](const Standing& other) { return other.takes_part; });
   const auto count_behind = [&](const EtcdLogEnd& end) {
-    return static_cast<size_t>(std::ranges::count_if(
-        running, [&](const EtcdLog* log) { return log->end < end; }));
+    return static_cast<size_t>(
+        std::ranges::count_if(running, [&](const EtcdLog* log) { return log->end < end; }));
   };
   running.push_back(&longest);
   for (const EtcdLog* log : running) {

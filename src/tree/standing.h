@@ -34,13 +34,14 @@ bool HasVote(const Standing& member, std::span<const Standing> others);
 bool MayResume(const Standing& member, std::span<const Standing> others);
 
 // The same, where one other member has not answered. That one may have had a write, or may run
-// without it. So this is safe only if at most one of all the disks has forgotten anything, and it is
-// false unless there have been four voters or more all along.
+// without it. So this is safe only if at most one of all the disks has forgotten anything, and it
+// is false unless there have been four voters or more all along.
 bool MayResumeWithoutOne(const Standing& member, std::span<const Standing> heard);
 
-// A term above any that a member can have voted in, though only the silent one may know of it. Terms
-// come in eras, each longer than a century of elections. Everyone who is heard reserves the first
-// term of the next era before anyone uses it, so one disk cannot forget that an era has begun.
+// A term above any that a member can have voted in, though only the silent one may know of it.
+// Terms come in eras, each longer than a century of elections. Everyone who is heard reserves the
+// first term of the next era before anyone uses it, so one disk cannot forget that an era has
+// begun.
 uint64_t FirstTermOfNextEra(const Standing& member, std::span<const Standing> heard);
 
 // A vote that was lost with a disk, and without which there will never be a quorum.

@@ -32,8 +32,8 @@ class StoreRoots {
  private:
   absl::flat_hash_map<std::string, int> counts_;
   uint64_t changes_ = 0;
-  // The hash that came or went in each of the latest changes. A copy that has missed more than these
-  // has missed more than there are hashes, so it can afford to read them all.
+  // The hash that came or went in each of the latest changes. A copy that has missed more than
+  // these has missed more than there are hashes, so it can afford to read them all.
   std::deque<std::string> changed_;
 };
 

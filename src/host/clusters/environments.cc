@@ -56,9 +56,9 @@ absl::StatusOr<tree::Environment> Environments::Prepare(const std::shared_ptr<En
   };
   ASSIGN_OR_RETURN(tree::Environment record, RestoreOrBoot(key, boot, progress, call));
   record.set_name(environment.name);
-  ASSIGN_OR_RETURN(
-      Replicator::Spread spread,
-      replicator_.Replicate({record.checkpoint().manifest()}, Replicator::Need::kMostCopies));
+  ASSIGN_OR_RETURN(Replicator::Spread spread,
+                   replicator_.Replicate({record.checkpoint().manifest()},
+                                         Replicator::Need::kMostCopies, {}, {}, key));
   record.mutable_checkpoint()->mutable_hosts()->Assign(spread.hosts.begin(), spread.hosts.end());
   const auto write = [this, known, record] {
     // Those that it replaces are still in the cache, and their clusters name their checkpoints.

@@ -48,7 +48,8 @@ bool Resident::WasJustRecovered() const {
 }
 
 absl::Status Resident::LosePage(absl::string_view why) {
-  spdlog::warn("cluster {} lost a page: {}", id_, std::string(why));
+  spdlog::warn("cluster {} lost a page, and will be recomputed from its journal: {}", id_,
+               std::string(why));
   End(absl::UnavailableError(
       fmt::format("cluster {} lost a page, and is being recovered. Send the request again", id_)));
   return status_;

@@ -202,6 +202,13 @@ absl::Status Residents::Recover(const ResidentPtr& cluster, bool background) {
 }
 
 void Residents::RecoverTheRest() {
+  const bool all_are_in_place = journal_.Read([&](const tree::Tree& tree) {
+    return std::ranges::all_of(tree.OwnedBy(journal_.host().name()), [&](const tree::Node* node) {
+      return (IsUnloaded(node->id()) && MayBeUnloaded(node->settings())) ||
+             Find(node->id()) != nullptr;
+    });
+  });
+  if (all_are_in_place) return replayer_.Forget();
   std::vector<tree::ClusterId> missing = Hosted();
   // One that is lost waits to be asked for again.
   std::erase_if(missing, [&](const tree::ClusterId& id) {

@@ -161,7 +161,8 @@ void Borrower::FetchTheRest(Loan& loan) {
     const absl::Status recomputed = recompute_(loan.cluster, loan.position);
     loan.shunned_until = WallClock::now() + kShunFailedLoan;
     spdlog::warn("a cut of {} could not be fetched from {}: {}. Replaying it gave {}", loan.cluster,
-                 loan.lender, bytes.status().ToString(), recomputed.ToString());
+                 loan.lender, std::string(bytes.status().message()),
+                 recomputed.ok() ? "OK" : std::string(recomputed.message()));
   }
 }
 

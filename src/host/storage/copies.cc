@@ -1,8 +1,11 @@
 #include "host/storage/copies.h"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 
 #include "base/fault_point.h"
+#include "host/clusters/environment_cache.h"
 
 namespace coppice {
 namespace {
@@ -86,7 +89,8 @@ Copies::Summary Copies::Summarize() {
   const std::vector<std::string> gone = journal_.Read([&](const tree::Tree& tree) {
     for (const tree::Standby* standby : tree.StandbysOn(journal_.host().name())) {
       if (BugPlanted("standby.not_kept")) break;
-      for (std::string& root : tree::RootsOf(standby->cut())) summary.unnamed.insert(std::move(root));
+      for (std::string& root : tree::RootsOf(standby->cut()))
+        summary.unnamed.insert(std::move(root));
     }
     return named_.CatchUp(tree.store_roots());
   });
@@ -139,6 +143,8 @@ absl::StatusOr<peer::Kept> Copies::Keep(const peer::KeepRequest& request, Call& 
   ++claimant.keeps;
 
   peer::Kept reply;
+  const Storage::Hold hold = request.environment().empty() ? nullptr : storage_.TakeHold();
+  if (hold != nullptr) reply.set_fetched_bytes(CopyFromThisMachine(request));
   for (Hash base = ChooseBase(request); const std::string& root : request.roots()) {
     ASSIGN_OR_RETURN(const uint64_t bytes,
                      Take(
@@ -147,6 +153,16 @@ absl::StatusOr<peer::Kept> Copies::Keep(const peer::KeepRequest& request, Call& 
     reply.set_fetched_bytes(reply.fetched_bytes() + bytes);
   }
   return reply;
+}
+
+// That is several times as fast as a fetch. Whatever it fails to bring is fetched afterwards.
+uint64_t Copies::CopyFromThisMachine(const peer::KeepRequest& request) {
+  const std::string& key = request.environment();
+  if (request.roots().empty() || storage_.Has(request.roots(0))) return 0;
+  if (!std::ranges::all_of(key, absl::ascii_isxdigit)) return 0;  // It becomes part of a path.
+  const uint64_t before = storage_.store().usage().disk_bytes;
+  Blocking([&] { return environment_cache::CopyOut(key, storage_.store()); }).IgnoreError();
+  return std::max(before, storage_.store().usage().disk_bytes) - before;
 }
 
 Hash Copies::ChooseBase(const peer::KeepRequest& request) const {

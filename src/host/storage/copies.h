@@ -64,6 +64,8 @@ class Copies {
     uint64_t keeps = 0;  // Tells whether one came during a call.
   };
   void AskClaimants();
+  // The request's environment, from the package or the cache. Returns how many bytes that added.
+  uint64_t CopyFromThisMachine(const peer::KeepRequest& request);
   // The first of the request's bases that this host has, or else kHoleHash.
   Hash ChooseBase(const peer::KeepRequest& request) const;
 

@@ -78,8 +78,12 @@ void Rank(const std::string& root, std::vector<std::string>& hosts) {
 std::vector<std::string> InCareOf(const tree::Tree& tree, const std::string& host) {
   const std::vector<std::string> usable = From(tree, "");
   std::set<std::string> roots;
-  const auto is_usable = [&](const std::string& it) { return std::ranges::binary_search(usable, it); };
-  const auto may_care = [&](const std::string& owner) { return owner == host || !is_usable(owner); };
+  const auto is_usable = [&](const std::string& it) {
+    return std::ranges::binary_search(usable, it);
+  };
+  const auto may_care = [&](const std::string& owner) {
+    return owner == host || !is_usable(owner);
+  };
   tree.ForEachStoreRoot(may_care, [&](const std::string& root, const std::string& owner) {
     // Hashes are spread evenly, so any two bytes of one will share the work out.
     const size_t share = root.size() < 2 ? 0 : uint8_t(root[0]) << 8 | uint8_t(root[1]);

@@ -41,10 +41,13 @@ absl::Status Replicator::CheckHosts(Need need) const {
 
 absl::StatusOr<Replicator::Spread> Replicator::Replicate(const std::vector<std::string>& roots,
                                                          Need need, const Hosts& preferred,
-                                                         std::vector<std::string> bases) {
+                                                         std::vector<std::string> bases,
+                                                         std::string environment) {
   RETURN_IF_ERROR(CheckHosts(need));
   const std::string& self = journal_.host().name();
-  Spread spread{.claim = copies_.TakeClaim(roots), .bases = std::move(bases)};
+  Spread spread{.claim = copies_.TakeClaim(roots),
+                .bases = std::move(bases),
+                .environment = std::move(environment)};
   for (const std::string& root : roots) RETURN_IF_ERROR(copies_.Take(root, "").status());
   if (BugPlanted("data.one_copy")) return spread;
 
@@ -99,7 +102,8 @@ absl::Status Replicator::AddCopies(const std::vector<std::string>& roots, const 
       if (next == candidates.end()) next = candidates.begin();
       const std::string host = chosen.emplace_back(*next);
       candidates.erase(next);
-      const absl::StatusOr<uint64_t> bytes = CopyTo(host, roots, from, spread.bases);
+      const absl::StatusOr<uint64_t> bytes =
+          CopyTo(host, roots, from, spread.bases, {}, spread.environment);
       refused.Update(WithContext(bytes.status(), "host " + host));
       if (!bytes.ok()) {
         std::erase(chosen, host);
@@ -118,7 +122,8 @@ absl::StatusOr<uint64_t> Replicator::CopyTo(const std::string& host,
                                             const std::vector<std::string>& roots,
                                             const std::string& from,
                                             const std::vector<std::string>& bases,
-                                            WallClock::duration limit) {
+                                            WallClock::duration limit,
+                                            const std::string& environment) {
   if (host == journal_.host().name()) {
     for (const std::string& root : roots) RETURN_IF_ERROR(copies_.Take(root, from).status());
     return 0;
@@ -126,6 +131,7 @@ absl::StatusOr<uint64_t> Replicator::CopyTo(const std::string& host,
   peer::KeepRequest request;
   request.mutable_roots()->Add(roots.begin(), roots.end());
   request.set_from(from);
+  request.set_environment(environment);
   request.mutable_bases()->Add(bases.begin(), bases.end());
   request.set_claimant(journal_.host().name());
   request.set_claimant_epoch(journal_.host().epoch());

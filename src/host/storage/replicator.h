@@ -26,6 +26,7 @@ class Replicator {
     std::vector<std::string> hosts;
     uint64_t sent_bytes = 0;
     std::vector<std::string> bases;  // As in peer::KeepRequest.
+    std::string environment;         // Likewise.
   };
 
   struct Survey {
@@ -41,10 +42,11 @@ class Replicator {
   // Unavailable unless enough hosts are alive.
   absl::Status CheckHosts(Need need) const;
   // Has this host and others make them whole. `preferred` may have much of them, the best first.
-  // `bases` are as in peer::KeepRequest.
+  // `bases` and `environment` are as in peer::KeepRequest.
   absl::StatusOr<Spread> Replicate(const std::vector<std::string>& roots, Need need,
                                    const std::vector<std::string>& preferred = {},
-                                   std::vector<std::string> bases = {});
+                                   std::vector<std::string> bases = {},
+                                   std::string environment = "");
   // Has just one other host make them whole, from what this one stores or lends.
   absl::StatusOr<Spread> CopyOnce(const std::vector<std::string>& roots, const std::string& host,
                                   WallClock::duration limit, const std::vector<std::string>& bases);
@@ -69,7 +71,8 @@ class Replicator {
   absl::StatusOr<uint64_t> CopyTo(const std::string& host, const std::vector<std::string>& roots,
                                   const std::string& from,
                                   const std::vector<std::string>& bases = {},
-                                  WallClock::duration limit = {});
+                                  WallClock::duration limit = {},
+                                  const std::string& environment = "");
   // For each object, which of the hosts that it is listed with have it.
   std::map<std::string, Hosts> FindHolders(const std::map<std::string, Hosts>& suspects);
   Survey LookAfter(const std::vector<std::string>& roots);
