@@ -2,7 +2,7 @@
 
 Dead chains of ancestors are replaced by one stub, and the collector examines only what has changed, outside the queue that forks use.
 After 300,000 generations and a restart, a 48-way fork took 4.7 s at the median, and the idle host used a whole core. Now forks take
-7 to 9 ms, against 5 to 8 on a new fleet. The idle host uses 0.009 of a core, as a new one does, but up to 0.05 while it splices the last minute's ancestors.
+7 to 9 ms, against 5 to 8 on a new fleet. The idle host uses 0.009 of a core, as a new one does, once it has spliced the last 30 s of ancestors.
 
 [bench/month.py](../bench/month.py) made these figures, on 4 cores of a machine with a load of 16 to 50. The history goes through the real journal, on
 etcd. [bench/results/month.txt](../bench/results/month.txt) has every run. The tails mostly measure the neighbours.
@@ -61,10 +61,23 @@ A tree of 300,000 that an earlier build left answered 3.6 s after the upgrade, a
 | only those of replays under way | 939 MiB | 92 |
 | **also those of the 32 replays before them** | 1,392 MiB, level | 277 |
 
+## What still grew
+
+**A splice made the node below it young again**, since age went by the revision of a record, and a splice rewrites that one. Runs are at most 50 long, so each round left a stub and a young node for every run, and the last thousands took minutes to go. Age now
+goes by the revision at which the host first saw the node pruned.
+
+**Every host listed all the store's roots once a second**, under the lock, and collected its store whenever any host's checkpoint came or went. The tree now counts the roots as records change, and logs those that come and go. The collector
+keeps a copy that it brings up to date from that log, and is due only when a root goes that its own store has. We thought of listing in slices, with the lock released between them. But a checkpoint that replaces another during the listing could then be missed together with the one that it replaced.
+Repair listed all roots twice for each object that was short of a copy, which was quadratic after a host was lost, and now looks one up. The minutely survey visits only its own host's records and those of hosts that are down.
+
+**An eviction walked half of the index of pages**, by design, to take only the very oldest. It now chooses its age so that 256 Ki nodes are enough. With a million pages, 8 MiB took 10 to 14 ms of CPU, against 19 to 29 (`bench-eviction`, three runs each), and all still came from the oldest 4%.
+It still walks further when few pages can go.
+
+After 300,000 generations, the 8,159 records of the last 30 s now went in one round, 34 s after a start. In four pairs of runs after that, each just after a restart, the old fleet's idle CPU was 0.92 to 1.20 times the new one's. Its p99 was 0.2 to 1.3 times, and over 1.2 once,
+but at a load of 100 that mostly measures the neighbours. A host that is still splicing such a backlog does use more.
+
 ## What is left
 
-- In six pairs of runs, the old fleet's p99 was 0.4 to 1.26 times the new one's, and its median 0.85 to 1.27 times. Its idle CPU was 1.0 to 1.3 times, but 2.0 and 3.7 times just after the history was written,
-  at 440 to 600 generations a second. A splice rewrites the node below it, which then waits 30 s again, so the last few thousand records take minutes to go.
 - A lineage keeps the ancestors that gave it its last 2,000 to 4,000 inputs, for `history`.
 - A recursive prune that names a spliced ancestor no longer reaches its descendants.
-- Work still grows with what is live. Examining a node visits all its children, and each host lists the store's roots once a second, under the lock.
+- Some work still grows with what is live. Examining a node visits all its children. A host looks over its own clusters four times a second, under the lock. A collection of its store looks up every root of the fleet, though not under the lock.

@@ -160,6 +160,13 @@ def test_copies_avoid_sharing_a_rack_and_spread_once_racks_are_named(rng):
         assert {"h2", "h3"} < set(holders(local, earlier[5000:5100]))
 
 
+def test_holders_take_a_new_environment_from_their_own_machines():
+    with own_fleet() as (_, fleet):
+        fleet.create("minimal", paused=True)
+        eventually(lambda: total(fleet, "environments_held") == 3, "all have the environment")
+        assert total(fleet, "peer_sent_bytes") < 1 << 20
+
+
 def test_hosts_that_join_are_given_copies_and_environments_unasked(rng):
     with own_fleet(hosts=1) as (local, fleet):
         treasure = Treasure(fleet, rng)

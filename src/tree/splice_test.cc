@@ -44,6 +44,7 @@ class SpliceTest : public testing::Test, public JournalFixture {
   // After a collection, from the cluster up to its root.
   std::vector<uint64_t> Generations(const ClusterId& id) {
     Ok(journal->Collect());
+    Ok(journal->Collect());  // A removal may have left a node with only one child.
     EXPECT_THAT(Ok(journal->Check()), IsEmpty());
     return journal->Read([&](const Tree& tree) {
       std::vector<uint64_t> generations;
@@ -97,6 +98,12 @@ TEST_F(SpliceTest, AncestorsStayWhileAHistoryListsTheirInputs) {
   Save(last, "saved");
   EXPECT_THAT(Generations(last), ElementsAre(8, 7, 6, 1, 0));
   EXPECT_EQ(Ok(journal->ReadInputs(last, 0, 4 * kRetainedInputs)).size(), kRetainedInputs);
+}
+
+TEST_F(SpliceTest, OneCollectionSplicesARunThatTakesManyTransactions) {
+  Succeed(root, 200, "");
+  Ok(journal->Collect());
+  EXPECT_EQ(journal->Read([](const Tree& tree) { return tree.nodes().size(); }), 4);
 }
 
 TEST_F(SpliceTest, ABranchPointStaysUntilOneOfItsBranchesEnds) {
