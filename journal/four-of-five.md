@@ -71,3 +71,6 @@ The model sorts the members that are alike, and leaves the last roll call to a f
 
 Its first run never came back, for a reason that three members share. Two members had rejoined at once, and one had tried twice within a second. etcd makes a member's id of its URL and the time in seconds, and refuses an id that was removed. Our reading of the log
 did not know that, so it saw a learner that never was, and then ignored every later one. It counted three voters where there were five. It now follows all of etcd's checks. With the same seed the trial then kept all 34 of its promises through both power cuts, with an old disk and with an empty one.
+
+Five members cost a 48-way fork 2 to 3 ms: *ready* was 12.3 to 13.3 ms at the median against 10.0 to 10.9 with three, and 21 to 30 ms at p99 against 18 to 28 (three runs of 150 forks each, alternated).
+All members shared four busy cores and one disk there, which a real fleet's do not. For the same reason `coppice up` still starts three: members on one machine lose their power together, and come back together.
