@@ -51,7 +51,8 @@ class Caller:
         return [ended - began for began, ended, _ in self.calls if ended > start and began < end]
 
     def pace(self, start: float = 0) -> float:
-        calls = [call for call in self.calls if call[1] > start]
+        """From the last answer before `start`."""
+        calls = self.calls[max(sum(call[1] < start for call in self.calls) - 1, 0) :]
         return (calls[-1][2] - calls[0][2]) / 1e9 / (calls[-1][1] - calls[0][1])
 
 
@@ -95,6 +96,7 @@ def rebalance(fleet: coppice.Fleet, root: coppice.Cluster, options: argparse.Nam
     others = [host.name for host in fleet.hosts() if host.name != root.host]
     for host in others[: len(others) if options.all_on_one else -1]:
         fleet.drain(host)
+    root["m2"].exec(BUSY.format(rounds=options.rounds_before)).check()
     group = root.fork(options.group)
     root.pause()
     for host in others:
@@ -135,6 +137,7 @@ def main() -> None:
     parser = command_line(__doc__)
     parser.add_argument("scenario", choices=["stop", "rebalance"])
     parser.add_argument("--rounds", type=int, default=0, help="how busy a cluster becomes")
+    parser.add_argument("--rounds-before", type=int, default=0, help="how busy the parent is")
     parser.add_argument("--moves", type=int, default=10)
     parser.add_argument("--by-drain", action="store_true", help="which earlier releases can do too")
     parser.add_argument("--all-on-one", action="store_true", help="or else, on two hosts")

@@ -11,7 +11,7 @@ from coppice.local import LocalFleet
 
 # It computes for about a fifth of the time, until it is told to end.
 BUSY = """echo >> /run/n; perl -e 'until (-e "/run/end") {
-    $x += $_ for 1 .. 20000; select $u, $u, $u, .05 }'; wc -l < /run/n"""
+    $x += $_ for 1 .. 150000; select $u, $u, $u, .05 }'; wc -l < /run/n"""
 
 
 def counter(fleet: coppice.Fleet, name: str) -> int:
