@@ -3,7 +3,7 @@
 import os
 import shutil
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
@@ -109,7 +109,11 @@ def test_a_host_that_was_paused_answers_nothing_old_and_rejoins(local):
             note(root, "meanwhile")
             child = root.fork(1, hosts=["h0"])[0]
             expected = [root.digest(), root.clock_ns(), {root.id, child.id}]
-            questions = [stale.digest, stale.clock_ns, lambda: {c.id for c in direct.list()}]
+            questions: list[Callable[[], object]] = [
+                stale.digest,
+                stale.clock_ns,
+                lambda: {c.id for c in direct.list()},
+            ]
             answers = [pool.submit(question) for question in questions]
             time.sleep(0.5)
         for answer, right in zip(answers, expected):

@@ -55,7 +55,7 @@ def test_only_the_culprit_is_quarantined_and_it_loses_nothing():
         poison(culprit)
         assert crashes(local) == 3
         assert quarantined(fleet) == {culprit.id}
-        for refused in culprit.resume, culprit.digest, lambda: culprit.fork(1):
+        for refused in culprit.resume, lambda: culprit.digest(), lambda: culprit.fork(1):
             with pytest.raises(coppice.Quarantined):
                 refused()
         assert child["m0"].read("/root/note").decode() == note
