@@ -53,7 +53,9 @@ def test_the_account_follows_the_disk_and_the_traffic_between_hosts():
             lambda: all(account(each).peer_sent_bytes for each in (noisy, plain, given)),
             "their copies are charged",
         )
-        assert 24 * MIB < account(noisy).disk_bytes < 32 * MIB < 2 * account(noisy).peer_sent_bytes
+        # A preload may take the noise to h2 while the checkpoint is copied, and is charged later.
+        eventually(lambda: account(noisy).peer_sent_bytes > 16 * MIB, "its noise is charged")
+        assert 24 * MIB < account(noisy).disk_bytes < 32 * MIB
         assert 0 < account(plain).disk_bytes < 12 * MIB, "its 22 MiB are counted as compressed"
         assert 4 * MIB <= account(given).disk_bytes < 5 * MIB
         assert account(noisy).disk_bytes_per_second > 0 == account(noisy).peer_fetched_bytes

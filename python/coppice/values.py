@@ -114,7 +114,7 @@ class Account:
     disk_bytes_per_second: float
     """How fast that has lately been."""
     peer_sent_bytes: int
-    """Copies of its checkpoints and inputs, to other hosts."""
+    """Copies of its cuts and inputs, to other hosts."""
     peer_fetched_bytes: int
     """Its share of the inherited pages that its host fetched from others."""
 

@@ -208,6 +208,7 @@ void Warmer::SendTo(const std::string& host, const tree::ClusterId& id, const Wa
   const uint64_t bytes = preloaded->fetched_bytes();
   parent.copies[host] = {tree::KeyOf(cut.position), is_running, WallClock::now()};
   parent.sent_bytes += bytes;
+  if (const ResidentPtr cluster = residents_.Find(id)) cluster->NoteCopied(bytes);
   ++sent_;
   sent_bytes_ += bytes;
   rest_until_ = std::max(rest_until_, began) + std::chrono::duration_cast<WallClock::duration>(
