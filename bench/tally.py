@@ -73,6 +73,7 @@ class Tally:
                 f"p{n}": round(percentile(self.values("pace"), n), 3) for n in (1, 5, 50)
             },
             "pace_spread_in_a_group": summary(self.values("spread")),
+            "spread_but_for_idle": summary(self.values("spread_but_for_idle")),
             **{f"{name}_ms": milliseconds(self.values(name)) for name in TIMES},
             **self._host_loss(),
             "good_refused_offered": self._by_kind(),
@@ -125,6 +126,7 @@ class Tally:
             "offered": offered,
             "good": good,
             "share": round(good / max(offered, 1), 3),
+            "slow_only_for_idle": sum(self.values("slow_only_for_idle")),
             "offered_an_hour": round(3600 * offered / arriving),
             "good_an_hour": round(3600 * good / arriving),
         }

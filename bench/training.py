@@ -10,6 +10,9 @@ it. A group is **usable** once every machine has echoed a token that is differen
 Times count from when a step was due, less its `wait` for room, which is reported beside them. A
 refusal or an error counts as slower than any answer.
 
+With --idle, an agent that thinks for longer stops its own clock, and its rollout may not be good
+on any fleet. `slow_only_for_idle` counts those that kept pace otherwise. They are not good.
+
 With --then, the rate changes once, and `seconds_after_the_change` says when the last step was
 refused, the last stopped waiting, and the last live rollout ended behind its pace.
 
@@ -32,6 +35,7 @@ import multiprocessing
 import random
 import sys
 import time
+from collections.abc import Iterable
 from concurrent.futures import Future, ProcessPoolExecutor, wait
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -82,10 +86,17 @@ class Node:
     stamps: list[Stamp] = field(default_factory=list)
     reward: float = 0
     """It stays 0 if anything goes wrong in the rollout."""
+    idled_s: float = 0
+    """For how long its agent thought beyond --idle, in all. Its clock was stopped meanwhile."""
 
     @property
     def pace(self) -> float:
         return min(self.stamps[-1].pace_since(self.stamps[0]), 1)
+
+    @property
+    def pace_but_for_idle(self) -> float:
+        first = self.stamps[0]
+        return min(self.stamps[-1].pace_since(Stamp(first.wall + self.idled_s, first.guest)), 1)
 
 
 class Step(NamedTuple):
@@ -259,8 +270,9 @@ class Training:
                 await best.offer(node.cluster, node.reward)
 
         await asyncio.gather(*(compete(node, rng.getrandbits(64)) for node in nodes))
-        if self._options.clock == "live" and (paces := [n.pace for n in nodes if n.reward]):
-            self._tally.note("spread", max(paces) - min(paces))
+        if self._options.clock == "live" and (finished := [n for n in nodes if n.reward]):
+            self._tally.note("spread", spread(node.pace for node in finished))
+            self._tally.note("spread_but_for_idle", spread(n.pace_but_for_idle for n in finished))
 
         began = time.perf_counter()
         ranked = sorted(nodes, key=lambda node: -node.reward)
@@ -286,7 +298,9 @@ class Training:
 
         recent = node.stamps[0]  # Where the stretch begins whose pace has yet to be noted.
         for command in commands:
-            due = time.perf_counter() + think * rng.lognormvariate(-0.5, 1)  # Its mean is 1.
+            thought_s = think * rng.lognormvariate(-0.5, 1)  # The factor's mean is 1.
+            node.idled_s += max(thought_s - (self._options.idle or math.inf), 0)
+            due = time.perf_counter() + thought_s
             await asyncio.sleep(due - time.perf_counter())
             self._tally.note("generator_lag", time.perf_counter() - due)
             if not await self._run(node, command):
@@ -304,6 +318,8 @@ class Training:
         if self._options.clock == "stepped" or node.pace >= LIVE_PACE:
             self._tally.note("good")
             self._tally.note(f"good {step.kind}")
+        elif node.pace_but_for_idle >= LIVE_PACE:
+            self._tally.note("slow_only_for_idle")
         node.reward = 1 + rng.random()
 
     async def _score(self, family: Family, node: Node, rng: random.Random) -> bool:
@@ -360,6 +376,11 @@ class Training:
     async def prune_all(self) -> None:
         for node in itertools.chain(*self._parents.values()):
             await node.cluster.prune(force=True)
+
+
+def spread(paces: Iterable[float]) -> float:
+    ordered = sorted(paces)
+    return ordered[-1] - ordered[0]
 
 
 def idle_option(options: argparse.Namespace) -> dict[str, Any]:
