@@ -329,6 +329,12 @@ def test_groups_stay_with_their_parent_until_it_is_busy(fleet, base):
     assert hosts_of(base.fork(2)) == {"h0": 1, "h2": 1}, "h2 holds the parent's pages"
 
 
+def test_a_full_parent_sends_a_copy_to_kin_rather_than_to_an_empty_host(base):
+    base.fork(SEATS - 1, hosts=["h0"])
+    base.fork(2, hosts=["h2"])
+    assert hosts_of(base.fork(1)) == {"h2": 1}
+
+
 def test_a_busy_host_takes_fewer_than_its_memory_would_hold(fleet, base):
     # Starting programs needs about a core for each machine. An empty loop needs under half of one.
     base.exec("while /bin/true; do :; done </dev/null >/dev/null 2>&1 &")

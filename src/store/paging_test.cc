@@ -54,6 +54,15 @@ TEST_F(PagingTest, WarmingFillsATreeUpToALimit) {
   EXPECT_EQ(MemoryOf(files).pages_allocated(), 0);
 }
 
+TEST_F(PagingTest, WarmingFetchesNoMorePagesThanItMay) {
+  const Hash checkpoint = pager_->Save(FilesOf(Noise(8_MiB))).value();
+  Restart();
+  StateFiles files = pager_->Open(checkpoint).value();
+  const PageTree* tree = &MemoryOf(files);
+  pager_->Warm({&tree, 1}, {.max_pages = 8});
+  EXPECT_EQ(pool_.frame_count(), 8);
+}
+
 TEST_F(PagingTest, WarmingWhatWasTracedSparesEveryFault) {
   const Hash checkpoint = pager_->Save(FilesOf(Noise(8_MiB))).value();
   const auto use = [](PageTree& sibling) {

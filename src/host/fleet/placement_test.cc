@@ -135,6 +135,26 @@ TEST_F(Placement, KinshipIsNoReasonToOverloadAHostMuch) {
   EXPECT_THAT(Spread(48).counts, ElementsAre(0, 13, 35));
 }
 
+TEST_F(Placement, InAnOverloadAHostThatSeatsTheWholeGroupGoesBeforeKin) {
+  AddHost(30, 0, Candidate::kParent);
+  AddHost(28, 0);
+  EXPECT_THAT(Spread(10).counts, ElementsAre(0, 10));
+}
+
+TEST_F(Placement, HostsThatMustBeOverloadedAreOverloadedAlike) {
+  AddHost(30, 0, Candidate::kCut);
+  AddHost(30, 0);
+  EXPECT_THAT(Share(48).counts, ElementsAre(24, 24));
+}
+
+TEST_F(Placement, PlannersSpreadOverDifferentHosts) {
+  AddHost(12, 0, Candidate::kCut);
+  for (int i = 0; i < 8; ++i) AddHost(12, 0);
+  std::set<std::vector<uint32_t>> plans;
+  for (int i = 0; i < 100; ++i) plans.insert(Spread(30).counts);
+  EXPECT_GE(plans.size(), 5);
+}
+
 TEST_F(Placement, PlannersWhoCannotSeeEachOtherChooseDifferently) {
   for (int i = 0; i < 10; ++i) AddHost(0, i / 4.0);
   std::set<std::vector<uint32_t>> plans;
@@ -150,16 +170,20 @@ TEST_F(Placement, PlacesEveryoneAndOverloadsNoHostWhileAnotherHasRoom) {
               Candidate::Kinship(absl::Uniform(random, 0, 4)));
     }
     const uint32_t count = absl::Uniform(random, 1, 513);
-    const Plan plan = trial % 2 == 0 ? Share(count) : Spread(count);
-    ASSERT_EQ(std::reduce(plan.counts.begin(), plan.counts.end()), count);
-
     uint32_t easy_seats = 0;
-    for (size_t i = 0; i < hosts.size(); ++i) {
-      easy_seats += Seats(hosts[i].load, Of(0.5, 1), 1);
-      Add(*hosts[i].load.mutable_demand(), Of(0.5, 1), plan.counts[i]);
-      ASSERT_TRUE(plan.counts[i] == 0 || Pressure(hosts[i].load) <= plan.ceiling + 1e-6);
+    for (const Candidate& host : hosts) easy_seats += Seats(host.load, Of(0.5, 1), 1);
+    const Plan level = Share(count), spread = Spread(count);
+    ASSERT_EQ(level.ceiling == 1, easy_seats >= count);
+    ASSERT_EQ(spread.ceiling <= 1, easy_seats >= count);
+
+    for (const Plan& plan : {level, spread}) {
+      ASSERT_EQ(std::reduce(plan.counts.begin(), plan.counts.end()), count);
+      for (size_t i = 0; i < hosts.size(); ++i) {
+        peer::Load load = hosts[i].load;
+        Add(*load.mutable_demand(), Of(0.5, 1), plan.counts[i]);
+        ASSERT_TRUE(plan.counts[i] == 0 || Pressure(load) <= plan.ceiling + 1e-6);
+      }
     }
-    ASSERT_EQ(plan.ceiling <= 1, easy_seats >= count);
   }
 }
 
