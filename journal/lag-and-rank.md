@@ -52,4 +52,30 @@ In the run whose rate fell, forks were still refused 51 s later, where the goal 
 After a heavy command or a host's pause, a guest's timers run fast until it has caught up, now for up to a minute of guest time. A command may wait for that, for at most 3 s.
 A rollout that ends with its heavy command has no time left to catch up in.
 
-A stepped cluster has no lag, and so no credit. While many live clusters are taking up their loans, its commands wait: with twelve spinning guests on one thread, for over a minute. That was so before, and is not fixed.
+## A stepped cluster's assured share
+
+A stepped cluster has no lag, and so no credit. Its commands used to wait until every lagging live cluster had spent its loan. Now one that has been queued for as long as two whole turns of every
+cluster of its priority goes first, for one turn. That is about half of an equal share, and it is charged like any other time.
+
+| a command of 0.1 s beside twelve spinning live guests, on one thread, one run each | commands | median | worst |
+|---|---|---|---|
+| before | 1 | | 112 s |
+| assured | 31 | 1.7 s | 4.4 s |
+
+We did not treat the time in the queue as lag to borrow against. On a host with only stepped clusters, long commands would then take loans, and short ones would wait for those.
+The assured share did such a host no harm: at 2,000 scored rollouts an hour on 5 cores, both builds finished 49. Command p50 was 83 ms before and 81 after, p99 1.6 and 1.0 s, and the slowest score 12 and 2 s (one run each, the first under a profiler).
+
+## Refusing early
+
+Could a fork whose turn will not come within its `wait` be refused at once? [A simulation](experiments/early_refusal.py) offers twice the capacity for 5 minutes and then 0.6 of it, 300 times.
+The estimate refuses a fork if as many are queued as were lately admitted in 30 s. Each cell is for a host that runs 7 groups at once, and for one that runs 28.
+
+| | refused at once | last refusal, median | runs with none after 30 s | refused at a steady 0.7 of capacity |
+|---|---|---|---|---|
+| **wait in full** | 0 | 27 s, 30 s | 65%, 54% | 4.0%, 0.01% |
+| with foreknowledge | 100% | 0 s | 87%, 94% | 4.0%, 0.01% |
+| estimate | 80%, 85% | 9 s, 16 s | 83%, 86% | 5.1%, 0.03% |
+| estimate, once the queue is 30 s old | 62%, 82% | 12 s, 14 s | 80%, 89% | 4.6%, 0.02% |
+
+It would improve the figure, but not the recovery. A fork that waits in vain holds nothing, so the same backlog drains as slowly, and the refusals only come sooner. An estimate also refuses some forks that would have been admitted.
+We left it out, because `wait` promises that a fork is not refused before its time is up. A client that wants its answer at once passes no `wait`, and is told `retry_after`.

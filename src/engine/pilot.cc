@@ -433,7 +433,8 @@ Pilot::Claim Pilot::ClaimAt(WallTime wall) {
     return {.shares = kReplayShares,
             .most_credit = replay_->request.overdue() ? kMostCredit : WallDuration()};
   }
-  Claim claim;
+  // A stepped cluster has no lag to borrow against, so it would wait out every live cluster's loan.
+  Claim claim = {.assured = gauges_.clock != engine::CLOCK_LIVE};
   if (gauges_.pacer) {
     claim.most_credit = kMostCredit;
     claim.due = gauges_.pacer->Due(std::min(gauges_.done, gauges_.now + kMakesUp));

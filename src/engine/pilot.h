@@ -88,6 +88,7 @@ class Pilot {
     double shares = 1;
     WallDuration most_credit = {};
     WallTime due = {};
+    bool assured = false;
   };
   Claim ClaimAt(WallTime wall);
 

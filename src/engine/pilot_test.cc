@@ -75,6 +75,7 @@ TEST(Shares, ASteppedClustersCommandHasAnOrdinaryShare) {
   *batch.add_inputs()->mutable_input() = ShellInput(0, "spin 1000");
   pilot.Submit(std::move(batch));
   EXPECT_EQ(pilot.ClaimAt(WallClock::now()).shares, 1);
+  EXPECT_TRUE(pilot.ClaimAt(WallClock::now()).assured);
 }
 
 // A live cluster with work in every millisecond, whose clock started half a second ago.

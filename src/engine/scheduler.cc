@@ -17,6 +17,11 @@ constexpr WallDuration kPriorityStep = std::chrono::years(32);
 // Threads that are Blocked can be this many times the slots. Beyond that, slots go unused.
 constexpr size_t kThreadsPerSlot = 8;
 
+// Ahead of all other tasks of that priority, and behind those of a better one.
+constexpr WallDuration StarvedRank(int priority) {
+  return priority * kPriorityStep - kPriorityStep / 4;
+}
+
 thread_local Scheduler::Turn* current_turn = nullptr;
 thread_local uint64_t times_blocked = 0;
 
@@ -46,6 +51,13 @@ WallDuration Scheduler::Rank(const Task& task, int priority, WallDuration had, U
   return priority * kPriorityStep + (urgency == Urgency::kCommand ? had - head_start_ : had);
 }
 
+// It has waited for as long as it would take to give every task of its priority two whole turns.
+bool Scheduler::IsStarved(const Task& task, WallTime now) const {
+  return task.assured_.load(std::memory_order_relaxed) &&
+         task.queued_urgency_ == Urgency::kCommand &&
+         (now - task.queued_at_) * slots_ >= 2 * active_[task.queued_priority_] * kLongestTurn;
+}
+
 void Scheduler::RankAgainIfDue(WallTime now) {
   if (now - ranked_at_ < kLongestTurn) return;
   ranked_at_ = now;
@@ -53,6 +65,9 @@ void Scheduler::RankAgainIfDue(WallTime now) {
     auto entry = stale.extract(stale.begin());
     Task& task = *entry.mapped();
     entry.key() = Rank(task, task.queued_priority_, task.had_, task.queued_urgency_, now);
+    if (IsStarved(task, now)) {
+      entry.key() = std::min(entry.key(), StarvedRank(task.queued_priority_));
+    }
     task.queued_ = queue_.insert(queue_.end(), std::move(entry));
   }
 }
@@ -150,6 +165,7 @@ void Scheduler::Work(Worker& worker) {
   while (true) {
     std::shared_ptr<Task> last = std::move(task);  // If this ends it, that is outside the lock.
     WallDuration had;
+    bool starved = false;
     {
       Lock lock(mutex_);
       if (last) {
@@ -178,6 +194,7 @@ void Scheduler::Work(Worker& worker) {
       task->waited_.store(task->waited() + (now - task->queued_at_), std::memory_order_relaxed);
       had = task->had_;
       priority = task->queued_priority_;
+      starved = next.key() == StarvedRank(priority);
       if (next.key() > kBoostedRank) {
         level_[priority] = std::max(level_[priority], next.key() - priority * kPriorityStep);
       }
@@ -185,7 +202,7 @@ void Scheduler::Work(Worker& worker) {
     }
     last.reset();
     cpu.Renew();
-    Turn turn(*this, *task, priority, had, cpu);
+    Turn turn(*this, *task, priority, had, starved, cpu);
     current_turn = &turn;
     again = task->Run(turn);
     current_turn = nullptr;
@@ -221,8 +238,10 @@ bool Scheduler::Turn::Over(Urgency urgency, WallTime now) const {
   if (spent > kLongestTurn) return true;
   if (urgency == Urgency::kRequest) return false;
   if (task_.priority() != priority_) return true;
-  return scheduler_.best_waiting_.load(std::memory_order_relaxed) <
-         scheduler_.Rank(task_, priority_, had_ + spent, urgency, now) - kSlice;
+  const WallDuration rank = starved_
+                                ? StarvedRank(priority_)
+                                : scheduler_.Rank(task_, priority_, had_ + spent, urgency, now);
+  return scheduler_.best_waiting_.load(std::memory_order_relaxed) < rank - kSlice;
 }
 
 bool Scheduler::Turn::Wanted() const {

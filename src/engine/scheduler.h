@@ -109,7 +109,9 @@ class Scheduler {
 
   WallDuration Rank(const Task& task, int priority, WallDuration had, Urgency urgency,
                     WallTime now) const;
-  // Tasks gain credit while they wait, which changes their order.
+  // Whether a task that is assured of a share has waited too long for its next turn.
+  bool IsStarved(const Task& task, WallTime now) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Tasks gain credit or become starved while they wait, which changes their order.
   void RankAgainIfDue(WallTime now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void Work(Worker& worker);
   void RingAlarms();
@@ -159,14 +161,20 @@ class Scheduler::Turn {
 
  private:
   friend class Scheduler;
-  Turn(Scheduler& scheduler, const Task& task, int priority, WallDuration had,
+  Turn(Scheduler& scheduler, const Task& task, int priority, WallDuration had, bool starved,
        ThreadSpreader::Claim& cpu)
-      : scheduler_(scheduler), task_(task), priority_(priority), had_(had), cpu_(cpu) {}
+      : scheduler_(scheduler),
+        task_(task),
+        priority_(priority),
+        had_(had),
+        starved_(starved),
+        cpu_(cpu) {}
 
   Scheduler& scheduler_;
   const Task& task_;
   const int priority_;
   const WallDuration had_;
+  const bool starved_;  // It keeps the rank of a starved task for the whole turn.
   ThreadSpreader::Claim& cpu_;
   WallTime began_ = WallClock::now();  // Moved on by time spent Blocked, which is not counted.
 };
@@ -193,6 +201,9 @@ class Scheduler::Task {
     most_credit_.store(most, std::memory_order_relaxed);
     due_.store(due, std::memory_order_relaxed);
   }
+  // While it is kCommand, an assured task gets about half of an equal share of its priority's time
+  // or more, whatever credit the others have.
+  void set_assured(bool assured) { assured_.store(assured, std::memory_order_relaxed); }
   // How long it has waited for slots, up to the start of its latest turn.
   WallDuration waited() const { return waited_.load(std::memory_order_relaxed); }
 
@@ -200,6 +211,7 @@ class Scheduler::Task {
   friend class Scheduler;
 
   std::atomic<bool> boosted_ = false;
+  std::atomic<bool> assured_ = false;
   std::atomic<int> priority_ = 0;
   std::atomic<double> shares_ = 1;
   std::atomic<WallDuration> most_credit_ = WallDuration();

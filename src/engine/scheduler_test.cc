@@ -101,6 +101,28 @@ TEST(Scheduler, ATaskGainsCreditWhileItWaits) {
   EXPECT_EQ(order, "overdue command ");
 }
 
+// The borrower's credit outlasts the test, so the command can run only by being assured.
+TEST(Scheduler, AnAssuredCommandGetsWholeTurnsBesideAnyCreditAndABorrowerKeepsTheRest) {
+  std::atomic<int64_t> borrower_ns = 0;
+  std::atomic<int> whole_turns = 0;
+  Scheduler scheduler(1);
+  const auto borrower = Endless(Urgency::kBackground, borrower_ns);
+  borrower->set_credit(1h, WallClock::now() - 1h);
+  scheduler.Wake(borrower, {Urgency::kBackground});
+  const auto command = std::make_shared<FunctionTask>([&](const Scheduler::Turn& turn) {
+    const WallTime began = WallClock::now();
+    while (!turn.Over(Urgency::kCommand, WallClock::now())) continue;
+    whole_turns += WallClock::now() - began > Scheduler::kLongestTurn / 2;
+    return Wakeup{Urgency::kCommand};
+  });
+  command->set_assured(true);
+  scheduler.Wake(command, {Urgency::kCommand});
+  const WallTime give_up = WallClock::now() + 60s;
+  while (whole_turns < 20 && WallClock::now() < give_up) std::this_thread::sleep_for(1ms);
+  EXPECT_GE(whole_turns, 20);
+  EXPECT_GT(WallDuration(borrower_ns), 20 * Scheduler::kLongestTurn);
+}
+
 TEST(Scheduler, TimeFollowsShares) {
   std::atomic<int64_t> favoured_ns = 0, ordinary_ns = 0;
   Scheduler scheduler(1);

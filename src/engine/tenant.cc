@@ -335,6 +335,7 @@ bool Tenant::TurnWindow(WallDuration cpu, Stay& stay) {
   set_priority(claim.priority);
   set_shares(claim.shares);
   set_credit(claim.most_credit, claim.due);
+  set_assured(claim.assured);
   if (plan.run_until || urgency() == Urgency::kRequest) return true;
   if (plan.ask_again) stay.wakeup = {plan.urgency, *plan.ask_again};
   return false;
