@@ -35,6 +35,19 @@ The first host finished its backlog in the 90 s after arrivals had stopped. Whil
 A stepped, scored rollout costs about 11.5 core-seconds, and five times the old live figure would allow 5.8. In a profile of the full host, translated code had 56% and the rest of the guests' threads 25%.
 The engine's background threads had 10%, half of it in the kernel's clearing of fresh memory. The daemon had 5%, etcd 2% and the client 1%. With all but the guests' own work gone, the host would do a quarter more.
 
+The clearing of memory is paid once, while the pool grows: the engine's background threads spent 0.75 s in the kernel for each GiB, and 0.2 to 0.7% of the engine's time once it had stopped growing. Those runs were too short to stop.
+A later profile of 45 s, on 5 cores with a full budget of 12 GiB, shows what remains. We found no cut that was both cheap and worth over 1%.
+
+| per cent of the engine and the daemon | |
+|---|---|
+| guests | 84.4 |
+| the daemon, storing checkpoints and spills: zstd 2.4, SHA-256 1.0, the catalog, and the write | 5.6 |
+| the engine, merging and compressing in RAM, and sending pages to the store | 4.6 |
+| the engine, hashing pages for the digests that a replay is checked against | 2.8 |
+| the daemon's loop, its network and its collections | 2.2 |
+
+All but the last row grow with the pages that guests write. Only fewer checkpoints or digests would cut them much, and those bound a recovery's time and check its result.
+
 | core-seconds for each live rollout | light, overloaded | mixed |
 |---|---|---|
 | up to its last command | 10.5 to 11.2 | 20.6 |
