@@ -48,6 +48,9 @@ We had not expected it to find anything in the old rule. It found that **a vote 
 With three members one vote is a majority, so this needs five. Our supervisor took its place before it interrupted the others, which kills such votes, but it interrupted only once, and could withdraw and come back. Now a member that is behind interrupts each time, and `coppice up`
 restarts the rest when it stops one. The model then found the same with a place that was taken on logs which grew before the interruption. So the second roll call must now see the same logs as the first.
 
+Interrupting each time had a cost that the model cannot show. A member that was behind and could not start restarted the others every 5.5 s, so two that needed 7 s to start never made a quorum.
+It now waits 10 s before its second attempt, and twice as long before each later one, up to 160 s.
+
 Two other counterexamples were the model's own: an entry that no disk had any longer, and a candidate that went on after it had taken a leader's entry.
 
 | members | heard | forgetful | elections | roll calls | states | |

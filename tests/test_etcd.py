@@ -2,6 +2,7 @@
 
 import base64
 import itertools
+import os
 import shutil
 import socket
 import time
@@ -208,6 +209,22 @@ def test_members_that_are_behind_wait_for_the_longest_log(three, tmp_path, plant
         assert not three.serves_within(0, seconds=15)
     for i in range(3):
         assert three.answer(i, "get", "key")["count"] == 1
+
+
+def test_a_member_that_cannot_start_lets_others_finish_a_slow_start(three, tmp_path):
+    """It is behind, so it must restart them before each of its own attempts."""
+    three.stop(0)
+    three.answer(2, "put", "key", "saved")
+    three.stop(1)
+    three.stop(2)
+    slow = tmp_path / "etcd"  # As with a large database.
+    slow.write_text(f'#!/bin/sh\nsleep 7\nexec {shutil.which("etcd")} "$@"\n')
+    slow.chmod(0o755)
+    three.env["PATH"] = f"{tmp_path}:{os.defpath}"
+    with peer_port_taken(three.addresses[0]):
+        for i in range(3):
+            three.start(i)
+        assert three.answer(2, "get", "key")["count"] == 1
 
 
 def test_a_member_that_was_replaced_makes_way(three, tmp_path):

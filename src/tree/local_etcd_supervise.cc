@@ -69,6 +69,7 @@ class LocalEtcd::Supervisor {
       if (votes) {
         has_interrupted_everyone_ = false;
         silent_since_.reset();
+        resumptions_ = 0;
       }
       if (!votes && runs() && IsInTheWay()) member_.Stop();
       if (votes && !stop_()) spdlog::info("{} votes and serves.", member_.address());
@@ -135,7 +136,21 @@ class LocalEtcd::Supervisor {
     if (has_interrupted_everyone_ && heard_all && !IsBehind(own, roll.standings)) {
       return absl::OkStatus();
     }
-    return InterruptAndCallAgain(own, roll);
+    if (resumptions_ > 0 && Clock::now() < resumed_at_ + RestAfter(resumptions_)) {
+      return absl::UnavailableError(
+          "This member resumed and did not come to serve. Before it restarts the others to try "
+          "again, it leaves them time to make a quorum.");
+    }
+    RETURN_IF_ERROR(InterruptAndCallAgain(own, roll));
+    ++resumptions_;
+    resumed_at_ = Clock::now();
+    return absl::OkStatus();
+  }
+
+  // It doubles, so that the others' etcd can start between two interruptions even if that is slow.
+  static Clock::duration RestAfter(int resumptions) {
+    constexpr int kMostDoublings = 5;
+    return kElectionTime * (1 << std::min(resumptions, kMostDoublings));
   }
 
   // A vote or an acknowledgement that this disk has forgotten may live on in another member's
@@ -272,6 +287,8 @@ class LocalEtcd::Supervisor {
   const std::function<bool()> stop_;
   Leave leave_;
   bool has_interrupted_everyone_ = false;  // Since it last served.
+  int resumptions_ = 0;  // Since then, for each of which it interrupted the others.
+  Clock::time_point resumed_at_;
   std::optional<Clock::time_point> silent_since_;
   std::atomic<bool> takes_part_ = false;
   Mutex mutex_;  // Held to start etcd on the disk, and to write to the disk in its place.
