@@ -30,7 +30,16 @@ FILL = {
     "digits": "head -c $(({} * 512))K /dev/urandom | basenc --base16 -w0",
     "bytes": "head -c {}M /dev/urandom",
 }
-PHASE_COUNTERS = "borrow_", "cuts_borrowed", "peer_demand_", "preload_", "checkpoint_sent"
+# `cksum` costs an emulated CPU more than a fast link takes to bring its input, and `dd` does not.
+READERS = {"dd": "dd of=/dev/null bs=1M", "cksum": "cksum"}
+PHASE_COUNTERS = (
+    "borrow_",
+    "cuts_borrowed",
+    "peer_demand_",
+    "preload_",
+    "checkpoint_sent",
+    "standby_sent",
+)
 
 
 class Direction:
@@ -146,8 +155,11 @@ def one_round(fleet: coppice.Fleet, parent: coppice.Cluster, hosts: list[str], o
         figures[f"{name}_waits"] = grown["peer_waits"]
         figures[f"{name}_faults"] = grown["page_faults"]
 
-    read = f"cksum <{options.file}"
-    expected = [result.check().stdout for result in parent.exec(read)]
+    checksum = f"cksum <{options.file}"
+    expected = [result.check().stdout for result in parent.exec(checksum)]
+    if options.uncached:
+        for result in parent.exec(f"sync; dd if={options.file} iflag=nocache count=0", timeout=600):
+            result.check()
     at_first = totals(fleet)
     with phase("kept"):
         if options.keep:
@@ -162,13 +174,19 @@ def one_round(fleet: coppice.Fleet, parent: coppice.Cluster, hosts: list[str], o
     with phase("command"):
         assert all(result.ok for result in group.exec(options.command, machine="m0"))
     with phase("read"):
-        answers = [result.stdout for result in group.exec(read, timeout=600)]
+        read = f"{READERS[options.reader]} <{options.file}"
+        assert all(result.ok for result in group.exec(read, timeout=600))
+    figures["read_mb_s"] = figures["read_sent_mb"] / figures["read_s"]
+    figures["fork_to_read_s"] = time.monotonic() - began
+    with phase("check"):
+        answers = [result.stdout for result in group.exec(checksum, timeout=600)]
         assert answers == expected * len(group)
     with phase("rest"):
         while not options.hurry and totals(fleet)["open_loans"]:
             time.sleep(0.1)
     grown = totals(fleet) - at_first
     figures |= {name: grown[name] for name in at_first if name.startswith(PHASE_COUNTERS)}
+    figures["all_sent_mb"] = grown["peer_sent_bytes"] / 1e6
     group.prune()
     parent.prune(force=True)
     return {name: round(value, 3) for name, value in figures.items()}
@@ -181,6 +199,8 @@ def main() -> None:
     parser.add_argument("--dirty-mib", type=int, default=1024, help="written by each parent")
     parser.add_argument("--data", choices=FILL, default="digits")
     parser.add_argument("--file", default="/var/tmp/hoard", help="/dev/shm/hoard is only in RAM")
+    parser.add_argument("--uncached", action="store_true", help="leave the file only on the disk")
+    parser.add_argument("--reader", choices=READERS, default="cksum")
     parser.add_argument("--commands", type=int, default=0, help="an operator's, in each parent")
     parser.add_argument("--keep", action="store_true", help="protect each parent, as a winner is")
     parser.add_argument("--stop-after", type=float, default=0, help="each parent's `idle=`")

@@ -62,7 +62,7 @@ class Engine {
   Reply Load(const engine::Load& request);
   Reply KeepCut(uint64_t id, Cut cut, uint64_t input_count, ReplayCost cost = {});
   Reply Warm(const HeldCut& held, const engine::Warm& request);
-  void ReadAhead(std::vector<HeldNode> nodes);
+  void ReadAhead(std::vector<HeldNode>&& nodes);
   uint64_t LimitForGuesses() const;
   Reply Save(const HeldCut& held);
   Reply Share(const HeldCut& held, const engine::Share& request);
@@ -89,7 +89,7 @@ class Engine {
   WorkQueue warming_{4, ThreadRole::kGuests};
   WorkQueue urgent_warming_{5, ThreadRole::kPrompt};
   WorkQueue guesses_{1, ThreadRole::kGuests};  // These take seconds, and must hold up no loan.
-  WorkQueue reading_ahead_{3, ThreadRole::kGuests};
+  WorkQueue reading_ahead_{4, ThreadRole::kGuests};
   std::atomic<int> regions_to_read_ = 0;
   WorkQueue checkpoints_{3, ThreadRole::kBackground};
   WorkQueue digests_{1, ThreadRole::kBackground};  // Apart, since a save may wait for a disk.

@@ -111,12 +111,14 @@ uint64_t Engine::LimitForGuesses() const {
 }
 
 // A host that is short of memory would only evict something else for these.
-void Engine::ReadAhead(std::vector<HeldNode> nodes) {
+void Engine::ReadAhead(std::vector<HeldNode>&& nodes) {
   constexpr int kMaxRegionsToRead = 24;
   if (regions_to_read_ >= kMaxRegionsToRead || budget_.RoomForGuesses() == 0) return;
   ++regions_to_read_;
   reading_ahead_.Post([this, nodes = std::move(nodes)]() mutable {
-    pager_.Warm(std::move(nodes), {.limit_bytes = LimitForGuesses(), .threads = 2});
+    pager_.Warm(
+        std::move(nodes),
+        {.limit_bytes = LimitForGuesses(), .threads = 2, .batch_blobs = 256, .reads_ahead = true});
     --regions_to_read_;
   });
 }

@@ -34,6 +34,7 @@ struct Node {
     kStored = 8,           // The blob store can get it, so its body may be dropped.
     kMarked = 16,          // All that was in RAM below it has been given kStored too.
     kIncompressible = 32,  // It is an indexed page, and compressing it has been tried in vain.
+    kReadingAhead = 64,    // It is not in RAM, and a read-ahead has undertaken to fetch it.
   };
 
   // A guest can fill its disks with one page, so a count can reach any size. One that reaches

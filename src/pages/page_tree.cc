@@ -181,10 +181,23 @@ void PageTree::Write(uint64_t offset_bytes, std::span<const std::byte> in) {
   });
 }
 
+// A disk is read by sharing its pages, which no fault shows until they are scattered over memory.
+void PageTree::NoteShared(PageIndex index) const {
+  constexpr uint64_t kPagesThatShowAScan = 256;
+  constexpr auto kRelaxed = std::memory_order_relaxed;
+  const auto page = static_cast<uint64_t>(index);
+  if (page != shared_run_end_.load(kRelaxed)) shared_run_first_.store(page, kRelaxed);
+  shared_run_end_.store(page + 1, kRelaxed);
+  if (page % kFanout == 0 && page - shared_run_first_.load(kRelaxed) >= kPagesThatShowAScan) {
+    pool_->ReadAheadOf(*this, index);
+  }
+}
+
 void PageTree::ShareFrom(const PageTree& source, PageIndex from, PageIndex to) {
   INVARIANT(source.pool_ == pool_);
   const Pool::Access access(*pool_);
   Node* page = source.FindPage(from);
+  source.NoteShared(from);
   if (page == FindPage(to)) return;
   Slot& slot = OwnPathTo(to)[SlotOf(to, 1)];
   pool_->Release(slot.exchange(Pool::Acquire(page)));

@@ -86,6 +86,7 @@ class PageTree {
   using Slot = std::atomic<Node*>;
 
   void Trace(PageIndex index) const;
+  void NoteShared(PageIndex index) const;
   const Children* FindSiblings(PageIndex index) const;
   Node* FindPage(PageIndex index) const;
   const std::byte* BytesOfChild(const Children* siblings, PageIndex index) const;
@@ -100,6 +101,8 @@ class PageTree {
   int height_;
   mutable std::atomic<uint64_t> pages_allocated_ = 0;
   mutable std::atomic<uint64_t> scanned_region_ = UINT64_MAX;
+  // The pages that ShareFrom has last taken from this tree, one after another.
+  mutable std::atomic<uint64_t> shared_run_first_ = 0, shared_run_end_ = 0;
   mutable std::unique_ptr<std::vector<PageIndex>> trace_;
 };
 

@@ -89,7 +89,7 @@ uint64_t Pager::FetchAround(const PageTree& tree, PageIndex index, const Childre
       if (ahead != nullptr && !ahead->IsInRam()) wanted.push_back(ahead);
     }
   }
-  if (wanted.size() > kPagesThatShowAScan && read_ahead_) ReadAheadOf(tree, index);
+  if (wanted.size() > kPagesThatShowAScan) ReadAheadOf(tree, index);
   absl::InlinedVector<Hash, kFanout> neighbours;
   for (int64_t distance = 1; distance < int64_t{kFanout}; ++distance) {
     for (const Node* near : {sibling(distance), sibling(-distance)}) {
@@ -139,6 +139,7 @@ void* Pager::BodyFromBlob(int level, std::string_view blob) {
 
 void* Pager::Install(Node& node, void* body) {
   pool_.ledger().NoteFetched(node, body);
+  if (node.Is(Node::kReadingAhead)) node.flags &= ~Node::kReadingAhead;
   void* present = nullptr;
   if (node.body.compare_exchange_strong(present, body)) return body;
   pool_.FreeBody(node.level, body);

@@ -103,13 +103,16 @@ class Pager {
     // What sets a tree apart was written lately. What others share and have not needed is cold.
     uint32_t max_parents = UINT32_MAX;
     uint64_t max_pages = UINT64_MAX;
+    size_t batch_blobs = 128;
+    bool reads_ahead = false;  // It shares out what is below the nodes with other read-aheads.
   };
   void Warm(std::span<const PageTree* const> trees, const Warming& how);
   void Warm(std::vector<HeldNode> nodes, const Warming& how);
 
-  // When a tree is being scanned, `read_ahead` is given the nodes that are likely to come next. It
-  // is called by the scanning thread, so it should have another thread Warm them. Set it first.
-  using ReadAhead = std::function<void(std::vector<HeldNode>)>;
+  // When a tree is being scanned, `read_ahead` is offered the nodes that are likely to come next.
+  // It is called by the scanning thread, so it should have another thread Warm them. Nodes that it
+  // moves out of the vector are not offered again, to spare it duplicates. Set it first.
+  using ReadAhead = std::function<void(std::vector<HeldNode>&&)>;
   void OnScan(ReadAhead read_ahead) { read_ahead_ = std::move(read_ahead); }
 
   // Frees about `bytes` of saved pages and branches, those unused for longest, and none that was

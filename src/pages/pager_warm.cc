@@ -14,13 +14,22 @@ namespace {
 // Linux hands out memory, and ext4 blocks, in runs of up to about this size: 4 MiB.
 constexpr int kRegionLevel = 2;
 
+// False if another read-ahead has the node already. A claim ends when the node comes into RAM.
+bool Claim(Node& absent) {
+  return !absent.Is(Node::kReadingAhead) &&
+         (absent.flags.fetch_or(Node::kReadingAhead) & Node::kReadingAhead) == 0;
+}
+
 // A node that is not in RAM is indexed, so holding it cannot make its tree copy anything.
-void AddAbsent(Pool& pool, Node* node, std::vector<HeldNode>& absent) {
+void ClaimAbsent(Pool& pool, Node* node, std::vector<HeldNode>& absent) {
   if (node == nullptr) return;
-  if (!node->IsInRam()) return absent.push_back({pool, Pool::Acquire(node)});
+  if (!node->IsInRam()) {
+    if (Claim(*node)) absent.emplace_back(pool, Pool::Acquire(node));
+    return;
+  }
   const void* body = node->body.load();
   if (node->level == 0 || body == nullptr) return;
-  for (Node* child : *static_cast<const Children*>(body)) AddAbsent(pool, child, absent);
+  for (Node* child : *static_cast<const Children*>(body)) ClaimAbsent(pool, child, absent);
 }
 
 // The branch above a region, unless a branch on the way to it is not in RAM.
@@ -42,6 +51,7 @@ Node* RegionOf(const PageTree& tree, uint64_t region) {
 // A scan that has come from a neighbouring region is taken to go on through the next few.
 void Pager::ReadAheadOf(const PageTree& tree, PageIndex index) {
   constexpr int64_t kRegionsAhead = 3;
+  if (!read_ahead_) return;
   const uint64_t region = static_cast<uint64_t>(index) / PagesUnder(kRegionLevel);
   const auto moved = static_cast<int64_t>(region - tree.NoteScanned(region));
   if (moved == 0) return;
@@ -49,8 +59,11 @@ void Pager::ReadAheadOf(const PageTree& tree, PageIndex index) {
   const Pool::Access access(pool_);
   for (int64_t step = 0; step <= ahead; ++step) {
     std::vector<HeldNode> absent;
-    AddAbsent(pool_, RegionOf(tree, region + (moved > 0 ? step : -step)), absent);
-    if (!absent.empty()) read_ahead_(std::move(absent));
+    ClaimAbsent(pool_, RegionOf(tree, region + (moved > 0 ? step : -step)), absent);
+    if (absent.empty()) continue;
+    read_ahead_(std::move(absent));
+    // NOLINTNEXTLINE(bugprone-use-after-move): what is left has been declined.
+    for (const HeldNode& declined : absent) declined->flags &= ~Node::kReadingAhead;
   }
 }
 
@@ -82,7 +95,8 @@ void Pager::Warm(std::vector<HeldNode> nodes, const Warming& how) try {
       for (uint64_t slot = 0; slot < kFanout; ++slot) {
         Node* child = children[slot];
         // One reference is ours.
-        if (child != nullptr && child->references - 1 <= how.max_parents) list(child);
+        if (child == nullptr || child->references - 1 > how.max_parents) continue;
+        if (!how.reads_ahead || child->IsInRam() || Claim(*child)) list(child);
       }
     }
   }
@@ -102,16 +116,16 @@ void Pager::EndBatch() {
 }
 
 bool Pager::FetchInBatches(std::span<const HeldNode> nodes, const Warming& how) {
-  constexpr size_t kBatch = 128;
+  const size_t batch = how.batch_blobs;
   constexpr uint16_t kAgeOfAGuess = 100;
   std::atomic<size_t> next = 0;
   std::atomic<bool> given_up = false;
   const auto work = [&] {
-    for (size_t first = 0; !given_up && (first = next.fetch_add(kBatch)) < nodes.size();) {
+    for (size_t first = 0; !given_up && (first = next.fetch_add(batch)) < nodes.size();) {
       BeginBatch();
       const absl::Cleanup done = [this] { EndBatch(); };
       std::vector<Node*> absent;
-      for (const HeldNode& node : nodes.subspan(first, std::min(nodes.size() - first, kBatch))) {
+      for (const HeldNode& node : nodes.subspan(first, std::min(nodes.size() - first, batch))) {
         if (!node->IsInRam()) absent.push_back(node.get());
       }
       try {
@@ -127,7 +141,7 @@ bool Pager::FetchInBatches(std::span<const HeldNode> nodes, const Warming& how) 
     }
   };
   std::vector<std::jthread> others;
-  while (others.size() + 1 < std::min(how.threads, nodes.size() / kBatch)) {
+  while (others.size() + 1 < std::min(how.threads, nodes.size() / batch)) {
     others.emplace_back([&work] {
       WatchThisThread("warming", SignOfLife::kCpuTime);
       work();

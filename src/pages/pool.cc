@@ -82,6 +82,10 @@ uint64_t Pool::FetchAround(const PageTree& tree, PageIndex index, const Children
   return pager_->FetchAround(tree, index, siblings);
 }
 
+void Pool::ReadAheadOf(const PageTree& tree, PageIndex index) {
+  if (pager_ != nullptr) pager_->ReadAheadOf(tree, index);
+}
+
 PageBytes Pool::BytesOf(Node& page, std::array<std::byte, kPageBytes>& scratch) {
   const auto* frame = static_cast<const std::byte*>(page.body.load());
   if (frame != nullptr) return PageBytes(frame, kPageBytes);

@@ -77,6 +77,8 @@ class Pool {
 
   // Brings a page into RAM, and perhaps some of its siblings. Returns how many.
   uint64_t FetchAround(const PageTree& tree, PageIndex index, const Children& siblings);
+  // Says that a scan of the tree has reached this page, whether or not that is in RAM.
+  void ReadAheadOf(const PageTree& tree, PageIndex index);
 
   // These need an Access, and may block to bring the body into RAM.
   std::byte* FrameOf(Node& page) { return static_cast<std::byte*>(BodyOf(page)); }

@@ -16,6 +16,7 @@ namespace fs = std::filesystem;
 
 constexpr uint64_t kMaxEntries = 1 << 20;
 constexpr uint64_t kMaxFrameBytes = 2 * kMaxBlobBytes;
+constexpr size_t kChunkBytes = 1_MiB - 1;  // A string has one byte more.
 constexpr std::array<char, 8> kMagic = {'c', 'o', 'p', 'p', 'a', 'c', 'k', '1'};
 
 struct Header {
@@ -43,11 +44,14 @@ absl::Status RenameToNewName(const fs::path& from, const fs::path& to) {
 }
 
 absl::Status WriteDurably(const fs::path& partial, const fs::path& path, std::string_view head,
-                          std::string_view frames) {
+                          std::span<const std::string> chunks) {
   ASSIGN_OR_RETURN(const OpenFile file, OpenFile::Open(partial, O_WRONLY | O_CREAT | O_TRUNC));
   RETURN_IF_ERROR(file.WriteAt(0, AsBytes(head)));
   FaultPoint("store.pack_half_written");
-  RETURN_IF_ERROR(file.WriteAt(head.size(), AsBytes(frames)));
+  for (uint64_t offset_bytes = head.size(); const std::string& chunk : chunks) {
+    RETURN_IF_ERROR(file.WriteAt(offset_bytes, AsBytes(chunk)));
+    offset_bytes += chunk.size();
+  }
   RETURN_IF_ERROR(file.Sync());
   FaultPoint("store.pack_synced");
   RETURN_IF_ERROR(RenameToNewName(partial, path));
@@ -65,26 +69,30 @@ void PackBuilder::Add(const Hash& hash, std::string_view blob, bool is_leaf) {
 
 void PackBuilder::AddCompressed(const PackEntry& entry, std::string_view frame) {
   PackEntry& added = entries_.emplace_back(entry);
-  added.offset_bytes = frames_.size();
+  added.offset_bytes = frames_bytes_;
   added.size_bytes = frame.size();
-  frames_ += frame;
+  if (chunks_.empty() || chunks_.back().size() + frame.size() > kChunkBytes) {
+    chunks_.emplace_back().reserve(kChunkBytes);
+  }
+  chunks_.back() += frame;
+  frames_bytes_ += frame.size();
   INVARIANT(size_bytes() <= UINT32_MAX && entries_.size() <= kMaxEntries);
 }
 
 uint64_t PackBuilder::size_bytes() const {
-  return sizeof(Header) + entries_.size() * sizeof(PackEntry) + frames_.size();
+  return sizeof(Header) + entries_.size() * sizeof(PackEntry) + frames_bytes_;
 }
 
 absl::StatusOr<std::vector<PackEntry>> PackBuilder::Write(const fs::path& path) const {
   std::vector<PackEntry> entries = entries_;
-  for (PackEntry& entry : entries) entry.offset_bytes += size_bytes() - frames_.size();
+  for (PackEntry& entry : entries) entry.offset_bytes += size_bytes() - frames_bytes_;
   const std::span table = std::as_bytes(std::span(entries));
   const Header header{kMagic, entries.size(), Sha256(table)};
   std::string head(AsText(std::as_bytes(std::span(&header, 1))));
   head += AsText(table);
 
   const fs::path partial = fs::path(path).replace_extension(kPartialExtension);
-  if (absl::Status status = WriteDurably(partial, path, head, frames_); !status.ok()) {
+  if (absl::Status status = WriteDurably(partial, path, head, chunks_); !status.ok()) {
     unlink(partial.c_str());
     return absl::IsResourceExhausted(status) ? status : AsUnavailable(status);
   }

@@ -36,8 +36,10 @@ class PackBuilder {
   static constexpr std::string_view kPartialExtension = ".partial";
 
  private:
-  std::vector<PackEntry> entries_;  // With offsets into `frames_`.
-  std::string frames_;
+  std::vector<PackEntry> entries_;  // With offsets from the first frame.
+  // End to end. One string would be copied as it grew, each time into memory fresh from the kernel.
+  std::vector<std::string> chunks_;
+  uint64_t frames_bytes_ = 0;
 };
 
 // Reads one pack. A read that fails is made up to twice more, from the disk, by a new descriptor.

@@ -116,6 +116,55 @@ TEST_F(PagingTest, AScanIsReadAheadOfAndScatteredReadsAreNot) {
   EXPECT_LT(pager_->counts().faults - faults, 40) << "without it there are about 1,800";
 }
 
+TEST_F(PagingTest, ADiskThatIsReadInOrderIsReadAheadOf) {
+  constexpr uint64_t kPages = PagesFor(32_MiB);
+  const std::string bytes = Noise(32_MiB);
+  const Hash checkpoint = pager_->Save(FilesOf(bytes)).value();
+  Restart();
+  std::vector<HeldNode> ahead;
+  pager_->OnScan([&](std::vector<HeldNode> nodes) {
+    for (HeldNode& node : nodes) ahead.push_back(std::move(node));
+  });
+  StateFiles files = pager_->Open(checkpoint).value();
+  PageTree memory(pool_, kPages);
+  const auto read = [&](uint64_t page) {
+    memory.ShareFrom(MemoryOf(files), PageIndex{page}, PageIndex{page});
+    pager_->Warm(std::exchange(ahead, {}), {.reads_ahead = true});
+  };
+  for (uint64_t page = 0; page < kPages; page += kFanout) read(page);
+  EXPECT_EQ(pool_.frame_count(), 0);
+
+  for (uint64_t page = 0; page < kPages; ++page) read(page);
+  EXPECT_EQ(pool_.frame_count(), kPages);
+  EXPECT_EQ(ReadBack(memory, bytes), OkStatus());
+}
+
+TEST_F(PagingTest, SiblingsThatScanTheSamePagesShareOneReadAhead) {
+  const Hash checkpoint = pager_->Save(FilesOf(Noise(8_MiB))).value();
+  Restart();
+  StateFiles files = pager_->Open(checkpoint).value();
+  bool accepts = false;
+  size_t offered = 0;
+  std::vector<HeldNode> accepted;
+  pager_->OnScan([&](std::vector<HeldNode>&& nodes) {
+    offered += nodes.size();
+    if (accepts) accepted = std::move(nodes);
+  });
+  const auto offered_to_a_sibling = [&] {
+    const PageTree disk = MemoryOf(files);
+    PageTree memory(pool_, 1);
+    for (uint64_t page = 0; page < 300; ++page)
+      memory.ShareFrom(disk, PageIndex{page}, PageIndex{});
+    return std::exchange(offered, 0);
+  };
+  offered_to_a_sibling();  // This brings in the branches that every sibling reads.
+  const size_t declined = offered_to_a_sibling();
+  ASSERT_GT(declined, 0);
+  accepts = true;
+  EXPECT_EQ(offered_to_a_sibling(), declined);
+  EXPECT_EQ(offered_to_a_sibling(), 0);
+}
+
 TEST_F(PagingTest, WarmingItsOwnLeavesWhatAnotherTreeShares) {
   std::string bytes = Noise(8_MiB);
   const Hash first = pager_->Save(FilesOf(bytes)).value();

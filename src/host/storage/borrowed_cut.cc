@@ -10,7 +10,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr size_t kFetchers = 4;  // Enough to fill a link, while others hash and compress.
+constexpr size_t kFetchers = 4;
+constexpr size_t kFetchersOfTheRest = 8;  // Enough to fill a link, while others hash and write.
 constexpr size_t kPartBytes = 8192 * sizeof(Hash);  // Of a long list.
 constexpr auto kLongestForecast = 3s;
 
@@ -103,15 +104,21 @@ uint64_t BorrowedCut::FetchRecentlyUsed(const std::function<bool()>& still_wante
   std::string listed;
   Forecast(peer::ForecastRequest::ROLLOUT, [&](const std::string& hashes) { listed += hashes; });
   uint64_t bytes = 0;
-  for (size_t done = 0; done < listed.size() && still_wanted(); done += kPartBytes) {
-    bytes += FetchListed(std::string_view(listed).substr(done, kPartBytes));
-    Warm(cut_, engine::Warm::LISTED, listed.substr(0, done + kPartBytes));
+  // Each part is fetched while the one before it is brought into RAM.
+  for (size_t fetched = 0, warmed = 0; warmed < listed.size() && still_wanted();) {
+    const std::string_view part = std::string_view(listed).substr(fetched, kPartBytes);
+    InParallel(2, [&](size_t i) {
+      if (i == 0) bytes += FetchListed(part);
+      if (i == 1 && fetched > 0) Warm(cut_, engine::Warm::LISTED, listed.substr(0, fetched));
+    });
+    warmed = fetched;
+    fetched += part.size();
   }
   return bytes;
 }
 
 absl::StatusOr<uint64_t> BorrowedCut::FetchTheRest(const std::function<bool()>& still_wanted) {
-  Pulling how{.from = lender_, .still_wanted = still_wanted, .threads = kFetchers};
+  Pulling how{.from = lender_, .still_wanted = still_wanted, .threads = kFetchersOfTheRest};
   for (const std::string& base : terms_.bases()) {
     const std::optional<Hash> hash = HashFromBytes(base);
     if (!hash || base == manifest() || !storage_.store().Contains(*hash)) continue;
@@ -155,7 +162,7 @@ uint64_t BorrowedCut::FetchListed(std::string_view hashes) {
     while (!rest.empty()) {
       const std::span batch = rest.first(std::min(rest.size(), FleetStore::kMaxBlobsPerFetch));
       rest = rest.subspan(batch.size());
-      bytes += Blocking([&] { return fleet.Prefetch(batch, lender_); });
+      bytes += Blocking([&] { return fleet.Prefetch(batch, lender_).bytes; });
     }
   });
   return bytes;

@@ -103,35 +103,42 @@ void Borrower::StartFetching(const std::shared_ptr<Loan>& loan) {
   if (std::exchange(loan->fetching, true)) return;
   Spawn([this, loan] {
     const WallClock::time_point began = WallClock::now();
-    if (!std::exchange(loan->fetched_ahead, true)) FetchAhead(*loan);
-    Sleep(began + kRestBeforeTheRest - WallClock::now());
-    FetchTheRest(*loan);
+    const bool is_cold = !std::exchange(loan->fetched_ahead, true) && FetchForFirstCommand(*loan);
+    InParallel(2, [&](size_t i) {
+      Sleep(began + (i == 0 ? kRestBeforeRecentlyUsed : kRestBeforeTheRest) - WallClock::now());
+      if (i == 0 && is_cold) FetchRecentlyUsed(*loan);
+      if (i == 1) FetchTheRest(*loan);
+    });
     loan->fetching = false;
   });
 }
 
-void Borrower::FetchAhead(Loan& loan) {
+bool Borrower::FetchForFirstCommand(Loan& loan) {
   const std::string preloaded = preloads_.Use(loan.cluster);
   if (!preloaded.empty())
     ++(preloaded == loan.manifest ? totals_.preloaded : totals_.preloaded_earlier);
-  WallClock::time_point began = WallClock::now();
+  const WallClock::time_point began = WallClock::now();
   const auto let_start = [&] {
     if (std::exchange(loan.can_start, true)) return;
     totals_.holding_microseconds += (WallClock::now() - began) / 1us;
     can_start_.Notify();
   };
-  if (preloaded == loan.manifest || BugPlanted("data.nothing_is_hot")) return let_start();
+  if (preloaded == loan.manifest || BugPlanted("data.nothing_is_hot")) {
+    let_start();
+    return false;
+  }
   const uint64_t first_bytes = loan.cut->FetchForFirstCommand(let_start);
   let_start();
   Add(totals_.first_command, began, first_bytes);
   storage_.fleet().traffic().inherited_bytes += first_bytes;
   spdlog::info("fetched {} bytes of a cut of {} from {} for first commands in {:.3f} s",
                first_bytes, loan.cluster, loan.lender, SecondsSince(began));
-  if (BugPlanted("data.fetch_only_on_demand") || BugPlanted("data.fetch_too_late")) return;
+  return !BugPlanted("data.fetch_only_on_demand") && !BugPlanted("data.fetch_too_late");
+}
 
-  Sleep(began + kRestBeforeRecentlyUsed - WallClock::now());
+void Borrower::FetchRecentlyUsed(Loan& loan) {
   if (!IsNeeded(loan)) return;
-  began = WallClock::now();
+  const WallClock::time_point began = WallClock::now();
   const uint64_t recent_bytes = loan.cut->FetchRecentlyUsed([&] { return IsNeeded(loan); });
   Add(totals_.recently_used, began, recent_bytes);
   storage_.fleet().traffic().inherited_bytes += recent_bytes;

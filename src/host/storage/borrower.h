@@ -48,7 +48,7 @@ class Borrower {
   // The very latest stays in RAM too, until this finds that its line has ended.
   void Sweep();
 
-  // Sums over all loans. Each phase begins as the one before it ends, except that the last waits.
+  // Sums over all loans. The last two phases wait before they begin, and may overlap.
   struct Phase {
     uint64_t microseconds = 0;
     uint64_t bytes = 0;
@@ -83,7 +83,8 @@ class Borrower {
                                    const tree::ClusterId& id, const tree::Position& position,
                                    const tree::ClusterId& sibling);
   void StartFetching(const std::shared_ptr<Loan>& loan);
-  void FetchAhead(Loan& loan);
+  bool FetchForFirstCommand(Loan& loan);  // Whether the recently used pages should follow.
+  void FetchRecentlyUsed(Loan& loan);
   void FetchTheRest(Loan& loan);
   void KeepRenewing(Loan& loan);
   bool IsNeeded(const Loan& loan) const;

@@ -15,12 +15,14 @@ namespace {
 constexpr size_t kReadAhead = 7;  // More saved no round trips, and cost bytes.
 // With this much waiting for the disk, fetches wait for it too.
 constexpr uint64_t kMaxArrivedBytes = 160_MiB;
+constexpr uint64_t kPackBytes = 8_MiB;  // Before compression.
+constexpr int kBatchesThatFillALink = 4;
 
 // Long enough for the store to decide whether a failure lasts. Giving up costs the cluster a
 // replay.
 constexpr std::chrono::seconds kWaitForDisk{20};
 constexpr std::chrono::milliseconds kReadAgainAfter{100};
-constexpr std::chrono::milliseconds kLongestYield{100};
+constexpr std::chrono::milliseconds kLongestYield{200};
 
 }  // namespace
 
@@ -47,11 +49,12 @@ absl::StatusOr<std::vector<std::string>> FleetStore::GetNear(std::span<const Has
     for (std::span rest(lacking.hashes); !rest.empty();) {
       const std::span batch = rest.first(std::min(rest.size(), kMaxBlobsPerFetch));
       rest = rest.subspan(batch.size());
-      const uint64_t bytes = Prefetch(batch, "");
+      const uint64_t bytes = Prefetch(batch, "").bytes;
       traffic_.inherited_bytes += bytes;
       traffic_.demand_bytes += bytes;
     }
     lacking = FillFetched(hashes, replies_in_doubt, blobs);
+    if (ClaimFlush()) RunOnSpareThread([this] { FlushClaimed().IgnoreError(); });
     if (lacking.doubt.ok()) return blobs;
     if (WallClock::now() > deadline) return lacking.doubt;
     std::this_thread::sleep_for(kReadAgainAfter);
@@ -61,9 +64,18 @@ absl::StatusOr<std::vector<std::string>> FleetStore::GetNear(std::span<const Has
 void FleetStore::YieldToEngine() {
   const auto deadline = std::chrono::steady_clock::now() + kLongestYield;
   Lock lock(mutex_);
-  while (engine_batches_ > 0 && std::chrono::steady_clock::now() < deadline) {
+  while (engine_batches_ >= kBatchesThatFillALink && std::chrono::steady_clock::now() < deadline) {
     lock.WaitUntil(landed_, deadline);
   }
+}
+
+bool FleetStore::ClaimFlush() {
+  return arrived_bytes() >= kPackBytes && !flush_claimed_.exchange(true);
+}
+
+absl::Status FleetStore::FlushClaimed() {
+  const absl::Cleanup done = [this] { flush_claimed_ = false; };
+  return Flush();
 }
 
 Store::Reading FleetStore::OwnFrames(std::span<const Hash> hashes) {
@@ -120,8 +132,8 @@ bool FleetStore::Contains(const Hash& hash) {
   return arrived_.contains(hash) || own_.Contains(hash);
 }
 
-uint64_t FleetStore::Prefetch(std::span<const Hash> hashes, const std::string& from,
-                              const Sources::Bases& bases) {
+FleetStore::Cost FleetStore::Prefetch(std::span<const Hash> hashes, const std::string& from,
+                                      const Sources::Bases& bases) {
   if (arrived_bytes() > kMaxArrivedBytes) Flush().IgnoreError();
   std::vector<Hash> ours;
   {
@@ -131,10 +143,11 @@ uint64_t FleetStore::Prefetch(std::span<const Hash> hashes, const std::string& f
       if (in_flight_.insert(hash).second || BugPlanted("data.fetch_twice")) ours.push_back(hash);
     }
   }
-  uint64_t bytes = 0;
+  Cost cost;
   if (!ours.empty()) {
     Sources::Fetched fetched = sources_.Fetch(ours, from, bases);
-    bytes = fetched.bytes;
+    cost.bytes = fetched.bytes;
+    for (const FramedBlob& blob : fetched.blobs) cost.plain_bytes += blob.frame.size();
     Accept(std::move(fetched.blobs));
   }
 
@@ -144,7 +157,7 @@ uint64_t FleetStore::Prefetch(std::span<const Hash> hashes, const std::string& f
   for (const Hash& hash : hashes) {
     while (in_flight_.contains(hash)) lock.Wait(landed_);
   }
-  return bytes;
+  return cost;
 }
 
 void FleetStore::Accept(std::vector<FramedBlob> blobs) {

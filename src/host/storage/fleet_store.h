@@ -17,7 +17,7 @@ struct Pulling {
   std::string from;                    // A host that has it, if one is known.
   std::function<bool()> still_wanted;  // Asked before each batch.
   Hash base = kHoleHash;               // A similar object that both hosts have.
-  size_t threads = 1;                  // Each has one batch under way. A few fill a link.
+  size_t threads = 1;                  // Each has one batch under way, once the pull proves long.
 };
 
 // The whole fleet's blobs, as one host reads them: from its own store, or else from a peer.
@@ -51,8 +51,12 @@ class FleetStore final : public BlobStore {
   // that fetched. DataLoss if some blob is not to be had, or Unavailable if one is in doubt.
   absl::StatusOr<uint64_t> Pull(std::span<const Hash> roots, const Pulling& how);
   // Fetches just these, up to kMaxBlobsPerFetch of them, and says how many bytes that took.
-  uint64_t Prefetch(std::span<const Hash> hashes, const std::string& from,
-                    const Sources::Bases& bases = {});
+  struct Cost {
+    uint64_t bytes = 0;
+    uint64_t plain_bytes = 0;  // What it would have taken with no bases.
+  };
+  Cost Prefetch(std::span<const Hash> hashes, const std::string& from,
+                const Sources::Bases& bases = {});
   // Whether Get would need no peer.
   bool Contains(const Hash& hash);
   // Takes blobs that a peer sent unasked.
@@ -82,8 +86,11 @@ class FleetStore final : public BlobStore {
   // The same for blobs, after a fetch that began when traffic had this many `replies_in_doubt`.
   Lacking FillFetched(std::span<const Hash> hashes, uint64_t replies_in_doubt,
                       std::vector<std::string>& blobs);
-  // Waits, for a moment at most, while the engine is reading whole batches from other hosts.
+  // Waits, for a moment at most, while the engine's own batches are enough to fill the link.
   void YieldToEngine();
+  // Whether enough has arrived for a pack. If so, the caller must FlushClaimed.
+  bool ClaimFlush();
+  absl::Status FlushClaimed();
   uint64_t arrived_bytes() const;
 
   Store& own_;
@@ -91,6 +98,7 @@ class FleetStore final : public BlobStore {
   Sources sources_;
 
   Mutex flushing_;
+  std::atomic<bool> flush_claimed_ = false;
   mutable Mutex mutex_;
   std::condition_variable landed_;
   absl::flat_hash_set<Hash> in_flight_ ABSL_GUARDED_BY(mutex_);

@@ -139,7 +139,8 @@ absl::StatusOr<uint64_t> Storage::Pull(const std::string& hash, Pulling how) {
 absl::StatusOr<uint64_t> Storage::PullFromThoseUp(const std::string& hash, Pulling how) {
   ASSIGN_OR_RETURN(const Hash root, ParseHash(hash));
   if (Has(hash)) return 0;
-  const auto turn = pulls_.Take(hash);
+  // A loan must not wait behind the slower pull of a copy. Side by side, they share what arrives.
+  const auto turn = pulls_.Take(how.threads > 1 ? hash + " in parallel" : hash);
   const auto slot = pulling_.Take();
   if (how.still_wanted) how.still_wanted = [ask = how.still_wanted] { return OnLoop(ask); };
   return Blocking([&] { return fleet_.Pull({&root, 1}, how); });
