@@ -45,6 +45,9 @@ The guests simply make new zero and equal pages, some 30 MiB in 20 s.
 A scan takes a clone of the cluster's trees, as a spill does, and frames leave by the same two routes as before: the merger's and the compressor's. So the argument that no CPU
 holds a freed frame is unchanged. What is new is that a merge can stop short. A warm page is not indexed, nor is any branch above it, so its owner goes on writing it in place once the clone has gone.
 
+We tried that argument with a throwaway build that scanned running clusters without pause, and took each page that had gone unused for a tenth of a second. Four Swarms merged 2.8 million pages and decompressed 1.9 million.
+After each of ten commands their digests were those of the ordinary build (one run).
+
 A shortage that only a heavy cluster feels starts no scan. That cluster is spilled, and its neighbours should not pay for it.
 
 ## Results
