@@ -7,7 +7,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from history.faults import ENDURED, PARTITIONS, POWER_CUTS, STAGED, SURVIVED
+from history.faults import ENDURED, PARTITIONS, POWER_CUTS, STAGED, SURVIVED, TIMED
 from history.testbed import ISOLATE, why_not_isolated
 
 from coppice.local import BUILD, LocalFleet
@@ -29,6 +29,7 @@ PLANS = {
 # Any of these may strike during another. They lose no disk, so there is no limit to what is safe.
 OVERLAPPING = [name for name in SURVIVED + ENDURED if not name.startswith(("wipe", "roll", "dra"))]
 EAGER = "standby.eager"  # No bug: it makes a standby due after 0.1 s of work.
+TRAINING = "--training", "--hosts=5", "--memory=3GiB", "--threads=2"
 RESTARTS = ["kill_engine", "kill_engine", "kill_everything", "kill_engine"]
 
 
@@ -100,6 +101,14 @@ def test_the_wide_load_through_every_fault(trial, members, rng, long, monkeypatc
     plan += ["+".join(rng.sample(OVERLAPPING, rng.randint(2, 3))) for _ in range(8)]
     options = "--wide", "--hosts=5", f"--members={members}"
     assert trial(rng.sample(plan, len(plan)), *options).returncode == 0
+
+
+def test_the_training_load_through_every_fault(trial, long, monkeypatch):
+    if not long:
+        pytest.skip("it takes a quarter of an hour, so only with --long")
+    monkeypatch.setenv("COPPICE_STANDBY_EVERY", "3")
+    plan = [*SURVIVED, *ENDURED, *STAGED, *TIMED, *POWER_CUTS]
+    assert trial(plan, *TRAINING, "--members=5").returncode == 0
 
 
 @pytest.mark.parametrize(

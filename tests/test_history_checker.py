@@ -320,3 +320,107 @@ def test_a_torn_last_line_is_dropped(tmp_path):
         ("list", False),
         ("check", True),
     ]
+
+
+def training_history() -> dict[str, Call]:
+    def fork(id, parent, seconds):
+        arguments = {"request": id, "cluster": parent, "n": 1, "history": 600}
+        return "fork", arguments, {"made": [id], "clock_ns": seconds * 10**9}
+
+    def say(word, *reply):
+        return "say", {"cluster": "a", "session": "s", "word": word}, {"reply": list(reply)}
+
+    def locate(seconds):
+        answer = {"host": "h1", "engines": {"h1": 7}, "idle": True, "clock_ns": seconds * 10**9}
+        return "locate", {"cluster": "a"}, answer
+
+    def race(**limit):
+        return "race", {"id": "r", "clusters": ["a"], **limit}, {"message": "it passed"}
+
+    def aftermath():
+        return "aftermath", {"id": "r", "clusters": ["a"]}, {"counts": [[1, 0, 1]]}
+
+    append = {"request": "t", "cluster": "a", "machine": "m0"}
+    contest = {"clusters": ["x", "y", "z"], "scores": [1, 2, 1], "k": 2}
+    ancestry = {"parent": "b", "generation": 3, "givers": ["a"], "forgotten": 0}
+    refused = {"request": "full", "cluster": "a", "n": 2, "wait": 1, "paused": False}
+    history = in_order(
+        {
+            "counters": ("counters", {}, {"counters": {}}),
+            "create": ("create", {"request": "root"}, {"made": ["root"]}),
+            "fork": fork("a", "root", 0),
+            "first word": say("w1", "1", "w1", "-", "n1"),
+            "move": ("move", {"cluster": "a", "host": "h1"}, {"reached": "h1"}),
+            "second word": say("w2", "2", "w2", "n1", "n2"),
+            "look": locate(1),
+            "look again": locate(1),
+            "use": ("append", append, {"ledger": ["t x"], "clock_ns": 10**9}),
+            "last look": locate(2),
+            "child": fork("b", "a", 2),
+            "grandchild": fork("c", "b", 2),
+            "ancestry": ("ancestry", {"cluster": "c"}, ancestry),
+            "refused": ("fork", refused, {"message": "it is full"}),
+            "best": ("best", contest, {"winners": ["y", "x"], "left": {"x": True, "y": True}}),
+            "race": race(deadline=1),
+            "aftermath": aftermath(),
+            "retry": race(),
+            "last retry": race(),
+            "last aftermath": aftermath(),
+            "weigh": ("weigh", {"cluster": "a", "expected": "m"}, {"md5": "m"}),
+        }
+    )
+    for call in history.values():
+        call.began_s, call.ended_s = call.began, call.ended
+        call.error = "DeadlineExceeded" if call.kind == "race" else ""
+    history["refused"].error = "Overloaded"
+    return history
+
+
+SESSION = "a_session_loses_doubles_and_takes_back_nothing"
+IDLE = "an_idle_clock_stands_still_and_goes_on_from_there"
+OVERLOADED = "only_a_fork_that_needs_cores_is_overloaded"
+ENDED = "ended_work_stays_ended_and_never_runs_twice"
+TRAINING_SPOILED = [
+    ("second word", {"reply": []}, SESSION),
+    ("second word", {"reply": ["2", "w1", "n1", "n2"]}, SESSION),
+    ("second word", {"reply": ["1", "w2", "-", "n2"]}, SESSION),
+    ("second word", {"reply": ["2", "w2", "other", "n2"]}, SESSION),
+    ("move", {"reached": "h2"}, "a_cluster_stays_on_the_host_that_was_named"),
+    ("last look", {"host": "h2"}, "a_cluster_stays_on_the_host_that_was_named"),
+    ("move", {"error": "InvalidRequest"}, "every_error_has_a_cause"),
+    ("last look", {"clock_ns": 16 * 10**9}, "a_live_clock_is_never_ahead_of_the_wall"),
+    ("look", {"clock_ns": 10**9 - 1}, IDLE),
+    ("last look", {"clock_ns": 5 * 10**9}, IDLE),
+    ("refused", {"paused": True}, OVERLOADED),
+    ("refused", {"clock": "stepped", "wait": 0}, OVERLOADED),
+    ("refused", {"clock": "stepped", "n": 1}, OVERLOADED),
+    ("refused", {"wait": 2}, OVERLOADED),
+    ("counters", {"kind": "check", "problems": []}, "every_error_has_a_cause"),
+    ("best", {"winners": ["y", "z"]}, "a_contest_leaves_exactly_the_best"),
+    ("best", {"left": {"x": True, "y": False}}, "a_contest_leaves_exactly_the_best"),
+    ("best", {"left": {"x": True, "y": True, "z": False}}, "a_contest_leaves_exactly_the_best"),
+    ("race", {"deadline": 2}, "a_deadline_is_neither_early_nor_late"),
+    ("race", {"ended_s": 99}, "a_deadline_is_neither_early_nor_late"),
+    ("race", {"error": "TaskFailed"}, "every_error_has_a_cause"),
+    ("race", {"error": ""}, ENDED),
+    ("last retry", {"error": ""}, ENDED),
+    ("aftermath", {"counts": [[1, 0, 0]]}, ENDED),
+    ("last aftermath", {"counts": [[2, 0, 2]]}, ENDED),
+    ("last aftermath", {"counts": [[1, 1, 1]]}, ENDED),
+    ("ancestry", {"parent": "a+"}, "a_cluster_keeps_its_ancestry"),
+    ("ancestry", {"generation": 2}, "a_cluster_keeps_its_ancestry"),
+    ("ancestry", {"givers": []}, "a_cluster_keeps_its_ancestry"),
+    ("ancestry", {"givers": [], "forgotten": 1}, "a_cluster_keeps_its_ancestry"),
+    ("weigh", {"md5": "n"}, "cold_pages_keep_their_bytes"),
+]
+
+
+def test_a_sound_history_of_the_training_load_passes():
+    assert checker.broken_promises(list(training_history().values())) == {}
+
+
+@pytest.mark.parametrize("name, changes, promise", TRAINING_SPOILED)
+def test_a_wrong_move_refusal_deadline_or_ancestry_is_caught(name, changes, promise):
+    calls = training_history()
+    spoil(calls, name, changes)
+    assert promise in checker.broken_promises(list(calls.values()))

@@ -4,10 +4,13 @@
     load.py, fleet_load.py        clients that fork, write, read and prune; and the final audit
     wide_load.py                  more clients: faults as inputs, forks of the past, times to live
     long_load.py                  and more: packets in flight, exports, files kept for hours, events
+    moving_load.py                and clusters that move, with streams and connections open
+    training_load.py              and large groups, overload, deadlines, lineages and cold pages
     timeline.py                   what a history says of the order of things
     checker.py, fleet_checker.py  the promises
     wide_checker.py               those that only the wide load tries
     long_checker.py               those that only the long load tries
+    training_checker.py           those that only the moving and training loads try
     testbed.py, faults.py         a fleet's machines on this one, and the ways in which they fail
     trial.py                      all of it together
     server.py                     one machine of a real fleet, which fails by a timetable

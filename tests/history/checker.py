@@ -8,7 +8,7 @@ from bisect import bisect
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
-from . import fleet_checker, long_checker, wide_checker
+from . import fleet_checker, long_checker, training_checker, wide_checker
 from .record import Call
 from .timeline import History, group_by, subjects
 
@@ -159,6 +159,7 @@ def a_stream_loses_and_doubles_nothing(history: History) -> Iterator[str]:
 def every_error_has_a_cause(history: History) -> Iterator[str]:
     protects = group_by((c for c in history.calls if c.kind == "protect"), lambda c: c["cluster"])
     cramped = any(call.kind == "fault" and call["name"] == "cramped" for call in history.calls)
+    crowded = any(call.kind == "counters" for call in history.calls)  # Only that load fills CPUs.
     full = [call for call in history.calls if call.kind == "fault" and call["name"] == "fill_disk"]
     downgrades = [c for c in history.calls if c.kind == "fault" and c["name"] == "too_old"]
     for call in history.calls:
@@ -168,7 +169,11 @@ def every_error_has_a_cause(history: History) -> Iterator[str]:
             protected = (c.began < call.ended for id in subjects(call) for c in protects[id])
             justified = not call["force"] and any(protected)
         elif call.error == "BudgetExceeded":
-            justified = call.kind in ("create", "fork") or (cramped and call.kind == "resume")
+            justified = call.kind in ("create", "fork", "move") or (
+                cramped and call.kind == "resume"
+            )
+        elif call.error == "Overloaded":
+            justified = call.kind in ("create", "fork") and crowded
         elif call.error == "DiskFull":
             large = call.kind in ("create", "export", "hoard") or call.arguments.get("padding", 0)
             justified = large and any(f.began < call.ended and call.began < f.ended for f in full)
@@ -180,7 +185,7 @@ def every_error_has_a_cause(history: History) -> Iterator[str]:
             )
             justified = any(words in call["message"] for words in too_old)
         else:
-            justified = not call.error
+            justified = not call.error or training_checker.is_ended_by_its_client(history, call)
         if not justified:
             yield f"{call} failed with {call.error}: {call.answer.get('message')}"
 
@@ -207,6 +212,7 @@ PROMISES = (
     *fleet_checker.PROMISES,
     *wide_checker.PROMISES,
     *long_checker.PROMISES,
+    *training_checker.PROMISES,
 )
 
 
@@ -227,6 +233,8 @@ def report(calls: list[Call], broken: dict[str, list[str]]) -> str:
     ]
     if faults:
         lines.append(f"{faults.total()} faults: {dict(faults)}")
+    if exercised := training_checker.exercised(calls):
+        lines.append(f"hosts counted: {exercised}")
     for promise, ways in broken.items():
         lines += [f"BROKEN {len(ways)} times: {promise}", *(f"  {way:.900}" for way in ways[:3])]
     return "\n".join([*lines, f"{len(PROMISES) - len(broken)} of {len(PROMISES)} promises kept"])

@@ -77,9 +77,12 @@ class Client:
         group = self._cluster(cluster).fork(n, labels=labels, request_id=request, **settings)
         return {"made": self._remember(group), "clock_ns": group.cut.moment.instant_ns}
 
-    def _append(self, request: str, cluster: str, machine: str, padding: int = 0) -> Answer:
+    def _append(
+        self, request: str, cluster: str, machine: str, padding: int = 0, linger_s: float = 0
+    ) -> Answer:
         script = f"""read nonce </proc/sys/kernel/random/uuid
                      echo {request} ${{nonce%%-*}}-$(date +%N)-$(wc -c) >>/root/ledger"""
+        script += f"; sleep {linger_s}" if linger_s else ""
         return self._ledger(request, cluster, machine, script, bytes(padding))
 
     def _read(self, request: str, cluster: str, machine: str) -> Answer:

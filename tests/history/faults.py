@@ -8,6 +8,7 @@ import signal
 import subprocess
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 from itertools import product
 
@@ -48,6 +49,21 @@ STAGED = (
     "lose_host_and_heir",
     "lose_heir_of_restarted_host",
 )
+# These strike after a warning, or within a move. The last two need the build of `make testing`.
+TIMED = (
+    "stall_host",
+    "stall_then_kill_host",
+    "cut_host_from_peers_then_kill",
+    "kill_host_and_stall_heir",
+    "kill_during_drain",
+    "die_at_fault_point",
+    "freeze_at_fault_point",
+)
+FAULT_POINTS = [
+    *(f"fleet.move_{step}" for step in ("reserved", "sent", "followed", "stopped", "recorded")),
+    *(f"fleet.move_{step}" for step in ("opened", "replayed", "arrived")),
+    *(f"fleet.{step}" for step in ("blob_lent", "room_reserved", "standby_stored")),
+]
 # These need five members of etcd.
 POWER_CUTS = "power_cut_with_a_dead_and_an_old_member", "power_cut_with_a_dead_and_an_empty_member"
 PARTITIONS = [name for name in SURVIVED + ENDURED if name.startswith(("cut", "drop"))]
@@ -231,6 +247,81 @@ class Faults:
                 raise
         yield
         self._fleet.drain(host.address, undo=True)
+
+    def stall_host(self) -> Fault:
+        """Long enough that its heirs are warned, but seldom so long that its lease lapses."""
+        for _ in range(3):
+            with self._paused(self._choose(self._bed.hosts)):
+                time.sleep(self._rng.uniform(1, 4))
+            time.sleep(self._rng.uniform(0, 2))
+        yield
+
+    def stall_then_kill_host(self) -> Fault:
+        """It answers some more requests between the false warning and its death."""
+        victims = self._choose(self._bed.hosts)
+        with self._paused(victims):
+            time.sleep(self._rng.uniform(1.5, 3))
+        time.sleep(self._rng.uniform(0.05, 1))
+        with self._off(victims):
+            time.sleep(7)
+            yield
+
+    def cut_host_from_peers_then_kill(self) -> Fault:
+        """It keeps its lease and its clients, and so overtakes its heirs' early replays."""
+        victims = self._choose(self._bed.hosts)
+        ways = [*product(victims, self._bed.hosts), *product(self._bed.hosts, victims)]
+        with ExitStack() as stack:
+            with self._bed.dropping(ways):
+                time.sleep(self._rng.uniform(3, 8))
+                stack.enter_context(self._off(victims))
+            time.sleep(7)
+            yield
+
+    def kill_host_and_stall_heir(self) -> Fault:
+        with self._off(self._choose(self._bed.hosts)):
+            time.sleep(self._rng.uniform(1, 4))
+            with self._paused(self._choose(self._bed.hosts)):
+                time.sleep(self._rng.uniform(1, 7))
+            yield
+
+    def kill_during_drain(self) -> Fault:
+        """Of the host that is being drained, or of one that is taking its clusters."""
+        await_everyone(self._bed, self._fleet)
+        [host] = self._choose(self._bed.hosts)
+        with ThreadPoolExecutor(1) as thread:
+            draining = thread.submit(self._fleet.drain, host.address)
+            time.sleep(self._rng.uniform(0, 1.5))
+            with self._off(self._rng.choice([[host], self._choose(self._bed.hosts)])):
+                time.sleep(self._rng.uniform(0, 7))
+            with suppress(coppice.BudgetExceeded):
+                draining.result()
+        yield
+        self._fleet.drain(host.address, undo=True)
+
+    def _reach_fault_point(self, variable: str) -> Machine:
+        """Restarts a host so that it will die or freeze there. It is given 20 s to get there."""
+        await_everyone(self._bed, self._fleet)
+        [host] = self._choose(self._bed.hosts)
+        point = f"{self._rng.choice(FAULT_POINTS)}:{self._rng.randint(1, 3)}"
+        with self._off([host]):
+            host.variables[variable] = point
+        del host.variables[variable]
+        limit = time.monotonic() + 20
+        while host.runs and not host.is_frozen and time.monotonic() < limit:
+            time.sleep(0.05)
+        self._recorder.note(f"{point} was reached: {not host.runs or host.is_frozen}")
+        return host
+
+    def die_at_fault_point(self) -> Fault:
+        with self._off([self._reach_fault_point("COPPICE_CRASH_AT")]):
+            time.sleep(self._rng.choice([0, 7]))
+            yield
+
+    def freeze_at_fault_point(self) -> Fault:
+        host = self._reach_fault_point("COPPICE_FREEZE_AT")
+        with self._paused([host]) if host.is_frozen else self._off([host]):
+            time.sleep(self._rng.choice([2, 4, 8]))
+            yield
 
     def _upgrade(self, machines: list[Machine], stop: Callable[[Machine], None]) -> Fault:
         """One that runs another build, once the fleet is whole."""

@@ -37,8 +37,9 @@ def hash_of_files(folder: Path) -> str:
                     offset = file.seek(file.tell(), os.SEEK_DATA)
                 except OSError:
                     break
-                if (page := file.read(4096)).strip(b"\0"):
-                    whole.update(b"%d %s" % (offset, page))
+                chunk = file.read(1 << 20)  # Each read waits its turn with the load's threads.
+                pages = ((offset + at, chunk[at : at + 4096]) for at in range(0, len(chunk), 4096))
+                whole.update(b"".join(b"%d %s" % each for each in pages if each[1].strip(b"\0")))
     return whole.hexdigest()
 
 
@@ -116,7 +117,7 @@ class LongClient(FleetClient):
 class LongLoad(WideLoad):
     """Three more threads. A story that is broken off, as the checker will see, begins again."""
 
-    client_type = LongClient
+    client_type: type[FleetClient] = LongClient
 
     def __enter__(self) -> "LongLoad":
         super().__enter__()

@@ -16,7 +16,7 @@ from pathlib import Path
 from typing import Any
 
 from outages import etcdctl, running
-from waiting import eventually
+from waiting import eventually, is_stopped
 
 from coppice.local import BUILD, PROGRAM
 
@@ -91,6 +91,10 @@ class Machine:
     def runs(self) -> bool:
         return self._process is not None and self._process.poll() is None
 
+    @property
+    def is_frozen(self) -> bool:
+        return self._process is not None and self.runs and is_stopped(self._process.pid)
+
     def children(self) -> list[int]:
         """A host's engine, or etcd itself."""
         assert self._process
@@ -131,7 +135,13 @@ class Machine:
 
 class Testbed:
     def __init__(
-        self, folder: Path, hosts: int, members: int, memory: str, program: Path = PROGRAM
+        self,
+        folder: Path,
+        hosts: int,
+        members: int,
+        memory: str,
+        program: Path = PROGRAM,
+        threads: int = 3,
     ) -> None:
         self.first_program = program
         self.isolated = os.getpid() == 1
@@ -144,7 +154,7 @@ class Testbed:
         for machine in self.machines:
             machine.program = program
         for host in self.hosts:
-            host.options = [f"--memory={memory}", "--threads=3"]
+            host.options = [f"--memory={memory}", f"--threads={threads}"]
 
     def __enter__(self) -> "Testbed":
         if self.isolated:

@@ -23,6 +23,7 @@ class History:
         self.merged = [merge(attempts) for attempts in self.by_request.values()]
         self.merged += [call for call in calls if "request" not in call.arguments]
         self.origin = {id: call for call in self.answered("create", "fork") for id in call["made"]}
+        self.first_tries = {call["id"]: call for call in calls[::-1] if call.kind == "race"}
 
         self.maybe_pruned: dict[str, float] = defaultdict(lambda: math.inf)
         self.surely_pruned: dict[str, float] = defaultdict(lambda: math.inf)

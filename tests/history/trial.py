@@ -13,6 +13,7 @@ import random
 import re
 import threading
 import time
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 from waiting import eventually
@@ -26,6 +27,7 @@ from .fleet_load import PATIENCE_S, FleetLoad
 from .load import audit
 from .long_load import LongLoad
 from .testbed import Testbed
+from .training_load import TrainingLoad
 from .wide_load import WideLoad
 
 CRASHES = ".*(?:invariant broken|ended by SIG(?!KILL)).*"
@@ -66,7 +68,17 @@ def exit_once_broken(bed: Testbed, history: Path) -> None:
         os._exit(1)
 
 
-def go_through(faults: Faults, load: FleetLoad, plan: list[str]) -> None:
+def drawn(plan: list[str], minutes: float, rng: random.Random) -> Iterator[str]:
+    """All of its steps in a random order, again and again."""
+    end = time.monotonic() + 60 * minutes
+    while True:
+        for step in rng.sample(plan, len(plan)):
+            if time.monotonic() > end:
+                return
+            yield step
+
+
+def go_through(faults: Faults, load: FleetLoad, plan: Iterable[str]) -> None:
     faults.await_answers(200)
     for step in plan:
         print(step, flush=True)
@@ -86,11 +98,12 @@ def run(bed: Testbed, history: Path, options: argparse.Namespace) -> None:
     with coppice.connect(bed.fleet, patience=PATIENCE_S) as fleet:
         await_everyone(bed, fleet)
         terms = bed.fleet, recorder, "minimal", rng.getrandbits(32)
-        wide = LongLoad if options.long else WideLoad if options.wide else None
+        wide = options.load
         with wide(*terms, toil_mib=2) if wide else FleetLoad(*terms) as load:
             faults = Faults(bed, fleet, load, recorder, rng)
             try:
-                go_through(faults, load, options.plan)
+                plan, minutes = options.plan, options.minutes
+                go_through(faults, load, drawn(plan, minutes, rng) if minutes else plan)
             except Exception:
                 judge(history, finished=False)  # A wrong answer may be why it is stuck.
                 raise
@@ -114,8 +127,11 @@ def main() -> None:
     parser.add_argument("--members", type=int, default=3, help="of etcd")
     parser.add_argument("--memory", default="8GiB", help="each host's budget")
     parser.add_argument("--program", type=Path, default=PROGRAM, help="until it is upgraded")
-    parser.add_argument("--wide", action="store_true", help="the load of wide_load.py")
-    parser.add_argument("--long", action="store_true", help="the load of long_load.py")
+    for name, load in {"wide": WideLoad, "long": LongLoad, "training": TrainingLoad}.items():
+        words = f"the load of {name}_load.py"
+        parser.add_argument(f"--{name}", dest="load", action="store_const", const=load, help=words)
+    parser.add_argument("--minutes", type=float, help="draws on the plan at random for this long")
+    parser.add_argument("--threads", type=int, default=3, help="each host's")
     parser.add_argument("--stop-early", action="store_true", help="at the first wrong answer")
     parser.add_argument("--seed", type=int, default=random.getrandbits(32))
     options = parser.parse_intermixed_args()
@@ -124,7 +140,7 @@ def main() -> None:
     options.folder.mkdir(parents=True, exist_ok=True)
     history = options.folder / "history"
     shape = options.hosts, options.members, options.memory
-    with Testbed(options.folder.resolve(), *shape, options.program) as bed:
+    with Testbed(options.folder.resolve(), *shape, options.program, options.threads) as bed:
         run(bed, history, options)
 
 
