@@ -88,6 +88,12 @@ TEST_F(RoomSearchTest, AFleetThatHasReportedNoRoomIsNotAsked) {
   EXPECT_EQ(rounds, 0);
 }
 
+TEST_F(RoomSearchTest, AGroupThatCanNeverFitIsToldNotToWait) {
+  AddHosts(2, 7.7, 1_GiB, true);
+  EXPECT_EQ(Search(64).message().find("waiting cannot help"), std::string::npos);
+  EXPECT_NE(Search(65).message().find("waiting cannot help"), std::string::npos);
+}
+
 TEST_F(RoomSearchTest, OneThatHasNotReportedIsRefusedAfterOneRound) {
   AddHosts(300, 8, 1_GiB, false);
   EXPECT_EQ(ToError(Search(48)).reason(), v1::Error::OVERLOADED);
