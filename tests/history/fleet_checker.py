@@ -10,6 +10,7 @@ from .timeline import History, group_by, subjects
 MOST_CLOCK_SPREAD_NS = 1_000_000
 TREE_CHANGES = "create", "fork", "prune", "protect", "pause", "resume"
 NEVER_RELAYED = "create", "list", "prune", "protect", "pause", "resume"
+OF_HOSTS = "budgets", "counters"  # A host that has no quorum still says how it is doing.
 
 
 def absences(history: History) -> Iterator[tuple[str, Call]]:
@@ -137,7 +138,7 @@ def members_agree_on_the_time(history: History) -> Iterator[str]:
 def a_host_without_a_quorum_answers_nothing(history: History) -> Iterator[str]:
     """It may repeat what was settled before, and relay for an owner that it still reaches."""
     for silence in history.having("relays"):
-        for call in (each for each in history.merged if each.via):
+        for call in (each for each in history.merged if each.via and each.kind not in OF_HOSTS):
             if silence["relays"] and call.kind not in NEVER_RELAYED:
                 if not any(id in silence["owned"] for id in subjects(call)):
                     continue

@@ -5,7 +5,9 @@ import socket
 import traceback
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
+from functools import partial
+from itertools import cycle, takewhile
 from threading import Event
 from typing import Any
 
@@ -80,6 +82,14 @@ class MovingClient(LongClient):
         self._sessions.pop(session)[2].close()
         return {}
 
+    def _send(self, cluster: str, kib: int) -> Answer:
+        self._cluster(cluster)["m1"].write("/root/sent", random.Random(kib).randbytes(kib << 10))
+        return {}
+
+    def _suspend(self, request: str, clusters: list[str]) -> Answer:
+        """A pause that, unlike those of check 18, will be undone."""
+        return self._pause(request, clusters)
+
     def _locate(self, cluster: str) -> Answer:
         """With the engines that ran all the while, since a new one has recovered its clusters."""
 
@@ -111,7 +121,12 @@ class MovingLoad(LongLoad):
     client_type: type[FleetClient] = MovingClient
 
     def _stories(self) -> list[Story]:
-        return [self._move_anything, self._follow_sessions, self._sample_counters]
+        return [
+            self._move_anything,
+            self._follow_sessions,
+            self._follow_twins,
+            self._sample_counters,
+        ]
 
     def __enter__(self) -> "MovingLoad":
         super().__enter__()
@@ -154,34 +169,83 @@ class MovingLoad(LongLoad):
         for cluster in rng.sample(listed, min(len(listed), 3)):
             self._move_somewhere(rng, cluster)
 
-    def _follow_sessions(self, rng: random.Random) -> None:
-        """A live cluster moves from host to host, with a stream, a port and a command open."""
-        cluster, enough = self._child(self._root, clock="live"), Event()
+    @contextmanager
+    def _beside(self, *jobs: Callable[[Event], None]) -> Iterator[None]:
+        """Runs each in a thread. The event tells them that the block has ended."""
+        enough = Event()
+        with ThreadPoolExecutor() as threads:
+            running = [threads.submit(job, enough) for job in jobs]
+            try:
+                yield
+            finally:
+                enough.set()
+        for job in running:
+            job.result()
 
-        def talk(channel: str) -> None:
+    def _moving(self, rng: random.Random, clusters: list[str]) -> Callable[[Event], None]:
+        own = random.Random(rng.random())
+
+        def move(enough: Event) -> None:
+            while not enough.wait(own.uniform(0, 1)):
+                self._move_somewhere(own, own.choice(clusters))
+
+        return move
+
+    def _compare_copies(self, rng: random.Random, cluster: str) -> None:
+        """Those of one cut on three hosts, and one of the same moment that comes from a replay."""
+        copies, moment = self._cut(rng, cluster)
+        copies.append(self._child(cluster, paused=True, clock="stepped", at=moment))
+        self._ask("digests", clusters=copies, after=copies[0])
+        self._discard(*copies)
+
+    def _follow_sessions(self, rng: random.Random) -> None:
+        """A live cluster moves and is forked, with a stream, a port and a command open."""
+        cluster = self._child(self._root, clock="live")
+
+        def talk(channel: str, enough: Event) -> None:
             about = dict(cluster=cluster, session=new_request())
             self._ask("open", channel=channel, **about)
             while not enough.wait(0.05):
                 self._ask("say", word=new_request(), **about)
             self._ask("close", **about)
 
-        def linger() -> None:
-            while not enough.is_set():
+        def linger(enough: Event) -> None:
+            for seconds in takewhile(lambda _: not enough.is_set(), cycle([0.5, 2, 5])):
                 about = dict(request=new_request(), cluster=cluster, machine="m0")
-                self._ask("append", linger_s=rng.choice([0.5, 2, 5]), **about)
+                self._ask("append", linger_s=seconds, **about)
 
-        with ExitStack() as stack:
-            stack.callback(self._discard, cluster)
-            threads = stack.enter_context(ThreadPoolExecutor())
-            stack.callback(enough.set)
-            jobs = [threads.submit(talk, "stream"), threads.submit(talk, "port")]
-            jobs.append(threads.submit(linger))
-            for _ in range(12):
-                if self._stopping.wait(rng.uniform(0, 2)):
-                    break
-                self._move_somewhere(rng, cluster)
-        for job in jobs:
-            job.result()
+        talkers = partial(talk, "stream"), partial(talk, "port")
+        with self._beside(*talkers, linger, self._moving(rng, [cluster])):
+            for _ in range(6):
+                if not self._stopping.wait(rng.uniform(0, 6)):
+                    self._compare_copies(rng, cluster)
+        self._discard(cluster)
+
+    def _follow_twins(self, rng: random.Random) -> None:
+        """One of two stepped twins keeps moving. So does a live cluster, as it is paused."""
+        live = self._child(self._root, clock="live")
+        first = self._child(live, clock="stepped")
+        twins, after = [first, self._child(first)], ""
+        with self._beside(self._moving(rng, [first, live])):
+            for number in takewhile(lambda _: not self._stopping.is_set(), range(1, 9)):
+                kib = rng.choice([1, 100, 700])
+                for id in twins:
+                    self._ask("send", cluster=id, kib=kib)
+                    self._ask("advance", request=new_request(), cluster=id)
+                self._ask(
+                    "step",
+                    request=(step := new_request()),
+                    clusters=twins,
+                    after=after,
+                    number=number,
+                )
+                self._ask("digests", clusters=twins, after=(after := step))
+                self._ask("suspend", request=(pause := new_request()), clusters=[live])
+                for _ in range(2):
+                    self._ask("digests", clusters=[live], after=pause)
+                    self._stopping.wait(rng.uniform(0, 1))
+                self.patient.call("resume", request=new_request(), clusters=[live])
+        self._discard(live, *twins)
 
     def _sample_counters(self, rng: random.Random) -> None:
         self.patient.call("counters")

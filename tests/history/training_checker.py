@@ -83,14 +83,14 @@ def an_idle_clock_stands_still_and_goes_on_from_there(history: History) -> Itera
 
 
 def only_a_fork_that_needs_cores_is_overloaded(history: History) -> Iterator[str]:
-    """And not before its `wait` is over. Check 1 holds that such a fork leaves nothing."""
+    """And only after its `wait`, unless it can never fit. By check 1, it leaves nothing."""
     for call in history.calls:
         if call.error == "Overloaded" and call.kind == "fork":
             wait_s = call.arguments.get("wait", 0)
             needs_cores = clock_of(history, call) != "stepped" or (wait_s and call["n"] > 1)
             if call.arguments.get("paused") or not needs_cores:
                 yield f"{call} was refused: {call['message']}"
-            elif call.ended_s - call.began_s < wait_s:
+            elif call.ended_s - call.began_s < wait_s and "cannot help" not in call["message"]:
                 yield f"{call} was refused after only {call.ended_s - call.began_s:.3f} s"
 
 

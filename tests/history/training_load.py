@@ -177,7 +177,8 @@ class TrainingLoad(MovingLoad):
             self._winner = None
             if rng.random() < 0.5:
                 self._ask("digests", clusters=[parent, *group], after=after)
-            after, number = self._step(group, after, number)
+            with self._beside(self._moving(rng, group)):
+                after, number = self._step(group, after, number)
             self._ask("digests", clusters=group, after=after)
             first, second = self._contest(rng, group)
             self._discard(parent, second)
@@ -203,7 +204,7 @@ class TrainingLoad(MovingLoad):
         parent = self._child(costly, clock="stepped")
         self._ask("digests", clusters=[parent], after=parent)
         limits: Any = rng.choice([{}, {"wait": 2}, {"wait": 2}, {"wait": 9, "deadline": 1}])
-        group = self._try_fork(parent, rng.choice([4, 12, 24]), clock="live", ttl=600, **limits)
+        group = self._try_fork(parent, rng.choice([2, 4, 8, 16]), clock="live", ttl=600, **limits)
         self._ask("digests", clusters=[parent], after=parent)
         self._discard(parent, *group)
 
@@ -218,20 +219,24 @@ class TrainingLoad(MovingLoad):
         self._discard(cluster)
 
     def _follow_races(self, rng: random.Random) -> None:
-        """Each command is sent three times. Whatever became of it is final by the second."""
-        pair = [self._child(self._root, clock=clock) for clock in ("live", "live")]
-        for _ in range(10):
-            about = dict(id=new_request(), clusters=rng.sample(pair, rng.randint(1, 2)))
-            seconds = rng.choice([0.1, 0.5, 1, 3600])
-            limit = {rng.choice(["deadline", "cancel_after"]): rng.uniform(0.05, 1.5)}
-            self.patient.call("race", seconds=seconds, **about, **limit)
-            self._ask("aftermath", **about)
-            for _ in range(2):
-                self.patient.call("race", seconds=seconds, **about)
-                if self._stopping.wait(rng.uniform(0, 1)):
-                    return
-            self._ask("aftermath", **about)
+        pair = [self._child(self._root, clock="live") for _ in range(2)]
+        with self._beside(self._moving(rng, pair)):
+            for _ in range(10):
+                if not self._stopping.is_set():
+                    self._race(rng, rng.sample(pair, rng.randint(1, 2)))
         self._discard(*pair)
+
+    def _race(self, rng: random.Random, clusters: list[str]) -> None:
+        """The command is sent three times. Whatever became of it is final by the second."""
+        about = dict(id=new_request(), clusters=clusters)
+        seconds = rng.choice([0.1, 0.5, 1, 3600])
+        limit = {rng.choice(["deadline", "cancel_after"]): rng.uniform(0.05, 1.5)}
+        self.patient.call("race", seconds=seconds, **about, **limit)
+        self._ask("aftermath", **about)
+        for _ in range(2):
+            self.patient.call("race", seconds=seconds, **about)
+            self._stopping.wait(rng.uniform(0, 1))
+        self._ask("aftermath", **about)
 
     def _follow_lineages(self, rng: random.Random) -> None:
         """Ancestors go their own way after each fork, and are pruned, and later spliced out."""
