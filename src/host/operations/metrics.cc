@@ -13,6 +13,7 @@ constexpr struct {
   std::string_view name;
   const char* counter;
   const char* help;
+  double scale = 1;
 } kFromCounters[] = {
     {"etcd_reachable", "journal_reachable", "Whether this host can reach a quorum of etcd."},
     {"etcd_used_bytes", "etcd_used_bytes", "What etcd holds. At 3/4 of its quota, forks stop."},
@@ -52,9 +53,9 @@ constexpr struct {
     {"page_faults_total", "page_faults", "Waits for a page that was not in RAM."},
     {"cuts_borrowed_total", "cuts_borrowed", "Other hosts' cuts that were opened here."},
     {"cuts_borrowed_warm_total", "cuts_borrowed_warm", "Those that had been preloaded."},
-    {"borrow_opening_microseconds_total", "borrow_opening_us", "Until those cuts were open."},
-    {"borrow_holding_microseconds_total", "borrow_holding_us",
-     "From then until their siblings could start."},
+    {"borrow_opening_seconds_total", "borrow_opening_us", "Until those cuts were open.", 1e-6},
+    {"borrow_holding_seconds_total", "borrow_holding_us",
+     "From then until their siblings could start.", 1e-6},
     {"preload_sent_bytes_total", "preload_sent_bytes", "Sent to keep likely parents warm."},
     {"peer_fetched_bytes_total", "peer_fetched_bytes", "Pages fetched from other hosts."},
 };
@@ -89,9 +90,9 @@ void AddHost(const v1::Host& self, Reading& reading) {
   reading.Add("disk_free_bytes", "On the store's file system.", self.disk_free_bytes());
   reading.Add("pressure_ratio", "The fullest of CPUs, memory and disk. Above 1 it is overloaded.",
               self.pressure());
-  for (const auto& [name, counter, help] : kFromCounters) {
+  for (const auto& [name, counter, help, scale] : kFromCounters) {
     const auto found = self.counters().find(counter);
-    if (found != self.counters().end()) reading.Add(name, help, found->second);
+    if (found != self.counters().end()) reading.Add(name, help, scale * found->second);
   }
 }
 
