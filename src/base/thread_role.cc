@@ -30,6 +30,8 @@ struct SchedulingAttributes {
 };
 
 constexpr int kPromptNice = -15;
+constexpr int kUrgentWorkNice =
+    -9;  // It weighs seven guest threads, and a quarter of a prompt one.
 constexpr std::string_view kPromptNiceText = "-15";
 
 // Whether threads may have begun as prompt, and whether those that this one starts do.
@@ -60,6 +62,10 @@ void TakeRole(ThreadRole role) {
       if (MayRise(attributes.nice) && Apply(raised)) return;
       break;
     }
+    case ThreadRole::kUrgentWork:
+      if (promptness_is_inherited) attributes.nice = kUrgentWorkNice;
+      attributes.slice_ns = 2'000'000;
+      break;
     case ThreadRole::kGuests:
       ::prctl(PR_SET_NAME, "guests");
       attributes.slice_ns = 5'000'000;

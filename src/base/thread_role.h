@@ -5,12 +5,13 @@ namespace coppice {
 // What a thread is for, which decides how the kernel treats it when every CPU is busy.
 enum class ThreadRole {
   kPrompt,      // Sleeps mostly, and someone is waiting whenever it wakes.
+  kUrgentWork,  // Computes for a moment while a client waits. It ranks between its neighbours here.
   kGuests,      // Runs guests, and gives way to the above.
   kBackground,  // No client waits for it, but it must get its share.
 };
 
-// For the calling thread, and not for those that it starts. It is advice: if the kernel refuses,
-// only latency suffers.
+// For the calling thread. Those that it starts inherit only kUrgentWork. It is advice: if the
+// kernel refuses, only latency suffers.
 void TakeRole(ThreadRole role);
 
 // Makes the calling thread prompt, and lets the threads that it starts be so, even once the process

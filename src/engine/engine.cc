@@ -121,7 +121,8 @@ absl::Status Engine::Dispatch(engine::Request& request, Responder& responder) {
     }
     case Request::kShare: {
       ASSIGN_OR_RETURN(const auto cut, cuts_.Find(request.share().cut()));
-      return Later(request.share().background() ? checkpoints_ : errands_, responder,
+      WorkQueue& queue = request.share().background() ? checkpoints_ : errands_;
+      return Later(request.share().urgent() ? urgent_shares_ : queue, responder,
                    [this, cut, share = request.share()] { return Share(*cut, share); });
     }
     case Request::kListHot: {

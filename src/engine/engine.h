@@ -84,8 +84,9 @@ class Engine {
 
   WorkQueue reaper_{2, ThreadRole::kBackground};
   WorkQueue errands_{4, ThreadRole::kGuests};  // A client is waiting for these.
-  WorkQueue loads_{4, ThreadRole::kPrompt};    // And for these, which are short.
-  WorkQueue peeks_{2, ThreadRole::kPrompt};    // Apart, since a load may wait for a peer's peek.
+  WorkQueue urgent_shares_{2, ThreadRole::kUrgentWork};
+  WorkQueue loads_{4, ThreadRole::kPrompt};  // A client waits for these, which are short.
+  WorkQueue peeks_{2, ThreadRole::kPrompt};  // Apart, since a load may wait for a peer's peek.
   WorkQueue warming_{4, ThreadRole::kGuests};
   WorkQueue urgent_warming_{5, ThreadRole::kPrompt};
   WorkQueue guesses_{1, ThreadRole::kGuests};  // These take seconds, and must hold up no loan.

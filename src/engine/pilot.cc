@@ -17,6 +17,8 @@ constexpr WallDuration kBatch = milliseconds(25);
 constexpr WallDuration kAttention = milliseconds(200);
 // Enough for every machine to start a small program with cold caches.
 constexpr WallDuration kFirstCommandCpu = milliseconds(50);
+// A scout runs the first command of every sibling that waits on another host, and more after it.
+constexpr WallDuration kScoutCpu = 2 * kFirstCommandCpu;
 constexpr WallDuration kLongestSleep = milliseconds(500);
 // A cluster that is being replayed answers nobody, while one that is short of time is only slow.
 constexpr double kReplayShares = 64;
@@ -296,7 +298,8 @@ bool Pilot::IsAwaited() { return CountAwaitedCommands() > 0 || !attended_.empty(
 
 // A command that has ended is no longer awaited, but its result leaves only with its window.
 bool Pilot::HasFirstCommand(WallDuration cpu) {
-  if (!cluster_ || replay_) return false;
+  if (replay_) return replay_->request.trace() && cpu < kScoutCpu;
+  if (!cluster_) return false;
   if (!cpu_before_first_command_ && IsAwaited()) cpu_before_first_command_ = cpu;
   return cpu_before_first_command_ && cpu - *cpu_before_first_command_ < kFirstCommandCpu &&
          (IsAwaited() || !at_rest());

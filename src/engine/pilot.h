@@ -80,7 +80,7 @@ class Pilot {
   void SkipIdleTime(WallTime wall);
   Plan Decide(WallTime wall);
   // Whether a client waits for the cluster's first command, and that has had little CPU time so
-  // far. `cpu` is all that the cluster has had.
+  // far. A scout's counts too. `cpu` is all that the cluster has had.
   bool HasFirstCommand(WallDuration cpu);
   // Its place on a host that is short of time, as a Scheduler::Task's settings.
   struct Claim {

@@ -91,7 +91,8 @@ absl::StatusOr<v1::ForkReply> ForkOnce(Host& host, const v1::ForkRequest& reques
   if (deadline.passed()) return TooLate(deadline);
   const bool to_be_checkpointed = Checkpointer::IsWorthOne(cut.taken, settings);
   if (children.spans_hosts()) {
-    host.lender.Offer(parent->id(), cut, to_be_checkpointed);
+    host.lender.Offer(parent->id(), cut,
+                      {.urgent = true, .to_be_checkpointed = to_be_checkpointed});
     host.warmer.Announce(parent->id(), cut.position, children.members());
   }
 

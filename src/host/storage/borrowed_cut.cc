@@ -12,6 +12,8 @@ using namespace std::chrono_literals;
 
 constexpr size_t kFetchers = 4;
 constexpr size_t kFetchersOfTheRest = 8;  // Enough to fill a link, while others hash and write.
+// A first command's pages are few, and a round trip between two busy hosts can take 30 ms.
+constexpr size_t kFirstCommandFetchers = 12;
 constexpr size_t kPartBytes = 8192 * sizeof(Hash);  // Of a long list.
 constexpr auto kLongestForecast = 3s;
 
@@ -86,7 +88,7 @@ uint64_t BorrowedCut::FetchForFirstCommand(const std::function<void()>& can_star
   const auto fetch = [&](const std::string& hashes) {
     listed += hashes;
     InParallel(2, [&](size_t i) {
-      if (i == 0) bytes += FetchListed(hashes);
+      if (i == 0) bytes += FetchListed(hashes, kFirstCommandFetchers);
       if (i == 1) WarmUrgently(listed);
     });
     can_start();
@@ -108,7 +110,7 @@ uint64_t BorrowedCut::FetchRecentlyUsed(const std::function<bool()>& still_wante
   for (size_t fetched = 0, warmed = 0; warmed < listed.size() && still_wanted();) {
     const std::string_view part = std::string_view(listed).substr(fetched, kPartBytes);
     InParallel(2, [&](size_t i) {
-      if (i == 0) bytes += FetchListed(part);
+      if (i == 0) bytes += FetchListed(part, kFetchers);
       if (i == 1 && fetched > 0) Warm(cut_, engine::Warm::LISTED, listed.substr(0, fetched));
     });
     warmed = fetched;
@@ -148,7 +150,7 @@ void BorrowedCut::Forecast(peer::ForecastRequest::Period period,
       .IgnoreError();
 }
 
-uint64_t BorrowedCut::FetchListed(std::string_view hashes) {
+uint64_t BorrowedCut::FetchListed(std::string_view hashes, size_t fetchers) {
   const Storage::Hold hold = storage_.TakeHold();
   FleetStore& fleet = storage_.fleet();
   const std::vector<Hash> lacking = Blocking([&] {
@@ -158,7 +160,7 @@ uint64_t BorrowedCut::FetchListed(std::string_view hashes) {
   });
   uint64_t bytes = 0;
   std::span rest(lacking);
-  InParallel(kFetchers, [&](size_t) {
+  InParallel(fetchers, [&](size_t) {
     while (!rest.empty()) {
       const std::span batch = rest.first(std::min(rest.size(), FleetStore::kMaxBlobsPerFetch));
       rest = rest.subspan(batch.size());

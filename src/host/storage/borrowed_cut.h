@@ -38,7 +38,7 @@ class BorrowedCut {
  private:
   void Forecast(peer::ForecastRequest::Period period,
                 const std::function<void(const std::string&)>& take) const;
-  uint64_t FetchListed(std::string_view hashes);
+  uint64_t FetchListed(std::string_view hashes, size_t fetchers);
   void WarmUrgently(const std::string& listed) const;
 
   Peers& peers_;

@@ -23,10 +23,10 @@ std::vector<Hash> Unread(std::span<const Hash> hashes, std::span<const std::stri
 
 }  // namespace
 
-void Lender::Offer(const tree::ClusterId& id, Waypoint cut, bool to_be_checkpointed) {
+void Lender::Offer(const tree::ClusterId& id, Waypoint cut, Terms terms) {
   if (BugPlanted("data.never_lend")) return;
   uint64_t max_cost_ns = cut.taken.has_position() ? cut.taken.replay_cost_ns() : UINT64_MAX;
-  if (to_be_checkpointed) max_cost_ns = 0;
+  if (terms.to_be_checkpointed) max_cost_ns = 0;
   std::shared_ptr<Offered>& offered = offers_[{id, tree::KeyOf(cut.position)}];
   const bool is_new = offered == nullptr || offered->cut.cut->engine() != cut.cut->engine() ||
                       !IsAt(offered->cut, cut.position);
@@ -34,8 +34,8 @@ void Lender::Offer(const tree::ClusterId& id, Waypoint cut, bool to_be_checkpoin
   offered->lapses = WallClock::now() + kOfferLasts;
   offered->max_replay_cost_ns = std::min(offered->max_replay_cost_ns, max_cost_ns);
   if (!is_new) return;
-  Spawn([this, offered, id] {
-    absl::StatusOr<peer::Loan> loan = Describe(offered->cut);
+  Spawn([this, offered, id, terms] {
+    absl::StatusOr<peer::Loan> loan = Describe(offered->cut, terms.urgent);
     if (loan.ok()) {
       for (const std::string& base : find_bases_(id, offered->cut.position)) loan->add_bases(base);
     }
@@ -61,9 +61,10 @@ void Lender::StartForecast(const tree::ClusterId& id, const tree::Position& posi
   });
 }
 
-absl::StatusOr<peer::Loan> Lender::Describe(const Waypoint& cut) {
+absl::StatusOr<peer::Loan> Lender::Describe(const Waypoint& cut, bool urgent) {
   engine::Request request;
   request.mutable_share()->set_cut(cut.cut->id());
+  request.mutable_share()->set_urgent(urgent);
   ASSIGN_OR_RETURN(const engine::Reply reply, cut.cut->engine()->Call(std::move(request)));
   const engine::Shared& shared = reply.shared();
 

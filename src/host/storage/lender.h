@@ -27,8 +27,13 @@ class Lender {
       : journal_(journal), storage_(storage), engine_(engine), find_bases_(std::move(find_bases)) {}
 
   // Starts hashing a cut of the cluster, and keeps it while other hosts say that they need it.
-  // It does not wait. If the cut is about to be checkpointed, borrowers inherit no replay cost.
-  void Offer(const tree::ClusterId& id, Waypoint cut, bool to_be_checkpointed = false);
+  // It does not wait.
+  void Offer(const tree::ClusterId& id, Waypoint cut) { Offer(id, std::move(cut), {}); }
+  struct Terms {
+    bool urgent = false;              // New siblings wait for it.
+    bool to_be_checkpointed = false;  // Borrowers then inherit no replay cost.
+  };
+  void Offer(const tree::ClusterId& id, Waypoint cut, Terms terms);
   // Starts the Forecast of an offered cut, which would otherwise wait until a borrower asks.
   void StartForecast(const tree::ClusterId& id, const tree::Position& position);
   // Lets go of the cuts that nobody needs.
@@ -63,7 +68,7 @@ class Lender {
     std::optional<Forecast> forecast;          // Once a borrower has asked for one.
   };
 
-  absl::StatusOr<peer::Loan> Describe(const Waypoint& cut);
+  absl::StatusOr<peer::Loan> Describe(const Waypoint& cut, bool urgent);
   absl::StatusOr<std::shared_ptr<Offered>> Extend(const peer::CutName& name);
   absl::StatusOr<std::shared_ptr<Offered>> AwaitHashed(const peer::CutName& name);
   peer::Frames FetchAsDelta(std::span<const Hash> hashes, std::span<const Hash> bases);
