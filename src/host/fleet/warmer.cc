@@ -19,9 +19,10 @@ constexpr size_t kMaxUnderWay = 2;  // Parents.
 constexpr size_t kHostsAtOnce = 3;  // For each.
 
 // A running parent rewrites the same pages over and over, so a copy that is a second old lacks
-// most of what one that is a minute old does. A copy is therefore replaced only this seldom, but
-// for one last time as soon as the parent's clock has stopped.
-constexpr auto kRefreshEvery = 60s;
+// most of what one that is minutes old does. Such a parent's copy is therefore replaced only before
+// it would lapse, and as soon as the parent's clock has stopped.
+constexpr std::chrono::seconds kRefreshRunningEvery = Preloads::kKeptFor / 2;
+constexpr auto kRefreshStoppedEvery = 60s;
 constexpr auto kRestAfterFork = 2s;  // The link is for the siblings that are starting.
 constexpr auto kShunFor = 10s;
 constexpr auto kLongestPreload = 60s;
@@ -165,7 +166,8 @@ std::vector<std::string> Warmer::DueHosts(const tree::ClusterId& id,
     const Parent::Copy& copy = parent.copies.at(host);
     if (!IsRunning(status) && copy.was_running) return false;
     const bool has_moved = copy.position < tree::KeyOf(ToRecord(status.position()));
-    return !has_moved || WallClock::now() < copy.sent + kRefreshEvery;
+    const auto interval = IsRunning(status) ? kRefreshRunningEvery : kRefreshStoppedEvery;
+    return !has_moved || WallClock::now() < copy.sent + interval;
   });
   return hosts;
 }

@@ -35,8 +35,9 @@ absl::StatusOr<peer::Preloaded> Preloads::Fetch(const std::shared_ptr<EngineLink
   ASSIGN_OR_RETURN(
       const std::shared_ptr<BorrowedCut> cut,
       BorrowedCut::Open(engine, peers_, storage_, lender, request.cluster(), request.position()));
-  const uint64_t recent_bytes = cut->FetchRecentlyUsed(still_wanted);
+  // Nobody waits, so all of it comes as deltas. The recently used pages are then read into RAM.
   ASSIGN_OR_RETURN(const uint64_t other_bytes, cut->FetchTheRest(still_wanted));
+  const uint64_t recent_bytes = cut->FetchRecentlyUsed(still_wanted);
 
   std::erase_if(held_, [&](const Held& held) { return held.cluster == request.cluster(); });
   held_.push_front({request.cluster(), cut});
