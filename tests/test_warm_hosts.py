@@ -56,6 +56,14 @@ def test_a_winner_is_preloaded_until_it_is_pruned():
         eventually(lambda: counters(fleet, "h1")["preloads_held"] == 0, "h1 has let it go")
 
 
+def test_a_new_root_with_an_idle_limit_is_preloaded():
+    with LocalFleet("4GiB", 2, 1) as local, local.connect() as fleet:
+        root = fleet.create("minimal", host="h0", idle=1)
+        eventually(lambda: counters(fleet, "h1")["preloads_held"] == 1, "h1 has preloaded it")
+        grew = growth_on_h1(fleet, root, "hostname", "m0\n")
+        assert grew["cuts_borrowed_stale"] + grew["cuts_borrowed_warm"] == 1
+
+
 def test_a_sibling_of_a_preloaded_cut_never_needs_the_lender():
     with own_fleet() as (local, fleet, winner, checksum):
         winner.protect()

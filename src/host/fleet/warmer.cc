@@ -23,7 +23,8 @@ constexpr size_t kHostsAtOnce = 3;  // For each.
 // it would lapse, and as soon as the parent's clock has stopped.
 constexpr std::chrono::seconds kRefreshRunningEvery = Preloads::kKeptFor / 2;
 constexpr auto kRefreshStoppedEvery = 60s;
-constexpr auto kRestAfterFork = 2s;  // The link is for the siblings that are starting.
+constexpr uint32_t kUsualGroupSize = 48;  // Presumed of a root that has yet to be forked.
+constexpr auto kRestAfterFork = 2s;       // The link is for the siblings that are starting.
 constexpr auto kShunFor = 10s;
 constexpr auto kLongestPreload = 60s;
 constexpr auto kLongestAnnouncement = 5s;
@@ -51,7 +52,11 @@ void Warmer::OnChange(const std::optional<tree::Node>& before,
       latest_group_ = {after->group_id(), std::make_shared<uint32_t>()};
     }
     *size = std::max(*size, after->index() + 1);
-    if (after->owner() == journal_.host().name()) group_sizes_[after->id()] = size;
+    if (after->owner() != journal_.host().name()) return;
+    group_sizes_[after->id()] = size;
+    if (after->parent_id().empty() && after->settings().idle_limit_us() != 0) {
+      NoteLikely(after->id(), kUsualGroupSize);
+    }
   } else if (!after || after->pruned() || after->owner() != journal_.host().name()) {
     group_sizes_.erase(before->id());
     parents_.erase(before->id());

@@ -11,7 +11,8 @@ namespace coppice {
 
 // Has this host's likely parents preloaded by the hosts that placement would now choose for their
 // next group. A cluster is a likely parent once it has been protected, as a winner is, or forked
-// across hosts. Nothing is sent while its next group would fit on this host.
+// across hosts. So is a new root with an idle limit, since it is made to wait for its forks.
+// Nothing is sent while its next group would fit on this host.
 class Warmer {
  public:
   // A parent is kept warm on at most `max_hosts` others. With zero, only Announce does anything.
