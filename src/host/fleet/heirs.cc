@@ -28,7 +28,7 @@ Heirs::Heirs(const tree::Tree& tree, const std::string& owner, const std::set<st
     for (const tree::ClusterId& id : tree.Children(parent)) {
       const tree::Node& sibling = *tree.Find(id);
       const auto heir = heirs_.find(sibling.owner());
-      if (!sibling.pruned() && heir != heirs_.end()) heir->second.families.insert(parent);
+      if (!sibling.pruned() && heir != heirs_.end()) heir->second.origins.insert(OriginOf(sibling));
     }
   }
   even_share_ = (tree.OwnedBy(owner).size() + heirs_.size() - 1) / heirs_.size();
@@ -59,7 +59,7 @@ std::optional<std::string> Heirs::Choose(const tree::Node& node, const std::stri
     // A replay keeps about one core busy, and the heir's own clusters need some too.
     const size_t at_once = std::max<size_t>(host.cores() / 2, even_share_);
     return std::tuple(CanRun(name, node), heir.clusters < at_once, !heir.shares_rack,
-                      heir.families.contains(node.parent_id()), !heir.busy,
+                      heir.origins.contains(OriginOf(node)), !heir.busy,
                       -static_cast<int64_t>(heir.clusters),
                       std::hash<std::string>()(node.parent_id() + name));
   };
@@ -69,13 +69,17 @@ std::optional<std::string> Heirs::Choose(const tree::Node& node, const std::stri
   return name;
 }
 
+Heirs::Origin Heirs::OriginOf(const tree::Node& node) {
+  return {node.parent_id(), tree::KeyOf(node.origin())};
+}
+
 bool Heirs::CanRun(const std::string& host, const tree::Node& node) const {
   return tree::CanRun(tree_.hosts().at(host), tree::MachineVersionOf(node));
 }
 
 void Heirs::Give(const tree::Node& node, Heir& heir) {
   ++heir.clusters;
-  heir.families.insert(node.parent_id());
+  heir.origins.insert(OriginOf(node));
 }
 
 std::vector<const tree::Node*> OrphansInOrder(const tree::Tree& tree, const std::string& owner) {

@@ -12,7 +12,8 @@ namespace coppice {
 
 // Says who would take over each of one host's clusters. A lost host's clusters are back when the
 // last has been replayed, so no heir gets more than it can replay at once, unless all must. Within
-// that, siblings stay together, since a host that has one has most of the others' pages.
+// that, siblings stay together, since a host that has one has the cut that they all started from.
+// A child of another fork of the same parent does not count, because it started from another cut.
 //
 // It refers to the tree, so it must not outlast the read.
 class Heirs {
@@ -28,13 +29,15 @@ class Heirs {
   const tree::Standby* StandbyOf(const tree::Node& node) const;
 
  private:
+  using Origin = std::pair<tree::ClusterId, tree::PositionKey>;  // A parent, and a cut of it.
   struct Heir {
     bool busy = false;
     bool shares_rack = false;  // With the owner, so a standby there may be lost with it.
     size_t clusters = 0;
-    std::set<tree::ClusterId> families;  // By parent.
+    std::set<Origin> origins;  // Of its own clusters, and of those that it has been given.
   };
 
+  static Origin OriginOf(const tree::Node& node);
   bool CanRun(const std::string& host, const tree::Node& node) const;
   static void Give(const tree::Node& node, Heir& heir);
 

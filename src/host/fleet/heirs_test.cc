@@ -28,8 +28,9 @@ class HeirsTest : public testing::Test {
     }
   }
 
-  void AddSiblings(const std::string& owner, int count) {
+  void AddSiblings(const std::string& owner, int count, uint64_t forked_at_ns = 0) {
     tree::Node node;
+    node.mutable_origin()->set_instant_ns(forked_at_ns);
     node.set_parent_id("parent");
     node.set_owner(owner);
     for (int i = 0; i < count; ++i) {
@@ -91,6 +92,13 @@ TEST_F(HeirsTest, ClustersGoToTheirSiblings) {
   AddSiblings("h0", 3);
   AddSiblings("h17", 3);
   EXPECT_THAT(SharesOf("h0"), ElementsAre(Pair("h17", 3)));
+}
+
+TEST_F(HeirsTest, ChildrenOfAnotherCutOfTheParentAreNoSiblings) {
+  AddHosts(30);
+  for (int i = 0; i < 30; ++i) AddSiblings(fmt::format("h{}", i), 3, i % 17);
+  EXPECT_THAT(SharesOf("h0"), ElementsAre(Pair("h17", 3)));
+  EXPECT_THAT(SharesOf("h1"), ElementsAre(Pair("h18", 3)));
 }
 
 TEST_F(HeirsTest, AStandbyDecidesUnlessItsHostIsLostOrDrained) {
