@@ -359,3 +359,12 @@ def test_a_costly_past_gets_one_checkpoint_for_the_whole_group():
         kill(local, "h0", "h1", "h2")
         local.up(env={"COPPICE_PLANT": "host.replay_without_stdin"})
         assert {cluster["m0"].read("/root/note") for cluster in group} == {b"saved"}
+
+
+def test_a_cheaper_past_gets_one_too_if_each_of_several_hosts_would_replay_it():
+    with own_fleet() as (_, fleet):
+        parent = fleet.create("minimal", clock="stepped", host="h0")
+        while parent.status().activity.replay_seconds < 2:
+            parent["m0"].exec("head -c 16M /dev/zero | md5sum")
+        parent.fork(3, hosts=["h0", "h1", "h2"])
+        eventually(lambda: total(fleet, "checkpoints_taken") == 1, "the cut has a checkpoint")

@@ -2,6 +2,7 @@
 
 from outages import log_of
 from test_copies import MIB, checkpoint, damage, holders, own_fleet, total, wipe
+from waiting import eventually
 
 import coppice
 
@@ -62,3 +63,16 @@ def test_a_delta_against_other_bytes_is_not_believed_and_costs_only_time():
         assert fleet.check().problems == []
         assert total(fleet, "store_damaged_blobs") == 0
         assert "will be tried again" not in log_of(local, "h0")
+
+
+def test_hosts_that_share_only_the_environment_use_that_as_the_base():
+    with own_fleet(hosts=4) as (local, fleet):
+        root = fleet.create("minimal", clock="stepped", host="h0")
+        root.exec("true")
+        checkpoint(fleet, root)  # On three of the four hosts.
+        [child] = root.fork(1, hosts=["h0"])
+        child.exec("true")
+        eventually(lambda: total(fleet, "environments_held") == 4, "all have the environment")
+        child.move("h3")
+        [receiver] = [host for host in fleet.hosts() if host.name == "h3"]
+        assert receiver.counters["peer_delta_blobs"] > 0

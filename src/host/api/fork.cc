@@ -89,7 +89,8 @@ absl::StatusOr<v1::ForkReply> ForkOnce(Host& host, const v1::ForkRequest& reques
   FaultPoint("fork.reserved");
   times.End("cutting");
   if (deadline.passed()) return TooLate(deadline);
-  const bool to_be_checkpointed = Checkpointer::IsWorthOne(cut.taken, settings);
+  const bool to_be_checkpointed = Checkpointer::IsWorthOne(
+      cut.taken.replay_cost_ns(), settings.paused(), children.CountHosts());
   if (children.spans_hosts()) {
     host.lender.Offer(parent->id(), cut,
                       {.urgent = true, .to_be_checkpointed = to_be_checkpointed});

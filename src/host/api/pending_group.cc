@@ -1,5 +1,7 @@
 #include "host/api/pending_group.h"
 
+#include <set>
+
 #include "host/loop/errors.h"
 
 namespace coppice {
@@ -16,6 +18,12 @@ PendingGroup::~PendingGroup() {
   for (const ResidentPtr& member : own_) {
     residents_.Remove(member->id(), absl::NotFoundError("the fork was refused"));
   }
+}
+
+size_t PendingGroup::CountHosts() const {
+  std::set<std::string_view> hosts;
+  for (const tree::ForkRequest::Member& member : members_) hosts.insert(member.owner);
+  return hosts.size();
 }
 
 engine::Start PendingGroup::StartRequest() const {

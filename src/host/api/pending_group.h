@@ -18,6 +18,7 @@ class PendingGroup {
 
   const std::vector<tree::ForkRequest::Member>& members() const { return members_; }
   bool spans_hosts() const { return own_.size() < members_.size(); }
+  size_t CountHosts() const;
 
   // Has the engine make this host's share, from a cut that it holds or from one that it takes now.
   absl::Status StartFrom(const Waypoint& from);

@@ -17,7 +17,8 @@ using namespace std::chrono_literals;
 // With other hosts, standbys keep replays short, and this matters only if one is lost as well. Few
 // rollouts reach it.
 constexpr double kMaxReplayCostInFleetNs = 150e9;
-// A group's shared past is saved sooner, since one checkpoint serves them all.
+// A group's shared past is saved sooner, since one checkpoint serves them all. This is the sum over
+// the group's hosts.
 constexpr uint64_t kMaxSharedCostNs = 5'000'000'000;
 // A paused group adds nothing to the cost, so it can do without one until a failover would be slow.
 constexpr uint64_t kMaxPausedSharedCostNs = 15'000'000'000;
@@ -132,6 +133,8 @@ std::vector<std::string> Checkpointer::BasesFor(const tree::ClusterId& id,
   };
   journal_.Read([&](const tree::Tree& tree) {
     const tree::Node* node = tree.Find(id);
+    if (node == nullptr) return;
+    const std::string& environment_name = node->environment();
     tree::PositionKey limit = tree::KeyOf(position);
     for (int generation = 0; node != nullptr && generation < kMaxBaseGenerations; ++generation) {
       if (const tree::Checkpoint* latest = tree.LatestCheckpoint(node->id(), limit)) {
@@ -141,12 +144,19 @@ std::vector<std::string> Checkpointer::BasesFor(const tree::ClusterId& id,
       limit = tree::KeyOf(node->origin());
       node = tree.Find(node->parent_id());
     }
+    // In a large fleet, two hosts often share no later cut. This one saves nearly as many bytes.
+    for (const auto& [key, environment] : tree.environments()) {
+      if (environment.name() == environment_name) offer(environment.checkpoint().manifest());
+    }
   });
   return bases;
 }
 
-bool Checkpointer::IsWorthOne(const engine::CutTaken& fork, const tree::Settings& settings) {
-  return fork.replay_cost_ns() >= (settings.paused() ? kMaxPausedSharedCostNs : kMaxSharedCostNs);
+// The more hosts a group is on, the more heirs would each replay its past. Those hosts borrow the
+// cut anyway, so its copies cost no traffic, and a replay there starts from their own disks.
+bool Checkpointer::IsWorthOne(uint64_t replay_cost_ns, bool paused, size_t hosts) {
+  if (paused) return replay_cost_ns >= kMaxPausedSharedCostNs;
+  return replay_cost_ns * hosts >= kMaxSharedCostNs;
 }
 
 void Checkpointer::TakeSoon(const tree::ClusterId& parent, const Waypoint& cut) {

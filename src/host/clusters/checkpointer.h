@@ -27,7 +27,7 @@ class Checkpointer {
   absl::StatusOr<tree::Checkpoint> TakeForReading(const ResidentPtr& cluster);
 
   // If the past that a new group shares is costly to replay, its cut gets one for all of them.
-  static bool IsWorthOne(const engine::CutTaken& fork, const tree::Settings& settings);
+  static bool IsWorthOne(uint64_t replay_cost_ns, bool paused, size_t hosts);
   void TakeSoon(const tree::ClusterId& parent, const Waypoint& cut);
   // Until that is saved, each of its children seems to have a costly past of its own.
   bool HasForkCutOf(const tree::ClusterId& parent) const;
@@ -40,8 +40,8 @@ class Checkpointer {
   // Stops every cluster where it is, and takes one of each.
   absl::Status StopAndTakeAll();
 
-  // The earlier cuts along a cluster's lineage that this host has, the nearest first. A host that
-  // has one too can be sent the cut at `position` compressed against it.
+  // The earlier cuts along a cluster's lineage that this host has, from the nearest to that of its
+  // environment. A host that has one too can be sent the cut at `position` compressed against it.
   std::vector<std::string> BasesFor(const tree::ClusterId& id,
                                     const tree::Position& position) const;
 
