@@ -12,6 +12,9 @@ namespace {
 
 constexpr std::chrono::seconds kAskLimit{2};
 constexpr std::chrono::milliseconds kAskAgainAfter{300};
+// Both hosts work on each batch of deltas in turn, and a standby grows stale while it is on its
+// way.
+constexpr size_t kDeltaThreads = 3;
 
 }  // namespace
 
@@ -133,7 +136,7 @@ void Copies::AskClaimants() {
 absl::StatusOr<uint64_t> Copies::Take(const std::string& root, const std::string& from,
                                       const std::function<bool()>& still_wanted, const Hash& base) {
   surplus_.erase(root);
-  return storage_.Pull(root, {from, still_wanted, base});
+  return storage_.Pull(root, {from, still_wanted, base, base == kHoleHash ? 1 : kDeltaThreads});
 }
 
 absl::StatusOr<peer::Kept> Copies::Keep(const peer::KeepRequest& request, Call& call) {
