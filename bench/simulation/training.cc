@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "host/clusters/checkpointer.h"
 #include "tree/keys.h"
 
 namespace coppice::simulation {
@@ -20,8 +21,6 @@ constexpr double kLivePace = 0.95;
 // A trainer has 8 parents for each 60 cores or so.
 constexpr double kCoresPerParent = 7.5;
 constexpr int kParentsPerTrainer = 8;
-// A fork's cut is saved if its past would take longer to replay.
-constexpr double kMaxSharedDebtSeconds = 5;
 constexpr int kOtherCopies = 2;
 
 }  // namespace
@@ -62,7 +61,9 @@ void Training::Fork() {
   fleet_.tally.hosts_of_groups.push_back(static_cast<double>(hosts.size()));
   fleet_.tally.sent_mib +=
       static_cast<double>(hosts.size() - hosts.count(parent.host)) * fleet_.model.cut_mib;
-  if (parent.debt_s >= kMaxSharedDebtSeconds) Checkpoint(parent);
+  const auto debt_ns = static_cast<uint64_t>(parent.debt_s * 1e9);
+  // Its copies are on hosts that have borrowed it.
+  if (Checkpointer::IsWorthOne(debt_ns, /*paused=*/false, hosts.size())) Checkpoint(parent, 0);
   parent.replay_s = parent.debt_s;
 
   std::vector<Cluster*> group;
@@ -92,7 +93,7 @@ void Training::End(const std::vector<Cluster*>& group) {
   std::ranges::shuffle(ranked, fleet_.random);
   for (int place = 0; Cluster * cluster : ranked) {
     if (place++ < kWinners) {
-      Checkpoint(*cluster);
+      Checkpoint(*cluster, kOtherCopies);
       parents_.push_front(std::exchange(cluster, parents_.back()));
       parents_.pop_back();
     }
@@ -100,12 +101,12 @@ void Training::End(const std::vector<Cluster*>& group) {
   }
 }
 
-void Training::Checkpoint(Cluster& cluster) {
+void Training::Checkpoint(Cluster& cluster, int copies_sent) {
   if (cluster.is_recovering) return;
   cluster.debt_s = cluster.replay_s = 0;
   fleet_.Delete(tree::keys::kStandbys, cluster.id);
   ++fleet_.tally.tree_changes;
-  fleet_.tally.sent_mib += kOtherCopies * fleet_.model.standby_mib;
+  fleet_.tally.sent_mib += copies_sent * fleet_.model.standby_mib;
 }
 
 }  // namespace coppice::simulation

@@ -18,7 +18,7 @@ class Training {
  private:
   void Fork();
   void End(const std::vector<Cluster*>& group);
-  void Checkpoint(Cluster& cluster);
+  void Checkpoint(Cluster& cluster, int copies_sent);
 
   Fleet& fleet_;
   Planners planners_{fleet_};
