@@ -4,13 +4,15 @@ import os
 import random
 import signal
 import threading
+import time
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import contextmanager
 
 import pytest
 from echo_server import SERVER, call, echoes
 from outages import kill, log_of, pid_of
+from test_fleet import Pinned, host_named
 from waiting import eventually, is_stopped
 
 import coppice
@@ -206,6 +208,27 @@ def test_what_cannot_be_moved_is_refused(local, fleet):
     assert fleet.get(cluster.id).paused and cluster.digest() == digest
 
 
+def test_a_move_may_take_longer_than_a_standby_may(local, fleet):
+    with restarted(local, "h0", COPPICE_PLANT=LENIENT + ",standby.no_time"):
+        cluster = fleet.create("minimal", "stepped", host="h0")
+        cluster["m0"].exec("head -c 4M /dev/urandom > /run/noise").check()
+        failed = counter(fleet, "moves_failed")
+        cluster.move("h1")
+        assert counter(fleet, "moves_failed") == failed
+
+
+def test_asking_for_the_present_host_outlasts_a_move_that_is_under_way(local, fleet):
+    with restarted(local, "h0", COPPICE_PLANT=LATE), ThreadPoolExecutor() as threads:
+        cluster = fleet.create("minimal", "stepped", host="h0")
+        away = threads.submit(fleet.get(cluster.id).move, "h1")
+        eventually(lambda: counter(fleet, "clusters_moving"), "the first move has begun")
+        back = threads.submit(fleet.get(cluster.id).move, "h0")
+        wait([back], timeout=1)
+        eventually(lambda: cluster["m0"].exec("true").ok and away.done(), "it has ended")
+        back.result()
+        assert fleet.get(cluster.id).host == "h0"
+
+
 @contextmanager
 def moving(
     local: LocalFleet, fleet: coppice.Fleet, rng: random.Random, host: str, **env: str
@@ -269,3 +292,27 @@ def test_the_others_may_die_while_the_cluster_is_stopped(local, fleet, rng, lost
         with frozen(local, "h0"):
             kill(local, *(each.stem for each in local.dir.glob(f"run/{lost}*.pid")))
         local.up()
+
+
+def test_a_pause_that_the_last_owner_prepared_holds_on_the_next(local, fleet):
+    with (
+        restarted(local, "h1", COPPICE_PLANT=LENIENT + ",recovery.slow_start"),
+        restarted(local, "h2", COPPICE_FREEZE_AT="fleet.pause_prepared"),
+        coppice.Fleet(Pinned(local, host_named(fleet, "h2").address)) as through_h2,
+        ThreadPoolExecutor() as threads,
+    ):
+        cluster = fleet.create("minimal", host="h0")
+        pause = threads.submit(through_h2.get(cluster.id).pause)
+
+        def wake_h2() -> bool:
+            os.kill(pid_of(local, "h2"), signal.SIGCONT)
+            return pause.done()
+
+        with frozen(local, "h2"):
+            cluster.move("h1")
+            time.sleep(0.5)  # For h1 to be in the middle of its start.
+        eventually(wake_h2, "the pause is recorded")  # If it lost its lease, it freezes again.
+        pause.result()
+        moment = cluster.status().moment
+        time.sleep(1)
+        assert cluster.status().moment == moment

@@ -11,12 +11,7 @@ namespace {
 
 absl::StatusOr<v1::MoveReply> MoveFromHere(Host& host, const v1::MoveRequest& request) {
   const tree::ClusterId& id = request.cluster();
-  if (request.host() != host.options.name) {
-    RETURN_IF_ERROR(host.mover.Move(id, {.host = request.host()}));
-  }
-  // Rebalancing must not undo the client's choice.
-  const auto pin = [](tree::Settings& settings) { settings.set_may_move(false); };
-  RETURN_IF_ERROR(Blocking([&] { return host.journal.Update({&id, 1}, pin); }));
+  RETURN_IF_ERROR(host.mover.MoveAndPin(id, request.host()));
 
   v1::MoveReply reply;
   *reply.mutable_cluster() =

@@ -196,7 +196,10 @@ absl::Status Residents::Recover(const ResidentPtr& cluster, bool background) {
   RETURN_IF_ERROR(StartAgain(*cluster, horizon, node.settings()));
   FaultPoint("recovery.started");
   if (KeyOf(horizon.position) != KeyOf(node.origin())) cluster->NoteRecovered();
-  Launch({&cluster, 1}, node.settings(), node.origin());
+  if (BugPlanted("recovery.slow_start")) Sleep(std::chrono::seconds(3));
+  // A pause that its last owner prepared may have been recorded meanwhile, and settled without it.
+  ASSIGN_OR_RETURN(const tree::Node now, journal_.Get(cluster->id()));
+  Launch({&cluster, 1}, now.settings(), node.origin());
   spdlog::info("recovered {} in {:.3f} s", cluster->id(), SecondsSince(began));
   return absl::OkStatus();
 }

@@ -52,6 +52,17 @@ std::vector<tree::ClusterId> IdsOf(const Seating::Seats& room) {
 
 absl::Status Mover::Move(const tree::ClusterId& id, const Destination& destination) {
   const auto claim = Claim({id});
+  return MoveClaimed(id, destination);
+}
+
+absl::Status Mover::MoveAndPin(const tree::ClusterId& id, const std::string& host) {
+  const auto claim = Claim({id});
+  if (host != journal_.host().name()) RETURN_IF_ERROR(MoveClaimed(id, {.host = host}));
+  const auto pin = [](tree::Settings& settings) { settings.set_may_move(false); };
+  return Blocking([&] { return journal_.Update({&id, 1}, pin); });
+}
+
+absl::Status Mover::MoveClaimed(const tree::ClusterId& id, const Destination& destination) {
   ASSIGN_OR_RETURN(const tree::Node node, journal_.Get(id));
   if (node.owner() != journal_.host().name()) return absl::OkStatus();
   Seating::Wish wish{.like = node, .paused = node.settings().paused(), .moving = true};

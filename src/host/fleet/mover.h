@@ -39,6 +39,9 @@ class Mover {
   };
   // OK once the cluster is another host's, also if a concurrent move took it somewhere else.
   absl::Status Move(const tree::ClusterId& id, const Destination& destination = {});
+  // Moves the cluster unless `host` is this one, and records that rebalancing must leave it alone.
+  // A move that is under way ends first, so that it cannot take the cluster away afterwards.
+  absl::Status MoveAndPin(const tree::ClusterId& id, const std::string& host);
   // After `delay`, moves new siblings to the hosts where these rooms are theirs, and does not wait
   // for that. Each host borrows `cut`, which they were forked from, and replays all that they did.
   void Disperse(std::vector<Seating::Seats> rooms, const tree::ClusterId& parent, Waypoint cut,
@@ -66,6 +69,7 @@ class Mover {
 
   // Waits until none of them is moving, and marks them as moving while the result lasts.
   std::shared_ptr<const void> Claim(std::vector<tree::ClusterId> ids);
+  absl::Status MoveClaimed(const tree::ClusterId& id, const Destination& destination);
   absl::Status MoveTo(Seating::Seats& room, bool from_origin);
   absl::Status Prepare(std::vector<Departure>& departures, const std::string& host,
                        bool from_origin, Rounds& rounds);

@@ -15,8 +15,10 @@ using namespace std::chrono_literals;
 
 // A quarter of a gigabit link. Beyond it, standbys wait and replays grow longer.
 constexpr double kMaxSentBytesPerSecond = 28e6;
-constexpr auto kLongestCopy = 60s;
 constexpr auto kShunFor = 10s;
+
+// For a standby that nobody is waiting for. After this, another heir is tried.
+WallClock::duration LongestCopy() { return BugPlanted("standby.no_time") ? 1ms : 60s; }
 
 }  // namespace
 
@@ -38,7 +40,7 @@ absl::Status Standbys::SendDue(EngineLink& engine, double limit_seconds) {
   for (Errand& errand : MostDue(reply.status(), limit_seconds)) {
     under_way_.insert(errand.cluster->id());
     Spawn([this, errand = std::move(errand)] {
-      const absl::Status status = Send(errand).status();
+      const absl::Status status = Send(errand, LongestCopy()).status();
       under_way_.erase(errand.cluster->id());
       if (status.ok() || !errand.cluster->status().ok()) return;
       shunned_until_[errand.heir] = WallClock::now() + kShunFor;
@@ -90,7 +92,7 @@ std::vector<Standbys::Errand> Standbys::MostDue(const engine::Status& status,
   });
 }
 
-absl::StatusOr<tree::Standby> Standbys::Send(const Errand& errand) {
+absl::StatusOr<tree::Standby> Standbys::Send(const Errand& errand, WallClock::duration limit) {
   const auto& [cluster, heir] = errand;
   const WallClock::time_point began = WallClock::now();
   ASSIGN_OR_RETURN(const Waypoint cut, TakeWaypoint(*cluster));
@@ -108,7 +110,7 @@ absl::StatusOr<tree::Standby> Standbys::Send(const Errand& errand) {
   RETURN_IF_ERROR(SaveTasks(storage_, cut, record));
 
   ASSIGN_OR_RETURN(const Replicator::Spread copy,
-                   replicator_.CopyOnce(tree::RootsOf(record), heir, kLongestCopy,
+                   replicator_.CopyOnce(tree::RootsOf(record), heir, limit,
                                         checkpointer_.BasesFor(cluster->id(), cut.position)));
   sent_bytes_ += copy.sent_bytes;
   cluster->NoteCopied(copy.sent_bytes);

@@ -40,9 +40,10 @@ class Standbys {
   // Starts sending those that are most needed. It does not wait for them.
   absl::Status SendDue(EngineLink& engine, double limit_seconds);
 
-  // Sends one to `host` whether or not it is due, and returns its record.
+  // Sends one to `host` whether or not it is due, and returns its record. It takes as long as the
+  // cluster's pages do.
   absl::StatusOr<tree::Standby> SendNow(const ResidentPtr& cluster, const std::string& host) {
-    return Send({cluster, host});
+    return Send({cluster, host}, /*limit=*/{});
   }
 
   uint64_t sent() const { return sent_; }
@@ -55,7 +56,7 @@ class Standbys {
   };
 
   std::vector<Errand> MostDue(const engine::Status& status, double limit_seconds);
-  absl::StatusOr<tree::Standby> Send(const Errand& errand);
+  absl::StatusOr<tree::Standby> Send(const Errand& errand, WallClock::duration limit);
 
   tree::Journal& journal_;
   Storage& storage_;
