@@ -214,4 +214,5 @@ def test_a_wall_clock_that_jumps_harms_nothing(local, tmp_path):
         time.sleep(2)
         with paused(local, "h0"):
             await_adoption(fleet, "h0")
-        assert "h0 is lost" in log_of(local, "a")
+        # It writes this after the transaction, which other hosts may see first.
+        eventually(lambda: "h0 is lost" in log_of(local, "a"), "a says that it gave them away")
