@@ -73,8 +73,8 @@ absl::Status Mover::MoveClaimed(const tree::ClusterId& id, const Destination& de
   return journal_.Get(id).status();
 }
 
-void Mover::Disperse(std::vector<Seating::Seats> rooms, const tree::ClusterId& parent, Waypoint cut,
-                     WallClock::duration delay) {
+void Mover::Disperse(std::vector<Seating::Seats> rooms, const tree::ClusterId& parent,
+                     const Waypoint& cut, WallClock::duration delay) {
   for (Seating::Seats& room : rooms) {
     Spawn([this, room = std::move(room), parent, cut, delay]() mutable {
       const auto claim = Claim(IdsOf(room));

@@ -44,8 +44,8 @@ class Mover {
   absl::Status MoveAndPin(const tree::ClusterId& id, const std::string& host);
   // After `delay`, moves new siblings to the hosts where these rooms are theirs, and does not wait
   // for that. Each host borrows `cut`, which they were forked from, and replays all that they did.
-  void Disperse(std::vector<Seating::Seats> rooms, const tree::ClusterId& parent, Waypoint cut,
-                WallClock::duration delay);
+  void Disperse(std::vector<Seating::Seats> rooms, const tree::ClusterId& parent,
+                const Waypoint& cut, WallClock::duration delay);
 
   const std::set<tree::ClusterId>& moving() const { return moving_; }
   struct Counts {
