@@ -2,7 +2,8 @@ find_package(LibArchive REQUIRED)
 pkg_check_modules(EXT2FS REQUIRED IMPORTED_TARGET ext2fs com_err)
 
 coppice_library(image
-  SOURCES apt.cc configure.cc embedded.cc ext4.cc files.cc image.cc kernel.cc packages.cc
+  SOURCES apt.cc configure.cc embedded.cc ext4.cc files.cc image.cc kernel.cc
+          kubernetes_package.cc packages.cc
   DEPS machine page_files protocol LibArchive::LibArchive PkgConfig::EXT2FS)
 
 add_dependencies(image guest_agent guest_init)
@@ -12,7 +13,8 @@ set_property(SOURCE embedded.cc PROPERTY COMPILE_OPTIONS -Wa,-I${built} -Wa,-I${
 set_property(SOURCE embedded.cc PROPERTY OBJECT_DEPENDS
   ${built}/coppice-agent ${built}/coppice-init
   ${source}/agent/coppice-agent.service ${source}/agent/coppice-spare.service
-  ${source}/image/configure.sh)
+  ${source}/image/configure.sh ${source}/kubernetes/build.sh
+  ${source}/kubernetes/kubernetes.patch ${source}/kubernetes/cluster_dns.go)
 
 add_executable(coppice-image main.cc)
 target_link_libraries(coppice-image PRIVATE image)

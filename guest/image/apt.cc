@@ -33,7 +33,7 @@ absl::StatusOr<std::string> FindMirror() {
 
 }  // namespace
 
-absl::StatusOr<Apt> Apt::Open(const fs::path& folder) {
+absl::StatusOr<Apt> Apt::Open(const fs::path& folder, const AptSources& sources) {
   ASSIGN_OR_RETURN(FileDescriptor lock, LockFile(folder / "lock"));
   ASSIGN_OR_RETURN(const std::string mirror, FindMirror());
   ASSIGN_OR_RETURN(const std::string proxies, RunProgram({"apt-config", "dump", "--no-empty",
@@ -44,15 +44,19 @@ absl::StatusOr<Apt> Apt::Open(const fs::path& folder) {
     fs::create_directories(folder / below, reported_by_apt);
   }
   RETURN_IF_ERROR(WriteFile(folder / "var/lib/dpkg/status", ""));
-  RETURN_IF_ERROR(
-      WriteFile(folder / "etc/apt/sources.list",
-                fmt::format("deb [signed-by={}] {} {} main\n", kKeyring, mirror, kSuite)));
+  const auto line = [&](std::string_view type, std::string_view suite) {
+    return suite.empty()
+               ? ""
+               : fmt::format("{} [signed-by={}] {} {} main\n", type, kKeyring, mirror, suite);
+  };
+  RETURN_IF_ERROR(WriteFile(folder / "etc/apt/sources.list",
+                            line("deb", kSuite) + line("deb-src", sources.source_suite)));
   RETURN_IF_ERROR(WriteFile(folder / "apt.conf",
                             fmt::format(R"(
 Dir "{0}";
 Dir::Cache::Archives "{0}/debs";
-APT::Architecture "riscv64";
-APT::Architectures "riscv64";
+APT::Architecture "{2}";
+APT::Architectures "{2}";
 APT::Install-Recommends "false";
 APT::Cmd::Pattern-Only "true";
 APT::Get::Assume-Yes "true";
@@ -61,7 +65,7 @@ APT::Update::Error-Mode "any";
 Acquire::Languages "none";
 Acquire::Retries "3";
 {1})",
-                                        folder.string(), proxies),
+                                        folder.string(), proxies, sources.architecture),
                             0600));
 
   Apt apt(folder, std::move(lock));
@@ -110,6 +114,10 @@ absl::StatusOr<fs::path> Apt::DownloadAlone(const std::string& package) const {
   ASSIGN_OR_RETURN(const std::vector<fs::path> files, Fetch({"apt-get", "download", package}));
   if (files.empty()) return absl::NotFoundError(fmt::format("apt has no file for {}", package));
   return files[0];
+}
+
+absl::StatusOr<std::vector<fs::path>> Apt::DownloadSource(const std::string& package) const {
+  return Fetch({"apt-get", "source", "--download-only", package});
 }
 
 absl::StatusOr<fs::path> Apt::DownloadKernel() const {

@@ -15,5 +15,8 @@ EMBED(AgentProgram, "coppice-agent")
 EMBED(AgentUnit, "agent/coppice-agent.service")
 EMBED(SpareUnit, "agent/coppice-spare.service")
 EMBED(ConfigureScript, "image/configure.sh")
+EMBED(KubernetesBuildScript, "kubernetes/build.sh")
+EMBED(KubernetesPatch, "kubernetes/kubernetes.patch")
+EMBED(ClusterDnsSource, "kubernetes/cluster_dns.go")
 
 }  // namespace coppice::image

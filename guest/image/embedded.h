@@ -10,5 +10,8 @@ std::string_view AgentProgram();
 std::string_view AgentUnit();
 std::string_view SpareUnit();
 std::string_view ConfigureScript();
+std::string_view KubernetesBuildScript();
+std::string_view KubernetesPatch();
+std::string_view ClusterDnsSource();
 
 }  // namespace coppice::image

@@ -13,6 +13,7 @@
 #include "image/embedded.h"
 #include "image/ext4.h"
 #include "image/kernel.h"
+#include "image/kubernetes_package.h"
 #include "image/packages.h"
 #include "page_files/page_files.h"
 #include "pages/hash.h"
@@ -76,9 +77,23 @@ absl::Status WriteInitramfs(const fs::path& path, const fs::path& root, const Fi
   return WriteFile(path, WriteCpio(files));
 }
 
+// It is cached apart from the roots, so that other lists of packages reuse it.
+absl::StatusOr<fs::path> KubernetesDeb(const Progress& progress) {
+  constexpr char kFile[] = "package.deb";
+  const fs::path folder = CacheFolder() / "kubernetes" / KeyOf({KubernetesRecipe()});
+  RETURN_IF_ERROR(BuildOnce(folder, progress, [&](const fs::path& partial) {
+    absl::Status built = BuildKubernetesPackage(partial / kFile, partial / "scratch", progress);
+    std::error_code only_wastes_space;
+    fs::remove_all(partial / "scratch", only_wastes_space);
+    return built;
+  }));
+  return folder / kFile;
+}
+
 // Writes "kernel", "modules" and an unconfigured "disk". Returns the number of packages.
-absl::StatusOr<size_t> WriteUnpackedRoot(const std::vector<std::string>& names,
-                                         const fs::path& folder, const Progress& progress) {
+absl::StatusOr<size_t> WriteUnpackedRoot(std::vector<std::string> names, const fs::path& folder,
+                                         const Progress& progress) {
+  const bool has_kubernetes = std::erase(names, kKubernetesPackage) != 0;
   progress("downloading packages");
   std::vector<fs::path> debs;
   fs::path kernel_deb;
@@ -86,6 +101,9 @@ absl::StatusOr<size_t> WriteUnpackedRoot(const std::vector<std::string>& names,
     ASSIGN_OR_RETURN(const Apt apt, Apt::Open(CacheFolder() / "apt"));
     ASSIGN_OR_RETURN(debs, apt.Download(names));
     ASSIGN_OR_RETURN(kernel_deb, apt.DownloadKernel());
+  }
+  if (has_kubernetes) {
+    ASSIGN_OR_RETURN(debs.emplace_back(), KubernetesDeb(progress));
   }
 
   progress(fmt::format("unpacking {} packages and the kernel", debs.size()));
@@ -152,7 +170,10 @@ std::set<std::string> AllPackages(const ImageSpec& spec) {
 
 // The root takes minutes and the rest a moment, so a new agent or init reuses the root.
 std::string RootName(const ImageSpec& spec) {
-  return KeyOf({kRecipeVersion, kSuite, ConfigureScript(), absl::StrJoin(AllPackages(spec), " ")});
+  const std::set<std::string> names = AllPackages(spec);
+  std::string contents = absl::StrJoin(names, " ");
+  if (names.contains(kKubernetesPackage)) contents += "\n" + KubernetesRecipe();
+  return KeyOf({kRecipeVersion, kSuite, ConfigureScript(), contents});
 }
 
 absl::StatusOr<fs::path> Build(const ImageSpec& spec, const Progress& progress) {
