@@ -35,6 +35,7 @@ Then take the part that you mean to change. Within each, later entries build on 
 - [What an idle swarm costs](an-idle-swarm.md), and [fewer instructions](fewer-guest-instructions.md) for a busy one.
 - [A faster CPU](a-faster-cpu.md), as an environment's setting.
 - [Caching a set-up](caching-set-up.md), entry by entry.
+- [Kubernetes](kubernetes.md), compiled from Debian's source as a package of the image.
 
 ## Clusters, and what a fork does to them
 

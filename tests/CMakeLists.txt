@@ -44,6 +44,14 @@ foreach(environment minimal swarm)
   set_tests_properties(boot_${environment} PROPERTIES FIXTURES_SETUP ${environment} COST 1000)
 endforeach()
 
+# This compiles Kubernetes and boots it, which takes about as long as all of `make unit`. So it starts
+# first there, and the tests that need it run later, in `make release`.
+block()
+  math(EXPR TEST_TIMEOUT_S "${TEST_TIMEOUT_S} * 2")
+  python_test(boot_kubernetes ${CMAKE_CURRENT_SOURCE_DIR}/boot.py kubernetes)
+endblock()
+set_tests_properties(boot_kubernetes PROPERTIES FIXTURES_SETUP kubernetes COST 2000 PROCESSORS 3)
+
 python_test(build_earlier_release ${CMAKE_CURRENT_SOURCE_DIR}/earlier_release.py)
 set_tests_properties(build_earlier_release PROPERTIES FIXTURES_SETUP earlier_release COST 1000)
 
@@ -65,7 +73,7 @@ if(SLOWNESS EQUAL 1)
 endif()
 math(EXPR case_timeout_s "${TEST_TIMEOUT_S} * 2 / 3")
 # `make release` runs both of these lists, but for the cases that need a planted bug or a fault point.
-set(on_the_release_alone test_documents test_package test_release test_wheel)
+set(on_the_release_alone test_documents test_kubernetes test_package test_release test_wheel)
 set(on_both_builds test_commands test_exactness test_failover test_forking test_recovery test_swarm)
 file(GLOB files CONFIGURE_DEPENDS test_*.py)
 foreach(file ${files})
@@ -92,6 +100,7 @@ set_tests_properties(test_swarm test_own_environment test_real_clients test_docu
                      PROPERTIES FIXTURES_REQUIRED "minimal;swarm")
 set_tests_properties(test_gymnasium test_mcp test_reward_spread test_tasks
                      PROPERTIES FIXTURES_REQUIRED "minimal;swarm")
+set_tests_properties(test_kubernetes PROPERTIES FIXTURES_REQUIRED kubernetes COST 500)
 set_tests_properties(test_upgrade test_rolling_upgrade
                      PROPERTIES FIXTURES_REQUIRED "minimal;earlier_release")
 
@@ -101,4 +110,5 @@ if(COPPICE_TEST_HOOKS)
 endif()
 if(COPPICE_SANITIZE)
   add_subdirectory(sanitizers)
+  set_tests_properties(boot_kubernetes test_kubernetes PROPERTIES DISABLED ON)
 endif()

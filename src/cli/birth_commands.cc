@@ -67,8 +67,9 @@ struct Birth {
 
 struct Create {
   void Declare(CLI::App& app) {
-    const char* description =
-        from_export ? "Made by `export`" : "minimal, swarm, or a folder with environment.toml";
+    const char* description = from_export
+                                  ? "Made by `export`"
+                                  : "minimal, swarm, kubernetes, or a folder with environment.toml";
     app.add_option(from_export ? "FOLDER" : "ENVIRONMENT", source, description)->required();
     if (!from_export) {
       app.add_option("--machine-version", machine_version,

@@ -39,6 +39,17 @@ constexpr char kLoadWithManifest[] = R"(
   tar -cC {0}.d . | docker load
   rm -r {0} {0}.d)";
 
+// The kubelet sees only the namespace k8s.io. `ctr` cannot read gzip, and passes over manifest.json
+// if the archive is also in OCI's layout.
+constexpr char kImport[] = "gzip -dcf {0} | ctr --namespace k8s.io images import -; rm {0}";
+constexpr char kImportWithManifest[] = R"(
+  mkdir {0}.d
+  tar -xf {0} -C {0}.d
+  rm -f {0}.d/oci-layout
+  printf %s {1} >{0}.d/manifest.json
+  tar -cC {0}.d . | ctr --namespace k8s.io images import -
+  rm -r {0} {0}.d)";
+
 // A service that failed to start is no reason to stop: the set-up may be about to configure it.
 // The small programs are then read into the page cache, or else every fork would read them itself.
 constexpr char kAwaitBoot[] = R"(
@@ -108,6 +119,11 @@ absl::Status ReadMachines(const Table& top, ClusterConfig& config) {
   return absl::OkStatus();
 }
 
+bool ImagesGoToContainerd(const std::vector<std::string>& packages) {
+  return std::ranges::count(packages, "containerd") != 0 &&
+         std::ranges::count(packages, "docker.io") == 0;
+}
+
 absl::StatusOr<std::vector<std::string>> ReadPackages(const Table& top) {
   ASSIGN_OR_RETURN(std::vector<std::string> packages, top.Strings("packages"));
   const auto allowed = [](char c) {
@@ -118,7 +134,9 @@ absl::StatusOr<std::vector<std::string>> ReadPackages(const Table& top) {
     return ErrorAt(*top.List("packages")[i],
                    fmt::format("\"{}\" is not the name of a Debian package", packages[i]));
   }
-  if (!top.List("images").empty()) packages.insert(packages.end(), {"docker-cli", "docker.io"});
+  if (!top.List("images").empty() && !ImagesGoToContainerd(packages)) {
+    packages.insert(packages.end(), {"docker-cli", "docker.io"});
+  }
   std::ranges::sort(packages);
   packages.erase(std::ranges::unique(packages).begin(), packages.end());
   return packages;
@@ -202,9 +220,15 @@ absl::Status AddImage(const toml::node& node, const fs::path& folder, Environmen
   step.description = "load " + from;
   step.target = kImageArchive;
   step.mode = 0600;
-  step.command = manifest->empty()
-                     ? fmt::format("docker load --input {0}; rm {0}", kImageArchive)
-                     : fmt::format(kLoadWithManifest, kImageArchive, Quoted(*manifest));
+  if (ImagesGoToContainerd(environment.packages)) {
+    step.command = manifest->empty()
+                       ? fmt::format(kImport, kImageArchive)
+                       : fmt::format(kImportWithManifest, kImageArchive, Quoted(*manifest));
+  } else {
+    step.command = manifest->empty()
+                       ? fmt::format("docker load --input {0}; rm {0}", kImageArchive)
+                       : fmt::format(kLoadWithManifest, kImageArchive, Quoted(*manifest));
+  }
   environment.steps.push_back(std::move(step));
   return absl::OkStatus();
 }

@@ -155,6 +155,17 @@ TEST_F(EnvironmentFile, AnOciArchiveGetsAManifestForItsRiscVImage) {
               HasSubstr(R"("RepoTags":["host:5000/web:latest"])"));
 }
 
+TEST_F(EnvironmentFile, ImagesGoToContainerdOnlyIfItIsNamedAndDockerIsNot) {
+  WriteArchive("app.tar", DockerArchive("riscv64"));
+  const Environment alone = Read("images = 'app.tar'\npackages = 'containerd'").value();
+  EXPECT_THAT(alone.packages, ElementsAre("containerd"));
+  EXPECT_THAT(alone.steps.back().command, HasSubstr("ctr --namespace k8s.io images import"));
+  for (const std::string packages : {"[]", "['containerd', 'docker.io']"}) {
+    EXPECT_THAT(Read("images = 'app.tar'\npackages = " + packages)->steps.back().command,
+                HasSubstr("docker load"));
+  }
+}
+
 TEST_F(EnvironmentFile, AnImageThatCannotRunIsRefusedWithTheReason) {
   for (const auto& [files, expected] : std::vector<std::pair<Files, std::string>>{
            {DockerArchive("amd64"), "app:1 is for linux/amd64, but machines are linux/riscv64"},
@@ -178,7 +189,7 @@ TEST_F(EnvironmentFile, OnlySoMuchOfAnArchivesJsonIsHeld) {
 }
 
 TEST_F(EnvironmentFile, IsFoundByNameOrPath) {
-  for (const char* name : {"minimal", "swarm"}) {
+  for (const char* name : {"kubernetes", "minimal", "swarm"}) {
     const Environment bundled = ReadEnvironment(FindEnvironment(name).value()).value();
     EXPECT_EQ(bundled.name, name);
     EXPECT_EQ(bundled.config.members_size(), 5);

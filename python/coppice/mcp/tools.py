@@ -27,10 +27,10 @@ class FleetTools:
         self._episodes: dict[str, Episode] = {}  # By cluster.
 
     def create(self, environment: str = "swarm", clock: Clock = "stepped") -> Json:
-        """Starts a cluster: "minimal" is five Debian machines, and "swarm" adds Docker Swarm, etcd
-        and WireGuard. A stepped clock moves only during commands and `advance`, so that copies
-        given the same commands stay identical. A live one runs all the time. An environment's
-        first use takes minutes.
+        """Starts a cluster: "minimal" is five Debian machines, "swarm" adds Docker Swarm, etcd and
+        WireGuard, and "kubernetes" has kubectl on m0. A stepped clock moves only during commands
+        and `advance`, so that copies given the same commands stay identical. A live one runs all
+        the time. An environment's first use takes minutes.
         """
         return _describe(self._lease.create(environment, clock=clock))
 

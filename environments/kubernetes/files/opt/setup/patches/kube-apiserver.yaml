@@ -1,0 +1,6 @@
+# Each probe is a new connection, and frequent ones keep an idle cluster busy.
+spec:
+  containers:
+    - name: kube-apiserver
+      livenessProbe: {periodSeconds: 60}
+      readinessProbe: {periodSeconds: 10}

@@ -1,0 +1,138 @@
+"""The `kubernetes` environment. Clocks are stepped, so every wait in a guest is in guest time."""
+
+import gzip
+import json
+import os
+import subprocess
+import tomllib
+
+import pytest
+from command import forwarded
+from test_own_environment import ENVIRONMENTS, docker_archive, oci_archive, tar_of
+from waiting import eventually
+
+import coppice
+
+NODES = ["m0", "m1", "m2", "m3", "m4"]
+ORDER = """curl -fsS -m 20 -d '{"product": 2, "quantity": 3}' m1:30090/orders"""
+
+
+@pytest.fixture
+def cluster(fleet) -> coppice.Cluster:
+    return fleet.create("kubernetes", "stepped")
+
+
+def run(cluster: coppice.Cluster, script: str) -> str:
+    return cluster["m0"].exec(["sh", "-ec", script], timeout=600).check().stdout
+
+
+def run_until_it_succeeds(cluster: coppice.Cluster, script: str) -> str:
+    """Returns what the attempt that succeeded printed."""
+    return run(cluster, f'until output=$({script}); do sleep 2; done; echo "$output"')
+
+
+def items(cluster: coppice.Cluster, what: str) -> list[dict]:
+    return json.loads(run(cluster, f"kubectl get {what} -o json"))["items"]
+
+
+def test_five_nodes_are_ready(cluster):
+    nodes = items(cluster, "nodes")
+    assert [node["metadata"]["name"] for node in nodes] == NODES
+    for status in (node["status"] for node in nodes):
+        assert [c["type"] for c in status["conditions"] if c["status"] == "True"] == ["Ready"]
+        assert status["nodeInfo"]["kubeletVersion"] == "v1.20.2"
+        assert status["nodeInfo"]["containerRuntimeVersion"].startswith("containerd://")
+
+
+def test_a_pod_finds_a_service_by_name_and_reaches_its_pods_on_other_nodes(cluster):
+    nodes = {p["metadata"]["name"]: p["spec"]["nodeName"] for p in items(cluster, "pod -l app=web")}
+    assert len(nodes) == 5 and len(set(nodes.values())) > 1
+    inside = "kubectl exec deployment/web --"
+    # The chance that 100 requests miss one of five pods is one in a billion.
+    requests = "for i in $(seq 100); do wget -qO- web/cgi-bin/hostname; done"
+    assert set(run(cluster, f"{inside} sh -c '{requests}'").split()) == set(nodes)
+
+    [database] = items(cluster, "pod -n shop -l app=db")
+    lookup = f"{inside} nslookup -type=a"
+    assert database["status"]["podIP"] in run(cluster, f"{lookup} db-0.db.shop.svc.cluster.local")
+    assert "NXDOMAIN" in run(cluster, f"{lookup} web.shop.svc.cluster.local || true")
+
+
+def test_an_order_is_priced_by_the_catalog_and_outlives_the_databases_pod(cluster):
+    sql = "kubectl -n shop exec db-0 -- psql -U shop -Atc"
+    run(cluster, f"{sql} 'UPDATE products SET price_cents = 111 WHERE id = 2'")
+    order = json.loads(run(cluster, ORDER))
+    assert order == {"id": 1, "product": 2, "quantity": 3, "total_cents": 333}
+    assert run(cluster, f"{sql} 'SELECT total_cents FROM orders'") == "333\n"
+
+    run(cluster, "kubectl -n shop scale statefulset/db --replicas 0")
+    run_until_it_succeeds(cluster, "! kubectl -n shop get pod db-0")
+    assert "unavailable" in run(cluster, "curl -sS -m 60 m2:30090/orders")
+    run(cluster, "kubectl -n shop scale statefulset/db --replicas 1")
+    assert json.loads(run_until_it_succeeds(cluster, "curl -fs -m 20 m2:30090/orders")) == [order]
+
+
+def test_siblings_stay_identical_through_a_rolling_update(cluster):
+    siblings = cluster.fork(3)
+    twins, untouched = siblings[:2], siblings[2]
+    for script in (
+        "kubectl set image deployment/web web=web:2",
+        ORDER,
+        "kubectl rollout status deployment/web",
+        # Each request goes to a random pod, and an old one may still be leaving the Service.
+        "while for i in $(seq 40); do curl -fs -m 5 m3:30080 || echo failed; done"
+        " | grep -vx 'version 2'; do sleep 1; done",
+    ):
+        assert all(result.check() for result in twins.exec(script, "m0", timeout=600))
+    assert twins[0].digest() == twins[1].digest() != untouched.digest()
+    assert run(twins[0], "curl -fsS m3:30080") == "version 2\n"
+    assert run(untouched, "curl -fsS m3:30080 m3:30090/orders") == "version 1\n[]\n"
+
+
+def test_this_machines_kubectl_verifies_and_changes_one_sibling(local, cluster, tmp_path):
+    chosen, other = cluster.fork(2)
+    chosen["m0"].download("/root/.kube/config", tmp_path / "config")
+    with forwarded(local, chosen, "m0", 6443) as port:
+
+        def kubectl(*arguments: str) -> str:
+            """Its timeouts are in wall time, which a busy host may miss, so it is tried again."""
+            command = ["kubectl", "--kubeconfig=config", f"--server=https://127.0.0.1:{port}"]
+            env = {"PATH": os.environ["PATH"], "HOME": str(tmp_path)}
+
+            def attempt() -> bytes:
+                done = subprocess.run(
+                    [*command, *arguments], env=env, cwd=tmp_path, stdout=subprocess.PIPE
+                )
+                return done.stdout if done.returncode == 0 else b""
+
+            return eventually(attempt, f"kubectl {arguments[0]} succeeds").decode()
+
+        assert kubectl("get", "nodes", "-oname").split() == [f"node/{name}" for name in NODES]
+        assert kubectl("exec", "-nshop", "db-0", "--", "hostname") == "db-0\n"
+        kubectl("label", "--overwrite", "node/m3", "from=outside")
+    assert run(chosen, "kubectl get nodes -l from=outside -o name") == "node/m3\n"
+    assert run(other, "kubectl get nodes -l from=outside -o name") == ""
+
+
+def test_images_load_into_containerd(fleet, tmp_path):
+    # With the same packages, no new disk image has to be built.
+    settings = tomllib.loads((ENVIRONMENTS / "kubernetes/environment.toml").read_text())
+    file = tmp_path / "environment.toml"
+    file.write_text(f'memory = "1GiB"\npackages = {json.dumps(settings["packages"])}\n')
+    busybox = fleet.create(tmp_path, "stepped")["m0"].read("/usr/bin/busybox")
+
+    def layer(word: str) -> bytes:
+        return tar_of({"cat": busybox, "word": word.encode()})
+
+    saved = docker_archive(layer("saved"), "riscv64")
+    (tmp_path / "saved.tar.gz").write_bytes(gzip.compress(saved))
+    platforms = {name: layer(name) for name in ("amd64", "riscv64", "arm64")}
+    (tmp_path / "built.oci.tar").write_bytes(oci_archive(platforms))
+    images = '["saved.tar.gz", "built.oci.tar", {from = "saved.tar.gz", name = "renamed:3"}]'
+    file.write_text(f"{file.read_text()}images = {images}")
+
+    cluster = fleet.create(tmp_path, "stepped")
+    assert not cluster["m0"].exec("command -v docker").ok
+    for image, word in {"saved:1": "saved", "built:2": "riscv64", "renamed:3": "saved"}.items():
+        command = f"ctr -n k8s.io run --rm docker.io/library/{image} test /cat /word"
+        assert run(cluster, command) == word
