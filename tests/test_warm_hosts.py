@@ -64,6 +64,13 @@ def test_a_new_root_with_an_idle_limit_is_preloaded():
         assert grew["cuts_borrowed_stale"] + grew["cuts_borrowed_warm"] == 1
 
 
+def test_a_preload_brings_into_ram_what_the_parent_has_just_used():
+    with own_fleet() as (_, fleet, winner, _):
+        winner.protect()
+        eventually(lambda: counters(fleet, "h1")["preloads_held"] == 1, "h1 has preloaded it")
+        assert counters(fleet, "h1")["fetched_pages"] >= HOARD_MIB * 256
+
+
 def test_a_sibling_of_a_preloaded_cut_never_needs_the_lender():
     with own_fleet() as (local, fleet, winner, checksum):
         winner.protect()

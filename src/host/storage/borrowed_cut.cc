@@ -97,14 +97,15 @@ uint64_t BorrowedCut::FetchForFirstCommand(const std::function<void()>& can_star
   if (!terms_.hot().empty()) {
     fetch(terms_.hot());
   } else {
-    Forecast(peer::ForecastRequest::FIRST_COMMAND, fetch);
+    peer::ForecastRequest request;
+    request.set_period(peer::ForecastRequest::FIRST_COMMAND);
+    Forecast(request, [&](const peer::Blobs& blobs) { fetch(blobs.hashes()); });
   }
   return bytes;
 }
 
 uint64_t BorrowedCut::FetchRecentlyUsed(const std::function<bool()>& still_wanted) {
-  std::string listed;
-  Forecast(peer::ForecastRequest::ROLLOUT, [&](const std::string& hashes) { listed += hashes; });
+  const std::string listed = ListRecentlyUsed();
   uint64_t bytes = 0;
   // Each part is fetched while the one before it is brought into RAM.
   for (size_t fetched = 0, warmed = 0; warmed < listed.size() && still_wanted();) {
@@ -134,17 +135,44 @@ absl::Status BorrowedCut::Renew() const {
   return peers_.Call(lender_, &PeerStub::AsyncRenew, name_, {.limit = kRenewEvery}).status();
 }
 
-void BorrowedCut::Forecast(peer::ForecastRequest::Period period,
-                           const std::function<void(const std::string&)>& take) const {
+std::string BorrowedCut::ListRecentlyUsed() const {
   peer::ForecastRequest request;
+  request.set_period(peer::ForecastRequest::ROLLOUT);
+  request.set_short_hashes(true);
+  peer::Blobs listed;
+  Forecast(request, [&](const peer::Blobs& blobs) { listed = blobs; });
+  if (listed.short_hashes().empty()) return listed.hashes();  // The lender may be an older one.
+
+  std::vector<Hash> hashes(listed.short_hashes().size() / sizeof(ShortHash), kHoleHash);
+  request.set_short_hashes(false);
+  Blocking([&] {
+    for (size_t i = 0; i < hashes.size(); ++i) {
+      ShortHash brief{};
+      std::memcpy(&brief, &listed.short_hashes()[i * sizeof(brief)], sizeof(brief));
+      hashes[i] = storage_.store().Lengthen(brief).value_or(kHoleHash);
+      if (hashes[i] == kHoleHash) request.add_places(i);
+    }
+    return true;
+  });
+  const auto fill_in = [&](const peer::Blobs& blobs) {
+    const std::vector<Hash> whole = HashesFromBytes(blobs.hashes());
+    if (std::ssize(whole) != request.places_size()) return;
+    for (int i = 0; const Hash& hash : whole) hashes[request.places(i++)] = hash;
+  };
+  if (!request.places().empty()) Forecast(request, fill_in);
+  std::erase(hashes, kHoleHash);
+  return std::string(HashesBytes(hashes));
+}
+
+void BorrowedCut::Forecast(peer::ForecastRequest request,
+                           const std::function<void(const peer::Blobs&)>& take) const {
   *request.mutable_cut() = name_;
-  request.set_period(period);
   peers_
       .Stream(lender_, &PeerStub::AsyncForecast, request,
               {.limit = kLongestForecast, .lane = Peers::Lane::kBulk},
               [&](const peer::Blobs& blobs) {
                 CountAsFetched(blobs, storage_.fleet().traffic());
-                take(blobs.hashes());
+                take(blobs);
                 return true;
               })
       .IgnoreError();

@@ -36,8 +36,9 @@ class BorrowedCut {
   const std::string& manifest() const { return terms_.manifest(); }
 
  private:
-  void Forecast(peer::ForecastRequest::Period period,
-                const std::function<void(const std::string&)>& take) const;
+  void Forecast(peer::ForecastRequest request,
+                const std::function<void(const peer::Blobs&)>& take) const;
+  std::string ListRecentlyUsed() const;
   uint64_t FetchListed(std::string_view hashes, size_t fetchers);
   void WarmUrgently(const std::string& listed) const;
 

@@ -21,6 +21,23 @@ std::vector<Hash> Unread(std::span<const Hash> hashes, std::span<const std::stri
   return unread;
 }
 
+peer::Blobs ListAsAsked(const std::string& listed, const peer::ForecastRequest& request) {
+  const std::vector<Hash> hashes = HashesFromBytes(listed);
+  peer::Blobs blobs;
+  if (request.short_hashes()) {
+    std::vector<ShortHash> briefs(hashes.size());
+    std::ranges::transform(hashes, briefs.begin(), ShortHash::Of);
+    blobs.set_short_hashes(std::string(AsText(std::as_bytes(std::span(briefs)))));
+  } else if (request.places().empty()) {
+    blobs.set_hashes(listed);
+  } else {
+    for (const uint32_t place : request.places()) {
+      if (place < hashes.size()) blobs.mutable_hashes()->append(HashBytes(hashes[place]));
+    }
+  }
+  return blobs;
+}
+
 }  // namespace
 
 void Lender::Offer(const tree::ClusterId& id, Waypoint cut, Terms terms) {
@@ -131,9 +148,8 @@ absl::Status Lender::SendForecast(const peer::ForecastRequest& request,
   StartForecast(request.cut().cluster(), offered->cut.position);
   if (!offered->forecast) return absl::NotFoundError("that cut is no longer on offer");
   const auto send = [&](const std::string& hashes) {
-    peer::Blobs blobs;
-    blobs.set_hashes(hashes);
-    storage_.fleet().traffic().sent_bytes += hashes.size();
+    const peer::Blobs blobs = ListAsAsked(hashes, request);
+    storage_.fleet().traffic().sent_bytes += blobs.ByteSizeLong();
     return write(blobs);
   };
   if (request.period() == peer::ForecastRequest::FIRST_COMMAND) {
