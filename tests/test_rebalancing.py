@@ -66,21 +66,3 @@ def test_it_moves_those_whose_host_was_not_named():
 def test_that_fails_if_it_moves_any():
     with pytest.raises(AssertionError, match="their host was named"):
         overload_and_add_a_host("rebalance.ignore_named_hosts")
-
-
-def test_siblings_can_start_beside_their_parent_and_move_on():
-    # Each host then has room for four.
-    env = {"COPPICE_PLANT": "seating.lenient,seating.always_new", "COPPICE_START_HERE_MS": "100"}
-    with LocalFleet("8GiB", hosts=2, threads=2, env=env) as local, local.connect() as fleet:
-        root = fleet.create("minimal", "stepped", host="h0")
-        root["m0"].exec("head -c 1M /dev/urandom > /run/noise").check()
-        group = root.fork(6)
-        assert {cluster.host for cluster in group} == {"h0"}
-        script = "md5sum /run/noise; head -c 9 /dev/urandom | base64"
-        assert len({result.check().stdout for result in group.exec(script, "m0")}) == 1
-        eventually(lambda: counter(fleet, "moves_in") > 0, "some have moved")
-        assert len({result.check().stdout for result in group.exec(script, "m0")}) == 1
-        assert {cluster.host for cluster in group} == {"h0", "h1"}
-        assert len(set(group.digests())) == 1
-        assert counter(fleet, "standbys_sent") == 0, "they were replayed from their parent's cut"
-        assert {cluster.host for cluster in root.fork(2, hosts=["h1"])} == {"h1"}

@@ -212,10 +212,6 @@ struct Host {
                    "Move clusters away while it cannot keep them at pace [default: on]")
         ->envname("COPPICE_REBALANCE")
         ->type_name("on|off");
-    app.add_option("--start-here-ms", options.start_here_ms,
-                   "Run a whole fork here for this long, and then move it [default: 0]")
-        ->envname("COPPICE_START_HERE_MS")
-        ->check(CLI::Range(0, 3000));
     app.add_option("--web", options.web, "Serve its metrics and its page over HTTPS, here")
         ->transform(IsAddress())
         ->type_name("ADDRESS:PORT");

@@ -73,8 +73,8 @@ class Host {
   Standbys standbys{journal,  storage,   replicator,   lender,
                     recorder, residents, checkpointer, neighbours};
   Warmer warmer{journal, peers, lender, residents, gauge, seating, options.warm_hosts};
-  Arrivals arrivals{journal, engine, router, borrower, replayer, residents, gauge, reservations};
-  Mover mover{journal, peers, lender, recorder, replayer, residents, gauge, seating, standbys};
+  Arrivals arrivals{journal, engine, router, replayer, residents, gauge, reservations};
+  Mover mover{journal, peers, recorder, replayer, residents, gauge, seating, standbys};
   Rebalancer rebalancer{journal, peers, gauge, neighbours, mover};
   Speculation speculation{journal, peers, replayer, residents, engine};
   FailureDetector failure_detector{journal, peers, neighbours, speculation};

@@ -23,8 +23,6 @@ struct HostOptions {
   double overcommit = 1;   // Admits live clusters as if it had this many times its threads.
   size_t warm_hosts = 12;  // The most other hosts that it keeps a likely parent warm on.
   bool rebalance = true;   // Moves clusters away while it cannot keep them at pace.
-  // If not zero, siblings that are placed on other hosts first run here for this long.
-  uint32_t start_here_ms = 0;
   // A cluster in use is sent to its heir for each so much CPU time. Less makes failover faster, and
   // costs CPU time and traffic all the while.
   double standby_every_cpu_seconds = 12;

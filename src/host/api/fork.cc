@@ -74,11 +74,6 @@ absl::StatusOr<v1::ForkReply> ForkOnce(Host& host, const v1::ForkRequest& reques
   }
   times.End("preparing");
   ASSIGN_OR_RETURN(Seating::Seats seats, host.seating.Find(wish));
-  const std::chrono::milliseconds start_here(host.options.start_here_ms);
-  std::vector<Seating::Seats> later_seats;
-  if (start_here.count() > 0 && settings.may_move() && !settings.paused()) {
-    later_seats = host.seating.BringHere(seats, wish);
-  }
   times.End("reserving");
   PendingGroup children(host.residents, std::move(seats), settings);
   if (in_the_past) {
@@ -106,7 +101,6 @@ absl::StatusOr<v1::ForkReply> ForkOnce(Host& host, const v1::ForkRequest& reques
 
   children.Launch(group);
   FaultPoint("fork.started");
-  host.mover.Disperse(std::move(later_seats), parent->id(), cut, start_here);
   host.digester.NoteFork(cut, children.members());
   if (to_be_checkpointed) host.checkpointer.TakeSoon(parent->id(), cut);
 

@@ -14,7 +14,7 @@ absl::StatusOr<peer::Done> Arrivals::Follow(const peer::FollowRequest& request) 
   const WallClock::time_point received = WallClock::now();
   const tree::ClusterId& id = request.cluster();
   Waypoint from;
-  if (request.first_cut_case() != peer::FollowRequest::FIRST_CUT_NOT_SET) {
+  if (request.has_standby()) {
     ASSIGN_OR_RETURN(from, OpenFirstCut(request));
     FaultPoint("fleet.move_opened");
   } else if (const auto found = followed_.find(id); found != followed_.end()) {
@@ -32,18 +32,10 @@ absl::StatusOr<peer::Done> Arrivals::Follow(const peer::FollowRequest& request) 
 absl::StatusOr<Waypoint> Arrivals::OpenFirstCut(const peer::FollowRequest& request) {
   RETURN_IF_ERROR(router_.CatchUp());
   const std::shared_ptr<EngineLink> engine = engine_;
-  if (request.has_standby()) {
-    const tree::Standby& standby = request.standby();
-    ASSIGN_OR_RETURN(Waypoint cut, replayer_.Load(engine, standby.cut(), standby.replay_cost_ns()));
-    if (request.warm()) Warm(cut, engine::Warm::ITS_OWN);
-    return cut;
-  }
-  ASSIGN_OR_RETURN(const tree::Node node, journal_.Get(request.cluster()));
-  std::optional<Waypoint> cut =
-      borrower_.Borrow(engine, node.parent_id(), node.origin(), node.id());
-  if (!cut) return absl::UnavailableError("the cut that it was forked from is not on offer");
-  cut->tasks = cut->tasks.Inherited();
-  return *std::move(cut);
+  const tree::Standby& standby = request.standby();
+  ASSIGN_OR_RETURN(Waypoint cut, replayer_.Load(engine, standby.cut(), standby.replay_cost_ns()));
+  if (request.warm()) Warm(cut, engine::Warm::ITS_OWN);
+  return cut;
 }
 
 void Arrivals::NoteArrival(const tree::ClusterId& id) {

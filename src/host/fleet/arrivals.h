@@ -14,12 +14,10 @@ namespace coppice {
 class Arrivals {
  public:
   Arrivals(const tree::Journal& journal, const std::shared_ptr<EngineLink>& engine, Router& router,
-           Borrower& borrower, Replayer& replayer, Residents& residents, Gauge& gauge,
-           const Reservations& reservations)
+           Replayer& replayer, Residents& residents, Gauge& gauge, const Reservations& reservations)
       : journal_(journal),
         engine_(engine),
         router_(router),
-        borrower_(borrower),
         replayer_(replayer),
         residents_(residents),
         gauge_(gauge),
@@ -47,7 +45,6 @@ class Arrivals {
   const tree::Journal& journal_;
   const std::shared_ptr<EngineLink>& engine_;  // The current one.
   Router& router_;
-  Borrower& borrower_;
   Replayer& replayer_;
   Residents& residents_;
   Gauge& gauge_;

@@ -20,12 +20,10 @@ namespace coppice {
 // lacks. So a move that fails at any step leaves nothing to finish or undo.
 class Mover {
  public:
-  Mover(tree::Journal& journal, Peers& peers, Lender& lender, Recorder& recorder,
-        Replayer& replayer, Residents& residents, const Gauge& gauge, Seating& seating,
-        Standbys& standbys)
+  Mover(tree::Journal& journal, Peers& peers, Recorder& recorder, Replayer& replayer,
+        Residents& residents, const Gauge& gauge, Seating& seating, Standbys& standbys)
       : journal_(journal),
         peers_(peers),
-        lender_(lender),
         recorder_(recorder),
         replayer_(replayer),
         residents_(residents),
@@ -42,10 +40,6 @@ class Mover {
   // Moves the cluster unless `host` is this one, and records that rebalancing must leave it alone.
   // A move that is under way ends first, so that it cannot take the cluster away afterwards.
   absl::Status MoveAndPin(const tree::ClusterId& id, const std::string& host);
-  // After `delay`, moves new siblings to the hosts where these rooms are theirs, and does not wait
-  // for that. Each host borrows `cut`, which they were forked from, and replays all that they did.
-  void Disperse(std::vector<Seating::Seats> rooms, const tree::ClusterId& parent,
-                const Waypoint& cut, WallClock::duration delay);
 
   const std::set<tree::ClusterId>& moving() const { return moving_; }
   struct Counts {
@@ -67,19 +61,17 @@ class Mover {
     std::vector<int64_t> replays_ms;
   };
 
-  // Waits until none of them is moving, and marks them as moving while the result lasts.
-  std::shared_ptr<const void> Claim(std::vector<tree::ClusterId> ids);
+  // Waits until the cluster is not moving, and marks it as moving while the result lasts.
+  std::shared_ptr<const void> Claim(const tree::ClusterId& id);
   absl::Status MoveClaimed(const tree::ClusterId& id, const Destination& destination);
-  absl::Status MoveTo(Seating::Seats& room, bool from_origin);
-  absl::Status Prepare(std::vector<Departure>& departures, const std::string& host,
-                       bool from_origin, Rounds& rounds);
+  absl::Status MoveTo(const tree::ClusterId& id, Seating::Seats& room);
+  absl::Status Prepare(Departure& departure, const std::string& host, Rounds& rounds);
   absl::Status SendStandby(Departure& departure, const std::string& host);
   absl::Status HaveFollowed(Departure& departure, const std::string& host);
-  absl::Status HandOver(std::vector<tree::ClusterId> ids, const std::string& host);
+  absl::Status HandOver(const tree::ClusterId& id, const std::string& host);
 
   tree::Journal& journal_;
   Peers& peers_;
-  Lender& lender_;
   Recorder& recorder_;
   Replayer& replayer_;
   Residents& residents_;

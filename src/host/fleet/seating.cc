@@ -111,27 +111,6 @@ std::vector<std::string> Seating::Predict(const Wish& wish) const {
   return {names.begin(), names.end()};
 }
 
-std::vector<Seating::Seats> Seating::BringHere(Seats& seats, const Wish& wish) {
-  const std::string& self = journal_.host().name();
-  peer::ReserveRequest request = GroupOf(wish).each;
-  request.clear_live_cores();  // They were admitted by the hosts that they will move to.
-  request.clear_need_disk();
-  std::vector<Seats> later;
-  for (RoomSearch::Block& block : seats.blocks_) {
-    const auto is_able = [&](const tree::Tree& tree) { return tree::KnowsMoves(tree, block.host); };
-    if (block.host == self || !journal_.Read(is_able)) continue;
-    request.mutable_clusters()->Assign(block.ids.begin(), block.ids.end());
-    const absl::StatusOr<peer::ReserveReply> reply = reservations_.Reserve(request);
-    if (!reply.ok() || reply->count() < block.ids.size()) {
-      reservations_.Release(block.ids[0]);
-      break;
-    }
-    later.push_back(Seats(*this, {block}));
-    block.host = self;
-  }
-  return later;
-}
-
 RoomSearch::Group Seating::GroupOf(const Wish& wish) const {
   const tree::Node& like = wish.like;
   RoomSearch::Group group{

@@ -72,9 +72,6 @@ class Seating : private RoomSearch::Hosts {
   // The hosts that Find would ask first as things stand, those with the largest shares first. It
   // asks nobody, and does not wait.
   std::vector<std::string> Predict(const Wish& wish) const;
-  // Gives `seats` room on this host too for those that it has on others, as far as memory allows.
-  // Returns the room on each of those others, for them to move to.
-  std::vector<Seats> BringHere(Seats& seats, const Wish& wish);
   std::set<std::string> BusyHosts() const { return neighbours_.Busy(); }
 
  private:
