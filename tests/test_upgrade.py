@@ -241,7 +241,7 @@ def test_hosts_that_are_rolled_back_lose_nothing(local):
         # The old host is the first by name, so it plans this failover, and takes its share.
         kill(local, "h1")
         eventually(lambda: hosts_of(fleet, group) == {"h2"}, "all are on the one new host")
-        assert "h1 is lost" in log_of(local, "h0")
+        eventually(lambda: "h1 is lost" in log_of(local, "h0"), "h0 says that it gave them away")
         assert group.digests() == digests
 
         # Now no host can run them. They wait, and nobody is told that they are lost.
