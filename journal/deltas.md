@@ -75,5 +75,5 @@ The later build also has [fewer standbys and collections](fewer-checkpoints.md),
 ## What is not done
 
 - A borrowed cut's [recently used pages](warm-hosts.md) come as plain frames, since its siblings are waiting and the lender's frames serve every host of the group.
-- A cluster's second standby is compressed against the fork's cut, since its owner keeps no copy of the first.
-- With three hosts, every host has every checkpoint. In a larger fleet a receiver more often shares only a borrowed cut or the environment with the sender, and we have not measured that.
+- A cluster's second standby is compressed against the fork's cut, since its owner keeps no copy of the first. The first [would save 3 to 10%](the-cut-on-the-heir.md).
+- With three hosts, every host has every checkpoint. In a larger fleet a receiver more often shares only a borrowed cut or the environment with the sender, and [the environment serves nearly as well](the-cut-on-the-heir.md).

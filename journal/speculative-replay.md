@@ -74,6 +74,6 @@ We chose the step that gains most, and `--standby-every` sets another.
 
 ## What is left
 
-- A third of the real orphans had no standby, and their fork's cut had not been saved, so all seven heirs replayed the parent's last 21 s first, which took 2 to 6 s. An heir that
-  has borrowed that cut for its own siblings could start from it.
+- A third of the real orphans had no standby, and their fork's cut had not been saved, so all seven heirs replayed the parent's last 21 s first, which took 2 to 6 s. An heir
+  [now starts from that cut](the-cut-on-the-heir.md).
 - A replay that is much faster than the first run would need each member's frames to be recorded, so that members need not wait for each other.
