@@ -82,7 +82,8 @@ class Engine {
   Budget budget_;
   Scheduler scheduler_;
 
-  WorkQueue reaper_{2, ThreadRole::kBackground};
+  // Each shares a CPU with a guest. Two fell behind a client that pruned nine groups a second.
+  WorkQueue reaper_{6, ThreadRole::kBackground};
   WorkQueue errands_{4, ThreadRole::kGuests};  // A client is waiting for these.
   WorkQueue urgent_shares_{2, ThreadRole::kUrgentWork};
   WorkQueue loads_{4, ThreadRole::kPrompt};  // A client waits for these, which are short.
