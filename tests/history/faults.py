@@ -319,9 +319,12 @@ class Faults:
 
     def freeze_at_fault_point(self) -> Fault:
         host = self._reach_fault_point("COPPICE_FREEZE_AT")
-        with self._paused([host]) if host.is_frozen else self._off([host]):
+        with self._paused([host]):
             time.sleep(self._rng.choice([2, 4, 8]))
-            yield
+        time.sleep(3)
+        with self._off([host]):  # If it was deposed, it has begun to count again.
+            pass
+        yield
 
     def _upgrade(self, machines: list[Machine], stop: Callable[[Machine], None]) -> Fault:
         """One that runs another build, once the fleet is whole."""

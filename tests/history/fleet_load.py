@@ -47,6 +47,7 @@ class FleetClient(Client):
     ) -> None:
         plain = Connection(FleetFolder(folder), PATIENCE_S)
         self._connection = OneHost(folder, host) if host else plain
+        self._folder = folder
         self._records = records
         self.via = host or "patient"
         self.answering = True

@@ -3,14 +3,15 @@
 import hashlib
 import itertools
 import json
+import multiprocessing
 import os
 import random
-import tempfile
 import traceback
 from collections import Counter
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor, wait
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor, wait
 from pathlib import Path
+from tempfile import TemporaryDirectory
 from typing import Any
 
 import probe
@@ -37,10 +38,23 @@ def hash_of_files(folder: Path) -> str:
                     offset = file.seek(file.tell(), os.SEEK_DATA)
                 except OSError:
                     break
-                chunk = file.read(1 << 20)  # Each read waits its turn with the load's threads.
+                chunk = file.read(1 << 20)
                 pages = ((offset + at, chunk[at : at + 4096]) for at in range(0, len(chunk), 4096))
                 whole.update(b"".join(b"%d %s" % each for each in pages if each[1].strip(b"\0")))
     return whole.hexdigest()
+
+
+def export(fleet_folder: Path, id: str, and_import: bool) -> Answer:
+    with coppice.connect(
+        fleet_folder, patience=PATIENCE_S
+    ) as fleet, TemporaryDirectory() as folder:
+        cluster = fleet.get(id)
+        files = cluster.export(Path(folder) / "export")
+        answer = {"files": hash_of_files(files), "digest": cluster.digest()}
+        if and_import:
+            with fleet.import_(files, paused=True, ttl=600) as imported:
+                answer["imported"] = imported.digest()
+    return answer
 
 
 class LongClient(FleetClient):
@@ -76,13 +90,9 @@ class LongClient(FleetClient):
         return {"packets": dict(total)}
 
     def _export(self, cluster: str, after: str, and_import: bool) -> Answer:
-        with tempfile.TemporaryDirectory() as folder:
-            files = self._cluster(cluster).export(Path(folder) / "export")
-            answer = {"files": hash_of_files(files), "digest": self._cluster(cluster).digest()}
-            if and_import:
-                with self._fleet.import_(files, paused=True, ttl=600) as imported:
-                    answer["imported"] = imported.digest()
-        return answer
+        """In a process of its own. Among the load's threads it would take minutes."""
+        with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as process:
+            return process.submit(export, self._folder, cluster, and_import).result()
 
     def _hoard(self, request: str, cluster: str, after: str, file: str, kib: int) -> Answer:
         """The guest makes up the large ones, and the others are sent to it."""
