@@ -105,10 +105,26 @@ def test_the_wide_load_through_every_fault(trial, members, rng, long, monkeypatc
 
 def test_the_training_load_through_every_fault(trial, long, monkeypatch):
     if not long:
-        pytest.skip("it takes a quarter of an hour, so only with --long")
+        pytest.skip("it takes twenty minutes, so only with --long")
     monkeypatch.setenv("COPPICE_STANDBY_EVERY", "3")
     plan = [*SURVIVED, *ENDURED, *STAGED, *TIMED, *POWER_CUTS]
     assert trial(plan, *TRAINING, "--members=5").returncode == 0
+
+
+@pytest.mark.parametrize(
+    "bug, options",
+    [
+        ("move.leave_tasks_behind", ["stall_host"]),
+        ("journal.splice_needed_inputs", ["restart_host"]),
+        ("rebalance.ignore_named_hosts", ["kill_leader", "--threads=1"]),
+        ("compress.stale_tlb", ["kill_leader", "--memory=2GiB"]),
+    ],
+)
+def test_the_training_load_fails_when_a_bug_is_planted(trial, bug, options, long, monkeypatch):
+    if not long:
+        pytest.skip("each has a shorter test of its own, so only with --long")
+    monkeypatch.setenv("COPPICE_PLANT", bug)
+    assert "BROKEN" in trial([], *TRAINING, *options, "--minutes=8", "--stop-early").stdout
 
 
 @pytest.mark.parametrize(
