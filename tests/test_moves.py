@@ -192,6 +192,29 @@ def test_it_ends_as_a_twin_that_stayed(fleet, rng):
     assert moved.digest() == twin.digest()
 
 
+def test_a_check_goes_on_while_clusters_move(local, fleet):
+    """It waits for those that are arriving at h1, and meanwhile others leave."""
+    checked = threading.Event()
+
+    def keep_moving(index: int, cluster: coppice.Cluster) -> None:
+        while not checked.wait(0.2 * index):
+            cluster.move("h0" if cluster.host == "h1" else "h1")
+
+    with restarted(local, "h1", COPPICE_PLANT=LENIENT + ",recovery.slow_start"):
+        group = fleet.create("minimal", "stepped", host="h0").fork(12, hosts=["h0"])
+        with ThreadPoolExecutor(len(group)) as threads:
+            moves = threads.map(keep_moving, range(len(group)), group)
+            try:
+                eventually(lambda: group[-1].host == "h1", "the last has begun to move")
+                fleet.check()
+            finally:
+                checked.set()
+            list(moves)
+    lines = [line for host in HOSTS for line in log_of(local, host).splitlines()]
+    failures = [line for line in lines if '"method":"Check"' in line and '"error"' in line]
+    assert not [line for line in failures if "is moving" in line or "is on host" in line]
+
+
 def test_what_cannot_be_moved_is_refused(local, fleet):
     cluster = fleet.create("minimal", paused=True, host="h0")
     digest = cluster.digest()

@@ -201,6 +201,8 @@ absl::StatusOr<v1::CheckReply> CheckHere(Host& host) {
     ++counters["clusters"];
     if (host.residents.IsUnloaded(id)) continue;  // The repair has verified its checkpoint.
     const absl::Status status = host.residents.Get(id).status();
+    // Its next owner loads it in any case, and in a busy fleet some cluster is always moving.
+    if (IsMoving(status) || !host.router.OwnsAll({&id, 1})) continue;
     if (absl::IsUnavailable(status) && !is_disk_failing()) return status;
     if (!status.ok() && !absl::IsNotFound(status)) findings.problems.emplace_back(status.message());
   }
