@@ -65,7 +65,7 @@ Now four batches are under way, a scan is read 4 to 16 MiB ahead on other thread
 | now, with three batches | 14.2, 14.9 | 13.8, 14.5 | 81, 75 |
 | **now, with four** | 15.1, 13.0 | 14.4, 12.6 | 72, 84 |
 
-In both builds a standby of the parent was on its way to the same host, and had brought some of the pages before the fork. We have not timed a read from an inherited disk.
+In both builds a standby of the parent was on its way to the same host, and had brought some of the pages before the fork. [Later work](reading-at-link-speed.md) found the causes, and timed the disk.
 The fourth batch gained nothing that we could tell. We suspect CPU time, since both hosts and the relay shared five cores, and did not show it.
 
 ## Where the bytes go
@@ -79,4 +79,4 @@ One run, on four hosts of one thread whose cores were also running tests, so its
 | 228 MB, in 28 | 70 MB | 54 MB | 35 MB | 0 |
 
 So warming is now most of what is sent, and groups of 6 share its cost among an eighth as many rollouts as groups of 48 do. Only 4 of the 9 borrowed cuts had been preloaded. We did not look into the other five; a root is never warm at its first fork.
-The list of recently used blobs is 1.5 MB for each loan and preload, and short prefixes of the hashes would cut that by three quarters.
+The list of recently used blobs is 1.5 MB for each loan and preload, and [short hashes](reading-at-link-speed.md#the-list-of-recently-used-blobs) have since cut that.
