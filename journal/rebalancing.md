@@ -43,7 +43,4 @@ We think that the spread comes from the time that shedding takes: 2 s to begin, 
 
 ## Starting beside the parent
 
-The same moves give a second way to make a group usable at once. With `--start-here-ms`, placement reserves room as usual, but every sibling starts on the parent's host and has its first command there.
-Each other host then borrows the fork's cut, replays its share of the siblings from it, and takes them in one transaction. No page of a sibling's own is sent.
-
-The parent's host runs the whole group meanwhile, each sibling's first moments are computed twice, and both hosts count it until it has moved. Whether that beats keeping parents warm depends on the network, so it is off until it has been measured on real hosts.
+The same moves gave a second way to make a group usable at once. [It lost to warm hosts](start-here-or-warm.md), and was removed.

@@ -30,9 +30,9 @@ struct SchedulingAttributes {
 };
 
 constexpr int kPromptNice = -15;
-constexpr int kUrgentWorkNice =
-    -9;  // It weighs seven guest threads, and a quarter of a prompt one.
 constexpr std::string_view kPromptNiceText = "-15";
+// Such a thread weighs as much as seven guest threads, or a quarter of a prompt one.
+constexpr int kUrgentWorkNice = -9;
 
 // Whether threads may have begun as prompt, and whether those that this one starts do.
 std::atomic<bool> promptness_is_inherited = false;

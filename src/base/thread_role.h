@@ -5,7 +5,7 @@ namespace coppice {
 // What a thread is for, which decides how the kernel treats it when every CPU is busy.
 enum class ThreadRole {
   kPrompt,      // Sleeps mostly, and someone is waiting whenever it wakes.
-  kUrgentWork,  // Computes for a moment while a client waits. It ranks between its neighbours here.
+  kUrgentWork,  // Computes for a moment while a client waits, and gives way only to the above.
   kGuests,      // Runs guests, and gives way to the above.
   kBackground,  // No client waits for it, but it must get its share.
 };
