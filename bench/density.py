@@ -171,11 +171,12 @@ async def stepped(options: argparse.Namespace, fleet: coppice.aio.Fleet) -> dict
 
     # The same kind of command for all, since some of an operator's take over a second anywhere.
     paged_mib: dict[str, list[float]] = {"fetched": [], "decompressed": []}
-    for index, (cluster, operator) in enumerate(random.sample(kept, count)):
+    asked = options.asked or count
+    for index, (cluster, operator) in enumerate(random.sample(kept, asked)):
         [before] = await fleet.hosts()
-        if index == count // 2:
+        if index == asked // 2:
             forget_cached_files(Path(before.dir) / "store")
-        await (answers if index < count // 2 else from_disk).run(cluster, operator.list_nodes())
+        await (answers if index < asked // 2 else from_disk).run(cluster, operator.list_nodes())
         [after] = await fleet.hosts()
         for name, mib in paged_mib.items():
             first, last = (host.counters.get(f"{name}_pages", 0) for host in (before, after))
@@ -227,6 +228,7 @@ def main() -> int:
     parser.add_argument("--think", type=float, default=9, help="live: mean s between commands")
     parser.add_argument("--guest-think", type=float, default=0.2, help="stepped: the same")
     parser.add_argument("--commands", type=int, nargs=2, default=[20, 50], metavar=("MIN", "MAX"))
+    parser.add_argument("--asked", type=int, help="stepped: how many must answer [default: all]")
     parser.add_argument("--timed-fork", type=int, default=0, metavar="COPIES", help="stepped")
     options = parser.parse_args()
     random.seed(options.seed)
