@@ -299,3 +299,13 @@ def test_an_upload_cannot_leave_its_folder(fleet, tmp_path, path):
     with pytest.raises((coppice.InvalidRequest, coppice.BadEnvironment)):
         fleet._connection.retry(lambda to: list(to.methods["Create"](iter(requests))), list)
     assert list(tmp_path.iterdir()) == []
+
+
+def test_many_calls_of_an_unknown_method_at_once(local, base):
+    folder = FleetFolder(local.dir)
+    with grpc.secure_channel(folder.endpoints()[0], folder.credentials(), CHANNEL_OPTIONS) as host:
+        unknown: Any = host.unary_unary("/coppice.v1.Coppice/OfALaterRelease")
+        for _ in range(100):
+            calls = [unknown.future(b"", timeout=120) for _ in range(200)]
+            assert {call.code() for call in calls} == {grpc.StatusCode.UNIMPLEMENTED}
+    assert base["m0"].exec("hostname").stdout == "m0\n"

@@ -9,6 +9,7 @@
 #include "base/thread_role.h"
 #include "host/loop/completions.h"
 #include "host/loop/errors.h"
+#include "tree/versions.h"
 
 namespace coppice {
 namespace {
@@ -23,6 +24,11 @@ constexpr size_t kMaxConnectedAhead = 127;
 
 // Every tag on the completion queue is one of these, and is deleted once it has been called.
 using Tag = absl::AnyInvocable<void(bool ok)>;
+
+absl::Status LacksCall(const std::string& host) {
+  return absl::UnimplementedError(
+      fmt::format("host {} runs an older version, which lacks this call. Upgrade it", host));
+}
 
 }  // namespace
 
@@ -64,9 +70,13 @@ void Peers::ConnectAhead() {
   }
 }
 
-// A host of an earlier release replies that it lacks the call.
+// A host of an earlier release lacks Echo, and is asked to renew a loan that does not exist.
 bool Peers::Answers(const std::string& host, WallClock::duration limit) {
-  return !absl::IsUnavailable(Call(host, &PeerStub::AsyncEcho, {}, {.limit = limit}).status());
+  absl::Status status = Call(host, &PeerStub::AsyncEcho, {}, {.limit = limit}).status();
+  if (absl::IsUnimplemented(status)) {
+    status = Call(host, &PeerStub::AsyncRenew, {}, {.limit = limit}).status();
+  }
+  return !absl::IsUnavailable(status);
 }
 
 void Peers::SetSuspected(const std::string& host, bool suspected) {
@@ -108,8 +118,10 @@ absl::StatusOr<std::shared_ptr<const Peers::Link>> Peers::LinkTo(const std::stri
   return link;
 }
 
-absl::Status Peers::Exchange::Open() {
+absl::Status Peers::Exchange::Open(bool came_with_moves) {
   ASSIGN_OR_RETURN(link_, peers_.LinkTo(host_, terms_.lane));
+  const auto knows_moves = [&](const tree::Tree& tree) { return tree::KnowsMoves(tree, host_); };
+  if (came_with_moves && !peers_.journal_.Read(knows_moves)) return LacksCall(host_);
   was_connected_ = link_->channel->GetState(/*try_to_connect=*/false) == GRPC_CHANNEL_READY;
   context_.AddMetadata(kForwardedHeader, "yes");
   if (terms_.limit == WallClock::duration::zero()) return absl::OkStatus();
@@ -148,10 +160,7 @@ absl::Status Peers::Exchange::Outcome() const {
   if (found != trailers.end() && error.ParseFromArray(found->second.data(), found->second.size())) {
     return FromError(error);
   }
-  if (ending_.error_code() == grpc::StatusCode::UNIMPLEMENTED) {
-    return absl::UnimplementedError(
-        fmt::format("host {} runs an older version, which lacks this call. Upgrade it", host_));
-  }
+  if (ending_.error_code() == grpc::StatusCode::UNIMPLEMENTED) return LacksCall(host_);
   const absl::Status silence = absl::UnavailableError(fmt::format(
       "host {} at {} did not answer: {}", host_, link_->address, ending_.error_message()));
   const bool broke = was_connected_ && ending_.error_code() == grpc::StatusCode::UNAVAILABLE;

@@ -52,7 +52,7 @@ class Peers {
                                                 grpc::CompletionQueue*),
                              const std::type_identity_t<Request>& request, Terms terms) {
     Exchange exchange(*this, host, std::move(terms));
-    RETURN_IF_ERROR(exchange.Open());
+    RETURN_IF_ERROR(exchange.Open(CameWithMoves(method)));
     const auto pending = (exchange.stub<Stub>().*method)(&exchange.context_, request, &queue_);
     Reply reply;
     exchange.Complete([&](void* tag) { pending->Finish(&reply, &exchange.ending_, tag); });
@@ -69,7 +69,7 @@ class Peers {
                       const std::type_identity_t<Request>& request, Terms terms,
                       const std::type_identity_t<std::function<bool(const Reply&)>>& take) {
     Exchange exchange(*this, host, std::move(terms));
-    RETURN_IF_ERROR(exchange.Open());
+    RETURN_IF_ERROR(exchange.Open(CameWithMoves(method)));
     std::unique_ptr<grpc::ClientAsyncReader<Reply>> stream;
     exchange.Complete([&](void* tag) {
       stream = (exchange.stub<Stub>().*method)(&exchange.context_, request, &queue_, tag);
@@ -109,13 +109,26 @@ class Peers {
     std::unique_ptr<ApiStub> api;
   };
 
+  // Whether only hosts for which tree::KnowsMoves holds are sure to have the method.
+  template <typename Method>
+  static bool CameWithMoves(Method method) {
+    const auto is = [&]<typename Other>(Other other) {
+      if constexpr (std::is_same_v<Method, Other>) return method == other;
+      return false;
+    };
+    return is(&PeerStub::AsyncEcho) || is(&PeerStub::AsyncWarn) || is(&PeerStub::AsyncForecast) ||
+           is(&PeerStub::AsyncPreload) || is(&PeerStub::AsyncFollow) ||
+           is(&PeerStub::AsyncProlong) || is(&ApiStub::AsyncCancel) || is(&ApiStub::AsyncMove);
+  }
+
   // gRPC's side of one call.
   class Exchange {
    public:
     Exchange(Peers& peers, const std::string& host, Terms terms)
         : peers_(peers), host_(host), terms_(std::move(terms)) {}
 
-    absl::Status Open();
+    // A host that predates moves can crash on a method that it lacks, so it is never sent one.
+    absl::Status Open(bool came_with_moves);
     template <typename Stub>
     Stub& stub() const {
       return *std::get<Stub*>(std::tuple(link_->peer.get(), link_->api.get()));

@@ -50,6 +50,7 @@ absl::Status RpcServer::Listen(const std::string& address,
   builder.SetMaxReceiveMessageSize(kMaxMessageBytes);
   builder.AddListeningPort(address, std::move(credentials), &port_);
   std::apply([&](auto&... service) { (builder.RegisterService(&service), ...); }, services_);
+  builder.RegisterAsyncGenericService(&unknown_methods_);
   queue_ = builder.AddCompletionQueue();
   server_ = builder.BuildAndStart();
   if (server_ == nullptr) {
@@ -69,6 +70,7 @@ absl::Status RpcServer::Listen(const std::string& address,
       }
     }).detach();
   }
+  Post([this] { KeepRefusingUnknownMethods(); });
   return absl::OkStatus();
 }
 
@@ -94,6 +96,21 @@ void RpcServer::KeepAccepting(const std::function<void(Exchange&)>& serve) {
     Exchange exchange(*queue_, [&] { KeepAccepting(serve); });
     serve(exchange);
     public_calls_.erase(&exchange.context);
+  });
+}
+
+// gRPC would refuse them itself, but with several threads on the queue that has a race, in which
+// the queue yields a null tag.
+void RpcServer::KeepRefusingUnknownMethods() {
+  Spawn([this] {
+    grpc::GenericServerContext context;
+    grpc::GenericServerAsyncReaderWriter stream(&context);
+    const bool accepted = Complete([&](void* tag) {
+      unknown_methods_.RequestCall(&context, &stream, queue_.get(), queue_.get(), tag);
+    });
+    if (!accepted) return;
+    KeepRefusingUnknownMethods();
+    Complete([&](void* tag) { stream.Finish({grpc::StatusCode::UNIMPLEMENTED, ""}, tag); });
   });
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <grpcpp/generic/async_generic_service.h>
 #include <grpcpp/grpcpp.h>
 
 #include <functional>
@@ -236,8 +237,10 @@ class RpcServer {
 
   // Keeps one fiber waiting for the method's next call.
   void KeepAccepting(const std::function<void(Exchange&)>& serve);
+  void KeepRefusingUnknownMethods();
 
   std::tuple<PeerService, Service, HealthService, ReflectionService> services_;
+  grpc::AsyncGenericService unknown_methods_;
   std::function<void(const Served&)> observer_;
   std::unique_ptr<grpc::ServerCompletionQueue> queue_;
   std::unique_ptr<grpc::Server> server_;
