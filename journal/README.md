@@ -98,7 +98,7 @@ Then take the part that you mean to change. Within each, later entries build on 
 - [A pull takes scattered pages first, and a disk is read ahead](reading-at-link-speed.md).
 - [Pages are sent as deltas, and stored whole](deltas.md).
 - [What coordination costs](the-control-plane.md) as the fleet grows, and [a simulated fleet](fleet-simulation.md) of up to 1,000 hosts.
-- [What thirty hosts showed](thirty-hosts.md), [what we did about a fleet's costs](fewer-hosts.md), and [why a group is now spread](spreading-a-group.md).
+- [What thirty hosts showed](thirty-hosts.md), [what we did about a fleet's costs](fewer-hosts.md), [why a group is now spread](spreading-a-group.md), and [thirty hosts again](thirty-hosts-again.md).
 
 ## For those who train
 

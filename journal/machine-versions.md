@@ -52,3 +52,9 @@ in which a full switch drops frames, and a number in the disk's configuration sp
 
 The pins do not cover which inputs the daemon makes of a call, nor where the engine stops a stepped cluster. A change there leaves saved histories valid, but parts siblings that are given the same
 calls on hosts of different builds. `test_upgrade.py` compares the two builds on Linux guests for that, with commands, a timeout, lost frames, a power cycle and a crash.
+
+## A call that the old host lacks
+
+The test of a rolling upgrade once found its last old host dead, of a null tag from gRPC's completion queue. We had assumed that it was safe to send an old host a new method and to read `UNIMPLEMENTED` as its answer.
+But gRPC 1.51's own refusal seems to race when several threads poll the queue. A test that sends 200 unknown calls at once crashed the current build too, with the same fault, in three runs of three.
+A host now refuses unknown methods itself, through a generic service, and never sends a new method to a host whose record shows that it predates moves. No test checks the second half, but for the rolling upgrade's rare crash.
