@@ -29,5 +29,5 @@ We left the load and the definition as they were, and the benchmark now counts t
 | The first real command | On eight hosts, a cut that was not exactly preloaded cost its borrower about 900 reads that waited for a peer. | A scout that runs the parent's recent commands. |
 | Commands | A command [waits up to 3 s](catching-up.md) for its cluster to catch up, which we take to be most of the light run's p99. In that run 68 of 248,182 took over 15 s, and three over 100 s. We do not know why. | |
 | Crash loops | A third of their rollouts were good. A group of them needs about a fifth of the fleet, and is admitted as cheaper. They also raise the price of their family's later groups. | Pricing by a parent's own recent cost, apart from its family's. |
-| Failover | No cluster answered before its host's lease of 5 s had lapsed. A replay then has up to 12 s of CPU time, and gets 0.5 to 0.8 of a core. A standby took 3.6 s to send at the median, 13 at p90 and 34 at p99, and standbys were 62% of the mixed run's bytes. | Replaying members apart, from recorded frames. |
+| Failover | No cluster answered before its host's lease of 5 s had lapsed. A replay then has up to 12 s of CPU time, and gets 0.5 to 0.8 of a core. A standby took 3.6 s to send at the median, 13 at p90 and 34 at p99, and standbys were about 60% of the mixed run's bytes. | Replaying members apart, from recorded frames. |
 | Overload | Two of the hosts that vanished held 125 and 146 clusters, where the mean was 80. Their machines may have run out of memory, but others vanished with none and with 14. | |
