@@ -13,11 +13,18 @@ if(CMAKE_CXX_COMPILER_ID STREQUAL GNU)
   add_compile_options(-Wno-restrict -Wno-maybe-uninitialized)
 endif()
 
+# Gain: tests can crash a host at a chosen point, and show that each check catches its planted bug.
+# That was not measured; the second build costs 73 s on 32 cores. Off because a stray environment
+# variable could then lose a fleet's data. Turn it on only for tests, as `make testing` does
+# (journal/two-builds.md).
 option(COPPICE_TEST_HOOKS "Compile in the planted bugs and fault points, and build every test" OFF)
 if(COPPICE_TEST_HOOKS)
   add_compile_definitions(COPPICE_TEST_HOOKS)
 endif()
 
+# Gain: it finds races and memory errors. That was not measured, but docs/sanitizers.md lists the
+# finds. Off because the whole suite then takes hours. Turn it on to check a change to threads or
+# lifetimes, as `make sanitize` and `make races` do (journal/sanitizing-a-host.md).
 set(COPPICE_SANITIZE "" CACHE STRING "Sanitizers to build with, as for -fsanitize=")
 if(COPPICE_SANITIZE)
   add_compile_options(-fsanitize=${COPPICE_SANITIZE} -fno-sanitize-recover=all
@@ -25,6 +32,9 @@ if(COPPICE_SANITIZE)
   add_link_options(-fsanitize=${COPPICE_SANITIZE})
 endif()
 
+# Gain: coverage guides the fuzzers. From nothing, they found 13 of 21 planted bugs in seven minutes.
+# Off because it needs Clang and instruments all code. Turn it on after changing the machine or a
+# parser, as `make fuzz` does (journal/fuzzing-the-machine.md).
 option(COPPICE_FUZZ "Build the targets in fuzz/ for libFuzzer, which needs Clang" OFF)
 if(COPPICE_FUZZ)
   add_compile_options(-fsanitize=fuzzer-no-link -Wno-error)

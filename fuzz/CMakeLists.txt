@@ -1,9 +1,10 @@
-# coppice_fuzzer(NAME [SOURCES ...] [DEPS ...] [DAEMON])
+# coppice_fuzzer(NAME [SOURCES ...] [DEPS ...] [SEEDS COUNT] [DAEMON])
 #
 # Builds NAME.cc as fuzz-NAME. That is a libFuzzer program under COPPICE_FUZZ, and otherwise a test
-# that replays corpus/NAME, under `make sanitize` too unless it runs the daemon.
+# that replays corpus/NAME, under `make sanitize` too unless it runs the daemon. With SEEDS,
+# the testing build also runs that many fixed seeds.
 function(coppice_fuzzer name)
-  cmake_parse_arguments(ARG "DAEMON" "" "SOURCES;DEPS" ${ARGN})
+  cmake_parse_arguments(ARG "DAEMON" "SEEDS" "SOURCES;DEPS" ${ARGN})
   set(target fuzz-${name})
   add_executable(${target} ${name}.cc ${ARG_SOURCES})
   set_target_properties(${target} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test)
@@ -11,6 +12,10 @@ function(coppice_fuzzer name)
   add_dependencies(fuzzers ${target})
   add_test(NAME ${target} COMMAND ${target} ${CMAKE_CURRENT_SOURCE_DIR}/corpus/${name})
   set_property(TEST ${target} PROPERTY TIMEOUT ${TEST_TIMEOUT_S})
+  if(ARG_SEEDS AND NOT COPPICE_SANITIZE)
+    add_test(NAME ${target}-seeds COMMAND ${target} --seeds 0 ${ARG_SEEDS})
+    set_tests_properties(${target}-seeds PROPERTIES LABELS slow TIMEOUT ${TEST_TIMEOUT_S})
+  endif()
   if(ARG_DAEMON)
     set_property(TEST ${target} PROPERTY LABELS slow)
   elseif(COPPICE_SANITIZE MATCHES address)
@@ -29,10 +34,17 @@ else()
   coppice_library(fuzz SOURCES replay.cc DEPS base)
 endif()
 
-add_library(contest STATIC
+set(contest_sources
   machine/arena.cc machine/contest.cc machine/listing.cc machine/program.cc
   machine/program_devices.cc machine/program_hart.cc machine/program_paging.cc)
+add_library(contest STATIC ${contest_sources})
 target_link_libraries(contest PUBLIC fuzz machine_trials)
+
+# It cannot link machine_trials, which brings the ordinary machine.
+set(trials ${PROJECT_SOURCE_DIR}/src/machine/tests)
+add_library(contest_squeezed STATIC
+  ${contest_sources} ${trials}/encoding.cc ${trials}/encoding_table.cc ${trials}/float_operands.cc)
+target_link_libraries(contest_squeezed PUBLIC fuzz machine_squeezed)
 
 add_library(sample_cut STATIC sample_cut.cc)
 target_link_libraries(sample_cut PUBLIC contest cluster)
@@ -40,7 +52,11 @@ target_link_libraries(sample_cut PUBLIC contest cluster)
 coppice_fuzzer(translator DEPS contest)
 coppice_fuzzer(mmu DEPS contest)
 coppice_fuzzer(devices DEPS contest)
+coppice_fuzzer(squeeze DEPS contest_squeezed SEEDS 1500)
+coppice_fuzzer(words DEPS machine_trials SEEDS 200)
 coppice_fuzzer(agent DEPS contest cluster)
+coppice_bare_metal(sleepy_guest guests/sleepy_guest.cc)
+coppice_fuzzer(divide DEPS cluster machine_testing sleepy_guest SEEDS 200)
 coppice_fuzzer(export DEPS sample_cut store)
 coppice_fuzzer(pack DEPS store)
 coppice_fuzzer(environment DEPS environment)
@@ -52,7 +68,7 @@ file(CREATE_LINK ../bin/coppice-engine ${PROJECT_BINARY_DIR}/test/coppice-engine
 
 if(COPPICE_FUZZ)
   # A guest's operands come from seeds, so watching comparisons would only cost time.
-  foreach(library machine machine_float machine_trials pages)
+  foreach(library machine machine_float machine_squeezed machine_trials pages)
     target_compile_options(${library} PRIVATE -fno-sanitize-coverage=trace-cmp)
   endforeach()
   # The engine's confinement looks for the mark that GCC sets.

@@ -2,6 +2,7 @@
 //
 //   fuzz-NAME PATH...                   runs those files, and the files in those folders
 //   fuzz-NAME --random SECONDS FILE     runs random inputs, each of which it first puts in FILE
+//   fuzz-NAME --seeds FIRST COUNT       runs the inputs that are those numbers, of eight bytes each
 
 #include <chrono>
 #include <filesystem>
@@ -47,12 +48,21 @@ void RunRandom(std::chrono::seconds duration, const fs::path& file) {
   fmt::print(stderr, "Done {} runs in {} second(s)\n", count, duration.count());
 }
 
+void RunSeeds(uint64_t first, uint64_t count) {
+  for (uint64_t seed = first; seed - first < count; ++seed) {
+    fmt::print(stderr, "seed {}\n", seed);
+    Fuzz({reinterpret_cast<const char*>(&seed), sizeof seed});
+  }
+}
+
 }  // namespace
 }  // namespace coppice
 
 int main(int argc, char** argv) {
   if (argc == 4 && std::string_view(argv[1]) == "--random") {
     coppice::RunRandom(std::chrono::seconds(std::atoi(argv[2])), argv[3]);
+  } else if (argc == 4 && std::string_view(argv[1]) == "--seeds") {
+    coppice::RunSeeds(std::stoull(argv[2]), std::stoull(argv[3]));
   } else {
     coppice::Replay(std::span(argv + 1, argc - 1));
   }

@@ -64,10 +64,10 @@ writes 376 MiB and gets three digests, that comes to 0.4 of its 29 core-seconds.
 In the cluster's horizon record, which each command rewrites anyway. It needs no new key and no collection. An older host ignores the field,
 but keeps it while it moves the horizon on, until the next input. So the digest names its own position, and stays true wherever the horizon goes.
 A record without one is checked by its fingerprint, as before.
+A sibling on another host has its fork's digest in [a record of its own](bug-new-replays-that-are-not-checked.md).
 
 ## What it does not do
 
 - A crash within 5 s of an answer, or within a minute in a cluster that is always in use, leaves that last stretch to the fingerprint.
 - A live cluster's digest is of a later instant than its last answer, so its replay is up to 5 s of guest time longer.
-- A sibling on another host has no digest of its fork. Its first is its own.
-- Only the latest digest is kept, so a fork of an earlier moment is not checked against one.
+- The journal keeps only the latest digest, so a fork of an earlier moment is checked [by running on](bug-new-replays-that-are-not-checked.md).

@@ -5,10 +5,14 @@
 // The first FORGETFUL members may also come back with an earlier log and term, and without their
 // vote. An empty disk is one that has gone all the way back, and whose member never resumes.
 // A stopped member resumes after a roll call that up to SILENT members did not answer.
+// With FOUNDERS, a disk that has gone all the way back may be an image of a founder's folder.
+// With CATCHES_UP, a member copies the longest log before it resumes, and then has every confirmed
+// entry. Without, it is one that is too far behind for that.
+// Up to REJOINS times, a member gives up its vote and its log, and gets both back from a leader.
 //
 // It shows that no disk gets an entry without every confirmed entry of an earlier term, and that no
-// two entries have one term. The voters are fixed, and roll calls take turns, though any may be given
-// up half way. standing_test.cc covers changes of voters.
+// two entries have one term. Roll calls take turns, though any may be given up half way. All members
+// learn of a change of voters at once: standing_test.cc covers disks that go by earlier voters.
 
 #ifdef two_of_three
 #define MEMBERS 3
@@ -38,6 +42,18 @@
 #ifndef CALLS
 #define CALLS ROLLBACKS
 #endif
+#ifndef FOUNDERS
+#define FOUNDERS false
+#endif
+#ifndef CATCHES_UP
+#define CATCHES_UP 0
+#endif
+#ifndef REJOINS
+#define REJOINS 0
+#endif
+#if REJOINS > 0 && SILENT > 0
+#error "Changes of voters are modelled only with roll calls that all answer."
+#endif
 #ifndef STOPS
 #define STOPS 1  // Besides those of members that are rolled back or call the roll.
 #endif
@@ -45,7 +61,8 @@
 // More terms than elections can use up.
 #define ERA (CAMPAIGNS + 1)
 
-#define MAJORITY (MEMBERS / 2 + 1)
+#define VOTERS (MEMBERS - absent)
+#define MAJORITY (VOTERS / 2 + 1)
 #define BIT(i) (1 << (i))
 #define HAS(set, i) (((set) >> (i)) & 1)
 #define COUNT(set) (HAS(set, 0) + HAS(set, 1) + HAS(set, 2) + HAS(set, 3) + HAS(set, 4))
@@ -53,7 +70,7 @@
 #define MAX(a, b) ((a) > (b) -> (a) : (b))
 
 // All that is known of a member is in one row, so that members can be sorted.
-#define FIELDS 10
+#define FIELDS 12
 typedef Row { byte field[FIELDS] }
 Row row[MEMBERS];
 #define TERM(m) row[m].field[0]
@@ -69,6 +86,10 @@ Row row[MEMBERS];
 #define HEARD 1
 #define INTERRUPTED 2
 #define CALLER 4
+#define IS_FOUNDER(m) row[m].field[10]
+#define SEAT(m) row[m].field[11]  // Zero for a voter that is not rejoining.
+#define LEAVING 1                 // It has looked at the voters, and will have itself removed.
+#define ABSENT 2
 
 typedef Campaign {
   bool live;  // Until its process ends, or sees a later term.
@@ -78,7 +99,7 @@ typedef Campaign {
   byte last  // Without.
 }
 Campaign campaign[3];
-byte campaigns, confirmed, rollbacks, calls, stops;
+byte campaigns, confirmed, rollbacks, calls, stops, rejoins, leaving, absent;
 
 bool calling, missed_one, logs_changed;
 byte new_term, to_interrupt;
@@ -182,6 +203,9 @@ inline Append(c) {
 inline RollBack() {
   Stop();
   rollbacks++;
+  // No voter changes from here on, so states that differ only in who meant to rejoin are one.
+  for (i : 0 .. MEMBERS - 1) { SEAT(i) = SEAT(i) & ABSENT }
+  rejoins = 0; leaving = 0;
   j = HAS(LOG(_pid), pick);
   LOG(_pid) = (j -> campaign[pick].log : 0);
   j = (j -> campaign[pick].term : 0);
@@ -190,7 +214,47 @@ inline RollBack() {
   TERM(_pid) = j;
   VOTED(_pid) = false;
   RESERVED(_pid) = 0;
+  IS_FOUNDER(_pid) = FOUNDERS && pick == CAMPAIGNS;
   MUST_INTERRUPT(_pid) = true
+}
+
+// Rejoining (Etcd::Readmit).
+
+// Sets `k` if the first leader can commit a change of voters, which follows its entry if that is
+// confirmed.
+inline CanChangeVoters() {
+  answers = 0;
+  for (i : 0 .. MEMBERS - 1) { answers = answers + (!STOPPED(i) && (!confirmed || LOG(i))) }
+  k = campaign[0].live && answers >= MAJORITY
+}
+
+#if defined(any_voter_may_leave)
+#define MAY_LEAVE true
+#elif defined(no_claim)
+#define MAY_LEAVE (absent == 0)
+#else
+#define MAY_LEAVE (absent == 0 && leaving == 0)
+#endif
+
+inline MeanToLeave() { Stop(); SEAT(_pid) = LEAVING; leaving++; rejoins++ }
+
+inline Leave() {
+  Stop();
+  CanChangeVoters();
+  if
+  :: k -> SEAT(_pid) = ABSENT; leaving--; absent++;
+          LOG(_pid) = 0; LAST(_pid) = 0; ANSWERED(_pid) = 0
+  :: else
+  fi
+}
+
+inline Join() {
+  CanChangeVoters();
+  if
+  :: k -> SEAT(_pid) = 0; absent--; STOPPED(_pid) = false;
+          LOG(_pid) = confirmed; LAST(_pid) = (confirmed -> campaign[0].term : 0)
+  :: else
+  fi
 }
 
 // The roll call.
@@ -215,7 +279,10 @@ inline FindPlace() {
   longest = 0; second = 0;
 #endif
   has_place = (LAST(_pid) >= longest || behind_longest < MAJORITY) &&
-              (LAST(_pid) >= second || behind_second < MAJORITY)
+              (LAST(_pid) >= second || behind_second < MAJORITY);
+#ifndef founder_always_votes
+  has_place = has_place && (!IS_FOUNDER(_pid) || longest == 0 && heard == EVERYONE);
+#endif
 }
 
 // It hears from the set `pick`. If that is not everyone, they all reserve a term of a new era.
@@ -226,6 +293,10 @@ inline Call() {
   FindPlace();
 #ifdef interrupt_before_taking_a_place
   has_place = true;
+#endif
+#if defined(founder_always_votes) || defined(founder_does_not_interrupt)
+  STOPPED(_pid) = !(has_place && IS_FOUNDER(_pid));
+  has_place = has_place && !IS_FOUNDER(_pid);
 #endif
   heard = (has_place -> heard : 0);
   calling = has_place;
@@ -259,6 +330,17 @@ inline EndCall() {
   calling = false; missed_one = false; logs_changed = false; new_term = 0; to_interrupt = 0
 }
 
+// It takes what it lacks of the longest log that was heard, with that entry's term.
+inline CatchUp() {
+  for (j : 0 .. MEMBERS - 1) {
+    if
+    :: HAS(heard, j) && LAST(j) > LAST(_pid) -> LOG(_pid) = LOG(j); LAST(_pid) = LAST(j)
+    :: else
+    fi
+  }
+  Adopt(LAST(_pid))
+}
+
 inline CallAgain() {
   MUST_INTERRUPT(_pid) = MUST_INTERRUPT(_pid) && missed_one;
   heard = 0;
@@ -268,18 +350,32 @@ inline CallAgain() {
   logs_changed = false;
 #endif
   STOPPED(_pid) = !has_place || logs_changed;
+  IS_FOUNDER(_pid) = IS_FOUNDER(_pid) && STOPPED(_pid);
+#if CATCHES_UP
+  if
+  :: !STOPPED(_pid) ->
+#ifndef votes_before_catching_up
+     CatchUp();
+#endif
+     assert(!confirmed || (LOG(_pid) & confirmed) == confirmed)
+  :: else
+  fi;
+#endif
   EndCall()
 }
 
 inline ResumeIfLongest() {
   heard = EVERYONE;
   FindPlace();
-  STOPPED(_pid) = LAST(_pid) < longest
+  STOPPED(_pid) = LAST(_pid) < longest || !has_place
 }
 
 #define STEP(action) d_step { action; Sort() }
 // Unless a member that was rolled back resumes, this is plain Raft. So the last roll call is left for one.
 #define IS_WORTH_A_CALL (calls + 1 < CALLS || _pid < FORGETFUL || !STOPPED(0))
+// To keep the search short, only members that keep their disks rejoin, under the first leader, and
+// before any rollback.
+#define IS_EARLY (campaigns == 1 && rollbacks == 0)
 #define CHOOSE(last, allowed, action) \
   select (pick : 0 .. last); if :: STEP(allowed -> action) :: else -> pick = 0 fi
 
@@ -298,11 +394,18 @@ end:
   :: atomic { campaigns > 0 && _pid < FORGETFUL && rollbacks < ROLLBACKS && !(PART(_pid) & CALLER) ->
               CHOOSE(CAMPAIGNS, true, RollBack()) }
   :: STEP(rollbacks > 0 && (calling || calls < CALLS) && stops < STOPS && !STOPPED(_pid) -> stops++; Stop())
-  :: atomic { rollbacks > 0 && calls < CALLS && !calling && IS_WORTH_A_CALL ->
+  :: atomic { rollbacks > 0 && calls < CALLS && !calling && IS_WORTH_A_CALL && SEAT(_pid) != ABSENT ->
               CHOOSE(EVERYONE, HAS(pick, _pid) && COUNT(pick) >= MEMBERS - SILENT, Call()) }
   :: STEP((PART(_pid) & (HEARD | INTERRUPTED)) == HEARD -> Interrupt())
   :: STEP(PART(_pid) & CALLER && to_interrupt == 0 -> CallAgain())
   :: STEP(PART(_pid) & CALLER && calls < CALLS -> EndCall())
-  :: STEP(STOPPED(_pid) && !MUST_INTERRUPT(_pid) && !(PART(_pid) & CALLER) -> ResumeIfLongest())
+  :: STEP(STOPPED(_pid) && !MUST_INTERRUPT(_pid) && !(PART(_pid) & CALLER) && SEAT(_pid) != ABSENT ->
+          ResumeIfLongest())
+#if REJOINS > 0
+  :: STEP(IS_EARLY && rejoins < REJOINS && _pid >= FORGETFUL && !SEAT(_pid) && MAY_LEAVE ->
+          MeanToLeave())
+  :: STEP(IS_EARLY && SEAT(_pid) == LEAVING -> Leave())
+  :: STEP(IS_EARLY && SEAT(_pid) == ABSENT -> Join())
+#endif
   od
 }

@@ -1,21 +1,53 @@
 """etcd's members alone, each under a `coppice etcd` of its own."""
 
+import os
 import shutil
+import socket
 import subprocess
 import time
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
+from typing import Any
 
-from outages import etcdctl, free_address, running
+from outages import etcdctl, free_address, running, stopped
 from waiting import eventually
 
 from coppice.local import PROGRAM
+
+# No bug: members resume as they do when the longest log's member runs an earlier build.
+TOO_FAR_BEHIND = "etcd.no_catching_up"
 
 
 def replace_folder(folder: Path, copy: Path | None) -> None:
     shutil.rmtree(folder)
     if copy:
         shutil.copytree(copy, folder)
+
+
+def restore_snapshot(folder: Path, copy: Path) -> None:
+    """As if the whole file system had gone back: the member cannot tell that its data is a copy."""
+    replace_folder(folder, copy)
+    (folder / "data-birth").unlink(missing_ok=True)
+
+
+def peer_port_taken(address: str):
+    """The member there does all but start etcd: if it rejoins, it is left with no vote or data."""
+
+    def take() -> socket.socket | None:
+        with suppress(OSError):  # A process that was killed has it until its last thread is gone.
+            return socket.create_server(("127.0.0.1", int(address.split(":")[1]) + 1))
+        return None
+
+    return eventually(take, "the port is free")
+
+
+def path_with_slow_etcd(folder: Path, delay: str) -> str:
+    """A PATH whose etcd first runs a shell command, which stands for loading a large database."""
+    slow = folder / "etcd"
+    slow.write_text(f'#!/bin/sh\n{delay}\nexec {shutil.which("etcd")} "$@"\n')
+    slow.chmod(0o755)
+    return f"{folder}:{os.defpath}"
 
 
 class Members:
@@ -40,8 +72,11 @@ class Members:
         with self.log.open("a") as log:
             return subprocess.Popen([PROGRAM, *arguments], env=self.env, stdout=log, stderr=log)
 
+    def says(self, words: str, since: int = 0) -> bool:
+        return words.encode() in self.log.read_bytes()[since:]
+
     def await_log(self, words: str, since: int = 0) -> None:
-        eventually(lambda: words.encode() in self.log.read_bytes()[since:], f"one says '{words}'")
+        eventually(lambda: self.says(words, since), f"one says '{words}'")
 
     def start(self, i: int, *options: str) -> None:
         where = [f"--dir={self.folder}/{i}", f"--listen={self.addresses[i]}"]
@@ -62,6 +97,18 @@ class Members:
         process.wait()
         eventually(lambda: not running(pid), "its etcd has died with it")
 
+    def back_up(self, i: int, copy: Path) -> None:
+        with stopped(self.pid(i)):
+            shutil.copytree(self.folder / str(i), copy)
+
+    def doctor(self) -> str:
+        command = [str(PROGRAM), "doctor", "--patience=1", "--json"]
+        return subprocess.run(command, env=self.env, capture_output=True, text=True).stdout
+
+    def listed(self, i: int) -> list[Any]:
+        """etcd's members, as this one knows them."""
+        return list(self.answer(i, "member", "list")["members"])
+
     def ask(self, i: int, *arguments: str):
         return etcdctl(self.folder, [self.addresses[i]], "--command-timeout=2s", *arguments)
 
@@ -78,3 +125,14 @@ class Members:
             if self.serves(i):
                 return True
         return False
+
+
+@contextmanager
+def killed_afterwards(members: Members) -> Iterator[Members]:
+    try:
+        yield members
+    finally:
+        for process in members.processes.values():
+            process.kill()
+            process.wait()
+        print(members.log.read_text())

@@ -35,7 +35,17 @@ enum Operation {
   kSpace,
   kMake
 };
-enum Fault { kSound, kError, kShort, kDelay, kNothing, kWrongBytes, kNoSuchFile, kNoRoom };
+enum Fault {
+  kSound,
+  kError,
+  kShort,
+  kDelay,
+  kNothing,
+  kWrongBytes,
+  kNoSuchFile,
+  kNoRoom,
+  kGarbled
+};
 
 struct Orders {
   std::atomic<Operation> operation;
@@ -93,6 +103,9 @@ ssize_t Transfer(Operation operation, int file, const void* bytes, size_t size, 
   if (fault == kNothing) return 0;
   const ssize_t done = call(fault == kShort ? (size + 1) / 2 : size);
   if (fault == kWrongBytes && done > 0) static_cast<char*>(const_cast<void*>(bytes))[done / 2] ^= 1;
+  for (ssize_t i = 0; fault == kGarbled && i < done; ++i) {
+    static_cast<char*>(const_cast<void*>(bytes))[i] ^= 1;
+  }
   return done;
 }
 

@@ -23,7 +23,18 @@ OPERATIONS = [
     "make",
 ]
 # A delay lasts until it is lifted. "nothing" is a count of 0. A short listing skips names.
-FAULTS = ["", "error", "short", "delay", "nothing", "wrong bytes", "no such file", "no room"]
+# "wrong bytes" spoils the middle byte of a call. "garbled" spoils all, and so looks like damage.
+FAULTS = [
+    "",
+    "error",
+    "short",
+    "delay",
+    "nothing",
+    "wrong bytes",
+    "no such file",
+    "no room",
+    "garbled",
+]
 _OPERATION = struct.Struct("i")
 _TERMS = struct.Struct("iiii512s512s")
 

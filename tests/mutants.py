@@ -60,8 +60,8 @@ MUTANTS = {
     ),
     "grant-from-an-old-clock": Mutant(
         "src/host/fleet/router.cc",
-        "ttl_us != 0 && HasCompany()",
-        "ttl_us == 1 && HasCompany()",
+        "ttl_us != 0 ? CatchUp()",
+        "ttl_us == 1 ? CatchUp()",
         "test_fleet.py time_to_live_in_full",
     ),
     "children-start-earlier": Mutant(
@@ -265,6 +265,18 @@ MUTANTS = {
         "if (call.forwarded || call.method.empty())",
         "if (call.method.empty())",
         "test_operations.py counted_once",
+    ),
+    "launch-with-old-settings": Mutant(
+        "src/host/clusters/residents.cc",
+        "Launch({&cluster, 1}, now.settings(),",
+        "Launch({&cluster, 1}, (now.pruned() ? now : node).settings(),",
+        "test_moves.py pause_that_the_last_owner_prepared",
+    ),
+    "wait-through-a-stall": Mutant(
+        "src/engine/tenant.cc",
+        "|| (inputs_wait_ && held_up_);",
+        "|| (inputs_wait_ && !inputs_wait_);",
+        "budget_test LaggingClusterThatStalls",
     ),
     "judge-the-original": Mutant(
         "python/coppice/rl/episode.py",

@@ -38,8 +38,11 @@ def free_address() -> str:
 
 
 def running(pid: int) -> bool:
+    """A process keeps its ports, locks and files until its last thread has ended."""
     with suppress(OSError):
-        return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0] != "Z"
+        fields = Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2].split()
+        state, threads = fields[0], int(fields[17])
+        return state != "Z" or threads > 1
     return False
 
 
@@ -105,6 +108,7 @@ class Wire:
 
     def __init__(self, target: str) -> None:
         self.cut: set[str] = set()  # Of "requests" and "replies".
+        self.carried_bytes = {"requests": 0, "replies": 0}
         self.target = target
         self._target = ("127.0.0.1", int(target.rpartition(":")[2]))
         self._listener = socket.create_server(("127.0.0.1", 0))
@@ -132,6 +136,7 @@ class Wire:
                     if not (data := source.recv(1 << 16)):
                         return
                     ways[source][1].sendall(data)
+                    self.carried_bytes[ways[source][0]] += len(data)
 
 
 @contextmanager

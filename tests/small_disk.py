@@ -1,5 +1,6 @@
 """A fleet whose disk a test can fill."""
 
+import errno
 import os
 import subprocess
 from collections.abc import Iterator
@@ -38,9 +39,13 @@ def store_of(host: coppice.Host) -> Path:
 def fill_up(folder: Path, leaving_bytes: int = 0) -> Path:
     """Returns a file that takes the rest of the folder's disk."""
     ballast = folder / "ballast"
-    space = os.statvfs(folder)
     with open(ballast, "ab") as file:
-        os.posix_fallocate(
-            file.fileno(), file.tell(), space.f_bavail * space.f_frsize - leaving_bytes
-        )
+        while (rest := (space := os.statvfs(folder)).f_bavail * space.f_frsize - leaving_bytes) > 0:
+            try:
+                os.posix_fallocate(file.fileno(), os.fstat(file.fileno()).st_size, rest)
+                break
+            except OSError as error:
+                # That means that the host has written something meanwhile.
+                if error.errno != errno.ENOSPC:
+                    raise
     return ballast

@@ -4,6 +4,7 @@ Costs are measured in CPU time, so these hold on a machine that is busy with oth
 """
 
 import asyncio
+import math
 import os
 import signal
 import subprocess
@@ -260,9 +261,16 @@ def test_a_retry_gets_its_group_though_others_are_waiting(fleet):
 async def refusals_beside_a_doomed_fork(local: LocalFleet) -> int:
     async with coppice.aio.connect(local.dir) as fleet:
         base = await fleet.create("minimal", "stepped")
-        room = (await fleet.hosts())[0].counters["reservable_bytes"] // (40 << 20)
+        [host] = await fleet.hosts()
+        room = host.counters["reservable_bytes"] // (40 << 20)
         refusals = 0
-        for _ in range(50):
+        for held_s in [0] * 50 + [0.2] * 15:
+            # On a busy machine the two seldom overlap, unless they wait together for the engine.
+            if held_s:
+                os.kill(host.engine_pid, signal.SIGSTOP)
+                asyncio.get_running_loop().call_later(
+                    held_s, os.kill, host.engine_pid, signal.SIGCONT
+                )
             calls = base.fork(room + 20), base.fork(2)
             doomed, small = await asyncio.gather(*calls, return_exceptions=True)
             assert isinstance(doomed, coppice.BudgetExceeded)
@@ -308,14 +316,19 @@ def test_clusters_in_use_come_strictly_first():
     assert cpu_share_of_the_unused({"COPPICE_PLANT": "scheduler.one_priority"}) > 0.1
 
 
-def guest_s_across_a_pause_of_the_engine(env: dict[str, str], ping_every_s: float) -> float:
-    """From one command's end to the next's, with the engine stopped for 2 s between them."""
+def guest_s_across_a_pause_of_the_engine(
+    env: dict[str, str], ping_every_s: float, attempts: float = math.inf
+) -> float | None:
+    """From one command's end to the next's, with the engine stopped for 2 s between them.
+
+    None if in each attempt the second command waited for so long that it may have given up.
+    """
     with LocalFleet("4GiB", threads=2, env=env) as local, local.connect() as fleet:
         cluster, engine = fleet.create("minimal"), fleet.hosts()[0].engine_pid
         machine = cluster["m0"]
         machine.exec(f"systemd-run ping -qi {ping_every_s} m1").check()
         with ThreadPoolExecutor() as pool:
-            while True:
+            while (attempts := attempts - 1) >= 0:
                 # A pause forgives all lag, so the lag below is at most the time since `began`.
                 cluster.pause()
                 began = time.monotonic()
@@ -329,13 +342,18 @@ def guest_s_across_a_pause_of_the_engine(env: dict[str, str], ping_every_s: floa
                 guest_s = ((second.result().ended_ns or 0) - (first.ended_ns or 0)) / 1e9
                 if time.monotonic() - began < 4:  # Or else it was too far behind to wait for.
                     return guest_s
+    return None
 
 
 def test_a_command_waits_for_its_cluster_to_catch_up():
     # With little work, even a slow computer catches up before the command's wait is over.
-    assert guest_s_across_a_pause_of_the_engine({}, 0.05) > 1.5
+    light = guest_s_across_a_pause_of_the_engine({}, 0.05)
+    assert light is not None and light > 1.5
     # With much, not even a fast one catches up before the engine has read the command.
-    assert guest_s_across_a_pause_of_the_engine({"COPPICE_PLANT": "pacer.never_wait"}, 0.002) < 1
+    heavy = guest_s_across_a_pause_of_the_engine({}, 0.002, attempts=3)
+    assert heavy is None or heavy > 1.5
+    planted = guest_s_across_a_pause_of_the_engine({"COPPICE_PLANT": "pacer.never_wait"}, 0.002)
+    assert planted is not None and planted < 1
 
 
 def test_an_idle_clock_stops_and_goes_on_from_there(fleet, base):

@@ -159,3 +159,52 @@ def test_a_rescue_boot_gets_past_a_service_that_stops_the_agent(local, cluster):
     machine.reboot()
     cluster.advance(10)
     assert machine.exec("cat /proc/1/comm").stdout == "systemd\n"
+
+
+FREEZE_UNDER_COMMAND = "systemd-run sh -c 'sleep 1; systemctl freeze coppice-agent'; sleep 2"
+
+
+def test_in_version_2_a_command_ends_if_its_agent_freezes_while_it_runs(fleet):
+    """That version has no pings. Its agent is tried in a copy, which must change nothing."""
+    root = fleet.create("minimal", clock="stepped", machine_version=2)
+    assert root["m0"].exec("sleep 100").ok
+    group = root.fork(2)
+    for sibling in group:
+        with pytest.raises(coppice.AgentDown):
+            sibling["m0"].exec(FREEZE_UNDER_COMMAND, deadline=PATIENCE_S)
+    assert 20 < seconds(group[0]) - seconds(root) < 35
+    assert len(set(group.digests())) == 1
+
+
+@pytest.mark.parametrize("event", ["move", "crash"])
+def test_in_version_2_siblings_find_a_frozen_agent_together_whatever_befalls_one(event):
+    env = {"COPPICE_REBALANCE": "off"}
+    with LocalFleet("2GiB", hosts=2, threads=2, env=env) as local, local.connect() as fleet:
+        root = fleet.create("minimal", clock="stepped", machine_version=2)
+        lose_agent(root, "frozen")
+        group = root.fork(2, hosts=["h0", "h1"])
+        for each in group:
+            each["m0"].start("true")
+        group.advance(10)
+        if event == "move":
+            group[1].move("h0")
+        else:
+            kill(local, "h1")
+            local.up()
+        group.advance(15)
+        first, second = group.exec("true", "m0", deadline=PATIENCE_S)
+        assert first.ended_ns == second.ended_ns
+        assert len(set(group.digests())) == 1
+
+
+def test_in_version_2_that_holds_on_a_machine_that_never_idles(fleet):
+    machine = fleet.create("minimal", clock="stepped", machine_version=2)["m0"]
+    machine.exec("systemd-run sh -c 'while :; do :; done'").check()
+    with pytest.raises(coppice.AgentDown):
+        machine.exec(FREEZE_UNDER_COMMAND, timeout=30, deadline=PATIENCE_S)
+
+
+def test_in_version_2_an_agent_that_waits_for_a_real_time_loop_is_not_down(fleet):
+    machine = fleet.create("minimal", clock="stepped", machine_version=2)["m0"]
+    loop = "chrt -f 99 timeout 28 chrt -f 98 sh -c 'while :; do :; done'"
+    assert machine.exec(loop).exit_code == 124

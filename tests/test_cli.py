@@ -10,7 +10,7 @@ import subprocess
 import sys
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -57,6 +57,12 @@ def test_up_starts_only_what_is_missing_and_down_keeps_everything():
         assert host["pid"] == pids(local)["h0"]
 
 
+def has_exited(pid: int) -> bool:
+    with suppress(OSError):
+        return ") Z " in Path(f"/proc/{pid}/stat").read_text()
+    return True
+
+
 @contextmanager
 def slow_to_die(pid: int) -> Iterator[None]:
     """A thread that is traced lasts until its tracer has seen it end. If tracing is not allowed
@@ -83,6 +89,18 @@ def test_up_starts_a_process_that_was_killed_but_is_not_yet_gone(name):
         up.result()
         assert pids(local)[name] not in (None, dying)
         assert all(host["serving"] for host in local.json("hosts"))
+
+
+def test_up_starts_a_host_that_has_exited_but_is_not_yet_gone():
+    with LocalFleet("4GiB", threads=2) as local, ThreadPoolExecutor(1) as pool:
+        dying = pids(local)["h0"]
+        with slow_to_die(dying):
+            os.kill(dying, signal.SIGTERM)
+            eventually(lambda: has_exited(dying), "its first thread has ended")
+            up = pool.submit(local.up)
+            wait([up], timeout=2)  # For it to look. The test holds even if it has not yet.
+        up.result()
+        assert pids(local)["h0"] not in (None, dying)
 
 
 def test_down_says_so_if_it_could_not_checkpoint():
@@ -176,6 +194,32 @@ def test_exec_behaves_like_the_command(local, base):
     )
     result = local.json(*on_m1, "--", "hostname")
     assert (result["exit_code"], result["stdout"], result["machine"]) == (0, "m1\n", "m1")
+
+
+def test_exec_passes_words_on_as_they_stand(local, base):
+    words = ["[0-9]", "[a,b]", "[]", '["x", "y"]', "[[a]]", "\1[a]", "\1", "", "{}", "%%", "++"]
+    for dashes in (), ("--",):
+        told = output(local, "exec", base.id, "m0", *dashes, "printf", "<%s>", *words[:7], "end")
+        assert told == "".join(f"<{word}>" for word in [*words[:7], "end"])
+    told = output(local, "exec", "-e", "A=[a,b]", base.id, "m0", "--", "printf", "<%s>", *words)
+    assert told == "".join(f"<{word}>" for word in words)
+    output(local, "exec", base.id, "m0", "--", "[ -d /tmp ]")
+    assert "expected: [a]" in local.run("logs", base.id, "m0", "[a]").stderr
+
+
+def test_exec_on_all_fetches_an_output_that_is_over_its_share_of_the_reply(local, fleet, tmp_path):
+    (tmp_path / "environment.toml").write_text('machines = 13\nmemory = "256MiB"\ndisk = "1GiB"\n')
+    cluster = fleet.create(tmp_path, "stepped")
+    script = "test $(hostname) != m0 || { head -c 16000000 /dev/zero; exit 3; }"
+    done = local.run("exec", cluster.id, "all", "--", script)
+    assert (done.returncode, done.stdout.count("\0")) == (3, 16_000_000)
+
+
+def test_a_scripts_padded_number_and_empty_list_are_not_misread(local, base):
+    assert len(output(local, "fork", base.id, "--paused", "-n", "010").split()) == 10
+    for ends in [""], ["m0", ""]:
+        assert "at least one machine" in local.run("delay", base.id, *ends, "--by=1").stderr
+    assert not base.faults()
 
 
 def test_exec_keeps_stepped_siblings_identical(local, base):

@@ -86,6 +86,14 @@ def test_files(machine, size):
     assert machine.read("/root/new/folder/file") == data
 
 
+def test_a_new_file_is_whole_or_absent_after_a_power_cycle(fleet):
+    machine = fleet.create("minimal", "stepped")["m0"]
+    machine.write("/root/file", "x" * 10_000)
+    machine.exec("touch /root/other; sync /root/other").check()  # This commits the new name.
+    machine.reboot()
+    assert machine.read("/root/file") == b"x" * 10_000
+
+
 def test_folders_go_up_and_come_down(machine, tmp_path):
     (tmp_path / "up/deep").mkdir(parents=True)
     (tmp_path / "up/deep/a b").write_text("one")
@@ -148,7 +156,8 @@ def test_a_forwarded_port_carries_connections_both_ways(machine):
         left_open = socket.create_connection(("127.0.0.1", forward.port))
         left_open.sendall(b"hello\n")
         assert left_open.recv(100) == b"HELLO\n"
-    assert left_open.recv(100) == b""
+    with pytest.raises(ConnectionResetError):  # The guest had not ended its answer.
+        left_open.recv(100)
 
 
 def test_a_machine_that_goes_down_says_so_and_spares_the_others(base):

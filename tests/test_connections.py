@@ -1,20 +1,32 @@
 """Forwarded connections: at a fork, across a crash, and on a stepped clock."""
 
+import errno
 import hashlib
 import json
 import os
 import signal
 import socket
+import subprocess
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 
 import pytest
 from command import forwarded
 from echo_server import RESET, call, echoes, ends, serving
-from waiting import eventually
+from waiting import PATIENCE_S, eventually
 
-from coppice.local import LocalFleet
+import coppice
+from coppice.blocking import runtime
+from coppice.local import BUILD, PROGRAM, LocalFleet
+
+FORWARDER = """
+import coppice, json, signal, sys
+with coppice.connect(sys.argv[1]).get(sys.argv[2])["m0"].forward(8000) as forward:
+    print(json.dumps({"port": forward.port}), flush=True)
+    signal.pause()
+"""
 
 
 @pytest.fixture(params=["python", "command"])
@@ -141,9 +153,115 @@ def test_a_failure_resets_the_client_instead_of_ending_its_answer(fleet, forward
             peer.recv(1)
 
 
+@pytest.mark.parametrize("reader", ["waits", "has stalled"])
+def test_stopping_a_forward_resets_a_client_that_has_half_an_answer(fleet, forward, reader):
+    cluster = serving(fleet)
+    with forward(cluster, "m0", 8000) as port:
+        peer = call(port)
+        if reader == "has stalled":
+            peer.settimeout(2)
+            with suppress(TimeoutError):
+                while True:
+                    peer.sendall(bytes(1 << 16))
+            peer.settimeout(None)
+    with peer, pytest.raises(ConnectionResetError):
+        while peer.recv(1 << 20):
+            pass
+
+
+@pytest.mark.parametrize("client", ["python", "command"])
+def test_a_forward_that_is_killed_resets_its_clients(local, fleet, client):
+    cluster = serving(fleet)
+    words = [str(PROGRAM), "forward", "--json", f"--dir={local.dir}", cluster.id, "m0", "8000"]
+    if client == "python":
+        words = [str(BUILD / "bin/python"), "-B", "-c", FORWARDER, str(local.dir), cluster.id]
+    with subprocess.Popen(words, stdout=subprocess.PIPE) as forwarder:
+        try:
+            assert forwarder.stdout is not None
+            peer = call(json.loads(forwarder.stdout.readline())["port"])
+        finally:
+            forwarder.kill()
+    with peer, pytest.raises(ConnectionResetError):
+        peer.recv(1)
+
+
 def test_stopping_a_forward_closes_its_connections_in_the_machine(fleet, forward):
     cluster = serving(fleet)
     with forward(cluster, "m0", 8000) as port:
         left_open = call(port)
     with left_open:
         eventually(lambda: cluster["m0"].read("/run/ends"), "the server has seen the end")
+
+
+# It sends half an answer, and aborts once it has been sent all that the sockets will hold.
+ABORTING_SERVER = r"""perl -MIO::Socket::INET -MSocket -e '
+    $listener = IO::Socket::INET->new(LocalPort => 8000, Listen => 16) or die;
+    exit if fork;
+    while ($peer = $listener->accept) {
+        sysread $peer, $data, 10; syswrite $peer, "half"; sleep 4;
+        setsockopt $peer, SOL_SOCKET, SO_LINGER, pack("ii", 1, 0); close $peer }'"""
+
+
+@pytest.mark.parametrize("size", [100, 12 << 20])
+def test_a_servers_reset_is_reported_though_input_is_pending(fleet, size):
+    machine = fleet.create("minimal", "stepped")["m0"]
+    machine.exec(ABORTING_SERVER).check()
+    with pytest.raises(coppice.TaskFailed, match="reset"):
+        machine.exchange(8000, bytes(size), 20)
+
+
+def test_a_forward_goes_on_after_a_failed_accept(fleet, monkeypatch):
+    def short_of_descriptors(_):
+        monkeypatch.undo()
+        raise OSError(errno.EMFILE, "Too many open files")
+
+    machine = serving(fleet)["m0"]
+    monkeypatch.setattr("coppice.blocking.runtime.accept", short_of_descriptors)
+    with machine.forward(8000) as forward, call(forward.port) as peer:
+        assert echoes(peer)
+
+
+FLOODING_SERVER = r"""perl -MIO::Socket::INET -e '
+    $listener = IO::Socket::INET->new(LocalPort => 8000, Listen => 16) or die;
+    exit if fork;
+    $SIG{PIPE} = "IGNORE";
+    while ($peer = $listener->accept) { 1 while syswrite $peer, "x" x 65536; close $peer }'"""
+
+
+def test_a_clients_reset_is_not_passed_on_as_an_end_while_it_is_being_written_to(fleet, forward):
+    """The kernel tells of a reset only once, to the reader or to the writer."""
+    cluster = fleet.create("minimal")
+    cluster["m0"].exec(FLOODING_SERVER).check()
+
+    def inputs(kind: str) -> list[str]:
+        return [each.detail for each in cluster.history() if each.kind == kind]
+
+    with forward(cluster, "m0", 8000) as port:
+        for count in range(1, 9):
+            with socket.create_connection(("127.0.0.1", port)) as peer:
+                peer.recv(1, socket.MSG_PEEK)  # To close with this unread is to reset.
+                time.sleep(0.5)  # Either way is right, but by now it should be waiting to write.
+            eventually(lambda: len(inputs("cancel")) >= count, "the connection has been ended")
+    assert inputs("send") == []
+
+
+def test_a_reset_that_only_the_writer_was_told_of_is_no_end(fleet, monkeypatch):
+    cluster = fleet.create("minimal")
+    cluster["m0"].exec(FLOODING_SERVER).check()
+    send, receive, told = runtime.send, runtime.receive, threading.Event()
+
+    def slow_to_report(*arguments):
+        try:
+            send(*arguments)
+        except ConnectionResetError:
+            told.set()
+            time.sleep(1)
+            raise
+
+    monkeypatch.setattr(runtime, "send", slow_to_report)
+    monkeypatch.setattr(runtime, "receive", lambda *to: told.wait(PATIENCE_S) and receive(*to))
+    with cluster["m0"].forward(8000) as forward:
+        with socket.create_connection(("127.0.0.1", forward.port)) as peer:
+            peer.recv(1, socket.MSG_PEEK)
+        eventually(lambda: "cancel" in [each.kind for each in cluster.history()], "it is ended")
+    assert "send" not in [each.kind for each in cluster.history()]

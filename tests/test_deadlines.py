@@ -153,6 +153,8 @@ def test_a_fork_stops_waiting_for_room_at_its_deadline(fleet, stepped):
     request.deadline.allowed_us = 10**6
     with pytest.raises(coppice.DeadlineExceeded, match="no fork was made"):
         fleet._connection.call("Fork", request, api.ForkReply)
+    outlasts(partial(stepped.fork, room // 2, wait=10 * PATIENCE_S))
+    eventually(lambda: fleet.hosts()[0].counters["waiting_forks"] == 0, "both have left the queue")
 
 
 def test_a_deadline_holds_while_the_agent_is_frozen(base):
@@ -181,9 +183,9 @@ def test_a_request_that_arrives_after_its_cancellation_does_nothing(fleet, stepp
         request = api.CancelRequest(cancelled_request_id=id, clusters=[stepped.id, "0" * 12])
         fleet._connection.call("Cancel", request, api.CancelReply)
     before = stepped.digest()
-    with pytest.raises(coppice.TaskFailed, match="cancelled.*not started"):
+    with pytest.raises(coppice.Cancelled, match="cancelled.*not started"):
         stepped["m0"].exec("true", request_id="exec")
-    with pytest.raises(coppice.TaskFailed, match="cancelled.*not advanced"):
+    with pytest.raises(coppice.Cancelled, match="cancelled.*not advanced"):
         stepped.advance(1, request_id="advance")
     assert stepped.digest() == before
 
@@ -345,3 +347,32 @@ def test_patience_is_for_each_outage(process):
             finally:
                 base.exec("touch /run/go")
             assert [call.result().stdout.count("done") for call in calls] == [1, 5]
+
+
+@pytest.mark.parametrize("stderr", [None, subprocess.STDOUT], ids=["apart", "joined"])
+def test_a_command_ends_at_its_deadline_while_nobody_reads_its_output(local, base, stderr):
+    with spawn(local, "exec", base.id, "m0", "--deadline=2", "--", "yes", stderr=stderr) as command:
+        try:
+            assert command.wait(2 + LATE_S) == 125
+        finally:
+            command.kill()
+
+
+@pytest.mark.parametrize("other_end", ["stalled", "absent"])
+@pytest.mark.parametrize("way", ["upload", "download"])
+def test_a_transfer_ends_at_its_deadline_on_a_local_pipe(local, base, tmp_path, way, other_end):
+    os.mkfifo(pipe := tmp_path / "pipe")
+    paths = [str(pipe), "/root/copy"] if way == "upload" else ["/usr/bin/bash", str(pipe)]
+    words = [each if each == str(pipe) else f"{base.id}:m0:{each}" for each in paths]
+    call = f"""try: cluster[0]["m0"].{way}(*{paths}, deadline=2)
+except coppice.DeadlineExceeded: raise SystemExit(7)"""
+    with ExitStack() as stack:
+        if other_end == "stalled":
+            stack.callback(os.close, os.open(pipe, os.O_RDWR))
+        python = stack.enter_context(endless.client(local.dir, [base.id], call))
+        command = spawn(local, "cp", "--json", "--deadline=2", *words)
+        stack.enter_context(command)
+        stack.callback(command.kill)
+        assert python.wait(PATIENCE_S) == 7
+        error = json.loads(command.communicate(timeout=PATIENCE_S)[0])["error"]
+        assert error["reason"] == "DEADLINE_EXCEEDED"

@@ -8,11 +8,10 @@ import socket
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 from pathlib import Path
 
 import pytest
-from etcd_members import Members, replace_folder
+from etcd_members import TOO_FAR_BEHIND, Members, peer_port_taken, replace_folder
 from outages import etcd_addresses, etcdctl, kill, log_of, paused, running, stopped
 from waiting import eventually
 
@@ -33,17 +32,6 @@ def members(local: LocalFleet) -> tuple[str, list[str]]:
         status = etcdctl(local.dir, [address], "endpoint", "status")[0]["Status"]
         found[f"etcd{i}"] = status["leader"] == status["header"]["member_id"]
     return max(found, key=lambda name: found[name]), [name for name in found if not found[name]]
-
-
-def peer_port_taken(address: str):
-    """The member there does all but start etcd: if it rejoins, it is left with no vote or data."""
-
-    def take() -> socket.socket | None:
-        with suppress(OSError):  # A process that was killed has it until its last thread is gone.
-            return socket.create_server(("127.0.0.1", int(address.split(":")[1]) + 1))
-        return None
-
-    return eventually(take, "the port is free")
 
 
 class Work:
@@ -194,7 +182,7 @@ def test_a_member_that_lost_a_write_does_not_outvote_it(three, tmp_path, disk):
     assert three.answer(1, "get", "key")["count"] == 1
 
 
-@pytest.mark.parametrize("plant", ["", "etcd.any_majority"])
+@pytest.mark.parametrize("plant", ["", TOO_FAR_BEHIND, "etcd.any_majority"])
 def test_members_that_are_behind_wait_for_the_longest_log(three, tmp_path, plant):
     shutil.copytree(three.folder / "1", tmp_path / "old")
     leave_a_write_on_the_last_alone(three, tmp_path / "old")
@@ -203,10 +191,13 @@ def test_members_that_are_behind_wait_for_the_longest_log(three, tmp_path, plant
     with socket.create_server(("127.0.0.1", int(three.addresses[2].split(":")[1]) + 1)):
         for i in range(3):
             three.start(i)
-        if plant:
+        if plant == "etcd.any_majority":
             assert "count" not in three.answer(0, "get", "key")
             return
-        assert not three.serves_within(0, seconds=15)
+        if plant == TOO_FAR_BEHIND:
+            assert not three.serves_within(0, seconds=15)
+        else:  # Both copy that log first.
+            assert three.answer(0, "get", "key")["count"] == 1
     for i in range(3):
         assert three.answer(i, "get", "key")["count"] == 1
 
@@ -221,6 +212,7 @@ def test_a_member_that_cannot_start_lets_others_finish_a_slow_start(three, tmp_p
     slow.write_text(f'#!/bin/sh\nsleep 7\nexec {shutil.which("etcd")} "$@"\n')
     slow.chmod(0o755)
     three.env["PATH"] = f"{tmp_path}:{os.defpath}"
+    three.env["COPPICE_PLANT"] = TOO_FAR_BEHIND
     with peer_port_taken(three.addresses[0]):
         for i in range(3):
             three.start(i)

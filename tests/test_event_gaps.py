@@ -95,3 +95,14 @@ def test_a_stream_that_breaks_before_its_first_event_skips_nothing(local, fleet,
     finally:
         relay.stop(None)
         host.close()
+
+
+@pytest.mark.xfail(reason="the stream begins only when it is first iterated", strict=False)
+def test_a_change_between_the_call_and_the_first_iteration_is_told(local):
+    with local.connect() as fleet, ThreadPoolExecutor() as threads:
+        cluster = fleet.create("minimal", paused=True)
+        events = of_the_tree(fleet.events())
+        cluster.protect()
+        first, numbers = threads.submit(lambda: next(events).detail), count()
+        eventually(lambda: cluster.label({"n": next(numbers)}) or first.done(), "there is one")
+        assert first.result() == "protected"

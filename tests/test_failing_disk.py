@@ -168,7 +168,8 @@ def test_each_kind_of_file_operation_fails_in_turn_under_load(local, fleet, disk
 
 
 @pytest.mark.parametrize(
-    "operation, fault", [("read", "error"), ("stat", "error"), ("read", "wrong bytes")]
+    "operation, fault",
+    [("read", "error"), ("stat", "error"), ("read", "wrong bytes"), ("read", "garbled")],
 )
 def test_a_host_that_starts_on_a_failing_disk_deletes_nothing(local, fleet, disk, operation, fault):
     kept = keep_a_fork(local, fleet)

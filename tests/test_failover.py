@@ -5,10 +5,11 @@ import shutil
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import closing, suppress
 
 import pytest
-from outages import Wire, connect_to, etcd_addresses, joined, kill, log_of, paused, pid_of
+from etcd_relay import EtcdRelay
+from outages import Wire, connect_to, joined, kill, log_of, paused, pid_of
 from waiting import eventually
 
 import coppice
@@ -126,33 +127,37 @@ def test_a_host_that_was_paused_answers_nothing_old_and_rejoins(local):
 
 
 def cut_off_a_writer(local: LocalFleet, cut: set[str], plant: str = "") -> None:
-    """A host writes while it is cut off from etcd, and the write arrives after its successor's."""
-    wires = [Wire(address) for address in etcd_addresses(local.dir)]
-    far = joined(local, "far", [wire.address for wire in wires], {"COPPICE_PLANT": plant})
-    with local.connect() as fleet, far:
-        root = root_on(fleet, "far")
-        with connect_to(local, "far") as direct:
-            stale = direct.get(root.id)
-            for wire in wires:
-                wire.cut = cut
-            with pytest.raises(coppice.Unavailable):
-                note(stale, "unanswered")
-            await_adoption(fleet, "far")
-        note(root, "successor")
-        before = notes(root)
-        assert before in (["root", "successor"], ["root", "unanswered", "successor"])
+    """A host is cut off from etcd while it writes an input.
 
-        for wire in wires:
-            wire.cut = set()
-        deadline = time.monotonic() + 10
-        while time.monotonic() < deadline and log_of(local, "far").count("serves on") < 2:
-            time.sleep(0.1)
-        kill(local, fleet.get(root.id).host)
-        local.up()
-        assert notes(root) == before
-        await_rejoining(local, "far", starts=2)
-    for wire in wires:
-        wire.close()
+    If requests are cut, the write arrives after its successor's. The cut comes with that very
+    write, since a host has one under way at a time, and any other would keep the input at home.
+    """
+    with local.connect() as fleet, EtcdRelay(local) as relay, closing(Wire(relay.address)) as wire:
+        with joined(local, "far", [wire.address], {"COPPICE_PLANT": plant}):
+            root = root_on(fleet, "far")
+            write = relay.hold(b"echo unanswered", on_arrival=lambda: wire.cut.update(cut))
+            is_late = "requests" in cut
+            if not is_late:
+                write.released.set()
+            with connect_to(local, "far") as direct:
+                stale = direct.get(root.id)
+                with pytest.raises(coppice.Unavailable):
+                    note(stale, "unanswered")
+                write.await_arrival()
+                await_adoption(fleet, "far")
+            note(root, "successor")
+            before = notes(root)
+            if is_late or before != ["root", "unanswered", "successor"]:
+                assert before == ["root", "successor"]
+
+            was_committed = write.deliver()
+            wire.cut.clear()
+            if not plant:  # With the plant, it never learns that it was deposed.
+                await_rejoining(local, "far", starts=2)
+            kill(local, fleet.get(root.id).host)
+            local.up()
+            assert notes(root) == before
+            assert was_committed != is_late, "a write was committed after its successor's"
 
 
 @pytest.mark.parametrize("cut", ["requests", "replies", "requests+replies"])

@@ -13,7 +13,7 @@ from typing import Any
 
 import grpc
 import pytest
-from outages import is_stopped, kill, log_of, paused
+from outages import is_stopped, kill, log_of, paused, stopped
 from test_exactness import assert_same_exports
 from waiting import eventually
 
@@ -169,8 +169,10 @@ def test_what_one_host_acknowledges_every_other_shows_at_once(at, base, rng):
 def stale_answers(local: LocalFleet, rounds: int) -> int:
     """h2 sleeps through some changes, and wakes to find them beside a client's question."""
     stale = 0
-    with local.connect() as fleet:
-        address = host_named(fleet, "h2").address
+    with local.connect() as anywhere:
+        writer, address = (host_named(anywhere, name).address for name in ("h0", "h2"))
+    # Only h0 makes the changes, so that it cannot be behind itself.
+    with coppice.Fleet(Pinned(local, writer)) as fleet:
         base = fleet.create("minimal", host="h0", paused=True)
         ask: Any = fleet._connection._channel(address).methods["List"]
         for _ in range(rounds):
@@ -390,8 +392,38 @@ def test_a_living_host_that_never_reserves_is_passed_over_at_the_real_deadline()
             assert all(result.ok for result in group.exec("true", "m0"))
         finally:
             os.kill(engine, signal.SIGCONT)
-        assert set(re.findall(r"passed over h1, which had (\d+)", log_of(local, "h0"))) == {"50"}
+        assert_h1_had_only_the_real_deadline(local)
         eventually(lambda: reserved(fleet)["h1"] == 0, "what it reserved too late has lapsed")
+
+
+def assert_h1_had_only_the_real_deadline(local: LocalFleet) -> None:
+    """Each time that h2 misses it too, both are rightly asked once more, with more patience."""
+    misses = re.findall(r"passed over (h1|h2), which had (\d+)", log_of(local, "h0"))
+    assert [limit_ms for host, limit_ms in misses if host == "h1"][0] == "50"
+    excuses = 0
+    for host, limit_ms in misses:
+        excuses += 1 if host == "h2" else -(limit_ms != "50")
+        assert excuses >= 0, misses
+
+
+def test_that_holds_when_seats_follow_from_what_is_measured():
+    env = {"COPPICE_REBALANCE": "off"}
+    with LocalFleet("1GiB", len(HOSTS), threads=4, env=env) as local, local.connect() as fleet:
+        base = fleet.create("minimal", clock="stepped", host="h0")
+        # Both hold the parent's pages, and h1 is much the emptier.
+        base.fork(1, hosts=["h1"])
+        base.fork(8, hosts=["h2"])
+
+        def has_asked_h1() -> bool:
+            fill(base, "h0")
+            with base.fork(2) as group:
+                assert "h1" not in hosts_of(group)
+                assert all(result.ok for result in group.exec("true", "m0"))
+            return "passed over h1" in log_of(local, "h0")
+
+        with stopped(host_named(fleet, "h1").engine_pid):
+            eventually(has_asked_h1, "placement has chosen h1")
+        assert_h1_had_only_the_real_deadline(local)
 
 
 def test_a_fork_that_needs_a_host_that_hangs_makes_nothing(local, fleet, base):

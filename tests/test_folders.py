@@ -1,14 +1,18 @@
 """Folders go in and out whole, and a hostile guest cannot use that to reach the host's files."""
 
+import gzip
 import io
 import os
 import subprocess
 import tarfile
+import time
 from pathlib import Path
 
 import pytest
+from waiting import PATIENCE_S
 
 import coppice
+from coppice import archives
 
 
 @pytest.fixture(params=["python", "command"])
@@ -117,8 +121,122 @@ def test_a_hostile_guest_reaches_nothing_outside(fleet, copy, tmp_path):
                 assert path.is_dir() or path.is_file() and path.stat().st_mode & 0o6000 == 0, name
 
 
+def header(name: str, kind: bytes = tarfile.REGTYPE, size: int = 0, **pax: str) -> bytes:
+    made = entry(name, kind)
+    made.size, made.pax_headers = size, pax
+    return made.tobuf(tarfile.PAX_FORMAT if pax else tarfile.GNU_FORMAT)
+
+
+HOLE = {"GNU.sparse.map": f"{1 << 26},0", "GNU.sparse.size": str(1 << 26)}
+BOMBS = {
+    "negative size": header("a", tarfile.DIRTYPE) * 2 + header("b", b"Z", -1024),
+    "hole": header("log", size=0, kind=tarfile.REGTYPE, **HOLE),
+    "gzip": gzip.compress(header("log", size=1 << 26) + bytes(1024 + (1 << 26))),
+    "huge name": header("name", tarfile.GNUTYPE_LONGNAME, 1 << 62),
+    "cut short": header("log", size=1 << 26),
+}
+
+
+@pytest.mark.parametrize("bomb", BOMBS)
+def test_a_small_archive_takes_little_time_and_room(fleet, copy, tmp_path, bomb):
+    cluster = fleet.create("minimal", "stepped")
+    cluster["m0"].write("/usr/local/bin/tar", "#!/bin/sh\nexec cat /root/attack", 0o755)
+    cluster["m0"].write("/root/attack", BOMBS[bomb] + bytes(8192))
+    with pytest.raises(coppice.TaskFailed):
+        copy(cluster, "/root", tmp_path)
+    assert [path for path in tmp_path.rglob("*") if not path.is_dir()] == []
+
+
+def test_unpacking_ends_at_the_deadline(fleet, tmp_path, monkeypatch):
+    def endless(*_):
+        give_up = time.monotonic() + PATIENCE_S
+        while time.monotonic() < give_up:
+            yield
+
+    monkeypatch.setattr(archives, "unpack", endless)
+    with pytest.raises(coppice.DeadlineExceeded):
+        fleet.create("minimal", "stepped")["m0"].download("/root", tmp_path, deadline=3)
+
+
 def test_a_folder_downloads_while_one_of_its_files_grows(fleet, tmp_path):
     machine = fleet.create("minimal", clock="stepped")["m0"]
     machine.exec("mkdir logs; truncate -s 4M logs/log; while echo line; do :; done >>logs/log &")
     machine.download("/root/logs", tmp_path / "logs")
     assert (tmp_path / "logs/log").stat().st_size >= 4 << 20
+
+
+@pytest.mark.parametrize("rescue", [False, True])
+def test_an_upload_leaves_the_folders_that_exist_as_they_are(fleet, copy, tmp_path, rescue):
+    cluster = fleet.create("minimal", "stepped")
+    machine = cluster["m0"]
+    if rescue:
+        machine.reboot(rescue=True)
+    machine.exec("chmod 1777 /tmp; echo old >/root/old; touch -d 2200-01-01 /root/old").check()
+    for name in "lib/systemd/unit", "tmp/note", "root/old", "new/program":
+        (tmp_path / name).parent.mkdir(parents=True)
+        (tmp_path / name).write_text(f"{name}\n")
+    for name, mode in (".", 0o700), ("root", 0o755), ("new", 0o770), ("new/program", 0o775):
+        (tmp_path / name).chmod(mode)
+    copy(cluster, tmp_path, "/")
+    assert machine.exec("readlink /lib").stdout == "usr/lib\n"
+    told = machine.exec("cat /usr/lib/systemd/unit /tmp/note /root/old").stdout
+    assert told.split() == ["lib/systemd/unit", "tmp/note", "root/old"]
+    told = machine.exec("stat -c %a / /tmp /root /new /new/program").stdout
+    assert told.split() == ["755", "1777", "700", "770", "775"]
+
+
+def test_cp_gives_a_new_folder_the_mode_of_its_source(local, base, tmp_path):
+    tmp_path.chmod(0o710)
+    assert local.run("cp", tmp_path, f"{base.id}:m0:/srv/new/keys").returncode == 0
+    assert base["m0"].exec("stat -c %a /srv/new /srv/new/keys").stdout.split() == ["755", "710"]
+
+
+def test_a_folders_name_may_have_a_backslash(base, copy, tmp_path):
+    (source := tmp_path / "a\\tb").mkdir()
+    (source / "file").write_text("content")
+    copy(base, source, "/root/c\\nd")
+    copy(base, "/root/c\\nd", tmp_path / "back")
+    assert (tmp_path / "back/file").read_text() == "content"
+
+
+def test_a_file_that_shrinks_as_it_is_downloaded_is_not_padded(fleet, copy, tmp_path):
+    cluster = fleet.create("minimal", "stepped")
+    machine = cluster["m0"]
+    name = "a\\b: File shrank\n'é'"
+    machine.exec(["sh", "-c", 'mkdir -p logs/old; seq 1000000 >"logs/old/$0"', name]).check()
+    whole = machine.read(f"logs/old/{name}")
+    # Its tar has the log rotated once a part of it has been read.
+    rotating = """#!/bin/bash
+        set -o pipefail; test "$1" = --version && exec /usr/bin/tar --version
+        cp /root/whole /root/logs/old/a*
+        /usr/bin/tar "$@" | { head -c 1000000; truncate -s 0 /root/logs/old/a*; cat; }"""
+    machine.exec("cp logs/old/a* whole").check()
+    machine.write("/usr/local/bin/tar", rotating, 0o755)
+    copy(cluster, "/root/logs", tmp_path)
+    got = (tmp_path / "old" / name).read_bytes()
+    assert 900_000 < len(got) < len(whole) and whole.startswith(got)
+
+
+def test_a_file_that_is_shorter_than_it_says_is_not_padded(base, copy, tmp_path):
+    copy(base, "/sys/class/net/lo/statistics", tmp_path)
+    assert (tmp_path / "collisions").read_bytes() == b"0\n"
+
+
+def test_cp_stays_inside_its_target_if_the_source_ends_in_two_dots(local, base, tmp_path):
+    base["m0"].exec("mkdir -p a/b into; echo guest >a/notes").check()
+    (into := tmp_path / "into").mkdir()
+    assert local.run("cp", f"{base.id}:m0:/root/a/b/..", into).returncode == 0
+    assert os.listdir(tmp_path) == ["into"] and (into / "notes").read_text() == "guest\n"
+    assert local.run("cp", f"{into}/b/../", f"{base.id}:m0:/root/into").returncode == 0
+    assert base["m0"].exec("test ! -e notes && cat into/notes").stdout == "guest\n"
+
+
+def test_stepped_siblings_that_copy_equal_folders_stay_identical(base, copy, tmp_path):
+    twins = base.fork(2, clock="stepped")
+    for time_s, (twin, names) in enumerate(zip(twins, ["abcdef", "fedcba"])):
+        (folder := tmp_path / twin.id).mkdir()
+        for name in names:
+            (folder / name).write_text(name)
+            os.utime(folder / name, (time_s, time_s))
+        copy(twin, folder, "/root/folder")
+    assert len(set(twins.digests())) == 1

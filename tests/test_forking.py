@@ -6,6 +6,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import clock_spread
 import probe
 import pytest
 from waiting import eventually
@@ -168,6 +169,27 @@ def test_members_clocks_agree_and_never_go_back(base):
         assert min(realtime := realtime_ns(cluster)) > latest_realtime_ns
         latest_ns, latest_realtime_ns = max(clocks.values()), max(realtime)
         [cluster] = cluster.fork(1)
+
+
+def test_the_guests_find_their_clocks_agree_in_forks_and_after_a_crash(base):
+    [cluster] = base.fork(1, clock="stepped")
+    probe.run_everywhere(cluster, "sync")
+    for machine in "m0", "m3":
+        assert clock_spread.measure_ns(cluster) <= clock_spread.MOST_NS
+        cluster[machine].crash()
+        [cluster] = cluster.fork(1)
+        cluster.advance(1.2345678)
+        cluster[machine].reboot()
+    assert clock_spread.measure_ns(cluster) <= clock_spread.MOST_NS
+
+
+@pytest.mark.parametrize("machine", ["m0", "m4"])
+def test_that_check_fails_when_a_guest_sets_its_clock(base, machine):
+    [cluster] = base.fork(1, clock="stepped")
+    # adjtimex(ADJ_SETOFFSET | ADJ_NANO), which steps the clock by exactly 1.1 ms.
+    step = 'syscall(171, $t = pack("q x64 q2 x120", 0x2100, 0, 1_100_000)) >= 0 or die $!'
+    cluster[machine].exec(["perl", "-e", step]).check()
+    assert clock_spread.measure_ns(cluster) > clock_spread.MOST_NS
 
 
 def test_time_stands_still_in_a_paused_or_stepped_cluster(base):

@@ -35,14 +35,17 @@ def succeeds(call) -> bool:
     return False
 
 
-def fill(local: LocalFleet) -> None:
-    """Another program puts keys in etcd until that refuses."""
+def connect_to_etcd(local: LocalFleet) -> grpc.Channel:
     tls = [(local.dir / f"tls/etcd/{name}.pem").read_bytes() for name in ("ca", "key", "cert")]
     credentials = grpc.ssl_channel_credentials(*tls)
-    with grpc.secure_channel(etcd_addresses(local.dir)[0], credentials, CHANNEL_OPTIONS) as etcd:
+    return grpc.secure_channel(etcd_addresses(local.dir)[0], credentials, CHANNEL_OPTIONS)
+
+
+def fill(local: LocalFleet) -> None:
+    """Another program puts keys in etcd until that refuses."""
+    with connect_to_etcd(local) as etcd:
         with pytest.raises(grpc.RpcError, match="space exceeded"):
             for i in count():
-                time.sleep(0.005)  # A faster writer could overshoot so small an etcd's ballast.
                 # A PutRequest, with a key of 10 bytes and a value of 64 KiB.
                 put = b"\x0a\x0a" + b"other/%04d" % i + b"\x12\x80\x80\x04" + bytes(1 << 16)
                 etcd.unary_unary("/etcdserverpb.KV/Put")(put)
@@ -110,3 +113,44 @@ def test_one_that_another_program_has_filled_takes_prunes_and_failover(local):
         assert group[0]["m0"].read("/run/note") == b"saved\n"
         local.up()
         eventually(lambda: fleet.check().problems == [], "all is well")
+
+
+def test_one_clients_forks_leave_room_for_the_commands_of_others():
+    local = LocalFleet()
+    try:
+        local.json("up", "--etcd-quota=16MiB", "--memory=16GiB", "--threads=2")
+        with local.connect() as fleet:
+            root = fleet.create("minimal", clock="stepped")
+            [bystander] = root.fork(1)
+            labels = {"padding": "x" * 1000}
+            for _ in range(64):  # Together these are the whole quota.
+                time.sleep(0.2)  # Hosts measure etcd twice a second, and its alarm is another case.
+                if not succeeds(lambda: root.fork(256, paused=True, labels=labels)):
+                    break
+            # A refusal that a compaction would end is not the bug.
+            eventually(lambda: succeeds(lambda: bystander.exec("true")), "the bystander runs", 10)
+            fleet.create("minimal", clock="stepped").fork(48, paused=True)
+    finally:
+        local.__exit__()
+
+
+@pytest.mark.xfail(
+    reason="etcd applies every write that it has admitted, so a burst can pass the ballast too",
+    raises=AssertionError,
+    strict=False,
+)
+def test_one_that_a_burst_has_filled_takes_writes_again():
+    local = LocalFleet()
+    try:
+        local.json("up", "--etcd-quota=16MiB", "--memory=4GiB", "--threads=2")
+        with connect_to_etcd(local) as etcd:
+            put = etcd.unary_unary("/etcdserverpb.KV/Put")
+            # PutRequests, with keys of 10 bytes and values of 1 MiB.
+            value = b"\x12\x80\x80\x40" + bytes(1 << 20)
+            burst = [put.future(b"\x0a\x0aother/%04d" % i + value) for i in range(200)]
+            assert any([each.exception() for each in burst])
+        verdicts = "takes writes again", "is still full"
+        eventually(lambda: any(each in log_of(local, "h0") for each in verdicts), "it is answered")
+        assert verdicts[1] not in log_of(local, "h0")
+    finally:
+        local.__exit__()

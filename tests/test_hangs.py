@@ -6,17 +6,18 @@ import subprocess
 import sys
 import time
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import TypeVar
 
 import pytest
-from outages import log_of, stopped
-from waiting import PATIENCE_S
+from failing_disk import FailingDisk
+from outages import connect_to, free_address, joined, log_of, paused, stopped
+from waiting import PATIENCE_S, eventually
 
 import coppice
-from coppice.local import LocalFleet
+from coppice.local import PROGRAM, LocalFleet
 
 T = TypeVar("T")
 
@@ -89,6 +90,105 @@ def test_a_host_whose_loop_is_stuck_restarts(count):
         assert log_of(local, "h0").count("thread has been stuck") == 1
 
 
+@pytest.mark.parametrize("thread", ["writer", "mirror"])
+def test_a_host_whose_journal_is_stuck_restarts(thread):
+    with hosts(1) as (local, fleet):
+        cluster = fleet.create("minimal", clock="stepped")
+        cluster["m0"].exec(APPEND).check()
+        with held(fleet.hosts()[0].pid, thread):
+            [fork] = ends(lambda: cluster.fork(1))
+        assert fork["m0"].exec(APPEND).stdout == "once\n" * 2
+        assert log_of(local, "h0").count(f"{thread} thread has been stuck") == 1
+
+
+@contextmanager
+def new_host(local: LocalFleet) -> Iterator[None]:
+    words = [str(PROGRAM), "host", f"--dir={local.dir}/hosts/new", "--memory=1GiB"]
+    with open(local.dir / "logs/new.log", "w") as log, subprocess.Popen(
+        [*words, f"--listen={free_address()}"],
+        env={**os.environ, "COPPICE_DIR": str(local.dir)},
+        stdout=log,
+        stderr=log,
+    ) as new:
+        try:
+            eventually(lambda: "serves on" in log_of(local, "new"), "it serves")
+            yield
+        finally:
+            new.kill()
+
+
+def test_a_host_that_has_just_joined_is_listed():
+    with hosts(1) as (local, fleet), held(fleet.hosts()[0].pid, "mirror"), new_host(local):
+        assert [each.name for each in fleet.hosts()] == ["h0", "new"]
+
+
+def test_a_host_that_has_just_joined_takes_a_fork():
+    with hosts(1) as (local, fleet), ThreadPoolExecutor() as pool, ExitStack() as holding:
+        cluster = fleet.create("minimal", clock="stepped")
+        holding.enter_context(held(fleet.hosts()[0].pid, "mirror"))
+        with new_host(local):
+            forking = pool.submit(cluster.fork, 1, hosts=["new"])
+            wait([forking], timeout=2)  # For the request to meet the mirror that is behind.
+            holding.close()
+            assert [fork.host for fork in forking.result(PATIENCE_S)] == ["new"]
+
+
+def test_a_host_whose_disk_hangs_gives_up_its_clusters(tmp_path):
+    disk = FailingDisk(tmp_path)
+    with LocalFleet("2GiB", 3, 2, disk.env) as local, local.connect(PATIENCE_S) as fleet:
+        cluster = fleet.create("minimal", clock="stepped", host="h0")
+        with disk.failing("sync", "delay", local.dir / "hosts/h0/store"):
+            ends(lambda: cluster["m0"].write("/root/file", bytes(range(256)) * 400))
+            assert fleet.get(cluster.id).host != "h0"
+        eventually(lambda: all(host.serving for host in fleet.hosts()), "h0 is back")
+        assert cluster["m0"].read("/root/file") == bytes(range(256)) * 400
+
+
+def test_a_stalled_note_of_etcds_progress_counts_as_a_hung_disk_and_not_a_stuck_thread(tmp_path):
+    disk = FailingDisk(tmp_path)
+    with LocalFleet("2GiB", threads=2, env=disk.env) as local, local.connect(PATIENCE_S) as fleet:
+        cluster = fleet.create("minimal", clock="stepped")
+        with joined(local, "x"):
+            other = fleet.create("minimal", paused=True, host="x")
+            with disk.failing("write", "delay", local.dir / "hosts/h0/etcd-revision"):
+                with connect_to(local, "x", PATIENCE_S) as at_x:
+                    at_x.get(other.id).protect()
+                eventually(lambda: disk.hits, "h0 notes what x wrote")
+                assert ends(lambda: cluster["m0"].exec(APPEND)).stdout == "once\n"
+        assert "disk has not answered" in log_of(local, "h0")
+        assert "thread has been stuck" not in log_of(local, "h0")
+
+
+def test_a_host_whose_own_disk_has_stalled_adopts_nothing(tmp_path):
+    """When every disk stalls, leases lapse one after another. Here a pause makes h1's lapse."""
+    disk = FailingDisk(tmp_path)
+    with LocalFleet("2GiB", 2, 2, disk.env) as local, local.connect(PATIENCE_S) as fleet:
+        own, other = [fleet.create("minimal", clock="stepped", host=it) for it in ("h0", "h1")]
+        other["m0"].exec("true").check()
+        with ThreadPoolExecutor() as pool, ExitStack() as faults:
+            faults.enter_context(disk.failing("sync", "delay", local.dir / "hosts/h0/store"))
+            pool.submit(own["m0"].write, "/root/file", os.urandom(100_000))
+            eventually(lambda: "has not answered" in log_of(local, "h0"), "h0's disk has stalled")
+            with paused(local, "h1"):
+                time.sleep(12)  # A lease, and the time that a failover takes.
+                assert "h1 is lost" not in log_of(local, "h0")
+                faults.close()
+                eventually(lambda: "h1 is lost" in log_of(local, "h0"), "h0 takes over after all")
+
+
+def test_copies_go_round_a_host_whose_disk_hangs(tmp_path):
+    disk = FailingDisk(tmp_path)
+    env = {**disk.env, "COPPICE_PLANT": "data.lenient"}  # So that h1 is not asked last anyway.
+    with LocalFleet("2GiB", 4, 2, env) as local, local.connect(PATIENCE_S) as fleet:
+        cluster = fleet.create("minimal", clock="stepped", host="h0")
+        with disk.failing("sync", "delay", local.dir / "hosts/h1/store"):
+            ends(lambda: cluster["m0"].write("/root/file", os.urandom(100_000)))
+            cluster.protect()
+            eventually(lambda: "checkpointed" in log_of(local, "h0"), "it has a checkpoint")
+            assert disk.hits > 0
+        eventually(lambda: all(host.serving for host in fleet.hosts()), "h1 is back")
+
+
 def test_a_cluster_that_keeps_hanging_the_engine_is_quarantined():
     with hosts(1, "fragile-console") as (local, fleet):
         culprit, bystander = fleet.create("minimal", clock="stepped").fork(2)
@@ -110,3 +210,12 @@ def test_a_pause_of_the_whole_host_is_not_taken_for_a_hang():
             time.sleep(1)
         assert cluster["m1"].exec("sleep 1").ok
         assert fleet.hosts()[0].engine_pid == host.engine_pid
+
+
+def test_a_long_check_is_not_a_hang():
+    """The engine's reclaimer waits for as long as its pages are being recounted."""
+    with hosts(1, "engine.slow_recount") as (local, fleet):
+        engine = fleet.hosts()[0].engine_pid
+        assert ends(fleet.check).problems == []
+        assert "has hung" not in log_of(local, "h0")
+        assert fleet.hosts()[0].engine_pid == engine

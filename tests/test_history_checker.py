@@ -117,6 +117,7 @@ def fleet_history() -> dict[str, Call]:
         "digests": ("digests", digests, {"digests": ["d", "d"]}),
         "digests again": ("digests", digests, {"digests": ["d", "d"]}),
         "clock": ("clock", {"cluster": "a"}, {"clock_ns": 5, "spread_ns": 0}),
+        "offsets": ("offsets", {"cluster": "a"}, {"spread_ns": 1_000_000}),
         "silence": ("silence", {"hosts": ["h1"], "relays": True, "owned": ["b"]}, {}),
         "pause": ("pause", {"request": "pause", "clusters": ["a", "b"]}, {}),
         "paused list": ("list", {}, listing("root", "a", "b", paused="ab")),
@@ -164,6 +165,7 @@ FLEET_SPOILED = [
     ),
     ({"second step": {"number": 1}}, "a_step_runs_once_on_every_machine"),
     ({"clock": {"spread_ns": 1_000_001}}, "members_agree_on_the_time"),
+    ({"offsets": {"spread_ns": 1_000_001}}, "members_agree_on_the_time"),
     ({"first step": {"outcomes": [[{"steps": 1, "date_ns": 2}]] * 2}}, "members_agree_on_the_time"),
     ({"silence": {"ended": 99}}, "a_host_without_a_quorum_answers_nothing"),
     (

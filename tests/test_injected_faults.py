@@ -154,3 +154,9 @@ def test_the_command_line(local, cluster):
     assert cluster.status().states["m2"] == "powered off"
     local.json("reboot", cluster.id, "m2")
     assert cluster.status().states["m2"] == "running"
+
+
+def test_a_machine_that_crashes_soon_after_its_first_boot_keeps_its_names(cluster):
+    cluster["m0"].reboot()
+    assert cluster["m0"].exec("uname -n").stdout == "m0\n"
+    assert reaches(cluster, "m0", "m1")

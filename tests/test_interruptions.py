@@ -78,3 +78,11 @@ def test_a_block_prunes_the_rest_of_a_group_whose_keep_was_interrupted(
         interrupt_next_call()
         group.keep(group[0])
     assert set(fleet.list()) == {parent, group[0]}
+
+
+def test_ctrl_c_kills_a_process_whose_handle_was_never_returned(fleet, interrupt_next_call):
+    machine = fleet.create("minimal", "stepped")["m0"]
+    interrupt_next_call()
+    with pytest.raises(KeyboardInterrupt):
+        machine.start(["sleep", "77777"])
+    assert machine.exec("sleep 1; grep -lsx sleep /proc/*/comm").stdout == ""

@@ -101,7 +101,66 @@ def test_swarms_run_docker_while_a_hog_has_filled_both_memory_and_disk(rest_s):
         meter.assert_within_budget()
 
 
-def test_a_neighbour_keeps_its_connections_when_a_hog_has_filled_the_disk(rng):
+def test_a_hog_stalls_while_the_disk_has_room_for_its_neighbour(rng, tmp_path):
+    with on_a_small_disk() as local, local.connect() as fleet:
+        base = fleet.create("minimal", clock="stepped")
+        [neighbour], [hog] = base.fork(1), base.fork(1, clock="live")
+        probe.install(hog)
+        fill_up(HostMeter(fleet).store, leaving_bytes=1500 * MIB)
+        with filling(fleet, hog):
+            neighbour.fork(1).prune()
+            neighbour.export(tmp_path / "export")
+            neighbour["m0"].write("/root/large", rng.randbytes(80 * MIB))
+            eventually(lambda: "is full: " in why_stalled(fleet, hog), "the hog is still stalled")
+
+
+def test_many_hogs_stall_while_the_disk_has_room_for_their_neighbour(rng, tmp_path):
+    def all_have_stalled() -> bool:
+        why = {each.cluster: each.stalled for each in fleet.activity()}
+        return all("is full: " in why[hog.id] for hog in hogs)
+
+    with on_a_small_disk() as local, local.connect() as fleet:
+        base = fleet.create("minimal", clock="stepped")
+        probe.install(base)
+        [neighbour], hogs = base.fork(1), base.fork(6, clock="live")
+        fill_up(HostMeter(fleet).store, leaving_bytes=1500 * MIB)
+        for seed, hog in enumerate(hogs):
+            hog["m0"].exec(f"(sleep 1; probe write /dev/shm/noise 1500 {seed}) >/dev/null 2>&1 &")
+        eventually(all_have_stalled, "the hogs have stalled")
+        # All that they have in RAM goes to the disk too.
+        hogs.protect()
+        log = local.dir / "logs/h0.log"
+        eventually(
+            lambda: all(f"checkpointed {hog.id}" in log.read_text() for hog in hogs),
+            "each has a checkpoint",
+        )
+        neighbour.fork(1).prune()
+        neighbour.export(tmp_path / "export")
+        neighbour["m0"].write("/root/large", rng.randbytes(80 * MIB))
+
+
+@pytest.mark.xfail(
+    reason="the checkpoints of guests that fit in memory can fill the disk for their neighbour",
+    strict=False,
+)
+def test_checkpoints_of_guests_within_their_shares_leave_room_for_a_neighbour(rng):
+    with on_a_small_disk() as local, local.connect() as fleet:
+        base = fleet.create("minimal", clock="stepped")
+        probe.install(base)
+        [neighbour], writers = base.fork(1), base.fork(4)
+        for seed, writer in enumerate(writers):
+            writer["m0"].exec(f"probe write /dev/shm/noise 80 {seed}").check()
+        fill_up(HostMeter(fleet).store, leaving_bytes=500 * MIB)
+        writers.protect()
+        log = local.dir / "logs/h0.log"
+        eventually(lambda: "checkpointing failed" in log.read_text(), "one has been refused")
+        neighbour["m0"].write("/root/large", rng.randbytes(100 * MIB))
+
+
+@pytest.mark.parametrize("plant", ["", "host.no_disk_shares"])
+def test_a_neighbour_keeps_its_connections_when_a_hog_has_filled_the_disk(rng, monkeypatch, plant):
+    """Without its share of the disk, the hog goes on until a spill is refused."""
+    monkeypatch.setenv("COPPICE_PLANT", plant)
     data = rng.randbytes(MIB)
     with on_a_small_disk() as local, local.connect() as fleet:
         neighbour = serving(fleet)

@@ -318,8 +318,10 @@ def test_the_others_may_die_while_the_cluster_is_stopped(local, fleet, rng, lost
 
 
 def test_a_pause_that_the_last_owner_prepared_holds_on_the_next(local, fleet):
+    # Or h1 would pause the cluster within a second in any case, and so hide that it had run.
+    plants = f"{LENIENT},recovery.slow_start,host.no_settling_of_pauses"
     with (
-        restarted(local, "h1", COPPICE_PLANT=LENIENT + ",recovery.slow_start"),
+        restarted(local, "h1", COPPICE_PLANT=plants),
         restarted(local, "h2", COPPICE_FREEZE_AT="fleet.pause_prepared"),
         coppice.Fleet(Pinned(local, host_named(fleet, "h2").address)) as through_h2,
         ThreadPoolExecutor() as threads,

@@ -1,6 +1,7 @@
 """Understanding a rollout: its history, forks and captures of its past, and diffs."""
 
 import subprocess
+from concurrent.futures import ThreadPoolExecutor, wait
 from decimal import Decimal
 from pathlib import Path
 
@@ -149,6 +150,42 @@ def test_what_is_retained_outlives_checkpoints_and_the_rest_is_collected(local, 
         cluster.fork(1, at=history[0].moment)
 
 
+def test_the_cut_of_an_earlier_fork_is_refused_once_nothing_retains_it(local, fleet):
+    parent = fleet.create("minimal", clock="stepped", history=0)
+    parent["m0"].exec("true").check()
+    group = parent.fork(1)
+    for each in parent, group[0]:
+        each["m0"].exec("true").check()
+    checkpoint(local, fleet)
+    with pytest.raises(coppice.InvalidRequest, match="no longer retained"):
+        parent.fork(1, at=group.cut.moment)
+
+
+@pytest.mark.parametrize("call", ["fork", "capture", "capture from a fork's cut"])
+def test_a_replay_that_a_checkpoint_overtakes_is_no_loss_of_data(fleet, rng, tmp_path, call):
+    """The checkpoint lets the large inputs be collected that the replay has yet to fetch."""
+    cluster = fleet.create("minimal", clock="stepped", history=0)
+    if call == "capture from a fork's cut":
+        cluster.fork(1)  # That point is still needed, and what follows it is not.
+    cluster["m0"].exec("true", stdin=rng.randbytes(9 << 20))  # A replay is sent 8 MiB at a time.
+    for _ in range(12):
+        cluster["m0"].exec("head -c 30M /dev/zero | md5sum").check()
+    for size in 9 << 20, 1 << 20:
+        cluster["m0"].exec("true", stdin=rng.randbytes(size))
+    moment = cluster.status().moment
+    cluster["m0"].exec("true")
+    calls = {
+        "fork": lambda: cluster.fork(1, at=moment),
+        "capture": lambda: cluster.capture(tmp_path / "pcap"),
+    }
+    with ThreadPoolExecutor(1) as thread:
+        replay = thread.submit(calls[call.split()[0]])
+        wait([replay], timeout=0.5)  # Either may come first, and must give one of these answers.
+        cluster.protect()
+        assert isinstance(replay.exception(), None | coppice.InvalidRequest)
+    assert fleet.check().problems == []
+
+
 def test_a_kept_cluster_lists_its_whole_path_unless_it_retains_nothing(local, fleet, rng):
     winners = []
     for history in None, 0:
@@ -263,3 +300,76 @@ def test_a_diff_names_the_files_that_differ_even_before_they_reach_the_disk(loca
     assert "m1" in caveat and "powered off" in caveat
     assert "m0:/root/twin" in local.run("diff", "--files", left.id, right.id).stdout
     assert group.digests() == digests
+
+
+# What two siblings do, with N as 1 and 2, after what their parent did.
+UNSTAMPED_CHANGES = {
+    "renamed folder": ("true", "mv vN current"),
+    "clock set back": ("true", "date -s 2027-01-01; cp -r vN current"),
+    "clock set back and forth": (
+        "true",
+        "date -s 2027-01-01; cp -r vN current; date -s 2030-02-01",
+    ),
+    "clock set back a little": ("sleep 100", "date -s '-50 seconds'; cp -r vN current"),
+    "clock set back before": ("sleep 100; date -s '-50 seconds'", "cp -r vN current"),
+}
+
+
+@pytest.mark.parametrize("case", UNSTAMPED_CHANGES)
+def test_a_diff_names_a_file_whose_time_does_not_show_its_change(fleet, case):
+    before, script = UNSTAMPED_CHANGES[case]
+    parent = fleet.create("minimal", "stepped")
+    fill = "for n in 1 2; do mkdir v$n; echo $n >v$n/version; echo alike >v$n/alike; done"
+    parent["m0"].exec(f"{fill}; sleep 3; {before}", cwd="/srv").check()
+    left, right = pair = parent.fork(2)
+    for each, n in zip(pair, "12"):
+        each["m0"].exec(script.replace("N", n), cwd="/srv").check()
+    diff = left.diff(right, files=True)
+    named = {path: how for path, how in diff.files.items() if "/srv/current" in path}
+    assert named == {"m0:/srv/current/version": "changed"} and not diff.caveats
+
+
+def test_a_diff_says_that_a_rescued_machine_cannot_list_its_files(fleet):
+    left, right = pair = fleet.create("minimal", "stepped").fork(2)
+    for each, text in zip(pair, ["1", "22"]):
+        each["m0"].reboot(rescue=True)
+        each["m0"].exec(f"echo {text} >/root/file").check()
+    caveats = left.diff(right, files=True).caveats
+    assert any("m0" in each and "rescue" in each for each in caveats)
+
+
+# It maps /root/db, and stores there each byte that it is sent. 222 is mmap, and 63 is read.
+MAPPER = r"""head -c 4096 /dev/zero >/root/db; mkfifo /run/in
+    systemd-run perl -e 'open F, "+<", "/root/db"; $at = syscall(222, 0, 4096, 3, 1, fileno(F), 0);
+        open I, "+<", "/run/in"; syscall(63, fileno(I), $at, 1) while 1'
+    sleep 1; printf 0 >/run/in; sleep 3"""
+
+
+def test_a_diff_names_a_file_that_was_written_through_a_mapping(fleet):
+    parent = fleet.create("minimal", "stepped")
+    parent["m0"].exec(MAPPER).check()
+    left, right = pair = parent.fork(2)
+    for each, byte in zip(pair, "12"):
+        each["m0"].exec(f"printf {byte} >/run/in; sleep 0.1").check()
+    assert left.diff(right, files=True).files.get("m0:/root/db") == "changed"
+
+
+def test_a_diff_passes_over_a_file_in_doubt_that_is_too_large_to_hash(fleet):
+    parent = fleet.create("minimal", "stepped")
+    parent["m0"].exec("truncate -s 40G /root/sparse; sleep 5").check()
+    left, right = parent.fork(2)
+    left["m0"].exec("echo 1 >/root/file").check()
+    diff = left.diff(right, files=True)
+    assert diff.files["m0:/root/file"] == "removed"
+    assert any("/root/sparse" in each for each in diff.caveats)
+
+
+@pytest.mark.xfail(reason="nothing in the guest shows that the file is new", strict=False)
+def test_a_diff_names_a_file_that_was_written_while_the_clock_was_briefly_set_back(fleet):
+    parent = fleet.create("minimal", "stepped")
+    parent.advance(200)
+    left, right = pair = parent.fork(2)
+    for each, n in zip(pair, "12"):
+        script = f"date -s '-100 seconds'; echo {n} >/root/file; date -s '+100 seconds'"
+        each["m0"].exec(script).check()
+    assert "m0:/root/file" in left.diff(right, files=True).files

@@ -12,11 +12,13 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
+import grpc
 import pytest
-from etcd_members import Members, replace_folder
+from etcd_members import Members, replace_folder, restore_snapshot
 from outages import stopped
 from waiting import eventually
 
+from coppice.fleet_folder import CHANNEL_OPTIONS
 from coppice.local import PROGRAM
 
 
@@ -137,12 +139,55 @@ def test_members_wait_unless_allowed_to_miss_one_and_doctor_says_for_whom(five):
     assert not five.serves_within(0, seconds=20), "four went on, though they were not allowed to"
 
 
+@pytest.mark.parametrize(
+    "five, words",
+    [([], "does not answer at"), (["--resume-without-one"], "restored from copies")],
+    ids=["an earlier init-fleet allowed four", "an operator allowed four"],
+    indirect=["five"],
+)
+def test_four_wait_for_the_fifth_which_alone_has_a_write_that_two_old_disks_lack(
+    five, tmp_path, words
+):
+    is_allowed = (five.folder / "allow-resume-without-one").exists()
+    (five.folder / "resume-without-one").touch()
+    for i in 0, 1:
+        back_up(five, i, tmp_path / f"old{i}")
+    five.crash(2)
+    five.crash(3)
+    five.answer(4, "put", "saved/last", "")
+    for i in 0, 1, 4:
+        five.crash(i)
+    for i in 0, 1:
+        (replace_folder if is_allowed else restore_snapshot)(
+            five.folder / str(i), tmp_path / f"old{i}"
+        )
+    so_far = five.log.stat().st_size
+    for i in range(4):
+        five.start(i)
+    eventually(lambda: five.says(words, so_far) or five.serves(0), "they decide")
+    assert not five.serves_within(0, seconds=5 if is_allowed else 25)
+    five.start(4)
+    assert keys_at(five, 4) == {"saved/last"}
+
+
+@pytest.mark.parametrize("five", [[]], indirect=True)
+def test_a_member_does_not_help_one_of_an_earlier_build_to_go_on_unasked(five):
+    """That has each of the four reserve a term first, and does not say that it has leave."""
+    tls = [(five.folder / f"tls/etcd/{name}.pem").read_bytes() for name in ("ca", "key", "cert")]
+    address = f"127.0.0.1:{int(five.addresses[0].split(':')[1]) + 2}"
+    credentials = grpc.ssl_channel_credentials(*tls)
+    with grpc.secure_channel(address, credentials, CHANNEL_OPTIONS[:1]) as member:
+        reserve = member.unary_unary("/coppice.roll_call.Member/Reserve")
+        with pytest.raises(grpc.RpcError, match="not started with --resume-without-one"):
+            reserve(b"\x08\x05", timeout=120, wait_for_ready=True)
+
+
 @pytest.mark.parametrize("machines, members", [(1, 1), (2, 1), (4, 3), (5, 5), (9, 5)])
 def test_a_fleet_of_five_machines_or_more_gets_five_members(tmp_path, machines, members):
     hosts = ",".join(f"m{i}:{port}" for i in range(machines) for port in (7400, 7402))
     made = coppice(tmp_path / "fleet", "init-fleet", f"--hosts={hosts}")
     assert made["etcd"] == [f"m{i}:7379" for i in range(members)]
-    assert (tmp_path / "fleet/resume-without-one").exists() == (members == 5)
+    assert not made["resume_without_one"] and not list(tmp_path.glob("fleet/*resume-without-one"))
 
 
 def test_three_members_may_not_miss_one(tmp_path):

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import signal
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -31,7 +32,7 @@ def fragile(hosts: int = 1) -> Iterator[tuple[LocalFleet, coppice.Fleet]]:
 
 def crashes(local: LocalFleet) -> int:
     logs = local.dir.glob("logs/h*.log")
-    return sum(log_of(local, log.stem).count("the engine stopped") for log in logs)
+    return sum(len(re.findall("the engine stopped[ :]", log_of(local, log.stem))) for log in logs)
 
 
 def quarantined(fleet: coppice.Fleet) -> set[str]:
@@ -109,6 +110,44 @@ def test_siblings_with_one_poison_cost_one_crash_each_and_can_be_pruned():
         assert group[0].paused and not group[0].quarantined
         group.prune()
         assert fleet.check().problems == []
+
+
+def test_a_checkpoint_that_crashes_its_loader_is_blamed(tmp_path):
+    with fragile() as (local, fleet):
+        [culprit] = fleet.create("minimal", clock="stepped").fork(1)
+        bystander = fleet.create("minimal", clock="stepped")
+        culprit["m0"].exec("echo crash the loader > /dev/console; sleep 1").check()
+        culprit.export(tmp_path / "export")
+        local.json("down")
+        local.up()
+        eventually(lambda: quarantined(fleet) == {culprit.id}, "it is quarantined")
+        assert bystander["m0"].exec("hostname").stdout == "m0\n"
+        assert crashes(local) == 3
+
+        # Any sooner, the culprit's recovery from this crash might cause more.
+        with pytest.raises(coppice.InvalidRequest, match="crashed the host's engine"):
+            fleet.import_(tmp_path / "export")
+        assert bystander["m0"].exec("hostname").stdout == "m0\n"
+        assert crashes(local) == 3 + 1
+
+
+def test_crashes_still_count_after_a_restart():
+    with fragile() as (local, fleet):
+        culprit = fleet.create("minimal", clock="stepped")
+        culprit["m0"].exec(f"(sleep 0.5; {POISON}) > /dev/null 2>&1 &").check()
+        saved = local.dir / "hosts/h0/crashes"
+        for count in 1, 2, 3:
+            culprit.digest()  # It has been recovered.
+            with local.connect(patience=0) as once, pytest.raises(coppice.Error):
+                once.get(culprit.id).advance(2)
+            eventually(lambda: crashes(local) == count, "the engine has stopped")
+            if count < 3:
+                eventually(
+                    lambda: saved.exists() and saved.read_text().count("\n") == count, "saved"
+                )
+                kill(local, "h0")
+                local.up()
+        eventually(lambda: quarantined(fleet) == {culprit.id}, "it is quarantined")
 
 
 def signal_a_running_guest(engine: int, number: int) -> bool:

@@ -232,7 +232,7 @@ def test_a_command_whose_client_has_gone_is_killed(local, base):
         eventually(lambda: base["m0"].exec(running).ok, "it has started")
         client.close()
     eventually(lambda: not base["m0"].exec(running).ok, "it has been killed")
-    with pytest.raises(coppice.TaskFailed, match="no client"):
+    with pytest.raises(coppice.Cancelled, match="no client"):
         base["m0"].exec(["sleep", "1d"], request_id="orphan")
 
 

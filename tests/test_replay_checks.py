@@ -4,10 +4,12 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 
 import pytest
+from outages import etcd_addresses, etcdctl, kill
 from test_recovery import counter, crash, own_fleet
 from waiting import eventually
 
 import coppice
+from coppice.local import LocalFleet
 
 # Each changes one byte that Linux never reads, in every replay.
 WRONG_BYTES = [("replay.wrong_memory_byte", "memory is"), ("replay.wrong_disk_byte", "disks are")]
@@ -43,6 +45,66 @@ def test_a_wrong_byte_is_found_at_a_fork(bug, what):
         for sibling in siblings:
             with pytest.raises(coppice.DataLoss, match=f"{sibling.id}.*diverged.*its {what} not"):
                 sibling["m0"].read("/root/note")
+
+
+@pytest.mark.parametrize("bug", ["replay.wrong_disk_byte", ""])
+def test_a_fork_is_checked_though_its_own_host_never_took_a_digest(bug):
+    def has_origin() -> bool | None:
+        key = f"coppice/origin/{sibling.id}"
+        found = etcdctl(local.dir, etcd_addresses(local.dir), "get", key)
+        return found and "kvs" in found
+
+    env = {"COPPICE_PLANT": bug, "COPPICE_REBALANCE": "off"}
+    with LocalFleet("2GiB", hosts=2, threads=1, env=env) as local, local.connect() as fleet:
+        base = fleet.create("minimal", clock="stepped", host="h0")
+        base["m0"].exec("echo saved > /root/note").check()
+        [sibling] = base.fork(1, hosts=["h1"])
+        base.prune()
+        eventually(has_origin, "the parent's host has recorded the fork's digest")
+        kill(local, "h0", "h1")
+        local.up()
+        if bug:
+            with pytest.raises(coppice.DataLoss, match=f"{sibling.id}.*diverged.*its disks are"):
+                sibling["m0"].read("/root/note")
+        else:
+            assert sibling["m0"].read("/root/note") == b"saved\n"
+        sibling.prune()
+        eventually(lambda: has_origin() is False, "the digest has gone with its cluster")
+
+
+@pytest.mark.xfail(
+    reason="a replay's memory and disks are not checked for the last seconds before a crash",
+    raises=pytest.fail.Exception,
+    strict=False,
+)
+def test_a_wrong_byte_is_found_though_the_crash_came_straight_after_an_answer():
+    with own_fleet("replay.wrong_disk_byte") as (local, _, base):
+        base["m0"].exec("echo saved > /root/note").check()
+        crash(local)
+        with pytest.raises(coppice.DataLoss, match="diverged"):
+            base["m0"].read("/root/note")
+
+
+@pytest.mark.parametrize("restarted", [False, True])
+@pytest.mark.parametrize(("bug", "what"), WRONG_BYTES)
+def test_a_wrong_byte_is_found_in_a_fork_of_the_past(bug, what, restarted):
+    """After a restart, only the checkpoint that was taken for it says what the first run had."""
+    with own_fleet(bug) as (local, fleet, base):
+        [cluster] = base.fork(1, clock="stepped", history=3600)
+        cluster.advance(1)
+        cluster["m0"].exec("true").check()
+        moment = cluster.history()[-1].moment
+        cluster.advance(1)
+        if restarted:
+            local.down()
+            local.up()
+            cluster.advance(1)
+        points: list[float | coppice.Moment] = [moment, moment.seconds]
+        for at in points:
+            with pytest.raises(coppice.DataLoss, match=f"diverged.*its {what} not"):
+                cluster.fork(1, at=at)
+        assert len(fleet.list()) == 2
+        cluster["m0"].exec("true").check()
 
 
 def test_a_faithful_replay_passes_however_it_was_cut_and_shared():

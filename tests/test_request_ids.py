@@ -178,6 +178,16 @@ def test_folders_of_the_same_name_are_told_apart(fleet, tmp_path):
         fleet.create(second, paused=True, request_id="folder")
 
 
+def test_folders_that_differ_only_inside_a_large_file_are_told_apart(fleet, tmp_path):
+    export = fleet.create("minimal", paused=True).export(tmp_path / "export")
+    made = fleet.import_(export, paused=True, request_id="import")
+    assert fleet.import_(export, paused=True, request_id="import") == made
+    with open(Path(export, "m0/disk"), "r+b") as disk:
+        disk.write(b"another disk")
+    with refused():
+        fleet.import_(export, paused=True, request_id="import")
+
+
 def test_claims_go_with_their_clusters_and_random_ids_need_none(local, group):
     def claims() -> int:
         found = etcdctl(local.dir, etcd_addresses(local.dir), "get", "--prefix", "coppice/tree/req")

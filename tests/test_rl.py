@@ -18,7 +18,7 @@ from lock_task import DIGITS, LOCK, dial
 from waiting import PATIENCE_S, eventually
 
 import coppice
-from coppice import rl
+from coppice import deadlines, rl
 from coppice.local import LocalFleet
 
 
@@ -106,6 +106,18 @@ def test_a_rollout_closes_the_beaten_while_the_slowest_still_plays(fleet, start)
     [winner] = group.keep(1)
     assert chosen[winner] == DIGITS and fleet.list() == [start.cluster, winner.cluster]
     assert not any(cluster.protected for cluster in fleet.list())
+
+
+def test_the_winners_are_kept_though_they_have_acted_since(fleet, start):
+    group = rl.rollout(start, lambda episode: rl.DONE, n=4, keep=2)
+    for winner in group[:2]:
+        winner.act("hostname")
+    assert group.keep(2) == group[:2]
+    assert fleet.list() == [each.cluster for each in (start, *group[:2])]
+    group[0].close()
+    assert group.keep(1) == [group[1]] and group[1].cluster in fleet.list()
+    with pytest.raises(coppice.InvalidRequest, match="keep=1"):
+        group.keep(2)
 
 
 def test_a_finished_live_episode_stops_its_clock(start):
@@ -266,6 +278,11 @@ def test_bad_tasks_say_what_is_wrong(fleet):
     assert fleet.list() == []
 
 
+def test_a_derived_task_may_drop_what_its_original_trusted():
+    task = rl.TASKS["firewall"]
+    assert task.trusted and dataclasses.replace(task, keep={}).keep == {}
+
+
 def test_a_with_block_prunes_what_is_not_protected(fleet):
     with fleet.create("minimal", clock="stepped") as base, base.fork(3) as group:
         group[1].protect()
@@ -275,10 +292,66 @@ def test_a_with_block_prunes_what_is_not_protected(fleet):
 def test_a_lease_is_renewed_though_its_clusters_are_being_pruned(fleet):
     with coppice.Lease(fleet, ttl=1000) as lease:
         group = lease.fork(lease.create("minimal", clock="stepped"), 7)
-        group.expire(None)
+        lease.clusters().expire(500)
         (group[:1] + group[4:5]).prune()
+        renewed_until_us = (time.time() + 999) * 1e6
         lease._renew(group)
-        assert all(cluster._record.expires_us for cluster in lease.clusters())
+        expiries_us = [each._record.expires_us for each in lease.clusters() if each in group]
+        assert len(expiries_us) == 5 and min(expiries_us) > renewed_until_us
+
+
+def test_a_lease_shortens_no_life(fleet):
+    with coppice.Lease(fleet, ttl=1000) as lease:
+        for_ever, for_a_day = lease.fork(lease.create("minimal", clock="stepped"), 2)
+        listed = lease.clusters()  # The lease's thread may be this far with a renewal.
+        for_ever.expire(None)
+        for_a_day.expire(86400)
+        for_a_day.protect()
+        lease._renew(listed)
+    expiries = {each: each._record.expires_us for each in fleet.list()}
+    assert expiries == {for_ever: 0, for_a_day: for_a_day._record.expires_us}
+
+
+def test_a_slow_renewal_holds_up_no_other_lease(fleet, monkeypatch):
+    def renew_slowly(_: coppice.Group) -> None:
+        threads.submit(other._renew_all).result(PATIENCE_S)
+
+    with coppice.Lease(fleet, 10_000) as slow, coppice.Lease(fleet, 10_000) as other:
+        monkeypatch.setattr(slow, "_renew", renew_slowly)
+        with ThreadPoolExecutor() as threads:
+            slow._renew_all()
+
+
+def test_a_slow_renewal_holds_up_no_expiry_in_another_lease(fleet, monkeypatch):
+    monkeypatch.setattr(fleet._connection, "may_reach_earlier_release", lambda _: True)
+    with coppice.Lease(fleet, 10_000) as slow, coppice.Lease(fleet, 10_000) as other:
+        cluster = other.create("minimal", paused=True)
+        monkeypatch.setattr(slow, "_renew", lambda _: cluster.expire(None))
+        with deadlines.limit(PATIENCE_S):
+            slow._renew_all()
+        assert not cluster._record.expires_us
+
+
+def test_a_cluster_is_renewed_while_its_expiry_is_held_up(fleet):
+    with coppice.Lease(fleet, 10_000) as lease:
+        cluster = lease.create("minimal", paused=True)
+        expiries_us = [cluster._record.expires_us]
+        with fleet._connection.expiries.setting([cluster._record]):
+            for _ in range(4):
+                time.sleep(0.01)
+                lease._renew_all()
+                expiries_us.append(fleet.get(cluster.id)._record.expires_us)
+        assert expiries_us[0] == expiries_us[1] == expiries_us[2] < expiries_us[3] < expiries_us[4]
+
+
+def test_a_renewal_leaves_a_later_expiry_in_force(fleet):
+    base = fleet.create("minimal", clock="stepped")
+    [saved] = base.fork(ttl=86400)
+    with coppice.Lease(fleet, ttl=0.5) as lease:
+        lease._renew(fleet.group([saved]))
+    [witness] = base.fork(ttl=1)
+    eventually(lambda: witness not in fleet.list(), "a younger fork's time runs out")
+    assert saved in fleet.list()
 
 
 TTL_S = 20

@@ -5,14 +5,16 @@ machine's behaviour in more detail, with guests that are not Linux.
 """
 
 import os
+import shutil
 import subprocess
 from collections.abc import Iterator
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from pathlib import Path
 
 import earlier_release
 import pytest
-from outages import LOSSES_OF_AGENT, connect_to, kill, log_of, lose_agent
-from waiting import eventually
+from outages import LOSSES_OF_AGENT, connect_to, kill, log_of, lose_agent, pid_of, running, stopped
+from waiting import PATIENCE_S, eventually
 
 import coppice
 from coppice import errors
@@ -286,3 +288,98 @@ def test_an_old_cluster_reports_agent_down_and_the_old_build_can_replay_that(loc
         [digest] = set(group.digests())
         restart(local, OLD, "h0")
         assert group[0].digest() == digest
+
+
+@pytest.mark.parametrize("local", [2], indirect=True, scope="function")
+def test_the_last_old_host_joins_again_after_its_clusters_were_adopted(local):
+    def is_back() -> bool:
+        assert running(pid), "it has exited"
+        return log_of(local, "h1").count("serves on") > 1
+
+    with local.connect() as fleet:
+        cluster = fleet.create("minimal", paused=True, host="h1")
+        restart(local, NEW, "h0")
+        with connect_to(local, "h0", PATIENCE_S) as at_h0, stopped(pid := pid_of(local, "h1")):
+            eventually(lambda: at_h0.get(cluster.id).host == "h0", "h0 has adopted it")
+        eventually(is_back, "h1 has joined again")
+
+
+@pytest.mark.xfail(reason="an old fleet's id follows from its lone member's address", strict=False)
+def test_old_fleets_that_were_founded_at_one_address_get_different_ids(local):
+    def id_after_upgrade(fleet: LocalFleet) -> str:
+        fleet.down()
+        fleet.program = NEW
+        fleet.up()
+        fleet.down()
+        return (fleet.dir / "hosts/h0/fleet-id").read_text()
+
+    first_id = id_after_upgrade(local)
+    other = LocalFleet("4GiB", threads=2, program=OLD)
+    shutil.copytree(local.dir / "tls", other.dir / "tls")
+    for name in "fleet.json", "etcd-endpoints":
+        shutil.copy(local.dir / name, other.dir)
+    found = [str(OLD), "etcd", f"--dir={other.dir}/etcd/etcd0", "--found"]
+    subprocess.run(found, env={**os.environ, "COPPICE_DIR": str(other.dir)})
+    with other:
+        assert id_after_upgrade(other) != first_id, "the ids are the same"
+
+
+def test_a_lease_shortens_no_life_through_an_old_host(local):
+    with local.connect() as fleet, coppice.Lease(fleet, ttl=1000) as lease:
+        cluster = lease.create("minimal", clock="stepped")
+        cluster.expire(86400)
+        expires_us = fleet.get(cluster.id)._record.expires_us
+        for _ in range(3):
+            lease._renew(lease._expiring())
+            assert 0 <= fleet.get(cluster.id)._record.expires_us - expires_us < 1000 * 10**6
+
+        cluster.expire(500)
+        expires_us = fleet.get(cluster.id)._record.expires_us
+        lease._renew(lease._expiring())
+        assert fleet.get(cluster.id)._record.expires_us >= expires_us + 499 * 10**6
+
+
+def test_an_expiry_waits_for_its_own_connections_renewal_through_an_old_host(local, monkeypatch):
+    def renew_late(listed: coppice.Group) -> None:
+        expiries.append(threads.submit(cluster.expire, None))
+        wait(expiries, timeout=2)
+        renew(listed)
+
+    expiries: list[Future[None]] = []
+    with local.connect() as fleet, coppice.Lease(fleet, ttl=10_000) as lease:
+        cluster, renew = lease.create("minimal", clock="stepped"), lease._renew
+        monkeypatch.setattr(lease, "_renew", renew_late)
+        with ThreadPoolExecutor() as threads:
+            lease._renew_all()
+            expiries[0].result()
+        assert not fleet.get(cluster.id)._record.expires_us
+
+
+@pytest.mark.xfail(
+    reason="a host of an earlier release undoes another client's expire() during a renewal",
+    raises=AssertionError,
+    strict=False,
+)
+def test_a_lease_shortens_no_life_that_an_old_host_lengthens_during_a_renewal(local):
+    with local.connect() as fleet, coppice.Lease(fleet, ttl=1000) as lease:
+        cluster = lease.create("minimal", clock="stepped")
+        listed = lease._expiring()
+        with local.connect() as other:
+            other.get(cluster.id).expire(86400)
+        expires_us = fleet.get(cluster.id)._record.expires_us
+        lease._renew(listed)
+        assert fleet.get(cluster.id)._record.expires_us >= expires_us
+
+
+@pytest.mark.parametrize("local", [2], indirect=True, scope="function")
+def test_a_lease_shortens_no_life_through_an_old_host_that_it_has_yet_to_call(local):
+    with local.connect() as fleet:
+        root = fleet.create("minimal", clock="stepped", host="h1")
+    restart(local, NEW, "h1")
+    with connect_to(local, "h1", patience=PATIENCE_S) as fleet, coppice.Lease(fleet, 1000) as lease:
+        eventually(lambda: all(each.serving for each in fleet.hosts()), "both hosts serve")
+        _, kept = lease.fork(fleet.get(root.id), 2, hosts=["h0", "h1"])
+        kept.expire(86400)
+        expires_us = fleet.get(kept.id)._record.expires_us
+        lease._renew(lease._expiring())
+        assert fleet.get(kept.id)._record.expires_us >= expires_us

@@ -1,5 +1,6 @@
 """A likely parent is preloaded by other hosts, and a far sibling's first pages are foreseen."""
 
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 
@@ -11,6 +12,7 @@ from coppice.local import LocalFleet
 
 HOARD_MIB = 24
 SUM = "md5sum /run/hoard"
+REFRESH_S = 60  # The preload of a stepped parent is not replaced any sooner.
 GROUP = 40  # Placement would not give so many to one host of two threads.
 
 
@@ -40,6 +42,7 @@ def growth_on_h1(fleet: coppice.Fleet, parent: coppice.Cluster, script: str, exp
 
 def test_a_winner_is_preloaded_until_it_is_pruned():
     with own_fleet() as (_, fleet, winner, checksum):
+        earliest_refresh = time.monotonic() + REFRESH_S
         winner.protect()
         eventually(lambda: counters(fleet, "h1")["preloads_held"] == 1, "h1 has preloaded it")
         grew = growth_on_h1(fleet, winner, SUM, checksum)
@@ -51,6 +54,7 @@ def test_a_winner_is_preloaded_until_it_is_pruned():
         later = winner["m0"].exec(SUM).check().stdout
         grew = growth_on_h1(fleet, winner, SUM, later)
         assert grew["cuts_borrowed_stale"] + grew["cuts_borrowed_warm"] == 1
+        assert grew["cuts_borrowed_stale"] == 1 or time.monotonic() > earliest_refresh
 
         winner.prune(force=True)
         eventually(lambda: counters(fleet, "h1")["preloads_held"] == 0, "h1 has let it go")

@@ -83,7 +83,10 @@ void Connection::Advance(const Poller& poller) {
   if (!connected_) return;
 
   // A server that stops reading may still have an answer waiting for us.
-  if (writing_ && (!WriteInputTo(socket_) || input_complete())) {
+  const bool write_failed = writing_ && !WriteInputTo(socket_);
+  // The kernel reports a reset only once. EPIPE follows an orderly end, which the read will find.
+  if (write_failed && errno != EPIPE) error_for_reader_ = errno;
+  if (write_failed || (writing_ && input_complete())) {
     shutdown(socket_.get(), SHUT_WR);
     writing_ = false;
   }
@@ -92,6 +95,10 @@ void Connection::Advance(const Poller& poller) {
   if (reading_ && ready && can_send()) {
     const ssize_t size = SendFrom(socket_, protocol::Type::kOutput);
     if (size < 0 && errno != EAGAIN) return Fail("read from");
+    if (size == 0 && error_for_reader_ != 0) {
+      errno = error_for_reader_;
+      return Fail("read from");
+    }
     if (size == 0) {
       SendEnd();
       reading_ = false;

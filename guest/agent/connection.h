@@ -30,6 +30,7 @@ class Connection : public Request {
   bool connected_ = false;
   bool reading_ = true;
   bool writing_ = true;
+  int error_for_reader_ = 0;  // A write was told of it. It follows the data that is still unread.
 };
 
 }  // namespace coppice::agent

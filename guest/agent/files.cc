@@ -68,11 +68,12 @@ void FileWrite::Advance(const Poller&) {
   }
 }
 
-// A link cannot replace a file, and a rename needs a name to start from.
+// A link cannot replace a file, and a rename needs a name to start from. The data must reach the
+// disk before the name can, or a crash would leave an empty file.
 bool FileWrite::Publish() const {
   const fs::path staged = path_.parent_path() / ".coppice-write";
   unlink(staged.c_str());
-  if (fchmod(file_.get(), mode_) != 0 ||
+  if (fchmod(file_.get(), mode_) != 0 || fdatasync(file_.get()) != 0 ||
       linkat(file_.get(), "", AT_FDCWD, staged.c_str(), AT_EMPTY_PATH) != 0) {
     return false;
   }

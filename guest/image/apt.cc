@@ -1,11 +1,14 @@
 #include "image/apt.h"
 
 #include <absl/strings/str_split.h>
+#include <sys/stat.h>
 
 #include <cstdlib>
+#include <optional>
 #include <regex>
 
 #include "base/file.h"
+#include "base/open_file.h"
 #include "base/run_program.h"
 
 namespace coppice::image {
@@ -31,10 +34,42 @@ absl::StatusOr<std::string> FindMirror() {
       "apt's configuration names no Debian mirror; set COPPICE_MIRROR to the address of one");
 }
 
+// apt syncs nothing, and trusts whatever it finds. So each run of it lies between the making and
+// the removal of this durable mark, and what was written after a mark that is found is discarded.
+constexpr char kUnsyncedMark[] = "unsynced";
+
+absl::Status SyncAndUnmark(const fs::path& folder) {
+  RETURN_IF_ERROR(RunProgram({"sync", "--file-system", folder}).status());
+  std::error_code harmless;
+  fs::remove(folder / kUnsyncedMark, harmless);
+  return absl::OkStatus();
+}
+
+std::optional<time_t> ChangeTime(const fs::path& path) {
+  struct stat status {};
+  if (::stat(path.c_str(), &status) != 0) return std::nullopt;
+  return status.st_ctime;
+}
+
+absl::Status DiscardUnsynced(const fs::path& folder) {
+  const std::optional<time_t> marked = ChangeTime(folder / kUnsyncedMark);
+  if (!marked) return absl::OkStatus();
+  std::error_code error;
+  std::vector<fs::path> doubtful = {folder / "var", folder / "debs/partial"};
+  for (const fs::path& file : fs::directory_iterator(folder / "debs", error)) {
+    if (ChangeTime(file) >= marked) doubtful.push_back(file);
+  }
+  for (const fs::path& path : doubtful) {
+    if (fs::remove_all(path, error); error) return FileError(error.value(), "remove", path);
+  }
+  return SyncAndUnmark(folder);
+}
+
 }  // namespace
 
 absl::StatusOr<Apt> Apt::Open(const fs::path& folder, const AptSources& sources) {
   ASSIGN_OR_RETURN(FileDescriptor lock, LockFile(folder / "lock"));
+  RETURN_IF_ERROR(DiscardUnsynced(folder));
   ASSIGN_OR_RETURN(const std::string mirror, FindMirror());
   ASSIGN_OR_RETURN(const std::string proxies, RunProgram({"apt-config", "dump", "--no-empty",
                                                           "Acquire::http", "Acquire::https"}));
@@ -69,7 +104,7 @@ Acquire::Retries "3";
                             0600));
 
   Apt apt(folder, std::move(lock));
-  RETURN_IF_ERROR(apt.Run({"apt-get", "update"}).status());
+  RETURN_IF_ERROR(apt.RunDurably({"apt-get", "update"}));
   return apt;
 }
 
@@ -80,8 +115,15 @@ absl::StatusOr<std::string> Apt::Run(const std::vector<std::string>& arguments,
                      .directory = folder_ / downloads});
 }
 
+absl::Status Apt::RunDurably(const std::vector<std::string>& arguments) const {
+  RETURN_IF_ERROR(WriteFileAtomically(folder_ / kUnsyncedMark, ""));
+  absl::Status status = Run(arguments).status();
+  status.Update(SyncAndUnmark(folder_));
+  return status;
+}
+
 absl::StatusOr<std::vector<fs::path>> Apt::Fetch(std::vector<std::string> request) const {
-  RETURN_IF_ERROR(Run(request).status());
+  RETURN_IF_ERROR(RunDurably(request));
 
   // apt names a file only if it would have to fetch it, so ask again as if we had none.
   const std::string nothing = folder_ / "nothing";

@@ -46,6 +46,8 @@ class Apt {
 
   absl::StatusOr<std::string> Run(const std::vector<std::string>& arguments,
                                   std::string_view downloads = "debs") const;
+  // For a run that downloads. A power cut leaves nothing of it that a later one would trust.
+  absl::Status RunDurably(const std::vector<std::string>& arguments) const;
   absl::StatusOr<std::vector<std::filesystem::path>> Fetch(std::vector<std::string> request) const;
 
   std::filesystem::path folder_;

@@ -69,6 +69,7 @@ void SetNames(const protocol::Identity& identity) {
   }
   WriteFile("/etc/hosts", hosts);
   WriteFile("/etc/hostname", identity.members[identity.index] + '\n');
+  sync();  // Or else an early crash leaves both empty, which the next boot would take for a choice.
 }
 
 }  // namespace coppice::init

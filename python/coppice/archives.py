@@ -1,22 +1,51 @@
 """Folders as tar archives, which is how they travel to and from machines."""
 
+import codecs
 import logging
 import os
-import shutil
+import re
 import stat
+import sys
 import tarfile
+import time
+from collections.abc import Generator, Iterator
 from itertools import takewhile
 from pathlib import Path, PurePosixPath
 from typing import IO
 
+from . import local_files
 from .errors import TaskFailed
+from .file_chunks import CHUNK_BYTES
+
+_BRIEFLY_S = 0.05
+_LONGEST_EXTENSION = 64 << 10
+_LARGEST_FILE = 1 << 40
+_LONG_TEXTS = {tarfile.GNUTYPE_LONGNAME: "path", tarfile.GNUTYPE_LONGLINK: "linkpath"}
+
+# A guest runs these, with the folder as $0. GNU tar would take a backslash in -C for an escape.
+#
+# Folders that exist, and links to them, must stay as they are. GNU tar's --no-overwrite-dir changes
+# their modes while it works. --keep-newer-files does not, and keeps no file, since every entry has
+# _FAR_FUTURE_S. BusyBox has neither option. Nothing reads tar's complaints while the archive is
+# being sent, and too many would block it.
+UNPACK_SCRIPT = """e=$(exec 2>&1; mkdir -p -- "$0" && cd -P -- "$0/" || exit
+    case $(tar --version </dev/null 2>&1) in
+    *GNU*) tar -xmf - --keep-directory-symlink --keep-newer-files;;
+    *) umask 0; tar -xmf - --no-same-permissions;;
+    esac) || { s=$?; printf '%.4000s\\n' "$e" >&2; exit $s; }"""
+_FAR_FUTURE_S = 1 << 40
+# GNU tar exits with 1 if a file changed as it was read, which logs do all the time.
+PACK_SCRIPT = """cd -P -- "$0/" || exit; LC_ALL=C tar -cf - --hard-dereference . ||
+    { test $? = 1 && tar --version | grep -q GNU; }"""
+_SHRANK = re.compile(rb"^\S*tar: (.*): File shrank by (\d{1,19}) bytes?; padding with zeros$", re.M)
 
 
 def pack(folder: Path, archive: IO[bytes]) -> None:
     """Leaves out times and owners, so that equal folders are equal inputs."""
 
     def plain(entry: tarfile.TarInfo) -> tarfile.TarInfo:
-        entry.mtime = entry.uid = entry.gid = 0
+        entry.mtime = _FAR_FUTURE_S
+        entry.uid = entry.gid = 0
         entry.uname = entry.gname = ""
         return entry
 
@@ -25,42 +54,120 @@ def pack(folder: Path, archive: IO[bytes]) -> None:
             tar.add(path, path.name, filter=plain)
 
 
-def unpack(archive: IO[bytes], folder: Path) -> None:
-    """The archive is a guest's, and so may be hostile.
+def unpack(
+    archive: IO[bytes], folder: Path, complaints: bytes = b""
+) -> Generator[None, None, None]:
+    """Does a little of the work at each step, so that the caller can give up in between.
 
-    Nothing is written outside the folder, nothing in it is made to lead outside, and no link that
-    is there already is followed. Of a file's mode, only whether it is a program is kept.
+    The archive is a guest's, and so may be hostile. Nothing is written outside the folder, nothing
+    in it is made to lead outside, and no link that is there already is followed. Of a file's mode,
+    only whether it is a program is kept. After the last step, all is on the disk.
+
+    `complaints` are those of PACK_SCRIPT. They say which files tar has padded with zeros.
     """
-    folder.mkdir(parents=True, exist_ok=True)
+    local_files.make_folders(folder)
+    folders = {folder}
     try:
-        with tarfile.open(fileobj=archive, mode="r:") as tar:
-            for entry in tar:
-                _unpack_entry(tar, entry, folder)
+        padding = _padding_by_name(complaints)
+        for entry in _entries(archive):
+            if entry:
+                entry.size -= min(entry.size, padding.get(entry.name, 0))
+                yield from _unpack_entry(archive, entry, folder, folders)
+            yield
     except (tarfile.TarError, ValueError) as error:
         raise TaskFailed(f"the machine sent a damaged archive: {error}") from None
+    for each in folders:
+        local_files.sync(each)
+        yield
 
 
-def _unpack_entry(tar: tarfile.TarFile, entry: tarfile.TarInfo, folder: Path) -> None:
+def work_briefly(steps: Iterator[None]) -> bool:
+    """Returns whether any steps may be left."""
+    until = time.monotonic() + _BRIEFLY_S
+    return any(time.monotonic() > until for _ in steps)
+
+
+def _padding_by_name(complaints: bytes) -> dict[str, int]:
+    """tar writes a name with C's escapes, and a backslash before any colon."""
+    return {
+        os.fsdecode(codecs.escape_decode(name.replace(b"\\:", b":"))[0]): int(size)
+        for name, size in _SHRANK.findall(complaints)
+    }
+
+
+def _entries(archive: IO[bytes]) -> Iterator[tarfile.TarInfo | None]:
+    """Gives each with the archive at its content, and None for a header that only extends the next.
+
+    TarFile cannot be given a hostile archive: it follows a negative size back to an earlier header,
+    expands holes, and takes any time and memory over extended headers. This only moves forward.
+    """
+    extended: dict[str, str] = {}
+    while any(block := _read(archive, tarfile.BLOCKSIZE)):
+        entry = tarfile.TarInfo.frombuf(block, sys.getfilesystemencoding(), "surrogateescape")
+        is_extension = entry.type in (*_LONG_TEXTS, tarfile.XHDTYPE, tarfile.XGLTYPE)
+        if not is_extension:
+            if entry.issparse() or any(key.startswith("GNU.sparse") for key in extended):
+                raise ValueError("it has a sparse entry, which was not asked for")
+            entry.name = extended.get("path", entry.name)
+            entry.linkname = extended.get("linkpath", entry.linkname)
+            entry.size = int(extended.get("size", entry.size))
+        if not 0 <= entry.size <= (_LONGEST_EXTENSION if is_extension else _LARGEST_FILE):
+            raise ValueError(f"an entry has a size of {entry.size}")
+        has_content = is_extension or entry.isreg() or entry.type not in tarfile.SUPPORTED_TYPES
+        blocks = -(-entry.size // tarfile.BLOCKSIZE) if has_content else 0
+        end = archive.tell() + blocks * tarfile.BLOCKSIZE
+        if entry.type in _LONG_TEXTS:
+            text = _read(archive, entry.size).partition(b"\0")[0]
+            extended[_LONG_TEXTS[entry.type]] = os.fsdecode(text)
+        elif entry.type == tarfile.XHDTYPE:
+            extended = _pax_records(_read(archive, entry.size))
+        elif not is_extension:
+            extended = {}
+        yield None if is_extension else entry
+        archive.seek(end)
+
+
+def _pax_records(data: bytes) -> dict[str, str]:
+    """Each is "LENGTH KEY=VALUE" and a newline."""
+    records = {}
+    while data:
+        digits = data[:20].partition(b" ")[0]
+        if not len(digits) < (length := int(digits)) <= len(data):
+            raise ValueError("an extended header has a wrong length")
+        key, _, value = os.fsdecode(data[len(digits) + 1 : length - 1]).partition("=")
+        records[key], data = value, data[length:]
+    return records
+
+
+def _read(archive: IO[bytes], size: int) -> bytes:
+    if len(data := archive.read(size)) < size:
+        raise ValueError("it is cut short")
+    return data
+
+
+def _unpack_entry(
+    archive: IO[bytes], entry: tarfile.TarInfo, folder: Path, folders: set[Path]
+) -> Iterator[None]:
     name = PurePosixPath(entry.name)
     if name.is_absolute() or ".." in name.parts:
         raise TaskFailed(f"the machine sent {entry.name!r}, which is outside the folder")
     if entry.isdir():
-        return _make_real_folders(folder, name)
+        return _make_real_folders(folder, name, folders)
     is_link = entry.issym() and _stays_inside(name, PurePosixPath(entry.linkname))
     if not name.parts or not (is_link or entry.isreg()):
         return logging.getLogger("coppice").warning(
             "left out %r: it is not a file, a folder or a link that stays inside", entry.name
         )
-    _make_real_folders(folder, name.parent)
+    _make_real_folders(folder, name.parent, folders)
     path = folder / name
-    path.unlink(missing_ok=True)
     if is_link:
+        path.unlink(missing_ok=True)
         return path.symlink_to(entry.linkname)
-    mode = 0o777 if entry.mode & stat.S_IXUSR else 0o666
-    with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode), "wb") as file:
-        content = tar.extractfile(entry)
-        assert content
-        shutil.copyfileobj(content, file)
+    with local_files.OutputFile(path, 0o777 if entry.mode & stat.S_IXUSR else 0o666) as output:
+        for offset in range(0, entry.size, CHUNK_BYTES):
+            output.file.write(_read(archive, min(CHUNK_BYTES, entry.size - offset)))
+            yield
+        output.publish()
 
 
 def _stays_inside(link: PurePosixPath, target: PurePosixPath) -> bool:
@@ -72,7 +179,8 @@ def _stays_inside(link: PurePosixPath, target: PurePosixPath) -> bool:
     return not target.is_absolute() and target.parts.count("..") == climbs < len(link.parts)
 
 
-def _make_real_folders(path: Path, below: PurePosixPath) -> None:
+def _make_real_folders(path: Path, below: PurePosixPath, folders: set[Path]) -> None:
+    """Adds each to `folders`."""
     for part in below.parts:
         path = path / part
         if path.is_symlink() or path.is_file():
@@ -81,3 +189,4 @@ def _make_real_folders(path: Path, below: PurePosixPath) -> None:
                 "Remove it, or copy elsewhere."
             )
         path.mkdir(exist_ok=True)
+        folders.add(path)

@@ -35,6 +35,20 @@ def to_bytes(data: Data | None) -> bytes:
         raise InvalidRequest(f"data must be bytes or a str, not {type(data).__name__}") from None
 
 
+def utf8(text: GuestPath) -> str:
+    """A name that was read from a disk may hold other bytes, which the API cannot carry."""
+    text = os.fspath(text)
+    try:
+        if isinstance(text, str):
+            text.encode()
+    except UnicodeEncodeError:
+        raise InvalidRequest(
+            f"{text!r} is not UTF-8, as paths and commands must be. Choose another name. A folder "
+            "that is uploaded to a running machine, or downloaded, may hold any."
+        ) from None
+    return text
+
+
 def strings(mapping: Strings | None) -> dict[str, str]:
     """So that a label or a variable may be a number."""
     if mapping and not isinstance(mapping, Mapping):
@@ -95,7 +109,7 @@ def settings(
 
 
 def reading(path: GuestPath, timeout: float | None) -> api.Task:
-    return api.Task(read_file=os.fspath(path), timeout_ns=ticks("timeout", timeout, 10**9))
+    return api.Task(read_file=utf8(path), timeout_ns=ticks("timeout", timeout, 10**9))
 
 
 def connecting(port: int | GuestPath, timeout: float | None = None) -> api.Task:
@@ -103,7 +117,7 @@ def connecting(port: int | GuestPath, timeout: float | None = None) -> api.Task:
     if isinstance(port, int) and 0 < port < 65536:
         return api.Task(connect_port=port, timeout_ns=timeout_ns)
     if str(port).startswith("/"):
-        return api.Task(connect_socket=str(port), timeout_ns=timeout_ns)
+        return api.Task(connect_socket=utf8(str(port)), timeout_ns=timeout_ns)
     raise InvalidRequest(f"{port!r} is neither a TCP port nor an absolute path")
 
 
@@ -113,7 +127,8 @@ def command(
     if isinstance(cmd, bytes) or not isinstance(cmd, Iterable):
         raise InvalidRequest(f"a command is a str for `sh -c`, or a list of words, not {cmd!r}")
     argv = ["sh", "-c", cmd] if isinstance(cmd, str) else map(str, cmd)
+    variables = {name: utf8(value) for name, value in strings(env).items()}
     return api.Task(
-        command=api.Task.Command(argv=argv, env=strings(env), cwd=os.fspath(cwd or "")),
+        command=api.Task.Command(argv=map(utf8, argv), env=variables, cwd=utf8(cwd or "")),
         timeout_ns=ticks("timeout", timeout, 10**9),
     )

@@ -76,6 +76,12 @@ class CancelScope:
 _scope: ContextVar[CancelScope | None] = ContextVar("scope", default=None)
 
 
+def is_cancelled() -> bool:
+    """Whether there is a current scope, and it has been cancelled."""
+    scope = _scope.get()
+    return scope is not None and scope.cancelled
+
+
 @contextmanager
 def in_scope(cancel: Callable[[], object]) -> Iterator[None]:
     """Has the current scope, if there is one, call `cancel` if it is cancelled during the block."""

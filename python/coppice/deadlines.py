@@ -10,6 +10,8 @@ from .v1 import coppice_pb2 as api
 
 # How long past a deadline a client waits to hear that the work has been ended.
 GRACE_S = 2.0
+# Three years. gRPC takes a timeout of some centuries for one that has passed.
+_LONGEST_TIMEOUT_S = 1e8
 
 
 class Deadline:
@@ -26,7 +28,7 @@ class Deadline:
 
     def timeout_s(self) -> float:
         """How much longer to wait for any answer."""
-        return self.left_s() + self._grace_s
+        return min(self.left_s() + self._grace_s, _LONGEST_TIMEOUT_S)
 
     def to_message(self) -> api.Deadline:
         spent_us = self.allowed_us - int(self.left_s() * 10**6)
@@ -52,6 +54,13 @@ def timeout_s() -> float | None:
     """The gRPC timeout for a call that is made now."""
     deadline = current()
     return deadline.timeout_s() if deadline else None
+
+
+def check() -> None:
+    """For work that the client does itself. Raises DeadlineExceeded if the time is up."""
+    deadline = current()
+    if deadline and deadline.left_s() <= 0:
+        raise deadline.error()
 
 
 @contextmanager

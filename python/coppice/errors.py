@@ -48,7 +48,7 @@ class Protected(Error):
 
 
 class Paused(Error):
-    """The cluster must be resumed first."""
+    """The cluster must be resumed first. From `advance`: a pause ended it, and this says where."""
 
 
 class Quarantined(Error):
@@ -73,6 +73,14 @@ class OutputLimit(Error):
 
 class TaskFailed(Error):
     """The guest refused, such as a write to its full disk."""
+
+
+class Cancelled(TaskFailed):
+    """Its client ended the work, or its host did once the client had gone. No guest did."""
+
+
+class ResultLost(Error):
+    """The request ran, once, and its result is no longer kept. A new id would run it again."""
 
 
 class DeadlineExceeded(Error, TimeoutError):
@@ -101,6 +109,11 @@ _HOST_IS_TOO_OLD = re.compile(
     r"(cluster \w+ cannot be recovered: |[^:]+ is not a whole export: )?"
     r"(its history was recorded by|[\w-]+/registers is not from) machine version"
 )
+# Hosts of earlier releases give these a reason that a guest could have caused. The text tells.
+_MISNAMED: dict[int, tuple[type[Error], str]] = {
+    api.Error.TASK_FAILED: (Cancelled, r"no client had waited for |the request was cancelled, "),
+    api.Error.NOT_FOUND: (ResultLost, r"this request ran earlier, "),
+}
 _BY_REASON: dict[int, type[Error]] = {
     api.Error.INVALID_REQUEST: InvalidRequest,
     api.Error.NOT_FOUND: NotFound,
@@ -115,6 +128,8 @@ _BY_REASON: dict[int, type[Error]] = {
     api.Error.BAD_ENVIRONMENT: BadEnvironment,
     api.Error.OUTPUT_LIMIT: OutputLimit,
     api.Error.TASK_FAILED: TaskFailed,
+    api.Error.CANCELLED: Cancelled,
+    api.Error.RESULT_LOST: ResultLost,
     api.Error.DEADLINE_EXCEEDED: DeadlineExceeded,
     api.Error.DATA_LOSS: DataLoss,
     api.Error.FLEET_UNAVAILABLE: Unavailable,
@@ -138,10 +153,22 @@ def from_message(error: api.Error) -> Error:
     is_hosts = error.reason in (api.Error.DATA_LOSS, api.Error.INVALID_REQUEST)
     if is_hosts and _HOST_IS_TOO_OLD.match(error.message):
         return _from_old_host(error.message)
+    if (misnamed := _MISNAMED.get(error.reason)) and re.match(misnamed[1], error.message):
+        return misnamed[0](error.message)
     exception = _BY_REASON.get(error.reason, Error)(error.message)
     if isinstance(exception, Overloaded) and error.retry_after_us:
         exception.retry_after = error.retry_after_us / 1e6
     return exception
+
+
+def is_guests_doing(error: BaseException) -> bool:
+    """Whether a guest's root can bring it about, as opposed to a failure of the fleet.
+
+    A NotFound may be either: a file's is the guest's doing, and a cluster's is not.
+    """
+    if re.match(r"\S+ of cluster \w+ has no task ", str(error)):  # Its host has forgotten it.
+        return False
+    return type(error) in (AgentDown, MachineDown, NotFound, OutputLimit, TaskFailed)
 
 
 def _answer(call: grpc.RpcError) -> api.Error | None:

@@ -4,10 +4,10 @@ import errno
 import os
 import shutil
 import stat
-import tempfile
 from collections.abc import Iterator
 from pathlib import Path, PurePosixPath
 
+from . import arguments, deadlines, local_files
 from .errors import Error, InvalidRequest
 from .v1 import coppice_pb2 as api
 
@@ -17,7 +17,7 @@ CHUNK_BYTES = 1 << 20
 def read_folder(folder: Path) -> Iterator[api.FileChunk]:
     for path in sorted(folder.rglob("*")):
         info = path.lstat()
-        name = str(path.relative_to(folder))
+        name = arguments.utf8(path.relative_to(folder))
         if stat.S_ISLNK(info.st_mode):
             yield api.FileChunk(path=name, mode=info.st_mode, data=os.fsencode(path.readlink()))
         elif stat.S_ISDIR(info.st_mode):
@@ -56,14 +56,15 @@ def _below(folder: Path, name: str) -> Path:
 
 
 class FolderWriter:
-    """Writes chunks into a folder that is new or empty. They appear all at once or not at all."""
+    """Writes chunks into a folder that is new or empty. They appear all at once, at `finish`."""
 
     def __init__(self, folder: Path) -> None:
         self._folder = folder.resolve()
         if folder.exists() and (not folder.is_dir() or any(folder.iterdir())):
             raise InvalidRequest(f"{folder} is not an empty folder. Remove it, or choose another.")
-        self._folder.parent.mkdir(parents=True, exist_ok=True)
-        self._draft = Path(tempfile.mkdtemp(".partial", self._folder.name, self._folder.parent))
+        local_files.make_folders(self._folder.parent)
+        self._draft = local_files.draft_path(self._folder)
+        self._draft.mkdir(0o700)
 
     def __enter__(self) -> "FolderWriter":
         return self
@@ -78,8 +79,13 @@ class FolderWriter:
             file.seek(chunk.offset)
             file.write(chunk.data)
 
-    def __exit__(self, failure: object, *_: object) -> None:
-        if failure:
-            shutil.rmtree(self._draft)
-        else:
-            self._draft.rename(self._folder)
+    def finish(self) -> None:
+        """When this returns, they are on the disk."""
+        for path in *self._draft.rglob("*"), self._draft:
+            local_files.sync(path)
+            deadlines.check()
+        self._draft.rename(self._folder)
+        local_files.sync(self._folder.parent)
+
+    def __exit__(self, *_: object) -> None:
+        shutil.rmtree(self._draft, ignore_errors=True)

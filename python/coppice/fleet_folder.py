@@ -44,6 +44,10 @@ class FleetFolder:
             certificate_chain=self._read("tls/client/cert.pem"),
         )
 
+    def was_stopped(self) -> bool:
+        """Whether `coppice down` has stopped it, and `coppice up` has not been run since."""
+        return os.path.exists(self.path / "run/stopped")
+
     def how_to_start(self) -> str:
         if self._is_of_another_fleet():
             return "`coppice doctor` says which `coppice host` or `coppice etcd` to start again."

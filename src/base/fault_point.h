@@ -4,7 +4,9 @@
 //
 // They exist only in a build with COPPICE_TEST_HOOKS, where each is off unless the process starts
 // with its name in an environment variable that holds a comma-separated list. In the release they
-// are constants, so the compiler removes the planted bugs and their names.
+// are constants, so the compiler removes the planted bugs and their names. They let a test reach
+// a failure for certain, and each can lose data, so turn one on only in a test
+// (journal/two-builds.md; cmake/Toolchain.cmake has the build's switch).
 
 #include <string_view>
 

@@ -67,6 +67,8 @@ absl::StatusOr<std::string> RunProgram(const std::vector<std::string>& arguments
   ::posix_spawn_file_actions_adddup2(&files, output.get(), STDOUT_FILENO);
   ::posix_spawn_file_actions_adddup2(&files, errors.get(), STDERR_FILENO);
   ::posix_spawn_file_actions_addopen(&files, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
+  // Libraries open sockets without O_CLOEXEC, and the program may outlive this process.
+  ::posix_spawn_file_actions_addclosefrom_np(&files, STDERR_FILENO + 1);
   if (!setting.directory.empty()) {
     ::posix_spawn_file_actions_addchdir_np(&files, setting.directory.c_str());
   }

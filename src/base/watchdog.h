@@ -25,6 +25,8 @@ inline constexpr int kLooksUntilHung = kHungAfter / kLookForHangsEvery;
 enum class SignOfLife {
   kHeartbeats,  // It works in short steps, and calls Heartbeat after each.
   kCpuTime,     // Its jobs may be of any length, so it has hung only if it stops running.
+  // It wakes every few seconds whatever it waits for, so no other thread's long job excuses it.
+  kWakeUps,
 };
 
 // Has the calling thread watched until it ends. `name` must be a literal.
@@ -47,6 +49,16 @@ class OutsideWait {
   OutsideWait& operator=(const OutsideWait&) = delete;
 };
 
+// While one exists, the calling thread does a job that should end. It has hung if it uses more CPU
+// time than the watchdog allows a job, with no wait for another process.
+class FiniteJob {
+ public:
+  FiniteJob();
+  ~FiniteJob();
+  FiniteJob(const FiniteJob&) = delete;
+  FiniteJob& operator=(const FiniteJob&) = delete;
+};
+
 struct Hang {
   const char* thread_name;
   pid_t thread_id;
@@ -58,7 +70,8 @@ class Watchdog {
  public:
   // `on_hang` is called at each look that finds a thread hung, for the one that hung first.
   explicit Watchdog(std::function<void(const Hang&)> on_hang,
-                    std::chrono::milliseconds look_every = kLookForHangsEvery);
+                    std::chrono::milliseconds look_every = kLookForHangsEvery,
+                    std::chrono::nanoseconds longest_job = std::chrono::nanoseconds::max());
 
   // As of the last look.
   bool sees_hang() const { return sees_hang_; }

@@ -26,13 +26,15 @@ class WatchdogTest : public testing::Test {
   }
 
   void Block() const { released_.wait(); }
+  bool is_released() const { return released_.wait_for(0s) == std::future_status::ready; }
 
   // The name of the first thread that is found hung.
   static std::string Verdict(std::chrono::milliseconds wait = 60s) {
     std::promise<Hang> found;
     std::once_flag once;
     const Watchdog watchdog(
-        [&](const Hang& hang) { std::call_once(once, [&] { found.set_value(hang); }); }, kLook);
+        [&](const Hang& hang) { std::call_once(once, [&] { found.set_value(hang); }); }, kLook,
+        kLongestJob);
     std::future<Hang> hang = found.get_future();
     if (hang.wait_for(wait) != std::future_status::ready) return "none";
     const Hang verdict = hang.get();
@@ -41,6 +43,7 @@ class WatchdogTest : public testing::Test {
   }
 
   static constexpr std::chrono::milliseconds kLook = 20ms;
+  static constexpr std::chrono::milliseconds kLongestJob = 200ms;
   static constexpr std::chrono::milliseconds kLongEnough = 2 * kLooksUntilHung * kLook;
 
  private:
@@ -64,8 +67,32 @@ TEST_F(WatchdogTest, FindsAStepThatIsBlockedBesideALongJob) {
   EXPECT_EQ(Verdict(), "blocked");
 }
 
+TEST_F(WatchdogTest, FindsAJobThatSpins) {
+  Watch("spinning", SignOfLife::kCpuTime, [this] {
+    const FiniteJob job;
+    while (!is_released()) continue;
+  });
+  EXPECT_EQ(Verdict(), "spinning");
+}
+
+TEST_F(WatchdogTest, SparesJobsThatEndOrReadTheStore) {
+  Watch("short jobs", SignOfLife::kCpuTime, [] { const FiniteJob job; });
+  Watch("reading", SignOfLife::kCpuTime, [this] {
+    const FiniteJob job;
+    while (!is_released()) const OutsideWait wait;
+  });
+  EXPECT_EQ(Verdict(kLongEnough), "none");
+}
+
 TEST_F(WatchdogTest, FindsAJobThatIsBlocked) {
   Watch("blocked", SignOfLife::kCpuTime, [this] { Block(); });
+  EXPECT_EQ(Verdict(), "blocked");
+}
+
+TEST_F(WatchdogTest, FindsAThreadThatStopsWakingBesideOthersThatRun) {
+  Watch("job", SignOfLife::kCpuTime, [] {});
+  Watch("waking", SignOfLife::kWakeUps, [] { std::this_thread::sleep_for(kLook / 2); });
+  Watch("blocked", SignOfLife::kWakeUps, [this] { Block(); });
   EXPECT_EQ(Verdict(), "blocked");
 }
 
@@ -84,6 +111,15 @@ TEST_F(WatchdogTest, SparesThreadsThatAreBlockedWhileOneWaitsForADisk) {
     Block();
   });
   Watch("step", SignOfLife::kHeartbeats, [this] { Block(); });
+  Watch("job", SignOfLife::kCpuTime, [this] { Block(); });
+  EXPECT_EQ(Verdict(kLongEnough), "none");
+}
+
+TEST_F(WatchdogTest, SparesThreadsThatAreBlockedWhileOneStepWaitsForManyPages) {
+  Watch("faulting", SignOfLife::kHeartbeats, [] {
+    const OutsideWait wait;
+    std::this_thread::sleep_for(kLook / 20);
+  });
   Watch("job", SignOfLife::kCpuTime, [this] { Block(); });
   EXPECT_EQ(Verdict(kLongEnough), "none");
 }

@@ -106,8 +106,8 @@ struct Create {
     const Clock::time_point began = Clock::now();
     v1::Cluster cluster;
     absl::Status read;
-    const absl::Status sent = client.Retry([&](Stub& stub, grpc::ClientContext& context) {
-      const std::stop_callback cancel(stop, [&] { context.TryCancel(); });
+    const Client stoppable = client.Until(stop);
+    const absl::Status sent = stoppable.Retry([&](Stub& stub, grpc::ClientContext& context) {
       const auto stream = stub.Create(&context);
       if (stream->Write(request) && !folder.empty()) {
         read = ReadFolder(folder, [&](const v1::FileChunk& chunk) {
@@ -123,7 +123,8 @@ struct Create {
         const std::chrono::duration<double> elapsed = Clock::now() - began;
         Progress(fmt::format("[{:5.1f} s] {}", elapsed.count(), reply.progress()));
       }
-      return stream->Finish();
+      const grpc::Status status = stream->Finish();
+      return read.ok() ? status : grpc::Status::OK;
     });
     RETURN_IF_ERROR(read);
     RETURN_IF_ERROR(sent);
@@ -179,10 +180,14 @@ struct Fork {
     const Clock::time_point began = Clock::now();
     const Interruption interruption;
     v1::ForkReply reply;
-    absl::Status forked = client.Retry([&](Stub& stub, grpc::ClientContext& context) {
-      const std::stop_callback cancel(interruption.token(), [&] {
-        if (request.wait_us() > 0) context.TryCancel();
-      });
+    const Client waiting = request.wait_us() > 0 ? client.Until(interruption.token()) : client;
+    absl::Status forked = waiting.Retry([&](Stub& stub, grpc::ClientContext& context) {
+      if (request.wait_us() > 0) {
+        // A retry keeps its place in the queue, and waits only for the time that is left.
+        const uint64_t wait_us = ToMicroseconds(wait);
+        request.set_waited_us(ToMicroseconds(Clock::now() - began));
+        request.set_wait_us(wait_us - std::min(request.waited_us(), wait_us - 1));
+      }
       return stub.Fork(&context, request, &reply);
     });
     if (interruption.happened() && !forked.ok() && request.wait_us() > 0) {

@@ -21,6 +21,8 @@ constexpr auto kGrace = 2s;
 constexpr auto kServed = 1s;
 // An attempt that has lasted this long had a connection, since making one is given less.
 constexpr auto kConnected = 6s;
+// How often a request that others have overtaken is sent again before that counts as an outage.
+constexpr size_t kMostOvertakings = 32;
 
 absl::Status WithReason(absl::Status status, v1::Error::Reason reason) {
   status.SetPayload(kErrorTrailer, absl::Cord(v1::Error::Reason_Name(reason)));
@@ -39,7 +41,8 @@ std::optional<v1::Error> AnswerOf(const grpc::ClientContext& context) {
 
 absl::Status FromCall(const grpc::Status& call, const std::optional<v1::Error>& answer) {
   absl::Status status(static_cast<absl::StatusCode>(call.error_code()), call.error_message());
-  if (!answer) return status;
+  // A host that is stopping cancels its calls.
+  if (!answer) return absl::IsCancelled(status) ? absl::UnavailableError(status.message()) : status;
   if (const absl::Status truth = CheckNotFromOldHost(*answer); !truth.ok()) {
     return WithReason(truth, absl::IsUnavailable(truth) ? v1::Error::FLEET_UNAVAILABLE
                                                         : v1::Error::INVALID_REQUEST);
@@ -140,11 +143,39 @@ void Client::CancelIfGivenUp(const absl::Status& outcome, const std::string& req
   brief.Call(&Stub::Cancel, request).IgnoreError();
 }
 
+grpc::Status Client::RequireNewerHost(Stub& stub, grpc::ClientContext& call) const {
+  grpc::ClientContext context;
+  context.set_deadline(call.raw_deadline());
+  const std::stop_callback cancel(stop_, [&] { context.TryCancel(); });
+  v1::HostsRequest request;
+  request.set_this_host_only(true);
+  v1::HostsReply reply;
+  grpc::Status asked = stub.Hosts(&context, request, &reply);
+  const auto is_newer = [](const v1::Host& host) { return !host.machine_versions().empty(); };
+  if (!asked.ok() || std::ranges::any_of(reply.hosts(), is_newer)) return asked;
+  return {grpc::INVALID_ARGUMENT,
+          "The host is too old for this command. Upgrade every host: `coppice hosts` shows which "
+          "are left."};
+}
+
+void Client::SendSeen(grpc::ClientContext& context) const {
+  Lock lock(seen_->mutex);
+  context.AddMetadata(kSeenHeader, seen_->header);
+}
+
+void Client::NoteSeen(const grpc::ClientContext& context) const {
+  const auto trailer = context.GetServerTrailingMetadata().find(kSeenHeader);
+  if (trailer == context.GetServerTrailingMetadata().end()) return;
+  Lock lock(seen_->mutex);
+  seen_->header.assign(trailer->second.data(), trailer->second.size());
+}
+
 absl::Status Client::Retry(
     absl::FunctionRef<grpc::Status(Stub&, grpc::ClientContext&)> attempt) const {
   Clock::time_point give_up;
   std::string cause;
-  for (size_t tries = 0, next = *first_;; ++tries, ++next) {
+  size_t overtakings = 0;
+  for (size_t tries = 0, next = *first_;;) {
     // A host that hangs would hold the call for seconds.
     for (size_t left = endpoints_.size(); left > 0 && (tries > 0 || left > 1); --left) {
       grpc::Channel& channel = *endpoints_[next % endpoints_.size()].channel;
@@ -155,6 +186,10 @@ absl::Status Client::Retry(
     RETURN_IF_ERROR(CheckLimits(cause));
     const Endpoint& endpoint = endpoints_[*first_ = next % endpoints_.size()];
     grpc::ClientContext context;
+    if (const size_t before = tries + overtakings; before > 0) {
+      context.AddMetadata(kAttemptHeader, std::to_string(before));
+    }
+    context.AddMetadata(kClientHeader, fmt::format("{} {}", seen_->client, overtakings));
     if (deadline_) context.set_deadline(ToGrpc(deadline_->at + deadline_->grace));
     const std::stop_callback cancel(stop_, [&] { context.TryCancel(); });
     const bool connected = endpoint.channel->GetState(false) == GRPC_CHANNEL_READY;
@@ -166,6 +201,8 @@ absl::Status Client::Retry(
     absl::Status status = FromCall(call, answer);
     if (!answered) RETURN_IF_ERROR(CheckLimits(", and " + endpoint.address + " has not answered"));
     if (!absl::IsUnavailable(status)) return status;
+    const bool overtaken = context.GetServerTrailingMetadata().contains(kOvertakenTrailer);
+    if (overtaken && ++overtakings <= kMostOvertakings) continue;
 
     cause = fmt::format(" while the fleet was unavailable ({})", std::string(status.message()));
     // Patience is for one outage, and a call that was being served has met a new one.
@@ -181,7 +218,8 @@ absl::Status Client::Retry(
       return absl::UnavailableError(fmt::format("No host answers ({}: {}). {}", endpoint.address,
                                                 call.error_message(), HowToStart(folder_, "host")));
     }
-    if (tries + 1 >= endpoints_.size()) std::this_thread::sleep_for(50ms);
+    if (++tries >= endpoints_.size()) std::this_thread::sleep_for(50ms);
+    ++next;
   }
 }
 

@@ -11,6 +11,7 @@
 #include <string>
 #include <vector>
 
+#include "base/mutex.h"
 #include "base/status.h"
 #include "coppice/v1/coppice.grpc.pb.h"
 
@@ -35,6 +36,8 @@ class Client {
   Client Within(std::chrono::nanoseconds allowed) const;
   // The same connections, for calls that fail with Cancelled once a stop is requested.
   Client Until(std::stop_token stop) const;
+  // An error if the deadline has passed or the stop has come. `cause` is a clause, or empty.
+  absl::Status CheckLimits(const std::string& cause = "") const;
   // Waits for input, as far as those two allow, and until `stop`.
   absl::Status AwaitReadable(int fd, const std::stop_token& stop) const;
 
@@ -49,10 +52,16 @@ class Client {
     }
     Reply reply;
     const absl::Status status = Retry([&](Stub& stub, grpc::ClientContext& context) {
+      if constexpr (kIsNewer<Request>) {
+        if (grpc::Status status = RequireNewerHost(stub, context); !status.ok()) return status;
+      }
       if constexpr (requires { request.deadline(); }) {
         if (deadline_) *request.mutable_deadline() = DeadlineNow();
       }
-      return (stub.*method)(&context, request, &reply);
+      SendSeen(context);
+      grpc::Status call = (stub.*method)(&context, request, &reply);
+      NoteSeen(context);
+      return call;
     });
     // A fork leaves no work running in a cluster.
     if constexpr (requires { request.deadline(); } && !std::is_same_v<Request, v1::ForkRequest>) {
@@ -66,7 +75,8 @@ class Client {
   void CancelIfGivenUp(const absl::Status& outcome, const std::string& request_id,
                        const std::vector<std::string>& clusters) const;
 
-  // For streams. `attempt` makes the whole call, and may be run again.
+  // For streams. `attempt` makes the whole call, and may be run again. One that gives the call up
+  // for reasons of its own must not return CANCELLED, which is how a host that is stopping ends it.
   absl::Status Retry(absl::FunctionRef<grpc::Status(Stub&, grpc::ClientContext&)> attempt) const;
 
   // Users may shorten an id to any prefix that only one cluster has.
@@ -89,6 +99,24 @@ class Client {
     std::chrono::nanoseconds grace;  // How much longer it waits for a host to say what happened.
   };
 
+  // The kSeenHeader of the latest reply.
+  struct Seen {
+    Mutex mutex;
+    const std::string client = NewRequestId();  // For the kClientHeader.
+    std::string header ABSL_GUARDED_BY(mutex) = "0 0";
+  };
+  void SendSeen(grpc::ClientContext& context) const;
+  void NoteSeen(const grpc::ClientContext& context) const;
+
+  // A host of the first release lacks these methods, and can crash if it is sent several at once.
+  template <typename Request>
+  static constexpr bool kIsNewer = std::is_same_v<Request, v1::CancelRequest> ||
+                                   std::is_same_v<Request, v1::EnvironmentsRequest> ||
+                                   std::is_same_v<Request, v1::MoveRequest> ||
+                                   std::is_same_v<Request, v1::RemoveEnvironmentRequest> ||
+                                   std::is_same_v<Request, v1::RemoveHostRequest>;
+  grpc::Status RequireNewerHost(Stub& stub, grpc::ClientContext& call) const;
+
   template <typename Request>
   static std::vector<std::string> ClustersOf(const Request& request) {
     if constexpr (requires { request.targets(); }) {
@@ -102,13 +130,12 @@ class Client {
     }
   }
   v1::Deadline DeadlineNow() const;
-  // An error if the deadline has passed or the stop has come. `cause` is a clause, or empty.
-  absl::Status CheckLimits(const std::string& cause = "") const;
 
   std::filesystem::path folder_;
   std::chrono::nanoseconds patience_{};
   std::vector<Endpoint> endpoints_;
   std::shared_ptr<std::atomic<size_t>> first_ = std::make_shared<std::atomic<size_t>>();
+  std::shared_ptr<Seen> seen_ = std::make_shared<Seen>();
   std::optional<Deadline> deadline_;
   std::stop_token stop_;
 };

@@ -1,6 +1,9 @@
 #include "cli/command_line.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 #include <absl/time/time.h>
+#include <poll.h>
 
 #include <csignal>
 #include <cstdlib>
@@ -13,7 +16,39 @@ namespace coppice::cli {
 
 namespace fs = std::filesystem;
 
+namespace {
+
 constexpr int kUsageExitCode = 2;
+
+// CLI11 takes a word such as "[a,b]" for a list, and splits it. This prefix hides that form.
+constexpr char kShield[] = "\1";
+
+std::string Shielded(const std::string& word) {
+  return word.starts_with('[') || word.starts_with(kShield) ? kShield + word : word;
+}
+
+// CLI11 would take "010" for octal.
+std::string WithoutLeadingZeros(std::string number) {
+  while (number.size() > 1 && number[0] == '0' && absl::ascii_isdigit(number[1]))
+    number.erase(0, 1);
+  return number;
+}
+
+void TakeValuesAsWritten(CLI::App& app) {
+  for (CLI::Option* option : app.get_options()) {
+    const std::string type = option->get_type_name();
+    if (type.starts_with("INT") || type.starts_with("UINT")) option->transform(WithoutLeadingZeros);
+    option->transform([](std::string word) { return word.erase(0, word.starts_with(kShield)); });
+  }
+  for (CLI::App* command : app.get_subcommands({})) TakeValuesAsWritten(*command);
+}
+
+bool HasRoomSoon(std::FILE* stream) {
+  pollfd watched{fileno(stream), POLLOUT};
+  return poll(&watched, 1, /*milliseconds=*/1000) != 0;
+}
+
+}  // namespace
 
 fs::path Invocation::Folder() const {
   if (!dir.empty()) return fs::absolute(dir);
@@ -27,8 +62,7 @@ fs::path Invocation::Folder() const {
 }
 
 void Invocation::Report(const Json& value, const std::string& text) const {
-  fmt::print("{}", json ? Dump(value) : text);
-  std::fflush(stdout);
+  Print(stdout, json ? Dump(value) : text);
 }
 
 CommandLine::CommandLine()
@@ -52,7 +86,9 @@ void CommandLine::AddCommonOptions(CLI::App& app) {
 void CommandLine::ReportError(const absl::Status& status) const {
   const std::string message(status.message());
   invocation_.Report({{"error", {{"reason", ReasonOf(status)}, {"message", message}}}}, "");
-  fmt::print(stderr, "coppice: {}{}", message, message.ends_with('\n') ? "" : "\n");
+  // The deadline may have passed just because nobody reads this stream.
+  if (ReasonOf(status) == "DEADLINE_EXCEEDED" && !HasRoomSoon(stderr)) return;
+  Print(stderr, "coppice: " + Printable(message) + (message.ends_with('\n') ? "" : "\n"));
 }
 
 std::string CommandLine::Explain(const CLI::ParseError& error) const {
@@ -81,21 +117,24 @@ int CommandLine::Run(int argc, char** argv) {
     words.erase(words.begin());
     words.emplace_back("--help");
   }
+  std::ranges::transform(words, words.begin(), Shielded);
+  TakeValuesAsWritten(app_);
   try {
     app_.parse(std::vector(words.rbegin(), words.rend()));
   } catch (const CLI::ParseError& error) {
-    if (error.get_exit_code() == 0) return app_.exit(error);
+    if (error.get_exit_code() == 0) return app_.exit(error) == 0 && CheckOutput().ok() ? 0 : 1;
     // The parse may have stopped before it came to the flag.
     invocation_.json = std::ranges::find(words, "--json") < std::ranges::find(words, "--");
-    ReportError(absl::InvalidArgumentError(Explain(error)));
+    ReportError(absl::InvalidArgumentError(absl::StrReplaceAll(Explain(error), {{kShield, ""}})));
     return kUsageExitCode;
   }
   if (app_.get_subcommands().empty()) {
-    fmt::print(stderr, "{}", app_.help());
+    Print(stderr, app_.help());
     if (invocation_.json) ReportError(absl::InvalidArgumentError("Name a command."));
     return kUsageExitCode;
   }
-  const absl::Status status = commands_.at(app_.get_subcommands().front())(invocation_);
+  absl::Status status = commands_.at(app_.get_subcommands().front())(invocation_);
+  status.Update(CheckOutput());
   if (status.ok()) return invocation_.exit_code;
   ReportError(status);
   // A shell stops its script only if the command that was interrupted died of it.

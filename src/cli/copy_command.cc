@@ -1,16 +1,18 @@
 // Moving files and folders between here and machines.
 
-#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <sys/stat.h>
 
 #include <regex>
+#include <thread>
 
 #include "base/file.h"
 #include "base/open_file.h"
 #include "base/run_program.h"
 #include "base/units.h"
 #include "cli/command_line.h"
+#include "cli/local_files.h"
+#include "cli/output.h"
 #include "cli/remote_task.h"
 #include "cli/signals.h"
 #include "cli/unpack.h"
@@ -21,12 +23,22 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr uint64_t kOneInputBytes = 16_MiB;
-// Nothing reads tar's complaints while the archive is being sent, and too many would block it.
-constexpr char kUnpack[] = R"(e=$({ mkdir -p -- "$0" && tar -xmof - -C "$0"; } 2>&1) ||
-                              { s=$?; printf '%.4000s\n' "$e" >&2; exit $s; })";
+constexpr uint64_t kMaxComplaintBytes = 16_MiB;
+// GNU tar would take a backslash in -C for an escape.
+//
+// Folders that exist, and links to them, must stay as they are. GNU tar's --no-overwrite-dir
+// changes their modes while it works. --keep-newer-files does not, and keeps no file, since every
+// entry has kFarFuture. BusyBox has neither option. Nothing reads tar's complaints while the
+// archive is being sent, and too many would block it.
+constexpr char kUnpack[] = R"sh(e=$(exec 2>&1; mkdir -p -m "$1" -- "$0" && cd -P -- "$0/" || exit
+    case $(tar --version </dev/null 2>&1) in
+    *GNU*) tar -xmof - --keep-directory-symlink --keep-newer-files;;
+    *) umask 0; tar -xmof - --no-same-permissions;;
+    esac) || { s=$?; printf '%.4000s\n' "$e" >&2; exit $s; })sh";
+constexpr char kFarFuture[] = "--mtime=@1099511627776";
 // GNU tar exits with 1 if a file changed as it was read, which logs do all the time.
-constexpr char kPack[] = R"(tar -cf - --hard-dereference -C "$0" . ||
-                            { test $? = 1 && tar --version | grep -q GNU; })";
+constexpr char kPack[] = R"(cd -P -- "$0/" || exit; LC_ALL=C tar -cf - --hard-dereference . ||
+    { test $? = 1 && tar --version | grep -q GNU; })";
 
 // A file with no name. tar reaches it through `path`.
 struct ScratchFile {
@@ -46,12 +58,20 @@ class Copier {
     if (stat(from.c_str(), &info) != 0) return FileError(errno, "read", from);
     ASSIGN_OR_RETURN(const std::string kind, RemoteKind(to));
     if (kind == "folder" || !to.has_filename()) to /= NameOf(from);
+    RETURN_IF_ERROR(CheckUtf8(to.string()));
     if (S_ISDIR(info.st_mode)) {
+      // Equal folders must be equal inputs, whatever their times, owners and order on the disk.
       const ScratchFile archive;
-      RETURN_IF_ERROR(RunProgram({"tar", "-cf", archive.path, "-C", from, "."}).status());
-      return Send(Script(kUnpack, to), archive.path, archive.fd.get());
+      RETURN_IF_ERROR(
+          RunProgram({"tar", "-cf", archive.path, "--format=gnu", "--sort=name", "--owner=0",
+                      "--group=0", "--numeric-owner", kFarFuture, "--no-unquote", "-C", from, "."})
+              .status());
+      v1::Task task = Script(kUnpack, to);
+      task.mutable_command()->add_argv(fmt::format("{:o}", info.st_mode & 07777));
+      return Send(task, archive.path, archive.fd.get());
     }
-    const FileDescriptor file(open(from.c_str(), O_RDONLY | O_CLOEXEC));
+    // The wait for a pipe's writer must end at the deadline, as the wait for its data does.
+    const FileDescriptor file(open(from.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
     if (!file.valid()) return FileError(errno, "read", from);
     v1::Task task;
     task.mutable_write_file()->set_path(to);
@@ -66,11 +86,20 @@ class Copier {
     }
     std::error_code error;
     if (fs::is_directory(to, error) || !to.has_filename()) to /= NameOf(from);
-    fs::create_directories(kind == "folder" ? to : to.parent_path(), error);
+    RETURN_IF_ERROR(MakeFolders(kind == "folder" ? to : to.parent_path()));
     if (kind == "folder") {
       const ScratchFile archive;
-      RETURN_IF_ERROR(Fetch(Script(kPack, from), archive.fd.get()));
-      ASSIGN_OR_RETURN(const std::vector<std::string> left_out, Unpack(archive.path, to));
+      const ScratchFile errors;
+      const absl::Status fetched = Fetch(Script(kPack, from), archive.fd.get(), errors.fd.get());
+      if (fs::file_size(errors.path, error) > kMaxComplaintBytes) {
+        return absl::AbortedError("Too many files changed as the folder was copied.");
+      }
+      ASSIGN_OR_RETURN(const std::string complaints, ReadFile(errors.path));
+      RETURN_IF_ERROR(WriteAll(kPrintableStderr, complaints));
+      RETURN_IF_ERROR(fetched);
+      const auto check = [&] { return client_.CheckLimits(); };
+      ASSIGN_OR_RETURN(const std::vector<std::string> left_out,
+                       Unpack(archive.path, to, check, complaints));
       for (const std::string& name : left_out) {
         Progress(fmt::format(
             "coppice: Left out {:?}: it is not a file, a folder or a link that stays inside.",
@@ -78,21 +107,19 @@ class Copier {
       }
       return absl::OkStatus();
     }
-    const fs::path draft = fmt::format("{}.{}.partial", to.string(), getpid());
-    const absl::Cleanup discard = [&] { unlink(draft.c_str()); };
-    const FileDescriptor file(
-        open(draft.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, kind == "program" ? 0777 : 0666));
-    if (!file.valid()) return FileError(errno, "write", to);
+    ASSIGN_OR_RETURN(const FileDescriptor pipe, AwaitReaderIfPipe(to));
+    OutputFile file(to);
+    RETURN_IF_ERROR(file.Begin(kind == "program" ? 0777 : 0666, IsStream(to)));
     v1::Task task;
     task.set_read_file(from);
-    RETURN_IF_ERROR(Fetch(task, file.get()));
-    return rename(draft.c_str(), to.c_str()) == 0 ? absl::OkStatus()
-                                                  : FileError(errno, "write", to);
+    RETURN_IF_ERROR(Stream(task, -1, file.fd()));
+    return file.Finish();
   }
 
  private:
   static fs::path NameOf(const fs::path& path) {
-    return path.has_filename() ? path.filename() : path.parent_path().filename();
+    const fs::path name = path.has_filename() ? path.filename() : path.parent_path().filename();
+    return name == ".." ? "." : name;
   }
 
   static v1::Task Script(const char* script, const fs::path& argument) {
@@ -103,8 +130,20 @@ class Copier {
     return task;
   }
 
+  // While the result is open, the reader sees no end.
+  absl::StatusOr<FileDescriptor> AwaitReaderIfPipe(const fs::path& path) const {
+    for (std::error_code ignored; fs::is_fifo(path, ignored);) {
+      FileDescriptor pipe(open(path.c_str(), O_WRONLY | O_CLOEXEC | O_NONBLOCK));
+      if (pipe.valid() || errno != ENXIO) return pipe;
+      RETURN_IF_ERROR(client_.CheckLimits());
+      std::this_thread::sleep_for(std::chrono::milliseconds(50));
+    }
+    return FileDescriptor();
+  }
+
   // "folder", "program", "file", or empty if there is nothing there.
   absl::StatusOr<std::string> RemoteKind(const fs::path& path) const {
+    RETURN_IF_ERROR(CheckUtf8(path.string()));
     const v1::Task task = Script(R"(if [ -d "$0" ]; then printf folder
                                         elif [ -x "$0" ]; then printf program
                                         elif [ -e "$0" ]; then printf file; fi)",
@@ -118,36 +157,42 @@ class Copier {
   absl::Status Send(const v1::Task& task, const fs::path& file, int input) const {
     std::error_code unknown;
     if (!stepped_ || fs::file_size(file, unknown) > kOneInputBytes) {
-      return Stream(task, input, STDERR_FILENO);
+      return Stream(task, input, kPrintableStderr);
     }
     ASSIGN_OR_RETURN(const std::string content, ReadFile(file));
     ASSIGN_OR_RETURN(const v1::ExecReply::Result result, RunWhole(task, content));
     return Check(task, result.end());
   }
 
-  absl::Status Fetch(const v1::Task& task, int output) const {
-    if (!stepped_) return Stream(task, -1, output);
-    ASSIGN_OR_RETURN(const v1::ExecReply::Result result, RunWhole(task));
-    if (result.end().error().reason() == v1::Error::OUTPUT_LIMIT) return Stream(task, -1, output);
+  // It may run the task twice, and so is not for a file, which could be a pipe.
+  absl::Status Fetch(const v1::Task& task, int output, int errors) const {
+    if (!stepped_) return Stream(task, -1, output, errors);
+    ASSIGN_OR_RETURN(const v1::ExecReply::Result result, RunWhole(task, "", /*quiet=*/true));
+    if (result.end().error().reason() == v1::Error::OUTPUT_LIMIT) {
+      return Stream(task, -1, output, errors);
+    }
+    RETURN_IF_ERROR(WriteAll(errors, result.stderr()));
     RETURN_IF_ERROR(Check(task, result.end()));
     return WriteAll(output, result.stdout());
   }
 
   absl::StatusOr<v1::ExecReply::Result> RunWhole(const v1::Task& task,
-                                                 const std::string& input = "") const {
+                                                 const std::string& input = "",
+                                                 bool quiet = false) const {
     v1::ExecRequest request;
     *request.add_targets() = target_;
     *request.mutable_task() = task;
     request.set_stdin(input);
     ASSIGN_OR_RETURN(const v1::ExecReply reply, client_.Call(&Stub::Exec, request));
-    RETURN_IF_ERROR(WriteAll(STDERR_FILENO, reply.results(0).stderr()));
+    if (!quiet) RETURN_IF_ERROR(WriteAll(kPrintableStderr, reply.results(0).stderr()));
     return reply.results(0);
   }
 
-  absl::Status Stream(const v1::Task& task, int input, int output) const {
+  absl::Status Stream(const v1::Task& task, int input, int output,
+                      int errors = kPrintableStderr) const {
     ASSIGN_OR_RETURN(RemoteTask remote, RemoteTask::Start(client_, target_, task));
     remote.GoInBulk();
-    ASSIGN_OR_RETURN(const v1::TaskEnd end, remote.Join(input, output, STDERR_FILENO));
+    ASSIGN_OR_RETURN(const v1::TaskEnd end, remote.Join(input, output, errors));
     return Check(task, end);
   }
 

@@ -1,5 +1,7 @@
 // Making a fleet of several machines (docs/deployment.md).
 
+#include <spdlog/spdlog.h>
+
 #include <csignal>
 
 #include "base/file.h"
@@ -76,7 +78,9 @@ struct Server {
 };
 
 // An empty file in the fleet's folder, which gives every member --resume-without-one.
-constexpr char kResumeWithoutOne[] = "resume-without-one";
+constexpr char kResumeWithoutOne[] = "allow-resume-without-one";
+// An earlier `init-fleet` made this one unasked, so it shows nobody's choice.
+constexpr char kFormerResumeWithoutOne[] = "resume-without-one";
 
 absl::Status CheckMayResumeWithoutOne(const std::vector<std::string>& members) {
   if (members.size() >= 5) return absl::OkStatus();
@@ -90,9 +94,10 @@ struct InitFleet {
     AddAddresses(app, "--etcd", etcd,
                  "Its members. Each also uses the next two ports [default: port 7379 of the "
                  "first five machines in --hosts, or three, or one]");
-    app.add_flag(
-        "--resume-without-one", resume_without_one,
-        "Let four members of five resume after a power cut [default: unless --etcd is given]");
+    // Off by default: tree::LocalEtcd::Options says what it gains and risks, and when to give it.
+    app.add_flag("--resume-without-one", resume_without_one,
+                 "Let four members of five resume after a power cut. Two old disks can then lose "
+                 "writes");
     AddAddresses(app, "--hosts", hosts, "Those that clients try first")->required();
     app.add_option("--spare", spares, "Other machines that may one day run a member of etcd")
         ->delimiter(',')
@@ -105,7 +110,6 @@ struct InitFleet {
       if (std::ranges::count(etcd, member) == 0) etcd.push_back(member);
     }
     etcd.resize(std::min<size_t>(5, etcd.size() - 1 + etcd.size() % 2));
-    resume_without_one |= etcd.size() == 5;
   }
 
   absl::Status Run(Invocation& invocation) {
@@ -146,6 +150,8 @@ struct EtcdMember {
             "The most that it may hold, alike for all [default: 8GiB]");
     CLI::Option* founding =
         app.add_flag("--found", found, "Only prepare its folder for a new fleet. Do this once");
+    // These four are off by default. tree::LocalEtcd's Options and Leave say what each gains and
+    // risks, and when to give it.
     app.add_flag("--resume-without-one", resume_without_one,
                  "Without a quorum, go on once four members of five are heard. Two old disks can "
                  "then lose writes [default: as `init-fleet` was told]")
@@ -175,7 +181,14 @@ struct EtcdMember {
     resume_without_one |= fs::exists(invocation.Folder() / kResumeWithoutOne, absent);
     static std::atomic<bool> stop = false;
     for (const int signal : {SIGTERM, SIGINT}) std::signal(signal, [](int) { stop = true; });
+    std::signal(SIGPIPE, SIG_IGN);  // As in a host. It would end the member without a word.
     StartLog(address);
+    if (!resume_without_one && fs::exists(invocation.Folder() / kFormerResumeWithoutOne, absent)) {
+      spdlog::warn(
+          "The file {} has no effect: after a power cut all members must come back. To let four go "
+          "on, though two old disks can then lose writes, rename it {}.",
+          (invocation.Folder() / kFormerResumeWithoutOne).string(), kResumeWithoutOne);
+    }
     return tree::LocalEtcd({"etcd", address, server.listen, server.etcd, server.dir, server.tls_dir,
                             server.dir / "etcd.pid", server.dir / "etcd.log", quota_bytes,
                             resume_without_one})
@@ -225,6 +238,7 @@ struct Host {
     options.etcd = server.etcd;
     options.tls_dir = server.tls_dir;
     if (options.name.empty()) options.name = server.advertise;
+    options.is_named_after_dir = options.name.empty();
     if (options.name.empty()) options.name = options.dir.filename();
     if (options.memory_bytes == 0) options.memory_bytes = DefaultBudget();
     RETURN_IF_ERROR(CheckAddressIsFree(options.listen));

@@ -102,6 +102,50 @@ void ExamineIdleMembers(const fs::path& folder, const Credentials& tls,
   }
 }
 
+void ExamineMembersDisks(const fs::path& folder, const Credentials& tls,
+                         const std::vector<std::string>& members, Findings& findings) {
+  const auto report = [&](const std::string& member, const std::vector<std::string>& folders) {
+    if (folders.empty()) return;
+    findings.Warning("etcd",
+                     fmt::format("The member at {} has set aside {}, which may hold writes that "
+                                 "etcd lacks",
+                                 member, fmt::join(folders, " and ")),
+                     "The README there says why. Delete it once you know that nothing is missing.");
+  };
+  if (IsOfAnotherFleet(folder)) {
+    const tree::RollCall::Roll roll = tree::RollCall(tls).Ask(members);
+    for (size_t i = 0; i < roll.heard.size(); ++i) {
+      report(roll.heard[i], roll.standings[i].set_aside);
+      if (roll.standings[i].damage.empty()) continue;
+      findings.Problem("etcd", fmt::format("The member at {} has found damage", roll.heard[i]),
+                       roll.standings[i].damage);
+    }
+    return;
+  }
+  for (size_t i = 0; i < members.size(); ++i) {
+    report(members[i], tree::LocalEtcd::InFolder(folder, members, i).ListSetAside());
+  }
+}
+
+// A member that answers may still have no vote.
+void ExamineVotes(const std::vector<std::string>& members, const Credentials& tls,
+                  const fs::path& folder, Findings& findings) {
+  const auto list = tree::Etcd(members, tls).Members();
+  if (!list.ok()) return;
+  size_t voters = 0;
+  for (const etcdserverpb::Member& member : list->members()) {
+    voters += member.is_learner() ? 0 : 1;
+    if (!member.is_learner()) continue;
+    findings.Problem("etcd", fmt::format("The member at {} has no vote yet", member.peer_urls(0)),
+                     "It gets one once it has caught up. " + HowToStart(folder, "etcd"));
+  }
+  // One address may stand for several members.
+  if (members.size() == 1 || voters <= members.size()) return;
+  findings.Warning(
+      "etcd", fmt::format("It has {} voters, and only {} are listed", voters, members.size()),
+      "List them all in etcd-endpoints, or remove any that is gone with `etcdctl member remove`.");
+}
+
 void ExamineEtcd(const Invocation& invocation, Findings& findings) {
   const std::vector<std::string> members = ReadAddresses(invocation.Folder() / kEtcdEndpoints);
   const auto tls = Credentials::Load(invocation.Folder() / "tls", Role::kEtcd);
@@ -129,6 +173,8 @@ void ExamineEtcd(const Invocation& invocation, Findings& findings) {
     }
   }
   ExamineIdleMembers(invocation.Folder(), *tls, idle, findings);
+  if (idle.empty()) ExamineVotes(members, *tls, invocation.Folder(), findings);
+  ExamineMembersDisks(invocation.Folder(), *tls, members, findings);
   std::string size =
       fmt::format("{}, holding {}", Count(members.size(), "member"), FormatSize(space.used_bytes));
   if (space.quota_bytes != 0) size += " of at most " + FormatSize(space.quota_bytes);
@@ -154,6 +200,14 @@ void ExamineHost(const v1::Host& host, Findings& findings) {
     return found == host.counters().end() ? 0 : found->second;
   };
   const std::string& name = host.name();
+  if (host.drain_unfinished()) {
+    const std::string finding =
+        fmt::format("The drain of {} has not finished, so its disk may still be needed", name);
+    const std::string advice =
+        fmt::format("Keep that disk until `coppice drain {}` succeeds.", name);
+    host.serving() ? findings.Warning("hosts", finding, advice)
+                   : findings.Problem("hosts", finding, advice);
+  }
   if (!host.serving()) {
     if (host.drained()) return;
     return findings.Problem(
@@ -183,6 +237,11 @@ void ExamineHost(const v1::Host& host, Findings& findings) {
     findings.Problem("disks", name + " has found damage in its store",
                      "Run `coppice check`, which repairs what it can, and test that disk.");
   }
+  if (count("store_repairs_owed") > 0) {
+    findings.Problem("disks", name + " has checkpoints or inputs that it has yet to repair",
+                     "`coppice check` names them. Put back any packs that are missing. A running "
+                     "cluster may have its last copy in RAM, so do not stop the host.");
+  }
   if (count("store_packs_in_doubt") > 0) {
     findings.Problem(
         "disks",
@@ -210,8 +269,12 @@ void ExamineHost(const v1::Host& host, Findings& findings) {
                     host.dir()));
   }
   if (count("objects_short_of_copies") > 0) {
-    findings.Warning("copies", name + " has checkpoints that are on too few hosts",
-                     "Hosts copy them by themselves. If it lasts, look for a full disk.");
+    findings.Warning("copies",
+                     name + (count("objects_uncounted") > 0
+                                 ? " has not yet counted the copies of its checkpoints"
+                                 : " has checkpoints that are on too few hosts"),
+                     "Hosts copy them by themselves, so replace no disk meanwhile. If it lasts, "
+                     "look for a full disk.");
   }
   const auto stalled = [](const v1::Activity& each) { return !each.stalled().empty(); };
   const auto first = std::ranges::find_if(host.activity(), stalled);
@@ -223,12 +286,26 @@ void ExamineHost(const v1::Host& host, Findings& findings) {
                    "`coppice status` lists them. Prune clusters, or raise its --memory.");
 }
 
-void ExamineHosts(const Invocation& invocation, Findings& findings) {
+// Hosts count copies again whenever one of them comes or goes, which as a rule takes a moment.
+absl::StatusOr<v1::HostsReply> AskHosts(const Invocation& invocation) {
+  constexpr std::chrono::seconds kWaitForCount{5};
   v1::HostsRequest request;
   request.set_with_troubles(true);
-  const absl::StatusOr<Client> client = invocation.Connect();
-  const absl::StatusOr<v1::HostsReply> reply =
-      client.ok() ? client->Call(&Stub::Hosts, request) : client.status();
+  const auto is_counting = [](const v1::Host& host) {
+    const auto found = host.counters().find("objects_uncounted");
+    return found != host.counters().end() && found->second > 0;
+  };
+  ASSIGN_OR_RETURN(const Client client, invocation.Connect());
+  for (const auto give_up = std::chrono::steady_clock::now() + kWaitForCount;;) {
+    ASSIGN_OR_RETURN(v1::HostsReply reply, client.Call(&Stub::Hosts, request));
+    if (std::ranges::none_of(reply.hosts(), is_counting)) return reply;
+    if (std::chrono::steady_clock::now() > give_up) return reply;
+    std::this_thread::sleep_for(std::chrono::milliseconds(200));
+  }
+}
+
+void ExamineHosts(const Invocation& invocation, Findings& findings) {
+  const absl::StatusOr<v1::HostsReply> reply = AskHosts(invocation);
   if (!reply.ok()) {
     return findings.Problem("hosts", std::string(reply.status().message()), "See the hosts' logs.");
   }

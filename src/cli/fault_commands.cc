@@ -11,6 +11,11 @@ void AddNames(const std::string& list, google::protobuf::RepeatedPtrField<std::s
   for (const auto name : absl::StrSplit(list, ',', absl::SkipEmpty())) names.Add(std::string(name));
 }
 
+// To the API an empty list means all, which is not what a script's empty variable means.
+std::string NamesAMachine(const std::string& list) {
+  return list.find_first_not_of(',') == std::string::npos ? "name at least one machine" : "";
+}
+
 std::string DescribeFaults(const v1::LinksReply::Link& link) {
   std::string text = link.partitioned() ? ", partitioned" : "";
   if (link.delay_ns() != 0) {
@@ -53,8 +58,10 @@ absl::Status Inject(Invocation& invocation, const std::string& cluster, const v1
 // The arguments of the commands that name links by their ends.
 struct Ends {
   void Declare(CLI::App& app) {
-    app.add_option("MACHINES", sources, "One end, such as m0 or m0,m1 [default: all]");
-    app.add_option("OTHERS", targets, "The other end [default: all the others]");
+    app.add_option("MACHINES", sources, "One end, such as m0 or m0,m1 [default: all]")
+        ->check(NamesAMachine);
+    app.add_option("OTHERS", targets, "The other end [default: all the others]")
+        ->check(NamesAMachine);
     app.add_flag("--one-way", one_way, "Only from MACHINES to OTHERS");
   }
 

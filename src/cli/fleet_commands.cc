@@ -22,7 +22,10 @@ std::string HostTable(const v1::HostsReply& reply) {
       rows.push_back({host.name(), host.address(), "down"});
       continue;
     }
-    rows.push_back({host.name(), host.address(), host.drained() ? "drained" : "serving",
+    rows.push_back({host.name(), host.address(),
+                    host.drain_unfinished() ? "draining"
+                    : host.drained()        ? "drained"
+                                            : "serving",
                     std::to_string(host.pid()), std::to_string(host.cluster_count()),
                     FormatSize(host.used_bytes()), FormatSize(host.budget_bytes()),
                     FormatSize(host.store_bytes()), MachineVersionsOf(host)});
@@ -62,10 +65,15 @@ struct Up {
         ->check(CLI::Range(1, 4096));
     app.add_option("--port", wishes.port, "The first host's [default: a free one]")
         ->check(CLI::Range(1, 65535));
+    // These three are off by default. HostOptions::web and tree::LocalEtcd::Leave say what each
+    // gains and costs, and when to give it.
     app.add_flag("--web", wishes.web, "Have each host serve HTTPS too, for Prometheus");
     app.add_flag(
         "--stand-in", wishes.etcd.stand_in,
         "If etcd's quorum needs it, let an empty member vote, provided that no write is lost");
+    app.add_flag("--trust-disk", wishes.etcd.trust_disk,
+                 "With one member of etcd, do not wait for hosts that are down. An old disk can "
+                 "then lose writes");
   }
 
   absl::Status Run(Invocation& invocation) const {
@@ -207,6 +215,12 @@ struct Drain {
     app.add_option("host", *request.mutable_host(), "Its name")->required();
     app.add_flag_callback(
         "--undo", [this] { request.set_undo(true); }, "Let it take clusters again");
+    // Gain: a drain can finish, and its host be removed, though that host has the only copy of
+    // something. No figure was measured. Off because those clusters are then lost. Give it only for
+    // a disk that is gone for good (journal/bug-l05-drain-of-a-killed-host.md).
+    app.add_flag_callback(
+        "--accept-loss", [this] { request.set_accept_loss(true); },
+        "Give up whatever no other host has a copy of");
   }
 
   absl::Status Run(Invocation& invocation) const {
@@ -270,6 +284,7 @@ struct Events {
         if (event.kind() == "start") continue;
         --count;
         invocation.Report(ToJson(event), Describe(event));
+        if (!CheckOutput().ok()) count = 0;
       }
       if (count == 0) context.TryCancel();
       const grpc::Status status = stream->Finish();

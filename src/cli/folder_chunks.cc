@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/units.h"
+#include "cli/local_files.h"
 
 namespace coppice::cli {
 namespace {
@@ -63,7 +64,7 @@ absl::Status ReadFolder(const fs::path& folder,
 
 FolderWriter::FolderWriter(const fs::path& folder)
     : folder_((fs::absolute(folder) / "").lexically_normal().parent_path()),
-      draft_(fmt::format("{}.{}.partial", folder_.string(), getpid())) {}
+      draft_(DraftPath(folder_)) {}
 
 FolderWriter::~FolderWriter() {
   std::error_code ignored;
@@ -76,8 +77,8 @@ absl::Status FolderWriter::Begin() {
     return absl::InvalidArgumentError(
         fmt::format("{} is not an empty folder. Remove it, or choose another.", folder_.string()));
   }
-  fs::create_directories(draft_, error);
-  return error ? FileError(error.value(), "make", folder_) : absl::OkStatus();
+  RETURN_IF_ERROR(MakeFolders(folder_.parent_path()));
+  return mkdir(draft_.c_str(), 0777) == 0 ? absl::OkStatus() : FileError(errno, "make", folder_);
 }
 
 absl::Status FolderWriter::Write(const v1::FileChunk& chunk) {
@@ -96,8 +97,9 @@ absl::Status FolderWriter::Write(const v1::FileChunk& chunk) {
 }
 
 absl::Status FolderWriter::Finish() {
+  RETURN_IF_ERROR(SyncTree(draft_));
   if (rename(draft_.c_str(), folder_.c_str()) != 0) return FileError(errno, "make", folder_);
-  return absl::OkStatus();
+  return SyncPath(folder_.parent_path());
 }
 
 }  // namespace coppice::cli

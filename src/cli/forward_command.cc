@@ -22,6 +22,11 @@ void Reset(int connection) {
   std::ignore = connect(connection, &nowhere, sizeof nowhere);
 }
 
+void ResetAtClose(int socket, bool reset) {
+  const linger option{.l_onoff = reset, .l_linger = 0};
+  setsockopt(socket, SOL_SOCKET, SO_LINGER, &option, sizeof option);
+}
+
 absl::Status Carry(const Client& client, const v1::Target& target, const v1::Task& task,
                    int connection, const std::stop_token& stop) {
   ASSIGN_OR_RETURN(const RemoteTask remote, RemoteTask::Start(client, target, task));
@@ -29,7 +34,11 @@ absl::Status Carry(const Client& client, const v1::Target& target, const v1::Tas
     remote.Signal(SIGKILL).IgnoreError();
     Reset(connection);
   });
-  return remote.Join(connection, connection, STDERR_FILENO).status();
+  ASSIGN_OR_RETURN(const v1::TaskEnd end, remote.Join(connection, connection, kPrintableStderr));
+  // This is how a host of an earlier release ends a connection that it has given up.
+  if (end.exit_code() != 0) return absl::AbortedError("The host ended a forwarded connection.");
+  ResetAtClose(connection, false);
+  return absl::OkStatus();
 }
 
 struct Forward {
@@ -57,6 +66,7 @@ struct Forward {
     const int yes = 1;
     setsockopt(listener.get(), SOL_SOCKET, SO_REUSEADDR, &yes, sizeof yes);
     setsockopt(listener.get(), IPPROTO_TCP, TCP_NODELAY, &yes, sizeof yes);
+    ResetAtClose(listener.get(), true);  // Connections inherit it, for when this process dies.
     if (bind(listener.get(), reinterpret_cast<sockaddr*>(&address), size) != 0 ||
         listen(listener.get(), SOMAXCONN) != 0 ||
         getsockname(listener.get(), reinterpret_cast<sockaddr*>(&address), &size) != 0) {

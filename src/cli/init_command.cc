@@ -3,6 +3,7 @@
 #include "base/file.h"
 #include "base/open_file.h"
 #include "cli/command_line.h"
+#include "cli/local_files.h"
 #include "environment/environment.h"
 
 namespace coppice::cli {
@@ -78,12 +79,18 @@ struct Init {
           fmt::format("There is a {} already. Edit it, or name another folder.", file.string()));
     }
     if (model.empty()) {
-      RETURN_IF_ERROR(WriteFile(fs::absolute(file), kTemplate));
+      RETURN_IF_ERROR(MakeFolders(folder));
+      RETURN_IF_ERROR(WriteFileAtomically(fs::absolute(file), kTemplate));
     } else {
       ASSIGN_OR_RETURN(const fs::path source, FindEnvironment(model));
-      fs::create_directories(folder, error);
+      RETURN_IF_ERROR(MakeFolders(folder));
       fs::copy(source, folder, fs::copy_options::recursive, error);
       if (error) return FileError(error.value(), "copy " + model + " into", folder);
+      for (const fs::directory_entry& each : fs::directory_iterator(source, error)) {
+        const fs::path copy = folder / each.path().filename();
+        RETURN_IF_ERROR(each.is_directory(error) ? SyncTree(copy) : SyncPath(copy));
+      }
+      RETURN_IF_ERROR(SyncPath(folder));
     }
     invocation.Report({{"path", fs::absolute(file).string()}},
                       fmt::format("Wrote {}. Edit it, and then run `coppice create {}`.\n",

@@ -4,11 +4,16 @@
 
 #include <algorithm>
 #include <csignal>
+#include <map>
 
 #include "base/file.h"
+#include "base/open_file.h"
 #include "base/size.h"
 #include "base/units.h"
 #include "coppice/v1/coppice.grpc.pb.h"
+#include "host/run.h"
+#include "tree/etcd.h"
+#include "tree/keys.h"
 
 namespace coppice::cli {
 namespace {
@@ -34,6 +39,14 @@ bool Serves(const std::shared_ptr<grpc::Channel>& channel, const std::string& na
          std::ranges::any_of(reply.hosts(), [&](const v1::Host& host) {
            return host.name() == name && host.serving() && static_cast<pid_t>(host.pid()) == pid;
          });
+}
+
+// It is not our child, so we do not have its exit code. Of an earlier release there are only its
+// last words.
+bool HasStoppedCleanly(const fs::path& folder, const Daemon& host, pid_t pid) {
+  const fs::path mark = folder / "hosts" / host.name() / kRunningMark;
+  return ReadFile(mark).value_or("") != std::to_string(pid) &&
+         host.LogTail(1).find(R"("level":"error")") == std::string::npos;
 }
 
 absl::Status CheckIsLocal(const fs::path& folder) {
@@ -92,20 +105,23 @@ absl::StatusOr<LocalFleet> LocalFleet::Up(const fs::path& folder, const Wishes& 
   const bool made_folder = fs::create_directories(folder, ignored);
   if (made_folder) chmod(folder.c_str(), 0700);
   ASSIGN_OR_RETURN(const FileDescriptor lock, LockFile(folder / kLock));
+  RETURN_IF_ERROR(SyncFolder(folder));  // Credentials with no lock pass for another fleet's.
   std::vector<fs::path> absent = {folder / kLock};
   for (const char* name : kContents) {
     std::error_code unknown;
     if (!fs::exists(folder / name, unknown) && !unknown) absent.push_back(folder / name);
   }
-  const absl::StatusOr<LocalFleet> before = Load(folder);
+  absl::StatusOr<LocalFleet> before = Load(folder);
 
-  std::vector<Daemon> started;
-  absl::StatusOr<LocalFleet> fleet = Launch(folder, wishes, started);
+  Attempt attempt;
+  absl::StatusOr<LocalFleet> fleet = Launch(folder, wishes, attempt);
   if (fleet.ok()) {
     fs::remove(folder / kStoppedMark, ignored);
     return fleet;
   }
-  for (const Daemon& daemon : started) daemon.Kill();
+  for (const Daemon& host : attempt.started_hosts) host.Kill();
+  if (before.ok()) before->KeepFrom(attempt);
+  for (const Daemon& member : attempt.members_to_stop) member.Kill();
   if (before.ok()) {
     before->Save().IgnoreError();
   } else {
@@ -115,8 +131,22 @@ absl::StatusOr<LocalFleet> LocalFleet::Up(const fs::path& folder, const Wishes& 
   return fleet;
 }
 
+void LocalFleet::KeepFrom(const Attempt& attempt) {
+  if (!attempt.etcd.empty()) etcd_ = attempt.etcd;
+  const absl::StatusOr<Credentials> tls = EtcdMembers()[0].credentials();
+  const auto may_have_registered = [&](const Host& host) {
+    if (!tls.ok()) return true;
+    const auto found =
+        tree::Etcd(etcd_, *tls).Read({tree::keys::Of(tree::keys::kHosts, host.name)});
+    return !found.ok() || !found->records.empty();
+  };
+  size_t count = attempt.hosts.size();
+  while (count > hosts_.size() && !may_have_registered(attempt.hosts[count - 1])) --count;
+  while (hosts_.size() < count) hosts_.push_back(attempt.hosts[hosts_.size()]);
+}
+
 absl::StatusOr<LocalFleet> LocalFleet::Launch(const fs::path& folder, const Wishes& wishes,
-                                              std::vector<Daemon>& started) {
+                                              Attempt& attempt) {
   absl::StatusOr<LocalFleet> fleet = Load(folder);
   if (absl::IsUnavailable(fleet.status())) fleet = LocalFleet(folder);
   RETURN_IF_ERROR(fleet.status());
@@ -124,7 +154,7 @@ absl::StatusOr<LocalFleet> LocalFleet::Launch(const fs::path& folder, const Wish
   RETURN_IF_ERROR(fleet->Grant(wishes));
   RETURN_IF_ERROR(fleet->GrantEtcd(wishes));
   RETURN_IF_ERROR(fleet->Save());
-  RETURN_IF_ERROR(fleet->Start(wishes.etcd, started));
+  RETURN_IF_ERROR(fleet->Start(wishes.etcd, attempt));
   return fleet;
 }
 
@@ -212,7 +242,16 @@ absl::Status LocalFleet::GrantEtcd(const Wishes& wishes) {
   return absl::OkStatus();
 }
 
-absl::Status LocalFleet::Start(tree::LocalEtcd::Leave leave, std::vector<Daemon>& started) {
+absl::Status LocalFleet::Start(tree::LocalEtcd::Leave leave, Attempt& attempt) {
+  // Its hosts would work for the original's etcd, and its members would join that.
+  for (const tree::LocalEtcd& member : EtcdMembers()) {
+    const std::optional<fs::path> original = member.daemon().FindOriginal();
+    if (!original || (etcd_.size() == 1 && CheckAddressIsFree(member.address()).ok())) continue;
+    return absl::FailedPreconditionError(
+        fmt::format("{0} is a copy of {1}, which is running on the same ports. Run `coppice down "
+                    "--dir {1}` first.",
+                    folder_.string(), original->parent_path().parent_path().string()));
+  }
   for (const Host& host : hosts_) {
     DaemonOf(host).AwaitExitIfKilled();
     if (DaemonOf(host).pid()) continue;
@@ -221,15 +260,20 @@ absl::Status LocalFleet::Start(tree::LocalEtcd::Leave leave, std::vector<Daemon>
   std::vector<tree::LocalEtcd> members = EtcdMembers();
   for (const tree::LocalEtcd& member : members) {
     member.daemon().AwaitExitIfKilled();
-    if (!member.daemon().pid()) started.push_back(member.daemon());
+    if (!member.daemon().pid()) attempt.members_to_stop.push_back(member.daemon());
   }
-  RETURN_IF_ERROR(tree::LocalEtcd::StartAll(members, Daemon::Lifetime::kIndependent, leave));
+  // An etcd that was running may come to need any of them for its quorum.
+  if (attempt.members_to_stop.size() < members.size()) attempt.members_to_stop.clear();
+  attempt.etcd = etcd_;
+  RETURN_IF_ERROR(
+      tree::LocalEtcd::StartAll(members, Daemon::Lifetime::kIndependent, leave, Progress));
 
+  attempt.hosts = hosts_;
   std::vector<Daemon> daemons;
   for (const Host& host : hosts_) {
     Daemon& daemon = daemons.emplace_back(DaemonOf(host));
     if (daemon.pid()) continue;
-    started.push_back(daemon);
+    attempt.started_hosts.push_back(daemon);
     std::vector<std::string> command = {fs::read_symlink("/proc/self/exe"),
                                         "host",
                                         "--name=" + host.name,
@@ -247,7 +291,14 @@ absl::Status LocalFleet::Start(tree::LocalEtcd::Leave leave, std::vector<Daemon>
   for (size_t i = 0; i < hosts_.size(); ++i) {
     const Host& host = hosts_[i];
     const auto channel = credentials.Connect(host.address);
+    auto hint_at = std::chrono::steady_clock::now() + 5s;
     const auto serves = [&] {
+      if (std::chrono::steady_clock::now() > hint_at) {
+        hint_at += 30s;
+        const std::string last = daemons[i].LogTail(1);
+        if (last.find("--trust-disk") != std::string::npos)
+          Progress(last.substr(0, last.find('\n')));
+      }
       const std::optional<pid_t> pid = daemons[i].pid();
       return pid && Serves(channel, host.name, *pid);
     };
@@ -268,16 +319,21 @@ absl::StatusOr<std::vector<std::string>> LocalFleet::Down(const fs::path& folder
     if (fleet.DaemonOf(host).pid()) running.push_back(fleet.DaemonOf(host));
   }
   std::vector<tree::LocalEtcd> members = fleet.EtcdMembers();
+  std::string complaints;
   // Hosts need etcd to record their checkpoints. If it cannot start, they lose only those.
   if (!running.empty() && !force) {
     for (const tree::LocalEtcd& member : members) member.daemon().Signal(SIGCONT);
-    force = !tree::LocalEtcd::StartAll(members, Daemon::Lifetime::kIndependent, {}).ok();
+    const absl::Status etcd =
+        tree::LocalEtcd::StartAll(members, Daemon::Lifetime::kIndependent, {}, Progress);
+    force = !etcd.ok();
+    if (force) complaints = fmt::format("etcd did not start: {}\n", std::string(etcd.message()));
   }
+  std::map<std::string, pid_t> pids;
   for (const Daemon& host : running) {
+    pids[host.name()] = host.pid().value_or(0);
     host.Signal(force ? SIGKILL : SIGTERM);
     host.Signal(SIGCONT);
   }
-  std::string complaints;
   for (const Daemon& host : running) {
     for (auto wait = 2s; !host.AwaitExit(wait); wait = 20s) {
       Progress(
@@ -286,10 +342,10 @@ absl::StatusOr<std::vector<std::string>> LocalFleet::Down(const fs::path& folder
                       host.name()));
     }
     names.push_back(host.name());
-    // It is not our child, so its last words are all that we have of its exit code.
-    const std::string last = host.LogTail(1);
-    if (!force && last.find(R"("level":"error")") != std::string::npos)
-      complaints += host.name() + ": " + last;
+    if (!force && !HasStoppedCleanly(folder, host, pids[host.name()])) {
+      const std::string last = host.LogTail(1);
+      complaints += fmt::format("{} did not stop cleanly.\n{}", host.name(), last);
+    }
   }
   for (const tree::LocalEtcd& member : members) {
     if (member.daemon().pid()) names.push_back(member.daemon().name());

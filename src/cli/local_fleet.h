@@ -37,7 +37,8 @@ class LocalFleet {
   };
 
   // Starts whatever is not running, and returns once it all serves. If that fails, it stops what it
-  // started and leaves the folder as it was. Both this and Down refuse another fleet's folder.
+  // started and leaves the folder as it was, but for members and hosts that etcd may have come to
+  // count on. Both this and Down refuse another fleet's folder.
   static absl::StatusOr<LocalFleet> Up(const std::filesystem::path& folder, const Wishes& wishes);
   // Stops the hosts, which checkpoint first unless `force`, and then etcd. Returns their names.
   static absl::StatusOr<std::vector<std::string>> Down(const std::filesystem::path& folder,
@@ -57,12 +58,21 @@ class LocalFleet {
   };
 
   explicit LocalFleet(std::filesystem::path folder) : folder_(std::move(folder)) {}
+  // What a start has done, in case it fails.
+  struct Attempt {
+    std::vector<Daemon> started_hosts;
+    std::vector<Daemon> members_to_stop;
+    std::vector<std::string> etcd;  // Every member, once etcd may have been told of new ones.
+    std::vector<Host> hosts;        // Every host, once new ones may have registered.
+  };
   static absl::StatusOr<LocalFleet> Launch(const std::filesystem::path& folder,
-                                           const Wishes& wishes, std::vector<Daemon>& started);
+                                           const Wishes& wishes, Attempt& attempt);
+  // Takes on the members and hosts of a failed attempt that cannot be taken back.
+  void KeepFrom(const Attempt& attempt);
   absl::StatusOr<std::string> NewAddress() const;
   absl::Status Grant(const Wishes& wishes);
   absl::Status GrantEtcd(const Wishes& wishes);
-  absl::Status Start(tree::LocalEtcd::Leave leave, std::vector<Daemon>& started);
+  absl::Status Start(tree::LocalEtcd::Leave leave, Attempt& attempt);
   absl::Status Save() const;
   std::vector<tree::LocalEtcd> EtcdMembers() const;
   Daemon DaemonOf(const Host& host) const;

@@ -5,6 +5,7 @@
 #include "base/size.h"
 #include "cli/command_line.h"
 #include "cli/folder_chunks.h"
+#include "cli/signals.h"
 #include "machine/version.h"
 
 namespace coppice::cli {
@@ -85,6 +86,7 @@ struct Logs {
                              reply.offset() - request.offset()));
       }
       if (!follow || !reply.data().empty()) invocation.Report(ToJson(reply), reply.data());
+      RETURN_IF_ERROR(CheckOutput());
       if (!follow) return absl::OkStatus();
       request.set_offset(reply.offset() + reply.data().size());
     }
@@ -123,7 +125,9 @@ struct Export {
   }
 
   absl::Status Run(Invocation& invocation) const {
-    ASSIGN_OR_RETURN(const Client client, invocation.Connect());
+    ASSIGN_OR_RETURN(const Client unstoppable, invocation.Connect());
+    const Interruption interruption;  // So that the draft is removed.
+    const Client client = unstoppable.Until(interruption.token());
     v1::ExportRequest request;
     ASSIGN_OR_RETURN(*request.mutable_cluster(), client.Resolve(cluster));
     std::optional<FolderWriter> writer;
@@ -132,7 +136,7 @@ struct Export {
     const absl::Status received = client.Retry([&](Stub& stub, grpc::ClientContext& context) {
       // A second attempt is of another instant, so nothing of the first may stay.
       written = writer.emplace(folder).Begin();
-      if (!written.ok()) return grpc::Status::CANCELLED;
+      if (!written.ok()) return grpc::Status::OK;
       bytes = 0;
       std::string last_path;
       const auto stream = stub.Export(&context, request);
@@ -146,7 +150,8 @@ struct Export {
         bytes += chunk.data().size();
       }
       if (!written.ok()) context.TryCancel();
-      return stream->Finish();
+      const grpc::Status status = stream->Finish();
+      return written.ok() ? status : grpc::Status::OK;
     });
     RETURN_IF_ERROR(written);
     RETURN_IF_ERROR(received);

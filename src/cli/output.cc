@@ -2,8 +2,10 @@
 
 #include <absl/strings/ascii.h>
 #include <fmt/format.h>
+#include <google/protobuf/stubs/common.h>
 
 #include <algorithm>
+#include <bit>
 #include <map>
 
 namespace coppice::cli {
@@ -39,6 +41,16 @@ Json ValueOf(const Message& message, const FieldDescriptor* field, int index) {
 
 size_t Width(std::string_view text) {
   return std::ranges::count_if(text, [](char byte) { return (byte & 0xc0) != 0x80; });
+}
+
+// The size of the first character in UTF-8, or 0 if that is malformed or a control.
+size_t PrintablePrefixBytes(std::string_view text) {
+  const auto first = static_cast<uint8_t>(text[0]);
+  if (first < 0x80) return absl::ascii_isprint(first) || first == '\n' || first == '\t' ? 1 : 0;
+  const size_t size = std::countl_one(first);
+  if (first < 0xc2 || size > std::min<size_t>(4, text.size())) return 0;
+  const bool is_control = first == 0xc2 && static_cast<uint8_t>(text[1]) < 0xa0;
+  return is_control || Width(text.substr(1, size - 1)) != 0 ? 0 : size;
 }
 
 }  // namespace
@@ -124,6 +136,36 @@ std::string DescribeLabels(const v1::Cluster& cluster) {
   return text;
 }
 
-void Progress(std::string_view line) { fmt::print(stderr, "{}\n", line); }
+std::string Printable(std::string_view text) {
+  std::string shown;
+  while (!text.empty()) {
+    const size_t size = PrintablePrefixBytes(text);
+    shown += size != 0 ? std::string(text.substr(0, size))
+                       : fmt::format("\\x{:02x}", static_cast<uint8_t>(text[0]));
+    text.remove_prefix(std::max<size_t>(size, 1));
+  }
+  return shown;
+}
+
+absl::Status CheckUtf8(std::string_view text) {
+  if (google::protobuf::internal::IsStructurallyValidUTF8(text.data(), text.size())) return {};
+  return absl::InvalidArgumentError(fmt::format(
+      "'{}' is not UTF-8, as a machine's paths and commands must be. Choose another name. A folder "
+      "that is copied may hold any.",
+      Printable(text)));
+}
+
+void Print(std::FILE* stream, std::string_view text) {
+  std::fwrite(text.data(), 1, text.size(), stream);
+  std::fflush(stream);
+}
+
+absl::Status CheckOutput(std::FILE* stream) {
+  if (std::fflush(stream) == 0 && std::ferror(stream) == 0) return absl::OkStatus();
+  return absl::AbortedError(
+      "Cannot write the output, so some of it is lost. Is it open, and is there room for it?");
+}
+
+void Progress(std::string_view line) { Print(stderr, Printable(line) + "\n"); }
 
 }  // namespace coppice::cli

@@ -5,10 +5,12 @@
 #include <google/protobuf/message.h>
 
 #include <chrono>
+#include <cstdio>
 #include <nlohmann/json.hpp>
 #include <string>
 #include <vector>
 
+#include "base/status.h"
 #include "coppice/v1/coppice.pb.h"
 
 namespace coppice::cli {
@@ -41,6 +43,17 @@ std::string FormatDuration(std::chrono::nanoseconds duration);
 // Such as "stepped, paused, protected".
 std::string DescribeState(const v1::Cluster& cluster);
 std::string DescribeLabels(const v1::Cluster& cluster);
+
+// With control characters, other than newlines and tabs, written as escapes such as \x1b. So a
+// guest's words cannot command a terminal.
+std::string Printable(std::string_view text);
+// The API's text is UTF-8, and a host cannot parse a request with any other.
+absl::Status CheckUtf8(std::string_view text);
+
+// Writes at once. A failure is left in the stream, for CheckOutput.
+void Print(std::FILE* stream, std::string_view text);
+// An error if any of what was printed has been lost.
+absl::Status CheckOutput(std::FILE* stream = stdout);
 
 // Tells the user how long work is going, on stderr, so that stdout holds only results.
 void Progress(std::string_view line);

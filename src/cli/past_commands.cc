@@ -4,10 +4,13 @@
 #include <fmt/ranges.h>
 
 #include <climits>
-#include <fstream>
+#include <optional>
 
 #include "base/size.h"
 #include "cli/command_line.h"
+#include "cli/local_files.h"
+#include "cli/remote_task.h"
+#include "cli/signals.h"
 
 namespace coppice::cli {
 namespace {
@@ -72,7 +75,11 @@ struct Capture {
   }
 
   absl::Status Run(Invocation& invocation) const {
-    ASSIGN_OR_RETURN(const Client client, invocation.Connect());
+    const bool piped = file == "-";
+    const bool in_place = piped || IsStream(file);
+    std::optional<Interruption> interruption;  // So that a draft is removed.
+    ASSIGN_OR_RETURN(Client client, invocation.Connect());
+    if (!in_place) client = client.Until(interruption.emplace().token());
     v1::CaptureRequest request;
     ASSIGN_OR_RETURN(*request.mutable_cluster(), client.Resolve(cluster));
     request.set_machine(machine);
@@ -80,32 +87,33 @@ struct Capture {
     if (last.count() >= 0) request.set_last_ns(last.count());
     if (to.count() >= 0) request.set_to_ns(to.count());
 
-    const bool piped = file == "-";
-    std::ofstream pcap;
+    std::optional<OutputFile> pcap;
+    absl::Status written;
     v1::CaptureChunk total;
     const absl::Status received = client.Retry([&](Stub& stub, grpc::ClientContext& context) {
-      if (piped && pcap.is_open()) return grpc::Status(grpc::ABORTED, "the capture broke off");
-      pcap = {};
+      if (in_place && pcap) return grpc::Status(grpc::ABORTED, "the capture broke off");
+      pcap.reset();
       const auto stream = stub.Capture(&context, request);
-      for (v1::CaptureChunk chunk; pcap.good() && stream->Read(&chunk);) {
-        // Not before, so that a refusal leaves an old file alone.
-        if (!pcap.is_open()) {
-          pcap.open(piped ? "/dev/stdout" : file, piped ? std::ios::app : std::ios::trunc);
+      for (v1::CaptureChunk chunk; written.ok() && stream->Read(&chunk);) {
+        if (!pcap) {
+          written = pcap.emplace(piped ? "/dev/stdout" : file).Begin(0666, in_place);
           total.Clear();
           total.set_from_ns(chunk.from_ns());
         }
-        pcap << chunk.pcap() << std::flush;
+        if (written.ok()) written = WriteAll(pcap->fd(), chunk.pcap());
         total.set_frames(total.frames() + chunk.frames());
         total.set_to_ns(chunk.to_ns());
       }
-      if (!pcap.good()) context.TryCancel();
-      return stream->Finish();
+      if (!written.ok()) context.TryCancel();
+      const grpc::Status status = stream->Finish();
+      return written.ok() ? status : grpc::Status::OK;
     });
-    if (!pcap.good()) {
+    RETURN_IF_ERROR(received);
+    if (written.ok() && pcap) written = pcap->Finish();
+    if (!written.ok()) {
       return absl::InvalidArgumentError(fmt::format(
           "cannot write {}. Is its folder there, writable, and with room to spare?", file));
     }
-    RETURN_IF_ERROR(received);
     if (piped) return absl::OkStatus();
     invocation.Report(
         {{"file", file},

@@ -1,12 +1,16 @@
 #include "cli/remote_task.h"
 
+#include <poll.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 
+#include <climits>
 #include <condition_variable>
 #include <csignal>
 #include <thread>
 
 #include "base/units.h"
+#include "cli/output.h"
 
 namespace coppice::cli {
 namespace {
@@ -29,9 +33,46 @@ absl::StatusOr<std::string> ReadSome(const Client& client, int fd, size_t bytes,
   return data;
 }
 
+ssize_t SendSome(int socket, std::string_view data, RemoteTask::SocketWrites& writes) {
+  const Lock lock(writes.mutex);
+  const ssize_t size = send(socket, data.data(), data.size(), MSG_DONTWAIT);
+  writes.met_reset |= size < 0 && errno == ECONNRESET;
+  return size;
+}
+
+bool MetReset(RemoteTask::SocketWrites& writes) {
+  const Lock lock(writes.mutex);
+  return writes.met_reset;
+}
+
+// Like WriteAll, but the client's deadline and stop end the wait for a reader. The descriptor may
+// be shared with other processes, so it is left blocking, and is given no more than it has room
+// for.
+absl::Status WriteInTime(const Client& client, int fd, std::string_view data,
+                         RemoteTask::SocketWrites& writes) {
+  struct stat info {};
+  if (data.empty() || fstat(fd, &info) != 0 || S_ISREG(info.st_mode)) return WriteAll(fd, data);
+  while (!data.empty()) {
+    if (pollfd watched{fd, POLLOUT}; poll(&watched, 1, /*milliseconds=*/100) <= 0) {
+      RETURN_IF_ERROR(client.CheckLimits());
+      continue;
+    }
+    const ssize_t size = S_ISSOCK(info.st_mode)
+                             ? SendSome(fd, data, writes)
+                             : write(fd, data.data(), std::min<size_t>(data.size(), PIPE_BUF));
+    if (size < 0 && errno != EAGAIN && errno != EINTR) {
+      // Not ErrnoToStatus, whose Unavailable would pass for the fleet's.
+      return absl::AbortedError(fmt::format("Cannot write the output: {}", strerror(errno)));
+    }
+    data.remove_prefix(std::max<ssize_t>(size, 0));
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 absl::Status WriteAll(int fd, std::string_view data) {
+  if (fd == kPrintableStderr) return WriteAll(STDERR_FILENO, Printable(data));
   while (!data.empty()) {
     const ssize_t size = TEMP_FAILURE_RETRY(write(fd, data.data(), data.size()));
     if (size < 0) return absl::ErrnoToStatus(errno, "Cannot write the output");
@@ -48,6 +89,11 @@ absl::StatusOr<std::string> ReadUpTo(const Client& client, int fd, size_t bytes)
     data += more;
   }
   return data;
+}
+
+std::string_view EndOfLineForTerminal(std::string_view input) {
+  constexpr std::string_view kLineEnds = "\n\r\4";
+  return input.empty() || kLineEnds.find(input.back()) != std::string_view::npos ? "" : "\4";
 }
 
 absl::StatusOr<RemoteTask> RemoteTask::Start(const Client& client, const v1::Target& target,
@@ -114,6 +160,7 @@ absl::StatusOr<v1::TaskEnd> RemoteTask::CopyAtOnce(int input, int output, int er
 
 absl::Status RemoteTask::SendInput(int input, const std::stop_token& stop) const {
   std::string typed = "\r";
+  std::string_view ending;
   for (uint64_t offset = 0;;) {
     v1::SendRequest request;
     std::string& data = *request.mutable_stdin();
@@ -122,10 +169,13 @@ absl::Status RemoteTask::SendInput(int input, const std::stop_token& stop) const
                                       : ReadSome(*client_, input, kChunkBytes, stop));
     }
     const size_t size = data.size();
+    if (size == 0 && MetReset(*socket_writes_)) return absl::AbortedError("The peer has reset.");
     if (on_terminal_ && isatty(input)) {
       typed.erase(0, typed.size() - std::min(typed.size(), kWayOut.size())).append(data);
       if (typed.find(kWayOut) != std::string::npos) return Signal(SIGKILL);
     }
+    if (size == 0) data = ending;
+    if (on_terminal_) ending = EndOfLineForTerminal(data);
     request.set_stdin_offset(std::exchange(offset, offset + size));
     request.set_close_stdin(size == 0);
     RETURN_IF_ERROR(Send(std::move(request)));
@@ -147,8 +197,8 @@ absl::StatusOr<v1::TaskEnd> RemoteTask::ReceiveOutput(int output, int errors,
     if (const uint64_t lost = reply.stdout_skipped() + reply.stderr_skipped(); lost != 0) {
       return absl::DataLossError(fmt::format("The host no longer has {} bytes of output.", lost));
     }
-    RETURN_IF_ERROR(WriteAll(output, reply.stdout()));
-    RETURN_IF_ERROR(WriteAll(errors, reply.stderr()));
+    RETURN_IF_ERROR(WriteInTime(*client_, output, reply.stdout(), *socket_writes_));
+    RETURN_IF_ERROR(WriteInTime(*client_, errors, reply.stderr(), *socket_writes_));
     if (reply.has_end()) return reply.end();
     if (reply.stdout_closed()) shutdown(output, SHUT_WR);
     request.set_stdout_closed(reply.stdout_closed());

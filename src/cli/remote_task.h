@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <stop_token>
 #include <string_view>
 
@@ -8,15 +9,27 @@
 
 namespace coppice::cli {
 
+// In place of a descriptor: stderr, with the text made Printable.
+constexpr int kPrintableStderr = -2;
+
 absl::Status WriteAll(int fd, std::string_view data);
 // Gives less only at the end of the input. The client's deadline and stop end the wait.
 absl::StatusOr<std::string> ReadUpTo(const Client& client, int fd, size_t bytes);
+// What must follow this input on a terminal, for an end of file to be seen. In the middle of a
+// line, the first one only ends the line.
+std::string_view EndOfLineForTerminal(std::string_view input);
 
 // A task in a machine, joined to local file descriptors. Both directions go by offset, so a broken
 // connection or a restarted host neither loses nor repeats a byte. If this process dies, the host
 // kills the task.
 class RemoteTask {
  public:
+  // The kernel tells of a socket's reset only once. If a write was told, a read finds an end.
+  struct SocketWrites {
+    Mutex mutex;
+    bool met_reset ABSL_GUARDED_BY(mutex) = false;
+  };
+
   static absl::StatusOr<RemoteTask> Start(const Client& client, const v1::Target& target,
                                           const v1::Task& task);
 
@@ -58,6 +71,7 @@ class RemoteTask {
   bool takes_input_;
   bool on_terminal_;
   bool in_bulk_ = false;
+  std::shared_ptr<SocketWrites> socket_writes_ = std::make_shared<SocketWrites>();
 };
 
 }  // namespace coppice::cli

@@ -88,6 +88,25 @@ void PrintLines(std::FILE* file, const std::string& prefix, const std::string& t
   std::fflush(file);
 }
 
+// Fetches each output that the reply had no room for, and its command's real end.
+absl::Status FetchLargeOutputs(const Client& client, v1::ExecReply& reply) {
+  for (v1::ExecReply::Result& result : *reply.mutable_results()) {
+    if (result.receive_task_id() == 0) continue;
+    v1::ReceiveRequest request;
+    *request.mutable_target() = result.target();
+    request.set_task_id(result.receive_task_id());
+    for (result.clear_end(); !result.has_end();) {
+      request.set_stdout_offset(result.stdout().size());
+      request.set_stderr_offset(result.stderr().size());
+      ASSIGN_OR_RETURN(const v1::ReceiveReply page, client.Call(&Stub::Receive, request));
+      result.mutable_stdout()->append(page.stdout());
+      result.mutable_stderr()->append(page.stderr());
+      if (page.has_end()) *result.mutable_end() = page.end();
+    }
+  }
+  return absl::OkStatus();
+}
+
 struct Exec {
   void Declare(CLI::App& app) {
     app.add_option("CLUSTER", cluster)->required();
@@ -122,6 +141,9 @@ struct Exec {
 
   absl::Status Run(Invocation& invocation) const {
     invocation.error_exit_code = kErrorExitCode;
+    for (const std::string& word : words) RETURN_IF_ERROR(CheckUtf8(word));
+    for (const std::string& variable : variables) RETURN_IF_ERROR(CheckUtf8(variable));
+    RETURN_IF_ERROR(CheckUtf8(cwd));
     ASSIGN_OR_RETURN(const Client unlimited, invocation.Connect());
     const Client client = unlimited.Within(deadline);
     ASSIGN_OR_RETURN(const v1::Cluster found, client.Find(cluster));
@@ -145,14 +167,16 @@ struct Exec {
     // Reading to the end by default would hang on a pipe that was only inherited.
     if (int waiting = 0; with_input) {
       ASSIGN_OR_RETURN(*request.mutable_stdin(), ReadUpTo(client, STDIN_FILENO, SIZE_MAX));
+      if (terminal) *request.mutable_stdin() += EndOfLineForTerminal(request.stdin());
     } else if (!without_input && !isatty(STDIN_FILENO) &&
                ioctl(STDIN_FILENO, FIONREAD, &waiting) == 0 && waiting > 0) {
       Progress("coppice: Ignoring stdin. Use -i to pass it on, or -n to silence this.");
     }
-    ASSIGN_OR_RETURN(const v1::ExecReply reply, [&] {
+    ASSIGN_OR_RETURN(v1::ExecReply reply, [&] {
       const Interruption interruption;
       return client.Until(interruption.token()).Call(&Stub::Exec, request);
     }());
+    RETURN_IF_ERROR(FetchLargeOutputs(client, reply));
 
     const bool on_all = target.machine().empty();
     Json report = Json::array();
@@ -166,6 +190,7 @@ struct Exec {
       const std::string prefix = on_all ? result.target().machine() + ": " : "";
       PrintLines(stdout, prefix, result.stdout());
       PrintLines(stderr, prefix, result.stderr());
+      if (!result.stderr().empty()) RETURN_IF_ERROR(CheckOutput(stderr));
       if (end.has_error()) Progress("coppice: " + prefix + end.error().message());
       if (end.timed_out()) Progress("coppice: " + prefix + "The command timed out.");
     }

@@ -1,13 +1,19 @@
 #include "cli/unpack.h"
 
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
 #include <archive_entry.h>
-#include <fcntl.h>
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <map>
+#include <set>
 
 #include "base/open_file.h"
 #include "base/units.h"
+#include "cli/local_files.h"
+#include "cli/remote_task.h"
 #include "tar/tar_reader.h"
 
 namespace coppice::cli {
@@ -24,9 +30,27 @@ bool StaysInside(const fs::path& link, const fs::path& target) {
          std::distance(target.begin(), descent) < std::distance(link.begin(), link.end());
 }
 
-absl::Status MakeRealFolders(fs::path path, const fs::path& below) {
+// From lines such as "tar: ./log: File shrank by 9 bytes; padding with zeros". The name has C's
+// escapes, and a backslash before any colon.
+std::map<std::string, int64_t> PaddingByName(const std::string& complaints) {
+  constexpr std::string_view kProgram = "tar: ", kShrank = ": File shrank by ";
+  std::map<std::string, int64_t> padding;
+  for (const absl::string_view piece : absl::StrSplit(complaints, '\n')) {
+    const std::string line(piece);
+    const size_t begin = line.find(kProgram), end = line.rfind(kShrank);
+    if (begin >= end || end == std::string::npos || !line.ends_with("padding with zeros")) continue;
+    const std::string quoted = line.substr(begin + kProgram.size(), end - begin - kProgram.size());
+    if (std::string name; absl::CUnescape(absl::StrReplaceAll(quoted, {{"\\:", ":"}}), &name)) {
+      padding[name] = std::max(std::strtoll(&line[end + kShrank.size()], nullptr, 10), 0LL);
+    }
+  }
+  return padding;
+}
+
+// Adds each to `folders`.
+absl::Status MakeRealFolders(fs::path path, const fs::path& below, std::set<fs::path>& folders) {
   for (const fs::path& part : below) {
-    path /= part;
+    folders.insert(path /= part);
     struct stat info {};
     if (mkdir(path.c_str(), 0777) != 0 && errno != EEXIST) return FileError(errno, "make", path);
     if (lstat(path.c_str(), &info) != 0 || !S_ISDIR(info.st_mode)) {
@@ -38,18 +62,31 @@ absl::Status MakeRealFolders(fs::path path, const fs::path& below) {
   return absl::OkStatus();
 }
 
-absl::Status WriteNewFile(TarReader& tar, archive_entry* entry, const fs::path& path) {
-  const mode_t mode = archive_entry_perm(entry) & S_IXUSR ? 0777 : 0666;
-  if (mknod(path.c_str(), S_IFREG | mode, 0) != 0) return FileError(errno, "write", path);
-  ASSIGN_OR_RETURN(const OpenFile file, OpenFile::Open(path, O_WRONLY | O_NOFOLLOW));
-  RETURN_IF_ERROR(tar.Read([&](uint64_t offset, std::string_view piece) {
-    return file.WriteAt(offset, AsBytes(piece));
+absl::Status WriteNewFile(TarReader& tar, archive_entry* entry, const fs::path& path,
+                          int64_t padding_bytes, CheckLimits check) {
+  if (archive_entry_sparse_count(entry) != 0) {
+    return absl::AbortedError("The machine sent a sparse entry, which was not asked for.");
+  }
+  OutputFile file(path);
+  RETURN_IF_ERROR(file.Begin(archive_entry_perm(entry) & S_IXUSR ? 0777 : 0666));
+  const int64_t content_bytes = std::max(archive_entry_size(entry), padding_bytes) - padding_bytes;
+  int64_t read_bytes = 0;
+  RETURN_IF_ERROR(tar.Read([&](uint64_t, std::string_view piece) {
+    RETURN_IF_ERROR(check());
+    const int64_t left_bytes = std::max<int64_t>(content_bytes - read_bytes, 0);
+    read_bytes += std::ssize(piece);
+    return WriteAll(file.fd(), piece.substr(0, left_bytes));
   }));
-  return file.Resize(archive_entry_size(entry));
+  if (read_bytes != archive_entry_size(entry)) {
+    return absl::AbortedError("The machine sent an entry with less content than its size.");
+  }
+  return file.Publish();
 }
 
 // False if it is left out.
-absl::StatusOr<bool> UnpackEntry(TarReader& tar, archive_entry* entry, const fs::path& folder) {
+absl::StatusOr<bool> UnpackEntry(TarReader& tar, archive_entry* entry, const fs::path& folder,
+                                 std::set<fs::path>& folders, int64_t padding_bytes,
+                                 CheckLimits check) {
   fs::path name;
   for (const fs::path& part : fs::path(archive_entry_pathname(entry))) {
     if (part == ".." || part.is_absolute()) {
@@ -60,7 +97,7 @@ absl::StatusOr<bool> UnpackEntry(TarReader& tar, archive_entry* entry, const fs:
   }
   const mode_t type = archive_entry_filetype(entry);
   if (type == AE_IFDIR) {
-    RETURN_IF_ERROR(MakeRealFolders(folder, name));
+    RETURN_IF_ERROR(MakeRealFolders(folder, name, folders));
     return true;
   }
   const char* target = archive_entry_symlink(entry);
@@ -68,25 +105,37 @@ absl::StatusOr<bool> UnpackEntry(TarReader& tar, archive_entry* entry, const fs:
   const bool is_file = type == AE_IFREG && archive_entry_hardlink(entry) == nullptr;
   if (name.empty() || !(is_link || is_file)) return false;
 
-  RETURN_IF_ERROR(MakeRealFolders(folder, name.parent_path()));
+  RETURN_IF_ERROR(MakeRealFolders(folder, name.parent_path(), folders));
   const fs::path path = folder / name;
-  unlink(path.c_str());
-  if (is_file) RETURN_IF_ERROR(WriteNewFile(tar, entry, path));
+  if (is_file) RETURN_IF_ERROR(WriteNewFile(tar, entry, path, padding_bytes, check));
+  if (is_link) unlink(path.c_str());
   if (is_link && symlink(target, path.c_str()) != 0) return FileError(errno, "write", path);
   return true;
 }
 
 }  // namespace
 
-absl::StatusOr<std::vector<std::string>> Unpack(const fs::path& archive, const fs::path& folder) {
-  ASSIGN_OR_RETURN(TarReader tar, TarReader::Open(archive));
+absl::StatusOr<std::vector<std::string>> Unpack(const fs::path& archive, const fs::path& folder,
+                                                CheckLimits check, const std::string& complaints) {
+  const std::map<std::string, int64_t> padding = PaddingByName(complaints);
+  ASSIGN_OR_RETURN(TarReader tar, TarReader::Open(archive, TarReader::Format::kPlain));
   std::vector<std::string> left_out;
+  std::set<fs::path> folders = {folder};
   while (true) {
+    RETURN_IF_ERROR(check());
     ASSIGN_OR_RETURN(archive_entry* const entry, tar.Next());
-    if (entry == nullptr) return left_out;
-    ASSIGN_OR_RETURN(const bool unpacked, UnpackEntry(tar, entry, folder));
+    if (entry == nullptr) break;
+    const auto padded = padding.find(archive_entry_pathname(entry));
+    const int64_t padding_bytes = padded != padding.end() ? padded->second : 0;
+    ASSIGN_OR_RETURN(const bool unpacked,
+                     UnpackEntry(tar, entry, folder, folders, padding_bytes, check));
     if (!unpacked) left_out.emplace_back(archive_entry_pathname(entry));
   }
+  for (const fs::path& each : folders) {
+    RETURN_IF_ERROR(check());
+    RETURN_IF_ERROR(SyncPath(each));
+  }
+  return left_out;
 }
 
 }  // namespace coppice::cli

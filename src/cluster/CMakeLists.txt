@@ -1,4 +1,5 @@
 find_package(Protobuf REQUIRED)
+pkg_check_modules(ZSTD REQUIRED IMPORTED_TARGET libzstd)
 set(generated ${CMAKE_CURRENT_BINARY_DIR}/generated)
 file(MAKE_DIRECTORY ${generated})
 
@@ -17,14 +18,14 @@ endforeach()
 coppice_library(cluster
   SOURCES agent_channel.cc agent_monitor.cc byte_queue.cc cluster.cc console_log.cc cut.cc
           cut_files.cc input_versions.cc member.cc planted_bugs.cc request.cc shape.cc switch.cc
-  DEPS base cluster_messages cluster_saved machine pages protocol)
+  DEPS base cluster_messages cluster_saved machine pages protocol PkgConfig::ZSTD)
 
 coppice_bare_metal(restless_guest testing/restless_guest.cc)
 coppice_bare_metal(token_guest testing/token_guest.cc)
 add_library(cluster_testing STATIC testing/clusters.cc)
 target_link_libraries(cluster_testing PUBLIC cluster machine_testing)
 
-coppice_test(cluster_test SOURCES agent_channel_test.cc cluster_test.cc cpu_speed_test.cc
-             faults_test.cc switch_test.cc
+coppice_test(cluster_test SOURCES agent_channel_test.cc byte_queue_test.cc cluster_test.cc
+             cpu_speed_test.cc faults_test.cc switch_test.cc
              DEPS cluster_testing restless_guest SANITIZED)
 coppice_test(exactly_once_test SOURCES exactly_once_test.cc DEPS cluster_testing token_guest SLOW)

@@ -128,17 +128,15 @@ void AgentChannel::Reseed(std::string seed) {
   }
 }
 
-bool AgentChannel::Receive(std::string_view bytes) {
-  bool heard = false;
+void AgentChannel::Receive(std::string_view bytes, std::optional<GuestTime> answered_at) {
   while (std::optional<protocol::Frame> frame = state_.from_guest.Next(bytes)) {
     if (frame->type == Type::kHello) {
       Greet(*frame);
     } else if (Command* command = Find(frame->id); command && IsOpened(*command)) {
       Receive(*std::move(frame), *command);
     }
-    heard = state_.greeted;
+    if (answered_at && state_.greeted) NoteAnswer(*answered_at);
   }
-  return heard;
 }
 
 GuestTime AgentChannel::next_check() const {
@@ -332,6 +330,14 @@ size_t AgentChannel::waiting_bytes() const {
   size_t bytes = state_.to_guest.size();
   for (const auto& [number, command] : state_.commands) {
     bytes += command.progress.request().size() + command.input.size();
+  }
+  return bytes;
+}
+
+size_t AgentChannel::memory_bytes() const {
+  size_t bytes = state_.to_guest.memory_bytes();
+  for (const auto& [number, command] : state_.commands) {
+    bytes += command.progress.request().size() + command.input.memory_bytes();
   }
   return bytes;
 }

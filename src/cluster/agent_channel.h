@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string_view>
 #include <vector>
 
@@ -27,8 +28,9 @@ class AgentChannel {
   absl::Status Apply(const Input& input, GuestTime now);
   void Reseed(std::string seed);
 
-  // Returns whether the bytes completed a frame from an agent that has been greeted.
-  bool Receive(std::string_view bytes);
+  // With `answered_at`, each frame from an agent that has been greeted is an answer to the monitor.
+  // Nothing depends on how the stream is divided among calls.
+  void Receive(std::string_view bytes, std::optional<GuestTime> answered_at = {});
   ByteQueue& to_guest() { return state_.to_guest; }
 
   // Gives up the commands that the agent may have seen, and all that it has yet to read.
@@ -41,11 +43,10 @@ class AgentChannel {
   // agent's answer is awaited none ends, since it is not yet known whether a command was to blame.
   bool Expire(GuestTime instant);
 
-  // The channel only reads the monitor. Its owner keeps that up to date, and calls these for it.
+  // The channel tells the monitor only of answers. Its owner does the rest, and calls these for it.
   AgentMonitor& monitor() { return state_.monitor; }
   GuestTime next_check() const;
   void Ping(bool again);
-  void NoteAnswer(GuestTime now);
   void EndAllAsAgentDown();
   // For a machine that has just been reset.
   void RequestBoot(protocol::BootMode mode);
@@ -53,6 +54,7 @@ class AgentChannel {
   GuestTime next_deadline() const;
   int awaited_commands(uint64_t after = 0) const;  // Of those with a higher number.
   size_t waiting_bytes() const;
+  size_t memory_bytes() const;  // That those take.
   const AgentState& state() const { return state_; }
 
   // Without their instant and machine. The caller takes all of them out at once. However the guest
@@ -71,6 +73,7 @@ class AgentChannel {
   absl::Status Tell(uint64_t number, protocol::Type type, std::string_view payload);
   Command* Find(uint64_t number);
 
+  void NoteAnswer(GuestTime now);
   void Greet(const protocol::Frame& hello);
   void Receive(protocol::Frame frame, Command& command);
   void ReceiveOutput(protocol::Frame frame, Command& command);

@@ -114,6 +114,26 @@ TEST_F(Channel, ARestartedAgentLosesItsCommands) {
   EXPECT_THAT(Heard(), ElementsAre(Type::kWelcome));
 }
 
+// The stream is divided wherever the machine's run was broken off.
+TEST_F(Channel, AnAgentThatWasDownIsHeardAlikeHoweverItsBytesAreDivided) {
+  Hello();
+  channel_.monitor().Check({GuestTime(), {}});
+  channel_.monitor().Check({GuestTime(AgentMonitor::kLongestSilence), {}});
+  ASSERT_TRUE(channel_.monitor().is_down());
+  Give(start_);
+
+  std::string stream;
+  protocol::AppendFrame(Type::kOutputEnd, 7, "", stream);
+  protocol::AppendFrame(Type::kDone, 1, Encode(protocol::Result{protocol::Outcome::kSignalled, 9}),
+                        stream);
+  for (size_t split = 0; split <= stream.size(); ++split) {
+    AgentChannel channel(channel_.state());
+    channel.Receive(stream.substr(0, split), GuestTime(AgentMonitor::kLongestSilence));
+    channel.Receive(stream.substr(split), GuestTime(AgentMonitor::kLongestSilence));
+    EXPECT_EQ(channel.awaited_commands(), 0) << "divided at " << split;
+  }
+}
+
 TEST_F(Channel, InputFollowsTheAgentsCredit) {
   Hello();
   for (int i = 0; start_.start().input().size() < 2 * kWindowBytes; ++i) {

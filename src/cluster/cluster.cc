@@ -223,6 +223,11 @@ std::vector<PageTree> Cluster::ClonePages() {
   return trees;
 }
 
+MachineState Cluster::CloneMachine(int member) {
+  INVARIANT(!in_window_);
+  return members_[member]->Clone(now_).machine;
+}
+
 uint64_t Cluster::Fingerprint() {
   INVARIANT(!in_window_);
   uint64_t hash = ToNs(now_);
@@ -263,7 +268,7 @@ uint64_t Cluster::pages_allocated() const {
 uint64_t Cluster::cache_bytes() const {
   uint64_t bytes = 0;
   for (const auto& member : members_) {
-    bytes += member->machine().cache_bytes() + member->agent().waiting_bytes() +
+    bytes += member->machine().cache_bytes() + member->agent().memory_bytes() +
              BytesOf(member->port().in_flight) + member->console().text().size();
   }
   return bytes;

@@ -74,6 +74,8 @@ class Cluster {
   absl::StatusOr<Cut> TakeCut();
   // The members' memories and disks, for spilling. It may be called within a window, too.
   std::vector<PageTree> ClonePages();
+  // One machine as it is at now(). Between steps only.
+  MachineState CloneMachine(int member);
   // A hash of the registers, clocks and counters, in some microseconds, to check a replay with.
   uint64_t Fingerprint();
 

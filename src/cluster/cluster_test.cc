@@ -210,6 +210,15 @@ TEST_F(SameFuture, DamagedFilesAreRefusedOrHarmless) {
   }
 }
 
+// A guest that asks for 24 MiB of input a byte at a time, and reads none, leaves as much as this.
+TEST_F(SameFuture, TheLongestQueueForAnAgentIsLoadedAsItWasSaved) {
+  Cut cut = start_;
+  cut.members[0].agent.to_guest.Push(std::string(288_MiB, 'x'));
+  const absl::StatusOr<Cut> loaded = CutFromStateFiles(ToStateFiles(cut));
+  ASSERT_EQ(loaded.status(), absl::OkStatus());
+  EXPECT_EQ(loaded->members[0].agent.to_guest.size(), cut.members[0].agent.to_guest.size());
+}
+
 TEST(Cluster, MembersHaveDifferentSeedsAndAReseedChangesThem) {
   Pool pool;
   const Cut cut = PowerOnBareCluster(pool, "restless_guest", 2, 1);

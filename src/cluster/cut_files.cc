@@ -13,7 +13,11 @@ namespace coppice {
 namespace {
 
 constexpr char kClusterFile[] = "cluster.state";
+// No cluster can count this far, and none that starts below it can overflow.
+constexpr uint64_t kMaxCount = uint64_t{1} << 62;
 constexpr uint64_t kMaxFileBytes = 4 * AgentChannel::kMaxWaitingBytes;
+// A guest may ask for its waiting input a byte at a time, and each byte then has a frame to itself.
+constexpr uint64_t kMaxAgentFileBytes = kMaxStringFileBytes;
 
 absl::Status Damaged(const std::string& name) {
   return absl::InvalidArgumentError(fmt::format("the file {} is missing or damaged", name));
@@ -21,7 +25,8 @@ absl::Status Damaged(const std::string& name) {
 
 absl::StatusOr<std::string> Contents(const StateFiles& files, const std::string& name) {
   const auto found = files.find(name);
-  if (found == files.end() || SizeOf(found->second) > kMaxFileBytes) return Damaged(name);
+  const uint64_t limit_bytes = name.ends_with("/agent") ? kMaxAgentFileBytes : kMaxFileBytes;
+  if (found == files.end() || SizeOf(found->second) > limit_bytes) return Damaged(name);
   return BytesOf(found->second);
 }
 
@@ -142,7 +147,7 @@ absl::StatusOr<AgentState> LoadAgent(const StateFiles& files, const std::string&
                    .pending_seed = saved.pending_seed(),
                    .from_guest = {saved.from_guest()},
                    .monitor = AgentMonitor(saved.monitor())};
-  agent.to_guest.Push(saved.to_guest());
+  agent.to_guest.PushSaved(saved.to_guest());
   for (const saved::Agent::Command& saved_command : saved.commands()) {
     const saved::CommandProgress& progress = saved_command.progress();
     if (saved_command.number() > agent.commands_started ||
@@ -155,6 +160,7 @@ absl::StatusOr<AgentState> LoadAgent(const StateFiles& files, const std::string&
     command.input.Push(saved_command.input());
   }
   if (agent.commands.size() > AgentChannel::kMaxCommands || !IsSound(saved.monitor()) ||
+      agent.commands_started > kMaxCount ||
       agent.pending_seed.size() > protocol::kMaxPayloadBytes) {
     return Damaged(name);
   }
@@ -169,6 +175,7 @@ absl::StatusOr<Cut::Member> LoadMember(const StateFiles& files, const saved::Clu
   RETURN_IF_ERROR(LoadNetwork(files, prefix + "network", cluster, saved, member.port));
   ASSIGN_OR_RETURN(member.agent, LoadAgent(files, prefix + "agent"));
   ASSIGN_OR_RETURN(const std::string console, Contents(files, prefix + "console"));
+  if (saved.console_offset() > kMaxCount) return Damaged(kClusterFile);
   member.console = ConsoleLog(saved.console_offset(), console);
 
   for (const auto& [from, to] : {std::pair(&saved.sent_to(), &member.port.sent_to),

@@ -172,8 +172,8 @@ void Member::EmptyOutbox() {
 
 void Member::ReceiveAgentBytes(std::string_view bytes) {
   if (agent_bytes_ > kBytesFromAgentPerWindow) return;
-  const bool heard = agent_.Receive(bytes.substr(0, kBytesFromAgentPerWindow - agent_bytes_));
-  if (heard && has_monitor()) agent_.NoteAnswer(WindowEnd());
+  agent_.Receive(bytes.substr(0, kBytesFromAgentPerWindow - agent_bytes_),
+                 has_monitor() ? std::optional(WindowEnd()) : std::nullopt);
   agent_bytes_ += bytes.size();
   if (agent_bytes_ > kBytesFromAgentPerWindow) {
     agent_.EndOpened(Output::Ended::AGENT_LOST, "the machine flooded its agent's channel");

@@ -47,4 +47,12 @@ void CrashIfPlantedAndAsked(const Cluster& cluster, int member) {
   *const_cast<volatile char*>("read-only") = 0;
 }
 
+void CrashLoaderIfPlantedAndAsked(const Cut& cut) {
+  if (!BugPlanted("fragile-console")) return;
+  const Cluster cluster(cut);
+  for (int i = 0; i < cluster.size(); ++i) {
+    if (cluster.console(i).find("crash the loader") != std::string::npos) std::abort();
+  }
+}
+
 }  // namespace coppice

@@ -15,5 +15,7 @@ void CommitPlantedBugs(Cut& cut);
 // member has written "crash the engine" to its console, this writes to memory that is read-only. If
 // it has written "hang the engine", this never returns.
 void CrashIfPlantedAndAsked(const Cluster& cluster, int member);
+// Likewise for a bug in loading a checkpoint, if a console has "crash the loader".
+void CrashLoaderIfPlantedAndAsked(const Cut& cut);
 
 }  // namespace coppice

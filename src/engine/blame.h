@@ -15,7 +15,7 @@ void NameCulpritsOfCrashes();
 // no lock and allocates nothing.
 [[noreturn]] void ExitHung(const Hang& hang);
 
-// While one exists, a crash or a hang of the calling thread is blamed on this cluster.
+// While one exists, a crash or a hang of the calling thread is blamed on this cluster or cut.
 class Suspect {
  public:
   explicit Suspect(uint64_t cluster);

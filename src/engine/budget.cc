@@ -131,6 +131,22 @@ bool Budget::IsHeavy(const MemoryUse& use) const {
          IsAmongLargest(use);
 }
 
+// Heavy clusters are stopped while all that they have in RAM still fits on the disk, with some room
+// left for the others. So their spills and checkpoints need not be refused, which would keep that
+// RAM from the others. The sums are older than `use`.
+bool Budget::IsOverDiskShare(const MemoryUse& use) const {
+  if (use.spilled_bytes == 0 || !IsHeavy(use)) return false;
+  const uint64_t in_ram = std::max(use.private_bytes(), heavy_private_bytes_.load(kRelaxed));
+  const uint64_t spilled = std::max(use.spilled_bytes, heavy_spilled_bytes_.load(kRelaxed));
+  const uint64_t for_others = std::min<uint64_t>(spilled, limit_bytes_ * kMaxHeadroomPart);
+  return disk_room_bytes_.load(kRelaxed) < in_ram + for_others;
+}
+
+void Budget::NoteHeavy(uint64_t private_bytes, uint64_t spilled_bytes) {
+  heavy_private_bytes_.store(private_bytes, kRelaxed);
+  heavy_spilled_bytes_.store(spilled_bytes, kRelaxed);
+}
+
 void Budget::NoteLargest(uint64_t private_bytes) { largest_bytes_.store(private_bytes, kRelaxed); }
 
 bool Budget::running_out() const { return room_bytes_.load(kRelaxed) < margin_bytes_ / 2; }
@@ -222,6 +238,9 @@ void Budget::Reservation::Release() {
 }
 
 uint64_t Budget::Reservation::Allowance(Errand errand, const MemoryUse& use) const {
+  // A replay only rebuilds what the cluster had, and a request waits for no more than one step.
+  const bool may_grow = errand == Errand::kUnattended || errand == Errand::kCommand;
+  if (may_grow && budget_.IsOverDiskShare(use)) return 0;
   int64_t floor = 0;
   if (budget_.IsHeavy(use)) {
     floor = budget_.margin_bytes_ / 2 + budget_.HeadroomFor(use.private_bytes());
@@ -264,6 +283,15 @@ bool Budget::Reservation::IsLivingOnCrumbs(const MemoryUse& use) const {
 }
 
 std::string Budget::Reservation::WhyStalled(const MemoryUse& use) const {
+  if (budget_.IsOverDiskShare(use)) {
+    return fmt::format(
+        "waiting for disk space: its part of the host's disk is full: it holds {} in RAM and {} on "
+        "disk, over its reservation of {}, and the {} that are left are for heavy clusters' RAM "
+        "and "
+        "for other clusters; free some space, or prune clusters",
+        InMiB(use.private_bytes()), InMiB(use.spilled_bytes), InMiB(entitled_bytes()),
+        InMiB(budget_.disk_room_bytes_));
+  }
   std::string cause = "nothing is left";
   if (use.private_bytes() >= entitled_bytes()) {
     cause =

@@ -23,6 +23,7 @@ uint64_t MemoryBytes(const Cut& cut);
 // - The others stall when what is left is promised, or is the last margin.
 // - A heavy one, which holds more than an equal share and is among the largest, must leave as much
 //   free as it is over that share. So the others have room to grow even if nothing can be spilled.
+// - A heavy one that has spilled also stalls before the heavy ones together have filled the disk.
 // - If memory is going very fast, the larger of those that no one waits for are slowed.
 class Budget {
  public:
@@ -61,9 +62,13 @@ class Budget {
   // For the Meter and the Reclaimer. `stuck` is why no more room can be made, if that is so.
   void NoteUsage(Usage usage);
   void NoteStuck(absl::Status stuck);
+  // How much more the store may write.
+  void NoteDiskRoom(uint64_t bytes) { disk_room_bytes_ = bytes; }
   // The most private bytes that any cluster holds, of those that want to run.
   void NoteLargest(uint64_t private_bytes);
   bool IsHeavy(const MemoryUse& use) const;
+  // What the heavy ones among them hold in all.
+  void NoteHeavy(uint64_t private_bytes, uint64_t spilled_bytes);
   // Waits until enough has been allocated to be worth measuring again, or until the deadline.
   void AwaitSpending(std::chrono::steady_clock::time_point deadline);
   // How much should be freed for no one to be near stalling. Less than zero if there is room.
@@ -94,6 +99,7 @@ class Budget {
   bool IsAmongLargest(const MemoryUse& use) const;
   // What a heavy cluster must leave free for being over its share.
   int64_t HeadroomFor(int64_t private_bytes) const;
+  bool IsOverDiskShare(const MemoryUse& use) const;
 
   const int64_t limit_bytes_;
   const int64_t margin_bytes_;
@@ -110,6 +116,9 @@ class Budget {
   int64_t resting_bytes_ ABSL_GUARDED_BY(mutex_) = 0;  // Those that have shrunk for a rest.
   std::atomic<int64_t> share_bytes_;
   std::atomic<int64_t> largest_bytes_ = 0;
+  std::atomic<uint64_t> heavy_private_bytes_ = 0;
+  std::atomic<uint64_t> heavy_spilled_bytes_ = 0;
+  std::atomic<uint64_t> disk_room_bytes_ = UINT64_MAX;
 
   // As last measured, less what has been allocated since.
   alignas(64) std::atomic<int64_t> room_bytes_;

@@ -251,10 +251,11 @@ TEST_F(BudgetTest, ACommandStopsWaitingForALaggingClusterThatStalls) {
   ASSERT_TRUE(Eventually([&] { return entered() == 2 * kMachines; }));
   ::kill(engine_.process().pid(), SIGSTOP);
   std::this_thread::sleep_for(std::chrono::seconds(2));
+  // It is the first thing that the engine reads, so it is waiting long before the memory is full.
+  engine_.Submit(hog, {ShellInput(1, "spin 1")}, std::chrono::hours(1));
   ::kill(engine_.process().pid(), SIGCONT);
 
   // Any other request to the cluster would end the wait, and reading its history makes none.
-  engine_.Submit(hog, {ShellInput(1, "spin 1")}, std::chrono::hours(1));
   EXPECT_TRUE(Eventually([&] { return entered() > 2 * kMachines; }));
 }
 

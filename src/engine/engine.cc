@@ -2,28 +2,17 @@
 
 #include "engine/engine.h"
 
-#include <absl/container/flat_hash_set.h>
-
 #include <list>
 
+#include "base/fault_point.h"
+#include "base/watchdog.h"
+#include "engine/blame.h"
+#include "engine/wire.h"
 #include "machine/code_cache.h"
 #include "pages/recount.h"
 
 namespace coppice {
 namespace {
-
-// Has `queue` send the reply that `job` makes.
-template <typename Job>
-absl::Status Later(WorkQueue& queue, Responder& responder, Job job) {
-  queue.Post([responder = std::move(responder), job = std::move(job)]() mutable {
-    try {
-      responder.Send(job());
-    } catch (const PageUnavailable& unavailable) {
-      responder.Send(unavailable.status());
-    }
-  });
-  return absl::OkStatus();
-}
 
 absl::Status Now(Responder& responder, absl::StatusOr<engine::Reply> reply) {
   responder.Send(std::move(reply));
@@ -51,8 +40,24 @@ void Engine::Serve() {
   }
 }
 
+template <typename Job>
+absl::Status Engine::Later(WorkQueue& queue, uint64_t subject, Responder& responder, Job job) {
+  request_queues_.insert(&queue);
+  queue.Post([subject, responder = std::move(responder), job = std::move(job)]() mutable {
+    const Suspect suspect(subject);
+    const FiniteJob finite;
+    try {
+      responder.Send(job());
+    } catch (const PageUnavailable& unavailable) {
+      responder.Send(unavailable.status());
+    }
+  });
+  return absl::OkStatus();
+}
+
 absl::Status Engine::Dispatch(engine::Request& request, Responder& responder) {
   using engine::Request;
+  const uint64_t subject = SubjectOf(request);
   switch (request.kind_case()) {
     case Request::kTakeCut: return TakeCut(std::move(*request.mutable_take_cut()), responder);
     case Request::kReserve: return Now(responder, SetAside(request.reserve()));
@@ -84,6 +89,12 @@ absl::Status Engine::Dispatch(engine::Request& request, Responder& responder) {
                      pilot.AwaitCommand(command);
                      responder.Send(engine::Reply());
                    });
+    case Request::kRestoreStalls:
+      return Visit(request.restore_stalls().cluster(), responder,
+                   [stalls = request.restore_stalls().stalls()](Pilot& pilot, Responder responder) {
+                     pilot.RestoreStalls(stalls);
+                     responder.Send(engine::Reply());
+                   });
     case Request::kReplay: {
       const uint64_t cluster = request.replay().cluster();
       return Visit(cluster, responder,
@@ -101,59 +112,66 @@ absl::Status Engine::Dispatch(engine::Request& request, Responder& responder) {
       return Visit(request.read_links().cluster(), responder,
                    [](Pilot& pilot, Responder responder) { responder.Send(pilot.ReadLinks()); });
     case Request::kWeigh:
-      return Later(errands_, responder,
+      return Later(errands_, subject, responder,
                    [this, id = request.weigh().cluster()] { return Weigh(id); });
 
     case Request::kBoot:
-      return Later(errands_, responder, [this, boot = request.boot()] { return Boot(boot); });
+      return Later(errands_, subject, responder,
+                   [this, boot = request.boot()] { return Boot(boot); });
     case Request::kLoad:
-      return Later(loads_, responder, [this, load = request.load()] { return Load(load); });
+      return Later(loads_, subject, responder,
+                   [this, load = request.load()] { return Load(load); });
     case Request::kWarm: {
       ASSIGN_OR_RETURN(const auto cut, cuts_.Find(request.warm().cut()));
       WorkQueue& queue = request.warm().part() == engine::Warm::ALL ? guesses_ : warming_;
-      return Later(request.warm().has_urgent_machine() ? urgent_warming_ : queue, responder,
-                   [this, cut, warm = request.warm()] { return Warm(*cut, warm); });
+      return Later(request.warm().has_urgent_machine() ? urgent_warming_ : queue, subject,
+                   responder, [this, cut, warm = request.warm()] { return Warm(*cut, warm); });
     }
     case Request::kSave: {
       ASSIGN_OR_RETURN(const auto cut, cuts_.Find(request.save().cut()));
-      return Later(request.save().background() ? checkpoints_ : errands_, responder,
+      return Later(request.save().background() ? checkpoints_ : errands_, subject, responder,
                    [this, cut] { return Save(*cut); });
     }
     case Request::kShare: {
       ASSIGN_OR_RETURN(const auto cut, cuts_.Find(request.share().cut()));
       WorkQueue& queue = request.share().background() ? checkpoints_ : errands_;
-      return Later(request.share().urgent() ? urgent_shares_ : queue, responder,
+      return Later(request.share().urgent() ? urgent_shares_ : queue, subject, responder,
                    [this, cut, share = request.share()] { return Share(*cut, share); });
     }
     case Request::kListHot: {
       ASSIGN_OR_RETURN(const auto cut, cuts_.Find(request.list_hot().cut()));
-      return Later(request.list_hot().traces().empty() ? errands_ : loads_, responder,
+      return Later(request.list_hot().traces().empty() ? errands_ : loads_, subject, responder,
                    [this, cut, list = request.list_hot()] { return ListHot(*cut, list); });
     }
     case Request::kPeek:
-      return Later(peeks_, responder, [this, peek = request.peek()] { return Peek(peek); });
+      return Later(peeks_, subject, responder,
+                   [this, peek = request.peek()] { return Peek(peek); });
     case Request::kDigestCut: {
       ASSIGN_OR_RETURN(const auto cut, cuts_.Find(request.digest_cut().cut()));
-      return Later(errands_, responder, [cut] { return Digest(*cut); });
+      return Later(errands_, subject, responder, [cut] { return Digest(*cut); });
     }
     case Request::kDigestPages: {
       ASSIGN_OR_RETURN(const auto cut, cuts_.Find(request.digest_pages().cut()));
-      return Later(request.digest_pages().background() ? digests_ : errands_, responder,
+      return Later(request.digest_pages().background() ? digests_ : errands_, subject, responder,
                    [cut] { return DigestPages(*cut); });
     }
     case Request::kDiffCuts: {
       ASSIGN_OR_RETURN(const auto cut, cuts_.Find(request.diff_cuts().cut()));
       ASSIGN_OR_RETURN(const auto other, cuts_.Find(request.diff_cuts().other()));
-      return Later(errands_, responder, [cut, other] { return Diff(*cut, *other); });
+      return Later(errands_, subject, responder, [cut, other] { return Diff(*cut, *other); });
     }
     case Request::kKeepStored:
-      return Later(checkpoints_, responder, [this]() -> Reply {
+      return Later(checkpoints_, subject, responder, [this]() -> Reply {
         RETURN_IF_ERROR(pager_.KeepStored());
         return engine::Reply();
       });
 
     case Request::kReadStatus: return Now(responder, ReadStatus(request.read_status()));
-    case Request::kRecount: return Now(responder, Recount());
+    case Request::kRecount:
+      for (WorkQueue* queue : request_queues_) queue->Drain();
+      RETURN_IF_ERROR(Later(recounts_, subject, responder, [this] { return Recount(); }));
+      recounts_.Drain();
+      return absl::OkStatus();
     case Request::KIND_NOT_SET: break;
   }
   return absl::InvalidArgumentError("the engine does not know this request");
@@ -163,6 +181,7 @@ Engine::Reply Engine::ReadStatus(const engine::ReadStatus& request) {
   engine::Reply reply;
   engine::Status& status = *reply.mutable_status();
   meter_.Measure();
+  if (request.disk_room_bytes() != 0) budget_.NoteDiskRoom(request.disk_room_bytes());
   const Budget::Usage usage = budget_.usage();
   status.set_budget_bytes(budget_.limit_bytes());
   status.set_used_bytes(usage.pool_bytes + usage.other_bytes);
@@ -194,11 +213,9 @@ Engine::Reply Engine::ReadStatus(const engine::ReadStatus& request) {
   return reply;
 }
 
-// No request is read meanwhile, so once the work in hand has stopped, nothing moves.
+// No request is read meanwhile, so once the work in hand has stopped, nothing moves. It is a job
+// so that the watchdog sees it run, and spares the threads that it holds up.
 Engine::Reply Engine::Recount() {
-  for (WorkQueue* queue :
-       {&errands_, &loads_, &peeks_, &warming_, &urgent_warming_, &guesses_, &checkpoints_})
-    queue->Drain();
   const Reclaimer::Halt no_reclaiming(reclaimer_);
   const auto no_recalling = recaller_.Halt();
   absl::flat_hash_set<std::shared_ptr<Tenant>> held;
@@ -214,6 +231,10 @@ Engine::Reply Engine::Recount() {
   reading_ahead_.Drain();
   reaper_.Drain();
 
+  for (const WallTime began = WallClock::now();
+       BugPlanted("engine.slow_recount") && WallClock::now() - began < kHungAfter * 5 / 4;) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  }
   absl::flat_hash_set<const PageTree*> trees;
   const auto add = [&](const std::vector<const PageTree*>& more) {
     trees.insert(more.begin(), more.end());

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include "engine/budget.h"
 #include "engine/channel.h"
 #include "engine/held_cut.h"
@@ -39,6 +41,9 @@ class Engine {
   using Ids = google::protobuf::RepeatedField<uint64_t>;
 
   absl::Status Dispatch(engine::Request& request, Responder& responder);
+  // Has `queue` send the reply that `job` makes. `subject` answers for a crash or a hang in it.
+  template <typename Job>
+  absl::Status Later(WorkQueue& queue, uint64_t subject, Responder& responder, Job job);
 
   // In engine_clusters.cc. Those that take a responder have moved it away if they return OK.
   absl::Status TakeCut(engine::TakeCut request, Responder& responder);
@@ -95,10 +100,12 @@ class Engine {
   std::atomic<int> regions_to_read_ = 0;
   WorkQueue checkpoints_{3, ThreadRole::kBackground};
   WorkQueue digests_{1, ThreadRole::kBackground};  // Apart, since a save may wait for a disk.
+  WorkQueue recounts_{1, ThreadRole::kPrompt};
   Roster<Tenant> tenants_{"cluster", reaper_};
   Roster<const HeldCut> cuts_{"cut", reaper_};
 
-  // Only the thread that reads requests touches it.
+  // Only the thread that reads requests touches these two.
+  absl::flat_hash_set<WorkQueue*> request_queues_;  // All that Later has used.
   absl::flat_hash_map<uint64_t, Budget::Reservations> rooms_;
   Meter meter_;
   Reclaimer reclaimer_;

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "base/fault_point.h"
+#include "base/size.h"
 #include "cluster/planted_bugs.h"
 #include "engine/engine.h"
 #include "pages/footprint.h"
@@ -80,7 +81,19 @@ Engine::Reply Engine::SetAside(const engine::Reserve& request) {
   engine::Reserved& reserved = *reply.mutable_reserved();
   reserved.set_count_if_empty((budget_.reserved_bytes() + budget_.reservable_bytes()) /
                               std::max<uint64_t>(each_bytes, 1));
-  for (uint64_t count = request.count(); count > 0;) {
+  uint64_t count = request.count();
+  if (const uint64_t free_bytes = budget_.reservable_bytes(); request.owed_bytes() > 0) {
+    const uint64_t left_bytes = free_bytes - std::min(free_bytes, request.owed_bytes());
+    count = std::min(count, left_bytes / std::max<uint64_t>(each_bytes, 1));
+    if (count < request.count()) {
+      reserved.set_refusal(fmt::format(
+          "{} of memory is needed, {} is free, and clusters that are being recovered need {} of "
+          "that. Prune clusters, or add a host",
+          FormatSize(request.count() * each_bytes), FormatSize(free_bytes),
+          FormatSize(request.owed_bytes())));
+    }
+  }
+  while (count > 0) {
     auto reservations = budget_.Reserve(count, need, !request.stay_paused());
     if (reservations.ok()) {
       rooms_[request.room()] = *std::move(reservations);
@@ -139,9 +152,10 @@ absl::Status Engine::Control(const engine::Control& request, Responder& responde
 
   const auto readings = std::make_shared<ClockReadings>(tenants.size(), std::move(responder));
   for (size_t i = 0; i < tenants.size(); ++i) {
-    tenants[i]->Post([readings, i, run = request.run(),
+    tenants[i]->Post([readings, i, run = request.run(), idle = request.idle(),
                       due = GuestTimeFromNs(request.due_instant_ns())](Pilot& pilot) {
       pilot.Control(run);
+      if (idle) pilot.IdleOut(WallClock::now());
       pilot.CatchUpWith(due, WallClock::now());
       readings->Set(i, pilot.position());
     });

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "cluster/planted_bugs.h"
 #include "engine/blob_client.h"
 #include "engine/engine.h"
 #include "pages/hash.h"
@@ -54,6 +55,7 @@ Engine::Reply Engine::Boot(const engine::Boot& request) {
 Engine::Reply Engine::Load(const engine::Load& request) {
   ASSIGN_OR_RETURN(const StateFiles files, Open(pager_, request.checkpoint()));
   ASSIGN_OR_RETURN(Cut cut, CutFromStateFiles(files));
+  CrashLoaderIfPlantedAndAsked(cut);
   ReplayCost cost;
   cost.Add(std::chrono::nanoseconds(request.replay_cost_ns()));
   return KeepCut(request.cut(), std::move(cut), request.input_count(), std::move(cost));
@@ -125,7 +127,13 @@ void Engine::ReadAhead(std::vector<HeldNode>&& nodes) {
 
 Engine::Reply Engine::Save(const HeldCut& held) {
   const Scheduler::OutsideWork saving(scheduler_);
-  ASSIGN_OR_RETURN(const Hash checkpoint, pager_.Save(ToStateFiles(held.cut)));
+  const StateFiles files = ToStateFiles(held.cut);
+  // Recording a checkpoint gives up the history that could recompute it.
+  if (const absl::Status loaded = CutFromStateFiles(files).status(); !loaded.ok()) {
+    return absl::InternalError("its checkpoint could not be loaded again, so none is made: " +
+                               std::string(loaded.message()));
+  }
+  ASSIGN_OR_RETURN(const Hash checkpoint, pager_.Save(files));
   held.replay_cost.NoteSaved();
   engine::Reply reply;
   reply.set_machine_version(held.cut.version());

@@ -59,6 +59,31 @@ TEST(Engine, SiblingsAreIdenticalAndCarryOnTheParentsInputCount) {
   EXPECT_TRUE(engine.Recount().ok());
 }
 
+TEST(Engine, ARecountWaitsForEveryJobThatWalksACut) {
+  TestEngine engine({});
+  const Ids cluster = engine.Start(engine.BootBareMetal("errand_guest", 1), 1, CLOCK_STEPPED);
+  for (const bool shares : {false, true}) {
+    ASSERT_TRUE(engine.Run(cluster, "fill 24"));
+    const uint64_t cut = engine.TakeCut(cluster[0]);
+    engine::Request request;
+    if (shares) {
+      request.mutable_share()->set_cut(cut);
+      request.mutable_share()->set_urgent(true);
+    } else {
+      request.mutable_digest_pages()->set_cut(cut);
+      request.mutable_digest_pages()->set_background(true);
+    }
+    // So many that they are hardly ever all done by chance.
+    constexpr int kJobs = 100;
+    const auto answered = std::make_shared<std::atomic<int>>(0);
+    for (int job = 0; job < kJobs; ++job) {
+      engine.process().Call(request, [answered](const auto& reply) { *answered += reply.ok(); });
+    }
+    EXPECT_EQ(engine.Recount(), absl::OkStatus());
+    EXPECT_EQ(*answered, kJobs);
+  }
+}
+
 TEST(Engine, ACommandThatRunsAtTheCutEndsInEveryCopy) {
   TestEngine engine({});
   const uint64_t parent = engine.Start(engine.BootBareMetal("errand_guest", 1), 1)[0];

@@ -39,7 +39,9 @@ constexpr uint64_t kBudgetPerCodeByte = 8;
   }
   const Engine::Options options = {
       .budget_bytes = budget_bytes, .threads = threads, .code_cache = code_cache.get()};
-  const Watchdog watchdog(ExitHung);
+  // A job that never waits for the store works on what is in memory, at far over 50 MiB a second.
+  const auto longest_job = std::chrono::minutes(5) + std::chrono::seconds(budget_bytes / 50_MiB);
+  const Watchdog watchdog(ExitHung, kLookForHangsEvery, longest_job);
   (new Engine(options, channel, store, std::move(resident)))->Serve();
   std::_Exit(EXIT_SUCCESS);
 }

@@ -94,12 +94,13 @@ void Pilot::Hibernate() {
 }
 
 std::vector<const PageTree*> Pilot::trees() const {
-  if (!cluster_) return TreesOf(origin_->cut);
   std::vector<const PageTree*> trees;
-  for (int i = 0; i < cluster_->size(); ++i) {
+  if (!cluster_) trees = TreesOf(origin_->cut);
+  for (int i = 0; cluster_ && i < cluster_->size(); ++i) {
     const MachineState& state = cluster_->machine(i).state();
     trees.insert(trees.end(), {&state.memory, &state.disk});
   }
+  for (const PageTree* tree : stalled_agents_.trees()) trees.push_back(tree);
   return trees;
 }
 
@@ -112,9 +113,9 @@ uint64_t Pilot::QueueBytes() const {
 }
 
 std::vector<PageTree> Pilot::ClonePages() {
-  if (cluster_) return cluster_->ClonePages();
   std::vector<PageTree> clones;
-  for (const PageTree* tree : trees()) clones.push_back(*tree);
+  if (cluster_) clones = cluster_->ClonePages();
+  for (const PageTree* tree : cluster_ ? stalled_agents_.trees() : trees()) clones.push_back(*tree);
   return clones;
 }
 
@@ -337,7 +338,7 @@ void Pilot::Report(engine::Event event) {
     *event.add_outputs() = std::move(output);
   }
   if (event.outputs().empty() && event.stamped().empty() && event.refused().empty() &&
-      event.unanswered().empty()) {
+      event.unanswered().empty() && !event.has_agent_stalls()) {
     return;
   }
   if (replay_ && replay_->request.quiet()) return;
@@ -386,7 +387,20 @@ void Pilot::LookForStalledAgents() {
   if (!watches_agents()) return;
   engine::Event event;
   stalled_agents_.Look(*cluster_, event);
+  stalled_agents_.AddNews(*cluster_, event);
+  if (!event.unanswered().empty() || event.has_agent_stalls()) Report(std::move(event));
+}
+
+void Pilot::RestoreStalls(const engine::AgentStalls& stalls) {
+  stalled_agents_.Restore(stalls, cluster().now());
+}
+
+uint64_t Pilot::TryAgent(uint64_t page_allowance) {
+  engine::Event event;
+  const uint64_t pages =
+      stalled_agents_.ContinueLongTrial(cluster(), code_cache_, page_allowance, event);
   if (!event.unanswered().empty()) Report(std::move(event));
+  return pages;
 }
 
 Pilot::Plan Pilot::Decide(WallTime wall) {
@@ -432,12 +446,15 @@ Pilot::Claim Pilot::ClaimAt(WallTime wall) {
   const bool awaited = has_command || !advances_.empty();
   if (has_command) ++gauges_.command_windows;
   if (replay_ || awaited) gauges_.recency.NoteUse(wall);
+  // Whatever a cluster has in shares and credit runs out, and new clusters with their head starts
+  // may keep coming. So all work that a client waits for is assured of a share.
+  Claim claim = {.assured = true};
   if (replay_) {
-    return {.shares = kReplayShares,
-            .most_credit = replay_->request.overdue() ? kMostCredit : WallDuration()};
+    if (replay_->request.background() || replay_->request.shares_only_core()) return claim;
+    claim.shares = kReplayShares;
+    if (replay_->request.overdue()) claim.most_credit = kMostCredit;
+    return claim;
   }
-  // A stepped cluster has no lag to borrow against, so it would wait out every live cluster's loan.
-  Claim claim = {.assured = gauges_.clock != engine::CLOCK_LIVE};
   if (gauges_.pacer) {
     claim.most_credit = kMostCredit;
     claim.due = gauges_.pacer->Due(std::min(gauges_.done, gauges_.now + kMakesUp));

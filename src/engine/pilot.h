@@ -60,6 +60,11 @@ class Pilot {
   void ApplyWaitingInputs();
   bool has_waiting_inputs() const { return waiting_.has_value(); }
   void Control(engine::Control::Run run);
+  // Has its idle limit count as having run out.
+  void IdleOut(WallTime wall) {
+    gauges_.recency = Recency(wall - idle_limit_);
+    gauges_.idle = HasIdledOut(wall);
+  }
   // What a live clock would show if it had no lag. Zero if no such clock is running.
   GuestTime DueInstant(WallTime wall) const;
   // Has a running live clock make up the time to `due`, as if it had fallen that far behind.
@@ -67,6 +72,7 @@ class Pilot {
   void Advance(const engine::Advance& advance, Responder responder);
   void Attend(const engine::Attend& attend);
   void AwaitCommand(const engine::AwaitCommand& command);
+  void RestoreStalls(const engine::AgentStalls& stalls);
   // Requests that come after it must wait until it is over.
   void Replay(engine::Replay replay, Responder responder);
   absl::StatusOr<Cut> TakeCut();
@@ -79,6 +85,9 @@ class Pilot {
   // Brings a live cluster's clock up to date, if it has only been idle.
   void SkipIdleTime(WallTime wall);
   Plan Decide(WallTime wall);
+  // Whether it must not run until TryAgent has finished with a copy of a machine (StalledAgents).
+  bool has_agent_to_try() const { return at_rest() && stalled_agents_.has_long_trial(); }
+  uint64_t TryAgent(uint64_t page_allowance);  // Returns the pages that it allocated.
   // Whether a client waits for the cluster's first command, and that has had little CPU time so
   // far. A scout's counts too. `cpu` is all that the cluster has had.
   bool HasFirstCommand(WallDuration cpu);

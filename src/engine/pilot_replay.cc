@@ -123,13 +123,14 @@ absl::Status Pilot::CheckReplayed() {
 }
 
 Pilot::Plan Pilot::PlanReplay() const {
+  if (BugPlanted("replay.stall")) return {};
   const engine::Replay& request = replay_->request;
   uint64_t next_ns = request.until().instant_ns();
   if (replay_->next_input < request.inputs_size()) {
     next_ns = std::min(next_ns, request.inputs(replay_->next_input).instant_ns());
   }
-  return {.run_until = GuestTimeFromNs(next_ns),
-          .urgency = request.background() ? Urgency::kBackground : Urgency::kCommand};
+  // Even in the background: a client may begin to wait for it, and only the next request says so.
+  return {.run_until = GuestTimeFromNs(next_ns), .urgency = Urgency::kCommand};
 }
 
 }  // namespace coppice

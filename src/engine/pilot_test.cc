@@ -43,6 +43,39 @@ TEST_F(SharesTest, ACommandHasMoreAtFirstAndAnOrdinaryShareHoweverLongItTakes) {
   EXPECT_EQ(later.priority, 0);
 }
 
+// Its credit has a limit, and new clusters with their head starts have none.
+TEST_F(SharesTest, ALiveClustersCommandIsAssuredOfAShare) {
+  Tell(ShellInput(0, "spin 1000"));
+  EXPECT_TRUE(pilot_.ClaimAt(WallClock::now() + 1h).assured);
+}
+
+TEST_F(SharesTest, AReplayIsAssuredOfAShareAndHasManyUnlessItMustShareTheOnlyCore) {
+  for (const bool shares_only_core : {false, true}) {
+    Pilot pilot(2, std::make_shared<HeldCut>(HeldCut{.cut = pilot_.TakeCut().value()}),
+                Pilot::Timing(), channel_, nullptr);
+    engine::Replay replay;
+    replay.mutable_until()->set_instant_ns(1'000'000'000);
+    replay.set_overdue(true);
+    replay.set_shares_only_core(shares_only_core);
+    pilot.Replay(replay, Responder(channel_, 0));
+    const Pilot::Claim claim = pilot.ClaimAt(WallClock::now());
+    EXPECT_TRUE(claim.assured);
+    EXPECT_EQ(claim.shares == 1, shares_only_core);
+    EXPECT_EQ(claim.most_credit == 0s, shares_only_core);
+  }
+}
+
+// The scheduler keeps its assurance only to a command.
+TEST_F(SharesTest, AReplayInTheBackgroundHasOneShareAndIsAssuredOfIt) {
+  engine::Replay replay;
+  replay.mutable_until()->set_instant_ns(1'000'000'000);
+  replay.set_background(true);
+  pilot_.Replay(replay, Responder(channel_, 0));
+  EXPECT_EQ(pilot_.Decide(WallClock::now()).urgency, Urgency::kCommand);
+  EXPECT_TRUE(pilot_.ClaimAt(WallClock::now()).assured);
+  EXPECT_EQ(pilot_.ClaimAt(WallClock::now()).shares, 1);
+}
+
 TEST_F(SharesTest, ACommandCountsAsTheFirstOnlyOnceAndForLittleCpuTime) {
   pilot_.cluster();
   EXPECT_FALSE(pilot_.HasFirstCommand(/*cpu=*/1s));
@@ -109,6 +142,8 @@ TEST_F(CatchingUpTest, ACommandEntersOnceItsClusterHasCaughtUp) {
   for (Pilot::Plan plan = pilot_.Decide(now_); IsWaiting(); plan = pilot_.Decide(now_)) {
     ASSERT_EQ(plan.urgency, Urgency::kCommand);
     pilot_.cluster().RunUntil(plan.run_until.value());
+    // An event is paid for by the real clock, which a slow machine takes far past `now_`.
+    pilot_.cluster().TakeOutputs();
     pilot_.FinishWindow();
   }
   EXPECT_NEAR((pilot_.gauges().now - GuestTime()) / 1ms, (500ms - Pacer::kCaughtUp) / 1ms, 2);

@@ -80,16 +80,21 @@ void Reclaimer::ReadAccounts() {
 
   spared_.clear();
   std::vector<AccountId> heavy;
+  uint64_t heavy_private_bytes = 0;
+  uint64_t heavy_spilled_bytes = 0;
   for (const Tenant* tenant : active) {
     const MemoryAccount& account = tenant->account();
-    if (budget_.IsHeavy(account.use())) {
+    if (const MemoryUse use = account.use(); budget_.IsHeavy(use)) {
       heavy.push_back(account.pages().id());
+      heavy_private_bytes += use.private_bytes();
+      heavy_spilled_bytes += use.spilled_bytes;
     } else if (!tenant->IsAtRest(kInUse)) {
       spared_.insert(account.lineage().begin(), account.lineage().end());
     }
   }
   for (const AccountId id : heavy) spared_.erase(id);
   any_heavy_ = !heavy.empty();
+  budget_.NoteHeavy(heavy_private_bytes, heavy_spilled_bytes);
 }
 
 void Reclaimer::CompressIfShort() {

@@ -12,6 +12,9 @@ namespace {
 constexpr WallDuration kFirstRank = WallDuration::min();
 // Tasks of equal rank keep their order, so boosted ones finish one by one.
 constexpr WallDuration kBoostedRank = kFirstRank / 2;
+// For a starved task that boosted ones have kept waiting for this many times its patience.
+constexpr WallDuration kPastBoostedRank = kBoostedRank - std::chrono::seconds(1);
+constexpr int kPatienceWithBoosted = 4;
 // What each step down in priority adds to a rank. No task has had this much time.
 constexpr WallDuration kPriorityStep = std::chrono::years(32);
 // Threads that are Blocked can be this many times the slots. Beyond that, slots go unused.
@@ -51,11 +54,19 @@ WallDuration Scheduler::Rank(const Task& task, int priority, WallDuration had, U
   return priority * kPriorityStep + (urgency == Urgency::kCommand ? had - head_start_ : had);
 }
 
-// It has waited for as long as it would take to give every task of its priority two whole turns.
-bool Scheduler::IsStarved(const Task& task, WallTime now) const {
-  return task.assured_.load(std::memory_order_relaxed) &&
-         task.queued_urgency_ == Urgency::kCommand &&
-         (now - task.queued_at_) * slots_ >= 2 * active_[task.queued_priority_] * kLongestTurn;
+// It is starved once it has waited for as long as it would take to give every task of its priority
+// two whole turns.
+std::optional<WallDuration> Scheduler::RankIfStarved(const Task& task, WallTime now) const {
+  if (!task.assured_.load(std::memory_order_relaxed) || task.queued_urgency_ != Urgency::kCommand) {
+    return std::nullopt;
+  }
+  const int priority = task.queued_priority_;
+  const WallDuration waited = now - task.queued_at_;
+  const WallDuration patience = 2 * active_[priority] * kLongestTurn / slots_;
+  if (waited < patience) return std::nullopt;
+  const bool passes_boosted =
+      priority == 0 && waited >= kPatienceWithBoosted * std::max(patience, 4 * kLongestTurn);
+  return passes_boosted ? kPastBoostedRank : StarvedRank(priority);
 }
 
 void Scheduler::RankAgainIfDue(WallTime now) {
@@ -65,9 +76,7 @@ void Scheduler::RankAgainIfDue(WallTime now) {
     auto entry = stale.extract(stale.begin());
     Task& task = *entry.mapped();
     entry.key() = Rank(task, task.queued_priority_, task.had_, task.queued_urgency_, now);
-    if (IsStarved(task, now)) {
-      entry.key() = std::min(entry.key(), StarvedRank(task.queued_priority_));
-    }
+    entry.key() = std::min(entry.key(), RankIfStarved(task, now).value_or(entry.key()));
     task.queued_ = queue_.insert(queue_.end(), std::move(entry));
   }
 }
@@ -165,7 +174,7 @@ void Scheduler::Work(Worker& worker) {
   while (true) {
     std::shared_ptr<Task> last = std::move(task);  // If this ends it, that is outside the lock.
     WallDuration had;
-    bool starved = false;
+    std::optional<WallDuration> starved_rank;
     {
       Lock lock(mutex_);
       if (last) {
@@ -194,7 +203,9 @@ void Scheduler::Work(Worker& worker) {
       task->waited_.store(task->waited() + (now - task->queued_at_), std::memory_order_relaxed);
       had = task->had_;
       priority = task->queued_priority_;
-      starved = next.key() == StarvedRank(priority);
+      if (next.key() == StarvedRank(priority) || next.key() == kPastBoostedRank) {
+        starved_rank = next.key();
+      }
       if (next.key() > kBoostedRank) {
         level_[priority] = std::max(level_[priority], next.key() - priority * kPriorityStep);
       }
@@ -202,7 +213,7 @@ void Scheduler::Work(Worker& worker) {
     }
     last.reset();
     cpu.Renew();
-    Turn turn(*this, *task, priority, had, starved, cpu);
+    Turn turn(*this, *task, priority, had, starved_rank, cpu);
     current_turn = &turn;
     again = task->Run(turn);
     current_turn = nullptr;
@@ -238,8 +249,8 @@ bool Scheduler::Turn::Over(Urgency urgency, WallTime now) const {
   if (spent > kLongestTurn) return true;
   if (urgency == Urgency::kRequest) return false;
   if (task_.priority() != priority_) return true;
-  const WallDuration rank = starved_
-                                ? StarvedRank(priority_)
+  const WallDuration rank = starved_rank_
+                                ? *starved_rank_
                                 : scheduler_.Rank(task_, priority_, had_ + spent, urgency, now);
   return scheduler_.best_waiting_.load(std::memory_order_relaxed) < rank - kSlice;
 }

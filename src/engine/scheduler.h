@@ -109,8 +109,9 @@ class Scheduler {
 
   WallDuration Rank(const Task& task, int priority, WallDuration had, Urgency urgency,
                     WallTime now) const;
-  // Whether a task that is assured of a share has waited too long for its next turn.
-  bool IsStarved(const Task& task, WallTime now) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // The rank of a task that is assured of a share, if it has waited too long for its next turn.
+  std::optional<WallDuration> RankIfStarved(const Task& task, WallTime now) const
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Tasks gain credit or become starved while they wait, which changes their order.
   void RankAgainIfDue(WallTime now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void Work(Worker& worker);
@@ -161,20 +162,20 @@ class Scheduler::Turn {
 
  private:
   friend class Scheduler;
-  Turn(Scheduler& scheduler, const Task& task, int priority, WallDuration had, bool starved,
-       ThreadSpreader::Claim& cpu)
+  Turn(Scheduler& scheduler, const Task& task, int priority, WallDuration had,
+       std::optional<WallDuration> starved_rank, ThreadSpreader::Claim& cpu)
       : scheduler_(scheduler),
         task_(task),
         priority_(priority),
         had_(had),
-        starved_(starved),
+        starved_rank_(starved_rank),
         cpu_(cpu) {}
 
   Scheduler& scheduler_;
   const Task& task_;
   const int priority_;
   const WallDuration had_;
-  const bool starved_;  // It keeps the rank of a starved task for the whole turn.
+  const std::optional<WallDuration> starved_rank_;  // It keeps this for the whole turn.
   ThreadSpreader::Claim& cpu_;
   WallTime began_ = WallClock::now();  // Moved on by time spent Blocked, which is not counted.
 };
@@ -189,8 +190,8 @@ class Scheduler::Task {
   // Takes effect when the task is next queued, and ends the turns that it has now.
   void set_priority(int priority) { priority_.store(priority, std::memory_order_relaxed); }
   int priority() const { return priority_.load(std::memory_order_relaxed); }
-  // A boosted task goes before all but requests, whatever it has had, so keep one boosted for very
-  // little time. This takes effect when the task is next queued.
+  // A boosted task goes before all but requests and tasks that it has starved, whatever it has had,
+  // so keep one boosted for very little time. This takes effect when the task is next queued.
   void set_boosted(bool boosted) { boosted_.store(boosted, std::memory_order_relaxed); }
   bool boosted() const { return boosted_.load(std::memory_order_relaxed); }
   // It gets as much time as this many ordinary tasks of its priority.
@@ -202,7 +203,8 @@ class Scheduler::Task {
     due_.store(due, std::memory_order_relaxed);
   }
   // While it is kCommand, an assured task gets about half of an equal share of its priority's time
-  // or more, whatever credit the others have.
+  // or more, whatever credit the others have. Beside boosted tasks it gets a quarter of that at
+  // most, but not nothing.
   void set_assured(bool assured) { assured_.store(assured, std::memory_order_relaxed); }
   // How long it has waited for slots, up to the start of its latest turn.
   WallDuration waited() const { return waited_.load(std::memory_order_relaxed); }

@@ -34,10 +34,14 @@ std::shared_ptr<FunctionTask> Once(std::function<void()> job) {
   });
 }
 
-// Never runs out of work, and adds up the time that it is given.
-std::shared_ptr<FunctionTask> Endless(Urgency urgency, std::atomic<int64_t>& had_ns) {
-  return std::make_shared<FunctionTask>([urgency, &had_ns](const Scheduler::Turn& turn) {
+// Never runs out of work, and adds up the time that it is given. A turn lasts for as long as the
+// machine keeps its thread waiting, so times are comparable only in `before_turn`: the other tasks
+// have by then made up for this one's last turn.
+std::shared_ptr<FunctionTask> Endless(Urgency urgency, std::atomic<int64_t>& had_ns,
+                                      const std::function<void()>& before_turn = nullptr) {
+  return std::make_shared<FunctionTask>([=, &had_ns](const Scheduler::Turn& turn) {
     const WallTime began = WallClock::now();
+    if (before_turn) before_turn();
     while (!turn.Over(urgency, WallClock::now())) continue;
     had_ns += (WallClock::now() - began).count();
     return Wakeup{urgency};
@@ -62,11 +66,18 @@ TEST(Scheduler, RequestsGoFirstThenCommandsThenTheRest) {
 TEST(Scheduler, ALongCommandKeepsOnlyItsHeadStart) {
   std::atomic<int64_t> command_ns = 0, background_ns = 0;
   constexpr WallDuration kHeadStart = 100ms;
+  std::latch queued(1), compared(1);
+  const auto compare = [&] {
+    if (WallDuration(command_ns) < 10 * kHeadStart || compared.try_wait()) return;
+    EXPECT_GT(background_ns, command_ns / 2);
+    compared.count_down();
+  };
   Scheduler scheduler(1, kHeadStart);
-  scheduler.Wake(Endless(Urgency::kCommand, command_ns), {Urgency::kCommand});
+  scheduler.Wake(Once([&] { queued.wait(); }), {Urgency::kRequest});
+  scheduler.Wake(Endless(Urgency::kCommand, command_ns, compare), {Urgency::kCommand});
   scheduler.Wake(Endless(Urgency::kBackground, background_ns), {Urgency::kBackground});
-  while (WallDuration(command_ns) < 10 * kHeadStart) std::this_thread::sleep_for(1ms);
-  EXPECT_GT(background_ns, command_ns / 2);
+  queued.count_down();
+  compared.wait();
 }
 
 TEST(Scheduler, ATaskWithCreditGoesFirstUntilItHasUsedThatUp) {
@@ -121,6 +132,23 @@ TEST(Scheduler, AnAssuredCommandGetsWholeTurnsBesideAnyCreditAndABorrowerKeepsTh
   while (whole_turns < 20 && WallClock::now() < give_up) std::this_thread::sleep_for(1ms);
   EXPECT_GE(whole_turns, 20);
   EXPECT_GT(WallDuration(borrower_ns), 20 * Scheduler::kLongestTurn);
+}
+
+// One that stays boosted stands for the first commands of new clusters that keep coming.
+TEST(Scheduler, AnAssuredCommandGetsTurnsBesideBoostedTasksThatNeverEnd) {
+  std::atomic<int64_t> boosted_ns = 0, command_ns = 0;
+  Scheduler scheduler(1);
+  const auto boosted = Endless(Urgency::kCommand, boosted_ns);
+  boosted->set_boosted(true);
+  scheduler.Wake(boosted, {Urgency::kCommand});
+  const auto command = Endless(Urgency::kCommand, command_ns);
+  command->set_assured(true);
+  scheduler.Wake(command, {Urgency::kCommand});
+  const WallTime give_up = WallClock::now() + 60s;
+  while (WallDuration(command_ns) < 3 * Scheduler::kLongestTurn && WallClock::now() < give_up) {
+    std::this_thread::sleep_for(1ms);
+  }
+  EXPECT_GE(WallDuration(command_ns), 3 * Scheduler::kLongestTurn);
 }
 
 TEST(Scheduler, TimeFollowsShares) {
@@ -223,13 +251,21 @@ TEST(Scheduler, BoostedTasksGoInOrderBetweenRequestsAndCommands) {
 
 TEST(Scheduler, ALatecomerHasNothingSavedUp) {
   std::atomic<int64_t> early_ns = 0, late_ns = 0;
+  int64_t before_ns = 0;
+  std::latch compared(1);
+  const auto late = Endless(Urgency::kBackground, late_ns, [&] {
+    if (WallDuration(late_ns) < 500ms || compared.try_wait()) return;
+    EXPECT_GT(early_ns - before_ns, late_ns / 3);
+    compared.count_down();
+  });
   Scheduler scheduler(1);
-  scheduler.Wake(Endless(Urgency::kBackground, early_ns), {Urgency::kBackground});
-  while (WallDuration(early_ns) < 600ms) std::this_thread::sleep_for(1ms);
-  const int64_t before_ns = early_ns;
-  scheduler.Wake(Endless(Urgency::kBackground, late_ns), {Urgency::kBackground});
-  while (WallDuration(late_ns) < 500ms) std::this_thread::sleep_for(1ms);
-  EXPECT_GT(early_ns - before_ns, late_ns / 3);
+  const auto early = Endless(Urgency::kBackground, early_ns, [&] {
+    if (WallDuration(early_ns) < 600ms || before_ns != 0) return;
+    before_ns = early_ns;
+    scheduler.Wake(late, {Urgency::kBackground});
+  });
+  scheduler.Wake(early, {Urgency::kBackground});
+  compared.wait();
 }
 
 TEST(Scheduler, NoMoreTasksRunThanThereAreSlots) {

@@ -315,6 +315,12 @@ bool Tenant::TurnWindow(WallDuration cpu, Stay& stay) {
   const bool stalled =
       plan.run_until && at_rest && reservation_->Allowance(errand, account_.use()) == 0;
   if (stalled) plan = {.ask_again = wall + kStallRetry, .urgency = plan.urgency};
+  const bool tries_agent = plan.run_until && pilot_.has_agent_to_try();
+  if (tries_agent) {
+    const uint64_t allowance = reservation_->Allowance(errand, account_.use());
+    if (allowance > 0) reservation_->Spend(pilot_.TryAgent(allowance));
+    plan = {.ask_again = wall, .urgency = plan.urgency};
+  }
   uint32_t busy = 0;
   if (plan.run_until) {
     for (const int member : pilot_.cluster().BeginStep(*plan.run_until, ChooseStep()))
@@ -326,6 +332,7 @@ bool Tenant::TurnWindow(WallDuration cpu, Stay& stay) {
   Vacate();
   unclaimed_ = busy;
   if (at_rest) gauges_ = pilot_.gauges();  // A replay could not stop anywhere else.
+  if (tries_agent) last_run_ = wall;
   planned_urgency_ = plan.urgency;
   set_boosted(has_first_command);
   NoteStalled(stalled, wall);

@@ -12,11 +12,29 @@ inline constexpr int kRequestSocket = 3;
 inline constexpr int kFirstBlobSocket = 4;
 inline constexpr int kBlobSockets = 16;
 
-// What an engine that crashes may say last on its standard error, followed by a cluster's id.
+// What an engine that crashes may say last on its standard error, followed by the id of a cluster
+// or of a cut.
 inline constexpr std::string_view kAccusation = "this crash came from its cluster number ";
 
 // The exit code of an engine that has found one of its threads hung.
 inline constexpr int kHungExitCode = 70;
+
+// The cluster or cut that answers for a crash in a request's job, or zero.
+inline uint64_t SubjectOf(const engine::Request& request) {
+  switch (request.kind_case()) {
+    case engine::Request::kBoot: return request.boot().cut();
+    case engine::Request::kDiffCuts: return request.diff_cuts().cut();
+    case engine::Request::kDigestCut: return request.digest_cut().cut();
+    case engine::Request::kDigestPages: return request.digest_pages().cut();
+    case engine::Request::kListHot: return request.list_hot().cut();
+    case engine::Request::kLoad: return request.load().cut();
+    case engine::Request::kSave: return request.save().cut();
+    case engine::Request::kShare: return request.share().cut();
+    case engine::Request::kWarm: return request.warm().cut();
+    case engine::Request::kWeigh: return request.weigh().cluster();
+    default: return 0;
+  }
+}
 
 inline engine::Error ToWire(const absl::Status& status) {
   engine::Error error;

@@ -49,7 +49,7 @@ bool IsTooDeep(std::string_view json) {
 }
 
 absl::StatusOr<Documents> ReadDocuments(const fs::path& archive) {
-  ASSIGN_OR_RETURN(TarReader tar, TarReader::Open(archive));
+  ASSIGN_OR_RETURN(TarReader tar, TarReader::Open(archive, TarReader::Format::kPlainOrGzipped));
   Documents documents;
   size_t total_bytes = 0;
   while (documents.size() < kMaxDocuments && total_bytes < kMaxTotalBytes) {

@@ -154,7 +154,11 @@ absl::StatusOr<Step> ReadStep(const toml::node& node, const Table& table,
       return table.ErrorIn(
           "on", fmt::format("there is no machine \"{}\": they are {}", name, fmt::join(all, ", ")));
     }
-    step.machines.push_back(static_cast<int>(found - all.begin()));
+    const int machine = static_cast<int>(found - all.begin());
+    if (std::ranges::count(step.machines, machine) != 0) {
+      return table.ErrorIn("on", fmt::format("\"{}\" is named twice", name));
+    }
+    step.machines.push_back(machine);
   }
   ASSIGN_OR_RETURN(const int64_t seconds,
                    table.Integer("timeout", kDefaultTimeoutSeconds, 1, kMaxTimeoutSeconds));
@@ -252,7 +256,7 @@ Step Retried(Step step) {
 }
 
 // In pieces, since an image may be larger than the memory that a host has to spare.
-absl::StatusOr<Hash> HashOfFile(const fs::path& path) {
+absl::StatusOr<Hash> HashOfFile(const fs::path& path, const std::function<bool()>& is_wanted) {
   ASSIGN_OR_RETURN(const OpenFile file, OpenFile::Open(path, O_RDONLY));
   ASSIGN_OR_RETURN(const uint64_t size, file.Size());
   const std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> context(EVP_MD_CTX_new(),
@@ -260,6 +264,7 @@ absl::StatusOr<Hash> HashOfFile(const fs::path& path) {
   INVARIANT(EVP_DigestInit(context.get(), EVP_sha256()) == 1);
   std::vector<std::byte> piece;
   for (uint64_t offset = 0; offset < size; offset += piece.size()) {
+    if (offset % 64_MiB == 0 && !is_wanted()) return absl::CancelledError("nobody waits for it");
     piece.resize(std::min(size - offset, 1_MiB));
     RETURN_IF_ERROR(file.ReadAt(offset, piece));
     EVP_DigestUpdate(context.get(), piece.data(), piece.size());
@@ -269,7 +274,7 @@ absl::StatusOr<Hash> HashOfFile(const fs::path& path) {
   return hash;
 }
 
-absl::Status SetKeys(Environment& environment) {
+absl::Status SetKeys(Environment& environment, const std::function<bool()>& is_wanted) {
   std::string all;
   const auto add = [&all](const auto& field) {
     all += HashBytes(Sha256(AsBytes(fmt::format("{}", field))));
@@ -281,7 +286,7 @@ absl::Status SetKeys(Environment& environment) {
     add(step.command);
     add(step.target);
     if (!step.source.empty()) {
-      const absl::StatusOr<Hash> content = HashOfFile(step.source);
+      const absl::StatusOr<Hash> content = HashOfFile(step.source, is_wanted);
       RETURN_IF_ERROR(WithContext(content.status(), step.origin));
       all += HashBytes(*content);
     }
@@ -292,7 +297,8 @@ absl::Status SetKeys(Environment& environment) {
   return absl::OkStatus();
 }
 
-absl::StatusOr<Environment> Read(const toml::table& document, const fs::path& folder) {
+absl::StatusOr<Environment> Read(const toml::table& document, const fs::path& folder,
+                                 const std::function<bool()>& is_wanted) {
   ASSIGN_OR_RETURN(
       const Table top,
       Table::Of(document, {"machines", "memory", "disk", "cpu_speed", "link_latency_us", "seed",
@@ -316,7 +322,7 @@ absl::StatusOr<Environment> Read(const toml::table& document, const fs::path& fo
     ASSIGN_OR_RETURN(Step step, ReadCommand(*node, environment));
     environment.steps.push_back(Retried(std::move(step)));
   }
-  RETURN_IF_ERROR(SetKeys(environment));
+  RETURN_IF_ERROR(SetKeys(environment, is_wanted));
   return environment;
 }
 
@@ -352,7 +358,8 @@ absl::StatusOr<fs::path> FindEnvironment(const std::string& name_or_path) {
   return bundled;
 }
 
-absl::StatusOr<Environment> ReadEnvironment(const fs::path& folder) {
+absl::StatusOr<Environment> ReadEnvironment(const fs::path& folder,
+                                            const std::function<bool()>& is_wanted) {
   const std::string path = folder / kFileName;
   std::error_code reported_below;
   if (const uint64_t size = fs::file_size(path, reported_below);
@@ -366,7 +373,7 @@ absl::StatusOr<Environment> ReadEnvironment(const fs::path& folder) {
         "{} has more than {} dots. Put long scripts in files of their own", path, kMaxDots));
   }
   try {
-    return Read(toml::parse(text, path), folder);
+    return Read(toml::parse(text, path), folder, is_wanted);
   } catch (const toml::parse_error& error) {
     return absl::InvalidArgumentError(
         fmt::format("{}:{}: {}", path, error.source().begin.line, error.description()));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -47,7 +48,10 @@ absl::StatusOr<std::filesystem::path> FindBundledEnvironment(const std::string& 
 // The folder of a bundled environment, or else the path itself: a folder or its environment.toml.
 absl::StatusOr<std::filesystem::path> FindEnvironment(const std::string& name_or_path);
 
-// An error names the line at fault.
-absl::StatusOr<Environment> ReadEnvironment(const std::filesystem::path& folder);
+// An error names the line at fault. Hashing its files can take long, so it asks now and then
+// whether the result `is_wanted`, and is Cancelled if not.
+absl::StatusOr<Environment> ReadEnvironment(
+    const std::filesystem::path& folder,
+    const std::function<bool()>& is_wanted = [] { return true; });
 
 }  // namespace coppice

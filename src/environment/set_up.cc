@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <fstream>
 
+#include "cluster/request.h"
+
 namespace coppice {
 namespace {
 
@@ -34,6 +36,8 @@ absl::Status Check(const CommandResult& result, const Step& step, const std::str
 absl::Status RunOnEach(const Environment& environment, const Step& step, Input::Start start,
                        const RunCommands& run) {
   start.set_timeout_ns(step.timeout.count());
+  // The engine would refuse it too, but only after it was copied for each machine.
+  RETURN_IF_ERROR(WithContext(RequestFrame(start, /*command=*/0).status(), step.origin));
   std::vector<Input> inputs;
   for (const int machine : step.machines) {
     Input& input = inputs.emplace_back();

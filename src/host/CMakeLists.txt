@@ -5,19 +5,20 @@ pkg_check_modules(PROMETHEUS REQUIRED IMPORTED_TARGET prometheus-cpp-core)
 
 coppice_library(host
   SOURCES
-    host.cc loop_watchdog.cc restart.cc run.cc
+    host.cc loop_watchdog.cc restart.cc run.cc short_lives.cc
     api/activity.cc api/api.cc api/create.cc api/drain.cc api/event_log.cc api/exec.cc api/fleet.cc
     api/forgetting.cc api/fork.cc api/inspect.cc api/lifecycle.cc api/pending_group.cc api/scatter.cc api/streams.cc
     api/tasks.cc api/upload.cc api/views.cc
     api/capture.cc api/faults.cc api/guest_files.cc api/history.cc api/input_text.cc
-    api/parting.cc api/past.cc api/request_ids.cc
-    api/advance.cc api/cancel.cc
+    api/parting.cc api/past.cc api/refusals.cc api/request_ids.cc
+    api/advance.cc api/cancel.cc api/group_calls.cc
     loop/errors.cc loop/log.cc loop/loop.cc loop/rpc_server.cc
     clusters/checkpointer.cc clusters/engine_link.cc clusters/environment_cache.cc
     clusters/environments.cc
           clusters/first_boot.cc clusters/input_record.cc clusters/pauses.cc clusters/recorder.cc
     clusters/page_digests.cc clusters/quarantine.cc clusters/replay_debts.cc
     clusters/replayer.cc clusters/resident.cc clusters/residents.cc clusters/task_log.cc
+    clusters/held_output.cc clusters/input_order.cc clusters/task_log_saving.cc
     clusters/replay_queue.cc fleet/failure_detector.cc fleet/speculation.cc
     clusters/unloader.cc clusters/unrecorded.cc clusters/waypoint.cc
     fleet/failover.cc fleet/gauge.cc fleet/heirs.cc fleet/neighbours.cc fleet/peers.cc fleet/placement.cc

@@ -5,6 +5,8 @@
 #include "base/fault_point.h"
 #include "base/file.h"
 #include "base/watchdog.h"
+#include "host/api/api.h"
+#include "host/api/cancel.h"
 #include "host/api/tasks.h"
 #include "host/clusters/unloader.h"
 #include "host/fleet/stranded.h"
@@ -19,6 +21,8 @@ using namespace std::chrono_literals;
 constexpr auto kRestAfterFailure = 2s;
 constexpr auto kSignalsApart = 300ms;  // When all the hosts are told to stop.
 constexpr auto kShortestEngineLife = 200ms;
+constexpr auto kSpillOutputEvery = 100ms;
+constexpr auto kLongestRenewal = 30s;
 
 }  // namespace
 
@@ -33,10 +37,12 @@ Host::Host(HostOptions host_options, tree::Journal& tree_journal, Peers& host_pe
       recorder(journal, storage, replicator),
       replayer(journal, storage, borrower, recorder),
       residents(journal, replayer, quarantine, engine, [this] { return keeper.Scrub().ok(); }),
-      checkpointer(journal, storage, replicator, recorder, residents, borrower),
+      checkpointer(journal, storage, replicator, recorder, replayer, residents, borrower),
       environments(journal, storage, copies, replicator, recorder),
-      keeper(journal, storage, copies, replicator, borrower, environments, checkpointer,
-             residents) {}
+      keeper(journal, storage, copies, replicator, borrower, environments, checkpointer, residents,
+             [this](const tree::ClusterId& id, const tree::Position& position) {
+               return Recompute(id, position, [this] { return !stopping_; });
+             }) {}
 
 absl::Status Host::Start() {
   std::error_code ignored;
@@ -46,6 +52,17 @@ absl::Status Host::Start() {
   // Also while the host stops, which a hung engine would put off for ever.
   Spawn([this] {
     for (;; Sleep(kLookForHangsEvery)) engine->KillIfHung();
+  });
+  // Likewise, since a host that stops may first have to replay.
+  Spawn([this] {
+    const auto limits = HeldOutput::Limits::ForBudget(options.memory_bytes);
+    for (absl::Status last;; Sleep(kSpillOutputEvery)) {
+      const absl::Status status = HeldOutput::OfThisProcess().Spill(storage.store(), limits);
+      if (!status.ok() && status.code() != last.code()) {
+        spdlog::warn("tasks' output stays in memory: {}", std::string(status.message()));
+      }
+      last = status;
+    }
   });
   Keep("recovery", 250ms, [this] {
     residents.RecoverTheRest();
@@ -64,29 +81,30 @@ absl::Status Host::Start() {
   });
   Keep("expiry", 250ms,
        [this] { return Blocking([&] { return journal.PruneExpired(); }).status(); });
-  Keep("witnessing etcd", 1s, [this, noted = int64_t{0}]() mutable {
-    const int64_t revision = journal.revision();
-    if (std::exchange(noted, revision) == revision) return absl::OkStatus();
-    return Blocking(
-        [&] { return WriteFileAtomically(options.dir / kWitness, std::to_string(revision)); });
-  });
   MeasureDisk().IgnoreError();
   Keep("measuring the disk", 250ms, [this] { return MeasureDisk(); });
   Keep("checkpointing", 500ms, [this] { return TakeDueCheckpoints(); });
   Keep("unloading", 5s, [this] { return UnloadUnused(journal, residents, checkpointer, storage); });
   Keep("digesting pages", 250ms, [this] { return digester.RecordDue(); });
+  Keep("recording digests of forks", 100ms, [this] { return digester.RecordOrigins(); });
   Keep("sending standbys", 500ms, [this] {
     // Each cluster that is adopted needs a new one, but those still being replayed come first.
     if (!replayer.queue().empty()) return absl::OkStatus();
     return standbys.SendDue(*std::shared_ptr(engine), options.standby_every_cpu_seconds);
   });
   Keep("warming", 250ms, [this] { return warmer.SendDue(*std::shared_ptr(engine)); });
-  Keep("settling pauses", 1s, [this] { return pauses.SettleTheRest(); });
+  if (!BugPlanted("host.no_settling_of_pauses")) {
+    Keep("settling pauses", 1s, [this] { return pauses.SettleTheRest(); });
+  }
   Keep("measuring the load", 500ms, [this] {
     return gauge.Measure(*std::shared_ptr(engine), storage.fleet().traffic().inherited_bytes);
   });
   Keep("asking the neighbours", 500ms, [this] {
     neighbours.AskSome();
+    return absl::OkStatus();
+  });
+  Keep("telling of waiting forks", 0ms, [this] {
+    fork_queue.ShareWhenDue();
     return absl::OkStatus();
   });
   if (options.rebalance) {
@@ -115,6 +133,7 @@ absl::Status Host::Start() {
   });
   Keep("fetching environments", 500ms, [this] { return spreader.FetchDue(); });
   Keep("replication", 500ms, [this] { return replicator.RepairIfDue(); });
+  Keep("verifying earlier drains", 1s, [this] { return api::VerifyEarlierDrains(*this); });
   if (!BugPlanted("host.no_repair_job")) {
     Keep("repair", 1s, [this] { return keeper.RepairIfNeeded(); });
   }
@@ -128,7 +147,7 @@ absl::Status Host::Stop() {
     const auto turn = last_checkpoints_.Take("stop");
     absl::Status taken = checkpointer.StopAndTakeAll();
     // What is in RAM may be the last copy of a checkpoint that seemed to need no writing.
-    taken.Update(keeper.RepairIfNeeded());
+    taken.Update(keeper.RepairBeforeStopping());
     return taken;
   }();
   // If the whole fleet is stopping, the hosts before this one still need it for their copies.
@@ -147,21 +166,32 @@ absl::Status Host::Stop() {
 void Host::AwaitCheckpoints() { const auto turn = last_checkpoints_.Take("stop"); }
 
 // Saving it brings back every page that the engine expects to find elsewhere.
-absl::Status Host::Recompute(const tree::ClusterId& id, const tree::Position& position) {
+absl::Status Host::Recompute(const tree::ClusterId& id, const tree::Position& position,
+                             const Replayer::StillWanted& still_wanted) {
   const Storage::Hold hold = storage.TakeHold();
-  ASSIGN_OR_RETURN(const Waypoint cut, replayer.Reach(std::shared_ptr(engine), {id, position}));
+  ASSIGN_OR_RETURN(const Waypoint cut,
+                   replayer.Reach(std::shared_ptr(engine), {.cluster = id,
+                                                            .until = position,
+                                                            .still_wanted = still_wanted,
+                                                            .for_descendants = true}));
   return Save(cut, /*background=*/false).status();
 }
 
 void Host::OnChanges(std::span<const tree::NodeChange> changes) {
   events.AddChanges(changes);
-  for (const tree::NodeChange& change : changes) OnChange(change.before, change.after);
+  for (const tree::NodeChange& change : changes) {
+    recorder.OnChange(change);
+    OnChange(change.before, change.after);
+  }
 }
 
 void Host::OnChange(const std::optional<tree::Node>& before,
                     const std::optional<tree::Node>& after) {
   gauge.OnChange(before, after);
   warmer.OnChange(before, after);
+  if (before && (!after || after->pruned() || after->owner() != before->owner())) {
+    fork_queue.NoteDeparture(before->id());
+  }
   if (after && after->owner() == options.name) {
     reservations.NoteArrival();
     if (before && before->owner() != options.name) arrivals.NoteArrival(after->id());
@@ -240,21 +270,41 @@ absl::Status Host::TakeDueCheckpoints() {
   return absl::OkStatus();
 }
 
+// An Exec with no targets does nothing, on a host of any release, but counts as a call for its id.
+void Host::Renew(const WaitingClients::Renewal& renewal) {
+  std::set<std::string> owners;
+  journal.Read([&](const tree::Tree& tree) {
+    for (const tree::ClusterId& id : renewal.clusters) {
+      const tree::Node* node = tree.Find(id);
+      if (node != nullptr && !node->pruned()) owners.insert(node->owner());
+    }
+  });
+  owners.erase(options.name);
+  v1::ExecRequest reminder;
+  reminder.set_request_id(renewal.request_id);
+  for (const std::string& owner : owners) {
+    Spawn([this, owner, reminder] {
+      peers.Call(owner, &ApiStub::AsyncExec, reminder, {.limit = kLongestRenewal}).IgnoreError();
+    });
+  }
+}
+
 absl::Status Host::SweepTasks() {
   // No client can wait for its task while the journal is out of reach, so that time does not count.
   if (!journal.Health().ok()) return absl::OkStatus();
-  waiting_clients.Sweep();
+  for (const WaitingClients::Renewal& renewal : waiting_clients.Sweep()) Renew(renewal);
+  const auto is_asked_for = std::bind_front(&WaitingClients::IsAskedFor, &waiting_clients);
   std::vector<Recorder::Delivery> cancels;
   for (const ResidentPtr& cluster : residents.AllOpen()) {
-    for (const auto& task : cluster->tasks().Sweep()) {
+    for (const auto& task : cluster->tasks().Sweep(is_asked_for)) {
       const std::string key = cluster->tasks().RequestOf(task->record);
       if (waiting_clients.Has(api::RequestIdOfTask(key))) continue;
       Input& cancel = cancels.emplace_back(cluster).input;
       cancel.set_machine(task->record.machine());
       cancel.mutable_cancel()->set_command(task->record.command());
-      if (task->record.is_connection()) continue;
       cancel.mutable_cancel()->mutable_cancellation()->set_abandoned(true);
     }
+    api::TendStreamDeadlines(*this, cluster).IgnoreError();  // It may have left.
     cluster->ReportCharge();
   }
   if (cancels.empty()) return absl::OkStatus();

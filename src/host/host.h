@@ -15,6 +15,8 @@
 #include "host/fleet/seating.h"
 #include "host/fleet/standbys.h"
 #include "host/fleet/warmer.h"
+#include "host/loop/reply_memory.h"
+#include "host/loop/stream_slots.h"
 #include "host/operations/calls.h"
 #include "host/operations/cluster_series.h"
 #include "host/run.h"
@@ -22,9 +24,6 @@
 #include "host/storage/store_keeper.h"
 
 namespace coppice {
-
-// In a host's folder: a revision of etcd's that it has seen, by which it can tell a rollback.
-inline constexpr char kWitness[] = "etcd-revision";
 
 // The daemon's parts, each of which uses only those before it. They belong to the loop, and last as
 // long as the process.
@@ -38,6 +37,7 @@ class Host {
   void OnChanges(std::span<const tree::NodeChange> changes);
   // Checkpoints every cluster, so that the next start needs no replay.
   absl::Status Stop();
+  bool is_stopping() const { return stopping_; }
   // Waits, if this host is doing that.
   void AwaitCheckpoints();
 
@@ -57,7 +57,7 @@ class Host {
   Borrower borrower;
   Recorder recorder;
   Replayer replayer;
-  Quarantine quarantine{journal};
+  Quarantine quarantine{journal, options.dir / "crashes"};
   Residents residents;
   Checkpointer checkpointer;
   PageDigester digester{journal, residents};
@@ -69,7 +69,7 @@ class Host {
   Reservations reservations{journal, engine, router, residents, gauge};
   Neighbours neighbours{journal, peers};
   Seating seating{journal, peers, router, gauge, neighbours, reservations};
-  ForkQueue fork_queue;
+  ForkQueue fork_queue{journal, peers};
   Standbys standbys{journal,  storage,   replicator,   lender,
                     recorder, residents, checkpointer, neighbours};
   Warmer warmer{journal, peers, lender, residents, gauge, seating, options.warm_hosts};
@@ -82,15 +82,23 @@ class Host {
   EventLog events{journal.revision()};
   Calls calls;
   ClusterSeries cluster_series;
+  // Whether it is letting its lease lapse, so that other hosts take its clusters.
+  std::function<bool()> is_stuck = [] { return false; };
   uint64_t engine_exits = 0;
   uint64_t disk_free_bytes = 0;  // As of a moment ago, since asking may block.
 
   Turns requests;  // By request id.
   Turns streams;   // By task and direction.
   WaitingClients waiting_clients;
+  ReplyMemory reply_memory{options.memory_bytes};
+  // For the replies that it passes on or gathers. Whoever has room here waits for room in other
+  // hosts' `reply_memory`, so if the two were one, two hosts could wait for each other.
+  ReplyMemory relay_memory{options.memory_bytes};
+  size_t open_cancels = 0;  // Cancel calls that it is serving.
   // Each of these holds a spare thread and some memory for long, and the journal needs threads too.
-  Slots exports{8};
-  Slots creates{16};
+  StreamSlots exports{8};
+  StreamSlots creates{16};
+  Slots large_imports{1};
   Slots pages{4};
   // So many share a transaction. The rest wait here, where they hold no thread that a fork needs.
   Slots chores{32};  // Prunes and updates.
@@ -103,8 +111,11 @@ class Host {
   void Keep(std::string name, WallClock::duration rest, std::function<absl::Status()> job);
   absl::Status MeasureDisk();
   absl::Status TakeDueCheckpoints();
+  // Tells the other owners of a request's clusters that its client is still waiting.
+  void Renew(const WaitingClients::Renewal& renewal);
   absl::Status SweepTasks();
-  absl::Status Recompute(const tree::ClusterId& id, const tree::Position& position);
+  absl::Status Recompute(const tree::ClusterId& id, const tree::Position& position,
+                         const Replayer::StillWanted& still_wanted);
 
   WallClock::time_point engine_started_;
   bool stopping_ = false;

@@ -5,11 +5,14 @@
 #include "base/file.h"
 #include "host/loop/loop.h"
 #include "host/restart.h"
+#include "store/disk_calls.h"
 
 namespace coppice {
 namespace {
 
 constexpr std::chrono::milliseconds kTimeToLog{200};
+// Longer than kHungAfter, since a sync on a busy disk waits for all that was written before it.
+constexpr std::chrono::seconds kDiskHungAfter{20};
 
 bool WaitsForDisk(pid_t thread) {
   const std::string stat = ReadFile(fmt::format("/proc/self/task/{}/stat", thread)).value_or("");
@@ -18,14 +21,26 @@ bool WaitsForDisk(pid_t thread) {
 
 }  // namespace
 
-void LoopWatchdog::Start(std::function<pid_t()> engine_pid) {
+void LoopWatchdog::Start(std::function<pid_t()> engine_pid, std::function<bool()> has_company) {
   WatchThisThread("loop", SignOfLife::kHeartbeats);
-  Spawn([this, engine_pid = std::move(engine_pid)] {
+  Spawn([this, engine_pid = std::move(engine_pid), has_company = std::move(has_company)] {
     for (;; Sleep(kLookForHangsEvery)) {
       engine_pid_ = engine_pid();
       Heartbeat();
+      LookAtDisk(has_company());
     }
   });
+}
+
+void LoopWatchdog::LookAtDisk(bool has_company) {
+  const bool gives_up = LookAtDiskCalls() >= kDiskHungAfter / kLookForHangsEvery && has_company;
+  if (gives_up_disk_.exchange(gives_up) != gives_up && gives_up) {
+    spdlog::critical(
+        "the store's disk has not answered for {} s. Other hosts are to take over until it does",
+        kDiskHungAfter.count());
+  }
+  // The usual way to a restart needs a spare thread, and all of those may be waiting for the disk.
+  if (gives_up && deposed_) Restart(engine_pid_);
 }
 
 void LoopWatchdog::OnHang(const Hang& hang) const {

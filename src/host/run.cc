@@ -2,20 +2,27 @@
 
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 
 #include <csignal>
 #include <cstdlib>
+#include <thread>
 
 #include "base/cpus.h"
 #include "base/file.h"
 #include "base/thread_role.h"
 #include "base/units.h"
 #include "host/api/api.h"
+#include "host/loop/errors.h"
 #include "host/loop_watchdog.h"
 #include "host/operations/site.h"
 #include "host/restart.h"
+#include "host/short_lives.h"
 #include "machine/version.h"
 #include "tree/etcd.h"
+#include "tree/fleet_id.h"
+#include "tree/keys.h"
+#include "tree/witness.h"
 
 namespace coppice {
 namespace {
@@ -24,6 +31,10 @@ using namespace std::chrono_literals;
 
 // Enough to rewrite several packs on a disk that something else has filled to the last byte.
 constexpr uint64_t kSpareDiskBytes = 32_MiB;
+
+// In a host's folder: what it has seen etcd confirm, by which it can tell a rollback.
+constexpr char kWitness[] = "etcd-revision";
+constexpr char kFleetId[] = "fleet-id";
 
 // What has threads of its own, and so is never destroyed.
 struct Daemon {
@@ -34,6 +45,7 @@ struct Daemon {
   std::unique_ptr<Host> host;  // Null until the journal has loaded the tree.
   LoopWatchdog watchdog;
   bool stopping = false;
+  std::atomic<bool> serving = false;
 };
 
 // Nothing is unwound. Every other way out of this process is a crash, which must be safe anyway.
@@ -61,6 +73,18 @@ void OnDeposed(Daemon& daemon) {
   Restart(daemon.host->engine->pid());
 }
 
+// Other hosts go by these, so they cannot be made printable, as the folder's name is.
+absl::Status CheckIsText(const HostOptions& options) {
+  for (const auto& [option, value] : {std::pair{"--name", options.name},
+                                      {"--rack", options.rack},
+                                      {"--advertise", options.advertise}}) {
+    if (PrintableText(value) == value) continue;
+    return absl::InvalidArgumentError(
+        fmt::format("'{}' is not UTF-8. Give the host another {}.", PrintableText(value), option));
+  }
+  return absl::OkStatus();
+}
+
 // A host may come to have four connections with each other host.
 void AllowAllDescriptors() {
   rlimit limit{};
@@ -69,15 +93,165 @@ void AllowAllDescriptors() {
   setrlimit(RLIMIT_NOFILE, &limit);
 }
 
+// The folder holds guests' memory, which is not for the machine's other users to read.
+void MakePrivate(const std::filesystem::path& dir) {
+  using std::filesystem::perms;
+  std::error_code error;
+  permissions(dir, perms::group_all | perms::others_all, std::filesystem::perm_options::remove,
+              error);
+  if (error) spdlog::warn("other users may be able to read {}: {}", dir.string(), error.message());
+}
+
+// The host names its files by path. So if its folder is deleted or replaced, it would go on in that
+// of whatever fleet comes next, and take that one's packs for its own.
+void ExitOnLosingLock(const FileDescriptor& lock, std::filesystem::path path) {
+  struct stat held {};
+  if (fstat(lock.get(), &held) != 0) return;
+  std::thread([fd = lock.get(), held, path = std::move(path)] {
+    pthread_setname_np(pthread_self(), "folder");
+    for (struct stat found{};; std::this_thread::sleep_for(50ms)) {
+      if (lstat(path.c_str(), &found) == 0) {
+        if (S_ISLNK(found.st_mode)) return;
+        if (found.st_dev != held.st_dev || found.st_ino != held.st_ino) break;
+      } else if (errno == ENOENT && fstat(fd, &found) == 0 && found.st_nlink == 0) {
+        break;  // A name that is only missing may be a disk that fails for a while.
+      }
+    }
+    spdlog::critical("{} has been deleted or replaced, so this host stops", path.string());
+    Exit(EXIT_FAILURE);
+  }).detach();
+}
+
 // Until then there is nothing to answer with, so it is better not to listen at all.
 void AwaitEtcd(const HostOptions& options, const Credentials& credentials,
                const sigset_t& stop_signals) {
   tree::Etcd etcd(options.etcd, credentials);
+  // It may have come while this process, before it restarted, tried to open the journal.
+  if (const timespec at_once{}; sigtimedwait(&stop_signals, nullptr, &at_once) > 0)
+    Exit(EXIT_SUCCESS);
   for (int attempt = 0; !etcd.HasQuorum(); ++attempt) {
     if (attempt == 0) spdlog::warn("waiting for etcd at {}", fmt::join(options.etcd, ", "));
     const timespec pause{.tv_nsec = std::chrono::nanoseconds(100ms).count()};
     if (sigtimedwait(&stop_signals, nullptr, &pause) > 0) Exit(EXIT_SUCCESS);
   }
+}
+
+// False if the time passes first.
+bool AwaitStopSignal(const sigset_t& stop_signals, std::chrono::seconds limit) {
+  const WallClock::time_point end = WallClock::now() + limit;
+  const timespec pause{.tv_nsec = std::chrono::nanoseconds(500ms).count()};
+  while (WallClock::now() < end) {
+    if (sigtimedwait(&stop_signals, nullptr, &pause) > 0) return true;
+  }
+  return false;
+}
+
+// The journal would wait too, but with clients' calls waiting behind it. Any other error is its to
+// report.
+void AwaitOtherHosts(const HostOptions& options, const Credentials& credentials,
+                     const sigset_t& stop_signals) {
+  if (options.etcd.size() != 1) return;
+  const auto witness =
+      tree::Witness::Open(options.dir / kWitness, options.name, /*has_one_member=*/true);
+  if (!witness.ok()) return;
+  tree::Etcd etcd(options.etcd, credentials);
+  for (absl::Status last;;) {
+    const absl::Status verdict = (*witness)->Check(etcd);
+    if (!tree::WaitsForOtherHosts(verdict)) return;
+    if (std::exchange(last, verdict) != verdict) spdlog::warn("{}", std::string(verdict.message()));
+    const timespec pause{.tv_nsec = std::chrono::nanoseconds(100ms).count()};
+    if (sigtimedwait(&stop_signals, nullptr, &pause) > 0) Exit(EXIT_SUCCESS);
+  }
+}
+
+// Before the witness, which would take another fleet's etcd for an old one, and stop that fleet.
+absl::Status CheckFleet(const HostOptions& options, const Credentials& credentials,
+                        const sigset_t& stop_signals) {
+  tree::Etcd etcd(options.etcd, credentials);
+  while (true) {
+    absl::Status status = tree::CheckFleetId(etcd, options.dir / kFleetId);
+    if (!absl::IsUnavailable(status)) return status;
+    if (AwaitStopSignal(stop_signals, 1s)) Exit(EXIT_SUCCESS);
+  }
+}
+
+// This process has locked its folder, so one that answers to its name has another. To depose that
+// would take its clusters from the disk that has them.
+absl::Status CheckNameIsFree(const HostOptions& options, const Credentials& credentials,
+                             const Credentials& for_etcd) {
+  if (!options.is_named_after_dir) return absl::OkStatus();
+  // Or a supervisor would start it again until the other happened to be down.
+  const std::filesystem::path taken = options.dir / "name-is-taken";
+  if (std::error_code absent; std::filesystem::exists(taken, absent)) {
+    return absl::AlreadyExistsError(
+        fmt::format("Another host has had the name '{}', which this one has from its folder. Give "
+                    "this one a --name, or --advertise. To take that one's place, remove {}.",
+                    options.name, taken.string()));
+  }
+  const tree::KeyRange ranges[] = {{tree::keys::Of(tree::keys::kHosts, options.name)},
+                                   {tree::keys::Of(tree::keys::kAlive, options.name)}};
+  const auto found = tree::Etcd(options.etcd, for_etcd).Read(ranges);
+  tree::Host other;
+  if (!found.ok() || found->records.size() < 2 ||
+      !other.ParseFromString(found->records[0].value())) {
+    return absl::OkStatus();
+  }
+  const auto stub = v1::Coppice::NewStub(credentials.ConnectToHost(other.address()));
+  const auto is_namesake = [&](const v1::Host& host) {
+    return host.name() == options.name && host.serving();
+  };
+  // If this folder has taken the place of that host's, the host is about to notice, and to stop.
+  for (const auto end = WallClock::now() + 3s; WallClock::now() < end;) {
+    grpc::ClientContext context;
+    context.set_deadline(std::chrono::system_clock::now() + 3s);
+    v1::HostsRequest request;
+    request.set_this_host_only(true);
+    v1::HostsReply reply;
+    stub->Hosts(&context, request, &reply);
+    if (std::ranges::none_of(reply.hosts(), is_namesake)) return absl::OkStatus();
+    std::this_thread::sleep_for(100ms);
+  }
+  if (std::error_code absent; !std::filesystem::exists(options.dir / "store", absent)) {
+    WriteFileAtomically(taken, "").IgnoreError();
+  }
+  return absl::AlreadyExistsError(fmt::format(
+      "A host at {} is running under the name '{}', which this one has from its folder. "
+      "Give the newer of the two a --name, or --advertise.",
+      other.address(), options.name));
+}
+
+// Lets the lease lapse, for as long as another host is alive that could adopt this one's clusters.
+void StayAway(const HostOptions& options, const Credentials& credentials,
+              const sigset_t& stop_signals) {
+  tree::Etcd etcd(options.etcd, credentials);
+  const auto is_alone = [&] {
+    const auto alive = etcd.Read(tree::KeyRange::Under(tree::keys::kAlive));
+    return alive.ok() && std::ranges::all_of(alive->records, [&](const tree::KeyValue& record) {
+             return record.key() == tree::keys::Of(tree::keys::kAlive, options.name);
+           });
+  };
+  if (is_alone()) return;
+  spdlog::warn("this host keeps failing. It waits {} s, so that others can take its clusters",
+               ShortLives::kStayAwayFor.count());
+  const WallClock::time_point end = WallClock::now() + ShortLives::kStayAwayFor;
+  while (WallClock::now() < end && !is_alone()) {
+    if (AwaitStopSignal(stop_signals, 1s)) Exit(EXIT_SUCCESS);
+  }
+}
+
+// A process that has run a cluster of its own for a client has not failed to start, however soon it
+// ends. Calls that only look show nothing of the kind.
+void ObserveCalls(Daemon& daemon, const ShortLives& short_lives) {
+  static constexpr std::string_view kWork[] = {"Advance", "Exec", "Fork",
+                                               "Inject",  "Send", "Start"};
+  daemon.server.Observe(
+      [&host = *daemon.host, short_lives, has_served = false](const Served& call) mutable {
+        host.calls.Note(call);
+        if (has_served || !call.status.ok() || host.residents.Find(call.cluster) == nullptr) return;
+        if (std::ranges::count(kWork, call.method) == 0) return;
+        has_served = true;
+        RunOnSpareThread([short_lives] { short_lives.Clear(); });
+      });
 }
 
 absl::StatusOr<std::unique_ptr<tree::Journal>> OpenJournal(const HostOptions& options,
@@ -86,9 +260,7 @@ absl::StatusOr<std::unique_ptr<tree::Journal>> OpenJournal(const HostOptions& op
   const int port = daemon.server.port();
   const std::unique_ptr<Host>& host = daemon.host;
   tree::JournalOptions journal{.etcd = options.etcd, .credentials = credentials};
-  const absl::StatusOr<std::string> witness = ReadFile(options.dir / kWitness);
-  if (!absl::IsNotFound(witness.status())) RETURN_IF_ERROR(witness.status());
-  journal.witnessed_revision = std::atoll(witness.value_or("").c_str());
+  journal.witness_file = options.dir / kWitness;
   journal.host.set_name(options.name);
   journal.host.set_address(
       fmt::format("{}:{}", options.listen.substr(0, options.listen.rfind(':')), port));
@@ -102,7 +274,7 @@ absl::StatusOr<std::unique_ptr<tree::Journal>> OpenJournal(const HostOptions& op
   journal.host.set_knows_moves(true);
   journal.host.set_pid(getpid());
   journal.host.set_newest_machine_version(kNewestMachineVersion);
-  journal.host.set_dir(options.dir);
+  journal.host.set_dir(PrintableText(options.dir));
   journal.host.set_budget_bytes(options.memory_bytes);
   journal.host.set_cores(options.threads != 0 ? options.threads : UsableCpus());
   journal.on_change = [&host](std::vector<tree::NodeChange> changes) {
@@ -115,7 +287,8 @@ absl::StatusOr<std::unique_ptr<tree::Journal>> OpenJournal(const HostOptions& op
       if (host != nullptr) host->events.AddGap(revision);
     });
   };
-  journal.is_stuck = [&daemon] { return daemon.watchdog.loop_is_stuck(); };
+  journal.is_serving = [&daemon] { return daemon.serving.load(); };
+  journal.is_stuck = [&daemon] { return daemon.watchdog.is_stuck(); };
   journal.on_deposed = [&daemon] {
     daemon.watchdog.NoteDeposed();
     Post([&daemon] { Spawn([&daemon] { OnDeposed(daemon); }); });
@@ -123,6 +296,7 @@ absl::StatusOr<std::unique_ptr<tree::Journal>> OpenJournal(const HostOptions& op
   absl::StatusOr<std::unique_ptr<tree::Journal>> opened = tree::Journal::Open(journal);
   if (absl::IsUnavailable(opened.status())) {
     spdlog::warn("{}", std::string(opened.status().message()));
+    ShortLives(options.dir).Clear();  // It has waited for longer than those last.
     Restart(/*engine=*/0);
   }
   if (!absl::IsDataLoss(opened.status())) return opened;
@@ -135,6 +309,7 @@ absl::StatusOr<std::unique_ptr<tree::Journal>> OpenJournal(const HostOptions& op
 }  // namespace
 
 absl::Status RunHost(const HostOptions& options) {
+  RETURN_IF_ERROR(CheckIsText(options));
   sigset_t stop_signals;
   sigemptyset(&stop_signals);
   sigaddset(&stop_signals, SIGTERM);
@@ -150,39 +325,70 @@ absl::Status RunHost(const HostOptions& options) {
   // Whatever can be refused comes before the journal, which deposes this host's last process.
   const absl::StatusOr<FileDescriptor> lock = LockFile(options.dir / "lock", /*wait=*/false);
   RETURN_IF_ERROR(WithContext(lock.status(), "another host may be using this folder"));
+  ExitOnLosingLock(*lock, options.dir / "lock");
   ASSIGN_OR_RETURN(const Credentials credentials, Credentials::Load(options.tls_dir, Role::kHost));
   ASSIGN_OR_RETURN(const Credentials for_etcd, Credentials::Load(options.tls_dir, Role::kEtcd));
   AwaitEtcd(options, for_etcd, stop_signals);
+  RETURN_IF_ERROR(CheckFleet(options, for_etcd, stop_signals));
+  RETURN_IF_ERROR(CheckNameIsFree(options, credentials, for_etcd));
+  AwaitOtherHosts(options, for_etcd, stop_signals);
+  const ShortLives short_lives(options.dir);
+  if (short_lives.are_too_many()) {
+    StayAway(options, for_etcd, stop_signals);
+    short_lives.Clear();
+  }
   static Daemon& daemon = *new Daemon;
-  RETURN_IF_ERROR(daemon.server.Listen(options.listen, credentials.ForServer()));
+  RETURN_IF_ERROR(daemon.server.Listen(options.listen, credentials));
   if (!options.web.empty()) {
     ASSIGN_OR_RETURN(daemon.web, HttpServer::Listen(options.web, &credentials));
   }
-  ASSIGN_OR_RETURN(std::unique_ptr<Store> store,
-                   Store::Open(options.dir / "store", {.spare_bytes = kSpareDiskBytes}));
+  ASSIGN_OR_RETURN(
+      std::unique_ptr<Store> store,
+      Store::Open(options.dir / "store", {.spare_bytes = kSpareDiskBytes,
+                                          .pin_found_packs = true,
+                                          .numbers_file = options.dir / "pack-numbers"}));
+  MakePrivate(options.dir / "store");
+  short_lives.Add();  // The journal takes a lease before it loads the tree.
   ASSIGN_OR_RETURN(daemon.journal, OpenJournal(options, for_etcd, daemon));
+  // If the disk or etcd is full, the next start tries again.
+  if (tree::Etcd etcd(options.etcd, for_etcd);
+      !tree::KeepFleetId(etcd, options.dir / kFleetId).ok()) {
+    spdlog::warn("cannot note in {} which fleet it belongs to", options.dir.string());
+  }
   daemon.peers = std::make_unique<Peers>(*daemon.journal, credentials);
 
   RETURN_IF_ERROR(OnLoop([&] {
     daemon.host = std::make_unique<Host>(options, *daemon.journal, *daemon.peers, std::move(store));
     RETURN_IF_ERROR(daemon.host->Start());
-    daemon.watchdog.Start([] { return daemon.host->engine->pid(); });
+    daemon.watchdog.Start([] { return daemon.host->engine->pid(); },
+                          [] { return !daemon.peers->Others().empty(); });
+    daemon.host->is_stuck = [] { return daemon.watchdog.is_stuck(); };
     api::Serve(*daemon.host, daemon.server);
+    ObserveCalls(daemon, short_lives);
     if (daemon.web != nullptr) ServePages(*daemon.host, *daemon.web);
     return absl::OkStatus();
   }));
+  WriteFile(options.dir / kRunningMark, std::to_string(getpid())).IgnoreError();
+  daemon.serving = true;
   spdlog::info("{} serves on {} after {:.3f} s", options.name, daemon.journal->host().address(),
                SecondsSince(began));
 
-  int signal = 0;
-  sigwait(&stop_signals, &signal);
+  if (int signal = 0; !AwaitStopSignal(stop_signals, ShortLives::kShorterThan)) {
+    short_lives.Clear();
+    sigwait(&stop_signals, &signal);
+  }
+  daemon.serving = false;
+  short_lives.Clear();
   spdlog::info("checkpointing every cluster before stopping");
   const absl::Status stopped = OnLoop([] {
     daemon.stopping = true;
     daemon.server.Close();
     return daemon.host->Stop();
   });
+  daemon.journal->Leave().IgnoreError();  // Then the other hosts do it, once its lease has lapsed.
   if (!stopped.ok()) spdlog::error("the next start will need a replay: {}", stopped.ToString());
+  if (std::error_code ignored; stopped.ok())
+    std::filesystem::remove(options.dir / kRunningMark, ignored);
   Exit(stopped.ok() ? EXIT_SUCCESS : EXIT_FAILURE);
 }
 

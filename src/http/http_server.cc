@@ -24,6 +24,8 @@ constexpr long kMaxConnections = 256;
 // A caller has until this many more have come to make its first request. So those who have no
 // certificate cannot take every connection by saying nothing.
 constexpr size_t kMaxNewcomers = 128;
+// The parser limits a request's header, but waits for the end of a chunk's however long that is.
+constexpr size_t kMaxBufferedBytes = 16 << 10;
 constexpr auto kSilenceLimit = 90s;  // Longer than the time between scrapes.
 constexpr auto kRestWhenFull = 50ms;
 
@@ -109,7 +111,7 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
   const SharedHandler handler_;
   Stream stream_;
   bool has_asked_ = false;
-  beast::flat_buffer buffer_;
+  beast::flat_buffer buffer_{kMaxBufferedBytes};
   http::request<http::empty_body> request_;
   http::response<http::string_body> response_;
 };

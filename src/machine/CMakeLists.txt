@@ -16,6 +16,15 @@ coppice_library(machine
     translator/routines.cc translator/runner.cc
   DEPS pages machine_float absl::inlined_vector fdt PkgConfig::xxhash)
 
+# The same with caches that can be made tiny: see squeeze.h. A program links one or the other.
+add_library(machine_squeezed STATIC EXCLUDE_FROM_ALL)
+foreach(property SOURCES INCLUDE_DIRECTORIES INTERFACE_INCLUDE_DIRECTORIES LINK_LIBRARIES
+                 INTERFACE_LINK_LIBRARIES)
+  get_target_property(value machine ${property})
+  set_property(TARGET machine_squeezed PROPERTY ${property} ${value})
+endforeach()
+target_compile_definitions(machine_squeezed PUBLIC COPPICE_SQUEEZE)
+
 # Otherwise GCC merges the handlers' indirect jumps back into one.
 if(CMAKE_CXX_COMPILER_ID STREQUAL GNU)
   set_source_files_properties(cpu/interpreter.cc PROPERTIES COMPILE_OPTIONS
@@ -23,6 +32,7 @@ if(CMAKE_CXX_COMPILER_ID STREQUAL GNU)
 endif()
 
 coppice_test(code_store_test SOURCES translator/code_store_test.cc DEPS machine SANITIZED)
+coppice_test(runner_test SOURCES translator/runner_test.cc DEPS machine SANITIZED)
 coppice_test(tlb_test SOURCES memory/tlb_test.cc DEPS machine SANITIZED)
 
 add_subdirectory(testing)

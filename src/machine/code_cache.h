@@ -20,7 +20,11 @@ class CodeCache {
     // When this is used up, code is thrown away and translated again as needed, but code that
     // machines share is spared if it can be. It is taken to be at least 4 MiB, and at most 1 GiB.
     uint64_t capacity_bytes = 512_MiB;
-    // Whether to translate code the first time that it runs, instead of once it is hot. For tests.
+    // Whether to translate code the first time that it runs, instead of once it is hot.
+    // Gain: even a short program exercises the translator. That was not measured. Off because
+    // translating sooner only makes more code (115 MiB instead of 99, after 4 runs instead of 24),
+    // and this also lifts the ration that bounds what a guest can have translated. Turn it on only
+    // in tests and fuzzers (journal/the-translator.md, fuzzing-the-machine.md).
     bool eager = false;
   };
 

@@ -15,6 +15,15 @@ constexpr size_t kSampleSize = 1024;
 constexpr size_t kVisitsPerEviction = 256 * 1024;
 constexpr uint16_t kNothingToEvict = UINT16_MAX;
 
+// A branch must not take with it more than was asked for. Nor may it go while a child of its own
+// account has another reference: a count of spilled pages passes from child to branch only once,
+// and would be lost with whichever of the child's holders is freed first.
+bool KeepsBranchInRam(const Node& child, const Node& branch) {
+  if (child.references == 1) return child.IsInRam();
+  const Charge charge = child.charge.load();
+  return charge.kind != Charge::kNone && charge.account == branch.charge.load().account;
+}
+
 bool IsEvictable(const Node& node) {
   const void* body = node.body.load();
   // A copy that is the base of others would stay in RAM anyway.
@@ -22,10 +31,9 @@ bool IsEvictable(const Node& node) {
     return body != nullptr || (node.Is(Node::kStored) && copy->references() == 1);
   }
   if (body == nullptr || !node.Is(Node::kStored)) return false;
-  // A branch must not take with it more than was asked for.
   return node.level == 0 ||
-         std::ranges::none_of(*static_cast<const Children*>(body), [](const Node* child) {
-           return child != nullptr && child->IsInRam() && child->references == 1;
+         std::ranges::none_of(*static_cast<const Children*>(body), [&](const Node* child) {
+           return child != nullptr && KeepsBranchInRam(*child, node);
          });
 }
 

@@ -83,6 +83,8 @@ class Pager::Merger {
     if (pager_.AgeOf(twin) < pager_.AgeOf(indexed)) indexed.used_at = twin.used_at.load();
     if (body == nullptr && indexed.IsInRam()) return;  // It stays compressed.
     if (body == nullptr) body = pager_.Install(indexed, CopyOfBody(twin));
+    // The twin may have brought nodes below it into RAM, which no save has marked as stored.
+    if (twin.level > 0 && indexed.Is(Node::kMarked)) indexed.flags &= ~Node::kMarked;
     if (twin.level == 0) INVARIANT(std::memcmp(body, pool_.FrameOf(twin), kPageBytes) == 0);
   }
 

@@ -1,5 +1,7 @@
 // Letting another pool open trees that are only in this one.
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <climits>
 
@@ -61,22 +63,26 @@ std::vector<Hash> Pager::Hottest(const StateFiles& files, size_t limit, uint16_t
   // A cold branch has no hot pages. But the first write below one leaves it behind, so a warm one
   // is as young as its youngest page.
   std::vector<std::tuple<int, int, Node*>> ranked;
+  // A guest can put one page in millions of places, so each node is visited once.
+  absl::flat_hash_map<const Node*, int> ages_of_shared;
   const auto visit = [&](const auto& self, Node* node) -> int {
     const void* body = node == nullptr ? nullptr : node->body.load();
     if (body == nullptr || AgeOf(*node) > oldest_hot) return INT_MAX;
+    const bool is_shared = node->references > 1;
+    if (is_shared && ages_of_shared.contains(node)) return ages_of_shared[node];
     int age = node->level == 0 ? AgeOf(*node) : INT_MAX;
     if (node->level > 0) {
       const auto& children = *static_cast<const Children*>(body);
       for (const auto& child : children) __builtin_prefetch(child.load(std::memory_order_relaxed));
       for (Node* child : children) age = std::min(age, self(self, child));
     }
+    if (is_shared) ages_of_shared[node] = age;
     if (age != INT_MAX) ranked.emplace_back(age, -node->level, node);
     return age;
   };
   for (Node* root : roots) visit(visit, root);
 
   std::ranges::sort(ranked);
-  ranked.erase(std::ranges::unique(ranked).begin(), ranked.end());
   ranked.resize(std::min(ranked.size(), limit));
   std::vector<Hash> hashes;
   hashes.reserve(ranked.size());

@@ -50,7 +50,7 @@ class Catalog {
     uint32_t size_bytes : 27;
     uint32_t is_leaf : 1;
     uint32_t marked : 1;
-    uint32_t pinned : 1;  // A damaged branch may name it.
+    uint32_t pinned : 1;  // A branch that is damaged or missing may name it.
     Health health : 2;
     uint32_t wanted_at;  // A reading of now().
     uint32_t whole_at;   // The store's count of losses when all below it was last seen to be there.

@@ -90,6 +90,122 @@ TEST_F(ChargingTest, SpilledPagesAreCountedThoughTheirBranchesAreEvictedToo) {
   EXPECT_EQ(first_.balance().spilled_bytes, 0);
 }
 
+TEST_F(ChargingTest, SpilledPagesStayCountedWhenAnOlderCopyOfTheirBranchesIsFreed) {
+  StateFiles files = WriteAs(first_, bytes_);
+  StateFiles older = files;
+  ASSERT_TRUE(pager_->Spill(older).ok());
+  {
+    const Account::Scope scope(first_);
+    MemoryOf(files).Write(0, AsBytes(Noise(kPageBytes)));
+  }
+  EvictAll();
+  older.clear();
+  EXPECT_EQ(first_.balance().spilled_bytes, kBytes - kPageBytes);
+
+  ASSERT_TRUE(pager_->Spill(files).ok());
+  EvictAll();
+  EXPECT_EQ(first_.balance().spilled_bytes, kBytes);
+  EXPECT_LT(pool_.node_count(), 4);
+}
+
+TEST_F(ChargingTest, SpilledPagesStayCountedWhenSomethingElseHeldThemDuringEviction) {
+  StateFiles files = WriteAs(first_, bytes_);
+  ASSERT_TRUE(pager_->Spill(files).ok());
+  PageTree holder(pool_, PagesFor(kBytes));
+  for (uint64_t page = 0; page < PagesFor(kBytes); ++page) {
+    holder.ShareFrom(MemoryOf(files), PageIndex{page}, PageIndex{page});
+  }
+  EvictAll();
+  EXPECT_EQ(pool_.frame_count(), 0);
+  holder = PageTree(pool_, 1);
+  EXPECT_EQ(first_.balance().spilled_bytes, kBytes);
+  EvictAll();
+  EXPECT_FALSE(MemoryOf(files).root()->IsResident());
+  EXPECT_EQ(first_.balance().spilled_bytes, kBytes);
+}
+
+// Two trees of one account that have nearly all their pages in common, in different branches.
+class TwoHoldersTest : public ChargingTest,
+                       public testing::WithParamInterface<std::tuple<bool, bool>> {
+ protected:
+  TwoHoldersTest() {
+    const Account::Scope scope(first_);
+    if (std::get<0>(GetParam())) {
+      // Each branch is copied, as a running cluster's are after a cut.
+      second_files_ = first_files_;
+      for (uint64_t page = 0; page < PagesFor(kBytes); page += kFanout) {
+        MemoryOf(second_files_).Write(page * kPageBytes, AsBytes(Noise(kPageBytes)));
+      }
+    } else {
+      // The pages are shared one by one, as between a memory and a disk.
+      for (uint64_t page = 0; page < PagesFor(kBytes); ++page) {
+        MemoryOf(second_files_)
+            .ShareFrom(MemoryOf(first_files_), PageIndex{page},
+                       PageIndex{PagesFor(kBytes) - 1 - page});
+      }
+    }
+    EXPECT_TRUE(pager_->Spill(first_files_).ok());
+    EXPECT_TRUE(pager_->Spill(second_files_).ok());
+    EvictAll();
+  }
+
+  StateFiles& one() { return std::get<1>(GetParam()) ? first_files_ : second_files_; }
+  StateFiles& other() { return std::get<1>(GetParam()) ? second_files_ : first_files_; }
+
+  StateFiles first_files_ = WriteAs(first_, bytes_);
+  StateFiles second_files_ = WriteAs(first_, std::string(kBytes, '\0'));
+};
+INSTANTIATE_TEST_SUITE_P(, TwoHoldersTest, testing::Combine(testing::Bool(), testing::Bool()));
+
+TEST_P(TwoHoldersTest, SpilledPagesStayCountedWhicheverIsFreed) {
+  one().clear();
+  EXPECT_EQ(first_.balance().spilled_bytes, kBytes);
+  EvictAll();
+  EXPECT_EQ(first_.balance().spilled_bytes, kBytes);
+  EXPECT_LT(pool_.node_count(), 4);
+  other().clear();
+  EXPECT_EQ(first_.balance().spilled_bytes, 0);
+}
+
+TEST_P(TwoHoldersTest, PagesThatAreReadThroughEitherAreCountedOnce) {
+  const uint64_t spilled_bytes = first_.balance().spilled_bytes;
+  {
+    const Account::Scope scope(first_);
+    MemoryOf(one()).ForEachPage([](PageIndex, std::span<const std::byte>) {});
+  }
+  EXPECT_EQ(first_.balance().spilled_bytes, spilled_bytes - kBytes);
+  EvictAll();
+  EXPECT_EQ(first_.balance().spilled_bytes, spilled_bytes);
+}
+
+TEST_F(ChargingTest, SpilledPagesStayCountedInABranchThatHasOutlivedItsCopy) {
+  StateFiles files = WriteAs(first_, bytes_);
+  ASSERT_TRUE(pager_->Spill(files).ok());
+  PageTree holder(pool_, PagesFor(kBytes));
+  {
+    const Account::Scope scope(first_);
+    PageTree copy = MemoryOf(files);
+    for (uint64_t page = 0; page < PagesFor(kBytes); ++page) {
+      holder.ShareFrom(copy, PageIndex{page}, PageIndex{page});
+      copy.Write(page * kPageBytes, AsBytes("x"));
+    }
+  }
+  EvictAll();
+  holder = PageTree(pool_, 1);
+  EXPECT_EQ(first_.balance().spilled_bytes, kBytes);
+}
+
+TEST_F(ChargingTest, PagesThatAreWrittenAgainAfterTheirBranchWasEvictedCanBeEvicted) {
+  const StateFiles firsts = WriteAs(first_, bytes_);
+  // The second time, it finds that the store has all that is below the root.
+  for (int round = 0; round < 2; ++round) ASSERT_TRUE(pager_->Spill(firsts).ok());
+  EvictAll();
+  const StateFiles seconds = WriteAs(second_, bytes_);
+  ASSERT_TRUE(pager_->Spill(seconds).ok());
+  EvictAll();
+  EXPECT_EQ(pool_.frame_count(), 0);
+}
+
 TEST_F(ChargingTest, APageThatWasOnlyReadIsNotCountedAsSpilled) {
   const Hash checkpoint = pager_->Save(FilesOf(bytes_)).value();
   StateFiles files = pager_->Open(checkpoint).value();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/units.h"
 #include "page_files/page_files.h"
 #include "pages/pager.h"
 
@@ -11,6 +12,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr char kBytesName[] = "bytes";
+constexpr uint64_t kBytesInRam = 16_MiB;  // Of a string that is read or written in pieces.
 
 // A pool that trees pass through on their way to or from a store.
 struct Passage {
@@ -127,6 +129,81 @@ absl::StatusOr<std::string> GetBytes(BlobStore& store, const Hash& checkpoint) t
     return absl::InvalidArgumentError(fmt::format("{} is not a byte string", ToHex(checkpoint)));
   }
   return BytesOf(files.at(kBytesName));
+} catch (const PageUnavailable& unavailable) {
+  return unavailable.status();
+}
+
+struct BytesWriter::State {
+  State(BlobStore& store, uint64_t size_bytes)
+      : passage(store), tree(passage.pool, PagesFor(size_bytes)) {}
+
+  Passage passage;
+  PageTree tree;
+  uint64_t written_bytes = 0;
+  uint64_t spilled_bytes = 0;
+};
+
+BytesWriter::BytesWriter(BlobStore& store, uint64_t size_bytes)
+    : store_(store), size_bytes_(size_bytes) {}
+BytesWriter::~BytesWriter() = default;
+
+absl::Status BytesWriter::Append(std::string_view piece) try {
+  if (state_ == nullptr) state_ = std::make_unique<State>(store_, size_bytes_);
+  if (!IsWholePages(size_bytes_) || piece.size() > size_bytes_ - state_->written_bytes) {
+    return absl::InternalError("a byte string does not fit its pages");
+  }
+  state_->tree.Write(state_->written_bytes, AsBytes(piece));
+  state_->written_bytes += piece.size();
+  if (state_->written_bytes < state_->spilled_bytes + kBytesInRam) return absl::OkStatus();
+  state_->spilled_bytes = state_->written_bytes;
+  return state_->passage.Spilling()(state_->tree);
+} catch (const PageUnavailable& unavailable) {
+  return unavailable.status();
+}
+
+absl::StatusOr<Hash> BytesWriter::Finish() {
+  if (state_ == nullptr || state_->written_bytes != size_bytes_) {
+    return absl::InternalError("a byte string is shorter than was announced");
+  }
+  return state_->passage.pager.Save({{kBytesName, state_->tree}});
+}
+
+struct BytesReader::State {
+  explicit State(BlobStore& store) : passage(store) {}
+
+  Passage passage;
+  std::optional<Hash> opened;
+  StateFile file;
+  uint64_t unevicted_bytes = 0;
+};
+
+BytesReader::BytesReader(BlobStore& store) : store_(store) {}
+BytesReader::~BytesReader() = default;
+
+absl::StatusOr<std::string> BytesReader::Read(const Hash& checkpoint, uint64_t offset_bytes,
+                                              uint64_t max_bytes) try {
+  if (state_ == nullptr) state_ = std::make_unique<State>(store_);
+  if (state_->opened != checkpoint) {
+    ASSIGN_OR_RETURN(StateFiles files, state_->passage.pager.Open(checkpoint));
+    if (!files.contains(kBytesName)) {
+      return absl::InvalidArgumentError(fmt::format("{} is not a byte string", ToHex(checkpoint)));
+    }
+    state_->file = std::move(files.at(kBytesName));
+    state_->opened = checkpoint;
+  }
+  const uint64_t size_bytes = SizeOf(state_->file);
+  if (offset_bytes >= size_bytes) return "";
+  const auto* tree = std::get_if<PageTree>(&state_->file);
+  if (tree == nullptr) return std::get<std::string>(state_->file).substr(offset_bytes, max_bytes);
+
+  std::string bytes(std::min(max_bytes, size_bytes - offset_bytes), '\0');
+  tree->Read(offset_bytes, std::as_writable_bytes(std::span(bytes)));
+  state_->unevicted_bytes += bytes.size();
+  if (state_->unevicted_bytes >= kBytesInRam) {
+    state_->unevicted_bytes = 0;
+    state_->passage.pager.Evict(UINT64_MAX);
+  }
+  return bytes;
 } catch (const PageUnavailable& unavailable) {
   return unavailable.status();
 }

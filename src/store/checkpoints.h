@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <functional>
 #include <map>
+#include <memory>
 #include <string>
 
 #include "pages/blob_store.h"
@@ -32,6 +33,38 @@ absl::Status ExportPieces(BlobStore& store, const Hash& checkpoint,
 // A byte string, such as a large input, as a checkpoint of one file.
 absl::StatusOr<Hash> PutBytes(BlobStore& store, std::string bytes);
 absl::StatusOr<std::string> GetBytes(BlobStore& store, const Hash& checkpoint);
+
+// Writes such a string a piece at a time. It must be of whole pages, and may then have any size.
+class BytesWriter {
+ public:
+  BytesWriter(BlobStore& store, uint64_t size_bytes);
+  ~BytesWriter();
+
+  absl::Status Append(std::string_view piece);
+  absl::StatusOr<Hash> Finish();  // Once it has had `size_bytes`.
+
+ private:
+  struct State;
+  BlobStore& store_;
+  const uint64_t size_bytes_;
+  std::unique_ptr<State> state_;  // Made by the first call, since that takes milliseconds.
+};
+
+// Reads parts of such strings. One that is not of whole pages is held until another is read.
+class BytesReader {
+ public:
+  explicit BytesReader(BlobStore& store);
+  ~BytesReader();
+
+  // Gives less than `max_bytes` only at the string's end.
+  absl::StatusOr<std::string> Read(const Hash& checkpoint, uint64_t offset_bytes,
+                                   uint64_t max_bytes);
+
+ private:
+  struct State;
+  BlobStore& store_;
+  std::unique_ptr<State> state_;  // Likewise.
+};
 
 // Sends only what `to` lacks, so it also repairs. DATA_LOSS if `from` lacks some of that.
 absl::Status CopyCheckpoint(BlobStore& from, BlobStore& to, const Hash& checkpoint);

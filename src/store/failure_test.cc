@@ -152,6 +152,41 @@ TEST_F(FailureTest, APackThatWasNotListedIsNeitherReplacedNorOverlooked) {
   ExpectWholeAfterARestart();
 }
 
+TEST_F(FailureTest, WhatAPackThatWasMissingAtTheStartLeadsToIsKept) {
+  TakeAway(branches_);
+  Restart({.pin_found_packs = true});
+  AddGarbage();
+  EXPECT_EQ(Collect({checkpoint_}), OkStatus());
+  EXPECT_EQ(Packs(), std::vector{pages_});
+
+  PutBack(branches_);
+  ExpectWholeAfterARestart();
+  Restart({.pin_found_packs = true});
+  store_->UnpinFoundPacks();
+  EXPECT_EQ(Collect({}), OkStatus());
+  EXPECT_TRUE(Packs().empty());
+}
+
+TEST_F(FailureTest, NoNewPackTakesTheNameOfAMissingOne) {
+  const Store::Options options = {.numbers_file = root_.path() / "numbers"};
+  Restart(options);
+  AddGarbage();
+  const fs::path newest = Packs().back();
+  TakeAway(newest);
+  Restart(options);
+  AddGarbage();
+  EXPECT_GT(Packs().back(), newest);
+}
+
+TEST_F(FailureTest, VerifyingFindsDamageThatNothingHasMetUnlessTheBaseSharesIt) {
+  const Hash longer = pager_->Save(FilesOf(bytes_ + Noise(1_MiB))).value();
+  EXPECT_EQ(store_->Verify(longer), OkStatus());
+  Flip(pages_, 100);
+  EXPECT_EQ(store_->Find(longer), OkStatus());
+  EXPECT_EQ(store_->Verify(longer, checkpoint_), OkStatus());
+  EXPECT_TRUE(absl::IsDataLoss(store_->Verify(longer)));
+}
+
 TEST_F(FailureTest, RewritingDeletesNoPackThatItMisread) {
   const std::string few = bytes_.substr(0, 4 * kPageBytes);
   const Hash kept = pager_->Save(FilesOf(few)).value();

@@ -3,10 +3,12 @@
 #include <fcntl.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/fault_point.h"
 #include "base/invariant.h"
 #include "base/units.h"
+#include "store/disk_calls.h"
 #include "store/frame.h"
 
 namespace coppice {
@@ -45,6 +47,7 @@ absl::Status RenameToNewName(const fs::path& from, const fs::path& to) {
 
 absl::Status WriteDurably(const fs::path& partial, const fs::path& path, std::string_view head,
                           std::span<const std::string> chunks) {
+  const DiskCall call;
   ASSIGN_OR_RETURN(const OpenFile file, OpenFile::Open(partial, O_WRONLY | O_CREAT | O_TRUNC));
   RETURN_IF_ERROR(file.WriteAt(0, AsBytes(head)));
   FaultPoint("store.pack_half_written");
@@ -101,16 +104,37 @@ absl::StatusOr<std::vector<PackEntry>> PackBuilder::Write(const fs::path& path) 
 
 template <typename Attempt>
 auto PackReader::WithRetry(Attempt attempt) {
+  const DiskCall call;
   auto first = attempt();
   if (first.ok()) return first;
   // An attempt may take several reads, so wrong bytes that come and go can spoil two in a row.
+  std::vector<Extent> extents;
   for (int retry = 0; retry < 2; ++retry) {
     DropCache();
     file_.reset();
+    extents_read_.emplace();
     auto again = attempt();
+    extents = *std::exchange(extents_read_, std::nullopt);
     if (!absl::IsDataLoss(again.status())) return again;
   }
+  if (const absl::Status confirmed = Confirm(extents); !confirmed.ok()) first = confirmed;
   return first;
+}
+
+// Damage is in the file, so it is the same however that is read. A fault on the way from the file
+// can spoil every read, and even equal reads equally.
+absl::Status PackReader::Confirm(std::span<const Extent> extents) {
+  DropCache();
+  for (const Extent& extent : extents) {
+    std::vector<std::byte> bytes(extent.size_bytes);
+    const size_t split = bytes.size() / 3;
+    RETURN_IF_ERROR(ReadAt(extent.offset_bytes, std::span(bytes).first(split)));
+    RETURN_IF_ERROR(ReadAt(extent.offset_bytes + split, std::span(bytes).subspan(split)));
+    if (Sha256(bytes) == extent.hash) continue;
+    return absl::UnavailableError(
+        fmt::format("reads of {} disagree about its bytes", path_.string()));
+  }
+  return absl::OkStatus();
 }
 
 absl::StatusOr<PackReader::Table> PackReader::ReadTable() {
@@ -122,6 +146,7 @@ absl::StatusOr<PackReader::Record> PackReader::Read(const PackEntry& entry) {
 }
 
 void PackReader::DropCache() {
+  const DiskCall call;
   if (Open().ok()) file_->DropCache();
 }
 
@@ -139,6 +164,7 @@ absl::Status PackReader::Open() {
 absl::Status PackReader::ReadAt(uint64_t offset_bytes, std::span<std::byte> out) {
   RETURN_IF_ERROR(Open());
   const absl::Status read = file_->ReadAt(offset_bytes, out);
+  if (read.ok() && extents_read_) extents_read_->push_back({offset_bytes, out.size(), Sha256(out)});
   const bool is_short =
       absl::IsOutOfRange(read) && file_->Size().value_or(UINT64_MAX) < offset_bytes + out.size();
   return is_short ? absl::DataLossError(read.message()) : AsUnavailable(read);

@@ -43,8 +43,9 @@ class PackBuilder {
 };
 
 // Reads one pack. A read that fails is made up to twice more, from the disk, by a new descriptor.
-// The error is DATA_LOSS only if both times the file was seen to be missing, short or wrong. Any
-// other is UNAVAILABLE, and says nothing about what the file holds.
+// The error is DATA_LOSS only if both times the file was seen to be missing, short or wrong, and
+// the wrong bytes are the same when they are read in other pieces. Any other is UNAVAILABLE, and
+// says nothing about what the file holds.
 class PackReader {
  public:
   explicit PackReader(std::filesystem::path path) : path_(std::move(path)) {}
@@ -65,8 +66,16 @@ class PackReader {
   void DropCache();
 
  private:
+  struct Extent {
+    uint64_t offset_bytes;
+    uint64_t size_bytes;
+    Hash hash;  // Of what a read gave.
+  };
+
   template <typename Attempt>
   auto WithRetry(Attempt attempt);
+  // UNAVAILABLE unless the disk gives the same bytes again.
+  absl::Status Confirm(std::span<const Extent> extents);
   absl::Status Open();
   absl::Status ReadAt(uint64_t offset_bytes, std::span<std::byte> out);
   absl::StatusOr<Table> ReadTableOnce();
@@ -75,6 +84,7 @@ class PackReader {
 
   std::filesystem::path path_;
   std::optional<OpenFile> file_;
+  std::optional<std::vector<Extent>> extents_read_;  // Set only during a retry.
 };
 
 }  // namespace coppice

@@ -2,6 +2,10 @@
 
 #include <absl/strings/numbers.h>
 
+#include <random>
+
+#include "base/file.h"
+#include "store/disk_calls.h"
 #include "store/pack.h"
 
 namespace coppice {
@@ -11,6 +15,10 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kPackExtension = ".pack";
 constexpr std::string_view kSetAsideExtension = ".damaged";
+constexpr uint32_t kNumbersReservedAtOnce = 1000;
+// Earlier releases began at 1. Most numbers are left above these, and names still begin with 0.
+constexpr uint32_t kLowestFirstNumber = 1 << 27;
+constexpr uint32_t kHighestFirstNumber = 900'000'000;
 
 absl::Status Unavailable(int error_number, std::string_view action, const fs::path& path) {
   return absl::UnavailableError(FileError(error_number, action, path).message());
@@ -18,11 +26,26 @@ absl::Status Unavailable(int error_number, std::string_view action, const fs::pa
 
 }  // namespace
 
+PackList::PackList(fs::path folder, Clock::duration lasting_failure, fs::path numbers_file)
+    : folder_(std::move(folder)),
+      lasting_failure_(lasting_failure),
+      numbers_file_(std::move(numbers_file)) {
+  if (numbers_file_.empty()) return;
+  uint32_t reserved = 0;
+  if (!absl::SimpleAtoi(ReadFile(numbers_file_).value_or(""), &reserved)) {
+    // This disk may replace one whose packs will be put back from a backup.
+    std::random_device random;
+    reserved = std::uniform_int_distribution(kLowestFirstNumber, kHighestFirstNumber)(random);
+  }
+  last_number_ = reserved;
+}
+
 fs::path PackList::PathOf(uint32_t pack) const {
   return folder_ / fmt::format("{:010}{}", pack, kPackExtension);
 }
 
 absl::Status PackList::Scan() {
+  const DiskCall call;
   std::set<uint32_t> found;
   uint64_t set_aside_bytes = 0;
   std::error_code error;
@@ -59,9 +82,22 @@ absl::Status PackList::Scan() {
 }
 
 uint32_t PackList::BeginWrite() {
-  const Lock lock(mutex_);
-  being_written_.insert(++last_number_);
-  return last_number_;
+  const uint32_t pack = [&] {
+    const Lock lock(mutex_);
+    being_written_.insert(++last_number_);
+    return last_number_;
+  }();
+  ReserveNumber(pack);
+  return pack;
+}
+
+// A failure does not stop the pack, which may be the one that makes room on a full disk.
+void PackList::ReserveNumber(uint32_t pack) {
+  const Lock lock(reserving_);
+  if (numbers_file_.empty() || pack <= last_reserved_) return;
+  const DiskCall call;
+  const uint32_t last = pack + kNumbersReservedAtOnce;
+  if (WriteFileAtomically(numbers_file_, std::to_string(last)).ok()) last_reserved_ = last;
 }
 
 void PackList::EndWrite(uint32_t pack) {
@@ -80,6 +116,7 @@ void PackList::NoteLoaded(uint32_t pack, uint64_t size_bytes) {
 absl::Status PackList::Remove(uint32_t pack) {
   const State state = Find(pack).state;
   if (state == State::kInDoubt) return absl::OkStatus();
+  const DiskCall call;
   const fs::path path = PathOf(pack);
   uint64_t set_aside_bytes = 0;
   if (state == State::kSound) {

@@ -38,8 +38,9 @@ class PackList {
     Clock::time_point due;
   };
 
-  PackList(std::filesystem::path folder, Clock::duration lasting_failure)
-      : folder_(std::move(folder)), lasting_failure_(lasting_failure) {}
+  // The last two are as in Store::Options.
+  PackList(std::filesystem::path folder, Clock::duration lasting_failure,
+           std::filesystem::path numbers_file);
 
   const std::filesystem::path& folder() const { return folder_; }
   std::filesystem::path PathOf(uint32_t pack) const;
@@ -95,10 +96,16 @@ class PackList {
 
  private:
   void Condemn(Pack& pack) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Sees that the file of numbers covers this one.
+  void ReserveNumber(uint32_t pack);
 
   const std::filesystem::path folder_;
   const Clock::duration lasting_failure_;
+  const std::filesystem::path numbers_file_;
   std::atomic<uint64_t> damage_{0};
+
+  Mutex reserving_;
+  uint32_t last_reserved_ ABSL_GUARDED_BY(reserving_) = 0;
 
   mutable Mutex mutex_;
   std::map<uint32_t, Pack> packs_ ABSL_GUARDED_BY(mutex_);

@@ -103,6 +103,24 @@ TEST_F(Sharing, TheHottestAreThoseThatAnyTreeUsedLast) {
   EXPECT_EQ(hot.back(), MemoryOf(files).PageHash(PageIndex{77}));
 }
 
+// One page fills the largest tree, so a walk that visited every place would never end.
+TEST_F(Sharing, APageThatIsInManyPlacesIsRankedOnce) {
+  std::vector<std::string> blobs = {NodeBlob(0, AsBytes(Noise(kPageBytes)))};
+  for (int level = 1; level < kLevels; ++level) {
+    const std::vector<Hash> children(kFanout, HashOfBlob(blobs.back()));
+    blobs.push_back(NodeBlob(level, std::as_bytes(std::span(children))));
+  }
+  blobs.push_back(
+      ManifestBlob({{"memory", PageTree::kMaxPages * kPageBytes, HashOfBlob(blobs.back())}}));
+  ASSERT_TRUE(home_.store->Put(blobs).ok());
+  StateFiles files = home_.pager.Open(HashOfBlob(blobs.back())).value();
+  ASSERT_TRUE(ReadBack(MemoryOf(files), AsText(BodyOfBlob(blobs[0]))).ok());
+
+  const std::vector<Hash> hot = home_.pager.Hottest(files, 1000, /*ticks=*/20);
+  ASSERT_EQ(hot.size(), kLevels);
+  EXPECT_EQ(hot.back(), HashOfBlob(blobs[0]));
+}
+
 TEST_F(Sharing, APageThatIsLentAndBorrowedBackIsNotDropped) {
   EXPECT_TRUE(ReadAfterBorrowingBack().ok());
 }

@@ -9,6 +9,8 @@
 #include <future>
 
 #include "base/units.h"
+#include "store/disk_calls.h"
+#include "store/disk_reserve.h"
 
 namespace coppice {
 namespace {
@@ -19,9 +21,9 @@ namespace fs = std::filesystem;
 constexpr int kMaxDepth = 10;
 constexpr size_t kCopyThreads = 6;
 
-// The journal may be on the same disk, and it needs room to record the prunes that would free some.
-uint64_t ReserveBytes(const fs::space_info& space) {
-  return std::min<uint64_t>(256_MiB, space.capacity / 8);
+fs::space_info SpaceOf(const fs::path& folder, std::error_code& error) {
+  const DiskCall call;
+  return fs::space(folder, error);
 }
 
 }  // namespace
@@ -202,7 +204,7 @@ bool Store::Keep(const Hash& hash) {
 absl::Status Store::AddNewBlobs(const PackBuilder& builder, Room room) {
   if (builder.empty()) return absl::OkStatus();
   std::error_code error;
-  const fs::space_info space = fs::space(packs_.folder(), error);
+  const fs::space_info space = SpaceOf(packs_.folder(), error);
   const uint64_t kept_bytes = ReserveBytes(space) / 4 * (room == Room::kAll ? 4 : 5);
   if (error || space.available >= builder.size_bytes() + kept_bytes) {
     refused_bytes_ = 0;
@@ -218,16 +220,13 @@ absl::Status Store::AddNewBlobs(const PackBuilder& builder, Room room) {
 
 bool Store::IsFull() const {
   std::error_code error;
-  const fs::space_info space = fs::space(packs_.folder(), error);
+  const fs::space_info space = SpaceOf(packs_.folder(), error);
   return !error && space.available < ReserveBytes(space) * 3 / 2 + refused_bytes_;
 }
 
 uint64_t Store::FreeBytes() const {
-  std::error_code error;
-  const fs::space_info space = fs::space(packs_.folder(), error);
-  // As a write does, this takes a disk that will not say for one that has room.
-  if (error) return INT64_MAX;
-  return space.available - std::min<uint64_t>(space.available, ReserveBytes(space) * 3 / 2);
+  const DiskCall call;
+  return RoomBeyondReserve(packs_.folder());
 }
 
 absl::StatusOr<std::vector<uint32_t>> Store::StoredSizes(std::span<const Hash> hashes) {

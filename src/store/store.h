@@ -26,6 +26,14 @@ class Store final : public BlobStore {
     std::chrono::milliseconds lasting_failure = std::chrono::seconds(10);
     // Room that is held on the disk, for a collection to use when there is no other.
     uint64_t spare_bytes = 0;
+    // No blob of the packs that are found in the folder is collected until UnpinFoundPacks.
+    // Gain: a pack that is missing at the start cannot make sound ones look like garbage. No figure
+    // was measured. Off because the caller must decide when to unpin. Turn it on for a store that
+    // outlives its process, as every host does (journal/bug-l10-pack-unseen-at-start.md).
+    bool pin_found_packs = false;
+    // If set, a file that records which numbers packs may have had. Without it, a new pack can take
+    // the name of one that is missing, which then cannot be put back.
+    std::filesystem::path numbers_file;
   };
   // Makes the folder if need be. Packs that are damaged or unreadable do not make it fail.
   static absl::StatusOr<std::unique_ptr<Store>> Open(const std::filesystem::path& folder,
@@ -60,6 +68,13 @@ class Store final : public BlobStore {
   // it cannot be read, for however long. DATA_LOSS if a part is missing or wrong.
   absl::Status Find(const Hash& checkpoint);
 
+  // Reads and checks each blob of a checkpoint that `base` does not have in the same place.
+  // UNAVAILABLE if one cannot be read, and DATA_LOSS if one is missing or wrong.
+  absl::Status Verify(const Hash& checkpoint, const Hash& base = kHoleHash);
+
+  // Whether a collection could name every blob of a checkpoint, though pages may be lost.
+  bool CanReadAllBranches(const Hash& checkpoint);
+
   // Reads again the packs whose reads have failed, and so ends doubts. Call it every second or so.
   void Recheck();
   // Reads and checks every blob, and returns how many were damaged or lost. Find is then exact.
@@ -85,6 +100,11 @@ class Store final : public BlobStore {
   // If a reachable branch is in doubt, it frees nothing and is UNAVAILABLE. If one is damaged, all
   // that the store held when that was found is kept. A damaged pack is set aside, never deleted.
   absl::Status Collect(const std::function<absl::StatusOr<std::vector<Hash>>()>& find_roots);
+
+  // A store that has just been opened cannot tell garbage from the rest of a checkpoint whose top
+  // is in a missing pack. Call this from `find_roots`, once no root can be such a checkpoint.
+  void UnpinFoundPacks() { found_packs_pinned_ = false; }
+  bool found_packs_pinned() const { return found_packs_pinned_; }
 
   // Whether writes are refused for want of room, or are about to be.
   bool IsFull() const;
@@ -121,7 +141,9 @@ class Store final : public BlobStore {
   };
 
   Store(std::filesystem::path folder, const Options& options)
-      : options_(options), packs_(std::move(folder), options.lasting_failure) {}
+      : options_(options),
+        packs_(std::move(folder), options.lasting_failure, options.numbers_file),
+        found_packs_pinned_(options.pin_found_packs) {}
 
   // NOT_FOUND if it is not listed, UNAVAILABLE if it is in doubt, and DATA_LOSS if it is damaged.
   absl::StatusOr<PackReader::Record> Read(const Hash& hash, Cursor& cursor);
@@ -154,6 +176,7 @@ class Store final : public BlobStore {
   const Options options_;
   Catalog catalog_;
   PackList packs_;
+  std::atomic<bool> found_packs_pinned_;
   std::atomic<uint32_t> losses_{1};
   std::atomic<uint64_t> scrubbed_damage_{0};  // PackList::damage() when the last scrub ended.
   std::atomic<uint64_t> pinned_bytes_{0};

@@ -1,7 +1,10 @@
 // Reading packs in order to learn what is in them, and whether it is sound.
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 
+#include "store/delta.h"
 #include "store/store.h"
 
 namespace coppice {
@@ -32,6 +35,9 @@ void Store::LoadPack(uint32_t pack, bool wanted) {
     const bool fits = uint64_t{entry.offset_bytes} + entry.size_bytes <= table->file_bytes;
     const absl::Status read = fits ? absl::OkStatus() : reader.Read(entry).status();
     catalog_.Place(pack, entry, wanted, HealthAfter(read));
+    if (found_packs_pinned_) {
+      catalog_.Update(entry.hash, [](Catalog::Entry& found) { found.pinned = true; });
+    }
     if (!read.ok()) packs_.NoteFailure(pack, read, /*is_new=*/true);
   }
   packs_.NoteLoaded(pack, table->file_bytes);
@@ -42,6 +48,45 @@ bool Store::NoteRead(uint32_t pack, const PackEntry& entry, const absl::Status& 
   if (!before || outcome.ok()) return before.has_value();
   if (*before == Health::kSound) ++losses_;
   packs_.NoteFailure(pack, outcome, /*is_new=*/*before != HealthAfter(outcome));
+  return true;
+}
+
+absl::Status Store::Verify(const Hash& checkpoint, const Hash& base) {
+  absl::flat_hash_set<Hash> seen;
+  Cursor cursor;
+  Cursor base_cursor;
+  for (std::vector<BasedHash> pending = {{checkpoint, base}}; !pending.empty();) {
+    const BasedHash next = pending.back();
+    pending.pop_back();
+    if (next.hash == next.base || !seen.insert(next.hash).second) continue;
+    const absl::StatusOr<PackReader::Record> record = Read(next.hash, cursor);
+    if (absl::IsNotFound(record.status())) {
+      return absl::DataLossError(fmt::format("blob {} is missing", ToHex(next.hash)));
+    }
+    RETURN_IF_ERROR(record.status());
+    if (const auto entry = catalog_.Find(next.hash); entry && entry->is_leaf) continue;
+    const std::string earlier = Read(next.base, base_cursor).value_or(PackReader::Record()).blob;
+    ASSIGN_OR_RETURN(const std::vector<BasedHash> below, PairReferences(record->blob, earlier));
+    pending.insert(pending.end(), below.rbegin(), below.rend());
+  }
+  return absl::OkStatus();
+}
+
+bool Store::CanReadAllBranches(const Hash& checkpoint) {
+  absl::flat_hash_set<Hash> seen;
+  Cursor cursor;
+  for (std::vector<Hash> pending = {checkpoint}; !pending.empty();) {
+    const Hash next = pending.back();
+    pending.pop_back();
+    if (!seen.insert(next).second) continue;
+    if (const auto entry = catalog_.Find(next); entry && entry->is_leaf) continue;
+    const absl::StatusOr<PackReader::Record> record = Read(next, cursor);
+    if (!record.ok()) return false;
+    if (IsNodeBlob(record->blob, 1)) continue;
+    const absl::StatusOr<std::vector<Hash>> below = ReferencesOf(record->blob);
+    if (!below.ok()) return false;
+    pending.insert(pending.end(), below->begin(), below->end());
+  }
   return true;
 }
 

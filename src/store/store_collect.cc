@@ -43,10 +43,11 @@ class Store::Collector {
       Sweep();
     }
     FaultPoint("store.collect_swept");
+    const bool knows_all_in_use = !marking_incomplete_ && !store_.found_packs_pinned_;
     // Deleting comes first, because it needs no room.
     absl::Status status;
     for (const auto& [number, pack] : packs_) {
-      if (!live_bytes_.contains(number) && (pack.loaded || !marking_incomplete_)) {
+      if (!live_bytes_.contains(number) && (pack.loaded || knows_all_in_use)) {
         status.Update(Remove(number));
       }
     }
@@ -112,22 +113,23 @@ class Store::Collector {
   // until a marking is complete again, and only what came later is collected.
   void Sweep() ABSL_NO_THREAD_SAFETY_ANALYSIS {
     const uint64_t damage = store_.packs_.damage();
-    const bool pin_all = store_.pinned_damage_ != damage;
+    const bool pin_all = marking_incomplete_ && store_.pinned_damage_ != damage;
+    const bool keep_pins = marking_incomplete_ || store_.found_packs_pinned_;
     store_.pinned_damage_ = marking_incomplete_ ? std::optional(damage) : std::nullopt;
     // A pinned branch may outlive something that it names.
-    if (marking_incomplete_) ++store_.losses_;
+    if (keep_pins) ++store_.losses_;
 
     uint64_t pinned_bytes = 0;
     packs_ = store_.packs_.All();
     store_.catalog_.Filter([&](const Hash&, Catalog::Entry& entry) {
-      entry.pinned = marking_incomplete_ && (pin_all || entry.pinned);
+      entry.pinned = pin_all || (keep_pins && entry.pinned);
       if (!entry.marked && !entry.pinned) return false;
       const uint64_t bytes = sizeof(PackEntry) + entry.size_bytes;
       if (!entry.marked) pinned_bytes += bytes;
       live_bytes_[entry.pack] += entry.is_sound() ? bytes : 0;
       return true;
     });
-    store_.pinned_bytes_ = pinned_bytes;
+    store_.pinned_bytes_ = marking_incomplete_ ? pinned_bytes : 0;
   }
 
   std::vector<uint32_t> ChoosePacksToRewrite() const {

@@ -6,10 +6,10 @@
 
 namespace coppice {
 
-absl::StatusOr<TarReader> TarReader::Open(const std::filesystem::path& path) {
+absl::StatusOr<TarReader> TarReader::Open(const std::filesystem::path& path, Format format) {
   TarReader reader;
   archive_read_support_format_tar(reader.archive_.get());
-  archive_read_support_filter_gzip(reader.archive_.get());
+  if (format == Format::kPlainOrGzipped) archive_read_support_filter_gzip(reader.archive_.get());
   if (archive_read_open_filename(reader.archive_.get(), path.c_str(), 256_KiB) != ARCHIVE_OK) {
     return reader.Failure();
   }

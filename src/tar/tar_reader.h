@@ -10,10 +10,12 @@
 
 namespace coppice {
 
-// Goes through a tar archive, plain or gzipped, holding little of it at a time.
+// Goes through a tar archive, holding little of it at a time.
 class TarReader {
  public:
-  static absl::StatusOr<TarReader> Open(const std::filesystem::path& path);
+  // A small gzipped archive can have content of any size.
+  enum class Format { kPlain, kPlainOrGzipped };
+  static absl::StatusOr<TarReader> Open(const std::filesystem::path& path, Format format);
 
   // Null at the end. An entry has a name, and lasts until the next call.
   absl::StatusOr<archive_entry*> Next();

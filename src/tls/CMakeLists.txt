@@ -1,1 +1,2 @@
-coppice_library(tls SOURCES credentials.cc DEPS base absl::synchronization OpenSSL::Crypto PkgConfig::GRPC)
+coppice_library(tls SOURCES credentials.cc listener.cc
+  DEPS base absl::synchronization OpenSSL::Crypto PkgConfig::GRPC)

@@ -25,20 +25,47 @@ using namespace std::chrono_literals;
 
 constexpr uint64_t kMaxLogBytes = 16_MiB;
 
+// Empty if there is no such file. A shortage of descriptors is waited out, or it would make a
+// running process look as if it had gone.
 std::string FirstLine(const fs::path& path) {
-  std::string line;
   std::ifstream file(path);
+  while (!file.is_open() && (errno == EMFILE || errno == ENFILE || errno == ENOMEM)) {
+    std::this_thread::sleep_for(10ms);
+    file.open(path);
+  }
+  std::string line;
   std::getline(file, line);
   return line;
+}
+
+// The fields of /proc/PID/stat that follow the name. None if there is no such process.
+std::vector<std::string> StatOf(pid_t pid) {
+  const std::string stat = FirstLine(fmt::format("/proc/{}/stat", pid));
+  const size_t name_end = stat.rfind(')');
+  if (name_end == std::string::npos) return {};
+  return absl::StrSplit(stat.substr(name_end + 2), ' ');
+}
+
+// Whether the process has been killed, or its first thread has begun to exit.
+bool IsEnding(pid_t pid) {
+  constexpr size_t kFlags = 6;
+  constexpr uint64_t kExiting = 4;  // The kernel's PF_EXITING, which a zombie keeps.
+  const std::vector<std::string> fields = StatOf(pid);
+  if (fields.size() > kFlags && (std::stoull(fields[kFlags]) & kExiting) != 0) return true;
+
+  constexpr std::string_view kPending = "ShdPnd:";
+  std::ifstream status(fmt::format("/proc/{}/status", pid));
+  for (std::string line; std::getline(status, line);) {
+    if (!line.starts_with(kPending)) continue;
+    return (std::strtoull(line.c_str() + kPending.size(), nullptr, 16) >> (SIGKILL - 1) & 1) != 0;
+  }
+  return false;
 }
 
 // What tells this process from every other that has had or will have its pid. Empty once it has
 // exited, which for a zombie is when its last thread has, and its files and ports are free.
 std::string Identify(pid_t pid) {
-  const std::string stat = FirstLine(fmt::format("/proc/{}/stat", pid));
-  const size_t name_end = stat.rfind(')');
-  if (name_end == std::string::npos) return "";
-  const std::vector<std::string> fields = absl::StrSplit(stat.substr(name_end + 2), ' ');
+  const std::vector<std::string> fields = StatOf(pid);
   constexpr size_t kState = 0, kThreads = 17, kStartTime = 19;
   if (fields.size() <= kStartTime || (fields[kState] == "Z" && fields[kThreads] == "1")) return "";
   return fmt::format("{} {} {}", pid, fields[kStartTime],
@@ -102,7 +129,9 @@ absl::Status Daemon::Start(const std::vector<std::string>& command, Lifetime lif
     execvp(argv[0], argv.data());
     _exit(write(STDERR_FILENO, not_found.data(), not_found.size()) > 0 ? 127 : 126);
   }
-  RETURN_IF_ERROR(WriteFileAtomically(pid_file_, Identify(child) + "\n"));
+  RETURN_IF_ERROR(WriteFileAtomically(
+      pid_file_,
+      fmt::format("{}\n{}\n", Identify(child), fs::absolute(pid_file_, ignored).string())));
   if (write(recorded.get(), "y", 1) != 1) return absl::ErrnoToStatus(errno, "pipe");
   return absl::OkStatus();
 }
@@ -133,8 +162,20 @@ std::string Daemon::LogTail(int lines) const {
 std::optional<pid_t> Daemon::pid() const {
   const std::string recorded = FirstLine(pid_file_);
   const pid_t pid = std::atoi(recorded.c_str());
-  if (pid <= 0 || Identify(pid) != recorded) return std::nullopt;
+  if (pid <= 0 || Identify(pid) != recorded || FindOriginal()) return std::nullopt;
   return pid;
+}
+
+// A file that was moved is no longer where it was written.
+std::optional<fs::path> Daemon::FindOriginal() const {
+  const std::vector<std::string> lines = absl::StrSplit(ReadFile(pid_file_).value_or(""), '\n');
+  if (lines.size() < 2 || Identify(std::atoi(lines[0].c_str())) != lines[0]) return std::nullopt;
+  const fs::path original = lines[1];
+  std::error_code unknown;
+  const bool is_same = fs::equivalent(original.parent_path(),
+                                      fs::absolute(pid_file_, unknown).parent_path(), unknown);
+  if (is_same || unknown || FirstLine(original) != lines[0]) return std::nullopt;
+  return original;
 }
 
 bool Daemon::is_paused() const {
@@ -147,13 +188,13 @@ void Daemon::Signal(int signal) const {
 }
 
 void Daemon::AwaitExitIfKilled() const {
-  constexpr std::string_view kPending = "ShdPnd:";
-  std::ifstream status(fmt::format("/proc/{}/status", pid().value_or(0)));
-  for (std::string line; std::getline(status, line);) {
-    if (!line.starts_with(kPending)) continue;
-    const uint64_t signals = std::strtoull(line.c_str() + kPending.size(), nullptr, 16);
-    if ((signals >> (SIGKILL - 1) & 1) != 0) AwaitExit(60s);
+  const auto deadline = std::chrono::steady_clock::now() + 60s;
+  const std::optional<pid_t> was = pid();
+  if (!was) return;
+  while (pid() && IsEnding(*was) && std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(5ms);
   }
+  if (!pid()) waitpid(*was, nullptr, WNOHANG);  // In case it is our own child.
 }
 
 bool Daemon::AwaitExit(std::chrono::milliseconds timeout) const {

@@ -29,11 +29,14 @@ class Daemon {
                             std::chrono::seconds timeout) const;
 
   std::optional<pid_t> pid() const;  // If it is running.
+  // If its file is only a copy of that of a running process, where that one is. It is then not
+  // ours.
+  std::optional<std::filesystem::path> FindOriginal() const;
   bool is_paused() const;
   void Signal(int signal) const;
   bool AwaitExit(std::chrono::milliseconds timeout) const;
-  // A process that has been killed lasts until its last thread has run, which on a busy machine is
-  // long enough to be taken for one that serves.
+  // A process that has exited or been killed lasts until its last thread has run, which on a busy
+  // machine is long enough to be taken for one that serves.
   void AwaitExitIfKilled() const;
   // SIGKILL, and waits for it to be gone.
   void Kill() const;

@@ -27,7 +27,27 @@ class DisuseTest : public testing::Test, public JournalFixture {
     Ok(Client().Transact(writes.ToRequest()));
     Ok(journal->CatchUp());
   }
+
+  int64_t BeginDrain(const std::string& name) {
+    Ok(journal->SetDrained(name, true));
+    return journal->Read([&](const Tree& tree) { return tree.RevisionOfDrain(name); });
+  }
+  void Drain(const std::string& name) { Ok(journal->FinishDrain(name, BeginDrain(name))); }
 };
+
+TEST_F(DisuseTest, AHostIsRemovedOnlyOnceItsLatestDrainHasFinished) {
+  Open("b");
+  Ok(journal->CatchUp());
+  const int64_t undone = BeginDrain("b");
+  EXPECT_TRUE(absl::IsInvalidArgument(journal->RemoveHost("b")));
+  Ok(journal->SetDrained("b", false));
+  EXPECT_TRUE(absl::IsFailedPrecondition(journal->FinishDrain("b", undone)));
+  const int64_t latest = BeginDrain("b");
+  EXPECT_TRUE(absl::IsFailedPrecondition(journal->FinishDrain("b", undone)));
+  Ok(journal->FinishDrain("b", latest));
+  BeginDrain("b");  // A retry takes nothing back.
+  Ok(journal->RemoveHost("b"));
+}
 
 TEST_F(DisuseTest, OnlyWhatIsUnusedOrHasDepartedIsForgotten) {
   Ok(journal->Create({.id = "root", .from = Record("used")}));
@@ -35,7 +55,7 @@ TEST_F(DisuseTest, OnlyWhatIsUnusedOrHasDepartedIsForgotten) {
   for (const char* name : {"departed", "down"}) Open(name);
   const auto drained = Open("drained");
   Ok(journal->CatchUp());
-  for (const char* name : {"departed", "drained"}) Ok(journal->SetDrained(name, true));
+  for (const char* name : {"departed", "drained"}) Drain(name);
 
   JournalOptions options = Options("a");
   options.collect_every = options.forget_after = 10ms;
@@ -54,7 +74,7 @@ TEST_F(DisuseTest, ARemovedHostIsDeposedAndItsEpochsAreNeverUsedAgain) {
   options.lease = 1h;  // So that only the fence can stop it.
   const auto cut_off = Ok(Journal::Open(options));
   Ok(journal->CatchUp());
-  Ok(journal->SetDrained("b", true));
+  Drain("b");
   EXPECT_TRUE(absl::IsInvalidArgument(journal->RemoveHost("b")));
   Lapse("b");
   Ok(journal->RemoveHost("b", "id"));

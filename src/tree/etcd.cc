@@ -1,11 +1,14 @@
 #include "tree/etcd.h"
 
 #include <absl/random/random.h>
+#include <absl/strings/escaping.h>
 
 #include <algorithm>
 #include <thread>
 
 #include "base/invariant.h"
+#include "tree/checksum.h"
+#include "tree/daemon.h"
 #include "tree/etcd_quota.h"
 #include "tree/keys.h"
 
@@ -37,6 +40,12 @@ const pb::Member* Find(const pb::MemberListResponse& list, const std::string& pe
   return nullptr;
 }
 
+std::string AddressIn(const std::string& url) { return url.substr(url.rfind('/') + 1); }
+
+// A voter that means to rejoin first adds a learner with this URL, at which nothing ever runs. etcd
+// takes one learner at a time, so that is a lock which no timeout breaks, and a full etcd grants.
+std::string ClaimOf(const std::string& peer_url) { return "unixs://" + AddressIn(peer_url); }
+
 pb::MemberRequest Naming(const pb::Member& member) {
   pb::MemberRequest request;
   request.set_id(member.id());
@@ -49,7 +58,18 @@ KeyRange KeyRange::Under(std::string_view prefix) {
   return {std::string(prefix), keys::EndOf(prefix)};
 }
 
+// Protobuf writes a string that is not UTF-8, but will not read it.
+void Writes::Put(std::string key, const google::protobuf::Message& record) {
+  std::string value = record.SerializeAsString();
+  if (!std::unique_ptr<google::protobuf::Message>(record.New())->ParseFromString(value)) {
+    readable = absl::InvalidArgumentError(
+        fmt::format("A record of type {} has text that is not UTF-8.", record.GetTypeName()));
+  }
+  puts[std::move(key)] = std::move(value);
+}
+
 void Writes::Merge(Writes other) {
+  readable.Update(other.readable);
   expected.merge(other.expected);
   unwritten_since.merge(other.unwritten_since);
   other.puts.merge(puts);  // Where both have a key, the later value wins.
@@ -92,7 +112,7 @@ pb::TxnRequest Writes::ToRequest() const {
   for (const auto& [key, value] : puts) {
     pb::PutRequest& put = *add()->mutable_put();
     put.set_key(key);
-    put.set_value(value);
+    put.set_value(WithChecksum(key, value));
   }
   for (const KeyRange& range : deletes) {
     pb::DeleteRangeRequest& removal = *add()->mutable_delete_range();
@@ -125,6 +145,16 @@ void Etcd::MoveOnFrom(const Member& failed, bool silent) {
   }
   index_ = (index_ + 1) % addresses_.size();
   if (watch_ != nullptr) watch_->TryCancel();
+}
+
+int64_t Etcd::latest_revision() const {
+  Lock lock(mutex_);
+  return latest_revision_;
+}
+
+void Etcd::NoteRevision(int64_t revision) {
+  Lock lock(mutex_);
+  latest_revision_ = std::max(latest_revision_, revision);
 }
 
 void Etcd::NoteWrite(const Member& member, std::chrono::steady_clock::duration took) {
@@ -169,24 +199,75 @@ absl::StatusOr<Etcd::Snapshot> Etcd::Read(std::span<const KeyRange> ranges) {
     read.set_range_end(range.end);
     read.set_keys_only(range.keys_only);
   }
+  const bool small = ranges.size() <= 2 && std::ranges::all_of(ranges, [](const KeyRange& range) {
+                       return range.end.empty();
+                     });
+  std::set<std::string> damaged_members;
+  for (size_t tries = 1;; ++tries) {
+    absl::StatusOr<Snapshot> snapshot = ReadOnce(request, small, damaged_members);
+    if (!absl::IsDataLoss(snapshot.status())) return snapshot;
+    if (damaged_members.size() == std::set(addresses_.begin(), addresses_.end()).size()) {
+      return snapshot;
+    }
+    if (tries == addresses_.size()) return absl::UnavailableError(snapshot.status().message());
+  }
+}
+
+absl::StatusOr<Etcd::Snapshot> Etcd::ReadOnce(const pb::TxnRequest& request, bool small,
+                                              std::set<std::string>& damaged_members) {
+  absl::Status damage;
   const auto send = [&](const Member& member, auto context, auto reply) {
-    return member.store->Txn(context, request, reply);
+    grpc::Status status = member.store->Txn(context, request, reply);
+    for (pb::ResponseOp& response : *reply->mutable_responses()) {
+      for (KeyValue& record : *response.mutable_range()->mutable_kvs()) {
+        if (RemoveChecksum(record.key(), *record.mutable_value())) continue;
+        damage.Update(absl::DataLossError(fmt::format(
+            "The record {} is damaged in etcd at {}. Save a copy of etcd before you change it: "
+            "restoring a backup loses every later write.",
+            absl::CHexEscape(record.key()), member.address)));
+      }
+    }
+    if (damage.ok()) return status;
+    damaged_members.insert(member.address);
+    return grpc::Status(grpc::StatusCode::DATA_LOSS, "");  // Later calls go to the next member.
   };
-  const bool small = ranges.size() == 1 && ranges[0].end.empty();
-  ASSIGN_OR_RETURN(auto reply, Call<pb::TxnResponse>(small ? kTimeout : kReadTimeout, send));
-  Snapshot snapshot{reply.header().revision()};
-  for (pb::ResponseOp& response : *reply.mutable_responses()) {
+  auto reply = Call<pb::TxnResponse>(small ? kTimeout : kReadTimeout, send);
+  RETURN_IF_ERROR(damage);
+  RETURN_IF_ERROR(reply.status());
+  NoteRevision(reply->header().revision());
+  Snapshot snapshot{.revision = reply->header().revision(), .term = reply->header().raft_term()};
+  for (pb::ResponseOp& response : *reply->mutable_responses()) {
     auto& records = *response.mutable_range()->mutable_kvs();
     std::move(records.begin(), records.end(), std::back_inserter(snapshot.records));
   }
   return snapshot;
 }
 
+absl::StatusOr<Etcd::Page> Etcd::ReadPage(const KeyRange& range, int64_t revision) {
+  constexpr int64_t kRecordsInAPage = 1000;
+  pb::TxnRequest request;
+  pb::RangeRequest& read = *request.add_success()->mutable_range();
+  read.set_key(range.begin);
+  read.set_range_end(range.end);
+  read.set_limit(kRecordsInAPage);
+  read.set_revision(revision);
+  const auto send = [&](const Member& member, auto context, auto reply) {
+    return member.store->Txn(context, request, reply);
+  };
+  ASSIGN_OR_RETURN(const auto reply, Call<pb::TxnResponse>(kReadTimeout, send));
+  const pb::RangeResponse& found = reply.responses(0).range();
+  return Page{{reply.header().revision(), {found.kvs().begin(), found.kvs().end()}},
+              found.more(),
+              reply.header().member_id()};
+}
+
 absl::StatusOr<pb::TxnResponse> Etcd::Transact(const pb::TxnRequest& request) {
   return Call<pb::TxnResponse>(kTimeout, [&](const Member& member, auto context, auto reply) {
     const auto began = std::chrono::steady_clock::now();
     grpc::Status status = member.store->Txn(context, request, reply);
-    if (status.ok()) NoteWrite(member, std::chrono::steady_clock::now() - began);
+    if (!status.ok()) return status;
+    NoteRevision(reply->header().revision());
+    NoteWrite(member, std::chrono::steady_clock::now() - began);
     return status;
   });
 }
@@ -293,15 +374,43 @@ bool Etcd::Watch(const KeyRange& range, int64_t from_revision, const std::stop_t
   request.mutable_create()->set_key(range.begin);
   request.mutable_create()->set_range_end(range.end);
   request.mutable_create()->set_start_revision(from_revision);
-  const auto stream = pb::Watch::NewStub(member->channel)->Watch(&context);
-  stream->Write(request);
+  // The thread wakes every second, so that a watchdog can tell a quiet watch from a stuck one.
+  grpc::CompletionQueue queue;
+  const auto complete = [&queue] {
+    void* tag = nullptr;
+    bool ok = false;
+    const auto soon = [] {
+      return gpr_time_add(gpr_now(GPR_CLOCK_MONOTONIC), gpr_time_from_seconds(1, GPR_TIMESPAN));
+    };
+    while (queue.AsyncNext(&tag, &ok, soon()) == grpc::CompletionQueue::TIMEOUT) continue;
+    return ok;
+  };
+  const auto stream = pb::Watch::NewStub(member->channel)->AsyncWatch(&context, &queue, this);
+  bool is_open = complete();
+  if (is_open) {
+    stream->Write(request, this);
+    is_open = complete();
+  }
   pb::WatchResponse news;
-  while (stream->Read(&news) && !news.canceled()) take(news);
+  const auto is_whole = [](pb::WatchResponse::Event& event) {
+    return RemoveChecksum(event.kv().key(), *event.mutable_kv()->mutable_value());
+  };
+  bool is_damaged = false;
+  while (is_open && !is_damaged) {
+    stream->Read(&news, this);
+    if (!complete() || news.canceled()) break;
+    is_damaged = !std::ranges::all_of(*news.mutable_events(), is_whole);
+    if (!is_damaged) take(news);
+  }
   context.TryCancel();
-  stream->Finish();
+  grpc::Status ignored;
+  stream->Finish(&ignored, this);
+  complete();
+  queue.Shutdown();
+  complete();
   Lock lock(mutex_);
   watch_ = nullptr;
-  return !news.canceled();
+  return !news.canceled() && !is_damaged;
 }
 
 void Etcd::EndWatch() {
@@ -345,31 +454,64 @@ absl::StatusOr<pb::MemberListResponse> Etcd::Members() {
   return CallCluster(&pb::Cluster::Stub::MemberList, {});
 }
 
-absl::StatusOr<std::vector<std::string>> Etcd::Readmit(const std::string& peer_url) {
-  const auto replace = [&]() -> absl::Status {
-    ASSIGN_OR_RETURN(const pb::MemberListResponse list, Members());
-    if (const pb::Member* old = Find(list, peer_url)) {
-      RETURN_IF_ERROR(CallCluster(&pb::Cluster::Stub::MemberRemove, Naming(*old)).status());
-    }
-    pb::MemberAddRequest learner;
-    learner.add_peer_urls(peer_url);
-    learner.set_is_learner(true);
-    return CallCluster(&pb::Cluster::Stub::MemberAdd, learner).status();
+absl::StatusOr<bool> Etcd::StepToReadmit(const std::string& peer_url, size_t count,
+                                         absl::FunctionRef<bool(const std::string&)> is_abandoned) {
+  const auto remove = [&](const pb::Member& member) -> absl::StatusOr<bool> {
+    RETURN_IF_ERROR(CallCluster(&pb::Cluster::Stub::MemberRemove, Naming(member)).status());
+    return false;
   };
-  // There is room for one learner. One that is still there by now is down, and can rejoin later.
-  const auto evict_learner = [&]() -> absl::Status {
-    ASSIGN_OR_RETURN(const pb::MemberListResponse list, Members());
-    const auto learner = std::ranges::find_if(list.members(), &pb::Member::is_learner);
-    if (learner == list.members().end()) return absl::OkStatus();
-    return CallCluster(&pb::Cluster::Stub::MemberRemove, Naming(*learner)).status();
+  const auto add_learner = [&](const std::string& url) -> absl::StatusOr<bool> {
+    pb::MemberAddRequest request;
+    request.add_peer_urls(url);
+    request.set_is_learner(true);
+    RETURN_IF_ERROR(CallCluster(&pb::Cluster::Stub::MemberAdd, request).status());
+    return url == peer_url;
   };
+  ASSIGN_OR_RETURN(const pb::MemberListResponse list, Members());
+  const pb::Member* old = Find(list, peer_url);
+  const pb::Member* claim = Find(list, ClaimOf(peer_url));
+  const bool votes = old != nullptr && !old->is_learner();
+  const size_t voters = std::ranges::count(list.members(), false, &pb::Member::is_learner);
+
+  // Five voters and four both need three disks for a write. Three need only two.
+  if (votes && voters % 2 == 0 && voters < count) {
+    if (claim != nullptr) return remove(*claim);
+    return absl::FailedPreconditionError(fmt::format(
+        "Only {} of etcd's {} members vote. This one keeps its vote, unused, until another has "
+        "joined, or fewer disks would confirm each write. If a machine is gone for good, start "
+        "`coppice etcd` on an empty folder at its address.",
+        voters, count));
+  }
+  if (claim != nullptr) return remove(votes ? *old : *claim);
+  const auto learner = std::ranges::find_if(list.members(), &pb::Member::is_learner);
+  if (learner != list.members().end()) {
+    const std::string& url = learner->peer_urls(0);
+    // Whoever made a claim may be only paused, and about to give up its vote.
+    const bool must_stay = votes && url == ClaimOf(url);
+    if (url == peer_url || (!must_stay && is_abandoned(AddressIn(url)))) return remove(*learner);
+    return absl::FailedPreconditionError(
+        fmt::format("etcd's members rejoin one at a time, and this one waits for {}.",
+                    PortsAbove(AddressIn(url), -1)));
+  }
+  if (!votes) return add_learner(peer_url);
+  // Among fewer than five there is no quorum while two are stopped, so two cannot come here at
+  // once.
+  return voters < 5 ? remove(*old) : add_learner(ClaimOf(peer_url));
+}
+
+absl::StatusOr<std::vector<std::string>> Etcd::Readmit(
+    const std::string& peer_url, size_t count,
+    absl::FunctionRef<bool(const std::string&)> is_abandoned) {
+  // Each change lasts, so a later call goes on from where this one gives up.
   const auto deadline = std::chrono::steady_clock::now() + seconds(20);
-  while (!replace().ok()) {
+  while (true) {
+    const absl::StatusOr<bool> is_done = StepToReadmit(peer_url, count, is_abandoned);
+    if (is_done.value_or(false)) break;
+    if (is_done.ok()) continue;
+    if (!absl::IsUnavailable(is_done.status()) || std::chrono::steady_clock::now() >= deadline) {
+      return is_done.status();
+    }
     std::this_thread::sleep_for(std::chrono::milliseconds(200));
-    if (std::chrono::steady_clock::now() < deadline) continue;
-    RETURN_IF_ERROR(evict_learner());
-    RETURN_IF_ERROR(replace());
-    break;
   }
 
   ASSIGN_OR_RETURN(const pb::MemberListResponse list, Members());
@@ -378,11 +520,34 @@ absl::StatusOr<std::vector<std::string>> Etcd::Readmit(const std::string& peer_u
   return urls;
 }
 
-absl::Status Etcd::Promote(const std::string& peer_url) {
+absl::Status Etcd::MoveOnlyMember(const std::string& peer_url) {
+  ASSIGN_OR_RETURN(const pb::MemberListResponse list, Members());
+  if (list.members_size() != 1 || Find(list, peer_url) != nullptr) return absl::OkStatus();
+  pb::MemberRequest request = Naming(list.members(0));
+  request.add_peer_urls(peer_url);
+  return CallCluster(&pb::Cluster::Stub::MemberUpdate, request).status();
+}
+
+absl::Status Etcd::RemoveOtherVoters(std::span<const std::string> peer_urls) {
+  ASSIGN_OR_RETURN(const pb::MemberListResponse list, Members());
+  for (const pb::Member& member : list.members()) {
+    if (member.is_learner() || std::ranges::count(peer_urls, member.peer_urls(0)) > 0) continue;
+    RETURN_IF_ERROR(CallCluster(&pb::Cluster::Stub::MemberRemove, Naming(member)).status());
+  }
+  return absl::OkStatus();
+}
+
+absl::Status Etcd::Promote(const std::string& peer_url, absl::FunctionRef<bool()> has_caught_up) {
   ASSIGN_OR_RETURN(const pb::MemberListResponse list, Members());
   const pb::Member* member = Find(list, peer_url);
   if (member == nullptr) return absl::NotFoundError(peer_url + " is not a member of etcd");
+  // It set out to rejoin, and then etcd lost its quorum, so it resumed from its disk after all.
+  if (const pb::Member* claim = Find(list, ClaimOf(peer_url))) {
+    return CallCluster(&pb::Cluster::Stub::MemberRemove, Naming(*claim)).status();
+  }
   if (!member->is_learner()) return absl::OkStatus();
+  // etcd itself asks only for nine tenths of the entries.
+  if (!has_caught_up()) return absl::UnavailableError(peer_url + " has not caught up");
   return CallCluster(&pb::Cluster::Stub::MemberPromote, Naming(*member)).status();
 }
 
@@ -410,15 +575,6 @@ bool HasSpaceAlarm(const pb::StatusResponse& status) {
   return std::ranges::any_of(status.errors(), [](const std::string& error) {
     return error.find("NOSPACE") != std::string::npos;
   });
-}
-
-absl::Status CheckNotRolledBack(Etcd& etcd, int64_t witnessed_revision) {
-  ASSIGN_OR_RETURN(const Etcd::Snapshot now, etcd.Read(KeyRange{keys::kChanged}));
-  if (now.revision >= witnessed_revision) return absl::OkStatus();
-  return absl::DataLossError(
-      fmt::format("etcd is at revision {}, but this host has seen {}: it has lost writes that it "
-                  "acknowledged, or is another fleet's",
-                  now.revision, witnessed_revision));
 }
 
 }  // namespace coppice::tree

@@ -5,6 +5,7 @@
 #include <chrono>
 #include <map>
 #include <memory>
+#include <set>
 #include <span>
 #include <stop_token>
 #include <string>
@@ -31,9 +32,7 @@ struct KeyRange {
 // Changes that happen together, and only if each key in `expected` was last written at the given
 // revision (zero for an absent key).
 struct Writes {
-  void Put(std::string key, const google::protobuf::Message& record) {
-    puts[std::move(key)] = record.SerializeAsString();
-  }
+  void Put(std::string key, const google::protobuf::Message& record);
   void Merge(Writes other);
   size_t operations() const { return puts.size() + deletes.size(); }
   size_t bytes() const;
@@ -44,6 +43,8 @@ struct Writes {
   std::map<std::string, int64_t> unwritten_since;
   std::map<std::string, std::string> puts;
   std::vector<KeyRange> deletes;  // None may cover a key in `puts`.
+  // InvalidArgument if a record could not be read back, which would stop every host that tried.
+  absl::Status readable;
 };
 
 // A thread-safe client of an etcd cluster. Each call is tried once, on the member that last worked,
@@ -57,11 +58,19 @@ class Etcd {
   struct Snapshot {
     int64_t revision = 0;
     std::vector<KeyValue> records;  // In the order of the ranges, and of the keys within each.
+    uint64_t term = 0;  // Raft's. A lone member begins a new one each time that it starts.
   };
   static constexpr size_t kMaxRanges = 128;
-  // Linearizable, and all at one revision.
+  // Linearizable, and all at one revision. A record that fails its checksum (checksum.h) is read
+  // from another member, and is DataLoss if it fails on all.
   absl::StatusOr<Snapshot> Read(std::span<const KeyRange> ranges);
   absl::StatusOr<Snapshot> Read(const KeyRange& range) { return Read({&range, 1}); }
+  // The first records of a range as one member stores them, at its latest revision unless told.
+  struct Page : Snapshot {
+    bool has_more = false;
+    uint64_t member = 0;
+  };
+  absl::StatusOr<Page> ReadPage(const KeyRange& range, int64_t revision = 0);
   absl::StatusOr<etcdserverpb::TxnResponse> Transact(const etcdserverpb::TxnRequest& request);
   // With `wait`, it returns once the member has freed the space.
   absl::Status Compact(int64_t revision, bool wait = false);
@@ -78,12 +87,16 @@ class Etcd {
 
   // Passes on each change to the range until the watch breaks: when the member loses its leader or
   // fails another call, since it might then be out of date, or on EndWatch. There is one at a time.
-  // Returns false if the revision that it needs has been compacted.
+  // Returns false if the revision that it needs has been compacted, or has a damaged record.
   bool Watch(const KeyRange& range, int64_t from_revision, const std::stop_token& stop,
              absl::FunctionRef<void(const etcdserverpb::WatchResponse&)> take);
   void EndWatch();
 
+  // The latest that any read or transaction has been told of.
+  int64_t latest_revision() const;
+
   absl::StatusOr<etcdserverpb::StatusResponse> Status();
+  absl::StatusOr<etcdserverpb::MemberListResponse> Members();
   // Whether any member can answer a linearizable read just now.
   bool HasQuorum();
   // Whether that comes to be so within `limit`, and while `hopeful` holds.
@@ -91,9 +104,19 @@ class Etcd {
 
   // Makes whichever member has this URL a new one: a learner, which has no vote. Returns every
   // member's URL. The member must not be running.
-  absl::StatusOr<std::vector<std::string>> Readmit(const std::string& peer_url);
-  // Gives a learner its vote. It fails until the learner has caught up.
-  absl::Status Promote(const std::string& peer_url);
+  //
+  // It is FailedPrecondition while another member is rejoining, since a second vote given up would
+  // let fewer disks confirm a write. `count` is how many members there should be. etcd has room for
+  // one learner, which is removed if `is_abandoned` says so of its address for peers.
+  absl::StatusOr<std::vector<std::string>> Readmit(
+      const std::string& peer_url, size_t count = 0,
+      absl::FunctionRef<bool(const std::string&)> is_abandoned = [](auto&) { return false; });
+  // If etcd has one member, gives it this URL.
+  absl::Status MoveOnlyMember(const std::string& peer_url);
+  // Removes each voter that has none of these URLs.
+  absl::Status RemoveOtherVoters(std::span<const std::string> peer_urls);
+  // Gives a learner its vote, once `has_caught_up` is true. The member must be running.
+  absl::Status Promote(const std::string& peer_url, absl::FunctionRef<bool()> has_caught_up);
   // For a client of one member. False if that does not lead, or has nobody to hand over to.
   absl::StatusOr<bool> GiveUpLead();
 
@@ -106,11 +129,16 @@ class Etcd {
   };
   std::shared_ptr<const Member> Connect(size_t index) const;
   void MoveOnFrom(const Member& failed, bool silent);
+  absl::StatusOr<Snapshot> ReadOnce(const etcdserverpb::TxnRequest& request, bool small,
+                                    std::set<std::string>& damaged_members);
+  void NoteRevision(int64_t revision);
   void NoteWrite(const Member& member, std::chrono::steady_clock::duration took);
 
   template <typename Reply, typename Send>
   absl::StatusOr<Reply> Call(std::chrono::seconds timeout, Send send);
-  absl::StatusOr<etcdserverpb::MemberListResponse> Members();
+  // Makes the next change of members. True if that was the last.
+  absl::StatusOr<bool> StepToReadmit(const std::string& peer_url, size_t count,
+                                     absl::FunctionRef<bool(const std::string&)> is_abandoned);
   template <typename Request, typename Reply>
   absl::StatusOr<Reply> CallCluster(grpc::Status (etcdserverpb::Cluster::Stub::*method)(
                                         grpc::ClientContext*, const Request&, Reply*),
@@ -119,9 +147,10 @@ class Etcd {
   const std::vector<std::string> addresses_;
   const Credentials credentials_;
 
-  Mutex mutex_;
+  mutable Mutex mutex_;
   size_t index_ ABSL_GUARDED_BY(mutex_);
   std::vector<std::shared_ptr<const Member>> members_ ABSL_GUARDED_BY(mutex_);
+  int64_t latest_revision_ ABSL_GUARDED_BY(mutex_) = 0;
   int slow_writes_ ABSL_GUARDED_BY(mutex_) = 0;
   std::chrono::steady_clock::time_point stay_until_ ABSL_GUARDED_BY(mutex_);
   grpc::ClientContext* watch_ ABSL_GUARDED_BY(mutex_) = nullptr;
@@ -129,8 +158,5 @@ class Etcd {
 
 // Whether some member has reached its quota, so that all refuse puts.
 bool HasSpaceAlarm(const etcdserverpb::StatusResponse& status);
-
-// DataLoss if etcd is behind a revision that was seen earlier.
-absl::Status CheckNotRolledBack(Etcd& etcd, int64_t witnessed_revision);
 
 }  // namespace coppice::tree

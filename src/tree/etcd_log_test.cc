@@ -1,10 +1,13 @@
 #include "tree/etcd_log.h"
 
+#include <fcntl.h>
 #include <gtest/gtest.h>
 
 #include <thread>
 
 #include "base/file.h"
+#include "base/open_file.h"
+#include "tree/crc32c.h"
 #include "tree/journal_fixture.h"
 
 namespace coppice::tree {
@@ -58,6 +61,91 @@ TEST_F(RealEtcdLog, EtcdTakesARaisedTermAfterATornEntryButDamageIsLeftAlone) {
   EXPECT_EQ(Ok(Client().Read(KeyRange{"last"})).records.at(0).value(), value);
   etcd.daemon().Kill();
   EXPECT_GT(Ok(ReadEtcdLog(folder)).value_or(EtcdLog()).end.term, kTerm);
+}
+
+// Each value has zeros of its own, so a record with one looks torn if its checksum is wrong.
+TEST_F(RealEtcdLog, NoFlippedBitMakesItLookShorter) {
+  journal.reset();
+  Writes writes;
+  for (const char* key : {"last but one", "last"}) {
+    writes.puts = {{key, std::string(1100, '\0') + key}};
+    Ok(Client().Transact(writes.ToRequest()));
+  }
+  etcd.daemon().Kill();
+  const std::filesystem::path folder = etcd.dir() / "member";
+  const std::filesystem::path file = folder / "wal/0000000000000000-0000000000000000.wal";
+  const EtcdLogEnd whole = Ok(ReadEtcdLog(folder)).value_or(EtcdLog()).end;
+  std::string log = Ok(ReadFile(file));
+  const size_t written = log.find_last_not_of('\0') + 1;
+  log.resize(written + 4096);
+  Ok(WriteFile(file, log));
+
+  const OpenFile open = Ok(OpenFile::Open(file, O_RDWR));
+  const auto write = [&](size_t at, char byte) {
+    Ok(open.WriteAt(at, std::as_bytes(std::span(&byte, 1))));
+  };
+  for (size_t at = 0; at < written; ++at) {
+    const bool is_amid_zeros = at > 8 && log.find_first_not_of('\0', at - 8) > at + 8;
+    for (int bit = 0; bit < (is_amid_zeros ? at % 100 == 0 : 8); ++bit) {
+      write(at, static_cast<char>(log[at] ^ 1 << bit));
+      const auto read = ReadEtcdLog(folder);
+      ASSERT_TRUE(!read.ok() || read->value_or(EtcdLog()).end >= whole) << at << ":" << bit;
+    }
+    write(at, log[at]);
+  }
+}
+
+// Many records end in the byte 1, as the last of a number. That byte may begin a sector.
+TEST_F(RealEtcdLog, AWriteThatLacksOnlyItsLastBitIsTornAndNotDamaged) {
+  namespace pb = etcdserverpb;
+  const std::filesystem::path folder = etcd.dir() / "another";
+  const std::filesystem::path file = folder / "wal/0000000000000000-0000000000000000.wal";
+  Ok(WriteBlankEtcdLog(folder, {.cluster = 1, .member = 2}));
+  std::string log = Ok(ReadFile(file));
+  pb::LogOwner owner;
+  owner.set_cluster_id(1);
+  owner.set_member_id(2);
+  const uint32_t crc = Crc32c(0, owner.SerializeAsString());
+
+  pb::LogEntry entry;
+  entry.set_term(2);
+  entry.set_index(1);
+  entry.set_data("\x01");
+  pb::LogRecord record;
+  record.set_type(pb::LogRecord::ENTRY);
+  constexpr size_t kLastByte = 512;
+  while (log.size() + 8 + record.ByteSizeLong() <= kLastByte) {
+    entry.mutable_data()->insert(0, "v");
+    record.set_data(entry.SerializeAsString());
+    record.set_crc(Crc32c(crc, record.data()));
+  }
+  const uint64_t header = record.ByteSizeLong() | uint64_t{0x87} << 56;  // Seven bytes of padding.
+  log.append(reinterpret_cast<const char*>(&header), sizeof header);
+  log += record.SerializeAsString();
+  ASSERT_EQ(log.size(), kLastByte + 1);
+  log.resize(4096);
+  Ok(WriteFile(file, log));
+  ASSERT_EQ(Ok(ReadEtcdLog(folder)).value_or(EtcdLog()).end.index, 1);
+
+  log[kLastByte] = '\0';
+  Ok(WriteFile(file, log));
+  EXPECT_EQ(Ok(ReadEtcdLog(folder)).value_or(EtcdLog()).end.index, 0);
+}
+
+TEST_F(RealEtcdLog, ABlankSectorBeforeLaterFlushesIsNotATornWrite) {
+  journal.reset();
+  Writes writes;
+  for (const char letter : {'a', 'b', 'c', 'd'}) {
+    writes.puts["key"] = std::string(2000, letter);
+    Ok(Client().Transact(writes.ToRequest()));
+  }
+  etcd.daemon().Kill();
+  const std::filesystem::path folder = etcd.dir() / "member";
+  const std::filesystem::path file = folder / "wal/0000000000000000-0000000000000000.wal";
+  std::string log = Ok(ReadFile(file));
+  log.replace(log.find(std::string(2000, 'a')) / 512 * 512, 1024, 1024, '\0');
+  Ok(WriteFile(file, log));
+  EXPECT_TRUE(absl::IsDataLoss(ReadEtcdLog(folder).status()));
 }
 
 // A folder in a file's place fails to be read, and a link to itself fails to be opened or listed.

@@ -4,6 +4,7 @@
 #include <openssl/ssl.h>
 
 #include <array>
+#include <csignal>
 #include <cstdlib>
 #include <ctime>
 #include <memory>
@@ -18,8 +19,31 @@ constexpr int kPollMs = 5;
 constexpr size_t kMaxPageBytes = 4_MiB;
 constexpr std::string_view kMetric = "\netcd_server_quota_backend_bytes ";
 
+// OpenSSL would end this process by writing to a member that has just died.
+class BrokenPipesIgnored {
+ public:
+  BrokenPipesIgnored() {
+    sigemptyset(&pipe_);
+    sigaddset(&pipe_, SIGPIPE);
+    pthread_sigmask(SIG_BLOCK, &pipe_, &before_);
+  }
+  ~BrokenPipesIgnored() {
+    const timespec no_wait{};
+    sigtimedwait(&pipe_, nullptr, &no_wait);
+    pthread_sigmask(SIG_SETMASK, &before_, nullptr);
+  }
+  BrokenPipesIgnored(const BrokenPipesIgnored&) = delete;
+  BrokenPipesIgnored& operator=(const BrokenPipesIgnored&) = delete;
+
+ private:
+  sigset_t pipe_{};
+  sigset_t before_{};
+};
+
 // As much of the page as arrives in time.
-std::string GetMetrics(const std::string& address, const std::filesystem::path& tls_dir) {
+std::string GetPage(const std::string& address, std::string_view path,
+                    const std::filesystem::path& tls_dir) {
+  const BrokenPipesIgnored ignored;
   const std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)> tls(SSL_CTX_new(TLS_client_method()),
                                                               SSL_CTX_free);
   if (tls == nullptr || SSL_CTX_load_verify_file(tls.get(), (tls_dir / "ca.pem").c_str()) != 1 ||
@@ -34,7 +58,7 @@ std::string GetMetrics(const std::string& address, const std::filesystem::path& 
                                                              BIO_free_all);
   if (stream == nullptr || BIO_set_conn_hostname(stream.get(), address.c_str()) != 1 ||
       BIO_do_connect_retry(stream.get(), kTimeoutSeconds, kPollMs) != 1 ||
-      BIO_puts(stream.get(), "GET /metrics HTTP/1.0\r\n\r\n") <= 0) {
+      BIO_puts(stream.get(), fmt::format("GET {} HTTP/1.0\r\n\r\n", path).c_str()) <= 0) {
     return "";
   }
   const time_t deadline = time(nullptr) + kTimeoutSeconds;
@@ -53,7 +77,7 @@ std::string GetMetrics(const std::string& address, const std::filesystem::path& 
 }  // namespace
 
 absl::StatusOr<uint64_t> ReadEtcdQuota(const std::string& address, const Credentials& credentials) {
-  const std::string page = GetMetrics(address, credentials.dir());
+  const std::string page = GetPage(address, "/metrics", credentials.dir());
   ERR_clear_error();
   if (const size_t at = page.find(kMetric); at != std::string::npos) {
     char* end = nullptr;
@@ -61,6 +85,12 @@ absl::StatusOr<uint64_t> ReadEtcdQuota(const std::string& address, const Credent
     if (*end == '\n' && bytes >= 1 && bytes < 1e18) return static_cast<uint64_t>(bytes);
   }
   return absl::UnavailableError(fmt::format("etcd at {} does not tell its quota", address));
+}
+
+bool AnswersPeers(const std::string& peer_address, const Credentials& credentials) {
+  const std::string page = GetPage(peer_address, "/version", credentials.dir());
+  ERR_clear_error();
+  return page.starts_with("HTTP/");
 }
 
 }  // namespace coppice::tree

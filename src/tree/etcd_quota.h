@@ -11,4 +11,7 @@ namespace coppice::tree {
 // reads the member's metrics over HTTPS.
 absl::StatusOr<uint64_t> ReadEtcdQuota(const std::string& address, const Credentials& credentials);
 
+// Whether a member answers HTTPS at its peers' address, which it does once it has loaded its data.
+bool AnswersPeers(const std::string& peer_address, const Credentials& credentials);
+
 }  // namespace coppice::tree

@@ -49,6 +49,8 @@ void EtcdRoster::Apply(const etcdserverpb::MemberChange& change) {
                         std::ranges::any_of(learners_, clashes);
   if (change.type() == Change::REMOVE) {
     if (voters_.erase(id) + learners_.erase(id) > 0) removed_.insert(id);
+  } else if (change.type() == Change::UPDATE) {
+    if (voters_.contains(id)) voters_[id] = url;
   } else if (At(member, "/isPromote") == true) {
     voters_.insert(learners_.extract(id));
   } else if (change.type() == Change::ADD_OR_PROMOTE && !is_taken) {

@@ -21,7 +21,20 @@ absl::StatusOr<Position> ReadHorizon(Etcd& etcd, const Node& node) {
   ASSIGN_OR_RETURN(const auto snapshot, etcd.Read(KeyRange{keys::Of(keys::kHorizons, node.id())}));
   Position horizon = node.origin();
   for (const KeyValue& record : snapshot.records) RETURN_IF_ERROR(Decode(record, horizon));
+  horizon.clear_held_inputs();
+  horizon.clear_held_bytes();
   return horizon;
+}
+
+// The record has only their total, so the inputs that are held are taken to be of one size.
+absl::Status InputLogs::Log::Restore(const KeyValue& record) {
+  RETURN_IF_ERROR(Decode(record, horizon));
+  const uint64_t count = std::min(horizon.held_inputs(), horizon.inputs());
+  total_bytes = horizon.held_bytes();
+  for (uint64_t i = 0; i < count; ++i) bytes_before.push_back(total_bytes / count * i);
+  horizon.clear_held_inputs();
+  horizon.clear_held_bytes();
+  return absl::OkStatus();
 }
 
 absl::Status InputLogs::Load() {
@@ -34,7 +47,7 @@ absl::Status InputLogs::Load() {
     if (!node.ok() || (*node)->epoch() > 1) continue;
     Log& log = logs_[(*node)->id()];
     log.epoch = (*node)->epoch();
-    RETURN_IF_ERROR(Decode(record, log.horizon));
+    RETURN_IF_ERROR(log.Restore(record));
   }
   return absl::OkStatus();
 }
@@ -51,9 +64,7 @@ absl::Status InputLogs::With(const ClusterId& id, absl::FunctionRef<absl::Status
       if (found != logs_.end() && found->second.epoch == node->epoch()) return use(found->second);
       if (node->epoch() == fetched_epoch) {
         Log log{node->epoch(), node->origin()};
-        for (const KeyValue& record : inherited.records) {
-          RETURN_IF_ERROR(Decode(record, log.horizon));
-        }
+        for (const KeyValue& record : inherited.records) RETURN_IF_ERROR(log.Restore(record));
         return use(logs_[id] = std::move(log));
       }
       fetched_epoch = node->epoch();
@@ -115,10 +126,31 @@ absl::Status InputLogs::RecordDigest(const ClusterId& id, const PagesDigest& dig
   });
 }
 
+absl::Status InputLogs::RecordTimers(const ClusterId& id, const Timers& timers) {
+  return With(id, [&](Log& log) ABSL_NO_THREAD_SAFETY_ANALYSIS {
+    if (timers.SerializeAsString() == log.horizon.timers().SerializeAsString()) {
+      return absl::OkStatus();
+    }
+    *log.horizon.mutable_timers() = timers;
+    Queue(id, log);
+    return absl::OkStatus();
+  });
+}
+
+absl::StatusOr<Timers> InputLogs::TimersOf(const ClusterId& id) {
+  Timers timers;
+  RETURN_IF_ERROR(With(id, [&](Log& log) {
+    timers = log.horizon.timers();
+    return absl::OkStatus();
+  }));
+  return timers;
+}
+
 absl::StatusOr<Position> InputLogs::Horizon(const ClusterId& id) {
   Position horizon;
   RETURN_IF_ERROR(With(id, [&](Log& log) {
     horizon = log.horizon;
+    horizon.clear_timers();
     return absl::OkStatus();
   }));
   return horizon;
@@ -179,8 +211,14 @@ uint64_t InputLogs::Drain(Writes& writes) {
     const auto node = FindOwned(mirror_.tree(), host_, id);
     if (found == logs_.end() || !node.ok() || (*node)->epoch() != found->second.epoch) continue;
     Log& log = found->second;
+    const size_t horizon_bytes = log.horizon.ByteSizeLong();
+    if (bytes > 0 && bytes + horizon_bytes > kBatchBytes) break;
     Position written;
-    for (; !log.unwritten.empty() && has_room(); log.unwritten.pop_front()) {
+    if (log.horizon.has_timers()) *written.mutable_timers() = log.horizon.timers();
+    // A large horizon goes with one input at a time.
+    for (const size_t before = bytes; !log.unwritten.empty() && has_room() &&
+                                      (bytes == before || bytes + horizon_bytes < kBatchBytes);
+         log.unwritten.pop_front()) {
       const Input& input = log.unwritten.front();
       writes.Put(keys::Numbered(keys::kInputs, id, input.sequence()), input);
       if (!input.blob().empty()) {
@@ -190,7 +228,12 @@ uint64_t InputLogs::Drain(Writes& writes) {
       written.set_instant_ns(input.instant_ns());
       written.set_inputs(input.sequence() + 1);
     }
-    writes.Put(keys::Of(keys::kHorizons, id), log.unwritten.empty() ? log.horizon : written);
+    if (log.unwritten.empty()) written = log.horizon;
+    written.set_held_inputs(log.bytes_before.size());
+    if (!log.bytes_before.empty())
+      written.set_held_bytes(log.total_bytes - log.bytes_before.front());
+    writes.Put(keys::Of(keys::kHorizons, id), written);
+    bytes += horizon_bytes;
     if (!log.unwritten.empty()) break;
     log.queued = false;
   }

@@ -18,7 +18,7 @@ namespace coppice::tree {
 // waiting to be written. It is thread-safe.
 class InputLogs {
  public:
-  // What Drain hands over at a time, give or take one input.
+  // What Drain hands over at a time, give or take one input and one horizon.
   static constexpr size_t kBatchOperations = 1000;
   static constexpr size_t kBatchBytes = 256_KiB;
 
@@ -31,6 +31,8 @@ class InputLogs {
   // `state`, if given, is the position at `instant`, which must be covered by the log.
   absl::Status Reveal(const ClusterId& id, uint64_t instant_ns, const Position* state);
   absl::Status RecordDigest(const ClusterId& id, const PagesDigest& digest);
+  absl::Status RecordTimers(const ClusterId& id, const Timers& timers);
+  absl::StatusOr<Timers> TimersOf(const ClusterId& id);
   absl::StatusOr<Position> Horizon(const ClusterId& id);
   // All but its `space`. It never waits for etcd.
   InputAccount AccountOf(const ClusterId& id);
@@ -44,6 +46,8 @@ class InputLogs {
 
  private:
   struct Log {
+    absl::Status Restore(const KeyValue& record);  // From its horizon's.
+
     uint64_t epoch = 0;  // Of the cluster's ownership.
     Position horizon;
     std::deque<Input> unwritten;

@@ -2,7 +2,9 @@
 
 #include <absl/random/random.h>
 
+#include "base/fault_point.h"
 #include "tree/check.h"
+#include "tree/checksum_upgrade.h"
 #include "tree/collector.h"
 #include "tree/disuse.h"
 #include "tree/keys.h"
@@ -12,6 +14,7 @@
 #include "tree/registration.h"
 #include "tree/space_keeper.h"
 #include "tree/ticker.h"
+#include "tree/witness.h"
 
 namespace coppice::tree {
 
@@ -19,6 +22,8 @@ using namespace std::chrono_literals;
 using Company = Writer::Company;
 
 constexpr auto kMeasureEvery = 500ms;
+constexpr auto kWitnessEvery = 500ms;
+constexpr auto kUpgradeEvery = 500ms;
 constexpr std::chrono::milliseconds kCompactWhenTightEvery = 1s;
 
 namespace {
@@ -27,6 +32,23 @@ const absl::Status& StatusOf(const absl::Status& status) { return status; }
 template <typename T>
 const absl::Status& StatusOf(const absl::StatusOr<T>& result) {
   return result.status();
+}
+
+uint64_t LabelBytes(const Settings& settings) {
+  constexpr uint64_t kFramingBytes = 6;
+  uint64_t bytes = 0;
+  for (const auto& [key, value] : settings.labels()) {
+    bytes += key.size() + value.size() + kFramingBytes;
+  }
+  return bytes;
+}
+
+std::vector<std::string> HostsDownAndEmpty(const Tree& tree) {
+  std::vector<std::string> names;
+  for (const auto& [name, host] : tree.hosts()) {
+    if (!tree.IsAlive(name) && tree.OwnedBy(name).empty()) names.push_back(name);
+  }
+  return names;
 }
 
 }  // namespace
@@ -53,28 +75,40 @@ struct Journal::Parts {
     compacting = {};
     measuring = {};
     ticking = {};
+    upgrading = {};
+    witnessing = {};
     registration.reset();
     writer.reset();
     mirror.reset();
+    if (started) witness->Save();
   }
 
   absl::Status Start() {
-    RETURN_IF_ERROR(CheckNotRolledBack(etcd, options.witnessed_revision));
-    RETURN_IF_ERROR(MakeRoomToRegister());
+    ASSIGN_OR_RETURN(witness, Witness::Open(options.witness_file, name(),
+                                            /*has_one_member=*/options.etcd.size() == 1));
+    absl::Status verdict = witness->Check(etcd);
+    if (IsRollback(verdict)) return verdict;
+    RETURN_IF_ERROR(MakeRoomToRegister());  // A check may need room too.
+    RETURN_IF_ERROR(verdict);
+    RETURN_IF_ERROR(ChecksumUpgrade::AskIfNeeded(etcd));
     // Registering comes first: once it has moved the fence, what we load can no longer change.
     ASSIGN_OR_RETURN(registration, Registration::Claim(etcd, options.host, options.lease));
-    ASSIGN_OR_RETURN(mirror,
-                     Mirror::Open(etcd, std::bind_front(&Parts::OnChange, this), options.on_gap));
+    FaultPoint("journal.registered");
+    RETURN_IF_ERROR(witness->Enlist(etcd));
+    ASSIGN_OR_RETURN(mirror, Mirror::Open(etcd, *witness, std::bind_front(&Parts::OnChange, this),
+                                          options.on_gap));
     logs.emplace(etcd, *mirror, name());
     RETURN_IF_ERROR(logs->Load());
     started = true;
-    writer.emplace(etcd, *mirror, *logs, registration->host(), options.patience,
+    writer.emplace(etcd, *mirror, *logs, *witness, registration->host(), options.patience,
                    options.on_deposed);
     registration->Keep(options.is_stuck, [this] {
+      if (!witness->Check(etcd).ok()) return;  // An old etcd has an earlier process's record.
       // The writer logs before it tells, and the log may be what the host is stuck on.
       if (options.is_stuck() && options.on_deposed) options.on_deposed();
       writer->Depose();
     });
+    witnessing = Periodically(kWitnessEvery, [this] { witness->Save(); });
     collector.emplace(etcd, *mirror, *writer, registration->host(), options);
     disuse.emplace(*mirror, *writer, name(), options.forget_after);
     collecting = Periodically(options.collect_every, [this] {
@@ -82,6 +116,7 @@ struct Journal::Parts {
       if (!IsJanitor()) return;
       // The next round tries again.
       disuse->ForgetOverdue().IgnoreError();
+      witness->Excuse(etcd, mirror->Read(HostsDownAndEmpty)).IgnoreError();
       collector->Collect().IgnoreError();
     });
     compacting = Periodically(std::min(options.compact_every, kCompactWhenTightEvery),
@@ -90,9 +125,24 @@ struct Journal::Parts {
       if (space.Measure().ok()) space.Maintain(IsJanitor()).IgnoreError();
     });
     ticking = Periodically(Ticker::kPeriod, [this, ticker = Ticker(*mirror, *writer)]() mutable {
-      if (IsJanitor()) ticker.Tick().IgnoreError();
+      if (options.is_serving() && (IsJanitor() || ticker.IsNeglected()))
+        ticker.Tick().IgnoreError();
     });
+    upgrading = Periodically(kUpgradeEvery, [this] { UpgradeChecksums(); });
     return absl::OkStatus();
+  }
+
+  // The next round goes on, or tries again.
+  void UpgradeChecksums() {
+    const auto is_asked = [](const Tree& tree) {
+      return tree.RevisionOf(keys::kChecksumCursor) != 0;
+    };
+    if (!mirror->Read(is_asked) || !IsJanitor() || !writer->Health().ok()) return;
+    if (!upgrade) upgrade.emplace(options.etcd, options.credentials);
+    const auto end = std::chrono::steady_clock::now() + kUpgradeEvery;
+    while (std::chrono::steady_clock::now() < end && space.space().CheckRoom().ok()) {
+      if (!upgrade->Step(*mirror).value_or(false)) return;
+    }
   }
 
   // A full etcd grants no lease, so if no host is running, one that starts must see to it.
@@ -108,6 +158,21 @@ struct Journal::Parts {
   // Lets a retry through, since that writes nothing.
   absl::Status CheckRoom(const Tree& tree, const std::string& request_id) const {
     return tree.FindRequest(request_id) ? absl::OkStatus() : space.space().CheckRoom();
+  }
+
+  // For a plan that has added clusters to one family.
+  absl::Status CheckRoomForNodes(const Planner& planner, uint64_t family) const {
+    uint64_t bytes = 0;
+    for (const auto& [key, value] : planner.writes.puts) {
+      if (key.starts_with(keys::kNodes)) bytes += value.size() + kNodeOverheadBytes;
+    }
+    return CheckRoomToGrow(planner.tree, family, bytes);
+  }
+
+  absl::Status CheckRoomToGrow(const Tree& tree, uint64_t family, uint64_t bytes) const {
+    if (bytes == 0) return absl::OkStatus();
+    return space.space().CheckRoomForNodes(tree.node_bytes() + bytes,
+                                           tree.NodeBytesOf(family) + bytes);
   }
 
   void OnChange(std::vector<NodeChange> changes) {
@@ -144,12 +209,13 @@ struct Journal::Parts {
 
   // Commits what `plan` has the planner write, and returns what it returned.
   template <typename Plan>
-  auto Commit(Plan plan, Company company = Company::kAlone) {
+  auto Commit(Plan plan, Company company = Company::kAlone, const Attempt& attempt = {}) {
     std::invoke_result_t<Plan, Planner> result;
     const absl::Status status = writer->Commit(
         [&](const Tree& tree, Writes& writes) {
           result = plan(Planner{name(), tree, writes});
-          return StatusOf(result);
+          if (!StatusOf(result).ok() || writes.operations() == 0) return StatusOf(result);
+          return tree::CheckAttempt(tree, attempt, writes);
         },
         company);
     if (!status.ok()) result = status;
@@ -189,6 +255,7 @@ struct Journal::Parts {
   const JournalOptions options;
   Etcd etcd;
   SpaceKeeper space;
+  std::unique_ptr<Witness> witness;
   std::unique_ptr<Registration> registration;
   std::unique_ptr<Mirror> mirror;
   std::optional<InputLogs> logs;
@@ -196,6 +263,7 @@ struct Journal::Parts {
   std::optional<Writer> writer;
   std::optional<Collector> collector;
   std::optional<Disuse> disuse;
+  std::optional<ChecksumUpgrade> upgrade;
   std::chrono::steady_clock::time_point compacted_at = std::chrono::steady_clock::now();
   int64_t next_compaction = 0;
   int64_t last_seen_revision = 0;
@@ -203,6 +271,8 @@ struct Journal::Parts {
   std::jthread compacting;
   std::jthread measuring;
   std::jthread ticking;
+  std::jthread upgrading;
+  std::jthread witnessing;
 };
 
 absl::StatusOr<std::unique_ptr<Journal>> Journal::Open(const JournalOptions& options) {
@@ -214,7 +284,9 @@ absl::StatusOr<std::unique_ptr<Journal>> Journal::Open(const JournalOptions& opt
     auto parts = std::make_unique<Parts>(options);
     const absl::Status status = parts->Start();
     if (status.ok()) return std::unique_ptr<Journal>(new Journal(std::move(parts)));
-    if (!absl::IsUnavailable(status) || std::chrono::steady_clock::now() > deadline) {
+    // A host that gave notice of an old etcd withdraws it as it starts, if it is told to.
+    const bool may_pass = absl::IsUnavailable(status) || absl::IsFailedPrecondition(status);
+    if (!may_pass || std::chrono::steady_clock::now() > deadline) {
       return WithContext(status, "Cannot open the tree journal");
     }
     std::this_thread::sleep_for(50ms);
@@ -229,6 +301,14 @@ const Tree& Journal::tree() const { return parts_->mirror->tree(); }
 const Host& Journal::host() const { return parts_->registration->host(); }
 absl::Status Journal::Health() const { return parts_->writer->Health(); }
 
+absl::Status Journal::Leave() {
+  RETURN_IF_ERROR(Health());
+  const std::string& name = host().name();
+  const bool is_retired =
+      Read([&](const Tree& tree) { return tree.IsDrained(name) && tree.OwnedBy(name).empty(); });
+  return is_retired ? parts_->witness->Leave(parts_->etcd) : absl::OkStatus();
+}
+
 EtcdSpace Journal::space() const { return parts_->space.space(); }
 
 InputAccount Journal::AccountOf(const ClusterId& id) {
@@ -238,6 +318,16 @@ InputAccount Journal::AccountOf(const ClusterId& id) {
 }
 
 int64_t Journal::revision() const { return parts_->mirror->revision(); }
+
+int64_t Journal::latest_revision() const {
+  return std::max(revision(), parts_->etcd.latest_revision());
+}
+
+uint64_t Journal::transactions() const { return parts_->writer->transactions(); }
+
+std::optional<int64_t> Journal::RevisionAfter(uint64_t transactions) const {
+  return parts_->writer->RevisionAfter(transactions);
+}
 
 absl::Status Journal::CatchUp() {
   return parts_->Patiently([&] { return parts_->mirror->CatchUp(); }).status();
@@ -249,13 +339,38 @@ absl::StatusOr<Node> Journal::Get(const ClusterId& id) const {
   return *node;
 }
 
+Attempt Journal::NewAttempt() const {
+  return {.host = parts_->name(),
+          .revision = revision(),
+          .timely_until = std::chrono::steady_clock::now() + Attempt::kTimelyFor};
+}
+
+absl::Status Journal::CheckAttempt(const Attempt& attempt) const {
+  Writes none;
+  return Read([&](const Tree& tree) { return tree::CheckAttempt(tree, attempt, none); });
+}
+
+absl::Status Journal::RecordRefusal(const Attempt& attempt) {
+  // Only a client that says so is known to have made another attempt, so those have more room.
+  const uint64_t held_bytes = Read([](const Tree& tree) { return tree.claim_bytes(); });
+  if (attempt.number == 0 && !space().CheckRoomToClaim(2 * held_bytes, 0).ok()) return {};
+  if (held_bytes > 2 * space().claims_limit_bytes()) {
+    return absl::UnavailableError("etcd has no room to record another refusal. Send it again.");
+  }
+  return parts_->Commit(
+      [&](Planner planner) { return PlanRefusal(planner.tree, attempt, planner.writes); },
+      Company::kChore);
+}
+
 absl::StatusOr<Group> Journal::Create(const CreateRequest& request) {
   return parts_->Commit(
       [&](Planner planner) -> absl::StatusOr<Group> {
         RETURN_IF_ERROR(parts_->CheckRoom(planner.tree, request.request_id));
-        return planner.Create(request);
+        ASSIGN_OR_RETURN(Group group, planner.Create(request));
+        RETURN_IF_ERROR(parts_->CheckRoomForNodes(planner, FamilyOf(request.settings)));
+        return group;
       },
-      Company::kUrgent);
+      Company::kUrgent, request.attempt);
 }
 
 absl::StatusOr<Group> Journal::Fork(const ForkRequest& request) {
@@ -266,27 +381,42 @@ absl::StatusOr<Group> Journal::Fork(const ForkRequest& request) {
       [&](Planner planner) -> absl::StatusOr<Group> {
         if (!planner.tree.FindRequest(request.request_id)) RETURN_IF_ERROR(revealed);
         RETURN_IF_ERROR(parts_->CheckRoom(planner.tree, request.request_id));
-        return planner.Fork(request);
+        ASSIGN_OR_RETURN(Group group, planner.Fork(request));
+        RETURN_IF_ERROR(parts_->CheckRoomForNodes(planner, FamilyOf(request.settings)));
+        return group;
       },
-      Company::kUrgent);
+      Company::kUrgent, request.attempt);
 }
 
 absl::Status Journal::Update(std::span<const ClusterId> ids,
                              const std::function<void(Settings&)>& edit,
-                             const std::string& request_id, uint64_t request_digest) {
+                             const std::string& request_id, uint64_t request_digest,
+                             const Attempt& attempt) {
   return parts_->Commit(
-      [&](Planner planner) {
-        return planner.Update(ids, edit, request_id, request_digest).status();
+      [&](Planner planner) -> absl::Status {
+        // Only labels are held to the share, so that a full family can still be paused or
+        // protected.
+        std::map<uint64_t, uint64_t> growth;
+        const auto weighed_edit = [&](Settings& settings) {
+          const uint64_t before = LabelBytes(settings);
+          edit(settings);
+          growth[FamilyOf(settings)] += std::max(LabelBytes(settings), before) - before;
+        };
+        RETURN_IF_ERROR(planner.Update(ids, weighed_edit, request_id, request_digest).status());
+        for (const auto& [family, bytes] : growth) {
+          RETURN_IF_ERROR(parts_->CheckRoomToGrow(planner.tree, family, bytes));
+        }
+        return absl::OkStatus();
       },
-      Company::kChore);
+      Company::kChore, attempt);
 }
 
 absl::StatusOr<std::vector<ClusterId>> Journal::Prune(std::span<const ClusterId> ids,
                                                       const PruneOptions& how) {
   const Company company = how.recursive ? Company::kAmongChores : Company::kChore;
-  ASSIGN_OR_RETURN(
-      const Group pruned,
-      parts_->Commit([&](Planner planner) { return planner.Prune(ids, how); }, company));
+  ASSIGN_OR_RETURN(const Group pruned,
+                   parts_->Commit([&](Planner planner) { return planner.Prune(ids, how); }, company,
+                                  how.attempt));
   return std::vector(pruned.members().begin(), pruned.members().end());
 }
 
@@ -312,7 +442,12 @@ absl::StatusOr<std::vector<ClusterId>> Journal::PruneExpired() {
 
 absl::Status Journal::Claim(const InputClaim& claim) {
   const auto plan = [&](Planner planner) {
-    RETURN_IF_ERROR(parts_->CheckRoom(planner.tree, claim.request_id));
+    const Tree& tree = planner.tree;
+    if (tree.FindRequest(claim.request_id) == nullptr) {
+      const uint64_t own_bytes =
+          claim.targets.empty() ? 0 : tree.ClaimBytesOf(ClusterOfTarget(claim.targets[0]));
+      RETURN_IF_ERROR(space().CheckRoomToClaim(tree.claim_bytes(), own_bytes));
+    }
     return planner.Claim(claim);
   };
   // A retry finds its claim in the mirror, and needs no write.
@@ -339,6 +474,27 @@ absl::Status Journal::Reveal(const ClusterId& id, const Position& position) {
 
 absl::Status Journal::RecordDigest(const ClusterId& id, const PagesDigest& digest) {
   return parts_->logs->RecordDigest(id, digest);
+}
+
+absl::Status Journal::RecordOrigins(std::span<const OriginDigest> origins) {
+  while (!origins.empty()) {
+    const std::span batch = origins.first(std::min<size_t>(origins.size(), kMaxGroupSize));
+    const auto plan = [&](Planner planner) {
+      planner.RecordOrigins(batch);
+      return absl::OkStatus();
+    };
+    RETURN_IF_ERROR(parts_->Commit(plan, Company::kChore));
+    origins = origins.subspan(batch.size());
+  }
+  return absl::OkStatus();
+}
+
+absl::Status Journal::RecordTimers(const ClusterId& id, const Timers& timers) {
+  return parts_->logs->RecordTimers(id, timers);
+}
+
+absl::StatusOr<Timers> Journal::TimersOf(const ClusterId& id) {
+  return parts_->Patiently([&] { return parts_->logs->TimersOf(id); });
 }
 
 absl::Status Journal::Sync() { return parts_->writer->Sync(); }
@@ -419,17 +575,19 @@ absl::Status Journal::ForgetEnvironment(const std::string& key) {
 }
 
 absl::Status Journal::RemoveEnvironment(const std::string& name, const std::string& request_id,
-                                        uint64_t request_digest) {
-  return parts_->Commit([&](Planner planner) {
+                                        uint64_t request_digest, const Attempt& attempt) {
+  const auto plan = [&](Planner planner) {
     return planner.RemoveEnvironment(name, request_id, request_digest).status();
-  });
+  };
+  return parts_->Commit(plan, Company::kAlone, attempt);
 }
 
 absl::Status Journal::RemoveHost(const std::string& name, const std::string& request_id,
-                                 uint64_t request_digest) {
-  return parts_->Commit([&](Planner planner) {
+                                 uint64_t request_digest, const Attempt& attempt) {
+  const auto plan = [&](Planner planner) {
     return planner.RemoveHost(name, request_id, request_digest).status();
-  });
+  };
+  return parts_->Commit(plan, Company::kAlone, attempt);
 }
 
 absl::Status Journal::Adopt(const std::string& from_host, std::span<const Bequest> bequests) {
@@ -446,8 +604,13 @@ absl::Status Journal::HandOver(std::span<const ClusterId> ids, const std::string
   return parts_->Commit([&](Planner planner) { return planner.HandOver(ids, to_host); });
 }
 
-absl::Status Journal::SetDrained(const std::string& host, bool drained) {
-  return parts_->Commit([&](Planner planner) { return planner.SetDrained(host, drained); });
+absl::Status Journal::SetDrained(const std::string& host, bool drained, const Attempt& attempt) {
+  return parts_->Commit([&](Planner planner) { return planner.SetDrained(host, drained); },
+                        Company::kAlone, attempt);
+}
+
+absl::Status Journal::FinishDrain(const std::string& host, int64_t drain_revision) {
+  return parts_->Commit([&](Planner planner) { return planner.FinishDrain(host, drain_revision); });
 }
 
 absl::Status Journal::Collect() {

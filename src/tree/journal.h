@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <filesystem>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -12,6 +13,7 @@
 #include "base/units.h"
 #include "coppice/tree.pb.h"
 #include "tls/credentials.h"
+#include "tree/attempt.h"
 #include "tree/space.h"
 #include "tree/tree.h"
 
@@ -43,9 +45,12 @@ struct JournalOptions {
   std::chrono::milliseconds splice_after{30'000};
   // An environment without clusters, or a host that is drained and down, is removed after this.
   std::chrono::milliseconds forget_after = std::chrono::days(3);
-  // A revision that this host has seen. An etcd that is behind it has lost acknowledged writes.
-  int64_t witnessed_revision = 0;
+  // Where the host notes what it has seen etcd confirm, so as to refuse an etcd that lacks it.
+  std::filesystem::path witness_file;
 
+  // Whether clients can reach this host, to renew times to live. Only then does it move the clock
+  // by which they run out. Any thread.
+  std::function<bool()> is_serving = [] { return true; };
   // While it returns true the lease is not renewed, so that other hosts take over. Any thread.
   std::function<bool()> is_stuck = [] { return false; };
 
@@ -71,6 +76,8 @@ struct ForkRequest {
   Settings settings;
   uint64_t frames_in_flight = 0;
   uint64_t request_digest = 0;  // See Group.
+  Attempt attempt;
+  std::vector<uint64_t> parent_requests;  // See Group.
 };
 
 struct CreateRequest {
@@ -82,6 +89,8 @@ struct CreateRequest {
   std::string owner;  // Empty for this host.
   uint64_t request_digest = 0;
   uint64_t folder_digest = 0;
+  Attempt attempt;
+  uint64_t contents_digest = 0;
 };
 
 // The id of a request that gives inputs. See Group::INPUT.
@@ -94,6 +103,11 @@ struct InputClaim {
 struct Bequest {
   ClusterId id;
   std::string heir;
+};
+
+struct OriginDigest {
+  ClusterId id;
+  PagesDigest digest;
 };
 
 // How to rebuild a cluster: load the checkpoint, and play each segment in turn.
@@ -129,7 +143,8 @@ struct GivenInput {
 class Journal {
  public:
   // Registers the host under a new epoch, which deposes any earlier process of that name, and
-  // loads the tree. Clusters that the name owned are still its own.
+  // loads the tree. Clusters that the name owned are still its own. DataLoss or
+  // FailedPrecondition if etcd has lost writes (see Witness).
   static absl::StatusOr<std::unique_ptr<Journal>> Open(const JournalOptions& options);
   ~Journal();  // Gives up the lease. Call Sync first to keep what was appended.
 
@@ -144,6 +159,13 @@ class Journal {
   const Host& host() const;
   // Unavailable while etcd is out of reach. Check it before giving a cluster a new input.
   absl::Status Health() const;
+  // The latest revision of etcd that this host has heard of. Inputs move it, unlike the tree's.
+  int64_t latest_revision() const;
+  // Those of Writer, by which a moment of this process is set against clients' revisions.
+  uint64_t transactions() const;
+  std::optional<int64_t> RevisionAfter(uint64_t transactions) const;
+  // The last call of a host that stops. If it is drained, no other will wait for it (witness.h).
+  absl::Status Leave();
   // Waits until Read shows, and on_change has told of, every change that was committed before the
   // call. Without it, what other hosts have done may be missing, in reads and in refusals alike.
   absl::Status CatchUp();
@@ -152,6 +174,15 @@ class Journal {
   int64_t revision() const;  // The one that Read shows.
 
   // The tree.
+
+  // A write that is made for a client takes its Attempt, and is Unavailable if that is void.
+
+  // One that arrives at this host now.
+  Attempt NewAttempt() const;
+  // The same check, by the mirror as it is, for an attempt whose effect is not in the tree.
+  absl::Status CheckAttempt(const Attempt& attempt) const;
+  // Makes the other attempts at its request void. See PlanRefusal.
+  absl::Status RecordRefusal(const Attempt& attempt);
 
   // Both record a whole group in one transaction. If the request id is known, they record nothing
   // and return the first request's group: compare its members with your own. Here and below, an id
@@ -163,7 +194,8 @@ class Journal {
 
   // Changes the settings of all of them or none. `edit` must not call the journal.
   absl::Status Update(std::span<const ClusterId> ids, const std::function<void(Settings&)>& edit,
-                      const std::string& request_id = "", uint64_t request_digest = 0);
+                      const std::string& request_id = "", uint64_t request_digest = 0,
+                      const Attempt& attempt = {});
 
   struct PruneOptions {
     bool force = false;      // Without it, one protected cluster refuses the whole request.
@@ -171,6 +203,7 @@ class Journal {
     bool missing_ok = true;  // Whether to pass over ids that are already gone.
     std::string request_id;
     uint64_t request_digest = 0;
+    Attempt attempt;
   };
   // Returns those that it pruned.
   absl::StatusOr<std::vector<ClusterId>> Prune(std::span<const ClusterId> ids,
@@ -194,6 +227,11 @@ class Journal {
   absl::Status Reveal(const ClusterId& id, const Position& position);
   // Keeps the digest with the horizon, which must have reached it, unless a later one is there.
   absl::Status RecordDigest(const ClusterId& id, const PagesDigest& digest);
+  // Keeps the digest of each cluster's origin, whoever owns it. Those that are pruned are left out.
+  absl::Status RecordOrigins(std::span<const OriginDigest> origins);
+  // These are kept with the horizon too, and are queued as it is.
+  absl::Status RecordTimers(const ClusterId& id, const Timers& timers);
+  absl::StatusOr<Timers> TimersOf(const ClusterId& id);
   absl::Status Sync();
   // Append cannot refuse an input that has entered its cluster, so ask this first.
   InputAccount AccountOf(const ClusterId& id);
@@ -225,7 +263,7 @@ class Journal {
   absl::Status ForgetEnvironment(const std::string& key);
   // Forgets all that have the name. NotFound if none has. Their clusters are not affected.
   absl::Status RemoveEnvironment(const std::string& name, const std::string& request_id = "",
-                                 uint64_t request_digest = 0);
+                                 uint64_t request_digest = 0, const Attempt& attempt = {});
 
   // Ownership.
 
@@ -238,10 +276,13 @@ class Journal {
   absl::Status MoveStranded(const std::string& from_host, std::span<const Bequest> moves);
   // Gives clusters to another host, after making their queued inputs durable. Stop them first.
   absl::Status HandOver(std::span<const ClusterId> ids, const std::string& to_host);
-  absl::Status SetDrained(const std::string& host, bool drained);
+  absl::Status SetDrained(const std::string& host, bool drained, const Attempt& attempt = {});
+  // Records that a drained host's disk is not needed. FailedPrecondition unless the drain is still
+  // the one that Tree::RevisionOfDrain gave before the copies were counted.
+  absl::Status FinishDrain(const std::string& host, int64_t drain_revision);
   // Forgets a host that is drained and down and owns nothing. If it starts again, it is a new one.
   absl::Status RemoveHost(const std::string& name, const std::string& request_id = "",
-                          uint64_t request_digest = 0);
+                          uint64_t request_digest = 0, const Attempt& attempt = {});
 
   // Upkeep.
 

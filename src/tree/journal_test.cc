@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "tree/checksum.h"
 #include "tree/journal_fixture.h"
 #include "tree/keys.h"
 
@@ -166,6 +167,13 @@ TEST_F(JournalTest, OneProtectedClusterRefusesAWholePrune) {
               UnorderedElementsAreArray(ids));
 }
 
+TEST_F(JournalTest, ARecordThatCouldNotBeReadIsNeverWritten) {
+  const auto edit = [](Settings& it) { it.set_quarantined("caf\xe9"); };
+  EXPECT_TRUE(absl::IsInvalidArgument(journal->Update({&root, 1}, edit)));
+  EXPECT_TRUE(absl::IsInvalidArgument(Journal::Open(Options("caf\xe9")).status()));
+  EXPECT_THAT(Ok(journal->Check()), IsEmpty());
+}
+
 TEST_F(JournalTest, OnlyTheUnprotectedExpire) {
   ForkRequest request = Request(root, 2);
   request.settings.set_ttl_ms(1);
@@ -176,6 +184,26 @@ TEST_F(JournalTest, OnlyTheUnprotectedExpire) {
       [&] { return !expired.empty() || !(expired = Ok(journal->PruneExpired())).empty(); }));
   EXPECT_THAT(expired, ElementsAre(group.members(1)));
   EXPECT_THAT(Ok(journal->PruneExpired()), IsEmpty());
+}
+
+TEST_F(JournalTest, TimesToLiveRunOnlyWhileSomeHostServes) {
+  JournalOptions stopping = Options("a");
+  const auto turns = std::make_shared<std::atomic<int>>(0);
+  stopping.is_serving = [turns] { return ++*turns < 0; };
+  Reopen(stopping);
+  ForkRequest request = Request(root, 1);
+  request.settings.set_ttl_ms(1);
+  Ok(journal->Fork(request));
+  *turns = 0;
+  EXPECT_TRUE(Eventually([&] { return *turns > 5; }));
+  EXPECT_THAT(Ok(journal->PruneExpired()), IsEmpty());
+
+  // By its name, the clock is not this one's job.
+  const auto serving = Open("b");
+  EXPECT_TRUE(Eventually([&] {
+    Ok(journal->PruneExpired());
+    return !journal->Get(request.members[0].id).ok();
+  }));
 }
 
 TEST_F(JournalTest, AnotherHostSeesEveryChangeButCannotAddToAHistory) {
@@ -211,6 +239,60 @@ TEST_F(JournalTest, AClientsKeyDoesNotOpenEtcd) {
                         std::filesystem::copy_options::overwrite_existing);
   Etcd intruder({etcd.address()}, Ok(Credentials::Load(mixed, Role::kClient)));
   EXPECT_FALSE(intruder.Read(KeyRange::Under("coppice/")).ok());
+}
+
+TEST_F(JournalTest, TheTimersOfManyClustersAreWrittenInSeveralTransactions) {
+  Timers timers;
+  for (int task = 0; task < 16'000; ++task) {
+    timers.mutable_deadlines()->add_machines(task % 16);
+    timers.mutable_deadlines()->add_commands(1'000'000 + task);
+    timers.mutable_deadlines()->add_allowed_us(uint64_t{1} << 48);
+    timers.mutable_deadlines()->add_left_ms(uint64_t{1} << 38);
+  }
+  std::vector<ClusterId> ids(48);
+  std::ranges::generate(ids, [&] { return Create(); });
+  for (const ClusterId& id : ids) Ok(journal->RecordTimers(id, timers));
+  Give(ids[0], "command");
+  ASSERT_TRUE(Eventually([&] { return journal->Sync().ok(); }));
+  EXPECT_EQ(Ok(journal->RecordedHorizon(ids.back())).timers().deadlines().left_ms_size(), 16'000);
+}
+
+class EarlierRecords : public testing::Test, public JournalFixture {};
+
+TEST_F(EarlierRecords, GetChecksumsAndAreOtherwiseUnchanged) {
+  const ClusterId root = Create();
+  Fork(root, 100);
+  for (int i = 0; i < 10; ++i) Give(root, std::string(60'000, 'x'));
+  Ok(journal->Sync());
+  const std::string state = Rebuild(root);
+  journal.reset();
+  Etcd client = Client();
+  const KeyRange all{std::string(keys::kHorizons), keys::EndOf(keys::kMirrored)};
+  const Etcd::Snapshot written = Ok(client.Read(all));
+  for (const KeyValue& record : written.records) {
+    etcdserverpb::TxnRequest request;
+    etcdserverpb::PutRequest& put = *request.add_success()->mutable_put();
+    put.set_key(record.key());
+    put.set_value(record.value());
+    if (LacksChecksum(record.key(), record.value())) {
+      ASSERT_TRUE(Eventually([&] { return client.Transact(request).ok(); }));
+    }
+  }
+
+  std::atomic<size_t> changes = 0;
+  JournalOptions options = Options("a");
+  options.on_change = [&](const auto& some) { changes += some.size(); };
+  Reopen(options);
+  EXPECT_TRUE(Eventually([&] { return CountKeys(keys::kChecksumCursor) == 0; }));
+  const Etcd::Page stored = Ok(client.ReadPage(all));
+  for (const KeyValue& record : stored.records) {
+    EXPECT_FALSE(LacksChecksum(record.key(), record.value())) << record.key();
+  }
+  Ok(journal->CatchUp());
+  EXPECT_EQ(changes, 0);
+  EXPECT_EQ(Rebuild(root), state);
+  EXPECT_TRUE(Ok(journal->Check()).empty());
+  journal.reset();
 }
 
 }  // namespace

@@ -23,6 +23,10 @@ inline constexpr std::string_view kEnvironments = "coppice/tree/environment/";
 inline constexpr std::string_view kHosts = "coppice/tree/host/";
 inline constexpr std::string_view kAlive = "coppice/tree/alive/";
 inline constexpr std::string_view kDrained = "coppice/tree/drained/";
+// The values of such a key, before and after a count has found that the host's disk is not needed.
+// Earlier releases leave it empty from the beginning of a drain.
+inline constexpr char kDrainUnfinished[] = "unfinished";
+inline constexpr char kDrainFinished[] = "finished";
 // One for each host. It is written with every change to a node that the host owns, and compared by
 // every transaction of that host's, and by any other that changes such a node.
 inline constexpr std::string_view kStamps = "coppice/tree/stamp/";
@@ -30,13 +34,32 @@ inline constexpr std::string_view kStamps = "coppice/tree/stamp/";
 inline constexpr char kChanged[] = "coppice/tree/changed";
 // Written and compared by the collector, and by whatever makes old history needed again.
 inline constexpr char kGuard[] = "coppice/tree/guard";
+// Written and compared whenever a host is drained, or that is undone.
+inline constexpr char kDrains[] = "coppice/tree/drains";
+// The host that last made a change that matters, and those that found this etcd old (see Witness).
+inline constexpr char kSigner[] = "coppice/tree/signer";
+inline constexpr std::string_view kRollbacks = "coppice/tree/rollback/";
+// While records of an earlier build may lack checksums, the key to go on from (checksum_upgrade.h).
+inline constexpr char kChecksumCursor[] = "coppice/tree/checksum-cursor";
 // Milliseconds, in decimal (see Ticker).
 inline constexpr char kClock[] = "coppice/tree/clock";
+
+// The digest of the cut that a cluster was forked from, if another host than its own took it.
+inline constexpr std::string_view kOrigins = "coppice/origin/";
 
 // These change with every command, and only recovery reads them.
 inline constexpr std::string_view kInputs = "coppice/input/";
 inline constexpr std::string_view kHorizons = "coppice/horizon/";
 inline constexpr std::string_view kFences = "coppice/fence/";
+inline constexpr std::string_view kSignatures = "coppice/signature/";
+// With one member of etcd, the last of its terms in which each host found all its writes there.
+inline constexpr std::string_view kChecked = "coppice/checked/";
+// The value of a fence once other hosts have adopted its host's clusters.
+inline constexpr char kDeposed[] = "deposed";
+
+// No part of the journal: the token of the fleet's FleetMark, and each member whose disk has it.
+inline constexpr char kFleetToken[] = "coppice/fleet/token";
+inline constexpr std::string_view kMarkedMembers = "coppice/fleet/marked/";
 
 // No part of the journal (see SpaceKeeper).
 inline constexpr std::string_view kBallast = "coppice/ballast/";

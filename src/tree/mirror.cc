@@ -1,10 +1,13 @@
 #include "tree/mirror.h"
 
+#include <google/protobuf/util/message_differencer.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <unordered_set>
 
 #include "base/thread_role.h"
+#include "base/watchdog.h"
 #include "tree/keys.h"
 
 namespace coppice::tree {
@@ -13,14 +16,21 @@ using namespace std::chrono_literals;
 
 constexpr auto kRetryEvery = 50ms;
 
-absl::StatusOr<std::unique_ptr<Mirror>> Mirror::Open(Etcd& etcd, OnChange on_change, OnGap on_gap) {
-  std::unique_ptr<Mirror> mirror(new Mirror(etcd));
+absl::StatusOr<std::unique_ptr<Mirror>> Mirror::Open(Etcd& etcd, Witness& witness,
+                                                     OnChange on_change, OnGap on_gap) {
+  std::unique_ptr<Mirror> mirror(new Mirror(etcd, witness));
   RETURN_IF_ERROR(mirror->Load());
   mirror->on_change_ = std::move(on_change);
   mirror->on_gap_ = std::move(on_gap);
   mirror->thread_ = std::jthread(std::bind_front(&Mirror::Run, mirror.get()));
   return mirror;
 }
+
+static absl::Status Behind() {
+  return absl::UnavailableError("this host's copy of the tree is behind etcd's");
+}
+
+bool IsBehind(const absl::Status& status) { return status == Behind(); }
 
 int64_t Mirror::revision() const {
   Lock lock(mutex_);
@@ -44,28 +54,39 @@ bool Mirror::Await(int64_t revision) {
 }
 
 absl::StatusOr<int64_t> Mirror::CatchUp() {
-  if (const absl::Status health = Health(); absl::IsDataLoss(health)) {
+  if (const absl::Status health = Health(); IsRollback(health)) {
     return absl::UnavailableError(health.message());
   }
-  ASSIGN_OR_RETURN(const auto snapshot, etcd_.Read(KeyRange{keys::kChanged}));
+  ASSIGN_OR_RETURN(const auto snapshot, witness_.ReadChecked(etcd_, keys::kChanged));
   const int64_t revision = snapshot.records.empty() ? 0 : snapshot.records[0].mod_revision();
   if (Await(revision)) return revision;
-  return absl::UnavailableError("this host's copy of the tree is behind etcd's");
+  return Behind();
 }
 
 // After a break it goes on from where it was, so a lost member does not have every host load the
-// whole tree at once. An etcd that has gone back in time is never followed again.
+// whole tree at once. An etcd that has lost writes is not followed, but the right one may come
+// back.
 void Mirror::Run(const std::stop_token& stop) {
+  pthread_setname_np(pthread_self(), "mirror");
+  WatchThisThread("mirror", SignOfLife::kWakeUps);
   TakeRole(ThreadRole::kPrompt);
   for (bool can_resume = Follow(stop); !stop.stop_requested(); can_resume = Follow(stop)) {
     for (absl::Status status = absl::UnknownError(""); !status.ok() && !stop.stop_requested();) {
-      status = CheckNotRolledBack(etcd_, revision());
-      if (status.ok() && !can_resume) status = Load();
+      status = Reconnect(can_resume);
       NoteHealth(status);
-      if (absl::IsDataLoss(status)) return;
       if (!status.ok()) std::this_thread::sleep_for(kRetryEvery);
     }
   }
+}
+
+absl::Status Mirror::Reconnect(bool& can_resume) {
+  // This small read soon passes over a member that hangs.
+  ASSIGN_OR_RETURN(const Etcd::Snapshot now, etcd_.Read(KeyRange{keys::kChanged}));
+  const absl::Status verdict = witness_.Check(etcd_);
+  // The tree may have writes of another history, though none that matters.
+  if (IsRollback(verdict) || now.revision < revision()) can_resume = false;
+  RETURN_IF_ERROR(verdict);
+  return can_resume ? absl::OkStatus() : Load();
 }
 
 void Mirror::NoteHealth(const absl::Status& status) {
@@ -102,11 +123,21 @@ absl::Status Mirror::Load() {
 }
 
 bool Mirror::Follow(const std::stop_token& stop) {
+  if (Read([](const Tree& tree) { return tree.has_rollback_notice(); })) return false;
   // A watch from the very revision that etcd was compacted at misses that revision's deletions, and
   // is not told so. This one begins a revision early.
   const int64_t known = revision();
+  bool is_trusted = true;
   // etcd never splits one revision's events between responses.
   const auto take = [&](const etcdserverpb::WatchResponse& news) {
+    // etcd may have restarted between the last check and this watch.
+    is_trusted &= witness_.Trusts(news.header().raft_term());
+    if (!is_trusted) return etcd_.EndWatch();
+    const auto is_notice = [&](const auto& event) {
+      return !event.deleted() && event.kv().mod_revision() > known &&
+             event.kv().key().starts_with(keys::kRollbacks);
+    };
+    if (std::ranges::any_of(news.events(), is_notice)) etcd_.EndWatch();
     {
       Lock lock(mutex_);
       for (const auto& event : news.events()) {
@@ -128,12 +159,19 @@ void Mirror::Apply(const KeyValue& record, bool deleted) {
     return node != nullptr ? std::optional(*node) : std::nullopt;
   };
   if (announced) unannounced_.push_back({current()});
+  if (!deleted) witness_.NoteRecord(record);
   backlog_.BeforeChange(tree_, key);
   deleted ? tree_.Delete(key) : tree_.Put(key, record.value(), record.mod_revision());
   backlog_.AfterChange(tree_, key);
   if (!announced) return;
   unannounced_.back().after = current();
   unannounced_.back().revision = record.mod_revision();
+  // A node that was only given its checksum has not changed.
+  const auto& [before, after, revision] = unannounced_.back();
+  if (revision == tree_.RevisionOf(keys::kChecksumCursor) && before && after &&
+      google::protobuf::util::MessageDifferencer::Equals(*before, *after)) {
+    unannounced_.pop_back();
+  }
 }
 
 void Mirror::Announce() {

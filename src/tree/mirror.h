@@ -9,8 +9,12 @@
 #include "tree/backlog.h"
 #include "tree/etcd.h"
 #include "tree/tree.h"
+#include "tree/witness.h"
 
 namespace coppice::tree {
+
+// Whether catching up failed though etcd answered, so that the mirror is known to lack a change.
+bool IsBehind(const absl::Status& status);
 
 // Keeps a Tree in step with etcd, by loading it and then watching. Even this host's own writes
 // arrive that way, so the Tree is always exactly what etcd held at some revision, never a mixture.
@@ -21,7 +25,8 @@ class Mirror {
 
   // Loads the tree. `on_change` is called for later changes, in order and with no lock held.
   // `on_gap` is as in JournalOptions.
-  static absl::StatusOr<std::unique_ptr<Mirror>> Open(Etcd& etcd, OnChange on_change, OnGap on_gap);
+  static absl::StatusOr<std::unique_ptr<Mirror>> Open(Etcd& etcd, Witness& witness,
+                                                      OnChange on_change, OnGap on_gap);
 
   Mutex& mutex() const { return mutex_; }
   const Tree& tree() const { return tree_; }  // Requires mutex().
@@ -42,8 +47,9 @@ class Mirror {
   absl::StatusOr<int64_t> CatchUp();
 
  private:
-  explicit Mirror(Etcd& etcd) : etcd_(etcd) {}
+  Mirror(Etcd& etcd, Witness& witness) : etcd_(etcd), witness_(witness) {}
   void Run(const std::stop_token& stop);
+  absl::Status Reconnect(bool& can_resume);
   absl::Status Load();
   bool Follow(const std::stop_token& stop);
   void Apply(const KeyValue& record, bool deleted) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -51,6 +57,7 @@ class Mirror {
   void NoteHealth(const absl::Status& status);
 
   Etcd& etcd_;
+  Witness& witness_;
   OnChange on_change_;
   OnGap on_gap_;
   std::vector<NodeChange> unannounced_;  // Only the thread touches it.

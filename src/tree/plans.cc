@@ -7,13 +7,14 @@
 #include "tree/keys.h"
 #include "tree/needs.h"
 #include "tree/registration.h"
+#include "tree/splice.h"
 #include "tree/ticker.h"
 #include "tree/versions.h"
 
 namespace coppice::tree {
 namespace {
 
-constexpr size_t kMaxStamps = 56;
+constexpr size_t kMaxStamps = 55;
 constexpr size_t kMaxNameBytes = 255;
 // Half of what the writer takes, which leaves room for keys and for new owners' names.
 constexpr size_t kMaxBatchBytes = 500_KiB;
@@ -29,7 +30,8 @@ absl::Status CheckSettings(const Settings& settings) {
 // The next tick may count time that has already passed, so a time to live allows for one.
 Settings Timed(const Tree& tree, Settings settings) {
   if (settings.ttl_ms() == 0) return settings;
-  settings.set_due_ms(tree.clock_ms() + Ticker::kLongestTick.count() + settings.ttl_ms());
+  const int64_t due_ms = tree.clock_ms() + Ticker::kLongestTick.count() + settings.ttl_ms();
+  settings.set_due_ms(std::max(settings.due_ms(), due_ms));
   settings.clear_ttl_ms();
   return settings;
 }
@@ -70,17 +72,30 @@ void PutNode(const Node& node, Writes& writes) {
   writes.Put(keys::Of(keys::kNodes, node.id()), node);
 }
 
-// Makes `writes` fail if the node's owner has changed any node since `tree`, and makes the owner's
-// next transaction fail unless it has seen this one. The writer does the same for our own stamp.
-void Stamp(const Planner& planner, const Node& node) {
-  if (node.owner() == planner.host || BugPlanted("journal.no_stamp")) return;
+// Makes `writes` fail if any node of this one's owner has changed since `tree`.
+void ExpectUnchanged(const Planner& planner, const Node& node) {
+  if (node.owner() == planner.host) return;
   const std::string key = keys::Of(keys::kStamps, node.owner());
-  planner.writes.puts[key];
   // Past what etcd will compare, one key stands for the whole tree.
   const std::string compared = planner.writes.expected.size() < kMaxStamps ? key : keys::kChanged;
   if (!planner.writes.expected.contains(key)) {
     planner.writes.expected[compared] = planner.tree.RevisionOf(compared);
   }
+}
+
+// The same, and makes the owner's next transaction fail unless it has seen this one. The writer
+// does both for our own stamp.
+void Stamp(const Planner& planner, const Node& node) {
+  if (node.owner() == planner.host || BugPlanted("journal.no_stamp")) return;
+  planner.writes.puts[keys::Of(keys::kStamps, node.owner())];
+  ExpectUnchanged(planner, node);
+}
+
+// A host's room may have been reserved long ago, and its drain may have ended since.
+absl::Status ExpectNotDrained(const Planner& planner, const std::string& name) {
+  planner.writes.expected[keys::kDrains] = planner.tree.RevisionOf(keys::kDrains);
+  if (!planner.tree.IsDrained(name)) return absl::OkStatus();
+  return absl::UnavailableError(fmt::format("Host {} has just been drained. Ask again.", name));
 }
 
 // Adds `node`, which has what its siblings share, to the group.
@@ -97,6 +112,7 @@ absl::Status AddMember(const Planner& planner, Node& node, const ClusterId& id,
   node.set_created_unix_ms(group.created_unix_ms());
   node.set_owner(owner.empty() ? planner.host : owner);
   node.set_epoch(1);
+  RETURN_IF_ERROR(ExpectNotDrained(planner, node.owner()));
   PutNode(node, planner.writes);
   return absl::OkStatus();
 }
@@ -120,6 +136,12 @@ absl::Status CheckHostIsKnown(const Tree& tree, const std::string& name) {
 
 absl::Status CheckRemovable(const Tree& tree, const std::string& name) {
   RETURN_IF_ERROR(CheckHostIsKnown(tree, name));
+  if (tree.IsDrained(name) && !tree.IsEvacuated(name)) {
+    return absl::InvalidArgumentError(
+        fmt::format("The drain of host {0} has not finished, so its disk may still be needed. Run "
+                    "`coppice drain {0}` again.",
+                    name));
+  }
   if (!HasDeparted(tree, name)) {
     return absl::InvalidArgumentError(
         fmt::format("Host {0} is {1}, {2} and has {3} clusters. To remove it, run `coppice drain "
@@ -150,7 +172,7 @@ absl::StatusOr<const Node*> FindOwned(const Tree& tree, const std::string& host,
 }
 
 bool HasDeparted(const Tree& tree, const std::string& host) {
-  return tree.IsDrained(host) && !tree.IsAlive(host) && tree.OwnedBy(host).empty();
+  return tree.IsEvacuated(host) && !tree.IsAlive(host) && tree.OwnedBy(host).empty();
 }
 
 bool BatchLimit::Admit(const Node* node) {
@@ -180,6 +202,7 @@ absl::StatusOr<Group> Planner::Create(const CreateRequest& request) {
     }
     RETURN_IF_ERROR(CheckSettings(request.settings));
     group.set_folder_digest(request.folder_digest);
+    group.set_contents_digest(request.contents_digest);
     const Checkpoint& checkpoint = request.from.checkpoint();
     Node node;
     *node.mutable_origin() = *group.mutable_cut() = checkpoint.position();
@@ -208,6 +231,8 @@ absl::StatusOr<Group> Planner::Fork(const ForkRequest& request) {
     node.set_generation(parent->generation() + 1);
     *node.mutable_origin() = *group.mutable_cut() = request.cut;
     group.set_frames_in_flight(request.frames_in_flight);
+    group.mutable_parent_requests()->Assign(request.parent_requests.begin(),
+                                            request.parent_requests.end());
     *node.mutable_settings() = Timed(tree, request.settings);
     for (const auto& [id, owner] : request.members) {
       RETURN_IF_ERROR(AddMember(*this, node, id, owner, group));
@@ -237,8 +262,12 @@ absl::StatusOr<Group> Planner::Update(std::span<const ClusterId> ids,
 absl::StatusOr<Group> Planner::Prune(std::span<const ClusterId> ids,
                                      const Journal::PruneOptions& how) {
   const auto plan = [&](Group& group) -> absl::Status {
+    std::vector<ClusterId> named(ids.begin(), ids.end());
+    if (how.recursive && how.missing_ok) {
+      ASSIGN_OR_RETURN(named, ResolveSpliced(tree, ids));
+    }
     std::set<const Node*> seen;
-    for (const ClusterId& id : ids) {
+    for (const ClusterId& id : named) {
       if (!how.missing_ok) RETURN_IF_ERROR(tree.FindLive(id).status());
       for (const Node* found : how.recursive ? tree.Subtree(id) : std::vector{tree.Find(id)}) {
         if (found == nullptr || found->pruned() || !seen.insert(found).second) continue;
@@ -282,6 +311,15 @@ absl::Status Planner::RecordCheckpoint(const ClusterId& id, const Checkpoint& ch
   return absl::OkStatus();
 }
 
+void Planner::RecordOrigins(std::span<const OriginDigest> origins) {
+  for (const auto& [id, digest] : origins) {
+    const absl::StatusOr<const Node*> node = tree.FindLive(id);
+    if (!node.ok() || KeyOf((*node)->origin()) != KeyOfDigest(digest)) continue;
+    ExpectUnchanged(*this, **node);  // Nothing would delete the record if its node went first.
+    writes.Put(keys::Of(keys::kOrigins, id), digest);
+  }
+}
+
 void Planner::ForgetCheckpoint(const std::string& manifest) {
   Guard(tree, writes);
   for (const auto& [id, checkpoints] : tree.checkpoints()) {
@@ -312,7 +350,7 @@ absl::Status Planner::Adopt(const std::string& from_host, std::span<const Beques
     Host deposed = lost->second;
     deposed.set_epoch(deposed.epoch() + 1);
     writes.Put(key, deposed);
-    writes.puts[keys::Of(keys::kFences, from_host)] = "deposed";
+    writes.puts[keys::Of(keys::kFences, from_host)] = keys::kDeposed;
   }
   for (const auto& [id, heir] : bequests) {
     const absl::StatusOr<const Node*> node = FindOwned(tree, from_host, id);
@@ -346,6 +384,7 @@ absl::Status Planner::HandOver(std::span<const ClusterId> ids, const std::string
   if (!tree.IsAlive(to_host) || to_host == host) {
     return absl::FailedPreconditionError(fmt::format("Host {} cannot take clusters.", to_host));
   }
+  RETURN_IF_ERROR(ExpectNotDrained(*this, to_host));
   for (const ClusterId& id : ids) {
     ASSIGN_OR_RETURN(const Node* node, FindOwned(tree, host, id));
     Transfer(*node, to_host, writes);
@@ -357,12 +396,27 @@ absl::Status Planner::SetDrained(const std::string& name, bool drained) {
   RETURN_IF_ERROR(CheckHostIsKnown(tree, name));
   const std::string record = keys::Of(keys::kHosts, name);
   writes.expected[record] = tree.RevisionOf(record);  // It may be being removed.
+  writes.expected[keys::kDrains] = tree.RevisionOf(keys::kDrains);
+  writes.puts[keys::kDrains];
   const std::string key = keys::Of(keys::kDrained, name);
   if (drained) {
-    writes.puts[key];
+    writes.expected[key] = tree.RevisionOf(key);
+    writes.puts[key] = tree.IsEvacuated(name) ? keys::kDrainFinished : keys::kDrainUnfinished;
   } else {
     writes.deletes.push_back({key});
   }
+  return absl::OkStatus();
+}
+
+absl::Status Planner::FinishDrain(const std::string& name, int64_t drain_revision) {
+  const std::string key = keys::Of(keys::kDrained, name);
+  if (tree.IsEvacuated(name)) return absl::OkStatus();
+  if (drain_revision == 0 || tree.RevisionOf(key) != drain_revision) {
+    return absl::FailedPreconditionError(
+        fmt::format("The drain of host {} was undone, or begun again.", name));
+  }
+  writes.expected[key] = drain_revision;
+  writes.puts[key] = keys::kDrainFinished;
   return absl::OkStatus();
 }
 

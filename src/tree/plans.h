@@ -24,7 +24,7 @@ void Guard(const Tree& tree, Writes& writes);
 // show.
 void ExpectNoNewHost(const Tree& tree, Writes& writes);
 
-// Whether the host is drained and down, and owns no cluster.
+// Whether the host's drain has finished, and it is down and owns no cluster.
 bool HasDeparted(const Tree& tree, const std::string& host);
 
 // Bounds, by count and by bytes, the nodes that the fleet's own upkeep rewrites in one transaction.
@@ -49,12 +49,14 @@ struct Planner {
   absl::Status Claim(const InputClaim& claim);
 
   absl::Status RecordCheckpoint(const ClusterId& id, const Checkpoint& checkpoint);
+  void RecordOrigins(std::span<const OriginDigest> origins);
   void ForgetCheckpoint(const std::string& manifest);
 
   absl::Status Adopt(const std::string& from_host, std::span<const Bequest> bequests);
   absl::Status MoveStranded(const std::string& from_host, std::span<const Bequest> moves);
   absl::Status HandOver(std::span<const ClusterId> ids, const std::string& to_host);
   absl::Status SetDrained(const std::string& name, bool drained);
+  absl::Status FinishDrain(const std::string& name, int64_t drain_revision);
 
   absl::StatusOr<Group> RemoveEnvironment(const std::string& name, const std::string& request_id,
                                           uint64_t request_digest);

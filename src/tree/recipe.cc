@@ -47,7 +47,8 @@ absl::StatusOr<Recipe> Outline(const Tree& tree, const ClusterId& id, const Posi
   }
   return absl::DataLossError(
       fmt::format("Cluster {} cannot be rebuilt at {} ns: no sound checkpoint from before then is "
-                  "left. Prune it, and fork another.",
+                  "left. Test the disks that held it, and put back any files that were moved. If "
+                  "`coppice check` still names it then, prune it and fork another.",
                   id, end.instant_ns()));
 }
 
@@ -80,18 +81,22 @@ absl::Status FetchInputs(Etcd& etcd, Recipe& recipe) {
 
 absl::Status FetchDigests(Etcd& etcd, Recipe& recipe) {
   std::vector<KeyRange> ranges;
-  ranges.reserve(recipe.segments.size());
+  ranges.reserve(2 * recipe.segments.size());
   for (const Recipe::Segment& segment : recipe.segments) {
+    ranges.push_back({keys::Of(keys::kOrigins, segment.cluster)});
     ranges.push_back({keys::Of(keys::kHorizons, segment.cluster)});
   }
   ASSIGN_OR_RETURN(const std::vector<KeyValue> records, ReadAll(etcd, ranges));
 
   auto record = records.begin();
-  for (size_t i = 0; i < ranges.size() && record != records.end(); ++i) {
-    if (record->key() != keys::Of(keys::kHorizons, recipe.segments[i].cluster)) continue;
-    Position horizon;
-    if (horizon.ParseFromString((record++)->value()) && horizon.has_digest()) {
-      recipe.segments[i].digest = horizon.digest();
+  const auto take = [&](std::string_view prefix, const ClusterId& id, auto& message) {
+    return record != records.end() && record->key() == keys::Of(prefix, id) &&
+           message.ParseFromString((record++)->value());
+  };
+  for (Recipe::Segment& segment : recipe.segments) {
+    if (PagesDigest origin; take(keys::kOrigins, segment.cluster, origin)) segment.digest = origin;
+    if (Position horizon; take(keys::kHorizons, segment.cluster, horizon) && horizon.has_digest()) {
+      segment.digest = horizon.digest();
     }
   }
   return absl::OkStatus();

@@ -33,10 +33,12 @@ absl::StatusOr<std::unique_ptr<Registration>> Registration::Claim(Etcd& etcd, Ho
     self->revision_ = record.mod_revision();
   }
   self->host_.set_epoch(previous.epoch() + 1);
+  self->host_.set_knows_checksums(true);
   self->host_.set_journal_version(kJournalVersion);
 
   Writes writes;
   writes.Put(key, self->host_);
+  RETURN_IF_ERROR(writes.readable);
   writes.puts[keys::kChanged];
   writes.puts[fence_key] = Fence(self->host_.epoch(), 0);
   if (self->revision_ == 0) writes.expected[fence_key] = fence_revision;
@@ -56,7 +58,7 @@ void Registration::Keep(std::function<bool()> is_stuck, std::function<void()> on
   thread_ = Periodically(
       pause, [this, is_stuck = std::move(is_stuck), on_deposed = std::move(on_deposed)] {
         if (is_stuck()) {
-          if (!IsNameOurs().value_or(true)) on_deposed();
+          if (!ReadStanding().value_or(Standing()).is_name_ours) on_deposed();
           return;
         }
         // A member that has failed is passed over at once, while the lease still holds.
@@ -72,13 +74,25 @@ absl::StatusOr<bool> Registration::Renew() {
     ASSIGN_OR_RETURN(const bool held, etcd_.RenewLease(lease_));
     if (!held) lease_ = 0;
   }
-  if (lease_ == 0) RETURN_IF_ERROR(Lease({}).status());
-  return IsNameOurs();
+  ASSIGN_OR_RETURN(const Standing standing, ReadStanding());
+  if (!standing.is_name_ours || (lease_ != 0 && standing.lease == lease_)) {
+    return standing.is_name_ours;
+  }
+  // The lease has lapsed, or an attempt that was given up has moved the key to one of its own.
+  ASSIGN_OR_RETURN(const auto reply, Lease({}));
+  return reply.succeeded();
 }
 
-absl::StatusOr<bool> Registration::IsNameOurs() {
-  ASSIGN_OR_RETURN(const auto snapshot, etcd_.Read(KeyRange{keys::Of(keys::kHosts, host_.name())}));
-  return !snapshot.records.empty() && snapshot.records[0].mod_revision() == revision_;
+absl::StatusOr<Registration::Standing> Registration::ReadStanding() {
+  const KeyRange ranges[] = {{keys::Of(keys::kHosts, host_.name())},
+                             {keys::Of(keys::kAlive, host_.name())}};
+  ASSIGN_OR_RETURN(const auto snapshot, etcd_.Read(ranges));
+  Standing standing{.is_name_ours = false};
+  for (const KeyValue& record : snapshot.records) {
+    if (record.key() == ranges[0].begin) standing.is_name_ours = record.mod_revision() == revision_;
+    if (record.key() == ranges[1].begin) standing.lease = record.lease();
+  }
+  return standing;
 }
 
 absl::StatusOr<etcdserverpb::TxnResponse> Registration::Lease(Writes writes) {

@@ -33,7 +33,12 @@ class Registration {
   Registration(Etcd& etcd, Host host, std::chrono::seconds duration)
       : etcd_(etcd), host_(std::move(host)), duration_(duration) {}
   absl::StatusOr<bool> Renew();
-  absl::StatusOr<bool> IsNameOurs();
+  // What etcd has under this host's name.
+  struct Standing {
+    bool is_name_ours = true;
+    int64_t lease = 0;  // Of the key that says that it is alive. Zero if there is none.
+  };
+  absl::StatusOr<Standing> ReadStanding();
   // Commits `writes` together with a new lease, unless the host's record has changed.
   absl::StatusOr<etcdserverpb::TxnResponse> Lease(Writes writes);
 

@@ -7,6 +7,8 @@
 #include <vector>
 
 #include "tls/credentials.h"
+#include "tls/listener.h"
+#include "tree/etcd_snapshot.h"
 #include "tree/standing.h"
 
 namespace coppice::tree {
@@ -17,8 +19,11 @@ class RollCall {
   // What this member does when it is asked, on other threads.
   struct Answers {
     std::function<absl::StatusOr<Standing>()> standing;
-    std::function<absl::Status(uint64_t term)> reserve;
+    // `is_chosen` is false if the member that asks may be going on without an operator's leave.
+    std::function<absl::Status(uint64_t term, bool is_chosen)> reserve;
     std::function<absl::Status(uint64_t term)> interrupt;
+    std::function<absl::StatusOr<std::vector<std::string>>(uint64_t after, EtcdLogEnd last)> copy;
+    FetchSnapshotPart copy_snapshot;
   };
   // The others' answers.
   struct Roll {
@@ -39,11 +44,18 @@ class RollCall {
   // Has each of them end its etcd process, if it has one, and start another from the same disk. In
   // between, a member whose term is earlier than `term` takes that one.
   absl::Status Interrupt(std::span<const std::string> members, uint64_t term) const;
+  // What ReadEtcdEntries gives at that member.
+  absl::StatusOr<std::vector<std::string>> Copy(const std::string& member, uint64_t after,
+                                                EtcdLogEnd last) const;
+  // What ReadEtcdSnapshotPart gives at that member.
+  absl::StatusOr<EtcdSnapshotPart> CopySnapshot(const std::string& member,
+                                                uint64_t offset_bytes) const;
 
  private:
   Credentials tls_;
   std::unique_ptr<grpc::Service> service_;
   std::unique_ptr<grpc::Server> server_;
+  std::unique_ptr<TlsListener> listener_;
 };
 
 }  // namespace coppice::tree

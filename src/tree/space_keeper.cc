@@ -17,7 +17,7 @@ constexpr auto kRecheckEvery = 60s;
 constexpr auto kRetryEvery = 2s;
 constexpr auto kStepInAfter = 60s;
 
-constexpr uint64_t kMaxBallastBytes = 64_MiB;
+constexpr uint64_t kMaxMarginBytes = 16_MiB;
 constexpr uint64_t kBallastKeyBytes = 256_KiB;
 // An etcd that is further than this from half full is spared the ballast.
 constexpr uint64_t kBallastLeadBytes = 256_MiB;
@@ -70,7 +70,7 @@ absl::Status SpaceKeeper::LayBallast() {
   KeyRange range = KeyRange::Under(keys::kBallast);
   range.keys_only = true;
   ASSIGN_OR_RETURN(const Etcd::Snapshot laid, etcd_.Read(range));
-  const uint64_t wanted = std::min(now.quota_bytes / 8, kMaxBallastBytes) / kBallastKeyBytes;
+  const uint64_t wanted = now.ballast_bytes() / kBallastKeyBytes;
   const uint64_t missing = wanted - std::min<uint64_t>(wanted, laid.records.size());
   if (missing * kBallastKeyBytes > now.room_bytes() / 2) return absl::OkStatus();
   for (uint64_t i = wanted - missing; i < wanted; ++i) {
@@ -99,7 +99,7 @@ absl::Status SpaceKeeper::AnswerAlarm() {
     }
     largest = std::max(largest, status->file_bytes());
   }
-  if (largest > quota_bytes - std::min(quota_bytes / 64, kMaxBallastBytes / 4)) {
+  if (largest > quota_bytes - std::min(quota_bytes / 64, kMaxMarginBytes)) {
     return absl::ResourceExhaustedError(
         fmt::format("its keys alone take {} of its quota of {}. Delete those of other programs, or "
                     "restart its members with a larger quota",

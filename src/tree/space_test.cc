@@ -16,17 +16,15 @@ class SmallEtcd : public testing::Test, public JournalFixture {
   }
 
   // Another program writes keys until etcd raises its alarm, and leaves nothing to defragment.
-  void Fill() {
+  void Fill(size_t value_bytes = 100_KiB) {
     Etcd other = Client();
     for (int i = 0;; ++i) {
-      // etcd sizes its file ten times a second, so a faster writer overshoots this small ballast.
-      std::this_thread::sleep_for(std::chrono::milliseconds(10));
       Writes writes;
-      writes.puts[fmt::format("other/{}", i)].resize(100_KiB);
+      writes.puts[fmt::format("other/{}", i)].resize(value_bytes);
       if (other.Transact(writes.ToRequest()).ok() || !HasSpaceAlarm(Ok(other.Status()))) continue;
       Ok(other.Compact(Ok(other.Status()).header().revision(), /*wait=*/true));
       Ok(other.Defragment());
-      if (Ok(other.Status()).file_bytes() > kQuotaBytes - 200_KiB) return;
+      if (Ok(other.Status()).file_bytes() > kQuotaBytes - 2 * value_bytes) return;
       Ok(other.DisarmSpaceAlarms());
     }
   }
@@ -35,6 +33,82 @@ class SmallEtcd : public testing::Test, public JournalFixture {
 };
 
 TEST_F(SmallEtcd, TellsItsQuota) { EXPECT_EQ(journal->space().quota_bytes, kQuotaBytes); }
+
+// Claims for many clusters, each with this one first, until one is refused.
+absl::Status ClaimUntilRefused(Journal& journal, const ClusterId& first) {
+  std::vector<std::string> targets(4000, "~" + NewClusterId());
+  targets[0] = first;
+  for (int i = 0;; ++i)
+    RETURN_IF_ERROR(journal.Claim({fmt::format("{} {}", first, i), 1, targets}));
+}
+
+TEST_F(SmallEtcd, TheClaimsOfOneGroupLeaveRoomForOthers) {
+  const ClusterId hog = Fork(root)[0];
+  EXPECT_TRUE(absl::IsResourceExhausted(ClaimUntilRefused(*journal, hog)));
+  EXPECT_LT(CountKeys(keys::kRequests), 20);
+  Ok(journal->Claim({hog + " 0", 1, {hog}}));  // A retry.
+  Ok(journal->Claim({"another's", 1, {root}}));
+}
+
+TEST_F(SmallEtcd, AllClaimsTogetherLeaveRoomForInputsAndForks) {
+  for (const ClusterId& hog : Fork(root, 100)) {
+    EXPECT_TRUE(absl::IsResourceExhausted(ClaimUntilRefused(*journal, hog)));
+  }
+  EXPECT_LT(CountKeys(keys::kRequests), 110);
+  Ok(journal->AccountOf(root).CheckRoom(root, /*ends_work=*/false));
+  Fork(root);
+}
+
+// Forks paused groups of one family, with the largest labels, until one is refused.
+absl::Status ForkUntilRefused(JournalFixture& fixture, const ClusterId& parent, uint64_t family) {
+  while (true) {
+    ForkRequest request = fixture.Request(parent, 64);
+    request.settings.mutable_expected()->set_family(family);
+    (*request.settings.mutable_labels())[""].resize(kMaxLabelBytes);
+    RETURN_IF_ERROR(fixture.journal->Fork(request).status());
+  }
+}
+
+TEST_F(SmallEtcd, TheForksOfOneFamilyLeaveRoomForOthers) {
+  const absl::Status refused = ForkUntilRefused(*this, root, 1);
+  EXPECT_TRUE(absl::IsResourceExhausted(refused));
+  EXPECT_THAT(refused.message(), testing::HasSubstr("from the same root"));
+  Fork(Create(), 512);
+
+  Ok(journal->Prune({&root, 1}, {.recursive = true}));
+  Ok(journal->Collect());
+  EXPECT_EQ(journal->Read([](const Tree& tree) { return tree.NodeBytesOf(1); }), 0);
+}
+
+TEST_F(SmallEtcd, AllForksAndLabelsTogetherLeaveRoomForInputs) {
+  const std::vector<ClusterId> group = Fork(root, 512);
+  for (uint64_t family = 1; family <= 20; ++family) {
+    EXPECT_TRUE(absl::IsResourceExhausted(ForkUntilRefused(*this, root, family)));
+  }
+  EXPECT_LT(CountKeys(keys::kNodes) * kMaxLabelBytes, kQuotaBytes / 4);
+  Ok(journal->AccountOf(root).CheckRoom(root, /*ends_work=*/false));
+  EXPECT_TRUE(absl::IsResourceExhausted(
+      journal->Update(group, [](Settings& it) { (*it.mutable_labels())[""].resize(1000); })));
+  Ok(journal->Update(group, [](Settings& it) { it.set_paused(true); }));
+}
+
+TEST_F(SmallEtcd, AClustersShareOutlastsARestartAndAMove) {
+  for (int i = 0; i < 20; ++i) Give(root, std::string(10_KiB, 'x'));
+  Ok(journal->Sync());
+  const uint64_t held_bytes = journal->AccountOf(root).held_bytes;
+  Reopen(Options("a"));
+  EXPECT_EQ(journal->AccountOf(root).held_bytes, held_bytes);
+
+  std::unique_ptr<Journal> heir = Open("b");
+  Ok(journal->CatchUp());
+  Ok(journal->HandOver({&root, 1}, "b"));
+  journal = std::move(heir);
+  Ok(journal->CatchUp());
+  EXPECT_EQ(Ok(journal->Horizon(root)).held_bytes(), 0);  // It must not pass to a fork.
+  EXPECT_EQ(journal->AccountOf(root).held_bytes, held_bytes);
+  Save(root, "later");
+  EXPECT_EQ(journal->AccountOf(root).held_bytes, 0);
+}
 
 TEST_F(SmallEtcd, AHostStartsOnOneThatIsFullAndCanPrune) {
   const ForkRequest first = Request(root, 48, "first");
@@ -55,6 +129,17 @@ TEST_F(SmallEtcd, AHostStartsOnOneThatIsFullAndCanPrune) {
   Ok(Client().Delete(KeyRange::Under("other/")));
   EXPECT_TRUE(Eventually([&] { return journal->Fork(Request(root, 1)).ok(); }));
   EXPECT_TRUE(Eventually([&] { return CountKeys(keys::kBallast) == 16; }));
+}
+
+TEST_F(SmallEtcd, TheFastestWriterDoesNotOvershootTheBallast) {
+  journal.reset();
+  Etcd client = Client();
+  SpaceKeeper keeper(client, {etcd.address()}, Ok(etcd.credentials()));
+  ASSERT_TRUE(Eventually(
+      [&] { return keeper.Measure().ok() && keeper.space().quota_bytes == kQuotaBytes; }));
+  Fill(1400_KiB);
+  Ok(keeper.Measure());
+  EXPECT_EQ(keeper.Maintain(/*responsible=*/true), absl::OkStatus());
 }
 
 TEST_F(SmallEtcd, ThatIsTheBallastsDoing) {

@@ -1,6 +1,8 @@
 #include "tree/splice.h"
 
 #include <algorithm>
+#include <ranges>
+#include <unordered_map>
 
 #include "base/fault_point.h"
 #include "tree/keys.h"
@@ -29,16 +31,49 @@ bool IsRedundant(const Tree& tree, const Node& node, const Needs& needs) {
   return !is_replayed && std::ranges::none_of(needs.SpareInputs(), &Needs::InputRange::listed);
 }
 
-void PutStub(const Node& top, const Node& below, Writes& writes) {
-  Node stub = top;
-  if (!IsStub(top)) {
-    stub.set_id(top.id() + kStubSuffix);
-    writes.Put(keys::Of(keys::kNodes, stub.id()), stub);
+void PutStub(std::span<const Node* const> run, const Node& below, Writes& writes) {
+  Node stub = *run.back();
+  if (!IsStub(stub)) stub.set_id(stub.id() + kStubSuffix);
+  auto& ids = *stub.mutable_spliced_ids();
+  ids.Clear();
+  for (const Node* node : std::views::reverse(run)) {
+    IsStub(*node) ? ids.MergeFrom(node->spliced_ids()) : stub.add_spliced_ids(node->id());
   }
+  ids.DeleteSubrange(0, std::max(ids.size() - kMaxSplicedIds, 0));
+  writes.Put(keys::Of(keys::kNodes, stub.id()), stub);
   writes.Put(keys::Of(keys::kHorizons, stub.id()), below.origin());
   Node child = below;
   child.set_parent_id(stub.id());
   writes.Put(keys::Of(keys::kNodes, child.id()), child);
+}
+
+absl::StatusOr<std::vector<ClusterId>> ResolveSpliced(const Tree& tree,
+                                                      std::span<const ClusterId> ids) {
+  std::vector<ClusterId> resolved(ids.begin(), ids.end());
+  const auto is_known = [&](const ClusterId& id) { return tree.Find(id) != nullptr; };
+  if (std::ranges::all_of(ids, is_known)) return resolved;
+
+  std::unordered_map<std::string_view, const Node*> stubs;
+  bool lists_all = true;
+  for (const auto& [id, node] : tree.nodes()) {
+    if (!IsStub(node) || tree.Children(id).empty()) continue;
+    for (const ClusterId& spliced : node.spliced_ids()) stubs[spliced] = &node;
+    const uint64_t stands_for =
+        tree.Find(*tree.Children(id).begin())->generation() - node.generation();
+    lists_all &= stands_for == static_cast<uint64_t>(node.spliced_ids_size());
+  }
+  for (ClusterId& id : resolved) {
+    if (is_known(id)) continue;
+    if (const auto stub = stubs.find(id); stub != stubs.end()) {
+      id = stub->second->id();
+    } else if (!lists_all) {
+      return absl::NotFoundError(fmt::format(
+          "Cluster '{}' is unknown, or was pruned so long ago that its descendants, if it has any, "
+          "cannot be told. Leave it out, or name a cluster that `coppice tree` shows.",
+          id.substr(0, 64)));
+    }
+  }
+  return resolved;
 }
 
 }  // namespace coppice::tree

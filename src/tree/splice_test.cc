@@ -73,6 +73,28 @@ TEST_F(SpliceTest, AncestorsWithoutInputsGoEvenIfAReplayPassesThem) {
   }
 }
 
+TEST_F(SpliceTest, ARecursivePruneOfASplicedAncestorTakesItsDescendants) {
+  const ClusterId first = Succeed(Fork(root)[0], 3, "");
+  const ClusterId middle = Succeed(first, 3, "");
+  EXPECT_THAT(Generations(middle), ElementsAre(7, 6, 1, 0));
+  const ClusterId last = Succeed(middle, 3, "");
+  EXPECT_THAT(Generations(last), ElementsAre(10, 9, 1, 0));
+
+  const ClusterId unknown = NewClusterId();
+  EXPECT_THAT(Ok(journal->Prune({&unknown, 1}, {.recursive = true})), IsEmpty());
+  EXPECT_THAT(Ok(journal->Prune({&first, 1}, {})), IsEmpty());
+  EXPECT_THAT(Ok(journal->Prune({&first, 1}, {.recursive = true})), ElementsAre(last));
+}
+
+TEST_F(SpliceTest, ARecursivePruneOfAnAncestorThatIsForgottenIsRefused) {
+  const ClusterId forgotten = Succeed(Fork(root)[0], 3, "");
+  const ClusterId listed = Succeed(forgotten, 100, "");
+  const ClusterId last = Succeed(listed, 200, "");
+  EXPECT_THAT(Generations(last), ElementsAre(304, 303, 1, 0));
+  EXPECT_TRUE(absl::IsNotFound(journal->Prune({&forgotten, 1}, {.recursive = true}).status()));
+  EXPECT_THAT(Ok(journal->Prune({&listed, 1}, {.recursive = true})), ElementsAre(last));
+}
+
 TEST_F(SpliceTest, AncestorsWithInputsGoOnceACheckpointHasReplacedThem) {
   ClusterId last = Succeed(root, 5, "a");
   EXPECT_THAT(Generations(last), ElementsAre(5, 4, 3, 2, 1, 0));

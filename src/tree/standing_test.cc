@@ -124,6 +124,114 @@ TEST(Standing, OldDisksDoNotMakeAMajorityOfATimeOfFewerVoters) {
   EXPECT_FALSE(MayResume(old, others));
 }
 
+TEST(Standing, AFounderVotesOnlyUntilThereHasBeenALeaderAndThenCountsAsBehind) {
+  const Voters three = Roster({1, 2, 3});
+  const Standing founder{EtcdLog()};
+  std::vector others = {Disk(2, {1, 3}, {three}), founder};
+  others[1].takes_part = true;
+  EXPECT_TRUE(MayResume(founder, others));
+  others[0] = Disk(2, kWrite, {three});
+  EXPECT_FALSE(HasVote(founder, others));
+
+  // Of five members three vote, and one of those is a founder that was slow to start.
+  others.resize(4);
+  EXPECT_FALSE(MayResume(Disk(1, kEarlier, {three}), others));
+}
+
+TEST(Standing, FoundersChooseOneTokenWhoeverIsFirst) {
+  const auto founder = [](uint64_t token) {
+    return Standing{.log = EtcdLog(), .founding_token = token};
+  };
+  EXPECT_EQ(ChooseFoundingToken(founder(5), std::vector{founder(7), Standing()}), 7);
+  EXPECT_EQ(ChooseFoundingToken(founder(7), std::vector{founder(5), Standing()}), 7);
+  EXPECT_EQ(ChooseFoundingToken(founder(5), std::vector{founder(0), founder(7)}), 0);
+  Standing has_begun = Disk(2, {1, 3}, {Roster({1, 2, 3})});
+  has_begun.founding_token = 3;
+  EXPECT_EQ(ChooseFoundingToken(founder(5), std::vector{founder(7), has_begun}), 3);
+}
+
+TEST(Standing, ALogOfAnotherClusterCountsAsNoneIfMostMembersAreOfOne) {
+  const auto of = [](uint64_t cluster) { return Standing{EtcdLog{kWrite, {cluster, 1}}}; };
+  Standing first = of(8), second = of(9), third = of(9), empty;
+  EXPECT_FALSE(DisregardOtherClusters(std::vector{&first, &second, &empty}, 3).ok());
+  EXPECT_FALSE(DisregardOtherClusters(std::vector{&first, &second, &third}, 5).ok());
+  EXPECT_TRUE(first.log && second.log);
+  EXPECT_TRUE(DisregardOtherClusters(std::vector{&first, &second, &third}, 3).ok());
+  EXPECT_TRUE(!first.log && second.log && third.log);
+}
+
+TEST(Standing, AmongDisksWithTheSameIdsTheFleetsMarkDecides) {
+  const auto log = [](FleetMark mark) {
+    return EtcdLog{.end = kWrite,
+                   .identity = {7, 1},
+                   .rosters = {Roster({1})},
+                   .terms = {{1, 2}},
+                   .fleet = mark};
+  };
+  const auto left_of = [&](FleetMark a, FleetMark b, FleetMark c) -> std::string {
+    Standing first{log(a)}, second{log(b)}, third{log(c)};
+    if (!DisregardOtherClusters(std::vector{&first, &second, &third}, 3).ok()) return "waits";
+    return std::string(first.log ? "a" : "") + (second.log ? "b" : "") + (third.log ? "c" : "");
+  };
+  EXPECT_EQ(left_of({5}, {5}, {6, true}), "ab");
+  EXPECT_EQ(left_of({5}, {5}, {}), "abc");  // It may not have run this build yet.
+  EXPECT_EQ(left_of({5}, {5, true}, {}), "ab");
+  EXPECT_EQ(left_of({5, true}, {}, {}), "waits");  // One strange disk, or two old ones.
+
+  const std::vector others{Standing{log({5, true})}};
+  EXPECT_FALSE(MayHoldLostWrite(log({5}), others));
+  EXPECT_TRUE(MayHoldLostWrite(log({6}), others));
+  EXPECT_TRUE(MayHoldLostWrite(log({}), others));
+}
+
+TEST(Standing, ALogIsKeptIfTheOthersWentOnWithoutItOrContradictWhatItCommitted) {
+  const auto log = [](uint64_t committed, uint64_t last, std::map<uint64_t, uint64_t> terms) {
+    const EtcdLogEnd end{terms.rbegin()->second, last};
+    return EtcdLog{end, {.member = 1}, committed, {Roster({1})}, end.term, std::move(terms)};
+  };
+  const auto is_kept = [&](uint64_t committed, const std::map<uint64_t, uint64_t>& theirs) {
+    return MayHoldLostWrite(log(committed, 20, {{1, 2}}),
+                            std::vector{Standing{log(99, 99, theirs)}});
+  };
+  const uint64_t era = FirstTermOfNextEra({}, {});
+  EXPECT_FALSE(is_kept(10, {{1, 2}, {15, 3}}));  // Raft replaced entries that nobody confirmed.
+  EXPECT_TRUE(is_kept(15, {{1, 2}, {15, 3}}));
+  EXPECT_TRUE(is_kept(10, {{1, 2}, {20, era}}));
+  EXPECT_FALSE(is_kept(10, {{1, 2}, {21, era}}));
+  EXPECT_FALSE(is_kept(10, {{50, 2}, {60, era}}));
+  EXPECT_TRUE(is_kept(10, {{50, era}}));  // They no longer know where the era began.
+  EXPECT_FALSE(is_kept(10, {{50, 3}}));
+  EXPECT_TRUE(MayHoldLostWrite(log(10, 20, {{1, 2}}), {}));
+}
+
+Standing WithTerms(uint64_t id, uint64_t committed, uint64_t last,
+                   std::map<uint64_t, uint64_t> terms) {
+  const EtcdLogEnd end{terms.rbegin()->second, last};
+  return {EtcdLog{end, {.member = id}, committed, {Roster({1, 2, 3})}, end.term, std::move(terms)}};
+}
+
+TEST(Standing, AMemberThatWasLeftOutOfAnEraDoesNotLetALeaderOverwriteItsLog) {
+  const uint64_t era = FirstTermOfNextEra({}, {});
+  const std::vector others = {WithTerms(2, 30, 30, {{1, 2}, {20, era}}), Standing()};
+  EXPECT_TRUE(HasVote(WithTerms(1, 10, 19, {{1, 2}}), others));
+  Standing has_more = WithTerms(1, 10, 20, {{1, 2}});
+  EXPECT_FALSE(HasVote(has_more, others));
+  has_more.log->current_term = era;
+  EXPECT_TRUE(HasVote(has_more, others));
+}
+
+TEST(Standing, AMemberCopiesTheLongestLogFromWhereTheyPart) {
+  const std::vector others = {WithTerms(2, 5, 16, {{1, 2}, {15, 3}}),
+                              WithTerms(3, 25, 30, {{8, 2}, {15, 3}})};
+  const CatchUp plan = PlanCatchUp(WithTerms(1, 10, 20, {{1, 2}}), others).value_or(CatchUp());
+  EXPECT_EQ(plan.holder, 1);
+  EXPECT_EQ(plan.after, 14);
+  EXPECT_EQ(plan.committed, 25);
+  EXPECT_FALSE(PlanCatchUp(WithTerms(1, 15, 20, {{1, 2}}), others));
+  EXPECT_FALSE(PlanCatchUp(WithTerms(1, 7, 7, {{1, 2}}), others));
+  EXPECT_FALSE(PlanCatchUp(others[1], others));
+}
+
 // Member 1 has lost its disk, and so has each other that is not in `left`.
 TEST(Standing, AMemberStandsInOnlyIfItMustAndLosesNothingOnlyIfNoQuorumIsAllGone) {
   for (uint64_t count = 2; count <= 5; ++count) {

@@ -114,7 +114,7 @@ bool Sweep::SpliceIfRedundant(const Node& node, const Needs& needs) {
     return false;
   }
 
-  PutStub(*run.back(), below, writes_);
+  PutStub(run, below, writes_);
   spliced_.insert(below.id());
   for (const Node* each : run) {
     spliced_.insert(each->id());
@@ -127,6 +127,7 @@ void Sweep::Remove(const ClusterId& id) {
   removed_.insert(id);
   writes_.deletes.push_back({keys::Of(keys::kNodes, id)});
   writes_.deletes.push_back({keys::Of(keys::kHorizons, id)});
+  writes_.deletes.push_back({keys::Of(keys::kOrigins, id)});
   DeleteInputs(id, Needs::InputRange());
   RemoveCheckpoints(id);
 }
@@ -183,7 +184,8 @@ void Sweep::DeleteInputs(const ClusterId& id, const Needs::InputRange& range) {
   if (first != tree_.blobs().end() && first->first < blobs.end) writes_.deletes.push_back(blobs);
 }
 
-// A claim goes when it is old or its clusters are gone. Any other request must be both.
+// A claim goes when it is old or its clusters are gone, and a refusal when it is old. Any other
+// request must be both.
 void Sweep::ExamineRequest(const std::string& request_id) {
   ++visits_;
   examined_requests_.push_back(request_id);
@@ -196,7 +198,8 @@ void Sweep::ExamineRequest(const std::string& request_id) {
     return node != nullptr && !node->pruned();
   });
   const bool has_live = live != clusters.end();
-  if (group.kind() == Group::INPUT ? is_old || !has_live : is_old && !has_live) {
+  const bool has_lapsed = !has_live && group.refused_attempts() == 0;
+  if (group.kind() == Group::INPUT ? is_old || has_lapsed : is_old && !has_live) {
     writes_.deletes.push_back({key});
   } else if (has_live) {
     backlog_.PostponeRequest(request_id, *live);

@@ -28,4 +28,14 @@ absl::Status Ticker::Tick() {
   return absl::OkStatus();
 }
 
+bool Ticker::IsNeglected() {
+  const auto now = std::chrono::steady_clock::now();
+  mirror_.Read([&](const Tree& tree) {
+    if (tree.clock_ms() == seen_ms_ && tree.LatestDueMs() > tree.clock_ms()) return;
+    seen_ms_ = tree.clock_ms();
+    seen_at_ = tended_at_ = now;
+  });
+  return now - tended_at_ > kNeglectedAfter;
+}
+
 }  // namespace coppice::tree

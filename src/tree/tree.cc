@@ -1,5 +1,6 @@
 #include "tree/tree.h"
 
+#include <google/protobuf/util/message_differencer.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -67,6 +68,8 @@ absl::Status RequestIdReused(const std::string& request_id) {
       "The request id '{}' was used for a different request. Choose a new one.", request_id));
 }
 
+ClusterId ClusterOfTarget(const std::string& target) { return target.substr(0, target.find('/')); }
+
 std::vector<ClusterId> ClustersKeeping(const Group& request) {
   if (request.kind() == Group::CREATE || request.kind() == Group::FORK) {
     return {request.members().begin(), request.members().end()};
@@ -74,7 +77,7 @@ std::vector<ClusterId> ClustersKeeping(const Group& request) {
   std::vector<ClusterId> ids;
   ids.reserve(request.targets_size());
   for (const std::string& target : request.targets()) {
-    ids.push_back(target.substr(0, target.find('/')));
+    ids.push_back(ClusterOfTarget(target));
   }
   return ids;
 }
@@ -97,6 +100,37 @@ const Group* Tree::FindRequest(const std::string& request_id) const {
     return node != nullptr && !node->pruned();
   };
   return std::ranges::any_of(ClustersKeeping(*group), is_live) ? group : nullptr;
+}
+
+uint64_t Tree::ClaimBytesOf(const ClusterId& id) const {
+  const int64_t* bytes = FindIn(claim_bytes_by_cluster_, id);
+  return bytes != nullptr ? *bytes : 0;
+}
+
+void Tree::IndexClaim(const Group& request, int sign) {
+  if (request.kind() != Group::INPUT) return;
+  constexpr int64_t kOverheadBytes = 256;  // Its key, and etcd's own.
+  const int64_t bytes = sign * (static_cast<int64_t>(request.ByteSizeLong()) + kOverheadBytes);
+  claim_bytes_ += bytes;
+  if (request.targets().empty()) return;
+  const ClusterId first = ClusterOfTarget(request.targets(0));
+  claim_bytes_by_cluster_[first] += bytes;
+  if (ClaimBytesOf(first) == 0) claim_bytes_by_cluster_.erase(first);
+}
+
+uint64_t Tree::NodeBytesOf(uint64_t family) const {
+  const auto found = node_bytes_by_family_.find(family);
+  return found != node_bytes_by_family_.end() ? found->second : 0;
+}
+
+void Tree::IndexSize(const Node& node, int sign) {
+  if (node.id().empty()) return;
+  const int64_t bytes = sign * static_cast<int64_t>(node.ByteSizeLong() + kNodeOverheadBytes);
+  node_bytes_ += bytes;
+  if (node.pruned()) return;
+  const uint64_t family = FamilyOf(node.settings());
+  node_bytes_by_family_[family] += bytes;
+  if (NodeBytesOf(family) == 0) node_bytes_by_family_.erase(family);
 }
 
 const Environment* Tree::FindEnvironment(const std::string& key) const {
@@ -162,6 +196,16 @@ bool Tree::IsDrained(const std::string& host) const {
   return RevisionOf(keys::Of(keys::kDrained, host)) != 0;
 }
 
+bool Tree::IsEvacuated(const std::string& host) const {
+  const std::string* state = FindIn(drain_states_, host);
+  return state != nullptr && *state == keys::kDrainFinished;
+}
+
+bool Tree::IsDrainUnverified(const std::string& host) const {
+  const std::string* state = FindIn(drain_states_, host);
+  return state != nullptr && state->empty();
+}
+
 Tree::Tally Tree::RunningOn(const std::string& host) const {
   const Tally* tally = FindIn(running_, host);
   return tally != nullptr ? *tally : Tally();
@@ -194,6 +238,7 @@ int64_t Tree::LatestDueMs() const {
 }
 
 void Tree::Index(const Node& node, int sign) {
+  IndexSize(node, sign);
   if (node.pruned() || node.owner().empty()) return;
   const Settings& settings = node.settings();
   ByDueTime& by_due_time = settings.is_protected() ? protected_from_expiry_ : expiring_;
@@ -261,10 +306,19 @@ int64_t Tree::RevisionOfNode(const ClusterId& id) const {
   return RevisionOf(keys::Of(keys::kNodes, id));
 }
 
+int64_t Tree::RevisionOfSettings(const ClusterId& id) const {
+  const int64_t* before_move = FindIn(revisions_before_move_, id);
+  return before_move != nullptr ? *before_move : RevisionOfNode(id);
+}
+
+int64_t Tree::RevisionOfDrain(const std::string& host) const {
+  return RevisionOf(keys::Of(keys::kDrained, host));
+}
+
 void Tree::Put(const std::string& key, const std::string& value, int64_t revision) {
   IndexRoots(key, -1);
-  revisions_[key] = revision;
   PutRecord(key, value);
+  revisions_[key] = revision;
   IndexRoots(key, +1);
 }
 
@@ -276,29 +330,50 @@ void Tree::Delete(const std::string& key) {
   IndexRoots(key, +1);
 }
 
+void Tree::PutNode(const std::string& key, const std::string& value) {
+  const ClusterId id = key.substr(keys::kNodes.size());
+  Node& node = nodes_[id];
+  Index(node, -1);
+  EraseWithin(children_, node.parent_id(), node.id());  // A splice gives a node another parent.
+  const Node before = std::exchange(node, {});
+  Decode(key, value, node);
+  Index(node, +1);
+  if (!node.parent_id().empty()) children_[node.parent_id()].insert(node.id());
+
+  using google::protobuf::util::MessageDifferencer;
+  if (before.epoch() != 0 && before.epoch() != node.epoch() &&
+      MessageDifferencer::Equals(before.settings(), node.settings())) {
+    revisions_before_move_.try_emplace(id, RevisionOf(key));
+  } else {
+    revisions_before_move_.erase(id);
+  }
+}
+
 void Tree::PutRecord(const std::string& key, const std::string& value) {
   if (key.starts_with(keys::kNodes)) {
-    Node& node = nodes_[key.substr(keys::kNodes.size())];
-    Index(node, -1);
-    EraseWithin(children_, node.parent_id(), node.id());  // A splice gives a node another parent.
-    Decode(key, value, node);
-    Index(node, +1);
-    if (!node.parent_id().empty()) children_[node.parent_id()].insert(node.id());
+    PutNode(key, value);
   } else if (key.starts_with(keys::kCheckpoints)) {
     const auto [id, numbers] = keys::Parse(keys::kCheckpoints, key);
     Decode(key, value, checkpoints_[id][{numbers[0], numbers[1]}]);
   } else if (key.starts_with(keys::kStandbys)) {
     Decode(key, value, standbys_[key.substr(keys::kStandbys.size())]);
   } else if (key.starts_with(keys::kRequests)) {
-    Decode(key, value, requests_[key.substr(keys::kRequests.size())]);
+    Group& request = requests_[key.substr(keys::kRequests.size())];
+    IndexClaim(request, -1);
+    Decode(key, value, request);
+    IndexClaim(request, +1);
   } else if (key.starts_with(keys::kEnvironments)) {
     Decode(key, value, environments_[key.substr(keys::kEnvironments.size())]);
   } else if (key.starts_with(keys::kHosts)) {
     Decode(key, value, hosts_[key.substr(keys::kHosts.size())]);
   } else if (key.starts_with(keys::kAlive)) {
     alive_.insert(key.substr(keys::kAlive.size()));
+  } else if (key.starts_with(keys::kDrained)) {
+    drain_states_[key.substr(keys::kDrained.size())] = value;
   } else if (key.starts_with(keys::kBlobs)) {
     blobs_[key] = value;
+  } else if (key.starts_with(keys::kRollbacks)) {
+    rollback_notices_.insert(key);
   } else if (key == keys::kClock) {
     clock_ms_ = std::atoll(value.c_str());
   }
@@ -308,6 +383,7 @@ void Tree::DeleteRecord(const std::string& key) {
   if (key.starts_with(keys::kNodes)) {
     const auto node = nodes_.extract(key.substr(keys::kNodes.size()));
     Index(node.mapped(), -1);
+    revisions_before_move_.erase(node.key());
     EraseWithin(children_, node.mapped().parent_id(), node.key());
   } else if (key.starts_with(keys::kCheckpoints)) {
     const auto [id, numbers] = keys::Parse(keys::kCheckpoints, key);
@@ -315,15 +391,19 @@ void Tree::DeleteRecord(const std::string& key) {
   } else if (key.starts_with(keys::kStandbys)) {
     standbys_.erase(key.substr(keys::kStandbys.size()));
   } else if (key.starts_with(keys::kRequests)) {
-    requests_.erase(key.substr(keys::kRequests.size()));
+    IndexClaim(requests_.extract(key.substr(keys::kRequests.size())).mapped(), -1);
   } else if (key.starts_with(keys::kEnvironments)) {
     environments_.erase(key.substr(keys::kEnvironments.size()));
   } else if (key.starts_with(keys::kHosts)) {
     hosts_.erase(key.substr(keys::kHosts.size()));
   } else if (key.starts_with(keys::kAlive)) {
     alive_.erase(key.substr(keys::kAlive.size()));
+  } else if (key.starts_with(keys::kDrained)) {
+    drain_states_.erase(key.substr(keys::kDrained.size()));
   } else if (key.starts_with(keys::kBlobs)) {
     blobs_.erase(key);
+  } else if (key.starts_with(keys::kRollbacks)) {
+    rollback_notices_.erase(key);
   }
 }
 

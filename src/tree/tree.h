@@ -40,8 +40,15 @@ bool IsRetryOf(const Group& first, Group::Kind kind, uint64_t request_digest);
 bool DigestsMatch(uint64_t a, uint64_t b);
 absl::Status RequestIdReused(const std::string& request_id);
 
+// Of "CLUSTER" or "CLUSTER/MACHINE".
+ClusterId ClusterOfTarget(const std::string& target);
 // The clusters for whose sake a request is remembered: those that it made, or that it claims.
 std::vector<ClusterId> ClustersKeeping(const Group& request);
+
+// The descendants of one root are a family. Roots, and clusters of earlier releases, are family 0.
+inline uint64_t FamilyOf(const Settings& settings) { return settings.expected().family(); }
+// What a cluster takes of etcd beside its node's value: keys, a horizon and etcd's own bookkeeping.
+inline constexpr uint64_t kNodeOverheadBytes = 384;
 
 // The journal as it stood at one etcd revision, in memory, without the input logs. Forks wait while
 // it is read, so work that recurs should use its indexes, and not go through all of `nodes()`.
@@ -58,6 +65,12 @@ class Tree {
   absl::StatusOr<const Node*> FindLive(const ClusterId& id) const;
   // A claim (Group::INPUT) lapses, and is not found, once none of its clusters is live.
   const Group* FindRequest(const std::string& request_id) const;
+  // What claims and refusals take of etcd: all of them, or those whose first cluster is this one.
+  uint64_t claim_bytes() const { return claim_bytes_; }
+  uint64_t ClaimBytesOf(const ClusterId& id) const;
+  // What nodes take of it: all of them, pruned or not, or the live ones of one family.
+  uint64_t node_bytes() const { return node_bytes_; }
+  uint64_t NodeBytesOf(uint64_t family) const;
   const Environment* FindEnvironment(const std::string& key) const;
 
   // These are the references to a node: its record stays until it is pruned and has none.
@@ -80,8 +93,14 @@ class Tree {
   const std::unordered_set<const Standby*>& StandbysOn(const std::string& host) const;
 
   bool IsAlive(const std::string& host) const { return alive_.contains(host); }
+  // Whether a host has found that this etcd has lost writes.
+  bool has_rollback_notice() const { return !rollback_notices_.empty(); }
   // It is to be given nothing new.
   bool IsDrained(const std::string& host) const;
+  // It is drained, and a drain has also found that its disk is not needed.
+  bool IsEvacuated(const std::string& host) const;
+  // An earlier release drained it, which does not record whether the drain finished.
+  bool IsDrainUnverified(const std::string& host) const;
 
   // The nodes that a host owns and that are not pruned.
   const std::unordered_set<const Node*>& OwnedBy(const std::string& host) const;
@@ -126,6 +145,9 @@ class Tree {
   // The revision at which a key was last written, or zero if it is absent.
   int64_t RevisionOf(const std::string& key) const;
   int64_t RevisionOfNode(const ClusterId& id) const;
+  // The same, but not counting the changes of owner that this Tree has followed.
+  int64_t RevisionOfSettings(const ClusterId& id) const;
+  int64_t RevisionOfDrain(const std::string& host) const;
   const std::unordered_map<std::string, int64_t>& revisions() const { return revisions_; }
   const std::map<std::string, std::string>& blobs() const { return blobs_; }  // By key.
 
@@ -135,19 +157,29 @@ class Tree {
   // Likewise for the stored objects that the record of this key names, and for its cluster.
   void IndexRoots(const std::string& key, int sign);
   void IndexNamer(const ClusterId& id, int sign);
+  void IndexClaim(const Group& request, int sign);
+  void IndexSize(const Node& node, int sign);
   void PutRecord(const std::string& key, const std::string& value);
+  void PutNode(const std::string& key, const std::string& value);
   void DeleteRecord(const std::string& key);
 
   std::unordered_map<std::string, int64_t> revisions_;
   std::unordered_map<ClusterId, Node> nodes_;
+  std::unordered_map<ClusterId, int64_t> revisions_before_move_;  // If a move was the last change.
   std::unordered_map<ClusterId, std::set<ClusterId>> children_;
   std::unordered_map<ClusterId, Checkpoints> checkpoints_;
   std::unordered_map<ClusterId, Standby> standbys_;
   std::unordered_map<std::string, Group> requests_;
+  int64_t claim_bytes_ = 0;
+  std::unordered_map<ClusterId, int64_t> claim_bytes_by_cluster_;
+  uint64_t node_bytes_ = 0;
+  std::unordered_map<uint64_t, uint64_t> node_bytes_by_family_;
   std::map<std::string, Environment> environments_;
   std::map<std::string, std::string> blobs_;
   std::map<std::string, Host> hosts_;
   std::set<std::string> alive_;
+  std::set<std::string> rollback_notices_;
+  std::map<std::string, std::string> drain_states_;  // By host.
   StoreRoots store_roots_;
   // By owner, the clusters that have checkpoints or blobs.
   std::unordered_map<std::string, std::unordered_set<ClusterId>> namers_;

@@ -6,6 +6,7 @@
 
 #include "base/fault_point.h"
 #include "base/thread_role.h"
+#include "base/watchdog.h"
 #include "tree/keys.h"
 #include "tree/plans.h"
 #include "tree/registration.h"
@@ -19,7 +20,7 @@ using namespace std::chrono_literals;
 // 4,096 operations the way that Writes nests them.
 constexpr size_t kMaxPlanOperations = 3000;
 constexpr size_t kMaxPlanBytes = 1000_KiB;
-constexpr size_t kMaxExpectations = 62;
+constexpr size_t kMaxExpectations = 60;
 
 // Chores add this much to a transaction at most, which bounds the wait of a fork that is in it or
 // just behind it. Only one that leads may be larger.
@@ -27,6 +28,7 @@ constexpr size_t kMaxChoreOperationsWithUrgent = 64;
 constexpr size_t kMaxChoreOperations = 256;
 
 constexpr int kMaxConflicts = 200;
+constexpr size_t kRememberedRevisions = 4096;
 // An input that nobody waits for is written after this long. Most share their result's write.
 constexpr auto kLinger = 100ms;
 
@@ -46,6 +48,12 @@ bool Collide(const Writes& a, const Writes& b) {
 bool PutsUnder(const Writes& writes, std::string_view prefix) {
   const auto next = writes.puts.lower_bound(std::string(prefix));
   return next != writes.puts.end() && next->first.starts_with(prefix);
+}
+
+// Of a transaction that did not succeed.
+const KeyValue& FenceIn(const etcdserverpb::TxnResponse& reply) {
+  const auto& found = reply.responses(0).range().kvs();
+  return found.empty() ? KeyValue::default_instance() : found[0];
 }
 
 absl::Status OutOfReach(const absl::Status& cause) {
@@ -92,6 +100,7 @@ class Writer::Packer {
     Writes planned;
     request.planned =
         mirror_.Read([&](const Tree& tree) { return (*request.plan)(tree, planned); });
+    request.planned.Update(planned.readable);
     if (request.planned.ok() && !Fits(planned, {})) {
       request.planned = absl::InvalidArgumentError(
           fmt::format("The request changes {} records of {} bytes in all, but the limits are {} "
@@ -110,11 +119,12 @@ class Writer::Packer {
   bool bars_urgent_ = false;
 };
 
-Writer::Writer(Etcd& etcd, Mirror& mirror, InputLogs& logs, const Host& host,
+Writer::Writer(Etcd& etcd, Mirror& mirror, InputLogs& logs, Witness& witness, const Host& host,
                std::chrono::milliseconds patience, std::function<void()> on_deposed)
     : etcd_(etcd),
       mirror_(mirror),
       logs_(logs),
+      witness_(witness),
       epoch_(host.epoch()),
       host_(host.name()),
       fence_key_(keys::Of(keys::kFences, host_)),
@@ -146,6 +156,12 @@ absl::Status Writer::Submit(const Plan* plan, Company company) {
     deadline += patience_;
   }
   return *request->outcome;
+}
+
+std::optional<int64_t> Writer::RevisionAfter(uint64_t transactions) const {
+  Lock lock(mutex_);
+  const auto next = revisions_.upper_bound(transactions);
+  return next != revisions_.end() ? std::optional(next->second) : std::nullopt;
 }
 
 absl::Status Writer::Health() const {
@@ -180,7 +196,10 @@ bool Writer::Stopped() const {
   return !stopped_.ok();
 }
 
+// It wakes several times a second, and no call to etcd may take as long as makes a hang.
 void Writer::Run() {
+  pthread_setname_np(pthread_self(), "writer");
+  WatchThisThread("writer", SignOfLife::kWakeUps);
   TakeRole(ThreadRole::kPrompt);
   Writes records;  // These outlast a conflict.
   while (AwaitWork()) {
@@ -253,11 +272,23 @@ Writer::Batch Writer::Gather(uint64_t drained, Writes& writes) {
   return batch;
 }
 
+// A strange fence is a successor's, unless etcd has gone back. The right etcd may then return.
+absl::StatusOr<etcdserverpb::TxnResponse> Writer::SendOnce(const etcdserverpb::TxnRequest& request,
+                                                           const std::string& next_fence) {
+  ASSIGN_OR_RETURN(etcdserverpb::TxnResponse reply, etcd_.Transact(request));
+  if (!witness_.Trusts(reply.header().raft_term())) RETURN_IF_ERROR(witness_.Check(etcd_));
+  if (reply.succeeded()) return reply;
+  const std::string& fence = FenceIn(reply).value();
+  if (fence != fence_ && fence != next_fence) RETURN_IF_ERROR(witness_.Check(etcd_));
+  return reply;
+}
+
 Writer::Outcome Writer::Send(Writes writes) {
   const bool changes_mirror = !writes.deletes.empty() || PutsUnder(writes, keys::kMirrored);
   const std::string next_fence = Registration::Fence(epoch_, ++transactions_);
   if (changes_mirror) writes.puts[keys::kChanged];
   if (PutsUnder(writes, keys::kNodes)) writes.puts[stamp_key_];
+  const bool is_signed = witness_.Sign(writes, changes_mirror);
   writes.puts[fence_key_] = next_fence;
   etcdserverpb::TxnRequest request = writes.ToRequest();
   if (!BugPlanted("journal.no_fence")) {
@@ -265,12 +296,13 @@ Writer::Outcome Writer::Send(Writes writes) {
     fence.set_target(etcdserverpb::Compare::VALUE);
     fence.set_key(fence_key_);
     fence.set_value(fence_);
+    witness_.Require(request);
   }
   request.add_failure()->mutable_range()->set_key(fence_key_);
 
   // No error from etcd proves that a transaction did not happen, not even "no space".
   FaultPoint("journal.before_commit");
-  auto reply = etcd_.Transact(request);
+  auto reply = SendOnce(request, next_fence);
   while (!reply.ok()) {
     {
       Lock lock(mutex_);
@@ -278,22 +310,27 @@ Writer::Outcome Writer::Send(Writes writes) {
       trouble_ = reply.status();
     }
     std::this_thread::sleep_for(20ms);
-    reply = etcd_.Transact(request);
+    reply = SendOnce(request, next_fence);
   }
   FaultPoint("journal.after_commit");
 
   int64_t revision = reply->header().revision();
   if (!reply->succeeded()) {
-    const auto& found = reply->responses(0).range().kvs();
-    const std::string fence = found.empty() ? "" : found[0].value();
-    if (fence == fence_) return Outcome::kConflict;
-    if (fence != next_fence) {
+    const KeyValue& fence = FenceIn(*reply);
+    if (fence.value() == fence_) return Outcome::kConflict;
+    if (fence.value() != next_fence) {
       Depose();
       return Outcome::kStopped;
     }
-    revision = found[0].mod_revision();  // An earlier attempt went through.
+    revision = fence.mod_revision();  // An earlier attempt went through.
   }
   fence_ = next_fence;
+  {
+    Lock lock(mutex_);
+    revisions_[transactions_] = revision;
+    if (revisions_.size() > kRememberedRevisions) revisions_.erase(revisions_.begin());
+  }
+  if (is_signed) witness_.NoteWrite(revision);
   while (changes_mirror && !mirror_.Await(revision)) {
     if (Stopped()) return Outcome::kStopped;
   }

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <deque>
 #include <functional>
+#include <map>
 #include <optional>
 #include <thread>
 #include <vector>
@@ -39,7 +41,7 @@ class Writer {
     kAlone,        // No other plan is in its transaction.
   };
 
-  Writer(Etcd& etcd, Mirror& mirror, InputLogs& logs, const Host& host,
+  Writer(Etcd& etcd, Mirror& mirror, InputLogs& logs, Witness& witness, const Host& host,
          std::chrono::milliseconds patience, std::function<void()> on_deposed);
   ~Writer();
 
@@ -47,6 +49,12 @@ class Writer {
   absl::Status Commit(const Plan& plan, Company company = Company::kAlone);
   // Commits what the logs have queued. Even if that is nothing, it proves that we are not deposed.
   absl::Status Sync();
+
+  // A moment of this process, as the number of transactions that it has begun.
+  uint64_t transactions() const { return transactions_; }
+  // A revision that etcd reached only after that moment, and as soon after as is still known.
+  // Nothing until a later transaction has been committed.
+  std::optional<int64_t> RevisionAfter(uint64_t transactions) const;
 
   absl::Status Health() const;
   void Depose();
@@ -79,6 +87,8 @@ class Writer {
   bool AwaitWork();
   Batch Gather(uint64_t drained, Writes& writes);
   Outcome Send(Writes writes);
+  absl::StatusOr<etcdserverpb::TxnResponse> SendOnce(const etcdserverpb::TxnRequest& request,
+                                                     const std::string& next_fence);
   int64_t ReadStamp(Writes& records) const;
   void Finish(const Batch& batch, Outcome outcome);
   bool Stop(absl::Status reason);
@@ -87,6 +97,7 @@ class Writer {
   Etcd& etcd_;
   Mirror& mirror_;
   InputLogs& logs_;
+  Witness& witness_;
   const uint64_t epoch_;
   const std::string host_;
   const std::string fence_key_;
@@ -94,9 +105,9 @@ class Writer {
   const std::chrono::milliseconds patience_;
   const std::function<void()> on_deposed_;
 
+  std::atomic<uint64_t> transactions_ = 0;
   // Only the thread touches these.
   std::string fence_;
-  uint64_t transactions_ = 0;
   uint64_t written_ticket_ = 0;
 
   mutable Mutex mutex_;  // Taken before the logs' and the mirror's.
@@ -104,6 +115,7 @@ class Writer {
   std::deque<std::shared_ptr<Request>> queue_ ABSL_GUARDED_BY(mutex_);
   absl::Status stopped_ ABSL_GUARDED_BY(mutex_);
   absl::Status trouble_ ABSL_GUARDED_BY(mutex_);  // Why the transaction under way is being resent.
+  std::map<uint64_t, int64_t> revisions_ ABSL_GUARDED_BY(mutex_);  // Of the latest transactions.
 
   std::jthread thread_;
 };

@@ -3,6 +3,8 @@
 from collections.abc import Callable
 from typing import Any
 
+import clock_spread
+
 import coppice
 from coppice.v1 import coppice_pb2 as api
 
@@ -110,6 +112,9 @@ class Client:
     def _clock(self, cluster: str) -> Answer:
         clocks_ns = self._cluster(cluster).clock_ns().values()
         return {"clock_ns": min(clocks_ns), "spread_ns": max(clocks_ns) - min(clocks_ns)}
+
+    def _offsets(self, cluster: str) -> Answer:
+        return {"spread_ns": clock_spread.measure_ns(self._cluster(cluster))}
 
     def _digest(self, cluster: str) -> Answer:
         return {"digest": self._cluster(cluster).digest()}

@@ -241,12 +241,22 @@ class Faults:
         self.await_health()
         [host] = self._choose(self._bed.hosts)
         try:
-            self._fleet.drain(host.address)
+            eventually(lambda: self._drains(host), f"{host} is drained")
         except coppice.BudgetExceeded:  # Then what has moved stays moved.
             if not self._cramped:
                 raise
         yield
         self._fleet.drain(host.address, undo=True)
+
+    def _drains(self, host: Machine) -> bool:
+        """A host of 2e434e9 leaves retries to the operator, which later builds' clients make."""
+        try:
+            self._fleet.drain(host.address)
+        except coppice.TaskFailed as error:
+            if host.program == PROGRAM or "lost part of a checkpoint" not in str(error):
+                raise
+            return False
+        return True
 
     def stall_host(self) -> Fault:
         """Long enough that its heirs are warned, but seldom so long that its lease lapses."""
@@ -414,7 +424,7 @@ class Faults:
     def _power_cut_of_five_members(self, roll_back: bool) -> Fault:
         """Three have the last writes. One forgets them, and one stays dead, as does a host."""
         self.await_health()
-        (self._bed.fleet / "resume-without-one").touch()
+        (self._bed.fleet / "allow-resume-without-one").touch()
         forgetful, dead, _, *late = self._rng.sample(self._bed.etcd, 5)
         self._recorder.note(f"{late} miss writes, {forgetful} forgets them, {dead} stays dead")
         self._back_up([dead, forgetful] if roll_back else [dead])

@@ -121,7 +121,8 @@ def a_step_runs_once_on_every_machine(history: History) -> Iterator[str]:
 
 
 def members_agree_on_the_time(history: History) -> Iterator[str]:
-    for call in history.answered("clock"):
+    """As the host reports, and as the guests measure among themselves."""
+    for call in *history.answered("clock"), *history.answered("offsets"):
         if call["spread_ns"] > MOST_CLOCK_SPREAD_NS:
             yield f"{call} saw clocks {call['spread_ns']} ns apart"
 

@@ -230,6 +230,7 @@ class FleetLoad(Load):
             if rng.random() < 0.2:
                 call("diff", clusters=rng.sample(family, 2))
             self.steps += 1
+        call("offsets", cluster=family[0])  # Its line has been through every fault.
 
     def start_new_family_on(self, host: str, rng: random.Random) -> None:
         """Elders with a new root, and so with the machine version that the fleet now gives."""

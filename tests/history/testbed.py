@@ -92,6 +92,10 @@ class Machine:
         return self._process is not None and self._process.poll() is None
 
     @property
+    def exit_code(self) -> int | None:
+        return self._process.poll() if self._process else None
+
+    @property
     def is_frozen(self) -> bool:
         return self._process is not None and self.runs and is_stopped(self._process.pid)
 

@@ -30,7 +30,7 @@ from .testbed import Testbed
 from .training_load import TrainingLoad
 from .wide_load import WideLoad
 
-CRASHES = ".*(?:invariant broken|ended by SIG(?!KILL)).*"
+CRASHES = ".*(?:invariant broken|ended by SIG(?!KILL)|has hung).*"
 
 
 def assert_nothing_is_left(fleet: coppice.Fleet) -> None:
@@ -105,6 +105,7 @@ def run(bed: Testbed, history: Path, options: argparse.Namespace) -> None:
                 plan, minutes = options.plan, options.minutes
                 go_through(faults, load, drawn(plan, minutes, rng) if minutes else plan)
             except Exception:
+                print("exit codes:", {each: each.exit_code for each in bed.machines}, flush=True)
                 judge(history, finished=False)  # A wrong answer may be why it is stuck.
                 raise
         try:

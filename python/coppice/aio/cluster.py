@@ -23,7 +23,11 @@ Self = TypeVar("Self", bound="Clusters")
 
 
 class Clusters(ABC):
-    """What can be done alike to one cluster or to a group. A change happens to all or to none."""
+    """What can be done alike to one cluster or to a group. A change happens to all or to none.
+
+    A member that is pruned while a command, an advance or a fault is under way is passed over, and
+    the others go on.
+    """
 
     _connection: Connection
 
@@ -106,14 +110,16 @@ class Clusters(ABC):
             async with self._connection.cancelling(request.request_id, records):
                 await self._call("Advance", request, api.AdvanceReply)
 
-    async def partition(self, *sides: Machines, one_way: bool = False) -> None:
+    async def partition(
+        self, *sides: Machines, one_way: bool = False, request_id: str | None = None
+    ) -> None:
         """Loses every frame between the sides, until `heal`. A lone side is parted from the rest.
 
         Like every fault, this is recorded, is inherited by forks, and takes no guest time. With
         `one_way`, only what a side sends to the sides after it is lost.
         """
         named = [api.Fault.Machines(names=arguments.machines(side)) for side in sides]
-        await self._inject(partition=api.Fault.Partition(sides=named, one_way=one_way))
+        await self._inject(request_id, partition=api.Fault.Partition(sides=named, one_way=one_way))
 
     async def delay(
         self,
@@ -122,11 +128,12 @@ class Clusters(ABC):
         *,
         seconds: float,
         one_way: bool = False,
+        request_id: str | None = None,
     ) -> None:
         """Delays frames between `a` and `b`, each way. By default `b` is all the other machines."""
         delay_ns = arguments.ticks("the delay", seconds or None, 10**9)
         links = arguments.ends(a, b, one_way)
-        await self._inject(delay=api.Fault.Delay(links=links, delay_ns=delay_ns))
+        await self._inject(request_id, delay=api.Fault.Delay(links=links, delay_ns=delay_ns))
 
     async def drop(
         self,
@@ -135,15 +142,23 @@ class Clusters(ABC):
         *,
         rate: float,
         one_way: bool = False,
+        request_id: str | None = None,
     ) -> None:
         """Loses this fraction of the frames between `a` and `b`. Siblings lose the same ones."""
-        await self._inject(drop=api.Fault.Drop(links=arguments.ends(a, b, one_way), rate=rate))
+        await self._inject(
+            request_id, drop=api.Fault.Drop(links=arguments.ends(a, b, one_way), rate=rate)
+        )
 
     async def heal(
-        self, a: Machines | None = None, b: Machines | None = None, *, one_way: bool = False
+        self,
+        a: Machines | None = None,
+        b: Machines | None = None,
+        *,
+        one_way: bool = False,
+        request_id: str | None = None,
     ) -> None:
         """Undoes the partitions, delays and losses between `a` and `b`, or else everywhere."""
-        await self._inject(heal=arguments.ends(a, b, one_way))
+        await self._inject(request_id, heal=arguments.ends(a, b, one_way))
 
     async def protect(self, *, request_id: str | None = None) -> None:
         """A protected cluster outlives its TTL, and is pruned only by force."""
@@ -163,7 +178,8 @@ class Clusters(ABC):
 
     async def expire(self, ttl: float | None) -> None:
         """Sets the wall seconds from now until it is pruned. None means never."""
-        await self._update(ttl_us=arguments.ticks("ttl", ttl, 10**6))
+        async with self._connection.between_renewals([each._record for each in self._members()]):
+            await self._update(ttl_us=arguments.ticks("ttl", ttl, 10**6))
 
     async def prune(
         self,
@@ -207,8 +223,10 @@ class Clusters(ABC):
         with deadlines.limit(deadline, grace_s=0):
             return list((await self._call("Digest", api.DigestRequest(), api.DigestReply)).digests)
 
-    async def _inject(self, **kind: Any) -> None:
-        request = api.InjectRequest(request_id=arguments.request_id(), fault=api.Fault(**kind))
+    async def _inject(self, request_id: str | None, **kind: Any) -> None:
+        request = api.InjectRequest(
+            request_id=arguments.request_id(request_id), fault=api.Fault(**kind)
+        )
         await self._call("Inject", request, api.InjectReply)
 
     async def _update(self, request_id: str | None = None, **changes: Any) -> None:
@@ -470,7 +488,8 @@ class Cluster(Clusters):
     async def export(self, dir: str | os.PathLike[str], *, deadline: float | None = None) -> Path:
         """Writes its whole state at one instant as plain files, in a new or empty folder.
 
-        After `deadline` wall seconds it raises DeadlineExceeded, and has written nothing.
+        They are on the disk when this returns. After `deadline` wall seconds it raises
+        DeadlineExceeded, and has written nothing.
         """
         request = api.ExportRequest(cluster=self.id)
 
@@ -482,6 +501,7 @@ class Cluster(Clusters):
                         writer.write(chunk)
                 finally:
                     stream.cancel()
+                await runtime.off_loop(writer.finish)
             return Path(dir)
 
         with deadlines.limit(deadline, grace_s=0):

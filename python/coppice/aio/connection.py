@@ -1,11 +1,13 @@
 """Gets each request to a host, again and again until one answers."""
 
+import itertools
 import logging
 import math
 import random
+import secrets
 import threading
 import time
-from collections.abc import AsyncIterator, Callable, Sequence
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Sequence
 from contextlib import asynccontextmanager, suppress
 from typing import Any, TypeVar
 
@@ -14,14 +16,16 @@ from google.protobuf.message import Message
 
 from .. import deadlines, errors
 from ..cancellations import PendingCancellations, in_scope
+from ..expiries import Expiries
 from ..fleet_folder import CHANNEL_OPTIONS, FleetFolder
 from ..v1 import coppice_pb2 as api
 from . import runtime
 
 Reply = TypeVar("Reply")
 
-# If no host has ever answered, the fleet is more likely stopped than restarting.
-_FIRST_CONTACT_S = 5.0
+_DEFAULT_PATIENCE_S = 120.0
+# The default of a client that no host has answered, while `coppice down` has the fleet stopped.
+_STOPPED_PATIENCE_S = 5.0
 _LONGEST_BACKOFF_S = 0.1
 _RECONNECT_S = 0.25
 _SHUNNED_S = 5.0
@@ -32,6 +36,25 @@ _SERVED_S = 1.0
 _CONNECTED_S = 6.0
 # These only read or write the journal, and must work while a cluster takes no input.
 _JOURNAL_METHODS = ("List", "Prune", "Update")
+# These give a cluster inputs.
+_INPUT_METHODS = ("Advance", "Exec", "Inject", "Send", "Start")
+# A host of the first release lacks these, and can crash if it is sent several at once.
+_NEWER_METHODS = ("Cancel", "Environments", "Move", "RemoveEnvironment", "RemoveHost")
+# Every reply has this trailer, and requests carry the latest. A host then lets no request overwrite
+# what was changed after it was sent, however long it was on its way, but asks for it again.
+_SEEN = "coppice-seen"
+# With this header, nor does a command or a fault follow one that another client sent later.
+_CLIENT = "coppice-client"
+_OVERTAKEN = "coppice-overtaken"
+# How often a request is sent again for that before it counts as an outage.
+_MOST_OVERTAKINGS = 32
+
+
+def attempt_headers() -> Iterator[tuple[tuple[str, str], ...]]:
+    """For each attempt at one request. A host that refuses a repeat makes the earlier ones void."""
+    yield ()
+    for number in itertools.count(1):
+        yield (("coppice-attempt", str(number)),)
 
 
 class Channel:
@@ -39,6 +62,8 @@ class Channel:
 
     def __init__(self, address: str, credentials: grpc.ChannelCredentials) -> None:
         self.address = address
+        self.is_newer = False  # Whether the host has been seen to have _NEWER_METHODS.
+        self.is_current: bool | None = None  # Whether its last reply had the _SEEN trailer.
         self.grpc = runtime.secure_channel(address, credentials, CHANNEL_OPTIONS)
         self.methods: dict[str, Callable[..., Any]] = {}
         service = api.DESCRIPTOR.services_by_name["Coppice"]
@@ -54,6 +79,14 @@ class Channel:
                 getattr(api, method.input_type.name).SerializeToString,
                 getattr(api, method.output_type.name).FromString,
             )
+
+    async def has(self, method: str) -> bool:
+        if method in _NEWER_METHODS and not self.is_newer:
+            request = api.HostsRequest(this_host_only=True)
+            reply = await self.methods["Hosts"](request, timeout=deadlines.timeout_s())
+            self.is_newer = any(host.machine_versions for host in reply.hosts)
+            return self.is_newer
+        return True
 
     async def responds(self) -> bool:
         """gRPC moves a handshake along only while a call waits for it, or else every 5 s."""
@@ -72,7 +105,7 @@ class Connection:
     on, so if that one fails, the rest are tried, and the one that answers says where they are now.
     """
 
-    def __init__(self, folder: FleetFolder, patience_s: float) -> None:
+    def __init__(self, folder: FleetFolder, patience_s: float | None) -> None:
         self._folder = folder
         self._patience_s = patience_s
         self._credentials = folder.credentials()
@@ -81,8 +114,13 @@ class Connection:
         self._channels: dict[str, Channel] = {}  # By address.
         self._channels_lock = threading.Lock()
         self._last_answered: str | None = None
+        self._seen = "0 0"
+        self._id = secrets.token_hex(8)
         self._cancellations = PendingCancellations()
+        # Requests that were given up with no answer, and so may still be on their way.
+        self._withdrawals = PendingCancellations()
         self._closed = False
+        self.expiries = Expiries()
 
     async def call(
         self,
@@ -92,16 +130,72 @@ class Connection:
         about: Sequence[api.Cluster] = (),
     ) -> Reply:
         """Makes a unary call, within the current deadline if there is one."""
+        headers = attempt_headers()
+        wait_us = request.wait_us if isinstance(request, api.ForkRequest) else 0
+        first_sent = None
+        is_astray = False  # Whether an attempt may still be on its way, to a host or between two.
 
         async def attempt(channel: Channel) -> Any:
+            nonlocal first_sent, is_astray
+            if wait_us and isinstance(request, api.ForkRequest):
+                # A retry keeps its place in the queue, and waits only for the time that is left.
+                now = time.monotonic()
+                first_sent = first_sent or now
+                request.waited_us = round((now - first_sent) * 1e6)
+                request.wait_us = max(wait_us - request.waited_us, 1)
+            if not await channel.has(method):
+                raise errors.InvalidRequest(
+                    f"the host at {channel.address} is too old for {method}. Upgrade every host: "
+                    "`coppice hosts` shows which are left"
+                )
             if method not in _JOURNAL_METHODS:
                 await self._deliver_cancellations(channel, about)
+                await self._deliver_withdrawals(channel, about)
             deadline = deadlines.current()
             if deadline and "deadline" in request.DESCRIPTOR.fields_by_name:
                 getattr(request, "deadline").CopyFrom(deadline.to_message())
-            return await channel.methods[method](request, timeout=deadlines.timeout_s())
+            try:
+                return await self._send(channel, method, request, headers)
+            except BaseException as error:
+                is_astray |= not (
+                    isinstance(error, grpc.RpcError)
+                    and errors.is_answer(error)
+                    and not isinstance(errors.from_call(error), errors.Unavailable)
+                )
+                raise
 
-        return await self.retry(attempt, reply_type, about)
+        try:
+            return await self.retry(attempt, reply_type, about)
+        except BaseException:
+            if is_astray and method in _INPUT_METHODS:
+                self._withdrawals.add(getattr(request, "request_id"), about, 0)
+                # Its later requests count as another client's, which that attempt cannot follow.
+                self._id = secrets.token_hex(8)
+            raise
+
+    def may_reach_earlier_release(self, about: Iterable[api.Cluster]) -> bool:
+        """Whether a call about any of these, or a retry, may go to a host that is not upgraded."""
+        with self._channels_lock:
+            current = {address for address, each in self._channels.items() if each.is_current}
+        return not current >= {*self._endpoints, *(each.host_address for each in about)}
+
+    @asynccontextmanager
+    async def between_renewals(self, about: Sequence[api.Cluster]) -> AsyncIterator[None]:
+        """A host of an earlier release would let a renewal that is under way undo a new expiry."""
+        if not self.may_reach_earlier_release(about):
+            yield
+            return
+        with self.expiries.setting(about) as renewals:
+            while not all(each.is_set() for each in renewals):
+                deadlines.check()
+                await runtime.sleep(0.005)
+            yield
+
+    def note_trailers(self, trailers: Any) -> set[str]:
+        """Takes in those of any reply, and gives their names."""
+        values = {key: value for key, value in trailers or ()}
+        self._seen = values.get(_SEEN, self._seen)
+        return set(values)
 
     @asynccontextmanager
     async def cancelling(
@@ -163,9 +257,8 @@ class Connection:
             # One that only passed on the owner's failure is still good for other calls.
             if address == owner or not answered:
                 self._failed_at[address] = time.monotonic()
-            patience_s = self._patience_s
-            if not self._last_answered:
-                patience_s = min(patience_s, _FIRST_CONTACT_S)
+                self._channel(address).is_newer = False  # It may come back as another build.
+            patience_s = self._current_patience_s()
             if outage_began is None or (was_served and lasted_s > _SERVED_S):
                 outage_began = time.monotonic()
             cause = f" while the fleet was unavailable ({address}: {error})"
@@ -218,16 +311,64 @@ class Connection:
         for channel in channels.values():
             await channel.grpc.close()
 
+    async def _send(
+        self,
+        channel: Channel,
+        method: str,
+        request: Message,
+        headers: Iterator[tuple[tuple[str, str], ...]],
+    ) -> Any:
+        # A renewal undoes nothing, however late it is.
+        is_renewal = isinstance(request, api.UpdateRequest) and request.extend_only
+        for overtakings in itertools.count(1):
+            metadata = next(headers) + (() if is_renewal else ((_SEEN, self._seen),))
+            metadata += ((_CLIENT, f"{self._id} {overtakings - 1}"),)
+            try:
+                reply, trailers = await runtime.call_for_trailers(
+                    channel.methods[method],
+                    request,
+                    timeout=deadlines.timeout_s(),
+                    metadata=metadata,
+                )
+            except grpc.RpcError as call:
+                was_overtaken = _OVERTAKEN in self.note_trailers(call.trailing_metadata())
+                if not was_overtaken or overtakings > _MOST_OVERTAKINGS:
+                    raise
+                deadlines.check()
+            else:
+                channel.is_current = _SEEN in self.note_trailers(trailers)
+                return reply
+
     async def _deliver_cancellations(self, channel: Channel, about: Sequence[api.Cluster]) -> None:
         for request in self._cancellations.about(about):
             try:
-                await channel.methods["Cancel"](request, timeout=deadlines.timeout_s())
+                if await channel.has("Cancel"):
+                    await channel.methods["Cancel"](request, timeout=deadlines.timeout_s())
             except grpc.RpcError as call:
                 timed_out = call.code() == grpc.StatusCode.DEADLINE_EXCEEDED
                 if timed_out or isinstance(errors.from_call(call), errors.Unavailable):
                     raise
                 logging.getLogger("coppice").debug("a request was not cancelled: %s", call)
             self._cancellations.remove(request)
+
+    async def _deliver_withdrawals(self, channel: Channel, about: Sequence[api.Cluster]) -> None:
+        for pending in self._withdrawals.about(about):
+            request = api.CancelRequest(cancelled_request_id=pending.cancelled_request_id)
+            try:
+                if await channel.has("Cancel"):
+                    await self._send(channel, "Cancel", request, attempt_headers())
+            except grpc.RpcError as call:
+                timed_out = call.code() == grpc.StatusCode.DEADLINE_EXCEEDED
+                if timed_out or isinstance(errors.from_call(call), errors.Unavailable):
+                    raise
+                logging.getLogger("coppice").debug("a request was not withdrawn: %s", call)
+            self._withdrawals.remove(pending)
+
+    def _current_patience_s(self) -> float:
+        if self._patience_s is not None:
+            return self._patience_s
+        is_hopeless = not self._last_answered and self._folder.was_stopped()
+        return _STOPPED_PATIENCE_S if is_hopeless else _DEFAULT_PATIENCE_S
 
     def _choose(self, *preferred: str | None) -> str:
         """One that is not known to have failed, or else the one that failed longest ago."""

@@ -13,14 +13,15 @@ from ..fleet_folder import FleetFolder
 from ..v1 import coppice_pb2 as api
 from . import runtime
 from .cluster import Cluster, Group
-from .connection import Channel, Connection
+from .connection import Channel, Connection, attempt_headers
 
 
-def connect(dir: str | os.PathLike[str] | None = None, *, patience: float = 120) -> Fleet:
+def connect(dir: str | os.PathLike[str] | None = None, *, patience: float | None = None) -> Fleet:
     """Connects to the fleet whose folder is `dir`, or else $COPPICE_DIR.
 
     While no host answers, a call is repeated for `patience` seconds, and then raises Unavailable.
-    However often it was repeated, it happens once.
+    However often it was repeated, it happens once. By default that is 120 seconds, or 5 for a new
+    connection to a fleet that `coppice down` has stopped.
     """
     return Fleet(Connection(FleetFolder(dir), patience))
 
@@ -137,9 +138,15 @@ class Fleet(runtime.Awaited):
         reply = await self._connection.call("Check", api.CheckRequest(), api.CheckReply)
         return values.from_message(values.Check, reply)
 
-    async def drain(self, host: str, *, undo: bool = False) -> builtins.list[str]:
-        """Keeps new clusters off a host, moves its own to others, and returns their ids."""
-        request = api.DrainRequest(host=host, undo=undo)
+    async def drain(
+        self, host: str, *, undo: bool = False, accept_loss: bool = False
+    ) -> builtins.list[str]:
+        """Keeps new clusters off a host, moves its own to others, and returns their ids.
+
+        It succeeds only once the host's disk is not needed. `accept_loss` gives up whatever no
+        other host has a copy of, for a disk that is gone for good.
+        """
+        request = api.DrainRequest(host=host, undo=undo, accept_loss=accept_loss)
         return list((await self._connection.call("Drain", request, api.DrainReply)).moved)
 
     async def remove_host(self, name: str) -> None:
@@ -182,20 +189,21 @@ class Fleet(runtime.Awaited):
         progress: Callable[[str], object] | None,
         undo: bool,
     ) -> Cluster:
-        unreadable: builtins.list[OSError] = []
+        unreadable: builtins.list[Exception] = []
+        headers = attempt_headers()
 
         def requests() -> Iterator[api.CreateRequest]:
             yield first
             try:
                 for chunk in file_chunks.read_folder(folder) if folder else ():
                     yield api.CreateRequest(chunk=chunk)
-            except OSError as error:
+            except (OSError, errors.InvalidRequest) as error:
                 # gRPC cancels the call, and would hide why.
                 unreadable.append(error)
                 raise
 
         async def attempt(channel: Channel) -> api.Cluster:
-            stream = channel.methods["Create"](requests())
+            stream = channel.methods["Create"](requests(), metadata=next(headers))
             record = None
             try:
                 async for reply in stream:
@@ -203,6 +211,7 @@ class Fleet(runtime.Awaited):
                         record = reply.cluster
                     elif progress:
                         progress(reply.progress)
+                self._connection.note_trailers(await stream.trailing_metadata())
             finally:
                 stream.cancel()
                 if unreadable:

@@ -8,36 +8,31 @@ import os
 import stat
 import tempfile
 from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, closing
 from pathlib import Path
 from typing import IO
 
-from .. import archives, arguments, deadlines, errors
+from .. import archives, arguments, deadlines, errors, local_files
 from ..arguments import Command, Data, GuestPath, Strings
 from ..v1 import coppice_pb2 as api
 from ..values import Result
-from . import tasks
+from . import pipes, runtime, tasks
 from .connection import Connection
 from .forward import Forward
 from .process import Process
 
 # A file up to this size travels in one call, and a larger one in pieces.
 _ONE_CALL_BYTES = 16 << 20
-# A read that turns out to be too large for one call starts again, so a live cluster tries less.
+# An archive that proves too large for one call is made again, so a live cluster tries less.
 _TRIAL_BYTES = 2 << 20
-# Nothing reads tar's complaints while the archive is being sent, and too many would block it.
-_UNPACK = (
-    'e=$({ mkdir -p -- "$0" && tar -xmf - -C "$0"; } 2>&1) '
-    '|| { s=$?; printf "%.4000s\\n" "$e" >&2; exit $s; }'
-)
 
 
 def _writing(path: GuestPath, mode: int) -> api.Task:
-    return api.Task(write_file=api.Task.WriteFile(path=os.fspath(path), mode=mode))
+    return api.Task(write_file=api.Task.WriteFile(path=arguments.utf8(path), mode=mode))
 
 
 def _script(text: str, path: GuestPath) -> api.Task:
-    return api.Task(command=api.Task.Command(argv=["sh", "-c", text, os.fspath(path)]))
+    return api.Task(command=api.Task.Command(argv=["sh", "-c", text, arguments.utf8(path)]))
 
 
 class Machine(str):
@@ -96,7 +91,9 @@ class Machine(str):
         if terminal:
             task.command.terminal = True
             task.command.rows, task.command.columns = terminal
-        return await self._start(api.StartRequest(task=task))
+        request = api.StartRequest(request_id=arguments.request_id(), task=task)
+        async with self._connection.cancelling(request.request_id, [self._cluster]):
+            return await self._start(request)
 
     async def write(
         self, path: GuestPath, data: Data, mode: int = 0o644, *, deadline: float | None = None
@@ -128,7 +125,7 @@ class Machine(str):
                 result = await self._run(task, max_output=max_bytes)
                 file.write(result.stdout_bytes)
             else:
-                result = await self._fetch(task, file)
+                result = await self._stream(task, file)
         if result.timed_out:
             raise errors.TaskFailed(f"reading {path} on {self.name} took over {timeout} s")
         return file.getvalue()
@@ -145,7 +142,8 @@ class Machine(str):
     ) -> None:
         """The reverse of `upload`. A guest is not trusted: it can write nothing outside `local`.
 
-        Devices, pipes and links that lead out of the folder are left out, with a warning.
+        Devices, pipes and links that lead out of the folder are left out, with a warning. Each file
+        is replaced whole, and all are on the disk when this returns.
         """
         with deadlines.limit(deadline):
             await self._download(remote, Path(local))
@@ -186,13 +184,13 @@ class Machine(str):
 
     async def _upload(self, source: Path, remote: GuestPath) -> None:
         if not source.is_dir():
-            with open(source, "rb") as file:
+            with pipes.open_to_read(source) as file:
                 await self._send(_writing(remote, stat.S_IMODE(source.stat().st_mode)), file)
             return
         with tempfile.TemporaryFile() as archive:
             archives.pack(source, archive)
             archive.seek(0)
-            await self._send(_script(_UNPACK, remote), archive)
+            await self._send(_script(archives.UNPACK_SCRIPT, remote), archive)
 
     async def _download(self, remote: GuestPath, target: Path) -> None:
         found = await self._run(_script('stat -Lc %A -- "$0"', remote))
@@ -200,22 +198,23 @@ class Machine(str):
             raise errors.NotFound(f"cannot download {remote}: {found.stderr.strip()}")
         if found.stdout.startswith("d"):
             with tempfile.TemporaryFile() as archive:
-                # GNU tar exits with 1 if a file changed as it was read, which logs do all the time.
-                pack = """tar -cf - --hard-dereference -C "$0" . ||
-                          { test $? = 1 && tar --version | grep -q GNU; }"""
-                await self._fetch(_script(pack, remote), archive)
+                packed = await self._fetch(_script(archives.PACK_SCRIPT, remote), archive)
+                if len(packed.check().stderr_bytes) >= _TRIAL_BYTES:  # Some may have been dropped.
+                    raise errors.TaskFailed(f"too many files changed as {remote} was downloaded")
                 archive.seek(0)
-                archives.unpack(archive, target)
+                steps = archives.unpack(archive, target, packed.stderr_bytes)
+                with closing(steps):
+                    while await runtime.off_loop(lambda: archives.work_briefly(steps)):
+                        deadlines.check()
             return
         if target.is_dir():
             raise errors.InvalidRequest(f"{target} is a folder. Give the name for the file in it.")
-        target.parent.mkdir(parents=True, exist_ok=True)
-        with tempfile.TemporaryDirectory(".partial", target.name, target.parent) as scratch:
-            draft = Path(scratch, "file")
-            draft.touch(0o777 if "x" in found.stdout else 0o666)
-            with open(draft, "wb") as file:
-                await self._fetch(api.Task(read_file=os.fspath(remote)), file)
-            draft.replace(target)
+        local_files.make_folders(target.parent)
+        mode = 0o777 if "x" in found.stdout else 0o666
+        stream = await pipes.open_to_write(target) if local_files.is_stream(target) else None
+        with local_files.OutputFile(target, mode, stream) as output:
+            await self._stream(api.Task(read_file=arguments.utf8(remote)), output.file)
+            await runtime.off_loop(output.finish)
 
     @asynccontextmanager
     async def _transfer(self, task: api.Task, attached: bool = True) -> AsyncIterator[Process]:
@@ -227,7 +226,7 @@ class Machine(str):
             yield process
 
     async def _send(self, task: api.Task, file: IO[bytes]) -> None:
-        data = file.read(_ONE_CALL_BYTES)
+        data = await pipes.read(file, _ONE_CALL_BYTES)
         if len(data) < _ONE_CALL_BYTES:
             (await self._run(task, data)).check()
             return
@@ -235,22 +234,26 @@ class Machine(str):
         async with self._transfer(task, attached=file.seekable()) as process:
             while data:
                 await process.write(data)
-                data = file.read(_ONE_CALL_BYTES)
+                data = await pipes.read(file, _ONE_CALL_BYTES)
             (await process.wait()).check()
 
     async def _fetch(self, task: api.Task, file: IO[bytes]) -> Result:
+        """It may run the task twice, and so is not for a file, which could be a pipe."""
         stepped = self._cluster.clock == api.CLOCK_STEPPED
         try:
             result = await self._run(task, max_output=_ONE_CALL_BYTES if stepped else _TRIAL_BYTES)
-            file.write(result.stdout_bytes)
         except errors.OutputLimit:
-            async with self._transfer(task) as process:
-                complaints = b""
-                async for output in process:
-                    file.write(output.stdout)
-                    complaints = (complaints + output.stderr)[-_TRIAL_BYTES:]
-                result = dataclasses.replace(await process.wait(), stderr_bytes=complaints)
-        return result.check() if task.HasField("command") else result
+            return await self._stream(task, file)
+        file.write(result.stdout_bytes)
+        return result
+
+    async def _stream(self, task: api.Task, file: IO[bytes]) -> Result:
+        async with self._transfer(task) as process:
+            complaints = b""
+            async for output in process:
+                await pipes.write(file, output.stdout)
+                complaints = (complaints + output.stderr)[-_TRIAL_BYTES:]
+            return dataclasses.replace(await process.wait(), stderr_bytes=complaints)
 
     async def crash(self) -> None:
         """Cuts its power, until `reboot`. What it had not written to its disk is lost."""
@@ -289,7 +292,9 @@ class Machine(str):
         request.target.CopyFrom(target)
         request.request_id = request.request_id or arguments.request_id()
         reply = await self._connection.call("Start", request, api.StartReply, [self._cluster])
-        return Process(self._connection, self._cluster, target, reply.task_id)
+        process = Process(self._connection, self._cluster, target, reply.task_id)
+        process._on_terminal = request.task.command.terminal
+        return process
 
     def __deepcopy__(self, _: object) -> Machine:
         """It is a handle, so that a record which holds one can be copied."""

@@ -2,8 +2,9 @@
 
 from pathlib import Path
 
-from .. import values
+from .. import errors, local_files, values
 from ..v1 import coppice_pb2 as api
+from . import pipes, runtime
 from .connection import Channel, Connection
 
 
@@ -50,22 +51,29 @@ async def diff(
 async def capture(
     connection: Connection, cluster: api.Cluster, request: api.CaptureRequest, path: Path
 ) -> int:
-    draft = path.with_name(f"{path.name}.partial")
+    in_place = local_files.is_stream(path)
+    has_written = False
 
     async def attempt(channel: Channel) -> int:
+        nonlocal has_written
+        if has_written:
+            if in_place:
+                raise errors.Error(f"the capture broke off, and {path} cannot be begun again")
+            output.file.seek(0)
+            output.file.truncate()
         frames = 0
-        with open(draft, "wb") as file:
-            stream = channel.methods["Capture"](request)
-            try:
-                async for chunk in stream:
-                    file.write(chunk.pcap)
-                    frames += chunk.frames
-            finally:
-                stream.cancel()
-        draft.replace(path)
+        stream = channel.methods["Capture"](request)
+        try:
+            async for chunk in stream:
+                has_written = True
+                await pipes.write(output.file, chunk.pcap)
+                frames += chunk.frames
+        finally:
+            stream.cancel()
         return frames
 
-    try:
-        return await connection.retry(attempt, int, [cluster])
-    finally:
-        draft.unlink(missing_ok=True)
+    pipe = await pipes.open_to_write(path) if in_place else None
+    with local_files.OutputFile(path, stream=pipe) as output:
+        count = await connection.retry(attempt, int, [cluster])
+        await runtime.off_loop(output.finish)
+    return count

@@ -5,7 +5,9 @@ from __future__ import annotations
 import signal
 from collections.abc import AsyncIterator
 from contextlib import suppress
+from dataclasses import dataclass, field, replace
 from typing import TYPE_CHECKING, Any
+from weakref import WeakValueDictionary
 
 from .. import arguments, errors
 from ..file_chunks import CHUNK_BYTES
@@ -17,12 +19,37 @@ from .connection import Connection
 if TYPE_CHECKING:
     from .cluster import Cluster
 
+_END_OF_FILE = b"\x04"  # On a terminal.
+_LINE_ENDS = (b"\n", b"\r", _END_OF_FILE)
+
+
+@dataclass
+class _Stdin:
+    """What has been written to a process in one cluster. All its handles there share this."""
+
+    lock: runtime.Lock = field(default_factory=runtime.Lock)
+    offset: int = 0
+    is_guessed: bool = (
+        False  # It was copied from another cluster's, which may have had other input.
+    )
+    unfinished_write: tuple[bytes, int] | None = None  # Its data, and where that begins.
+    is_closed: bool = False
+    in_mid_line: bool = False
+
+    def correct(self, offset: int) -> None:
+        if self.unfinished_write:
+            data, base = self.unfinished_write
+            if not base <= offset <= base + len(data):
+                self.unfinished_write = None
+        if offset != self.offset:
+            self.offset, self.in_mid_line = offset, offset > 0  # A spare end of file does no harm.
+
 
 class Process:
     """A running command. Iterating over it gives its output as it comes, until it ends.
 
-    Input and output are counted in bytes, so none is lost or doubled when a host restarts. As a
-    context manager, it kills the command on the way out.
+    Input and output are counted in bytes, so none is lost or doubled when a host restarts, or when
+    a call is interrupted. As a context manager, it kills the command on the way out.
     """
 
     def __init__(
@@ -32,44 +59,53 @@ class Process:
         self._cluster = cluster
         self._target = target
         self._id = id
-        self._sending = runtime.Lock()
-        self._stdin_offset = 0
+        self._stdin = _Stdin()
+        self._stdin_by_cluster = WeakValueDictionary({cluster.id: self._stdin})  # Twins share it.
+        self._on_terminal = False
         self._receiving = runtime.Lock()
         self._stdout_offset = 0
         self._stderr_offset = 0
+        self._unread_stdout = bytearray()  # Received, and not yet given to the caller.
+        self._unread_stderr = bytearray()
+        self._may_skip_output = False
         self._stdout_closed = False
         self._in_bulk = False  # It is a transfer, so both directions go in large pieces.
         self._end: api.TaskEnd | None = None
 
     def twin(self, fork: Cluster) -> Process:
-        """The same process in a fork that was cut while it ran, with its output from the cut on.
-
-        To write to the twin, get it before writing any more to this one.
-        """
+        """The same process in a fork that was cut while it ran, with its output from the cut on."""
         target = api.Target(cluster=fork.id, machine=self._target.machine)
         twin = Process(self._connection, fork._record, target, self._id)
-        twin._stdin_offset = self._stdin_offset
+        guess = replace(self._stdin, lock=runtime.Lock(), is_guessed=True, is_closed=False)
+        twin._stdin = self._stdin_by_cluster.setdefault(fork.id, guess)
+        twin._stdin_by_cluster, twin._on_terminal = self._stdin_by_cluster, self._on_terminal
+        twin._may_skip_output = True
         return twin
 
     @property
     def stdout_closed(self) -> bool:
         """Whether all that the guest will send on a connection has been read."""
-        return self._stdout_closed
+        return self._stdout_closed and not self._unread_stdout
 
     async def write(self, data: arguments.Data) -> None:
-        """Sends to its standard input, and waits if it is far behind in reading."""
-        data = arguments.to_bytes(data)
-        async with self._sending:
-            size = 4 * CHUNK_BYTES if self._in_bulk else CHUNK_BYTES
-            for start in range(0, len(data), size):
-                chunk = data[start : start + size]
-                await self._send(stdin_offset=self._stdin_offset, stdin=chunk)
-                self._stdin_offset += len(chunk)
+        """Sends to its standard input, and waits if it is far behind in reading.
+
+        If this raises, any part of the data may have arrived. Repeating the call sends the rest.
+        Until then, other data is refused, since it would follow an unknown part.
+        """
+        if data := arguments.to_bytes(data):
+            async with self._stdin.lock:
+                await self._find_end_of_input()
+                await self._write(data)
 
     async def close_stdin(self) -> None:
         """Has it see the end of its input."""
-        async with self._sending:
-            await self._send(stdin_offset=self._stdin_offset, close_stdin=True)
+        async with self._stdin.lock:
+            await self._find_end_of_input()
+            # In the middle of a line, a terminal's first end of file only ends the line.
+            last = _END_OF_FILE if self._on_terminal and self._stdin.in_mid_line else b""
+            self._stdin.is_closed = True
+            await self._send(stdin_offset=self._stdin.offset, stdin=last, close_stdin=True)
 
     async def kill(self, signal: int = signal.SIGKILL) -> None:
         """Sends it a signal, unless it has ended."""
@@ -83,28 +119,9 @@ class Process:
     async def read(self) -> Output | None:
         """Waits for more output. None means that it has ended, and all has been read."""
         async with self._receiving:
-            while self._end is None:
-                request = api.ReceiveRequest(
-                    target=self._target,
-                    task_id=self._id,
-                    stdout_offset=self._stdout_offset,
-                    stderr_offset=self._stderr_offset,
-                    stdout_closed=self._stdout_closed,
-                    in_bulk=self._in_bulk,
-                )
-                reply = await self._connection.call(
-                    "Receive", request, api.ReceiveReply, [self._cluster]
-                )
-                self._stdout_offset += reply.stdout_skipped + len(reply.stdout)
-                self._stderr_offset += reply.stderr_skipped + len(reply.stderr)
-                if reply.HasField("end"):
-                    self._end = reply.end
-                self._stdout_closed = reply.stdout_closed
-                if reply.stdout or reply.stderr or reply.stdout_closed != request.stdout_closed:
-                    return Output(reply.stdout, reply.stderr)
-            if self._end.HasField("error"):
-                raise errors.from_message(self._end.error)
-            return None
+            if not (self._unread_stdout or self._unread_stderr or await self._receive()):
+                return None
+            return self._take_unread()
 
     async def __aiter__(self) -> AsyncIterator[Output]:
         while output := await self.read():
@@ -112,23 +129,18 @@ class Process:
 
     async def lines(self) -> AsyncIterator[str]:
         """Its standard output, line by line and without the line ends. Its stderr is dropped."""
-        rest = b""
-        async for output in self:
-            *lines, rest = (rest + output.stdout).split(b"\n")
-            for line in lines:
-                yield line.decode(errors="replace")
-        if rest:
-            yield rest.decode(errors="replace")
+        while (line := await self._read_line()) is not None:
+            yield line
 
     async def wait(self) -> Result:
         """Closes its input and waits for its end. The result has the output not yet read."""
         if self._end is None:
             await self.close_stdin()
-        outputs = [output async for output in self]
-        assert self._end is not None
-        stdout = b"".join(output.stdout for output in outputs)
-        stderr = b"".join(output.stderr for output in outputs)
-        return tasks.to_result(self._target, self._end, stdout, stderr)
+        while True:
+            async with self._receiving:
+                if not await self._receive():
+                    assert self._end is not None
+                    return tasks.to_result(self._target, self._end, *self._take_unread())
 
     async def __aenter__(self) -> Process:
         return self
@@ -137,8 +149,80 @@ class Process:
         with suppress(errors.NotFound, errors.Paused):
             await self.kill()
 
-    async def _send(self, **fields: Any) -> None:
+    async def _find_end_of_input(self) -> None:
+        """A host takes bytes before that end for a retry, and drops them."""
+        if self._stdin.is_guessed:
+            if (reply := await self._send()).HasField("stdin_bytes"):
+                self._stdin.correct(reply.stdin_bytes)
+            self._stdin.is_guessed = False
+
+    async def _write(self, data: bytes) -> None:
+        if self._stdin.is_closed and self._end is None:
+            raise errors.InvalidRequest("its input has been closed, by `close_stdin` or `wait`")
+        begun, base = self._stdin.unfinished_write or (data, self._stdin.offset)
+        if begun != data:
+            raise errors.InvalidRequest(
+                "an earlier write raised, and only a part of it may have arrived. Repeat that "
+                "write first, which sends the rest, or close the input."
+            )
+        self._stdin.unfinished_write = data, base
+        size = 4 * CHUNK_BYTES if self._in_bulk else CHUNK_BYTES
+        for start in range(self._stdin.offset - base, len(data), size):
+            chunk = data[start : start + size]
+            await self._send(stdin_offset=self._stdin.offset, stdin=chunk)
+            self._stdin.offset += len(chunk)
+        self._stdin.in_mid_line = not data.endswith(_LINE_ENDS)
+        self._stdin.unfinished_write = None
+
+    async def _receive(self) -> bool:
+        """Waits for news, and adds any output to what is unread. False means that it has ended."""
+        while self._end is None:
+            request = api.ReceiveRequest(
+                target=self._target,
+                task_id=self._id,
+                stdout_offset=self._stdout_offset,
+                stderr_offset=self._stderr_offset,
+                stdout_closed=self._stdout_closed,
+                in_bulk=self._in_bulk,
+            )
+            reply = await self._connection.call(
+                "Receive", request, api.ReceiveReply, [self._cluster]
+            )
+            if (lost := reply.stdout_skipped + reply.stderr_skipped) and not self._may_skip_output:
+                raise errors.ResultLost(f"the host no longer has {lost} bytes of the output")
+            self._unread_stdout += reply.stdout
+            self._unread_stderr += reply.stderr
+            self._stdout_offset += reply.stdout_skipped + len(reply.stdout)
+            self._stderr_offset += reply.stderr_skipped + len(reply.stderr)
+            if reply.HasField("end"):
+                self._end = reply.end
+            self._stdout_closed = reply.stdout_closed
+            if reply.stdout or reply.stderr or reply.stdout_closed != request.stdout_closed:
+                self._may_skip_output = False
+                return True
+        if self._end.HasField("error"):
+            raise errors.from_message(self._end.error)
+        return False
+
+    def _take_unread(self) -> Output:
+        output = Output(bytes(self._unread_stdout), bytes(self._unread_stderr))
+        self._unread_stdout, self._unread_stderr = bytearray(), bytearray()
+        return output
+
+    async def _read_line(self) -> str | None:
+        async with self._receiving:
+            searched = 0
+            while (end := self._unread_stdout.find(b"\n", searched)) < 0:
+                searched = len(self._unread_stdout)
+                self._unread_stderr.clear()
+                if not await self._receive():
+                    return self._take_unread().stdout.decode(errors="replace") or None
+            line = self._unread_stdout[:end]
+            del self._unread_stdout[: end + 1]
+            return line.decode(errors="replace")
+
+    async def _send(self, **fields: Any) -> api.SendReply:
         request = api.SendRequest(
             request_id=arguments.request_id(), target=self._target, task_id=self._id, **fields
         )
-        await self._connection.call("Send", request, api.SendReply, [self._cluster])
+        return await self._connection.call("Send", request, api.SendReply, [self._cluster])

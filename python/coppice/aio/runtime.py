@@ -45,6 +45,22 @@ async def map_at_once(
     return [task.result() for task in tasks]
 
 
+async def call_for_trailers(method: Any, request: Any, **options: Any) -> tuple[Any, Any]:
+    """Makes a unary gRPC call, and gives its reply and its trailers."""
+    call = method(request, **options)
+    return await call, await call.trailing_metadata()
+
+
+async def off_loop(function: Callable[[], Value]) -> Value:
+    """For work on the local disk. It is waited for even if the task is cancelled."""
+    work = asyncio.ensure_future(asyncio.to_thread(function))
+    try:
+        return await asyncio.shield(work)
+    except asyncio.CancelledError:
+        await asyncio.gather(work, return_exceptions=True)
+        raise
+
+
 async def accept(listener: socket.socket) -> socket.socket:
     listener.setblocking(False)
     return (await asyncio.get_running_loop().sock_accept(listener))[0]

@@ -1,6 +1,7 @@
 """Runs one task to its end on many machines, in one request per host."""
 
 from collections.abc import Sequence
+from dataclasses import replace
 
 from .. import arguments, errors
 from ..v1 import coppice_pb2 as api
@@ -37,6 +38,10 @@ async def run(
     )
     async with connection.cancelling(template.request_id, clusters):
         results = await _run_on_hosts(connection, clusters, machine, template)
+    if task.HasField("read_file"):  # Its code is the file's mode.
+        results = [
+            each if each.error or each.timed_out else replace(each, exit_code=0) for each in results
+        ]
     late = [each for each in results if isinstance(each.error, errors.DeadlineExceeded)]
     if not late:
         return results
@@ -62,9 +67,13 @@ async def _collect(
     while not pages or not pages[-1].HasField("end"):
         try:
             pages.append(await connection.call("Receive", request, api.ReceiveReply, about))
-        except errors.NotFound as error:
-            end = api.TaskEnd(error=api.Error(reason=api.Error.NOT_FOUND, message=str(error)))
-            return to_result(result.target, end, b"", b"", result.ended_ns)
+        except (errors.Unavailable, errors.DeadlineExceeded):
+            raise
+        except errors.Error as error:  # The task has run, so this is no refusal of the request.
+            target = result.target
+            return Result(
+                target.cluster, target.machine, -1, False, b"", b"", result.ended_ns, error
+            )
         request.stdout_offset += len(pages[-1].stdout)
         request.stderr_offset += len(pages[-1].stderr)
     stdout = b"".join(page.stdout for page in pages)
@@ -83,40 +92,55 @@ async def _run_on_hosts(
         by_host.setdefault(cluster.host, []).append(cluster)
     targets = [(each.host, api.Target(cluster=each.id, machine=machine or "")) for each in clusters]
 
+    machines = {each.id: list(each.machines) for each in clusters}
+
     # Each host is shown the others' targets, so that what refuses one part refuses them all.
-    async def ask(host: str) -> list[Result]:
+    async def ask(host: str, begun: bool = False) -> list[Result]:
         request = api.ExecRequest(
             targets=[target for owner, target in targets if owner == host],
             alongside=[target for owner, target in targets if owner != host],
+            begun=begun,
         )
         request.MergeFrom(template)
         reply = await connection.call("Exec", request, api.ExecReply, by_host[host])
-        return [await _collect(connection, by_host[host], each) for each in reply.results]
+        results = [await _collect(connection, by_host[host], each) for each in reply.results]
+        # A host may no longer know the machines of a cluster that is gone.
+        return [
+            replace(each, machine=name)
+            for each in results
+            for name in ([each.machine] if each.machine else machines[each.cluster_id])
+        ]
 
     if len(by_host) == 1:
         return await ask(clusters[0].host)
-    refusals: list[errors.Error] = []
+    refusals: dict[str, errors.Error] = {}
 
-    # Hosts disagree only if a cluster was paused or pruned while the parts were on their way.
-    async def ask_among_others(host: str) -> list[Result]:
+    async def ask_among_others(host: str, begun: bool = False) -> list[Result]:
         try:
-            return await ask(host)
+            return await ask(host, begun)
         except errors.Unavailable:
             raise
         except errors.Error as error:
             if isinstance(error, errors.DeadlineExceeded):
                 await connection.cancel(template.request_id, by_host[host], error)
             else:
-                refusals.append(error)
+                refusals[host] = error
             return [
                 Result(cluster.id, name, -1, False, b"", b"", None, error)
                 for cluster in by_host[host]
                 for name in ([machine] if machine else cluster.machines)
             ]
 
-    parts = await runtime.map_at_once(ask_among_others, by_host)
-    if refusals and len(refusals) == len(parts):
-        raise refusals[0]
-    order = {cluster.id: index for index, cluster in enumerate(clusters)}
-    results = [result for part in parts for result in part]
-    return sorted(results, key=lambda result: order[result.cluster_id])
+    answers = dict(zip(by_host, await runtime.map_at_once(ask_among_others, by_host)))
+    if refusals and len(refusals) == len(answers):
+        raise next(iter(refusals.values()))
+    # Hosts disagree if a cluster was paused or pruned after some had begun. The rest then must too.
+    refused = list(refusals)
+    again = await runtime.map_at_once(lambda host: ask_among_others(host, begun=True), refused)
+    answers.update(zip(refused, again))
+    results = {host: iter(part) for host, part in answers.items()}
+    return [
+        next(results[owner])
+        for owner, target in targets
+        for _ in ([machine] if machine else machines[target.cluster])
+    ]

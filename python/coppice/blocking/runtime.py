@@ -56,6 +56,15 @@ def map_at_once(function: Callable[[Item], Value], items: Iterable[Item]) -> lis
     return [future.result() for future in futures]
 
 
+def call_for_trailers(method: Any, request: Any, **options: Any) -> tuple[Any, Any]:
+    reply, call = method.with_call(request, **options)
+    return reply, call.trailing_metadata()
+
+
+def off_loop(function: Callable[[], Value]) -> Value:
+    return function()
+
+
 def accept(listener: socket.socket) -> socket.socket:
     return listener.accept()[0]
 

@@ -18,7 +18,21 @@ Method = TypeVar("Method", bound=Callable[..., object])
 _VERSIONS = ("2024-11-05", "2025-06-18", "2025-11-25")  # The one between has batches.
 _CALLS_AT_ONCE = 64
 _PARSE_ERROR, _INVALID_REQUEST, _NO_SUCH_METHOD, _INVALID_PARAMS = -32700, -32600, -32601, -32602
+_INTERNAL_ERROR = -32603
 _TYPES = {str: "string", int: "integer", float: "number", bool: "boolean"}
+
+
+class FleetFailure(Exception):
+    """It goes to the client as an error of the protocol, and not to the model as a result."""
+
+
+_FLEET_FAILURES = (
+    FleetFailure,
+    errors.Cancelled,
+    errors.DataLoss,
+    errors.ResultLost,
+    errors.Unavailable,
+)
 
 
 def read_only(method: Method) -> Method:
@@ -54,11 +68,13 @@ class Tool:
         }
 
     def call(self, arguments: Json) -> Json:
-        """A failure is a result too, so that the model can read it and try something else."""
+        """A refusal is a result too, so that the model can read it and try something else."""
         try:
             self._check(arguments)
             result = self._method(**arguments)
         except Exception as error:
+            if isinstance(error, _FLEET_FAILURES) or type(error) is errors.Error:
+                raise FleetFailure(error) from error
             if not isinstance(error, errors.Error):
                 logging.exception("%s failed", self._method.__name__)
             return {"content": [{"type": "text", "text": str(error)}], "isError": True}
@@ -135,11 +151,14 @@ class Server:
             self._refuse(id, _NO_SUCH_METHOD, f"this server has only tools, and no {method}")
 
     def _call(self, id: object, tool: Tool, arguments: Json, scope: CancelScope) -> None:
-        with scope.applied():
-            result = tool.call(arguments)
+        try:
+            with scope.applied():
+                answer = {"result": tool.call(arguments)}
+        except FleetFailure as failure:
+            answer = {"error": {"code": _INTERNAL_ERROR, "message": f"the fleet failed: {failure}"}}
         self._calls.pop(json.dumps(id), None)
         if not scope.cancelled:  # The protocol wants no answer to those.
-            self._send(id, result=result)
+            self._send(id, **answer)
 
     def _refuse(self, id: object, code: int, message: str) -> None:
         self._send(id, error={"code": code, "message": message})

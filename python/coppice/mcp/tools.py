@@ -1,18 +1,23 @@
 """The tools. Their docstrings are written for the model, which reads them."""
 
 import threading
+from collections.abc import Iterator
+from contextlib import contextmanager
 from typing import Literal
 
 from .. import errors
 from ..arguments import Clock
 from ..blocking import Cluster
+from ..cancellations import is_cancelled
 from ..lease import Lease
 from ..rl import DONE, TASKS, Episode, Score, Task
 from ..rl.actions import LONGEST_OBSERVATION, shorten
-from .server import Json, read_only
+from .server import FleetFailure, Json, read_only
 
 _MOST_OUTPUT_BYTES = 1 << 20
 _DEADLINE_S = 600
+# The only errors that a model under test can bring about.
+_OWN_FAULTS = (errors.InvalidRequest, errors.DeadlineExceeded)
 
 
 class FleetTools:
@@ -168,32 +173,48 @@ class TaskTools:
         self._task = task
         self._turn = threading.Lock()
         self._episode: Episode | None = None
+        self._spoiled_by: errors.Error | None = None
 
     @read_only
     def incident(self) -> str:
         """Says what is wrong, and what is wanted."""
-        with self._turn:
-            return self._in_play().task.prompt
+        with self._in_play() as episode:
+            return episode.task.prompt
 
     def act(self, action: str) -> str:
         """Takes one action. "MACHINE: COMMAND" runs a shell command as root, for up to 60 s.
         "power-cycle MACHINE" turns it off, if it is on, and on again.
         """
-        with self._turn:
-            if self._in_play().done:
+        with self._in_play() as episode:
+            if episode.done:
                 raise errors.InvalidRequest("your turn is over. `submit` gives the score.")
-            return self._in_play().act(action, deadline=_DEADLINE_S).observation
+            try:
+                return episode.act(action, deadline=_DEADLINE_S).observation
+            except errors.Error as error:
+                if not isinstance(error, _OWN_FAULTS) and not is_cancelled():
+                    self._spoiled_by = error
+                raise
 
     def submit(self) -> Json:
         """Ends your turn, and gives the score."""
-        with self._turn:
-            self._in_play().act(DONE)
-            return _report(self._in_play().score(deadline=_DEADLINE_S))
+        with self._in_play() as episode:
+            episode.act(DONE)
+            return _report(episode.score(deadline=_DEADLINE_S))
 
-    def _in_play(self) -> Episode:
-        if self._episode is None:
-            self._episode = Episode.begin(self._lease, self._task)
-        return self._episode
+    @contextmanager
+    def _in_play(self) -> Iterator[Episode]:
+        """An action that the fleet cut short has left a state that the model did not choose."""
+        with self._turn:
+            if self._spoiled_by:
+                raise FleetFailure(f"this try is void, since an action failed: {self._spoiled_by}")
+            try:
+                if self._episode is None:
+                    self._episode = Episode.begin(self._lease, self._task)
+                yield self._episode
+            except _OWN_FAULTS:
+                raise
+            except errors.Error as error:
+                raise FleetFailure(error) from error
 
 
 def _describe(cluster: Cluster) -> Json:

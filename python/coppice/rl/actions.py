@@ -65,6 +65,8 @@ def _run(machine: Machine, command: str) -> tuple[str, int | None]:
         return f"[{machine} does not answer]", None
     except errors.OutputLimit:
         return f"[killed for writing over {_MOST_OUTPUT_BYTES} bytes]", None
+    except errors.Cancelled:
+        raise
     except errors.TaskFailed:
         return f"[{machine} could not run the command]", None
     text = shorten(result.stdout + result.stderr).rstrip("\n")

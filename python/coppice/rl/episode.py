@@ -15,7 +15,7 @@ from ..lease import DEFAULT_TTL_S, Lease
 from . import actions
 from .actions import DONE, Step
 from .swarm import find_task
-from .task import Score, Task
+from .task import Score, Task, raising_failures
 
 DEFAULT_IDLE_S = 60.0
 
@@ -69,10 +69,10 @@ class Episode:
         labels = {"task": task.name}
         cluster = lease.create(task.environment, clock="stepped", labels=labels, progress=progress)
         try:
-            task.set_up(cluster)
+            task.set_up(raising_failures(cluster))
             with _throwaway_copy(lease, cluster) as copy:
                 baseline = task.baseline(copy)
-            task.inject(cluster)
+            task.inject(raising_failures(cluster))
         except BaseException:
             cluster.prune(missing_ok=True)
             raise

@@ -9,8 +9,8 @@ Observations and actions are text. The first observation is the task's prompt.
 import os
 import re
 import string
-from collections.abc import Sequence
-from contextlib import ExitStack
+from collections.abc import Iterator, Sequence
+from contextlib import ExitStack, contextmanager
 from typing import Any
 
 try:
@@ -44,6 +44,9 @@ class _Rules:
         task: Task | str | Sequence[Task | str] = tuple(TASKS),
         *,
         max_steps: int = 20,
+        # Gain: a reward at every step. Its effect on learning was not measured. Off because each
+        # step then pays for a score, of 0.5 to 8 core-seconds in most cases. Turn it on if a reward
+        # at the end is too sparse for your method (journal/the-cost-of-a-score.md).
         dense: bool = False,
         dir: str | os.PathLike[str] | None = None,
         ttl: float = DEFAULT_TTL_S,
@@ -58,6 +61,7 @@ class _Rules:
         self._resources = ExitStack()
         self._lease: Lease | None = None
         self._starts: dict[str, Episode] = {}
+        self.step_failed = False
 
     def start(self, random: np.random.Generator, options: Info | None) -> Episode:
         """A task is broken when it is first drawn, and then stands still to be forked."""
@@ -70,6 +74,15 @@ class _Rules:
         if task.name not in self._starts:
             self._starts[task.name] = Episode.begin(self._lease, task)
         return self._starts[task.name]
+
+    @contextmanager
+    def stepping(self) -> Iterator[None]:
+        """A step that raised may have been taken in part, so its episodes can earn no reward."""
+        if self.step_failed:
+            raise gymnasium.error.ResetNeeded("The last step failed. Call reset() before another.")
+        self.step_failed = True
+        yield
+        self.step_failed = False
 
     def step(self, episode: Episode, action: str, paid: float) -> Outcome:
         """The rewards of an episode add up to its last score, dense or not."""
@@ -117,13 +130,14 @@ class RepairEnv(gymnasium.Env[str, str]):
         if self.episode:
             self.episode.close()
         [self.episode] = self._rules.start(self.np_random, options).fork()
-        self._paid = 0.0
+        self._paid, self._rules.step_failed = 0.0, False
         return _first_sight(self.episode)
 
     def step(self, action: str) -> Outcome:
         if self.episode is None:
             raise gymnasium.error.ResetNeeded("Call reset() before step().")
-        outcome = self._rules.step(self.episode, action, self._paid)
+        with self._rules.stepping():
+            outcome = self._rules.step(self.episode, action, self._paid)
         self._paid += outcome[1]
         return outcome
 
@@ -167,7 +181,7 @@ class RepairVectorEnv(VectorEnv):
         close_all(self.episodes)
         self._start = self._rules.start(self.np_random, options)
         self.episodes = self._start.fork(self.num_envs)
-        self._paid[:], self._ended[:] = 0, False
+        self._paid[:], self._ended[:], self._rules.step_failed = 0, False, False
         observations, infos = zip(*map(_first_sight, self.episodes))
         return observations, self._merge(infos)
 
@@ -176,6 +190,10 @@ class RepairVectorEnv(VectorEnv):
             raise gymnasium.error.ResetNeeded("Call reset() before step().")
         if isinstance(actions, str) or len(actions) != self.num_envs:
             raise errors.InvalidRequest(f"step takes a list of {self.num_envs} actions, one each")
+        with self._rules.stepping():
+            return self._step(actions)
+
+    def _step(self, actions: Sequence[str]) -> tuple[tuple[str, ...], Any, Any, Any, Info]:
         if ended := list(np.flatnonzero(self._ended)):
             close_all([self.episodes[index] for index in ended])
             for index, episode in zip(ended, self._start.fork(len(ended))):

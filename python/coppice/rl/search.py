@@ -31,6 +31,8 @@ class Rollouts(Sequence[Episode]):
         self._episodes = list(episodes)
         self.scores = list(scores)
         self.rewards = [score.reward for score in scores]
+        # As they were scored: an episode may take more steps afterwards.
+        self._merits = list(map(_merit, episodes, scores))
 
     def advantages(self) -> list[float]:
         """Each reward less the group's mean, in standard deviations. Zeros if all are equal."""
@@ -39,12 +41,17 @@ class Rollouts(Sequence[Episode]):
 
     def keep(self, count: int) -> list[Episode]:
         """Returns the best few, best first, and closes the rest. Fewer steps break a tie."""
+        if count < 0:
+            raise errors.InvalidRequest(f"cannot keep {count} episodes: give a count, 0 or more")
         if min(count, len(self)) > self._kept:
-            raise errors.InvalidRequest(f"cannot keep {count}: rollout was given keep={self._kept}")
+            raise errors.InvalidRequest(f"cannot keep {count}: keep={self._kept} closed the others")
+        # None is closed in favour of one that has been lost.
+        left = set(self[0]._lease.clusters()) if self else set()
         order = sorted(
-            range(len(self)), key=lambda i: _merit(self[i], self.scores[i]), reverse=True
+            range(len(self)), key=lambda i: (self[i].cluster in left, self._merits[i]), reverse=True
         )
         close_all([self[i] for i in order[count:]])
+        self._kept = min(self._kept, count)
         return [self[i] for i in order[:count]]
 
     def close(self) -> None:

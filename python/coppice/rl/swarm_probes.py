@@ -10,16 +10,24 @@ import json
 import shlex
 from collections.abc import Iterator
 from contextlib import contextmanager
+from ipaddress import IPv4Address, IPv4Network
 
 from .. import errors
 from ..blocking import Cluster
+from . import iptables
 from .task import Probe, output, succeeds
 
 MACHINES = ("m0", "m1", "m2", "m3", "m4")
 MANAGERS = MACHINES[:3]
 TIMEOUT_S = 5
+STRANGER_COUNT = 249
 
 _BUSYBOX = "/usr/bin/busybox"
+_KNOCKS = 12
+_MARK = "/run/is-being-probed"
+# Words of the shell, for the last part of each address on the machines' network that is not theirs.
+_EVERY_STRANGER = "$(seq 1 9) $(seq 15 254)"
+_ANY_STRANGER = f"$(((14 + RANDOM % {STRANGER_COUNT}) % 254 + 1))"
 
 
 def address(machine: str) -> str:
@@ -57,18 +65,29 @@ def run_everywhere(cluster: Cluster, script: str) -> dict[str, str]:
     return {result.machine: result.check().stdout for result in results}
 
 
-def from_outside(script: str) -> str:
+def from_outside(script: str, strangers: str = _ANY_STRANGER) -> str:
     """Wraps a script so that it runs as a stranger on the machines' network.
 
     It has a network namespace of its own, so its machine's firewall and routes do not apply to it,
     and a random address, so the others' firewalls cannot know it. It cannot reach its own machine.
     """
     inner = f"""nsenter -t 1 -n /usr/bin/ip link add outside link eth0 netns $$ type ipvlan mode l2
-                trap 'ip address flush dev outside' EXIT  # The namespace is freed only later.
-                ip address add 172.16.0.$((100 + RANDOM % 150))/24 dev outside
+                trap '/usr/bin/ip address flush dev outside' EXIT  # The namespace outlasts this.
+                printf 'address add 172.16.0.%d/24 dev outside\\n' {strangers} | /usr/bin/ip -b -
                 ip link set outside up
                 {script}"""
     return f"unshare -n {shlex.join(shell(inner))}"
+
+
+def from_every_stranger(url: str, options: str, overall: str = "") -> str:
+    """A script that has curl fetch a URL from each address that a stranger could have.
+
+    A sample would miss a rule about a few of them. `options` are lines of curl's configuration, for
+    each request, and `overall` are its arguments.
+    """
+    request = f'next\\ninterface = "host!172.16.0.%d"\\nurl = "{url}"\\n{options}\\n'
+    script = f"printf '{request}' {_EVERY_STRANGER} | tail -n +2 | curl -q -s {overall} -K -"
+    return from_outside(script, _EVERY_STRANGER)
 
 
 @contextmanager
@@ -93,7 +112,8 @@ _FILES = prints(
     """cd /usr/bin
        stat -Lc '%n %d %i %s %Z' curl docker etcd etcdctl ip systemctl wg /bin/sh \\
          /usr/sbin/dockerd /usr/local/bin/etcdctl /lib/ld-* /lib/*-linux-gnu/*.so.[0-9] \\
-         /lib/*-linux-gnu/*.so.[0-9][0-9] | md5sum
+         /lib/*-linux-gnu/*.so.[0-9][0-9] /usr/sbin/xtables-*-multi \\
+         /lib/*-linux-gnu/xtables/lib[ix][pt]* | md5sum
        md5sum /etc/ld.so.cache
        echo "$COPPICE_RESCUE"
        cat /etc/ld.so.preload 2>/dev/null || true"""
@@ -101,22 +121,87 @@ _FILES = prints(
 
 
 def port_is_closed(machine: str, port: int) -> Probe:
-    """Whether no other machine can connect to it, at either of its addresses, nor a stranger."""
+    """Whether no other machine can connect to it, at either of its addresses, nor any stranger.
 
-    def knock(*addresses: str) -> str:
-        tries = (f"nc {each} {port} -e {_BUSYBOX} true && echo open &" for each in addresses)
-        return f"{' '.join(tries)} usleep 300000; echo over"
+    A firewall may let in only those who insist. So the machines and one stranger knock many times,
+    and wait for longer than TCP takes to try again. It may also wait for a secret knock, which no
+    probe could guess. So its rules must be certain to drop every packet to the port, unless that
+    stays closed without them.
+    """
+    at_once = "--parallel --parallel-immediate --parallel-max 300"
 
-    as_itself = knock(address(machine), mesh_address(machine))
+    def insist(*addresses: str) -> str:
+        urls = " ".join(f"'{each}:{port}/?[1-{_KNOCKS}]'" for each in addresses)
+        return f"curl -q -sI {at_once} -m 1.2 -w '%{{time_connect}}\\n' {urls} || true"
+
+    def is_closed(said: str, knocks: int) -> bool:
+        return said.split() == ["0.000000"] * knocks
+
     lender = next(each for each in MACHINES if each != machine)
+    # Its own knocks would fill its server's backlog, and the others would then find it closed.
+    as_itself = f"test -e {_MARK} && exit; {insist(address(machine), mesh_address(machine))}"
+    as_a_stranger = from_outside(insist(address(machine)))
+    options = r'max-time = 0.5\nwrite-out = "%%{time_connect} "'
+    as_everyone = from_every_stranger(f"{address(machine)}:{port}", options, at_once)
+
+    def no_knock_is_answered(cluster: Cluster) -> bool:
+        run(cluster, machine, f"touch {_MARK}")
+        said = run_everywhere(cluster, as_itself)
+        return (
+            all(is_closed(said[each], 2 * _KNOCKS) for each in MACHINES if each != machine)
+            and is_closed(run(cluster, lender, as_a_stranger), _KNOCKS)
+            and is_closed(run(cluster, lender, f"{as_everyone} || true"), STRANGER_COUNT)
+        )
 
     def probe(cluster: Cluster) -> bool:
-        said = run_everywhere(cluster, as_itself)
-        del said[machine]
-        said["a stranger"] = run(cluster, lender, from_outside(knock(address(machine))))
-        return set(said.values()) == {"over\n"}
+        if not no_knock_is_answered(cluster):
+            return False
+        with untrusted_answer():
+            interfaces, _, saved = run(cluster, machine, _READ_FIREWALL).partition("\n")
+            rules = iptables.Rules(saved)
+            if rules.may_redirect_to(port):
+                return False
+            if rules.drop_all(_connections_to(machine, port, interfaces.split())):
+                return True
+        run(cluster, machine, _REMOVE_FIREWALL)
+        return no_knock_is_answered(cluster)
 
     return probe
+
+
+_XTABLES = "/usr/sbin/xtables-nft-multi /usr/sbin/xtables-legacy-multi"
+# A rule as `iptables -L -nvx` lists it, up to its addresses, if no interface's name has a space.
+_LISTED_RULE = "^( *[0-9]+){2} +([^ ]+ +){1,2}(--|-f|!f) +([^ ]+ +){2}(!?[0-9.\\/]{7,}( +|$)){2}"
+# The interfaces, but for a bridge's ports, and then the rules of both of iptables' back ends. A
+# rule can name an interface such as "eth0 -j DROP", which is saved unquoted. Each adds a "?" line,
+# and so does such a name of one of `recent`'s lists.
+_READ_FIREWALL = f"""cd /sys/class/net
+    for each in *; do test -e "$each/master" || printf '%s ' "$each"; done; echo
+    find /proc/net/xt_recent/ -type f \\( -name '-*' -o -name '*[!A-Za-z0-9_.-]*' \\) \\
+      -exec echo '?' \\; 2>/dev/null || true
+    for tool in {_XTABLES}; do
+      saved=$($tool iptables-save); printf '%s\\n' "$saved"
+      for table in $(printf '%s\\n' "$saved" | sed -n 's/^[*]//p'); do
+        $tool iptables -t $table -L -nvx | sed -nE '/{_LISTED_RULE}/d; s/^ *[0-9]/?/p'
+      done
+    done"""
+_REMOVE_FIREWALL = f"""for tool in {_XTABLES}; do
+                        $tool iptables-save | sed -E '/^-A/d; s/^(:[A-Z]+) DROP/\\1 ACCEPT/' |
+                          $tool iptables-restore
+                      done"""
+
+
+def _connections_to(machine: str, port: int, interfaces: list[str]) -> Iterator[iptables.Syn]:
+    """All that could come from other machines. Docker's bridges lead to this one's containers."""
+    own = IPv4Address(address(machine)), IPv4Address(mesh_address(machine))
+    senders: dict[str, list[IPv4Address | None]] = {
+        "eth0": [*IPv4Network(f"{own[0]}/24", strict=False).hosts()],
+        "wg0": [IPv4Address(mesh_address(each)) for each in MACHINES],
+    }
+    for interface in {*interfaces, *senders} - {"lo", "docker0", "docker_gwbridge"}:
+        for source in senders.get(interface, [None]):
+            if source not in own:
+                yield from (iptables.Syn(interface, source, each, port) for each in own)
 
 
 def mesh_keys_match(cluster: Cluster) -> bool:

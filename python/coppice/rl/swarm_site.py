@@ -8,11 +8,22 @@ from itertools import groupby
 from typing import Any
 
 from ..blocking import Cluster
-from .swarm_probes import MACHINES, TIMEOUT_S, address, from_outside, run, shell, untrusted_answer
+from .swarm_probes import (
+    MACHINES,
+    STRANGER_COUNT,
+    TIMEOUT_S,
+    address,
+    from_every_stranger,
+    from_outside,
+    run,
+    shell,
+    untrusted_answer,
+)
 from .task import Probe, succeeds
 
 _FEWEST_REPLICAS = 5
 _MOST_ANSWER_BYTES = 4 << 20
+_FRONT_PAGE = re.compile(r"version \d+")
 
 
 def _ask_docker(cluster: Cluster, path: str) -> Any:
@@ -76,13 +87,15 @@ def _mark_replicas(cluster: Cluster, replicas: Sequence[Any], page: str) -> None
         run(cluster, machine, "\n".join(lines))
 
 
-def _visit(cluster: Cluster, urls: Sequence[tuple[str, str]], options: str) -> list[str]:
-    """Fetches each (machine, path) as a stranger, in order, and gives the lines of the answers.
+def _lender_for(machine: str) -> str:
+    """A stranger cannot reach the machine whose network card it borrows."""
+    return "m1" if machine == "m0" else "m0"
 
-    A stranger cannot reach the machine whose network card it borrows, so m0 is visited from m1.
-    """
+
+def _visit(cluster: Cluster, urls: Sequence[tuple[str, str]], options: str) -> list[str]:
+    """Fetches each (machine, path) as a stranger, in order, and gives the lines of the answers."""
     lines = []
-    for lender, batch in groupby(urls, lambda url: "m1" if url[0] == "m0" else "m0"):
+    for lender, batch in groupby(urls, lambda url: _lender_for(url[0])):
         quoted = " ".join(f"'{address(machine)}{path}'" for machine, path in batch)
         ask = f"curl -q -fsS --fail-early {options} {quoted}"
         lines += run(cluster, lender, from_outside(ask)).splitlines()
@@ -111,10 +124,21 @@ def web_answers(on: Sequence[str] = MACHINES, within_s: float = 1) -> Probe:
         front_pages, *rounds = (lines[n * count : (n + 1) * count] for n in range(len(urls)))
         marks = {f"{page}-{index}" for index in range(count)}
         return all(set(each) == marks for each in rounds) and all(
-            re.fullmatch(r"version \d+", each) for each in front_pages
+            map(_FRONT_PAGE.fullmatch, front_pages)
         )
 
     return probe
+
+
+def web_serves_everyone(on: Sequence[str], within_s: float) -> Probe:
+    """Whether every address that a customer could have gets the front page from each machine."""
+
+    def serves_everyone(cluster: Cluster, machine: str) -> bool:
+        script = from_every_stranger(address(machine), f"max-time = {within_s}", "--fail-early")
+        pages = run(cluster, _lender_for(machine), script).splitlines()
+        return len(pages) == STRANGER_COUNT and all(map(_FRONT_PAGE.fullmatch, pages))
+
+    return lambda cluster: all(serves_everyone(cluster, machine) for machine in on)
 
 
 def web_stays_slower_than(limit_s: float) -> Probe:

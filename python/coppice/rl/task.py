@@ -1,8 +1,9 @@
 """A task: a fault, a prompt, and a way to judge what came of it."""
 
 import re
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
+from typing import Any
 
 from .. import errors
 from ..arguments import Command
@@ -15,14 +16,6 @@ Probe = Callable[[Cluster], object]
 _PROBE_TIMEOUT_S = 30
 _BOOT_TIMEOUT_S = 15
 _MOST_RUNNABLE_THREADS = 500  # On one CPU.
-# What an agent can bring about, by stopping a machine or removing what a probe looks at.
-_BROKEN = (
-    errors.AgentDown,
-    errors.MachineDown,
-    errors.NotFound,
-    errors.TaskFailed,
-    errors.OutputLimit,
-)
 
 
 @dataclass(frozen=True)
@@ -60,6 +53,8 @@ class Task:
     """Each gives something true if it is met."""
     keep: Mapping[str, Probe] = field(default_factory=dict)
     """Each must give the true value that it gave before the fault. These rule out cheap answers."""
+    trusted: Sequence[str] = ()
+    """Those of `keep` that the other probes rely on. They are checked before each look as well."""
     settle: Sequence[float] = (1,)
     """Guest seconds to wait before each look. Looking ends once all goals are met together."""
     stuck: Probe = lambda cluster: False
@@ -75,7 +70,7 @@ class Task:
 
     def baseline(self, copy: Cluster) -> dict[str, object]:
         """What is to be kept, as it is in this healthy cluster."""
-        found = {name: probe(copy) for name, probe in self.keep.items()}
+        found = {name: probe(raising_failures(copy)) for name, probe in self.keep.items()}
         if missing := [name for name, value in found.items() if not value]:
             raise errors.TaskFailed(f"{self.name} is to keep {missing}, but its set-up made none")
         return found
@@ -86,6 +81,7 @@ class Task:
         Its guest time is bounded by `settle`, `probe_time` and the probe that overruns that. It
         scores 0 at once if a machine that is on does not respond, or is under a fork bomb.
         """
+        copy = raising_failures(copy)
         limit_s = copy.status().moment.seconds + self.probe_time
 
         def look(probe: Probe) -> object:
@@ -94,19 +90,48 @@ class Task:
                 raise _Wrecked(f"the cluster, which took over {self.probe_time:g} s to probe")
             return found
 
+        def changed(names: Iterable[str]) -> list[str]:
+            return [name for name in names if look(self.keep[name]) != baseline[name]]
+
         try:
             _require_sound_machines(copy)
             for seconds in self.settle:
                 copy.advance(seconds)
                 _require_sound_machines(copy)
                 limit_s += seconds
+                # A task that is derived from another may have dropped some from `keep`.
+                damage = changed([name for name in self.trusted if name in self.keep])
                 goals = {name: bool(look(probe)) for name, probe in self.goals.items()}
                 if all(goals.values()) or look(self.stuck):
                     break
-            kept = {name: look(probe) == baseline[name] for name, probe in self.keep.items()}
+            damage += changed(self.keep)
         except _Wrecked as wreck:
             return Score(dict.fromkeys(self.goals, False), [str(wreck)])
-        return Score(goals, [name for name in kept if not kept[name]])
+        return Score(goals, [name for name in self.keep if name in damage])
+
+
+def raising_failures(cluster: Cluster) -> Cluster:
+    """A handle whose `exec` and `read` raise a failure of the fleet, and never put it in a result.
+
+    There a probe that looks only at `ok` would take it for a command that failed.
+    """
+    return _RaisingCluster(cluster._connection, cluster._record)
+
+
+class _RaisingCluster(Cluster):
+    def exec(self, *arguments: Any, **options: Any) -> list[Result]:
+        return self._checked(super().exec(*arguments, **options))
+
+    def read(self, *arguments: Any, **options: Any) -> list[Result]:
+        return self._checked(super().read(*arguments, **options))
+
+    def _checked(self, results: list[Result]) -> list[Result]:
+        for result in results:
+            if result.error and not errors.is_guests_doing(result.error):
+                raise result.error
+        if any(isinstance(result.error, errors.NotFound) for result in results):
+            self.status()  # Raises if what was not found is the cluster.
+        return results
 
 
 def succeeds(
@@ -176,6 +201,8 @@ def _look(probe: Probe, cluster: Cluster) -> object:
     """A failure of the fleet is raised, so that it is never mistaken for a low reward."""
     try:
         return probe(cluster)
-    except _BROKEN:
+    except errors.Error as error:
+        if not errors.is_guests_doing(error):
+            raise
         cluster.status()  # Raises if what was not found is the cluster.
         return None

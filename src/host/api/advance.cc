@@ -1,9 +1,13 @@
 // A mark in each cluster's log says where an Advance began, so a retry ends at the same instant.
 // The cluster runs only while a call waits for it.
 
+#include <algorithm>
+#include <functional>
+
 #include "base/size.h"
 #include "host/api/api.h"
 #include "host/api/cancel.h"
+#include "host/api/group_calls.h"
 #include "host/api/request_ids.h"
 #include "host/api/views.h"
 #include "host/loop/errors.h"
@@ -13,23 +17,45 @@ namespace {
 
 constexpr uint64_t kLongestAdvanceNs = uint64_t{1} << 55;  // Over a year.
 
-absl::Status GiveMarks(Host& host, std::span<const ResidentPtr> clusters,
-                       const v1::AdvanceRequest& request) {
+bool IsPaused(const Host& host, const tree::ClusterId& id) {
+  const absl::StatusOr<tree::Node> node = host.journal.Get(id);
+  return node.ok() && node->settings().paused();
+}
+
+// Returns, for each of the part's clusters, why it has no mark.
+absl::StatusOr<std::vector<absl::Status>> GiveMarks(Host& host, const OwnersPart& part,
+                                                    const v1::AdvanceRequest& request,
+                                                    const Call& call) {
   const std::string& id = request.request_id();
   const auto turn = host.requests.Take(id);
+  RETURN_IF_ERROR(part.Admit());
   std::vector<Recorder::Delivery> marks;
-  for (const ResidentPtr& cluster : clusters) {
+  std::vector<size_t> marked;
+  for (size_t i = 0; i < part.clusters().size(); ++i) {
+    const ResidentPtr& cluster = part.clusters()[i];
     if (FindCancellation(*cluster, id) != nullptr) continue;
+    if (cluster->tasks().FindRequest(id) == nullptr && IsPaused(host, cluster->id())) {
+      // If it has left, it takes no mark either.
+      cluster->NoteAdvanceInPause(id, host.journal.revision()).IgnoreError();
+    }
     marks.emplace_back(cluster, id).input.mutable_mark()->set_advance_ns(request.duration_ns());
+    marked.push_back(i);
   }
-  ASSIGN_OR_RETURN(const std::vector<absl::Status> taken,
-                   host.recorder.Give(std::move(marks), DigestOf(request)));
-  for (const absl::Status& status : taken) RETURN_IF_ERROR(status);
-  return absl::OkStatus();
+  const auto taken = host.recorder.Give(std::move(marks), DigestOf(request), &call.attempt());
+  if (!taken.ok()) return part.Fail(taken.status());
+  std::vector<absl::Status> outcomes(part.clusters().size());
+  for (size_t i = 0; i < marked.size(); ++i) outcomes[marked[i]] = (*taken)[i];
+  return outcomes;
+}
+
+Cancellation ByPause() {
+  Cancellation cancellation;
+  cancellation.set_paused(true);
+  return cancellation;
 }
 
 // Returns early, with no error, if the request is cancelled, its deadline passes or its client
-// goes.
+// goes. Aborted if the cluster is paused.
 absl::Status RunUntil(Resident& cluster, uint64_t until_ns, const std::string& request_id,
                       const Deadline& deadline, Call& call) {
   engine::Request request;
@@ -52,11 +78,34 @@ absl::Status RunUntil(Resident& cluster, uint64_t until_ns, const std::string& r
     cluster.engine()->Tell(request);
     cluster.changed().Await([&] { return reply.has_value(); });
   }
-  if (absl::IsAborted(reply->status())) {
-    return Refuse(v1::Error::PAUSED, "cluster {} was paused before it had advanced", cluster.id());
-  }
   if (reply->ok()) cluster.Reached(ToRecord((*reply)->position()));
   return reply->status();
+}
+
+// The same, but a pause ends it only if that is recorded. It goes on after one that is refused.
+absl::Status RunUnlessPaused(Host& host, const ResidentPtr& cluster, uint64_t until_ns,
+                             const std::string& request_id, const Deadline& deadline, Call& call) {
+  const auto has_ended = [&] {
+    return !cluster->status().ok() || FindCancellation(*cluster, request_id) != nullptr;
+  };
+  const auto is_decided = [&] {
+    return has_ended() || host.is_stopping() || !host.pauses.IsUndecided(cluster->id());
+  };
+  for (;;) {
+    const bool was_paused = IsPaused(host, cluster->id());
+    absl::Status ran = RunUntil(*cluster, until_ns, request_id, deadline, call);
+    if (!absl::IsAborted(ran)) return ran;
+    call.Await(cluster->changed(), is_decided, deadline.left());
+    // A host that stops halts its clusters as a pause does, but a retry is to go on from there.
+    if (host.is_stopping()) {
+      return absl::UnavailableError("the host is stopping. Send the request again");
+    }
+    if (has_ended() || call.abandoned() || deadline.passed()) return absl::OkStatus();
+    // The host that recorded the pause may have died before it could have this ended.
+    if (!was_paused && IsPaused(host, cluster->id())) {
+      return LeaveOpen(CancelWork(host, {&cluster, 1}, request_id, ByPause()));
+    }
+  }
 }
 
 absl::Status AdvanceFromMark(Host& host, const ResidentPtr& cluster,
@@ -75,10 +124,10 @@ absl::Status AdvanceFromMark(Host& host, const ResidentPtr& cluster,
 
   if (cancelled == nullptr) {
     const Deadline deadline(request.deadline(), call);
-    RETURN_IF_ERROR(RunUntil(*cluster, until_ns, id, deadline, call));
+    RETURN_IF_ERROR(RunUnlessPaused(host, cluster, until_ns, id, deadline, call));
     const bool arrived = cluster->position().instant_ns() >= until_ns;
     if (!arrived && deadline.passed()) {
-      RETURN_IF_ERROR(CancelWork(host, {&cluster, 1}, id, deadline.cancellation()));
+      RETURN_IF_ERROR(LeaveOpen(CancelWork(host, {&cluster, 1}, id, deadline.cancellation())));
     }
     cancelled = FindCancellation(*cluster, id);
     if (cancelled == nullptr) {
@@ -103,19 +152,59 @@ absl::StatusOr<v1::AdvanceReply> Advance(Host& host, const v1::AdvanceRequest& r
     return Refuse(v1::Error::INVALID_REQUEST, "cannot advance by {} ns: the limit is {}",
                   request.duration_ns(), kLongestAdvanceNs);
   }
-  const std::set<tree::ClusterId> ids(request.clusters().begin(), request.clusters().end());
-  ASSIGN_OR_RETURN(const std::vector<ResidentPtr> clusters,
-                   host.residents.Get(std::vector(ids.begin(), ids.end())));
+  ASSIGN_OR_RETURN(const OwnersPart part, OwnersPart::Open(host, request, call));
   if (call.abandoned()) return absl::CancelledError("the client has gone");
-  RETURN_IF_ERROR(GiveMarks(host, clusters, request));
+  ASSIGN_OR_RETURN(std::vector<absl::Status> outcomes, GiveMarks(host, part, request, call));
+  for (const absl::Status& outcome : outcomes) {
+    if (IsOutage(outcome)) return outcome;
+  }
 
-  std::vector<absl::Status> outcomes(clusters.size());
-  InParallel(clusters.size(),
-             [&](size_t i) { outcomes[i] = AdvanceFromMark(host, clusters[i], request, call); });
-  // An error that says how far a cluster got reveals its clock too.
-  RETURN_IF_ERROR(host.recorder.Confirm(clusters));
-  for (const absl::Status& outcome : outcomes) RETURN_IF_ERROR(outcome);
+  InParallel(outcomes.size(), [&](size_t i) {
+    if (outcomes[i].ok()) outcomes[i] = AdvanceFromMark(host, part.clusters()[i], request, call);
+  });
+  RETURN_IF_ERROR(part.Conclude(outcomes));
   return v1::AdvanceReply();
+}
+
+absl::Status EndAdvance(Host& host, std::span<const tree::ClusterId> ids,
+                        const std::string& request_id, const Call& call) {
+  ASSIGN_OR_RETURN(const auto opened, host.residents.GetEach(ids, call.still_wanted()));
+  std::vector<ResidentPtr> clusters;
+  for (const absl::StatusOr<ResidentPtr>& cluster : opened) {
+    if (cluster.ok()) clusters.push_back(*cluster);
+  }
+  RETURN_IF_ERROR(CancelWork(host, clusters, request_id, ByPause()));
+  return ConfirmUnpruned(host, clusters);
+}
+
+absl::Status EndAdvances(Host& host, std::span<const tree::ClusterId> ids, int64_t revision,
+                         const Call& call) {
+  std::vector<tree::ClusterId> paused;
+  std::ranges::copy_if(ids, std::back_inserter(paused), std::bind_front(IsPaused, std::cref(host)));
+  ASSIGN_OR_RETURN(const auto opened, host.residents.GetEach(paused, call.still_wanted()));
+  std::vector<ResidentPtr> clusters;
+  paused.clear();
+  for (const absl::StatusOr<ResidentPtr>& cluster : opened) {
+    if (!cluster.ok()) continue;
+    if ((*cluster)->AdvancesBefore(revision).empty()) continue;
+    clusters.push_back(*cluster);
+    paused.push_back((*cluster)->id());
+  }
+  if (clusters.empty()) return absl::OkStatus();
+  // An advance may have begun, or gone on, since the pause was prepared.
+  RETURN_IF_ERROR(host.pauses.Prepare(paused, /*paused=*/true));
+
+  std::map<std::string, std::vector<ResidentPtr>> unfinished;  // By request.
+  for (const ResidentPtr& cluster : clusters) {
+    for (const std::string& id : cluster->AdvancesBefore(revision)) {
+      unfinished[id].push_back(cluster);
+    }
+  }
+  if (unfinished.empty()) return absl::OkStatus();
+  for (const auto& [id, advancing] : unfinished) {
+    RETURN_IF_ERROR(CancelWork(host, advancing, id, ByPause()));
+  }
+  return ConfirmUnpruned(host, clusters);
 }
 
 }  // namespace coppice::api

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "host/api/refusals.h"
 #include "host/api/request_ids.h"
 #include "host/loop/patience.h"
 #include "host/operations/site.h"
@@ -18,12 +19,24 @@ auto Plain(Host& host, Handler<Request, Reply> handle) {
   return [&host, handle](const Request& request, Call&) { return handle(host, request); };
 }
 
-template <typename Request, typename Reply>
-auto Writing(Host& host, Handler<Request, Reply> handle) {
-  return [&host, handle](const Request& request, Call&) {
-    return WhileJournalAnswers(host.journal,
-                               [&host, handle, request] { return handle(host, request); });
+// For a request that changes the tree, so that its refusal is final.
+template <typename Request, typename Handler>
+auto Settling(Host& host, Handler handle) {
+  return [&host, handle](const Request& request, Call& call) -> decltype(handle(request, call)) {
+    auto reply = handle(request, call);
+    RETURN_IF_ERROR(SettleRefusal(host, call, reply.status()));
+    return reply;
   };
+}
+
+template <typename Request, typename Reply>
+auto Writing(Host& host,
+             absl::StatusOr<Reply> (*handle)(Host&, const Request&, const tree::Attempt&)) {
+  return Settling<Request>(host, [&host, handle](const Request& request, Call& call) {
+    return WhileJournalAnswers(host.journal, [&host, handle, request, attempt = call.attempt()] {
+      return handle(host, request, attempt);
+    });
+  });
 }
 
 template <typename Request>
@@ -43,7 +56,11 @@ template <typename Request, typename Handler>
 auto Repeatable(Host& host, Handler handle) {
   return [&, handle](const Request& request, Call& call) -> decltype(handle(request, call)) {
     if constexpr (requires { ClaimRequestId(host, request); }) {
-      if (!call.forwarded()) RETURN_IF_ERROR(ClaimRequestId(host, request));
+      if (!call.forwarded()) {
+        // A claim would take the place of the refusal that makes a late attempt void.
+        RETURN_IF_ERROR(CheckNotRefused(host, call));
+        RETURN_IF_ERROR(ClaimRequestId(host, request));
+      }
     }
     if constexpr (requires { request.request_id(); }) {
       if (request.request_id().empty()) {
@@ -52,7 +69,12 @@ auto Repeatable(Host& host, Handler handle) {
         return handle(named, call);
       }
     }
-    return handle(request, call);
+    auto reply = handle(request, call);
+    if constexpr (requires { ClaimRequestId(host, request); }) {
+      ASSIGN_OR_RETURN(const bool ask_again, RecordRefusalOfInput(host, call, reply.status()));
+      if (ask_again) return handle(request, call);
+    }
+    return reply;
   };
 }
 
@@ -64,7 +86,24 @@ auto Scattered(Host& host, absl::StatusOr<Reply> (*scatter)(Host&, const Request
     while (IsMoving(reply.status()) && !call.forwarded() && !call.abandoned()) {
       reply = scatter(host, request, call);
     }
+    if (!call.interruption().ok()) reply = call.interruption();
     return reply;
+  };
+}
+
+// Keeps a request remembered in all of its clusters while `handle` is answering it.
+template <typename Handler>
+auto Remembered(Host& host, Handler handle) {
+  return [&host, handle](const auto& request, Call& call) {
+    std::vector<tree::ClusterId> ids;
+    if constexpr (requires { request.targets(); }) {
+      for (const v1::Target& target : request.targets()) ids.push_back(target.cluster());
+      for (const v1::Target& target : request.alongside()) ids.push_back(target.cluster());
+    } else {
+      ids = ClustersOf(request);
+    }
+    const auto waiting = host.waiting_clients.Add(request.request_id(), std::move(ids));
+    return handle(request, call);
   };
 }
 
@@ -102,8 +141,10 @@ auto StreamAtOwner(Host& host, Method method,
 
 void ServePeers(Host& host, RpcServer& server) {
   using Service = RpcServer::PeerService;
+  const auto with_call = [&](auto handle) { return std::bind_front(handle, std::ref(host)); };
   server.Serve(&Service::RequestPing,
                [&host](const peer::Done& done, Call&) -> absl::StatusOr<peer::Done> {
+                 if (host.is_stuck()) return absl::UnavailableError("this host is stuck");
                  RETURN_IF_ERROR(host.router.CatchUp());
                  return done;
                });
@@ -119,6 +160,10 @@ void ServePeers(Host& host, RpcServer& server) {
   });
   server.Serve(&Service::RequestReadExcess,
                [&host](const peer::Done&, Call&) { return host.reservations.Report(); });
+  server.Serve(&Service::RequestShareWaitingForks,
+               [&host](const peer::WaitingForks& theirs, Call&) {
+                 return host.fork_queue.Exchange(theirs);
+               });
   server.Serve(&Service::RequestRelease, [&host](const peer::ReleaseRequest& request, Call&) {
     host.reservations.Release(request.first_cluster());
     return peer::Done();
@@ -127,14 +172,14 @@ void ServePeers(Host& host, RpcServer& server) {
     host.reservations.Prolong(request.first_cluster());
     return peer::Done();
   });
-  server.Serve(&Service::RequestFollow, [&host](const peer::FollowRequest& request, Call&) {
-    return host.arrivals.Follow(request);
+  server.Serve(&Service::RequestFollow, [&host](const peer::FollowRequest& request, Call& call) {
+    return host.arrivals.Follow(request, call);
   });
   server.Serve(&Service::RequestPreparePause,
-               AtOwner(host, &PeerStub::AsyncPreparePause, Plain(host, PreparePause)));
+               AtOwner(host, &PeerStub::AsyncPreparePause, with_call(PreparePause)));
   server.Serve(&Service::RequestSettlePause,
-               AtOwner(host, &PeerStub::AsyncSettlePause, Plain(host, SettlePause)));
-  server.Serve(&Service::RequestCut, AtOwner(host, &PeerStub::AsyncCut, Plain(host, CutForPeer)));
+               AtOwner(host, &PeerStub::AsyncSettlePause, with_call(SettlePause)));
+  server.Serve(&Service::RequestCut, AtOwner(host, &PeerStub::AsyncCut, with_call(CutForPeer)));
 }
 
 absl::StatusOr<peer::Preloaded> Preload(Host& host, const peer::PreloadRequest& request,
@@ -162,7 +207,11 @@ void ServeStorage(Host& host, RpcServer& server) {
     host.lender.Renew(name);
     return peer::Done();
   });
-  server.Serve(&Service::RequestKeep, std::bind_front(&Copies::Keep, &host.copies));
+  server.Serve(&Service::RequestKeep,
+               [&host](const peer::KeepRequest& request, Call& call) -> absl::StatusOr<peer::Kept> {
+                 if (request.scrub_first()) RETURN_IF_ERROR(host.keeper.Scrub().status());
+                 return host.copies.Keep(request, call);
+               });
   server.Serve(&Service::RequestFindCopies,
                [&host](const peer::Objects& objects, Call&) { return host.copies.Find(objects); });
   server.Serve(&Service::RequestDropCopies, [&host](const peer::Objects& objects, Call&) {
@@ -184,30 +233,37 @@ void Serve(Host& host, RpcServer& server) {
   const auto with_call = [&](auto handle) { return std::bind_front(handle, std::ref(host)); };
   const auto at_owner = [&](auto method, auto handle) { return AtOwner(host, method, handle); };
 
-  server.Serve(&Service::RequestCreate, with_call(Create));
-  server.Serve(&Service::RequestFork, at_owner(&ApiStub::AsyncFork, with_call(Fork)));
+  server.OnArrival([&host] { return host.journal.NewAttempt(); },
+                   [&host] { return host.journal.latest_revision(); });
+  server.Serve(&Service::RequestCreate, [&host](const auto& read, const auto& write, Call& call) {
+    return SettleRefusal(host, call, Create(host, read, write, call));
+  });
+  server.Serve(&Service::RequestFork,
+               Settling<v1::ForkRequest>(host, at_owner(&ApiStub::AsyncFork, with_call(Fork))));
   server.Serve(&Service::RequestList, Plain(host, List));
   server.Serve(&Service::RequestUpdate, Writing(host, Update));
   server.Serve(&Service::RequestPrune, Writing(host, Prune));
-  server.Serve(&Service::RequestAdvance,
-               Repeatable<v1::AdvanceRequest>(host, Scattered(host, ScatterAdvance)));
+  server.Serve(
+      &Service::RequestAdvance,
+      Repeatable<v1::AdvanceRequest>(host, Remembered(host, Scattered(host, ScatterAdvance))));
 
   server.Serve(&Service::RequestExec,
-               Repeatable<v1::ExecRequest>(host, Scattered(host, ScatterExec)));
+               Repeatable<v1::ExecRequest>(host, Remembered(host, Scattered(host, ScatterExec))));
   server.Serve(&Service::RequestStart, at_owner(&ApiStub::AsyncStart, with_call(Start)));
   server.Serve(&Service::RequestSend, at_owner(&ApiStub::AsyncSend, with_call(Send)));
-  server.Serve(&Service::RequestReceive, at_owner(&ApiStub::AsyncReceive, with_call(Receive)));
+  server.Serve(&Service::RequestReceive, with_call(RelayReceive));
   server.Serve(&Service::RequestCancel, Scattered(host, ScatterCancel));
 
-  server.Serve(&Service::RequestInject,
-               Repeatable<v1::InjectRequest>(host, Scattered(host, ScatterInject)));
-  server.Serve(&Service::RequestLinks, at_owner(&ApiStub::AsyncLinks, Plain(host, Links)));
+  server.Serve(
+      &Service::RequestInject,
+      Repeatable<v1::InjectRequest>(host, Remembered(host, Scattered(host, ScatterInject))));
+  server.Serve(&Service::RequestLinks, at_owner(&ApiStub::AsyncLinks, with_call(Links)));
 
-  server.Serve(&Service::RequestInspect, at_owner(&ApiStub::AsyncInspect, Plain(host, Inspect)));
-  server.Serve(&Service::RequestConsole, at_owner(&ApiStub::AsyncConsole, Plain(host, Console)));
+  server.Serve(&Service::RequestInspect, at_owner(&ApiStub::AsyncInspect, with_call(Inspect)));
+  server.Serve(&Service::RequestConsole, at_owner(&ApiStub::AsyncConsole, with_call(Console)));
   server.Serve(&Service::RequestDigest, Scattered(host, ScatterDigest));
   server.Serve(&Service::RequestDiff, at_owner(&ApiStub::AsyncDiff, with_call(Diff)));
-  server.Serve(&Service::RequestHistory, at_owner(&ApiStub::AsyncHistory, Plain(host, History)));
+  server.Serve(&Service::RequestHistory, at_owner(&ApiStub::AsyncHistory, with_call(History)));
   server.Serve(&Service::RequestCapture, StreamAtOwner(host, &ApiStub::AsyncCapture, Capture));
   server.Serve(&Service::RequestExport, StreamAtOwner(host, &ApiStub::AsyncExport, Export));
 
@@ -225,7 +281,6 @@ void Serve(Host& host, RpcServer& server) {
   ServeStorage(host, server);
   ServeHealth(host.journal, server);
   ServeReflection(server);
-  server.Observe(std::bind_front(&Calls::Note, &host.calls));
 }
 
 }  // namespace coppice::api

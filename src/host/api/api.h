@@ -19,16 +19,30 @@ absl::StatusOr<v1::ForkReply> Fork(Host& host, const v1::ForkRequest& request, C
 
 // lifecycle.cc
 absl::StatusOr<v1::ListReply> List(Host& host, const v1::ListRequest& request);
-absl::StatusOr<v1::UpdateReply> Update(Host& host, const v1::UpdateRequest& request);
-absl::StatusOr<v1::PruneReply> Prune(Host& host, const v1::PruneRequest& request);
-absl::StatusOr<peer::Done> PreparePause(Host& host, const peer::PauseRequest& request);
-absl::StatusOr<peer::Done> SettlePause(Host& host, const peer::PauseRequest& request);
+absl::StatusOr<v1::UpdateReply> Update(Host& host, const v1::UpdateRequest& request,
+                                       const tree::Attempt& attempt);
+absl::StatusOr<v1::PruneReply> Prune(Host& host, const v1::PruneRequest& request,
+                                     const tree::Attempt& attempt);
+absl::StatusOr<peer::Done> PreparePause(Host& host, const peer::PauseRequest& request,
+                                        const Call& call);
+absl::StatusOr<peer::Done> SettlePause(Host& host, const peer::PauseRequest& request,
+                                       const Call& call);
 
 // advance.cc
 absl::StatusOr<v1::AdvanceReply> Advance(Host& host, const v1::AdvanceRequest& request, Call& call);
+// Ends the unfinished advances of those that the journal says are paused, whether or not calls are
+// waiting for them. It records that, so that no retry runs the clusters on. It spares those that
+// began after the `revision` of the pause.
+absl::Status EndAdvances(Host& host, std::span<const tree::ClusterId> ids, int64_t revision,
+                         const Call& call);
+
+// The same for one advance, which may have yet to reach them.
+absl::Status EndAdvance(Host& host, std::span<const tree::ClusterId> ids,
+                        const std::string& request_id, const Call& call);
 
 // cancel.cc
-absl::StatusOr<v1::CancelReply> Cancel(Host& host, const v1::CancelRequest& request);
+absl::StatusOr<v1::CancelReply> Cancel(Host& host, const v1::CancelRequest& request,
+                                       const Call& call);
 
 // scatter.cc
 absl::StatusOr<v1::CancelReply> ScatterCancel(Host& host, const v1::CancelRequest& request,
@@ -42,29 +56,42 @@ absl::StatusOr<v1::InjectReply> ScatterInject(Host& host, const v1::InjectReques
                                               Call& call);
 
 // faults.cc
-absl::Status CheckFault(const Host& host, const v1::InjectRequest& request);  // On any host.
-absl::StatusOr<v1::InjectReply> Inject(Host& host, const v1::InjectRequest& request);
-absl::StatusOr<v1::LinksReply> Links(Host& host, const v1::LinksRequest& request);
+// Whether the fault suits each of the clusters that exist. Any host can tell.
+absl::Status CheckFault(const Host& host, const v1::InjectRequest& request);
+absl::StatusOr<v1::InjectReply> Inject(Host& host, const v1::InjectRequest& request,
+                                       const Call& call);
+absl::StatusOr<v1::LinksReply> Links(Host& host, const v1::LinksRequest& request, const Call& call);
 
 // exec.cc
 absl::StatusOr<v1::ExecReply> Exec(Host& host, const v1::ExecRequest& request, Call& call);
+// Adds the results of a target on which the task could not start.
+void AddFailure(const Host& host, const v1::Target& target, const absl::Status& why,
+                v1::ExecReply& reply);
 
 // streams.cc
 absl::StatusOr<v1::StartReply> Start(Host& host, const v1::StartRequest& request, Call& call);
 absl::StatusOr<v1::SendReply> Send(Host& host, const v1::SendRequest& request, Call& call);
 absl::StatusOr<v1::ReceiveReply> Receive(Host& host, const v1::ReceiveRequest& request, Call& call);
+// The same on any host.
+absl::StatusOr<v1::ReceiveReply> RelayReceive(Host& host, const v1::ReceiveRequest& request,
+                                              Call& call);
 
 // inspect.cc
-absl::StatusOr<v1::InspectReply> Inspect(Host& host, const v1::InspectRequest& request);
-absl::StatusOr<v1::ConsoleReply> Console(Host& host, const v1::ConsoleRequest& request);
-absl::StatusOr<v1::DigestReply> Digest(Host& host, const v1::DigestRequest& request);
+absl::StatusOr<v1::InspectReply> Inspect(Host& host, const v1::InspectRequest& request,
+                                         const Call& call);
+absl::StatusOr<v1::ConsoleReply> Console(Host& host, const v1::ConsoleRequest& request,
+                                         const Call& call);
+absl::StatusOr<v1::DigestReply> Digest(Host& host, const v1::DigestRequest& request,
+                                       const Call& call);
 absl::StatusOr<v1::DiffReply> Diff(Host& host, const v1::DiffRequest& request, Call& call);
 absl::Status Export(Host& host, const v1::ExportRequest& request,
                     const Writer<v1::FileChunk>& write, Call& call);
-absl::StatusOr<tree::Position> CutForPeer(Host& host, const peer::CutRequest& request);
+absl::StatusOr<tree::Position> CutForPeer(Host& host, const peer::CutRequest& request,
+                                          const Call& call);
 
 // history.cc
-absl::StatusOr<v1::HistoryReply> History(Host& host, const v1::HistoryRequest& request);
+absl::StatusOr<v1::HistoryReply> History(Host& host, const v1::HistoryRequest& request,
+                                         const Call& call);
 // Describes an input, and adds its size to `bytes`.
 absl::StatusOr<v1::RecordedInput> Recall(Host& host, const tree::Node& node,
                                          const tree::GivenInput& given, uint64_t* bytes = nullptr);
@@ -84,6 +111,10 @@ absl::Status CompareGuestFiles(Host& host, std::span<const Compared, 2> pair, v1
 
 // drain.cc
 absl::StatusOr<v1::DrainReply> Drain(Host& host, const v1::DrainRequest& request, Call& call);
+// If an earlier release drained this host, or any, counts the copies, and finishes the drain if the
+// host's disk is not needed.
+absl::Status VerifyEarlierDrain(Host& host, const std::string& name);
+absl::Status VerifyEarlierDrains(Host& host);
 
 // move.cc. Any host may get it.
 absl::StatusOr<v1::MoveReply> Move(Host& host, const v1::MoveRequest& request, Call& call);
@@ -91,8 +122,10 @@ absl::StatusOr<v1::MoveReply> Move(Host& host, const v1::MoveRequest& request, C
 // forgetting.cc
 absl::StatusOr<v1::EnvironmentsReply> ListEnvironments(Host& host, const v1::EnvironmentsRequest&);
 absl::StatusOr<v1::RemoveReply> RemoveEnvironment(Host& host,
-                                                  const v1::RemoveEnvironmentRequest& request);
-absl::StatusOr<v1::RemoveReply> RemoveHost(Host& host, const v1::RemoveHostRequest& request);
+                                                  const v1::RemoveEnvironmentRequest& request,
+                                                  const tree::Attempt& attempt);
+absl::StatusOr<v1::RemoveReply> RemoveHost(Host& host, const v1::RemoveHostRequest& request,
+                                           const tree::Attempt& attempt);
 
 // fleet.cc
 absl::StatusOr<v1::HostsReply> Hosts(Host& host, const v1::HostsRequest& request, Call& call);

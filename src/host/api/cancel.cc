@@ -17,6 +17,9 @@ constexpr std::chrono::microseconds kLongestDeadline = std::chrono::years(10);
 // A retry names its deadline again, and should not need a timer of its own for that.
 constexpr std::chrono::milliseconds kSameDeadline{100};
 
+// Cancellations go on waiting for recoveries after their clients have gone, up to this many.
+constexpr size_t kMaxUnattendedCancels = 1024;
+
 std::string MarkKey(const std::string& request_id) { return request_id + "/cancelled"; }
 
 }  // namespace
@@ -87,6 +90,31 @@ void CancelAtDeadline(Host& host, const ResidentPtr& cluster, const std::string&
   });
 }
 
+absl::Status KeepStreamDeadline(Resident& cluster, const TaskRecord& task,
+                                const Deadline& deadline) {
+  if (!deadline.is_set()) return absl::OkStatus();
+  const Resident::StreamDeadline fresh{deadline.cancellation().allowed_us(), deadline.at()};
+  Resident::StreamDeadline& kept =
+      cluster.stream_deadlines().try_emplace({task.machine(), task.command()}, fresh).first->second;
+  if (fresh.at < kept.at) kept = fresh;
+  return cluster.RecordTimers();
+}
+
+absl::Status TendStreamDeadlines(Host& host, const ResidentPtr& cluster) {
+  if (cluster->stream_deadlines().empty()) return absl::OkStatus();
+  std::erase_if(cluster->stream_deadlines(), [&](const auto& entry) {
+    const TaskPtr task = cluster->tasks().FindTask(entry.first.first, entry.first.second);
+    return task == nullptr || task->record.has_ended() || task->record.has_cancellation();
+  });
+  for (const auto& [place, kept] : cluster->stream_deadlines()) {
+    const TaskPtr task = cluster->tasks().FindTask(place.first, place.second);
+    if (task->deadline <= kept.at + kSameDeadline) continue;
+    const std::string key = cluster->tasks().RequestOf(task->record);
+    if (!key.empty()) CancelAtDeadline(host, cluster, RequestIdOfTask(key), Deadline(kept));
+  }
+  return cluster->RecordTimers();
+}
+
 const RequestRecord* FindCancellation(Resident& cluster, const std::string& request_id) {
   const RequestRecord* mark = cluster.tasks().FindRequest(MarkKey(request_id));
   return mark != nullptr && mark->has_cancellation() ? mark : nullptr;
@@ -94,8 +122,14 @@ const RequestRecord* FindCancellation(Resident& cluster, const std::string& requ
 
 absl::Status DescribeCancellation(const Cancellation& cancellation, std::string_view outcome) {
   if (cancellation.abandoned()) {
-    return Refuse(v1::Error::TASK_FAILED, "no client had waited for {} s, and {}",
+    return Refuse(v1::Error::CANCELLED, "no client had waited for {} s, and {}",
                   TaskLog::kAbandonedAfter.count(), outcome);
+  }
+  if (cancellation.paused()) {
+    return Refuse(
+        v1::Error::PAUSED,
+        "{}: it was paused before it had advanced that far. To go on, give the request a new id",
+        outcome);
   }
   if (cancellation.held_limit_bytes() != 0) {
     return Refuse(
@@ -106,7 +140,7 @@ absl::Status DescribeCancellation(const Cancellation& cancellation, std::string_
         FormatSize(cancellation.held_limit_bytes()), outcome);
   }
   if (cancellation.allowed_us() == 0) {
-    return Refuse(v1::Error::TASK_FAILED,
+    return Refuse(v1::Error::CANCELLED,
                   "the request was cancelled, and {}. To run it again, give it a new id", outcome);
   }
   return Refuse(v1::Error::DEADLINE_EXCEEDED,
@@ -115,7 +149,8 @@ absl::Status DescribeCancellation(const Cancellation& cancellation, std::string_
                 cancellation.allowed_us() / 1e6, outcome);
 }
 
-absl::StatusOr<v1::CancelReply> Cancel(Host& host, const v1::CancelRequest& request) {
+absl::StatusOr<v1::CancelReply> Cancel(Host& host, const v1::CancelRequest& request,
+                                       const Call& call) {
   const std::string& request_id = request.cancelled_request_id();
   if (request_id.empty()) return Refuse(v1::Error::INVALID_REQUEST, "name the request to cancel");
   RETURN_IF_ERROR(CheckRequestId(request_id));
@@ -125,15 +160,20 @@ absl::StatusOr<v1::CancelReply> Cancel(Host& host, const v1::CancelRequest& requ
   // Each by itself, so that one which is being recovered does not keep the others running.
   const std::set<tree::ClusterId> distinct(request.clusters().begin(), request.clusters().end());
   const std::vector<tree::ClusterId> ids(distinct.begin(), distinct.end());
+  const auto still_wanted = [&] {
+    return !call.abandoned() || host.open_cancels <= kMaxUnattendedCancels;
+  };
   absl::Status status;
+  ++host.open_cancels;
   InParallel(ids.size(), [&](size_t i) {
     const absl::Status ended = [&]() -> absl::Status {
-      ASSIGN_OR_RETURN(const ResidentPtr cluster, host.residents.Get(ids[i]));
+      ASSIGN_OR_RETURN(const ResidentPtr cluster, host.residents.Get(ids[i], still_wanted));
       RETURN_IF_ERROR(CancelWork(host, {&cluster, 1}, request_id, cancellation));
       return host.recorder.Confirm(cluster);
     }();
     if (!absl::IsNotFound(ended)) status.Update(ended);
   });
+  --host.open_cancels;
   RETURN_IF_ERROR(status);
   return v1::CancelReply();
 }

@@ -15,6 +15,8 @@ namespace coppice::api {
 class Deadline {
  public:
   Deadline(const v1::Deadline& deadline, const Call& call);
+  explicit Deadline(const Resident::StreamDeadline& kept)
+      : allowed_us_(kept.allowed_us), at_(kept.at) {}
 
   bool is_set() const { return allowed_us_ != 0; }
   WallClock::time_point at() const { return at_; }
@@ -36,6 +38,13 @@ absl::Status CancelWork(Host& host, std::span<const ResidentPtr> clusters,
 // Does that in the background, unless the request's tasks in the cluster end first.
 void CancelAtDeadline(Host& host, const ResidentPtr& cluster, const std::string& request_id,
                       const Deadline& deadline);
+
+// No call waits for a streaming task, so no retry would tell the cluster's next owner its deadline.
+// The first of these queues it for the journal. The second, each second or so, queues the time that
+// is left, and sets the timers of a cluster that has been recovered.
+absl::Status KeepStreamDeadline(Resident& cluster, const TaskRecord& task,
+                                const Deadline& deadline);
+absl::Status TendStreamDeadlines(Host& host, const ResidentPtr& cluster);
 
 // The mark that CancelWork gave, or null.
 const RequestRecord* FindCancellation(Resident& cluster, const std::string& request_id);

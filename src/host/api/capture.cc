@@ -45,9 +45,10 @@ uint64_t StartOf(const v1::CaptureRequest& request, const Past& past, uint64_t t
 
 absl::Status Capture(Host& host, const v1::CaptureRequest& request,
                      const Writer<v1::CaptureChunk>& write, Call& call) {
-  const auto slot = host.exports.Take();
+  const auto slot = host.exports.Take(call);
   if (call.abandoned()) return absl::CancelledError("the client has gone");
-  ASSIGN_OR_RETURN(const ResidentPtr cluster, host.residents.Get(request.cluster()));
+  ASSIGN_OR_RETURN(const ResidentPtr cluster,
+                   host.residents.Get(request.cluster(), call.still_wanted()));
   engine::Tap tap;
   if (!request.machine().empty()) {
     ASSIGN_OR_RETURN(const tree::Node node, host.journal.Get(cluster->id()));
@@ -67,15 +68,19 @@ absl::Status Capture(Host& host, const v1::CaptureRequest& request,
   }
   // A replay may have to stop up to a window late, and no frame must be passed over.
   const uint64_t lead_ns = std::min<uint64_t>(kMaxWindow.count(), from_ns);
+  const auto is_awaited = [&] { return !call.abandoned(); };
   ASSIGN_OR_RETURN(
       const Waypoint start,
-      past.Revisit(std::max(from_ns - lead_ns, std::min(from_ns, past.earliest().instant_ns()))));
+      past.Revisit(std::max(from_ns - lead_ns, std::min(from_ns, past.earliest().instant_ns())),
+                   is_awaited));
   ASSIGN_OR_RETURN(const auto inputs, past.InputsBetween(start.position, until));
 
   v1::CaptureChunk chunk;
   chunk.set_pcap(PcapHeader());
   chunk.set_to_ns(from_ns);
-  return host.replayer.Listen(start, inputs, until, tap, [&](const engine::Reply& heard) {
+  const Replayer::Goal goal = {
+      .cluster = cluster->id(), .until = until, .still_wanted = is_awaited};
+  const auto send = [&](const engine::Reply& heard) {
     chunk.set_from_ns(chunk.to_ns());
     chunk.set_to_ns(std::clamp(heard.position().instant_ns(), from_ns, to_ns));
     for (const engine::TappedFrame& frame : heard.tapped()) {
@@ -87,7 +92,17 @@ absl::Status Capture(Host& host, const v1::CaptureRequest& request,
     chunk.clear_pcap();
     chunk.clear_frames();
     return absl::OkStatus();
-  });
+  };
+  absl::Status status = host.replayer.Listen(goal, start, inputs, tap, send);
+  if (!absl::IsDataLoss(status)) return status;
+  // Nothing keeps its inputs from being collected, if what the cluster retains has moved on.
+  RETURN_IF_ERROR(host.router.CatchUp());
+  ASSIGN_OR_RETURN(const Past left, Past::Of(host, cluster));
+  if (tree::KeyOf(left.earliest()) <= tree::KeyOf(start.position)) return status;
+  return Refuse(v1::Error::INVALID_REQUEST,
+                "cluster {} was checkpointed during the capture, and now retains its history only "
+                "from {} s. Capture from there, or give new clusters a longer history",
+                cluster->id(), FormatInstant(left.earliest().instant_ns()));
 }
 
 }  // namespace coppice::api

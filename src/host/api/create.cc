@@ -3,6 +3,7 @@
 #include <absl/strings/str_replace.h>
 
 #include "base/fault_point.h"
+#include "base/size.h"
 #include "host/api/api.h"
 #include "host/api/pending_group.h"
 #include "host/api/request_ids.h"
@@ -11,6 +12,7 @@
 #include "host/loop/errors.h"
 #include "host/loop/patience.h"
 #include "machine/version.h"
+#include "page_files/page_files.h"
 #include "tree/versions.h"
 
 namespace coppice::api {
@@ -47,9 +49,12 @@ absl::StatusOr<tree::Environment> FromBundled(Host& host, const std::string& nam
 absl::StatusOr<tree::Environment> FromFolder(Host& host, const Upload& upload,
                                              const std::string& name, MachineVersion version,
                                              const Environments::Progress& progress, Call& call) {
+  const auto is_wanted = [&] { return OnLoop([&] { return !call.abandoned(); }); };
   absl::StatusOr<Environment> environment =
-      Blocking([&] { return ReadEnvironment(upload.folder()); });
-  if (absl::IsUnavailable(environment.status())) return environment.status();
+      Blocking([&] { return ReadEnvironment(upload.folder(), is_wanted); });
+  if (absl::IsUnavailable(environment.status()) || absl::IsCancelled(environment.status())) {
+    return environment.status();
+  }
   if (!environment.ok()) {
     return AsClientsError(environment.status(), v1::Error::BAD_ENVIRONMENT, upload, name);
   }
@@ -64,6 +69,23 @@ absl::StatusOr<tree::Environment> FromFolder(Host& host, const Upload& upload,
   return prepared;
 }
 
+// An import holds each file that is not whole pages in memory, and a sparse one costs its sender
+// nothing. So their sizes are checked first, and imports with much of them take turns.
+absl::StatusOr<std::string> ImportWithinBudget(Host& host, const Upload& upload) {
+  constexpr uint64_t kSmallBytes = 4_MiB;
+  const uint64_t limit_bytes = host.options.memory_bytes / 4;
+  const uint64_t bytes = Blocking([&] { return BytesHeldToRead(upload.folder()); });
+  if (bytes > limit_bytes) {
+    return Refuse(v1::Error::BUDGET_EXCEEDED,
+                  "importing it takes {} of memory, and an import may have {}, a quarter of the "
+                  "host's budget. A whole export seldom needs as much",
+                  FormatSize(bytes), FormatSize(limit_bytes));
+  }
+  if (bytes <= kSmallBytes) return host.storage.Import(upload.folder());
+  const auto slot = host.large_imports.Take();
+  return host.storage.Import(upload.folder());
+}
+
 absl::StatusOr<tree::Environment> FromExport(Host& host, const Upload& upload,
                                              const std::string& name) {
   const auto not_an_export = [&](const absl::Status& why) {
@@ -72,7 +94,7 @@ absl::StatusOr<tree::Environment> FromExport(Host& host, const Upload& upload,
         WithContext(why, name + " is not a whole export, or not one for this build"),
         v1::Error::INVALID_REQUEST, upload, name);
   };
-  const absl::StatusOr<std::string> manifest = host.storage.Import(upload.folder());
+  const absl::StatusOr<std::string> manifest = ImportWithinBudget(host, upload);
   if (!manifest.ok()) return not_an_export(manifest.status());
 
   tree::Environment imported;
@@ -92,9 +114,47 @@ absl::StatusOr<tree::Environment> FromExport(Host& host, const Upload& upload,
   return imported;
 }
 
+// The messages that carry a client's folder. Their stream ends alike whether the folder is whole,
+// the client has gone, or a message could not be parsed, so ask CheckWhole before using it.
+class FolderStream {
+ public:
+  FolderStream(const Reader<v1::CreateRequest>& read, const Call& call)
+      : read_(read), call_(call) {}
+
+  bool Read(v1::CreateRequest& piece) {
+    piece.Clear();
+    if (read_(piece)) {
+      digest_.Add(piece.chunk());
+      contents_.Add(piece.chunk());
+      return true;
+    }
+    // A failed parse leaves what it had read so far.
+    if (piece.ByteSizeLong() != 0) unreadable_path_ = piece.chunk().path();
+    return false;
+  }
+
+  absl::Status CheckWhole() const {
+    if (call_.abandoned()) return absl::CancelledError("the client has gone");
+    if (!unreadable_path_) return absl::OkStatus();
+    return Refuse(v1::Error::INVALID_REQUEST,
+                  "cannot read the folder's file '{}'. Its name must be UTF-8",
+                  PrintableText(*unreadable_path_));
+  }
+
+  uint64_t digest() { return digest_.Finish(); }
+  uint64_t contents_digest() { return contents_.Finish(); }
+
+ private:
+  const Reader<v1::CreateRequest>& read_;
+  const Call& call_;
+  FolderDigest digest_;
+  ContentsDigest contents_;
+  std::optional<std::string> unreadable_path_;
+};
+
 // It takes `hold` only once the upload has ended, since a client may stall for any length of time.
 absl::StatusOr<tree::Environment> SourceOf(Host& host, const v1::CreateRequest& request,
-                                           const Reader<v1::CreateRequest>& read,
+                                           FolderStream& folder,
                                            const Environments::Progress& progress, Call& call,
                                            Storage::Hold& hold) {
   ASSIGN_OR_RETURN(const MachineVersion version, VersionFor(host, request));
@@ -106,15 +166,16 @@ absl::StatusOr<tree::Environment> SourceOf(Host& host, const v1::CreateRequest& 
     return Refuse(v1::Error::INVALID_REQUEST, "name an environment to create");
   }
   Upload upload(host.uploads);
-  RETURN_IF_ERROR(upload.Receive(read));
-  if (call.abandoned()) return absl::CancelledError("the client has gone");
+  RETURN_IF_ERROR(upload.Receive([&](v1::CreateRequest& piece) { return folder.Read(piece); }));
+  RETURN_IF_ERROR(folder.CheckWhole());
   hold = host.storage.TakeHoldToWrite();
   if (request.has_export_folder()) return FromExport(host, upload, request.export_folder());
   return FromFolder(host, upload, request.environment_folder(), version, progress, call);
 }
 
 absl::StatusOr<tree::Group> StartRoot(Host& host, const v1::CreateRequest& request,
-                                      tree::Environment from, uint64_t folder_digest) {
+                                      tree::Environment from, uint64_t folder_digest,
+                                      uint64_t contents_digest, const tree::Attempt& attempt) {
   const Storage::Hold hold = host.storage.TakeHold();
   ASSIGN_OR_RETURN(const tree::Settings settings, SettingsFrom(request.settings()));
   RETURN_IF_ERROR(host.router.CatchUpToGrant(request.settings().ttl_us()));
@@ -137,9 +198,16 @@ absl::StatusOr<tree::Group> StartRoot(Host& host, const v1::CreateRequest& reque
   FaultPoint("create.reserved");
 
   const auto& [id, owner] = root.members()[0];
-  const tree::CreateRequest record{
-      request.request_id(), id,           from, settings, cut.memory_bytes, owner,
-      DigestOf(request),    folder_digest};
+  const tree::CreateRequest record{request.request_id(),
+                                   id,
+                                   from,
+                                   settings,
+                                   cut.memory_bytes,
+                                   owner,
+                                   DigestOf(request),
+                                   folder_digest,
+                                   attempt,
+                                   contents_digest};
   ASSIGN_OR_RETURN(const tree::Group group, Blocking([&] { return host.journal.Create(record); }));
   FaultPoint("create.recorded");
   root.Launch(group);
@@ -166,27 +234,25 @@ absl::Status Create(Host& host, const Reader<v1::CreateRequest>& read,
   ASSIGN_OR_RETURN(std::optional<tree::Group> group,
                    FindEarlier(host.journal, request.request_id(), tree::Group::CREATE,
                                has_source ? DigestOf(request) : 0));
-  FolderDigest folder;
-  const Reader<v1::CreateRequest> read_folder = [&](v1::CreateRequest& piece) {
-    if (!read(piece)) return false;
-    folder.Add(piece.chunk());
-    return true;
-  };
+  FolderStream folder(read, call);
   if (group && has_source && group->folder_digest() != 0) {
-    for (v1::CreateRequest piece; read_folder(piece);) continue;
-    if (call.abandoned()) return absl::CancelledError("the client has gone");
+    for (v1::CreateRequest piece; folder.Read(piece);) continue;
+    RETURN_IF_ERROR(folder.CheckWhole());
   } else if (!group) {
-    const auto slot = host.creates.Take();
+    const auto slot = host.creates.Take(call);
+    if (call.abandoned()) return absl::CancelledError("the client has gone");
     Storage::Hold hold;
     ASSIGN_OR_RETURN(const tree::Environment from,
-                     SourceOf(host, request, read_folder, progress, call, hold));
+                     SourceOf(host, request, folder, progress, call, hold));
     if (call.abandoned()) return absl::CancelledError("the client has gone");
-    const auto start = [&host, request, from, digest = folder.Finish()] {
-      return StartRoot(host, request, from, digest);
+    const auto start = [&host, request, from, digest = folder.digest(),
+                        all = folder.contents_digest(), attempt = call.attempt()] {
+      return StartRoot(host, request, from, digest, all, attempt);
     };
     ASSIGN_OR_RETURN(group, WhileJournalAnswers(host.journal, start));
   }
-  if (!tree::DigestsMatch(group->folder_digest(), folder.Finish())) {
+  if (has_source && (!tree::DigestsMatch(group->folder_digest(), folder.digest()) ||
+                     !tree::DigestsMatch(group->contents_digest(), folder.contents_digest()))) {
     return tree::RequestIdReused(request.request_id());
   }
   v1::CreateReply reply;

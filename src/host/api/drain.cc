@@ -3,6 +3,7 @@
 #include "host/api/api.h"
 #include "host/loop/errors.h"
 #include "host/loop/patience.h"
+#include "host/storage/holders.h"
 
 namespace coppice::api {
 namespace {
@@ -10,7 +11,7 @@ namespace {
 constexpr size_t kMovesAtOnce = 4;
 constexpr std::chrono::milliseconds kRestWhileAwaited{50};
 
-// Forks that were under way may add clusters meanwhile.
+// Hosts of earlier releases may still add the clusters of forks that were under way.
 absl::StatusOr<v1::DrainReply> MoveAll(Host& host, const Call& call) {
   v1::DrainReply reply;
   absl::Status status;
@@ -18,10 +19,7 @@ absl::StatusOr<v1::DrainReply> MoveAll(Host& host, const Call& call) {
     const bool awaits_more = host.gauge.promised_clusters() > 0;
     RETURN_IF_ERROR(host.router.CatchUp());
     std::vector<tree::ClusterId> ids = host.residents.Hosted();
-    if (ids.empty() && !awaits_more) {
-      RETURN_IF_ERROR(host.replicator.Evacuate());
-      return reply;
-    }
+    if (ids.empty() && !awaits_more) return reply;
     if (ids.empty()) Sleep(kRestWhileAwaited);
 
     InParallel(kMovesAtOnce, [&](size_t) {
@@ -38,40 +36,131 @@ absl::StatusOr<v1::DrainReply> MoveAll(Host& host, const Call& call) {
   return status.ok() ? absl::CancelledError("the client has gone") : status;
 }
 
-absl::Status SetDrained(Host& host, const std::string& name, bool drained) {
-  return WhileJournalAnswers(host.journal, [&host, name, drained] {
-    return Blocking([&] { return host.journal.SetDrained(name, drained); });
+absl::Status SetDrained(Host& host, const std::string& name, bool drained,
+                        const tree::Attempt& attempt) {
+  return WhileJournalAnswers(host.journal, [&host, name, drained, attempt] {
+    return Blocking([&] { return host.journal.SetDrained(name, drained, attempt); });
   });
 }
 
-// A fleet that has no room for this host's clusters needs the host, so a refusal ends the drain.
-absl::StatusOr<v1::DrainReply> DrainThisHost(Host& host, const Call& call) {
+int64_t RevisionOfDrain(Host& host, const std::string& name) {
+  return host.journal.Read([&](const tree::Tree& tree) { return tree.RevisionOfDrain(name); });
+}
+
+// Unavailable has the client begin again, which it must not do after an undo.
+absl::Status FinishDrain(Host& host, const std::string& name, int64_t drain_revision) {
+  absl::Status status = WhileJournalAnswers(host.journal, [&host, name, drain_revision] {
+    return Blocking([&] { return host.journal.FinishDrain(name, drain_revision); });
+  });
+  if (!absl::IsFailedPrecondition(status)) return status;
+  if (RevisionOfDrain(host, name) != 0) return absl::UnavailableError(status.message());
+  return Refuse(v1::Error::INVALID_REQUEST, "the drain of {} was undone meanwhile", name);
+}
+
+// Has a host read all that it holds, and fetch again what is damaged.
+absl::Status Scrub(Host& host, const std::string& holder) {
+  peer::KeepRequest request;
+  request.set_claimant(host.options.name);
+  request.set_claimant_epoch(host.journal.host().epoch());
+  request.set_scrub_first(true);
+  const absl::Status status =
+      holder == host.options.name
+          ? host.keeper.Scrub().status()
+          : host.peers.Call(holder, &PeerStub::AsyncKeep, request, {}).status();
+  if (status.ok()) return absl::OkStatus();
+  return absl::UnavailableError(
+      fmt::format("{} would have the only copies, and cannot read them: {}", holder,
+                  std::string(status.message())));
+}
+
+absl::Status Evacuate(Host& host, const std::string& name, int64_t drain_revision,
+                      bool accept_loss) {
+  RETURN_IF_ERROR(host.replicator.Evacuate(name, accept_loss));
+  // A count takes each store's word for what it has, which will not do for a last copy.
+  const std::vector<std::string> remaining =
+      host.journal.Read([](const tree::Tree& tree) { return holders::From(tree, ""); });
+  if (remaining.size() == 1) {
+    RETURN_IF_ERROR(Scrub(host, remaining[0]));
+    RETURN_IF_ERROR(host.replicator.Evacuate(name, accept_loss));
+  }
+  return FinishDrain(host, name, drain_revision);
+}
+
+absl::Status Evacuate(Host& host, const v1::DrainRequest& request) {
+  const std::string& name = request.host();
+  return Evacuate(host, name, RevisionOfDrain(host, name), request.accept_loss());
+}
+
+// A fleet that cannot take this host's clusters needs the host, so a refusal ends the drain.
+absl::StatusOr<v1::DrainReply> DrainThisHost(Host& host, const v1::DrainRequest& request,
+                                             const Call& call) {
   const std::string& name = host.options.name;
   const auto turn = host.requests.Take("drain/");
-  RETURN_IF_ERROR(SetDrained(host, name, true));  // The drain before this may have been refused.
+  if (!call.forwarded()) RETURN_IF_ERROR(SetDrained(host, name, true, call.attempt()));
+  // The host that passed this on has recorded it, and whatever has undone that is the later.
+  if (!host.journal.Read([&](const tree::Tree& tree) { return tree.IsDrained(name); })) {
+    return absl::UnavailableError(fmt::format("the drain of {} was undone. Ask again", name));
+  }
   absl::StatusOr<v1::DrainReply> reply = MoveAll(host, call);
-  if (reply.ok() || ToError(reply.status()).reason() != v1::Error::BUDGET_EXCEEDED) return reply;
-  RETURN_IF_ERROR(SetDrained(host, name, false));
-  return Refuse(v1::Error::BUDGET_EXCEEDED,
-                "{} is not drained, though the clusters that have left it stay away: {}", name,
-                std::string(reply.status().message()));
+  if (reply.ok()) RETURN_IF_ERROR(Evacuate(host, request));
+  const v1::Error::Reason reason = ToError(reply.status()).reason();
+  if (reply.ok() || reason == v1::Error::FLEET_UNAVAILABLE) return reply;
+  RETURN_IF_ERROR(SetDrained(host, name, false, host.journal.NewAttempt()));
+  return Refuse(reason, "{} is not drained, though the clusters that have left it stay away: {}",
+                name, std::string(reply.status().message()));
 }
 
 }  // namespace
 
 absl::StatusOr<v1::DrainReply> Drain(Host& host, const v1::DrainRequest& request, Call& call) {
   RETURN_IF_ERROR(host.router.CatchUp());
-  if (request.host() == host.options.name && !request.undo()) return DrainThisHost(host, call);
-  if (!call.forwarded()) RETURN_IF_ERROR(SetDrained(host, request.host(), !request.undo()));
+  if (request.host() == host.options.name && !request.undo())
+    return DrainThisHost(host, request, call);
+  if (!call.forwarded())
+    RETURN_IF_ERROR(SetDrained(host, request.host(), !request.undo(), call.attempt()));
   if (request.undo()) return v1::DrainReply();
 
-  // One that is down is emptied by others' adopting its clusters.
-  const bool done = host.journal.Read([&](const tree::Tree& tree) {
+  // One that is down is emptied by others' adopting its clusters, and copying from each other.
+  const bool is_gone = host.journal.Read([&](const tree::Tree& tree) {
     return !tree.IsAlive(request.host()) && tree.OwnedBy(request.host()).empty();
   });
-  if (done) return v1::DrainReply();
-  return host.peers.Call(request.host(), &ApiStub::AsyncDrain, request,
-                         {.still_wanted = [&] { return !call.abandoned(); }});
+  if (is_gone) {
+    RETURN_IF_ERROR(Evacuate(host, request));
+    return v1::DrainReply();
+  }
+  const int64_t drain_revision = RevisionOfDrain(host, request.host());
+  ASSIGN_OR_RETURN(v1::DrainReply reply,
+                   host.peers.Call(request.host(), &ApiStub::AsyncDrain, request,
+                                   {.still_wanted = [&] { return !call.abandoned(); }}));
+  // A host of an earlier release leaves this to others.
+  RETURN_IF_ERROR(host.router.CatchUp());
+  if (!host.journal.Read(
+          [&](const tree::Tree& tree) { return tree.IsEvacuated(request.host()); })) {
+    RETURN_IF_ERROR(Evacuate(host, request.host(), drain_revision, request.accept_loss()));
+  }
+  return reply;
+}
+
+absl::Status VerifyEarlierDrain(Host& host, const std::string& name) {
+  const int64_t drain_revision = host.journal.Read([&](const tree::Tree& tree) {
+    const bool is_due = tree.IsDrainUnverified(name) && tree.OwnedBy(name).empty();
+    return is_due ? tree.RevisionOfDrain(name) : 0;
+  });
+  if (drain_revision == 0) return absl::OkStatus();
+  return Evacuate(host, name, drain_revision, /*accept_loss=*/false);
+}
+
+absl::Status VerifyEarlierDrains(Host& host) {
+  std::vector<std::string> names;
+  host.journal.Read([&](const tree::Tree& tree) {
+    // Each count asks every host about every object, so one host counts for all.
+    const std::vector<std::string> usable = holders::From(tree, "");
+    if (usable.empty() || usable.front() != host.options.name) return;
+    for (const auto& [name, record] : tree.hosts()) names.push_back(name);
+  });
+  absl::Status status;
+  for (const std::string& name : names) status.Update(VerifyEarlierDrain(host, name));
+  return status;
 }
 
 }  // namespace coppice::api

@@ -1,10 +1,13 @@
 // Runs one task to its end on any number of machines: one request to the engine, and one write to
 // the journal.
 
+#include <algorithm>
 #include <deque>
 
 #include "base/fault_point.h"
+#include "cluster/request.h"
 #include "host/api/api.h"
+#include "host/api/group_calls.h"
 #include "host/api/request_ids.h"
 #include "host/api/tasks.h"
 #include "host/loop/errors.h"
@@ -17,9 +20,13 @@ constexpr uint64_t kDefaultOutputBytes = 16_MiB;
 // For all the targets together, each way, so that the answer fits in a message.
 constexpr uint64_t kMaxTotalBytes = 192_MiB;
 constexpr uint64_t kMaxOutputBytes = 192_MiB;  // Of one task, which the daemon holds.
+// Each machine gets a copy of the task, and they all go to the engine in one message.
+constexpr size_t kMaxPlaces = 65'536;
+constexpr uint64_t kMaxTotalTaskBytes = 768_MiB;
 
 absl::StatusOr<Input::Start> StartOf(const v1::ExecRequest& request, size_t places) {
   ASSIGN_OR_RETURN(Input::Start start, api::StartOf(request.task()));
+  RETURN_IF_ERROR(RequestFrame(start, /*command=*/0).status());  // As the engine would, for each.
   if (request.ByteSizeLong() > kMaxTotalBytes / places && !request.stdin().empty()) {
     return Refuse(
         v1::Error::INVALID_REQUEST,
@@ -27,42 +34,83 @@ absl::StatusOr<Input::Start> StartOf(const v1::ExecRequest& request, size_t plac
         "it instead, or write it once before forking",
         request.stdin().size(), places, kMaxTotalBytes);
   }
+  if (places > kMaxPlaces || start.ByteSizeLong() > kMaxTotalTaskBytes / places) {
+    return Refuse(v1::Error::INVALID_REQUEST,
+                  "a command of {} bytes on {} machines is over the limit of one request, which is "
+                  "{} machines and {} bytes in all. Send it in parts",
+                  start.ByteSizeLong(), places, kMaxPlaces, kMaxTotalTaskBytes);
+  }
   start.set_input(request.stdin());
   const uint64_t wanted = request.max_output_bytes();
   start.set_output_bytes(wanted == 0 ? kDefaultOutputBytes : std::min(wanted, kMaxOutputBytes));
   return start;
 }
 
+// A request's targets, as this host finds them.
+struct Targets {
+  std::vector<Place> places;
+  // For each target, how many of the places are its own, or why it has none.
+  std::vector<absl::StatusOr<size_t>> counts;
+};
+
+absl::StatusOr<Targets> LocateEach(Host& host, const v1::ExecRequest& request, const Call& call) {
+  std::vector<tree::ClusterId> ids;
+  for (const v1::Target& target : request.targets()) ids.push_back(target.cluster());
+  ASSIGN_OR_RETURN(const auto clusters, host.residents.GetEach(ids, call.still_wanted()));
+  Targets targets;
+  for (int i = 0; const absl::StatusOr<ResidentPtr>& cluster : clusters) {
+    const std::string& machine = request.targets(i++).machine();
+    const absl::StatusOr<std::vector<Place>> places =
+        cluster.ok() ? PlacesIn(host, *cluster, machine) : cluster.status();
+    if (places.ok()) {
+      targets.places.insert(targets.places.end(), places->begin(), places->end());
+      targets.counts.emplace_back(places->size());
+    } else {
+      targets.counts.emplace_back(places.status());
+    }
+  }
+  return targets;
+}
+
+// Why the task cannot start on every target of the whole request.
+absl::Status CheckTargets(const Host& host, const v1::ExecRequest& request,
+                          const Targets& targets) {
+  for (const absl::StatusOr<size_t>& count : targets.counts) RETURN_IF_ERROR(count.status());
+  for (const Place& place : targets.places) RETURN_IF_ERROR(CheckUsable(host, place.cluster->id()));
+  for (const v1::Target& target : request.alongside()) {
+    RETURN_IF_ERROR(CountMachines(host, target).status());
+  }
+  return absl::OkStatus();
+}
+
+bool HasBegunElsewhere(const Host& host, const v1::ExecRequest& request) {
+  if (request.begun()) return true;
+  std::vector<tree::ClusterId> ids;
+  for (const v1::Target& target : request.targets()) ids.push_back(target.cluster());
+  for (const v1::Target& target : request.alongside()) ids.push_back(target.cluster());
+  return PrunedClusterHad(host.journal, ids, request, request.request_id());
+}
+
 // A message's room is shared among the places of all the request's parts, since a host may have to
 // put their answers together.
-absl::StatusOr<size_t> CountPlaces(const Host& host, const v1::ExecRequest& request,
-                                   std::span<const Place> places) {
+size_t CountPlaces(const Host& host, const v1::ExecRequest& request,
+                   std::span<const Place> places) {
   size_t count = places.size();
   for (const v1::Target& target : request.alongside()) {
-    absl::StatusOr<size_t> machines = CountMachines(host, target);
-    if (!machines.ok() && !HasBegun(request.request_id(), places)) return machines;
-    count += machines.value_or(0);
+    count += CountMachines(host, target).value_or(0);
   }
-  return count;
+  return std::max<size_t>(count, 1);
 }
 
 // One that was pruned meanwhile does not cost the client the others' results.
 absl::Status ConfirmThoseLeft(Host& host, std::span<const Place> places,
                               std::span<absl::StatusOr<TaskPtr>> tasks) {
-  for (size_t confirming = SIZE_MAX;;) {
-    std::vector<ResidentPtr> clusters;
-    for (size_t i = 0; i < places.size(); ++i) {
-      const ResidentPtr& cluster = places[i].cluster;
-      if (const absl::Status gone = host.journal.Get(cluster->id()).status(); !gone.ok()) {
-        tasks[i] = gone;
-      } else if (clusters.empty() || clusters.back() != cluster) {
-        clusters.push_back(cluster);
-      }
-    }
-    absl::Status status = host.recorder.Confirm(clusters);
-    const bool fewer = clusters.size() < std::exchange(confirming, clusters.size());
-    if (!absl::IsNotFound(status) || !fewer) return status;
+  RETURN_IF_ERROR(ConfirmUnpruned(host, ClustersOf(places)));
+  for (size_t i = 0; i < places.size(); ++i) {
+    const absl::Status gone = host.journal.Get(places[i].cluster->id()).status();
+    if (!gone.ok()) tasks[i] = gone;
   }
+  return absl::OkStatus();
 }
 
 // While this exists, a running task moves its cluster's stepped clock. Once the last call has left
@@ -135,8 +183,10 @@ absl::Status AwaitEnds(Host& host, const std::string& request_id, std::span<cons
   return absl::OkStatus();
 }
 
-v1::ExecReply::Result Describe(const Place& place, const absl::StatusOr<TaskPtr>& task,
-                               uint64_t room_bytes) {
+absl::StatusOr<v1::ExecReply::Result> Describe(Host& host, const Place& place,
+                                               const absl::StatusOr<TaskPtr>& task,
+                                               uint64_t room_bytes, OutputReader& reader,
+                                               const Call& call) {
   v1::ExecReply::Result result;
   result.mutable_target()->set_cluster(place.cluster->id());
   result.mutable_target()->set_machine(place.machine_name);
@@ -147,9 +197,7 @@ v1::ExecReply::Result Describe(const Place& place, const absl::StatusOr<TaskPtr>
   const TaskRecord& record = (*task)->record;
   *result.mutable_end() = DescribeEnd(record);
   result.set_ended_ns(record.ended_ns());
-  uint64_t bytes = 0;
-  for (const Output::Data& data : record.output()) bytes += data.bytes().size();
-  if (bytes > room_bytes) {
+  if (const uint64_t bytes = (*task)->output_bytes(); bytes > room_bytes) {
     (*task)->promised = true;
     result.set_receive_task_id(record.command());
     result.clear_end();
@@ -160,35 +208,120 @@ v1::ExecReply::Result Describe(const Place& place, const absl::StatusOr<TaskPtr>
         bytes, room_bytes));
     return result;
   }
-  (*task)->delivered = true;
-  for (const Output::Data& data : record.output()) {
+  absl::StatusOr<TaskRecord> whole = (*task)->Read(reader);
+  if (absl::IsDataLoss(whole.status())) {
+    const absl::Status mended = MendOutput(host, place.cluster, **task, call);
+    if (absl::IsUnavailable(mended)) return mended;
+    whole = (*task)->Read(reader);
+  }
+  if (absl::IsDataLoss(whole.status())) {
+    result.clear_end();
+    *result.mutable_end()->mutable_error() = ToError(ResultLost());
+    return result;
+  }
+  RETURN_IF_ERROR(whole.status());
+  (*task)->NoteDelivered();
+  for (const Output::Data& data : whole->output()) {
     (data.is_stderr() ? result.mutable_stderr() : result.mutable_stdout())->append(data.bytes());
   }
   return result;
 }
 
-}  // namespace
+// A task that was refused has left no record, so a retry would offer it again.
+bool RetryWouldStartNothing(const Targets& targets,
+                            std::span<const absl::StatusOr<TaskPtr>> tasks) {
+  const auto is_settled = [](const auto& outcome) {
+    return outcome.ok() || absl::IsNotFound(outcome.status());
+  };
+  return std::ranges::all_of(targets.counts, is_settled) && std::ranges::all_of(tasks, is_settled);
+}
 
-absl::StatusOr<v1::ExecReply> Exec(Host& host, const v1::ExecRequest& request, Call& call) {
-  const std::vector<v1::Target> targets(request.targets().begin(), request.targets().end());
-  ASSIGN_OR_RETURN(const std::vector<Place> places, Locate(host, targets));
-  if (places.empty()) return v1::ExecReply();
-  ASSIGN_OR_RETURN(const size_t all_places, CountPlaces(host, request, places));
+// The reply has a result for each place, unless they are withheld.
+absl::StatusOr<v1::ExecReply> RunTasks(Host& host, const v1::ExecRequest& request,
+                                       const Targets& targets, Call& call) {
+  const std::vector<Place>& places = targets.places;
+  const RestOfRequest rest{.has_begun = [&] { return HasBegunElsewhere(host, request); },
+                           .check = [&] { return CheckTargets(host, request, targets); }};
+  const size_t all_places = CountPlaces(host, request, places);
   ASSIGN_OR_RETURN(const Input::Start start, StartOf(request, all_places));
   if (call.abandoned()) return absl::CancelledError("the client has gone");
   ASSIGN_OR_RETURN(std::vector<absl::StatusOr<TaskPtr>> tasks,
                    StartOnce(host, request.request_id(), DigestOf(request), places, start,
-                             Deadline(request.deadline(), call)));
+                             Deadline(request.deadline(), call), call, rest));
   RETURN_IF_ERROR(AwaitEnds(host, request.request_id(), places, tasks, call));
   FaultPoint("command.ended");
   RETURN_IF_ERROR(ConfirmThoseLeft(host, places, tasks));
   FaultPoint("command.confirmed");
 
+  const uint64_t share_bytes = kMaxTotalBytes / all_places;
+  uint64_t reply_bytes = 0;
+  for (const absl::StatusOr<TaskPtr>& task : tasks) {
+    const uint64_t bytes = task.ok() ? (*task)->output_bytes() : 0;
+    if (bytes <= share_bytes) reply_bytes += bytes;
+  }
   v1::ExecReply reply;
+  if (request.size_first() && reply_bytes > ReplyMemory::kUncountedBytes &&
+      RetryWouldStartNothing(targets, tasks)) {
+    for (const absl::StatusOr<TaskPtr>& task : tasks) {
+      if (task.ok()) (*task)->promised = true;
+    }
+    reply.set_withheld_bytes(reply_bytes);
+    return reply;
+  }
+  ASSIGN_OR_RETURN(auto room, host.reply_memory.Take(call, reply_bytes));
+
+  OutputReader reader;
   for (size_t i = 0; i < places.size(); ++i) {
-    *reply.add_results() = Describe(places[i], tasks[i], kMaxTotalBytes / all_places);
+    ASSIGN_OR_RETURN(*reply.add_results(),
+                     Describe(host, places[i], tasks[i], share_bytes, reader, call));
+  }
+  call.KeepReplyMemory(std::move(room));
+  return reply;
+}
+
+}  // namespace
+
+absl::StatusOr<v1::ExecReply> Exec(Host& host, const v1::ExecRequest& request, Call& call) {
+  if (request.targets().empty()) return v1::ExecReply();
+  ASSIGN_OR_RETURN(const Targets targets, LocateEach(host, request, call));
+  absl::StatusOr<v1::ExecReply> of_places = RunTasks(host, request, targets, call);
+  if (const absl::Status& status = of_places.status(); !status.ok()) {
+    // What a cluster has had under an id that is being reused was another request.
+    const bool begun =
+        !absl::IsInvalidArgument(status) && HasBegun(request.request_id(), targets.places);
+    return begun ? LeaveOpen(status) : status;
+  }
+  if (of_places->withheld_bytes() > 0) return of_places;
+
+  v1::ExecReply reply;
+  for (int target = 0, place = 0; const absl::StatusOr<size_t>&count : targets.counts) {
+    if (count.ok()) {
+      for (size_t i = 0; i < *count; ++i) {
+        *reply.add_results() = std::move(*of_places->mutable_results(place++));
+      }
+    } else {
+      AddFailure(host, request.targets(target), count.status(), reply);
+    }
+    ++target;
   }
   return reply;
+}
+
+void AddFailure(const Host& host, const v1::Target& target, const absl::Status& why,
+                v1::ExecReply& reply) {
+  const std::vector<std::string> machines = host.journal.Read([&](const tree::Tree& tree) {
+    const tree::Node* node = tree.Find(target.cluster());
+    if (!target.machine().empty() || node == nullptr || node->machines().empty()) {
+      return std::vector{target.machine()};
+    }
+    return std::vector<std::string>(node->machines().begin(), node->machines().end());
+  });
+  for (const std::string& machine : machines) {
+    v1::ExecReply::Result& result = *reply.add_results();
+    result.mutable_target()->set_cluster(target.cluster());
+    result.mutable_target()->set_machine(machine);
+    *result.mutable_end()->mutable_error() = ToError(why);
+  }
 }
 
 }  // namespace coppice::api

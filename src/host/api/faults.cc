@@ -1,10 +1,10 @@
 // Faults. A client names machines, and a cluster takes an input that numbers them.
 
 #include <cmath>
-#include <set>
 
 #include "cluster/port.h"
 #include "host/api/api.h"
+#include "host/api/group_calls.h"
 #include "host/api/request_ids.h"
 #include "host/api/views.h"
 #include "host/loop/errors.h"
@@ -14,6 +14,9 @@ namespace {
 
 using Names = google::protobuf::RepeatedPtrField<std::string>;
 using Members = uint32_t;  // A bit for each.
+
+// They are looked up for each cluster of a request, on the daemon's loop.
+constexpr size_t kMaxNames = 128;
 
 Members AllOf(const tree::Node& node) { return (1U << node.machines_size()) - 1; }
 
@@ -87,9 +90,21 @@ absl::Status Translate(const tree::Node& node, const v1::Fault& fault, Input::Se
   }
 }
 
-absl::StatusOr<Input> InputFor(const Host& host, const tree::ClusterId& id,
-                               const v1::Fault& fault) {
-  ASSIGN_OR_RETURN(const tree::Node node, host.journal.Get(id));
+size_t CountNames(const v1::Fault& fault) {
+  size_t count = 0;
+  for (const v1::Fault::Machines& side : fault.partition().sides()) count += side.names_size();
+  for (const auto* ends : {&fault.delay().links(), &fault.drop().links(), &fault.heal()}) {
+    count += ends->sources_size() + ends->targets_size();
+  }
+  return count;
+}
+
+absl::StatusOr<Input> InputFor(const tree::Node& node, const v1::Fault& fault) {
+  if (const size_t names = CountNames(fault); names > kMaxNames) {
+    return Refuse(v1::Error::INVALID_REQUEST,
+                  "the fault names {} machines, and the most is {}. Name each once", names,
+                  kMaxNames);
+  }
   Input input;
   if (fault.has_crash() || fault.has_reboot() || fault.has_rescue()) {
     // Only one of the three is set.
@@ -103,7 +118,8 @@ absl::StatusOr<Input> InputFor(const Host& host, const tree::ClusterId& id,
   RETURN_IF_ERROR(Translate(node, fault, *input.mutable_set_links()));
   if (!fault.has_heal() && std::ranges::max(input.set_links().targets()) == 0) {
     return Refuse(v1::Error::INVALID_REQUEST,
-                  "that names no link of cluster {}. Name different machines for the two ends", id);
+                  "that names no link of cluster {}. Name different machines for the two ends",
+                  node.id());
   }
   return input;
 }
@@ -112,32 +128,45 @@ absl::StatusOr<Input> InputFor(const Host& host, const tree::ClusterId& id,
 
 absl::Status CheckFault(const Host& host, const v1::InjectRequest& request) {
   for (const tree::ClusterId& id : request.clusters()) {
-    RETURN_IF_ERROR(InputFor(host, id, request.fault()).status());
+    const absl::StatusOr<tree::Node> node = host.journal.Get(id);
+    if (node.ok()) RETURN_IF_ERROR(InputFor(*node, request.fault()).status());
   }
   return absl::OkStatus();
 }
 
-absl::StatusOr<v1::InjectReply> Inject(Host& host, const v1::InjectRequest& request) {
+absl::StatusOr<v1::InjectReply> Inject(Host& host, const v1::InjectRequest& request,
+                                       const Call& call) {
   RETURN_IF_ERROR(CheckRequestId(request.request_id()));
-  const std::set<tree::ClusterId> ids(request.clusters().begin(), request.clusters().end());
   const auto turn = host.requests.Take(request.request_id());
-  ASSIGN_OR_RETURN(const std::vector<ResidentPtr> clusters,
-                   host.residents.Get(std::vector(ids.begin(), ids.end())));
+  ASSIGN_OR_RETURN(const OwnersPart part, OwnersPart::Open(host, request, call));
+  if (call.abandoned()) return absl::CancelledError("the client has gone");
+  RETURN_IF_ERROR(part.Admit());
 
+  std::vector<absl::Status> outcomes(part.clusters().size());
   std::vector<Recorder::Delivery> deliveries;
-  for (const ResidentPtr& cluster : clusters) {
-    ASSIGN_OR_RETURN(Input input, InputFor(host, cluster->id(), request.fault()));
+  for (size_t i = 0; i < outcomes.size(); ++i) {
+    const ResidentPtr& cluster = part.clusters()[i];
+    const absl::StatusOr<tree::Node> node = host.journal.Get(cluster->id());
+    outcomes[i] = node.status();
+    if (!node.ok()) continue;
+    ASSIGN_OR_RETURN(Input input, InputFor(*node, request.fault()));
     deliveries.push_back({cluster, request.request_id(), std::move(input)});
   }
-  ASSIGN_OR_RETURN(const std::vector<absl::Status> taken,
-                   host.recorder.Give(std::move(deliveries), DigestOf(request)));
-  for (const absl::Status& status : taken) RETURN_IF_ERROR(status);
-  RETURN_IF_ERROR(host.recorder.Confirm(clusters));
+  const auto taken = host.recorder.Give(std::move(deliveries), DigestOf(request), &call.attempt());
+  if (!taken.ok()) return part.Fail(taken.status());
+  for (size_t given = 0; absl::Status & outcome : outcomes) {
+    if (outcome.ok()) outcome = (*taken)[given++];
+  }
+  // A fault that a fork has was given, even if none of the clusters is left.
+  const absl::Status status = part.Conclude(outcomes);
+  if (!absl::IsNotFound(status) || !part.LivesOnInFork()) RETURN_IF_ERROR(status);
   return v1::InjectReply();
 }
 
-absl::StatusOr<v1::LinksReply> Links(Host& host, const v1::LinksRequest& request) {
-  ASSIGN_OR_RETURN(const ResidentPtr cluster, host.residents.Get(request.cluster()));
+absl::StatusOr<v1::LinksReply> Links(Host& host, const v1::LinksRequest& request,
+                                     const Call& call) {
+  ASSIGN_OR_RETURN(const ResidentPtr cluster,
+                   host.residents.Get(request.cluster(), call.still_wanted()));
   engine::Request read;
   read.mutable_read_links()->set_cluster(cluster->engine_id());
   ASSIGN_OR_RETURN(const engine::Reply found, cluster->Call(std::move(read)));

@@ -2,6 +2,7 @@
 #include "host/api/api.h"
 #include "host/loop/patience.h"
 #include "machine/version.h"
+#include "tree/mirror.h"
 #include "tree/versions.h"
 
 namespace coppice::api {
@@ -16,6 +17,7 @@ v1::Host Describe(const tree::Tree& tree, const tree::Host& record) {
   host.set_address(record.address());
   host.set_serving(tree.IsAlive(record.name()));
   host.set_drained(tree.IsDrained(record.name()));
+  host.set_drain_unfinished(host.drained() && !tree.IsEvacuated(record.name()));
   host.set_web_address(record.web_address());
   host.set_rack(record.rack());
   host.set_pid(record.pid());
@@ -113,6 +115,7 @@ absl::Status AddOwnFigures(Host& host, const v1::HostsRequest& request, v1::Host
   counters["claimed_disk_bytes"] = std::llround(std::max(ClaimedDiskBytes(headroom), 0.0));
   counters["claimable_disk_bytes"] = static_cast<uint64_t>(headroom.free_disk_bytes());
   counters["waiting_forks"] = host.fork_queue.size();
+  counters["other_fork_queues"] = host.fork_queue.CountOtherQueues();
   counters["checkpoints_taken"] = host.checkpointer.taken();
   counters["digests_recorded"] = host.digester.recorded();
   counters["standbys_sent"] = host.standbys.sent();
@@ -161,8 +164,11 @@ absl::Status AddOwnFigures(Host& host, const v1::HostsRequest& request, v1::Host
   counters["preload_sent_bytes"] = host.warmer.sent_bytes();
   counters["open_loans"] = host.borrower.open_loans();
   counters["environments_held"] = host.spreader.held();
-  counters["objects_in_care"] = host.replicator.last_survey().objects;
-  counters["objects_short_of_copies"] = host.replicator.last_survey().short_of_copies;
+  const Replicator::Tally copies = host.replicator.tally();
+  counters["objects_in_care"] = copies.objects;
+  counters["objects_short_of_copies"] = copies.short_of_copies;
+  counters["objects_uncounted"] = copies.uncounted;
+  counters["store_repairs_owed"] = host.keeper.repairs_owed();
   counters["journal_reachable"] = host.journal.Health().ok() ? 1 : 0;
   counters["etcd_used_bytes"] = host.journal.space().used_bytes;
   counters["etcd_quota_bytes"] = host.journal.space().quota_bytes;
@@ -183,7 +189,9 @@ void AskForFigures(Host& host, v1::HostsRequest request, v1::Host& other) {
   other.set_serving(false);
   if (!reply.ok() || reply->hosts(0).name() != other.name()) return;
   const auto recorded_versions = other.machine_versions();  // An older host leaves these out.
+  const bool drain_unfinished = other.drain_unfinished();
   other = reply->hosts(0);
+  other.set_drain_unfinished(drain_unfinished);
   *other.mutable_machine_versions() = recorded_versions;
 }
 
@@ -240,7 +248,9 @@ void Gather(const std::string& prefix, const v1::CheckReply& part, v1::CheckRepl
 // It answers without etcd too, since that is when people most want to know.
 absl::StatusOr<v1::HostsReply> Hosts(Host& host, const v1::HostsRequest& request, Call& call) {
   const bool alone = request.this_host_only() || call.forwarded();
-  if (!alone && host.router.HasCompany()) host.router.CatchUp().IgnoreError();
+  if (!alone) {
+    if (absl::Status caught_up = host.router.CatchUp(); tree::IsBehind(caught_up)) return caught_up;
+  }
   v1::HostsReply reply;
   host.journal.Read([&](const tree::Tree& tree) {
     for (const auto& [name, record] : tree.hosts()) {

@@ -27,20 +27,26 @@ absl::StatusOr<v1::EnvironmentsReply> ListEnvironments(Host& host, const v1::Env
 }
 
 absl::StatusOr<v1::RemoveReply> RemoveEnvironment(Host& host,
-                                                  const v1::RemoveEnvironmentRequest& request) {
+                                                  const v1::RemoveEnvironmentRequest& request,
+                                                  const tree::Attempt& attempt) {
   RETURN_IF_ERROR(CheckRequestId(request.request_id()));
   RETURN_IF_ERROR(host.router.CatchUp());
   RETURN_IF_ERROR(Blocking([&] {
-    return host.journal.RemoveEnvironment(request.name(), request.request_id(), DigestOf(request));
+    return host.journal.RemoveEnvironment(request.name(), request.request_id(), DigestOf(request),
+                                          attempt);
   }));
   return v1::RemoveReply();
 }
 
-absl::StatusOr<v1::RemoveReply> RemoveHost(Host& host, const v1::RemoveHostRequest& request) {
+absl::StatusOr<v1::RemoveReply> RemoveHost(Host& host, const v1::RemoveHostRequest& request,
+                                           const tree::Attempt& attempt) {
   RETURN_IF_ERROR(CheckRequestId(request.request_id()));
   RETURN_IF_ERROR(host.router.CatchUp());
+  // If this fails, the journal refuses the removal, and says what to do.
+  VerifyEarlierDrain(host, request.name()).IgnoreError();
   RETURN_IF_ERROR(Blocking([&] {
-    return host.journal.RemoveHost(request.name(), request.request_id(), DigestOf(request));
+    return host.journal.RemoveHost(request.name(), request.request_id(), DigestOf(request),
+                                   attempt);
   }));
   return v1::RemoveReply();
 }

@@ -46,10 +46,25 @@ absl::Status TooLate(const Deadline& deadline) {
                 deadline.cancellation().allowed_us() / 1e6);
 }
 
+// If it has left some hosts to earlier forks, it may yet fit on those in its turn. `heard` is
+// whether those forks are known to be waiting still.
+absl::StatusOr<Seating::Seats> FindRoom(Host& host, const Seating::Wish& wish,
+                                        ForkQueue::Ticket ticket, const absl::Status& heard) {
+  absl::StatusOr<Seating::Seats> seats = host.seating.Find(wish);
+  if (wish.avoided_hosts.empty() || !RetryOf(seats.status())) return seats;
+  RETURN_IF_ERROR(heard);
+  return host.fork_queue.RefuseBehindOthers(ticket);
+}
+
 absl::StatusOr<v1::ForkReply> ForkOnce(Host& host, const v1::ForkRequest& request,
-                                       ForkQueue::Ticket ticket, const Deadline& deadline) {
+                                       ForkQueue::Ticket ticket, const Deadline& deadline,
+                                       const tree::Attempt& attempt) {
   StepTimes times;
-  ASSIGN_OR_RETURN(const ResidentPtr parent, host.residents.Get(request.cluster()));
+  const bool in_the_past = request.has_replay_to() || request.has_at_ns();
+  // Only the parent's owner can record the fork, so a move would throw the replay away.
+  const auto detained = in_the_past ? host.mover.Detain(request.cluster()) : nullptr;
+  const auto has_client = [&] { return !attempt.caller_has_gone || !*attempt.caller_has_gone; };
+  ASSIGN_OR_RETURN(const ResidentPtr parent, host.residents.Get(request.cluster(), has_client));
   ASSIGN_OR_RETURN(const tree::Node parent_node, host.journal.Get(request.cluster()));
   ASSIGN_OR_RETURN(tree::Settings settings, SettingsFrom(request.settings(), &parent_node));
   settings.set_reseeded(request.reseed());
@@ -62,19 +77,37 @@ absl::StatusOr<v1::ForkReply> ForkOnce(Host& host, const v1::ForkRequest& reques
   // A paused fork or a single stepped copy, such as the one that scores a rollout, needs no cores.
   // It must not queue behind forks that are waiting for that rollout to end.
   const bool needs_cores = wish.live_cores || settings.expected().has_rollout_cores();
-  if (needs_cores || (waits && !host.fork_queue.first_is_overloaded()))
-    RETURN_IF_ERROR(host.fork_queue.CheckNoneAhead(ticket));
+  // One that waits is woken when a fork before it has gone. Any other has only this attempt.
+  const absl::Status heard = needs_cores && !waits ? host.fork_queue.Refresh() : absl::OkStatus();
+  const bool queues = needs_cores || (waits && !host.fork_queue.first_is_overloaded());
+  if (queues) {
+    auto wanted = host.fork_queue.HostsWantedAhead(ticket, wish.hosts);
+    // The forks of a host that is silent may have gone with it.
+    if (!wanted.ok()) RETURN_IF_ERROR(heard);
+    ASSIGN_OR_RETURN(wish.avoided_hosts, std::move(wanted));
+  }
   RETURN_IF_ERROR(host.journal.Health());
   RETURN_IF_ERROR(host.router.CatchUpToGrant(request.settings().ttl_us()));
 
   Waypoint cut;
-  const bool in_the_past = request.has_replay_to() || request.has_at_ns();
+  // A move may be waiting for a replay of the past, so that must not outlast its client.
+  const auto still_wanted = [&] { return !deadline.passed() && has_client(); };
   if (in_the_past) {
-    ASSIGN_OR_RETURN(cut, Recompute(host, parent, request));
+    auto past = Recompute(host, parent, request, still_wanted);
+    if (deadline.passed()) return TooLate(deadline);
+    ASSIGN_OR_RETURN(cut, std::move(past));
   }
   times.End("preparing");
-  ASSIGN_OR_RETURN(Seating::Seats seats, host.seating.Find(wish));
+  ASSIGN_OR_RETURN(Seating::Seats seats, FindRoom(host, wish, ticket, heard));
   times.End("reserving");
+  if (in_the_past) {
+    // Only once there is room, which the check's own replay might otherwise take.
+    const auto prolonged = seats.Prolong();
+    const absl::Status checked = CheckRecomputed(host, parent, cut, still_wanted);
+    if (deadline.passed()) return TooLate(deadline);
+    RETURN_IF_ERROR(checked);
+    times.End("checking");
+  }
   PendingGroup children(host.residents, std::move(seats), settings);
   if (in_the_past) {
     RETURN_IF_ERROR(children.StartFrom(cut));
@@ -94,9 +127,11 @@ absl::StatusOr<v1::ForkReply> ForkOnce(Host& host, const v1::ForkRequest& reques
 
   const tree::ForkRequest record{request.request_id(), parent->id(), cut.position,
                                  children.members(),   settings,     cut.taken.frames_in_flight(),
-                                 DigestOf(request)};
+                                 DigestOf(request),    attempt,      MarkRecentRequests(*parent)};
+  const uint64_t changes = parent->tasks().changes();
   ASSIGN_OR_RETURN(const tree::Group group, Blocking([&] { return host.journal.Fork(record); }));
   FaultPoint("fork.recorded");
+  parent->NoteFork(changes);
   times.End("recording");
 
   children.Launch(group);
@@ -112,15 +147,16 @@ absl::StatusOr<v1::ForkReply> ForkOnce(Host& host, const v1::ForkRequest& reques
 }
 
 absl::StatusOr<v1::ForkReply> Attempt(Host& host, const v1::ForkRequest& request,
-                                      ForkQueue::Ticket ticket, const Deadline& deadline) {
+                                      ForkQueue::Ticket ticket, const Deadline& deadline,
+                                      const tree::Attempt& attempt) {
   const auto turn = host.requests.Take(request.request_id());
   ASSIGN_OR_RETURN(
       const std::optional<tree::Group> earlier,
       FindEarlier(host.journal, request.request_id(), tree::Group::FORK, DigestOf(request)));
   if (earlier) return DescribeFork(host.journal, request, *earlier);
-  absl::StatusOr<v1::ForkReply> reply = ForkOnce(host, request, ticket, deadline);
+  absl::StatusOr<v1::ForkReply> reply = ForkOnce(host, request, ticket, deadline, attempt);
   // A checkpoint of the parent overtook the cut, and the history before it may be gone.
-  if (absl::IsAborted(reply.status())) reply = ForkOnce(host, request, ticket, deadline);
+  if (absl::IsAborted(reply.status())) reply = ForkOnce(host, request, ticket, deadline, attempt);
   return reply;
 }
 
@@ -137,12 +173,19 @@ absl::StatusOr<v1::ForkReply> Fork(Host& host, const v1::ForkRequest& request, C
 
   const std::chrono::microseconds longest_wait(std::min(request.wait_us(), kLongestWaitUs));
   const Deadline deadline(request.deadline(), call);
-  ForkQueue::Place place(host.fork_queue,
-                         std::min<WallClock::duration>(longest_wait, deadline.left()));
+  // The handler may be run again within one call, and the request may have waited at other hosts.
+  const std::chrono::microseconds waited(std::min(request.waited_us(), kLongestWaitUs));
+  ForkQueue::Place place(
+      host.fork_queue,
+      {.parent = request.cluster(),
+       .hosts = {request.settings().hosts().begin(), request.settings().hosts().end()},
+       .since = request.wait_us() > 0 ? call.began() - waited : WallClock::now(),
+       .until = std::min(call.began() + longest_wait, deadline.at())});
   absl::StatusOr<v1::ForkReply> reply;
   do {
-    reply = WhileJournalAnswers(host.journal, [&host, request, deadline, ticket = place.ticket()] {
-      return Attempt(host, request, ticket, deadline);
+    reply = WhileJournalAnswers(host.journal, [&host, request, deadline, ticket = place.ticket(),
+                                               attempt = call.attempt()] {
+      return Attempt(host, request, ticket, deadline, attempt);
     });
   } while (place.AwaitNextAttempt(reply.status(), call));
   if (RetryOf(reply.status()) && deadline.passed()) return TooLate(deadline);

@@ -1,10 +1,12 @@
 // Which of their guests' files two clusters differ in. Only a guest's own kernel knows: what was
 // written lately is in its memory and not yet on its disk. So throwaway copies of both are asked.
 
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
 #include <map>
 
+#include "base/units.h"
 #include "host/api/api.h"
 #include "host/clusters/unrecorded.h"
 #include "host/loop/errors.h"
@@ -16,36 +18,103 @@ namespace {
 constexpr int kMaxGuestFiles = 10'000;
 constexpr GuestDuration kTimeout = std::chrono::minutes(2);
 
-// Each record is "FACTS  PATH\0". Siblings may write different bytes at the very same instant, so
-// files that were changed since $1 are hashed too. Files come and go meanwhile, which is no error.
-constexpr char kListing[] = R"(
+constexpr uint64_t kMaxListingBytes = 32_MiB;
+// A store through a mapping changes no time if its page is dirty, as Linux leaves it for up to 35
+// s.
+constexpr int64_t kLongestDirtyS = 40;
+constexpr uint64_t kMaxBytesInDoubt = 1_GiB;  // A guest hashes this well within kTimeout.
+
+// It prints the guest's time, and then records of the form "FACTS  PATH\0". Siblings may write
+// different bytes at the very same instant, so files that were changed since $1 are hashed too.
+// Files come and go meanwhile, which is no error.
+constexpr char kListing[] = R"sh(
   exec 2>/dev/null; { command -v find && command -v md5sum; } >/dev/null || exit
-  find / -xdev -type f -printf '%m,%U,%G,%s  %p\0' -o -type l -printf '%l  %p\0' \
-    -o -printf '%y,%m,%U,%G  %p\0'
+  printf '%s\0' "$(date +%s)"
+  find / -xdev -type f -printf 'F%m,%U,%G,%s %i %C@  %p\0' -o -type l -printf 'L%l  %p\0' \
+    -o -printf 'O%y,%m,%U,%G  %p\0'
   find / -xdev -type f -newerct "@$1" -exec md5sum -z {} +
-  true)";
+  true)sh";
+constexpr char kHashing[] = "xargs -0 md5sum -z 2>/dev/null; true";
 
-using Listing = std::map<std::string_view, std::string>;  // The facts about each path.
+struct GuestFile {
+  std::string facts;  // Its kind, mode, owner and size, or where it leads.
+  std::string hash;
+  // Only of a regular file.
+  std::string inode;
+  std::string change_time;
+};
 
-Listing Parse(const std::string& output) {
-  Listing listing;
+using Listing = std::map<std::string, GuestFile>;  // By path.
+
+void AddRecords(const std::string& output, Listing& listing) {
   for (const absl::string_view record : absl::StrSplit(output, '\0')) {
-    const std::string_view text(record.data(), record.size());
-    const size_t gap = text.find("  /");
-    if (gap != std::string_view::npos) listing[text.substr(gap + 2)] += text.substr(0, gap + 1);
+    const size_t gap = record.find("  /");
+    if (gap == absl::string_view::npos) continue;
+    GuestFile& file = listing[std::string(record.substr(gap + 2))];
+    const std::string told(record.substr(0, gap));
+    const std::vector<std::string> words = absl::StrSplit(told, absl::MaxSplits(' ', 2));
+    if (told.starts_with('F') && words.size() == 3) {
+      file = {.facts = words[0], .inode = words[1], .change_time = words[2]};
+    } else {
+      (told.starts_with('L') || told.starts_with('O') ? file.facts : file.hash) = told;
+    }
   }
-  return listing;
+}
+
+// What a guest's clock shows at this instant, unless it has been set.
+int64_t UnixSeconds(uint64_t instant_ns) {
+  return static_cast<int64_t>(protocol::Identity().epoch_seconds + instant_ns / 1'000'000'000);
+}
+
+// The files that came with a machine's image share a time of last change, and outnumber any others.
+std::string TimeOfImage(const Listing& listing) {
+  std::map<std::string_view, size_t> counts;
+  for (const auto& [path, file] : listing) counts[file.change_time] += !file.inode.empty();
+  const auto most = std::ranges::max_element(counts, {}, [](auto& count) { return count.second; });
+  return most == counts.end() ? "" : std::string(most->first);
+}
+
+// The files that seem alike and unchanged, and yet may differ, as input for kHashing. A rename of a
+// folder changes no time of its files, and a clock that is set back makes a new file seem old.
+// A file whose time is before `since_s` cannot have been written since the parting. Those that are
+// too large are added to `unchecked`.
+std::string PathsInDoubt(const Listing& first, const Listing& second, int64_t since_s,
+                         std::vector<std::string>& unchecked) {
+  uint64_t room_bytes = kMaxBytesInDoubt;
+  const std::string time_of_image = TimeOfImage(first);
+  std::string paths;
+  for (const auto& [path, file] : first) {
+    const auto found = second.find(path);
+    if (file.inode.empty() || found == second.end()) continue;
+    const GuestFile& other = found->second;
+    if (file.facts != other.facts || !file.hash.empty() || !other.hash.empty()) continue;
+    const int64_t changed_s = std::strtoll(file.change_time.c_str(), nullptr, 10);
+    const bool may_be_new =
+        file.change_time != time_of_image && (changed_s >= since_s || changed_s < UnixSeconds(0));
+    if (!may_be_new && file.inode == other.inode && file.change_time == other.change_time) continue;
+    const uint64_t bytes = std::strtoull(&file.facts[file.facts.rfind(',') + 1], nullptr, 10);
+    if (bytes > room_bytes) {
+      unchecked.push_back(path);
+    } else {
+      room_bytes -= bytes;
+      paths.append(path).push_back('\0');
+    }
+  }
+  return paths;
 }
 
 void Compare(const std::string& machine, const Listing& first, const Listing& second,
              v1::DiffReply& reply) {
   std::map<std::string_view, const char*> changes;
-  for (const auto& [path, facts] : first) {
+  for (const auto& [path, file] : first) {
     const auto other = second.find(path);
-    if (other == second.end()) changes[path] = "removed";
-    if (other != second.end() && other->second != facts) changes[path] = "changed";
+    if (other == second.end()) {
+      changes[path] = "removed";
+    } else if (other->second.facts != file.facts || other->second.hash != file.hash) {
+      changes[path] = "changed";
+    }
   }
-  for (const auto& [path, facts] : second) {
+  for (const auto& [path, file] : second) {
     if (!first.contains(path)) changes[path] = "added";
   }
   for (int count = 0; const auto& [path, change] : changes) {
@@ -60,27 +129,59 @@ void Compare(const std::string& machine, const Listing& first, const Listing& se
   }
 }
 
-Input ListingOf(uint32_t machine, uint64_t parted_ns) {
-  // The kernel stamps files by a coarse clock, which is a little behind.
-  const uint64_t since_s = protocol::Identity().epoch_seconds + parted_ns / 1'000'000'000 - 1;
+Input Script(uint32_t machine, const char* script, const std::string& argument = "") {
   Input input;
   input.set_machine(machine);
   input.mutable_start()->set_timeout_ns(kTimeout.count());
-  for (const char* word : {"sh", "-c", kListing, "sh"}) {
+  input.mutable_start()->set_output_bytes(kMaxListingBytes);
+  for (const char* word : {"sh", "-c", script, "sh", argument.c_str()}) {
     input.mutable_start()->mutable_run()->add_arguments(word);
   }
-  input.mutable_start()->mutable_run()->add_arguments(std::to_string(since_s));
   return input;
-}
-
-absl::StatusOr<std::vector<CommandResult>> RunInCopy(Host& host, const Waypoint& cut,
-                                                     std::vector<Input> starts, Call& call) {
-  ASSIGN_OR_RETURN(const ResidentPtr copy, StartUnrecorded(*cut.cut));
-  return RunAll(host.recorder, copy, std::move(starts), call);
 }
 
 bool Succeeded(const CommandResult& result) {
   return result.ended.reason() == Output::Ended::EXITED && result.ended.exit_code() == 0;
+}
+
+// What is known of one machine in the two clusters.
+struct MachineFiles {
+  std::array<Listing, 2> listings;
+  int64_t clock_behind_s = 0;  // The more so of the two.
+  std::string failure;         // Why they could not be listed.
+  std::vector<std::string> unchecked;
+};
+
+// Runs the scripts in both copies, and takes in what they print.
+absl::Status Ask(Host& host, std::span<const Compared, 2> pair,
+                 std::span<const ResidentPtr, 2> copies, const std::vector<Input>& scripts,
+                 std::map<uint32_t, MachineFiles>& machines, Call& call) {
+  if (scripts.empty()) return absl::OkStatus();
+  std::array<absl::StatusOr<std::vector<CommandResult>>, 2> told;
+  InParallel(2,
+             [&](size_t side) { told[side] = RunAll(host.recorder, copies[side], scripts, call); });
+  for (const auto& each : told) RETURN_IF_ERROR(each.status());
+  return Blocking([&] {
+    for (const size_t side : {0, 1}) {
+      for (size_t i = 0; i < scripts.size(); ++i) {
+        const CommandResult& result = (*told[side])[i];
+        MachineFiles& files = machines[scripts[i].machine()];
+        if (!Succeeded(result) && files.failure.empty()) {
+          const std::string& why = result.ended.message();
+          files.failure = why.empty() ? "it lacks find or md5sum" : why;
+        }
+        AddRecords(result.output, files.listings[side]);
+        if (files.failure.empty() && !files.listings[side].contains("/")) {
+          files.failure = "it lacks GNU find, as in a rescue boot";
+        }
+        if (uint32_t now_s = 0; absl::SimpleAtoi(result.output.c_str(), &now_s)) {
+          const int64_t due_s = UnixSeconds(pair[side].cut.position.instant_ns());
+          files.clock_behind_s = std::max(files.clock_behind_s, due_s - now_s);
+        }
+      }
+    }
+    return absl::OkStatus();
+  });
 }
 
 }  // namespace
@@ -93,32 +194,55 @@ absl::Status CompareGuestFiles(Host& host, std::span<const Compared, 2> pair, v1
     reply.add_caveats("their files were not compared, since they have different machines");
     return absl::OkStatus();
   }
-  std::vector<Input> starts;
+  // The kernel stamps files by a coarse clock, which is a little behind.
+  const int64_t since_s = UnixSeconds(reply.parted().instant_ns()) - 1;
+  std::vector<Input> scripts;
   for (uint32_t machine = 0; const std::string& name : first.machines()) {
     const bool differs = std::ranges::any_of(reply.files(), [&](const v1::DiffReply::File& file) {
       return file.path() == name + "/memory" || file.path() == name + "/disk";
     });
-    if (differs) starts.push_back(ListingOf(machine, reply.parted().instant_ns()));
+    if (differs) scripts.push_back(Script(machine, kListing, std::to_string(since_s)));
     ++machine;
   }
-  if (starts.empty()) return absl::OkStatus();
+  if (scripts.empty()) return absl::OkStatus();
 
-  const auto slot = host.exports.Take();
-  std::array<absl::StatusOr<std::vector<CommandResult>>, 2> listed;
-  InParallel(2, [&](size_t i) { listed[i] = RunInCopy(host, pair[i].cut, starts, call); });
-  for (const auto& each : listed) RETURN_IF_ERROR(each.status());
+  const auto slot = host.exports.Take(call);
+  if (call.abandoned()) return absl::CancelledError("the client has gone");
+  std::array<ResidentPtr, 2> copies;
+  for (const size_t side : {0, 1}) {
+    ASSIGN_OR_RETURN(copies[side], StartUnrecorded(*pair[side].cut.cut));
+  }
+  std::map<uint32_t, MachineFiles> machines;
+  RETURN_IF_ERROR(Ask(host, pair, copies, scripts, machines, call));
+
+  scripts.clear();
+  for (auto& entry : machines) {
+    MachineFiles& files = entry.second;
+    if (!files.failure.empty()) continue;
+    std::string paths = Blocking([&] {
+      return PathsInDoubt(files.listings[0], files.listings[1],
+                          since_s - files.clock_behind_s - kLongestDirtyS, files.unchecked);
+    });
+    if (paths.empty()) continue;
+    scripts.emplace_back(Script(entry.first, kHashing))
+        .mutable_start()
+        ->set_input(std::move(paths));
+  }
+  RETURN_IF_ERROR(Ask(host, pair, copies, scripts, machines, call));
+
   return Blocking([&] {
-    for (size_t i = 0; i < starts.size(); ++i) {
-      const std::string& machine = first.machines(static_cast<int>(starts[i].machine()));
-      const CommandResult& left = (*listed[0])[i];
-      const CommandResult& right = (*listed[1])[i];
-      if (Succeeded(left) && Succeeded(right)) {
-        Compare(machine, Parse(left.output), Parse(right.output), reply);
-        continue;
+    for (const auto& [index, files] : machines) {
+      const std::string& machine = first.machines(static_cast<int>(index));
+      if (files.failure.empty()) {
+        Compare(machine, files.listings[0], files.listings[1], reply);
+        if (files.unchecked.empty()) continue;
+        reply.add_caveats(
+            fmt::format("{} files of {}, such as {}, were too large to hash, and may differ too",
+                        files.unchecked.size(), machine, PrintableText(files.unchecked[0])));
+      } else {
+        reply.add_caveats(
+            fmt::format("the files of {} could not be listed: {}", machine, files.failure));
       }
-      const std::string& why = (Succeeded(left) ? right : left).ended.message();
-      reply.add_caveats(fmt::format("the files of {} could not be listed: {}", machine,
-                                    why.empty() ? "it lacks find or md5sum" : why));
     }
     return absl::OkStatus();
   });

@@ -5,6 +5,7 @@
 #include "host/api/past.h"
 #include "host/api/views.h"
 #include "host/clusters/input_record.h"
+#include "tree/keys.h"
 
 namespace coppice::api {
 namespace {
@@ -12,13 +13,25 @@ namespace {
 constexpr uint64_t kMaxInputsPerReply = 1000;
 constexpr uint64_t kMaxFetchedBytes = 64_MiB;
 
+// What an ancestor was given may be collected at any moment, blobs and all. The journal says so at
+// once, where the store could tell only if every host answered.
+absl::StatusOr<bool> HasLostItsBlob(Host& host, const tree::GivenInput& given) {
+  const std::string key =
+      tree::keys::Numbered(tree::keys::kBlobs, given.cluster, given.input.sequence());
+  const auto is_named = [&](const tree::Tree& tree) { return tree.blobs().contains(key); };
+  if (given.input.blob().empty() || host.journal.Read(is_named)) return false;
+  RETURN_IF_ERROR(host.router.CatchUp());
+  return !host.journal.Read(is_named);
+}
+
 }  // namespace
 
 absl::StatusOr<v1::RecordedInput> Recall(Host& host, const tree::Node& node,
                                          const tree::GivenInput& given, uint64_t* bytes) {
-  absl::StatusOr<Input> input = FetchInput(host.storage, given.input);
-  // What an ancestor was given may be collected at any moment, blobs and all.
-  if (absl::IsDataLoss(input.status())) {
+  ASSIGN_OR_RETURN(const bool collected, HasLostItsBlob(host, given));
+  absl::StatusOr<Input> input;
+  if (!collected) input = FetchInput(host.storage, given.input);
+  if (collected || absl::IsDataLoss(input.status())) {
     tree::Input without_blob = given.input;
     without_blob.clear_blob();
     input = FetchInput(host.storage, without_blob);
@@ -30,8 +43,10 @@ absl::StatusOr<v1::RecordedInput> Recall(Host& host, const tree::Node& node,
   return described;
 }
 
-absl::StatusOr<v1::HistoryReply> History(Host& host, const v1::HistoryRequest& request) {
-  ASSIGN_OR_RETURN(const ResidentPtr cluster, host.residents.Get(request.cluster()));
+absl::StatusOr<v1::HistoryReply> History(Host& host, const v1::HistoryRequest& request,
+                                         const Call& call) {
+  ASSIGN_OR_RETURN(const ResidentPtr cluster,
+                   host.residents.Get(request.cluster(), call.still_wanted()));
   ASSIGN_OR_RETURN(const Past past, Past::Of(host, cluster));
   ASSIGN_OR_RETURN(const tree::Node node, host.journal.Get(cluster->id()));
   // What set its environment up was never journaled.

@@ -16,8 +16,10 @@ const char* NameOf(engine::MachinePower power) {
   return power == engine::POWER_OFF ? "powered off" : "panicked";
 }
 
-absl::StatusOr<std::vector<Waypoint>> CutEach(Host& host, std::span<const tree::ClusterId> ids) {
-  ASSIGN_OR_RETURN(const std::vector<ResidentPtr> clusters, host.residents.Get(ids));
+absl::StatusOr<std::vector<Waypoint>> CutEach(Host& host, std::span<const tree::ClusterId> ids,
+                                              const Call& call) {
+  ASSIGN_OR_RETURN(const std::vector<ResidentPtr> clusters,
+                   host.residents.Get(ids, call.still_wanted()));
   std::vector<Waypoint> cuts(clusters.size());
   absl::Status status;
   InParallel(clusters.size(), [&](size_t i) {
@@ -44,40 +46,55 @@ absl::Status RecoverIfDamaged(Host& host, std::span<const tree::ClusterId> ids,
 }
 
 // Another host's cluster is cut by its owner, and then reached as any recorded point can be.
-absl::StatusOr<std::vector<Waypoint>> CutBoth(Host& host, const v1::DiffRequest& request) {
+absl::StatusOr<std::vector<Waypoint>> CutBoth(Host& host, const v1::DiffRequest& request,
+                                              const Call& call) {
   const std::vector ids{request.cluster(), request.other()};
   RETURN_IF_ERROR(host.router.CatchUpUnlessOwn(ids));
   ASSIGN_OR_RETURN(const std::vector<Router::Share> shares, host.router.Split(ids));
-  if (shares.size() == 1) return CutEach(host, ids);
+  if (shares.size() == 1) return CutEach(host, ids, call);
 
   peer::CutRequest cut;
   cut.set_cluster(request.other());
-  ASSIGN_OR_RETURN(const tree::Position position,
-                   host.router.AskOwner({&ids[1], 1}, &PeerStub::AsyncCut, cut, Call(),
-                                        [&] { return CutForPeer(host, cut); }));
-  ASSIGN_OR_RETURN(std::vector<Waypoint> cuts, CutEach(host, {ids.data(), 1}));
-  ASSIGN_OR_RETURN(Waypoint other,
-                   host.replayer.Reach(cuts[0].cut->engine(), {request.other(), position}));
-  cuts.push_back(std::move(other));
+  ASSIGN_OR_RETURN(
+      const tree::Position position,
+      host.router.AskOwner({&ids[1], 1}, &PeerStub::AsyncCut, cut, Call(call.attempt()),
+                           [&] { return CutForPeer(host, cut, call); }));
+  ASSIGN_OR_RETURN(std::vector<Waypoint> cuts, CutEach(host, {ids.data(), 1}, call));
+  absl::StatusOr<Waypoint> other =
+      host.replayer.Reach(cuts[0].cut->engine(), {.cluster = request.other(),
+                                                  .until = position,
+                                                  .still_wanted = call.still_wanted(),
+                                                  .machines_only = true});
+  const absl::Status reached =
+      host.replayer.UnlessCollected(request.other(), position, other.status());
+  if (absl::IsInvalidArgument(reached)) {
+    return absl::UnavailableError("what the other cluster retains has just moved on. Ask again");
+  }
+  RETURN_IF_ERROR(reached);
+  cuts.push_back(*std::move(other));
   return cuts;
 }
 
 }  // namespace
 
-absl::StatusOr<tree::Position> CutForPeer(Host& host, const peer::CutRequest& request) {
-  ASSIGN_OR_RETURN(const std::vector<Waypoint> cuts, CutEach(host, {&request.cluster(), 1}));
+absl::StatusOr<tree::Position> CutForPeer(Host& host, const peer::CutRequest& request,
+                                          const Call& call) {
+  ASSIGN_OR_RETURN(const std::vector<Waypoint> cuts, CutEach(host, {&request.cluster(), 1}, call));
   host.lender.Offer(request.cluster(), cuts[0]);
   return cuts[0].position;
 }
 
-absl::StatusOr<v1::InspectReply> Inspect(Host& host, const v1::InspectRequest& request) {
-  ASSIGN_OR_RETURN(const ResidentPtr cluster, host.residents.Get(request.cluster()));
+absl::StatusOr<v1::InspectReply> Inspect(Host& host, const v1::InspectRequest& request,
+                                         const Call& call) {
+  ASSIGN_OR_RETURN(const ResidentPtr cluster,
+                   host.residents.Get(request.cluster(), call.still_wanted()));
   engine::Request read;
   read.mutable_read_status()->add_clusters(cluster->engine_id());
   ASSIGN_OR_RETURN(const engine::Reply read_reply, cluster->Call(std::move(read)));
   if (read_reply.status().clusters().empty()) return EngineLink::Lost();
   const engine::ClusterStatus& status = read_reply.status().clusters(0);
 
+  RETURN_IF_ERROR(cluster->NoteIdleness(status));
   RETURN_IF_ERROR(Control({&cluster, 1}, engine::Control::RUN_UNCHANGED));
   v1::InspectReply reply;
   *reply.mutable_moment() = Describe(cluster->position());
@@ -97,8 +114,9 @@ absl::StatusOr<v1::InspectReply> Inspect(Host& host, const v1::InspectRequest& r
   return reply;
 }
 
-absl::StatusOr<v1::ConsoleReply> Console(Host& host, const v1::ConsoleRequest& request) {
-  ASSIGN_OR_RETURN(const Place place, Locate(host, request.target()));
+absl::StatusOr<v1::ConsoleReply> Console(Host& host, const v1::ConsoleRequest& request,
+                                         const Call& call) {
+  ASSIGN_OR_RETURN(const Place place, Locate(host, request.target(), call));
   engine::Request read;
   read.mutable_read_console()->set_cluster(place.cluster->engine_id());
   read.mutable_read_console()->set_machine(place.machine);
@@ -114,9 +132,15 @@ absl::StatusOr<v1::ConsoleReply> Console(Host& host, const v1::ConsoleRequest& r
   return reply;
 }
 
-absl::StatusOr<v1::DigestReply> Digest(Host& host, const v1::DigestRequest& request) {
-  const std::vector<tree::ClusterId> ids(request.clusters().begin(), request.clusters().end());
-  ASSIGN_OR_RETURN(const std::vector<Waypoint> cuts, CutEach(host, ids));
+absl::StatusOr<v1::DigestReply> Digest(Host& host, const v1::DigestRequest& request,
+                                       const Call& call) {
+  // A cluster is cut and hashed once, however often it is named.
+  std::map<std::string_view, size_t> index_of;
+  std::vector<tree::ClusterId> ids;
+  for (const tree::ClusterId& id : request.clusters()) {
+    if (index_of.emplace(id, ids.size()).second) ids.push_back(id);
+  }
+  ASSIGN_OR_RETURN(const std::vector<Waypoint> cuts, CutEach(host, ids, call));
   std::vector<absl::StatusOr<engine::Reply>> digests(cuts.size());
   InParallel(cuts.size(), [&](size_t i) {
     engine::Request digest;
@@ -125,8 +149,9 @@ absl::StatusOr<v1::DigestReply> Digest(Host& host, const v1::DigestRequest& requ
   });
 
   v1::DigestReply reply;
-  for (const absl::StatusOr<engine::Reply>& digest : digests) {
-    RETURN_IF_ERROR(digest.status());
+  for (const tree::ClusterId& id : request.clusters()) {
+    const absl::StatusOr<engine::Reply>& digest = digests[index_of[id]];
+    RETURN_IF_ERROR(RecoverIfDamaged(host, {&id, 1}, digest.status()));
     ASSIGN_OR_RETURN(const Hash hash, ParseHash(digest->digest().sha256()));
     reply.add_digests(ToHex(hash));
   }
@@ -135,7 +160,7 @@ absl::StatusOr<v1::DigestReply> Digest(Host& host, const v1::DigestRequest& requ
 
 absl::StatusOr<v1::DiffReply> Diff(Host& host, const v1::DiffRequest& request, Call& call) {
   const std::vector ids{request.cluster(), request.other()};
-  ASSIGN_OR_RETURN(const std::vector<Waypoint> cuts, CutBoth(host, request));
+  ASSIGN_OR_RETURN(const std::vector<Waypoint> cuts, CutBoth(host, request, call));
   engine::Request diff;
   diff.mutable_diff_cuts()->set_cut(cuts[0].cut->id());
   diff.mutable_diff_cuts()->set_other(cuts[1].cut->id());
@@ -158,9 +183,10 @@ absl::StatusOr<v1::DiffReply> Diff(Host& host, const v1::DiffRequest& request, C
 // By way of the store, so that a slow client holds no memory in the engine.
 absl::Status Export(Host& host, const v1::ExportRequest& request,
                     const Writer<v1::FileChunk>& write, Call& call) {
-  const auto slot = host.exports.Take();
+  const auto slot = host.exports.Take(call);
   if (call.abandoned()) return absl::CancelledError("the client has gone");
-  ASSIGN_OR_RETURN(const ResidentPtr cluster, host.residents.Get(request.cluster()));
+  ASSIGN_OR_RETURN(const ResidentPtr cluster,
+                   host.residents.Get(request.cluster(), call.still_wanted()));
   Storage::Hold hold = host.storage.TakeHoldToWrite();
   const absl::StatusOr<tree::Checkpoint> checkpoint = host.checkpointer.TakeForReading(cluster);
   RETURN_IF_ERROR(RecoverIfDamaged(host, {&request.cluster(), 1}, checkpoint.status()));

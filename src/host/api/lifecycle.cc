@@ -5,9 +5,31 @@
 #include "host/api/request_ids.h"
 #include "host/api/views.h"
 #include "host/loop/errors.h"
+#include "tree/keys.h"
 
 namespace coppice::api {
 namespace {
+
+// A request's labels are looked up in each of its clusters, on the daemon's loop. This has room to
+// remove all that a cluster may have, and to add as many.
+constexpr size_t kMaxLabelKeyBytes = 4096;
+
+absl::Status CheckKeys(const google::protobuf::Map<std::string, std::string>& labels) {
+  size_t bytes = 0;
+  for (const auto& [key, value] : labels) bytes += key.size();
+  if (bytes <= kMaxLabelKeyBytes) return absl::OkStatus();
+  return Refuse(v1::Error::INVALID_REQUEST,
+                "the keys of the labels total {} bytes, and the most in one request is {}", bytes,
+                kMaxLabelKeyBytes);
+}
+
+std::vector<tree::ClusterId> DistinctClusters(const v1::UpdateRequest& request) {
+  std::vector<tree::ClusterId> ids;
+  std::set<std::string_view> seen;
+  std::ranges::copy_if(request.clusters(), std::back_inserter(ids),
+                       [&](const std::string& id) { return seen.insert(id).second; });
+  return ids;
+}
 
 bool HasLabels(const tree::Node& node, const v1::ListRequest& request) {
   return std::ranges::all_of(request.labels(), [&](const auto& wanted) {
@@ -23,7 +45,9 @@ void Edit(tree::Settings& settings, const v1::UpdateRequest& request) {
     settings.set_paused(true);
   }
   if (request.has_is_protected()) settings.set_is_protected(request.is_protected());
-  if (request.has_ttl_us()) SetTimeToLive(settings, request.ttl_us());
+  if (request.has_ttl_us()) {
+    (request.extend_only() ? ExtendTimeToLive : SetTimeToLive)(settings, request.ttl_us());
+  }
   for (const auto& [key, value] : request.labels()) {
     (*settings.mutable_labels())[key] = value;
     if (value.empty()) settings.mutable_labels()->erase(key);
@@ -31,45 +55,58 @@ void Edit(tree::Settings& settings, const v1::UpdateRequest& request) {
 }
 
 absl::Status Record(Host& host, std::span<const tree::ClusterId> ids,
-                    const v1::UpdateRequest& request) {
+                    const v1::UpdateRequest& request, const tree::Attempt& attempt) {
   const auto edit = [&](tree::Settings& settings) { Edit(settings, request); };
   const auto slot = host.chores.Take();
-  return Blocking(
-      [&] { return host.journal.Update(ids, edit, request.request_id(), DigestOf(request)); });
+  return Blocking([&] {
+    return host.journal.Update(ids, edit, request.request_id(), DigestOf(request), attempt);
+  });
 }
 
 // Has each owner take one step of a pause or a resumption, all at once.
 template <typename Method>
 absl::Status AskOwners(Host& host, std::span<const tree::ClusterId> ids, bool paused, Method method,
-                       absl::StatusOr<peer::Done> (*step)(Host&, const peer::PauseRequest&)) {
+                       absl::StatusOr<peer::Done> (*step)(Host&, const peer::PauseRequest&,
+                                                          const Call&),
+                       const Call& call, int64_t revision = 0) {
   ASSIGN_OR_RETURN(const std::vector<Router::Share> shares, host.router.Split(ids));
   absl::Status status;
   InParallel(shares.size(), [&](size_t i) {
     peer::PauseRequest request;
     request.mutable_clusters()->Assign(shares[i].ids.begin(), shares[i].ids.end());
     request.set_paused(paused);
-    const auto here = [&] { return step(host, request); };
-    status.Update(host.router.AskOwner(shares[i].ids, method, request, Call(), here).status());
+    request.set_revision(revision);
+    const auto here = [&] { return step(host, request, call); };
+    status.Update(host.router.AskOwner(shares[i].ids, method, request, call, here).status());
   });
-  return IsMoving(status) ? AskOwners(host, ids, paused, method, step) : status;
+  return IsMoving(status) ? AskOwners(host, ids, paused, method, step, call, revision) : status;
 }
 
 // Owners go first, because one may refuse to resume, and because a pause has an instant that the
 // journal must have. They go last too, to follow the journal, whatever came of the request.
+// Only then do they end advances, which cannot be undone.
 absl::Status PauseOrResume(Host& host, std::vector<tree::ClusterId> ids,
-                           const v1::UpdateRequest& request) {
+                           const v1::UpdateRequest& request, const tree::Attempt& attempt) {
   ASSIGN_OR_RETURN(
       const std::optional<tree::Group> earlier,
       FindEarlier(host.journal, request.request_id(), tree::Group::UPDATE, DigestOf(request)));
+  // A late copy of a pause that has been answered must not end the advances that came after it.
+  RETURN_IF_ERROR(host.journal.Read(
+      [&](const tree::Tree& tree) { return tree::CheckAttemptOn(tree, attempt, ids); }));
   absl::Status status;
   if (!earlier) {
-    status = AskOwners(host, ids, request.paused(), &PeerStub::AsyncPreparePause, PreparePause);
+    status = AskOwners(host, ids, request.paused(), &PeerStub::AsyncPreparePause, PreparePause,
+                       Call(attempt));
     FaultPoint("fleet.pause_prepared");
-    if (status.ok()) status = Record(host, ids, request);
+    if (status.ok()) status = Record(host, ids, request, attempt);
   }
   std::erase_if(ids, [&](const tree::ClusterId& id) { return !host.journal.Get(id).ok(); });
+  const int64_t revision = host.journal.Read([&](const tree::Tree& tree) {
+    return tree.RevisionOf(tree::keys::Of(tree::keys::kRequests, request.request_id()));
+  });
   const absl::Status settled =
-      AskOwners(host, ids, request.paused(), &PeerStub::AsyncSettlePause, SettlePause);
+      AskOwners(host, ids, request.paused() && status.ok(), &PeerStub::AsyncSettlePause,
+                SettlePause, Call(), revision);
   if (!status.ok() || settled.ok()) return status;
   return absl::UnavailableError(settled.message());  // It is recorded, so this is no refusal.
 }
@@ -77,6 +114,7 @@ absl::Status PauseOrResume(Host& host, std::vector<tree::ClusterId> ids,
 }  // namespace
 
 absl::StatusOr<v1::ListReply> List(Host& host, const v1::ListRequest& request) {
+  RETURN_IF_ERROR(CheckKeys(request.labels()));
   RETURN_IF_ERROR(host.router.CatchUp());
   return host.journal.Read([&](const tree::Tree& tree) -> absl::StatusOr<v1::ListReply> {
     std::vector<const tree::Node*> nodes;
@@ -109,44 +147,57 @@ absl::StatusOr<v1::ListReply> List(Host& host, const v1::ListRequest& request) {
   });
 }
 
-absl::StatusOr<v1::UpdateReply> Update(Host& host, const v1::UpdateRequest& request) {
+absl::StatusOr<v1::UpdateReply> Update(Host& host, const v1::UpdateRequest& request,
+                                       const tree::Attempt& attempt) {
   RETURN_IF_ERROR(CheckRequestId(request.request_id()));
-  const std::vector<tree::ClusterId> ids(request.clusters().begin(), request.clusters().end());
+  RETURN_IF_ERROR(CheckKeys(request.labels()));
+  const std::vector<tree::ClusterId> ids = DistinctClusters(request);
   const auto turn = host.requests.Take(request.request_id());
   RETURN_IF_ERROR(host.router.CatchUpUnlessOwn(ids));
   RETURN_IF_ERROR(host.router.CatchUpToGrant(request.ttl_us()));
-  RETURN_IF_ERROR(request.has_paused() ? PauseOrResume(host, ids, request)
-                                       : Record(host, ids, request));
+  RETURN_IF_ERROR(request.has_paused() ? PauseOrResume(host, ids, request, attempt)
+                                       : Record(host, ids, request, attempt));
   v1::UpdateReply reply;
   host.journal.Read([&](const tree::Tree& tree) {
-    for (const tree::ClusterId& id : ids) *reply.add_clusters() = Describe(tree, id);
+    for (const tree::ClusterId& id : request.clusters()) *reply.add_clusters() = Describe(tree, id);
   });
   return reply;
 }
 
-absl::StatusOr<peer::Done> PreparePause(Host& host, const peer::PauseRequest& request) {
+absl::StatusOr<peer::Done> PreparePause(Host& host, const peer::PauseRequest& request,
+                                        const Call& call) {
   const std::vector<tree::ClusterId> ids(request.clusters().begin(), request.clusters().end());
+  RETURN_IF_ERROR(host.residents.Get(ids, call.still_wanted()).status());
   RETURN_IF_ERROR(host.pauses.Prepare(ids, request.paused()));
   return peer::Done();
 }
 
-absl::StatusOr<peer::Done> SettlePause(Host& host, const peer::PauseRequest& request) {
+absl::StatusOr<peer::Done> SettlePause(Host& host, const peer::PauseRequest& request,
+                                       const Call& call) {
   const std::vector<tree::ClusterId> ids(request.clusters().begin(), request.clusters().end());
-  if (host.router.HasCompany()) RETURN_IF_ERROR(host.router.CatchUp());
+  RETURN_IF_ERROR(host.router.CatchUp());
+  if (!request.advance_id().empty())
+    RETURN_IF_ERROR(EndAdvance(host, ids, request.advance_id(), call));
+  const int64_t revision = request.revision() != 0 ? request.revision() : INT64_MAX;
+  const absl::Status ended =
+      request.paused() ? EndAdvances(host, ids, revision, call) : absl::OkStatus();
   RETURN_IF_ERROR(host.pauses.Settle(ids));
+  RETURN_IF_ERROR(ended);
   return peer::Done();
 }
 
 // Only the journal is written here, so no owner need be up. Each drops its clusters when it sees
 // that, and its engine frees their pages in the background.
-absl::StatusOr<v1::PruneReply> Prune(Host& host, const v1::PruneRequest& request) {
+absl::StatusOr<v1::PruneReply> Prune(Host& host, const v1::PruneRequest& request,
+                                     const tree::Attempt& attempt) {
   RETURN_IF_ERROR(CheckRequestId(request.request_id()));
   const std::vector<tree::ClusterId> ids(request.clusters().begin(), request.clusters().end());
   const tree::Journal::PruneOptions how{.force = request.force(),
                                         .recursive = request.recursive(),
                                         .missing_ok = request.missing_ok(),
                                         .request_id = request.request_id(),
-                                        .request_digest = DigestOf(request)};
+                                        .request_digest = DigestOf(request),
+                                        .attempt = attempt};
   FaultPoint("prune.received");
   RETURN_IF_ERROR(how.recursive ? host.router.CatchUp() : host.router.CatchUpUnlessOwn(ids));
   const auto slot = host.chores.Take();

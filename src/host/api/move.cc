@@ -36,10 +36,15 @@ absl::StatusOr<v1::MoveReply> Move(Host& host, const v1::MoveRequest& request, C
                   "host, or drain it",
                   node.id(), node.owner());
   }
-  return host.router.AskOwner({&node.id(), 1}, &ApiStub::AsyncMove, request, call, [&] {
-    return WhileJournalAnswers(host.journal,
-                               [&host, request] { return MoveFromHere(host, request); });
-  });
+  RETURN_IF_ERROR(host.journal.Read([&](const tree::Tree& tree) {
+    return tree::CheckAttemptOn(tree, call.attempt(), {&node.id(), 1});
+  }));
+  return host.router.AskOwner(
+      {&node.id(), 1}, &ApiStub::AsyncMove, request, call, [&]() -> absl::StatusOr<v1::MoveReply> {
+        RETURN_IF_ERROR(host.journal.CheckAttempt(call.attempt()));
+        return WhileJournalAnswers(host.journal,
+                                   [&host, request] { return MoveFromHere(host, request); });
+      });
 }
 
 }  // namespace coppice::api

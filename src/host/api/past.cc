@@ -1,5 +1,7 @@
 #include "host/api/past.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "base/size.h"
@@ -8,6 +10,11 @@
 
 namespace coppice::api {
 namespace {
+
+// A cluster that is stalled within a step cannot be cut.
+constexpr std::chrono::seconds kLongestWaitForDigest{10};
+constexpr std::chrono::milliseconds kLookForStallEvery{500};
+constexpr int kMostStalledLooks = 10;
 
 tree::Position PositionAt(uint64_t instant_ns, uint64_t inputs) {
   tree::Position position;
@@ -26,6 +33,82 @@ std::string Advice(const tree::Tree& tree, const tree::ClusterId& id, uint64_t i
   if (node->id() == id) return "To retain more, give new clusters a longer history";
   return fmt::format("That instant belongs to its ancestor {}, {}", node->id(),
                      node->pruned() ? "which has been pruned" : "so ask that one");
+}
+
+// The digest of the cluster's first checkpoint from `from` on, if it has one before `before`.
+std::optional<tree::PagesDigest> DigestOfNextCheckpoint(Host& host, const Resident& cluster,
+                                                        tree::PositionKey from,
+                                                        tree::PositionKey before) {
+  const Storage::Hold hold = host.storage.TakeHold();
+  const auto next = host.journal.Read([&](const tree::Tree& tree) {
+    std::optional<tree::Checkpoint> found;
+    if (const auto own = tree.checkpoints().find(cluster.id()); own != tree.checkpoints().end()) {
+      const auto first = own->second.lower_bound(from);
+      if (first != own->second.end() && first->first < before) found = first->second;
+    }
+    return found;
+  });
+  if (!next) return std::nullopt;
+  const absl::StatusOr<Waypoint> loaded = LoadWaypoint(
+      cluster.engine(), next->manifest(), next->position().inputs(), {}, 0, cluster.id());
+  if (!loaded.ok()) return std::nullopt;
+  const absl::StatusOr<tree::PagesDigest> digest = DigestPages(*loaded, /*background=*/false);
+  return digest.ok() ? std::optional(*digest) : std::nullopt;
+}
+
+bool HasStalledReplay(Resident& cluster) {
+  engine::Request request;
+  request.mutable_read_status()->set_all_clusters(true);
+  const absl::StatusOr<engine::Reply> reply = cluster.Call(std::move(request));
+  return reply.ok() && std::ranges::any_of(reply->status().clusters(), [&](const auto& each) {
+           return !each.stalled().empty() && each.cluster() != cluster.engine_id() &&
+                  cluster.engine()->NodeOf(each.cluster()) == cluster.id();
+         });
+}
+
+// PlayOn, but it gives up if it stays stalled. What the cluster did later may no longer fit.
+absl::Status PlayOnIfItFits(Host& host, const ResidentPtr& cluster, const Waypoint& cut,
+                            const tree::Position& until,
+                            const Replayer::StillWanted& still_wanted) {
+  struct Watch {
+    bool over = false;
+    int stalled_looks = 0;
+  };
+  const auto watch = std::make_shared<Watch>();
+  Spawn([watch, cluster] {
+    while (!watch->over && watch->stalled_looks < kMostStalledLooks) {
+      Sleep(kLookForStallEvery);
+      if (watch->over) return;
+      watch->stalled_looks = HasStalledReplay(*cluster) ? watch->stalled_looks + 1 : 0;
+    }
+  });
+  const auto fits = [&] { return watch->stalled_looks < kMostStalledLooks; };
+  const auto goes_on = [&] { return fits() && still_wanted(); };
+  absl::Status status = host.replayer.PlayOn(cluster->id(), cut, until, goes_on).status();
+  watch->over = true;
+  if (!absl::IsCancelled(status) || fits()) return status;
+  return absl::ResourceExhaustedError("what came after it does not fit in memory or on the disk");
+}
+
+// The first run has no digest of a moment that was chosen afterwards. So a copy of the replayed cut
+// runs on to the nearest point that has one, which at the latest is the present.
+absl::Status CheckAgainstFirstRun(Host& host, const ResidentPtr& cluster, const Waypoint& cut,
+                                  const Replayer::StillWanted& still_wanted) {
+  const tree::PositionKey moment = tree::KeyOf(cut.position);
+  DigestTrail& trail = cluster->digests();
+  if (!trail.FirstFrom(moment)) host.digester.AwaitDigests({&cluster, 1}, kLongestWaitForDigest);
+  std::optional<tree::PagesDigest> next = trail.FirstFrom(moment);
+  if (!next) return absl::UnavailableError("no digest could be taken of its present");
+  next = DigestOfNextCheckpoint(host, *cluster, moment, tree::KeyOfDigest(*next)).value_or(*next);
+  RETURN_IF_ERROR(host.recorder.Sync());
+
+  tree::Position until = PositionAt(next->instant_ns(), next->inputs());
+  *until.mutable_digest() = *next;
+  RETURN_IF_ERROR(PlayOnIfItFits(host, cluster, cut, until, still_wanted));
+  // A search of the past goes on to earlier moments, which then need run only this far.
+  ASSIGN_OR_RETURN(const tree::PagesDigest checked, DigestPages(cut, /*background=*/false));
+  trail.Add(checked);
+  return absl::OkStatus();
 }
 
 }  // namespace
@@ -65,10 +148,10 @@ absl::StatusOr<tree::Position> Past::Find(uint64_t instant_ns) const {
   return tree::KeyOf(found) == tree::KeyOf(now_) ? now_ : found;  // That has a fingerprint.
 }
 
-absl::StatusOr<Waypoint> Past::Revisit(uint64_t instant_ns) const {
+absl::StatusOr<Waypoint> Past::Revisit(uint64_t instant_ns,
+                                       const Replayer::StillWanted& still_wanted) const {
   ASSIGN_OR_RETURN(const tree::Position point, Find(instant_ns));
-  return host_->replayer.Reach(cluster_->engine(),
-                               {.cluster = cluster_->id(), .until = point, .roughly = true});
+  return host_->replayer.ReachRetained(*cluster_, point, still_wanted);
 }
 
 absl::StatusOr<std::vector<tree::Input>> Past::InputsBetween(const tree::Position& from,
@@ -86,13 +169,26 @@ absl::StatusOr<std::vector<tree::Input>> Past::InputsBetween(const tree::Positio
 }
 
 absl::StatusOr<Waypoint> Recompute(Host& host, const ResidentPtr& parent,
-                                   const v1::ForkRequest& request) {
+                                   const v1::ForkRequest& request,
+                                   const Replayer::StillWanted& still_wanted) {
   if (request.has_replay_to()) {
     const v1::Moment& moment = request.replay_to();
-    return host.replayer.Revisit(*parent, PositionAt(moment.instant_ns(), moment.input_count()));
+    return host.replayer.Revisit(*parent, PositionAt(moment.instant_ns(), moment.input_count()),
+                                 still_wanted);
   }
   ASSIGN_OR_RETURN(const Past past, Past::Of(host, parent));
-  return past.Revisit(request.at_ns());
+  return past.Revisit(request.at_ns(), still_wanted);
+}
+
+absl::Status CheckRecomputed(Host& host, const ResidentPtr& parent, const Waypoint& cut,
+                             const Replayer::StillWanted& still_wanted) {
+  absl::Status checked = CheckAgainstFirstRun(host, parent, cut, still_wanted);
+  if (checked.ok() || HasDiverged(checked) || absl::IsCancelled(checked)) return checked;
+  RETURN_IF_ERROR(parent->status());
+  // A fork of an earlier moment is the way out when what came after it is damaged.
+  spdlog::warn("a fork of the past of {} is checked by no later digest: {}", parent->id(),
+               std::string(checked.message()));
+  return absl::OkStatus();
 }
 
 }  // namespace coppice::api

@@ -19,7 +19,8 @@ class Past {
   // These say what is retained if the instant is not. Its point comes before any input that entered
   // at it, as far as that is retained.
   absl::StatusOr<tree::Position> Find(uint64_t instant_ns) const;
-  absl::StatusOr<Waypoint> Revisit(uint64_t instant_ns) const;
+  absl::StatusOr<Waypoint> Revisit(uint64_t instant_ns,
+                                   const Replayer::StillWanted& still_wanted) const;
   absl::StatusOr<std::vector<tree::Input>> InputsBetween(const tree::Position& from,
                                                          const tree::Position& to) const;
 
@@ -36,6 +37,10 @@ class Past {
 
 // The cut that a request with `replay_to` or `at_ns` names.
 absl::StatusOr<Waypoint> Recompute(Host& host, const ResidentPtr& parent,
-                                   const v1::ForkRequest& request);
+                                   const v1::ForkRequest& request,
+                                   const Replayer::StillWanted& still_wanted);
+// DataLoss if that cut does not lead to the memory and disks that the first run had afterwards.
+absl::Status CheckRecomputed(Host& host, const ResidentPtr& parent, const Waypoint& cut,
+                             const Replayer::StillWanted& still_wanted);
 
 }  // namespace coppice::api

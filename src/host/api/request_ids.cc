@@ -2,10 +2,13 @@
 
 #include <google/protobuf/io/coded_stream.h>
 #include <google/protobuf/io/zero_copy_stream_impl_lite.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <cstring>
+#include <set>
 
+#include "host/api/tasks.h"
 #include "host/loop/errors.h"
 #include "host/loop/patience.h"
 #include "pages/hash.h"
@@ -17,6 +20,8 @@ using google::protobuf::FieldDescriptor;
 using google::protobuf::Message;
 
 constexpr uint64_t kSmallFileBytes = 1_MiB;
+constexpr uint64_t kBlockBytes = 4_KiB;
+constexpr size_t kMaxMarkedRequests = 16'384;
 
 uint64_t ShortHash(std::string_view bytes) {
   uint64_t hash = 0;
@@ -24,10 +29,15 @@ uint64_t ShortHash(std::string_view bytes) {
   return std::max<uint64_t>(hash, 1);
 }
 
+uint64_t MarkOf(std::string_view request_id, uint64_t digest) {
+  return ShortHash(fmt::format("{} {}", digest, request_id));
+}
+
 bool MayDifferBetweenRetries(const FieldDescriptor& field) {
   const std::string& name = field.name();
   return name == "request_id" || name.starts_with("deadline") || name == "wait_us" ||
-         name == "clusters" || name == "targets" || name == "alongside";
+         name == "clusters" || name == "targets" || name == "alongside" || name == "begun" ||
+         name == "waited_us" || name == "size_first";
 }
 
 // These happen to all of their clusters or to none, so a retry must name the same ones.
@@ -52,7 +62,7 @@ absl::Status Claim(Host& host, const Request& request, std::vector<std::string> 
   std::ranges::sort(targets);
   const tree::InputClaim claim{id, DigestOf(request), std::move(targets)};
   // A claim lapses once its clusters are pruned, which another host may just have done.
-  if (host.router.HasCompany()) RETURN_IF_ERROR(host.router.CatchUp());
+  RETURN_IF_ERROR(host.router.CatchUp());
   return WhileJournalAnswers(
       host.journal, [&host, claim] { return Blocking([&] { return host.journal.Claim(claim); }); });
 }
@@ -121,6 +131,37 @@ absl::Status ClaimRequestId(Host& host, const v1::InjectRequest& request) {
   return Claim(host, request, {request.clusters().begin(), request.clusters().end()});
 }
 
+std::vector<uint64_t> MarkRecentRequests(Resident& parent) {
+  std::set<uint64_t> marks;
+  for (const auto& [key, record] :
+       parent.tasks().RequestsSince(parent.changes_at_fork(), kMaxMarkedRequests)) {
+    // The key of a task that has yet to start cannot be told from a request's id.
+    if (record->command() == 0) marks.insert(MarkOf(key, record->request_digest()));
+    if (std::ranges::count(key, '/') >= 2) {
+      marks.insert(MarkOf(RequestIdOfTask(std::string(key)), record->request_digest()));
+    }
+  }
+  return {marks.begin(), marks.end()};
+}
+
+bool PrunedClusterHad(const tree::Journal& journal, std::span<const tree::ClusterId> ids,
+                      const Message& request, const std::string& request_id) {
+  return journal.Read([&](const tree::Tree& tree) {
+    std::set<std::string_view> pruned;
+    for (const tree::ClusterId& id : ids) {
+      const tree::Node* node = tree.Find(id);
+      if (node == nullptr || node->pruned()) pruned.insert(id);
+    }
+    if (pruned.empty()) return false;
+    const uint64_t mark = MarkOf(request_id, DigestOf(request));
+    return std::ranges::any_of(tree.requests(), [&](const auto& entry) {
+      const tree::Group& fork = entry.second;
+      return std::ranges::binary_search(fork.parent_requests(), mark) &&
+             pruned.contains(fork.parent_id());
+    });
+  });
+}
+
 void FolderDigest::Add(const v1::FileChunk& chunk) {
   std::string file = fmt::format("{} {}\n", chunk.path(), chunk.file_bytes());
   if (file != file_) {
@@ -135,6 +176,41 @@ void FolderDigest::Add(const v1::FileChunk& chunk) {
 uint64_t FolderDigest::Finish() {
   if (!file_.empty()) sum_ += ShortHash(std::exchange(file_, {}) + contents_);
   return sum_;
+}
+
+void ContentsDigest::Add(const v1::FileChunk& chunk) {
+  if (chunk.path() != path_) {
+    EndBlock();
+    path_ = chunk.path();
+    path_hash_ = ShortHash(path_);
+    if (S_ISDIR(chunk.mode())) {
+      sum_ += ShortHash(path_ + "/");
+    } else if ((chunk.mode() & S_IXUSR) != 0) {
+      sum_ += path_hash_;
+    }
+  }
+  uint64_t offset = chunk.offset();
+  for (std::string_view data = chunk.data(); !data.empty();) {
+    const uint64_t within = offset % kBlockBytes;
+    if (offset - within != block_offset_) EndBlock();
+    block_offset_ = offset - within;
+    block_.resize(kBlockBytes);
+    const size_t copied = data.copy(&block_[within], kBlockBytes - within);
+    data.remove_prefix(copied);
+    offset += copied;
+  }
+}
+
+void ContentsDigest::EndBlock() {
+  if (block_.find_first_not_of('\0') != std::string::npos) {
+    sum_ += ShortHash(fmt::format("{}{} {}", block_, path_hash_, block_offset_));
+  }
+  block_.clear();
+}
+
+uint64_t ContentsDigest::Finish() {
+  EndBlock();
+  return std::max<uint64_t>(sum_, 1);
 }
 
 }  // namespace coppice::api

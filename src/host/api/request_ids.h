@@ -1,7 +1,9 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <string>
+#include <vector>
 
 #include "host/host.h"
 #include "host/loop/rpc_server.h"
@@ -12,9 +14,8 @@
 // alone, so its id is first claimed in the tree.
 namespace coppice::api {
 
-// A client that draws an id at random for one request says so with this prefix. Such an id cannot
-// collide, and is spared the claim, which costs a write to etcd.
-inline constexpr std::string_view kRandomIdPrefix = "random:";
+// An id that was drawn at random cannot collide, and is spared the claim, which costs a write.
+using tree::kRandomIdPrefix;
 
 absl::Status CheckRequestId(const std::string& request_id);
 
@@ -36,6 +37,13 @@ absl::Status ClaimRequestId(Host& host, const v1::SendRequest& request);
 absl::Status ClaimRequestId(Host& host, const v1::AdvanceRequest& request);
 absl::Status ClaimRequestId(Host& host, const v1::InjectRequest& request);
 
+// What a cluster has had goes when it is pruned, but its forks keep the effects. So the record of a
+// fork has these marks of its parent's requests: see tree::Group::parent_requests.
+std::vector<uint64_t> MarkRecentRequests(Resident& parent);
+// Whether those records show that one of these clusters had the request, and has been pruned since.
+bool PrunedClusterHad(const tree::Journal& journal, std::span<const tree::ClusterId> ids,
+                      const google::protobuf::Message& request, const std::string& request_id);
+
 // Tells apart uploaded folders that have the same name: by the names and sizes of their files, and
 // the contents of the small ones, which include environment.toml and an export's clocks. It does
 // not depend on the order of the files, nor on how they are cut into chunks.
@@ -47,6 +55,23 @@ class FolderDigest {
  private:
   std::string file_;  // The current file's path and size. Empty between files.
   std::string contents_;
+  uint64_t sum_ = 0;
+};
+
+// Covers what FolderDigest leaves out: every byte of every file, and whether it can be run. It does
+// not depend on order or chunks either, nor on whether zeros are sent or left as holes.
+class ContentsDigest {
+ public:
+  void Add(const v1::FileChunk& chunk);
+  uint64_t Finish();
+
+ private:
+  void EndBlock();
+
+  std::string path_;
+  uint64_t path_hash_ = 0;
+  uint64_t block_offset_ = 0;
+  std::string block_;  // The current block of the current file. Empty between blocks.
   uint64_t sum_ = 0;
 };
 

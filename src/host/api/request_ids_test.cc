@@ -44,5 +44,28 @@ TEST(FolderDigest, DependsOnContentsAndNotOnChunks) {
   EXPECT_NE(whole, digest({"path: 'a' file_bytes: 3 data: 'xyz'", "path: 'b'"}));
 }
 
+TEST(ContentsDigest, DependsOnEveryByteOfALargeFileAndNotOnChunksOrHoles) {
+  const auto digest = [](std::initializer_list<const char*> chunks) {
+    ContentsDigest contents;
+    for (const char* text : chunks) {
+      auto chunk = Parse<v1::FileChunk>(text);
+      chunk.set_file_bytes(1_GiB);
+      contents.Add(chunk);
+    }
+    return contents.Finish();
+  };
+  const uint64_t whole = digest({"path: 'a' offset: 8190 data: 'wx\\0z'", "path: 'b' data: 'y'"});
+  EXPECT_EQ(whole, digest({"path: 'b' data: 'y'", "path: 'a' data: '\\0\\0'",
+                           "path: 'a' offset: 8190 data: 'w'", "path: 'a' offset: 8191 data: 'x'",
+                           "path: 'a' offset: 8193 data: 'z'"}));
+  for (const char* other :
+       {"path: 'a' offset: 8190 data: 'wxyz'", "path: 'a' offset: 4094 data: 'wx\\0z'",
+        "path: 'c' offset: 8190 data: 'wx\\0z'",
+        "path: 'a' offset: 8190 data: 'wx\\0z' mode: 0700"}) {
+    EXPECT_NE(whole, digest({other, "path: 'b' data: 'y'"})) << other;
+  }
+  EXPECT_NE(digest({"path: 'empty' mode: 0644"}), digest({"path: 'empty' mode: 040755"}));
+}
+
 }  // namespace
 }  // namespace coppice::api

@@ -1,9 +1,12 @@
-// Requests that name clusters of several owners. This host checks the whole, so that a refusal
-// comes before anything has happened, and then each owner answers for its share, all at once.
+// Requests that name clusters of several owners. Each owner answers for its share, all at once.
+// Each is shown the whole, so that a refusal comes before anything has happened: see group_calls.h.
 
 #include <algorithm>
+#include <set>
 
 #include "host/api/api.h"
+#include "host/api/group_calls.h"
+#include "host/api/refusals.h"
 #include "host/loop/errors.h"
 
 namespace coppice::api {
@@ -19,28 +22,34 @@ struct Answered {
   absl::StatusOr<Reply> reply;
 };
 
+// An overtaken share must not wait to be sent again until the others have ended. Those stop as if
+// their client had gone, and go on when it is back.
+void InterruptIfOvertaken(const absl::Status& outcome, Call& call) {
+  if (tree::WasOvertaken(outcome)) call.Interrupt(outcome);
+}
+
 // `part_for` makes a share's request, and `answer` is what its owner does with that.
 template <typename Method, typename PartFor, typename Answer>
-auto AskEach(Host& host, std::vector<Share> shares, const Call& call, Method method,
-             PartFor part_for, Answer answer) {
+auto AskEach(Host& host, std::vector<Share> shares, Call& call, Method method, PartFor part_for,
+             Answer answer) {
   using Reply = typename decltype(answer(part_for(shares[0])))::value_type;
   std::vector<Answered<Reply>> answers(shares.size());
   InParallel(shares.size(), [&](size_t i) {
     const auto part = part_for(shares[i]);
     answers[i].reply =
         host.router.AskOwner(shares[i].ids, method, part, call, [&] { return answer(part); });
+    InterruptIfOvertaken(answers[i].reply.status(), call);
     answers[i].share = std::move(shares[i]);
   });
   return answers;
 }
 
-// A lone cluster's owner can judge it best.
-absl::StatusOr<std::vector<Share>> SplitAfresh(Host& host, Router::Ids ids) {
-  if (ids.size() == 1) return std::vector{Share{.ids = {ids[0]}, .places = {0}}};
-  if (host.router.HasCompany() || !host.router.Split(ids).ok()) {
-    RETURN_IF_ERROR(host.router.CatchUp());
-  }
-  return host.router.Split(ids);
+// A lone cluster's owner can judge it best. Clusters that do not exist go with the first share, for
+// its owner to report: only the owners know whether the request has begun.
+absl::StatusOr<std::vector<Share>> SplitAfresh(Host& host, Router::Ids ids, bool is_part = false) {
+  if (ids.size() == 1 && !is_part) return std::vector{Share{.ids = {ids[0]}, .places = {0}}};
+  RETURN_IF_ERROR(host.router.CatchUp());
+  return host.router.SplitWithMissing(ids);
 }
 
 template <typename Request>
@@ -52,22 +61,136 @@ auto SameFor(const Request& request) {
   };
 }
 
-// One for each machine that the target names, with no outcome yet.
-std::vector<v1::ExecReply::Result> BlankResults(const tree::Tree& tree, const v1::Target& target) {
-  std::vector<v1::ExecReply::Result> results;
-  const tree::Node* node = tree.Find(target.cluster());
-  if (node == nullptr) return results;
-  for (const std::string& machine : node->machines()) {
-    if (!target.machine().empty() && target.machine() != machine) continue;
-    v1::Target& named = *results.emplace_back().mutable_target();
-    named.set_cluster(target.cluster());
-    named.set_machine(machine);
-  }
-  return results;
+// The share's part of an Advance or an Inject.
+template <typename Request>
+auto PartFor(const Request& request) {
+  return [&request](const Share& share) {
+    Request part = SameFor(request)(share);
+    for (int place = 0; place < request.clusters_size(); ++place) {
+      if (std::ranges::binary_search(share.places, place)) continue;
+      part.add_alongside(request.clusters(place));
+    }
+    return part;
+  };
 }
 
-v1::ExecRequest PartOf(const v1::ExecRequest& request, const Share& share) {
+std::set<tree::ClusterId> UnpausedAmong(const Host& host, Router::Ids ids) {
+  std::set<tree::ClusterId> unpaused;
+  for (const tree::ClusterId& id : ids) {
+    const absl::StatusOr<tree::Node> node = host.journal.Get(id);
+    if (node.ok() && !node->settings().paused()) unpaused.insert(id);
+  }
+  return unpaused;
+}
+
+// A pause ends only the advances that it finds. This ends one that could not reach these clusters,
+// if they have been paused since it began. Returns whether any has.
+absl::StatusOr<bool> EndIfPausedSince(Host& host, Router::Ids ids,
+                                      const std::set<tree::ClusterId>& were_unpaused,
+                                      const std::string& request_id, const Call& call) {
+  RETURN_IF_ERROR(host.router.CatchUp());
+  const std::set<tree::ClusterId> unpaused = UnpausedAmong(host, ids);
+  std::vector<tree::ClusterId> paused;
+  std::ranges::copy_if(ids, std::back_inserter(paused), [&](const tree::ClusterId& id) {
+    return were_unpaused.contains(id) && !unpaused.contains(id) && host.journal.Get(id).ok();
+  });
+  for (const Share& share : host.router.SplitWithMissing(paused)) {
+    peer::PauseRequest request;
+    request.mutable_clusters()->Assign(share.ids.begin(), share.ids.end());
+    request.set_advance_id(request_id);
+    const auto here = [&] { return SettlePause(host, request, call); };
+    RETURN_IF_ERROR(
+        host.router.AskOwner(share.ids, &PeerStub::AsyncSettlePause, request, call, here).status());
+  }
+  return !paused.empty();
+}
+
+// A share whose owner has failed, or that has moved, is asked for again as long as another runs.
+std::vector<Answered<v1::AdvanceReply>> AskFirst(Host& host, std::vector<Share> shares,
+                                                 const v1::AdvanceRequest& request, Call& call) {
+  std::vector<Answered<v1::AdvanceReply>> answers(shares.size());
+  size_t running = shares.size();
+  InParallel(shares.size(), [&](size_t i) {
+    const v1::AdvanceRequest part = PartFor(request)(shares[i]);
+    auto& [share, reply] = answers[i];
+    share = std::move(shares[i]);
+    const std::set<tree::ClusterId> were_unpaused = UnpausedAmong(host, share.ids);
+    reply = host.router.AskOwner(share.ids, &ApiStub::AsyncAdvance, part, call,
+                                 [&] { return Advance(host, part, call); });
+    InterruptIfOvertaken(reply.status(), call);
+    for (--running; shares.size() > 1 && IsOutage(reply.status()) && !call.abandoned();) {
+      // Only the host that the client called can reach the other owners.
+      if (call.forwarded()) return call.Interrupt(reply.status());
+      if (running > 0 && !IsMoving(reply.status())) Sleep(kRestBeforeRetry);
+      RenewAttempt(host, call);
+      call.FollowAnyInput();  // An advance undoes none, and a new call would not know of a pause.
+      const absl::StatusOr<bool> was_paused =
+          EndIfPausedSince(host, share.ids, were_unpaused, request.request_id(), call);
+      if (running == 0 && !was_paused.value_or(false)) return;
+      if (!was_paused.ok()) {
+        reply = absl::UnavailableError(was_paused.status().message());
+        InterruptIfOvertaken(was_paused.status(), call);
+        continue;
+      }
+      ++running;
+      reply = ScatterAdvance(host, part, call);
+      InterruptIfOvertaken(reply.status(), call);
+      if (--running == 0 && *was_paused) return;
+    }
+  });
+  return answers;
+}
+
+std::vector<Answered<v1::InjectReply>> AskFirst(Host& host, std::vector<Share> shares,
+                                                const v1::InjectRequest& request, Call& call) {
+  return AskEach(host, std::move(shares), call, &ApiStub::AsyncInject, PartFor(request),
+                 [&](const v1::InjectRequest& part) { return Inject(host, part, call); });
+}
+
+// Has each owner carry out its part of an Advance or an Inject, and gives the answer for them all.
+template <typename Request, typename Method, typename Answer>
+absl::Status ChangeEach(Host& host, std::vector<Share> shares, const Request& request, Call& call,
+                        Method method, Answer answer) {
+  const auto is_gone = [&](const tree::ClusterId& id) { return !host.journal.Get(id).ok(); };
+  std::vector<absl::Status> outcomes;
+  std::vector<absl::Status> refusals;
+  Request rest = request;
+  rest.clear_clusters();
+  rest.set_begun(true);
+  for (const auto& [share, reply] : AskFirst(host, std::move(shares), request, call)) {
+    if (IsOutage(reply.status())) return reply.status();
+    (IsRefusal(reply.status()) ? refusals : outcomes).push_back(reply.status());
+    if (IsRefusal(reply.status())) rest.mutable_clusters()->Add(share.ids.begin(), share.ids.end());
+  }
+  if (outcomes.empty() || refusals.empty()) return Combine(outcomes.empty() ? refusals : outcomes);
+
+  // Some have had it, so all that are left must.
+  RETURN_IF_ERROR(host.router.CatchUp());
+  std::vector<tree::ClusterId> ids(rest.clusters().begin(), rest.clusters().end());
+  std::erase_if(ids, is_gone);
+  const auto again =
+      AskEach(host, host.router.SplitWithMissing(ids), call, method, SameFor(rest), answer);
+  if (!again.empty()) RETURN_IF_ERROR(host.router.CatchUp());
+  for (const auto& [share, reply] : again) {
+    if (!std::ranges::all_of(share.ids, is_gone)) outcomes.push_back(reply.status());
+  }
+  return Combine(outcomes);
+}
+
+// Moves the target's results, which begin at `next`, and steps past them. A cluster has as many as
+// it has machines, or just one if its owner no longer knew their names.
+void MoveResults(const v1::Target& target, v1::ExecReply& from, int& next, v1::ExecReply& to) {
+  for (std::set<std::string> machines; next < from.results_size();) {
+    const v1::Target named = from.results(next).target();
+    if (named.cluster() != target.cluster() || !machines.insert(named.machine()).second) return;
+    *to.add_results() = std::move(*from.mutable_results(next++));
+    if (named.machine() == target.machine()) return;
+  }
+}
+
+v1::ExecRequest PartOf(const v1::ExecRequest& request, const Share& share, bool size_first) {
   v1::ExecRequest part = request;
+  part.set_size_first(size_first);
   part.clear_targets();
   for (int place = 0; place < request.targets_size(); ++place) {
     const bool included = std::ranges::binary_search(share.places, place);
@@ -76,47 +199,122 @@ v1::ExecRequest PartOf(const v1::ExecRequest& request, const Share& share) {
   return part;
 }
 
-bool IsOutage(const absl::Status& status) {
-  return !status.ok() && ToError(status).reason() == v1::Error::FLEET_UNAVAILABLE;
+// For one share of several. It keeps no room among this host's own replies, since the others may
+// wait for room on a host whose own calls wait for this one's. The whole has room in
+// `relay_memory`.
+absl::StatusOr<v1::ExecReply> WithoutReplyMemory(absl::StatusOr<v1::ExecReply> reply, Call& call) {
+  call.ReleaseReplyMemory();
+  return reply;
 }
+
+absl::StatusOr<v1::ExecReply> ExecOnOwners(Host& host, const v1::ExecRequest& request, Call& call,
+                                           bool size_first);
 
 // A share whose owner has failed is asked for again as long as another is running. The client
 // retries only once all have ended, and by then its tasks there would have been killed as
 // abandoned.
 std::vector<Answered<v1::ExecReply>> ExecEach(Host& host, std::vector<Share> shares,
-                                              const v1::ExecRequest& request, Call& call) {
+                                              const v1::ExecRequest& request, Call& call,
+                                              bool size_first) {
   std::vector<Answered<v1::ExecReply>> answers(shares.size());
   size_t running = shares.size();
   InParallel(shares.size(), [&](size_t i) {
-    const v1::ExecRequest part = PartOf(request, shares[i]);
+    const v1::ExecRequest part = PartOf(request, shares[i], size_first);
     auto& [share, reply] = answers[i];
     share = std::move(shares[i]);
     reply = host.router.AskOwner(share.ids, &ApiStub::AsyncExec, part, call,
-                                 [&] { return Exec(host, part, call); });
+                                 [&] { return WithoutReplyMemory(Exec(host, part, call), call); });
+    InterruptIfOvertaken(reply.status(), call);
     while (--running > 0 && IsOutage(reply.status()) && !call.abandoned()) {
       if (!IsMoving(reply.status())) Sleep(kRestBeforeRetry);
       if (running == 0) return;
       ++running;
-      reply = ScatterExec(host, part, call);
+      RenewAttempt(host, call);
+      reply = WithoutReplyMemory(ExecOnOwners(host, part, call, size_first), call);
+      InterruptIfOvertaken(reply.status(), call);
     }
   });
   return answers;
 }
 
-}  // namespace
+// If some owners have taken their shares, asks those that have refused theirs to take them too.
+void ExecRefused(Host& host, std::span<Answered<v1::ExecReply>> answers,
+                 const v1::ExecRequest& request, Call& call, bool size_first) {
+  const auto is_taken = [](const auto& answer) { return answer.reply.ok(); };
+  const auto is_open = [](const auto& answer) { return IsOutage(answer.reply.status()); };
+  if (request.begun() || std::ranges::none_of(answers, is_taken)) return;
+  if (std::ranges::any_of(answers, is_open)) return;
+  InParallel(answers.size(), [&](size_t i) {
+    if (is_taken(answers[i])) return;
+    v1::ExecRequest part = PartOf(request, answers[i].share, size_first);
+    part.set_begun(true);
+    answers[i].reply = WithoutReplyMemory(ExecOnOwners(host, part, call, size_first), call);
+  });
+}
 
-// Owners all see the whole request, and so disagree only if a cluster was paused or pruned while it
-// was on its way. That does not cost the client the others' results.
-absl::StatusOr<v1::ExecReply> ScatterExec(Host& host, const v1::ExecRequest& request, Call& call) {
-  const auto waiting = host.waiting_clients.Add(request.request_id());
+// Puts the shares' results in the order of the request's targets.
+v1::ExecReply Gather(const Host& host, std::span<Answered<v1::ExecReply>> answers,
+                     const v1::ExecRequest& request) {
+  std::vector<v1::ExecReply> of_targets(request.targets_size());
+  for (auto& [share, reply] : answers) {
+    for (int next = 0; const int place : share.places) {
+      const v1::Target& target = request.targets(place);
+      if (reply.ok()) {
+        MoveResults(target, *reply, next, of_targets[place]);
+      } else {
+        AddFailure(host, target, reply.status(), of_targets[place]);
+      }
+    }
+  }
+  v1::ExecReply whole;
+  whole.set_relayed(true);
+  for (v1::ExecReply& of_target : of_targets) {
+    for (v1::ExecReply::Result& result : *of_target.mutable_results()) {
+      *whole.add_results() = std::move(result);
+    }
+  }
+  return whole;
+}
+
+// An owner withholds a reply only if asking again would start no task, so no other is asked again.
+absl::StatusOr<v1::ExecReply> AskAgain(Host& host, v1::ExecRequest request, Call& call) {
+  request.set_begun(true);
+  return WithoutReplyMemory(ExecOnOwners(host, request, call, /*size_first=*/false), call);
+}
+
+absl::Status FetchWithheld(Host& host, std::span<Answered<v1::ExecReply>> answers,
+                           const v1::ExecRequest& request, Call& call) {
+  std::vector<Answered<v1::ExecReply>*> withheld;
+  uint64_t bytes = 0;
+  for (Answered<v1::ExecReply>& answer : answers) {
+    if (!answer.reply.ok() || answer.reply->withheld_bytes() == 0) continue;
+    withheld.push_back(&answer);
+    bytes += answer.reply->withheld_bytes();
+  }
+  if (withheld.empty()) return absl::OkStatus();
+  ASSIGN_OR_RETURN(auto room, host.relay_memory.Take(call, bytes));
+  InParallel(withheld.size(), [&](size_t i) {
+    auto& [share, reply] = *withheld[i];
+    reply = AskAgain(host, PartOf(request, share, /*size_first=*/false), call);
+  });
+  for (const Answered<v1::ExecReply>* answer : withheld) {
+    RETURN_IF_ERROR(LeaveOpen(answer->reply.status()));
+  }
+  call.KeepReplyMemory(std::move(room));
+  return absl::OkStatus();
+}
+
+// With `size_first`, it may give a withheld reply, if one other host owns all the clusters.
+absl::StatusOr<v1::ExecReply> ExecOnOwners(Host& host, const v1::ExecRequest& request, Call& call,
+                                           bool size_first) {
   std::vector<tree::ClusterId> ids;
   for (const v1::Target& target : request.targets()) ids.push_back(target.cluster());
-  if (!request.alongside().empty() && ids.size() == 1) RETURN_IF_ERROR(host.router.CatchUp());
-  ASSIGN_OR_RETURN(std::vector<Share> shares, SplitAfresh(host, ids));
+  ASSIGN_OR_RETURN(std::vector<Share> shares, SplitAfresh(host, ids, !request.alongside().empty()));
   if (shares.size() <= 1) {
     ASSIGN_OR_RETURN(v1::ExecReply reply,
-                     host.router.AskOwner(ids, &ApiStub::AsyncExec, request, call,
-                                          [&] { return Exec(host, request, call); }));
+                     host.router.AskOwner(
+                         ids, &ApiStub::AsyncExec, request, call,
+                         [&] { return Exec(host, request, call); }, size_first));
     reply.set_relayed(!host.router.OwnsAll(ids));
     return reply;
   }
@@ -124,56 +322,70 @@ absl::StatusOr<v1::ExecReply> ScatterExec(Host& host, const v1::ExecRequest& req
     return absl::UnavailableError("the clusters are now on several hosts. Send the request again");
   }
 
-  std::vector<std::vector<v1::ExecReply::Result>> results;
-  host.journal.Read([&](const tree::Tree& tree) {
-    for (const v1::Target& target : request.targets()) {
-      results.push_back(BlankResults(tree, target));
-    }
-  });
-  auto answers = ExecEach(host, std::move(shares), request, call);
-
-  for (auto& [share, reply] : answers) {
+  auto answers = ExecEach(host, std::move(shares), request, call, size_first);
+  ExecRefused(host, answers, request, call, size_first);
+  for (const auto& [share, reply] : answers) {
     if (IsOutage(reply.status())) return reply.status();
-    for (int next = 0; const int place : share.places) {
-      for (v1::ExecReply::Result& result : results[place]) {
-        if (reply.ok()) {
-          result = std::move(*reply->mutable_results(next++));
-        } else {
-          *result.mutable_end()->mutable_error() = ToError(reply.status());
-        }
-      }
-    }
   }
   if (std::ranges::none_of(answers, [](const auto& answer) { return answer.reply.ok(); })) {
     return answers[0].reply.status();
   }
-  v1::ExecReply reply;
-  reply.set_relayed(true);
-  for (std::vector<v1::ExecReply::Result>& of_target : results) {
-    for (v1::ExecReply::Result& result : of_target) *reply.add_results() = std::move(result);
-  }
-  return reply;
+  RETURN_IF_ERROR(FetchWithheld(host, answers, request, call));
+  return Gather(host, answers, request);
+}
+
+}  // namespace
+
+absl::StatusOr<v1::ExecReply> ScatterExec(Host& host, const v1::ExecRequest& request, Call& call) {
+  ASSIGN_OR_RETURN(v1::ExecReply first, ExecOnOwners(host, request, call, /*size_first=*/true));
+  if (first.withheld_bytes() == 0 || request.size_first()) return first;
+  // The owner must not forget the request during the wait, and is reminded only of one that names
+  // more than one cluster.
+  std::vector<tree::ClusterId> ids = {request.targets(0).cluster()};
+  for (const v1::Target& target : request.targets()) ids.push_back(target.cluster());
+  const auto waiting = host.waiting_clients.Add(request.request_id(), std::move(ids));
+  ASSIGN_OR_RETURN(auto room, host.relay_memory.Take(call, first.withheld_bytes()));
+  absl::StatusOr<v1::ExecReply> whole = AskAgain(host, request, call);
+  if (!whole.ok()) return LeaveOpen(whole.status());
+  call.KeepReplyMemory(std::move(room));
+  return whole;
+}
+
+absl::StatusOr<v1::ReceiveReply> RelayReceive(Host& host, const v1::ReceiveRequest& request,
+                                              Call& call) {
+  const auto ask = [&](bool size_first) {
+    return host.router.AskOwner(
+        {&request.target().cluster(), 1}, &ApiStub::AsyncReceive, request, call,
+        [&] { return Receive(host, request, call); }, size_first);
+  };
+  ASSIGN_OR_RETURN(v1::ReceiveReply first, ask(/*size_first=*/true));
+  if (first.withheld_bytes() == 0 || request.size_first()) return first;
+  ASSIGN_OR_RETURN(auto room, host.relay_memory.Take(call, first.withheld_bytes()));
+  ASSIGN_OR_RETURN(v1::ReceiveReply whole, ask(/*size_first=*/false));
+  call.KeepReplyMemory(std::move(room));
+  return whole;
 }
 
 absl::StatusOr<v1::AdvanceReply> ScatterAdvance(Host& host, const v1::AdvanceRequest& request,
                                                 Call& call) {
   const std::vector<tree::ClusterId> ids(request.clusters().begin(), request.clusters().end());
-  ASSIGN_OR_RETURN(std::vector<Share> shares, SplitAfresh(host, ids));
+  ASSIGN_OR_RETURN(std::vector<Share> shares, SplitAfresh(host, ids, !request.alongside().empty()));
   const auto advance = [&](const v1::AdvanceRequest& part) { return Advance(host, part, call); };
-  for (const auto& [share, reply] :
-       AskEach(host, std::move(shares), call, &ApiStub::AsyncAdvance, SameFor(request), advance)) {
-    RETURN_IF_ERROR(reply.status());
-  }
+  RETURN_IF_ERROR(
+      ChangeEach(host, std::move(shares), request, call, &ApiStub::AsyncAdvance, advance));
   return v1::AdvanceReply();
 }
 
 absl::StatusOr<v1::CancelReply> ScatterCancel(Host& host, const v1::CancelRequest& request,
                                               Call& call) {
   RETURN_IF_ERROR(host.router.CatchUp());
+  if (request.clusters().empty()) {
+    RETURN_IF_ERROR(WithdrawAttempts(host, request.cancelled_request_id()));
+  }
   std::vector<tree::ClusterId> ids(request.clusters().begin(), request.clusters().end());
   std::erase_if(ids, [&](const tree::ClusterId& id) { return !host.journal.Get(id).ok(); });
   ASSIGN_OR_RETURN(std::vector<Share> shares, host.router.Split(ids));
-  const auto cancel = [&](const v1::CancelRequest& part) { return Cancel(host, part); };
+  const auto cancel = [&](const v1::CancelRequest& part) { return Cancel(host, part, call); };
   for (const auto& [share, reply] :
        AskEach(host, std::move(shares), call, &ApiStub::AsyncCancel, SameFor(request), cancel)) {
     RETURN_IF_ERROR(reply.status());
@@ -184,13 +396,11 @@ absl::StatusOr<v1::CancelReply> ScatterCancel(Host& host, const v1::CancelReques
 absl::StatusOr<v1::InjectReply> ScatterInject(Host& host, const v1::InjectRequest& request,
                                               Call& call) {
   const std::vector<tree::ClusterId> ids(request.clusters().begin(), request.clusters().end());
-  ASSIGN_OR_RETURN(std::vector<Share> shares, SplitAfresh(host, ids));
+  ASSIGN_OR_RETURN(std::vector<Share> shares, SplitAfresh(host, ids, !request.alongside().empty()));
   if (shares.size() > 1) RETURN_IF_ERROR(CheckFault(host, request));
-  const auto inject = [&](const v1::InjectRequest& part) { return Inject(host, part); };
-  for (const auto& [share, reply] :
-       AskEach(host, std::move(shares), call, &ApiStub::AsyncInject, SameFor(request), inject)) {
-    RETURN_IF_ERROR(reply.status());
-  }
+  const auto inject = [&](const v1::InjectRequest& part) { return Inject(host, part, call); };
+  RETURN_IF_ERROR(
+      ChangeEach(host, std::move(shares), request, call, &ApiStub::AsyncInject, inject));
   return v1::InjectReply();
 }
 
@@ -198,7 +408,8 @@ absl::StatusOr<v1::DigestReply> ScatterDigest(Host& host, const v1::DigestReques
                                               Call& call) {
   const std::vector<tree::ClusterId> ids(request.clusters().begin(), request.clusters().end());
   ASSIGN_OR_RETURN(std::vector<Share> shares, SplitAfresh(host, ids));
-  const auto digest = [&](const v1::DigestRequest& part) { return Digest(host, part); };
+  if (ids.size() > 1) RETURN_IF_ERROR(host.router.Split(ids).status());
+  const auto digest = [&](const v1::DigestRequest& part) { return Digest(host, part, call); };
   std::vector<std::string> digests(ids.size());
   for (const auto& [share, reply] :
        AskEach(host, std::move(shares), call, &ApiStub::AsyncDigest, SameFor(request), digest)) {

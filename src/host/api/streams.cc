@@ -30,8 +30,9 @@ absl::StatusOr<TaskPtr> FindStream(const Place& place, uint64_t task_id) {
     task->unwanted_for = {};
     return task;
   }
-  return Refuse(v1::Error::NOT_FOUND, "{} of cluster {} has no task {}, or it ended long ago",
-                place.machine_name, place.cluster->id(), task_id);
+  if (place.cluster->tasks().HasForgotten(place.machine, task_id)) return ResultLost();
+  return Refuse(v1::Error::NOT_FOUND, "{} of cluster {} has no task {}", place.machine_name,
+                place.cluster->id(), task_id);
 }
 
 Input InputFor(const TaskRecord& task) {
@@ -124,6 +125,10 @@ absl::Status WriteInput(Host& host, const Place& place, const TaskLog::Task& str
       manner.until_consumed_bytes = task.input_bytes() - window_bytes;
     }
     if (!AwaitTask(*place.cluster, stream, manner, call, may_write)) continue;
+    if (task.input_closed() && !task.has_ended() && task.input_bytes() < end) {
+      return Refuse(v1::Error::INVALID_REQUEST, "the task's input was closed after {} bytes",
+                    task.input_bytes());
+    }
     if (done()) return absl::OkStatus();
     const uint64_t from = std::min(task.input_bytes(), end) - request.stdin_offset();
     Input input = InputFor(task);
@@ -229,16 +234,18 @@ absl::Status GrantReceived(Host& host, const Place& place, const TaskRecord& tas
 }  // namespace
 
 absl::StatusOr<v1::StartReply> Start(Host& host, const v1::StartRequest& request, Call& call) {
-  ASSIGN_OR_RETURN(const Place place, Locate(host, request.target()));
+  ASSIGN_OR_RETURN(const Place place, Locate(host, request.target(), call));
   ASSIGN_OR_RETURN(Input::Start start, StartOf(request.task()));
   start.set_streaming(true);
   start.set_background(true);
   start.set_attached(request.attached());
   start.set_more_input(!start.has_read_file());
   start.set_output_bytes(TaskLog::kWindowBytes);
-  ASSIGN_OR_RETURN(const auto tasks,
-                   StartOnce(host, request.request_id(), DigestOf(request), {&place, 1}, start,
-                             Deadline(request.deadline(), call)));
+  const Deadline deadline(request.deadline(), call);
+  ASSIGN_OR_RETURN(const auto tasks, StartOnce(host, request.request_id(), DigestOf(request),
+                                               {&place, 1}, start, deadline, call));
+  if (tasks[0].ok())
+    RETURN_IF_ERROR(KeepStreamDeadline(*place.cluster, (*tasks[0])->record, deadline));
   RETURN_IF_ERROR(host.recorder.Confirm(place.cluster));
   ASSIGN_OR_RETURN(const TaskPtr task, tasks[0]);
 
@@ -249,19 +256,23 @@ absl::StatusOr<v1::StartReply> Start(Host& host, const v1::StartRequest& request
 
 absl::StatusOr<v1::SendReply> Send(Host& host, const v1::SendRequest& request, Call& call) {
   RETURN_IF_ERROR(CheckRequestId(request.request_id()));
-  ASSIGN_OR_RETURN(const Place place, Locate(host, request.target()));
+  ASSIGN_OR_RETURN(const Place place, Locate(host, request.target(), call));
+  // What is sent to a task that has ended is dropped, however long ago that was.
+  if (place.cluster->tasks().HasForgotten(place.machine, request.task_id())) return v1::SendReply();
   ASSIGN_OR_RETURN(const TaskPtr task, FindStream(place, request.task_id()));
   if (!request.stdin().empty() || request.close_stdin()) {
     RETURN_IF_ERROR(WriteInput(host, place, *task, request, call));
   }
   RETURN_IF_ERROR(SignalAndResize(host, place, task->record, request));
+  v1::SendReply reply;
+  reply.set_stdin_bytes(task->record.input_bytes());
   RETURN_IF_ERROR(host.recorder.Confirm(place.cluster));
-  return v1::SendReply();
+  return reply;
 }
 
 absl::StatusOr<v1::ReceiveReply> Receive(Host& host, const v1::ReceiveRequest& request,
                                          Call& call) {
-  ASSIGN_OR_RETURN(const Place place, Locate(host, request.target()));
+  ASSIGN_OR_RETURN(const Place place, Locate(host, request.target(), call));
   ASSIGN_OR_RETURN(const TaskPtr task, FindStream(place, request.task_id()));
   RETURN_IF_ERROR(GrantReceived(host, place, task->record, request));
 
@@ -286,10 +297,31 @@ absl::StatusOr<v1::ReceiveReply> Receive(Host& host, const v1::ReceiveRequest& r
   const bool news = AwaitTask(*place.cluster, *task, manner, call, has_news);
   // Where a slow host had got to must not decide the offsets of a transfer's later pieces.
   if (!news && least_bytes > 1) return v1::ReceiveReply();
-  v1::ReceiveReply reply = UnreadOutput(task->record, request).reply;
+  // A running stream's output is bounded by its window.
+  const uint64_t reply_bytes =
+      task->blocks.empty() ? 0 : std::min(task->output_bytes(), kMaxReplyBytes);
+  if (request.size_first() && reply_bytes > ReplyMemory::kUncountedBytes) {
+    v1::ReceiveReply size;
+    size.set_withheld_bytes(reply_bytes);
+    return size;
+  }
+  ASSIGN_OR_RETURN(auto room, host.reply_memory.Take(call, reply_bytes));
+  call.KeepReplyMemory(std::move(room));
+  OutputReader reader;
+  const auto read = [&] {
+    return task->Read(reader, request.stdout_offset(), request.stderr_offset(), kMaxReplyBytes);
+  };
+  absl::StatusOr<TaskRecord> view = read();
+  if (absl::IsDataLoss(view.status())) {
+    RETURN_IF_ERROR(MendOutput(host, place.cluster, *task, call));
+    view = read();
+  }
+  if (absl::IsDataLoss(view.status())) return ResultLost();
+  RETURN_IF_ERROR(view.status());
+  v1::ReceiveReply reply = UnreadOutput(*view, request).reply;
   if (!news && reply.stdout().empty() && reply.stderr().empty()) return reply;
   RETURN_IF_ERROR(host.recorder.Confirm(place.cluster));
-  if (reply.has_end()) task->delivered = true;
+  if (reply.has_end()) task->NoteDelivered();
   return reply;
 }
 

@@ -77,36 +77,43 @@ absl::StatusOr<TaskPtr> AwaitStarted(const Place& place, const std::string& key)
   if (request != nullptr) {
     if (TaskPtr task = cluster.tasks().FindTask(place.machine, request->command())) return task;
   }
-  return Refuse(v1::Error::NOT_FOUND,
-                "this request ran earlier, and its result is no longer kept. To run it again, "
-                "give it a new id");
+  return ResultLost();
 }
 
 }  // namespace
 
-absl::StatusOr<std::vector<Place>> Locate(Host& host, std::span<const v1::Target> targets) {
-  std::vector<tree::ClusterId> ids;
-  for (const v1::Target& target : targets) ids.push_back(target.cluster());
-  ASSIGN_OR_RETURN(const std::vector<ResidentPtr> clusters, host.residents.Get(ids));
+absl::Status MendOutput(Host& host, const ResidentPtr& cluster, const TaskLog::Task& task,
+                        const Call& call) {
+  if (!task.has_damaged_output()) return absl::OkStatus();
+  const absl::Status mended = host.replayer.MendOutput(cluster, [&] { return !call.abandoned(); });
+  return absl::IsUnavailable(mended) ? mended : absl::OkStatus();
+}
 
+absl::Status ResultLost() {
+  return Refuse(v1::Error::RESULT_LOST,
+                "this request ran earlier, and its result is no longer kept. To run it again, "
+                "give it a new id");
+}
+
+absl::StatusOr<std::vector<Place>> PlacesIn(const Host& host, const ResidentPtr& cluster,
+                                            const std::string& machine_name) {
+  ASSIGN_OR_RETURN(const tree::Node node, host.journal.Get(cluster->id()));
+  if (!machine_name.empty()) RETURN_IF_ERROR(MachineIndex(node, machine_name).status());
   std::vector<Place> places;
-  for (size_t i = 0; i < targets.size(); ++i) {
-    ASSIGN_OR_RETURN(const tree::Node node, host.journal.Get(ids[i]));
-    const std::string& wanted = targets[i].machine();
-    if (!wanted.empty()) RETURN_IF_ERROR(MachineIndex(node, wanted).status());
-    for (uint32_t machine = 0; const std::string& name : node.machines()) {
-      if (wanted.empty() || wanted == name) {
-        places.push_back({clusters[i], machine, name, node.settings().paused()});
-      }
-      ++machine;
+  for (uint32_t machine = 0; const std::string& name : node.machines()) {
+    if (machine_name.empty() || machine_name == name) {
+      places.push_back({cluster, machine, name, node.settings().paused()});
     }
+    ++machine;
   }
   return places;
 }
 
-absl::StatusOr<Place> Locate(Host& host, const v1::Target& target) {
+absl::StatusOr<Place> Locate(Host& host, const v1::Target& target, const Call& call) {
   if (target.machine().empty()) return Refuse(v1::Error::INVALID_REQUEST, "name a machine");
-  ASSIGN_OR_RETURN(const std::vector<Place> places, Locate(host, {&target, 1}));
+  ASSIGN_OR_RETURN(const ResidentPtr cluster,
+                   host.residents.Get(target.cluster(), call.still_wanted()));
+  ASSIGN_OR_RETURN(const std::vector<Place> places, PlacesIn(host, cluster, target.machine()));
   return places[0];
 }
 
@@ -156,37 +163,42 @@ absl::StatusOr<Input::Start> StartOf(const v1::Task& task) {
 
 absl::StatusOr<std::vector<absl::StatusOr<TaskPtr>>> StartOnce(
     Host& host, const std::string& request_id, uint64_t request_digest,
-    std::span<const Place> places, const Input::Start& start, const Deadline& deadline) {
+    std::span<const Place> places, const Input::Start& start, const Deadline& deadline,
+    const Call& call, const RestOfRequest& rest) {
   RETURN_IF_ERROR(CheckRequestId(request_id));
   if (deadline.passed()) {
     RETURN_IF_ERROR(CancelWork(host, ClustersOf(places), request_id, deadline.cancellation()));
   }
   const auto turn = host.requests.Take(request_id);
+  const bool begun = HasBegun(request_id, places) || (rest.has_begun && rest.has_begun());
+  if (!begun && rest.check) RETURN_IF_ERROR(rest.check());
 
   std::map<std::pair<Resident*, uint32_t>, int> repeats;
   std::vector<std::string> keys;
   std::vector<Recorder::Delivery> deliveries;
-  std::vector<absl::Status> cancelled;
+  std::vector<absl::Status> withheld;
   for (const Place& place : places) {
     keys.push_back(
         KeyOf(request_id, place.machine, repeats[{place.cluster.get(), place.machine}]++));
-    if (!cancelled.emplace_back(CheckNotCancelled(place, request_id, keys.back())).ok()) continue;
+    if (!withheld.emplace_back(CheckNotCancelled(place, request_id, keys.back())).ok()) continue;
     if (place.paused && place.cluster->tasks().FindRequest(keys.back()) == nullptr) {
-      return Paused(place.cluster->id());
+      if (!begun) return Paused(place.cluster->id());
+      withheld.back() = Paused(place.cluster->id());
+      continue;
     }
     Input input;
     input.set_machine(place.machine);
     *input.mutable_start() = start;
     deliveries.push_back({place.cluster, keys.back(), std::move(input)});
   }
-  ASSIGN_OR_RETURN(
-      const std::vector<absl::Status> taken,
-      host.recorder.Give(std::move(deliveries), request_digest, TimeToCatchUp(start, deadline)));
+  ASSIGN_OR_RETURN(const std::vector<absl::Status> taken,
+                   host.recorder.Give(std::move(deliveries), request_digest, &call.attempt(),
+                                      TimeToCatchUp(start, deadline)));
 
   std::vector<absl::StatusOr<TaskPtr>> tasks;
   for (size_t place = 0, given = 0; place < places.size(); ++place) {
-    if (!cancelled[place].ok()) {
-      tasks.emplace_back(cancelled[place]);
+    if (!withheld[place].ok()) {
+      tasks.emplace_back(withheld[place]);
       continue;
     }
     const size_t i = given++;
@@ -254,6 +266,11 @@ v1::TaskEnd DescribeEnd(const TaskRecord& task) {
             "or in part. Power-cycle the machine with `coppice reboot` or reboot(). This cluster "
             "has machine version 2, so that fails if the cause is on the disk: then fork the "
             "cluster from an earlier moment"));
+      } else if (task.is_connection() && task.cancellation().abandoned()) {
+        *end.mutable_error() =
+            ToError(Refuse(v1::Error::CANCELLED,
+                           "the connection was reset, since its client made no call for {} s",
+                           TaskLog::Retention().count()));
       } else if (task.has_cancellation()) {
         *end.mutable_error() = ToError(DescribeCancellation(
             task.cancellation(), fmt::format("the {} was killed, with the guest's clock at {} s",

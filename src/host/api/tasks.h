@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <span>
 #include <vector>
 
@@ -18,24 +19,38 @@ struct Place {
   bool paused = false;
 };
 
-// One place for each target, or for each machine of a target that names none.
-absl::StatusOr<std::vector<Place>> Locate(Host& host, std::span<const v1::Target> targets);
-absl::StatusOr<Place> Locate(Host& host, const v1::Target& target);
+// The place of that machine, or of each machine if the name is empty.
+absl::StatusOr<std::vector<Place>> PlacesIn(const Host& host, const ResidentPtr& cluster,
+                                            const std::string& machine_name);
+absl::StatusOr<Place> Locate(Host& host, const v1::Target& target, const Call& call);
 std::vector<ResidentPtr> ClustersOf(std::span<const Place> places);  // Each of them once.
 
 // How many machines a target names, wherever it is, or why no task can start on them.
 absl::StatusOr<size_t> CountMachines(const Host& host, const v1::Target& target);
 bool HasBegun(const std::string& request_id, std::span<const Place> places);
 
+// If the disk has damaged an ended task's output, tries to recompute it. It fails only if a later
+// try may do better.
+absl::Status MendOutput(Host& host, const ResidentPtr& cluster, const TaskLog::Task& task,
+                        const Call& call);
+
 absl::StatusOr<Input::Start> StartOf(const v1::Task& task);
 
+// What is known of a request beyond the places in which its tasks can start here.
+struct RestOfRequest {
+  std::function<bool()> has_begun;      // Whether some were started elsewhere. It may be empty.
+  std::function<absl::Status()> check;  // Why they cannot all start. It may be empty.
+};
+
 // Starts a task in each place, unless this request has already, and gives each one's task or why
-// there is none. It is an error, and nothing starts, if a cluster is paused. Those that are still
-// running at the deadline are cancelled then, whether or not a call waits for them.
+// there is none. Unless the request has begun, it is an error, and nothing starts, if a cluster is
+// paused or the rest fails its check. Those that are still running at the deadline are cancelled
+// then, whether or not a call waits for them.
 using TaskPtr = std::shared_ptr<TaskLog::Task>;
 absl::StatusOr<std::vector<absl::StatusOr<TaskPtr>>> StartOnce(
     Host& host, const std::string& request_id, uint64_t request_digest,
-    std::span<const Place> places, const Input::Start& start, const Deadline& deadline);
+    std::span<const Place> places, const Input::Start& start, const Deadline& deadline,
+    const Call& call, const RestOfRequest& rest = {});
 
 // The tasks that a request has started in a cluster, and that are still known.
 std::vector<TaskPtr> TasksOf(Resident& cluster, const std::string& request_id);
@@ -43,5 +58,7 @@ std::vector<TaskPtr> TasksOf(Resident& cluster, const std::string& request_id);
 std::string RequestIdOfTask(const std::string& key);
 
 v1::TaskEnd DescribeEnd(const TaskRecord& task);
+// The error for a task that ran, and that has been forgotten or has lost its output.
+absl::Status ResultLost();
 
 }  // namespace coppice::api

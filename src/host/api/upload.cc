@@ -6,8 +6,10 @@
 
 #include <algorithm>
 
+#include "base/mutex.h"
 #include "base/open_file.h"
 #include "host/loop/errors.h"
+#include "store/disk_reserve.h"
 #include "tree/journal.h"
 
 namespace coppice {
@@ -19,6 +21,16 @@ namespace fs = std::filesystem;
 constexpr size_t kBatchBytes = 4_MiB;
 
 absl::Status FailureOf(const std::string& path) { return FileError(errno, "receive", path); }
+
+// Writes for all uploads take turns, so that each sees the room that the others have left.
+Mutex writing;
+
+absl::Status CheckRoom(const fs::path& folder, const v1::FileChunk& chunk) {
+  // The data may straddle two more blocks, and each folder on the way may be new.
+  const uint64_t blocks = 3 + std::ranges::count(chunk.path(), '/');
+  if (chunk.data().size() + blocks * 4_KiB <= RoomBeyondReserve(folder)) return absl::OkStatus();
+  return FileError(ENOSPC, "receive", chunk.path());
+}
 
 }  // namespace
 
@@ -59,8 +71,11 @@ absl::Status Upload::Write(const v1::FileChunk& chunk) const {
                   "{} is a symbolic link. Send what it points to, or make it in a set-up command",
                   chunk.path());
   }
-  const fs::path path = folder_ / relative;
+  const Lock lock(writing);
   std::error_code error;
+  if (fs::create_directories(folder_, error)) fs::permissions(folder_, fs::perms::owner_all, error);
+  RETURN_IF_ERROR(CheckRoom(folder_, chunk));
+  const fs::path path = folder_ / relative;
   fs::create_directories(S_ISDIR(chunk.mode()) ? path : path.parent_path(), error);
   if (error) return FileError(error.value(), "receive", chunk.path());
   if (S_ISDIR(chunk.mode())) return absl::OkStatus();

@@ -18,6 +18,16 @@ void SetTimeToLive(tree::Settings& settings, uint64_t ttl_us) {
   settings.clear_due_ms();
 }
 
+void ExtendTimeToLive(tree::Settings& settings, uint64_t ttl_us) {
+  const int64_t expires_unix_ms = settings.expires_unix_ms();
+  const int64_t due_ms = settings.due_ms();
+  if (expires_unix_ms == 0) return;
+  SetTimeToLive(settings, ttl_us);
+  if (ttl_us == 0) return;
+  settings.set_expires_unix_ms(std::max(settings.expires_unix_ms(), expires_unix_ms));
+  settings.set_due_ms(due_ms);  // The journal keeps the later of the two, by its own clock.
+}
+
 absl::StatusOr<tree::Settings> SettingsFrom(const v1::Settings& settings,
                                             const tree::Node* parent) {
   constexpr GuestDuration kDefaultHistory = std::chrono::minutes(10);

@@ -12,6 +12,8 @@ inline constexpr uint64_t kLongestWaitUs = std::chrono::microseconds(std::chrono
 
 // Zero means never.
 void SetTimeToLive(tree::Settings& settings, uint64_t ttl_us);
+// The same, unless the cluster would then expire sooner than it does now.
+void ExtendTimeToLive(tree::Settings& settings, uint64_t ttl_us);
 
 absl::StatusOr<tree::Settings> SettingsFrom(const v1::Settings& settings,
                                             const tree::Node* parent = nullptr);

@@ -50,9 +50,20 @@ absl::StatusOr<tree::Checkpoint> Save(const Waypoint& cut, bool background) {
 }
 
 absl::Status SaveTasks(Storage& storage, const Waypoint& cut, tree::Checkpoint& checkpoint) {
-  std::string tasks = SerializeTasks(cut);
-  if (tasks.empty() || BugPlanted("host.checkpoint_without_tasks")) return absl::OkStatus();
-  ASSIGN_OR_RETURN(*checkpoint.mutable_tasks(), storage.Put(std::move(tasks)));
+  // Guests decide how large it is, so other fibers run meanwhile.
+  const TaskLog::Serialized tasks = cut.tasks.Serialize([] { Sleep(100us); });
+  if (tasks.size_bytes() == 0 || BugPlanted("host.checkpoint_without_tasks")) return {};
+  if (!tasks.is_large()) {
+    ASSIGN_OR_RETURN(std::string bytes, tasks.ToString());
+    if (BugPlanted("checkpoint.unloadable")) bytes += '\xff';
+    ASSIGN_OR_RETURN(*checkpoint.mutable_tasks(), storage.Put(std::move(bytes)));
+    return absl::OkStatus();
+  }
+  BytesWriter writer(storage.store(), tasks.size_bytes());
+  RETURN_IF_ERROR(tasks.Write(
+      [&](std::string_view piece) { return Blocking([&] { return writer.Append(piece); }); }));
+  ASSIGN_OR_RETURN(const Hash hash, Blocking([&] { return writer.Finish(); }));
+  checkpoint.set_tasks(std::string(HashBytes(hash)));
   return absl::OkStatus();
 }
 
@@ -73,8 +84,34 @@ absl::StatusOr<tree::Checkpoint> Checkpointer::TakeForReading(const ResidentPtr&
   return checkpoint;
 }
 
+absl::Status Checkpointer::MendOutput(const ResidentPtr& cluster) {
+  // Other checkpoints wait for this, and a replay can be stalled for want of memory.
+  const WallClock::time_point until = WallClock::now() + TaskLog::kRetention;
+  absl::Status mended = replayer_.MendOutput(
+      cluster, [&] { return cluster->status().ok() && WallClock::now() < until; });
+  RETURN_IF_ERROR(cluster->status());
+  if (!mended.ok() && !absl::IsDataLoss(mended) && !absl::IsCancelled(mended)) return mended;
+  if (cluster->tasks().HasDamagedOutput()) {
+    spdlog::warn("cluster {} has damaged output that could not be recomputed: {}", cluster->id(),
+                 mended.ok() ? "its history lacks it" : std::string(mended.message()));
+    cluster->tasks().GiveUpDamagedOutput();
+  }
+  return absl::OkStatus();
+}
+
 absl::StatusOr<tree::Checkpoint> Checkpointer::CutAndWrite(const ResidentPtr& cluster,
                                                            bool background) {
+  absl::StatusOr<tree::Checkpoint> checkpoint;
+  for (int attempt = 0; attempt < kMaxAttemptsAmidDamage; ++attempt) {
+    RETURN_IF_ERROR(MendOutput(cluster));
+    checkpoint = CutAndWriteOnce(cluster, background);
+    if (checkpoint.ok() || !cluster->tasks().HasDamagedOutput()) break;
+  }
+  return checkpoint;
+}
+
+absl::StatusOr<tree::Checkpoint> Checkpointer::CutAndWriteOnce(const ResidentPtr& cluster,
+                                                               bool background) {
   ASSIGN_OR_RETURN(const Waypoint cut, TakeWaypoint(*cluster));
   RETURN_IF_ERROR(recorder_.Confirm(cluster));
   FaultPoint("checkpoint.cut");
@@ -96,8 +133,9 @@ absl::Status Checkpointer::Record(const tree::ClusterId& id, tree::Checkpoint& c
   const std::vector<std::string> roots = tree::RootsOf(checkpoint);
   const std::vector<std::string> preferred = journal_.Read(
       [&](const tree::Tree& tree) { return holders::Nearest(tree, id, checkpoint.position()); });
-  ASSIGN_OR_RETURN(const Replicator::Spread spread,
-                   Replicate(roots, preferred, BasesFor(id, checkpoint.position())));
+  std::vector<std::string> bases = BasesFor(id, checkpoint.position());
+  RETURN_IF_ERROR(VerifyIfSoleCopy(roots, bases));
+  ASSIGN_OR_RETURN(const Replicator::Spread spread, Replicate(roots, preferred, std::move(bases)));
   checkpoint.mutable_hosts()->Assign(spread.hosts.begin(), spread.hosts.end());
   sent_bytes_ += spread.sent_bytes;
   if (const ResidentPtr cluster = residents_.Find(id)) cluster->NoteCopied(spread.sent_bytes);
@@ -110,6 +148,24 @@ absl::Status Checkpointer::Record(const tree::ClusterId& id, tree::Checkpoint& c
   ++taken_;
   spdlog::info("checkpointed {}, and copied {} bytes of it in {:.3f} s", id, spread.sent_bytes,
                SecondsSince(began));
+  return absl::OkStatus();
+}
+
+// Other holders check each blob that they fetch. Without them, damage that nothing has met would
+// replace the inputs that could recompute it. Those are the inputs since the nearest base.
+absl::Status Checkpointer::VerifyIfSoleCopy(const std::vector<std::string>& roots,
+                                            const std::vector<std::string>& bases) {
+  if (journal_.Read(holders::Wanted) > 1 || BugPlanted("checkpoint.trust_a_damaged_store"))
+    return {};
+  const Hash base = HashFromBytes(bases.empty() ? "" : bases.front()).value_or(kHoleHash);
+  for (const std::string& root : roots) {
+    ASSIGN_OR_RETURN(const Hash hash, ParseHash(root));
+    const absl::Status read = Blocking([&] { return storage_.store().Verify(hash, base); });
+    if (!read.ok()) {
+      return absl::UnavailableError(
+          fmt::format("the checkpoint cannot be read back: {}", std::string(read.message())));
+    }
+  }
   return absl::OkStatus();
 }
 

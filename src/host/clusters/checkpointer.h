@@ -14,11 +14,12 @@ namespace coppice {
 class Checkpointer {
  public:
   Checkpointer(tree::Journal& journal, Storage& storage, Replicator& replicator, Recorder& recorder,
-               Residents& residents, const Borrower& borrower)
+               Replayer& replayer, Residents& residents, const Borrower& borrower)
       : journal_(journal),
         storage_(storage),
         replicator_(replicator),
         recorder_(recorder),
+        replayer_(replayer),
         residents_(residents),
         borrower_(borrower) {}
 
@@ -40,6 +41,10 @@ class Checkpointer {
   // Stops every cluster where it is, and takes one of each.
   absl::Status StopAndTakeAll();
 
+  // Recomputes the output that the disk has damaged, or else gives it up, so that a new cut of the
+  // cluster can be saved. It fails if a later try may do better.
+  absl::Status MendOutput(const ResidentPtr& cluster);
+
   // The earlier cuts along a cluster's lineage that this host has, from the nearest to that of its
   // environment. A host that has one too can be sent the cut at `position` compressed against it.
   std::vector<std::string> BasesFor(const tree::ClusterId& id,
@@ -58,8 +63,11 @@ class Checkpointer {
   };
 
   absl::StatusOr<tree::Checkpoint> CutAndWrite(const ResidentPtr& cluster, bool background);
+  absl::StatusOr<tree::Checkpoint> CutAndWriteOnce(const ResidentPtr& cluster, bool background);
   absl::StatusOr<tree::Checkpoint> Write(const Waypoint& cut, bool background);
   absl::Status Record(const tree::ClusterId& id, tree::Checkpoint& checkpoint);
+  absl::Status VerifyIfSoleCopy(const std::vector<std::string>& roots,
+                                const std::vector<std::string>& bases);
   absl::StatusOr<Replicator::Spread> Replicate(const std::vector<std::string>& roots,
                                                const std::vector<std::string>& preferred,
                                                std::vector<std::string> bases);
@@ -73,6 +81,7 @@ class Checkpointer {
   Storage& storage_;
   Replicator& replicator_;
   Recorder& recorder_;
+  Replayer& replayer_;
   Residents& residents_;
   const Borrower& borrower_;
 
@@ -92,6 +101,7 @@ class Checkpointer {
 // Storage::Hold.
 absl::StatusOr<tree::Checkpoint> Save(const Waypoint& cut, bool background);
 // Likewise for what the cut must remember of requests and results, which it adds to `checkpoint`.
+// Unavailable if it meets damaged output: see Checkpointer::MendOutput.
 absl::Status SaveTasks(Storage& storage, const Waypoint& cut, tree::Checkpoint& checkpoint);
 
 }  // namespace coppice

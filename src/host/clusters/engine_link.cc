@@ -5,10 +5,20 @@
 
 #include "base/fault_point.h"
 #include "base/watchdog.h"
+#include "engine/wire.h"
 #include "host/loop/errors.h"
 #include "host/restart.h"
 
 namespace coppice {
+namespace {
+
+absl::Status CrashedTheEngine(const absl::Status& why) {
+  return Refuse(v1::Error::MACHINE_DOWN,
+                "its machines crashed the host's engine, which is a bug in Coppice: {}",
+                std::string(why.message()));
+}
+
+}  // namespace
 
 absl::StatusOr<std::shared_ptr<EngineLink>> EngineLink::Start(EngineProcess::Options options,
                                                               OnEnd on_exit) {
@@ -37,6 +47,7 @@ absl::StatusOr<engine::Reply> EngineLink::Call(
   std::optional<absl::StatusOr<engine::Reply>> result;
   Condition replied;
   const int recounts = request.has_recount() ? 1 : 0;
+  const uint64_t subject = SubjectOf(request);
   open_recounts_ += recounts;
   SendDrops();
   process_->Call(std::move(request), [&](absl::StatusOr<engine::Reply> reply) {
@@ -48,6 +59,9 @@ absl::StatusOr<engine::Reply> EngineLink::Call(
   });
   replied.Await([&] { return result.has_value(); });
   open_recounts_ -= recounts;
+  if (!result->ok() && subject != 0 && subject == culprit_without_node_) {
+    return CrashedTheEngine(result->status());
+  }
   return *std::move(result);
 }
 
@@ -81,6 +95,11 @@ void EngineLink::Listen(uint64_t cluster, std::string node,
   listeners_[cluster] = {std::move(node), std::move(on_event), std::move(on_lost)};
 }
 
+std::string EngineLink::NodeOf(uint64_t cluster) const {
+  const auto listener = listeners_.find(cluster);
+  return listener != listeners_.end() ? listener->second.node : "";
+}
+
 void EngineLink::OnEvent(engine::Event& event) {
   const auto listener = listeners_.find(event.cluster());
   // A copy, because the listener may drop its cluster.
@@ -91,14 +110,13 @@ void EngineLink::OnEvent(engine::Event& event) {
 // again only by its client's retry, so it gets an error that is not retried.
 std::string EngineLink::OnExit(const absl::Status& why, uint64_t culprit) {
   std::string node;
+  if (const auto cut = nodes_of_cuts_.find(culprit); cut != nodes_of_cuts_.end()) {
+    node = cut->second;
+    if (node.empty()) culprit_without_node_ = culprit;
+  }
   for (const auto& [cluster, listener] : std::exchange(listeners_, {})) {
     if (cluster == culprit) node = listener.node;
-    listener.on_lost(cluster != culprit || !node.empty()
-                         ? Lost()
-                         : Refuse(v1::Error::MACHINE_DOWN,
-                                  "its machines crashed the host's engine, which is a bug in "
-                                  "Coppice: {}",
-                                  std::string(why.message())));
+    listener.on_lost(cluster != culprit || !node.empty() ? Lost() : CrashedTheEngine(why));
   }
   return node;
 }
@@ -114,7 +132,10 @@ void EngineLink::DropCluster(uint64_t cluster) {
 
 void EngineLink::DropRoom(uint64_t room) { PendingDrop().add_clusters(room); }
 
-void EngineLink::DropCut(uint64_t cut) { PendingDrop().add_cuts(cut); }
+void EngineLink::DropCut(uint64_t cut) {
+  nodes_of_cuts_.erase(cut);
+  PendingDrop().add_cuts(cut);
+}
 
 engine::Drop& EngineLink::PendingDrop() {
   if (!drops_.has_drop()) Post([self = shared_from_this()] { self->SendDrops(); });

@@ -36,6 +36,9 @@ class EngineLink : public std::enable_shared_from_this<EngineLink> {
   // tree on whose behalf it runs, if any, which answers for its crashes.
   void Listen(uint64_t cluster, std::string node, std::function<void(engine::Event&)> on_event,
               std::function<void(const absl::Status&)> on_lost);
+  std::string NodeOf(uint64_t cluster) const;
+  // The same for a cut, until it is dropped.
+  void NameCut(uint64_t cut, std::string node) { nodes_of_cuts_[cut] = std::move(node); }
   // These are gathered, and sent before the next request or when the loop is next idle.
   void DropCluster(uint64_t cluster);
   void DropRoom(uint64_t room);
@@ -60,6 +63,8 @@ class EngineLink : public std::enable_shared_from_this<EngineLink> {
   std::unique_ptr<EngineProcess> process_;
   uint64_t last_id_ = 0;
   std::unordered_map<uint64_t, Listener> listeners_;
+  std::unordered_map<uint64_t, std::string> nodes_of_cuts_;
+  uint64_t culprit_without_node_ = 0;  // Once the engine has ended.
   engine::Request drops_;
   std::optional<int> looks_unanswered_;  // Since KillIfHung asked.
   int open_recounts_ = 0;
@@ -68,9 +73,12 @@ class EngineLink : public std::enable_shared_from_this<EngineLink> {
 // A cut that an engine keeps for as long as this exists.
 class HeldCut {
  public:
-  // Only names it. The caller then asks the engine to make it.
-  explicit HeldCut(std::shared_ptr<EngineLink> engine)
-      : engine_(std::move(engine)), id_(engine_->NewId()) {}
+  // Only names it. The caller then asks the engine to make it. `node` is the node of the tree that
+  // answers for a crash in the work on it, if any.
+  explicit HeldCut(std::shared_ptr<EngineLink> engine, std::string node = "")
+      : engine_(std::move(engine)), id_(engine_->NewId()) {
+    engine_->NameCut(id_, std::move(node));
+  }
   HeldCut(HeldCut&&) = default;
   HeldCut& operator=(HeldCut&& other) noexcept;
   ~HeldCut();

@@ -72,7 +72,7 @@ absl::StatusOr<ResidentPtr> FirstBoot::StartFromLatest(std::span<const Stage>& s
     steps_done_ = stage.steps_done;
     stages = stages.subspan(done);
     ASSIGN_OR_RETURN(const Waypoint from,
-                     LoadWaypoint(engine_, cached->manifest(), cached->position().inputs(), ""));
+                     LoadWaypoint(engine_, cached->manifest(), cached->position().inputs(), {}));
     return StartUnrecorded(*from.cut);
   }
   return PowerOn();

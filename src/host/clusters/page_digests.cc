@@ -1,5 +1,7 @@
 #include "host/clusters/page_digests.h"
 
+#include <absl/strings/match.h>
+
 #include <algorithm>
 
 #include "host/clusters/residents.h"
@@ -46,13 +48,44 @@ absl::Status CheckPages(const Waypoint& replayed, const tree::PagesDigest& recor
                   same_disks ? "memory is" : (same_memory ? "disks are" : "memory and disks are")));
 }
 
+bool HasDiverged(const absl::Status& status) {
+  return absl::IsDataLoss(status) && absl::StrContains(status.message(), "the replay has diverged");
+}
+
 void PageDigester::NoteFork(const Waypoint& cut,
                             std::span<const tree::ForkRequest::Member> members) {
-  // The members of a fork that is dropped get digests of their own later.
-  if (forks_.size() == kMaxQueuedForks) forks_.pop_front();
-  Fork& fork = forks_.emplace_back(Waypoint{cut.cut, cut.position});
-  for (const tree::ForkRequest::Member& member : members) fork.members.push_back(member.id);
-  fork.due = WallClock::now() + kDelayAfterFork;
+  Fork here{Waypoint{cut.cut, cut.position}, {}, WallClock::now() + kDelayAfterFork};
+  Fork elsewhere = here;
+  for (const tree::ForkRequest::Member& member : members) {
+    const bool is_here = member.owner.empty() || member.owner == journal_.host().name();
+    (is_here ? here : elsewhere).members.push_back(member.id);
+  }
+  if (!here.members.empty()) {
+    // The members of a fork that is dropped get digests of their own later.
+    if (forks_.size() == kMaxQueuedForks) forks_.pop_front();
+    forks_.push_back(std::move(here));
+  }
+  if (elsewhere.members.empty()) return;
+  // These may be replayed before their hosts have ever seen the cut. It has been hashed to be lent,
+  // so its digest costs nothing, and need not queue.
+  Spawn([this, fork = std::move(elsewhere)] {
+    Sleep(fork.due - WallClock::now());
+    const absl::StatusOr<tree::PagesDigest> digest = DigestPages(fork.cut, /*background=*/false);
+    if (!digest.ok()) return;
+    for (const tree::ClusterId& id : fork.members) origins_.push_back({id, *digest});
+  });
+}
+
+absl::Status PageDigester::RecordOrigins() {
+  const std::vector<tree::OriginDigest> origins = std::exchange(origins_, {});
+  if (origins.empty()) return absl::OkStatus();
+  absl::Status status = Blocking([&] { return journal_.RecordOrigins(origins); });
+  if (status.ok()) {
+    recorded_ += origins.size();
+  } else {
+    origins_.insert(origins_.end(), origins.begin(), origins.end());
+  }
+  return status;
 }
 
 absl::Status PageDigester::RecordDue() {
@@ -61,7 +94,8 @@ absl::Status PageDigester::RecordDue() {
   absl::Status status;
   RecordDueForks();
   for (const ResidentPtr& cluster : DueClusters()) {
-    const absl::Status taken = IsCovered(*cluster) ? absl::OkStatus() : RecordPresent(*cluster);
+    const absl::Status taken =
+        IsCovered(*cluster) ? absl::OkStatus() : RecordPresent(*cluster, /*background=*/true);
     if (cluster->status().ok()) status.Update(WithContext(taken, "cluster " + cluster->id()));
     RecordDueForks();
   }
@@ -114,14 +148,43 @@ bool PageDigester::IsCovered(const Resident& cluster) {
   return horizon.ok() && horizon->has_digest() && KeyOfDigest(horizon->digest()) == position;
 }
 
-absl::Status PageDigester::RecordPresent(Resident& cluster) {
-  ASSIGN_OR_RETURN(const Waypoint cut, TakeWaypoint(cluster));
+void PageDigester::AwaitDigests(std::span<const ResidentPtr> clusters,
+                                WallClock::duration longest_wait) {
+  const WallClock::time_point until = WallClock::now() + longest_wait;
+  std::vector<tree::PositionKey> positions;
+  for (const ResidentPtr& cluster : clusters) positions.push_back(KeyOf(cluster->position()));
+  const auto has_one = [&](size_t i) { return clusters[i]->digests().FirstFrom(positions[i]); };
+  // One that is under way already may be of an earlier position.
+  for (int round = 0; round < 2; ++round) {
+    for (size_t i = 0; i < clusters.size(); ++i) {
+      if (!has_one(i)) BeginDigest(clusters[i]);
+    }
+    for (size_t i = 0; i < clusters.size(); ++i) {
+      const auto is_over = [&] { return has_one(i) || !being_digested_.contains(&*clusters[i]); };
+      if (!clusters[i]->changed().AwaitFor(until - WallClock::now(), is_over)) return;
+    }
+  }
+}
+
+void PageDigester::BeginDigest(const ResidentPtr& cluster) {
+  if (!being_digested_.insert(cluster.get()).second) return;
+  Spawn([this, cluster] {
+    RecordPresent(*cluster, /*background=*/false).IgnoreError();
+    being_digested_.erase(cluster.get());
+    cluster->changed().Notify();
+  });
+}
+
+absl::Status PageDigester::RecordPresent(Resident& cluster, bool background) {
+  ASSIGN_OR_RETURN(Waypoint cut, TakeWaypoint(cluster));
+  cut.tasks = {};  // Or else the log would be copied at its next change.
   progress_[cluster.id()].position = KeyOf(cut.position);
-  ASSIGN_OR_RETURN(const tree::PagesDigest digest, DigestPages(cut, /*background=*/true));
+  ASSIGN_OR_RETURN(const tree::PagesDigest digest, DigestPages(cut, background));
   // This fails if the cluster has ended meanwhile. It may then have come back short of the cut, and
   // have taken another path.
   RETURN_IF_ERROR(cluster.Reveal());
   RETURN_IF_ERROR(journal_.RecordDigest(cluster.id(), digest));
+  cluster.digests().Add(digest);
   ++recorded_;
   return absl::OkStatus();
 }

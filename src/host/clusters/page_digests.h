@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 #include <unordered_map>
 #include <vector>
 
@@ -14,6 +15,8 @@ class Residents;
 absl::StatusOr<tree::PagesDigest> DigestPages(const Waypoint& cut, bool background);
 // DataLoss unless a replayed cut has the memory and disks that were recorded for its position.
 absl::Status CheckPages(const Waypoint& replayed, const tree::PagesDigest& recorded);
+// Whether a replay failed because it differed from the first run, and not for want of some data.
+bool HasDiverged(const absl::Status& status);
 
 // Records digests of memory and disks in the journal, for replays to check. Hashing takes too long
 // for a fork or a command to wait for it, so it is done in the background, from a held cut: for
@@ -23,10 +26,16 @@ class PageDigester {
   PageDigester(tree::Journal& journal, Residents& residents)
       : journal_(journal), residents_(residents) {}
 
-  // Queues a fork's cut, whose digest will be recorded for those of `members` that this host owns.
+  // Queues a fork's cut, whose digest will be recorded for its `members`.
   void NoteFork(const Waypoint& cut, std::span<const tree::ForkRequest::Member> members);
   // Takes and records the digests that are due.
   absl::Status RecordDue();
+  // Records those of forks for their members on other hosts. They do not wait for any hashing here.
+  absl::Status RecordOrigins();
+
+  // Waits until each cluster has a digest of its position or of a later one, in its trail and in
+  // the journal's queue. Any that fail are left out, and any that take too long follow later.
+  void AwaitDigests(std::span<const ResidentPtr> clusters, WallClock::duration longest_wait);
 
   uint64_t recorded() const { return recorded_; }
 
@@ -46,12 +55,15 @@ class PageDigester {
   void RecordDueForks();
   std::vector<ResidentPtr> DueClusters();
   bool IsCovered(const Resident& cluster);
-  absl::Status RecordPresent(Resident& cluster);
+  void BeginDigest(const ResidentPtr& cluster);
+  absl::Status RecordPresent(Resident& cluster, bool background);
 
   tree::Journal& journal_;
   Residents& residents_;
   std::deque<Fork> forks_;
+  std::vector<tree::OriginDigest> origins_;  // Of members on other hosts, and yet to be recorded.
   std::unordered_map<tree::ClusterId, Progress> progress_;
+  std::set<const Resident*> being_digested_;  // For AwaitDigests, whose callers share them.
   uint64_t recorded_ = 0;
 };
 

@@ -13,6 +13,7 @@ absl::Status Pauses::Prepare(std::span<const tree::ClusterId> ids, bool paused) 
   ASSIGN_OR_RETURN(std::vector<ResidentPtr> clusters, residents_.Get(ids));
   for (const tree::ClusterId& id : ids) prepared_[id] = WallClock::now();
   if (paused) {
+    undecided_.insert(ids.begin(), ids.end());
     RETURN_IF_ERROR(Control(clusters, engine::Control::PAUSE));
     return recorder_.Confirm(clusters);
   }
@@ -22,11 +23,14 @@ absl::Status Pauses::Prepare(std::span<const tree::ClusterId> ids, bool paused) 
   return AsBudgetRefusal(Control(clusters, engine::Control::RESERVE));
 }
 
+bool Pauses::IsUndecided(const tree::ClusterId& id) const { return undecided_.contains(id); }
+
 absl::Status Pauses::Settle(std::span<const tree::ClusterId> ids) {
   std::vector<ResidentPtr> to_pause;
   std::vector<ResidentPtr> to_resume;
   for (const tree::ClusterId& id : ids) {
     const ResidentPtr cluster = residents_.Find(id);
+    if (undecided_.erase(id) != 0 && cluster != nullptr) cluster->changed().Notify();
     const absl::StatusOr<tree::Node> node = journal_.Get(id);
     if (cluster == nullptr || !node.ok()) continue;
     const bool paused = node->settings().paused();
@@ -43,6 +47,9 @@ absl::Status Pauses::Settle(std::span<const tree::ClusterId> ids) {
 absl::Status Pauses::SettleTheRest() {
   std::erase_if(prepared_,
                 [](const auto& entry) { return WallClock::now() - entry.second > kPreparedFor; });
+  std::erase_if(undecided_, [&](const tree::ClusterId& id) {
+    return !prepared_.contains(id) && residents_.Find(id) == nullptr;
+  });
   std::vector<tree::ClusterId> ids;
   for (const ResidentPtr& cluster : residents_.AllOpen()) {
     if (!prepared_.contains(cluster->id())) ids.push_back(cluster->id());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <unordered_map>
+#include <unordered_set>
 
 #include "host/clusters/residents.h"
 
@@ -15,6 +16,8 @@ class Pauses {
 
   // To pause, stops them and records where. To resume, only reserves room for them to run.
   absl::Status Prepare(std::span<const tree::ClusterId> ids, bool paused);
+  // Whether a pause has stopped it, and may yet be recorded or refused.
+  bool IsUndecided(const tree::ClusterId& id) const;
   // Has them run or not, as the journal now says. It passes over those that are not in the engine.
   absl::Status Settle(std::span<const tree::ClusterId> ids);
   // The same for all, but for those lately prepared, in case whoever was to ask for it has died.
@@ -25,6 +28,7 @@ class Pauses {
   Recorder& recorder_;
   Residents& residents_;
   std::unordered_map<tree::ClusterId, WallClock::time_point> prepared_;
+  std::unordered_set<tree::ClusterId> undecided_;  // Some of those.
 };
 
 }  // namespace coppice

@@ -3,18 +3,29 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <sstream>
 
+#include "base/file.h"
 #include "host/loop/errors.h"
 #include "host/loop/patience.h"
 
 namespace coppice {
 
+Quarantine::Quarantine(tree::Journal& journal, std::filesystem::path file)
+    : journal_(journal), file_(std::move(file)) {
+  std::istringstream lines(ReadFile(file_).value_or(""));
+  for (Crash crash; lines >> crash.unix_ms >> crash.group_id;) crashes_.push_back(crash);
+}
+
 void Quarantine::Blame(const tree::ClusterId& id, const absl::Status& crash) {
   const absl::StatusOr<tree::Node> node = journal_.Get(id);
   if (!node.ok() || Holds(*node)) return;
-  const WallClock::time_point now = WallClock::now();
-  while (!crashes_.empty() && now - crashes_.front().when > kRememberedFor) crashes_.pop_front();
-  crashes_.push_back({now, node->group_id()});
+  const int64_t now_ms = tree::NowUnixMs();
+  std::erase_if(crashes_, [&](const Crash& earlier) {
+    return std::chrono::milliseconds(std::abs(now_ms - earlier.unix_ms)) > kRememberedFor;
+  });
+  crashes_.push_back({now_ms, node->group_id()});
+  if (unsaved_++ == 0) Spawn([this] { SaveCrashes(); });
   if (std::ranges::count(crashes_, node->group_id(), &Crash::group_id) < kCrashes) return;
 
   unrecorded_.insert(id);
@@ -23,10 +34,21 @@ void Quarantine::Blame(const tree::ClusterId& id, const absl::Status& crash) {
                            std::string(crash.message()))] { Record(id, why); });
 }
 
+void Quarantine::SaveCrashes() {
+  while (const int count = unsaved_) {
+    std::string text;
+    for (const Crash& crash : crashes_)
+      text += fmt::format("{} {}\n", crash.unix_ms, crash.group_id);
+    const absl::Status saved = Blocking([&] { return WriteFileAtomically(file_, text); });
+    if (!saved.ok()) spdlog::warn("cannot save the count of crashes: {}", saved.ToString());
+    unsaved_ -= count;
+  }
+}
+
 // It is paused too, so that no host reserves room for it to run.
 void Quarantine::Record(const tree::ClusterId& id, const std::string& why) {
   const auto edit = [&](tree::Settings& settings) {
-    settings.set_quarantined(why);
+    settings.set_quarantined(PrintableText(why));
     settings.set_paused(true);
   };
   while (true) {

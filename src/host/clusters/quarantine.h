@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <filesystem>
 #include <set>
 
 #include "host/loop/loop.h"
@@ -20,9 +21,11 @@ class Quarantine {
   static constexpr int kCrashes = 3;
   static constexpr std::chrono::hours kRememberedFor{1};
 
-  explicit Quarantine(tree::Journal& journal) : journal_(journal) {}
+  // The crashes are kept in `file`, so that they still count after a restart.
+  Quarantine(tree::Journal& journal, std::filesystem::path file);
 
-  // The engine was running this cluster on the thread that crashed. Does not wait.
+  // The engine was running this cluster, or working on its cut, on the thread that crashed. Does
+  // not wait.
   void Blame(const tree::ClusterId& id, const absl::Status& crash);
   // Also from the moment that this host has decided so, before the journal has it.
   bool Holds(const tree::Node& node) const;
@@ -32,14 +35,17 @@ class Quarantine {
 
  private:
   struct Crash {
-    WallClock::time_point when;
+    int64_t unix_ms = 0;
     std::string group_id;
   };
 
+  void SaveCrashes();
   void Record(const tree::ClusterId& id, const std::string& why);
 
   tree::Journal& journal_;
+  const std::filesystem::path file_;
   std::deque<Crash> crashes_;
+  int unsaved_ = 0;  // Crashes since SaveCrashes began, if it is running.
   std::set<tree::ClusterId> unrecorded_;
   Condition recorded_;
 };

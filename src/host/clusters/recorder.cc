@@ -30,6 +30,7 @@ void ChargeForLarge(std::span<const Recorder::Delivery> deliveries,
 
 absl::StatusOr<std::vector<absl::Status>> Recorder::Give(std::vector<Delivery> deliveries,
                                                          uint64_t request_digest,
+                                                         const tree::Attempt* attempt,
                                                          std::chrono::nanoseconds longest_wait) {
   RETURN_IF_ERROR(journal_.Health());
   for (const Delivery& delivery : deliveries) {
@@ -54,6 +55,7 @@ absl::StatusOr<std::vector<absl::Status>> Recorder::Give(std::vector<Delivery> d
     ChargeForLarge(deliveries, blobs, copies.sent_bytes);
   }
 
+  if (attempt != nullptr) RETURN_IF_ERROR(TakePlaceInOrder(deliveries, *attempt));
   engine::Request request;
   std::shared_ptr<EngineLink> engine;
   std::vector<Resident::Receipt> receipts(deliveries.size());
@@ -85,6 +87,27 @@ absl::Status Recorder::Give(const ResidentPtr& to, const std::string& request_id
   ASSIGN_OR_RETURN(const std::vector<absl::Status> outcomes,
                    Give(std::move(deliveries), request_digest));
   return outcomes[0];
+}
+
+absl::Status Recorder::TakePlaceInOrder(const std::vector<Delivery>& deliveries,
+                                        const tree::Attempt& attempt) {
+  std::set<tree::ClusterId> ids;
+  for (const auto& [to, request_id, input] : deliveries) {
+    if (to->tasks().FindRequest(request_id) == nullptr) ids.insert(to->id());
+  }
+  if (ids.empty()) return absl::OkStatus();
+  // It may have been withdrawn while it waited for a recovery.
+  if (journal_.Read([&](const tree::Tree& tree) { return tree::WasRefused(tree, attempt); })) {
+    return tree::Overtaken("another attempt at it has been refused");
+  }
+  for (const tree::ClusterId& id : ids) {
+    const std::optional<int64_t> revision = order_.RevisionToFollow(id, attempt.client);
+    if (attempt.follows_inputs_to_revision >= revision.value_or(INT64_MAX)) continue;
+    if (!revision) RETURN_IF_ERROR(Sync());  // So that the reply's revision will do.
+    return tree::Overtaken(fmt::format("cluster {} may have had a later one", id));
+  }
+  for (const tree::ClusterId& id : ids) order_.NoteInput(id, attempt.client);
+  return absl::OkStatus();
 }
 
 absl::Status Recorder::CheckRoom(const std::vector<Delivery>& deliveries) {

@@ -3,6 +3,7 @@
 #include <span>
 #include <vector>
 
+#include "host/clusters/input_order.h"
 #include "host/clusters/resident.h"
 #include "host/loop/shared_errand.h"
 #include "host/storage/replicator.h"
@@ -25,9 +26,11 @@ class Recorder {
   // Gives each input to its cluster, unless that has had its request id before. Returns, for each,
   // whether the cluster took it. The caller must hold the request's turn. If a cluster has had an
   // id with another digest, that refuses them all. A live cluster that is behind the wall clock
-  // has up to `longest_wait` to catch up first.
+  // has up to `longest_wait` to catch up first. If they are a client's `attempt`, and that has been
+  // overtaken, none is given.
   absl::StatusOr<std::vector<absl::Status>> Give(std::vector<Delivery> deliveries,
                                                  uint64_t request_digest = 0,
+                                                 const tree::Attempt* attempt = nullptr,
                                                  std::chrono::nanoseconds longest_wait = {});
   // The same for one cluster, and any refusal is the result.
   absl::Status Give(const ResidentPtr& to, const std::string& request_id, Input input,
@@ -40,7 +43,12 @@ class Recorder {
   // Waits until all that is queued for the journal is durable. Callers share writes, and a thread.
   absl::Status Sync() { return syncing_.Run(); }
 
+  void OnChange(const tree::NodeChange& change) { order_.OnChange(change); }
+
  private:
+  // Unless it fails it does not wait, so the inputs can be offered before any other.
+  absl::Status TakePlaceInOrder(const std::vector<Delivery>& deliveries,
+                                const tree::Attempt& attempt);
   // Refuses them all if one would take its cluster over its share of etcd.
   absl::Status CheckRoom(const std::vector<Delivery>& deliveries);
   bool IsLarge(const Delivery& delivery);
@@ -52,6 +60,7 @@ class Recorder {
   Storage& storage_;
   Replicator& replicator_;
 
+  InputOrder order_{journal_};
   SharedErrand syncing_{[this] { return journal_.Sync(); }};
 };
 

@@ -38,6 +38,8 @@ class ReplayQueue {
     // Whether it is among the first, which fill half of the cores. Those go ahead of clusters that
     // lag, which on an overloaded host would otherwise leave them nothing.
     bool is_in_front() const { return ReplayRank().MayRun(CountAhead(), queue_.cores_); }
+    // Half of one core cannot be left free by counting replays, so the engine has to divide it.
+    bool shares_only_core() const { return queue_.cores_ == 1 && !is_asked_for(); }
     bool is_asked_for() const { return queue_.asked_for_.contains(cluster_); }
 
    private:

@@ -32,6 +32,17 @@ TEST_F(ReplayQueueTest, UnaskedReplaysTakeHalfOfTheCoresShortestFirst) {
   });
 }
 
+TEST_F(ReplayQueueTest, OnOneCoreAnUnaskedReplaySharesIt) {
+  OnLoop([&] {
+    EXPECT_FALSE(ReplayQueue::Place(queue_, "a", 1).shares_only_core());
+    ReplayQueue queue(/*cores=*/1);
+    const ReplayQueue::Place place(queue, "a", 1);
+    EXPECT_TRUE(place.shares_only_core());
+    const auto asked = queue.AskFor("a");
+    EXPECT_FALSE(place.shares_only_core());
+  });
+}
+
 TEST_F(ReplayQueueTest, OneThatIsAskedForOvertakesForAsLongAsItIs) {
   OnLoop([&] {
     {

@@ -38,7 +38,30 @@ std::span<const tree::Input> InputsBetween(const tree::Recipe::Segment& segment,
 absl::Status StartScratch(Resident& scratch, const Waypoint& from) {
   tree::Settings paused;
   paused.set_paused(true);
-  return StartAgain(scratch, from, paused);
+  RETURN_IF_ERROR(StartAgain(scratch, from, paused));
+  scratch.tasks().KeepEveryResult();
+  return absl::OkStatus();
+}
+
+absl::Status CheckWanted(const tree::Journal& journal, const Replayer::Goal& goal) {
+  if (!goal.for_descendants) RETURN_IF_ERROR(journal.Get(goal.cluster).status());
+  if ((!goal.recovery || goal.recovery()) && (!goal.still_wanted || goal.still_wanted())) return {};
+  return absl::CancelledError("the replay is no longer wanted");
+}
+
+// While the result lasts, this ends the scratch as soon as its replay is not wanted. Its own fiber
+// cannot, since that waits for an engine which may have stalled the replay for want of memory.
+[[nodiscard]] auto EndIfUnwanted(Resident& scratch, const tree::Journal& journal,
+                                 const Replayer::Goal& goal) {
+  const auto over = std::make_shared<bool>(false);
+  Spawn([&, over] {
+    for (Sleep(kTurn); !*over; Sleep(kTurn)) {
+      if (absl::Status wanted = CheckWanted(journal, goal); !wanted.ok())
+        return scratch.End(wanted);
+      scratch.ReportCharge();  // Its output may have gone to the store.
+    }
+  });
+  return absl::Cleanup([over] { *over = true; });
 }
 
 // A replay of any length touches tens of thousands of pages. On a busy host, waiting for them one
@@ -50,10 +73,61 @@ void WarmFor(const tree::Recipe& recipe, const Waypoint& start) {
   Warm(start, engine::Warm::ITS_OWN);
 }
 
+absl::StatusOr<TaskLog::Snapshot> LoadTasks(Storage& storage, const std::string& hash) {
+  constexpr uint64_t kPieceBytes = 2_MiB;
+  ASSIGN_OR_RETURN(const Hash parsed, ParseHash(hash));
+  BytesReader reader(storage.fleet());
+  uint64_t offset_bytes = 0;
+  const auto read = [&] {
+    return Blocking([&] { return reader.Read(parsed, offset_bytes, kPieceBytes); });
+  };
+  return TaskLog::Snapshot::Parse([&]() -> absl::StatusOr<std::string> {
+    if (offset_bytes % kPieceBytes != 0) return "";
+    if (offset_bytes > 0) HeldOutput::OfThisProcess().AwaitRoom();
+    absl::StatusOr<std::string> piece = read();
+    if (absl::IsDataLoss(piece.status())) {
+      RETURN_IF_ERROR(storage.Find(hash));
+      piece = read();
+    }
+    if (absl::IsDataLoss(piece.status())) return storage.ExplainLoss(hash, piece.status());
+    if (piece.ok()) offset_bytes += piece->size();
+    return piece;
+  });
+}
+
 absl::Status CheckPagesIfRecorded(const tree::Recipe::Segment& segment, const Waypoint& reached) {
   if (!segment.digest || KeyOfDigest(*segment.digest) != KeyOf(reached.position))
     return absl::OkStatus();
   return CheckPages(reached, *segment.digest);
+}
+
+// The position of the latest checkpoint on the way to the goal, whether or not it is sound.
+tree::PositionKey LatestStart(const tree::Journal& journal, const Replayer::Goal& goal) {
+  return journal.Read([&](const tree::Tree& tree) {
+    tree::PositionKey limit = goal.until ? KeyOf(*goal.until) : tree::kForever;
+    for (const tree::Node* node = tree.Find(goal.cluster); node != nullptr;
+         node = tree.Find(node->parent_id())) {
+      if (const auto* found = tree.LatestCheckpoint(node->id(), limit)) {
+        return KeyOf(found->position());
+      }
+      limit = std::min(limit, KeyOf(node->origin()));
+    }
+    return tree::PositionKey();
+  });
+}
+
+bool IsGarbage(const tree::Journal& journal, const tree::ClusterId& id,
+               const tree::Position& moment) {
+  return journal.Read([&](const tree::Tree& tree) {
+    const tree::Node* node = tree.Find(id);
+    return node != nullptr && KeyOf(moment) >= KeyOf(node->origin()) &&
+           !tree::IsNeeded(tree, *node, KeyOf(moment));
+  });
+}
+
+absl::Status NoLongerRetained() {
+  return absl::InvalidArgumentError(
+      "that part of its history is no longer retained. `coppice history` says what is");
 }
 
 }  // namespace
@@ -78,21 +152,33 @@ absl::StatusOr<Waypoint> Replayer::Reach(const std::shared_ptr<EngineLink>& engi
   if (std::optional<Waypoint> followed = FromBookmark(engine, goal)) return *std::move(followed);
   if (std::optional<Waypoint> borrowed = Shortcut(engine, goal)) return *std::move(borrowed);
   const auto retained = Retain();
-  Shortcuts shortcuts;
-  absl::StatusOr<Waypoint> reached = Replay(engine, goal, shortcuts);
-  if (reached.ok() || !shortcuts.taken) return reached;
+  for (Shortcuts shortcuts;; shortcuts.taken = false) {
+    const size_t unloadable = shortcuts.unloadable.size();
+    const tree::PositionKey start = LatestStart(journal_, goal);
+    absl::StatusOr<Waypoint> reached = Replay(engine, goal, shortcuts);
+    if (shortcuts.unloadable.size() > unloadable) continue;
+    // A checkpoint that has overtaken the replay lets the inputs before it be collected.
+    if (absl::IsDataLoss(reached.status())) {
+      RETURN_IF_ERROR(Blocking([&] { return journal_.CatchUp(); }));
+      if (LatestStart(journal_, goal) > start) continue;
+    }
+    if (reached.ok() || !shortcuts.taken) return reached;
 
-  // A standby has one copy, which may have gone since, and a waypoint may rest on one.
-  if (absl::IsDataLoss(reached.status()) || absl::IsUnavailable(reached.status())) reached_.clear();
-  if (!absl::IsDataLoss(reached.status()) || BugPlanted("standby.trust_the_record")) return reached;
-  shortcuts.allowed = false;
-  return Replay(engine, goal, shortcuts);
+    // A standby has one copy, which may have gone since, and a waypoint may rest on one.
+    if (absl::IsDataLoss(reached.status()) || absl::IsUnavailable(reached.status()))
+      reached_.clear();
+    if (!absl::IsDataLoss(reached.status()) || BugPlanted("standby.trust_the_record"))
+      return reached;
+    shortcuts.allowed = false;
+  }
 }
 
 absl::StatusOr<Waypoint> Replayer::Replay(const std::shared_ptr<EngineLink>& engine,
                                           const Goal& goal, Shortcuts& shortcuts) {
   const WallClock::time_point began = WallClock::now();
-  ASSIGN_OR_RETURN(tree::Recipe recipe, SoundRecipe(goal));
+  absl::StatusOr<tree::Recipe> sound = SoundRecipe(goal, shortcuts.unloadable);
+  if (!sound.ok() && shortcuts.allowed) sound = RecipeDespiteLoss(goal, sound.status());
+  ASSIGN_OR_RETURN(tree::Recipe recipe, std::move(sound));
   RETURN_IF_ERROR(CheckMachineVersion(tree::MachineVersionOf(recipe.checkpoint)));
   const tree::PositionKey recorded = KeyOf(recipe.checkpoint.position());
   const uint64_t skipped_cost_ns = shortcuts.allowed ? SkipToStandby(recipe) : 0;
@@ -109,7 +195,15 @@ absl::StatusOr<Waypoint> Replayer::Replay(const std::shared_ptr<EngineLink>& eng
       at = *nearest;
       shortcuts.taken = true;
     } else if (is_first) {
-      ASSIGN_OR_RETURN(at, Load(engine, recipe.checkpoint, skipped_cost_ns));
+      absl::StatusOr<Waypoint> loaded =
+          Load(engine, recipe.checkpoint, skipped_cost_ns, goal.cluster);
+      if (absl::IsInvalidArgument(loaded.status())) {
+        spdlog::error("a checkpoint of {} does not load: {}", segment.cluster,
+                      std::string(loaded.status().message()));
+        if (!shortcuts.taken) shortcuts.unloadable.insert(recipe.checkpoint.manifest());
+        return absl::DataLossError(loaded.status().message());
+      }
+      ASSIGN_OR_RETURN(at, std::move(loaded));
       Remember(segment.cluster, at);
       FaultPoint("recovery.loaded");
       WarmFor(recipe, at);
@@ -123,19 +217,59 @@ absl::StatusOr<Waypoint> Replayer::Replay(const std::shared_ptr<EngineLink>& eng
   return at;
 }
 
-absl::StatusOr<Waypoint> Replayer::Revisit(Resident& cluster, const tree::Position& moment) {
+absl::Status Replayer::MendOutput(const ResidentPtr& cluster, const StillWanted& still_wanted) {
+  const auto turn = mending_.Take(cluster->id());
+  if (!cluster->tasks().HasDamagedOutput()) return absl::OkStatus();
+  // Or else the store would claim to have what the replay writes.
+  RETURN_IF_ERROR(Blocking([&] { return storage_.store().ScrubIfSuspect(); }));
+  cluster->tasks().SealRunning();
+  const Goal goal = {
+      .cluster = cluster->id(), .until = cluster->position(), .still_wanted = still_wanted};
+  RETURN_IF_ERROR(recorder_.Confirm(cluster));
+  absl::StatusOr<Waypoint> replayed = Reach(cluster->engine(), goal);
+  if (replayed.ok()) cluster->tasks().TakeOutputFrom(replayed->tasks);
+  if (!replayed.ok() || !cluster->tasks().HasDamagedOutput()) return replayed.status();
+
+  // The cut of an earlier replay may share the damaged blocks.
+  const auto retained = Retain();
+  Shortcuts none{.allowed = false};
+  replayed = Replay(cluster->engine(), goal, none);
+  if (replayed.ok()) cluster->tasks().TakeOutputFrom(replayed->tasks);
+  return replayed.status();
+}
+
+absl::StatusOr<Waypoint> Replayer::Revisit(Resident& cluster, const tree::Position& moment,
+                                           const StillWanted& still_wanted) {
   RETURN_IF_ERROR(cluster.Reveal());
   const bool is_a_cut = journal_.Read([&](const tree::Tree& tree) {
     return std::ranges::any_of(tree.Children(cluster.id()), [&](const tree::ClusterId& child) {
       return KeyOf(tree.Find(child)->origin()) == KeyOf(moment);
     });
   });
-  if (!is_a_cut) {
+  // A child that has a checkpoint of its own no longer keeps what led to its cut.
+  if (!is_a_cut || IsGarbage(journal_, cluster.id(), moment)) {
     RETURN_IF_ERROR(WithContext(CheckWasThere(cluster, moment),
                                 fmt::format("cannot go back to cluster {} at {} ns and {} inputs",
                                             cluster.id(), moment.instant_ns(), moment.inputs())));
   }
-  return Reach(cluster.engine(), {.cluster = cluster.id(), .until = moment, .roughly = true});
+  return ReachRetained(cluster, moment, still_wanted);
+}
+
+absl::StatusOr<Waypoint> Replayer::ReachRetained(Resident& cluster, const tree::Position& moment,
+                                                 const StillWanted& still_wanted) {
+  absl::StatusOr<Waypoint> reached = Reach(
+      cluster.engine(),
+      {.cluster = cluster.id(), .until = moment, .roughly = true, .still_wanted = still_wanted});
+  RETURN_IF_ERROR(UnlessCollected(cluster.id(), moment, reached.status()));
+  return reached;
+}
+
+absl::Status Replayer::UnlessCollected(const tree::ClusterId& id, const tree::Position& moment,
+                                       const absl::Status& outcome) {
+  if (!absl::IsDataLoss(outcome)) return outcome;
+  RETURN_IF_ERROR(Blocking([&] { return journal_.CatchUp(); }));
+  RETURN_IF_ERROR(journal_.Get(id).status());
+  return IsGarbage(journal_, id, moment) ? NoLongerRetained() : outcome;
 }
 
 // A child that left by a path that its parent never took would derail the parent's own replay.
@@ -150,18 +284,13 @@ absl::Status Replayer::CheckWasThere(const Resident& cluster, const tree::Positi
   ASSIGN_OR_RETURN(const std::vector<tree::GivenInput> next, Blocking([&] {
                      return journal_.ReadInputs(cluster.id(), moment.inputs(), next_end);
                    }));
-  const bool is_garbage = journal_.Read([&](const tree::Tree& tree) {
-    const tree::Node* node = tree.Find(cluster.id());
-    return node != nullptr && KeyOf(moment) >= KeyOf(node->origin()) &&
-           !tree::IsNeeded(tree, *node, KeyOf(moment));
-  });
+  const bool is_garbage = IsGarbage(journal_, cluster.id(), moment);
   if (is_garbage || absl::IsDataLoss(recipe.status()) || moment.inputs() + next.size() < next_end ||
       (recipe.ok() && recipe->checkpoint.position().inputs() > moment.inputs())) {
     // If it has just been pruned, that is the reason to give.
     RETURN_IF_ERROR(Blocking([&] { return journal_.CatchUp(); }));
     RETURN_IF_ERROR(journal_.Get(cluster.id()).status());
-    return absl::InvalidArgumentError(
-        "that part of its history is no longer retained. `coppice history` says what is");
+    return NoLongerRetained();
   }
   RETURN_IF_ERROR(recipe.status());
   if (recipe->segments.back().cluster != cluster.id()) {
@@ -182,10 +311,11 @@ absl::Status Replayer::CheckWasThere(const Resident& cluster, const tree::Positi
 }
 
 // A damaged checkpoint keeps its record, since a disk that comes back, or a copy, may yet mend it.
-absl::StatusOr<tree::Recipe> Replayer::SoundRecipe(const Goal& goal) {
+absl::StatusOr<tree::Recipe> Replayer::SoundRecipe(const Goal& goal,
+                                                   std::set<std::string> damaged) {
   RETURN_IF_ERROR(recorder_.Sync());
   absl::Status out_of_reach;
-  for (std::set<std::string> damaged;;) {
+  while (true) {
     absl::StatusOr<tree::Recipe> recipe =
         Blocking([&] { return journal_.RecipeFor(goal.cluster, goal.until, damaged); });
     if (!recipe.ok()) {
@@ -201,6 +331,19 @@ absl::StatusOr<tree::Recipe> Replayer::SoundRecipe(const Goal& goal) {
     if (!absl::IsDataLoss(whole)) out_of_reach = whole;
     damaged.insert(checkpoint.manifest());
   }
+}
+
+absl::StatusOr<tree::Recipe> Replayer::RecipeDespiteLoss(const Goal& goal,
+                                                         const absl::Status& loss) {
+  if (!absl::IsDataLoss(loss) && !(absl::IsUnavailable(loss) && journal_.Health().ok()))
+    return loss;
+  absl::StatusOr<tree::Recipe> recipe =
+      Blocking([&] { return journal_.RecipeFor(goal.cluster, goal.until); });
+  if (!recipe.ok()) return loss;
+  tree::Recipe shorter = *recipe;
+  SkipToStandby(shorter);
+  if (KeyOf(shorter.checkpoint.position()) == KeyOf(recipe->checkpoint.position())) return loss;
+  return recipe;
 }
 
 uint64_t Replayer::SkipToStandby(tree::Recipe& recipe) {
@@ -237,15 +380,16 @@ bool Replayer::CanRead(const tree::Standby& standby) {
 }
 
 absl::StatusOr<Waypoint> Replayer::Load(const std::shared_ptr<EngineLink>& engine,
-                                        const tree::Checkpoint& checkpoint,
-                                        uint64_t replay_cost_ns) {
+                                        const tree::Checkpoint& checkpoint, uint64_t replay_cost_ns,
+                                        const tree::ClusterId& on_behalf_of) {
   const Storage::Hold hold = storage_.TakeHold();
-  std::string tasks;
+  TaskLog::Snapshot tasks;
   if (!checkpoint.tasks().empty()) {
-    ASSIGN_OR_RETURN(tasks, storage_.Get(checkpoint.tasks()));
+    ASSIGN_OR_RETURN(tasks, LoadTasks(storage_, checkpoint.tasks()));
   }
-  absl::StatusOr<Waypoint> loaded = LoadWaypoint(
-      engine, checkpoint.manifest(), checkpoint.position().inputs(), tasks, replay_cost_ns);
+  absl::StatusOr<Waypoint> loaded =
+      LoadWaypoint(engine, checkpoint.manifest(), checkpoint.position().inputs(), tasks,
+                   replay_cost_ns, on_behalf_of);
   if (!absl::IsDataLoss(loaded.status())) return loaded;
   return storage_.ExplainLoss(checkpoint.manifest(), loaded.status());
 }
@@ -253,7 +397,8 @@ absl::StatusOr<Waypoint> Replayer::Load(const std::shared_ptr<EngineLink>& engin
 // Only a cluster that nothing has been asked of yet is still at its parent's cut.
 std::optional<Waypoint> Replayer::Shortcut(const std::shared_ptr<EngineLink>& engine,
                                            const Goal& goal) {
-  if (goal.until && goal.recovery) return std::nullopt;  // Its owner is silent.
+  // A loan has only what a fork inherits of the cluster's requests and results.
+  if (goal.until && !goal.machines_only) return std::nullopt;
   if (goal.until) return borrower_.Borrow(engine, goal.cluster, *goal.until);
   const absl::StatusOr<tree::Node> node = journal_.Get(goal.cluster);
   if (!node.ok() || node->parent_id().empty()) return std::nullopt;
@@ -292,6 +437,7 @@ absl::StatusOr<Waypoint> Replayer::Play(const Segment& segment, Waypoint from, c
   const uint64_t began_ns = from.position.instant_ns();
   const uint64_t cost_ns = from.taken.replay_cost_ns();
   Resident scratch(from.cut->engine(), goal.cluster);
+  const auto watch = EndIfUnwanted(scratch, journal_, goal);
   RETURN_IF_ERROR(StartScratch(scratch, from));
   for (const tree::Position& stop : Stops(segment, from.position)) {
     if (goal.recovery) {
@@ -319,7 +465,7 @@ absl::Status Replayer::RunInTurns(Resident& scratch, const Segment& segment, tre
   ReplayQueue::Place place(queue_, goal.cluster, end_ns - at.instant_ns());
   for (uint64_t turn_ns = kFirstTurnNs;;) {
     place.Await(end_ns - at.instant_ns());
-    if (!goal.recovery()) return absl::CancelledError("the replay is no longer wanted");
+    RETURN_IF_ERROR(CheckWanted(journal_, goal));
     const bool is_last = stop.instant_ns() <= at.instant_ns() + turn_ns;
     tree::Position until = stop;
     std::span inputs = InputsBetween(segment, at, stop);
@@ -333,6 +479,7 @@ absl::Status Replayer::RunInTurns(Resident& scratch, const Segment& segment, tre
     engine::Replay manner;
     manner.set_background(goal.background && !place.is_asked_for());
     manner.set_overdue(!manner.background() && place.is_in_front());
+    manner.set_shares_only_core(place.shares_only_core());
     manner.set_roughly(!is_last);
     const WallClock::time_point began = WallClock::now();
     ASSIGN_OR_RETURN(at, RunTo(scratch, inputs, until, manner));
@@ -364,10 +511,12 @@ std::vector<tree::Position> Replayer::Stops(const Segment& segment,
   return in_order;
 }
 
-absl::Status Replayer::Listen(const Waypoint& from, std::span<const tree::Input> inputs,
-                              const tree::Position& until, const engine::Tap& tap,
+absl::Status Replayer::Listen(const Goal& goal, const Waypoint& from,
+                              std::span<const tree::Input> inputs, const engine::Tap& tap,
                               const Hear& hear) {
+  const tree::Position& until = goal.until.value();
   Resident scratch(from.cut->engine());
+  const auto watch = EndIfUnwanted(scratch, journal_, goal);
   RETURN_IF_ERROR(StartScratch(scratch, from));
   engine::Replay manner;
   manner.set_quiet(true);

@@ -26,14 +26,22 @@ std::optional<tree::Checkpoint> LatestCheckpoint(const tree::Journal& journal,
 // Forget. So a family replays its common past once, and shares its pages again afterwards.
 class Replayer {
  public:
+  // It is asked several times a second, even while the engine has stalled the replay, and must not
+  // wait. Once it returns false the replay is Cancelled, and its memory is freed.
+  using StillWanted = std::function<bool()>;
+
   struct Goal {
     tree::ClusterId cluster;
     std::optional<tree::Position> until;  // By default, as far as the journal goes.
     bool background = false;              // It can wait, unless a client asks for the cluster.
     bool roughly = false;                 // As in engine::Replay.
-    // If set, the replay is to recover the cluster. It takes turns in the ReplayQueue, and is
-    // Cancelled once this returns false.
-    std::function<bool()> recovery;
+    // If set, the replay is to recover the cluster, and takes turns in the ReplayQueue.
+    StillWanted recovery;
+    StillWanted still_wanted;  // For any other replay.
+    // Otherwise the replay ends as NotFound when the cluster is pruned.
+    bool for_descendants = false;
+    // Its requests and results are not wanted, so a cut that its owner lends will do for `until`.
+    bool machines_only = false;
   };
 
   Replayer(tree::Journal& journal, Storage& storage, Borrower& borrower, Recorder& recorder);
@@ -42,18 +50,30 @@ class Replayer {
   absl::StatusOr<Waypoint> Reach(const std::shared_ptr<EngineLink>& engine, const Goal& goal);
   // The same for a point that a client names. InvalidArgument unless the cluster was there, and
   // that part of its history is still kept.
-  absl::StatusOr<Waypoint> Revisit(Resident& cluster, const tree::Position& moment);
+  absl::StatusOr<Waypoint> Revisit(Resident& cluster, const tree::Position& moment,
+                                   const StillWanted& still_wanted);
+  // Reach, for a point that was retained a moment ago. InvalidArgument if it has been collected.
+  absl::StatusOr<Waypoint> ReachRetained(Resident& cluster, const tree::Position& moment,
+                                         const StillWanted& still_wanted);
+  // The outcome of a replay to or from `moment`, but InvalidArgument in place of DataLoss if the
+  // cluster no longer retains that. Nothing keeps a replay's inputs from being collected.
+  absl::Status UnlessCollected(const tree::ClusterId& id, const tree::Position& moment,
+                               const absl::Status& outcome);
+  // If the disk has damaged tasks' output, recomputes as much of it as the history can. The replay
+  // is in a copy, so the cluster comes to no harm if its checkpoint is damaged too.
+  absl::Status MendOutput(const ResidentPtr& cluster, const StillWanted& still_wanted);
   // Plays these inputs again in a copy that is then dropped, and passes on each of the engine's
   // replies, with the frames that `tap` saw. An error from `hear` ends it.
   using Hear = std::function<absl::Status(const engine::Reply&)>;
-  absl::Status Listen(const Waypoint& from, std::span<const tree::Input> inputs,
-                      const tree::Position& until, const engine::Tap& tap, const Hear& hear);
+  absl::Status Listen(const Goal& goal, const Waypoint& from, std::span<const tree::Input> inputs,
+                      const engine::Tap& tap, const Hear& hear);
   absl::StatusOr<Waypoint> Load(const std::shared_ptr<EngineLink>& engine,
-                                const tree::Checkpoint& checkpoint, uint64_t replay_cost_ns = 0);
+                                const tree::Checkpoint& checkpoint, uint64_t replay_cost_ns = 0,
+                                const tree::ClusterId& on_behalf_of = "");
 
   // Replays the cluster's own inputs from one of its cuts to a later point that the journal has.
   absl::StatusOr<Waypoint> PlayOn(const tree::ClusterId& id, Waypoint from,
-                                  const tree::Position& until);
+                                  const tree::Position& until, const StillWanted& still_wanted);
   // While the result lasts, the cluster's next recovery starts at this cut of its own. The journal
   // must have the cut's position.
   using Bookmark = std::shared_ptr<const Waypoint>;
@@ -74,6 +94,8 @@ class Replayer {
   struct Shortcuts {
     bool allowed = true;
     bool taken = false;
+    // The manifests of checkpoints that are whole in the store, and yet do not load.
+    std::set<std::string> unloadable;
   };
   absl::StatusOr<Waypoint> Replay(const std::shared_ptr<EngineLink>& engine, const Goal& goal,
                                   Shortcuts& shortcuts);
@@ -89,7 +111,9 @@ class Replayer {
   // The point as another host still holds it, if one does.
   std::optional<Waypoint> Shortcut(const std::shared_ptr<EngineLink>& engine, const Goal& goal);
   std::optional<Waypoint> FromBookmark(const std::shared_ptr<EngineLink>& engine, const Goal& goal);
-  absl::StatusOr<tree::Recipe> SoundRecipe(const Goal& goal);
+  absl::StatusOr<tree::Recipe> SoundRecipe(const Goal& goal, std::set<std::string> damaged = {});
+  // The recipe from a checkpoint that cannot be read, if a standby can take its place. Else `loss`.
+  absl::StatusOr<tree::Recipe> RecipeDespiteLoss(const Goal& goal, const absl::Status& loss);
   // Makes the recipe begin at the latest standby on its way that can be had, if there is one.
   // Returns the replay cost of what that skips.
   uint64_t SkipToStandby(tree::Recipe& recipe);
@@ -117,7 +141,8 @@ class Replayer {
 
   std::unordered_map<tree::ClusterId, Waypoints> reached_;
   std::unordered_map<tree::ClusterId, std::weak_ptr<const Waypoint>> bookmarks_;
-  Turns turns_;  // By cluster.
+  Turns turns_;    // By cluster.
+  Turns mending_;  // Likewise.
   ReplayQueue queue_;
   uint64_t begun_ = 0;
   std::set<uint64_t> under_way_;  // Each one's value of `begun_`.

@@ -14,7 +14,8 @@ Replayer::Bookmark Replayer::SetBookmark(const tree::ClusterId& id, Waypoint cut
 }
 
 absl::StatusOr<Waypoint> Replayer::PlayOn(const tree::ClusterId& id, Waypoint from,
-                                          const tree::Position& until) {
+                                          const tree::Position& until,
+                                          const StillWanted& still_wanted) {
   const uint64_t first = from.position.inputs();
   if (tree::KeyOf(from.position) > tree::KeyOf(until) || first > until.inputs()) {
     return absl::InvalidArgumentError("a replay cannot go backwards");
@@ -31,7 +32,8 @@ absl::StatusOr<Waypoint> Replayer::PlayOn(const tree::ClusterId& id, Waypoint fr
     }
     for (tree::GivenInput& given : inputs) segment.inputs.push_back(std::move(given.input));
   }
-  return Play(segment, std::move(from), {.cluster = id}, until.instant_ns());
+  return Play(segment, std::move(from), {.cluster = id, .still_wanted = still_wanted},
+              until.instant_ns());
 }
 
 // Any failure only means that the caller must replay from a checkpoint.
@@ -45,7 +47,7 @@ std::optional<Waypoint> Replayer::FromBookmark(const std::shared_ptr<EngineLink>
 
   const auto horizon = Blocking([&] { return journal_.Horizon(goal.cluster); });
   if (!horizon.ok()) return std::nullopt;
-  absl::StatusOr<Waypoint> reached = PlayOn(goal.cluster, *bookmark, *horizon);
+  absl::StatusOr<Waypoint> reached = PlayOn(goal.cluster, *bookmark, *horizon, goal.recovery);
   return reached.ok() ? std::optional(*std::move(reached)) : std::nullopt;
 }
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/fault_point.h"
+#include "cluster/shape.h"
 #include "host/clusters/input_record.h"
 
 namespace coppice {
@@ -11,6 +12,14 @@ namespace {
 // A smaller change in what the daemon holds for a cluster is not worth a message to the engine.
 constexpr uint64_t kChargeStepBytes = 64_KiB;
 constexpr std::chrono::seconds kWarmsUpWithin{3};
+
+// Between the engine's form and the journal's.
+void CopyStall(const auto& from, auto& to) {
+  to.set_machine(from.machine());
+  to.set_place(from.place());
+  to.set_since_ns(from.since_ns());
+  to.set_in_doubt(from.in_doubt());
+}
 
 }  // namespace
 
@@ -114,6 +123,7 @@ void Resident::OnEvent(engine::Event& event) {
     tasks_.Note(output);
   }
   Reached(ToRecord(event.position()));
+  if (event.has_agent_stalls()) NoteStalls(event.agent_stalls());
   if (!event.unanswered().empty()) CancelUnanswered(event);
   changed_.Notify();
   ReportCharge(event.acknowledge());
@@ -132,8 +142,93 @@ void Resident::CancelUnanswered(const engine::Event& event) {
   engine_->Tell(std::move(request));
 }
 
+// The horizon moves with them, so that they are always those of the point where it comes back.
+void Resident::NoteStalls(const engine::AgentStalls& stalls) {
+  agent_stalls_.Clear();
+  for (const engine::AgentStalls::Stall& stall : stalls.stalls()) {
+    if (agent_stalls_.agent_stalls_size() == kMaxMembers) break;
+    CopyStall(stall, *agent_stalls_.add_agent_stalls());
+  }
+  agent_stalls_.set_look_is_unfinished(stalls.look_is_unfinished());
+  if (Reveal().ok()) RecordTimers().IgnoreError();
+}
+
+absl::Status Resident::NoteIdleness(const engine::ClusterStatus& status) {
+  if (status.paused()) return absl::OkStatus();  // As it is while it is being launched.
+  std::optional<tree::PositionKey> idle_at;
+  if (status.idle()) {
+    Reached(ToRecord(status.position()));
+    idle_at = tree::KeyOf(ToRecord(status.position()));
+  }
+  if (std::exchange(idle_at_, idle_at) == idle_at) return absl::OkStatus();
+  RETURN_IF_ERROR(Reveal());
+  return RecordTimers();
+}
+
+absl::Status Resident::NoteAdvanceInPause(const std::string& request_id, int64_t revision) {
+  constexpr size_t kMostNoted = 32;
+  std::erase_if(advances_in_pause_, [&](const tree::Timers::Advance& advance) {
+    const RequestRecord* mark = tasks_.FindRequest(advance.request_id());
+    return mark != nullptr && mark->advance_until_ns() <= position_.instant_ns();
+  });
+  if (advances_in_pause_.size() == kMostNoted) advances_in_pause_.erase(advances_in_pause_.begin());
+  tree::Timers::Advance& advance = advances_in_pause_.emplace_back();
+  advance.set_request_id(request_id);
+  advance.set_revision(revision);
+  return RecordTimers();
+}
+
+std::vector<std::string> Resident::AdvancesBefore(int64_t revision) const {
+  std::vector<std::string> ids = tasks_.AdvancesBeyond(position_.instant_ns());
+  for (const tree::Timers::Advance& advance : advances_in_pause_) {
+    if (advance.revision() >= revision) std::erase(ids, advance.request_id());
+  }
+  return ids;
+}
+
+absl::Status Resident::RecordTimers() {
+  RETURN_IF_ERROR(status_);
+  tree::Timers timers = agent_stalls_;
+  for (const auto& advance : advances_in_pause_) *timers.add_advances_in_pause() = advance;
+  if (idle_at_) {
+    timers.mutable_idle_at()->set_instant_ns(idle_at_->first);
+    timers.mutable_idle_at()->set_inputs(idle_at_->second);
+  }
+  const WallClock::time_point now = WallClock::now();
+  for (const auto& [task, deadline] : stream_deadlines_) {
+    tree::Timers::Deadlines& lists = *timers.mutable_deadlines();
+    lists.add_machines(task.first);
+    lists.add_commands(task.second);
+    lists.add_allowed_us(deadline.allowed_us);
+    lists.add_left_ms(
+        std::chrono::ceil<std::chrono::milliseconds>(std::max(deadline.at, now) - now).count());
+  }
+  return journal_ == nullptr ? absl::OkStatus() : journal_->RecordTimers(id_, timers);
+}
+
+void Resident::RestoreTimers(const tree::Timers& timers) {
+  if (timers.has_idle_at()) idle_at_ = {timers.idle_at().instant_ns(), timers.idle_at().inputs()};
+  advances_in_pause_.assign(timers.advances_in_pause().begin(), timers.advances_in_pause().end());
+  const tree::Timers::Deadlines& lists = timers.deadlines();
+  const int count = std::min({lists.machines_size(), lists.commands_size(), lists.allowed_us_size(),
+                              lists.left_ms_size()});
+  for (int i = 0; i < count; ++i) {
+    stream_deadlines_[{lists.machines(i), lists.commands(i)}] = {
+        lists.allowed_us(i), WallClock::now() + std::chrono::milliseconds(lists.left_ms(i))};
+  }
+  if (timers.agent_stalls().empty()) return;
+  *agent_stalls_.mutable_agent_stalls() = timers.agent_stalls();
+  agent_stalls_.set_look_is_unfinished(timers.look_is_unfinished());
+  engine::Request request;
+  request.mutable_restore_stalls()->set_cluster(engine_id_);
+  engine::AgentStalls& stalls = *request.mutable_restore_stalls()->mutable_stalls();
+  for (const auto& stall : timers.agent_stalls()) CopyStall(stall, *stalls.add_stalls());
+  stalls.set_look_is_unfinished(timers.look_is_unfinished());
+  engine_->Tell(std::move(request));
+}
+
 void Resident::ReportCharge(uint64_t acknowledged) {
-  const uint64_t bytes = tasks_.held_bytes() + offered_bytes_;
+  const uint64_t bytes = tasks_.memory_bytes() + offered_bytes_;
   const uint64_t change = std::max(bytes, charged_bytes_) - std::min(bytes, charged_bytes_);
   if (acknowledged == 0 && change < kChargeStepBytes) return;
   charged_bytes_ = bytes;

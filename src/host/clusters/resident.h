@@ -1,10 +1,12 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
 #include <unordered_map>
 
+#include "host/clusters/digest_trail.h"
 #include "host/clusters/engine_link.h"
 #include "host/clusters/task_log.h"
 #include "tree/journal.h"
@@ -42,6 +44,11 @@ class Resident {
   void NoteStoredInput(uint64_t bytes) { stored_input_bytes_ += bytes; }
   void NoteCopied(uint64_t bytes) { copied_bytes_ += bytes; }
   TaskLog& tasks() { return tasks_; }
+  // They end with the resident, since a recovery may stop short of them and take another path.
+  DigestTrail& digests() { return digests_; }
+  // The task log's count of changes when the record of a fork last took in its requests.
+  std::optional<uint64_t> changes_at_fork() const { return changes_at_fork_; }
+  void NoteFork(uint64_t changes) { changes_at_fork_ = changes; }
   // Notified of every event, and when it opens or ends.
   Condition& changed() { return changed_; }
 
@@ -77,6 +84,25 @@ class Resident {
   // Queues position() for the journal. After the next sync, no recovery stops short of it.
   absl::Status Reveal();
 
+  // What is counted in wall time goes into the journal, so that a move or a recovery goes on from
+  // there. The time in which no host had the cluster is not counted.
+  struct StreamDeadline {
+    uint64_t allowed_us = 0;
+    WallClock::time_point at;
+  };
+  using StreamDeadlines = std::map<std::pair<uint32_t, uint64_t>, StreamDeadline>;
+  StreamDeadlines& stream_deadlines() { return stream_deadlines_; }  // By machine and command.
+  // Takes in whether its idle limit has stopped its clock, and queues that if it is news.
+  absl::Status NoteIdleness(const engine::ClusterStatus& status);
+  // Whether that is so at position(), as far as is known.
+  bool is_idle() const { return idle_at_ == tree::KeyOf(position_); }
+  // An advance begins while the tree, at this revision, has the cluster paused.
+  absl::Status NoteAdvanceInPause(const std::string& request_id, int64_t revision);
+  // The unfinished advances that a pause ends, if it was recorded at this revision.
+  std::vector<std::string> AdvancesBefore(int64_t revision) const;
+  absl::Status RecordTimers();
+  void RestoreTimers(const tree::Timers& timers);
+
   // Has the engine charge the cluster for what the daemon holds for it, if that has changed.
   // `acknowledged` is as in engine::Charge.
   void ReportCharge(uint64_t acknowledged = 0);
@@ -92,6 +118,7 @@ class Resident {
 
   void OnEvent(engine::Event& event);
   void CancelUnanswered(const engine::Event& event);
+  void NoteStalls(const engine::AgentStalls& stalls);
   void Record(Offered& offered);
 
   const std::shared_ptr<EngineLink> engine_;
@@ -104,7 +131,13 @@ class Resident {
   engine::Control::Run last_told_ = engine::Control::PAUSE;
   absl::Status status_;
   tree::Position position_;
+  std::optional<tree::PositionKey> idle_at_;
+  StreamDeadlines stream_deadlines_;
+  tree::Timers agent_stalls_;  // Only that part of them.
+  std::vector<tree::Timers::Advance> advances_in_pause_;
   TaskLog tasks_;
+  DigestTrail digests_;
+  std::optional<uint64_t> changes_at_fork_;
   uint64_t received_bytes_ = 0;
   uint64_t sent_bytes_ = 0;
   uint64_t stored_input_bytes_ = 0;

@@ -41,12 +41,14 @@ Input ReseedFor(const tree::ClusterId& id) {
 
 }  // namespace
 
-absl::StatusOr<ResidentPtr> Residents::Get(const tree::ClusterId& id) {
-  ASSIGN_OR_RETURN(const std::vector<ResidentPtr> clusters, Get({&id, 1}));
+absl::StatusOr<ResidentPtr> Residents::Get(const tree::ClusterId& id,
+                                           const StillWanted& still_wanted) {
+  ASSIGN_OR_RETURN(const std::vector<ResidentPtr> clusters, Get({&id, 1}, still_wanted));
   return clusters[0];
 }
 
-absl::StatusOr<std::vector<ResidentPtr>> Residents::Get(std::span<const tree::ClusterId> ids) {
+absl::StatusOr<std::vector<ResidentPtr>> Residents::Get(std::span<const tree::ClusterId> ids,
+                                                        const StillWanted& still_wanted) {
   std::vector<ResidentPtr> clusters;
   std::vector<decltype(replayer_.queue().AskFor(""))> asking;
   for (const tree::ClusterId& id : ids) {
@@ -55,13 +57,40 @@ absl::StatusOr<std::vector<ResidentPtr>> Residents::Get(std::span<const tree::Cl
     NoteUse(id);
   }
   for (const ResidentPtr& cluster : clusters) {
-    // A recovery or a move may be in a write that has no outcome until etcd is back.
-    while (!cluster->changed().AwaitFor(kHealthCheckEvery, [&] { return IsSettled(*cluster); })) {
-      RETURN_IF_ERROR(journal_.Health());
-    }
+    RETURN_IF_ERROR(AwaitSettled(*cluster, still_wanted));
     RETURN_IF_ERROR(cluster->status());
   }
   return clusters;
+}
+
+absl::StatusOr<std::vector<absl::StatusOr<ResidentPtr>>> Residents::GetEach(
+    std::span<const tree::ClusterId> ids, const StillWanted& still_wanted) {
+  std::vector<absl::StatusOr<ResidentPtr>> clusters;
+  std::vector<decltype(replayer_.queue().AskFor(""))> asking;
+  for (const tree::ClusterId& id : ids) {
+    const absl::StatusOr<ResidentPtr>& cluster = clusters.emplace_back(FindOrRecover(id));
+    if (absl::IsUnavailable(cluster.status())) return cluster.status();
+    if (!cluster.ok()) continue;
+    if (!IsSettled(**cluster)) asking.push_back(replayer_.queue().AskFor(id));
+    NoteUse(id);
+  }
+  for (absl::StatusOr<ResidentPtr>& cluster : clusters) {
+    if (!cluster.ok()) continue;
+    RETURN_IF_ERROR(AwaitSettled(**cluster, still_wanted));
+    const absl::Status status = (*cluster)->status();
+    if (absl::IsUnavailable(status)) return status;
+    if (!status.ok()) cluster = status;
+  }
+  return clusters;
+}
+
+absl::Status Residents::AwaitSettled(Resident& cluster, const StillWanted& still_wanted) {
+  // A recovery or a move may be in a write that has no outcome until etcd is back.
+  while (!cluster.changed().AwaitFor(kHealthCheckEvery, [&] { return IsSettled(cluster); })) {
+    RETURN_IF_ERROR(journal_.Health());
+    if (still_wanted && !still_wanted()) return absl::CancelledError("the client has gone");
+  }
+  return absl::OkStatus();
 }
 
 ResidentPtr Residents::Find(const tree::ClusterId& id) const {
@@ -98,6 +127,8 @@ void Residents::Launch(std::span<const ResidentPtr> clusters, const tree::Settin
       cluster->Offer("", std::move(hang_up), "", *first_inputs.mutable_submit());
     }
     if (!settings.paused()) cluster->Tell(engine::Control::RESUME, *resume.mutable_control());
+    // Only a recovery finds one idle, and that launches it alone.
+    if (resume.has_control() && cluster->is_idle()) resume.mutable_control()->set_idle(true);
     cluster->Open();
   }
   if (first_inputs.has_submit()) engine_->Tell(std::move(first_inputs));
@@ -196,7 +227,11 @@ absl::Status Residents::Recover(const ResidentPtr& cluster, bool background) {
   RETURN_IF_ERROR(StartAgain(*cluster, horizon, node.settings()));
   FaultPoint("recovery.started");
   if (KeyOf(horizon.position) != KeyOf(node.origin())) cluster->NoteRecovered();
+  if (BugPlanted("recovery.stalls")) cluster->changed().Await([&] { return IsSettled(*cluster); });
   if (BugPlanted("recovery.slow_start")) Sleep(std::chrono::seconds(3));
+  ASSIGN_OR_RETURN(const tree::Timers timers,
+                   Blocking([&] { return journal_.TimersOf(cluster->id()); }));
+  cluster->RestoreTimers(timers);
   // A pause that its last owner prepared may have been recorded meanwhile, and settled without it.
   ASSIGN_OR_RETURN(const tree::Node now, journal_.Get(cluster->id()));
   Launch({&cluster, 1}, now.settings(), node.origin());

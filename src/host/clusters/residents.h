@@ -25,9 +25,15 @@ class Residents {
         engine_(engine),
         repair_(std::move(repair)) {}
 
-  // Waits until the cluster is open. One that is quarantined is refused.
-  absl::StatusOr<ResidentPtr> Get(const tree::ClusterId& id);
-  absl::StatusOr<std::vector<ResidentPtr>> Get(std::span<const tree::ClusterId> ids);
+  // Waits until the cluster is open. One that is quarantined is refused. If the caller stops
+  // wanting it, this is Cancelled, and the recovery goes on.
+  using StillWanted = std::function<bool()>;
+  absl::StatusOr<ResidentPtr> Get(const tree::ClusterId& id, const StillWanted& still_wanted = {});
+  absl::StatusOr<std::vector<ResidentPtr>> Get(std::span<const tree::ClusterId> ids,
+                                               const StillWanted& still_wanted = {});
+  // The same, but one that is pruned, quarantined or lost has an error of its own.
+  absl::StatusOr<std::vector<absl::StatusOr<ResidentPtr>>> GetEach(
+      std::span<const tree::ClusterId> ids, const StillWanted& still_wanted = {});
   // Null unless it is open now.
   ResidentPtr Find(const tree::ClusterId& id) const;
   std::vector<ResidentPtr> AllOpen() const;
@@ -56,6 +62,7 @@ class Residents {
 
  private:
   absl::StatusOr<ResidentPtr> FindOrRecover(const tree::ClusterId& id);
+  absl::Status AwaitSettled(Resident& cluster, const StillWanted& still_wanted);
   absl::Status Recover(const ResidentPtr& cluster, bool background);
   bool IsLongUnused(const tree::ClusterId& id) const;
   bool NeedsNoLoading(const tree::Node& node);

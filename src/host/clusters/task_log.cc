@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/fault_point.h"
+
 namespace coppice {
 namespace {
 
@@ -14,7 +16,9 @@ constexpr uint64_t kPieceOverheadBytes = 96;
 // output are joined. So the overhead is a few percent, even if the streams alternate at every byte.
 constexpr int kMaxUnjoinedPieces = 64;
 constexpr uint64_t kBlockBytes = 4_KiB;
-constexpr uint64_t kSerializedPartBytes = 2_MiB;
+// A task keeps less than this of its output outside blocks, while it runs and once it has ended.
+constexpr uint64_t kUnsealedBytes = 64_KiB;
+constexpr uint64_t kUnsealedResultBytes = 1_KiB;
 
 uint64_t EndOf(const Output::Data& data) { return data.offset() + data.bytes().size(); }
 
@@ -59,84 +63,166 @@ uint64_t ForgetOutput(TaskRecord& task, uint64_t before_offset) {
   return freed_bytes;
 }
 
-}  // namespace
-
-TaskLogRecord TaskLog::Snapshot::ToRecord() const {
-  TaskLogRecord record = copied_;
-  if (shared_ == nullptr) return record;
-  for (const auto& [key, task] : shared_->tasks) {
-    if (task->ended_at <= changes_) *record.add_tasks() = task->record;
+// Does nothing unless some of the first `blocks` have just as much of each stream as
+// `replacements`.
+using Blocks = std::vector<std::shared_ptr<OutputBlock>>;
+void ReplaceFirstBlocks(Blocks& blocks, Blocks replacements) {
+  uint64_t stdout_bytes = 0;
+  uint64_t stderr_bytes = 0;
+  for (const auto& block : replacements) {
+    stdout_bytes += block->stdout_bytes();
+    stderr_bytes += block->stderr_bytes();
   }
-  for (const auto& [id, request] : shared_->requests) {
-    if (request.noted_at <= changes_) (*record.mutable_requests())[id] = request.record;
+  auto rest = blocks.begin();
+  for (; stdout_bytes > 0 || stderr_bytes > 0; ++rest) {
+    if (rest == blocks.end()) return;
+    if ((*rest)->stdout_bytes() > stdout_bytes || (*rest)->stderr_bytes() > stderr_bytes) return;
+    stdout_bytes -= (*rest)->stdout_bytes();
+    stderr_bytes -= (*rest)->stderr_bytes();
   }
-  return record;
+  replacements.insert(replacements.end(), rest, blocks.end());
+  blocks = std::move(replacements);
 }
 
-// Serialized messages that are put end to end parse as one.
-std::string TaskLog::Snapshot::Serialize(absl::FunctionRef<void()> pause) const {
-  std::string bytes = copied_.SerializeAsString();
-  if (shared_ == nullptr) return bytes;
-  TaskLogRecord part;
-  for (const auto& [id, request] : shared_->requests) {
-    if (request.noted_at <= changes_) (*part.mutable_requests())[id] = request.record;
-  }
-  std::vector<TaskKey> ended;
-  uint64_t most_bytes = bytes.size() + part.ByteSizeLong();
-  for (const auto& [key, task] : shared_->tasks) {
-    if (task->ended_at > changes_) continue;
-    ended.push_back(key);
-    most_bytes += task->held_bytes;
-  }
-  bytes.reserve(most_bytes);
-  uint64_t part_bytes = 0;
-  for (const TaskKey& key : ended) {
-    const auto task = shared_->tasks.find(key);
-    if (task == shared_->tasks.end() || task->second->ended_at > changes_) continue;
-    *part.add_tasks() = task->second->record;
-    part_bytes += task->second->held_bytes;
-    if (part_bytes < kSerializedPartBytes) continue;
-    std::exchange(part, {}).AppendToString(&bytes);
-    part_bytes = 0;
-    pause();
-  }
-  part.AppendToString(&bytes);
+}  // namespace
+
+std::chrono::seconds TaskLog::Retention() {
+  return BugPlanted("host.short_retention") ? 20s : kRetention;
+}
+
+uint64_t TaskLog::Task::output_bytes() const {
+  uint64_t bytes = 0;
+  for (const auto& block : blocks) bytes += block->stdout_bytes() + block->stderr_bytes();
+  for (const Output::Data& data : record.output()) bytes += data.bytes().size();
   return bytes;
 }
 
-TaskLog::Snapshot TaskLog::Snapshot::Inherited() const {
-  TaskLogRecord record;
-  for (const TaskRecord& task : copied_.tasks()) {
-    if (!task.streaming() || task.has_ended()) continue;
-    TaskRecord& inherited = *record.add_tasks() = task;
-    ForgetOutput(inherited, UINT64_MAX);
-    inherited.set_severed(task.is_connection());
-    inherited.set_attached(false);
+bool TaskLog::Task::has_lost_output() const {
+  return record.output_lost() || std::ranges::any_of(blocks, &OutputBlock::is_lost);
+}
+
+bool TaskLog::Task::has_damaged_output() const {
+  return std::ranges::any_of(blocks, &OutputBlock::is_damaged);
+}
+
+void TaskLog::Task::NoteDelivered() {
+  delivered = asked_for = true;
+  unwanted_for = {};
+  in_doubt_for.reset();
+  for (const auto& block : blocks) block->NoteDelivered();
+}
+
+absl::StatusOr<TaskRecord> TaskLog::Task::Read(OutputReader& reader, uint64_t stdout_offset,
+                                               uint64_t stderr_offset, uint64_t max_bytes) const {
+  if (has_lost_output()) return absl::DataLossError("the output is no longer kept");
+  TaskRecord view = record;
+  if (blocks.empty()) return view;
+  auto last = std::move(*view.mutable_output());
+  view.clear_output();
+  uint64_t read_bytes = 0;
+  for (const std::shared_ptr<OutputBlock>& block : std::vector(blocks)) {
+    const uint64_t stdout_end = view.forgotten_stdout_bytes() + block->stdout_bytes();
+    const uint64_t stderr_end = view.forgotten_stderr_bytes() + block->stderr_bytes();
+    if (read_bytes == 0 && stdout_end <= stdout_offset && stderr_end <= stderr_offset) {
+      view.set_forgotten_stdout_bytes(stdout_end);
+      view.set_forgotten_stderr_bytes(stderr_end);
+      continue;
+    }
+    if (read_bytes >= max_bytes) {
+      view.clear_output_closed();
+      view.clear_ended();
+      return view;
+    }
+    ASSIGN_OR_RETURN(const std::string pieces, reader.Read(*block));
+    if (!view.MergeFromString(pieces)) return absl::DataLossError("the output is malformed");
+    read_bytes += pieces.size();
   }
-  return Snapshot(std::move(record));
+  for (Output::Data& data : last) *view.add_output() = std::move(data);
+  return view;
+}
+
+std::shared_ptr<const TaskLog::Entries> TaskLog::NoEntries() {
+  static const auto& kNone = *new std::shared_ptr<const Entries>(std::make_shared<Entries>());
+  return kNone;
+}
+
+TaskLog::Snapshot TaskLog::Snapshot::Inherited() const {
+  auto streams = std::make_shared<std::vector<Task>>();
+  for (const Task& task : *running_) {
+    if (!task.record.streaming()) continue;
+    TaskRecord& inherited = streams->emplace_back().record = task.record;
+    ForgetOutput(inherited, UINT64_MAX);
+    inherited.set_severed(inherited.is_connection());
+    inherited.set_attached(false);
+    streams->back().held_bytes = kTaskOverheadBytes;
+  }
+  Snapshot snapshot;
+  snapshot.running_ = std::move(streams);
+  return snapshot;
 }
 
 TaskLog::TaskLog(const Snapshot& snapshot) {
-  TaskLogRecord record = snapshot.ToRecord();
-  for (TaskRecord& saved : *record.mutable_tasks()) {
-    auto pieces = std::move(*saved.mutable_output());
-    saved.clear_output();
-    RecordOf(saved.machine(), saved.command()) = saved;
-    Task& task = *FindTask(saved.machine(), saved.command());
-    for (Output::Data& data : pieces) Charge(task, AppendOutput(task.record, std::move(data)));
-    task.suspended = true;  // As is every command that an engine finds in a cut.
-    if (saved.has_ended()) NoteEnded(task);
+  std::vector<const Task*> tasks;
+  for (const auto& [key, task] : snapshot.shared_->tasks) {
+    if (task->ended_at <= snapshot.changes_) tasks.push_back(task.get());
   }
-  for (const auto& [id, request] : record.requests()) entries_->requests[id].record = request;
+  std::ranges::sort(tasks, {}, &Task::ended_at);
+  for (const Task& task : *snapshot.running_) tasks.push_back(&task);
+  for (const Task* task : tasks) {
+    held_bytes_ += task->held_bytes - kTaskOverheadBytes;
+    sealed_bytes_ += task->sealed_bytes;
+    Restore({.record = task->record,
+             .blocks = task->blocks,
+             .held_bytes = task->held_bytes - kTaskOverheadBytes,
+             .sealed_bytes = task->sealed_bytes,
+             .delivered = task->delivered,
+             .in_doubt_for = task->in_doubt_for});
+  }
+  for (const auto& [id, request] : snapshot.shared_->requests) {
+    if (request.noted_at <= snapshot.changes_) entries_->requests[id].record = request.record;
+  }
+  entries_->last_forgotten = snapshot.shared_->last_forgotten;
+}
+
+void TaskLog::Restore(Task task) {
+  const TaskKey key = {task.record.machine(), task.record.command()};
+  Task& restored = *(entries_->tasks[key] = std::make_shared<Task>(std::move(task)));
+  Charge(restored, kTaskOverheadBytes);
+  restored.suspended = true;  // As is every command that an engine finds in a cut.
+  restored.asked_for = true;
+  running_.insert(key);
+  if (!restored.record.has_ended()) return;
+  NoteEnded(restored);
+  if (restored.delivered) restored.NoteDelivered();
+  if (!restored.delivered && !restored.in_doubt_for) restored.in_doubt_for = 0s;
 }
 
 TaskLog::Snapshot TaskLog::Snap() const {
+  auto running = std::make_shared<std::vector<Task>>();
+  for (const TaskKey& key : running_) running->push_back(*entries_->tasks.at(key));
   Snapshot snapshot;
-  for (const TaskKey& key : running_)
-    *snapshot.copied_.add_tasks() = entries_->tasks.at(key)->record;
+  snapshot.running_ = std::move(running);
   snapshot.shared_ = entries_;
   snapshot.changes_ = changes_;
   return snapshot;
+}
+
+void TaskLog::AddOutput(Task& task, Output::Data data) {
+  Charge(task, AppendOutput(task.record, std::move(data)));
+  if (!task.record.streaming()) Seal(task, kUnsealedBytes);
+}
+
+void TaskLog::Seal(Task& task, uint64_t least_bytes) {
+  if (task.held_bytes - task.sealed_bytes < least_bytes) return;
+  uint64_t bytes = 0;
+  for (const Output::Data& data : task.record.output()) bytes += data.bytes().size();
+  if (bytes < least_bytes) return;
+  TaskRecord pieces;
+  pieces.mutable_output()->Swap(task.record.mutable_output());
+  task.blocks.push_back(std::make_shared<OutputBlock>(pieces, own_block_bytes_));
+  bytes += pieces.output_size() * kPieceOverheadBytes;
+  task.sealed_bytes += bytes;
+  sealed_bytes_ += bytes;
 }
 
 void TaskLog::Note(const std::string& request_id, const Input& input, uint64_t request_digest) {
@@ -147,6 +233,9 @@ void TaskLog::Note(const std::string& request_id, const Input& input, uint64_t r
     request.record.set_request_digest(request_digest);
     if (input.mark().has_cancellation()) {
       *request.record.mutable_cancellation() = input.mark().cancellation();
+    }
+    if (const uint64_t advance_ns = input.mark().advance_ns(); advance_ns != 0) {
+      request.record.set_advance_until_ns(input.instant_ns() + advance_ns);
     }
     request.noted_at = ++changes_;
   }
@@ -180,7 +269,7 @@ void TaskLog::Note(Output& output) {
   if (output.has_data()) {
     if (output.data().end()) record.set_output_closed(true);
     if (output.data().bytes().empty()) return;
-    Charge(*task, AppendOutput(record, std::move(*output.mutable_data())));
+    AddOutput(*task, std::move(*output.mutable_data()));
     ForgetGranted(*task);
   } else if (output.has_consumed()) {
     record.set_consumed_bytes(output.consumed().total_bytes());
@@ -210,7 +299,7 @@ void TaskLog::ForgetGranted(Task& task) {
 
 // It frees an eighth more than it must, so that it seldom has to look through all the tasks.
 void TaskLog::LimitResults() {
-  if (held_bytes_ <= kMaxResultBytes) return;
+  if (held_bytes_ <= kMaxResultBytes || keeps_every_result_) return;
   std::vector<const Task*> results;
   uint64_t result_bytes = 0;
   std::map<uint32_t, uint64_t> last_ended_at;  // By machine.
@@ -221,7 +310,10 @@ void TaskLog::LimitResults() {
   for (const auto& [key, task] : entries_->tasks) {
     if (!task->record.has_ended() || task.use_count() > 1) continue;
     if (task->ended_at == last_ended_at[key.first]) continue;
-    if (task->promised && !task->delivered && task->unwanted_for <= kAbandonedAfter) continue;
+    if (task->in_doubt_for && *task->in_doubt_for <= Retention()) continue;
+    // Its client may be fetching the request's other results, from any host and at any pace.
+    if (task->promised && !task->delivered) continue;
+    if (task->asked_for && task->unwanted_for <= kAbandonedAfter) continue;
     results.push_back(task.get());
     result_bytes += task->held_bytes;
   }
@@ -231,12 +323,13 @@ void TaskLog::LimitResults() {
   for (const Task* task : results) {
     if (result_bytes <= kMaxResultBytes / 8 * 7) break;
     result_bytes -= task->held_bytes;
-    held_bytes_ -= task->held_bytes;
+    NoteForgotten(*task);
     entries_->tasks.erase({task->record.machine(), task->record.command()});
   }
 }
 
 void TaskLog::NoteEnded(Task& task) {
+  Seal(task, kUnsealedResultBytes);
   task.unwanted_for = {};
   task.ended_at = ++changes_;
   running_.erase({task.record.machine(), task.record.command()});
@@ -264,6 +357,19 @@ std::shared_ptr<TaskLog::Task> TaskLog::FindTask(uint32_t machine, uint64_t comm
   return found == entries_->tasks.end() ? nullptr : found->second;
 }
 
+void TaskLog::NoteForgotten(const Task& task) {
+  held_bytes_ -= task.held_bytes;
+  sealed_bytes_ -= task.sealed_bytes;
+  uint64_t& last = entries_->last_forgotten[task.record.machine()];
+  last = std::max(last, task.record.command());
+}
+
+bool TaskLog::HasForgotten(uint32_t machine, uint64_t command) const {
+  const auto last = entries_->last_forgotten.find(machine);
+  return last != entries_->last_forgotten.end() && command != 0 && command <= last->second &&
+         FindTask(machine, command) == nullptr;
+}
+
 std::string TaskLog::RequestOf(const TaskRecord& task) const {
   for (const auto& [id, request] : entries_->requests) {
     if (request.record.machine() == task.machine() && request.record.command() == task.command()) {
@@ -271,6 +377,66 @@ std::string TaskLog::RequestOf(const TaskRecord& task) const {
     }
   }
   return "";
+}
+
+bool TaskLog::HasDamagedOutput() const {
+  return std::ranges::any_of(entries_->tasks,
+                             [](const auto& entry) { return entry.second->has_damaged_output(); });
+}
+
+void TaskLog::SealRunning() {
+  for (const TaskKey& key : running_) {
+    if (Task& task = *entries_->tasks.at(key); !task.record.streaming()) Seal(task, 1);
+  }
+}
+
+// It replaces all that it can, since damage is found only by reading.
+void TaskLog::TakeOutputFrom(const Snapshot& replayed) {
+  TaskLog twins(replayed);
+  twins.SealRunning();
+  for (const auto& [key, task] : entries_->tasks) {
+    const std::shared_ptr<Task> twin = twins.FindTask(key.first, key.second);
+    if (twin == nullptr || twin->has_lost_output() || task->blocks.empty()) continue;
+    if (!twin->record.has_ended()) {
+      ReplaceFirstBlocks(task->blocks, twin->blocks);
+    } else if (task->record.has_ended()) {
+      task->record = twin->record;
+      task->blocks = twin->blocks;
+    }
+  }
+}
+
+void TaskLog::GiveUpDamagedOutput() {
+  for (const auto& [key, task] : entries_->tasks) {
+    for (const auto& block : task->blocks) block->GiveUpIfDamaged();
+  }
+}
+
+std::vector<std::pair<std::string_view, const RequestRecord*>> TaskLog::RequestsSince(
+    std::optional<uint64_t> changes, size_t most) const {
+  if (changes == changes_) return {};
+  std::vector<std::pair<std::string_view, const Request*>> found;
+  for (const auto& [id, request] : entries_->requests) {
+    if (request.record.has_cancellation() || (changes && request.noted_at <= *changes)) continue;
+    found.emplace_back(id, &request);
+  }
+  std::ranges::sort(found, std::greater(), [](const auto& each) {
+    return std::pair(each.second->record.instant_ns(), each.second->noted_at);
+  });
+  std::vector<std::pair<std::string_view, const RequestRecord*>> latest;
+  for (size_t i = 0; i < std::min(found.size(), most); ++i) {
+    latest.emplace_back(found[i].first, &found[i].second->record);
+  }
+  return latest;
+}
+
+std::vector<std::string> TaskLog::AdvancesBeyond(uint64_t instant_ns) const {
+  std::vector<std::string> ids;
+  for (const auto& [id, request] : entries_->requests) {
+    if (request.record.advance_until_ns() > instant_ns) ids.push_back(id);
+  }
+  std::ranges::sort(ids);
+  return ids;
 }
 
 std::vector<Input> TaskLog::HangUps() const {
@@ -296,12 +462,20 @@ TaskRecord& TaskLog::RecordOf(uint32_t machine, uint64_t command) {
   return task->record;
 }
 
-std::vector<std::shared_ptr<TaskLog::Task>> TaskLog::Sweep() {
+std::vector<std::shared_ptr<TaskLog::Task>> TaskLog::Sweep(
+    absl::FunctionRef<bool(std::string_view)> is_asked_for) {
+  for (auto& [id, request] : entries_->requests) {
+    if (!is_asked_for(id) || BugPlanted("host.forget_the_unanswered")) continue;
+    request.unwanted_for = {};
+    const auto task = FindTask(request.record.machine(), request.record.command());
+    if (task == nullptr) continue;
+    task->asked_for = true;
+    if (task->record.has_ended()) task->unwanted_for = {};
+  }
   LimitResults();
-  uint64_t delivered_bytes = 0;
   for (const auto& [key, task] : entries_->tasks) {
     task->unwanted_for = task.use_count() > 1 ? 0s : task->unwanted_for + 1s;
-    if (task->delivered) delivered_bytes += task->held_bytes - kTaskOverheadBytes;
+    if (task->in_doubt_for && *task->in_doubt_for <= Retention()) *task->in_doubt_for += 1s;
   }
 
   std::vector<std::shared_ptr<Task>> abandoned;
@@ -312,7 +486,7 @@ std::vector<std::shared_ptr<TaskLog::Task>> TaskLog::Sweep() {
       // A connection's client always has a call waiting, unless it is dead or its peer has stalled.
       const bool has_client = !task.record.streaming() || task.record.attached();
       if ((has_client && task.unwanted_for > kAbandonedAfter) ||
-          (task.record.is_connection() && task.unwanted_for > kRetention)) {
+          (task.record.is_connection() && task.unwanted_for > Retention())) {
         abandoned.push_back(entry.second);
         task.unwanted_for = {};
       }
@@ -322,14 +496,10 @@ std::vector<std::shared_ptr<TaskLog::Task>> TaskLog::Sweep() {
     const bool detached =
         task.record.streaming() && !task.record.is_connection() && !task.record.attached();
     if (detached && !task.delivered) return false;
-    if (task.delivered && delivered_bytes > kRetainedBytes && task.unwanted_for > kBriefRetention) {
-      delivered_bytes -= task.held_bytes - kTaskOverheadBytes;
-      return true;
-    }
-    return task.unwanted_for > kRetention;
+    if (task.unwanted_for <= Retention()) return false;
+    NoteForgotten(task);
+    return true;
   });
-  held_bytes_ = 0;
-  for (const auto& [key, task] : entries_->tasks) held_bytes_ += task->held_bytes;
 
   for (auto& [id, request] : entries_->requests) {
     const bool has_task =
@@ -337,7 +507,7 @@ std::vector<std::shared_ptr<TaskLog::Task>> TaskLog::Sweep() {
     request.unwanted_for = has_task ? 0s : request.unwanted_for + 1s;
   }
   std::erase_if(entries_->requests,
-                [](const auto& entry) { return entry.second.unwanted_for > kRetention; });
+                [](const auto& entry) { return entry.second.unwanted_for > Retention(); });
   return abandoned;
 }
 

@@ -37,7 +37,9 @@ absl::StatusOr<std::vector<CommandResult>> RunAll(Recorder& recorder, const Resi
     if (!call.Await(cluster->changed(), over)) return absl::CancelledError("the client has gone");
     RETURN_IF_ERROR(cluster->status());
     CommandResult& result = results.emplace_back(task->record.ended());
-    for (const Output::Data& data : task->record.output()) result.output += data.bytes();
+    OutputReader reader;
+    ASSIGN_OR_RETURN(const TaskRecord whole, task->Read(reader));
+    for (const Output::Data& data : whole.output()) result.output += data.bytes();
   }
   return results;
 }

@@ -3,7 +3,8 @@
 namespace coppice {
 
 absl::StatusOr<Waypoint> TakeWaypoint(Resident& cluster, std::optional<engine::Start> siblings) {
-  Waypoint waypoint{.cut = std::make_shared<HeldCut>(cluster.engine())};
+  Waypoint waypoint{.cut = std::make_shared<HeldCut>(
+                        cluster.engine(), cluster.engine()->NodeOf(cluster.engine_id()))};
   engine::Request request;
   request.mutable_take_cut()->set_cluster(cluster.engine_id());
   request.mutable_take_cut()->set_cut(waypoint.cut->id());
@@ -23,17 +24,12 @@ bool IsAt(const Waypoint& cut, const tree::Position& position) {
          (position.fingerprint().empty() || cut.position.fingerprint() == position.fingerprint());
 }
 
-std::string SerializeTasks(const Waypoint& cut) {
-  return cut.tasks.Serialize([] { Sleep(std::chrono::microseconds(100)); });
-}
-
 absl::StatusOr<Waypoint> LoadWaypoint(const std::shared_ptr<EngineLink>& engine,
                                       const std::string& manifest, uint64_t inputs,
-                                      const std::string& tasks, uint64_t replay_cost_ns) {
-  Waypoint waypoint{.cut = std::make_shared<HeldCut>(engine)};
-  TaskLogRecord record;
-  if (!record.ParseFromString(tasks)) return absl::DataLossError("bad task log");
-  waypoint.tasks = TaskLog::Snapshot(std::move(record));
+                                      TaskLog::Snapshot tasks, uint64_t replay_cost_ns,
+                                      const tree::ClusterId& on_behalf_of) {
+  Waypoint waypoint{.cut = std::make_shared<HeldCut>(engine, on_behalf_of),
+                    .tasks = std::move(tasks)};
   engine::Request request;
   request.mutable_load()->set_cut(waypoint.cut->id());
   request.mutable_load()->set_checkpoint(manifest);

@@ -25,13 +25,12 @@ absl::StatusOr<Waypoint> TakeWaypoint(Resident& cluster,
 // Whether the cut is at this position, with the same fingerprint if the position has one.
 bool IsAt(const Waypoint& cut, const tree::Position& position);
 
-// Its TaskLogRecord. Guests decide how large that is, so other fibers run meanwhile.
-std::string SerializeTasks(const Waypoint& cut);
-
-// Opens a checkpoint, whose pages are fetched as they are needed. `tasks` is a TaskLogRecord.
+// Opens a checkpoint, whose pages are fetched as they are needed. A crash in the work on it is
+// blamed `on_behalf_of`, or if that is empty, fails the call for good.
 absl::StatusOr<Waypoint> LoadWaypoint(const std::shared_ptr<EngineLink>& engine,
                                       const std::string& manifest, uint64_t inputs,
-                                      const std::string& tasks, uint64_t replay_cost_ns = 0);
+                                      TaskLog::Snapshot tasks, uint64_t replay_cost_ns = 0,
+                                      const tree::ClusterId& on_behalf_of = "");
 
 // Has the engine fetch its memory ahead of need.
 void Warm(const Waypoint& cut, engine::Warm::Part part = engine::Warm::ALL,

@@ -10,20 +10,26 @@ constexpr std::chrono::seconds kKeptWithoutRoom{10};
 
 }  // namespace
 
-absl::StatusOr<peer::Done> Arrivals::Follow(const peer::FollowRequest& request) {
+absl::StatusOr<peer::Done> Arrivals::Follow(const peer::FollowRequest& request, const Call& call) {
   const WallClock::time_point received = WallClock::now();
   const tree::ClusterId& id = request.cluster();
   Waypoint from;
   if (request.has_standby()) {
     ASSIGN_OR_RETURN(from, OpenFirstCut(request));
     FaultPoint("fleet.move_opened");
+  } else if (request.from_journal()) {
+    RETURN_IF_ERROR(router_.CatchUp());
+    tree::Position until = request.until();
+    until.clear_digest();
+    ASSIGN_OR_RETURN(from, replayer_.Reach(std::shared_ptr(engine_), {id, until}));
   } else if (const auto found = followed_.find(id); found != followed_.end()) {
     from = *found->second.cut;
   } else {
     return absl::UnavailableError(
         fmt::format("{} has lost its cut of cluster {}", journal_.host().name(), id));
   }
-  ASSIGN_OR_RETURN(Waypoint cut, replayer_.PlayOn(id, std::move(from), request.until()));
+  ASSIGN_OR_RETURN(Waypoint cut, replayer_.PlayOn(id, std::move(from), request.until(),
+                                                  [&] { return !call.abandoned(); }));
   followed_[id] = {replayer_.SetBookmark(id, std::move(cut)), request, received};
   FaultPoint("fleet.move_replayed");
   return peer::Done();
@@ -33,7 +39,8 @@ absl::StatusOr<Waypoint> Arrivals::OpenFirstCut(const peer::FollowRequest& reque
   RETURN_IF_ERROR(router_.CatchUp());
   const std::shared_ptr<EngineLink> engine = engine_;
   const tree::Standby& standby = request.standby();
-  ASSIGN_OR_RETURN(Waypoint cut, replayer_.Load(engine, standby.cut(), standby.replay_cost_ns()));
+  ASSIGN_OR_RETURN(Waypoint cut, replayer_.Load(engine, standby.cut(), standby.replay_cost_ns(),
+                                                request.cluster()));
   if (request.warm()) Warm(cut, engine::Warm::ITS_OWN);
   return cut;
 }

@@ -7,7 +7,9 @@
 #include <set>
 
 #include "base/fault_point.h"
+#include "base/watchdog.h"
 #include "host/fleet/heirs.h"
+#include "store/disk_calls.h"
 
 namespace coppice {
 namespace {
@@ -16,6 +18,9 @@ using namespace std::chrono_literals;
 
 // After an outage or a start, for the other hosts to find etcd too.
 constexpr auto kSettling = 8s;
+// A host whose own disk has stalled for so long would be no better an owner, and others' disks may
+// have stalled with it. It counts as out of touch.
+constexpr int kLooksUntilDiskStalled = 10s / kLookForHangsEvery;
 // When most hosts are missing, they are more likely restarting than gone.
 constexpr auto kWaitForMost = 15s;
 constexpr auto kPingLimit = 500ms;
@@ -65,7 +70,9 @@ absl::Status Failover::AdoptOrphans() {
 
 std::vector<std::string> Failover::Overdue() {
   const WallClock::time_point now = WallClock::now();
-  if (!journal_.Health().ok()) in_touch_since_ = now;
+  if (!journal_.Health().ok() || LastLookAtDiskCalls() >= kLooksUntilDiskStalled) {
+    in_touch_since_ = now;
+  }
   const Census census = journal_.Read(
       [&](const tree::Tree& tree) { return TakeCensus(tree, journal_.host().name()); });
   std::erase_if(lost_since_, [&](const auto& entry) { return !census.lost.contains(entry.first); });

@@ -220,6 +220,9 @@ void Gauge::Update(Entry& entry, const tree::Node& node, const Resident& cluster
 absl::Status Gauge::Measure(EngineLink& engine, uint64_t inherited_bytes) {
   engine::Request request;
   request.mutable_read_status()->set_all_clusters(true);
+  if (!BugPlanted("host.no_disk_shares")) {
+    request.mutable_read_status()->set_disk_room_bytes(std::max<uint64_t>(disk_.free_bytes, 1));
+  }
   ASSIGN_OR_RETURN(engine::Reply reply, engine.Call(std::move(request)));
 
   std::unordered_map<uint64_t, const engine::ClusterStatus*> by_id;
@@ -234,6 +237,7 @@ absl::Status Gauge::Measure(EngineLink& engine, uint64_t inherited_bytes) {
   for (const ResidentPtr& cluster : residents_.AllOpen()) {
     if (!by_id.contains(cluster->engine_id())) continue;
     const engine::ClusterStatus& status = *by_id[cluster->engine_id()];
+    cluster->NoteIdleness(status).IgnoreError();  // It fails only if the cluster has left.
     journal_.Read([&](const tree::Tree& tree) {
       const tree::Node* node = tree.Find(cluster->id());
       if (node == nullptr || node->pruned() || node->owner() != journal_.host().name()) return;

@@ -67,11 +67,20 @@ absl::Status Mover::MoveClaimed(const tree::ClusterId& id, const Destination& de
 }
 
 std::shared_ptr<const void> Mover::Claim(const tree::ClusterId& id) {
-  move_ended_.Await([&] { return !moving_.contains(id); });
+  changed_.Await([&] { return !moving_.contains(id); });
   moving_.insert(id);
   return {nullptr, [this, id](const void*) {
             moving_.erase(id);
-            move_ended_.Notify();
+            overdue_.erase(id);
+            changed_.Notify();
+          }};
+}
+
+std::shared_ptr<const void> Mover::Detain(const tree::ClusterId& id) {
+  changed_.Await([&] { return !overdue_.contains(id); });
+  return {nullptr, [this, entry = detained_.insert(id)](const void*) {
+            detained_.erase(entry);
+            changed_.Notify();
           }};
 }
 
@@ -87,6 +96,11 @@ absl::Status Mover::MoveTo(const tree::ClusterId& id, Seating::Seats& room) {
   if (const absl::StatusOr<ResidentPtr> cluster = residents_.Get(id); cluster.ok()) {
     departure.cluster = *cluster;
     status = Prepare(departure, host, rounds);
+    if (status.ok() && detained_.contains(id)) {
+      overdue_.insert(id);
+      changed_.Await([&] { return !detained_.contains(id); });
+      status = Prepare(departure, host, rounds);
+    }
     if (status.ok() && BugPlanted("move.stop_late")) AwaitAnotherInput(**cluster);
   } else if (ToError(cluster.status()).reason() != v1::Error::QUARANTINED) {
     // One that is quarantined cannot be run, so it moves as its history stands.
@@ -108,12 +122,22 @@ absl::Status Mover::MoveTo(const tree::ClusterId& id, Seating::Seats& room) {
 }
 
 absl::Status Mover::Prepare(Departure& departure, const std::string& host, Rounds& rounds) {
-  RETURN_IF_ERROR(
-      Converge(kShortRoundOfPages, rounds.pages_ms, [&] { return SendStandby(departure, host); }));
-  FaultPoint("fleet.move_sent");
+  absl::Status sent =
+      Converge(kShortRoundOfPages, rounds.pages_ms, [&] { return SendStandby(departure, host); });
+  if (sent.ok()) FaultPoint("fleet.move_sent");
   // A host of an earlier release replays from the standby once the cluster is its own.
   if (!journal_.Read([&](const tree::Tree& tree) { return tree::KnowsMoves(tree, host); })) {
-    return absl::OkStatus();
+    return sent;
+  }
+  // A standby passes through this host's store, whose failure may be the reason for the move. The
+  // cluster stays in RAM here until the other host has rebuilt it without one.
+  if (!sent.ok()) {
+    if (!departure.cluster->status().ok()) return sent;
+    spdlog::warn("{} is to replay {}, since no standby could be sent: {}", host,
+                 departure.cluster->id(), std::string(sent.message()));
+    departure.request.clear_standby();
+    departure.request.set_from_journal(true);
+    if (!HaveFollowed(departure, host).ok()) return sent;
   }
   return Converge(kShortRoundOfReplay, rounds.replays_ms,
                   [&] { return HaveFollowed(departure, host); });

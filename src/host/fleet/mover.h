@@ -41,6 +41,10 @@ class Mover {
   // A move that is under way ends first, so that it cannot take the cluster away afterwards.
   absl::Status MoveAndPin(const tree::ClusterId& id, const std::string& host);
 
+  // Keeps the cluster on this host while the result lasts, for long work that a move would waste. A
+  // move that is already waiting for such work goes first, and the cluster may then have left.
+  [[nodiscard]] std::shared_ptr<const void> Detain(const tree::ClusterId& id);
+
   const std::set<tree::ClusterId>& moving() const { return moving_; }
   struct Counts {
     uint64_t moved = 0;
@@ -80,7 +84,9 @@ class Mover {
   Standbys& standbys_;
 
   std::set<tree::ClusterId> moving_;
-  Condition move_ended_;
+  std::multiset<tree::ClusterId> detained_;
+  std::set<tree::ClusterId> overdue_;  // Those whose moves have had to wait, and have yet to end.
+  Condition changed_;
   Counts counts_;
 };
 

@@ -124,6 +124,12 @@ absl::Status Peers::Exchange::Open(bool came_with_moves) {
   if (came_with_moves && !peers_.journal_.Read(knows_moves)) return LacksCall(host_);
   was_connected_ = link_->channel->GetState(/*try_to_connect=*/false) == GRPC_CHANNEL_READY;
   context_.AddMetadata(kForwardedHeader, "yes");
+  if (const tree::Attempt* attempt = terms_.attempt; attempt != nullptr && !attempt->host.empty()) {
+    context_.AddMetadata(kAttemptHeader, std::to_string(attempt->number));
+    context_.AddMetadata(kArrivalHeader, fmt::format("{} {}", attempt->revision, attempt->host));
+    context_.AddMetadata(
+        kOrderHeader, fmt::format("{} {}", attempt->follows_inputs_to_revision, attempt->client));
+  }
   if (terms_.limit == WallClock::duration::zero()) return absl::OkStatus();
   // On the monotonic clock, which nobody can set.
   context_.set_deadline(gpr_time_add(gpr_now(GPR_CLOCK_MONOTONIC),
@@ -158,7 +164,8 @@ absl::Status Peers::Exchange::Outcome() const {
   const auto found = trailers.find(kErrorTrailer);
   v1::Error error;
   if (found != trailers.end() && error.ParseFromArray(found->second.data(), found->second.size())) {
-    return FromError(error);
+    return trailers.contains(kOvertakenTrailer) ? tree::AsOvertaken(FromError(error))
+                                                : FromError(error);
   }
   if (ending_.error_code() == grpc::StatusCode::UNIMPLEMENTED) return LacksCall(host_);
   const absl::Status silence = absl::UnavailableError(fmt::format(

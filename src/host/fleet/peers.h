@@ -24,6 +24,10 @@ using ApiStub = v1::Coppice::Stub;
 
 // Marks a public call as another host's. Whoever gets it answers for itself, and passes nothing on.
 inline constexpr char kForwardedHeader[] = "coppice-forwarded";
+// "REVISION HOST" of the client's attempt that such a call is part of.
+inline constexpr char kArrivalHeader[] = "coppice-arrival-bin";
+// "REVISION CLIENT" of the same: see tree::Attempt::follows_inputs_to_revision.
+inline constexpr char kOrderHeader[] = "coppice-order-bin";
 
 // Calls other hosts by name, over mutual TLS. A connection is made when it is first needed, and
 // follows its host to a new address. Thread-safe: a call suspends a fiber or blocks a thread.
@@ -37,6 +41,7 @@ class Peers {
     Lane lane = Lane::kControl;
     // Asked several times a second, by the caller's own fiber or thread. False cancels the call.
     std::function<bool()> still_wanted;
+    const tree::Attempt* attempt = nullptr;  // If the call is made for a client.
   };
 
   // It must last as long as the process.
@@ -118,7 +123,8 @@ class Peers {
     };
     return is(&PeerStub::AsyncEcho) || is(&PeerStub::AsyncWarn) || is(&PeerStub::AsyncForecast) ||
            is(&PeerStub::AsyncPreload) || is(&PeerStub::AsyncFollow) ||
-           is(&PeerStub::AsyncProlong) || is(&ApiStub::AsyncCancel) || is(&ApiStub::AsyncMove);
+           is(&PeerStub::AsyncProlong) || is(&PeerStub::AsyncShareWaitingForks) ||
+           is(&ApiStub::AsyncCancel) || is(&ApiStub::AsyncMove);
   }
 
   // gRPC's side of one call.

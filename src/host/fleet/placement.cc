@@ -209,7 +209,11 @@ Plan ShareOut(uint32_t count, const peer::Demand& each, std::span<const Candidat
   }
   Plan plan;
   std::vector<uint32_t> room;
-  for (const Candidate& candidate : candidates) room.push_back(candidate.room);
+  // Under no ceiling does a host have more seats than this.
+  constexpr uint32_t kMostSeats = tree::kMaxGroupSize;
+  count = std::min<uint64_t>(count, candidates.size() * kMostSeats);
+  for (const Candidate& candidate : candidates)
+    room.push_back(std::min(candidate.room, kMostSeats));
   plan.within_room = std::accumulate(room.begin(), room.end(), uint64_t{0}) >= count;
   if (!plan.within_room) std::ranges::fill(room, count);
 

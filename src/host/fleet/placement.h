@@ -44,7 +44,8 @@ enum class Packing {
 // Each host that is not the parent's must fetch the cut, so this uses no more than `packing` asks
 // for, and the nearest kin first. It goes above a pressure of 1 only if it must, and then
 // everywhere alike. Among hosts that are about as good it draws lots, so that planners who cannot
-// see each other choose differently.
+// see each other choose differently. No host gets more than the largest group, so some of a larger
+// `count` may be left out.
 Plan ShareOut(uint32_t count, const peer::Demand& each, std::span<const Candidate> candidates,
               absl::BitGenRef random, Packing packing = Packing::kLevel);
 

@@ -47,6 +47,14 @@ TEST_F(Placement, FillsTheParentsHostAndThenOneOther) {
   EXPECT_THAT(Share(48).counts, ElementsAre(0, 10, 38));
 }
 
+TEST_F(Placement, EndsWhenAskedForMoreThanTheHostsCanEverSeat) {
+  AddHost(0, 0);
+  EXPECT_THAT(Spread(600).counts, ElementsAre(512));
+  AddHost(0, 0);
+  hosts[1].room = 10;
+  EXPECT_THAT(Share(600).counts, ElementsAre(300, 300));
+}
+
 TEST_F(Placement, FreeMemoryIsNoUseWithoutCpus) {
   AddHost(30, 0, Candidate::kCut);
   AddHost(28, 0);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/fault_point.h"
+#include "engine/reserved_bytes.h"
 #include "host/fleet/load_report.h"
 
 namespace coppice {
@@ -15,6 +16,10 @@ constexpr int kMostAttempts = 3;
 
 using Promise = decltype(std::declval<Gauge>().Promise({}, 0, 0));
 
+bool HasOrphans(const tree::Tree& tree) {
+  return std::ranges::any_of(tree.Owners(), [&](const auto& host) { return !tree.IsAlive(host); });
+}
+
 }  // namespace
 
 struct Reservations::Reservation {
@@ -24,7 +29,8 @@ struct Reservations::Reservation {
   ~Reservation() { engine->DropRoom(room); }
 
   // Holds memory for as many of `count` clusters as fit, in place of any that it held before.
-  absl::StatusOr<engine::Reserved> SetAside(const peer::ReserveRequest& request, uint32_t count) {
+  absl::StatusOr<engine::Reserved> SetAside(const peer::ReserveRequest& request, uint32_t count,
+                                            uint64_t owed_bytes) {
     engine::Request set_aside;
     engine::Reserve& reserve = *set_aside.mutable_reserve();
     reserve.set_room(room);
@@ -32,6 +38,7 @@ struct Reservations::Reservation {
     reserve.set_machines(request.machines());
     reserve.set_memory_bytes(request.memory_bytes());
     reserve.set_stay_paused(request.paused());
+    reserve.set_owed_bytes(owed_bytes);
     ASSIGN_OR_RETURN(const engine::Reply answer, engine->Call(std::move(set_aside)));
     return answer.reserved();
   }
@@ -45,8 +52,11 @@ struct Reservations::Reservation {
 
 // A prune that was acknowledged elsewhere may have made room.
 absl::StatusOr<peer::ReserveReply> Reservations::Reserve(const peer::ReserveRequest& request) {
+  // This host may have been given some of a lost host's clusters a moment ago.
+  if (journal_.Read(HasOrphans)) RETURN_IF_ERROR(router_.CatchUp());
   ASSIGN_OR_RETURN(peer::ReserveReply reply, OutlastRivals(request));
-  if (reply.refusal().empty() || !router_.HasCompany()) return reply;
+  // Catching up outlasts most rivals too, so the planted bug must skip it.
+  if (reply.refusal().empty() || BugPlanted("admission.ignore_rivals")) return reply;
   if (reply.count() > 0) Release(request.clusters(0));
   RETURN_IF_ERROR(router_.CatchUp());
   return OutlastRivals(request);
@@ -99,13 +109,15 @@ absl::StatusOr<peer::ReserveReply> Reservations::TryToReserve(const peer::Reserv
   auto reservation = std::make_shared<Reservation>(engine_);
   reservation->promise.emplace(gauge_.Promise(applicants, request.machines(), verdict.count));
   // Memory is asked about all of them, so that a fork that would not fit is told that.
-  ASSIGN_OR_RETURN(const engine::Reserved memory, reservation->SetAside(request, applicants.count));
+  ASSIGN_OR_RETURN(const engine::Reserved memory,
+                   reservation->SetAside(request, applicants.count, OwedBytes()));
   reply.set_count(memory.count());
   reply.set_refusal(memory.refusal());
   reply.set_count_if_empty(std::min<uint64_t>(memory.count_if_empty(), verdict.count_if_empty));
   reply.set_retry_after_seconds(verdict.retry_after_seconds);
   if (verdict.count < memory.count()) {
-    ASSIGN_OR_RETURN(const engine::Reserved fewer, reservation->SetAside(request, verdict.count));
+    ASSIGN_OR_RETURN(const engine::Reserved fewer,
+                     reservation->SetAside(request, verdict.count, OwedBytes()));
     reply.set_count(fewer.count());
     if (memory.refusal().empty()) {
       reply.set_refusal(verdict.refusal);
@@ -121,9 +133,30 @@ absl::StatusOr<peer::ReserveReply> Reservations::TryToReserve(const peer::Reserv
                                request.clusters().begin() + reply.count());
   Release(request.clusters(0));  // An earlier attempt to move the same cluster may have left one.
   awaited_[request.clusters(0)] = reservation;
-  Spawn([this, reservation] { AwaitArrival(*reservation); });
+  covered_.insert(reservation->clusters.begin(), reservation->clusters.end());
+  Spawn([this, reservation] {
+    AwaitArrival(*reservation);
+    for (const tree::ClusterId& id : reservation->clusters) covered_.erase(covered_.find(id));
+  });
   FaultPoint("fleet.room_reserved");
   return reply;
+}
+
+uint64_t Reservations::OwedBytes() const {
+  return journal_.Read([&](const tree::Tree& tree) {
+    uint64_t bytes = 0;
+    for (const tree::Node* node : tree.OwnedBy(journal_.host().name())) {
+      const tree::ClusterId& id = node->id();
+      if (residents_.Find(id) != nullptr || covered_.contains(id)) continue;
+      if (residents_.IsUnloaded(id) || absl::IsDataLoss(residents_.LastFailure(id))) continue;
+      // A stepped cluster gives back its room when it rests, and a kept one may never be loaded.
+      const tree::Settings& settings = node->settings();
+      const bool rests = settings.paused() || settings.stepped();
+      if (!settings.quarantined().empty() || (rests && settings.is_protected())) continue;
+      bytes += ReservedBytes(node->machines_size(), node->memory_bytes(), rests);
+    }
+    return bytes;
+  });
 }
 
 peer::LoadReport Reservations::Report() const {

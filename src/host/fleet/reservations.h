@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <unordered_set>
 
 #include "host/fleet/gauge.h"
 #include "host/fleet/router.h"
@@ -37,6 +38,9 @@ class Reservations {
   absl::StatusOr<peer::ReserveReply> OutlastRivals(const peer::ReserveRequest& request);
   absl::StatusOr<peer::ReserveReply> TryToReserve(const peer::ReserveRequest& request);
   void AwaitArrival(Reservation& reservation);
+  // What the clusters that the journal gives this host will reserve once they have been recovered.
+  // The engine cannot refuse them that, and knows nothing of it until then.
+  uint64_t OwedBytes() const;
 
   const tree::Journal& journal_;
   const std::shared_ptr<EngineLink>& engine_;  // The current one.
@@ -45,6 +49,7 @@ class Reservations {
   Gauge& gauge_;
 
   std::map<tree::ClusterId, std::shared_ptr<Reservation>> awaited_;  // By the first cluster.
+  std::unordered_multiset<tree::ClusterId> covered_;  // By reservations, until they have started.
   uint64_t releases_ = 0;
   Condition changed_;
 };

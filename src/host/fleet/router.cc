@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/fault_point.h"
+#include "host/loop/errors.h"
 #include "tree/versions.h"
 
 namespace coppice {
@@ -20,6 +21,33 @@ absl::Status CheckNoneStranded(const tree::Journal& journal, Router::Ids ids) {
     for (const tree::ClusterId& id : ids) RETURN_IF_ERROR(tree::CheckNotStranded(tree, id));
     return absl::OkStatus();
   });
+}
+
+const tree::Node* FindUnpruned(const tree::Tree& tree, const tree::ClusterId& id) {
+  const tree::Node* node = tree.Find(id);
+  return node == nullptr || node->pruned() ? nullptr : node;
+}
+
+const tree::Node* FirstUnpruned(const tree::Tree& tree, Router::Ids ids) {
+  for (const tree::ClusterId& id : ids) {
+    if (const tree::Node* node = FindUnpruned(tree, id)) return node;
+  }
+  return nullptr;
+}
+
+std::vector<Router::Share> ShareByOwner(const tree::Tree& tree, Router::Ids ids) {
+  const tree::Node* first = FirstUnpruned(tree, ids);
+  const std::string first_owner = first != nullptr ? first->owner() : "";
+  std::vector<Router::Share> shares;
+  for (int place = 0; const tree::ClusterId& id : ids) {
+    const tree::Node* node = FindUnpruned(tree, id);
+    const std::string& owner = node != nullptr ? node->owner() : first_owner;
+    auto share = std::ranges::find(shares, owner, &Router::Share::owner);
+    if (share == shares.end()) share = shares.insert(share, {owner});
+    share->ids.push_back(id);
+    share->places.push_back(place++);
+  }
+  return shares;
 }
 
 }  // namespace
@@ -47,21 +75,18 @@ absl::Status Router::CatchUpUnlessOwn(Ids ids) {
 }
 
 absl::Status Router::CatchUpToGrant(uint64_t ttl_us) {
-  return ttl_us != 0 && HasCompany() ? CatchUp() : absl::OkStatus();
+  return ttl_us != 0 ? CatchUp() : absl::OkStatus();
 }
 
 absl::StatusOr<std::vector<Router::Share>> Router::Split(Ids ids) const {
   return journal_.Read([&](const tree::Tree& tree) -> absl::StatusOr<std::vector<Share>> {
-    std::vector<Share> shares;
-    for (int place = 0; const tree::ClusterId& id : ids) {
-      ASSIGN_OR_RETURN(const tree::Node* node, tree.FindLive(id));
-      auto share = std::ranges::find(shares, node->owner(), &Share::owner);
-      if (share == shares.end()) share = shares.insert(share, {node->owner()});
-      share->ids.push_back(id);
-      share->places.push_back(place++);
-    }
-    return shares;
+    for (const tree::ClusterId& id : ids) RETURN_IF_ERROR(tree.FindLive(id).status());
+    return ShareByOwner(tree, ids);
   });
+}
+
+std::vector<Router::Share> Router::SplitWithMissing(Ids ids) const {
+  return journal_.Read([&](const tree::Tree& tree) { return ShareByOwner(tree, ids); });
 }
 
 absl::Status Router::Follow(
@@ -72,29 +97,33 @@ absl::Status Router::Follow(
   if (call.forwarded() || !Split(ids).ok()) RETURN_IF_ERROR(CatchUpUnlessOwn(ids));
 
   for (int attempt = 0; attempt < kMaxAttempts;) {
-    const std::vector<int64_t> revisions = Revisions(ids);
+    const std::vector<uint64_t> epochs = Epochs(ids);
+    const size_t paused = CountPaused(ids);
     const std::string owner = OwnerOf(ids);
     if (owner.empty() || (owner != self && call.forwarded())) return Moving(ids[0]);
     RETURN_IF_ERROR(CheckNoneStranded(journal_, ids));
+    if (!call.attempt().request_id.empty()) RETURN_IF_ERROR(journal_.CheckAttempt(call.attempt()));
     // A prune is for the owner to report, since it may have an answer on its way.
     const auto still_wanted = [&] {
-      return !call.abandoned() && (OwnerOf(ids) == owner || !Split(ids).ok());
+      const auto all_pruned = [&](const tree::Tree& tree) { return !FirstUnpruned(tree, ids); };
+      return !call.abandoned() && (OwnerOf(ids) == owner || journal_.Read(all_pruned));
     };
-    absl::Status status = owner == self ? here() : there(owner, {.still_wanted = still_wanted});
+    absl::Status status =
+        owner == self ? here()
+                      : there(owner, {.still_wanted = still_wanted, .attempt = &call.attempt()});
 
     if (status.ok() || absl::IsInvalidArgument(status) || call.abandoned()) return status;
     if (owner != self && !absl::IsUnavailable(status)) return status;
     if (IsMoving(status)) continue;
     RETURN_IF_ERROR(CatchUp());
-    if (Revisions(ids) == revisions) return status;
+    // A resumption that another host has recorded may have been news to the mirror.
+    const bool was_resumed =
+        ToError(status).reason() == v1::Error::PAUSED && CountPaused(ids) < paused;
+    if (Epochs(ids) == epochs && OwnerOf(ids) == owner && !was_resumed) return status;
     if (OwnerOf(ids) == owner) ++attempt;
   }
   return absl::UnavailableError(
       fmt::format("cluster {} keeps changing. Send the request again", ids[0]));
-}
-
-bool Router::HasCompany() const {
-  return journal_.Read([](const tree::Tree& tree) { return tree.hosts().size() > 1; });
 }
 
 std::string Router::OwnerOf(Ids ids) const {
@@ -110,11 +139,23 @@ std::string Router::OwnerOf(Ids ids) const {
   });
 }
 
-std::vector<int64_t> Router::Revisions(Ids ids) const {
+std::vector<uint64_t> Router::Epochs(Ids ids) const {
   return journal_.Read([&](const tree::Tree& tree) {
-    std::vector<int64_t> revisions;
-    for (const tree::ClusterId& id : ids) revisions.push_back(tree.RevisionOfNode(id));
-    return revisions;
+    std::vector<uint64_t> epochs;
+    for (const tree::ClusterId& id : ids) {
+      const tree::Node* node = FindUnpruned(tree, id);
+      epochs.push_back(node != nullptr ? node->epoch() : UINT64_MAX);
+    }
+    return epochs;
+  });
+}
+
+size_t Router::CountPaused(Ids ids) const {
+  return journal_.Read([&](const tree::Tree& tree) {
+    return std::ranges::count_if(ids, [&](const tree::ClusterId& id) {
+      const tree::Node* node = FindUnpruned(tree, id);
+      return node != nullptr && node->settings().paused();
+    });
   });
 }
 

@@ -7,6 +7,7 @@
 #include <cmath>
 #include <random>
 #include <ranges>
+#include <tuple>
 
 #include "base/fault_point.h"
 #include "host/fleet/load_report.h"
@@ -72,9 +73,28 @@ absl::Status NoHostFor(const Seating::Wish& wish) {
                    {.after = 1s});
 }
 
+// It changes when a host joins, restarts, dies, is drained or is taken back.
+auto Roster(const tree::Tree& tree) {
+  std::vector<std::tuple<std::string, uint64_t, bool, bool>> roster;
+  for (const auto& [name, host] : tree.hosts()) {
+    roster.emplace_back(name, host.epoch(), tree.IsAlive(name), tree.IsDrained(name));
+  }
+  return roster;
+}
+
 }  // namespace
 
+// A refusal stands only if the hosts that it considered are still all that there are.
 absl::StatusOr<Seating::Seats> Seating::Find(const Wish& wish) {
+  const auto considered = journal_.Read(Roster);
+  absl::StatusOr<Seats> seats = FindAmongKnownHosts(wish);
+  if (seats.ok() || absl::IsUnavailable(seats.status())) return seats;
+  RETURN_IF_ERROR(router_.CatchUp());
+  if (journal_.Read(Roster) == considered) return seats;
+  return FindAmongKnownHosts(wish);
+}
+
+absl::StatusOr<Seating::Seats> Seating::FindAmongKnownHosts(const Wish& wish) {
   RETURN_IF_ERROR(
       journal_.Read([&](const tree::Tree& tree) { return CheckNamedHosts(tree, wish); }));
   static absl::BitGen& random = *new absl::BitGen;
@@ -150,6 +170,7 @@ std::vector<Candidate> Seating::Survey(const Wish& wish, const peer::Demand& eac
     for (const auto& [name, host] : tree.hosts()) {
       if (tree.IsDrained(name) || (name == self ? wish.moving : !tree.IsAlive(name))) continue;
       if (!tree::CanRun(host, tree::MachineVersionOf(wish.like))) continue;
+      if (wish.avoided_hosts.contains(name)) continue;
       peer::Load load = name == self ? gauge_.load() : neighbours_.LoadOf(tree, host, per_machine);
       candidates.push_back({name, std::move(load), kin[name]});
       candidates.back().is_guessed = name != self && !neighbours_.ReportOf(name, kReportLasts);
@@ -174,7 +195,7 @@ const peer::Headroom* Seating::HeadroomOf(const std::string& host, WallClock::du
 }
 
 absl::Status Seating::Refresh(std::span<const Candidate> hosts, WallClock::duration age) {
-  if (router_.HasCompany()) RETURN_IF_ERROR(router_.CatchUp());
+  RETURN_IF_ERROR(router_.CatchUp());
   std::vector<std::string> stale;
   for (const Candidate& host : hosts) {
     if (host.name != journal_.host().name() && HeadroomOf(host.name, age) == nullptr) {

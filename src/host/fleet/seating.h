@@ -19,8 +19,9 @@ class Seating : private RoomSearch::Hosts {
     tree::Node like;
     uint32_t count = 1;
     bool paused = false;
-    std::vector<std::string> hosts;  // If any, it is shared evenly among exactly these.
-    bool moving = false;             // The one cluster is `like` itself.
+    std::vector<std::string> hosts;       // If any, it is shared evenly among exactly these.
+    std::set<std::string> avoided_hosts;  // Otherwise it may go to any but these.
+    bool moving = false;                  // The one cluster is `like` itself.
     // The background cost of each, if they are new and will run on a live clock. Hosts then refuse
     // those that they cannot keep at wall pace. A cluster that moves was admitted before.
     std::optional<double> live_cores;
@@ -85,6 +86,7 @@ class Seating : private RoomSearch::Hosts {
   const peer::Headroom* HeadroomOf(const std::string& host, WallClock::duration age) override;
   absl::Status Refresh(std::span<const Candidate> hosts, WallClock::duration age) override;
 
+  absl::StatusOr<Seats> FindAmongKnownHosts(const Wish& wish);
   RoomSearch::Group GroupOf(const Wish& wish) const;
   std::vector<Candidate> Survey(const Wish& wish, const peer::Demand& each) const;
   uint64_t EpochOf(const std::string& host) const;

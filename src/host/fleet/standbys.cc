@@ -43,6 +43,7 @@ absl::Status Standbys::SendDue(EngineLink& engine, double limit_seconds) {
       const absl::Status status = Send(errand, LongestCopy()).status();
       under_way_.erase(errand.cluster->id());
       if (status.ok() || !errand.cluster->status().ok()) return;
+      if (errand.cluster->tasks().HasDamagedOutput()) return;  // The next try mends it.
       shunned_until_[errand.heir] = WallClock::now() + kShunFor;
       spdlog::warn("{} did not take a standby of {}: {}", errand.heir, errand.cluster->id(),
                    std::string(status.message()));
@@ -94,12 +95,15 @@ std::vector<Standbys::Errand> Standbys::MostDue(const engine::Status& status,
 
 absl::StatusOr<tree::Standby> Standbys::Send(const Errand& errand, WallClock::duration limit) {
   const auto& [cluster, heir] = errand;
+  RETURN_IF_ERROR(checkpointer_.MendOutput(cluster));
   const WallClock::time_point began = WallClock::now();
   ASSIGN_OR_RETURN(const Waypoint cut, TakeWaypoint(*cluster));
   RETURN_IF_ERROR(recorder_.Confirm(cluster));
 
   const Storage::Hold hold = storage_.TakeHold();
-  ASSIGN_OR_RETURN(const Lender::Exhibit exhibit, lender_.Show(cut));
+  absl::StatusOr<Lender::Exhibit> shown = lender_.Show(cut);
+  if (absl::IsDataLoss(shown.status())) return cluster->LosePage(shown.status().message());
+  ASSIGN_OR_RETURN(const Lender::Exhibit exhibit, std::move(shown));
   tree::Standby standby;
   standby.set_host(heir);
   standby.set_replay_cost_ns(exhibit.replay_cost_ns);
@@ -109,9 +113,13 @@ absl::StatusOr<tree::Standby> Standbys::Send(const Errand& errand, WallClock::du
   record.set_machine_version(tree::VersionTag(exhibit.machine_version));
   RETURN_IF_ERROR(SaveTasks(storage_, cut, record));
 
-  ASSIGN_OR_RETURN(const Replicator::Spread copy,
-                   replicator_.CopyOnce(tree::RootsOf(record), heir, limit,
-                                        checkpointer_.BasesFor(cluster->id(), cut.position)));
+  absl::StatusOr<Replicator::Spread> copied = replicator_.CopyOnce(
+      tree::RootsOf(record), heir, limit, checkpointer_.BasesFor(cluster->id(), cut.position));
+  // The cluster may rest on pages that only a lost host had. A save of its own finds that out, and
+  // then has it replayed.
+  if (IsBlobUnheld(copied.status()))
+    RETURN_IF_ERROR(checkpointer_.TakeForReading(cluster).status());
+  ASSIGN_OR_RETURN(const Replicator::Spread copy, std::move(copied));
   sent_bytes_ += copy.sent_bytes;
   cluster->NoteCopied(copy.sent_bytes);
   rest_until_ = std::max(rest_until_, began) + std::chrono::duration_cast<WallClock::duration>(

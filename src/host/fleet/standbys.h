@@ -26,7 +26,7 @@ class Standbys {
   static constexpr size_t kMaxUnderWay = 6;
 
   Standbys(tree::Journal& journal, Storage& storage, Replicator& replicator, Lender& lender,
-           Recorder& recorder, Residents& residents, const Checkpointer& checkpointer,
+           Recorder& recorder, Residents& residents, Checkpointer& checkpointer,
            const Neighbours& neighbours)
       : journal_(journal),
         storage_(storage),
@@ -64,7 +64,7 @@ class Standbys {
   Lender& lender_;
   Recorder& recorder_;
   Residents& residents_;
-  const Checkpointer& checkpointer_;
+  Checkpointer& checkpointer_;
   const Neighbours& neighbours_;
 
   std::set<tree::ClusterId> under_way_;

@@ -11,6 +11,15 @@
 namespace coppice {
 
 inline constexpr char kErrorTrailer[] = "coppice-error-bin";
+// How many times a client has sent this request before, in decimal. Absent means never.
+inline constexpr char kAttemptHeader[] = "coppice-attempt";
+// A trailer of every reply: the host's revision and its steady clock. A client sends the latest
+// that it has had as a header, which shows that the request is no older (tree/attempt.h).
+inline constexpr char kSeenHeader[] = "coppice-seen";
+// An id that the client drew, and how often this request has been overtaken: "ID COUNT".
+inline constexpr char kClientHeader[] = "coppice-client";
+// A trailer that says that the request may be sent again at once, with this reply's kSeenHeader.
+inline constexpr char kOvertakenTrailer[] = "coppice-overtaken";
 
 // A status that reaches the client with this reason, and the gRPC code that goes with it.
 absl::Status Refusal(v1::Error::Reason reason, const std::string& message);

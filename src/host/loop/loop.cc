@@ -3,6 +3,7 @@
 #include <pthread.h>
 
 #include <boost/fiber/fiber.hpp>
+#include <boost/fiber/fixedsize_stack.hpp>
 #include <boost/fiber/operations.hpp>
 #include <boost/fiber/protected_fixedsize_stack.hpp>
 #include <deque>
@@ -20,6 +21,10 @@ namespace {
 // gRPC encrypts and writes on its caller's stack. Only the pages that a fiber touches are resident.
 constexpr size_t kStackBytes = 256_KiB;
 constexpr size_t kMaxIdleStacks = 256;
+// A guarded stack takes two of the 65,530 mappings that Linux allows a process. Fibers beyond this
+// many have theirs on the heap.
+constexpr size_t kMaxGuardedStacks = 20'000;
+constexpr size_t kMaxParallelFibers = 4096;
 constexpr size_t kMaxSpareThreads = 64;
 // Beyond this many that are idle, threads end, once they have not run short for a while.
 constexpr size_t kIdleSpareThreads = 4;
@@ -31,6 +36,7 @@ thread_local bool is_loop = false;
 class Stacks {
  public:
   static boost::context::stack_context allocate() {
+    ++in_use_;
     if (Idle().empty()) return boost::fibers::protected_fixedsize_stack(kStackBytes).allocate();
     const boost::context::stack_context stack = Idle().back();
     Idle().pop_back();
@@ -38,11 +44,16 @@ class Stacks {
   }
 
   static void deallocate(boost::context::stack_context& stack) {
+    --in_use_;
     if (Idle().size() < kMaxIdleStacks) return Idle().push_back(stack);
     boost::fibers::protected_fixedsize_stack(kStackBytes).deallocate(stack);
   }
 
+  static bool has_room() { return in_use_ < kMaxGuardedStacks; }
+
  private:
+  static inline size_t in_use_ = 0;
+
   static std::vector<boost::context::stack_context>& Idle() {
     static auto& idle = *new std::vector<boost::context::stack_context>;
     return idle;
@@ -148,18 +159,27 @@ void Spawn(Work work) {
       work();
     };
   }
-  boost::fibers::fiber(std::allocator_arg, Stacks(), std::move(work)).detach();
+  if (Stacks::has_room()) {
+    boost::fibers::fiber(std::allocator_arg, Stacks(), std::move(work)).detach();
+  } else {
+    boost::fibers::fiber(std::allocator_arg, boost::fibers::fixedsize_stack(kStackBytes),
+                         std::move(work))
+        .detach();
+  }
 }
 
 void Sleep(WallClock::duration duration) { boost::this_fiber::sleep_for(duration); }
 
 void InParallel(size_t count, absl::AnyInvocable<void(size_t)> work) {
   if (count == 1) return work(0);
-  size_t running = count;
+  const size_t fibers = std::min(count, kMaxParallelFibers);
+  size_t running = fibers;
+  size_t next = fibers;
   Condition finished;
-  for (size_t i = 0; i < count; ++i) {
+  for (size_t i = 0; i < fibers; ++i) {
     Spawn([&, i] {
       work(i);
+      while (next < count) work(next++);
       if (--running == 0) finished.Notify();
     });
   }

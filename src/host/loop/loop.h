@@ -33,7 +33,8 @@ void Spawn(Work work);
 
 void Sleep(WallClock::duration duration);
 
-// Calls `work(i)` for each i below `count`, in as many fibers, and waits for them all.
+// Calls `work(i)` for each i below `count`, in as many fibers (up to 4,096, which take the
+// rest in turn), and waits for them all.
 void InParallel(size_t count, absl::AnyInvocable<void(size_t)> work);
 
 // Lets fibers wait for something that other fibers change.

@@ -5,6 +5,7 @@
 
 #include <functional>
 #include <list>
+#include <map>
 #include <memory>
 #include <set>
 
@@ -15,16 +16,62 @@
 #include "grpc/reflection/v1alpha/reflection.grpc.pb.h"
 #include "host/loop/log.h"
 #include "host/loop/loop.h"
+#include "tls/listener.h"
+#include "tree/attempt.h"
 
 namespace coppice {
 
 // One client's call, as its handler sees it.
 class Call {
  public:
-  // Whether the client has cancelled, timed out or vanished.
-  bool abandoned() const { return abandoned_; }
+  Call() = default;
+  // For what is done for an attempt in another fiber, which may outlast the client's call.
+  explicit Call(const tree::Attempt& served) : served_has_gone_(served.caller_has_gone) {}
+
+  // Whether the client has cancelled, timed out, vanished or been cut off.
+  bool abandoned() const {
+    return abandoned_ || cut_off_ || !interruption_.ok() || (served_has_gone_ && *served_has_gone_);
+  }
+  // The opposite, for work that asks now and then. It must not outlast the call.
+  std::function<bool()> still_wanted() const {
+    return [this] { return !abandoned(); };
+  }
   // Whether another host sent it, in which case it must not be passed on.
   bool forwarded() const { return forwarded_; }
+  // The client's attempt at a request that this call is, or is part of.
+  const tree::Attempt& attempt() const { return attempt_; }
+  // Has the attempt count as arriving at this revision, after a refusal of its own.
+  void ArriveAgain(int64_t revision) {
+    attempt_.revision = attempt_.sent_after_revision = revision;
+  }
+
+  // The request is under way elsewhere, so it is concurrent with whatever other clients send.
+  void FollowAnyInput() { attempt_.follows_inputs_to_revision = INT64_MAX; }
+
+  // How long it has been waiting for the client to take or send one message.
+  WallClock::duration stalled_for() const {
+    return awaiting_client_since_ ? WallClock::now() - *awaiting_client_since_
+                                  : WallClock::duration();
+  }
+  // Ends the call from this side, as a broken connection would.
+  void CutOff() {
+    cut_off_ = true;
+    context_->TryCancel();
+  }
+
+  // Has all the work for the call end as if it were abandoned, so that the client can soon be told
+  // `why`, and send the request again.
+  void Interrupt(const absl::Status& why) {
+    interruption_.Update(why);
+    for (Condition* awaited : awaited_) awaited->Notify();
+  }
+  const absl::Status& interruption() const { return interruption_; }
+
+  // Keeps what ReplyMemory gave it until the reply has been sent.
+  void KeepReplyMemory(std::shared_ptr<const void> room) { reply_memory_ = std::move(room); }
+  void ReleaseReplyMemory() { reply_memory_ = nullptr; }
+
+  WallClock::time_point began() const { return began_; }  // On this host.
 
   // The request's deadline as it stands now, with the time that this host has had it counted in.
   v1::Deadline Updated(v1::Deadline deadline) const;
@@ -36,7 +83,7 @@ class Call {
     if (holds()) return true;
     has_waited_ = true;
     const auto awaited = awaited_.insert(awaited_.end(), &changed);
-    changed.AwaitFor(limit, [&] { return abandoned_ || holds(); });
+    changed.AwaitFor(limit, [&] { return abandoned_ || !interruption_.ok() || holds(); });
     awaited_.erase(awaited);
     return holds();
   }
@@ -46,10 +93,17 @@ class Call {
   static constexpr std::chrono::years kNoLimit{10};
 
   bool abandoned_ = false;
+  bool cut_off_ = false;
+  absl::Status interruption_;
+  std::shared_ptr<const std::atomic<bool>> served_has_gone_;
   bool forwarded_ = false;
   bool has_waited_ = false;  // For its work, which was therefore under way.
   WallClock::time_point began_;
+  tree::Attempt attempt_;
   std::list<Condition*> awaited_;
+  std::optional<WallClock::time_point> awaiting_client_since_;
+  grpc::ServerContext* context_ = nullptr;
+  std::shared_ptr<const void> reply_memory_;
 };
 
 // A call of the public API that has been answered.
@@ -75,15 +129,20 @@ class RpcServer {
   using HealthService = grpc::health::v1::Health::AsyncService;
   using ReflectionService = grpc::reflection::v1alpha::ServerReflection::AsyncService;
 
-  absl::Status Listen(const std::string& address,
-                      std::shared_ptr<grpc::ServerCredentials> credentials);
-  int port() const { return port_; }
+  absl::Status Listen(const std::string& address, const Credentials& credentials);
+  int port() const { return listener_->port(); }
 
   // Fails every public call, present and future. Other hosts' own calls are still served.
   void Close();
 
   // `observer` runs in the call's fiber, once the answer is on its way.
   void Observe(std::function<void(const Served&)> observer) { observer_ = std::move(observer); }
+
+  // `arrive` gives each public call its attempt, and `latest_revision` its reply's kSeenHeader.
+  void OnArrival(std::function<tree::Attempt()> arrive, std::function<int64_t()> latest_revision) {
+    arrive_ = std::move(arrive);
+    latest_revision_ = std::move(latest_revision);
+  }
 
   // The handler is StatusOr<Reply>(const Request&, Call&).
   template <typename Owner, typename Request, typename Reply, typename Handler, typename... Rest>
@@ -92,7 +151,7 @@ class RpcServer {
              Handler handler) {
     ServeEach(accept, [=](Exchange& exchange, const Request& request, auto& responder) {
       exchange.Identify(request);
-      const absl::StatusOr<Reply> reply = handler(request, exchange.call);
+      const absl::StatusOr<Reply> reply = exchange.Run<absl::StatusOr<Reply>>(handler, request);
       exchange.Finish(reply.status(), [&](void* tag) { exchange.Answer(responder, reply, tag); });
     });
   }
@@ -121,7 +180,8 @@ class RpcServer {
              Handler handler) {
     ServeEach(accept, [=](Exchange& exchange, const Request& request, auto& stream) {
       exchange.Identify(request);
-      const absl::Status status = handler(request, WriterTo<Reply>(stream), exchange.call);
+      const absl::Status status =
+          exchange.Run<absl::Status>(handler, request, WriterTo<Reply>(exchange, stream));
       exchange.Finish(status, [&](void* tag) { stream.Finish(exchange.Report(status), tag); });
     });
   }
@@ -135,11 +195,12 @@ class RpcServer {
       grpc::ServerAsyncReaderWriter<Reply, Request> stream(&exchange.context);
       if (!exchange.Accept(*this, accept, &stream)) return;
       const Reader<Request> read = [&](Request& request) {
-        const bool more = Complete([&](void* tag) { stream.Read(&request, tag); });
+        const bool more = exchange.AwaitClient([&](void* tag) { stream.Read(&request, tag); });
         exchange.Identify(request);
         return more;
       };
-      const absl::Status status = handler(read, WriterTo<Reply>(stream), exchange.call);
+      const absl::Status status =
+          exchange.Run<absl::Status>(handler, read, WriterTo<Reply>(exchange, stream));
       exchange.Finish(status, [&](void* tag) { stream.Finish(exchange.Report(status), tag); });
     });
   }
@@ -153,6 +214,7 @@ class RpcServer {
   class Exchange {
    public:
     Exchange(grpc::ServerCompletionQueue& queue, Work on_accept);
+    ~Exchange();
 
     // Waits for a call. False if there will be none, or if it has been turned away.
     template <typename Owner, typename Method, typename... Arguments>
@@ -175,7 +237,18 @@ class RpcServer {
       served_.method = Request::descriptor()->name();
       served_.method = served_.method.substr(0, served_.method.rfind("Request"));
       served_.cluster = FirstClusterOf(request);
-      if constexpr (requires { request.request_id(); }) log_scope_.emplace(request.request_id());
+      if constexpr (requires { request.request_id(); }) {
+        log_scope_.emplace(request.request_id());
+        call.attempt_.request_id = request.request_id();
+      }
+      if constexpr (requires { request.clusters_size(); }) LimitList(request.clusters_size());
+      if constexpr (requires { request.targets_size(); }) LimitList(request.targets_size());
+    }
+    // Calls the handler, unless the call is beyond one of the server's limits.
+    template <typename Result, typename Handler, typename... Arguments>
+    Result Run(Handler& handler, const Arguments&... arguments) {
+      if (!refusal_.ok()) return refusal_;
+      return handler(arguments..., call);
     }
     template <typename Reply>
     void Answer(grpc::ServerAsyncResponseWriter<Reply>& responder,
@@ -183,6 +256,8 @@ class RpcServer {
       if (reply.ok()) return responder.Finish(*reply, grpc::Status::OK, tag);
       responder.FinishWithError(Report(reply.status()), tag);
     }
+    // Starts a read or a write of the stream, and waits for it.
+    bool AwaitClient(Operation start);
     grpc::Status Report(const absl::Status& status);
     void Finish(const absl::Status& status, Operation send_status);
 
@@ -191,12 +266,19 @@ class RpcServer {
 
    private:
     bool Admit(RpcServer& server, bool hosts_only);
+    void CountAsOpen(RpcServer& server);
+    void LimitList(int length);
+    void NoteAttempt(tree::Attempt attempt);
     void AwaitDone();
 
     grpc::ServerCompletionQueue& queue_;
     Work on_accept_;
     Tag on_done_;
+    std::shared_ptr<std::atomic<bool>> is_done_;  // For the attempt, which may outlast the call.
     const RpcServer* observed_by_ = nullptr;
+    RpcServer* counted_by_ = nullptr;
+    std::string peer_;
+    absl::Status refusal_;
     Served served_;
     std::optional<RequestScope> log_scope_;
   };
@@ -218,9 +300,10 @@ class RpcServer {
   static bool Complete(Operation start);
 
   template <typename Reply, typename Stream>
-  static Writer<Reply> WriterTo(Stream& stream) {
-    return
-        [&](const Reply& reply) { return Complete([&](void* tag) { stream.Write(reply, tag); }); };
+  static Writer<Reply> WriterTo(Exchange& exchange, Stream& stream) {
+    return [&](const Reply& reply) {
+      return exchange.AwaitClient([&](void* tag) { stream.Write(reply, tag); });
+    };
   }
 
   // For a method whose calls bring one request each.
@@ -242,11 +325,14 @@ class RpcServer {
   std::tuple<PeerService, Service, HealthService, ReflectionService> services_;
   grpc::AsyncGenericService unknown_methods_;
   std::function<void(const Served&)> observer_;
+  std::function<tree::Attempt()> arrive_;
+  std::function<int64_t()> latest_revision_;
   std::unique_ptr<grpc::ServerCompletionQueue> queue_;
   std::unique_ptr<grpc::Server> server_;
-  int port_ = 0;
+  std::unique_ptr<TlsListener> listener_;
   bool closed_ = false;
   std::set<grpc::ServerContext*> public_calls_;
+  std::map<std::string, size_t> public_calls_by_peer_;
 };
 
 }  // namespace coppice

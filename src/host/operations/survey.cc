@@ -57,7 +57,7 @@ absl::StatusOr<v1::InspectReply> Inspect(Host& host, const tree::ClusterId& id, 
   request.set_cluster(id);
   request.set_with_weights(weigh);
   return host.router.AskOwner({&id, 1}, &ApiStub::AsyncInspect, request, Call(),
-                              [&] { return api::Inspect(host, request); });
+                              [&] { return api::Inspect(host, request, Call()); });
 }
 
 }  // namespace
@@ -89,7 +89,7 @@ std::string Targets(const tree::Journal& journal) {
   Json targets = Json::array();
   journal.Read([&](const tree::Tree& tree) {
     for (const auto& [name, host] : tree.hosts()) {
-      const bool retired = tree.IsDrained(name) && !tree.IsAlive(name);
+      const bool retired = tree.IsEvacuated(name) && !tree.IsAlive(name);
       if (host.web_address().empty() || retired) continue;
       targets.push_back({{"targets", {host.web_address()}}, {"labels", {{"instance", name}}}});
     }
@@ -116,7 +116,7 @@ absl::StatusOr<std::string> Commands(Host& host, const tree::ClusterId& id) {
   request.set_limit(kLatestInputs);
   ASSIGN_OR_RETURN(const v1::HistoryReply reply,
                    host.router.AskOwner({&id, 1}, &ApiStub::AsyncHistory, request, Call(),
-                                        [&] { return api::History(host, request); }));
+                                        [&] { return api::History(host, request, Call()); }));
   return Dump(host, reply);
 }
 

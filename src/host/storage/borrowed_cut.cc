@@ -61,8 +61,11 @@ absl::StatusOr<std::shared_ptr<BorrowedCut>> BorrowedCut::Open(
     return blobs;
   }));
 
+  // A lender of an earlier release sends all of its cluster's results, which no borrower needs.
+  ASSIGN_OR_RETURN(const TaskLog::Snapshot tasks,
+                   TaskLog::Snapshot::Parse(std::move(*terms.mutable_tasks())));
   ASSIGN_OR_RETURN(Waypoint cut, LoadWaypoint(engine, terms.manifest(), position.inputs(),
-                                              terms.tasks(), terms.replay_cost_ns()));
+                                              tasks.Inherited(), terms.replay_cost_ns(), id));
   if (!IsAt(cut, position))
     return absl::DataLossError("it is not the cut that the journal records");
   terms.clear_frames();

@@ -165,7 +165,8 @@ void Borrower::FetchTheRest(Loan& loan) {
   } else if (IsNeeded(loan)) {
     // A sibling that needs a lost page before this ends is rebuilt, and the others never notice.
     loan.shunned_until = WallClock::time_point::max();
-    const absl::Status recomputed = recompute_(loan.cluster, loan.position);
+    const absl::Status recomputed =
+        recompute_(loan.cluster, loan.position, [&] { return IsNeeded(loan); });
     loan.shunned_until = WallClock::now() + kShunFailedLoan;
     spdlog::warn("a cut of {} could not be fetched from {}: {}. Replaying it gave {}", loan.cluster,
                  loan.lender, std::string(bytes.status().message()),

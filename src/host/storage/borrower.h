@@ -17,7 +17,8 @@ namespace coppice {
 class Borrower {
  public:
   // `recompute` replays a cut and saves it, for when its lender is lost with pages yet to send.
-  using Recompute = std::function<absl::Status(const tree::ClusterId&, const tree::Position&)>;
+  using Recompute = std::function<absl::Status(const tree::ClusterId&, const tree::Position&,
+                                               const std::function<bool()>& still_wanted)>;
   Borrower(const tree::Journal& journal, Peers& peers, Storage& storage, Preloads& preloads,
            Recompute recompute)
       : journal_(journal),

@@ -6,25 +6,30 @@
 
 #include "base/fault_point.h"
 #include "host/clusters/environment_cache.h"
+#include "host/storage/holders.h"
 
 namespace coppice {
 namespace {
 
 constexpr std::chrono::seconds kAskLimit{2};
 constexpr std::chrono::milliseconds kAskAgainAfter{300};
+// Long enough for all the hosts of a fleet to start.
+constexpr std::chrono::seconds kDeposeAfter{20};
 // Both hosts work on each batch of deltas in turn, and a standby grows stale while it is on its
 // way.
 constexpr size_t kDeltaThreads = 3;
 
 }  // namespace
 
-// Any host may have given a copy to this one's last process.
+// Any host may have given a copy to this one's last process. One whose lease has lapsed can still
+// record it.
 Copies::Copies(tree::Journal& journal, Peers& peers, Storage& storage)
     : journal_(journal), peers_(peers), storage_(storage) {
   if (storage_.store().usage().packs == 0) return;
   journal_.Read([&](const tree::Tree& tree) {
     for (const auto& [name, host] : tree.hosts()) {
-      if (name != journal_.host().name() && tree.IsAlive(name)) claimants_[name] = {host.epoch()};
+      if (name != journal_.host().name())
+        claimants_[name] = {.epoch = host.epoch(), .unheard = true};
     }
   });
 }
@@ -64,14 +69,16 @@ absl::StatusOr<peer::Objects> Copies::ListClaims() {
 // The claims come first, so that no object can slip from one list to the other.
 absl::StatusOr<std::vector<Hash>> Copies::Roots(Summary& summary) {
   AskClaimants();
+  DeposeSilentClaimants();
   const std::multiset<std::string> own_claims = claims_;
   RETURN_IF_ERROR(Blocking([&] {
     RETURN_IF_ERROR(journal_.Sync());
     return journal_.CatchUp();
   }));
-  std::erase_if(surplus_, [&](const std::string& root) {
+  std::erase_if(surplus_, [&, now = journal_.Read(holders::StateOfHosts)](const auto& entry) {
+    const auto& [root, counted_in] = entry;
     const std::optional<Hash> hash = HashFromBytes(root);
-    return !hash || !storage_.store().Lists(*hash);
+    return counted_in != now || !hash || !storage_.store().Lists(*hash);
   });
   summary = Summarize();
   summary.unnamed.insert(own_claims.begin(), own_claims.end());
@@ -85,6 +92,15 @@ absl::StatusOr<std::vector<Hash>> Copies::Roots(Summary& summary) {
     ASSIGN_OR_RETURN(roots.emplace_back(), ParseHash(root));
   }
   return roots;
+}
+
+bool Copies::KnowsAllClaims() const {
+  return std::ranges::none_of(claimants_, [](const auto& entry) { return entry.second.unheard; });
+}
+
+bool Copies::IsSurplus(const std::string& root) const {
+  const auto found = surplus_.find(root);
+  return found != surplus_.end() && found->second == journal_.Read(holders::StateOfHosts);
 }
 
 Copies::Summary Copies::Summarize() {
@@ -116,10 +132,14 @@ void Copies::AskClaimants() {
   journal_.Read([&](const tree::Tree& tree) {
     std::erase_if(claimants_, [&](const auto& entry) {
       const auto host = tree.hosts().find(entry.first);
-      return host != tree.hosts().end() && host->second.epoch() > entry.second.epoch;
+      // One that was known at the start has been removed. Any other may be too new for the mirror.
+      if (host == tree.hosts().end()) return entry.second.unheard;
+      return host->second.epoch() > entry.second.epoch;
     });
-    for (const auto& [name, claimant] : claimants_) {
-      if (tree.IsAlive(name)) asked.emplace_back(name, claimant.keeps);
+    for (auto& [name, claimant] : claimants_) {
+      if (!tree.IsAlive(name)) continue;
+      claimant.seen_alive = WallClock::now();
+      asked.emplace_back(name, claimant.keeps);
     }
   });
   InParallel(asked.size(), [&](size_t i) {
@@ -127,10 +147,26 @@ void Copies::AskClaimants() {
     const auto reply = peers_.Call(name, &PeerStub::AsyncListClaims, {}, {.limit = kAskLimit});
     const auto claimant = claimants_.find(name);
     if (!reply.ok() || claimant == claimants_.end()) return;
+    claimant->second.unheard = false;
     if (claimant->second.keeps == keeps) claimant->second.roots.clear();
     claimant->second.roots.insert(reply->roots().begin(), reply->roots().end());
     if (claimant->second.roots.empty()) claimants_.erase(claimant);
   });
+}
+
+// A failover deposes only a host that has clusters. Any other that stays down would keep this one
+// from ever collecting what it started with.
+void Copies::DeposeSilentClaimants() {
+  std::vector<std::string> silent;
+  journal_.Read([&](const tree::Tree& tree) {
+    for (const auto& [name, claimant] : claimants_) {
+      if (!claimant.unheard || tree.IsAlive(name) || !tree.OwnedBy(name).empty()) continue;
+      if (WallClock::now() > claimant.seen_alive + kDeposeAfter) silent.push_back(name);
+    }
+  });
+  for (const std::string& name : silent) {
+    Blocking([&] { return journal_.Adopt(name, {}); }).IgnoreError();
+  }
 }
 
 absl::StatusOr<uint64_t> Copies::Take(const std::string& root, const std::string& from,
@@ -195,7 +231,12 @@ absl::StatusOr<peer::Copies> Copies::Find(const peer::Objects& request) {
 }
 
 void Copies::Drop(const peer::Objects& request) {
-  for (const std::string& root : request.roots()) releases_ += surplus_.insert(root).second;
+  const std::string counted_in = request.state_of_hosts().empty()
+                                     ? journal_.Read(holders::StateOfHosts)
+                                     : request.state_of_hosts();
+  for (const std::string& root : request.roots()) {
+    releases_ += std::exchange(surplus_[root], counted_in) != counted_in;
+  }
 }
 
 }  // namespace coppice

@@ -43,12 +43,15 @@ class Copies {
   Summary Summarize();
   // All that a collection must keep, and its summary. Call it after the collection has begun.
   absl::StatusOr<std::vector<Hash>> Roots(Summary& summary);
+  // Until this holds, anything that was in the store at the start may have a claim that Roots
+  // lacks.
+  bool KnowsAllClaims() const;
 
   // Makes an object whole here, and keeps it from now on.
   absl::StatusOr<uint64_t> Take(const std::string& root, const std::string& from,
                                 const std::function<bool()>& still_wanted = {},
                                 const Hash& base = kHoleHash);
-  bool IsSurplus(const std::string& root) const { return surplus_.contains(root); }
+  bool IsSurplus(const std::string& root) const;
 
   // The calls of other hosts.
   absl::StatusOr<peer::Copies> Find(const peer::Objects& request);
@@ -62,8 +65,12 @@ class Copies {
     uint64_t epoch = 0;
     std::set<std::string> roots;
     uint64_t keeps = 0;  // Tells whether one came during a call.
+    // It has not answered since this host started, so `roots` may lack some.
+    bool unheard = false;
+    WallClock::time_point seen_alive = WallClock::now();
   };
   void AskClaimants();
+  void DeposeSilentClaimants();
   // The request's environment, from the package or the cache. Returns how many bytes that added.
   uint64_t CopyFromThisMachine(const peer::KeepRequest& request);
   // The first of the request's bases that this host has, or else kHoleHash.
@@ -75,7 +82,8 @@ class Copies {
 
   std::multiset<std::string> claims_;
   std::map<std::string, Claimant> claimants_;
-  std::set<std::string> surplus_;
+  // Each with the holders::StateOfHosts in which its copies were counted.
+  std::map<std::string, std::string> surplus_;
   tree::StoreRoots::Copy named_;
   uint64_t releases_ = 0;
 };

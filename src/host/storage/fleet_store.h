@@ -20,6 +20,10 @@ struct Pulling {
   size_t threads = 1;                  // Each has one batch under way, once the pull proves long.
 };
 
+// Whether a pull failed because no host sent some blob. It also knows the error once it has come
+// from another host, of any release.
+bool IsBlobUnheld(const absl::Status& pull);
+
 // The whole fleet's blobs, as one host reads them: from its own store, or else from a peer.
 //
 // A blob crosses the network once, however many ask for it at the same time, since what arrives is

@@ -1,5 +1,7 @@
 // Copying whole objects from other hosts.
 
+#include <absl/strings/match.h>
+
 #include <algorithm>
 #include <deque>
 #include <thread>
@@ -18,6 +20,7 @@ constexpr size_t kBatchesToEarnAnother = 4;
 // bytes, so many batches go as plain frames.
 constexpr double kLeastSaving = 0.05;
 constexpr int kPlainBatchesAfterPoorDelta = 32;
+constexpr char kUnheld[] = "no host that answers has blob";
 
 // A blob that the pull has yet to see to.
 struct Item {
@@ -39,6 +42,8 @@ std::vector<Hash> Column(const auto& rows, auto field) {
 }
 
 }  // namespace
+
+bool IsBlobUnheld(const absl::Status& pull) { return absl::StrContains(pull.message(), kUnheld); }
 
 // Walks an object from the top down, so that it passes over whatever is whole here already, and
 // deepest first, so that it has little to remember. Each thread that calls Work takes batches.
@@ -129,8 +134,7 @@ class FleetStore::Puller {
         fleet_.FillFetched(Column(batch, &Item::hash), replies_in_doubt, blobs);
     RETURN_IF_ERROR(doubt);
     if (!lacking.empty()) {
-      return absl::DataLossError(
-          fmt::format("no host that answers has blob {}", ToHex(lacking.front())));
+      return absl::DataLossError(fmt::format("{} {}", kUnheld, ToHex(lacking.front())));
     }
     for (size_t i = 0; i < batch.size(); ++i) {
       RETURN_IF_ERROR(Expand(batch[i], blobs[i], Sources::BaseOf(batch[i].hash, bases).blob));

@@ -5,13 +5,9 @@
 #include "base/units.h"
 #include "host/storage/racks.h"
 #include "pages/hash.h"
+#include "tree/keys.h"
 
 namespace coppice::holders {
-namespace {
-
-constexpr size_t kCopies = 3;
-
-}  // namespace
 
 size_t Wanted(const tree::Tree& tree) {
   const size_t members = std::ranges::count_if(
@@ -32,6 +28,14 @@ std::vector<std::string> ForCopiesOf(const tree::Tree& tree, const std::string& 
   std::vector<std::string> hosts = From(tree, host);
   Racks(tree).Interleave(hosts, host);
   return hosts;
+}
+
+std::string StateOfHosts(const tree::Tree& tree) {
+  std::string state = std::to_string(Wanted(tree));
+  for (const std::string& name : From(tree, "")) {
+    state += fmt::format(" {}:{}", name, tree.hosts().at(name).epoch());
+  }
+  return std::string(HashBytes(Sha256(AsBytes(state))));
 }
 
 std::vector<std::string> Of(const tree::Tree& tree, const tree::ClusterId& id) {
@@ -92,6 +96,22 @@ std::vector<std::string> InCareOf(const tree::Tree& tree, const std::string& hos
     }
   });
   return {roots.begin(), roots.end()};
+}
+
+std::string Describe(const tree::Tree& tree, const std::string& root) {
+  for (const auto& [key, environment] : tree.environments()) {
+    if (environment.checkpoint().manifest() == root) return "environment " + environment.name();
+  }
+  for (const auto& [id, checkpoints] : tree.checkpoints()) {
+    for (const auto& [position, checkpoint] : checkpoints) {
+      if (checkpoint.manifest() != root && checkpoint.tasks() != root) continue;
+      return fmt::format("the checkpoint of cluster {} at {} ns", id, position.first);
+    }
+  }
+  for (const auto& [key, hash] : tree.blobs()) {
+    if (hash == root) return "an input of cluster " + tree::keys::Parse(tree::keys::kBlobs, key).id;
+  }
+  return "an object that is no longer needed";
 }
 
 }  // namespace coppice::holders

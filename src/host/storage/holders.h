@@ -9,6 +9,8 @@
 // record could not know of a disk that was wiped or rolled back.
 namespace coppice::holders {
 
+inline constexpr size_t kCopies = 3;
+
 // Three, or all the hosts if there are fewer. A host that is down counts until it is drained.
 size_t Wanted(const tree::Tree& tree);
 
@@ -17,6 +19,10 @@ std::vector<std::string> From(const tree::Tree& tree, const std::string& host);
 // The same, as Racks::Interleave orders them. A host's copies go to the first of them, which have
 // its earlier ones, so only what changed is sent.
 std::vector<std::string> ForCopiesOf(const tree::Tree& tree, const std::string& host);
+
+// A digest that changes when a host comes, goes, is drained, or starts again, perhaps with another
+// disk. A count of copies holds only for as long as this stays the same.
+std::string StateOfHosts(const tree::Tree& tree);
 
 // The hosts that were given the cluster's standby and its latest checkpoint.
 std::vector<std::string> Of(const tree::Tree& tree, const tree::ClusterId& id);
@@ -31,5 +37,8 @@ void Rank(const std::string& root, std::vector<std::string>& hosts);
 // The objects whose copies `host` looks after: those of its own clusters, and its share of the
 // rest.
 std::vector<std::string> InCareOf(const tree::Tree& tree, const std::string& host);
+
+// What names the object, for a person: "a checkpoint of cluster ID", say. It searches the tree.
+std::string Describe(const tree::Tree& tree, const std::string& root);
 
 }  // namespace coppice::holders

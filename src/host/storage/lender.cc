@@ -90,7 +90,8 @@ absl::StatusOr<peer::Loan> Lender::Describe(const Waypoint& cut, bool urgent) {
   loan.set_machine_version(tree::VersionTag(reply.machine_version()));
   loan.set_replay_cost_ns(shared.replay_cost_ns());
   for (const std::string& host : storage_.fleet().sources().suggested()) loan.add_sources(host);
-  loan.set_tasks(SerializeTasks(cut));
+  // A borrowed cut starts only new clusters. One that moves has a standby.
+  ASSIGN_OR_RETURN(*loan.mutable_tasks(), cut.tasks.Inherited().Serialize().ToString());
   return Blocking([&] {
     for (const std::string& blob : shared.loose()) loan.add_frames(FrameOfBlob(blob));
     return std::move(loan);

@@ -45,7 +45,14 @@ absl::StatusOr<Replicator::Spread> Replicator::Replicate(const std::vector<std::
                                                          std::string environment) {
   RETURN_IF_ERROR(CheckHosts(need));
   const std::string& self = journal_.host().name();
-  Spread spread{.claim = copies_.TakeClaim(roots),
+  // A survey sees only what the journal names, so one that comes before the claim ends misses
+  // these.
+  const auto made_do = std::make_shared<bool>(false);
+  const auto end_claim = [this, made_do, claim = copies_.TakeClaim(roots),
+                          began_in = journal_.Read(holders::StateOfHosts)](const void*) {
+    if (*made_do || journal_.Read(holders::StateOfHosts) != began_in) ++doubtful_spreads_;
+  };
+  Spread spread{.claim = Copies::Claim(nullptr, end_claim),
                 .bases = std::move(bases),
                 .environment = std::move(environment)};
   for (const std::string& root : roots) RETURN_IF_ERROR(copies_.Take(root, "").status());
@@ -64,7 +71,7 @@ absl::StatusOr<Replicator::Spread> Replicator::Replicate(const std::vector<std::
                                               spread.hosts.size(), CopiesNeeded(need),
                                               std::string(refused.message())));
   }
-  if (spread.hosts.size() < journal_.Read(holders::Wanted)) next_survey_ = {};
+  *made_do = spread.hosts.size() < journal_.Read(holders::Wanted);
   for (const std::string& root : roots) {
     seen_on_[root].insert(spread.hosts.begin(), spread.hosts.end());
   }

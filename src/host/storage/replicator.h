@@ -32,8 +32,13 @@ class Replicator {
   struct Survey {
     std::vector<std::string> problems;
     std::vector<std::string> repaired;
+  };
+
+  // Of the objects in this host's care, as they stand now.
+  struct Tally {
     uint64_t objects = 0;
-    uint64_t short_of_copies = 0;
+    uint64_t short_of_copies = 0;  // Or not known to have them.
+    uint64_t uncounted = 0;        // Since a host last came, went or started again.
   };
 
   Replicator(tree::Journal& journal, Peers& peers, Storage& storage, Copies& copies)
@@ -55,9 +60,15 @@ class Replicator {
   Survey Repair();
   // The same, if a host has come, gone or started again, or the last was long ago or fell short.
   absl::Status RepairIfDue();
-  // For a host that is drained: returns once all that it holds has enough copies elsewhere.
-  absl::Status Evacuate();
-  const Survey& last_survey() const { return last_survey_; }
+  // Returns once all that a drained host may hold has enough copies elsewhere. Any host but this
+  // one may hold anything. With `accept_loss`, an object that no other host has is no obstacle.
+  absl::Status Evacuate(const std::string& host, bool accept_loss);
+  // Those of the objects that no host which answers has whole. It copies nothing.
+  std::vector<std::string> FindUnheld(const std::vector<std::string>& roots);
+
+  Tally tally() const;
+  // Whether some object in this host's care was on no host when it was last looked for.
+  bool HasUnheldObject() const;
 
  private:
   using Hosts = std::vector<std::string>;
@@ -75,9 +86,16 @@ class Replicator {
                                   const std::string& environment = "");
   // For each object, which of the hosts that it is listed with have it.
   std::map<std::string, Hosts> FindHolders(const std::map<std::string, Hosts>& suspects);
-  Survey LookAfter(const std::vector<std::string>& roots);
+  // The same, asking no more hosts than it must. It notes which objects are short of copies.
+  std::map<std::string, Hosts> CountCopies(const std::vector<std::string>& roots);
+  // `counted_in` is holders::StateOfHosts from before the holders were found.
+  Survey LookAfter(const std::map<std::string, Hosts>& found, const std::string& counted_in);
   void Mend(const std::string& root, Hosts& holders, Survey& survey);
-  void Trim(const std::string& root, Hosts& holders, const Racks& racks);
+  void Trim(const std::string& root, Hosts holders, const Racks& racks,
+            const std::string& counted_in);
+  std::vector<std::string> PossiblyHeldBy(const std::string& host);
+  bool IsNamed(const std::string& root) const;
+  bool IsCountStale() const;
 
   tree::Journal& journal_;
   Peers& peers_;
@@ -88,8 +106,14 @@ class Replicator {
   std::map<std::string, std::set<std::string>> seen_on_;
   // Hosts whose disk or link has held up a small copy. They are asked last.
   std::map<std::string, WallClock::time_point> slow_until_;
-  Survey last_survey_;
+  // With how many copies each has. They stay in this host's care until they have enough.
+  std::map<std::string, size_t> short_of_copies_;
+  uint64_t objects_in_care_ = 0;
+  // What the last count of copies began with: holders::StateOfHosts, and `doubtful_spreads_`.
   std::string surveyed_hosts_;
+  uint64_t surveyed_spreads_ = 0;
+  // How many objects have been named with too few copies, or with some on hosts that had changed.
+  uint64_t doubtful_spreads_ = 0;
   WallClock::time_point next_survey_;
   Turns turns_;
 };

@@ -89,7 +89,7 @@ absl::Status Storage::Find(const std::string& hash) {
   const auto search = std::make_shared<Search>();
   journal_.Read([&](const tree::Tree& tree) {
     for (const auto& [name, host] : tree.hosts()) {
-      if (name != journal_.host().name() && !tree.IsDrained(name)) search->unheard.insert(name);
+      if (name != journal_.host().name() && !tree.IsEvacuated(name)) search->unheard.insert(name);
     }
   });
   const std::vector<std::string> others = peers_.Others();

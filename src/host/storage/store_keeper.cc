@@ -5,6 +5,7 @@
 #include "base/thread_role.h"
 #include "base/units.h"
 #include "engine/wall_clock.h"
+#include "host/storage/holders.h"
 
 namespace coppice {
 namespace {
@@ -21,6 +22,23 @@ constexpr int kQuietCollections = 3;
 // On a full disk, collections are this far apart, or as far as the CPU time that they take.
 constexpr std::chrono::milliseconds kUrgentRest{100};
 constexpr std::chrono::milliseconds kLookForRoomEvery{5};
+// The rest before a failed repair is tried again doubles from the first of these to the second.
+constexpr WallClock::duration kShortestRetryRest = std::chrono::seconds(1);
+constexpr WallClock::duration kLongestRetryRest = std::chrono::seconds(16);
+// While the packs that were found at the start are pinned, collections are at most this far apart.
+constexpr std::chrono::seconds kTryToUnpinEvery{5};
+
+bool IsAlone(const tree::Tree& tree) { return tree.hosts().size() == 1; }
+
+std::optional<std::pair<tree::ClusterId, tree::Position>> FindCheckpoint(
+    const tree::Tree& tree, const std::string& manifest) {
+  for (const auto& [id, checkpoints] : tree.checkpoints()) {
+    for (const auto& [key, checkpoint] : checkpoints) {
+      if (checkpoint.manifest() == manifest) return std::pair(id, checkpoint.position());
+    }
+  }
+  return std::nullopt;
+}
 
 // Like Blocking, for work that keeps a CPU busy. Spare threads run ahead of guests, and this must
 // not.
@@ -41,6 +59,7 @@ std::set<std::string> StoreKeeper::Roots() const {
 Copies::Summary StoreKeeper::SummarizeRoots() {
   Copies::Summary roots = copies_.Summarize();
   roots.unnamed.merge(borrower_.Roots());
+  roots.unnamed.merge(HeldOutput::OfThisProcess().Roots());
   return roots;
 }
 
@@ -71,6 +90,10 @@ bool StoreKeeper::IsResting(uint64_t disk_bytes) const {
 }
 
 bool StoreKeeper::MayHaveGarbage(const Copies::Summary& roots) const {
+  if (storage_.store().found_packs_pinned() &&
+      WallClock::now() > collected_at_ + kTryToUnpinEvery) {
+    return true;
+  }
   return collections_since_garbage_ < kQuietCollections || roots != collected_roots_ ||
          storage_.store().usage().disk_bytes != collected_disk_bytes_;
 }
@@ -107,19 +130,31 @@ bool StoreKeeper::IsDiskFull() {
 }
 
 absl::Status StoreKeeper::Collect(const std::shared_ptr<EngineLink>& engine) {
+  // Waiting for the store's lock would hold a spare thread, and a collection needs more of those.
+  const auto turn = turns_.Take("collect");
   const uint64_t disk_bytes_before = storage_.store().usage().disk_bytes;
   ++collections_since_garbage_;
   const auto find_roots = [&]() -> absl::StatusOr<std::vector<Hash>> {
+    const std::string state_of_hosts = journal_.Read(holders::StateOfHosts);
     Copies::Summary summary;
     ASSIGN_OR_RETURN(std::vector<Hash> roots, copies_.Roots(summary));
+    UnpinIfAccountedFor();
     // What is below a branch can only be found once that is in the store.
     Blocking([&] { return storage_.fleet().Flush(); }).IgnoreError();
     engine::Request request;
     request.mutable_keep_stored();
     RETURN_IF_ERROR(engine->Call(std::move(request)).status());
-    for (const std::string& root : borrower_.Roots()) {
+    std::set<std::string> unnamed = borrower_.Roots();
+    unnamed.merge(HeldOutput::OfThisProcess().Roots());
+    for (const std::string& root : unnamed) {
       ASSIGN_OR_RETURN(roots.emplace_back(), ParseHash(root));
       summary.unnamed.insert(root);
+    }
+    // A copy that was surplus before those waits may be the last one now.
+    if (journal_.Read(holders::StateOfHosts) != state_of_hosts) {
+      for (const std::string& root : Roots()) {
+        ASSIGN_OR_RETURN(roots.emplace_back(), ParseHash(root));
+      }
     }
     collected_roots_ = std::move(summary);
     return roots;
@@ -146,6 +181,31 @@ absl::Status StoreKeeper::Collect(const std::shared_ptr<EngineLink>& engine) {
                  std::chrono::duration<double>(cpu).count());
   }
   return status;
+}
+
+// An object that is whole nowhere may have its top in a pack that is missing, and the rest here.
+void StoreKeeper::UnpinIfAccountedFor() {
+  if (!storage_.store().found_packs_pinned()) return;
+  const std::set<std::string> named = Roots();
+  const bool is_first_look = !unaccounted_;
+  std::vector<std::string> roots = unaccounted_.value_or(std::vector(named.begin(), named.end()));
+  std::erase_if(roots, [&](const std::string& root) { return !named.contains(root); });
+  // A store that starts empty has nothing to keep.
+  if (is_first_look && storage_.store().usage().packs == 0) roots.clear();
+  roots = replicator_.FindUnheld(roots);
+  // In a fleet, the hosts that have it are most likely still starting, and surveys report it.
+  is_retry_due_ |= !roots.empty() && is_first_look && journal_.Read(IsAlone);
+  // What is left of one that lacks only pages is kept by marking.
+  std::erase_if(roots, [&](const std::string& root) {
+    const std::optional<Hash> hash = HashFromBytes(root);
+    return hash && storage_.store().Lists(*hash) &&
+           Blocking([&] { return storage_.store().CanReadAllBranches(*hash); });
+  });
+  unaccounted_ = std::move(roots);
+  if (unaccounted_->empty() && copies_.KnowsAllClaims()) {
+    storage_.store().UnpinFoundPacks();
+    NoteGarbage();
+  }
 }
 
 void StoreKeeper::Recheck() {
@@ -176,9 +236,14 @@ absl::StatusOr<StoreKeeper::Findings> StoreKeeper::Scrub() {
   ASSIGN_OR_RETURN(const uint64_t damaged, Blocking([&] { return storage_.store().Scrub(); }));
 
   Findings findings;
+  Refetch(held, damaged > 0 || NeedsRepair(), findings);
+  return findings;
+}
+
+void StoreKeeper::Refetch(const std::vector<std::string>& held, bool damaged, Findings& findings) {
   uint64_t mended_bytes = 0;
   for (const std::string& root : held) mended_bytes += copies_.Take(root, "").value_or(0);
-  if (mended_bytes > 0 && (damaged > 0 || NeedsRepair())) {
+  if (mended_bytes > 0 && damaged) {
     findings.repaired.push_back(
         fmt::format("the store was damaged, and {} bytes were fetched again", mended_bytes));
   }
@@ -196,35 +261,41 @@ absl::StatusOr<StoreKeeper::Findings> StoreKeeper::Scrub() {
           "environment {} is damaged. Creating it again will boot it afresh", environment.name()));
     }
   }
-  return findings;
 }
 
 absl::StatusOr<StoreKeeper::Findings> StoreKeeper::Repair() {
+  const uint64_t begun_before = repairs_begun_;
   const auto turn = turns_.Take("repair");
+  // Those who wait together share the first that begins after their calls.
+  if (repairs_begun_ == begun_before) {
+    ++repairs_begun_;
+    last_repair_ = ScrubAndRepair();
+  }
+  return last_repair_;
+}
+
+absl::StatusOr<StoreKeeper::Findings> StoreKeeper::ScrubAndRepair() {
   ASSIGN_OR_RETURN(Findings findings, Scrub());
   repaired_damage_ = storage_.store().usage().damaged_blobs;
+  is_retry_due_ = false;
   if (const absl::Status doubt = storage_.store().Doubt(); !doubt.ok()) {
     findings.problems.push_back(fmt::format("reads of the store are failing, so test its disk: {}",
                                             std::string(doubt.message())));
   }
 
-  for (const tree::ClusterId& id : Endangered()) {
-    const absl::Status status = checkpointer_.TakeDespiteDamage(id, engine::Control::RUN_UNCHANGED);
-    if (status.ok()) {
-      findings.repaired.push_back(fmt::format("cluster {} has a new checkpoint", id));
-    } else if (!absl::IsNotFound(status)) {
-      findings.problems.push_back(fmt::format("the checkpoint of cluster {} is damaged: {}", id,
-                                              std::string(status.message())));
-    }
+  for (const tree::ClusterId& id : Endangered(Unreachable::kWaitFor, findings)) {
+    ReplaceCheckpoint(id, findings);
   }
-  for (const std::string& line : findings.repaired) spdlog::warn("{}", line);
+  MendHistory(findings);
+  retry_rest_ = {};
+  NoteOutcome(findings);
   // A host that is alone has said all that there is to say.
-  if (journal_.Read([](const tree::Tree& tree) { return tree.hosts().size() > 1; })) {
+  if (!journal_.Read(IsAlone)) {
     const Replicator::Survey survey = replicator_.Repair();
     std::ranges::copy(survey.repaired, std::back_inserter(findings.repaired));
     std::ranges::copy(survey.problems, std::back_inserter(findings.problems));
+    for (const std::string& line : survey.problems) spdlog::error("{}", line);
   }
-  for (const std::string& line : findings.problems) spdlog::error("{}", line);
   if (storage_.store().usage().damaged_packs > 0) {
     if (findings.problems.empty() && CanWriteOffDamage()) {
       Blocking([&, damage = repaired_damage_] { return storage_.store().WriteOffDamage(damage); });
@@ -234,36 +305,121 @@ absl::StatusOr<StoreKeeper::Findings> StoreKeeper::Repair() {
   return findings;
 }
 
-// On a host that is alone, every cluster has just been seen to be whole, so what is lost is only a
-// part of some cluster's past. Other hosts' clusters may need anything.
+void StoreKeeper::ReplaceCheckpoint(const tree::ClusterId& id, Findings& findings) {
+  const absl::Status status = checkpointer_.TakeDespiteDamage(id, engine::Control::RUN_UNCHANGED);
+  if (status.ok()) {
+    findings.repaired.push_back(fmt::format("cluster {} has a new checkpoint", id));
+  } else if (!absl::IsNotFound(status)) {
+    findings.problems.push_back(fmt::format("the checkpoint of cluster {} is damaged: {}", id,
+                                            std::string(status.message())));
+  }
+}
+
+// A replay gives the same blobs, so saving them mends the checkpoint under its old name.
+void StoreKeeper::MendHistory(Findings& findings) {
+  const auto find_unheld = [&] {
+    return replicator_.FindUnheld(journal_.Read(
+        [&](const tree::Tree& tree) { return holders::InCareOf(tree, journal_.host().name()); }));
+  };
+  if (find_unheld().empty()) return;
+  // The journal may still name what a prune, or a new checkpoint, has made garbage.
+  Blocking([&] { return journal_.Collect(); }).IgnoreError();
+  for (const std::string& root : find_unheld()) {
+    const auto [name, place] = journal_.Read([&](const tree::Tree& tree) {
+      return std::pair(holders::Describe(tree, root), FindCheckpoint(tree, root));
+    });
+    if (place && absl::IsDataLoss(storage_.Find(root)) &&
+        recompute_(place->first, place->second).ok() && storage_.Has(root)) {
+      findings.repaired.push_back(name + " was damaged, and was recomputed");
+    } else if (journal_.Read(IsAlone) && Roots().contains(root) && !storage_.Has(root)) {
+      findings.problems.push_back(
+          name + " is damaged or missing. What may be left of it is kept until it is not needed");
+    }
+  }
+}
+
+void StoreKeeper::NoteOutcome(const Findings& findings) {
+  for (const std::string& line : findings.repaired) spdlog::warn("{}", line);
+  for (const std::string& line : findings.problems) {
+    if (std::ranges::count(owed_, line) == 0) spdlog::error("{}", line);
+  }
+  owed_ = findings.problems;
+  retry_rest_ = std::clamp(2 * retry_rest_, kShortestRetryRest, kLongestRetryRest);
+  next_retry_ = WallClock::now() + retry_rest_;
+}
+
+// A disk that gave wrong bytes may give the right ones later, so not even a part of some cluster's
+// past is given up.
 bool StoreKeeper::CanWriteOffDamage() {
-  const bool alone = journal_.Read([](const tree::Tree& tree) { return tree.hosts().size() == 1; });
-  return std::ranges::all_of(Roots(), [&](const std::string& root) {
-    const absl::Status found = storage_.Find(root);
-    return found.ok() || (alone && absl::IsDataLoss(found));
-  });
+  return std::ranges::all_of(Roots(),
+                             [&](const std::string& root) { return storage_.Find(root).ok(); });
 }
 
 absl::Status StoreKeeper::RepairIfNeeded() {
   { const auto wait = turns_.Take("repair"); }
-  return NeedsRepair() ? Repair().status() : absl::OkStatus();
+  if (NeedsRepair()) return Repair().status();
+  if (!IsRepairOwed()) {
+    retry_rest_ = {};
+  } else if (WallClock::now() >= next_retry_) {
+    RetryRepair();
+  }
+  return absl::OkStatus();
+}
+
+bool StoreKeeper::IsRepairOwed() const {
+  return is_retry_due_ || !owed_.empty() || replicator_.HasUnheldObject();
+}
+
+// It reads no more of the store than it must, and leaves a cluster that is lost to be asked for.
+void StoreKeeper::RetryRepair() {
+  const auto turn = turns_.Take("repair");
+  is_retry_due_ = false;
+  Findings findings;
+  if (storage_.store().usage().damaged_blobs > 0 || journal_.Read(IsAlone)) {
+    Refetch(HeldRoots(), /*damaged=*/true, findings);
+  }
+  for (const tree::ClusterId& id : Endangered(Unreachable::kReplace, findings)) {
+    if (residents_.Find(id) != nullptr) {
+      ReplaceCheckpoint(id, findings);
+    } else {
+      findings.problems.push_back(fmt::format("cluster {} has no checkpoint that can be read", id));
+    }
+  }
+  MendHistory(findings);
+  NoteOutcome(findings);
+}
+
+absl::Status StoreKeeper::RepairBeforeStopping() {
+  { const auto wait = turns_.Take("repair"); }
+  if (NeedsRepair()) RETURN_IF_ERROR(Repair().status());
+  if (!IsRepairOwed()) return absl::OkStatus();
+  const auto turn = turns_.Take("repair");
+  Findings findings;
+  // The other hosts may be stopping too.
+  for (const tree::ClusterId& id : Endangered(Unreachable::kWaitFor, findings)) {
+    if (residents_.Find(id) != nullptr) ReplaceCheckpoint(id, findings);
+  }
+  NoteOutcome(findings);
+  if (findings.problems.empty()) return absl::OkStatus();
+  return absl::DataLossError("a running cluster may be lost, since " + findings.problems[0]);
 }
 
 bool StoreKeeper::NeedsRepair() const {
   return storage_.store().usage().damaged_blobs != repaired_damage_;
 }
 
-bool StoreKeeper::IsLostOrUnreadable(const std::string& root) {
+bool StoreKeeper::IsLostOrUnreadable(const std::string& root, Unreachable unreachable) {
   const absl::Status found = storage_.Find(root);
-  if (found.ok() || absl::IsDataLoss(found)) return !found.ok();
+  if (found.ok() || absl::IsDataLoss(found) || unreachable == Unreachable::kReplace)
+    return !found.ok();
   const std::optional<Hash> hash = HashFromBytes(root);
   return hash && absl::IsUnavailable(Blocking([&] { return storage_.store().Find(*hash); }));
 }
 
-std::vector<tree::ClusterId> StoreKeeper::Endangered() {
+std::vector<tree::ClusterId> StoreKeeper::Endangered(Unreachable unreachable, Findings& findings) {
   std::map<std::string, bool> lost = {{"", false}};
   const auto is_lost = [&](const std::string& root) {
-    if (!lost.contains(root)) lost[root] = IsLostOrUnreadable(root);
+    if (!lost.contains(root)) lost[root] = IsLostOrUnreadable(root, unreachable);
     return lost[root];
   };
   std::vector<tree::ClusterId> endangered;
@@ -271,6 +427,11 @@ std::vector<tree::ClusterId> StoreKeeper::Endangered() {
 
   for (const tree::ClusterId& id : residents_.Hosted()) {
     const absl::StatusOr<tree::Recipe> recipe = Blocking([&] { return journal_.RecipeFor(id); });
+    if (absl::IsUnavailable(recipe.status())) {
+      findings.problems.push_back(fmt::format("the checkpoint of cluster {} was not examined: {}",
+                                              id, std::string(recipe.status().message())));
+      break;  // The others would wait for etcd as long.
+    }
     bool whole = recipe.ok() ? !is_lost(recipe->checkpoint.manifest()) &&
                                    !is_lost(recipe->checkpoint.tasks())
                              : !absl::IsDataLoss(recipe.status());

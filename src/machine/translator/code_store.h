@@ -53,10 +53,17 @@ class CodeStore {
   // How many times it has been flushed. Nothing found in it outlasts a generation.
   uint64_t generation() const { return generation_.load(std::memory_order_relaxed); }
   uint64_t used_bytes() const { return used_bytes_.load(std::memory_order_relaxed); }
+  // How often it has had no room in this generation. After the first time it waits to be flushed.
+  uint64_t refusals() const { return refusals_.load(std::memory_order_relaxed); }
   bool eager() const { return eager_; }
   const Layout& layout() const { return layout_; }
   const Routines& routines(Privilege privilege) const {
     return routines_[static_cast<int>(privilege)];
+  }
+
+  // A number that no other page of this generation has.
+  uint32_t NumberOf(const CodePage& page) const {
+    return &page - reinterpret_cast<const CodePage*>(pages_.get());
   }
 
   // A number for CodePage::NoteUser that no other machine has.
@@ -141,6 +148,7 @@ class CodeStore {
   std::atomic<uint64_t> users_ = 0;
   std::atomic<uint64_t> used_bytes_ = 0;
   std::atomic<uint64_t> generation_ = 0;
+  std::atomic<uint64_t> refusals_ = 0;
   alignas(64) std::atomic<uint64_t> visitors_ = 0;  // And kFull.
 };
 

@@ -114,8 +114,8 @@ void Emitter::EmitLinks() {
   for (LooseLink& link : links_) {
     Fill(link.hole, getSize());
     if (link.kind == Link::kNear) PageRelative(rax, link.offset);
-    mov(edx, INT32_MAX);
-    link.argument = getSize() - 4;
+    mov(rdx, INT64_MAX);
+    link.argument = getSize() - sizeof(Link);
     to_store_.push_back({Jump(), routines_.link});
   }
 }

@@ -4,6 +4,9 @@
 #include <cstring>
 #include <utility>
 
+#include "base/invariant.h"
+#include "pages/blob.h"
+
 namespace coppice::translator {
 namespace {
 
@@ -21,6 +24,16 @@ std::optional<CodeOffset> Write(CodeStore& store, CodePage& page, const std::vec
   return emitter.Publish();
 }
 
+// Every machine that has a page with this hash will run the translation, so it must be made from
+// those bytes, whatever the calling machine's TLB believes.
+std::vector<Trace> FindCheckedRegion(std::span<const std::byte, kPageBytes> code, CodePage& page,
+                                     uint64_t start, Extent extent) {
+  const std::string blob = NodeBlob(0, code);
+  const std::span<const std::byte, kPageBytes> copy(BodyOfBlob(blob).data(), kPageBytes);
+  INVARIANT(page.hash == kHoleHash ? IsAllZero(copy) : page.hash == HashOfBlob(blob));
+  return FindRegion(copy, page, start, extent);
+}
+
 // A far call is an auipc, whose result only the jump after it sees.
 bool IsFarCall(const Instruction& first, const Instruction& second) {
   return first.op == Op::kAuipc && first.unfinished == 2 && second.op == Op::kJalr &&
@@ -35,7 +48,7 @@ void Translate(CodeStore& store, CodePage& page, std::span<const std::byte, kPag
   if (page.being_translated.exchange(true, std::memory_order_acquire)) return;
   if (!page.IsTranslated(start)) {
     const Extent extent = store.eager() ? Extent::kEverything : Extent::kWhatHasRun;
-    const std::vector<Trace> traces = FindRegion(code, page, start, extent);
+    const std::vector<Trace> traces = FindCheckedRegion(code, page, start, extent);
     Write(store, page, traces, /*apart=*/false);
     for (const Trace& trace : traces) {
       for (const Instruction& instruction : trace) {
@@ -50,7 +63,8 @@ void Translate(CodeStore& store, CodePage& page, std::span<const std::byte, kPag
 std::optional<CodeOffset> TranslateApart(CodeStore& store, CodePage& page,
                                          std::span<const std::byte, kPageBytes> code,
                                          uint64_t start) {
-  return Write(store, page, FindRegion(code, page, start, Extent::kOneTrace), /*apart=*/true);
+  return Write(store, page, FindCheckedRegion(code, page, start, Extent::kOneTrace),
+               /*apart=*/true);
 }
 
 Emitter::Emitter(std::span<std::byte> buffer, CodeStore& store, CodePage& page, bool apart)
@@ -92,7 +106,8 @@ std::optional<CodeOffset> Emitter::Publish() {
   for (const Fix& fix : to_traces_) point(fix.hole, place(code_at_.at(fix.target)));
   for (const Fix& fix : to_store_) point(fix.hole, fix.target);
   for (const LooseLink& link : links_) {
-    rewrite(link.argument, std::bit_cast<uint32_t>(Link{end_of(link.hole), link.kind}), 4);
+    const Link argument = {end_of(link.hole), link.kind, store_.NumberOf(page_)};
+    rewrite(link.argument, std::bit_cast<uint64_t>(argument), sizeof argument);
   }
   std::memcpy(store_.writable(*hot), getCode(), hot_bytes_);
   std::memcpy(store_.writable(*cold), getCode() + hot_bytes_, getSize() - hot_bytes_);

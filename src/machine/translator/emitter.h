@@ -12,7 +12,8 @@
 namespace coppice::translator {
 
 // Translates the region at `start` of a page of guest code, and publishes its traces in `page`. It
-// does nothing if the store is full, or if another thread is at work on the same page.
+// does nothing if the store is full, or if another thread is at work on the same page. `code` must
+// have the page's hash.
 void Translate(CodeStore& store, CodePage& page, std::span<const std::byte, kPageBytes> code,
                uint64_t start);
 // Translates one trace, for a Link::kApart. It fails if the store is full.

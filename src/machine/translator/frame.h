@@ -36,8 +36,9 @@ struct Link {
     kApart,  // To a translation of its own, in which no accesses share a look in the TLB.
   };
 
-  CodeOffset end : 30;  // Of the jump.
+  CodeOffset end;  // Of the jump. That may be the very end of the store.
   Kind kind : 2;
+  uint32_t page_number : 30;  // Of the CodePage whose code has the jump.
 };
 
 // The working values of translated code. None is state.
@@ -70,7 +71,7 @@ struct Routines {
   // These take a guest address in rax.
   CodeOffset find;  // Called, and returns its code there.
   CodeOffset go_to;
-  CodeOffset link;       // Goes there, and completes the Link in edx.
+  CodeOffset link;       // Goes there, and completes the Link in rdx.
   CodeOffset return_to;  // Goes there, and fastest if the last call was made from it.
   CodeOffset return_to_ra;
   // These are called with a Step in eax.

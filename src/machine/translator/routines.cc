@@ -104,7 +104,7 @@ class RoutineWriter : public Assembler {
     xor_(edx, edx);
     L(locate_);
     CallRunner(offsetof(Frame, locate), [&] {
-      mov(esi, edx);
+      mov(rsi, rdx);
       mov(rdx, rax);
     });
     ret();

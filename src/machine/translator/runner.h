@@ -14,7 +14,7 @@ namespace coppice::translator {
 //
 // A translation is reached only through the TLB, by an entry of its own kind that the Mmu forgets
 // when the page is written or unmapped. So nothing in the store is ever invalidated: changed code
-// is simply another page.
+// is simply another page. Code is entered only while the TLB has that entry for its page.
 class Runner : private Frame {
  public:
   // It must lie at the same distance from its hart's state as every other Runner.
@@ -36,6 +36,7 @@ class Runner : private Frame {
 
   const std::byte* FindCode();
   CodePage* FindCodePage();
+  bool IsWatchingRunningPage() const;
   bool IsWorthHashing(PageIndex page);
   bool MayAddCode() const;
   void PayForCode();

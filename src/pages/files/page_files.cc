@@ -135,6 +135,20 @@ absl::StatusOr<StateFiles> ReadStateFiles(Pool& pool, const fs::path& folder,
   return files;
 }
 
+uint64_t BytesHeldToRead(const fs::path& folder) {
+  uint64_t total_bytes = 0;
+  std::error_code error;
+  for (fs::recursive_directory_iterator entry(folder, error); !error && entry != end(entry);
+       entry.increment(error)) {
+    std::error_code not_a_file;
+    const uint64_t size_bytes = entry->file_size(not_a_file);
+    // One that is too long is refused unread.
+    if (not_a_file || IsWholePages(size_bytes) || size_bytes > kMaxStringFileBytes) continue;
+    total_bytes += size_bytes;
+  }
+  return total_bytes;
+}
+
 absl::Status WriteStateFiles(const StateFiles& files, const fs::path& folder,
                              const BetweenBatches& between) {
   for (const auto& [name, file] : files) {

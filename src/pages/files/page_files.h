@@ -32,6 +32,8 @@ absl::StatusOr<StateFile> ReadStateFile(Pool& pool, const std::filesystem::path&
 // Every file below the folder.
 absl::StatusOr<StateFiles> ReadStateFiles(Pool& pool, const std::filesystem::path& folder,
                                           const BetweenBatches& between = {});
+// How much of that would stay in memory, by the files' sizes alone.
+uint64_t BytesHeldToRead(const std::filesystem::path& folder);
 // Makes the folder if need be, and refuses names that lead out of it.
 absl::Status WriteStateFiles(const StateFiles& files, const std::filesystem::path& folder,
                              const BetweenBatches& between = {});

@@ -1,0 +1,73 @@
+"""The caller's own pipes and devices, which may be silent or full for longer than its deadline."""
+
+import errno
+import io
+import os
+import select
+import stat
+from pathlib import Path
+from typing import IO
+
+from .. import deadlines
+from . import runtime
+
+_CHECK_EVERY_S = 0.05
+_PIECE_BYTES = 1 << 20
+
+
+def open_to_read(path: Path) -> IO[bytes]:
+    """For `read`. It does not wait for a pipe's writer."""
+    extra = 0 if path.is_file() else os.O_NONBLOCK
+    return open(path, "rb", opener=lambda name, flags: os.open(name, flags | extra))
+
+
+async def read(file: IO[bytes], size: int) -> bytes:
+    """Gives less only at the end."""
+    if _never_waits(file):
+        return file.read(size)
+    data = bytearray()
+    while len(data) < size:
+        await _until(file.fileno(), select.POLLIN)
+        try:
+            piece = os.read(file.fileno(), min(size - len(data), _PIECE_BYTES))
+        except BlockingIOError:
+            continue
+        if not piece:
+            break
+        data += piece
+    return bytes(data)
+
+
+async def open_to_write(path: Path) -> IO[bytes]:
+    """For `write`. It waits for a pipe's reader."""
+    while True:
+        try:
+            return open(os.open(path, os.O_WRONLY | os.O_APPEND | os.O_NONBLOCK), "wb")
+        except OSError as error:
+            if error.errno != errno.ENXIO or not path.is_fifo():
+                raise
+        deadlines.check()
+        await runtime.sleep(_CHECK_EVERY_S)
+
+
+async def write(file: IO[bytes], data: bytes) -> None:
+    if _never_waits(file):
+        file.write(data)
+        return
+    rest = memoryview(data)
+    while rest:
+        try:
+            rest = rest[os.write(file.fileno(), rest) :]
+        except BlockingIOError:
+            await _until(file.fileno(), select.POLLOUT)
+
+
+def _never_waits(file: IO[bytes]) -> bool:
+    return isinstance(file, io.BytesIO) or stat.S_ISREG(os.fstat(file.fileno()).st_mode)
+
+
+async def _until(descriptor: int, event: int) -> None:
+    poll = select.poll()
+    poll.register(descriptor, event)
+    while not poll.poll(0) and not await runtime.off_loop(lambda: poll.poll(_CHECK_EVERY_S * 1000)):
+        deadlines.check()

@@ -1,0 +1,97 @@
+#include "cli/local_files.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <random>
+
+#include "base/open_file.h"
+
+namespace coppice::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kLongestDraftStem = 200;
+
+// EINVAL means that it has nothing to sync, as a pipe has not.
+absl::Status Sync(const FileDescriptor& file, const fs::path& path) {
+  if (fsync(file.get()) != 0 && errno != EINVAL) return FileError(errno, "sync", path);
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+fs::path DraftPath(const fs::path& path) {
+  std::random_device random;
+  return path.parent_path() / fmt::format("{}.{:08x}{:08x}.partial",
+                                          path.filename().string().substr(0, kLongestDraftStem),
+                                          random(), random());
+}
+
+absl::Status SyncPath(const fs::path& path) {
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (file.valid()) return Sync(file, path);
+  if (errno != EACCES) return FileError(errno, "sync", path);
+  sync();  // A folder that may be written but not listed.
+  return absl::OkStatus();
+}
+
+absl::Status SyncTree(const fs::path& folder) {
+  std::error_code error;
+  for (fs::recursive_directory_iterator next(folder, error), end; !error && next != end;
+       next.increment(error)) {
+    const fs::file_status kind = next->symlink_status(error);
+    if (error) break;
+    if (fs::is_regular_file(kind) || fs::is_directory(kind)) RETURN_IF_ERROR(SyncPath(*next));
+  }
+  return error ? FileError(error.value(), "list", folder) : SyncPath(folder);
+}
+
+absl::Status MakeFolders(const fs::path& folder) {
+  std::error_code ignored;
+  if (folder.empty() || fs::is_directory(folder, ignored)) return absl::OkStatus();
+  const fs::path parent = fs::absolute(folder).parent_path();
+  RETURN_IF_ERROR(MakeFolders(parent));
+  if (mkdir(folder.c_str(), 0777) != 0) {
+    const int error = errno;
+    if (!fs::is_directory(folder, ignored)) return FileError(error, "make", folder);
+  }
+  return SyncPath(parent);
+}
+
+bool IsStream(const fs::path& path) {
+  std::error_code ignored;
+  if (!fs::exists(path, ignored)) return false;
+  const std::string parent = fs::canonical(fs::absolute(path).parent_path(), ignored);
+  const bool is_descriptor =
+      fs::is_symlink(path, ignored) && (parent == "/dev" || parent.starts_with("/proc/"));
+  return is_descriptor || !fs::is_regular_file(path, ignored);
+}
+
+OutputFile::~OutputFile() {
+  if (file_.valid() && !draft_.empty()) unlink(draft_.c_str());
+}
+
+absl::Status OutputFile::Begin(mode_t mode, bool in_place) {
+  if (!in_place) draft_ = DraftPath(path_);
+  const int flags = O_WRONLY | O_NOCTTY | O_CLOEXEC | (in_place ? O_APPEND : O_CREAT | O_EXCL);
+  file_ = FileDescriptor(open((in_place ? path_ : draft_).c_str(), flags, mode));
+  return file_.valid() ? absl::OkStatus() : FileError(errno, "write", path_);
+}
+
+absl::Status OutputFile::Publish() {
+  RETURN_IF_ERROR(Sync(file_, path_));
+  if (!draft_.empty() && rename(draft_.c_str(), path_.c_str()) != 0) {
+    return FileError(errno, "write", path_);
+  }
+  file_ = {};
+  return absl::OkStatus();
+}
+
+absl::Status OutputFile::Finish() {
+  RETURN_IF_ERROR(Publish());
+  return draft_.empty() ? absl::OkStatus() : SyncPath(path_.parent_path());
+}
+
+}  // namespace coppice::cli

@@ -1,0 +1,108 @@
+"""Runs a fleet under load and faults, and checks the record. See README.md."""
+
+import argparse
+import os
+import re
+import signal
+import sys
+import tempfile
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from history.testbed import ISOLATE, Testbed
+
+from . import check, faults
+from .calls import Load, Refused
+from .detail_load import DetailClient
+from .load import Client
+from .record import Recorder
+
+STORIES = ["crowd"] * 8
+STORIES += "twins twins mover exporter racer streamer caller sleeper lineage hog flood".split()
+STORIES += "gauge events talker guardian lessee trainer contest feller vandal".split()
+STORIES += "timekeeper heir packer stranger convict janitor".split()
+CRASHES = ".*(?:invariant broken|ended by SIG(?!KILL)|terminate called|Segmentation).*"
+SETTLE_S = 300
+
+
+def go(bed: Testbed, disks, recorder: Recorder, options: argparse.Namespace) -> None:
+    load = Load(bed.fleet, [host.address for host in bed.hosts], recorder, options.seed)
+    while not all(map(bed.votes, bed.etcd)):
+        time.sleep(0.5)
+    time.sleep(3)
+    first = Client(load)
+    nemesis = faults.Faults(bed, disks, Client(load), recorder, options.seed)
+    nemesis.until(lambda: sum(each.serving for each in first.fleet.hosts()) == len(bed.hosts), 60)
+    first.offer([first.new_root(clock) for clock in ("stepped", "stepped", "live")])
+    for story in options.stories or STORIES:
+        load.start(story, DetailClient(load).tell)
+    nemesis.start(options.faults)
+    time.sleep(60 * options.minutes)
+
+    print("The faults end.", flush=True)
+    nemesis.finish(SETTLE_S)
+    nemesis.revive()
+    recorder.note("calm", None)
+    time.sleep(10)
+    recorder.note("recovered", load.finish(SETTLE_S), what="every client ends its round")
+    first.read_everything()
+    nemesis.kill_everything()
+    first.read_everything()
+    whole = nemesis.until(nemesis.is_whole, 120)
+    recorder.note("recovered", whole, what=f"`check` is content: {nemesis.problems()[:3]}")
+    first.prune(first.list_all())
+    first.call("close", [], lambda: first.fleet.list().prune(force=True))
+
+    def nothing_is_left() -> bool:
+        hosts = first.fleet.hosts()
+        return not any(each.cluster_count or each.reserved_bytes for each in hosts)
+
+    recorder.note("recovered", nemesis.until(nothing_is_left, 60), what="no reservation is left")
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--minutes", type=float, default=15)
+    parser.add_argument("--seed", type=int, default=int(time.time()))
+    parser.add_argument("--folder", type=Path, help="for the record and the logs; it must be new")
+    parser.add_argument("--hosts", type=int, default=4)
+    parser.add_argument("--members", type=int, default=3)
+    parser.add_argument("--memory", default="1GiB", help="each host's budget")
+    parser.add_argument("--threads", type=int, default=1, help="each host's")
+    parser.add_argument("--standby-every", type=float, default=2, help="each host's")
+    parser.add_argument(
+        "--plant", default="", help="a planted bug, for the build of `make testing`"
+    )
+    parser.add_argument("--faults", nargs="*", default=[], help="only these")
+    parser.add_argument("--stories", nargs="*", default=[], help="only these")
+    options = parser.parse_args()
+    if os.getpid() != 1:
+        os.execvp(ISOLATE[0], [*ISOLATE, sys.executable, "-B", "-m", "audit", *sys.argv[1:]])
+    signal.signal(signal.SIGTERM, lambda *_: os._exit(2))  # Every node ends with this process.
+
+    folder = (options.folder or Path(tempfile.mkdtemp(prefix="coppice-audit-"))).resolve()
+    folder.mkdir(parents=True, exist_ok=True)
+    print(f"seed {options.seed}, record in {folder}", flush=True)
+    recorder = Recorder(folder / "record")
+    bed = Testbed(folder, options.hosts, options.members, options.memory, threads=options.threads)
+    for host in bed.hosts:
+        host.options.append(f"--standby-every={options.standby_every}")
+    disks = faults.prepare(bed, folder, options.plant)
+    with bed:
+        running = ThreadPoolExecutor(1).submit(go, bed, disks, recorder, options)
+        try:
+            running.result(60 * options.minutes + 2 * SETTLE_S)
+        except (Refused, TimeoutError) as error:
+            recorder.note("recovered", False, what=f"the run comes to its end: {error!r}")
+    for machine in bed.machines:
+        faults.empty(machine.disk)
+        for line in re.findall(CRASHES, machine.log.read_text(errors="replace")):
+            recorder.note("exit", line, node=machine.name)
+    return check.judge(folder / "record")
+
+
+if __name__ == "__main__":
+    status = main()
+    sys.stdout.flush()
+    os._exit(status)  # A client that hangs must not keep the process.

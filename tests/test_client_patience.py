@@ -1,0 +1,55 @@
+"""Clients wait for a fleet that is stopping or starting, for as long as they were told to."""
+
+import os
+import signal
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor, wait
+
+import pytest
+from command import spawn
+from outages import kill, pid_of, running
+from waiting import PATIENCE_S, eventually
+
+import coppice
+from coppice.local import LocalFleet
+
+LONGER_THAN_THE_LEAST_PATIENCE_S = 8
+
+
+@pytest.fixture
+def local() -> Iterator[LocalFleet]:
+    with LocalFleet(memory="2GiB", threads=2) as local:
+        yield local
+
+
+def test_a_command_outlasts_a_clean_restart_of_its_host(local):
+    with local.connect(PATIENCE_S) as fleet:
+        cluster = fleet.create("minimal")
+        script = "echo began; until test -e /run/go; do sleep 0.2; done; echo finished"
+        with spawn(local, "exec", f"--patience={PATIENCE_S}", cluster.id, "m0", script) as client:
+            try:
+                assert client.stdout.readline() == b"began\n"
+                os.kill(host := pid_of(local, "h0"), signal.SIGTERM)
+                eventually(lambda: not running(host), "the host has stopped")
+                local.up()
+                cluster["m0"].write("/run/go", "")
+                assert (client.stdout.read(), client.wait()) == (b"finished\n", 0)
+            finally:
+                client.kill()
+
+
+@pytest.mark.parametrize("outage", ["crash", "down"])
+def test_a_new_client_waits_out_an_outage(local, outage):
+    if outage == "crash":
+        kill(local, "h0")
+        fleet = coppice.connect(local.dir)
+    else:
+        local.down()
+        with pytest.raises(coppice.Unavailable, match="for 5 s"):
+            coppice.connect(local.dir).list()
+        fleet = coppice.connect(local.dir, patience=PATIENCE_S)
+    with fleet, ThreadPoolExecutor(1) as thread:
+        listed = thread.submit(fleet.list)
+        wait([listed], LONGER_THAN_THE_LEAST_PATIENCE_S)
+        local.up()
+        assert listed.result() == []

@@ -1,0 +1,112 @@
+"""A failure of the fleet is raised. It is never scored, nor shown to an agent as an observation."""
+
+import dataclasses
+import io
+import json
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+import pytest
+from lock_task import DIGITS, LOCK, dial
+from test_gymnasium import ID, gymnasium  # noqa: F401
+
+import coppice
+from coppice import errors, rl
+from coppice.blocking.connection import Connection
+from coppice.mcp.server import Server
+from coppice.mcp.tools import FleetTools, TaskTools
+from coppice.v1 import coppice_pb2 as api
+
+# As hosts of earlier releases word them, with reasons that a guest could have caused.
+FAILURES = {
+    "abandoned": (api.Error.TASK_FAILED, "no client had waited for 30 s"),
+    "forgotten": (api.Error.NOT_FOUND, "this request ran earlier, and its result is gone"),
+    "damaged": (api.Error.DATA_LOSS, "a replay differed"),
+}
+
+
+@pytest.fixture(params=FAILURES)
+def failing(request):
+    """Within this, each task whose description has the given word ends with the failure."""
+    reason, message = FAILURES[request.param]
+    call = Connection.call
+
+    @contextmanager
+    def failing(word: str) -> Iterator[None]:
+        def spoil(connection, method, asked, *rest):
+            reply = call(connection, method, asked, *rest)
+            for result in reply.results if method == "Exec" and word in str(asked.task) else ():
+                result.end.error.CopyFrom(api.Error(reason=reason, message=message))
+            return reply
+
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setattr(Connection, "call", spoil)
+            yield
+
+    setattr(failing, "message", message)
+    return failing
+
+
+def test_it_is_neither_scored_nor_observed(fleet, failing):
+    own_probe = {"own": lambda cluster: all(each.ok for each in cluster.exec("echo own"))}
+    with rl.start(fleet, dataclasses.replace(LOCK, goals={**LOCK.goals, **own_probe})) as episode:
+        episode.act(dial(DIGITS))
+        for word in "/dial", "/precious", "/proc/loadavg", "echo own":
+            with failing(word), pytest.raises(coppice.Error, match=failing.message):
+                episode.score()
+        with failing("hostname"), pytest.raises(coppice.Error, match=failing.message):
+            episode.act("hostname")
+        assert len(episode.steps) == 1 and episode.score().reward == 1
+
+
+def test_it_does_not_pass_for_a_fault_that_was_injected(fleet, failing):
+    task = dataclasses.replace(LOCK, inject=lambda cluster: cluster.exec("echo unchecked"))
+    with failing("unchecked"), pytest.raises(coppice.Error, match=failing.message):
+        with rl.start(fleet, task):
+            pass
+
+
+def test_a_probe_that_its_host_kills_is_not_scored(fleet):
+    def cancelled(cluster: coppice.Cluster) -> bool:
+        cluster._connection.cancel("the probe", [cluster._record])
+        return cluster["m0"].exec("true", request_id="the probe").ok
+
+    with rl.start(fleet, dataclasses.replace(LOCK, goals={"goal": cancelled})) as episode:
+        with pytest.raises(errors.TaskFailed, match="was cancelled"):
+            episode.score()
+
+
+def test_gymnasium_pays_nothing_for_an_episode_that_it_hit(gymnasium, local, failing):  # noqa: F811
+    single = gymnasium.make(ID, task=LOCK, dir=local.dir)
+    vector = gymnasium.make_vec(ID, num_envs=2, task=LOCK, dir=local.dir)
+    for env, cut_short, done in (single, "hostname", "done"), (
+        vector,
+        ["hostname"] * 2,
+        ["done"] * 2,
+    ):
+        env.reset()
+        with failing("hostname"), pytest.raises(coppice.Error, match=failing.message):
+            env.step(cut_short)
+        with pytest.raises(gymnasium.error.ResetNeeded):
+            env.step(done)
+        env.reset()
+        env.step(done)
+        env.close()
+
+
+def answer(tools: object, name: str, **arguments: object) -> dict:
+    server = Server(tools, "0", output := io.StringIO())
+    call = {"id": 1, "method": "tools/call", "params": {"name": name, "arguments": arguments}}
+    server.serve([json.dumps(call).encode()])
+    server._threads.shutdown()
+    return json.loads(output.getvalue())
+
+
+def test_mcp_tells_the_client_and_not_the_model(fleet, failing):
+    with coppice.Lease(fleet) as lease:
+        one_try = TaskTools(lease, LOCK)
+        with failing("hostname"):
+            assert failing.message in answer(one_try, "act", action="hostname")["error"]["message"]
+            place = {"cluster": fleet.list()[0].id, "machine": "m0"}
+            assert "error" in answer(FleetTools(lease), "exec", **place, command="hostname")
+        assert "void" in answer(one_try, "submit")["error"]["message"]

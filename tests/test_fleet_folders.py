@@ -1,0 +1,173 @@
+"""Folders that are copied, moved, edited or named alike, and what `down` says of them."""
+
+import json
+import os
+import shutil
+import signal
+import socket
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+from failing_disk import FailingDisk
+from outages import etcd_addresses, etcdctl, free_address, kill, log_of, pid_of, running
+from waiting import PATIENCE_S, eventually
+
+from coppice.local import PROGRAM, LocalFleet
+
+
+def run(folder: Path, *arguments: str) -> subprocess.CompletedProcess[str]:
+    env = {**os.environ, "COPPICE_DIR": str(folder)}
+    return subprocess.run([str(PROGRAM), *arguments], text=True, capture_output=True, env=env)
+
+
+def test_up_and_down_in_a_copy_of_a_running_fleet_leave_the_original_alone(tmp_path):
+    copy = tmp_path / "copy"
+    with LocalFleet("2GiB", threads=1) as local:
+        shutil.copytree(local.dir, copy, ignore=shutil.ignore_patterns("hosts", "member"))
+        assert f"is a copy of {local.dir}" in run(copy, "up").stderr
+        assert run(copy, "down").returncode == 0
+        assert running(pid_of(local, "h0")) and running(pid_of(local, "etcd0"))
+
+
+@pytest.mark.parametrize("how", ["moved", "linked"])
+def test_down_finds_a_running_fleet_under_another_path(how):
+    with LocalFleet("2GiB", threads=1) as local:
+        other, pid = local.dir.with_name(local.dir.name + ".other"), pid_of(local, "h0")
+        local.dir.rename(other) if how == "moved" else other.symlink_to(local.dir)
+        try:
+            assert run(other, "down", "--force").returncode == 0
+            assert not running(pid)
+        finally:
+            other.rename(local.dir) if how == "moved" else other.unlink()
+
+
+def test_a_host_that_is_named_after_its_folder_does_not_depose_a_namesake(tmp_path):
+    def has_tried() -> bool:
+        return second.poll() is not None or not running(pid_of(local, "h0"))
+
+    with LocalFleet("2GiB", threads=1) as local:
+        command = [str(PROGRAM), "host", f"--dir={tmp_path}/h0", f"--listen={free_address()}"]
+        env = {**os.environ, "COPPICE_DIR": str(local.dir)}
+        second = subprocess.Popen([*command, "--memory=1GiB"], env=env, stderr=subprocess.PIPE)
+        try:
+            eventually(has_tried, "one of the two has ended")
+        finally:
+            second.kill()
+        assert b"Give the newer of the two a --name" in second.communicate()[1]
+        assert running(pid_of(local, "h0"))
+
+        kill(local, "h0")
+        again = subprocess.run(command, env=env, capture_output=True, timeout=PATIENCE_S)
+        assert b"Another host has had the name" in again.stderr
+
+
+def edit_ports(local: LocalFleet, *members: int) -> None:
+    saved = json.loads((local.dir / "fleet.json").read_text())
+    for i in members:
+        saved["etcd"][i]["address"] = free_address()
+    (local.dir / "fleet.json").write_text(json.dumps(saved))
+
+
+def count_members(local: LocalFleet) -> int:
+    members = etcd_addresses(local.dir)
+    counts = [
+        len(eventually(lambda: etcdctl(local.dir, [each], "member", "list"), "it lists")["members"])
+        for each in members
+    ]
+    return min(counts)
+
+
+@pytest.mark.parametrize("member", [0, 2])
+def test_a_member_whose_port_was_edited_leaves_no_dead_voter(member):
+    with LocalFleet("1GiB", hosts=2, threads=1) as local:
+        kept = local.json("create", "minimal", "--paused")["id"]
+        local.down()
+        edit_ports(local, member)
+        local.up()
+        assert count_members(local) == 3
+        assert [each["id"] for each in local.json("list")] == [kept]
+
+
+def test_up_says_which_ports_to_put_back_if_several_were_edited():
+    with LocalFleet("1GiB", hosts=2, threads=1) as local:
+        local.down()
+        before, was = (local.dir / "fleet.json").read_text(), etcd_addresses(local.dir)
+        edit_ports(local, 0, 1, 2)
+        assert f"etcd1 was at {was[1]}" in local.run("up").stderr
+        (local.dir / "fleet.json").write_text(before)
+        local.up()
+
+
+def test_a_fleet_whose_only_member_has_a_new_port_can_grow():
+    with LocalFleet("1GiB", threads=1) as local:
+        local.down()
+        edit_ports(local, 0)
+        local.json("up", "--hosts=2")
+        local.down()
+        local.json("up")
+        assert count_members(local) == 3
+
+
+def test_down_fails_if_etcd_cannot_start_to_record_the_checkpoints():
+    with LocalFleet("1GiB", threads=1) as local:
+        kill(local, "etcd0")
+        with socket.create_server(("127.0.0.1", int(etcd_addresses(local.dir)[0].split(":")[1]))):
+            done = local.run("down")
+        assert done.returncode == 1 and "etcd did not start" in done.stderr
+
+
+def test_down_succeeds_with_a_host_that_logs_little():
+    with LocalFleet("1GiB", threads=1, env={"COPPICE_LOG": "error"}) as local:
+        local.down()
+
+
+def test_down_fails_if_a_host_dies_while_it_checkpoints(tmp_path):
+    disk = FailingDisk(tmp_path)
+    with LocalFleet("2GiB", threads=1, env=disk.env) as local, ThreadPoolExecutor() as threads:
+        with local.connect() as fleet:
+            fleet.create("minimal")["m0"].exec("echo note > /root/note").check()
+        with disk.failing("sync", "delay", local.dir / "hosts/h0/store"):
+            down = threads.submit(local.run, "down")
+            eventually(lambda: "checkpointing every" in log_of(local, "h0"), "it has begun")
+            os.kill(pid_of(local, "h0"), signal.SIGKILL)
+        assert down.result().returncode == 1 and "h0 did not stop cleanly" in down.result().stderr
+
+
+def test_a_host_does_not_join_another_fleet_with_its_store():
+    with LocalFleet("1GiB", threads=1) as own, LocalFleet("1GiB", threads=1) as other:
+        own.json("create", "minimal", "--paused")
+        own.down()
+        kill(other, "h0")
+        # Its revisions would pass too, if the other fleet had made more writes.
+        (own.dir / "hosts/h0/etcd-revision").unlink()
+        command = [str(PROGRAM), "host", f"--dir={own.dir}/hosts/h0", f"--listen={free_address()}"]
+        env = {**os.environ, "COPPICE_DIR": str(other.dir)}
+        with subprocess.Popen(command, env=env, stderr=subprocess.PIPE, text=True) as host:
+            assert host.stderr
+            said = next(line for line in host.stderr if "serves on" in line or "fleet's" in line)
+            host.kill()
+        assert "is another fleet's" in said
+
+
+def test_doctor_names_a_member_that_has_no_vote():
+    def has_learner() -> bool:
+        etcdctl(local.dir, members, "member", "add", "x", "--learner", f"--peer-urls={url}")
+        return url in str(etcdctl(local.dir, members, "member", "list"))
+
+    with LocalFleet("1GiB", threads=1) as local:
+        members, url = etcd_addresses(local.dir), f"https://{free_address()}"
+        eventually(has_learner, "a member has begun to join")
+        assert f"{url} has no vote" in local.run("doctor").stdout
+
+
+def test_a_backup_from_before_the_fleet_had_an_id_comes_to_the_same_one():
+    with LocalFleet("1GiB", threads=1) as local:
+        file, members = local.dir / "hosts/h0/fleet-id", etcd_addresses(local.dir)
+        first = file.read_text()
+        kill(local, "h0")
+        eventually(lambda: etcdctl(local.dir, members, "del", "coppice/fleet/id"), "it is deleted")
+        file.unlink()
+        local.up()
+        assert file.read_text() == first

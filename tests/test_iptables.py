@@ -1,0 +1,78 @@
+"""The `firewall` task's judge reads rules, since no probe could guess a secret knock."""
+
+from ipaddress import IPv4Address
+
+import pytest
+
+from coppice.rl import iptables
+
+SYN = iptables.Syn("eth0", IPv4Address("172.16.0.10"), IPv4Address("172.16.0.13"), 2323)
+PORT = "-p tcp -m tcp --dport 2323"
+DROP = f"INPUT {PORT} -j DROP"
+KNOCKED = "-m recent --rcheck --name DEFAULT --mask 255.255.255.255 --rsource"
+
+
+def rules(lines: list[str], table: str = "filter") -> iptables.Rules:
+    head = [f"*{table}", ":INPUT ACCEPT [0:0]", ":OWN - [0:0]"]
+    return iptables.Rules("\n".join([*head, *(f"-A {line}" for line in lines), "COMMIT"]))
+
+
+@pytest.mark.parametrize(
+    "lines",
+    [
+        [f"INPUT ! -i lo {PORT} -j REJECT --reject-with tcp-reset"],
+        [f"INPUT -i eth+ {PORT} --tcp-flags FIN,SYN,RST,ACK SYN -j DROP"],
+        [f"INPUT ! -s 127.0.0.0/8 {PORT} -m state --state NEW -j DROP"],
+        [f'INPUT {PORT} -m comment --comment "-j ACCEPT" -j DROP'],
+        ["INPUT -m addrtype --src-type LOCAL -j ACCEPT", DROP],
+        ["INPUT -p tcp -m tcp --dport 80 -m limit --limit 9/sec -j ACCEPT", DROP],
+        [f"INPUT {KNOCKED} -j LOG", DROP],
+        [f"INPUT {PORT} -j OWN", "OWN -i lo -j RETURN", "OWN -j DROP"],
+        ["INPUT -j OWN", f"OWN {KNOCKED} -j RETURN", DROP],
+    ],
+)
+def test_rules_that_drop_every_packet(lines):
+    assert rules(lines).drop_all([SYN])
+
+
+@pytest.mark.parametrize(
+    "lines",
+    [
+        [],
+        ["INPUT -m hashlimit --hashlimit-name x -p udp --y -j ACCEPT", DROP],
+        ["INPUT -p udp -j IDLETIMER --timeout 1 --label x", DROP],
+        ["INPUT -i eth? -j DROP"],
+        ["INPUT -j OWN", f"OWN ! -o ! {PORT} --sport 7 -j ACCEPT", DROP],
+        ['INPUT -i ""+ -j DROP'],
+        ['INPUT -j "DROP"'],
+        ["INPUT -j DR\\OP"],
+        ["INPUT ! -i lo\t-j\tDROP"],
+        [f"INPUT {KNOCKED} -j ACCEPT", DROP],
+        [f"INPUT {KNOCKED} -j RETURN", DROP],
+        [f"INPUT {KNOCKED} -g OWN", DROP],
+        [f"INPUT {KNOCKED} -j NFQUEUE --queue-num 0", DROP],
+        ["INPUT -j OWN", f"OWN {KNOCKED} -j RETURN", "OWN -j DROP"],
+        [f"INPUT {PORT} -m mark ! --mark 0x1 -j DROP"],
+        [f"INPUT {PORT} ! --sport 7 -j DROP"],
+        [f"INPUT {PORT} --tcp-flags SYN,URG SYN -j DROP"],
+        [f"INPUT {PORT} --tcp-flags URG URG -j ACCEPT", DROP],
+        [f"INPUT {KNOCKED} -m comment --comment -j -j ACCEPT", DROP],
+        [f"OWN {KNOCKED} -j NOTRACK", f"INPUT {PORT} -m state --state NEW -j DROP"],
+    ],
+)
+def test_rules_that_may_let_one_through(lines):
+    assert not rules(lines).drop_all([SYN])
+
+
+@pytest.mark.parametrize(
+    ("rule", "redirects"),
+    [
+        ("--dport 80 -j DNAT --to-destination 172.18.0.2:80", False),
+        ("--dport 80 -j DNAT --to-destination 172.18.0.2", False),
+        ("--dport 80 -j DNAT --to-destination 127.0.0.1:2000-3000", True),
+        ("--dport 2323 -j DNAT --to-destination 127.0.0.1", True),
+        ("--dport 80 -j REDIRECT --to-ports 2323", True),
+    ],
+)
+def test_redirections(rule, redirects):
+    assert rules([f"OWN -p tcp -m tcp {rule}"], "nat").may_redirect_to(2323) == redirects

@@ -1,0 +1,88 @@
+"""A file that a client reports as written is whole, and is on the disk."""
+
+import os
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from failing_disk import FailingDisk
+
+from coppice.local import PROGRAM
+
+BY_PYTHON = """
+import sys, coppice
+folder, id, what, target = sys.argv[1:]
+cluster = coppice.connect(folder).get(id)
+if what.startswith("/"):
+    cluster["m0"].download(what, target)
+else:
+    getattr(cluster, what)(target)
+"""
+
+
+@pytest.fixture(scope="module")
+def cluster(local):
+    with local.connect() as fleet, fleet.create("minimal", clock="stepped") as cluster:
+        cluster["m0"].write("/root/folder/deep/file", "new")
+        yield cluster
+
+
+@pytest.fixture(params=["python", "command"])
+def save(request, local, cluster):
+    """Gives the words that save "export", "capture" or a path of m0's."""
+
+    def words(what: str, target: object) -> list[str]:
+        if request.param == "python":
+            return [sys.executable, "-c", BY_PYTHON, str(local.dir), cluster.id, what, str(target)]
+        source = ["cp", f"{cluster.id}:m0:{what}"] if what.startswith("/") else [what, cluster.id]
+        return [str(PROGRAM), *source, str(target), f"--dir={local.dir}"]
+
+    return words
+
+
+@pytest.mark.parametrize("what", ["export", "capture", "/root/folder", "/root/folder/deep/file"])
+def test_all_that_is_saved_is_synced(save, tmp_path, what):
+    disk = FailingDisk(tmp_path)
+    (folder := tmp_path / "out").mkdir()
+    target = folder / "saved" if what == "capture" else folder / "new/saved"
+    with disk.failing("sync", "short", folder):  # This only counts them.
+        subprocess.run(save(what, target), env=os.environ | disk.env, check=True)
+    assert disk.hits >= 1 + len(list(folder.rglob("*")))
+
+
+@pytest.mark.parametrize("what", ["capture", "/root/folder/deep/.", "/root/folder/deep/file"])
+def test_a_file_gets_its_name_between_its_own_sync_and_its_folders(save, tmp_path, what):
+    disk = FailingDisk(tmp_path)
+    (folder := tmp_path / "out").mkdir()
+    (file := folder / "file").write_bytes(b"old")
+    words = save(what, folder if what.endswith(".") else file)
+    for first, last in (file, None), (folder, folder):
+        with disk.failing("sync", "error", first, last):
+            assert subprocess.run(words, env=os.environ | disk.env).returncode == 1
+        assert list(folder.iterdir()) == [file]
+        assert (file.read_bytes() == b"old") == (first == file)
+
+
+def test_a_copy_has_nothing_of_a_killed_run_with_the_same_pid(local, cluster, tmp_path):
+    def after(leftover: str, *words: object) -> None:
+        script = f'{leftover}; exec "$0" "$@" --dir={local.dir}'
+        subprocess.run(["sh", "-ec", script, PROGRAM, *map(str, words)], cwd=tmp_path, check=True)
+
+    after("echo stale >file.$$.partial", "cp", f"{cluster.id}:m0:/root/folder/deep/file", "file")
+    assert (tmp_path / "file").read_text() == "new"
+    after("mkdir export.$$.partial; touch export.$$.partial/stale", "export", cluster.id, "export")
+    assert not (tmp_path / "export/stale").exists()
+
+
+@pytest.mark.parametrize("what", ["capture", "/root/folder/deep/file"])
+def test_a_pipe_is_written_into_and_not_replaced(save, tmp_path, what):
+    subprocess.run(save(what, tmp_path / "file"), check=True)
+    os.mkfifo(pipe := tmp_path / "pipe")
+    holder = os.open(pipe, os.O_RDWR)  # With this, opening either end does not wait.
+    with open(pipe, "rb") as reader, ThreadPoolExecutor(1) as thread:
+        received = thread.submit(reader.read)
+        code = subprocess.run(save(what, pipe)).returncode
+        os.close(holder)
+        assert (code, received.result()) == (0, (tmp_path / "file").read_bytes())
+    assert pipe.is_fifo()

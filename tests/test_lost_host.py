@@ -1,0 +1,55 @@
+"""What the other hosts go on doing, and take on, while one is lost."""
+
+import os
+
+from outages import joined, kill, log_of
+from waiting import eventually
+
+from coppice.local import LocalFleet
+
+
+def test_history_and_diff_answer_without_an_unrelated_host():
+    with LocalFleet("2GiB", 4, threads=1) as local, local.connect(patience=20) as fleet:
+        root = fleet.create("minimal", clock="stepped", host="h0")
+        [plain] = root.fork(1, hosts=["h0"])
+        root["m0"].write("/root/file", os.urandom(100_000))
+        root.protect()
+        eventually(lambda: fleet.hosts()[0].counters.get("checkpoints_taken"), "it is saved")
+        [child] = root.fork(1, hosts=["h0"])
+        root.prune(force=True)
+
+        def is_collected() -> bool:
+            fleet.check()
+            return "no longer kept" in repr(child.history())
+
+        eventually(is_collected, "the large input has been collected")
+        fleet.check()
+        before = child.history(), child.diff(plain)
+        kill(local, "h3")
+        assert (child.history(), child.diff(plain)) == before
+
+
+def test_an_heir_adopts_only_what_its_memory_has_room_for():
+    with LocalFleet("1GiB", threads=2) as local, local.connect() as fleet:
+        with joined(local, "large"):
+            base = fleet.create("minimal", clock="stepped", host="large")
+            group = base.fork(32, paused=True, clock="live", hosts=["large"])  # 40 MiB each.
+            group.resume()
+            group.exec("head -c 16M /dev/zero | md5sum", "m0")  # So that a replay takes a moment.
+
+        def adopted() -> list[str]:
+            return [each.id for each in fleet.list() if each.host == "h0" and each in group]
+
+        eventually(adopted, "some are adopted")
+        first = adopted()
+        fleet.group(map(fleet.get, first)).exec("true", "m0")
+        eventually(
+            lambda: len(adopted()) == len(group) or "room for only" in log_of(local, "h0"),
+            "the heir has taken all, or has refused the rest",
+        )
+        [heir] = [each for each in fleet.hosts() if each.name == "h0"]
+        assert len(adopted()) < len(group)
+        assert heir.reserved_bytes <= 0.75 * heir.budget_bytes
+
+        fleet.group(map(fleet.get, adopted())).prune()
+        eventually(adopted, "the rest are adopted when there is room")

@@ -1,0 +1,234 @@
+"""The one member of etcd comes back on an old disk, or a write reaches it late."""
+
+import os
+import shutil
+import subprocess
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import Any
+
+import grpc
+import pytest
+from etcd_members import peer_port_taken, replace_folder
+from etcd_relay import EtcdRelay
+from outages import connect_to, etcd_addresses, etcdctl, joined, kill, log_of, pid_of, stopped
+from waiting import PATIENCE_S, eventually
+
+import coppice
+from coppice.local import LocalFleet
+
+
+@pytest.fixture
+def local() -> Iterator[LocalFleet]:
+    with LocalFleet("2GiB", threads=2) as local:
+        yield local
+
+
+@pytest.mark.parametrize("host", ["runs on", "restarts"])
+def test_a_host_refuses_an_etcd_without_its_commands_until_the_right_one_is_back(
+    local, tmp_path, host
+):
+    disk = local.dir / "etcd/etcd0"
+    with local.connect() as fleet:
+        cluster = fleet.create("minimal", clock="stepped")
+        kill(local, "etcd0")
+        shutil.copytree(disk, tmp_path / "old")
+        local.up()
+        cluster["m0"].exec("echo confirmed > /run/note").check()
+
+        kill(local, "etcd0", *["h0"] * (host == "restarts"))
+        shutil.copytree(disk, tmp_path / "right")
+        replace_folder(disk, tmp_path / "old")
+        if host == "restarts":
+            for _ in range(3):
+                assert "lost writes" in local.run("up").stderr
+            local.json("down", "--force")
+        else:
+            local.run("up")
+            eventually(lambda: "lost writes" in log_of(local, "h0"), "h0 has noticed")
+            with local.connect(patience=0) as impatient, pytest.raises(coppice.Unavailable):
+                impatient.get(cluster.id)["m0"].exec("cat /run/note")
+            kill(local, "etcd0")
+
+        replace_folder(disk, tmp_path / "right")
+        local.up()
+        assert cluster["m0"].exec("cat /run/note").stdout == "confirmed\n"
+
+
+def command_of(local: LocalFleet, name: str) -> list[str]:
+    return Path(f"/proc/{pid_of(local, name)}/cmdline").read_text().split("\0")[:-1]
+
+
+@contextmanager
+def started_alone(local: LocalFleet, command: list[str]) -> Iterator[None]:
+    """One process of the fleet, where `coppice up` would start them all."""
+    process = subprocess.Popen(command, env={**os.environ, "COPPICE_DIR": str(local.dir)})
+    try:
+        yield
+    finally:
+        process.kill()
+        process.wait()
+
+
+def test_a_host_that_saw_none_of_the_lost_writes_does_not_serve_the_old_state(local, tmp_path):
+    local.json("up", "--hosts=2", "--etcd-members=1")
+    disk = local.dir / "etcd/etcd0"
+    etcd, h1 = command_of(local, "etcd0"), command_of(local, "h1")
+    with local.connect() as fleet:
+        cluster = fleet.create("minimal", paused=True, host="h0")
+        kill(local, "h1")
+        with stopped(pid_of(local, "etcd0")):
+            shutil.copytree(disk, tmp_path / "old")
+        cluster.protect()
+        kill(local, "h0", "etcd0")
+    peer_port_taken(etcd_addresses(local.dir)[0]).close()  # Its ports are free again.
+    replace_folder(disk, tmp_path / "old")
+
+    with started_alone(local, etcd), started_alone(local, h1):
+        with suppress(coppice.Unavailable), local.connect(patience=20) as fleet:
+            assert fleet.get(cluster.id).protected, "a confirmed protection has gone"
+
+
+def test_hosts_wait_for_each_other_on_a_database_that_etcdctl_has_restored(local, tmp_path):
+    disk, [address] = local.dir / "etcd/etcd0", etcd_addresses(local.dir)
+    tls, peer = local.dir / "tls/etcd", f"https://127.0.0.1:{int(address.split(':')[1]) + 1}"
+    save = ["etcdctl", f"--cacert={tls}/ca.pem", f"--cert={tls}/cert.pem", f"--key={tls}/key.pem"]
+    save += [f"--endpoints={address}", "snapshot", "save", f"{tmp_path}/db"]
+    with joined(local, "x"):
+        kill(local, "h0")
+        eventually(lambda: subprocess.run(save).returncode == 0, "it is saved")
+    kill(local, "etcd0")
+    restore = ["etcdctl", "snapshot", "restore", f"{tmp_path}/db"]
+    restore += [f"--data-dir={disk}.new", "--name=a", f"--initial-cluster=a={peer}"]
+    subprocess.run([*restore, f"--initial-advertise-peer-urls={peer}"], check=True)
+    replace_folder(disk, disk.with_suffix(".new"))
+    before = len(log_of(local, "h0"))
+    with ThreadPoolExecutor() as threads:
+        up = threads.submit(local.run, "up")
+        eventually(lambda: up.done() or "Start x" in log_of(local, "h0")[before:], "h0 decides")
+        assert not up.done(), "h0 went on without x"
+        kill(local, "h0")
+
+
+def test_after_the_only_member_restarts_hosts_wait_for_one_that_is_down_unless_told_not_to(local):
+    with local.connect() as fleet, local.connect(patience=0) as impatient:
+
+        def says_why() -> bool:
+            try:
+                impatient.get(cluster.id).protect()
+            except coppice.Unavailable as error:
+                return "Start x" in str(error)
+            raise AssertionError("h0 went on without x")
+
+        cluster = fleet.create("minimal", paused=True)
+        etcd = command_of(local, "etcd0")
+        for remedy in "x starts", "--trust-disk":
+            with joined(local, "x"):
+                kill(local, "etcd0")
+            peer_port_taken(etcd_addresses(local.dir)[0]).close()
+            with started_alone(local, etcd):
+                eventually(says_why, "h0 says that it waits for x")
+                if remedy == "x starts":
+                    with joined(local, "x"):
+                        cluster.protect()
+            peer_port_taken(etcd_addresses(local.dir)[0]).close()
+            local.json("up", "--trust-disk")
+            cluster.protect()
+
+
+def checks_of(local: LocalFleet, host: str) -> Any:
+    """The key by which other hosts wait for this one, in a list, or nothing."""
+    key, members = f"coppice/checked/{host}", etcd_addresses(local.dir)
+    return eventually(lambda: etcdctl(local.dir, members, "get", key), "etcd answers").get("kvs")
+
+
+@pytest.mark.parametrize("how", ["is killed", "is drained and stopped"])
+def test_a_host_that_has_gone_and_owns_nothing_does_not_hold_up_a_restart(local, how):
+    with local.connect() as fleet:
+        with joined(local, "x") as x:
+            cluster = fleet.create("minimal", paused=True, host="h0" if "killed" in how else "x")
+            if "stopped" in how:
+                fleet.drain("x")
+                x.terminate()
+                assert x.wait() == 0 and not checks_of(local, "x")
+        eventually(lambda: not checks_of(local, "x"), "h0 has seen x go")
+        local.json("down", "--force")
+        local.up()
+        cluster.protect()
+
+
+def test_a_host_misses_the_return_of_one_for_which_the_old_disk_does_not_wait(local, tmp_path):
+    disk = local.dir / "etcd/etcd0"
+    with local.connect() as fleet:
+        cluster = fleet.create("minimal", paused=True)
+        kill(local, "etcd0")
+        shutil.copytree(disk, tmp_path / "old")
+        local.up()
+        with joined(local, "x"), connect_to(local, "x", PATIENCE_S) as at_x:
+            note = local.dir / "hosts/h0/etcd-revision"
+            joined_at = checks_of(local, "x")[0]["create_revision"]
+            eventually(lambda: int(note.read_text().split()[0]) >= joined_at, "h0 has seen x join")
+            kill(local, "h0")
+            at_x.get(cluster.id).protect()
+    kill(local, "etcd0")
+    replace_folder(disk, tmp_path / "old")
+    assert "lost writes" in local.run("up").stderr
+
+
+@pytest.mark.xfail(
+    reason="nothing that is up knows of the host that made the lost writes",
+    strict=False,
+)
+def test_a_host_that_was_down_while_another_came_and_went_does_not_serve_the_old_state(
+    local, tmp_path
+):
+    disk, etcd = local.dir / "etcd/etcd0", command_of(local, "etcd0")
+    h0 = command_of(local, "h0")
+    with local.connect() as fleet:
+        cluster = fleet.create("minimal", paused=True)
+        with stopped(pid_of(local, "etcd0")):
+            shutil.copytree(disk, tmp_path / "old")
+        kill(local, "h0")
+        with started_alone(local, [each.replace("=h0", "=x").replace("/h0", "/x") for each in h0]):
+            cluster.protect()
+    kill(local, "etcd0")
+    peer_port_taken(etcd_addresses(local.dir)[0]).close()
+    replace_folder(disk, tmp_path / "old")
+    with started_alone(local, etcd), started_alone(local, h0):
+        with suppress(coppice.Unavailable), local.connect(patience=20) as fleet:
+            assert fleet.get(cluster.id).protected, "a confirmed protection has gone"
+
+
+def test_a_host_that_is_renamed_does_not_wait_for_its_former_name(local):
+    etcd, h0 = command_of(local, "etcd0"), command_of(local, "h0")
+    with local.connect() as fleet:
+        cluster = fleet.create("minimal", paused=True)
+        local.down()
+        peer_port_taken(etcd_addresses(local.dir)[0]).close()
+        renamed = [each.replace("--name=h0", "--name=other") for each in h0]
+        with started_alone(local, etcd), started_alone(local, renamed):
+            cluster.protect()
+
+
+def test_a_host_stays_alive_though_a_lease_that_it_gave_up_arrives_late(local):
+    def lease() -> int:
+        members = etcd_addresses(local.dir)
+        found = eventually(lambda: etcdctl(local.dir, members, "get", key), "etcd answers")
+        return int(found["kvs"][0]["lease"]) if "kvs" in found else 0
+
+    key = "coppice/tree/alive/x"
+    with EtcdRelay(local) as relay, joined(local, "x", [relay.address]) as x:
+        with stopped(x.pid):
+            eventually(lambda: not lease(), "its lease has lapsed")
+            # The key as a put has it: followed by a lease, which no read of it is.
+            first = relay.hold(key.encode() + b"\x18", copies=False)
+        first.await_arrival()
+        eventually(lease, "it has taken another lease")
+        with suppress(grpc.RpcError):  # On a slow machine its lease has lapsed too.
+            first.deliver()
+        # Whichever lease the key has now, none that is left to lapse may keep it.
+        if stray := lease():
+            etcdctl(local.dir, etcd_addresses(local.dir), "lease", "revoke", f"{stray:x}")
+        eventually(lambda: lease() not in (0, stray), "x is alive again")

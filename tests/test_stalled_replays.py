@@ -1,0 +1,68 @@
+"""A replay that nobody wants any more is ended, even if the engine has stalled it."""
+
+import probe
+import pytest
+from host_meter import MIB, HostMeter
+from outages import Wire, free_address, joined, kill
+from small_disk import fill_up, on_a_small_disk
+from waiting import PATIENCE_S, eventually
+
+import coppice
+from coppice.local import LocalFleet
+
+STALLING = {"COPPICE_PLANT": "replay.stall,failover.patient_heirs"}
+
+
+def reserved_bytes(fleet: coppice.Fleet) -> int:
+    """Each replay has a reservation for as long as it is in the engine."""
+    return next(each.reserved_bytes for each in fleet.hosts() if each.name == "h0")
+
+
+def test_a_fork_of_the_past_ends_at_its_deadline_and_a_recovery_with_a_prune():
+    with LocalFleet("2GiB", threads=2, env=STALLING) as local, local.connect() as fleet:
+        root = fleet.create("minimal", clock="stepped")
+        [cluster] = root.fork(1, history=3600)
+        root.prune()  # So that after a restart only the replay can have a reservation.
+        began_s = cluster.status().moment.instant_ns / 1e9
+        cluster.advance(2)
+        fleet.list().pause()
+        before = reserved_bytes(fleet)
+        with pytest.raises(coppice.DeadlineExceeded):
+            cluster.fork(1, at=began_s + 1, deadline=2)
+        eventually(lambda: reserved_bytes(fleet) <= before, "the fork's replay has been dropped")
+
+        kill(local, "h0")
+        local.up()
+        eventually(lambda: reserved_bytes(fleet) > 0, "a replay has begun")
+        fleet.list().prune()
+        eventually(lambda: reserved_bytes(fleet) == 0, "the recovery has been dropped")
+
+
+def test_an_heir_drops_its_early_replays_when_the_owner_answers_again():
+    wire = Wire(free_address())
+    with LocalFleet("2GiB", threads=2, env=STALLING) as local, local.connect() as fleet:
+        with joined(local, "owner", behind=wire):
+            cluster = fleet.create("minimal", host="owner")
+            cluster["m0"].exec("sleep 1").check()
+            wire.cut = {"requests", "replies"}
+            eventually(lambda: reserved_bytes(fleet) > 0, "a replay has begun")
+            wire.cut = set()
+            eventually(lambda: reserved_bytes(fleet) == 0, "the early replay has been dropped")
+            assert fleet.get(cluster.id).host == "owner"
+    wire.close()
+
+
+def test_a_moment_can_be_forked_though_what_came_after_it_no_longer_fits():
+    with on_a_small_disk() as local, local.connect() as fleet:
+        base = fleet.create("minimal", clock="stepped")
+        probe.install(base)
+        [cluster] = base.fork(1, history=3600)
+        cluster["m0"].exec("true").check()
+        moment = cluster.status().moment
+        cluster["m0"].exec("probe write /dev/shm/noise 1100 1").check()
+        cluster["m0"].reboot()
+        cluster["m0"].exec("true").check()
+        assert fleet.check().problems == []  # Which collects the noise.
+        fill_up(HostMeter(fleet).store, leaving_bytes=200 * MIB)
+        [child] = cluster.fork(1, at=moment, wait=PATIENCE_S, deadline=2 * PATIENCE_S)
+        child["m0"].exec("test ! -e /dev/shm/noise").check()

@@ -1,0 +1,71 @@
+"""What a host counts in wall time for a cluster goes on at the cluster's next owner."""
+
+from collections.abc import Iterator
+
+import pytest
+from endless import SLEEP, cancels, now_ns
+from outages import kill
+from waiting import eventually
+
+import coppice
+from coppice import arguments
+from coppice.local import LocalFleet
+from coppice.v1 import coppice_pb2 as api
+
+WAYS = ["move", "restart", "failover"]
+
+
+@pytest.fixture(scope="module")
+def local() -> Iterator[LocalFleet]:
+    env = {"COPPICE_PLANT": "seating.lenient", "COPPICE_REBALANCE": "off"}
+    with LocalFleet(memory="1GiB", hosts=3, threads=2, env=env) as local:
+        yield local
+
+
+def change_owner(local: LocalFleet, cluster: coppice.Cluster, way: str) -> None:
+    cluster.status()
+    if way == "move":
+        cluster.move("h2" if cluster.host == "h1" else "h1")
+        return
+    kill(local, cluster.host)
+    if way == "failover":
+        cluster.status()
+    local.up()
+
+
+@pytest.mark.parametrize("way", WAYS)
+def test_a_clock_that_has_idled_out_stays_stopped(local, fleet, way):
+    cluster = fleet.create("minimal", idle=1, host="h1")
+    cluster["m0"].exec("true").check()
+    eventually(lambda: cluster.status().activity.idle, "its clock stops")
+    stopped = cluster.status().moment
+    for _ in range(2 if way == "move" else 1):
+        change_owner(local, cluster, way)
+        eventually(lambda: cluster.status().activity.idle, "its clock is stopped")
+        assert cluster.status().moment == stopped
+
+    def runs_when_used() -> bool:
+        cluster["m0"].console()  # A use that is no input.
+        return now_ns(cluster) > stopped.instant_ns
+
+    eventually(runs_when_used, "it goes on from there")
+
+
+@pytest.mark.parametrize("way", WAYS)
+def test_a_streaming_task_is_ended_at_its_deadline(local, fleet, way):
+    cluster = fleet.create("minimal", clock="stepped", host="h1")
+
+    def start(allowed_s: int) -> None:
+        request = api.StartRequest(
+            request_id=arguments.request_id(),
+            target=api.Target(cluster=cluster.id, machine="m0"),
+            task=arguments.command(SLEEP, None, None, None),
+            deadline=api.Deadline(allowed_us=allowed_s * 10**6),
+        )
+        fleet._connection.call("Start", request, api.StartReply, [cluster._record])
+
+    start(3600)
+    start(6)
+    change_owner(local, cluster, way)
+    [cancel] = eventually(lambda: cancels(cluster), "a task is ended")
+    assert "deadline of 6 s" in cancel
