@@ -10,11 +10,14 @@ from typing import Any, NamedTuple
 
 from . import arguments, errors
 from .blocking import Cluster, Fleet, Group
+from .blocking.runtime import Job
 from .expiries import LEASE_LABEL
+from .hedging import Hedge
 
 DEFAULT_TTL_S = 120.0
 
 _RENEWALS_PER_TTL = 6
+_MOST_RENEWALS_AT_ONCE = 6
 _MOST_LEFT_OUT = 2
 _log = logging.getLogger(__name__)
 
@@ -43,6 +46,7 @@ class Lease:
         self._label = {LEASE_LABEL: secrets.token_hex(6)}
         self._grants: dict[str, _Grant] = {}  # By cluster.
         self._times_left_out: dict[str, int] = {}  # Of renewals in a row, by cluster.
+        self._hedge = Hedge()
         self._closed = threading.Event()
         threading.Thread(target=self._keep_renewing, name="coppice lease", daemon=True).start()
 
@@ -85,24 +89,36 @@ class Lease:
         return self.fleet.group(each for each in clusters if each._record.expires_us)
 
     def _keep_renewing(self) -> None:
+        """Each renewal begins on time, and goes round the hosts that hold up earlier ones."""
+        renewals: list[Job] = []
         while not self._closed.wait(self.ttl / _RENEWALS_PER_TTL):
-            try:
+            renewals = [each for each in renewals if not each.done()]
+            if len(renewals) < _MOST_RENEWALS_AT_ONCE:
+                try:
+                    renewals.append(Job(self._try_to_renew))
+                except RuntimeError:  # The process can start no thread.
+                    self._try_to_renew()
+
+    def _try_to_renew(self) -> None:
+        try:
+            with self._hedge.joined():
                 self._renew_all()
-            except errors.Error as error:
-                if not self._closed.is_set():
-                    _log.warning("could not renew a lease, and will try again: %s", error)
+        except errors.Error as error:
+            if not self._closed.is_set():
+                _log.warning("could not renew a lease, and will try again: %s", error)
 
     def _renew_all(self) -> None:
         with self.fleet._connection.expiries.renewing(self._label[LEASE_LABEL]) as being_set:
             # An `expire` that is held up must not cost a cluster its life.
-            self._times_left_out = {id: self._times_left_out.get(id, 0) + 1 for id in being_set}
-            left_out = {id for id, times in self._times_left_out.items() if times <= _MOST_LEFT_OUT}
+            times = {id: self._times_left_out.get(id, 0) + 1 for id in being_set}
+            left_out = {id for id in being_set if times[id] <= _MOST_LEFT_OUT}
             earlier = set(self._grants.copy())
             clusters = self.clusters()
             for gone in earlier - {each.id for each in clusters}:
-                del self._grants[gone]
+                self._grants.pop(gone, None)
             rest = self.fleet.group(each for each in clusters if each.id not in left_out)
             self._renew(self._expiring(rest))
+            self._times_left_out = times  # Renewals that pile up in an outage count as one.
 
     def _renew(self, group: Group) -> None:
         """A host of an earlier release lets a renewal bring an expiry forward.

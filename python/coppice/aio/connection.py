@@ -14,7 +14,7 @@ from typing import Any, TypeVar
 import grpc
 from google.protobuf.message import Message
 
-from .. import deadlines, errors
+from .. import deadlines, errors, hedging
 from ..cancellations import PendingCancellations, in_scope
 from ..expiries import Expiries
 from ..fleet_folder import CHANNEL_OPTIONS, FleetFolder
@@ -239,11 +239,12 @@ class Connection:
                 raise deadline.error(cause)
             began = time.monotonic()
             try:
-                reply: Reply = await attempt(self._channel(address))
-                self._last_answered = address
-                self._failed_at.pop(address, None)
-                if about and (address != owner or getattr(reply, "relayed", False)):
-                    await self._relocate(about, address)
+                with hedging.current().calling(address):
+                    reply: Reply = await attempt(self._channel(address))
+                    self._last_answered = address
+                    self._failed_at.pop(address, None)
+                    if about and (address != owner or getattr(reply, "relayed", False)):
+                        await self._relocate(about, address)
                 return reply
             except grpc.RpcError as call:
                 error, answered = errors.from_call(call), errors.is_answer(call)
@@ -371,12 +372,16 @@ class Connection:
         return _STOPPED_PATIENCE_S if is_hopeless else _DEFAULT_PATIENCE_S
 
     def _choose(self, *preferred: str | None) -> str:
-        """One that is not known to have failed, or else the one that failed longest ago."""
+        """One that is not known to have failed, or else the one that failed longest ago.
+
+        Before that, it is one that holds the fewest of the calls that this one stands in for.
+        """
+        held = hedging.current().calls_at
         for address in preferred:
-            if address and address not in self._failed_at:
+            if address and address not in self._failed_at and not held(address):
                 return address
         shuffled = random.sample(self._endpoints, len(self._endpoints))
-        return min(shuffled, key=lambda each: self._failed_at.get(each, -math.inf))
+        return min(shuffled, key=lambda each: (held(each), self._failed_at.get(each, -math.inf)))
 
     async def _find_another(self) -> tuple[str, bool]:
         """An address, and whether it has just responded.
