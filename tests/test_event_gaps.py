@@ -1,13 +1,20 @@
 """A stream of events tells of every change, or says that it has missed some."""
 
+import json
+import shutil
 import subprocess
 import time
+import urllib.request
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, contextmanager
 from itertools import count
+from pathlib import Path
+from threading import Thread
 
 import grpc
 import pytest
+from browser import Gateway
 from outages import Wire, connect_to, etcd_addresses, etcdctl, joined, log_of
 from waiting import PATIENCE_S, eventually
 
@@ -52,6 +59,63 @@ def test_a_host_that_fell_behind_a_compaction_says_what_it_missed(local):
         base.unprotect()
         assert next(events).detail == "unprotected"
     wire.close()
+
+
+@contextmanager
+def host_to_cut_off(local: LocalFleet) -> Iterator[tuple[Path, Wire]]:
+    """A client's folder, which lists that host first, and the host's only wire to etcd."""
+    wire = Wire(etcd_addresses(local.dir)[0])
+    with closing(wire), joined(local, "far", [wire.address]), local.connect() as fleet:
+        hosts = sorted(fleet.hosts(), key=lambda host: host.name != "far")
+        folder = local.dir / "client"
+        shutil.copytree(local.dir / "tls/client", folder / "tls/client")
+        (folder / "endpoints").write_text("\n".join(host.address for host in hosts))
+        yield folder, wire
+
+
+def test_a_stream_leaves_a_host_that_is_cut_off_from_etcd(local):
+    with host_to_cut_off(local) as (folder, wire), local.connect() as fleet:
+        base = fleet.create("minimal", paused=True, host="h0")
+        base.protect()
+        endpoints = (folder / "endpoints").read_text()
+        (folder / "endpoints").write_text(endpoints.split()[0])
+        with coppice.connect(folder, patience=PATIENCE_S) as watcher:
+            events = of_the_tree(watcher.events(1))
+            next(event for event in events if event.detail == "protected")
+            (folder / "endpoints").write_text(endpoints)
+            wire.cut = {"requests", "replies"}
+            base.unprotect()
+            told: list[coppice.Event] = []
+            Thread(target=lambda: told.append(next(events)), daemon=True).start()
+            assert eventually(lambda: told, "the change is told")[0].detail == "unprotected"
+
+
+def test_a_stream_raises_if_no_host_that_it_knows_reaches_etcd(local):
+    with host_to_cut_off(local) as (_, wire), connect_to(local, "far", 1) as watcher:
+        events = watcher.events(1)
+        next(events)
+        wire.cut = {"requests", "replies"}
+        raised = []
+
+        def follow() -> None:
+            with pytest.raises(coppice.Unavailable, match="etcd") as error:
+                list(events)
+            raised.append(error)
+
+        Thread(target=follow, daemon=True).start()
+        eventually(lambda: raised, "it raises")
+
+
+def test_the_web_page_leaves_a_host_that_is_cut_off_from_etcd(local):
+    with host_to_cut_off(local) as (folder, wire), Gateway(folder) as gateway:
+        browser = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        page = browser.open(gateway.invitation()).url
+        with local.connect() as fleet:
+            base = fleet.create("minimal", paused=True, host="h0")
+            wire.cut = {"requests", "replies"}
+            base.protect()
+        [shown] = json.load(browser.open(page + "tree"))
+        assert shown.get("protected")
 
 
 @pytest.mark.parametrize("client", ["python", "command"])

@@ -301,6 +301,10 @@ class Connection:
             except grpc.RpcError as call:
                 if not isinstance(error := errors.from_call(call), errors.Unavailable):
                     raise error from None
+                if errors.is_answer(call):
+                    # Its host is cut off from etcd, and still answers Hosts. This finds one that
+                    # is not, within the connection's patience, and lists nothing.
+                    await self.call("List", api.ListRequest(labels={self._id: ""}), api.ListReply)
             finally:
                 stream.cancel()
             await runtime.sleep(_LONGEST_BACKOFF_S)

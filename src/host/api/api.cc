@@ -268,7 +268,10 @@ void Serve(Host& host, RpcServer& server) {
   server.Serve(&Service::RequestExport, StreamAtOwner(host, &ApiStub::AsyncExport, Export));
 
   server.Serve(&Service::RequestHosts, with_call(Hosts));
-  server.Serve(&Service::RequestEvents, std::bind_front(&EventLog::Stream, &host.events));
+  server.Serve(&Service::RequestEvents, [&host](const v1::EventsRequest& request,
+                                                const Writer<v1::Event>& write, Call& call) {
+    return host.events.Stream(request, write, call, [&] { return host.journal.Health(); });
+  });
   server.Serve(&Service::RequestCheck, with_call(Check));
   server.Serve(&Service::RequestDrain, with_call(Drain));
   server.Serve(&Service::RequestMove, with_call(Move));

@@ -9,6 +9,7 @@ namespace coppice {
 namespace {
 
 constexpr size_t kMaxEvents = 4096;
+constexpr std::chrono::seconds kHealthCheckPeriod{1};
 constexpr int kPlaceBits = 12;
 // No transaction changes so many nodes. The places above are left for events that Add makes.
 constexpr uint64_t kLastPlaceOfAChange = 3072;
@@ -122,7 +123,8 @@ void EventLog::AddChange(const tree::NodeChange& change) {
 }
 
 absl::Status EventLog::Stream(const v1::EventsRequest& request, const Writer<v1::Event>& write,
-                              Call& call) {
+                              Call& call, absl::FunctionRef<absl::Status()> health) {
+  if (request.after_revision() == 0) RETURN_IF_ERROR(health());
   uint64_t sent = request.after_revision() == 0 ? revision_ : request.after_revision();
   if (request.after_revision() == 0 && request.with_start()) {
     v1::Event start;
@@ -134,7 +136,11 @@ absl::Status EventLog::Stream(const v1::EventsRequest& request, const Writer<v1:
     return std::ranges::upper_bound(events_, sent, {}, &v1::Event::revision);
   };
   const auto has_news = [&] { return sent < forgotten_ || next() != events_.end(); };
-  while (call.Await(added_, has_news)) {
+  while (!call.abandoned()) {
+    if (!call.Await(added_, has_news, kHealthCheckPeriod)) {
+      RETURN_IF_ERROR(health());
+      continue;
+    }
     const v1::Event event = sent < forgotten_ ? Missed(forgotten_) : *next();
     sent = event.revision();
     if (!write(event)) break;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <deque>
 #include <span>
 
@@ -25,8 +27,10 @@ class EventLog {
            std::string detail = "");
 
   // Sends what follows the request's revision, until the client goes. One event of the kind
-  // "missed" stands for any that it does not remember.
-  absl::Status Stream(const v1::EventsRequest& request, const Writer<v1::Event>& write, Call& call);
+  // "missed" stands for any that it does not remember. It ends with the error of `health` while
+  // this host cannot hear of changes, so that the client carries on at another.
+  absl::Status Stream(const v1::EventsRequest& request, const Writer<v1::Event>& write, Call& call,
+                      absl::FunctionRef<absl::Status()> health);
 
  private:
   void AddChange(const tree::NodeChange& change);

@@ -56,6 +56,7 @@ absl::StatusOr<v1::PageReply> Page(Host& host, const v1::PageRequest& request) {
     if (path.substr(end) == "/memory") return As(kJson, survey::Memory(host, id));
   }
 
+  if (path == "/tree") RETURN_IF_ERROR(host.router.CatchUp());
   const auto slot = host.pages.Take();
   if (path == "/metrics") return As("text/plain; version=0.0.4; charset=utf-8", Metrics(host));
   return Blocking([&] {
