@@ -93,31 +93,43 @@ def test_a_pause_ends_a_groups_advance_in_a_member_whose_owner_was_down(local, b
     assert all(map(stands_still, group))
 
 
-@pytest.mark.xfail(
-    reason="the host that shares an advance out sees a pause only by a change of the flag",
-    strict=False,
-)
-def test_a_pause_of_a_paused_group_ends_its_advance_in_a_member_that_was_out_of_reach():
+@pytest.mark.parametrize("case", ["paused already", "resumed at once", "between two attempts"])
+def test_a_pause_ends_a_groups_advance_in_a_member_that_was_out_of_reach(case):
     with (
         LocalFleet("2GiB", threads=1, env={"COPPICE_REBALANCE": "off"}) as local,
         local.connect() as fleet,
         closing(Wire(free_address())) as wire,
         joined(local, "x", behind=wire),
         coppice.Fleet(Pinned(local, wire.target)) as at_x,
-        ThreadPoolExecutor() as threads,
     ):
         base = fleet.create("minimal", clock="stepped", host="h0")
-        group = base.fork(2, hosts=["h0", "x"], paused=True)
+        group = base.fork(2, hosts=["h0", "x"], paused=case == "paused already")
         same = at_x.group([at_x.get(each.id) for each in group])
         began_ns = now_ns(same[1])
+        seconds = 2 if case == "between two attempts" else YEAR_S
+        request = api.AdvanceRequest(
+            request_id="random:far",
+            clusters=[each.id for each in group],
+            duration_ns=seconds * 10**9,
+        )
+        advance: Any = fleet._connection._channel(base._record.host_address).methods["Advance"]
         try:
             wire.cut = {"requests", "replies"}
-            advance = threads.submit(group.advance, YEAR_S)
+            first = advance.future(request)
             await_running(group[0], began_ns)
+            if case == "between two attempts":
+                assert first.exception() is not None  # The other member has arrived by now.
             same.pause()
+            if case == "resumed at once":
+                same.resume()
             wire.cut = set()
-            eventually(lambda: advance.done() or now_ns(same[1]) > began_ns, "it ends or goes on")
-            assert stands_still(same[1])
+            eventually(lambda: first.done() or now_ns(same[1]) > began_ns, "it ends or goes on")
+            assert now_ns(same[1]) == began_ns
+            with pytest.raises(coppice.Paused):
+                same.advance(seconds, request_id=request.request_id, deadline=PATIENCE_S)
+            assert now_ns(same[1]) == began_ns
+            same.advance(1)  # The pause ends no later one.
+            assert now_ns(same[1]) >= began_ns + 10**9
         finally:
             wire.cut = set()
             at_x.list().prune(force=True)

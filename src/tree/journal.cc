@@ -446,7 +446,9 @@ absl::Status Journal::Claim(const InputClaim& claim) {
     if (tree.FindRequest(claim.request_id) == nullptr) {
       const uint64_t own_bytes =
           claim.targets.empty() ? 0 : tree.ClaimBytesOf(ClusterOfTarget(claim.targets[0]));
-      RETURN_IF_ERROR(space().CheckRoomToClaim(tree.claim_bytes(), own_bytes));
+      // A request with a drawn id can do without, so it leaves half of the room to the others.
+      const uint64_t weight = claim.request_id.starts_with(kRandomIdPrefix) ? 2 : 1;
+      RETURN_IF_ERROR(space().CheckRoomToClaim(weight * tree.claim_bytes(), weight * own_bytes));
     }
     return planner.Claim(claim);
   };

@@ -98,6 +98,7 @@ struct InputClaim {
   std::string request_id;
   uint64_t request_digest = 0;
   std::vector<std::string> targets;  // Sorted.
+  bool counts_pauses = false;        // Whether to fill in Group::pause_counts.
 };
 
 struct Bequest {

@@ -289,8 +289,14 @@ absl::StatusOr<Group> Planner::Prune(std::span<const ClusterId> ids,
 }
 
 absl::Status Planner::Claim(const InputClaim& claim) {
+  // A drawn id cannot collide, and its record may be a refusal that keeps late attempts void.
+  if (claim.request_id.starts_with(kRandomIdPrefix) && tree.requests().contains(claim.request_id)) {
+    return absl::OkStatus();
+  }
   const auto plan = [&](Group& group) {
     group.mutable_targets()->Assign(claim.targets.begin(), claim.targets.end());
+    if (!claim.counts_pauses) return absl::OkStatus();
+    for (const ClusterId& id : claim.targets) group.add_pause_counts(tree.PauseCountOf(id));
     return absl::OkStatus();
   };
   ASSIGN_OR_RETURN(const Group first,

@@ -102,6 +102,11 @@ const Group* Tree::FindRequest(const std::string& request_id) const {
   return std::ranges::any_of(ClustersKeeping(*group), is_live) ? group : nullptr;
 }
 
+uint64_t Tree::PauseCountOf(const ClusterId& id) const {
+  const Node* node = Find(id);
+  return node != nullptr ? node->settings().pause_count() : 0;
+}
+
 uint64_t Tree::ClaimBytesOf(const ClusterId& id) const {
   const int64_t* bytes = FindIn(claim_bytes_by_cluster_, id);
   return bytes != nullptr ? *bytes : 0;

@@ -63,6 +63,7 @@ class Tree {
   const Node* Find(const ClusterId& id) const;
   // NotFound, with a message for the user, if it is unknown or pruned.
   absl::StatusOr<const Node*> FindLive(const ClusterId& id) const;
+  uint64_t PauseCountOf(const ClusterId& id) const;  // Zero if the cluster is unknown.
   // A claim (Group::INPUT) lapses, and is not found, once none of its clusters is live.
   const Group* FindRequest(const std::string& request_id) const;
   // What claims and refusals take of etcd: all of them, or those whose first cluster is this one.

@@ -22,6 +22,14 @@ bool IsPaused(const Host& host, const tree::ClusterId& id) {
   return node.ok() && node->settings().paused();
 }
 
+// Negative if the mirror lacks a pause that came before the request.
+int64_t CountPausesSince(const Host& host, const v1::AdvanceRequest& request,
+                         const tree::ClusterId& id) {
+  const uint64_t now =
+      host.journal.Read([&](const tree::Tree& tree) { return tree.PauseCountOf(id); });
+  return static_cast<int64_t>(now - request.pause_counts().at(id));
+}
+
 // Returns, for each of the part's clusters, why it has no mark.
 absl::StatusOr<std::vector<absl::Status>> GiveMarks(Host& host, const OwnersPart& part,
                                                     const v1::AdvanceRequest& request,
@@ -84,7 +92,12 @@ absl::Status RunUntil(Resident& cluster, uint64_t until_ns, const std::string& r
 
 // The same, but a pause ends it only if that is recorded. It goes on after one that is refused.
 absl::Status RunUnlessPaused(Host& host, const ResidentPtr& cluster, uint64_t until_ns,
-                             const std::string& request_id, const Deadline& deadline, Call& call) {
+                             const v1::AdvanceRequest& request, const Deadline& deadline,
+                             Call& call) {
+  const std::string& request_id = request.request_id();
+  const auto end_by_pause = [&] {
+    return LeaveOpen(CancelWork(host, {&cluster, 1}, request_id, ByPause()));
+  };
   const auto has_ended = [&] {
     return !cluster->status().ok() || FindCancellation(*cluster, request_id) != nullptr;
   };
@@ -92,6 +105,11 @@ absl::Status RunUnlessPaused(Host& host, const ResidentPtr& cluster, uint64_t un
     return has_ended() || host.is_stopping() || !host.pauses.IsUndecided(cluster->id());
   };
   for (;;) {
+    // The pause may have come before the mark, or its host have died before it could end this.
+    if (CountPausesSince(host, request, cluster->id()) > 0 &&
+        cluster->position().instant_ns() < until_ns) {
+      return end_by_pause();
+    }
     const bool was_paused = IsPaused(host, cluster->id());
     absl::Status ran = RunUntil(*cluster, until_ns, request_id, deadline, call);
     if (!absl::IsAborted(ran)) return ran;
@@ -101,10 +119,8 @@ absl::Status RunUnlessPaused(Host& host, const ResidentPtr& cluster, uint64_t un
       return absl::UnavailableError("the host is stopping. Send the request again");
     }
     if (has_ended() || call.abandoned() || deadline.passed()) return absl::OkStatus();
-    // The host that recorded the pause may have died before it could have this ended.
-    if (!was_paused && IsPaused(host, cluster->id())) {
-      return LeaveOpen(CancelWork(host, {&cluster, 1}, request_id, ByPause()));
-    }
+    // A host of an earlier release does not count its pauses.
+    if (!was_paused && IsPaused(host, cluster->id())) return end_by_pause();
   }
 }
 
@@ -124,7 +140,7 @@ absl::Status AdvanceFromMark(Host& host, const ResidentPtr& cluster,
 
   if (cancelled == nullptr) {
     const Deadline deadline(request.deadline(), call);
-    RETURN_IF_ERROR(RunUnlessPaused(host, cluster, until_ns, id, deadline, call));
+    RETURN_IF_ERROR(RunUnlessPaused(host, cluster, until_ns, request, deadline, call));
     const bool arrived = cluster->position().instant_ns() >= until_ns;
     if (!arrived && deadline.passed()) {
       RETURN_IF_ERROR(LeaveOpen(CancelWork(host, {&cluster, 1}, id, deadline.cancellation())));
@@ -145,13 +161,16 @@ absl::Status AdvanceFromMark(Host& host, const ResidentPtr& cluster,
 
 }  // namespace
 
-absl::StatusOr<v1::AdvanceReply> Advance(Host& host, const v1::AdvanceRequest& request,
-                                         Call& call) {
+absl::StatusOr<v1::AdvanceReply> Advance(Host& host, const v1::AdvanceRequest& sent, Call& call) {
+  const v1::AdvanceRequest request = WithPauseCounts(host.journal, sent);
   RETURN_IF_ERROR(CheckRequestId(request.request_id()));
   if (request.duration_ns() > kLongestAdvanceNs) {
     return Refuse(v1::Error::INVALID_REQUEST, "cannot advance by {} ns: the limit is {}",
                   request.duration_ns(), kLongestAdvanceNs);
   }
+  // Or else that earlier pause might end the advance here, and not on the other hosts.
+  const auto lacks_pause = [&](const auto& id) { return CountPausesSince(host, request, id) < 0; };
+  if (std::ranges::any_of(request.clusters(), lacks_pause)) RETURN_IF_ERROR(host.router.CatchUp());
   ASSIGN_OR_RETURN(const OwnersPart part, OwnersPart::Open(host, request, call));
   if (call.abandoned()) return absl::CancelledError("the client has gone");
   ASSIGN_OR_RETURN(std::vector<absl::Status> outcomes, GiveMarks(host, part, request, call));
@@ -164,17 +183,6 @@ absl::StatusOr<v1::AdvanceReply> Advance(Host& host, const v1::AdvanceRequest& r
   });
   RETURN_IF_ERROR(part.Conclude(outcomes));
   return v1::AdvanceReply();
-}
-
-absl::Status EndAdvance(Host& host, std::span<const tree::ClusterId> ids,
-                        const std::string& request_id, const Call& call) {
-  ASSIGN_OR_RETURN(const auto opened, host.residents.GetEach(ids, call.still_wanted()));
-  std::vector<ResidentPtr> clusters;
-  for (const absl::StatusOr<ResidentPtr>& cluster : opened) {
-    if (cluster.ok()) clusters.push_back(*cluster);
-  }
-  RETURN_IF_ERROR(CancelWork(host, clusters, request_id, ByPause()));
-  return ConfirmUnpruned(host, clusters);
 }
 
 absl::Status EndAdvances(Host& host, std::span<const tree::ClusterId> ids, int64_t revision,

@@ -36,10 +36,6 @@ absl::StatusOr<v1::AdvanceReply> Advance(Host& host, const v1::AdvanceRequest& r
 absl::Status EndAdvances(Host& host, std::span<const tree::ClusterId> ids, int64_t revision,
                          const Call& call);
 
-// The same for one advance, which may have yet to reach them.
-absl::Status EndAdvance(Host& host, std::span<const tree::ClusterId> ids,
-                        const std::string& request_id, const Call& call);
-
 // cancel.cc
 absl::StatusOr<v1::CancelReply> Cancel(Host& host, const v1::CancelRequest& request,
                                        const Call& call);

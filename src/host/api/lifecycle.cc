@@ -40,6 +40,7 @@ bool HasLabels(const tree::Node& node, const v1::ListRequest& request) {
 
 void Edit(tree::Settings& settings, const v1::UpdateRequest& request) {
   if (request.has_paused()) settings.set_paused(request.paused());
+  if (request.paused()) settings.set_pause_count(settings.pause_count() + 1);
   if (request.release() && !settings.quarantined().empty()) {
     settings.clear_quarantined();
     settings.set_paused(true);
@@ -176,8 +177,6 @@ absl::StatusOr<peer::Done> SettlePause(Host& host, const peer::PauseRequest& req
                                        const Call& call) {
   const std::vector<tree::ClusterId> ids(request.clusters().begin(), request.clusters().end());
   RETURN_IF_ERROR(host.router.CatchUp());
-  if (!request.advance_id().empty())
-    RETURN_IF_ERROR(EndAdvance(host, ids, request.advance_id(), call));
   const int64_t revision = request.revision() != 0 ? request.revision() : INT64_MAX;
   const absl::Status ended =
       request.paused() ? EndAdvances(host, ids, revision, call) : absl::OkStatus();

@@ -37,7 +37,7 @@ bool MayDifferBetweenRetries(const FieldDescriptor& field) {
   const std::string& name = field.name();
   return name == "request_id" || name.starts_with("deadline") || name == "wait_us" ||
          name == "clusters" || name == "targets" || name == "alongside" || name == "begun" ||
-         name == "waited_us" || name == "size_first";
+         name == "waited_us" || name == "size_first" || name == "pause_counts";
 }
 
 // These happen to all of their clusters or to none, so a retry must name the same ones.
@@ -55,16 +55,20 @@ std::vector<tree::ClusterId> IndivisibleClusters(const Message& request) {
 std::string NameOf(const v1::Target& target) { return target.cluster() + "/" + target.machine(); }
 
 template <typename Request>
-absl::Status Claim(Host& host, const Request& request, std::vector<std::string> targets) {
+absl::Status Claim(Host& host, const Request& request, std::vector<std::string> targets,
+                   bool counts_pauses = false) {
   const std::string& id = request.request_id();
-  if (id.empty() || id.starts_with(kRandomIdPrefix) || targets.empty()) return absl::OkStatus();
+  const bool is_drawn = id.starts_with(kRandomIdPrefix);
+  if (id.empty() || (is_drawn && !counts_pauses) || targets.empty()) return absl::OkStatus();
   RETURN_IF_ERROR(CheckRequestId(id));
   std::ranges::sort(targets);
-  const tree::InputClaim claim{id, DigestOf(request), std::move(targets)};
+  const tree::InputClaim claim{id, DigestOf(request), std::move(targets), counts_pauses};
   // A claim lapses once its clusters are pruned, which another host may just have done.
   RETURN_IF_ERROR(host.router.CatchUp());
-  return WhileJournalAnswers(
+  const absl::Status claimed = WhileJournalAnswers(
       host.journal, [&host, claim] { return Blocking([&] { return host.journal.Claim(claim); }); });
+  // Other clients may have used up the room for claims, which must not stop those that draw ids.
+  return is_drawn && absl::IsResourceExhausted(claimed) ? absl::OkStatus() : claimed;
 }
 
 }  // namespace
@@ -124,11 +128,27 @@ absl::Status ClaimRequestId(Host& host, const v1::SendRequest& request) {
 }
 
 absl::Status ClaimRequestId(Host& host, const v1::AdvanceRequest& request) {
-  return Claim(host, request, {request.clusters().begin(), request.clusters().end()});
+  const std::vector<tree::ClusterId> ids(request.clusters().begin(), request.clusters().end());
+  // One owner gives all of its members their marks at once, and a pause finds those.
+  return Claim(host, request, ids, /*counts_pauses=*/host.router.SplitWithMissing(ids).size() > 1);
 }
 
 absl::Status ClaimRequestId(Host& host, const v1::InjectRequest& request) {
   return Claim(host, request, {request.clusters().begin(), request.clusters().end()});
+}
+
+v1::AdvanceRequest WithPauseCounts(const tree::Journal& journal, v1::AdvanceRequest request) {
+  auto& counts = *request.mutable_pause_counts();
+  journal.Read([&](const tree::Tree& tree) {
+    const tree::Group* claim = tree.FindRequest(request.request_id());
+    if (claim != nullptr && claim->pause_counts_size() == claim->targets_size()) {
+      for (int i = 0; const std::string& id : claim->targets()) {
+        counts.insert({id, claim->pause_counts(i++)});
+      }
+    }
+    for (const tree::ClusterId& id : request.clusters()) counts.insert({id, tree.PauseCountOf(id)});
+  });
+  return request;
 }
 
 std::vector<uint64_t> MarkRecentRequests(Resident& parent) {

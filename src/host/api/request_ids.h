@@ -37,6 +37,12 @@ absl::Status ClaimRequestId(Host& host, const v1::SendRequest& request);
 absl::Status ClaimRequestId(Host& host, const v1::AdvanceRequest& request);
 absl::Status ClaimRequestId(Host& host, const v1::InjectRequest& request);
 
+// A pause ends an advance that began before it, even in a cluster that the advance has yet to
+// reach. So an advance on several hosts has a claim whatever its id, which says how often each
+// member had been paused when it began. This adds the counts that the request lacks: from that
+// claim, or else as they are now.
+v1::AdvanceRequest WithPauseCounts(const tree::Journal& journal, v1::AdvanceRequest request);
+
 // What a cluster has had goes when it is pruned, but its forks keep the effects. So the record of a
 // fork has these marks of its parent's requests: see tree::Group::parent_requests.
 std::vector<uint64_t> MarkRecentRequests(Resident& parent);

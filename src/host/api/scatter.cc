@@ -7,6 +7,7 @@
 #include "host/api/api.h"
 #include "host/api/group_calls.h"
 #include "host/api/refusals.h"
+#include "host/api/request_ids.h"
 #include "host/loop/errors.h"
 
 namespace coppice::api {
@@ -74,37 +75,6 @@ auto PartFor(const Request& request) {
   };
 }
 
-std::set<tree::ClusterId> UnpausedAmong(const Host& host, Router::Ids ids) {
-  std::set<tree::ClusterId> unpaused;
-  for (const tree::ClusterId& id : ids) {
-    const absl::StatusOr<tree::Node> node = host.journal.Get(id);
-    if (node.ok() && !node->settings().paused()) unpaused.insert(id);
-  }
-  return unpaused;
-}
-
-// A pause ends only the advances that it finds. This ends one that could not reach these clusters,
-// if they have been paused since it began. Returns whether any has.
-absl::StatusOr<bool> EndIfPausedSince(Host& host, Router::Ids ids,
-                                      const std::set<tree::ClusterId>& were_unpaused,
-                                      const std::string& request_id, const Call& call) {
-  RETURN_IF_ERROR(host.router.CatchUp());
-  const std::set<tree::ClusterId> unpaused = UnpausedAmong(host, ids);
-  std::vector<tree::ClusterId> paused;
-  std::ranges::copy_if(ids, std::back_inserter(paused), [&](const tree::ClusterId& id) {
-    return were_unpaused.contains(id) && !unpaused.contains(id) && host.journal.Get(id).ok();
-  });
-  for (const Share& share : host.router.SplitWithMissing(paused)) {
-    peer::PauseRequest request;
-    request.mutable_clusters()->Assign(share.ids.begin(), share.ids.end());
-    request.set_advance_id(request_id);
-    const auto here = [&] { return SettlePause(host, request, call); };
-    RETURN_IF_ERROR(
-        host.router.AskOwner(share.ids, &PeerStub::AsyncSettlePause, request, call, here).status());
-  }
-  return !paused.empty();
-}
-
 // A share whose owner has failed, or that has moved, is asked for again as long as another runs.
 std::vector<Answered<v1::AdvanceReply>> AskFirst(Host& host, std::vector<Share> shares,
                                                  const v1::AdvanceRequest& request, Call& call) {
@@ -114,7 +84,6 @@ std::vector<Answered<v1::AdvanceReply>> AskFirst(Host& host, std::vector<Share> 
     const v1::AdvanceRequest part = PartFor(request)(shares[i]);
     auto& [share, reply] = answers[i];
     share = std::move(shares[i]);
-    const std::set<tree::ClusterId> were_unpaused = UnpausedAmong(host, share.ids);
     reply = host.router.AskOwner(share.ids, &ApiStub::AsyncAdvance, part, call,
                                  [&] { return Advance(host, part, call); });
     InterruptIfOvertaken(reply.status(), call);
@@ -122,20 +91,13 @@ std::vector<Answered<v1::AdvanceReply>> AskFirst(Host& host, std::vector<Share> 
       // Only the host that the client called can reach the other owners.
       if (call.forwarded()) return call.Interrupt(reply.status());
       if (running > 0 && !IsMoving(reply.status())) Sleep(kRestBeforeRetry);
+      if (running == 0) return;
       RenewAttempt(host, call);
-      call.FollowAnyInput();  // An advance undoes none, and a new call would not know of a pause.
-      const absl::StatusOr<bool> was_paused =
-          EndIfPausedSince(host, share.ids, were_unpaused, request.request_id(), call);
-      if (running == 0 && !was_paused.value_or(false)) return;
-      if (!was_paused.ok()) {
-        reply = absl::UnavailableError(was_paused.status().message());
-        InterruptIfOvertaken(was_paused.status(), call);
-        continue;
-      }
+      call.FollowAnyInput();  // An advance undoes none.
       ++running;
       reply = ScatterAdvance(host, part, call);
       InterruptIfOvertaken(reply.status(), call);
-      if (--running == 0 && *was_paused) return;
+      --running;
     }
   });
   return answers;
@@ -371,8 +333,11 @@ absl::StatusOr<v1::AdvanceReply> ScatterAdvance(Host& host, const v1::AdvanceReq
   const std::vector<tree::ClusterId> ids(request.clusters().begin(), request.clusters().end());
   ASSIGN_OR_RETURN(std::vector<Share> shares, SplitAfresh(host, ids, !request.alongside().empty()));
   const auto advance = [&](const v1::AdvanceRequest& part) { return Advance(host, part, call); };
+  // For a lone cluster this mirror has not caught up, and may lack a pause that came before.
+  const v1::AdvanceRequest whole =
+      ids.size() > 1 ? WithPauseCounts(host.journal, request) : request;
   RETURN_IF_ERROR(
-      ChangeEach(host, std::move(shares), request, call, &ApiStub::AsyncAdvance, advance));
+      ChangeEach(host, std::move(shares), whole, call, &ApiStub::AsyncAdvance, advance));
   return v1::AdvanceReply();
 }
 
