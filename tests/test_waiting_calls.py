@@ -228,6 +228,27 @@ def test_an_advance_goes_on_after_a_pause_that_a_concurrent_change_has_spoilt():
         cluster.prune()
 
 
+def test_an_advance_that_is_stopped_in_its_last_window_has_not_arrived(fleet, base, threads, rng):
+    """An advance ends with a whole window, and a busy cluster can be stopped within one."""
+    window_ns = 200_000
+
+    def pause_after(seconds: float) -> None:
+        time.sleep(seconds)
+        same.pause()
+
+    base.exec("(while :; do head -c 30M /dev/zero | sort; done) >/dev/null 2>&1 & sleep 0.02")
+    same = fleet.get(base.id)
+    for _ in range(100):
+        pause = threads.submit(pause_after, rng.uniform(0, 0.005))
+        try:
+            base.advance(1e-9)
+        except coppice.Paused:
+            continue
+        finally:
+            pause.result()
+        assert now_ns(base) % window_ns == 0
+
+
 def test_a_late_copy_of_a_pause_ends_no_later_advance(fleet, base, threads):
     request = api.UpdateRequest(request_id=f"random:{base.id}", clusters=[base.id], paused=True)
     update: Any = fleet._connection._channel(base._record.host_address).methods["Update"]

@@ -157,7 +157,9 @@ absl::Status Engine::Control(const engine::Control& request, Responder& responde
       pilot.Control(run);
       if (idle) pilot.IdleOut(WallClock::now());
       pilot.CatchUpWith(due, WallClock::now());
-      readings->Set(i, pilot.position());
+      engine::Position position = pilot.position();
+      position.set_window_ns(pilot.window().count());
+      readings->Set(i, std::move(position));
     });
   }
   return absl::OkStatus();

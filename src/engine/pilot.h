@@ -118,6 +118,7 @@ class Pilot {
 
   Cluster& cluster();
   engine::Position position();
+  GuestDuration window() const { return cluster_ ? cluster_->window() : origin_->cut.window; }
   const Gauges& gauges() const { return gauges_; }
 
  private:

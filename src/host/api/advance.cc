@@ -30,6 +30,19 @@ int64_t CountPausesSince(const Host& host, const v1::AdvanceRequest& request,
   return static_cast<int64_t>(now - request.pause_counts().at(id));
 }
 
+absl::Status ReadWindowIfUnknown(const ResidentPtr& cluster) {
+  if (cluster->window_ns() != 0) return absl::OkStatus();
+  return Control({&cluster, 1}, engine::Control::RUN_UNCHANGED);
+}
+
+// The instant at which an undisturbed advance stops. A cluster that is stopped between the end of
+// the duration and this has not arrived, since its siblings run on.
+uint64_t EndOfAdvanceNs(const Resident& cluster, uint64_t from_ns, uint64_t duration_ns) {
+  if (duration_ns == 0) return from_ns;
+  const uint64_t window_ns = std::max<uint64_t>(cluster.window_ns(), 1);
+  return (from_ns + duration_ns + window_ns - 1) / window_ns * window_ns;
+}
+
 // Returns, for each of the part's clusters, why it has no mark.
 absl::StatusOr<std::vector<absl::Status>> GiveMarks(Host& host, const OwnersPart& part,
                                                     const v1::AdvanceRequest& request,
@@ -126,6 +139,7 @@ absl::Status RunUnlessPaused(Host& host, const ResidentPtr& cluster, uint64_t un
 
 absl::Status AdvanceFromMark(Host& host, const ResidentPtr& cluster,
                              const v1::AdvanceRequest& request, Call& call) {
+  RETURN_IF_ERROR(ReadWindowIfUnknown(cluster));
   RETURN_IF_ERROR(cluster->status());
   const std::string& id = request.request_id();
   const RequestRecord* mark = cluster->tasks().FindRequest(id);
@@ -136,7 +150,7 @@ absl::Status AdvanceFromMark(Host& host, const ResidentPtr& cluster,
                                 fmt::format("cluster {} was not advanced", cluster->id()));
   }
   const uint64_t from_ns = mark->instant_ns();
-  const uint64_t until_ns = from_ns + request.duration_ns();
+  const uint64_t until_ns = EndOfAdvanceNs(*cluster, from_ns, request.duration_ns());
 
   if (cancelled == nullptr) {
     const Deadline deadline(request.deadline(), call);
@@ -194,6 +208,7 @@ absl::Status EndAdvances(Host& host, std::span<const tree::ClusterId> ids, int64
   paused.clear();
   for (const absl::StatusOr<ResidentPtr>& cluster : opened) {
     if (!cluster.ok()) continue;
+    RETURN_IF_ERROR(LeaveOpen(ReadWindowIfUnknown(*cluster)));
     if ((*cluster)->AdvancesBefore(revision).empty()) continue;
     clusters.push_back(*cluster);
     paused.push_back((*cluster)->id());

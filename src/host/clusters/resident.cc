@@ -165,11 +165,15 @@ absl::Status Resident::NoteIdleness(const engine::ClusterStatus& status) {
   return RecordTimers();
 }
 
+uint64_t Resident::StartOfWindowNs() const {
+  return position_.instant_ns() - position_.instant_ns() % std::max<uint64_t>(window_ns_, 1);
+}
+
 absl::Status Resident::NoteAdvanceInPause(const std::string& request_id, int64_t revision) {
   constexpr size_t kMostNoted = 32;
   std::erase_if(advances_in_pause_, [&](const tree::Timers::Advance& advance) {
     const RequestRecord* mark = tasks_.FindRequest(advance.request_id());
-    return mark != nullptr && mark->advance_until_ns() <= position_.instant_ns();
+    return mark != nullptr && mark->advance_until_ns() <= StartOfWindowNs();
   });
   if (advances_in_pause_.size() == kMostNoted) advances_in_pause_.erase(advances_in_pause_.begin());
   tree::Timers::Advance& advance = advances_in_pause_.emplace_back();
@@ -179,7 +183,7 @@ absl::Status Resident::NoteAdvanceInPause(const std::string& request_id, int64_t
 }
 
 std::vector<std::string> Resident::AdvancesBefore(int64_t revision) const {
-  std::vector<std::string> ids = tasks_.AdvancesBeyond(position_.instant_ns());
+  std::vector<std::string> ids = tasks_.AdvancesBeyond(StartOfWindowNs());
   for (const tree::Timers::Advance& advance : advances_in_pause_) {
     if (advance.revision() >= revision) std::erase(ids, advance.request_id());
   }
@@ -271,6 +275,7 @@ absl::Status Control(std::span<const ResidentPtr> clusters, engine::Control::Run
   for (const ResidentPtr& cluster : clusters) RETURN_IF_ERROR(cluster->status());
   RETURN_IF_ERROR(reply.status());
   for (int i = 0; const engine::Position& position : reply->clocks().positions()) {
+    clusters[i]->NoteWindow(position.window_ns());
     clusters[i++]->Reached(ToRecord(position));
   }
   return absl::OkStatus();

@@ -81,6 +81,9 @@ class Resident {
   // The latest point that it is known to have reached. All the inputs up to it have been appended.
   const tree::Position& position() const { return position_; }
   void Reached(const tree::Position& position);
+  // An advance runs on to the end of a window. The length is zero until Control has read it.
+  uint64_t window_ns() const { return window_ns_; }
+  void NoteWindow(uint64_t window_ns) { window_ns_ = window_ns; }
   // Queues position() for the journal. After the next sync, no recovery stops short of it.
   absl::Status Reveal();
 
@@ -116,6 +119,8 @@ class Resident {
     uint64_t request_digest = 0;
   };
 
+  // Where the last whole window ended. An advance to a later instant is unfinished.
+  uint64_t StartOfWindowNs() const;
   void OnEvent(engine::Event& event);
   void CancelUnanswered(const engine::Event& event);
   void NoteStalls(const engine::AgentStalls& stalls);
@@ -131,6 +136,7 @@ class Resident {
   engine::Control::Run last_told_ = engine::Control::PAUSE;
   absl::Status status_;
   tree::Position position_;
+  uint64_t window_ns_ = 0;
   std::optional<tree::PositionKey> idle_at_;
   StreamDeadlines stream_deadlines_;
   tree::Timers agent_stalls_;  // Only that part of them.
