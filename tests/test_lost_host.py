@@ -1,9 +1,10 @@
 """What the other hosts go on doing, and take on, while one is lost."""
 
 import os
+from contextlib import closing
 
-from outages import joined, kill, log_of
-from waiting import eventually
+from outages import Wire, free_address, joined, kill, log_of
+from waiting import PATIENCE_S, eventually
 
 from coppice.local import LocalFleet
 
@@ -27,6 +28,20 @@ def test_history_and_diff_answer_without_an_unrelated_host():
         before = child.history(), child.diff(plain)
         kill(local, "h3")
         assert (child.history(), child.diff(plain)) == before
+
+
+def test_a_lost_host_fails_over_though_another_has_taken_its_address():
+    with (
+        LocalFleet("1GiB", hosts=2, threads=1) as local,
+        local.connect(patience=PATIENCE_S) as fleet,
+        closing(Wire(free_address())) as wire,
+    ):
+        with joined(local, "old", behind=wire):
+            cluster = fleet.create("minimal", clock="stepped", host="old")
+            cluster["m0"].exec("echo saved > /root/note").check()
+        with joined(local, "new", behind=wire):
+            assert cluster["m0"].read("/root/note", deadline=PATIENCE_S) == b"saved\n"
+            local.json("drain", "old")
 
 
 def test_an_heir_adopts_only_what_its_memory_has_room_for():

@@ -233,6 +233,7 @@ void Serve(Host& host, RpcServer& server) {
   const auto with_call = [&](auto handle) { return std::bind_front(handle, std::ref(host)); };
   const auto at_owner = [&](auto method, auto handle) { return AtOwner(host, method, handle); };
 
+  server.SetHostName(host.journal.host().name());
   server.OnArrival([&host] { return host.journal.NewAttempt(); },
                    [&host] { return host.journal.latest_revision(); });
   server.Serve(&Service::RequestCreate, [&host](const auto& read, const auto& write, Call& call) {

@@ -124,6 +124,7 @@ absl::Status Peers::Exchange::Open(bool came_with_moves) {
   if (came_with_moves && !peers_.journal_.Read(knows_moves)) return LacksCall(host_);
   was_connected_ = link_->channel->GetState(/*try_to_connect=*/false) == GRPC_CHANNEL_READY;
   context_.AddMetadata(kForwardedHeader, "yes");
+  context_.AddMetadata(kAddresseeHeader, host_);
   if (const tree::Attempt* attempt = terms_.attempt; attempt != nullptr && !attempt->host.empty()) {
     context_.AddMetadata(kAttemptHeader, std::to_string(attempt->number));
     context_.AddMetadata(kArrivalHeader, fmt::format("{} {}", attempt->revision, attempt->host));

@@ -24,6 +24,8 @@ using ApiStub = v1::Coppice::Stub;
 
 // Marks a public call as another host's. Whoever gets it answers for itself, and passes nothing on.
 inline constexpr char kForwardedHeader[] = "coppice-forwarded";
+// The name of the host that a call is meant for. Another may have taken over its address.
+inline constexpr char kAddresseeHeader[] = "coppice-to-bin";
 // "REVISION HOST" of the client's attempt that such a call is part of.
 inline constexpr char kArrivalHeader[] = "coppice-arrival-bin";
 // "REVISION CLIENT" of the same: see tree::Attempt::follows_inputs_to_revision.

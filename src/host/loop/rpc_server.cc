@@ -178,6 +178,12 @@ bool RpcServer::Exchange::Admit(RpcServer& server, bool hosts_only) {
   server.listener_->NoteCallFrom(peer_);
   call.forwarded_ = context.client_metadata().contains(kForwardedHeader) &&
                     Credentials::IsHost(*context.auth_context());
+  if (const auto to = context.client_metadata().find(kAddresseeHeader);
+      to != context.client_metadata().end() && to->second != server.host_name_) {
+    refusal_ = absl::UnavailableError(
+        fmt::format("host {} did not answer, since host {} now has its address",
+                    std::string_view(to->second.data(), to->second.size()), server.host_name_));
+  }
   if (!hosts_only) CountAsOpen(server);
   if (!hosts_only && server.arrive_) NoteAttempt(server.arrive_());
   if (hosts_only ? call.forwarded_ : !server.closed_) return true;

@@ -132,6 +132,9 @@ class RpcServer {
   absl::Status Listen(const std::string& address, const Credentials& credentials);
   int port() const { return listener_->port(); }
 
+  // From now on it refuses other hosts' calls that are meant for a host of another name.
+  void SetHostName(std::string name) { host_name_ = std::move(name); }
+
   // Fails every public call, present and future. Other hosts' own calls are still served.
   void Close();
 
@@ -163,9 +166,10 @@ class RpcServer {
                                           grpc::ServerAsyncResponseWriter<Reply>*, Rest...),
                     Handler handler) {
     ServeEach(accept, [=](Exchange& exchange, const Request& request, auto& responder) {
+      const auto without_call = [&](const Request&, Call&) { return handler(request); };
       exchange.Finish(absl::OkStatus(), [&](void* tag) {
         Blocking([&] {
-          const absl::StatusOr<Reply> reply = handler(request);
+          const auto reply = exchange.Run<absl::StatusOr<Reply>>(without_call, request);
           exchange.Answer(responder, reply, tag);
           return true;
         });
@@ -331,6 +335,7 @@ class RpcServer {
   std::unique_ptr<grpc::Server> server_;
   std::unique_ptr<TlsListener> listener_;
   bool closed_ = false;
+  std::string host_name_;
   std::set<grpc::ServerContext*> public_calls_;
   std::map<std::string, size_t> public_calls_by_peer_;
 };
