@@ -326,6 +326,36 @@ def test_a_waiting_fork_keeps_its_place_when_its_parent_moves(fleet, base, fille
     assert first.cut.waited > 2
 
 
+def test_a_waiting_fork_keeps_its_place_while_a_host_is_silent():
+    def count_silences(local: LocalFleet) -> int:
+        return log_of(local, "h0").count("passed over far")
+
+    with (
+        LocalFleet("1GiB", threads=1, env={"COPPICE_REBALANCE": "off"}) as local,
+        local.connect() as fleet,
+        closing(Wire(free_address())) as wire,
+        joined(local, "far", behind=wire),
+    ):
+        base = fleet.create("minimal", clock="stepped", host="h0")
+        fillers = base.fork(30, clock="live", paused=True, hosts=["h0"])
+        with pytest.raises(coppice.BudgetExceeded):
+            for each in fillers:
+                each.resume()
+        request = api.ForkRequest(
+            cluster=base.id, count=4, wait_us=10**9, settings={"hosts": ["h0", "far"]}
+        )
+        fork: Any = fleet._connection._channel(base._record.host_address).methods["Fork"]
+        waiting = fork.future(request)
+        eventually(lambda: sum(waiting_on(fleet)) == 1, "it waits")
+        before = count_silences(local)
+        wire.cut.add("requests")
+        eventually(lambda: waiting.done() or count_silences(local) > before + 1, "it asks again")
+        assert not waiting.done(), waiting.exception()
+        wire.cut.clear()
+        fillers.prune()
+        assert len(waiting.result(PATIENCE_S).clusters) == 4
+
+
 def test_a_waiting_fork_keeps_off_the_forks_of_other_hosts_parents(fleet, base, fillers, threads):
     [elsewhere] = base.fork(1, paused=True, hosts=["h2"])
     waiting = threads.submit(base.fork, 8, hosts=["h1"], wait=10 * PATIENCE_S)

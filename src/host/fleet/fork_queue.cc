@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/fault_point.h"
+#include "host/fleet/room_search.h"
 #include "host/loop/errors.h"
 
 namespace coppice {
@@ -36,17 +37,21 @@ ForkQueue::Place::~Place() {
 bool ForkQueue::Place::AwaitNextAttempt(const absl::Status& outcome, Call& call) {
   const WallClock::time_point now = WallClock::now();
   const std::optional<Retry> retry = RetryOf(outcome);
-  if (!retry || !retry->could_fit || now >= fork_.until) return false;
+  // Its client would send it again, but meanwhile later forks would take the room that it needs.
+  const bool keeps_place = WasForSilence(outcome) && queue_.waiting_.contains(ticket_);
+  if (!(retry ? retry->could_fit : keeps_place) || now >= fork_.until) return false;
 
   // The parent may have left during the first attempt, when the fork was not here to be told.
   const bool is_new = queue_.waiting_.emplace(ticket_, this).second;
   if (is_new) queue_.changed_.Notify();
-  if (queue_.waiting_.begin()->second == this) {
+  if (retry && queue_.waiting_.begin()->second == this) {
     queue_.refusal_ = {retry->after, ToError(outcome).reason() == v1::Error::OVERLOADED};
   }
   const auto may_ask = [&] { return !queue_.IsHeldBack(ticket_, fork_.hosts); };
   if (is_new || may_ask()) {
-    const auto pause = std::max(kBetweenAttempts, kPausePerAttempt * (now - attempted_));
+    // The time in which it waited for a silent host cost nothing.
+    const auto cost = keeps_place ? WallClock::duration() : now - attempted_;
+    const auto pause = std::max(kBetweenAttempts, kPausePerAttempt * cost);
     call.Await(
         queue_.changed_, [&] { return parent_has_left_; }, std::min(pause, fork_.until - now));
   } else {

@@ -1,5 +1,7 @@
 #include "host/fleet/room_search.h"
 
+#include <absl/strings/cord.h>
+
 #include <algorithm>
 
 #include "base/fault_point.h"
@@ -20,6 +22,8 @@ constexpr int kChoosyRounds = 8;
 // Hosts that have room for this many groups can take one without splitting it much.
 constexpr uint64_t kAmpleGroups = 4;
 
+constexpr char kSilencePayload[] = "coppice.silence";
+
 bool IsKnown(const Candidate& candidate) {
   return !candidate.is_guessed || candidate.kinship != Candidate::kNone;
 }
@@ -35,6 +39,10 @@ Verdict VerdictOf(const peer::ReserveReply& reply) {
 }
 
 }  // namespace
+
+bool WasForSilence(const absl::Status& outcome) {
+  return outcome.GetPayload(kSilencePayload).has_value();
+}
 
 absl::Status RoomSearch::Anywhere(std::vector<Candidate> prompt, std::vector<Candidate> slow) {
   slow_ = std::move(slow);
@@ -231,8 +239,10 @@ absl::Status RoomSearch::Outcome(uint32_t needed) const {
   const std::string found = fmt::format("there is room for only {} of {} clusters",
                                         group_.count - wanted_ + unasked_room_, group_.count);
   if (!slow_.empty()) {
-    return absl::UnavailableError(
+    absl::Status undecided = absl::UnavailableError(
         fmt::format("{} on the hosts that answer, and {}", found, std::string(silence_.message())));
+    undecided.SetPayload(kSilencePayload, {});
+    return undecided;
   }
   const auto after =
       std::chrono::round<Duration>(std::chrono::duration<double>(refusal_.retry_after_seconds));

@@ -10,6 +10,9 @@
 
 namespace coppice {
 
+// Whether a search found too little room on the hosts that answered, while another was silent.
+bool WasForSilence(const absl::Status& outcome);
+
 // The rounds of asking hosts for room for one group. It reaches the fleet only through Hosts, and
 // reads no clock, so a simulation can drive it.
 class RoomSearch {
