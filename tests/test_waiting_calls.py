@@ -406,6 +406,15 @@ def test_a_fork_that_waits_for_one_host_keeps_others_off_that_host_only(
     assert len(waiting.result()) == 8
 
 
+def test_a_fork_that_can_never_fit_does_not_queue_behind_another(fleet, base, fillers, threads):
+    threads.submit(base.fork, 8, hosts=["h1"], wait=10 * PATIENCE_S)
+    eventually(lambda: waiting_on(fleet) == [1, 0, 0], "it waits")
+    doomed = threads.submit(base.fork, 400, clock="live", wait=10 * PATIENCE_S)
+    eventually(lambda: doomed.done() or waiting_on(fleet) == [2, 0, 0], "it is refused or waits")
+    assert doomed.done()
+    assert "there is room for only" in str(doomed.exception())
+
+
 def test_a_move_throws_away_no_replay_for_a_fork_of_the_past():
     env = {"COPPICE_PLANT": "seating.lenient", "COPPICE_STANDBY_EVERY": "150"}
     with LocalFleet("2GiB", 2, threads=2, env=env) as local, local.connect() as fleet:

@@ -52,6 +52,14 @@ absl::StatusOr<Seating::Seats> FindRoom(Host& host, const Seating::Wish& wish,
                                         ForkQueue::Ticket ticket, const absl::Status& heard) {
   absl::StatusOr<Seating::Seats> seats = host.seating.Find(wish);
   if (wish.avoided_hosts.empty() || !RetryOf(seats.status())) return seats;
+  if (!RetryOf(seats.status())->could_fit) {
+    // One that can never fit must not enter the queue, where it would hold back all later forks.
+    Seating::Wish anywhere = wish;
+    anywhere.avoided_hosts.clear();
+    const absl::Status in_its_turn = host.seating.Find(anywhere).status();
+    const std::optional<Retry> retry = RetryOf(in_its_turn);
+    if (retry && !retry->could_fit) return in_its_turn;
+  }
   RETURN_IF_ERROR(heard);
   return host.fork_queue.RefuseBehindOthers(ticket);
 }
