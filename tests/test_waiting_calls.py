@@ -373,7 +373,10 @@ def test_a_waiting_fork_keeps_off_the_forks_of_other_hosts_parents(fleet, base, 
     assert [each for each in fleet.list() if each in first + second] == [*first, *second]
 
 
-def test_a_fork_that_waited_on_a_host_that_has_died_holds_nobody_back(local, fleet, base, fillers):
+@pytest.mark.parametrize("wait", [0, 0.5])
+def test_a_fork_that_waited_on_a_host_that_has_died_holds_nobody_back(
+    local, fleet, base, fillers, wait
+):
     [elsewhere] = base.fork(1, paused=True, hosts=["h2"])
     settings = {"hosts": ["h1"]}
     request = api.ForkRequest(cluster=elsewhere.id, count=8, wait_us=10**9, settings=settings)
@@ -385,7 +388,7 @@ def test_a_fork_that_waited_on_a_host_that_has_died_holds_nobody_back(local, fle
         assert waiting.exception()
         fillers.prune()
         try:
-            base.fork(1, clock="live", hosts=["h1"])
+            base.fork(1, clock="live", hosts=["h1"], wait=wait)
         except (coppice.Overloaded, coppice.BudgetExceeded) as error:  # h1 may be slow to empty.
             assert "earlier fork" not in str(error)
         base.fork(1, clock="live", hosts=["h1"], wait=PATIENCE_S)

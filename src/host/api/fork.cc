@@ -65,8 +65,8 @@ absl::StatusOr<Seating::Seats> FindRoom(Host& host, const Seating::Wish& wish,
 }
 
 absl::StatusOr<v1::ForkReply> ForkOnce(Host& host, const v1::ForkRequest& request,
-                                       ForkQueue::Ticket ticket, const Deadline& deadline,
-                                       const tree::Attempt& attempt) {
+                                       ForkQueue::Ticket ticket, bool is_last,
+                                       const Deadline& deadline, const tree::Attempt& attempt) {
   StepTimes times;
   const bool in_the_past = request.has_replay_to() || request.has_at_ns();
   // Only the parent's owner can record the fork, so a move would throw the replay away.
@@ -85,8 +85,9 @@ absl::StatusOr<v1::ForkReply> ForkOnce(Host& host, const v1::ForkRequest& reques
   // A paused fork or a single stepped copy, such as the one that scores a rollout, needs no cores.
   // It must not queue behind forks that are waiting for that rollout to end.
   const bool needs_cores = wish.live_cores || settings.expected().has_rollout_cores();
-  // One that waits is woken when a fork before it has gone. Any other has only this attempt.
-  const absl::Status heard = needs_cores && !waits ? host.fork_queue.Refresh() : absl::OkStatus();
+  // One that waits on is woken when a fork before it has gone. Any other has only this attempt.
+  const absl::Status heard =
+      (needs_cores || waits) && is_last ? host.fork_queue.Refresh() : absl::OkStatus();
   const bool queues = needs_cores || (waits && !host.fork_queue.first_is_overloaded());
   if (queues) {
     auto wanted = host.fork_queue.HostsWantedAhead(ticket, wish.hosts);
@@ -155,16 +156,17 @@ absl::StatusOr<v1::ForkReply> ForkOnce(Host& host, const v1::ForkRequest& reques
 }
 
 absl::StatusOr<v1::ForkReply> Attempt(Host& host, const v1::ForkRequest& request,
-                                      ForkQueue::Ticket ticket, const Deadline& deadline,
-                                      const tree::Attempt& attempt) {
+                                      ForkQueue::Ticket ticket, bool is_last,
+                                      const Deadline& deadline, const tree::Attempt& attempt) {
   const auto turn = host.requests.Take(request.request_id());
   ASSIGN_OR_RETURN(
       const std::optional<tree::Group> earlier,
       FindEarlier(host.journal, request.request_id(), tree::Group::FORK, DigestOf(request)));
   if (earlier) return DescribeFork(host.journal, request, *earlier);
-  absl::StatusOr<v1::ForkReply> reply = ForkOnce(host, request, ticket, deadline, attempt);
+  absl::StatusOr<v1::ForkReply> reply = ForkOnce(host, request, ticket, is_last, deadline, attempt);
   // A checkpoint of the parent overtook the cut, and the history before it may be gone.
-  if (absl::IsAborted(reply.status())) reply = ForkOnce(host, request, ticket, deadline, attempt);
+  if (absl::IsAborted(reply.status()))
+    reply = ForkOnce(host, request, ticket, is_last, deadline, attempt);
   return reply;
 }
 
@@ -191,10 +193,11 @@ absl::StatusOr<v1::ForkReply> Fork(Host& host, const v1::ForkRequest& request, C
        .until = std::min(call.began() + longest_wait, deadline.at())});
   absl::StatusOr<v1::ForkReply> reply;
   do {
-    reply = WhileJournalAnswers(host.journal, [&host, request, deadline, ticket = place.ticket(),
-                                               attempt = call.attempt()] {
-      return Attempt(host, request, ticket, deadline, attempt);
-    });
+    reply = WhileJournalAnswers(host.journal,
+                                [&host, request, deadline, ticket = place.ticket(),
+                                 is_last = place.is_last_attempt(), attempt = call.attempt()] {
+                                  return Attempt(host, request, ticket, is_last, deadline, attempt);
+                                });
   } while (place.AwaitNextAttempt(reply.status(), call));
   if (RetryOf(reply.status()) && deadline.passed()) return TooLate(deadline);
   if (reply.ok()) reply->set_waited_us(place.waited() / std::chrono::microseconds(1));

@@ -39,7 +39,7 @@ bool ForkQueue::Place::AwaitNextAttempt(const absl::Status& outcome, Call& call)
   const std::optional<Retry> retry = RetryOf(outcome);
   // Its client would send it again, but meanwhile later forks would take the room that it needs.
   const bool keeps_place = WasForSilence(outcome) && queue_.waiting_.contains(ticket_);
-  if (!(retry ? retry->could_fit : keeps_place) || now >= fork_.until) return false;
+  if (!(retry ? retry->could_fit : keeps_place) || is_last_attempt()) return false;
 
   // The parent may have left during the first attempt, when the fork was not here to be told.
   const bool is_new = queue_.waiting_.emplace(ticket_, this).second;

@@ -40,6 +40,8 @@ class ForkQueue {
     // After an attempt that ended with `outcome`: waits until the next is due. False if there is to
     // be none, since waiting would not help, the time is up or the client has gone.
     bool AwaitNextAttempt(const absl::Status& outcome, Call& call);
+    // Whether its time was up when its latest attempt began, so that a refusal is final.
+    bool is_last_attempt() const { return attempted_ >= fork_.until; }
     // From when it began to wait until the start of its latest attempt.
     WallClock::duration waited() const { return waited_; }
 
