@@ -12,8 +12,8 @@ A member that moved stood still until the others had finished.
 
 **The tests.** `test_waiting_calls.py`: `whose_owner_was_down` and `a_member_that_moves`.
 
-## Still open
+## A member that left the others on its host
 
-It was found by the tester of this fix, and has a test in `test_waiting_calls.py` that is expected to fail.
-
-- An owner answers only when all of its members have ended, so one that moves away from the others waits for them (`leaves_the_others_host`). That costs time only.
+An owner answered only when all of its members had ended, so one that moved away stood still until then. Found by the tester of this fix.
+Now, once one member has moved or is being recovered, the owner stops the others where they are and answers `Unavailable`. They all go on when the request is shared out again.
+The test is `leaves_the_others_host`, which failed before. It costs the others a stop of one retry, which their guests cannot tell.

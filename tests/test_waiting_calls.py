@@ -135,10 +135,6 @@ def test_a_pause_ends_a_groups_advance_in_a_member_that_was_out_of_reach(case):
             at_x.list().prune(force=True)
 
 
-@pytest.mark.xfail(
-    reason="an owner answers for its share only once all of its members have ended",
-    strict=False,
-)
 def test_a_member_that_leaves_the_others_host_goes_on_with_their_advance(fleet, base, threads):
     group = base.fork(2, hosts=["h0"])
     began_ns = now_ns(base)

@@ -75,10 +75,10 @@ Cancellation ByPause() {
   return cancellation;
 }
 
-// Returns early, with no error, if the request is cancelled, its deadline passes or its client
-// goes. Aborted if the cluster is paused.
+// Returns early, with no error, if the request is cancelled, its deadline passes, its client goes
+// or it is `to_be_repeated`. Aborted if the cluster is paused.
 absl::Status RunUntil(Resident& cluster, uint64_t until_ns, const std::string& request_id,
-                      const Deadline& deadline, Call& call) {
+                      const Deadline& deadline, const bool& to_be_repeated, Call& call) {
   engine::Request request;
   request.mutable_advance()->set_cluster(cluster.engine_id());
   request.mutable_advance()->set_until_ns(until_ns);
@@ -92,7 +92,9 @@ absl::Status RunUntil(Resident& cluster, uint64_t until_ns, const std::string& r
     cluster.changed().Notify();
   });
   cluster.changed().Await([&] { return sent; });
-  const auto over = [&] { return reply || FindCancellation(cluster, request_id) != nullptr; };
+  const auto over = [&] {
+    return reply || to_be_repeated || FindCancellation(cluster, request_id) != nullptr;
+  };
   call.Await(cluster.changed(), over, deadline.left());
   if (!reply) {
     request.mutable_advance()->set_stop(true);
@@ -106,13 +108,14 @@ absl::Status RunUntil(Resident& cluster, uint64_t until_ns, const std::string& r
 // The same, but a pause ends it only if that is recorded. It goes on after one that is refused.
 absl::Status RunUnlessPaused(Host& host, const ResidentPtr& cluster, uint64_t until_ns,
                              const v1::AdvanceRequest& request, const Deadline& deadline,
-                             Call& call) {
+                             const bool& to_be_repeated, Call& call) {
   const std::string& request_id = request.request_id();
   const auto end_by_pause = [&] {
     return LeaveOpen(CancelWork(host, {&cluster, 1}, request_id, ByPause()));
   };
   const auto has_ended = [&] {
-    return !cluster->status().ok() || FindCancellation(*cluster, request_id) != nullptr;
+    return to_be_repeated || !cluster->status().ok() ||
+           FindCancellation(*cluster, request_id) != nullptr;
   };
   const auto is_decided = [&] {
     return has_ended() || host.is_stopping() || !host.pauses.IsUndecided(cluster->id());
@@ -124,7 +127,7 @@ absl::Status RunUnlessPaused(Host& host, const ResidentPtr& cluster, uint64_t un
       return end_by_pause();
     }
     const bool was_paused = IsPaused(host, cluster->id());
-    absl::Status ran = RunUntil(*cluster, until_ns, request_id, deadline, call);
+    absl::Status ran = RunUntil(*cluster, until_ns, request_id, deadline, to_be_repeated, call);
     if (!absl::IsAborted(ran)) return ran;
     call.Await(cluster->changed(), is_decided, deadline.left());
     // A host that stops halts its clusters as a pause does, but a retry is to go on from there.
@@ -138,7 +141,8 @@ absl::Status RunUnlessPaused(Host& host, const ResidentPtr& cluster, uint64_t un
 }
 
 absl::Status AdvanceFromMark(Host& host, const ResidentPtr& cluster,
-                             const v1::AdvanceRequest& request, Call& call) {
+                             const v1::AdvanceRequest& request, const bool& to_be_repeated,
+                             Call& call) {
   RETURN_IF_ERROR(ReadWindowIfUnknown(cluster));
   RETURN_IF_ERROR(cluster->status());
   const std::string& id = request.request_id();
@@ -154,7 +158,8 @@ absl::Status AdvanceFromMark(Host& host, const ResidentPtr& cluster,
 
   if (cancelled == nullptr) {
     const Deadline deadline(request.deadline(), call);
-    RETURN_IF_ERROR(RunUnlessPaused(host, cluster, until_ns, request, deadline, call));
+    RETURN_IF_ERROR(
+        RunUnlessPaused(host, cluster, until_ns, request, deadline, to_be_repeated, call));
     const bool arrived = cluster->position().instant_ns() >= until_ns;
     if (!arrived && deadline.passed()) {
       RETURN_IF_ERROR(LeaveOpen(CancelWork(host, {&cluster, 1}, id, deadline.cancellation())));
@@ -192,9 +197,17 @@ absl::StatusOr<v1::AdvanceReply> Advance(Host& host, const v1::AdvanceRequest& s
     if (IsOutage(outcome)) return outcome;
   }
 
+  // A member that has moved, or is being recovered, goes on only once the request is sent again.
+  // So the others stop where they are, and go on then too.
+  bool to_be_repeated = false;
   InParallel(outcomes.size(), [&](size_t i) {
-    if (outcomes[i].ok()) outcomes[i] = AdvanceFromMark(host, part.clusters()[i], request, call);
+    if (!outcomes[i].ok()) return;
+    outcomes[i] = AdvanceFromMark(host, part.clusters()[i], request, to_be_repeated, call);
+    if (!IsOutage(outcomes[i]) || std::exchange(to_be_repeated, true)) return;
+    for (const ResidentPtr& other : part.clusters()) other->changed().Notify();
   });
+  // Before Conclude, which passes over that member if it has been pruned since.
+  if (to_be_repeated) return *std::ranges::find_if(outcomes, IsOutage);
   RETURN_IF_ERROR(part.Conclude(outcomes));
   return v1::AdvanceReply();
 }
