@@ -20,8 +20,6 @@ constexpr std::chrono::milliseconds kSameDeadline{100};
 // Cancellations go on waiting for recoveries after their clients have gone, up to this many.
 constexpr size_t kMaxUnattendedCancels = 1024;
 
-std::string MarkKey(const std::string& request_id) { return request_id + "/cancelled"; }
-
 }  // namespace
 
 Deadline::Deadline(const v1::Deadline& deadline, const Call& call)
@@ -44,7 +42,7 @@ absl::Status CancelWork(Host& host, std::span<const ResidentPtr> clusters,
   for (const ResidentPtr& cluster : clusters) {
     const std::vector<TaskPtr> tasks = TasksOf(*cluster, request_id);
     if (tasks.empty()) {
-      Input& mark = deliveries.emplace_back(cluster, MarkKey(request_id)).input;
+      Input& mark = deliveries.emplace_back(cluster, TaskLog::CancellationKey(request_id)).input;
       *mark.mutable_mark()->mutable_cancellation() = cancellation;
     }
     for (const TaskPtr& task : tasks) {
@@ -116,7 +114,7 @@ absl::Status TendStreamDeadlines(Host& host, const ResidentPtr& cluster) {
 }
 
 const RequestRecord* FindCancellation(Resident& cluster, const std::string& request_id) {
-  const RequestRecord* mark = cluster.tasks().FindRequest(MarkKey(request_id));
+  const RequestRecord* mark = cluster.tasks().FindRequest(TaskLog::CancellationKey(request_id));
   return mark != nullptr && mark->has_cancellation() ? mark : nullptr;
 }
 

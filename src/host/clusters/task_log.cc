@@ -236,6 +236,11 @@ void TaskLog::Note(const std::string& request_id, const Input& input, uint64_t r
     }
     if (const uint64_t advance_ns = input.mark().advance_ns(); advance_ns != 0) {
       request.record.set_advance_until_ns(input.instant_ns() + advance_ns);
+      // No advance begins while its cancellation is known. A replay has one that was forgotten.
+      const auto old = entries_->requests.find(CancellationKey(request_id));
+      if (old != entries_->requests.end() && old->second.record.has_cancellation()) {
+        entries_->requests.erase(old);
+      }
     }
     request.noted_at = ++changes_;
   }

@@ -133,6 +133,9 @@ class TaskLog {
   void Note(const std::string& request_id, const Input& input, uint64_t request_digest = 0);
   void Note(Output& output);
 
+  // The id under which a mark that cancels the request is noted.
+  static std::string CancellationKey(const std::string& id) { return id + "/cancelled"; }
+
   // Null if unknown. A task is not forgotten while someone holds it.
   const RequestRecord* FindRequest(const std::string& request_id) const;
   std::shared_ptr<Task> FindTask(uint32_t machine, uint64_t command) const;

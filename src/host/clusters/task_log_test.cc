@@ -79,6 +79,20 @@ TEST_F(TaskLogTest, ACheckpointKeepsRequestsAndResults) {
   EXPECT_EQ(task.output(0).bytes(), "hello");
 }
 
+// A replay notes the cancellation that the first run had forgotten before the id was used again.
+TEST_F(TaskLogTest, AnAdvanceReplacesAnEarlierCancellationOfItsId) {
+  const std::string key = TaskLog::CancellationKey("step");
+  Input cancellation;
+  cancellation.mutable_mark()->mutable_cancellation();
+  Input advance;
+  advance.mutable_mark()->set_advance_ns(1);
+  log_.Note(key, cancellation);
+  log_.Note("step", advance);
+  EXPECT_EQ(log_.FindRequest(key), nullptr);
+  log_.Note(key, cancellation);
+  EXPECT_NE(log_.FindRequest(key), nullptr);
+}
+
 TEST_F(TaskLogTest, ASnapshotHasNothingThatCameAfterIt) {
   Start("ended", /*streaming=*/true);
   Print(1, 0, "kept");
