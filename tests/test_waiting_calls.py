@@ -156,6 +156,34 @@ def test_a_member_that_moves_goes_on_with_its_groups_advance(fleet, base, thread
     await_running(mover, now_ns(mover))
 
 
+def test_a_large_input_does_not_enter_a_cluster_that_was_paused_while_it_was_stored():
+    env = {"COPPICE_PLANT": "seating.lenient", "COPPICE_FREEZE_AT": "command.stored"}
+    with (
+        LocalFleet("1GiB", threads=1, env=env) as local,
+        local.connect() as fleet,
+        closing(Wire(free_address())) as wire,
+        joined(local, "far", behind=wire),
+        ThreadPoolExecutor() as threads,
+    ):
+        cluster = fleet.create("minimal", clock="stepped", host="h0")
+        same = fleet.get(cluster.id)
+        command = threads.submit(cluster["m0"].exec, "wc -c", stdin=os.urandom(100_000))
+        try:
+            eventually(lambda: is_stopped(pid_of(local, "h0")), "the input is stored")
+            wire.cut = {"requests", "replies"}  # So its second copy takes until after the pause.
+            os.kill(pid_of(local, "h0"), signal.SIGCONT)
+            same.pause()
+            moment = same.status().moment
+            wire.cut = set()
+            eventually(lambda: command.done() or same.status().moment != moment, "it is judged")
+            assert same.status().moment == moment
+            assert isinstance(command.exception(), coppice.Paused)
+        finally:
+            wire.cut = set()
+            os.kill(pid_of(local, "h0"), signal.SIGCONT)
+            same.prune()
+
+
 def test_an_advance_goes_on_after_a_pause_that_is_refused_for_its_labels(fleet, base, threads):
     def pause(labels: dict[str, str]) -> None:
         request = api.UpdateRequest(

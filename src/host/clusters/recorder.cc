@@ -100,6 +100,14 @@ absl::Status Recorder::TakePlaceInOrder(const std::vector<Delivery>& deliveries,
   if (journal_.Read([&](const tree::Tree& tree) { return tree::WasRefused(tree, attempt); })) {
     return tree::Overtaken("another attempt at it has been refused");
   }
+  // Whoever starts a task has seen that its cluster is not paused, but may have waited since.
+  for (const auto& [to, request_id, input] : deliveries) {
+    if (!input.has_start() || to->tasks().FindRequest(request_id) != nullptr) continue;
+    const absl::StatusOr<tree::Node> node = journal_.Get(to->id());
+    if (node.ok() && node->settings().paused()) {
+      return tree::Overtaken(fmt::format("cluster {} has been paused meanwhile", to->id()));
+    }
+  }
   for (const tree::ClusterId& id : ids) {
     const std::optional<int64_t> revision = order_.RevisionToFollow(id, attempt.client);
     if (attempt.follows_inputs_to_revision >= revision.value_or(INT64_MAX)) continue;
