@@ -1,14 +1,18 @@
 """A sibling on another host borrows its parent's cut, and loses only time if the lender goes."""
 
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
 
 import pytest
-from outages import kill, log_of, paused
+from outages import kill, log_of, paused, pid_of, stopped
 from waiting import eventually
 
 import coppice
 from coppice.local import LocalFleet
+from coppice.v1 import coppice_pb2 as api
 
 HOARD_MIB = 24
 SUM = "md5sum /run/hoard"
@@ -150,6 +154,39 @@ def test_once_the_rest_is_fetched_the_lender_is_not_missed():
         kill(local, "h0")
         assert sums(group) == {checksum}
         assert "lost a page" not in (local.dir / "logs/h1.log").read_text()
+
+
+def test_a_cut_that_was_lent_with_an_input_that_a_crash_lost_starts_no_later_fork():
+    """Both cuts have the same instant, count of inputs and fingerprint."""
+
+    def etcd_pids() -> list[int]:
+        members = [pid_of(local, f"etcd{i}") for i in range(3)]
+        lists = [each for pid in members for each in Path(f"/proc/{pid}/task").glob("*/children")]
+        return members + [int(child) for each in lists for child in each.read_text().split()]
+
+    with LocalFleet("1GiB", hosts=3, threads=1) as local, local.connect() as fleet:
+        for _ in range(2):
+            parent = fleet.create("minimal", clock="stepped", host="h0")
+            parent.heal()
+            doomed = {
+                "Inspect": api.InspectRequest(cluster=parent.id),  # Its write holds up the next.
+                "Inject": api.InjectRequest(
+                    clusters=[parent.id], fault={"partition": {"sides": [{"names": ["m0"]}]}}
+                ),
+                "Fork": api.ForkRequest(cluster=parent.id, count=1, settings={"hosts": ["h1"]}),
+            }
+            methods: Any = fleet._connection._channel(parent._record.host_address).methods
+            calls = []
+            with stopped(*etcd_pids()):
+                for method, request in doomed.items():
+                    calls.append(methods[method].future(request))
+                    time.sleep(0.2)  # If this is too short, no loan is left over.
+                kill(local, "h0")
+            local.up()
+            parent.delay("m0", "m1", seconds=0.2)
+            [child] = parent.fork(1, hosts=["h1"])
+            assert child.faults() == parent.faults()
+            assert child.digest() == parent.digest()
 
 
 def test_a_lender_that_sends_wrong_bytes_is_not_believed():

@@ -57,7 +57,8 @@ void Warmer::OnChange(const std::optional<tree::Node>& before,
     if (after->parent_id().empty() && after->settings().idle_limit_us() != 0) {
       NoteLikely(after->id(), kUsualGroupSize);
     }
-  } else if (!after || after->pruned() || after->owner() != journal_.host().name()) {
+  } else if (!after || after->pruned() || after->owner() != journal_.host().name() ||
+             after->epoch() != before->epoch()) {
     group_sizes_.erase(before->id());
     parents_.erase(before->id());
   } else if (after->settings().is_protected() && !before->settings().is_protected()) {

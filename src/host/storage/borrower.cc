@@ -61,12 +61,14 @@ std::shared_ptr<Borrower::Loan> Borrower::FindOrOpen(const std::shared_ptr<Engin
 
   const auto turn =
       turns_.Take(fmt::format("{} {} {}", id, position.instant_ns(), position.inputs()));
+  const Incarnation incarnation = IncarnationOf(journal_, id);
   std::shared_ptr<Loan> loan;
   for (const std::shared_ptr<Loan>& earlier : loans_) {
     if (earlier->cluster != id || tree::KeyOf(earlier->position) != tree::KeyOf(position)) continue;
     if (WallClock::now() < earlier->shunned_until || earlier->siblings.contains(sibling)) return {};
     if (earlier->cut == nullptr || earlier->cut->cut().cut->engine() != engine) continue;
     // It may have been prepared for a fork that was never recorded, before its parent was rebuilt.
+    if (earlier->siblings.empty() && earlier->incarnation != incarnation) continue;
     if (IsAt(earlier->cut->cut(), position)) loan = earlier;
   }
   if (loan != nullptr) return loan;
@@ -76,7 +78,7 @@ std::shared_ptr<Borrower::Loan> Borrower::FindOrOpen(const std::shared_ptr<Engin
   const WallClock::time_point began = WallClock::now();
   const Storage::Hold hold = storage_.TakeHold();
   auto opened = BorrowedCut::Open(engine, peers_, storage_, *lender, id, position);
-  loan = loans_.emplace_front(std::make_shared<Loan>(id, position, *lender));
+  loan = loans_.emplace_front(std::make_shared<Loan>(id, position, *lender, incarnation));
   if (!opened.ok()) {
     spdlog::info("cannot borrow a cut of {} from {}: {}", id, *lender,
                  std::string(opened.status().message()));

@@ -70,6 +70,7 @@ class Borrower {
     tree::ClusterId cluster;
     tree::Position position;
     std::string lender;
+    Incarnation incarnation;
     std::string manifest;
     std::shared_ptr<BorrowedCut> cut;  // Until the loan ends.
     std::set<tree::ClusterId> siblings;

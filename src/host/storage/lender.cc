@@ -40,14 +40,24 @@ peer::Blobs ListAsAsked(const std::string& listed, const peer::ForecastRequest& 
 
 }  // namespace
 
+Incarnation IncarnationOf(const tree::Journal& journal, const tree::ClusterId& id) {
+  return journal.Read([&](const tree::Tree& tree) -> Incarnation {
+    const tree::Node* node = tree.Find(id);
+    if (node == nullptr) return {};
+    const auto owner = tree.hosts().find(node->owner());
+    return {node->owner(), owner != tree.hosts().end() ? owner->second.epoch() : 0, node->epoch()};
+  });
+}
+
 void Lender::Offer(const tree::ClusterId& id, Waypoint cut, Terms terms) {
   if (BugPlanted("data.never_lend")) return;
   uint64_t max_cost_ns = cut.taken.has_position() ? cut.taken.replay_cost_ns() : UINT64_MAX;
   if (terms.to_be_checkpointed) max_cost_ns = 0;
   std::shared_ptr<Offered>& offered = offers_[{id, tree::KeyOf(cut.position)}];
+  const Incarnation incarnation = IncarnationOf(journal_, id);
   const bool is_new = offered == nullptr || offered->cut.cut->engine() != cut.cut->engine() ||
-                      !IsAt(offered->cut, cut.position);
-  if (is_new) offered = std::make_shared<Offered>(std::move(cut));
+                      offered->incarnation != incarnation || !IsAt(offered->cut, cut.position);
+  if (is_new) offered = std::make_shared<Offered>(std::move(cut), incarnation);
   offered->lapses = WallClock::now() + kOfferLasts;
   offered->max_replay_cost_ns = std::min(offered->max_replay_cost_ns, max_cost_ns);
   if (!is_new) return;
@@ -136,6 +146,9 @@ absl::StatusOr<std::shared_ptr<Lender::Offered>> Lender::AwaitHashed(const peer:
 
 absl::StatusOr<peer::Loan> Lender::Borrow(const peer::CutName& name) {
   ASSIGN_OR_RETURN(const std::shared_ptr<Offered> offered, AwaitHashed(name));
+  if (offered->incarnation != IncarnationOf(journal_, name.cluster())) {
+    return absl::NotFoundError("that cut is no longer on offer");
+  }
   peer::Loan loan = **offered->loan;
   loan.set_replay_cost_ns(std::min(loan.replay_cost_ns(), offered->max_replay_cost_ns));
   if (!name.without_hot()) loan.set_hot(ListHot(offered->cut, kMaxHotBlobs, kHotFor));

@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <tuple>
 
 #include "coppice/peer.pb.h"
 #include "host/clusters/waypoint.h"
@@ -14,6 +15,12 @@ namespace coppice {
 
 // A point of one cluster's history.
 using CutName = std::pair<tree::ClusterId, tree::PositionKey>;
+
+// Changes whenever a cluster may have lost inputs that were yet to be journaled: its owner's name
+// and epoch, and its own epoch. A cut is lent before its inputs are durable, and a fingerprint does
+// not show all of them, so cuts of two incarnations may differ though their positions are equal.
+using Incarnation = std::tuple<std::string, uint64_t, uint64_t>;
+Incarnation IncarnationOf(const tree::Journal& journal, const tree::ClusterId& id);
 
 // Serves this host's blobs to its peers: those in its store, and those of cuts that it has offered,
 // straight from the engine's pool. An offer is only a shortcut, and may be withdrawn at any time.
@@ -61,6 +68,7 @@ class Lender {
  private:
   struct Offered {
     Waypoint cut;
+    Incarnation incarnation;
     WallClock::time_point lapses;
     std::optional<absl::StatusOr<peer::Loan>> loan;
     Condition hashed;
