@@ -30,4 +30,4 @@ In `test_late_requests.py`: `another_clients_healing`, `the_command_lines`, `wai
 ## What it costs
 
 - A command is sent twice if another client has given its cluster one since this client's last reply, or the cluster has moved, or its host has restarted. Under contention it is sent up to nine times, and each may cost a write to etcd.
-- Protocol: the headers `coppice-client` and `coppice-order-bin`. Earlier hosts ignore them, and earlier clients' requests are not held to the rule. The bytes of a stream have offsets, and are not subject to it.
+- Protocol: the headers `coppice-client` and `coppice-order-bin`. Earlier hosts ignore them, and earlier clients' requests are not held to the rule. The bytes of a stream have offsets, and are not subject to it, but for [the end of a file](bug-new-a-late-end-of-a-file-undid-a-later-write.md).

@@ -253,6 +253,31 @@ def test_a_fault_that_was_given_up_on_the_way_does_not_follow_another_clients_he
         assert not cluster.faults()
 
 
+def test_the_end_of_a_streamed_file_that_was_given_up_does_not_follow_a_later_write(local):
+    def finish_old(cluster: coppice.aio.Cluster) -> Awaitable[object]:
+        request = api.SendRequest(
+            request_id="random:end",
+            target=start.target,
+            task_id=started.task_id,
+            stdin=PADDING.encode(),
+            close_stdin=True,
+        )
+        return cluster._connection.call("Send", request, api.SendReply, [cluster._record])
+
+    with local.connect() as fleet:
+        cluster = fleet.create("minimal", clock="stepped")
+        start = api.StartRequest(
+            request_id="random:old",
+            target=api.Target(cluster=cluster.id, machine="m0"),
+            task={"write_file": {"path": "/run/note", "mode": 0o644}},
+        )
+        started = fleet._connection.call("Start", start, api.StartReply, [cluster._record])
+        with given_up_on_its_way(local, cluster.id, finish_old):
+            cluster["m0"].write("/run/note", "new")
+        cluster.advance(1)
+        assert cluster["m0"].read("/run/note") == b"new"
+
+
 @pytest.mark.parametrize("route", ["to its owner", "through another host", "across a move"])
 def test_a_command_that_was_given_up_on_the_way_does_not_follow_the_command_lines(local, route):
     def write_old(cluster: coppice.aio.Cluster) -> Awaitable[object]:

@@ -95,6 +95,15 @@ std::string TurnKey(const Place& place, uint64_t task_id, std::string_view direc
   return fmt::format("{}/{}/{}/{}", place.cluster->id(), place.machine, task_id, direction);
 }
 
+absl::Status GiveInOrder(Host& host, const ResidentPtr& cluster, Input input,
+                         const tree::Attempt* attempt) {
+  std::vector<Recorder::Delivery> deliveries;
+  deliveries.push_back({cluster, "", std::move(input)});
+  ASSIGN_OR_RETURN(const std::vector<absl::Status> outcomes,
+                   host.recorder.Give(std::move(deliveries), /*request_digest=*/0, attempt));
+  return outcomes[0];
+}
+
 // Gives the task whatever part of the request's data it has not had, a window at a time.
 absl::Status WriteInput(Host& host, const Place& place, const TaskLog::Task& stream,
                         const v1::SendRequest& request, Call& call) {
@@ -137,7 +146,9 @@ absl::Status WriteInput(Host& host, const Place& place, const TaskLog::Task& str
     write.set_bytes(request.stdin().substr(from, piece_bytes));
     write.set_close(request.close_stdin() && from + write.bytes().size() == request.stdin().size());
     const bool needs_store = write.bytes().size() > kInlineWriteBytes;
-    absl::Status given = host.recorder.Give(place.cluster, "", std::move(input));
+    // The last piece of a file replaces it, so that must not follow another client's later write.
+    const tree::Attempt* attempt = is_file && write.close() ? &call.attempt() : nullptr;
+    absl::Status given = GiveInOrder(host, place.cluster, std::move(input), attempt);
     if (given.ok()) continue;
     // An error would reset a connection, and it may be another cluster that has filled the disks.
     // Other tasks must be given the same pieces in every sibling, and their clients can try again.
