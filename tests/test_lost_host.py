@@ -2,8 +2,9 @@
 
 import os
 from contextlib import closing
+from threading import Thread
 
-from outages import Wire, free_address, joined, kill, log_of
+from outages import Wire, etcd_addresses, free_address, joined, kill, log_of
 from waiting import PATIENCE_S, eventually
 
 from coppice.local import LocalFleet
@@ -68,3 +69,27 @@ def test_an_heir_adopts_only_what_its_memory_has_room_for():
 
         fleet.group(map(fleet.get, adopted())).prune()
         eventually(adopted, "the rest are adopted when there is room")
+
+
+def test_waiting_calls_leave_an_owner_that_is_cut_off_from_etcd():
+    """Its clients still reach it, and its copies of the clusters run on."""
+    wait = "touch /begun; until test -e /go; do sleep 0.1; done; echo done"
+    with LocalFleet("2GiB", threads=2) as local, local.connect() as fleet:
+        wire = Wire(etcd_addresses(local.dir)[0])
+        with closing(wire), joined(local, "far", [wire.address]), local.connect() as waiter:
+            base = fleet.create("minimal", clock="stepped", host="h0")
+            group = base.fork(2, clock="live", hosts=["far"])
+            first, second = (waiter.get(each.id)["m0"] for each in group)
+            answers: list[str] = []
+            for call in (
+                lambda: answers.append(first.exec(wait).stdout),
+                lambda: answers.append(second.start(wait).wait().stdout),
+            ):
+                Thread(target=call, daemon=True).start()
+            group.exec("until test -e /begun; do sleep 0.1; done", "m0")
+
+            wire.cut = {"requests", "replies"}
+            eventually(lambda: all(each.host == "h0" for each in fleet.list()), "h0 has them")
+            fleet.group(fleet.get(each.id) for each in group).exec("touch /go", "m0")
+            eventually(lambda: len(answers) == 2, "both calls have ended")
+            assert answers == ["done\n"] * 2

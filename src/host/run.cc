@@ -254,6 +254,27 @@ void ObserveCalls(Daemon& daemon, const ShortLives& short_lives) {
       });
 }
 
+// A host that has lost etcd cannot learn that others have adopted its clusters. A call that went on
+// waiting here would never hear of its task's end, and the heir would kill that task as abandoned.
+void TurnClientsAwayWhileCutOff(Daemon& daemon) {
+  static constexpr std::chrono::seconds kLongestOutage = TaskLog::kAbandonedAfter / 3;
+  const tree::Journal& journal = *daemon.journal;
+  const auto healthy_at = std::make_shared<WallClock::time_point>(WallClock::now());
+  daemon.server.CheckClusterCallsWith([&journal, healthy_at] {
+    if (WallClock::now() - *healthy_at < kLongestOutage) return absl::OkStatus();
+    const absl::Status health = journal.Health();
+    const auto is_only_host = [](const tree::Tree& tree) { return tree.hosts().size() == 1; };
+    if (health.ok() || journal.Read(is_only_host)) return absl::OkStatus();
+    return absl::UnavailableError(health.message());
+  });
+  Spawn([&daemon, &journal, healthy_at] {
+    for (; !daemon.stopping; Sleep(1s)) {
+      if (journal.Health().ok()) *healthy_at = WallClock::now();
+      daemon.server.RecheckClusterCalls();
+    }
+  });
+}
+
 absl::StatusOr<std::unique_ptr<tree::Journal>> OpenJournal(const HostOptions& options,
                                                            const Credentials& credentials,
                                                            Daemon& daemon) {
@@ -365,6 +386,7 @@ absl::Status RunHost(const HostOptions& options) {
     daemon.host->is_stuck = [] { return daemon.watchdog.is_stuck(); };
     api::Serve(*daemon.host, daemon.server);
     ObserveCalls(daemon, short_lives);
+    TurnClientsAwayWhileCutOff(daemon);
     if (daemon.web != nullptr) ServePages(*daemon.host, *daemon.web);
     return absl::OkStatus();
   }));

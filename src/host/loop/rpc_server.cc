@@ -117,7 +117,15 @@ absl::Status RpcServer::Listen(const std::string& address, const Credentials& cr
 
 void RpcServer::Close() {
   closed_ = true;
-  for (grpc::ServerContext* context : public_calls_) context->TryCancel();
+  for (Exchange* exchange : public_calls_) exchange->context.TryCancel();
+}
+
+void RpcServer::RecheckClusterCalls() {
+  const absl::Status status = check_cluster_call_();
+  if (status.ok()) return;
+  for (Exchange* exchange : public_calls_) {
+    if (exchange->is_serving_a_cluster()) exchange->call.Interrupt(status);
+  }
 }
 
 bool RpcServer::Complete(Operation start) {
@@ -166,7 +174,7 @@ RpcServer::Exchange::Exchange(grpc::ServerCompletionQueue& queue, Work on_accept
 
 RpcServer::Exchange::~Exchange() {
   if (counted_by_ == nullptr) return;
-  counted_by_->public_calls_.erase(&context);
+  counted_by_->public_calls_.erase(this);
   if (--counted_by_->public_calls_by_peer_[peer_] == 0)
     counted_by_->public_calls_by_peer_.erase(peer_);
 }
@@ -194,7 +202,7 @@ bool RpcServer::Exchange::Admit(RpcServer& server, bool hosts_only) {
 
 void RpcServer::Exchange::CountAsOpen(RpcServer& server) {
   counted_by_ = &server;
-  server.public_calls_.insert(&context);
+  server.public_calls_.insert(this);
   const size_t of_connection = ++server.public_calls_by_peer_[peer_];
   if (of_connection <= kMaxOpenCallsOfConnection && server.public_calls_.size() <= kMaxOpenCalls) {
     return;

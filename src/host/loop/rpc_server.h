@@ -138,6 +138,13 @@ class RpcServer {
   // Fails every public call, present and future. Other hosts' own calls are still served.
   void Close();
 
+  // A public call that names a cluster is refused while `check` fails.
+  void CheckClusterCallsWith(std::function<absl::Status()> check) {
+    check_cluster_call_ = std::move(check);
+  }
+  // If that check fails now, those that are under way end with its error.
+  void RecheckClusterCalls();
+
   // `observer` runs in the call's fiber, once the answer is on its way.
   void Observe(std::function<void(const Served&)> observer) { observer_ = std::move(observer); }
 
@@ -247,13 +254,21 @@ class RpcServer {
       }
       if constexpr (requires { request.clusters_size(); }) LimitList(request.clusters_size());
       if constexpr (requires { request.targets_size(); }) LimitList(request.targets_size());
+      if (counted_by_ != nullptr && !served_.cluster.empty()) {
+        refusal_.Update(counted_by_->check_cluster_call_());
+      }
     }
     // Calls the handler, unless the call is beyond one of the server's limits.
     template <typename Result, typename Handler, typename... Arguments>
     Result Run(Handler& handler, const Arguments&... arguments) {
       if (!refusal_.ok()) return refusal_;
-      return handler(arguments..., call);
+      is_in_handler_ = true;
+      Result result = handler(arguments..., call);
+      is_in_handler_ = false;
+      if (!call.interruption().ok()) return call.interruption();
+      return result;
     }
+    bool is_serving_a_cluster() const { return is_in_handler_ && !served_.cluster.empty(); }
     template <typename Reply>
     void Answer(grpc::ServerAsyncResponseWriter<Reply>& responder,
                 const absl::StatusOr<Reply>& reply, void* tag) {
@@ -283,6 +298,7 @@ class RpcServer {
     RpcServer* counted_by_ = nullptr;
     std::string peer_;
     absl::Status refusal_;
+    bool is_in_handler_ = false;
     Served served_;
     std::optional<RequestScope> log_scope_;
   };
@@ -330,13 +346,14 @@ class RpcServer {
   grpc::AsyncGenericService unknown_methods_;
   std::function<void(const Served&)> observer_;
   std::function<tree::Attempt()> arrive_;
+  std::function<absl::Status()> check_cluster_call_ = absl::OkStatus;
   std::function<int64_t()> latest_revision_;
   std::unique_ptr<grpc::ServerCompletionQueue> queue_;
   std::unique_ptr<grpc::Server> server_;
   std::unique_ptr<TlsListener> listener_;
   bool closed_ = false;
   std::string host_name_;
-  std::set<grpc::ServerContext*> public_calls_;
+  std::set<Exchange*> public_calls_;
   std::map<std::string, size_t> public_calls_by_peer_;
 };
 
