@@ -57,6 +57,24 @@ def test_a_host_refuses_an_etcd_without_its_commands_until_the_right_one_is_back
         assert cluster["m0"].exec("cat /run/note").stdout == "confirmed\n"
 
 
+def test_up_adds_no_member_to_an_old_disk_so_that_the_right_one_can_be_put_back(local, tmp_path):
+    disk = local.dir / "etcd/etcd0"
+    kept = local.json("create", "minimal", "--paused")["id"]
+    kill(local, "etcd0")
+    shutil.copytree(disk, tmp_path / "old")
+    local.up()
+    local.json("protect", kept)
+    local.json("down", "--force")
+    shutil.copytree(disk, tmp_path / "right")
+    replace_folder(disk, tmp_path / "old")
+    assert "lost writes" in local.run("up", "--etcd-members=3").stderr
+
+    replace_folder(disk, tmp_path / "right")
+    local.up()
+    with local.connect() as fleet:
+        assert fleet.get(kept).protected
+
+
 def command_of(local: LocalFleet, name: str) -> list[str]:
     return Path(f"/proc/{pid_of(local, name)}/cmdline").read_text().split("\0")[:-1]
 

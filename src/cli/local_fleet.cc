@@ -14,6 +14,7 @@
 #include "host/run.h"
 #include "tree/etcd.h"
 #include "tree/keys.h"
+#include "tree/witness.h"
 
 namespace coppice::cli {
 namespace {
@@ -242,6 +243,29 @@ absl::Status LocalFleet::GrantEtcd(const Wishes& wishes) {
   return absl::OkStatus();
 }
 
+// New members would copy a lone one's old disk, and outvote the right one when it is put back. Only
+// the hosts' folders can tell that it is old, and the hosts start too late to say so.
+absl::Status LocalFleet::StartEtcd(std::span<tree::LocalEtcd> members,
+                                   tree::LocalEtcd::Leave leave) const {
+  const auto check_lone = [&](tree::Etcd& etcd) {
+    for (const Host& host : hosts_) {
+      const fs::path file = folder_ / "hosts" / host.name / kWitness;
+      const auto witness = tree::Witness::Open(file, host.name, /*has_one_member=*/false);
+      if (!witness.ok()) continue;  // Its host will say why, and the others may need the members.
+      const absl::Status verdict = (*witness)->Check(etcd);
+      if (!tree::IsRollback(verdict)) RETURN_IF_ERROR(verdict);
+      if (!absl::IsDataLoss(verdict)) continue;
+      return absl::DataLossError(
+          fmt::format("{}: {}. No member was added. Give etcd its latest disk. Only to give up the "
+                      "writes that it lacks, remove {}.",
+                      host.name, std::string(verdict.message()), file.string()));
+    }
+    return absl::OkStatus();
+  };
+  return tree::LocalEtcd::StartAll(members, Daemon::Lifetime::kIndependent, leave, Progress,
+                                   check_lone);
+}
+
 absl::Status LocalFleet::Start(tree::LocalEtcd::Leave leave, Attempt& attempt) {
   // Its hosts would work for the original's etcd, and its members would join that.
   for (const tree::LocalEtcd& member : EtcdMembers()) {
@@ -265,8 +289,7 @@ absl::Status LocalFleet::Start(tree::LocalEtcd::Leave leave, Attempt& attempt) {
   // An etcd that was running may come to need any of them for its quorum.
   if (attempt.members_to_stop.size() < members.size()) attempt.members_to_stop.clear();
   attempt.etcd = etcd_;
-  RETURN_IF_ERROR(
-      tree::LocalEtcd::StartAll(members, Daemon::Lifetime::kIndependent, leave, Progress));
+  RETURN_IF_ERROR(StartEtcd(members, leave));
 
   attempt.hosts = hosts_;
   std::vector<Daemon> daemons;
@@ -323,8 +346,7 @@ absl::StatusOr<std::vector<std::string>> LocalFleet::Down(const fs::path& folder
   // Hosts need etcd to record their checkpoints. If it cannot start, they lose only those.
   if (!running.empty() && !force) {
     for (const tree::LocalEtcd& member : members) member.daemon().Signal(SIGCONT);
-    const absl::Status etcd =
-        tree::LocalEtcd::StartAll(members, Daemon::Lifetime::kIndependent, {}, Progress);
+    const absl::Status etcd = fleet.StartEtcd(members, {});
     force = !etcd.ok();
     if (force) complaints = fmt::format("etcd did not start: {}\n", std::string(etcd.message()));
   }

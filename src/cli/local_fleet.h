@@ -73,6 +73,7 @@ class LocalFleet {
   absl::Status Grant(const Wishes& wishes);
   absl::Status GrantEtcd(const Wishes& wishes);
   absl::Status Start(tree::LocalEtcd::Leave leave, Attempt& attempt);
+  absl::Status StartEtcd(std::span<tree::LocalEtcd> members, tree::LocalEtcd::Leave leave) const;
   absl::Status Save() const;
   std::vector<tree::LocalEtcd> EtcdMembers() const;
   Daemon DaemonOf(const Host& host) const;

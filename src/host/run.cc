@@ -32,8 +32,6 @@ using namespace std::chrono_literals;
 // Enough to rewrite several packs on a disk that something else has filled to the last byte.
 constexpr uint64_t kSpareDiskBytes = 32_MiB;
 
-// In a host's folder: what it has seen etcd confirm, by which it can tell a rollback.
-constexpr char kWitness[] = "etcd-revision";
 constexpr char kFleetId[] = "fleet-id";
 
 // What has threads of its own, and so is never destroyed.

@@ -46,6 +46,8 @@ struct HostOptions {
 // A file in a host's folder, with its pid, from when it serves until it has stopped cleanly. That
 // is for those who are not its parent.
 inline constexpr char kRunningMark[] = "running";
+// Another: what it has seen etcd confirm, by which it can tell a rollback.
+inline constexpr char kWitness[] = "etcd-revision";
 
 // Makes this process a host. On SIGTERM or SIGINT it checkpoints every cluster and exits, so this
 // returns only if the host cannot start. Call it before starting any thread.

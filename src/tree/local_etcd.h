@@ -83,10 +83,12 @@ class LocalEtcd {
 
   // Starts those that are not running, in the safest way, and returns once they serve. They must be
   // all the members that there are. It waits for as long as any makes progress, and `say`s so.
+  // An etcd of one member is given no more unless it passes `check_lone`.
   using Say = std::function<void(std::string_view)>;
+  using Check = std::function<absl::Status(Etcd&)>;
   static absl::Status StartAll(
       std::span<LocalEtcd> members, Daemon::Lifetime lifetime, Leave leave,
-      const Say& say = [](std::string_view) {});
+      const Say& say = [](std::string_view) {}, const Check& check_lone = {});
   absl::Status Start(Daemon::Lifetime lifetime) { return StartAll({this, 1}, lifetime, {}); }
 
   // Runs a member whose peers are on other machines, and starts it again whenever it stops, until

@@ -50,7 +50,7 @@ class LocalEtcd::Starter {
     }
   }
 
-  absl::Status Run() {
+  absl::Status Run(const Check& check_lone) {
     const bool all_ran = CountRunning() == members_.size();
     RETURN_IF_ERROR(RegainQuorum(/*wants_all=*/false));
     // Those that rejoin would copy the leader, and so second its damage. Their own databases can
@@ -63,6 +63,9 @@ class LocalEtcd::Starter {
     const std::vector<std::string> urls = PeerUrls();
     if (Runs(members_[0]) && CountRunning() == 1) {
       RETURN_IF_ERROR(Patiently([&] { return etcd_.MoveOnlyMember(urls[0]); }));
+    }
+    if (check_lone && members_.size() > 1 && CountRunning() == 1) {
+      RETURN_IF_ERROR(Patiently([&] { return check_lone(etcd_); }));
     }
     RETURN_IF_ERROR(GiveAllVotes());
     if (!all_ran) RETURN_IF_ERROR(Patiently([&] { return etcd_.RemoveOtherVoters(urls); }));
@@ -371,9 +374,9 @@ class LocalEtcd::Starter {
 };
 
 absl::Status LocalEtcd::StartAll(std::span<LocalEtcd> members, Daemon::Lifetime lifetime,
-                                 Leave leave, const Say& say) {
+                                 Leave leave, const Say& say, const Check& check_lone) {
   ASSIGN_OR_RETURN(Credentials tls, members[0].credentials());
-  return Starter(members, std::move(tls), lifetime, leave, say).Run();
+  return Starter(members, std::move(tls), lifetime, leave, say).Run(check_lone);
 }
 
 }  // namespace coppice::tree

@@ -236,6 +236,12 @@ bool MayHoldLostWrite(const EtcdLog& log, std::span<const Standing> others) {
       TellsFleet(log, longest.fleet.is_on_every_disk) && log.fleet.token != longest.fleet.token) {
     return true;
   }
+  // A lone voter confirms writes by itself, and comes to the same terms again from an old disk. So
+  // others with a quorum of their own may have another history, however alike its terms.
+  const auto is_alone = [](const EtcdLog& it) {
+    return !it.rosters.empty() && it.rosters.back().size() == 1 && VotesIn(it, it);
+  };
+  if (is_alone(log) && !is_alone(longest)) return true;
   const auto contradicts = [&](uint64_t index) {
     const std::optional<uint64_t> own = log.TermAt(index), theirs = longest.TermAt(index);
     return own && theirs && *own != *theirs;

@@ -204,6 +204,12 @@ TEST(Standing, ALogIsKeptIfTheOthersWentOnWithoutItOrContradictWhatItCommitted) 
   EXPECT_TRUE(MayHoldLostWrite(log(10, 20, {{1, 2}}), {}));
 }
 
+TEST(Standing, TheLogOfALoneVoterIsKeptThoughThoseWhoOutgrewItHaveTheSameTerms) {
+  const EtcdLog lone{{3, 20}, {.member = 1}, 20, {Roster({1})}, 3, {{1, 2}, {10, 3}}};
+  const EtcdLog grown{{3, 30}, {.member = 2}, 30, {Roster({1, 2, 3})}, 3, {{1, 2}, {10, 3}}};
+  EXPECT_TRUE(MayHoldLostWrite(lone, std::vector{Standing{grown}}));
+}
+
 Standing WithTerms(uint64_t id, uint64_t committed, uint64_t last,
                    std::map<uint64_t, uint64_t> terms) {
   const EtcdLogEnd end{terms.rbegin()->second, last};
