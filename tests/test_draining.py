@@ -109,6 +109,30 @@ def test_a_host_whose_drain_an_earlier_release_finished_can_be_removed(rng):
         assert cluster["m0"].read("/root/file") == data
 
 
+def test_an_earlier_releases_drain_does_not_finish_by_itself_with_too_few_copies(rng):
+    def has_finished() -> bool:
+        found = eventually(lambda: etcdctl(local.dir, members, "get", mark), "etcd answers")
+        return "value" in found["kvs"][0]
+
+    mark = "coppice/tree/drained/h0"
+    with own_fleet(3) as (local, fleet):
+        fleet.drain("h2")
+        saved_on_h0_alone(fleet, rng.randbytes(MIB))
+        fleet.drain("h1", undo=True)
+        fleet.drain("h0")
+        kill(local, "h2")
+        eventually(lambda: not is_alive(local, "h2"), "its lease has lapsed")
+        fleet.drain("h2", undo=True)
+        assert etcdctl(local.dir, members := etcd_addresses(local.dir), "put", mark, "")
+        eventually(
+            lambda: has_finished() or "disk of h0 is still needed" in log_of(local, "h1"),
+            "h1 has counted the copies",
+        )
+        assert not has_finished(), "h1 has the only other copy"
+        local.up()
+        eventually(has_finished, "h2 has its copies too")
+
+
 def test_a_checkpoint_that_the_disk_fails_to_read_is_replaced_before_the_drain_ends(rng, tmp_path):
     disk = FailingDisk(tmp_path)
     with own_fleet(2, disk.env) as (local, fleet):

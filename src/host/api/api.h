@@ -109,7 +109,8 @@ absl::Status CompareGuestFiles(Host& host, std::span<const Compared, 2> pair, v1
 absl::StatusOr<v1::DrainReply> Drain(Host& host, const v1::DrainRequest& request, Call& call);
 // If an earlier release drained this host, or any, counts the copies, and finishes the drain if the
 // host's disk is not needed.
-absl::Status VerifyEarlierDrain(Host& host, const std::string& name);
+absl::Status VerifyEarlierDrain(Host& host, const std::string& name,
+                                Replicator::Shortfall accepted);
 absl::Status VerifyEarlierDrains(Host& host);
 
 // move.cc. Any host may get it.

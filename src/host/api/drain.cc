@@ -8,6 +8,8 @@
 namespace coppice::api {
 namespace {
 
+using Shortfall = Replicator::Shortfall;
+
 constexpr size_t kMovesAtOnce = 4;
 constexpr std::chrono::milliseconds kRestWhileAwaited{50};
 
@@ -74,21 +76,25 @@ absl::Status Scrub(Host& host, const std::string& holder) {
 }
 
 absl::Status Evacuate(Host& host, const std::string& name, int64_t drain_revision,
-                      bool accept_loss) {
-  RETURN_IF_ERROR(host.replicator.Evacuate(name, accept_loss));
+                      Shortfall accepted) {
+  RETURN_IF_ERROR(host.replicator.Evacuate(name, accepted));
   // A count takes each store's word for what it has, which will not do for a last copy.
   const std::vector<std::string> remaining =
       host.journal.Read([](const tree::Tree& tree) { return holders::From(tree, ""); });
   if (remaining.size() == 1) {
     RETURN_IF_ERROR(Scrub(host, remaining[0]));
-    RETURN_IF_ERROR(host.replicator.Evacuate(name, accept_loss));
+    RETURN_IF_ERROR(host.replicator.Evacuate(name, accepted));
   }
   return FinishDrain(host, name, drain_revision);
 }
 
+Shortfall AcceptedBy(const v1::DrainRequest& request) {
+  return request.accept_loss() ? Shortfall::kLoss : Shortfall::kHostsDown;
+}
+
 absl::Status Evacuate(Host& host, const v1::DrainRequest& request) {
   const std::string& name = request.host();
-  return Evacuate(host, name, RevisionOfDrain(host, name), request.accept_loss());
+  return Evacuate(host, name, RevisionOfDrain(host, name), AcceptedBy(request));
 }
 
 // A fleet that cannot take this host's clusters needs the host, so a refusal ends the drain.
@@ -136,18 +142,18 @@ absl::StatusOr<v1::DrainReply> Drain(Host& host, const v1::DrainRequest& request
   RETURN_IF_ERROR(host.router.CatchUp());
   if (!host.journal.Read(
           [&](const tree::Tree& tree) { return tree.IsEvacuated(request.host()); })) {
-    RETURN_IF_ERROR(Evacuate(host, request.host(), drain_revision, request.accept_loss()));
+    RETURN_IF_ERROR(Evacuate(host, request.host(), drain_revision, AcceptedBy(request)));
   }
   return reply;
 }
 
-absl::Status VerifyEarlierDrain(Host& host, const std::string& name) {
+absl::Status VerifyEarlierDrain(Host& host, const std::string& name, Shortfall accepted) {
   const int64_t drain_revision = host.journal.Read([&](const tree::Tree& tree) {
     const bool is_due = tree.IsDrainUnverified(name) && tree.OwnedBy(name).empty();
     return is_due ? tree.RevisionOfDrain(name) : 0;
   });
   if (drain_revision == 0) return absl::OkStatus();
-  return Evacuate(host, name, drain_revision, /*accept_loss=*/false);
+  return Evacuate(host, name, drain_revision, accepted);
 }
 
 absl::Status VerifyEarlierDrains(Host& host) {
@@ -159,7 +165,10 @@ absl::Status VerifyEarlierDrains(Host& host) {
     for (const auto& [name, record] : tree.hosts()) names.push_back(name);
   });
   absl::Status status;
-  for (const std::string& name : names) status.Update(VerifyEarlierDrain(host, name));
+  // Nobody has asked for this, so nobody has given up the hosts that are down.
+  for (const std::string& name : names) {
+    status.Update(VerifyEarlierDrain(host, name, Shortfall::kNone));
+  }
   return status;
 }
 

@@ -43,7 +43,7 @@ absl::StatusOr<v1::RemoveReply> RemoveHost(Host& host, const v1::RemoveHostReque
   RETURN_IF_ERROR(CheckRequestId(request.request_id()));
   RETURN_IF_ERROR(host.router.CatchUp());
   // If this fails, the journal refuses the removal, and says what to do.
-  VerifyEarlierDrain(host, request.name()).IgnoreError();
+  VerifyEarlierDrain(host, request.name(), Replicator::Shortfall::kHostsDown).IgnoreError();
   RETURN_IF_ERROR(Blocking([&] {
     return host.journal.RemoveHost(request.name(), request.request_id(), DigestOf(request),
                                    attempt);

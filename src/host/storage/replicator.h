@@ -60,9 +60,15 @@ class Replicator {
   Survey Repair();
   // The same, if a host has come, gone or started again, or the last was long ago or fell short.
   absl::Status RepairIfDue();
+  // How few copies will do. Each accepts what the one before does.
+  enum class Shortfall {
+    kNone,
+    kHostsDown,  // For another host than this, as many as the living can hold, and at least one.
+    kLoss,       // An object that no other host has is no obstacle.
+  };
   // Returns once all that a drained host may hold has enough copies elsewhere. Any host but this
-  // one may hold anything. With `accept_loss`, an object that no other host has is no obstacle.
-  absl::Status Evacuate(const std::string& host, bool accept_loss);
+  // one may hold anything.
+  absl::Status Evacuate(const std::string& host, Shortfall accepted);
   // Those of the objects that no host which answers has whole. It copies nothing.
   std::vector<std::string> FindUnheld(const std::vector<std::string>& roots);
 

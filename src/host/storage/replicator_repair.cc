@@ -109,7 +109,7 @@ std::vector<std::string> Replicator::PossiblyHeldBy(const std::string& host) {
   return held;
 }
 
-absl::Status Replicator::Evacuate(const std::string& host, bool accept_loss) {
+absl::Status Replicator::Evacuate(const std::string& host, Shortfall accepted) {
   const auto turn = turns_.Take("repair");
   std::vector<std::string> roots;
   // A copy proves nothing if its host has been drained too, or has started again, since it was
@@ -124,8 +124,8 @@ absl::Status Replicator::Evacuate(const std::string& host, bool accept_loss) {
 
   return journal_.Read([&](const tree::Tree& tree) {
     // Hosts that are lost together are drained one by one, so none can wait for the others.
-    const size_t possible =
-        host == journal_.host().name() ? holders::kCopies : holders::From(tree, "").size();
+    const bool needs_all = host == journal_.host().name() || accepted == Shortfall::kNone;
+    const size_t possible = needs_all ? holders::kCopies : holders::From(tree, "").size();
     const size_t needed = std::max<size_t>(std::min(holders::Wanted(tree), possible), 1);
     // A fleet with no cluster needs no environment either.
     if (tree.Owners().empty() && holders::Wanted(tree) == 0) return absl::OkStatus();
@@ -133,7 +133,7 @@ absl::Status Replicator::Evacuate(const std::string& host, bool accept_loss) {
       const auto found = short_of_copies_.find(root);
       if (found == short_of_copies_.end() || !tree.store_roots().contains(root)) continue;
       const size_t copies = found->second;
-      if (copies >= needed || (copies == 0 && accept_loss)) continue;
+      if (copies >= needed || (copies == 0 && accepted == Shortfall::kLoss)) continue;
       return absl::UnavailableError(fmt::format(
           "the disk of {} is still needed, since {} has {} of {} copies on other hosts. {}", host,
           holders::Describe(tree, root), copies, needed,
