@@ -133,6 +133,15 @@ def test_an_earlier_releases_drain_does_not_finish_by_itself_with_too_few_copies
         eventually(has_finished, "h2 has its copies too")
 
 
+def test_a_refused_drain_names_the_hosts_that_are_down():
+    with own_fleet(2) as (local, fleet):
+        fleet.create("minimal", paused=True, host="h0")
+        kill(local, "h1")
+        eventually(lambda: not is_alive(local, "h1"), "its lease has lapsed")
+        with pytest.raises(coppice.BudgetExceeded, match="start h1"):
+            fleet.drain("h0")
+
+
 def test_a_checkpoint_that_the_disk_fails_to_read_is_replaced_before_the_drain_ends(rng, tmp_path):
     disk = FailingDisk(tmp_path)
     with own_fleet(2, disk.env) as (local, fleet):

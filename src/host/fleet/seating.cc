@@ -64,13 +64,19 @@ double LeastCoresEach(const tree::Tree& tree, const Seating::Wish& wish) {
   return CoresToFind(wish.expected->rollout_cores(), wish.count, hosts, least_cores);
 }
 
-absl::Status NoHostFor(const Seating::Wish& wish) {
-  return WithRetry(Refuse(v1::Error::BUDGET_EXCEEDED,
-                          "there is room for only 0 of {} clusters. Every host is drained, or too "
-                          "old for machine version {}: add or upgrade one, or use `coppice drain "
-                          "--undo`",
-                          wish.count, tree::MachineVersionOf(wish.like)),
-                   {.after = 1s});
+absl::Status NoHostFor(const tree::Tree& tree, const Seating::Wish& wish) {
+  std::vector<std::string> down;
+  for (const auto& [name, host] : tree.hosts()) {
+    if (!tree.IsAlive(name) && !tree.IsDrained(name)) down.push_back(name);
+  }
+  return WithRetry(
+      Refuse(v1::Error::BUDGET_EXCEEDED,
+             "there is room for only 0 of {} clusters. Every {}host is {}drained, or too old for "
+             "machine version {}: {}add or upgrade one, or use `coppice drain --undo`",
+             wish.count, wish.moving ? "other " : "", down.empty() ? "" : "down, ",
+             tree::MachineVersionOf(wish.like),
+             down.empty() ? "" : fmt::format("start {}, ", fmt::join(down, " or "))),
+      {.after = 1s});
 }
 
 // It changes when a host joins, restarts, dies, is drained or is taken back.
@@ -107,7 +113,9 @@ absl::StatusOr<Seating::Seats> Seating::FindAmongKnownHosts(const Wish& wish) {
     for (Candidate& candidate : Survey(wish, group.each.each())) {
       (WasSlowLately(candidate.name) ? slow : prompt).push_back(std::move(candidate));
     }
-    if (prompt.empty() && slow.empty()) return NoHostFor(wish);
+    if (prompt.empty() && slow.empty()) {
+      return journal_.Read([&](const tree::Tree& tree) { return NoHostFor(tree, wish); });
+    }
     found = search.Anywhere(std::move(prompt), std::move(slow));
   } else {
     found = search.EvenlyOn(wish.hosts);
