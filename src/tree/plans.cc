@@ -155,10 +155,12 @@ absl::Status CheckRemovable(const Tree& tree, const std::string& name) {
       "A host of an earlier build is running, which expects no host to be removed. Upgrade it.");
 }
 
-void Transfer(Node node, const std::string& owner, Writes& writes) {
+absl::Status Transfer(const Planner& planner, Node node, const std::string& owner) {
+  RETURN_IF_ERROR(ExpectNotDrained(planner, owner));
   node.set_owner(owner);
   node.set_epoch(node.epoch() + 1);
-  PutNode(node, writes);
+  PutNode(node, planner.writes);
+  return absl::OkStatus();
 }
 
 }  // namespace
@@ -363,7 +365,7 @@ absl::Status Planner::Adopt(const std::string& from_host, std::span<const Beques
     if (absl::IsNotFound(node.status())) continue;
     RETURN_IF_ERROR(node.status());
     Stamp(*this, **node);  // Until it is deposed, the old owner can still write.
-    Transfer(**node, heir, writes);
+    RETURN_IF_ERROR(Transfer(*this, **node, heir));
   }
   return absl::OkStatus();
 }
@@ -381,7 +383,7 @@ absl::Status Planner::MoveStranded(const std::string& from_host, std::span<const
           fmt::format("Host {} can run cluster {}.", from_host, id));
     }
     Stamp(*this, **node);
-    Transfer(**node, heir, writes);
+    RETURN_IF_ERROR(Transfer(*this, **node, heir));
   }
   return absl::OkStatus();
 }
@@ -390,10 +392,9 @@ absl::Status Planner::HandOver(std::span<const ClusterId> ids, const std::string
   if (!tree.IsAlive(to_host) || to_host == host) {
     return absl::FailedPreconditionError(fmt::format("Host {} cannot take clusters.", to_host));
   }
-  RETURN_IF_ERROR(ExpectNotDrained(*this, to_host));
   for (const ClusterId& id : ids) {
     ASSIGN_OR_RETURN(const Node* node, FindOwned(tree, host, id));
-    Transfer(*node, to_host, writes);
+    RETURN_IF_ERROR(Transfer(*this, *node, to_host));
   }
   return absl::OkStatus();
 }

@@ -185,6 +185,16 @@ TEST_F(LeaseTest, OnlyALostHostIsAdoptedFromAndItIsThenDeposed) {
   EXPECT_EQ(Play(Ok((second_won ? second : third)->RecipeFor(root))), "root saved");
 }
 
+TEST_F(LeaseTest, AnHeirThatWasDrainedSinceItWasChosenInheritsNothing) {
+  journal.reset();
+  const auto heir = Open("b");
+  const auto planner = Open("c");
+  Ok(heir->SetDrained("b", true));
+  EXPECT_TRUE(absl::IsUnavailable(planner->Adopt("a", {{{root, "b"}}})));
+  EXPECT_EQ(Ok(planner->Get(root)).owner(), "a");
+  Ok(planner->Adopt("a", {{{root, "c"}}}));
+}
+
 TEST_F(LeaseTest, AnAdoptionMayHaveMoreBytesThanATransaction) {
   std::vector<Bequest> bequests;
   for (int fork = 0; fork < 4; ++fork) {
