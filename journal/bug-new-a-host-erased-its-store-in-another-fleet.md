@@ -14,5 +14,7 @@ If that has none either, a lone member's own id serves. With a random one, the t
 
 **What it costs.** A key, a file, and two reads at each start. A folder that has yet to be opened by this build has nothing that names its fleet, and is judged by its revisions as before.
 
-**Still open.** A tester of this fix found that two fleets of one member, which an earlier release founded at the same address, get the same id (`founded_at_one_address`, in `test_upgrade.py`).
-A random id for them refused a host after etcd had briefly run on a backup from before the upgrade. Left to try: a random id beside the derived one, compared only if both sides have it.
+**A second id.** A tester of this fix found that two fleets of one member, which an earlier release founded at the same address, got the same id. So there is also a random one, in `fleet-random-id`, which is compared if both sides have it.
+A host with an empty store takes the fleet's instead, so the one that had met a backup still joins. The tests are `test_upgrade.py: founded_at_one_address` and `test_fleet_folders.py: met_such_a_backup`.
+
+That costs a key, a file, and two reads more. A host that has packs, and first ran this build while etcd was on a backup from before the upgrade, is refused by the right disk until that file is removed. Its error says so.

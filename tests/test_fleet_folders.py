@@ -171,3 +171,13 @@ def test_a_backup_from_before_the_fleet_had_an_id_comes_to_the_same_one():
         file.unlink()
         local.up()
         assert file.read_text() == first
+
+
+def test_an_empty_host_that_met_such_a_backup_joins_once_the_right_disk_is_back():
+    with LocalFleet("1GiB", threads=1) as local:
+        file = local.dir / "hosts/h0/fleet-random-id"
+        right = file.read_text()
+        kill(local, "h0")
+        file.write_text(2 * "drawn for the backup\n")
+        local.up()
+        assert file.read_text() == right

@@ -304,16 +304,15 @@ def test_the_last_old_host_joins_again_after_its_clusters_were_adopted(local):
         eventually(is_back, "h1 has joined again")
 
 
-@pytest.mark.xfail(reason="an old fleet's id follows from its lone member's address", strict=False)
-def test_old_fleets_that_were_founded_at_one_address_get_different_ids(local):
-    def id_after_upgrade(fleet: LocalFleet) -> str:
+def test_old_fleets_that_were_founded_at_one_address_refuse_each_others_hosts(local):
+    def upgrade(fleet: LocalFleet) -> None:
+        fleet.json("create", "minimal", "--paused")
         fleet.down()
         fleet.program = NEW
         fleet.up()
         fleet.down()
-        return (fleet.dir / "hosts/h0/fleet-id").read_text()
 
-    first_id = id_after_upgrade(local)
+    upgrade(local)
     other = LocalFleet("4GiB", threads=2, program=OLD)
     shutil.copytree(local.dir / "tls", other.dir / "tls")
     for name in "fleet.json", "etcd-endpoints":
@@ -321,7 +320,12 @@ def test_old_fleets_that_were_founded_at_one_address_get_different_ids(local):
     found = [str(OLD), "etcd", f"--dir={other.dir}/etcd/etcd0", "--found"]
     subprocess.run(found, env={**os.environ, "COPPICE_DIR": str(other.dir)})
     with other:
-        assert id_after_upgrade(other) != first_id, "the ids are the same"
+        upgrade(other)
+        shutil.rmtree(other.dir / "hosts/h0")
+        (local.dir / "hosts/h0").rename(other.dir / "hosts/h0")
+        # Its revisions would pass too, if the other fleet had made more writes.
+        (other.dir / "hosts/h0/etcd-revision").unlink()
+        assert "is another fleet's" in other.run("up").stderr
 
 
 def test_a_lease_shortens_no_life_through_an_old_host(local):

@@ -32,8 +32,6 @@ using namespace std::chrono_literals;
 // Enough to rewrite several packs on a disk that something else has filled to the last byte.
 constexpr uint64_t kSpareDiskBytes = 32_MiB;
 
-constexpr char kFleetId[] = "fleet-id";
-
 // What has threads of its own, and so is never destroyed.
 struct Daemon {
   RpcServer server;
@@ -162,12 +160,21 @@ void AwaitOtherHosts(const HostOptions& options, const Credentials& credentials,
   }
 }
 
+bool IsStoreEmpty(const HostOptions& options) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator each(options.dir / "store", error), end;
+       !error && each != end; each.increment(error)) {
+    if (each->path().extension() == ".pack") return false;
+  }
+  return !error;
+}
+
 // Before the witness, which would take another fleet's etcd for an old one, and stop that fleet.
 absl::Status CheckFleet(const HostOptions& options, const Credentials& credentials,
                         const sigset_t& stop_signals) {
   tree::Etcd etcd(options.etcd, credentials);
   while (true) {
-    absl::Status status = tree::CheckFleetId(etcd, options.dir / kFleetId);
+    absl::Status status = tree::CheckFleetId(etcd, options.dir, IsStoreEmpty(options));
     if (!absl::IsUnavailable(status)) return status;
     if (AwaitStopSignal(stop_signals, 1s)) Exit(EXIT_SUCCESS);
   }
@@ -370,8 +377,7 @@ absl::Status RunHost(const HostOptions& options) {
   short_lives.Add();  // The journal takes a lease before it loads the tree.
   ASSIGN_OR_RETURN(daemon.journal, OpenJournal(options, for_etcd, daemon));
   // If the disk or etcd is full, the next start tries again.
-  if (tree::Etcd etcd(options.etcd, for_etcd);
-      !tree::KeepFleetId(etcd, options.dir / kFleetId).ok()) {
+  if (tree::Etcd etcd(options.etcd, for_etcd); !tree::KeepFleetId(etcd, options.dir).ok()) {
     spdlog::warn("cannot note in {} which fleet it belongs to", options.dir.string());
   }
   daemon.peers = std::make_unique<Peers>(*daemon.journal, credentials);

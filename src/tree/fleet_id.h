@@ -1,7 +1,12 @@
 #pragma once
 
 // A host deletes whatever in its store the tree does not name, so it must never join another fleet
-// with the same folder. etcd has an id that the first host drew, and each host keeps it in a file.
+// with the same folder. etcd has two ids from the first host, and each host keeps them in files.
+//
+// With one member of etcd, the first id is that member's, so a backup from before etcd had ids
+// comes to the same again. But members that an earlier release founded at one address are alike.
+// The second id is always random. It binds only a host that has something to lose, since an empty
+// one may have drawn it for such a backup.
 
 #include <filesystem>
 
@@ -9,9 +14,9 @@
 
 namespace coppice::tree {
 
-// FailedPrecondition if both have an id, and those differ.
-absl::Status CheckFleetId(Etcd& etcd, const std::filesystem::path& file);
-// Gives the id to whichever of the two lacks it, once the host has been let in.
-absl::Status KeepFleetId(Etcd& etcd, const std::filesystem::path& file);
+// FailedPrecondition if both etcd and the host's folder have an id, and those differ.
+absl::Status CheckFleetId(Etcd& etcd, const std::filesystem::path& folder, bool is_store_empty);
+// Gives the ids to whichever of the two lacks them, once the host has been let in.
+absl::Status KeepFleetId(Etcd& etcd, const std::filesystem::path& folder);
 
 }  // namespace coppice::tree
