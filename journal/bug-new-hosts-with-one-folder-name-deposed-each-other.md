@@ -12,8 +12,8 @@ that is how a host comes back on an empty disk.
 A new folder that was refused keeps the file `name-is-taken`. The tester of etcd found that it otherwise got the name while the real host restarted. Two that first start at different times, with the first down, still pass for one host with a new disk.
 
 The namesake must go on answering for 3 s, since one whose folder has just been replaced by this one is about to stop. `test_failover.py: a_second_process` failed by chance without that.
-Its tester showed the price: a real host that stops within those 3 s loses its name, as one that is down already does.
+Its tester showed that a real host which stopped within those 3 s lost its name. So they are now given only to a process on this machine whose folder had the same path. Any other keeps its name by one answer.
 
-**The test.** `test_fleet_folders.py: namesake`.
+**The test.** `test_fleet_folders.py: namesake`, two cases.
 
-**What it costs.** One call at the start, which takes 3 s if the last process hangs. A refusal takes as long.
+**What it costs.** One call at the start, which takes 3 s if the last process hangs.

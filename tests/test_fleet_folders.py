@@ -8,6 +8,7 @@ import socket
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from subprocess import PIPE, STDOUT
 
 import pytest
 from failing_disk import FailingDisk
@@ -61,6 +62,29 @@ def test_a_host_that_is_named_after_its_folder_does_not_depose_a_namesake(tmp_pa
         kill(local, "h0")
         again = subprocess.run(command, env=env, capture_output=True, timeout=PATIENCE_S)
         assert b"Another host has had the name" in again.stderr
+
+
+def test_a_namesake_does_not_get_the_name_of_a_host_that_stops_just_after_it_answered(tmp_path):
+    def has_asked() -> bool:
+        """Twice, since a call is logged before its answer has left."""
+        return log_of(local, "h0").count('"method":"Hosts"') >= asked + 2
+
+    with LocalFleet("1GiB", threads=1, env={"COPPICE_LOG": "debug"}) as local:
+        local.json("create", "minimal", "--paused")
+        asked = log_of(local, "h0").count('"method":"Hosts"')
+        command = [str(PROGRAM), "host", f"--dir={tmp_path}/h0", f"--listen={free_address()}"]
+        env = {**os.environ, "COPPICE_DIR": str(local.dir)}
+        with subprocess.Popen(
+            [*command, "--memory=1GiB"], env=env, stdout=PIPE, stderr=STDOUT, text=True
+        ) as second:
+            try:
+                assert second.stdout
+                eventually(lambda: second.poll() is not None or has_asked(), "h0 has answered")
+                kill(local, "h0")
+                said = next(line for line in second.stdout if "serves on" in line or "name" in line)
+            finally:
+                second.kill()
+        assert "Give the newer of the two a --name" in said
 
 
 def edit_ports(local: LocalFleet, *members: int) -> None:

@@ -206,6 +206,10 @@ absl::Status CheckNameIsFree(const HostOptions& options, const Credentials& cred
     return host.name() == options.name && host.serving();
   };
   // If this folder has taken the place of that host's, the host is about to notice, and to stop.
+  // Any other has shown by one answer that the name is its own, whatever becomes of it next.
+  const auto pid = static_cast<pid_t>(other.pid());
+  const bool may_be_replaced =
+      other.dir() == PrintableText(options.dir) && pid != getpid() && kill(pid, 0) == 0;
   for (const auto end = WallClock::now() + 3s; WallClock::now() < end;) {
     grpc::ClientContext context;
     context.set_deadline(std::chrono::system_clock::now() + 3s);
@@ -214,6 +218,7 @@ absl::Status CheckNameIsFree(const HostOptions& options, const Credentials& cred
     v1::HostsReply reply;
     stub->Hosts(&context, request, &reply);
     if (std::ranges::none_of(reply.hosts(), is_namesake)) return absl::OkStatus();
+    if (!may_be_replaced) break;
     std::this_thread::sleep_for(100ms);
   }
   if (std::error_code absent; !std::filesystem::exists(options.dir / "store", absent)) {
