@@ -9,6 +9,9 @@ Found by the tester of operations. No data was lost, but an operator relies on t
 
 At first we looked for a line in the log, and the tester of etcd found that every `down` then failed under `COPPICE_LOG=warning`.
 
-**The tests.** `test_fleet_folders.py: down_fails` and `logs_little`.
+A tester of that fix found that `down` still succeeded if a host had died before it was called. It now fails for such a host too, unless etcd says that it owns no cluster.
+The fleet is down either way, so a second `down` has nothing to do, and succeeds.
 
-**What it costs.** One file. A host of an earlier release is judged as before.
+**The tests.** `test_fleet_folders.py: down_fails`, `logs_little` and `owns_nothing`.
+
+**What it costs.** One file. A host of an earlier release is judged as before. After a crash or a reboot, `coppice down && coppice up` stops at the first: `up` alone will do.

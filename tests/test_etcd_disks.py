@@ -249,17 +249,23 @@ def test_a_damaged_record_of_an_earlier_build_on_the_only_member_is_not_served(s
             eventually(lambda: stored_value(local, key) == written, "it has its checksum")
         if since.endswith("the log is gone"):
             drop_log(local)
-        local.down()
+        stop(local)
         damage_database(member)
         if local.run("up").returncode == 0:
             with local.connect(patience=10) as fleet:
                 assert fleet.get(cluster.id).labels == {"name": "marker"}
 
 
+def stop(local: LocalFleet) -> None:
+    """Cleanly, but for a host that the test has killed."""
+    done = local.run("down")
+    assert done.returncode == 0 or "h0 had died" in done.stderr
+
+
 def drop_log(local: LocalFleet) -> None:
     """etcd's own backup and restore leave it a database, and a log that has none of its puts."""
     member, [address] = local.dir / "etcd/etcd0", etcd_addresses(local.dir)
-    local.down()
+    stop(local)
     peer = f"https://127.0.0.1:{int(address.split(':')[1]) + 1}"
     restore = ["etcdctl", "snapshot", "restore", f"{member}/member/snap/db", "--skip-hash-check"]
     restore += [f"--data-dir={member}.new", "--name=a", f"--initial-cluster=a={peer}"]

@@ -159,6 +159,26 @@ def test_down_fails_if_a_host_dies_while_it_checkpoints(tmp_path):
         assert down.result().returncode == 1 and "h0 did not stop cleanly" in down.result().stderr
 
 
+@pytest.mark.parametrize("dead", [["h0"], ["h0", "etcd0"]], ids=" and ".join)
+def test_down_fails_if_a_host_had_died_with_its_clusters(dead):
+    with LocalFleet("1GiB", threads=1) as local:
+        local.json("create", "minimal", "--paused")
+        kill(local, *dead)
+        done = local.run("down")
+        assert done.returncode == 1 and "h0 had died" in done.stderr
+        assert not running(pid_of(local, "etcd0"))
+        assert local.json("down") == {"stopped": []}
+        local.up()
+        local.down()
+
+
+def test_down_succeeds_if_the_host_that_had_died_owns_nothing():
+    with LocalFleet("1GiB", threads=1) as local:
+        local.json("prune", local.json("create", "minimal", "--paused")["id"])
+        kill(local, "h0")
+        local.down()
+
+
 def test_a_host_does_not_join_another_fleet_with_its_store():
     with LocalFleet("1GiB", threads=1) as own, LocalFleet("1GiB", threads=1) as other:
         own.json("create", "minimal", "--paused")

@@ -50,6 +50,20 @@ bool HasStoppedCleanly(const fs::path& folder, const Daemon& host, pid_t pid) {
          host.LogTail(1).find(R"("level":"error")") == std::string::npos;
 }
 
+// It may, if etcd cannot tell.
+bool MayOwnClusters(const std::string& host, const std::vector<std::string>& members,
+                    const fs::path& folder) {
+  const absl::StatusOr<Credentials> tls = Credentials::Load(folder / "tls", Role::kEtcd);
+  if (!tls.ok()) return true;
+  tree::Etcd etcd(members, *tls);
+  if (!etcd.HasQuorum()) return true;
+  const auto nodes = etcd.Read(tree::KeyRange::Under(tree::keys::kNodes));
+  return !nodes.ok() || std::ranges::any_of(nodes->records, [&](const tree::KeyValue& record) {
+    tree::Node node;
+    return !node.ParseFromString(record.value()) || (node.owner() == host && !node.pruned());
+  });
+}
+
 absl::Status CheckIsLocal(const fs::path& folder) {
   if (!IsOfAnotherFleet(folder)) return absl::OkStatus();
   return absl::FailedPreconditionError(fmt::format(
@@ -338,8 +352,15 @@ absl::StatusOr<std::vector<std::string>> LocalFleet::Down(const fs::path& folder
   ASSIGN_OR_RETURN(LocalFleet fleet, Load(folder));
 
   std::vector<Daemon> running;
+  std::vector<std::string> dead;  // Since the last `down`, and without their checkpoints.
   for (const Host& host : fleet.hosts_) {
-    if (fleet.DaemonOf(host).pid()) running.push_back(fleet.DaemonOf(host));
+    std::error_code absent;
+    if (fleet.DaemonOf(host).pid()) {
+      running.push_back(fleet.DaemonOf(host));
+    } else if (!force && !fleet.stopped() &&
+               fs::exists(folder / "hosts" / host.name / kRunningMark, absent)) {
+      dead.push_back(host.name);
+    }
   }
   std::vector<tree::LocalEtcd> members = fleet.EtcdMembers();
   std::string complaints;
@@ -368,6 +389,10 @@ absl::StatusOr<std::vector<std::string>> LocalFleet::Down(const fs::path& folder
       const std::string last = host.LogTail(1);
       complaints += fmt::format("{} did not stop cleanly.\n{}", host.name(), last);
     }
+  }
+  for (const std::string& host : dead) {
+    if (!MayOwnClusters(host, fleet.etcd_, folder)) continue;
+    complaints += fmt::format("{} had died before it could be asked to checkpoint.\n", host);
   }
   for (const tree::LocalEtcd& member : members) {
     if (member.daemon().pid()) names.push_back(member.daemon().name());
