@@ -109,7 +109,8 @@ def test_a_host_that_saw_none_of_the_lost_writes_does_not_serve_the_old_state(lo
             assert fleet.get(cluster.id).protected, "a confirmed protection has gone"
 
 
-def test_hosts_wait_for_each_other_on_a_database_that_etcdctl_has_restored(local, tmp_path):
+def restore_with_etcdctl(local: LocalFleet, tmp_path: Path) -> None:
+    """From a backup that knows the hosts h0 and x. It leaves them and etcd down."""
     disk, [address] = local.dir / "etcd/etcd0", etcd_addresses(local.dir)
     tls, peer = local.dir / "tls/etcd", f"https://127.0.0.1:{int(address.split(':')[1]) + 1}"
     save = ["etcdctl", f"--cacert={tls}/ca.pem", f"--cert={tls}/cert.pem", f"--key={tls}/key.pem"]
@@ -122,12 +123,35 @@ def test_hosts_wait_for_each_other_on_a_database_that_etcdctl_has_restored(local
     restore += [f"--data-dir={disk}.new", "--name=a", f"--initial-cluster=a={peer}"]
     subprocess.run([*restore, f"--initial-advertise-peer-urls={peer}"], check=True)
     replace_folder(disk, disk.with_suffix(".new"))
+
+
+def test_hosts_wait_for_each_other_on_a_database_that_etcdctl_has_restored(local, tmp_path):
+    restore_with_etcdctl(local, tmp_path)
     before = len(log_of(local, "h0"))
     with ThreadPoolExecutor() as threads:
         up = threads.submit(local.run, "up")
         eventually(lambda: up.done() or "Start x" in log_of(local, "h0")[before:], "h0 decides")
         assert not up.done(), "h0 went on without x"
         kill(local, "h0")
+
+
+def test_hosts_wait_on_a_restored_database_though_coppice_does_not_start_its_member(
+    local, tmp_path
+):
+    etcd, h0 = command_of(local, "etcd0"), command_of(local, "h0")
+    restore_with_etcdctl(local, tmp_path)
+    peer_port_taken(etcd_addresses(local.dir)[0]).close()
+    with started_alone(local, etcd), subprocess.Popen(
+        h0, stdout=subprocess.PIPE, text=True
+    ) as host:
+        try:
+            assert host.stdout
+            said = next(line for line in host.stdout if "serves on" in line or "Start x" in line)
+            assert "Start x" in said, "h0 went on without x"
+            with joined(local, "x"), connect_to(local, "h0", PATIENCE_S) as at_h0:
+                assert at_h0.list() == []
+        finally:
+            host.kill()
 
 
 def test_after_the_only_member_restarts_hosts_wait_for_one_that_is_down_unless_told_not_to(local):
@@ -197,6 +221,7 @@ def test_a_host_misses_the_return_of_one_for_which_the_old_disk_does_not_wait(lo
 
 @pytest.mark.xfail(
     reason="nothing that is up knows of the host that made the lost writes",
+    raises=AssertionError,
     strict=False,
 )
 def test_a_host_that_was_down_while_another_came_and_went_does_not_serve_the_old_state(

@@ -54,6 +54,8 @@ inline constexpr std::string_view kFences = "coppice/fence/";
 inline constexpr std::string_view kSignatures = "coppice/signature/";
 // With one member of etcd, the last of its terms in which each host found all its writes there.
 inline constexpr std::string_view kChecked = "coppice/checked/";
+// Written with each of those: an index that etcd's log had reached before, in decimal.
+inline constexpr char kCheckedIndex[] = "coppice/checked-index";
 // The value of a fence once other hosts have adopted its host's clusters.
 inline constexpr char kDeposed[] = "deposed";
 

@@ -71,10 +71,12 @@ void Mirror::Run(const std::stop_token& stop) {
   WatchThisThread("mirror", SignOfLife::kWakeUps);
   TakeRole(ThreadRole::kPrompt);
   for (bool can_resume = Follow(stop); !stop.stop_requested(); can_resume = Follow(stop)) {
-    for (absl::Status status = absl::UnknownError(""); !status.ok() && !stop.stop_requested();) {
-      status = Reconnect(can_resume);
+    while (!stop.stop_requested()) {
+      const absl::Status status = Reconnect(can_resume);
       NoteHealth(status);
-      if (!status.ok()) std::this_thread::sleep_for(kRetryEvery);
+      if (status.ok()) break;
+      witness_.NoteOutage();
+      std::this_thread::sleep_for(kRetryEvery);
     }
   }
 }

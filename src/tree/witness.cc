@@ -9,6 +9,7 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <optional>
 
 #include "base/file.h"
 #include "base/open_file.h"
@@ -22,6 +23,9 @@ namespace {
 
 // One sector, written in place. So a power cut leaves it old or new, and a full disk takes it.
 constexpr size_t kFileBytes = 512;
+
+// The value of a check that does not count. Not zero, which a host that has yet to check compares.
+constexpr char kNoTerm[] = "none";
 
 constexpr std::string_view kHasRestarted = "etcd's only member has restarted";
 
@@ -50,6 +54,16 @@ void RequireSignature(const std::string& host, int64_t revision,
   compare.set_mod_revision(revision - 1);
 }
 
+absl::StatusOr<Etcd::Snapshot> ReadChecks(Etcd& etcd) {
+  KeyRange hosts = KeyRange::Under(keys::kHosts);
+  hosts.keys_only = true;
+  const KeyRange ranges[] = {KeyRange::Under(keys::kChecked),
+                             KeyRange::Under(keys::kFences),
+                             hosts,
+                             {keys::kCheckedIndex}};
+  return etcd.Read(ranges);
+}
+
 // The check of some other host in the snapshot's term.
 const KeyValue* FindOtherCheck(const Etcd::Snapshot& now, const std::string& host) {
   const auto found = std::ranges::find_if(now.records, [&](const KeyValue& it) {
@@ -74,6 +88,22 @@ std::vector<std::string> HostsYetToCheck(const Etcd::Snapshot& now) {
     if (fence == nullptr || fence->value() != keys::kDeposed) hosts.push_back(name);
   }
   return hosts;
+}
+
+// A host whose check seems to be of the snapshot's term, but is from before `etcdctl snapshot
+// restore`, which begins the terms and the log again. It keeps the revisions, and otherwise each of
+// those takes an entry of the log. `committed_index` must have been read after the snapshot.
+std::optional<std::string> FindCheckBeforeRestore(Etcd::Snapshot now, int64_t committed_index) {
+  const KeyValue* then = FindIn(now, keys::kCheckedIndex);
+  if (then == nullptr ||
+      committed_index - std::atoll(then->value().c_str()) >= now.revision - then->mod_revision()) {
+    return std::nullopt;
+  }
+  const std::string term = std::to_string(std::exchange(now.term, 0));
+  for (const std::string& name : HostsYetToCheck(now)) {
+    if (FindIn(now, keys::Of(keys::kChecked, name))->value() == term) return name;
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -245,13 +275,19 @@ absl::Status Witness::Check(Etcd& etcd) {
 }
 
 absl::Status Witness::CheckWithOtherHosts(Etcd& etcd, const Memory& known, uint64_t term) {
-  KeyRange hosts = KeyRange::Under(keys::kHosts);
-  hosts.keys_only = true;
-  const KeyRange ranges[] = {KeyRange::Under(keys::kChecked), KeyRange::Under(keys::kFences),
-                             hosts};
-  ASSIGN_OR_RETURN(const Etcd::Snapshot now, etcd.Read(ranges));
+  ASSIGN_OR_RETURN(const Etcd::Snapshot now, ReadChecks(etcd));
   absl::Status restarted = absl::UnavailableError("etcd has just restarted");
   if (now.term != term) return restarted;
+
+  ASSIGN_OR_RETURN(const auto member, etcd.Status());
+  if (const auto stale = FindCheckBeforeRestore(now, member.committed_index())) {
+    checked_term_ = 0;
+    const Writes voiding{
+        .expected = {{keys::kCheckedIndex, FindIn(now, keys::kCheckedIndex)->mod_revision()}},
+        .puts = {{keys::Of(keys::kChecked, *stale), kNoTerm}}};
+    RETURN_IF_ERROR(etcd.Transact(voiding.ToRequest()).status());
+    return CheckWithOtherHosts(etcd, known, term);
+  }
 
   // The folder of a host that was renamed still has what that one remembered.
   const std::string& former_name = known.own.host;
@@ -283,6 +319,7 @@ absl::Status Witness::CheckWithOtherHosts(Etcd& etcd, const Memory& known, uint6
   }
   if (!writes.puts.empty()) {
     checked_term_ = 0;
+    writes.puts[keys::kCheckedIndex] = std::to_string(member.committed_index());
     etcdserverpb::TxnRequest request = writes.ToRequest();
     RequireSignature(known.own.host, known.own.revision, request);
     RequireSignature(known.seen.host, known.seen.revision, request);

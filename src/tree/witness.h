@@ -55,6 +55,8 @@ class Witness {
   absl::Status Leave(Etcd& etcd);
   // Whether an answer that etcd gave in this term of its own needs no Check.
   bool Trusts(uint64_t term) const { return !has_one_member_ || term == checked_term_; }
+  // etcd is out of reach, and may come back restored to the very term that was checked.
+  void NoteOutage() { checked_term_ = 0; }
   // A linearizable read of one key, from an etcd that has passed Check.
   absl::StatusOr<Etcd::Snapshot> ReadChecked(Etcd& etcd, const std::string& key);
 

@@ -1,0 +1,16 @@
+# Hosts trusted a lone member that `etcdctl` had restored, unless Coppice started it
+
+**Each check also notes how long etcd's log is. A log that has since grown by less than the revision was begun again, so the checks in that database count for nothing.**
+
+**How it showed.** Found by a developer, by reading. A member in its first term was restored from a backup, and started by hand. It came to the same term, so h0 served it without waiting for x, which alone could have missed later writes.
+
+**The cause.** Hosts tell a lone member's starts apart [by their terms](bug-l18-an-old-disk-under-one-member.md). Only `coppice etcd` and `coppice up` raise the term after a restore.
+
+**The fix.** `FindCheckBeforeRestore` in [witness.cc](../src/tree/witness.cc). Each revision takes an entry of the log, so a member that was not restored is never taken for one.
+A running host that has lost touch with etcd also checks again before it trusts the same term.
+
+Entries that make no revision, such as grants of leases, blur the sign. It lasts until the restored member has taken as many as there were entries before the last check, and revisions since. Hosts check before they take a lease.
+
+**The test.** `test_old_etcd.py: coppice_does_not_start_its_member`. None shows the rule for a running host.
+
+**What it costs.** The key `coppice/checked-index`, and one more call in each check of a lone member.
