@@ -132,6 +132,7 @@ def test_hosts_wait_for_each_other_on_a_database_that_etcdctl_has_restored(local
         up = threads.submit(local.run, "up")
         eventually(lambda: up.done() or "Start x" in log_of(local, "h0")[before:], "h0 decides")
         assert not up.done(), "h0 went on without x"
+        assert "until it is checked by x\n" in local.run("doctor").stdout.replace(".\n", "\n")
         kill(local, "h0")
 
 

@@ -12,6 +12,7 @@
 #include "tree/etcd_quota.h"
 #include "tree/roll_call.h"
 #include "tree/space.h"
+#include "tree/witness.h"
 
 namespace coppice::cli {
 namespace {
@@ -146,6 +147,19 @@ void ExamineVotes(const std::vector<std::string>& members, const Credentials& tl
       "List them all in etcd-endpoints, or remove any that is gone with `etcdctl member remove`.");
 }
 
+// Hosts that start do not listen while they wait, so they cannot say why.
+void ExamineChecks(const std::string& lone_member, const Credentials& tls, Findings& findings) {
+  tree::Etcd etcd({lone_member}, tls);
+  const absl::StatusOr<std::vector<std::string>> awaited = tree::ListAwaitedHosts(etcd);
+  if (!awaited.ok() || awaited->empty()) return;
+  findings.Problem(
+      "etcd",
+      fmt::format("Its only member has restarted, and no host serves until it is checked by {}",
+                  fmt::join(*awaited, " and ")),
+      "Start those hosts. If you cannot, and you know that etcd's disk was not restored, give "
+      "--trust-disk, once, to `coppice etcd` or `coppice up`.");
+}
+
 void ExamineEtcd(const Invocation& invocation, Findings& findings) {
   const std::vector<std::string> members = ReadAddresses(invocation.Folder() / kEtcdEndpoints);
   const auto tls = Credentials::Load(invocation.Folder() / "tls", Role::kEtcd);
@@ -174,6 +188,7 @@ void ExamineEtcd(const Invocation& invocation, Findings& findings) {
   }
   ExamineIdleMembers(invocation.Folder(), *tls, idle, findings);
   if (idle.empty()) ExamineVotes(members, *tls, invocation.Folder(), findings);
+  if (idle.empty() && members.size() == 1) ExamineChecks(members[0], *tls, findings);
   ExamineMembersDisks(invocation.Folder(), *tls, members, findings);
   std::string size =
       fmt::format("{}, holding {}", Count(members.size(), "member"), FormatSize(space.used_bytes));

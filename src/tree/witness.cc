@@ -382,6 +382,13 @@ bool WaitsForOtherHosts(const absl::Status& status) {
   return std::string(status.message()).starts_with(kHasRestarted);
 }
 
+absl::StatusOr<std::vector<std::string>> ListAwaitedHosts(Etcd& etcd) {
+  ASSIGN_OR_RETURN(const auto list, etcd.Members());
+  if (list.members_size() > 1) return std::vector<std::string>();
+  ASSIGN_OR_RETURN(const Etcd::Snapshot now, ReadChecks(etcd));
+  return HostsYetToCheck(now);
+}
+
 absl::Status ExcuseAbsentHosts(Etcd& etcd) {
   while (true) {
     ASSIGN_OR_RETURN(const Etcd::Snapshot now, etcd.Read(KeyRange::Under(keys::kChecked)));

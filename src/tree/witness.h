@@ -5,6 +5,7 @@
 #include <memory>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "base/file_descriptor.h"
 #include "base/mutex.h"
@@ -104,6 +105,9 @@ class Witness {
 
 // Whether Witness::Check failed only because other hosts have yet to check.
 bool WaitsForOtherHosts(const absl::Status& status);
+
+// The hosts that others wait for, since they have yet to check an etcd of one member.
+absl::StatusOr<std::vector<std::string>> ListAwaitedHosts(Etcd& etcd);
 
 // Lets hosts go on without those that have yet to check an etcd of one member since it started.
 absl::Status ExcuseAbsentHosts(Etcd& etcd);
