@@ -151,6 +151,38 @@ def test_the_others_wait_for_a_member_whose_log_is_damaged(three, tmp_path):
     assert three.answer(0, "get", "key")["count"] == 1
 
 
+def test_members_whose_disks_were_swapped_wait_until_each_has_its_own(three):
+    def swap() -> None:
+        for old, new in ("1", "aside"), ("2", "1"), ("aside", "2"):
+            (three.folder / old).rename(three.folder / new)
+
+    three.answer(0, "put", "key", "saved")
+    for i in range(3):
+        three.crash(i)
+    swap()
+    for i in range(3):
+        three.start(i)
+    why = f"has the data of the member at {three.addresses[2]}"
+    eventually(lambda: three.says(why) or three.serves(1), "member 1 decides")
+    assert three.says(why), "it votes as member 2"
+    three.stop(1)
+    three.stop(2)
+    swap()
+    three.start(1)
+    three.start(2)
+    assert three.answer(1, "get", "key")["count"] == 1
+
+
+def test_a_member_with_a_copy_of_anothers_disk_rejoins_as_if_it_had_none():
+    with LocalFleet("1GiB", hosts=2, threads=1) as local:
+        kept = local.json("create", "minimal", "--paused")["id"]
+        local.json("down", "--force")
+        replace_folder(local.dir / "etcd/etcd2", local.dir / "etcd/etcd1")
+        local.up()
+        assert "another member's" in (local.dir / "etcd/etcd2/set-aside-1/README").read_text()
+        assert [each["id"] for each in local.json("list")] == [kept]
+
+
 def test_a_member_whose_log_is_damaged_sets_it_aside_and_rejoins_a_quorum(three):
     three.answer(2, "put", "earlier", "marker")
     three.answer(2, "put", "key", "saved")

@@ -32,6 +32,15 @@ std::string PeerUrlOf(const std::string& address) { return "https://" + PeerAddr
 // etcd wants a name for each member. One made of its URL is known to all without asking.
 std::string NameOf(const std::string& peer_url) { return peer_url.substr(peer_url.rfind('/') + 1); }
 
+// The address of the member that wrote the log, if that is among `members`.
+std::optional<std::string> FindWriter(const EtcdLog& log, std::span<const std::string> members) {
+  if (log.rosters.empty()) return std::nullopt;
+  const auto writer = log.rosters.back().find(log.identity.member);
+  if (writer == log.rosters.back().end()) return std::nullopt;
+  const auto found = std::ranges::find(members, writer->second, PeerUrlOf);
+  return found != members.end() ? std::optional(*found) : std::nullopt;
+}
+
 // All at once, since what a crash left of a log would pass for a damaged one, or an older one.
 absl::Status RemoveData(const fs::path& dir) {
   const fs::path discarded = dir / "discarded";
@@ -130,10 +139,19 @@ absl::StatusOr<std::optional<EtcdLog>> LocalEtcd::ReadLog() const {
   // A first start that was cut short may leave a log with no term, or not all the first members.
   // etcd has then sent nothing, and could never hold an election.
   if (is_marked && (!log || (log->current_term == 0 && log->end.term <= 1))) return EtcdLog();
-  if (log) {
-    ASSIGN_OR_RETURN(log->fleet, ReadFleetMark(dir()));
-  }
+  if (!log || FindWriter(*log, Others())) return std::nullopt;
+  ASSIGN_OR_RETURN(log->fleet, ReadFleetMark(dir()));
   return log;
+}
+
+std::string LocalEtcd::DescribeStrayLog() const {
+  const std::optional<EtcdLog> log = ReadEtcdLog(data()).value_or(std::nullopt);
+  const std::optional<std::string> writer = log ? FindWriter(*log, Others()) : std::nullopt;
+  if (!writer) return "";
+  return fmt::format(
+      "{} has the data of the member at {}, so it counts as empty. If the two were mixed up, stop "
+      "them and give each its own.",
+      dir().string(), *writer);
 }
 
 absl::StatusOr<Standing> LocalEtcd::ReadStanding() const {
@@ -312,6 +330,7 @@ std::string LocalEtcd::Describe(const Damage& damage) const {
 absl::Status LocalEtcd::GiveUpLog(std::span<const Standing> others) const {
   const absl::StatusOr<std::optional<EtcdLog>> log = ReadLog();
   if (!log.ok()) return SetLogAside("it could not be read whole");
+  if (!*log && !DescribeStrayLog().empty()) return SetLogAside("it was another member's");
   if (!*log || !MayHoldLostWrite(**log, others)) return Erase();
   return SetLogAside(fmt::format(
       "it ends at entry {} of term {} in cluster {:x}, which no other member was seen to have",

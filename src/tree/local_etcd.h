@@ -114,8 +114,11 @@ class LocalEtcd {
   bool is_founder() const;
   absl::StatusOr<uint64_t> ReadFoundingToken() const;
   absl::Status WriteFoundingToken(uint64_t token) const;
-  absl::StatusOr<Standing> ReadStanding() const;           // As much as its folder tells.
-  absl::StatusOr<std::optional<EtcdLog>> ReadLog() const;  // Nothing if it has lost its data.
+  absl::StatusOr<Standing> ReadStanding() const;  // As much as its folder tells.
+  // Nothing if it has lost its data, or has another member's, on which two would vote as one.
+  absl::StatusOr<std::optional<EtcdLog>> ReadLog() const;
+  // In words for an operator, if its log is another member's. Otherwise empty.
+  std::string DescribeStrayLog() const;
   absl::StatusOr<uint64_t> ReadReservedTerm() const;
   absl::Status ReserveTerm(uint64_t term) const;
   absl::Status RaiseTerm(uint64_t term) const;  // It must not be running.

@@ -254,6 +254,8 @@ class LocalEtcd::Starter {
     for (const LocalEtcd& member : members_) {
       ASSIGN_OR_RETURN(standings_[&member], member.ReadStanding());
       all.push_back(&standings_[&member]);
+      if (all.back()->log) continue;
+      if (const std::string stray = member.DescribeStrayLog(); !stray.empty()) say_(stray);
     }
     return DisregardOtherClusters(all, all.size());
   }

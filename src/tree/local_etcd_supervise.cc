@@ -138,7 +138,9 @@ class LocalEtcd::Supervisor {
   absl::Status Start() {
     absl::Status status = Launch();
     started_at_ = others_progressed_at_ = Clock::now();
-    return status;
+    const std::string stray = status.ok() ? "" : member_.DescribeStrayLog();
+    if (stray.empty()) return status;
+    return {status.code(), fmt::format("{} Otherwise: {}", stray, std::string(status.message()))};
   }
 
   absl::Status Launch() {
