@@ -304,6 +304,20 @@ def test_the_last_old_host_joins_again_after_its_clusters_were_adopted(local):
         eventually(is_back, "h1 has joined again")
 
 
+@pytest.mark.parametrize("local", [2], indirect=True, scope="function")
+def test_an_upgraded_host_joins_again_after_an_old_one_has_adopted_its_clusters(local):
+    def is_back() -> bool:
+        assert running(pid), "it has exited"
+        return "serves on" in log_of(local, "h1").partition("Joining again")[2]
+
+    restart(local, NEW, "h1")
+    with connect_to(local, "h1", PATIENCE_S) as at_h1:
+        at_h1.create("minimal", paused=True, host="h1")
+    with stopped(pid := pid_of(local, "h1")):
+        eventually(lambda: "h1 is lost" in log_of(local, "h0"), "h0 has adopted it")
+    eventually(is_back, "h1 has joined again")
+
+
 def test_old_fleets_that_were_founded_at_one_address_refuse_each_others_hosts(local):
     def upgrade(fleet: LocalFleet) -> None:
         fleet.json("create", "minimal", "--paused")

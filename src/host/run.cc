@@ -61,6 +61,7 @@ void OnDeposed(Daemon& daemon) {
     return found != tree.hosts().end() ? found->second : journal.host();  // It was removed.
   });
   record.set_epoch(journal.host().epoch());
+  record.DiscardUnknownFields();  // A host of an earlier build that wrote it kept the old checksum.
   if (daemon.stopping || record.SerializeAsString() != journal.host().SerializeAsString()) {
     spdlog::critical("another process has taken this host's name or its clusters");
     Exit(EXIT_FAILURE);
