@@ -148,6 +148,19 @@ def test_a_folder_that_is_no_export(fleet, tmp_path):
     assert fleet.list() == []
 
 
+HAS_NO_CHECKSUM = pytest.mark.xfail(
+    reason="an export has no checksum", raises=pytest.fail.Exception, strict=True
+)
+
+
+@pytest.mark.parametrize("name", ["agent", pytest.param("console", marks=HAS_NO_CHECKSUM)])
+def test_an_export_with_a_file_that_was_emptied(fleet, tmp_path, name):
+    export = fleet.create("minimal", paused=True).export(tmp_path / "export")
+    (export / "m1" / name).write_bytes(b"")
+    with pytest.raises(coppice.InvalidRequest, match=f"not a whole export.*m1/{name}"):
+        fleet.import_(export, paused=True)
+
+
 def test_a_folder_of_other_things_is_not_even_sent(local):
     done = local.run("import", "/etc")
     assert done.returncode == 1 and "not a folder that `coppice export` wrote" in done.stderr
