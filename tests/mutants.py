@@ -30,8 +30,8 @@ MUTANTS = {
     ),
     "record-half-a-group": Mutant(
         "src/tree/plans.cc",
-        "node.set_epoch(1);\n  PutNode(",
-        "node.set_epoch(1);\n  if (group.members_size() % 2 == 1) PutNode(",
+        "node.owner()));\n  PutNode(",
+        "node.owner()));\n  if (group.members_size() % 2 == 1) PutNode(",
         "journal_test TheLargestGroupIsOneTransaction",
     ),
     "prune-the-protected": Mutant(

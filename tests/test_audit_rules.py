@@ -94,3 +94,11 @@ def test_a_spoiled_record_is_caught(step, spoiled, rule):
     record = sound_record()
     vars(record[step]).update(spoiled)
     assert rule.__name__ in broken_rules(record)
+
+
+@pytest.mark.parametrize("second, is_wrong", [("d", False), ("e", True)])
+def test_a_killed_command_excuses_no_wrong_output_beside_it(second, is_wrong):
+    away = Call(0, "fault", [], "faults", 0, {"name": "cut_off_clients_for_long"}, 40, None, "")
+    got = ["it was killed", second]
+    output = Call(1, "output", ["a", "b"], "client", 1, {"expect": ["d", "d"]}, 41, got, "")
+    assert any(check.what_must_be_identical_is(check.Facts([away, output], {}))) == is_wrong

@@ -159,13 +159,14 @@ def test_after_the_only_member_restarts_hosts_wait_for_one_that_is_down_unless_t
     with local.connect() as fleet, local.connect(patience=0) as impatient:
 
         def says_why() -> bool:
-            try:
-                impatient.get(cluster.id).protect()
-            except coppice.Unavailable as error:
-                return "Start x" in str(error)
-            raise AssertionError("h0 went on without x")
+            with pytest.raises(coppice.Unavailable) as reading:
+                impatient.get(cluster.id)
+            with pytest.raises(coppice.Unavailable) as writing:
+                same.label({"without": "x"})
+            return "Start x" in str(reading.value) and "Start x" in str(writing.value)
 
         cluster = fleet.create("minimal", paused=True)
+        same = impatient.get(cluster.id)
         etcd = command_of(local, "etcd0")
         for remedy in "x starts", "--trust-disk":
             with joined(local, "x"):

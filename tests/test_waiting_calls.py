@@ -146,14 +146,21 @@ def test_a_member_that_leaves_the_others_host_goes_on_with_their_advance(fleet, 
     eventually(lambda: now_ns(mover) > moved_ns, "it goes on", LATE_S)
 
 
-def test_a_member_that_moves_goes_on_with_its_groups_advance(fleet, base, threads):
-    group = base.fork(2, hosts=["h0", "h1"])
+@pytest.mark.parametrize("each", [1, 2], ids=["alone", "away from another"])
+def test_a_member_that_moves_goes_on_with_its_groups_advance(local, fleet, base, threads, each):
+    """A share that moves whole is simply followed. One that is split must be shared out again."""
+    group = base.fork(2 * each, hosts=["h0", "h1"])
     began_ns = now_ns(base)
-    threads.submit(group.advance, YEAR_S)
-    mover = fleet.get(group[1].id)
-    await_running(mover, began_ns)
-    mover.move("h2")
-    await_running(mover, now_ns(mover))
+    with coppice.Fleet(Pinned(local, base._record.host_address)) as at_h0:
+        same = at_h0.group([at_h0.get(member.id) for member in group])
+        advance = threads.submit(same.advance, YEAR_S)
+        share = [member for member in group if member.host == "h1"]
+        await_running(share[0], began_ns)
+        share[0].move("h2")
+        for member in share:
+            await_running(member, now_ns(member))
+        group.prune()
+        advance.exception(PATIENCE_S)
 
 
 def test_a_large_input_does_not_enter_a_cluster_that_was_paused_while_it_was_stored():

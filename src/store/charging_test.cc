@@ -168,7 +168,9 @@ TEST_P(TwoHoldersTest, SpilledPagesStayCountedWhicheverIsFreed) {
 }
 
 TEST_P(TwoHoldersTest, PagesThatAreReadThroughEitherAreCountedOnce) {
-  const uint64_t spilled_bytes = first_.balance().spilled_bytes;
+  const uint64_t unshared_bytes = std::get<0>(GetParam()) ? kBytes / kFanout : 0;
+  const uint64_t spilled_bytes = kBytes + unshared_bytes;
+  EXPECT_EQ(first_.balance().spilled_bytes, spilled_bytes);
   {
     const Account::Scope scope(first_);
     MemoryOf(one()).ForEachPage([](PageIndex, std::span<const std::byte>) {});

@@ -472,8 +472,12 @@ def what_must_be_identical_is(facts: Facts):
             continue
         if call.op == "output":  # One owner may be refused by a full etcd.
             pairs = zip(call.out, call.args["expect"])
-            right = all(got == wanted or got.startswith("etcd holds") for got, wanted in pairs)
-            right |= facts.was_abandoned(call) and any(" " in got for got in call.out)
+            wrong = [got for got, wanted in pairs if got != wanted]
+            # An error has words. One member's excuses no other's digest.
+            right = all(
+                got.startswith("etcd holds") or (" " in got and facts.was_abandoned(call))
+                for got in wrong
+            )
             yield None if right else f"{call} gave {call.out}"
         elif "expect" in call.args and call.op not in OF_OTHER_RULES:
             yield None if call.out == call.args["expect"] else f"{call} gave {call.out}"
