@@ -188,9 +188,11 @@ def test_a_host_does_not_join_another_fleet_with_its_store():
         (own.dir / "hosts/h0/etcd-revision").unlink()
         command = [str(PROGRAM), "host", f"--dir={own.dir}/hosts/h0", f"--listen={free_address()}"]
         env = {**os.environ, "COPPICE_DIR": str(other.dir)}
-        with subprocess.Popen(command, env=env, stderr=subprocess.PIPE, text=True) as host:
-            assert host.stderr
-            said = next(line for line in host.stderr if "serves on" in line or "fleet's" in line)
+        with subprocess.Popen(
+            command, env=env, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
+        ) as host:
+            assert host.stdout
+            said = next(line for line in host.stdout if "serves on" in line or "fleet's" in line)
             host.kill()
         assert "is another fleet's" in said
 
