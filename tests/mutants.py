@@ -135,7 +135,7 @@ MUTANTS = {
         "src/engine/budget.cc",
         "kMaxHeadroomPart = 0.25",
         "kMaxHeadroomPart = 0",
-        "test_isolation.py swarms_run_docker",
+        "budget_test AHogLeavesHeadroomForNeighboursThatRest",
     ),
     "spare-no-one": Mutant(
         "src/engine/reclaimer.cc",
