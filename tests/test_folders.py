@@ -240,3 +240,23 @@ def test_stepped_siblings_that_copy_equal_folders_stay_identical(base, copy, tmp
             os.utime(folder / name, (time_s, time_s))
         copy(twin, folder, "/root/folder")
     assert len(set(twins.digests())) == 1
+
+
+CONTAINER = """mkdir /app; echo machine >/app/conf; ln -s conf /app/link
+    unshare -m sh -c 'mount -t tmpfs x /app; echo old >/app/conf; ln -s conf /app/link
+        exec 3</app/conf; echo $$ >/pid; exec sleep infinity' >/dev/null 2>&1 &
+    until test -s /pid; do sleep 0.1; done"""
+
+
+def test_a_write_into_a_container_leaves_the_machines_own_file(fleet):
+    machine = fleet.create("minimal", "stepped")["m0"]
+    machine.exec(CONTAINER).check()
+    process = f"/proc/{int(machine.read('/pid'))}"
+    for name in "fd/3", "root/app/conf", "root/app/link":
+        machine.write(f"{process}/{name}", name)
+        assert machine.read(f"{process}/root/app/conf") == name.encode()
+        assert machine.read("/app/conf") == b"machine\n"
+    machine.write(f"{process}/root/app/new/file", "new")
+    assert machine.exec(f"cat {process}/root/app/new/file; ls /app").stdout == "newconf\nlink\n"
+    machine.write("/app/link", "own")
+    assert machine.exec("cat /app/conf; readlink /app/link").stdout == "ownconf\n"

@@ -10,6 +10,23 @@ namespace fs = std::filesystem;
 
 constexpr int kFlags = O_NONBLOCK | O_NOCTTY | O_CLOEXEC;
 
+// Follows the links at the end of a path, and leaves its folders to the kernel. The text of a link
+// in /proc may name another file than the link leads to, as for one in a container. That link
+// stays.
+fs::path FollowLastLinks(fs::path path) {
+  for (std::error_code error; fs::is_symlink(path, error);) {
+    fs::path target = path.parent_path() / fs::read_symlink(path, error);
+    struct stat by_link {};
+    struct stat by_text {};
+    if (error || stat(path.c_str(), &by_link) != 0 || stat(target.c_str(), &by_text) != 0 ||
+        by_link.st_dev != by_text.st_dev || by_link.st_ino != by_text.st_ino) {
+      break;
+    }
+    path = std::move(target);
+  }
+  return path;
+}
+
 }  // namespace
 
 FileRead::FileRead(Link& link, uint64_t id, std::string path)
@@ -36,13 +53,15 @@ void FileRead::Advance(const Poller&) {
 FileWrite::FileWrite(Link& link, uint64_t id, const protocol::FileTarget& target)
     : Request(link, id), mode_(target.mode) {
   std::error_code error;
-  path_ = fs::weakly_canonical(fs::path(".") / target.path, error);
-  if (!error) fs::create_directories(path_.parent_path(), error);
+  path_ = FollowLastLinks(fs::path(".") / target.path);
+  if (!fs::exists(path_, error) && !error) {
+    fs::create_directories(path_.parent_path(), error);
+  }
   errno = error.value();
 
   struct stat old {};
   const bool exists = !error && stat(path_.c_str(), &old) == 0;
-  if (!error && (!exists || S_ISREG(old.st_mode))) {
+  if (!error && (!exists || (S_ISREG(old.st_mode) && !fs::is_symlink(path_, error)))) {
     file_ = FileDescriptor(open(path_.parent_path().c_str(), O_TMPFILE | O_WRONLY | kFlags, 0600));
     in_place_ = !file_.valid() && (errno == EOPNOTSUPP || (exists && errno == EACCES));
   } else {
