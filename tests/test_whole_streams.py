@@ -199,3 +199,11 @@ def test_a_copy_shows_a_guests_escape_sequences_as_text(local, fleet, tmp_path, 
     for source, target in (remote, tmp_path), (tmp_path, remote):
         with spawn(local, "cp", source, target, stderr=subprocess.PIPE) as run:
             assert r"café \x1b]0;a\x07 \xc2\x9bb \x9bc".encode() in run.stderr.read()
+
+
+def test_a_read_of_a_pipe_waits_for_its_writer(fleet):
+    machine = fleet.create("minimal", "stepped")["m0"]
+    machine.exec("mkfifo /run/pipe; (sleep 1; echo late >/run/pipe) >/dev/null 2>&1 &").check()
+    assert machine.read("/run/pipe", timeout=10) == b"late\n"
+    with pytest.raises(coppice.TaskFailed, match="took over"):
+        machine.read("/run/pipe", timeout=1)

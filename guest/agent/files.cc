@@ -31,7 +31,9 @@ fs::path FollowLastLinks(fs::path path) {
 
 FileRead::FileRead(Link& link, uint64_t id, std::string path)
     : Request(link, id), path_(std::move(path)), file_(open(path_.c_str(), O_RDONLY | kFlags)) {
-  if (!file_.valid()) Fail("read", path_);
+  struct stat status {};
+  if (!file_.valid() || fstat(file_.get(), &status) != 0) Fail("read", path_);
+  awaits_writer_ = S_ISFIFO(status.st_mode);
 }
 
 void FileRead::Watch(Poller& poller) const {
@@ -40,6 +42,9 @@ void FileRead::Watch(Poller& poller) const {
 
 void FileRead::Advance(const Poller&) {
   if (!can_send()) return;
+  // A pipe that has yet to have a writer reads as if it had ended. Only poll tells the two apart.
+  if (pollfd pipe = {file_.get(), POLLIN}; awaits_writer_ && poll(&pipe, 1, 0) <= 0) return;
+  awaits_writer_ = false;
   const ssize_t size = SendFrom(file_, protocol::Type::kOutput);
   if (size == 0) {
     struct stat status {};

@@ -17,6 +17,7 @@ class FileRead : public Request {
  private:
   const std::string path_;
   FileDescriptor file_;
+  bool awaits_writer_ = false;
 };
 
 // Receives a file's content. It has no name until it is whole, so one that is cancelled or doesn't
