@@ -3,12 +3,14 @@
 import asyncio
 import os
 import subprocess
+import time
 
 import pytest
 from command import spawn
 from waiting import PATIENCE_S
 
 import coppice
+from coppice import deadlines
 
 AWAIT_GO = "until test -e /run/go; do sleep 0.1; done"
 
@@ -207,3 +209,24 @@ def test_a_read_of_a_pipe_waits_for_its_writer(fleet):
     assert machine.read("/run/pipe", timeout=10) == b"late\n"
     with pytest.raises(coppice.TaskFailed, match="took over"):
         machine.read("/run/pipe", timeout=1)
+
+
+@pytest.mark.parametrize("grace_s", [PATIENCE_S, 0])
+def test_a_large_output_costs_no_result_at_the_deadline(fleet, monkeypatch, grace_s):
+    def reply_at_the_deadline(method, *arguments):
+        reply = call(method, *arguments)
+        if method == "Exec":
+            assert any(each.receive_task_id for each in reply.results)
+            vars(deadlines.current()).update(_at=time.monotonic(), _grace_s=grace_s)
+        return reply
+
+    group = fleet.create("minimal", "stepped").fork(4)
+    group[0]["m0"].write("/large", "")
+    call = fleet._connection.call
+    monkeypatch.setattr(fleet._connection, "call", reply_at_the_deadline)
+    try:
+        results = group.exec("test -e /large && head -c 10M /dev/zero; true", deadline=PATIENCE_S)
+    except coppice.DeadlineExceeded as error:
+        results = error.results
+    assert [each.ok for each in results] == [grace_s > 0] + [True] * 19
+    assert len(results[0].stdout_bytes) == (10 << 20 if grace_s else 0)

@@ -1,5 +1,6 @@
 """Limits in wall time. One applies to every call that its thread or task makes within a block."""
 
+import copy
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -29,6 +30,12 @@ class Deadline:
     def timeout_s(self) -> float:
         """How much longer to wait for any answer."""
         return min(self.left_s() + self._grace_s, _LONGEST_TIMEOUT_S)
+
+    def through_grace(self) -> "Deadline":
+        """The same, but passing only when its grace ends."""
+        later = copy.copy(self)
+        later._at, later._grace_s = self._at + self._grace_s, 0
+        return later
 
     def to_message(self) -> api.Deadline:
         spent_us = self.allowed_us - int(self.left_s() * 10**6)

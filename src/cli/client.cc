@@ -97,6 +97,12 @@ Client Client::Within(std::chrono::nanoseconds allowed) const {
   return limited;
 }
 
+Client Client::ThroughGrace() const {
+  Client later = *this;
+  if (deadline_) later.deadline_ = {deadline_->allowed, deadline_->at + deadline_->grace, 0s};
+  return later;
+}
+
 Client Client::Until(std::stop_token stop) const {
   Client stoppable = *this;
   stoppable.stop_ = std::move(stop);

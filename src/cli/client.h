@@ -34,6 +34,8 @@ class Client {
   // The same connections, for calls that fail with DeadlineExceeded once `allowed` has passed from
   // now. Zero means no limit.
   Client Within(std::chrono::nanoseconds allowed) const;
+  // The same, but the deadline passes only when its grace ends.
+  Client ThroughGrace() const;
   // The same connections, for calls that fail with Cancelled once a stop is requested.
   Client Until(std::stop_token stop) const;
   // An error if the deadline has passed or the stop has come. `cause` is a clause, or empty.

@@ -98,10 +98,17 @@ absl::Status FetchLargeOutputs(const Client& client, v1::ExecReply& reply) {
     for (result.clear_end(); !result.has_end();) {
       request.set_stdout_offset(result.stdout().size());
       request.set_stderr_offset(result.stderr().size());
-      ASSIGN_OR_RETURN(const v1::ReceiveReply page, client.Call(&Stub::Receive, request));
-      result.mutable_stdout()->append(page.stdout());
-      result.mutable_stderr()->append(page.stderr());
-      if (page.has_end()) *result.mutable_end() = page.end();
+      const auto page = client.ThroughGrace().Call(&Stub::Receive, request);
+      if (absl::IsDeadlineExceeded(page.status())) {  // The other machines' results stand.
+        v1::Error& error = *result.mutable_end()->mutable_error();
+        error.set_reason(v1::Error::DEADLINE_EXCEEDED);
+        error.set_message(std::string(page.status().message()));
+        break;
+      }
+      RETURN_IF_ERROR(page.status());
+      result.mutable_stdout()->append(page->stdout());
+      result.mutable_stderr()->append(page->stderr());
+      if (page->has_end()) *result.mutable_end() = page->end();
     }
   }
   return absl::OkStatus();

@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 from dataclasses import replace
 
-from .. import arguments, errors
+from .. import arguments, deadlines, errors
 from ..v1 import coppice_pb2 as api
 from ..values import Result
 from . import runtime
@@ -58,16 +58,22 @@ async def run(
 async def _collect(
     connection: Connection, clusters: Sequence[api.Cluster], result: api.ExecReply.Result
 ) -> Result:
-    """Fetches the output that the reply had no room for, if there is any."""
+    """Fetches the output that the reply had no room for, if there is any.
+
+    A reply may come at the deadline, with the results of tasks that ended long before. So this goes
+    on through the grace, and a failure then is this result's alone.
+    """
     if not result.receive_task_id:
         return to_result(result.target, result.end, result.stdout, result.stderr, result.ended_ns)
     about = [each for each in clusters if each.id == result.target.cluster]
     request = api.ReceiveRequest(target=result.target, task_id=result.receive_task_id)
     pages: list[api.ReceiveReply] = []
+    deadline = deadlines.current()
     while not pages or not pages[-1].HasField("end"):
         try:
-            pages.append(await connection.call("Receive", request, api.ReceiveReply, about))
-        except (errors.Unavailable, errors.DeadlineExceeded):
+            with deadlines.replaced(deadline and deadline.through_grace()):
+                pages.append(await connection.call("Receive", request, api.ReceiveReply, about))
+        except errors.Unavailable:
             raise
         except errors.Error as error:  # The task has run, so this is no refusal of the request.
             target = result.target
