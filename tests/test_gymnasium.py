@@ -1,5 +1,6 @@
 """The Gymnasium environments, with Gymnasium's own checker and wrappers."""
 
+import dataclasses
 import importlib
 import importlib.util
 import subprocess
@@ -80,3 +81,11 @@ def test_a_vector_is_one_fork_and_restarts_those_that_end(gymnasium, local, flee
         assert envs.step(envs.action_space.sample())[0] in envs.observation_space
         assert len(fleet.list()) == 4
     assert fleet.list() == []
+
+
+def test_two_tasks_with_one_name_are_told_apart(gymnasium, local, fleet):
+    other = dataclasses.replace(LOCK, prompt="Open the other lock.")
+    with gymnasium.make(ID, task=LOCK, dir=local.dir) as env:
+        for task in LOCK, other, LOCK, other:
+            assert task.prompt in env.reset(options={"task": task})[0]
+        assert len(fleet.list()) == 3  # Two starts, and the episode in play.

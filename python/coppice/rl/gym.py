@@ -60,7 +60,7 @@ class _Rules:
         self._ttl = ttl
         self._resources = ExitStack()
         self._lease: Lease | None = None
-        self._starts: dict[str, Episode] = {}
+        self._starts: list[tuple[Task, Episode]] = []  # Two tasks may have one name.
         self.step_failed = False
 
     def start(self, random: np.random.Generator, options: Info | None) -> Episode:
@@ -71,9 +71,12 @@ class _Rules:
         if self._lease is None:
             fleet = self._resources.enter_context(connect(self._dir))
             self._lease = self._resources.enter_context(Lease(fleet, self._ttl))
-        if task.name not in self._starts:
-            self._starts[task.name] = Episode.begin(self._lease, task)
-        return self._starts[task.name]
+        for begun, start in self._starts:
+            if begun == task:
+                return start
+        start = Episode.begin(self._lease, task)
+        self._starts.append((task, start))
+        return start
 
     @contextmanager
     def stepping(self) -> Iterator[None]:
@@ -98,7 +101,7 @@ class _Rules:
         return _observe(step.observation), reward, episode.done, truncated, info
 
     def close(self) -> None:
-        self._lease, self._starts = None, {}
+        self._lease, self._starts = None, []
         self._resources.close()
 
 
