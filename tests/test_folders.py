@@ -260,3 +260,12 @@ def test_a_write_into_a_container_leaves_the_machines_own_file(fleet):
     assert machine.exec(f"cat {process}/root/app/new/file; ls /app").stdout == "newconf\nlink\n"
     machine.write("/app/link", "own")
     assert machine.exec("cat /app/conf; readlink /app/link").stdout == "ownconf\n"
+
+
+@pytest.mark.parametrize("folder", ["/proc/sys/net/core", "/sys/fs/cgroup/init.scope", "/srv"])
+def test_files_of_no_stated_size_do_not_arrive_empty(fleet, copy, tmp_path, folder):
+    cluster = fleet.create("minimal", "stepped")
+    cluster["m0"].exec("mkdir /srv/in; mount --bind /proc/sys/net/core /srv/in").check()
+    with pytest.raises(coppice.TaskFailed, match="cp -r"):
+        copy(cluster, folder, tmp_path)
+    assert not any(tmp_path.iterdir())

@@ -34,8 +34,16 @@ UNPACK_SCRIPT = """e=$(exec 2>&1; mkdir -p -- "$0" && cd -P -- "$0/" || exit
     *) umask 0; tar -xmf - --no-same-permissions;;
     esac) || { s=$?; printf '%.4000s\\n' "$e" >&2; exit $s; }"""
 _FAR_FUTURE_S = 1 << 40
+# tar reads only as much as a file's size says. That is 0 in the file systems with these numbers:
+# proc, cgroup, cgroup2, debugfs, securityfs and tracefs.
 # GNU tar exits with 1 if a file changed as it was read, which logs do all the time.
-PACK_SCRIPT = """cd -P -- "$0/" || exit; LC_ALL=C tar -cf - --hard-dereference . ||
+PACK_SCRIPT = """cd -P -- "$0/" || exit
+    if find . -type d -exec stat -fc %t {} + 2>/dev/null |
+        grep -qxE '9fa0|27e0eb|63677270|64626720|73636673|74726163'; then
+      echo "It has files of no stated size, as in /proc. First copy it there, with cp -r." >&2
+      exit 1
+    fi
+    LC_ALL=C tar -cf - --hard-dereference . ||
     { test $? = 1 && tar --version | grep -q GNU; }"""
 _SHRANK = re.compile(rb"^\S*tar: (.*): File shrank by (\d{1,19}) bytes?; padding with zeros$", re.M)
 

@@ -36,9 +36,17 @@ constexpr char kUnpack[] = R"sh(e=$(exec 2>&1; mkdir -p -m "$1" -- "$0" && cd -P
     *) umask 0; tar -xmof - --no-same-permissions;;
     esac) || { s=$?; printf '%.4000s\n' "$e" >&2; exit $s; })sh";
 constexpr char kFarFuture[] = "--mtime=@1099511627776";
+// tar reads only as much as a file's size says. That is 0 in the file systems with these numbers:
+// proc, cgroup, cgroup2, debugfs, securityfs and tracefs.
 // GNU tar exits with 1 if a file changed as it was read, which logs do all the time.
-constexpr char kPack[] = R"(cd -P -- "$0/" || exit; LC_ALL=C tar -cf - --hard-dereference . ||
-    { test $? = 1 && tar --version | grep -q GNU; })";
+constexpr char kPack[] = R"sh(cd -P -- "$0/" || exit
+    if find . -type d -exec stat -fc %t {} + 2>/dev/null |
+        grep -qxE '9fa0|27e0eb|63677270|64626720|73636673|74726163'; then
+      echo "It has files of no stated size, as in /proc. First copy it there, with cp -r." >&2
+      exit 1
+    fi
+    LC_ALL=C tar -cf - --hard-dereference . ||
+    { test $? = 1 && tar --version | grep -q GNU; })sh";
 
 // A file with no name. tar reaches it through `path`.
 struct ScratchFile {
