@@ -269,3 +269,20 @@ def test_files_of_no_stated_size_do_not_arrive_empty(fleet, copy, tmp_path, fold
     with pytest.raises(coppice.TaskFailed, match="cp -r"):
         copy(cluster, folder, tmp_path)
     assert not any(tmp_path.iterdir())
+
+
+def test_a_folder_downloads_from_a_rescue_boot(fleet, copy, tmp_path):
+    cluster = fleet.create("minimal", "stepped")
+    cluster["m0"].exec("mkdir /data; echo saved >/data/file; sync").check()
+    cluster["m0"].reboot(rescue=True)
+    copy(cluster, "/data", tmp_path)
+    assert (tmp_path / "file").read_text() == "saved\n"
+
+
+def test_only_a_missing_file_is_not_found(fleet, tmp_path):
+    machine = fleet.create("minimal", "stepped")["m0"]
+    with pytest.raises(coppice.NotFound):
+        machine.download("/missing", tmp_path / "file")
+    machine.exec("rm /usr/bin/stat").check()
+    with pytest.raises(coppice.TaskFailed, match="stat"):
+        machine.download("/etc/hosts", tmp_path / "file")

@@ -43,8 +43,8 @@ PACK_SCRIPT = """cd -P -- "$0/" || exit
       echo "It has files of no stated size, as in /proc. First copy it there, with cp -r." >&2
       exit 1
     fi
-    LC_ALL=C tar -cf - --hard-dereference . ||
-    { test $? = 1 && tar --version | grep -q GNU; }"""
+    tar --version 2>&1 | grep -q GNU || exec tar -cf - .
+    LC_ALL=C tar -cf - --hard-dereference . || test $? = 1"""
 _SHRANK = re.compile(rb"^\S*tar: (.*): File shrank by (\d{1,19}) bytes?; padding with zeros$", re.M)
 
 

@@ -45,8 +45,8 @@ constexpr char kPack[] = R"sh(cd -P -- "$0/" || exit
       echo "It has files of no stated size, as in /proc. First copy it there, with cp -r." >&2
       exit 1
     fi
-    LC_ALL=C tar -cf - --hard-dereference . ||
-    { test $? = 1 && tar --version | grep -q GNU; })sh";
+    tar --version 2>&1 | grep -q GNU || exec tar -cf - .
+    LC_ALL=C tar -cf - --hard-dereference . || test $? = 1)sh";
 
 // A file with no name. tar reaches it through `path`.
 struct ScratchFile {

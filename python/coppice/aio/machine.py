@@ -193,9 +193,9 @@ class Machine(str):
             await self._send(_script(archives.UNPACK_SCRIPT, remote), archive)
 
     async def _download(self, remote: GuestPath, target: Path) -> None:
-        found = await self._run(_script('stat -Lc %A -- "$0"', remote))
-        if not found.ok:
-            raise errors.NotFound(f"cannot download {remote}: {found.stderr.strip()}")
+        found = await self._run(_script('test ! -e "$0" || stat -Lc %A -- "$0"', remote))
+        if not found.check().stdout:
+            raise errors.NotFound(f"cannot download {remote}: No such file or directory")
         if found.stdout.startswith("d"):
             with tempfile.TemporaryFile() as archive:
                 packed = await self._fetch(_script(archives.PACK_SCRIPT, remote), archive)
