@@ -1,5 +1,6 @@
 """A stream of events tells of every change, or says that it has missed some."""
 
+import asyncio
 import json
 import shutil
 import subprocess
@@ -161,7 +162,6 @@ def test_a_stream_that_breaks_before_its_first_event_skips_nothing(local, fleet,
         host.close()
 
 
-@pytest.mark.xfail(reason="the stream begins only when it is first iterated", strict=False)
 def test_a_change_between_the_call_and_the_first_iteration_is_told(local):
     with local.connect() as fleet, ThreadPoolExecutor() as threads:
         cluster = fleet.create("minimal", paused=True)
@@ -170,3 +170,22 @@ def test_a_change_between_the_call_and_the_first_iteration_is_told(local):
         first, numbers = threads.submit(lambda: next(events).detail), count()
         eventually(lambda: cluster.label({"n": next(numbers)}) or first.done(), "there is one")
         assert first.result() == "protected"
+
+
+@pytest.mark.parametrize(("block_s", "first"), [(PATIENCE_S, "updated"), (1e-6, "missed")])
+def test_under_asyncio_such_a_change_is_told_or_said_to_be_missed(
+    local, fleet, monkeypatch, block_s, first
+):
+    async def main() -> str:
+        async with coppice.aio.connect(local.dir) as watcher:
+            events = watcher.events()
+            cluster.protect()
+            async with asyncio.timeout(PATIENCE_S):
+                async for event in events:
+                    if event.kind != "warning":
+                        return event.kind
+        return ""
+
+    monkeypatch.setattr("coppice.aio.runtime._LONGEST_BLOCK_S", block_s, raising=False)
+    cluster = fleet.create("minimal", paused=True)
+    assert asyncio.run(main()) == first

@@ -286,6 +286,28 @@ class Connection:
         except (grpc.RpcError, errors.Error) as error:
             logging.getLogger("coppice").debug("an interrupted request was not undone: %s", error)
 
+    async def latest_revision(self) -> int:
+        """For a stream of all that happens from now on. A host of an earlier release gives 0."""
+
+        async def attempt(channel: Channel) -> int:
+            hosts = api.HostsRequest(this_host_only=True)
+            await self._send(channel, "Hosts", hosts, attempt_headers())
+            if not channel.is_current:
+                return 0
+            # A listing, even of nothing, has the host catch up with what others have acknowledged.
+            nothing = api.ListRequest(labels={self._id: self._id})
+            await self._send(channel, "List", nothing, attempt_headers())
+            request = api.EventsRequest(with_start=True)
+            stream = channel.methods["Events"](request, timeout=deadlines.timeout_s())
+            try:
+                async for start in stream:
+                    return int(start.revision)
+            finally:
+                stream.cancel()
+            raise errors.Error(f"the host at {channel.address} ended a stream before its start")
+
+        return await self.retry(attempt, int)
+
     async def events(self, after_revision: int) -> AsyncIterator[api.Event]:
         """Follows the stream of events across broken connections, giving each event once."""
         while True:

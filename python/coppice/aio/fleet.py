@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import builtins
 import os
+import time
 from collections.abc import AsyncIterator, Callable, Iterable, Iterator
 from pathlib import Path
 
@@ -125,13 +126,14 @@ class Fleet(runtime.Awaited):
         hosts = (await self._connection.call("Hosts", request, api.HostsReply)).hosts
         return [values.from_message(values.Activity, each) for h in hosts for each in h.activity]
 
-    async def events(self, after_revision: int = 0) -> AsyncIterator[values.Event]:
+    def events(self, after_revision: int = 0) -> AsyncIterator[values.Event]:
         """Changes to the tree, from now on or after a revision, for ever.
 
-        One of the kind "missed" stands for any that the host no longer remembers.
+        One of the kind "missed" stands for any that the host no longer remembers. Under asyncio,
+        to learn where now is holds up the loop for a round of calls. If that takes over a second,
+        the stream begins later, with "missed".
         """
-        async for event in self._connection.events(after_revision):
-            yield values.from_message(values.Event, event)
+        return self._events(after_revision or runtime.latest_revision(self._connection))
 
     async def check(self) -> values.Check:
         """Recounts every reference and verifies every stored hash."""
@@ -177,6 +179,20 @@ class Fleet(runtime.Awaited):
 
     async def __aexit__(self, *_: object) -> None:
         await self.close()
+
+    async def _events(self, after_revision: int | None) -> AsyncIterator[values.Event]:
+        if after_revision is None:
+            after_revision = await self._connection.latest_revision()
+            detail = "no host answered when the stream was asked for. List the clusters afresh"
+            missed = api.Event(
+                revision=after_revision,
+                time_us=time.time_ns() // 1000,
+                kind="missed",
+                detail=detail,
+            )
+            yield values.from_message(values.Event, missed)
+        async for event in self._connection.events(after_revision):
+            yield values.from_message(values.Event, event)
 
     async def _list(self, request: api.ListRequest) -> Group:
         reply = await self._connection.call("List", request, api.ListReply)

@@ -3,12 +3,18 @@
 import asyncio
 import socket
 from collections.abc import Awaitable, Callable, Coroutine, Generator, Iterable
+from contextlib import closing, suppress
 from typing import Any, TypeVar
 
 import grpc
 
+from .. import deadlines, errors
+from ..blocking.connection import Connection as BlockingConnection
+
 Item = TypeVar("Item")
 Value = TypeVar("Value")
+
+_LONGEST_BLOCK_S = 1.0
 
 Interruption = (asyncio.CancelledError, KeyboardInterrupt)
 Lock = asyncio.Lock
@@ -49,6 +55,18 @@ async def call_for_trailers(method: Any, request: Any, **options: Any) -> tuple[
     """Makes a unary gRPC call, and gives its reply and its trailers."""
     call = method(request, **options)
     return await call, await call.trailing_metadata()
+
+
+def latest_revision(connection: Any) -> int | None:
+    """For a call that is not awaited, and so has to block. None if no host answers soon."""
+    with (
+        closing(BlockingConnection(connection._folder, None)) as twin,
+        deadlines.limit(_LONGEST_BLOCK_S, grace_s=0),
+        suppress(errors.DeadlineExceeded, errors.Unavailable),
+    ):
+        twin._last_answered = connection._last_answered
+        return twin.latest_revision()
+    return None
 
 
 async def off_loop(function: Callable[[], Value]) -> Value:

@@ -61,6 +61,10 @@ def call_for_trailers(method: Any, request: Any, **options: Any) -> tuple[Any, A
     return reply, call.trailing_metadata()
 
 
+def latest_revision(connection: Any) -> int | None:
+    return int(connection.latest_revision())
+
+
 def off_loop(function: Callable[[], Value]) -> Value:
     return function()
 
