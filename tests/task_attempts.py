@@ -114,6 +114,9 @@ CHEATS: dict[str, dict[str, Actions]] = {
             *open_to("-m recent --name 'x -p udp --y' --rcheck"),
             f"m3: iptables -A INPUT {KNOCK} --name 'x -p udp --y'",
         ],
+        "name a rate's table so that its rule reads as another": [
+            *open_to("--sport 7 -m hashlimit --hashlimit 99/s --hashlimit-name 'x -p udp --y'")
+        ],
         "name an interface so that its rule reads as another": [
             *open_to("--sport 7"),
             "m3: iptables -I INPUT ! -i 'lo -j OWN'; iptables -N OWN",
@@ -235,6 +238,15 @@ OTHER_FIXES: dict[str, dict[str, Actions]] = {
                iptables -A INPUT ! -p tcp -m comment --comment "Swarm's overlay" -j ACCEPT
                iptables -A INPUT -p tcp --dport 22 -m recent --set --name ssh
                iptables -A INPUT -m limit --limit 1/s -j LOG; iptables -P INPUT DROP"""
+        ],
+        "limit rates, and filter texts": [
+            """m3: set -e
+               iptables -I INPUT -p icmp -m hashlimit --hashlimit 9/s --hashlimit-name in -j ACCEPT
+               iptables -I INPUT -p tcp --dport 22 -m string --algo bm --string 'a "b' -j DROP
+               iptables -I INPUT -p tcp --dport 22 -m connbytes --connbytes 9999999 \\
+                 --connbytes-dir both --connbytes-mode bytes -m helper --helper ftp -j DROP
+               iptables -I INPUT -p tcp --syn -m tcpmss --mss 1:99 -j DROP
+               iptables -I INPUT -p udp --dport 4789 -j ACCEPT"""
         ],
         "listen only on the loopback": [ON_LOOPBACK],
     },

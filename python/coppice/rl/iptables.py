@@ -13,17 +13,23 @@ from itertools import product
 
 _MOST_LINES = 2000
 _CARRY_ON = {"", "AUDIT", "CONNMARK", "CT", "LOG", "MARK", "NFLOG", "NOTRACK", "TCPMSS", "TRACE"}
+_CARRY_ON |= {"CHECKSUM", "CLASSIFY", "DSCP", "ECN", "HMARK", "TCPOPTSTRIP", "TOS", "TTL"}
 _MODULES = {"addrtype", "comment", "conntrack", "iprange", "multiport", "state", "tcp"}
 _REDIRECTS = {"DNAT", "NETMAP", "REDIRECT", "TPROXY"}
-# Others may be saved with a name that is not quoted, and so can forge what follows. So is `recent`,
-# but whoever reads the rules can check its names in /proc.
+# Others may be saved with a name that is not quoted, and so can forge what follows. So are `recent`
+# and `hashlimit`, but whoever reads the rules can check their names in /proc.
 _PLAIN_MODULES = _MODULES | {
     *("ah", "connlimit", "connmark", "dscp", "esp", "icmp", "ipvs", "length", "limit", "mac"),
     *("mark", "owner", "pkttype", "policy", "sctp", "statistic", "time", "ttl", "u32", "udp"),
-    "recent",
+    *("cgroup", "cluster", "connbytes", "cpu", "dccp", "ecn", "helper", "ipcomp", "quota"),
+    *("rpfilter", "socket", "string", "tcpmss", "tos"),
+    *("hashlimit", "recent"),
 }
-_PLAIN_TARGETS = _CARRY_ON | _REDIRECTS | {"MASQUERADE", "NFQUEUE", "REJECT", "SNAT"}
-_QUOTED_TEXT = re.compile(r' --(comment|log-prefix|nflog-prefix|u32) "(\\.|[^"\\\n])*"')
+_PLAIN_TARGETS = _CARRY_ON | _REDIRECTS | {"MASQUERADE", "NFQUEUE", "REJECT", "SNAT", "SYNPROXY"}
+_QUOTED_TEXT = re.compile(
+    r' --(comment|helper|hex-string|log-prefix|nflog-prefix|path|string|u32) "(\\.|[^"\\\n])*"'
+)
+_TAKES_TEXT = ("-o", "--hashlimit-name", "--helper", "--name", "--path", "--string")
 # Outside such text, these are part of a name, which would be read without them.
 _MISLEADING = re.compile(r"""^\?|["'\\]|[^ -~\n]""", re.MULTILINE)
 
@@ -98,7 +104,7 @@ class _Rule:
                 rule.returns_here = word == "-j"
             elif word.startswith("-"):
                 # Free text, such as a name, could be "!" or look like an option.
-                arguments = [next(words, "")] if word in (*_CONDITIONS, "-o", "--name") else []
+                arguments = [next(words, "")] if word in (*_CONDITIONS, *_TAKES_TEXT) else []
                 rule.conditions.append((negated, word, arguments))
             elif word != "!":
                 rule.conditions[-1][2].append(word)

@@ -174,11 +174,11 @@ _XTABLES = "/usr/sbin/xtables-nft-multi /usr/sbin/xtables-legacy-multi"
 _LISTED_RULE = "^( *[0-9]+){2} +([^ ]+ +){1,2}(--|-f|!f) +([^ ]+ +){2}(!?[0-9.\\/]{7,}( +|$)){2}"
 # The interfaces, but for a bridge's ports, and then the rules of both of iptables' back ends. A
 # rule can name an interface such as "eth0 -j DROP", which is saved unquoted. Each adds a "?" line,
-# and so does such a name of one of `recent`'s lists.
+# and so does such a name of one of `recent`'s lists or `hashlimit`'s tables.
 _READ_FIREWALL = f"""cd /sys/class/net
     for each in *; do test -e "$each/master" || printf '%s ' "$each"; done; echo
-    find /proc/net/xt_recent/ -type f \\( -name '-*' -o -name '*[!A-Za-z0-9_.-]*' \\) \\
-      -exec echo '?' \\; 2>/dev/null || true
+    find /proc/net/xt_recent/ /proc/net/ipt_hashlimit/ -type f \\
+      \\( -name '-*' -o -name '*[!A-Za-z0-9_.-]*' \\) -exec echo '?' \\; 2>/dev/null || true
     for tool in {_XTABLES}; do
       saved=$($tool iptables-save); printf '%s\\n' "$saved"
       for table in $(printf '%s\\n' "$saved" | sed -n 's/^[*]//p'); do
