@@ -3,6 +3,7 @@
 import asyncio
 
 import pytest
+from waiting import PATIENCE_S
 
 import coppice
 from coppice.aio.connection import Connection as AsyncConnection
@@ -86,3 +87,19 @@ def test_ctrl_c_kills_a_process_whose_handle_was_never_returned(fleet, interrupt
     with pytest.raises(KeyboardInterrupt):
         machine.start(["sleep", "77777"])
     assert machine.exec("sleep 1; grep -lsx sleep /proc/*/comm").stdout == ""
+
+
+def test_ctrl_c_prunes_a_fork_though_the_host_that_last_answered_is_gone(
+    fleet, parent, interrupt_next_call, monkeypatch
+):
+    def undo_beside_a_dead_host(*arguments):
+        fleet._connection._last_answered = "127.0.0.1:1"
+        undo(*arguments)
+
+    undo = fleet._connection.undo
+    monkeypatch.setattr(fleet._connection, "undo", undo_beside_a_dead_host)
+    monkeypatch.setattr("coppice.deadlines.GRACE_S", PATIENCE_S)
+    interrupt_next_call()
+    with pytest.raises(KeyboardInterrupt):
+        parent.fork(3, paused=True)
+    assert fleet.list() == [parent]

@@ -275,14 +275,22 @@ class Connection:
     async def undo(self, ask_again: Callable[[Channel, float], Any]) -> None:
         """Prunes what an interrupted request has made, since nobody will ever learn the ids.
 
-        `ask_again` repeats the request within a timeout, and gives its clusters. It is tried only
-        once, because whoever interrupted it is waiting.
+        `ask_again` repeats the request within a timeout, and gives its clusters. Whoever
+        interrupted it is waiting, so it is tried again only while some host responds.
         """
+        began = responded_at = time.monotonic()
+        address, responded = self._choose(self._last_answered), True
         try:
-            channel = self._channel(self._choose(self._last_answered))
-            ids = [record.id for record in await ask_again(channel, _UNDO_S)]
-            request = api.PruneRequest(clusters=ids, missing_ok=True)
-            await channel.methods["Prune"](request, timeout=_UNDO_S)
+            while time.monotonic() - responded_at < deadlines.GRACE_S:
+                if responded:
+                    if await self._undo_at(address, ask_again):
+                        return
+                    responded_at = time.monotonic()
+                    if _UNDO_S and responded_at - began > _UNDO_S:
+                        break
+                await runtime.sleep(_LONGEST_BACKOFF_S)
+                address, responded = await self._find_another()
+            logging.getLogger("coppice").debug("no host could undo an interrupted request")
         except (grpc.RpcError, errors.Error) as error:
             logging.getLogger("coppice").debug("an interrupted request was not undone: %s", error)
 
@@ -365,6 +373,20 @@ class Connection:
             else:
                 channel.is_current = _SEEN in self.note_trailers(trailers)
                 return reply
+
+    async def _undo_at(self, address: str, ask_again: Callable[[Channel, float], Any]) -> bool:
+        """False if the fleet is unavailable through that host."""
+        channel = self._channel(address)
+        try:
+            ids = [record.id for record in await ask_again(channel, _UNDO_S)]
+            request = api.PruneRequest(clusters=ids, missing_ok=True)
+            await channel.methods["Prune"](request, timeout=_UNDO_S)
+        except grpc.RpcError as call:
+            if not isinstance(errors.from_call(call), errors.Unavailable):
+                raise
+            self._failed_at[address] = time.monotonic()
+            return False
+        return True
 
     async def _deliver_cancellations(self, channel: Channel, about: Sequence[api.Cluster]) -> None:
         for request in self._cancellations.about(about):
