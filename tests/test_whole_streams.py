@@ -3,7 +3,9 @@
 import asyncio
 import os
 import subprocess
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from command import spawn
@@ -230,3 +232,24 @@ def test_a_large_output_costs_no_result_at_the_deadline(fleet, monkeypatch, grac
         results = error.results
     assert [each.ok for each in results] == [grace_s > 0] + [True] * 19
     assert len(results[0].stdout_bytes) == (10 << 20 if grace_s else 0)
+
+
+def test_a_download_into_a_full_pipe_shows_that_its_client_lives(fleet, tmp_path, monkeypatch):
+    def watched(method, *arguments):
+        reply = call(method, *arguments)
+        if method == "Send":
+            has_sent.set()
+        return reply
+
+    machine = fleet.create("minimal", "stepped")["m0"]
+    machine.exec("truncate -s 20M /large").check()
+    os.mkfifo(pipe := tmp_path / "pipe")
+    call, has_sent = fleet._connection.call, threading.Event()
+    monkeypatch.setattr(fleet._connection, "call", watched)
+    monkeypatch.setattr("coppice.blocking.process._KEEP_ALIVE_EVERY_S", 0.2, raising=False)
+    with ThreadPoolExecutor() as threads:
+        download = threads.submit(machine.download, "/large", pipe)
+        with open(pipe, "rb") as reader:
+            assert has_sent.wait(PATIENCE_S)
+            assert len(reader.read()) == 20 << 20
+        download.result()

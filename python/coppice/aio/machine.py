@@ -251,7 +251,7 @@ class Machine(str):
         async with self._transfer(task) as process:
             complaints = b""
             async for output in process:
-                await pipes.write(file, output.stdout)
+                await pipes.write(file, output.stdout, process._keep_alive)
                 complaints = (complaints + output.stderr)[-_TRIAL_BYTES:]
             return dataclasses.replace(await process.wait(), stderr_bytes=complaints)
 

@@ -5,8 +5,9 @@ import io
 import os
 import select
 import stat
+from collections.abc import Callable
 from pathlib import Path
-from typing import IO
+from typing import IO, Any
 
 from .. import deadlines
 from . import runtime
@@ -50,7 +51,8 @@ async def open_to_write(path: Path) -> IO[bytes]:
         await runtime.sleep(_CHECK_EVERY_S)
 
 
-async def write(file: IO[bytes], data: bytes) -> None:
+async def write(file: IO[bytes], data: bytes, meanwhile: Callable[[], Any] | None = None) -> None:
+    """`meanwhile` is called again and again while the file is full."""
     if _never_waits(file):
         file.write(data)
         return
@@ -59,7 +61,10 @@ async def write(file: IO[bytes], data: bytes) -> None:
         try:
             rest = rest[os.write(file.fileno(), rest) :]
         except BlockingIOError:
-            await _until(file.fileno(), select.POLLOUT)
+            deadlines.check()
+            if meanwhile:
+                await meanwhile()
+            await _is_soon_ready(file.fileno(), select.POLLOUT)
 
 
 def _never_waits(file: IO[bytes]) -> bool:
@@ -67,7 +72,11 @@ def _never_waits(file: IO[bytes]) -> bool:
 
 
 async def _until(descriptor: int, event: int) -> None:
+    while not await _is_soon_ready(descriptor, event):
+        deadlines.check()
+
+
+async def _is_soon_ready(descriptor: int, event: int) -> bool:
     poll = select.poll()
     poll.register(descriptor, event)
-    while not poll.poll(0) and not await runtime.off_loop(lambda: poll.poll(_CHECK_EVERY_S * 1000)):
-        deadlines.check()
+    return bool(poll.poll(0) or await runtime.off_loop(lambda: poll.poll(_CHECK_EVERY_S * 1000)))

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import signal
+import time
 from collections.abc import AsyncIterator
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
@@ -20,6 +21,7 @@ if TYPE_CHECKING:
     from .cluster import Cluster
 
 _END_OF_FILE = b"\x04"  # On a terminal.
+_KEEP_ALIVE_EVERY_S = 8.0
 _LINE_ENDS = (b"\n", b"\r", _END_OF_FILE)
 
 
@@ -71,6 +73,7 @@ class Process:
         self._stdout_closed = False
         self._in_bulk = False  # It is a transfer, so both directions go in large pieces.
         self._end: api.TaskEnd | None = None
+        self._kept_alive_at = time.monotonic()
 
     def twin(self, fork: Cluster) -> Process:
         """The same process in a fork that was cut while it ran, with its output from the cut on."""
@@ -173,6 +176,13 @@ class Process:
             self._stdin.offset += len(chunk)
         self._stdin.in_mid_line = not data.endswith(_LINE_ENDS)
         self._stdin.unfinished_write = None
+
+    async def _keep_alive(self) -> None:
+        """A host kills an attached task whose client has made no call for a while."""
+        if self._end is None and time.monotonic() - self._kept_alive_at >= _KEEP_ALIVE_EVERY_S:
+            with suppress(errors.NotFound):  # The next call for output will tell.
+                await self._send()
+            self._kept_alive_at = time.monotonic()
 
     async def _receive(self) -> bool:
         """Waits for news, and adds any output to what is unread. False means that it has ended."""
