@@ -286,3 +286,26 @@ def test_only_a_missing_file_is_not_found(fleet, tmp_path):
     machine.exec("rm /usr/bin/stat").check()
     with pytest.raises(coppice.TaskFailed, match="stat"):
         machine.download("/etc/hosts", tmp_path / "file")
+
+
+def test_packing_ends_at_the_deadline(fleet, tmp_path, monkeypatch):
+    def add_slowly(_, path, *arguments, **options):
+        added.append(path)
+        time.sleep(0.1)
+
+    added: list[Path] = []
+    for number in range(100):
+        (tmp_path / str(number)).touch()
+    monkeypatch.setattr(tarfile.TarFile, "add", add_slowly)
+    with pytest.raises(coppice.DeadlineExceeded):
+        fleet.create("minimal", "stepped")["m0"].upload(tmp_path, "/srv", deadline=0.5)
+    assert len(added) < 10
+
+
+def test_cp_ends_its_tar_at_the_deadline(local, fleet, tmp_path):
+    (tmp_path / "tar").write_text("#!/bin/sh\nfor i in $(seq 60); do sleep 1; done; >$0.ended\n")
+    (tmp_path / "tar").chmod(0o755)
+    target = f"{fleet.create('minimal', 'stepped').id}:m0:/srv"
+    env = {"PATH": f"{tmp_path}:{os.environ['PATH']}"}
+    assert "deadline" in local.run("cp", "--deadline=3s", tmp_path, target, env=env).stderr
+    assert not (tmp_path / "tar.ended").exists()

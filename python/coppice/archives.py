@@ -48,8 +48,11 @@ PACK_SCRIPT = """cd -P -- "$0/" || exit
 _SHRANK = re.compile(rb"^\S*tar: (.*): File shrank by (\d{1,19}) bytes?; padding with zeros$", re.M)
 
 
-def pack(folder: Path, archive: IO[bytes]) -> None:
-    """Leaves out times and owners, so that equal folders are equal inputs."""
+def pack(folder: Path, archive: IO[bytes]) -> Generator[None, None, None]:
+    """Packs one file at each step, so that the caller can give up in between.
+
+    It leaves out times and owners, so that equal folders are equal inputs.
+    """
 
     def plain(entry: tarfile.TarInfo) -> tarfile.TarInfo:
         entry.mtime = _FAR_FUTURE_S
@@ -58,8 +61,13 @@ def pack(folder: Path, archive: IO[bytes]) -> None:
         return entry
 
     with tarfile.open(fileobj=archive, mode="w", format=tarfile.GNU_FORMAT) as tar:
-        for path in sorted(folder.iterdir()):
-            tar.add(path, path.name, filter=plain)
+        waiting = sorted(os.listdir(folder), reverse=True)
+        while waiting:
+            path = folder / (name := waiting.pop())
+            tar.add(path, name, recursive=False, filter=plain)
+            if stat.S_ISDIR(path.lstat().st_mode):
+                waiting += (f"{name}/{each}" for each in sorted(os.listdir(path), reverse=True))
+            yield
 
 
 def unpack(

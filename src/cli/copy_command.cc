@@ -70,10 +70,12 @@ class Copier {
     if (S_ISDIR(info.st_mode)) {
       // Equal folders must be equal inputs, whatever their times, owners and order on the disk.
       const ScratchFile archive;
-      RETURN_IF_ERROR(
+      const auto packed =
           RunProgram({"tar", "-cf", archive.path, "--format=gnu", "--sort=name", "--owner=0",
-                      "--group=0", "--numeric-owner", kFarFuture, "--no-unquote", "-C", from, "."})
-              .status());
+                      "--group=0", "--numeric-owner", kFarFuture, "--no-unquote", "-C", from, "."},
+                     {.watch = [&](const auto&) { return client_.CheckLimits().ok(); }});
+      RETURN_IF_ERROR(client_.CheckLimits());
+      RETURN_IF_ERROR(packed.status());
       v1::Task task = Script(kUnpack, to);
       task.mutable_command()->add_argv(fmt::format("{:o}", info.st_mode & 07777));
       return Send(task, archive.path, archive.fd.get());

@@ -7,7 +7,7 @@ import io
 import os
 import stat
 import tempfile
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Generator
 from contextlib import asynccontextmanager, closing
 from pathlib import Path
 from typing import IO
@@ -33,6 +33,12 @@ def _writing(path: GuestPath, mode: int) -> api.Task:
 
 def _script(text: str, path: GuestPath) -> api.Task:
     return api.Task(command=api.Task.Command(argv=["sh", "-c", text, arguments.utf8(path)]))
+
+
+async def _work_through(steps: Generator[None, None, None]) -> None:
+    with closing(steps):
+        while await runtime.off_loop(lambda: archives.work_briefly(steps)):
+            deadlines.check()
 
 
 class Machine(str):
@@ -188,7 +194,7 @@ class Machine(str):
                 await self._send(_writing(remote, stat.S_IMODE(source.stat().st_mode)), file)
             return
         with tempfile.TemporaryFile() as archive:
-            archives.pack(source, archive)
+            await _work_through(archives.pack(source, archive))
             archive.seek(0)
             await self._send(_script(archives.UNPACK_SCRIPT, remote), archive)
 
@@ -202,10 +208,7 @@ class Machine(str):
                 if len(packed.check().stderr_bytes) >= _TRIAL_BYTES:  # Some may have been dropped.
                     raise errors.TaskFailed(f"too many files changed as {remote} was downloaded")
                 archive.seek(0)
-                steps = archives.unpack(archive, target, packed.stderr_bytes)
-                with closing(steps):
-                    while await runtime.off_loop(lambda: archives.work_briefly(steps)):
-                        deadlines.check()
+                await _work_through(archives.unpack(archive, target, packed.stderr_bytes))
             return
         if target.is_dir():
             raise errors.InvalidRequest(f"{target} is a folder. Give the name for the file in it.")
