@@ -185,3 +185,18 @@ def test_a_slip_on_the_command_line_is_met_with_what_to_write(local, base):
         done = local.run(*words)
         assert done.returncode != 0 and expected in done.stderr
     assert output(local, "help", "fork") == output(local, "fork", "--help")
+
+
+@pytest.mark.parametrize("stdin_mode", ["r", "w"])
+def test_a_command_outlives_a_hang_up_under_nohup(local, base, stdin_mode):
+    """From a terminal, nohup opens stdin for writing."""
+    script = "trap 'exit 7' TERM; echo begun; while :; do sleep 0.1; done"
+    command = ["nohup", local.program, "exec", f"--dir={local.dir}", base.id, "m0", "--", script]
+    with (
+        open(os.devnull, stdin_mode) as stdin,
+        subprocess.Popen(command, stdin=stdin, stdout=subprocess.PIPE) as job,
+    ):
+        assert job.stdout and job.stdout.readline() == b"begun\n"
+        job.send_signal(signal.SIGHUP)
+        job.send_signal(signal.SIGTERM)
+        assert job.wait() == 7

@@ -1,6 +1,7 @@
 // Running commands in machines.
 
 #include <absl/strings/str_split.h>
+#include <fcntl.h>
 #include <sys/ioctl.h>
 #include <termios.h>
 
@@ -44,9 +45,14 @@ class RawTerminal {
 
 // Passes this process's signals on to a task. A second one kills the task, whatever it is. A
 // raw terminal's keys make no signals, so there even the first means that the user has gone.
+// Elsewhere, a hang-up that was being ignored, as under nohup, still is.
 SignalWatch RelaySignals(const RemoteTask& task, bool terminal) {
-  const auto relay = [&task, terminal,
-                      kill = terminal && isatty(STDIN_FILENO)](int signal) mutable {
+  const bool is_raw = terminal && isatty(STDIN_FILENO);
+  struct sigaction hang_up {};
+  sigaction(SIGHUP, nullptr, &hang_up);
+  const bool outlives_hang_up = !is_raw && hang_up.sa_handler == SIG_IGN;
+  const auto relay = [&task, terminal, outlives_hang_up, kill = is_raw](int signal) mutable {
+    if (signal == SIGHUP && outlives_hang_up) return;
     if (signal == SIGWINCH) {
       if (terminal) task.Resize(TerminalSize().ws_row, TerminalSize().ws_col).IgnoreError();
     } else if (!task.Signal(std::exchange(kill, true) ? SIGKILL : signal).ok() && !terminal) {
@@ -162,7 +168,9 @@ struct Exec {
     const bool whole =
         on_all || invocation.json || (found.clock() == v1::CLOCK_STEPPED && !terminal);
     if (whole) return RunWhole(invocation, client, target);
-    const bool by_default = terminal || !isatty(STDIN_FILENO);
+    // In place of a terminal, nohup gives a stdin that cannot be read.
+    const bool is_readable = (fcntl(STDIN_FILENO, F_GETFL) & O_ACCMODE) != O_WRONLY;
+    const bool by_default = is_readable && (terminal || !isatty(STDIN_FILENO));
     return Stream(invocation, client, target, Task(), !without_input && (with_input || by_default));
   }
 
