@@ -1,6 +1,6 @@
 # `diff --files` passed over files whose time of change was old
 
-**A file that seems unchanged is now hashed too if its inode or time differs between the two sides, or if a clock that was set back could have given it that time.**
+**Every file that seems alike on both sides is now hashed, whatever its time, up to 1 GiB for each machine. On a busy machine a diff of two Swarms took 21 s, where it had taken 8.**
 After `mv v1 current` on one side and `mv v2 current` on the other, the diff had named no file, though `current/version` differed.
 
 ## How it showed
@@ -11,17 +11,16 @@ The tester of the fixes then found two more: a store through a mapping whose pag
 Only files whose ctime was after the parting were hashed. A rename of a folder changes no file's ctime, and a guest can set its clock.
 
 ## The fix
-The listing has each file's inode and ctime, and the guest's time. A second command, in the same throwaway copies, hashes the files that are in doubt (`PathsInDoubt` in
-[guest_files.cc](../src/host/api/guest_files.cc)). To hash every file would take minutes on a machine that holds container images.
+A second command, in the same throwaway copies, hashes the files that are in doubt (`PathsInDoubt` in [guest_files.cc](../src/host/api/guest_files.cc)).
 
-A page stays dirty for up to 35 s, so files that changed in the 40 s before the parting are in doubt too. A listing that lacks `/` is now a failure, and is named in a note.
-At most 1 GiB of files in doubt is hashed, and a note tells of the rest. Without that bound, that tester's sparse file of 40 GB had the whole machine time out.
+At first those were the files whose inode or time differed between the sides, or whose time a clock that was set back could have given. That still missed a write on both sides
+while the clock was back for a moment. No rule about times can be right, since root can give a file any time, even that of the image's own files. So all are in doubt, the latest first.
 
-It still takes the guest's word. A root who sets the clock back to within the cluster's life, writes on both sides at the same instant, and sets it right again, has forged the file's time.
-That is still open, and the last test of `tests/test_past.py` is expected to fail. Only a listing taken at the parting could show it, and that past may not be retained.
+A listing that lacks `/` is a failure, and is named in a note. At most 1 GiB of files in doubt is hashed, and a note tells of the rest. Without that bound, that tester's sparse file of 40 GB had the whole machine time out.
 
 ## The tests
-`test_a_diff_names_a_file_whose_time_does_not_show_its_change` and the three after it, in `tests/test_past.py`.
+`test_a_diff_names_a_file_whose_time_does_not_show_its_change` and those after it, in `tests/test_past.py`.
 
 ## What it costs
-One more command on each machine that differs, which hashes up to 10 MB in `minimal`, and whatever was written just before the parting.
+One more command on each machine that differs. It hashes 120 MB in `minimal`, in 1.4 s, and 440 MB in `swarm`, in 4.8 s. For five machines of `swarm` the host's memory rose by 2.2 GiB meanwhile, where it had risen by 1.9.
+A machine with over 1 GiB of files now always has the note.

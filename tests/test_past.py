@@ -364,7 +364,6 @@ def test_a_diff_passes_over_a_file_in_doubt_that_is_too_large_to_hash(fleet):
     assert any("/root/sparse" in each for each in diff.caveats)
 
 
-@pytest.mark.xfail(reason="nothing in the guest shows that the file is new", strict=False)
 def test_a_diff_names_a_file_that_was_written_while_the_clock_was_briefly_set_back(fleet):
     parent = fleet.create("minimal", "stepped")
     parent.advance(200)
@@ -373,3 +372,14 @@ def test_a_diff_names_a_file_that_was_written_while_the_clock_was_briefly_set_ba
         script = f"date -s '-100 seconds'; echo {n} >/root/file; date -s '+100 seconds'"
         each["m0"].exec(script).check()
     assert "m0:/root/file" in left.diff(right, files=True).files
+
+
+def test_a_diff_names_a_file_that_was_given_the_time_of_the_image(fleet):
+    left, right = pair = fleet.create("minimal", "stepped").fork(2)
+    # 112 is clock_settime.
+    for each, n in zip(pair, "12"):
+        script = f"""open F, "+<", "/etc/issue"; $now = time;
+            syscall(112, 0, $then = pack("qq", (stat F)[10], 0)); syswrite F, "{n}";
+            syscall(112, 0, $now = pack("qq", $now + 1, 0))"""
+        each["m0"].exec(["perl", "-e", script]).check()
+    assert "m0:/etc/issue" in left.diff(right, files=True).files

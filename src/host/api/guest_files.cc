@@ -1,7 +1,6 @@
 // Which of their guests' files two clusters differ in. Only a guest's own kernel knows: what was
 // written lately is in its memory and not yet on its disk. So throwaway copies of both are asked.
 
-#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
 #include <map>
@@ -19,17 +18,13 @@ constexpr int kMaxGuestFiles = 10'000;
 constexpr GuestDuration kTimeout = std::chrono::minutes(2);
 
 constexpr uint64_t kMaxListingBytes = 32_MiB;
-// A store through a mapping changes no time if its page is dirty, as Linux leaves it for up to 35
-// s.
-constexpr int64_t kLongestDirtyS = 40;
 constexpr uint64_t kMaxBytesInDoubt = 1_GiB;  // A guest hashes this well within kTimeout.
 
-// It prints the guest's time, and then records of the form "FACTS  PATH\0". Siblings may write
+// It prints records of the form "FACTS  PATH\0". Siblings may write
 // different bytes at the very same instant, so files that were changed since $1 are hashed too.
 // Files come and go meanwhile, which is no error.
 constexpr char kListing[] = R"sh(
   exec 2>/dev/null; { command -v find && command -v md5sum; } >/dev/null || exit
-  printf '%s\0' "$(date +%s)"
   find / -xdev -type f -printf 'F%m,%U,%G,%s %i %C@  %p\0' -o -type l -printf 'L%l  %p\0' \
     -o -printf 'O%y,%m,%U,%G  %p\0'
   find / -xdev -type f -newerct "@$1" -exec md5sum -z {} +
@@ -66,32 +61,28 @@ int64_t UnixSeconds(uint64_t instant_ns) {
   return static_cast<int64_t>(protocol::Identity().epoch_seconds + instant_ns / 1'000'000'000);
 }
 
-// The files that came with a machine's image share a time of last change, and outnumber any others.
-std::string TimeOfImage(const Listing& listing) {
-  std::map<std::string_view, size_t> counts;
-  for (const auto& [path, file] : listing) counts[file.change_time] += !file.inode.empty();
-  const auto most = std::ranges::max_element(counts, {}, [](auto& count) { return count.second; });
-  return most == counts.end() ? "" : std::string(most->first);
-}
-
-// The files that seem alike and unchanged, and yet may differ, as input for kHashing. A rename of a
-// folder changes no time of its files, and a clock that is set back makes a new file seem old.
-// A file whose time is before `since_s` cannot have been written since the parting. Those that are
-// too large are added to `unchecked`.
-std::string PathsInDoubt(const Listing& first, const Listing& second, int64_t since_s,
+// The files that seem alike and have not been hashed, as input for kHashing. Their times prove
+// nothing: a rename of a folder or a store through a mapping changes none, and root can set the
+// clock to any. The latest come first, and those that there is no room for are added to
+// `unchecked`.
+std::string PathsInDoubt(const Listing& first, const Listing& second,
                          std::vector<std::string>& unchecked) {
-  uint64_t room_bytes = kMaxBytesInDoubt;
-  const std::string time_of_image = TimeOfImage(first);
-  std::string paths;
-  for (const auto& [path, file] : first) {
+  std::vector<std::pair<int64_t, const Listing::value_type*>> doubtful;  // After a time of change.
+  for (const auto& entry : first) {
+    const auto& [path, file] = entry;
     const auto found = second.find(path);
     if (file.inode.empty() || found == second.end()) continue;
     const GuestFile& other = found->second;
     if (file.facts != other.facts || !file.hash.empty() || !other.hash.empty()) continue;
-    const int64_t changed_s = std::strtoll(file.change_time.c_str(), nullptr, 10);
-    const bool may_be_new =
-        file.change_time != time_of_image && (changed_s >= since_s || changed_s < UnixSeconds(0));
-    if (!may_be_new && file.inode == other.inode && file.change_time == other.change_time) continue;
+    const bool was_touched = file.inode != other.inode || file.change_time != other.change_time;
+    doubtful.emplace_back(
+        was_touched ? INT64_MAX : std::strtoll(file.change_time.c_str(), nullptr, 10), &entry);
+  }
+  std::ranges::stable_sort(doubtful, std::greater(), [](const auto& each) { return each.first; });
+  uint64_t room_bytes = kMaxBytesInDoubt;
+  std::string paths;
+  for (const auto& each : doubtful) {
+    const auto& [path, file] = *each.second;
     const uint64_t bytes = std::strtoull(&file.facts[file.facts.rfind(',') + 1], nullptr, 10);
     if (bytes > room_bytes) {
       unchecked.push_back(path);
@@ -147,15 +138,14 @@ bool Succeeded(const CommandResult& result) {
 // What is known of one machine in the two clusters.
 struct MachineFiles {
   std::array<Listing, 2> listings;
-  int64_t clock_behind_s = 0;  // The more so of the two.
-  std::string failure;         // Why they could not be listed.
+  std::string failure;  // Why they could not be listed.
   std::vector<std::string> unchecked;
 };
 
 // Runs the scripts in both copies, and takes in what they print.
-absl::Status Ask(Host& host, std::span<const Compared, 2> pair,
-                 std::span<const ResidentPtr, 2> copies, const std::vector<Input>& scripts,
-                 std::map<uint32_t, MachineFiles>& machines, Call& call) {
+absl::Status Ask(Host& host, std::span<const ResidentPtr, 2> copies,
+                 const std::vector<Input>& scripts, std::map<uint32_t, MachineFiles>& machines,
+                 Call& call) {
   if (scripts.empty()) return absl::OkStatus();
   std::array<absl::StatusOr<std::vector<CommandResult>>, 2> told;
   InParallel(2,
@@ -173,10 +163,6 @@ absl::Status Ask(Host& host, std::span<const Compared, 2> pair,
         AddRecords(result.output, files.listings[side]);
         if (files.failure.empty() && !files.listings[side].contains("/")) {
           files.failure = "it lacks GNU find, as in a rescue boot";
-        }
-        if (uint32_t now_s = 0; absl::SimpleAtoi(result.output.c_str(), &now_s)) {
-          const int64_t due_s = UnixSeconds(pair[side].cut.position.instant_ns());
-          files.clock_behind_s = std::max(files.clock_behind_s, due_s - now_s);
         }
       }
     }
@@ -213,22 +199,20 @@ absl::Status CompareGuestFiles(Host& host, std::span<const Compared, 2> pair, v1
     ASSIGN_OR_RETURN(copies[side], StartUnrecorded(*pair[side].cut.cut));
   }
   std::map<uint32_t, MachineFiles> machines;
-  RETURN_IF_ERROR(Ask(host, pair, copies, scripts, machines, call));
+  RETURN_IF_ERROR(Ask(host, copies, scripts, machines, call));
 
   scripts.clear();
   for (auto& entry : machines) {
     MachineFiles& files = entry.second;
     if (!files.failure.empty()) continue;
-    std::string paths = Blocking([&] {
-      return PathsInDoubt(files.listings[0], files.listings[1],
-                          since_s - files.clock_behind_s - kLongestDirtyS, files.unchecked);
-    });
+    std::string paths = Blocking(
+        [&] { return PathsInDoubt(files.listings[0], files.listings[1], files.unchecked); });
     if (paths.empty()) continue;
     scripts.emplace_back(Script(entry.first, kHashing))
         .mutable_start()
         ->set_input(std::move(paths));
   }
-  RETURN_IF_ERROR(Ask(host, pair, copies, scripts, machines, call));
+  RETURN_IF_ERROR(Ask(host, copies, scripts, machines, call));
 
   return Blocking([&] {
     for (const auto& [index, files] : machines) {
