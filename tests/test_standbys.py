@@ -1,6 +1,7 @@
 """A busy cluster's heir has a recent cut of it, which saves a replay and may be lost."""
 
 import re
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from outages import kill, log_of
@@ -58,6 +59,38 @@ def test_an_owner_that_starts_again_reads_it_from_the_heir():
         wipe(local, "h0")
         local.up()
         busy.assert_whole()
+
+
+def test_a_cluster_whose_standby_is_lost_is_not_rebuilt_from_it_while_another_replay_runs():
+    with own_fleet(bug=EAGER) as (local, fleet), ThreadPoolExecutor() as threads:
+        other = fleet.create("minimal", clock="stepped", host="h0", history=10**6)
+        other["m0"].exec("head -c 400M /dev/zero | md5sum").check()
+        moment = other.status().moment
+        other["m0"].exec("head -c 16M /dev/zero | md5sum").check()
+        other.advance(1)
+        cluster = fleet.create("minimal", clock="stepped", host="h0")
+        write = "head -c 4M /dev/urandom | tee /root/noise | md5sum"
+        checksum = cluster["m0"].exec(f"{write}; sync; echo 3 >/proc/sys/vm/drop_caches").stdout
+
+        def heirs() -> list[str]:
+            return re.findall(rf"sent (\w+) a standby of {cluster.id}", log_of(local, "h0"))
+
+        enough = len(heirs()) + 2  # One may be on its way already, with a cut from before.
+        eventually(
+            lambda: cluster["m0"].exec("head -c 16M /dev/zero | md5sum").ok
+            and len(heirs()) >= enough,
+            "it has a standby",
+        )
+        kill(local, "h0")
+        local.up()
+        threads.submit(other.fork, 1, at=moment.seconds - 0.01, paused=True)
+        cluster.status()
+        kill(local, heirs()[-1])
+        try:
+            assert cluster["m0"].exec("md5sum < /root/noise").stdout == checksum
+        finally:
+            fleet.list().prune()
+        assert log_of(local, "h0").count(f"{cluster.id} lost a page, and will") <= 5
 
 
 def test_an_owner_that_dies_before_it_records_one_loses_nothing():

@@ -556,6 +556,12 @@ absl::StatusOr<tree::Position> Replayer::RunTo(Resident& cluster,
   }
 }
 
+void Replayer::ForgetReachedBefore(WallClock::time_point time) {
+  for (auto& [id, waypoints] : reached_) {
+    std::erase_if(waypoints, [&](const auto& entry) { return entry.second.at < time; });
+  }
+}
+
 void Replayer::Forget() {
   if (under_way_.empty()) return reached_.clear();
   const uint64_t oldest = *under_way_.begin() - std::min(*under_way_.begin(), kRecentReplays);

@@ -88,6 +88,8 @@ class Replayer {
   }
   // Lets go of the cuts. While replays are under way, it keeps those that recent ones have used.
   void Forget();
+  // Lets go of the cuts that were reached before then, however recently they have been used.
+  void ForgetReachedBefore(WallClock::time_point time);
 
  private:
   // Starting from a standby, or from where an earlier replay got to.
@@ -104,6 +106,7 @@ class Replayer {
   struct Reached {
     Waypoint waypoint;
     uint64_t used = 0;  // How many replays had begun by its last use.
+    WallClock::time_point at = WallClock::now();
   };
   using Waypoints = std::map<tree::PositionKey, Reached>;
 

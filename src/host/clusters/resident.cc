@@ -39,7 +39,7 @@ Resident::Resident(std::shared_ptr<EngineLink> engine, const tree::ClusterId& on
 Resident::~Resident() { engine_->DropCluster(engine_id_); }
 
 void Resident::Open() {
-  open_ = true;
+  opened_ = WallClock::now();
   changed_.Notify();
 }
 

@@ -57,7 +57,8 @@ class Resident {
   void End(absl::Status why);
   // Ends it because a page is in neither RAM nor the store, and returns status().
   absl::Status LosePage(absl::string_view why);
-  bool is_open() const { return open_ && status_.ok(); }
+  bool is_open() const { return opened_ && status_.ok(); }
+  std::optional<WallClock::time_point> opened() const { return opened_; }
   const absl::Status& status() const { return status_; }
 
   // A cluster that has just been recovered lags while it fetches its pages. Its clients have waited
@@ -131,7 +132,7 @@ class Resident {
   tree::Journal* journal_ = nullptr;
   tree::ClusterId id_;
 
-  bool open_ = false;
+  std::optional<WallClock::time_point> opened_;
   std::optional<WallClock::time_point> recovered_;
   engine::Control::Run last_told_ = engine::Control::PAUSE;
   absl::Status status_;

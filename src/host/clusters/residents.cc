@@ -189,6 +189,10 @@ bool Residents::NeedsNoLoading(const tree::Node& node) {
 absl::StatusOr<ResidentPtr> Residents::FindOrRecover(const tree::ClusterId& id) {
   const auto found = table_.find(id);
   if (found != table_.end() && found->second->status().ok()) return found->second;
+  // It may have ended for a lost page, which the cuts that it was recovered from lack as well.
+  if (found != table_.end() && found->second->opened()) {
+    replayer_.ForgetReachedBefore(*found->second->opened());
+  }
 
   ASSIGN_OR_RETURN(const tree::Node node, journal_.Get(id));
   if (node.owner() != journal_.host().name()) {
