@@ -45,6 +45,25 @@ def test_a_lost_host_fails_over_though_another_has_taken_its_address():
             local.json("drain", "old")
 
 
+def test_an_heir_counts_the_protected_clusters_that_it_has_yet_to_load():
+    with LocalFleet("256MiB", threads=1) as local, local.connect() as fleet:
+        with joined(local, "large"):
+            base = fleet.create("minimal", clock="stepped", paused=True, host="large")
+            for _ in range(2):
+                base.fork(400, paused=True, hosts=["large"]).protect()  # 320 KiB each.
+
+        def count_left() -> int:
+            return sum(each.host == "large" for each in fleet.list())
+
+        eventually(lambda: count_left() < 800, "some are adopted")
+        seen = len(log_of(local, "h0"))
+        eventually(
+            lambda: count_left() == 0 or "room for only" in log_of(local, "h0")[seen:],
+            "the heir has taken all, or has refused the rest",
+        )
+        assert count_left() > 0
+
+
 def test_an_heir_adopts_only_what_its_memory_has_room_for():
     with LocalFleet("1GiB", threads=2) as local, local.connect() as fleet:
         with joined(local, "large"):

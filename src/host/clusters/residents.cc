@@ -169,6 +169,11 @@ void Residents::UnloadIfUnused(const ResidentPtr& cluster) {
   unloaded_.insert(id);
 }
 
+bool Residents::MayStayUnloaded(const tree::Tree& tree, const tree::Node& node) {
+  return MayBeUnloaded(node.settings()) && tree.LatestCheckpoint(node.id()) != nullptr &&
+         tree::NowUnixMs() >= node.created_unix_ms() + UnloadAfter().count();
+}
+
 // An old cluster with a checkpoint at its horizon would only be unloaded again.
 bool Residents::NeedsNoLoading(const tree::Node& node) {
   const tree::ClusterId& id = node.id();

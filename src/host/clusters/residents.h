@@ -54,6 +54,9 @@ class Residents {
   void NoteUse(const tree::ClusterId& id);
   bool IsUnloaded(const tree::ClusterId& id) const { return unloaded_.contains(id); }
 
+  // Whether it may turn out to need no loading. Unlike that question, this does not wait.
+  static bool MayStayUnloaded(const tree::Tree& tree, const tree::Node& node);
+
   // One round of recovering the clusters that nobody has asked for yet, unless they may stay
   // unloaded. It leaves the cores to those that clients are waiting for.
   void RecoverTheRest();

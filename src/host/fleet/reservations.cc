@@ -149,10 +149,12 @@ uint64_t Reservations::OwedBytes() const {
       const tree::ClusterId& id = node->id();
       if (residents_.Find(id) != nullptr || covered_.contains(id)) continue;
       if (residents_.IsUnloaded(id) || absl::IsDataLoss(residents_.LastFailure(id))) continue;
-      // A stepped cluster gives back its room when it rests, and a kept one may never be loaded.
+      // A stepped cluster gives back its room when it rests, and an old kept one may never be
+      // loaded.
       const tree::Settings& settings = node->settings();
       const bool rests = settings.paused() || settings.stepped();
-      if (!settings.quarantined().empty() || (rests && settings.is_protected())) continue;
+      if (!settings.quarantined().empty() || (rests && Residents::MayStayUnloaded(tree, *node)))
+        continue;
       bytes += ReservedBytes(node->machines_size(), node->memory_bytes(), rests);
     }
     return bytes;
