@@ -6,9 +6,10 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from outages import kill, log_of
 from test_copies import MIB, holders, own_fleet, total, wipe
-from waiting import eventually
+from waiting import PATIENCE_S, eventually
 
 import coppice
+from coppice.local import LocalFleet
 
 EAGER = "standby.eager"
 # A replay of the note then fails, so it can come back only from a cut that was taken after it.
@@ -41,6 +42,20 @@ class Busy:
         assert self.cluster["m0"].exec(READ).stdout == self.contents
 
 
+def heirs_of(local, cluster: coppice.Cluster) -> list[str]:
+    return re.findall(rf"sent (\w+) a standby of {cluster.id}", log_of(local, "h0"))
+
+
+def await_standby(local, cluster: coppice.Cluster) -> str:
+    enough = len(heirs_of(local, cluster)) + 2  # One may be on its way, with a cut from before.
+    eventually(
+        lambda: cluster["m0"].exec("head -c 16M /dev/zero | md5sum").ok
+        and len(heirs_of(local, cluster)) >= enough,
+        "it has a standby",
+    )
+    return heirs_of(local, cluster)[-1]
+
+
 def test_the_heir_goes_on_from_the_one_copy_and_drops_it_in_the_end():
     with own_fleet(bug=EAGER_AND_NO_REPLAY) as (local, fleet):
         busy = Busy(local, fleet)
@@ -71,26 +86,36 @@ def test_a_cluster_whose_standby_is_lost_is_not_rebuilt_from_it_while_another_re
         cluster = fleet.create("minimal", clock="stepped", host="h0")
         write = "head -c 4M /dev/urandom | tee /root/noise | md5sum"
         checksum = cluster["m0"].exec(f"{write}; sync; echo 3 >/proc/sys/vm/drop_caches").stdout
-
-        def heirs() -> list[str]:
-            return re.findall(rf"sent (\w+) a standby of {cluster.id}", log_of(local, "h0"))
-
-        enough = len(heirs()) + 2  # One may be on its way already, with a cut from before.
-        eventually(
-            lambda: cluster["m0"].exec("head -c 16M /dev/zero | md5sum").ok
-            and len(heirs()) >= enough,
-            "it has a standby",
-        )
+        await_standby(local, cluster)
         kill(local, "h0")
         local.up()
         threads.submit(other.fork, 1, at=moment.seconds - 0.01, paused=True)
         cluster.status()
-        kill(local, heirs()[-1])
+        kill(local, heirs_of(local, cluster)[-1])
         try:
             assert cluster["m0"].exec("md5sum < /root/noise").stdout == checksum
         finally:
             fleet.list().prune()
         assert log_of(local, "h0").count(f"{cluster.id} lost a page, and will") <= 5
+
+
+def test_a_cluster_that_rests_on_a_lost_standby_can_be_compared():
+    """Under EAGER its next standby would find the loss."""
+    with (
+        LocalFleet("2GiB", 3, 2, {"COPPICE_STANDBY_EVERY": "1"}) as local,
+        local.connect(patience=PATIENCE_S) as fleet,
+    ):
+        root = fleet.create("minimal", clock="stepped", host="h0")
+        [cluster] = root.fork(1, hosts=["h0"])
+        cluster["m0"].exec("head -c 16M /dev/urandom > /root/noise; sync").check()
+        heir = await_standby(local, cluster)
+        [far] = root.fork(1, hosts=["h1" if heir == "h2" else "h2"])
+        kill(local, "h0")
+        local.up()
+        cluster.status()
+        wipe(local, heirs_of(local, cluster)[-1])
+        local.up()
+        assert len(far.diff(cluster)) > 0
 
 
 def test_an_owner_that_dies_before_it_records_one_loses_nothing():

@@ -1,6 +1,8 @@
 // Looking at a cluster. None of this changes its future, but each answer shows how far it has run,
 // so that is journaled first.
 
+#include <absl/strings/match.h>
+
 #include "host/api/activity.h"
 #include "host/api/api.h"
 #include "host/api/tasks.h"
@@ -45,6 +47,19 @@ absl::Status RecoverIfDamaged(Host& host, std::span<const tree::ClusterId> ids,
   return again;
 }
 
+// Reaches a point at which a cluster has just been cut.
+absl::StatusOr<Waypoint> ReachRecent(Host& host, const std::shared_ptr<EngineLink>& engine,
+                                     const Replayer::Goal& goal) {
+  absl::StatusOr<Waypoint> cut = host.replayer.Reach(engine, goal);
+  const absl::Status reached =
+      host.replayer.UnlessCollected(goal.cluster, goal.until.value(), cut.status());
+  if (absl::IsInvalidArgument(reached)) {
+    return absl::UnavailableError("what one of the clusters retains has just moved on. Ask again");
+  }
+  RETURN_IF_ERROR(reached);
+  return cut;
+}
+
 // Another host's cluster is cut by its owner, and then reached as any recorded point can be.
 absl::StatusOr<std::vector<Waypoint>> CutBoth(Host& host, const v1::DiffRequest& request,
                                               const Call& call) {
@@ -60,19 +75,41 @@ absl::StatusOr<std::vector<Waypoint>> CutBoth(Host& host, const v1::DiffRequest&
       host.router.AskOwner({&ids[1], 1}, &PeerStub::AsyncCut, cut, Call(call.attempt()),
                            [&] { return CutForPeer(host, cut, call); }));
   ASSIGN_OR_RETURN(std::vector<Waypoint> cuts, CutEach(host, {ids.data(), 1}, call));
-  absl::StatusOr<Waypoint> other =
-      host.replayer.Reach(cuts[0].cut->engine(), {.cluster = request.other(),
-                                                  .until = position,
-                                                  .still_wanted = call.still_wanted(),
-                                                  .machines_only = true});
-  const absl::Status reached =
-      host.replayer.UnlessCollected(request.other(), position, other.status());
-  if (absl::IsInvalidArgument(reached)) {
-    return absl::UnavailableError("what the other cluster retains has just moved on. Ask again");
-  }
-  RETURN_IF_ERROR(reached);
-  cuts.push_back(*std::move(other));
+  ASSIGN_OR_RETURN(Waypoint other, ReachRecent(host, cuts[0].cut->engine(),
+                                               {.cluster = request.other(),
+                                                .until = position,
+                                                .still_wanted = call.still_wanted(),
+                                                .machines_only = true}));
+  cuts.push_back(std::move(other));
   return cuts;
+}
+
+// `lost_page` says whether it has failed because one of the cuts lacks a page.
+absl::StatusOr<v1::DiffReply> CompareCuts(Host& host, const v1::DiffRequest& request,
+                                          std::span<const Waypoint> cuts, bool& lost_page,
+                                          Call& call) {
+  engine::Request diff;
+  diff.mutable_diff_cuts()->set_cut(cuts[0].cut->id());
+  diff.mutable_diff_cuts()->set_other(cuts[1].cut->id());
+  const absl::StatusOr<engine::Reply> found = cuts[0].cut->engine()->Call(std::move(diff));
+  lost_page = absl::IsDataLoss(found.status());
+  RETURN_IF_ERROR(found.status());
+
+  v1::DiffReply reply;
+  for (const engine::Differences::File& difference : found->differences().files()) {
+    v1::DiffReply::File& file = *reply.add_files();
+    file.set_path(difference.name());
+    file.set_differing_bytes(difference.differing_pages() * kPageBytes);
+    file.set_first_offset(difference.first_offset_bytes());
+  }
+  const std::array pair = {Compared{request.cluster(), cuts[0]},
+                           Compared{request.other(), cuts[1]}};
+  RETURN_IF_ERROR(CompareHistories(host, pair, reply));
+  if (!request.with_guest_files()) return reply;
+  const absl::Status listed = CompareGuestFiles(host, pair, reply, call);
+  lost_page = absl::IsUnavailable(listed) && absl::StrContains(listed.message(), "lost a page");
+  RETURN_IF_ERROR(listed);
+  return reply;
 }
 
 }  // namespace
@@ -160,23 +197,25 @@ absl::StatusOr<v1::DigestReply> Digest(Host& host, const v1::DigestRequest& requ
 
 absl::StatusOr<v1::DiffReply> Diff(Host& host, const v1::DiffRequest& request, Call& call) {
   const std::vector ids{request.cluster(), request.other()};
-  ASSIGN_OR_RETURN(const std::vector<Waypoint> cuts, CutBoth(host, request, call));
-  engine::Request diff;
-  diff.mutable_diff_cuts()->set_cut(cuts[0].cut->id());
-  diff.mutable_diff_cuts()->set_other(cuts[1].cut->id());
-  const absl::StatusOr<engine::Reply> found = cuts[0].cut->engine()->Call(std::move(diff));
-  RETURN_IF_ERROR(RecoverIfDamaged(host, ids, found.status()));
-
-  v1::DiffReply reply;
-  for (const engine::Differences::File& difference : found->differences().files()) {
-    v1::DiffReply::File& file = *reply.add_files();
-    file.set_path(difference.name());
-    file.set_differing_bytes(difference.differing_pages() * kPageBytes);
-    file.set_first_offset(difference.first_offset_bytes());
+  ASSIGN_OR_RETURN(std::vector<Waypoint> cuts, CutBoth(host, request, call));
+  bool lost_page = false;
+  absl::StatusOr<v1::DiffReply> reply = CompareCuts(host, request, cuts, lost_page, call);
+  if (!lost_page) return reply;
+  if (absl::IsDataLoss(reply.status()) && host.router.OwnsAll(ids)) {
+    return RecoverIfDamaged(host, ids, reply.status());
   }
-  const std::array pair = {Compared{ids[0], cuts[0]}, Compared{ids[1], cuts[1]}};
-  RETURN_IF_ERROR(CompareHistories(host, pair, reply));
-  if (request.with_guest_files()) RETURN_IF_ERROR(CompareGuestFiles(host, pair, reply, call));
+
+  // The clusters may rest, and never miss that page, so a retry would get the same cuts.
+  RETURN_IF_ERROR(host.keeper.Scrub().status());
+  host.replayer.ForgetReachedBefore(WallClock::now());
+  for (size_t i = 0; i < cuts.size(); ++i) {
+    ASSIGN_OR_RETURN(cuts[i], ReachRecent(host, cuts[i].cut->engine(),
+                                          {.cluster = ids[i],
+                                           .until = cuts[i].position,
+                                           .still_wanted = call.still_wanted()}));
+  }
+  reply = CompareCuts(host, request, cuts, lost_page, call);
+  if (lost_page) RETURN_IF_ERROR(RecoverIfDamaged(host, ids, reply.status()));
   return reply;
 }
 
