@@ -2,7 +2,8 @@
 
 **A fork's digest is now recorded for its siblings on other hosts too, by the parent's host, in `origin/ID`.
 A fork of the past is checked by a copy that runs on to the next digest.
-The last seconds before a crash are still checked by registers and counters alone. Found by a developer, by reading.**
+The result of a command, a transfer or an advance waits for a digest, which can double the time until a fork is usable.
+What ran after the last result, just before a crash, is still checked by registers and counters alone. Found by a developer, by reading.**
 
 **How it showed.** It needs a replay that goes wrong, so another bug or a planted one. With `replay.wrong_disk_byte`, a cluster answered as if nothing had happened in three cases:
 a sibling on another host that crashed within 5 s of its fork, or was never opened there; any cluster that crashed straight after an answer; and a `fork(at=)`.
@@ -25,20 +26,23 @@ A cut that passes joins it, so a search of the past does not replay the same str
 That fork takes longer by the second replay. It is as a rule under a minute of the cluster's run, and after a move or a restart it reaches to the next checkpoint.
 A wrong byte that the guest has overwritten by then, unread, still passes. If the later history is damaged or [no longer fits](bug-new-a-check-of-the-past-stalled-its-fork.md), or the parent cannot be cut for 10 s, the fork goes ahead with a warning in the log, since it is the way out of such trouble.
 
-**What is left.** It has a test in `test_replay_checks.py` that is expected to fail.
+**Results.** The first run's memory goes with its process, so only a hash that was recorded before an answer can show a difference, and that must read every page written since the last.
+Replaying twice would find only what goes wrong by chance. So an Exec, an Advance that has arrived, and a Receive that gives a task's end now call `PageDigester::AwaitDigests`, and the digest goes to etcd in the same write as the answer.
+Cancelled tasks and the ends of forwarded connections do not wait. The test is `straight_after_a_result`, which failed before. The other tests now write with no result, so that they still depend on the background's digests.
 
-- **The last seconds** (`straight_after_an_answer`): half a second after a fork, 5 s after an answer, and a minute in a cluster that is never left alone. The first run's memory goes with its process,
-  so only a hash that was recorded before the answer could show a difference. [That was built and measured](checking-a-replay.md): 24 ms for a command or a fork of a quiet Swarm, and 1,040 ms for a busy one,
-  where a fork is ready in 5. It is possible, and we have not paid that for a check on other bugs. Replaying twice would find only what goes wrong by chance.
+It cuts the cluster at every command, and hashes what that has written. Medians in ms for a stepped Swarm, in two runs each by turns, on five cores of a machine at a load of 30 to 60:
 
-**An attempt at those seconds.** We had each Exec, and each Receive that gives a task's end, call `PageDigester::AwaitDigests` before it confirms, for up to 1 s. The digest then goes to etcd in the same write as the answer.
-With that, a wrong byte in memory or on a disk was found after a crash that came straight after a result, and the tests of recovery and deadlines passed. For a stepped Swarm (one run, on a machine at a load of about 90):
+| | before | with it |
+|---|---|---|
+| `echo` | 7, 16 | 14, 16 |
+| `sleep 1` | 112, 138 | 130, 151 |
+| writing 64 MiB | 489, 609 | 703, 737 |
+| a fork of 48, and `echo` on all 240 machines | 186, 277 | 390, 393 |
 
-| command | the engine's CPU time, ms: before | with it | median wait, ms: before | with it |
-|---|---|---|---|---|
-| `echo` | 6.3 | 12.1 | 20 | 23 |
-| `sleep 1` | 155 | 189 | 226 | 310 |
-| writing 64 MiB | 1,300 | 1,400 | 2,170 | 2,310 |
+*Ready* is not affected. A live cluster comes back at the instant of its digest, which is a moment after its result.
 
-It is not in the code yet. It cuts the cluster at every command, and has not been through the whole suite or the fault tests, so this is a fix that is left to try.
-It would not cover the time after the last result, nor the half second after a fork, which cannot wait for a hash and still cost the same whatever its parent wrote.
+**What is left.** `straight_after_some_output` in `test_replay_checks.py` is expected to fail.
+
+- What ran after the last result: half a second before a fork's digest, 5 s in a cluster that is then left alone, and a minute in one that never is. A fork cannot wait for a hash and still cost the same whatever its parent wrote
+  ([1,040 ms for a busy one](checking-a-replay.md)), and a terminal or a connection would pay for one at every piece of output.
+- A result goes without its digest after 10 s, since a cluster that is stalled within a step cannot be cut, and the client that waits may be the only one who can free it.

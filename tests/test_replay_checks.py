@@ -22,13 +22,19 @@ def awaiting_digests(fleet: coppice.Fleet, count: int) -> Iterator[None]:
     eventually(lambda: counter(fleet, "digests_recorded") >= wanted, "the digests are recorded")
 
 
+def write_with_no_result(cluster: coppice.Cluster) -> None:
+    """A result would bring a digest with it."""
+    process = cluster["m0"].start("echo saved > /root/note; echo done; exec sleep infinity")
+    assert next(iter(process.lines())) == "done"
+
+
 @pytest.mark.parametrize(("bug", "what"), WRONG_BYTES)
 def test_a_wrong_byte_is_found_where_a_cluster_was_left_alone(bug, what):
     with own_fleet(bug) as (local, fleet, base):
         with awaiting_digests(fleet, 1):
-            base["m0"].exec("echo saved > /root/note").check()
+            write_with_no_result(base)
         # The digest is now in the middle of the history that is replayed.
-        base["m0"].exec("true").check()
+        write_with_no_result(base)
         crash(local)
         with pytest.raises(coppice.DataLoss, match=f"{base.id}.*diverged.*its {what} not"):
             base["m0"].read("/root/note")
@@ -37,7 +43,7 @@ def test_a_wrong_byte_is_found_where_a_cluster_was_left_alone(bug, what):
 @pytest.mark.parametrize(("bug", "what"), WRONG_BYTES)
 def test_a_wrong_byte_is_found_at_a_fork(bug, what):
     with own_fleet(bug) as (local, fleet, base):
-        base["m0"].exec("echo saved > /root/note").check()
+        write_with_no_result(base)
         with awaiting_digests(fleet, 2):
             siblings = base.fork(2)
             base.prune()
@@ -57,7 +63,7 @@ def test_a_fork_is_checked_though_its_own_host_never_took_a_digest(bug):
     env = {"COPPICE_PLANT": bug, "COPPICE_REBALANCE": "off"}
     with LocalFleet("2GiB", hosts=2, threads=1, env=env) as local, local.connect() as fleet:
         base = fleet.create("minimal", clock="stepped", host="h0")
-        base["m0"].exec("echo saved > /root/note").check()
+        write_with_no_result(base)
         [sibling] = base.fork(1, hosts=["h1"])
         base.prune()
         eventually(has_origin, "the parent's host has recorded the fork's digest")
@@ -72,14 +78,30 @@ def test_a_fork_is_checked_though_its_own_host_never_took_a_digest(bug):
         eventually(lambda: has_origin() is False, "the digest has gone with its cluster")
 
 
+RESULTS = {
+    "command": lambda cluster: cluster["m0"].exec("echo saved > /root/note").check(),
+    "stream": lambda cluster: cluster["m0"].start("echo saved > /root/note").wait().check(),
+    "advance": lambda cluster: cluster.advance(1),
+}
+
+
+@pytest.mark.parametrize("result", RESULTS)
+def test_a_wrong_byte_is_found_though_the_crash_came_straight_after_a_result(result):
+    with own_fleet("replay.wrong_disk_byte") as (local, _, base):
+        RESULTS[result](base)
+        crash(local)
+        with pytest.raises(coppice.DataLoss, match="diverged"):
+            base["m0"].exec("true")
+
+
 @pytest.mark.xfail(
-    reason="a replay's memory and disks are not checked for the last seconds before a crash",
+    reason="a replay's memory and disks are not checked for the last seconds after the last result",
     raises=pytest.fail.Exception,
     strict=False,
 )
-def test_a_wrong_byte_is_found_though_the_crash_came_straight_after_an_answer():
+def test_a_wrong_byte_is_found_though_the_crash_came_straight_after_some_output():
     with own_fleet("replay.wrong_disk_byte") as (local, _, base):
-        base["m0"].exec("echo saved > /root/note").check()
+        write_with_no_result(base)
         crash(local)
         with pytest.raises(coppice.DataLoss, match="diverged"):
             base["m0"].read("/root/note")

@@ -11,8 +11,6 @@
 namespace coppice::api {
 namespace {
 
-// A cluster that is stalled within a step cannot be cut.
-constexpr std::chrono::seconds kLongestWaitForDigest{10};
 constexpr std::chrono::milliseconds kLookForStallEvery{500};
 constexpr int kMostStalledLooks = 10;
 
@@ -96,7 +94,7 @@ absl::Status CheckAgainstFirstRun(Host& host, const ResidentPtr& cluster, const 
                                   const Replayer::StillWanted& still_wanted) {
   const tree::PositionKey moment = tree::KeyOf(cut.position);
   DigestTrail& trail = cluster->digests();
-  if (!trail.FirstFrom(moment)) host.digester.AwaitDigests({&cluster, 1}, kLongestWaitForDigest);
+  if (!trail.FirstFrom(moment)) host.digester.AwaitDigests({&cluster, 1});
   std::optional<tree::PagesDigest> next = trail.FirstFrom(moment);
   if (!next) return absl::UnavailableError("no digest could be taken of its present");
   next = DigestOfNextCheckpoint(host, *cluster, moment, tree::KeyOfDigest(*next)).value_or(*next);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/fault_point.h"
 #include "host/clusters/residents.h"
 
 namespace coppice {
@@ -21,6 +22,7 @@ constexpr size_t kMaxQueuedForks = 16;
 constexpr auto kQuietPeriod = 5s;
 // For a cluster that is never quiet.
 constexpr auto kLongestDelay = 60s;
+constexpr auto kLongestWait = 10s;
 
 }  // namespace
 
@@ -148,9 +150,9 @@ bool PageDigester::IsCovered(const Resident& cluster) {
   return horizon.ok() && horizon->has_digest() && KeyOfDigest(horizon->digest()) == position;
 }
 
-void PageDigester::AwaitDigests(std::span<const ResidentPtr> clusters,
-                                WallClock::duration longest_wait) {
-  const WallClock::time_point until = WallClock::now() + longest_wait;
+void PageDigester::AwaitDigests(std::span<const ResidentPtr> clusters) {
+  if (BugPlanted("host.answer_before_journal")) return;  // A digest would record the position.
+  const WallClock::time_point until = WallClock::now() + kLongestWait;
   std::vector<tree::PositionKey> positions;
   for (const ResidentPtr& cluster : clusters) positions.push_back(KeyOf(cluster->position()));
   const auto has_one = [&](size_t i) { return clusters[i]->digests().FirstFrom(positions[i]); };

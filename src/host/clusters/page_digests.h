@@ -18,9 +18,10 @@ absl::Status CheckPages(const Waypoint& replayed, const tree::PagesDigest& recor
 // Whether a replay failed because it differed from the first run, and not for want of some data.
 bool HasDiverged(const absl::Status& status);
 
-// Records digests of memory and disks in the journal, for replays to check. Hashing takes too long
-// for a fork or a command to wait for it, so it is done in the background, from a held cut: for
-// each fork, and for each cluster once its clients have left it alone for a while.
+// Records digests of memory and disks in the journal, for replays to check. Each is of a held cut.
+// The result of a task or an advance waits for one. A fork must cost the same whatever its parent
+// has written, so its digest is taken in the background, as is that of a cluster that has run on
+// since its last result.
 class PageDigester {
  public:
   PageDigester(tree::Journal& journal, Residents& residents)
@@ -35,7 +36,8 @@ class PageDigester {
 
   // Waits until each cluster has a digest of its position or of a later one, in its trail and in
   // the journal's queue. Any that fail are left out, and any that take too long follow later.
-  void AwaitDigests(std::span<const ResidentPtr> clusters, WallClock::duration longest_wait);
+  // The wait has a limit since a cluster that is stalled within a step cannot be cut.
+  void AwaitDigests(std::span<const ResidentPtr> clusters);
 
   uint64_t recorded() const { return recorded_; }
 
