@@ -257,6 +257,22 @@ def test_a_host_that_is_renamed_does_not_wait_for_its_former_name(local):
             cluster.protect()
 
 
+def test_a_host_whose_folder_began_as_a_copy_of_anothers_waits_for_the_original(local):
+    etcd, h0 = command_of(local, "etcd0"), command_of(local, "h0")
+    local.json("create", "minimal", "--paused")
+    (local.dir / "hosts/x").mkdir()
+    shutil.copy(local.dir / "hosts/h0/etcd-revision", local.dir / "hosts/x")
+    with joined(local, "x"):
+        kill(local, "etcd0", "h0")
+    peer_port_taken(etcd_addresses(local.dir)[0]).close()
+    x = [each.replace("=h0", "=x").replace("hosts/h0", "hosts/x") for each in h0]
+    with started_alone(local, etcd), subprocess.Popen(x, stdout=subprocess.PIPE, text=True) as host:
+        assert host.stdout
+        said = next(line for line in host.stdout if "serves on" in line or "Start h0" in line)
+        host.kill()
+    assert "Start h0" in said, "x went on without h0"
+
+
 def test_a_host_stays_alive_though_a_lease_that_it_gave_up_arrives_late(local):
     def lease() -> int:
         members = etcd_addresses(local.dir)

@@ -289,8 +289,10 @@ absl::Status Witness::CheckWithOtherHosts(Etcd& etcd, const Memory& known, uint6
     return CheckWithOtherHosts(etcd, known, term);
   }
 
-  // The folder of a host that was renamed still has what that one remembered.
-  const std::string& former_name = known.own.host;
+  // The folder of a host that was renamed still has what that one remembered. Once it has been
+  // registered under its new name, it may be a copy, whose original has gone on.
+  const bool is_registered = FindIn(now, keys::Of(keys::kHosts, host_)) != nullptr;
+  const std::string former_name = is_registered ? host_ : known.own.host;
   std::vector<std::string> awaited = HostsYetToCheck(now);
   std::erase(awaited, host_);
   std::erase(awaited, former_name);
