@@ -243,6 +243,16 @@ def test_a_repair_that_fails_stays_owed(disk, rng, ending):
         assert cluster["m0"].read("/root/file") == data
 
 
+def test_doctor_reports_a_lone_host_that_has_started_without_its_store():
+    with own_fleet(1) as (local, fleet):
+        [cluster] = without_past(fleet)
+        cluster["m0"].exec("echo note >/root/note").check()
+        local.down()
+        store_of(local, "h0").rename(local.dir / "unmounted")
+        local.up()
+        eventually(lambda: "yet to repair" in local.run("doctor").stdout, "doctor says so")
+
+
 def test_a_pack_that_is_missing_at_the_start_costs_nothing_once_it_is_back(rng):
     with own_fleet(1) as (local, fleet):
         [cluster] = without_past(fleet)
