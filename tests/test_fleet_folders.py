@@ -12,7 +12,7 @@ from subprocess import PIPE, STDOUT
 
 import pytest
 from failing_disk import FailingDisk
-from outages import etcd_addresses, etcdctl, free_address, kill, log_of, pid_of, running
+from outages import connect_to, etcd_addresses, etcdctl, free_address, kill, log_of, pid_of, running
 from waiting import PATIENCE_S, eventually
 
 from coppice.local import PROGRAM, LocalFleet
@@ -177,6 +177,19 @@ def test_down_succeeds_if_the_host_that_had_died_owns_nothing():
         local.json("prune", local.json("create", "minimal", "--paused")["id"])
         kill(local, "h0")
         local.down()
+
+
+def test_a_host_stops_cleanly_though_its_clusters_are_pruned_meanwhile(tmp_path):
+    disk = FailingDisk(tmp_path)
+    with LocalFleet("2GiB", 2, 1, disk.env) as local, connect_to(local, "h1", PATIENCE_S) as fleet:
+        group = fleet.create("minimal", clock="stepped", host="h1").fork(6, hosts=["h0"])
+        group.exec("echo note >/root/note", "m0")  # More of them than it checkpoints at once.
+        with disk.failing("sync", "delay", local.dir / "hosts/h0/store"):
+            os.kill(pid_of(local, "h0"), signal.SIGTERM)
+            eventually(lambda: "checkpointing every" in log_of(local, "h0"), "it has begun")
+            group.prune()
+        eventually(lambda: not running(pid_of(local, "h0")), "h0 has stopped")
+        assert not (local.dir / "hosts/h0/running").exists(), log_of(local, "h0")
 
 
 def test_a_host_does_not_join_another_fleet_with_its_store():

@@ -343,8 +343,10 @@ absl::Status Checkpointer::StopAndTakeAll() {
   InParallel(kParallelAtShutdown, [&](size_t) {
     while (next < clusters.size()) {
       const ResidentPtr& cluster = clusters[next++];
-      if (!IsCurrent(*cluster))
-        status.Update(TakeDespiteDamage(cluster->id(), engine::Control::PAUSE));
+      if (IsCurrent(*cluster)) continue;
+      const absl::Status taken = TakeDespiteDamage(cluster->id(), engine::Control::PAUSE);
+      // One that has been pruned meanwhile needs none.
+      if (!absl::IsNotFound(journal_.Get(cluster->id()).status())) status.Update(taken);
     }
   });
   return status;
