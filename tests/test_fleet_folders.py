@@ -134,6 +134,14 @@ def test_a_fleet_whose_only_member_has_a_new_port_can_grow():
         assert count_members(local) == 3
 
 
+def test_a_host_that_ran_while_etcd_grew_does_without_its_first_member():
+    with LocalFleet("1GiB", threads=1) as local, local.connect() as fleet:
+        cluster = fleet.create("minimal", paused=True)
+        local.json("up", "--etcd-members=3")
+        kill(local, "etcd0")
+        cluster.protect()
+
+
 def test_down_fails_if_etcd_cannot_start_to_record_the_checkpoints():
     with LocalFleet("1GiB", threads=1) as local:
         kill(local, "etcd0")

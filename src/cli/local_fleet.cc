@@ -4,7 +4,9 @@
 
 #include <algorithm>
 #include <csignal>
+#include <fstream>
 #include <map>
+#include <utility>
 
 #include "base/file.h"
 #include "base/open_file.h"
@@ -48,6 +50,23 @@ bool HasStoppedCleanly(const fs::path& folder, const Daemon& host, pid_t pid) {
   const fs::path mark = folder / "hosts" / host.name() / kRunningMark;
   return ReadFile(mark).value_or("") != std::to_string(pid) &&
          host.LogTail(1).find(R"("level":"error")") == std::string::npos;
+}
+
+// A host learns etcd's members only from its command line.
+bool KnowsFewerMembers(const Daemon& host, size_t count) {
+  std::ifstream words(fmt::format("/proc/{}/cmdline", host.pid().value_or(0)));
+  for (std::string word; std::getline(words, word, '\0');) {
+    if (word.starts_with("--etcd=")) return std::cmp_less(std::ranges::count(word, ',') + 1, count);
+  }
+  return false;
+}
+
+// Otherwise the loss of the members that it knows would stop it, though the rest have a quorum.
+void StopToLearnOfMembers(const Daemon& host) {
+  Progress(fmt::format("Restarting {}, so that it knows etcd's new members.", host.name()));
+  host.Signal(SIGTERM);
+  host.Signal(SIGCONT);
+  if (!host.AwaitExit(120s)) host.Kill();  // Its clusters are then replayed.
 }
 
 // It may, if etcd cannot tell.
@@ -309,8 +328,13 @@ absl::Status LocalFleet::Start(tree::LocalEtcd::Leave leave, Attempt& attempt) {
   std::vector<Daemon> daemons;
   for (const Host& host : hosts_) {
     Daemon& daemon = daemons.emplace_back(DaemonOf(host));
-    if (daemon.pid()) continue;
-    attempt.started_hosts.push_back(daemon);
+    if (!daemon.pid()) {
+      attempt.started_hosts.push_back(daemon);
+    } else if (KnowsFewerMembers(daemon, etcd_.size())) {
+      StopToLearnOfMembers(daemon);
+    } else {
+      continue;
+    }
     std::vector<std::string> command = {fs::read_symlink("/proc/self/exe"),
                                         "host",
                                         "--name=" + host.name,
