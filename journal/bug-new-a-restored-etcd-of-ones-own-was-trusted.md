@@ -11,6 +11,8 @@ A running host that has lost touch with etcd also checks again before it trusts 
 
 Entries that make no revision, such as grants of leases, blur the sign. It lasts until the restored member has taken as many as there were entries before the last check, and revisions since. Hosts check before they take a lease.
 
-**The test.** `test_old_etcd.py: coppice_does_not_start_its_member`. None shows the rule for a running host.
+At first only checks of the present term were voided. A tester of this fix restarted the member until it came to the term of the backup, whose checks then passed. Now all are.
+
+**The tests.** `test_old_etcd.py: coppice_does_not_start_its_member` and `term_of_its_backup`. None shows the rule for a running host.
 
 **What it costs.** The key `coppice/checked-index`, and one more call in each check of a lone member.

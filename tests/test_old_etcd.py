@@ -155,6 +155,22 @@ def test_hosts_wait_on_a_restored_database_though_coppice_does_not_start_its_mem
             host.kill()
 
 
+def test_hosts_still_wait_once_a_restored_member_has_come_to_the_term_of_its_backup(
+    local, tmp_path
+):
+    etcd, h0 = command_of(local, "etcd0"), command_of(local, "h0")
+    kill(local, "etcd0")
+    local.up()
+    restore_with_etcdctl(local, tmp_path)
+    for _ in range(2):
+        peer_port_taken(etcd_addresses(local.dir)[0]).close()
+        with started_alone(local, etcd), subprocess.Popen(h0, stdout=subprocess.PIPE) as host:
+            assert host.stdout
+            said = next(line for line in host.stdout if b"serves on" in line or b"Start x" in line)
+            host.kill()
+        assert b"Start x" in said, "h0 went on without x"
+
+
 def test_after_the_only_member_restarts_hosts_wait_for_one_that_is_down_unless_told_not_to(local):
     with local.connect() as fleet, local.connect(patience=0) as impatient:
 

@@ -90,18 +90,19 @@ std::vector<std::string> HostsYetToCheck(const Etcd::Snapshot& now) {
   return hosts;
 }
 
-// A host whose check seems to be of the snapshot's term, but is from before `etcdctl snapshot
-// restore`, which begins the terms and the log again. It keeps the revisions, and otherwise each of
-// those takes an entry of the log. `committed_index` must have been read after the snapshot.
+// A host whose check may pass for one of this term or a later one, but is from before `etcdctl
+// snapshot restore`. That begins the terms and the log again, and keeps the revisions, each of
+// which otherwise takes an entry of the log. `committed_index` must have been read after the
+// snapshot.
 std::optional<std::string> FindCheckBeforeRestore(Etcd::Snapshot now, int64_t committed_index) {
   const KeyValue* then = FindIn(now, keys::kCheckedIndex);
   if (then == nullptr ||
       committed_index - std::atoll(then->value().c_str()) >= now.revision - then->mod_revision()) {
     return std::nullopt;
   }
-  const std::string term = std::to_string(std::exchange(now.term, 0));
+  now.term = 0;
   for (const std::string& name : HostsYetToCheck(now)) {
-    if (FindIn(now, keys::Of(keys::kChecked, name))->value() == term) return name;
+    if (FindIn(now, keys::Of(keys::kChecked, name))->value() != kNoTerm) return name;
   }
   return std::nullopt;
 }
