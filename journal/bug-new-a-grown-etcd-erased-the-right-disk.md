@@ -12,6 +12,8 @@ though a lone member comes to the same term again from an old disk.
 **The fix.** `LocalFleet::StartEtcd` runs each host's `Witness::Check` before any member is added. Under `coppice etcd` the hosts' folders are on other machines, so there only the second rule helps:
 the writes stay in `set-aside-N`, and the hosts go on refusing. Add members only to a fleet that serves.
 
-**The tests.** `test_old_etcd.py: adds_no_member` and `standing_test.cc: TheLogOfALoneVoter`.
+A tester of this fix found that a host which had joined from another folder was not asked. `up` now also refuses on such a host's notice, and waits 10 s for its check, unless it is given `--trust-disk`.
+
+**The tests.** `test_old_etcd.py: adds_no_member`, three cases, and `standing_test.cc: TheLogOfALoneVoter`.
 
 **What it costs.** One read for each host when etcd grows. A member that is put on a backup from before it had peers keeps that as a set-aside folder, of which `doctor` warns.

@@ -171,6 +171,20 @@ def test_hosts_still_wait_once_a_restored_member_has_come_to_the_term_of_its_bac
         assert b"Start x" in said, "h0 went on without x"
 
 
+@pytest.mark.parametrize("x", ["is down", "has left a notice"])
+def test_up_adds_no_member_while_a_host_from_elsewhere_may_miss_writes(local, x):
+    members = etcd_addresses(local.dir)
+    with joined(local, "x"):
+        local.json("create", "minimal", "--paused", "--on=x")
+        kill(local, "h0")
+    if x == "has left a notice":
+        eventually(lambda: etcdctl(local.dir, members, "put", "coppice/tree/rollback/x", ""), x)
+    kill(local, "etcd0")
+    why = "Start x" if x == "is down" else "host x has found"
+    said = local.run("up", "--etcd-members=3").stderr
+    assert "No member was added" in said and why in said
+
+
 def test_after_the_only_member_restarts_hosts_wait_for_one_that_is_down_unless_told_not_to(local):
     with local.connect() as fleet, local.connect(patience=0) as impatient:
 

@@ -6,6 +6,7 @@
 #include <csignal>
 #include <fstream>
 #include <map>
+#include <thread>
 #include <utility>
 
 #include "base/file.h"
@@ -50,6 +51,25 @@ bool HasStoppedCleanly(const fs::path& folder, const Daemon& host, pid_t pid) {
   const fs::path mark = folder / "hosts" / host.name() / kRunningMark;
   return ReadFile(mark).value_or("") != std::to_string(pid) &&
          host.LogTail(1).find(R"("level":"error")") == std::string::npos;
+}
+
+// Hosts that joined from other folders tell through etcd whether a lone member has their writes.
+absl::Status AskOtherHosts(tree::Etcd& etcd, const std::vector<std::string>& own, bool trust_disk) {
+  ASSIGN_OR_RETURN(const auto reader, tree::Witness::Open({}, "", /*has_one_member=*/false));
+  for (const auto end = std::chrono::steady_clock::now() + 10s;;) {
+    ASSIGN_OR_RETURN(std::vector<std::string> awaited, tree::ListAwaitedHosts(etcd));
+    std::erase_if(awaited, [&](const std::string& it) { return std::ranges::count(own, it) > 0; });
+    RETURN_IF_ERROR(reader->Check(etcd));  // For their notices.
+    if (awaited.empty() || trust_disk) return absl::OkStatus();
+    if (std::chrono::steady_clock::now() > end) {
+      return absl::FailedPreconditionError(
+          fmt::format("only {0} may be able to tell if etcd's disk is an old one. Start {0}, and "
+                      "then `up` again. If you cannot, and you know that the disk was not "
+                      "restored, give --trust-disk",
+                      fmt::join(awaited, " and ")));
+    }
+    std::this_thread::sleep_for(100ms);
+  }
 }
 
 // A host learns etcd's members only from its command line.
@@ -281,7 +301,9 @@ absl::Status LocalFleet::GrantEtcd(const Wishes& wishes) {
 absl::Status LocalFleet::StartEtcd(std::span<tree::LocalEtcd> members,
                                    tree::LocalEtcd::Leave leave) const {
   const auto check_lone = [&](tree::Etcd& etcd) {
+    std::vector<std::string> own;
     for (const Host& host : hosts_) {
+      own.push_back(host.name);
       const fs::path file = folder_ / "hosts" / host.name / kWitness;
       const auto witness = tree::Witness::Open(file, host.name, /*has_one_member=*/false);
       if (!witness.ok()) continue;  // Its host will say why, and the others may need the members.
@@ -293,7 +315,7 @@ absl::Status LocalFleet::StartEtcd(std::span<tree::LocalEtcd> members,
                       "writes that it lacks, remove {}.",
                       host.name, std::string(verdict.message()), file.string()));
     }
-    return absl::OkStatus();
+    return WithContext(AskOtherHosts(etcd, own, leave.trust_disk), "No member was added");
   };
   return tree::LocalEtcd::StartAll(members, Daemon::Lifetime::kIndependent, leave, Progress,
                                    check_lone);
