@@ -10,4 +10,7 @@
 
 **Test.** `test_waiting_calls.py: while_a_host_is_silent`. It fails without the fix.
 
-**Cost.** A waiting fork that names a host which then dies raises `Unavailable` only after its `wait`. A fork that arrives during the silence still has no place until that is over.
+**Cost.** A fork that arrives during the silence still has no place until that is over.
+
+**A bug that the fix caused.** A fork that named a dead host kept its place too, and so closed its other hosts for its whole `wait`. Found by a tester of this fix.
+It now leaves the queue as `Unavailable` once a host that it names has lost its lease. The test is `for_a_lost_host`, which failed before.

@@ -427,6 +427,21 @@ def test_a_fork_that_waited_on_a_host_that_has_died_holds_nobody_back(
         local.up()
 
 
+def test_a_fork_that_waits_for_a_lost_host_leaves_the_queue(local, fleet, base, fillers):
+    settings = {"hosts": ["h1", "h2"]}
+    request = api.ForkRequest(cluster=base.id, count=8, wait_us=10**9, settings=settings)
+    fork: Any = fleet._connection._channel(base._record.host_address).methods["Fork"]
+    waiting = fork.future(request)
+    eventually(lambda: waiting_on(fleet) == [1, 0, 0], "it waits")
+    kill(local, "h2")
+    try:
+        assert "did not answer" in waiting.exception(PATIENCE_S).details()
+        assert waiting_on(fleet)[0] == 0
+    finally:
+        waiting.cancel()
+        local.up()
+
+
 def test_a_fork_that_waits_for_one_host_keeps_others_off_that_host_only(
     fleet, base, fillers, threads
 ):

@@ -38,7 +38,12 @@ bool ForkQueue::Place::AwaitNextAttempt(const absl::Status& outcome, Call& call)
   const WallClock::time_point now = WallClock::now();
   const std::optional<Retry> retry = RetryOf(outcome);
   // Its client would send it again, but meanwhile later forks would take the room that it needs.
-  const bool keeps_place = WasForSilence(outcome) && queue_.waiting_.contains(ticket_);
+  // One that names a host which has lost its lease may never be served, and holds nobody back.
+  const bool has_its_hosts = queue_.journal_.Read([&](const tree::Tree& tree) {
+    return std::ranges::all_of(fork_.hosts, [&](const auto& host) { return tree.IsAlive(host); });
+  });
+  const bool keeps_place =
+      WasForSilence(outcome) && has_its_hosts && queue_.waiting_.contains(ticket_);
   if (!(retry ? retry->could_fit : keeps_place) || is_last_attempt()) return false;
 
   // The parent may have left during the first attempt, when the fork was not here to be told.
