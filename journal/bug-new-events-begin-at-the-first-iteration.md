@@ -13,6 +13,8 @@ So the call blocks, on a connection of its own. If no host has answered in a sec
 
 A host of an earlier release cannot tell its revision. Through one, the stream still begins at its first iteration.
 
+A tester of the fixes found that the stream could then go to a host that had started later, and begin with a needless `missed`. It now goes to the one that told the revision.
+
 ## The tests
 `test_a_change_between_the_call_and_the_first_iteration_is_told` in `tests/test_event_gaps.py`, and the one after it.
 

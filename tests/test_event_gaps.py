@@ -189,3 +189,10 @@ def test_under_asyncio_such_a_change_is_told_or_said_to_be_missed(
     monkeypatch.setattr("coppice.aio.runtime._LONGEST_BLOCK_S", block_s, raising=False)
     cluster = fleet.create("minimal", paused=True)
     assert asyncio.run(main()) == first
+
+
+def test_under_asyncio_a_stream_goes_to_the_host_that_told_its_start(local, monkeypatch):
+    monkeypatch.setattr("coppice.aio.runtime._LONGEST_BLOCK_S", PATIENCE_S)
+    watcher = coppice.aio.connect(local.dir)
+    watcher.events()
+    assert watcher._connection._last_answered in FleetFolder(local.dir).endpoints()

@@ -65,7 +65,10 @@ def latest_revision(connection: Any) -> int | None:
         suppress(errors.DeadlineExceeded, errors.Unavailable),
     ):
         twin._last_answered = connection._last_answered
-        return twin.latest_revision()
+        revision = twin.latest_revision()
+        # Another host, if it started later, would not remember that revision.
+        connection._last_answered = twin._last_answered
+        return revision
     return None
 
 
