@@ -8,6 +8,8 @@ Found by a tester of the clients, in a machine with no `stat`, and in a rescue b
 ## The cause and the fix
 Any failure of `stat` was taken for a missing file. It is now `TaskFailed`. Both clients passed `--hard-dereference`, and now do so only to GNU tar.
 
+The shell alone tells the two apart, since a tester of the fixes found that a missing `grep` was taken for BusyBox.
+
 ## The tests
 `test_a_folder_downloads_from_a_rescue_boot` and `test_only_a_missing_file_is_not_found` in `tests/test_folders.py`.
 

@@ -309,3 +309,10 @@ def test_cp_ends_its_tar_at_the_deadline(local, fleet, tmp_path):
     env = {"PATH": f"{tmp_path}:{os.environ['PATH']}"}
     assert "deadline" in local.run("cp", "--deadline=3s", tmp_path, target, env=env).stderr
     assert not (tmp_path / "tar.ended").exists()
+
+
+def test_a_machine_without_grep_sends_its_hard_links(fleet, copy, tmp_path):
+    cluster = fleet.create("minimal", "stepped")
+    cluster["m0"].exec("rm /usr/bin/grep; echo one >/srv/a; ln /srv/a /srv/b").check()
+    copy(cluster, "/srv", tmp_path)
+    assert [(tmp_path / name).read_text() for name in "ab"] == ["one\n"] * 2

@@ -40,12 +40,12 @@ constexpr char kFarFuture[] = "--mtime=@1099511627776";
 // proc, cgroup, cgroup2, debugfs, securityfs and tracefs.
 // GNU tar exits with 1 if a file changed as it was read, which logs do all the time.
 constexpr char kPack[] = R"sh(cd -P -- "$0/" || exit
-    if find . -type d -exec stat -fc %t {} + 2>/dev/null |
-        grep -qxE '9fa0|27e0eb|63677270|64626720|73636673|74726163'; then
+    case $(find . -type d -exec stat -fc '<%t>' {} + 2>/dev/null) in
+    *'<9fa0>'*|*'<27e0eb>'*|*'<63677270>'*|*'<64626720>'*|*'<73636673>'*|*'<74726163>'*)
       echo "It has files of no stated size, as in /proc. First copy it there, with cp -r." >&2
-      exit 1
-    fi
-    tar --version 2>&1 | grep -q GNU || exec tar -cf - .
+      exit 1;;
+    esac
+    case $(tar --version </dev/null 2>&1) in *GNU*) ;; *) exec tar -cf - .;; esac
     LC_ALL=C tar -cf - --hard-dereference . || test $? = 1)sh";
 
 // A file with no name. tar reaches it through `path`.
