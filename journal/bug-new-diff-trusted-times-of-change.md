@@ -18,6 +18,8 @@ while the clock was back for a moment. No rule about times can be right, since r
 
 A listing that lacks `/` is a failure, and is named in a note. At most 1 GiB of files in doubt is hashed, and a note tells of the rest. Without that bound, that tester's sparse file of 40 GB had the whole machine time out.
 
+The copies run on while they hash, and a tester of the fixes had files named that a job wrote only then. So a second listing follows. A file whose hashes differ, and whose inode or time has moved, goes into the note instead.
+
 ## The tests
 `test_a_diff_names_a_file_whose_time_does_not_show_its_change` and those after it, in `tests/test_past.py`.
 

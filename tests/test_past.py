@@ -383,3 +383,15 @@ def test_a_diff_names_a_file_that_was_given_the_time_of_the_image(fleet):
             syscall(112, 0, $now = pack("qq", $now + 1, 0))"""
         each["m0"].exec(["perl", "-e", script]).check()
     assert "m0:/etc/issue" in left.diff(right, files=True).files
+
+
+def test_a_diff_does_not_name_a_file_that_is_written_only_while_it_looks(fleet):
+    parent = fleet.create("minimal", "stepped")
+    # The latest files are hashed first. The job waits until the large one is.
+    parent["m0"].exec("echo same >/srv/old; sleep 2; truncate -s 99M /srv/large; sleep 3").check()
+    left, right = parent.fork(2)
+    job = "until ls -l /proc/*/fd | grep -q /srv/large; do sleep 0.02; done; echo late >/srv/old"
+    left["m0"].exec(f"({job}) >/dev/null 2>&1 &").check()
+    diff = left.diff(right, files=True)
+    assert "m0:/srv/old" not in diff.files
+    assert any("written meanwhile" in each for each in diff.caveats)

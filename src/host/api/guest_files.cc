@@ -29,7 +29,11 @@ constexpr char kListing[] = R"sh(
     -o -printf 'O%y,%m,%U,%G  %p\0'
   find / -xdev -type f -newerct "@$1" -exec md5sum -z {} +
   true)sh";
-constexpr char kHashing[] = "xargs -0 md5sum -z 2>/dev/null; true";
+// The guest runs on meanwhile, so a second listing shows which files are still as they were.
+constexpr char kHashing[] = R"sh(
+  exec 2>/dev/null; xargs -0 md5sum -z
+  find / -xdev -type f -printf 'S%i %C@  %p\0'
+  true)sh";
 
 struct GuestFile {
   std::string facts;  // Its kind, mode, owner and size, or where it leads.
@@ -37,6 +41,7 @@ struct GuestFile {
   // Only of a regular file.
   std::string inode;
   std::string change_time;
+  bool is_steady = false;  // After kHashing, it had the same inode and time.
 };
 
 using Listing = std::map<std::string, GuestFile>;  // By path.
@@ -45,8 +50,16 @@ void AddRecords(const std::string& output, Listing& listing) {
   for (const absl::string_view record : absl::StrSplit(output, '\0')) {
     const size_t gap = record.find("  /");
     if (gap == absl::string_view::npos) continue;
-    GuestFile& file = listing[std::string(record.substr(gap + 2))];
+    const std::string path(record.substr(gap + 2));
     const std::string told(record.substr(0, gap));
+    if (told.starts_with('S')) {
+      if (const auto found = listing.find(path); found != listing.end()) {
+        GuestFile& file = found->second;
+        file.is_steady = told == fmt::format("S{} {}", file.inode, file.change_time);
+      }
+      continue;
+    }
+    GuestFile& file = listing[path];
     const std::vector<std::string> words = absl::StrSplit(told, absl::MaxSplits(' ', 2));
     if (told.starts_with('F') && words.size() == 3) {
       file = {.facts = words[0], .inode = words[1], .change_time = words[2]};
@@ -94,6 +107,19 @@ std::string PathsInDoubt(const Listing& first, const Listing& second,
   return paths;
 }
 
+// A hash from after a later write says nothing of the cut. Such files are added to `unchecked`.
+void DropLateHashes(const std::string& paths, std::array<Listing, 2>& listings,
+                    std::vector<std::string>& unchecked) {
+  for (const absl::string_view piece : absl::StrSplit(paths, '\0', absl::SkipEmpty())) {
+    const std::string path(piece);
+    GuestFile& first = listings[0][path];
+    GuestFile& second = listings[1][path];
+    if (first.hash == second.hash || (first.is_steady && second.is_steady)) continue;
+    first.hash = second.hash = "";
+    unchecked.push_back(path);
+  }
+}
+
 void Compare(const std::string& machine, const Listing& first, const Listing& second,
              v1::DiffReply& reply) {
   std::map<std::string_view, const char*> changes;
@@ -139,6 +165,7 @@ bool Succeeded(const CommandResult& result) {
 struct MachineFiles {
   std::array<Listing, 2> listings;
   std::string failure;  // Why they could not be listed.
+  std::string paths_in_doubt;
   std::vector<std::string> unchecked;
 };
 
@@ -208,6 +235,7 @@ absl::Status CompareGuestFiles(Host& host, std::span<const Compared, 2> pair, v1
     std::string paths = Blocking(
         [&] { return PathsInDoubt(files.listings[0], files.listings[1], files.unchecked); });
     if (paths.empty()) continue;
+    files.paths_in_doubt = paths;
     scripts.emplace_back(Script(entry.first, kHashing))
         .mutable_start()
         ->set_input(std::move(paths));
@@ -215,13 +243,15 @@ absl::Status CompareGuestFiles(Host& host, std::span<const Compared, 2> pair, v1
   RETURN_IF_ERROR(Ask(host, copies, scripts, machines, call));
 
   return Blocking([&] {
-    for (const auto& [index, files] : machines) {
+    for (auto& [index, files] : machines) {
       const std::string& machine = first.machines(static_cast<int>(index));
       if (files.failure.empty()) {
+        DropLateHashes(files.paths_in_doubt, files.listings, files.unchecked);
         Compare(machine, files.listings[0], files.listings[1], reply);
         if (files.unchecked.empty()) continue;
         reply.add_caveats(
-            fmt::format("{} files of {}, such as {}, were too large to hash, and may differ too",
+            fmt::format("{} files of {}, such as {}, were too large to hash or were written "
+                        "meanwhile, and may differ too",
                         files.unchecked.size(), machine, PrintableText(files.unchecked[0])));
       } else {
         reply.add_caveats(
