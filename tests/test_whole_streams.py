@@ -253,3 +253,7 @@ def test_a_download_into_a_full_pipe_shows_that_its_client_lives(fleet, tmp_path
             assert has_sent.wait(PATIENCE_S)
             assert len(reader.read()) == 20 << 20
         download.result()
+
+
+def test_a_terminals_lines_come_without_their_ends(base):
+    assert list(base["m0"].start("echo a; echo b", terminal=(24, 80)).lines()) == ["a", "b"]

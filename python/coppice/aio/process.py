@@ -229,6 +229,8 @@ class Process:
                     return self._take_unread().stdout.decode(errors="replace") or None
             line = self._unread_stdout[:end]
             del self._unread_stdout[: end + 1]
+            if self._on_terminal:
+                line = line.removesuffix(b"\r")
             return line.decode(errors="replace")
 
     async def _send(self, **fields: Any) -> api.SendReply:
