@@ -316,3 +316,10 @@ def test_a_machine_without_grep_sends_its_hard_links(fleet, copy, tmp_path):
     cluster["m0"].exec("rm /usr/bin/grep; echo one >/srv/a; ln /srv/a /srv/b").check()
     copy(cluster, "/srv", tmp_path)
     assert [(tmp_path / name).read_text() for name in "ab"] == ["one\n"] * 2
+
+
+def test_a_link_that_begins_with_a_dot_stays_inside(fleet, copy, tmp_path):
+    cluster = fleet.create("minimal", "stepped")
+    cluster["m0"].exec("mkdir d; ln -s ./../a d/in; ln -s ./../../a d/out", cwd="/srv").check()
+    copy(cluster, "/srv", tmp_path)
+    assert os.listdir(tmp_path / "d") == ["in"]

@@ -23,9 +23,13 @@ namespace fs = std::filesystem;
 
 // It may climb, through the real folders that it lies in, and then only descend. A later ".." would
 // climb from wherever another link had led.
-bool StaysInside(const fs::path& link, const fs::path& target) {
+bool StaysInside(const fs::path& link, const fs::path& text) {
+  fs::path target;
+  for (const fs::path& part : text) {
+    if (part != ".") target /= part;
+  }
   const auto descent = std::ranges::find_if(target, [](auto& part) { return part != ".."; });
-  return target.is_relative() && !target.empty() &&
+  return text.is_relative() && !text.empty() &&
          std::find(descent, target.end(), "..") == target.end() &&
          std::distance(target.begin(), descent) < std::distance(link.begin(), link.end());
 }
