@@ -121,3 +121,11 @@ def test_nonsense_is_refused_and_the_server_carries_on(local):
     assert [each["error"]["code"] for each in refusals] == [-32700, -32600, -32601]
     assert (pong, done.returncode) == ({"jsonrpc": "2.0", "id": 2, "result": {}}, 0)
     assert "Choose from bad-deploy" in local.run("mcp", "--task=typo").stderr
+
+
+def test_a_link_that_is_made_slow_is_no_longer_cut(local, fleet):
+    cluster = fleet.create("minimal", "stepped")
+    with connect(local, "--patience=120") as client:
+        for state in "cut", "slow":
+            client.call("set_link", cluster=cluster.id, machine="m1", state=state)
+    assert {(each.partitioned, each.delay > 0) for each in cluster.faults()} == {(False, True)}

@@ -105,12 +105,12 @@ class FleetTools:
         target = self._fleet.get(cluster)
         if state == "cut":
             target.partition([machine])
-        elif state == "slow":
+            return "Done."
+        target.heal(machine)  # Faults add up, whereas a state replaces the last.
+        if state == "slow":
             target.delay(machine, seconds=delay)
         elif state == "lossy":
             target.drop(machine, rate=loss)
-        else:
-            target.heal(machine)
         return "Done."
 
     def power(self, cluster: str, machine: str, action: Literal["off", "cycle"]) -> str:
