@@ -266,6 +266,7 @@ MUTANTS = {
         "if (call.method.empty())",
         "test_operations.py counted_once",
     ),
+    # It survives: the move voids the pause's attempt, and the retry waits for the new owner.
     "launch-with-old-settings": Mutant(
         "src/host/clusters/residents.cc",
         "Launch({&cluster, 1}, now.settings(),",
