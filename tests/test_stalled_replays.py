@@ -1,9 +1,11 @@
 """A replay that nobody wants any more is ended, even if the engine has stalled it."""
 
+import re
+
 import probe
 import pytest
 from host_meter import MIB, HostMeter
-from outages import Wire, free_address, joined, kill
+from outages import Wire, free_address, joined, kill, log_of
 from small_disk import fill_up, on_a_small_disk
 from waiting import PATIENCE_S, eventually
 
@@ -36,6 +38,18 @@ def test_a_fork_of_the_past_ends_at_its_deadline_and_a_recovery_with_a_prune():
         eventually(lambda: reserved_bytes(fleet) > 0, "a replay has begun")
         fleet.list().prune()
         eventually(lambda: reserved_bytes(fleet) == 0, "the recovery has been dropped")
+
+
+def test_a_replay_that_nobody_waits_for_begins_with_short_parts():
+    """A client that comes hastens only the next part, and a busy host starves the one under way."""
+    with LocalFleet("2GiB", threads=1) as local, local.connect() as fleet:
+        cluster = fleet.create("minimal", paused=True)
+        cluster.advance(0.2)
+        kill(local, "h0")
+        local.up()
+        eventually(lambda: f"recovered {cluster.id}" in log_of(local, "h0"), "it is recovered")
+        parts = re.findall(rf"ran {cluster.id} unasked in (\d+) parts", log_of(local, "h0"))
+        assert sum(map(int, parts)) >= 5
 
 
 def test_an_heir_drops_its_early_replays_when_the_owner_answers_again():

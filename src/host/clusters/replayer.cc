@@ -463,7 +463,10 @@ absl::StatusOr<Waypoint> Replayer::Play(const Segment& segment, Waypoint from, c
 absl::Status Replayer::RunInTurns(Resident& scratch, const Segment& segment, tree::Position at,
                                   const tree::Position& stop, const Goal& goal, uint64_t end_ns) {
   ReplayQueue::Place place(queue_, goal.cluster, end_ns - at.instant_ns());
-  for (uint64_t turn_ns = kFirstTurnNs;;) {
+  // A part that nobody waits for gets little time on a busy host, and a client that comes meanwhile
+  // hastens only the next one.
+  const bool began_unasked = !place.is_asked_for();
+  for (uint64_t turn_ns = began_unasked ? kShortestTurnNs : kFirstTurnNs, parts = 1;; ++parts) {
     place.Await(end_ns - at.instant_ns());
     RETURN_IF_ERROR(CheckWanted(journal_, goal));
     const bool is_last = stop.instant_ns() <= at.instant_ns() + turn_ns;
@@ -483,6 +486,7 @@ absl::Status Replayer::RunInTurns(Resident& scratch, const Segment& segment, tre
     manner.set_roughly(!is_last);
     const WallClock::time_point began = WallClock::now();
     ASSIGN_OR_RETURN(at, RunTo(scratch, inputs, until, manner));
+    if (is_last && began_unasked) spdlog::info("ran {} unasked in {} parts", goal.cluster, parts);
     if (is_last) return absl::OkStatus();
     turn_ns =
         WallClock::now() - began < kTurn ? 2 * turn_ns : std::max(turn_ns / 2, kShortestTurnNs);
