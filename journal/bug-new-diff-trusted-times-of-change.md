@@ -20,6 +20,8 @@ A listing that lacks `/` is a failure, and is named in a note. At most 1 GiB of 
 
 The copies run on while they hash, and a tester of the fixes had files named that a job wrote only then. So a second listing follows. A file whose hashes differ, and whose inode or time has moved, goes into the note instead.
 
+That tester also had a busy guest time out in the hashing, which lost the whole listing. Hashing now stops after 80 guest seconds, and the note tells of the files that it did not reach.
+
 ## The tests
 `test_a_diff_names_a_file_whose_time_does_not_show_its_change` and those after it, in `tests/test_past.py`.
 

@@ -395,3 +395,14 @@ def test_a_diff_does_not_name_a_file_that_is_written_only_while_it_looks(fleet):
     diff = left.diff(right, files=True)
     assert "m0:/srv/old" not in diff.files
     assert any("written meanwhile" in each for each in diff.caveats)
+
+
+def test_a_diff_names_what_it_can_though_older_files_take_too_long_to_hash(fleet):
+    parent = fleet.create("minimal", "stepped")
+    slow = '#!/bin/sh\ncase "$*" in */etc/issue*) sleep 999;; esac; exec /usr/bin/md5sum "$@"'
+    parent["m0"].write("/usr/local/bin/md5sum", slow, 0o755)
+    left, right = parent.fork(2)
+    left["m0"].exec("echo 1 >/root/file").check()
+    diff = left.diff(right, files=True)
+    assert diff.files.get("m0:/root/file") == "removed" and "m0:/etc/issue" not in diff.files
+    assert any("may differ too" in each for each in diff.caveats)

@@ -1,6 +1,7 @@
 // Which of their guests' files two clusters differ in. Only a guest's own kernel knows: what was
 // written lately is in its memory and not yet on its disk. So throwaway copies of both are asked.
 
+#include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 
 #include <map>
@@ -30,8 +31,9 @@ constexpr char kListing[] = R"sh(
   find / -xdev -type f -newerct "@$1" -exec md5sum -z {} +
   true)sh";
 // The guest runs on meanwhile, so a second listing shows which files are still as they were.
+// A busy guest may run out of time in the middle of a record, whose path "//" then spoils.
 constexpr char kHashing[] = R"sh(
-  exec 2>/dev/null; xargs -0 md5sum -z
+  exec 2>/dev/null; timeout 80 xargs -0 md5sum -z; printf '//\0'
   find / -xdev -type f -printf 'S%i %C@  %p\0'
   true)sh";
 
@@ -47,9 +49,11 @@ struct GuestFile {
 using Listing = std::map<std::string, GuestFile>;  // By path.
 
 void AddRecords(const std::string& output, Listing& listing) {
-  for (const absl::string_view record : absl::StrSplit(output, '\0')) {
+  const std::string whole_records = output.substr(0, output.rfind('\0') + 1);
+  for (const absl::string_view record : absl::StrSplit(whole_records, '\0')) {
     const size_t gap = record.find("  /");
     if (gap == absl::string_view::npos) continue;
+    if (absl::EndsWith(record, "//")) continue;
     const std::string path(record.substr(gap + 2));
     const std::string told(record.substr(0, gap));
     if (told.starts_with('S')) {
@@ -107,14 +111,16 @@ std::string PathsInDoubt(const Listing& first, const Listing& second,
   return paths;
 }
 
-// A hash from after a later write says nothing of the cut. Such files are added to `unchecked`.
+// A hash from after a later write says nothing of the cut. Such files are added to `unchecked`, as
+// are those that either side had no time for.
 void DropLateHashes(const std::string& paths, std::array<Listing, 2>& listings,
                     std::vector<std::string>& unchecked) {
   for (const absl::string_view piece : absl::StrSplit(paths, '\0', absl::SkipEmpty())) {
     const std::string path(piece);
     GuestFile& first = listings[0][path];
     GuestFile& second = listings[1][path];
-    if (first.hash == second.hash || (first.is_steady && second.is_steady)) continue;
+    const bool has_both = !first.hash.empty() && !second.hash.empty();
+    if (has_both && (first.hash == second.hash || (first.is_steady && second.is_steady))) continue;
     first.hash = second.hash = "";
     unchecked.push_back(path);
   }
@@ -245,7 +251,8 @@ absl::Status CompareGuestFiles(Host& host, std::span<const Compared, 2> pair, v1
   return Blocking([&] {
     for (auto& [index, files] : machines) {
       const std::string& machine = first.machines(static_cast<int>(index));
-      if (files.failure.empty()) {
+      // If only the hashing failed, the listings stand.
+      if (files.failure.empty() || !files.paths_in_doubt.empty()) {
         DropLateHashes(files.paths_in_doubt, files.listings, files.unchecked);
         Compare(machine, files.listings[0], files.listings[1], reply);
         if (files.unchecked.empty()) continue;
