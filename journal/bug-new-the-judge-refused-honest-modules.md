@@ -12,7 +12,7 @@ One rule with a module that is not listed makes all the saved rules doubtful, si
 [iptables.py](../python/coppice/rl/iptables.py) lists the rest of the guest's modules that save only numbers, keywords or quoted text. The names of `hashlimit`'s tables are checked in `/proc`, as `recent`'s are.
 
 The modules that are left out save a name as it is, or need a program or a file that the machine lacks: `bpf`, `connlabel`, `devgroup`, `nfacct`, `osf`, `physdev`, `rateest`, `realm` and `set`.
-A repair that leaves one of those on m3 still earns 0, unless the port is closed without the rules.
+A repair that leaves one of those on m3 still earns 0, unless the port is closed without the rules. That is open, and the last test of `tests/test_iptables.py` is expected to fail.
 
 ## The tests
 The repair "limit rates, and filter texts" in `tests/task_attempts.py`, and seven cases in `tests/test_iptables.py`. One case there was a forged name of a `hashlimit` table, which the text alone no longer shows.

@@ -83,3 +83,8 @@ def test_rules_that_may_let_one_through(lines):
 )
 def test_redirections(rule, redirects):
     assert rules([f"OWN -p tcp -m tcp {rule}"], "nat").may_redirect_to(2323) == redirects
+
+
+@pytest.mark.xfail(reason="its names could forge a rule", raises=AssertionError, strict=True)
+def test_a_sound_rule_may_name_a_bridges_port():
+    assert rules([DROP, "INPUT -m physdev --physdev-in eth0 -j DROP"]).drop_all([SYN])
