@@ -55,3 +55,14 @@ def test_an_export_into_the_current_folder_is_seen_there(local, cluster, tmp_pat
     script = '"$0" export --dir="$1" "$2" . >&2 && ls'
     command = ["sh", "-c", script, local.program, local.dir, cluster.id]
     assert b"cluster.state" in subprocess.check_output(command, cwd=tmp_path)
+
+
+@known("the rename that replaces the file detaches the container's mount")
+def test_a_write_into_a_container_reaches_a_file_that_is_mounted_there(cluster):
+    script = """echo old >/source; touch /mounted
+        unshare -m sh -c 'mount --bind /source /mounted; echo $$ >/pid; exec sleep infinity' >&- &
+        until test -s /pid; do sleep 0.1; done"""
+    machine = cluster["m0"]
+    machine.exec(script).check()
+    machine.write(f"/proc/{int(machine.read('/pid'))}/root/mounted", "new")
+    assert machine.read("/source") == b"new"
