@@ -20,6 +20,9 @@ A host restarted, and recovered a cluster from a standby on another host, fetchi
 
 `tests/test_draining.py`: `test_a_cluster_whose_pages_went_with_its_standbys_host_is_replayed_and_moved`.
 
+A host of 2e434e9 keeps its own behaviour: its drain fails with "lost part of a checkpoint", and says to try again.
+So the rolling upgrade's trial repeats the drain of such a host after that one error, and no other drain.
+
 ## What it costs
 
 Such a move waits for a replay. A standby that fails for a missing blob costs a checkpoint. No format changes.

@@ -2,6 +2,7 @@
 
 import subprocess
 from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import suppress
 from decimal import Decimal
 from pathlib import Path
 
@@ -406,3 +407,12 @@ def test_a_diff_names_what_it_can_though_older_files_take_too_long_to_hash(fleet
     diff = left.diff(right, files=True)
     assert diff.files.get("m0:/root/file") == "removed" and "m0:/etc/issue" not in diff.files
     assert any("may differ too" in each for each in diff.caveats)
+
+
+@pytest.mark.xfail(reason="the time is also that of the fork", raises=AssertionError, strict=True)
+def test_a_fork_at_the_time_of_a_fault_just_before_the_cut_undoes_it_or_is_refused(cluster):
+    cluster.partition(["m0"])
+    [child] = cluster.fork(1)
+    [line] = [each for each in child.history() if each.kind == "partition"]
+    with suppress(coppice.InvalidRequest):
+        assert not child.fork(1, at=line.moment.seconds)[0].faults()
