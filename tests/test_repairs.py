@@ -243,10 +243,10 @@ def test_a_repair_that_fails_stays_owed(disk, rng, ending):
         assert cluster["m0"].read("/root/file") == data
 
 
-def test_doctor_reports_a_lone_host_that_has_started_without_its_store():
+def test_doctor_reports_a_lone_host_that_has_started_without_its_store(rng):
     with own_fleet(1) as (local, fleet):
         [cluster] = without_past(fleet)
-        cluster["m0"].exec("echo note >/root/note").check()
+        cluster["m0"].write("/root/file", rng.randbytes(MIB))  # Too large for etcd to replay.
         local.down()
         store_of(local, "h0").rename(local.dir / "unmounted")
         local.up()
