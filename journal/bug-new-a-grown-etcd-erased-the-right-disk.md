@@ -13,6 +13,7 @@ though a lone member comes to the same term again from an old disk.
 the writes stay in `set-aside-N`, and the hosts go on refusing. Add members only to a fleet that serves.
 
 A tester of this fix found that a host which had joined from another folder was not asked. `up` now also refuses on such a host's notice, and waits 10 s for its check, unless it is given `--trust-disk`.
+The same tester found that a refusal left three addresses in `etcd-endpoints`, so that hosts which then started waited for nobody. The former list is now put back.
 
 **The tests.** `test_old_etcd.py: adds_no_member`, three cases, and `standing_test.cc: TheLogOfALoneVoter`.
 

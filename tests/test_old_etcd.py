@@ -183,6 +183,7 @@ def test_up_adds_no_member_while_a_host_from_elsewhere_may_miss_writes(local, x)
     why = "Start x" if x == "is down" else "host x has found"
     said = local.run("up", "--etcd-members=3").stderr
     assert "No member was added" in said and why in said
+    assert etcd_addresses(local.dir) == members, "x would take the lone member for one of three"
 
 
 def test_after_the_only_member_restarts_hosts_wait_for_one_that_is_down_unless_told_not_to(local):

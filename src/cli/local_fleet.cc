@@ -27,6 +27,7 @@ using namespace std::chrono_literals;
 
 constexpr uint64_t kMinBudgetBytes = 64_MiB;
 
+constexpr char kNoneAdded[] = "No member was added";
 constexpr char kStoppedMark[] = "run/stopped";
 // All that a fleet ever makes in its folder, which may hold the user's own files too.
 constexpr const char* kContents[] = {kDescription, kEndpoints, kEtcdEndpoints, "etcd", "hosts",
@@ -311,11 +312,11 @@ absl::Status LocalFleet::StartEtcd(std::span<tree::LocalEtcd> members,
       if (!tree::IsRollback(verdict)) RETURN_IF_ERROR(verdict);
       if (!absl::IsDataLoss(verdict)) continue;
       return absl::DataLossError(
-          fmt::format("{}: {}. No member was added. Give etcd its latest disk. Only to give up the "
+          fmt::format("{}: {}. {}. Give etcd its latest disk. Only to give up the "
                       "writes that it lacks, remove {}.",
-                      host.name, std::string(verdict.message()), file.string()));
+                      host.name, std::string(verdict.message()), kNoneAdded, file.string()));
     }
-    return WithContext(AskOtherHosts(etcd, own, leave.trust_disk), "No member was added");
+    return WithContext(AskOtherHosts(etcd, own, leave.trust_disk), kNoneAdded);
   };
   return tree::LocalEtcd::StartAll(members, Daemon::Lifetime::kIndependent, leave, Progress,
                                    check_lone);
@@ -344,7 +345,10 @@ absl::Status LocalFleet::Start(tree::LocalEtcd::Leave leave, Attempt& attempt) {
   // An etcd that was running may come to need any of them for its quorum.
   if (attempt.members_to_stop.size() < members.size()) attempt.members_to_stop.clear();
   attempt.etcd = etcd_;
-  RETURN_IF_ERROR(StartEtcd(members, leave));
+  const absl::Status started = StartEtcd(members, leave);
+  // Hosts that were given several addresses would not wait for each other on the lone member.
+  if (std::string(started.message()).find(kNoneAdded) != std::string::npos) attempt.etcd.clear();
+  RETURN_IF_ERROR(started);
 
   attempt.hosts = hosts_;
   std::vector<Daemon> daemons;
