@@ -49,7 +49,9 @@ absl::Status Keep(Etcd& etcd, const fs::path& folder, Place id, const std::strin
     RETURN_IF_ERROR(etcd.Transact(writes.ToRequest()).status());
     ASSIGN_OR_RETURN(fleets, IdInEtcd(etcd, id.key));
   }
-  return own.empty() ? WriteFileAtomically(folder / id.file, fleets) : absl::OkStatus();
+  // Another host may have given etcd an id since this one was let in without.
+  if (fleets.empty() || fleets == own) return absl::OkStatus();
+  return WriteFileAtomically(folder / id.file, fleets);
 }
 
 }  // namespace
