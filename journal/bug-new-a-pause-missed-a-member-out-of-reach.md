@@ -14,6 +14,7 @@ We did not have owners report the advances that they had ended: that misses one 
 **Test.** `test_waiting_calls.py: out_of_reach`. All three cases fail without the fix.
 
 **Cost.** An advance whose members have several owners now writes a claim first, as one with a chosen id always did, and that stays in etcd for ten minutes.
-Such claims take at most half of [the room for claims](bug-s10-claims-fill-etcd.md). Without room, or once the claim has gone, the counts last for one attempt only.
+Such claims take at most a quarter of [the room for claims](bug-s10-claims-fill-etcd.md). Without room, or once the claim has gone, the counts last for one attempt only.
 An advance with a chosen id that was refused keeps its claim, so if a member is paused before it is sent again, it ends there as `Paused`.
+At first they took half, which is where refusals stop being recorded. The tester of this fix saw that by reading, and `space_test: LeaveRoomForRefusals` fails with it.
 Formats: `Settings.pause_count`, `Group.pause_counts` and `AdvanceRequest.pause_counts`. Earlier releases ignore them, and do not count the pauses that they record.

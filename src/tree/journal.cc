@@ -446,8 +446,9 @@ absl::Status Journal::Claim(const InputClaim& claim) {
     if (tree.FindRequest(claim.request_id) == nullptr) {
       const uint64_t own_bytes =
           claim.targets.empty() ? 0 : tree.ClaimBytesOf(ClusterOfTarget(claim.targets[0]));
-      // A request with a drawn id can do without, so it leaves half of the room to the others.
-      const uint64_t weight = claim.request_id.starts_with(kRandomIdPrefix) ? 2 : 1;
+      // A request with a drawn id can do without, so it takes a quarter of the room at most.
+      // At half, RecordRefusal would begin to leave refusals out.
+      const uint64_t weight = claim.request_id.starts_with(kRandomIdPrefix) ? 4 : 1;
       RETURN_IF_ERROR(space().CheckRoomToClaim(weight * tree.claim_bytes(), weight * own_bytes));
     }
     return planner.Claim(claim);

@@ -59,6 +59,19 @@ TEST_F(SmallEtcd, AllClaimsTogetherLeaveRoomForInputsAndForks) {
   Fork(root);
 }
 
+TEST_F(SmallEtcd, ClaimsOfDrawnIdsLeaveRoomForRefusals) {
+  std::vector<std::string> targets(400, "~" + NewClusterId());
+  for (const ClusterId& hog : Fork(root, 100)) {
+    targets[0] = hog;
+    while (journal->Claim({fmt::format("random:{}", NewClusterId()), 1, targets}).ok()) continue;
+  }
+  const auto claims = CountKeys(keys::kRequests);
+  Attempt attempt = journal->NewAttempt();
+  attempt.request_id = "random:refused";
+  Ok(journal->RecordRefusal(attempt));
+  EXPECT_EQ(CountKeys(keys::kRequests), claims + 1);
+}
+
 // Forks paused groups of one family, with the largest labels, until one is refused.
 absl::Status ForkUntilRefused(JournalFixture& fixture, const ClusterId& parent, uint64_t family) {
   while (true) {
