@@ -146,3 +146,8 @@ def test_a_faithful_replay_passes_however_it_was_cut_and_shared():
             for cluster in (live, stepped, paused):
                 assert cluster["m0"].exec("md5sum < /root/data").stdout == written
         assert not fleet.check().problems
+
+
+def test_a_result_waits_for_its_digest_no_longer_than_its_deadline():
+    with own_fleet("digest.slow") as (_, _, base):
+        assert base["m0"].exec("echo done", deadline=5).stdout == "done\n"

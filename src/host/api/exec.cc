@@ -116,12 +116,12 @@ absl::Status ConfirmThoseLeft(Host& host, std::span<const Place> places,
 // So that a replay can be checked for the effects of each task that ran to its end. One that was
 // cancelled promises none, and its answer is due at once.
 void AwaitDigests(Host& host, std::span<const Place> places,
-                  std::span<const absl::StatusOr<TaskPtr>> tasks) {
+                  std::span<const absl::StatusOr<TaskPtr>> tasks, const Deadline& deadline) {
   std::vector<Place> finished;
   for (size_t i = 0; i < places.size(); ++i) {
     if (tasks[i].ok() && !(*tasks[i])->record.has_cancellation()) finished.push_back(places[i]);
   }
-  host.digester.AwaitDigests(ClustersOf(finished));
+  host.digester.AwaitDigests(ClustersOf(finished), deadline.at());
 }
 
 // While this exists, a running task moves its cluster's stepped clock. Once the last call has left
@@ -261,7 +261,7 @@ absl::StatusOr<v1::ExecReply> RunTasks(Host& host, const v1::ExecRequest& reques
                              Deadline(request.deadline(), call), call, rest));
   RETURN_IF_ERROR(AwaitEnds(host, request.request_id(), places, tasks, call));
   FaultPoint("command.ended");
-  AwaitDigests(host, places, tasks);
+  AwaitDigests(host, places, tasks, Deadline(request.deadline(), call));
   RETURN_IF_ERROR(ConfirmThoseLeft(host, places, tasks));
   FaultPoint("command.confirmed");
 

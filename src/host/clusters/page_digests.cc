@@ -150,9 +150,10 @@ bool PageDigester::IsCovered(const Resident& cluster) {
   return horizon.ok() && horizon->has_digest() && KeyOfDigest(horizon->digest()) == position;
 }
 
-void PageDigester::AwaitDigests(std::span<const ResidentPtr> clusters) {
+void PageDigester::AwaitDigests(std::span<const ResidentPtr> clusters,
+                                WallClock::time_point deadline) {
   if (BugPlanted("host.answer_before_journal")) return;  // A digest would record the position.
-  const WallClock::time_point until = WallClock::now() + kLongestWait;
+  const WallClock::time_point until = std::min(deadline, WallClock::now() + kLongestWait);
   std::vector<tree::PositionKey> positions;
   for (const ResidentPtr& cluster : clusters) positions.push_back(KeyOf(cluster->position()));
   const auto has_one = [&](size_t i) { return clusters[i]->digests().FirstFrom(positions[i]); };
@@ -171,6 +172,7 @@ void PageDigester::AwaitDigests(std::span<const ResidentPtr> clusters) {
 void PageDigester::BeginDigest(const ResidentPtr& cluster) {
   if (!being_digested_.insert(cluster.get()).second) return;
   Spawn([this, cluster] {
+    if (BugPlanted("digest.slow")) Sleep(kLongestWait);
     RecordPresent(*cluster, /*background=*/false).IgnoreError();
     being_digested_.erase(cluster.get());
     cluster->changed().Notify();

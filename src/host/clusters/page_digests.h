@@ -36,8 +36,9 @@ class PageDigester {
 
   // Waits until each cluster has a digest of its position or of a later one, in its trail and in
   // the journal's queue. Any that fail are left out, and any that take too long follow later.
-  // The wait has a limit since a cluster that is stalled within a step cannot be cut.
-  void AwaitDigests(std::span<const ResidentPtr> clusters);
+  // The wait has a limit of its own, since a cluster that is stalled within a step cannot be cut.
+  void AwaitDigests(std::span<const ResidentPtr> clusters,
+                    WallClock::time_point deadline = WallClock::time_point::max());
 
   uint64_t recorded() const { return recorded_; }
 
