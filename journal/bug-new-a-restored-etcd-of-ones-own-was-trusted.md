@@ -18,4 +18,4 @@ At first only checks of the present term were voided. A tester of this fix resta
 **What it costs.** The key `coppice/checked-index`, and one more call in each check of a lone member.
 
 **Still open.** A tester of this fix paused a host and cut it off for the whole of such a restore. It had seen no attempt to reconnect fail, so in five runs of eight it answered its waiting reads from the old state, in the moment before its check ended.
-Left to try: `Witness::NoteOutage` whenever a call to etcd fails or its channel is made anew. No test shows it yet, since it is a race between two of the host's threads.
+Left to try: `Witness::NoteOutage` whenever a call to etcd fails or its channel is made anew. `test_old_etcd.py: paused_during_a_restore` is expected to fail. It is a race between two of the host's threads, so it passes now and then.

@@ -110,6 +110,7 @@ class Wire:
         self.cut: set[str] = set()  # Of "requests" and "replies".
         self.carried_bytes = {"requests": 0, "replies": 0}
         self.target = target
+        self._callers: list[socket.socket] = []
         self._target = ("127.0.0.1", int(target.rpartition(":")[2]))
         self._listener = socket.create_server(("127.0.0.1", 0))
         self.address = f"127.0.0.1:{self._listener.getsockname()[1]}"
@@ -119,10 +120,17 @@ class Wire:
         self._listener.shutdown(socket.SHUT_RDWR)
         self._listener.close()
 
+    def drop_connections(self) -> None:
+        """With the bytes that are held up."""
+        for caller in list(self._callers):
+            with suppress(OSError):  # It has ended.
+                caller.shutdown(socket.SHUT_RDWR)
+
     def _accept(self) -> None:
         with suppress(OSError):
             while True:
                 caller = self._listener.accept()[0]
+                self._callers.append(caller)
                 threading.Thread(target=self._carry, args=[caller], daemon=True).start()
 
     def _carry(self, caller: socket.socket) -> None:

@@ -2,18 +2,21 @@
 
 import os
 import shutil
+import signal
 import subprocess
+import time
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
+from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
+from threading import Event
 from typing import Any
 
 import grpc
 import pytest
 from etcd_members import peer_port_taken, replace_folder
 from etcd_relay import EtcdRelay
-from outages import connect_to, etcd_addresses, etcdctl, joined, kill, log_of, pid_of, stopped
+from outages import Wire, connect_to, etcd_addresses, etcdctl, joined, kill, log_of, pid_of, stopped
 from waiting import PATIENCE_S, eventually
 
 import coppice
@@ -109,20 +112,70 @@ def test_a_host_that_saw_none_of_the_lost_writes_does_not_serve_the_old_state(lo
             assert fleet.get(cluster.id).protected, "a confirmed protection has gone"
 
 
-def restore_with_etcdctl(local: LocalFleet, tmp_path: Path) -> None:
-    """From a backup that knows the hosts h0 and x. It leaves them and etcd down."""
-    disk, [address] = local.dir / "etcd/etcd0", etcd_addresses(local.dir)
-    tls, peer = local.dir / "tls/etcd", f"https://127.0.0.1:{int(address.split(':')[1]) + 1}"
+def save_snapshot(local: LocalFleet, tmp_path: Path) -> None:
+    tls, [address] = local.dir / "tls/etcd", etcd_addresses(local.dir)
     save = ["etcdctl", f"--cacert={tls}/ca.pem", f"--cert={tls}/cert.pem", f"--key={tls}/key.pem"]
     save += [f"--endpoints={address}", "snapshot", "save", f"{tmp_path}/db"]
-    with joined(local, "x"):
-        kill(local, "h0")
-        eventually(lambda: subprocess.run(save).returncode == 0, "it is saved")
+    eventually(lambda: subprocess.run(save).returncode == 0, "it is saved")
+
+
+def restore_snapshot(local: LocalFleet, tmp_path: Path) -> None:
+    disk, [address] = local.dir / "etcd/etcd0", etcd_addresses(local.dir)
+    peer = f"https://127.0.0.1:{int(address.split(':')[1]) + 1}"
     kill(local, "etcd0")
     restore = ["etcdctl", "snapshot", "restore", f"{tmp_path}/db"]
     restore += [f"--data-dir={disk}.new", "--name=a", f"--initial-cluster=a={peer}"]
     subprocess.run([*restore, f"--initial-advertise-peer-urls={peer}"], check=True)
     replace_folder(disk, disk.with_suffix(".new"))
+
+
+def restore_with_etcdctl(local: LocalFleet, tmp_path: Path) -> None:
+    """From a backup that knows the hosts h0 and x. It leaves them and etcd down."""
+    with joined(local, "x"):
+        kill(local, "h0")
+        save_snapshot(local, tmp_path)
+    restore_snapshot(local, tmp_path)
+
+
+@pytest.mark.xfail(reason="its reads race with its check", raises=AssertionError, strict=False)
+def test_a_host_that_was_paused_during_a_restore_answers_nothing_old(local, tmp_path):
+    etcd, [address] = command_of(local, "etcd0"), etcd_addresses(local.dir)
+    answers = []
+
+    def ask_until_it_waits() -> None:
+        while not has_ended.is_set():
+            try:
+                answers.append(at_x.get(cluster.id).protected)
+            except coppice.Unavailable as error:
+                if "Start h0" in str(error):
+                    return
+
+    with (
+        closing(Wire(address)) as wire,
+        joined(local, "x", [wire.address]) as x,
+        connect_to(local, "x") as at_x,
+        connect_to(local, "h0", PATIENCE_S) as at_h0,
+    ):
+        cluster = at_h0.create("minimal", paused=True, host="h0")
+        at_x.get(cluster.id)
+        save_snapshot(local, tmp_path)
+        has_ended = Event()
+        wire.cut = {"requests", "replies"}
+        x.send_signal(signal.SIGSTOP)
+        cluster.protect()
+        kill(local, "h0")
+        restore_snapshot(local, tmp_path)
+        peer_port_taken(address).close()
+        with started_alone(local, etcd), ThreadPoolExecutor() as threads:
+            eventually(lambda: etcdctl(local.dir, [address], "get", "key"), "etcd answers")
+            asking = [threads.submit(ask_until_it_waits) for _ in range(4)]
+            time.sleep(0.2)  # For the calls to be waiting when it wakes.
+            wire.drop_connections()
+            wire.cut = set()
+            x.send_signal(signal.SIGCONT)
+            wait(asking, timeout=5)
+            has_ended.set()
+    assert False not in answers
 
 
 def test_hosts_wait_for_each_other_on_a_database_that_etcdctl_has_restored(local, tmp_path):
