@@ -215,70 +215,115 @@ What is still open is in the [known issues](../README.md#known-issues). [Stateme
 
 - [A checksum kept a host of an earlier release from joining again](bug-new-a-checksum-kept-an-old-host-out.md)
 - [A clean stop ended an advance for good](bug-new-a-clean-stop-ended-an-advance.md)
+- [A cluster that had lost a page was recovered from the same cut, again and again](bug-new-a-lost-page-came-back-with-a-cached-cut.md)
 - [A cluster's share of etcd started afresh at each restart or move](bug-new-a-share-of-etcd-started-afresh.md)
 - [A crash outside a cluster's turn blamed nobody, and could repeat for ever](bug-new-crashes-that-blamed-nobody.md)
 - [A crowd of real clients evicted one another](bug-new-a-crowd-of-clients-evicted-one-another.md)
 - [A deadline never came while one of the client's own pipes was stalled](bug-new-a-local-pipe-outlasted-a-deadline.md)
+- [A diff met the same lost page for ever](bug-new-diff-met-the-same-lost-page-for-ever.md)
 - [A drain succeeded while the only sound copy was on the drained disk](bug-new-a-drain-left-an-unread-last-copy.md)
 - [A drain that an earlier release had only begun counted as finished](bug-new-an-earlier-releases-drain-was-trusted.md)
 - [A fast writer overshot the ballast, and etcd stayed full](bug-new-a-writer-overshoots-the-ballast.md)
 - [A file whose name is not UTF-8 cut an upload short, in silence](bug-new-upload-cut-short.md)
 - [A flipped bit on one host stopped them all](bug-new-a-flipped-bit-on-one-host-stopped-all.md)
 - [A folder's download padded a file with zeros if it shrank meanwhile](bug-new-download-padded-with-zeros.md)
+- [A fork started from a cut that was lent before its parent's host crashed](bug-new-a-fork-started-from-a-stale-loan.md)
+- [A fork that could never fit closed the fleet while another waited for one host](bug-new-a-fork-that-could-never-fit-closed-the-fleet.md)
 - [A fork that was held up landed on a host whose drain had finished](bug-new-a-held-up-fork-landed-on-a-drained-host.md)
 - [A forward could pass its client's reset on as an orderly end](bug-new-a-clients-reset-taken-for-an-end.md)
 - [A forward that stopped ended its clients' answers as if they were whole](bug-new-a-stopped-forward-looks-like-an-end.md)
 - [A group's command did not reach its last member until the others had ended](bug-new-a-groups-last-share-was-held-back.md)
+- [A host answered for a lost one whose address it had taken](bug-new-a-host-answered-for-the-one-whose-address-it-took.md)
 - [A host outlived its folder, and destroyed the next fleet's store](bug-new-a-host-outlived-its-folder.md)
 - [A host that had just joined was not listed, and could not be forked to](bug-new-a-new-host-is-not-listed.md)
+- [A host that held one renewal cost leases their clusters](bug-new-a-stuck-renewal-lost-a-leases-clusters.md)
+- [A host that was cut off from etcd showed a stale tree, and its streams of events fell silent](bug-new-a-cut-off-host-showed-a-stale-tree.md)
 - [A host that was started in another fleet erased its store](bug-new-a-host-erased-its-store-in-another-fleet.md)
+- [A host whose drain had finished could still inherit clusters](bug-new-a-drained-heir-adopted-clusters.md)
+- [A host whose folder began as a copy checked etcd in the original's name](bug-new-a-copied-folder-checked-for-its-original.md)
+- [A large input entered a cluster after its pause had returned](bug-new-a-large-input-entered-a-paused-cluster.md)
 - [A machine that crashed soon after its first boot lost its names](bug-new-names-lost-in-an-early-crash.md)
 - [A member of etcd ended without a word](bug-new-a-member-ended-without-a-word.md)
+- [A member that had another member's disk voted under that one's identity](bug-new-a-member-voted-on-anothers-disk.md)
 - [A move off a full disk forgot a cluster's requests and output](bug-new-a-move-borrowed-a-cut-without-results.md)
 - [A move or a recovery restarted an idle clock, and forgot a streaming task's deadline](bug-new-a-new-owner-forgot-wall-timers.md)
 - [A new file from `Machine.write` was empty after its machine lost power](bug-new-written-file-empty-after-a-crash.md)
+- [A pause missed a member that its group's advance had yet to reach](bug-new-a-pause-missed-a-member-out-of-reach.md)
 - [A pause that was refused ended an advance](bug-new-a-refused-pause-ended-an-advance.md)
 - [A paused cluster kept 4 MiB of branches in memory](bug-new-branches-stayed-in-memory.md)
 - [A port of etcd that was edited left a dead voter](bug-new-an-edited-port-left-a-dead-voter.md)
+- [A prune made a clean stop fail](bug-new-a-prune-failed-a-clean-stop.md)
+- [A refused drain said that every host was drained, when the others were down](bug-new-a-refused-drain-overlooked-dead-hosts.md)
 - [A relay's second ask started tasks that the first had been refused](bug-new-a-relays-second-ask-started-refused-tasks.md)
 - [A repeat of a pause ended an advance that began after it](bug-new-a-repeated-pause-ended-a-later-advance.md)
 - [A replay in the background kept a client waiting for minutes](bug-new-a-background-replay-kept-its-client-waiting.md)
 - [A replay of what had been collected said DATA_LOSS of a sound cluster](bug-new-a-collected-past-was-data-loss.md)
+- [A replay revived a cancellation that had been forgotten](bug-new-a-replay-revived-a-cancellation.md)
 - [A restarted host freed nothing while some cluster was lost](bug-new-a-lost-cluster-kept-all-garbage.md)
 - [A server's reset passed for an orderly end if input was pending](bug-new-reset-taken-for-an-end.md)
 - [A share of a group's advance waited for all the others](bug-new-a-share-of-an-advance-waited-for-the-others.md)
+- [A short wait ended behind a fork that had died with its host](bug-new-a-short-wait-ended-behind-a-dead-hosts-fork.md)
+- [A silent host cost a waiting fork its place](bug-new-a-silent-host-cost-a-fork-its-place.md)
 - [A sound host that was killed often stayed away](bug-new-a-sound-host-was-kept-away.md)
 - [A stuck mirror went unnoticed](bug-new-a-stuck-mirror-was-missed.md)
 - [A task that was derived from a bundled one was refused](bug-new-a-derived-task-was-refused.md)
 - [A torn write in etcd's log passed for damage](bug-new-a-torn-write-passed-for-damage.md)
+- [A write to `/proc/PID/root/...` replaced the machine's own file of that name](bug-new-a-write-into-a-container-replaced-the-machines-file.md)
 - [A write to a `Process.twin` could be dropped, with no error](bug-new-writes-to-a-twin-were-dropped.md)
 - [A write to a twin whose input was closed vanished](bug-new-a-write-to-a-twin-was-dropped.md)
+- [After etcd had grown, a running host still depended on its first member](bug-new-a-running-host-knew-one-member-of-three.md)
+- [An advance that was disturbed in its last window succeeded short of its siblings' instant](bug-new-an-advance-arrived-within-its-last-window.md)
+- [An earlier release's drain finished by itself, on one copy](bug-new-an-earlier-drain-finished-on-one-copy.md)
+- [An heir did not count protected clusters against its budget](bug-new-an-heir-overlooked-protected-clusters.md)
+- [An import took an export whose files had been emptied](bug-new-an-import-took-emptied-files.md)
 - [An interrupted `Machine.start` left its process running, with no handle](bug-new-interrupted-start-left-its-process.md)
+- [An interrupted `fork` left its group behind if another host had just died](bug-new-an-interrupted-fork-asked-one-host.md)
+- [An upgraded host exited for good when an old host adopted its clusters](bug-new-an-old-hosts-adoption-ended-an-upgraded-host.md)
+- [An upload of a folder ignored its deadline while it packed](bug-new-packing-outlasted-a-deadline.md)
+- [Calls stayed with an owner that was cut off from etcd, and its heir killed their commands](bug-new-calls-stayed-with-a-cut-off-owner.md)
 - [Calls that waited for a recovery stayed open after their clients had gone](bug-new-calls-outlast-their-clients-in-a-recovery.md)
 - [Forks of parents on different hosts were not served in order](bug-new-forks-of-parents-on-different-hosts-have-no-order.md)
+- [Gymnasium played the wrong task if two had one name](bug-new-gymnasium-confused-tasks-of-one-name.md)
+- [Hosts trusted a lone member that `etcdctl` had restored, unless Coppice started it](bug-new-a-restored-etcd-of-ones-own-was-trusted.md)
 - [Hosts waited for ever for one that had gone for good](bug-new-hosts-waited-for-one-that-had-gone.md)
 - [Hosts whose folders had one name deposed each other](bug-new-hosts-with-one-folder-name-deposed-each-other.md)
 - [In machine version 2, siblings with a frozen agent parted if one moved](bug-new-a-move-forgot-a-stalled-agent.md)
 - [Many streams with deadlines stopped a host's journal](bug-new-many-deadlines-stopped-the-journal.md)
 - [On a replaced disk, new packs took the names of those in the backup](bug-new-a-new-disk-reused-pack-numbers.md)
 - [One flipped bit lost a result](bug-new-a-flipped-bit-lost-a-result.md)
+- [One large output lost a host's other results at an `exec`'s deadline](bug-new-a-large-output-lost-results-at-a-deadline.md)
+- [Python's `download` was killed if its pipe's reader stalled for 30 s](bug-new-a-download-into-a-full-pipe-was-killed.md)
 - [Python's `forward` stopped accepting after one failure](bug-new-forward-stopped-accepting.md)
 - [Results were dropped while their call was fetching others](bug-new-results-were-dropped-while-their-call-fetched-others.md)
+- [Six wrong answers about a guest's processes, sockets and files](bug-new-open-corners-of-processes-and-files.md)
 - [Some replays were not checked against memory and disks](bug-new-replays-that-are-not-checked.md)
+- [The MCP tool `set_link` left a link cut that it was told to make slow](bug-new-set-link-left-a-link-cut.md)
 - [The `firewall` task paid for a secret knock if the judge's reading was forged](bug-new-forged-reading-of-the-firewall.md)
+- [The `firewall` task paid nothing for a sound repair that used `hashlimit` or `string`](bug-new-the-judge-refused-honest-modules.md)
 - [The check of a fork of the past stalled that fork for ever](bug-new-a-check-of-the-past-stalled-its-fork.md)
 - [The check that members' clocks agree could not fail](bug-new-a-check-of-clocks-that-could-not-fail.md)
 - [The command line took `010` for 8, and an empty list of machines for all of them](bug-new-padded-numbers-and-empty-lists.md)
+- [The files of a folder in `/proc` arrived empty](bug-new-a-folder-of-proc-arrived-empty.md)
+- [The late end of a streamed file undid a later write](bug-new-a-late-end-of-a-file-undid-a-later-write.md)
 - [The name of a planted bug was in the release](bug-new-a-planted-bugs-name-in-the-release.md)
 - [The package lacked the machine version that an upgrade from 2e434e9 needs](bug-new-the-package-lacked-a-machine-version.md)
 - [Uploading a folder replaced links to folders, and reset the modes of folders that existed](bug-new-upload-spoilt-existing-folders.md)
-- [`Fleet.events()` misses changes made before its first iteration](bug-new-events-begin-at-the-first-iteration.md)
+- [`Fleet.events()` missed changes made before its first iteration](bug-new-events-begin-at-the-first-iteration.md)
+- [`Process.lines()` left a carriage return on each line of a terminal](bug-new-a-terminals-lines-kept-a-return.md)
+- [`coppice cp` left out the link `./../a`](bug-new-cp-left-out-a-link-with-a-dot.md)
 - [`coppice cp` wrote outside its target, and made stepped siblings differ](bug-new-cp-left-its-target-and-parted-siblings.md)
 - [`coppice exec C all` lost a large output on clusters of 13 machines or more](bug-new-exec-all-lost-a-large-output.md)
 - [`coppice exec` took a word in brackets for a list](bug-new-exec-split-words-in-brackets.md)
 - [`coppice up` failed instead of starting a host that had just exited](bug-new-up-misses-a-host-that-has-just-exited.md)
 - [`coppice up` waited for a member of etcd that hung](bug-new-up-waited-for-a-hung-member.md)
 - [`diff --files` passed over files whose time of change was old](bug-new-diff-trusted-times-of-change.md)
+- [`doctor` did not say whom starting hosts wait for](bug-new-doctor-did-not-say-whom-hosts-wait-for.md)
 - [`doctor` was content while a member of etcd had no vote](bug-new-doctor-overlooked-a-learner.md)
+- [`doctor` was content with a lone host that had lost its store](bug-new-doctor-overlooked-an-empty-store.md)
 - [`down` exited with 0 though it had made no checkpoint](bug-new-down-hid-a-missing-checkpoint.md)
+- [`download` said `NotFound` of a file that exists, and no folder came out of a rescue boot](bug-new-downloads-from-a-damaged-machine.md)
+- [`fork(at=SECONDS)` keeps an input that entered at the first retained instant](bug-new-a-time-at-the-start-of-the-past.md)
+- [`nohup coppice exec` killed its job](bug-new-nohup-killed-the-job.md)
+- [`read` of a named pipe gave no bytes if its writer had yet to open it](bug-new-a-pipe-with-no-writer-read-as-empty.md)
 - [`up` and `down` in a copy of a folder acted on the original](bug-new-a-copy-of-a-folder-ran-the-original.md)
+- [`up` grew etcd from an old disk, and then erased the right one](bug-new-a-grown-etcd-erased-the-right-disk.md)
