@@ -275,7 +275,7 @@ What is still open is in the [known issues](../README.md#known-issues). [Stateme
 - [An advance that was disturbed in its last window succeeded short of its siblings' instant](bug-new-an-advance-arrived-within-its-last-window.md)
 - [An earlier release's drain finished by itself, on one copy](bug-new-an-earlier-drain-finished-on-one-copy.md)
 - [An heir did not count protected clusters against its budget](bug-new-an-heir-overlooked-protected-clusters.md)
-- [An import took an export whose files had been emptied](bug-new-an-import-took-emptied-files.md)
+- [An import takes an export whose files have been emptied](bug-new-an-import-took-emptied-files.md)
 - [An interrupted `Machine.start` left its process running, with no handle](bug-new-interrupted-start-left-its-process.md)
 - [An interrupted `fork` left its group behind if another host had just died](bug-new-an-interrupted-fork-asked-one-host.md)
 - [An upgraded host exited for good when an old host adopted its clusters](bug-new-an-old-hosts-adoption-ended-an-upgraded-host.md)

@@ -148,12 +148,8 @@ def test_a_folder_that_is_no_export(fleet, tmp_path):
     assert fleet.list() == []
 
 
-HAS_NO_CHECKSUM = pytest.mark.xfail(
-    reason="an export has no checksum", raises=pytest.fail.Exception, strict=True
-)
-
-
-@pytest.mark.parametrize("name", ["agent", pytest.param("console", marks=HAS_NO_CHECKSUM)])
+@pytest.mark.xfail(reason="an export has no checksum", raises=pytest.fail.Exception, strict=True)
+@pytest.mark.parametrize("name", ["agent", "console"])
 def test_an_export_with_a_file_that_was_emptied(fleet, tmp_path, name):
     export = fleet.create("minimal", paused=True).export(tmp_path / "export")
     (export / "m1" / name).write_bytes(b"")

@@ -108,12 +108,6 @@ absl::StatusOr<tree::Environment> FromExport(Host& host, const Upload& upload,
   load.mutable_load()->set_checkpoint(*manifest);
   const absl::StatusOr<engine::Reply> loaded = cut.engine()->Call(std::move(load));
   if (!loaded.ok()) return not_an_export(loaded.status());
-  // An empty one is that of a machine which has never run a command, but its set-up has run some.
-  for (const std::string& machine : loaded->machines()) {
-    const fs::path agent = upload.folder() / machine / "agent";
-    if (std::error_code error; Blocking([&] { return fs::file_size(agent, error); }) != 0) continue;
-    return not_an_export(absl::InvalidArgumentError("the file " + machine + "/agent is empty"));
-  }
   *checkpoint.mutable_position() = ToRecord(loaded->position());
   checkpoint.set_machine_version(tree::VersionTag(loaded->machine_version()));
   *imported.mutable_machines() = loaded->machines();
