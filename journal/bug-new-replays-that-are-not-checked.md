@@ -45,5 +45,6 @@ It cuts the cluster at every command, and hashes what that has written. Medians 
 
 - What ran after the last result: half a second before a fork's digest, 5 s in a cluster that is then left alone, and a minute in one that never is. A fork cannot wait for a hash and still cost the same whatever its parent wrote
   ([1,040 ms for a busy one](checking-a-replay.md)), and a terminal or a connection would pay for one at every piece of output.
-- An Exec or an Advance goes without its digest at its deadline (`no_longer_than_its_deadline`; the tester of this fix saw that it waited on). The end of a stream has no deadline that the host knows of.
+- An Exec or an Advance goes without its digest at its deadline (`no_longer_than_its_deadline`). At first it waited on, and a tester of this fix got none of a group's 48 finished results.
+  Fetching such a result's large output does not wait again, which no test shows. A wait for the end of a stream may meet its deadline for the digest's sake, and can be repeated.
 - A result goes without its digest after 10 s, since a cluster that is stalled within a step cannot be cut, and the client that waits may be the only one who can free it.

@@ -331,8 +331,9 @@ absl::StatusOr<v1::ReceiveReply> Receive(Host& host, const v1::ReceiveRequest& r
   RETURN_IF_ERROR(view.status());
   v1::ReceiveReply reply = UnreadOutput(*view, request).reply;
   if (!news && reply.stdout().empty() && reply.stderr().empty()) return reply;
-  // As for an Exec's result. Connections come in series, and their ends promise nothing.
-  if (reply.has_end() && !view->has_cancellation() && !view->is_connection()) {
+  // As for an Exec's result, which has waited already, and may be fetched here after its deadline.
+  // Connections come in series, and their ends promise nothing.
+  if (reply.has_end() && view->streaming() && !view->has_cancellation() && !view->is_connection()) {
     host.digester.AwaitDigests({&place.cluster, 1});
   }
   RETURN_IF_ERROR(host.recorder.Confirm(place.cluster));
