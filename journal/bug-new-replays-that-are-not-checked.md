@@ -39,7 +39,19 @@ It cuts the cluster at every command, and hashes what that has written. Medians 
 | writing 64 MiB | 489, 609 | 703, 737 |
 | a fork of 48, and `echo` on all 240 machines | 186, 277 | 390, 393 |
 
-*Ready* is not affected. A live cluster comes back at the instant of its digest, which is a moment after its result.
+On 16 idle cores, all of the fixes together against 3105860 (medians of three runs of 300 forks each, by turns; the host disturbed one of ours):
+
+| | 3105860 | with the fixes |
+|---|---|---|
+| *ready*, p50 and p99, ms | 5.5, 11.9 | 6.4, 10.7 |
+| *usable*, p50 and p99, ms | 80, 117 | 176, 307 |
+| one command, p50, ms | 7.3 | 18.9 |
+| CPU time of a run, s | 435 | 860 |
+| peak resident memory, MiB | 2,749 | 3,516 |
+
+An earlier measurement, before this fix and some forty smaller ones, had *usable* at 80 and 114 ms. This fix was not measured alone there.
+
+*Ready* does not wait for it. A live cluster comes back at the instant of its digest, which is a moment after its result.
 
 **What is left.** `straight_after_some_output` in `test_replay_checks.py` is expected to fail.
 
