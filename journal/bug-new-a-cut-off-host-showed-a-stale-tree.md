@@ -8,7 +8,8 @@ Found by the tester of the clients.
 
 **The cause.** Both were served from the host's mirror of etcd, with no look at whether that was current.
 
-**The fix.** `/tree` catches up first. An idle stream looks at the journal's health each second, and a new one does not begin while that is bad.
+**The fix.** `/tree` catches up first. The host looks at the journal's health each second. While that is bad, it ends its idle streams and begins no new one.
+At first each stream had a timer of its own, and the 12,288 of `test_request_limits.py` then took all of the loop's time.
 Python then finds a host that can answer `List`, since the one that is cut off still answers `Hosts`. `/metrics` and `/targets` go on answering without etcd, as monitoring needs.
 
 **The tests.** `test_event_gaps.py: cut_off_from_etcd` (two) and `reaches_etcd`. All three fail without the fix.

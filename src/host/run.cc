@@ -280,7 +280,11 @@ void TurnClientsAwayWhileCutOff(Daemon& daemon) {
   });
   Spawn([&daemon, &journal, healthy_at] {
     for (; !daemon.stopping; Sleep(1s)) {
-      if (journal.Health().ok()) *healthy_at = WallClock::now();
+      if (journal.Health().ok()) {
+        *healthy_at = WallClock::now();
+      } else {
+        daemon.host->events.WakeStreams();
+      }
       daemon.server.RecheckClusterCalls();
     }
   });

@@ -9,7 +9,6 @@ namespace coppice {
 namespace {
 
 constexpr size_t kMaxEvents = 4096;
-constexpr std::chrono::seconds kHealthCheckPeriod{1};
 constexpr int kPlaceBits = 12;
 // No transaction changes so many nodes. The places above are left for events that Add makes.
 constexpr uint64_t kLastPlaceOfAChange = 3072;
@@ -136,8 +135,8 @@ absl::Status EventLog::Stream(const v1::EventsRequest& request, const Writer<v1:
     return std::ranges::upper_bound(events_, sent, {}, &v1::Event::revision);
   };
   const auto has_news = [&] { return sent < forgotten_ || next() != events_.end(); };
-  while (!call.abandoned()) {
-    if (!call.Await(added_, has_news, kHealthCheckPeriod)) {
+  while (call.Await(added_, [&] { return has_news() || !health().ok(); })) {
+    if (!has_news()) {
       RETURN_IF_ERROR(health());
       continue;
     }

@@ -31,6 +31,8 @@ class EventLog {
   // this host cannot hear of changes, so that the client carries on at another.
   absl::Status Stream(const v1::EventsRequest& request, const Writer<v1::Event>& write, Call& call,
                       absl::FunctionRef<absl::Status()> health);
+  // Has idle streams look at `health`. With a timer for each, thousands would fill the loop.
+  void WakeStreams() { added_.Notify(); }
 
  private:
   void AddChange(const tree::NodeChange& change);
