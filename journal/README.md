@@ -215,6 +215,7 @@ What is still open is in the [known issues](../README.md#known-issues). [Stateme
 
 - [A checksum kept a host of an earlier release from joining again](bug-new-a-checksum-kept-an-old-host-out.md)
 - [A clean stop ended an advance for good](bug-new-a-clean-stop-ended-an-advance.md)
+- [A clean stop failed because its checkpoint found damage one pack at a time](bug-new-a-stop-found-damage-a-pack-at-a-time.md)
 - [A cluster that had lost a page was recovered from the same cut, again and again](bug-new-a-lost-page-came-back-with-a-cached-cut.md)
 - [A cluster's share of etcd started afresh at each restart or move](bug-new-a-share-of-etcd-started-afresh.md)
 - [A crash outside a cluster's turn blamed nobody, and could repeat for ever](bug-new-crashes-that-blamed-nobody.md)

@@ -151,6 +151,18 @@ def test_a_checkpoint_that_comes_before_the_repair_is_whole(local, fleet, rng):
     noise.verify(cluster)
 
 
+def test_a_stop_that_comes_before_the_repair_is_clean_however_many_packs_are_damaged(
+    local, fleet, rng
+):
+    """A replay has put the pages back in RAM, but the store still believes in its own copies."""
+    fleet.create("minimal").prune()
+    local.down()
+    local.up({"COPPICE_PLANT": "host.no_repair_job," + os.environ.get("COPPICE_PLANT", "")})
+    noise = Noise(64, seed=11)
+    cluster = recover_from_damaged_spill(fleet, noise, "flip", rng)
+    assert_sound_after_a_restart(local, cluster, noise)
+
+
 def size(pack: Path) -> int:
     return pack.stat().st_size if pack.exists() else 0
 

@@ -330,6 +330,8 @@ absl::Status Checkpointer::TakeDespiteDamage(const tree::ClusterId& id, engine::
     if (status.ok()) status = Take(cluster, /*background=*/false).status();
     const bool spoilt = !status.ok() && storage_.store().usage().damaged_blobs != damaged_blobs;
     if (cluster->status().ok() && !spoilt) break;
+    // Or else each attempt would find just one more of the damaged packs.
+    if (spoilt) Blocking([&] { return storage_.store().ScrubIfSuspect(); }).IgnoreError();
   }
   return status;
 }
