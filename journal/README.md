@@ -305,6 +305,7 @@ What is still open is in the [known issues](../README.md#known-issues). [Stateme
 - [The check that members' clocks agree could not fail](bug-new-a-check-of-clocks-that-could-not-fail.md)
 - [The command line took `010` for 8, and an empty list of machines for all of them](bug-new-padded-numbers-and-empty-lists.md)
 - [The files of a folder in `/proc` arrived empty](bug-new-a-folder-of-proc-arrived-empty.md)
+- [The fuzzed host saw its folder go](bug-new-the-fuzzed-host-saw-its-folder-go.md)
 - [The late end of a streamed file undid a later write](bug-new-a-late-end-of-a-file-undid-a-later-write.md)
 - [The name of a planted bug was in the release](bug-new-a-planted-bugs-name-in-the-release.md)
 - [The package lacked the machine version that an upgrade from 2e434e9 needs](bug-new-the-package-lacked-a-machine-version.md)

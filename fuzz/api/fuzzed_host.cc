@@ -1,5 +1,7 @@
 #include "fuzz/api/fuzzed_host.h"
 
+#include <unistd.h>
+
 #include <thread>
 
 #include "cluster/testing/clusters.h"
@@ -44,23 +46,25 @@ FuzzedHost& FuzzedHost::Get() {
 void FuzzedHost::EndFirstAtExit() {
   const auto end = [] {
     Get().etcd_.daemon().Kill();
-    Get().folder_.reset();
-    std::_Exit(EXIT_SUCCESS);
+    // A host that sees its folder go exits with a failure. An exec ends its threads first.
+    const char* folder = Get().folder_.path().c_str();
+    execlp("rm", "rm", "-rf", "--", folder, nullptr);
+    std::_Exit(EXIT_FAILURE);
   };
   std::atexit(end);
 }
 
-FuzzedHost::FuzzedHost() : etcd_(tree::LocalEtcd::Prepare(folder_->path()).value()) {
+FuzzedHost::FuzzedHost() : etcd_(tree::LocalEtcd::Prepare(folder_.path()).value()) {
   // With no cache, and no image builder beside this program, no request can boot Linux.
-  setenv("COPPICE_CACHE", (folder_->path() / "cache").c_str(), 1);
+  setenv("COPPICE_CACHE", (folder_.path() / "cache").c_str(), 1);
 
   const absl::Status started = etcd_.Start(Daemon::Lifetime::kDiesWithThisThread);
   Require(started.ok(), "etcd does not start: {}", started.ToString());
   const HostOptions options = {.name = kName,
                                .listen = FreeLoopbackAddress().value(),
                                .etcd = {etcd_.address()},
-                               .dir = folder_->path() / "host",
-                               .tls_dir = folder_->path() / "tls",
+                               .dir = folder_.path() / "host",
+                               .tls_dir = folder_.path() / "tls",
                                .memory_bytes = 16_GiB,
                                .threads = 1};
   std::thread([options] { Require(false, "no host: {}", RunHost(options).ToString()); }).detach();

@@ -42,7 +42,7 @@ class FuzzedHost {
   Reply Ask(grpc::Status (v1::Coppice::Stub::*method)(grpc::ClientContext*, const Request&, Reply*),
             const Request& request);
 
-  std::optional<TemporaryFolder> folder_{std::in_place};
+  TemporaryFolder folder_;
   tree::LocalEtcd etcd_;
   std::shared_ptr<grpc::Channel> channel_;
   std::unique_ptr<v1::Coppice::Stub> stub_;
