@@ -41,6 +41,14 @@ def save(request, local, cluster):
     return words
 
 
+def test_what_is_saved_to_a_redirected_stdout_is_not_written_over(save, tmp_path):
+    with open(tmp_path / "out", "wb", buffering=0) as out:
+        out.write(b"head ")
+        subprocess.run(save("/root/folder/deep/file", "/dev/stdout"), stdout=out, check=True)
+        out.write(b" tail")
+    assert (tmp_path / "out").read_text() == "head new tail"
+
+
 @pytest.mark.parametrize("what", ["export", "capture", "/root/folder", "/root/folder/deep/file"])
 def test_all_that_is_saved_is_synced(save, tmp_path, what):
     disk = FailingDisk(tmp_path)

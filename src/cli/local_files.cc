@@ -1,8 +1,10 @@
 #include "cli/local_files.h"
 
+#include <absl/strings/numbers.h>
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <optional>
 #include <random>
 
 #include "base/open_file.h"
@@ -13,11 +15,26 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr size_t kLongestDraftStem = 200;
+constexpr int kMostLinks = 40;
 
 // EINVAL means that it has nothing to sync, as a pipe has not.
 absl::Status Sync(const FileDescriptor& file, const fs::path& path) {
   if (fsync(file.get()) != 0 && errno != EINVAL) return FileError(errno, "sync", path);
   return absl::OkStatus();
+}
+
+// The descriptor of this process that a name such as /dev/stdout stands for.
+std::optional<int> NamedDescriptor(fs::path path) {
+  std::error_code error;
+  for (int links = 0; links < kMostLinks && !error; ++links) {
+    const fs::path folder = fs::absolute(path, error).parent_path();
+    if (fs::equivalent(folder, "/proc/self/fd", error)) {
+      int descriptor = 0;
+      if (absl::SimpleAtoi(path.filename().string(), &descriptor)) return descriptor;
+    }
+    path = folder / fs::read_symlink(path, error);
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -75,6 +92,13 @@ OutputFile::~OutputFile() {
 
 absl::Status OutputFile::Begin(mode_t mode, bool in_place) {
   if (!in_place) draft_ = DraftPath(path_);
+  // A file that is opened anew has an offset of its own, and the shell would write over our bytes.
+  std::error_code ignored;
+  if (const std::optional<int> named = NamedDescriptor(path_);
+      in_place && named && fs::is_regular_file(path_, ignored)) {
+    file_ = FileDescriptor(fcntl(*named, F_DUPFD_CLOEXEC, 0));
+    return file_.valid() ? absl::OkStatus() : FileError(errno, "write", path_);
+  }
   const int flags = O_WRONLY | O_NOCTTY | O_CLOEXEC | (in_place ? O_APPEND : O_CREAT | O_EXCL);
   file_ = FileDescriptor(open((in_place ? path_ : draft_).c_str(), flags, mode));
   return file_.valid() ? absl::OkStatus() : FileError(errno, "write", path_);

@@ -41,6 +41,9 @@ async def read(file: IO[bytes], size: int) -> bytes:
 
 async def open_to_write(path: Path) -> IO[bytes]:
     """For `write`. It waits for a pipe's reader."""
+    # A file that is opened anew has an offset of its own, and the shell would write over our bytes.
+    if path.is_file() and (descriptor := _named_descriptor(path)) is not None:
+        return open(os.dup(descriptor), "wb")
     while True:
         try:
             return open(os.open(path, os.O_WRONLY | os.O_APPEND | os.O_NONBLOCK), "wb")
@@ -65,6 +68,15 @@ async def write(file: IO[bytes], data: bytes, meanwhile: Callable[[], Any] | Non
             if meanwhile:
                 await meanwhile()
             await _is_soon_ready(file.fileno(), select.POLLOUT)
+
+
+def _named_descriptor(path: Path) -> int | None:
+    """The descriptor of this process that a name such as /dev/stdout stands for."""
+    while path.is_symlink():
+        if path.parent.samefile("/proc/self/fd"):
+            return int(path.name)
+        path = path.parent / path.readlink()
+    return None
 
 
 def _never_waits(file: IO[bytes]) -> bool:

@@ -1,0 +1,18 @@
+# A copy to a redirected stdout was written over
+
+**A name such as `/dev/stdout` that stands for one of the client's own open files is written through that descriptor. Found by a tester of the clients.**
+
+## How it showed
+`{ echo head; coppice cp C:m0:/f /dev/stdout; echo tail; } >out` exited with 0, and left only "head" and "tail". Python's `download` did the same.
+
+## The cause
+Opening `/dev/stdout` makes a new open file with its own offset. The shell's offset did not move, so its next write went over the copy.
+
+## The fix
+Both clients duplicate the descriptor if it names a regular file. Captures are written by the same code.
+
+## The test
+`test_what_is_saved_to_a_redirected_stdout_is_not_written_over` in `tests/test_local_files.py`, for both clients.
+
+## What it costs
+Nothing.
