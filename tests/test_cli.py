@@ -18,6 +18,7 @@ import pytest
 from command import output, spawn
 from waiting import eventually
 
+import coppice
 from coppice.local import PROGRAM, LocalFleet
 
 
@@ -220,6 +221,15 @@ def test_a_scripts_padded_number_and_empty_list_are_not_misread(local, base):
     for ends in [""], ["m0", ""]:
         assert "at least one machine" in local.run("delay", base.id, *ends, "--by=1").stderr
     assert not base.faults()
+
+
+def test_an_empty_name_does_not_stand_for_every_machine(local, base):
+    [child] = base.fork(1)
+    assert "name is empty" in local.run("exec", child.id, "", "--", "touch /ran").stderr
+    with pytest.raises(coppice.InvalidRequest, match="name is empty"):
+        child.exec("touch /ran", "")
+    assert not any(each.ok for each in child.exec("test -e /ran"))
+    child.prune()
 
 
 def test_exec_keeps_stepped_siblings_identical(local, base):

@@ -157,6 +157,9 @@ struct Exec {
     for (const std::string& word : words) RETURN_IF_ERROR(CheckUtf8(word));
     for (const std::string& variable : variables) RETURN_IF_ERROR(CheckUtf8(variable));
     RETURN_IF_ERROR(CheckUtf8(cwd));
+    if (machine.empty()) {  // To the API that would mean all.
+      return absl::InvalidArgumentError("the machine's name is empty. Give a name, or `all`");
+    }
     ASSIGN_OR_RETURN(const Client unlimited, invocation.Connect());
     const Client client = unlimited.Within(deadline);
     ASSIGN_OR_RETURN(const v1::Cluster found, client.Find(cluster));

@@ -30,6 +30,8 @@ async def run(
     request_id: str | None = None,
 ) -> list[Result]:
     """Gives the results in the clusters' order, for one machine of each or for all."""
+    if machine == "":  # To the API that would mean all.
+        raise errors.InvalidRequest("the machine's name is empty. Give a name, or None for all.")
     template = api.ExecRequest(
         request_id=arguments.request_id(request_id),
         task=task,
