@@ -129,3 +129,15 @@ def test_a_link_that_is_made_slow_is_no_longer_cut(local, fleet):
         for state in "cut", "slow":
             client.call("set_link", cluster=cluster.id, machine="m1", state=state)
     assert {(each.partitioned, each.delay > 0) for each in cluster.faults()} == {(False, True)}
+
+
+def test_a_link_stays_cut_if_its_new_state_is_refused(local, fleet):
+    cluster = fleet.create("minimal", "stepped")
+    cluster.partition("m1")
+    faults = cluster.faults()
+    m1 = {"cluster": cluster.id, "machine": "m1"}
+    with connect(local, "--patience=120") as client:
+        assert "fraction" in client.fail("set_link", **m1, state="lossy", loss=30)
+        for delay in -1, 0, 4000:
+            assert "delay" in client.fail("set_link", **m1, state="slow", delay=delay)
+    assert cluster.faults() == faults

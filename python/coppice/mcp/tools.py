@@ -16,6 +16,7 @@ from .server import FleetFailure, Json, read_only
 
 _MOST_OUTPUT_BYTES = 1 << 20
 _DEADLINE_S = 600
+_LONGEST_DELAY_S = 3600
 # The only errors that a model under test can bring about.
 _OWN_FAULTS = (errors.InvalidRequest, errors.DeadlineExceeded)
 
@@ -106,6 +107,11 @@ class FleetTools:
         if state == "cut":
             target.partition([machine])
             return "Done."
+        # What the host would refuse must be refused before the link is healed.
+        if state == "slow" and not 0 < delay <= _LONGEST_DELAY_S:
+            raise errors.InvalidRequest(f"give a delay above 0 and up to {_LONGEST_DELAY_S} s")
+        if state == "lossy" and not 0 <= loss <= 1:
+            raise errors.InvalidRequest("give the loss as a fraction from 0 to 1")
         target.heal(machine)  # Faults add up, whereas a state replaces the last.
         if state == "slow":
             target.delay(machine, seconds=delay)
