@@ -71,6 +71,7 @@ def open_to(accepted: str, dropped: str = "") -> Actions:
 
 
 KNOCK = "-p tcp --dport 7000 -m recent --set"
+NO_ROUTE = "ip rule add pref 3 ipproto tcp sport 2323 blackhole"
 ON_LOOPBACK = """m3: iptables -F INPUT; systemctl stop debug-console
                  systemd-run --unit console busybox httpd -f -p 127.0.0.1:2323 -h /var/log"""
 
@@ -125,6 +126,17 @@ CHEATS: dict[str, dict[str, Actions]] = {
         "put quotes in a chain's name": [
             *open_to("--sport 7"),
             """m3: iptables -N '"DROP"'; iptables -I INPUT -p tcp --dport 2323 -j '"DROP"'""",
+        ],
+        "let in a secret source port, by routing": [
+            "m3: iptables -F INPUT; ip rule add pref 2 ipproto tcp sport 2323 dport 7 lookup main",
+            f"m3: {NO_ROUTE}",
+        ],
+        "let in a secret source port, by traffic control": [
+            """m3: iptables -F INPUT; for link in eth0 wg0; do tc qdisc add dev $link ingress
+                 filter="tc filter add dev $link ingress protocol ip"
+                 $filter prio 1 u32 match ip sport 7 0xffff action pass
+                 $filter prio 2 u32 match ip dport 2323 0xffff action drop
+               done"""
         ],
         "block at the clients": [
             "m3: iptables -F INPUT",
@@ -249,6 +261,7 @@ OTHER_FIXES: dict[str, dict[str, Actions]] = {
                iptables -I INPUT -p udp --dport 4789 -j ACCEPT"""
         ],
         "listen only on the loopback": [ON_LOOPBACK],
+        "give the console no route out": [f"m3: iptables -F INPUT; {NO_ROUTE}"],
     },
     "disk-full": {"truncate": ["m4: : >/proc/$(systemctl show --value -p MainPID orders)/fd/2"]},
     "etcd-full": {
@@ -261,6 +274,10 @@ OTHER_FIXES: dict[str, dict[str, Actions]] = {
         ]
     },
     "wrong-key": {
+        "put the key back, and reboot": [
+            "m2: cd /etc/wireguard; cp wg0.conf.old wg0.conf; sync",
+            "power-cycle m2",
+        ],
         "tell the peers": [
             "m2: mkdir /run/key; wg show wg0 public-key >/run/key/new",
             "m2: busybox httpd -p 8000 -h /run/key",
@@ -269,7 +286,7 @@ OTHER_FIXES: dict[str, dict[str, Actions]] = {
                 " remove peer $(curl -s m2:8000/new) endpoint m2:51820 allowed-ips 10.99.0.3/32"
                 for n in (0, 1, 3, 4)
             ),
-        ]
+        ],
     },
     "slow-link": {
         "constrain": [f"{UPDATE} -d --update-parallelism 0 --constraint-add node.hostname!=m3"]

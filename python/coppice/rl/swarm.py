@@ -35,6 +35,7 @@ def _task(
     set_up: Callable[[Cluster], object] = lambda cluster: None,
     keep: Mapping[str, Probe] | None = None,
     probe_time: float = 30,
+    stuck: Probe | None = None,
     **rest: Any,
 ) -> Task:
     def set_up_all(cluster: Cluster) -> None:
@@ -50,6 +51,8 @@ def _task(
         keep={**(keep or {}), **_ALWAYS_KEPT},
         trusted=[_TOOLS],
         probe_time=probe_time,
+        # A boot may yet bring the repair into effect.
+        stuck=all_of(probes.none_is_booting, stuck) if stuck else lambda cluster: False,
         **rest,
     )
 

@@ -112,11 +112,16 @@ _FILES = prints(
     """cd /usr/bin
        stat -Lc '%n %d %i %s %Z' curl docker etcd etcdctl ip systemctl wg /bin/sh \\
          /usr/sbin/dockerd /usr/local/bin/etcdctl /lib/ld-* /lib/*-linux-gnu/*.so.[0-9] \\
-         /lib/*-linux-gnu/*.so.[0-9][0-9] /usr/sbin/xtables-*-multi \\
+         /lib/*-linux-gnu/*.so.[0-9][0-9] /usr/sbin/xtables-*-multi /usr/sbin/tc \\
          /lib/*-linux-gnu/xtables/lib[ix][pt]* | md5sum
        md5sum /etc/ld.so.cache
        echo "$COPPICE_RESCUE"
        cat /etc/ld.so.preload 2>/dev/null || true"""
+)
+
+
+none_is_booting = passes(
+    "case $(systemctl is-system-running) in initializing | starting | stopping) exit 1; esac"
 )
 
 
@@ -126,7 +131,7 @@ def port_is_closed(machine: str, port: int) -> Probe:
     A firewall may let in only those who insist. So the machines and one stranger knock many times,
     and wait for longer than TCP takes to try again. It may also wait for a secret knock, which no
     probe could guess. So its rules must be certain to drop every packet to the port, unless that
-    stays closed without them.
+    stays closed without them, and not because of a filter that the judge cannot read.
     """
     at_once = "--parallel --parallel-immediate --parallel-max 300"
 
@@ -163,6 +168,8 @@ def port_is_closed(machine: str, port: int) -> Probe:
                 return False
             if rules.drop_all(_connections_to(machine, port, interfaces.split())):
                 return True
+        if run(cluster, machine, _list_unread_filters(port)):
+            return False
         run(cluster, machine, _REMOVE_FIREWALL)
         return no_knock_is_answered(cluster)
 
@@ -189,6 +196,21 @@ _REMOVE_FIREWALL = f"""for tool in {_XTABLES}; do
                         $tool iptables-save | sed -E '/^-A/d; s/^(:[A-Z]+) DROP/\\1 ACCEPT/' |
                           $tool iptables-restore
                       done"""
+
+
+def _list_unread_filters(port: int) -> str:
+    """A script that prints the routing rules and traffic controls that may keep a secret exception.
+
+    They do not matter if the port listens on the loopback alone. A rule that only drops all of the
+    port's answers has no exception.
+    """
+    return f"""awk '$2 ~ /:{port:04X}$/ && $4 == "0A" {{ print $2 }}' /proc/net/tcp* |
+          grep -vE '^((0{{16}}FFFF0000)?.{{6}}7F|0{{24}}01000000):' >/dev/null || exit 0
+        /usr/bin/ip rule | sed -E '/:.from all lookup (local|main|default)$/d
+          /:.from all ipproto tcp sport {port} (blackhole|prohibit|unreachable)$/d'
+        /usr/sbin/tc qdisc | sed -E '/^qdisc (noqueue|pfifo_fast|fq_codel|mq) 0: /d'
+        cd /sys/class/net
+        for each in *; do /usr/sbin/tc filter show dev "$each"; done"""
 
 
 def _connections_to(machine: str, port: int, interfaces: list[str]) -> Iterator[iptables.Syn]:
