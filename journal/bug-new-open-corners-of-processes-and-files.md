@@ -1,14 +1,11 @@
-# Six wrong answers about a guest's processes, sockets and files
+# Wrong answers about a guest's processes, sockets and files
 
 **Open. No fix was built for any of them. Each has a test in `tests/test_open_client_bugs.py` that is expected to fail.**
 
-A tester of the clients found five of them, and a tester of the fixes the one about a mount, all in plain use.
+A tester of the clients found them in plain use.
 
 | what is wrong | cause | what a fix needs |
 |---|---|---|
 | A process that has exited is reported as timed out or killed, if 512 to 576 KiB of its output is unread. | The agent tells of the exit after all the output, which waits for room. The host's end of the channel meanwhile aborts the command. | An earlier message of the exit, and so a new machine version. A larger window would only move the range. |
 | A forward to a Unix socket ends in order where it should be reset. | Linux ignores `SO_LINGER` there, and resets such a socket's peer only if it is closed with data unread. | We know of no way. |
-| A `write` through `/proc/PID/root` to a bind-mounted file unmounts it in the container, and is gone after its restart. | The agent is in another mount namespace, so its rename is not refused, and Linux detaches the mount. | To write in place a file that is the root of a mount. |
-| `write` replaces a link whose target does not exist. | `FollowLastLinks` in the agent follows only links that lead somewhere. | To follow the others too, with a bound, and without leaving a container's root. |
-| After `/root` is renamed, a relative path of `read` or `write` is in the old folder, and one of `exec` in the new. | The agent enters the folder once. | To resolve such a path against the home's name. |
 | After `export` into the current folder, that folder seems empty. The files are there under its name. | The draft is renamed over the empty folder. | To move the files in, with `cluster.state` last. |

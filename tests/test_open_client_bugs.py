@@ -37,32 +37,8 @@ def test_a_forward_to_a_unix_socket_is_reset_when_it_stops(cluster):
     assert server.wait().ok
 
 
-@known("the link is replaced")
-def test_a_write_goes_through_a_link_whose_target_is_yet_to_be_made(cluster):
-    cluster["m0"].exec("ln -s /target /link").check()
-    cluster["m0"].write("/link", "text")
-    assert cluster["m0"].exec("cat /target").stdout == "text"
-
-
-@known("the agent stays in the folder that it started in")
-def test_a_relative_path_is_in_the_present_home(cluster):
-    cluster["m0"].exec("echo old >file; mv /root /old; mkdir /root; echo new >/root/file").check()
-    assert cluster["m0"].read("file") == b"new\n"
-
-
 @known("the export replaces the folder")
 def test_an_export_into_the_current_folder_is_seen_there(local, cluster, tmp_path):
     script = '"$0" export --dir="$1" "$2" . >&2 && ls'
     command = ["sh", "-c", script, local.program, local.dir, cluster.id]
     assert b"cluster.state" in subprocess.check_output(command, cwd=tmp_path)
-
-
-@known("the rename that replaces the file detaches the container's mount")
-def test_a_write_into_a_container_reaches_a_file_that_is_mounted_there(cluster):
-    script = """echo old >/source; touch /mounted
-        unshare -m sh -c 'mount --bind /source /mounted; echo $$ >/pid; exec sleep infinity' >&- &
-        until test -s /pid; do sleep 0.1; done"""
-    machine = cluster["m0"]
-    machine.exec(script).check()
-    machine.write(f"/proc/{int(machine.read('/pid'))}/root/mounted", "new")
-    assert machine.read("/source") == b"new"

@@ -1,7 +1,10 @@
 #include "agent/files.h"
 
 #include <fcntl.h>
+#include <sys/sendfile.h>
 #include <sys/stat.h>
+
+#include "agent/paths.h"
 
 namespace coppice::agent {
 namespace {
@@ -10,27 +13,21 @@ namespace fs = std::filesystem;
 
 constexpr int kFlags = O_NONBLOCK | O_NOCTTY | O_CLOEXEC;
 
-// Follows the links at the end of a path, and leaves its folders to the kernel. The text of a link
-// in /proc may name another file than the link leads to, as for one in a container. That link
-// stays.
-fs::path FollowLastLinks(fs::path path) {
-  for (std::error_code error; fs::is_symlink(path, error);) {
-    fs::path target = path.parent_path() / fs::read_symlink(path, error);
-    struct stat by_link {};
-    struct stat by_text {};
-    if (error || stat(path.c_str(), &by_link) != 0 || stat(target.c_str(), &by_text) != 0 ||
-        by_link.st_dev != by_text.st_dev || by_link.st_ino != by_text.st_ino) {
-      break;
-    }
-    path = std::move(target);
-  }
-  return path;
+FileDescriptor OpenToRead(const fs::path& path) {
+  const fs::path resolved = Resolve(path);
+  return FileDescriptor(resolved.empty() ? -1 : open(resolved.c_str(), O_RDONLY | kFlags));
+}
+
+bool IsMounted(const fs::path& path) {
+  struct statx status {};
+  return statx(AT_FDCWD, path.c_str(), 0, 0, &status) == 0 &&
+         (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
 }
 
 }  // namespace
 
 FileRead::FileRead(Link& link, uint64_t id, std::string path)
-    : Request(link, id), path_(std::move(path)), file_(open(path_.c_str(), O_RDONLY | kFlags)) {
+    : Request(link, id), path_(std::move(path)), file_(OpenToRead(path_)) {
   struct stat status {};
   if (!file_.valid() || fstat(file_.get(), &status) != 0) Fail("read", path_);
   awaits_writer_ = S_ISFIFO(status.st_mode);
@@ -56,9 +53,12 @@ void FileRead::Advance(const Poller&) {
 }
 
 FileWrite::FileWrite(Link& link, uint64_t id, const protocol::FileTarget& target)
-    : Request(link, id), mode_(target.mode) {
+    : Request(link, id), path_(Resolve(target.path)), mode_(target.mode) {
+  if (path_.empty()) {
+    Fail("write", target.path);
+    return;
+  }
   std::error_code error;
-  path_ = FollowLastLinks(fs::path(".") / target.path);
   if (!fs::exists(path_, error) && !error) {
     fs::create_directories(path_.parent_path(), error);
   }
@@ -67,8 +67,9 @@ FileWrite::FileWrite(Link& link, uint64_t id, const protocol::FileTarget& target
   struct stat old {};
   const bool exists = !error && stat(path_.c_str(), &old) == 0;
   if (!error && (!exists || (S_ISREG(old.st_mode) && !fs::is_symlink(path_, error)))) {
-    file_ = FileDescriptor(open(path_.parent_path().c_str(), O_TMPFILE | O_WRONLY | kFlags, 0600));
-    in_place_ = !file_.valid() && (errno == EOPNOTSUPP || (exists && errno == EACCES));
+    mounted_ = exists && IsMounted(path_);
+    file_ = FileDescriptor(open(path_.parent_path().c_str(), O_TMPFILE | O_RDWR | kFlags, 0600));
+    in_place_ = !file_.valid() && (mounted_ || errno == EOPNOTSUPP || (exists && errno == EACCES));
   } else {
     in_place_ = exists;
   }
@@ -85,11 +86,28 @@ void FileWrite::Watch(Poller& poller) const {
 }
 
 void FileWrite::Advance(const Poller&) {
-  if (!WriteInputTo(file_) || (input_complete() && !in_place_ && !Publish())) {
+  if (!WriteInputTo(file_) ||
+      (input_complete() && !in_place_ && !(mounted_ ? Overwrite() : Publish()))) {
     Fail("write", path_.native());
   } else if (input_complete()) {
     Finish({});
   }
+}
+
+// A rename over a mounted file is refused, or from another namespace detaches the mount. The room
+// is reserved first, so that a full disk leaves the old content.
+bool FileWrite::Overwrite() const {
+  const FileDescriptor target(open(path_.c_str(), O_WRONLY | kFlags));
+  const off_t size = lseek(file_.get(), 0, SEEK_CUR);
+  if (!target.valid() ||
+      (fallocate(target.get(), FALLOC_FL_KEEP_SIZE, 0, size) != 0 && errno == ENOSPC)) {
+    return false;
+  }
+  for (off_t copied = 0; copied < size;) {
+    if (sendfile(target.get(), file_.get(), &copied, size - copied) <= 0) return false;
+  }
+  fchmod(target.get(), mode_);
+  return ftruncate(target.get(), size) == 0 && (fdatasync(target.get()) == 0 || errno == EINVAL);
 }
 
 // A link cannot replace a file, and a rename needs a name to start from. The data must reach the

@@ -7,13 +7,12 @@
 #include <csignal>
 #include <cstdlib>
 
+#include "agent/paths.h"
 #include "base/file_descriptor.h"
 #include "protocol/boot.h"
 
 namespace coppice::agent {
 namespace {
-
-constexpr char kHome[] = "/root";
 
 // The rescue shell comes first in a rescue boot, and last if the disk has no shell to offer.
 std::vector<std::string> DefaultEnvironment() {
@@ -76,11 +75,9 @@ void BecomeCommand(const protocol::Command& command, char** arguments, StandardS
   const sigset_t none{};
   sigprocmask(SIG_SETMASK, &none, nullptr);
 
-  if (command.directory.empty()) {
-    failure.bad_directory = chdir(kHome) != 0 && chdir("/") != 0;
-  } else {
-    failure.bad_directory = chdir(command.directory.c_str()) != 0;
-  }
+  const std::string& directory = command.directory;
+  failure.bad_directory = (!directory.starts_with('/') && chdir(Home()) != 0) ||
+                          (!directory.empty() && chdir(directory.c_str()) != 0);
   if (!failure.bad_directory) execvp(arguments[0], arguments);
   failure.error = errno;
 }

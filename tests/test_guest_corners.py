@@ -1,0 +1,79 @@
+"""Corners of a guest's processes, sockets and files: full streams, links, mounts and containers."""
+
+import pytest
+
+import coppice
+
+
+@pytest.fixture
+def cluster(fleet) -> coppice.Cluster:
+    return fleet.create("minimal", "stepped")
+
+
+@pytest.fixture
+def machine(cluster) -> coppice.Machine:
+    return cluster["m0"]
+
+
+def start_container(machine: coppice.Machine, set_up: str) -> str:
+    """Returns the folder in /proc of a process that has mounts of its own."""
+    script = """unshare -m sh -ec "$0"'; echo $$ >/pid; exec sleep infinity' >&- &
+        until test -s /pid; do sleep 0.1; done"""
+    machine.exec(["sh", "-c", script, set_up], timeout=10).check()
+    return f"/proc/{int(machine.read('/pid'))}"
+
+
+@pytest.mark.parametrize("mounted", ["/mounted", "{process}/root/in_container"])
+def test_a_write_reaches_a_file_that_is_mounted(machine, mounted):
+    machine.exec("echo long and old >/source; touch /mounted /in_container").check()
+    machine.exec("mount --bind /source /mounted").check()
+    path = mounted.format(process=start_container(machine, "mount --bind /source /in_container"))
+    for content in b"new", b"", bytes(range(256)) * 2000:
+        machine.write(path, content, 0o640)
+        assert machine.read("/source") == machine.read(path) == content
+    assert machine.exec("stat -c %a /source").stdout == "640\n"
+
+
+def test_a_mounted_file_stays_whole_if_a_write_does_not_fit(machine):
+    script = """mkdir /small; mount -t tmpfs -o size=64k x /small; echo old >/small/source
+        touch /mounted"""
+    machine.exec(script).check()
+    process = start_container(machine, "mount --bind /small/source /mounted")
+    with pytest.raises(coppice.TaskFailed, match="No space"):
+        machine.write(f"{process}/root/mounted", bytes(100_000))
+    assert machine.read(f"{process}/root/mounted") == b"old\n"
+
+
+def test_links_in_a_container_do_not_lead_out_of_it(machine):
+    machine.exec("mkdir /app; echo machine >/app/conf").check()
+    process = start_container(
+        machine,
+        "mount -t tmpfs x /app; cd /app; ln -s /app/conf link; ln -s /app folder; "
+        "ln -s ../../../app/conf up",
+    )
+    for name in "root/app/link", "root/app/folder/conf", "root/app/up", "cwd/link":
+        machine.write(f"{process}/{name}", name)
+        assert machine.read("/app/conf") == b"machine\n"
+        assert machine.read(f"{process}/root/app/conf") == name.encode()
+        assert machine.read(f"{process}/{name}") == name.encode()
+
+
+def test_a_write_goes_through_a_link_whose_target_is_yet_to_be_made(machine):
+    machine.exec("ln -s /new/target /link; ln -s loop /loop").check()
+    machine.write("/link", "text")
+    assert machine.exec("cat /new/target; readlink /link").stdout == "text/new/target\n"
+    with pytest.raises(coppice.TaskFailed, match="Too many levels"):
+        machine.write("/loop", "text")
+
+
+def test_a_write_by_way_of_a_missing_folder_replaces_the_file(machine):
+    machine.exec("echo old >/file; ln /file /former; ln -s file /link").check()
+    machine.write("/missing/../link", "new\n")
+    assert machine.exec("cat /file /former; readlink /link").stdout == "new\nold\nfile\n"
+
+
+def test_a_relative_path_is_in_the_present_home(machine):
+    machine.exec("echo old >file; mv /root /old; mkdir -p /root/in; echo new >/root/file").check()
+    assert machine.read("file") == b"new\n"
+    machine.write("in/other", "other")
+    assert machine.exec("cat other", cwd="in").stdout == "other"
