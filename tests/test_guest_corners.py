@@ -1,5 +1,7 @@
 """Corners of a guest's processes, sockets and files: full streams, links, mounts and containers."""
 
+import socket
+
 import pytest
 
 import coppice
@@ -77,3 +79,17 @@ def test_a_relative_path_is_in_the_present_home(machine):
     assert machine.read("file") == b"new\n"
     machine.write("in/other", "other")
     assert machine.exec("cat other", cwd="in").stdout == "other"
+
+
+@pytest.mark.parametrize("greeting", ["", "x"])
+def test_a_forward_to_a_unix_socket_is_reset_when_it_stops(machine, greeting):
+    script = """$| = 1; $s = IO::Socket::UNIX->new(Local => "/s", Listen => 1); print "up";
+        $c = $s->accept; syswrite $c, $ARGV[0]; sysread $c, $b, 1; print "asked";
+        1 while $n = sysread($c, $b, 9); exit !$!{ECONNRESET}"""
+    server = machine.start(["perl", "-MIO::Socket::UNIX", "-e", script, greeting])
+    server.read()
+    with socket.socket() as client, machine.forward("/s") as forward:
+        client.connect(("127.0.0.1", forward.port))
+        client.sendall(b"half a request")
+        server.read()
+    assert server.wait().ok

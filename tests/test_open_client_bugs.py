@@ -25,15 +25,16 @@ def test_a_process_that_has_exited_does_not_time_out(cluster):
     assert process.wait().ok
 
 
-@known("Linux cannot reset a Unix socket")
-def test_a_forward_to_a_unix_socket_is_reset_when_it_stops(cluster):
+@known("no process has the server's end yet, so it cannot be borrowed")
+def test_a_forward_to_a_unix_socket_is_reset_before_it_is_accepted(cluster):
     script = """$| = 1; $s = IO::Socket::UNIX->new(Local => "/s", Listen => 1); print "up";
-        $c = $s->accept; print $c "x"; 1 while $n = sysread($c, $b, 9); exit defined $n"""
+        vec($ready, fileno $s, 1) = 1; select $ready, undef, undef, undef; print "asked"; <STDIN>;
+        $c = $s->accept; 1 while $n = sysread($c, $b, 9); exit defined $n"""
     server = cluster["m0"].start(["perl", "-MIO::Socket::UNIX", "-e", script])
     server.read()
     with socket.socket() as client, cluster["m0"].forward("/s") as forward:
         client.connect(("127.0.0.1", forward.port))
-        client.recv(1)
+        server.read()
     assert server.wait().ok
 
 

@@ -8,6 +8,9 @@
 #include <bit>
 #include <cstring>
 
+#include "agent/paths.h"
+#include "agent/unix_reset.h"
+
 namespace coppice::agent {
 
 Connection::Connection(Link& link, uint64_t id, uint16_t port)
@@ -17,10 +20,14 @@ Connection::Connection(Link& link, uint64_t id, uint16_t port)
 
 Connection::Connection(Link& link, uint64_t id, std::string socket_path)
     : Request(link, id),
+      is_unix_(true),
       server_(std::move(socket_path)),
       socket_(socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)) {
   sockaddr_un peer{.sun_family = AF_UNIX};
-  if (server_.copy(peer.sun_path, sizeof(peer.sun_path) - 1) < server_.size()) {
+  // An abstract name is no path, and a path may grow too long by being resolved.
+  std::string path = server_.starts_with('\0') ? "" : Resolve(server_).native();
+  if (path.empty() || path.size() >= sizeof(peer.sun_path)) path = server_;
+  if (path.copy(peer.sun_path, sizeof(peer.sun_path) - 1) < path.size()) {
     errno = ENAMETOOLONG;
   } else if (socket_.valid()) {
     connected_ =
@@ -34,6 +41,7 @@ void Connection::Receive(const protocol::Frame& frame) {
     // An orderly close would tell the server that half a request is all of it.
     const linger reset{.l_onoff = 1, .l_linger = 0};
     setsockopt(socket_.get(), SOL_SOCKET, SO_LINGER, &reset, sizeof(reset));
+    if (is_unix_ && writing_) ResetUnixSocketAtClose(socket_);
   }
   Request::Receive(frame);
 }

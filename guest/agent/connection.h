@@ -24,6 +24,7 @@ class Connection : public Request {
   void Fail(std::string_view verb) { Request::Fail(verb, server_); }
 
   const uint16_t port_ = 0;
+  const bool is_unix_ = false;
   const std::string server_;  // For a person.
   FileDescriptor socket_;
   bool tried_eth0_ = false;
