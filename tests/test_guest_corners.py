@@ -93,3 +93,33 @@ def test_a_forward_to_a_unix_socket_is_reset_when_it_stops(machine, greeting):
         client.sendall(b"half a request")
         server.read()
     assert server.wait().ok
+
+
+# Its last lines wait in its pipes when it exits, since a stream is at most 512 KiB ahead.
+EXITS_UNREAD = "seq 95000; seq 5000 >&2; touch /done; exit 3"
+
+
+def lines_up_to(last: int) -> str:
+    return "".join(f"{n + 1}\n" for n in range(last))
+
+
+@pytest.mark.parametrize("fate", ["timeout", "kill", "read"])
+def test_a_process_that_has_exited_keeps_its_result(cluster, machine, fate):
+    process = machine.start(EXITS_UNREAD, timeout=2 if fate == "timeout" else None)
+    cluster.advance(5)
+    machine.exec("test -e /done").check()
+    if fate == "kill":
+        process.kill()
+    result = process.wait()
+    assert (result.exit_code, result.timed_out) == (3, False)
+    assert (result.stdout, result.stderr) == (lines_up_to(95000), lines_up_to(5000))
+
+
+def test_a_process_that_has_exited_keeps_its_result_in_a_fork(cluster, machine):
+    process = machine.start(EXITS_UNREAD)
+    cluster.advance(5)
+    twin = process.twin(cluster.fork(1)[0])
+    twin.kill()
+    result = twin.wait()
+    assert (result.exit_code, result.stderr) == (3, lines_up_to(5000))
+    assert result.stdout == lines_up_to(95000)[512 << 10 :]

@@ -17,11 +17,11 @@ def cluster(fleet) -> coppice.Cluster:
     return fleet.create("minimal", "stepped")
 
 
-@known("the agent tells of an exit only after all of the output")
-def test_a_process_that_has_exited_does_not_time_out(cluster):
-    process = cluster["m0"].start("head -c 560000 /dev/zero; touch /done", timeout=2)
+@known("the rest of its output does not fit in the one frame that tells of its exit")
+def test_a_process_that_has_exited_with_an_enlarged_pipe_does_not_time_out(cluster):
+    script = 'fcntl STDOUT, 1031, 1 << 20; print "x" x 900_000'  # F_SETPIPE_SZ
+    process = cluster["m0"].start(["perl", "-e", script], timeout=2)
     cluster.advance(5)
-    cluster["m0"].exec("test -e /done").check()
     assert process.wait().ok
 
 

@@ -17,6 +17,8 @@ using protocol::Type;
 
 // More than a terminal can hold. It cannot say how much it does.
 constexpr int kTerminalBufferBytes = 128 << 10;
+// What one frame has room for. Pipes hold less, unless the command has enlarged them.
+constexpr int64_t kMaxTailBytes = protocol::kMaxPayloadBytes - 1024;
 // Longer timeouts are as good as none, and would overflow the clock.
 constexpr uint64_t kMaxTimeoutNs = uint64_t{1} << 62;
 
@@ -38,6 +40,18 @@ bool OpenPipe(FileDescriptor& reader, FileDescriptor& writer, const FileDescript
 
 FileDescriptor Duplicate(const FileDescriptor& file) {
   return FileDescriptor(fcntl(file.get(), F_DUPFD_CLOEXEC, 0));
+}
+
+std::string ReadAtMost(const FileDescriptor& file, size_t most_bytes) {
+  std::string bytes(most_bytes, '\0');
+  size_t total = 0;
+  while (total < most_bytes) {
+    const ssize_t size = read(file.get(), bytes.data() + total, most_bytes - total);
+    if (size <= 0) break;
+    total += size;
+  }
+  bytes.resize(total);
+  return bytes;
 }
 
 }  // namespace
@@ -153,8 +167,28 @@ void Command::Advance(const Poller& poller) {
   AdvanceInput();
   for (Output& output : outputs_) AdvanceOutput(output, poller.Events(output.file));
 
-  const auto sent = [](const Output& out) { return !out.file.valid() || out.owed_bytes <= 0; };
-  if (result_ && std::ranges::all_of(outputs_, sent)) Finish(*result_);
+  if (!result_) return;
+  if (!has_credit() && !told_exit_) TellExitEarly();
+  const auto sent = [](const Output& out) {
+    return (!out.file.valid() || out.owed_bytes <= 0) && out.tail.bytes.empty();
+  };
+  if (std::ranges::all_of(outputs_, sent)) Finish(*result_);
+}
+
+// The reader may not come back before the command's timeout, or before it kills the command.
+void Command::TellExitEarly() {
+  const auto owed = [](const Output& out) {
+    return out.file.valid() ? std::max<int64_t>(out.owed_bytes, 0) : 0;
+  };
+  auto& [output, error] = outputs_;
+  if (owed(output) + owed(error) > kMaxTailBytes) return;
+  for (Output& each : outputs_) {
+    each.tail.bytes = ReadAtMost(each.file, owed(each));
+    each.owed_bytes = 0;
+  }
+  told_exit_ = true;
+  if (output.tail.bytes.empty() && error.tail.bytes.empty()) return;
+  SendEarlyExit({.result = *result_, .output = output.tail, .error = error.tail});
 }
 
 void Command::AdvanceInput() {
@@ -169,12 +203,17 @@ void Command::AdvanceInput() {
 }
 
 void Command::AdvanceOutput(Output& output, short events) {
+  while (!output.tail.bytes.empty() && can_send()) {
+    output.tail.bytes.erase(0, SendPartOf(output.tail.bytes, output.type));
+  }
+  if (told_exit_) return;
   bool readable = events != 0;
   while (output.file.valid() && can_send() && (readable || output.owed_bytes > 0)) {
     readable = false;
     const ssize_t size = SendFrom(output.file, output.type);
     if (size > 0) {
       output.owed_bytes -= size;
+      output.tail.offset += size;
     } else if (size < 0 && errno == EAGAIN) {
       output.owed_bytes = 0;
     } else {

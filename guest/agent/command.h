@@ -24,6 +24,7 @@ class Command : public Request {
     protocol::Type type;
     FileDescriptor file;     // Closed at its end.
     int64_t owed_bytes = 0;  // Once the command has ended: at most how much of the rest is its own.
+    protocol::Tail tail;     // Has bytes only after an early exit.
   };
 
   // The command's ends of its streams.
@@ -38,6 +39,7 @@ class Command : public Request {
   void End(protocol::Result result);
   void AdvanceInput();
   void AdvanceOutput(Output& output, short events);
+  void TellExitEarly();
 
   Drain& drain_;
   FileDescriptor terminal_;
@@ -47,6 +49,7 @@ class Command : public Request {
   FileDescriptor input_file_;
   std::array<Output, 2> outputs_ = {{{protocol::Type::kOutput}, {protocol::Type::kError}}};
   std::optional<protocol::Result> result_;  // Set when it ends.
+  bool told_exit_ = false;
 };
 
 }  // namespace coppice::agent

@@ -23,11 +23,20 @@ void Request::Receive(const protocol::Frame& frame) {
 ssize_t Request::SendFrom(const FileDescriptor& file, Type type) {
   static char buffer[protocol::kMaxDataBytes];
   const ssize_t size = read(file.get(), buffer, std::min(sizeof(buffer), credit_));
-  if (size > 0) {
-    credit_ -= size;
-    link_.Send(type, id_, {buffer, static_cast<size_t>(size)});
-  }
+  if (size > 0) SendPartOf({buffer, static_cast<size_t>(size)}, type);
   return size;
+}
+
+size_t Request::SendPartOf(std::string_view bytes, Type type) {
+  const std::string_view part = bytes.substr(0, std::min(protocol::kMaxDataBytes, credit_));
+  credit_ -= part.size();
+  link_.Send(type, id_, part);
+  return part.size();
+}
+
+void Request::SendEarlyExit(protocol::EarlyExit exit) {
+  exit.id = id_;
+  link_.Send(Type::kEarlyExit, 0, protocol::Encode(exit));
 }
 
 bool Request::WriteInputTo(const FileDescriptor& file) {

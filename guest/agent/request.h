@@ -30,6 +30,10 @@ class Request {
   bool can_send() const { return credit_ > 0 && !link_.congested(); }
   // Sends what one read of `file` gives, and returns what that read did. Requires can_send().
   ssize_t SendFrom(const FileDescriptor& file, protocol::Type type);
+  // Sends the start of `bytes`, and returns how much that was. Requires can_send().
+  size_t SendPartOf(std::string_view bytes, protocol::Type type);
+  bool has_credit() const { return credit_ > 0; }
+  void SendEarlyExit(protocol::EarlyExit exit);
   void SendEnd() { link_.Send(protocol::Type::kOutputEnd, id_); }
 
   bool has_input() const { return !input_.empty(); }

@@ -57,6 +57,10 @@ enum class Type : uint8_t {
 
   // From the host to init, which looks for it in the port before it mounts the disk.
   kBootMode,  // Count: a BootMode.
+
+  // From the agent, when a command has ended and the rest of its output waits for credit. That rest
+  // and kDone still follow. Its id is 0, so a host that does not know it ignores it.
+  kEarlyExit,  // EarlyExit.
 };
 
 struct Frame {

@@ -18,6 +18,10 @@ auto Fields(Message& m) {
     return std::tie(m.arguments, m.environment, m.directory, m.timeout_ns, m.has_input, m.terminal);
   } else if constexpr (std::same_as<Plain, FileTarget>) {
     return std::tie(m.path, m.mode);
+  } else if constexpr (std::same_as<Plain, Tail>) {
+    return std::tie(m.offset, m.bytes);
+  } else if constexpr (std::same_as<Plain, EarlyExit>) {
+    return std::tie(m.id, m.result, m.output, m.error);
   } else {
     return std::tie(m.outcome, m.code, m.message);
   }
@@ -88,10 +92,12 @@ template std::string Encode(const TerminalSize&);
 template std::string Encode(const Command&);
 template std::string Encode(const FileTarget&);
 template std::string Encode(const Result&);
+template std::string Encode(const EarlyExit&);
 template std::optional<Count> Decode(std::string_view);
 template std::optional<TerminalSize> Decode(std::string_view);
 template std::optional<Command> Decode(std::string_view);
 template std::optional<FileTarget> Decode(std::string_view);
 template std::optional<Result> Decode(std::string_view);
+template std::optional<EarlyExit> Decode(std::string_view);
 
 }  // namespace coppice::protocol

@@ -55,6 +55,23 @@ struct Result {
   bool operator==(const Result&) const = default;
 };
 
+// What is still to be sent of one of a command's streams.
+struct Tail {
+  uint64_t offset = 0;  // How much of this stream has been sent.
+  std::string bytes;
+
+  bool operator==(const Tail&) const = default;
+};
+
+struct EarlyExit {
+  uint64_t id = 0;
+  Result result;
+  Tail output;
+  Tail error;
+
+  bool operator==(const EarlyExit&) const = default;
+};
+
 // For each of the types above. Decode accepts any bytes, and refuses those that Encode can't give.
 template <typename Message>
 std::string Encode(const Message& message);

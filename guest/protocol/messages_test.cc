@@ -26,6 +26,7 @@ TEST(Messages, DecodeAcceptsExactlyWhatEncodeGives) {
   ExpectExactEncoding(Command{{"sh", "-c", ""}, {"A=b"}, "/tmp", 5, true, {1, 2}});
   ExpectExactEncoding(FileTarget{"/a", 0600});
   ExpectExactEncoding(Result{Outcome::kFailed, 2, "no such file"});
+  ExpectExactEncoding(EarlyExit{3, {Outcome::kSignalled, 9}, {5, "out"}, {0, "error"}});
 }
 
 }  // namespace

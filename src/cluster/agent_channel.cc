@@ -134,6 +134,8 @@ void AgentChannel::Receive(std::string_view bytes, std::optional<GuestTime> answ
       Greet(*frame);
     } else if (Command* command = Find(frame->id); command && IsOpened(*command)) {
       Receive(*std::move(frame), *command);
+    } else if (frame->type == Type::kEarlyExit) {
+      ReceiveEarlyExit(frame->payload);
     }
     if (answered_at && state_.greeted) NoteAnswer(*answered_at);
   }
@@ -231,6 +233,22 @@ void AgentChannel::ReceiveOutput(protocol::Frame frame, Command& command) {
         fmt::format("the command was killed for writing over {} bytes of output: send it to a "
                     "file, or stream it",
                     progress.output_limit()));
+}
+
+// It must leave the state alone, since earlier builds run the same machine versions and ignore it.
+void AgentChannel::ReceiveEarlyExit(std::string_view payload) {
+  const auto exit = protocol::Decode<protocol::EarlyExit>(payload);
+  const Command* command = exit ? Find(exit->id) : nullptr;
+  if (!exit || !command || !IsOpened(*command) || !command->progress.streaming()) return;
+  if (!exited_early_.insert(exit->id).second) return;
+  const auto copy = [](const protocol::Tail& from, Output::EarlyExit::Tail& to) {
+    to.set_offset(from.offset);
+    to.set_bytes(from.bytes);
+  };
+  Output::EarlyExit& output = *AddOutput(exit->id).mutable_early_exit();
+  *output.mutable_ended() = EndedBy(exit->result);
+  copy(exit->output, *output.mutable_output());
+  copy(exit->error, *output.mutable_error());
 }
 
 void AgentChannel::Advance(uint64_t number, Command& command) {
@@ -369,6 +387,7 @@ Output& AgentChannel::AddOutput(uint64_t number) {
 void AgentChannel::End(uint64_t number, Ended ended) {
   *AddOutput(number).mutable_ended() = std::move(ended);
   state_.commands.erase(number);
+  exited_early_.erase(number);
 }
 
 void AgentChannel::Abort(uint64_t number, Ended::Reason reason, std::string_view why) {

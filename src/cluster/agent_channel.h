@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string_view>
 #include <vector>
 
@@ -77,6 +78,7 @@ class AgentChannel {
   void Greet(const protocol::Frame& hello);
   void Receive(protocol::Frame frame, Command& command);
   void ReceiveOutput(protocol::Frame frame, Command& command);
+  void ReceiveEarlyExit(std::string_view payload);
 
   // Sends the agent whatever it may now have for this command: the request, input and credit.
   void Advance(uint64_t number, Command& command);
@@ -91,6 +93,7 @@ class AgentChannel {
   AgentState state_;
   std::vector<Output> outputs_;
   std::map<std::pair<uint64_t, protocol::Type>, size_t> latest_outputs_;  // Indexes in outputs_.
+  std::set<uint64_t> exited_early_;  // So that a guest cannot repeat that without end.
 };
 
 }  // namespace coppice

@@ -50,6 +50,7 @@ bool IsMet(const engine::Attend& attend, uint64_t output_bytes, uint64_t consume
 
 bool Ends(const Output& output, const engine::Attend& attend) {
   if (attend.machine() != output.machine() || attend.command() != output.command()) return false;
+  if (output.has_early_exit()) return false;  // A sibling on an earlier build would run on.
   const Output::Data& data = output.data();
   return output.has_ended() || data.end() ||
          IsMet(attend, data.offset() + data.bytes().size(), output.consumed().total_bytes());

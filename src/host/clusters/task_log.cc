@@ -1,6 +1,7 @@
 #include "host/clusters/task_log.h"
 
 #include <algorithm>
+#include <array>
 
 #include "base/fault_point.h"
 
@@ -86,6 +87,10 @@ void ReplaceFirstBlocks(Blocks& blocks, Blocks replacements) {
 
 }  // namespace
 
+uint64_t TaskLog::TailBytes(const TaskRecord& task) {
+  return task.early_exit().output().bytes().size() + task.early_exit().error().bytes().size();
+}
+
 std::chrono::seconds TaskLog::Retention() {
   return BugPlanted("host.short_retention") ? 20s : kRetention;
 }
@@ -154,7 +159,7 @@ TaskLog::Snapshot TaskLog::Snapshot::Inherited() const {
     ForgetOutput(inherited, UINT64_MAX);
     inherited.set_severed(inherited.is_connection());
     inherited.set_attached(false);
-    streams->back().held_bytes = kTaskOverheadBytes;
+    streams->back().held_bytes = kTaskOverheadBytes + TailBytes(inherited);
   }
   Snapshot snapshot;
   snapshot.running_ = std::move(streams);
@@ -269,8 +274,13 @@ void TaskLog::Note(Output& output) {
   // A command that was running at a fork carries on in the child, where nobody waits for it.
   const std::shared_ptr<Task> task = FindTask(output.machine(), output.command());
   if (task == nullptr || task->record.has_ended()) return;
-  ++task->outputs_noted;
   TaskRecord& record = task->record;
+  if (output.has_early_exit()) {
+    if (!record.streaming() || record.has_early_exit()) return;
+    *record.mutable_early_exit() = std::move(*output.mutable_early_exit());
+    return Charge(*task, TailBytes(record));
+  }
+  ++task->outputs_noted;
   if (output.has_data()) {
     if (output.data().end()) record.set_output_closed(true);
     if (output.data().bytes().empty()) return;
@@ -287,10 +297,37 @@ void TaskLog::Note(Output& output) {
       Charge(*task, complaint.bytes().size() + kPieceOverheadBytes);
     }
     *record.mutable_ended() = output.ended();
+    if (record.has_early_exit()) UseEarlyExit(*task);
     record.set_ended_ns(output.instant_ns());
     NoteEnded(*task);
     LimitResults();
   }
+}
+
+// A command that had exited was not ended by a later timeout or kill.
+void TaskLog::UseEarlyExit(Task& task) {
+  TaskRecord& record = task.record;
+  Charge(task, -static_cast<int64_t>(TailBytes(record)));
+  const Output::EarlyExit exit = std::move(*record.mutable_early_exit());
+  record.clear_early_exit();
+
+  const std::array tails = {&exit.output(), &exit.error()};
+  std::array<uint64_t, 2> had = {record.forgotten_stdout_bytes(), record.forgotten_stderr_bytes()};
+  for (const Output::Data& data : record.output()) had[data.is_stderr()] += data.bytes().size();
+  for (const size_t stream : {0, 1}) {  // A guest may say anything.
+    const Output::EarlyExit::Tail& tail = *tails[stream];
+    if (had[stream] < tail.offset() || had[stream] - tail.offset() > tail.bytes().size()) return;
+  }
+  uint64_t offset = had[0] + had[1];
+  for (const size_t stream : {0, 1}) {
+    Output::Data rest;
+    rest.set_is_stderr(stream == 1);
+    rest.set_offset(offset);
+    rest.set_bytes(tails[stream]->bytes().substr(had[stream] - tails[stream]->offset()));
+    offset += rest.bytes().size();
+    if (!rest.bytes().empty()) AddOutput(task, std::move(rest));
+  }
+  *record.mutable_ended() = exit.ended();
 }
 
 void TaskLog::Charge(Task& task, int64_t bytes) {

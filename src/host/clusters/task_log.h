@@ -198,6 +198,7 @@ class TaskLog {
   };
 
   static std::shared_ptr<const Entries> NoEntries();
+  static uint64_t TailBytes(const TaskRecord& task);
   // Adds a task whose bytes have been counted, less its overhead.
   void Restore(Task task);
   void AddOutput(Task& task, Output::Data data);
@@ -205,6 +206,7 @@ class TaskLog {
   void Seal(Task& task, uint64_t least_bytes);
   TaskRecord& RecordOf(uint32_t machine, uint64_t command);
   void NoteStarted(const Output& output);
+  void UseEarlyExit(Task& task);
   void NoteEnded(Task& task);
   void Charge(Task& task, int64_t bytes);
   void ForgetGranted(Task& task);

@@ -240,6 +240,7 @@ absl::StatusOr<TaskLog::Snapshot> TaskLog::Snapshot::Parse(NextPiece next_piece)
       RETURN_IF_ERROR(reader.Merge(std::move(inner), is_output ? piece : task.record));
       for (Output::Data& data : *piece.mutable_output()) log.AddOutput(task, std::move(data));
     }
+    log.Charge(task, TailBytes(task.record));
     task.delivered = task.record.delivered();
     if (task.record.has_in_doubt_for_s()) task.in_doubt_for.emplace(task.record.in_doubt_for_s());
     task.record.clear_delivered();
