@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import signal
 import subprocess
 import threading
 import time
@@ -13,6 +14,7 @@ from waiting import PATIENCE_S
 
 import coppice
 from coppice import deadlines
+from coppice.local import LocalFleet
 
 AWAIT_GO = "until test -e /run/go; do sleep 0.1; done"
 
@@ -257,3 +259,37 @@ def test_a_download_into_a_full_pipe_shows_that_its_client_lives(fleet, tmp_path
 
 def test_a_terminals_lines_come_without_their_ends(base):
     assert list(base["m0"].start("echo a; echo b", terminal=(24, 80)).lines()) == ["a", "b"]
+
+
+# Its small writes are joined differently by a replay, which learns of a grant before they are made.
+TWO_STREAMS = r"""
+sub small {
+  for (1..$_[0]) {
+    syswrite STDOUT, "o" x $_[1]; select undef, undef, undef, 0.002;
+    syswrite STDERR, "e" x $_[1]; select undef, undef, undef, 0.002;
+  }
+}
+small(140, 1000); <STDIN>;
+small(40, 5); <STDIN>;
+syswrite STDOUT, "B" x 270000; select undef, undef, undef, 0.1; small(3, 5); <STDIN>;
+small(3, 5); <STDIN>;
+syswrite STDOUT, "C" x 900000; <STDIN>;
+"""
+
+
+def test_a_replay_changes_no_later_grant_to_a_process_with_two_streams():
+    def run(cluster: coppice.Cluster, kill_after: int | None) -> list[object]:
+        process = cluster["m0"].start(["perl", "-e", TWO_STREAMS])
+        seen: list[object] = []
+        for step, seconds in enumerate([5, 0.2, 0.5, 0.2, 1]):
+            cluster.advance(seconds)
+            seen.append(hash(process.read()))
+            if step == kill_after:
+                os.kill(fleet.hosts()[0].engine_pid, signal.SIGKILL)
+            process.write("\n")
+        process.wait().check()
+        return [*seen, cluster.status().moment, cluster.digest()]
+
+    with LocalFleet("2GiB", threads=2) as local, local.connect() as fleet:
+        spared, replayed = fleet.create("minimal", clock="stepped").fork(2)
+        assert run(spared, kill_after=None) == run(replayed, kill_after=2)

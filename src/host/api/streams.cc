@@ -8,6 +8,7 @@
 #include "host/api/tasks.h"
 #include "host/api/views.h"
 #include "host/clusters/input_record.h"
+#include "host/clusters/output_pieces.h"
 #include "host/loop/errors.h"
 
 namespace coppice::api {
@@ -181,61 +182,71 @@ absl::Status SignalAndResize(Host& host, const Place& place, const TaskRecord& t
                             DigestOf(request));
 }
 
+// A task's output in both streams together, divided at a client's offsets.
+struct OutputCounts {
+  uint64_t read_bytes = 0;  // What is forgotten counts as read.
+  uint64_t unread_bytes = 0;
+};
+
 // It copies nothing, so it can be asked at each of a cluster's events.
-uint64_t CountUnread(const TaskRecord& task, const v1::ReceiveRequest& request) {
+OutputCounts CountOutput(const TaskRecord& task, const v1::ReceiveRequest& request) {
   const std::array<uint64_t, 2> forgotten = {task.forgotten_stdout_bytes(),
                                              task.forgotten_stderr_bytes()};
   std::array<uint64_t, 2> end = forgotten;
   for (const Output::Data& data : task.output()) end[data.is_stderr()] += data.bytes().size();
-  return end[0] - std::clamp(request.stdout_offset(), forgotten[0], end[0]) + end[1] -
-         std::clamp(request.stderr_offset(), forgotten[1], end[1]);
+  const uint64_t read_bytes = std::clamp(request.stdout_offset(), forgotten[0], end[0]) +
+                              std::clamp(request.stderr_offset(), forgotten[1], end[1]);
+  return {read_bytes, end[0] + end[1] - read_bytes};
 }
 
 // What a task has output, seen from a client's offsets.
-struct Unread {
-  v1::ReceiveReply reply;
-  uint64_t received_bytes = 0;  // Of both streams together, up to the first that it lacks.
-};
-
-Unread UnreadOutput(const TaskRecord& task, const v1::ReceiveRequest& request) {
+v1::ReceiveReply UnreadOutput(const TaskRecord& task, const v1::ReceiveRequest& request) {
   const std::array<uint64_t, 2> wanted = {request.stdout_offset(), request.stderr_offset()};
   std::array<uint64_t, 2> at = {task.forgotten_stdout_bytes(), task.forgotten_stderr_bytes()};
-  Unread unread{.received_bytes = at[0] + at[1]};
-  v1::ReceiveReply& reply = unread.reply;
+  v1::ReceiveReply reply;
   reply.set_stdout_skipped(at[0] - std::min(at[0], wanted[0]));
   reply.set_stderr_skipped(at[1] - std::min(at[1], wanted[1]));
-
-  // Pieces may have been joined across each other. Only where those so far are all of the output up
-  // to some offset can that offset be granted, or else a replay might forget bytes that are unread.
-  uint64_t latest_end = unread.received_bytes;
   for (const Output::Data& data : task.output()) {
-    if (reply.stdout().size() + reply.stderr().size() >= kMaxReplyBytes) return unread;
+    if (reply.stdout().size() + reply.stderr().size() >= kMaxReplyBytes) return reply;
     const size_t stream = data.is_stderr() ? 1 : 0;
     const uint64_t size = data.bytes().size();
     const uint64_t had = std::clamp(wanted[stream], at[stream], at[stream] + size) - at[stream];
-    const uint64_t before = at[0] + at[1];
-    const bool in_place = latest_end == before && data.offset() == before;
-    latest_end = std::max(latest_end, data.offset() + size);
-    if (reply.stdout().empty() && reply.stderr().empty() &&
-        (in_place || (had == size && latest_end == before + size))) {
-      unread.received_bytes = before + had;
-    }
     (data.is_stderr() ? reply.mutable_stderr() : reply.mutable_stdout())->append(data.bytes(), had);
     at[stream] += size;
   }
   reply.set_stdout_closed(task.output_closed());
   if (task.has_ended()) *reply.mutable_end() = DescribeEnd(task);
-  return unread;
+  return reply;
+}
+
+// An offset before which the client has all of both streams, so that a replay may forget that much.
+// It goes by runs of pieces that might have been joined, and is the same whether or not they were.
+uint64_t GrantableBytes(const TaskRecord& task, const v1::ReceiveRequest& request) {
+  std::array<uint64_t, 2> run = {task.forgotten_stdout_bytes(), task.forgotten_stderr_bytes()};
+  std::array<uint64_t, 2> end = run;
+  for (int i = 0; i < task.output_size(); ++i) {
+    const Output::Data& data = task.output(i);
+    end[data.is_stderr()] += data.bytes().size();
+    if (i + 1 < task.output_size() && EndInSameBlock(data, task.output(i + 1))) continue;
+    const std::array<uint64_t, 2> had = {std::clamp(request.stdout_offset(), run[0], end[0]),
+                                         std::clamp(request.stderr_offset(), run[1], end[1])};
+    if (had != end) {
+      const bool is_one_stream = run[0] == end[0] || run[1] == end[1];
+      return is_one_stream ? had[0] + had[1] : run[0] + run[1];
+    }
+    run = end;
+  }
+  return run[0] + run[1];
 }
 
 // A guest can tell how fast it is read, so that is an input too. Few and large ones will do.
 absl::Status GrantReceived(Host& host, const Place& place, const TaskRecord& task,
                            const v1::ReceiveRequest& request) {
   const auto turn = host.streams.Take(TurnKey(place, task.command(), "out"));
-  const uint64_t received = UnreadOutput(task, request).received_bytes;
-  if (task.has_ended() || received < task.granted_bytes() + kBulkBytes) {
-    return absl::OkStatus();
-  }
+  const uint64_t received = GrantableBytes(task, request);
+  // It is due by all that was read, so that a transfer has room for its next step.
+  const bool is_due = CountOutput(task, request).read_bytes >= task.granted_bytes() + kBulkBytes;
+  if (task.has_ended() || !is_due || received <= task.granted_bytes()) return absl::OkStatus();
   Input input = InputFor(task);
   input.mutable_grant()->set_command(task.command());
   input.mutable_grant()->set_bytes(received - task.granted_bytes());
@@ -298,12 +309,12 @@ absl::StatusOr<v1::ReceiveReply> Receive(Host& host, const v1::ReceiveRequest& r
     throughout.emplace(*place.cluster, task->record, manner);
   } else if (request.in_bulk()) {
     least_bytes = kBulkBytes;
-    manner.until_bytes = UnreadOutput(task->record, request).received_bytes + kBulkBytes;
+    manner.until_bytes = CountOutput(task->record, request).read_bytes + least_bytes;
   }
 
   const auto has_news = [&] {
-    return CountUnread(task->record, request) >= least_bytes || task->record.has_ended() ||
-           task->record.output_closed() != request.stdout_closed();
+    return CountOutput(task->record, request).unread_bytes >= least_bytes ||
+           task->record.has_ended() || task->record.output_closed() != request.stdout_closed();
   };
   const bool news = AwaitTask(*place.cluster, *task, manner, call, has_news);
   // Where a slow host had got to must not decide the offsets of a transfer's later pieces.
@@ -329,7 +340,7 @@ absl::StatusOr<v1::ReceiveReply> Receive(Host& host, const v1::ReceiveRequest& r
   }
   if (absl::IsDataLoss(view.status())) return ResultLost();
   RETURN_IF_ERROR(view.status());
-  v1::ReceiveReply reply = UnreadOutput(*view, request).reply;
+  v1::ReceiveReply reply = UnreadOutput(*view, request);
   if (!news && reply.stdout().empty() && reply.stderr().empty()) return reply;
   // As for an Exec's result, which has waited already, and may be fetched here after its deadline.
   // Connections come in series, and their ends promise nothing.

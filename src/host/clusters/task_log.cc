@@ -4,6 +4,7 @@
 #include <array>
 
 #include "base/fault_point.h"
+#include "host/clusters/output_pieces.h"
 
 namespace coppice {
 namespace {
@@ -16,19 +17,16 @@ constexpr uint64_t kPieceOverheadBytes = 96;
 // Once a task has this many pieces of output, those of one stream that end in the same block of its
 // output are joined. So the overhead is a few percent, even if the streams alternate at every byte.
 constexpr int kMaxUnjoinedPieces = 64;
-constexpr uint64_t kBlockBytes = 4_KiB;
 // A task keeps less than this of its output outside blocks, while it runs and once it has ended.
 constexpr uint64_t kUnsealedBytes = 64_KiB;
 constexpr uint64_t kUnsealedResultBytes = 1_KiB;
-
-uint64_t EndOf(const Output::Data& data) { return data.offset() + data.bytes().size(); }
 
 Output::Data* PieceToExtend(TaskRecord& task, const Output::Data& data) {
   if (task.output_size() < kMaxUnjoinedPieces) return nullptr;
   for (const int back : {1, 2}) {
     Output::Data& piece = *task.mutable_output(task.output_size() - back);
     if (piece.is_stderr() != data.is_stderr()) continue;
-    return EndOf(piece) / kBlockBytes == EndOf(data) / kBlockBytes ? &piece : nullptr;
+    return EndInSameBlock(piece, data) ? &piece : nullptr;
   }
   return nullptr;
 }
