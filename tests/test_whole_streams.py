@@ -7,6 +7,7 @@ import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import pytest
 from command import spawn
@@ -259,6 +260,29 @@ def test_a_download_into_a_full_pipe_shows_that_its_client_lives(fleet, tmp_path
 
 def test_a_terminals_lines_come_without_their_ends(base):
     assert list(base["m0"].start("echo a; echo b", terminal=(24, 80)).lines()) == ["a", "b"]
+
+
+def test_stepped_siblings_stay_alike_however_often_a_read_is_repeated(local, fleet, rng):
+    script = "while :; do i=0; while [ $i -lt 150 ]; do i=$((i+1)); done; echo x; done"
+    ids = [each.id for each in fleet.create("minimal", clock="stepped").fork(2)]
+
+    async def read_in_fits(process: coppice.aio.Process, usual_s: float) -> object:
+        while True:
+            with suppress(asyncio.TimeoutError):
+                return await asyncio.wait_for(process.read(), rng.uniform(0, usual_s))
+            usual_s *= 1.2
+
+    async def read_both() -> None:
+        async with coppice.aio.connect(local.dir) as client:
+            calm, hasty = [await client.get(id) for id in ids]
+            first, second = await calm["m0"].start(script), await hasty["m0"].start(script)
+            for _ in range(200):
+                began = time.monotonic()
+                output = await first.read()
+                assert await read_in_fits(second, time.monotonic() - began) == output
+                assert (await hasty.status()).moment == (await calm.status()).moment
+
+    asyncio.run(read_both())
 
 
 # Its small writes are joined differently by a replay, which learns of a grant before they are made.

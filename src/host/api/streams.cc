@@ -307,8 +307,9 @@ absl::StatusOr<v1::ReceiveReply> Receive(Host& host, const v1::ReceiveRequest& r
   if (manner.at_wall_pace) {
     manner.until_bytes = UINT64_MAX;
     throughout.emplace(*place.cluster, task->record, manner);
-  } else if (request.in_bulk()) {
-    least_bytes = kBulkBytes;
+  } else {
+    if (request.in_bulk()) least_bytes = kBulkBytes;
+    // By a count, since the output that ends this wait may be on its way here already.
     manner.until_bytes = CountOutput(task->record, request).read_bytes + least_bytes;
   }
 
