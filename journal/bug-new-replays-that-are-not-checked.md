@@ -26,6 +26,9 @@ A cut that passes joins it, so a search of the past does not replay the same str
 That fork takes longer by the second replay. It is as a rule under a minute of the cluster's run, and after a move or a restart it reaches to the next checkpoint.
 A wrong byte that the guest has overwritten by then, unread, still passes. If the later history is damaged or [no longer fits](bug-new-a-check-of-the-past-stalled-its-fork.md), or the parent cannot be cut for 10 s, the fork goes ahead with a warning in the log, since it is the way out of such trouble.
 
+Such a fork was then not checked at all, though the trail had digests from before its moment. Found by a developer, by reading. Now every replay of the past, for a capture too, stops at the trail's last digest on its way and checks it (`Goal::digest`).
+That costs one more cut, and a hash of what the replay has written. The test is `checked_up_to_its_last_result`, which deletes a later input from etcd, and failed before.
+
 **Results.** The first run's memory goes with its process, so only a hash that was recorded before an answer can show a difference, and that must read every page written since the last.
 Replaying twice would find only what goes wrong by chance. So an Exec, an Advance that has arrived, and a Receive that gives a task's end now call `PageDigester::AwaitDigests`, and the digest goes to etcd in the same write as the answer.
 Cancelled tasks and the ends of forwarded connections do not wait. The test is `straight_after_a_result`, which failed before. The other tests now write with no result, so that they still depend on the background's digests.
@@ -57,6 +60,8 @@ An earlier measurement, before this fix and some forty smaller ones, had *usable
 
 - What ran after the last result: half a second before a fork's digest, 5 s in a cluster that is then left alone, and a minute in one that never is. A fork cannot wait for a hash and still cost the same whatever its parent wrote
   ([1,040 ms for a busy one](checking-a-replay.md)), and a terminal or a connection would pay for one at every piece of output.
+- In a fork of the past whose later history cannot be replayed, what ran between its last result and its moment, or all of it if the cluster has moved or been recovered since. Nothing that the first run left can check that.
+  To refuse the fork would withhold a sound past from those who need it most, for fear of a second bug. `checked_since_its_last_result` is expected to fail.
 - An Exec or an Advance goes without its digest at its deadline (`no_longer_than_its_deadline`). At first it waited on, and a tester of this fix got none of a group's 48 finished results.
   Fetching such a result's large output does not wait again, which no test shows. A wait for the end of a stream may meet its deadline for the digest's sake, and can be repeated.
 - A result goes without its digest after 10 s, since a cluster that is stalled within a step cannot be cut, and the client that waits may be the only one who can free it.

@@ -129,6 +129,42 @@ def test_a_wrong_byte_is_found_in_a_fork_of_the_past(bug, what, restarted):
         cluster["m0"].exec("true").check()
 
 
+def moment_before_a_lost_input(local: LocalFleet, cluster: coppice.Cluster) -> coppice.Moment:
+    """It is among the inputs of one request, where the first run cannot have had a digest."""
+    for result in cluster.exec("true"):
+        result.check()
+    *_, second, _, _, last = cluster.history()
+    key = f"coppice/input/{cluster.id}/{last.moment.input_count:016x}"
+    assert etcdctl(local.dir, etcd_addresses(local.dir), "del", key)["deleted"] == 1
+    return second.moment
+
+
+@pytest.mark.parametrize("bug", ["replay.wrong_disk_byte", ""])
+def test_a_fork_of_the_past_is_checked_up_to_its_last_result_though_the_rest_is_damaged(bug):
+    with own_fleet(bug) as (local, fleet, _):
+        cluster = fleet.create("minimal", clock="stepped")
+        cluster["m0"].exec("echo saved > /root/note").check()
+        moment = moment_before_a_lost_input(local, cluster)
+        if bug:
+            with pytest.raises(coppice.DataLoss, match="diverged.*its disks are not"):
+                cluster.fork(1, at=moment)
+        else:
+            assert cluster.fork(1, at=moment)[0]["m0"].read("/root/note") == b"saved\n"
+
+
+@pytest.mark.xfail(
+    reason="a fork of the past is not checked since its last result if what came later is damaged",
+    raises=pytest.fail.Exception,
+    strict=True,
+)
+def test_a_fork_of_the_past_is_checked_since_its_last_result_though_the_rest_is_damaged():
+    with own_fleet("replay.wrong_disk_byte") as (local, fleet, _):
+        cluster = fleet.create("minimal", clock="stepped")
+        moment = moment_before_a_lost_input(local, cluster)
+        with pytest.raises(coppice.DataLoss, match="diverged"):
+            cluster.fork(1, at=moment)
+
+
 def test_a_faithful_replay_passes_however_it_was_cut_and_shared():
     with own_fleet() as (local, fleet, base):
         write = "head -c 8M /dev/urandom > /root/data; sync; md5sum < /root/data"

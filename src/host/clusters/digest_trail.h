@@ -26,6 +26,12 @@ class DigestTrail {
     return first == digests_.end() ? std::nullopt : std::optional(first->second);
   }
 
+  // The latest that is at `position` or before it.
+  std::optional<tree::PagesDigest> LastUpTo(const tree::PositionKey& position) const {
+    const auto after = digests_.upper_bound(position);
+    return after == digests_.begin() ? std::nullopt : std::optional(std::prev(after)->second);
+  }
+
  private:
   // Then every other one is dropped. It is even, so that the latest stays.
   static constexpr size_t kMaxDigests = 256;

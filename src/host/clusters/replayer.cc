@@ -184,6 +184,13 @@ absl::StatusOr<Waypoint> Replayer::Replay(const std::shared_ptr<EngineLink>& eng
   const uint64_t skipped_cost_ns = shortcuts.allowed ? SkipToStandby(recipe) : 0;
   shortcuts.taken = KeyOf(recipe.checkpoint.position()) != recorded;
 
+  if (Segment& last = recipe.segments.back(); goal.digest && last.cluster == goal.cluster) {
+    const tree::PositionKey in_journal = last.digest ? KeyOfDigest(*last.digest) : tree::kForever;
+    if (in_journal > KeyOf(last.end) || in_journal < KeyOfDigest(*goal.digest)) {
+      last.digest = goal.digest;
+    }
+  }
+
   const uint64_t end_ns = recipe.segments.back().end.instant_ns();
   Waypoint at;
   for (const Segment& segment : recipe.segments) {
@@ -257,9 +264,12 @@ absl::StatusOr<Waypoint> Replayer::Revisit(Resident& cluster, const tree::Positi
 
 absl::StatusOr<Waypoint> Replayer::ReachRetained(Resident& cluster, const tree::Position& moment,
                                                  const StillWanted& still_wanted) {
-  absl::StatusOr<Waypoint> reached = Reach(
-      cluster.engine(),
-      {.cluster = cluster.id(), .until = moment, .roughly = true, .still_wanted = still_wanted});
+  const Goal goal = {.cluster = cluster.id(),
+                     .until = moment,
+                     .roughly = true,
+                     .still_wanted = still_wanted,
+                     .digest = cluster.digests().LastUpTo(KeyOf(moment))};
+  absl::StatusOr<Waypoint> reached = Reach(cluster.engine(), goal);
   RETURN_IF_ERROR(UnlessCollected(cluster.id(), moment, reached.status()));
   return reached;
 }

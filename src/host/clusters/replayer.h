@@ -42,6 +42,8 @@ class Replayer {
     bool for_descendants = false;
     // Its requests and results are not wanted, so a cut that its owner lends will do for `until`.
     bool machines_only = false;
+    // One of the cluster's own, from up to `until`. It is checked, unless the journal has a nearer.
+    std::optional<tree::PagesDigest> digest;
   };
 
   Replayer(tree::Journal& journal, Storage& storage, Borrower& borrower, Recorder& recorder);
