@@ -187,3 +187,8 @@ def test_a_faithful_replay_passes_however_it_was_cut_and_shared():
 def test_a_result_waits_for_its_digest_no_longer_than_its_deadline():
     with own_fleet("digest.slow") as (_, _, base):
         assert base["m0"].exec("echo done", deadline=5).stdout == "done\n"
+
+
+def test_a_transfer_waits_for_its_digest_no_longer_than_its_deadline():
+    with own_fleet("digest.slow") as (_, _, base):
+        assert base["m0"].read("/proc/sys/kernel/hostname", deadline=5) == b"m0\n"

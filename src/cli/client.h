@@ -65,8 +65,9 @@ class Client {
       NoteSeen(context);
       return call;
     });
-    // A fork leaves no work running in a cluster.
-    if constexpr (requires { request.deadline(); } && !std::is_same_v<Request, v1::ForkRequest>) {
+    // A fork leaves no work running in a cluster, and a Receive starts none.
+    if constexpr (requires { request.deadline(); } && !std::is_same_v<Request, v1::ForkRequest> &&
+                  !std::is_same_v<Request, v1::ReceiveRequest>) {
       CancelIfGivenUp(status, request.request_id(), ClustersOf(request));
     }
     RETURN_IF_ERROR(status);
