@@ -152,8 +152,8 @@ absl::Status Engine::Dispatch(engine::Request& request, Responder& responder) {
     }
     case Request::kDigestPages: {
       ASSIGN_OR_RETURN(const auto cut, cuts_.Find(request.digest_pages().cut()));
-      return Later(request.digest_pages().background() ? digests_ : errands_, subject, responder,
-                   [cut] { return DigestPages(*cut); });
+      WorkQueue& queue = request.digest_pages().background() ? digests_ : awaited_digests_;
+      return Later(queue, subject, responder, [cut] { return DigestPages(*cut); });
     }
     case Request::kDiffCuts: {
       ASSIGN_OR_RETURN(const auto cut, cuts_.Find(request.diff_cuts().cut()));

@@ -355,6 +355,29 @@ TEST(Engine, AClusterThatWaitsForAPageHoldsUpNoOther) {
   EXPECT_EQ(engine.Await(tag)->ended().exit_code(), 0);
 }
 
+TEST(Engine, SavesThatWaitForTheStoreHoldUpNoDigestOfPages) {
+  TestEngine engine({});
+  const Ids clusters = engine.Start(engine.BootBareMetal("errand_guest", 1), 2, CLOCK_STEPPED);
+  ASSERT_TRUE(engine.Run(clusters, "fill 1"));
+  engine::Request save;
+  save.mutable_save()->set_cut(engine.TakeCut(clusters[0]));
+  engine::Request digest;
+  digest.mutable_digest_pages()->set_cut(engine.TakeCut(clusters[1]));
+
+  std::promise<void> go_on;
+  engine.set_store_fault([allowed = go_on.get_future().share()](engine::BlobCall::Kind) {
+    allowed.wait();
+    return absl::OkStatus();
+  });
+  constexpr int kMoreThanAnyQueuesThreads = 16;
+  for (int i = 0; i < kMoreThanAnyQueuesThreads; ++i) engine.process().Call(save, [](auto) {});
+  const auto digested = std::make_shared<std::atomic<bool>>(false);
+  engine.process().Call(digest, [digested](const auto& reply) { *digested = reply.ok(); });
+  EXPECT_TRUE(Eventually([&] { return digested->load(); }));
+  go_on.set_value();
+  EXPECT_EQ(engine.Recount(), absl::OkStatus());
+}
+
 TEST(Engine, ALongWaitForTheStoreIsNotAHang) {
   TestEngine engine({});
   const uint64_t origin = engine.BootBareMetal("errand_guest", 1);
