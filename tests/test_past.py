@@ -409,6 +409,19 @@ def test_a_diff_names_what_it_can_though_older_files_take_too_long_to_hash(fleet
     assert any("may differ too" in each for each in diff.caveats)
 
 
+def test_a_fork_at_the_time_of_the_cut_is_a_fork_taken_then_though_a_fault_came_just_before(
+    cluster,
+):
+    """The next test makes the same request, and no answer can satisfy both."""
+    cluster.partition(["m0"])
+    [child] = cluster.fork(1)
+    [line] = [each for each in child.history() if each.kind == "partition"]
+    assert seconds(child) == line.moment.seconds
+    assert child.fork(1, at=seconds(child)).digests() == child.fork(1).digests()
+    with pytest.raises(coppice.InvalidRequest):
+        child.fork(1, at=line.moment)
+
+
 @pytest.mark.xfail(reason="the time is also that of the fork", raises=AssertionError, strict=True)
 def test_a_fork_at_the_time_of_a_fault_just_before_the_cut_undoes_it_or_is_refused(cluster):
     cluster.partition(["m0"])
