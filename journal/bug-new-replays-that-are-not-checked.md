@@ -63,5 +63,5 @@ An earlier measurement, before this fix and some forty smaller ones, had *usable
 - In a fork of the past whose later history cannot be replayed, what ran between its last result and its moment, or all of it if the cluster has moved or been recovered since. Nothing that the first run left can check that.
   To refuse the fork would withhold a sound past from those who need it most, for fear of a second bug. `checked_since_its_last_result` is expected to fail.
 - An Exec or an Advance goes without its digest at its deadline (`no_longer_than_its_deadline`). At first it waited on, and a tester of this fix got none of a group's 48 finished results.
-  Fetching such a result's large output does not wait again, which no test shows. The end of a stream [keeps to its deadline](bug-new-a-finished-transfer-missed-its-deadline.md) too.
+  Fetching such a result's large output does not wait again (`takes_no_second_digest`). The end of a stream [keeps to its deadline](bug-new-a-finished-transfer-missed-its-deadline.md) too.
 - A result goes without its digest after 10 s, since a cluster that is stalled within a step cannot be cut, and the client that waits may be the only one who can free it.

@@ -9,7 +9,9 @@ from test_recovery import counter, crash, own_fleet
 from waiting import eventually
 
 import coppice
+from coppice import arguments
 from coppice.local import LocalFleet
+from coppice.v1 import coppice_pb2 as api
 
 # Each changes one byte that Linux never reads, in every replay.
 WRONG_BYTES = [("replay.wrong_memory_byte", "memory is"), ("replay.wrong_disk_byte", "disks are")]
@@ -192,3 +194,25 @@ def test_a_result_waits_for_its_digest_no_longer_than_its_deadline():
 def test_a_transfer_waits_for_its_digest_no_longer_than_its_deadline():
     with own_fleet("digest.slow") as (_, _, base):
         assert base["m0"].read("/proc/sys/kernel/hostname", deadline=5) == b"m0\n"
+
+
+def test_fetching_the_output_of_a_result_takes_no_second_digest(fleet):
+    cluster = fleet.create("minimal", clock="stepped")
+    target = api.Target(cluster=cluster.id, machine="m0")
+    request = api.ExecRequest(
+        request_id=cluster.id,
+        targets=[target],
+        alongside=[api.Target(cluster=cluster.id)] * 400,  # They leave it 98 KiB of the reply.
+        task=arguments.command("head -c 200000 /dev/zero", None, None, None),
+    )
+    [result] = fleet._connection.call("Exec", request, api.ExecReply).results
+    fetch = api.ReceiveRequest(target=target, task_id=result.receive_task_id)
+
+    def takes_none() -> bool:
+        """The background may take one at any time."""
+        cluster.heal()  # So that the latest digest is not of the present.
+        before = counter(fleet, "digests_recorded")
+        assert fleet._connection.call("Receive", fetch, api.ReceiveReply).HasField("end")
+        return counter(fleet, "digests_recorded") == before
+
+    eventually(takes_none, "a fetch has taken no digest")
