@@ -17,6 +17,6 @@ If that has none either, a lone member's own id serves. With a random one, the t
 **A second id.** A tester of this fix found that two fleets of one member, which an earlier release founded at the same address, got the same id. So there is also a random one, in `fleet-random-id`, which is compared if both sides have it.
 A host with an empty store takes the fleet's instead, so the one that had met a backup still joins. The tests are `test_upgrade.py: founded_at_one_address` and `test_fleet_folders.py: met_such_a_backup`.
 
-A tester of that fix put etcd on such a backup, and started an empty host beside a used one. The empty one drew the id first, and the other was refused at its next start. So a host that was let in while etcd had no id takes whichever it then gets. No test shows that race.
+A tester of that fix put etcd on such a backup, and started an empty host beside a used one. The empty one drew the id first, and the other was refused at its next start. So a host that was let in while etcd had no id takes whichever it then gets. The test is `fleet_id_test.cc`, which fails without that.
 
 That costs a key, a file, and two reads more. A host that has packs, and first ran this build while etcd was on a backup from before the upgrade, is refused by the right disk until that file is removed. Its error says so.

@@ -11,7 +11,7 @@ coppice_library(tree
        nlohmann_json::nlohmann_json spdlog::spdlog)
 
 coppice_test(journal_test SOURCES journal_test.cc collector_test.cc disuse_test.cc retention_test.cc splice_test.cc
-  attempt_test.cc plans_test.cc store_roots_test.cc witness_test.cc writer_test.cc
+  attempt_test.cc fleet_id_test.cc plans_test.cc store_roots_test.cc witness_test.cc writer_test.cc
   DEPS tree)
 coppice_test(space_test SOURCES space_test.cc DEPS tree)
 coppice_test(standing_test SOURCES standing_test.cc etcd_log_test.cc checksum_test.cc DEPS tree)
