@@ -266,12 +266,11 @@ MUTANTS = {
         "if (call.method.empty())",
         "test_operations.py counted_once",
     ),
-    # It survives: the move voids the pause's attempt, and the retry waits for the new owner.
     "launch-with-old-settings": Mutant(
         "src/host/clusters/residents.cc",
         "Launch({&cluster, 1}, now.settings(),",
         "Launch({&cluster, 1}, (now.pruned() ? now : node).settings(),",
-        "test_moves.py pause_that_the_last_owner_prepared",
+        "test_moves.py recorded_during_a_recovery",
     ),
     "wait-through-a-stall": Mutant(
         "src/engine/tenant.cc",

@@ -341,3 +341,42 @@ def test_a_pause_that_the_last_owner_prepared_holds_on_the_next(local, fleet):
         moment = cluster.status().moment
         time.sleep(1)
         assert cluster.status().moment == moment
+
+
+def test_a_pause_that_is_recorded_during_a_recovery_holds():
+    """Nobody settles it afterwards: the host that took the call is frozen before it can."""
+    env = {
+        "COPPICE_PLANT": f"{LENIENT},recovery.slow_start,host.no_settling_of_pauses",
+        "COPPICE_FREEZE_AT": "fleet.pause_prepared,fleet.pause_recorded",
+        "COPPICE_REBALANCE": "off",
+    }
+    with (
+        LocalFleet("2GiB", hosts=2, threads=1, env=env) as local,
+        local.connect() as fleet,
+        coppice.Fleet(Pinned(local, host_named(fleet, "h0").address)) as through_h0,
+        coppice.Fleet(Pinned(local, host_named(fleet, "h1").address)) as through_h1,
+        ThreadPoolExecutor() as threads,
+    ):
+        cluster = through_h0.create("minimal", host="h0")
+        cluster["m0"].exec("true").check()
+        engine_pid = host_named(fleet, "h0").engine_pid
+        pause = threads.submit(through_h1.get(cluster.id).pause)
+
+        def wake_h1_unless(is_done: bool) -> bool:
+            if not is_done:
+                os.kill(pid_of(local, "h1"), signal.SIGCONT)
+            return is_done
+
+        try:
+            with frozen(local, "h1"):
+                os.kill(engine_pid, signal.SIGKILL)
+                eventually(
+                    lambda: f" s of {cluster.id} in " in log_of(local, "h0"), "it is replayed"
+                )
+            eventually(lambda: wake_h1_unless(through_h0.get(cluster.id).paused), "it is recorded")
+            digest = cluster.digest()
+            time.sleep(0.5)
+            assert cluster.digest() == digest
+        finally:
+            eventually(lambda: wake_h1_unless(pause.done()), "the pause is answered")
+        pause.result()

@@ -100,6 +100,7 @@ absl::Status PauseOrResume(Host& host, std::vector<tree::ClusterId> ids,
                        Call(attempt));
     FaultPoint("fleet.pause_prepared");
     if (status.ok()) status = Record(host, ids, request, attempt);
+    if (status.ok()) FaultPoint("fleet.pause_recorded");
   }
   std::erase_if(ids, [&](const tree::ClusterId& id) { return !host.journal.Get(id).ok(); });
   const int64_t revision = host.journal.Read([&](const tree::Tree& tree) {
