@@ -38,6 +38,8 @@ That room is a second `ReplyMemory`. Whoever holds some waits only for owners' r
 The tests are `test_open_result_limits.py: gathers`, which failed before, and `pass_on_each_others`.
 
 At first the whole request was sent again, which [started tasks that had been refused](bug-new-a-relays-second-ask-started-refused-tasks.md).
+So an owner that has refused some lists all its places with the size, and gives the errors of those. The relay asks again for the others by name, and puts the two replies together (`AskAgain`).
+The tests are `though_a_task_was_refused`, which failed before, and `refusals_in_order`. That needs no new field.
 
 Such a reply costs one more round trip, with the command's input, and large ones queue behind any whose owner is slow. A member that is pruned before the last share ends gets its own error, as it does on one host.
 The requests and replies each gain a field. An earlier release ignores it, and answers in full at once.

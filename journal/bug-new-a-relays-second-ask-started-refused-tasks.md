@@ -1,6 +1,6 @@
 # A relay's second ask started tasks that the first had been refused
 
-**An owner withholds a reply only if all its tasks are recorded, and the relay asks again only those owners that withheld.
+**The relay asks again only for tasks that are recorded, and only those owners that withheld.
 It came with [the bound on relayed replies](bug-h01-held-results-have-no-bound.md). Found by the tester of that fix.**
 
 **How it showed.** Two siblings got the same command, with 40 kB of output, one through its owner and one through another host. One machine of each was at its limit of commands.
@@ -12,5 +12,4 @@ In the second sibling that machine ran the command all the same, after the other
 
 **Test.** `test_open_result_limits.py: starts_no_task`, with a member that is resumed meanwhile. It fails without the fix. The reminder has none.
 
-**Cost.** The reply of an owner that has refused some of its tasks is not counted by the relay. That part of H01 is open, and `though_a_task_was_refused` is expected to fail.
-It needs a second ask that only fetches, and a first reply that carries the refusals.
+**Cost.** At first an owner that had refused some of its tasks answered in full, so the relay did not count that reply. [Now it withholds that too](bug-h01-held-results-have-no-bound.md).

@@ -239,11 +239,6 @@ def test_fetching_a_large_reply_starts_no_task_that_was_refused(paused_on):
             assert not paused["m0"].exec("test -e /run/ran").ok
 
 
-@pytest.mark.xfail(
-    reason="a relay cannot make room for the reply of an owner that has refused some of its tasks",
-    raises=AssertionError,
-    strict=False,
-)
 def test_a_relay_learns_the_size_first_though_a_task_was_refused():
     with LocalFleet("1GiB", threads=1) as local, local.connect() as fleet:
         running = fleet.create("minimal", clock="stepped")
@@ -256,3 +251,27 @@ def test_a_relay_learns_the_size_first_though_a_task_was_refused():
             size_first=True,
         )
         assert fleet._connection.call("Exec", request, api.ExecReply).withheld_bytes == 1_000_000
+
+
+@pytest.mark.parametrize("spans_hosts", [False, True])
+def test_a_relay_gives_large_results_and_refusals_in_order(spans_hosts):
+    with LocalFleet("1GiB", hosts=2, threads=1, env={"COPPICE_REBALANCE": "off"}) as local:
+        with local.connect() as fleet:
+            first = fleet.create("minimal", clock="stepped", host="h0")
+            [last] = first.fork(1, hosts=["h1" if spans_hosts else "h0"])
+            first["m1"].crash()
+            last["m3"].crash()
+            with coppice.Fleet(Pinned(local, host_named(fleet, "h1").address)) as through:
+                request = api.ExecRequest(
+                    request_id="once",
+                    targets=[api.Target(cluster=each.id) for each in (first, last, first)],
+                    task=arguments.command("hostname; head -c 40000 /dev/zero", None, None, None),
+                )
+                results = through._connection.call("Exec", request, api.ExecReply).results
+    places = [(each.id, f"m{i}") for each in (first, last, first) for i in range(5)]
+    assert [(each.target.cluster, each.target.machine) for each in results] == places
+    for place, result in zip(places, results):
+        if place in [(first.id, "m1"), (last.id, "m3")]:
+            assert result.end.error.reason == api.Error.MACHINE_DOWN
+        else:
+            assert result.stdout == f"{place[1]}\n".encode() + bytes(40000)

@@ -247,7 +247,32 @@ bool RetryWouldStartNothing(const Targets& targets,
   return std::ranges::all_of(targets.counts, is_settled) && std::ranges::all_of(tasks, is_settled);
 }
 
-// The reply has a result for each place, unless they are withheld.
+// Only the size. If a retry could start a task, it also has a result for each place, with an end if
+// that has no task, so that the next request can leave those out.
+v1::ExecReply Withhold(const Targets& targets, std::span<const absl::StatusOr<TaskPtr>> tasks,
+                       uint64_t reply_bytes) {
+  v1::ExecReply reply;
+  reply.set_withheld_bytes(reply_bytes);
+  uint64_t all_bytes = 0;
+  for (const absl::StatusOr<TaskPtr>& task : tasks) {
+    if (!task.ok()) continue;
+    (*task)->promised = true;
+    all_bytes += (*task)->output_bytes();
+  }
+  if (RetryWouldStartNothing(targets, tasks)) return reply;
+
+  // Each of fewer places has a larger share of the reply.
+  reply.set_withheld_bytes(std::min(all_bytes, kMaxTotalBytes));
+  for (size_t i = 0; i < tasks.size(); ++i) {
+    v1::ExecReply::Result& result = *reply.add_results();
+    result.mutable_target()->set_cluster(targets.places[i].cluster->id());
+    result.mutable_target()->set_machine(targets.places[i].machine_name);
+    if (!tasks[i].ok()) *result.mutable_end()->mutable_error() = ToError(tasks[i].status());
+  }
+  return reply;
+}
+
+// The reply has a result for each place, or none if they are all withheld.
 absl::StatusOr<v1::ExecReply> RunTasks(Host& host, const v1::ExecRequest& request,
                                        const Targets& targets, Call& call) {
   const std::vector<Place>& places = targets.places;
@@ -271,17 +296,12 @@ absl::StatusOr<v1::ExecReply> RunTasks(Host& host, const v1::ExecRequest& reques
     const uint64_t bytes = task.ok() ? (*task)->output_bytes() : 0;
     if (bytes <= share_bytes) reply_bytes += bytes;
   }
-  v1::ExecReply reply;
-  if (request.size_first() && reply_bytes > ReplyMemory::kUncountedBytes &&
-      RetryWouldStartNothing(targets, tasks)) {
-    for (const absl::StatusOr<TaskPtr>& task : tasks) {
-      if (task.ok()) (*task)->promised = true;
-    }
-    reply.set_withheld_bytes(reply_bytes);
-    return reply;
+  if (request.size_first() && reply_bytes > ReplyMemory::kUncountedBytes) {
+    return Withhold(targets, tasks, reply_bytes);
   }
   ASSIGN_OR_RETURN(auto room, host.reply_memory.Take(call, reply_bytes));
 
+  v1::ExecReply reply;
   OutputReader reader;
   for (size_t i = 0; i < places.size(); ++i) {
     ASSIGN_OR_RETURN(*reply.add_results(),
@@ -303,9 +323,10 @@ absl::StatusOr<v1::ExecReply> Exec(Host& host, const v1::ExecRequest& request, C
         !absl::IsInvalidArgument(status) && HasBegun(request.request_id(), targets.places);
     return begun ? LeaveOpen(status) : status;
   }
-  if (of_places->withheld_bytes() > 0) return of_places;
+  if (of_places->withheld_bytes() > 0 && of_places->results().empty()) return of_places;
 
   v1::ExecReply reply;
+  reply.set_withheld_bytes(of_places->withheld_bytes());
   for (int target = 0, place = 0; const absl::StatusOr<size_t>&count : targets.counts) {
     if (count.ok()) {
       for (size_t i = 0; i < *count; ++i) {

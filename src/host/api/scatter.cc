@@ -238,10 +238,25 @@ v1::ExecReply Gather(const Host& host, std::span<Answered<v1::ExecReply>> answer
   return whole;
 }
 
-// An owner withholds a reply only if asking again would start no task, so no other is asked again.
-absl::StatusOr<v1::ExecReply> AskAgain(Host& host, v1::ExecRequest request, Call& call) {
+// Fetches what the `first` reply withheld. A task that it refused must not be offered again.
+absl::StatusOr<v1::ExecReply> AskAgain(Host& host, v1::ExecRequest request, v1::ExecReply first,
+                                       Call& call) {
   request.set_begun(true);
-  return WithoutReplyMemory(ExecOnOwners(host, request, call, /*size_first=*/false), call);
+  if (!first.results().empty()) request.clear_targets();
+  for (const v1::ExecReply::Result& result : first.results()) {
+    *(result.has_end() ? request.add_alongside() : request.add_targets()) = result.target();
+  }
+  absl::StatusOr<v1::ExecReply> fetched =
+      WithoutReplyMemory(ExecOnOwners(host, request, call, /*size_first=*/false), call);
+  if (!fetched.ok() || first.results().empty()) return fetched;
+  if (fetched->results_size() != request.targets_size()) {
+    return absl::UnavailableError("an owner left out some results. Send the request again");
+  }
+  for (int next = 0; v1::ExecReply::Result & result : *first.mutable_results()) {
+    if (!result.has_end()) result = std::move(*fetched->mutable_results(next++));
+  }
+  fetched->mutable_results()->Swap(first.mutable_results());
+  return fetched;
 }
 
 absl::Status FetchWithheld(Host& host, std::span<Answered<v1::ExecReply>> answers,
@@ -257,7 +272,7 @@ absl::Status FetchWithheld(Host& host, std::span<Answered<v1::ExecReply>> answer
   ASSIGN_OR_RETURN(auto room, host.relay_memory.Take(call, bytes));
   InParallel(withheld.size(), [&](size_t i) {
     auto& [share, reply] = *withheld[i];
-    reply = AskAgain(host, PartOf(request, share, /*size_first=*/false), call);
+    reply = AskAgain(host, PartOf(request, share, /*size_first=*/false), *reply, call);
   });
   for (const Answered<v1::ExecReply>* answer : withheld) {
     RETURN_IF_ERROR(LeaveOpen(answer->reply.status()));
@@ -307,7 +322,7 @@ absl::StatusOr<v1::ExecReply> ScatterExec(Host& host, const v1::ExecRequest& req
   for (const v1::Target& target : request.targets()) ids.push_back(target.cluster());
   const auto waiting = host.waiting_clients.Add(request.request_id(), std::move(ids));
   ASSIGN_OR_RETURN(auto room, host.relay_memory.Take(call, first.withheld_bytes()));
-  absl::StatusOr<v1::ExecReply> whole = AskAgain(host, request, call);
+  absl::StatusOr<v1::ExecReply> whole = AskAgain(host, request, std::move(first), call);
   if (!whole.ok()) return LeaveOpen(whole.status());
   call.KeepReplyMemory(std::move(room));
   return whole;
