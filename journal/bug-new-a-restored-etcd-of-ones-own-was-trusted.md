@@ -13,9 +13,12 @@ Entries that make no revision, such as grants of leases, blur the sign. It lasts
 
 At first only checks of the present term were voided. A tester of this fix restarted the member until it came to the term of the backup, whose checks then passed. Now all are.
 
-**The tests.** `test_old_etcd.py: coppice_does_not_start_its_member` and `term_of_its_backup`. None shows the rule for a running host.
+**The tests.** `test_old_etcd.py: coppice_does_not_start_its_member` and `term_of_its_backup`.
 
 **What it costs.** The key `coppice/checked-index`, and one more call in each check of a lone member.
 
-**Still open.** A tester of this fix paused a host and cut it off for the whole of such a restore. It had seen no attempt to reconnect fail, so in five runs of eight it answered its waiting reads from the old state, in the moment before its check ended.
-Left to try: `Witness::NoteOutage` whenever a call to etcd fails or its channel is made anew. `test_old_etcd.py: paused_during_a_restore` is expected to fail. It is a race between two of the host's threads, so it passes now and then.
+**A host that noticed no outage.** A tester of this fix paused a host and cut it off for the whole of such a restore. gRPC then reconnected with no call failing,
+so in five runs of eight the host answered its waiting reads from the old state, in the moment before its check ended. Noting each failed call would have left that race.
+Instead a check now holds only for the connection that it was made on, which cannot outlast the member's process: see `Etcd::connection` and `Witness::Trusts`.
+That costs one check for each new connection. Behind a proxy that ends TLS, a host still has only the outage to go by.
+`test_old_etcd.py: paused_during_a_restore` failed in two runs of three without this.

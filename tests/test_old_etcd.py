@@ -137,7 +137,6 @@ def restore_with_etcdctl(local: LocalFleet, tmp_path: Path) -> None:
     restore_snapshot(local, tmp_path)
 
 
-@pytest.mark.xfail(reason="its reads race with its check", raises=AssertionError, strict=False)
 def test_a_host_that_was_paused_during_a_restore_answers_nothing_old(local, tmp_path):
     etcd, [address] = command_of(local, "etcd0"), etcd_addresses(local.dir)
     answers = []

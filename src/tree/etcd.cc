@@ -157,6 +157,21 @@ void Etcd::NoteRevision(int64_t revision) {
   latest_revision_ = std::max(latest_revision_, revision);
 }
 
+uint64_t Etcd::connection() const {
+  Lock lock(mutex_);
+  return connection_;
+}
+
+// gRPC replaces a broken connection unasked, perhaps with no call failing.
+void Etcd::NoteConnection(grpc::ClientContext& answered) {
+  std::shared_ptr<grpc_auth_context> handshake(grpc_call_auth_context(answered.c_call()),
+                                               grpc_auth_context_release);
+  Lock lock(mutex_);
+  if (handshake == handshake_) return;
+  handshake_.swap(handshake);
+  ++connection_;
+}
+
 void Etcd::NoteWrite(const Member& member, std::chrono::steady_clock::duration took) {
   {
     Lock lock(mutex_);
@@ -181,7 +196,10 @@ absl::StatusOr<Reply> Etcd::Call(seconds timeout, Send send) {
   RequireLeader(context);
   Reply reply;
   const grpc::Status status = send(member, &context, &reply);
-  if (status.ok()) return reply;
+  if (status.ok()) {
+    NoteConnection(context);
+    return reply;
+  }
   if (status.error_message().ends_with("database space exceeded")) {
     return absl::UnavailableError("etcd has reached its quota, and hosts are trying to make room");
   }
@@ -399,6 +417,7 @@ bool Etcd::Watch(const KeyRange& range, int64_t from_revision, const std::stop_t
   while (is_open && !is_damaged) {
     stream->Read(&news, this);
     if (!complete() || news.canceled()) break;
+    NoteConnection(context);
     is_damaged = !std::ranges::all_of(*news.mutable_events(), is_whole);
     if (!is_damaged) take(news);
   }

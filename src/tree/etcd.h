@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/functional/function_ref.h>
+#include <grpc/grpc_security.h>
 
 #include <chrono>
 #include <map>
@@ -94,6 +95,9 @@ class Etcd {
 
   // The latest that any read or transaction has been told of.
   int64_t latest_revision() const;
+  // Grows whenever an answer comes over another connection than the last one did. So all the
+  // answers between two equal readings are from one process of etcd.
+  uint64_t connection() const;
 
   absl::StatusOr<etcdserverpb::StatusResponse> Status();
   absl::StatusOr<etcdserverpb::MemberListResponse> Members();
@@ -132,6 +136,7 @@ class Etcd {
   absl::StatusOr<Snapshot> ReadOnce(const etcdserverpb::TxnRequest& request, bool small,
                                     std::set<std::string>& damaged_members);
   void NoteRevision(int64_t revision);
+  void NoteConnection(grpc::ClientContext& answered);
   void NoteWrite(const Member& member, std::chrono::steady_clock::duration took);
 
   template <typename Reply, typename Send>
@@ -151,6 +156,9 @@ class Etcd {
   size_t index_ ABSL_GUARDED_BY(mutex_);
   std::vector<std::shared_ptr<const Member>> members_ ABSL_GUARDED_BY(mutex_);
   int64_t latest_revision_ ABSL_GUARDED_BY(mutex_) = 0;
+  uint64_t connection_ ABSL_GUARDED_BY(mutex_) = 0;
+  // gRPC makes one for each connection. It is held so that no later one can have its address.
+  std::shared_ptr<grpc_auth_context> handshake_ ABSL_GUARDED_BY(mutex_);
   int slow_writes_ ABSL_GUARDED_BY(mutex_) = 0;
   std::chrono::steady_clock::time_point stay_until_ ABSL_GUARDED_BY(mutex_);
   grpc::ClientContext* watch_ ABSL_GUARDED_BY(mutex_) = nullptr;

@@ -133,7 +133,7 @@ bool Mirror::Follow(const std::stop_token& stop) {
   // etcd never splits one revision's events between responses.
   const auto take = [&](const etcdserverpb::WatchResponse& news) {
     // etcd may have restarted between the last check and this watch.
-    is_trusted &= witness_.Trusts(news.header().raft_term());
+    is_trusted &= witness_.Trusts(etcd_, news.header().raft_term());
     if (!is_trusted) return etcd_.EndWatch();
     const auto is_notice = [&](const auto& event) {
       return !event.deleted() && event.kv().mod_revision() > known &&

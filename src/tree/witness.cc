@@ -228,6 +228,7 @@ absl::Status Witness::WriteText(const std::string& text) {
 
 absl::Status Witness::Check(Etcd& etcd) {
   const Memory known = memory();
+  const uint64_t connection = etcd.connection();
   const std::string fence_key = keys::Of(keys::kFences, host_);
   const std::string notice_key = keys::Of(keys::kRollbacks, host_);
   const KeyRange ranges[] = {{keys::Of(keys::kSignatures, known.own.host)},
@@ -272,7 +273,9 @@ absl::Status Witness::Check(Etcd& etcd) {
         "writes, delete the key {1} from etcd",
         record.key().substr(keys::kRollbacks.size()), record.key()));
   }
-  return has_one_member_ ? CheckWithOtherHosts(etcd, known, now.term) : absl::OkStatus();
+  if (has_one_member_) RETURN_IF_ERROR(CheckWithOtherHosts(etcd, known, now.term));
+  checked_connection_ = connection;
+  return absl::OkStatus();
 }
 
 absl::Status Witness::CheckWithOtherHosts(Etcd& etcd, const Memory& known, uint64_t term) {
@@ -343,7 +346,7 @@ absl::Status Witness::CheckWithOtherHosts(Etcd& etcd, const Memory& known, uint6
 absl::Status Witness::Excuse(Etcd& etcd, std::span<const std::string> hosts) {
   if (!has_one_member_ || hosts.empty()) return absl::OkStatus();
   ASSIGN_OR_RETURN(const Etcd::Snapshot now, etcd.Read(KeyRange::Under(keys::kChecked)));
-  if (!Trusts(now.term)) return absl::OkStatus();
+  if (!Trusts(etcd, now.term)) return absl::OkStatus();
   for (const std::string& name : hosts) {
     const KeyValue* check = FindIn(now, keys::Of(keys::kChecked, name));
     const KeyValue* other = FindOtherCheck(now, name);
@@ -372,7 +375,7 @@ absl::StatusOr<Etcd::Snapshot> Witness::ReadChecked(Etcd& etcd, const std::strin
   const KeyRange ranges[] = {{key}, {keys::Of(keys::kChecked, host_)}};
   ASSIGN_OR_RETURN(Etcd::Snapshot now, etcd.Read(ranges));
   const KeyValue* own = FindIn(now, ranges[1].begin);
-  if (own == nullptr || own->value() != std::to_string(now.term) || !Trusts(now.term)) {
+  if (own == nullptr || own->value() != std::to_string(now.term) || !Trusts(etcd, now.term)) {
     if (const absl::Status verdict = Check(etcd); !verdict.ok()) {
       return absl::UnavailableError(verdict.message());
     }

@@ -54,8 +54,10 @@ class Witness {
   absl::Status Excuse(Etcd& etcd, std::span<const std::string> hosts);
   // The same for this host, which can then write no more.
   absl::Status Leave(Etcd& etcd);
-  // Whether an answer that etcd gave in this term of its own needs no Check.
-  bool Trusts(uint64_t term) const { return !has_one_member_ || term == checked_term_; }
+  // Whether an answer that etcd has just given, in this term of its own, needs no Check.
+  bool Trusts(const Etcd& etcd, uint64_t term) const {
+    return !has_one_member_ || (term == checked_term_ && etcd.connection() == checked_connection_);
+  }
   // etcd is out of reach, and may come back restored to the very term that was checked.
   void NoteOutage() { checked_term_ = 0; }
   // A linearizable read of one key, from an etcd that has passed Check.
@@ -90,6 +92,8 @@ class Witness {
   const std::string host_;
   const bool has_one_member_;
   std::atomic<uint64_t> checked_term_ = 0;  // In which every host has checked. Zero if none.
+  // Etcd::connection() before the last Check that passed. A restored member may repeat a term.
+  std::atomic<uint64_t> checked_connection_ = 0;
   std::atomic<bool> must_enlist_ = false;
   std::atomic<bool> has_left_ = false;
 

@@ -276,7 +276,7 @@ Writer::Batch Writer::Gather(uint64_t drained, Writes& writes) {
 absl::StatusOr<etcdserverpb::TxnResponse> Writer::SendOnce(const etcdserverpb::TxnRequest& request,
                                                            const std::string& next_fence) {
   ASSIGN_OR_RETURN(etcdserverpb::TxnResponse reply, etcd_.Transact(request));
-  if (!witness_.Trusts(reply.header().raft_term())) RETURN_IF_ERROR(witness_.Check(etcd_));
+  if (!witness_.Trusts(etcd_, reply.header().raft_term())) RETURN_IF_ERROR(witness_.Check(etcd_));
   if (reply.succeeded()) return reply;
   const std::string& fence = FenceIn(reply).value();
   if (fence != fence_ && fence != next_fence) RETURN_IF_ERROR(witness_.Check(etcd_));
