@@ -5,6 +5,7 @@ import socket
 import subprocess
 import sys
 import time
+from pathlib import Path
 from contextlib import ExitStack
 from typing import Any
 
@@ -148,13 +149,31 @@ def test_a_folder_that_is_no_export(fleet, tmp_path):
     assert fleet.list() == []
 
 
-@pytest.mark.xfail(reason="an export has no checksum", raises=pytest.fail.Exception, strict=True)
 @pytest.mark.parametrize("name", ["agent", "console"])
 def test_an_export_with_a_file_that_was_emptied(fleet, tmp_path, name):
     export = fleet.create("minimal", paused=True).export(tmp_path / "export")
     (export / "m1" / name).write_bytes(b"")
     with pytest.raises(coppice.InvalidRequest, match=f"not a whole export.*m1/{name}"):
         fleet.import_(export, paused=True)
+
+
+def test_an_export_is_checked_against_its_hashes_if_it_has_them(fleet, tmp_path):
+    original = fleet.create(Path(__file__).parent / "audit/pair", paused=True)
+    export = original.export(tmp_path / "export")
+    hashes = (export / "hashes").read_text()
+    assert hashes.endswith(f"\n{original.digest()}\n")
+    (export / "notes").write_text("no part of it")
+    assert fleet.import_(export, paused=True).digest() == original.digest()
+
+    with open(export / "m0/disk", "r+b") as disk:
+        disk.write(b"another disk")
+    with pytest.raises(coppice.InvalidRequest, match="m0/disk has changed"):
+        fleet.import_(export, paused=True)
+    (export / "hashes").write_text(hashes.splitlines(keepends=True)[0])
+    with pytest.raises(coppice.InvalidRequest, match="hashes has changed"):
+        fleet.import_(export, paused=True)
+    (export / "hashes").unlink()
+    assert fleet.import_(export, paused=True).digest() != original.digest()
 
 
 def test_a_folder_of_other_things_is_not_even_sent(local):

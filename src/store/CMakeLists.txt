@@ -1,7 +1,7 @@
 pkg_check_modules(ZSTD REQUIRED IMPORTED_TARGET libzstd)
 
 coppice_library(store
-  SOURCES catalog.cc checkpoints.cc delta.cc disk_calls.cc frame.cc pack.cc pack_list.cc store.cc
+  SOURCES catalog.cc checkpoints.cc delta.cc disk_calls.cc frame.cc hash_list.cc pack.cc pack_list.cc store.cc
     store_check.cc store_collect.cc
   DEPS page_files PkgConfig::ZSTD)
 

@@ -3,6 +3,7 @@
 #include <absl/strings/str_replace.h>
 
 #include "base/fault_point.h"
+#include "base/file.h"
 #include "base/size.h"
 #include "host/api/api.h"
 #include "host/api/pending_group.h"
@@ -13,6 +14,7 @@
 #include "host/loop/patience.h"
 #include "machine/version.h"
 #include "page_files/page_files.h"
+#include "store/hash_list.h"
 #include "tree/versions.h"
 
 namespace coppice::api {
@@ -86,6 +88,19 @@ absl::StatusOr<std::string> ImportWithinBudget(Host& host, const Upload& upload)
   return host.storage.Import(upload.folder());
 }
 
+// Takes the list out of the folder, since it is no part of a cluster. Earlier releases wrote none.
+absl::StatusOr<std::optional<std::string>> TakeHashList(const Upload& upload) {
+  const fs::path path = upload.folder() / kHashListName;
+  std::error_code error;
+  const uint64_t size_bytes = fs::file_size(path, error);
+  if (error == std::errc::no_such_file_or_directory) return std::nullopt;
+  if (error) return FileError(error.value(), "read", path);
+  if (size_bytes > kMaxBlobBytes) return FileError(EFBIG, "read", path);
+  ASSIGN_OR_RETURN(std::string list, ReadFile(path));
+  fs::remove(path, error);
+  return list;
+}
+
 absl::StatusOr<tree::Environment> FromExport(Host& host, const Upload& upload,
                                              const std::string& name) {
   const auto not_an_export = [&](const absl::Status& why) {
@@ -94,6 +109,8 @@ absl::StatusOr<tree::Environment> FromExport(Host& host, const Upload& upload,
         WithContext(why, name + " is not a whole export, or not one for this build"),
         v1::Error::INVALID_REQUEST, upload, name);
   };
+  const auto list = Blocking([&] { return TakeHashList(upload); });
+  if (!list.ok()) return not_an_export(list.status());
   const absl::StatusOr<std::string> manifest = ImportWithinBudget(host, upload);
   if (!manifest.ok()) return not_an_export(manifest.status());
 
@@ -108,6 +125,13 @@ absl::StatusOr<tree::Environment> FromExport(Host& host, const Upload& upload,
   load.mutable_load()->set_checkpoint(*manifest);
   const absl::StatusOr<engine::Reply> loaded = cut.engine()->Call(std::move(load));
   if (!loaded.ok()) return not_an_export(loaded.status());
+  // After the load, which can say more exactly what is wrong.
+  if (*list) {
+    ASSIGN_OR_RETURN(const Hash root, ParseHash(*manifest));
+    const absl::Status same =
+        Blocking([&] { return CheckHashList(host.storage.fleet(), root, **list); });
+    if (!same.ok()) return not_an_export(same);
+  }
   *checkpoint.mutable_position() = ToRecord(loaded->position());
   checkpoint.set_machine_version(tree::VersionTag(loaded->machine_version()));
   *imported.mutable_machines() = loaded->machines();

@@ -9,6 +9,7 @@
 #include "host/api/views.h"
 #include "pages/hash.h"
 #include "store/checkpoints.h"
+#include "store/hash_list.h"
 
 namespace coppice::api {
 namespace {
@@ -244,9 +245,12 @@ absl::Status Export(Host& host, const v1::ExportRequest& request,
     const bool sent = OnLoop([&] { return write(chunk); });
     return sent ? absl::OkStatus() : absl::CancelledError("the client has gone");
   };
-  return RecoverIfDamaged(host, {&request.cluster(), 1}, Blocking([&] {
-                            return ExportPieces(host.storage.fleet(), manifest, send);
-                          }));
+  const auto send_all = [&]() -> absl::Status {
+    ASSIGN_OR_RETURN(const std::string list, MakeHashList(host.storage.fleet(), manifest));
+    RETURN_IF_ERROR(send({.name = kHashListName, .file_bytes = list.size(), .bytes = list}));
+    return ExportPieces(host.storage.fleet(), manifest, send);
+  };
+  return RecoverIfDamaged(host, {&request.cluster(), 1}, Blocking(send_all));
 }
 
 }  // namespace coppice::api

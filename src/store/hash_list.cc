@@ -1,0 +1,57 @@
+#include "store/hash_list.h"
+
+#include <absl/strings/str_split.h>
+
+#include <map>
+
+namespace coppice {
+namespace {
+
+absl::StatusOr<Manifest> ReadManifest(BlobStore& store, const Hash& checkpoint) {
+  ASSIGN_OR_RETURN(const std::vector<std::string> blobs, store.Get({&checkpoint, 1}));
+  if (blobs.size() != 1 || HashOfBlob(blobs[0]) != checkpoint) {
+    return absl::DataLossError(fmt::format("blob {} is missing or damaged", ToHex(checkpoint)));
+  }
+  return ParseManifest(blobs[0]);
+}
+
+std::string LineOf(const ManifestFile& file) {
+  return fmt::format("{} {} {}", ToHex(file.root), file.size_bytes, file.name);
+}
+
+std::string ListOf(const Manifest& manifest) {
+  std::string list;
+  for (const ManifestFile& file : manifest) list += LineOf(file) + "\n";
+  return list + ToHex(HashOfBlob(ManifestBlob(manifest))) + "\n";
+}
+
+absl::Status Changed(std::string_view name) {
+  return absl::InvalidArgumentError(fmt::format(
+      "the file {} has changed since it was exported. If that was meant, remove the file {}", name,
+      kHashListName));
+}
+
+}  // namespace
+
+absl::StatusOr<std::string> MakeHashList(BlobStore& store, const Hash& checkpoint) {
+  ASSIGN_OR_RETURN(const Manifest manifest, ReadManifest(store, checkpoint));
+  return ListOf(manifest);
+}
+
+absl::Status CheckHashList(BlobStore& store, const Hash& checkpoint, std::string_view list) {
+  ASSIGN_OR_RETURN(const Manifest manifest, ReadManifest(store, checkpoint));
+  std::map<std::string, std::string> lines;  // By the name at their end.
+  for (const absl::string_view line : absl::StrSplit(std::string(list), '\n')) {
+    lines[std::string(line.substr(line.rfind(' ') + 1))] = std::string(line);
+  }
+  Manifest listed;
+  for (const ManifestFile& file : manifest) {
+    const auto line = lines.find(file.name);
+    if (line == lines.end()) continue;
+    if (line->second != LineOf(file)) return Changed(file.name);
+    listed.push_back(file);
+  }
+  return ListOf(listed) == list ? absl::OkStatus() : Changed(kHashListName);
+}
+
+}  // namespace coppice
