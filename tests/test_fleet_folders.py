@@ -11,8 +11,9 @@ from pathlib import Path
 from subprocess import PIPE, STDOUT
 
 import pytest
+from etcd_members import Members, killed_afterwards, replace_folder
 from failing_disk import FailingDisk
-from outages import connect_to, etcd_addresses, etcdctl, free_address, kill, log_of, pid_of, running
+from outages import connect_to, etcd_addresses, etcdctl, free_address, kill, log_of, pid_of, running, stopped
 from waiting import PATIENCE_S, eventually
 
 from coppice.local import PROGRAM, LocalFleet
@@ -42,6 +43,38 @@ def test_down_finds_a_running_fleet_under_another_path(how):
             assert not running(pid)
         finally:
             other.rename(local.dir) if how == "moved" else other.unlink()
+
+
+def replace_by_a_copy(folder: Path, pid: int, copy: Path) -> None:
+    with stopped(pid):
+        shutil.copytree(folder, copy)
+        replace_folder(folder, copy)
+
+
+@pytest.mark.parametrize("members", [1, 3])
+def test_up_does_not_go_on_with_a_member_whose_folder_was_replaced(tmp_path, members):
+    with LocalFleet("2GiB", threads=1) as local:
+        local.json("up", f"--etcd-members={members}")
+        kill(local, "h0")
+        replace_by_a_copy(local.dir / "etcd/etcd0", pid := pid_of(local, "etcd0"), tmp_path / "copy")
+        if members == 1:
+            assert "deleted or replaced" in local.run("up").stderr
+            local.json("down", "--force")
+        local.up()
+        assert pid_of(local, "etcd0") != pid
+
+
+def test_a_supervisor_restarts_a_member_whose_folder_was_replaced(tmp_path):
+    with killed_afterwards(Members(tmp_path / "fleet", count=1)) as members:
+        members.await_log("votes and serves")
+        with stopped(members.processes[0].pid):
+            [log] = members.folder.glob("0/**/wal")
+            replace_by_a_copy(log, members.pid(0), tmp_path / "copy")
+        members.await_log("deleted or replaced")
+        members.answer(0, "put", "key", "value")
+        members.stop(0)
+        members.start(0)
+        assert members.answer(0, "get", "key")["count"] == 1
 
 
 def test_a_host_that_is_named_after_its_folder_does_not_depose_a_namesake(tmp_path):

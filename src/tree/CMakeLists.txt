@@ -2,7 +2,7 @@ find_package(nlohmann_json REQUIRED)
 
 coppice_library(tree
   SOURCES attempt.cc backlog.cc check.cc collector.cc daemon.cc disk_watch.cc disuse.cc etcd.cc etcd_log.cc
-          checksum.cc checksum_upgrade.cc etcd_audit.cc etcd_progress.cc etcd_quota.cc etcd_roster.cc etcd_snapshot.cc
+          checksum.cc checksum_upgrade.cc etcd_audit.cc etcd_files.cc etcd_progress.cc etcd_quota.cc etcd_roster.cc etcd_snapshot.cc
           input_logs.cc journal.cc local_etcd.cc local_etcd_start.cc local_etcd_supervise.cc
           fleet_id.cc member_marks.cc mirror.cc needs.cc plans.cc recipe.cc registration.cc roll_call.cc standing.cc ticker.cc
           space.cc space_keeper.cc splice.cc store_roots.cc sweep.cc tree.cc versions.cc witness.cc writer.cc

@@ -6,6 +6,7 @@
 
 #include "base/fault_point.h"
 #include "tree/etcd.h"
+#include "tree/etcd_files.h"
 #include "tree/etcd_snapshot.h"
 #include "tree/keys.h"
 #include "tree/local_etcd.h"
@@ -51,6 +52,7 @@ class LocalEtcd::Starter {
   }
 
   absl::Status Run(const Check& check_lone) {
+    RETURN_IF_ERROR(StopThoseWithoutFolders());
     const bool all_ran = CountRunning() == members_.size();
     RETURN_IF_ERROR(RegainQuorum(/*wants_all=*/false));
     // Those that rejoin would copy the leader, and so second its damage. Their own databases can
@@ -76,6 +78,23 @@ class LocalEtcd::Starter {
   }
 
  private:
+  // A minority is as if it had lost its disks. More may hold the last copy of some write.
+  absl::Status StopThoseWithoutFolders() {
+    std::vector<const LocalEtcd*> lost;
+    for (const LocalEtcd& member : members_) {
+      if (HasLostItsFolder(member.daemon(), member.data())) lost.push_back(&member);
+    }
+    if (2 * lost.size() >= members_.size()) {
+      return absl::FailedPreconditionError(fmt::format(
+          "{} was deleted or replaced while etcd ran, so nothing that etcd confirms now would be "
+          "kept. To go on from what is in the folder, which lacks any later write, run `coppice "
+          "down` and then `coppice up`.",
+          lost[0]->dir().string()));
+    }
+    for (const LocalEtcd* member : lost) member->daemon().Kill();
+    return absl::OkStatus();
+  }
+
   std::vector<std::string> PeerUrls() const {
     std::vector<std::string> urls;
     urls.reserve(members_.size());

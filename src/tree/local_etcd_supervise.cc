@@ -12,6 +12,7 @@
 #include "base/mutex.h"
 #include "tree/disk_watch.h"
 #include "tree/etcd.h"
+#include "tree/etcd_files.h"
 #include "tree/local_etcd.h"
 #include "tree/periodic.h"
 #include "tree/roll_call.h"
@@ -90,6 +91,10 @@ class LocalEtcd::Supervisor {
     bool votes = false;
     bool excuses_hosts = leave_.trust_disk;
     for (absl::Status last; !stop_(); std::this_thread::sleep_for(200ms)) {
+      if (votes && HasLostItsFolder(member_.daemon(), member_.data())) {
+        member_.daemon().Kill();
+        spdlog::error("Restarting etcd, since {} was deleted or replaced.", member_.dir().string());
+      }
       if (runs() && votes) {
         if (excuses_hosts) excuses_hosts = !ExcuseAbsentHosts(own_etcd).ok();
         continue;
