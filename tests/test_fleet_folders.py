@@ -77,6 +77,17 @@ def test_a_supervisor_restarts_a_member_whose_folder_was_replaced(tmp_path):
         assert members.answer(0, "get", "key")["count"] == 1
 
 
+def test_up_goes_on_though_one_member_of_three_cannot_open_its_database():
+    with LocalFleet("1GiB", threads=1) as local:
+        local.json("up", "--etcd-members=3")
+        eventually(lambda: etcdctl(local.dir, etcd_addresses(local.dir), "put", "key", ""), "a put")
+        local.down()  # The member that stops last is the first to be started.
+        (local.dir / "etcd/etcd2/member/snap/db").write_bytes(bytes(32768))
+        local.up()
+        third = etcd_addresses(local.dir)[2:]
+        assert eventually(lambda: etcdctl(local.dir, third, "get", "key"), "a read")["count"] == 1
+
+
 def test_a_host_that_is_named_after_its_folder_does_not_depose_a_namesake(tmp_path):
     def has_tried() -> bool:
         return second.poll() is not None or not running(pid_of(local, "h0"))

@@ -253,12 +253,18 @@ class LocalEtcd::Starter {
       if (own.is_founder()) {
         RETURN_IF_ERROR(member->WriteFoundingToken(ChooseFoundingToken(own, AllBut(*member))));
       }
-      RETURN_IF_ERROR(CatchUpWithLongest(*member));
+      if (own.log && IsBehind(own, AllBut(*member))) {
+        RETURN_IF_ERROR(CatchUpWithLongest(*member));
+        // Now it can take the place of the member with the longest log, which may not start.
+        ASSIGN_OR_RETURN(own.log, member->ReadLog());
+      }
       RETURN_IF_ERROR(member->Resume(lifetime_));
       resumed.push_back(member);
     }
+    // One that has ended, as on a database that it cannot open, will rejoin the rest.
+    const size_t needed = std::min(wanted, resumed.size());
     if (AwaitQuorum(resumed.size() >= wanted ? kPatience : 2 * kElectionTime,
-                    [&] { return !resumed.empty() && CountRunning() == resumed.size(); })) {
+                    [&] { return needed > 0 && CountRunning() >= needed; })) {
       return absl::OkStatus();
     }
     for (const LocalEtcd* member : resumed) {
@@ -267,7 +273,8 @@ class LocalEtcd::Starter {
     return NoQuorumError(members_);
   }
 
-  // Each log is read once. None changes until a leader is elected, and that leader has every write.
+  // Each log is read once. None changes but by catching up until a leader, with every write, is
+  // elected.
   absl::Status ReadStandings() {
     std::vector<Standing*> all;
     for (const LocalEtcd& member : members_) {
