@@ -4,6 +4,7 @@ import os
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 from failing_disk import FailingDisk
@@ -70,6 +71,17 @@ def test_a_file_gets_its_name_between_its_own_sync_and_its_folders(save, tmp_pat
             assert subprocess.run(words, env=os.environ | disk.env).returncode == 1
         assert list(folder.iterdir()) == [file]
         assert (file.read_bytes() == b"old") == (first == file)
+
+
+def test_an_export_into_the_current_folder_is_seen_there(local, fleet, tmp_path, monkeypatch):
+    cluster = fleet.create(Path(__file__).parent / "audit/pair", paused=True)
+    script = '"$0" export --dir="$1" "$2" . >&2 && ls'
+    command = ["sh", "-c", script, local.program, local.dir, cluster.id]
+    assert b"cluster.state" in subprocess.check_output(command, cwd=tmp_path)
+
+    (tmp_path / "python").mkdir()
+    monkeypatch.chdir(tmp_path / "python")
+    assert (cluster.export(".") / "cluster.state").is_file()
 
 
 def test_a_copy_has_nothing_of_a_killed_run_with_the_same_pid(local, cluster, tmp_path):

@@ -1,7 +1,6 @@
 """Known wrong answers about a guest's processes, sockets and files. Each is expected to fail."""
 
 import socket
-import subprocess
 
 import pytest
 
@@ -36,10 +35,3 @@ def test_a_forward_to_a_unix_socket_is_reset_before_it_is_accepted(cluster):
         client.connect(("127.0.0.1", forward.port))
         server.read()
     assert server.wait().ok
-
-
-@known("the export replaces the folder")
-def test_an_export_into_the_current_folder_is_seen_there(local, cluster, tmp_path):
-    script = '"$0" export --dir="$1" "$2" . >&2 && ls'
-    command = ["sh", "-c", script, local.program, local.dir, cluster.id]
-    assert b"cluster.state" in subprocess.check_output(command, cwd=tmp_path)

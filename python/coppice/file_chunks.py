@@ -84,6 +84,13 @@ class FolderWriter:
         for path in *self._draft.rglob("*"), self._draft:
             local_files.sync(path)
             deadlines.check()
+        if self._folder.exists() and self._folder.samefile("."):
+            # Whoever is in it would not see another folder that took its place.
+            if any(self._folder.iterdir()):
+                raise OSError(errno.ENOTEMPTY, os.strerror(errno.ENOTEMPTY), str(self._folder))
+            for path in sorted(self._draft.iterdir()):
+                path.rename(self._folder / path.name)
+            return local_files.sync(self._folder)
         self._draft.rename(self._folder)
         local_files.sync(self._folder.parent)
 

@@ -32,6 +32,22 @@ absl::StatusOr<bool> ReadChunks(const fs::path& path, v1::FileChunk& chunk,
   return true;
 }
 
+// Whoever is in a folder would not see another that took its place. An import needs every file, so
+// a part of them does not pass for an export.
+absl::Status MoveContents(const fs::path& from, const fs::path& to) {
+  std::error_code error;
+  std::set<fs::path> names;
+  for (fs::directory_iterator next(from, error), end; !error && next != end;
+       next.increment(error)) {
+    names.insert(next->path().filename());
+  }
+  if (!error && !fs::is_empty(to, error)) return FileError(ENOTEMPTY, "make", to);
+  for (const fs::path& name : names) {
+    if (!error) fs::rename(from / name, to / name, error);
+  }
+  return error ? FileError(error.value(), "make", to) : SyncPath(to);
+}
+
 }  // namespace
 
 absl::Status ReadFolder(const fs::path& folder,
@@ -98,6 +114,9 @@ absl::Status FolderWriter::Write(const v1::FileChunk& chunk) {
 
 absl::Status FolderWriter::Finish() {
   RETURN_IF_ERROR(SyncTree(draft_));
+  if (std::error_code absent; fs::equivalent(folder_, ".", absent)) {
+    return MoveContents(draft_, folder_);
+  }
   if (rename(draft_.c_str(), folder_.c_str()) != 0) return FileError(errno, "make", folder_);
   return SyncPath(folder_.parent_path());
 }
