@@ -77,6 +77,12 @@ def test_a_supervisor_restarts_a_member_whose_folder_was_replaced(tmp_path):
         assert members.answer(0, "get", "key")["count"] == 1
 
 
+def test_a_supervisor_says_who_stopped_it(tmp_path):
+    with killed_afterwards(Members(tmp_path / "fleet", count=1)) as members:
+        members.stop(0)
+        assert members.says(f"Stopped by SIGTERM from process {os.getpid()}.")
+
+
 def test_up_goes_on_though_one_member_of_three_cannot_open_its_database():
     with LocalFleet("1GiB", threads=1) as local:
         local.json("up", "--etcd-members=3")

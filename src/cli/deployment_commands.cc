@@ -179,8 +179,15 @@ struct EtcdMember {
     if (resume_without_one) RETURN_IF_ERROR(CheckMayResumeWithoutOne(server.etcd));
     std::error_code absent;
     resume_without_one |= fs::exists(invocation.Folder() / kResumeWithoutOne, absent);
-    static std::atomic<bool> stop = false;
-    for (const int signal : {SIGTERM, SIGINT}) std::signal(signal, [](int) { stop = true; });
+    static std::atomic<int> stop_signal = 0;
+    static std::atomic<pid_t> sender = 0;
+    struct sigaction on_stop {};
+    on_stop.sa_flags = SA_SIGINFO | SA_RESTART;
+    on_stop.sa_sigaction = [](int signal, siginfo_t* info, void*) {
+      sender = info->si_pid;
+      stop_signal = signal;
+    };
+    for (const int signal : {SIGTERM, SIGINT}) sigaction(signal, &on_stop, nullptr);
     std::signal(SIGPIPE, SIG_IGN);  // As in a host. It would end the member without a word.
     StartLog(address);
     if (!resume_without_one && fs::exists(invocation.Folder() / kFormerResumeWithoutOne, absent)) {
@@ -189,10 +196,13 @@ struct EtcdMember {
           "on, though two old disks can then lose writes, rename it {}.",
           (invocation.Folder() / kFormerResumeWithoutOne).string(), kResumeWithoutOne);
     }
-    return tree::LocalEtcd({"etcd", address, server.listen, server.etcd, server.dir, server.tls_dir,
+    tree::LocalEtcd member({"etcd", address, server.listen, server.etcd, server.dir, server.tls_dir,
                             server.dir / "etcd.pid", server.dir / "etcd.log", quota_bytes,
-                            resume_without_one})
-        .Supervise(leave, [] { return stop.load(); });
+                            resume_without_one});
+    RETURN_IF_ERROR(member.Supervise(leave, [] { return stop_signal != 0; }));
+    spdlog::info("Stopped by {} from process {}.", stop_signal == SIGINT ? "SIGINT" : "SIGTERM",
+                 sender.load());
+    return absl::OkStatus();
   }
 
   Server server;
