@@ -83,6 +83,11 @@ def test_a_supervisor_says_who_stopped_it(tmp_path):
         assert members.says(f"Stopped by SIGTERM from process {os.getpid()}.")
 
 
+def test_init_fleet_refuses_an_address_at_which_no_member_could_run(tmp_path):
+    assert "IPv6" in run(tmp_path / "fleet", "init-fleet", "--hosts=[::1]:7000").stderr
+    assert not (tmp_path / "fleet").exists()
+
+
 def test_up_goes_on_though_one_member_of_three_cannot_open_its_database():
     with LocalFleet("1GiB", threads=1) as local:
         local.json("up", "--etcd-members=3")

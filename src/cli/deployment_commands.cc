@@ -114,6 +114,12 @@ struct InitFleet {
 
   absl::Status Run(Invocation& invocation) {
     if (etcd.empty()) ChooseMembers();
+    for (const std::string& member : etcd) {
+      if (MachineOf(member).find(':') == std::string::npos) continue;
+      return absl::InvalidArgumentError(fmt::format(
+          "A member of etcd cannot have an IPv6 address, as in {}. Give a name or an IPv4 address.",
+          member));
+    }
     if (resume_without_one) RETURN_IF_ERROR(CheckMayResumeWithoutOne(etcd));
     const fs::path folder = invocation.Folder();
     std::error_code ignored;
