@@ -13,7 +13,18 @@ from subprocess import PIPE, STDOUT
 import pytest
 from etcd_members import Members, killed_afterwards, replace_folder
 from failing_disk import FailingDisk
-from outages import connect_to, etcd_addresses, etcdctl, free_address, kill, log_of, pid_of, running, stopped
+from outages import (
+    connect_to,
+    etcd_addresses,
+    etcdctl,
+    free_address,
+    is_stopped,
+    kill,
+    log_of,
+    pid_of,
+    running,
+    stopped,
+)
 from waiting import PATIENCE_S, eventually
 
 from coppice.local import PROGRAM, LocalFleet
@@ -56,7 +67,9 @@ def test_up_does_not_go_on_with_a_member_whose_folder_was_replaced(tmp_path, mem
     with LocalFleet("2GiB", threads=1) as local:
         local.json("up", f"--etcd-members={members}")
         kill(local, "h0")
-        replace_by_a_copy(local.dir / "etcd/etcd0", pid := pid_of(local, "etcd0"), tmp_path / "copy")
+        replace_by_a_copy(
+            local.dir / "etcd/etcd0", pid := pid_of(local, "etcd0"), tmp_path / "copy"
+        )
         if members == 1:
             assert "deleted or replaced" in local.run("up").stderr
             local.json("down", "--force")
@@ -252,6 +265,24 @@ def test_a_host_stops_cleanly_though_its_clusters_are_pruned_meanwhile(tmp_path)
             eventually(lambda: "checkpointing every" in log_of(local, "h0"), "it has begun")
             group.prune()
         eventually(lambda: not running(pid_of(local, "h0")), "h0 has stopped")
+        assert not (local.dir / "hosts/h0/running").exists(), log_of(local, "h0")
+
+
+def test_a_host_stops_cleanly_though_a_cluster_moves_meanwhile(tmp_path):
+    disk = FailingDisk(tmp_path)
+    env = disk.env | {"COPPICE_FREEZE_AT": "fleet.move_replayed:1"}
+    with LocalFleet("2GiB", 2, 1, env) as local, connect_to(local, "h1", PATIENCE_S) as fleet:
+        cluster = fleet.create("minimal", host="h0")
+        h0, h1 = pid_of(local, "h0"), pid_of(local, "h1")
+        with connect_to(local, "h0") as at_h0, ThreadPoolExecutor() as threads:
+            threads.submit(at_h0.get(cluster.id).move, "h1")
+            eventually(lambda: is_stopped(h1), "the move is nearly done")
+            with disk.failing("sync", "delay", local.dir / "hosts/h0/store"):
+                os.kill(h0, signal.SIGTERM)
+                eventually(lambda: "checkpointing every" in log_of(local, "h0"), "it has begun")
+                os.kill(h1, signal.SIGCONT)
+                eventually(lambda: fleet.get(cluster.id).host == "h1", "it has moved")
+        eventually(lambda: not running(h0), "h0 has stopped")
         assert not (local.dir / "hosts/h0/running").exists(), log_of(local, "h0")
 
 

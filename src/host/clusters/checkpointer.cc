@@ -339,16 +339,21 @@ absl::Status Checkpointer::TakeDespiteDamage(const tree::ClusterId& id, engine::
 absl::Status Checkpointer::StopAndTakeAll() {
   residents_.RecoverTheRest();
   const std::vector<ResidentPtr> clusters = residents_.AllOpen();
-  absl::Status status = Control(clusters, engine::Control::PAUSE);
+  // This fails for all if one has just left. Each is then paused as its turn comes.
+  const bool are_paused = Control(clusters, engine::Control::PAUSE).ok();
 
+  absl::Status status;
   size_t next = 0;
   InParallel(kParallelAtShutdown, [&](size_t) {
     while (next < clusters.size()) {
       const ResidentPtr& cluster = clusters[next++];
-      if (IsCurrent(*cluster)) continue;
+      if (are_paused && IsCurrent(*cluster)) continue;
       const absl::Status taken = TakeDespiteDamage(cluster->id(), engine::Control::PAUSE);
-      // One that has been pruned meanwhile needs none.
-      if (!absl::IsNotFound(journal_.Get(cluster->id()).status())) status.Update(taken);
+      // One that has been pruned or has moved meanwhile needs none here.
+      const absl::StatusOr<tree::Node> node = journal_.Get(cluster->id());
+      const bool has_left =
+          node.ok() ? node->owner() != journal_.host().name() : absl::IsNotFound(node.status());
+      if (!has_left) status.Update(taken);
     }
   });
   return status;
