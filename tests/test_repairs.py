@@ -316,6 +316,32 @@ def test_a_restarted_host_frees_what_was_pruned_though_a_cluster_is_lost(rng, lo
         eventually(lambda: holders(local, sample) == [], "it has been collected", patience_s)
 
 
+def test_packs_that_are_put_back_into_an_empty_store_wait_for_their_manifest(rng, tmp_path):
+    with own_fleet(1) as (local, fleet):
+        [cluster] = without_past(fleet)
+        cluster["m0"].write("/root/file", data := rng.randbytes(24 * MIB))
+        checkpoint(fleet, cluster)
+        digest = cluster.digest()
+        local.down()
+        top, store = pack_of(local, digest).name, store_of(local, "h0")
+        for pack in list(store.glob("*.pack")):
+            shutil.move(pack, tmp_path)
+
+        def put_back(*packs: Path) -> None:
+            for pack in packs:
+                shutil.move(pack, store / "arriving")
+                (store / "arriving").rename(store / pack.name)
+
+        local.up()
+        assert fleet.check().problems
+        put_back(*(pack for pack in tmp_path.glob("*.pack") if pack.name != top))
+        for _ in range(2):  # Each collects the store.
+            assert fleet.check().problems
+        put_back(tmp_path / top)
+        assert fleet.check().problems == []
+        assert cluster["m0"].read("/root/file") == data
+
+
 @pytest.mark.parametrize("fault", ["wrong bytes", "garbled"])
 def test_wrong_bytes_for_a_while_cost_no_part_of_a_retained_past(disk, fault):
     with own_fleet(1, disk.env) as (local, fleet):

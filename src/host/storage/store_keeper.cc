@@ -190,12 +190,10 @@ void StoreKeeper::UnpinIfAccountedFor() {
   const bool is_first_look = !unaccounted_;
   std::vector<std::string> roots = unaccounted_.value_or(std::vector(named.begin(), named.end()));
   std::erase_if(roots, [&](const std::string& root) { return !named.contains(root); });
-  // A store that starts empty has nothing to keep, and lacks all that is named.
-  const bool starts_empty = is_first_look && storage_.store().usage().packs == 0;
-  if (!starts_empty) roots = replicator_.FindUnheld(roots);
+  // Even a store that starts empty may have packs put back, the top of an object last.
+  roots = replicator_.FindUnheld(roots);
   // In a fleet, the hosts that have it are most likely still starting, and surveys report it.
   is_retry_due_ |= !roots.empty() && is_first_look && journal_.Read(IsAlone);
-  if (starts_empty) roots.clear();
   // What is left of one that lacks only pages is kept by marking.
   std::erase_if(roots, [&](const std::string& root) {
     const std::optional<Hash> hash = HashFromBytes(root);
