@@ -24,7 +24,8 @@ nearest earlier one, since those are what the inputs between them could recomput
 `PackReader::Confirm` reads wrong bytes once more, past the cache and in other pieces. If they differ, the fault is on the way from the file, and the read is UNAVAILABLE, as after an I/O error.
 
 A disk that gives the same wrong bytes however it is read still brings `DataLoss` while it does so. No fix is possible there: the host sees exactly what it would see of a damaged file,
-and for that `DataLoss` is the true answer. Nothing is deleted, the cluster comes back with the disk, and the error now says to test the disk and run `check` before pruning.
+and for that `DataLoss` is the true answer. The two differ only in what the disk does later, so any rule gives both the same answer, and to wait would only move the limit:
+a fault may outlast any wait, and with no limit a real loss would be a hang. Nothing is deleted, the cluster comes back with the disk, and the error now says to test the disk and run `check` before pruning.
 The tester of results showed this with a bit that was wrong at fixed offsets. `Confirm` helps only where a fault depends on how the read is divided, as the tests' "wrong bytes" does.
 `test_a_disk_that_spoils_the_same_offsets_...` is expected to fail.
 
