@@ -47,6 +47,15 @@ def test_a_keep_that_is_refused_changes_nothing(fleet, base):
     assert [fleet.get(copy.id).protected for copy in group] == [False, False, True]
 
 
+def test_a_keep_is_refused_for_what_another_handle_protected(fleet, base):
+    group = base.fork(4)
+    group[3].prune()
+    fleet.get(group[2].id).protect()
+    with pytest.raises(coppice.Protected, match=group[2].id):
+        group.keep(group[:1])
+    assert [fleet.get(copy.id).protected for copy in group[:3]] == [False, False, True]
+
+
 def test_no_write_leaks_between_parent_and_siblings(base):
     base.exec("echo before | tee /root/disk /dev/shm/memory; sync")
     family = base.fork(8) + [base]

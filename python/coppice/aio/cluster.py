@@ -539,15 +539,24 @@ class Group(Clusters, Sequence[Cluster]):
             raise errors.InvalidRequest(f"cannot keep {strangers}: not clusters of this group")
         rest = Group(self._connection, set(self) - set(kept))
         # The prune would refuse this too, but only after the winners had been protected.
-        for loser in rest:
-            if loser.protected:
-                with suppress(errors.NotFound):
-                    await loser.status()
-                    if loser.protected:
-                        raise errors.Protected(f"{loser} is protected. Unprotect it, or keep it.")
+        if loser := await rest._find_protected():
+            raise errors.Protected(f"{loser} is protected. Unprotect it, or keep it.")
         await kept.protect()
         await rest.prune()
         return kept
+
+    async def _find_protected(self) -> Cluster | None:
+        """It asks, since another handle may have protected one. Some may be gone."""
+        if not self:
+            return None
+        request = api.ListRequest(clusters=[each.id for each in self])
+        try:
+            now = (await self._connection.call("List", request, api.ListReply)).clusters
+        except errors.NotFound:
+            if not (half := len(self) // 2):
+                return None
+            return await self[:half]._find_protected() or await self[half:]._find_protected()
+        return next((each for each, record in zip(self, now) if record.is_protected), None)
 
     def best(self, k: int, *, protect: bool = True) -> Best:
         """Keeps the k best, and prunes each of the others as soon as k have beaten it.
