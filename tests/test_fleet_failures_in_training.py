@@ -8,11 +8,14 @@ from contextlib import contextmanager
 
 import pytest
 from lock_task import DIGITS, LOCK, dial
+from outages import kill
 from test_gymnasium import ID, gymnasium  # noqa: F401
+from waiting import PATIENCE_S
 
 import coppice
 from coppice import errors, rl
 from coppice.blocking.connection import Connection
+from coppice.local import LocalFleet
 from coppice.mcp.server import Server
 from coppice.mcp.tools import FleetTools, TaskTools
 from coppice.v1 import coppice_pb2 as api
@@ -110,3 +113,17 @@ def test_mcp_tells_the_client_and_not_the_model(fleet, failing):
             place = {"cluster": fleet.list()[0].id, "machine": "m0"}
             assert "error" in answer(FleetTools(lease), "exec", **place, command="hostname")
         assert "void" in answer(one_try, "submit")["error"]["message"]
+
+
+def test_mcp_does_not_blame_the_model_for_a_deadline_in_an_outage(monkeypatch):
+    with LocalFleet(memory="2GiB", threads=2) as local, local.connect(PATIENCE_S) as fleet:
+        with coppice.Lease(fleet, ttl=3600) as lease:
+            one_try = TaskTools(lease, LOCK)
+            one_try.incident()
+            kill(local, "h0")
+            with monkeypatch.context() as patch:
+                patch.setattr("coppice.mcp.tools._DEADLINE_S", 2)
+                acted = answer(one_try, "act", action="hostname")
+            local.up()
+            assert "error" in acted
+            assert "void" in answer(one_try, "submit")["error"]["message"]

@@ -195,7 +195,8 @@ class TaskTools:
             if episode.done:
                 raise errors.InvalidRequest("your turn is over. `submit` gives the score.")
             try:
-                return episode.act(action, deadline=_DEADLINE_S).observation
+                with self._blaming_outages():
+                    return episode.act(action, deadline=_DEADLINE_S).observation
             except errors.Error as error:
                 if not isinstance(error, _OWN_FAULTS) and not is_cancelled():
                     self._spoiled_by = error
@@ -205,7 +206,20 @@ class TaskTools:
         """Ends your turn, and gives the score."""
         with self._in_play() as episode:
             episode.act(DONE)
-            return _report(episode.score(deadline=_DEADLINE_S))
+            with self._blaming_outages():
+                return _report(episode.score(deadline=_DEADLINE_S))
+
+    @contextmanager
+    def _blaming_outages(self) -> Iterator[None]:
+        """A deadline is the model's to meet only if the fleet was there all the time."""
+        connection = self._lease.fleet._connection
+        before = connection.failed_attempts
+        try:
+            yield
+        except errors.DeadlineExceeded as error:
+            if connection.failed_attempts == before:
+                raise
+            raise errors.Unavailable(f"the fleet failed meanwhile, and {error}") from error
 
     @contextmanager
     def _in_play(self) -> Iterator[Episode]:
