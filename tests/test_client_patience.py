@@ -2,6 +2,8 @@
 
 import os
 import signal
+import subprocess
+import sys
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor, wait
 
@@ -53,3 +55,24 @@ def test_a_new_client_waits_out_an_outage(local, outage):
         wait([listed], LONGER_THAN_THE_LEAST_PATIENCE_S)
         local.up()
         assert listed.result() == []
+
+
+FORKS_A_WORKER = """
+import os, sys, coppice
+with coppice.connect(sys.argv[1]) as fleet:
+    fleet.list()
+    if os.fork() == 0:
+        for each in fleet, coppice.connect(sys.argv[1]):
+            try:
+                each.list()
+            except coppice.InvalidRequest as error:
+                print(error, flush=True)
+        os._exit(0)
+    os.wait()
+    fleet.list()
+"""
+
+
+def test_a_forked_worker_is_refused_and_spares_its_parent(local):
+    command = [sys.executable, "-c", FORKS_A_WORKER, local.dir]
+    assert subprocess.check_output(command, text=True, timeout=PATIENCE_S).count("spawn") == 2

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import grpc
 
-from .errors import Unavailable
+from .errors import InvalidRequest, Unavailable
 
 CHANNEL_OPTIONS = (
     # Hosts' certificates all carry this name, so that a host may change its address.
@@ -22,6 +22,19 @@ CHANNEL_OPTIONS = (
     ("grpc.min_reconnect_backoff_ms", 5000),  # The time allowed to connect.
     ("grpc.http2.max_pings_without_data", 0),
 )
+
+_grpc_pid: int | None = None  # Of the process that first had a channel.
+
+
+def require_own_grpc() -> None:
+    """A forked child shares gRPC's poller with its parent, and can crash it by making a call."""
+    global _grpc_pid
+    _grpc_pid = _grpc_pid or os.getpid()
+    if _grpc_pid != os.getpid():
+        raise InvalidRequest(
+            "this process was forked from one that had used a fleet, and gRPC does not survive "
+            'that. Start it with multiprocessing.get_context("spawn"), or "forkserver".'
+        )
 
 
 class FleetFolder:

@@ -17,7 +17,7 @@ from google.protobuf.message import Message
 from .. import deadlines, errors, hedging
 from ..cancellations import PendingCancellations, in_scope
 from ..expiries import Expiries
-from ..fleet_folder import CHANNEL_OPTIONS, FleetFolder
+from ..fleet_folder import CHANNEL_OPTIONS, FleetFolder, require_own_grpc
 from ..v1 import coppice_pb2 as api
 from . import runtime
 
@@ -463,6 +463,7 @@ class Connection:
                     self._failed_at.pop(now.host_address, None)
 
     def _channel(self, address: str) -> Channel:
+        require_own_grpc()
         with self._channels_lock:
             if self._closed:
                 raise errors.Error("this connection to the fleet is closed")
