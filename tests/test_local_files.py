@@ -106,3 +106,11 @@ def test_a_pipe_is_written_into_and_not_replaced(save, tmp_path, what):
         os.close(holder)
         assert (code, received.result()) == (0, (tmp_path / "file").read_bytes())
     assert pipe.is_fifo()
+
+
+def test_an_export_goes_through_a_link_and_keeps_its_folder_private(save, tmp_path):
+    (private := tmp_path / "deep/private").mkdir(mode=0o700, parents=True)
+    (tmp_path / "link").symlink_to(private)
+    subprocess.run(save("export", tmp_path / "link"), check=True)
+    assert (private / "cluster.state").is_file()
+    assert private.stat().st_mode & 0o777 == 0o700

@@ -48,6 +48,13 @@ absl::Status MoveContents(const fs::path& from, const fs::path& to) {
   return error ? FileError(error.value(), "make", to) : SyncPath(to);
 }
 
+// With its links followed, and no slash at its end.
+fs::path RealPath(const fs::path& folder) {
+  std::error_code error;
+  const fs::path real = fs::weakly_canonical(fs::absolute(folder), error);
+  return ((error ? fs::absolute(folder) : real) / "").lexically_normal().parent_path();
+}
+
 }  // namespace
 
 absl::Status ReadFolder(const fs::path& folder,
@@ -79,8 +86,7 @@ absl::Status ReadFolder(const fs::path& folder,
 }
 
 FolderWriter::FolderWriter(const fs::path& folder)
-    : folder_((fs::absolute(folder) / "").lexically_normal().parent_path()),
-      draft_(DraftPath(folder_)) {}
+    : folder_(RealPath(folder)), draft_(DraftPath(folder_)) {}
 
 FolderWriter::~FolderWriter() {
   std::error_code ignored;
@@ -94,7 +100,13 @@ absl::Status FolderWriter::Begin() {
         fmt::format("{} is not an empty folder. Remove it, or choose another.", folder_.string()));
   }
   RETURN_IF_ERROR(MakeFolders(folder_.parent_path()));
-  return mkdir(draft_.c_str(), 0777) == 0 ? absl::OkStatus() : FileError(errno, "make", folder_);
+  // A folder that was made private must stay so.
+  struct stat old {};
+  const bool exists = stat(folder_.c_str(), &old) == 0;
+  const mode_t mode = exists ? (old.st_mode & ALLPERMS) | S_IRWXU : 0777;
+  if (mkdir(draft_.c_str(), mode) != 0) return FileError(errno, "make", folder_);
+  if (exists) chmod(draft_.c_str(), mode);  // Whatever the umask, where modes can be set at all.
+  return absl::OkStatus();
 }
 
 absl::Status FolderWriter::Write(const v1::FileChunk& chunk) {
