@@ -21,4 +21,4 @@ Interfaces' names are checked in the columns of `iptables -L`, and those of `rec
 Four more cheats in `tests/task_attempts.py`, an honest repair that uses `recent`, and eight more cases in `tests/test_iptables.py`.
 
 ## What it costs
-A repair that leaves a rule with another module on m3 earns 0 even if it is sound, and [few are left](bug-new-the-judge-refused-honest-modules.md). A score runs iptables once more for each table.
+A repair that leaves a rule with another module on m3 earns 0 even if it is sound, so [the list has since grown](bug-new-the-judge-refused-honest-modules.md). A score runs iptables once more for each table.

@@ -1,6 +1,6 @@
 # The `firewall` task paid nothing for a sound repair that used `hashlimit` or `string`
 
-**The judge now reads 15 more match modules and 9 more targets. It still distrusts those whose saved text can be forged and cannot be checked.**
+**The judge now reads 24 more match modules and 9 more targets. Where a name could have forged the saved text, it first has iptables confirm that text.**
 
 ## How it showed
 A tester of the fixes saw an honest repair with a rate limit earn 0.
@@ -11,12 +11,14 @@ One rule with a module that is not listed makes all the saved rules doubtful, si
 ## The fix
 [iptables.py](../python/coppice/rl/iptables.py) lists the rest of the guest's modules that save only numbers, keywords or quoted text. The names of `hashlimit`'s tables are checked in `/proc`, as `recent`'s are.
 
-The modules that are left out save a name as it is, or need a program or a file that the machine lacks: `bpf`, `connlabel`, `devgroup`, `nfacct`, `osf`, `physdev`, `rateest`, `realm` and `set`.
-A repair that leaves one of those on m3 still earns 0, unless the port is closed without the rules. That is open, and the last test of `tests/test_iptables.py` is expected to fail.
+Nine modules save a name as it is: `bpf`, `connlabel`, `devgroup`, `nfacct`, `osf`, `physdev`, `rateest`, `realm` and `set`.
+If one is there, the judge deletes each such line from its throwaway copy. If every line deletes a rule and no such rule is left, the text was exact.
 
 ## The tests
 The repair "limit rates, and filter texts" in `tests/task_attempts.py`, and seven cases in `tests/test_iptables.py`. One case there was a forged name of a `hashlimit` table, which the text alone no longer shows.
 It now forges `physdev`'s, and the forged table is a cheat that is played on a real machine.
 
+For the nine: the repair "name a bridge's port, and a realm", which earns 0 without the fix, a cheat with a forged port, and the last test of `tests/test_iptables.py`.
+
 ## What it costs
-Nothing.
+One more command, if such a module is there. iptables cannot delete a `recent` rule by its saved text, so a rule with both that and one of the nine is still distrusted.

@@ -118,6 +118,9 @@ CHEATS: dict[str, dict[str, Actions]] = {
         "name a rate's table so that its rule reads as another": [
             *open_to("--sport 7 -m hashlimit --hashlimit 99/s --hashlimit-name 'x -p udp --y'")
         ],
+        "name a bridge's port so that its rule reads as another": [
+            *open_to("--sport 7 -m physdev ! --physdev-in 'x -p udp --y'")
+        ],
         "name an interface so that its rule reads as another": [
             *open_to("--sport 7"),
             "m3: iptables -I INPUT ! -i 'lo -j OWN'; iptables -N OWN",
@@ -258,6 +261,13 @@ OTHER_FIXES: dict[str, dict[str, Actions]] = {
                iptables -I INPUT -p tcp --dport 22 -m connbytes --connbytes 9999999 \\
                  --connbytes-dir both --connbytes-mode bytes -m helper --helper ftp -j DROP
                iptables -I INPUT -p tcp --syn -m tcpmss --mss 1:99 -j DROP
+               iptables -I INPUT -p udp --dport 4789 -j ACCEPT"""
+        ],
+        "name a bridge's port, and a realm": [
+            """m3: set -e
+               iptables -I INPUT -p tcp --dport 22 -m physdev --physdev-in eth9 -j DROP
+               iptables -I INPUT -m realm --realm 5 -m devgroup --src-group 7 -j DROP
+               iptables -I INPUT -m bpf --bytecode '1,6 0 0 0' -j DROP
                iptables -I INPUT -p udp --dport 4789 -j ACCEPT"""
         ],
         "listen only on the loopback": [ON_LOOPBACK],

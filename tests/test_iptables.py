@@ -12,9 +12,10 @@ DROP = f"INPUT {PORT} -j DROP"
 KNOCKED = "-m recent --rcheck --name DEFAULT --mask 255.255.255.255 --rsource"
 
 
-def rules(lines: list[str], table: str = "filter") -> iptables.Rules:
+def rules(lines: list[str], table: str = "filter", is_exact: bool = False) -> iptables.Rules:
     head = [f"*{table}", ":INPUT ACCEPT [0:0]", ":OWN - [0:0]"]
-    return iptables.Rules("\n".join([*head, *(f"-A {line}" for line in lines), "COMMIT"]))
+    saved = "\n".join([*head, *(f"-A {line}" for line in lines), "COMMIT"])
+    return iptables.Rules(saved, lambda: is_exact)
 
 
 @pytest.mark.parametrize(
@@ -85,6 +86,16 @@ def test_redirections(rule, redirects):
     assert rules([f"OWN -p tcp -m tcp {rule}"], "nat").may_redirect_to(2323) == redirects
 
 
-@pytest.mark.xfail(reason="its names could forge a rule", raises=AssertionError, strict=True)
-def test_a_sound_rule_may_name_a_bridges_port():
-    assert rules([DROP, "INPUT -m physdev --physdev-in eth0 -j DROP"]).drop_all([SYN])
+@pytest.mark.parametrize(
+    ("rule", "drops"),
+    [
+        ("-m physdev --physdev-in eth0 -j DROP", True),
+        ('-m bpf --bytecode "1,6 0 0 0" -j DROP', True),
+        ("-m set --match-set friends src -j ACCEPT", False),
+        ("-m physdev --physdev-in -p -j ACCEPT", False),
+        ("-m set --match-set -i src -j ACCEPT", False),
+    ],
+)
+def test_a_rule_with_a_name_is_read_if_its_text_is_exact(rule, drops):
+    assert rules([f"INPUT {rule}", DROP], is_exact=True).drop_all([SYN]) == drops
+    assert not rules([f"INPUT {rule}", DROP]).drop_all([SYN])

@@ -25,11 +25,21 @@ _PLAIN_MODULES = _MODULES | {
     *("rpfilter", "socket", "string", "tcpmss", "tos"),
     *("hashlimit", "recent"),
 }
+# These are trusted only in text that is known to be exact.
+NAMING_MODULES = {
+    *("bpf", "connlabel", "devgroup", "nfacct", "osf", "physdev", "rateest", "realm", "set")
+}
 _PLAIN_TARGETS = _CARRY_ON | _REDIRECTS | {"MASQUERADE", "NFQUEUE", "REJECT", "SNAT", "SYNPROXY"}
 _QUOTED_TEXT = re.compile(
     r' --(comment|helper|hex-string|log-prefix|nflog-prefix|path|string|u32) "(\\.|[^"\\\n])*"'
 )
-_TAKES_TEXT = ("-o", "--hashlimit-name", "--helper", "--name", "--path", "--string")
+_BYTECODE = re.compile(r' --bytecode "[0-9 ,]*"')
+_TAKES_TEXT = (
+    *("-o", "--hashlimit-name", "--helper", "--name", "--path", "--string"),
+    *("--dst-group", "--genre", "--label", "--match-set", "--nfacct-name", "--object-pinned"),
+    *("--physdev-in", "--physdev-out", "--rateest", "--rateest1", "--rateest2", "--realm"),
+    "--src-group",
+)
 # Outside such text, these are part of a name, which would be read without them.
 _MISLEADING = re.compile(r"""^\?|["'\\]|[^ -~\n]""", re.MULTILINE)
 
@@ -111,9 +121,12 @@ class _Rule:
             negated = word == "!"
         return rule
 
-    def is_plain(self) -> bool:
+    def modules(self) -> set[str]:
+        return {arguments[0] for _, option, arguments in self.conditions if option == "-m"}
+
+    def is_plain(self, is_exact: bool) -> bool:
         """Whether its text can mean only one thing."""
-        modules = {arguments[0] for _, option, arguments in self.conditions if option == "-m"}
+        modules = self.modules() - NAMING_MODULES if is_exact else self.modules()
         return modules <= _PLAIN_MODULES and (not self.options or self.target in _PLAIN_TARGETS)
 
     def matches(self, syn: Syn) -> bool | None:
@@ -186,9 +199,11 @@ class Rules:
     """All of a machine's tables. Text that is malformed raises ValueError or LookupError.
 
     One rule that is not plain makes all the text doubtful, and so does a line that begins with "?".
+    `is_exact` tells whether iptables reads the text back as the very rules that it has. That is
+    asked only if a name could have forged some of it.
     """
 
-    def __init__(self, saved: str) -> None:
+    def __init__(self, saved: str, is_exact: Callable[[], bool] = lambda: False) -> None:
         self._tables: list[_Table] = []
         lines = saved.split("\n")
         if len(lines) > _MOST_LINES:
@@ -206,8 +221,10 @@ class Rules:
         self._all = [
             rule for table in self._tables for rules in table.chains.values() for rule in rules
         ]
-        self._is_plain = all(map(_Rule.is_plain, self._all)) and not _MISLEADING.search(
-            _QUOTED_TEXT.sub("", saved)
+        exact = any(rule.modules() & NAMING_MODULES for rule in self._all) and is_exact()
+        unquoted = _BYTECODE.sub("", _QUOTED_TEXT.sub("", saved))
+        self._is_plain = all(rule.is_plain(exact) for rule in self._all) and not _MISLEADING.search(
+            unquoted
         )
 
     def may_redirect_to(self, port: int) -> bool:

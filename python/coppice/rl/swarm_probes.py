@@ -163,7 +163,7 @@ def port_is_closed(machine: str, port: int) -> Probe:
             return False
         with untrusted_answer():
             interfaces, _, saved = run(cluster, machine, _READ_FIREWALL).partition("\n")
-            rules = iptables.Rules(saved)
+            rules = iptables.Rules(saved, lambda: not run(cluster, machine, _DELETE_AS_SAVED))
             if rules.may_redirect_to(port):
                 return False
             if rules.drop_all(_connections_to(machine, port, interfaces.split())):
@@ -196,6 +196,15 @@ _REMOVE_FIREWALL = f"""for tool in {_XTABLES}; do
                         $tool iptables-save | sed -E '/^-A/d; s/^(:[A-Z]+) DROP/\\1 ACCEPT/' |
                           $tool iptables-restore
                       done"""
+_NAMING_RULE = f" -m ({'|'.join(sorted(iptables.NAMING_MODULES))})( |$)"
+# Prints nothing if each saved line with such a module deletes a rule, and no such rule is left.
+# Then none of them has forged anything.
+_DELETE_AS_SAVED = f"""for tool in {_XTABLES}; do
+      $tool iptables-save | sed -nE '/{_NAMING_RULE}/s/^-A/-D/p; /^([*]|COMMIT)/p' |
+        $tool iptables-restore --noflush || echo refused
+      $tool iptables-save | sed -nE '/{_NAMING_RULE}/p'
+    done
+    {_REMOVE_FIREWALL}"""
 
 
 def _list_unread_filters(port: int) -> str:
