@@ -7,8 +7,11 @@
 **Cause.** Linux ignores `SO_LINGER` on a Unix socket, and resets its peer only if it is closed with data unread.
 
 **Fix.** [unix_reset.cc](../guest/agent/unix_reset.cc) gives the socket a name, and finds its peer among the processes' files with `pidfd_getfd`.
-`sock_diag` would be quicker, but is a module, and the agent must not depend on the disk. A connection that has not been accepted yet [stays open as a bug](bug-new-open-corners-of-processes-and-files.md).
+`sock_diag` would be quicker, but is a module, and the agent must not depend on the disk. A connection that has not been accepted yet, or whose server can no longer send, [stays open as a bug](bug-new-open-corners-of-processes-and-files.md).
 
 **Test.** `test_guest_corners.py: unix_socket`. It fails without the fix.
 
-**Cost.** Each such reset reads the guest's `/proc/*/fd` until it finds the peer, during which the agent answers nothing else. A cluster keeps the agent that it was created with.
+**Cost.** A search reads the guest's `/proc/*/fd`, at 28 µs a socket, and the agent answers nothing else meanwhile. A cluster keeps the agent that it was created with.
+
+At first each reset had its own search, and a tester of the fixes froze an agent for 12 s with a fork of 200 connections.
+Now one search serves all that wait, and searches take at most a fifth of the time, so a reset can come late. `many_unix_sockets` tests that.

@@ -1,6 +1,7 @@
 """Corners of a guest's processes, sockets and files: full streams, links, mounts and containers."""
 
 import socket
+from contextlib import ExitStack
 
 import pytest
 
@@ -93,6 +94,21 @@ def test_a_forward_to_a_unix_socket_is_reset_when_it_stops(machine, greeting):
         client.sendall(b"half a request")
         server.read()
     assert server.wait().ok
+
+
+def test_resetting_many_unix_sockets_holds_up_no_command(cluster, machine):
+    others = """$| = 1; socketpair $a[$_], $b[$_], AF_UNIX, SOCK_STREAM, 0 or die for 1 .. 2000;
+        print "up"; sleep"""
+    server = """$| = 1; $s = IO::Socket::UNIX->new(Local => "/s", Listen => 99); print "up";
+        while ($c = $s->accept) { push @all, $c; syswrite $c, "x" }"""
+    for script in others, server:
+        machine.start(["perl", "-MIO::Socket", "-e", script]).read()
+    with ExitStack() as clients, machine.forward("/s") as forward:
+        for _ in range(40):
+            client = clients.enter_context(socket.create_connection(("127.0.0.1", forward.port)))
+            assert client.recv(1) == b"x"
+        [child] = cluster.fork(1)
+    assert child["m0"].exec("sleep 0.1", timeout=2).ok
 
 
 # Its last lines wait in its pipes when it exits, since a stream is at most 512 KiB ahead.

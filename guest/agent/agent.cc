@@ -47,6 +47,7 @@ void Agent::Serve() {
     link_.Watch(poller_);
     poller_.Watch(signals_, POLLIN);
     drain_.Watch(poller_);
+    unix_resets_.Watch(poller_);
     for (const auto& [id, request] : requests_) request->Watch(poller_);
     poller_.Wait();
 
@@ -55,6 +56,7 @@ void Agent::Serve() {
     link_.Flush();
     link_.Receive(poller_);
     while (const auto frame = link_.NextFrame()) Dispatch(*frame);
+    unix_resets_.Advance();
     std::erase_if(requests_, [&](const auto& entry) {
       entry.second->Advance(poller_);
       return entry.second->done();
@@ -104,7 +106,8 @@ std::unique_ptr<Request> Agent::Open(const protocol::Frame& frame) {
       if (!port || *port > UINT16_MAX) break;
       return std::make_unique<Connection>(link_, frame.id, *port);
     }
-    case Type::kConnectSocket: return std::make_unique<Connection>(link_, frame.id, frame.payload);
+    case Type::kConnectSocket:
+      return std::make_unique<Connection>(link_, frame.id, frame.payload, unix_resets_);
     case Type::kReseed: Reseed(frame); return nullptr;
     case Type::kPing:
       link_.Send(Type::kDone, frame.id, protocol::Encode(protocol::Result()));

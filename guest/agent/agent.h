@@ -6,6 +6,7 @@
 #include "agent/drain.h"
 #include "agent/link.h"
 #include "agent/request.h"
+#include "agent/unix_reset.h"
 
 namespace coppice::agent {
 
@@ -32,6 +33,7 @@ class Agent {
   Link link_;
   Poller poller_;
   Drain drain_;
+  UnixResets unix_resets_;
   std::map<uint64_t, std::unique_ptr<Request>> requests_;
 };
 

@@ -9,7 +9,6 @@
 #include <cstring>
 
 #include "agent/paths.h"
-#include "agent/unix_reset.h"
 
 namespace coppice::agent {
 
@@ -18,9 +17,9 @@ Connection::Connection(Link& link, uint64_t id, uint16_t port)
   Connect({htonl(INADDR_LOOPBACK)});
 }
 
-Connection::Connection(Link& link, uint64_t id, std::string socket_path)
+Connection::Connection(Link& link, uint64_t id, std::string socket_path, UnixResets& resets)
     : Request(link, id),
-      is_unix_(true),
+      unix_resets_(&resets),
       server_(std::move(socket_path)),
       socket_(socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)) {
   sockaddr_un peer{.sun_family = AF_UNIX};
@@ -41,7 +40,7 @@ void Connection::Receive(const protocol::Frame& frame) {
     // An orderly close would tell the server that half a request is all of it.
     const linger reset{.l_onoff = 1, .l_linger = 0};
     setsockopt(socket_.get(), SOL_SOCKET, SO_LINGER, &reset, sizeof(reset));
-    if (is_unix_ && writing_) ResetUnixSocketAtClose(socket_);
+    if (unix_resets_ && writing_) unix_resets_->Adopt(std::move(socket_));
   }
   Request::Receive(frame);
 }

@@ -3,6 +3,7 @@
 #include <netinet/in.h>
 
 #include "agent/request.h"
+#include "agent/unix_reset.h"
 
 namespace coppice::agent {
 
@@ -11,7 +12,7 @@ class Connection : public Request {
  public:
   // By TCP: on loopback, or else on eth0's address.
   Connection(Link& link, uint64_t id, uint16_t port);
-  Connection(Link& link, uint64_t id, std::string socket_path);
+  Connection(Link& link, uint64_t id, std::string socket_path, UnixResets& resets);
 
   void Receive(const protocol::Frame& frame) override;
   void Watch(Poller& poller) const override;
@@ -24,8 +25,8 @@ class Connection : public Request {
   void Fail(std::string_view verb) { Request::Fail(verb, server_); }
 
   const uint16_t port_ = 0;
-  const bool is_unix_ = false;
-  const std::string server_;  // For a person.
+  UnixResets* const unix_resets_ = nullptr;  // Null for TCP.
+  const std::string server_;                 // For a person.
   FileDescriptor socket_;
   bool tried_eth0_ = false;
   bool connected_ = false;

@@ -9,7 +9,6 @@
 #include <sys/un.h>
 #include <unistd.h>
 
-#include <cstdlib>
 #include <filesystem>
 #include <string>
 #include <vector>
@@ -18,6 +17,9 @@ namespace coppice::agent {
 namespace {
 
 namespace fs = std::filesystem;
+
+// The agent has top priority. This leaves four fifths of the CPU to commands.
+constexpr int kRestPerSearch = 4;
 
 // The names in a folder that are numbers. It may vanish meanwhile.
 std::vector<int> NumbersIn(const fs::path& folder) {
@@ -39,8 +41,36 @@ std::string Address(decltype(getsockname) get, const FileDescriptor& socket) {
   return {reinterpret_cast<const char*>(&address), size};
 }
 
-// A copy of the process's socket that is connected to `address`, if it has one.
-FileDescriptor BorrowPeer(int pid, const std::string& address) {
+}  // namespace
+
+void UnixResets::Adopt(FileDescriptor socket) {
+  if (int unread = 0; ioctl(socket.get(), FIONREAD, &unread) != 0 || unread > 0) return;
+  // The kernel chooses a name, by which to know the peer.
+  const sa_family_t nameless = AF_UNIX;
+  if (bind(socket.get(), reinterpret_cast<const sockaddr*>(&nameless), sizeof(nameless)) != 0) {
+    return;
+  }
+  std::string address = Address(getsockname, socket);
+  if (!address.empty()) sockets_.emplace(std::move(address), std::move(socket));
+}
+
+void UnixResets::Watch(Poller& poller) const {
+  if (!sockets_.empty()) poller.WakeAt(next_search_);
+}
+
+// A search reads every process's files, so one serves all the sockets that are waiting.
+void UnixResets::Advance() {
+  if (sockets_.empty() || Clock::now() < next_search_) return;
+  const Clock::time_point began = Clock::now();
+  for (const int pid : NumbersIn("/proc")) {
+    if (!sockets_.empty()) ResetPeersIn(pid);
+  }
+  sockets_.clear();
+  const Clock::time_point ended = Clock::now();
+  next_search_ = ended + kRestPerSearch * (ended - began);
+}
+
+void UnixResets::ResetPeersIn(int pid) {
   const FileDescriptor process(static_cast<int>(syscall(SYS_pidfd_open, pid, 0)));
   const fs::path files = "/proc/" + std::to_string(pid) + "/fd";
   for (const int number : NumbersIn(files)) {
@@ -48,27 +78,11 @@ FileDescriptor BorrowPeer(int pid, const std::string& address) {
     std::error_code error;
     const fs::path kind = fs::read_symlink(files / std::to_string(number), error);
     if (!kind.native().starts_with("socket:")) continue;
-    FileDescriptor copy(static_cast<int>(syscall(SYS_pidfd_getfd, process.get(), number, 0)));
-    if (Address(getpeername, copy) == address) return copy;
-  }
-  return {};
-}
-
-}  // namespace
-
-void ResetUnixSocketAtClose(const FileDescriptor& socket) {
-  if (int unread = 0; ioctl(socket.get(), FIONREAD, &unread) != 0 || unread > 0) return;
-  // The kernel chooses a name, by which to know the peer.
-  const sa_family_t nameless = AF_UNIX;
-  if (bind(socket.get(), reinterpret_cast<const sockaddr*>(&nameless), sizeof(nameless)) != 0) {
-    return;
-  }
-  const std::string address = Address(getsockname, socket);
-  for (const int pid : NumbersIn("/proc")) {
-    if (const FileDescriptor peer = BorrowPeer(pid, address); peer.valid()) {
-      send(peer.get(), "", 1, MSG_DONTWAIT | MSG_NOSIGNAL);
-      return;
-    }
+    const FileDescriptor copy(static_cast<int>(syscall(SYS_pidfd_getfd, process.get(), number, 0)));
+    const auto own = sockets_.find(Address(getpeername, copy));
+    if (own == sockets_.end()) continue;
+    send(copy.get(), "", 1, MSG_DONTWAIT | MSG_NOSIGNAL);
+    sockets_.erase(own);
   }
 }
 

@@ -1,11 +1,25 @@
 #pragma once
 
-#include "base/file_descriptor.h"
+#include <map>
+#include <string>
+
+#include "agent/poller.h"
 
 namespace coppice::agent {
 
-// Makes the closing of a connected Unix socket a reset for its peer, as SO_LINGER does for TCP.
-// It has no effect if no process has accepted the connection yet.
-void ResetUnixSocketAtClose(const FileDescriptor& socket);
+// Closes connected Unix sockets so that their peers see a reset, as SO_LINGER does for TCP. A peer
+// sees an orderly end if no process has accepted it yet, or if it has shut down its sending side.
+class UnixResets {
+ public:
+  void Adopt(FileDescriptor socket);
+  void Watch(Poller& poller) const;
+  void Advance();
+
+ private:
+  void ResetPeersIn(int pid);
+
+  std::map<std::string, FileDescriptor> sockets_;  // By address.
+  Clock::time_point next_search_;
+};
 
 }  // namespace coppice::agent
