@@ -10,9 +10,11 @@ Opening `/dev/stdout` makes a new open file with its own offset. The shell's off
 
 ## The fix
 Both clients duplicate the descriptor if it names a regular file. Captures are written by the same code.
+A tester of the fix found that this moved the offset of a caller's own temporary file, given as `/dev/fd/N`, so that it then read nothing.
+So it applies only to stdout, stderr and descriptors that cannot be read.
 
 ## The test
-`test_what_is_saved_to_a_redirected_stdout_is_not_written_over` in `tests/test_local_files.py`, for both clients.
+`test_what_is_saved_to_a_redirected_stdout_is_not_written_over` in `tests/test_local_files.py` and the test after it, for both clients.
 
 ## What it costs
 Nothing.

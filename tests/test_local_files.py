@@ -50,6 +50,13 @@ def test_what_is_saved_to_a_redirected_stdout_is_not_written_over(save, tmp_path
     assert (tmp_path / "out").read_text() == "head new tail"
 
 
+def test_what_is_saved_to_the_callers_own_open_file_can_be_read_at_once(save, tmp_path):
+    with open(tmp_path / "out", "w+b", buffering=0) as out:
+        words = save("/root/folder/deep/file", f"/dev/fd/{out.fileno()}")
+        subprocess.run(words, pass_fds=[out.fileno()], check=True)
+        assert out.read() == b"new"
+
+
 @pytest.mark.parametrize("what", ["export", "capture", "/root/folder", "/root/folder/deep/file"])
 def test_all_that_is_saved_is_synced(save, tmp_path, what):
     disk = FailingDisk(tmp_path)

@@ -37,6 +37,12 @@ std::optional<int> NamedDescriptor(fs::path path) {
   return std::nullopt;
 }
 
+// Any other that can be read is the caller's own, to read the copy from where it stands.
+bool IsRedirection(int descriptor) {
+  return descriptor == STDOUT_FILENO || descriptor == STDERR_FILENO ||
+         (fcntl(descriptor, F_GETFL) & O_ACCMODE) == O_WRONLY;
+}
+
 }  // namespace
 
 fs::path DraftPath(const fs::path& path) {
@@ -95,7 +101,7 @@ absl::Status OutputFile::Begin(mode_t mode, bool in_place) {
   // A file that is opened anew has an offset of its own, and the shell would write over our bytes.
   std::error_code ignored;
   if (const std::optional<int> named = NamedDescriptor(path_);
-      in_place && named && fs::is_regular_file(path_, ignored)) {
+      in_place && named && IsRedirection(*named) && fs::is_regular_file(path_, ignored)) {
     file_ = FileDescriptor(fcntl(*named, F_DUPFD_CLOEXEC, 0));
     return file_.valid() ? absl::OkStatus() : FileError(errno, "write", path_);
   }

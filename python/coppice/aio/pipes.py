@@ -1,6 +1,7 @@
 """The caller's own pipes and devices, which may be silent or full for longer than its deadline."""
 
 import errno
+import fcntl
 import io
 import os
 import select
@@ -43,7 +44,9 @@ async def open_to_write(path: Path) -> IO[bytes]:
     """For `write`. It waits for a pipe's reader."""
     # A file that is opened anew has an offset of its own, and the shell would write over our bytes.
     if path.is_file() and (descriptor := _named_descriptor(path)) is not None:
-        return open(os.dup(descriptor), "wb")
+        # Any other that can be read is the caller's own, to read the copy from where it stands.
+        if descriptor in (1, 2) or fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_WRONLY:
+            return open(os.dup(descriptor), "wb")
     while True:
         try:
             return open(os.open(path, os.O_WRONLY | os.O_APPEND | os.O_NONBLOCK), "wb")
