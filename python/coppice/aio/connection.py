@@ -232,6 +232,7 @@ class Connection:
         address = self._choose(owner, self._last_answered)
         deadline = deadlines.current()
         outage_began = None
+        first_failed_at = math.inf
         responded = False
         cause = ""
         backoff_s = 0.005
@@ -272,7 +273,12 @@ class Connection:
                 )
             await runtime.sleep(random.uniform(0, backoff_s))
             backoff_s = min(2 * backoff_s, _LONGEST_BACKOFF_S)
-            address, responded = await self._find_another()
+            first_failed_at = min(first_failed_at, time.monotonic())
+            is_lasting = time.monotonic() - first_failed_at > _SERVED_S
+            if is_lasting and (recovered := await self._find_recovered(owner)):
+                address, responded = recovered, True
+            else:
+                address, responded = await self._find_another()
 
     async def undo(self, ask_again: Callable[[Channel, float], Any]) -> None:
         """Prunes what an interrupted request has made, since nobody will ever learn the ids.
@@ -450,6 +456,25 @@ class Connection:
             if deadline and deadline.left_s() <= 0:
                 break
         return address, False
+
+    async def _find_recovered(self, owner: str | None) -> str | None:
+        """The host that has been shunned the longest, if that is for a while and it responds.
+
+        Otherwise one that failed once would never be asked while another gives any answer at all.
+        """
+        now = time.monotonic()
+        shunned = {
+            address: failed_at
+            for address, failed_at in self._failed_at.copy().items()
+            if (address == owner or address in self._endpoints)
+            and failed_at < now - _SHUNNED_S
+            and not hedging.current().calls_at(address)
+        }
+        if not shunned:
+            return None
+        address = min(shunned, key=shunned.__getitem__)
+        self._failed_at[address] = now  # Only a call that it serves clears that.
+        return address if await self._channel(address).responds() else None
 
     async def _relocate(self, records: Sequence[api.Cluster], address: str) -> None:
         request = api.ListRequest(clusters=[record.id for record in records])
