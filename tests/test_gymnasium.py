@@ -89,3 +89,14 @@ def test_two_tasks_with_one_name_are_told_apart(gymnasium, local, fleet):
         for task in LOCK, other, LOCK, other:
             assert task.prompt in env.reset(options={"task": task})[0]
         assert len(fleet.list()) == 3  # Two starts, and the episode in play.
+
+
+def test_a_vector_of_processes_is_refused(gymnasium, local):
+    """In a process of its own, since Gymnasium forks."""
+    script = f"""if True:
+        import sys; sys.path = {sys.path!r}
+        import gymnasium
+        from lock_task import LOCK
+        gymnasium.make_vec({ID!r}, 1, "async", task=LOCK, dir={str(local.dir)!r}).reset()"""
+    done = subprocess.run([sys.executable, "-B", "-c", script], capture_output=True, text=True)
+    assert "InvalidRequest: Gymnasium's AsyncVectorEnv" in done.stderr

@@ -6,6 +6,7 @@
 Observations and actions are text. The first observation is the task's prompt.
 """
 
+import multiprocessing
 import os
 import re
 import string
@@ -129,6 +130,12 @@ class RepairEnv(gymnasium.Env[str, str]):
         self._paid = 0.0
 
     def reset(self, *, seed: int | None = None, options: Info | None = None) -> tuple[str, Info]:
+        # It garbles text in shared memory, and otherwise drops the first action after a reset.
+        if multiprocessing.current_process().name.startswith("Worker<AsyncVectorEnv>"):
+            raise errors.InvalidRequest(
+                "Gymnasium's AsyncVectorEnv gives wrong observations and rewards for text. "
+                "Leave out `vectorization_mode`: the default vector also steps all at once."
+            )
         super().reset(seed=seed)
         if self.episode:
             self.episode.close()
