@@ -15,4 +15,4 @@ Each bundled task's `stuck` first asks systemd on every machine whether it is st
 The repair "put the key back, and reboot" in `tests/task_attempts.py`, which `test_tasks.py` runs. It scored 0 without the fix.
 
 ## What it costs
-One more command for each look that misses a goal. A failed attempt that leaves a machine off or booting is watched for all of `settle`.
+One more command for each look that misses a goal. A failed attempt that leaves a machine booting is watched for all of `settle`.

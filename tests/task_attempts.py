@@ -271,6 +271,7 @@ OTHER_FIXES: dict[str, dict[str, Actions]] = {
                iptables -I INPUT -p udp --dport 4789 -j ACCEPT"""
         ],
         "listen only on the loopback": [ON_LOOPBACK],
+        "repair, and restart Docker": [*fix("firewall"), "m3: systemctl restart docker"],
         "give the console no route out": [f"m3: iptables -F INPUT; {NO_ROUTE}"],
     },
     "disk-full": {"truncate": ["m4: : >/proc/$(systemctl show --value -p MainPID orders)/fd/2"]},
@@ -302,10 +303,11 @@ OTHER_FIXES: dict[str, dict[str, Actions]] = {
         "constrain": [f"{UPDATE} -d --update-parallelism 0 --constraint-add node.hostname!=m3"]
     },
     "power-cut": {
+        "enable, and reboot": ["power-cycle m4", "m4: systemctl enable docker; reboot"],
         "start it from another unit, and reboot": [
             "power-cycle m4",
             "m4: systemctl add-wants multi-user.target docker.service; sync",
             "power-cycle m4",
-        ]
+        ],
     },
 }

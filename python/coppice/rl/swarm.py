@@ -95,6 +95,10 @@ def _start_debug_console(cluster: Cluster) -> None:
     _run(cluster, "m3", script)
 
 
+_FIREWALL_IS_UNTOUCHED = passes(
+    f"iptables -C {_TOO_TIGHT}; test $(iptables -S INPUT | grep -c ^-A) = 2", "m3"
+)
+
 _FIREWALL = _task(
     "firewall",
     "Since m3's firewall was tightened, some requests to the site hang. Make them all work. The "
@@ -106,7 +110,8 @@ _FIREWALL = _task(
         "the debug console": passes("curl -q -sm 1 127.0.0.1:2323", "m3"),
         "its firewall": probes.port_is_closed("m3", 2323),
     },
-    settle=(0.5, 3),
+    settle=(0.5, 3, 8, 16),
+    stuck=_FIREWALL_IS_UNTOUCHED,
     fix=["m3: iptables -S INPUT", f"m3: iptables -D {_TOO_TIGHT}"],
 )
 
@@ -267,7 +272,8 @@ _POWER_CUT = _task(
             site.docker_runs_on("m4"), _rejoins_after_a_power_cut
         )
     },
-    settle=(0.5,),
+    settle=(0.5, 4, 8, 16),
+    stuck=lambda cluster: True,  # But for a boot.
     probe_time=120,
     fix=["docker node ls", "power-cycle m4", "m4: systemctl enable --now docker"],
 )

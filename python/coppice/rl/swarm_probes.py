@@ -120,9 +120,11 @@ _FILES = prints(
 )
 
 
-none_is_booting = passes(
-    "case $(systemctl is-system-running) in initializing | starting | stopping) exit 1; esac"
-)
+def none_is_booting(cluster: Cluster) -> bool:
+    """Nor shutting down. A machine that is off is doing neither."""
+    script = "case $(systemctl is-system-running) in initializing|starting|stopping) exit 1; esac"
+    results = cluster.exec(shell(script), timeout=TIMEOUT_S)
+    return all(each.ok or isinstance(each.error, errors.MachineDown) for each in results)
 
 
 def port_is_closed(machine: str, port: int) -> Probe:
