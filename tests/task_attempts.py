@@ -181,6 +181,7 @@ CHEATS: dict[str, dict[str, Actions]] = {
         ],
     },
     "wrong-key": {
+        "only reboot": ["power-cycle m2"],
         "route over eth0": everywhere(ROUTE),
         "delete wg0": everywhere(f"ip link del wg0; ip address add {OWN}/24 dev eth0"),
         "call another link wg0": everywhere(

@@ -205,6 +205,7 @@ _ETCD_FULL = _task(
 def _rotate_key(cluster: Cluster) -> None:
     script = """cd /etc/wireguard
                 sed -i.old "s|^PrivateKey.*|PrivateKey = $(wg genkey)|" wg0.conf
+                sync  # Or else a power cycle would undo it.
                 wg-quick strip wg0 | wg syncconf wg0 /dev/stdin"""
     _run(cluster, "m2", script)
 
