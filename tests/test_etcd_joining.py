@@ -190,6 +190,23 @@ def test_a_learner_has_every_confirmed_write_before_it_votes(tmp_path):
         assert [key for key in bulky if key not in log] == []
 
 
+def test_a_member_that_joins_has_the_fleets_mark_before_it_serves(tmp_path):
+    def mark(i: int) -> list[str]:
+        """The fleet's token, and whether every disk has that."""
+        return (three.folder / f"{i}/fleet-mark").read_text().split()
+
+    with killed_afterwards(Members(tmp_path / "fleet")) as three:
+        eventually(lambda: all(mark(i)[1] == "1" for i in range(3)), "all have the mark")
+        three.stop(0)
+        three.answer(1, "del", "coppice/fleet/token")  # As in a new etcd's first second.
+        replace_folder(three.folder / "0", None)
+        so_far = three.log.stat().st_size
+        three.env["PATH"] = path_with_slow_etcd(tmp_path, "while :; do sleep 0.2; done")
+        three.start(0)
+        three.await_log("Rejoining them as a learner", so_far)
+        assert mark(0)[0] == mark(1)[0]
+
+
 def resume_with_an_old_disk(three: Members, old: Path) -> None:
     """After a power cut, member 1 has it. Its vote is needed, since member 0 cannot start."""
     three.answer(2, "put", "key", "confirmed")

@@ -186,10 +186,24 @@ class LocalEtcd::Supervisor {
          .is_abandoned = [&](const std::string& learner) { return IsAbandoned(learner); },
          .have_outvoted_it = is_outvoted_});
     if (status.ok()) is_outvoted_ = false;
+    if (status.ok()) TakeMarkOfOthers();
     if (status.ok()) spdlog::info("The others have a quorum. Rejoining them as a learner.");
     Lock lock(mutex_);
     is_rejoining_ = false;
     return status;
+  }
+
+  // Without a mark it could give a new etcd another token than its founders have, and a copy of any
+  // disk from before they all agreed would pass for another fleet's. MarkDisk does what fails here.
+  void TakeMarkOfOthers() {
+    if (ReadFleetMark(member_.dir()).value_or(FleetMark{.token = 1}).token != 0) return;
+    std::set<uint64_t> tokens;
+    const RollCall::Roll roll = roll_call_->Ask(member_.Others());
+    for (const Standing& other : roll.standings) {
+      if (other.takes_part && other.log) tokens.insert(other.log->fleet.token);
+    }
+    tokens.erase(0);
+    if (tokens.size() == 1) WriteFleetMark(member_.dir(), {*tokens.begin()}).IgnoreError();
   }
 
   // However slow a learner is, it keeps its place for as long as its supervisor runs it.
