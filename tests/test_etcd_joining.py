@@ -207,6 +207,25 @@ def test_a_member_that_joins_has_the_fleets_mark_before_it_serves(tmp_path):
         assert mark(0)[0] == mark(1)[0]
 
 
+def test_a_promotion_outlasts_a_power_cut_though_nothing_was_written_since(tmp_path):
+    def last_entry(i: int) -> int:
+        return int(three.answer(i, "endpoint", "status")[0]["Status"]["raftAppliedIndex"])
+
+    with killed_afterwards(Members(tmp_path / "fleet")) as three:
+        three.answer(0, "put", "key", "confirmed")
+        three.stop(0)
+        so_far = three.log.stat().st_size
+        three.start(0)
+        three.await_log(f"{three.addresses[0]} votes and serves", so_far)
+        eventually(lambda: len(set(map(last_entry, range(3)))) == 1, "all have every entry")
+        for i in range(3):
+            three.crash(i)
+        with peer_port_taken(three.addresses[1]):  # So the vote of member 0 is needed.
+            for i in range(3):
+                three.start(i)
+            assert three.answer(0, "get", "key")["count"] == 1
+
+
 def resume_with_an_old_disk(three: Members, old: Path) -> None:
     """After a power cut, member 1 has it. Its vote is needed, since member 0 cannot start."""
     three.answer(2, "put", "key", "confirmed")

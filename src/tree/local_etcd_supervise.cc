@@ -110,6 +110,13 @@ class LocalEtcd::Supervisor {
         const Clock::time_point deadline = Clock::now() + kElectionTime;
         status = member_.AwaitVote(tls_, [&] { return stop_() || Clock::now() > deadline; });
       }
+      // etcd saves how far it has committed only with a new entry. Until then a power cut would
+      // make this member a learner again. This entry changes nothing.
+      if (status.ok() && std::exchange(has_rejoined_, false)) {
+        for (int tries = 0; tries < 3 && !stop_(); ++tries) {  // An election may drop it.
+          if (own_etcd.Delete({"coppice/no-such-key"}).ok()) break;
+        }
+      }
       if (stop_()) break;
       audit_due_at_ = Clock::time_point();
       needs_mark_ = true;
@@ -187,6 +194,7 @@ class LocalEtcd::Supervisor {
          .have_outvoted_it = is_outvoted_});
     if (status.ok()) is_outvoted_ = false;
     if (status.ok()) TakeMarkOfOthers();
+    has_rejoined_ |= status.ok();
     if (status.ok()) spdlog::info("The others have a quorum. Rejoining them as a learner.");
     Lock lock(mutex_);
     is_rejoining_ = false;
@@ -501,6 +509,7 @@ class LocalEtcd::Supervisor {
   Clock::time_point learner_seen_at_;
   std::set<std::string> reported_;         // Folders that are set aside.
   bool has_interrupted_everyone_ = false;  // Since it last served.
+  bool has_rejoined_ = false;              // Likewise.
   int resumptions_ = 0;  // Since then, for each of which it interrupted the others.
   Clock::time_point resumed_at_;
   std::optional<Clock::time_point> silent_since_;
