@@ -160,8 +160,10 @@ def test_an_export_with_a_file_that_was_emptied(fleet, tmp_path, name):
 def test_an_export_is_checked_against_its_hashes_if_it_has_them(fleet, tmp_path):
     original = fleet.create(Path(__file__).parent / "audit/pair", paused=True)
     export = original.export(tmp_path / "export")
-    hashes = (export / "hashes").read_text()
+    hashes = (export / "cluster.hashes").read_text()
     assert hashes.endswith(f"\n{original.digest()}\n")
+    # A file whose name had no dot could be in the way of a machine's folder.
+    assert all("." in each.name for each in export.iterdir() if each.is_file())
     (export / "notes").write_text("no part of it")
     assert fleet.import_(export, paused=True).digest() == original.digest()
 
@@ -169,10 +171,10 @@ def test_an_export_is_checked_against_its_hashes_if_it_has_them(fleet, tmp_path)
         disk.write(b"another disk")
     with pytest.raises(coppice.InvalidRequest, match="m0/disk has changed"):
         fleet.import_(export, paused=True)
-    (export / "hashes").write_text(hashes.splitlines(keepends=True)[0])
+    (export / "cluster.hashes").write_text(hashes.splitlines(keepends=True)[0])
     with pytest.raises(coppice.InvalidRequest, match="hashes has changed"):
         fleet.import_(export, paused=True)
-    (export / "hashes").unlink()
+    (export / "cluster.hashes").unlink()
     assert fleet.import_(export, paused=True).digest() != original.digest()
 
 

@@ -10,7 +10,8 @@
 
 namespace coppice {
 
-inline constexpr char kHashListName[] = "hashes";
+// No machine can have this name, since it has a dot.
+inline constexpr char kHashListName[] = "cluster.hashes";
 
 absl::StatusOr<std::string> MakeHashList(BlobStore& store, const Hash& checkpoint);
 
