@@ -28,6 +28,8 @@ A wrong byte that the guest has overwritten by then, unread, still passes. If th
 
 Such a fork was then not checked at all, though the trail had digests from before its moment. Found by a developer, by reading. Now every replay of the past, for a capture too, stops at the trail's last digest on its way and checks it (`Goal::digest`).
 That costs one more cut, and a hash of what the replay has written. The test is `checked_up_to_its_last_result`, which deletes a later input from etcd, and failed before.
+At first the replay kept that cut, and so both versions of each page that it then rewrote. A tester of the fix saw a fork of 620 MiB stall, with a budget of 1 GiB and a nearly full disk. The cut is now dropped once it is checked.
+No test shows that. So near the budget, the same fork is made in one run and refused for want of room in the next, and it once stalled with no such cut.
 
 **Results.** The first run's memory goes with its process, so only a hash that was recorded before an answer can show a difference, and that must read every page written since the last.
 Replaying twice would find only what goes wrong by chance. So an Exec, an Advance that has arrived, and a Receive that gives a task's end now call `PageDigester::AwaitDigests`, and the digest goes to etcd in the same write as the answer.

@@ -460,7 +460,12 @@ absl::StatusOr<Waypoint> Replayer::Play(const Segment& segment, Waypoint from, c
     }
     ASSIGN_OR_RETURN(from, TakeWaypoint(scratch));
     RETURN_IF_ERROR(CheckPagesIfRecorded(segment, from));
-    Remember(segment.cluster, from);
+    // A cut that was only for the goal's digest would keep each page that the replay rewrites.
+    if (goal.digest && stop.fingerprint().empty() && KeyOf(stop) != KeyOf(segment.end)) {
+      from.cut = nullptr;
+    } else {
+      Remember(segment.cluster, from);
+    }
   }
   if (goal.recovery) {
     spdlog::info("replayed {:.1f} s of {} in {:.3f} s, with {:.3f} s of CPU time",
