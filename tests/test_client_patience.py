@@ -76,3 +76,32 @@ with coppice.connect(sys.argv[1]) as fleet:
 def test_a_forked_worker_is_refused_and_spares_its_parent(local):
     command = [sys.executable, "-c", FORKS_A_WORKER, local.dir]
     assert subprocess.check_output(command, text=True, timeout=PATIENCE_S).count("spawn") == 2
+
+
+FORKS_AT_ONCE = """
+import os, sys, coppice
+from pathlib import Path
+def executors():
+    found = set()
+    for thread in Path("/proc/self/task").iterdir():
+        try:
+            if (thread / "comm").read_text().startswith("resolver-exec"):
+                found.add(thread.name)
+        except OSError:  # It has ended.
+            pass
+    return found
+with coppice.connect(sys.argv[1]) as fleet:
+    while fleet.list() or not (before := executors()):
+        pass
+    if os.fork() == 0:
+        os._exit(0)
+    os.wait()
+    assert before <= executors()
+"""
+
+
+def test_a_fork_stops_no_thread_of_grpc(local):
+    """Joining them can hang."""
+    env = {name: value for name, value in os.environ.items() if not name.startswith("GRPC_")}
+    command = [sys.executable, "-c", FORKS_AT_ONCE, local.dir]
+    subprocess.run(command, env=env, check=True, timeout=PATIENCE_S)

@@ -23,6 +23,9 @@ CHANNEL_OPTIONS = (
     ("grpc.http2.max_pings_without_data", 0),
 )
 
+# gRPC's preparation for a fork can hang the parent, and a forked child is refused any call anyway.
+os.environ.setdefault("GRPC_ENABLE_FORK_SUPPORT", "0")
+
 _grpc_pid: int | None = None  # Of the process that first had a channel.
 
 
