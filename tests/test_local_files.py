@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 from failing_disk import FailingDisk
 
+from coppice.file_chunks import FolderWriter
 from coppice.local import PROGRAM
 
 BY_PYTHON = """
@@ -89,6 +90,16 @@ def test_an_export_into_the_current_folder_is_seen_there(local, fleet, tmp_path,
     (tmp_path / "python").mkdir()
     monkeypatch.chdir(tmp_path / "python")
     assert (cluster.export(".") / "cluster.state").is_file()
+
+
+def test_an_export_needs_no_right_to_the_current_folder(tmp_path, monkeypatch):
+    def refuse(*_: object) -> bool:
+        raise PermissionError()
+
+    monkeypatch.setattr(Path, "samefile", refuse)  # Root is refused nothing.
+    (tmp_path / "export").mkdir()
+    with FolderWriter(tmp_path / "export") as writer:
+        writer.finish()
 
 
 def test_a_copy_has_nothing_of_a_killed_run_with_the_same_pid(local, cluster, tmp_path):

@@ -55,6 +55,13 @@ def _below(folder: Path, name: str) -> Path:
     return folder / path
 
 
+def _is_current(folder: Path) -> bool:
+    try:
+        return folder.samefile(".")
+    except OSError:  # It is new, or the current folder may not be searched.
+        return False
+
+
 class FolderWriter:
     """Writes chunks into a folder that is new or empty. They appear all at once, at `finish`."""
 
@@ -84,7 +91,7 @@ class FolderWriter:
         for path in *self._draft.rglob("*"), self._draft:
             local_files.sync(path)
             deadlines.check()
-        if self._folder.exists() and self._folder.samefile("."):
+        if _is_current(self._folder):
             # Whoever is in it would not see another folder that took its place.
             if any(self._folder.iterdir()):
                 raise OSError(errno.ENOTEMPTY, os.strerror(errno.ENOTEMPTY), str(self._folder))
