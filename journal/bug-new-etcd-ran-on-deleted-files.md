@@ -8,6 +8,7 @@ All that they confirmed from then on was lost at the next clean `down`.
 **Cause.** The pid files came along with the copy, so `up` took the old processes for sound members.
 
 **Fix.** `HasLostItsFolder` in [etcd_files.cc](../src/tree/etcd_files.cc) compares the logs that a member has open with those in its folder.
+A tester of this fix put back a backup with an older pid file, so `coppice etcd` also stops a child of its own that this file no longer names.
 `up` leaves it to the operator to stop a majority, since those processes may hold the last copy of some write.
 
 **Tests.** `test_fleet_folders.py: folder_was_replaced`, for `up` and for `coppice etcd`.

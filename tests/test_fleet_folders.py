@@ -77,12 +77,15 @@ def test_up_does_not_go_on_with_a_member_whose_folder_was_replaced(tmp_path, mem
         assert pid_of(local, "etcd0") != pid
 
 
-def test_a_supervisor_restarts_a_member_whose_folder_was_replaced(tmp_path):
+@pytest.mark.parametrize("pid_file", ["is the same", "is older"])
+def test_a_supervisor_restarts_a_member_whose_folder_was_replaced(tmp_path, pid_file):
     with killed_afterwards(Members(tmp_path / "fleet", count=1)) as members:
         members.await_log("votes and serves")
         with stopped(members.processes[0].pid):
             [log] = members.folder.glob("0/**/wal")
             replace_by_a_copy(log, members.pid(0), tmp_path / "copy")
+            if pid_file == "is older":
+                (members.folder / "0/etcd.pid").write_text("1 0 another-boot\n")
         members.await_log("deleted or replaced")
         members.answer(0, "put", "key", "value")
         members.stop(0)

@@ -5,6 +5,7 @@
 #include <sys/wait.h>
 
 #include <atomic>
+#include <csignal>
 #include <set>
 #include <thread>
 
@@ -89,9 +90,13 @@ class LocalEtcd::Supervisor {
     });
     const auto runs = [&] { return member_.daemon().pid().has_value(); };
     bool votes = false;
+    std::optional<pid_t> voter;  // Its etcd, while that votes.
     bool excuses_hosts = leave_.trust_disk;
     for (absl::Status last; !stop_(); std::this_thread::sleep_for(200ms)) {
-      if (votes && HasLostItsFolder(member_.daemon(), member_.data())) {
+      // The file that names the process is in that folder too.
+      const bool is_unnamed = voter && !runs() && waitpid(*voter, nullptr, WNOHANG) == 0;
+      if (is_unnamed && kill(*voter, SIGKILL) == 0) waitpid(*voter, nullptr, 0);
+      if (is_unnamed || (votes && HasLostItsFolder(member_.daemon(), member_.data()))) {
         member_.daemon().Kill();
         spdlog::error("Restarting etcd, since {} was deleted or replaced.", member_.dir().string());
       }
@@ -120,6 +125,7 @@ class LocalEtcd::Supervisor {
       if (stop_()) break;
       audit_due_at_ = Clock::time_point();
       needs_mark_ = true;
+      voter = status.ok() ? member_.daemon().pid() : std::nullopt;
       serves_ = votes = status.ok();
       if (votes) {
         has_interrupted_everyone_ = false;
