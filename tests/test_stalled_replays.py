@@ -52,6 +52,24 @@ def test_a_replay_that_nobody_waits_for_begins_with_short_parts():
         assert sum(map(int, parts)) >= 5
 
 
+def test_a_client_hastens_the_replay_of_an_ancestor_that_its_cluster_waits_for():
+    """As on a host that others keep busy, a replay that nobody asks for gets no time at all."""
+    starving = {"COPPICE_PLANT": "replay.starve_unasked"}
+    with LocalFleet("2GiB", threads=1, env=starving) as local, local.connect() as fleet:
+        parent = fleet.create("minimal", paused=True)
+        parent.advance(0.2)
+        [child] = parent.fork(1, paused=True)
+        kill(local, "h0")
+        local.up()
+        # Whichever is recovered first replays the parent's history for both.
+        loaded = eventually(
+            lambda: re.findall(rf"loaded ({parent.id}|{child.id})", log_of(local, "h0")),
+            "a replay has begun",
+        )
+        other = child if loaded[0] == parent.id else parent
+        other.advance(0.01, deadline=PATIENCE_S)
+
+
 def test_an_heir_drops_its_early_replays_when_the_owner_answers_again():
     wire = Wire(free_address())
     with LocalFleet("2GiB", threads=2, env=STALLING) as local, local.connect() as fleet:

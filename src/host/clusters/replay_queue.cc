@@ -17,8 +17,12 @@ bool ReplayRank::MayRun(int replays_ahead, int cores) const {
   return replays_ahead < std::max(unasked ? cores / 2 : cores, 1);
 }
 
-ReplayQueue::Place::Place(ReplayQueue& queue, std::string cluster, uint64_t remaining_ns)
-    : queue_(queue), cluster_(std::move(cluster)), remaining_ns_(remaining_ns) {
+ReplayQueue::Place::Place(ReplayQueue& queue, std::string cluster, uint64_t remaining_ns,
+                          std::string segment)
+    : queue_(queue),
+      cluster_(std::move(cluster)),
+      segment_(std::move(segment)),
+      remaining_ns_(remaining_ns) {
   queue_.places_.push_back(this);
 }
 
@@ -32,6 +36,13 @@ void ReplayQueue::Place::Await(uint64_t remaining_ns) {
   running_since_ = WallClock::time_point::max();
   while (!queue_.changed_.AwaitFor(kLookAgainAfter, [this] { return MayRun(); })) continue;
   running_since_ = WallClock::now();
+}
+
+bool ReplayQueue::Place::is_asked_for() const {
+  if (queue_.asked_for_.contains(cluster_)) return true;
+  const auto [first, last] = queue_.waiting_.equal_range(segment_);
+  return std::any_of(first, last,
+                     [&](const auto& entry) { return queue_.asked_for_.contains(entry.second); });
 }
 
 int ReplayQueue::Place::CountAhead() const {

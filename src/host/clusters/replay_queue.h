@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <list>
+#include <map>
 #include <set>
 #include <string>
 
@@ -27,7 +28,8 @@ class ReplayQueue {
   // A replay's place in the queue, which it keeps between its parts.
   class Place {
    public:
-    Place(ReplayQueue& queue, std::string cluster, uint64_t remaining_ns);
+    // It recovers `cluster`, and is now in the history of `segment`: that cluster or an ancestor.
+    Place(ReplayQueue& queue, std::string cluster, uint64_t remaining_ns, std::string segment = "");
     Place(const Place&) = delete;
     Place& operator=(const Place&) = delete;
     ~Place();
@@ -40,7 +42,8 @@ class ReplayQueue {
     bool is_in_front() const { return ReplayRank().MayRun(CountAhead(), queue_.cores_); }
     // Half of one core cannot be left free by counting replays, so the engine has to divide it.
     bool shares_only_core() const { return queue_.cores_ == 1 && !is_asked_for(); }
-    bool is_asked_for() const { return queue_.asked_for_.contains(cluster_); }
+    // Whether a client waits for its cluster, or for one that needs the same segment.
+    bool is_asked_for() const;
 
    private:
     ReplayRank rank() const { return {!is_asked_for(), remaining_ns_}; }
@@ -48,6 +51,7 @@ class ReplayQueue {
 
     ReplayQueue& queue_;
     const std::string cluster_;
+    const std::string segment_;
     uint64_t remaining_ns_;
     WallClock::time_point running_since_ = WallClock::time_point::max();
   };
@@ -61,11 +65,18 @@ class ReplayQueue {
     changed_.Notify();
     return absl::Cleanup([this, entry] { asked_for_.erase(entry); });
   }
+  // While the result lasts, the recovery of `cluster` waits for whichever replay is in `segment`.
+  [[nodiscard]] auto NoteWaiting(const std::string& cluster, const std::string& segment) {
+    const auto entry = waiting_.emplace(segment, cluster);
+    changed_.Notify();
+    return absl::Cleanup([this, entry] { waiting_.erase(entry); });
+  }
 
  private:
   const int cores_;
   std::list<const Place*> places_;  // Oldest first.
   std::multiset<std::string> asked_for_;
+  std::multimap<std::string, std::string> waiting_;  // Clusters, by the segment that they need.
   Condition changed_;
 };
 

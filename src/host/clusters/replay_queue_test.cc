@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <map>
+#include <optional>
 
 namespace coppice {
 namespace {
@@ -50,6 +51,20 @@ TEST_F(ReplayQueueTest, OneThatIsAskedForOvertakesForAsLongAsItIs) {
       EXPECT_THAT(Running({{"a", 9}, {"b", 2}, {"c", 1}}), ElementsAre("a", "c"));
     }
     EXPECT_THAT(Running({{"a", 9}, {"b", 2}, {"c", 1}}), ElementsAre("b", "c"));
+  });
+}
+
+TEST_F(ReplayQueueTest, OneThatHoldsUpAnAskedClusterCountsAsAskedFor) {
+  OnLoop([&] {
+    const ReplayQueue::Place sibling(queue_, "sibling", 9, "parent");
+    const ReplayQueue::Place stranger(queue_, "stranger", 1, "stranger");
+    std::optional waiting = queue_.NoteWaiting("child", "parent");
+    EXPECT_FALSE(sibling.is_asked_for());
+    const auto asked = queue_.AskFor("child");
+    EXPECT_TRUE(sibling.is_asked_for());
+    EXPECT_FALSE(stranger.is_asked_for());
+    waiting.reset();
+    EXPECT_FALSE(sibling.is_asked_for());
   });
 }
 

@@ -194,7 +194,10 @@ absl::StatusOr<Waypoint> Replayer::Replay(const std::shared_ptr<EngineLink>& eng
   const uint64_t end_ns = recipe.segments.back().end.instant_ns();
   Waypoint at;
   for (const Segment& segment : recipe.segments) {
-    const auto turn = turns_.Take(segment.cluster);
+    const auto turn = [&] {
+      const auto waiting = queue_.NoteWaiting(goal.cluster, segment.cluster);
+      return turns_.Take(segment.cluster);
+    }();
     const bool is_first = &segment == &recipe.segments.front();
     const Waypoint* nearest =
         shortcuts.allowed ? Nearest(engine, segment.cluster, segment.end) : nullptr;
@@ -477,7 +480,11 @@ absl::StatusOr<Waypoint> Replayer::Play(const Segment& segment, Waypoint from, c
 
 absl::Status Replayer::RunInTurns(Resident& scratch, const Segment& segment, tree::Position at,
                                   const tree::Position& stop, const Goal& goal, uint64_t end_ns) {
-  ReplayQueue::Place place(queue_, goal.cluster, end_ns - at.instant_ns());
+  ReplayQueue::Place place(queue_, goal.cluster, end_ns - at.instant_ns(), segment.cluster);
+  while (BugPlanted("replay.starve_unasked") && !place.is_asked_for()) {
+    RETURN_IF_ERROR(CheckWanted(journal_, goal));
+    Sleep(kTurn);
+  }
   // A part that nobody waits for gets little time on a busy host, and a client that comes meanwhile
   // hastens only the next one.
   const bool began_unasked = !place.is_asked_for();
