@@ -539,7 +539,15 @@ class Group(Clusters, Sequence[Cluster]):
             raise errors.InvalidRequest(f"cannot keep {strangers}: not clusters of this group")
         rest = Group(self._connection, set(self) - set(kept))
         # The prune would refuse this too, but only after the winners had been protected.
-        if loser := await rest._find_protected():
+        try:
+            loser = await rest._find_protected()
+        except (errors.Error, GeneratorExit):
+            raise
+        except BaseException:  # It was interrupted, and a `with` block would prune the winners.
+            with deadlines.replaced(deadlines.for_clean_up()), suppress(errors.Error):
+                await kept.protect()
+            raise
+        if loser:
             raise errors.Protected(f"{loser} is protected. Unprotect it, or keep it.")
         await kept.protect()
         await rest.prune()
