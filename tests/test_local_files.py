@@ -81,15 +81,17 @@ def test_a_file_gets_its_name_between_its_own_sync_and_its_folders(save, tmp_pat
         assert (file.read_bytes() == b"old") == (first == file)
 
 
-def test_an_export_into_the_current_folder_is_seen_there(local, fleet, tmp_path, monkeypatch):
-    cluster = fleet.create(Path(__file__).parent / "audit/pair", paused=True)
-    script = '"$0" export --dir="$1" "$2" . >&2 && ls'
-    command = ["sh", "-c", script, local.program, local.dir, cluster.id]
-    assert b"cluster.state" in subprocess.check_output(command, cwd=tmp_path)
+def test_an_export_into_the_current_folder_is_seen_there(local, tmp_path, monkeypatch):
+    pair = Path(__file__).parent / "audit/pair"
+    # The `fleet` fixture would prune the cluster that this module's other tests share.
+    with local.connect() as fleet, fleet.create(pair, paused=True) as cluster:
+        script = '"$0" export --dir="$1" "$2" . >&2 && ls'
+        command = ["sh", "-c", script, local.program, local.dir, cluster.id]
+        assert b"cluster.state" in subprocess.check_output(command, cwd=tmp_path)
 
-    (tmp_path / "python").mkdir()
-    monkeypatch.chdir(tmp_path / "python")
-    assert (cluster.export(".") / "cluster.state").is_file()
+        (tmp_path / "python").mkdir()
+        monkeypatch.chdir(tmp_path / "python")
+        assert (cluster.export(".") / "cluster.state").is_file()
 
 
 def test_an_export_needs_no_right_to_the_current_folder(tmp_path, monkeypatch):
