@@ -9,7 +9,8 @@ In `wrong-key`, putting the old key back and cycling m2's power scored 0. The sa
 The guest agent answers before WireGuard is up. At the first look m2 had no `wg0`, so the task's `stuck` probe ended the looking.
 
 ## The fix
-Each bundled task's `stuck` first asks systemd on every machine whether it is starting or stopping.
+Each bundled task's `stuck` first asks systemd on every machine whether it has finished starting.
+A tester of the fix found that systemd gives no answer late in a shutdown, which at first counted as not stopping. The repair "enable, and be late in a shutdown" tests that.
 
 ## The test
 The repair "put the key back, and reboot" in `tests/task_attempts.py`, which `test_tasks.py` runs. It scored 0 without the fix.

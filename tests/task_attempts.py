@@ -305,6 +305,11 @@ OTHER_FIXES: dict[str, dict[str, Actions]] = {
     },
     "power-cut": {
         "enable, and reboot": ["power-cycle m4", "m4: systemctl enable docker; reboot"],
+        "enable, and be late in a shutdown": [
+            "power-cycle m4",
+            "m4: systemctl enable docker; reboot",
+            "sleep 0.25",
+        ],
         "start it from another unit, and reboot": [
             "power-cycle m4",
             "m4: systemctl add-wants multi-user.target docker.service; sync",

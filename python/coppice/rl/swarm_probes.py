@@ -122,8 +122,11 @@ _FILES = prints(
 
 def none_is_booting(cluster: Cluster) -> bool:
     """Nor shutting down. A machine that is off is doing neither."""
-    script = "case $(systemctl is-system-running) in initializing|starting|stopping) exit 1; esac"
+    # Late in a shutdown it prints nothing.
+    script = "case $(systemctl is-system-running) in running | degraded) ;; *) exit 1; esac"
     results = cluster.exec(shell(script), timeout=TIMEOUT_S)
+    if any(isinstance(each.error, errors.MachineDown) for each in results):  # It may have reset.
+        results = cluster.exec(shell(script), timeout=TIMEOUT_S)
     return all(each.ok or isinstance(each.error, errors.MachineDown) for each in results)
 
 
