@@ -8,6 +8,8 @@
 
 **Fix.** `FolderWriter` in `src/cli/folder_chunks.cc`.
 
+A tester of the fix found that root's export into a user's private folder was then unreadable to that user. Both clients now keep the folder's owner too (`test_local_files.py: owner`).
+
 **Test.** `test_local_files.py: private`. It fails without the fix.
 
 **Cost.** None.

@@ -134,3 +134,13 @@ def test_an_export_goes_through_a_link_and_keeps_its_folder_private(save, tmp_pa
     subprocess.run(save("export", tmp_path / "link"), check=True)
     assert (private / "cluster.state").is_file()
     assert private.stat().st_mode & 0o777 == 0o700
+
+
+def test_an_export_keeps_its_folders_owner(save, tmp_path):
+    (theirs := tmp_path / "theirs").mkdir(mode=0o700)
+    try:
+        os.chown(theirs, 1234, 1234)
+    except OSError:
+        pytest.skip("only root can give a folder away")
+    subprocess.run(save("export", theirs), check=True)
+    assert (theirs.stat().st_uid, theirs.stat().st_gid) == (1234, 1234)

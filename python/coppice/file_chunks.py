@@ -5,6 +5,7 @@ import os
 import shutil
 import stat
 from collections.abc import Iterator
+from contextlib import suppress
 from pathlib import Path, PurePosixPath
 
 from . import arguments, deadlines, local_files
@@ -98,6 +99,9 @@ class FolderWriter:
             for path in sorted(self._draft.iterdir()):
                 path.rename(self._folder / path.name)
             return local_files.sync(self._folder)
+        with suppress(OSError):  # Root may be filling another user's private folder.
+            old = self._folder.stat()
+            os.chown(self._draft, old.st_uid, old.st_gid)
         self._draft.rename(self._folder)
         local_files.sync(self._folder.parent)
 

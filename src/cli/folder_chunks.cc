@@ -129,6 +129,10 @@ absl::Status FolderWriter::Finish() {
   if (std::error_code absent; fs::equivalent(folder_, ".", absent)) {
     return MoveContents(draft_, folder_);
   }
+  // Root may be filling another user's private folder. Nobody else can give a folder away.
+  if (struct stat old{}; stat(folder_.c_str(), &old) == 0) {
+    std::ignore = chown(draft_.c_str(), old.st_uid, old.st_gid);
+  }
   if (rename(draft_.c_str(), folder_.c_str()) != 0) return FileError(errno, "make", folder_);
   return SyncPath(folder_.parent_path());
 }
