@@ -19,8 +19,11 @@ The agent followed only links that led somewhere, and entered its folder once.
 `Resolve` in [paths.cc](../guest/agent/paths.cc) serves reads, writes and Unix sockets. It leaves the links of `/proc` to the kernel.
 `FileWrite::Overwrite` copies a staged file into a mounted one, after reserving the room.
 
+Folders are copied by `tar` in the guest, which followed a container's absolute links to the machine's files too. Both clients now refuse a folder whose path leads out of `/proc/PID/root`.
+A link to a folder that is already inside the destination is still followed as the machine would follow it.
+
 ## The tests
-The first six in `tests/test_guest_corners.py`. All fail without the fix.
+The first seven in `tests/test_guest_corners.py`. All fail without the fix. What is left has an expected failure in `test_open_client_bugs.py`.
 
 ## What it costs
 A new agent, so each environment boots once more, and a cluster keeps the agent that it was created with. One `lstat` for each part of a path.

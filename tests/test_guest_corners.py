@@ -61,6 +61,24 @@ def test_links_in_a_container_do_not_lead_out_of_it(machine):
         assert machine.read(f"{process}/{name}") == name.encode()
 
 
+def test_a_folder_is_not_copied_through_a_link_out_of_a_container(local, cluster, tmp_path):
+    machine = cluster["m0"]
+    machine.exec("mkdir /app; echo machine >/app/conf").check()
+    root = start_container(machine, "mount -t tmpfs x /app; cd /app; ln -s /app out; ln -s . in")
+    out, within = f"{root}/root/app/out", f"{root}/root/app/in/sub"
+    (folder := tmp_path / "folder").mkdir()
+    (folder / "conf").write_text("container")
+    with pytest.raises(coppice.TaskFailed, match="leads out"):
+        machine.upload(folder, out)
+    with pytest.raises(coppice.TaskFailed, match="leads out"):
+        machine.download(out, tmp_path / "got")
+    for ends in (folder, f"{cluster.id}:m0:{out}"), (f"{cluster.id}:m0:{out}", tmp_path / "got"):
+        assert "leads out" in local.run("cp", *ends).stderr
+    assert machine.exec("ls /app; cat /app/conf").stdout == "conf\nmachine\n"
+    machine.upload(folder, within)
+    assert machine.read(f"{root}/root/app/sub/conf") == b"container"
+
+
 def test_a_write_goes_through_a_link_whose_target_is_yet_to_be_made(machine):
     machine.exec("ln -s /new/target /link; ln -s loop /loop").check()
     machine.write("/link", "text")

@@ -3,6 +3,7 @@
 import socket
 
 import pytest
+from test_guest_corners import start_container
 
 import coppice
 
@@ -35,3 +36,14 @@ def test_a_forward_to_a_unix_socket_is_reset_before_it_is_accepted(cluster):
         client.connect(("127.0.0.1", forward.port))
         server.read()
     assert server.wait().ok
+
+
+@known("tar follows the links that it meets in the destination as the machine would")
+def test_an_upload_does_not_follow_a_link_in_its_folder_out_of_a_container(cluster, tmp_path):
+    machine = cluster["m0"]
+    machine.exec("mkdir /app; echo machine >/app/conf").check()
+    process = start_container(machine, "mount -t tmpfs x /app; ln -s /app /app/out")
+    (tmp_path / "out").mkdir()
+    (tmp_path / "out/conf").write_text("container")
+    machine.upload(tmp_path, f"{process}/root/app")
+    assert machine.read("/app/conf") == b"machine\n"

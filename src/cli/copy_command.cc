@@ -24,6 +24,16 @@ namespace fs = std::filesystem;
 
 constexpr uint64_t kOneInputBytes = 16_MiB;
 constexpr uint64_t kMaxComplaintBytes = 16_MiB;
+// Linux follows a container's absolute links, and its "..", among the machine's own files.
+constexpr char kStayInContainer[] = R"sh(case $0 in /proc/[0-9]*/root/*)
+    r=${0%%/root/*}/root p=$0 out=
+    while test "$p" != "$r"; do case $(readlink -- "$p") in /*) out=1; esac; p=${p%/*}; done
+    p=$0; until test -d "$p" || test "$p" = "$r"; do p=${p%/*}; done
+    while test -d "$p" && ! test "$p" -ef "$r"; do test "$p" -ef "$p/.." && out=1 && break
+      p=$p/..; done
+    test -z "$out" || { echo "A link leads out of $r. Name its target there." >&2; exit 1; }
+    esac
+)sh";
 // GNU tar would take a backslash in -C for an escape.
 //
 // Folders that exist, and links to them, must stay as they are. GNU tar's --no-overwrite-dir
@@ -76,7 +86,7 @@ class Copier {
                      {.watch = [&](const auto&) { return client_.CheckLimits().ok(); }});
       RETURN_IF_ERROR(client_.CheckLimits());
       RETURN_IF_ERROR(packed.status());
-      v1::Task task = Script(kUnpack, to);
+      v1::Task task = Script(kStayInContainer + std::string(kUnpack), to);
       task.mutable_command()->add_argv(fmt::format("{:o}", info.st_mode & 07777));
       return Send(task, archive.path, archive.fd.get());
     }
@@ -100,7 +110,8 @@ class Copier {
     if (kind == "folder") {
       const ScratchFile archive;
       const ScratchFile errors;
-      const absl::Status fetched = Fetch(Script(kPack, from), archive.fd.get(), errors.fd.get());
+      const v1::Task pack = Script(kStayInContainer + std::string(kPack), from);
+      const absl::Status fetched = Fetch(pack, archive.fd.get(), errors.fd.get());
       if (fs::file_size(errors.path, error) > kMaxComplaintBytes) {
         return absl::AbortedError("Too many files changed as the folder was copied.");
       }
@@ -132,9 +143,9 @@ class Copier {
     return name == ".." ? "." : name;
   }
 
-  static v1::Task Script(const char* script, const fs::path& argument) {
+  static v1::Task Script(const std::string& script, const fs::path& argument) {
     v1::Task task;
-    for (const char* word : {"sh", "-c", script, argument.c_str()}) {
+    for (const char* word : {"sh", "-c", script.c_str(), argument.c_str()}) {
       task.mutable_command()->add_argv(word);
     }
     return task;
