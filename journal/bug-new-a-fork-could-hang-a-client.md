@@ -8,6 +8,8 @@
 
 **Fix.** One default in [fleet_folder.py](../python/coppice/fleet_folder.py). A forked child [is refused any call](bug-new-a-forked-worker-crashed-its-trainer.md), so nothing needs that preparation.
 
+A tester of the fix found that a child which made no call then crashed as it freed or closed the channels that it had inherited. A child now leaks them (`test_client_patience.py: ends_well`).
+
 **Test.** `test_client_patience.py: stops_no_thread`. The hang itself comes only by chance, so it checks that gRPC's threads outlast a fork.
 
 **Cost.** A program that forks workers which use gRPC for something else must set `GRPC_ENABLE_FORK_SUPPORT=1` itself. One that has used gRPC before it imports `coppice` can still hang.

@@ -105,3 +105,19 @@ def test_a_fork_stops_no_thread_of_grpc(local):
     env = {name: value for name, value in os.environ.items() if not name.startswith("GRPC_")}
     command = [sys.executable, "-c", FORKS_AT_ONCE, local.dir]
     subprocess.run(command, env=env, check=True, timeout=PATIENCE_S)
+
+
+@pytest.mark.parametrize("last_act", ["pass", "fleet.close()", "del fleet; gc.collect()"])
+def test_a_forked_child_that_makes_no_call_ends_well(local, last_act):
+    script = f"""if True:
+        import gc, os, sys, coppice
+        fleet = coppice.connect(sys.argv[1])
+        fleet.list()
+        if (child := os.fork()) == 0:
+            {last_act}
+            sys.exit(0)
+        assert os.waitpid(child, 0)[1] == 0
+        fleet.list()"""
+    env = {name: value for name, value in os.environ.items() if not name.startswith("GRPC_")}
+    command = [sys.executable, "-c", script, local.dir]
+    subprocess.run(command, env=env, check=True, timeout=PATIENCE_S)

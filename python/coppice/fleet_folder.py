@@ -1,6 +1,8 @@
 """Where a fleet's clients find its addresses and their credentials."""
 
+import ctypes
 import os
+import weakref
 from pathlib import Path
 
 import grpc
@@ -27,6 +29,26 @@ CHANNEL_OPTIONS = (
 os.environ.setdefault("GRPC_ENABLE_FORK_SUPPORT", "0")
 
 _grpc_pid: int | None = None  # Of the process that first had a channel.
+
+
+_channels: weakref.WeakSet[object] = weakref.WeakSet()
+
+
+def spare_in_forks(channel: object) -> None:
+    """A forked child would crash if it freed the channel, since it has none of gRPC's threads."""
+    _channels.add(channel)
+
+
+def _leak_channels() -> None:
+    for channel in list(_channels):
+        ctypes.pythonapi.Py_IncRef(ctypes.py_object(channel))
+
+
+os.register_at_fork(after_in_child=_leak_channels)
+
+
+def has_own_grpc() -> bool:
+    return _grpc_pid in (None, os.getpid())
 
 
 def require_own_grpc() -> None:

@@ -17,7 +17,13 @@ from google.protobuf.message import Message
 from .. import deadlines, errors, hedging
 from ..cancellations import PendingCancellations, in_scope
 from ..expiries import Expiries
-from ..fleet_folder import CHANNEL_OPTIONS, FleetFolder, require_own_grpc
+from ..fleet_folder import (
+    CHANNEL_OPTIONS,
+    FleetFolder,
+    has_own_grpc,
+    require_own_grpc,
+    spare_in_forks,
+)
 from ..v1 import coppice_pb2 as api
 from . import runtime
 
@@ -65,6 +71,7 @@ class Channel:
         self.is_newer = False  # Whether the host has been seen to have _NEWER_METHODS.
         self.is_current: bool | None = None  # Whether its last reply had the _SEEN trailer.
         self.grpc = runtime.secure_channel(address, credentials, CHANNEL_OPTIONS)
+        spare_in_forks(self.grpc)
         self.methods: dict[str, Callable[..., Any]] = {}
         service = api.DESCRIPTOR.services_by_name["Coppice"]
         for method in service.methods:
@@ -233,6 +240,7 @@ class Connection:
         deadline = deadlines.current()
         outage_began = None
         first_failed_at = math.inf
+        recovered = None
         responded = False
         cause = ""
         backoff_s = 0.005
@@ -275,7 +283,9 @@ class Connection:
             backoff_s = min(2 * backoff_s, _LONGEST_BACKOFF_S)
             first_failed_at = min(first_failed_at, time.monotonic())
             is_lasting = time.monotonic() - first_failed_at > _SERVED_S
-            if is_lasting and (recovered := await self._find_recovered(owner)):
+            # Never twice in a row, or two that are slow to fail would keep the rest from a turn.
+            recovered = await self._find_recovered(owner) if is_lasting and not recovered else None
+            if recovered:
                 address, responded = recovered, True
             else:
                 address, responded = await self._find_another()
@@ -348,6 +358,8 @@ class Connection:
             await runtime.sleep(_LONGEST_BACKOFF_S)
 
     async def close(self) -> None:
+        if not has_own_grpc():
+            return
         with self._channels_lock:
             self._closed = True
             channels, self._channels = self._channels, {}
