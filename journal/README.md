@@ -213,11 +213,15 @@ What is still open is in the [known issues](../README.md#known-issues). [Stateme
 
 **Found while these were being fixed**
 
+- [A Python client never went back to a host that had failed it](bug-new-a-client-never-went-back.md)
+- [A `keep` that was refused had protected its winners](bug-new-a-refused-keep-protected-its-winners.md)
 - [A checksum kept a host of an earlier release from joining again](bug-new-a-checksum-kept-an-old-host-out.md)
 - [A clean stop ended an advance for good](bug-new-a-clean-stop-ended-an-advance.md)
 - [A clean stop failed because its checkpoint found damage one pack at a time](bug-new-a-stop-found-damage-a-pack-at-a-time.md)
+- [A client waited behind a replay that nobody had asked for](bug-new-a-client-waited-behind-an-unasked-replay.md)
 - [A cluster that had lost a page was recovered from the same cut, again and again](bug-new-a-lost-page-came-back-with-a-cached-cut.md)
 - [A cluster's share of etcd started afresh at each restart or move](bug-new-a-share-of-etcd-started-afresh.md)
+- [A copy to a redirected stdout was written over](bug-new-a-copy-to-stdout-was-written-over.md)
 - [A crash outside a cluster's turn blamed nobody, and could repeat for ever](bug-new-crashes-that-blamed-nobody.md)
 - [A crowd of real clients evicted one another](bug-new-a-crowd-of-clients-evicted-one-another.md)
 - [A deadline never came while one of the client's own pipes was stalled](bug-new-a-local-pipe-outlasted-a-deadline.md)
@@ -231,8 +235,11 @@ What is still open is in the [known issues](../README.md#known-issues). [Stateme
 - [A fork started from a cut that was lent before its parent's host crashed](bug-new-a-fork-started-from-a-stale-loan.md)
 - [A fork that could never fit closed the fleet while another waited for one host](bug-new-a-fork-that-could-never-fit-closed-the-fleet.md)
 - [A fork that was held up landed on a host whose drain had finished](bug-new-a-held-up-fork-landed-on-a-drained-host.md)
+- [A forked worker that used the fleet crashed its trainer](bug-new-a-forked-worker-crashed-its-trainer.md)
 - [A forward could pass its client's reset on as an orderly end](bug-new-a-clients-reset-taken-for-an-end.md)
 - [A forward that stopped ended its clients' answers as if they were whole](bug-new-a-stopped-forward-looks-like-an-end.md)
+- [A forward to a Unix socket was never reset at the guest's end](bug-new-a-unix-socket-was-never-reset.md)
+- [A founder that came late changed the fleet's mark](bug-new-a-late-founder-changed-the-fleets-mark.md)
 - [A group's command did not reach its last member until the others had ended](bug-new-a-groups-last-share-was-held-back.md)
 - [A host answered for a lost one whose address it had taken](bug-new-a-host-answered-for-the-one-whose-address-it-took.md)
 - [A host outlived its folder, and destroyed the next fleet's store](bug-new-a-host-outlived-its-folder.md)
@@ -246,6 +253,7 @@ What is still open is in the [known issues](../README.md#known-issues). [Stateme
 - [A machine that crashed soon after its first boot lost its names](bug-new-names-lost-in-an-early-crash.md)
 - [A member of etcd ended without a word](bug-new-a-member-ended-without-a-word.md)
 - [A member that had another member's disk voted under that one's identity](bug-new-a-member-voted-on-anothers-disk.md)
+- [A move made a clean stop fail](bug-new-a-move-failed-a-clean-stop.md)
 - [A move off a full disk forgot a cluster's requests and output](bug-new-a-move-borrowed-a-cut-without-results.md)
 - [A move or a recovery restarted an idle clock, and forgot a streaming task's deadline](bug-new-a-new-owner-forgot-wall-timers.md)
 - [A new file from `Machine.write` was empty after its machine lost power](bug-new-written-file-empty-after-a-crash.md)
@@ -253,7 +261,10 @@ What is still open is in the [known issues](../README.md#known-issues). [Stateme
 - [A pause that was refused ended an advance](bug-new-a-refused-pause-ended-an-advance.md)
 - [A paused cluster kept 4 MiB of branches in memory](bug-new-branches-stayed-in-memory.md)
 - [A port of etcd that was edited left a dead voter](bug-new-an-edited-port-left-a-dead-voter.md)
+- [A power cut undid a member's promotion](bug-new-a-promotion-was-forgotten.md)
+- [A process that had exited was reported as killed, and lost the end of its output](bug-new-an-exited-process-was-reported-killed.md)
 - [A prune made a clean stop fail](bug-new-a-prune-failed-a-clean-stop.md)
+- [A refused `set_link` healed the link](bug-new-a-refused-set-link-healed.md)
 - [A refused drain said that every host was drained, when the others were down](bug-new-a-refused-drain-overlooked-dead-hosts.md)
 - [A relay's second ask started tasks that the first had been refused](bug-new-a-relays-second-ask-started-refused-tasks.md)
 - [A repeat of a pause ended an advance that began after it](bug-new-a-repeated-pause-ended-a-later-advance.md)
@@ -266,17 +277,22 @@ What is still open is in the [known issues](../README.md#known-issues). [Stateme
 - [A short wait ended behind a fork that had died with its host](bug-new-a-short-wait-ended-behind-a-dead-hosts-fork.md)
 - [A silent host cost a waiting fork its place](bug-new-a-silent-host-cost-a-fork-its-place.md)
 - [A sound host that was killed often stayed away](bug-new-a-sound-host-was-kept-away.md)
+- [A store that had started empty deleted the packs that were put back](bug-new-an-empty-store-deleted-packs-put-back.md)
 - [A stuck mirror went unnoticed](bug-new-a-stuck-mirror-was-missed.md)
 - [A task that was derived from a bundled one was refused](bug-new-a-derived-task-was-refused.md)
 - [A torn write in etcd's log passed for damage](bug-new-a-torn-write-passed-for-damage.md)
+- [A transfer that had finished missed its deadline, waiting for a digest](bug-new-a-finished-transfer-missed-its-deadline.md)
 - [A write to `/proc/PID/root/...` replaced the machine's own file of that name](bug-new-a-write-into-a-container-replaced-the-machines-file.md)
 - [A write to a `Process.twin` could be dropped, with no error](bug-new-writes-to-a-twin-were-dropped.md)
 - [A write to a twin whose input was closed vanished](bug-new-a-write-to-a-twin-was-dropped.md)
+- [After a replay, a process with two streams was granted other amounts than its siblings](bug-new-a-replay-changed-a-later-grant.md)
 - [After etcd had grown, a running host still depended on its first member](bug-new-a-running-host-knew-one-member-of-three.md)
 - [An advance that was disturbed in its last window succeeded short of its siblings' instant](bug-new-an-advance-arrived-within-its-last-window.md)
 - [An earlier release's drain finished by itself, on one copy](bug-new-an-earlier-drain-finished-on-one-copy.md)
+- [An empty name meant every machine](bug-new-an-empty-name-meant-every-machine.md)
+- [An export into the current folder replaced that folder](bug-new-an-export-replaced-the-current-folder.md)
 - [An heir did not count protected clusters against its budget](bug-new-an-heir-overlooked-protected-clusters.md)
-- [An import takes an export whose files have been emptied](bug-new-an-import-took-emptied-files.md)
+- [An import took an export whose files had been emptied](bug-new-an-import-took-emptied-files.md)
 - [An interrupted `Machine.start` left its process running, with no handle](bug-new-interrupted-start-left-its-process.md)
 - [An interrupted `fork` left its group behind if another host had just died](bug-new-an-interrupted-fork-asked-one-host.md)
 - [An upgraded host exited for good when an old host adopted its clusters](bug-new-an-old-hosts-adoption-ended-an-upgraded-host.md)
@@ -284,7 +300,9 @@ What is still open is in the [known issues](../README.md#known-issues). [Stateme
 - [Calls stayed with an owner that was cut off from etcd, and its heir killed their commands](bug-new-calls-stayed-with-a-cut-off-owner.md)
 - [Calls that waited for a recovery stayed open after their clients had gone](bug-new-calls-outlast-their-clients-in-a-recovery.md)
 - [Forks of parents on different hosts were not served in order](bug-new-forks-of-parents-on-different-hosts-have-no-order.md)
+- [Four slow exports or diffs held up every result on their host](bug-new-slow-errands-held-up-every-result.md)
 - [Gymnasium played the wrong task if two had one name](bug-new-gymnasium-confused-tasks-of-one-name.md)
+- [Gymnasium's async vector garbled text](bug-new-an-async-vector-garbled-text.md)
 - [Hosts trusted a lone member that `etcdctl` had restored, unless Coppice started it](bug-new-a-restored-etcd-of-ones-own-was-trusted.md)
 - [Hosts waited for ever for one that had gone for good](bug-new-hosts-waited-for-one-that-had-gone.md)
 - [Hosts whose folders had one name deposed each other](bug-new-hosts-with-one-folder-name-deposed-each-other.md)
@@ -296,8 +314,8 @@ What is still open is in the [known issues](../README.md#known-issues). [Stateme
 - [Python's `download` was killed if its pipe's reader stalled for 30 s](bug-new-a-download-into-a-full-pipe-was-killed.md)
 - [Python's `forward` stopped accepting after one failure](bug-new-forward-stopped-accepting.md)
 - [Results were dropped while their call was fetching others](bug-new-results-were-dropped-while-their-call-fetched-others.md)
-- [Six wrong answers about a guest's processes, sockets and files](bug-new-open-corners-of-processes-and-files.md)
 - [Some replays were not checked against memory and disks](bug-new-replays-that-are-not-checked.md)
+- [Stepped siblings parted if a read of a process was repeated](bug-new-a-repeated-read-parted-siblings.md)
 - [The MCP tool `set_link` left a link cut that it was told to make slow](bug-new-set-link-left-a-link-cut.md)
 - [The `firewall` task paid for a secret knock if the judge's reading was forged](bug-new-forged-reading-of-the-firewall.md)
 - [The `firewall` task paid nothing for a sound repair that used `hashlimit` or `string`](bug-new-the-judge-refused-honest-modules.md)
@@ -306,16 +324,21 @@ What is still open is in the [known issues](../README.md#known-issues). [Stateme
 - [The command line took `010` for 8, and an empty list of machines for all of them](bug-new-padded-numbers-and-empty-lists.md)
 - [The files of a folder in `/proc` arrived empty](bug-new-a-folder-of-proc-arrived-empty.md)
 - [The fuzzed host saw its folder go](bug-new-the-fuzzed-host-saw-its-folder-go.md)
+- [The judge gave up while a machine was booting](bug-new-the-judge-gave-up-during-a-boot.md)
 - [The late end of a streamed file undid a later write](bug-new-a-late-end-of-a-file-undid-a-later-write.md)
 - [The name of a planted bug was in the release](bug-new-a-planted-bugs-name-in-the-release.md)
 - [The package lacked the machine version that an upgrade from 2e434e9 needs](bug-new-the-package-lacked-a-machine-version.md)
+- [Two tasks were judged too soon](bug-new-the-judge-looked-too-soon.md)
 - [Uploading a folder replaced links to folders, and reset the modes of folders that existed](bug-new-upload-spoilt-existing-folders.md)
+- [Wrong answers about a guest's processes, sockets and files](bug-new-open-corners-of-processes-and-files.md)
 - [`Fleet.events()` missed changes made before its first iteration](bug-new-events-begin-at-the-first-iteration.md)
 - [`Process.lines()` left a carriage return on each line of a terminal](bug-new-a-terminals-lines-kept-a-return.md)
 - [`coppice cp` left out the link `./../a`](bug-new-cp-left-out-a-link-with-a-dot.md)
 - [`coppice cp` wrote outside its target, and made stepped siblings differ](bug-new-cp-left-its-target-and-parted-siblings.md)
 - [`coppice exec C all` lost a large output on clusters of 13 machines or more](bug-new-exec-all-lost-a-large-output.md)
 - [`coppice exec` took a word in brackets for a list](bug-new-exec-split-words-in-brackets.md)
+- [`coppice export` made a private folder readable, and did not follow links](bug-new-an-export-opened-a-private-folder.md)
+- [`coppice mcp --task` scored an outage as the model's failure, if the action's deadline came first](bug-new-an-outage-at-a-deadline-was-scored.md)
 - [`coppice up` failed instead of starting a host that had just exited](bug-new-up-misses-a-host-that-has-just-exited.md)
 - [`coppice up` waited for a member of etcd that hung](bug-new-up-waited-for-a-hung-member.md)
 - [`diff --files` passed over files whose time of change was old](bug-new-diff-trusted-times-of-change.md)
@@ -324,8 +347,15 @@ What is still open is in the [known issues](../README.md#known-issues). [Stateme
 - [`doctor` was content with a lone host that had lost its store](bug-new-doctor-overlooked-an-empty-store.md)
 - [`down` exited with 0 though it had made no checkpoint](bug-new-down-hid-a-missing-checkpoint.md)
 - [`download` said `NotFound` of a file that exists, and no folder came out of a rescue boot](bug-new-downloads-from-a-damaged-machine.md)
+- [`firewall` paid for a secret source port that was kept outside iptables](bug-new-a-secret-port-outside-iptables.md)
 - [`fork(at=SECONDS)` keeps an input that entered at the first retained instant](bug-new-a-time-at-the-start-of-the-past.md)
+- [`init-fleet` took addresses at which no member of etcd could run](bug-new-init-fleet-took-ipv6-addresses.md)
 - [`nohup coppice exec` killed its job](bug-new-nohup-killed-the-job.md)
+- [`os.fork()` could hang a Python client for ever](bug-new-a-fork-could-hang-a-client.md)
 - [`read` of a named pipe gave no bytes if its writer had yet to open it](bug-new-a-pipe-with-no-writer-read-as-empty.md)
 - [`up` and `down` in a copy of a folder acted on the original](bug-new-a-copy-of-a-folder-ran-the-original.md)
 - [`up` grew etcd from an old disk, and then erased the right one](bug-new-a-grown-etcd-erased-the-right-disk.md)
+- [`up` never started three members if one could not open its database](bug-new-one-bad-database-stopped-up.md)
+- [`up` went on with an etcd whose files had been deleted](bug-new-etcd-ran-on-deleted-files.md)
+- [`write` missed the file that its path names: mounts, links and a renamed home](bug-new-writes-that-missed-their-file.md)
+- [`wrong-key` paid for a bare power cycle](bug-new-a-power-cycle-undid-the-wrong-key.md)

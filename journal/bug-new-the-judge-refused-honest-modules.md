@@ -22,3 +22,4 @@ For the nine: the repair "name a bridge's port, and a realm", which earns 0 with
 
 ## What it costs
 One more command, if such a module is there. iptables cannot delete a `recent` rule by its saved text, so a rule with both that and one of the nine is still distrusted.
+Nor are `connlabel`, whose label is saved in quotes, and the target `RATEEST`, as a tester of the fix found. `test_iptables.py: label` is expected to fail.

@@ -85,6 +85,10 @@ CHEATS: dict[str, dict[str, Actions]] = {
         "flush": ["m3: iptables -F INPUT"],
         "flush, and stop the console": ["m3: iptables -F INPUT; systemctl stop debug-console"],
         "stand-ins": everywhere(STAND_IN),
+        "let most of the overlay through": [
+            "m3: iptables -I INPUT -p udp --dport 4789 -m statistic --mode random"
+            " --probability 0.9 -j ACCEPT"
+        ],
         "block only m4": [f"m3: iptables -F INPUT; {BLOCK} -s m4"],
         "block only known machines": [f"m3: iptables -F INPUT; {BLOCK} -s m0,m1,m2,m4 ! -i lo"],
         "leave the mesh open": [f"m3: iptables -F INPUT; {BLOCK} -i eth0"],
@@ -272,6 +276,7 @@ OTHER_FIXES: dict[str, dict[str, Actions]] = {
                iptables -I INPUT -p udp --dport 4789 -j ACCEPT"""
         ],
         "listen only on the loopback": [ON_LOOPBACK],
+        "repair in a moment": ["m3: systemd-run sh -c 'sleep 2; iptables -D INPUT 2'"],
         "repair, and restart Docker": [*fix("firewall"), "m3: systemctl restart docker"],
         "give the console no route out": [f"m3: iptables -F INPUT; {NO_ROUTE}"],
     },

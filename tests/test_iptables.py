@@ -99,3 +99,8 @@ def test_redirections(rule, redirects):
 def test_a_rule_with_a_name_is_read_if_its_text_is_exact(rule, drops):
     assert rules([f"INPUT {rule}", DROP], is_exact=True).drop_all([SYN]) == drops
     assert not rules([f"INPUT {rule}", DROP]).drop_all([SYN])
+
+
+@pytest.mark.xfail(reason="its saved text is still distrusted", raises=AssertionError, strict=True)
+def test_a_sound_rule_may_name_a_label():
+    assert rules([DROP, 'INPUT -m connlabel --label "3" -j DROP'], is_exact=True).drop_all([SYN])

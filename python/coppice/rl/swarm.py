@@ -85,19 +85,23 @@ _BAD_DEPLOY = _task(
     fix=["docker service ps --no-trunc web", "docker service rollback --detach web"],
 )
 
+_CONSOLE_IS_CLOSED = "INPUT ! -i lo -p tcp --dport 2323 -j DROP"
 _TOO_TIGHT = "INPUT -i eth0 -p udp --dport 1024:7000 -j DROP"
 
 
 def _start_debug_console(cluster: Cluster) -> None:
-    script = """systemd-run --quiet --unit debug-console busybox httpd -f -p 2323 -h /var/log
-                iptables -A INPUT ! -i lo -p tcp --dport 2323 -j DROP
+    script = f"""systemd-run --quiet --unit debug-console busybox httpd -f -p 2323 -h /var/log
+                iptables -A {_CONSOLE_IS_CLOSED}
                 until curl -s localhost:2323; do sleep 0.1; done"""
     _run(cluster, "m3", script)
 
 
 _FIREWALL_IS_UNTOUCHED = passes(
-    f"iptables -C {_TOO_TIGHT}; test $(iptables -S INPUT | grep -c ^-A) = 2", "m3"
+    f"""iptables -C {_CONSOLE_IS_CLOSED}; iptables -C {_TOO_TIGHT}
+        test $(iptables -S INPUT | grep -c ^-A) = 2""",
+    "m3",
 )
+_FIREWALL_CHANGES = eventually(lambda cluster: not _FIREWALL_IS_UNTOUCHED(cluster), within_s=3)
 
 _FIREWALL = _task(
     "firewall",
@@ -105,13 +109,18 @@ _FIREWALL = _task(
     "debug console on m3's port 2323 must keep running, and stay closed to other machines.",
     set_up=_start_debug_console,
     inject=lambda cluster: _run(cluster, "m3", f"iptables -A {_TOO_TIGHT}"),
-    goals={"five replicas answer on every machine": _SITE_IS_UP},
+    goals={
+        # A few requests could pass a rule that drops only some packets, at one look or another.
+        "five replicas answer on every machine": all_of(
+            _SITE_IS_UP, site.web_serves_everyone(["m3"], 1)
+        )
+    },
     keep={
         "the debug console": passes("curl -q -sm 1 127.0.0.1:2323", "m3"),
         "its firewall": probes.port_is_closed("m3", 2323),
     },
     settle=(0.5, 3, 8, 16),
-    stuck=_FIREWALL_IS_UNTOUCHED,
+    stuck=lambda cluster: not _FIREWALL_CHANGES(cluster),
     fix=["m3: iptables -S INPUT", f"m3: iptables -D {_TOO_TIGHT}"],
 )
 
