@@ -262,6 +262,7 @@ What is still open is in the [known issues](../README.md#known-issues). [Stateme
 - [A paused cluster kept 4 MiB of branches in memory](bug-new-branches-stayed-in-memory.md)
 - [A port of etcd that was edited left a dead voter](bug-new-an-edited-port-left-a-dead-voter.md)
 - [A power cut undid a member's promotion](bug-new-a-promotion-was-forgotten.md)
+- [A power cycle spoilt a sound repair](bug-new-a-power-cycle-spoilt-a-repair.md)
 - [A process that had exited was reported as killed, and lost the end of its output](bug-new-an-exited-process-was-reported-killed.md)
 - [A prune made a clean stop fail](bug-new-a-prune-failed-a-clean-stop.md)
 - [A refused `set_link` healed the link](bug-new-a-refused-set-link-healed.md)

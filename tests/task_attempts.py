@@ -282,13 +282,14 @@ OTHER_FIXES: dict[str, dict[str, Actions]] = {
     },
     "disk-full": {"truncate": ["m4: : >/proc/$(systemctl show --value -p MainPID orders)/fd/2"]},
     "etcd-full": {
+        "repair, and cycle a member's power": [*fix("etcd-full"), "power-cycle m1"],
         "raise the quota": [
             *on_managers(
                 "sed -i /QUOTA/d /etc/default/etcd; systemctl kill --signal KILL etcd;"
                 "systemctl restart etcd"
             ),
             "until etcdctl alarm disarm; do sleep 1; done",
-        ]
+        ],
     },
     "wrong-key": {
         "put the key back, and reboot": [

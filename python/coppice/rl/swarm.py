@@ -43,6 +43,8 @@ def _task(
         for machine in "m0", "m1":  # Once here, and not in each score's `from_outside`.
             _run(cluster, machine, "modprobe ipvlan")
         set_up(cluster)
+        for machine in probes.MACHINES:  # Or a power cycle would be a second fault.
+            _run(cluster, machine, "sync")
 
     return Task(
         name=name,
@@ -201,7 +203,7 @@ _ETCD_FULL = _task(
             probes.etcd_agrees(300_000), site.web_is_running
         )
     },
-    settle=(0.1, 1, 4, 8),
+    settle=(0.1, 1, 4, 8, 16),
     stuck=passes(f"{etcdctl('m0')} alarm list | grep NOSPACE", "m0"),
     fix=[
         "etcdctl alarm list",
