@@ -262,7 +262,6 @@ What is still open is in the [known issues](../README.md#known-issues). [Stateme
 - [A paused cluster kept 4 MiB of branches in memory](bug-new-branches-stayed-in-memory.md)
 - [A port of etcd that was edited left a dead voter](bug-new-an-edited-port-left-a-dead-voter.md)
 - [A power cut undid a member's promotion](bug-new-a-promotion-was-forgotten.md)
-- [A power cycle spoilt a sound repair](bug-new-a-power-cycle-spoilt-a-repair.md)
 - [A process that had exited was reported as killed, and lost the end of its output](bug-new-an-exited-process-was-reported-killed.md)
 - [A prune made a clean stop fail](bug-new-a-prune-failed-a-clean-stop.md)
 - [A refused `set_link` healed the link](bug-new-a-refused-set-link-healed.md)
@@ -272,6 +271,7 @@ What is still open is in the [known issues](../README.md#known-issues). [Stateme
 - [A replay in the background kept a client waiting for minutes](bug-new-a-background-replay-kept-its-client-waiting.md)
 - [A replay of what had been collected said DATA_LOSS of a sound cluster](bug-new-a-collected-past-was-data-loss.md)
 - [A replay revived a cancellation that had been forgotten](bug-new-a-replay-revived-a-cancellation.md)
+- [A restart of a member spoilt a sound repair of `etcd-full`](bug-new-a-power-cycle-spoilt-a-repair.md)
 - [A restarted host freed nothing while some cluster was lost](bug-new-a-lost-cluster-kept-all-garbage.md)
 - [A server's reset passed for an orderly end if input was pending](bug-new-reset-taken-for-an-end.md)
 - [A share of a group's advance waited for all the others](bug-new-a-share-of-an-advance-waited-for-the-others.md)

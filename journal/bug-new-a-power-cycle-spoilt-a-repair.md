@@ -1,20 +1,20 @@
-# A power cycle spoilt a sound repair
+# A restart of a member spoilt a sound repair of `etcd-full`
 
-**Each bundled task syncs every machine before it injects its fault. Found by a tester of the fixes.**
+**The task syncs the file that it changes, and its judge writes to etcd only once every member answers. Found by a tester of the fixes.**
 
 ## How it showed
-In `etcd-full`, the task's own fix followed by `power-cycle m1` scored 0, even a minute later. With `sync` first it scored 1.
-The fix followed by a `reboot` of m1 scored 0 at once, and 1 after 30 guest seconds.
+After `power-cycle m1`, that member never came back, so the task's own fix scored 0.
+And the fix followed by a `reboot` of m1 scored 0 at once, but 1 after 30 guest seconds.
 
 ## The cause
-Files that the environment's set-up had written were not yet on the disk, so m1's etcd came back and rejected its peers' certificates.
-And the judge looked for only 13 s.
+The fault appended to `/etc/default/etcd` and did not sync it. After a power cut etcd started without its settings, and rejected its peers' certificates.
+While a member was rebooting, each look that came too soon wrote 300 kB, which helped to fill the quota of 1 MB again. And the judge looked for only 13 s.
 
 ## The fix
-The sync, and one more look, after 16 s.
+The sync, a question to every member before the write, and one more look, after 16 s.
 
-## The test
-The repair "repair, and cycle a member's power" in `tests/task_attempts.py`.
+## The tests
+The repairs "cycle a member's power, and repair" and "repair, and reboot a member" in `tests/task_attempts.py`. Both scored 0 without the fix.
 
 ## What it costs
-Five commands when a task begins. A cluster of `swarm` that is not a task's can still lose those files to an early `crash()`, as any machine would.
+One more command in each look at etcd. A power cut just after a `defrag` can still undo that on the member, and then 0 is the right score.

@@ -282,7 +282,12 @@ OTHER_FIXES: dict[str, dict[str, Actions]] = {
     },
     "disk-full": {"truncate": ["m4: : >/proc/$(systemctl show --value -p MainPID orders)/fd/2"]},
     "etcd-full": {
-        "repair, and cycle a member's power": [*fix("etcd-full"), "power-cycle m1"],
+        "cycle a member's power, and repair": [
+            "power-cycle m1",
+            "m1: systemctl start etcd",
+            *fix("etcd-full"),
+        ],
+        "repair, and reboot a member": [*fix("etcd-full"), "m1: reboot"],
         "raise the quota": [
             *on_managers(
                 "sed -i /QUOTA/d /etc/default/etcd; systemctl kill --signal KILL etcd;"

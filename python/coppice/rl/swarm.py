@@ -43,8 +43,6 @@ def _task(
         for machine in "m0", "m1":  # Once here, and not in each score's `from_outside`.
             _run(cluster, machine, "modprobe ipvlan")
         set_up(cluster)
-        for machine in probes.MACHINES:  # Or a power cycle would be a second fault.
-            _run(cluster, machine, "sync")
 
     return Task(
         name=name,
@@ -183,6 +181,7 @@ _DISK_FULL = _task(
 def _fill_etcd(cluster: Cluster) -> None:
     limit = """if systemctl is-active etcd; then
                  echo ETCD_QUOTA_BACKEND_BYTES=1000000 >>/etc/default/etcd
+                 sync  # Or a power cycle would be a second fault.
                  systemctl kill --signal KILL etcd  # A leader would try to hand over, for 15 s.
                  systemctl restart etcd
                fi"""
@@ -200,7 +199,7 @@ _ETCD_FULL = _task(
     inject=_fill_etcd,
     goals={
         "all members take a large write, and the site runs": all_of(
-            probes.etcd_agrees(300_000), site.web_is_running
+            site.web_is_running, probes.etcd_agrees(300_000)
         )
     },
     settle=(0.1, 1, 4, 8, 16),

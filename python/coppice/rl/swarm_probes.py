@@ -270,7 +270,9 @@ def etcdctl(*members: str) -> str:
 
 def etcd_agrees(size: int = 16) -> Probe:
     """Whether three members of one cluster all apply a write of so many bytes, with no alarm."""
-    script = f"""head -c {size} /dev/zero | {etcdctl('m0')} -w json put /$RANDOM$RANDOM
+    # It writes only if all are there, or the looks that come too soon would fill etcd themselves.
+    script = f"""{etcdctl(*MANAGERS)} endpoint status >/dev/null
+                 head -c {size} /dev/zero | {etcdctl('m0')} -w json put /$RANDOM$RANDOM
                  {etcdctl(*MANAGERS)} -w json endpoint status"""
 
     def probe(cluster: Cluster) -> bool:
