@@ -11,6 +11,7 @@ The guest agent answers before WireGuard is up. At the first look m2 had no `wg0
 ## The fix
 Each bundled task's `stuck` first asks systemd on every machine whether it has finished starting.
 A tester of the fix found that systemd gives no answer late in a shutdown, which at first counted as not stopping. The repair "enable, and be late in a shutdown" tests that.
+Another found that a machine which reset just as its programs were checked counted as damaged, in a window of 40 ms. A trusted probe that seems changed is now asked once more, before the goals (`test_tasks.py: resets`).
 
 ## The test
 The repair "put the key back, and reboot" in `tests/task_attempts.py`, which `test_tasks.py` runs. It scored 0 without the fix.

@@ -101,6 +101,7 @@ class Task:
                 limit_s += seconds
                 # A task that is derived from another may have dropped some from `keep`.
                 damage = changed([name for name in self.trusted if name in self.keep])
+                damage = changed(damage)  # A machine may have reset under the first look.
                 goals = {name: bool(look(probe)) for name, probe in self.goals.items()}
                 if all(goals.values()) or look(self.stuck):
                     break
