@@ -21,9 +21,10 @@ The agent followed only links that led somewhere, and entered its folder once.
 
 Folders are copied by `tar` in the guest, which followed a container's absolute links to the machine's files too. Both clients now refuse a folder whose path leads out of `/proc/PID/root`.
 A link to a folder that is already inside the destination is still followed as the machine would follow it.
+So, as a tester of the fix found, is one in a path that is spelt `/proc/PID/cwd/LINK`, `//proc/...` or `.../MISSING/../LINK`.
 
 ## The tests
-The first seven in `tests/test_guest_corners.py`. All fail without the fix. What is left has an expected failure in `test_open_client_bugs.py`.
+The first seven in `tests/test_guest_corners.py`. All fail without the fix. What is left has expected failures in `test_open_client_bugs.py`.
 
 ## What it costs
 A new agent, so each environment boots once more, and a cluster keeps the agent that it was created with. One `lstat` for each part of a path.

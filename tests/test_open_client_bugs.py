@@ -47,3 +47,13 @@ def test_an_upload_does_not_follow_a_link_in_its_folder_out_of_a_container(clust
     (tmp_path / "out/conf").write_text("container")
     machine.upload(tmp_path, f"{process}/root/app")
     assert machine.read("/app/conf") == b"machine\n"
+
+
+@known("only a path that begins with /proc/PID/root is checked")
+def test_an_upload_below_a_containers_cwd_does_not_follow_a_link_out_of_it(cluster, tmp_path):
+    machine = cluster["m0"]
+    machine.exec("mkdir /app; echo machine >/app/conf").check()
+    process = start_container(machine, "mount -t tmpfs x /app; cd /app; ln -s /app out")
+    (tmp_path / "conf").write_text("container")
+    machine.upload(tmp_path, f"{process}/cwd/out")
+    assert machine.read("/app/conf") == b"machine\n"
