@@ -264,6 +264,7 @@ What is still open is in the [known issues](../README.md#known-issues). [Stateme
 - [A power cut undid a member's promotion](bug-new-a-promotion-was-forgotten.md)
 - [A process that had exited was reported as killed, and lost the end of its output](bug-new-an-exited-process-was-reported-killed.md)
 - [A prune made a clean stop fail](bug-new-a-prune-failed-a-clean-stop.md)
+- [A refusal skipped its wait, and did not say why](bug-new-a-refusal-skipped-its-wait-in-silence.md)
 - [A refused `set_link` healed the link](bug-new-a-refused-set-link-healed.md)
 - [A refused drain said that every host was drained, when the others were down](bug-new-a-refused-drain-overlooked-dead-hosts.md)
 - [A relay's second ask started tasks that the first had been refused](bug-new-a-relays-second-ask-started-refused-tasks.md)

@@ -92,6 +92,8 @@ def test_an_export_into_the_current_folder_is_seen_there(local, tmp_path, monkey
         (tmp_path / "python").mkdir()
         monkeypatch.chdir(tmp_path / "python")
         assert (cluster.export(".") / "cluster.state").is_file()
+        assert fleet.check().problems == []
+    assert "the engine stopped" not in (local.dir / "logs/h0.log").read_text(errors="replace")
 
 
 def test_an_export_needs_no_right_to_the_current_folder(tmp_path, monkeypatch):

@@ -247,9 +247,9 @@ absl::Status RoomSearch::Outcome(uint32_t needed) const {
   const auto after =
       std::chrono::round<Duration>(std::chrono::duration<double>(refusal_.retry_after_seconds));
   const bool could_fit = count_if_empty_ >= needed;
-  // One host's reason for an overload advises waiting, since it cannot know what the others hold.
+  // One host's reason may advise waiting or pruning, since it cannot know what the others hold.
   const std::string_view caveat =
-      refusal_.overloaded && !could_fit
+      !could_fit
           ? ". But so many would not fit even if the hosts were empty, so waiting cannot help"
           : "";
   return WithRetry(Refuse(refusal_.overloaded ? v1::Error::OVERLOADED : v1::Error::BUDGET_EXCEEDED,

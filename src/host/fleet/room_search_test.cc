@@ -17,6 +17,7 @@ class RoomSearchTest : public testing::Test, public RoomSearch::Hosts {
   struct Host {
     peer::Headroom headroom;
     bool has_reported = false;
+    bool lacks_memory = false;
   };
 
   void AddHosts(int count, double claimed_cores, double free_disk_bytes, bool has_reported) {
@@ -55,10 +56,13 @@ class RoomSearchTest : public testing::Test, public RoomSearch::Hosts {
     for (auto& [name, request, reply] : questions) {
       const Host& host = hosts[std::stoi(name)];
       const Verdict verdict =
-          Admit(host.headroom, ApplicantsOf(request, request.clusters_size(), 0.25));
+          host.lacks_memory
+              ? Verdict{.refusal = "its memory is too small"}
+              : Admit(host.headroom, ApplicantsOf(request, request.clusters_size(), 0.25));
       reply.emplace().set_count(verdict.count);
       reply->set_refusal(verdict.refusal);
       reply->set_overloaded(verdict.overloaded);
+      if (host.lacks_memory) reply->set_count_if_empty(0);
       *reply->mutable_load() = LoadOf(host);
     }
   }
@@ -92,6 +96,14 @@ TEST_F(RoomSearchTest, AGroupThatCanNeverFitIsToldNotToWait) {
   AddHosts(2, 7.7, 1_GiB, true);
   EXPECT_EQ(Search(64).message().find("waiting cannot help"), std::string::npos);
   EXPECT_NE(Search(65).message().find("waiting cannot help"), std::string::npos);
+}
+
+TEST_F(RoomSearchTest, AGroupThatCanNeverFitInMemoryIsToldNotToWait) {
+  AddHosts(2, 0, 1_GiB, true);
+  for (Host& host : hosts) host.lacks_memory = true;
+  const absl::Status refusal = Search(4);
+  EXPECT_EQ(ToError(refusal).reason(), v1::Error::BUDGET_EXCEEDED) << refusal;
+  EXPECT_NE(refusal.message().find("waiting cannot help"), std::string::npos) << refusal;
 }
 
 TEST_F(RoomSearchTest, OneThatHasNotReportedIsRefusedAfterOneRound) {
