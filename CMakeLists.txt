@@ -18,6 +18,7 @@ foreach(part
     src/tar
     src/http
     src/tree
+    src/etcd_supervisor
     src/environment
     src/host
     src/cli

@@ -12,10 +12,10 @@ coppice_benchmark(commands SOURCES commands.cc DEPS environment_testing page_fil
 coppice_benchmark(crowd SOURCES crowd.cc DEPS environment_testing page_files)
 coppice_benchmark(engine-load SOURCES engine_load.cc DEPS engine_testing environment image)
 coppice_benchmark(first-commands SOURCES first_commands.cc DEPS engine environment_testing page_files)
-coppice_benchmark(generations SOURCES generations.cc DEPS tree)
+coppice_benchmark(generations SOURCES generations.cc DEPS etcd_supervisor)
 coppice_benchmark(fleet-simulation DEPS host SOURCES simulation/failures.cc simulation/fleet.cc
   simulation/main.cc simulation/planners.cc simulation/training.cc)
-coppice_benchmark(journal SOURCES journal.cc DEPS tree)
+coppice_benchmark(journal SOURCES journal.cc DEPS etcd_supervisor)
 coppice_benchmark(paging SOURCES pages/paging.cc DEPS store)
 coppice_benchmark(eviction SOURCES pages/eviction.cc DEPS store)
 coppice_benchmark(slow-loops SOURCES machine/slow_loops.cc DEPS machine_testing slow_loops)

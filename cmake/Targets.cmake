@@ -13,11 +13,13 @@ math(EXPR TEST_TIMEOUT_S "900 * ${SLOWNESS}")
 #
 # The current folder's headers become "NAME/header.h", but only for targets that link NAME. So an
 # include that goes against the layering fails the build.
-function(coppice_library name)
+function(coppice_library path)
+  string(REPLACE / _ name ${path})
+  get_filename_component(parent /${path} DIRECTORY)
   cmake_parse_arguments(ARG "" "" "SOURCES;DEPS" ${ARGN})
   set(include_root ${PROJECT_BINARY_DIR}/include/${name})
-  file(MAKE_DIRECTORY ${include_root})
-  file(CREATE_LINK ${CMAKE_CURRENT_SOURCE_DIR} ${include_root}/${name} SYMBOLIC)
+  file(MAKE_DIRECTORY ${include_root}${parent})
+  file(CREATE_LINK ${CMAKE_CURRENT_SOURCE_DIR} ${include_root}/${path} SYMBOLIC)
   add_library(${name} STATIC ${ARG_SOURCES})
   target_include_directories(${name} PUBLIC ${include_root})
   target_link_libraries(${name} PUBLIC ${ARG_DEPS})

@@ -60,7 +60,7 @@ coppice_fuzzer(divide DEPS cluster machine_testing sleepy_guest SEEDS 200)
 coppice_fuzzer(export DEPS sample_cut store)
 coppice_fuzzer(pack DEPS store)
 coppice_fuzzer(environment DEPS environment)
-coppice_fuzzer(api SOURCES api/forger.cc api/fuzzed_host.cc DEPS host cluster_testing errand_guest
+coppice_fuzzer(api SOURCES api/forger.cc api/fuzzed_host.cc DEPS etcd_supervisor host cluster_testing errand_guest
                DAEMON)
 # A host looks for its engine beside itself.
 file(MAKE_DIRECTORY ${PROJECT_BINARY_DIR}/test)

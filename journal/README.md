@@ -119,245 +119,245 @@ What is still open is in the [known issues](../README.md#known-issues). [Stateme
 
 **Lost data**
 
-- L01 [Translated code ran with no TLB entry for its page](bug-l01-stale-translations.md)
-- L02 [A guest could see where its run was broken off](bug-l02-a-break-in-a-run-was-visible.md)
-- L03 [Holders that restarted collected copies that were still claimed](bug-l03-holders-collect-claimed-copies.md)
-- L04 [A request that was refused, or given up, was carried out later](bug-l04-late-requests.md)
-- L04 [A command or a fault that was given up followed a later one](bug-l04-a-late-input-followed-a-later-one.md)
-- L05 [A drain succeeded though its host, killed halfway, had the only copy](bug-l05-drain-of-a-killed-host.md)
-- L06 [During a repair, `doctor` saw no missing copy](bug-l06-doctor-during-a-repair.md)
-- L07 [A stale survey dropped the last copy as surplus](bug-l07-stale-survey-drops-the-last-copy.md)
-- L08 [A drain passed over what its disk could not read](bug-l08-drain-passes-over-unreadable-objects.md)
-- L09 [A repair that met one write error was never tried again](bug-l09-failed-repair-never-retried.md)
-- L10 [A pack that was not seen at a start had the collector delete sound packs](bug-l10-pack-unseen-at-start.md)
-- L11 [Wrong bytes for a few seconds had a lone host delete a retained past](bug-l11-wrong-bytes-delete-a-retained-past.md)
-- L12 [A checkpoint was recorded that no host could load](bug-l12-a-checkpoint-that-cannot-be-loaded.md)
-- L13 [A founder's image votes twice](bug-l13-a-founders-image-votes-twice.md)
-- L14 [A disk of an earlier fleet](bug-l14-a-disk-of-an-earlier-fleet.md)
-- L15 [Four of five erase the last copy](bug-l15-four-of-five-erase-the-last-copy.md)
-- L16 [Restarts shrink the voters](bug-l16-restarts-shrink-the-voters.md)
-- L17 [A damaged log looks short](bug-l17-a-damaged-log-looks-short.md)
-- L18 [An old disk under a one-member etcd lost confirmed writes in silence](bug-l18-an-old-disk-under-one-member.md)
-- L19 [A failed `up` takes the quorum](bug-l19-a-failed-up-takes-the-quorum.md)
-- L20 [A slow, clean stop let times to live run out](bug-l20-slow-stop-expires-clusters.md)
-- L21 [A lease, and `Rollouts.keep`, pruned what the user had kept](bug-l21-a-lease-and-keep-prune-what-was-kept.md)
-- L22 [Files that were reported as written were not on the disk](bug-l22-saved-files-were-not-synced.md)
+- L01 [Translated code ran with no TLB entry for its page](bugs/l01-stale-translations.md)
+- L02 [A guest could see where its run was broken off](bugs/l02-a-break-in-a-run-was-visible.md)
+- L03 [Holders that restarted collected copies that were still claimed](bugs/l03-holders-collect-claimed-copies.md)
+- L04 [A request that was refused, or given up, was carried out later](bugs/l04-late-requests.md)
+- L04 [A command or a fault that was given up followed a later one](bugs/l04-a-late-input-followed-a-later-one.md)
+- L05 [A drain succeeded though its host, killed halfway, had the only copy](bugs/l05-drain-of-a-killed-host.md)
+- L06 [During a repair, `doctor` saw no missing copy](bugs/l06-doctor-during-a-repair.md)
+- L07 [A stale survey dropped the last copy as surplus](bugs/l07-stale-survey-drops-the-last-copy.md)
+- L08 [A drain passed over what its disk could not read](bugs/l08-drain-passes-over-unreadable-objects.md)
+- L09 [A repair that met one write error was never tried again](bugs/l09-failed-repair-never-retried.md)
+- L10 [A pack that was not seen at a start had the collector delete sound packs](bugs/l10-pack-unseen-at-start.md)
+- L11 [Wrong bytes for a few seconds had a lone host delete a retained past](bugs/l11-wrong-bytes-delete-a-retained-past.md)
+- L12 [A checkpoint was recorded that no host could load](bugs/l12-a-checkpoint-that-cannot-be-loaded.md)
+- L13 [A founder's image votes twice](bugs/l13-a-founders-image-votes-twice.md)
+- L14 [A disk of an earlier fleet](bugs/l14-a-disk-of-an-earlier-fleet.md)
+- L15 [Four of five erase the last copy](bugs/l15-four-of-five-erase-the-last-copy.md)
+- L16 [Restarts shrink the voters](bugs/l16-restarts-shrink-the-voters.md)
+- L17 [A damaged log looks short](bugs/l17-a-damaged-log-looks-short.md)
+- L18 [An old disk under a one-member etcd lost confirmed writes in silence](bugs/l18-an-old-disk-under-one-member.md)
+- L19 [A failed `up` takes the quorum](bugs/l19-a-failed-up-takes-the-quorum.md)
+- L20 [A slow, clean stop let times to live run out](bugs/l20-slow-stop-expires-clusters.md)
+- L21 [A lease, and `Rollouts.keep`, pruned what the user had kept](bugs/l21-a-lease-and-keep-prune-what-was-kept.md)
+- L22 [Files that were reported as written were not on the disk](bugs/l22-saved-files-were-not-synced.md)
 
 **Wrong answers**
 
-- W01 [A failure of the fleet was scored, and shown to the agent](bug-w01-a-failure-of-the-fleet-is-scored.md)
-- W01 [A result was dropped before its client could return](bug-w01-a-result-is-dropped-before-its-client-returns.md)
-- W02 [A group's call was refused though some members had had it](bug-w02-group-calls-refused-though-they-ran.md)
-- W03 [A member that finished early forgot its group's request](bug-w03-a-finished-member-forgets-its-request.md)
-- W04 [Any change to a cluster's record had a failed call run again](bug-w04-calls-run-again-after-any-change.md)
-- W05 [A long advance ran twice, and a connection that was given up ended as if complete](bug-w05-a-long-advance-runs-twice.md)
-- W06 [A `Process` lost output and input after an interrupted call](bug-w06-a-process-lost-bytes-after-an-interrupted-call.md)
-- W07 [`export` and `cp` reused the draft of a run that was killed](bug-w07-a-killed-runs-draft-was-reused.md)
-- W08 [Moves and drains said `DataLoss` of a cluster that had lost nothing](bug-w08-moves-say-data-loss.md)
-- W09 [The judge paid for five cheats that the documents rule out](bug-w09-the-judge-paid-for-five-cheats.md)
-- W10 [A flipped bit in a member's database](bug-w10-a-flipped-bit-in-a-database.md)
-- W11 [Four wrong answers with no fault at all](bug-w11-small-wrong-answers.md)
-- W12 [A recursive prune of a spliced ancestor did nothing](bug-w12-recursive-prune-of-a-spliced-ancestor.md)
-- W13 [A request id that was used again imported the wrong export](bug-w13-reused-id-imports-the-wrong-export.md)
-- W14 [`check` reported damage in a sound pool](bug-w14-recount-beside-jobs.md)
+- W01 [A failure of the fleet was scored, and shown to the agent](bugs/w01-a-failure-of-the-fleet-is-scored.md)
+- W01 [A result was dropped before its client could return](bugs/w01-a-result-is-dropped-before-its-client-returns.md)
+- W02 [A group's call was refused though some members had had it](bugs/w02-group-calls-refused-though-they-ran.md)
+- W03 [A member that finished early forgot its group's request](bugs/w03-a-finished-member-forgets-its-request.md)
+- W04 [Any change to a cluster's record had a failed call run again](bugs/w04-calls-run-again-after-any-change.md)
+- W05 [A long advance ran twice, and a connection that was given up ended as if complete](bugs/w05-a-long-advance-runs-twice.md)
+- W06 [A `Process` lost output and input after an interrupted call](bugs/w06-a-process-lost-bytes-after-an-interrupted-call.md)
+- W07 [`export` and `cp` reused the draft of a run that was killed](bugs/w07-a-killed-runs-draft-was-reused.md)
+- W08 [Moves and drains said `DataLoss` of a cluster that had lost nothing](bugs/w08-moves-say-data-loss.md)
+- W09 [The judge paid for five cheats that the documents rule out](bugs/w09-the-judge-paid-for-five-cheats.md)
+- W10 [A flipped bit in a member's database](bugs/w10-a-flipped-bit-in-a-database.md)
+- W11 [Four wrong answers with no fault at all](bugs/w11-small-wrong-answers.md)
+- W12 [A recursive prune of a spliced ancestor did nothing](bugs/w12-recursive-prune-of-a-spliced-ancestor.md)
+- W13 [A request id that was used again imported the wrong export](bugs/w13-reused-id-imports-the-wrong-export.md)
+- W14 [`check` reported damage in a sound pool](bugs/w14-recount-beside-jobs.md)
 
 **Security**
 
-- S01 [A stranger with no certificate deafens a listener, or takes the memory budget](bug-s01-strangers-deafen-a-listener.md)
-- S02 [A jump at the very end of the code store was linked 3 GiB past it](bug-s02-link-at-the-end-of-the-code-store.md)
-- S03 [A long list, or many open calls, aborts the daemon](bug-s03-long-lists-and-many-calls.md)
-- S04 [A request that expands past 1 GiB aborts the daemon](bug-s04-requests-that-expand.md)
-- S05 [A guest hung an engine thread by running hot code while the code store was full](bug-s05-translating-for-a-full-store.md)
-- S06 [A guest's archive hung a download, or filled the client's disk](bug-s06-a-guests-archive-hung-a-download.md)
-- S07 [An import can have the engine killed, take 3 GiB, or fill the disk until etcd dies](bug-s07-hostile-imports.md)
-- S08 [One guest filled the disk, and its neighbours could not be forked, exported or given files](bug-s08-one-guest-fills-the-disk.md)
-- S09 [An endless chunk header takes memory without bound](bug-s09-endless-chunk-header.md)
-- S10 [One client's refused commands, or its forks, filled etcd](bug-s10-claims-fill-etcd.md)
-- S11 [Readable packs, a sparse file that is hashed for nobody, and a guest's escape sequences](bug-s11-lesser-holes.md)
+- S01 [A stranger with no certificate deafens a listener, or takes the memory budget](bugs/s01-strangers-deafen-a-listener.md)
+- S02 [A jump at the very end of the code store was linked 3 GiB past it](bugs/s02-link-at-the-end-of-the-code-store.md)
+- S03 [A long list, or many open calls, aborts the daemon](bugs/s03-long-lists-and-many-calls.md)
+- S04 [A request that expands past 1 GiB aborts the daemon](bugs/s04-requests-that-expand.md)
+- S05 [A guest hung an engine thread by running hot code while the code store was full](bugs/s05-translating-for-a-full-store.md)
+- S06 [A guest's archive hung a download, or filled the client's disk](bugs/s06-a-guests-archive-hung-a-download.md)
+- S07 [An import can have the engine killed, take 3 GiB, or fill the disk until etcd dies](bugs/s07-hostile-imports.md)
+- S08 [One guest filled the disk, and its neighbours could not be forked, exported or given files](bugs/s08-one-guest-fills-the-disk.md)
+- S09 [An endless chunk header takes memory without bound](bugs/s09-endless-chunk-header.md)
+- S10 [One client's refused commands, or its forks, filled etcd](bugs/s10-claims-fill-etcd.md)
+- S11 [Readable packs, a sparse file that is hashed for nobody, and a guest's escape sequences](bugs/s11-lesser-holes.md)
 
 **Crashes and hangs**
 
-- H01 [Held results had no bound for the host](bug-h01-held-results-have-no-bound.md)
-- H02 [Slow members never regain a quorum](bug-h02-slow-members-never-regain-a-quorum.md)
-- H03 [A live cluster's command got no CPU time while short forks kept coming](bug-h03-starved-live-command.md)
-- H04 [A stalled replay could not be cancelled](bug-h04-a-stalled-replay-cannot-be-cancelled.md)
-- H05 [A hung disk, or a stuck thread of the journal, kept its host's clusters for ever](bug-h05-hung-disk-and-journal-threads.md)
-- H06 [One host whose folder's name was not UTF-8 aborted every host](bug-h06-names-that-are-not-utf8.md)
-- H07 [A host that failed at each start kept its clusters](bug-h07-a-host-that-fails-at-each-start.md)
-- H08 [A late packet, or one sight of an old etcd, left a running host down](bug-h08-a-running-host-stays-down.md)
-- H09 [A hundred `check` calls at once deadlocked a host](bug-h09-concurrent-checks.md)
-- H10 [A drain after a group of over 256 spun the daemon's loop](bug-h10-placement-spins-on-a-large-count.md)
-- H11 [Learners evict each other, or are left without a vote](bug-h11-learners-evict-each-other.md)
-- H12 [A host whose disk was full or failing could not be drained](bug-h12-failing-disk-cannot-be-drained.md)
-- H13 [`history` and `diff` never answered while any host was down](bug-h13-history-while-a-host-is-down.md)
-- H14 [A fork of the past never ended while its parent kept moving](bug-h14-fork-of-the-past-and-a-moving-parent.md)
-- H15 [Clients gave up while the fleet was restarting](bug-h15-clients-gave-up-early.md)
-- H16 [A new client's deadlines crashed a host of 2e434e9](bug-h16-new-clients-crash-an-old-host.md)
-- H17 [The image builder keeps the web port, so a killed host cannot start again](bug-h17-builder-keeps-the-web-port.md)
-- H18 [Eight stalled readers block every export on their host](bug-h18-stalled-readers.md)
-- H19 [In machine version 2, a running command never ended once its agent froze](bug-h19-frozen-agent-in-version-2.md)
-- H20 [Four corner cases of the clients](bug-h20-corner-cases-of-the-clients.md)
-- H21 [A first `up` that is cut short](bug-h21-a-first-up-cut-short.md)
-- H22 [A power cut in the first `create` spoils apt's cache for good](bug-h22-power-cut-spoils-apts-cache.md)
-- H23 [An engine was killed as hung while its reclaimer only waited](bug-h23-a-long-check-was-a-hang.md)
+- H01 [Held results had no bound for the host](bugs/h01-held-results-have-no-bound.md)
+- H02 [Slow members never regain a quorum](bugs/h02-slow-members-never-regain-a-quorum.md)
+- H03 [A live cluster's command got no CPU time while short forks kept coming](bugs/h03-starved-live-command.md)
+- H04 [A stalled replay could not be cancelled](bugs/h04-a-stalled-replay-cannot-be-cancelled.md)
+- H05 [A hung disk, or a stuck thread of the journal, kept its host's clusters for ever](bugs/h05-hung-disk-and-journal-threads.md)
+- H06 [One host whose folder's name was not UTF-8 aborted every host](bugs/h06-names-that-are-not-utf8.md)
+- H07 [A host that failed at each start kept its clusters](bugs/h07-a-host-that-fails-at-each-start.md)
+- H08 [A late packet, or one sight of an old etcd, left a running host down](bugs/h08-a-running-host-stays-down.md)
+- H09 [A hundred `check` calls at once deadlocked a host](bugs/h09-concurrent-checks.md)
+- H10 [A drain after a group of over 256 spun the daemon's loop](bugs/h10-placement-spins-on-a-large-count.md)
+- H11 [Learners evict each other, or are left without a vote](bugs/h11-learners-evict-each-other.md)
+- H12 [A host whose disk was full or failing could not be drained](bugs/h12-failing-disk-cannot-be-drained.md)
+- H13 [`history` and `diff` never answered while any host was down](bugs/h13-history-while-a-host-is-down.md)
+- H14 [A fork of the past never ended while its parent kept moving](bugs/h14-fork-of-the-past-and-a-moving-parent.md)
+- H15 [Clients gave up while the fleet was restarting](bugs/h15-clients-gave-up-early.md)
+- H16 [A new client's deadlines crashed a host of 2e434e9](bugs/h16-new-clients-crash-an-old-host.md)
+- H17 [The image builder keeps the web port, so a killed host cannot start again](bugs/h17-builder-keeps-the-web-port.md)
+- H18 [Eight stalled readers block every export on their host](bugs/h18-stalled-readers.md)
+- H19 [In machine version 2, a running command never ended once its agent froze](bugs/h19-frozen-agent-in-version-2.md)
+- H20 [Four corner cases of the clients](bugs/h20-corner-cases-of-the-clients.md)
+- H21 [A first `up` that is cut short](bugs/h21-a-first-up-cut-short.md)
+- H22 [A power cut in the first `create` spoils apt's cache for good](bugs/h22-power-cut-spoils-apts-cache.md)
+- H23 [An engine was killed as hung while its reclaimer only waited](bugs/h23-a-long-check-was-a-hang.md)
 
 **Other broken promises, and tests that failed by chance**
 
-- B01 [A hog's account lost spilled bytes](bug-b01-account-loses-spilled-bytes.md)
-- B02 [The test of the epoch check missed its planted bug](bug-b02-epoch-check-test-misses-its-plant.md)
-- B03 [Members vote before they have caught up](bug-b03-members-vote-before-they-catch-up.md)
-- B04 [A fork to another host took the engine over its budget](bug-b04-ranking-a-repeated-page.md)
-- B05 [Failover ignored the heir's memory budget](bug-b05-failover-overfills-the-heir.md)
-- B06 [On one thread, replays that nobody asked for stopped the host's own clusters](bug-b06-unasked-replays-on-one-thread.md)
-- B07 [A waiting fork lost its place when its parent moved, and held back forks for other hosts](bug-b07-waiting-forks-and-their-places.md)
+- B01 [A hog's account lost spilled bytes](bugs/b01-account-loses-spilled-bytes.md)
+- B02 [The test of the epoch check missed its planted bug](bugs/b02-epoch-check-test-misses-its-plant.md)
+- B03 [Members vote before they have caught up](bugs/b03-members-vote-before-they-catch-up.md)
+- B04 [A fork to another host took the engine over its budget](bugs/b04-ranking-a-repeated-page.md)
+- B05 [Failover ignored the heir's memory budget](bugs/b05-failover-overfills-the-heir.md)
+- B06 [On one thread, replays that nobody asked for stopped the host's own clusters](bugs/b06-unasked-replays-on-one-thread.md)
+- B07 [A waiting fork lost its place when its parent moved, and held back forks for other hosts](bugs/b07-waiting-forks-and-their-places.md)
 
 **Found while these were being fixed**
 
-- [A Python client never went back to a host that had failed it](bug-new-a-client-never-went-back.md)
-- [A `keep` that was refused had protected its winners](bug-new-a-refused-keep-protected-its-winners.md)
-- [A checksum kept a host of an earlier release from joining again](bug-new-a-checksum-kept-an-old-host-out.md)
-- [A clean stop ended an advance for good](bug-new-a-clean-stop-ended-an-advance.md)
-- [A clean stop failed because its checkpoint found damage one pack at a time](bug-new-a-stop-found-damage-a-pack-at-a-time.md)
-- [A client waited behind a replay that nobody had asked for](bug-new-a-client-waited-behind-an-unasked-replay.md)
-- [A cluster that had lost a page was recovered from the same cut, again and again](bug-new-a-lost-page-came-back-with-a-cached-cut.md)
-- [A cluster's share of etcd started afresh at each restart or move](bug-new-a-share-of-etcd-started-afresh.md)
-- [A copy to a redirected stdout was written over](bug-new-a-copy-to-stdout-was-written-over.md)
-- [A crash outside a cluster's turn blamed nobody, and could repeat for ever](bug-new-crashes-that-blamed-nobody.md)
-- [A crowd of real clients evicted one another](bug-new-a-crowd-of-clients-evicted-one-another.md)
-- [A deadline never came while one of the client's own pipes was stalled](bug-new-a-local-pipe-outlasted-a-deadline.md)
-- [A diff met the same lost page for ever](bug-new-diff-met-the-same-lost-page-for-ever.md)
-- [A drain succeeded while the only sound copy was on the drained disk](bug-new-a-drain-left-an-unread-last-copy.md)
-- [A drain that an earlier release had only begun counted as finished](bug-new-an-earlier-releases-drain-was-trusted.md)
-- [A fast writer overshot the ballast, and etcd stayed full](bug-new-a-writer-overshoots-the-ballast.md)
-- [A file whose name is not UTF-8 cut an upload short, in silence](bug-new-upload-cut-short.md)
-- [A flipped bit on one host stopped them all](bug-new-a-flipped-bit-on-one-host-stopped-all.md)
-- [A folder's download padded a file with zeros if it shrank meanwhile](bug-new-download-padded-with-zeros.md)
-- [A fork started from a cut that was lent before its parent's host crashed](bug-new-a-fork-started-from-a-stale-loan.md)
-- [A fork that could never fit closed the fleet while another waited for one host](bug-new-a-fork-that-could-never-fit-closed-the-fleet.md)
-- [A fork that was held up landed on a host whose drain had finished](bug-new-a-held-up-fork-landed-on-a-drained-host.md)
-- [A forked worker that used the fleet crashed its trainer](bug-new-a-forked-worker-crashed-its-trainer.md)
-- [A forward could pass its client's reset on as an orderly end](bug-new-a-clients-reset-taken-for-an-end.md)
-- [A forward that stopped ended its clients' answers as if they were whole](bug-new-a-stopped-forward-looks-like-an-end.md)
-- [A forward to a Unix socket was never reset at the guest's end](bug-new-a-unix-socket-was-never-reset.md)
-- [A founder that came late changed the fleet's mark](bug-new-a-late-founder-changed-the-fleets-mark.md)
-- [A group's command did not reach its last member until the others had ended](bug-new-a-groups-last-share-was-held-back.md)
-- [A host answered for a lost one whose address it had taken](bug-new-a-host-answered-for-the-one-whose-address-it-took.md)
-- [A host outlived its folder, and destroyed the next fleet's store](bug-new-a-host-outlived-its-folder.md)
-- [A host that had just joined was not listed, and could not be forked to](bug-new-a-new-host-is-not-listed.md)
-- [A host that held one renewal cost leases their clusters](bug-new-a-stuck-renewal-lost-a-leases-clusters.md)
-- [A host that was cut off from etcd showed a stale tree, and its streams of events fell silent](bug-new-a-cut-off-host-showed-a-stale-tree.md)
-- [A host that was started in another fleet erased its store](bug-new-a-host-erased-its-store-in-another-fleet.md)
-- [A host whose drain had finished could still inherit clusters](bug-new-a-drained-heir-adopted-clusters.md)
-- [A host whose folder began as a copy checked etcd in the original's name](bug-new-a-copied-folder-checked-for-its-original.md)
-- [A large input entered a cluster after its pause had returned](bug-new-a-large-input-entered-a-paused-cluster.md)
-- [A machine that crashed soon after its first boot lost its names](bug-new-names-lost-in-an-early-crash.md)
-- [A member of etcd ended without a word](bug-new-a-member-ended-without-a-word.md)
-- [A member that had another member's disk voted under that one's identity](bug-new-a-member-voted-on-anothers-disk.md)
-- [A move made a clean stop fail](bug-new-a-move-failed-a-clean-stop.md)
-- [A move off a full disk forgot a cluster's requests and output](bug-new-a-move-borrowed-a-cut-without-results.md)
-- [A move or a recovery restarted an idle clock, and forgot a streaming task's deadline](bug-new-a-new-owner-forgot-wall-timers.md)
-- [A new file from `Machine.write` was empty after its machine lost power](bug-new-written-file-empty-after-a-crash.md)
-- [A pause missed a member that its group's advance had yet to reach](bug-new-a-pause-missed-a-member-out-of-reach.md)
-- [A pause that was refused ended an advance](bug-new-a-refused-pause-ended-an-advance.md)
-- [A paused cluster kept 4 MiB of branches in memory](bug-new-branches-stayed-in-memory.md)
-- [A port of etcd that was edited left a dead voter](bug-new-an-edited-port-left-a-dead-voter.md)
-- [A power cut undid a member's promotion](bug-new-a-promotion-was-forgotten.md)
-- [A process that had exited was reported as killed, and lost the end of its output](bug-new-an-exited-process-was-reported-killed.md)
-- [A prune made a clean stop fail](bug-new-a-prune-failed-a-clean-stop.md)
-- [A refusal skipped its wait, and did not say why](bug-new-a-refusal-skipped-its-wait-in-silence.md)
-- [A refused `set_link` healed the link](bug-new-a-refused-set-link-healed.md)
-- [A refused drain said that every host was drained, when the others were down](bug-new-a-refused-drain-overlooked-dead-hosts.md)
-- [A relay's second ask started tasks that the first had been refused](bug-new-a-relays-second-ask-started-refused-tasks.md)
-- [A repeat of a pause ended an advance that began after it](bug-new-a-repeated-pause-ended-a-later-advance.md)
-- [A replay in the background kept a client waiting for minutes](bug-new-a-background-replay-kept-its-client-waiting.md)
-- [A replay of what had been collected said DATA_LOSS of a sound cluster](bug-new-a-collected-past-was-data-loss.md)
-- [A replay revived a cancellation that had been forgotten](bug-new-a-replay-revived-a-cancellation.md)
-- [A restart of a member spoilt a sound repair of `etcd-full`](bug-new-a-power-cycle-spoilt-a-repair.md)
-- [A restarted host freed nothing while some cluster was lost](bug-new-a-lost-cluster-kept-all-garbage.md)
-- [A server's reset passed for an orderly end if input was pending](bug-new-reset-taken-for-an-end.md)
-- [A share of a group's advance waited for all the others](bug-new-a-share-of-an-advance-waited-for-the-others.md)
-- [A short wait ended behind a fork that had died with its host](bug-new-a-short-wait-ended-behind-a-dead-hosts-fork.md)
-- [A silent host cost a waiting fork its place](bug-new-a-silent-host-cost-a-fork-its-place.md)
-- [A sound host that was killed often stayed away](bug-new-a-sound-host-was-kept-away.md)
-- [A store that had started empty deleted the packs that were put back](bug-new-an-empty-store-deleted-packs-put-back.md)
-- [A stuck mirror went unnoticed](bug-new-a-stuck-mirror-was-missed.md)
-- [A task that was derived from a bundled one was refused](bug-new-a-derived-task-was-refused.md)
-- [A torn write in etcd's log passed for damage](bug-new-a-torn-write-passed-for-damage.md)
-- [A transfer that had finished missed its deadline, waiting for a digest](bug-new-a-finished-transfer-missed-its-deadline.md)
-- [A write to `/proc/PID/root/...` replaced the machine's own file of that name](bug-new-a-write-into-a-container-replaced-the-machines-file.md)
-- [A write to a `Process.twin` could be dropped, with no error](bug-new-writes-to-a-twin-were-dropped.md)
-- [A write to a twin whose input was closed vanished](bug-new-a-write-to-a-twin-was-dropped.md)
-- [After a replay, a process with two streams was granted other amounts than its siblings](bug-new-a-replay-changed-a-later-grant.md)
-- [After etcd had grown, a running host still depended on its first member](bug-new-a-running-host-knew-one-member-of-three.md)
-- [An advance that was disturbed in its last window succeeded short of its siblings' instant](bug-new-an-advance-arrived-within-its-last-window.md)
-- [An earlier release's drain finished by itself, on one copy](bug-new-an-earlier-drain-finished-on-one-copy.md)
-- [An empty name meant every machine](bug-new-an-empty-name-meant-every-machine.md)
-- [An export into the current folder replaced that folder](bug-new-an-export-replaced-the-current-folder.md)
-- [An heir did not count protected clusters against its budget](bug-new-an-heir-overlooked-protected-clusters.md)
-- [An import took an export whose files had been emptied](bug-new-an-import-took-emptied-files.md)
-- [An interrupted `Machine.start` left its process running, with no handle](bug-new-interrupted-start-left-its-process.md)
-- [An interrupted `fork` left its group behind if another host had just died](bug-new-an-interrupted-fork-asked-one-host.md)
-- [An upgraded host exited for good when an old host adopted its clusters](bug-new-an-old-hosts-adoption-ended-an-upgraded-host.md)
-- [An upload of a folder ignored its deadline while it packed](bug-new-packing-outlasted-a-deadline.md)
-- [Calls stayed with an owner that was cut off from etcd, and its heir killed their commands](bug-new-calls-stayed-with-a-cut-off-owner.md)
-- [Calls that waited for a recovery stayed open after their clients had gone](bug-new-calls-outlast-their-clients-in-a-recovery.md)
-- [Forks of parents on different hosts were not served in order](bug-new-forks-of-parents-on-different-hosts-have-no-order.md)
-- [Four slow exports or diffs held up every result on their host](bug-new-slow-errands-held-up-every-result.md)
-- [Gymnasium played the wrong task if two had one name](bug-new-gymnasium-confused-tasks-of-one-name.md)
-- [Gymnasium's async vector garbled text](bug-new-an-async-vector-garbled-text.md)
-- [Hosts trusted a lone member that `etcdctl` had restored, unless Coppice started it](bug-new-a-restored-etcd-of-ones-own-was-trusted.md)
-- [Hosts waited for ever for one that had gone for good](bug-new-hosts-waited-for-one-that-had-gone.md)
-- [Hosts whose folders had one name deposed each other](bug-new-hosts-with-one-folder-name-deposed-each-other.md)
-- [In machine version 2, siblings with a frozen agent parted if one moved](bug-new-a-move-forgot-a-stalled-agent.md)
-- [Many streams with deadlines stopped a host's journal](bug-new-many-deadlines-stopped-the-journal.md)
-- [On a replaced disk, new packs took the names of those in the backup](bug-new-a-new-disk-reused-pack-numbers.md)
-- [One flipped bit lost a result](bug-new-a-flipped-bit-lost-a-result.md)
-- [One large output lost a host's other results at an `exec`'s deadline](bug-new-a-large-output-lost-results-at-a-deadline.md)
-- [Python's `download` was killed if its pipe's reader stalled for 30 s](bug-new-a-download-into-a-full-pipe-was-killed.md)
-- [Python's `forward` stopped accepting after one failure](bug-new-forward-stopped-accepting.md)
-- [Results were dropped while their call was fetching others](bug-new-results-were-dropped-while-their-call-fetched-others.md)
-- [Some replays were not checked against memory and disks](bug-new-replays-that-are-not-checked.md)
-- [Stepped siblings parted if a read of a process was repeated](bug-new-a-repeated-read-parted-siblings.md)
-- [The MCP tool `set_link` left a link cut that it was told to make slow](bug-new-set-link-left-a-link-cut.md)
-- [The `firewall` task paid for a secret knock if the judge's reading was forged](bug-new-forged-reading-of-the-firewall.md)
-- [The `firewall` task paid nothing for a sound repair that used `hashlimit` or `string`](bug-new-the-judge-refused-honest-modules.md)
-- [The check of a fork of the past stalled that fork for ever](bug-new-a-check-of-the-past-stalled-its-fork.md)
-- [The check that members' clocks agree could not fail](bug-new-a-check-of-clocks-that-could-not-fail.md)
-- [The command line took `010` for 8, and an empty list of machines for all of them](bug-new-padded-numbers-and-empty-lists.md)
-- [The files of a folder in `/proc` arrived empty](bug-new-a-folder-of-proc-arrived-empty.md)
-- [The fuzzed host saw its folder go](bug-new-the-fuzzed-host-saw-its-folder-go.md)
-- [The judge gave up while a machine was booting](bug-new-the-judge-gave-up-during-a-boot.md)
-- [The late end of a streamed file undid a later write](bug-new-a-late-end-of-a-file-undid-a-later-write.md)
-- [The name of a planted bug was in the release](bug-new-a-planted-bugs-name-in-the-release.md)
-- [The package lacked the machine version that an upgrade from 2e434e9 needs](bug-new-the-package-lacked-a-machine-version.md)
-- [Two tasks were judged too soon](bug-new-the-judge-looked-too-soon.md)
-- [Uploading a folder replaced links to folders, and reset the modes of folders that existed](bug-new-upload-spoilt-existing-folders.md)
-- [Wrong answers about a guest's processes, sockets and files](bug-new-open-corners-of-processes-and-files.md)
-- [`Fleet.events()` missed changes made before its first iteration](bug-new-events-begin-at-the-first-iteration.md)
-- [`Process.lines()` left a carriage return on each line of a terminal](bug-new-a-terminals-lines-kept-a-return.md)
-- [`coppice cp` left out the link `./../a`](bug-new-cp-left-out-a-link-with-a-dot.md)
-- [`coppice cp` wrote outside its target, and made stepped siblings differ](bug-new-cp-left-its-target-and-parted-siblings.md)
-- [`coppice exec C all` lost a large output on clusters of 13 machines or more](bug-new-exec-all-lost-a-large-output.md)
-- [`coppice exec` took a word in brackets for a list](bug-new-exec-split-words-in-brackets.md)
-- [`coppice export` made a private folder readable, and did not follow links](bug-new-an-export-opened-a-private-folder.md)
-- [`coppice mcp --task` scored an outage as the model's failure, if the action's deadline came first](bug-new-an-outage-at-a-deadline-was-scored.md)
-- [`coppice up` failed instead of starting a host that had just exited](bug-new-up-misses-a-host-that-has-just-exited.md)
-- [`coppice up` waited for a member of etcd that hung](bug-new-up-waited-for-a-hung-member.md)
-- [`diff --files` passed over files whose time of change was old](bug-new-diff-trusted-times-of-change.md)
-- [`doctor` did not say whom starting hosts wait for](bug-new-doctor-did-not-say-whom-hosts-wait-for.md)
-- [`doctor` was content while a member of etcd had no vote](bug-new-doctor-overlooked-a-learner.md)
-- [`doctor` was content with a lone host that had lost its store](bug-new-doctor-overlooked-an-empty-store.md)
-- [`down` exited with 0 though it had made no checkpoint](bug-new-down-hid-a-missing-checkpoint.md)
-- [`download` said `NotFound` of a file that exists, and no folder came out of a rescue boot](bug-new-downloads-from-a-damaged-machine.md)
-- [`firewall` paid for a secret source port that was kept outside iptables](bug-new-a-secret-port-outside-iptables.md)
-- [`fork(at=SECONDS)` keeps an input that entered at the first retained instant](bug-new-a-time-at-the-start-of-the-past.md)
-- [`init-fleet` took addresses at which no member of etcd could run](bug-new-init-fleet-took-ipv6-addresses.md)
-- [`nohup coppice exec` killed its job](bug-new-nohup-killed-the-job.md)
-- [`os.fork()` could hang a Python client for ever](bug-new-a-fork-could-hang-a-client.md)
-- [`read` of a named pipe gave no bytes if its writer had yet to open it](bug-new-a-pipe-with-no-writer-read-as-empty.md)
-- [`up` and `down` in a copy of a folder acted on the original](bug-new-a-copy-of-a-folder-ran-the-original.md)
-- [`up` grew etcd from an old disk, and then erased the right one](bug-new-a-grown-etcd-erased-the-right-disk.md)
-- [`up` never started three members if one could not open its database](bug-new-one-bad-database-stopped-up.md)
-- [`up` went on with an etcd whose files had been deleted](bug-new-etcd-ran-on-deleted-files.md)
-- [`write` missed the file that its path names: mounts, links and a renamed home](bug-new-writes-that-missed-their-file.md)
-- [`wrong-key` paid for a bare power cycle](bug-new-a-power-cycle-undid-the-wrong-key.md)
+- [A Python client never went back to a host that had failed it](bugs/new-a-client-never-went-back.md)
+- [A `keep` that was refused had protected its winners](bugs/new-a-refused-keep-protected-its-winners.md)
+- [A checksum kept a host of an earlier release from joining again](bugs/new-a-checksum-kept-an-old-host-out.md)
+- [A clean stop ended an advance for good](bugs/new-a-clean-stop-ended-an-advance.md)
+- [A clean stop failed because its checkpoint found damage one pack at a time](bugs/new-a-stop-found-damage-a-pack-at-a-time.md)
+- [A client waited behind a replay that nobody had asked for](bugs/new-a-client-waited-behind-an-unasked-replay.md)
+- [A cluster that had lost a page was recovered from the same cut, again and again](bugs/new-a-lost-page-came-back-with-a-cached-cut.md)
+- [A cluster's share of etcd started afresh at each restart or move](bugs/new-a-share-of-etcd-started-afresh.md)
+- [A copy to a redirected stdout was written over](bugs/new-a-copy-to-stdout-was-written-over.md)
+- [A crash outside a cluster's turn blamed nobody, and could repeat for ever](bugs/new-crashes-that-blamed-nobody.md)
+- [A crowd of real clients evicted one another](bugs/new-a-crowd-of-clients-evicted-one-another.md)
+- [A deadline never came while one of the client's own pipes was stalled](bugs/new-a-local-pipe-outlasted-a-deadline.md)
+- [A diff met the same lost page for ever](bugs/new-diff-met-the-same-lost-page-for-ever.md)
+- [A drain succeeded while the only sound copy was on the drained disk](bugs/new-a-drain-left-an-unread-last-copy.md)
+- [A drain that an earlier release had only begun counted as finished](bugs/new-an-earlier-releases-drain-was-trusted.md)
+- [A fast writer overshot the ballast, and etcd stayed full](bugs/new-a-writer-overshoots-the-ballast.md)
+- [A file whose name is not UTF-8 cut an upload short, in silence](bugs/new-upload-cut-short.md)
+- [A flipped bit on one host stopped them all](bugs/new-a-flipped-bit-on-one-host-stopped-all.md)
+- [A folder's download padded a file with zeros if it shrank meanwhile](bugs/new-download-padded-with-zeros.md)
+- [A fork started from a cut that was lent before its parent's host crashed](bugs/new-a-fork-started-from-a-stale-loan.md)
+- [A fork that could never fit closed the fleet while another waited for one host](bugs/new-a-fork-that-could-never-fit-closed-the-fleet.md)
+- [A fork that was held up landed on a host whose drain had finished](bugs/new-a-held-up-fork-landed-on-a-drained-host.md)
+- [A forked worker that used the fleet crashed its trainer](bugs/new-a-forked-worker-crashed-its-trainer.md)
+- [A forward could pass its client's reset on as an orderly end](bugs/new-a-clients-reset-taken-for-an-end.md)
+- [A forward that stopped ended its clients' answers as if they were whole](bugs/new-a-stopped-forward-looks-like-an-end.md)
+- [A forward to a Unix socket was never reset at the guest's end](bugs/new-a-unix-socket-was-never-reset.md)
+- [A founder that came late changed the fleet's mark](bugs/new-a-late-founder-changed-the-fleets-mark.md)
+- [A group's command did not reach its last member until the others had ended](bugs/new-a-groups-last-share-was-held-back.md)
+- [A host answered for a lost one whose address it had taken](bugs/new-a-host-answered-for-the-one-whose-address-it-took.md)
+- [A host outlived its folder, and destroyed the next fleet's store](bugs/new-a-host-outlived-its-folder.md)
+- [A host that had just joined was not listed, and could not be forked to](bugs/new-a-new-host-is-not-listed.md)
+- [A host that held one renewal cost leases their clusters](bugs/new-a-stuck-renewal-lost-a-leases-clusters.md)
+- [A host that was cut off from etcd showed a stale tree, and its streams of events fell silent](bugs/new-a-cut-off-host-showed-a-stale-tree.md)
+- [A host that was started in another fleet erased its store](bugs/new-a-host-erased-its-store-in-another-fleet.md)
+- [A host whose drain had finished could still inherit clusters](bugs/new-a-drained-heir-adopted-clusters.md)
+- [A host whose folder began as a copy checked etcd in the original's name](bugs/new-a-copied-folder-checked-for-its-original.md)
+- [A large input entered a cluster after its pause had returned](bugs/new-a-large-input-entered-a-paused-cluster.md)
+- [A machine that crashed soon after its first boot lost its names](bugs/new-names-lost-in-an-early-crash.md)
+- [A member of etcd ended without a word](bugs/new-a-member-ended-without-a-word.md)
+- [A member that had another member's disk voted under that one's identity](bugs/new-a-member-voted-on-anothers-disk.md)
+- [A move made a clean stop fail](bugs/new-a-move-failed-a-clean-stop.md)
+- [A move off a full disk forgot a cluster's requests and output](bugs/new-a-move-borrowed-a-cut-without-results.md)
+- [A move or a recovery restarted an idle clock, and forgot a streaming task's deadline](bugs/new-a-new-owner-forgot-wall-timers.md)
+- [A new file from `Machine.write` was empty after its machine lost power](bugs/new-written-file-empty-after-a-crash.md)
+- [A pause missed a member that its group's advance had yet to reach](bugs/new-a-pause-missed-a-member-out-of-reach.md)
+- [A pause that was refused ended an advance](bugs/new-a-refused-pause-ended-an-advance.md)
+- [A paused cluster kept 4 MiB of branches in memory](bugs/new-branches-stayed-in-memory.md)
+- [A port of etcd that was edited left a dead voter](bugs/new-an-edited-port-left-a-dead-voter.md)
+- [A power cut undid a member's promotion](bugs/new-a-promotion-was-forgotten.md)
+- [A process that had exited was reported as killed, and lost the end of its output](bugs/new-an-exited-process-was-reported-killed.md)
+- [A prune made a clean stop fail](bugs/new-a-prune-failed-a-clean-stop.md)
+- [A refusal skipped its wait, and did not say why](bugs/new-a-refusal-skipped-its-wait-in-silence.md)
+- [A refused `set_link` healed the link](bugs/new-a-refused-set-link-healed.md)
+- [A refused drain said that every host was drained, when the others were down](bugs/new-a-refused-drain-overlooked-dead-hosts.md)
+- [A relay's second ask started tasks that the first had been refused](bugs/new-a-relays-second-ask-started-refused-tasks.md)
+- [A repeat of a pause ended an advance that began after it](bugs/new-a-repeated-pause-ended-a-later-advance.md)
+- [A replay in the background kept a client waiting for minutes](bugs/new-a-background-replay-kept-its-client-waiting.md)
+- [A replay of what had been collected said DATA_LOSS of a sound cluster](bugs/new-a-collected-past-was-data-loss.md)
+- [A replay revived a cancellation that had been forgotten](bugs/new-a-replay-revived-a-cancellation.md)
+- [A restart of a member spoilt a sound repair of `etcd-full`](bugs/new-a-power-cycle-spoilt-a-repair.md)
+- [A restarted host freed nothing while some cluster was lost](bugs/new-a-lost-cluster-kept-all-garbage.md)
+- [A server's reset passed for an orderly end if input was pending](bugs/new-reset-taken-for-an-end.md)
+- [A share of a group's advance waited for all the others](bugs/new-a-share-of-an-advance-waited-for-the-others.md)
+- [A short wait ended behind a fork that had died with its host](bugs/new-a-short-wait-ended-behind-a-dead-hosts-fork.md)
+- [A silent host cost a waiting fork its place](bugs/new-a-silent-host-cost-a-fork-its-place.md)
+- [A sound host that was killed often stayed away](bugs/new-a-sound-host-was-kept-away.md)
+- [A store that had started empty deleted the packs that were put back](bugs/new-an-empty-store-deleted-packs-put-back.md)
+- [A stuck mirror went unnoticed](bugs/new-a-stuck-mirror-was-missed.md)
+- [A task that was derived from a bundled one was refused](bugs/new-a-derived-task-was-refused.md)
+- [A torn write in etcd's log passed for damage](bugs/new-a-torn-write-passed-for-damage.md)
+- [A transfer that had finished missed its deadline, waiting for a digest](bugs/new-a-finished-transfer-missed-its-deadline.md)
+- [A write to `/proc/PID/root/...` replaced the machine's own file of that name](bugs/new-a-write-into-a-container-replaced-the-machines-file.md)
+- [A write to a `Process.twin` could be dropped, with no error](bugs/new-writes-to-a-twin-were-dropped.md)
+- [A write to a twin whose input was closed vanished](bugs/new-a-write-to-a-twin-was-dropped.md)
+- [After a replay, a process with two streams was granted other amounts than its siblings](bugs/new-a-replay-changed-a-later-grant.md)
+- [After etcd had grown, a running host still depended on its first member](bugs/new-a-running-host-knew-one-member-of-three.md)
+- [An advance that was disturbed in its last window succeeded short of its siblings' instant](bugs/new-an-advance-arrived-within-its-last-window.md)
+- [An earlier release's drain finished by itself, on one copy](bugs/new-an-earlier-drain-finished-on-one-copy.md)
+- [An empty name meant every machine](bugs/new-an-empty-name-meant-every-machine.md)
+- [An export into the current folder replaced that folder](bugs/new-an-export-replaced-the-current-folder.md)
+- [An heir did not count protected clusters against its budget](bugs/new-an-heir-overlooked-protected-clusters.md)
+- [An import took an export whose files had been emptied](bugs/new-an-import-took-emptied-files.md)
+- [An interrupted `Machine.start` left its process running, with no handle](bugs/new-interrupted-start-left-its-process.md)
+- [An interrupted `fork` left its group behind if another host had just died](bugs/new-an-interrupted-fork-asked-one-host.md)
+- [An upgraded host exited for good when an old host adopted its clusters](bugs/new-an-old-hosts-adoption-ended-an-upgraded-host.md)
+- [An upload of a folder ignored its deadline while it packed](bugs/new-packing-outlasted-a-deadline.md)
+- [Calls stayed with an owner that was cut off from etcd, and its heir killed their commands](bugs/new-calls-stayed-with-a-cut-off-owner.md)
+- [Calls that waited for a recovery stayed open after their clients had gone](bugs/new-calls-outlast-their-clients-in-a-recovery.md)
+- [Forks of parents on different hosts were not served in order](bugs/new-forks-of-parents-on-different-hosts-have-no-order.md)
+- [Four slow exports or diffs held up every result on their host](bugs/new-slow-errands-held-up-every-result.md)
+- [Gymnasium played the wrong task if two had one name](bugs/new-gymnasium-confused-tasks-of-one-name.md)
+- [Gymnasium's async vector garbled text](bugs/new-an-async-vector-garbled-text.md)
+- [Hosts trusted a lone member that `etcdctl` had restored, unless Coppice started it](bugs/new-a-restored-etcd-of-ones-own-was-trusted.md)
+- [Hosts waited for ever for one that had gone for good](bugs/new-hosts-waited-for-one-that-had-gone.md)
+- [Hosts whose folders had one name deposed each other](bugs/new-hosts-with-one-folder-name-deposed-each-other.md)
+- [In machine version 2, siblings with a frozen agent parted if one moved](bugs/new-a-move-forgot-a-stalled-agent.md)
+- [Many streams with deadlines stopped a host's journal](bugs/new-many-deadlines-stopped-the-journal.md)
+- [On a replaced disk, new packs took the names of those in the backup](bugs/new-a-new-disk-reused-pack-numbers.md)
+- [One flipped bit lost a result](bugs/new-a-flipped-bit-lost-a-result.md)
+- [One large output lost a host's other results at an `exec`'s deadline](bugs/new-a-large-output-lost-results-at-a-deadline.md)
+- [Python's `download` was killed if its pipe's reader stalled for 30 s](bugs/new-a-download-into-a-full-pipe-was-killed.md)
+- [Python's `forward` stopped accepting after one failure](bugs/new-forward-stopped-accepting.md)
+- [Results were dropped while their call was fetching others](bugs/new-results-were-dropped-while-their-call-fetched-others.md)
+- [Some replays were not checked against memory and disks](bugs/new-replays-that-are-not-checked.md)
+- [Stepped siblings parted if a read of a process was repeated](bugs/new-a-repeated-read-parted-siblings.md)
+- [The MCP tool `set_link` left a link cut that it was told to make slow](bugs/new-set-link-left-a-link-cut.md)
+- [The `firewall` task paid for a secret knock if the judge's reading was forged](bugs/new-forged-reading-of-the-firewall.md)
+- [The `firewall` task paid nothing for a sound repair that used `hashlimit` or `string`](bugs/new-the-judge-refused-honest-modules.md)
+- [The check of a fork of the past stalled that fork for ever](bugs/new-a-check-of-the-past-stalled-its-fork.md)
+- [The check that members' clocks agree could not fail](bugs/new-a-check-of-clocks-that-could-not-fail.md)
+- [The command line took `010` for 8, and an empty list of machines for all of them](bugs/new-padded-numbers-and-empty-lists.md)
+- [The files of a folder in `/proc` arrived empty](bugs/new-a-folder-of-proc-arrived-empty.md)
+- [The fuzzed host saw its folder go](bugs/new-the-fuzzed-host-saw-its-folder-go.md)
+- [The judge gave up while a machine was booting](bugs/new-the-judge-gave-up-during-a-boot.md)
+- [The late end of a streamed file undid a later write](bugs/new-a-late-end-of-a-file-undid-a-later-write.md)
+- [The name of a planted bug was in the release](bugs/new-a-planted-bugs-name-in-the-release.md)
+- [The package lacked the machine version that an upgrade from 2e434e9 needs](bugs/new-the-package-lacked-a-machine-version.md)
+- [Two tasks were judged too soon](bugs/new-the-judge-looked-too-soon.md)
+- [Uploading a folder replaced links to folders, and reset the modes of folders that existed](bugs/new-upload-spoilt-existing-folders.md)
+- [Wrong answers about a guest's processes, sockets and files](bugs/new-open-corners-of-processes-and-files.md)
+- [`Fleet.events()` missed changes made before its first iteration](bugs/new-events-begin-at-the-first-iteration.md)
+- [`Process.lines()` left a carriage return on each line of a terminal](bugs/new-a-terminals-lines-kept-a-return.md)
+- [`coppice cp` left out the link `./../a`](bugs/new-cp-left-out-a-link-with-a-dot.md)
+- [`coppice cp` wrote outside its target, and made stepped siblings differ](bugs/new-cp-left-its-target-and-parted-siblings.md)
+- [`coppice exec C all` lost a large output on clusters of 13 machines or more](bugs/new-exec-all-lost-a-large-output.md)
+- [`coppice exec` took a word in brackets for a list](bugs/new-exec-split-words-in-brackets.md)
+- [`coppice export` made a private folder readable, and did not follow links](bugs/new-an-export-opened-a-private-folder.md)
+- [`coppice mcp --task` scored an outage as the model's failure, if the action's deadline came first](bugs/new-an-outage-at-a-deadline-was-scored.md)
+- [`coppice up` failed instead of starting a host that had just exited](bugs/new-up-misses-a-host-that-has-just-exited.md)
+- [`coppice up` waited for a member of etcd that hung](bugs/new-up-waited-for-a-hung-member.md)
+- [`diff --files` passed over files whose time of change was old](bugs/new-diff-trusted-times-of-change.md)
+- [`doctor` did not say whom starting hosts wait for](bugs/new-doctor-did-not-say-whom-hosts-wait-for.md)
+- [`doctor` was content while a member of etcd had no vote](bugs/new-doctor-overlooked-a-learner.md)
+- [`doctor` was content with a lone host that had lost its store](bugs/new-doctor-overlooked-an-empty-store.md)
+- [`down` exited with 0 though it had made no checkpoint](bugs/new-down-hid-a-missing-checkpoint.md)
+- [`download` said `NotFound` of a file that exists, and no folder came out of a rescue boot](bugs/new-downloads-from-a-damaged-machine.md)
+- [`firewall` paid for a secret source port that was kept outside iptables](bugs/new-a-secret-port-outside-iptables.md)
+- [`fork(at=SECONDS)` keeps an input that entered at the first retained instant](bugs/new-a-time-at-the-start-of-the-past.md)
+- [`init-fleet` took addresses at which no member of etcd could run](bugs/new-init-fleet-took-ipv6-addresses.md)
+- [`nohup coppice exec` killed its job](bugs/new-nohup-killed-the-job.md)
+- [`os.fork()` could hang a Python client for ever](bugs/new-a-fork-could-hang-a-client.md)
+- [`read` of a named pipe gave no bytes if its writer had yet to open it](bugs/new-a-pipe-with-no-writer-read-as-empty.md)
+- [`up` and `down` in a copy of a folder acted on the original](bugs/new-a-copy-of-a-folder-ran-the-original.md)
+- [`up` grew etcd from an old disk, and then erased the right one](bugs/new-a-grown-etcd-erased-the-right-disk.md)
+- [`up` never started three members if one could not open its database](bugs/new-one-bad-database-stopped-up.md)
+- [`up` went on with an etcd whose files had been deleted](bugs/new-etcd-ran-on-deleted-files.md)
+- [`write` missed the file that its path names: mounts, links and a renamed home](bugs/new-writes-that-missed-their-file.md)
+- [`wrong-key` paid for a bare power cycle](bugs/new-a-power-cycle-undid-the-wrong-key.md)

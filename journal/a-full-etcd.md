@@ -54,8 +54,8 @@ etcd's gRPC API does not tell its quota. An option for each host could disagree 
 
 - Defragmenting stops a member for as long as it takes to copy its file. We have not timed that at 8 GiB.
 - An etcd that 2e434e9 filled with live inputs has no ballast. It may need a larger quota, once.
-- etcd checks its size only ten times a second, and a fast writer took it to 35 MiB. One that overshoots by more than the ballast needs an operator, which [now takes many writes at once](bug-new-a-writer-overshoots-the-ballast.md).
-- Forks and claims had no share. [They now do](bug-s10-claims-fill-etcd.md).
+- etcd checks its size only ten times a second, and a fast writer took it to 35 MiB. One that overshoots by more than the ballast needs an operator, which [now takes many writes at once](bugs/new-a-writer-overshoots-the-ballast.md).
+- Forks and claims had no share. [They now do](bugs/s10-claims-fill-etcd.md).
 
 ## Batches
 

@@ -103,4 +103,4 @@ the output of its parent's running commands on the loop, and a recovery parses a
 
 On a busy machine a hog's account sometimes loses part of its spilled bytes for good, in steps of 4 MiB. In 16 runs of `AHogIsSpilledAndItsNeighbourIsNot` at a load of 70, one lost 46 MiB of 512 and two lost 4 to 8, so that test can fail by chance.
 No page is lost, but the hog looks smaller than it is. We suspect that an evicted branch takes over the counts of children that a newer copy of it shares, and is then freed.
-Leaving the counts with any child that has another reference made it far worse: 26 of 36 runs lost 12 to 254 MiB. It was [mended later](bug-b01-account-loses-spilled-bytes.md), and the test's bound stands.
+Leaving the counts with any child that has another reference made it far worse: 26 of 36 runs lost 12 to 254 MiB. It was [mended later](bugs/b01-account-loses-spilled-bytes.md), and the test's bound stands.

@@ -42,7 +42,7 @@ so it gets an error that clients do not retry.
 
 The quarantine is one field of the cluster's settings in the journal, so restarts, failover, pruning and expiry needed
 no new code. A drain did, since it used to take a checkpoint first. The count of crashes was at first only in the daemon's memory,
-and [is now in a file](bug-new-crashes-that-blamed-nobody.md).
+and [is now in a file](bugs/new-crashes-that-blamed-nobody.md).
 
 A released cluster comes back paused. Recovery stops at the last instant that a client was shown, which is before the
 crash. So its state can be exported, or forked from before the fatal command, while the bug is still there.

@@ -4,7 +4,7 @@
 The cluster stops for 0.06 to 0.6 ms. Hashing before each answer would have added 24 ms to a command and 1,040 ms to the fork of a
 busy parent, and 8 and 230 ms with a faster hash. The price is that the last seconds before a crash are checked by registers alone.
 
-Since then, the results of commands and advances [do wait for a digest](bug-new-replays-that-are-not-checked.md). Forks still do not.
+Since then, the results of commands and advances [do wait for a digest](bugs/new-replays-that-are-not-checked.md). Forks still do not.
 
 ## The problem
 
@@ -66,10 +66,10 @@ writes 376 MiB and gets three digests, that comes to 0.4 of its 29 core-seconds.
 In the cluster's horizon record, which each command rewrites anyway. It needs no new key and no collection. An older host ignores the field,
 but keeps it while it moves the horizon on, until the next input. So the digest names its own position, and stays true wherever the horizon goes.
 A record without one is checked by its fingerprint, as before.
-A sibling on another host has its fork's digest in [a record of its own](bug-new-replays-that-are-not-checked.md).
+A sibling on another host has its fork's digest in [a record of its own](bugs/new-replays-that-are-not-checked.md).
 
 ## What it does not do
 
 - A crash within 5 s of an answer that is no such result, or within a minute in a cluster that is always in use, leaves that last stretch to the fingerprint.
 - A live cluster's digest is of a later instant than its last answer, so its replay is up to 5 s of guest time longer.
-- The journal keeps only the latest digest, so a fork of an earlier moment is checked [by running on](bug-new-replays-that-are-not-checked.md).
+- The journal keeps only the latest digest, so a fork of an earlier moment is checked [by running on](bugs/new-replays-that-are-not-checked.md).

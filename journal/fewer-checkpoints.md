@@ -27,7 +27,7 @@ the last cluster in use answered 19 to 29 s after `kill -9`. That is two to thre
 On a full host, the work to replay grows with the interval between saves, so there is nothing to gain there.
 
 Our first rule let that work reach 15 s for each core. It halved the daemon's time, from 26 to 13 s, and its one recovery took 38 s where the old rule's took 27. We dropped it.
-[The rule that we kept](../src/host/clusters/replay_debts.h) counts on half of the cores. It saves less often in two cases:
+[The rule that we kept](../src/host/recovery/checkpoint_policy.h) counts on half of the cores. It saves less often in two cases:
 
 - **The host is not full.** A replay may then take 15 s, and members that ran in parallel count once. No cluster is saved for its cost sooner than before.
 - **Nobody is using the cluster.** A replay ends at the last instant that a client was shown, so what a finished rollout or a waiting parent has run since is never replayed.

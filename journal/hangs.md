@@ -35,7 +35,7 @@ longer for a turn, but a turn still ends within 20 ms. A cluster that is stalled
 - **A slow disk.** The engine reaches disks only through the daemon, in one function, which marks the wait. Other threads
   that use no CPU meanwhile are excused too, since the waiting one may hold a lock. One that spins is not.
 - **A long job.** Hashing a large cut takes many seconds and has no natural steps, so for jobs any CPU time is progress.
-  The price is that a job that spins is found only [after minutes](bug-new-crashes-that-blamed-nobody.md).
+  The price is that a job that spins is found only [after minutes](bugs/new-crashes-that-blamed-nobody.md).
 - **A loop that waits for a disk**, as the kernel's state `D` shows. A new daemon would need the same disk, so this one only
   stops renewing its lease. That alone was not enough: with its log on a frozen file system, it still answered gRPC's pings, and
   a client went on waiting for it. So it restarts once others have adopted its clusters. That client was then answered after 25 s.

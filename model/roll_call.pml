@@ -1,4 +1,4 @@
-// Resuming etcd without a quorum (src/tree/standing.cc and local_etcd_supervise.cc).
+// Resuming etcd without a quorum (src/etcd_supervisor/standing.cc and local_etcd_supervise.cc).
 //
 // Raft, with one entry for each leader. Any member may stop, be slow or be unreachable at any time,
 // and a candidate or leader that is slow keeps the votes and acknowledgements that it has been sent.

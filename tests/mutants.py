@@ -59,7 +59,7 @@ MUTANTS = {
         "journal_test OnlyTheUnprotectedExpire",
     ),
     "grant-from-an-old-clock": Mutant(
-        "src/host/fleet/router.cc",
+        "src/host/rpc/router.cc",
         "ttl_us != 0 ? CatchUp()",
         "ttl_us == 1 ? CatchUp()",
         "test_fleet.py time_to_live_in_full",
@@ -156,13 +156,13 @@ MUTANTS = {
         "test_rl.py as_long_as_their_trainer",
     ),
     "believe-any-replay": Mutant(
-        "src/engine/pilot_replay.cc",
+        "src/engine/cluster_driver_replay.cc",
         "expected.fingerprint() == 0 ||",
         "expected.fingerprint() != 1 ||",
         "test_recovery.py a_replay_that_differs",
     ),
     "believe-any-pages": Mutant(
-        "src/host/clusters/page_digests.cc",
+        "src/host/recovery/page_digests.cc",
         "if (same_memory && same_disks)",
         "if (same_memory || same_disks)",
         "test_replay_checks.py a_wrong_byte",
@@ -193,7 +193,7 @@ MUTANTS = {
         "test_bad_input.py no_certificate",
     ),
     "any-client-is-a-host": Mutant(
-        "src/host/loop/rpc_server.cc",
+        "src/host/rpc/rpc_server.cc",
         "hosts_only ? call.forwarded_ :",
         "hosts_only ? true :",
         "test_fleet.py only_a_host_may",
@@ -205,7 +205,7 @@ MUTANTS = {
         "confinement_test NothingElse",
     ),
     "quarantine-late": Mutant(
-        "src/host/clusters/quarantine.cc",
+        "src/host/recovery/quarantine.cc",
         "&Crash::group_id) < kCrashes",
         "&Crash::group_id) < 2 * kCrashes",
         "test_quarantine.py only_the_culprit",
@@ -241,7 +241,7 @@ MUTANTS = {
         "test_upgrade.py until_the_last",
     ),
     "place-on-old-hosts": Mutant(
-        "src/host/fleet/seating.cc",
+        "src/host/placement/group_placer.cc",
         "if (!tree::CanRun(host, tree::MachineVersionOf(wish.like))) continue;",
         "",
         "test_upgrade.py never_placed",
@@ -267,13 +267,13 @@ MUTANTS = {
         "test_operations.py counted_once",
     ),
     "launch-with-old-settings": Mutant(
-        "src/host/clusters/residents.cc",
+        "src/host/recovery/cluster_table.cc",
         "Launch({&cluster, 1}, now.settings(),",
         "Launch({&cluster, 1}, (now.pruned() ? now : node).settings(),",
         "test_moves.py recorded_during_a_recovery",
     ),
     "wait-through-a-stall": Mutant(
-        "src/engine/tenant.cc",
+        "src/engine/cluster_task.cc",
         "|| (inputs_wait_ && held_up_);",
         "|| (inputs_wait_ && !inputs_wait_);",
         "budget_test LaggingClusterThatStalls",

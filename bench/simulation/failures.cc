@@ -4,11 +4,11 @@
 
 #include <algorithm>
 
-#include "host/clusters/replay_queue.h"
+#include "host/fleet/failover_targets.h"
 #include "host/fleet/failure_detector.h"
-#include "host/fleet/heirs.h"
-#include "host/fleet/placement.h"
 #include "host/fleet/standbys.h"
+#include "host/placement/placement.h"
+#include "host/recovery/replay_queue.h"
 #include "tree/keys.h"
 
 namespace coppice::simulation {
@@ -62,7 +62,7 @@ void Failures::Step() {
 
 std::set<std::string> Failures::BusyHosts(int asker) const {
   std::set<std::string> busy;
-  for (size_t i = 1; i <= std::min(Neighbours::kCount, fleet_.hosts.size() - 1); ++i) {
+  for (size_t i = 1; i <= std::min(PeerLoads::kCount, fleet_.hosts.size() - 1); ++i) {
     const Host& host = fleet_.hosts[(asker + i) % fleet_.hosts.size()];
     if (host.has_full_disk || Pressure(fleet_.ReportOf(host).load()) > 1) busy.insert(host.name);
   }
@@ -101,7 +101,7 @@ void Failures::SendStandbys(int sender) {
   }
   if (due.empty() || sendings.size() == Standbys::kMaxUnderWay) return;
 
-  Heirs heirs(fleet_.tree, host.name, Suspects(), BusyHosts(sender));
+  FailoverTargets heirs(fleet_.tree, host.name, Suspects(), BusyHosts(sender));
   for (const auto& [urgency, cluster] : due) {
     if (sendings.size() == Standbys::kMaxUnderWay) break;
     const tree::Node& node = *fleet_.tree.Find(cluster->id);
@@ -138,7 +138,7 @@ void Failures::Warn(Death& death) {
 void Failures::Adopt(Death& death) {
   const std::string& lost = fleet_.hosts[death.host].name;
   fleet_.Delete(keys::kAlive, lost);
-  Heirs heirs(fleet_.tree, lost, {}, BusyHosts(0));
+  FailoverTargets heirs(fleet_.tree, lost, {}, BusyHosts(0));
   std::vector<std::pair<Cluster*, int>> bequests;
   for (const tree::Node* node : OrphansInOrder(fleet_.tree, lost)) {
     const bool is_begun = death.warning && death.warning->heirs().contains(node->id());

@@ -6,7 +6,7 @@
 
 #include "base/units.h"
 #include "engine/pacer.h"
-#include "host/fleet/load_report.h"
+#include "host/placement/load_report.h"
 #include "tree/keys.h"
 
 namespace coppice::simulation {

@@ -3,8 +3,8 @@
 #include <absl/random/distributions.h>
 
 #include "base/units.h"
-#include "host/fleet/load_report.h"
-#include "host/fleet/neighbours.h"
+#include "host/placement/load_report.h"
+#include "host/placement/peer_loads.h"
 
 namespace coppice::simulation {
 namespace {
@@ -28,7 +28,7 @@ std::vector<int> Planners::Place(const Cluster& parent, uint32_t count) {
 
   Tally& tally = fleet_.tally;
   const auto began = std::chrono::steady_clock::now();
-  RoomSearch search(NewGroup(count), *this, fleet_.random);
+  CapacitySearch search(NewGroup(count), *this, fleet_.random);
   const bool found = search.Anywhere(Survey(parent), {}).ok();
   tally.planning_s += Seconds(std::chrono::steady_clock::now() - began).count();
 
@@ -60,7 +60,7 @@ void Planners::HearNeighbours() {
   std::erase_if(heard_[planner_],
                 [&](const auto& entry) { return Recall(entry.first, kReportLasts) == nullptr; });
   Call(planner_);
-  for (size_t i = 1; i <= std::min(Neighbours::kCount, heard_.size() - 1); ++i) {
+  for (size_t i = 1; i <= std::min(PeerLoads::kCount, heard_.size() - 1); ++i) {
     const int host = static_cast<int>((planner_ + i) % heard_.size());
     if (Recall(host, kNeighboursEvery) != nullptr) continue;
     Call(host);
@@ -75,12 +75,12 @@ const peer::LoadReport* Planners::Recall(int host, Seconds age) const {
   return is_recent ? &found->second.report : nullptr;
 }
 
-void Planners::Reserve(std::span<RoomSearch::Question> questions, RoomSearch::Duration) {
+void Planners::Reserve(std::span<CapacitySearch::Question> questions, CapacitySearch::Duration) {
   ++fleet_.tally.rounds;
   for (auto& [name, request, answer] : questions) {
     Host& host = fleet_.hosts[Fleet::NumberOf(name)];
     peer::LoadReport report = fleet_.ReportOf(host);
-    Applicants applicants = ApplicantsOf(request, request.clusters_size(), each_.cores());
+    AdmissionRequest applicants = ApplicantsOf(request, request.clusters_size(), each_.cores());
     Claim(*report.mutable_headroom(), applicants, host.reserved);
     if (request.has_ceiling()) {
       applicants.count =
@@ -97,14 +97,14 @@ void Planners::Reserve(std::span<RoomSearch::Question> questions, RoomSearch::Du
   }
 }
 
-const peer::Headroom* Planners::HeadroomOf(const std::string& name, RoomSearch::Duration age) {
+const peer::Headroom* Planners::HeadroomOf(const std::string& name, CapacitySearch::Duration age) {
   const peer::LoadReport* report = Recall(Fleet::NumberOf(name), age);
   const bool is_current =
       report != nullptr && report->headroom().machines() <= fleet_.tree.RunningOn(name).machines;
   return is_current ? &report->headroom() : nullptr;
 }
 
-absl::Status Planners::Refresh(std::span<const Candidate> hosts, RoomSearch::Duration age) {
+absl::Status Planners::Refresh(std::span<const Candidate> hosts, CapacitySearch::Duration age) {
   ++fleet_.tally.rounds;
   for (const Candidate& host : hosts) {
     if (HeadroomOf(host.name, age) == nullptr) Call(Fleet::NumberOf(host.name));
@@ -136,11 +136,11 @@ std::vector<Candidate> Planners::Survey(const Cluster& parent) const {
   return candidates;
 }
 
-RoomSearch::Group Planners::NewGroup(uint32_t count) const {
-  RoomSearch::Group group{.count = count,
-                          .new_id = [] { return "id"; },
-                          .packing = Packing::kSpread,
-                          .claimed_cores = each_.cores()};
+CapacitySearch::Group Planners::NewGroup(uint32_t count) const {
+  CapacitySearch::Group group{.count = count,
+                              .new_id = [] { return "id"; },
+                              .packing = Packing::kSpread,
+                              .claimed_cores = each_.cores()};
   *group.each.mutable_each() = each_;
   group.each.set_machines(kMachines);
   group.each.set_memory_bytes(20_GiB);
@@ -151,7 +151,7 @@ RoomSearch::Group Planners::NewGroup(uint32_t count) const {
 
 uint32_t Planners::RoomInFleet() const {
   uint32_t room = 0;
-  const Applicants many{UINT32_MAX, each_, each_.cores(), /*need_disk=*/true};
+  const AdmissionRequest many{UINT32_MAX, each_, each_.cores(), /*need_disk=*/true};
   for (const Host& host : fleet_.hosts) {
     if (host.is_up) room += CountAdmitted(fleet_.ReportOf(host).headroom(), many);
   }

@@ -1,13 +1,13 @@
 #pragma once
 
-#include "host/fleet/room_search.h"
+#include "host/placement/capacity_search.h"
 #include "simulation/fleet.h"
 
 namespace coppice::simulation {
 
-// Each host's part in placing forks, as Seating, Neighbours and Reservations play it, around the
-// daemon's RoomSearch, ShareOut and Admit. Calls take no time, so two planners never race.
-class Planners : private RoomSearch::Hosts {
+// Each host's part in placing forks, as GroupPlacer, Neighbours and Reservations play it, around
+// the daemon's CapacitySearch, ShareOut and Admit. Calls take no time, so two planners never race.
+class Planners : private CapacitySearch::Hosts {
  public:
   explicit Planners(Fleet& fleet);
 
@@ -20,15 +20,16 @@ class Planners : private RoomSearch::Hosts {
     peer::LoadReport report;
   };
 
-  void Reserve(std::span<RoomSearch::Question> questions, RoomSearch::Duration limit) override;
-  const peer::Headroom* HeadroomOf(const std::string& name, RoomSearch::Duration age) override;
-  absl::Status Refresh(std::span<const Candidate> hosts, RoomSearch::Duration age) override;
+  void Reserve(std::span<CapacitySearch::Question> questions,
+               CapacitySearch::Duration limit) override;
+  const peer::Headroom* HeadroomOf(const std::string& name, CapacitySearch::Duration age) override;
+  absl::Status Refresh(std::span<const Candidate> hosts, CapacitySearch::Duration age) override;
 
   void Call(int host);
   void HearNeighbours();
   const peer::LoadReport* Recall(int host, std::chrono::duration<double> age) const;
   std::vector<Candidate> Survey(const Cluster& parent) const;
-  RoomSearch::Group NewGroup(uint32_t count) const;
+  CapacitySearch::Group NewGroup(uint32_t count) const;
   uint32_t RoomInFleet() const;
 
   Fleet& fleet_;

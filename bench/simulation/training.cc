@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "host/clusters/checkpointer.h"
+#include "host/recovery/checkpointer.h"
 #include "tree/keys.h"
 
 namespace coppice::simulation {

@@ -9,7 +9,7 @@
 
 #include "base/temporary_folder.h"
 #include "coppice/v1/coppice.grpc.pb.h"
-#include "tree/local_etcd.h"
+#include "etcd_supervisor/local_etcd.h"
 
 namespace coppice {
 

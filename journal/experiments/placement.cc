@@ -5,10 +5,10 @@
 //
 //   c++ -std=c++20 -O2 -Isrc $(printf -- '-I%s ' build/generated/*)
 //   journal/experiments/placement.cc \
-//     src/host/fleet/placement.cc src/tree/tree.cc build/proto/lib{peer_api,tree_records}.a \
+//     src/host/placement/placement.cc src/tree/tree.cc build/proto/lib{peer_api,tree_records}.a \
 //     $(pkg-config --libs protobuf grpc++ spdlog absl_random_random) -o /tmp/placement
 
-#include "host/fleet/placement.h"
+#include "host/placement/placement.h"
 
 #include <absl/random/random.h>
 
@@ -95,7 +95,8 @@ void Simulate(Policy policy, double mean_clusters) {
           uint32_t taken = plan.counts[i];
           if (taken == 0) continue;
           if (policy == kChosen || policy == kMemoryOnly) {
-            taken = std::min(taken, Seats(view()[i].load, blind(group.each), plan.ceiling));
+            taken =
+                std::min(taken, GroupReservation(view()[i].load, blind(group.each), plan.ceiling));
           }
           Add(*hosts[i].load.mutable_demand(), group.each, taken);
           seen[i].load = view()[i].load;

@@ -14,7 +14,7 @@
 #include <list>
 #include <random>
 
-#include "host/fleet/placement.h"
+#include "host/placement/placement.h"
 
 using namespace coppice;
 

@@ -11,7 +11,7 @@
 #include <thread>
 
 #include "base/mutex.h"
-#include "host/loop/rpc_server.h"
+#include "host/rpc/rpc_server.h"
 
 namespace {
 

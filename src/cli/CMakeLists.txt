@@ -8,7 +8,7 @@ coppice_library(cli
           local_files.cc local_fleet.cc look_commands.cc mcp_command.cc operations_commands.cc
           old_hosts.cc output.cc past_commands.cc remote_task.cc signals.cc suggestions.cc
           task_commands.cc tree_commands.cc tree_drawing.cc unpack.cc
-  DEPS api base host tar tls tree CLI11::CLI11 absl::time nlohmann_json::nlohmann_json)
+  DEPS api base etcd_supervisor host tar tls tree CLI11::CLI11 absl::time nlohmann_json::nlohmann_json)
 target_compile_definitions(cli PRIVATE COPPICE_VERSION="${PROJECT_VERSION}")
 
 add_executable(coppice main.cc few_grpc_threads.cc steady_waits.cc)

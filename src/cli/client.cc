@@ -6,7 +6,7 @@
 #include "cli/local_fleet.h"
 #include "cli/old_hosts.h"
 #include "cli/signals.h"
-#include "host/loop/errors.h"
+#include "host/rpc/errors.h"
 #include "tls/credentials.h"
 #include "tree/journal.h"
 

@@ -7,8 +7,8 @@
 #include "base/file.h"
 #include "cli/command_line.h"
 #include "cli/local_fleet.h"
-#include "host/clusters/environment_cache.h"
-#include "host/loop/log.h"
+#include "host/blobs/environment_cache.h"
+#include "host/rpc/log.h"
 #include "host/run.h"
 
 namespace coppice::cli {

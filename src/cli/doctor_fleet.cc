@@ -8,11 +8,11 @@
 #include "base/units.h"
 #include "cli/doctor.h"
 #include "cli/local_fleet.h"
+#include "etcd_supervisor/roll_call.h"
 #include "tree/etcd.h"
 #include "tree/etcd_quota.h"
-#include "tree/roll_call.h"
+#include "tree/rollback_detector.h"
 #include "tree/space.h"
-#include "tree/witness.h"
 
 namespace coppice::cli {
 namespace {

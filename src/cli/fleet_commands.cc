@@ -217,7 +217,7 @@ struct Drain {
         "--undo", [this] { request.set_undo(true); }, "Let it take clusters again");
     // Gain: a drain can finish, and its host be removed, though that host has the only copy of
     // something. No figure was measured. Off because those clusters are then lost. Give it only for
-    // a disk that is gone for good (journal/bug-l05-drain-of-a-killed-host.md).
+    // a disk that is gone for good (journal/bugs/l05-drain-of-a-killed-host.md).
     app.add_flag_callback(
         "--accept-loss", [this] { request.set_accept_loss(true); },
         "Give up whatever no other host has a copy of");

@@ -17,7 +17,7 @@
 #include "host/run.h"
 #include "tree/etcd.h"
 #include "tree/keys.h"
-#include "tree/witness.h"
+#include "tree/rollback_detector.h"
 
 namespace coppice::cli {
 namespace {
@@ -56,7 +56,8 @@ bool HasStoppedCleanly(const fs::path& folder, const Daemon& host, pid_t pid) {
 
 // Hosts that joined from other folders tell through etcd whether a lone member has their writes.
 absl::Status AskOtherHosts(tree::Etcd& etcd, const std::vector<std::string>& own, bool trust_disk) {
-  ASSIGN_OR_RETURN(const auto reader, tree::Witness::Open({}, "", /*has_one_member=*/false));
+  ASSIGN_OR_RETURN(const auto reader,
+                   tree::RollbackDetector::Open({}, "", /*has_one_member=*/false));
   for (const auto end = std::chrono::steady_clock::now() + 10s;;) {
     ASSIGN_OR_RETURN(std::vector<std::string> awaited, tree::ListAwaitedHosts(etcd));
     std::erase_if(awaited, [&](const std::string& it) { return std::ranges::count(own, it) > 0; });
@@ -306,7 +307,7 @@ absl::Status LocalFleet::StartEtcd(std::span<tree::LocalEtcd> members,
     for (const Host& host : hosts_) {
       own.push_back(host.name);
       const fs::path file = folder_ / "hosts" / host.name / kWitness;
-      const auto witness = tree::Witness::Open(file, host.name, /*has_one_member=*/false);
+      const auto witness = tree::RollbackDetector::Open(file, host.name, /*has_one_member=*/false);
       if (!witness.ok()) continue;  // Its host will say why, and the others may need the members.
       const absl::Status verdict = (*witness)->Check(etcd);
       if (!tree::IsRollback(verdict)) RETURN_IF_ERROR(verdict);

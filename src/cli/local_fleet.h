@@ -8,8 +8,8 @@
 #include "base/status.h"
 #include "cli/endpoints.h"
 #include "cli/output.h"
+#include "etcd_supervisor/local_etcd.h"
 #include "tree/daemon.h"
-#include "tree/local_etcd.h"
 
 namespace coppice::cli {
 

@@ -8,8 +8,8 @@ pkg_check_modules(SECCOMP REQUIRED IMPORTED_TARGET libseccomp)
 add_library(engine_core STATIC
   blame.cc blob_client.cc budget.cc cold_page_scanner.cc compressor.cc confinement.cc engine.cc
   engine_clusters.cc
-  engine_cuts.cc event_window.cc meter.cc pacer.cc pilot.cc pilot_replay.cc privileges.cc recaller.cc recency.cc
-  reclaimer.cc scheduler.cc stalled_agents.cc tenant.cc thread_spreader.cc work_queue.cc)
+  engine_cuts.cc event_window.cc meter.cc pacer.cc cluster_driver.cc cluster_driver_replay.cc privileges.cc page_prefetcher.cc recency.cc
+  reclaimer.cc scheduler.cc stalled_agents.cc cluster_task.cc thread_spreader.cc work_queue.cc)
 target_link_libraries(engine_core PUBLIC engine cluster absl::any_invocable absl::flat_hash_set
                       absl::cleanup PkgConfig::SECCOMP)
 
@@ -26,7 +26,7 @@ add_dependencies(engine_testing coppice-engine)
 coppice_test(engine_test SOURCES engine_test.cc
              DEPS engine_testing restless_guest token_guest SANITIZED)
 coppice_test(engine_parts_test
-             SOURCES channel_test.cc event_window_test.cc pacer_test.cc pilot_test.cc scheduler_test.cc
+             SOURCES channel_test.cc event_window_test.cc pacer_test.cc cluster_driver_test.cc scheduler_test.cc
                      silent_agent_test.cc thread_spreader_test.cc
              DEPS engine_core cluster_testing errand_guest SANITIZED)
 coppice_test(confinement_test SOURCES confinement_test.cc DEPS engine_core engine_testing)

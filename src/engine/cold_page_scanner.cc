@@ -17,8 +17,8 @@ constexpr WallDuration kLongestInterval = seconds(40);
 
 }  // namespace
 
-ColdPageScanner::ColdPageScanner(Pager& pager, Budget& budget, Roster<Tenant>& tenants, Ages ages,
-                                 int threads)
+ColdPageScanner::ColdPageScanner(Pager& pager, Budget& budget, Roster<ClusterTask>& tenants,
+                                 Ages ages, int threads)
     : pager_(pager),
       budget_(budget),
       tenants_(tenants),
@@ -36,7 +36,7 @@ void ColdPageScanner::StartIfShort() {
   const Lock lock(mutex_);
   // One thread keeps up with steady growth. The others join in as the lead is used up.
   while (open_scans_ < threads_ && shortage_bytes() > lead_bytes() * open_scans_ / threads_) {
-    const std::shared_ptr<Tenant> chosen = ChooseCluster();
+    const std::shared_ptr<ClusterTask> chosen = ChooseCluster();
     if (!chosen) return;
     last_scans_[chosen->id()] = {WallClock::now(), chosen->reservation().allocated_bytes()};
     ++open_scans_;
@@ -47,12 +47,12 @@ void ColdPageScanner::StartIfShort() {
   }
 }
 
-std::shared_ptr<Tenant> ColdPageScanner::ChooseCluster() {
+std::shared_ptr<ClusterTask> ColdPageScanner::ChooseCluster() {
   const WallTime now = WallClock::now();
-  std::shared_ptr<Tenant> chosen;
+  std::shared_ptr<ClusterTask> chosen;
   uint64_t most_new_bytes = 0;
   absl::flat_hash_map<uint64_t, LastScan> of_living;
-  for (std::shared_ptr<Tenant>& tenant : tenants_.All()) {
+  for (std::shared_ptr<ClusterTask>& tenant : tenants_.All()) {
     uint64_t new_bytes = tenant->reservation().allocated_bytes();
     bool is_due = new_bytes >= kLeastNewBytes;
     if (const auto last = last_scans_.find(tenant->id()); last != last_scans_.end()) {
@@ -71,7 +71,7 @@ std::shared_ptr<Tenant> ColdPageScanner::ChooseCluster() {
 
 // The merge changes the clone's branches. So it misses the few pages whose branch the cluster has
 // copied meanwhile, which the next scan finds hashed already.
-void ColdPageScanner::Scan(const std::weak_ptr<Tenant>& cluster) {
+void ColdPageScanner::Scan(const std::weak_ptr<ClusterTask>& cluster) {
   const auto wanted = [&] { return !cluster.expired() && shortage_bytes() > -lead_bytes(); };
   const std::vector<PageTree> trees = ClonePagesIfAlive(cluster);
   // A page that cannot be fetched is for whoever needs it to report.

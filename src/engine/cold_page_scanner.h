@@ -3,8 +3,8 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "engine/budget.h"
+#include "engine/cluster_task.h"
 #include "engine/roster.h"
-#include "engine/tenant.h"
 #include "engine/work_queue.h"
 #include "pages/pager.h"
 
@@ -25,7 +25,8 @@ class ColdPageScanner {
     uint16_t compress_ticks;
   };
 
-  ColdPageScanner(Pager& pager, Budget& budget, Roster<Tenant>& tenants, Ages ages, int threads);
+  ColdPageScanner(Pager& pager, Budget& budget, Roster<ClusterTask>& tenants, Ages ages,
+                  int threads);
 
   // Starts what the budget calls for, and does not wait.
   void StartIfShort();
@@ -40,12 +41,12 @@ class ColdPageScanner {
 
   int64_t lead_bytes() const;
   int64_t shortage_bytes() const;
-  std::shared_ptr<Tenant> ChooseCluster() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void Scan(const std::weak_ptr<Tenant>& cluster);
+  std::shared_ptr<ClusterTask> ChooseCluster() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void Scan(const std::weak_ptr<ClusterTask>& cluster);
 
   Pager& pager_;
   Budget& budget_;
-  Roster<Tenant>& tenants_;
+  Roster<ClusterTask>& tenants_;
   const Ages ages_;
   const int threads_;
 

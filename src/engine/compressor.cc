@@ -17,7 +17,7 @@ size_t ForksBetween(const std::vector<AccountId>& left, const std::vector<Accoun
 
 }  // namespace
 
-Compressor::Compressor(Pager& pager, Budget& budget, Roster<Tenant>& tenants, Rest rest,
+Compressor::Compressor(Pager& pager, Budget& budget, Roster<ClusterTask>& tenants, Rest rest,
                        int threads)
     : pager_(pager),
       budget_(budget),
@@ -31,12 +31,12 @@ bool Compressor::IsBusy() {
   return !expected_bytes_.empty();
 }
 
-bool Compressor::IsAtRest(const Tenant& tenant) const {
+bool Compressor::IsAtRest(const ClusterTask& tenant) const {
   return WallClock::now() - tenant.resting_since() >= rest_.duration &&
          !tenant.IsActive(rest_.duration);
 }
 
-bool Compressor::IsPending(const Tenant& tenant) {
+bool Compressor::IsPending(const ClusterTask& tenant) {
   if (!IsAtRest(tenant)) return false;
   const WallTime since = tenant.resting_since();
   const Lock lock(mutex_);
@@ -68,7 +68,7 @@ void Compressor::StartIfShort() {
 // Those that have rested longest come first.
 std::vector<Compressor::Resting> Compressor::ListResting() {
   std::vector<Resting> resting;
-  for (std::shared_ptr<Tenant>& tenant : tenants_.All()) {
+  for (std::shared_ptr<ClusterTask>& tenant : tenants_.All()) {
     const WallTime since = tenant->resting_since();
     if (!IsAtRest(*tenant)) continue;
     resting.push_back({std::move(tenant), since});
@@ -90,9 +90,9 @@ std::vector<Compressor::Resting> Compressor::ListResting() {
 
 // Only one that is compressed already, since its copies are the bases. Among equals it is the one
 // that has rested longest, so that a group of siblings all choose the same.
-std::shared_ptr<Tenant> Compressor::NearestRelative(const Tenant& of,
-                                                    std::span<const Resting> resting) {
-  std::shared_ptr<Tenant> nearest;
+std::shared_ptr<ClusterTask> Compressor::NearestRelative(const ClusterTask& of,
+                                                         std::span<const Resting> resting) {
+  std::shared_ptr<ClusterTask> nearest;
   size_t least_forks = SIZE_MAX;
   for (const Resting& each : resting) {
     if (!each.compressed) continue;
@@ -102,7 +102,7 @@ std::shared_ptr<Tenant> Compressor::NearestRelative(const Tenant& of,
   return nearest;
 }
 
-void Compressor::Start(const Resting& chosen, const std::shared_ptr<Tenant>& relative) {
+void Compressor::Start(const Resting& chosen, const std::shared_ptr<ClusterTask>& relative) {
   const uint64_t id = chosen.tenant->id();
   const MemoryUse use = chosen.tenant->account().use();
   {
@@ -124,13 +124,14 @@ void Compressor::Start(const Resting& chosen, const std::shared_ptr<Tenant>& rel
 }
 
 // Returns false if it gave up because the cluster ran or went, or because room appeared.
-bool Compressor::Compress(const std::weak_ptr<Tenant>& cluster, WallTime since,
-                          const std::weak_ptr<Tenant>& relative) {
-  if (const std::shared_ptr<Tenant> alive = cluster.lock()) alive->HibernateIfIdle(rest_.duration);
+bool Compressor::Compress(const std::weak_ptr<ClusterTask>& cluster, WallTime since,
+                          const std::weak_ptr<ClusterTask>& relative) {
+  if (const std::shared_ptr<ClusterTask> alive = cluster.lock())
+    alive->HibernateIfIdle(rest_.duration);
   const std::vector<PageTree> trees = ClonePagesIfAlive(cluster);
   const std::vector<PageTree> similar = ClonePagesIfAlive(relative);
   Pager::Compression how = {.spared_ticks = rest_.spared_ticks, .wanted = [&] {
-                              const std::shared_ptr<Tenant> alive = cluster.lock();
+                              const std::shared_ptr<ClusterTask> alive = cluster.lock();
                               return alive && alive->resting_since() == since &&
                                      shortage_bytes() >
                                          -static_cast<int64_t>(budget_.limit_bytes()) / kLeadPart;
@@ -140,7 +141,7 @@ bool Compressor::Compress(const std::weak_ptr<Tenant>& cluster, WallTime since,
     // A page that cannot be fetched is for whoever needs it to report.
     if (absl::IsCancelled(pager_.Compress(trees[i], how))) return false;
   }
-  if (const std::shared_ptr<Tenant> alive = cluster.lock()) {
+  if (const std::shared_ptr<ClusterTask> alive = cluster.lock()) {
     alive->reservation().ShrinkWhileResting(alive->account().use().resident_bytes());
   }
   return true;

@@ -3,8 +3,8 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "engine/budget.h"
+#include "engine/cluster_task.h"
 #include "engine/roster.h"
-#include "engine/tenant.h"
 #include "engine/work_queue.h"
 #include "pages/pager.h"
 
@@ -22,35 +22,35 @@ class Compressor {
     uint16_t spared_ticks;  // As in Pager::Compression.
   };
 
-  Compressor(Pager& pager, Budget& budget, Roster<Tenant>& tenants, Rest rest, int threads);
+  Compressor(Pager& pager, Budget& budget, Roster<ClusterTask>& tenants, Rest rest, int threads);
 
   // Starts what the budget calls for, and does not wait. It goes on by itself while that lasts.
   void StartIfShort();
   bool IsBusy();
   // Whether the cluster is at rest, and has yet to be compressed in full.
-  bool IsPending(const Tenant& tenant);
+  bool IsPending(const ClusterTask& tenant);
   // Waits for what has been started.
   void Drain() { queue_.Drain(); }
 
  private:
   struct Resting {
-    std::shared_ptr<Tenant> tenant;
+    std::shared_ptr<ClusterTask> tenant;
     WallTime since;
     bool compressed = false;  // It has not run since it was last compressed.
   };
 
   int64_t shortage_bytes() const;
-  bool IsAtRest(const Tenant& tenant) const;
+  bool IsAtRest(const ClusterTask& tenant) const;
   std::vector<Resting> ListResting();
-  static std::shared_ptr<Tenant> NearestRelative(const Tenant& of,
-                                                 std::span<const Resting> resting);
-  void Start(const Resting& chosen, const std::shared_ptr<Tenant>& relative);
-  bool Compress(const std::weak_ptr<Tenant>& cluster, WallTime since,
-                const std::weak_ptr<Tenant>& relative);
+  static std::shared_ptr<ClusterTask> NearestRelative(const ClusterTask& of,
+                                                      std::span<const Resting> resting);
+  void Start(const Resting& chosen, const std::shared_ptr<ClusterTask>& relative);
+  bool Compress(const std::weak_ptr<ClusterTask>& cluster, WallTime since,
+                const std::weak_ptr<ClusterTask>& relative);
 
   Pager& pager_;
   Budget& budget_;
-  Roster<Tenant>& tenants_;
+  Roster<ClusterTask>& tenants_;
   const Rest rest_;
   const int threads_;
 

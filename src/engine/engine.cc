@@ -74,43 +74,46 @@ absl::Status Engine::Dispatch(engine::Request& request, Responder& responder) {
       return Now(responder, engine::Reply());
     case Request::kAdvance:
       return Visit(request.advance().cluster(), responder,
-                   [advance = request.advance()](Pilot& pilot, Responder responder) {
+                   [advance = request.advance()](ClusterDriver& pilot, Responder responder) {
                      pilot.Advance(advance, std::move(responder));
                    });
     case Request::kAttend:
       return Visit(request.attend().cluster(), responder,
-                   [attend = request.attend()](Pilot& pilot, Responder responder) {
+                   [attend = request.attend()](ClusterDriver& pilot, Responder responder) {
                      pilot.Attend(attend);
                      responder.Send(engine::Reply());
                    });
     case Request::kAwaitCommand:
       return Visit(request.await_command().cluster(), responder,
-                   [command = request.await_command()](Pilot& pilot, Responder responder) {
+                   [command = request.await_command()](ClusterDriver& pilot, Responder responder) {
                      pilot.AwaitCommand(command);
                      responder.Send(engine::Reply());
                    });
     case Request::kRestoreStalls:
-      return Visit(request.restore_stalls().cluster(), responder,
-                   [stalls = request.restore_stalls().stalls()](Pilot& pilot, Responder responder) {
-                     pilot.RestoreStalls(stalls);
-                     responder.Send(engine::Reply());
-                   });
+      return Visit(
+          request.restore_stalls().cluster(), responder,
+          [stalls = request.restore_stalls().stalls()](ClusterDriver& pilot, Responder responder) {
+            pilot.RestoreStalls(stalls);
+            responder.Send(engine::Reply());
+          });
     case Request::kReplay: {
       const uint64_t cluster = request.replay().cluster();
       return Visit(cluster, responder,
-                   [replay = std::move(*request.mutable_replay())](Pilot& pilot,
+                   [replay = std::move(*request.mutable_replay())](ClusterDriver& pilot,
                                                                    Responder responder) mutable {
                      pilot.Replay(std::move(replay), std::move(responder));
                    });
     }
     case Request::kReadConsole:
-      return Visit(request.read_console().cluster(), responder,
-                   [machine = request.read_console().machine()](Pilot& pilot, Responder responder) {
-                     responder.Send(pilot.ReadConsole(machine));
-                   });
+      return Visit(
+          request.read_console().cluster(), responder,
+          [machine = request.read_console().machine()](ClusterDriver& pilot, Responder responder) {
+            responder.Send(pilot.ReadConsole(machine));
+          });
     case Request::kReadLinks:
-      return Visit(request.read_links().cluster(), responder,
-                   [](Pilot& pilot, Responder responder) { responder.Send(pilot.ReadLinks()); });
+      return Visit(
+          request.read_links().cluster(), responder,
+          [](ClusterDriver& pilot, Responder responder) { responder.Send(pilot.ReadLinks()); });
     case Request::kWeigh:
       return Later(errands_, subject, responder,
                    [this, id = request.weigh().cluster()] { return Weigh(id); });
@@ -218,8 +221,8 @@ Engine::Reply Engine::ReadStatus(const engine::ReadStatus& request) {
 Engine::Reply Engine::Recount() {
   const Reclaimer::Halt no_reclaiming(reclaimer_);
   const auto no_recalling = recaller_.Halt();
-  absl::flat_hash_set<std::shared_ptr<Tenant>> held;
-  std::list<Tenant::Hold> holds;
+  absl::flat_hash_set<std::shared_ptr<ClusterTask>> held;
+  std::list<ClusterTask::Hold> holds;
   // A fork that was under way adds clusters, and one that was dropped may still have a thread in
   // it.
   while (tenants_.alive() > held.size()) {
@@ -239,7 +242,7 @@ Engine::Reply Engine::Recount() {
   const auto add = [&](const std::vector<const PageTree*>& more) {
     trees.insert(more.begin(), more.end());
   };
-  for (const Tenant::Hold& hold : holds) add(hold.pilot().trees());
+  for (const ClusterTask::Hold& hold : holds) add(hold.pilot().trees());
   for (const auto& cut : cuts_.All()) add(TreesOf(cut->cut));
   ASSIGN_OR_RETURN(const Recounted counts,
                    coppice::Recount(pool_, std::vector(trees.begin(), trees.end())));

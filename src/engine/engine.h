@@ -4,13 +4,13 @@
 
 #include "engine/budget.h"
 #include "engine/channel.h"
+#include "engine/cluster_task.h"
 #include "engine/held_cut.h"
 #include "engine/meter.h"
-#include "engine/recaller.h"
+#include "engine/page_prefetcher.h"
 #include "engine/reclaimer.h"
 #include "engine/roster.h"
 #include "engine/scheduler.h"
-#include "engine/tenant.h"
 #include "pages/pager.h"
 
 namespace coppice {
@@ -18,7 +18,7 @@ namespace coppice {
 // All of a host's clusters and cuts, and the answers to the requests of proto/coppice/engine.proto.
 //
 // The thread that reads requests does nothing that takes long. What needs a cluster goes to its
-// Tenant as a visit, and what walks a cut's pages goes to a WorkQueue.
+// ClusterTask as a visit, and what walks a cut's pages goes to a WorkQueue.
 //
 // It is never destroyed: the process ends instead, which frees a pool much faster.
 class Engine {
@@ -37,7 +37,7 @@ class Engine {
 
  private:
   using Reply = absl::StatusOr<engine::Reply>;
-  using Tenants = std::vector<std::shared_ptr<Tenant>>;
+  using Tenants = std::vector<std::shared_ptr<ClusterTask>>;
   using Ids = google::protobuf::RepeatedField<uint64_t>;
 
   absl::Status Dispatch(engine::Request& request, Responder& responder);
@@ -47,7 +47,7 @@ class Engine {
 
   // In engine_clusters.cc. Those that take a responder have moved it away if they return OK.
   absl::Status TakeCut(engine::TakeCut request, Responder& responder);
-  Reply CutAndStart(const engine::TakeCut& request, Tenant& parent, Pilot& pilot,
+  Reply CutAndStart(const engine::TakeCut& request, ClusterTask& parent, ClusterDriver& pilot,
                     Budget::Reservations reservations, WallTime asked);
   Reply SetAside(const engine::Reserve& request);
   Reply Start(const engine::Start& request);
@@ -59,7 +59,7 @@ class Engine {
   void Drop(const engine::Drop& request);
   Reply Weigh(uint64_t cluster);
   absl::Status Visit(uint64_t cluster, Responder& responder,
-                     absl::AnyInvocable<void(Pilot&, Responder)> visit);
+                     absl::AnyInvocable<void(ClusterDriver&, Responder)> visit);
   absl::StatusOr<Tenants> FindAll(const Ids& clusters) const;
 
   // In engine_cuts.cc. These run on a WorkQueue.
@@ -103,7 +103,7 @@ class Engine {
   WorkQueue checkpoints_{3, ThreadRole::kBackground};
   WorkQueue digests_{1, ThreadRole::kBackground};  // Apart, since a save may wait for a disk.
   WorkQueue recounts_{1, ThreadRole::kPrompt};
-  Roster<Tenant> tenants_{"cluster", reaper_};
+  Roster<ClusterTask> tenants_{"cluster", reaper_};
   Roster<const HeldCut> cuts_{"cut", reaper_};
 
   // Only the thread that reads requests touches these two.
@@ -111,7 +111,7 @@ class Engine {
   absl::flat_hash_map<uint64_t, Budget::Reservations> rooms_;
   Meter meter_;
   Reclaimer reclaimer_;
-  Recaller recaller_{pool_, pager_, budget_, scheduler_};
+  PagePrefetcher recaller_{pool_, pager_, budget_, scheduler_};
 };
 
 }  // namespace coppice

@@ -38,19 +38,20 @@ class ClockReadings {
 
 // Room is reserved first, so a fork that is refused never disturbs its parent.
 absl::Status Engine::TakeCut(engine::TakeCut request, Responder& responder) {
-  ASSIGN_OR_RETURN(const std::shared_ptr<Tenant> parent, tenants_.Find(request.cluster()));
+  ASSIGN_OR_RETURN(const std::shared_ptr<ClusterTask> parent, tenants_.Find(request.cluster()));
   if (request.cut() != 0) RETURN_IF_ERROR(cuts_.CheckUnused(request.cut()));
   ASSIGN_OR_RETURN(Budget::Reservations reservations, Reserve(request.start(), parent->need()));
   parent->Post([this, &parent = *parent, request = std::move(request),
                 reservations = std::move(reservations), responder = std::move(responder),
-                asked = WallClock::now()](Pilot& pilot) mutable {
+                asked = WallClock::now()](ClusterDriver& pilot) mutable {
     responder.Send(CutAndStart(request, parent, pilot, std::move(reservations), asked));
   });
   return absl::OkStatus();
 }
 
-Engine::Reply Engine::CutAndStart(const engine::TakeCut& request, Tenant& parent, Pilot& pilot,
-                                  Budget::Reservations reservations, WallTime asked) {
+Engine::Reply Engine::CutAndStart(const engine::TakeCut& request, ClusterTask& parent,
+                                  ClusterDriver& pilot, Budget::Reservations reservations,
+                                  WallTime asked) {
   ASSIGN_OR_RETURN(Cut cut, pilot.TakeCut());
   if (request.has_start()) CommitPlantedBugs(cut);
   const std::shared_ptr<const HeldCut> held = cuts_.Adopt(std::make_unique<HeldCut>(
@@ -129,13 +130,15 @@ absl::StatusOr<Budget::Reservations> Engine::Reserve(const engine::Start& reques
 
 void Engine::StartSiblings(const engine::Start& request, const std::shared_ptr<const HeldCut>& cut,
                            Budget::Reservations reservations) {
-  const Pilot::Timing timing{request.clock(), std::chrono::nanoseconds(request.idle_limit_ns())};
+  const ClusterDriver::Timing timing{request.clock(),
+                                     std::chrono::nanoseconds(request.idle_limit_ns())};
   for (int i = 0; i < request.clusters_size(); ++i) {
     const uint64_t id = request.clusters(i);
-    tenants_.Add(id, tenants_.Adopt(std::make_unique<Tenant>(
-                         id, cut, timing, std::move(reservations[i]),
-                         Tenant::Surroundings{scheduler_, channel_, code_cache_,
-                                              std::bind_front(&Recaller::Recall, &recaller_)})));
+    tenants_.Add(
+        id, tenants_.Adopt(std::make_unique<ClusterTask>(
+                id, cut, timing, std::move(reservations[i]),
+                ClusterTask::Surroundings{scheduler_, channel_, code_cache_,
+                                          std::bind_front(&PagePrefetcher::Recall, &recaller_)})));
   }
 }
 
@@ -153,7 +156,7 @@ absl::Status Engine::Control(const engine::Control& request, Responder& responde
   const auto readings = std::make_shared<ClockReadings>(tenants.size(), std::move(responder));
   for (size_t i = 0; i < tenants.size(); ++i) {
     tenants[i]->Post([readings, i, run = request.run(), idle = request.idle(),
-                      due = GuestTimeFromNs(request.due_instant_ns())](Pilot& pilot) {
+                      due = GuestTimeFromNs(request.due_instant_ns())](ClusterDriver& pilot) {
       pilot.Control(run);
       if (idle) pilot.IdleOut(WallClock::now());
       pilot.CatchUpWith(due, WallClock::now());
@@ -169,8 +172,9 @@ void Engine::Submit(engine::Submit request) {
   for (engine::Submit::Batch& batch : *request.mutable_batches()) {
     const auto tenant = tenants_.Find(batch.cluster());
     if (tenant.ok()) {
-      (*tenant)->Post(
-          [batch = std::move(batch)](Pilot& pilot) mutable { pilot.Submit(std::move(batch)); });
+      (*tenant)->Post([batch = std::move(batch)](ClusterDriver& pilot) mutable {
+        pilot.Submit(std::move(batch));
+      });
       continue;
     }
     engine::Report report;
@@ -185,7 +189,7 @@ void Engine::Submit(engine::Submit request) {
 void Engine::Drop(const engine::Drop& request) {
   for (const uint64_t id : request.clusters()) {
     rooms_.erase(id);
-    if (const std::shared_ptr<Tenant> tenant = tenants_.Remove(id)) {
+    if (const std::shared_ptr<ClusterTask> tenant = tenants_.Remove(id)) {
       tenant->Close();
       tenant->reservation().Release();
     }
@@ -194,11 +198,11 @@ void Engine::Drop(const engine::Drop& request) {
 }
 
 Engine::Reply Engine::Weigh(uint64_t cluster) {
-  ASSIGN_OR_RETURN(const std::shared_ptr<Tenant> tenant, tenants_.Find(cluster));
+  ASSIGN_OR_RETURN(const std::shared_ptr<ClusterTask> tenant, tenants_.Find(cluster));
   engine::Reply reply;
   std::vector<PageTree> clones;
   {
-    const Tenant::Hold hold(*tenant);
+    const ClusterTask::Hold hold(*tenant);
     reply.mutable_weight()->set_private_bytes(hold.pilot().PrivateBytes());
     clones = hold.pilot().ClonePages();
   }
@@ -210,18 +214,17 @@ Engine::Reply Engine::Weigh(uint64_t cluster) {
 }
 
 absl::Status Engine::Visit(uint64_t cluster, Responder& responder,
-                           absl::AnyInvocable<void(Pilot&, Responder)> visit) {
-  ASSIGN_OR_RETURN(const std::shared_ptr<Tenant> tenant, tenants_.Find(cluster));
-  tenant->Post([visit = std::move(visit), responder = std::move(responder)](Pilot& pilot) mutable {
-    visit(pilot, std::move(responder));
-  });
+                           absl::AnyInvocable<void(ClusterDriver&, Responder)> visit) {
+  ASSIGN_OR_RETURN(const std::shared_ptr<ClusterTask> tenant, tenants_.Find(cluster));
+  tenant->Post([visit = std::move(visit), responder = std::move(responder)](
+                   ClusterDriver& pilot) mutable { visit(pilot, std::move(responder)); });
   return absl::OkStatus();
 }
 
 absl::StatusOr<Engine::Tenants> Engine::FindAll(const Ids& clusters) const {
   Tenants tenants;
   for (const uint64_t id : clusters) {
-    ASSIGN_OR_RETURN(std::shared_ptr<Tenant> tenant, tenants_.Find(id));
+    ASSIGN_OR_RETURN(std::shared_ptr<ClusterTask> tenant, tenants_.Find(id));
     tenants.push_back(std::move(tenant));
   }
   return tenants;

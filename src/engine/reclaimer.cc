@@ -27,7 +27,7 @@ constexpr WallDuration kShortestRound = seconds(2);
 
 }  // namespace
 
-Reclaimer::Reclaimer(Pager& pager, Budget& budget, Meter& meter, Roster<Tenant>& tenants,
+Reclaimer::Reclaimer(Pager& pager, Budget& budget, Meter& meter, Roster<ClusterTask>& tenants,
                      Roster<const HeldCut>& cuts)
     : pager_(pager),
       budget_(budget),
@@ -68,8 +68,8 @@ void Reclaimer::Watch(const std::stop_token& stop) {
 
 void Reclaimer::ReadAccounts() {
   const Lock lock(working_);
-  const std::vector<std::shared_ptr<Tenant>> tenants = tenants_.All();
-  std::vector<Tenant*> active;
+  const std::vector<std::shared_ptr<ClusterTask>> tenants = tenants_.All();
+  std::vector<ClusterTask*> active;
   uint64_t largest_bytes = 0;
   for (const auto& tenant : tenants) {
     if (!tenant->IsActive(kInUse)) continue;
@@ -82,7 +82,7 @@ void Reclaimer::ReadAccounts() {
   std::vector<AccountId> heavy;
   uint64_t heavy_private_bytes = 0;
   uint64_t heavy_spilled_bytes = 0;
-  for (const Tenant* tenant : active) {
+  for (const ClusterTask* tenant : active) {
     const MemoryAccount& account = tenant->account();
     if (const MemoryUse use = account.use(); budget_.IsHeavy(use)) {
       heavy.push_back(account.pages().id());
@@ -240,7 +240,7 @@ void Reclaimer::NoteSpilled(uint64_t cluster, absl::Status outcome, bool wrote) 
 // no cluster at rest goes to disk before it has been compressed, which may make room enough.
 Reclaimer::Victim Reclaimer::ChooseCluster(From from) {
   Victim victim;
-  std::shared_ptr<Tenant> best;
+  std::shared_ptr<ClusterTask> best;
   {
     const Lock lock(spills_mutex_);
     uint64_t best_worth = 0;
@@ -267,9 +267,9 @@ Reclaimer::Victim Reclaimer::ChooseCluster(From from) {
     spilled_at_bytes_[victim.cluster] = best_allocated;
     being_spilled_.insert(victim.cluster);
   }
-  victim.trees = Tenant::Hold(*best).pilot().ClonePages();
+  victim.trees = ClusterTask::Hold(*best).pilot().ClonePages();
   if (budget_.IsHeavy(best->account().use())) {
-    victim.throttle = std::make_unique<Tenant::Throttle>(best);
+    victim.throttle = std::make_unique<ClusterTask::Throttle>(best);
   }
   return victim;
 }

@@ -6,11 +6,11 @@
 #include <thread>
 
 #include "engine/budget.h"
+#include "engine/cluster_task.h"
 #include "engine/cold_page_scanner.h"
 #include "engine/compressor.h"
 #include "engine/meter.h"
 #include "engine/roster.h"
-#include "engine/tenant.h"
 #include "engine/work_queue.h"
 #include "pages/pager.h"
 
@@ -30,7 +30,7 @@ class Reclaimer {
   // Pages age by this much at a time.
   static constexpr WallDuration kTick = std::chrono::milliseconds(100);
 
-  Reclaimer(Pager& pager, Budget& budget, Meter& meter, Roster<Tenant>& tenants,
+  Reclaimer(Pager& pager, Budget& budget, Meter& meter, Roster<ClusterTask>& tenants,
             Roster<const HeldCut>& cuts);
 
   // The reclaimer does not touch the pool while one of these exists.
@@ -53,7 +53,7 @@ class Reclaimer {
     std::weak_ptr<const void> owner;  // A cluster or cut. If it goes, so does the need to spill.
     uint64_t cluster = 0;
     uint64_t new_bytes = 0;
-    std::unique_ptr<Tenant::Throttle> throttle;  // If it is a heavy cluster.
+    std::unique_ptr<ClusterTask::Throttle> throttle;  // If it is a heavy cluster.
   };
 
   void Watch(const std::stop_token& stop);
@@ -75,7 +75,7 @@ class Reclaimer {
   Pager& pager_;
   Budget& budget_;
   Meter& meter_;
-  Roster<Tenant>& tenants_;
+  Roster<ClusterTask>& tenants_;
   Roster<const HeldCut>& cuts_;
   const int max_spills_;
 

@@ -8,9 +8,9 @@
 #include "host/api/api.h"
 #include "host/api/cancel.h"
 #include "host/api/tasks.h"
-#include "host/clusters/unloader.h"
+#include "host/blobs/holders.h"
 #include "host/fleet/stranded.h"
-#include "host/storage/holders.h"
+#include "host/recovery/unloader.h"
 
 namespace coppice {
 namespace {
@@ -168,8 +168,8 @@ void Host::AwaitCheckpoints() { const auto turn = last_checkpoints_.Take("stop")
 // Saving it brings back every page that the engine expects to find elsewhere.
 absl::Status Host::Recompute(const tree::ClusterId& id, const tree::Position& position,
                              const Replayer::StillWanted& still_wanted) {
-  const Storage::Hold hold = storage.TakeHold();
-  ASSIGN_OR_RETURN(const Waypoint cut,
+  const AsyncStore::Hold hold = storage.TakeHold();
+  ASSIGN_OR_RETURN(const LoadedCut cut,
                    replayer.Reach(std::shared_ptr(engine), {.cluster = id,
                                                             .until = position,
                                                             .still_wanted = still_wanted,
@@ -253,7 +253,7 @@ void Host::Keep(std::string name, WallClock::duration rest, std::function<absl::
 absl::Status Host::MeasureDisk() {
   const std::filesystem::path folder = options.dir / "store";
   std::error_code error;
-  Gauge::Disk disk{.collections = keeper.collections()};
+  LoadMonitor::Disk disk{.collections = keeper.collections()};
   disk_free_bytes = Blocking([&] {
     disk.free_bytes = storage.store().FreeBytes();
     return std::filesystem::space(folder, error).available;
@@ -295,7 +295,7 @@ absl::Status Host::SweepTasks() {
   for (const WaitingClients::Renewal& renewal : waiting_clients.Sweep()) Renew(renewal);
   const auto is_asked_for = std::bind_front(&WaitingClients::IsAskedFor, &waiting_clients);
   std::vector<Recorder::Delivery> cancels;
-  for (const ResidentPtr& cluster : residents.AllOpen()) {
+  for (const LoadedClusterPtr& cluster : residents.AllOpen()) {
     for (const auto& task : cluster->tasks().Sweep(is_asked_for)) {
       const std::string key = cluster->tasks().RequestOf(task->record);
       if (waiting_clients.Has(api::RequestIdOfTask(key))) continue;

@@ -4,24 +4,24 @@
 #include <memory>
 
 #include "host/api/event_log.h"
-#include "host/clusters/page_digests.h"
-#include "host/clusters/pauses.h"
-#include "host/clusters/waiting_clients.h"
-#include "host/fleet/arrivals.h"
+#include "host/blobs/environment_spreader.h"
+#include "host/cluster/waiting_clients.h"
 #include "host/fleet/failover.h"
 #include "host/fleet/failure_detector.h"
-#include "host/fleet/fork_queue.h"
+#include "host/fleet/migration_target.h"
+#include "host/fleet/preload_sender.h"
 #include "host/fleet/rebalancer.h"
-#include "host/fleet/seating.h"
 #include "host/fleet/standbys.h"
-#include "host/fleet/warmer.h"
-#include "host/loop/reply_memory.h"
-#include "host/loop/stream_slots.h"
 #include "host/operations/calls.h"
 #include "host/operations/cluster_series.h"
+#include "host/placement/fork_queue.h"
+#include "host/placement/group_placer.h"
+#include "host/recovery/page_digests.h"
+#include "host/recovery/pauses.h"
+#include "host/recovery/store_maintenance.h"
+#include "host/rpc/reply_memory.h"
+#include "host/rpc/stream_slots.h"
 #include "host/run.h"
-#include "host/storage/environment_spreader.h"
-#include "host/storage/store_keeper.h"
 
 namespace coppice {
 
@@ -46,37 +46,38 @@ class Host {
 
   tree::Journal& journal;
   Peers& peers;
-  Storage storage;
+  AsyncStore storage;
   // Replaced if it crashes, so keep a copy across a wait.
   std::shared_ptr<EngineLink> engine;
-  Copies copies{journal, peers, storage};
+  LocalReplicas copies{journal, peers, storage};
   Replicator replicator{journal, peers, storage, copies};
   EnvironmentSpreader spreader{journal, storage, copies};
-  Lender lender{journal, storage, engine, std::bind_front(&Checkpointer::BasesFor, &checkpointer)};
-  Preloads preloads{journal, peers, storage, options.memory_bytes};
-  Borrower borrower;
+  CutServer lender{journal, storage, engine,
+                   std::bind_front(&Checkpointer::BasesFor, &checkpointer)};
+  PreloadCache preloads{journal, peers, storage, options.memory_bytes};
+  CutFetcher borrower;
   Recorder recorder;
   Replayer replayer;
   Quarantine quarantine{journal, options.dir / "crashes"};
-  Residents residents;
+  ClusterTable residents;
   Checkpointer checkpointer;
   PageDigester digester{journal, residents};
   Environments environments;
-  StoreKeeper keeper;
+  StoreMaintenance keeper;
   Router router{journal, peers};
   Pauses pauses{journal, recorder, residents};
-  Gauge gauge{journal, residents, options.overcommit};
+  LoadMonitor gauge{journal, residents, options.overcommit};
   Reservations reservations{journal, engine, router, residents, gauge};
-  Neighbours neighbours{journal, peers};
-  Seating seating{journal, peers, router, gauge, neighbours, reservations};
+  PeerLoads neighbours{journal, peers};
+  GroupPlacer seating{journal, peers, router, gauge, neighbours, reservations};
   ForkQueue fork_queue{journal, peers};
   Standbys standbys{journal,  storage,   replicator,   lender,
                     recorder, residents, checkpointer, neighbours};
-  Warmer warmer{journal, peers, lender, residents, gauge, seating, options.warm_hosts};
-  Arrivals arrivals{journal, engine, router, replayer, residents, gauge, reservations};
-  Mover mover{journal, peers, recorder, replayer, residents, gauge, seating, standbys};
+  PreloadSender warmer{journal, peers, lender, residents, gauge, seating, options.warm_hosts};
+  MigrationTarget arrivals{journal, engine, router, replayer, residents, gauge, reservations};
+  MigrationSource mover{journal, peers, recorder, replayer, residents, gauge, seating, standbys};
   Rebalancer rebalancer{journal, peers, gauge, neighbours, mover};
-  Speculation speculation{journal, peers, replayer, residents, engine};
+  SpeculativeReplay speculation{journal, peers, replayer, residents, engine};
   FailureDetector failure_detector{journal, peers, neighbours, speculation};
   Failover failover{journal, peers, seating, speculation};
   EventLog events{journal.revision()};
@@ -87,8 +88,8 @@ class Host {
   uint64_t engine_exits = 0;
   uint64_t disk_free_bytes = 0;  // As of a moment ago, since asking may block.
 
-  Turns requests;  // By request id.
-  Turns streams;   // By task and direction.
+  KeyedMutex requests;  // By request id.
+  KeyedMutex streams;   // By task and direction.
   WaitingClients waiting_clients;
   ReplyMemory reply_memory{options.memory_bytes};
   // For the replies that it passes on or gathers. Whoever has room here waits for room in other
@@ -98,10 +99,10 @@ class Host {
   // Each of these holds a spare thread and some memory for long, and the journal needs threads too.
   StreamSlots exports{8};
   StreamSlots creates{16};
-  Slots large_imports{1};
-  Slots pages{4};
+  Semaphore large_imports{1};
+  Semaphore pages{4};
   // So many share a transaction. The rest wait here, where they hold no thread that a fork needs.
-  Slots chores{32};  // Prunes and updates.
+  Semaphore chores{32};  // Prunes and updates.
 
  private:
   void OnChange(const std::optional<tree::Node>& before, const std::optional<tree::Node>& after);
@@ -119,7 +120,7 @@ class Host {
 
   WallClock::time_point engine_started_;
   bool stopping_ = false;
-  Turns last_checkpoints_;
+  KeyedMutex last_checkpoints_;
 };
 
 }  // namespace coppice

@@ -3,8 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "base/file.h"
-#include "host/loop/loop.h"
-#include "host/restart.h"
+#include "host/rpc/loop.h"
+#include "host/rpc/restart.h"
 #include "store/disk_calls.h"
 
 namespace coppice {

@@ -13,16 +13,16 @@
 #include "base/thread_role.h"
 #include "base/units.h"
 #include "host/api/api.h"
-#include "host/loop/errors.h"
 #include "host/loop_watchdog.h"
 #include "host/operations/site.h"
-#include "host/restart.h"
+#include "host/rpc/errors.h"
+#include "host/rpc/restart.h"
 #include "host/short_lives.h"
 #include "machine/version.h"
 #include "tree/etcd.h"
 #include "tree/fleet_id.h"
 #include "tree/keys.h"
-#include "tree/witness.h"
+#include "tree/rollback_detector.h"
 
 namespace coppice {
 namespace {
@@ -149,7 +149,7 @@ void AwaitOtherHosts(const HostOptions& options, const Credentials& credentials,
                      const sigset_t& stop_signals) {
   if (options.etcd.size() != 1) return;
   const auto witness =
-      tree::Witness::Open(options.dir / kWitness, options.name, /*has_one_member=*/true);
+      tree::RollbackDetector::Open(options.dir / kWitness, options.name, /*has_one_member=*/true);
   if (!witness.ok()) return;
   tree::Etcd etcd(options.etcd, credentials);
   for (absl::Status last;;) {

@@ -29,7 +29,7 @@ class Store final : public BlobStore {
     // No blob of the packs that are found in the folder is collected until UnpinFoundPacks.
     // Gain: a pack that is missing at the start cannot make sound ones look like garbage. No figure
     // was measured. Off because the caller must decide when to unpin. Turn it on for a store that
-    // outlives its process, as every host does (journal/bug-l10-pack-unseen-at-start.md).
+    // outlives its process, as every host does (journal/bugs/l10-pack-unseen-at-start.md).
     bool pin_found_packs = false;
     // If set, a file that records which numbers packs may have had. Without it, a new pack can take
     // the name of one that is missing, which then cannot be put back.

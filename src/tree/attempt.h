@@ -14,7 +14,7 @@
 //   way. Without one, the attempt counts as sent when it arrived;
 // - if it would give a cluster a command or a fault after one that another client may have sent
 //   later. The tree does not show those, so the cluster's owner decides
-//   (host/clusters/input_order.h).
+//   (host/cluster/input_order.h).
 //
 // A void attempt ends as Unavailable, so a client that does still wait sends the request again.
 

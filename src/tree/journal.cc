@@ -10,11 +10,11 @@
 #include "tree/keys.h"
 #include "tree/periodic.h"
 #include "tree/plans.h"
-#include "tree/recipe.h"
 #include "tree/registration.h"
+#include "tree/replay_plan.h"
+#include "tree/rollback_detector.h"
 #include "tree/space_keeper.h"
 #include "tree/ticker.h"
-#include "tree/witness.h"
 
 namespace coppice::tree {
 
@@ -84,8 +84,8 @@ struct Journal::Parts {
   }
 
   absl::Status Start() {
-    ASSIGN_OR_RETURN(witness, Witness::Open(options.witness_file, name(),
-                                            /*has_one_member=*/options.etcd.size() == 1));
+    ASSIGN_OR_RETURN(witness, RollbackDetector::Open(options.witness_file, name(),
+                                                     /*has_one_member=*/options.etcd.size() == 1));
     absl::Status verdict = witness->Check(etcd);
     if (IsRollback(verdict)) return verdict;
     RETURN_IF_ERROR(MakeRoomToRegister());  // A check may need room too.
@@ -224,7 +224,7 @@ struct Journal::Parts {
 
   // Commits `plan` for as many of the bequests as fit in a transaction, until none is left.
   template <typename Plan>
-  absl::Status CommitInBatches(std::span<const Bequest> bequests, Plan plan) {
+  absl::Status CommitInBatches(std::span<const Reassignment> bequests, Plan plan) {
     do {
       size_t count = 0;
       RETURN_IF_ERROR(Commit([&](Planner planner) {
@@ -255,7 +255,7 @@ struct Journal::Parts {
   const JournalOptions options;
   Etcd etcd;
   SpaceKeeper space;
-  std::unique_ptr<Witness> witness;
+  std::unique_ptr<RollbackDetector> witness;
   std::unique_ptr<Registration> registration;
   std::unique_ptr<Mirror> mirror;
   std::optional<InputLogs> logs;
@@ -511,15 +511,15 @@ absl::StatusOr<Position> Journal::RecordedHorizon(const ClusterId& id) {
   return parts_->Patiently([&] { return ReadHorizon(parts_->etcd, node); });
 }
 
-absl::StatusOr<Recipe> Journal::RecipeFor(const ClusterId& id, std::optional<Position> until,
-                                          const std::set<std::string>& damaged) {
+absl::StatusOr<ReplayPlan> Journal::RecipeFor(const ClusterId& id, std::optional<Position> until,
+                                              const std::set<std::string>& damaged) {
   // An input may be missing because it is still queued, or because the collector has seen a
   // checkpoint that we have not. An empty change to the tree cures both.
   for (int attempts_left = 5;; --attempts_left) {
     Position end;
     ASSIGN_OR_RETURN(end, until ? *until : Horizon(id));
-    auto recipe = parts_->Patiently([&]() -> absl::StatusOr<Recipe> {
-      ASSIGN_OR_RETURN(Recipe found,
+    auto recipe = parts_->Patiently([&]() -> absl::StatusOr<ReplayPlan> {
+      ASSIGN_OR_RETURN(ReplayPlan found,
                        Read([&](const Tree& tree) { return Outline(tree, id, end, damaged); }));
       RETURN_IF_ERROR(FetchInputs(parts_->etcd, found));
       RETURN_IF_ERROR(FetchDigests(parts_->etcd, found));
@@ -593,12 +593,13 @@ absl::Status Journal::RemoveHost(const std::string& name, const std::string& req
   return parts_->Commit(plan, Company::kAlone, attempt);
 }
 
-absl::Status Journal::Adopt(const std::string& from_host, std::span<const Bequest> bequests) {
+absl::Status Journal::Adopt(const std::string& from_host, std::span<const Reassignment> bequests) {
   return parts_->CommitInBatches(
       bequests, [&](Planner planner, auto batch) { return planner.Adopt(from_host, batch); });
 }
 
-absl::Status Journal::MoveStranded(const std::string& from_host, std::span<const Bequest> moves) {
+absl::Status Journal::MoveStranded(const std::string& from_host,
+                                   std::span<const Reassignment> moves) {
   return parts_->CommitInBatches(
       moves, [&](Planner planner, auto batch) { return planner.MoveStranded(from_host, batch); });
 }

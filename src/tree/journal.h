@@ -101,7 +101,7 @@ struct InputClaim {
   bool counts_pauses = false;        // Whether to fill in Group::pause_counts.
 };
 
-struct Bequest {
+struct Reassignment {
   ClusterId id;
   std::string heir;
 };
@@ -112,7 +112,7 @@ struct OriginDigest {
 };
 
 // How to rebuild a cluster: load the checkpoint, and play each segment in turn.
-struct Recipe {
+struct ReplayPlan {
   struct Segment {
     ClusterId cluster;
     std::vector<Input> inputs;
@@ -145,7 +145,7 @@ class Journal {
  public:
   // Registers the host under a new epoch, which deposes any earlier process of that name, and
   // loads the tree. Clusters that the name owned are still its own. DataLoss or
-  // FailedPrecondition if etcd has lost writes (see Witness).
+  // FailedPrecondition if etcd has lost writes (see RollbackDetector).
   static absl::StatusOr<std::unique_ptr<Journal>> Open(const JournalOptions& options);
   ~Journal();  // Gives up the lease. Call Sync first to keep what was appended.
 
@@ -245,8 +245,8 @@ class Journal {
   // Reads inputs from etcd. `until`, if given, is an earlier point of the cluster's history that is
   // still kept, such as a child's origin. It goes round checkpoints whose manifests are
   // `damaged`. DataLoss if one of those, or a forgotten one, was the only way.
-  absl::StatusOr<Recipe> RecipeFor(const ClusterId& id, std::optional<Position> until = {},
-                                   const std::set<std::string>& damaged = {});
+  absl::StatusOr<ReplayPlan> RecipeFor(const ClusterId& id, std::optional<Position> until = {},
+                                       const std::set<std::string>& damaged = {});
 
   // Reads from etcd the inputs from `first` up to `end` that led to a cluster of any host. If some
   // have been collected, it gives only those after the last of these.
@@ -271,10 +271,10 @@ class Journal {
   // Deposes a host whose lease has lapsed, and gives its clusters to others. If they need several
   // transactions, those before a failure stand.
   // FailedPrecondition if the host is alive, or if someone else was first.
-  absl::Status Adopt(const std::string& from_host, std::span<const Bequest> bequests);
+  absl::Status Adopt(const std::string& from_host, std::span<const Reassignment> bequests);
   // Takes clusters from a living host that cannot run them, and so has nothing of theirs to lose.
   // FailedPrecondition if it can run one, or no longer owns it.
-  absl::Status MoveStranded(const std::string& from_host, std::span<const Bequest> moves);
+  absl::Status MoveStranded(const std::string& from_host, std::span<const Reassignment> moves);
   // Gives clusters to another host, after making their queued inputs durable. Stop them first.
   absl::Status HandOver(std::span<const ClusterId> ids, const std::string& to_host);
   absl::Status SetDrained(const std::string& host, bool drained, const Attempt& attempt = {});

@@ -4,9 +4,9 @@
 #include <thread>
 
 #include "base/temporary_folder.h"
+#include "etcd_supervisor/local_etcd.h"
 #include "tree/etcd.h"
 #include "tree/journal.h"
-#include "tree/local_etcd.h"
 
 namespace coppice::tree {
 
@@ -96,9 +96,9 @@ class JournalFixture {
   }
 
   // Stands in for a cluster's state: a checkpoint's manifest, and then each input's payload.
-  static std::string Play(const Recipe& recipe) {
+  static std::string Play(const ReplayPlan& recipe) {
     std::string state = recipe.checkpoint.manifest();
-    for (const Recipe::Segment& segment : recipe.segments) {
+    for (const ReplayPlan::Segment& segment : recipe.segments) {
       for (const Input& input : segment.inputs) state += " " + input.payload();
     }
     return state;

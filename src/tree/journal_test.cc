@@ -103,7 +103,7 @@ TEST_F(JournalTest, ARecipeFollowsTheLineageToTheHorizon) {
   Ok(journal->Sync());
   Reopen(Options("a"));
 
-  const Recipe recipe = Ok(journal->RecipeFor(grandchild));
+  const ReplayPlan recipe = Ok(journal->RecipeFor(grandchild));
   EXPECT_EQ(Play(recipe), "root a b c");
   EXPECT_EQ(recipe.segments.back().end.SerializeAsString(), seen.SerializeAsString());
   EXPECT_EQ(Play(Ok(journal->RecipeFor(root, At(10, 1)))), "root a");
@@ -135,8 +135,8 @@ TEST_F(JournalTest, ARecipeHasTheLatestDigestOfEachCluster) {
   Reopen(Options("a"));
 
   std::vector<std::string> found;
-  const Recipe recipe = Ok(journal->RecipeFor(grandchild));
-  for (const Recipe::Segment& segment : recipe.segments) {
+  const ReplayPlan recipe = Ok(journal->RecipeFor(grandchild));
+  for (const ReplayPlan::Segment& segment : recipe.segments) {
     found.push_back(segment.digest.value_or(PagesDigest()).memory());
   }
   EXPECT_EQ(found, (std::vector<std::string>{"root's", "", "later"}));

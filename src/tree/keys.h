@@ -36,7 +36,8 @@ inline constexpr char kChanged[] = "coppice/tree/changed";
 inline constexpr char kGuard[] = "coppice/tree/guard";
 // Written and compared whenever a host is drained, or that is undone.
 inline constexpr char kDrains[] = "coppice/tree/drains";
-// The host that last made a change that matters, and those that found this etcd old (see Witness).
+// The host that last made a change that matters, and those that found this etcd old (see
+// RollbackDetector).
 inline constexpr char kSigner[] = "coppice/tree/signer";
 inline constexpr std::string_view kRollbacks = "coppice/tree/rollback/";
 // While records of an earlier build may lack checksums, the key to go on from (checksum_upgrade.h).

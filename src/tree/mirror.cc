@@ -16,7 +16,7 @@ using namespace std::chrono_literals;
 
 constexpr auto kRetryEvery = 50ms;
 
-absl::StatusOr<std::unique_ptr<Mirror>> Mirror::Open(Etcd& etcd, Witness& witness,
+absl::StatusOr<std::unique_ptr<Mirror>> Mirror::Open(Etcd& etcd, RollbackDetector& witness,
                                                      OnChange on_change, OnGap on_gap) {
   std::unique_ptr<Mirror> mirror(new Mirror(etcd, witness));
   RETURN_IF_ERROR(mirror->Load());

@@ -8,8 +8,8 @@
 #include "base/mutex.h"
 #include "tree/backlog.h"
 #include "tree/etcd.h"
+#include "tree/rollback_detector.h"
 #include "tree/tree.h"
-#include "tree/witness.h"
 
 namespace coppice::tree {
 
@@ -25,7 +25,7 @@ class Mirror {
 
   // Loads the tree. `on_change` is called for later changes, in order and with no lock held.
   // `on_gap` is as in JournalOptions.
-  static absl::StatusOr<std::unique_ptr<Mirror>> Open(Etcd& etcd, Witness& witness,
+  static absl::StatusOr<std::unique_ptr<Mirror>> Open(Etcd& etcd, RollbackDetector& witness,
                                                       OnChange on_change, OnGap on_gap);
 
   Mutex& mutex() const { return mutex_; }
@@ -47,7 +47,7 @@ class Mirror {
   absl::StatusOr<int64_t> CatchUp();
 
  private:
-  Mirror(Etcd& etcd, Witness& witness) : etcd_(etcd), witness_(witness) {}
+  Mirror(Etcd& etcd, RollbackDetector& witness) : etcd_(etcd), witness_(witness) {}
   void Run(const std::stop_token& stop);
   absl::Status Reconnect(bool& can_resume);
   absl::Status Load();
@@ -57,7 +57,7 @@ class Mirror {
   void NoteHealth(const absl::Status& status);
 
   Etcd& etcd_;
-  Witness& witness_;
+  RollbackDetector& witness_;
   OnChange on_change_;
   OnGap on_gap_;
   std::vector<NodeChange> unannounced_;  // Only the thread touches it.

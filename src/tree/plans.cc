@@ -344,7 +344,7 @@ void Planner::ForgetCheckpoint(const std::string& manifest) {
   }
 }
 
-absl::Status Planner::Adopt(const std::string& from_host, std::span<const Bequest> bequests) {
+absl::Status Planner::Adopt(const std::string& from_host, std::span<const Reassignment> bequests) {
   const auto lost = tree.hosts().find(from_host);
   // A fork that was planned before a host was removed may have given it clusters since.
   const bool is_known = lost != tree.hosts().end();
@@ -370,7 +370,8 @@ absl::Status Planner::Adopt(const std::string& from_host, std::span<const Beques
   return absl::OkStatus();
 }
 
-absl::Status Planner::MoveStranded(const std::string& from_host, std::span<const Bequest> moves) {
+absl::Status Planner::MoveStranded(const std::string& from_host,
+                                   std::span<const Reassignment> moves) {
   // A process that could run them would have had to register first.
   const std::string key = keys::Of(keys::kHosts, from_host);
   writes.expected[key] = tree.RevisionOf(key);

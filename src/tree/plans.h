@@ -52,8 +52,8 @@ struct Planner {
   void RecordOrigins(std::span<const OriginDigest> origins);
   void ForgetCheckpoint(const std::string& manifest);
 
-  absl::Status Adopt(const std::string& from_host, std::span<const Bequest> bequests);
-  absl::Status MoveStranded(const std::string& from_host, std::span<const Bequest> moves);
+  absl::Status Adopt(const std::string& from_host, std::span<const Reassignment> bequests);
+  absl::Status MoveStranded(const std::string& from_host, std::span<const Reassignment> moves);
   absl::Status HandOver(std::span<const ClusterId> ids, const std::string& to_host);
   absl::Status SetDrained(const std::string& name, bool drained);
   absl::Status FinishDrain(const std::string& name, int64_t drain_revision);

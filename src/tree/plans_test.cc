@@ -38,7 +38,7 @@ TEST_F(SeveralOwners, APruneTakesAllOrNone) {
 }
 
 TEST_F(SeveralOwners, ALivingHostLosesNoClusterThatItCanRun) {
-  const std::vector<Bequest> moves = {{Split(Create())[1], journal->host().name()}};
+  const std::vector<Reassignment> moves = {{Split(Create())[1], journal->host().name()}};
   EXPECT_TRUE(absl::IsFailedPrecondition(journal->MoveStranded("b", moves)));
   EXPECT_EQ(Ok(journal->Get(moves[0].id)).owner(), "b");
 }

@@ -119,8 +119,9 @@ class Writer::Packer {
   bool bars_urgent_ = false;
 };
 
-Writer::Writer(Etcd& etcd, Mirror& mirror, InputLogs& logs, Witness& witness, const Host& host,
-               std::chrono::milliseconds patience, std::function<void()> on_deposed)
+Writer::Writer(Etcd& etcd, Mirror& mirror, InputLogs& logs, RollbackDetector& witness,
+               const Host& host, std::chrono::milliseconds patience,
+               std::function<void()> on_deposed)
     : etcd_(etcd),
       mirror_(mirror),
       logs_(logs),

@@ -41,7 +41,7 @@ class Writer {
     kAlone,        // No other plan is in its transaction.
   };
 
-  Writer(Etcd& etcd, Mirror& mirror, InputLogs& logs, Witness& witness, const Host& host,
+  Writer(Etcd& etcd, Mirror& mirror, InputLogs& logs, RollbackDetector& witness, const Host& host,
          std::chrono::milliseconds patience, std::function<void()> on_deposed);
   ~Writer();
 
@@ -97,7 +97,7 @@ class Writer {
   Etcd& etcd_;
   Mirror& mirror_;
   InputLogs& logs_;
-  Witness& witness_;
+  RollbackDetector& witness_;
   const uint64_t epoch_;
   const std::string host_;
   const std::string fence_key_;

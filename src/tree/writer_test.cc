@@ -196,7 +196,7 @@ TEST_F(LeaseTest, AnHeirThatWasDrainedSinceItWasChosenInheritsNothing) {
 }
 
 TEST_F(LeaseTest, AnAdoptionMayHaveMoreBytesThanATransaction) {
-  std::vector<Bequest> bequests;
+  std::vector<Reassignment> bequests;
   for (int fork = 0; fork < 4; ++fork) {
     ForkRequest request = Request(root, 128);
     for (int i = 0; i < 250; ++i) (*request.settings.mutable_labels())[std::to_string(i)] = "x";
@@ -206,7 +206,7 @@ TEST_F(LeaseTest, AnAdoptionMayHaveMoreBytesThanATransaction) {
   journal.reset();
   const auto heir = Open("b");
   Ok(heir->Adopt("a", bequests));
-  for (const Bequest& bequest : bequests) ASSERT_EQ(Ok(heir->Get(bequest.id)).owner(), "b");
+  for (const Reassignment& bequest : bequests) ASSERT_EQ(Ok(heir->Get(bequest.id)).owner(), "b");
 }
 
 TEST_F(WriterTest, ACollectionMayHaveMoreRangesOfOneClusterThanATransaction) {

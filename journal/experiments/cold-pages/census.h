@@ -7,13 +7,13 @@
 #include <map>
 
 #include "engine/budget.h"
+#include "engine/cluster_task.h"
 #include "engine/roster.h"
-#include "engine/tenant.h"
 #include "pages/blob.h"
 
 namespace coppice {
 
-inline void PrintCensus(Roster<Tenant>& tenants, Budget& budget, uint16_t tick) {
+inline void PrintCensus(Roster<ClusterTask>& tenants, Budget& budget, uint16_t tick) {
   struct Use {
     int cluster;
     bool disk;
@@ -22,7 +22,7 @@ inline void PrintCensus(Roster<Tenant>& tenants, Budget& budget, uint16_t tick) 
   const Budget::Usage usage = budget.usage();
   std::vector<std::vector<PageTree>> clusters;
   for (const auto& each : tenants.All())
-    clusters.push_back(Tenant::Hold(*each).pilot().ClonePages());
+    clusters.push_back(ClusterTask::Hold(*each).pilot().ClonePages());
   if (clusters.empty()) return;
   Pool& pool = clusters[0][0].pool();
   const uint64_t frames = pool.frame_count();

@@ -2,7 +2,7 @@
 
 namespace coppice::api {
 
-v1::Activity ActivityOf(const Gauge& gauge, const Resident& cluster,
+v1::Activity ActivityOf(const LoadMonitor& gauge, const LoadedCluster& cluster,
                         const engine::ClusterStatus& status) {
   v1::Activity activity;
   activity.set_cluster(cluster.id());
@@ -22,7 +22,7 @@ v1::Activity ActivityOf(const Gauge& gauge, const Resident& cluster,
   return activity;
 }
 
-void AddWeight(Resident& cluster, v1::Activity& activity) {
+void AddWeight(LoadedCluster& cluster, v1::Activity& activity) {
   engine::Request request;
   request.mutable_weigh()->set_cluster(cluster.engine_id());
   const absl::StatusOr<engine::Reply> reply = cluster.Call(std::move(request));

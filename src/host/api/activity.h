@@ -1,15 +1,15 @@
 #pragma once
 
 #include "coppice/v1/coppice.pb.h"
-#include "host/clusters/resident.h"
-#include "host/fleet/gauge.h"
+#include "host/cluster/loaded_cluster.h"
+#include "host/placement/load_monitor.h"
 
 namespace coppice::api {
 
-v1::Activity ActivityOf(const Gauge& gauge, const Resident& cluster,
+v1::Activity ActivityOf(const LoadMonitor& gauge, const LoadedCluster& cluster,
                         const engine::ClusterStatus& status);
 
 // This walks the cluster's pages, and holds it up meanwhile.
-void AddWeight(Resident& cluster, v1::Activity& activity);
+void AddWeight(LoadedCluster& cluster, v1::Activity& activity);
 
 }  // namespace coppice::api

@@ -10,7 +10,7 @@
 #include "host/api/group_calls.h"
 #include "host/api/request_ids.h"
 #include "host/api/views.h"
-#include "host/loop/errors.h"
+#include "host/rpc/errors.h"
 
 namespace coppice::api {
 namespace {
@@ -30,14 +30,14 @@ int64_t CountPausesSince(const Host& host, const v1::AdvanceRequest& request,
   return static_cast<int64_t>(now - request.pause_counts().at(id));
 }
 
-absl::Status ReadWindowIfUnknown(const ResidentPtr& cluster) {
+absl::Status ReadWindowIfUnknown(const LoadedClusterPtr& cluster) {
   if (cluster->window_ns() != 0) return absl::OkStatus();
   return Control({&cluster, 1}, engine::Control::RUN_UNCHANGED);
 }
 
 // The instant at which an undisturbed advance stops. A cluster that is stopped between the end of
 // the duration and this has not arrived, since its siblings run on.
-uint64_t EndOfAdvanceNs(const Resident& cluster, uint64_t from_ns, uint64_t duration_ns) {
+uint64_t EndOfAdvanceNs(const LoadedCluster& cluster, uint64_t from_ns, uint64_t duration_ns) {
   if (duration_ns == 0) return from_ns;
   const uint64_t window_ns = std::max<uint64_t>(cluster.window_ns(), 1);
   return (from_ns + duration_ns + window_ns - 1) / window_ns * window_ns;
@@ -53,7 +53,7 @@ absl::StatusOr<std::vector<absl::Status>> GiveMarks(Host& host, const OwnersPart
   std::vector<Recorder::Delivery> marks;
   std::vector<size_t> marked;
   for (size_t i = 0; i < part.clusters().size(); ++i) {
-    const ResidentPtr& cluster = part.clusters()[i];
+    const LoadedClusterPtr& cluster = part.clusters()[i];
     if (FindCancellation(*cluster, id) != nullptr) continue;
     if (cluster->tasks().FindRequest(id) == nullptr && IsPaused(host, cluster->id())) {
       // If it has left, it takes no mark either.
@@ -77,7 +77,7 @@ Cancellation ByPause() {
 
 // Returns early, with no error, if the request is cancelled, its deadline passes, its client goes
 // or it is `to_be_repeated`. Aborted if the cluster is paused.
-absl::Status RunUntil(Resident& cluster, uint64_t until_ns, const std::string& request_id,
+absl::Status RunUntil(LoadedCluster& cluster, uint64_t until_ns, const std::string& request_id,
                       const Deadline& deadline, const bool& to_be_repeated, Call& call) {
   engine::Request request;
   request.mutable_advance()->set_cluster(cluster.engine_id());
@@ -106,7 +106,7 @@ absl::Status RunUntil(Resident& cluster, uint64_t until_ns, const std::string& r
 }
 
 // The same, but a pause ends it only if that is recorded. It goes on after one that is refused.
-absl::Status RunUnlessPaused(Host& host, const ResidentPtr& cluster, uint64_t until_ns,
+absl::Status RunUnlessPaused(Host& host, const LoadedClusterPtr& cluster, uint64_t until_ns,
                              const v1::AdvanceRequest& request, const Deadline& deadline,
                              const bool& to_be_repeated, Call& call) {
   const std::string& request_id = request.request_id();
@@ -140,7 +140,7 @@ absl::Status RunUnlessPaused(Host& host, const ResidentPtr& cluster, uint64_t un
   }
 }
 
-absl::Status AdvanceFromMark(Host& host, const ResidentPtr& cluster,
+absl::Status AdvanceFromMark(Host& host, const LoadedClusterPtr& cluster,
                              const v1::AdvanceRequest& request, const bool& to_be_repeated,
                              Call& call) {
   RETURN_IF_ERROR(ReadWindowIfUnknown(cluster));
@@ -204,7 +204,7 @@ absl::StatusOr<v1::AdvanceReply> Advance(Host& host, const v1::AdvanceRequest& s
     if (!outcomes[i].ok()) return;
     outcomes[i] = AdvanceFromMark(host, part.clusters()[i], request, to_be_repeated, call);
     if (!IsOutage(outcomes[i]) || std::exchange(to_be_repeated, true)) return;
-    for (const ResidentPtr& other : part.clusters()) other->changed().Notify();
+    for (const LoadedClusterPtr& other : part.clusters()) other->changed().Notify();
   });
   // Before Conclude, which passes over that member if it has been pruned since.
   if (to_be_repeated) return *std::ranges::find_if(outcomes, IsOutage);
@@ -220,9 +220,9 @@ absl::Status EndAdvances(Host& host, std::span<const tree::ClusterId> ids, int64
   std::vector<tree::ClusterId> paused;
   std::ranges::copy_if(ids, std::back_inserter(paused), std::bind_front(IsPaused, std::cref(host)));
   ASSIGN_OR_RETURN(const auto opened, host.residents.GetEach(paused, call.still_wanted()));
-  std::vector<ResidentPtr> clusters;
+  std::vector<LoadedClusterPtr> clusters;
   paused.clear();
-  for (const absl::StatusOr<ResidentPtr>& cluster : opened) {
+  for (const absl::StatusOr<LoadedClusterPtr>& cluster : opened) {
     if (!cluster.ok()) continue;
     RETURN_IF_ERROR(LeaveOpen(ReadWindowIfUnknown(*cluster)));
     if ((*cluster)->AdvancesBefore(revision).empty()) continue;
@@ -233,8 +233,8 @@ absl::Status EndAdvances(Host& host, std::span<const tree::ClusterId> ids, int64
   // An advance may have begun, or gone on, since the pause was prepared.
   RETURN_IF_ERROR(host.pauses.Prepare(paused, /*paused=*/true));
 
-  std::map<std::string, std::vector<ResidentPtr>> unfinished;  // By request.
-  for (const ResidentPtr& cluster : clusters) {
+  std::map<std::string, std::vector<LoadedClusterPtr>> unfinished;  // By request.
+  for (const LoadedClusterPtr& cluster : clusters) {
     for (const std::string& id : cluster->AdvancesBefore(revision)) {
       unfinished[id].push_back(cluster);
     }

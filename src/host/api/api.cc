@@ -4,9 +4,9 @@
 
 #include "host/api/refusals.h"
 #include "host/api/request_ids.h"
-#include "host/loop/patience.h"
 #include "host/operations/site.h"
 #include "host/operations/standard_services.h"
+#include "host/rpc/patience.h"
 
 namespace coppice::api {
 namespace {
@@ -196,7 +196,7 @@ absl::StatusOr<peer::Preloaded> Preload(Host& host, const peer::PreloadRequest& 
 
 void ServeStorage(Host& host, RpcServer& server) {
   using Service = RpcServer::PeerService;
-  server.ServeOffLoop(&Service::RequestFetch, std::bind_front(&Lender::Fetch, &host.lender));
+  server.ServeOffLoop(&Service::RequestFetch, std::bind_front(&CutServer::Fetch, &host.lender));
   server.Serve(&Service::RequestBorrow,
                [&host](const peer::CutName& name, Call&) { return host.lender.Borrow(name); });
   server.Serve(&Service::RequestForecast,

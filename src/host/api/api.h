@@ -1,7 +1,7 @@
 #pragma once
 
 #include "host/host.h"
-#include "host/loop/rpc_server.h"
+#include "host/rpc/rpc_server.h"
 
 // The calls of proto/coppice/v1/coppice.proto and peer.proto. Each runs in a fiber of its own.
 // Those that need a cluster's owner expect to be on it: api.cc and scatter.cc see to that.
@@ -99,7 +99,7 @@ absl::Status Capture(Host& host, const v1::CaptureRequest& request,
 // parting.cc and guest_files.cc. In this order, they fill in a reply that has its `files`.
 struct Compared {
   tree::ClusterId id;
-  Waypoint cut;
+  LoadedCut cut;
 };
 absl::Status CompareHistories(Host& host, std::span<const Compared, 2> pair, v1::DiffReply& reply);
 absl::Status CompareGuestFiles(Host& host, std::span<const Compared, 2> pair, v1::DiffReply& reply,

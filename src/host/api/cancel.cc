@@ -7,8 +7,8 @@
 #include "host/api/request_ids.h"
 #include "host/api/tasks.h"
 #include "host/api/views.h"
-#include "host/loop/errors.h"
-#include "host/loop/patience.h"
+#include "host/rpc/errors.h"
+#include "host/rpc/patience.h"
 
 namespace coppice::api {
 namespace {
@@ -35,11 +35,11 @@ Cancellation Deadline::cancellation() const {
   return cancellation;
 }
 
-absl::Status CancelWork(Host& host, std::span<const ResidentPtr> clusters,
+absl::Status CancelWork(Host& host, std::span<const LoadedClusterPtr> clusters,
                         const std::string& request_id, const Cancellation& cancellation) {
   std::vector<Recorder::Delivery> deliveries;
   const auto turn = host.requests.Take(request_id);
-  for (const ResidentPtr& cluster : clusters) {
+  for (const LoadedClusterPtr& cluster : clusters) {
     const std::vector<TaskPtr> tasks = TasksOf(*cluster, request_id);
     if (tasks.empty()) {
       Input& mark = deliveries.emplace_back(cluster, TaskLog::CancellationKey(request_id)).input;
@@ -61,7 +61,7 @@ absl::Status CancelWork(Host& host, std::span<const ResidentPtr> clusters,
   return absl::OkStatus();
 }
 
-void CancelAtDeadline(Host& host, const ResidentPtr& cluster, const std::string& request_id,
+void CancelAtDeadline(Host& host, const LoadedClusterPtr& cluster, const std::string& request_id,
                       const Deadline& deadline) {
   // Held weakly, since a task that someone holds never counts as abandoned.
   std::vector<std::weak_ptr<TaskLog::Task>> watched;
@@ -88,17 +88,17 @@ void CancelAtDeadline(Host& host, const ResidentPtr& cluster, const std::string&
   });
 }
 
-absl::Status KeepStreamDeadline(Resident& cluster, const TaskRecord& task,
+absl::Status KeepStreamDeadline(LoadedCluster& cluster, const TaskRecord& task,
                                 const Deadline& deadline) {
   if (!deadline.is_set()) return absl::OkStatus();
-  const Resident::StreamDeadline fresh{deadline.cancellation().allowed_us(), deadline.at()};
-  Resident::StreamDeadline& kept =
+  const LoadedCluster::StreamDeadline fresh{deadline.cancellation().allowed_us(), deadline.at()};
+  LoadedCluster::StreamDeadline& kept =
       cluster.stream_deadlines().try_emplace({task.machine(), task.command()}, fresh).first->second;
   if (fresh.at < kept.at) kept = fresh;
   return cluster.RecordTimers();
 }
 
-absl::Status TendStreamDeadlines(Host& host, const ResidentPtr& cluster) {
+absl::Status TendStreamDeadlines(Host& host, const LoadedClusterPtr& cluster) {
   if (cluster->stream_deadlines().empty()) return absl::OkStatus();
   std::erase_if(cluster->stream_deadlines(), [&](const auto& entry) {
     const TaskPtr task = cluster->tasks().FindTask(entry.first.first, entry.first.second);
@@ -113,7 +113,7 @@ absl::Status TendStreamDeadlines(Host& host, const ResidentPtr& cluster) {
   return cluster->RecordTimers();
 }
 
-const RequestRecord* FindCancellation(Resident& cluster, const std::string& request_id) {
+const RequestRecord* FindCancellation(LoadedCluster& cluster, const std::string& request_id) {
   const RequestRecord* mark = cluster.tasks().FindRequest(TaskLog::CancellationKey(request_id));
   return mark != nullptr && mark->has_cancellation() ? mark : nullptr;
 }
@@ -165,7 +165,7 @@ absl::StatusOr<v1::CancelReply> Cancel(Host& host, const v1::CancelRequest& requ
   ++host.open_cancels;
   InParallel(ids.size(), [&](size_t i) {
     const absl::Status ended = [&]() -> absl::Status {
-      ASSIGN_OR_RETURN(const ResidentPtr cluster, host.residents.Get(ids[i], still_wanted));
+      ASSIGN_OR_RETURN(const LoadedClusterPtr cluster, host.residents.Get(ids[i], still_wanted));
       RETURN_IF_ERROR(CancelWork(host, {&cluster, 1}, request_id, cancellation));
       return host.recorder.Confirm(cluster);
     }();

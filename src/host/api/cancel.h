@@ -5,7 +5,7 @@
 #include <string_view>
 
 #include "host/host.h"
-#include "host/loop/rpc_server.h"
+#include "host/rpc/rpc_server.h"
 
 // Ending a request's work early. It is always done by a recorded input, so a replay ends it at the
 // same instant, and a retry of the request gets the same answer from any host.
@@ -15,7 +15,7 @@ namespace coppice::api {
 class Deadline {
  public:
   Deadline(const v1::Deadline& deadline, const Call& call);
-  explicit Deadline(const Resident::StreamDeadline& kept)
+  explicit Deadline(const LoadedCluster::StreamDeadline& kept)
       : allowed_us_(kept.allowed_us), at_(kept.at) {}
 
   bool is_set() const { return allowed_us_ != 0; }
@@ -32,22 +32,22 @@ class Deadline {
 // Kills the request's running tasks. A cluster in which it has no task is given a mark instead,
 // which stops an advance and refuses a request that comes late. It takes the request's turn, and
 // does not wait for the journal.
-absl::Status CancelWork(Host& host, std::span<const ResidentPtr> clusters,
+absl::Status CancelWork(Host& host, std::span<const LoadedClusterPtr> clusters,
                         const std::string& request_id, const Cancellation& cancellation);
 
 // Does that in the background, unless the request's tasks in the cluster end first.
-void CancelAtDeadline(Host& host, const ResidentPtr& cluster, const std::string& request_id,
+void CancelAtDeadline(Host& host, const LoadedClusterPtr& cluster, const std::string& request_id,
                       const Deadline& deadline);
 
 // No call waits for a streaming task, so no retry would tell the cluster's next owner its deadline.
 // The first of these queues it for the journal. The second, each second or so, queues the time that
 // is left, and sets the timers of a cluster that has been recovered.
-absl::Status KeepStreamDeadline(Resident& cluster, const TaskRecord& task,
+absl::Status KeepStreamDeadline(LoadedCluster& cluster, const TaskRecord& task,
                                 const Deadline& deadline);
-absl::Status TendStreamDeadlines(Host& host, const ResidentPtr& cluster);
+absl::Status TendStreamDeadlines(Host& host, const LoadedClusterPtr& cluster);
 
 // The mark that CancelWork gave, or null.
-const RequestRecord* FindCancellation(Resident& cluster, const std::string& request_id);
+const RequestRecord* FindCancellation(LoadedCluster& cluster, const std::string& request_id);
 
 // The client's error. `outcome` is a clause that says what became of the work.
 absl::Status DescribeCancellation(const Cancellation& cancellation, std::string_view outcome);

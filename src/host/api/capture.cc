@@ -6,7 +6,7 @@
 #include "host/api/api.h"
 #include "host/api/past.h"
 #include "host/api/views.h"
-#include "host/loop/errors.h"
+#include "host/rpc/errors.h"
 #include "protocol/identity.h"
 
 namespace coppice::api {
@@ -47,7 +47,7 @@ absl::Status Capture(Host& host, const v1::CaptureRequest& request,
                      const Writer<v1::CaptureChunk>& write, Call& call) {
   const auto slot = host.exports.Take(call);
   if (call.abandoned()) return absl::CancelledError("the client has gone");
-  ASSIGN_OR_RETURN(const ResidentPtr cluster,
+  ASSIGN_OR_RETURN(const LoadedClusterPtr cluster,
                    host.residents.Get(request.cluster(), call.still_wanted()));
   engine::Tap tap;
   if (!request.machine().empty()) {
@@ -70,7 +70,7 @@ absl::Status Capture(Host& host, const v1::CaptureRequest& request,
   const uint64_t lead_ns = std::min<uint64_t>(kMaxWindow.count(), from_ns);
   const auto is_awaited = [&] { return !call.abandoned(); };
   ASSIGN_OR_RETURN(
-      const Waypoint start,
+      const LoadedCut start,
       past.Revisit(std::max(from_ns - lead_ns, std::min(from_ns, past.earliest().instant_ns())),
                    is_awaited));
   ASSIGN_OR_RETURN(const auto inputs, past.InputsBetween(start.position, until));

@@ -10,8 +10,8 @@
 #include "host/api/request_ids.h"
 #include "host/api/upload.h"
 #include "host/api/views.h"
-#include "host/loop/errors.h"
-#include "host/loop/patience.h"
+#include "host/rpc/errors.h"
+#include "host/rpc/patience.h"
 #include "machine/version.h"
 #include "page_files/page_files.h"
 #include "store/hash_list.h"
@@ -180,7 +180,7 @@ class FolderStream {
 absl::StatusOr<tree::Environment> SourceOf(Host& host, const v1::CreateRequest& request,
                                            FolderStream& folder,
                                            const Environments::Progress& progress, Call& call,
-                                           Storage::Hold& hold) {
+                                           AsyncStore::Hold& hold) {
   ASSIGN_OR_RETURN(const MachineVersion version, VersionFor(host, request));
   if (request.has_bundled()) {
     hold = host.storage.TakeHoldToWrite();
@@ -200,7 +200,7 @@ absl::StatusOr<tree::Environment> SourceOf(Host& host, const v1::CreateRequest& 
 absl::StatusOr<tree::Group> StartRoot(Host& host, const v1::CreateRequest& request,
                                       tree::Environment from, uint64_t folder_digest,
                                       uint64_t contents_digest, const tree::Attempt& attempt) {
-  const Storage::Hold hold = host.storage.TakeHold();
+  const AsyncStore::Hold hold = host.storage.TakeHold();
   ASSIGN_OR_RETURN(const tree::Settings settings, SettingsFrom(request.settings()));
   RETURN_IF_ERROR(host.router.CatchUpToGrant(request.settings().ttl_us()));
   // Even an environment is claimed, since its own record may be replaced at any moment.
@@ -208,15 +208,15 @@ absl::StatusOr<tree::Group> StartRoot(Host& host, const v1::CreateRequest& reque
       const Replicator::Spread spread,
       host.replicator.Replicate({from.checkpoint().manifest()}, Replicator::Need::kMostCopies));
   from.mutable_checkpoint()->mutable_hosts()->Assign(spread.hosts.begin(), spread.hosts.end());
-  ASSIGN_OR_RETURN(const Waypoint cut,
+  ASSIGN_OR_RETURN(const LoadedCut cut,
                    host.replayer.Load(std::shared_ptr(host.engine), from.checkpoint()));
   Warm(cut);
   tree::Node like;
   *like.mutable_machines() = from.machines();
   like.set_memory_bytes(cut.memory_bytes);
   like.set_machine_version(from.checkpoint().machine_version());
-  ASSIGN_OR_RETURN(Seating::Seats seat,
-                   host.seating.Find(WishFor(like, 1, request.settings(), settings)));
+  ASSIGN_OR_RETURN(GroupPlacer::GroupReservation seat,
+                   host.seating.Find(PlacementRequestFor(like, 1, request.settings(), settings)));
   PendingGroup root(host.residents, std::move(seat), settings);
   RETURN_IF_ERROR(root.StartFrom(cut));
   FaultPoint("create.reserved");
@@ -265,7 +265,7 @@ absl::Status Create(Host& host, const Reader<v1::CreateRequest>& read,
   } else if (!group) {
     const auto slot = host.creates.Take(call);
     if (call.abandoned()) return absl::CancelledError("the client has gone");
-    Storage::Hold hold;
+    AsyncStore::Hold hold;
     ASSIGN_OR_RETURN(const tree::Environment from,
                      SourceOf(host, request, folder, progress, call, hold));
     if (call.abandoned()) return absl::CancelledError("the client has gone");

@@ -1,9 +1,9 @@
 // Empties a host: its clusters move to others, and then its copies of checkpoints do.
 
 #include "host/api/api.h"
-#include "host/loop/errors.h"
-#include "host/loop/patience.h"
-#include "host/storage/holders.h"
+#include "host/blobs/holders.h"
+#include "host/rpc/errors.h"
+#include "host/rpc/patience.h"
 
 namespace coppice::api {
 namespace {

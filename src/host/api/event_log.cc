@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "host/api/views.h"
-#include "host/loop/errors.h"
+#include "host/rpc/errors.h"
 
 namespace coppice {
 namespace {

@@ -5,7 +5,7 @@
 #include <deque>
 #include <span>
 
-#include "host/loop/rpc_server.h"
+#include "host/rpc/rpc_server.h"
 #include "tree/tree.h"
 
 namespace coppice {

@@ -10,7 +10,7 @@
 #include "host/api/group_calls.h"
 #include "host/api/request_ids.h"
 #include "host/api/tasks.h"
-#include "host/loop/errors.h"
+#include "host/rpc/errors.h"
 
 namespace coppice::api {
 namespace {
@@ -58,7 +58,7 @@ absl::StatusOr<Targets> LocateEach(Host& host, const v1::ExecRequest& request, c
   for (const v1::Target& target : request.targets()) ids.push_back(target.cluster());
   ASSIGN_OR_RETURN(const auto clusters, host.residents.GetEach(ids, call.still_wanted()));
   Targets targets;
-  for (int i = 0; const absl::StatusOr<ResidentPtr>& cluster : clusters) {
+  for (int i = 0; const absl::StatusOr<LoadedClusterPtr>& cluster : clusters) {
     const std::string& machine = request.targets(i++).machine();
     const absl::StatusOr<std::vector<Place>> places =
         cluster.ok() ? PlacesIn(host, *cluster, machine) : cluster.status();
@@ -128,7 +128,7 @@ void AwaitDigests(Host& host, std::span<const Place> places,
 // it, the clock stops: a retry goes on from there, and the guests cannot tell.
 class TaskWait {
  public:
-  TaskWait(Resident& cluster, TaskLog::Task& task) : cluster_(cluster), task_(task) {
+  TaskWait(LoadedCluster& cluster, TaskLog::Task& task) : cluster_(cluster), task_(task) {
     ++task_.waiting_calls;
     Suspend(false);
   }
@@ -148,7 +148,7 @@ class TaskWait {
     cluster_.engine()->Tell(std::move(request));
   }
 
-  Resident& cluster_;
+  LoadedCluster& cluster_;
   TaskLog::Task& task_;
 };
 
@@ -176,7 +176,7 @@ absl::Status AwaitEnds(Host& host, const std::string& request_id, std::span<cons
   }
   WallClock::time_point next_check = WallClock::now() + kCheckAllEvery;
   for (size_t i = 0; i < places.size(); ++i) {
-    Resident& cluster = *places[i].cluster;
+    LoadedCluster& cluster = *places[i].cluster;
     const auto over = [&] {
       return !tasks[i].ok() || (*tasks[i])->record.has_ended() || !cluster.status().ok();
     };

@@ -7,7 +7,7 @@
 #include "host/api/group_calls.h"
 #include "host/api/request_ids.h"
 #include "host/api/views.h"
-#include "host/loop/errors.h"
+#include "host/rpc/errors.h"
 
 namespace coppice::api {
 namespace {
@@ -145,7 +145,7 @@ absl::StatusOr<v1::InjectReply> Inject(Host& host, const v1::InjectRequest& requ
   std::vector<absl::Status> outcomes(part.clusters().size());
   std::vector<Recorder::Delivery> deliveries;
   for (size_t i = 0; i < outcomes.size(); ++i) {
-    const ResidentPtr& cluster = part.clusters()[i];
+    const LoadedClusterPtr& cluster = part.clusters()[i];
     const absl::StatusOr<tree::Node> node = host.journal.Get(cluster->id());
     outcomes[i] = node.status();
     if (!node.ok()) continue;
@@ -165,7 +165,7 @@ absl::StatusOr<v1::InjectReply> Inject(Host& host, const v1::InjectRequest& requ
 
 absl::StatusOr<v1::LinksReply> Links(Host& host, const v1::LinksRequest& request,
                                      const Call& call) {
-  ASSIGN_OR_RETURN(const ResidentPtr cluster,
+  ASSIGN_OR_RETURN(const LoadedClusterPtr cluster,
                    host.residents.Get(request.cluster(), call.still_wanted()));
   engine::Request read;
   read.mutable_read_links()->set_cluster(cluster->engine_id());

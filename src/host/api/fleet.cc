@@ -1,6 +1,6 @@
 #include "host/api/activity.h"
 #include "host/api/api.h"
-#include "host/loop/patience.h"
+#include "host/rpc/patience.h"
 #include "machine/version.h"
 #include "tree/mirror.h"
 #include "tree/versions.h"
@@ -58,7 +58,7 @@ v1::Activity ActivityOfAbsent(const Host& host, const tree::ClusterId& id) {
 
 void AddTroubles(const Host& host, std::span<const tree::ClusterId> hosted, v1::Host& self) {
   for (const tree::ClusterId& id : hosted) {
-    const ResidentPtr cluster = host.residents.Find(id);
+    const LoadedClusterPtr cluster = host.residents.Find(id);
     const auto seen = host.gauge.troubled().find(id);
     if (host.residents.IsUnloaded(id)) continue;
     if (cluster == nullptr) {
@@ -76,7 +76,7 @@ void AddActivity(Host& host, const engine::Status& status, bool with_weights, v1
 
   for (const tree::ClusterId& id : host.residents.Hosted()) {
     v1::Activity& activity = *self.add_activity();
-    const ResidentPtr cluster = host.residents.Find(id);
+    const LoadedClusterPtr cluster = host.residents.Find(id);
     if (cluster != nullptr && by_id.contains(cluster->engine_id())) {
       activity = ActivityOf(host.gauge, *cluster, *by_id[cluster->engine_id()]);
       if (with_weights) AddWeight(*cluster, activity);
@@ -146,7 +146,7 @@ absl::Status AddOwnFigures(Host& host, const v1::HostsRequest& request, v1::Host
   counters["peer_rejected_blobs"] = traffic.rejected_blobs;
   counters["peer_waits"] = traffic.waits;
   counters["cuts_on_offer"] = host.lender.offers();
-  const Borrower::Totals& loans = host.borrower.totals();
+  const CutFetcher::Totals& loans = host.borrower.totals();
   counters["cuts_borrowed"] = loans.borrowed;
   counters["cuts_borrowed_warm"] = loans.preloaded;
   counters["cuts_borrowed_stale"] = loans.preloaded_earlier;
@@ -199,7 +199,7 @@ absl::StatusOr<v1::CheckReply> CheckHere(Host& host) {
   v1::CheckReply reply;
   auto& counters = *reply.mutable_counters();
 
-  ASSIGN_OR_RETURN(StoreKeeper::Findings findings, host.keeper.Repair());
+  ASSIGN_OR_RETURN(StoreMaintenance::Findings findings, host.keeper.Repair());
   // That is something to report, and no reason to ask again.
   const auto is_disk_failing = [&] {
     const Store::Usage store = host.storage.store().usage();

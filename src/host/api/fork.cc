@@ -10,8 +10,8 @@
 #include "host/api/pending_group.h"
 #include "host/api/request_ids.h"
 #include "host/api/views.h"
-#include "host/loop/errors.h"
-#include "host/loop/patience.h"
+#include "host/rpc/errors.h"
+#include "host/rpc/patience.h"
 
 namespace coppice::api {
 namespace {
@@ -48,13 +48,15 @@ absl::Status TooLate(const Deadline& deadline) {
 
 // If it has left some hosts to earlier forks, it may yet fit on those in its turn. `heard` is
 // whether those forks are known to be waiting still.
-absl::StatusOr<Seating::Seats> FindRoom(Host& host, const Seating::Wish& wish,
-                                        ForkQueue::Ticket ticket, const absl::Status& heard) {
-  absl::StatusOr<Seating::Seats> seats = host.seating.Find(wish);
+absl::StatusOr<GroupPlacer::GroupReservation> FindRoom(Host& host,
+                                                       const GroupPlacer::PlacementRequest& wish,
+                                                       ForkQueue::Ticket ticket,
+                                                       const absl::Status& heard) {
+  absl::StatusOr<GroupPlacer::GroupReservation> seats = host.seating.Find(wish);
   if (wish.avoided_hosts.empty() || !RetryOf(seats.status())) return seats;
   if (!RetryOf(seats.status())->could_fit) {
     // One that can never fit must not enter the queue, where it would hold back all later forks.
-    Seating::Wish anywhere = wish;
+    GroupPlacer::PlacementRequest anywhere = wish;
     anywhere.avoided_hosts.clear();
     const absl::Status in_its_turn = host.seating.Find(anywhere).status();
     const std::optional<Retry> retry = RetryOf(in_its_turn);
@@ -72,7 +74,8 @@ absl::StatusOr<v1::ForkReply> ForkOnce(Host& host, const v1::ForkRequest& reques
   // Only the parent's owner can record the fork, so a move would throw the replay away.
   const auto detained = in_the_past ? host.mover.Detain(request.cluster()) : nullptr;
   const auto has_client = [&] { return !attempt.caller_has_gone || !*attempt.caller_has_gone; };
-  ASSIGN_OR_RETURN(const ResidentPtr parent, host.residents.Get(request.cluster(), has_client));
+  ASSIGN_OR_RETURN(const LoadedClusterPtr parent,
+                   host.residents.Get(request.cluster(), has_client));
   ASSIGN_OR_RETURN(const tree::Node parent_node, host.journal.Get(request.cluster()));
   ASSIGN_OR_RETURN(tree::Settings settings, SettingsFrom(request.settings(), &parent_node));
   settings.set_reseeded(request.reseed());
@@ -80,7 +83,8 @@ absl::StatusOr<v1::ForkReply> ForkOnce(Host& host, const v1::ForkRequest& reques
   *settings.mutable_expected() = host.gauge.ExpectedOfChild(parent_node, settings);
   const bool waits = request.wait_us() > 0;
   if (waits) host.gauge.ExpectRollouts(parent_node, request.count(), settings);
-  Seating::Wish wish = WishFor(parent_node, request.count(), request.settings(), settings);
+  GroupPlacer::PlacementRequest wish =
+      PlacementRequestFor(parent_node, request.count(), request.settings(), settings);
   wish.warm_hosts = host.warmer.HostsOf(parent->id());
   // A paused fork or a single stepped copy, such as the one that scores a rollout, needs no cores.
   // It must not queue behind forks that are waiting for that rollout to end.
@@ -98,7 +102,7 @@ absl::StatusOr<v1::ForkReply> ForkOnce(Host& host, const v1::ForkRequest& reques
   RETURN_IF_ERROR(host.journal.Health());
   RETURN_IF_ERROR(host.router.CatchUpToGrant(request.settings().ttl_us()));
 
-  Waypoint cut;
+  LoadedCut cut;
   // A move may be waiting for a replay of the past, so that must not outlast its client.
   const auto still_wanted = [&] { return !deadline.passed() && has_client(); };
   if (in_the_past) {
@@ -107,7 +111,7 @@ absl::StatusOr<v1::ForkReply> ForkOnce(Host& host, const v1::ForkRequest& reques
     ASSIGN_OR_RETURN(cut, std::move(past));
   }
   times.End("preparing");
-  ASSIGN_OR_RETURN(Seating::Seats seats, FindRoom(host, wish, ticket, heard));
+  ASSIGN_OR_RETURN(GroupPlacer::GroupReservation seats, FindRoom(host, wish, ticket, heard));
   times.End("reserving");
   if (in_the_past) {
     // Only once there is room, which the check's own replay might otherwise take.

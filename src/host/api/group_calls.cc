@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "host/api/request_ids.h"
-#include "host/loop/errors.h"
+#include "host/rpc/errors.h"
 
 namespace coppice::api {
 
@@ -45,14 +45,14 @@ absl::Status OwnersPart::OpenEach(std::vector<tree::ClusterId> ids, const Call& 
   std::ranges::sort(ids);
   ids.erase(std::ranges::unique(ids).begin(), ids.end());
   ASSIGN_OR_RETURN(const auto opened, host_->residents.GetEach(ids, call.still_wanted()));
-  for (const absl::StatusOr<ResidentPtr>& cluster : opened) {
+  for (const absl::StatusOr<LoadedClusterPtr>& cluster : opened) {
     cluster.ok() ? clusters_.push_back(*cluster) : unopened_.push_back(cluster.status());
   }
   return absl::OkStatus();
 }
 
 bool OwnersPart::HasBegunHere() const {
-  return std::ranges::any_of(clusters_, [&](const ResidentPtr& cluster) {
+  return std::ranges::any_of(clusters_, [&](const LoadedClusterPtr& cluster) {
     return cluster->tasks().FindRequest(request_id_) != nullptr;
   });
 }
@@ -64,7 +64,8 @@ bool OwnersPart::LivesOnInFork() const {
 absl::Status OwnersPart::Admit() const {
   if (begun_elsewhere_ || HasBegunHere() || LivesOnInFork()) return absl::OkStatus();
   if (!unopened_.empty()) return unopened_[0];
-  for (const ResidentPtr& cluster : clusters_) RETURN_IF_ERROR(CheckUsable(*host_, cluster->id()));
+  for (const LoadedClusterPtr& cluster : clusters_)
+    RETURN_IF_ERROR(CheckUsable(*host_, cluster->id()));
   for (const tree::ClusterId& id : alongside_) RETURN_IF_ERROR(CheckUsable(*host_, id));
   return absl::OkStatus();
 }
@@ -90,8 +91,8 @@ absl::Status OwnersPart::Conclude(std::span<const absl::Status> outcomes) const 
   return left.empty() ? pruned : Combine(left);
 }
 
-absl::Status ConfirmUnpruned(Host& host, std::vector<ResidentPtr> clusters) {
-  const auto is_pruned = [&](const ResidentPtr& cluster) {
+absl::Status ConfirmUnpruned(Host& host, std::vector<LoadedClusterPtr> clusters) {
+  const auto is_pruned = [&](const LoadedClusterPtr& cluster) {
     return !host.journal.Get(cluster->id()).ok();
   };
   std::erase_if(clusters, is_pruned);

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "host/host.h"
-#include "host/loop/rpc_server.h"
+#include "host/rpc/rpc_server.h"
 
 // What keeps an Exec, an Advance or an Inject truthful when it names several clusters.
 //
@@ -46,7 +46,7 @@ class OwnersPart {
     return part;
   }
 
-  const std::vector<ResidentPtr>& clusters() const { return clusters_; }
+  const std::vector<LoadedClusterPtr>& clusters() const { return clusters_; }
 
   // Refuses the request if it has not begun, and one of its clusters here or elsewhere cannot take
   // it. The caller must hold the request's turn from now until it has given the inputs.
@@ -77,12 +77,12 @@ class OwnersPart {
   bool begun_elsewhere_;
   std::vector<tree::ClusterId> alongside_;
   std::vector<tree::ClusterId> named_;  // Those, and its own.
-  std::vector<ResidentPtr> clusters_;
+  std::vector<LoadedClusterPtr> clusters_;
   std::vector<absl::Status> unopened_;  // Why, for each of the others.
 };
 
 // Recorder::Confirm for those of the clusters that have not been pruned, before or meanwhile.
-absl::Status ConfirmUnpruned(Host& host, std::vector<ResidentPtr> clusters);
+absl::Status ConfirmUnpruned(Host& host, std::vector<LoadedClusterPtr> clusters);
 
 // The one answer to a request, from those of its clusters or of its parts. Any that were pruned
 // must have been left out.

@@ -8,8 +8,8 @@
 
 #include "base/units.h"
 #include "host/api/api.h"
-#include "host/clusters/unrecorded.h"
-#include "host/loop/errors.h"
+#include "host/cluster/scratch_cluster.h"
+#include "host/rpc/errors.h"
 #include "protocol/identity.h"
 
 namespace coppice::api {
@@ -176,7 +176,7 @@ struct MachineFiles {
 };
 
 // Runs the scripts in both copies, and takes in what they print.
-absl::Status Ask(Host& host, std::span<const ResidentPtr, 2> copies,
+absl::Status Ask(Host& host, std::span<const LoadedClusterPtr, 2> copies,
                  const std::vector<Input>& scripts, std::map<uint32_t, MachineFiles>& machines,
                  Call& call) {
   if (scripts.empty()) return absl::OkStatus();
@@ -227,7 +227,7 @@ absl::Status CompareGuestFiles(Host& host, std::span<const Compared, 2> pair, v1
 
   const auto slot = host.exports.Take(call);
   if (call.abandoned()) return absl::CancelledError("the client has gone");
-  std::array<ResidentPtr, 2> copies;
+  std::array<LoadedClusterPtr, 2> copies;
   for (const size_t side : {0, 1}) {
     ASSIGN_OR_RETURN(copies[side], StartUnrecorded(*pair[side].cut.cut));
   }

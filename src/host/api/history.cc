@@ -4,7 +4,7 @@
 #include "host/api/input_text.h"
 #include "host/api/past.h"
 #include "host/api/views.h"
-#include "host/clusters/input_record.h"
+#include "host/cluster/input_record.h"
 #include "tree/keys.h"
 
 namespace coppice::api {
@@ -45,7 +45,7 @@ absl::StatusOr<v1::RecordedInput> Recall(Host& host, const tree::Node& node,
 
 absl::StatusOr<v1::HistoryReply> History(Host& host, const v1::HistoryRequest& request,
                                          const Call& call) {
-  ASSIGN_OR_RETURN(const ResidentPtr cluster,
+  ASSIGN_OR_RETURN(const LoadedClusterPtr cluster,
                    host.residents.Get(request.cluster(), call.still_wanted()));
   ASSIGN_OR_RETURN(const Past past, Past::Of(host, cluster));
   ASSIGN_OR_RETURN(const tree::Node node, host.journal.Get(cluster->id()));

@@ -9,7 +9,7 @@
 #include <map>
 
 #include "base/size.h"
-#include "host/loop/errors.h"
+#include "host/rpc/errors.h"
 
 namespace coppice::api {
 namespace {

@@ -19,14 +19,14 @@ const char* NameOf(engine::MachinePower power) {
   return power == engine::POWER_OFF ? "powered off" : "panicked";
 }
 
-absl::StatusOr<std::vector<Waypoint>> CutEach(Host& host, std::span<const tree::ClusterId> ids,
-                                              const Call& call) {
-  ASSIGN_OR_RETURN(const std::vector<ResidentPtr> clusters,
+absl::StatusOr<std::vector<LoadedCut>> CutEach(Host& host, std::span<const tree::ClusterId> ids,
+                                               const Call& call) {
+  ASSIGN_OR_RETURN(const std::vector<LoadedClusterPtr> clusters,
                    host.residents.Get(ids, call.still_wanted()));
-  std::vector<Waypoint> cuts(clusters.size());
+  std::vector<LoadedCut> cuts(clusters.size());
   absl::Status status;
   InParallel(clusters.size(), [&](size_t i) {
-    absl::StatusOr<Waypoint> cut = TakeWaypoint(*clusters[i]);
+    absl::StatusOr<LoadedCut> cut = TakeWaypoint(*clusters[i]);
     status.Update(cut.status());
     if (cut.ok()) cuts[i] = {.cut = cut->cut, .position = cut->position};
   });
@@ -43,15 +43,15 @@ absl::Status RecoverIfDamaged(Host& host, std::span<const tree::ClusterId> ids,
   RETURN_IF_ERROR(host.keeper.Scrub().status());
   absl::Status again = absl::UnavailableError("it lost a page, and is being recovered. Try again");
   for (const tree::ClusterId& id : ids) {
-    if (const ResidentPtr cluster = host.residents.Find(id)) cluster->End(again);
+    if (const LoadedClusterPtr cluster = host.residents.Find(id)) cluster->End(again);
   }
   return again;
 }
 
 // Reaches a point at which a cluster has just been cut.
-absl::StatusOr<Waypoint> ReachRecent(Host& host, const std::shared_ptr<EngineLink>& engine,
-                                     const Replayer::Goal& goal) {
-  absl::StatusOr<Waypoint> cut = host.replayer.Reach(engine, goal);
+absl::StatusOr<LoadedCut> ReachRecent(Host& host, const std::shared_ptr<EngineLink>& engine,
+                                      const Replayer::Goal& goal) {
+  absl::StatusOr<LoadedCut> cut = host.replayer.Reach(engine, goal);
   const absl::Status reached =
       host.replayer.UnlessCollected(goal.cluster, goal.until.value(), cut.status());
   if (absl::IsInvalidArgument(reached)) {
@@ -62,8 +62,8 @@ absl::StatusOr<Waypoint> ReachRecent(Host& host, const std::shared_ptr<EngineLin
 }
 
 // Another host's cluster is cut by its owner, and then reached as any recorded point can be.
-absl::StatusOr<std::vector<Waypoint>> CutBoth(Host& host, const v1::DiffRequest& request,
-                                              const Call& call) {
+absl::StatusOr<std::vector<LoadedCut>> CutBoth(Host& host, const v1::DiffRequest& request,
+                                               const Call& call) {
   const std::vector ids{request.cluster(), request.other()};
   RETURN_IF_ERROR(host.router.CatchUpUnlessOwn(ids));
   ASSIGN_OR_RETURN(const std::vector<Router::Share> shares, host.router.Split(ids));
@@ -75,19 +75,19 @@ absl::StatusOr<std::vector<Waypoint>> CutBoth(Host& host, const v1::DiffRequest&
       const tree::Position position,
       host.router.AskOwner({&ids[1], 1}, &PeerStub::AsyncCut, cut, Call(call.attempt()),
                            [&] { return CutForPeer(host, cut, call); }));
-  ASSIGN_OR_RETURN(std::vector<Waypoint> cuts, CutEach(host, {ids.data(), 1}, call));
-  ASSIGN_OR_RETURN(Waypoint other, ReachRecent(host, cuts[0].cut->engine(),
-                                               {.cluster = request.other(),
-                                                .until = position,
-                                                .still_wanted = call.still_wanted(),
-                                                .machines_only = true}));
+  ASSIGN_OR_RETURN(std::vector<LoadedCut> cuts, CutEach(host, {ids.data(), 1}, call));
+  ASSIGN_OR_RETURN(LoadedCut other, ReachRecent(host, cuts[0].cut->engine(),
+                                                {.cluster = request.other(),
+                                                 .until = position,
+                                                 .still_wanted = call.still_wanted(),
+                                                 .machines_only = true}));
   cuts.push_back(std::move(other));
   return cuts;
 }
 
 // `lost_page` says whether it has failed because one of the cuts lacks a page.
 absl::StatusOr<v1::DiffReply> CompareCuts(Host& host, const v1::DiffRequest& request,
-                                          std::span<const Waypoint> cuts, bool& lost_page,
+                                          std::span<const LoadedCut> cuts, bool& lost_page,
                                           Call& call) {
   engine::Request diff;
   diff.mutable_diff_cuts()->set_cut(cuts[0].cut->id());
@@ -117,14 +117,14 @@ absl::StatusOr<v1::DiffReply> CompareCuts(Host& host, const v1::DiffRequest& req
 
 absl::StatusOr<tree::Position> CutForPeer(Host& host, const peer::CutRequest& request,
                                           const Call& call) {
-  ASSIGN_OR_RETURN(const std::vector<Waypoint> cuts, CutEach(host, {&request.cluster(), 1}, call));
+  ASSIGN_OR_RETURN(const std::vector<LoadedCut> cuts, CutEach(host, {&request.cluster(), 1}, call));
   host.lender.Offer(request.cluster(), cuts[0]);
   return cuts[0].position;
 }
 
 absl::StatusOr<v1::InspectReply> Inspect(Host& host, const v1::InspectRequest& request,
                                          const Call& call) {
-  ASSIGN_OR_RETURN(const ResidentPtr cluster,
+  ASSIGN_OR_RETURN(const LoadedClusterPtr cluster,
                    host.residents.Get(request.cluster(), call.still_wanted()));
   engine::Request read;
   read.mutable_read_status()->add_clusters(cluster->engine_id());
@@ -178,7 +178,7 @@ absl::StatusOr<v1::DigestReply> Digest(Host& host, const v1::DigestRequest& requ
   for (const tree::ClusterId& id : request.clusters()) {
     if (index_of.emplace(id, ids.size()).second) ids.push_back(id);
   }
-  ASSIGN_OR_RETURN(const std::vector<Waypoint> cuts, CutEach(host, ids, call));
+  ASSIGN_OR_RETURN(const std::vector<LoadedCut> cuts, CutEach(host, ids, call));
   std::vector<absl::StatusOr<engine::Reply>> digests(cuts.size());
   InParallel(cuts.size(), [&](size_t i) {
     engine::Request digest;
@@ -198,7 +198,7 @@ absl::StatusOr<v1::DigestReply> Digest(Host& host, const v1::DigestRequest& requ
 
 absl::StatusOr<v1::DiffReply> Diff(Host& host, const v1::DiffRequest& request, Call& call) {
   const std::vector ids{request.cluster(), request.other()};
-  ASSIGN_OR_RETURN(std::vector<Waypoint> cuts, CutBoth(host, request, call));
+  ASSIGN_OR_RETURN(std::vector<LoadedCut> cuts, CutBoth(host, request, call));
   bool lost_page = false;
   absl::StatusOr<v1::DiffReply> reply = CompareCuts(host, request, cuts, lost_page, call);
   if (!lost_page) return reply;
@@ -225,14 +225,14 @@ absl::Status Export(Host& host, const v1::ExportRequest& request,
                     const Writer<v1::FileChunk>& write, Call& call) {
   const auto slot = host.exports.Take(call);
   if (call.abandoned()) return absl::CancelledError("the client has gone");
-  ASSIGN_OR_RETURN(const ResidentPtr cluster,
+  ASSIGN_OR_RETURN(const LoadedClusterPtr cluster,
                    host.residents.Get(request.cluster(), call.still_wanted()));
-  Storage::Hold hold = host.storage.TakeHoldToWrite();
+  AsyncStore::Hold hold = host.storage.TakeHoldToWrite();
   const absl::StatusOr<tree::Checkpoint> checkpoint = host.checkpointer.TakeForReading(cluster);
   RETURN_IF_ERROR(RecoverIfDamaged(host, {&request.cluster(), 1}, checkpoint.status()));
   ASSIGN_OR_RETURN(const Hash manifest, ParseHash(checkpoint->manifest()));
   // A hold would keep all that is written for as long as the client takes to read.
-  const Copies::Claim claim = host.copies.TakeClaim({checkpoint->manifest()});
+  const LocalReplicas::Claim claim = host.copies.TakeClaim({checkpoint->manifest()});
   hold.reset();
 
   const auto send = [&](const FilePiece& piece) {

@@ -4,7 +4,7 @@
 #include "host/api/api.h"
 #include "host/api/request_ids.h"
 #include "host/api/views.h"
-#include "host/loop/errors.h"
+#include "host/rpc/errors.h"
 #include "tree/keys.h"
 
 namespace coppice::api {

@@ -2,8 +2,8 @@
 
 #include "host/api/api.h"
 #include "host/api/views.h"
-#include "host/loop/errors.h"
-#include "host/loop/patience.h"
+#include "host/rpc/errors.h"
+#include "host/rpc/patience.h"
 #include "tree/versions.h"
 
 namespace coppice::api {

@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "base/size.h"
-#include "host/loop/errors.h"
+#include "host/rpc/errors.h"
 #include "tree/needs.h"
 
 namespace coppice::api {
@@ -34,10 +34,10 @@ std::string Advice(const tree::Tree& tree, const tree::ClusterId& id, uint64_t i
 }
 
 // The digest of the cluster's first checkpoint from `from` on, if it has one before `before`.
-std::optional<tree::PagesDigest> DigestOfNextCheckpoint(Host& host, const Resident& cluster,
+std::optional<tree::PagesDigest> DigestOfNextCheckpoint(Host& host, const LoadedCluster& cluster,
                                                         tree::PositionKey from,
                                                         tree::PositionKey before) {
-  const Storage::Hold hold = host.storage.TakeHold();
+  const AsyncStore::Hold hold = host.storage.TakeHold();
   const auto next = host.journal.Read([&](const tree::Tree& tree) {
     std::optional<tree::Checkpoint> found;
     if (const auto own = tree.checkpoints().find(cluster.id()); own != tree.checkpoints().end()) {
@@ -47,14 +47,14 @@ std::optional<tree::PagesDigest> DigestOfNextCheckpoint(Host& host, const Reside
     return found;
   });
   if (!next) return std::nullopt;
-  const absl::StatusOr<Waypoint> loaded = LoadWaypoint(
+  const absl::StatusOr<LoadedCut> loaded = LoadWaypoint(
       cluster.engine(), next->manifest(), next->position().inputs(), {}, 0, cluster.id());
   if (!loaded.ok()) return std::nullopt;
   const absl::StatusOr<tree::PagesDigest> digest = DigestPages(*loaded, /*background=*/false);
   return digest.ok() ? std::optional(*digest) : std::nullopt;
 }
 
-bool HasStalledReplay(Resident& cluster) {
+bool HasStalledReplay(LoadedCluster& cluster) {
   engine::Request request;
   request.mutable_read_status()->set_all_clusters(true);
   const absl::StatusOr<engine::Reply> reply = cluster.Call(std::move(request));
@@ -65,7 +65,7 @@ bool HasStalledReplay(Resident& cluster) {
 }
 
 // PlayOn, but it gives up if it stays stalled. What the cluster did later may no longer fit.
-absl::Status PlayOnIfItFits(Host& host, const ResidentPtr& cluster, const Waypoint& cut,
+absl::Status PlayOnIfItFits(Host& host, const LoadedClusterPtr& cluster, const LoadedCut& cut,
                             const tree::Position& until,
                             const Replayer::StillWanted& still_wanted) {
   struct Watch {
@@ -90,7 +90,7 @@ absl::Status PlayOnIfItFits(Host& host, const ResidentPtr& cluster, const Waypoi
 
 // The first run has no digest of a moment that was chosen afterwards. So a copy of the replayed cut
 // runs on to the nearest point that has one, which at the latest is the present.
-absl::Status CheckAgainstFirstRun(Host& host, const ResidentPtr& cluster, const Waypoint& cut,
+absl::Status CheckAgainstFirstRun(Host& host, const LoadedClusterPtr& cluster, const LoadedCut& cut,
                                   const Replayer::StillWanted& still_wanted) {
   const tree::PositionKey moment = tree::KeyOf(cut.position);
   DigestTrail& trail = cluster->digests();
@@ -111,7 +111,7 @@ absl::Status CheckAgainstFirstRun(Host& host, const ResidentPtr& cluster, const 
 
 }  // namespace
 
-absl::StatusOr<Past> Past::Of(Host& host, const ResidentPtr& cluster) {
+absl::StatusOr<Past> Past::Of(Host& host, const LoadedClusterPtr& cluster) {
   Past past(host, cluster);
   RETURN_IF_ERROR(host.journal.Read([&](const tree::Tree& tree) -> absl::Status {
     ASSIGN_OR_RETURN(const tree::Node* node, tree.FindLive(cluster->id()));
@@ -146,8 +146,8 @@ absl::StatusOr<tree::Position> Past::Find(uint64_t instant_ns) const {
   return tree::KeyOf(found) == tree::KeyOf(now_) ? now_ : found;  // That has a fingerprint.
 }
 
-absl::StatusOr<Waypoint> Past::Revisit(uint64_t instant_ns,
-                                       const Replayer::StillWanted& still_wanted) const {
+absl::StatusOr<LoadedCut> Past::Revisit(uint64_t instant_ns,
+                                        const Replayer::StillWanted& still_wanted) const {
   ASSIGN_OR_RETURN(const tree::Position point, Find(instant_ns));
   return host_->replayer.ReachRetained(*cluster_, point, still_wanted);
 }
@@ -166,9 +166,9 @@ absl::StatusOr<std::vector<tree::Input>> Past::InputsBetween(const tree::Positio
   return inputs;
 }
 
-absl::StatusOr<Waypoint> Recompute(Host& host, const ResidentPtr& parent,
-                                   const v1::ForkRequest& request,
-                                   const Replayer::StillWanted& still_wanted) {
+absl::StatusOr<LoadedCut> Recompute(Host& host, const LoadedClusterPtr& parent,
+                                    const v1::ForkRequest& request,
+                                    const Replayer::StillWanted& still_wanted) {
   if (request.has_replay_to()) {
     const v1::Moment& moment = request.replay_to();
     return host.replayer.Revisit(*parent, PositionAt(moment.instant_ns(), moment.input_count()),
@@ -178,7 +178,7 @@ absl::StatusOr<Waypoint> Recompute(Host& host, const ResidentPtr& parent,
   return past.Revisit(request.at_ns(), still_wanted);
 }
 
-absl::Status CheckRecomputed(Host& host, const ResidentPtr& parent, const Waypoint& cut,
+absl::Status CheckRecomputed(Host& host, const LoadedClusterPtr& parent, const LoadedCut& cut,
                              const Replayer::StillWanted& still_wanted) {
   absl::Status checked = CheckAgainstFirstRun(host, parent, cut, still_wanted);
   if (checked.ok() || HasDiverged(checked) || absl::IsCancelled(checked)) return checked;

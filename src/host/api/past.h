@@ -11,7 +11,7 @@ namespace coppice::api {
 // The part of an open cluster's own history that is retained, up to now. All of it is journaled.
 class Past {
  public:
-  static absl::StatusOr<Past> Of(Host& host, const ResidentPtr& cluster);
+  static absl::StatusOr<Past> Of(Host& host, const LoadedClusterPtr& cluster);
 
   const tree::Position& earliest() const { return earliest_; }
   const tree::Position& now() const { return now_; }
@@ -19,28 +19,28 @@ class Past {
   // These say what is retained if the instant is not. Its point comes before any input that entered
   // at it, as far as that is retained.
   absl::StatusOr<tree::Position> Find(uint64_t instant_ns) const;
-  absl::StatusOr<Waypoint> Revisit(uint64_t instant_ns,
-                                   const Replayer::StillWanted& still_wanted) const;
+  absl::StatusOr<LoadedCut> Revisit(uint64_t instant_ns,
+                                    const Replayer::StillWanted& still_wanted) const;
   absl::StatusOr<std::vector<tree::Input>> InputsBetween(const tree::Position& from,
                                                          const tree::Position& to) const;
 
  private:
-  Past(Host& host, ResidentPtr cluster) : host_(&host), cluster_(std::move(cluster)) {}
+  Past(Host& host, LoadedClusterPtr cluster) : host_(&host), cluster_(std::move(cluster)) {}
 
   absl::Status NotRetained(uint64_t instant_ns) const;
 
   Host* host_;
-  ResidentPtr cluster_;
+  LoadedClusterPtr cluster_;
   tree::Position earliest_;
   tree::Position now_;
 };
 
 // The cut that a request with `replay_to` or `at_ns` names.
-absl::StatusOr<Waypoint> Recompute(Host& host, const ResidentPtr& parent,
-                                   const v1::ForkRequest& request,
-                                   const Replayer::StillWanted& still_wanted);
+absl::StatusOr<LoadedCut> Recompute(Host& host, const LoadedClusterPtr& parent,
+                                    const v1::ForkRequest& request,
+                                    const Replayer::StillWanted& still_wanted);
 // DataLoss if that cut does not lead to the memory and disks that the first run had afterwards.
-absl::Status CheckRecomputed(Host& host, const ResidentPtr& parent, const Waypoint& cut,
+absl::Status CheckRecomputed(Host& host, const LoadedClusterPtr& parent, const LoadedCut& cut,
                              const Replayer::StillWanted& still_wanted);
 
 }  // namespace coppice::api

@@ -2,11 +2,12 @@
 
 #include <set>
 
-#include "host/loop/errors.h"
+#include "host/rpc/errors.h"
 
 namespace coppice {
 
-PendingGroup::PendingGroup(Residents& residents, Seating::Seats seats, tree::Settings settings)
+PendingGroup::PendingGroup(ClusterTable& residents, GroupPlacer::GroupReservation seats,
+                           tree::Settings settings)
     : residents_(residents),
       seats_(std::move(seats)),
       members_(seats_.members()),
@@ -15,7 +16,7 @@ PendingGroup::PendingGroup(Residents& residents, Seating::Seats seats, tree::Set
 }
 
 PendingGroup::~PendingGroup() {
-  for (const ResidentPtr& member : own_) {
+  for (const LoadedClusterPtr& member : own_) {
     residents_.Remove(member->id(), absl::NotFoundError("the fork was refused"));
   }
 }
@@ -29,20 +30,20 @@ size_t PendingGroup::CountHosts() const {
 engine::Start PendingGroup::StartRequest() const {
   engine::Start start = StartWith(settings_);
   start.set_recovering(true);
-  for (const ResidentPtr& member : own_) start.add_clusters(member->engine_id());
+  for (const LoadedClusterPtr& member : own_) start.add_clusters(member->engine_id());
   return start;
 }
 
-void PendingGroup::BeginAt(const Waypoint& from) {
+void PendingGroup::BeginAt(const LoadedCut& from) {
   const TaskLog::Snapshot tasks = from.tasks.Inherited();
   origin_ = from.position;
-  for (const ResidentPtr& member : own_) {
+  for (const LoadedClusterPtr& member : own_) {
     member->Reached(origin_);
     member->tasks() = TaskLog(tasks);
   }
 }
 
-absl::Status PendingGroup::StartFrom(const Waypoint& from) {
+absl::Status PendingGroup::StartFrom(const LoadedCut& from) {
   if (own_.empty()) return absl::OkStatus();
   if (from.cut->engine() != own_[0]->engine()) return EngineLink::Lost();
   engine::Request request;
@@ -52,8 +53,8 @@ absl::Status PendingGroup::StartFrom(const Waypoint& from) {
   return own_[0]->Call(std::move(request)).status();
 }
 
-absl::StatusOr<Waypoint> PendingGroup::StartFrom(Resident& parent) {
-  ASSIGN_OR_RETURN(Waypoint cut, TakeWaypoint(parent, StartRequest()));
+absl::StatusOr<LoadedCut> PendingGroup::StartFrom(LoadedCluster& parent) {
+  ASSIGN_OR_RETURN(LoadedCut cut, TakeWaypoint(parent, StartRequest()));
   BeginAt(cut);
   // The cut is now part of the parent's history, even if the engine dies before it is recorded.
   RETURN_IF_ERROR(parent.Reveal());

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "host/fleet/seating.h"
+#include "host/placement/group_placer.h"
 
 namespace coppice {
 
@@ -11,7 +11,8 @@ namespace coppice {
 class PendingGroup {
  public:
   // Call StartFrom next, with no wait between.
-  PendingGroup(Residents& residents, Seating::Seats seats, tree::Settings settings);
+  PendingGroup(ClusterTable& residents, GroupPlacer::GroupReservation seats,
+               tree::Settings settings);
   PendingGroup(const PendingGroup&) = delete;
   PendingGroup& operator=(const PendingGroup&) = delete;
   ~PendingGroup();
@@ -21,22 +22,22 @@ class PendingGroup {
   size_t CountHosts() const;
 
   // Has the engine make this host's share, from a cut that it holds or from one that it takes now.
-  absl::Status StartFrom(const Waypoint& from);
-  absl::StatusOr<Waypoint> StartFrom(Resident& parent);
+  absl::Status StartFrom(const LoadedCut& from);
+  absl::StatusOr<LoadedCut> StartFrom(LoadedCluster& parent);
 
   // Lets them run, if they are the group that the journal recorded: a retry may have been first.
   void Launch(const tree::Group& recorded);
 
  private:
   engine::Start StartRequest() const;
-  void BeginAt(const Waypoint& from);
+  void BeginAt(const LoadedCut& from);
 
-  Residents& residents_;
-  Seating::Seats seats_;
+  ClusterTable& residents_;
+  GroupPlacer::GroupReservation seats_;
   const std::vector<tree::ForkRequest::Member> members_;
   tree::Settings settings_;
   tree::Position origin_;
-  std::vector<ResidentPtr> own_;
+  std::vector<LoadedClusterPtr> own_;
 };
 
 }  // namespace coppice

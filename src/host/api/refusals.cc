@@ -1,8 +1,8 @@
 #include "host/api/refusals.h"
 
 #include "host/api/request_ids.h"
-#include "host/loop/errors.h"
-#include "host/loop/patience.h"
+#include "host/rpc/errors.h"
+#include "host/rpc/patience.h"
 
 namespace coppice::api {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "host/host.h"
-#include "host/loop/rpc_server.h"
+#include "host/rpc/rpc_server.h"
 
 // Makes a refusal final. An earlier attempt at the same request may still be under way, at a host
 // that is slow, paused or cut off. So the refusal is recorded before the client hears of it, which

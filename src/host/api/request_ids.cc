@@ -9,8 +9,8 @@
 #include <set>
 
 #include "host/api/tasks.h"
-#include "host/loop/errors.h"
-#include "host/loop/patience.h"
+#include "host/rpc/errors.h"
+#include "host/rpc/patience.h"
 #include "pages/hash.h"
 
 namespace coppice::api {
@@ -151,7 +151,7 @@ v1::AdvanceRequest WithPauseCounts(const tree::Journal& journal, v1::AdvanceRequ
   return request;
 }
 
-std::vector<uint64_t> MarkRecentRequests(Resident& parent) {
+std::vector<uint64_t> MarkRecentRequests(LoadedCluster& parent) {
   std::set<uint64_t> marks;
   for (const auto& [key, record] :
        parent.tasks().RequestsSince(parent.changes_at_fork(), kMaxMarkedRequests)) {

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "host/host.h"
-#include "host/loop/rpc_server.h"
+#include "host/rpc/rpc_server.h"
 
 // Tells a retry, which gets the first answer, from a different request under the same id, which is
 // refused. Whatever records a request records its digest too. A request that changes the tree is
@@ -45,7 +45,7 @@ v1::AdvanceRequest WithPauseCounts(const tree::Journal& journal, v1::AdvanceRequ
 
 // What a cluster has had goes when it is pruned, but its forks keep the effects. So the record of a
 // fork has these marks of its parent's requests: see tree::Group::parent_requests.
-std::vector<uint64_t> MarkRecentRequests(Resident& parent);
+std::vector<uint64_t> MarkRecentRequests(LoadedCluster& parent);
 // Whether those records show that one of these clusters had the request, and has been pruned since.
 bool PrunedClusterHad(const tree::Journal& journal, std::span<const tree::ClusterId> ids,
                       const google::protobuf::Message& request, const std::string& request_id);

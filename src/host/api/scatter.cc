@@ -8,7 +8,7 @@
 #include "host/api/group_calls.h"
 #include "host/api/refusals.h"
 #include "host/api/request_ids.h"
-#include "host/loop/errors.h"
+#include "host/rpc/errors.h"
 
 namespace coppice::api {
 namespace {

@@ -7,9 +7,9 @@
 #include "host/api/request_ids.h"
 #include "host/api/tasks.h"
 #include "host/api/views.h"
-#include "host/clusters/input_record.h"
-#include "host/clusters/output_pieces.h"
-#include "host/loop/errors.h"
+#include "host/cluster/input_record.h"
+#include "host/cluster/output_pieces.h"
+#include "host/rpc/errors.h"
 
 namespace coppice::api {
 namespace {
@@ -53,7 +53,7 @@ class Attendance {
     uint64_t until_consumed_bytes = 0;  // If not 0, the task's taking this much input does.
   };
 
-  Attendance(Resident& cluster, const TaskRecord& task, Manner manner) : cluster_(cluster) {
+  Attendance(LoadedCluster& cluster, const TaskRecord& task, Manner manner) : cluster_(cluster) {
     engine::Attend& attend = *request_.mutable_attend();
     attend.set_cluster(cluster.engine_id());
     attend.set_tag(cluster.engine()->NewId());
@@ -72,12 +72,12 @@ class Attendance {
   }
 
  private:
-  Resident& cluster_;
+  LoadedCluster& cluster_;
   engine::Request request_;
 };
 
-bool AwaitTask(Resident& cluster, const TaskLog::Task& task, Attendance::Manner manner, Call& call,
-               absl::FunctionRef<bool()> holds) {
+bool AwaitTask(LoadedCluster& cluster, const TaskLog::Task& task, Attendance::Manner manner,
+               Call& call, absl::FunctionRef<bool()> holds) {
   const auto over = [&] { return holds() || !cluster.status().ok(); };
   const WallClock::time_point deadline = WallClock::now() + kLongestWait;
   for (bool in_time = true; in_time && !over();) {
@@ -96,7 +96,7 @@ std::string TurnKey(const Place& place, uint64_t task_id, std::string_view direc
   return fmt::format("{}/{}/{}/{}", place.cluster->id(), place.machine, task_id, direction);
 }
 
-absl::Status GiveInOrder(Host& host, const ResidentPtr& cluster, Input input,
+absl::Status GiveInOrder(Host& host, const LoadedClusterPtr& cluster, Input input,
                          const tree::Attempt* attempt) {
   std::vector<Recorder::Delivery> deliveries;
   deliveries.push_back({cluster, "", std::move(input)});

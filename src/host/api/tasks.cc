@@ -8,7 +8,7 @@
 #include "cluster/shape.h"
 #include "host/api/request_ids.h"
 #include "host/api/views.h"
-#include "host/loop/errors.h"
+#include "host/rpc/errors.h"
 
 namespace coppice::api {
 namespace {
@@ -67,7 +67,7 @@ absl::Status CheckNotCancelled(const Place& place, const std::string& request_id
 }
 
 absl::StatusOr<TaskPtr> AwaitStarted(const Place& place, const std::string& key) {
-  Resident& cluster = *place.cluster;
+  LoadedCluster& cluster = *place.cluster;
   const RequestRecord* request = nullptr;
   cluster.changed().Await([&] {
     request = cluster.tasks().FindRequest(key);
@@ -82,7 +82,7 @@ absl::StatusOr<TaskPtr> AwaitStarted(const Place& place, const std::string& key)
 
 }  // namespace
 
-absl::Status MendOutput(Host& host, const ResidentPtr& cluster, const TaskLog::Task& task,
+absl::Status MendOutput(Host& host, const LoadedClusterPtr& cluster, const TaskLog::Task& task,
                         const Call& call) {
   if (!task.has_damaged_output()) return absl::OkStatus();
   const absl::Status mended = host.replayer.MendOutput(cluster, [&] { return !call.abandoned(); });
@@ -95,7 +95,7 @@ absl::Status ResultLost() {
                 "give it a new id");
 }
 
-absl::StatusOr<std::vector<Place>> PlacesIn(const Host& host, const ResidentPtr& cluster,
+absl::StatusOr<std::vector<Place>> PlacesIn(const Host& host, const LoadedClusterPtr& cluster,
                                             const std::string& machine_name) {
   ASSIGN_OR_RETURN(const tree::Node node, host.journal.Get(cluster->id()));
   if (!machine_name.empty()) RETURN_IF_ERROR(MachineIndex(node, machine_name).status());
@@ -111,14 +111,14 @@ absl::StatusOr<std::vector<Place>> PlacesIn(const Host& host, const ResidentPtr&
 
 absl::StatusOr<Place> Locate(Host& host, const v1::Target& target, const Call& call) {
   if (target.machine().empty()) return Refuse(v1::Error::INVALID_REQUEST, "name a machine");
-  ASSIGN_OR_RETURN(const ResidentPtr cluster,
+  ASSIGN_OR_RETURN(const LoadedClusterPtr cluster,
                    host.residents.Get(target.cluster(), call.still_wanted()));
   ASSIGN_OR_RETURN(const std::vector<Place> places, PlacesIn(host, cluster, target.machine()));
   return places[0];
 }
 
-std::vector<ResidentPtr> ClustersOf(std::span<const Place> places) {
-  std::set<ResidentPtr> clusters;
+std::vector<LoadedClusterPtr> ClustersOf(std::span<const Place> places) {
+  std::set<LoadedClusterPtr> clusters;
   for (const Place& place : places) clusters.insert(place.cluster);
   return {clusters.begin(), clusters.end()};
 }
@@ -173,7 +173,7 @@ absl::StatusOr<std::vector<absl::StatusOr<TaskPtr>>> StartOnce(
   const bool begun = HasBegun(request_id, places) || (rest.has_begun && rest.has_begun());
   if (!begun && rest.check) RETURN_IF_ERROR(rest.check());
 
-  std::map<std::pair<Resident*, uint32_t>, int> repeats;
+  std::map<std::pair<LoadedCluster*, uint32_t>, int> repeats;
   std::vector<std::string> keys;
   std::vector<Recorder::Delivery> deliveries;
   std::vector<absl::Status> withheld;
@@ -215,14 +215,14 @@ absl::StatusOr<std::vector<absl::StatusOr<TaskPtr>>> StartOnce(
     }
   }
   if (deadline.is_set()) {
-    for (const ResidentPtr& cluster : ClustersOf(places)) {
+    for (const LoadedClusterPtr& cluster : ClustersOf(places)) {
       CancelAtDeadline(host, cluster, request_id, deadline);
     }
   }
   return tasks;
 }
 
-std::vector<TaskPtr> TasksOf(Resident& cluster, const std::string& request_id) {
+std::vector<TaskPtr> TasksOf(LoadedCluster& cluster, const std::string& request_id) {
   std::vector<TaskPtr> tasks;
   for (uint32_t machine = 0; machine < kMaxMembers; ++machine) {
     for (int repeat = 0;; ++repeat) {

@@ -13,17 +13,17 @@ namespace coppice::api {
 
 // One machine of an open cluster.
 struct Place {
-  ResidentPtr cluster;
+  LoadedClusterPtr cluster;
   uint32_t machine = 0;
   std::string machine_name;
   bool paused = false;
 };
 
 // The place of that machine, or of each machine if the name is empty.
-absl::StatusOr<std::vector<Place>> PlacesIn(const Host& host, const ResidentPtr& cluster,
+absl::StatusOr<std::vector<Place>> PlacesIn(const Host& host, const LoadedClusterPtr& cluster,
                                             const std::string& machine_name);
 absl::StatusOr<Place> Locate(Host& host, const v1::Target& target, const Call& call);
-std::vector<ResidentPtr> ClustersOf(std::span<const Place> places);  // Each of them once.
+std::vector<LoadedClusterPtr> ClustersOf(std::span<const Place> places);  // Each of them once.
 
 // How many machines a target names, wherever it is, or why no task can start on them.
 absl::StatusOr<size_t> CountMachines(const Host& host, const v1::Target& target);
@@ -31,7 +31,7 @@ bool HasBegun(const std::string& request_id, std::span<const Place> places);
 
 // If the disk has damaged an ended task's output, tries to recompute it. It fails only if a later
 // try may do better.
-absl::Status MendOutput(Host& host, const ResidentPtr& cluster, const TaskLog::Task& task,
+absl::Status MendOutput(Host& host, const LoadedClusterPtr& cluster, const TaskLog::Task& task,
                         const Call& call);
 
 absl::StatusOr<Input::Start> StartOf(const v1::Task& task);
@@ -53,7 +53,7 @@ absl::StatusOr<std::vector<absl::StatusOr<TaskPtr>>> StartOnce(
     const Call& call, const RestOfRequest& rest = {});
 
 // The tasks that a request has started in a cluster, and that are still known.
-std::vector<TaskPtr> TasksOf(Resident& cluster, const std::string& request_id);
+std::vector<TaskPtr> TasksOf(LoadedCluster& cluster, const std::string& request_id);
 // The client's request id, from the key under which the task log has one of its tasks.
 std::string RequestIdOfTask(const std::string& key);
 

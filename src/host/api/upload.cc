@@ -8,7 +8,7 @@
 
 #include "base/mutex.h"
 #include "base/open_file.h"
-#include "host/loop/errors.h"
+#include "host/rpc/errors.h"
 #include "store/disk_reserve.h"
 #include "tree/journal.h"
 

@@ -2,7 +2,7 @@
 
 #include <filesystem>
 
-#include "host/loop/rpc_server.h"
+#include "host/rpc/rpc_server.h"
 
 namespace coppice {
 

@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "cluster/shape.h"
-#include "host/loop/errors.h"
+#include "host/rpc/errors.h"
 #include "tree/versions.h"
 
 namespace coppice::api {
@@ -52,8 +52,9 @@ absl::StatusOr<tree::Settings> SettingsFrom(const v1::Settings& settings,
   return record;
 }
 
-Seating::Wish WishFor(tree::Node like, uint32_t count, const v1::Settings& asked,
-                      const tree::Settings& settings) {
+GroupPlacer::PlacementRequest PlacementRequestFor(tree::Node like, uint32_t count,
+                                                  const v1::Settings& asked,
+                                                  const tree::Settings& settings) {
   const bool live = !settings.paused() && !settings.stepped();
   return {.like = std::move(like),
           .count = count,

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "coppice/v1/coppice.pb.h"
-#include "host/fleet/seating.h"
+#include "host/placement/group_placer.h"
 #include "tree/journal.h"
 
 // Between the API's messages and the journal's records.
@@ -17,8 +17,9 @@ void ExtendTimeToLive(tree::Settings& settings, uint64_t ttl_us);
 
 absl::StatusOr<tree::Settings> SettingsFrom(const v1::Settings& settings,
                                             const tree::Node* parent = nullptr);
-Seating::Wish WishFor(tree::Node like, uint32_t count, const v1::Settings& asked,
-                      const tree::Settings& settings);
+GroupPlacer::PlacementRequest PlacementRequestFor(tree::Node like, uint32_t count,
+                                                  const v1::Settings& asked,
+                                                  const tree::Settings& settings);
 absl::StatusOr<uint32_t> MachineIndex(const tree::Node& node, const std::string& machine);
 
 v1::Cluster Describe(const tree::Tree& tree, const tree::Node& node);

@@ -8,7 +8,7 @@
 
 #include "base/fault_point.h"
 #include "base/watchdog.h"
-#include "host/fleet/heirs.h"
+#include "host/fleet/failover_targets.h"
 #include "store/disk_calls.h"
 
 namespace coppice {
@@ -94,7 +94,7 @@ std::vector<Failover::Family> Failover::FamiliesOf(const std::string& lost,
     std::vector orphans = OrphansInOrder(tree, lost);
     orphans.erase(orphans.begin(), orphans.begin() + std::min(passed_over, orphans.size()));
     orphans.resize(std::min<size_t>(orphans.size(), tree::kMaxGroupSize));
-    Heirs heirs(tree, lost, peers_.Suspects(), seating_.BusyHosts());
+    FailoverTargets heirs(tree, lost, peers_.Suspects(), seating_.BusyHosts());
     for (const tree::Node* node : orphans) {
       const std::string heir = heirs.Choose(*node, speculation_.HeirOf(*node)).value_or("");
       const tree::ClusterId& parent = node->parent_id().empty() ? node->id() : node->parent_id();
@@ -110,15 +110,16 @@ std::vector<Failover::Family> Failover::FamiliesOf(const std::string& lost,
 }
 
 // With its heir if it can, else anywhere, and else in part. The rest try again in the next round.
-absl::StatusOr<Seating::Seats> Failover::Seat(Family& family) {
+absl::StatusOr<GroupPlacer::GroupReservation> Failover::Seat(Family& family) {
   const WallClock::time_point began = WallClock::now();
   // Without an id it has no cut on this host. Hosts of its siblings are still preferred.
-  Seating::Wish wish{.like = family.members[0], .paused = family.members[0].settings().paused()};
+  GroupPlacer::PlacementRequest wish{.like = family.members[0],
+                                     .paused = family.members[0].settings().paused()};
   wish.like.clear_id();
   if (!family.heir.empty()) wish.hosts = {family.heir};
   while (true) {
     wish.count = family.members.size();
-    absl::StatusOr<Seating::Seats> seats = seating_.Find(wish);
+    absl::StatusOr<GroupPlacer::GroupReservation> seats = seating_.Find(wish);
     if (seats.ok()) return seats;
     if (!wish.hosts.empty()) {
       wish.hosts.clear();
@@ -134,11 +135,11 @@ absl::Status Failover::ShareOut(const std::string& lost) {
   std::vector<Family> families = FamiliesOf(lost, passed_over_[lost]);
   size_t count = 0;
   for (const Family& family : families) count += family.members.size();
-  std::list<Seating::Seats> held;
-  std::vector<tree::Bequest> bequests;
+  std::list<GroupPlacer::GroupReservation> held;
+  std::vector<tree::Reassignment> bequests;
   absl::Status no_room;
   InParallel(families.size(), [&](size_t i) {
-    absl::StatusOr<Seating::Seats> seats = Seat(families[i]);
+    absl::StatusOr<GroupPlacer::GroupReservation> seats = Seat(families[i]);
     if (!seats.ok()) return no_room.Update(seats.status());
     for (size_t place = 0; const tree::ForkRequest::Member& seat : seats->members()) {
       bequests.push_back({families[i].members[place++].id(), seat.owner});

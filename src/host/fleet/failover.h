@@ -4,8 +4,8 @@
 #include <string>
 #include <vector>
 
-#include "host/fleet/seating.h"
-#include "host/fleet/speculation.h"
+#include "host/fleet/speculative_replay.h"
+#include "host/placement/group_placer.h"
 
 namespace coppice {
 
@@ -17,7 +17,8 @@ namespace coppice {
 // only spares the fleet replays that it can do without.
 class Failover {
  public:
-  Failover(tree::Journal& journal, Peers& peers, Seating& seating, const Speculation& speculation)
+  Failover(tree::Journal& journal, Peers& peers, GroupPlacer& seating,
+           const SpeculativeReplay& speculation)
       : journal_(journal), peers_(peers), seating_(seating), speculation_(speculation) {}
 
   // One look at the fleet. It fails if some clusters have nowhere to go yet.
@@ -34,13 +35,13 @@ class Failover {
   std::vector<std::string> Overdue();
   // A round's worth of its clusters, after passing over so many.
   std::vector<Family> FamiliesOf(const std::string& lost, size_t passed_over) const;
-  absl::StatusOr<Seating::Seats> Seat(Family& family);
+  absl::StatusOr<GroupPlacer::GroupReservation> Seat(Family& family);
   absl::Status ShareOut(const std::string& lost);
 
   tree::Journal& journal_;
   Peers& peers_;
-  Seating& seating_;
-  const Speculation& speculation_;
+  GroupPlacer& seating_;
+  const SpeculativeReplay& speculation_;
 
   WallClock::time_point in_touch_since_ = WallClock::now();  // With etcd.
   std::map<std::string, WallClock::time_point> lost_since_;

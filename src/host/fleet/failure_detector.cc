@@ -4,8 +4,8 @@
 
 #include <ranges>
 
-#include "host/fleet/heirs.h"
-#include "host/storage/holders.h"
+#include "host/blobs/holders.h"
+#include "host/fleet/failover_targets.h"
 
 namespace coppice {
 namespace {
@@ -79,7 +79,7 @@ peer::Warning PlanWarning(const tree::Tree& tree, const std::string& silent,
                           const std::set<std::string>& shunned, const std::set<std::string>& busy) {
   peer::Warning warning;
   warning.set_silent_host(silent);
-  Heirs heirs(tree, silent, shunned, busy);
+  FailoverTargets heirs(tree, silent, shunned, busy);
   for (const tree::Node* node : OrphansInOrder(tree, silent)) {
     if (node->settings().paused() || warning.heirs_size() == tree::kMaxGroupSize) break;
     if (const auto heir = heirs.Choose(*node)) (*warning.mutable_heirs())[node->id()] = *heir;
@@ -97,8 +97,7 @@ std::set<std::string> HostsToWarn(const tree::Tree& tree, const peer::Warning& w
     }
   }
   const std::vector<std::string> ring = holders::From(tree, warning.silent_host());
-  for (const std::string& name :
-       ring | std::views::reverse | std::views::take(Neighbours::kCount)) {
+  for (const std::string& name : ring | std::views::reverse | std::views::take(PeerLoads::kCount)) {
     hosts.insert(name);
   }
   hosts.erase(warning.silent_host());

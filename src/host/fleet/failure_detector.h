@@ -3,8 +3,8 @@
 #include <map>
 #include <string>
 
-#include "host/fleet/neighbours.h"
-#include "host/fleet/speculation.h"
+#include "host/fleet/speculative_replay.h"
+#include "host/placement/peer_loads.h"
 
 namespace coppice {
 
@@ -18,8 +18,8 @@ class FailureDetector {
   static constexpr std::chrono::milliseconds kCallEvery{300};
   static constexpr int kMissesUntilSilent = 3;
 
-  FailureDetector(const tree::Journal& journal, Peers& peers, const Neighbours& neighbours,
-                  Speculation& speculation)
+  FailureDetector(const tree::Journal& journal, Peers& peers, const PeerLoads& neighbours,
+                  SpeculativeReplay& speculation)
       : journal_(journal), peers_(peers), neighbours_(neighbours), speculation_(speculation) {}
 
   // One round of calls, which takes kCallEvery.
@@ -32,8 +32,8 @@ class FailureDetector {
 
   const tree::Journal& journal_;
   Peers& peers_;
-  const Neighbours& neighbours_;
-  Speculation& speculation_;
+  const PeerLoads& neighbours_;
+  SpeculativeReplay& speculation_;
 
   std::map<std::string, int> misses_;  // In a row.
 };

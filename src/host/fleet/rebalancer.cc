@@ -5,8 +5,8 @@
 #include <algorithm>
 
 #include "base/fault_point.h"
-#include "host/fleet/load_report.h"
-#include "host/storage/holders.h"
+#include "host/blobs/holders.h"
+#include "host/placement/load_report.h"
 #include "tree/versions.h"
 
 namespace coppice {

@@ -6,8 +6,8 @@
 #include <set>
 #include <string>
 
-#include "host/fleet/mover.h"
-#include "host/fleet/shedding.h"
+#include "host/fleet/migration_source.h"
+#include "host/placement/shedding.h"
 
 namespace coppice {
 
@@ -15,8 +15,8 @@ namespace coppice {
 // for itself, by its accounts, and the receiver's reservation keeps several from filling one host.
 class Rebalancer {
  public:
-  Rebalancer(const tree::Journal& journal, const Peers& peers, const Gauge& gauge,
-             const Neighbours& neighbours, Mover& mover)
+  Rebalancer(const tree::Journal& journal, const Peers& peers, const LoadMonitor& gauge,
+             const PeerLoads& neighbours, MigrationSource& mover)
       : journal_(journal), peers_(peers), gauge_(gauge), neighbours_(neighbours), mover_(mover) {}
 
   // Starts the moves that are due, and does not wait for them.
@@ -31,9 +31,9 @@ class Rebalancer {
 
   const tree::Journal& journal_;
   const Peers& peers_;
-  const Gauge& gauge_;
-  const Neighbours& neighbours_;
-  Mover& mover_;
+  const LoadMonitor& gauge_;
+  const PeerLoads& neighbours_;
+  MigrationSource& mover_;
 
   OverloadDetector detector_;
   WallClock::time_point looked_ = WallClock::now();

@@ -5,7 +5,7 @@
 #include <unordered_set>
 
 #include "base/fault_point.h"
-#include "host/fleet/heirs.h"
+#include "host/fleet/failover_targets.h"
 #include "tree/versions.h"
 
 namespace coppice {
@@ -65,10 +65,10 @@ std::vector<Standbys::Errand> Standbys::MostDue(const engine::Status& status,
   for (const auto& [host, until] : shunned_until_) shunned.insert(host);
 
   return journal_.Read([&](const tree::Tree& tree) {
-    std::optional<Heirs>
+    std::optional<FailoverTargets>
         heirs;  // It walks the tree, which a host of short rollouts can do without.
-    std::multimap<double, ResidentPtr, std::greater<>> due;
-    for (const ResidentPtr& cluster : residents_.AllOpen()) {
+    std::multimap<double, LoadedClusterPtr, std::greater<>> due;
+    for (const LoadedClusterPtr& cluster : residents_.AllOpen()) {
       const tree::Node* node = tree.Find(cluster->id());
       uint64_t cost_ns = replay_cost_ns[cluster->engine_id()];
       const auto urgency = [&] {
@@ -97,13 +97,13 @@ absl::StatusOr<tree::Standby> Standbys::Send(const Errand& errand, WallClock::du
   const auto& [cluster, heir] = errand;
   RETURN_IF_ERROR(checkpointer_.MendOutput(cluster));
   const WallClock::time_point began = WallClock::now();
-  ASSIGN_OR_RETURN(const Waypoint cut, TakeWaypoint(*cluster));
+  ASSIGN_OR_RETURN(const LoadedCut cut, TakeWaypoint(*cluster));
   RETURN_IF_ERROR(recorder_.Confirm(cluster));
 
-  const Storage::Hold hold = storage_.TakeHold();
-  absl::StatusOr<Lender::Exhibit> shown = lender_.Show(cut);
+  const AsyncStore::Hold hold = storage_.TakeHold();
+  absl::StatusOr<CutServer::Exhibit> shown = lender_.Show(cut);
   if (absl::IsDataLoss(shown.status())) return cluster->LosePage(shown.status().message());
-  ASSIGN_OR_RETURN(const Lender::Exhibit exhibit, std::move(shown));
+  ASSIGN_OR_RETURN(const CutServer::Exhibit exhibit, std::move(shown));
   tree::Standby standby;
   standby.set_host(heir);
   standby.set_replay_cost_ns(exhibit.replay_cost_ns);

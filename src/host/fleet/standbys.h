@@ -4,9 +4,9 @@
 #include <set>
 #include <string>
 
-#include "host/clusters/checkpointer.h"
-#include "host/fleet/neighbours.h"
-#include "host/storage/lender.h"
+#include "host/placement/peer_loads.h"
+#include "host/recovery/checkpointer.h"
+#include "host/transfer/cut_server.h"
 
 namespace coppice {
 
@@ -25,9 +25,9 @@ class Standbys {
   // A host earns one every few seconds, and most of the time that each takes is spent waiting.
   static constexpr size_t kMaxUnderWay = 6;
 
-  Standbys(tree::Journal& journal, Storage& storage, Replicator& replicator, Lender& lender,
-           Recorder& recorder, Residents& residents, Checkpointer& checkpointer,
-           const Neighbours& neighbours)
+  Standbys(tree::Journal& journal, AsyncStore& storage, Replicator& replicator, CutServer& lender,
+           Recorder& recorder, ClusterTable& residents, Checkpointer& checkpointer,
+           const PeerLoads& neighbours)
       : journal_(journal),
         storage_(storage),
         replicator_(replicator),
@@ -42,7 +42,7 @@ class Standbys {
 
   // Sends one to `host` whether or not it is due, and returns its record. It takes as long as the
   // cluster's pages do.
-  absl::StatusOr<tree::Standby> SendNow(const ResidentPtr& cluster, const std::string& host) {
+  absl::StatusOr<tree::Standby> SendNow(const LoadedClusterPtr& cluster, const std::string& host) {
     return Send({cluster, host}, /*limit=*/{});
   }
 
@@ -51,7 +51,7 @@ class Standbys {
 
  private:
   struct Errand {
-    ResidentPtr cluster;
+    LoadedClusterPtr cluster;
     std::string heir;
   };
 
@@ -59,13 +59,13 @@ class Standbys {
   absl::StatusOr<tree::Standby> Send(const Errand& errand, WallClock::duration limit);
 
   tree::Journal& journal_;
-  Storage& storage_;
+  AsyncStore& storage_;
   Replicator& replicator_;
-  Lender& lender_;
+  CutServer& lender_;
   Recorder& recorder_;
-  Residents& residents_;
+  ClusterTable& residents_;
   Checkpointer& checkpointer_;
-  const Neighbours& neighbours_;
+  const PeerLoads& neighbours_;
 
   std::set<tree::ClusterId> under_way_;
   std::map<std::string, WallClock::time_point> shunned_until_;  // Hosts that failed to take one.

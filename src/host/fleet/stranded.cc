@@ -40,16 +40,17 @@ std::vector<tree::Node> FindStranded(const tree::Tree& tree, const std::string& 
 
 }  // namespace
 
-absl::Status MoveStrandedClusters(tree::Journal& journal, Seating& seating) {
+absl::Status MoveStrandedClusters(tree::Journal& journal, GroupPlacer& seating) {
   const std::vector<tree::Node> stranded = journal.Read(
       [&](const tree::Tree& tree) { return FindStranded(tree, journal.host().name()); });
-  std::list<Seating::Seats> held;
-  std::vector<tree::Bequest> moves;
+  std::list<GroupPlacer::GroupReservation> held;
+  std::vector<tree::Reassignment> moves;
   absl::Status no_room;
   InParallel(stranded.size(), [&](size_t i) {
-    Seating::Wish wish{.like = stranded[i], .paused = stranded[i].settings().paused()};
+    GroupPlacer::PlacementRequest wish{.like = stranded[i],
+                                       .paused = stranded[i].settings().paused()};
     wish.like.clear_id();  // This host has no cut of it.
-    absl::StatusOr<Seating::Seats> seat = seating.Find(wish);
+    absl::StatusOr<GroupPlacer::GroupReservation> seat = seating.Find(wish);
     if (!seat.ok()) return no_room.Update(seat.status());
     moves.push_back({stranded[i].id(), seat->members()[0].owner});
     held.push_back(*std::move(seat));

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "host/fleet/seating.h"
+#include "host/placement/group_placer.h"
 
 namespace coppice {
 
@@ -9,6 +9,6 @@ namespace coppice {
 //
 // Every host calls this, and only the first of the newest hosts acts. Clusters that find no room
 // are left for the next call.
-absl::Status MoveStrandedClusters(tree::Journal& journal, Seating& seating);
+absl::Status MoveStrandedClusters(tree::Journal& journal, GroupPlacer& seating);
 
 }  // namespace coppice

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "host/loop/errors.h"
+#include "host/rpc/errors.h"
 
 namespace coppice {
 namespace {

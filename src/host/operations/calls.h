@@ -7,7 +7,7 @@
 #include <map>
 #include <string_view>
 
-#include "host/loop/rpc_server.h"
+#include "host/rpc/rpc_server.h"
 
 namespace coppice {
 

@@ -5,9 +5,9 @@
 #include <thread>
 
 #include "base/file.h"
-#include "host/loop/errors.h"
 #include "host/operations/metrics.h"
 #include "host/operations/survey.h"
+#include "host/rpc/errors.h"
 
 namespace coppice {
 namespace {

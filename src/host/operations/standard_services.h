@@ -1,6 +1,6 @@
 #pragma once
 
-#include "host/loop/rpc_server.h"
+#include "host/rpc/rpc_server.h"
 #include "tree/journal.h"
 
 // gRPC's own services, as fibers. The versions in its library bring threads of their own.

@@ -1,0 +1,458 @@
+#include "engine/cluster_task.h"
+
+#include <bit>
+
+#include "cluster/planted_bugs.h"
+#include "engine/blame.h"
+#include "pages/pager.h"
+
+namespace coppice {
+namespace {
+
+using std::chrono::microseconds;
+
+// A member that takes less than this for a window is not worth waking a thread for.
+constexpr WallDuration kHeavy = microseconds(20);
+// A thread that has finished its member spins this long for the next window, if no one needs it.
+constexpr WallDuration kLinger = microseconds(150);
+// A request waits for the slowest member to finish its step. One that touches a new page with every
+// few instructions takes a thousand times as long as one that computes, so its steps are shortened.
+constexpr WallDuration kSlowStep = microseconds(1000);
+constexpr GuestDuration kShortestStep = GuestDuration(100);
+constexpr GuestDuration kStepAfterVisit = microseconds(2);
+// A member that waits for this many pages after a rest this long was probably spilled meanwhile.
+constexpr int kColdWaits = 200;
+constexpr WallDuration kLongRest = std::chrono::seconds(2);
+constexpr WallDuration kStallRetry = std::chrono::milliseconds(5);
+constexpr WallDuration kWeighQueuesEvery = std::chrono::milliseconds(10);
+
+Budget::Errand ErrandFor(Urgency urgency, bool replaying) {
+  if (replaying) return Budget::Errand::kReplay;
+  if (urgency == Urgency::kRequest) return Budget::Errand::kRequest;
+  return urgency == Urgency::kCommand ? Budget::Errand::kCommand : Budget::Errand::kUnattended;
+}
+
+void Relax() {
+#if defined(__x86_64__)
+  __builtin_ia32_pause();
+#endif
+}
+
+}  // namespace
+
+ClusterTask::ClusterTask(uint64_t id, const std::shared_ptr<const HeldCut>& origin,
+                         ClusterDriver::Timing timing,
+                         std::unique_ptr<Budget::Reservation> reservation,
+                         Surroundings surroundings)
+    : id_(id),
+      size_(origin->cut.members.size()),
+      need_(Budget::Need::Of(origin->cut)),
+      surroundings_(surroundings),
+      reservation_(std::move(reservation)),
+      account_(origin->cut.members.front().machine.memory.pool().ledger(), origin->accounts),
+      pilot_(id, origin, timing, surroundings.channel, surroundings.code_cache),
+      gauges_(pilot_.gauges()),
+      replay_cost_(origin->replay_cost.ForSibling()) {}
+
+void ClusterTask::Post(Visit visit) {
+  {
+    Lock lock(mutex_);
+    if (closed_) return;
+    visits_.push_back(std::move(visit));
+    // The thread that is turning the window looks at the visits before it lets go.
+    if (visits_held_ || turning_ || (claimed_ > 0 && unclaimed_ == 0)) return;
+  }
+  surroundings_.scheduler.Wake(shared_from_this(), {Urgency::kRequest});
+}
+
+bool ClusterTask::IsAtRest(WallDuration idle) const {
+  Lock lock(mutex_);
+  return gauges_.paused || (!stalled_since_ && WallClock::now() - last_run_ >= idle);
+}
+
+bool ClusterTask::IsActive(WallDuration idle) const {
+  Lock lock(mutex_);
+  return stalled_since_ || WallClock::now() - last_run_ < idle;
+}
+
+WallTime ClusterTask::resting_since() const {
+  Lock lock(mutex_);
+  return std::max(started_, last_run_);
+}
+
+void ClusterTask::HibernateIfIdle(WallDuration idle) {
+  {
+    Lock lock(mutex_);
+    if (!gauges_.has_caches || gauges_.pacer || WallClock::now() - last_run_ < idle) return;
+  }
+  const Hold hold(*this);
+  pilot_.Hibernate();
+  account_.set_queue_bytes(pilot_.QueueBytes());
+}
+
+ClusterTask::Hold::Hold(ClusterTask& tenant) : tenant_(tenant) {
+  Lock lock(tenant.mutex_);
+  ++tenant.holds_waiting_;
+  while (tenant.turning_ || tenant.claimed_ > 0) lock.Wait(tenant.vacated_);
+  --tenant.holds_waiting_;
+  tenant.turning_ = true;
+}
+
+ClusterTask::Hold::~Hold() {
+  Urgency urgency;
+  {
+    Lock lock(tenant_.mutex_);
+    tenant_.turning_ = false;
+    tenant_.gauges_.has_caches = tenant_.pilot_.gauges().has_caches;
+    tenant_.Vacate();
+    urgency = tenant_.urgency();
+  }
+  tenant_.surroundings_.scheduler.Wake(tenant_.shared_from_this(), {urgency});
+}
+
+ClusterTask::Throttle::Throttle(const std::shared_ptr<ClusterTask>& tenant)
+    : tenant_(tenant), spill_(tenant->surroundings_.scheduler) {
+  ++tenant->throttles_;
+}
+
+ClusterTask::Throttle::~Throttle() {
+  if (const std::shared_ptr<ClusterTask> alive = tenant_.lock()) --alive->throttles_;
+}
+
+bool ClusterTask::IsThrottled() const {
+  return throttles_.load(std::memory_order_relaxed) > 0 && urgency() != Urgency::kRequest &&
+         !visits_held_;
+}
+
+std::vector<PageTree> ClonePagesIfAlive(const std::weak_ptr<ClusterTask>& cluster) {
+  const std::shared_ptr<ClusterTask> alive = cluster.lock();
+  return alive ? ClusterTask::Hold(*alive).pilot().ClonePages() : std::vector<PageTree>();
+}
+
+void ClusterTask::Vacate() {
+  if (holds_waiting_ > 0) vacated_.notify_all();
+}
+
+void ClusterTask::Close() {
+  std::deque<Visit> abandoned;
+  Lock lock(mutex_);
+  closed_ = true;
+  abandoned.swap(visits_);
+}
+
+void ClusterTask::Charge(const engine::Charge& charge) {
+  account_.set_daemon_bytes(charge.daemon_bytes());
+  pilot_.Acknowledge(charge.acknowledged());
+}
+
+void ClusterTask::Lose(const absl::Status& why) {
+  engine::Report report;
+  report.mutable_event()->set_cluster(id_);
+  *report.mutable_event()->mutable_lost() = ToWire(why);
+  surroundings_.channel.Send(report);
+  Close();
+}
+
+Urgency ClusterTask::urgency() const {
+  const bool has_request = (!visits_.empty() && !visits_held_) || (inputs_wait_ && held_up_);
+  return has_request ? Urgency::kRequest : planned_urgency_;
+}
+
+std::optional<Scheduler::Wakeup> ClusterTask::Run(const Scheduler::Turn& turn) {
+  const Suspect suspect(id_);
+  const Ledger::Account::Scope charging(account_.pages());
+  const WallDuration cpu_before = ThreadCpuTime();
+  Stay stay;
+  ++threads_;
+  while (Work(turn, stay)) turn.RenewCpuClaim();
+  --threads_;
+  const WallDuration cpu = ThreadCpuTime() - cpu_before;
+
+  Lock lock(mutex_);
+  cpu_ += cpu;
+  spun_ += std::min(stay.spun, cpu);
+  if (stay.last_member >= 0) {
+    replay_cost_.Add(cpu);
+    last_run_ = WallClock::now();
+  }
+  return stay.wakeup;
+}
+
+bool ClusterTask::Work(const Scheduler::Turn& turn, Stay& stay) {
+  const WallTime now = WallClock::now();
+  int member = -1;
+  uint64_t allowance = 0;
+  bool turns = false;
+  WallDuration cpu = {};
+  std::optional<Urgency> recruit;
+  {
+    Lock lock(mutex_);
+    if (closed_ || holds_waiting_ > 0) return false;
+    const bool has_work = !turning_ && (unclaimed_ != 0 || claimed_ == 0);
+    // The thread that runs the other member goes on with this work, so this one needs no wakeup.
+    if (has_work && claimed_ > 0 && !MayKeepExtraThread(turn)) return false;
+    if (has_work && turn.Over(urgency(), now)) {
+      stay.wakeup = {urgency()};
+      return false;
+    }
+    if (has_work && unclaimed_ != 0) {
+      allowance = reservation_->Allowance(ErrandFor(urgency(), visits_held_), account_.use());
+      NoteStalled(allowance == 0, now);
+      if (allowance == 0 ||
+          (IsThrottled() && surroundings_.scheduler.SpareCpusFor(priority()) < 0)) {
+        stay.wakeup = {urgency(), now + kStallRetry};
+        return false;
+      }
+      if (last_run_ != WallTime() && now - last_run_ > kLongRest) {
+        last_run_ = now;
+        waits_left_.fill(kColdWaits);
+      }
+      member = ClaimMember(stay);
+      if (WantsAnotherThread(turn)) recruit = urgency();
+    } else if (has_work) {
+      turns = turning_ = true;
+      cpu = cpu_;
+    }
+  }
+  if (recruit) surroundings_.scheduler.Wake(shared_from_this(), {*recruit});
+  try {
+    if (member >= 0) return RunMember(member, allowance, stay);
+    if (turns) return TurnWindow(cpu, stay);
+  } catch (const PageUnavailable& unavailable) {
+    Lose(unavailable.status());
+    Lock lock(mutex_);
+    if (member >= 0) --claimed_;
+    if (turns) turning_ = false;
+    Vacate();
+    return false;
+  }
+  if (!std::exchange(stay.last_was_heavy, false)) return false;
+  Linger(turn, stay);
+  return true;
+}
+
+// Its own last member if it can, since that one's memory is in this CPU's caches. Else a heavy one,
+// so that the light ones are done meanwhile.
+int ClusterTask::ClaimMember(const Stay& stay) {
+  uint32_t choice = unclaimed_;
+  if (stay.last_member >= 0 && (choice >> stay.last_member & 1) != 0)
+    choice = 1 << stay.last_member;
+  if ((choice & heavy_) != 0) choice &= heavy_;
+  const int member = std::countr_zero(choice);
+  unclaimed_.store(unclaimed_ & ~(1 << member), std::memory_order_relaxed);
+  ++claimed_;
+  return member;
+}
+
+// A request does not wait for spare threads: it takes them from other clusters. So does a first
+// command, once no other is waiting. Sharing out members wastes CPU time, so later ones do not.
+bool ClusterTask::WantsAnotherThread(const Scheduler::Turn& turn) const {
+  if (IsThrottled() && surroundings_.scheduler.SpareCpusFor(priority()) <= 0) return false;
+  return std::popcount(unclaimed_ & heavy_) > threads_ - claimed_ &&
+         (urgency() == Urgency::kRequest || surroundings_.scheduler.HasSlotFor(priority()) ||
+          turn.IsBoostedPastAll());
+}
+
+// A head start or a loan puts a cluster ahead on one thread only. Otherwise one whose members all
+// compute would spend it on every slot at once, and stop the clusters that need little.
+bool ClusterTask::MayKeepExtraThread(const Scheduler::Turn& turn) const {
+  return !turn.Wanted() || turn.IsBoostedPastAll() || urgency() == Urgency::kRequest ||
+         visits_held_;
+}
+
+bool ClusterTask::RunMember(int member, uint64_t allowance, Stay& stay) {
+  Cluster& cluster = pilot_.cluster();
+  const uint64_t pages_before = cluster.machine(member).pages_allocated();
+  const WallTime began = WallClock::now();
+  const uint64_t waits_before = Scheduler::Blocked::count();
+  const bool finished = cluster.RunMember(member, allowance);
+  CrashIfPlantedAndAsked(cluster, member);
+  if (const int waits = Scheduler::Blocked::count() - waits_before) NoteWaits(member, waits);
+  stay.last_member = member;
+  const WallDuration cost = WallClock::now() - began;
+  stay.last_was_heavy = cost > kHeavy;
+  const uint64_t pages_after = cluster.machine(member).pages_allocated();
+  if (pages_after > pages_before) reservation_->Spend(pages_after - pages_before);
+
+  const uint32_t bit = 1 << member;
+  Lock lock(mutex_);
+  --claimed_;
+  Vacate();
+  step_cost_[member] += cost;
+  if (!finished) unclaimed_ |= bit;
+  heavy_ = stay.last_was_heavy || !finished ? heavy_ | bit : heavy_ & ~bit;
+  return true;
+}
+
+void ClusterTask::NoteWaits(int member, int waits) {
+  {
+    Lock lock(mutex_);
+    int& left = waits_left_[member];
+    if (left <= 0) return;
+    left -= waits;
+    if (left > 0) return;
+  }
+  surroundings_.on_cold(shared_from_this(), member);
+}
+
+bool ClusterTask::TurnWindow(WallDuration cpu, Stay& stay) {
+  if (pilot_.in_window()) {
+    pilot_.cluster().EndWindow();
+    pilot_.FinishWindow();
+  }
+  const WallTime wall = WallClock::now();
+  ReceiveVisits(wall);
+  // A cluster that is short of memory may never catch up.
+  if (pilot_.has_waiting_inputs() && pilot_.at_rest() && IsHeldUp()) pilot_.ApplyWaitingInputs();
+  const ClusterDriver::Claim claim = pilot_.ClaimAt(wall);
+  ClusterDriver::Plan plan = pilot_.Decide(WallClock::now());
+  const bool at_rest = pilot_.at_rest();
+  const bool has_first_command = pilot_.HasFirstCommand(cpu);
+  // Between windows if it can, where it answers requests without allocating another page.
+  const Budget::Errand errand = ErrandFor(plan.urgency, pilot_.replaying());
+  if (!plan.run_until || wall - queues_weighed_ >= kWeighQueuesEvery) {
+    queues_weighed_ = wall;
+    account_.set_queue_bytes(pilot_.QueueBytes());
+  }
+  const bool stalled =
+      plan.run_until && at_rest && reservation_->Allowance(errand, account_.use()) == 0;
+  if (stalled) plan = {.ask_again = wall + kStallRetry, .urgency = plan.urgency};
+  const bool tries_agent = plan.run_until && pilot_.has_agent_to_try();
+  if (tries_agent) {
+    const uint64_t allowance = reservation_->Allowance(errand, account_.use());
+    if (allowance > 0) reservation_->Spend(pilot_.TryAgent(allowance));
+    plan = {.ask_again = wall, .urgency = plan.urgency};
+  }
+  uint32_t busy = 0;
+  if (plan.run_until) {
+    for (const int member : pilot_.cluster().BeginStep(*plan.run_until, ChooseStep()))
+      busy |= 1 << member;
+  }
+
+  Lock lock(mutex_);
+  turning_ = false;
+  Vacate();
+  unclaimed_ = busy;
+  if (at_rest) gauges_ = pilot_.gauges();  // A replay could not stop anywhere else.
+  if (tries_agent) last_run_ = wall;
+  planned_urgency_ = plan.urgency;
+  set_boosted(has_first_command);
+  NoteStalled(stalled, wall);
+  if (!stalled && !plan.run_until) held_up_ = false;
+  visits_held_ = pilot_.replaying();
+  inputs_wait_ = pilot_.has_waiting_inputs();
+  set_priority(claim.priority);
+  set_shares(claim.shares);
+  set_credit(claim.most_credit, claim.due);
+  set_assured(claim.assured);
+  if (plan.run_until || urgency() == Urgency::kRequest) return true;
+  if (plan.ask_again) stay.wakeup = {plan.urgency, *plan.ask_again};
+  return false;
+}
+
+bool ClusterTask::IsHeldUp() const {
+  Lock lock(mutex_);
+  return held_up_;
+}
+
+GuestDuration ClusterTask::ChooseStep() {
+  Lock lock(mutex_);
+  const WallDuration cost = std::ranges::max(std::exchange(step_cost_, {}));
+  const GuestDuration last = std::min(longest_step_, pilot_.cluster().window());
+  if (cost > kSlowStep) {
+    longest_step_ = std::max(last * kSlowStep.count() / (2 * cost.count()), kShortestStep);
+  } else if (cost > WallDuration() && cost < kSlowStep / 4) {
+    longest_step_ = last * (cost < kSlowStep / 16 ? 8 : 2);
+  }
+  return longest_step_;
+}
+
+void ClusterTask::NoteStalled(bool stalled, WallTime now) {
+  held_up_ |= stalled;
+  if (stalled == stalled_since_.has_value()) return;
+  if (!stalled) stalled_ += now - *stalled_since_;
+  stalled_since_ = stalled ? std::optional(now) : std::nullopt;
+}
+
+void ClusterTask::ReceiveVisits(WallTime wall) {
+  while (!pilot_.replaying() && pilot_.at_rest()) {
+    Visit visit;
+    {
+      Lock lock(mutex_);
+      if (visits_.empty()) return;
+      visit = std::move(visits_.front());
+      visits_.pop_front();
+      // If it is a cut, then every page will have to be copied before it is next written.
+      longest_step_ = std::min(longest_step_, kStepAfterVisit);
+    }
+    pilot_.SkipIdleTime(wall);
+    pilot_.ApplyWaitingInputs();
+    visit(pilot_);
+  }
+}
+
+void ClusterTask::Linger(const Scheduler::Turn& turn, Stay& stay) {
+  const WallTime began = WallClock::now();
+  WallDuration spun = {};
+  while (unclaimed_.load(std::memory_order_relaxed) == 0 && spun < kLinger &&
+         (!turn.Wanted() || turn.IsBoostedPastAll())) {
+    Relax();
+    spun = WallClock::now() - began;
+  }
+  stay.spun += std::min(spun, kLinger);
+}
+
+ReplayCost ClusterTask::replay_cost() const {
+  Lock lock(mutex_);
+  return replay_cost_;
+}
+
+engine::ClusterStatus ClusterTask::status() const {
+  engine::ClusterStatus status;
+  status.set_cluster(id_);
+  status.set_reserved_bytes(reservation_->bytes());
+  status.set_allocated_bytes(reservation_->allocated_bytes());
+  const MemoryUse use = account_.use();
+  engine::MemoryUse& memory = *status.mutable_memory();
+  memory.set_resident_bytes(use.resident_bytes());
+  memory.set_spilled_bytes(use.spilled_bytes);
+  memory.set_compressed_bytes(use.compressed_bytes);
+  memory.set_shared_bytes(use.shared_page_bytes);
+  memory.set_queue_bytes(use.queue_bytes);
+  memory.set_daemon_bytes(use.daemon_bytes);
+  const Ledger::Account::Stored stored = account_.pages().stored();
+  memory.set_stored_pages(stored.pages);
+  memory.set_stored_bytes(stored.bytes);
+
+  Lock lock(mutex_);
+  const WallTime now = WallClock::now();
+  status.mutable_position()->set_instant_ns(ToNs(gauges_.now));
+  status.mutable_position()->set_input_count(gauges_.input_count);
+  status.set_clock(gauges_.clock);
+  status.set_paused(gauges_.paused);
+  status.set_instructions(gauges_.instructions);
+  for (int i = 0; i < size_; ++i) status.add_power(engine::MachinePower(gauges_.power[i]));
+  GuestDuration behind = gauges_.given_up;
+  if (std::optional<Pacer> pacer = gauges_.pacer) {
+    pacer->Limit(gauges_.done, now);
+    const GuestDuration lag = pacer->Lag(gauges_.done, now);
+    behind += pacer->given_up() + lag;
+    status.set_lagging(lag > Pacer::kCaughtUp);
+    status.set_pace(pacer->pace());
+  }
+  status.set_behind_ns(behind.count());
+  if (stalled_since_ || (held_up_ && reservation_->IsLivingOnCrumbs(use))) {
+    status.set_stalled(reservation_->WhyStalled(use));
+  }
+  status.set_stalled_wall_ns((stalled_ + (now - stalled_since_.value_or(now))).count());
+  status.set_cpu_ns(cpu_.count());
+  status.set_spun_ns(spun_.count());
+  status.set_queued_ns(waited().count());
+  status.set_command_windows(gauges_.command_windows);
+  status.set_in_use(gauges_.recency.IsInUse(now));
+  status.set_idle(gauges_.idle);
+  status.set_replay_cost_ns(replay_cost_.cost().count());
+  return status;
+}
+
+}  // namespace coppice

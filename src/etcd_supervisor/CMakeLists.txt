@@ -1,0 +1,22 @@
+coppice_library(etcd_supervisor
+  SOURCES
+    disk_watch.cc
+    etcd_audit.cc
+    etcd_files.cc
+    etcd_log.cc
+    etcd_progress.cc
+    etcd_roster.cc
+    etcd_snapshot.cc
+    local_etcd.cc
+    local_etcd_start.cc
+    local_etcd_supervise.cc
+    member_marks.cc
+    roll_call.cc
+    standing.cc
+  DEPS tree roll_call_api)
+
+coppice_test(etcd_supervisor_test
+  SOURCES
+    etcd_log_test.cc
+    standing_test.cc
+  DEPS etcd_supervisor)

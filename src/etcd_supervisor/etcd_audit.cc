@@ -1,0 +1,154 @@
+#include "etcd_supervisor/etcd_audit.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <absl/hash/hash.h>
+
+#include <algorithm>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "etcd_supervisor/etcd_log.h"
+#include "tree/checksum.h"
+#include "tree/etcd.h"
+#include "tree/keys.h"
+
+namespace coppice::tree {
+namespace {
+
+using Kind = Damage::Kind;
+using Page = Etcd::Page;
+
+bool AreAlike(const KeyValue& a, const KeyValue& b) {
+  return a.key() == b.key() && a.mod_revision() == b.mod_revision() && a.value() == b.value() &&
+         a.lease() == b.lease();
+}
+
+bool Agree(const Page& a, const Page& b) {
+  return std::ranges::equal(a.records, b.records, AreAlike);
+}
+
+std::optional<std::string> FindWrongChecksum(const Page& page) {
+  for (const KeyValue& record : page.records) {
+    if (std::string value = record.value(); !RemoveChecksum(record.key(), value))
+      return record.key();
+  }
+  return std::nullopt;
+}
+
+std::string FirstDifference(const Page& a, const Page& b) {
+  const auto [in_a, in_b] = std::ranges::mismatch(a.records, b.records, AreAlike);
+  return in_a != a.records.end() ? in_a->key() : in_b->key();
+}
+
+// A member's log has checksums, and until it is first cut it has every value that was ever put.
+class LoggedPuts {
+ public:
+  explicit LoggedPuts(std::filesystem::path data) : data_(std::move(data)) {}
+
+  // The key of a record that has no checksum, and a value that it was never given.
+  absl::StatusOr<std::optional<std::string>> FindUnlogged(const Page& page) {
+    bool is_fresh = false;  // The log must be read after the page, to be sure of an absence.
+    for (const KeyValue& record : page.records) {
+      if (!is_whole_ || !LacksChecksum(record.key(), record.value())) continue;
+      const size_t put = absl::HashOf(record.key(), record.value());
+      if (!hashes_.contains(put) && !std::exchange(is_fresh, true)) RETURN_IF_ERROR(Read());
+      // A database that was restored from etcd's own kind of backup has keys that its log lacks.
+      if (!hashes_.contains(put) && hashes_.contains(absl::HashOf(record.key())))
+        return record.key();
+    }
+    return std::nullopt;
+  }
+
+ private:
+  absl::Status Read() {
+    hashes_.clear();
+    ASSIGN_OR_RETURN(is_whole_, ReadEtcdPuts(data_, [&](const auto& key, const auto& value) {
+                       hashes_.insert({absl::HashOf(key), absl::HashOf(key, value)});
+                     }));
+    return absl::OkStatus();
+  }
+
+  const std::filesystem::path data_;
+  bool is_whole_ = true;
+  absl::flat_hash_set<size_t> hashes_;  // Of each key, and of each key with each of its values.
+};
+
+// Each page is read at a revision of its own, so that a compaction never undoes much work.
+class Audit {
+ public:
+  Audit(const std::string& address, std::span<const std::string> others,
+        const std::filesystem::path& data, const Credentials& tls)
+      : own_({address}, tls), logged_(data) {
+    for (const std::string& other : others) {
+      others_.push_back(std::make_unique<Etcd>(std::vector{other}, tls));
+    }
+  }
+
+  absl::StatusOr<Damage> Check(KeyRange rest, const std::function<bool()>& stop) {
+    while (!stop()) {
+      ASSIGN_OR_RETURN(const Page page, own_.ReadPage(rest));
+      ASSIGN_OR_RETURN(Damage damage, Judge(rest, page));
+      if (damage.kind != Kind::kNone || !page.has_more) return damage;
+      rest.begin = page.records.back().key() + '\0';
+    }
+    return absl::CancelledError("The audit of etcd was stopped.");
+  }
+
+ private:
+  absl::StatusOr<Damage> Judge(const KeyRange& range, const Page& own) {
+    std::optional<std::string> wrong = FindWrongChecksum(own);
+    if (!wrong && others_.empty()) {
+      ASSIGN_OR_RETURN(wrong, logged_.FindUnlogged(own));
+    }
+    size_t answers = 0;
+    std::vector<Page> whole;
+    for (size_t i = 0; i < others_.size(); ++i) {
+      absl::StatusOr<Page> page = others_[i]->ReadPage(range, own.revision);
+      if (!page.ok()) continue;
+      if (!wrong && Agree(own, *page)) {
+        std::swap(others_[0], others_[i]);  // So that no later page waits for one that is silent.
+        return Damage();
+      }
+      ++answers;
+      if (!FindWrongChecksum(*page)) whole.push_back(*std::move(page));
+    }
+    if (answers == 0 && !others_.empty()) return absl::UnavailableError("No other member answers.");
+    if (whole.empty()) return wrong ? Damage{Kind::kEverywhere, *wrong} : Damage();
+
+    Damage damage{Kind::kWrongChecksum, wrong.value_or("")};
+    if (!wrong) {
+      damage.key = FirstDifference(own, whole[0]);
+      const auto is_seconded = [&](const Page& page) {
+        return std::ranges::count_if(whole, [&](const Page& it) { return Agree(it, page); }) >= 2;
+      };
+      const auto seconded = std::ranges::find_if(whole, is_seconded);
+      if (seconded == whole.end()) return Damage{Kind::kDisputed, damage.key};
+      damage.kind = Kind::kOutvoted;
+      std::erase_if(whole, [right = *seconded](const Page& it) { return !Agree(it, right); });
+    }
+    ASSIGN_OR_RETURN(const auto status, own_.Status());
+    damage.can_rejoin = 2 * answers > others_.size() + 1 &&
+                        std::ranges::count(whole, status.leader(), &Page::member) > 0;
+    return damage;
+  }
+
+  Etcd own_;
+  LoggedPuts logged_;
+  std::vector<std::unique_ptr<Etcd>> others_;
+};
+
+}  // namespace
+
+absl::StatusOr<Damage> AuditMember(const std::string& address, std::span<const std::string> others,
+                                   const std::filesystem::path& data, const Credentials& tls,
+                                   const std::function<bool()>& stop) {
+  const std::string no_bound(1, '\0');
+  const KeyRange ballast = KeyRange::Under(keys::kBallast);  // It is large, and nothing reads it.
+  Audit audit(address, others, data, tls);
+  ASSIGN_OR_RETURN(Damage damage, audit.Check({no_bound, ballast.begin}, stop));
+  if (damage.kind != Kind::kNone) return damage;
+  return audit.Check({ballast.end, no_bound}, stop);
+}
+
+}  // namespace coppice::tree

@@ -1,0 +1,477 @@
+#include "etcd_supervisor/etcd_log.h"
+
+#include <fcntl.h>
+#include <google/protobuf/unknown_field_set.h>
+
+#include <cstring>
+#include <fstream>
+#include <ranges>
+#include <set>
+#include <utility>
+
+#include "base/file.h"
+#include "base/open_file.h"
+#include "base/units.h"
+#include "etcd/etcd.pb.h"
+#include "tree/crc32c.h"
+
+namespace coppice::tree {
+namespace {
+
+namespace fs = std::filesystem;
+namespace pb = etcdserverpb;
+
+// Each record follows a header: its length, in 7 bytes, and a byte whose low bits count its
+// padding.
+constexpr size_t kHeaderBytes = 8;
+constexpr size_t kSectorBytes = 512;
+
+uint64_t PaddingFor(uint64_t size_bytes) { return -size_bytes % kHeaderBytes; }
+
+uint64_t HeaderFor(uint64_t size_bytes) {
+  const uint64_t padding = PaddingFor(size_bytes);
+  return size_bytes | (padding == 0 ? 0 : (0x80 | padding) << 56);
+}
+
+// The header that `bytes` begin with. Zero if they are too few.
+uint64_t HeaderOf(std::string_view bytes) {
+  uint64_t header = 0;
+  if (bytes.size() >= sizeof header) std::memcpy(&header, bytes.data(), sizeof header);
+  return header;
+}
+
+uint64_t SizeIn(uint64_t header) { return header << 8 >> 8; }
+
+// Parses the record that `bytes` begin with, and drops it from them. Its checksum may be wrong.
+bool TakeRecord(std::string_view& bytes, pb::LogRecord& record) {
+  const uint64_t size_bytes = SizeIn(HeaderOf(bytes));
+  const uint64_t all_bytes = kHeaderBytes + size_bytes + PaddingFor(size_bytes);
+  if (size_bytes == 0 || HeaderOf(bytes) != HeaderFor(size_bytes) || all_bytes > bytes.size() ||
+      !record.ParseFromArray(&bytes[kHeaderBytes], static_cast<int>(size_bytes))) {
+    return false;
+  }
+  bytes.remove_prefix(all_bytes);
+  return true;
+}
+
+// The bytes of a record that follows one whose checksum is `crc`, which becomes this record's.
+std::string EncodeRecord(pb::LogRecord::Type type, const std::string& data, uint32_t& crc) {
+  pb::LogRecord record;
+  record.set_type(type);
+  record.set_crc(crc = Crc32c(crc, data));
+  record.set_data(data);
+  const uint64_t size_bytes = record.ByteSizeLong();
+  const uint64_t header = HeaderFor(size_bytes);
+  return std::string(reinterpret_cast<const char*>(&header), sizeof header) +
+         record.SerializeAsString() + std::string(PaddingFor(size_bytes), '\0');
+}
+
+// Where a log's next record belongs.
+struct Tail {
+  fs::path file;
+  uint64_t offset_bytes = 0;
+  uint32_t crc = 0;
+  uint64_t vote = 0;  // In the log's current term.
+};
+
+// Whether `file` has what would be the log's next record, but for one bit. A bit that is missing
+// from a blank sector does not count: a write that is torn before its last byte often lacks no
+// more.
+bool HasFlippedBit(std::string_view file, const Tail& tail) {
+  std::string bytes(file.substr(tail.offset_bytes));
+  const uint32_t crc = tail.crc;
+  pb::LogRecord record;
+  const auto parses = [&] {
+    std::string_view rest = bytes;
+    return TakeRecord(rest, record);
+  };
+  constexpr size_t kBytesBeforeData = 20;  // At most: the header, a type, a checksum and a length.
+  for (size_t bit = 0; bit < 8 * std::min(kBytesBeforeData, bytes.size()); ++bit) {
+    const auto flip = [&] { bytes[bit / 8] = static_cast<char>(bytes[bit / 8] ^ 1 << bit % 8); };
+    flip();
+    if (parses() && record.crc() == Crc32c(crc, record.data())) return true;
+    flip();
+  }
+  if (!parses()) return false;
+  // What a flipped bit does to a checksum depends only on how far it is from the end.
+  constexpr uint32_t kPolynomial = 0x82f63b78;
+  const uint32_t error = record.crc() ^ Crc32c(crc, record.data());
+  uint32_t of_one_bit = 1;
+  for (size_t bit = 0; bit < 8 * record.data().size(); ++bit) {
+    of_one_bit = of_one_bit >> 1 ^ ((of_one_bit & 1) != 0 ? kPolynomial : 0);
+    if (of_one_bit != error) continue;
+    const size_t at = tail.offset_bytes + kHeaderBytes + SizeIn(HeaderOf(bytes)) - 1 - bit / 8;
+    const std::string_view sector = file.substr(at - at % kSectorBytes, kSectorBytes);
+    return sector.find_first_not_of('\0') != std::string_view::npos;
+  }
+  return false;
+}
+
+// Whether `bytes` show that etcd flushed the file after it wrote their start. It writes entries and
+// then its state, and flushes those before it writes any other record.
+bool ShowsAFlush(std::string_view bytes) {
+  bool has_entry = false;
+  bool has_state_after_entry = false;
+  std::optional<uint32_t> crc;
+  while (bytes.size() >= kHeaderBytes) {
+    pb::LogRecord record;
+    std::string_view rest = bytes;
+    if (!TakeRecord(rest, record) || record.type() == pb::LogRecord::OTHER) {
+      bytes.remove_prefix(kHeaderBytes);
+      crc.reset();
+      continue;
+    }
+    if (has_state_after_entry && crc && record.crc() == Crc32c(*crc, record.data())) return true;
+    has_state_after_entry |= has_entry && record.type() == pb::LogRecord::STATE;
+    has_entry |= record.type() == pb::LogRecord::ENTRY;
+    crc = record.crc();
+    bytes = rest;
+  }
+  return false;
+}
+
+// Whether what follows the last sound record of `file` can be a write that a power cut interrupted:
+// there is nothing, or too little, or one of its sectors is blank. etcd asks no more than that, but
+// a record may hold zeros of its own, and a damaged header may reach into the zeros after the log.
+bool IsBlankOrTorn(std::string_view file, const Tail& tail) {
+  const std::string_view rest = file.substr(tail.offset_bytes);
+  const size_t last_written = rest.find_last_not_of('\0');
+  if (last_written == std::string_view::npos) return true;
+  if (ShowsAFlush(rest.substr(0, last_written + 1 + kSectorBytes))) return false;
+
+  const uint64_t header = HeaderOf(rest);
+  if (header != HeaderFor(SizeIn(header)) || HasFlippedBit(file, tail)) {
+    return false;
+  }
+  size_t at = tail.offset_bytes + kHeaderBytes;
+  const size_t end = at + SizeIn(header) + PaddingFor(SizeIn(header));
+  if (header == 0 || end > file.size()) return true;
+  for (size_t next = 0; at < end; at = next) {
+    next = std::min(end, (at / kSectorBytes + 1) * kSectorBytes);
+    if (file.substr(at, next - at).find_first_not_of('\0') == std::string_view::npos) return true;
+  }
+  return false;
+}
+
+absl::Status DamageIn(const fs::path& path, std::string_view where) {
+  return absl::DataLossError(fmt::format(
+      "{} is damaged{}. If it is past mending, move {} elsewhere and keep it: etcd then goes on "
+      "from the other members' logs, which lack no write unless one of those disks is old or empty",
+      path.string(), where, path.parent_path().parent_path().string()));
+}
+
+// etcd allocates each file whole, so this stops after more zeros than any record holds.
+absl::StatusOr<std::string> ReadWrittenPart(const fs::path& path) {
+  static const std::string kBlank(2_MiB, '\0');
+  std::ifstream file(path, std::ios::binary);
+  if (!file) return FileError(errno, "read", path);
+  std::string bytes;
+  while (file && !bytes.ends_with(kBlank)) {
+    const size_t so_far = bytes.size();
+    bytes += kBlank;
+    file.read(&bytes[so_far], std::ssize(kBlank));
+    bytes.resize(so_far + static_cast<size_t>(file.gcount()));
+  }
+  if (file.bad()) return FileError(errno, "read", path);
+  return bytes;
+}
+
+// What the records of a log add up to.
+class Replay {
+ public:
+  // It also keeps the entries from index `first` on, if given somewhere to put them.
+  explicit Replay(std::map<uint64_t, std::string>* entries = nullptr, uint64_t first = 0)
+      : entries_(entries), first_(first) {}
+
+  // False for a record that etcd cannot have written. No checksum covers a record's type.
+  bool Take(const pb::LogRecord& record) {
+    const auto is = [&](pb::LogRecord::Type type, google::protobuf::Message& message) {
+      return record.type() == type && message.ParseFromString(record.data());
+    };
+    if (pb::LogEntry entry; is(pb::LogRecord::ENTRY, entry)) {
+      // An entry replaces any that were at or after its index.
+      EndAt({entry.term(), entry.index()});
+      changes_.erase(changes_.lower_bound(entry.index()), changes_.end());
+      if (entries_ != nullptr && entry.index() >= first_)
+        (*entries_)[entry.index()] = record.data();
+      if (entry.changes_members()) changes_[entry.index()].ParseFromString(entry.data());
+    } else if (pb::LogSnapshot snapshot; is(pb::LogRecord::SNAPSHOT, snapshot)) {
+      const EtcdLogEnd last{snapshot.term(), snapshot.index()};
+      snapshots_.insert(last);
+      if (last > log_.end) {  // The leader has sent it in place of entries.
+        log_.terms.clear();
+        EndAt(last);
+      }
+    } else if (pb::LogState state; is(pb::LogRecord::STATE, state)) {
+      if (state.term() < log_.current_term) return false;
+      log_.committed = state.committed();
+      log_.current_term = state.term();
+      vote_ = state.vote();
+    } else if (pb::LogOwner owner; is(pb::LogRecord::OWNER, owner)) {
+      if (log_.identity.member != 0 && log_.identity.member != owner.member_id()) return false;
+      log_.identity = {owner.cluster_id(), owner.member_id()};
+    } else {
+      return record.type() == pb::LogRecord::CRC && record.data().empty();
+    }
+    return true;
+  }
+
+  uint64_t vote() const { return vote_; }
+
+  absl::StatusOr<EtcdLog> Finish(const fs::path& folder) && {
+    absl::Status damage;
+    // As etcd does, it goes back to an earlier snapshot if it has every entry since.
+    for (const EtcdLogEnd& snapshot : snapshots_ | std::views::reverse) {
+      if (!damage.ok() && !log_.TermAt(snapshot.index + 1)) break;
+      const absl::StatusOr<EtcdRoster> roster = ReadRoster(folder, snapshot);
+      if (roster.ok()) return std::move(*this).FinishFrom(snapshot, *roster);
+      damage.Update(roster.status());
+    }
+    RETURN_IF_ERROR(damage);
+    return std::move(*this).FinishFrom({}, {});
+  }
+
+ private:
+  void EndAt(EtcdLogEnd end) {
+    log_.end = end;
+    log_.terms.erase(log_.terms.lower_bound(end.index), log_.terms.end());
+    if (log_.terms.empty() || log_.terms.rbegin()->second != end.term) {
+      log_.terms[end.index] = end.term;
+    }
+  }
+
+  static absl::StatusOr<EtcdRoster> ReadRoster(const fs::path& folder, EtcdLogEnd snapshot) {
+    if (snapshot.index == 0) return EtcdRoster();
+    const fs::path path =
+        folder / "snap" / fmt::format("{:016x}-{:016x}.snap", snapshot.term, snapshot.index);
+    const absl::StatusOr<std::string> bytes = ReadFile(path);
+    if (absl::IsNotFound(bytes.status())) return DamageIn(path, " or missing");
+    RETURN_IF_ERROR(bytes.status());
+    pb::SnapshotFile file;
+    pb::SnapshotFile::Content content;
+    if (!file.ParseFromString(*bytes) || file.content().empty() ||
+        file.crc() != Crc32c(0, file.content()) || !content.ParseFromString(file.content())) {
+      return DamageIn(path, "");
+    }
+    return EtcdRoster::InSnapshot(content.json());
+  }
+
+  EtcdLog FinishFrom(EtcdLogEnd snapshot, EtcdRoster roster) && {
+    changes_.erase(changes_.begin(), changes_.upper_bound(snapshot.index));
+    for (const auto& [index, change] : changes_) {
+      if (index > log_.committed) log_.rosters.push_back(roster.voters());
+      roster.Apply(change);
+    }
+    log_.rosters.push_back(roster.voters());
+    std::erase(log_.rosters, Voters());
+    return std::move(log_);
+  }
+
+  std::map<uint64_t, std::string>* entries_;
+  uint64_t first_;
+  EtcdLog log_;
+  uint64_t vote_ = 0;
+  std::set<EtcdLogEnd> snapshots_;
+  std::map<uint64_t, pb::MemberChange> changes_;  // By index.
+};
+
+absl::StatusOr<std::optional<EtcdLog>> ReadToTail(const fs::path& folder, Tail& tail,
+                                                  Replay replay = Replay()) {
+  std::set<fs::path> files;
+  std::error_code error;
+  for (fs::directory_iterator each(folder / "wal", error), end; !error && each != end;
+       each.increment(error)) {
+    if (each->path().extension() == ".wal") files.insert(each->path());
+  }
+  if (error && error != std::errc::no_such_file_or_directory) {
+    return FileError(error.value(), "list", folder / "wal");
+  }
+  if (files.empty()) return std::nullopt;
+
+  tail = {};
+  for (const fs::path& path : files) {
+    const absl::StatusOr<std::string> file = ReadWrittenPart(path);
+    if (absl::IsNotFound(file.status()) && path != *files.rbegin()) {
+      tail = {};  // A running member removes its oldest files.
+      continue;
+    }
+    RETURN_IF_ERROR(file.status());
+    const Tail previous = std::exchange(tail, {.file = path});
+    const auto damage_at = [](const Tail& at) {
+      return DamageIn(at.file, fmt::format(" at byte {}", at.offset_bytes));
+    };
+    std::string_view rest = *file;
+    for (pb::LogRecord record; TakeRecord(rest, record); tail.crc = record.crc()) {
+      if (tail.offset_bytes == 0) {
+        if (record.type() != pb::LogRecord::CRC) return damage_at(tail);
+        if (!previous.file.empty() && record.crc() != previous.crc) return damage_at(previous);
+      } else if (record.crc() != Crc32c(tail.crc, record.data())) {
+        break;  // A power cut may leave zeros in the last record, which still parses.
+      }
+      if (!replay.Take(record)) return damage_at(tail);
+      tail.offset_bytes = file->size() - rest.size();
+    }
+    // etcd names a file only once it has flushed its first records, and all of the file before.
+    if (tail.offset_bytes == 0) return damage_at(tail);
+    if (path == *files.rbegin() && !IsBlankOrTorn(*file, tail)) return damage_at(tail);
+  }
+  tail.vote = replay.vote();
+  return std::move(replay).Finish(folder);
+}
+
+// Durably, in place of whatever torn write was there.
+absl::Status WriteAt(const Tail& tail, std::string_view records) {
+  ASSIGN_OR_RETURN(const OpenFile file, OpenFile::Open(tail.file, O_RDWR));
+  ASSIGN_OR_RETURN(const uint64_t size_bytes, file.Size());
+  RETURN_IF_ERROR(file.Resize(tail.offset_bytes));
+  RETURN_IF_ERROR(file.Sync());
+  RETURN_IF_ERROR(
+      file.Allocate(size_bytes));  // etcd's flushes are quicker if the file never grows.
+  RETURN_IF_ERROR(file.WriteAt(tail.offset_bytes, std::as_bytes(std::span(records))));
+  return file.Sync();
+}
+
+using TakePut = absl::FunctionRef<void(const std::string&, const std::string&)>;
+
+void TakePutsOf(const pb::TxnRequest& transaction, TakePut take) {
+  for (const pb::RequestOp& operation : transaction.success()) {
+    if (operation.has_put()) take(operation.put().key(), operation.put().value());
+    if (operation.has_txn()) TakePutsOf(operation.txn(), take);
+  }
+}
+
+// The entry's data is what etcd calls an InternalRaftRequest.
+void TakePutsOf(const pb::LogEntry& entry, TakePut take) {
+  constexpr int kPutField = 4;
+  constexpr int kTransactionField = 6;
+  google::protobuf::UnknownFieldSet fields;
+  if (entry.changes_members() || !fields.ParseFromString(entry.data())) return;
+  for (int i = 0; i < fields.field_count(); ++i) {
+    const google::protobuf::UnknownField& field = fields.field(i);
+    const auto is = [&](int number, google::protobuf::Message& message) {
+      return field.number() == number &&
+             field.type() == google::protobuf::UnknownField::TYPE_LENGTH_DELIMITED &&
+             message.ParseFromString(field.length_delimited());
+    };
+    if (pb::PutRequest put; is(kPutField, put)) take(put.key(), put.value());
+    if (pb::TxnRequest transaction; is(kTransactionField, transaction))
+      TakePutsOf(transaction, take);
+  }
+}
+
+}  // namespace
+
+std::optional<uint64_t> EtcdLog::TermAt(uint64_t index) const {
+  const auto later = terms.upper_bound(index);
+  if (index > end.index || later == terms.begin()) return std::nullopt;
+  return std::prev(later)->second;
+}
+
+absl::StatusOr<std::optional<EtcdLog>> ReadEtcdLog(const fs::path& folder) {
+  // A log that is written while it is read can seem damaged, but not twice in one place.
+  for (absl::Status last;;) {
+    Tail tail;
+    absl::StatusOr<std::optional<EtcdLog>> log = ReadToTail(folder, tail);
+    if (!absl::IsDataLoss(log.status()) || log.status() == last) return log;
+    last = log.status();
+  }
+}
+
+absl::Status WriteBlankEtcdLog(const fs::path& folder, EtcdIdentity identity) {
+  pb::LogOwner owner;
+  owner.set_cluster_id(identity.cluster);
+  owner.set_member_id(identity.member);
+  uint32_t crc = 0;
+  std::string file = EncodeRecord(pb::LogRecord::CRC, "", crc);
+  file += EncodeRecord(pb::LogRecord::OWNER, owner.SerializeAsString(), crc);
+  file += EncodeRecord(pb::LogRecord::SNAPSHOT, pb::LogSnapshot().SerializeAsString(), crc);
+  return WriteFileAtomically(folder / "wal/0000000000000000-0000000000000000.wal", file, 0600);
+}
+
+absl::StatusOr<std::vector<std::string>> ReadEtcdEntries(const fs::path& folder, uint64_t after,
+                                                         EtcdLogEnd last) {
+  Tail tail;
+  std::map<uint64_t, std::string> kept;
+  ASSIGN_OR_RETURN(const std::optional<EtcdLog> log,
+                   ReadToTail(folder, tail, Replay(&kept, after + 1)));
+  const absl::Status gone = absl::FailedPreconditionError("its log no longer has those entries");
+  if (!log || !log->TermAt(after) || log->TermAt(last.index) != last.term) return gone;
+  std::vector<std::string> entries;
+  for (size_t index = after + 1, bytes = 0; index <= last.index && bytes < 1_MiB; ++index) {
+    if (!kept.contains(index)) return gone;
+    bytes += entries.emplace_back(std::move(kept[index])).size();
+  }
+  return entries;
+}
+
+absl::StatusOr<bool> ReadEtcdPuts(const fs::path& folder, TakePut take) {
+  Tail tail;
+  std::map<uint64_t, std::string> entries;
+  ASSIGN_OR_RETURN(const std::optional<EtcdLog> log, ReadToTail(folder, tail, Replay(&entries)));
+  if (!log || !log->TermAt(1)) return false;
+  for (const auto& [index, bytes] : entries) {
+    if (pb::LogEntry entry; entry.ParseFromString(bytes)) TakePutsOf(entry, take);
+  }
+  return true;
+}
+
+absl::StatusOr<EtcdLogEnd> AppendEtcdEntries(const fs::path& folder,
+                                             std::span<const std::string> entries,
+                                             uint64_t committed) {
+  pb::LogEntry first, last;
+  if (entries.empty() || !first.ParseFromString(entries.front()) ||
+      !last.ParseFromString(entries.back())) {
+    return absl::InvalidArgumentError("Those are not entries of etcd's log.");
+  }
+  // In a write of its own, so that no power cut leaves an entry of a term that it has not reached.
+  RETURN_IF_ERROR(RaiseEtcdTerm(folder, last.term()));
+  Tail tail;
+  ASSIGN_OR_RETURN(const std::optional<EtcdLog> log, ReadToTail(folder, tail));
+  if (!log || first.index() <= log->committed || first.index() > log->end.index + 1) {
+    return absl::FailedPreconditionError("Those entries do not follow on from this member's log.");
+  }
+  std::string records;
+  for (const std::string& entry : entries) {
+    records += EncodeRecord(pb::LogRecord::ENTRY, entry, tail.crc);
+  }
+  // etcd takes a change of members only once it is committed, so that must not be left behind.
+  pb::LogState state;
+  state.set_term(log->current_term);
+  state.set_vote(tail.vote);
+  state.set_committed(std::max(log->committed, std::min(committed, last.index())));
+  records += EncodeRecord(pb::LogRecord::STATE, state.SerializeAsString(), tail.crc);
+  RETURN_IF_ERROR(WriteAt(tail, records));
+  return EtcdLogEnd{last.term(), last.index()};
+}
+
+absl::Status AppendEtcdSnapshot(const fs::path& folder, EtcdLogEnd last) {
+  RETURN_IF_ERROR(RaiseEtcdTerm(folder, last.term));
+  Tail tail;
+  ASSIGN_OR_RETURN(const std::optional<EtcdLog> log, ReadToTail(folder, tail));
+  if (!log || log->end.index >= last.index || log->end.term > last.term) return absl::OkStatus();
+  pb::LogSnapshot snapshot;
+  snapshot.set_index(last.index);
+  snapshot.set_term(last.term);
+  pb::LogState state;
+  state.set_term(log->current_term);
+  state.set_vote(tail.vote);
+  state.set_committed(last.index);
+  std::string records =
+      EncodeRecord(pb::LogRecord::SNAPSHOT, snapshot.SerializeAsString(), tail.crc);
+  records += EncodeRecord(pb::LogRecord::STATE, state.SerializeAsString(), tail.crc);
+  return WriteAt(tail, records);
+}
+
+absl::Status RaiseEtcdTerm(const fs::path& folder, uint64_t term) {
+  Tail tail;
+  ASSIGN_OR_RETURN(const std::optional<EtcdLog> log, ReadToTail(folder, tail));
+  if (!log || log->current_term >= term) return absl::OkStatus();
+  pb::LogState state;  // With no vote.
+  state.set_term(term);
+  state.set_committed(log->committed);
+  const std::string record =
+      EncodeRecord(pb::LogRecord::STATE, state.SerializeAsString(), tail.crc);
+  return WriteAt(tail, record);
+}
+
+}  // namespace coppice::tree

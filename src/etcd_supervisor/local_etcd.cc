@@ -1,0 +1,464 @@
+#include "etcd_supervisor/local_etcd.h"
+
+#include <absl/random/random.h>
+#include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "base/file.h"
+#include "base/open_file.h"
+#include "base/units.h"
+#include "tree/etcd.h"
+#include "tree/keys.h"
+#include "tree/space.h"
+
+namespace coppice::tree {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+
+constexpr char kFounderMark[] = "founder";  // It holds the founding token.
+constexpr char kReservedTerm[] = "reserved-term";
+constexpr char kData[] = "member";                    // All that etcd keeps is in this folder.
+constexpr std::string_view kSetAside = "set-aside-";  // What `kData` becomes, with a number.
+constexpr char kReason[] = "README";                  // In such a folder.
+
+std::string PeerAddressOf(const std::string& address) { return PortsAbove(address, 1); }
+std::string PeerUrlOf(const std::string& address) { return "https://" + PeerAddressOf(address); }
+
+// etcd wants a name for each member. One made of its URL is known to all without asking.
+std::string NameOf(const std::string& peer_url) { return peer_url.substr(peer_url.rfind('/') + 1); }
+
+// The address of the member that wrote the log, if that is among `members`.
+std::optional<std::string> FindWriter(const EtcdLog& log, std::span<const std::string> members) {
+  if (log.rosters.empty()) return std::nullopt;
+  const auto writer = log.rosters.back().find(log.identity.member);
+  if (writer == log.rosters.back().end()) return std::nullopt;
+  const auto found = std::ranges::find(members, writer->second, PeerUrlOf);
+  return found != members.end() ? std::optional(*found) : std::nullopt;
+}
+
+// All at once, since what a crash left of a log would pass for a damaged one, or an older one.
+absl::Status RemoveData(const fs::path& dir) {
+  const fs::path discarded = dir / "discarded";
+  std::error_code error;
+  fs::remove_all(discarded, error);
+  if (!error && fs::exists(dir / kData, error)) {
+    fs::rename(dir / kData, discarded, error);
+    if (!error) RETURN_IF_ERROR(SyncFolder(dir));
+    if (!error) fs::remove_all(discarded, error);
+  }
+  return absl::ErrnoToStatus(error.value(), "Cannot empty " + dir.string());
+}
+
+// The greatest is chosen, so a new one is greater than any on an old image, if clocks allow.
+uint64_t DrawFoundingToken() {
+  return static_cast<uint64_t>(std::time(nullptr)) << 32 |
+         absl::Uniform<uint32_t>(absl::BitGen(), 1, UINT32_MAX);
+}
+
+// Zero if the fleet has none yet.
+absl::StatusOr<uint64_t> ReadFleetToken(Etcd& etcd) {
+  ASSIGN_OR_RETURN(const Etcd::Snapshot found, etcd.Read(KeyRange{keys::kFleetToken}));
+  return found.records.empty() ? 0 : std::strtoull(found.records[0].value().c_str(), nullptr, 10);
+}
+
+absl::Status PutIfAbsent(Etcd& etcd, const std::string& key, std::string value) {
+  const Writes writes{.expected = {{key, 0}}, .puts = {{key, std::move(value)}}};
+  return etcd.Transact(writes.ToRequest()).status();
+}
+
+}  // namespace
+
+LocalEtcd::LocalEtcd(Options options)
+    : options_(std::move(options)), daemon_(options_.name, options_.pid_file, options_.log_file) {}
+
+LocalEtcd LocalEtcd::InFolder(const fs::path& folder, const std::vector<std::string>& members,
+                              size_t index, uint64_t quota_bytes) {
+  const std::string name = fmt::format("etcd{}", index);
+  return LocalEtcd({.name = name,
+                    .address = members[index],
+                    .listen = members[index],
+                    .members = members,
+                    .dir = folder / "etcd" / name,
+                    .tls_dir = folder / "tls",
+                    .pid_file = folder / "run" / (name + ".pid"),
+                    .log_file = folder / "logs" / (name + ".log"),
+                    .quota_bytes = quota_bytes});
+}
+
+absl::StatusOr<LocalEtcd> LocalEtcd::Prepare(const fs::path& folder, uint64_t quota_bytes) {
+  RETURN_IF_ERROR(Credentials::Issue(folder / "tls"));
+  ASSIGN_OR_RETURN(const std::string address, FreeLoopbackAddress());
+  LocalEtcd member = InFolder(folder, {address}, 0, quota_bytes);
+  RETURN_IF_ERROR(member.Found());
+  return member;
+}
+
+absl::StatusOr<Credentials> LocalEtcd::credentials() const {
+  return Credentials::Load(options_.tls_dir, Role::kEtcd);
+}
+
+absl::Status LocalEtcd::Found() const {
+  std::error_code ignored;
+  if (fs::exists(dir() / kData, ignored)) {
+    return absl::FailedPreconditionError(
+        fmt::format("{} has a member's data already. Use an empty folder.", dir().string()));
+  }
+  RETURN_IF_ERROR(WriteFoundingToken(DrawFoundingToken()));
+  return SyncFolder(fs::absolute(dir()) / "..");
+}
+
+bool LocalEtcd::has_founder_mark() const {
+  std::error_code ignored;
+  return fs::exists(dir() / kFounderMark, ignored);
+}
+
+bool LocalEtcd::is_founder() const {
+  return has_founder_mark() && Standing{ReadLog().value_or(std::nullopt)}.is_founder();
+}
+
+absl::StatusOr<uint64_t> LocalEtcd::ReadFoundingToken() const {
+  const absl::StatusOr<std::string> text = ReadFile(dir() / kFounderMark);
+  if (absl::IsNotFound(text.status())) return 0;
+  RETURN_IF_ERROR(text.status());
+  if (uint64_t token = 0; text->empty() || absl::SimpleAtoi(*text, &token)) return token;
+  return absl::FailedPreconditionError((dir() / kFounderMark).string() + " is damaged");
+}
+
+absl::Status LocalEtcd::WriteFoundingToken(uint64_t token) const {
+  return WriteFileAtomically(dir() / kFounderMark, fmt::format("{}\n", token));
+}
+
+absl::StatusOr<std::optional<EtcdLog>> LocalEtcd::ReadLog() const {
+  const bool is_marked = has_founder_mark();
+  ASSIGN_OR_RETURN(std::optional<EtcdLog> log, ReadEtcdLog(dir() / kData));
+  // A first start that was cut short may leave a log with no term, or not all the first members.
+  // etcd has then sent nothing, and could never hold an election.
+  if (is_marked && (!log || (log->current_term == 0 && log->end.term <= 1))) return EtcdLog();
+  if (!log || FindWriter(*log, Others())) return std::nullopt;
+  ASSIGN_OR_RETURN(log->fleet, ReadFleetMark(dir()));
+  return log;
+}
+
+std::string LocalEtcd::DescribeStrayLog() const {
+  const std::optional<EtcdLog> log = ReadEtcdLog(data()).value_or(std::nullopt);
+  const std::optional<std::string> writer = log ? FindWriter(*log, Others()) : std::nullopt;
+  if (!writer) return "";
+  return fmt::format(
+      "{} has the data of the member at {}, so it counts as empty. If the two were mixed up, stop "
+      "them and give each its own.",
+      dir().string(), *writer);
+}
+
+absl::StatusOr<Standing> LocalEtcd::ReadStanding() const {
+  Standing own{.set_aside = ListSetAside(), .is_restored = IsRestoredCopy(dir() / kData)};
+  ASSIGN_OR_RETURN(own.log, ReadLog());
+  ASSIGN_OR_RETURN(own.reserved_term, ReadReservedTerm());
+  ASSIGN_OR_RETURN(own.founding_token, ReadFoundingToken());
+  return own;
+}
+
+std::vector<std::string> LocalEtcd::ListSetAside() const {
+  std::vector<std::string> folders;
+  std::error_code error;
+  for (fs::directory_iterator each(dir(), error), end; !error && each != end;
+       each.increment(error)) {
+    if (each->path().filename().string().starts_with(kSetAside)) folders.push_back(each->path());
+  }
+  std::ranges::sort(folders);
+  return folders;
+}
+
+absl::StatusOr<uint64_t> LocalEtcd::ReadReservedTerm() const {
+  const absl::StatusOr<std::string> text = ReadFile(dir() / kReservedTerm);
+  if (absl::IsNotFound(text.status())) return 0;
+  RETURN_IF_ERROR(text.status());
+  if (uint64_t term = 0; absl::SimpleAtoi(*text, &term)) return term;
+  return absl::FailedPreconditionError((dir() / kReservedTerm).string() + " is damaged");
+}
+
+absl::Status LocalEtcd::ReserveTerm(uint64_t term) const {
+  ASSIGN_OR_RETURN(const uint64_t reserved, ReadReservedTerm());
+  return WriteFileAtomically(dir() / kReservedTerm, fmt::format("{}\n", std::max(reserved, term)));
+}
+
+absl::Status LocalEtcd::RaiseTerm(uint64_t term) const {
+  return RaiseEtcdTerm(dir() / kData, term);
+}
+
+absl::StatusOr<std::vector<std::string>> LocalEtcd::ReadEntries(uint64_t after,
+                                                                EtcdLogEnd last) const {
+  return ReadEtcdEntries(dir() / kData, after, last);
+}
+
+absl::Status LocalEtcd::TakeEntries(std::span<const std::string> entries, CatchUp& plan) const {
+  ASSIGN_OR_RETURN(const EtcdLogEnd end, AppendEtcdEntries(dir() / kData, entries, plan.committed));
+  plan.after = end.index;
+  return absl::OkStatus();
+}
+
+fs::path LocalEtcd::data() const { return dir() / kData; }
+
+std::vector<std::string> LocalEtcd::Others() const {
+  std::vector<std::string> others = options_.members;
+  std::erase(others, address());
+  return others;
+}
+
+std::string LocalEtcd::peer_address() const { return PeerAddressOf(address()); }
+
+EtcdProgress LocalEtcd::WatchProgress(const Credentials& tls) const {
+  return {daemon_, PeerAddressOf(options_.listen), dir() / kData, tls};
+}
+
+absl::Status LocalEtcd::Resume(Daemon::Lifetime lifetime) {
+  std::vector<std::string> peer_urls;
+  std::ranges::transform(options_.members, std::back_inserter(peer_urls), PeerUrlOf);
+  const bool is_new = is_founder();
+  if (is_new) {
+    RETURN_IF_ERROR(RemoveData(dir()));  // Of a first start that was cut short.
+    ASSIGN_OR_RETURN(const uint64_t token, ReadFoundingToken());
+    RETURN_IF_ERROR(WriteFleetMark(dir(), {token}));
+  } else if (Others().empty()) {
+    // Hosts tell a lone member's starts apart by their terms (witness.h), and one that etcdctl has
+    // restored begins again at the first. No etcd has had an election for each second since 1970.
+    ASSIGN_OR_RETURN(const std::optional<EtcdLog> log, ReadLog());
+    if (log && log->current_term <= 1) RETURN_IF_ERROR(RaiseTerm(time(nullptr)));
+  }
+  return Launch(peer_urls, is_new, lifetime);
+}
+
+absl::Status LocalEtcd::Rejoin(const Credentials& tls, Daemon::Lifetime lifetime,
+                               const Peers& peers) {
+  RETURN_IF_ERROR(CheckAddressIsFree(options_.listen));
+  Etcd others(Others(), tls);
+  ASSIGN_OR_RETURN(
+      const auto peer_urls,
+      others.Readmit(PeerUrlOf(address()), options_.members.size(), peers.is_abandoned));
+  ASSIGN_OR_RETURN(const uint64_t fleet_token, ReadFleetToken(others));
+  if (peers.have_outvoted_it)
+    RETURN_IF_ERROR(SetLogAside("its database differed from the others'"));
+  std::error_code unknown;
+  const bool has_data = fs::exists(dir() / kData, unknown) || unknown;
+  RETURN_IF_ERROR(has_data ? GiveUpLog(peers.standings()) : Erase());
+  RETURN_IF_ERROR(WriteFleetMark(dir(), {fleet_token}));
+  return Launch(peer_urls, /*is_new=*/false, lifetime);
+}
+
+absl::Status LocalEtcd::StandInIfNeeded(std::optional<EtcdLog>& log,
+                                        std::span<const Standing> others, Leave leave) const {
+  const std::optional<Vacancy> vacancy = FindVacancy(PeerUrlOf(address()), {log}, others);
+  if (!vacancy) return absl::OkStatus();
+  if (!vacancy->loses_nothing && !leave.accept_loss) {
+    return absl::DataLossError(
+        "So many of etcd's members have lost their data that the rest may lack a confirmed write. "
+        "Put the data back. If it is gone for good, see `coppice etcd --accept-loss`.");
+  }
+  if (!leave.stand_in && !leave.accept_loss) {
+    return absl::FailedPreconditionError(
+        "etcd can have no quorum without the vote of a member that has lost its data. The others "
+        "have every confirmed write. To let it vote before it has caught up, start it with "
+        "--stand-in.");
+  }
+  RETURN_IF_ERROR(vacancy->loses_nothing ? GiveUpLog(others)
+                                         : SetLogAside("etcd went on with --accept-loss"));
+  FleetMark mark;
+  for (const Standing& other : others) {
+    if (other.log && other.log->fleet.token != 0) mark = other.log->fleet;
+  }
+  RETURN_IF_ERROR(WriteFleetMark(dir(), mark));
+  RETURN_IF_ERROR(WriteBlankEtcdLog(dir() / kData, vacancy->identity));
+  // If a lost disk turns up after all, the era tells its member to keep it.
+  if (!vacancy->loses_nothing) RETURN_IF_ERROR(RaiseTerm(FirstTermOfNextEra({}, others)));
+  ASSIGN_OR_RETURN(log, ReadLog());
+  return absl::OkStatus();
+}
+
+absl::StatusOr<bool> LocalEtcd::MarkDisk(Etcd& etcd) const {
+  if (Others().empty()) return true;
+  ASSIGN_OR_RETURN(const FleetMark before, ReadFleetMark(dir()));
+  ASSIGN_OR_RETURN(uint64_t token, ReadFleetToken(etcd));
+  if (token == 0) {
+    const uint64_t offer = before.token != 0 ? before.token : DrawFoundingToken();
+    RETURN_IF_ERROR(PutIfAbsent(etcd, keys::kFleetToken, std::to_string(offer)));
+    ASSIGN_OR_RETURN(token, ReadFleetToken(etcd));
+  }
+  ASSIGN_OR_RETURN(const Etcd::Snapshot marked, etcd.Read(KeyRange::Under(keys::kMarkedMembers)));
+  const auto is_marked = [&](const std::string& member) {
+    return std::ranges::count(marked.records, keys::Of(keys::kMarkedMembers, member),
+                              &KeyValue::key) > 0;
+  };
+  const FleetMark mark{
+      token, before == FleetMark{token, true} || std::ranges::all_of(options_.members, is_marked)};
+  if (mark != before || !is_marked(address())) RETURN_IF_ERROR(WriteFleetMark(dir(), mark));
+  if (!is_marked(address())) {
+    RETURN_IF_ERROR(PutIfAbsent(etcd, keys::Of(keys::kMarkedMembers, address()), ""));
+  }
+  return mark.is_on_every_disk;
+}
+
+absl::StatusOr<Damage> LocalEtcd::Audit(const Credentials& tls,
+                                        const std::function<bool()>& stop) const {
+  ASSIGN_OR_RETURN(Damage damage, AuditMember(address(), Others(), dir() / kData, tls, stop));
+  if (damage.kind == Damage::Kind::kWrongChecksum || damage.kind == Damage::Kind::kOutvoted) {
+    Etcd({address()}, tls).GiveUpLead().IgnoreError();  // Those that rejoin copy the leader.
+  }
+  return damage;
+}
+
+std::string LocalEtcd::Describe(const Damage& damage) const {
+  const std::string where = fmt::format("The database in {} is damaged, at the record {}",
+                                        dir().string(), absl::CHexEscape(damage.key));
+  switch (damage.kind) {
+    case Damage::Kind::kNone: return "";
+    case Damage::Kind::kDisputed:
+      return where + ", or else another member's is. A third member must run to tell which.";
+    case Damage::Kind::kEverywhere:
+      return where +
+             ", and no member has that whole. Save a copy of etcd before you change it: restoring "
+             "a backup loses every later write.";
+    default:
+      return where + (damage.can_rejoin ? ". Its member rejoins, to be sent a sound one."
+                                        : ". Its member rejoins once the others can spare it.");
+  }
+}
+
+absl::Status LocalEtcd::GiveUpLog(std::span<const Standing> others) const {
+  const absl::StatusOr<std::optional<EtcdLog>> log = ReadLog();
+  if (!log.ok()) return SetLogAside("it could not be read whole");
+  if (!*log && !DescribeStrayLog().empty()) return SetLogAside("it was another member's");
+  if (!*log || !MayHoldLostWrite(**log, others)) return Erase();
+  return SetLogAside(fmt::format(
+      "it ends at entry {} of term {} in cluster {:x}, which no other member was seen to have",
+      (*log)->end.index, (*log)->end.term, (*log)->identity.cluster));
+}
+
+absl::Status LocalEtcd::SetLogAside(std::string_view reason) const {
+  RETURN_IF_ERROR(RemoveFounderMark());
+  std::error_code error;
+  if (!fs::exists(dir() / kData, error) && !error) return absl::OkStatus();
+  fs::path folder;
+  for (int number = 1; folder.empty() || fs::exists(folder, error); ++number) {
+    folder = dir() / fmt::format("{}{}", kSetAside, number);
+  }
+  fs::rename(dir() / kData, folder, error);
+  if (error) return FileError(error.value(), "rename", dir() / kData);
+  WriteFile(folder / kReason,
+            fmt::format("This was the folder `{}` of the member of etcd at {}. It may hold writes "
+                        "that the fleet lacks: {}.\n",
+                        kData, address(), reason))
+      .IgnoreError();
+  return SyncFolder(dir());
+}
+
+absl::Status LocalEtcd::Erase() const {
+  RETURN_IF_ERROR(RemoveFounderMark());
+  return RemoveData(dir());
+}
+
+absl::Status LocalEtcd::RemoveFounderMark() const {
+  std::error_code error;
+  if (fs::remove(dir() / kFounderMark, error)) return SyncFolder(dir());
+  return absl::ErrnoToStatus(error.value(), "Cannot change " + dir().string());
+}
+
+absl::Status LocalEtcd::AwaitVote(const Credentials& tls, const std::function<bool()>& stop) const {
+  Etcd self({address()}, tls);
+  Etcd all(options_.members, tls);
+  std::optional<int64_t> goal;  // It covers every write that was confirmed before this call.
+  const auto has_caught_up = [&] {
+    if (!goal) {
+      const absl::StatusOr<Etcd::Snapshot> now = all.Read(KeyRange{keys::kChanged});
+      if (now.ok()) goal = now->revision;
+    }
+    const auto status = self.Status();
+    if (!goal || !status.ok() || status->header().revision() < *goal) return false;
+    NoteDataIsCurrent(dir() / kData).IgnoreError();
+    return true;
+  };
+  bool votes = false;
+  const auto is_over = [&] {
+    votes = (Others().empty() || all.Promote(PeerUrlOf(address()), has_caught_up).ok()) &&
+            self.HasQuorum();
+    return votes || stop();
+  };
+  RETURN_IF_ERROR(daemon_.AwaitServing(is_over, std::chrono::years(100)));
+  if (votes) {
+    NoteDataIsCurrent(dir() / kData).IgnoreError();  // At worst it is taken for a copy.
+    return RemoveFounderMark();
+  }
+  return daemon_.pid() ? absl::FailedPreconditionError(fmt::format(
+                             "{} runs, but has not come to vote and serve. The end of {}:\n{}",
+                             options_.name, options_.log_file.string(), daemon_.LogTail(5)))
+                       : daemon_.AwaitServing([] { return false; }, 0s);
+}
+
+absl::Status LocalEtcd::Launch(const std::vector<std::string>& peer_urls, bool is_new,
+                               Daemon::Lifetime lifetime) {
+  for (const std::string& address : {options_.listen, PeerAddressOf(options_.listen)}) {
+    RETURN_IF_ERROR(WithContext(CheckAddressIsFree(address), "Cannot start " + options_.name));
+  }
+  std::vector<std::string> members;
+  members.reserve(peer_urls.size());
+  for (const std::string& url : peer_urls) members.push_back(NameOf(url) + "=" + url);
+  const fs::path bundled = fs::read_symlink("/proc/self/exe").replace_filename("etcd");
+  std::error_code ignored;
+  // A lone member has nobody to wait for, and otherwise idles for a second at each start.
+  const int heartbeat_ms = Others().empty() ? 20 : 100;
+  std::vector<std::string> command = {
+      fs::exists(bundled, ignored) ? bundled : "etcd",
+      "--name=" + NameOf(PeerUrlOf(address())),
+      "--data-dir=" + dir().string(),
+      "--listen-client-urls=https://" + options_.listen,
+      "--advertise-client-urls=https://" + address(),
+      "--listen-peer-urls=" + PeerUrlOf(options_.listen),
+      "--initial-advertise-peer-urls=" + PeerUrlOf(address()),
+      fmt::format("--initial-cluster={}", fmt::join(members, ",")),
+      fmt::format("--initial-cluster-state={}", is_new ? "new" : "existing"),
+      "--enable-grpc-gateway=false",
+      "--logger=zap",
+      "--log-level=warn",
+      fmt::format("--heartbeat-interval={}", heartbeat_ms),
+      fmt::format("--election-timeout={}", 10 * heartbeat_ms),
+      // So that a member that was paused or cut off does not unseat the leader when it returns.
+      "--pre-vote",
+      // It would refuse a learner while any other member is down. Ours never cost the quorum.
+      "--strict-reconfig-check=false",
+      // A peer is known by its certificate, whichever of its machine's addresses it calls from.
+      "--experimental-peer-skip-client-san-verification",
+      // These bound its memory, its disk and the time that it takes to restart.
+      "--snapshot-count=5000",
+      "--max-snapshots=2",
+      "--max-wals=2",
+      fmt::format("--quota-backend-bytes={}", options_.quota_bytes),
+  };
+  // etcd learns its size only when it commits to its database, ten times a second. What is written
+  // meanwhile passes the quota, and must fit in the ballast, so one with a small ballast commits
+  // after fewer puts of the largest size (1.5 MiB) than would fill that.
+  if (const uint64_t ballast = EtcdSpace{options_.quota_bytes}.ballast_bytes(); ballast < 64_MiB) {
+    command.push_back(
+        fmt::format("--backend-batch-limit={}", std::max<uint64_t>(ballast / 3_MiB, 1)));
+  }
+  ASSIGN_OR_RETURN(const uint64_t token, ReadFoundingToken());
+  if (is_new && token != 0) command.push_back(fmt::format("--initial-cluster-token={}", token));
+  ASSIGN_OR_RETURN(const Credentials tls, credentials());
+  for (const std::string_view side : {"--", "--peer-"}) {
+    command.push_back(fmt::format("{}client-cert-auth", side));
+    command.push_back(fmt::format("{}trusted-ca-file={}/ca.pem", side, tls.dir().string()));
+    command.push_back(fmt::format("{}cert-file={}/cert.pem", side, tls.dir().string()));
+    command.push_back(fmt::format("{}key-file={}/key.pem", side, tls.dir().string()));
+  }
+  return daemon_.Start(command, lifetime, Daemon::Priority::kPrompt);
+}
+
+void LocalEtcd::Stop() const {
+  daemon_.Signal(SIGTERM);
+  daemon_.Signal(SIGCONT);
+  if (!daemon_.AwaitExit(2s)) daemon_.Kill();  // Without a quorum it would linger, to no purpose.
+}
+
+}  // namespace coppice::tree

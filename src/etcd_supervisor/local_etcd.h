@@ -1,0 +1,171 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/units.h"
+#include "etcd_supervisor/etcd_audit.h"
+#include "etcd_supervisor/etcd_progress.h"
+#include "etcd_supervisor/standing.h"
+#include "tls/credentials.h"
+#include "tree/daemon.h"
+
+namespace coppice::tree {
+
+class Etcd;
+
+// A member of the fleet's etcd that runs on this machine, behind mutual TLS.
+//
+// Raft assumes that a member never forgets what it has acknowledged, and nothing on a disk can show
+// that the disk has not been rolled back. So a member that starts while the others have a quorum
+// does not use its disk at all: it rejoins as a learner, and gets its vote once it has caught up.
+// If they have none, it compares its log with theirs first (standing.h). A log that may hold a
+// write which the others lack is set aside in its folder, and never erased.
+class LocalEtcd {
+ public:
+  static constexpr uint64_t kDefaultQuotaBytes = 8_GiB;
+  static constexpr uint64_t kMinQuotaBytes = 16_MiB;
+
+  struct Options {
+    std::string name;
+    std::string address;               // As others call it. Its peers use the next port up.
+    std::string listen;                // The same, with an IP address of this machine.
+    std::vector<std::string> members;  // Every member's address, this one's included.
+    std::filesystem::path dir;
+    std::filesystem::path tls_dir;
+    std::filesystem::path pid_file;
+    std::filesystem::path log_file;
+    uint64_t quota_bytes = kDefaultQuotaBytes;  // Beyond it, etcd refuses every put.
+    // Without a quorum, it may do without hearing from one member, if there are five. That bears
+    // one old or empty disk, as three members do. Five that must all be heard bear two.
+    // Gain: after a power cut, four members serve again in about 20 s while the fifth's machine
+    // stays dead (journal/four-of-five.md). Off because two old disks can then lose confirmed
+    // writes (journal/bugs/l15-four-of-five-erase-the-last-copy.md). Turn it on only if an outage
+    // costs more than those writes, and no member's disk is ever restored from a copy.
+    bool resume_without_one = false;
+  };
+  explicit LocalEtcd(Options options);
+
+  // Member `index` of those on loopback that a fleet's folder holds.
+  static LocalEtcd InFolder(const std::filesystem::path& folder,
+                            const std::vector<std::string>& members, size_t index,
+                            uint64_t quota_bytes = kDefaultQuotaBytes);
+  // The only member of a new etcd, on free ports, with new credentials if `folder` has none.
+  static absl::StatusOr<LocalEtcd> Prepare(const std::filesystem::path& folder,
+                                           uint64_t quota_bytes = kDefaultQuotaBytes);
+
+  // Marks its empty folder as that of a new etcd's member. Any other empty folder has lost its
+  // data.
+  absl::Status Found() const;
+
+  // What an operator may allow, for one start, if there is no quorum.
+  struct Leave {
+    // An empty member votes, if the others are shown to have every write.
+    // Gain: a quorum that lost a disk is back in 6.7 to 12.9 s, with every write, instead of never.
+    // Off because an empty disk is promised to catch up before it votes. Turn it on when a waiting
+    // member asks for it, and the lost disk cannot be put back (journal/one-disk-left.md).
+    bool stand_in = false;
+    // Likewise, though they may not have.
+    // Gain: the fleet goes on after most members' disks are lost. How soon was not measured. Off
+    // because the last confirmed writes may be gone. Turn it on when `stand_in` is refused, and
+    // those disks are gone for good (journal/one-disk-left.md).
+    bool accept_loss = false;
+    // A member resumes with no roll call, and hosts do not wait for each other to check a lone one
+    // (witness.h). That can lose writes too.
+    // Gain: it ends a wait for a machine that will not come back. The time was not measured. Off
+    // because nothing then detects an old disk. Turn it on only if you know that this disk was not
+    // restored (journal/resuming-without-a-quorum.md, bug-l18-an-old-disk-under-one-member.md).
+    bool trust_disk = false;
+  };
+
+  // Starts those that are not running, in the safest way, and returns once they serve. They must be
+  // all the members that there are. It waits for as long as any makes progress, and `say`s so.
+  // An etcd of one member is given no more unless it passes `check_lone`.
+  using Say = std::function<void(std::string_view)>;
+  using Check = std::function<absl::Status(Etcd&)>;
+  static absl::Status StartAll(
+      std::span<LocalEtcd> members, Daemon::Lifetime lifetime, Leave leave,
+      const Say& say = [](std::string_view) {}, const Check& check_lone = {});
+  absl::Status Start(Daemon::Lifetime lifetime) { return StartAll({this, 1}, lifetime, {}); }
+
+  // Runs a member whose peers are on other machines, and starts it again whenever it stops, until
+  // `stop` says so.
+  absl::Status Supervise(Leave leave, const std::function<bool()>& stop);
+  void Stop() const;
+
+  const Daemon& daemon() const { return daemon_; }
+  const std::string& address() const { return options_.address; }
+  const std::filesystem::path& dir() const { return options_.dir; }
+  absl::StatusOr<Credentials> credentials() const;
+  // The folders in dir() with logs that it gave up, and that may hold writes which etcd lacks.
+  std::vector<std::string> ListSetAside() const;
+
+ private:
+  class Starter;
+  class Supervisor;
+
+  // Several elections' time. Members that have a quorum among them have a leader by then.
+  static constexpr std::chrono::seconds kElectionTime{5};
+
+  bool has_founder_mark() const;
+  bool is_founder() const;
+  absl::StatusOr<uint64_t> ReadFoundingToken() const;
+  absl::Status WriteFoundingToken(uint64_t token) const;
+  absl::StatusOr<Standing> ReadStanding() const;  // As much as its folder tells.
+  // Nothing if it has lost its data, or has another member's, on which two would vote as one.
+  absl::StatusOr<std::optional<EtcdLog>> ReadLog() const;
+  // In words for an operator, if its log is another member's. Otherwise empty.
+  std::string DescribeStrayLog() const;
+  absl::StatusOr<uint64_t> ReadReservedTerm() const;
+  absl::Status ReserveTerm(uint64_t term) const;
+  absl::Status RaiseTerm(uint64_t term) const;  // It must not be running.
+  std::vector<std::string> Others() const;
+  std::string peer_address() const;
+  EtcdProgress WatchProgress(const Credentials& tls) const;
+
+  // If the others can have no quorum without the vote that was lost with its disk, and it has
+  // leave, gives it a blank log under its old identity, and updates `log`.
+  absl::Status StandInIfNeeded(std::optional<EtcdLog>& log, std::span<const Standing> others,
+                               Leave leave) const;
+  absl::StatusOr<std::vector<std::string>> ReadEntries(uint64_t after, EtcdLogEnd last) const;
+  // Appends the next entries of a plan, and moves that on. It must not be running.
+  absl::Status TakeEntries(std::span<const std::string> entries, CatchUp& plan) const;
+  std::filesystem::path data() const;  // etcd's own folder.
+  // Starts it on what its disk holds.
+  absl::Status Resume(Daemon::Lifetime lifetime);
+  // What a member that rejoins needs to know of the others.
+  struct Peers {
+    std::function<std::vector<Standing>()> standings;
+    // Whether nobody is bringing the learner at this peer address up to date.
+    std::function<bool(const std::string&)> is_abandoned;
+    // Its database differs from theirs. They may share their damage, if one was copied from
+    // another.
+    bool have_outvoted_it = false;
+  };
+  // Has the others forget it, gives up its log, and starts it as a learner.
+  absl::Status Rejoin(const Credentials& tls, Daemon::Lifetime lifetime, const Peers& peers);
+  // Waits until it votes and serves, promoting it if it is a learner, unless `stop` says so first.
+  absl::Status AwaitVote(const Credentials& tls, const std::function<bool()>& stop) const;
+  // Takes the next steps to give every member's disk the fleet's mark. It must be running. True
+  // once its own disk says that they all have it.
+  absl::StatusOr<bool> MarkDisk(Etcd& etcd) const;
+  // Audits its database. If that is damaged, it gives up the lead, and if it can rejoin, the result
+  // says so, and the caller must stop it and have it do that.
+  absl::StatusOr<Damage> Audit(const Credentials& tls, const std::function<bool()>& stop) const;
+  std::string Describe(const Damage& damage) const;
+  // Erases its log, or sets it aside if it may hold a write that the others lack.
+  absl::Status GiveUpLog(std::span<const Standing> others) const;
+  absl::Status SetLogAside(std::string_view reason) const;
+  absl::Status Erase() const;
+  absl::Status RemoveFounderMark() const;
+  absl::Status Launch(const std::vector<std::string>& peer_urls, bool is_new,
+                      Daemon::Lifetime lifetime);
+
+  Options options_;
+  Daemon daemon_;
+};
+
+}  // namespace coppice::tree

@@ -1,0 +1,410 @@
+// Starting the members of an etcd that are all on this machine.
+
+#include <algorithm>
+#include <map>
+#include <thread>
+
+#include "base/fault_point.h"
+#include "etcd_supervisor/etcd_files.h"
+#include "etcd_supervisor/etcd_snapshot.h"
+#include "etcd_supervisor/local_etcd.h"
+#include "tree/etcd.h"
+#include "tree/keys.h"
+#include "tree/rollback_detector.h"
+
+namespace coppice::tree {
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+
+bool Runs(const LocalEtcd& member) { return member.daemon().pid().has_value(); }
+
+absl::Status NoQuorumError(std::span<const LocalEtcd> members) {
+  std::vector<std::string> folders;
+  for (const LocalEtcd& member : members) {
+    if (!Runs(member)) folders.push_back(member.dir());
+  }
+  if (folders.empty()) return absl::FailedPreconditionError("etcd runs, but has no quorum.");
+  return absl::FailedPreconditionError(
+      fmt::format("etcd has no quorum, and there is no data in {}. Put it back. If it is gone for "
+                  "good, keep this folder, whose other members and hosts hold all that is left, "
+                  "and begin a new fleet in another.",
+                  fmt::join(folders, " or ")));
+}
+
+}  // namespace
+
+class LocalEtcd::Starter {
+ public:
+  Starter(std::span<LocalEtcd> members, Credentials tls, Daemon::Lifetime lifetime, Leave leave,
+          Say say)
+      : members_(members),
+        tls_(std::move(tls)),
+        lifetime_(lifetime),
+        leave_(leave),
+        say_(std::move(say)),
+        etcd_(members[0].options_.members, tls_) {
+    for (const LocalEtcd& member : members) {
+      progress_.push_back(member.WatchProgress(tls_));
+      pids_before_[&member] = member.daemon().pid();
+    }
+  }
+
+  absl::Status Run(const Check& check_lone) {
+    RETURN_IF_ERROR(StopThoseWithoutFolders());
+    const bool all_ran = CountRunning() == members_.size();
+    RETURN_IF_ERROR(RegainQuorum(/*wants_all=*/false));
+    // Those that rejoin would copy the leader, and so second its damage. Their own databases can
+    // tell who is right.
+    if (CountRunning() < members_.size() && RunningMembersDisagree()) {
+      for (LocalEtcd& member : members_) member.Stop();
+      RETURN_IF_ERROR(RegainQuorum(/*wants_all=*/true));
+    }
+    // The port of a member may have been edited. One of several rejoins under the new one.
+    const std::vector<std::string> urls = PeerUrls();
+    if (Runs(members_[0]) && CountRunning() == 1) {
+      RETURN_IF_ERROR(Patiently([&] { return etcd_.MoveOnlyMember(urls[0]); }));
+    }
+    if (check_lone && members_.size() > 1 && CountRunning() == 1) {
+      RETURN_IF_ERROR(Patiently([&] { return check_lone(etcd_); }));
+    }
+    RETURN_IF_ERROR(GiveAllVotes());
+    if (!all_ran) RETURN_IF_ERROR(Patiently([&] { return etcd_.RemoveOtherVoters(urls); }));
+    MarkDisks();
+    if (leave_.trust_disk) RETURN_IF_ERROR(ExcuseAbsentHosts(etcd_));
+    if (all_ran) return absl::OkStatus();
+    return ReplaceDamagedDatabases();
+  }
+
+ private:
+  // A minority is as if it had lost its disks. More may hold the last copy of some write.
+  absl::Status StopThoseWithoutFolders() {
+    std::vector<const LocalEtcd*> lost;
+    for (const LocalEtcd& member : members_) {
+      if (HasLostItsFolder(member.daemon(), member.data())) lost.push_back(&member);
+    }
+    if (2 * lost.size() >= members_.size()) {
+      return absl::FailedPreconditionError(fmt::format(
+          "{} was deleted or replaced while etcd ran, so nothing that etcd confirms now would be "
+          "kept. To go on from what is in the folder, which lacks any later write, run `coppice "
+          "down` and then `coppice up`.",
+          lost[0]->dir().string()));
+    }
+    for (const LocalEtcd* member : lost) member->daemon().Kill();
+    return absl::OkStatus();
+  }
+
+  std::vector<std::string> PeerUrls() const {
+    std::vector<std::string> urls;
+    urls.reserve(members_.size());
+    for (const LocalEtcd& member : members_) urls.push_back("https://" + member.peer_address());
+    return urls;
+  }
+
+  // An election may come between.
+  static absl::Status Patiently(absl::FunctionRef<absl::Status()> change) {
+    for (const Clock::time_point deadline = Clock::now() + kPatience;;
+         std::this_thread::sleep_for(200ms)) {
+      absl::Status status = change();
+      if (!absl::IsUnavailable(status) || Clock::now() > deadline) return status;
+    }
+  }
+
+  // The URL at which its peers would look for it, if that is no member's any more.
+  std::optional<std::string> FormerUrlOf(const LocalEtcd& member) {
+    const std::optional<EtcdLog>& log = standings_[&member].log;
+    if (!log || log->rosters.empty() || log->rosters.back().size() == 1) return std::nullopt;
+    const auto own = log->rosters.back().find(log->identity.member);
+    if (own == log->rosters.back().end() || std::ranges::count(PeerUrls(), own->second) > 0) {
+      return std::nullopt;
+    }
+    return own->second;
+  }
+
+  absl::Status CheckMostHaveTheirPorts() {
+    std::vector<std::string> moved;
+    for (const LocalEtcd& member : members_) {
+      const std::optional<std::string> url = FormerUrlOf(member);
+      if (!url) continue;
+      moved.push_back(fmt::format("{} was at {}", member.daemon().name(),
+                                  PortsAbove(url->substr(url->rfind('/') + 1), -1)));
+    }
+    if (moved.size() <= 1) return absl::OkStatus();
+    return absl::FailedPreconditionError(
+        fmt::format("The ports of etcd's members can change only one at a time, with an `up` "
+                    "between. Put all but one back: {}.",
+                    fmt::join(moved, ", ")));
+  }
+
+  absl::Status GiveAllVotes() {
+    // Any that runs may be a learner, if an earlier start was interrupted.
+    std::vector<LocalEtcd*> stopped;
+    for (LocalEtcd& member : members_) {
+      if (NeedsNothing(member)) continue;
+      const absl::Status status = Runs(member) ? AwaitVote(member) : absl::OkStatus();
+      if (Runs(member)) {
+        RETURN_IF_ERROR(status);
+      } else {
+        stopped.push_back(&member);
+      }
+    }
+    // They rejoin one at a time, and one that had begun to must be the first.
+    for (size_t refused = 0; !stopped.empty();) {
+      LocalEtcd& member = *stopped.front();
+      const absl::Status status = Rejoin(member);
+      if (absl::IsFailedPrecondition(status) && ++refused < stopped.size()) {
+        std::ranges::rotate(stopped, stopped.begin() + 1);
+        continue;
+      }
+      RETURN_IF_ERROR(status);
+      RETURN_IF_ERROR(AwaitVote(member));
+      stopped.erase(stopped.begin());
+      refused = 0;
+    }
+    return absl::OkStatus();
+  }
+
+  // In the second round each finds that all have the mark. What fails is done at the next start.
+  void MarkDisks() {
+    for (int round = 0; round < 2; ++round) {
+      for (const LocalEtcd& member : members_) {
+        if (!member.MarkDisk(etcd_).ok()) return;
+      }
+    }
+  }
+
+  // One that was found running and has its vote may be paused or hung. The rest can do without it.
+  bool NeedsNothing(const LocalEtcd& member) {
+    if (!Runs(member) || member.daemon().pid() != pids_before_[&member]) return false;
+    if (member.daemon().is_paused()) return true;
+    return !member.has_founder_mark() &&
+           etcd_.Promote("https://" + member.peer_address(), [] { return false; }).ok();
+  }
+
+  bool RunningMembersDisagree() {
+    const auto first = std::ranges::find_if(members_, Runs);
+    if (CountRunning() < 2) return false;
+    const absl::StatusOr<Damage> damage = first->Audit(tls_, [] { return false; });
+    return damage.ok() && damage->kind == Damage::Kind::kDisputed;
+  }
+
+  absl::Status ReplaceDamagedDatabases() {
+    for (Clock::time_point deadline = Clock::now() + kPatience;;
+         std::this_thread::sleep_for(200ms)) {
+      absl::Status unsettled;
+      for (LocalEtcd& member : members_) {
+        if (member.daemon().is_paused()) continue;
+        const absl::StatusOr<Damage> damage = member.Audit(tls_, [] { return false; });
+        unsettled.Update(damage.status());
+        if (!damage.ok() || damage->kind == Damage::Kind::kNone) continue;
+        // That costs one cluster, which says so. The others can be served.
+        if (damage->kind == Damage::Kind::kEverywhere && damage->key.starts_with(keys::kInputs)) {
+          say_(member.Describe(*damage));
+          continue;
+        }
+        absl::Status error = absl::DataLossError(member.Describe(*damage));
+        if (damage->kind == Damage::Kind::kEverywhere) return error;
+        if (!damage->can_rejoin) {
+          unsettled = error;
+          continue;
+        }
+        say_(member.Describe(*damage));
+        member.Stop();
+        RETURN_IF_ERROR(Rejoin(member, damage->kind == Damage::Kind::kOutvoted));
+        RETURN_IF_ERROR(AwaitVote(member));
+        deadline = Clock::now() + kPatience;
+      }
+      if (unsettled.ok() || Clock::now() > deadline) return unsettled;
+    }
+  }
+
+  absl::Status RegainQuorum(bool wants_all) {
+    wants_all |= std::ranges::all_of(members_, &LocalEtcd::is_founder);
+    const size_t wanted = wants_all ? members_.size() : members_.size() / 2 + 1;
+    const auto enough_run = [&] {
+      return CountRunning() >= wanted &&
+             AwaitQuorum(4 * kElectionTime, [&] { return CountRunning() >= wanted; });
+    };
+    if (enough_run() || (CountRunning() > 0 && etcd_.HasQuorum())) return absl::OkStatus();
+
+    // No process may go on counting on what a stopped member promised it, and may have forgotten.
+    for (LocalEtcd& member : members_) member.daemon().Kill();
+    RETURN_IF_ERROR(ReadStandings());
+    RETURN_IF_ERROR(CheckMostHaveTheirPorts());
+    std::vector<std::pair<EtcdLogEnd, LocalEtcd*>> in_turn;
+    for (LocalEtcd& member : members_) {
+      in_turn.emplace_back(standings_[&member].log.value_or(EtcdLog()).end, &member);
+    }
+    // Longest log first, so that no more are needed than may resume.
+    if (!BugPlanted("etcd.any_majority")) std::ranges::sort(in_turn, std::greater());
+    std::vector<LocalEtcd*> resumed;
+    for (const auto& [end, member] : in_turn) {
+      if (enough_run()) return absl::OkStatus();
+      Standing& own = standings_[member];
+      const absl::Status status = member->StandInIfNeeded(own.log, AllBut(*member), leave_);
+      if (!status.ok()) {
+        if (!absl::IsDataLoss(status)) return WithContext(status, member->dir().string());
+        continue;  // It has no vote, and NoQuorumError names its folder.
+      }
+      if (!HasVote(own, AllBut(*member)) || FormerUrlOf(*member)) continue;
+      RETURN_IF_ERROR(MakeWayFor(*member, resumed));
+      if (!MayResume(own, AllBut(*member))) continue;
+      if (own.is_founder()) {
+        RETURN_IF_ERROR(member->WriteFoundingToken(ChooseFoundingToken(own, AllBut(*member))));
+      }
+      if (own.log && IsBehind(own, AllBut(*member))) {
+        RETURN_IF_ERROR(CatchUpWithLongest(*member));
+        // Now it can take the place of the member with the longest log, which may not start.
+        ASSIGN_OR_RETURN(own.log, member->ReadLog());
+      }
+      RETURN_IF_ERROR(member->Resume(lifetime_));
+      resumed.push_back(member);
+    }
+    // One that has ended, as on a database that it cannot open, will rejoin the rest.
+    const size_t needed = std::min(wanted, resumed.size());
+    if (AwaitQuorum(resumed.size() >= wanted ? kPatience : 2 * kElectionTime,
+                    [&] { return needed > 0 && CountRunning() >= needed; })) {
+      return absl::OkStatus();
+    }
+    for (const LocalEtcd* member : resumed) {
+      if (!Runs(*member)) return member->daemon().AwaitServing([] { return false; }, 0s);
+    }
+    return NoQuorumError(members_);
+  }
+
+  // Each log is read once. None changes but by catching up until a leader, with every write, is
+  // elected.
+  absl::Status ReadStandings() {
+    std::vector<Standing*> all;
+    for (const LocalEtcd& member : members_) {
+      ASSIGN_OR_RETURN(standings_[&member], member.ReadStanding());
+      all.push_back(&standings_[&member]);
+      if (all.back()->log) continue;
+      if (const std::string stray = member.DescribeStrayLog(); !stray.empty()) say_(stray);
+    }
+    return DisregardOtherClusters(all, all.size());
+  }
+
+  absl::Status CatchUpWithLongest(const LocalEtcd& member) {
+    const auto other = [&](size_t i) -> const LocalEtcd& {
+      return members_[i + (&members_[i] >= &member)];
+    };
+    Standing own = standings_[&member];
+    if (const std::optional<size_t> holder = FindSnapshotHolder(own, AllBut(member))) {
+      const auto fetch = std::bind_front(ReadEtcdSnapshotPart, other(*holder).data());
+      // The holder's etcd writes to its database as it starts.
+      absl::StatusOr<EtcdLogEnd> last = FetchEtcdSnapshot(member.data(), fetch);
+      while (absl::IsAborted(last.status()) && !etcd_.HasQuorum()) {
+        last = FetchEtcdSnapshot(member.data(), fetch);
+      }
+      if (absl::IsAborted(last.status())) return absl::OkStatus();  // There is a leader to send it.
+      RETURN_IF_ERROR(last.status());
+      RETURN_IF_ERROR(AppendEtcdSnapshot(member.data(), *last));
+      ASSIGN_OR_RETURN(own.log, member.ReadLog());
+    }
+    std::optional<CatchUp> plan = PlanCatchUp(own, AllBut(member));
+    while (plan && plan->after < plan->last.index) {
+      const LocalEtcd& holder = other(plan->holder);
+      ASSIGN_OR_RETURN(const auto entries, holder.ReadEntries(plan->after, plan->last));
+      RETURN_IF_ERROR(member.TakeEntries(entries, *plan));
+    }
+    return absl::OkStatus();
+  }
+
+  // If those who run have made no quorum, one of them has no vote, and may be in the way.
+  absl::Status MakeWayFor(const LocalEtcd& member, std::vector<LocalEtcd*>& resumed) {
+    for (const LocalEtcd& other : members_) {
+      if (MayResume(standings_[&member], AllBut(member))) break;
+      if (!IsBehind(standings_[&other], AllBut(other))) continue;
+      other.Stop();
+      if (std::erase(resumed, &other) == 0) continue;
+      for (LocalEtcd* rest : resumed) {  // One of them may hold the vote of the one that stopped.
+        rest->daemon().Kill();
+        RETURN_IF_ERROR(rest->Resume(lifetime_));
+      }
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status Rejoin(LocalEtcd& member, bool is_outvoted = false) {
+    const auto standings = [&] {
+      std::vector<Standing> running;
+      for (const LocalEtcd& other : members_) {
+        if (Runs(other)) running.push_back(other.ReadStanding().value_or(Standing()));
+      }
+      return running;
+    };
+    const auto is_abandoned = [&](const std::string& peer_address) {
+      return std::ranges::none_of(members_, [&](const LocalEtcd& other) {
+        return other.peer_address() == peer_address && Runs(other);
+      });
+    };
+    const size_t before = member.ListSetAside().size();
+    absl::Status status = member.Rejoin(tls_, lifetime_, {standings, is_abandoned, is_outvoted});
+    if (member.ListSetAside().size() > before) {
+      say_(fmt::format("The log of {} may hold writes that etcd lacks, so it is kept in {}.",
+                       member.daemon().name(), fmt::join(member.ListSetAside(), " or ")));
+    }
+    return status;
+  }
+
+  absl::Status AwaitVote(const LocalEtcd& member) {
+    BeginWait();
+    return member.AwaitVote(tls_, [&] { return IsIdleFor(kPatience, &member); });
+  }
+
+  bool AwaitQuorum(std::chrono::seconds patience, const std::function<bool()>& hopeful) {
+    BeginWait();
+    return etcd_.AwaitQuorum(std::chrono::years(100),
+                             [&] { return hopeful() && !IsIdleFor(patience, nullptr); });
+  }
+
+  void BeginWait() { sampled_at_ = progressed_at_ = said_at_ = Clock::now(); }
+
+  // Whether `only`, or else every member, has made no progress for so long since the wait began.
+  bool IsIdleFor(std::chrono::seconds patience, const LocalEtcd* only) {
+    if (Clock::now() < sampled_at_ + 1s) return false;
+    for (size_t i = 0; i < members_.size(); ++i) {
+      if ((only != nullptr && only != &members_[i]) || !progress_[i].Sample()) continue;
+      progressed_at_ = Clock::now();
+      if (progressed_at_ < said_at_ + 20s) continue;
+      said_at_ = progressed_at_;
+      say_(fmt::format("Waiting for {}, which is starting or catching up. Its log is {}.",
+                       members_[i].daemon().name(), members_[i].options_.log_file.string()));
+    }
+    sampled_at_ = Clock::now();
+    return sampled_at_ > progressed_at_ + patience;
+  }
+
+  size_t CountRunning() const { return std::ranges::count_if(members_, Runs); }
+
+  std::vector<Standing> AllBut(const LocalEtcd& member) {
+    std::vector<Standing> others;
+    for (const LocalEtcd& other : members_) {
+      if (&other != &member) others.emplace_back(standings_[&other]).takes_part = Runs(other);
+    }
+    return others;
+  }
+
+  static constexpr std::chrono::seconds kPatience{60};
+
+  const std::span<LocalEtcd> members_;
+  const Credentials tls_;
+  const Daemon::Lifetime lifetime_;
+  const Leave leave_;
+  const Say say_;
+  Etcd etcd_;
+  std::map<const LocalEtcd*, Standing> standings_;
+  std::map<const LocalEtcd*, std::optional<pid_t>> pids_before_;
+  std::vector<EtcdProgress> progress_;  // Of each member.
+  Clock::time_point sampled_at_, progressed_at_, said_at_;
+};
+
+absl::Status LocalEtcd::StartAll(std::span<LocalEtcd> members, Daemon::Lifetime lifetime,
+                                 Leave leave, const Say& say, const Check& check_lone) {
+  ASSIGN_OR_RETURN(Credentials tls, members[0].credentials());
+  return Starter(members, std::move(tls), lifetime, leave, say).Run(check_lone);
+}
+
+}  // namespace coppice::tree

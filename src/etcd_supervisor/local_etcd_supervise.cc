@@ -1,0 +1,542 @@
+// Running a member of etcd whose peers are on other machines.
+
+#include <absl/random/random.h>
+#include <spdlog/spdlog.h>
+#include <sys/wait.h>
+
+#include <atomic>
+#include <csignal>
+#include <set>
+#include <thread>
+
+#include "base/fault_point.h"
+#include "base/mutex.h"
+#include "etcd_supervisor/disk_watch.h"
+#include "etcd_supervisor/etcd_files.h"
+#include "etcd_supervisor/local_etcd.h"
+#include "etcd_supervisor/roll_call.h"
+#include "tree/etcd.h"
+#include "tree/periodic.h"
+#include "tree/rollback_detector.h"
+
+namespace coppice::tree {
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+
+constexpr auto kLifetime = Daemon::Lifetime::kDiesWithThisThread;
+
+// The etcd of a supervisor that has just been killed dies a moment after it.
+absl::Status AwaitFreeAddress(const std::string& address) {
+  const Clock::time_point deadline = Clock::now() + 5s;
+  while (absl::IsFailedPrecondition(CheckAddressIsFree(address)) && Clock::now() < deadline) {
+    std::this_thread::sleep_for(20ms);
+  }
+  return CheckAddressIsFree(address);
+}
+
+// How long a silent member is waited for in any case, since the roll call is surer with it.
+constexpr auto kWaitForTheLastMember = 10s;
+
+// How long a member may show no sign of progress before another takes its place.
+constexpr auto kIdlePatience = 20s;
+// How long it may seem to make progress, in case it has hung as it started. Both double each time.
+constexpr auto kBusyPatience = 10min;
+
+constexpr auto kBetweenAudits = 1h;
+
+Clock::duration Doubled(Clock::duration first, int times) {
+  constexpr int kMostDoublings = 16;  // Of ten minutes, a year.
+  return first * (1 << std::min(times, kMostDoublings));
+}
+
+bool AnyMakesProgress(std::span<const Standing> members) {
+  return std::ranges::any_of(members, &Standing::makes_progress);
+}
+
+std::optional<EtcdLogEnd> EndOf(const Standing& member) {
+  return member.log ? std::optional(member.log->end) : std::nullopt;
+}
+
+}  // namespace
+
+// Decides how the member starts, each time that it is not running, and answers the roll call.
+class LocalEtcd::Supervisor {
+ public:
+  Supervisor(LocalEtcd& member, Credentials tls, Leave leave, std::function<bool()> stop)
+      : member_(member), tls_(std::move(tls)), stop_(std::move(stop)), leave_(leave) {}
+
+  absl::Status Run() {
+    RollCall::Answers answers{
+        .standing = [&] { return ReadStanding(); },
+        .reserve = std::bind_front(&Supervisor::ReserveForAnother, this),
+        .interrupt = [&](uint64_t term) { return Interrupt(term); },
+        .copy = std::bind_front(&LocalEtcd::ReadEntries, &member_),
+        .copy_snapshot = std::bind_front(ReadEtcdSnapshotPart, member_.data())};
+    ASSIGN_OR_RETURN(roll_call_,
+                     RollCall::Listen(member_.options_.listen, tls_, std::move(answers)));
+    const std::jthread disk_watch = WatchDisk(member_.address(), member_.dir(), tls_);
+    const std::jthread progress_watch =
+        Periodically(1s, [&, progress = member_.WatchProgress(tls_)]() mutable {
+          if (!serves_ && progress.Sample()) progressed_at_ = Clock::now();
+        });
+    const std::jthread audits = Periodically(200ms, [&] { AuditIfDue(); });
+    Etcd own_etcd({member_.address()}, tls_);
+    const std::jthread marking = Periodically(1s, [&] {
+      if (serves_ && needs_mark_.exchange(false) && !member_.MarkDisk(own_etcd).value_or(false)) {
+        needs_mark_ = true;
+      }
+    });
+    const auto runs = [&] { return member_.daemon().pid().has_value(); };
+    bool votes = false;
+    std::optional<pid_t> voter;  // Its etcd, while that votes.
+    bool excuses_hosts = leave_.trust_disk;
+    for (absl::Status last; !stop_(); std::this_thread::sleep_for(200ms)) {
+      // The file that names the process is in that folder too.
+      const bool is_unnamed = voter && !runs() && waitpid(*voter, nullptr, WNOHANG) == 0;
+      if (is_unnamed && kill(*voter, SIGKILL) == 0) waitpid(*voter, nullptr, 0);
+      if (is_unnamed || (votes && HasLostItsFolder(member_.daemon(), member_.data()))) {
+        member_.daemon().Kill();
+        spdlog::error("Restarting etcd, since {} was deleted or replaced.", member_.dir().string());
+      }
+      if (runs() && votes) {
+        if (excuses_hosts) excuses_hosts = !ExcuseAbsentHosts(own_etcd).ok();
+        continue;
+      }
+      waitpid(-1, nullptr, WNOHANG);
+      serves_ = false;
+      absl::Status status = runs() ? absl::OkStatus() : Start();
+      ReportLogsSetAside();
+      takes_part_ = status.ok();
+      if (status.ok()) {
+        leave_ = {};
+        SayWaitsFor("");
+        const Clock::time_point deadline = Clock::now() + kElectionTime;
+        status = member_.AwaitVote(tls_, [&] { return stop_() || Clock::now() > deadline; });
+      }
+      // etcd saves how far it has committed only with a new entry. Until then a power cut would
+      // make this member a learner again. This entry changes nothing.
+      if (status.ok() && std::exchange(has_rejoined_, false)) {
+        for (int tries = 0; tries < 3 && !stop_(); ++tries) {  // An election may drop it.
+          if (own_etcd.Delete({"coppice/no-such-key"}).ok()) break;
+        }
+      }
+      if (stop_()) break;
+      audit_due_at_ = Clock::time_point();
+      needs_mark_ = true;
+      voter = status.ok() ? member_.daemon().pid() : std::nullopt;
+      serves_ = votes = status.ok();
+      if (votes) {
+        has_interrupted_everyone_ = false;
+        silent_since_.reset();
+        resumptions_ = times_made_way_ = 0;
+      }
+      if (!votes && runs() && IsInTheWay()) {
+        spdlog::info("Stopping etcd, which has made no quorum, to let another member try.");
+        ++times_made_way_;
+        member_.Stop();
+      }
+      if (votes) spdlog::info("{} votes and serves.", member_.address());
+      if (!votes && !runs() && !WasInterrupted()) SayWaitsFor(std::string(status.message()));
+      if (!votes && runs() && Clock::now() < std::max(started_at_, warned_at_) + kIdlePatience) {
+        continue;
+      }
+      if (!votes && status != last && !WasInterrupted()) {
+        spdlog::warn("{}", std::string(status.message()));
+        warned_at_ = Clock::now();
+      }
+      last = status;
+    }
+    member_.Stop();
+    return absl::OkStatus();
+  }
+
+ private:
+  absl::Status Start() {
+    absl::Status status = Launch();
+    started_at_ = others_progressed_at_ = Clock::now();
+    const std::string stray = status.ok() ? "" : member_.DescribeStrayLog();
+    if (stray.empty()) return status;
+    return {status.code(), fmt::format("{} Otherwise: {}", stray, std::string(status.message()))};
+  }
+
+  absl::Status Launch() {
+    const absl::StatusOr<std::optional<EtcdLog>> log = member_.ReadLog();
+    // Its disk has been in use all along, so it has forgotten nothing.
+    if (Lock lock(mutex_); std::exchange(interrupted_, false) && log.ok() && *log) {
+      return member_.Resume(kLifetime);
+    }
+    takes_part_ = false;
+    const bool is_founder = member_.is_founder();
+    if (OthersHaveQuorum(is_founder ? 0s : kElectionTime)) return Rejoin();
+    RETURN_IF_ERROR(log.status());
+    const bool is_trusted = leave_.trust_disk && *log && !is_founder;
+    RETURN_IF_ERROR(is_trusted ? BeginEraAlone(**log) : TakePlace());
+    takes_part_ = true;
+    const EtcdLogEnd end = member_.ReadLog().value_or(std::nullopt).value_or(EtcdLog()).end;
+    spdlog::info("There is no quorum. Resuming from the disk: term {}, entry {}.", end.term,
+                 end.index);
+    Lock lock(mutex_);
+    return member_.Resume(kLifetime);
+  }
+
+  // A member that was not heard may have more. The era tells it to keep that, if it ever returns.
+  absl::Status BeginEraAlone(const EtcdLog& log) {
+    Lock lock(mutex_);
+    return member_.RaiseTerm(FirstTermOfNextEra({log}, {}));
+  }
+
+  absl::Status Rejoin() {
+    takes_part_ = true;
+    {
+      Lock lock(mutex_);
+      is_rejoining_ = true;
+    }
+    absl::Status status = member_.Rejoin(
+        tls_, kLifetime,
+        {.standings = [&] { return roll_call_->Ask(member_.Others()).standings; },
+         .is_abandoned = [&](const std::string& learner) { return IsAbandoned(learner); },
+         .have_outvoted_it = is_outvoted_});
+    if (status.ok()) is_outvoted_ = false;
+    if (status.ok()) TakeMarkOfOthers();
+    has_rejoined_ |= status.ok();
+    if (status.ok()) spdlog::info("The others have a quorum. Rejoining them as a learner.");
+    Lock lock(mutex_);
+    is_rejoining_ = false;
+    return status;
+  }
+
+  // Without a mark it could give a new etcd another token than its founders have, and a copy of any
+  // disk from before they all agreed would pass for another fleet's. MarkDisk does what fails here.
+  void TakeMarkOfOthers() {
+    if (ReadFleetMark(member_.dir()).value_or(FleetMark{.token = 1}).token != 0) return;
+    std::set<uint64_t> tokens;
+    const RollCall::Roll roll = roll_call_->Ask(member_.Others());
+    for (const Standing& other : roll.standings) {
+      if (other.takes_part && other.log) tokens.insert(other.log->fleet.token);
+    }
+    tokens.erase(0);
+    if (tokens.size() == 1) WriteFleetMark(member_.dir(), {*tokens.begin()}).IgnoreError();
+  }
+
+  // However slow a learner is, it keeps its place for as long as its supervisor runs it.
+  bool IsAbandoned(const std::string& peer_address) {
+    const RollCall::Roll roll = roll_call_->Ask({{PortsAbove(peer_address, -1)}});
+    const Clock::time_point now = Clock::now();
+    const bool is_news = peer_address != learner_ || now > learner_asked_at_ + kIdlePatience;
+    if (is_news || std::ranges::any_of(roll.standings, &Standing::takes_part)) {
+      learner_seen_at_ = now;
+    }
+    learner_ = peer_address;
+    learner_asked_at_ = now;
+    return now > learner_seen_at_ + kIdlePatience;
+  }
+
+  // etcd reads its database from the disk when it starts, and again whenever memory is short.
+  void AuditIfDue() {
+    if (!serves_ || Clock::now() < audit_due_at_.load()) return;
+    audit_due_at_ = Clock::now() + kBetweenAudits;
+    const std::optional<pid_t> audited = member_.daemon().pid();
+    const absl::StatusOr<Damage> damage = member_.Audit(tls_, stop_);
+    Lock lock(mutex_);
+    if (damage.ok() && member_.Describe(*damage) != damage_) {
+      damage_ = member_.Describe(*damage);
+      if (!damage_.empty()) spdlog::error("{}", damage_);
+    }
+    if (damage.ok() && damage->kind == Damage::Kind::kNone) return;
+    audit_due_at_ = Clock::now() + 2 * kElectionTime;
+    if (!damage.ok() || !damage->can_rejoin || member_.daemon().pid() != audited) return;
+    is_outvoted_ = damage->kind == Damage::Kind::kOutvoted;
+    member_.daemon().Kill();
+  }
+
+  void ReportLogsSetAside() {
+    for (const std::string& folder : member_.ListSetAside()) {
+      if (!reported_.insert(folder).second) continue;
+      spdlog::error("{} is set aside, since it may hold writes that etcd lacks. See its README.",
+                    folder);
+    }
+  }
+
+  // Asks `members`, and reads its own standing. A log of another cluster counts as none.
+  absl::Status CallRoll(std::span<const std::string> members, Standing& own, RollCall::Roll& roll) {
+    roll = roll_call_->Ask(members);
+    ASSIGN_OR_RETURN(own, ReadStanding());
+    std::vector<Standing*> all = {&own};
+    for (Standing& other : roll.standings) all.push_back(&other);
+    return DisregardOtherClusters(all, member_.options_.members.size());
+  }
+
+  // An error that says what it waits for, unless it may vote on what its disk now holds.
+  absl::Status TakePlace() {
+    // Or two members that want the last place could keep each other out for ever.
+    std::this_thread::sleep_for(1ms * absl::Uniform(absl::BitGen(), 0, 500));
+    takes_part_ = true;
+    Standing own;
+    RollCall::Roll roll;
+    RETURN_IF_ERROR(CallRoll(member_.Others(), own, roll));
+    if (own.is_founder() && HasHadLeader(roll.standings)) {
+      Lock lock(mutex_);
+      RETURN_IF_ERROR(member_.Erase());
+      own.log.reset();
+    }
+    const bool heard_all = roll.silence.empty();
+    if (heard_all) {
+      silent_since_.reset();
+      Lock lock(mutex_);
+      RETURN_IF_ERROR(member_.StandInIfNeeded(own.log, roll.standings, leave_));
+    }
+    RETURN_IF_ERROR(CheckMayResume(own, roll));
+    if (own.is_founder()) {
+      RETURN_IF_ERROR(member_.WriteFoundingToken(ChooseFoundingToken(own, roll.standings)));
+      // Its folder may be an image from before it voted, but only a member with a log asks for
+      // votes.
+      const auto has_begun = [](const Standing& it) { return it.log && !it.is_founder(); };
+      if (std::ranges::none_of(roll.standings, has_begun)) return absl::OkStatus();
+    }
+    if (BugPlanted("etcd.no_interruption") || BugPlanted("etcd.any_majority")) {
+      return absl::OkStatus();
+    }
+    // Or one that cannot start might keep the rest from ever electing a leader.
+    if (has_interrupted_everyone_ && heard_all && !IsBehind(own, roll.standings)) {
+      return absl::OkStatus();
+    }
+    if (resumptions_ > 0 && Clock::now() < resumed_at_ + RestAfter(resumptions_, roll)) {
+      return absl::UnavailableError(
+          "This member resumed and did not come to serve. Before it restarts the others to try "
+          "again, it leaves them time to make a quorum.");
+    }
+    RETURN_IF_ERROR(InterruptAndCallAgain(own, roll));
+    ++resumptions_;
+    resumed_at_ = Clock::now();
+    return CatchUpWith(own, roll);
+  }
+
+  // What it has copied stays if this fails, so the next attempt goes on from there.
+  absl::Status CatchUpWith(Standing own, const RollCall::Roll& roll) {
+    if (const std::optional<size_t> holder = FindSnapshotHolder(own, roll.standings)) {
+      RETURN_IF_ERROR(TakeSnapshotOf(roll.heard[*holder]));
+      ASSIGN_OR_RETURN(own.log, member_.ReadLog());
+    }
+    std::optional<CatchUp> plan = PlanCatchUp(own, roll.standings);
+    while (plan && plan->after < plan->last.index) {
+      if (stop_()) return absl::CancelledError("It is stopping.");
+      ASSIGN_OR_RETURN(const std::vector<std::string> entries,
+                       roll_call_->Copy(roll.heard[plan->holder], plan->after, plan->last));
+      Lock lock(mutex_);
+      RETURN_IF_ERROR(member_.TakeEntries(entries, *plan));
+      progressed_at_ = Clock::now();
+    }
+    return absl::OkStatus();
+  }
+
+  // The holder's etcd has just been restarted, and writes to its database as it starts. Then it
+  // writes nothing, unless it has a quorum.
+  absl::Status TakeSnapshotOf(const std::string& holder) {
+    const auto fetch = [&](uint64_t offset_bytes) -> absl::StatusOr<EtcdSnapshotPart> {
+      if (stop_()) return absl::CancelledError("It is stopping.");
+      progressed_at_ = Clock::now();
+      return roll_call_->CopySnapshot(holder, offset_bytes);
+    };
+    absl::StatusOr<EtcdLogEnd> last = FetchEtcdSnapshot(member_.data(), fetch);
+    while (absl::IsAborted(last.status()) && !OthersHaveQuorum(0s)) {
+      last = FetchEtcdSnapshot(member_.data(), fetch);
+    }
+    RETURN_IF_ERROR(last.status());
+    Lock lock(mutex_);
+    return AppendEtcdSnapshot(member_.data(), *last);
+  }
+
+  // It doubles, so that the others' etcd can start between two interruptions even if that is slow.
+  static Clock::duration RestAfter(int resumptions, const RollCall::Roll& roll) {
+    if (AnyMakesProgress(roll.standings)) return Doubled(kBusyPatience, resumptions - 1);
+    constexpr int kMostDoublings = 5;
+    return Doubled(kElectionTime, std::min(resumptions, kMostDoublings));
+  }
+
+  // A vote or an acknowledgement that this disk has forgotten may live on in another member's
+  // memory or sockets, where the roll call cannot see it. Those that were heard end their
+  // processes. What a silent member holds is made useless, by a term that is later than any of its
+  // own.
+  absl::Status InterruptAndCallAgain(const Standing& own, const RollCall::Roll& roll) {
+    uint64_t term = 0;
+    if (!roll.silence.empty() && !BugPlanted("etcd.no_new_term")) {
+      term = FirstTermOfNextEra(own, roll.standings);
+      RETURN_IF_ERROR(Reserve(term));
+      RETURN_IF_ERROR(WaitingIfFailed(roll_call_->Reserve(roll.heard, term)));
+      RETURN_IF_ERROR(Interrupt(term));
+    }
+    RETURN_IF_ERROR(WaitingIfFailed(roll_call_->Interrupt(roll.heard, term)));
+    has_interrupted_everyone_ |= roll.silence.empty();
+
+    Standing own_again;
+    RollCall::Roll again;
+    RETURN_IF_ERROR(CallRoll(roll.heard, own_again, again));
+    if (!again.silence.empty()) return Waiting(again.silence);
+    // Those who took part by the first roll call's logs may have voted since, and then stopped.
+    if (!std::ranges::equal(roll.standings, again.standings, {}, EndOf, EndOf)) {
+      return absl::UnavailableError("The others' logs are still changing.");
+    }
+    again.silence = roll.silence;
+    RETURN_IF_ERROR(CheckMayResume(own, again));
+    if (!roll.silence.empty()) spdlog::warn("Going on, though {}.", roll.silence[0]);
+    return absl::OkStatus();
+  }
+
+  absl::Status CheckMayResume(const Standing& own, const RollCall::Roll& roll) {
+    if (!own.log || (roll.silence.empty() && !HasVote(own, roll.standings))) {
+      return absl::UnavailableError(
+          "This member has no data to vote on, so it waits for the others. (Only in a fleet that "
+          "has never run does each member need `coppice etcd --found` first. On one that has lost "
+          "its data, that can lose writes.)");
+    }
+    if (roll.silence.empty()) {
+      if (MayResume(own, roll.standings)) return absl::OkStatus();
+      return absl::UnavailableError("Waiting for members with longer logs to make a quorum.");
+    }
+    if (!MayDoWithout(roll)) return Waiting(roll.silence, /*has_asked_all=*/true);
+    if (!silent_since_) silent_since_ = Clock::now();
+    if (Clock::now() < *silent_since_ + kWaitForTheLastMember) {
+      return absl::UnavailableError(fmt::format(
+          "There is no quorum, and {}. The rest will go on without it in a few seconds.",
+          roll.silence[0]));
+    }
+    if (MayResumeWithoutOne(own, roll.standings)) return absl::OkStatus();
+    return WithContext(Waiting(roll.silence),
+                       "Two disks are empty or were restored from copies, or this member's log is "
+                       "too short, or from a time of too few voters");
+  }
+
+  bool MayDoWithout(const RollCall::Roll& roll) const {
+    return member_.options_.resume_without_one && OneOfFiveIsSilent(roll.silence);
+  }
+
+  bool OneOfFiveIsSilent(std::span<const std::string> silence) const {
+    return silence.size() == 1 && member_.options_.members.size() >= 5;
+  }
+
+  absl::Status Waiting(std::span<const std::string> silence, bool has_asked_all = false) const {
+    const bool could_go_on = has_asked_all && OneOfFiveIsSilent(silence);
+    return absl::UnavailableError(fmt::format(
+        "There is no quorum, and {}. Waiting, since a write that this disk has forgotten may be "
+        "there. If a machine is gone for good, start `coppice etcd` on an empty folder at its "
+        "address. {}",
+        fmt::join(silence, ", and "),
+        could_go_on ? "Or start the others with --resume-without-one, which loses no write unless "
+                      "two disks are old or empty."
+                    : "Failing that, see --trust-disk, which can lose writes."));
+  }
+
+  absl::Status WaitingIfFailed(const absl::Status& call) const {
+    return call.ok() ? call : Waiting({{std::string(call.message())}});
+  }
+
+  // It takes a place that another could use, and has brought no quorum, so perhaps its vote does
+  // not count. The next attempt would begin from nothing, so none is ended that is getting on.
+  bool IsInTheWay() {
+    const auto has_had_its_time = [&] {
+      const Clock::time_point progressed_at =
+          std::max(progressed_at_.load(), others_progressed_at_);
+      return Clock::now() > std::min(progressed_at + Doubled(kIdlePatience, times_made_way_),
+                                     started_at_ + Doubled(kBusyPatience, times_made_way_));
+    };
+    Standing own;
+    RollCall::Roll roll;
+    if (!has_had_its_time() || !CallRoll(member_.Others(), own, roll).ok()) return false;
+    if (!roll.silence.empty() && !MayDoWithout(roll)) return false;
+    if (AnyMakesProgress(roll.standings)) others_progressed_at_ = Clock::now();
+    return has_had_its_time() && IsBehind(own, roll.standings) && !OthersHaveQuorum(0s);
+  }
+
+  bool OthersHaveQuorum(std::chrono::seconds patience) const {
+    return !member_.Others().empty() &&
+           Etcd(member_.Others(), tls_).AwaitQuorum(patience, std::not_fn(stop_));
+  }
+
+  // The answers to other members.
+
+  absl::StatusOr<Standing> ReadStanding() {
+    ASSIGN_OR_RETURN(Standing own, member_.ReadStanding());
+    own.makes_progress = takes_part_ && Clock::now() < progressed_at_.load() + 2 * kElectionTime;
+    own.takes_part = takes_part_;
+    Lock lock(mutex_);
+    own.waits_for = waits_for_;
+    own.damage = damage_;
+    return own;
+  }
+
+  absl::Status Reserve(uint64_t term) {
+    Lock lock(mutex_);
+    return member_.ReserveTerm(term);
+  }
+
+  // No member goes on without the fifth until all that it has heard have done this.
+  absl::Status ReserveForAnother(uint64_t term, bool is_chosen) {
+    if (is_chosen || member_.options_.resume_without_one) return Reserve(term);
+    return absl::FailedPreconditionError("it was not started with --resume-without-one");
+  }
+
+  absl::Status Interrupt(uint64_t term) {
+    Lock lock(mutex_);
+    if (term != 0 && is_rejoining_) return absl::UnavailableError("it is trying to rejoin");
+    // Somebody meant that, so it is waited for, as a paused machine would be.
+    if (member_.daemon().is_paused()) return absl::UnavailableError("its etcd is paused");
+    if (member_.daemon().pid()) {
+      spdlog::info("Restarting etcd, for a member that is about to resume from its disk.");
+      interrupted_ = true;
+      member_.daemon().Kill();
+    }
+    if (term == 0) return absl::OkStatus();
+    if (member_.daemon().pid()) return absl::UnavailableError("its etcd will not end");
+    return member_.RaiseTerm(term);
+  }
+
+  bool WasInterrupted() {
+    Lock lock(mutex_);
+    return interrupted_;
+  }
+
+  void SayWaitsFor(std::string words) {
+    Lock lock(mutex_);
+    waits_for_ = std::move(words);
+  }
+
+  LocalEtcd& member_;
+  const Credentials tls_;
+  const std::function<bool()> stop_;
+  Leave leave_;
+  Clock::time_point started_at_;
+  Clock::time_point warned_at_;
+  Clock::time_point others_progressed_at_;
+  int times_made_way_ = 0;  // Since it last served.
+  std::string learner_;     // The last that it waited for, by its peer address.
+  Clock::time_point learner_asked_at_;
+  Clock::time_point learner_seen_at_;
+  std::set<std::string> reported_;         // Folders that are set aside.
+  bool has_interrupted_everyone_ = false;  // Since it last served.
+  bool has_rejoined_ = false;              // Likewise.
+  int resumptions_ = 0;  // Since then, for each of which it interrupted the others.
+  Clock::time_point resumed_at_;
+  std::optional<Clock::time_point> silent_since_;
+  std::atomic<bool> takes_part_ = false;
+  std::atomic<bool> serves_ = false;
+  std::atomic<bool> needs_mark_ = true;
+  std::atomic<bool> is_outvoted_ = false;
+  std::atomic<Clock::time_point> audit_due_at_ = Clock::time_point();
+  std::atomic<Clock::time_point> progressed_at_ = Clock::time_point::min();
+  Mutex mutex_;  // Held to start etcd on the disk, and to write to the disk in its place.
+  bool interrupted_ ABSL_GUARDED_BY(mutex_) = false;
+  std::string damage_ ABSL_GUARDED_BY(mutex_);  // What the last audit found.
+  bool is_rejoining_ ABSL_GUARDED_BY(mutex_) = false;
+  std::string waits_for_ ABSL_GUARDED_BY(mutex_) = "It has just started, and looks for a quorum.";
+  std::unique_ptr<RollCall> roll_call_;  // Last, since its threads use the rest.
+};
+
+absl::Status LocalEtcd::Supervise(Leave leave, const std::function<bool()>& stop) {
+  ASSIGN_OR_RETURN(Credentials tls, credentials());
+  RETURN_IF_ERROR(AwaitFreeAddress(options_.listen));
+  return Supervisor(*this, std::move(tls), leave, stop).Run();
+}
+
+}  // namespace coppice::tree

@@ -1,0 +1,235 @@
+#include "etcd_supervisor/roll_call.h"
+
+#include <future>
+
+#include "coppice/roll_call.grpc.pb.h"
+#include "tree/daemon.h"
+
+namespace coppice::tree {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr int kPortsAboveEtcd = 2;
+
+void Encode(const Standing& standing, roll_call::Answer& answer) {
+  answer.set_takes_part(standing.takes_part);
+  answer.set_reserved_term(standing.reserved_term);
+  answer.set_waits_for(standing.waits_for);
+  answer.set_founding_token(standing.founding_token);
+  answer.set_damage(standing.damage);
+  answer.set_is_restored(standing.is_restored);
+  answer.set_makes_progress(standing.makes_progress);
+  answer.mutable_set_aside()->Assign(standing.set_aside.begin(), standing.set_aside.end());
+  if (!standing.log) return;
+  answer.mutable_terms()->insert(standing.log->terms.begin(), standing.log->terms.end());
+  answer.set_current_term(standing.log->current_term);
+  answer.set_has_log(true);
+  answer.set_fleet_token(standing.log->fleet.token);
+  answer.set_is_on_every_disk(standing.log->fleet.is_on_every_disk);
+  answer.set_term(standing.log->end.term);
+  answer.set_index(standing.log->end.index);
+  answer.set_cluster_id(standing.log->identity.cluster);
+  answer.set_member_id(standing.log->identity.member);
+  answer.set_committed(standing.log->committed);
+  for (const Voters& voters : standing.log->rosters) {
+    answer.add_rosters()->mutable_voters()->insert(voters.begin(), voters.end());
+  }
+}
+
+Standing Decode(const roll_call::Answer& answer) {
+  Standing standing{.takes_part = answer.takes_part(),
+                    .reserved_term = answer.reserved_term(),
+                    .waits_for = answer.waits_for(),
+                    .founding_token = answer.founding_token(),
+                    .makes_progress = answer.makes_progress(),
+                    .set_aside = {answer.set_aside().begin(), answer.set_aside().end()},
+                    .damage = answer.damage(),
+                    .is_restored = answer.is_restored()};
+  if (!answer.has_log()) return standing;
+  EtcdLog log{.end = {answer.term(), answer.index()},
+              .identity = {answer.cluster_id(), answer.member_id()},
+              .committed = answer.committed(),
+              .current_term = answer.current_term(),
+              .terms = {answer.terms().begin(), answer.terms().end()},
+              .fleet = {answer.fleet_token(), answer.is_on_every_disk()}};
+  for (const roll_call::Roster& roster : answer.rosters()) {
+    log.rosters.emplace_back(roster.voters().begin(), roster.voters().end());
+  }
+  standing.log = std::move(log);
+  return standing;
+}
+
+grpc::Status ToReply(const absl::Status& status) {
+  if (status.ok()) return grpc::Status::OK;
+  return {grpc::StatusCode::FAILED_PRECONDITION, std::string(status.message())};
+}
+
+roll_call::Question About(uint64_t term) {
+  roll_call::Question question;
+  question.set_term(term);
+  question.set_is_chosen(true);
+  return question;
+}
+
+template <typename Reply, typename Method, typename Question = roll_call::Question>
+absl::StatusOr<Reply> Call(const Credentials& tls, const std::string& member, Method method,
+                           const Question& question = {}, std::chrono::seconds timeout = 5s) {
+  const std::string address = PortsAbove(member, kPortsAboveEtcd);
+  grpc::ClientContext context;
+  context.set_deadline(std::chrono::system_clock::now() + timeout);
+  Reply reply;
+  const auto stub = roll_call::Member::NewStub(tls.Connect(address));
+  const grpc::Status status = (*stub.*method)(&context, question, &reply);
+  if (status.ok()) return reply;
+  switch (status.error_code()) {
+    case grpc::StatusCode::FAILED_PRECONDITION:
+      return absl::UnavailableError(fmt::format("{} says: {}", member, status.error_message()));
+    case grpc::StatusCode::UNIMPLEMENTED:
+      return absl::UnavailableError(
+          fmt::format("{} runs a build that must hear from every member", member));
+    default:
+      return absl::UnavailableError(fmt::format("{} does not answer at {}", member, address));
+  }
+}
+
+class Service : public roll_call::Member::Service {
+ public:
+  Service(RollCall::Answers answers, TlsListener& listener)
+      : answers_(std::move(answers)), listener_(listener) {}
+
+  grpc::Status Stand(grpc::ServerContext* context, const roll_call::Question*,
+                     roll_call::Answer* answer) override {
+    listener_.NoteCallFrom(context->peer());
+    const absl::StatusOr<Standing> standing = answers_.standing();
+    if (standing.ok()) Encode(*standing, *answer);
+    return ToReply(standing.status());
+  }
+
+  grpc::Status Reserve(grpc::ServerContext* context, const roll_call::Question* question,
+                       roll_call::Done*) override {
+    listener_.NoteCallFrom(context->peer());
+    return ToReply(answers_.reserve(question->term(), question->is_chosen()));
+  }
+
+  grpc::Status Interrupt(grpc::ServerContext* context, const roll_call::Question* question,
+                         roll_call::Done*) override {
+    listener_.NoteCallFrom(context->peer());
+    return ToReply(answers_.interrupt(question->term()));
+  }
+
+  grpc::Status Copy(grpc::ServerContext* context, const roll_call::Stretch* stretch,
+                    roll_call::Entries* reply) override {
+    listener_.NoteCallFrom(context->peer());
+    const absl::StatusOr<std::vector<std::string>> entries =
+        answers_.copy(stretch->after_index(), {stretch->last_term(), stretch->last_index()});
+    if (entries.ok()) reply->mutable_entries()->Assign(entries->begin(), entries->end());
+    return ToReply(entries.status());
+  }
+
+  grpc::Status CopySnapshot(grpc::ServerContext* context, const roll_call::SnapshotOffset* offset,
+                            roll_call::SnapshotPart* reply) override {
+    listener_.NoteCallFrom(context->peer());
+    const absl::StatusOr<EtcdSnapshotPart> part = answers_.copy_snapshot(offset->offset_bytes());
+    if (!part.ok()) return ToReply(part.status());
+    reply->set_term(part->last.term);
+    reply->set_index(part->last.index);
+    reply->set_file(part->file);
+    reply->set_head(part->head);
+    reply->set_bytes(part->bytes);
+    return grpc::Status::OK;
+  }
+
+ private:
+  RollCall::Answers answers_;
+  TlsListener& listener_;
+};
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<RollCall>> RollCall::Listen(const std::string& address,
+                                                           const Credentials& tls,
+                                                           Answers answers) {
+  const std::string own = PortsAbove(address, kPortsAboveEtcd);
+  RETURN_IF_ERROR(CheckAddressIsFree(own));
+  auto call = std::make_unique<RollCall>(tls);
+  grpc::ServerBuilder builder;
+  absl::StatusOr<std::unique_ptr<TlsListener>> listener = TlsListener::Open(own, tls, builder);
+  RETURN_IF_ERROR(WithContext(listener.status(), "Cannot listen on " + own));
+  call->listener_ = *std::move(listener);
+  call->service_ = std::make_unique<Service>(std::move(answers), *call->listener_);
+  call->server_ = builder.RegisterService(call->service_.get()).BuildAndStart();
+  if (call->server_ == nullptr) return absl::UnavailableError("Cannot listen on " + own);
+  call->listener_->Start();
+  return call;
+}
+
+RollCall::RollCall(Credentials tls) : tls_(std::move(tls)) {}
+
+RollCall::~RollCall() {
+  if (server_ == nullptr) return;
+  listener_->Stop();
+  server_->Shutdown(std::chrono::system_clock::now());
+}
+
+RollCall::Roll RollCall::Ask(std::span<const std::string> members) const {
+  // All at once, since each that is silent takes the whole deadline.
+  std::vector<std::future<absl::StatusOr<roll_call::Answer>>> answers;
+  for (const std::string& member : members) {
+    answers.push_back(std::async(std::launch::async, [&] {
+      return Call<roll_call::Answer>(tls_, member, &roll_call::Member::Stub::Stand);
+    }));
+  }
+  Roll roll;
+  for (size_t i = 0; i < members.size(); ++i) {
+    if (const absl::StatusOr<roll_call::Answer> answer = answers[i].get(); answer.ok()) {
+      roll.heard.push_back(members[i]);
+      roll.standings.push_back(Decode(*answer));
+    } else {
+      roll.silence.emplace_back(answer.status().message());
+    }
+  }
+  return roll;
+}
+
+absl::Status RollCall::Reserve(std::span<const std::string> members, uint64_t term) const {
+  for (const std::string& member : members) {
+    RETURN_IF_ERROR(
+        Call<roll_call::Done>(tls_, member, &roll_call::Member::Stub::Reserve, About(term))
+            .status());
+  }
+  return absl::OkStatus();
+}
+
+absl::Status RollCall::Interrupt(std::span<const std::string> members, uint64_t term) const {
+  for (const std::string& member : members) {
+    RETURN_IF_ERROR(
+        Call<roll_call::Done>(tls_, member, &roll_call::Member::Stub::Interrupt, About(term))
+            .status());
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<std::vector<std::string>> RollCall::Copy(const std::string& member, uint64_t after,
+                                                        EtcdLogEnd last) const {
+  roll_call::Stretch stretch;
+  stretch.set_after_index(after);
+  stretch.set_last_index(last.index);
+  stretch.set_last_term(last.term);
+  ASSIGN_OR_RETURN(
+      const auto reply,
+      Call<roll_call::Entries>(tls_, member, &roll_call::Member::Stub::Copy, stretch, 60s));
+  return std::vector(reply.entries().begin(), reply.entries().end());
+}
+
+absl::StatusOr<EtcdSnapshotPart> RollCall::CopySnapshot(const std::string& member,
+                                                        uint64_t offset_bytes) const {
+  roll_call::SnapshotOffset offset;
+  offset.set_offset_bytes(offset_bytes);
+  ASSIGN_OR_RETURN(const auto reply,
+                   Call<roll_call::SnapshotPart>(
+                       tls_, member, &roll_call::Member::Stub::CopySnapshot, offset, 60s));
+  return EtcdSnapshotPart{{reply.term(), reply.index()}, reply.file(), reply.head(), reply.bytes()};
+}
+
+}  // namespace coppice::tree

@@ -1,0 +1,278 @@
+#include "etcd_supervisor/standing.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+#include <vector>
+
+#include "base/fault_point.h"
+
+namespace coppice::tree {
+namespace {
+
+using Logs = std::vector<const EtcdLog*>;
+
+constexpr uint64_t kTermsInAnEra = uint64_t{1} << 32;  // An election takes a second or more.
+constexpr uint64_t kFoundingTerm = 1;  // Of the entries that name the first members.
+
+// Those of the member and of the others that are `wanted`.
+Logs LogsOf(const Standing& member, std::span<const Standing> others, auto wanted) {
+  Logs logs;
+  if (member.log) logs.push_back(&*member.log);
+  for (const Standing& other : others) {
+    if (other.log && wanted(other)) logs.push_back(&*other.log);
+  }
+  return logs;
+}
+
+Logs AllLogs(const Standing& member, std::span<const Standing> others) {
+  return LogsOf(member, others, [](const Standing&) { return true; });
+}
+
+bool VotesIn(const EtcdLog& log, const EtcdLog& authority) {
+  return std::ranges::any_of(authority.rosters,
+                             [&](auto& voters) { return voters.contains(log.identity.member); });
+}
+
+size_t CountIn(const Voters& voters, const Logs& logs) {
+  return std::ranges::count_if(logs,
+                               [&](auto* it) { return voters.contains(it->identity.member); });
+}
+
+// A learner may have entries that reached no voter, and nobody was told that those were saved. But
+// if it knows of a commit that no voter has, they have all forgotten it.
+EtcdLog Longest(const Logs& logs) {
+  EtcdLog longest;
+  for (const EtcdLog* log : logs) {
+    if (log->end > longest.end && VotesIn(*log, *log)) longest = *log;
+  }
+  for (const EtcdLog* log : logs) {
+    if (log->end > longest.end && log->committed > longest.end.index) longest = *log;
+  }
+  return longest;
+}
+
+// A founder has no identity until it first runs, and until one has run there is no roster.
+bool HasVote(const EtcdLog& log, const EtcdLog& longest) {
+  return log.identity.member == 0 || longest.rosters.empty() || VotesIn(log, longest);
+}
+
+// The lack of a mark says nothing if the member runs an earlier build, which tells no terms either.
+bool TellsFleet(const EtcdLog& log, bool expects_marks) {
+  return log.fleet.token != 0 || (expects_marks && !log.terms.empty());
+}
+
+// `fleet_of` gives nothing for a log that may be of any fleet, and zero for one that is of another
+// or else old. Zero cannot win, since the one that differs may then have the latest writes.
+absl::Status DisregardMinority(std::span<Standing* const> heard, size_t count, auto fleet_of) {
+  const auto fleet = [&](const Standing* it) {
+    return it->log ? fleet_of(*it->log) : std::nullopt;
+  };
+  std::map<uint64_t, size_t> holders;
+  for (const Standing* member : heard) {
+    if (const std::optional<uint64_t> known = fleet(member)) ++holders[*known];
+  }
+  if (holders.size() <= 1) return absl::OkStatus();
+  const auto own = std::ranges::find_if(
+      holders, [&](auto& it) { return it.first != 0 && 2 * it.second > count; });
+  if (own == holders.end()) {
+    return absl::FailedPreconditionError(fmt::format(
+        "The disks of etcd's members come from {} fleets that were founded separately, or some "
+        "are very old, and which is this fleet cannot be told. Put back this fleet's disks, or "
+        "give an empty "
+        "folder to each member that has another fleet's.",
+        holders.size()));
+  }
+  for (Standing* member : heard) {
+    if (fleet(member).value_or(own->first) != own->first) member->log.reset();
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+bool HasHadLeader(std::span<const Standing> members) {
+  return std::ranges::any_of(
+      members, [](const Standing& it) { return it.log && it.log->end.term > kFoundingTerm; });
+}
+
+uint64_t ChooseFoundingToken(const Standing& founder, std::span<const Standing> others) {
+  uint64_t token = founder.founding_token;
+  for (const Standing& other : others) {
+    if (other.log && !other.log->rosters.empty()) return other.founding_token;  // It has begun.
+    if (!other.is_founder() || token == 0) continue;
+    token = other.founding_token == 0 ? 0 : std::max(token, other.founding_token);
+  }
+  return token;
+}
+
+absl::Status DisregardOtherClusters(std::span<Standing* const> heard, size_t count) {
+  RETURN_IF_ERROR(DisregardMinority(heard, count, [](const EtcdLog& log) {
+    return log.identity.cluster != 0 ? std::optional(log.identity.cluster) : std::nullopt;
+  }));
+  const bool expects_marks = std::ranges::any_of(
+      heard, [](const Standing* it) { return it->log && it->log->fleet.is_on_every_disk; });
+  return DisregardMinority(heard, count, [&](const EtcdLog& log) {
+    return TellsFleet(log, expects_marks) ? std::optional(log.fleet.token) : std::nullopt;
+  });
+}
+
+bool IsBehind(const Standing& member, std::span<const Standing> others) {
+  if (!member.log) return true;
+  return HasHadLeader(others) && member.log->end < Longest(AllLogs(member, others)).end;
+}
+
+bool HasVote(const Standing& member, std::span<const Standing> others) {
+  if (member.is_founder() && HasHadLeader(others)) return false;
+  if (!member.log) return false;
+  const EtcdLog longest = Longest(AllLogs(member, others));
+  const bool was_left_out =
+      member.log->current_term / kTermsInAnEra < longest.end.term / kTermsInAnEra;
+  // An earlier build does not say which entries it has.
+  if (was_left_out && !longest.terms.empty() && MayHoldLostWrite(*member.log, others)) return false;
+  return HasVote(*member.log, longest);
+}
+
+bool MayResume(const Standing& member, std::span<const Standing> others) {
+  if (!HasVote(member, others)) return false;
+  if (!IsBehind(member, others) || BugPlanted("etcd.any_majority")) return true;
+  const EtcdLog longest = Longest(AllLogs(member, others));
+  const Logs behind = LogsOf(member, others, [&](const Standing& other) {
+    return other.takes_part && other.log && other.log->end < longest.end;
+  });
+  // A founder that is still starting may turn out to be any voter.
+  const size_t founders = std::ranges::count(
+      behind, uint64_t{0}, [](const EtcdLog* log) { return log->identity.member; });
+  // An old disk may be from a time of fewer voters.
+  for (const EtcdLog* log : behind) {
+    for (const Voters& voters : log->rosters) {
+      if (2 * (CountIn(voters, behind) + founders) > voters.size()) return false;
+    }
+  }
+  const size_t votes =
+      std::ranges::count_if(behind, [&](auto* it) { return HasVote(*it, longest); });
+  return 2 * votes <= others.size() + 1;
+}
+
+bool MayResumeWithoutOne(const Standing& member, std::span<const Standing> heard) {
+  if (!MayResume(member, heard)) return false;
+  if (BugPlanted("etcd.any_majority")) return true;
+  const auto is_empty = [](const Standing& it) { return !it.log; };
+  const auto is_restored = [](const Standing& it) { return it.log && it.is_restored; };
+  const auto restored = is_restored(member) + std::ranges::count_if(heard, is_restored);
+  // Two empty disks need no rule, since the rest are then too few to elect anyone.
+  if (restored > 0 && restored + std::ranges::count_if(heard, is_empty) > 1) return false;
+  Logs logs = AllLogs(member, heard);
+  const EtcdLog longest = Longest(logs);
+  if (longest.rosters.empty()) return false;
+  logs.erase(std::ranges::find(logs, longest.identity.member,
+                               [](const EtcdLog* log) { return log->identity.member; }));
+  // If the silent member lacks a write, three that were heard had it, and two still do.
+  const EtcdLogEnd second = Longest(logs).end;
+
+  // The silent member may go by the voters of any time since the shortest log that would run. No
+  // identity is used twice, so those who vote in that log and in the longest have voted throughout.
+  Voters lasting = longest.rosters.front();
+  Logs running = LogsOf(member, heard, [](const Standing& other) { return other.takes_part; });
+  const auto count_behind = [&](const EtcdLogEnd& end) {
+    return static_cast<size_t>(
+        std::ranges::count_if(running, [&](const EtcdLog* log) { return log->end < end; }));
+  };
+  running.push_back(&longest);
+  for (const EtcdLog* log : running) {
+    if (log->rosters.empty()) return false;
+    for (const Voters& voters : log->rosters) {
+      std::erase_if(lasting, [&](auto& voter) { return !voters.contains(voter.first); });
+    }
+  }
+  const size_t majority = lasting.size() / 2 + 1;
+  if (majority < 3) return false;
+  return (member.log->end >= longest.end || count_behind(longest.end) < majority) &&
+         (member.log->end >= second || count_behind(second) + 1 < majority);
+}
+
+std::optional<CatchUp> PlanCatchUp(const Standing& member, std::span<const Standing> others) {
+  if (!member.log || !IsBehind(member, others)) return std::nullopt;
+  if (BugPlanted("etcd.no_catching_up") || BugPlanted("etcd.any_majority")) return std::nullopt;
+  const EtcdLog& own = *member.log;
+  const EtcdLogEnd last = Longest(AllLogs(member, others)).end;
+  for (size_t holder = 0; holder < others.size(); ++holder) {
+    const std::optional<EtcdLog>& log = others[holder].log;
+    if (!log || log->end != last) continue;
+    for (uint64_t index = std::min(own.end.index, last.index); index >= own.committed; --index) {
+      const std::optional<uint64_t> term = own.TermAt(index);
+      if (!term || !log->TermAt(index)) break;
+      if (log->TermAt(index) == term) return CatchUp{holder, index, last, log->committed};
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<size_t> FindSnapshotHolder(const Standing& member, std::span<const Standing> others) {
+  if (!member.log || member.log->terms.empty() || !IsBehind(member, others)) return std::nullopt;
+  if (BugPlanted("etcd.no_catching_up") || BugPlanted("etcd.any_majority")) return std::nullopt;
+  if (PlanCatchUp(member, others)) return std::nullopt;
+  const EtcdLogEnd last = Longest(AllLogs(member, others)).end;
+  for (size_t holder = 0; holder < others.size(); ++holder) {
+    const std::optional<EtcdLog>& log = others[holder].log;
+    if (log && log->end == last && !log->terms.empty() && !log->TermAt(1)) return holder;
+  }
+  return std::nullopt;
+}
+
+uint64_t FirstTermOfNextEra(const Standing& member, std::span<const Standing> heard) {
+  uint64_t latest = member.reserved_term;
+  for (const Standing& other : heard) latest = std::max(latest, other.reserved_term);
+  for (const EtcdLog* log : AllLogs(member, heard)) latest = std::max(latest, log->current_term);
+  return (latest / kTermsInAnEra + 1) * kTermsInAnEra;
+}
+
+bool MayHoldLostWrite(const EtcdLog& log, std::span<const Standing> others) {
+  if (log.end.term <= kFoundingTerm) return false;
+  const EtcdLog longest = Longest(AllLogs({}, others));
+  if (longest.identity.cluster != log.identity.cluster) return true;  // Or no other was heard.
+  if (TellsFleet(longest, /*expects_marks=*/false) &&
+      TellsFleet(log, longest.fleet.is_on_every_disk) && log.fleet.token != longest.fleet.token) {
+    return true;
+  }
+  // A lone voter confirms writes by itself, and comes to the same terms again from an old disk. So
+  // others with a quorum of their own may have another history, however alike its terms.
+  const auto is_alone = [](const EtcdLog& it) {
+    return !it.rosters.empty() && it.rosters.back().size() == 1 && VotesIn(it, it);
+  };
+  if (is_alone(log) && !is_alone(longest)) return true;
+  const auto contradicts = [&](uint64_t index) {
+    const std::optional<uint64_t> own = log.TermAt(index), theirs = longest.TermAt(index);
+    return own && theirs && *own != *theirs;
+  };
+  // Two logs with an entry of one term are alike as far as the shorter goes.
+  const uint64_t first_kept = longest.terms.empty() ? 0 : longest.terms.begin()->first;
+  if (longest.TermAt(std::max(first_kept, log.end.index)) == log.end.term) return false;
+  return longest.end.term / kTermsInAnEra > log.end.term / kTermsInAnEra ||
+         log.end.term > longest.end.term || log.committed > longest.end.index ||
+         contradicts(log.committed);
+}
+
+std::optional<Vacancy> FindVacancy(const std::string& peer_url, const Standing& member,
+                                   std::span<const Standing> others) {
+  if (HasVote(member, others)) return std::nullopt;
+  const Logs logs = AllLogs(member, others);
+  const EtcdLog longest = Longest(logs);
+  Logs witnesses = logs;  // Not one that is blank, or has yet to catch up.
+  std::erase_if(witnesses, [](const EtcdLog* log) { return !VotesIn(*log, *log); });
+
+  std::optional<Vacancy> vacancy;
+  bool loses_nothing = VotesIn(longest, longest);
+  for (const Voters& voters : longest.rosters) {
+    loses_nothing &= 2 * CountIn(voters, witnesses) >= voters.size();
+    if (2 * CountIn(voters, logs) > voters.size()) continue;
+    for (const auto& [id, url] : voters) {
+      if (url == peer_url) vacancy = {{.cluster = longest.identity.cluster, .member = id}};
+    }
+  }
+  if (vacancy) vacancy->loses_nothing = loses_nothing || BugPlanted("etcd.any_survivor");
+  return vacancy;
+}
+
+}  // namespace coppice::tree

@@ -1,0 +1,102 @@
+#pragma once
+
+// Who may vote when etcd has no quorum. Each function is about one member, and is given the
+// standing of every other unless it says otherwise. model/roll_call.pml checks the rules.
+//
+// They go by the longest log that a voter has. Whichever minority of disks has been rolled back, it
+// has every acknowledged write, and its holder votes for nobody with less.
+
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "etcd_supervisor/etcd_log.h"
+
+namespace coppice::tree {
+
+// What a member of etcd would bring to an election.
+struct Standing {
+  std::optional<EtcdLog> log;          // Nothing if it has lost its data.
+  bool takes_part = false;             // It runs, or is about to.
+  uint64_t reserved_term = 0;          // Some member may be about to use it.
+  std::string waits_for;               // In words for an operator, while it does not serve.
+  uint64_t founding_token = 0;         // See ChooseFoundingToken. Zero once it has served.
+  bool makes_progress = false;         // Its etcd does not serve yet, but is on its way.
+  std::vector<std::string> set_aside;  // Folders with logs that may hold writes which etcd lacks.
+  std::string damage;                  // In words for an operator, if its database has any.
+  bool is_restored = false;            // See IsRestoredCopy.
+
+  // Its folder is marked as that of a new etcd's member, and etcd has not yet begun a log there.
+  bool is_founder() const { return log && log->identity.member == 0; }
+};
+
+// Whether any of them has an entry from a leader. From then on a founder's folder may be an old
+// image of a member that has voted, so it counts as an empty one.
+bool HasHadLeader(std::span<const Standing> members);
+
+// What etcd makes the ids of a new cluster and its members from, so that they are not those of an
+// earlier one at the same addresses. Each founder draws one, and all come to the same choice. Zero
+// stands for etcd's default, which is all that an earlier build knows.
+uint64_t ChooseFoundingToken(const Standing& founder, std::span<const Standing> others);
+
+// Takes the log from each of `heard` whose cluster, or whose FleetMark, is not that of most of the
+// `count` members. It comes before every rule below. An error if the logs are of several fleets,
+// and none has most.
+absl::Status DisregardOtherClusters(std::span<Standing* const> heard, size_t count);
+
+// Whether its log is shorter than the longest, so that it may lack an acknowledged write.
+bool IsBehind(const Standing& member, std::span<const Standing> others);
+
+// Not if it has no log, or that of a learner, or one from before it last rejoined, nor if it is a
+// founder and there has been a leader. Nor if the others have begun an era without it, and it may
+// hold a write that they lack, which a leader would overwrite.
+bool HasVote(const Standing& member, std::span<const Standing> others);
+
+// Whether it may vote on what its disk holds. It is enough that those who are behind are never a
+// majority of their own, by any count that one of them may go by. Members that decide at the same
+// time must each say that they take part before they ask.
+bool MayResume(const Standing& member, std::span<const Standing> others);
+
+// The same, where one other member has not answered. That one may have had a write, or may run
+// without it. So this is safe only if at most one of all the disks has forgotten anything, and it
+// is false unless there have been four voters or more all along, or if two disks are seen to be
+// empty or restored.
+bool MayResumeWithoutOne(const Standing& member, std::span<const Standing> heard);
+
+// How a member that is about to resume gets every confirmed write first: it copies the rest of the
+// longest log. Nothing if it has that, or has a blank log, or is further behind than that log goes.
+struct CatchUp {
+  size_t holder = 0;   // Among the others.
+  uint64_t after = 0;  // The last index at which the two logs are alike.
+  EtcdLogEnd last;
+  uint64_t committed = 0;
+};
+std::optional<CatchUp> PlanCatchUp(const Standing& member, std::span<const Standing> others);
+
+// If it has no such plan because the longest log does not go back far enough, which of the others
+// has that log. The member takes that one's snapshot first.
+std::optional<size_t> FindSnapshotHolder(const Standing& member, std::span<const Standing> others);
+
+// A term above any that a member can have voted in, though only the silent one may know of it.
+// Terms come in eras, each longer than a century of elections. Everyone who is heard reserves the
+// first term of the next era before anyone uses it, so one disk cannot forget that an era has
+// begun.
+uint64_t FirstTermOfNextEra(const Standing& member, std::span<const Standing> heard);
+
+// Whether the log of a member that is about to give it up may have a confirmed write that the
+// others lack. Entries that they have replaced were never confirmed, unless they have gone on
+// without hearing from this member. They begin an era when they do that.
+bool MayHoldLostWrite(const EtcdLog& log, std::span<const Standing> others);
+
+// A vote that was lost with a disk, and without which there will never be a quorum.
+struct Vacancy {
+  EtcdIdentity identity;
+  // Every quorum included a voter that still has its log. So it is with two voters of which one is
+  // left, as when a disk is lost while the third member rejoins.
+  bool loses_nothing = false;
+};
+std::optional<Vacancy> FindVacancy(const std::string& peer_url, const Standing& member,
+                                   std::span<const Standing> others);
+
+}  // namespace coppice::tree

@@ -1,0 +1,20 @@
+coppice_library(host/blobs
+  SOURCES
+    async_store.cc
+    environment_cache.cc
+    environment_spreader.cc
+    fleet_store.cc
+    fleet_store_pull.cc
+    holders.cc
+    local_replicas.cc
+    location_hints.cc
+    peer_blobs.cc
+    racks.cc
+    replicator.cc
+    replicator_repair.cc
+  DEPS host_rpc environment store)
+
+coppice_test(host_blobs_test
+  SOURCES
+    racks_test.cc
+  DEPS host_blobs)

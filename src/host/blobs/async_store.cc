@@ -1,0 +1,163 @@
+#include "host/blobs/async_store.h"
+
+#include <absl/strings/str_join.h>
+
+#include "host/rpc/loop.h"
+#include "pages/hash.h"
+#include "store/checkpoints.h"
+
+namespace coppice {
+namespace {
+
+// A peer that has just started reads a checkpoint's branches before it can answer.
+constexpr std::chrono::seconds kAskLimit{5};
+constexpr std::chrono::seconds kRememberFound{1};
+
+absl::StatusOr<std::string> AsRecorded(const absl::StatusOr<Hash>& hash) {
+  RETURN_IF_ERROR(hash.status());
+  return std::string(HashBytes(*hash));
+}
+
+}  // namespace
+
+AsyncStore::Hold AsyncStore::TakeHold() { return store_->TakeHold(); }
+
+AsyncStore::Hold AsyncStore::TakeHoldToWrite() {
+  make_room_();
+  return TakeHold();
+}
+
+absl::StatusOr<std::string> AsyncStore::Put(std::string bytes) {
+  return AsRecorded(Blocking([&] { return PutBytes(*store_, std::move(bytes)); }));
+}
+
+absl::StatusOr<std::string> AsyncStore::Get(const std::string& hash) {
+  ASSIGN_OR_RETURN(const Hash parsed, ParseHash(hash));
+  absl::StatusOr<std::string> bytes = Blocking([&] { return GetBytes(fleet_, parsed); });
+  if (!absl::IsDataLoss(bytes.status())) return bytes;
+  RETURN_IF_ERROR(Find(hash));
+  bytes = Blocking([&] { return GetBytes(fleet_, parsed); });
+  return absl::IsDataLoss(bytes.status()) ? ExplainLoss(hash, bytes.status()) : bytes;
+}
+
+absl::Status AsyncStore::ExplainLoss(const std::string& hash, const absl::Status& loss) {
+  found_.erase(hash);
+  RETURN_IF_ERROR(Find(hash));
+  if (Has(hash)) return loss;
+  return absl::UnavailableError(
+      fmt::format("{}, though another host has it", std::string(loss.message())));
+}
+
+bool AsyncStore::Has(const std::string& hash) {
+  const absl::StatusOr<Hash> parsed = ParseHash(hash);
+  return parsed.ok() && Blocking([&] { return store_->Find(*parsed); }).ok();
+}
+
+absl::StatusOr<peer::Copies> AsyncStore::Ask(const std::string& host,
+                                             std::span<const std::string> hashes) {
+  peer::Objects request;
+  request.mutable_roots()->Add(hashes.begin(), hashes.end());
+  return peers_.Call(host, &PeerStub::AsyncFindCopies, request, {.limit = kAskLimit});
+}
+
+absl::StatusOr<std::vector<bool>> AsyncStore::HasOn(const std::string& host,
+                                                    std::span<const std::string> hashes) {
+  ASSIGN_OR_RETURN(const peer::Copies reply, Ask(host, hashes));
+  std::vector<bool> whole(reply.whole().begin(), reply.whole().end());
+  whole.resize(hashes.size());
+  return whole;
+}
+
+absl::Status AsyncStore::Find(const std::string& hash) {
+  ASSIGN_OR_RETURN(const Hash parsed, ParseHash(hash));
+  absl::Status here = Blocking([&] { return store_->Find(parsed); });
+  if (here.ok()) return here;
+
+  const auto turn = finds_.Take(hash);
+  std::erase_if(found_,
+                [](const auto& found) { return found.second + kRememberFound < WallClock::now(); });
+  if (found_.contains(hash)) return absl::OkStatus();
+
+  // The first that has it will do, so the calls may outlast this one.
+  struct Search {
+    std::set<std::string> unheard;
+    std::set<std::string> failing;
+    size_t open_calls = 0;
+    std::string holder;
+    Condition changed;
+  };
+  const auto search = std::make_shared<Search>();
+  journal_.Read([&](const tree::Tree& tree) {
+    for (const auto& [name, host] : tree.hosts()) {
+      if (name != journal_.host().name() && !tree.IsEvacuated(name)) search->unheard.insert(name);
+    }
+  });
+  const std::vector<std::string> others = peers_.Others();
+  search->open_calls = others.size();
+  for (const std::string& host : others) {
+    Spawn([this, search, host, hash] {
+      if (const absl::StatusOr<peer::Copies> reply = Ask(host, {&hash, 1}); reply.ok()) {
+        search->unheard.erase(host);
+        if (std::ranges::count(reply->unreadable(), true) > 0) search->failing.insert(host);
+        if (std::ranges::count(reply->whole(), true) > 0 && search->holder.empty()) {
+          search->holder = host;
+        }
+      }
+      --search->open_calls;
+      search->changed.Notify();
+    });
+  }
+  search->changed.Await([&] { return search->open_calls == 0 || !search->holder.empty(); });
+  if (!search->holder.empty()) {
+    fleet_.sources().Suggest(search->holder);
+    found_[hash] = WallClock::now();
+    return absl::OkStatus();
+  }
+
+  // Copies that are each damaged may still add up to one.
+  if (!others.empty()) {
+    absl::Status pulled = PullFromThoseUp(hash, {}).status();
+    if (pulled.ok() || absl::IsUnavailable(pulled)) return pulled;
+  }
+  if (!search->failing.empty()) {
+    return absl::UnavailableError(fmt::format("the disk of {} fails to read checkpoint {}",
+                                              absl::StrJoin(search->failing, " and "),
+                                              ToHex(parsed)));
+  }
+  if (search->unheard.empty()) return here;
+  return absl::UnavailableError(fmt::format(
+      "checkpoint {} is on no host that answers. Bring back {}, or drain those that are gone",
+      ToHex(parsed), absl::StrJoin(search->unheard, ", ")));
+}
+
+absl::StatusOr<uint64_t> AsyncStore::Pull(const std::string& hash, Pulling how) {
+  absl::StatusOr<uint64_t> bytes = PullFromThoseUp(hash, std::move(how));
+  return absl::IsDataLoss(bytes.status()) ? absl::UnavailableError(bytes.status().message())
+                                          : bytes;
+}
+
+absl::StatusOr<uint64_t> AsyncStore::PullFromThoseUp(const std::string& hash, Pulling how) {
+  ASSIGN_OR_RETURN(const Hash root, ParseHash(hash));
+  if (Has(hash)) return 0;
+  // A loan must not wait behind the slower pull of a copy. Side by side, they share what arrives.
+  const auto turn = pulls_.Take(how.threads > 1 ? hash + " in parallel" : hash);
+  const auto slot = pulling_.Take();
+  if (how.still_wanted) how.still_wanted = [ask = how.still_wanted] { return OnLoop(ask); };
+  return Blocking([&] { return fleet_.Pull({&root, 1}, how); });
+}
+
+absl::StatusOr<std::string> AsyncStore::Import(const std::filesystem::path& folder) {
+  return AsRecorded(Blocking([&] { return ImportFolder(*store_, folder); }));
+}
+
+absl::StatusOr<std::string> AsyncStore::Import(
+    const std::map<std::string, std::filesystem::path>& files) {
+  return AsRecorded(Blocking([&] { return ImportFiles(*store_, files); }));
+}
+
+absl::StatusOr<Hash> ParseHash(const std::string& bytes) {
+  if (const std::optional<Hash> hash = HashFromBytes(bytes)) return *hash;
+  return absl::DataLossError(fmt::format("a recorded hash has {} bytes", bytes.size()));
+}
+
+}  // namespace coppice

@@ -1,0 +1,206 @@
+#include "host/blobs/fleet_store.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "base/fault_point.h"
+#include "base/units.h"
+#include "pages/node.h"
+
+namespace coppice {
+namespace {
+
+constexpr size_t kReadAhead = 7;  // More saved no round trips, and cost bytes.
+// With this much waiting for the disk, fetches wait for it too.
+constexpr uint64_t kMaxArrivedBytes = 160_MiB;
+constexpr uint64_t kPackBytes = 8_MiB;  // Before compression.
+constexpr int kBatchesThatFillALink = 4;
+
+// Long enough for the store to decide whether a failure lasts. Giving up costs the cluster a
+// replay.
+constexpr std::chrono::seconds kWaitForDisk{20};
+constexpr std::chrono::milliseconds kReadAgainAfter{100};
+constexpr std::chrono::milliseconds kLongestYield{200};
+
+}  // namespace
+
+absl::StatusOr<std::vector<std::string>> FleetStore::GetNear(std::span<const Hash> hashes,
+                                                             std::span<const Hash> neighbours) {
+  std::vector<std::string> blobs(hashes.size());
+  Lacking lacking = Fill(hashes, &Store::ReadBlobs, &FramedBlob::blob, blobs);
+  if (lacking.hashes.empty()) return blobs;
+
+  ++traffic_.waits;
+  const int batches = lacking.hashes.size() > kFanout ? 1 : 0;
+  const auto count_batches = [this](int more) {
+    const Lock lock(mutex_);
+    engine_batches_ += more;
+    if (more < 0) landed_.notify_all();
+  };
+  count_batches(batches);
+  const absl::Cleanup landed = [&] { count_batches(-batches); };
+  neighbours = neighbours.first(std::min(neighbours.size(), kReadAhead));
+  lacking.hashes.insert(lacking.hashes.end(), neighbours.begin(), neighbours.end());
+  const WallClock::time_point deadline = WallClock::now() + kWaitForDisk;
+  while (true) {
+    const uint64_t replies_in_doubt = traffic_.replies_in_doubt;
+    for (std::span rest(lacking.hashes); !rest.empty();) {
+      const std::span batch = rest.first(std::min(rest.size(), kMaxBlobsPerFetch));
+      rest = rest.subspan(batch.size());
+      const uint64_t bytes = Prefetch(batch, "").bytes;
+      traffic_.inherited_bytes += bytes;
+      traffic_.demand_bytes += bytes;
+    }
+    lacking = FillFetched(hashes, replies_in_doubt, blobs);
+    if (ClaimFlush()) RunOnSpareThread([this] { FlushClaimed().IgnoreError(); });
+    if (lacking.doubt.ok()) return blobs;
+    if (WallClock::now() > deadline) return lacking.doubt;
+    std::this_thread::sleep_for(kReadAgainAfter);
+  }
+}
+
+void FleetStore::YieldToEngine() {
+  const auto deadline = std::chrono::steady_clock::now() + kLongestYield;
+  Lock lock(mutex_);
+  while (engine_batches_ >= kBatchesThatFillALink && std::chrono::steady_clock::now() < deadline) {
+    lock.WaitUntil(landed_, deadline);
+  }
+}
+
+bool FleetStore::ClaimFlush() {
+  return arrived_bytes() >= kPackBytes && !flush_claimed_.exchange(true);
+}
+
+absl::Status FleetStore::FlushClaimed() {
+  const absl::Cleanup done = [this] { flush_claimed_ = false; };
+  return Flush();
+}
+
+Store::Reading FleetStore::OwnFrames(std::span<const Hash> hashes) {
+  Store::Reading frames{.parts = std::vector<std::string>(hashes.size())};
+  frames.doubt = Fill(hashes, &Store::ReadFrames, &FramedBlob::frame, frames.parts).doubt;
+  return frames;
+}
+
+Store::Reading FleetStore::OwnBlobs(std::span<const Hash> hashes) {
+  Store::Reading blobs{.parts = std::vector<std::string>(hashes.size())};
+  blobs.doubt = Fill(hashes, &Store::ReadBlobs, &FramedBlob::blob, blobs.parts).doubt;
+  return blobs;
+}
+
+FleetStore::Lacking FleetStore::FillFetched(std::span<const Hash> hashes, uint64_t replies_in_doubt,
+                                            std::vector<std::string>& blobs) {
+  Lacking lacking = Fill(hashes, &Store::ReadBlobs, &FramedBlob::blob, blobs);
+  if (!lacking.hashes.empty() && traffic_.replies_in_doubt != replies_in_doubt) {
+    lacking.doubt.Update(absl::UnavailableError(
+        fmt::format("another host's disk fails to read blob {}", ToHex(lacking.hashes.front()))));
+  }
+  return lacking;
+}
+
+// In the order in which a blob moves, so that it cannot slip between the two.
+FleetStore::Lacking FleetStore::Fill(std::span<const Hash> hashes, Read read,
+                                     std::string FramedBlob::*part,
+                                     std::vector<std::string>& parts) {
+  std::vector<size_t> places;
+  std::vector<Hash> rest;
+  {
+    const Lock lock(mutex_);
+    for (size_t i = 0; i < hashes.size(); ++i) {
+      if (!parts[i].empty()) continue;
+      if (const auto found = arrived_.find(hashes[i]); found != arrived_.end()) {
+        parts[i] = *found->second.*part;
+      } else {
+        places.push_back(i);
+        rest.push_back(hashes[i]);
+      }
+    }
+  }
+  auto [stored, doubt] = (own_.*read)(rest);
+  Lacking lacking{.doubt = std::move(doubt)};
+  for (size_t i = 0; i < rest.size(); ++i) {
+    if (stored[i].empty()) lacking.hashes.push_back(rest[i]);
+    parts[places[i]] = std::move(stored[i]);
+  }
+  return lacking;
+}
+
+bool FleetStore::Contains(const Hash& hash) {
+  const Lock lock(mutex_);
+  return arrived_.contains(hash) || own_.Contains(hash);
+}
+
+FleetStore::Cost FleetStore::Prefetch(std::span<const Hash> hashes, const std::string& from,
+                                      const PeerBlobs::Bases& bases) {
+  if (arrived_bytes() > kMaxArrivedBytes) Flush().IgnoreError();
+  std::vector<Hash> ours;
+  {
+    const Lock lock(mutex_);
+    for (const Hash& hash : hashes) {
+      if (arrived_.contains(hash) || own_.Contains(hash)) continue;
+      if (in_flight_.insert(hash).second || BugPlanted("data.fetch_twice")) ours.push_back(hash);
+    }
+  }
+  Cost cost;
+  if (!ours.empty()) {
+    PeerBlobs::Fetched fetched = sources_.Fetch(ours, from, bases);
+    cost.bytes = fetched.bytes;
+    for (const FramedBlob& blob : fetched.blobs) cost.plain_bytes += blob.frame.size();
+    Accept(std::move(fetched.blobs));
+  }
+
+  Lock lock(mutex_);
+  for (const Hash& hash : ours) in_flight_.erase(hash);
+  if (!ours.empty()) landed_.notify_all();
+  for (const Hash& hash : hashes) {
+    while (in_flight_.contains(hash)) lock.Wait(landed_);
+  }
+  return cost;
+}
+
+void FleetStore::Accept(std::vector<FramedBlob> blobs) {
+  const Lock lock(mutex_);
+  for (FramedBlob& blob : blobs) {
+    Arrival& arrival = arrived_[blob.hash];
+    if (arrival != nullptr) continue;
+    arrived_bytes_ += blob.blob.size();
+    arrival = std::make_shared<FramedBlob>(std::move(blob));
+  }
+}
+
+uint64_t FleetStore::arrived_bytes() const {
+  const Lock lock(mutex_);
+  return arrived_bytes_;
+}
+
+// They go even if the disk refuses them, since they can be fetched again.
+absl::Status FleetStore::Flush() {
+  const Lock flushing(flushing_);
+  std::vector<const FramedBlob*> blobs;
+  {
+    const Lock lock(mutex_);
+    for (const auto& [hash, arrival] : arrived_) blobs.push_back(arrival.get());
+  }
+  absl::Status status = own_.PutFrames(blobs);
+  std::vector<Arrival> written;
+  const Lock lock(mutex_);
+  for (const FramedBlob* blob : blobs) {
+    arrived_bytes_ -= blob->blob.size();
+    written.push_back(std::move(arrived_.extract(blob->hash).mapped()));
+  }
+  return status;
+}
+
+absl::StatusOr<std::vector<bool>> FleetStore::Has(std::span<const Hash> hashes) {
+  return own_.Has(hashes);
+}
+
+absl::StatusOr<std::vector<bool>> FleetStore::Gather(std::span<const Hash> hashes) {
+  const absl::Status pulled = Pull(hashes, {}).status();
+  if (!absl::IsDataLoss(pulled)) RETURN_IF_ERROR(pulled);
+  return own_.Has(hashes);
+}
+
+}  // namespace coppice

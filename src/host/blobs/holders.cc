@@ -1,0 +1,117 @@
+#include "host/blobs/holders.h"
+
+#include <algorithm>
+
+#include "base/units.h"
+#include "host/blobs/racks.h"
+#include "pages/hash.h"
+#include "tree/keys.h"
+
+namespace coppice::holders {
+
+size_t Wanted(const tree::Tree& tree) {
+  const size_t members = std::ranges::count_if(
+      tree.hosts(), [&](const auto& host) { return !tree.IsDrained(host.first); });
+  return std::min(kCopies, members);
+}
+
+std::vector<std::string> From(const tree::Tree& tree, const std::string& host) {
+  std::vector<std::string> hosts;
+  for (const auto& [name, record] : tree.hosts()) {
+    if (tree.IsAlive(name) && !tree.IsDrained(name)) hosts.push_back(name);
+  }
+  std::ranges::rotate(hosts, std::ranges::lower_bound(hosts, host));
+  return hosts;
+}
+
+std::vector<std::string> ForCopiesOf(const tree::Tree& tree, const std::string& host) {
+  std::vector<std::string> hosts = From(tree, host);
+  Racks(tree).Interleave(hosts, host);
+  return hosts;
+}
+
+std::string StateOfHosts(const tree::Tree& tree) {
+  std::string state = std::to_string(Wanted(tree));
+  for (const std::string& name : From(tree, "")) {
+    state += fmt::format(" {}:{}", name, tree.hosts().at(name).epoch());
+  }
+  return std::string(HashBytes(Sha256(AsBytes(state))));
+}
+
+std::vector<std::string> Of(const tree::Tree& tree, const tree::ClusterId& id) {
+  std::vector<std::string> hosts;
+  const tree::Node* node = tree.Find(id);
+  if (node == nullptr) return hosts;
+  if (const tree::Standby* standby = tree.FindStandby(id)) hosts.push_back(standby->host());
+  // A root starts out with its environment's, which every host has.
+  const tree::Checkpoint* latest = tree.LatestCheckpoint(id);
+  if (latest != nullptr && tree::KeyOf(latest->position()) > tree::KeyOf(node->origin())) {
+    hosts.insert(hosts.end(), latest->hosts().begin(), latest->hosts().end());
+  }
+  return hosts;
+}
+
+std::vector<std::string> Nearest(const tree::Tree& tree, const tree::ClusterId& id,
+                                 const tree::Position& position) {
+  std::vector<std::string> hosts;
+  const auto add_children = [&](const tree::ClusterId& parent, const tree::Position& origin) {
+    for (const tree::ClusterId& child_id : tree.Children(parent)) {
+      const tree::Node& child = *tree.Find(child_id);
+      if (tree::KeyOf(child.origin()) == tree::KeyOf(origin)) hosts.push_back(child.owner());
+    }
+  };
+  add_children(id, position);
+  std::ranges::copy(Of(tree, id), std::back_inserter(hosts));
+  if (const tree::Node* node = tree.Find(id); node != nullptr && !node->parent_id().empty()) {
+    add_children(node->parent_id(), node->origin());
+    std::ranges::copy(Of(tree, node->parent_id()), std::back_inserter(hosts));
+  }
+  return hosts;
+}
+
+void Rank(const std::string& root, std::vector<std::string>& hosts) {
+  std::map<Hash, std::string> ranked;
+  for (std::string& host : hosts) {
+    const Hash score = Sha256(AsBytes(root + host));
+    ranked[score] = std::move(host);
+  }
+  hosts.clear();
+  for (auto& [score, host] : ranked) hosts.push_back(std::move(host));
+}
+
+std::vector<std::string> InCareOf(const tree::Tree& tree, const std::string& host) {
+  const std::vector<std::string> usable = From(tree, "");
+  std::set<std::string> roots;
+  const auto is_usable = [&](const std::string& it) {
+    return std::ranges::binary_search(usable, it);
+  };
+  const auto may_care = [&](const std::string& owner) {
+    return owner == host || !is_usable(owner);
+  };
+  tree.ForEachStoreRoot(may_care, [&](const std::string& root, const std::string& owner) {
+    // Hashes are spread evenly, so any two bytes of one will share the work out.
+    const size_t share = root.size() < 2 ? 0 : uint8_t(root[0]) << 8 | uint8_t(root[1]);
+    if (is_usable(owner) || (!usable.empty() && usable[share % usable.size()] == host)) {
+      roots.insert(root);
+    }
+  });
+  return {roots.begin(), roots.end()};
+}
+
+std::string Describe(const tree::Tree& tree, const std::string& root) {
+  for (const auto& [key, environment] : tree.environments()) {
+    if (environment.checkpoint().manifest() == root) return "environment " + environment.name();
+  }
+  for (const auto& [id, checkpoints] : tree.checkpoints()) {
+    for (const auto& [position, checkpoint] : checkpoints) {
+      if (checkpoint.manifest() != root && checkpoint.tasks() != root) continue;
+      return fmt::format("the checkpoint of cluster {} at {} ns", id, position.first);
+    }
+  }
+  for (const auto& [key, hash] : tree.blobs()) {
+    if (hash == root) return "an input of cluster " + tree::keys::Parse(tree::keys::kBlobs, key).id;
+  }
+  return "an object that is no longer needed";
+}
+
+}  // namespace coppice::holders

@@ -1,0 +1,158 @@
+// Making copies. Looking after them is in replicator_repair.cc.
+
+#include "host/blobs/replicator.h"
+
+#include <algorithm>
+
+#include "base/fault_point.h"
+#include "host/blobs/holders.h"
+
+namespace coppice {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A copy is slow if it takes longer than these allow.
+constexpr auto kPromptCopy = 500ms;
+constexpr double kPromptBytesPerSecond = 1e6;
+constexpr auto kRememberSlowness = 60s;
+
+}  // namespace
+
+size_t Replicator::CopiesNeeded(Need need) const {
+  return journal_.Read([&](const tree::Tree& tree) {
+    const size_t wanted = holders::Wanted(tree);
+    if (need == Need::kAllCopies && !BugPlanted("data.checkpoint_on_few")) return wanted;
+    // A host whose lease holds is only slow, which is no reason to make do.
+    return std::clamp(holders::From(tree, "").size(), (wanted + 1) / 2, wanted);
+  });
+}
+
+absl::Status Replicator::CheckHosts(Need need) const {
+  const size_t alive =
+      journal_.Read([](const tree::Tree& tree) { return holders::From(tree, "").size(); });
+  // Only this host could be missing from a fleet of one, and it is evidently here.
+  if (std::max<size_t>(alive, 1) >= CopiesNeeded(need)) return absl::OkStatus();
+  return absl::UnavailableError(fmt::format(
+      "{} copies are needed, and only {} of the hosts are alive. Start the others, add a host, or "
+      "drain one that is gone for good",
+      CopiesNeeded(need), alive));
+}
+
+absl::StatusOr<Replicator::Spread> Replicator::Replicate(const std::vector<std::string>& roots,
+                                                         Need need, const Hosts& preferred,
+                                                         std::vector<std::string> bases,
+                                                         std::string environment) {
+  RETURN_IF_ERROR(CheckHosts(need));
+  const std::string& self = journal_.host().name();
+  // A survey sees only what the journal names, so one that comes before the claim ends misses
+  // these.
+  const auto made_do = std::make_shared<bool>(false);
+  const auto end_claim = [this, made_do, claim = copies_.TakeClaim(roots),
+                          began_in = journal_.Read(holders::StateOfHosts)](const void*) {
+    if (*made_do || journal_.Read(holders::StateOfHosts) != began_in) ++doubtful_spreads_;
+  };
+  Spread spread{.claim = LocalReplicas::Claim(nullptr, end_claim),
+                .bases = std::move(bases),
+                .environment = std::move(environment)};
+  for (const std::string& root : roots) RETURN_IF_ERROR(copies_.Take(root, "").status());
+  if (BugPlanted("data.one_copy")) return spread;
+
+  Hosts candidates = journal_.Read([&](const tree::Tree& tree) {
+    if (!tree.IsDrained(self)) spread.hosts.push_back(self);
+    return holders::ForCopiesOf(tree, self);
+  });
+  std::ranges::stable_sort(candidates, {}, [&](const std::string& host) {
+    return std::ranges::find(preferred, host) - preferred.begin();
+  });
+  const absl::Status refused = AddCopies(roots, self, std::move(candidates), spread);
+  if (spread.hosts.size() < CopiesNeeded(need)) {
+    return absl::UnavailableError(fmt::format("only {} of {} copies could be made: {}",
+                                              spread.hosts.size(), CopiesNeeded(need),
+                                              std::string(refused.message())));
+  }
+  *made_do = spread.hosts.size() < journal_.Read(holders::Wanted);
+  for (const std::string& root : roots) {
+    seen_on_[root].insert(spread.hosts.begin(), spread.hosts.end());
+  }
+  return spread;
+}
+
+absl::StatusOr<Replicator::Spread> Replicator::CopyOnce(const std::vector<std::string>& roots,
+                                                        const std::string& host,
+                                                        WallClock::duration limit,
+                                                        const std::vector<std::string>& bases) {
+  Spread spread{.claim = copies_.TakeClaim(roots), .hosts = {host}};
+  ASSIGN_OR_RETURN(spread.sent_bytes, CopyTo(host, roots, journal_.host().name(), bases, limit));
+  return spread;
+}
+
+absl::Status Replicator::AddCopies(const std::vector<std::string>& roots, const std::string& from,
+                                   Hosts candidates, Spread& spread) {
+  std::erase_if(candidates,
+                [&](const std::string& host) { return std::ranges::count(spread.hosts, host); });
+  std::erase_if(slow_until_, [](const auto& entry) { return entry.second < WallClock::now(); });
+  const auto is_prompt = [&](const std::string& host) {
+    return !slow_until_.contains(host) && !peers_.IsSuspected(host);
+  };
+  std::ranges::stable_partition(candidates, is_prompt);
+  const size_t wanted = journal_.Read(holders::Wanted);
+  absl::Status refused;
+  const Racks racks = journal_.Read([](const tree::Tree& tree) { return Racks(tree); });
+  Hosts chosen = spread.hosts;  // And those that are being sent a copy.
+  InParallel(wanted - std::min(wanted, spread.hosts.size()), [&](size_t) {
+    while (!candidates.empty()) {
+      // A client may be waiting, so a slow host is no better for being in another rack.
+      auto next = std::ranges::find_if(candidates, [&](const std::string& host) {
+        return is_prompt(host) && !racks.Shares(host, chosen);
+      });
+      if (next == candidates.end()) next = candidates.begin();
+      const std::string host = chosen.emplace_back(*next);
+      candidates.erase(next);
+      const absl::StatusOr<uint64_t> bytes =
+          CopyTo(host, roots, from, spread.bases, {}, spread.environment);
+      refused.Update(WithContext(bytes.status(), "host " + host));
+      if (!bytes.ok()) {
+        std::erase(chosen, host);
+        continue;
+      }
+      spread.hosts.push_back(host);
+      spread.sent_bytes += *bytes;
+      return;
+    }
+  });
+  return refused;
+}
+
+// There is no telling how long a copy should take. A host that hangs fails the connection's pings.
+absl::StatusOr<uint64_t> Replicator::CopyTo(const std::string& host,
+                                            const std::vector<std::string>& roots,
+                                            const std::string& from,
+                                            const std::vector<std::string>& bases,
+                                            WallClock::duration limit,
+                                            const std::string& environment) {
+  if (host == journal_.host().name()) {
+    for (const std::string& root : roots) RETURN_IF_ERROR(copies_.Take(root, from).status());
+    return 0;
+  }
+  peer::KeepRequest request;
+  request.mutable_roots()->Add(roots.begin(), roots.end());
+  request.set_from(from);
+  request.set_environment(environment);
+  request.mutable_bases()->Add(bases.begin(), bases.end());
+  request.set_claimant(journal_.host().name());
+  request.set_claimant_epoch(journal_.host().epoch());
+  const auto alive = [&] {
+    return journal_.Read([&](const tree::Tree& tree) { return tree.IsAlive(host); });
+  };
+  const WallClock::time_point began = WallClock::now();
+  ASSIGN_OR_RETURN(const peer::Kept kept, peers_.Call(host, &PeerStub::AsyncKeep, request,
+                                                      {.limit = limit, .still_wanted = alive}));
+  const auto allowed = kPromptCopy + 1s * (kept.fetched_bytes() / kPromptBytesPerSecond);
+  if (WallClock::now() - began > allowed && !BugPlanted("data.lenient")) {
+    slow_until_[host] = WallClock::now() + kRememberSlowness;
+  }
+  return kept.fetched_bytes();
+}
+
+}  // namespace coppice

@@ -1,0 +1,127 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "host/blobs/local_replicas.h"
+#include "host/blobs/racks.h"
+
+namespace coppice {
+
+// Puts stored objects on three hosts before the journal names them, and keeps them on three.
+// Those are in different racks whenever enough racks have a host that takes a copy.
+class Replicator {
+ public:
+  // What to do while too few hosts are alive.
+  enum class Need {
+    // Fail. For an object that lets the journal discard others, which have all their copies.
+    kAllCopies,
+    // Make do with most of them, as etcd does for what goes in the journal itself.
+    kMostCopies,
+  };
+
+  struct Spread {
+    LocalReplicas::Claim claim;  // Keep it until the journal has been told of the objects.
+    std::vector<std::string> hosts;
+    uint64_t sent_bytes = 0;
+    std::vector<std::string> bases;  // As in peer::KeepRequest.
+    std::string environment;         // Likewise.
+  };
+
+  struct Survey {
+    std::vector<std::string> problems;
+    std::vector<std::string> repaired;
+  };
+
+  // Of the objects in this host's care, as they stand now.
+  struct Tally {
+    uint64_t objects = 0;
+    uint64_t short_of_copies = 0;  // Or not known to have them.
+    uint64_t uncounted = 0;        // Since a host last came, went or started again.
+  };
+
+  Replicator(tree::Journal& journal, Peers& peers, AsyncStore& storage, LocalReplicas& copies)
+      : journal_(journal), peers_(peers), storage_(storage), copies_(copies) {}
+
+  // Unavailable unless enough hosts are alive.
+  absl::Status CheckHosts(Need need) const;
+  // Has this host and others make them whole. `preferred` may have much of them, the best first.
+  // `bases` and `environment` are as in peer::KeepRequest.
+  absl::StatusOr<Spread> Replicate(const std::vector<std::string>& roots, Need need,
+                                   const std::vector<std::string>& preferred = {},
+                                   std::vector<std::string> bases = {},
+                                   std::string environment = "");
+  // Has just one other host make them whole, from what this one stores or lends.
+  absl::StatusOr<Spread> CopyOnce(const std::vector<std::string>& roots, const std::string& host,
+                                  WallClock::duration limit, const std::vector<std::string>& bases);
+
+  // Asks after the copies of every object in this host's care, and makes those that are missing.
+  Survey Repair();
+  // The same, if a host has come, gone or started again, or the last was long ago or fell short.
+  absl::Status RepairIfDue();
+  // How few copies will do. Each accepts what the one before does.
+  enum class Shortfall {
+    kNone,
+    kHostsDown,  // For another host than this, as many as the living can hold, and at least one.
+    kLoss,       // An object that no other host has is no obstacle.
+  };
+  // Returns once all that a drained host may hold has enough copies elsewhere. Any host but this
+  // one may hold anything.
+  absl::Status Evacuate(const std::string& host, Shortfall accepted);
+  // Those of the objects that no host which answers has whole. It copies nothing.
+  std::vector<std::string> FindUnheld(const std::vector<std::string>& roots);
+
+  Tally tally() const;
+  // Whether some object in this host's care was on no host when it was last looked for.
+  bool HasUnheldObject() const;
+
+ private:
+  using Hosts = std::vector<std::string>;
+
+  size_t CopiesNeeded(Need need) const;
+  // Adds hosts to `spread` until it has as many as are wanted, or there are no more to try.
+  absl::Status AddCopies(const std::vector<std::string>& roots, const std::string& from,
+                         Hosts candidates, Spread& spread);
+  // Copies an object that has enough copies to the racks that it should be in and is not.
+  void SpreadOverRacks(const std::string& root, Hosts& holders, const Racks& racks, Survey& survey);
+  absl::StatusOr<uint64_t> CopyTo(const std::string& host, const std::vector<std::string>& roots,
+                                  const std::string& from,
+                                  const std::vector<std::string>& bases = {},
+                                  WallClock::duration limit = {},
+                                  const std::string& environment = "");
+  // For each object, which of the hosts that it is listed with have it.
+  std::map<std::string, Hosts> FindHolders(const std::map<std::string, Hosts>& suspects);
+  // The same, asking no more hosts than it must. It notes which objects are short of copies.
+  std::map<std::string, Hosts> CountCopies(const std::vector<std::string>& roots);
+  // `counted_in` is holders::StateOfHosts from before the holders were found.
+  Survey LookAfter(const std::map<std::string, Hosts>& found, const std::string& counted_in);
+  void Mend(const std::string& root, Hosts& holders, Survey& survey);
+  void Trim(const std::string& root, Hosts holders, const Racks& racks,
+            const std::string& counted_in);
+  std::vector<std::string> PossiblyHeldBy(const std::string& host);
+  bool IsNamed(const std::string& root) const;
+  bool IsCountStale() const;
+
+  tree::Journal& journal_;
+  Peers& peers_;
+  AsyncStore& storage_;
+  LocalReplicas& copies_;
+
+  // Who has had a copy, so that a survey need not ask everyone. It is only a hint.
+  std::map<std::string, std::set<std::string>> seen_on_;
+  // Hosts whose disk or link has held up a small copy. They are asked last.
+  std::map<std::string, WallClock::time_point> slow_until_;
+  // With how many copies each has. They stay in this host's care until they have enough.
+  std::map<std::string, size_t> short_of_copies_;
+  uint64_t objects_in_care_ = 0;
+  // What the last count of copies began with: holders::StateOfHosts, and `doubtful_spreads_`.
+  std::string surveyed_hosts_;
+  uint64_t surveyed_spreads_ = 0;
+  // How many objects have been named with too few copies, or with some on hosts that had changed.
+  uint64_t doubtful_spreads_ = 0;
+  WallClock::time_point next_survey_;
+  KeyedMutex turns_;
+};
+
+}  // namespace coppice

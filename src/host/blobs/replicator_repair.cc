@@ -1,0 +1,314 @@
+// Looking after copies: each object that the journal names is in the care of one host, which counts
+// them, has missing ones made, and has surplus ones dropped.
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_join.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/fault_point.h"
+#include "host/blobs/holders.h"
+#include "host/blobs/replicator.h"
+
+namespace coppice {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Only damage that nobody has run into goes unannounced.
+constexpr auto kSurveyEvery = 60s;
+constexpr auto kRetryAfter = 3s;
+constexpr std::chrono::seconds kDropLimit{2};
+
+std::string NameOf(const std::string& root) {
+  return "stored object " + absl::BytesToHexString(root.substr(0, 8));
+}
+
+bool IsAlone(const tree::Tree& tree) { return tree.hosts().size() == 1; }
+
+// A drained host may be copied from, but its own copy does not count.
+size_t CountOf(const tree::Tree& tree, const std::vector<std::string>& holders) {
+  return std::ranges::count_if(holders, [&](const std::string& host) {
+    return tree.hosts().contains(host) && !tree.IsDrained(host);
+  });
+}
+
+}  // namespace
+
+bool Replicator::IsNamed(const std::string& root) const {
+  return journal_.Read([&](const tree::Tree& tree) { return tree.store_roots().contains(root); });
+}
+
+bool Replicator::IsCountStale() const {
+  return surveyed_spreads_ != doubtful_spreads_ ||
+         surveyed_hosts_ != journal_.Read(holders::StateOfHosts);
+}
+
+Replicator::Tally Replicator::tally() const {
+  if (journal_.Read(IsAlone)) return {};
+  if (!IsCountStale()) return {objects_in_care_, short_of_copies_.size()};
+  const size_t objects = journal_.Read([&](const tree::Tree& tree) {
+    return holders::InCareOf(tree, journal_.host().name()).size();
+  });
+  return {objects, std::max(objects, short_of_copies_.size()), objects};
+}
+
+bool Replicator::HasUnheldObject() const {
+  return std::ranges::any_of(short_of_copies_, [&](const auto& entry) {
+    return entry.second == 0 && IsNamed(entry.first);
+  });
+}
+
+absl::Status Replicator::RepairIfDue() {
+  if (WallClock::now() < next_survey_ && !IsCountStale()) return absl::OkStatus();
+  if (journal_.Read(IsAlone) || BugPlanted("data.no_repair")) return absl::OkStatus();
+  const Survey survey = Repair();
+  return survey.problems.empty() ? absl::OkStatus() : absl::UnavailableError(survey.problems[0]);
+}
+
+Replicator::Survey Replicator::Repair() {
+  const auto turn = turns_.Take("repair");
+  const uint64_t spreads = doubtful_spreads_;
+  // An input's claim ends once it is appended, which is before the mirror has it.
+  if (spreads != surveyed_spreads_) {
+    const absl::Status synced = Blocking([&] {
+      RETURN_IF_ERROR(journal_.Sync());
+      return journal_.CatchUp();
+    });
+    if (!synced.ok()) return {.problems = {std::string(synced.message())}};
+  }
+  next_survey_ = WallClock::now() + kSurveyEvery;
+  const std::string state = journal_.Read(holders::StateOfHosts);
+  std::vector<std::string> roots = journal_.Read(
+      [&](const tree::Tree& tree) { return holders::InCareOf(tree, journal_.host().name()); });
+  std::erase_if(seen_on_,
+                [&](const auto& seen) { return !std::ranges::binary_search(roots, seen.first); });
+  // If its cluster has moved, the next host may not count an object's copies for a minute.
+  std::erase_if(short_of_copies_, [&](const auto& entry) { return !IsNamed(entry.first); });
+  for (const auto& [root, copies] : short_of_copies_) roots.push_back(root);
+
+  const std::map<std::string, Hosts> found = CountCopies(roots);
+  objects_in_care_ = found.size();
+  surveyed_hosts_ = state;
+  surveyed_spreads_ = spreads;
+  return LookAfter(found, state);
+}
+
+// What a store fails to read it may not even list, and a host that is down cannot be asked.
+std::vector<std::string> Replicator::PossiblyHeldBy(const std::string& host) {
+  const Store::Usage usage = storage_.store().usage();
+  const bool knows = host == journal_.host().name() && !storage_.store().found_packs_pinned() &&
+                     usage.packs_in_doubt + usage.damaged_packs == 0;
+  std::vector<std::string> held;
+  for (const std::string& root :
+       journal_.Read([](const tree::Tree& tree) { return tree.ListStoreRoots(); })) {
+    const std::optional<Hash> hash = HashFromBytes(root);
+    if (!knows || (hash && storage_.store().Lists(*hash))) held.push_back(root);
+  }
+  return held;
+}
+
+absl::Status Replicator::Evacuate(const std::string& host, Shortfall accepted) {
+  const auto turn = turns_.Take("repair");
+  std::vector<std::string> roots;
+  // A copy proves nothing if its host has been drained too, or has started again, since it was
+  // seen.
+  for (std::string state;;) {
+    RETURN_IF_ERROR(Blocking([&] { return journal_.CatchUp(); }));
+    const std::string now = journal_.Read(holders::StateOfHosts);
+    if (std::exchange(state, now) == now) break;
+    roots = PossiblyHeldBy(host);
+    LookAfter(CountCopies(roots), state);
+  }
+
+  return journal_.Read([&](const tree::Tree& tree) {
+    // Hosts that are lost together are drained one by one, so none can wait for the others.
+    const bool needs_all = host == journal_.host().name() || accepted == Shortfall::kNone;
+    const size_t possible = needs_all ? holders::kCopies : holders::From(tree, "").size();
+    const size_t needed = std::max<size_t>(std::min(holders::Wanted(tree), possible), 1);
+    // A fleet with no cluster needs no environment either.
+    if (tree.Owners().empty() && holders::Wanted(tree) == 0) return absl::OkStatus();
+    for (const std::string& root : roots) {
+      const auto found = short_of_copies_.find(root);
+      if (found == short_of_copies_.end() || !tree.store_roots().contains(root)) continue;
+      const size_t copies = found->second;
+      if (copies >= needed || (copies == 0 && accepted == Shortfall::kLoss)) continue;
+      return absl::UnavailableError(fmt::format(
+          "the disk of {} is still needed, since {} has {} of {} copies on other hosts. {}", host,
+          holders::Describe(tree, root), copies, needed,
+          copies > 0
+              ? "Start the hosts that are down, and see that their disks have room"
+              : "Bring back the hosts and disks that had it, or give it up with --accept-loss"));
+    }
+    return absl::OkStatus();
+  });
+}
+
+std::vector<std::string> Replicator::FindUnheld(const std::vector<std::string>& roots) {
+  std::vector<std::string> unheld = roots;
+  for (const Hosts& hosts : {Hosts{journal_.host().name()}, peers_.Others()}) {
+    std::map<std::string, Hosts> suspects;
+    for (const std::string& root : unheld) suspects[root] = hosts;
+    std::map<std::string, Hosts> found = FindHolders(suspects);
+    std::erase_if(unheld, [&](const std::string& root) { return !found[root].empty(); });
+  }
+  return unheld;
+}
+
+std::map<std::string, Replicator::Hosts> Replicator::CountCopies(
+    const std::vector<std::string>& roots) {
+  std::map<std::string, Hosts> suspects;
+  for (const std::string& root : roots) suspects[root];
+  Hosts alive = peers_.Others();
+  alive.push_back(journal_.host().name());
+
+  // Those that had a copy are asked first, and everyone only if that is not enough.
+  for (auto& [root, hosts] : suspects) {
+    std::ranges::copy_if(
+        alive, std::back_inserter(hosts),
+        [&seen = seen_on_[root]](const auto& host) { return seen.contains(host); });
+  }
+  std::map<std::string, Hosts> found = FindHolders(suspects);
+  journal_.Read([&](const tree::Tree& tree) {
+    std::erase_if(suspects,
+                  [&, wanted = std::max<size_t>(holders::Wanted(tree), 1)](const auto& entry) {
+                    return CountOf(tree, found[entry.first]) >= wanted;
+                  });
+  });
+  for (auto& [root, hosts] : suspects) hosts = alive;
+  for (auto& [root, hosts] : FindHolders(suspects)) found[root] = std::move(hosts);
+
+  journal_.Read([&](const tree::Tree& tree) {
+    const size_t wanted = std::max<size_t>(holders::Wanted(tree), 1);
+    for (const auto& [root, hosts] : found) {
+      short_of_copies_.erase(root);
+      if (CountOf(tree, hosts) < wanted) short_of_copies_[root] = CountOf(tree, hosts);
+    }
+  });
+  return found;
+}
+
+Replicator::Survey Replicator::LookAfter(const std::map<std::string, Hosts>& found,
+                                         const std::string& counted_in) {
+  // The most endangered go first, one at a time, which leaves most of each link to forks.
+  std::vector<std::pair<std::string, Hosts>> in_order(found.begin(), found.end());
+  std::ranges::stable_sort(in_order, {}, [](const auto& entry) { return entry.second.size(); });
+  Survey survey;
+  const auto [racks, racks_wanted] = journal_.Read([](const tree::Tree& tree) {
+    const Racks all(tree);
+    return std::pair(all, std::min(holders::Wanted(tree), all.Count(holders::From(tree, ""))));
+  });
+  for (auto& [root, hosts] : in_order) {
+    Mend(root, hosts, survey);
+    if (racks.Count(hosts) < racks_wanted) SpreadOverRacks(root, hosts, racks, survey);
+    seen_on_[root].insert(hosts.begin(), hosts.end());
+    Trim(root, hosts, racks, counted_in);
+  }
+  if (!short_of_copies_.empty()) next_survey_ = WallClock::now() + kRetryAfter;
+  return survey;
+}
+
+std::map<std::string, Replicator::Hosts> Replicator::FindHolders(
+    const std::map<std::string, Hosts>& suspects) {
+  std::map<std::string, Hosts> found;
+  std::map<std::string, peer::Objects> questions;
+  for (const auto& [root, hosts] : suspects) {
+    found[root];
+    for (const std::string& host : hosts) questions[host].add_roots(root);
+  }
+  auto next = questions.begin();
+  InParallel(questions.size(), [&](size_t) {
+    const auto& [host, objects] = *next++;
+    const std::vector<std::string> roots(objects.roots().begin(), objects.roots().end());
+    std::vector<bool> whole(roots.size());
+    if (host != journal_.host().name()) {
+      whole = storage_.HasOn(host, roots).value_or(whole);
+    } else if (const absl::StatusOr<peer::Copies> own = copies_.Find(objects); own.ok()) {
+      whole.assign(own->whole().begin(), own->whole().end());
+    }
+    for (size_t i = 0; i < roots.size(); ++i) {
+      if (whole[i]) found[roots[i]].push_back(host);
+    }
+  });
+  return found;
+}
+
+void Replicator::Mend(const std::string& root, Hosts& holders, Survey& survey) {
+  const std::string from = holders.empty() ? "" : holders.front();
+  const auto [wanted, candidates] = journal_.Read([&](const tree::Tree& tree) {
+    std::erase_if(holders, [&](const std::string& host) { return CountOf(tree, {host}) == 0; });
+    return std::pair(holders::Wanted(tree), holders::ForCopiesOf(tree, journal_.host().name()));
+  });
+  const auto is_settled = [&] {
+    const bool named = IsNamed(root);
+    if (!named || holders.size() >= std::max<size_t>(wanted, 1)) {
+      short_of_copies_.erase(root);
+    } else {
+      short_of_copies_[root] = holders.size();
+    }
+    return !named || holders.size() >= wanted;
+  };
+  if (is_settled()) return;
+
+  Spread spread{.hosts = holders};
+  // If nobody has it whole, one host is enough to find out whether the pieces add up.
+  absl::Status refused = from.empty() ? copies_.Take(root, "").status() : absl::OkStatus();
+  if (refused.ok()) refused = AddCopies({root}, from, candidates, spread);
+  if (spread.hosts.size() > holders.size()) {
+    const std::span added = std::span(spread.hosts).subspan(holders.size());
+    spdlog::info("{}", survey.repaired.emplace_back(
+                           fmt::format("{} had {} of {} copies, and was copied to {}", NameOf(root),
+                                       holders.size(), wanted, absl::StrJoin(added, " and "))));
+  }
+  holders = spread.hosts;
+  if (is_settled()) return;
+  survey.problems.push_back(
+      fmt::format("{} has {} of {} copies: {}", NameOf(root), holders.size(), wanted,
+                  refused.ok() ? "too few hosts are alive" : std::string(refused.message())));
+}
+
+// A rack that takes no copy is no problem to report, since the object has all its copies.
+void Replicator::SpreadOverRacks(const std::string& root, Hosts& holders, const Racks& racks,
+                                 Survey& survey) {
+  const auto [wanted, candidates] = journal_.Read([&](const tree::Tree& tree) {
+    return std::pair(holders::Wanted(tree), holders::ForCopiesOf(tree, journal_.host().name()));
+  });
+  if (holders.size() < wanted) return;
+  for (const std::string& host : candidates) {
+    if (racks.Count(holders) >= wanted) return;
+    if (racks.Shares(host, holders) || !CopyTo(host, {root}, holders.front()).ok()) continue;
+    holders.push_back(host);
+    spdlog::info("{}", survey.repaired.emplace_back(fmt::format(
+                           "{} was in too few racks, and was copied to {}", NameOf(root), host)));
+  }
+}
+
+// Two hosts may both think that an object is in their care, and each may know of other copies. But
+// they rank hosts alike, so neither can drop one of the best-ranked copies that exist.
+void Replicator::Trim(const std::string& root, Hosts holders, const Racks& racks,
+                      const std::string& counted_in) {
+  if (holders.size() <= holders::kCopies) return;
+  const bool is_environment = journal_.Read([&](const tree::Tree& tree) {
+    return std::ranges::any_of(tree.environments(), [&](const auto& entry) {
+      return entry.second.checkpoint().manifest() == root;
+    });
+  });
+  if (is_environment) return;
+  // The count is as old as all the copying that came before this object.
+  holders = FindHolders({{root, holders}})[root];
+  if (journal_.Read(holders::StateOfHosts) != counted_in) return;
+  holders::Rank(root, holders);
+  peer::Objects request;
+  request.add_roots(root);
+  request.set_state_of_hosts(counted_in);
+  for (const std::string& host : racks.Surplus(holders, holders::kCopies)) {
+    if (host == journal_.host().name()) {
+      copies_.Drop(request);
+    } else {
+      peers_.Call(host, &PeerStub::AsyncDropCopies, request, {.limit = kDropLimit}).IgnoreError();
+    }
+  }
+}
+
+}  // namespace coppice

@@ -1,0 +1,18 @@
+coppice_library(host/cluster
+  SOURCES
+    engine_link.cc
+    held_output.cc
+    input_order.cc
+    input_record.cc
+    loaded_cluster.cc
+    loaded_cut.cc
+    recorder.cc
+    scratch_cluster.cc
+    task_log.cc
+    task_log_saving.cc
+  DEPS host_blobs engine task_log_records)
+
+coppice_test(host_cluster_test
+  SOURCES
+    task_log_test.cc
+  DEPS host_cluster)

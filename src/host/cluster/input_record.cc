@@ -1,0 +1,53 @@
+#include "host/cluster/input_record.h"
+
+#include "base/fault_point.h"
+
+namespace coppice {
+
+std::string BlobOf(Input input) {
+  input.clear_machine();
+  return input.SerializeAsString();
+}
+
+tree::Input ToRecord(const std::string& request_id, const Input& stamped,
+                     const std::string& blob_hash) {
+  tree::Input record;
+  record.set_sequence(stamped.sequence());
+  record.set_instant_ns(stamped.instant_ns());
+  record.set_request_id(request_id);
+  record.set_blob(blob_hash);
+
+  Input inline_part;
+  if (blob_hash.empty()) inline_part = stamped;
+  inline_part.set_machine(stamped.machine());
+  inline_part.clear_sequence();
+  inline_part.clear_instant_ns();
+  record.set_payload(inline_part.SerializeAsString());
+  return record;
+}
+
+Input WithoutHostFields(Input input) {
+  if (input.has_start()) input.mutable_start()->clear_attached();
+  if (input.has_cancel()) input.mutable_cancel()->clear_cancellation();
+  if (input.has_mark()) input.mutable_mark()->clear_cancellation();
+  return input;
+}
+
+absl::StatusOr<Input> FetchInput(AsyncStore& storage, const tree::Input& record) {
+  std::string blob;
+  if (!record.blob().empty()) {
+    ASSIGN_OR_RETURN(blob, storage.Get(record.blob()));
+  }
+  Input input;
+  if (!input.ParseFromString(record.payload()) || !input.MergeFromString(blob)) {
+    return absl::DataLossError(fmt::format("input {} cannot be decoded", record.sequence()));
+  }
+  if (BugPlanted("host.replay_without_stdin") && input.has_start()) {
+    input.mutable_start()->clear_input();
+  }
+  input.set_sequence(record.sequence());
+  input.set_instant_ns(record.instant_ns());
+  return input;
+}
+
+}  // namespace coppice

@@ -1,0 +1,286 @@
+#include "host/cluster/loaded_cluster.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/fault_point.h"
+#include "cluster/shape.h"
+#include "host/cluster/input_record.h"
+
+namespace coppice {
+namespace {
+
+// A smaller change in what the daemon holds for a cluster is not worth a message to the engine.
+constexpr uint64_t kChargeStepBytes = 64_KiB;
+constexpr std::chrono::seconds kWarmsUpWithin{3};
+
+// Between the engine's form and the journal's.
+void CopyStall(const auto& from, auto& to) {
+  to.set_machine(from.machine());
+  to.set_place(from.place());
+  to.set_since_ns(from.since_ns());
+  to.set_in_doubt(from.in_doubt());
+}
+
+}  // namespace
+
+LoadedCluster::LoadedCluster(std::shared_ptr<EngineLink> engine, tree::Journal& journal,
+                             tree::ClusterId id)
+    : LoadedCluster(std::move(engine), id) {
+  journal_ = &journal;
+  id_ = std::move(id);
+}
+
+LoadedCluster::LoadedCluster(std::shared_ptr<EngineLink> engine,
+                             const tree::ClusterId& on_behalf_of)
+    : engine_(std::move(engine)), engine_id_(engine_->NewId()) {
+  engine_->Listen(
+      engine_id_, on_behalf_of, [this](engine::Event& event) { OnEvent(event); },
+      [this](const absl::Status& why) { End(why); });
+}
+
+LoadedCluster::~LoadedCluster() { engine_->DropCluster(engine_id_); }
+
+void LoadedCluster::Open() {
+  opened_ = WallClock::now();
+  changed_.Notify();
+}
+
+void LoadedCluster::End(absl::Status why) {
+  if (!status_.ok()) return;
+  status_ = std::move(why);
+  engine_->DropCluster(engine_id_);
+  for (auto& [tag, offered] : offered_) *offered.receipt = status_;
+  offered_.clear();
+  changed_.Notify();
+}
+
+bool LoadedCluster::WasJustRecovered() const {
+  return recovered_ && WallClock::now() < *recovered_ + kWarmsUpWithin;
+}
+
+absl::Status LoadedCluster::LosePage(absl::string_view why) {
+  spdlog::warn("cluster {} lost a page, and will be recomputed from its journal: {}", id_,
+               std::string(why));
+  End(absl::UnavailableError(
+      fmt::format("cluster {} lost a page, and is being recovered. Send the request again", id_)));
+  return status_;
+}
+
+void LoadedCluster::Tell(engine::Control::Run run, engine::Control& request) {
+  request.set_run(run);
+  request.set_admitted(run == engine::Control::RESUME);
+  request.add_clusters(engine_id_);
+  if (run != engine::Control::RUN_UNCHANGED) last_told_ = run;
+}
+
+absl::StatusOr<engine::Reply> LoadedCluster::Call(
+    engine::Request request, const std::function<void(const engine::Reply&)>& on_reply) {
+  RETURN_IF_ERROR(status_);
+  absl::StatusOr<engine::Reply> reply = engine_->Call(std::move(request), on_reply);
+  RETURN_IF_ERROR(status_);
+  return reply;
+}
+
+LoadedCluster::Receipt LoadedCluster::Offer(std::string request_id, Input input, std::string blob,
+                                            engine::Submit& submit, uint64_t request_digest) {
+  auto receipt = std::make_shared<std::optional<absl::Status>>();
+  if (!status_.ok()) {
+    *receipt = status_;
+    return receipt;
+  }
+  if (submit.batches().empty() || submit.batches().rbegin()->cluster() != engine_id_) {
+    submit.add_batches()->set_cluster(engine_id_);
+  }
+  engine::Submit::Tagged& tagged = *submit.mutable_batches()->rbegin()->add_inputs();
+  tagged.set_tag(engine_->NewId());
+  *tagged.mutable_input() = WithoutHostFields(input);
+  const uint64_t bytes = input.ByteSizeLong();
+  offered_bytes_ += bytes;
+  received_bytes_ += bytes;
+  ReportCharge();
+  offered_[tagged.tag()] = {std::move(request_id), std::move(input), std::move(blob), receipt,
+                            request_digest};
+  return receipt;
+}
+
+void LoadedCluster::OnEvent(engine::Event& event) {
+  if (event.has_lost()) return LosePage(event.lost().message()).IgnoreError();
+  for (const engine::Event::Stamped& stamped : event.stamped()) {
+    auto offered = offered_.extract(stamped.tag());
+    if (offered.empty()) return;  // It has just ended.
+    offered_bytes_ -= offered.mapped().input.ByteSizeLong();
+    offered.mapped().input.set_sequence(stamped.sequence());
+    offered.mapped().input.set_instant_ns(event.position().instant_ns());
+    Record(offered.mapped());
+  }
+  for (const engine::Event::Refused& refused : event.refused()) {
+    const auto offered = offered_.extract(refused.tag());
+    if (offered.empty()) return;
+    offered_bytes_ -= offered.mapped().input.ByteSizeLong();
+    *offered.mapped().receipt = absl::Status(static_cast<absl::StatusCode>(refused.error().code()),
+                                             refused.error().message());
+  }
+  for (Output& output : *event.mutable_outputs()) {
+    sent_bytes_ += output.data().bytes().size();
+    tasks_.Note(output);
+  }
+  Reached(ToRecord(event.position()));
+  if (event.has_agent_stalls()) NoteStalls(event.agent_stalls());
+  if (!event.unanswered().empty()) CancelUnanswered(event);
+  changed_.Notify();
+  ReportCharge(event.acknowledge());
+}
+
+// Whoever is told that such a command has ended confirms the input first, as for any result.
+void LoadedCluster::CancelUnanswered(const engine::Event& event) {
+  engine::Request request;
+  for (const engine::Event::Unanswered& unanswered : event.unanswered()) {
+    Input input;
+    input.set_machine(unanswered.machine());
+    input.mutable_cancel()->set_command(unanswered.command());
+    input.mutable_cancel()->mutable_cancellation()->set_agent_down(true);
+    Offer("", std::move(input), "", *request.mutable_submit());
+  }
+  engine_->Tell(std::move(request));
+}
+
+// The horizon moves with them, so that they are always those of the point where it comes back.
+void LoadedCluster::NoteStalls(const engine::AgentStalls& stalls) {
+  agent_stalls_.Clear();
+  for (const engine::AgentStalls::Stall& stall : stalls.stalls()) {
+    if (agent_stalls_.agent_stalls_size() == kMaxMembers) break;
+    CopyStall(stall, *agent_stalls_.add_agent_stalls());
+  }
+  agent_stalls_.set_look_is_unfinished(stalls.look_is_unfinished());
+  if (Reveal().ok()) RecordTimers().IgnoreError();
+}
+
+absl::Status LoadedCluster::NoteIdleness(const engine::ClusterStatus& status) {
+  if (status.paused()) return absl::OkStatus();  // As it is while it is being launched.
+  std::optional<tree::PositionKey> idle_at;
+  if (status.idle()) {
+    Reached(ToRecord(status.position()));
+    idle_at = tree::KeyOf(ToRecord(status.position()));
+  }
+  if (std::exchange(idle_at_, idle_at) == idle_at) return absl::OkStatus();
+  RETURN_IF_ERROR(Reveal());
+  return RecordTimers();
+}
+
+uint64_t LoadedCluster::StartOfWindowNs() const {
+  return position_.instant_ns() - position_.instant_ns() % std::max<uint64_t>(window_ns_, 1);
+}
+
+absl::Status LoadedCluster::NoteAdvanceInPause(const std::string& request_id, int64_t revision) {
+  constexpr size_t kMostNoted = 32;
+  std::erase_if(advances_in_pause_, [&](const tree::Timers::Advance& advance) {
+    const RequestRecord* mark = tasks_.FindRequest(advance.request_id());
+    return mark != nullptr && mark->advance_until_ns() <= StartOfWindowNs();
+  });
+  if (advances_in_pause_.size() == kMostNoted) advances_in_pause_.erase(advances_in_pause_.begin());
+  tree::Timers::Advance& advance = advances_in_pause_.emplace_back();
+  advance.set_request_id(request_id);
+  advance.set_revision(revision);
+  return RecordTimers();
+}
+
+std::vector<std::string> LoadedCluster::AdvancesBefore(int64_t revision) const {
+  std::vector<std::string> ids = tasks_.AdvancesBeyond(StartOfWindowNs());
+  for (const tree::Timers::Advance& advance : advances_in_pause_) {
+    if (advance.revision() >= revision) std::erase(ids, advance.request_id());
+  }
+  return ids;
+}
+
+absl::Status LoadedCluster::RecordTimers() {
+  RETURN_IF_ERROR(status_);
+  tree::Timers timers = agent_stalls_;
+  for (const auto& advance : advances_in_pause_) *timers.add_advances_in_pause() = advance;
+  if (idle_at_) {
+    timers.mutable_idle_at()->set_instant_ns(idle_at_->first);
+    timers.mutable_idle_at()->set_inputs(idle_at_->second);
+  }
+  const WallClock::time_point now = WallClock::now();
+  for (const auto& [task, deadline] : stream_deadlines_) {
+    tree::Timers::Deadlines& lists = *timers.mutable_deadlines();
+    lists.add_machines(task.first);
+    lists.add_commands(task.second);
+    lists.add_allowed_us(deadline.allowed_us);
+    lists.add_left_ms(
+        std::chrono::ceil<std::chrono::milliseconds>(std::max(deadline.at, now) - now).count());
+  }
+  return journal_ == nullptr ? absl::OkStatus() : journal_->RecordTimers(id_, timers);
+}
+
+void LoadedCluster::RestoreTimers(const tree::Timers& timers) {
+  if (timers.has_idle_at()) idle_at_ = {timers.idle_at().instant_ns(), timers.idle_at().inputs()};
+  advances_in_pause_.assign(timers.advances_in_pause().begin(), timers.advances_in_pause().end());
+  const tree::Timers::Deadlines& lists = timers.deadlines();
+  const int count = std::min({lists.machines_size(), lists.commands_size(), lists.allowed_us_size(),
+                              lists.left_ms_size()});
+  for (int i = 0; i < count; ++i) {
+    stream_deadlines_[{lists.machines(i), lists.commands(i)}] = {
+        lists.allowed_us(i), WallClock::now() + std::chrono::milliseconds(lists.left_ms(i))};
+  }
+  if (timers.agent_stalls().empty()) return;
+  *agent_stalls_.mutable_agent_stalls() = timers.agent_stalls();
+  agent_stalls_.set_look_is_unfinished(timers.look_is_unfinished());
+  engine::Request request;
+  request.mutable_restore_stalls()->set_cluster(engine_id_);
+  engine::AgentStalls& stalls = *request.mutable_restore_stalls()->mutable_stalls();
+  for (const auto& stall : timers.agent_stalls()) CopyStall(stall, *stalls.add_stalls());
+  stalls.set_look_is_unfinished(timers.look_is_unfinished());
+  engine_->Tell(std::move(request));
+}
+
+void LoadedCluster::ReportCharge(uint64_t acknowledged) {
+  const uint64_t bytes = tasks_.memory_bytes() + offered_bytes_;
+  const uint64_t change = std::max(bytes, charged_bytes_) - std::min(bytes, charged_bytes_);
+  if (acknowledged == 0 && change < kChargeStepBytes) return;
+  charged_bytes_ = bytes;
+  engine::Request request;
+  request.mutable_charge()->set_cluster(engine_id_);
+  request.mutable_charge()->set_daemon_bytes(bytes);
+  request.mutable_charge()->set_acknowledged(acknowledged);
+  engine_->Tell(std::move(request));
+}
+
+void LoadedCluster::Record(Offered& offered) {
+  tasks_.Note(offered.request_id, offered.input, offered.request_digest);
+  if (journal_ != nullptr) {
+    FaultPoint("command.stamped");
+    if (BugPlanted("host.forget_request_id")) offered.request_id.clear();
+    tree::Input record = ToRecord(offered.request_id, offered.input, offered.blob);
+    record.set_request_digest(offered.request_digest);
+    const absl::Status appended = journal_->Append(id_, std::move(record));
+    // The cluster has had an input that its history lacks, so nothing more may come of it.
+    if (!appended.ok()) End(appended);
+  }
+  *offered.receipt = status_;
+}
+
+void LoadedCluster::Reached(const tree::Position& position) {
+  if (tree::KeyOf(position) >= tree::KeyOf(position_)) position_ = position;
+}
+
+absl::Status LoadedCluster::Reveal() {
+  RETURN_IF_ERROR(status_);
+  return journal_ == nullptr ? absl::OkStatus() : journal_->Reveal(id_, position_);
+}
+
+absl::Status Control(std::span<const LoadedClusterPtr> clusters, engine::Control::Run run) {
+  if (clusters.empty()) return absl::OkStatus();
+  engine::Request request;
+  for (const LoadedClusterPtr& cluster : clusters) RETURN_IF_ERROR(cluster->status());
+  for (const LoadedClusterPtr& cluster : clusters) cluster->Tell(run, *request.mutable_control());
+  const absl::StatusOr<engine::Reply> reply = clusters[0]->Call(std::move(request));
+  for (const LoadedClusterPtr& cluster : clusters) RETURN_IF_ERROR(cluster->status());
+  RETURN_IF_ERROR(reply.status());
+  for (int i = 0; const engine::Position& position : reply->clocks().positions()) {
+    clusters[i]->NoteWindow(position.window_ns());
+    clusters[i++]->Reached(ToRecord(position));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace coppice

@@ -1,0 +1,76 @@
+#include "host/cluster/loaded_cut.h"
+
+namespace coppice {
+
+absl::StatusOr<LoadedCut> TakeWaypoint(LoadedCluster& cluster,
+                                       std::optional<engine::Start> siblings) {
+  LoadedCut waypoint{.cut = std::make_shared<HeldCut>(
+                         cluster.engine(), cluster.engine()->NodeOf(cluster.engine_id()))};
+  engine::Request request;
+  request.mutable_take_cut()->set_cluster(cluster.engine_id());
+  request.mutable_take_cut()->set_cut(waypoint.cut->id());
+  if (siblings) *request.mutable_take_cut()->mutable_start() = *std::move(siblings);
+  const auto at_the_cut = [&](const engine::Reply& reply) {
+    waypoint.taken = reply.cut_taken();
+    waypoint.position = ToRecord(waypoint.taken.position());
+    waypoint.tasks = cluster.tasks().Snap();
+    cluster.Reached(waypoint.position);
+  };
+  RETURN_IF_ERROR(cluster.Call(std::move(request), at_the_cut).status());
+  return waypoint;
+}
+
+bool IsAt(const LoadedCut& cut, const tree::Position& position) {
+  return tree::KeyOf(cut.position) == tree::KeyOf(position) &&
+         (position.fingerprint().empty() || cut.position.fingerprint() == position.fingerprint());
+}
+
+absl::StatusOr<LoadedCut> LoadWaypoint(const std::shared_ptr<EngineLink>& engine,
+                                       const std::string& manifest, uint64_t inputs,
+                                       TaskLog::Snapshot tasks, uint64_t replay_cost_ns,
+                                       const tree::ClusterId& on_behalf_of) {
+  LoadedCut waypoint{.cut = std::make_shared<HeldCut>(engine, on_behalf_of),
+                     .tasks = std::move(tasks)};
+  engine::Request request;
+  request.mutable_load()->set_cut(waypoint.cut->id());
+  request.mutable_load()->set_checkpoint(manifest);
+  request.mutable_load()->set_input_count(inputs);
+  request.mutable_load()->set_replay_cost_ns(replay_cost_ns);
+  ASSIGN_OR_RETURN(const engine::Reply reply, engine->Call(std::move(request)));
+  waypoint.position = ToRecord(reply.position());
+  waypoint.memory_bytes = reply.memory_bytes();
+  waypoint.taken.set_replay_cost_ns(replay_cost_ns);
+  waypoint.machines = reply.machines_size();
+  return waypoint;
+}
+
+// If the engine has stopped, whatever uses the cut next will say so.
+void Warm(const LoadedCut& cut, engine::Warm::Part part, const std::string& listed) {
+  engine::Request request;
+  request.mutable_warm()->set_cut(cut.cut->id());
+  request.mutable_warm()->set_part(part);
+  request.mutable_warm()->set_listed(listed);
+  cut.cut->engine()->Call(std::move(request)).IgnoreError();
+}
+
+absl::Status StartAgain(LoadedCluster& cluster, const LoadedCut& from,
+                        const tree::Settings& settings) {
+  engine::Request request;
+  engine::Start& start = *request.mutable_start() = StartWith(settings);
+  start.set_cut(from.cut->id());
+  start.add_clusters(cluster.engine_id());
+  start.set_recovering(true);
+  cluster.tasks() = TaskLog(from.tasks);
+  cluster.Reached(from.position);
+  return cluster.Call(std::move(request)).status();
+}
+
+engine::Start StartWith(const tree::Settings& settings) {
+  engine::Start start;
+  start.set_clock(settings.stepped() ? engine::CLOCK_STEPPED : engine::CLOCK_LIVE);
+  start.set_stay_paused(settings.paused());
+  start.set_idle_limit_ns(settings.idle_limit_us() * 1000);
+  return start;
+}
+
+}  // namespace coppice

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "host/cluster/loaded_cluster.h"
+
+namespace coppice {
+
+// A cut in the engine, with all else that a cluster needs to carry on from it.
+struct LoadedCut {
+  std::shared_ptr<const HeldCut> cut;
+  tree::Position position;
+  TaskLog::Snapshot tasks;
+  uint64_t memory_bytes = 0;  // Of all its machines. Set only if it was loaded.
+  int machines = 0;           // Likewise.
+  engine::CutTaken taken;     // If it was loaded, this has only its replay cost.
+};
+
+// Cuts a cluster as soon as its members are level, and lets it run on. Any `siblings` are made from
+// the cut in the same round trip to the engine.
+absl::StatusOr<LoadedCut> TakeWaypoint(LoadedCluster& cluster,
+                                       std::optional<engine::Start> siblings = std::nullopt);
+
+// Whether the cut is at this position, with the same fingerprint if the position has one.
+bool IsAt(const LoadedCut& cut, const tree::Position& position);
+
+// Opens a checkpoint, whose pages are fetched as they are needed. A crash in the work on it is
+// blamed `on_behalf_of`, or if that is empty, fails the call for good.
+absl::StatusOr<LoadedCut> LoadWaypoint(const std::shared_ptr<EngineLink>& engine,
+                                       const std::string& manifest, uint64_t inputs,
+                                       TaskLog::Snapshot tasks, uint64_t replay_cost_ns = 0,
+                                       const tree::ClusterId& on_behalf_of = "");
+
+// Has the engine fetch its memory ahead of need.
+void Warm(const LoadedCut& cut, engine::Warm::Part part = engine::Warm::ALL,
+          const std::string& listed = "");
+
+// Starts `cluster` there, paused. It was admitted once, so the budget does not refuse it now.
+absl::Status StartAgain(LoadedCluster& cluster, const LoadedCut& from,
+                        const tree::Settings& settings);
+
+// The part of an engine request that starts clusters with these settings. The caller names them.
+engine::Start StartWith(const tree::Settings& settings);
+
+}  // namespace coppice

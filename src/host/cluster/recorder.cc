@@ -1,0 +1,175 @@
+#include "host/cluster/recorder.h"
+
+#include <algorithm>
+
+#include "base/fault_point.h"
+#include "host/cluster/input_record.h"
+
+namespace coppice {
+namespace {
+
+// A smaller input takes hardly more of etcd than the records that would name it in the store.
+constexpr size_t kMaxUnspilledInputBytes = 512;
+
+bool EndsWork(const Input& input) { return input.has_cancel() || input.mark().has_cancellation(); }
+
+// Clusters that are given the same input share its cost. It is counted before compression.
+void ChargeForLarge(std::span<const Recorder::Delivery> deliveries,
+                    std::span<const std::string> blobs, uint64_t copied_bytes) {
+  std::map<std::string_view, uint64_t> sharers;
+  for (const std::string& blob : blobs) ++sharers[blob];
+  const uint64_t large = blobs.size() - sharers[""];
+  for (size_t i = 0; i < blobs.size(); ++i) {
+    if (blobs[i].empty()) continue;
+    deliveries[i].to->NoteStoredInput(deliveries[i].input.ByteSizeLong() / sharers[blobs[i]]);
+    deliveries[i].to->NoteCopied(copied_bytes / large);
+  }
+}
+
+}  // namespace
+
+absl::StatusOr<std::vector<absl::Status>> Recorder::Give(std::vector<Delivery> deliveries,
+                                                         uint64_t request_digest,
+                                                         const tree::Attempt* attempt,
+                                                         std::chrono::nanoseconds longest_wait) {
+  RETURN_IF_ERROR(journal_.Health());
+  for (const Delivery& delivery : deliveries) {
+    const RequestRecord* first = delivery.to->tasks().FindRequest(delivery.request_id);
+    if (first != nullptr && !tree::DigestsMatch(first->request_digest(), request_digest)) {
+      return tree::RequestIdReused(delivery.request_id);
+    }
+  }
+  RETURN_IF_ERROR(CheckRoom(deliveries));
+  std::vector<bool> large(deliveries.size());
+  for (size_t i = 0; i < deliveries.size(); ++i) large[i] = IsLarge(deliveries[i]);
+  // Every store's collector syncs this journal, so it is enough to hold on until they are appended.
+  std::optional<AsyncStore::Hold> hold;
+  if (std::ranges::count(large, true) > 0) hold.emplace(storage_.TakeHoldToWrite());
+  ASSIGN_OR_RETURN(std::vector<std::string> blobs, StoreLarge(deliveries, large));
+  Replicator::Spread copies;
+  if (hold) {
+    std::set<std::string> roots(blobs.begin(), blobs.end());
+    roots.erase("");
+    ASSIGN_OR_RETURN(
+        copies, replicator_.Replicate({roots.begin(), roots.end()}, Replicator::Need::kMostCopies));
+    ChargeForLarge(deliveries, blobs, copies.sent_bytes);
+  }
+
+  if (attempt != nullptr) RETURN_IF_ERROR(TakePlaceInOrder(deliveries, *attempt));
+  engine::Request request;
+  std::shared_ptr<EngineLink> engine;
+  std::vector<LoadedCluster::Receipt> receipts(deliveries.size());
+  for (size_t i = 0; i < deliveries.size(); ++i) {
+    auto& [to, request_id, input] = deliveries[i];
+    if (to->tasks().FindRequest(request_id) != nullptr) continue;
+    receipts[i] = to->Offer(request_id, std::move(input), blobs[i], *request.mutable_submit(),
+                            request_digest);
+    if (!to->status().ok()) continue;
+    engine = to->engine();
+    engine::Submit::Batch& batch = *request.mutable_submit()->mutable_batches()->rbegin();
+    batch.set_longest_wait_ns(to->WasJustRecovered() ? 0 : longest_wait.count());
+  }
+  if (engine != nullptr) engine->Tell(std::move(request));
+
+  std::vector<absl::Status> outcomes(deliveries.size());
+  for (size_t i = 0; i < deliveries.size(); ++i) {
+    if (receipts[i] == nullptr) continue;
+    deliveries[i].to->changed().Await([&] { return receipts[i]->has_value(); });
+    outcomes[i] = **receipts[i];
+  }
+  return outcomes;
+}
+
+absl::Status Recorder::Give(const LoadedClusterPtr& to, const std::string& request_id, Input input,
+                            uint64_t request_digest) {
+  std::vector<Delivery> deliveries;
+  deliveries.push_back({to, request_id, std::move(input)});
+  ASSIGN_OR_RETURN(const std::vector<absl::Status> outcomes,
+                   Give(std::move(deliveries), request_digest));
+  return outcomes[0];
+}
+
+absl::Status Recorder::TakePlaceInOrder(const std::vector<Delivery>& deliveries,
+                                        const tree::Attempt& attempt) {
+  std::set<tree::ClusterId> ids;
+  for (const auto& [to, request_id, input] : deliveries) {
+    if (to->tasks().FindRequest(request_id) == nullptr) ids.insert(to->id());
+  }
+  if (ids.empty()) return absl::OkStatus();
+  // It may have been withdrawn while it waited for a recovery.
+  if (journal_.Read([&](const tree::Tree& tree) { return tree::WasRefused(tree, attempt); })) {
+    return tree::Overtaken("another attempt at it has been refused");
+  }
+  // Whoever starts a task has seen that its cluster is not paused, but may have waited since.
+  for (const auto& [to, request_id, input] : deliveries) {
+    if (!input.has_start() || to->tasks().FindRequest(request_id) != nullptr) continue;
+    const absl::StatusOr<tree::Node> node = journal_.Get(to->id());
+    if (node.ok() && node->settings().paused()) {
+      return tree::Overtaken(fmt::format("cluster {} has been paused meanwhile", to->id()));
+    }
+  }
+  for (const tree::ClusterId& id : ids) {
+    const std::optional<int64_t> revision = order_.RevisionToFollow(id, attempt.client);
+    if (attempt.follows_inputs_to_revision >= revision.value_or(INT64_MAX)) continue;
+    if (!revision) RETURN_IF_ERROR(Sync());  // So that the reply's revision will do.
+    return tree::Overtaken(fmt::format("cluster {} may have had a later one", id));
+  }
+  for (const tree::ClusterId& id : ids) order_.NoteInput(id, attempt.client);
+  return absl::OkStatus();
+}
+
+absl::Status Recorder::CheckRoom(const std::vector<Delivery>& deliveries) {
+  if (BugPlanted("journal.no_shares")) return absl::OkStatus();
+  for (const auto& [to, request_id, input] : deliveries) {
+    // Nothing is recorded of a cluster that has no id, nor of a retry.
+    if (to->id().empty() || to->tasks().FindRequest(request_id) != nullptr) continue;
+    absl::Status room = journal_.AccountOf(to->id()).CheckRoom(to->id(), EndsWork(input));
+    if (room.ok()) continue;
+    const absl::Status hosts = replicator_.CheckHosts(Replicator::Need::kAllCopies);
+    if (hosts.ok()) return room;
+    return absl::ResourceExhaustedError(fmt::format("{}. No checkpoint can be taken now: {}",
+                                                    std::string(room.message()),
+                                                    std::string(hosts.message())));
+  }
+  return absl::OkStatus();
+}
+
+bool Recorder::IsLarge(const Delivery& delivery) {
+  // That bug spares what is in the journal itself, so a short test might meet no loss.
+  if (BugPlanted("data.one_copy")) return true;
+  const size_t bytes = delivery.input.ByteSizeLong();
+  return bytes > kMaxInlineInputBytes ||
+         (bytes > kMaxUnspilledInputBytes && journal_.AccountOf(delivery.to->id()).should_spill());
+}
+
+absl::StatusOr<std::vector<std::string>> Recorder::StoreLarge(
+    const std::vector<Delivery>& deliveries, const std::vector<bool>& large) {
+  std::vector<std::string> hashes(deliveries.size());
+  std::string last_blob;
+  std::string last_hash;
+  for (size_t i = 0; i < deliveries.size(); ++i) {
+    if (!large[i]) continue;
+    if (std::string blob = BlobOf(deliveries[i].input); blob != last_blob) {
+      ASSIGN_OR_RETURN(last_hash, storage_.Put(blob));
+      last_blob = std::move(blob);
+      FaultPoint("command.stored");
+    }
+    hashes[i] = last_hash;
+  }
+  return hashes;
+}
+
+absl::Status Recorder::Confirm(std::span<const LoadedClusterPtr> clusters) {
+  if (BugPlanted("host.answer_before_journal")) return absl::OkStatus();
+  for (const LoadedClusterPtr& cluster : clusters) RETURN_IF_ERROR(cluster->Reveal());
+  RETURN_IF_ERROR(Sync());
+  // The journal drops what is queued for a cluster that has been pruned or handed over.
+  for (const LoadedClusterPtr& cluster : clusters) {
+    ASSIGN_OR_RETURN(const tree::Node node, journal_.Get(cluster->id()));
+    if (node.owner() == journal_.host().name()) continue;
+    return absl::UnavailableError(fmt::format("cluster {} has moved", node.id()));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace coppice

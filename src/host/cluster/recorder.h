@@ -1,0 +1,67 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "host/blobs/replicator.h"
+#include "host/cluster/input_order.h"
+#include "host/cluster/loaded_cluster.h"
+#include "host/rpc/coalesced_call.h"
+
+namespace coppice {
+
+// Keeps the rule "journal before you answer": inputs enter clusters through Give, and nothing that
+// a cluster did leaves the host before Confirm.
+class Recorder {
+ public:
+  struct Delivery {
+    LoadedClusterPtr to;
+    std::string request_id;  // Empty if a retry can be told by other means.
+    Input input;
+  };
+
+  Recorder(tree::Journal& journal, AsyncStore& storage, Replicator& replicator)
+      : journal_(journal), storage_(storage), replicator_(replicator) {}
+
+  // Gives each input to its cluster, unless that has had its request id before. Returns, for each,
+  // whether the cluster took it. The caller must hold the request's turn. If a cluster has had an
+  // id with another digest, that refuses them all. A live cluster that is behind the wall clock
+  // has up to `longest_wait` to catch up first. If they are a client's `attempt`, and that has been
+  // overtaken, none is given.
+  absl::StatusOr<std::vector<absl::Status>> Give(std::vector<Delivery> deliveries,
+                                                 uint64_t request_digest = 0,
+                                                 const tree::Attempt* attempt = nullptr,
+                                                 std::chrono::nanoseconds longest_wait = {});
+  // The same for one cluster, and any refusal is the result.
+  absl::Status Give(const LoadedClusterPtr& to, const std::string& request_id, Input input,
+                    uint64_t request_digest = 0);
+
+  // Waits until the clusters' inputs so far, and the instants that they have reached, are durable.
+  absl::Status Confirm(std::span<const LoadedClusterPtr> clusters);
+  absl::Status Confirm(const LoadedClusterPtr& cluster) { return Confirm({&cluster, 1}); }
+
+  // Waits until all that is queued for the journal is durable. Callers share writes, and a thread.
+  absl::Status Sync() { return syncing_.Run(); }
+
+  void OnChange(const tree::NodeChange& change) { order_.OnChange(change); }
+
+ private:
+  // Unless it fails it does not wait, so the inputs can be offered before any other.
+  absl::Status TakePlaceInOrder(const std::vector<Delivery>& deliveries,
+                                const tree::Attempt& attempt);
+  // Refuses them all if one would take its cluster over its share of etcd.
+  absl::Status CheckRoom(const std::vector<Delivery>& deliveries);
+  bool IsLarge(const Delivery& delivery);
+  // For each, the hash under which it was stored, or nothing if it is small.
+  absl::StatusOr<std::vector<std::string>> StoreLarge(const std::vector<Delivery>& deliveries,
+                                                      const std::vector<bool>& large);
+
+  tree::Journal& journal_;
+  AsyncStore& storage_;
+  Replicator& replicator_;
+
+  InputOrder order_{journal_};
+  CoalescedCall syncing_{[this] { return journal_.Sync(); }};
+};
+
+}  // namespace coppice

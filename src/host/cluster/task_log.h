@@ -1,0 +1,226 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <chrono>
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "base/status.h"
+#include "base/units.h"
+#include "coppice/task_log.pb.h"
+#include "host/cluster/held_output.h"
+
+namespace coppice {
+
+// Which requests one cluster has taken, and what its tasks have answered. This is what lets a
+// retried request happen once and get its result.
+//
+// It is a function of the cluster's inputs and outputs, so a replay rebuilds it, and it is never
+// journaled. Clients read it at their own offsets, so a replay cannot deliver anything twice.
+class TaskLog {
+  struct Entries;
+
+ public:
+  // How far a streaming task may be ahead of its reader, and a writer ahead of the task.
+  static constexpr uint64_t kWindowBytes = 512_KiB;
+  // A request and its result are kept for this long after they were last asked for. That a result
+  // was sent does not show that it arrived.
+  static constexpr std::chrono::minutes kRetention{10};
+  static std::chrono::seconds Retention();  // The same, unless a test has shortened it.
+  // Every checkpoint and move carries the results, so they take no more than this. Those that were
+  // delivered go first, and then the oldest. It leaves out each machine's last result, those that a
+  // client has asked for within kAbandonedAfter, and those that are in doubt.
+  static constexpr uint64_t kMaxResultBytes = 256_MiB;
+  // A client that waits for a task and then goes has this long to come back, or the task is killed.
+  static constexpr std::chrono::seconds kAbandonedAfter{30};
+
+  struct Task {
+    uint64_t output_bytes() const;  // That it has not forgotten.
+    bool has_lost_output() const;
+    bool has_damaged_output() const;
+    void NoteDelivered();
+    // The record as a reader at these offsets needs it, with about `max_bytes` of output at most.
+    // What the reader has had may count as forgotten. If output is left out after that, so is the
+    // end. It may wait for the store, and is DataLoss if the task has lost output.
+    absl::StatusOr<TaskRecord> Read(OutputReader& reader, uint64_t stdout_offset = 0,
+                                    uint64_t stderr_offset = 0,
+                                    uint64_t max_bytes = UINT64_MAX) const;
+
+    // The output is in the blocks, and then in the record. A running stream has no blocks.
+    TaskRecord record;
+    std::vector<std::shared_ptr<OutputBlock>> blocks;
+    std::chrono::seconds unwanted_for{0};
+    uint64_t outputs_noted = 0;
+    uint64_t held_bytes = 0;
+    uint64_t sealed_bytes = 0;  // The part of that which is in the blocks.
+    int waiting_calls = 0;      // Exec calls that wait for its end.
+    bool suspended = false;     // It moves no stepped clock, until a call waits for it again.
+    // When a timer will cancel it.
+    std::chrono::steady_clock::time_point deadline = std::chrono::steady_clock::time_point::max();
+    bool promised = false;   // A client has been told to fetch its output in pages.
+    bool asked_for = false;  // A client may have been after it, `unwanted_for` ago.
+    bool delivered = false;  // Its end has been sent to a client, who may not have received it.
+    // Set if it was restored with no record of its delivery, so that it cannot be told from a
+    // result that was never sent. Unlike `unwanted_for`, it does not begin again at the next
+    // restoration.
+    std::optional<std::chrono::seconds> in_doubt_for;
+    uint64_t ended_at = UINT64_MAX;  // In the log's count of changes. Its record is then final.
+  };
+
+  // The bytes of a TaskLogRecord, but for the blocks, which are read as it is written out.
+  class Serialized {
+   public:
+    uint64_t size_bytes() const { return size_bytes_; }
+    // If so, it is of whole pages, and should not be held in memory.
+    bool is_large() const { return size_bytes_ > 4_MiB; }
+    // Unavailable if a block is damaged. What is saved replaces the history that could recompute
+    // it.
+    absl::Status Write(absl::FunctionRef<absl::Status(std::string_view)> write) const;
+    absl::StatusOr<std::string> ToString() const;
+
+   private:
+    friend class TaskLog;
+    struct Part {
+      std::string bytes;
+      std::shared_ptr<OutputBlock> block;  // It follows them, if there is one.
+    };
+
+    void Add(std::string_view bytes);
+    void Add(const Task& task);
+
+    std::vector<Part> parts_;
+    uint64_t size_bytes_ = 0;
+  };
+
+  // The log as it stood at one moment, without what it has forgotten since. It copies only the
+  // running tasks, and shares the rest, so a fork costs the same however many commands its parent
+  // has had. Copies of a snapshot share everything.
+  class Snapshot {
+   public:
+    // Reads a TaskLogRecord of any size. `next_piece` gives nothing at its end.
+    using NextPiece = absl::FunctionRef<absl::StatusOr<std::string>()>;
+    static absl::StatusOr<Snapshot> Parse(NextPiece next_piece);
+    static absl::StatusOr<Snapshot> Parse(std::string bytes);
+
+    // After each few mebibytes it calls `pause`, in which the log may change.
+    Serialized Serialize(absl::FunctionRef<void()> pause = [] {}) const;
+    // What a fork starts with: the streaming tasks that are still running, without their output so
+    // far. Connections among them are marked as severed.
+    Snapshot Inherited() const;
+
+   private:
+    friend class TaskLog;
+    std::shared_ptr<const std::vector<Task>> running_ = std::make_shared<std::vector<Task>>();
+    std::shared_ptr<const Entries> shared_ = NoEntries();
+    uint64_t changes_ = 0;
+  };
+
+  TaskLog() = default;
+  TaskLog(TaskLog&&) = default;
+  TaskLog& operator=(TaskLog&&) = default;
+  explicit TaskLog(const Snapshot& snapshot);
+  Snapshot Snap() const;
+  // For a replay, which cannot tell the results that were delivered from those that were not.
+  void KeepEveryResult() { keeps_every_result_ = true; }
+
+  // A stamped input may be noted any time before the outputs that follow it.
+  void Note(const std::string& request_id, const Input& input, uint64_t request_digest = 0);
+  void Note(Output& output);
+
+  // The id under which a mark that cancels the request is noted.
+  static std::string CancellationKey(const std::string& id) { return id + "/cancelled"; }
+
+  // Null if unknown. A task is not forgotten while someone holds it.
+  const RequestRecord* FindRequest(const std::string& request_id) const;
+  std::shared_ptr<Task> FindTask(uint32_t machine, uint64_t command) const;
+
+  // Whether the machine had such a task, which has ended and is no longer known.
+  bool HasForgotten(uint32_t machine, uint64_t command) const;
+
+  // The request that started a task, or empty. It searches all the requests.
+  std::string RequestOf(const TaskRecord& task) const;
+
+  bool HasDamagedOutput() const;
+  // Ends a block of each running task here, so that a replay to this point can replace all before.
+  void SealRunning();
+  // Gives the tasks the output that they have in a replay of this log, where that is whole.
+  void TakeOutputFrom(const Snapshot& replayed);
+  // Damaged output counts as lost from now on, so the log can be saved without it.
+  void GiveUpDamagedOutput();
+
+  // The latest `most` of the requests that it has noted since it had that many `changes`, but for
+  // cancellations.
+  std::vector<std::pair<std::string_view, const RequestRecord*>> RequestsSince(
+      std::optional<uint64_t> changes, size_t most) const;
+  uint64_t changes() const { return changes_; }
+
+  // The advances that were to end after this instant, by their requests' ids.
+  std::vector<std::string> AdvancesBeyond(uint64_t instant_ns) const;
+
+  // About how much the tasks and their output take.
+  uint64_t held_bytes() const { return held_bytes_; }
+  // The part of that which is in memory, but for the blocks that came with a snapshot.
+  uint64_t memory_bytes() const { return held_bytes_ - sealed_bytes_ + *own_block_bytes_; }
+
+  // The inputs that close the severed connections which are still open.
+  std::vector<Input> HangUps() const;
+
+  // Forgets what has had its time, and returns the running tasks whose clients have gone.
+  // Each call counts as a second: time in which the host was frozen is not held against a client.
+  // The time of a request, and of its result, begins again if `is_asked_for` holds for its id.
+  std::vector<std::shared_ptr<Task>> Sweep(absl::FunctionRef<bool(std::string_view)> is_asked_for =
+                                               [](auto) { return false; });
+
+ private:
+  using TaskKey = std::pair<uint32_t, uint64_t>;
+  struct Request {
+    RequestRecord record;
+    uint64_t noted_at = 0;
+    std::chrono::seconds unwanted_for{0};
+  };
+  struct Starting {
+    std::string request_id;
+    bool streaming = false;
+    bool attached = false;
+    Input::Start::KindCase kind = Input::Start::KIND_NOT_SET;
+  };
+
+  struct Entries {
+    std::map<TaskKey, std::shared_ptr<Task>> tasks;
+    std::unordered_map<std::string, Request> requests;
+    std::map<uint32_t, uint64_t> last_forgotten;  // As in TaskLogRecord.
+  };
+
+  static std::shared_ptr<const Entries> NoEntries();
+  static uint64_t TailBytes(const TaskRecord& task);
+  // Adds a task whose bytes have been counted, less its overhead.
+  void Restore(Task task);
+  void AddOutput(Task& task, Output::Data data);
+  // Moves the output in the record to a new block, if there are `least_bytes` of it.
+  void Seal(Task& task, uint64_t least_bytes);
+  TaskRecord& RecordOf(uint32_t machine, uint64_t command);
+  void NoteStarted(const Output& output);
+  void UseEarlyExit(Task& task);
+  void NoteEnded(Task& task);
+  void Charge(Task& task, int64_t bytes);
+  void ForgetGranted(Task& task);
+  void NoteForgotten(const Task& task);
+  void LimitResults();
+
+  std::shared_ptr<Entries> entries_ = std::make_shared<Entries>();
+  std::set<TaskKey> running_;
+  uint64_t changes_ = 0;
+  bool keeps_every_result_ = false;
+  uint64_t held_bytes_ = 0;
+  uint64_t sealed_bytes_ = 0;
+  std::shared_ptr<uint64_t> own_block_bytes_ = std::make_shared<uint64_t>();  // In memory.
+  std::unordered_map<uint64_t, Starting> starting_;  // By input sequence, until they have a number.
+};
+
+}  // namespace coppice

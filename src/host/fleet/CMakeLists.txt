@@ -1,0 +1,18 @@
+coppice_library(host/fleet
+  SOURCES
+    failover.cc
+    failover_targets.cc
+    failure_detector.cc
+    migration_source.cc
+    migration_target.cc
+    preload_sender.cc
+    rebalancer.cc
+    speculative_replay.cc
+    standbys.cc
+    stranded.cc
+  DEPS host_placement)
+
+coppice_test(host_fleet_test
+  SOURCES
+    failover_targets_test.cc
+  DEPS host_fleet)

@@ -1,0 +1,95 @@
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string>
+
+#include "host/fleet/standbys.h"
+#include "host/placement/group_placer.h"
+
+namespace coppice {
+
+// Moves running clusters to other hosts, in three steps:
+//
+// 1. While a cluster runs, the other host is sent a cut of it.
+// 2. That host replays the cluster's inputs since the cut, in rounds that get shorter
+// (MigrationTarget).
+// 3. The cluster stops here, and one transaction hands it over. The other host replays the last
+//    few milliseconds, and requests that were under way go on there.
+//
+// Only the transaction changes who may answer, and the other host replays nothing that the journal
+// lacks. So a move that fails at any step leaves nothing to finish or undo.
+class MigrationSource {
+ public:
+  MigrationSource(tree::Journal& journal, Peers& peers, Recorder& recorder, Replayer& replayer,
+                  ClusterTable& residents, const LoadMonitor& gauge, GroupPlacer& seating,
+                  Standbys& standbys)
+      : journal_(journal),
+        peers_(peers),
+        recorder_(recorder),
+        replayer_(replayer),
+        residents_(residents),
+        gauge_(gauge),
+        seating_(seating),
+        standbys_(standbys) {}
+
+  struct Destination {
+    std::string host;               // If it is empty, placement chooses.
+    std::optional<double> ceiling;  // As in GroupPlacer::PlacementRequest.
+  };
+  // OK once the cluster is another host's, also if a concurrent move took it somewhere else.
+  absl::Status Move(const tree::ClusterId& id, const Destination& destination = {});
+  // Moves the cluster unless `host` is this one, and records that rebalancing must leave it alone.
+  // A move that is under way ends first, so that it cannot take the cluster away afterwards.
+  absl::Status MoveAndPin(const tree::ClusterId& id, const std::string& host);
+
+  // Keeps the cluster on this host while the result lasts, for long work that a move would waste. A
+  // move that is already waiting for such work goes first, and the cluster may then have left.
+  [[nodiscard]] std::shared_ptr<const void> Detain(const tree::ClusterId& id);
+
+  const std::set<tree::ClusterId>& moving() const { return moving_; }
+  struct Counts {
+    uint64_t moved = 0;
+    uint64_t failed = 0;
+    uint64_t stopped_us = 0;  // From each stop until the journal had the new owner.
+  };
+  const Counts& counts() const { return counts_; }
+
+ private:
+  struct Departure {
+    LoadedClusterPtr cluster;
+    peer::FollowRequest request;  // The next.
+    Replayer::Bookmark cut;       // To go on from here, if the transaction fails.
+  };
+
+  struct Rounds {
+    std::vector<int64_t> pages_ms;
+    std::vector<int64_t> replays_ms;
+  };
+
+  // Waits until the cluster is not moving, and marks it as moving while the result lasts.
+  std::shared_ptr<const void> Claim(const tree::ClusterId& id);
+  absl::Status MoveClaimed(const tree::ClusterId& id, const Destination& destination);
+  absl::Status MoveTo(const tree::ClusterId& id, GroupPlacer::GroupReservation& room);
+  absl::Status Prepare(Departure& departure, const std::string& host, Rounds& rounds);
+  absl::Status SendStandby(Departure& departure, const std::string& host);
+  absl::Status HaveFollowed(Departure& departure, const std::string& host);
+  absl::Status HandOver(const tree::ClusterId& id, const std::string& host);
+
+  tree::Journal& journal_;
+  Peers& peers_;
+  Recorder& recorder_;
+  Replayer& replayer_;
+  ClusterTable& residents_;
+  const LoadMonitor& gauge_;
+  GroupPlacer& seating_;
+  Standbys& standbys_;
+
+  std::set<tree::ClusterId> moving_;
+  std::multiset<tree::ClusterId> detained_;
+  std::set<tree::ClusterId> overdue_;  // Those whose moves have had to wait, and have yet to end.
+  Condition changed_;
+  Counts counts_;
+};
+
+}  // namespace coppice

@@ -1,0 +1,76 @@
+#include "host/fleet/migration_target.h"
+
+#include "base/fault_point.h"
+
+namespace coppice {
+namespace {
+
+// A reservation may lapse only because a host was slow, and the move can go on without it.
+constexpr std::chrono::seconds kKeptWithoutRoom{10};
+
+}  // namespace
+
+absl::StatusOr<peer::Done> MigrationTarget::Follow(const peer::FollowRequest& request,
+                                                   const Call& call) {
+  const WallClock::time_point received = WallClock::now();
+  const tree::ClusterId& id = request.cluster();
+  LoadedCut from;
+  if (request.has_standby()) {
+    ASSIGN_OR_RETURN(from, OpenFirstCut(request));
+    FaultPoint("fleet.move_opened");
+  } else if (request.from_journal()) {
+    RETURN_IF_ERROR(router_.CatchUp());
+    tree::Position until = request.until();
+    until.clear_digest();
+    ASSIGN_OR_RETURN(from, replayer_.Reach(std::shared_ptr(engine_), {id, until}));
+  } else if (const auto found = followed_.find(id); found != followed_.end()) {
+    from = *found->second.cut;
+  } else {
+    return absl::UnavailableError(
+        fmt::format("{} has lost its cut of cluster {}", journal_.host().name(), id));
+  }
+  ASSIGN_OR_RETURN(LoadedCut cut, replayer_.PlayOn(id, std::move(from), request.until(),
+                                                   [&] { return !call.abandoned(); }));
+  followed_[id] = {replayer_.SetBookmark(id, std::move(cut)), request, received};
+  FaultPoint("fleet.move_replayed");
+  return peer::Done();
+}
+
+absl::StatusOr<LoadedCut> MigrationTarget::OpenFirstCut(const peer::FollowRequest& request) {
+  RETURN_IF_ERROR(router_.CatchUp());
+  const std::shared_ptr<EngineLink> engine = engine_;
+  const tree::Standby& standby = request.standby();
+  ASSIGN_OR_RETURN(LoadedCut cut, replayer_.Load(engine, standby.cut(), standby.replay_cost_ns(),
+                                                 request.cluster()));
+  if (request.warm()) Warm(cut, engine::Warm::ITS_OWN);
+  return cut;
+}
+
+void MigrationTarget::NoteArrival(const tree::ClusterId& id) {
+  auto entry = followed_.extract(id);
+  if (entry.empty()) return;
+  FaultPoint("fleet.move_arrived");
+  ++arrived_;
+  gauge_.CarryOver(id, entry.mapped().request.cores(), entry.mapped().request.background_cores());
+  Spawn([this, followed = std::move(entry.mapped())] { Start(followed); });
+}
+
+// A live clock makes up for the stop, and for what it had yet to catch up on the other host.
+void MigrationTarget::Start(const Followed& followed) {
+  const absl::StatusOr<LoadedClusterPtr> cluster = residents_.Get(followed.request.cluster());
+  if (!cluster.ok() || followed.request.due_instant_ns() == 0) return;
+  const std::chrono::nanoseconds since = WallClock::now() - followed.received;
+  engine::Request request;
+  (*cluster)->Tell(engine::Control::RUN_UNCHANGED, *request.mutable_control());
+  request.mutable_control()->set_due_instant_ns(followed.request.due_instant_ns() + since.count());
+  (*cluster)->engine()->Tell(std::move(request));
+}
+
+void MigrationTarget::Sweep() {
+  std::erase_if(followed_, [&](const auto& entry) {
+    const auto& [id, followed] = entry;
+    return !reservations_.Awaits(id) && WallClock::now() > followed.received + kKeptWithoutRoom;
+  });
+}
+
+}  // namespace coppice

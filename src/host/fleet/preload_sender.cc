@@ -1,0 +1,228 @@
+#include "host/fleet/preload_sender.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/units.h"
+#include "host/transfer/preload_cache.h"
+
+namespace coppice {
+namespace {
+
+using namespace std::chrono_literals;
+
+// These bound what is wasted on a cluster that is never forked.
+constexpr size_t kMaxParents = 4;
+constexpr auto kLikelyFor = 5min;
+constexpr uint64_t kMaxBytesForParent = 768_MiB;
+constexpr double kMaxSentBytesPerSecond = 60e6;
+constexpr size_t kMaxUnderWay = 2;  // Parents.
+constexpr size_t kHostsAtOnce = 3;  // For each.
+
+// A running parent rewrites the same pages over and over, so a copy that is a second old lacks
+// most of what one that is minutes old does. Such a parent's copy is therefore replaced only before
+// it would lapse, and as soon as the parent's clock has stopped.
+constexpr std::chrono::seconds kRefreshRunningEvery = PreloadCache::kKeptFor / 2;
+constexpr auto kRefreshStoppedEvery = 60s;
+constexpr uint32_t kUsualGroupSize = 48;  // Presumed of a root that has yet to be forked.
+constexpr auto kRestAfterFork = 2s;       // The link is for the siblings that are starting.
+constexpr auto kShunFor = 10s;
+constexpr auto kLongestPreload = 60s;
+constexpr auto kLongestAnnouncement = 5s;
+
+peer::PreloadRequest RequestFor(const tree::ClusterId& id, const tree::Position& position) {
+  peer::PreloadRequest request;
+  request.set_cluster(id);
+  *request.mutable_position() = position;
+  return request;
+}
+
+bool IsRunning(const engine::ClusterStatus& status) {
+  return status.clock() != engine::CLOCK_STEPPED && !status.paused() && !status.idle();
+}
+
+}  // namespace
+
+// A group's members are made in one transaction, so their changes come together.
+void PreloadSender::OnChange(const std::optional<tree::Node>& before,
+                             const std::optional<tree::Node>& after) {
+  if (max_hosts_ == 0) return;
+  if (!before && after) {
+    auto& [group, size] = latest_group_;
+    if (!size || group != after->group_id()) {
+      latest_group_ = {after->group_id(), std::make_shared<uint32_t>()};
+    }
+    *size = std::max(*size, after->index() + 1);
+    if (after->owner() != journal_.host().name()) return;
+    group_sizes_[after->id()] = size;
+    if (after->parent_id().empty() && after->settings().idle_limit_us() != 0) {
+      NoteLikely(after->id(), kUsualGroupSize);
+    }
+  } else if (!after || after->pruned() || after->owner() != journal_.host().name() ||
+             after->epoch() != before->epoch()) {
+    group_sizes_.erase(before->id());
+    parents_.erase(before->id());
+  } else if (after->settings().is_protected() && !before->settings().is_protected()) {
+    const auto size = group_sizes_.find(after->id());
+    if (size != group_sizes_.end()) NoteLikely(after->id(), *size->second);
+  }
+}
+
+void PreloadSender::NoteLikely(const tree::ClusterId& id, uint32_t group_size) {
+  if (max_hosts_ == 0 || group_size < 2) return;
+  Parent& parent = parents_[id];
+  parent = {.group_size = group_size, .since = WallClock::now(), .copies = parent.copies};
+  if (parents_.size() <= kMaxParents) return;
+  parents_.erase(
+      std::ranges::min_element(parents_, {}, [](const auto& each) { return each.second.since; }));
+}
+
+void PreloadSender::Announce(const tree::ClusterId& parent, const tree::Position& position,
+                             std::span<const tree::ForkRequest::Member> members) {
+  std::set<std::string> hosts;
+  for (const tree::ForkRequest::Member& member : members) hosts.insert(member.owner);
+  hosts.erase(journal_.host().name());
+  peer::PreloadRequest request = RequestFor(parent, position);
+  request.set_for_fork(true);
+  for (const std::string& host : hosts) {
+    if (!HoldsExactly(host, parent, position)) lender_.StartForecast(parent, position);
+    Spawn([this, host, request] {
+      peers_.Call(host, &PeerStub::AsyncPreload, request, {.limit = kLongestAnnouncement})
+          .IgnoreError();
+    });
+  }
+  NoteLikely(parent, members.size());
+  rest_until_ = std::max(rest_until_, WallClock::now() + kRestAfterFork);
+}
+
+bool PreloadSender::HoldsExactly(const std::string& host, const tree::ClusterId& id,
+                                 const tree::Position& position) const {
+  return HostsOf(id).contains(host) &&
+         parents_.at(id).copies.at(host).position == tree::KeyOf(position);
+}
+
+std::set<std::string> PreloadSender::HostsOf(const tree::ClusterId& id) const {
+  std::set<std::string> hosts;
+  if (const auto parent = parents_.find(id); parent != parents_.end()) {
+    for (const auto& [host, copy] : parent->second.copies) {
+      if (WallClock::now() < copy.sent + PreloadCache::kKeptFor) hosts.insert(host);
+    }
+  }
+  return hosts;
+}
+
+absl::Status PreloadSender::SendDue(EngineLink& engine) {
+  const std::vector<LoadedClusterPtr> clusters = LikelyParents();
+  if (clusters.empty() || WallClock::now() < rest_until_) return absl::OkStatus();
+  engine::Request request;
+  for (const LoadedClusterPtr& each : clusters) {
+    request.mutable_read_status()->add_clusters(each->engine_id());
+  }
+  ASSIGN_OR_RETURN(const engine::Reply reply, engine.Call(std::move(request)));
+
+  for (const engine::ClusterStatus& status : reply.status().clusters()) {
+    const auto found = std::ranges::find(clusters, status.cluster(), &LoadedCluster::engine_id);
+    if (found == clusters.end() || under_way_.size() == kMaxUnderWay) continue;
+    const LoadedClusterPtr& cluster = *found;
+    std::vector<std::string> hosts = DueHosts(cluster->id(), status);
+    if (hosts.empty()) continue;
+    under_way_.insert(cluster->id());
+    Spawn([this, cluster, is_running = IsRunning(status), hosts = std::move(hosts)] {
+      Send(cluster, is_running, hosts);
+      under_way_.erase(cluster->id());
+    });
+  }
+  return absl::OkStatus();
+}
+
+std::vector<LoadedClusterPtr> PreloadSender::LikelyParents() const {
+  std::vector<LoadedClusterPtr> clusters;
+  for (const auto& [id, parent] : parents_) {
+    const bool is_over =
+        WallClock::now() > parent.since + kLikelyFor || parent.sent_bytes >= kMaxBytesForParent;
+    if (is_over || under_way_.contains(id)) continue;
+    if (LoadedClusterPtr cluster = residents_.Find(id)) clusters.push_back(std::move(cluster));
+  }
+  std::ranges::sort(clusters, std::greater(),
+                    [&](const LoadedClusterPtr& each) { return parents_.at(each->id()).since; });
+  return clusters;
+}
+
+std::vector<std::string> PreloadSender::DueHosts(const tree::ClusterId& id,
+                                                 const engine::ClusterStatus& status) const {
+  const absl::StatusOr<tree::Node> node = journal_.Get(id);
+  if (!node.ok() || !parents_.contains(id)) return {};
+  const Parent& parent = parents_.at(id);
+  GroupPlacer::PlacementRequest wish{.like = *node,
+                                     .count = parent.group_size,
+                                     .expected = gauge_.ExpectedOfChild(*node, node->settings()),
+                                     .warm_hosts = HostsOf(id)};
+  std::vector<std::string> hosts = seating_.Predict(wish);
+  if (hosts == std::vector{journal_.host().name()}) return {};
+  // Another group may take the first choices before this one comes.
+  wish.count *= 2;
+  for (const std::string& host : seating_.Predict(wish)) {
+    if (std::ranges::count(hosts, host) == 0) hosts.push_back(host);
+  }
+  size_t copies = wish.warm_hosts.size();
+  std::erase_if(hosts, [&](const std::string& host) {
+    if (host == journal_.host().name() || peers_.IsSuspected(host)) return true;
+    const auto shunned = parent.shunned_until.find(host);
+    if (shunned != parent.shunned_until.end() && WallClock::now() < shunned->second) return true;
+    if (!wish.warm_hosts.contains(host)) return ++copies > max_hosts_;
+    const Parent::Copy& copy = parent.copies.at(host);
+    if (!IsRunning(status) && copy.was_running) return false;
+    const bool has_moved = copy.position < tree::KeyOf(ToRecord(status.position()));
+    const auto interval = IsRunning(status) ? kRefreshRunningEvery : kRefreshStoppedEvery;
+    return !has_moved || WallClock::now() < copy.sent + interval;
+  });
+  return hosts;
+}
+
+// A few hosts at a time, so that the likeliest are ready soon, and the limit on bytes can end it.
+void PreloadSender::Send(const LoadedClusterPtr& cluster, bool is_running,
+                         std::span<const std::string> hosts) {
+  const absl::StatusOr<LoadedCut> cut = TakeWaypoint(*cluster);
+  if (!cut.ok()) return;
+  InParallel(kHostsAtOnce, [&](size_t) {
+    while (!hosts.empty()) {
+      const std::string& host = hosts.front();
+      hosts = hosts.subspan(1);
+      Sleep(rest_until_ - WallClock::now());
+      SendTo(host, cluster->id(), *cut, is_running);
+    }
+  });
+}
+
+void PreloadSender::SendTo(const std::string& host, const tree::ClusterId& id, const LoadedCut& cut,
+                           bool is_running) {
+  if (!parents_.contains(id) || parents_.at(id).sent_bytes >= kMaxBytesForParent) return;
+  const auto keep_offering = [&] {
+    if (parents_.contains(id)) lender_.Offer(id, cut);
+    return parents_.contains(id);
+  };
+  keep_offering();
+  const WallClock::time_point began = WallClock::now();
+  const absl::StatusOr<peer::Preloaded> preloaded =
+      peers_.Call(host, &PeerStub::AsyncPreload, RequestFor(id, cut.position),
+                  {.limit = kLongestPreload, .still_wanted = keep_offering});
+  if (!parents_.contains(id)) return;
+  Parent& parent = parents_.at(id);
+  if (!preloaded.ok()) {
+    spdlog::info("{} did not preload {}: {}", host, id, std::string(preloaded.status().message()));
+    const bool may_change = !absl::IsUnimplemented(preloaded.status());
+    parent.shunned_until[host] =
+        may_change ? WallClock::now() + kShunFor : parent.since + kLikelyFor;
+    return;
+  }
+  const uint64_t bytes = preloaded->fetched_bytes();
+  parent.copies[host] = {tree::KeyOf(cut.position), is_running, WallClock::now()};
+  parent.sent_bytes += bytes;
+  if (const LoadedClusterPtr cluster = residents_.Find(id)) cluster->NoteCopied(bytes);
+  ++sent_;
+  sent_bytes_ += bytes;
+  rest_until_ = std::max(rest_until_, began) + std::chrono::duration_cast<WallClock::duration>(
+                                                   1s * (bytes / kMaxSentBytesPerSecond));
+  spdlog::info("{} preloaded {}, {} bytes in {:.3f} s", host, id, bytes, SecondsSince(began));
+}
+
+}  // namespace coppice

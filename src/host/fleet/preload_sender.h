@@ -1,0 +1,86 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "host/placement/group_placer.h"
+#include "host/recovery/cluster_table.h"
+#include "host/transfer/cut_server.h"
+
+namespace coppice {
+
+// Has this host's likely parents preloaded by the hosts that placement would now choose for their
+// next group. A cluster is a likely parent once it has been protected, as a winner is, or forked
+// across hosts. So is a new root with an idle limit, since it is made to wait for its forks.
+// Nothing is sent while its next group would fit on this host.
+class PreloadSender {
+ public:
+  // A parent is kept warm on at most `max_hosts` others. With zero, only Announce does anything.
+  PreloadSender(const tree::Journal& journal, Peers& peers, CutServer& lender,
+                ClusterTable& residents, LoadMonitor& gauge, GroupPlacer& seating, size_t max_hosts)
+      : journal_(journal),
+        peers_(peers),
+        lender_(lender),
+        residents_(residents),
+        gauge_(gauge),
+        seating_(seating),
+        max_hosts_(max_hosts) {}
+
+  void OnChange(const std::optional<tree::Node>& before, const std::optional<tree::Node>& after);
+  // Tells the other hosts of a new group to open its cut, which is on offer. They then do so while
+  // the journal records the group. It does not wait.
+  void Announce(const tree::ClusterId& parent, const tree::Position& position,
+                std::span<const tree::ForkRequest::Member> members);
+
+  // Starts the preloads that are most due, and does not wait for them.
+  absl::Status SendDue(EngineLink& engine);
+  // The hosts that are thought to hold a cut of the cluster.
+  std::set<std::string> HostsOf(const tree::ClusterId& id) const;
+
+  uint64_t sent() const { return sent_; }
+  uint64_t sent_bytes() const { return sent_bytes_; }
+
+ private:
+  // All but `copies` start again at each sign that the cluster will be forked.
+  struct Parent {
+    uint32_t group_size = 0;
+    WallClock::time_point since;
+    uint64_t sent_bytes = 0;
+    std::map<std::string, WallClock::time_point> shunned_until;  // Hosts that refused, or failed.
+    struct Copy {
+      tree::PositionKey position;
+      bool was_running = false;
+      WallClock::time_point sent;
+    };
+    std::map<std::string, Copy> copies;  // By host.
+  };
+
+  void NoteLikely(const tree::ClusterId& id, uint32_t group_size);
+  bool HoldsExactly(const std::string& host, const tree::ClusterId& id,
+                    const tree::Position& position) const;
+  std::vector<LoadedClusterPtr> LikelyParents() const;  // The latest first.
+  std::vector<std::string> DueHosts(const tree::ClusterId& id,
+                                    const engine::ClusterStatus& status) const;
+  void Send(const LoadedClusterPtr& cluster, bool is_running, std::span<const std::string> hosts);
+  void SendTo(const std::string& host, const tree::ClusterId& id, const LoadedCut& cut,
+              bool is_running);
+
+  const tree::Journal& journal_;
+  Peers& peers_;
+  CutServer& lender_;
+  ClusterTable& residents_;
+  LoadMonitor& gauge_;
+  GroupPlacer& seating_;
+  const size_t max_hosts_;
+
+  std::map<tree::ClusterId, Parent> parents_;
+  // The size of the group of each of this host's clusters, as far as its members' indexes show.
+  std::map<tree::ClusterId, std::shared_ptr<uint32_t>> group_sizes_;
+  std::pair<std::string, std::shared_ptr<uint32_t>> latest_group_;
+  std::set<tree::ClusterId> under_way_;
+  WallClock::time_point rest_until_;
+  uint64_t sent_ = 0;
+  uint64_t sent_bytes_ = 0;
+};
+
+}  // namespace coppice

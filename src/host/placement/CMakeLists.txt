@@ -1,0 +1,27 @@
+coppice_library(host/placement
+  SOURCES
+    account.cc
+    admission.cc
+    capacity_search.cc
+    cpu_account.cc
+    fork_history.cc
+    fork_queue.cc
+    group_placer.cc
+    load_monitor.cc
+    load_report.cc
+    peer_loads.cc
+    placement.cc
+    reservations.cc
+    shedding.cc
+  DEPS host_recovery)
+
+coppice_test(host_placement_test
+  SOURCES
+    account_test.cc
+    admission_test.cc
+    capacity_search_test.cc
+    cpu_account_test.cc
+    load_report_test.cc
+    placement_test.cc
+    shedding_test.cc
+  DEPS host_placement)

@@ -1,0 +1,155 @@
+#include "host/placement/admission.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/fault_point.h"
+#include "base/size.h"
+#include "base/units.h"
+#include "host/placement/cpu_account.h"
+#include "host/placement/placement.h"
+
+namespace coppice {
+namespace {
+
+// So that a disk with no room admits nobody, even if nothing is known of the applicants.
+constexpr double kLeastDiskBytes = 1_MiB;
+// A prune takes about this long to be collected.
+constexpr double kDiskRetrySeconds = 5;
+
+CpuBalance BalanceOf(const peer::Headroom& host) {
+  return {.capacity_cores = host.capacity_cores(),
+          .claimed_cores = host.claimed_cores(),
+          .mean_age_seconds = host.mean_age_seconds()};
+}
+
+double DiskBytesOf(const peer::Demand& each) {
+  return std::max(each.disk_bytes(), kLeastDiskBytes);
+}
+
+uint32_t CountByCpu(const peer::Headroom& host, const AdmissionRequest& applicants) {
+  if (!applicants.claimed_cores) return applicants.count;
+  return BalanceOf(host).Admits(applicants.count, *applicants.claimed_cores);
+}
+
+// The most for which ClaimedDiskBytes would stay within what is free.
+uint32_t CountByDisk(const peer::Headroom& host, const AdmissionRequest& applicants) {
+  if (!applicants.need_disk) return applicants.count;
+  const peer::Demand& each = applicants.each;
+  const double by_writes = (host.free_disk_bytes() - host.claimed_disk_bytes()) / DiskBytesOf(each);
+  const double room_for_pages = host.free_memory_bytes() - host.claimed_memory_bytes() +
+                                host.free_disk_bytes() / std::max(host.stored_ratio(), 0.01);
+  const double by_spills = room_for_pages / std::max(each.bytes(), 1.0);
+  return static_cast<uint32_t>(
+      std::clamp<double>(std::min(by_writes, by_spills), 0, applicants.count));
+}
+
+peer::Headroom WithoutClaims(peer::Headroom host) {
+  host.clear_claimed_cores();
+  host.clear_claimed_memory_bytes();
+  host.clear_claimed_disk_bytes();
+  return host;
+}
+
+peer::Headroom Emptied(const peer::Headroom& host) {
+  peer::Headroom empty = WithoutClaims(host);
+  empty.set_free_memory_bytes(host.free_memory_bytes() + host.held_memory_bytes());
+  empty.set_free_disk_bytes(host.free_disk_bytes() + host.held_disk_bytes());
+  return empty;
+}
+
+std::string LackOfCores(const peer::Headroom& host, const AdmissionRequest& applicants) {
+  if (applicants.stepped) {
+    return fmt::format(
+        "{} stepped clusters would need {:.2f} cores each, and the clusters in use claim {:.1f} of "
+        "the {:.1f} that it can promise. Wait for longer, or fork without `wait` and slow them all",
+        applicants.count, applicants.claimed_cores.value_or(0), host.claimed_cores(),
+        host.capacity_cores());
+  }
+  return fmt::format(
+      "{} would need {:.2f} cores each to keep wall pace, and the clusters in use claim {:.1f} of "
+      "the {:.1f} that it can promise. Fork fewer, use a stepped clock, or wait for room with "
+      "`wait`",
+      applicants.count, applicants.claimed_cores.value_or(0), host.claimed_cores(),
+      host.capacity_cores());
+}
+
+std::string LackOfDisk(const peer::Headroom& host, const AdmissionRequest& applicants) {
+  const auto size = [](double bytes) { return FormatSize(static_cast<uint64_t>(bytes)); };
+  peer::Headroom with_them = host;
+  Claim(with_them, applicants, applicants.count);
+  const double claimed_bytes = ClaimedDiskBytes(host);
+  return fmt::format(
+      "{} are expected to write {} to its disk, which has {} free, and the clusters in use have {} "
+      "still to write. Its store holds {}. Prune clusters, free some of the disk, fork fewer, or "
+      "wait for room with `wait`",
+      applicants.count,
+      size(std::max(ClaimedDiskBytes(with_them) - claimed_bytes,
+                    applicants.count * DiskBytesOf(applicants.each))),
+      size(host.free_disk_bytes()), size(claimed_bytes), size(host.held_disk_bytes()));
+}
+
+}  // namespace
+
+// A planner of an earlier release says which clusters are new only if they are live.
+AdmissionRequest ApplicantsOf(const peer::ReserveRequest& request, uint32_t count,
+                              double claimed_cores) {
+  AdmissionRequest applicants{.count = count,
+                              .each = request.each(),
+                              .need_disk = request.need_disk() || request.has_live_cores()};
+  if (request.has_live_cores() && !BugPlanted("admission.ignore_cpu")) {
+    applicants.claimed_cores = claimed_cores;
+  }
+  if (request.has_least_cores() && !BugPlanted("admission.ignore_rollouts")) {
+    applicants.claimed_cores =
+        std::max(applicants.claimed_cores.value_or(0), request.least_cores());
+    applicants.stepped = !request.has_live_cores();
+  }
+  return applicants;
+}
+
+// Those that cannot be refused for lack of disk still look elsewhere first.
+uint32_t CountWithinCeiling(const peer::Headroom& host, const peer::Load& load,
+                            const AdmissionRequest& applicants, double ceiling) {
+  const AdmissionRequest unrefusable{
+      .count = applicants.count, .each = applicants.each, .need_disk = !applicants.need_disk};
+  return std::min(CountByDisk(host, unrefusable), GroupReservation(load, applicants.each, ceiling));
+}
+
+uint32_t CountAdmitted(const peer::Headroom& host, const AdmissionRequest& applicants) {
+  return std::min(CountByCpu(host, applicants), CountByDisk(host, applicants));
+}
+
+Verdict Admit(const peer::Headroom& host, const AdmissionRequest& applicants) {
+  AdmissionRequest unlimited = applicants;
+  unlimited.count = UINT32_MAX;
+  Verdict verdict{.count = CountAdmitted(host, applicants),
+                  .count_if_empty = CountAdmitted(Emptied(host), unlimited)};
+  if (verdict.count == applicants.count) return verdict;
+
+  verdict.overloaded = CountByDisk(WithoutClaims(host), applicants) > verdict.count;
+  if (CountByDisk(host, applicants) == verdict.count) {
+    verdict.refusal = LackOfDisk(host, applicants);
+    verdict.retry_after_seconds = kDiskRetrySeconds;
+  } else {
+    verdict.refusal = LackOfCores(host, applicants);
+    verdict.retry_after_seconds =
+        BalanceOf(host).SecondsUntilRoom(applicants.count * applicants.claimed_cores.value_or(0));
+  }
+  return verdict;
+}
+
+void Claim(peer::Headroom& host, const AdmissionRequest& applicants, double count) {
+  host.set_claimed_cores(host.claimed_cores() + count * applicants.claimed_cores.value_or(0));
+  host.set_claimed_memory_bytes(host.claimed_memory_bytes() + count * applicants.each.bytes());
+  host.set_claimed_disk_bytes(host.claimed_disk_bytes() + count * applicants.each.disk_bytes());
+}
+
+// What earlier forks wrote includes their spills, so the two are not added.
+double ClaimedDiskBytes(const peer::Headroom& host) {
+  const double spilled_bytes = host.claimed_memory_bytes() - host.free_memory_bytes();
+  return std::max(host.claimed_disk_bytes(), spilled_bytes * host.stored_ratio());
+}
+
+}  // namespace coppice

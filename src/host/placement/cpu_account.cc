@@ -1,0 +1,88 @@
+#include "host/placement/cpu_account.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace coppice {
+namespace {
+
+// Long enough that one command's burst is not taken for a cluster's usual cost.
+constexpr double kMemorySeconds = 20;
+constexpr double kUsedMemorySeconds = 10;
+// A root starts at a cost of zero, which its first measurements must soon outweigh.
+constexpr double kRootWeightSeconds = 1;
+// See journal/catching-up.md.
+constexpr double kSpareCoresPerRoot = 0.25;
+// A host is busy if its clusters in use have lately had this part of what it may promise.
+constexpr double kBusyPart = 0.7;
+constexpr double kSoonestRetrySeconds = 1;
+constexpr double kLatestRetrySeconds = 60;
+
+double WeightOf(double inherited_cores) {
+  return inherited_cores > 0 ? kMemorySeconds : kRootWeightSeconds;
+}
+
+}  // namespace
+
+void DecayingRatio::Add(double numerator, double denominator) {
+  const double kept = std::exp(-std::max(numerator, denominator) / memory_);
+  numerator_ = kept * numerator_ + numerator;
+  denominator_ = kept * denominator_ + denominator;
+}
+
+CpuAccount::CpuAccount(double background_cores, double command_cores)
+    : total_(kMemorySeconds, background_cores + command_cores, WeightOf(background_cores)),
+      background_(kMemorySeconds, background_cores, WeightOf(background_cores)),
+      used_(kUsedMemorySeconds, 0, kUsedMemorySeconds) {}
+
+void CpuAccount::ExpectStepped(double cores) {
+  wanted_.emplace(kUsedMemorySeconds, cores, kUsedMemorySeconds);
+}
+
+void CpuAccount::Add(const Interval& interval) {
+  lagging_ = interval.lagging;
+  used_.Add(interval.cpu_seconds + interval.spun_seconds, interval.wall_seconds);
+  if (wanted_) wanted_->Add(interval.cpu_seconds, interval.unqueued_seconds());
+  // A cluster whose clock stands still may be cut or read, which says nothing of its cost to run.
+  if (interval.guest_seconds <= 0) return;
+  total_.Add(interval.cpu_seconds, interval.guest_seconds);
+  recent_.Add(interval.cpu_seconds, interval.guest_seconds);
+  if (!interval.ran_a_command) background_.Add(interval.cpu_seconds, interval.guest_seconds);
+}
+
+double CpuClaims::Add(double cores, const CpuAccount& account) {
+  const double claim = std::min(cores, kLargestClaimCores);
+  usual_cores_ += claim;
+  if (account.lagging()) catching_up_cores_ += std::max(1 - claim, 0.0);
+  used_cores_ += account.used_cores();
+  return claim;
+}
+
+double CpuClaims::Total(double capacity_cores) const {
+  return usual_cores_ + (used_cores_ >= kBusyPart * capacity_cores ? catching_up_cores_ : 0);
+}
+
+double CoresToPromise(double cores) { return cores - kSpareCoresPerRoot * std::sqrt(cores); }
+
+double CoresToFind(double expected_cores, uint32_t count, uint32_t hosts,
+                   double least_capacity_cores) {
+  const double most_on_a_host = std::ceil(static_cast<double>(count) / std::max(hosts, 1U));
+  return std::min(expected_cores, least_capacity_cores / 2 / most_on_a_host);
+}
+
+uint32_t CpuBalance::Admits(uint32_t wanted, double cores_each) const {
+  const double spare_cores = capacity_cores - claimed_cores;
+  if (spare_cores <= 0) return 0;
+  if (wanted * cores_each <= spare_cores) return wanted;
+  return static_cast<uint32_t>(spare_cores / cores_each);
+}
+
+// A cluster is on average halfway through its use, so all claims end within twice their mean age.
+double CpuBalance::SecondsUntilRoom(double cores) const {
+  const double lacking_cores = claimed_cores + cores - capacity_cores;
+  if (lacking_cores >= claimed_cores) return kLatestRetrySeconds;
+  return std::clamp(2 * mean_age_seconds * lacking_cores / claimed_cores, kSoonestRetrySeconds,
+                    kLatestRetrySeconds);
+}
+
+}  // namespace coppice

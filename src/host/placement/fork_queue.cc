@@ -1,0 +1,217 @@
+#include "host/placement/fork_queue.h"
+
+#include <algorithm>
+
+#include "base/fault_point.h"
+#include "host/placement/capacity_search.h"
+#include "host/rpc/errors.h"
+
+namespace coppice {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr WallClock::duration kBetweenAttempts = 100ms;
+// A fork of the past replays before it asks for room, so its attempts are spaced by their cost.
+constexpr int kPausePerAttempt = 4;
+
+constexpr WallClock::duration kShareEvery = 1s;
+constexpr WallClock::duration kShortestRest = 5ms;
+constexpr WallClock::duration kLongestExchange = 1s;
+// A host that has not been heard from for so long holds nobody back.
+constexpr WallClock::duration kListLasts = 5s;
+constexpr size_t kMostShared = 64;
+
+}  // namespace
+
+ForkQueue::Place::Place(ForkQueue& queue, Fork fork)
+    : queue_(queue), fork_(std::move(fork)), ticket_(fork_.since, ++queue.issued_) {
+  // Less than this is only the time that the request took to get here.
+  if (attempted_ - fork_.since >= kBetweenAttempts) waited_ = attempted_ - fork_.since;
+}
+
+ForkQueue::Place::~Place() {
+  if (queue_.waiting_.erase(ticket_) > 0) queue_.changed_.Notify();
+}
+
+bool ForkQueue::Place::AwaitNextAttempt(const absl::Status& outcome, Call& call) {
+  const WallClock::time_point now = WallClock::now();
+  const std::optional<Retry> retry = RetryOf(outcome);
+  // Its client would send it again, but meanwhile later forks would take the room that it needs.
+  // One that names a host which has lost its lease may never be served, and holds nobody back.
+  const bool has_its_hosts = queue_.journal_.Read([&](const tree::Tree& tree) {
+    return std::ranges::all_of(fork_.hosts, [&](const auto& host) { return tree.IsAlive(host); });
+  });
+  const bool keeps_place =
+      WasForSilence(outcome) && has_its_hosts && queue_.waiting_.contains(ticket_);
+  if (!(retry ? retry->could_fit : keeps_place) || is_last_attempt()) return false;
+
+  // The parent may have left during the first attempt, when the fork was not here to be told.
+  const bool is_new = queue_.waiting_.emplace(ticket_, this).second;
+  if (is_new) queue_.changed_.Notify();
+  if (retry && queue_.waiting_.begin()->second == this) {
+    queue_.refusal_ = {retry->after, ToError(outcome).reason() == v1::Error::OVERLOADED};
+  }
+  const auto may_ask = [&] { return !queue_.IsHeldBack(ticket_, fork_.hosts); };
+  if (is_new || may_ask()) {
+    // The time in which it waited for a silent host cost nothing.
+    const auto cost = keeps_place ? WallClock::duration() : now - attempted_;
+    const auto pause = std::max(kBetweenAttempts, kPausePerAttempt * cost);
+    call.Await(
+        queue_.changed_, [&] { return parent_has_left_; }, std::min(pause, fork_.until - now));
+  } else {
+    call.Await(
+        queue_.changed_, [&] { return parent_has_left_ || may_ask(); }, fork_.until - now);
+  }
+  parent_has_left_ = false;
+  attempted_ = WallClock::now();
+  waited_ = attempted_ - fork_.since;
+  return !call.abandoned();
+}
+
+bool ForkQueue::AnyAhead(Ticket ticket, absl::FunctionRef<bool(const Fork&)> holds) const {
+  for (const auto& [earlier, place] : waiting_) {
+    if (earlier >= ticket) break;
+    if (holds(place->fork_)) return true;
+  }
+  return std::ranges::any_of(others_, [&](const auto& other) {
+    return std::ranges::any_of(other.second.forks, [&](const Fork& fork) {
+      return fork.since < ticket.first && holds(fork);
+    });
+  });
+}
+
+bool ForkQueue::IsHeldBack(Ticket ticket, std::span<const std::string> hosts) const {
+  return AnyAhead(ticket, [&](const Fork& earlier) {
+    const std::vector<std::string>& wanted = earlier.hosts;
+    return wanted.empty() || std::ranges::find_first_of(wanted, hosts) != wanted.end();
+  });
+}
+
+const ForkQueue::Refusal& ForkQueue::RefusalOfFirst() const {
+  const Refusal* refusal = &refusal_;
+  auto since = waiting_.empty() ? WallClock::time_point::max() : waiting_.begin()->first.first;
+  for (const auto& [host, other] : others_) {
+    if (other.forks.empty() || other.forks[0].since >= since) continue;
+    since = other.forks[0].since;
+    refusal = &other.refusal;
+  }
+  return *refusal;
+}
+
+absl::StatusOr<std::set<std::string>> ForkQueue::HostsWantedAhead(
+    Ticket ticket, std::span<const std::string> hosts) const {
+  std::set<std::string> wanted;
+  if (BugPlanted("admission.jump_the_queue")) return wanted;
+  if (IsHeldBack(ticket, hosts)) return RefuseBehindOthers(ticket);
+  if (!hosts.empty()) return wanted;
+  AnyAhead(ticket, [&](const Fork& earlier) {
+    wanted.insert(earlier.hosts.begin(), earlier.hosts.end());
+    return false;
+  });
+  return wanted;
+}
+
+void ForkQueue::NoteDeparture(const std::string& parent) {
+  for (const auto& [ticket, place] : waiting_) {
+    if (place->fork_.parent != parent) continue;
+    place->parent_has_left_ = true;
+    changed_.Notify();
+  }
+}
+
+absl::Status ForkQueue::RefuseBehindOthers(Ticket ticket) const {
+  size_t ahead = 0;
+  AnyAhead(ticket, [&](const Fork&) {
+    ++ahead;
+    return false;
+  });
+  ahead = std::max<size_t>(ahead, 1);  // They may have gone while this fork looked elsewhere.
+  return WithRetry(Refuse(v1::Error::OVERLOADED,
+                          "the fleet is full, and {} earlier fork{} waiting for room. Try again "
+                          "later, or let this one wait its turn for longer, with `wait`",
+                          ahead, ahead == 1 ? " is" : "s are"),
+                   {.after = RefusalOfFirst().retry_after, .could_fit = true});
+}
+
+size_t ForkQueue::CountOtherQueues() const {
+  return std::ranges::count_if(others_, [](const auto& it) { return !it.second.forks.empty(); });
+}
+
+void ForkQueue::ShareWhenDue() {
+  Sleep(kShortestRest);
+  const bool has_changed = changed_.AwaitFor(kShareEvery, [&] { return Front() != shared_; });
+  const auto has_lapsed = [](const auto& other) {
+    return WallClock::now() > other.second.heard_at + kListLasts;
+  };
+  if (std::erase_if(others_, has_lapsed) > 0) changed_.Notify();
+  if (!has_changed && waiting_.empty()) return;
+  shared_ = Front();
+  for (const std::string& host : peers_.Others())
+    Spawn([this, host] { ExchangeWith(host).IgnoreError(); });
+}
+
+peer::WaitingForks ForkQueue::Exchange(const peer::WaitingForks& theirs) {
+  Note(theirs);
+  return Describe();
+}
+
+absl::Status ForkQueue::Refresh() {
+  std::vector<std::string> hosts;
+  for (const auto& [host, other] : others_) {
+    if (!other.forks.empty()) hosts.push_back(host);
+  }
+  absl::Status status;
+  InParallel(hosts.size(), [&](size_t i) { status.Update(ExchangeWith(hosts[i])); });
+  return status;
+}
+
+std::vector<ForkQueue::Ticket> ForkQueue::Front() const {
+  std::vector<Ticket> front;
+  for (const auto& [ticket, place] : waiting_) {
+    front.push_back(ticket);
+    if (place->fork_.hosts.empty() || front.size() == kMostShared) break;
+  }
+  return front;
+}
+
+peer::WaitingForks ForkQueue::Describe() {
+  peer::WaitingForks list;
+  list.set_host(journal_.host().name());
+  list.set_epoch(journal_.host().epoch());
+  list.set_number(++lists_);
+  list.set_is_overloaded(refusal_.is_overloaded);
+  list.set_retry_after_us(refusal_.retry_after / 1us);
+  const WallClock::time_point now = WallClock::now();
+  for (const Ticket& ticket : Front()) {
+    const Fork& fork = waiting_.at(ticket)->fork_;
+    peer::WaitingForks::Fork& told = *list.add_forks();
+    told.set_waited_us((now - fork.since) / 1us);
+    told.mutable_hosts()->Assign(fork.hosts.begin(), fork.hosts.end());
+  }
+  return list;
+}
+
+void ForkQueue::Note(const peer::WaitingForks& theirs) {
+  OtherQueue& other = others_[theirs.host()];
+  const std::pair version(theirs.epoch(), theirs.number());
+  if (version <= other.version) return;
+  other = {.version = version,
+           .heard_at = WallClock::now(),
+           .refusal = {std::chrono::microseconds(theirs.retry_after_us()), theirs.is_overloaded()}};
+  for (const peer::WaitingForks::Fork& fork : theirs.forks()) {
+    other.forks.push_back({.hosts = {fork.hosts().begin(), fork.hosts().end()},
+                           .since = other.heard_at - std::chrono::microseconds(fork.waited_us())});
+  }
+  changed_.Notify();
+}
+
+// A host that is down, or of an earlier release, does without.
+absl::Status ForkQueue::ExchangeWith(const std::string& host) {
+  const absl::StatusOr<peer::WaitingForks> theirs =
+      peers_.Call(host, &PeerStub::AsyncShareWaitingForks, Describe(), {.limit = kLongestExchange});
+  if (theirs.ok()) Note(*theirs);
+  return theirs.status();
+}
+
+}  // namespace coppice

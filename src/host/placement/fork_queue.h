@@ -1,0 +1,116 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <span>
+#include <string>
+
+#include "host/rpc/peers.h"
+#include "host/rpc/rpc_server.h"
+
+namespace coppice {
+
+// The forks of this host's clusters that are waiting for room, first come first served. A fork that
+// waits holds nothing but its place, and asks for room only if none before it wants the same hosts.
+//
+// Hosts tell each other how long their forks have waited, so those count too. The time that this
+// takes makes another host's fork seem later than it is, never earlier. So no two wait for each
+// other.
+class ForkQueue {
+ public:
+  // When the fork began to wait, at whichever host, and a number that breaks ties.
+  using Ticket = std::pair<WallClock::time_point, uint64_t>;
+
+  struct Fork {
+    std::string parent;
+    std::vector<std::string> hosts;  // Those that it has named. If none, it wants them all.
+    WallClock::time_point since;
+    WallClock::time_point until;  // When it stops waiting.
+  };
+
+  // One fork's place, from its arrival. It is in the queue only once it has been refused.
+  class Place {
+   public:
+    Place(ForkQueue& queue, Fork fork);
+    ~Place();
+    Place(const Place&) = delete;
+    Place& operator=(const Place&) = delete;
+
+    Ticket ticket() const { return ticket_; }
+    // After an attempt that ended with `outcome`: waits until the next is due. False if there is to
+    // be none, since waiting would not help, the time is up or the client has gone.
+    bool AwaitNextAttempt(const absl::Status& outcome, Call& call);
+    // Whether its time was up when its latest attempt began, so that a refusal is final.
+    bool is_last_attempt() const { return attempted_ >= fork_.until; }
+    // From when it began to wait until the start of its latest attempt.
+    WallClock::duration waited() const { return waited_; }
+
+   private:
+    friend class ForkQueue;
+
+    ForkQueue& queue_;
+    const Fork fork_;
+    const Ticket ticket_;
+    WallClock::time_point attempted_ = WallClock::now();
+    WallClock::duration waited_ = {};
+    bool parent_has_left_ = false;
+  };
+
+  ForkQueue(const tree::Journal& journal, Peers& peers) : journal_(journal), peers_(peers) {}
+
+  // Waits until the other hosts are due to be told of this one's forks, and tells them.
+  void ShareWhenDue();
+  // Takes in another host's forks, and gives this one's.
+  peer::WaitingForks Exchange(const peer::WaitingForks& theirs);
+  // Asks the hosts whose forks were waiting whether they still are. An error if one is silent.
+  absl::Status Refresh();
+
+  // The hosts that a fork must leave to those that wait before it. OVERLOADED if that leaves it
+  // none, or not all of the `hosts` that it has named.
+  absl::StatusOr<std::set<std::string>> HostsWantedAhead(Ticket ticket,
+                                                         std::span<const std::string> hosts) const;
+  absl::Status RefuseBehindOthers(Ticket ticket) const;
+  // The cluster has moved or is pruned, so its forks make their next attempts at once.
+  void NoteDeparture(const std::string& parent);
+
+  // Whether the first in the queue waits for clusters to go out of use, and not for memory.
+  bool first_is_overloaded() const { return RefusalOfFirst().is_overloaded; }
+  size_t size() const { return waiting_.size(); }
+  // How many other hosts are known to have forks waiting.
+  size_t CountOtherQueues() const;
+
+ private:
+  // What the first in a queue was last told.
+  struct Refusal {
+    WallClock::duration retry_after = {};
+    bool is_overloaded = false;
+  };
+  struct OtherQueue {
+    std::pair<uint64_t, uint64_t> version;  // The list's epoch and number.
+    WallClock::time_point heard_at;
+    std::vector<Fork> forks;
+    Refusal refusal;
+  };
+
+  // Calls `holds` for the forks before that place, on any host, until it holds for one.
+  bool AnyAhead(Ticket ticket, absl::FunctionRef<bool(const Fork&)> holds) const;
+  bool IsHeldBack(Ticket ticket, std::span<const std::string> hosts) const;
+  const Refusal& RefusalOfFirst() const;
+  // The first forks, as far as they can hold back another host's that those before them do not.
+  std::vector<Ticket> Front() const;
+  peer::WaitingForks Describe();
+  void Note(const peer::WaitingForks& theirs);
+  absl::Status ExchangeWith(const std::string& host);
+
+  const tree::Journal& journal_;
+  Peers& peers_;
+  uint64_t issued_ = 0;
+  std::map<Ticket, Place*> waiting_;
+  Refusal refusal_;
+  std::map<std::string, OtherQueue> others_;  // By host.
+  uint64_t lists_ = 0;
+  std::vector<Ticket> shared_;  // The front, as it was last told.
+  Condition changed_;
+};
+
+}  // namespace coppice

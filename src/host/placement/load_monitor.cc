@@ -1,0 +1,474 @@
+#include "host/placement/load_monitor.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/fault_point.h"
+#include "engine/reserved_bytes.h"
+#include "host/placement/load_report.h"
+
+namespace coppice {
+namespace {
+
+constexpr double kLivePace = 0.95;
+// A stepped cluster that has lately used less than this is mostly waiting for its client.
+constexpr double kRestingCores = 0.5;
+// One that is quarantined, or cannot be recovered, stays on this host and does not run.
+constexpr double kInUseUnopenedSeconds = 10;
+// What an idle machine that runs Docker needs. A cluster in use is never expected to need less.
+constexpr double kLeastCoresPerMachine = 0.02;
+// The engine begins to spill a little before its budget is full.
+constexpr double kUnspilledPartOfBudget = 7.0 / 8;
+// Until a host has stored much more than this, it takes pages to compress as a Swarm's do.
+constexpr double kUsualStoredRatio = 0.2;
+constexpr double kUsualStoredWeightBytes = 64_MiB;
+// A full disk counts as this large, so that its pressure is finite.
+constexpr double kLeastDiskCapacityBytes = 64_MiB;
+// The collection that is under way when a cluster leaves may miss its pages.
+constexpr uint64_t kCollectionsToFree = 2;
+// A host fetches nearly all that a cluster inherits within this long of its arrival.
+constexpr std::chrono::seconds kFetchesFor{10};
+
+// In machine-seconds of use. It is a few rollouts' worth.
+constexpr double kCommandMemory = 2000;
+// What an operator's commands add to a Swarm, at one a second. It stands for a family's own figure
+// until that is known.
+constexpr double kUsualCommandCoresPerMachine = 0.03;
+// So that one group of unusually hard work does not make every later fork look as hard.
+constexpr double kMostCommandCoresPerMachine = 0.06;
+// What a host has learnt of commands fades, as if this many machines were always in use and ran
+// none. Otherwise a host that refused every group for its expected cost would never learn better.
+constexpr double kIdleMachines = 2;
+
+peer::Demand Larger(peer::Demand a, const peer::Demand& b) {
+  a.set_cores(std::max(a.cores(), b.cores()));
+  a.set_bytes(std::max(a.bytes(), b.bytes()));
+  a.set_disk_bytes(std::max(a.disk_bytes(), b.disk_bytes()));
+  return a;
+}
+
+// It is what the engine reserves for the cluster.
+peer::Demand LeastDemand(const tree::Node& node, bool paused) {
+  if (!paused && BugPlanted("seating.always_new")) {
+    return NominalDemand({node.machines_size(), static_cast<int64_t>(node.memory_bytes())});
+  }
+  peer::Demand least;
+  least.set_bytes(
+      static_cast<double>(ReservedBytes(node.machines_size(), node.memory_bytes(), paused)));
+  return least;
+}
+
+peer::Demand AsDemand(const tree::Expectation& expected, int machines) {
+  peer::Demand demand;
+  demand.set_cores(std::max<double>(expected.cores(), kLeastCoresPerMachine * machines));
+  demand.set_bytes(expected.bytes());
+  demand.set_disk_bytes(expected.disk_bytes());
+  return demand;
+}
+
+// Otherwise one cluster with a fork bomb would drive all the others off its host.
+peer::Demand CappedNeed(const Account& account) {
+  peer::Demand need = account.Need();
+  need.set_cores(std::min(need.cores(), kLargestClaimCores));
+  return need;
+}
+
+uint64_t RootHashOf(const tree::Node& node) {
+  const uint64_t inherited = node.settings().expected().family();
+  return inherited != 0 ? inherited : std::hash<std::string>()(node.id());
+}
+
+Account::State StateOf(const engine::ClusterStatus& status) {
+  if (status.paused() || status.idle()) return Account::State::kStopped;
+  return status.in_use() ? Account::State::kInUse : Account::State::kUnused;
+}
+
+Account::Meters MetersOf(const LoadedCluster& cluster, const engine::ClusterStatus& status) {
+  return {.instant_ns = status.position().instant_ns(),
+          .resident_bytes = status.memory().resident_bytes(),
+          .compressed_bytes = status.memory().compressed_bytes(),
+          .spilled_bytes = status.memory().spilled_bytes(),
+          .lagging = status.lagging() && status.stalled().empty(),
+          .work_ns = status.cpu_ns() - status.spun_ns(),
+          .spun_ns = status.spun_ns(),
+          .queued_ns = status.queued_ns(),
+          .command_windows = status.command_windows(),
+          .stored_pages = status.memory().stored_pages(),
+          .stored_page_bytes = status.memory().stored_bytes(),
+          .stored_input_bytes = cluster.stored_input_bytes(),
+          .peer_sent_bytes = cluster.copied_bytes(),
+          .client_received_bytes = cluster.received_bytes(),
+          .client_sent_bytes = cluster.sent_bytes()};
+}
+
+// A root starts out with its environment's checkpoint, which holds none of its own pages.
+void NoteOwnCheckpoints(const tree::Tree& tree, const tree::Node& node, Account& account) {
+  const auto found = tree.checkpoints().find(node.id());
+  if (found == tree.checkpoints().end()) return;
+  const auto first = found->second.upper_bound(tree::KeyOf(node.origin()));
+  if (first == found->second.end()) return;
+  account.NoteCheckpoints(first->first.first, found->second.rbegin()->first.first);
+}
+
+}  // namespace
+
+peer::Demand DemandOfNew(const tree::Node& like, const tree::Expectation& expected, bool paused) {
+  // A paused group is likely to be resumed where it is, so it is spread as if it ran.
+  peer::Demand demand = AsDemand(expected, like.machines_size());
+  if (paused) {
+    demand.clear_bytes();
+    demand.clear_disk_bytes();
+  }
+  return Larger(demand, LeastDemand(like, paused));
+}
+
+void LoadMonitor::Sums::Add(const Sums& part, int sign) {
+  coppice::Add(demand, part.demand, sign);
+  coppice::Add(growth, part.growth, sign);
+  machines += sign * part.machines;
+}
+
+LoadMonitor::LoadMonitor(const tree::Journal& journal, const ClusterTable& residents,
+                         double overcommit)
+    : journal_(journal),
+      residents_(residents),
+      overcommit_(overcommit),
+      command_cores_(kCommandMemory, 0, kCommandMemory / 20),
+      stored_ratio_(kUsualStoredRatio) {}
+
+void LoadMonitor::OnChange(const std::optional<tree::Node>& before,
+                           const std::optional<tree::Node>& after) {
+  const std::string& self = journal_.host().name();
+  if (after && !after->pruned() && after->owner() == self) {
+    Entry& entry = Open(*after);
+    if (before && before->owner() != self) entry.inherits_from_afar = true;
+    entry.paused = after->settings().paused();
+    entry.least = LeastDemand(*after, entry.paused);
+    if (entry.paused) entry.account.set_state(Account::State::kStopped);
+    Count(entry);
+  } else if (before) {
+    Close(before->id());
+  }
+}
+
+LoadMonitor::Entry& LoadMonitor::Open(const tree::Node& node) {
+  if (const auto found = accounts_.find(node.id()); found != accounts_.end()) return found->second;
+  const tree::Settings& settings = node.settings();
+  const double background = settings.inherited_cores();
+  const double rollout = settings.expected().rollout_cores();
+  CpuAccount cpu(background,
+                 std::max(ExpectedCores(0, node.machines_size()), rollout - background));
+  if (settings.stepped() && settings.expected().has_rollout_cores()) cpu.ExpectStepped(rollout);
+  Entry opened{.account = Account(node.machines_size(), !settings.stepped(), Account::State::kInUse,
+                                  cpu, AsDemand(settings.expected(), node.machines_size())),
+               .least = LeastDemand(node, settings.paused()),
+               .paused = settings.paused()};
+  if (!node.parent_id().empty()) {
+    opened.family = {RootHashOf(node), !settings.stepped()};
+    opened.inherits_from_afar = !accounts_.contains(node.parent_id());
+  }
+  return accounts_.emplace(node.id(), std::move(opened)).first->second;
+}
+
+void LoadMonitor::CarryOver(const tree::ClusterId& id, double cores, double background_cores) {
+  const auto found = accounts_.find(id);
+  if (found == accounts_.end() || !found->second.account.live()) return;
+  found->second.account.set_cpu(CpuAccount(background_cores, cores - background_cores));
+  Count(found->second);
+}
+
+void LoadMonitor::Close(const tree::ClusterId& id) {
+  const auto closed = accounts_.extract(id);
+  if (closed.empty()) return;
+  const auto& [account, family] = std::tie(closed.mapped().account, closed.mapped().family);
+  sums_.Add(closed.mapped().counted, -1);
+  if (family) history_.Note(*family, id, account.Attained(), account.seconds_in_use());
+  garbage_bytes_[disk_.collections] += account.disk_bytes();
+}
+
+void LoadMonitor::Count(Entry& entry) {
+  sums_.Add(entry.counted, -1);
+  entry.counted = {.demand = Larger(entry.account.Demand(), entry.least),
+                   .growth = entry.account.Growth(),
+                   .machines = entry.paused ? 0 : entry.account.machines()};
+  sums_.Add(entry.counted, 1);
+}
+
+void LoadMonitor::Update(Entry& entry, const tree::Node& node, const LoadedCluster& cluster,
+                         const engine::ClusterStatus& status) {
+  Account& account = entry.account;
+  const bool was_in_use = account.in_use();
+  const double disk_bytes_before = account.disk_bytes();
+  account.set_state(StateOf(status));
+  const double wall_seconds = SecondsSince(std::exchange(entry.measured, WallClock::now()));
+  const auto interval = account.Update(MetersOf(cluster, status), wall_seconds);
+  // One that has only just begun would displace those that say more.
+  const bool has_run = was_in_use && !(account.in_use() && account.is_new());
+  if (entry.family && (has_run || account.disk_bytes() > disk_bytes_before)) {
+    history_.Note(*entry.family, node.id(), account.Attained(), account.seconds_in_use());
+  }
+  if (!interval) return;
+
+  const double inherited = node.settings().inherited_cores();
+  if (account.live() && account.in_use() && inherited > 0) {
+    // An advance covers guest time in which its client gives no commands.
+    const double seconds = std::min(interval->guest_seconds, interval->wall_seconds);
+    command_cores_.Add(interval->cpu_seconds - inherited * interval->guest_seconds,
+                       seconds * node.machines_size());
+  }
+}
+
+absl::Status LoadMonitor::Measure(EngineLink& engine, uint64_t inherited_bytes) {
+  engine::Request request;
+  request.mutable_read_status()->set_all_clusters(true);
+  if (!BugPlanted("host.no_disk_shares")) {
+    request.mutable_read_status()->set_disk_room_bytes(std::max<uint64_t>(disk_.free_bytes, 1));
+  }
+  ASSIGN_OR_RETURN(engine::Reply reply, engine.Call(std::move(request)));
+
+  std::unordered_map<uint64_t, const engine::ClusterStatus*> by_id;
+  for (const engine::ClusterStatus& status : reply.status().clusters()) {
+    by_id[status.cluster()] = &status;
+  }
+
+  command_cores_.Add(0, kIdleMachines * SecondsSince(std::exchange(measured_, WallClock::now())));
+  troubled_.clear();
+  double page_bytes = kUsualStoredWeightBytes;
+  double stored_bytes = kUsualStoredRatio * page_bytes;
+  for (const LoadedClusterPtr& cluster : residents_.AllOpen()) {
+    if (!by_id.contains(cluster->engine_id())) continue;
+    const engine::ClusterStatus& status = *by_id[cluster->engine_id()];
+    cluster->NoteIdleness(status).IgnoreError();  // It fails only if the cluster has left.
+    journal_.Read([&](const tree::Tree& tree) {
+      const tree::Node* node = tree.Find(cluster->id());
+      if (node == nullptr || node->pruned() || node->owner() != journal_.host().name()) return;
+      const bool behind = !status.paused() && status.pace() > 0 && status.pace() < kLivePace;
+      if (behind || !status.stalled().empty()) troubled_[cluster->id()] = status;
+      Entry& entry = Open(*node);
+      Update(entry, *node, *cluster, status);
+      NoteOwnCheckpoints(tree, *node, entry.account);
+    });
+    page_bytes += static_cast<double>(status.memory().stored_pages() * kPageBytes);
+    stored_bytes += static_cast<double>(status.memory().stored_bytes());
+  }
+  stored_ratio_ = stored_bytes / page_bytes;
+  ShareFetched(inherited_bytes - std::exchange(inherited_bytes_, inherited_bytes));
+
+  sums_ = {};  // Of rounding errors.
+  for (auto& [id, entry] : accounts_) {
+    if (residents_.Find(id) == nullptr && SecondsSince(entry.opened) > kInUseUnopenedSeconds) {
+      entry.account.set_state(Account::State::kStopped);
+    }
+    entry.counted = {};
+    Count(entry);
+  }
+  reply.mutable_status()->clear_clusters();
+  engine_ = reply.status();
+  return absl::OkStatus();
+}
+
+// A page crosses the network once for all the siblings on a host, so they share its cost.
+void LoadMonitor::ShareFetched(uint64_t bytes) {
+  if (bytes == 0) return;
+  std::vector<Entry*> sharers;
+  for (auto& [id, entry] : accounts_) {
+    if (entry.inherits_from_afar) sharers.push_back(&entry);
+  }
+  if (sharers.empty()) return;
+  const WallClock::time_point latest = std::ranges::max(sharers, {}, &Entry::opened)->opened;
+  std::erase_if(sharers, [&](const Entry* entry) { return entry->opened < latest - kFetchesFor; });
+  for (Entry* entry : sharers) entry->account.AddFetched(bytes / sharers.size());
+}
+
+void LoadMonitor::NoteDisk(const Disk& disk) {
+  disk_ = disk;
+  std::erase_if(garbage_bytes_, [&](const auto& garbage) {
+    return garbage.first + kCollectionsToFree <= disk.collections;
+  });
+}
+
+void LoadMonitor::AddPromised(const AdmissionRequest& applicants, uint32_t machines_each,
+                              int64_t count) {
+  Add(promised_.demand, applicants.each, static_cast<double>(count));
+  promised_.claimed_cores += applicants.claimed_cores.value_or(0) * static_cast<double>(count);
+  promised_.machines += machines_each * count;
+  promised_.clusters += count;
+  if (promised_.clusters == 0) promised_ = {};  // Of rounding errors.
+}
+
+peer::Headroom LoadMonitor::HeadroomWithoutPromises() const {
+  peer::Headroom room;
+  const CpuBalance cpu = balance();
+  room.set_capacity_cores(cpu.capacity_cores);
+  room.set_claimed_cores(cpu.claimed_cores - promised_.claimed_cores);
+  room.set_mean_age_seconds(cpu.mean_age_seconds);
+  room.set_command_cores(ExpectedCores(0, 1));
+
+  const double unspilled_bytes =
+      kUnspilledPartOfBudget * static_cast<double>(journal_.host().budget_bytes());
+  room.set_held_memory_bytes(std::min<double>(engine_.used_bytes(), unspilled_bytes));
+  room.set_free_memory_bytes(unspilled_bytes - room.held_memory_bytes());
+  room.set_claimed_memory_bytes(sums_.growth.bytes());
+  room.set_reservable_bytes(engine_.reservable_bytes());
+
+  double garbage_bytes = 0;
+  for (const auto& [collections, bytes] : garbage_bytes_) garbage_bytes += bytes;
+  garbage_bytes = std::min<double>(garbage_bytes, disk_.held_bytes);
+  room.set_free_disk_bytes(static_cast<double>(disk_.free_bytes) + garbage_bytes);
+  room.set_held_disk_bytes(static_cast<double>(disk_.held_bytes) - garbage_bytes);
+  room.set_claimed_disk_bytes(sums_.growth.disk_bytes());
+  room.set_stored_ratio(stored_ratio_);
+  room.set_machines(sums_.machines);
+  return room;
+}
+
+peer::Headroom LoadMonitor::headroom() const {
+  peer::Headroom room = HeadroomWithoutPromises();
+  Claim(room, {.each = promised_.demand, .claimed_cores = promised_.claimed_cores}, 1);
+  return room;
+}
+
+peer::Load LoadMonitor::load() const {
+  peer::Load load;
+  *load.mutable_capacity() = CapacityOf(journal_.host());
+  *load.mutable_demand() = sums_.demand;
+  Add(*load.mutable_demand(), promised_.demand);
+  const peer::Headroom room = headroom();
+  load.mutable_capacity()->set_disk_bytes(
+      std::max(room.free_disk_bytes(), kLeastDiskCapacityBytes));
+  load.mutable_demand()->set_disk_bytes(ClaimedDiskBytes(room));
+  return load;
+}
+
+peer::LoadReport LoadMonitor::report() const {
+  peer::LoadReport report;
+  *report.mutable_load() = load();
+  *report.mutable_need() = NeedOfAll();
+  report.set_machines(sums_.machines + promised_.machines);
+  *report.mutable_headroom() = HeadroomWithoutPromises();
+  return report;
+}
+
+std::vector<ClusterNeed> LoadMonitor::Needs() const {
+  std::vector<ClusterNeed> needs;
+  for (const auto& [id, entry] : accounts_) {
+    const Account& account = entry.account;
+    if (!account.in_use()) continue;
+    const auto trouble = troubled_.find(id);
+    const bool stalled = trouble != troubled_.end() && !trouble->second.stalled().empty();
+    // One that would lag on any host, or that computes flat out, takes its trouble along.
+    const bool is_insatiable = account.live() ? account.Need().cores() > kLargestClaimCores
+                                              : !stalled && account.Need().cores() > kRestingCores;
+    needs.push_back({.id = id,
+                     .need = CappedNeed(account),
+                     .move_bytes = CutDiskBytes(id),
+                     .suffers = account.cpu().lagging() || stalled,
+                     .may_move = !is_insatiable && residents_.Find(id) != nullptr,
+                     .seconds_here = SecondsSince(entry.opened)});
+  }
+  return needs;
+}
+
+peer::Load LoadMonitor::NeedOfAll() const {
+  peer::Load need = load();
+  need.mutable_demand()->set_cores(promised_.demand.cores());
+  need.mutable_demand()->set_bytes(promised_.demand.bytes());
+  need.mutable_capacity()->set_bytes(kUnspilledPartOfBudget * need.capacity().bytes());
+  for (const auto& [id, entry] : accounts_) {
+    peer::Demand each = CappedNeed(entry.account);
+    each.clear_disk_bytes();  // The load has that already.
+    Add(*need.mutable_demand(), each);
+  }
+  return need;
+}
+
+double LoadMonitor::CoresOf(const tree::ClusterId& id) const {
+  const auto found = accounts_.find(id);
+  if (found == accounts_.end()) return 0;
+  return std::max(found->second.account.cores(), found->second.account.Need().cores());
+}
+
+tree::Expectation LoadMonitor::ExpectedOfChild(const tree::Node& parent,
+                                               const tree::Settings& child) const {
+  tree::Expectation expected;
+  const auto found = accounts_.find(parent.id());
+  if (!parent.id().empty()) expected.set_family(RootHashOf(parent));
+  if (found == accounts_.end()) return expected;
+  const peer::Demand demand = found->second.account.ExpectedOfChild(
+      history_.Typical({expected.family(), !child.stepped()}));
+  const double claim = ExpectedCores(child.inherited_cores(), parent.machines_size());
+  expected.set_cores(static_cast<float>(std::max(demand.cores(), child.stepped() ? 0 : claim)));
+  expected.set_bytes(static_cast<float>(demand.bytes()));
+  expected.set_disk_bytes(static_cast<float>(demand.disk_bytes()));
+  return expected;
+}
+
+// Stepped forks are often made only to rest, and a guess that is too low merely slows them.
+void LoadMonitor::ExpectRollouts(const tree::Node& parent, uint32_t count,
+                                 tree::Settings& child) const {
+  const bool live = !child.stepped();
+  if (child.paused() || (!live && count == 1)) return;
+  const std::optional<peer::Demand> earlier = history_.Typical({RootHashOf(parent), live});
+  const double commands = live ? kUsualCommandCoresPerMachine * parent.machines_size() : 0;
+  const double typical = earlier ? earlier->cores() : child.inherited_cores() + commands;
+  const auto cores = static_cast<float>(std::min(typical, kLargestClaimCores));
+  tree::Expectation& expected = *child.mutable_expected();
+  expected.set_rollout_cores(cores);
+  expected.set_cores(std::max(expected.cores(), cores));
+}
+
+peer::Demand LoadMonitor::DemandOfCopy(const tree::Node& node) const {
+  peer::Demand demand = DemandOfNew(node, node.settings().expected(), node.settings().paused());
+  const auto found = accounts_.find(node.id());
+  if (found == accounts_.end()) return demand;
+  return Larger(demand, Larger(found->second.account.Demand(), found->second.account.Need()));
+}
+
+double LoadMonitor::CutDiskBytes(const tree::ClusterId& id) const {
+  const auto found = accounts_.find(id);
+  if (found == accounts_.end()) return 0;
+  const peer::Demand attained = found->second.account.Attained();
+  return std::max(attained.disk_bytes(), attained.bytes() * stored_ratio_);
+}
+
+CpuBalance LoadMonitor::balance() const {
+  CpuBalance balance{.capacity_cores = overcommit_ * CoresToPromise(journal_.host().cores()),
+                     .claimed_cores = promised_.claimed_cores};
+  const WallClock::time_point now = WallClock::now();
+  CpuClaims claims;
+  double cores = balance.claimed_cores;
+  double core_seconds = 0;
+  for (const auto& [id, entry] : accounts_) {
+    if (!entry.account.in_use()) continue;
+    const double claim = claims.Add(entry.account.cores(), entry.account.cpu());
+    cores += claim;
+    core_seconds += claim * std::chrono::duration<double>(now - entry.opened).count();
+  }
+  balance.claimed_cores += claims.Total(CoresToPromise(journal_.host().cores()));
+  if (cores > 0) balance.mean_age_seconds = core_seconds / cores;
+  return balance;
+}
+
+double LoadMonitor::BackgroundCores(const tree::ClusterId& id) const {
+  const auto found = accounts_.find(id);
+  return found != accounts_.end() ? found->second.account.cpu().background_cores() : 0;
+}
+
+v1::Account LoadMonitor::Describe(const tree::ClusterId& id) const {
+  const auto found = accounts_.find(id);
+  return found != accounts_.end() ? found->second.account.Describe() : v1::Account();
+}
+
+std::vector<std::pair<tree::ClusterId, v1::Account>> LoadMonitor::DescribeAll() const {
+  std::vector<std::pair<tree::ClusterId, v1::Account>> all;
+  all.reserve(accounts_.size());
+  for (const auto& [id, entry] : accounts_) all.emplace_back(id, entry.account.Describe());
+  return all;
+}
+
+double LoadMonitor::ExpectedCores(double background_cores, uint32_t machines) const {
+  const double commands = std::clamp(command_cores_.value(), 0.0, kMostCommandCoresPerMachine);
+  return std::min(background_cores + commands * machines, kLargestClaimCores);
+}
+
+}  // namespace coppice

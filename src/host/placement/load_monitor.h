@@ -1,0 +1,138 @@
+#pragma once
+
+#include <absl/cleanup/cleanup.h>
+
+#include <map>
+#include <unordered_map>
+
+#include "host/placement/account.h"
+#include "host/placement/admission.h"
+#include "host/placement/fork_history.h"
+#include "host/placement/placement.h"
+#include "host/placement/shedding.h"
+#include "host/recovery/cluster_table.h"
+
+namespace coppice {
+
+// Keeps the Account of each of this host's clusters, and counts what is promised to those on their
+// way. Admission reads the sum as headroom(), and placement as load().
+class LoadMonitor {
+ public:
+  // `overcommit` multiplies the cores that admission may promise.
+  LoadMonitor(const tree::Journal& journal, const ClusterTable& residents, double overcommit);
+
+  // `inherited_bytes` is as in Traffic.
+  absl::Status Measure(EngineLink& engine, uint64_t inherited_bytes);
+  struct Disk {
+    uint64_t free_bytes = 0;  // That the store may still write.
+    uint64_t held_bytes = 0;
+    uint64_t collections = 0;  // Of garbage, so far.
+  };
+  void NoteDisk(const Disk& disk);
+  // Opens the account of a cluster that has come to this host, or closes that of one that has gone.
+  void OnChange(const std::optional<tree::Node>& before, const std::optional<tree::Node>& after);
+
+  // Starts the account of a cluster that has moved here at what its last host measured.
+  void CarryOver(const tree::ClusterId& id, double cores, double background_cores);
+
+  peer::Load load() const;
+  peer::Headroom headroom() const;
+  peer::Headroom HeadroomWithoutPromises() const;
+  peer::LoadReport report() const;
+
+  // For rebalancing: the clusters in use, without their kin; and their sum, with what is promised.
+  std::vector<ClusterNeed> Needs() const;
+  peer::Load NeedOfAll() const;
+  // What a live cluster needs for wall pace: its account's figure, or more if it has lately risen.
+  double CoresOf(const tree::ClusterId& id) const;
+
+  // What a fork of `parent` is expected to come to. A root's parent has no id.
+  tree::Expectation ExpectedOfChild(const tree::Node& parent, const tree::Settings& child) const;
+  // For a fork that has chosen to wait for room: adds what each child will claim, by its family's
+  // earlier forks. A paused fork or a single stepped copy claims nothing.
+  void ExpectRollouts(const tree::Node& parent, uint32_t count, tree::Settings& child) const;
+  // What the cluster would take on another host.
+  peer::Demand DemandOfCopy(const tree::Node& node) const;
+  // About what another host's disk must take to open a cut of the cluster.
+  double CutDiskBytes(const tree::ClusterId& id) const;
+
+  CpuBalance balance() const;
+  // Zero if the cluster has no account here.
+  double BackgroundCores(const tree::ClusterId& id) const;
+  // As of the last measurement. It is empty if the cluster has no account here.
+  v1::Account Describe(const tree::ClusterId& id) const;
+  std::vector<std::pair<tree::ClusterId, v1::Account>> DescribeAll() const;
+  // What a new live cluster with this background cost will claim, commands included.
+  double ExpectedCores(double background_cores, uint32_t machines) const;
+
+  // Counts clusters that the tree does not show yet, for as long as the result lasts.
+  [[nodiscard]] auto Promise(const AdmissionRequest& applicants, uint32_t machines_each,
+                             uint32_t count) {
+    AddPromised(applicants, machines_each, count);
+    return absl::Cleanup([this, applicants, machines_each, count] {
+      AddPromised(applicants, machines_each, -int64_t{count});
+    });
+  }
+  uint64_t promised_clusters() const { return promised_.clusters; }
+
+  // The clusters that were last seen stalled, or too slow to be called live.
+  const std::map<tree::ClusterId, engine::ClusterStatus>& troubled() const { return troubled_; }
+
+ private:
+  struct Sums {
+    peer::Demand demand;
+    peer::Demand growth;
+    int64_t machines = 0;  // That are not paused.
+
+    void Add(const Sums& part, int sign);
+  };
+  struct Entry {
+    Account account;
+    std::optional<ForkHistory::Family> family;  // Unless it is a root.
+    peer::Demand least;                         // That placement counts it as.
+    bool paused = false;
+    bool inherits_from_afar = false;  // It came from another host, or its parent is on one.
+    WallClock::time_point opened = WallClock::now();
+    WallClock::time_point measured = opened;
+    Sums counted;  // Its part of `sums_`.
+  };
+  struct Promised {
+    peer::Demand demand;
+    double claimed_cores = 0;
+    int64_t clusters = 0;
+    int64_t machines = 0;
+  };
+
+  Entry& Open(const tree::Node& node);
+  void Close(const tree::ClusterId& id);
+  void Update(Entry& entry, const tree::Node& node, const LoadedCluster& cluster,
+              const engine::ClusterStatus& status);
+  // Brings the entry's part of the sums up to date.
+  void Count(Entry& entry);
+  void ShareFetched(uint64_t bytes);
+  void AddPromised(const AdmissionRequest& applicants, uint32_t machines_each, int64_t count);
+
+  const tree::Journal& journal_;
+  const ClusterTable& residents_;
+  const double overcommit_;
+  std::unordered_map<tree::ClusterId, Entry> accounts_;
+  Sums sums_;
+  ForkHistory history_;
+  // What live forks in use have cost on this host beyond what they inherited, for each machine.
+  DecayingRatio command_cores_;
+  WallClock::time_point measured_ = WallClock::now();
+  std::map<tree::ClusterId, engine::ClusterStatus> troubled_;
+  Promised promised_;
+
+  engine::Status engine_;  // Without its clusters.
+  double stored_ratio_;
+  uint64_t inherited_bytes_ = 0;
+  Disk disk_;
+  // What clusters held on the disk when they left, by Disk::collections at the time.
+  std::map<uint64_t, double> garbage_bytes_;
+};
+
+// What placement counts a new cluster with these machines as.
+peer::Demand DemandOfNew(const tree::Node& like, const tree::Expectation& expected, bool paused);
+
+}  // namespace coppice

@@ -1,0 +1,220 @@
+#include "host/placement/reservations.h"
+
+#include <algorithm>
+
+#include "base/fault_point.h"
+#include "engine/reserved_bytes.h"
+#include "host/placement/load_report.h"
+
+namespace coppice {
+namespace {
+
+constexpr std::chrono::seconds kLapsesAfter{5};
+// For another reservation to be used or given back, before room that it holds is refused.
+constexpr std::chrono::milliseconds kLongestWaitForRival{15};
+constexpr int kMostAttempts = 3;
+
+using Promise = decltype(std::declval<LoadMonitor>().Promise({}, 0, 0));
+
+bool HasOrphans(const tree::Tree& tree) {
+  return std::ranges::any_of(tree.Owners(), [&](const auto& host) { return !tree.IsAlive(host); });
+}
+
+}  // namespace
+
+struct Reservations::Reservation {
+  explicit Reservation(std::shared_ptr<EngineLink> link) : engine(std::move(link)) {}
+  Reservation(const Reservation&) = delete;
+  Reservation& operator=(const Reservation&) = delete;
+  ~Reservation() { engine->DropRoom(room); }
+
+  // Holds memory for as many of `count` clusters as fit, in place of any that it held before.
+  absl::StatusOr<engine::Reserved> SetAside(const peer::ReserveRequest& request, uint32_t count,
+                                            uint64_t owed_bytes) {
+    engine::Request set_aside;
+    engine::Reserve& reserve = *set_aside.mutable_reserve();
+    reserve.set_room(room);
+    reserve.set_count(count);
+    reserve.set_machines(request.machines());
+    reserve.set_memory_bytes(request.memory_bytes());
+    reserve.set_stay_paused(request.paused());
+    reserve.set_owed_bytes(owed_bytes);
+    ASSIGN_OR_RETURN(const engine::Reply answer, engine->Call(std::move(set_aside)));
+    return answer.reserved();
+  }
+
+  const std::shared_ptr<EngineLink> engine;
+  const uint64_t room = engine->NewId();
+  std::vector<tree::ClusterId> clusters;
+  std::optional<Promise> promise;
+  WallClock::time_point lapses = WallClock::now() + kLapsesAfter;
+};
+
+// A prune that was acknowledged elsewhere may have made room.
+absl::StatusOr<peer::ReserveReply> Reservations::Reserve(const peer::ReserveRequest& request) {
+  // This host may have been given some of a lost host's clusters a moment ago.
+  if (journal_.Read(HasOrphans)) RETURN_IF_ERROR(router_.CatchUp());
+  ASSIGN_OR_RETURN(peer::ReserveReply reply, OutlastRivals(request));
+  // Catching up outlasts most rivals too, so the planted bug must skip it.
+  if (reply.refusal().empty() || BugPlanted("admission.ignore_rivals")) return reply;
+  if (reply.count() > 0) Release(request.clusters(0));
+  RETURN_IF_ERROR(router_.CatchUp());
+  return OutlastRivals(request);
+}
+
+// Another fork may hold room here only until it learns that the rest of it fits nowhere. So a
+// refusal stands only if no other reservation was open meanwhile, or none ends soon. A request
+// holds nothing while it waits, so two cannot wait for each other.
+absl::StatusOr<peer::ReserveReply> Reservations::OutlastRivals(
+    const peer::ReserveRequest& request) {
+  const WallClock::time_point deadline = WallClock::now() + kLongestWaitForRival;
+  for (int attempt = 1;; ++attempt) {
+    const uint64_t releases_before = releases_;
+    ASSIGN_OR_RETURN(peer::ReserveReply reply, TryToReserve(request));
+    const bool room_was_released = releases_ != releases_before;
+    const bool has_rivals = awaited_.size() > (reply.count() > 0 ? 1 : 0);
+    const bool could_take_more = reply.count() < reply.count_if_empty();
+    if (reply.refusal().empty() || !could_take_more || !(room_was_released || has_rivals) ||
+        attempt == kMostAttempts || BugPlanted("admission.ignore_rivals")) {
+      return reply;
+    }
+    if (reply.count() > 0) Release(request.clusters(0));
+    if (room_was_released) continue;
+    changed_.AwaitFor(deadline - WallClock::now(), [&] { return awaited_.empty(); });
+  }
+}
+
+absl::StatusOr<peer::ReserveReply> Reservations::TryToReserve(const peer::ReserveRequest& request) {
+  RETURN_IF_ERROR(journal_.Health());
+  peer::ReserveReply reply;
+  const std::string& self = journal_.host().name();
+  if (journal_.Read([&](const tree::Tree& tree) { return tree.IsDrained(self); })) {
+    reply.set_refusal("it is drained");
+    reply.set_count_if_empty(0);
+    return reply;
+  }
+  const peer::Headroom headroom = gauge_.headroom();
+  AdmissionRequest applicants =
+      ApplicantsOf(request, request.clusters_size(),
+                   gauge_.ExpectedCores(request.live_cores(), request.machines()));
+  if (request.has_ceiling()) {
+    applicants.count = CountWithinCeiling(headroom, gauge_.load(), applicants, request.ceiling());
+  }
+  if (request.has_need_ceiling()) {
+    applicants.count =
+        CountWithinCeiling(headroom, gauge_.NeedOfAll(), applicants, request.need_ceiling());
+  }
+  const Verdict verdict = Admit(headroom, applicants);
+
+  auto reservation = std::make_shared<Reservation>(engine_);
+  reservation->promise.emplace(gauge_.Promise(applicants, request.machines(), verdict.count));
+  // Memory is asked about all of them, so that a fork that would not fit is told that.
+  ASSIGN_OR_RETURN(const engine::Reserved memory,
+                   reservation->SetAside(request, applicants.count, OwedBytes()));
+  reply.set_count(memory.count());
+  reply.set_refusal(memory.refusal());
+  reply.set_count_if_empty(std::min<uint64_t>(memory.count_if_empty(), verdict.count_if_empty));
+  reply.set_retry_after_seconds(verdict.retry_after_seconds);
+  if (verdict.count < memory.count()) {
+    ASSIGN_OR_RETURN(const engine::Reserved fewer,
+                     reservation->SetAside(request, verdict.count, OwedBytes()));
+    reply.set_count(fewer.count());
+    if (memory.refusal().empty()) {
+      reply.set_refusal(verdict.refusal);
+      reply.set_overloaded(verdict.overloaded);
+    }
+  }
+  reservation->promise.emplace(gauge_.Promise(applicants, request.machines(), reply.count()));
+  *reply.mutable_report() = Report();
+  *reply.mutable_load() = reply.report().load();
+  if (reply.count() == 0) return reply;
+
+  reservation->clusters.assign(request.clusters().begin(),
+                               request.clusters().begin() + reply.count());
+  Release(request.clusters(0));  // An earlier attempt to move the same cluster may have left one.
+  awaited_[request.clusters(0)] = reservation;
+  covered_.insert(reservation->clusters.begin(), reservation->clusters.end());
+  Spawn([this, reservation] {
+    AwaitArrival(*reservation);
+    for (const tree::ClusterId& id : reservation->clusters) covered_.erase(covered_.find(id));
+  });
+  FaultPoint("fleet.room_reserved");
+  return reply;
+}
+
+uint64_t Reservations::OwedBytes() const {
+  return journal_.Read([&](const tree::Tree& tree) {
+    uint64_t bytes = 0;
+    for (const tree::Node* node : tree.OwnedBy(journal_.host().name())) {
+      const tree::ClusterId& id = node->id();
+      if (residents_.Find(id) != nullptr || covered_.contains(id)) continue;
+      if (residents_.IsUnloaded(id) || absl::IsDataLoss(residents_.LastFailure(id))) continue;
+      // A stepped cluster gives back its room when it rests, and an old kept one may never be
+      // loaded.
+      const tree::Settings& settings = node->settings();
+      const bool rests = settings.paused() || settings.stepped();
+      if (!settings.quarantined().empty() || (rests && ClusterTable::MayStayUnloaded(tree, *node)))
+        continue;
+      bytes += ReservedBytes(node->machines_size(), node->memory_bytes(), rests);
+    }
+    return bytes;
+  });
+}
+
+peer::LoadReport Reservations::Report() const {
+  peer::LoadReport report = gauge_.report();
+  const tree::Host& self = journal_.host();
+  AddForEarlierReleases(report, self, journal_.Read([&](const tree::Tree& tree) {
+    return tree.RunningOn(self.name());
+  }));
+  return report;
+}
+
+void Reservations::Vacate(const tree::ClusterId& first) {
+  const auto found = awaited_.find(first);
+  if (found != awaited_.end()) found->second->engine->DropRoom(found->second->room);
+}
+
+void Reservations::Release(const tree::ClusterId& first) {
+  Vacate(first);
+  const auto released = awaited_.extract(first);
+  if (released.empty()) return;
+  released.mapped()->promise.reset();
+  ++releases_;
+  changed_.Notify();
+}
+
+void Reservations::Prolong(const tree::ClusterId& first) {
+  const auto found = awaited_.find(first);
+  if (found != awaited_.end()) found->second->lapses = WallClock::now() + kLapsesAfter;
+}
+
+bool Reservations::Awaits(const tree::ClusterId& id) const {
+  return std::ranges::any_of(awaited_, [&](const auto& entry) {
+    return std::ranges::count(entry.second->clusters, id) > 0;
+  });
+}
+
+void Reservations::AwaitArrival(Reservation& reservation) {
+  const tree::ClusterId& first = reservation.clusters[0];
+  const auto released = [&] { return !reservation.promise.has_value(); };
+  const auto arrived = [&] {
+    return journal_.Read([&](const tree::Tree& tree) {
+      return std::ranges::any_of(reservation.clusters, [&](const tree::ClusterId& id) {
+        const tree::Node* node = tree.Find(id);
+        return node != nullptr && node->owner() == journal_.host().name();
+      });
+    });
+  };
+  const auto over = [&] { return released() || arrived(); };
+  while (!changed_.AwaitFor(reservation.lapses - WallClock::now(), over) &&
+         WallClock::now() < reservation.lapses) {
+  }
+  if (released()) return;
+  awaited_.erase(first);
+  reservation.promise.reset();
+  changed_.Notify();
+  if (arrived()) residents_.Get(reservation.clusters).IgnoreError();
+}
+
+}  // namespace coppice

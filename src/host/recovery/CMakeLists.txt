@@ -1,0 +1,22 @@
+coppice_library(host/recovery
+  SOURCES
+    checkpoint_policy.cc
+    checkpointer.cc
+    cluster_table.cc
+    environments.cc
+    first_boot.cc
+    page_digests.cc
+    pauses.cc
+    quarantine.cc
+    replay_queue.cc
+    replayer.cc
+    replayer_bookmarks.cc
+    store_maintenance.cc
+    unloader.cc
+  DEPS host_transfer)
+
+coppice_test(host_recovery_test
+  SOURCES
+    checkpoint_policy_test.cc
+    replay_queue_test.cc
+  DEPS host_recovery)

@@ -1,0 +1,369 @@
+#include "host/recovery/checkpointer.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <unordered_set>
+
+#include "base/fault_point.h"
+#include "host/blobs/holders.h"
+#include "tree/versions.h"
+
+namespace coppice {
+namespace {
+
+using namespace std::chrono_literals;
+
+// With other hosts, standbys keep replays short, and this matters only if one is lost as well. Few
+// rollouts reach it.
+constexpr double kMaxReplayCostInFleetNs = 150e9;
+// A group's shared past is saved sooner, since one checkpoint serves them all. This is the sum over
+// the group's hosts.
+constexpr uint64_t kMaxSharedCostNs = 5'000'000'000;
+// A paused group adds nothing to the cost, so it can do without one until a failover would be slow.
+constexpr uint64_t kMaxPausedSharedCostNs = 15'000'000'000;
+// Its siblings' first commands go first, and a group that is pruned at once needs none.
+constexpr auto kRestAfterFork = 1s;
+constexpr size_t kMaxForkCuts = 16;
+// A quarter of a gigabit link. Beyond it, checkpoints wait and replays grow longer.
+constexpr double kMaxSentBytesPerSecond = 28e6;
+// Inputs cost little to replay, but they take up room in etcd.
+constexpr double kMaxInputs = 5000;
+constexpr int kMaxBaseGenerations = 8;
+constexpr size_t kParallelAtShutdown = 4;
+// Damage is found a pack at a time, and each find can spoil an attempt.
+constexpr int kMaxAttemptsAmidDamage = 8;
+
+}  // namespace
+
+absl::StatusOr<tree::Checkpoint> Save(const LoadedCut& cut, bool background) {
+  engine::Request request;
+  request.mutable_save()->set_cut(cut.cut->id());
+  request.mutable_save()->set_background(background);
+  ASSIGN_OR_RETURN(const engine::Reply reply, cut.cut->engine()->Call(std::move(request)));
+
+  tree::Checkpoint checkpoint;
+  *checkpoint.mutable_position() = cut.position;
+  checkpoint.set_manifest(reply.saved().checkpoint());
+  checkpoint.set_machine_version(tree::VersionTag(reply.machine_version()));
+  return checkpoint;
+}
+
+absl::Status SaveTasks(AsyncStore& storage, const LoadedCut& cut, tree::Checkpoint& checkpoint) {
+  // Guests decide how large it is, so other fibers run meanwhile.
+  const TaskLog::Serialized tasks = cut.tasks.Serialize([] { Sleep(100us); });
+  if (tasks.size_bytes() == 0 || BugPlanted("host.checkpoint_without_tasks")) return {};
+  if (!tasks.is_large()) {
+    ASSIGN_OR_RETURN(std::string bytes, tasks.ToString());
+    if (BugPlanted("checkpoint.unloadable")) bytes += '\xff';
+    ASSIGN_OR_RETURN(*checkpoint.mutable_tasks(), storage.Put(std::move(bytes)));
+    return absl::OkStatus();
+  }
+  BytesWriter writer(storage.store(), tasks.size_bytes());
+  RETURN_IF_ERROR(tasks.Write(
+      [&](std::string_view piece) { return Blocking([&] { return writer.Append(piece); }); }));
+  ASSIGN_OR_RETURN(const Hash hash, Blocking([&] { return writer.Finish(); }));
+  checkpoint.set_tasks(std::string(HashBytes(hash)));
+  return absl::OkStatus();
+}
+
+absl::StatusOr<tree::Checkpoint> Checkpointer::Take(const LoadedClusterPtr& cluster,
+                                                    bool background) {
+  RETURN_IF_ERROR(replicator_.CheckHosts(Replicator::Need::kAllCopies));
+  const auto turn = turns_.Take(cluster->id());
+  const AsyncStore::Hold hold = storage_.TakeHold();
+  ASSIGN_OR_RETURN(tree::Checkpoint checkpoint, CutAndWrite(cluster, background));
+  RETURN_IF_ERROR(Record(cluster->id(), checkpoint));
+  owed_.erase(cluster->id());
+  return checkpoint;
+}
+
+absl::StatusOr<tree::Checkpoint> Checkpointer::TakeForReading(const LoadedClusterPtr& cluster) {
+  const auto turn = turns_.Take(cluster->id());
+  ASSIGN_OR_RETURN(tree::Checkpoint checkpoint, CutAndWrite(cluster, /*background=*/false));
+  if (Record(cluster->id(), checkpoint).ok()) owed_.erase(cluster->id());
+  return checkpoint;
+}
+
+absl::Status Checkpointer::MendOutput(const LoadedClusterPtr& cluster) {
+  // Other checkpoints wait for this, and a replay can be stalled for want of memory.
+  const WallClock::time_point until = WallClock::now() + TaskLog::kRetention;
+  absl::Status mended = replayer_.MendOutput(
+      cluster, [&] { return cluster->status().ok() && WallClock::now() < until; });
+  RETURN_IF_ERROR(cluster->status());
+  if (!mended.ok() && !absl::IsDataLoss(mended) && !absl::IsCancelled(mended)) return mended;
+  if (cluster->tasks().HasDamagedOutput()) {
+    spdlog::warn("cluster {} has damaged output that could not be recomputed: {}", cluster->id(),
+                 mended.ok() ? "its history lacks it" : std::string(mended.message()));
+    cluster->tasks().GiveUpDamagedOutput();
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<tree::Checkpoint> Checkpointer::CutAndWrite(const LoadedClusterPtr& cluster,
+                                                           bool background) {
+  absl::StatusOr<tree::Checkpoint> checkpoint;
+  for (int attempt = 0; attempt < kMaxAttemptsAmidDamage; ++attempt) {
+    RETURN_IF_ERROR(MendOutput(cluster));
+    checkpoint = CutAndWriteOnce(cluster, background);
+    if (checkpoint.ok() || !cluster->tasks().HasDamagedOutput()) break;
+  }
+  return checkpoint;
+}
+
+absl::StatusOr<tree::Checkpoint> Checkpointer::CutAndWriteOnce(const LoadedClusterPtr& cluster,
+                                                               bool background) {
+  ASSIGN_OR_RETURN(const LoadedCut cut, TakeWaypoint(*cluster));
+  RETURN_IF_ERROR(recorder_.Confirm(cluster));
+  FaultPoint("checkpoint.cut");
+  absl::StatusOr<tree::Checkpoint> checkpoint = Write(cut, background);
+  if (absl::IsDataLoss(checkpoint.status()))
+    return cluster->LosePage(checkpoint.status().message());
+  if (checkpoint.ok()) owed_.insert(cluster->id());
+  return checkpoint;
+}
+
+absl::StatusOr<tree::Checkpoint> Checkpointer::Write(const LoadedCut& cut, bool background) {
+  ASSIGN_OR_RETURN(tree::Checkpoint checkpoint, Save(cut, background));
+  RETURN_IF_ERROR(SaveTasks(storage_, cut, checkpoint));
+  return checkpoint;
+}
+
+absl::Status Checkpointer::Record(const tree::ClusterId& id, tree::Checkpoint& checkpoint) {
+  const WallClock::time_point began = WallClock::now();
+  const std::vector<std::string> roots = tree::RootsOf(checkpoint);
+  const std::vector<std::string> preferred = journal_.Read(
+      [&](const tree::Tree& tree) { return holders::Nearest(tree, id, checkpoint.position()); });
+  std::vector<std::string> bases = BasesFor(id, checkpoint.position());
+  RETURN_IF_ERROR(VerifyIfSoleCopy(roots, bases));
+  ASSIGN_OR_RETURN(const Replicator::Spread spread, Replicate(roots, preferred, std::move(bases)));
+  checkpoint.mutable_hosts()->Assign(spread.hosts.begin(), spread.hosts.end());
+  sent_bytes_ += spread.sent_bytes;
+  if (const LoadedClusterPtr cluster = residents_.Find(id)) cluster->NoteCopied(spread.sent_bytes);
+  rest_until_ = began + std::chrono::duration_cast<WallClock::duration>(
+                            1s * (spread.sent_bytes / kMaxSentBytesPerSecond));
+  FaultPoint("checkpoint.stored");
+
+  RETURN_IF_ERROR(Blocking([&] { return journal_.RecordCheckpoint(id, checkpoint); }));
+  FaultPoint("checkpoint.recorded");
+  ++taken_;
+  spdlog::info("checkpointed {}, and copied {} bytes of it in {:.3f} s", id, spread.sent_bytes,
+               SecondsSince(began));
+  return absl::OkStatus();
+}
+
+// Other holders check each blob that they fetch. Without them, damage that nothing has met would
+// replace the inputs that could recompute it. Those are the inputs since the nearest base.
+absl::Status Checkpointer::VerifyIfSoleCopy(const std::vector<std::string>& roots,
+                                            const std::vector<std::string>& bases) {
+  if (journal_.Read(holders::Wanted) > 1 || BugPlanted("checkpoint.trust_a_damaged_store"))
+    return {};
+  const Hash base = HashFromBytes(bases.empty() ? "" : bases.front()).value_or(kHoleHash);
+  for (const std::string& root : roots) {
+    ASSIGN_OR_RETURN(const Hash hash, ParseHash(root));
+    const absl::Status read = Blocking([&] { return storage_.store().Verify(hash, base); });
+    if (!read.ok()) {
+      return absl::UnavailableError(
+          fmt::format("the checkpoint cannot be read back: {}", std::string(read.message())));
+    }
+  }
+  return absl::OkStatus();
+}
+
+// A save takes the store's word for what it has, and recording it gives up the history that could
+// recompute that. So once any damage has been met, all of it must be found first.
+absl::StatusOr<Replicator::Spread> Checkpointer::Replicate(
+    const std::vector<std::string>& roots, const std::vector<std::string>& preferred,
+    std::vector<std::string> bases) {
+  if (!BugPlanted("checkpoint.trust_a_damaged_store")) {
+    RETURN_IF_ERROR(Blocking([&] { return storage_.store().ScrubIfSuspect(); }));
+  }
+  return replicator_.Replicate(roots, Replicator::Need::kAllCopies, preferred, std::move(bases));
+}
+
+std::vector<std::string> Checkpointer::BasesFor(const tree::ClusterId& id,
+                                                const tree::Position& position) const {
+  std::vector<std::string> bases;
+  const auto offer = [&](const std::string& manifest) {
+    const std::optional<Hash> hash = HashFromBytes(manifest);
+    if (hash && storage_.store().Contains(*hash)) bases.push_back(manifest);
+  };
+  journal_.Read([&](const tree::Tree& tree) {
+    const tree::Node* node = tree.Find(id);
+    if (node == nullptr) return;
+    const std::string& environment_name = node->environment();
+    tree::PositionKey limit = tree::KeyOf(position);
+    for (int generation = 0; node != nullptr && generation < kMaxBaseGenerations; ++generation) {
+      if (const tree::Checkpoint* latest = tree.LatestCheckpoint(node->id(), limit)) {
+        offer(latest->manifest());
+      }
+      offer(borrower_.ManifestOf(node->parent_id(), node->origin()));
+      limit = tree::KeyOf(node->origin());
+      node = tree.Find(node->parent_id());
+    }
+    // In a large fleet, two hosts often share no later cut. This one saves nearly as many bytes.
+    for (const auto& [key, environment] : tree.environments()) {
+      if (environment.name() == environment_name) offer(environment.checkpoint().manifest());
+    }
+  });
+  return bases;
+}
+
+// The more hosts a group is on, the more heirs would each replay its past. Those hosts borrow the
+// cut anyway, so its copies cost no traffic, and a replay there starts from their own disks.
+bool Checkpointer::IsWorthOne(uint64_t replay_cost_ns, bool paused, size_t hosts) {
+  if (paused) return replay_cost_ns >= kMaxPausedSharedCostNs;
+  return replay_cost_ns * hosts >= kMaxSharedCostNs;
+}
+
+void Checkpointer::TakeSoon(const tree::ClusterId& parent, const LoadedCut& cut) {
+  // Each holds on to all that its parent has rewritten since.
+  std::erase_if(fork_cuts_, [this](const ForkCut& fork) { return !IsNeeded(fork); });
+  if (fork_cuts_.size() == kMaxForkCuts) return;
+  fork_cuts_.push_back({parent, cut, WallClock::now() + kRestAfterFork});
+}
+
+bool Checkpointer::HasForkCutOf(const tree::ClusterId& parent) const {
+  return std::ranges::count(fork_cuts_, parent, &ForkCut::parent) > 0;
+}
+
+bool Checkpointer::IsNeeded(const ForkCut& fork) const {
+  const tree::PositionKey position = tree::KeyOf(fork.cut.position);
+  return journal_.Read([&](const tree::Tree& tree) {
+    const tree::Checkpoint* latest = tree.LatestCheckpoint(fork.parent, position);
+    if (latest != nullptr && tree::KeyOf(latest->position()) == position) return false;
+    return std::ranges::any_of(tree.Children(fork.parent), [&](const tree::ClusterId& id) {
+      const tree::Node& child = *tree.Find(id);
+      return tree::KeyOf(child.origin()) == position &&
+             (!child.pruned() || !tree.Children(id).empty());
+    });
+  });
+}
+
+absl::Status Checkpointer::TakeAtFork(const ForkCut& fork) {
+  if (!IsNeeded(fork)) return absl::OkStatus();
+  RETURN_IF_ERROR(replicator_.CheckHosts(Replicator::Need::kAllCopies));
+  const AsyncStore::Hold hold = storage_.TakeHold();
+  ASSIGN_OR_RETURN(tree::Checkpoint checkpoint, Write(fork.cut, /*background=*/true));
+  if (BugPlanted("checkpoint.outlast_the_group")) {
+    spdlog::info("holding a checkpoint back");
+    while (HasForkCutOf(fork.parent)) Sleep(100ms);
+  }
+  const absl::Status recorded = Record(fork.parent, checkpoint);
+  // The whole family may have been pruned meanwhile, or the parent moved.
+  return absl::IsNotFound(recorded) || absl::IsFailedPrecondition(recorded) ? absl::OkStatus()
+                                                                            : recorded;
+}
+
+absl::StatusOr<bool> Checkpointer::TakeMostDue(EngineLink& engine) {
+  if (WallClock::now() < rest_until_) return false;
+  // Until a group's cut is saved, each sibling seems to need a checkpoint of its own.
+  if (!fork_cuts_.empty()) {
+    if (WallClock::now() < fork_cuts_.front().due) return false;
+    const ForkCut fork = fork_cuts_.front();  // A copy, since TakeSoon may drop it meanwhile.
+    const absl::Cleanup done = [&] {
+      std::erase_if(fork_cuts_, [&](const ForkCut& each) { return each.cut.cut == fork.cut.cut; });
+    };
+    RETURN_IF_ERROR(WithContext(TakeAtFork(fork), "a fork of cluster " + fork.parent));
+    return true;
+  }
+  ASSIGN_OR_RETURN(const LoadedClusterPtr chosen, MostDue(engine));
+  if (chosen == nullptr || !fork_cuts_.empty()) return false;
+  const absl::Status taken = Take(chosen, /*background=*/true).status();
+  if (chosen->status().ok()) RETURN_IF_ERROR(WithContext(taken, "cluster " + chosen->id()));
+  return true;
+}
+
+absl::StatusOr<LoadedClusterPtr> Checkpointer::MostDue(EngineLink& engine) {
+  engine::Request request;
+  request.mutable_read_status()->set_all_clusters(true);
+  ASSIGN_OR_RETURN(const engine::Reply reply, engine.Call(std::move(request)));
+  std::unordered_map<uint64_t, uint64_t> replay_cost_ns;
+  // The engine also runs builds and scratch replays, which no checkpoint can be taken of.
+  std::unordered_set<uint64_t> recorded;
+  for (const LoadedClusterPtr& cluster : residents_.AllOpen())
+    recorded.insert(cluster->engine_id());
+  std::vector<CheckpointPolicy::Cluster> debts;
+  for (const engine::ClusterStatus& status : reply.status().clusters()) {
+    if (!recorded.contains(status.cluster())) continue;
+    replay_cost_ns[status.cluster()] = status.replay_cost_ns();
+    debts.push_back({status.cluster(), status.replay_cost_ns() / 1e9, status.in_use()});
+  }
+  debts_.Update(debts, SecondsSince(std::exchange(debts_updated_, WallClock::now())),
+                std::min<int>(reply.status().threads(), cpus_));
+
+  LoadedClusterPtr chosen;
+  double highest = 0;
+  for (const LoadedClusterPtr& cluster : residents_.AllOpen()) {
+    const double urgency = Urgency(*cluster, replay_cost_ns[cluster->engine_id()]);
+    if (urgency >= 1 && urgency > highest) std::tie(chosen, highest) = std::pair(cluster, urgency);
+  }
+  std::erase_if(owed_, [&](const tree::ClusterId& id) { return residents_.Find(id) == nullptr; });
+  return chosen;
+}
+
+double Checkpointer::Urgency(const LoadedCluster& cluster, uint64_t replay_cost_ns) const {
+  const bool fills_etcd = journal_.AccountOf(cluster.id()).needs_checkpoint();
+  return journal_.Read([&](const tree::Tree& tree) {
+    const tree::Node* node = tree.Find(cluster.id());
+    if (node == nullptr) return 0.0;
+    const tree::Checkpoint* latest = tree.LatestCheckpoint(cluster.id());
+    const tree::Position& since = latest != nullptr ? latest->position() : node->origin();
+    const auto inputs = static_cast<double>(cluster.position().inputs() - since.inputs());
+    // What a user keeps should not depend on its ancestors' history.
+    // A root starts out with its environment's checkpoint, which holds none of its own work.
+    const bool has_own =
+        latest != nullptr && (inputs == 0 || since.inputs() > node->origin().inputs());
+    const bool newly_kept = node->settings().is_protected() && !has_own;
+    const double by_cost = holders::Wanted(tree) > 1
+                               ? static_cast<double>(replay_cost_ns) / kMaxReplayCostInFleetNs
+                               : debts_.Urgency(cluster.engine_id());
+    return std::max({by_cost, inputs / kMaxInputs, owed_.contains(cluster.id()) ? 1.0 : 0.0,
+                     newly_kept || fills_etcd ? 2.0 : 0.0});
+  });
+}
+
+absl::Status Checkpointer::TakeDespiteDamage(const tree::ClusterId& id, engine::Control::Run run) {
+  absl::Status status;
+  for (int attempt = 0; attempt < kMaxAttemptsAmidDamage; ++attempt) {
+    ASSIGN_OR_RETURN(const LoadedClusterPtr cluster, residents_.Get(id));
+    const uint64_t damaged_blobs = storage_.store().usage().damaged_blobs;
+    status = Control({&cluster, 1}, run);
+    if (status.ok()) status = Take(cluster, /*background=*/false).status();
+    const bool spoilt = !status.ok() && storage_.store().usage().damaged_blobs != damaged_blobs;
+    if (cluster->status().ok() && !spoilt) break;
+    // Or else each attempt would find just one more of the damaged packs.
+    if (spoilt) Blocking([&] { return storage_.store().ScrubIfSuspect(); }).IgnoreError();
+  }
+  return status;
+}
+
+absl::Status Checkpointer::StopAndTakeAll() {
+  residents_.RecoverTheRest();
+  const std::vector<LoadedClusterPtr> clusters = residents_.AllOpen();
+  // This fails for all if one has just left. Each is then paused as its turn comes.
+  const bool are_paused = Control(clusters, engine::Control::PAUSE).ok();
+
+  absl::Status status;
+  size_t next = 0;
+  InParallel(kParallelAtShutdown, [&](size_t) {
+    while (next < clusters.size()) {
+      const LoadedClusterPtr& cluster = clusters[next++];
+      if (are_paused && IsCurrent(*cluster)) continue;
+      const absl::Status taken = TakeDespiteDamage(cluster->id(), engine::Control::PAUSE);
+      // One that has been pruned or has moved meanwhile needs none here.
+      const absl::StatusOr<tree::Node> node = journal_.Get(cluster->id());
+      const bool has_left =
+          node.ok() ? node->owner() != journal_.host().name() : absl::IsNotFound(node.status());
+      if (!has_left) status.Update(taken);
+    }
+  });
+  return status;
+}
+
+bool Checkpointer::IsCurrent(const LoadedCluster& cluster) const {
+  const std::optional<tree::Checkpoint> latest = LatestCheckpoint(journal_, cluster.id());
+  return latest && tree::KeyOf(latest->position()) == tree::KeyOf(cluster.position());
+}
+
+}  // namespace coppice

@@ -1,0 +1,298 @@
+#include "host/recovery/cluster_table.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/fault_point.h"
+#include "host/rpc/patience.h"
+#include "pages/hash.h"
+#include "tree/versions.h"
+
+namespace coppice {
+namespace {
+
+// Each loads its cut into memory before its turn in the ReplayQueue comes.
+constexpr int kMaxBackgroundRecoveries = 8;
+
+std::chrono::milliseconds UnloadAfter() {
+  return BugPlanted("host.unload_soon") ? std::chrono::seconds(2) : std::chrono::minutes(15);
+}
+
+// Whether it is kept, and its clock does not move while nobody uses it.
+bool MayBeUnloaded(const tree::Settings& settings) {
+  const std::chrono::microseconds idle_limit(settings.idle_limit_us());
+  const bool stops = idle_limit.count() != 0 && idle_limit < UnloadAfter();
+  return settings.is_protected() && (settings.paused() || settings.stepped() || stops);
+}
+
+bool IsSettled(const LoadedCluster& cluster) { return cluster.is_open() || !cluster.status().ok(); }
+
+// Ids are random, and the journal has them. So a crash between a fork and its reseeding loses
+// nothing: recovery gives the same input at the same instant.
+Input ReseedFor(const tree::ClusterId& id) {
+  uint64_t seed = 0;
+  std::memcpy(&seed, Sha256(AsBytes(id)).data(), sizeof seed);
+  Input input;
+  input.mutable_reseed()->set_seed(seed);
+  return input;
+}
+
+}  // namespace
+
+absl::StatusOr<LoadedClusterPtr> ClusterTable::Get(const tree::ClusterId& id,
+                                                   const StillWanted& still_wanted) {
+  ASSIGN_OR_RETURN(const std::vector<LoadedClusterPtr> clusters, Get({&id, 1}, still_wanted));
+  return clusters[0];
+}
+
+absl::StatusOr<std::vector<LoadedClusterPtr>> ClusterTable::Get(
+    std::span<const tree::ClusterId> ids, const StillWanted& still_wanted) {
+  std::vector<LoadedClusterPtr> clusters;
+  std::vector<decltype(replayer_.queue().AskFor(""))> asking;
+  for (const tree::ClusterId& id : ids) {
+    ASSIGN_OR_RETURN(clusters.emplace_back(), FindOrRecover(id));
+    if (!IsSettled(*clusters.back())) asking.push_back(replayer_.queue().AskFor(id));
+    NoteUse(id);
+  }
+  for (const LoadedClusterPtr& cluster : clusters) {
+    RETURN_IF_ERROR(AwaitSettled(*cluster, still_wanted));
+    RETURN_IF_ERROR(cluster->status());
+  }
+  return clusters;
+}
+
+absl::StatusOr<std::vector<absl::StatusOr<LoadedClusterPtr>>> ClusterTable::GetEach(
+    std::span<const tree::ClusterId> ids, const StillWanted& still_wanted) {
+  std::vector<absl::StatusOr<LoadedClusterPtr>> clusters;
+  std::vector<decltype(replayer_.queue().AskFor(""))> asking;
+  for (const tree::ClusterId& id : ids) {
+    const absl::StatusOr<LoadedClusterPtr>& cluster = clusters.emplace_back(FindOrRecover(id));
+    if (absl::IsUnavailable(cluster.status())) return cluster.status();
+    if (!cluster.ok()) continue;
+    if (!IsSettled(**cluster)) asking.push_back(replayer_.queue().AskFor(id));
+    NoteUse(id);
+  }
+  for (absl::StatusOr<LoadedClusterPtr>& cluster : clusters) {
+    if (!cluster.ok()) continue;
+    RETURN_IF_ERROR(AwaitSettled(**cluster, still_wanted));
+    const absl::Status status = (*cluster)->status();
+    if (absl::IsUnavailable(status)) return status;
+    if (!status.ok()) cluster = status;
+  }
+  return clusters;
+}
+
+absl::Status ClusterTable::AwaitSettled(LoadedCluster& cluster, const StillWanted& still_wanted) {
+  // A recovery or a move may be in a write that has no outcome until etcd is back.
+  while (!cluster.changed().AwaitFor(kHealthCheckEvery, [&] { return IsSettled(cluster); })) {
+    RETURN_IF_ERROR(journal_.Health());
+    if (still_wanted && !still_wanted()) return absl::CancelledError("the client has gone");
+  }
+  return absl::OkStatus();
+}
+
+LoadedClusterPtr ClusterTable::Find(const tree::ClusterId& id) const {
+  const auto found = table_.find(id);
+  return found != table_.end() && found->second->is_open() ? found->second : nullptr;
+}
+
+std::vector<LoadedClusterPtr> ClusterTable::AllOpen() const {
+  std::vector<LoadedClusterPtr> open;
+  for (const auto& [id, cluster] : table_) {
+    if (cluster->is_open()) open.push_back(cluster);
+  }
+  return open;
+}
+
+LoadedClusterPtr ClusterTable::Add(const tree::ClusterId& id) {
+  unloaded_.erase(id);
+  used_[id] = WallClock::now();
+  return table_[id] = std::make_shared<LoadedCluster>(engine_, journal_, id);
+}
+
+void ClusterTable::Launch(std::span<const LoadedClusterPtr> clusters,
+                          const tree::Settings& settings, const tree::Position& origin) {
+  engine::Request first_inputs;
+  engine::Request resume;
+  for (const LoadedClusterPtr& cluster : clusters) {
+    if (!cluster->status().ok()) continue;
+    if (settings.reseeded() && cluster->position().inputs() == origin.inputs()) {
+      cluster->Offer("", ReseedFor(cluster->id()), "", *first_inputs.mutable_submit());
+    }
+    // These too enter at the instant of the cut, and a recovery gives whichever were not recorded.
+    for (Input& hang_up : cluster->tasks().HangUps()) {
+      if (BugPlanted("host.forks_keep_connections")) break;
+      cluster->Offer("", std::move(hang_up), "", *first_inputs.mutable_submit());
+    }
+    if (!settings.paused()) cluster->Tell(engine::Control::RESUME, *resume.mutable_control());
+    // Only a recovery finds one idle, and that launches it alone.
+    if (resume.has_control() && cluster->is_idle()) resume.mutable_control()->set_idle(true);
+    cluster->Open();
+  }
+  if (first_inputs.has_submit()) engine_->Tell(std::move(first_inputs));
+  if (resume.has_control()) engine_->Tell(std::move(resume));
+}
+
+void ClusterTable::Remove(const tree::ClusterId& id, const absl::Status& why) {
+  failures_.erase(id);
+  used_.erase(id);
+  unloaded_.erase(id);
+  if (const auto removed = table_.extract(id)) removed.mapped()->End(why);
+}
+
+void ClusterTable::NoteUse(const tree::ClusterId& id) {
+  if (const auto used = used_.find(id); used != used_.end()) used->second = WallClock::now();
+}
+
+bool ClusterTable::IsLongUnused(const tree::ClusterId& id) const {
+  const auto used = used_.find(id);
+  if (used == used_.end() || WallClock::now() < used->second + UnloadAfter()) return false;
+  const absl::StatusOr<tree::Node> node = journal_.Get(id);
+  return node.ok() && MayBeUnloaded(node->settings());
+}
+
+std::vector<tree::ClusterId> ClusterTable::LongUnused() const {
+  std::vector<tree::ClusterId> ids;
+  for (const auto& [id, cluster] : table_) {
+    if (IsLongUnused(id)) ids.push_back(id);
+  }
+  return ids;
+}
+
+void ClusterTable::UnloadIfUnused(const LoadedClusterPtr& cluster) {
+  const tree::ClusterId id = cluster->id();
+  // A call that has waited since before then still has a pointer, besides the table and the caller.
+  if (!cluster->is_open() || cluster.use_count() > 2 || !IsLongUnused(id)) return;
+  Remove(id, absl::UnavailableError(fmt::format("cluster {} was unloaded", id)));
+  unloaded_.insert(id);
+}
+
+bool ClusterTable::MayStayUnloaded(const tree::Tree& tree, const tree::Node& node) {
+  return MayBeUnloaded(node.settings()) && tree.LatestCheckpoint(node.id()) != nullptr &&
+         tree::NowUnixMs() >= node.created_unix_ms() + UnloadAfter().count();
+}
+
+// An old cluster with a checkpoint at its horizon would only be unloaded again.
+bool ClusterTable::NeedsNoLoading(const tree::Node& node) {
+  const tree::ClusterId& id = node.id();
+  if (!MayBeUnloaded(node.settings())) return false;
+  if (IsUnloaded(id)) return true;
+  if (tree::NowUnixMs() < node.created_unix_ms() + UnloadAfter().count()) return false;
+  const std::optional<tree::Checkpoint> latest = LatestCheckpoint(journal_, id);
+  if (!latest || table_.contains(id)) return false;
+  const auto horizon = Blocking([&] { return journal_.Horizon(id); });
+  if (!horizon.ok() || KeyOf(*horizon) != KeyOf(latest->position())) return false;
+  // It may have been asked for, pruned or moved during that wait.
+  const absl::StatusOr<tree::Node> now = journal_.Get(id);
+  if (table_.contains(id) || !now.ok() || now->epoch() != node.epoch()) return false;
+  unloaded_.insert(id);
+  return true;
+}
+
+absl::StatusOr<LoadedClusterPtr> ClusterTable::FindOrRecover(const tree::ClusterId& id) {
+  const auto found = table_.find(id);
+  if (found != table_.end() && found->second->status().ok()) return found->second;
+  // It may have ended for a lost page, which the cuts that it was recovered from lack as well.
+  if (found != table_.end() && found->second->opened()) {
+    replayer_.ForgetReachedBefore(*found->second->opened());
+  }
+
+  ASSIGN_OR_RETURN(const tree::Node node, journal_.Get(id));
+  if (node.owner() != journal_.host().name()) {
+    return absl::UnavailableError(fmt::format("cluster {} is on host {}, and this is {}", id,
+                                              node.owner(), journal_.host().name()));
+  }
+  RETURN_IF_ERROR(
+      journal_.Read([&](const tree::Tree& tree) { return tree::CheckNotStranded(tree, id); }));
+  if (quarantine_.Holds(node)) {
+    RETURN_IF_ERROR(quarantine_.Refuse(id));
+    return FindOrRecover(id);
+  }
+  const LoadedClusterPtr cluster = Add(id);
+  // One that is running will be asked for soon.
+  Spawn([this, cluster, background = node.settings().paused()] {
+    absl::Status status = Recover(cluster, background);
+    if (absl::IsDataLoss(status) && repair_()) status = Recover(cluster, background);
+    if (!cluster->status().ok()) return;
+    failures_.erase(cluster->id());
+    if (status.ok()) return;
+    status = WithContext(status, fmt::format("cluster {} cannot be recovered", cluster->id()));
+    spdlog::error("{}", status.ToString());
+    failures_[cluster->id()] = status;
+    cluster->End(status);
+  });
+  return cluster;
+}
+
+absl::Status ClusterTable::Recover(const LoadedClusterPtr& cluster, bool background) {
+  const WallClock::time_point began = WallClock::now();
+  const Replayer::Goal goal = {.cluster = cluster->id(), .background = background, .recovery = [&] {
+                                 return cluster->status().ok();
+                               }};
+  ASSIGN_OR_RETURN(const LoadedCut horizon, replayer_.Reach(cluster->engine(), goal));
+  ASSIGN_OR_RETURN(const tree::Node node, journal_.Get(cluster->id()));
+  RETURN_IF_ERROR(StartAgain(*cluster, horizon, node.settings()));
+  FaultPoint("recovery.started");
+  if (KeyOf(horizon.position) != KeyOf(node.origin())) cluster->NoteRecovered();
+  if (BugPlanted("recovery.stalls")) cluster->changed().Await([&] { return IsSettled(*cluster); });
+  if (BugPlanted("recovery.slow_start")) Sleep(std::chrono::seconds(3));
+  ASSIGN_OR_RETURN(const tree::Timers timers,
+                   Blocking([&] { return journal_.TimersOf(cluster->id()); }));
+  cluster->RestoreTimers(timers);
+  // A pause that its last owner prepared may have been recorded meanwhile, and settled without it.
+  ASSIGN_OR_RETURN(const tree::Node now, journal_.Get(cluster->id()));
+  Launch({&cluster, 1}, now.settings(), node.origin());
+  spdlog::info("recovered {} in {:.3f} s", cluster->id(), SecondsSince(began));
+  return absl::OkStatus();
+}
+
+void ClusterTable::RecoverTheRest() {
+  const bool all_are_in_place = journal_.Read([&](const tree::Tree& tree) {
+    return std::ranges::all_of(tree.OwnedBy(journal_.host().name()), [&](const tree::Node* node) {
+      return (IsUnloaded(node->id()) && MayBeUnloaded(node->settings())) ||
+             Find(node->id()) != nullptr;
+    });
+  });
+  if (all_are_in_place) return replayer_.Forget();
+  std::vector<tree::ClusterId> missing = Hosted();
+  // One that is lost waits to be asked for again.
+  std::erase_if(missing, [&](const tree::ClusterId& id) {
+    if (Find(id) != nullptr || absl::IsDataLoss(LastFailure(id))) return true;
+    const absl::StatusOr<tree::Node> node = journal_.Get(id);
+    return !node.ok() || quarantine_.Holds(*node) || NeedsNoLoading(*node);
+  });
+  size_t next = 0;
+  const size_t at_once = std::clamp(cpus_ / 2, 1, kMaxBackgroundRecoveries);
+  InParallel(std::min(missing.size(), at_once), [&](size_t) {
+    while (next < missing.size()) {
+      const absl::StatusOr<LoadedClusterPtr> cluster = FindOrRecover(missing[next++]);
+      if (cluster.ok()) (*cluster)->changed().Await([&] { return IsSettled(**cluster); });
+    }
+  });
+  replayer_.Forget();
+}
+
+absl::Status ClusterTable::LastFailure(const tree::ClusterId& id) const {
+  const auto found = failures_.find(id);
+  return found == failures_.end() ? absl::OkStatus() : found->second;
+}
+
+std::vector<tree::ClusterId> ClusterTable::Hosted() const {
+  return journal_.Read([&](const tree::Tree& tree) {
+    // The keys are copied out, since a sort that reads the nodes misses the cache at every step.
+    std::vector<std::tuple<bool, int64_t, const tree::ClusterId*>> keys;
+    for (const tree::Node* node : tree.OwnedBy(journal_.host().name())) {
+      const bool can_wait = node->settings().paused() || node->settings().stepped();
+      keys.emplace_back(can_wait, node->created_unix_ms(), &node->id());
+    }
+    std::ranges::sort(keys);
+    std::vector<tree::ClusterId> ids;
+    ids.reserve(keys.size());
+    for (const auto& [can_wait, created, id] : keys) ids.push_back(*id);
+    return ids;
+  });
+}
+
+}  // namespace coppice

@@ -1,0 +1,87 @@
+#pragma once
+
+#include <functional>
+#include <span>
+#include <unordered_map>
+#include <unordered_set>
+#include <vector>
+
+#include "base/cpus.h"
+#include "host/recovery/quarantine.h"
+#include "host/recovery/replayer.h"
+
+namespace coppice {
+
+// This host's clusters. One that the journal says is ours but that is not in the engine is
+// recovered when it is first asked for, so a restart, an engine crash and damage are all one case.
+class ClusterTable {
+ public:
+  // `repair` is called when a recovery meets damage, and says whether to try again.
+  ClusterTable(tree::Journal& journal, Replayer& replayer, Quarantine& quarantine,
+               const std::shared_ptr<EngineLink>& engine, std::function<bool()> repair)
+      : journal_(journal),
+        replayer_(replayer),
+        quarantine_(quarantine),
+        engine_(engine),
+        repair_(std::move(repair)) {}
+
+  // Waits until the cluster is open. One that is quarantined is refused. If the caller stops
+  // wanting it, this is Cancelled, and the recovery goes on.
+  using StillWanted = std::function<bool()>;
+  absl::StatusOr<LoadedClusterPtr> Get(const tree::ClusterId& id,
+                                       const StillWanted& still_wanted = {});
+  absl::StatusOr<std::vector<LoadedClusterPtr>> Get(std::span<const tree::ClusterId> ids,
+                                                    const StillWanted& still_wanted = {});
+  // The same, but one that is pruned, quarantined or lost has an error of its own.
+  absl::StatusOr<std::vector<absl::StatusOr<LoadedClusterPtr>>> GetEach(
+      std::span<const tree::ClusterId> ids, const StillWanted& still_wanted = {});
+  // Null unless it is open now.
+  LoadedClusterPtr Find(const tree::ClusterId& id) const;
+  std::vector<LoadedClusterPtr> AllOpen() const;
+  // All that the journal says are this host's, open or not. Those that should be running come
+  // first.
+  std::vector<tree::ClusterId> Hosted() const;
+
+  // Makes a place for a cluster. Those who ask for it wait until it is launched or removed.
+  LoadedClusterPtr Add(const tree::ClusterId& id);
+  // Opens clusters that the journal has and the engine holds, and lets them run unless paused.
+  void Launch(std::span<const LoadedClusterPtr> clusters, const tree::Settings& settings,
+              const tree::Position& origin);
+  void Remove(const tree::ClusterId& id, const absl::Status& why);
+
+  // For UnloadUnused. A cluster that is unloaded stays so until it is asked for.
+  std::vector<tree::ClusterId> LongUnused() const;
+  void UnloadIfUnused(const LoadedClusterPtr& cluster);
+  void NoteUse(const tree::ClusterId& id);
+  bool IsUnloaded(const tree::ClusterId& id) const { return unloaded_.contains(id); }
+
+  // Whether it may turn out to need no loading. Unlike that question, this does not wait.
+  static bool MayStayUnloaded(const tree::Tree& tree, const tree::Node& node);
+
+  // One round of recovering the clusters that nobody has asked for yet, unless they may stay
+  // unloaded. It leaves the cores to those that clients are waiting for.
+  void RecoverTheRest();
+  // Why a cluster could not be recovered, the last time that was tried.
+  absl::Status LastFailure(const tree::ClusterId& id) const;
+
+ private:
+  absl::StatusOr<LoadedClusterPtr> FindOrRecover(const tree::ClusterId& id);
+  absl::Status AwaitSettled(LoadedCluster& cluster, const StillWanted& still_wanted);
+  absl::Status Recover(const LoadedClusterPtr& cluster, bool background);
+  bool IsLongUnused(const tree::ClusterId& id) const;
+  bool NeedsNoLoading(const tree::Node& node);
+
+  tree::Journal& journal_;
+  Replayer& replayer_;
+  Quarantine& quarantine_;
+  const std::shared_ptr<EngineLink>& engine_;  // The current one.
+  std::function<bool()> repair_;
+
+  std::unordered_map<tree::ClusterId, LoadedClusterPtr> table_;
+  std::unordered_map<tree::ClusterId, absl::Status> failures_;
+  const int cpus_ = UsableCpus();
+  std::unordered_map<tree::ClusterId, WallClock::time_point> used_;  // Of those in the table.
+  std::unordered_set<tree::ClusterId> unloaded_;
+};
+
+}  // namespace coppice

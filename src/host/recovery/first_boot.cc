@@ -1,0 +1,112 @@
+#include "host/recovery/first_boot.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/run_program.h"
+#include "environment/set_up.h"
+#include "host/cluster/scratch_cluster.h"
+#include "host/recovery/checkpointer.h"
+#include "host/rpc/errors.h"
+
+namespace coppice {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kComplaint = "\nerror: ";  // How coppice-image begins one.
+
+// A build takes about a gibibyte, so it is done by another process, outside the host's budget.
+absl::StatusOr<fs::path> ImageFor(const Environment& environment,
+                                  const FirstBoot::Progress& progress, Call& call) {
+  const std::vector<std::string> command = environment_cache::ImageCommand(environment);
+  const auto watch = [&](const std::vector<std::string>& lines) {
+    return OnLoop([&] {
+      std::ranges::for_each(lines, progress);
+      return !call.abandoned();
+    });
+  };
+  const absl::StatusOr<std::string> folder =
+      Blocking([&] { return RunProgram(command, {.watch = watch}); });
+  if (folder.ok()) return fs::path(folder->substr(0, folder->find('\n')));
+  // A builder that was killed says nothing about the environment, so the client should ask again.
+  if (absl::IsUnavailable(folder.status())) return folder.status();
+  // Its progress comes before its complaint, and the client has had that.
+  const std::string said(folder.status().message());
+  const size_t mark = said.find(kComplaint);
+  return Refuse(v1::Error::BAD_ENVIRONMENT, "cannot build the environment's image: {}",
+                mark == std::string::npos ? said : said.substr(mark + kComplaint.size()));
+}
+
+}  // namespace
+
+absl::StatusOr<tree::Checkpoint> FirstBoot::Run(bool cache_stages) {
+  ASSIGN_OR_RETURN(const std::vector<Stage> all,
+                   Blocking([&] { return environment_cache::StagesOf(environment_); }));
+  std::span<const Stage> due = all;
+  ASSIGN_OR_RETURN(const LoadedClusterPtr cluster, StartFromLatest(due));
+  const auto save = [&]() -> absl::StatusOr<tree::Checkpoint> {
+    ASSIGN_OR_RETURN(const LoadedCut cut, TakeWaypoint(*cluster));
+    return Save(cut, /*background=*/false);
+  };
+  for (const Stage& stage : due) {
+    RETURN_IF_ERROR(RunStage(cluster, stage));
+    if (!cache_stages || &stage == &all.back()) continue;
+    ASSIGN_OR_RETURN(const tree::Checkpoint cut, save());
+    const absl::Status cached = Blocking(
+        [&] { return environment_cache::CopyStageIn(all.front(), stage, cut, storage_.store()); });
+    if (!cached.ok()) spdlog::warn("cannot cache a stage of the set-up: {}", cached.ToString());
+  }
+  progress_("Saving the cut");
+  return save();
+}
+
+absl::StatusOr<LoadedClusterPtr> FirstBoot::StartFromLatest(std::span<const Stage>& stages) {
+  for (size_t done = stages.size(); done > 0; --done) {
+    const Stage& stage = stages[done - 1];
+    const absl::StatusOr<tree::Checkpoint> cached = Blocking(
+        [&] { return environment_cache::CopyStageOut(stages.front(), stage, storage_.store()); });
+    if (!cached.ok()) continue;
+    for (const Stage& each : stages.first(done)) {
+      progress_("cached: " + environment_.steps[each.steps_done - 1].description);
+    }
+    steps_done_ = stage.steps_done;
+    stages = stages.subspan(done);
+    ASSIGN_OR_RETURN(const LoadedCut from,
+                     LoadWaypoint(engine_, cached->manifest(), cached->position().inputs(), {}));
+    return StartUnrecorded(*from.cut);
+  }
+  return PowerOn();
+}
+
+absl::StatusOr<LoadedClusterPtr> FirstBoot::PowerOn() {
+  ASSIGN_OR_RETURN(const fs::path folder, ImageFor(environment_, progress_, call_));
+  progress_("Loading the image");
+  std::map<std::string, fs::path> files;
+  for (const char* name : {"kernel", "initramfs", "disk"}) files[name] = folder / name;
+  ASSIGN_OR_RETURN(const std::string image, storage_.Import(files));
+
+  const HeldCut cut(engine_);
+  engine::Request boot;
+  boot.mutable_boot()->set_cut(cut.id());
+  boot.mutable_boot()->set_image(image);
+  *boot.mutable_boot()->mutable_config() = environment_.config;
+  RETURN_IF_ERROR(engine_->Call(std::move(boot)).status());
+  return StartUnrecorded(cut);
+}
+
+absl::Status FirstBoot::RunStage(const LoadedClusterPtr& cluster, const Stage& stage) {
+  absl::Status interrupted;
+  const RunCommands run = [&](std::vector<Input> starts) {
+    auto results = RunAll(recorder_, cluster, std::move(starts), call_);
+    if (!absl::IsFailedPrecondition(results.status())) interrupted = results.status();
+    return results;
+  };
+  const auto steps = std::span(environment_.steps).first(stage.steps_done).subspan(steps_done_);
+  steps_done_ = stage.steps_done;
+  const absl::Status set_up = SetUp(environment_, run, progress_, steps);
+  if (set_up.ok()) return absl::OkStatus();
+  RETURN_IF_ERROR(interrupted);
+  return Refusal(v1::Error::BAD_ENVIRONMENT, std::string(set_up.message()));
+}
+
+}  // namespace coppice

@@ -1,0 +1,196 @@
+#include "host/recovery/page_digests.h"
+
+#include <absl/strings/match.h>
+
+#include <algorithm>
+
+#include "base/fault_point.h"
+#include "host/recovery/cluster_table.h"
+
+namespace coppice {
+namespace {
+
+using namespace std::chrono_literals;
+using tree::KeyOf;
+
+// The siblings' first commands go first.
+constexpr auto kDelayAfterFork = 500ms;
+// Each queued cut keeps alive the pages that its parent and all its siblings have rewritten.
+constexpr size_t kMaxQueuedForks = 16;
+// Longer than most pauses between an agent's commands, since each digest hashes the hot pages
+// again.
+constexpr auto kQuietPeriod = 5s;
+// For a cluster that is never quiet.
+constexpr auto kLongestDelay = 60s;
+constexpr auto kLongestWait = 10s;
+
+}  // namespace
+
+absl::StatusOr<tree::PagesDigest> DigestPages(const LoadedCut& cut, bool background) {
+  engine::Request request;
+  request.mutable_digest_pages()->set_cut(cut.cut->id());
+  request.mutable_digest_pages()->set_background(background);
+  ASSIGN_OR_RETURN(const engine::Reply reply, cut.cut->engine()->Call(std::move(request)));
+  tree::PagesDigest digest;
+  digest.set_instant_ns(cut.position.instant_ns());
+  digest.set_inputs(cut.position.inputs());
+  digest.set_memory(reply.pages_digest().memory());
+  digest.set_disks(reply.pages_digest().disks());
+  return digest;
+}
+
+absl::Status CheckPages(const LoadedCut& replayed, const tree::PagesDigest& recorded) {
+  ASSIGN_OR_RETURN(const tree::PagesDigest found, DigestPages(replayed, /*background=*/false));
+  const bool same_memory = found.memory() == recorded.memory();
+  const bool same_disks = found.disks() == recorded.disks();
+  if (same_memory && same_disks) return absl::OkStatus();
+  return absl::DataLossError(
+      fmt::format("the replay has diverged: at {} ns and {} inputs, its {} not as in the first run",
+                  recorded.instant_ns(), recorded.inputs(),
+                  same_disks ? "memory is" : (same_memory ? "disks are" : "memory and disks are")));
+}
+
+bool HasDiverged(const absl::Status& status) {
+  return absl::IsDataLoss(status) && absl::StrContains(status.message(), "the replay has diverged");
+}
+
+void PageDigester::NoteFork(const LoadedCut& cut,
+                            std::span<const tree::ForkRequest::Member> members) {
+  Fork here{LoadedCut{cut.cut, cut.position}, {}, WallClock::now() + kDelayAfterFork};
+  Fork elsewhere = here;
+  for (const tree::ForkRequest::Member& member : members) {
+    const bool is_here = member.owner.empty() || member.owner == journal_.host().name();
+    (is_here ? here : elsewhere).members.push_back(member.id);
+  }
+  if (!here.members.empty()) {
+    // The members of a fork that is dropped get digests of their own later.
+    if (forks_.size() == kMaxQueuedForks) forks_.pop_front();
+    forks_.push_back(std::move(here));
+  }
+  if (elsewhere.members.empty()) return;
+  // These may be replayed before their hosts have ever seen the cut. It has been hashed to be lent,
+  // so its digest costs nothing, and need not queue.
+  Spawn([this, fork = std::move(elsewhere)] {
+    Sleep(fork.due - WallClock::now());
+    const absl::StatusOr<tree::PagesDigest> digest = DigestPages(fork.cut, /*background=*/false);
+    if (!digest.ok()) return;
+    for (const tree::ClusterId& id : fork.members) origins_.push_back({id, *digest});
+  });
+}
+
+absl::Status PageDigester::RecordOrigins() {
+  const std::vector<tree::OriginDigest> origins = std::exchange(origins_, {});
+  if (origins.empty()) return absl::OkStatus();
+  absl::Status status = Blocking([&] { return journal_.RecordOrigins(origins); });
+  if (status.ok()) {
+    recorded_ += origins.size();
+  } else {
+    origins_.insert(origins_.end(), origins.begin(), origins.end());
+  }
+  return status;
+}
+
+absl::Status PageDigester::RecordDue() {
+  RETURN_IF_ERROR(journal_.Health());
+  const uint64_t recorded_before = recorded_;
+  absl::Status status;
+  RecordDueForks();
+  for (const LoadedClusterPtr& cluster : DueClusters()) {
+    const absl::Status taken =
+        IsCovered(*cluster) ? absl::OkStatus() : RecordPresent(*cluster, /*background=*/true);
+    if (cluster->status().ok()) status.Update(WithContext(taken, "cluster " + cluster->id()));
+    RecordDueForks();
+  }
+  if (recorded_ != recorded_before) status.Update(Blocking([&] { return journal_.Sync(); }));
+  return status;
+}
+
+// A failure needs no report: the engine has ended or a member has left, and every cluster that is
+// still here gets a digest of its own.
+void PageDigester::RecordDueForks() {
+  const auto is_here = [&](const tree::ClusterId& id) { return residents_.Find(id) != nullptr; };
+  std::erase_if(forks_,
+                [&](const Fork& fork) { return std::ranges::none_of(fork.members, is_here); });
+  while (!forks_.empty() && forks_.front().due <= WallClock::now()) {
+    const Fork fork = std::move(forks_.front());
+    forks_.pop_front();
+    const absl::StatusOr<tree::PagesDigest> digest = DigestPages(fork.cut, /*background=*/true);
+    if (!digest.ok()) continue;
+    for (const tree::ClusterId& id : fork.members) {
+      if (is_here(id) && journal_.RecordDigest(id, *digest).ok()) ++recorded_;
+    }
+  }
+}
+
+std::vector<LoadedClusterPtr> PageDigester::DueClusters() {
+  const WallClock::time_point now = WallClock::now();
+  std::erase_if(progress_, [&](const auto& entry) { return !residents_.Find(entry.first); });
+  std::vector<LoadedClusterPtr> due;
+  for (const LoadedClusterPtr& cluster : residents_.AllOpen()) {
+    const auto [entry, is_new] = progress_.try_emplace(cluster->id());
+    Progress& progress = entry->second;
+    if (is_new || progress.position != KeyOf(cluster->position())) {
+      progress = {KeyOf(cluster->position()), now, progress.undigested_since.value_or(now)};
+    }
+    if (!progress.undigested_since) continue;
+    if (now - progress.moved >= kQuietPeriod || now - *progress.undigested_since >= kLongestDelay) {
+      due.push_back(cluster);
+      progress.undigested_since.reset();
+    }
+  }
+  return due;
+}
+
+// Whether a checkpoint or a digest already vouches for all that clients have seen of the cluster.
+bool PageDigester::IsCovered(const LoadedCluster& cluster) {
+  const tree::PositionKey position = KeyOf(cluster.position());
+  const std::optional<tree::Checkpoint> checkpoint = LatestCheckpoint(journal_, cluster.id());
+  if (checkpoint && KeyOf(checkpoint->position()) == position) return true;
+  const auto horizon = Blocking([&] { return journal_.Horizon(cluster.id()); });
+  return horizon.ok() && horizon->has_digest() && KeyOfDigest(horizon->digest()) == position;
+}
+
+void PageDigester::AwaitDigests(std::span<const LoadedClusterPtr> clusters,
+                                WallClock::time_point deadline) {
+  if (BugPlanted("host.answer_before_journal")) return;  // A digest would record the position.
+  const WallClock::time_point until = std::min(deadline, WallClock::now() + kLongestWait);
+  std::vector<tree::PositionKey> positions;
+  for (const LoadedClusterPtr& cluster : clusters) positions.push_back(KeyOf(cluster->position()));
+  const auto has_one = [&](size_t i) { return clusters[i]->digests().FirstFrom(positions[i]); };
+  // One that is under way already may be of an earlier position.
+  for (int round = 0; round < 2; ++round) {
+    for (size_t i = 0; i < clusters.size(); ++i) {
+      if (!has_one(i)) BeginDigest(clusters[i]);
+    }
+    for (size_t i = 0; i < clusters.size(); ++i) {
+      const auto is_over = [&] { return has_one(i) || !being_digested_.contains(&*clusters[i]); };
+      if (!clusters[i]->changed().AwaitFor(until - WallClock::now(), is_over)) return;
+    }
+  }
+}
+
+void PageDigester::BeginDigest(const LoadedClusterPtr& cluster) {
+  if (!being_digested_.insert(cluster.get()).second) return;
+  Spawn([this, cluster] {
+    if (BugPlanted("digest.slow")) Sleep(kLongestWait);
+    RecordPresent(*cluster, /*background=*/false).IgnoreError();
+    being_digested_.erase(cluster.get());
+    cluster->changed().Notify();
+  });
+}
+
+absl::Status PageDigester::RecordPresent(LoadedCluster& cluster, bool background) {
+  ASSIGN_OR_RETURN(LoadedCut cut, TakeWaypoint(cluster));
+  cut.tasks = {};  // Or else the log would be copied at its next change.
+  progress_[cluster.id()].position = KeyOf(cut.position);
+  ASSIGN_OR_RETURN(const tree::PagesDigest digest, DigestPages(cut, background));
+  // This fails if the cluster has ended meanwhile. It may then have come back short of the cut, and
+  // have taken another path.
+  RETURN_IF_ERROR(cluster.Reveal());
+  RETURN_IF_ERROR(journal_.RecordDigest(cluster.id(), digest));
+  cluster.digests().Add(digest);
+  ++recorded_;
+  return absl::OkStatus();
+}
+
+}  // namespace coppice

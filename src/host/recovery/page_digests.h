@@ -1,0 +1,73 @@
+#pragma once
+
+#include <deque>
+#include <set>
+#include <unordered_map>
+#include <vector>
+
+#include "host/cluster/loaded_cut.h"
+
+namespace coppice {
+
+class ClusterTable;
+
+// Hashes all the memory and disks of a cut. It costs what was written since they were last hashed.
+absl::StatusOr<tree::PagesDigest> DigestPages(const LoadedCut& cut, bool background);
+// DataLoss unless a replayed cut has the memory and disks that were recorded for its position.
+absl::Status CheckPages(const LoadedCut& replayed, const tree::PagesDigest& recorded);
+// Whether a replay failed because it differed from the first run, and not for want of some data.
+bool HasDiverged(const absl::Status& status);
+
+// Records digests of memory and disks in the journal, for replays to check. Each is of a held cut.
+// The result of a task or an advance waits for one. A fork must cost the same whatever its parent
+// has written, so its digest is taken in the background, as is that of a cluster that has run on
+// since its last result.
+class PageDigester {
+ public:
+  PageDigester(tree::Journal& journal, ClusterTable& residents)
+      : journal_(journal), residents_(residents) {}
+
+  // Queues a fork's cut, whose digest will be recorded for its `members`.
+  void NoteFork(const LoadedCut& cut, std::span<const tree::ForkRequest::Member> members);
+  // Takes and records the digests that are due.
+  absl::Status RecordDue();
+  // Records those of forks for their members on other hosts. They do not wait for any hashing here.
+  absl::Status RecordOrigins();
+
+  // Waits until each cluster has a digest of its position or of a later one, in its trail and in
+  // the journal's queue. Any that fail are left out, and any that take too long follow later.
+  // The wait has a limit of its own, since a cluster that is stalled within a step cannot be cut.
+  void AwaitDigests(std::span<const LoadedClusterPtr> clusters,
+                    WallClock::time_point deadline = WallClock::time_point::max());
+
+  uint64_t recorded() const { return recorded_; }
+
+ private:
+  struct Fork {
+    LoadedCut cut;
+    std::vector<tree::ClusterId> members;
+    WallClock::time_point due;
+  };
+  // How a cluster's position has moved, as seen by RecordDue.
+  struct Progress {
+    tree::PositionKey position;
+    WallClock::time_point moved;
+    std::optional<WallClock::time_point> undigested_since;
+  };
+
+  void RecordDueForks();
+  std::vector<LoadedClusterPtr> DueClusters();
+  bool IsCovered(const LoadedCluster& cluster);
+  void BeginDigest(const LoadedClusterPtr& cluster);
+  absl::Status RecordPresent(LoadedCluster& cluster, bool background);
+
+  tree::Journal& journal_;
+  ClusterTable& residents_;
+  std::deque<Fork> forks_;
+  std::vector<tree::OriginDigest> origins_;  // Of members on other hosts, and yet to be recorded.
+  std::unordered_map<tree::ClusterId, Progress> progress_;
+  std::set<const LoadedCluster*> being_digested_;  // For AwaitDigests, whose callers share them.
+  uint64_t recorded_ = 0;
+};
+
+}  // namespace coppice

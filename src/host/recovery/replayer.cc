@@ -1,0 +1,605 @@
+#include "host/recovery/replayer.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/cpus.h"
+#include "base/fault_point.h"
+#include "host/cluster/input_record.h"
+#include "host/recovery/page_digests.h"
+#include "machine/version.h"
+#include "tree/needs.h"
+#include "tree/versions.h"
+
+namespace coppice {
+namespace {
+
+using tree::KeyOf;
+
+// A long history goes to the engine in parts of about this size.
+constexpr size_t kMaxPartBytes = 8_MiB;
+// A search that forks the past again and again starts each replay from the cuts of so many others.
+constexpr uint64_t kRecentReplays = 32;
+// A recovery runs so much guest time in its first turn, and adjusts that to the wall time.
+constexpr uint64_t kFirstTurnNs = 250'000'000;
+constexpr uint64_t kShortestTurnNs = 1'000'000;
+constexpr std::chrono::milliseconds kTurn{100};
+
+std::span<const tree::Input> InputsBetween(const tree::ReplayPlan::Segment& segment,
+                                           const tree::Position& from, const tree::Position& to) {
+  const auto before = [&](const tree::Position& position) {
+    return std::ranges::lower_bound(segment.inputs, position.inputs(), {}, &tree::Input::sequence);
+  };
+  return {before(from), before(to)};
+}
+
+// Paused, or the room that it reserved would be denied to clients just after a crash.
+absl::Status StartScratch(LoadedCluster& scratch, const LoadedCut& from) {
+  tree::Settings paused;
+  paused.set_paused(true);
+  RETURN_IF_ERROR(StartAgain(scratch, from, paused));
+  scratch.tasks().KeepEveryResult();
+  return absl::OkStatus();
+}
+
+absl::Status CheckWanted(const tree::Journal& journal, const Replayer::Goal& goal) {
+  if (!goal.for_descendants) RETURN_IF_ERROR(journal.Get(goal.cluster).status());
+  if ((!goal.recovery || goal.recovery()) && (!goal.still_wanted || goal.still_wanted())) return {};
+  return absl::CancelledError("the replay is no longer wanted");
+}
+
+// While the result lasts, this ends the scratch as soon as its replay is not wanted. Its own fiber
+// cannot, since that waits for an engine which may have stalled the replay for want of memory.
+[[nodiscard]] auto EndIfUnwanted(LoadedCluster& scratch, const tree::Journal& journal,
+                                 const Replayer::Goal& goal) {
+  const auto over = std::make_shared<bool>(false);
+  Spawn([&, over] {
+    for (Sleep(kTurn); !*over; Sleep(kTurn)) {
+      if (absl::Status wanted = CheckWanted(journal, goal); !wanted.ok())
+        return scratch.End(wanted);
+      scratch.ReportCharge();  // Its output may have gone to the store.
+    }
+  });
+  return absl::Cleanup([over] { *over = true; });
+}
+
+// A replay of any length touches tens of thousands of pages. On a busy host, waiting for them one
+// by one takes longer than the replay does.
+void WarmFor(const tree::ReplayPlan& recipe, const LoadedCut& start) {
+  constexpr uint64_t kShortReplayNs = 1'000'000'000;
+  if (recipe.segments.back().end.instant_ns() < start.position.instant_ns() + kShortReplayNs)
+    return;
+  Warm(start, engine::Warm::ITS_OWN);
+}
+
+absl::StatusOr<TaskLog::Snapshot> LoadTasks(AsyncStore& storage, const std::string& hash) {
+  constexpr uint64_t kPieceBytes = 2_MiB;
+  ASSIGN_OR_RETURN(const Hash parsed, ParseHash(hash));
+  BytesReader reader(storage.fleet());
+  uint64_t offset_bytes = 0;
+  const auto read = [&] {
+    return Blocking([&] { return reader.Read(parsed, offset_bytes, kPieceBytes); });
+  };
+  return TaskLog::Snapshot::Parse([&]() -> absl::StatusOr<std::string> {
+    if (offset_bytes % kPieceBytes != 0) return "";
+    if (offset_bytes > 0) HeldOutput::OfThisProcess().AwaitRoom();
+    absl::StatusOr<std::string> piece = read();
+    if (absl::IsDataLoss(piece.status())) {
+      RETURN_IF_ERROR(storage.Find(hash));
+      piece = read();
+    }
+    if (absl::IsDataLoss(piece.status())) return storage.ExplainLoss(hash, piece.status());
+    if (piece.ok()) offset_bytes += piece->size();
+    return piece;
+  });
+}
+
+absl::Status CheckPagesIfRecorded(const tree::ReplayPlan::Segment& segment,
+                                  const LoadedCut& reached) {
+  if (!segment.digest || KeyOfDigest(*segment.digest) != KeyOf(reached.position))
+    return absl::OkStatus();
+  return CheckPages(reached, *segment.digest);
+}
+
+// The position of the latest checkpoint on the way to the goal, whether or not it is sound.
+tree::PositionKey LatestStart(const tree::Journal& journal, const Replayer::Goal& goal) {
+  return journal.Read([&](const tree::Tree& tree) {
+    tree::PositionKey limit = goal.until ? KeyOf(*goal.until) : tree::kForever;
+    for (const tree::Node* node = tree.Find(goal.cluster); node != nullptr;
+         node = tree.Find(node->parent_id())) {
+      if (const auto* found = tree.LatestCheckpoint(node->id(), limit)) {
+        return KeyOf(found->position());
+      }
+      limit = std::min(limit, KeyOf(node->origin()));
+    }
+    return tree::PositionKey();
+  });
+}
+
+bool IsGarbage(const tree::Journal& journal, const tree::ClusterId& id,
+               const tree::Position& moment) {
+  return journal.Read([&](const tree::Tree& tree) {
+    const tree::Node* node = tree.Find(id);
+    return node != nullptr && KeyOf(moment) >= KeyOf(node->origin()) &&
+           !tree::IsNeeded(tree, *node, KeyOf(moment));
+  });
+}
+
+absl::Status NoLongerRetained() {
+  return absl::InvalidArgumentError(
+      "that part of its history is no longer retained. `coppice history` says what is");
+}
+
+}  // namespace
+
+std::optional<tree::Checkpoint> LatestCheckpoint(const tree::Journal& journal,
+                                                 const tree::ClusterId& id) {
+  return journal.Read([&](const tree::Tree& tree) {
+    const tree::Checkpoint* latest = tree.LatestCheckpoint(id);
+    return latest == nullptr ? std::nullopt : std::optional(*latest);
+  });
+}
+
+Replayer::Replayer(tree::Journal& journal, AsyncStore& storage, CutFetcher& borrower,
+                   Recorder& recorder)
+    : journal_(journal),
+      storage_(storage),
+      borrower_(borrower),
+      recorder_(recorder),
+      queue_(std::min<int>(journal.host().cores(), UsableCpus())) {}
+
+absl::StatusOr<LoadedCut> Replayer::Reach(const std::shared_ptr<EngineLink>& engine,
+                                          const Goal& goal) {
+  if (std::optional<LoadedCut> followed = FromBookmark(engine, goal)) return *std::move(followed);
+  if (std::optional<LoadedCut> borrowed = Shortcut(engine, goal)) return *std::move(borrowed);
+  const auto retained = Retain();
+  for (Shortcuts shortcuts;; shortcuts.taken = false) {
+    const size_t unloadable = shortcuts.unloadable.size();
+    const tree::PositionKey start = LatestStart(journal_, goal);
+    absl::StatusOr<LoadedCut> reached = Replay(engine, goal, shortcuts);
+    if (shortcuts.unloadable.size() > unloadable) continue;
+    // A checkpoint that has overtaken the replay lets the inputs before it be collected.
+    if (absl::IsDataLoss(reached.status())) {
+      RETURN_IF_ERROR(Blocking([&] { return journal_.CatchUp(); }));
+      if (LatestStart(journal_, goal) > start) continue;
+    }
+    if (reached.ok() || !shortcuts.taken) return reached;
+
+    // A standby has one copy, which may have gone since, and a waypoint may rest on one.
+    if (absl::IsDataLoss(reached.status()) || absl::IsUnavailable(reached.status()))
+      reached_.clear();
+    if (!absl::IsDataLoss(reached.status()) || BugPlanted("standby.trust_the_record"))
+      return reached;
+    shortcuts.allowed = false;
+  }
+}
+
+absl::StatusOr<LoadedCut> Replayer::Replay(const std::shared_ptr<EngineLink>& engine,
+                                           const Goal& goal, Shortcuts& shortcuts) {
+  const WallClock::time_point began = WallClock::now();
+  absl::StatusOr<tree::ReplayPlan> sound = SoundRecipe(goal, shortcuts.unloadable);
+  if (!sound.ok() && shortcuts.allowed) sound = RecipeDespiteLoss(goal, sound.status());
+  ASSIGN_OR_RETURN(tree::ReplayPlan recipe, std::move(sound));
+  RETURN_IF_ERROR(CheckMachineVersion(tree::MachineVersionOf(recipe.checkpoint)));
+  const tree::PositionKey recorded = KeyOf(recipe.checkpoint.position());
+  const uint64_t skipped_cost_ns = shortcuts.allowed ? SkipToStandby(recipe) : 0;
+  shortcuts.taken = KeyOf(recipe.checkpoint.position()) != recorded;
+
+  if (Segment& last = recipe.segments.back(); goal.digest && last.cluster == goal.cluster) {
+    const tree::PositionKey in_journal = last.digest ? KeyOfDigest(*last.digest) : tree::kForever;
+    if (in_journal > KeyOf(last.end) || in_journal < KeyOfDigest(*goal.digest)) {
+      last.digest = goal.digest;
+    }
+  }
+
+  const uint64_t end_ns = recipe.segments.back().end.instant_ns();
+  LoadedCut at;
+  for (const Segment& segment : recipe.segments) {
+    const auto turn = [&] {
+      const auto waiting = queue_.NoteWaiting(goal.cluster, segment.cluster);
+      return turns_.Take(segment.cluster);
+    }();
+    const bool is_first = &segment == &recipe.segments.front();
+    const LoadedCut* nearest =
+        shortcuts.allowed ? Nearest(engine, segment.cluster, segment.end) : nullptr;
+    if (nearest != nullptr && KeyOf(nearest->position) >= KeyOf(recipe.checkpoint.position())) {
+      at = *nearest;
+      shortcuts.taken = true;
+    } else if (is_first) {
+      absl::StatusOr<LoadedCut> loaded =
+          Load(engine, recipe.checkpoint, skipped_cost_ns, goal.cluster);
+      if (absl::IsInvalidArgument(loaded.status())) {
+        spdlog::error("a checkpoint of {} does not load: {}", segment.cluster,
+                      std::string(loaded.status().message()));
+        if (!shortcuts.taken) shortcuts.unloadable.insert(recipe.checkpoint.manifest());
+        return absl::DataLossError(loaded.status().message());
+      }
+      ASSIGN_OR_RETURN(at, std::move(loaded));
+      Remember(segment.cluster, at);
+      FaultPoint("recovery.loaded");
+      WarmFor(recipe, at);
+      if (goal.recovery) spdlog::info("loaded {} in {:.3f} s", goal.cluster, SecondsSince(began));
+    } else {
+      at.tasks = at.tasks.Inherited();
+    }
+    ASSIGN_OR_RETURN(at, Play(segment, std::move(at), goal, end_ns));
+  }
+  FaultPoint("recovery.replayed");
+  return at;
+}
+
+absl::Status Replayer::MendOutput(const LoadedClusterPtr& cluster,
+                                  const StillWanted& still_wanted) {
+  const auto turn = mending_.Take(cluster->id());
+  if (!cluster->tasks().HasDamagedOutput()) return absl::OkStatus();
+  // Or else the store would claim to have what the replay writes.
+  RETURN_IF_ERROR(Blocking([&] { return storage_.store().ScrubIfSuspect(); }));
+  cluster->tasks().SealRunning();
+  const Goal goal = {
+      .cluster = cluster->id(), .until = cluster->position(), .still_wanted = still_wanted};
+  RETURN_IF_ERROR(recorder_.Confirm(cluster));
+  absl::StatusOr<LoadedCut> replayed = Reach(cluster->engine(), goal);
+  if (replayed.ok()) cluster->tasks().TakeOutputFrom(replayed->tasks);
+  if (!replayed.ok() || !cluster->tasks().HasDamagedOutput()) return replayed.status();
+
+  // The cut of an earlier replay may share the damaged blocks.
+  const auto retained = Retain();
+  Shortcuts none{.allowed = false};
+  replayed = Replay(cluster->engine(), goal, none);
+  if (replayed.ok()) cluster->tasks().TakeOutputFrom(replayed->tasks);
+  return replayed.status();
+}
+
+absl::StatusOr<LoadedCut> Replayer::Revisit(LoadedCluster& cluster, const tree::Position& moment,
+                                            const StillWanted& still_wanted) {
+  RETURN_IF_ERROR(cluster.Reveal());
+  const bool is_a_cut = journal_.Read([&](const tree::Tree& tree) {
+    return std::ranges::any_of(tree.Children(cluster.id()), [&](const tree::ClusterId& child) {
+      return KeyOf(tree.Find(child)->origin()) == KeyOf(moment);
+    });
+  });
+  // A child that has a checkpoint of its own no longer keeps what led to its cut.
+  if (!is_a_cut || IsGarbage(journal_, cluster.id(), moment)) {
+    RETURN_IF_ERROR(WithContext(CheckWasThere(cluster, moment),
+                                fmt::format("cannot go back to cluster {} at {} ns and {} inputs",
+                                            cluster.id(), moment.instant_ns(), moment.inputs())));
+  }
+  return ReachRetained(cluster, moment, still_wanted);
+}
+
+absl::StatusOr<LoadedCut> Replayer::ReachRetained(LoadedCluster& cluster,
+                                                  const tree::Position& moment,
+                                                  const StillWanted& still_wanted) {
+  const Goal goal = {.cluster = cluster.id(),
+                     .until = moment,
+                     .roughly = true,
+                     .still_wanted = still_wanted,
+                     .digest = cluster.digests().LastUpTo(KeyOf(moment))};
+  absl::StatusOr<LoadedCut> reached = Reach(cluster.engine(), goal);
+  RETURN_IF_ERROR(UnlessCollected(cluster.id(), moment, reached.status()));
+  return reached;
+}
+
+absl::Status Replayer::UnlessCollected(const tree::ClusterId& id, const tree::Position& moment,
+                                       const absl::Status& outcome) {
+  if (!absl::IsDataLoss(outcome)) return outcome;
+  RETURN_IF_ERROR(Blocking([&] { return journal_.CatchUp(); }));
+  RETURN_IF_ERROR(journal_.Get(id).status());
+  return IsGarbage(journal_, id, moment) ? NoLongerRetained() : outcome;
+}
+
+// A child that left by a path that its parent never took would derail the parent's own replay.
+absl::Status Replayer::CheckWasThere(const LoadedCluster& cluster, const tree::Position& moment) {
+  const tree::Position& latest = cluster.position();
+  if (moment.instant_ns() > latest.instant_ns() || moment.inputs() > latest.inputs()) {
+    return absl::InvalidArgumentError(
+        fmt::format("it has only got to {} ns and {}", latest.instant_ns(), latest.inputs()));
+  }
+  const uint64_t next_end = std::min(moment.inputs() + 1, latest.inputs());
+  auto recipe = SoundRecipe({.cluster = cluster.id(), .until = moment});
+  ASSIGN_OR_RETURN(const std::vector<tree::GivenInput> next, Blocking([&] {
+                     return journal_.ReadInputs(cluster.id(), moment.inputs(), next_end);
+                   }));
+  const bool is_garbage = IsGarbage(journal_, cluster.id(), moment);
+  if (is_garbage || absl::IsDataLoss(recipe.status()) || moment.inputs() + next.size() < next_end ||
+      (recipe.ok() && recipe->checkpoint.position().inputs() > moment.inputs())) {
+    // If it has just been pruned, that is the reason to give.
+    RETURN_IF_ERROR(Blocking([&] { return journal_.CatchUp(); }));
+    RETURN_IF_ERROR(journal_.Get(cluster.id()).status());
+    return NoLongerRetained();
+  }
+  RETURN_IF_ERROR(recipe.status());
+  if (recipe->segments.back().cluster != cluster.id()) {
+    return absl::InvalidArgumentError("that is before it began");
+  }
+  if (!next.empty()) recipe->segments.back().inputs.push_back(next[0].input);
+  for (const Segment& segment : recipe->segments) {
+    for (const tree::Input& input : segment.inputs) {
+      const bool in_order = input.sequence() < moment.inputs()
+                                ? input.instant_ns() <= moment.instant_ns()
+                                : input.instant_ns() >= moment.instant_ns();
+      if (in_order) continue;
+      return absl::InvalidArgumentError(
+          fmt::format("input {} entered at {} ns", input.sequence(), input.instant_ns()));
+    }
+  }
+  return absl::OkStatus();
+}
+
+// A damaged checkpoint keeps its record, since a disk that comes back, or a copy, may yet mend it.
+absl::StatusOr<tree::ReplayPlan> Replayer::SoundRecipe(const Goal& goal,
+                                                       std::set<std::string> damaged) {
+  RETURN_IF_ERROR(recorder_.Sync());
+  absl::Status out_of_reach;
+  while (true) {
+    absl::StatusOr<tree::ReplayPlan> recipe =
+        Blocking([&] { return journal_.RecipeFor(goal.cluster, goal.until, damaged); });
+    if (!recipe.ok()) {
+      // It is not lost while a host that may have it is only down.
+      RETURN_IF_ERROR(out_of_reach);
+      return damaged.empty() ? recipe.status()
+                             : WithContext(recipe.status(), "its checkpoint is damaged or missing");
+    }
+    const tree::Checkpoint& checkpoint = recipe->checkpoint;
+    absl::Status whole = storage_.Find(checkpoint.manifest());
+    if (!checkpoint.tasks().empty()) whole.Update(storage_.Find(checkpoint.tasks()));
+    if (whole.ok()) return recipe;
+    if (!absl::IsDataLoss(whole)) out_of_reach = whole;
+    damaged.insert(checkpoint.manifest());
+  }
+}
+
+absl::StatusOr<tree::ReplayPlan> Replayer::RecipeDespiteLoss(const Goal& goal,
+                                                             const absl::Status& loss) {
+  if (!absl::IsDataLoss(loss) && !(absl::IsUnavailable(loss) && journal_.Health().ok()))
+    return loss;
+  absl::StatusOr<tree::ReplayPlan> recipe =
+      Blocking([&] { return journal_.RecipeFor(goal.cluster, goal.until); });
+  if (!recipe.ok()) return loss;
+  tree::ReplayPlan shorter = *recipe;
+  SkipToStandby(shorter);
+  if (KeyOf(shorter.checkpoint.position()) == KeyOf(recipe->checkpoint.position())) return loss;
+  return recipe;
+}
+
+uint64_t Replayer::SkipToStandby(tree::ReplayPlan& recipe) {
+  for (size_t i = recipe.segments.size(); i-- > 0;) {
+    const Segment& segment = recipe.segments[i];
+    const auto standby = journal_.Read([&](const tree::Tree& tree) {
+      const tree::Standby* found = tree.FindStandby(segment.cluster);
+      return found == nullptr ? std::nullopt : std::optional(*found);
+    });
+    if (!standby) continue;
+    const tree::PositionKey position = KeyOf(standby->cut().position());
+    if (position <= KeyOf(recipe.checkpoint.position()) || position > KeyOf(segment.end)) continue;
+    if (!CanRead(*standby)) continue;
+    recipe.checkpoint = standby->cut();
+    recipe.segments.erase(recipe.segments.begin(), recipe.segments.begin() + i);
+    return standby->replay_cost_ns();
+  }
+  return 0;
+}
+
+bool Replayer::CanRead(const tree::Standby& standby) {
+  if (BugPlanted("standby.seen_too_early")) return true;
+  const std::vector<std::string> roots = tree::RootsOf(standby.cut());
+  if (standby.host() == journal_.host().name()) {
+    return std::ranges::all_of(roots, [&](const std::string& root) { return storage_.Has(root); });
+  }
+  if (!journal_.Read([&](const tree::Tree& tree) { return tree.IsAlive(standby.host()); })) {
+    return false;
+  }
+  const absl::StatusOr<std::vector<bool>> whole = storage_.HasOn(standby.host(), roots);
+  if (!whole.ok() || std::ranges::count(*whole, false) > 0) return false;
+  storage_.fleet().sources().Suggest(standby.host());
+  return true;
+}
+
+absl::StatusOr<LoadedCut> Replayer::Load(const std::shared_ptr<EngineLink>& engine,
+                                         const tree::Checkpoint& checkpoint,
+                                         uint64_t replay_cost_ns,
+                                         const tree::ClusterId& on_behalf_of) {
+  const AsyncStore::Hold hold = storage_.TakeHold();
+  TaskLog::Snapshot tasks;
+  if (!checkpoint.tasks().empty()) {
+    ASSIGN_OR_RETURN(tasks, LoadTasks(storage_, checkpoint.tasks()));
+  }
+  absl::StatusOr<LoadedCut> loaded =
+      LoadWaypoint(engine, checkpoint.manifest(), checkpoint.position().inputs(), tasks,
+                   replay_cost_ns, on_behalf_of);
+  if (!absl::IsDataLoss(loaded.status())) return loaded;
+  return storage_.ExplainLoss(checkpoint.manifest(), loaded.status());
+}
+
+// Only a cluster that nothing has been asked of yet is still at its parent's cut.
+std::optional<LoadedCut> Replayer::Shortcut(const std::shared_ptr<EngineLink>& engine,
+                                            const Goal& goal) {
+  // A loan has only what a fork inherits of the cluster's requests and results.
+  if (goal.until && !goal.machines_only) return std::nullopt;
+  if (goal.until) return borrower_.Borrow(engine, goal.cluster, *goal.until);
+  const absl::StatusOr<tree::Node> node = journal_.Get(goal.cluster);
+  if (!node.ok() || node->parent_id().empty()) return std::nullopt;
+  if (!borrower_.LenderOf(node->parent_id())) return std::nullopt;
+  const absl::StatusOr<tree::Position> horizon =
+      Blocking([&] { return journal_.Horizon(node->id()); });
+  if (!horizon.ok() || KeyOf(*horizon) != KeyOf(node->origin())) return std::nullopt;
+
+  std::optional<LoadedCut> cut =
+      borrower_.Borrow(engine, node->parent_id(), node->origin(), node->id());
+  if (cut) cut->tasks = cut->tasks.Inherited();
+  return cut;
+}
+
+const LoadedCut* Replayer::Nearest(const std::shared_ptr<EngineLink>& engine,
+                                   const tree::ClusterId& id, const tree::Position& limit) {
+  const auto waypoints = reached_.find(id);
+  if (waypoints == reached_.end()) return nullptr;
+  const auto after = waypoints->second.upper_bound(KeyOf(limit));
+  if (after == waypoints->second.begin()) return nullptr;
+  Reached& nearest = std::prev(after)->second;
+  if (nearest.waypoint.cut->engine() != engine) return nullptr;
+  nearest.used = begun_;
+  return &nearest.waypoint;
+}
+
+void Replayer::Remember(const tree::ClusterId& id, const LoadedCut& waypoint) {
+  reached_[id][KeyOf(waypoint.position)] = {waypoint, begun_};
+}
+
+absl::StatusOr<LoadedCut> Replayer::Play(const Segment& segment, LoadedCut from, const Goal& goal,
+                                         uint64_t end_ns) {
+  RETURN_IF_ERROR(CheckPagesIfRecorded(segment, from));
+  if (KeyOf(from.position) == KeyOf(segment.end)) return from;
+  const WallClock::time_point began = WallClock::now();
+  const uint64_t began_ns = from.position.instant_ns();
+  const uint64_t cost_ns = from.taken.replay_cost_ns();
+  LoadedCluster scratch(from.cut->engine(), goal.cluster);
+  const auto watch = EndIfUnwanted(scratch, journal_, goal);
+  RETURN_IF_ERROR(StartScratch(scratch, from));
+  for (const tree::Position& stop : Stops(segment, from.position)) {
+    if (goal.recovery) {
+      RETURN_IF_ERROR(RunInTurns(scratch, segment, from.position, stop, goal, end_ns));
+    } else {
+      engine::Replay manner;
+      manner.set_roughly(goal.roughly && stop.fingerprint().empty());
+      RETURN_IF_ERROR(
+          RunTo(scratch, InputsBetween(segment, from.position, stop), stop, manner).status());
+    }
+    ASSIGN_OR_RETURN(from, TakeWaypoint(scratch));
+    RETURN_IF_ERROR(CheckPagesIfRecorded(segment, from));
+    // A cut that was only for the goal's digest would keep each page that the replay rewrites.
+    if (goal.digest && stop.fingerprint().empty() && KeyOf(stop) != KeyOf(segment.end)) {
+      from.cut = nullptr;
+    } else {
+      Remember(segment.cluster, from);
+    }
+  }
+  if (goal.recovery) {
+    spdlog::info("replayed {:.1f} s of {} in {:.3f} s, with {:.3f} s of CPU time",
+                 (segment.end.instant_ns() - began_ns) / 1e9, segment.cluster, SecondsSince(began),
+                 (std::max(from.taken.replay_cost_ns(), cost_ns) - cost_ns) / 1e9);
+  }
+  return from;
+}
+
+absl::Status Replayer::RunInTurns(LoadedCluster& scratch, const Segment& segment, tree::Position at,
+                                  const tree::Position& stop, const Goal& goal, uint64_t end_ns) {
+  ReplayQueue::Place place(queue_, goal.cluster, end_ns - at.instant_ns(), segment.cluster);
+  while (BugPlanted("replay.starve_unasked") && !place.is_asked_for()) {
+    RETURN_IF_ERROR(CheckWanted(journal_, goal));
+    Sleep(kTurn);
+  }
+  // A part that nobody waits for gets little time on a busy host, and a client that comes meanwhile
+  // hastens only the next one.
+  const bool began_unasked = !place.is_asked_for();
+  for (uint64_t turn_ns = began_unasked ? kShortestTurnNs : kFirstTurnNs, parts = 1;; ++parts) {
+    place.Await(end_ns - at.instant_ns());
+    RETURN_IF_ERROR(CheckWanted(journal_, goal));
+    const bool is_last = stop.instant_ns() <= at.instant_ns() + turn_ns;
+    tree::Position until = stop;
+    std::span inputs = InputsBetween(segment, at, stop);
+    if (!is_last) {
+      until.Clear();
+      until.set_instant_ns(at.instant_ns() + turn_ns);
+      inputs = {inputs.begin(),
+                std::ranges::lower_bound(inputs, until.instant_ns(), {}, &tree::Input::instant_ns)};
+      until.set_inputs(at.inputs() + inputs.size());
+    }
+    engine::Replay manner;
+    manner.set_background(goal.background && !place.is_asked_for());
+    manner.set_overdue(!manner.background() && place.is_in_front());
+    manner.set_shares_only_core(place.shares_only_core());
+    manner.set_roughly(!is_last);
+    const WallClock::time_point began = WallClock::now();
+    ASSIGN_OR_RETURN(at, RunTo(scratch, inputs, until, manner));
+    if (is_last && began_unasked) spdlog::info("ran {} unasked in {} parts", goal.cluster, parts);
+    if (is_last) return absl::OkStatus();
+    turn_ns =
+        WallClock::now() - began < kTurn ? 2 * turn_ns : std::max(turn_ns / 2, kShortestTurnNs);
+  }
+}
+
+std::vector<tree::Position> Replayer::Stops(const Segment& segment,
+                                            const tree::Position& from) const {
+  std::map<tree::PositionKey, tree::Position> stops = {{KeyOf(segment.end), segment.end}};
+  if (const auto& digest = segment.digest;
+      digest && KeyOfDigest(*digest) > KeyOf(from) && KeyOfDigest(*digest) < KeyOf(segment.end)) {
+    stops[KeyOfDigest(*digest)].set_instant_ns(digest->instant_ns());
+    stops[KeyOfDigest(*digest)].set_inputs(digest->inputs());
+  }
+  journal_.Read([&](const tree::Tree& tree) {
+    for (const tree::ClusterId& child : tree.Children(segment.cluster)) {
+      const tree::Position& origin = tree.Find(child)->origin();
+      if (KeyOf(origin) > KeyOf(from) && KeyOf(origin) <= KeyOf(segment.end)) {
+        stops[KeyOf(origin)] = origin;
+      }
+    }
+  });
+  std::vector<tree::Position> in_order;
+  in_order.reserve(stops.size());
+  for (const auto& [key, stop] : stops) in_order.push_back(stop);
+  return in_order;
+}
+
+absl::Status Replayer::Listen(const Goal& goal, const LoadedCut& from,
+                              std::span<const tree::Input> inputs, const engine::Tap& tap,
+                              const Hear& hear) {
+  const tree::Position& until = goal.until.value();
+  LoadedCluster scratch(from.cut->engine());
+  const auto watch = EndIfUnwanted(scratch, journal_, goal);
+  RETURN_IF_ERROR(StartScratch(scratch, from));
+  engine::Replay manner;
+  manner.set_quiet(true);
+  manner.set_roughly(until.fingerprint().empty());
+  *manner.mutable_tap() = tap;
+  return RunTo(scratch, inputs, until, manner, hear).status();
+}
+
+absl::StatusOr<tree::Position> Replayer::RunTo(LoadedCluster& cluster,
+                                               std::span<const tree::Input> inputs,
+                                               const tree::Position& stop,
+                                               const engine::Replay& manner, const Hear& hear) {
+  while (true) {
+    engine::Request request;
+    engine::Replay& replay = *request.mutable_replay() = manner;
+    replay.set_cluster(cluster.engine_id());
+    std::span rest = inputs;
+    for (size_t bytes = 0; !rest.empty() && bytes < kMaxPartBytes; rest = rest.subspan(1)) {
+      const tree::Input& record = rest.front();
+      ASSIGN_OR_RETURN(Input input, FetchInput(storage_, record));
+      if (!manner.quiet())
+        cluster.tasks().Note(record.request_id(), input, record.request_digest());
+      bytes += input.ByteSizeLong();
+      *replay.add_inputs() = WithoutHostFields(std::move(input));
+      replay.mutable_until()->set_instant_ns(record.instant_ns());
+      replay.mutable_until()->set_input_count(record.sequence() + 1);
+    }
+    if (rest.empty()) *replay.mutable_until() = FromRecord(stop);
+    ASSIGN_OR_RETURN(const engine::Reply reply, cluster.Call(std::move(request)));
+    if (hear) RETURN_IF_ERROR(hear(reply));
+
+    // A tap may have ended it early.
+    tree::Position reached = ToRecord(reply.position());
+    inputs = {std::ranges::lower_bound(inputs, reached.inputs(), {}, &tree::Input::sequence),
+              inputs.end()};
+    if (inputs.empty() && reached.instant_ns() >= stop.instant_ns()) return reached;
+  }
+}
+
+void Replayer::ForgetReachedBefore(WallClock::time_point time) {
+  for (auto& [id, waypoints] : reached_) {
+    std::erase_if(waypoints, [&](const auto& entry) { return entry.second.at < time; });
+  }
+}
+
+void Replayer::Forget() {
+  if (under_way_.empty()) return reached_.clear();
+  const uint64_t oldest = *under_way_.begin() - std::min(*under_way_.begin(), kRecentReplays);
+  for (auto& [id, waypoints] : reached_) {
+    std::erase_if(waypoints, [&](const auto& entry) { return entry.second.used < oldest; });
+  }
+  std::erase_if(reached_, [](const auto& entry) { return entry.second.empty(); });
+}
+
+}  // namespace coppice

@@ -1,0 +1,158 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <span>
+#include <unordered_map>
+
+#include "host/cluster/loaded_cut.h"
+#include "host/cluster/recorder.h"
+#include "host/recovery/replay_queue.h"
+#include "host/rpc/fiber_locks.h"
+#include "host/transfer/cut_fetcher.h"
+
+namespace coppice {
+
+// The cluster's own, and not an ancestor's.
+std::optional<tree::Checkpoint> LatestCheckpoint(const tree::Journal& journal,
+                                                 const tree::ClusterId& id);
+
+// Recomputes any recorded point of the tree: the nearest checkpoint or standby, then the inputs
+// along the lineage, checking each fingerprint and each digest of pages on the way.
+//
+// It takes a cut wherever a child left the history that it is replaying, and keeps those cuts until
+// Forget. So a family replays its common past once, and shares its pages again afterwards.
+class Replayer {
+ public:
+  // It is asked several times a second, even while the engine has stalled the replay, and must not
+  // wait. Once it returns false the replay is Cancelled, and its memory is freed.
+  using StillWanted = std::function<bool()>;
+
+  struct Goal {
+    tree::ClusterId cluster;
+    std::optional<tree::Position> until;  // By default, as far as the journal goes.
+    bool background = false;              // It can wait, unless a client asks for the cluster.
+    bool roughly = false;                 // As in engine::Replay.
+    // If set, the replay is to recover the cluster, and takes turns in the ReplayQueue.
+    StillWanted recovery;
+    StillWanted still_wanted;  // For any other replay.
+    // Otherwise the replay ends as NotFound when the cluster is pruned.
+    bool for_descendants = false;
+    // Its requests and results are not wanted, so a cut that its owner lends will do for `until`.
+    bool machines_only = false;
+    // One of the cluster's own, from up to `until`. It is checked, unless the journal has a nearer.
+    std::optional<tree::PagesDigest> digest;
+  };
+
+  Replayer(tree::Journal& journal, AsyncStore& storage, CutFetcher& borrower, Recorder& recorder);
+
+  // DataLoss if the store is damaged, or if the replay differs from what was recorded.
+  absl::StatusOr<LoadedCut> Reach(const std::shared_ptr<EngineLink>& engine, const Goal& goal);
+  // The same for a point that a client names. InvalidArgument unless the cluster was there, and
+  // that part of its history is still kept.
+  absl::StatusOr<LoadedCut> Revisit(LoadedCluster& cluster, const tree::Position& moment,
+                                    const StillWanted& still_wanted);
+  // Reach, for a point that was retained a moment ago. InvalidArgument if it has been collected.
+  absl::StatusOr<LoadedCut> ReachRetained(LoadedCluster& cluster, const tree::Position& moment,
+                                          const StillWanted& still_wanted);
+  // The outcome of a replay to or from `moment`, but InvalidArgument in place of DataLoss if the
+  // cluster no longer retains that. Nothing keeps a replay's inputs from being collected.
+  absl::Status UnlessCollected(const tree::ClusterId& id, const tree::Position& moment,
+                               const absl::Status& outcome);
+  // If the disk has damaged tasks' output, recomputes as much of it as the history can. The replay
+  // is in a copy, so the cluster comes to no harm if its checkpoint is damaged too.
+  absl::Status MendOutput(const LoadedClusterPtr& cluster, const StillWanted& still_wanted);
+  // Plays these inputs again in a copy that is then dropped, and passes on each of the engine's
+  // replies, with the frames that `tap` saw. An error from `hear` ends it.
+  using Hear = std::function<absl::Status(const engine::Reply&)>;
+  absl::Status Listen(const Goal& goal, const LoadedCut& from, std::span<const tree::Input> inputs,
+                      const engine::Tap& tap, const Hear& hear);
+  absl::StatusOr<LoadedCut> Load(const std::shared_ptr<EngineLink>& engine,
+                                 const tree::Checkpoint& checkpoint, uint64_t replay_cost_ns = 0,
+                                 const tree::ClusterId& on_behalf_of = "");
+
+  // Replays the cluster's own inputs from one of its cuts to a later point that the journal has.
+  absl::StatusOr<LoadedCut> PlayOn(const tree::ClusterId& id, LoadedCut from,
+                                   const tree::Position& until, const StillWanted& still_wanted);
+  // While the result lasts, the cluster's next recovery starts at this cut of its own. The journal
+  // must have the cut's position.
+  using Bookmark = std::shared_ptr<const LoadedCut>;
+  [[nodiscard]] Bookmark SetBookmark(const tree::ClusterId& id, LoadedCut cut);
+
+  ReplayQueue& queue() { return queue_; }
+
+  // While the result lasts, Forget spares the cuts that replays reach from now on.
+  [[nodiscard]] auto Retain() {
+    under_way_.insert(++begun_);
+    return absl::Cleanup([this, number = begun_] { under_way_.erase(number); });
+  }
+  // Lets go of the cuts. While replays are under way, it keeps those that recent ones have used.
+  void Forget();
+  // Lets go of the cuts that were reached before then, however recently they have been used.
+  void ForgetReachedBefore(WallClock::time_point time);
+
+ private:
+  // Starting from a standby, or from where an earlier replay got to.
+  struct Shortcuts {
+    bool allowed = true;
+    bool taken = false;
+    // The manifests of checkpoints that are whole in the store, and yet do not load.
+    std::set<std::string> unloadable;
+  };
+  absl::StatusOr<LoadedCut> Replay(const std::shared_ptr<EngineLink>& engine, const Goal& goal,
+                                   Shortcuts& shortcuts);
+
+  using Segment = tree::ReplayPlan::Segment;
+  struct Reached {
+    LoadedCut waypoint;
+    uint64_t used = 0;  // How many replays had begun by its last use.
+    WallClock::time_point at = WallClock::now();
+  };
+  using Waypoints = std::map<tree::PositionKey, Reached>;
+
+  absl::Status CheckWasThere(const LoadedCluster& cluster, const tree::Position& moment);
+  // The point as another host still holds it, if one does.
+  std::optional<LoadedCut> Shortcut(const std::shared_ptr<EngineLink>& engine, const Goal& goal);
+  std::optional<LoadedCut> FromBookmark(const std::shared_ptr<EngineLink>& engine,
+                                        const Goal& goal);
+  absl::StatusOr<tree::ReplayPlan> SoundRecipe(const Goal& goal,
+                                               std::set<std::string> damaged = {});
+  // The recipe from a checkpoint that cannot be read, if a standby can take its place. Else `loss`.
+  absl::StatusOr<tree::ReplayPlan> RecipeDespiteLoss(const Goal& goal, const absl::Status& loss);
+  // Makes the recipe begin at the latest standby on its way that can be had, if there is one.
+  // Returns the replay cost of what that skips.
+  uint64_t SkipToStandby(tree::ReplayPlan& recipe);
+  bool CanRead(const tree::Standby& standby);
+  // The latest point of the cluster's own history that has been reached, up to `limit`.
+  const LoadedCut* Nearest(const std::shared_ptr<EngineLink>& engine, const tree::ClusterId& id,
+                           const tree::Position& limit);
+  void Remember(const tree::ClusterId& id, const LoadedCut& waypoint);
+  // `end_ns` is the instant at which the last segment ends.
+  absl::StatusOr<LoadedCut> Play(const Segment& segment, LoadedCut from, const Goal& goal,
+                                 uint64_t end_ns);
+  // Runs to `stop` in parts that each take a moment, and waits for its turn before each.
+  absl::Status RunInTurns(LoadedCluster& scratch, const Segment& segment, tree::Position at,
+                          const tree::Position& stop, const Goal& goal, uint64_t end_ns);
+  std::vector<tree::Position> Stops(const Segment& segment, const tree::Position& from) const;
+  // `manner` is the engine's request, less its cluster, inputs and end.
+  absl::StatusOr<tree::Position> RunTo(LoadedCluster& cluster, std::span<const tree::Input> inputs,
+                                       const tree::Position& stop, const engine::Replay& manner,
+                                       const Hear& hear = {});
+
+  tree::Journal& journal_;
+  AsyncStore& storage_;
+  CutFetcher& borrower_;
+  Recorder& recorder_;
+
+  std::unordered_map<tree::ClusterId, Waypoints> reached_;
+  std::unordered_map<tree::ClusterId, std::weak_ptr<const LoadedCut>> bookmarks_;
+  KeyedMutex turns_;    // By cluster.
+  KeyedMutex mending_;  // Likewise.
+  ReplayQueue queue_;
+  uint64_t begun_ = 0;
+  std::set<uint64_t> under_way_;  // Each one's value of `begun_`.
+};
+
+}  // namespace coppice

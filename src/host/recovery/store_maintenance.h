@@ -1,0 +1,127 @@
+#pragma once
+
+#include <set>
+#include <string>
+#include <vector>
+
+#include "host/recovery/checkpointer.h"
+#include "host/recovery/environments.h"
+
+namespace coppice {
+
+// Keeps the store in step with the journal: what it holds is whole, and is needed.
+class StoreMaintenance {
+ public:
+  struct Findings {
+    std::vector<std::string> problems;
+    std::vector<std::string> repaired;
+  };
+
+  // Replays a cluster up to a position, and writes its state there to the store.
+  using Recompute = std::function<absl::Status(const tree::ClusterId&, const tree::Position&)>;
+
+  StoreMaintenance(tree::Journal& journal, AsyncStore& storage, LocalReplicas& copies,
+                   Replicator& replicator, CutFetcher& borrower, Environments& environments,
+                   Checkpointer& checkpointer, ClusterTable& residents, Recompute recompute)
+      : journal_(journal),
+        storage_(storage),
+        copies_(copies),
+        replicator_(replicator),
+        borrower_(borrower),
+        environments_(environments),
+        checkpointer_(checkpointer),
+        residents_(residents),
+        recompute_(std::move(recompute)) {}
+
+  // Collects garbage if there may be some. It keeps to its share of the time, unless there is much.
+  absl::Status CollectIfDue(const std::shared_ptr<EngineLink>& engine);
+  // If the disk is full, collects at once, until there is room or no garbage is left.
+  absl::Status MakeRoom(const std::shared_ptr<EngineLink>& engine);
+  // The same, but it returns as soon as there is room, while the collection goes on.
+  void AwaitRoom(std::shared_ptr<EngineLink> engine);
+  absl::Status Collect(const std::shared_ptr<EngineLink>& engine);
+  // A cluster that was dropped may have had pages spilled.
+  void NoteGarbage() { collections_since_garbage_ = 0; }
+  uint64_t collections() const { return collections_; }  // That have ended well.
+
+  // Reads again what the store has failed to read.
+  void Recheck();
+  // Reads the whole store, and mends what is damaged from peers, or from the user's cache.
+  absl::StatusOr<Findings> Scrub();
+  // Scrubs, and then replaces each other damaged checkpoint: with a new one if the cluster is
+  // running, or else by recomputing it. What neither can mend is a problem, as are missing copies.
+  absl::StatusOr<Findings> Repair();
+  // Waits for a Repair that is under way, and makes one if the store has met damage since.
+  // Otherwise it tries again, now and then, whatever is still owed.
+  absl::Status RepairIfNeeded();
+  // The same, with no delay. It fails if a cluster is left that exists only in this host's RAM.
+  absl::Status RepairBeforeStopping();
+  uint64_t repairs_owed() const { return owed_.size(); }
+
+ private:
+  bool IsResting(uint64_t disk_bytes) const;
+  bool MayHaveGarbage(const LocalReplicas::Summary& roots) const;
+  bool IsDiskFull();
+  bool NeedsRepair() const;
+  // Whether all that the journal names can do without this host's damaged blobs.
+  bool CanWriteOffDamage();
+  std::set<std::string> Roots() const;
+  LocalReplicas::Summary SummarizeRoots();  // With loans, and the output of tasks.
+  // Those that this host has some of, even if only the top.
+  std::vector<std::string> HeldRoots();
+  // Lets collections take what the store had at the start, once nothing unseen can lead to that.
+  void UnpinIfAccountedFor();
+
+  // Whether a checkpoint that only hosts which do not answer may have is to be written again too.
+  enum class Unreachable { kWaitFor, kReplace };
+  bool IsLostOrUnreadable(const std::string& root, Unreachable unreachable);
+  // The hosted clusters that cannot be rebuilt from the checkpoint that they should be.
+  std::vector<tree::ClusterId> Endangered(Unreachable unreachable, Findings& findings);
+  // Mends what it can from peers and from the user's cache.
+  void Refetch(const std::vector<std::string>& held, bool damaged, Findings& findings);
+  void ReplaceCheckpoint(const tree::ClusterId& id, Findings& findings);
+  // Recomputes the lost checkpoints that clusters' pasts need, and reports what is still lost.
+  void MendHistory(Findings& findings);
+  absl::StatusOr<Findings> ScrubAndRepair();
+  bool IsRepairOwed() const;
+  void RetryRepair();
+  // Logs them, and keeps the problems as what is owed.
+  void NoteOutcome(const Findings& findings);
+
+  tree::Journal& journal_;
+  AsyncStore& storage_;
+  LocalReplicas& copies_;
+  Replicator& replicator_;
+  CutFetcher& borrower_;
+  Environments& environments_;
+  Checkpointer& checkpointer_;
+  ClusterTable& residents_;
+  const Recompute recompute_;
+
+  // It starts at zero, since the last process may have died halfway through a checkpoint.
+  int collections_since_garbage_ = 0;
+  LocalReplicas::Summary collected_roots_;
+  uint64_t collected_disk_bytes_ = 0;
+  WallClock::time_point collected_at_;
+  WallClock::duration collection_cpu_{};
+  size_t most_clusters_ = 0;  // Since the last collection.
+  WallClock::time_point next_urgent_collection_;
+  uint64_t collections_ = 0;
+  // The first room on a full disk may be only a little of it, so a few more follow with no rest.
+  uint64_t hurried_until_ = 0;
+
+  // The named objects that, since the start, no host has been seen to have whole, and this one has
+  // not had every branch of. Unset at first.
+  std::optional<std::vector<std::string>> unaccounted_;
+
+  uint64_t repairs_begun_ = 0;
+  absl::StatusOr<Findings> last_repair_;
+  uint64_t repaired_damage_ = 0;
+  std::vector<std::string> owed_;  // The problems that the last attempt at a repair left.
+  bool is_retry_due_ = false;      // Even though it left none.
+  WallClock::time_point next_retry_;
+  WallClock::duration retry_rest_{};
+  KeyedMutex turns_;
+};
+
+}  // namespace coppice

@@ -1,0 +1,57 @@
+#include "host/recovery/unloader.h"
+
+#include <algorithm>
+
+#include "host/blobs/holders.h"
+
+namespace coppice {
+namespace {
+
+// The hosts that were given the checkpoint, and those that a repair would have copied it to.
+std::vector<std::string> LikelyHolders(const tree::Tree& tree, const tree::Checkpoint& checkpoint,
+                                       const std::string& self) {
+  std::vector<std::string> hosts = holders::ForCopiesOf(tree, self);
+  hosts.resize(std::min(hosts.size(), holders::Wanted(tree)));
+  hosts.insert(hosts.begin(), checkpoint.hosts().begin(), checkpoint.hosts().end());
+  std::erase_if(hosts, [&](const std::string& host) {
+    return host == self || !tree.IsAlive(host) || tree.IsDrained(host);
+  });
+  return hosts;
+}
+
+// The hosts are asked, since the journal cannot know of a disk that was wiped.
+bool HasCopyElsewhere(const tree::Journal& journal, AsyncStore& storage,
+                      const tree::ClusterId& id) {
+  const std::optional<tree::Checkpoint> latest = LatestCheckpoint(journal, id);
+  if (!latest) return false;
+  const std::vector<std::string> roots = tree::RootsOf(*latest);
+  const std::vector<std::string> hosts = journal.Read(
+      [&](const tree::Tree& tree) { return LikelyHolders(tree, *latest, journal.host().name()); });
+  return std::ranges::any_of(hosts, [&](const std::string& host) {
+    const absl::StatusOr<std::vector<bool>> whole = storage.HasOn(host, roots);
+    return whole.ok() && std::ranges::count(*whole, false) == 0;
+  });
+}
+
+}  // namespace
+
+absl::Status UnloadUnused(const tree::Journal& journal, ClusterTable& residents,
+                          Checkpointer& checkpointer, AsyncStore& storage) {
+  absl::Status status;
+  for (const tree::ClusterId& id : residents.LongUnused()) {
+    const LoadedClusterPtr cluster = residents.Find(id);
+    if (cluster == nullptr || !Control({&cluster, 1}, engine::Control::RUN_UNCHANGED).ok())
+      continue;
+    if (!checkpointer.IsCurrent(*cluster)) {
+      const absl::Status taken = checkpointer.Take(cluster, /*background=*/true).status();
+      if (cluster->status().ok()) status.Update(WithContext(taken, "cluster " + id));
+      if (!Control({&cluster, 1}, engine::Control::RUN_UNCHANGED).ok()) continue;
+    }
+    const bool is_saved = HasCopyElsewhere(journal, storage, id) && journal.Health().ok() &&
+                          checkpointer.IsCurrent(*cluster);
+    is_saved ? residents.UnloadIfUnused(cluster) : residents.NoteUse(id);
+  }
+  return status;
+}
+
+}  // namespace coppice

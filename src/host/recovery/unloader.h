@@ -1,0 +1,17 @@
+#pragma once
+
+#include "host/recovery/checkpointer.h"
+#include "host/recovery/cluster_table.h"
+
+namespace coppice {
+
+// Takes out of the engine each protected cluster that stands still and that nobody has asked for in
+// a long time. To the cluster that is an engine crash just after a checkpoint, so it loses nothing,
+// and the next request for it recovers it without a replay.
+//
+// A cluster stays in the engine unless another living host confirms that it has the checkpoint,
+// since RAM would otherwise be the only source from which a damaged checkpoint could be repaired.
+absl::Status UnloadUnused(const tree::Journal& journal, ClusterTable& residents,
+                          Checkpointer& checkpointer, AsyncStore& storage);
+
+}  // namespace coppice

@@ -1,0 +1,10 @@
+coppice_library(host/rpc
+  SOURCES
+    errors.cc
+    log.cc
+    loop.cc
+    peers.cc
+    restart.cc
+    router.cc
+    rpc_server.cc
+  DEPS api base health_api peer_api reflection_api tree Boost::fiber Boost::context absl::any_invocable absl::cleanup absl::cord absl::time nlohmann_json::nlohmann_json spdlog::spdlog)

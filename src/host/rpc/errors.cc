@@ -1,0 +1,115 @@
+#include "host/rpc/errors.h"
+
+#include <absl/strings/cord.h>
+#include <absl/strings/numbers.h>
+
+namespace coppice {
+namespace {
+
+using absl::StatusCode;
+using v1::Error;
+
+constexpr char kReasonPayload[] = "coppice.v1.Error.Reason";
+constexpr char kInterruptedPayload[] = "coppice.v1.Error.interrupted";
+constexpr char kRetryAfterPayload[] = "coppice.retry_after_ns";
+constexpr char kCouldFitPayload[] = "coppice.could_fit";
+
+// The first reason with a code is that code's usual reason.
+constexpr std::pair<Error::Reason, StatusCode> kCodes[] = {
+    {Error::INVALID_REQUEST, StatusCode::kInvalidArgument},
+    {Error::BAD_ENVIRONMENT, StatusCode::kInvalidArgument},
+    {Error::NOT_FOUND, StatusCode::kNotFound},
+    {Error::DISK_FULL, StatusCode::kResourceExhausted},
+    {Error::BUDGET_EXCEEDED, StatusCode::kResourceExhausted},
+    {Error::OVERLOADED, StatusCode::kResourceExhausted},
+    {Error::PROTECTED, StatusCode::kFailedPrecondition},
+    {Error::PAUSED, StatusCode::kFailedPrecondition},
+    {Error::MACHINE_DOWN, StatusCode::kFailedPrecondition},
+    {Error::AGENT_DOWN, StatusCode::kFailedPrecondition},
+    {Error::QUARANTINED, StatusCode::kFailedPrecondition},
+    {Error::RESULT_LOST, StatusCode::kFailedPrecondition},
+    {Error::OUTPUT_LIMIT, StatusCode::kOutOfRange},
+    {Error::TASK_FAILED, StatusCode::kAborted},
+    {Error::CANCELLED, StatusCode::kAborted},
+    {Error::DATA_LOSS, StatusCode::kDataLoss},
+    {Error::FLEET_UNAVAILABLE, StatusCode::kUnavailable},
+    {Error::FLEET_UNAVAILABLE, StatusCode::kDeadlineExceeded},
+    {Error::FLEET_UNAVAILABLE, StatusCode::kCancelled},
+    {Error::DEADLINE_EXCEEDED, StatusCode::kDeadlineExceeded},
+};
+
+Error::Reason ReasonOf(const absl::Status& status) {
+  Error::Reason stated = Error::INTERNAL;
+  if (const auto name = status.GetPayload(kReasonPayload)) {
+    if (Error::Reason_Parse(std::string(*name), &stated)) return stated;
+  }
+  for (const auto& [reason, code] : kCodes) {
+    if (code == status.code()) return reason;
+  }
+  return Error::INTERNAL;
+}
+
+}  // namespace
+
+absl::StatusCode CodeOf(Error::Reason reason) {
+  for (const auto& [listed, code] : kCodes) {
+    if (listed == reason) return code;
+  }
+  return StatusCode::kInternal;
+}
+
+absl::Status Refusal(Error::Reason reason, const std::string& message) {
+  absl::Status status(CodeOf(reason), message);
+  status.SetPayload(kReasonPayload, absl::Cord(Error::Reason_Name(reason)));
+  return status;
+}
+
+absl::Status AsInterruption(absl::Status status) {
+  if (absl::IsUnavailable(status)) status.SetPayload(kInterruptedPayload, {});
+  return status;
+}
+
+absl::Status WithRetry(absl::Status refusal, Retry retry) {
+  refusal.SetPayload(kRetryAfterPayload, absl::Cord(std::to_string(retry.after.count())));
+  if (retry.could_fit) refusal.SetPayload(kCouldFitPayload, absl::Cord());
+  return refusal;
+}
+
+std::optional<Retry> RetryOf(const absl::Status& status) {
+  const auto after = status.GetPayload(kRetryAfterPayload);
+  int64_t after_ns = 0;
+  if (!after || !absl::SimpleAtoi(std::string(*after), &after_ns)) return std::nullopt;
+  return Retry{std::chrono::nanoseconds(after_ns), status.GetPayload(kCouldFitPayload).has_value()};
+}
+
+absl::Status AsBudgetRefusal(const absl::Status& status) {
+  if (!absl::IsResourceExhausted(status)) return status;
+  return Refusal(v1::Error::BUDGET_EXCEEDED, std::string(status.message()));
+}
+
+Error ToError(const absl::Status& status) {
+  Error error;
+  error.set_reason(ReasonOf(status));
+  error.set_message(PrintableText(std::string(status.message())));
+  error.set_interrupted(status.GetPayload(kInterruptedPayload).has_value());
+  if (const auto retry = RetryOf(status)) error.set_retry_after_us(retry->after.count() / 1000);
+  return error;
+}
+
+absl::Status FromError(const Error& error) {
+  absl::Status status = Refusal(error.reason(), error.message());
+  if (error.interrupted()) return AsInterruption(status);
+  if (error.retry_after_us() == 0) return status;
+  return WithRetry(status, {.after = std::chrono::microseconds(error.retry_after_us())});
+}
+
+std::string PrintableText(std::string text) {
+  for (size_t valid = 0; valid < text.size(); text[valid] = '?') {
+    valid += google::protobuf::internal::UTF8SpnStructurallyValid(
+        {text.data() + valid, text.size() - valid});
+    if (valid == text.size()) break;
+  }
+  return text;
+}
+
+}  // namespace coppice

@@ -1,0 +1,178 @@
+#include "host/rpc/peers.h"
+
+#include <pthread.h>
+
+#include <algorithm>
+#include <future>
+#include <thread>
+
+#include "base/thread_role.h"
+#include "host/rpc/completions.h"
+#include "host/rpc/errors.h"
+#include "tree/versions.h"
+
+namespace coppice {
+namespace {
+
+using namespace std::chrono_literals;
+
+// These read sockets, decrypt and parse.
+constexpr int kNetworkThreads = 2;
+constexpr auto kAskEvery = 100ms;
+// The next hosts by name. In a larger fleet, most pairs of hosts seldom speak.
+constexpr size_t kMaxConnectedAhead = 127;
+
+// Every tag on the completion queue is one of these, and is deleted once it has been called.
+using Tag = absl::AnyInvocable<void(bool ok)>;
+
+absl::Status LacksCall(const std::string& host) {
+  return absl::UnimplementedError(
+      fmt::format("host {} runs an older version, which lacks this call. Upgrade it", host));
+}
+
+}  // namespace
+
+Peers::Peers(const tree::Journal& journal, Credentials credentials)
+    : journal_(journal), credentials_(std::move(credentials)) {
+  for (int i = 0; i < kNetworkThreads; ++i) {
+    std::thread([this] {
+      pthread_setname_np(pthread_self(), "peers");
+      WatchThisThread("peers", SignOfLife::kHeartbeats);
+      TakeRole(ThreadRole::kPrompt);
+      void* tag = nullptr;
+      for (bool ok = false; NextCompletion(queue_, tag, ok);) {
+        (*std::unique_ptr<Tag>(static_cast<Tag*>(tag)))(ok);
+      }
+    }).detach();
+  }
+}
+
+std::vector<std::string> Peers::Others() const {
+  return journal_.Read([&](const tree::Tree& tree) {
+    std::vector<std::string> names;
+    for (const auto& [name, host] : tree.hosts()) {
+      if (name != journal_.host().name() && tree.IsAlive(name)) names.push_back(name);
+    }
+    return names;
+  });
+}
+
+void Peers::ConnectAhead() {
+  std::vector<std::string> others = Others();
+  std::ranges::rotate(others, std::ranges::lower_bound(others, journal_.host().name()));
+  others.resize(std::min(others.size(), kMaxConnectedAhead));
+  for (const std::string& host : others) {
+    for (const Lane lane : {Lane::kControl, Lane::kBulk}) {
+      if (const auto link = LinkTo(host, lane); link.ok()) {
+        (*link)->channel->GetState(/*try_to_connect=*/true);
+      }
+    }
+  }
+}
+
+// A host of an earlier release lacks Echo, and is asked to renew a loan that does not exist.
+bool Peers::Answers(const std::string& host, WallClock::duration limit) {
+  absl::Status status = Call(host, &PeerStub::AsyncEcho, {}, {.limit = limit}).status();
+  if (absl::IsUnimplemented(status)) {
+    status = Call(host, &PeerStub::AsyncRenew, {}, {.limit = limit}).status();
+  }
+  return !absl::IsUnavailable(status);
+}
+
+void Peers::SetSuspected(const std::string& host, bool suspected) {
+  const Lock lock(mutex_);
+  if (suspected) {
+    suspects_.insert(host);
+  } else {
+    suspects_.erase(host);
+  }
+}
+
+bool Peers::IsSuspected(const std::string& host) const {
+  const Lock lock(mutex_);
+  return suspects_.contains(host);
+}
+
+std::set<std::string> Peers::Suspects() const {
+  const Lock lock(mutex_);
+  return suspects_;
+}
+
+// A host that has started again gets a new connection, which has no failures to back off from.
+absl::StatusOr<std::shared_ptr<const Peers::Link>> Peers::LinkTo(const std::string& host,
+                                                                 Lane lane) {
+  const auto [address, epoch] = journal_.Read([&](const tree::Tree& tree) {
+    const auto found = tree.hosts().find(host);
+    if (found == tree.hosts().end()) return std::pair<std::string, uint64_t>();
+    return std::pair(found->second.address(), found->second.epoch());
+  });
+  if (address.empty()) return absl::UnavailableError(fmt::format("there is no host {}", host));
+
+  const Lock lock(mutex_);
+  std::shared_ptr<const Link>& link = links_[{host, lane}];
+  if (link == nullptr || link->epoch < epoch) {
+    const std::shared_ptr<grpc::Channel> channel = credentials_.ConnectToHost(address);
+    link = std::make_shared<Link>(address, epoch, channel, peer::Peer::NewStub(channel),
+                                  v1::Coppice::NewStub(channel));
+  }
+  return link;
+}
+
+absl::Status Peers::Exchange::Open(bool came_with_moves) {
+  ASSIGN_OR_RETURN(link_, peers_.LinkTo(host_, terms_.lane));
+  const auto knows_moves = [&](const tree::Tree& tree) { return tree::KnowsMoves(tree, host_); };
+  if (came_with_moves && !peers_.journal_.Read(knows_moves)) return LacksCall(host_);
+  was_connected_ = link_->channel->GetState(/*try_to_connect=*/false) == GRPC_CHANNEL_READY;
+  context_.AddMetadata(kForwardedHeader, "yes");
+  context_.AddMetadata(kAddresseeHeader, host_);
+  if (const tree::Attempt* attempt = terms_.attempt; attempt != nullptr && !attempt->host.empty()) {
+    context_.AddMetadata(kAttemptHeader, std::to_string(attempt->number));
+    context_.AddMetadata(kArrivalHeader, fmt::format("{} {}", attempt->revision, attempt->host));
+    context_.AddMetadata(
+        kOrderHeader, fmt::format("{} {}", attempt->follows_inputs_to_revision, attempt->client));
+  }
+  if (terms_.limit == WallClock::duration::zero()) return absl::OkStatus();
+  // On the monotonic clock, which nobody can set.
+  context_.set_deadline(gpr_time_add(gpr_now(GPR_CLOCK_MONOTONIC),
+                                     gpr_time_from_nanos(terms_.limit / 1ns, GPR_TIMESPAN)));
+  return absl::OkStatus();
+}
+
+// A fiber's future would serve threads too. But whoever keeps its promise goes on using the woken
+// thread's scheduler, and a spare thread may have ended by then.
+bool Peers::Exchange::Complete(absl::FunctionRef<void(void* tag)> start) {
+  const auto await = [&](auto is_done_soon) {
+    while (terms_.still_wanted && !is_done_soon()) {
+      if (!terms_.still_wanted()) context_.TryCancel();
+    }
+  };
+  if (IsOnLoop()) {
+    Awaited<bool> done;
+    start(new Tag([&](bool ok) { done.Supply(ok); }));
+    await([&] { return done.AwaitFor(kAskEvery); });
+    return done.Take();
+  }
+  std::promise<bool> promise;
+  std::future<bool> done = promise.get_future();
+  start(new Tag([promise = std::move(promise)](bool ok) mutable { promise.set_value(ok); }));
+  await([&] { return done.wait_for(kAskEvery) == std::future_status::ready; });
+  return done.get();
+}
+
+absl::Status Peers::Exchange::Outcome() const {
+  if (ending_.ok()) return absl::OkStatus();
+  const auto& trailers = context_.GetServerTrailingMetadata();
+  const auto found = trailers.find(kErrorTrailer);
+  v1::Error error;
+  if (found != trailers.end() && error.ParseFromArray(found->second.data(), found->second.size())) {
+    return trailers.contains(kOvertakenTrailer) ? tree::AsOvertaken(FromError(error))
+                                                : FromError(error);
+  }
+  if (ending_.error_code() == grpc::StatusCode::UNIMPLEMENTED) return LacksCall(host_);
+  const absl::Status silence = absl::UnavailableError(fmt::format(
+      "host {} at {} did not answer: {}", host_, link_->address, ending_.error_message()));
+  const bool broke = was_connected_ && ending_.error_code() == grpc::StatusCode::UNAVAILABLE;
+  return broke ? AsInterruption(silence) : silence;
+}
+
+}  // namespace coppice

@@ -1,0 +1,174 @@
+#pragma once
+
+#include <absl/cleanup/cleanup.h>
+#include <grpcpp/grpcpp.h>
+
+#include <atomic>
+#include <functional>
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+
+#include "base/mutex.h"
+#include "coppice/peer.grpc.pb.h"
+#include "coppice/v1/coppice.grpc.pb.h"
+#include "host/rpc/loop.h"
+#include "tls/credentials.h"
+#include "tree/journal.h"
+
+namespace coppice {
+
+using PeerStub = peer::Peer::Stub;
+using ApiStub = v1::Coppice::Stub;
+
+// Marks a public call as another host's. Whoever gets it answers for itself, and passes nothing on.
+inline constexpr char kForwardedHeader[] = "coppice-forwarded";
+// The name of the host that a call is meant for. Another may have taken over its address.
+inline constexpr char kAddresseeHeader[] = "coppice-to-bin";
+// "REVISION HOST" of the client's attempt that such a call is part of.
+inline constexpr char kArrivalHeader[] = "coppice-arrival-bin";
+// "REVISION CLIENT" of the same: see tree::Attempt::follows_inputs_to_revision.
+inline constexpr char kOrderHeader[] = "coppice-order-bin";
+
+// Calls other hosts by name, over mutual TLS. A connection is made when it is first needed, and
+// follows its host to a new address. Thread-safe: a call suspends a fiber or blocks a thread.
+class Peers {
+ public:
+  // Each has a connection of its own, so that a small call never queues behind pages.
+  enum class Lane { kControl, kBulk };
+
+  struct Terms {
+    WallClock::duration limit = WallClock::duration::zero();  // Zero for none.
+    Lane lane = Lane::kControl;
+    // Asked several times a second, by the caller's own fiber or thread. False cancels the call.
+    std::function<bool()> still_wanted;
+    const tree::Attempt* attempt = nullptr;  // If the call is made for a client.
+  };
+
+  // It must last as long as the process.
+  Peers(const tree::Journal& journal, Credentials credentials);
+
+  // For example, Call("h2", &PeerStub::AsyncCut, request, {.limit = 1s}). The error is the
+  // handler's own, or Unavailable if the host is down, hangs, or is slower than the terms allow.
+  // The call may then have happened or not.
+  template <typename Stub, typename Request, typename Reply>
+  absl::StatusOr<Reply> Call(const std::string& host,
+                             std::unique_ptr<grpc::ClientAsyncResponseReader<Reply>> (
+                                 Stub::*method)(grpc::ClientContext*, const Request&,
+                                                grpc::CompletionQueue*),
+                             const std::type_identity_t<Request>& request, Terms terms) {
+    Exchange exchange(*this, host, std::move(terms));
+    RETURN_IF_ERROR(exchange.Open(CameWithMoves(method)));
+    const auto pending = (exchange.stub<Stub>().*method)(&exchange.context_, request, &queue_);
+    Reply reply;
+    exchange.Complete([&](void* tag) { pending->Finish(&reply, &exchange.ending_, tag); });
+    bytes_ += request.ByteSizeLong() + reply.ByteSizeLong();
+    RETURN_IF_ERROR(exchange.Outcome());
+    return reply;
+  }
+
+  // The same for a stream of replies. It is cancelled if `take` returns false.
+  template <typename Stub, typename Request, typename Reply>
+  absl::Status Stream(const std::string& host,
+                      std::unique_ptr<grpc::ClientAsyncReader<Reply>> (Stub::*method)(
+                          grpc::ClientContext*, const Request&, grpc::CompletionQueue*, void*),
+                      const std::type_identity_t<Request>& request, Terms terms,
+                      const std::type_identity_t<std::function<bool(const Reply&)>>& take) {
+    Exchange exchange(*this, host, std::move(terms));
+    RETURN_IF_ERROR(exchange.Open(CameWithMoves(method)));
+    std::unique_ptr<grpc::ClientAsyncReader<Reply>> stream;
+    exchange.Complete([&](void* tag) {
+      stream = (exchange.stub<Stub>().*method)(&exchange.context_, request, &queue_, tag);
+    });
+    for (Reply reply; exchange.Complete([&](void* tag) { stream->Read(&reply, tag); });) {
+      bytes_ += reply.ByteSizeLong();
+      if (!take(reply)) exchange.context_.TryCancel();
+    }
+    exchange.Complete([&](void* tag) { stream->Finish(&exchange.ending_, tag); });
+    return exchange.Outcome();
+  }
+
+  // The hosts whose leases hold, but for this one, in the order of their names.
+  std::vector<std::string> Others() const;
+  // So that no fork waits for a handshake, which can take longer than it waits for a host.
+  void ConnectAhead();
+
+  // Whether the host replies to a call that does nothing.
+  bool Answers(const std::string& host, WallClock::duration limit);
+  // While the result lasts, the host is thought to be down. Those who have a choice ask it last.
+  [[nodiscard]] auto Suspect(const std::string& host) {
+    SetSuspected(host, true);
+    return absl::Cleanup([this, host] { SetSuspected(host, false); });
+  }
+  bool IsSuspected(const std::string& host) const;
+  std::set<std::string> Suspects() const;
+
+  // Of the messages, both ways, in the calls that this host has made.
+  uint64_t bytes() const { return bytes_; }
+
+ private:
+  struct Link {
+    std::string address;
+    uint64_t epoch = 0;
+    std::shared_ptr<grpc::Channel> channel;
+    std::unique_ptr<PeerStub> peer;
+    std::unique_ptr<ApiStub> api;
+  };
+
+  // Whether only hosts for which tree::KnowsMoves holds are sure to have the method.
+  template <typename Method>
+  static bool CameWithMoves(Method method) {
+    const auto is = [&]<typename Other>(Other other) {
+      if constexpr (std::is_same_v<Method, Other>) return method == other;
+      return false;
+    };
+    return is(&PeerStub::AsyncEcho) || is(&PeerStub::AsyncWarn) || is(&PeerStub::AsyncForecast) ||
+           is(&PeerStub::AsyncPreload) || is(&PeerStub::AsyncFollow) ||
+           is(&PeerStub::AsyncProlong) || is(&PeerStub::AsyncShareWaitingForks) ||
+           is(&ApiStub::AsyncCancel) || is(&ApiStub::AsyncMove);
+  }
+
+  // gRPC's side of one call.
+  class Exchange {
+   public:
+    Exchange(Peers& peers, const std::string& host, Terms terms)
+        : peers_(peers), host_(host), terms_(std::move(terms)) {}
+
+    // A host that predates moves can crash on a method that it lacks, so it is never sent one.
+    absl::Status Open(bool came_with_moves);
+    template <typename Stub>
+    Stub& stub() const {
+      return *std::get<Stub*>(std::tuple(link_->peer.get(), link_->api.get()));
+    }
+    // Starts an operation and waits for it.
+    bool Complete(absl::FunctionRef<void(void* tag)> start);
+    absl::Status Outcome() const;
+
+   private:
+    friend class Peers;
+
+    Peers& peers_;
+    const std::string host_;
+    const Terms terms_;
+    std::shared_ptr<const Link> link_;
+    bool was_connected_ = false;
+    grpc::ClientContext context_;
+    grpc::Status ending_;
+  };
+
+  absl::StatusOr<std::shared_ptr<const Link>> LinkTo(const std::string& host, Lane lane);
+  void SetSuspected(const std::string& host, bool suspected);
+
+  const tree::Journal& journal_;
+  const Credentials credentials_;
+  grpc::CompletionQueue queue_;
+  std::atomic<uint64_t> bytes_ = 0;
+
+  mutable Mutex mutex_;
+  std::set<std::string> suspects_ ABSL_GUARDED_BY(mutex_);
+  std::map<std::pair<std::string, Lane>, std::shared_ptr<const Link>> links_
+      ABSL_GUARDED_BY(mutex_);
+};
+
+}  // namespace coppice

@@ -1,0 +1,292 @@
+#include "host/rpc/rpc_server.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <pthread.h>
+
+#include <thread>
+
+#include "base/thread_role.h"
+#include "base/units.h"
+#include "host/rpc/completions.h"
+#include "host/rpc/errors.h"
+#include "host/rpc/peers.h"
+
+namespace coppice {
+namespace {
+
+constexpr int kMaxMessageBytes = 256_MiB;
+// These read sockets and decrypt. The handlers all run on the loop.
+constexpr int kNetworkThreads = 2;
+// A status travels in HTTP/2 trailers, twice over, and clients accept 8 KiB of those.
+constexpr size_t kMaxErrorBytes = 2000;
+// Each open call has a fiber, and takes some tens of KiB. One connection cannot have them all.
+constexpr size_t kMaxOpenCalls = 16'384;
+constexpr size_t kMaxOpenCallsOfConnection = 12'288;
+constexpr int kMaxListLength = 262'144;
+constexpr size_t kMaxClientIdBytes = 64;
+
+// Keeps both ends: what failed is at the start, and a command's last words are at the end.
+std::string Shortened(const std::string& message) {
+  if (message.size() <= kMaxErrorBytes) return message;
+  constexpr size_t kHeadBytes = kMaxErrorBytes / 4;
+  return PrintableText(message.substr(0, kHeadBytes) + " [...] " +
+                       message.substr(message.size() - (kMaxErrorBytes - kHeadBytes)));
+}
+
+// It wraps around.
+uint32_t SteadyMs() {
+  return static_cast<uint32_t>(WallClock::now().time_since_epoch() / std::chrono::milliseconds(1));
+}
+
+// A request that has been overtaken so often passes if the reply that it quotes is recent. What
+// counts as recent doubles each time, since a large request may take long to arrive.
+bool IsStarved(uint32_t overtakings, std::chrono::milliseconds age) {
+  constexpr uint32_t kMostDoublings = 10;
+  if (overtakings < tree::Attempt::kStarvedAfter) return false;
+  const uint32_t doublings = std::min(overtakings - tree::Attempt::kStarvedAfter, kMostDoublings);
+  return age < tree::Attempt::kTimelyFor * (1 << doublings);
+}
+
+// Takes in what a kSeenHeader and a kClientHeader say of when the attempt was sent.
+void NoteSending(const std::string& seen, const std::string& client, tree::Attempt& attempt) {
+  const std::pair<std::string, std::string> parts = absl::StrSplit(seen, absl::MaxSplits(' ', 1));
+  int64_t revision = 0;
+  uint32_t then_ms = 0;
+  if (!absl::SimpleAtoi(parts.first, &revision) || !absl::SimpleAtoi(parts.second, &then_ms))
+    return;
+  attempt.sent_after_revision = revision;
+  // By another host's clock, it will seem to be of any age up to seven weeks.
+  const std::chrono::milliseconds age(uint32_t{SteadyMs() - then_ms});
+  const std::pair<std::string, std::string> sender = absl::StrSplit(client, ' ');
+  uint32_t overtakings = 0;
+  const bool is_named = absl::SimpleAtoi(sender.second, &overtakings);
+  if (is_named) attempt.client = sender.first.substr(0, kMaxClientIdBytes);
+  if (IsStarved(is_named ? overtakings : std::min(attempt.number, tree::Attempt::kStarvedAfter),
+                age))
+    return;
+  attempt.timely_until = {};
+  if (is_named) attempt.follows_inputs_to_revision = revision;
+}
+
+}  // namespace
+
+v1::Deadline Call::Updated(v1::Deadline deadline) const {
+  const uint64_t here_us = (WallClock::now() - began_) / std::chrono::microseconds(1);
+  const uint64_t left_us =
+      deadline.allowed_us() - std::min(deadline.spent_us(), deadline.allowed_us());
+  deadline.set_spent_us(deadline.allowed_us() - (left_us - std::min(here_us, left_us)));
+  return deadline;
+}
+
+absl::Status RpcServer::Listen(const std::string& address, const Credentials& credentials) {
+  grpc::ServerBuilder builder;
+  builder.AddChannelArgument(GRPC_ARG_HTTP2_MIN_RECV_PING_INTERVAL_WITHOUT_DATA_MS, 500);
+  builder.AddChannelArgument(GRPC_ARG_HTTP2_MAX_PING_STRIKES, 0);
+  builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_PERMIT_WITHOUT_CALLS, 1);
+  // Notices a client whose machine vanished without closing its connection.
+  builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_TIME_MS, 60'000);
+  builder.SetMaxReceiveMessageSize(kMaxMessageBytes);
+  listener_ = TlsListener::Open(address, credentials, builder).value_or(nullptr);
+  if (listener_ == nullptr) {
+    return absl::UnavailableError(fmt::format(
+        "cannot listen on {}: the port is in use, or the address is not this machine's. Stop what "
+        "holds the port, or choose another with --listen",
+        address));
+  }
+  std::apply([&](auto&... service) { (builder.RegisterService(&service), ...); }, services_);
+  builder.RegisterAsyncGenericService(&unknown_methods_);
+  queue_ = builder.AddCompletionQueue();
+  server_ = builder.BuildAndStart();
+  if (server_ == nullptr) return absl::InvalidArgumentError("gRPC cannot use this host's keys");
+  listener_->Start();
+  for (int i = 0; i < kNetworkThreads; ++i) {
+    std::thread([this] {
+      pthread_setname_np(pthread_self(), "network");
+      WatchThisThread("network", SignOfLife::kHeartbeats);
+      TakeRole(ThreadRole::kPrompt);
+      void* tag = nullptr;
+      for (bool ok = false; NextCompletion(*queue_, tag, ok);) {
+        Post([tag, ok] { (*static_cast<Tag*>(tag))(ok); });
+      }
+    }).detach();
+  }
+  Post([this] { KeepRefusingUnknownMethods(); });
+  return absl::OkStatus();
+}
+
+void RpcServer::Close() {
+  closed_ = true;
+  for (Exchange* exchange : public_calls_) exchange->context.TryCancel();
+}
+
+void RpcServer::RecheckClusterCalls() {
+  const absl::Status status = check_cluster_call_();
+  if (status.ok()) return;
+  for (Exchange* exchange : public_calls_) {
+    if (exchange->is_serving_a_cluster()) exchange->call.Interrupt(status);
+  }
+}
+
+bool RpcServer::Complete(Operation start) {
+  std::optional<bool> result;
+  Condition completed;
+  Tag tag = [&](bool ok) {
+    result = ok;
+    completed.Notify();
+  };
+  start(&tag);
+  completed.Await([&] { return result.has_value(); });
+  return *result;
+}
+
+void RpcServer::KeepAccepting(const std::function<void(Exchange&)>& serve) {
+  Spawn([this, serve] {
+    Exchange exchange(*queue_, [&] { KeepAccepting(serve); });
+    serve(exchange);
+  });
+}
+
+// gRPC would refuse them itself, but with several threads on the queue that has a race, in which
+// the queue yields a null tag.
+void RpcServer::KeepRefusingUnknownMethods() {
+  Spawn([this] {
+    grpc::GenericServerContext context;
+    grpc::GenericServerAsyncReaderWriter stream(&context);
+    const bool accepted = Complete([&](void* tag) {
+      unknown_methods_.RequestCall(&context, &stream, queue_.get(), queue_.get(), tag);
+    });
+    if (!accepted) return;
+    KeepRefusingUnknownMethods();
+    Complete([&](void* tag) { stream.Finish({grpc::StatusCode::UNIMPLEMENTED, ""}, tag); });
+  });
+}
+
+RpcServer::Exchange::Exchange(grpc::ServerCompletionQueue& queue, Work on_accept)
+    : queue_(queue), on_accept_(std::move(on_accept)), on_done_([this](bool) {
+        call.abandoned_ = true;
+        if (is_done_) *is_done_ = true;
+        for (Condition* awaited : call.awaited_) awaited->Notify();
+      }) {
+  context.AsyncNotifyWhenDone(&on_done_);
+  call.context_ = &context;
+}
+
+RpcServer::Exchange::~Exchange() {
+  if (counted_by_ == nullptr) return;
+  counted_by_->public_calls_.erase(this);
+  if (--counted_by_->public_calls_by_peer_[peer_] == 0)
+    counted_by_->public_calls_by_peer_.erase(peer_);
+}
+
+bool RpcServer::Exchange::Admit(RpcServer& server, bool hosts_only) {
+  call.began_ = WallClock::now();
+  on_accept_();
+  peer_ = context.peer();
+  server.listener_->NoteCallFrom(peer_);
+  call.forwarded_ = context.client_metadata().contains(kForwardedHeader) &&
+                    Credentials::IsHost(*context.auth_context());
+  if (const auto to = context.client_metadata().find(kAddresseeHeader);
+      to != context.client_metadata().end() && to->second != server.host_name_) {
+    refusal_ = absl::UnavailableError(
+        fmt::format("host {} did not answer, since host {} now has its address",
+                    std::string_view(to->second.data(), to->second.size()), server.host_name_));
+  }
+  if (!hosts_only) CountAsOpen(server);
+  if (!hosts_only && server.arrive_) NoteAttempt(server.arrive_());
+  if (hosts_only ? call.forwarded_ : !server.closed_) return true;
+  context.TryCancel();
+  AwaitDone();
+  return false;
+}
+
+void RpcServer::Exchange::CountAsOpen(RpcServer& server) {
+  counted_by_ = &server;
+  server.public_calls_.insert(this);
+  const size_t of_connection = ++server.public_calls_by_peer_[peer_];
+  if (of_connection <= kMaxOpenCallsOfConnection && server.public_calls_.size() <= kMaxOpenCalls) {
+    return;
+  }
+  refusal_ = absl::UnavailableError(
+      fmt::format("too many calls are open: a host takes {}, and {} from one connection. Send it "
+                  "again when some have ended",
+                  kMaxOpenCalls, kMaxOpenCallsOfConnection));
+}
+
+void RpcServer::Exchange::LimitList(int length) {
+  if (length <= kMaxListLength) return;
+  refusal_ = Refuse(v1::Error::INVALID_REQUEST,
+                    "the request names {} clusters, and the most is {}. Send it in parts", length,
+                    kMaxListLength);
+}
+
+void RpcServer::Exchange::NoteAttempt(tree::Attempt attempt) {
+  const auto header = [&](const char* name) {
+    const auto found = context.client_metadata().find(name);
+    if (found == context.client_metadata().end()) return std::string();
+    return std::string(found->second.data(), found->second.size());
+  };
+  if (uint32_t number = 0; absl::SimpleAtoi(header(kAttemptHeader), &number)) {
+    attempt.number = std::min<uint32_t>(number, INT32_MAX);
+  }
+  NoteSending(header(kSeenHeader), header(kClientHeader), attempt);
+  const std::pair<std::string, std::string> arrival =
+      absl::StrSplit(header(kArrivalHeader), absl::MaxSplits(' ', 1));
+  if (int64_t revision = 0; call.forwarded_ && absl::SimpleAtoi(arrival.first, &revision)) {
+    attempt.revision = revision;
+    attempt.host = arrival.second;
+  }
+  const std::pair<std::string, std::string> order = absl::StrSplit(header(kOrderHeader), ' ');
+  if (int64_t revision = 0; call.forwarded_ && absl::SimpleAtoi(order.first, &revision)) {
+    attempt.follows_inputs_to_revision = revision;
+    attempt.client = order.second;
+    if (revision != INT64_MAX) attempt.timely_until = {};  // It is no more so for being passed on.
+  }
+  const std::chrono::milliseconds left(gpr_time_to_millis(
+      gpr_time_sub(gpr_convert_clock_type(context.raw_deadline(), GPR_CLOCK_MONOTONIC),
+                   gpr_now(GPR_CLOCK_MONOTONIC))));
+  attempt.timely_until = std::min(attempt.timely_until, call.began_ + left);
+  attempt.caller_has_gone = is_done_ = std::make_shared<std::atomic<bool>>(call.abandoned_);
+  call.attempt_ = std::move(attempt);
+}
+
+bool RpcServer::Exchange::AwaitClient(Operation start) {
+  call.awaiting_client_since_ = WallClock::now();
+  const bool ok = Complete(start);
+  call.awaiting_client_since_.reset();
+  return ok;
+}
+
+grpc::Status RpcServer::Exchange::Report(const absl::Status& status) {
+  if (status.ok()) return grpc::Status::OK;
+  v1::Error error = ToError(call.has_waited_ ? AsInterruption(status) : status);
+  error.set_message(Shortened(error.message()));
+  context.AddTrailingMetadata(kErrorTrailer, error.SerializeAsString());
+  if (tree::WasOvertaken(status)) context.AddTrailingMetadata(kOvertakenTrailer, "yes");
+  return {static_cast<grpc::StatusCode>(CodeOf(error.reason())), error.message()};
+}
+
+void RpcServer::Exchange::Finish(const absl::Status& status, Operation send_status) {
+  served_.forwarded = call.forwarded_;
+  served_.seconds = SecondsSince(call.began_);
+  served_.status = status;
+  if (observed_by_ != nullptr && !observed_by_->closed_ && observed_by_->arrive_) {
+    context.AddTrailingMetadata(kSeenHeader,
+                                fmt::format("{} {}", observed_by_->latest_revision_(), SteadyMs()));
+  }
+  AwaitClient([&](void* tag) {
+    send_status(tag);
+    if (observed_by_ == nullptr || observed_by_->closed_ || !observed_by_->observer_) return;
+    observed_by_->observer_(served_);
+  });
+  AwaitDone();
+}
+
+// gRPC holds the tag until the call is done, which comes of finishing as well.
+void RpcServer::Exchange::AwaitDone() {
+  Condition done;
+  call.interruption_ = absl::OkStatus();
+  call.Await(done, [] { return false; });
+}
+
+}  // namespace coppice

@@ -1,0 +1,125 @@
+#pragma once
+
+#include <atomic>
+#include <filesystem>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/file_descriptor.h"
+#include "base/mutex.h"
+#include "tree/etcd.h"
+
+namespace coppice::tree {
+
+// What a host remembers of etcd's history, in memory and in its folder, so that it can tell an etcd
+// that has come back on an old disk. It is thread-safe.
+//
+// A revision alone would not do, since other hosts' writes soon carry an old etcd past it. So each
+// transaction that matters puts a key that only its host writes, and a host remembers the revision
+// of its own latest one, and of the latest that its mirror has shown. A host that finds either
+// missing writes no more of them. The old etcd therefore never comes to look like the right one.
+//
+// Hosts that have seen none of the lost writes could not tell, and would serve the old state. So a
+// host that has lost its own leaves a notice in that etcd, which stops them too. That host may be
+// down, so each time that an etcd of one member has started, every host says there that it misses
+// nothing, and none goes on until all have. Several members guard against an old disk themselves.
+class RollbackDetector {
+ public:
+  // Without a path it is kept only in memory. If etcd `has_one_member`, NoteWrite waits for the
+  // disk.
+  static absl::StatusOr<std::unique_ptr<RollbackDetector>> Open(const std::filesystem::path& path,
+                                                                std::string host,
+                                                                bool has_one_member);
+
+  // Adds this host's keys to `writes`, if they matter. Returns whether they do.
+  bool Sign(Writes& writes, bool changes_mirror) const;
+  // Makes a transaction fail on an etcd that lacks the latest write that the mirror has shown, or
+  // this host's last check.
+  void Require(etcdserverpb::TxnRequest& request) const;
+  // A signed transaction was committed. Call it before anyone is told so.
+  void NoteWrite(int64_t revision);
+  // The mirror has a new record. It does not touch the disk.
+  void NoteRecord(const KeyValue& record);
+  // Makes all that was noted durable.
+  void Save();
+
+  // DataLoss if etcd lacks a write that was noted. FailedPrecondition if another host says so.
+  // Unavailable while a host that may know of lost writes has yet to check.
+  absl::Status Check(Etcd& etcd);
+  // The same, once this host has registered. From then on others wait for its checks.
+  absl::Status Enlist(Etcd& etcd);
+  // Nobody is to wait for these hosts, which are down and own no cluster. All that they could write
+  // next would be seen by the mirrors of the others.
+  absl::Status Excuse(Etcd& etcd, std::span<const std::string> hosts);
+  // The same for this host, which can then write no more.
+  absl::Status Leave(Etcd& etcd);
+  // Whether an answer that etcd has just given, in this term of its own, needs no Check.
+  bool Trusts(const Etcd& etcd, uint64_t term) const {
+    return !has_one_member_ || (term == checked_term_ && etcd.connection() == checked_connection_);
+  }
+  // etcd is out of reach, and may come back restored to the very term that was checked.
+  void NoteOutage() { checked_term_ = 0; }
+  // A linearizable read of one key, from an etcd that has passed Check.
+  absl::StatusOr<Etcd::Snapshot> ReadChecked(Etcd& etcd, const std::string& key);
+
+ private:
+  // The latest signed transaction of a host, as far as is known.
+  struct Mark {
+    std::string host;
+    int64_t revision = 0;
+  };
+  struct Memory {
+    std::string ToText() const;
+    static Memory FromText(const std::string& text);
+
+    int64_t revision = 0;  // Of any write that matters. Earlier builds sign none.
+    Mark own;
+    Mark seen;
+  };
+
+  RollbackDetector(std::filesystem::path path, std::string host, bool has_one_member, Memory memory)
+      : path_(std::move(path)),
+        host_(std::move(host)),
+        has_one_member_(has_one_member),
+        memory_(std::move(memory)) {}
+  Memory memory() const;
+  absl::Status CheckWithOtherHosts(Etcd& etcd, const Memory& known, uint64_t term);
+  void Write(bool sync);
+  absl::Status WriteText(const std::string& text) ABSL_EXCLUSIVE_LOCKS_REQUIRED(file_mutex_);
+
+  const std::filesystem::path path_;
+  const std::string host_;
+  const bool has_one_member_;
+  std::atomic<uint64_t> checked_term_ = 0;  // In which every host has checked. Zero if none.
+  // Etcd::connection() before the last Check that passed. A restored member may repeat a term.
+  std::atomic<uint64_t> checked_connection_ = 0;
+  std::atomic<bool> must_enlist_ = false;
+  std::atomic<bool> has_left_ = false;
+
+  Mutex file_mutex_;                                  // Taken before the other.
+  FileDescriptor file_ ABSL_GUARDED_BY(file_mutex_);  // Once it is open, it stays so.
+  std::string written_ ABSL_GUARDED_BY(file_mutex_);
+  std::string synced_ ABSL_GUARDED_BY(file_mutex_);
+  bool is_failing_ ABSL_GUARDED_BY(file_mutex_) = false;
+
+  mutable Mutex mutex_;
+  Memory memory_ ABSL_GUARDED_BY(mutex_);
+};
+
+// Whether RollbackDetector::Check failed only because other hosts have yet to check.
+bool WaitsForOtherHosts(const absl::Status& status);
+
+// The hosts that others wait for, since they have yet to check an etcd of one member.
+absl::StatusOr<std::vector<std::string>> ListAwaitedHosts(Etcd& etcd);
+
+// Lets hosts go on without those that have yet to check an etcd of one member since it started.
+absl::Status ExcuseAbsentHosts(Etcd& etcd);
+
+// Whether it is one of the two verdicts of RollbackDetector::Check.
+inline bool IsRollback(const absl::Status& status) {
+  return absl::IsDataLoss(status) || absl::IsFailedPrecondition(status);
+}
+
+}  // namespace coppice::tree
