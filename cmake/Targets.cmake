@@ -1,5 +1,7 @@
 # How a part declares its library and its tests.
 
+include(${CMAKE_CURRENT_LIST_DIR}/Unity.cmake)
+
 enable_testing()
 add_custom_target(sanitized_tests)
 
@@ -9,20 +11,23 @@ ProcessorCount(CORES)
 math(EXPR SLOWNESS "(15 + ${CORES}) / ${CORES}")
 math(EXPR TEST_TIMEOUT_S "900 * ${SLOWNESS}")
 
-# coppice_library(NAME SOURCES ... [DEPS ...])
+# coppice_library(NAME [BATCHES COUNT] SOURCES ... [DEPS ...])
 #
 # The current folder's headers become "NAME/header.h", but only for targets that link NAME. So an
-# include that goes against the layering fails the build.
+# include that goes against the layering fails the build. BATCHES makes it a unity build.
 function(coppice_library path)
   string(REPLACE / _ name ${path})
   get_filename_component(parent /${path} DIRECTORY)
-  cmake_parse_arguments(ARG "" "" "SOURCES;DEPS" ${ARGN})
+  cmake_parse_arguments(ARG "" BATCHES "SOURCES;DEPS" ${ARGN})
   set(include_root ${PROJECT_BINARY_DIR}/include/${name})
   file(MAKE_DIRECTORY ${include_root}${parent})
   file(CREATE_LINK ${CMAKE_CURRENT_SOURCE_DIR} ${include_root}/${path} SYMBOLIC)
   add_library(${name} STATIC ${ARG_SOURCES})
   target_include_directories(${name} PUBLIC ${include_root})
   target_link_libraries(${name} PUBLIC ${ARG_DEPS})
+  if(ARG_BATCHES)
+    coppice_unity(${name} ${ARG_BATCHES})
+  endif()
 endfunction()
 
 # coppice_test(NAME SOURCES ... [DEPS ...] [SLOW] [SANITIZED])

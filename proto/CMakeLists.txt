@@ -1,5 +1,13 @@
 find_package(Protobuf REQUIRED)
-pkg_check_modules(GRPC REQUIRED IMPORTED_TARGET GLOBAL grpc++)
+
+# pkg_check_modules would ask about twenty questions, and each about gRPC takes two seconds.
+if(NOT GRPC_LINK_FLAGS)
+  execute_process(COMMAND ${PKG_CONFIG_EXECUTABLE} --libs grpc++ OUTPUT_VARIABLE flags
+                  OUTPUT_STRIP_TRAILING_WHITESPACE COMMAND_ERROR_IS_FATAL ANY)
+  set(GRPC_LINK_FLAGS ${flags} CACHE INTERNAL "")
+endif()
+add_library(grpc_libraries INTERFACE)
+target_link_libraries(grpc_libraries INTERFACE ${GRPC_LINK_FLAGS})
 find_program(GRPC_CPP_PLUGIN grpc_cpp_plugin REQUIRED)
 
 # coppice_proto(NAME FILE [GRPC] [FROM FOLDER] [DEPS ...])
@@ -18,7 +26,7 @@ function(coppice_proto name file)
   if(ARG_GRPC)
     list(APPEND outputs ${stem}.grpc.pb.cc ${stem}.grpc.pb.h)
     list(APPEND options --grpc_out=${root} --plugin=protoc-gen-grpc=${GRPC_CPP_PLUGIN})
-    list(APPEND ARG_DEPS PkgConfig::GRPC)
+    list(APPEND ARG_DEPS grpc_libraries)
   endif()
   add_custom_command(
     OUTPUT ${outputs}

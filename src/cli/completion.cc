@@ -8,7 +8,7 @@
 namespace coppice::cli {
 namespace {
 
-constexpr std::chrono::seconds kAnswersWithin{2};
+constexpr std::chrono::seconds kCompletesWithin{2};
 
 // Bash breaks words at "=" and ":", so they are split afresh, and the part before is cut off again.
 constexpr std::string_view kBash = R"sh(_coppice() {
@@ -90,7 +90,7 @@ Reply Ask(const Invocation& invocation,
   const absl::StatusOr<Client> client = invocation.Connect();
   if (!client.ok()) return reply;
   const auto attempt = [&](Stub& stub, grpc::ClientContext& context) {
-    context.set_deadline(std::chrono::system_clock::now() + kAnswersWithin);
+    context.set_deadline(std::chrono::system_clock::now() + kCompletesWithin);
     return (stub.*method)(&context, {}, &reply);
   };
   return client->Retry(attempt).ok() ? reply : Reply();

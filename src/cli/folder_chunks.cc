@@ -14,7 +14,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr uint64_t kChunkBytes = 1_MiB;
+constexpr uint64_t kFileChunkBytes = 1_MiB;
 
 // Returns whether to go on.
 absl::StatusOr<bool> ReadChunks(const fs::path& path, v1::FileChunk& chunk,
@@ -24,7 +24,7 @@ absl::StatusOr<bool> ReadChunks(const fs::path& path, v1::FileChunk& chunk,
   if (!offset) return send(chunk);
   for (std::string& data = *chunk.mutable_data(); offset && *offset < chunk.file_bytes();
        offset = file.NextData(*offset + data.size())) {
-    data.resize(std::min(kChunkBytes, chunk.file_bytes() - *offset));
+    data.resize(std::min(kFileChunkBytes, chunk.file_bytes() - *offset));
     RETURN_IF_ERROR(file.ReadAt(*offset, std::as_writable_bytes(std::span(data))));
     chunk.set_offset(*offset);
     if (!send(chunk)) return false;

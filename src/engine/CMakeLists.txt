@@ -1,5 +1,5 @@
 # The daemon's end, and what the two ends share.
-coppice_library(engine
+coppice_library(engine BATCHES 1
   SOURCES blob_server.cc channel.cc complaints.cc engine_process.cc expectation.cc
   DEPS base engine_messages pages)
 
@@ -12,6 +12,7 @@ add_library(engine_core STATIC
   reclaimer.cc scheduler.cc stalled_agents.cc cluster_task.cc thread_spreader.cc work_queue.cc)
 target_link_libraries(engine_core PUBLIC engine cluster absl::any_invocable absl::flat_hash_set
                       absl::cleanup PkgConfig::SECCOMP)
+coppice_unity(engine_core 3)
 
 add_executable(coppice-engine main.cc)
 target_link_libraries(coppice-engine PRIVATE engine_core heap)

@@ -16,7 +16,7 @@ namespace {
 
 // Longer messages pass through this much at a time. A buffer for a whole batch of pages would be
 // fresh memory each time, which costs more to touch than the pages do to hash.
-constexpr size_t kBufferBytes = 64_KiB;
+constexpr size_t kChannelBufferBytes = 64_KiB;
 constexpr WallDuration kLongestSpin = std::chrono::microseconds(150);
 constexpr int kMaxBackOff = 32;
 
@@ -107,7 +107,7 @@ void Channel::SendAndWait(const google::protobuf::MessageLite& message) {
   const uint32_t length = size;
   Sink sink(*this);
   google::protobuf::io::CopyingOutputStreamAdaptor buffer(
-      &sink, static_cast<int>(std::min(sizeof length + size, kBufferBytes)));
+      &sink, static_cast<int>(std::min(sizeof length + size, kChannelBufferBytes)));
   google::protobuf::io::CodedOutputStream stream(&buffer);
   stream.WriteRaw(&length, sizeof length);
   message.SerializeWithCachedSizes(&stream);
@@ -171,7 +171,7 @@ absl::Status Channel::Fill(size_t bytes) {
   std::memmove(received_.data(), received_.data() + begin_, end_ - begin_);
   end_ -= std::exchange(begin_, 0);
   while (end_ < bytes) {
-    received_.resize(kBufferBytes);
+    received_.resize(kChannelBufferBytes);
     ssize_t got = ::recv(socket_.get(), &received_[end_], received_.size() - end_, 0);
     if (got < 0 && errno == EINTR) continue;
     if (got <= 0) return absl::UnavailableError("the channel has closed");

@@ -6,7 +6,7 @@ namespace {
 using std::chrono::seconds;
 
 // Scans begin this part of the budget ahead of the Reclaimer.
-constexpr int64_t kLeadPart = 16;
+constexpr int64_t kScanLeadPart = 16;
 // A cluster that has not run for this long is left to the Compressor.
 constexpr WallDuration kRunning = seconds(10);
 // A new fork holds less than this, and its first commands must not wait for a scan.
@@ -26,7 +26,7 @@ ColdPageScanner::ColdPageScanner(Pager& pager, Budget& budget, Roster<ClusterTas
       threads_(threads),
       queue_(threads, ThreadRole::kBackground) {}
 
-int64_t ColdPageScanner::lead_bytes() const { return budget_.limit_bytes() / kLeadPart; }
+int64_t ColdPageScanner::lead_bytes() const { return budget_.limit_bytes() / kScanLeadPart; }
 
 int64_t ColdPageScanner::shortage_bytes() const {
   return budget_.excess_for_light_bytes() + lead_bytes();

@@ -1,4 +1,4 @@
-coppice_library(etcd_supervisor
+coppice_library(etcd_supervisor BATCHES 3
   SOURCES
     disk_watch.cc
     etcd_audit.cc

@@ -7,7 +7,7 @@ foreach(part rpc blobs cluster transfer recovery placement fleet)
   add_subdirectory(${part})
 endforeach()
 
-coppice_library(host
+coppice_library(host BATCHES 7
   SOURCES
     host.cc
     loop_watchdog.cc
@@ -50,7 +50,7 @@ coppice_library(host
     operations/standard_services.cc
     operations/survey.cc
   DEPS host_fleet http PkgConfig::PROMETHEUS)
-set_property(SOURCE api/fleet.cc PROPERTY COMPILE_DEFINITIONS COPPICE_VERSION="${PROJECT_VERSION}")
+target_compile_definitions(host PRIVATE COPPICE_VERSION="${PROJECT_VERSION}")
 file(CREATE_LINK ${PROJECT_SOURCE_DIR}/web ${PROJECT_BINARY_DIR}/share/coppice/web SYMBOLIC)
 add_dependencies(host coppice-engine coppice-image)
 

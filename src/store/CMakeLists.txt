@@ -1,6 +1,6 @@
 pkg_check_modules(ZSTD REQUIRED IMPORTED_TARGET libzstd)
 
-coppice_library(store
+coppice_library(store BATCHES 2
   SOURCES catalog.cc checkpoints.cc delta.cc disk_calls.cc frame.cc hash_list.cc pack.cc pack_list.cc store.cc
     store_check.cc store_collect.cc
   DEPS page_files PkgConfig::ZSTD)

@@ -15,7 +15,7 @@ namespace {
 // A frame of a few bytes can claim any size. Blobs of more than this travel one by one.
 constexpr uint64_t kMaxDecodedBytes = 8 << 20;
 // On a swarm's pages, level 3 takes a third longer, for 6% fewer bytes.
-constexpr int kCompressionLevel = 2;
+constexpr int kDeltaCompressionLevel = 2;
 // A page must be able to reach its base, which lies a whole batch before it.
 constexpr int kWindowLog = 22;
 
@@ -25,7 +25,7 @@ std::string EncodeDelta(std::span<const std::string> blobs, std::string_view bas
   const std::string input = absl::StrJoin(blobs, "");
   const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
                                                                      ZSTD_freeCCtx);
-  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel, kCompressionLevel);
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel, kDeltaCompressionLevel);
   ZSTD_CCtx_setParameter(context.get(), ZSTD_c_windowLog, kWindowLog);
   ZSTD_CCtx_refPrefix(context.get(), bases.data(), bases.size());
   const size_t bound = ZSTD_compressBound(input.size());

@@ -1,2 +1,2 @@
 coppice_library(tls SOURCES credentials.cc listener.cc
-  DEPS base absl::synchronization OpenSSL::Crypto PkgConfig::GRPC)
+  DEPS base absl::synchronization OpenSSL::Crypto grpc_libraries)

@@ -1,6 +1,6 @@
 find_package(nlohmann_json REQUIRED)
 
-coppice_library(tree
+coppice_library(tree BATCHES 4
   SOURCES
     attempt.cc
     backlog.cc

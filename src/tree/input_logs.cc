@@ -10,7 +10,7 @@ namespace {
 // A record's key, and etcd's own bookkeeping for it.
 constexpr uint64_t kRecordOverheadBytes = 128;
 
-absl::Status Decode(const KeyValue& record, Position& horizon) {
+absl::Status DecodeHorizon(const KeyValue& record, Position& horizon) {
   if (horizon.ParseFromString(record.value())) return absl::OkStatus();
   return absl::DataLossError(fmt::format("The record {} in etcd is damaged.", record.key()));
 }
@@ -20,7 +20,7 @@ absl::Status Decode(const KeyValue& record, Position& horizon) {
 absl::StatusOr<Position> ReadHorizon(Etcd& etcd, const Node& node) {
   ASSIGN_OR_RETURN(const auto snapshot, etcd.Read(KeyRange{keys::Of(keys::kHorizons, node.id())}));
   Position horizon = node.origin();
-  for (const KeyValue& record : snapshot.records) RETURN_IF_ERROR(Decode(record, horizon));
+  for (const KeyValue& record : snapshot.records) RETURN_IF_ERROR(DecodeHorizon(record, horizon));
   horizon.clear_held_inputs();
   horizon.clear_held_bytes();
   return horizon;
@@ -28,7 +28,7 @@ absl::StatusOr<Position> ReadHorizon(Etcd& etcd, const Node& node) {
 
 // The record has only their total, so the inputs that are held are taken to be of one size.
 absl::Status InputLogs::Log::Restore(const KeyValue& record) {
-  RETURN_IF_ERROR(Decode(record, horizon));
+  RETURN_IF_ERROR(DecodeHorizon(record, horizon));
   const uint64_t count = std::min(horizon.held_inputs(), horizon.inputs());
   total_bytes = horizon.held_bytes();
   for (uint64_t i = 0; i < count; ++i) bytes_before.push_back(total_bytes / count * i);

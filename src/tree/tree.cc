@@ -15,7 +15,7 @@ namespace coppice::tree {
 namespace {
 
 template <typename Map>
-const typename Map::mapped_type* FindIn(const Map& map, const std::string& key) {
+const typename Map::mapped_type* FindOrNull(const Map& map, const std::string& key) {
   const auto found = map.find(key);
   return found == map.end() ? nullptr : &found->second;
 }
@@ -82,7 +82,7 @@ std::vector<ClusterId> ClustersKeeping(const Group& request) {
   return ids;
 }
 
-const Node* Tree::Find(const ClusterId& id) const { return FindIn(nodes_, id); }
+const Node* Tree::Find(const ClusterId& id) const { return FindOrNull(nodes_, id); }
 
 absl::StatusOr<const Node*> Tree::FindLive(const ClusterId& id) const {
   const Node* node = Find(id);
@@ -93,7 +93,7 @@ absl::StatusOr<const Node*> Tree::FindLive(const ClusterId& id) const {
 }
 
 const Group* Tree::FindRequest(const std::string& request_id) const {
-  const Group* group = FindIn(requests_, request_id);
+  const Group* group = FindOrNull(requests_, request_id);
   if (group == nullptr || group->kind() != Group::INPUT) return group;
   const auto is_live = [&](const ClusterId& id) {
     const Node* node = Find(id);
@@ -108,7 +108,7 @@ uint64_t Tree::PauseCountOf(const ClusterId& id) const {
 }
 
 uint64_t Tree::ClaimBytesOf(const ClusterId& id) const {
-  const int64_t* bytes = FindIn(claim_bytes_by_cluster_, id);
+  const int64_t* bytes = FindOrNull(claim_bytes_by_cluster_, id);
   return bytes != nullptr ? *bytes : 0;
 }
 
@@ -139,12 +139,12 @@ void Tree::IndexSize(const Node& node, int sign) {
 }
 
 const Environment* Tree::FindEnvironment(const std::string& key) const {
-  return FindIn(environments_, key);
+  return FindOrNull(environments_, key);
 }
 
 const std::set<ClusterId>& Tree::Children(const ClusterId& id) const {
   static const std::set<ClusterId> kNone;
-  const auto* children = FindIn(children_, id);
+  const auto* children = FindOrNull(children_, id);
   return children != nullptr ? *children : kNone;
 }
 
@@ -158,13 +158,13 @@ std::vector<const Node*> Tree::Subtree(const ClusterId& id) const {
 }
 
 const Checkpoint* Tree::LatestCheckpoint(const ClusterId& id, PositionKey limit) const {
-  const Checkpoints* all = FindIn(checkpoints_, id);
+  const Checkpoints* all = FindOrNull(checkpoints_, id);
   if (all == nullptr) return nullptr;
   const auto after = all->upper_bound(limit);
   return after == all->begin() ? nullptr : &std::prev(after)->second;
 }
 
-const Standby* Tree::FindStandby(const ClusterId& id) const { return FindIn(standbys_, id); }
+const Standby* Tree::FindStandby(const ClusterId& id) const { return FindOrNull(standbys_, id); }
 
 std::set<std::string> Tree::ListStoreRoots() const {
   std::set<std::string> roots;
@@ -181,7 +181,7 @@ void Tree::ForEachStoreRoot(
   for (const auto& [owner, ids] : namers_) {
     if (!wanted(owner)) continue;
     for (const ClusterId& id : ids) {
-      if (const Checkpoints* all = FindIn(checkpoints_, id)) {
+      if (const Checkpoints* all = FindOrNull(checkpoints_, id)) {
         for (const auto& [position, checkpoint] : *all) add(checkpoint, owner);
       }
       for (const auto& [key, hash] : BlobsOf(blobs_, id)) visit(hash, owner);
@@ -193,7 +193,7 @@ void Tree::ForEachStoreRoot(
 
 const std::unordered_set<const Standby*>& Tree::StandbysOn(const std::string& host) const {
   static const std::unordered_set<const Standby*> kNone;
-  const auto* standbys = FindIn(standbys_by_host_, host);
+  const auto* standbys = FindOrNull(standbys_by_host_, host);
   return standbys != nullptr ? *standbys : kNone;
 }
 
@@ -202,28 +202,28 @@ bool Tree::IsDrained(const std::string& host) const {
 }
 
 bool Tree::IsEvacuated(const std::string& host) const {
-  const std::string* state = FindIn(drain_states_, host);
+  const std::string* state = FindOrNull(drain_states_, host);
   return state != nullptr && *state == keys::kDrainFinished;
 }
 
 bool Tree::IsDrainUnverified(const std::string& host) const {
-  const std::string* state = FindIn(drain_states_, host);
+  const std::string* state = FindOrNull(drain_states_, host);
   return state != nullptr && state->empty();
 }
 
 Tree::Tally Tree::RunningOn(const std::string& host) const {
-  const Tally* tally = FindIn(running_, host);
+  const Tally* tally = FindOrNull(running_, host);
   return tally != nullptr ? *tally : Tally();
 }
 
 uint32_t Tree::NewestMachineVersionOn(const std::string& host) const {
-  const auto* counts = FindIn(versions_, host);
+  const auto* counts = FindOrNull(versions_, host);
   return counts != nullptr ? counts->rbegin()->first : 0;
 }
 
 const std::unordered_set<const Node*>& Tree::OwnedBy(const std::string& host) const {
   static const std::unordered_set<const Node*> kNone;
-  const auto* owned = FindIn(owned_, host);
+  const auto* owned = FindOrNull(owned_, host);
   return owned != nullptr ? *owned : kNone;
 }
 
@@ -233,7 +233,7 @@ std::vector<std::string> Tree::Owners() const {
 }
 
 Tree::Use Tree::UseOf(const std::string& environment) const {
-  const Use* use = FindIn(uses_, environment);
+  const Use* use = FindOrNull(uses_, environment);
   return use != nullptr ? *use : Use();
 }
 
@@ -303,7 +303,7 @@ void Tree::IndexNamer(const ClusterId& id, int sign) {
 }
 
 int64_t Tree::RevisionOf(const std::string& key) const {
-  const int64_t* revision = FindIn(revisions_, key);
+  const int64_t* revision = FindOrNull(revisions_, key);
   return revision != nullptr ? *revision : 0;
 }
 
@@ -312,7 +312,7 @@ int64_t Tree::RevisionOfNode(const ClusterId& id) const {
 }
 
 int64_t Tree::RevisionOfSettings(const ClusterId& id) const {
-  const int64_t* before_move = FindIn(revisions_before_move_, id);
+  const int64_t* before_move = FindOrNull(revisions_before_move_, id);
   return before_move != nullptr ? *before_move : RevisionOfNode(id);
 }
 

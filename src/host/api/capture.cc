@@ -35,7 +35,7 @@ void AppendRecord(const engine::TappedFrame& frame, std::string& pcap) {
   pcap += frame.bytes();
 }
 
-uint64_t StartOf(const v1::CaptureRequest& request, const Past& past, uint64_t to_ns) {
+uint64_t CaptureStartNs(const v1::CaptureRequest& request, const Past& past, uint64_t to_ns) {
   if (request.has_from_ns()) return request.from_ns();
   const uint64_t kept_ns = to_ns - past.earliest().instant_ns();
   return to_ns - (request.has_last_ns() ? std::min(request.last_ns(), kept_ns) : kept_ns);
@@ -61,7 +61,7 @@ absl::Status Capture(Host& host, const v1::CaptureRequest& request,
     ASSIGN_OR_RETURN(until, past.Find(request.to_ns()));
   }
   const uint64_t to_ns = until.instant_ns();
-  const uint64_t from_ns = StartOf(request, past, to_ns);
+  const uint64_t from_ns = CaptureStartNs(request, past, to_ns);
   if (from_ns > to_ns) {
     return Refuse(v1::Error::INVALID_REQUEST, "a capture cannot start at {} s and end at {} s",
                   FormatInstant(from_ns), FormatInstant(to_ns));

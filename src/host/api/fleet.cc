@@ -11,7 +11,7 @@ namespace {
 // A host that takes longer is shown as not serving. Weighing takes as long as it takes.
 constexpr std::chrono::seconds kAnswersWithin{3};
 
-v1::Host Describe(const tree::Tree& tree, const tree::Host& record) {
+v1::Host DescribeHost(const tree::Tree& tree, const tree::Host& record) {
   v1::Host host;
   host.set_name(record.name());
   host.set_address(record.address());
@@ -237,7 +237,7 @@ absl::StatusOr<v1::CheckReply> CheckHere(Host& host) {
   return reply;
 }
 
-void Gather(const std::string& prefix, const v1::CheckReply& part, v1::CheckReply& whole) {
+void AddToCheck(const std::string& prefix, const v1::CheckReply& part, v1::CheckReply& whole) {
   for (const std::string& problem : part.problems()) whole.add_problems(prefix + problem);
   for (const std::string& repair : part.repaired()) whole.add_repaired(prefix + repair);
   for (const auto& [name, count] : part.counters()) (*whole.mutable_counters())[name] += count;
@@ -254,7 +254,7 @@ absl::StatusOr<v1::HostsReply> Hosts(Host& host, const v1::HostsRequest& request
   v1::HostsReply reply;
   host.journal.Read([&](const tree::Tree& tree) {
     for (const auto& [name, record] : tree.hosts()) {
-      if (!alone || name == host.options.name) *reply.add_hosts() = Describe(tree, record);
+      if (!alone || name == host.options.name) *reply.add_hosts() = DescribeHost(tree, record);
     }
   });
   absl::Status status;
@@ -287,7 +287,7 @@ absl::StatusOr<v1::CheckReply> Check(Host& host, const v1::CheckRequest& request
             ? check_here()
             : host.peers.Call(names[i], &ApiStub::AsyncCheck, request, {});
     status.Update(part.status());
-    if (part.ok()) Gather(names.size() > 1 ? names[i] + ": " : "", *part, reply);
+    if (part.ok()) AddToCheck(names.size() > 1 ? names[i] + ": " : "", *part, reply);
   });
   RETURN_IF_ERROR(status);
 

@@ -64,7 +64,7 @@ Text OfStart(const Input::Start& start) {
   return {start.streaming() ? "start" : "exec", CommandLine(start.run()) + input};
 }
 
-std::string Names(const tree::Node& node, uint32_t members) {
+std::string MemberNames(const tree::Node& node, uint32_t members) {
   std::vector<std::string_view> names;
   for (int i = 0; i < node.machines_size(); ++i) {
     if (members >> i & 1) names.emplace_back(node.machines(i));
@@ -88,7 +88,8 @@ std::string LinksText(const tree::Node& node, const Input::SetLinks& links) {
     const auto back = sources_to.find(sources);
     const bool both_ways = back != sources_to.end() && back->second == targets;
     if (both_ways && sources > targets) continue;
-    parts.push_back(Names(node, sources) + (both_ways ? " <-> " : " -> ") + Names(node, targets));
+    parts.push_back(MemberNames(node, sources) + (both_ways ? " <-> " : " -> ") +
+                    MemberNames(node, targets));
   }
   return fmt::format("{}", fmt::join(parts, "; "));
 }

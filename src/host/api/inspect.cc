@@ -14,7 +14,7 @@
 namespace coppice::api {
 namespace {
 
-const char* NameOf(engine::MachinePower power) {
+const char* PowerName(engine::MachinePower power) {
   if (power == engine::POWER_ON) return "running";
   return power == engine::POWER_OFF ? "powered off" : "panicked";
 }
@@ -147,7 +147,7 @@ absl::StatusOr<v1::InspectReply> Inspect(Host& host, const v1::InspectRequest& r
     v1::InspectReply::Machine& machine = *reply.add_machines();
     machine.set_name(node.machines(i));
     machine.set_clock_ns(reply.moment().instant_ns());
-    machine.set_state(NameOf(i < status.power_size() ? status.power(i) : engine::POWER_ON));
+    machine.set_state(PowerName(i < status.power_size() ? status.power(i) : engine::POWER_ON));
   }
   return reply;
 }

@@ -12,7 +12,7 @@ bool CanBeRecorded(const Call& call) {
   return !call.forwarded() && !call.abandoned() && !id.empty() && CheckRequestId(id).ok();
 }
 
-absl::Status Record(Host& host, const tree::Attempt& attempt) {
+absl::Status JournalRefusal(Host& host, const tree::Attempt& attempt) {
   return WhileJournalAnswers(host.journal, [&host, attempt] {
     const auto slot = host.chores.Take();
     return Blocking([&] { return host.journal.RecordRefusal(attempt); });
@@ -27,7 +27,7 @@ absl::Status SettleRefusal(Host& host, const Call& call, absl::Status outcome) {
   const tree::Attempt& attempt = call.attempt();
   // Whoever chose an id may repeat it without saying so.
   const bool may_be_repeat = !attempt.request_id.starts_with(tree::kRandomIdPrefix);
-  if (attempt.number > 0 || may_be_repeat) RETURN_IF_ERROR(Record(host, attempt));
+  if (attempt.number > 0 || may_be_repeat) RETURN_IF_ERROR(JournalRefusal(host, attempt));
   return outcome;
 }
 
@@ -35,7 +35,7 @@ absl::StatusOr<bool> RecordRefusalOfInput(Host& host, Call& call, const absl::St
   // Any other refusal would meet the earlier attempt too.
   const bool may_pass = absl::IsFailedPrecondition(outcome) || absl::IsResourceExhausted(outcome);
   if (!may_pass || call.attempt().number == 0 || !CanBeRecorded(call)) return false;
-  RETURN_IF_ERROR(Record(host, call.attempt()));
+  RETURN_IF_ERROR(JournalRefusal(host, call.attempt()));
   call.ArriveAgain(host.journal.revision());
   return true;
 }
@@ -45,7 +45,7 @@ absl::Status WithdrawAttempts(Host& host, const std::string& request_id) {
   RETURN_IF_ERROR(CheckRequestId(request_id));
   tree::Attempt attempt = host.journal.NewAttempt();
   attempt.request_id = request_id;
-  return Record(host, attempt);
+  return JournalRefusal(host, attempt);
 }
 
 absl::Status CheckNotRefused(Host& host, const Call& call) {

@@ -36,7 +36,7 @@ absl::StatusOr<TaskPtr> FindStream(const Place& place, uint64_t task_id) {
                 place.cluster->id(), task_id);
 }
 
-Input InputFor(const TaskRecord& task) {
+Input InputForTask(const TaskRecord& task) {
   Input input;
   input.set_machine(task.machine());
   return input;
@@ -141,7 +141,7 @@ absl::Status WriteInput(Host& host, const Place& place, const TaskLog::Task& str
     }
     if (done()) return absl::OkStatus();
     const uint64_t from = std::min(task.input_bytes(), end) - request.stdin_offset();
-    Input input = InputFor(task);
+    Input input = InputForTask(task);
     Input::Write& write = *input.mutable_write();
     write.set_command(task.command());
     write.set_bytes(request.stdin().substr(from, piece_bytes));
@@ -163,7 +163,7 @@ absl::Status SignalAndResize(Host& host, const Place& place, const TaskRecord& t
                              const v1::SendRequest& request) {
   const auto turn = host.requests.Take(request.request_id());
   if (request.rows() != 0 && !task.has_ended()) {
-    Input input = InputFor(task);
+    Input input = InputForTask(task);
     input.mutable_resize()->set_command(task.command());
     input.mutable_resize()->mutable_size()->set_rows(request.rows());
     input.mutable_resize()->mutable_size()->set_columns(request.columns());
@@ -171,7 +171,7 @@ absl::Status SignalAndResize(Host& host, const Place& place, const TaskRecord& t
     RETURN_IF_ERROR(host.recorder.Give(place.cluster, key, std::move(input), DigestOf(request)));
   }
   if (request.signal() == 0 || task.has_ended()) return absl::OkStatus();
-  Input input = InputFor(task);
+  Input input = InputForTask(task);
   if (request.signal() == SIGKILL) {
     input.mutable_cancel()->set_command(task.command());
   } else {
@@ -247,7 +247,7 @@ absl::Status GrantReceived(Host& host, const Place& place, const TaskRecord& tas
   // It is due by all that was read, so that a transfer has room for its next step.
   const bool is_due = CountOutput(task, request).read_bytes >= task.granted_bytes() + kBulkBytes;
   if (task.has_ended() || !is_due || received <= task.granted_bytes()) return absl::OkStatus();
-  Input input = InputFor(task);
+  Input input = InputForTask(task);
   input.mutable_grant()->set_command(task.command());
   input.mutable_grant()->set_bytes(received - task.granted_bytes());
   return host.recorder.Give(place.cluster, "", std::move(input));

@@ -1,4 +1,4 @@
-coppice_library(host/blobs
+coppice_library(host/blobs BATCHES 2
   SOURCES
     async_store.cc
     environment_cache.cc

@@ -11,7 +11,7 @@
 namespace coppice {
 namespace {
 
-constexpr std::chrono::seconds kAskLimit{2};
+constexpr std::chrono::seconds kListClaimsLimit{2};
 constexpr std::chrono::milliseconds kAskAgainAfter{300};
 // Long enough for all the hosts of a fleet to start.
 constexpr std::chrono::seconds kDeposeAfter{20};
@@ -50,7 +50,7 @@ LocalReplicas::Claim LocalReplicas::TakeSoleClaim(const std::string& root,
     std::set<std::string> rivals;
     InParallel(others.size(), [&](size_t i) {
       const auto reply =
-          peers_.Call(others[i], &PeerStub::AsyncListClaims, {}, {.limit = kAskLimit});
+          peers_.Call(others[i], &PeerStub::AsyncListClaims, {}, {.limit = kListClaimsLimit});
       if (reply.ok() && std::ranges::count(reply->roots(), root) > 0) rivals.insert(others[i]);
     });
     if (rivals.empty() || !keep_waiting()) return claim;
@@ -144,7 +144,8 @@ void LocalReplicas::AskClaimants() {
   });
   InParallel(asked.size(), [&](size_t i) {
     const auto& [name, keeps] = asked[i];
-    const auto reply = peers_.Call(name, &PeerStub::AsyncListClaims, {}, {.limit = kAskLimit});
+    const auto reply =
+        peers_.Call(name, &PeerStub::AsyncListClaims, {}, {.limit = kListClaimsLimit});
     const auto claimant = claimants_.find(name);
     if (!reply.ok() || claimant == claimants_.end()) return;
     claimant->second.unheard = false;

@@ -1,4 +1,4 @@
-coppice_library(host/cluster
+coppice_library(host/cluster BATCHES 2
   SOURCES
     engine_link.cc
     held_output.cc

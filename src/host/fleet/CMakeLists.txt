@@ -1,4 +1,4 @@
-coppice_library(host/fleet
+coppice_library(host/fleet BATCHES 2
   SOURCES
     failover.cc
     failover_targets.cc

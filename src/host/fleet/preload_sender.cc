@@ -14,7 +14,7 @@ using namespace std::chrono_literals;
 constexpr size_t kMaxParents = 4;
 constexpr auto kLikelyFor = 5min;
 constexpr uint64_t kMaxBytesForParent = 768_MiB;
-constexpr double kMaxSentBytesPerSecond = 60e6;
+constexpr double kMaxPreloadBytesPerSecond = 60e6;
 constexpr size_t kMaxUnderWay = 2;  // Parents.
 constexpr size_t kHostsAtOnce = 3;  // For each.
 
@@ -25,7 +25,7 @@ constexpr std::chrono::seconds kRefreshRunningEvery = PreloadCache::kKeptFor / 2
 constexpr auto kRefreshStoppedEvery = 60s;
 constexpr uint32_t kUsualGroupSize = 48;  // Presumed of a root that has yet to be forked.
 constexpr auto kRestAfterFork = 2s;       // The link is for the siblings that are starting.
-constexpr auto kShunFor = 10s;
+constexpr auto kShunReceiverFor = 10s;
 constexpr auto kLongestPreload = 60s;
 constexpr auto kLongestAnnouncement = 5s;
 
@@ -211,7 +211,7 @@ void PreloadSender::SendTo(const std::string& host, const tree::ClusterId& id, c
     spdlog::info("{} did not preload {}: {}", host, id, std::string(preloaded.status().message()));
     const bool may_change = !absl::IsUnimplemented(preloaded.status());
     parent.shunned_until[host] =
-        may_change ? WallClock::now() + kShunFor : parent.since + kLikelyFor;
+        may_change ? WallClock::now() + kShunReceiverFor : parent.since + kLikelyFor;
     return;
   }
   const uint64_t bytes = preloaded->fetched_bytes();
@@ -221,7 +221,7 @@ void PreloadSender::SendTo(const std::string& host, const tree::ClusterId& id, c
   ++sent_;
   sent_bytes_ += bytes;
   rest_until_ = std::max(rest_until_, began) + std::chrono::duration_cast<WallClock::duration>(
-                                                   1s * (bytes / kMaxSentBytesPerSecond));
+                                                   1s * (bytes / kMaxPreloadBytesPerSecond));
   spdlog::info("{} preloaded {}, {} bytes in {:.3f} s", host, id, bytes, SecondsSince(began));
 }
 

@@ -20,7 +20,7 @@ constexpr size_t kMostUnderWay = 4;
 constexpr double kLeastSecondsAfterFork = 5;
 // However the costs swing, no cluster moves more often than this.
 constexpr double kLeastSecondsAfterMove = 60;
-constexpr auto kShunFor = 10s;
+constexpr auto kShunClusterFor = 10s;
 // A host that was itself held up has seen only one moment of the time in between.
 constexpr double kLongestStepSeconds = 1;
 
@@ -90,7 +90,7 @@ void Rebalancer::Move(const PlannedMove& move, double pressure) {
   moved_ += status.ok();
   if (status.ok() || absl::IsNotFound(status)) return;
   spdlog::info("{} stays here: {}", move.id, std::string(status.message()));
-  shunned_until_[move.id] = WallClock::now() + kShunFor;
+  shunned_until_[move.id] = WallClock::now() + kShunClusterFor;
   // A refusal comes with a fresh report, which says what else would fit.
   if (!absl::IsResourceExhausted(status)) shunned_until_[move.host] = shunned_until_[move.id];
 }

@@ -32,7 +32,7 @@ std::string Dump(Host& host, const google::protobuf::Message& message) {
   });
 }
 
-Json Describe(const tree::Node& node) {
+Json NodeAsJson(const tree::Node& node) {
   const tree::Settings& settings = node.settings();
   Json entry = {{"id", node.id()},
                 {"parent", node.parent_id()},
@@ -79,7 +79,7 @@ std::string Tree(const tree::Journal& journal) {
       }
     });
     for (const tree::Node& node : nodes) {
-      entries += (entries.empty() ? "" : ",") + Dump(Describe(node));
+      entries += (entries.empty() ? "" : ",") + Dump(NodeAsJson(node));
     }
   }
   return "[" + entries + "]";

@@ -1,4 +1,4 @@
-coppice_library(host/placement
+coppice_library(host/placement BATCHES 2
   SOURCES
     account.cc
     admission.cc

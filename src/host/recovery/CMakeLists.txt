@@ -1,4 +1,4 @@
-coppice_library(host/recovery
+coppice_library(host/recovery BATCHES 2
   SOURCES
     checkpoint_policy.cc
     checkpointer.cc

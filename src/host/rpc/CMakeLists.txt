@@ -1,4 +1,4 @@
-coppice_library(host/rpc
+coppice_library(host/rpc BATCHES 1
   SOURCES
     errors.cc
     log.cc

@@ -17,7 +17,7 @@ namespace {
 using namespace std::chrono_literals;
 
 // These read sockets, decrypt and parse.
-constexpr int kNetworkThreads = 2;
+constexpr int kClientThreads = 2;
 constexpr auto kAskEvery = 100ms;
 // The next hosts by name. In a larger fleet, most pairs of hosts seldom speak.
 constexpr size_t kMaxConnectedAhead = 127;
@@ -34,7 +34,7 @@ absl::Status LacksCall(const std::string& host) {
 
 Peers::Peers(const tree::Journal& journal, Credentials credentials)
     : journal_(journal), credentials_(std::move(credentials)) {
-  for (int i = 0; i < kNetworkThreads; ++i) {
+  for (int i = 0; i < kClientThreads; ++i) {
     std::thread([this] {
       pthread_setname_np(pthread_self(), "peers");
       WatchThisThread("peers", SignOfLife::kHeartbeats);

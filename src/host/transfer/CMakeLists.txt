@@ -1,4 +1,4 @@
-coppice_library(host/transfer
+coppice_library(host/transfer BATCHES 1
   SOURCES
     cut_fetcher.cc
     cut_server.cc
