@@ -1,10 +1,10 @@
 # The front door. CMake does the building; see CMakePresets.json.
 
 JOBS ?= $(shell nproc)
-CTEST = ctest --output-on-failure --no-tests=error -j$(JOBS)
+SUITE = /usr/bin/python3 -B -m scripts.suite --jobs=$(JOBS) $(if $(TESTS),--only='$(TESTS)')
 
 .PHONY: all testing setup demo package wheel docs test quick unit fleet release sanitize races
-.PHONY: overruns fuzz lint format clean
+.PHONY: check asan tsan overruns fuzz lint format clean
 .NOTPARALLEL:
 
 all: setup  ## Install what is missing, and build build/bin/coppice and build/bin/python.
@@ -31,25 +31,20 @@ docs: testing  ## docs/api.md, from the docstrings.
 wheel: all  ## build/coppice-VERSION-py3-none-any.whl, the Python package.
 	@scripts/wheel build
 
-test: lint unit fleet release sanitize  ## Every check.
+test: testing  ## Every check, or those whose names match TESTS (docs/testing.md).
+	$(SUITE) lint unit fleet release sanitize
 
-quick: testing  ## The checks that take seconds.
-	$(CTEST) --test-dir build/testing --label-exclude slow
+check: testing  ## What to run before a commit: the quick checks, a few end to end, and what changed.
+	$(SUITE) quick smoke changed
 
-unit: testing
-	$(CTEST) --test-dir build/testing --label-exclude fleet
+# The checks that take seconds; those with one host; those with several; the main end-to-end tests
+# on the build that users run; and the engine and all below it, under the sanitizers.
+quick unit fleet release sanitize: testing
+	$(SUITE) $@
 
-fleet: testing  ## The tests with several hosts.
-	$(CTEST) --test-dir build/testing --label-regex fleet
-
-release: all  ## The main end-to-end tests, on the build that users run.
-	$(CTEST) --test-dir build --label-regex release
-
-sanitize: setup
-	for preset in asan tsan; do \
-	  cmake --preset $$preset >/dev/null && cmake --build --preset $$preset -j$(JOBS) && \
-	  $(CTEST) --test-dir build/$$preset --label-regex sanitized || exit 1; \
-	done
+asan tsan: setup
+	@test -f build/$@/build.ninja || cmake --preset $@
+	@cmake --build --preset $@ -j$(JOBS)
 
 races: all  ## The whole suite, hosts included, under TSan. It takes hours (docs/sanitizers.md).
 	scripts/sanitize-suite races -j$(JOBS) $(if $(TESTS),--tests-regex '$(TESTS)')

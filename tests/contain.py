@@ -1,6 +1,7 @@
 """contain.py SECONDS COMMAND...: runs a test so that it leaves nothing behind, even if it hangs.
 
 A fleet's daemons outlive whoever started them. So this adopts the test's orphans and ends them.
+Its last line gives the test's times, those of the orphans included.
 """
 
 import ctypes
@@ -10,6 +11,7 @@ import signal
 import subprocess
 import sys
 import tempfile
+import time
 from contextlib import suppress
 from pathlib import Path
 
@@ -65,6 +67,7 @@ def main(seconds: str, *command: str) -> bool:
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     folder = Path(tempfile.mkdtemp(prefix="coppice-test-"))
     passed = False
+    began_s = time.monotonic()
     try:
         passed = run(list(command), folder, int(seconds)) == 0
     finally:
@@ -73,6 +76,8 @@ def main(seconds: str, *command: str) -> bool:
             shutil.rmtree(folder)
         else:
             keep_evidence(folder)
+        cpu_s = os.times().children_user + os.times().children_system
+        print(f"It took {time.monotonic() - began_s:.1f} s, and {cpu_s:.1f} s of CPU.")
     return passed
 
 

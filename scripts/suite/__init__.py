@@ -1,0 +1,1 @@
+"""Runs the checks of every build as one graph (docs/testing.md)."""

@@ -1,0 +1,27 @@
+import argparse
+import re
+import sys
+
+from .checks import ROOT
+from .parts import Parts
+from .run import run
+from .schedule import read_timings
+
+
+def main() -> bool:
+    parser = argparse.ArgumentParser(description="Runs parts of the suite, after `make testing`.")
+    parser.add_argument("parts", nargs="+")
+    parser.add_argument("--jobs", type=int, required=True, help="the cores to book")
+    parser.add_argument("--only", default="", help="the checks whose names match this expression")
+    arguments = parser.parse_args()
+    parts = Parts(arguments.jobs)
+    if not set(arguments.parts) <= set(parts.by_name):
+        parser.error(f"the parts are {', '.join(parts.by_name)}")
+    checks = [check for name in arguments.parts for check in parts.by_name[name]()]
+    if not (wanted := [check for check in checks if re.search(arguments.only, check.name)]):
+        parser.error(f"no check's name matches {arguments.only!r}")
+    timings = read_timings(ROOT / "tests/timings.tsv")
+    return run(wanted, parts.fixtures(), timings, ROOT / "build/suite", arguments.jobs)
+
+
+sys.exit(0 if main() else 1)
