@@ -61,6 +61,7 @@ Then take the part that you mean to change. Within each, later entries build on 
 - [The slowest forks](the-slowest-forks.md), read one by one, and [a group's first commands](first-commands.md).
 - [Hostile neighbours](hostile-neighbours.md), [what their attacks cost](what-an-attack-costs.md), and [blaming a cluster](blaming-a-cluster.md) whose
   guest crashes the engine again in every replay.
+- [A faster CI](a-faster-ci.md): unity builds, a cache for clang-tidy, and one graph of checks.
 - [Two builds](two-builds.md), so that the release holds no planted bug.
 - [Hangs](hangs.md): telling a stuck thread from a slow one.
 - [Sanitizing a whole host](sanitizing-a-host.md), fibers and all.
