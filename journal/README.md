@@ -100,6 +100,7 @@ Then take the part that you mean to change. Within each, later entries build on 
 - [Pages are sent as deltas, and stored whole](deltas.md).
 - [What coordination costs](the-control-plane.md) as the fleet grows, and [a simulated fleet](fleet-simulation.md) of up to 1,000 hosts.
 - [What thirty hosts showed](thirty-hosts.md), [what we did about a fleet's costs](fewer-hosts.md), [why a group is now spread](spreading-a-group.md), and [thirty hosts again](thirty-hosts-again.md).
+- [One protocol number](one-protocol.md), in place of fleets of mixed builds.
 
 ## For those who train
 

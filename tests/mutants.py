@@ -234,23 +234,17 @@ MUTANTS = {
         "Registers{}}",
         "test_upgrade.py old_fleet_folder",
     ),
-    "create-the-newest": Mutant(
-        "src/tree/versions.cc",
-        "std::min(version.value_or(UINT32_MAX),",
-        "std::max(version.value_or(0),",
-        "test_upgrade.py until_the_last",
+    "join-an-earlier-build": Mutant(
+        "src/tree/protocol.cc",
+        "if (outdated.empty())",
+        "if (outdated.size() < 100)",
+        "test_upgrade.py waits_until",
     ),
-    "place-on-old-hosts": Mutant(
-        "src/host/placement/group_placer.cc",
-        "if (!tree::CanRun(host, tree::MachineVersionOf(wish.like))) continue;",
-        "",
-        "test_upgrade.py never_placed",
-    ),
-    "leave-them-stranded": Mutant(
-        "src/host/fleet/stranded.cc",
-        "if (moves.empty())",
-        "if (!held.empty() || moves.empty())",
-        "test_upgrade.py rolled_back",
+    "evict-nobody": Mutant(
+        "src/tree/protocol.cc",
+        "if (IsOutdated(tree, host)) names",
+        "if (name.empty()) names",
+        "test_upgrade.py is_evicted",
     ),
     "text-as-html": Mutant(
         "web/dom.js",

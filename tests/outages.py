@@ -18,6 +18,7 @@ from waiting import eventually, is_stopped
 import coppice
 from coppice.local import BUILD, PROGRAM, LocalFleet
 
+PROTOCOL = 2  # As in src/tree/protocol.h.
 
 LOSSES_OF_AGENT = {
     "masked": "systemctl mask coppice-agent; systemctl kill -s KILL coppice-agent",

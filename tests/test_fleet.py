@@ -13,7 +13,7 @@ from typing import Any
 
 import grpc
 import pytest
-from outages import is_stopped, kill, log_of, paused, stopped
+from outages import PROTOCOL, is_stopped, kill, log_of, paused, stopped
 from test_exactness import assert_same_exports
 from waiting import eventually
 
@@ -589,7 +589,7 @@ def test_only_a_host_may_make_the_calls_between_hosts(local, fleet):
         return grpc.secure_channel(address, credentials, CHANNEL_OPTIONS)
 
     def call(channel: grpc.Channel, method: str) -> grpc.StatusCode:
-        claim = [("coppice-forwarded", "yes")]
+        claim = [("coppice-forwarded", str(PROTOCOL))]
         stream = channel.unary_stream(f"/coppice.peer.Peer/{method}")(b"", 30, claim)
         try:
             list(stream)

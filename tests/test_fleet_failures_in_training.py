@@ -20,10 +20,9 @@ from coppice.mcp.server import Server
 from coppice.mcp.tools import FleetTools, TaskTools
 from coppice.v1 import coppice_pb2 as api
 
-# As hosts of earlier releases word them, with reasons that a guest could have caused.
 FAILURES = {
-    "abandoned": (api.Error.TASK_FAILED, "no client had waited for 30 s"),
-    "forgotten": (api.Error.NOT_FOUND, "this request ran earlier, and its result is gone"),
+    "abandoned": (api.Error.CANCELLED, "no client had waited for 30 s"),
+    "forgotten": (api.Error.RESULT_LOST, "this request ran earlier, and its result is gone"),
     "damaged": (api.Error.DATA_LOSS, "a replay differed"),
 }
 

@@ -34,9 +34,7 @@ def test_the_package_needs_only_the_c_library(tmp_path):
     python = tmp_path / "coppice/bin/python"
     name, *code = subprocess.check_output([python, "-c", SCRIPT], env=env, text=True).splitlines()
     assert name == "m3"
-    for version in 2, 3, 4:  # A fleet that is being upgraded from 2e434e9 still makes the first.
-        cached = [tmp_path / "coppice/bin/coppice", "cached", f"--machine-version={version}"]
-        subprocess.run([*cached, "minimal"], env=env, check=True)
+    subprocess.run([tmp_path / "coppice/bin/coppice", "cached", "minimal"], env=env, check=True)
     assert (tmp_path / "coppice/share/coppice/prometheus/alerts.yml").exists()
     c_library = subprocess.check_output(["dpkg", "-L", "libc6"], text=True).split()
     outside = {path for path in code if not path.startswith(str(tmp_path))}

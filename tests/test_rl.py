@@ -323,25 +323,12 @@ def test_a_slow_renewal_holds_up_no_other_lease(fleet, monkeypatch):
 
 
 def test_a_slow_renewal_holds_up_no_expiry_in_another_lease(fleet, monkeypatch):
-    monkeypatch.setattr(fleet._connection, "may_reach_earlier_release", lambda _: True)
     with coppice.Lease(fleet, 10_000) as slow, coppice.Lease(fleet, 10_000) as other:
         cluster = other.create("minimal", paused=True)
         monkeypatch.setattr(slow, "_renew", lambda _: cluster.expire(None))
         with deadlines.limit(PATIENCE_S):
             slow._renew_all()
         assert not cluster._record.expires_us
-
-
-def test_a_cluster_is_renewed_while_its_expiry_is_held_up(fleet):
-    with coppice.Lease(fleet, 10_000) as lease:
-        cluster = lease.create("minimal", paused=True)
-        expiries_us = [cluster._record.expires_us]
-        with fleet._connection.expiries.setting([cluster._record]):
-            for _ in range(4):
-                time.sleep(0.01)
-                lease._renew_all()
-                expiries_us.append(fleet.get(cluster.id)._record.expires_us)
-        assert expiries_us[0] == expiries_us[1] == expiries_us[2] < expiries_us[3] < expiries_us[4]
 
 
 def test_a_renewal_leaves_a_later_expiry_in_force(fleet):

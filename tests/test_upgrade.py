@@ -1,4 +1,4 @@
-"""What commit 2e434e9 saved has the same future in this build, and both can share a fleet.
+"""What commit 2e434e9 saved has the same future in this build, and the two never serve together.
 
 That commit is really built and run: see earlier_release.py. tests/machine_versions pins the
 machine's behaviour in more detail, with guests that are not Linux.
@@ -8,18 +8,28 @@ import os
 import shutil
 import subprocess
 from collections.abc import Iterator
-from concurrent.futures import Future, ThreadPoolExecutor, wait
+from contextlib import contextmanager
 from pathlib import Path
 
 import earlier_release
+import grpc
 import pytest
-from outages import LOSSES_OF_AGENT, connect_to, kill, log_of, lose_agent, pid_of, running, stopped
+from outages import (
+    LOSSES_OF_AGENT,
+    PROTOCOL,
+    etcd_addresses,
+    etcdctl,
+    kill,
+    log_of,
+    lose_agent,
+    pid_of,
+)
 from waiting import PATIENCE_S, eventually
 
 import coppice
 from coppice import errors
+from coppice.fleet_folder import CHANNEL_OPTIONS
 from coppice.local import PROGRAM, LocalFleet
-from coppice.v1 import coppice_pb2 as api
 
 OLD, NEW = earlier_release.PROGRAM, PROGRAM
 
@@ -41,10 +51,23 @@ def local(request) -> Iterator[LocalFleet]:
 three_hosts = pytest.mark.parametrize("local", [3], indirect=True, scope="function")
 
 
-def restart(local: LocalFleet, program: Path, *hosts: str) -> None:
-    kill(local, *hosts)
-    local.program = program
+def upgrade_by_crash(local: LocalFleet) -> None:
+    kill(local, *(path.stem for path in local.dir.glob("run/*.pid")))
+    local.program = NEW
     local.up()
+
+
+@contextmanager
+def replaced(local: LocalFleet, host: str, program: Path) -> Iterator[subprocess.Popen[bytes]]:
+    """Kills a host, and runs `program` with the same arguments."""
+    arguments = Path(f"/proc/{pid_of(local, host)}/cmdline").read_text().split("\0")[1:-1]
+    kill(local, host)
+    with open(local.dir / f"logs/{host}.log", "a") as log:
+        with subprocess.Popen([program, *arguments], stdout=log, stderr=log) as process:
+            try:
+                yield process
+            finally:
+                process.kill()
 
 
 def newest_version(fleet: coppice.Fleet) -> int:
@@ -119,8 +142,8 @@ def test_an_old_fleet_folder_has_the_same_future(local, stop):
         assert fleet.check().problems == []
 
 
-def test_retries_get_their_first_answers_across_an_upgrade_and_a_rollback(local):
-    """The old version records no digest of a request, and must pass over those of the new."""
+def test_retries_get_their_first_answers_across_an_upgrade(local):
+    """The old version records no digest of a request."""
     with local.connect() as fleet:
         root = fleet.create("minimal", clock="stepped")
 
@@ -136,13 +159,10 @@ def test_retries_get_their_first_answers_across_an_upgrade_and_a_rollback(local)
             ]
 
         old = requests("old")
-        restart(local, NEW, "h0")
+        upgrade_by_crash(local)
         assert requests("old") == old
         with pytest.raises(coppice.InvalidRequest, match="different request"):
             fleet.create("minimal", request_id="old prune")
-        new = requests("new")
-        restart(local, OLD, "h0")
-        assert requests("new") == new
 
 
 def test_an_old_export_has_the_same_future(local, tmp_path):
@@ -168,66 +188,25 @@ def test_an_old_export_has_the_same_future(local, tmp_path):
 
 
 @three_hosts
-def test_new_clusters_run_on_every_host_until_the_last_is_upgraded(local):
-    restart(local, NEW, "h1", "h2")
-    with connect_to(local, "h1", patience=120) as fleet:
-        assert [len(host.machine_versions) > 1 for host in fleet.hosts()] == [False, True, True]
-        # This build boots it, so the old host meets this build's guest agent.
-        root = fleet.create("minimal", clock="stepped", host="h1")
-        assert root.machine_version == 2
-        give_it_a_past(root)
-        on_old, on_new = root.fork(2, hosts=["h0", "h2"])
-        assert future_of(on_old) == future_of(on_new)
-        assert not on_old.diff(on_new) and not on_new.diff(on_old)
+def test_an_upgraded_host_waits_until_no_earlier_build_runs(local):
+    with local.connect() as fleet:
+        cluster = fleet.create("minimal", clock="stepped", host="h1")
+        cluster["m0"].exec("echo old > /run/note")
+        digest = cluster.digest()
+        with replaced(local, "h1", NEW) as upgraded:
+            advice = "still runs on h0, h2. Restart every host with this build"
+            eventually(lambda: advice in log_of(local, "h1"), "h1 says why it waits")
+            eventually(lambda: fleet.get(cluster.id).host != "h1", "the others serve without it")
+            assert upgraded.poll() is None and log_of(local, "h1").count("serves on") == 1
 
-        # The old host replays what a new one recorded.
-        digest = on_new.digest()
-        fleet.drain("h1")
-        restart(local, OLD, "h2")
-        assert on_new.digest() == digest
-        fleet.drain("h1", undo=True)
-
-        restart(local, NEW, "h2")
-        kill(local, "h0")
-        eventually(lambda: "h0" not in hosts_of(fleet, fleet.list()), "h0 has been replaced")
-        assert fleet.create("minimal", paused=True).machine_version == 2, "h0 may come back"
-        fleet.drain("h0")
-        assert fleet.create("minimal", paused=True).machine_version == newest_version(fleet)
+            kill(local, "h0", "h2")
+            eventually(lambda: log_of(local, "h1").count("serves on") == 2, "h1 has joined")
+            assert cluster.digest() == digest
 
 
 @three_hosts
-def test_a_new_cluster_is_never_placed_on_an_old_host(local):
-    restart(local, NEW, "h1", "h2")
-    with connect_to(local, "h1", patience=120) as fleet:
-        version = newest_version(fleet)
-        with pytest.raises(coppice.InvalidRequest, match="host h0 runs none later than 2"):
-            fleet.create("minimal", machine_version=version, host="h0")
-        root = fleet.create("minimal", clock="stepped", machine_version=version, host="h1")
-        with pytest.raises(coppice.InvalidRequest, match="host h0 runs none later than 2"):
-            root.fork(2, hosts=["h1", "h0"])
-
-        roots = [fleet.create("minimal", clock="stepped", machine_version=version) for _ in "abc"]
-        group = fleet.group([root, *roots, *root.fork(40)])
-        assert {cluster.host for cluster in group} == {"h1", "h2"}
-        # Each host's memory holds at most 71. The empty old host would make room for these.
-        with pytest.raises(coppice.BudgetExceeded, match="room for only .* On h[12]"):
-            root.fork(2 * 71 - len(group) + 1)
-
-        older = fleet.create("minimal", paused=True, host="h0")
-        assert root.diff(older)
-        with pytest.raises(coppice.InvalidRequest, match="a later machine version than its host"):
-            older.diff(root)
-
-        fleet.drain("h2")
-        assert hosts_of(fleet, group) == {"h1"}
-        with pytest.raises(coppice.BudgetExceeded, match=f"too old for machine version {version}"):
-            fleet.drain("h1")
-        assert "Gave them" not in log_of(local, "h1"), "a cluster had to be taken from h0"
-
-
-@three_hosts
-def test_hosts_that_are_rolled_back_lose_nothing(local):
-    restart(local, NEW, "h0", "h1", "h2")
+def test_a_host_that_goes_back_to_an_earlier_build_is_evicted_and_loses_nothing(local):
+    upgrade_by_crash(local)
     with local.connect() as fleet:
         root = fleet.create("minimal", clock="stepped", host="h0")
         root["m0"].exec("echo root > /run/note")
@@ -235,35 +214,43 @@ def test_hosts_that_are_rolled_back_lose_nothing(local):
         assert root.machine_version > 2
         digests = group.digests()
 
-        restart(local, OLD, "h0")
+        with replaced(local, "h0", OLD) as outdated:
+            assert outdated.wait(PATIENCE_S) != 0
+        advice = "h0 runs an earlier build, and was evicted. Install this build"
+        eventually(lambda: advice in log_of(local, "h1") + log_of(local, "h2"), "a host says why")
         assert group.digests() == digests
         assert "h0" not in hosts_of(fleet, group)
-        assert fleet.create("minimal", paused=True).machine_version == 2
 
-        # The old host is the first by name, so it plans this failover, and takes its share.
-        kill(local, "h1")
-        eventually(lambda: hosts_of(fleet, group) == {"h2"}, "all are on the one new host")
-        eventually(lambda: "h1 is lost" in log_of(local, "h0"), "h0 says that it gave them away")
-        assert group.digests() == digests
-
-        # Now no host can run them. They wait, and nobody is told that they are lost.
-        restart(local, OLD, "h2")
-        with local.connect(patience=1) as impatient:
-            with pytest.raises(coppice.Unavailable, match="machine version"):
-                impatient.get(root.id).digest()
-        local.program = NEW
-        refused = local.run("digest", root.id, "--json", "--patience=1s")
-        assert "FLEET_UNAVAILABLE" in refused.stdout + refused.stderr
-
-        restart(local, NEW, "h1")
-        assert group.digests() == digests
+        local.up()
+        assert root.fork(1, hosts=["h0"]).digests() == digests[:1]
         assert {result.stdout for result in group.exec("cat /run/note", "m0")} == {"root\n"}
 
 
-def test_a_guest_cannot_pass_its_failure_off_as_an_old_host():
-    words = "cluster abc cannot be recovered: its history was recorded by machine version 3001"
-    for reason, kind in ("DATA_LOSS", coppice.Unavailable), ("TASK_FAILED", coppice.TaskFailed):
-        assert type(errors.from_message(api.Error(reason=reason, message=words))) is kind
+def test_a_host_refuses_a_fleet_that_has_a_later_protocol():
+    record = b"\x0a\x05later" + b"\xe8\x02" + bytes([PROTOCOL + 1])  # Fields 1 and 45 of a Host.
+    with LocalFleet("4GiB", threads=2) as local:
+        kill(local, "h0")
+        key = "coppice/tree/host/later"
+        assert etcdctl(local.dir, etcd_addresses(local.dir), "put", key, os.fsdecode(record))
+        refused = local.run("up")
+        assert refused.returncode != 0
+        assert f"upgraded to protocol {PROTOCOL + 1}" in refused.stderr
+        assert "Install the build that host later has" in refused.stderr
+
+
+@pytest.mark.parametrize("method", ["/coppice.peer.Peer/Echo", "/coppice.v1.Coppice/List"])
+def test_a_host_refuses_calls_from_a_host_of_another_protocol(method):
+    with LocalFleet("4GiB", threads=2) as local, local.connect() as fleet:
+        pems = ((local.dir / f"tls/host/{name}.pem").read_bytes() for name in ("ca", "key", "cert"))
+        credentials = grpc.ssl_channel_credentials(*pems)
+        with grpc.secure_channel(fleet.hosts()[0].address, credentials, CHANNEL_OPTIONS) as channel:
+            call = channel.unary_unary(method)
+            call(b"", PATIENCE_S, [("coppice-forwarded", str(PROTOCOL))])
+            for other in "yes", str(PROTOCOL + 1):  # Builds before protocol 2 send the first.
+                with pytest.raises(grpc.RpcError) as refusal:
+                    call(b"", PATIENCE_S, [("coppice-forwarded", other)])
+                error = errors.from_call(refusal.value)
+                assert isinstance(error, coppice.Unavailable) and "the same build" in str(error)
 
 
 def test_the_pins_of_version_2_are_what_that_commit_gives():
@@ -272,11 +259,11 @@ def test_the_pins_of_version_2_are_what_that_commit_gives():
 
 
 @pytest.mark.parametrize("act", LOSSES_OF_AGENT)
-def test_an_old_cluster_reports_agent_down_and_the_old_build_can_replay_that(local, act):
+def test_an_old_cluster_reports_agent_down_and_replays_that(local, act):
     with local.connect() as fleet:
         root = fleet.create("minimal", clock="stepped")
         lose_agent(root, act)
-        restart(local, NEW, "h0")
+        upgrade_by_crash(local)
         assert root["m1"].exec("kill -STOP $PPID; sleep 70").ok
         group = root.fork(2)
         for sibling in group:
@@ -286,36 +273,9 @@ def test_an_old_cluster_reports_agent_down_and_the_old_build_can_replay_that(loc
                 sibling["m0"].write("/root/large", bytes(1 << 20))
         assert group[0].clock_ns()["m0"] - root.clock_ns()["m0"] < 30e9
         [digest] = set(group.digests())
-        restart(local, OLD, "h0")
+        kill(local, "h0")
+        local.up()
         assert group[0].digest() == digest
-
-
-@pytest.mark.parametrize("local", [2], indirect=True, scope="function")
-def test_the_last_old_host_joins_again_after_its_clusters_were_adopted(local):
-    def is_back() -> bool:
-        assert running(pid), "it has exited"
-        return log_of(local, "h1").count("serves on") > 1
-
-    with local.connect() as fleet:
-        cluster = fleet.create("minimal", paused=True, host="h1")
-        restart(local, NEW, "h0")
-        with connect_to(local, "h0", PATIENCE_S) as at_h0, stopped(pid := pid_of(local, "h1")):
-            eventually(lambda: at_h0.get(cluster.id).host == "h0", "h0 has adopted it")
-        eventually(is_back, "h1 has joined again")
-
-
-@pytest.mark.parametrize("local", [2], indirect=True, scope="function")
-def test_an_upgraded_host_joins_again_after_an_old_one_has_adopted_its_clusters(local):
-    def is_back() -> bool:
-        assert running(pid), "it has exited"
-        return "serves on" in log_of(local, "h1").partition("Joining again")[2]
-
-    restart(local, NEW, "h1")
-    with connect_to(local, "h1", PATIENCE_S) as at_h1:
-        at_h1.create("minimal", paused=True, host="h1")
-    with stopped(pid := pid_of(local, "h1")):
-        eventually(lambda: "h1 is lost" in log_of(local, "h0"), "h0 has adopted it")
-    eventually(is_back, "h1 has joined again")
 
 
 def test_old_fleets_that_were_founded_at_one_address_refuse_each_others_hosts(local):
@@ -340,64 +300,3 @@ def test_old_fleets_that_were_founded_at_one_address_refuse_each_others_hosts(lo
         # Its revisions would pass too, if the other fleet had made more writes.
         (other.dir / "hosts/h0/etcd-revision").unlink()
         assert "is another fleet's" in other.run("up").stderr
-
-
-def test_a_lease_shortens_no_life_through_an_old_host(local):
-    with local.connect() as fleet, coppice.Lease(fleet, ttl=1000) as lease:
-        cluster = lease.create("minimal", clock="stepped")
-        cluster.expire(86400)
-        expires_us = fleet.get(cluster.id)._record.expires_us
-        for _ in range(3):
-            lease._renew(lease._expiring())
-            assert 0 <= fleet.get(cluster.id)._record.expires_us - expires_us < 1000 * 10**6
-
-        cluster.expire(500)
-        expires_us = fleet.get(cluster.id)._record.expires_us
-        lease._renew(lease._expiring())
-        assert fleet.get(cluster.id)._record.expires_us >= expires_us + 499 * 10**6
-
-
-def test_an_expiry_waits_for_its_own_connections_renewal_through_an_old_host(local, monkeypatch):
-    def renew_late(listed: coppice.Group) -> None:
-        expiries.append(threads.submit(cluster.expire, None))
-        wait(expiries, timeout=2)
-        renew(listed)
-
-    expiries: list[Future[None]] = []
-    with local.connect() as fleet, coppice.Lease(fleet, ttl=10_000) as lease:
-        cluster, renew = lease.create("minimal", clock="stepped"), lease._renew
-        monkeypatch.setattr(lease, "_renew", renew_late)
-        with ThreadPoolExecutor() as threads:
-            lease._renew_all()
-            expiries[0].result()
-        assert not fleet.get(cluster.id)._record.expires_us
-
-
-@pytest.mark.xfail(
-    reason="a host of an earlier release undoes another client's expire() during a renewal",
-    raises=AssertionError,
-    strict=False,
-)
-def test_a_lease_shortens_no_life_that_an_old_host_lengthens_during_a_renewal(local):
-    with local.connect() as fleet, coppice.Lease(fleet, ttl=1000) as lease:
-        cluster = lease.create("minimal", clock="stepped")
-        listed = lease._expiring()
-        with local.connect() as other:
-            other.get(cluster.id).expire(86400)
-        expires_us = fleet.get(cluster.id)._record.expires_us
-        lease._renew(listed)
-        assert fleet.get(cluster.id)._record.expires_us >= expires_us
-
-
-@pytest.mark.parametrize("local", [2], indirect=True, scope="function")
-def test_a_lease_shortens_no_life_through_an_old_host_that_it_has_yet_to_call(local):
-    with local.connect() as fleet:
-        root = fleet.create("minimal", clock="stepped", host="h1")
-    restart(local, NEW, "h1")
-    with connect_to(local, "h1", patience=PATIENCE_S) as fleet, coppice.Lease(fleet, 1000) as lease:
-        eventually(lambda: all(each.serving for each in fleet.hosts()), "both hosts serve")
-        _, kept = lease.fork(fleet.get(root.id), 2, hosts=["h0", "h1"])
-        kept.expire(86400)
-        expires_us = fleet.get(kept.id)._record.expires_us
-        lease._renew(lease._expiring())
-        assert fleet.get(kept.id)._record.expires_us >= expires_us

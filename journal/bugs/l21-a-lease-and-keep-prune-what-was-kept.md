@@ -52,3 +52,5 @@ and is off by as much as that host's clock differs from the one that set the lea
 Through such a host, another connection's `expire()` that falls between a renewal's listing and its update is undone, and no fix is possible in this release.
 That host's `Update` has no condition, does not say what it replaced, and makes no event of an expiry. So the lease gets the same replies whether or not the other call came, and the other client has already been answered.
 To send no renewals through such a host would instead let the clusters in use expire. `test_a_lease_shortens_no_life_that_an_old_host_lengthens_during_a_renewal` shows it, and is expected to fail. Until every host is upgraded, use `protect()`.
+
+**Closed.** The last race needed a host of an earlier build, and [fleets no longer have those](../one-protocol.md).

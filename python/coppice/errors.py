@@ -104,16 +104,6 @@ class Unavailable(Error, ConnectionError):
 
 
 _TRAILER = "coppice-error-bin"
-# A host that runs only machine version 2 reports a cluster of a later version as lost or damaged.
-_HOST_IS_TOO_OLD = re.compile(
-    r"(cluster \w+ cannot be recovered: |[^:]+ is not a whole export: )?"
-    r"(its history was recorded by|[\w-]+/registers is not from) machine version"
-)
-# Hosts of earlier releases give these a reason that a guest could have caused. The text tells.
-_MISNAMED: dict[int, tuple[type[Error], str]] = {
-    api.Error.TASK_FAILED: (Cancelled, r"no client had waited for |the request was cancelled, "),
-    api.Error.NOT_FOUND: (ResultLost, r"this request ran earlier, "),
-}
 _BY_REASON: dict[int, type[Error]] = {
     api.Error.INVALID_REQUEST: InvalidRequest,
     api.Error.NOT_FOUND: NotFound,
@@ -136,25 +126,7 @@ _BY_REASON: dict[int, type[Error]] = {
 }
 
 
-def _from_old_host(message: str) -> Error:
-    if message.startswith("cluster "):
-        return Unavailable(
-            "the cluster's host is too old for its machine version. Nothing is lost: it moves to a "
-            "newer host as soon as one has room. If there is none, upgrade a host"
-        )
-    return InvalidRequest(
-        "the request needs a later machine version than its host runs. Upgrade every host: "
-        "`coppice hosts` shows which are left"
-    )
-
-
 def from_message(error: api.Error) -> Error:
-    # A guest can choose the text of errors of other reasons.
-    is_hosts = error.reason in (api.Error.DATA_LOSS, api.Error.INVALID_REQUEST)
-    if is_hosts and _HOST_IS_TOO_OLD.match(error.message):
-        return _from_old_host(error.message)
-    if (misnamed := _MISNAMED.get(error.reason)) and re.match(misnamed[1], error.message):
-        return misnamed[0](error.message)
     exception = _BY_REASON.get(error.reason, Error)(error.message)
     if isinstance(exception, Overloaded) and error.retry_after_us:
         exception.retry_after = error.retry_after_us / 1e6

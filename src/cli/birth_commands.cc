@@ -72,8 +72,7 @@ struct Create {
                                   : "minimal, swarm, kubernetes, or a folder with environment.toml";
     app.add_option(from_export ? "FOLDER" : "ENVIRONMENT", source, description)->required();
     if (!from_export) {
-      app.add_option("--machine-version", machine_version,
-                     "[default: the newest that every host runs]");
+      app.add_option("--machine-version", machine_version, "[default: the newest]");
     }
     birth.Declare(app);
   }

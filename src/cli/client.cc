@@ -4,7 +4,6 @@
 #include <thread>
 
 #include "cli/local_fleet.h"
-#include "cli/old_hosts.h"
 #include "cli/signals.h"
 #include "host/rpc/errors.h"
 #include "tls/credentials.h"
@@ -43,10 +42,6 @@ absl::Status FromCall(const grpc::Status& call, const std::optional<v1::Error>& 
   absl::Status status(static_cast<absl::StatusCode>(call.error_code()), call.error_message());
   // A host that is stopping cancels its calls.
   if (!answer) return absl::IsCancelled(status) ? absl::UnavailableError(status.message()) : status;
-  if (const absl::Status truth = CheckNotFromOldHost(*answer); !truth.ok()) {
-    return WithReason(truth, absl::IsUnavailable(truth) ? v1::Error::FLEET_UNAVAILABLE
-                                                        : v1::Error::INVALID_REQUEST);
-  }
   return WithReason(
       {status.code(), answer->message().empty() ? status.message() : answer->message()},
       answer->reason());
@@ -147,21 +142,6 @@ void Client::CancelIfGivenUp(const absl::Status& outcome, const std::string& req
   Client brief = Until({});
   brief.deadline_ = {kGrace, (late ? deadline_->at : Clock::now()) + kGrace, 0s};
   brief.Call(&Stub::Cancel, request).IgnoreError();
-}
-
-grpc::Status Client::RequireNewerHost(Stub& stub, grpc::ClientContext& call) const {
-  grpc::ClientContext context;
-  context.set_deadline(call.raw_deadline());
-  const std::stop_callback cancel(stop_, [&] { context.TryCancel(); });
-  v1::HostsRequest request;
-  request.set_this_host_only(true);
-  v1::HostsReply reply;
-  grpc::Status asked = stub.Hosts(&context, request, &reply);
-  const auto is_newer = [](const v1::Host& host) { return !host.machine_versions().empty(); };
-  if (!asked.ok() || std::ranges::any_of(reply.hosts(), is_newer)) return asked;
-  return {grpc::INVALID_ARGUMENT,
-          "The host is too old for this command. Upgrade every host: `coppice hosts` shows which "
-          "are left."};
 }
 
 void Client::SendSeen(grpc::ClientContext& context) const {

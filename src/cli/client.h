@@ -54,9 +54,6 @@ class Client {
     }
     Reply reply;
     const absl::Status status = Retry([&](Stub& stub, grpc::ClientContext& context) {
-      if constexpr (kIsNewer<Request>) {
-        if (grpc::Status status = RequireNewerHost(stub, context); !status.ok()) return status;
-      }
       if constexpr (requires { request.deadline(); }) {
         if (deadline_) *request.mutable_deadline() = DeadlineNow();
       }
@@ -110,15 +107,6 @@ class Client {
   };
   void SendSeen(grpc::ClientContext& context) const;
   void NoteSeen(const grpc::ClientContext& context) const;
-
-  // A host of the first release lacks these methods, and can crash if it is sent several at once.
-  template <typename Request>
-  static constexpr bool kIsNewer = std::is_same_v<Request, v1::CancelRequest> ||
-                                   std::is_same_v<Request, v1::EnvironmentsRequest> ||
-                                   std::is_same_v<Request, v1::MoveRequest> ||
-                                   std::is_same_v<Request, v1::RemoveEnvironmentRequest> ||
-                                   std::is_same_v<Request, v1::RemoveHostRequest>;
-  grpc::Status RequireNewerHost(Stub& stub, grpc::ClientContext& call) const;
 
   template <typename Request>
   static std::vector<std::string> ClustersOf(const Request& request) {

@@ -329,8 +329,7 @@ void ExamineHosts(const Invocation& invocation, Findings& findings) {
   for (const v1::Host& host : reply->hosts()) {
     ExamineHost(host, findings);
     if (!host.serving()) continue;
-    const uint32_t newest = host.machine_versions().empty() ? 2 : *host.machine_versions().rbegin();
-    versions.insert(fmt::format("{} (machine version {})", host.version(), newest));
+    versions.insert(host.version());
     budgets += host.budget_bytes();
     clusters += host.cluster_count();
     ++serving;

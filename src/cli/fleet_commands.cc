@@ -10,7 +10,6 @@ namespace coppice::cli {
 namespace {
 
 std::string MachineVersionsOf(const v1::Host& host) {
-  if (host.machine_versions().empty()) return "2";  // Such a host does not say.
   return fmt::format("{}", fmt::join(host.machine_versions(), ","));
 }
 

@@ -34,9 +34,7 @@ absl::Status Carry(const Client& client, const v1::Target& target, const v1::Tas
     remote.Signal(SIGKILL).IgnoreError();
     Reset(connection);
   });
-  ASSIGN_OR_RETURN(const v1::TaskEnd end, remote.Join(connection, connection, kPrintableStderr));
-  // This is how a host of an earlier release ends a connection that it has given up.
-  if (end.exit_code() != 0) return absl::AbortedError("The host ended a forwarded connection.");
+  RETURN_IF_ERROR(remote.Join(connection, connection, kPrintableStderr).status());
   ResetAtClose(connection, false);
   return absl::OkStatus();
 }

@@ -384,7 +384,8 @@ absl::Status LocalFleet::Start(tree::LocalEtcd::Leave leave, Attempt& attempt) {
       if (std::chrono::steady_clock::now() > hint_at) {
         hint_at += 30s;
         const std::string last = daemons[i].LogTail(1);
-        if (last.find("--trust-disk") != std::string::npos)
+        if (last.find("--trust-disk") != std::string::npos ||
+            last.find("An earlier build") != std::string::npos)
           Progress(last.substr(0, last.find('\n')));
       }
       const std::optional<pid_t> pid = daemons[i].pid();

@@ -6,7 +6,6 @@
 #include "cli/command_line.h"
 #include "cli/folder_chunks.h"
 #include "cli/signals.h"
-#include "machine/version.h"
 
 namespace coppice::cli {
 namespace {
@@ -28,8 +27,7 @@ struct Inspect {
         {"parent", found.parent_id()},
         {"generation", std::to_string(found.generation())},
         {"environment", found.environment()},
-        {"machine version",
-         std::to_string(std::max(found.machine_version(), kOldestMachineVersion))},
+        {"machine version", std::to_string(found.machine_version())},
         {"host", found.host()},
         {"state", DescribeState(found)},
         {"labels", DescribeLabels(found)},

@@ -6,7 +6,7 @@
 namespace coppice {
 
 // The oldest machine version that understands all of `input`. Clusters of older versions refuse the
-// input, because a host that predates it may have to replay their histories.
+// input, since the inputs that a version takes are part of it.
 MachineVersion FirstVersionWith(const Input& input);
 
 }  // namespace coppice

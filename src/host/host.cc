@@ -9,8 +9,8 @@
 #include "host/api/cancel.h"
 #include "host/api/tasks.h"
 #include "host/blobs/holders.h"
-#include "host/fleet/stranded.h"
 #include "host/recovery/unloader.h"
+#include "tree/protocol.h"
 
 namespace coppice {
 namespace {
@@ -73,8 +73,10 @@ absl::Status Host::Start() {
     return absl::OkStatus();
   });
   Keep("failover", 100ms, [this] { return failover.AdoptOrphans(); });
-  Keep("moving stranded clusters", 100ms,
-       [this] { return MoveStrandedClusters(journal, seating); });
+  Keep("evicting outdated hosts", 100ms, [this] {
+    if (journal.Read(tree::OutdatedHosts).empty()) return absl::OkStatus();
+    return Blocking([this] { return journal.EvictOutdatedHosts(); });
+  });
   Keep("connecting", 1s, [this] {
     peers.ConnectAhead();
     return absl::OkStatus();

@@ -22,6 +22,7 @@
 #include "tree/etcd.h"
 #include "tree/fleet_id.h"
 #include "tree/keys.h"
+#include "tree/protocol.h"
 #include "tree/rollback_detector.h"
 
 namespace coppice {
@@ -61,7 +62,6 @@ void OnDeposed(Daemon& daemon) {
     return found != tree.hosts().end() ? found->second : journal.host();  // It was removed.
   });
   record.set_epoch(journal.host().epoch());
-  record.DiscardUnknownFields();  // A host of an earlier build that wrote it kept the old checksum.
   if (daemon.stopping || record.SerializeAsString() != journal.host().SerializeAsString()) {
     spdlog::critical("another process has taken this host's name or its clusters");
     Exit(EXIT_FAILURE);
@@ -177,6 +177,18 @@ absl::Status CheckFleet(const HostOptions& options, const Credentials& credentia
   while (true) {
     absl::Status status = tree::CheckFleetId(etcd, options.dir, IsStoreEmpty(options));
     if (!absl::IsUnavailable(status)) return status;
+    if (AwaitStopSignal(stop_signals, 1s)) Exit(EXIT_SUCCESS);
+  }
+}
+
+// Waits until no other host runs a build that this one cannot serve beside.
+absl::Status AwaitSameProtocol(const HostOptions& options, const Credentials& credentials,
+                               const sigset_t& stop_signals) {
+  tree::Etcd etcd(options.etcd, credentials);
+  for (absl::Status last;;) {
+    absl::Status status = tree::CheckMayJoin(etcd, options.name);
+    if (!absl::IsUnavailable(status)) return status;
+    if (std::exchange(last, status) != status) spdlog::warn("{}", std::string(status.message()));
     if (AwaitStopSignal(stop_signals, 1s)) Exit(EXIT_SUCCESS);
   }
 }
@@ -307,7 +319,6 @@ absl::StatusOr<std::unique_ptr<tree::Journal>> OpenJournal(const HostOptions& op
         fmt::format("{}:{}", address.substr(0, address.rfind(':')), daemon.web->port()));
   }
   journal.host.set_rack(options.rack);
-  journal.host.set_knows_moves(true);
   journal.host.set_pid(getpid());
   journal.host.set_newest_machine_version(kNewestMachineVersion);
   journal.host.set_dir(PrintableText(options.dir));
@@ -366,6 +377,7 @@ absl::Status RunHost(const HostOptions& options) {
   ASSIGN_OR_RETURN(const Credentials for_etcd, Credentials::Load(options.tls_dir, Role::kEtcd));
   AwaitEtcd(options, for_etcd, stop_signals);
   RETURN_IF_ERROR(CheckFleet(options, for_etcd, stop_signals));
+  RETURN_IF_ERROR(AwaitSameProtocol(options, for_etcd, stop_signals));
   RETURN_IF_ERROR(CheckNameIsFree(options, credentials, for_etcd));
   AwaitOtherHosts(options, for_etcd, stop_signals);
   const ShortLives short_lives(options.dir);

@@ -6,7 +6,6 @@
 
 #include "tree/keys.h"
 #include "tree/plans.h"
-#include "tree/versions.h"
 
 namespace coppice::tree {
 namespace {
@@ -85,7 +84,6 @@ absl::Status PlanRefusal(const Tree& tree, const Attempt& attempt, Writes& write
     return recorded > attempt.revision ? Void("another attempt at it has been carried out")
                                        : absl::OkStatus();
   }
-  if (HasEarlierJournal(tree)) return absl::OkStatus();  // It knows no claims.
 
   Group claim = first != nullptr ? *first : Group();
   claim.set_request_id(attempt.request_id);

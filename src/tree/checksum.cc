@@ -44,11 +44,6 @@ bool HoldsMessage(std::string_view key) {
 std::string WithChecksum(std::string_view key, std::string_view value) {
   // The clock is read as far as its digits go.
   if (key == keys::kClock) return std::string(value).append(FieldFor(key, value));
-  // A host of an earlier build compares its record with what it wrote, unknown fields and all.
-  if (Host host; key.starts_with(keys::kHosts) && host.ParseFromString(std::string(value)) &&
-                 !host.knows_checksums()) {
-    return std::string(value);
-  }
   return HoldsMessage(key) ? FieldFor(key, value).append(value) : std::string(value);
 }
 

@@ -2,16 +2,16 @@
 
 // etcd's database has no checksums, so the journal's records carry their own, of key and value.
 //
-// To an earlier build the checksum is an unknown field of the record: an integer, written with more
-// bytes than it needs. If that build changes the record, it writes the field back last and in the
-// short form, which is no longer taken for a checksum.
+// The checksum is an unknown field of the record: an integer, written with more bytes than it
+// needs. A stored record that a build without checksums changed has the field last and in the short
+// form, which is not taken for a checksum.
 
 #include <string>
 #include <string_view>
 
 namespace coppice::tree {
 
-// The value as it is stored. One that an earlier build takes byte for byte gets no checksum.
+// The value as it is stored. Only messages and the clock get a checksum.
 std::string WithChecksum(std::string_view key, std::string_view value);
 
 // Removes the checksum from a stored value, if it has one. False if that is wrong.

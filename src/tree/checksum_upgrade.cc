@@ -53,25 +53,19 @@ absl::Status ChecksumUpgrade::AskIfNeeded(Etcd& etcd) {
   return etcd.Transact(writes.ToRequest()).status();
 }
 
-absl::StatusOr<bool> ChecksumUpgrade::Step(const Mirror& mirror) {
+absl::StatusOr<bool> ChecksumUpgrade::Step() {
   Etcd& etcd = *members_[0];
   ASSIGN_OR_RETURN(const Etcd::Snapshot cursor, etcd.Read(KeyRange{keys::kChecksumCursor}));
   if (cursor.records.empty()) return false;
-  ASSIGN_OR_RETURN(const Etcd::Page hosts, ReadStored(etcd, KeyRange::Under(keys::kHosts)));
-  const auto runs_earlier_build = [&](const KeyValue& host) {
-    const std::string name = host.key().substr(keys::kHosts.size());
-    return IsBare(host) && mirror.Read([&](const Tree& tree) { return tree.IsAlive(name); });
-  };
   Writes writes{.expected = {{keys::kChecksumCursor, cursor.records[0].mod_revision()}},
                 .puts = {{keys::kChanged, ""}}};
-  if (std::ranges::any_of(hosts.records, runs_earlier_build)) return false;
 
   const KeyRange rest{std::max(cursor.records[0].value(), std::string(kFirstKey)),
                       keys::EndOf(keys::kMirrored)};
-  ASSIGN_OR_RETURN(const Etcd::Page page, ReadStored(etcd, rest, kRecordsInAStep, hosts.revision));
+  ASSIGN_OR_RETURN(const Etcd::Page page, ReadStored(etcd, rest, kRecordsInAStep, cursor.revision));
   for (size_t i = 1; i < members_.size(); ++i) {
     ASSIGN_OR_RETURN(const Etcd::Page other,
-                     ReadStored(*members_[i], rest, kRecordsInAStep, hosts.revision));
+                     ReadStored(*members_[i], rest, kRecordsInAStep, cursor.revision));
     if (!std::ranges::equal(page.records, other.records, AreAlike)) {
       return absl::UnavailableError("The members of etcd disagree.");
     }

@@ -2,14 +2,13 @@
 
 // Gives checksums (checksum.h) to the records that an earlier build wrote, by writing each again.
 //
-// A host that starts asks for a pass if any host's record has no checksum. The pass waits until no
-// such host is alive, and keeps its place in etcd, so any host can go on with it.
+// A host that starts asks for a pass if any host's record has no checksum. The pass keeps its
+// place in etcd, so any host can go on with it.
 
 #include <memory>
 #include <vector>
 
 #include "tree/etcd.h"
-#include "tree/mirror.h"
 
 namespace coppice::tree {
 
@@ -21,7 +20,7 @@ class ChecksumUpgrade {
   static absl::Status AskIfNeeded(Etcd& etcd);
   // Deals with the next few records. False if there is nothing to do now. It fails unless every
   // member answers and agrees, since a record that one has damaged must not get a checksum.
-  absl::StatusOr<bool> Step(const Mirror& mirror);
+  absl::StatusOr<bool> Step();
 
  private:
   std::vector<std::unique_ptr<Etcd>> members_;

@@ -6,7 +6,6 @@
 #include "base/fault_point.h"
 #include "tree/keys.h"
 #include "tree/plans.h"
-#include "tree/versions.h"
 
 namespace coppice::tree {
 namespace {
@@ -60,9 +59,6 @@ absl::StatusOr<bool> Collector::SweepOnce(Sweep::OldRevisions old) {
     const std::string key = keys::Of(keys::kHosts, host_.name());
     writes.expected[key] = tree.RevisionOf(key);
     Guard(tree, writes);
-    // A host of an earlier build cannot follow a splice, and one may be joining just now.
-    if (HasEarlierJournal(tree)) old.ancestors = 0;
-    if (old.ancestors != 0) ExpectNoNewHost(tree, writes);
     sweep.emplace(tree, mirror_.backlog(), old);
   }
 

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "tree/plans.h"
-#include "tree/versions.h"
 
 namespace coppice::tree {
 
@@ -34,8 +33,6 @@ absl::Status Disuse::ForgetOverdue() {
     }));
     spdlog::info("forgot environment {}, which has long had no cluster", entry.first);
   }
-  // Even a refusal costs a write, which would then be repeated every second.
-  if (mirror_.Read(HasEarlierJournal)) return absl::OkStatus();
   for (const auto& entry : hosts_) {
     if (entry.second > latest) continue;
     RETURN_IF_ERROR(writer_.Commit([&](const Tree& tree, Writes& writes) {

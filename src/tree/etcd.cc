@@ -71,7 +71,6 @@ void Writes::Put(std::string key, const google::protobuf::Message& record) {
 void Writes::Merge(Writes other) {
   readable.Update(other.readable);
   expected.merge(other.expected);
-  unwritten_since.merge(other.unwritten_since);
   other.puts.merge(puts);  // Where both have a key, the later value wins.
   puts.swap(other.puts);
   std::move(other.deletes.begin(), other.deletes.end(), std::back_inserter(deletes));
@@ -99,15 +98,6 @@ pb::TxnRequest Writes::ToRequest() const {
     compare.set_target(pb::Compare::MOD);
     compare.set_key(key);
     compare.set_mod_revision(revision);
-  }
-  for (const auto& [prefix, revision] : unwritten_since) {
-    const KeyRange range = KeyRange::Under(prefix);
-    pb::Compare& compare = *request.add_compare();
-    compare.set_result(pb::Compare::LESS);
-    compare.set_target(pb::Compare::MOD);
-    compare.set_key(range.begin);
-    compare.set_range_end(range.end);
-    compare.set_mod_revision(revision + 1);
   }
   for (const auto& [key, value] : puts) {
     pb::PutRequest& put = *add()->mutable_put();

@@ -40,8 +40,6 @@ struct Writes {
   etcdserverpb::TxnRequest ToRequest() const;
 
   std::map<std::string, int64_t> expected;
-  // Likewise, no key under each of these prefixes may have been written after the given revision.
-  std::map<std::string, int64_t> unwritten_since;
   std::map<std::string, std::string> puts;
   std::vector<KeyRange> deletes;  // None may cover a key in `puts`.
   // InvalidArgument if a record could not be read back, which would stop every host that tried.

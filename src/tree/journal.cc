@@ -1,6 +1,7 @@
 #include "tree/journal.h"
 
 #include <absl/random/random.h>
+#include <spdlog/spdlog.h>
 
 #include "base/fault_point.h"
 #include "tree/check.h"
@@ -10,6 +11,7 @@
 #include "tree/keys.h"
 #include "tree/periodic.h"
 #include "tree/plans.h"
+#include "tree/protocol.h"
 #include "tree/registration.h"
 #include "tree/replay_plan.h"
 #include "tree/rollback_detector.h"
@@ -141,7 +143,7 @@ struct Journal::Parts {
     if (!upgrade) upgrade.emplace(options.etcd, options.credentials);
     const auto end = std::chrono::steady_clock::now() + kUpgradeEvery;
     while (std::chrono::steady_clock::now() < end && space.space().CheckRoom().ok()) {
-      if (!upgrade->Step(*mirror).value_or(false)) return;
+      if (!upgrade->Step().value_or(false)) return;
     }
   }
 
@@ -598,10 +600,15 @@ absl::Status Journal::Adopt(const std::string& from_host, std::span<const Reassi
       bequests, [&](Planner planner, auto batch) { return planner.Adopt(from_host, batch); });
 }
 
-absl::Status Journal::MoveStranded(const std::string& from_host,
-                                   std::span<const Reassignment> moves) {
-  return parts_->CommitInBatches(
-      moves, [&](Planner planner, auto batch) { return planner.MoveStranded(from_host, batch); });
+absl::Status Journal::EvictOutdatedHosts() {
+  for (const std::string& name : Read(OutdatedHosts)) {
+    RETURN_IF_ERROR(parts_->Commit([&](Planner planner) {
+      PlanEviction(planner.tree, name, planner.writes);
+      return absl::OkStatus();
+    }));
+    spdlog::warn("{} runs an earlier build, and was evicted. Install this build there", name);
+  }
+  return absl::OkStatus();
 }
 
 absl::Status Journal::HandOver(std::span<const ClusterId> ids, const std::string& to_host) {

@@ -272,9 +272,8 @@ class Journal {
   // transactions, those before a failure stand.
   // FailedPrecondition if the host is alive, or if someone else was first.
   absl::Status Adopt(const std::string& from_host, std::span<const Reassignment> bequests);
-  // Takes clusters from a living host that cannot run them, and so has nothing of theirs to lose.
-  // FailedPrecondition if it can run one, or no longer owns it.
-  absl::Status MoveStranded(const std::string& from_host, std::span<const Reassignment> moves);
+  // Deposes the living hosts whose protocol (protocol.h) is earlier than this build's.
+  absl::Status EvictOutdatedHosts();
   // Gives clusters to another host, after making their queued inputs durable. Stop them first.
   absl::Status HandOver(std::span<const ClusterId> ids, const std::string& to_host);
   absl::Status SetDrained(const std::string& host, bool drained, const Attempt& attempt = {});

@@ -9,7 +9,6 @@
 #include "tree/registration.h"
 #include "tree/splice.h"
 #include "tree/ticker.h"
-#include "tree/versions.h"
 
 namespace coppice::tree {
 namespace {
@@ -150,9 +149,7 @@ absl::Status CheckRemovable(const Tree& tree, const std::string& name) {
                     name, tree.IsAlive(name) ? "up" : "down",
                     tree.IsDrained(name) ? "drained" : "not drained", tree.OwnedBy(name).size()));
   }
-  if (!HasEarlierJournal(tree)) return absl::OkStatus();
-  return absl::InvalidArgumentError(
-      "A host of an earlier build is running, which expects no host to be removed. Upgrade it.");
+  return absl::OkStatus();
 }
 
 absl::Status Transfer(const Planner& planner, Node node, const std::string& owner) {
@@ -185,14 +182,6 @@ bool BatchLimit::Admit(const Node* node) {
 void Guard(const Tree& tree, Writes& writes) {
   writes.expected[keys::kGuard] = tree.RevisionOf(keys::kGuard);
   writes.puts[keys::kGuard];
-}
-
-void ExpectNoNewHost(const Tree& tree, Writes& writes) {
-  int64_t latest = 0;
-  for (const auto& [name, host] : tree.hosts()) {
-    latest = std::max(latest, tree.RevisionOf(keys::Of(keys::kAlive, name)));
-  }
-  writes.unwritten_since.emplace(keys::kAlive, latest);
 }
 
 absl::StatusOr<Group> Planner::Create(const CreateRequest& request) {
@@ -370,25 +359,6 @@ absl::Status Planner::Adopt(const std::string& from_host, std::span<const Reassi
   return absl::OkStatus();
 }
 
-absl::Status Planner::MoveStranded(const std::string& from_host,
-                                   std::span<const Reassignment> moves) {
-  // A process that could run them would have had to register first.
-  const std::string key = keys::Of(keys::kHosts, from_host);
-  writes.expected[key] = tree.RevisionOf(key);
-  for (const auto& [id, heir] : moves) {
-    const absl::StatusOr<const Node*> node = FindOwned(tree, from_host, id);
-    if (absl::IsNotFound(node.status())) continue;
-    RETURN_IF_ERROR(node.status());
-    if (!IsStranded(tree, **node)) {
-      return absl::FailedPreconditionError(
-          fmt::format("Host {} can run cluster {}.", from_host, id));
-    }
-    Stamp(*this, **node);
-    RETURN_IF_ERROR(Transfer(*this, **node, heir));
-  }
-  return absl::OkStatus();
-}
-
 absl::Status Planner::HandOver(std::span<const ClusterId> ids, const std::string& to_host) {
   if (!tree.IsAlive(to_host) || to_host == host) {
     return absl::FailedPreconditionError(fmt::format("Host {} cannot take clusters.", to_host));
@@ -449,7 +419,6 @@ absl::StatusOr<Group> Planner::RemoveHost(const std::string& name, const std::st
                                           uint64_t request_digest) {
   return Once(*this, request_id, request_digest, Group::UPDATE, "", [&](Group&) -> absl::Status {
     RETURN_IF_ERROR(CheckRemovable(tree, name));
-    ExpectNoNewHost(tree, writes);  // It could be of an earlier build.
     for (const auto prefix : {keys::kHosts, keys::kAlive, keys::kDrained}) {
       const std::string key = keys::Of(prefix, name);
       writes.expected[key] = tree.RevisionOf(key);

@@ -20,10 +20,6 @@ absl::StatusOr<const Node*> FindOwned(const Tree& tree, const std::string& host,
 // Makes `writes` fail if another guarded write, which the tree does not show yet, came first.
 void Guard(const Tree& tree, Writes& writes);
 
-// Makes `writes` fail if a host has come up, or renewed a lapsed lease, that the tree does not
-// show.
-void ExpectNoNewHost(const Tree& tree, Writes& writes);
-
 // Whether the host's drain has finished, and it is down and owns no cluster.
 bool HasDeparted(const Tree& tree, const std::string& host);
 
@@ -53,7 +49,6 @@ struct Planner {
   void ForgetCheckpoint(const std::string& manifest);
 
   absl::Status Adopt(const std::string& from_host, std::span<const Reassignment> bequests);
-  absl::Status MoveStranded(const std::string& from_host, std::span<const Reassignment> moves);
   absl::Status HandOver(std::span<const ClusterId> ids, const std::string& to_host);
   absl::Status SetDrained(const std::string& name, bool drained);
   absl::Status FinishDrain(const std::string& name, int64_t drain_revision);

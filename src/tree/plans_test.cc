@@ -37,12 +37,6 @@ TEST_F(SeveralOwners, APruneTakesAllOrNone) {
   EXPECT_EQ(journal->Read([](const Tree& tree) { return tree.RunningOn("b").memory_bytes; }), 0);
 }
 
-TEST_F(SeveralOwners, ALivingHostLosesNoClusterThatItCanRun) {
-  const std::vector<Reassignment> moves = {{Split(Create())[1], journal->host().name()}};
-  EXPECT_TRUE(absl::IsFailedPrecondition(journal->MoveStranded("b", moves)));
-  EXPECT_EQ(Ok(journal->Get(moves[0].id)).owner(), "b");
-}
-
 TEST_F(SeveralOwners, APruneMaySpanMoreOwnersThanEtcdWillCompare) {
   const ClusterId root = Create();
   ForkRequest request = Request(root, 300);

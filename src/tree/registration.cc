@@ -5,7 +5,7 @@
 #include "base/fault_point.h"
 #include "tree/keys.h"
 #include "tree/periodic.h"
-#include "tree/versions.h"
+#include "tree/protocol.h"
 
 namespace coppice::tree {
 
@@ -33,8 +33,7 @@ absl::StatusOr<std::unique_ptr<Registration>> Registration::Claim(Etcd& etcd, Ho
     self->revision_ = record.mod_revision();
   }
   self->host_.set_epoch(previous.epoch() + 1);
-  self->host_.set_knows_checksums(true);
-  self->host_.set_journal_version(kJournalVersion);
+  self->host_.set_protocol(kProtocol);
 
   Writes writes;
   writes.Put(key, self->host_);

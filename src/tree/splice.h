@@ -6,7 +6,7 @@
 //     kept - a - b - c - d - live     becomes     kept - a+ - d - live
 //
 // A stub is a cluster that was given no inputs or whose inputs have been collected, so whatever
-// reads the tree, in this build or an earlier one, needs no rule for it. These invariants hold:
+// reads the tree needs no rule for it. These invariants hold:
 // - Every node keeps its origin and its generation, and a live node keeps its record as it is.
 // - Roots, nodes with several children, and parents of live nodes stay.
 // - A stub has an id of its own. `a` may have gone on after `b` left it, and a checkpoint or a

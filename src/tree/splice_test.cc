@@ -2,7 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include <latch>
 #include <random>
 
 #include "base/fault_point.h"
@@ -32,13 +31,6 @@ class SpliceTest : public testing::Test, public JournalFixture {
       id = Succeed(id);
     }
     return id;
-  }
-
-  void JoinEarlierBuild() {
-    Writes earlier;
-    earlier.Put(keys::Of(keys::kHosts, "earlier"), Host());
-    earlier.puts[keys::Of(keys::kAlive, "earlier")];
-    Ok(Client().Transact(earlier.ToRequest()));
   }
 
   // After a collection, from the cluster up to its root.
@@ -152,46 +144,15 @@ TEST_F(SpliceTest, WhatAnAncestorDidLaterNeverEntersItsDescendantsRecipe) {
   EXPECT_EQ(Rebuild(last), "root");
 }
 
-TEST_F(SpliceTest, NothingIsSplicedTooSoonOrWhileAnEarlierBuildRuns) {
+TEST_F(SpliceTest, NothingIsSplicedTooSoon) {
   const ClusterId last = Succeed(root, 4, "");
   JournalOptions options = Options("a");
   options.splice_after = std::chrono::hours(1);
   Reopen(options);
   EXPECT_THAT(Generations(last), ElementsAre(4, 3, 2, 1, 0));
 
-  JoinEarlierBuild();
   Reopen(Options("a"));
-  EXPECT_THAT(Generations(last), ElementsAre(4, 3, 2, 1, 0));
-
-  Open("earlier");  // It is upgraded.
-  Ok(journal->CatchUp());
   EXPECT_THAT(Generations(last), ElementsAre(4, 3, 1, 0));
-}
-
-TEST_F(SpliceTest, ASpliceThatWasPlannedBeforeAnEarlierBuildJoinedFails) {
-  const ClusterId last = Succeed(root, 4, "");
-  std::latch mirror_is_held(1);
-  std::latch released(1);
-  JournalOptions options = Options("behind");
-  options.on_change = [&](const std::vector<NodeChange>&) {
-    if (released.try_wait()) return;
-    mirror_is_held.count_down();
-    released.wait();
-  };
-  options.patience = std::chrono::seconds(3);  // For which its collection tries again in vain.
-  std::unique_ptr<Journal> behind;
-  ASSERT_TRUE(Eventually([&] {
-    if (behind == nullptr) behind = Journal::Open(options).value_or(nullptr);
-    return behind != nullptr;
-  }));
-  Create();
-  mirror_is_held.wait();
-
-  JoinEarlierBuild();
-  EXPECT_FALSE(behind->Collect().ok()) << "its mirror cannot show the outcome";
-  released.count_down();
-  Reopen(Options("a"));
-  EXPECT_THAT(Generations(last), ElementsAre(4, 3, 2, 1, 0));
 }
 
 // Two other hosts collect and splice all the while, each from a mirror that may lag.

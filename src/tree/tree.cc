@@ -9,7 +9,6 @@
 #include <ranges>
 
 #include "tree/keys.h"
-#include "tree/versions.h"
 
 namespace coppice::tree {
 namespace {
@@ -216,11 +215,6 @@ Tree::Tally Tree::RunningOn(const std::string& host) const {
   return tally != nullptr ? *tally : Tally();
 }
 
-uint32_t Tree::NewestMachineVersionOn(const std::string& host) const {
-  const auto* counts = FindOrNull(versions_, host);
-  return counts != nullptr ? counts->rbegin()->first : 0;
-}
-
 const std::unordered_set<const Node*>& Tree::OwnedBy(const std::string& host) const {
   static const std::unordered_set<const Node*> kNone;
   const auto* owned = FindOrNull(owned_, host);
@@ -260,10 +254,6 @@ void Tree::Index(const Node& node, int sign) {
   use.clusters += sign;
   if (use.clusters == 0) uses_.erase(node.environment());
 
-  const uint32_t version = MachineVersionOf(node);
-  int64_t& count = versions_[node.owner()][version];
-  count += sign;
-  if (count == 0) EraseWithin(versions_, node.owner(), version);
   if (settings.paused()) return;
   Tally& tally = running_[node.owner()];
   tally.machines += int64_t{sign} * node.machines_size();

@@ -113,8 +113,6 @@ class Tree {
   Tally RunningOn(const std::string& host) const;
   // The hosts that own a live node. One of them may have been forgotten meanwhile.
   std::vector<std::string> Owners() const;
-  // Of the clusters that a host owns, paused or not. Zero if it has none.
-  uint32_t NewestMachineVersionOn(const std::string& host) const;
 
   // The live clusters that come from environments of one name.
   struct Use {
@@ -191,8 +189,6 @@ class Tree {
   std::unordered_map<std::string, std::unordered_set<const Node*>> owned_;
   std::unordered_map<std::string, Use> uses_;
   std::unordered_map<std::string, Tally> running_;
-  // For each host, how many clusters it owns of each machine version.
-  std::unordered_map<std::string, std::map<uint32_t, int64_t>> versions_;
 };
 
 // A node was added (there is no `before`), changed, or collected (there is no `after`).

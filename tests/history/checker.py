@@ -161,7 +161,6 @@ def every_error_has_a_cause(history: History) -> Iterator[str]:
     cramped = any(call.kind == "fault" and call["name"] == "cramped" for call in history.calls)
     crowded = any(call.kind == "counters" for call in history.calls)  # Only that load fills CPUs.
     full = [call for call in history.calls if call.kind == "fault" and call["name"] == "fill_disk"]
-    downgrades = [c for c in history.calls if c.kind == "fault" and c["name"] == "too_old"]
     for call in history.calls:
         if call.error == "NotFound":
             justified = any(history.maybe_pruned[id] < call.ended for id in subjects(call))
@@ -177,13 +176,6 @@ def every_error_has_a_cause(history: History) -> Iterator[str]:
         elif call.error == "DiskFull":
             large = call.kind in ("create", "export", "hoard") or call.arguments.get("padding", 0)
             justified = large and any(f.began < call.ended and call.began < f.ended for f in full)
-        elif call.error == "InvalidRequest" and call.kind == "fork":
-            named = {each["host"] for each in downgrades if each.began < call.ended}
-            too_old = (
-                f"host {each} runs none later"
-                for each in named & {*call.arguments.get("hosts", ())}
-            )
-            justified = any(words in call["message"] for words in too_old)
         else:
             justified = not call.error or training_checker.is_ended_by_its_client(history, call)
         if not justified:

@@ -241,22 +241,12 @@ class Faults:
         self.await_health()
         [host] = self._choose(self._bed.hosts)
         try:
-            eventually(lambda: self._drains(host), f"{host} is drained")
+            self._fleet.drain(host.address)
         except coppice.BudgetExceeded:  # Then what has moved stays moved.
             if not self._cramped:
                 raise
         yield
         self._fleet.drain(host.address, undo=True)
-
-    def _drains(self, host: Machine) -> bool:
-        """A host of 2e434e9 leaves retries to the operator, which later builds' clients make."""
-        try:
-            self._fleet.drain(host.address)
-        except coppice.TaskFailed as error:
-            if host.program == PROGRAM or "lost part of a checkpoint" not in str(error):
-                raise
-            return False
-        return True
 
     def stall_host(self) -> Fault:
         """Long enough that its heirs are warned, but seldom so long that its lease lapses."""
@@ -336,34 +326,36 @@ class Faults:
             pass
         yield
 
-    def _upgrade(self, machines: list[Machine], stop: Callable[[Machine], None]) -> Fault:
-        """One that runs another build, once the fleet is whole."""
+    def _upgrade(self, stop: Callable[[Machine], None]) -> Fault:
+        """Stops all hosts together, and then all members, and starts them with this build."""
         await_everyone(self._bed, self._fleet)
-        [machine] = self._choose([each for each in machines if each.program != PROGRAM])
-        stop(machine)
-        machine.program = PROGRAM
+        for machines in self._bed.hosts, self._bed.etcd:
+            with ThreadPoolExecutor(len(machines)) as threads:
+                list(threads.map(stop, machines))
+        for machine in self._bed.machines:
+            machine.program = PROGRAM
+            machine.start()
+        yield
+
+    def upgrade_fleet(self) -> Fault:
+        yield from self._upgrade(Machine.stop)
+
+    def upgrade_killed_fleet(self) -> Fault:
+        yield from self._upgrade(Machine.kill)
+
+    def _roll(self, machines: list[Machine]) -> Fault:
+        """One step of an upgrade between builds of one protocol, once the fleet is whole."""
+        await_everyone(self._bed, self._fleet)
+        [machine] = self._choose(machines)
+        machine.stop()
         machine.start()
         yield
 
-    def upgrade_host(self) -> Fault:
-        yield from self._upgrade(self._bed.hosts, Machine.stop)
+    def roll_host(self) -> Fault:
+        yield from self._roll(self._bed.hosts)
 
-    def upgrade_killed_host(self) -> Fault:
-        yield from self._upgrade(self._bed.hosts, Machine.kill)
-
-    def upgrade_member(self) -> Fault:
-        yield from self._upgrade(self._bed.etcd, Machine.stop)
-
-    def downgrade_host(self) -> Fault:
-        """It then owns clusters that it cannot run. It stays so until it is upgraded again."""
-        await_everyone(self._bed, self._fleet)
-        [host] = self._choose(self._bed.hosts)
-        self._load.start_new_family_on(host.address, self._rng)
-        self._recorder.begin("fault", {"name": "too_old", "host": host.address})
-        with self._off([host]):
-            host.program = self._bed.first_program
-        self._load.visit_all()
-        yield
+    def roll_member(self) -> Fault:
+        yield from self._roll(self._bed.etcd)
 
     def kill_leader(self) -> Fault:
         with self._off(self._leader()):

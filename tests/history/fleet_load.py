@@ -232,18 +232,6 @@ class FleetLoad(Load):
             self.steps += 1
         call("offsets", cluster=family[0])  # Its line has been through every fault.
 
-    def start_new_family_on(self, host: str, rng: random.Random) -> None:
-        """Elders with a new root, and so with the machine version that the fleet now gives."""
-        root = self.patient.call("create", request=new_request(), environment=self._environment)
-        assert root, "the fleet does not answer"
-        arguments = dict(request=new_request(), cluster=root["made"][0], n=3, hosts=[host])
-        forked = self.patient.call("fork", **arguments)
-        assert forked, f"{host} takes no forks"
-        for cluster in forked["made"]:
-            self._append_to(cluster, rng)
-        with self._lock:
-            self._elders += forked["made"]
-
     def visit_all(self) -> None:
         """Returns once every cluster has answered, or been pruned."""
         listing = self.patient.call("list")

@@ -178,8 +178,7 @@ class Clusters(ABC):
 
     async def expire(self, ttl: float | None) -> None:
         """Sets the wall seconds from now until it is pruned. None means never."""
-        async with self._connection.between_renewals([each._record for each in self._members()]):
-            await self._update(ttl_us=arguments.ticks("ttl", ttl, 10**6))
+        await self._update(ttl_us=arguments.ticks("ttl", ttl, 10**6))
 
     async def prune(
         self,
@@ -279,7 +278,7 @@ class Cluster(Clusters):
     @property
     def machine_version(self) -> int:
         """How its machines behave, bit for bit. Its forks and exports keep it, across upgrades."""
-        return self._record.machine_version or 2  # Hosts that run only version 2 don't say.
+        return self._record.machine_version
 
     @property
     def host(self) -> str:

@@ -7,7 +7,7 @@ import random
 import secrets
 import threading
 import time
-from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Sequence
+from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 from contextlib import asynccontextmanager, suppress
 from typing import Any, TypeVar
 
@@ -16,7 +16,6 @@ from google.protobuf.message import Message
 
 from .. import deadlines, errors, hedging
 from ..cancellations import PendingCancellations, in_scope
-from ..expiries import Expiries
 from ..fleet_folder import (
     CHANNEL_OPTIONS,
     FleetFolder,
@@ -44,8 +43,6 @@ _CONNECTED_S = 6.0
 _JOURNAL_METHODS = ("List", "Prune", "Update")
 # These give a cluster inputs.
 _INPUT_METHODS = ("Advance", "Exec", "Inject", "Send", "Start")
-# A host of the first release lacks these, and can crash if it is sent several at once.
-_NEWER_METHODS = ("Cancel", "Environments", "Move", "RemoveEnvironment", "RemoveHost")
 # Every reply has this trailer, and requests carry the latest. A host then lets no request overwrite
 # what was changed after it was sent, however long it was on its way, but asks for it again.
 _SEEN = "coppice-seen"
@@ -68,8 +65,6 @@ class Channel:
 
     def __init__(self, address: str, credentials: grpc.ChannelCredentials) -> None:
         self.address = address
-        self.is_newer = False  # Whether the host has been seen to have _NEWER_METHODS.
-        self.is_current: bool | None = None  # Whether its last reply had the _SEEN trailer.
         self.grpc = runtime.secure_channel(address, credentials, CHANNEL_OPTIONS)
         spare_in_forks(self.grpc)
         self.methods: dict[str, Callable[..., Any]] = {}
@@ -86,14 +81,6 @@ class Channel:
                 getattr(api, method.input_type.name).SerializeToString,
                 getattr(api, method.output_type.name).FromString,
             )
-
-    async def has(self, method: str) -> bool:
-        if method in _NEWER_METHODS and not self.is_newer:
-            request = api.HostsRequest(this_host_only=True)
-            reply = await self.methods["Hosts"](request, timeout=deadlines.timeout_s())
-            self.is_newer = any(host.machine_versions for host in reply.hosts)
-            return self.is_newer
-        return True
 
     async def responds(self) -> bool:
         """gRPC moves a handshake along only while a call waits for it, or else every 5 s."""
@@ -127,7 +114,6 @@ class Connection:
         # Requests that were given up with no answer, and so may still be on their way.
         self._withdrawals = PendingCancellations()
         self._closed = False
-        self.expiries = Expiries()
         self.failed_attempts = 0  # Those that found the fleet unavailable, or had no answer.
 
     async def call(
@@ -151,11 +137,6 @@ class Connection:
                 first_sent = first_sent or now
                 request.waited_us = round((now - first_sent) * 1e6)
                 request.wait_us = max(wait_us - request.waited_us, 1)
-            if not await channel.has(method):
-                raise errors.InvalidRequest(
-                    f"the host at {channel.address} is too old for {method}. Upgrade every host: "
-                    "`coppice hosts` shows which are left"
-                )
             if method not in _JOURNAL_METHODS:
                 await self._deliver_cancellations(channel, about)
                 await self._deliver_withdrawals(channel, about)
@@ -180,24 +161,6 @@ class Connection:
                 # Its later requests count as another client's, which that attempt cannot follow.
                 self._id = secrets.token_hex(8)
             raise
-
-    def may_reach_earlier_release(self, about: Iterable[api.Cluster]) -> bool:
-        """Whether a call about any of these, or a retry, may go to a host that is not upgraded."""
-        with self._channels_lock:
-            current = {address for address, each in self._channels.items() if each.is_current}
-        return not current >= {*self._endpoints, *(each.host_address for each in about)}
-
-    @asynccontextmanager
-    async def between_renewals(self, about: Sequence[api.Cluster]) -> AsyncIterator[None]:
-        """A host of an earlier release would let a renewal that is under way undo a new expiry."""
-        if not self.may_reach_earlier_release(about):
-            yield
-            return
-        with self.expiries.setting(about) as renewals:
-            while not all(each.is_set() for each in renewals):
-                deadlines.check()
-                await runtime.sleep(0.005)
-            yield
 
     def note_trailers(self, trailers: Any) -> set[str]:
         """Takes in those of any reply, and gives their names."""
@@ -269,7 +232,6 @@ class Connection:
             # One that only passed on the owner's failure is still good for other calls.
             if address == owner or not answered:
                 self._failed_at[address] = time.monotonic()
-                self._channel(address).is_newer = False  # It may come back as another build.
             patience_s = self._current_patience_s()
             if outage_began is None or (was_served and lasted_s > _SERVED_S):
                 outage_began = time.monotonic()
@@ -313,13 +275,9 @@ class Connection:
             logging.getLogger("coppice").debug("an interrupted request was not undone: %s", error)
 
     async def latest_revision(self) -> int:
-        """For a stream of all that happens from now on. A host of an earlier release gives 0."""
+        """For a stream of all that happens from now on."""
 
         async def attempt(channel: Channel) -> int:
-            hosts = api.HostsRequest(this_host_only=True)
-            await self._send(channel, "Hosts", hosts, attempt_headers())
-            if not channel.is_current:
-                return 0
             # A listing, even of nothing, has the host catch up with what others have acknowledged.
             nothing = api.ListRequest(labels={self._id: self._id})
             await self._send(channel, "List", nothing, attempt_headers())
@@ -391,7 +349,7 @@ class Connection:
                     raise
                 deadlines.check()
             else:
-                channel.is_current = _SEEN in self.note_trailers(trailers)
+                self.note_trailers(trailers)
                 return reply
 
     async def _undo_at(self, address: str, ask_again: Callable[[Channel, float], Any]) -> bool:
@@ -411,8 +369,7 @@ class Connection:
     async def _deliver_cancellations(self, channel: Channel, about: Sequence[api.Cluster]) -> None:
         for request in self._cancellations.about(about):
             try:
-                if await channel.has("Cancel"):
-                    await channel.methods["Cancel"](request, timeout=deadlines.timeout_s())
+                await channel.methods["Cancel"](request, timeout=deadlines.timeout_s())
             except grpc.RpcError as call:
                 timed_out = call.code() == grpc.StatusCode.DEADLINE_EXCEEDED
                 if timed_out or isinstance(errors.from_call(call), errors.Unavailable):
@@ -424,8 +381,7 @@ class Connection:
         for pending in self._withdrawals.about(about):
             request = api.CancelRequest(cancelled_request_id=pending.cancelled_request_id)
             try:
-                if await channel.has("Cancel"):
-                    await self._send(channel, "Cancel", request, attempt_headers())
+                await self._send(channel, "Cancel", request, attempt_headers())
             except grpc.RpcError as call:
                 timed_out = call.code() == grpc.StatusCode.DEADLINE_EXCEEDED
                 if timed_out or isinstance(errors.from_call(call), errors.Unavailable):

@@ -54,7 +54,7 @@ class Fleet(runtime.Awaited):
         line about each step. Later creates start from its cached cut. It goes to one of the
         emptiest hosts, unless `host` names one. It and its descendants each retain their last
         `history` guest seconds, 600 by default, for `fork(at=)` and `capture`. They all have its
-        `machine_version`, which by default is the newest that every host runs.
+        `machine_version`, which by default is the newest.
         `idle` is as in `Cluster.fork`.
         """
         request = api.CreateRequest(
@@ -112,9 +112,6 @@ class Fleet(runtime.Awaited):
     async def hosts(self) -> builtins.list[values.Host]:
         """Every host, and how full it is."""
         reply = await self._connection.call("Hosts", api.HostsRequest(), api.HostsReply)
-        for host in reply.hosts:
-            if not host.machine_versions:  # A host that runs only version 2 does not say.
-                host.machine_versions.append(2)
         return [values.from_message(values.Host, host) for host in reply.hosts]
 
     async def activity(self, weigh: bool = False) -> builtins.list[values.Activity]:

@@ -66,9 +66,7 @@ class Relay:
                 if guest.stdout_closed:
                     self._answered = True
                     self._peer.shutdown(socket.SHUT_WR)
-            # This is how a host of an earlier release ends a connection that it has given up.
-            if not (await guest.wait()).ok:
-                raise errors.Cancelled("its host ended it")
+            await guest.wait()
             self._answered = True
         except (errors.Error, OSError) as error:
             if not self._stopped:

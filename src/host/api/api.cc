@@ -158,8 +158,8 @@ void ServePeers(Host& host, RpcServer& server) {
   server.Serve(&Service::RequestReserve, [&host](const peer::ReserveRequest& request, Call&) {
     return host.reservations.Reserve(request);
   });
-  server.Serve(&Service::RequestReadExcess,
-               [&host](const peer::Done&, Call&) { return host.reservations.Report(); });
+  server.Serve(&Service::RequestReadLoad,
+               [&host](const peer::Done&, Call&) { return host.gauge.report(); });
   server.Serve(&Service::RequestShareWaitingForks,
                [&host](const peer::WaitingForks& theirs, Call&) {
                  return host.fork_queue.Exchange(theirs);

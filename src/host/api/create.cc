@@ -28,10 +28,9 @@ absl::Status AsClientsError(const absl::Status& status, v1::Error::Reason reason
   return Refusal(reason, absl::StrReplaceAll(status.message(), {{upload.folder().string(), name}}));
 }
 
-absl::StatusOr<MachineVersion> VersionFor(Host& host, const v1::CreateRequest& request) {
-  const MachineVersion version = request.machine_version() != 0
-                                     ? request.machine_version()
-                                     : host.journal.Read(tree::FleetMachineVersion);
+absl::StatusOr<MachineVersion> VersionFor(const v1::CreateRequest& request) {
+  const MachineVersion version =
+      request.machine_version() != 0 ? request.machine_version() : kNewestMachineVersion;
   RETURN_IF_ERROR(WithContext(CheckMachineVersion(version), "cannot create the cluster"));
   return version;
 }
@@ -181,7 +180,7 @@ absl::StatusOr<tree::Environment> SourceOf(Host& host, const v1::CreateRequest& 
                                            FolderStream& folder,
                                            const Environments::Progress& progress, Call& call,
                                            AsyncStore::Hold& hold) {
-  ASSIGN_OR_RETURN(const MachineVersion version, VersionFor(host, request));
+  ASSIGN_OR_RETURN(const MachineVersion version, VersionFor(request));
   if (request.has_bundled()) {
     hold = host.storage.TakeHoldToWrite();
     return FromBundled(host, request.bundled(), version, progress, call);

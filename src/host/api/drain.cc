@@ -134,16 +134,10 @@ absl::StatusOr<v1::DrainReply> Drain(Host& host, const v1::DrainRequest& request
     RETURN_IF_ERROR(Evacuate(host, request));
     return v1::DrainReply();
   }
-  const int64_t drain_revision = RevisionOfDrain(host, request.host());
   ASSIGN_OR_RETURN(v1::DrainReply reply,
                    host.peers.Call(request.host(), &ApiStub::AsyncDrain, request,
                                    {.still_wanted = [&] { return !call.abandoned(); }}));
-  // A host of an earlier release leaves this to others.
-  RETURN_IF_ERROR(host.router.CatchUp());
-  if (!host.journal.Read(
-          [&](const tree::Tree& tree) { return tree.IsEvacuated(request.host()); })) {
-    RETURN_IF_ERROR(Evacuate(host, request.host(), drain_revision, AcceptedBy(request)));
-  }
+  RETURN_IF_ERROR(host.router.CatchUp());  // So that this host shows the drain as finished.
   return reply;
 }
 

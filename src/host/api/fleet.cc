@@ -3,7 +3,6 @@
 #include "host/rpc/patience.h"
 #include "machine/version.h"
 #include "tree/mirror.h"
-#include "tree/versions.h"
 
 namespace coppice::api {
 namespace {
@@ -23,7 +22,8 @@ v1::Host DescribeHost(const tree::Tree& tree, const tree::Host& record) {
   host.set_pid(record.pid());
   host.set_dir(record.dir());
   host.set_budget_bytes(record.budget_bytes());
-  for (MachineVersion version = kOldestMachineVersion; tree::CanRun(record, version); ++version) {
+  const MachineVersion newest = std::max(record.newest_machine_version(), kOldestMachineVersion);
+  for (MachineVersion version = kOldestMachineVersion; version <= newest; ++version) {
     host.add_machine_versions(version);
   }
   return host;
@@ -188,11 +188,9 @@ void AskForFigures(Host& host, v1::HostsRequest request, v1::Host& other) {
   const auto reply = host.peers.Call(other.name(), &ApiStub::AsyncHosts, request, terms);
   other.set_serving(false);
   if (!reply.ok() || reply->hosts(0).name() != other.name()) return;
-  const auto recorded_versions = other.machine_versions();  // An older host leaves these out.
   const bool drain_unfinished = other.drain_unfinished();
   other = reply->hosts(0);
   other.set_drain_unfinished(drain_unfinished);
-  *other.mutable_machine_versions() = recorded_versions;
 }
 
 absl::StatusOr<v1::CheckReply> CheckHere(Host& host) {

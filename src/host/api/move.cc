@@ -4,7 +4,6 @@
 #include "host/api/views.h"
 #include "host/rpc/errors.h"
 #include "host/rpc/patience.h"
-#include "tree/versions.h"
 
 namespace coppice::api {
 namespace {
@@ -27,15 +26,6 @@ absl::StatusOr<v1::MoveReply> Move(Host& host, const v1::MoveRequest& request, C
   if (request.host().empty()) return Refuse(v1::Error::INVALID_REQUEST, "name a host to move to");
   RETURN_IF_ERROR(host.router.CatchUp());
   ASSIGN_OR_RETURN(const tree::Node node, host.journal.Get(request.cluster()));
-  const bool owner_is_old = host.journal.Read([&](const tree::Tree& tree) {
-    return tree.IsAlive(node.owner()) && !tree::KnowsMoves(tree, node.owner());
-  });
-  if (owner_is_old) {
-    return Refuse(v1::Error::INVALID_REQUEST,
-                  "cluster {} is on {}, whose release cannot move a single cluster. Upgrade that "
-                  "host, or drain it",
-                  node.id(), node.owner());
-  }
   RETURN_IF_ERROR(host.journal.Read([&](const tree::Tree& tree) {
     return tree::CheckAttemptOn(tree, call.attempt(), {&node.id(), 1});
   }));

@@ -233,9 +233,7 @@ absl::StatusOr<peer::Copies> LocalReplicas::Find(const peer::Objects& request) {
 }
 
 void LocalReplicas::Drop(const peer::Objects& request) {
-  const std::string counted_in = request.state_of_hosts().empty()
-                                     ? journal_.Read(holders::StateOfHosts)
-                                     : request.state_of_hosts();
+  const std::string& counted_in = request.state_of_hosts();
   for (const std::string& root : request.roots()) {
     releases_ += std::exchange(surplus_[root], counted_in) != counted_in;
   }

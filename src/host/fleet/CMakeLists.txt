@@ -9,7 +9,6 @@ coppice_library(host/fleet BATCHES 2
     rebalancer.cc
     speculative_replay.cc
     standbys.cc
-    stranded.cc
   DEPS host_placement)
 
 coppice_test(host_fleet_test

@@ -4,7 +4,6 @@
 #include <tuple>
 
 #include "host/blobs/racks.h"
-#include "tree/versions.h"
 
 namespace coppice {
 
@@ -38,7 +37,6 @@ FailoverTargets::FailoverTargets(const tree::Tree& tree, const std::string& owne
 const tree::Standby* FailoverTargets::StandbyOf(const tree::Node& node) const {
   const tree::Standby* standby = tree_.FindStandby(node.id());
   if (standby == nullptr || !heirs_.contains(standby->host())) return nullptr;
-  if (!CanRun(standby->host(), node)) return nullptr;
   const tree::Checkpoint* latest = tree_.LatestCheckpoint(node.id());
   const bool is_overtaken = latest != nullptr && tree::KeyOf(latest->position()) >=
                                                      tree::KeyOf(standby->cut().position());
@@ -48,7 +46,7 @@ const tree::Standby* FailoverTargets::StandbyOf(const tree::Node& node) const {
 std::optional<std::string> FailoverTargets::Choose(const tree::Node& node,
                                                    const std::string& replaying) {
   const tree::Standby* standby = StandbyOf(node);
-  if (heirs_.contains(replaying) && CanRun(replaying, node)) {
+  if (heirs_.contains(replaying)) {
     if (standby == nullptr) Give(node, heirs_[replaying]);
     return replaying;
   }
@@ -60,23 +58,18 @@ std::optional<std::string> FailoverTargets::Choose(const tree::Node& node,
     const tree::Host& host = tree_.hosts().at(name);
     // A replay keeps about one core busy, and the heir's own clusters need some too.
     const size_t at_once = std::max<size_t>(host.cores() / 2, even_share_);
-    return std::tuple(CanRun(name, node), heir.clusters < at_once, !heir.shares_rack,
+    return std::tuple(heir.clusters < at_once, !heir.shares_rack,
                       heir.origins.contains(OriginOf(node)), !heir.busy,
                       -static_cast<int64_t>(heir.clusters),
                       std::hash<std::string>()(node.parent_id() + name));
   };
   auto& [name, heir] = *std::ranges::max_element(heirs_, {}, merit);
-  if (!CanRun(name, node)) return std::nullopt;
   Give(node, heir);
   return name;
 }
 
 FailoverTargets::Origin FailoverTargets::OriginOf(const tree::Node& node) {
   return {node.parent_id(), tree::KeyOf(node.origin())};
-}
-
-bool FailoverTargets::CanRun(const std::string& host, const tree::Node& node) const {
-  return tree::CanRun(tree_.hosts().at(host), tree::MachineVersionOf(node));
 }
 
 void FailoverTargets::Give(const tree::Node& node, Heir& heir) {

@@ -39,7 +39,6 @@ class FailoverTargets {
   };
 
   static Origin OriginOf(const tree::Node& node);
-  bool CanRun(const std::string& host, const tree::Node& node) const;
   static void Give(const tree::Node& node, Heir& heir);
 
   const tree::Tree& tree_;

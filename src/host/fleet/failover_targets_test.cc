@@ -4,7 +4,6 @@
 #include <gtest/gtest.h>
 
 #include "tree/keys.h"
-#include "tree/versions.h"
 
 namespace coppice {
 namespace {
@@ -56,22 +55,6 @@ class HeirsTest : public testing::Test {
 
   tree::Tree tree_;
 };
-
-TEST_F(HeirsTest, AHostThatIsTooOldGetsNothingEvenIfItHasAStandby) {
-  AddHosts(3);
-  tree::Node node;
-  node.set_id("newer");
-  node.set_owner("h0");
-  node.set_machine_version(tree::VersionTag(3));
-  Put(tree::keys::kNodes, node.id(), node.SerializeAsString());
-  AddStandby(node.id(), "h1");
-  EXPECT_THAT(SharesOf("h0"), ElementsAre(Pair("nobody", 1)));
-
-  tree::Host upgraded;
-  upgraded.set_newest_machine_version(3);
-  Put(tree::keys::kHosts, "h2", upgraded.SerializeAsString());
-  EXPECT_THAT(SharesOf("h0"), ElementsAre(Pair("h2", 1)));
-}
 
 TEST_F(HeirsTest, NoneGetsMoreThanItCanReplayAtOnce) {
   AddHosts(30);

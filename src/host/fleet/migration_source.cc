@@ -6,7 +6,6 @@
 
 #include "base/fault_point.h"
 #include "host/rpc/errors.h"
-#include "tree/versions.h"
 
 namespace coppice {
 namespace {
@@ -129,10 +128,6 @@ absl::Status MigrationSource::Prepare(Departure& departure, const std::string& h
   absl::Status sent =
       Converge(kShortRoundOfPages, rounds.pages_ms, [&] { return SendStandby(departure, host); });
   if (sent.ok()) FaultPoint("fleet.move_sent");
-  // A host of an earlier release replays from the standby once the cluster is its own.
-  if (!journal_.Read([&](const tree::Tree& tree) { return tree::KnowsMoves(tree, host); })) {
-    return sent;
-  }
   // A standby passes through this host's store, whose failure may be the reason for the move. The
   // cluster stays in RAM here until the other host has rebuilt it without one.
   if (!sent.ok()) {

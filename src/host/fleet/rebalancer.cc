@@ -7,7 +7,6 @@
 #include "base/fault_point.h"
 #include "host/blobs/holders.h"
 #include "host/placement/load_report.h"
-#include "tree/versions.h"
 
 namespace coppice {
 namespace {
@@ -68,13 +67,12 @@ void Rebalancer::ConsultTree(std::span<ClusterNeed> clusters) const {
   });
 }
 
-// A host of an earlier release does not report its need, and would take seconds to replay.
 std::vector<Receiver> Rebalancer::Receivers() const {
   std::vector<Receiver> receivers;
   journal_.Read([&](const tree::Tree& tree) {
     for (std::string& name : holders::From(tree, "")) {
       const peer::LoadReport* report = neighbours_.ReportOf(name, kReportLasts);
-      if (report == nullptr || !report->has_need() || shunned_until_.contains(name)) continue;
+      if (report == nullptr || shunned_until_.contains(name)) continue;
       if (peers_.IsSuspected(name)) continue;
       receivers.push_back({std::move(name), report->need()});
     }

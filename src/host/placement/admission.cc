@@ -92,7 +92,6 @@ std::string LackOfDisk(const peer::Headroom& host, const AdmissionRequest& appli
 
 }  // namespace
 
-// A planner of an earlier release says which clusters are new only if they are live.
 AdmissionRequest ApplicantsOf(const peer::ReserveRequest& request, uint32_t count,
                               double claimed_cores) {
   AdmissionRequest applicants{.count = count,

@@ -206,7 +206,7 @@ void ForkQueue::Note(const peer::WaitingForks& theirs) {
   changed_.Notify();
 }
 
-// A host that is down, or of an earlier release, does without.
+// A host that is down does without.
 absl::Status ForkQueue::ExchangeWith(const std::string& host) {
   const absl::StatusOr<peer::WaitingForks> theirs =
       peers_.Call(host, &PeerStub::AsyncShareWaitingForks, Describe(), {.limit = kLongestExchange});

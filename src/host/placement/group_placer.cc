@@ -13,7 +13,6 @@
 #include "host/blobs/holders.h"
 #include "host/placement/load_report.h"
 #include "host/rpc/errors.h"
-#include "tree/versions.h"
 
 namespace coppice {
 namespace {
@@ -34,18 +33,11 @@ void NoteKin(const tree::Tree& tree, const tree::ClusterId& id, Candidate::Kinsh
 }
 
 absl::Status CheckNamedHosts(const tree::Tree& tree, const GroupPlacer::PlacementRequest& wish) {
-  const uint32_t version = tree::MachineVersionOf(wish.like);
   for (const std::string& name : wish.hosts) {
-    const auto host = tree.hosts().find(name);
-    if (host == tree.hosts().end()) {
+    if (!tree.hosts().contains(name)) {
       return Refuse(v1::Error::NOT_FOUND, "there is no host '{}'. `coppice hosts` lists them",
                     name);
     }
-    if (tree::CanRun(host->second, version)) continue;
-    return Refuse(v1::Error::INVALID_REQUEST,
-                  "the cluster has machine version {}, and host {} runs none later than {}. "
-                  "Upgrade that host, or choose another",
-                  version, name, tree::NewestMachineVersionOf(host->second));
   }
   return absl::OkStatus();
 }
@@ -69,14 +61,12 @@ absl::Status NoHostFor(const tree::Tree& tree, const GroupPlacer::PlacementReque
   for (const auto& [name, host] : tree.hosts()) {
     if (!tree.IsAlive(name) && !tree.IsDrained(name)) down.push_back(name);
   }
-  return WithRetry(
-      Refuse(v1::Error::BUDGET_EXCEEDED,
-             "there is room for only 0 of {} clusters. Every {}host is {}drained, or too old for "
-             "machine version {}: {}add or upgrade one, or use `coppice drain --undo`",
-             wish.count, wish.moving ? "other " : "", down.empty() ? "" : "down, ",
-             tree::MachineVersionOf(wish.like),
-             down.empty() ? "" : fmt::format("start {}, ", fmt::join(down, " or "))),
-      {.after = 1s});
+  return WithRetry(Refuse(v1::Error::BUDGET_EXCEEDED,
+                          "there is room for only 0 of {} clusters. Every {}host is {}drained: "
+                          "{}add one, or use `coppice drain --undo`",
+                          wish.count, wish.moving ? "other " : "", down.empty() ? "" : "down or ",
+                          down.empty() ? "" : fmt::format("start {}, ", fmt::join(down, " or "))),
+                   {.after = 1s});
 }
 
 // It changes when a host joins, restarts, dies, is drained or is taken back.
@@ -179,7 +169,6 @@ std::vector<Candidate> GroupPlacer::Survey(const PlacementRequest& wish,
     NoteKin(tree, wish.like.parent_id(), Candidate::kGrandparent, kin);
     for (const auto& [name, host] : tree.hosts()) {
       if (tree.IsDrained(name) || (name == self ? wish.moving : !tree.IsAlive(name))) continue;
-      if (!tree::CanRun(host, tree::MachineVersionOf(wish.like))) continue;
       if (wish.avoided_hosts.contains(name)) continue;
       peer::Load load = name == self ? gauge_.load() : neighbours_.LoadOf(tree, host, per_machine);
       candidates.push_back({name, std::move(load), kin[name]});
@@ -293,8 +282,6 @@ void GroupPlacer::GroupReservation::Keep() { blocks_.clear(); }
 std::shared_ptr<const void> GroupPlacer::GroupReservation::Prolong() const {
   const auto wanted = std::make_shared<char>();
   for (const Block& block : blocks_) {
-    const auto is_able = [&](const tree::Tree& tree) { return tree::KnowsMoves(tree, block.host); };
-    if (!seating_.journal_.Read(is_able)) continue;
     Spawn([&peers = seating_.peers_, block, wanted = std::weak_ptr(wanted)] {
       peer::ReleaseRequest request;
       request.set_first_cluster(block.ids[0]);

@@ -9,7 +9,6 @@
 namespace coppice {
 namespace {
 
-// These are part of the protocol with earlier releases, and cannot change.
 constexpr double kNominalCoresPerMachine = 0.1;
 constexpr double kNominalPartOfGuestMemory = 0.05;
 
@@ -30,30 +29,6 @@ peer::Demand NominalDemand(tree::Tree::Tally running) {
   demand.set_cores(static_cast<double>(running.machines) * kNominalCoresPerMachine);
   demand.set_bytes(static_cast<double>(running.memory_bytes) * kNominalPartOfGuestMemory);
   return demand;
-}
-
-// The reader divides by all of this host's cores, and must find the same pressure.
-void AddForEarlierReleases(peer::LoadReport& report, const tree::Host& self,
-                           tree::Tree::Tally running) {
-  const peer::Load& load = report.load();
-  const peer::Demand nominal = NominalDemand(running);
-  report.set_excess_cores(load.demand().cores() * CoresOf(self) / load.capacity().cores() -
-                          nominal.cores());
-  report.set_excess_bytes(load.demand().bytes() - nominal.bytes());
-}
-
-peer::LoadReport WithLoad(peer::LoadReport report, const tree::Host& sender,
-                          tree::Tree::Tally running) {
-  if (report.has_load()) return report;
-  const peer::Demand nominal = NominalDemand(running);
-  peer::Load& load = *report.mutable_load();
-  *load.mutable_capacity() = CapacityOf(sender);
-  // Its figures are meant to be divided by all of its cores.
-  load.mutable_capacity()->set_cores(CoresOf(sender));
-  load.mutable_demand()->set_cores(std::max(nominal.cores() + report.excess_cores(), 0.0));
-  load.mutable_demand()->set_bytes(std::max(nominal.bytes() + report.excess_bytes(), 0.0));
-  report.set_machines(running.machines);
-  return report;
 }
 
 peer::LoadReport EmptyReport(const tree::Host& host) {

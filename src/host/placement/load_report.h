@@ -16,15 +16,8 @@ inline constexpr std::chrono::seconds kReportLasts{5};
 // What placement may fill. The disk is left out, since only its own host knows that.
 peer::Demand CapacityOf(const tree::Host& host);
 
-// Hosts of earlier releases count every running machine as a fixed cost, and tell each other only
-// how far their measurements differ from that.
+// A fixed cost for each running machine, whatever it does.
 peer::Demand NominalDemand(tree::Tree::Tally running);
-// Adds to a report what such a host reads of it.
-void AddForEarlierReleases(peer::LoadReport& report, const tree::Host& self,
-                           tree::Tree::Tally running);
-// Gives a report from such a host the load that it implies. Any other is returned as it is.
-peer::LoadReport WithLoad(peer::LoadReport report, const tree::Host& sender,
-                          tree::Tree::Tally running);
 // Stands for a report of a host that has not been heard from.
 peer::LoadReport EmptyReport(const tree::Host& host);
 

@@ -23,25 +23,6 @@ class LoadReport : public testing::Test {
   peer::LoadReport report;
 };
 
-// What an earlier release computes is written out, since it can never change.
-TEST_F(LoadReport, AnEarlierReleaseFindsTheSamePressure) {
-  AddForEarlierReleases(report, host, running);
-  peer::Demand excess;
-  ASSERT_TRUE(excess.ParseFromString(report.SerializeAsString()));
-  EXPECT_NEAR((100 * 0.1 + excess.cores()) / 8, Pressure(report.load()), 1e-9);
-  EXPECT_NEAR(400_GiB * 0.05 + excess.bytes(), 0, 1);
-}
-
-TEST_F(LoadReport, AnEarlierReleasesExcessGivesItsLoad) {
-  peer::Demand excess;
-  excess.set_cores(-4);
-  ASSERT_TRUE(report.ParseFromString(excess.SerializeAsString()));
-  report = WithLoad(report, host, running);
-  EXPECT_DOUBLE_EQ(Pressure(report.load()), 6.0 / 8);
-  EXPECT_FALSE(report.has_headroom());
-  EXPECT_GT(GroupReservation(report.load(), {}, 1), 0) << "its disk is unknown, and not full";
-}
-
 TEST_F(LoadReport, FollowsTheClustersThatHaveComeOrGone) {
   peer::Demand per_machine;
   per_machine.set_cores(0.1);

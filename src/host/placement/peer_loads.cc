@@ -32,7 +32,7 @@ void PeerLoads::AskSome() {
 
 void PeerLoads::Ask(std::span<const std::string> hosts, WallClock::duration limit) {
   InParallel(hosts.size(), [&](size_t i) {
-    const auto report = peers_.Call(hosts[i], &PeerStub::AsyncReadExcess, {}, {.limit = limit});
+    const auto report = peers_.Call(hosts[i], &PeerStub::AsyncReadLoad, {}, {.limit = limit});
     if (report.ok()) {
       Note(hosts[i], *report);
     } else {
@@ -42,11 +42,7 @@ void PeerLoads::Ask(std::span<const std::string> hosts, WallClock::duration limi
 }
 
 void PeerLoads::Note(const std::string& host, const peer::LoadReport& report) {
-  journal_.Read([&](const tree::Tree& tree) {
-    const auto sender = tree.hosts().find(host);
-    if (sender == tree.hosts().end()) return;
-    reports_[host] = {WallClock::now(), WithLoad(report, sender->second, tree.RunningOn(host))};
-  });
+  if (report.has_load()) reports_[host] = {WallClock::now(), report};
 }
 
 const peer::LoadReport* PeerLoads::ReportOf(const std::string& host,

@@ -125,7 +125,7 @@ absl::StatusOr<peer::ReserveReply> Reservations::TryToReserve(const peer::Reserv
     }
   }
   reservation->promise.emplace(gauge_.Promise(applicants, request.machines(), reply.count()));
-  *reply.mutable_report() = Report();
+  *reply.mutable_report() = gauge_.report();
   *reply.mutable_load() = reply.report().load();
   if (reply.count() == 0) return reply;
 
@@ -159,15 +159,6 @@ uint64_t Reservations::OwedBytes() const {
     }
     return bytes;
   });
-}
-
-peer::LoadReport Reservations::Report() const {
-  peer::LoadReport report = gauge_.report();
-  const tree::Host& self = journal_.host();
-  AddForEarlierReleases(report, self, journal_.Read([&](const tree::Tree& tree) {
-    return tree.RunningOn(self.name());
-  }));
-  return report;
 }
 
 void Reservations::Vacate(const tree::ClusterId& first) {

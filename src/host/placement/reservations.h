@@ -21,8 +21,6 @@ class Reservations {
 
   // Takes as many as fit, from the first on, and starts them once the journal has them.
   absl::StatusOr<peer::ReserveReply> Reserve(const peer::ReserveRequest& request);
-  // This host's load, for any other.
-  peer::LoadReport Report() const;
   // Frees the memory for the engine's next request, which must be the one that starts them.
   void Vacate(const tree::ClusterId& first);
   void Release(const tree::ClusterId& first);

@@ -8,7 +8,6 @@
 #include "base/fault_point.h"
 #include "host/rpc/patience.h"
 #include "pages/hash.h"
-#include "tree/versions.h"
 
 namespace coppice {
 namespace {
@@ -204,8 +203,6 @@ absl::StatusOr<LoadedClusterPtr> ClusterTable::FindOrRecover(const tree::Cluster
     return absl::UnavailableError(fmt::format("cluster {} is on host {}, and this is {}", id,
                                               node.owner(), journal_.host().name()));
   }
-  RETURN_IF_ERROR(
-      journal_.Read([&](const tree::Tree& tree) { return tree::CheckNotStranded(tree, id); }));
   if (quarantine_.Holds(node)) {
     RETURN_IF_ERROR(quarantine_.Refuse(id));
     return FindOrRecover(id);

@@ -9,7 +9,7 @@
 #include "base/thread_role.h"
 #include "host/rpc/completions.h"
 #include "host/rpc/errors.h"
-#include "tree/versions.h"
+#include "tree/protocol.h"
 
 namespace coppice {
 namespace {
@@ -24,11 +24,6 @@ constexpr size_t kMaxConnectedAhead = 127;
 
 // Every tag on the completion queue is one of these, and is deleted once it has been called.
 using Tag = absl::AnyInvocable<void(bool ok)>;
-
-absl::Status LacksCall(const std::string& host) {
-  return absl::UnimplementedError(
-      fmt::format("host {} runs an older version, which lacks this call. Upgrade it", host));
-}
 
 }  // namespace
 
@@ -70,13 +65,8 @@ void Peers::ConnectAhead() {
   }
 }
 
-// A host of an earlier release lacks Echo, and is asked to renew a loan that does not exist.
 bool Peers::Answers(const std::string& host, WallClock::duration limit) {
-  absl::Status status = Call(host, &PeerStub::AsyncEcho, {}, {.limit = limit}).status();
-  if (absl::IsUnimplemented(status)) {
-    status = Call(host, &PeerStub::AsyncRenew, {}, {.limit = limit}).status();
-  }
-  return !absl::IsUnavailable(status);
+  return !absl::IsUnavailable(Call(host, &PeerStub::AsyncEcho, {}, {.limit = limit}).status());
 }
 
 void Peers::SetSuspected(const std::string& host, bool suspected) {
@@ -118,12 +108,10 @@ absl::StatusOr<std::shared_ptr<const Peers::Link>> Peers::LinkTo(const std::stri
   return link;
 }
 
-absl::Status Peers::Exchange::Open(bool came_with_moves) {
+absl::Status Peers::Exchange::Open() {
   ASSIGN_OR_RETURN(link_, peers_.LinkTo(host_, terms_.lane));
-  const auto knows_moves = [&](const tree::Tree& tree) { return tree::KnowsMoves(tree, host_); };
-  if (came_with_moves && !peers_.journal_.Read(knows_moves)) return LacksCall(host_);
   was_connected_ = link_->channel->GetState(/*try_to_connect=*/false) == GRPC_CHANNEL_READY;
-  context_.AddMetadata(kForwardedHeader, "yes");
+  context_.AddMetadata(kForwardedHeader, std::to_string(tree::kProtocol));
   context_.AddMetadata(kAddresseeHeader, host_);
   if (const tree::Attempt* attempt = terms_.attempt; attempt != nullptr && !attempt->host.empty()) {
     context_.AddMetadata(kAttemptHeader, std::to_string(attempt->number));
@@ -168,7 +156,6 @@ absl::Status Peers::Exchange::Outcome() const {
     return trailers.contains(kOvertakenTrailer) ? tree::AsOvertaken(FromError(error))
                                                 : FromError(error);
   }
-  if (ending_.error_code() == grpc::StatusCode::UNIMPLEMENTED) return LacksCall(host_);
   const absl::Status silence = absl::UnavailableError(fmt::format(
       "host {} at {} did not answer: {}", host_, link_->address, ending_.error_message()));
   const bool broke = was_connected_ && ending_.error_code() == grpc::StatusCode::UNAVAILABLE;

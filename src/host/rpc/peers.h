@@ -23,6 +23,7 @@ using PeerStub = peer::Peer::Stub;
 using ApiStub = v1::Coppice::Stub;
 
 // Marks a public call as another host's. Whoever gets it answers for itself, and passes nothing on.
+// Its value is the caller's tree::kProtocol.
 inline constexpr char kForwardedHeader[] = "coppice-forwarded";
 // The name of the host that a call is meant for. Another may have taken over its address.
 inline constexpr char kAddresseeHeader[] = "coppice-to-bin";
@@ -59,7 +60,7 @@ class Peers {
                                                 grpc::CompletionQueue*),
                              const std::type_identity_t<Request>& request, Terms terms) {
     Exchange exchange(*this, host, std::move(terms));
-    RETURN_IF_ERROR(exchange.Open(CameWithMoves(method)));
+    RETURN_IF_ERROR(exchange.Open());
     const auto pending = (exchange.stub<Stub>().*method)(&exchange.context_, request, &queue_);
     Reply reply;
     exchange.Complete([&](void* tag) { pending->Finish(&reply, &exchange.ending_, tag); });
@@ -76,7 +77,7 @@ class Peers {
                       const std::type_identity_t<Request>& request, Terms terms,
                       const std::type_identity_t<std::function<bool(const Reply&)>>& take) {
     Exchange exchange(*this, host, std::move(terms));
-    RETURN_IF_ERROR(exchange.Open(CameWithMoves(method)));
+    RETURN_IF_ERROR(exchange.Open());
     std::unique_ptr<grpc::ClientAsyncReader<Reply>> stream;
     exchange.Complete([&](void* tag) {
       stream = (exchange.stub<Stub>().*method)(&exchange.context_, request, &queue_, tag);
@@ -116,27 +117,13 @@ class Peers {
     std::unique_ptr<ApiStub> api;
   };
 
-  // Whether only hosts for which tree::KnowsMoves holds are sure to have the method.
-  template <typename Method>
-  static bool CameWithMoves(Method method) {
-    const auto is = [&]<typename Other>(Other other) {
-      if constexpr (std::is_same_v<Method, Other>) return method == other;
-      return false;
-    };
-    return is(&PeerStub::AsyncEcho) || is(&PeerStub::AsyncWarn) || is(&PeerStub::AsyncForecast) ||
-           is(&PeerStub::AsyncPreload) || is(&PeerStub::AsyncFollow) ||
-           is(&PeerStub::AsyncProlong) || is(&PeerStub::AsyncShareWaitingForks) ||
-           is(&ApiStub::AsyncCancel) || is(&ApiStub::AsyncMove);
-  }
-
   // gRPC's side of one call.
   class Exchange {
    public:
     Exchange(Peers& peers, const std::string& host, Terms terms)
         : peers_(peers), host_(host), terms_(std::move(terms)) {}
 
-    // A host that predates moves can crash on a method that it lacks, so it is never sent one.
-    absl::Status Open(bool came_with_moves);
+    absl::Status Open();
     template <typename Stub>
     Stub& stub() const {
       return *std::get<Stub*>(std::tuple(link_->peer.get(), link_->api.get()));

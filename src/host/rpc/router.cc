@@ -6,7 +6,6 @@
 
 #include "base/fault_point.h"
 #include "host/rpc/errors.h"
-#include "tree/versions.h"
 
 namespace coppice {
 namespace {
@@ -15,13 +14,6 @@ namespace {
 constexpr int kMaxAttempts = 4;
 
 constexpr char kMovingPayload[] = "coppice.moving";
-
-absl::Status CheckNoneStranded(const tree::Journal& journal, Router::Ids ids) {
-  return journal.Read([&](const tree::Tree& tree) {
-    for (const tree::ClusterId& id : ids) RETURN_IF_ERROR(tree::CheckNotStranded(tree, id));
-    return absl::OkStatus();
-  });
-}
 
 const tree::Node* FindUnpruned(const tree::Tree& tree, const tree::ClusterId& id) {
   const tree::Node* node = tree.Find(id);
@@ -101,7 +93,6 @@ absl::Status Router::Follow(
     const size_t paused = CountPaused(ids);
     const std::string owner = OwnerOf(ids);
     if (owner.empty() || (owner != self && call.forwarded())) return Moving(ids[0]);
-    RETURN_IF_ERROR(CheckNoneStranded(journal_, ids));
     if (!call.attempt().request_id.empty()) RETURN_IF_ERROR(journal_.CheckAttempt(call.attempt()));
     // A prune is for the owner to report, since it may have an answer on its way.
     const auto still_wanted = [&] {

@@ -11,6 +11,7 @@
 #include "host/rpc/completions.h"
 #include "host/rpc/errors.h"
 #include "host/rpc/peers.h"
+#include "tree/protocol.h"
 
 namespace coppice {
 namespace {
@@ -184,8 +185,15 @@ bool RpcServer::Exchange::Admit(RpcServer& server, bool hosts_only) {
   on_accept_();
   peer_ = context.peer();
   server.listener_->NoteCallFrom(peer_);
-  call.forwarded_ = context.client_metadata().contains(kForwardedHeader) &&
-                    Credentials::IsHost(*context.auth_context());
+  const auto protocol = context.client_metadata().find(kForwardedHeader);
+  call.forwarded_ =
+      protocol != context.client_metadata().end() && Credentials::IsHost(*context.auth_context());
+  if (call.forwarded_ && protocol->second != std::to_string(tree::kProtocol)) {
+    refusal_ = absl::UnavailableError(
+        fmt::format("host {} has protocol {}, and the host that called it has another. Restart "
+                    "every host with the same build",
+                    server.host_name_, tree::kProtocol));
+  }
   if (const auto to = context.client_metadata().find(kAddresseeHeader);
       to != context.client_metadata().end() && to->second != server.host_name_) {
     refusal_ = absl::UnavailableError(

@@ -9,9 +9,6 @@ namespace {
 
 // Several of a borrower's renewals.
 constexpr std::chrono::seconds kOfferLasts{8};
-// For a borrower of an earlier release, which asks for no forecast.
-constexpr uint32_t kMaxHotBlobs = 16384;
-constexpr std::chrono::seconds kHotFor{2};
 
 std::vector<Hash> Unread(std::span<const Hash> hashes, std::span<const std::string> parts) {
   std::vector<Hash> unread;
@@ -152,7 +149,6 @@ absl::StatusOr<peer::Loan> CutServer::Borrow(const peer::CutName& name) {
   }
   peer::Loan loan = **offered->loan;
   loan.set_replay_cost_ns(std::min(loan.replay_cost_ns(), offered->max_replay_cost_ns));
-  if (!name.without_hot()) loan.set_hot(ListHot(offered->cut, kMaxHotBlobs, kHotFor));
   storage_.fleet().traffic().sent_bytes += loan.ByteSizeLong();
   return loan;
 }

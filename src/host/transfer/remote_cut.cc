@@ -43,7 +43,6 @@ absl::StatusOr<std::shared_ptr<RemoteCut>> RemoteCut::Open(
   name.set_cluster(id);
   name.set_instant_ns(position.instant_ns());
   name.set_inputs(position.inputs());
-  name.set_without_hot(true);
   // Hashing takes as long as it takes, and a lender that hangs fails the connection's pings.
   ASSIGN_OR_RETURN(peer::Loan terms, peers.Call(lender, &PeerStub::AsyncBorrow, name, {}));
   RETURN_IF_ERROR(CheckMachineVersion(tree::MachineVersionOf(terms)));
@@ -61,7 +60,6 @@ absl::StatusOr<std::shared_ptr<RemoteCut>> RemoteCut::Open(
     return blobs;
   }));
 
-  // A lender of an earlier release sends all of its cluster's results, which no borrower needs.
   ASSIGN_OR_RETURN(const TaskLog::Snapshot tasks,
                    TaskLog::Snapshot::Parse(std::move(*terms.mutable_tasks())));
   ASSIGN_OR_RETURN(LoadedCut cut, LoadWaypoint(engine, terms.manifest(), position.inputs(),
@@ -96,14 +94,9 @@ uint64_t RemoteCut::FetchForFirstCommand(const std::function<void()>& can_start)
     });
     can_start();
   };
-  // An older lender makes no forecast, and sends this instead.
-  if (!terms_.hot().empty()) {
-    fetch(terms_.hot());
-  } else {
-    peer::ForecastRequest request;
-    request.set_period(peer::ForecastRequest::FIRST_COMMAND);
-    Forecast(request, [&](const peer::Blobs& blobs) { fetch(blobs.hashes()); });
-  }
+  peer::ForecastRequest request;
+  request.set_period(peer::ForecastRequest::FIRST_COMMAND);
+  Forecast(request, [&](const peer::Blobs& blobs) { fetch(blobs.hashes()); });
   return bytes;
 }
 

@@ -12,23 +12,15 @@ from history.testbed import ISOLATE, why_not_isolated
 
 from coppice.local import BUILD, LocalFleet
 
-# While hosts differ, clusters move between them: by drain, by failover, and as far siblings.
-PLAN = [
-    "upgrade_member",
-    "upgrade_killed_host",
-    "drain_host",
-    "upgrade_member",
-    "upgrade_host",
-    "kill_host",
-    "upgrade_member",
-    "upgrade_host",
-    "kill_engine",
-    "downgrade_host",
-    "upgrade_killed_host",
-]
+# The earlier build has another protocol, so all hosts change together. Builds of one protocol roll.
+PLANS = {
+    "stopped": ["upgrade_fleet", "roll_host", "roll_member", "drain_host"],
+    "killed": ["kill_host", "upgrade_killed_fleet", "kill_host", "kill_engine"],
+}
 
 
-def test_three_hosts_are_upgraded_one_at_a_time_under_load(tmp_path, rng):
+@pytest.mark.parametrize("how", PLANS)
+def test_clients_only_wait_while_three_hosts_are_upgraded(tmp_path, rng, how):
     if reason := earlier_release.why_unavailable():
         pytest.skip(reason)
     # A testbed reaches no Debian mirror, so the user's cache must have all that it boots.
@@ -37,11 +29,9 @@ def test_three_hosts_are_upgraded_one_at_a_time_under_load(tmp_path, rng):
     with LocalFleet("2GiB") as local:
         local.json("create", "minimal", "--paused")
 
-    command = [str(BUILD / "bin/python"), "-B", "-m", "history.trial", str(tmp_path), *PLAN]
+    command = [str(BUILD / "bin/python"), "-B", "-m", "history.trial", str(tmp_path), *PLANS[how]]
     command += ["--hosts=3", f"--program={earlier_release.PROGRAM}"]
     command += [f"--seed={rng.getrandbits(32)}"]
     isolate = [] if why_not_isolated() else ISOLATE
     trial = subprocess.run(isolate + command, cwd=Path(__file__).parent)
     assert trial.returncode == 0, f"the history and the logs are in {tmp_path}"
-    rescues = [log for log in tmp_path.glob("host*.log") if b"Gave them" in log.read_bytes()]
-    assert rescues, "the downgraded host had no cluster that it could not run"
