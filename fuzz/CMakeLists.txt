@@ -68,7 +68,8 @@ file(CREATE_LINK ../bin/coppice-engine ${PROJECT_BINARY_DIR}/test/coppice-engine
 
 if(COPPICE_FUZZ)
   # A guest's operands come from seeds, so watching comparisons would only cost time.
-  foreach(library machine machine_float machine_squeezed machine_trials pages)
+  foreach(library machine machine_devices machine_float machine_jit machine_memory machine_riscv
+                  machine_squeezed machine_trials pages)
     target_compile_options(${library} PRIVATE -fno-sanitize-coverage=trace-cmp)
   endforeach()
   # The engine's confinement looks for the mark that GCC sets.

@@ -9,6 +9,9 @@
 #include "protocol/messages.h"
 
 namespace coppice {
+
+using namespace riscv;
+
 namespace {
 
 // Follows the outputs as a client would.

@@ -90,7 +90,7 @@ void Damage(Tape& tape, Pool& pool, StateFiles& files) {
 // Every clock must agree, which damage would never bring about.
 void MoveClock(Cut& cut, uint64_t instant_ns) {
   cut.instant = GuestTimeFromNs(instant_ns);
-  for (Cut::Member& member : cut.members) member.machine.registers.hart.now_cycles = instant_ns;
+  for (Cut::Member& member : cut.members) member.machine.riscv().hart.now_cycles = instant_ns;
 }
 
 // The way that they take into a host.

@@ -6,6 +6,8 @@
 
 namespace coppice {
 
+using namespace riscv;
+
 Cut SampleCut(Pool& pool, uint64_t seed) {
   using P = Program;
   constexpr P::Statement kStatements[] = {
@@ -18,7 +20,7 @@ Cut SampleCut(Pool& pool, uint64_t seed) {
     for (char& byte : text) byte = static_cast<char>(dice.Bits());
     Tape tape(text);
     cut.members.push_back({fmt::format("m{}", index), Program::Write(pool, tape, kStatements)});
-    cut.members.back().machine.registers.mac = MemberMac(index);
+    cut.members.back().machine.riscv().mac = MemberMac(index);
   }
 
   Port& port = cut.members[1].port;

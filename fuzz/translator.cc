@@ -4,6 +4,8 @@
 
 namespace coppice {
 
+using namespace riscv;
+
 void Fuzz(std::string_view input) {
   using P = Program;
   static constexpr Program::Statement kStatements[] = {

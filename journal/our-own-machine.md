@@ -25,7 +25,7 @@ else. The last is also what makes a fork durable without writing it down, since 
 
 Debian 13 supports riscv64, with Docker and etcd, so the guest is stock. And the whole architecture
 that Linux needs is small: about 110 lines state every integer instruction's encoding and meaning
-(`src/machine/cpu/operations.h`), there is one page-table format, and the firmware can be a `switch`.
+(`src/machine/riscv/cpu/operations.h`), there is one page-table format, and the firmware can be a `switch`.
 The price is that users' container images must be built for riscv64.
 
 ## An interpreter that remembers nothing

@@ -230,8 +230,8 @@ MUTANTS = {
     ),
     "load-as-newest": Mutant(
         "src/machine/state.cc",
-        "Registers{}, header.version}",
-        "Registers{}}",
+        " header.version};",
+        " kNewestMachineVersion};",
         "test_upgrade.py old_fleet_folder",
     ),
     "join-an-earlier-build": Mutant(

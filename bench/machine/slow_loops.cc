@@ -11,8 +11,8 @@
 
 #include "base/invariant.h"
 #include "machine/code_cache.h"
-#include "machine/cpu/floating_point.h"
 #include "machine/machine.h"
+#include "machine/riscv/cpu/floating_point.h"
 #include "machine/testing/bare_metal.h"
 #include "stopwatch.h"
 
@@ -20,7 +20,8 @@ namespace coppice {
 namespace {
 
 using namespace std::chrono_literals;
-using namespace isa;
+using namespace riscv;
+using namespace riscv::isa;
 
 constexpr double kLimit = 20;
 constexpr GuestDuration kWindow = 200us;

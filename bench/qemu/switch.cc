@@ -3,7 +3,7 @@
 #include <poll.h>
 #include <sys/socket.h>
 
-#include "machine/outbox.h"
+#include "machine/devices/outbox.h"
 
 namespace coppice::qemu {
 

@@ -1,10 +1,10 @@
 #include "fuzz/machine/arena.h"
 
 #include "fuzz/machine/listing.h"
-#include "machine/cpu/csr.h"
+#include "machine/riscv/cpu/csr.h"
 #include "machine/tests/float_operands.h"
 
-namespace coppice::arena {
+namespace coppice::riscv::arena {
 namespace {
 
 constexpr uint64_t kReadableAndWritable = 0x06;
@@ -113,13 +113,13 @@ void FillWithNoise(MachineState& state, uint64_t first_page, uint64_t pages, Dic
 
 MachineState Make(Pool& pool, uint64_t start, Dice& dice) {
   MachineState state{PageTree(pool, PagesFor(kMinMemoryBytes)), PageTree(pool, kDiskPages + 1), {}};
-  state.registers.disk_capacity_bytes = kDiskPages * kPageBytes;
-  state.registers.boot = {{kRamBase, 0}, {kRamBase, 0}, {kRamBase, 1}, 0};
+  state.riscv().disk_capacity_bytes = kDiskPages * kPageBytes;
+  state.riscv().boot = {{kRamBase, 0}, {kRamBase, 0}, {kRamBase, 1}, 0};
   WriteTables(state);
   FillWithNoise(state, kData, kDataPages, dice);
   FillWithNoise(state, kOtherData, 2 * kDataPages, dice);
 
-  HartState& hart = state.registers.hart;
+  HartState& hart = state.riscv().hart;
   for (uint64_t& value : std::span(hart.x).subspan(1)) value = dice.Edgy();
   for (size_t i = 0; i + 3 <= std::size(hart.f); i += 3) {
     std::ranges::copy(dice.OneIn(2) ? SingleOperands(dice) : DoubleOperands(dice), &hart.f[i]);
@@ -140,4 +140,4 @@ MachineState Make(Pool& pool, uint64_t start, Dice& dice) {
   return state;
 }
 
-}  // namespace coppice::arena
+}  // namespace coppice::riscv::arena

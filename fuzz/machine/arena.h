@@ -8,7 +8,7 @@
 #include "machine/state.h"
 #include "machine/tests/dice.h"
 
-namespace coppice::arena {
+namespace coppice::riscv::arena {
 
 // Pages. The trap handler is on the first.
 inline constexpr uint64_t kCode = 1;
@@ -64,4 +64,4 @@ void Put(MachineState& state, uint64_t offset, const T& value) {
 // if it is lost.
 MachineState Make(Pool& pool, uint64_t start, Dice& dice);
 
-}  // namespace coppice::arena
+}  // namespace coppice::riscv::arena

@@ -2,7 +2,7 @@
 
 #include <bit>
 
-namespace coppice {
+namespace coppice::riscv {
 
 void Listing::Emit(const Encoding& encoding, Operands operands) {
   operands.immediate = encoding.FitImmediate(operands.immediate);
@@ -43,4 +43,4 @@ void Listing::Land(const Leap& leap) {
   bytes_.replace(leap.from - start_, again.bytes_.size(), again.bytes_);
 }
 
-}  // namespace coppice
+}  // namespace coppice::riscv

@@ -5,7 +5,7 @@
 
 #include "machine/tests/encoding.h"
 
-namespace coppice {
+namespace coppice::riscv {
 
 // RISC-V code, as it is being written for one place in the arena.
 class Listing {
@@ -56,4 +56,4 @@ class Listing {
   std::string bytes_;
 };
 
-}  // namespace coppice
+}  // namespace coppice::riscv

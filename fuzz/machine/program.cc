@@ -2,9 +2,9 @@
 
 #include "fuzz/machine/program.h"
 
-#include "machine/cpu/csr.h"
+#include "machine/riscv/cpu/csr.h"
 
-namespace coppice {
+namespace coppice::riscv {
 
 using namespace arena;
 
@@ -31,7 +31,7 @@ Program::Program(Pool& pool, Tape& tape)
   for (uint64_t& view : views_) view = kViews[dice_.Below(kViews.size())];
   pages_ = {kData, kData + dice_.Below(kDataPages), dice_.Below(kPages - 1) + 1};
   for (const uint32_t pointer : {kPointer, kOtherPointer}) {
-    state_.registers.hart.x[pointer] = Address();
+    state_.riscv().hart.x[pointer] = Address();
   }
   BeginRoutine();
 }
@@ -192,4 +192,4 @@ uint64_t Program::Address() {
   return edge + dice_.Between(-8, 8) * (dice_.OneIn(4) ? 1 : 8);
 }
 
-}  // namespace coppice
+}  // namespace coppice::riscv

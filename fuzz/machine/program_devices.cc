@@ -1,9 +1,9 @@
 // The statements of a driver that is mostly right, and transfers over its own code and tables.
 
 #include "fuzz/machine/program.h"
-#include "machine/cpu/csr.h"
+#include "machine/riscv/cpu/csr.h"
 
-namespace coppice {
+namespace coppice::riscv {
 namespace {
 
 using namespace arena;
@@ -37,7 +37,7 @@ uint64_t Program::StartQueue(unsigned slot, unsigned queue) {
   uint64_t number = queue;
   for (unsigned before = 0; before < slot; ++before) number += kQueueCounts[before];
   const uint64_t ring = kRamBase + kRings * kPageBytes + number * kRingBytes;
-  VirtioState& device = state_.registers.virtio[slot];
+  VirtioState& device = state_.riscv().virtio[slot];
   device.status = VirtioState::kDriverOk | VirtioState::kFeaturesOk;
   device.queues[queue] = {ring, ring + kAvailable, ring + kUsed, kQueueSize, 1, 0};
   return number;
@@ -155,4 +155,4 @@ void Program::Firmware() {
   Fold(kA1);
 }
 
-}  // namespace coppice
+}  // namespace coppice::riscv

@@ -2,9 +2,9 @@
 // promises to need none.
 
 #include "fuzz/machine/program.h"
-#include "machine/cpu/csr.h"
+#include "machine/riscv/cpu/csr.h"
 
-namespace coppice {
+namespace coppice::riscv {
 
 using namespace arena;
 
@@ -110,4 +110,4 @@ void Program::SwitchStatus() {
   Fold(kA0);
 }
 
-}  // namespace coppice
+}  // namespace coppice::riscv

@@ -98,7 +98,7 @@ void Cluster::CloseWindow() {
     GatherOutputs(i);
   }
   // A reseed changes this seed, and no guest's drawing on it does.
-  if (!frames.empty()) SwitchFrames(frames, ports_, machine(0).state().registers.random.seed);
+  if (!frames.empty()) SwitchFrames(frames, ports_, machine(0).state().random_seed());
 }
 
 void Cluster::RunWindow(GuestTime limit) {

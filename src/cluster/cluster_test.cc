@@ -288,9 +288,9 @@ TEST(Cluster, AnOfferIsNotSkippedAfterADeviceHasWrittenToARing) {
   booting.RunUntil(GuestTime(20ms));
   Cut cut = booting.TakeCut().value();
   Cut::Member& member = cut.members[0];
-  Registers& registers = member.machine.registers;
+  riscv::Registers& registers = member.machine.riscv();
   const auto poke = [&](uint64_t address, const auto& value) {
-    member.machine.memory.Write(address - kRamBase, std::as_bytes(std::span(&value, 1)));
+    member.machine.memory.Write(address - riscv::kRamBase, std::as_bytes(std::span(&value, 1)));
   };
   QueueState& frames = registers.virtio[kNetSlot].queues[0];
   QueueState& bytes = registers.virtio[kAgentSlot].queues[4];

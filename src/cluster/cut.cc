@@ -77,8 +77,7 @@ absl::Status CheckConsistent(const Cut& cut) {
           fmt::format("the cut is not consistent: it has machine version {}, but {} has {}",
                       cut.version(), member.name, member.machine.version));
     }
-    if (member.machine.registers.cycles_per_ns() !=
-        cut.members[0].machine.registers.cycles_per_ns()) {
+    if (member.machine.cycles_per_ns() != cut.members[0].machine.cycles_per_ns()) {
       return absl::InternalError(fmt::format(
           "the cut is not consistent: {} has a CPU of another speed than the first member's",
           member.name));

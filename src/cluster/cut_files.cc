@@ -7,7 +7,7 @@
 #include "cluster/cut.h"
 #include "cluster/saved.pb.h"
 #include "cluster/switch.h"
-#include "machine/outbox.h"
+#include "machine/devices/outbox.h"
 
 namespace coppice {
 namespace {

@@ -69,7 +69,7 @@ ClusterDriver::ClusterDriver(uint64_t id, std::shared_ptr<const HeldCut> origin,
   gauges_.input_count = origin_->position.input_count();
   if (timing.clock != engine::CLOCK_UNSPECIFIED) gauges_.clock = timing.clock;
   for (size_t i = 0; i < origin_->cut.members.size(); ++i) {
-    gauges_.power[i] = origin_->cut.members[i].machine.registers.power;
+    gauges_.power[i] = origin_->cut.members[i].machine.power();
     inherited_[i] = origin_->cut.members[i].agent.commands_started;
   }
 }

@@ -1,7 +1,6 @@
 #include "engine/stalled_agents.h"
 
 #include "engine/wall_clock.h"
-#include "machine/devices/agent_port.h"
 #include "protocol/frame.h"
 
 namespace coppice {
@@ -12,7 +11,7 @@ std::optional<uint64_t> PlaceOfStall(const Cluster& cluster, int member) {
   const Machine& machine = cluster.machine(member);
   if (machine.power() != Power::kOn) return std::nullopt;
   if (!cluster.agent(member).greeted) return UINT64_MAX;
-  return AgentPort::StalledAt(machine.state());
+  return machine.state().AgentStalledAt();
 }
 
 // The place of an agent that has nothing to read, and would not read it.
@@ -43,7 +42,7 @@ Trial TryAgentInCopy(MachineState state) {
   while (copy.now() + kStep <= end && copy.pages_allocated() < page_limit) {
     const Stop stop = copy.RunUntil(copy.now() + kStep, page_limit - copy.pages_allocated());
     if (stop != Stop::kReachedLimit) break;
-    if (!AgentPort::StalledAt(copy.state())) return Trial::kReads;
+    if (!copy.state().AgentStalledAt()) return Trial::kReads;
     if (copy.idle_time() - idle_before >= kIdleEnough) return Trial::kDeaf;
   }
   return Trial::kBusy;
@@ -115,7 +114,7 @@ uint64_t StalledAgents::ContinueLongTrial(const Cluster& cluster, CodeCache* cod
   do {
     stop = copy.RunUntil(std::min(copy.now() + kStep, end), page_allowance - pages());
     const bool has_ended = stop == Stop::kRebooted || copy.power() != Power::kOn;
-    if (has_ended || !AgentPort::StalledAt(copy.state())) {
+    if (has_ended || !copy.state().AgentStalledAt()) {
       stalls_[member].reset();
       return pages();
     }

@@ -14,7 +14,7 @@
 #include "cluster/shape.h"
 #include "environment/container_archive.h"
 #include "environment/table.h"
-#include "machine/layout.h"
+#include "machine/devices/limits.h"
 #include "pages/hash.h"
 
 namespace coppice {

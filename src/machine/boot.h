@@ -31,6 +31,4 @@ absl::StatusOr<MachineState> PowerOn(const Image& image, const MachineConfig& co
 // Puts a machine back at that first instruction. Its disk, clock and random stream carry on.
 void Reboot(MachineState& state);
 
-inline constexpr uint64_t kBootSeedBytes = 32;
-
 }  // namespace coppice

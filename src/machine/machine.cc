@@ -41,38 +41,42 @@ MachineState Machine::Clone() { return cache_bytes() == 0 ? state() : board().Cl
 
 Stop Machine::RunUntil(GuestTime limit, uint64_t page_allowance) {
   INVARIANT(limit >= now());
-  Registers& registers = mutable_state().registers;
-  const uint64_t limit_cycles = ToNs(limit) * registers.cycles_per_ns();
-  if (Hart::NextActivityCycles(registers.hart) < limit_cycles) {
-    return board().RunUntil(limit_cycles, page_allowance);
-  }
-  if (registers.hart.now_cycles < limit_cycles) Hart::IdleUntil(registers.hart, limit_cycles);
-  return Stop::kReachedLimit;
+  const uint64_t limit_cycles = ToNs(limit) * state().cycles_per_ns();
+  const auto idle_to_limit = [&](auto& registers) {
+    if (registers.NextActivityCycles() < limit_cycles) return false;
+    if (registers.now_cycles() < limit_cycles) registers.IdleUntil(limit_cycles);
+    return true;
+  };
+  if (std::visit(idle_to_limit, mutable_state().registers)) return Stop::kReachedLimit;
+  return board().RunUntil(limit_cycles, page_allowance);
 }
 
 Outbox& Machine::outbox() { return *outbox_; }
 bool Machine::DeliverFrame(std::string_view frame) { return board().DeliverFrame(frame); }
 size_t Machine::DeliverToAgent(std::string_view bytes) { return board().DeliverToAgent(bytes); }
-void Machine::Reseed(uint64_t seed) { mutable_state().registers.random.Reseed(seed); }
+void Machine::Reseed(uint64_t seed) {
+  std::visit([&](auto& it) { it.random.Reseed(seed); }, mutable_state().registers);
+}
 void Machine::Reset() { board().Reset(); }
 void Machine::PowerOff() { board().PowerOff(); }
 
 GuestTime Machine::now() const { return state().now(); }
 
 GuestTime Machine::next_activity() const {
-  const Registers& registers = state().registers;
-  const uint64_t cycles = Hart::NextActivityCycles(registers.hart);
-  return cycles == kNever ? GuestTime::max() : GuestTimeFromNs(cycles / registers.cycles_per_ns());
+  const uint64_t cycles =
+      std::visit([](auto& it) { return it.NextActivityCycles(); }, state().registers);
+  return cycles == kNever ? GuestTime::max() : GuestTimeFromNs(cycles / state().cycles_per_ns());
 }
 
 GuestDuration Machine::idle_time() const {
-  return GuestDuration(state().registers.hart.idle_cycles / state().registers.cycles_per_ns());
+  return GuestDuration(std::visit([](auto& it) { return it.idle_cycles() / it.cycles_per_ns(); },
+                                  state().registers));
 }
 
-Power Machine::power() const { return state().registers.power; }
+Power Machine::power() const { return state().power(); }
 
 uint64_t Machine::instructions_retired() const {
-  return state().registers.hart.now_cycles - state().registers.hart.idle_cycles;
+  return std::visit([](auto& it) { return it.now_cycles() - it.idle_cycles(); }, state().registers);
 }
 
 uint64_t Machine::fingerprint() const {

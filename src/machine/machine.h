@@ -6,7 +6,7 @@
 #include <variant>
 
 #include "base/units.h"
-#include "machine/outbox.h"
+#include "machine/devices/outbox.h"
 #include "machine/state.h"
 
 namespace coppice {

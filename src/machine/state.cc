@@ -4,8 +4,7 @@
 #include <cstring>
 
 #include "base/invariant.h"
-#include "machine/boot.h"
-#include "machine/cpu/hart.h"
+#include "machine/devices/agent_port.h"
 
 namespace coppice {
 namespace {
@@ -15,10 +14,8 @@ constexpr uint64_t kLatestCycle = uint64_t{1} << 62;
 
 // The file "registers" is this header, and then the version's part of Registers.
 struct RegistersHeader {
-  static constexpr uint32_t kMagic = 0x3436'5652;  // "RV64"
-
   MachineVersion version = 0;
-  uint32_t magic = 0;
+  uint32_t magic = 0;  // Names the architecture.
 };
 // It leaves room for later versions' registers, so that their header can be read.
 constexpr uint64_t kMaxSmallFileBytes = 1_MiB;
@@ -44,54 +41,79 @@ absl::StatusOr<std::string> FindBytes(const StateFiles& files, const std::string
   return SizeOf(*file) <= kMaxSmallFileBytes ? BytesOf(*file) : "";
 }
 
-bool BootPlanFits(const MachineState& state) {
-  const Registers& registers = state.registers;
+std::optional<AnyRegisters> BlankRegistersOf(uint32_t magic) {
+  if (magic == riscv::Registers::kMagic) return riscv::Registers{};
+  return {};
+}
+
+template <typename Registers>
+bool BootPlanFits(const MachineState& state, const Registers& registers) {
   const uint64_t ram_pages = state.memory.page_count();
   uint64_t disk_pages = PagesFor(registers.disk_capacity_bytes);
-  for (const BootPlan::File& file : registers.boot.files()) {
-    const uint64_t first = (file.address - kRamBase) / kPageBytes;
+  for (const BootFile& file : registers.boot.files()) {
+    const uint64_t first = (file.address - Registers::kRamBase) / kPageBytes;
     if (file.address % kPageBytes != 0 || first > ram_pages ||
         file.page_count > ram_pages - first) {
       return false;
     }
     disk_pages += file.page_count;
   }
-  return registers.disk_capacity_bytes <= kMaxDiskBytes && disk_pages == state.disk.page_count() &&
-         registers.boot.device_tree.page_count == 1 &&
-         registers.boot.seed_offset <= kPageBytes - kBootSeedBytes;
+  return registers.disk_capacity_bytes <= kMaxDiskBytes && disk_pages == state.disk.page_count();
 }
 
 // Files can come from anywhere. This is all that the emulator takes for granted; whatever a guest
 // could have set to anything, it checks on use.
-bool IsSound(const MachineState& state) {
-  const HartState& hart = state.registers.hart;
-  return hart.x[0] == 0 && hart.pc % 2 == 0 && Hart::CsrsArePossible(hart) &&
-         hart.privilege <= Privilege::kSupervisor && hart.now_cycles <= kLatestCycle &&
-         hart.stalled_until_cycles < kNever && state.registers.power <= Power::kPanicked &&
-         state.registers.extra_cycles_per_ns < kMaxCpuGigahertz &&
+template <typename Registers>
+bool IsSound(const MachineState& state, const Registers& registers) {
+  return registers.ArePossible() && registers.now_cycles() <= kLatestCycle &&
+         registers.power <= Power::kPanicked && registers.extra_cycles_per_ns < kMaxCpuGigahertz &&
          state.memory.size_bytes() >= kMinMemoryBytes &&
-         state.memory.size_bytes() <= kMaxMemoryBytes && BootPlanFits(state);
+         state.memory.size_bytes() <= kMaxMemoryBytes && BootPlanFits(state, registers);
 }
 
 }  // namespace
 
 GuestTime MachineState::now() const {
-  return GuestTimeFromNs(registers.hart.now_cycles / registers.cycles_per_ns());
+  return GuestTimeFromNs(
+      std::visit([](auto& it) { return it.now_cycles() / it.cycles_per_ns(); }, registers));
 }
 
 GuestTime MachineState::end_of_time() const {
-  return GuestTimeFromNs(kLatestCycle / registers.cycles_per_ns());
+  return GuestTimeFromNs(kLatestCycle / cycles_per_ns());
 }
 
 std::string_view MachineState::register_bytes() const {
-  return AsText(std::as_bytes(std::span(&registers, 1))).substr(0, RegisterBytesOf(version));
+  return std::visit(
+      [&](auto& it) { return AsText(std::as_bytes(std::span(&it, 1)).first(it.BytesOf(version))); },
+      registers);
+}
+
+uint64_t MachineState::cycles_per_ns() const {
+  return std::visit([](auto& it) { return it.cycles_per_ns(); }, registers);
+}
+
+Power MachineState::power() const {
+  return std::visit([](auto& it) { return it.power; }, registers);
+}
+
+uint64_t MachineState::random_seed() const {
+  return std::visit([](auto& it) { return it.random.seed; }, registers);
+}
+
+std::optional<uint16_t> MachineState::AgentStalledAt() const {
+  return std::visit(
+      [&](auto& it) { return AgentPort::StalledAt(it.virtio[kAgentSlot], memory, it.kRamBase); },
+      registers);
 }
 
 void AddStateFiles(const MachineState& state, const std::string& prefix, StateFiles& files) {
-  const auto unsaved =
-      std::as_bytes(std::span(&state.registers, 1)).subspan(RegisterBytesOf(state.version));
-  INVARIANT(std::ranges::all_of(unsaved, [](std::byte each) { return each == std::byte{0}; }));
-  const RegistersHeader header = {state.version, RegistersHeader::kMagic};
+  const auto header_of = [&]<typename Registers>(const Registers& it) {
+    const auto unsaved =
+        std::as_bytes(std::span(&it, 1)).subspan(Registers::BytesOf(state.version));
+    INVARIANT(std::ranges::all_of(unsaved, [](std::byte each) { return each == std::byte{0}; }));
+    return RegistersHeader{state.version, Registers::kMagic};
+  };
+  const RegistersHeader header = std::visit(header_of, state.registers);
   std::string registers(AsText(std::as_bytes(std::span(&header, 1))));
   registers += state.register_bytes();
   files.insert_or_assign(prefix + "memory", state.memory);
@@ -109,15 +131,17 @@ absl::StatusOr<MachineState> MachineFromStateFiles(const StateFiles& files,
 
   RegistersHeader header;
   if (bytes.size() >= sizeof header) std::memcpy(&header, bytes.data(), sizeof header);
-  const bool has_header = header.magic == RegistersHeader::kMagic;
-  if (has_header) RETURN_IF_ERROR(CheckMachineVersion(header.version));
-  const bool is_whole =
-      has_header && bytes.size() == sizeof header + RegisterBytesOf(header.version);
+  const std::optional<AnyRegisters> blank = BlankRegistersOf(header.magic);
+  if (blank) RETURN_IF_ERROR(CheckMachineVersion(header.version));
 
-  MachineState state{std::move(memory), std::move(disk), Registers{}, header.version};
-  if (is_whole)
-    bytes.copy(reinterpret_cast<char*>(&state.registers), std::string::npos, sizeof header);
-  if (!is_whole || !IsSound(state) || clock != ClockText(state)) {
+  MachineState state{std::move(memory), std::move(disk), blank.value_or(AnyRegisters()),
+                     header.version};
+  const auto load = [&]<typename Registers>(Registers& registers) {
+    if (bytes.size() != sizeof header + Registers::BytesOf(header.version)) return false;
+    bytes.copy(reinterpret_cast<char*>(&registers), std::string::npos, sizeof header);
+    return IsSound(state, registers);
+  };
+  if (!blank || !std::visit(load, state.registers) || clock != ClockText(state)) {
     return absl::InvalidArgumentError(fmt::format(
         "{}registers is damaged, or does not belong with the memory, disk and clock beside it",
         prefix));

@@ -1,20 +1,28 @@
 #pragma once
 
+#include <optional>
+#include <variant>
+
 #include "base/status.h"
 #include "base/units.h"
-#include "machine/registers.h"
+#include "machine/devices/limits.h"
+#include "machine/riscv/registers.h"
 #include "machine/version.h"
 #include "pages/page_tree.h"
 #include "pages/state_files.h"
 
 namespace coppice {
 
+// Each architecture's are saved as they lie in memory, so they share no base. They have the same
+// methods, and the same names for the devices that they share.
+using AnyRegisters = std::variant<riscv::Registers>;
+
 // Everything about a machine that its guest can observe. This is the working state, not a saved
 // form of it, so a clone is a copy and no field can be forgotten.
 struct MachineState {
   PageTree memory;
   PageTree disk;  // Ends with the kernel and initramfs, past the capacity that the guest is told.
-  Registers registers;
+  AnyRegisters registers;
   MachineVersion version = kNewestMachineVersion;  // It never changes.
 
   // Rounded down, if a run was broken off between two cycles of one nanosecond.
@@ -23,6 +31,16 @@ struct MachineState {
   GuestTime end_of_time() const;
   // The part of `registers` that this version has, as it is saved and hashed.
   std::string_view register_bytes() const;
+
+  uint64_t cycles_per_ns() const;
+  Power power() const;
+  uint64_t random_seed() const;
+  // As AgentPort::StalledAt.
+  std::optional<uint16_t> AgentStalledAt() const;
+
+  // For code that knows the machine's architecture.
+  riscv::Registers& riscv() { return std::get<riscv::Registers>(registers); }
+  const riscv::Registers& riscv() const { return std::get<riscv::Registers>(registers); }
 };
 
 // The files "memory", "disk", "clock" and "registers", each with `prefix` before its name.

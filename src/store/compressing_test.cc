@@ -3,7 +3,7 @@
 #include <thread>
 
 #include "base/fault_point.h"
-#include "machine/memory/mmu.h"
+#include "machine/riscv/cpu/sv39.h"
 #include "pages/footprint.h"
 #include "pages/recount.h"
 #include "pages/testing/model.h"
@@ -212,17 +212,17 @@ TEST_F(CompressingTest, ACopyIsEvictedOnlyOnceItIsSavedAndIsChargedUntilThen) {
 
 // Whether a TLB that was filled before a compression points into freed frames after it.
 bool LeavesStaleEntries(Pager& pager, PageTree ram) {
-  const HartState hart;
-  const auto mmu = std::make_unique<Mmu>(hart, ram);
+  const riscv::HartState hart;
+  const auto mmu = std::make_unique<riscv::Mmu>(riscv::Sv39(hart), ram);
   const uint64_t then = Pool::Access(ram.pool()).epoch();
   {
     const Pool::Access access(ram.pool());
-    mmu->Refill(kRamBase, Access::kRead);
+    mmu->Refill(riscv::kRamBase, Access::kRead);
   }
   EXPECT_EQ(pager.Compress(ram, {}), OkStatus());
   const Pool::Access access(ram.pool());
   mmu->ForgetRetired(then, access.epoch());
-  return mmu->tlb().Find(hart.privilege, Access::kRead, kRamBase, 1) != nullptr;
+  return mmu->tlb().Find(hart.privilege, Access::kRead, riscv::kRamBase, 1) != nullptr;
 }
 
 TEST_F(CompressingTest, ATlbLosesTheFramesThatWent) {

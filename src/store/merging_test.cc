@@ -1,6 +1,6 @@
 // Pages that are merged while a machine has them in its TLB.
 
-#include "machine/memory/mmu.h"
+#include "machine/riscv/cpu/sv39.h"
 #include "store/store_fixture.h"
 
 namespace coppice {
@@ -16,9 +16,9 @@ TEST_F(Merging, ATlbLosesTheFramesThatWentAndKeepsOthers) {
 
   StateFiles files = FilesOf(alike + Noise(kPages * kPageBytes));
   PageTree ram = MemoryOf(files);
-  const HartState hart;
-  const auto mmu = std::make_unique<Mmu>(hart, ram);
-  const auto address_of = [](uint64_t page) { return kRamBase + page * kPageBytes; };
+  const riscv::HartState hart;
+  const auto mmu = std::make_unique<riscv::Mmu>(riscv::Sv39(hart), ram);
+  const auto address_of = [](uint64_t page) { return riscv::kRamBase + page * kPageBytes; };
   uint64_t then;
   {
     const Pool::Access access(pool_);

@@ -8,6 +8,8 @@
 namespace coppice::pins {
 namespace {
 
+using namespace riscv;
+
 using P = Program;
 using Statements = std::vector<Program::Statement>;
 

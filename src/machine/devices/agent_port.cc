@@ -1,6 +1,6 @@
 #include "machine/devices/agent_port.h"
 
-#include "machine/layout.h"
+#include "base/units.h"
 
 namespace coppice {
 namespace {
@@ -33,8 +33,8 @@ constexpr uint32_t kOpenInGuest = 1 << 16;
 
 }  // namespace
 
-AgentPort::AgentPort(VirtioState& state, Mmu& mmu, Outbox& outbox)
-    : VirtioDevice(kIdentity, state, mmu), outbox_(outbox) {}
+AgentPort::AgentPort(VirtioState& state, GuestRam& ram, Outbox& outbox)
+    : VirtioDevice(kIdentity, state, ram), outbox_(outbox) {}
 
 size_t AgentPort::Deliver(std::string_view bytes) {
   if (!(state_.device_flags & kOpenInGuest)) return 0;
@@ -49,13 +49,13 @@ size_t AgentPort::Deliver(std::string_view bytes) {
   return taken;
 }
 
-std::optional<uint16_t> AgentPort::StalledAt(const MachineState& machine) {
-  const VirtioState& device = machine.registers.virtio[kAgentSlot];
+std::optional<uint16_t> AgentPort::StalledAt(const VirtioState& device, const PageTree& memory,
+                                             uint64_t ram_base) {
   const QueueState& queue = device.queues[kToGuest];
   uint16_t offered = 0;
-  const uint64_t offset = queue.available + sizeof(uint16_t) - kRamBase;  // After the ring's flags.
-  if (offset > machine.memory.size_bytes() - sizeof(offered)) return offered;
-  machine.memory.Read(offset, std::as_writable_bytes(std::span(&offered, 1)));
+  const uint64_t offset = queue.available + sizeof(uint16_t) - ram_base;  // After the ring's flags.
+  if (offset > memory.size_bytes() - sizeof(offered)) return offered;
+  memory.Read(offset, std::as_writable_bytes(std::span(&offered, 1)));
   // Linux keeps the ring full, and offers each buffer again once it has been read.
   const bool all_read = static_cast<uint16_t>(offered - queue.next) == queue.size;
   if (all_read && (device.device_flags & kOpenInGuest)) return std::nullopt;

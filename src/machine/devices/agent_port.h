@@ -1,8 +1,7 @@
 #pragma once
 
+#include "machine/devices/outbox.h"
 #include "machine/devices/virtio.h"
-#include "machine/outbox.h"
-#include "machine/state.h"
 
 namespace coppice {
 
@@ -10,7 +9,7 @@ namespace coppice {
 // the guest's network, and Linux gives it to the agent without a terminal in between.
 class AgentPort final : public VirtioDevice {
  public:
-  AgentPort(VirtioState& state, Mmu& mmu, Outbox& outbox);
+  AgentPort(VirtioState& state, GuestRam& ram, Outbox& outbox);
 
   // Returns how many bytes the guest took. It takes none while no program has the port open, since
   // Linux would throw them away.
@@ -18,7 +17,8 @@ class AgentPort final : public VirtioDevice {
 
   // If no program has the port open, or Linux holds delivered bytes that none has read: how many
   // buffers the guest has offered, which changes when one is read. The guest cannot tell.
-  static std::optional<uint16_t> StalledAt(const MachineState& machine);
+  static std::optional<uint16_t> StalledAt(const VirtioState& device, const PageTree& memory,
+                                           uint64_t ram_base);
 
  private:
   std::string Configuration() const override;

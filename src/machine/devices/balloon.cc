@@ -16,7 +16,8 @@ constexpr uint64_t kMaxRequestBytes = 128_MiB;
 
 }  // namespace
 
-BalloonDevice::BalloonDevice(VirtioState& state, Mmu& mmu) : VirtioDevice(kIdentity, state, mmu) {}
+BalloonDevice::BalloonDevice(VirtioState& state, GuestRam& ram)
+    : VirtioDevice(kIdentity, state, ram) {}
 
 uint64_t BalloonDevice::Notify(unsigned queue) {
   // No bytes move, so this costs the guest far less than a transfer of that size.
@@ -24,7 +25,7 @@ uint64_t BalloonDevice::Notify(unsigned queue) {
   const uint64_t transfer_cycles = Queue(queue).ServeAll(kMaxRequestBytes, [&](Request& request) {
     if (queue != kReportingQueue) return;
     while (const std::optional<PageIndex> page = request.out.TakeWholePage()) {
-      mmu_.DiscardPage(*page);
+      ram_.DiscardPage(*page);
       ++work_.reported_pages;
     }
   });

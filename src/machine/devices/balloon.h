@@ -8,7 +8,7 @@ namespace coppice {
 // has freed turns back into holes.
 class BalloonDevice final : public VirtioDevice {
  public:
-  BalloonDevice(VirtioState& state, Mmu& mmu);
+  BalloonDevice(VirtioState& state, GuestRam& ram);
 
  private:
   uint64_t Notify(unsigned queue) override;

@@ -55,8 +55,8 @@ uint64_t FirstPiece(uint64_t offset, uint64_t end) {
 
 }  // namespace
 
-BlockDevice::BlockDevice(VirtioState& state, Mmu& mmu, PageTree& disk, uint64_t capacity_bytes)
-    : VirtioDevice(kIdentity, state, mmu), disk_(disk), capacity_bytes_(capacity_bytes) {}
+BlockDevice::BlockDevice(VirtioState& state, GuestRam& ram, PageTree& disk, uint64_t capacity_bytes)
+    : VirtioDevice(kIdentity, state, ram), disk_(disk), capacity_bytes_(capacity_bytes) {}
 
 std::string BlockDevice::Configuration() const {
   return BytesOf(ConfigurationSpace{capacity_bytes_ / kSectorBytes});
@@ -104,7 +104,7 @@ BlockDevice::Result BlockDevice::Read(uint64_t sector, uint64_t bytes, Buffers& 
   for (uint64_t offset = *start, end = offset + bytes, piece; offset < end; offset += piece) {
     piece = FirstPiece(offset, end);
     if (const auto page = piece == kPageBytes ? out.TakeWholePage() : std::nullopt) {
-      mmu_.SharePageFrom(disk_, PageAt(offset), *page);
+      ram_.SharePageFrom(disk_, PageAt(offset), *page);
     } else {
       out.Write({disk_.ReadablePage(PageAt(offset)) + offset % kPageBytes, piece});
     }
@@ -119,7 +119,7 @@ BlockDevice::Result BlockDevice::Write(uint64_t sector, Buffers& in) {
        offset += piece) {
     piece = FirstPiece(offset, end);
     if (const auto page = piece == kPageBytes ? in.TakeWholePage() : std::nullopt) {
-      mmu_.SharePageWith(disk_, PageAt(offset), *page);
+      ram_.SharePageWith(disk_, PageAt(offset), *page);
     } else {
       in.Read({disk_.WritablePage(PageAt(offset)) + offset % kPageBytes, piece});
     }

@@ -9,7 +9,7 @@ namespace coppice {
 class BlockDevice final : public VirtioDevice {
  public:
   // The guest sees the first `capacity_bytes` of `disk`.
-  BlockDevice(VirtioState& state, Mmu& mmu, PageTree& disk, uint64_t capacity_bytes);
+  BlockDevice(VirtioState& state, GuestRam& ram, PageTree& disk, uint64_t capacity_bytes);
 
  private:
   enum class Result : uint8_t { kOk, kError, kUnsupported };

@@ -19,10 +19,10 @@ constexpr uint64_t kMaxRequestBytes = sizeof(Header) + kMaxFrameBytes;
 
 }  // namespace
 
-NetDevice::NetDevice(VirtioState& state, Mmu& mmu, const HartState& hart, uint64_t cycles_per_ns,
-                     const MacAddress& mac, Outbox& outbox)
-    : VirtioDevice(kIdentity, state, mmu),
-      hart_(hart),
+NetDevice::NetDevice(VirtioState& state, GuestRam& ram, const uint64_t& now_cycles,
+                     uint64_t cycles_per_ns, const MacAddress& mac, Outbox& outbox)
+    : VirtioDevice(kIdentity, state, ram),
+      now_cycles_(now_cycles),
       cycles_per_ns_(cycles_per_ns),
       mac_(mac),
       outbox_(outbox) {}
@@ -43,7 +43,7 @@ uint64_t NetDevice::Notify(unsigned queue) {
   if (queue != kTransmitQueue) return 0;
   return Queue(queue).ServeAll(kMaxRequestBytes, [this](Request& request) {
     if (request.in.Skip(sizeof(Header)) != sizeof(Header)) return;
-    outbox_.frames.push_back({.sent = GuestTimeFromNs(hart_.now_cycles / cycles_per_ns_)});
+    outbox_.frames.push_back({.sent = GuestTimeFromNs(now_cycles_ / cycles_per_ns_)});
     request.in.ReadRestInto(outbox_.frames.back().bytes);
   });
 }

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "machine/devices/outbox.h"
 #include "machine/devices/virtio.h"
-#include "machine/outbox.h"
 
 namespace coppice {
 
@@ -10,7 +10,7 @@ using MacAddress = std::array<uint8_t, 6>;
 // The Ethernet card. It holds no frames: one is either in the guest's RAM, or outside the machine.
 class NetDevice final : public VirtioDevice {
  public:
-  NetDevice(VirtioState& state, Mmu& mmu, const HartState& hart, uint64_t cycles_per_ns,
+  NetDevice(VirtioState& state, GuestRam& ram, const uint64_t& now_cycles, uint64_t cycles_per_ns,
             const MacAddress& mac, Outbox& outbox);
 
   // False if the guest has no buffer. A frame that is longer than the buffer is taken and lost.
@@ -20,7 +20,7 @@ class NetDevice final : public VirtioDevice {
   std::string Configuration() const override { return BytesOf(mac_); }
   uint64_t Notify(unsigned queue) override;
 
-  const HartState& hart_;
+  const uint64_t& now_cycles_;
   const uint64_t cycles_per_ns_;
   const MacAddress& mac_;
   Outbox& outbox_;

@@ -17,8 +17,8 @@ uint64_t RandomStream::Next() {
   return XXH3_64bits(this, sizeof *this);
 }
 
-RngDevice::RngDevice(VirtioState& state, Mmu& mmu, RandomStream& random)
-    : VirtioDevice(kIdentity, state, mmu), random_(random) {}
+RngDevice::RngDevice(VirtioState& state, GuestRam& ram, RandomStream& random)
+    : VirtioDevice(kIdentity, state, ram), random_(random) {}
 
 uint64_t RngDevice::Notify(unsigned queue) {
   return Queue(queue).ServeAll(UINT32_MAX, [this](Request& request) {

@@ -19,7 +19,7 @@ struct RandomStream {
 // The guest's source of entropy.
 class RngDevice final : public VirtioDevice {
  public:
-  RngDevice(VirtioState& state, Mmu& mmu, RandomStream& random);
+  RngDevice(VirtioState& state, GuestRam& ram, RandomStream& random);
 
  private:
   uint64_t Notify(unsigned queue) override;

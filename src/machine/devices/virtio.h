@@ -3,8 +3,8 @@
 #include <optional>
 #include <string>
 
+#include "machine/devices/stalls.h"
 #include "machine/devices/virtqueue.h"
-#include "machine/stalls.h"
 
 namespace coppice {
 
@@ -23,22 +23,22 @@ class VirtioDevice {
   virtual ~VirtioDevice() = default;
 
   std::optional<uint64_t> Load(uint64_t offset, unsigned bytes) const;
-  // Returns the hart's cycles of work that the store caused.
+  // Returns the CPU's cycles of work that the store caused.
   std::optional<uint64_t> Store(uint64_t offset, unsigned bytes, uint32_t value,
                                 const Stalls& stalls);
 
   bool interrupting() const { return state_.interrupts != 0; }
 
  protected:
-  VirtioDevice(const Identity& identity, VirtioState& state, Mmu& mmu)
-      : state_(state), mmu_(mmu), identity_(identity) {}
+  VirtioDevice(const Identity& identity, VirtioState& state, GuestRam& ram)
+      : state_(state), ram_(ram), identity_(identity) {}
 
   // The device's configuration space. It reads as zero past this, and ignores writes.
   virtual std::string Configuration() const { return {}; }
-  // Serves a queue, and returns the hart's cycles that it took.
+  // Serves a queue, and returns the CPU's cycles that it took.
   virtual uint64_t Notify(unsigned queue) = 0;
 
-  Virtqueue Queue(unsigned index) { return {state_, index, mmu_, work_.descriptors}; }
+  Virtqueue Queue(unsigned index) { return {state_, index, ram_, work_.descriptors}; }
 
   template <typename T>
   static std::string BytesOf(const T& value) {
@@ -47,7 +47,7 @@ class VirtioDevice {
   }
 
   VirtioState& state_;
-  Mmu& mmu_;
+  GuestRam& ram_;
   // What the notification that is being served has caused so far, as Stalls counts it.
   struct Work {
     uint64_t descriptors = 0;

@@ -5,6 +5,12 @@
 
 namespace coppice {
 
+enum VirtioSlot : unsigned { kBlockSlot, kNetSlot, kRngSlot, kBalloonSlot, kAgentSlot, kSlotCount };
+
+// How many addresses the registers of one slot take, and of all.
+inline constexpr uint64_t kVirtioSlotBytes = 4096;
+inline constexpr uint64_t kVirtioBytes = kVirtioSlotBytes * kSlotCount;
+
 struct QueueState {
   // The guest's physical addresses of the ring's three parts.
   uint64_t descriptors = 0;

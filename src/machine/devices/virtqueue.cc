@@ -44,13 +44,13 @@ uint64_t Buffers::Consume(uint64_t bytes, Visit visit) {
 
 uint64_t Buffers::Read(std::span<std::byte> out) {
   return Consume(out.size(), [&](uint64_t address, uint64_t done, uint64_t bytes) {
-    mmu_->Read(address, out.subspan(done, bytes));
+    ram_->Read(address, out.subspan(done, bytes));
   });
 }
 
 uint64_t Buffers::Write(std::span<const std::byte> in) {
   return Consume(in.size(), [&](uint64_t address, uint64_t done, uint64_t bytes) {
-    mmu_->Write(address, in.subspan(done, bytes));
+    ram_->Write(address, in.subspan(done, bytes));
   });
 }
 
@@ -69,19 +69,19 @@ std::optional<PageIndex> Buffers::TakeWholePage() {
   const Range range = ranges_[front_];
   if (range.address % kPageBytes != 0 || range.bytes < kPageBytes) return {};
   Skip(kPageBytes);
-  return Mmu::PageOf(range.address);
+  return ram_->PageOf(range.address);
 }
 
 template <typename T>
 T Virtqueue::Load(uint64_t address) const {
   T value;
-  mmu_.Read(address, std::as_writable_bytes(std::span(&value, 1)));
+  ram_.Read(address, std::as_writable_bytes(std::span(&value, 1)));
   return value;
 }
 
 template <typename T>
 void Virtqueue::Store(uint64_t address, T value) {
-  mmu_.Write(address, std::as_bytes(std::span(&value, 1)));
+  ram_.Write(address, std::as_bytes(std::span(&value, 1)));
 }
 
 std::optional<Request> Virtqueue::Front(uint64_t max_bytes) {
@@ -109,13 +109,13 @@ void Virtqueue::Complete(const Request& request) {
 bool Virtqueue::RingIsSound() const {
   const uint64_t size = queue_.size;
   return std::has_single_bit(size) && size <= kMaxSize &&
-         mmu_.IsRam(queue_.descriptors, sizeof(Descriptor) * size) &&
-         mmu_.IsRam(queue_.available, kRingOffset + 2 * size) &&
-         mmu_.IsRam(queue_.used, kRingOffset + sizeof(UsedElement) * size);
+         ram_.IsRam(queue_.descriptors, sizeof(Descriptor) * size) &&
+         ram_.IsRam(queue_.available, kRingOffset + 2 * size) &&
+         ram_.IsRam(queue_.used, kRingOffset + sizeof(UsedElement) * size);
 }
 
 std::optional<Request> Virtqueue::FollowChain(uint16_t head, uint64_t max_bytes) {
-  Request request{head, Buffers(mmu_), Buffers(mmu_)};
+  Request request{head, Buffers(ram_), Buffers(ram_)};
   uint16_t index = head;
   // A chain longer than the table has a loop in it.
   for (uint32_t length = 0; length < queue_.size && index < queue_.size; ++length) {
@@ -123,7 +123,7 @@ std::optional<Request> Virtqueue::FollowChain(uint16_t head, uint64_t max_bytes)
     ++descriptors_read_;
     const bool writes = descriptor.flags & Descriptor::kDeviceWrites;
     if ((descriptor.flags & Descriptor::kIndirect) || descriptor.bytes > max_bytes ||
-        !mmu_.IsRam(descriptor.address, descriptor.bytes) ||
+        !ram_.IsRam(descriptor.address, descriptor.bytes) ||
         (!writes && request.out.remaining() > 0)) {
       break;
     }

@@ -5,14 +5,14 @@
 #include <optional>
 
 #include "machine/devices/virtio_state.h"
-#include "machine/memory/mmu.h"
+#include "machine/memory/guest_ram.h"
 
 namespace coppice {
 
 // A list of ranges of guest RAM, consumed from the front as one run of bytes.
 class Buffers {
  public:
-  explicit Buffers(Mmu& mmu) : mmu_(&mmu) {}
+  explicit Buffers(GuestRam& ram) : ram_(&ram) {}
 
   uint64_t remaining() const { return remaining_; }
   uint64_t consumed() const { return consumed_; }
@@ -48,7 +48,7 @@ class Buffers {
   template <typename Visit>
   uint64_t Consume(uint64_t bytes, Visit visit);
 
-  Mmu* mmu_;
+  GuestRam* ram_;
   absl::InlinedVector<Range, 4> ranges_;  // None is empty, and all are RAM.
   size_t front_ = 0;
   uint64_t remaining_ = 0;
@@ -69,17 +69,17 @@ class Virtqueue {
   static constexpr uint32_t kMaxSize = 256;
 
   // It adds to `descriptors_read`.
-  Virtqueue(VirtioState& device, unsigned index, Mmu& mmu, uint64_t& descriptors_read)
+  Virtqueue(VirtioState& device, unsigned index, GuestRam& ram, uint64_t& descriptors_read)
       : device_(device),
         queue_(device.queues[index]),
-        mmu_(mmu),
+        ram_(ram),
         descriptors_read_(descriptors_read) {}
 
   // The oldest request that is not complete. One of over `max_bytes` breaks the rules.
   std::optional<Request> Front(uint64_t max_bytes);
   void Complete(const Request& request);
 
-  // Completes each request that is waiting after passing it to `serve`, and returns the hart's
+  // Completes each request that is waiting after passing it to `serve`, and returns the CPU's
   // cycles that this costs. Charging for the work keeps a guest's hold on a host thread in
   // proportion to its own clock.
   template <typename Serve>
@@ -117,7 +117,7 @@ class Virtqueue {
 
   VirtioState& device_;
   QueueState& queue_;
-  Mmu& mmu_;
+  GuestRam& ram_;
   uint64_t& descriptors_read_;
 };
 

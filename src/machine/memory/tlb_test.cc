@@ -13,20 +13,21 @@ namespace coppice {
 namespace {
 
 constexpr uint64_t kAddress = 0x1234'5000;
-constexpr PageIndex kPage{7}, kRoot{1}, kOtherRoot{2};
+constexpr PageIndex kPage{7};
+constexpr SpaceId kSpace{1}, kOtherSpace{2};
 
 class SleepingEntryTest : public testing::Test {
  protected:
   SleepingEntryTest() {
-    tlb_->Insert({Privilege::kUser, Access::kRead, kAddress, kRoot}, kPage, &frame_, false);
-    tlb_->SwitchSpace(kRoot, kOtherRoot);
+    tlb_->Insert({Privilege::kUser, Access::kRead, kAddress, kSpace}, kPage, &frame_, false);
+    tlb_->SwitchSpace(kSpace, kOtherSpace);
   }
 
   bool Found(uint64_t address) const {
     return tlb_->Find(Privilege::kUser, Access::kRead, address, 1) != nullptr;
   }
-  bool Wake(uint64_t address, PageIndex root) {
-    return tlb_->Wake({Privilege::kUser, Access::kRead, address, root}, false);
+  bool Wake(uint64_t address, SpaceId space) {
+    return tlb_->Wake({Privilege::kUser, Access::kRead, address, space}, false);
   }
 
   const std::byte frame_{};
@@ -35,12 +36,12 @@ class SleepingEntryTest : public testing::Test {
 
 TEST_F(SleepingEntryTest, WakesOnlyInItsOwnSpaceEveryTime) {
   for (int i = 0; i < 3; ++i) {
-    EXPECT_FALSE(Wake(kAddress, kOtherRoot));
+    EXPECT_FALSE(Wake(kAddress, kOtherSpace));
     EXPECT_FALSE(Found(kAddress));
-    tlb_->SwitchSpace(kOtherRoot, kRoot);
-    EXPECT_TRUE(Wake(kAddress, kRoot));
+    tlb_->SwitchSpace(kOtherSpace, kSpace);
+    EXPECT_TRUE(Wake(kAddress, kSpace));
     EXPECT_TRUE(Found(kAddress));
-    tlb_->SwitchSpace(kRoot, kOtherRoot);
+    tlb_->SwitchSpace(kSpace, kOtherSpace);
   }
 }
 
@@ -48,29 +49,29 @@ TEST_F(SleepingEntryTest, NoOtherAddressReachesIt) {
   for (int bit = kPageShift; bit < 64; ++bit) {
     const uint64_t address = kAddress ^ uint64_t { 1 } << bit;
     EXPECT_FALSE(Found(address)) << bit;
-    for (const PageIndex root : {PageIndex{0}, kRoot}) EXPECT_FALSE(Wake(address, root)) << bit;
+    for (const SpaceId space : {SpaceId{0}, kSpace}) EXPECT_FALSE(Wake(address, space)) << bit;
   }
 }
 
 TEST_F(SleepingEntryTest, ComesBackWithItsOwnSpaceUnlessItWasForgotten) {
   // Only a Tlb that has grown has fronts to spare.
   for (uint64_t page = 0; page < 10'000; ++page) {
-    tlb_->Insert({Privilege::kUser, Access::kFetch, page * kPageBytes, kOtherRoot}, kPage, &frame_,
+    tlb_->Insert({Privilege::kUser, Access::kFetch, page * kPageBytes, kOtherSpace}, kPage, &frame_,
                  false);
     tlb_->NoteElapsed(1);
   }
-  tlb_->SwitchSpace(kOtherRoot, kRoot);
-  tlb_->Insert({Privilege::kUser, Access::kRead, kAddress, kRoot}, kPage, &frame_, false);
+  tlb_->SwitchSpace(kOtherSpace, kSpace);
+  tlb_->Insert({Privilege::kUser, Access::kRead, kAddress, kSpace}, kPage, &frame_, false);
   for (int i = 0; i < 4; ++i) {
-    tlb_->SwitchSpace(kRoot, kOtherRoot);
+    tlb_->SwitchSpace(kSpace, kOtherSpace);
     EXPECT_FALSE(Found(kAddress));
-    tlb_->SwitchSpace(kOtherRoot, kRoot);
+    tlb_->SwitchSpace(kOtherSpace, kSpace);
     EXPECT_TRUE(Found(kAddress));
   }
 
-  tlb_->SwitchSpace(kRoot, kOtherRoot);
-  tlb_->ForgetRange(kAddress, kPageBytes, kRoot);
-  tlb_->SwitchSpace(kOtherRoot, kRoot);
+  tlb_->SwitchSpace(kSpace, kOtherSpace);
+  tlb_->ForgetRange(kAddress, kPageBytes, kSpace);
+  tlb_->SwitchSpace(kOtherSpace, kSpace);
   EXPECT_FALSE(Found(kAddress));
 }
 
@@ -83,7 +84,7 @@ TEST(TlbTest, GrowsUntilItHoldsWhatIsUsed) {
   for (int pass = 0; pass < 3; ++pass) {
     misses = 0;
     for (uint64_t i = 0; i < kPages; ++i) {
-      const Tlb::Key key = {Privilege::kUser, Access::kRead, i * kPageBytes, kRoot};
+      const Tlb::Key key = {Privilege::kUser, Access::kRead, i * kPageBytes, kSpace};
       if (tlb->Wake(key, false)) continue;
       ++misses;
       tlb->Insert(key, PageIndex{i}, &frame, false);
@@ -99,7 +100,7 @@ TEST(TlbTest, SearchesAreBoundedByGuestTimeAndStillFindWhatIsStale) {
   const auto tlb = std::make_unique<Tlb>();
   const std::byte frame{};
   for (uint64_t i = 0; i < kAliases; ++i) {
-    tlb->Insert({Privilege::kUser, Access::kRead, i * kPageBytes, kRoot}, kPage, &frame, false);
+    tlb->Insert({Privilege::kUser, Access::kRead, i * kPageBytes, kSpace}, kPage, &frame, false);
   }
   uint64_t looked_at = 0;
   for (uint64_t i = 0; i < kSearches; ++i) {
@@ -140,7 +141,7 @@ class TlbModel {
   int hits() const { return hits_; }
 
  private:
-  using Name = std::tuple<Privilege, Access, uint64_t, PageIndex>;
+  using Name = std::tuple<Privilege, Access, uint64_t, SpaceId>;
   struct Held {
     PageIndex page;
     const std::byte* host;
@@ -149,13 +150,15 @@ class TlbModel {
 
   static bool IsUpper(uint64_t address) { return address >> 63; }
   static Name NameOf(const Tlb::Key& key) {
-    return {key.privilege, key.access, key.address, IsUpper(key.address) ? PageIndex{} : key.root};
+    return {key.privilege, key.access, key.address, IsUpper(key.address) ? SpaceId{} : key.space};
   }
   PageIndex AnyPage() { return PageIndex{random_() % 100 + random_() % 4 * 65536}; }
+  SpaceId AnySpace() { return static_cast<SpaceId>(random_() % 5 + random_() % 2 * 0x8000); }
   Tlb::Key AnyKey() {
-    const uint64_t address = (random_() % 256 + random_() % 2 * 8192) * kPageBytes;
+    const uint64_t address =
+        (random_() % 256 + random_() % 2 * 8192) * kPageBytes + (random_() % 2 << 46);
     return {Privilege{random_() % 2}, static_cast<Access>(random_() % kAccessKinds),
-            random_() % 4 == 0 ? address - (uint64_t{1} << 38) : address, root_};
+            random_() % 4 == 0 ? address - (uint64_t{1} << 47) : address, space_};
   }
 
   void Insert(const Tlb::Key& key) {
@@ -179,8 +182,8 @@ class TlbModel {
   }
 
   void Switch() {
-    const PageIndex left = std::exchange(root_, PageIndex{random_() % 10});
-    if (left != root_) tlb_->SwitchSpace(left, root_);
+    const SpaceId left = std::exchange(space_, AnySpace());
+    if (left != space_) tlb_->SwitchSpace(left, space_);
   }
 
   void ForgetPage(PageIndex page) {
@@ -190,12 +193,12 @@ class TlbModel {
 
   void ForgetRange(const Tlb::Key& key, uint64_t bytes) {
     const uint64_t start = key.address & -bytes;
-    std::optional<PageIndex> only;
-    if (random_() % 4 != 0) only = PageIndex{random_() % 10};
+    std::optional<SpaceId> only;
+    if (random_() % 4 != 0) only = AnySpace();
     tlb_->ForgetRange(start, bytes, only);
     std::erase_if(held_, [&](auto& each) {
-      const auto& [privilege, access, address, root] = each.first;
-      return address - start < bytes && (IsUpper(address) || only.value_or(root) == root);
+      const auto& [privilege, access, address, space] = each.first;
+      return address - start < bytes && (IsUpper(address) || only.value_or(space) == space);
     });
   }
 
@@ -204,7 +207,7 @@ class TlbModel {
   const std::unique_ptr<Tlb> tlb_ = std::make_unique<Tlb>();
   std::map<Name, Held> held_;
   std::array<std::byte, 1000> frames_ = {};
-  PageIndex root_{};
+  SpaceId space_{};
   bool may_borrow_ = false;
   int hits_ = 0;
 };

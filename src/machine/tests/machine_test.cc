@@ -135,7 +135,7 @@ TEST_F(MachineTest, DamagedRegistersAreRefusedOrHarmless) {
 // Translated code takes the pc to be even, and indexes its tables by it.
 TEST_F(MachineTest, ABootPlanThatIsNotAlignedIsRefused) {
   MachineState state = Case("Echo");
-  state.registers.boot.kernel.address += 1;
+  state.riscv().boot.kernel.address += 1;
   StateFiles files;
   AddStateFiles(state, "", files);
   EXPECT_FALSE(MachineFromStateFiles(files, "").ok());

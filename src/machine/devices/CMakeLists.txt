@@ -1,0 +1,11 @@
+coppice_library(machine/devices
+  SOURCES
+    agent_port.cc
+    balloon.cc
+    block.cc
+    net.cc
+    rng.cc
+    uart.cc
+    virtio.cc
+    virtqueue.cc
+  DEPS machine_memory absl::inlined_vector PkgConfig::xxhash)

@@ -1,0 +1,6 @@
+coppice_library(machine/jit
+  SOURCES
+    code_store.cc
+  DEPS machine_memory absl::flat_hash_set)
+
+coppice_test(code_store_test SOURCES code_store_test.cc DEPS machine_jit SANITIZED)

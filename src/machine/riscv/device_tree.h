@@ -1,0 +1,18 @@
+#pragma once
+
+#include <string>
+
+#include "machine/riscv/registers.h"
+
+namespace coppice::riscv {
+
+struct DeviceTree {
+  std::string bytes;     // At most a page.
+  uint64_t seed_offset;  // Where kBootSeedBytes of zeros wait to be replaced at each boot.
+};
+
+// Describes the board of layout.h to the kernel.
+DeviceTree MakeDeviceTree(uint64_t memory_bytes, uint64_t cpu_gigahertz, const BootFile& initramfs,
+                          const std::string& kernel_arguments);
+
+}  // namespace coppice::riscv

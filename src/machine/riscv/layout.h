@@ -1,0 +1,22 @@
+#pragma once
+
+// Where the board's parts are. It is the map of QEMU's `virt` board, less what we don't have.
+
+#include <cstdint>
+
+#include "base/units.h"
+#include "machine/devices/virtio_state.h"
+#include "machine/memory/region.h"
+
+namespace coppice::riscv {
+
+inline constexpr uint64_t kRamBase = 0x8000'0000;
+inline constexpr Region kPlicRegion = {0x0c00'0000, 4_MiB};
+inline constexpr Region kUartRegion = {0x1000'0000, 256};
+inline constexpr Region kVirtioRegion = {0x1000'1000, kVirtioBytes};
+inline constexpr uint64_t kKernelAddress = kRamBase + 2_MiB;
+
+inline constexpr unsigned kFirstVirtioInterrupt = 1;
+inline constexpr unsigned kUartInterrupt = 10;
+
+}  // namespace coppice::riscv

@@ -1,0 +1,88 @@
+#include "machine/riscv/platform.h"
+
+#include "machine/riscv/cpu/interpreter.h"
+#include "machine/riscv/sbi.h"
+
+namespace coppice::riscv {
+
+Platform::Platform(Registers& registers, PageTree& memory, PageTree& disk, Outbox& outbox,
+                   const Stalls& stalls, translator::CodeStore* store)
+    : registers_(registers),
+      outbox_(outbox),
+      stalls_(stalls),
+      store_(store),
+      hart_(registers.hart, memory, *this, stalls),
+      virtio_(registers, registers.hart.now_cycles, hart_.mmu(), disk, outbox) {
+  if (store != nullptr) runner_.emplace(hart_, *store);
+}
+
+Platform::Run::Run(Platform& platform, uint64_t page_limit) : hart_(platform.hart_) {
+  hart_.set_page_limit(page_limit);
+  if (!platform.runner_ || !visit_.emplace(*platform.store_).admitted()) return;
+  runner_ = &*platform.runner_;
+  runner_->Synchronize();
+}
+
+void Platform::Run::Execute(uint64_t count) {
+  runner_ != nullptr ? runner_->Run(count) : void(Interpret(hart_, count));
+  hart_.BeginStall();
+}
+
+std::optional<uint64_t> Platform::Load(uint64_t physical, unsigned bytes) {
+  const std::optional<uint64_t> value = LoadFromDevice(physical, bytes);
+  RouteInterrupts();
+  return value;
+}
+
+bool Platform::Store(uint64_t physical, unsigned bytes, uint64_t value) {
+  const bool answered = StoreToDevice(physical, bytes, value);
+  RouteInterrupts();
+  return answered;
+}
+
+void Platform::CallFirmware() {
+  power_request_ = AnswerSbiCall(registers_.hart, hart_.mmu(), outbox_.console);
+}
+
+std::optional<uint64_t> Platform::LoadFromDevice(uint64_t physical, unsigned bytes) {
+  if (kVirtioRegion.Contains(physical)) {
+    return virtio_.Load(physical - kVirtioRegion.base, bytes);
+  }
+  if (kPlicRegion.Contains(physical) && bytes == 4 && physical % 4 == 0) {
+    return registers_.plic.Load(physical - kPlicRegion.base, InterruptLines());
+  }
+  if (kUartRegion.Contains(physical)) return registers_.uart.Load(physical - kUartRegion.base);
+  return {};
+}
+
+bool Platform::StoreToDevice(uint64_t physical, unsigned bytes, uint64_t value) {
+  if (kVirtioRegion.Contains(physical)) {
+    const std::optional<uint64_t> cost_cycles =
+        virtio_.Store(physical - kVirtioRegion.base, bytes, value, stalls_);
+    if (cost_cycles)
+      registers_.hart.stalled_until_cycles = registers_.hart.now_cycles + *cost_cycles;
+    return cost_cycles.has_value();
+  }
+  if (kPlicRegion.Contains(physical) && bytes == 4 && physical % 4 == 0) {
+    registers_.plic.Store(physical - kPlicRegion.base, value);
+    return true;
+  }
+  if (kUartRegion.Contains(physical)) {
+    registers_.uart.Store(physical - kUartRegion.base, value, outbox_.console);
+    return true;
+  }
+  return false;
+}
+
+uint32_t Platform::InterruptLines() const {
+  return registers_.uart.interrupting() << kUartInterrupt | virtio_.InterruptLines()
+                                                                << kFirstVirtioInterrupt;
+}
+
+void Platform::RouteInterrupts() {
+  uint64_t& sip = registers_.hart.sip;
+  sip = (sip & ~kExternalInterrupt) |
+        (registers_.plic.Interrupting(InterruptLines()) ? kExternalInterrupt : 0);
+}
+
+}  // namespace coppice::riscv
