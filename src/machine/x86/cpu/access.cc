@@ -1,0 +1,53 @@
+// The Cpu's accesses that miss the TLB or cross a page, and operands of any size and kind.
+
+#include <algorithm>
+
+#include "machine/x86/cpu/operands.h"
+
+namespace coppice::x86 {
+
+bool Cpu::Read(uint64_t address, std::span<std::byte> data, Segment segment) {
+  ForgetCodePage();
+  const size_t first = std::min(data.size(), BytesLeftInPage(address));
+  return CheckCanonical(address, data.size(), segment) && bus_.Read(address, data.first(first)) &&
+         (first == data.size() || bus_.Read(address + first, data.subspan(first)));
+}
+
+bool Cpu::ProbeWrite(uint64_t address, size_t bytes, Segment segment) {
+  ForgetCodePage();
+  const size_t first = BytesLeftInPage(address);
+  return CheckCanonical(address, bytes, segment) && bus_.ProbeWrite(address) &&
+         (bytes <= first || bus_.ProbeWrite(address + first));
+}
+
+bool Cpu::Write(uint64_t address, std::span<const std::byte> data, Segment segment) {
+  ForgetCodePage();
+  const size_t first = BytesLeftInPage(address);
+  if (data.size() <= first) {
+    return CheckCanonical(address, data.size(), segment) && bus_.Write(address, data);
+  }
+  return ProbeWrite(address, data.size(), segment) && bus_.Write(address, data.first(first)) &&
+         bus_.Write(address + first, data.subspan(first));
+}
+
+bool Cpu::ReadOperand(const Instruction& in, unsigned index, uint64_t& value) {
+  const Operand operand = in.operands[index];
+  if (operand.kind == Operand::Kind::kImmediate) {
+    value = in.immediate;
+    return true;
+  }
+  return BySizeAndForm(operand, [&]<typename T, Form kForm>() {
+    T narrow;
+    if (!Get<kForm>(*this, in, index, narrow)) return false;
+    value = narrow;
+    return true;
+  });
+}
+
+bool Cpu::WriteOperand(const Instruction& in, unsigned index, uint64_t value) {
+  return BySizeAndForm(in.operands[index], [&]<typename T, Form kForm>() {
+    return Set<kForm>(*this, in, index, T(value));
+  });
+}
+
+}  // namespace coppice::x86

@@ -1,0 +1,47 @@
+#include "machine/x86/cpu/block_cache.h"
+
+#include <algorithm>
+
+#include "machine/x86/cpu/decode.h"
+
+namespace coppice::x86 {
+namespace {
+
+bool FallsThrough(const Instruction& in) {
+  switch (in.mnemonic) {
+    case ZYDIS_MNEMONIC_CALL:
+    case ZYDIS_MNEMONIC_INT3:
+    case ZYDIS_MNEMONIC_INVALID:
+    case ZYDIS_MNEMONIC_JMP:
+    case ZYDIS_MNEMONIC_RET:
+    case ZYDIS_MNEMONIC_UD2: return false;
+    default: return true;
+  }
+}
+
+}  // namespace
+
+BlockCache& BlockCache::ForThisThread() {
+  thread_local BlockCache cache;
+  return cache;
+}
+
+void BlockCache::Fill(Block& block, std::span<const std::byte> code) {
+  if (instructions_.size() + kMaxBlockInstructions > kMaxInstructions) {
+    instructions_.clear();
+    std::ranges::fill(blocks_, Block{});
+  }
+  code = code.first(std::min(code.size(), kMaxBlockBytes));
+  block = {.first = instructions_.data() + instructions_.size()};
+  std::ranges::copy(code, block.code);
+  while (block.count < kMaxBlockInstructions) {
+    const std::optional<Instruction> in = Decode(code.subspan(block.bytes));
+    if (!in) break;
+    instructions_.push_back(*in);
+    ++block.count;
+    block.bytes += in->length;
+    if (!FallsThrough(*in)) break;
+  }
+}
+
+}  // namespace coppice::x86

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <cstddef>
+#include <optional>
+#include <span>
+
+#include "machine/x86/cpu/instruction.h"
+
+namespace coppice::x86 {
+
+// The instruction that `code` begins with, or nothing if it needs more bytes. Bytes that are not an
+// instruction of this machine decode to one that raises #UD, or #GP if they run past 15. They
+// always need all 15, so that no fault depends on which extensions Zydis knows.
+std::optional<Instruction> Decode(std::span<const std::byte> code);
+
+}  // namespace coppice::x86
