@@ -6,6 +6,7 @@ set(parts memory devices jit riscv)
 foreach(part ${parts})
   add_subdirectory(${part})
 endforeach()
+add_subdirectory(x86/cpu)
 
 coppice_library(machine
   SOURCES
