@@ -10,13 +10,17 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
+import grpc
 from outages import etcdctl, free_address, running, stopped
 from waiting import eventually
 
+from coppice.fleet_folder import CHANNEL_OPTIONS
 from coppice.local import PROGRAM
 
-# No bug: members resume as they do when the longest log's member runs an earlier build.
+# No bug: members resume as they do when they cannot copy the longest log.
 TOO_FAR_BEHIND = "etcd.no_catching_up"
+# For `coppice up` to make and keep a fleet as earlier releases did.
+ONE_MEMBER = {"COPPICE_PLANT": "etcd.one_member,etcd.hosts_join_one_member"}
 
 
 def replace_folder(folder: Path, copy: Path | None) -> None:
@@ -48,6 +52,19 @@ def path_with_slow_etcd(folder: Path, delay: str) -> str:
     slow.write_text(f'#!/bin/sh\n{delay}\nexec {shutil.which("etcd")} "$@"\n')
     slow.chmod(0o755)
     return f"{folder}:{os.defpath}"
+
+
+def put_many(folder: Path, address: str, count: int, large: bool = False) -> None:
+    """Lengthens etcd's log by so many entries, of a few bytes or of 8 KiB."""
+    tls = [(folder / f"tls/etcd/{name}.pem").read_bytes() for name in ("ca", "key", "cert")]
+    request = b"\x0a\x06filler" + (b"\x12\x80\x40" + bytes(8192) if large else b"")
+    with grpc.secure_channel(
+        address, grpc.ssl_channel_credentials(*tls), CHANNEL_OPTIONS[:1]
+    ) as etcd:
+        put = etcd.unary_unary("/etcdserverpb.KV/Put")
+        while count > 0:
+            replies = [put.future(request, timeout=30) for _ in range(100)]
+            count -= sum(not each.exception() for each in replies)
 
 
 class Members:
@@ -115,6 +132,13 @@ class Members:
     def answer(self, i: int, *arguments: str):
         """Its first. etcd drops a request while the lead changes hands, as a slow disk makes it."""
         return eventually(lambda: self.ask(i, *arguments), f"member {i} answers {arguments}")
+
+    def leader(self) -> int:
+        def find() -> list[int]:
+            states = {i: self.answer(i, "endpoint", "status")[0]["Status"] for i in self.processes}
+            return [i for i, it in states.items() if it.get("leader") == it["header"]["member_id"]]
+
+        return eventually(find, "one leads")[0]
 
     def serves(self, i: int) -> bool:
         return self.ask(i, "get", "key") is not None

@@ -20,6 +20,8 @@ from coppice.local import BUILD, PROGRAM, LocalFleet
 
 PROTOCOL = 2  # As in src/tree/protocol.h.
 
+ETCD = "etcd0", "etcd1", "etcd2"  # The members of a local fleet.
+
 LOSSES_OF_AGENT = {
     "masked": "systemctl mask coppice-agent; systemctl kill -s KILL coppice-agent",
     "frozen": "systemctl freeze coppice-agent",

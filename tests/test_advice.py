@@ -17,7 +17,7 @@ def run(folder: Path, *arguments: str) -> subprocess.CompletedProcess[str]:
 
 
 def init_fleet(folder: Path) -> subprocess.CompletedProcess[str]:
-    return run(folder, "init-fleet", f"--etcd={free_address()}", f"--hosts={free_address()}")
+    return run(folder, "init-fleet", f"--hosts={free_address()}")
 
 
 @pytest.fixture(params=["whole", "a client's", "no endpoints", "no credentials"])

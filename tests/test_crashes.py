@@ -79,7 +79,8 @@ class Trial:
         if fault == "unsaved":
             # All that the daemon sends to etcd meanwhile is lost, as in a power loss.
             doomed = self.pids("daemon", "etcd")
-            os.kill(doomed[-1], signal.SIGSTOP)
+            for member in self.pids("etcd"):
+                os.kill(member, signal.SIGSTOP)
             time.sleep(rng.uniform(0, 0.3))
             self.kill(doomed)
         else:

@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from etcd_members import Members, killed_afterwards, replace_folder, restore_snapshot
+from etcd_members import ONE_MEMBER, Members, killed_afterwards, replace_folder, restore_snapshot
 from failing_disk import FailingDisk
 from outages import etcd_addresses, etcdctl, kill, stopped
 from waiting import eventually
@@ -230,13 +230,14 @@ def test_up_replaces_a_damaged_database(place):
 
 
 def test_a_damaged_record_of_the_only_member_is_reported_and_not_served():
-    with LocalFleet("1GiB", threads=1) as local:
+    with LocalFleet("1GiB", threads=1, env=ONE_MEMBER) as local:
         with local.connect() as fleet:
             cluster = fleet.create("minimal", paused=True, labels={"name": "marker"})
         await_in_database(local.dir / "etcd/etcd0")
         local.down()
         damage_database(local.dir / "etcd/etcd0")
         assert f"damaged, at the record coppice/tree/node/{cluster.id}" in local.run("up").stderr
+        assert "No member was added" in local.run("up", env={"COPPICE_PLANT": ""}).stderr
 
 
 def stored_value(local: LocalFleet, key: str) -> bytes:
@@ -268,7 +269,7 @@ def write_as_an_earlier_build(local: LocalFleet, key: str) -> None:
     ],
 )
 def test_a_damaged_record_of_an_earlier_build_on_the_only_member_is_not_served(since):
-    with LocalFleet("1GiB", threads=1) as local:
+    with LocalFleet("1GiB", threads=1, env=ONE_MEMBER) as local:
         with local.connect() as fleet:
             cluster = fleet.create("minimal", paused=True, labels={"name": "marker"})
         kill(local, "h0")
@@ -283,7 +284,9 @@ def test_a_damaged_record_of_an_earlier_build_on_the_only_member_is_not_served(s
             drop_log(local)
         stop(local)
         damage_database(member)
-        if local.run("up").returncode == 0:
+        if (up := local.run("up")).returncode != 0:
+            assert f"damaged, at the record {key}" in up.stderr
+        else:
             with local.connect(patience=10) as fleet:
                 assert fleet.get(cluster.id).labels == {"name": "marker"}
 

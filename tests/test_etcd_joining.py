@@ -19,6 +19,7 @@ from etcd_members import (
     killed_afterwards,
     path_with_slow_etcd,
     peer_port_taken,
+    put_many,
     replace_folder,
 )
 from outages import etcd_addresses, etcdctl, free_address, kill, paused, pid_of
@@ -101,6 +102,21 @@ def test_members_that_are_slow_to_start_come_back_from_a_power_cut(tmp_path):
             three.crash(i)
         three.env["PATH"] = path_with_slow_etcd(tmp_path, "sleep 25")
         three.env["COPPICE_PLANT"] = TOO_FAR_BEHIND
+        for i in range(3):
+            three.start(i)
+        assert three.answer(leader, "get", "key")["count"] == 1
+
+
+def test_two_members_with_long_logs_do_not_keep_each_other_from_the_last_place(tmp_path):
+    """Only one that is behind may resume, and a roll call takes as long as reading the logs."""
+    with killed_afterwards(Members(tmp_path / "fleet")) as three:
+        put_many(three.folder, three.addresses[0], 14_000, large=True)
+        leader = three.leader()
+        three.answer(leader, "put", "key", "saved")
+        for i in {0, 1, 2} - {leader}:
+            three.crash(i)
+        three.ask(leader, "put", "in flight", "")
+        three.crash(leader)
         for i in range(3):
             three.start(i)
         assert three.answer(leader, "get", "key")["count"] == 1

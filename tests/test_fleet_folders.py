@@ -11,9 +11,10 @@ from pathlib import Path
 from subprocess import PIPE, STDOUT
 
 import pytest
-from etcd_members import Members, killed_afterwards, replace_folder
+from etcd_members import ONE_MEMBER, Members, killed_afterwards
 from failing_disk import FailingDisk
 from outages import (
+    ETCD,
     connect_to,
     etcd_addresses,
     etcdctl,
@@ -23,7 +24,6 @@ from outages import (
     log_of,
     pid_of,
     running,
-    stopped,
 )
 from waiting import PATIENCE_S, eventually
 
@@ -56,45 +56,8 @@ def test_down_finds_a_running_fleet_under_another_path(how):
             other.rename(local.dir) if how == "moved" else other.unlink()
 
 
-def replace_by_a_copy(folder: Path, pid: int, copy: Path) -> None:
-    with stopped(pid):
-        shutil.copytree(folder, copy)
-        replace_folder(folder, copy)
-
-
-@pytest.mark.parametrize("members", [1, 3])
-def test_up_does_not_go_on_with_a_member_whose_folder_was_replaced(tmp_path, members):
-    with LocalFleet("2GiB", threads=1) as local:
-        local.json("up", f"--etcd-members={members}")
-        kill(local, "h0")
-        replace_by_a_copy(
-            local.dir / "etcd/etcd0", pid := pid_of(local, "etcd0"), tmp_path / "copy"
-        )
-        if members == 1:
-            assert "deleted or replaced" in local.run("up").stderr
-            local.json("down", "--force")
-        local.up()
-        assert pid_of(local, "etcd0") != pid
-
-
-@pytest.mark.parametrize("pid_file", ["is the same", "is older"])
-def test_a_supervisor_restarts_a_member_whose_folder_was_replaced(tmp_path, pid_file):
-    with killed_afterwards(Members(tmp_path / "fleet", count=1)) as members:
-        members.await_log("votes and serves")
-        with stopped(members.processes[0].pid):
-            [log] = members.folder.glob("0/**/wal")
-            replace_by_a_copy(log, members.pid(0), tmp_path / "copy")
-            if pid_file == "is older":
-                (members.folder / "0/etcd.pid").write_text("1 0 another-boot\n")
-        members.await_log("deleted or replaced")
-        members.answer(0, "put", "key", "value")
-        members.stop(0)
-        members.start(0)
-        assert members.answer(0, "get", "key")["count"] == 1
-
-
 def test_a_supervisor_says_who_stopped_it(tmp_path):
-    with killed_afterwards(Members(tmp_path / "fleet", count=1)) as members:
+    with killed_afterwards(Members(tmp_path / "fleet")) as members:
         members.stop(0)
         assert members.says(f"Stopped by SIGTERM from process {os.getpid()}.")
 
@@ -106,9 +69,8 @@ def test_init_fleet_refuses_an_address_at_which_no_member_could_run(tmp_path):
 
 def test_up_goes_on_though_one_member_of_three_cannot_open_its_database():
     with LocalFleet("1GiB", threads=1) as local:
-        local.json("up", "--etcd-members=3")
         eventually(lambda: etcdctl(local.dir, etcd_addresses(local.dir), "put", "key", ""), "a put")
-        local.down()  # The member that stops last is the first to be started.
+        local.down()
         (local.dir / "etcd/etcd2/member/snap/db").write_bytes(bytes(32768))
         local.up()
         third = etcd_addresses(local.dir)[2:]
@@ -196,29 +158,30 @@ def test_up_says_which_ports_to_put_back_if_several_were_edited():
 
 
 def test_a_fleet_whose_only_member_has_a_new_port_can_grow():
-    with LocalFleet("1GiB", threads=1) as local:
+    with LocalFleet("1GiB", threads=1, env=ONE_MEMBER) as local:
         local.down()
         edit_ports(local, 0)
-        local.json("up", "--hosts=2")
+        local.up(env={"COPPICE_PLANT": ""})
         local.down()
         local.json("up")
         assert count_members(local) == 3
 
 
 def test_a_host_that_ran_while_etcd_grew_does_without_its_first_member():
-    with LocalFleet("1GiB", threads=1) as local, local.connect() as fleet:
+    with LocalFleet("1GiB", threads=1, env=ONE_MEMBER) as local, local.connect() as fleet:
         cluster = fleet.create("minimal", paused=True)
-        local.json("up", "--etcd-members=3")
+        local.up(env={"COPPICE_PLANT": ""})
         kill(local, "etcd0")
         cluster.protect()
 
 
 def test_down_fails_if_etcd_cannot_start_to_record_the_checkpoints():
     with LocalFleet("1GiB", threads=1) as local:
-        kill(local, "etcd0")
+        kill(local, *ETCD)
         with socket.create_server(("127.0.0.1", int(etcd_addresses(local.dir)[0].split(":")[1]))):
             done = local.run("down")
         assert done.returncode == 1 and "etcd did not start" in done.stderr
+        assert running(pid_of(local, "h0"))
 
 
 def test_down_succeeds_with_a_host_that_logs_little():
@@ -238,7 +201,7 @@ def test_down_fails_if_a_host_dies_while_it_checkpoints(tmp_path):
         assert down.result().returncode == 1 and "h0 did not stop cleanly" in down.result().stderr
 
 
-@pytest.mark.parametrize("dead", [["h0"], ["h0", "etcd0"]], ids=" and ".join)
+@pytest.mark.parametrize("dead", [["h0"], ["h0", *ETCD]], ids=" and ".join)
 def test_down_fails_if_a_host_had_died_with_its_clusters(dead):
     with LocalFleet("1GiB", threads=1) as local:
         local.json("create", "minimal", "--paused")
@@ -319,7 +282,7 @@ def test_doctor_names_a_member_that_has_no_vote():
 
 
 def test_a_backup_from_before_the_fleet_had_an_id_comes_to_the_same_one():
-    with LocalFleet("1GiB", threads=1) as local:
+    with LocalFleet("1GiB", threads=1, env=ONE_MEMBER) as local:
         file, members = local.dir / "hosts/h0/fleet-id", etcd_addresses(local.dir)
         first = file.read_text()
         kill(local, "h0")

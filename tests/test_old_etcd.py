@@ -1,4 +1,4 @@
-"""The one member of etcd comes back on an old disk, or a write reaches it late."""
+"""An etcd of one member comes back on an old disk, or a write reaches it late."""
 
 import os
 import shutil
@@ -8,24 +8,28 @@ import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import closing, contextmanager, suppress
+from functools import partial
 from pathlib import Path
 from threading import Event
 from typing import Any
 
 import grpc
+import outages
 import pytest
-from etcd_members import peer_port_taken, replace_folder
+from etcd_members import ONE_MEMBER, peer_port_taken, replace_folder
 from etcd_relay import EtcdRelay
-from outages import Wire, connect_to, etcd_addresses, etcdctl, joined, kill, log_of, pid_of, stopped
+from outages import Wire, connect_to, etcd_addresses, etcdctl, kill, log_of, pid_of, stopped
 from waiting import PATIENCE_S, eventually
 
 import coppice
 from coppice.local import LocalFleet
 
+joined = partial(outages.joined, env=ONE_MEMBER)
+
 
 @pytest.fixture
 def local() -> Iterator[LocalFleet]:
-    with LocalFleet("2GiB", threads=2) as local:
+    with LocalFleet("2GiB", threads=2, env=ONE_MEMBER) as local:
         yield local
 
 
@@ -94,7 +98,7 @@ def started_alone(local: LocalFleet, command: list[str]) -> Iterator[None]:
 
 
 def test_a_host_that_saw_none_of_the_lost_writes_does_not_serve_the_old_state(local, tmp_path):
-    local.json("up", "--hosts=2", "--etcd-members=1")
+    local.json("up", "--hosts=2")
     disk = local.dir / "etcd/etcd0"
     etcd, h1 = command_of(local, "etcd0"), command_of(local, "h1")
     with local.connect() as fleet:
@@ -271,21 +275,6 @@ def checks_of(local: LocalFleet, host: str) -> Any:
     return eventually(lambda: etcdctl(local.dir, members, "get", key), "etcd answers").get("kvs")
 
 
-@pytest.mark.parametrize("how", ["is killed", "is drained and stopped"])
-def test_a_host_that_has_gone_and_owns_nothing_does_not_hold_up_a_restart(local, how):
-    with local.connect() as fleet:
-        with joined(local, "x") as x:
-            cluster = fleet.create("minimal", paused=True, host="h0" if "killed" in how else "x")
-            if "stopped" in how:
-                fleet.drain("x")
-                x.terminate()
-                assert x.wait() == 0 and not checks_of(local, "x")
-        eventually(lambda: not checks_of(local, "x"), "h0 has seen x go")
-        local.json("down", "--force")
-        local.up()
-        cluster.protect()
-
-
 def test_a_host_misses_the_return_of_one_for_which_the_old_disk_does_not_wait(local, tmp_path):
     disk = local.dir / "etcd/etcd0"
     with local.connect() as fleet:
@@ -304,40 +293,17 @@ def test_a_host_misses_the_return_of_one_for_which_the_old_disk_does_not_wait(lo
     assert "lost writes" in local.run("up").stderr
 
 
-@pytest.mark.xfail(
-    reason="nothing that is up knows of the host that made the lost writes",
-    raises=AssertionError,
-    strict=False,
-)
-def test_a_host_that_was_down_while_another_came_and_went_does_not_serve_the_old_state(
-    local, tmp_path
-):
-    disk, etcd = local.dir / "etcd/etcd0", command_of(local, "etcd0")
-    h0 = command_of(local, "h0")
-    with local.connect() as fleet:
-        cluster = fleet.create("minimal", paused=True)
-        with stopped(pid_of(local, "etcd0")):
-            shutil.copytree(disk, tmp_path / "old")
-        kill(local, "h0")
-        with started_alone(local, [each.replace("=h0", "=x").replace("/h0", "/x") for each in h0]):
-            cluster.protect()
-    kill(local, "etcd0")
-    peer_port_taken(etcd_addresses(local.dir)[0]).close()
-    replace_folder(disk, tmp_path / "old")
-    with started_alone(local, etcd), started_alone(local, h0):
-        with suppress(coppice.Unavailable), local.connect(patience=20) as fleet:
-            assert fleet.get(cluster.id).protected, "a confirmed protection has gone"
-
-
-def test_a_host_that_is_renamed_does_not_wait_for_its_former_name(local):
-    etcd, h0 = command_of(local, "etcd0"), command_of(local, "h0")
-    with local.connect() as fleet:
-        cluster = fleet.create("minimal", paused=True)
-        local.down()
-        peer_port_taken(etcd_addresses(local.dir)[0]).close()
-        renamed = [each.replace("--name=h0", "--name=other") for each in h0]
-        with started_alone(local, etcd), started_alone(local, renamed):
-            cluster.protect()
+def test_no_host_joins_whose_writes_nobody_would_miss_on_an_old_disk(local):
+    x = [each.replace("=h0", "=x").replace("/h0", "/x") for each in command_of(local, "h0")]
+    kill(local, "h0")
+    with subprocess.Popen(x, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as host:
+        assert host.stdout
+        said = next(line for line in host.stdout if "serves on" in line or "cannot join" in line)
+        host.kill()
+    assert "x cannot join while etcd has one member" in said
+    local.up(env={"COPPICE_PLANT": ""})
+    with outages.joined(local, "x"):
+        local.json("create", "minimal", "--paused", "--on=x")
 
 
 def test_a_host_whose_folder_began_as_a_copy_of_anothers_waits_for_the_original(local):

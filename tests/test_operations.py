@@ -19,7 +19,7 @@ from typing import Any
 import grpc
 import pytest
 from google.protobuf import descriptor_pb2, descriptor_pool, message_factory
-from outages import free_address, kill, log_of, paused
+from outages import ETCD, free_address, kill, log_of, paused
 from waiting import PATIENCE_S, eventually
 
 import coppice
@@ -174,7 +174,7 @@ def test_health_follows_etcd(local, tmp_path):
         watch = channel.unary_stream("/grpc.health.v1.Health/Watch", *coding)
         news = (each.status for each in watch(ask(), timeout=3 * PATIENCE_S))
         assert answer.SERVING in news
-        with paused(local, local.json("status")["etcd"][0]["name"]):
+        with paused(local, *ETCD):
             assert answer.NOT_SERVING in news
             eventually(lambda: metrics(local)["coppice_etcd_reachable"] == 0, "a scrape shows it")
         assert answer.SERVING in news
@@ -283,7 +283,7 @@ def test_the_doctor_tells_one_trouble_from_another(local, tmp_path):
 
     other = tmp_path / "other"
     address = (local.dir / "endpoints").read_text().strip()
-    local.json("init-fleet", f"--dir={other}", f"--etcd={free_address()}", f"--hosts={address}")
+    local.json("init-fleet", f"--dir={other}", f"--hosts={address}")
     (other / "etcd-endpoints").unlink()
     (other / "tls/client/key.pem").chmod(0o644)
     found = doctor(local, f"--dir={other}", "--patience=2m")

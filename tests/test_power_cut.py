@@ -171,8 +171,8 @@ def test_four_wait_for_the_fifth_which_alone_has_a_write_that_two_old_disks_lack
 
 
 @pytest.mark.parametrize("five", [[]], indirect=True)
-def test_a_member_does_not_help_one_of_an_earlier_build_to_go_on_unasked(five):
-    """That has each of the four reserve a term first, and does not say that it has leave."""
+def test_a_member_does_not_help_another_to_go_on_without_the_fifth_unless_it_may_itself(five):
+    """That has each of the four reserve a term first."""
     tls = [(five.folder / f"tls/etcd/{name}.pem").read_bytes() for name in ("ca", "key", "cert")]
     address = f"127.0.0.1:{int(five.addresses[0].split(':')[1]) + 2}"
     credentials = grpc.ssl_channel_credentials(*tls)
@@ -182,12 +182,22 @@ def test_a_member_does_not_help_one_of_an_earlier_build_to_go_on_unasked(five):
             reserve(b"\x08\x05", timeout=120, wait_for_ready=True)
 
 
-@pytest.mark.parametrize("machines, members", [(1, 1), (2, 1), (4, 3), (5, 5), (9, 5)])
+@pytest.mark.parametrize("machines, members", [(3, 3), (4, 3), (5, 5), (9, 5)])
 def test_a_fleet_of_five_machines_or_more_gets_five_members(tmp_path, machines, members):
     hosts = ",".join(f"m{i}:{port}" for i in range(machines) for port in (7400, 7402))
     made = coppice(tmp_path / "fleet", "init-fleet", f"--hosts={hosts}")
     assert made["etcd"] == [f"m{i}:7379" for i in range(members)]
     assert not made["resume_without_one"] and not list(tmp_path.glob("fleet/*resume-without-one"))
+
+
+def test_a_fleet_of_one_or_two_machines_gets_three_members_too(tmp_path):
+    one = coppice(tmp_path / "one", "init-fleet", "--hosts=a:7400")
+    assert one["etcd"] == ["a:7379", "a:7382", "a:7385"]
+    two = coppice(tmp_path / "two", "init-fleet", "--hosts=a:7400,b:7400")
+    assert two["etcd"] == ["a:7379", "b:7379", "a:7382"]
+    for members in "a:7379", "a:7379,b:7379", "a:7379,a:7379,a:7379":
+        coppice(tmp_path / "few", "init-fleet", "--hosts=a:7400", f"--etcd={members}")
+        assert not (tmp_path / "few").exists()
 
 
 def test_three_members_may_not_miss_one(tmp_path):

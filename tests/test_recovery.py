@@ -189,10 +189,11 @@ def test_a_costlier_build_does_not_keep_a_cluster_from_its_checkpoint(tmp_path):
 
 @pytest.mark.parametrize("how", [signal.SIGKILL, signal.SIGSTOP], ids=lambda how: how.name)
 def test_without_etcd_requests_fail_clearly_and_then_all_resumes(local, fleet, base, how):
-    [etcd] = local.json("status")["etcd"]
+    members = [each["pid"] for each in local.json("status")["etcd"]]
     with local.connect(patience=0) as impatient:
         cluster = impatient.get(base.id)
-        os.kill(etcd["pid"], how)
+        for member in members:
+            os.kill(member, how)
         try:
             for call in (
                 lambda: cluster.fork(3, request_id=f"fork {how}"),
@@ -204,7 +205,8 @@ def test_without_etcd_requests_fail_clearly_and_then_all_resumes(local, fleet, b
                     call()
         finally:
             if how == signal.SIGSTOP:
-                os.kill(etcd["pid"], signal.SIGCONT)
+                for member in members:
+                    os.kill(member, signal.SIGCONT)
             local.up()
     assert len(base.fork(3, request_id=f"fork {how}")) == 3
     assert len(fleet.list()) == 4

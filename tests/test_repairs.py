@@ -231,7 +231,6 @@ def test_a_repair_that_fails_stays_owed(disk, rng, ending):
             if ending == "stop while writes fail":
                 down = local.run("down")
                 assert down.returncode != 0 and "may be lost" in down.stderr
-                return
             if ending == "crash":
                 assert "yet to repair" in local.run("doctor").stdout
         if ending == "crash":

@@ -6,6 +6,7 @@ import signal
 import subprocess
 import time
 from pathlib import Path
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 from failing_disk import FailingDisk
@@ -141,3 +142,26 @@ def test_a_host_that_answers_between_its_crashes_is_not_kept_away():
             kill(local, "h1")
             local.up()
         assert "keeps failing" not in log_of(local, "h1")
+
+
+def test_up_starts_a_host_again_that_was_still_stopping(tmp_path):
+    disk = FailingDisk(tmp_path)
+    with LocalFleet("2GiB", threads=1, env=disk.env) as local, ThreadPoolExecutor() as threads:
+        with local.connect() as fleet:
+            cluster = fleet.create("minimal", clock="stepped")
+            cluster["m0"].exec("echo kept > /root/note").check()
+            with disk.failing("sync", "delay", local.dir / "hosts/h0/store"):
+                os.kill(pid_of(local, "h0"), signal.SIGTERM)
+                eventually(lambda: "before stopping" in log_of(local, "h0"), "h0 begins to stop")
+                up = threads.submit(local.up)
+                wait([up], timeout=2)  # For it to look. The test holds even if it has not yet.
+            up.result()
+            assert cluster["m0"].read("/root/note") == b"kept\n"
+
+
+def test_etcd_takes_no_option_and_no_proxy_from_the_environment():
+    env = {"ETCD_NAME": "mine", "ETCD_VERSION": "3.5.16", "https_proxy": f"http://{free_address()}"}
+    with LocalFleet("1GiB", threads=1, env=env) as local:
+        # It never calls a loopback address through a proxy, so that is looked at and not tried.
+        with open(f"/proc/{pid_of(local, 'etcd0')}/environ") as variables:
+            assert "https_proxy" not in variables.read()

@@ -286,11 +286,11 @@ def test_old_fleets_that_were_founded_at_one_address_refuse_each_others_hosts(lo
         fleet.up()
         fleet.down()
 
-    upgrade(local)
     other = LocalFleet("4GiB", threads=2, program=OLD)
     shutil.copytree(local.dir / "tls", other.dir / "tls")
     for name in "fleet.json", "etcd-endpoints":
         shutil.copy(local.dir / name, other.dir)
+    upgrade(local)
     found = [str(OLD), "etcd", f"--dir={other.dir}/etcd/etcd0", "--found"]
     subprocess.run(found, env={**os.environ, "COPPICE_DIR": str(other.dir)})
     with other:

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <csignal>
+#include <set>
 
 #include "base/file.h"
 #include "cli/command_line.h"
@@ -93,7 +94,7 @@ struct InitFleet {
   void Declare(CLI::App& app) {
     AddAddresses(app, "--etcd", etcd,
                  "Its members. Each also uses the next two ports [default: port 7379 of the "
-                 "first five machines in --hosts, or three, or one]");
+                 "first five machines in --hosts, or else three members]");
     // Off by default: tree::LocalEtcd::Options says what it gains and risks, and when to give it.
     app.add_flag("--resume-without-one", resume_without_one,
                  "Let four members of five resume after a power cut. Two old disks can then lose "
@@ -109,7 +110,10 @@ struct InitFleet {
       const std::string member = MachineOf(host) + ":7379";
       if (std::ranges::count(etcd, member) == 0) etcd.push_back(member);
     }
-    etcd.resize(std::min<size_t>(5, etcd.size() - 1 + etcd.size() % 2));
+    for (int port = 7382; etcd.size() < 3; port += 3) {
+      etcd.push_back(fmt::format("{}:{}", MachineOf(hosts[0]), port));
+    }
+    etcd.resize(etcd.size() < 5 ? 3 : 5);
   }
 
   absl::Status Run(Invocation& invocation) {
@@ -119,6 +123,11 @@ struct InitFleet {
       return absl::InvalidArgumentError(fmt::format(
           "A member of etcd cannot have an IPv6 address, as in {}. Give a name or an IPv4 address.",
           member));
+    }
+    if (etcd.size() < 3 || std::set(etcd.begin(), etcd.end()).size() < etcd.size()) {
+      return absl::InvalidArgumentError(
+          "etcd needs three members or more, each at an address of its own, to outvote an old or "
+          "damaged disk. A machine can run several, three ports apart. Or leave out --etcd.");
     }
     if (resume_without_one) RETURN_IF_ERROR(CheckMayResumeWithoutOne(etcd));
     const fs::path folder = invocation.Folder();
@@ -257,6 +266,11 @@ struct Host {
     options.is_named_after_dir = options.name.empty();
     if (options.name.empty()) options.name = options.dir.filename();
     if (options.memory_bytes == 0) options.memory_bytes = DefaultBudget();
+    // The members that `coppice up` starts have no supervisor to do this.
+    if (const auto local = LocalFleet::Load(fs::absolute(server.tls_dir).parent_path());
+        local.ok()) {
+      options.check_etcd = local->WatchEtcdFiles();
+    }
     RETURN_IF_ERROR(CheckAddressIsFree(options.listen));
     return RunHost(options);
   }

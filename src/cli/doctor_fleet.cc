@@ -124,7 +124,12 @@ void ExamineMembersDisks(const fs::path& folder, const Credentials& tls,
     return;
   }
   for (size_t i = 0; i < members.size(); ++i) {
-    report(members[i], tree::LocalEtcd::InFolder(folder, members, i).ListSetAside());
+    const tree::LocalEtcd member = tree::LocalEtcd::InFolder(folder, members, i);
+    report(members[i], member.ListSetAside());
+    if (!member.files().AreLost()) continue;
+    findings.Problem("etcd",
+                     member.dir().string() + " was deleted or replaced while its member ran",
+                     "Run `coppice up` now, which saves what that member holds. Do not kill it.");
   }
 }
 
@@ -139,6 +144,11 @@ void ExamineVotes(const std::vector<std::string>& members, const Credentials& tl
     if (!member.is_learner()) continue;
     findings.Problem("etcd", fmt::format("The member at {} has no vote yet", member.peer_urls(0)),
                      "It gets one once it has caught up. " + HowToStart(folder, "etcd"));
+  }
+  if (voters == 1) {
+    findings.Warning("etcd", "It has one member, so damage to its disk can lose writes unseen",
+                     IsOfAnotherFleet(folder) ? "See \"Adding members\" in deployment.md."
+                                              : "Run `coppice up`, which adds two.");
   }
   // One address may stand for several members.
   if (members.size() == 1 || voters <= members.size()) return;

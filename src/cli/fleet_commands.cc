@@ -51,8 +51,8 @@ struct Up {
   void Declare(CLI::App& app) {
     app.add_option("--hosts", wishes.hosts, "How many [default: 1, or as before]")
         ->check(CLI::Range(1, 1000));
-    app.add_option("--etcd-members", wishes.etcd_members, "[default: 1 for one host, or else 3]")
-        ->check(CLI::IsMember({1, 3, 5}));
+    app.add_option("--etcd-members", wishes.etcd_members, "[default: 3, or as before]")
+        ->check(CLI::IsMember({3, 5}));
     AddSize(app, "--etcd-quota", wishes.etcd_quota_bytes,
             "The most that etcd may hold [default: 8GiB]");
     AddSize(app, "--memory", wishes.memory_bytes,
@@ -71,8 +71,8 @@ struct Up {
         "--stand-in", wishes.etcd.stand_in,
         "If etcd's quorum needs it, let an empty member vote, provided that no write is lost");
     app.add_flag("--trust-disk", wishes.etcd.trust_disk,
-                 "With one member of etcd, do not wait for hosts that are down. An old disk can "
-                 "then lose writes");
+                 "Add members to an etcd of one without waiting for hosts that are down. An old "
+                 "disk can then lose writes");
   }
 
   absl::Status Run(Invocation& invocation) const {

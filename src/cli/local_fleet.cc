@@ -9,6 +9,7 @@
 #include <thread>
 #include <utility>
 
+#include "base/fault_point.h"
 #include "base/file.h"
 #include "base/open_file.h"
 #include "base/size.h"
@@ -27,7 +28,6 @@ using namespace std::chrono_literals;
 
 constexpr uint64_t kMinBudgetBytes = 64_MiB;
 
-constexpr char kNoneAdded[] = "No member was added";
 constexpr char kStoppedMark[] = "run/stopped";
 // All that a fleet ever makes in its folder, which may hold the user's own files too.
 constexpr const char* kContents[] = {kDescription, kEndpoints, kEtcdEndpoints, "etcd", "hosts",
@@ -83,12 +83,32 @@ bool KnowsFewerMembers(const Daemon& host, size_t count) {
   return false;
 }
 
+// Waits for a host that has been told to stop, unless it says that it cannot.
+absl::Status AwaitCheckpoints(const Daemon& host) {
+  const std::string refusal = fmt::format("process {} {}", host.pid().value_or(0), kHasLastCopy);
+  if (host.AwaitExit(2s)) return absl::OkStatus();
+  while (true) {
+    Progress(
+        fmt::format("Waiting for {} to checkpoint its clusters. (Interrupt this and use `coppice "
+                    "down --force` to have them replayed instead.)",
+                    host.name()));
+    if (host.AwaitExit(10s)) return absl::OkStatus();
+    const std::string log = host.LogTail(100);
+    const size_t at = log.rfind(refusal);
+    if (at == std::string::npos) continue;
+    return absl::FailedPreconditionError(
+        fmt::format("{} and etcd are still running: {}. Mend that, and try again. Only to give the "
+                    "cluster up, run `coppice down --force`.",
+                    host.name(), log.substr(at, log.find_first_of("\"\n", at) - at)));
+  }
+}
+
 // Otherwise the loss of the members that it knows would stop it, though the rest have a quorum.
-void StopToLearnOfMembers(const Daemon& host) {
+absl::Status StopToLearnOfMembers(const Daemon& host) {
   Progress(fmt::format("Restarting {}, so that it knows etcd's new members.", host.name()));
   host.Signal(SIGTERM);
   host.Signal(SIGCONT);
-  if (!host.AwaitExit(120s)) host.Kill();  // Its clusters are then replayed.
+  return AwaitCheckpoints(host);
 }
 
 // It may, if etcd cannot tell.
@@ -288,7 +308,8 @@ absl::Status LocalFleet::GrantEtcd(const Wishes& wishes) {
     etcd_quota_bytes_ = wishes.etcd_quota_bytes;
   }
   const bool is_new = etcd_.empty();
-  const size_t usual = wishes.hosts > 1 ? 3 : 1;
+  // Only a second database shows that one lacks a record, and only a third shows which is right.
+  const size_t usual = BugPlanted("etcd.one_member") ? 1 : 3;
   while (etcd_.size() < (wishes.etcd_members != 0 ? wishes.etcd_members : usual)) {
     ASSIGN_OR_RETURN(const std::string address, NewAddress());
     etcd_.push_back(address);
@@ -308,16 +329,15 @@ absl::Status LocalFleet::StartEtcd(std::span<tree::LocalEtcd> members,
       own.push_back(host.name);
       const fs::path file = folder_ / "hosts" / host.name / kWitness;
       const auto witness = tree::RollbackDetector::Open(file, host.name, /*has_one_member=*/false);
-      if (!witness.ok()) continue;  // Its host will say why, and the others may need the members.
-      const absl::Status verdict = (*witness)->Check(etcd);
+      const absl::Status verdict = witness.ok() ? (*witness)->Check(etcd) : witness.status();
       if (!tree::IsRollback(verdict)) RETURN_IF_ERROR(verdict);
       if (!absl::IsDataLoss(verdict)) continue;
       return absl::DataLossError(
-          fmt::format("{}: {}. {}. Give etcd its latest disk. Only to give up the "
+          fmt::format("{}: {}. Give etcd its latest disk. Only to give up the "
                       "writes that it lacks, remove {}.",
-                      host.name, std::string(verdict.message()), kNoneAdded, file.string()));
+                      host.name, std::string(verdict.message()), file.string()));
     }
-    return WithContext(AskOtherHosts(etcd, own, leave.trust_disk), kNoneAdded);
+    return AskOtherHosts(etcd, own, leave.trust_disk);
   };
   return tree::LocalEtcd::StartAll(members, Daemon::Lifetime::kIndependent, leave, Progress,
                                    check_lone);
@@ -348,52 +368,66 @@ absl::Status LocalFleet::Start(tree::LocalEtcd::Leave leave, Attempt& attempt) {
   attempt.etcd = etcd_;
   const absl::Status started = StartEtcd(members, leave);
   // Hosts that were given several addresses would not wait for each other on the lone member.
-  if (std::string(started.message()).find(kNoneAdded) != std::string::npos) attempt.etcd.clear();
+  if (std::string(started.message()).find(tree::LocalEtcd::kNoneAdded) != std::string::npos)
+    attempt.etcd.clear();
   RETURN_IF_ERROR(started);
 
   attempt.hosts = hosts_;
   std::vector<Daemon> daemons;
+  std::vector<bool> was_running;
   for (const Host& host : hosts_) {
     Daemon& daemon = daemons.emplace_back(DaemonOf(host));
     if (!daemon.pid()) {
       attempt.started_hosts.push_back(daemon);
     } else if (KnowsFewerMembers(daemon, etcd_.size())) {
-      StopToLearnOfMembers(daemon);
-    } else {
-      continue;
+      RETURN_IF_ERROR(StopToLearnOfMembers(daemon));
     }
-    std::vector<std::string> command = {fs::read_symlink("/proc/self/exe"),
-                                        "host",
-                                        "--name=" + host.name,
-                                        "--listen=" + host.address,
-                                        fmt::format("--etcd={}", fmt::join(etcd_, ",")),
-                                        "--dir=" + (folder_ / "hosts" / host.name).string(),
-                                        "--tls=" + (folder_ / "tls").string(),
-                                        fmt::format("--memory={}", memory_bytes_),
-                                        fmt::format("--threads={}", threads_)};
-    if (overcommit_ != 1) command.push_back(fmt::format("--overcommit={}", overcommit_));
-    if (!host.web.empty()) command.push_back("--web=" + host.web);
-    RETURN_IF_ERROR(daemon.Start(command, Daemon::Lifetime::kIndependent));
+    was_running.push_back(daemon.pid().has_value());
+    if (!was_running.back()) RETURN_IF_ERROR(StartHost(host, daemon));
   }
-  ASSIGN_OR_RETURN(const auto credentials, Credentials::Load(folder_ / "tls", Role::kClient));
   for (size_t i = 0; i < hosts_.size(); ++i) {
-    const Host& host = hosts_[i];
-    const auto channel = credentials.Connect(host.address);
-    auto hint_at = std::chrono::steady_clock::now() + 5s;
-    const auto serves = [&] {
-      if (std::chrono::steady_clock::now() > hint_at) {
-        hint_at += 30s;
-        const std::string last = daemons[i].LogTail(1);
-        if (last.find("--trust-disk") != std::string::npos ||
-            last.find("An earlier build") != std::string::npos)
-          Progress(last.substr(0, last.find('\n')));
-      }
-      const std::optional<pid_t> pid = daemons[i].pid();
-      return pid && Serves(channel, host.name, *pid);
-    };
-    RETURN_IF_ERROR(daemons[i].AwaitServing(serves, 120s));
+    absl::Status serving = AwaitHost(hosts_[i], daemons[i]);
+    if (!serving.ok() && was_running[i] && !daemons[i].pid()) {  // It was stopping.
+      attempt.started_hosts.push_back(daemons[i]);
+      RETURN_IF_ERROR(StartHost(hosts_[i], daemons[i]));
+      serving = AwaitHost(hosts_[i], daemons[i]);
+    }
+    RETURN_IF_ERROR(serving);
   }
   return absl::OkStatus();
+}
+
+absl::Status LocalFleet::StartHost(const Host& host, Daemon& daemon) const {
+  std::vector<std::string> command = {fs::read_symlink("/proc/self/exe"),
+                                      "host",
+                                      "--name=" + host.name,
+                                      "--listen=" + host.address,
+                                      fmt::format("--etcd={}", fmt::join(etcd_, ",")),
+                                      "--dir=" + (folder_ / "hosts" / host.name).string(),
+                                      "--tls=" + (folder_ / "tls").string(),
+                                      fmt::format("--memory={}", memory_bytes_),
+                                      fmt::format("--threads={}", threads_)};
+  if (overcommit_ != 1) command.push_back(fmt::format("--overcommit={}", overcommit_));
+  if (!host.web.empty()) command.push_back("--web=" + host.web);
+  return daemon.Start(command, Daemon::Lifetime::kIndependent);
+}
+
+absl::Status LocalFleet::AwaitHost(const Host& host, const Daemon& daemon) const {
+  ASSIGN_OR_RETURN(const auto credentials, Credentials::Load(folder_ / "tls", Role::kClient));
+  const auto channel = credentials.Connect(host.address);
+  auto hint_at = std::chrono::steady_clock::now() + 5s;
+  const auto serves = [&] {
+    if (std::chrono::steady_clock::now() > hint_at) {
+      hint_at += 30s;
+      const std::string last = daemon.LogTail(1);
+      if (last.find("--trust-disk") != std::string::npos ||
+          last.find("An earlier build") != std::string::npos)
+        Progress(last.substr(0, last.find('\n')));
+    }
+    const std::optional<pid_t> pid = daemon.pid();
+    return pid && Serves(channel, host.name, *pid);
+  };
+  return daemon.AwaitServing(serves, 120s);
 }
 
 absl::StatusOr<std::vector<std::string>> LocalFleet::Down(const fs::path& folder, bool force) {
@@ -416,12 +450,13 @@ absl::StatusOr<std::vector<std::string>> LocalFleet::Down(const fs::path& folder
   }
   std::vector<tree::LocalEtcd> members = fleet.EtcdMembers();
   std::string complaints;
-  // Hosts need etcd to record their checkpoints. If it cannot start, they lose only those.
+  // Hosts need etcd to record their checkpoints.
   if (!running.empty() && !force) {
     for (const tree::LocalEtcd& member : members) member.daemon().Signal(SIGCONT);
-    const absl::Status etcd = fleet.StartEtcd(members, {});
-    force = !etcd.ok();
-    if (force) complaints = fmt::format("etcd did not start: {}\n", std::string(etcd.message()));
+    RETURN_IF_ERROR(WithContext(
+        fleet.StartEtcd(members, {}),
+        "Nothing was stopped, since hosts cannot checkpoint. To have their clusters replayed "
+        "instead, use --force. etcd did not start"));
   }
   std::map<std::string, pid_t> pids;
   for (const Daemon& host : running) {
@@ -430,12 +465,7 @@ absl::StatusOr<std::vector<std::string>> LocalFleet::Down(const fs::path& folder
     host.Signal(SIGCONT);
   }
   for (const Daemon& host : running) {
-    for (auto wait = 2s; !host.AwaitExit(wait); wait = 20s) {
-      Progress(
-          fmt::format("Waiting for {} to checkpoint its clusters. (Interrupt this and use "
-                      "--force to have them replayed instead.)",
-                      host.name()));
-    }
+    RETURN_IF_ERROR(AwaitCheckpoints(host));
     names.push_back(host.name());
     if (!force && !HasStoppedCleanly(folder, host, pids[host.name()])) {
       const std::string last = host.LogTail(1);
@@ -448,13 +478,30 @@ absl::StatusOr<std::vector<std::string>> LocalFleet::Down(const fs::path& folder
   }
   for (const tree::LocalEtcd& member : members) {
     if (member.daemon().pid()) names.push_back(member.daemon().name());
-    member.Stop();
+    RETURN_IF_ERROR(member.RescueFiles());
   }
+  // All that they have confirmed is on disk. Asked to stop, each would first try to hand over.
+  for (const tree::LocalEtcd& member : members) member.daemon().Signal(SIGKILL);
+  for (const tree::LocalEtcd& member : members) member.daemon().Kill();
   WriteFile(folder / kStoppedMark, "").IgnoreError();
   if (complaints.empty()) return names;
   return absl::InternalError(
       "The fleet is down, but not all was checkpointed, so the next `up` will need a replay.\n" +
       complaints);
+}
+
+// Each write reaches a majority, so fewer leave it in some member's folder.
+std::function<absl::Status()> LocalFleet::WatchEtcdFiles() const {
+  std::vector<tree::EtcdFiles> members;
+  for (const tree::LocalEtcd& member : EtcdMembers()) members.push_back(member.files());
+  return [members, folder = folder_ / "etcd"]() mutable {
+    size_t lost = 0;
+    for (tree::EtcdFiles& files : members) lost += files.AreLost() ? 1 : 0;
+    if (2 * lost < members.size()) return absl::OkStatus();
+    return absl::UnavailableError(fmt::format(
+        "etcd's files in {} were deleted or replaced while it ran, and `coppice up` must save them",
+        folder.string()));
+  };
 }
 
 bool LocalFleet::stopped() const {

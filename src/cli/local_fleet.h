@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -41,9 +42,13 @@ class LocalFleet {
   // count on. Both this and Down refuse another fleet's folder.
   static absl::StatusOr<LocalFleet> Up(const std::filesystem::path& folder, const Wishes& wishes);
   // Stops the hosts, which checkpoint first unless `force`, and then etcd. Returns their names.
+  // Without `force`, a host that may have the last copy of a cluster is left running, as is etcd.
   static absl::StatusOr<std::vector<std::string>> Down(const std::filesystem::path& folder,
                                                        bool force);
   static absl::StatusOr<LocalFleet> Load(const std::filesystem::path& folder);
+
+  // A check that fails while most of etcd's members run on files that their folders no longer have.
+  std::function<absl::Status()> WatchEtcdFiles() const;
 
   // Whether it was shut down, as opposed to having crashed.
   bool stopped() const;
@@ -74,6 +79,8 @@ class LocalFleet {
   absl::Status GrantEtcd(const Wishes& wishes);
   absl::Status Start(tree::LocalEtcd::Leave leave, Attempt& attempt);
   absl::Status StartEtcd(std::span<tree::LocalEtcd> members, tree::LocalEtcd::Leave leave) const;
+  absl::Status StartHost(const Host& host, Daemon& daemon) const;
+  absl::Status AwaitHost(const Host& host, const Daemon& daemon) const;
   absl::Status Save() const;
   std::vector<tree::LocalEtcd> EtcdMembers() const;
   Daemon DaemonOf(const Host& host) const;

@@ -19,11 +19,6 @@ namespace {
 using Kind = Damage::Kind;
 using Page = Etcd::Page;
 
-bool AreAlike(const KeyValue& a, const KeyValue& b) {
-  return a.key() == b.key() && a.mod_revision() == b.mod_revision() && a.value() == b.value() &&
-         a.lease() == b.lease();
-}
-
 bool Agree(const Page& a, const Page& b) {
   return std::ranges::equal(a.records, b.records, AreAlike);
 }
@@ -44,7 +39,8 @@ std::string FirstDifference(const Page& a, const Page& b) {
 // A member's log has checksums, and until it is first cut it has every value that was ever put.
 class LoggedPuts {
  public:
-  explicit LoggedPuts(std::filesystem::path data) : data_(std::move(data)) {}
+  explicit LoggedPuts(std::filesystem::path data)
+      : data_(std::move(data)), is_whole_(!data_.empty()) {}
 
   // The key of a record that has no checksum, and a value that it was never given.
   absl::StatusOr<std::optional<std::string>> FindUnlogged(const Page& page) {
@@ -70,7 +66,7 @@ class LoggedPuts {
   }
 
   const std::filesystem::path data_;
-  bool is_whole_ = true;
+  bool is_whole_;
   absl::flat_hash_set<size_t> hashes_;  // Of each key, and of each key with each of its values.
 };
 

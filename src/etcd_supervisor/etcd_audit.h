@@ -27,8 +27,8 @@ struct Damage {
 
 // Reads all of a running member's records, checks their checksums, and compares them with another
 // member's. That finds what checksums cannot: damage to a key or a revision, or to a record of an
-// earlier build. A lone member's are compared with the log in its `data` folder. An error if it
-// could not finish, or `stop` said so.
+// earlier build. A lone member's are compared with the log in its `data` folder, if that is given.
+// An error if it could not finish, or `stop` said so.
 absl::StatusOr<Damage> AuditMember(const std::string& address, std::span<const std::string> others,
                                    const std::filesystem::path& data, const Credentials& tls,
                                    const std::function<bool()>& stop);

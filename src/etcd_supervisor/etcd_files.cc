@@ -1,36 +1,102 @@
 #include "etcd_supervisor/etcd_files.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <cerrno>
 
+#include "base/file.h"
+#include "base/open_file.h"
+
 namespace coppice::tree {
+namespace {
 
 namespace fs = std::filesystem;
+using Clock = std::chrono::steady_clock;
 
-bool HasLostItsFolder(const Daemon& etcd, const fs::path& data) {
-  constexpr std::string_view kDeleted = " (deleted)";
-  bool has_stray_log = false;
+constexpr char kDatabase[] = "snap/db";
+constexpr std::chrono::seconds kListEvery{1};
+
+absl::Status CopyDurably(const fs::path& from, const fs::path& to) {
   std::error_code error;
-  for (fs::directory_iterator each(fmt::format("/proc/{}/fd", etcd.pid().value_or(0)), error), end;
-       !error && each != end; each.increment(error)) {
+  fs::create_directories(to.parent_path(), error);
+  if (!error) fs::copy_file(from, to, fs::copy_options::overwrite_existing, error);
+  if (error) return FileError(error.value(), "write", to);
+  ASSIGN_OR_RETURN(const OpenFile copy, OpenFile::Open(to, O_RDONLY));
+  RETURN_IF_ERROR(copy.Sync());
+  return SyncFolder(to.parent_path());
+}
+
+absl::Status CopySnapshotFiles(const fs::path& from, const fs::path& to) {
+  std::error_code absent;
+  for (fs::directory_iterator each(from / "snap", absent), end; !absent && each != end;
+       each.increment(absent)) {
+    if (each->path().extension() != ".snap") continue;
+    RETURN_IF_ERROR(CopyDurably(*each, to / "snap" / each->path().filename()));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+// Any other error may be a failing disk's, and proves nothing.
+bool EtcdFiles::File::IsAt(const fs::path& path) const {
+  struct stat found {};
+  if (stat(path.c_str(), &found) != 0) return errno != ENOENT && errno != ENOTDIR;
+  return found.st_dev == device && found.st_ino == inode;
+}
+
+void EtcdFiles::List() {
+  constexpr std::string_view kDeleted = " (deleted)";
+  files_.clear();
+  listed_at_ = Clock::now();
+  std::error_code gone;
+  for (fs::directory_iterator each(fmt::format("/proc/{}/fd", etcd_.pid().value_or(0)), gone), end;
+       !gone && each != end; each.increment(gone)) {
     std::error_code closed;
     const fs::path target = fs::read_symlink(*each, closed);
-    std::string name = target.filename();
+    std::string name = target.parent_path().filename() / target.filename();
     if (name.ends_with(kDeleted)) name.resize(name.size() - kDeleted.size());
-    if (!name.ends_with(".wal") || target.parent_path().filename() != "wal") continue;
-
+    if (name != kDatabase && !(name.starts_with("wal/") && name.ends_with(".wal"))) continue;
     struct stat held {};
-    struct stat named {};
-    if (stat(each->path().c_str(), &held) != 0) continue;
-    // Any other error may be a failing disk's, and proves nothing.
-    if (stat((data / "wal" / name).c_str(), &named) != 0 && errno != ENOENT) return false;
-    // One is enough, since etcd itself deletes old ones.
-    if (held.st_dev == named.st_dev && held.st_ino == named.st_ino) return false;
-    has_stray_log |= fs::read_symlink(*each, closed) == target;  // Or its number was reused.
+    // Its number may have been reused meanwhile.
+    if (stat(each->path().c_str(), &held) != 0 || fs::read_symlink(*each, closed) != target)
+      continue;
+    files_.push_back({*each, target.parent_path().parent_path(), name, held.st_dev, held.st_ino});
   }
-  return has_stray_log && !error;
+  std::ranges::sort(files_, {}, &File::name);
+}
+
+bool EtcdFiles::AreLost() {
+  const auto is_in_place = [&](const File& file) { return file.IsAt(data_ / file.name); };
+  const bool is_fresh = !files_.empty() && Clock::now() < listed_at_ + kListEvery;
+  if (is_fresh && std::ranges::all_of(files_, is_in_place)) return false;
+  List();
+  // etcd itself deletes its log's older files, and replaces its database before it closes that.
+  return std::ranges::any_of(files_, [&](const File& file) {
+    const auto stands_for_it = [&](const File& it) {
+      return it.name == file.name && is_in_place(it);
+    };
+    return (file.name == kDatabase || &file == &files_.back()) &&
+           std::ranges::none_of(files_, stands_for_it) && file.IsAt(file.descriptor);
+  });
+}
+
+absl::Status EtcdFiles::CopyTo(const fs::path& folder) {
+  std::error_code error;
+  fs::remove_all(folder, error);
+  if (!error) fs::create_directories(folder, error);
+  if (!error) fs::permissions(folder, fs::perms::owner_all, error);
+  if (error) return FileError(error.value(), "make", folder);
+  List();
+  if (files_.empty()) return absl::UnavailableError(etcd_.name() + " has ended");
+  for (const File& file : files_) RETURN_IF_ERROR(CopyDurably(file.descriptor, folder / file.name));
+  // etcd does not keep these open. They never change, so those of any copy will do.
+  RETURN_IF_ERROR(CopySnapshotFiles(data_, folder));
+  RETURN_IF_ERROR(CopySnapshotFiles(files_.back().folder, folder));
+  return SyncFolder(folder);
 }
 
 }  // namespace coppice::tree

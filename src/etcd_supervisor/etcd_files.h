@@ -1,13 +1,45 @@
 #pragma once
 
+// etcd goes on writing to the files that it has open, though its folder is deleted or replaced. No
+// later start would find what it then confirms, and the process has the only copy of that.
+
+#include <sys/types.h>
+
+#include <chrono>
 #include <filesystem>
+#include <vector>
 
 #include "tree/daemon.h"
 
 namespace coppice::tree {
 
-// Whether a running etcd is shown to write to a log that is not the one in `data`, its own folder,
-// since that was deleted or replaced. No later start would find what it confirms.
-bool HasLostItsFolder(const Daemon& etcd, const std::filesystem::path& data);
+// The log and the database that a running etcd has open, and the folder that they belong in.
+class EtcdFiles {
+ public:
+  EtcdFiles(Daemon etcd, std::filesystem::path data)
+      : etcd_(std::move(etcd)), data_(std::move(data)) {}
+
+  // Whether they are shown not to be in that folder. Most calls cost only a `stat` of each.
+  bool AreLost();
+  // Durably makes `folder` one that etcd can resume from. etcd must be paused.
+  absl::Status CopyTo(const std::filesystem::path& folder);
+
+ private:
+  struct File {
+    bool IsAt(const std::filesystem::path& path) const;
+
+    std::filesystem::path descriptor;  // In /proc.
+    std::filesystem::path folder;      // Where the kernel last knew etcd's folder to be.
+    std::filesystem::path name;        // Within that.
+    dev_t device = 0;
+    ino_t inode = 0;
+  };
+  void List();
+
+  Daemon etcd_;
+  std::filesystem::path data_;
+  std::vector<File> files_;  // By name, so the log's newest file is last.
+  std::chrono::steady_clock::time_point listed_at_;
+};
 
 }  // namespace coppice::tree

@@ -25,6 +25,7 @@ constexpr char kReservedTerm[] = "reserved-term";
 constexpr char kData[] = "member";                    // All that etcd keeps is in this folder.
 constexpr std::string_view kSetAside = "set-aside-";  // What `kData` becomes, with a number.
 constexpr char kReason[] = "README";                  // In such a folder.
+constexpr char kRetired[] = "retired";  // What `kData` was, until its replacement is audited.
 
 std::string PeerAddressOf(const std::string& address) { return PortsAbove(address, 1); }
 std::string PeerUrlOf(const std::string& address) { return "https://" + PeerAddressOf(address); }
@@ -201,6 +202,15 @@ absl::Status LocalEtcd::TakeEntries(std::span<const std::string> entries, CatchU
   return absl::OkStatus();
 }
 
+absl::Status LocalEtcd::TakeSnapshot(EtcdLogEnd last) const {
+  std::error_code error;
+  if (fs::exists(data() / "snap/db", error) && fs::create_directory(dir() / kRetired, error)) {
+    fs::create_hard_link(data() / "snap/db", dir() / kRetired / "db", error);
+  }
+  if (error) return FileError(error.value(), "write", dir() / kRetired);
+  return AppendEtcdSnapshot(data(), last);
+}
+
 fs::path LocalEtcd::data() const { return dir() / kData; }
 
 std::vector<std::string> LocalEtcd::Others() const {
@@ -224,8 +234,9 @@ absl::Status LocalEtcd::Resume(Daemon::Lifetime lifetime) {
     ASSIGN_OR_RETURN(const uint64_t token, ReadFoundingToken());
     RETURN_IF_ERROR(WriteFleetMark(dir(), {token}));
   } else if (Others().empty()) {
-    // Hosts tell a lone member's starts apart by their terms (witness.h), and one that etcdctl has
-    // restored begins again at the first. No etcd has had an election for each second since 1970.
+    // Hosts tell a lone member's starts apart by their terms (rollback_detector.h), and one that
+    // etcdctl has restored begins again at the first. No etcd has had an election for each second
+    // since 1970.
     ASSIGN_OR_RETURN(const std::optional<EtcdLog> log, ReadLog());
     if (log && log->current_term <= 1) RETURN_IF_ERROR(RaiseTerm(time(nullptr)));
   }
@@ -236,17 +247,50 @@ absl::Status LocalEtcd::Rejoin(const Credentials& tls, Daemon::Lifetime lifetime
                                const Peers& peers) {
   RETURN_IF_ERROR(CheckAddressIsFree(options_.listen));
   Etcd others(Others(), tls);
+  RETURN_IF_ERROR(AuditLeader(others, tls, peers));
   ASSIGN_OR_RETURN(
       const auto peer_urls,
       others.Readmit(PeerUrlOf(address()), options_.members.size(), peers.is_abandoned));
   ASSIGN_OR_RETURN(const uint64_t fleet_token, ReadFleetToken(others));
-  if (peers.have_outvoted_it)
+  if (peers.found == Damage::Kind::kOutvoted) {
     RETURN_IF_ERROR(SetLogAside("its database differed from the others'"));
+  }
   std::error_code unknown;
   const bool has_data = fs::exists(dir() / kData, unknown) || unknown;
-  RETURN_IF_ERROR(has_data ? GiveUpLog(peers.standings()) : Erase());
+  RETURN_IF_ERROR(has_data ? GiveUpLog(peers.standings()) : RemoveFounderMark());
   RETURN_IF_ERROR(WriteFleetMark(dir(), {fleet_token}));
   return Launch(peer_urls, /*is_new=*/false, lifetime);
+}
+
+absl::Status LocalEtcd::AuditLeader(Etcd& others, const Credentials& tls,
+                                    const Peers& peers) const {
+  using Kind = Damage::Kind;
+  ASSIGN_OR_RETURN(const auto voters, others.ListVoters());
+  ASSIGN_OR_RETURN(const auto status, others.Status());
+  if (!voters.contains(status.leader())) return absl::UnavailableError("etcd has no leader.");
+  const std::string& leader = voters.at(status.leader());
+  std::vector<std::string> followers;
+  for (const auto& [id, voter] : voters) {
+    if (voter != leader && voter != address()) followers.push_back(voter);
+  }
+  ASSIGN_OR_RETURN(const Damage damage, AuditMember(leader, followers, {}, tls, peers.stop));
+  if (damage.kind == Kind::kNone) return absl::OkStatus();
+
+  const std::string doubt =
+      fmt::format("The leader, at {}, is not copied, since its record {} may be damaged.", leader,
+                  absl::CHexEscape(damage.key));
+  if (damage.kind == Kind::kWrongChecksum || damage.kind == Kind::kOutvoted) {
+    Etcd({leader}, tls).GiveUpLead().IgnoreError();
+    return absl::UnavailableError(doubt + " It has been asked to let another member lead.");
+  }
+  const std::optional<EtcdLog> log = ReadLog().value_or(std::nullopt);
+  if (peers.found == Kind::kNone && log && voters.contains(log->identity.member)) {
+    return absl::AbortedError(doubt + " This member keeps its own database.");
+  }
+  if (damage.kind == Kind::kEverywhere) return absl::OkStatus();  // There is no better copy.
+  return absl::DataLossError(doubt +
+                             " Another member's differs, and a copy would outvote that. Give this "
+                             "member its disk back, to tell which is right.");
 }
 
 absl::Status LocalEtcd::StandInIfNeeded(std::optional<EtcdLog>& log,
@@ -307,6 +351,9 @@ absl::StatusOr<Damage> LocalEtcd::Audit(const Credentials& tls,
   if (damage.kind == Damage::Kind::kWrongChecksum || damage.kind == Damage::Kind::kOutvoted) {
     Etcd({address()}, tls).GiveUpLead().IgnoreError();  // Those that rejoin copy the leader.
   }
+  if (std::error_code next_time; damage.kind == Damage::Kind::kNone) {
+    fs::remove_all(dir() / kRetired, next_time);
+  }
   return damage;
 }
 
@@ -331,7 +378,7 @@ absl::Status LocalEtcd::GiveUpLog(std::span<const Standing> others) const {
   const absl::StatusOr<std::optional<EtcdLog>> log = ReadLog();
   if (!log.ok()) return SetLogAside("it could not be read whole");
   if (!*log && !DescribeStrayLog().empty()) return SetLogAside("it was another member's");
-  if (!*log || !MayHoldLostWrite(**log, others)) return Erase();
+  if (!*log || !MayHoldLostWrite(**log, others)) return RetireData();
   return SetLogAside(fmt::format(
       "it ends at entry {} of term {} in cluster {:x}, which no other member was seen to have",
       (*log)->end.index, (*log)->end.term, (*log)->identity.cluster));
@@ -355,9 +402,16 @@ absl::Status LocalEtcd::SetLogAside(std::string_view reason) const {
   return SyncFolder(dir());
 }
 
-absl::Status LocalEtcd::Erase() const {
+// If some is retired already, no audit has passed what came after that, so the earlier is kept.
+absl::Status LocalEtcd::RetireData() const {
   RETURN_IF_ERROR(RemoveFounderMark());
-  return RemoveData(dir());
+  std::error_code error;
+  fs::rename(data(), dir() / kRetired, error);
+  if (!error) return SyncFolder(dir());
+  const bool is_needless = error == std::errc::directory_not_empty ||
+                           error == std::errc::file_exists ||
+                           error == std::errc::no_such_file_or_directory;
+  return is_needless ? RemoveData(dir()) : FileError(error.value(), "rename", data());
 }
 
 absl::Status LocalEtcd::RemoveFounderMark() const {
@@ -452,7 +506,33 @@ absl::Status LocalEtcd::Launch(const std::vector<std::string>& peer_urls, bool i
     command.push_back(fmt::format("{}cert-file={}/cert.pem", side, tls.dir().string()));
     command.push_back(fmt::format("{}key-file={}/key.pem", side, tls.dir().string()));
   }
-  return daemon_.Start(command, lifetime, Daemon::Priority::kPrompt);
+  // etcd takes any ETCD_* for an option, and calls its peers through any proxy that it is told of.
+  // So it gets only what finds its program and resolves names.
+  return daemon_.Start(command, lifetime, Daemon::Priority::kPrompt,
+                       {"PATH", "LD_LIBRARY_PATH", "HOSTALIASES", "LOCALDOMAIN", "RES_OPTIONS"});
+}
+
+absl::Status LocalEtcd::RescueFiles() const {
+  if (!files().AreLost()) return absl::OkStatus();
+  const auto rescue = [&]() -> absl::Status {
+    daemon_.Signal(SIGSTOP);
+    RETURN_IF_ERROR(daemon_.AwaitServing([&] { return daemon_.is_paused(); }, 60s));
+    const fs::path draft = dir() / "rescued";
+    RETURN_IF_ERROR(files().CopyTo(draft));
+    RETURN_IF_ERROR(SetLogAside("it took the place of the files that etcd was running on"));
+    std::error_code error;
+    fs::rename(draft, data(), error);
+    if (error) return FileError(error.value(), "rename", draft);
+    RETURN_IF_ERROR(NoteDataIsCurrent(data()));
+    RETURN_IF_ERROR(SyncFolder(dir()));
+    return SyncFolder(fs::absolute(dir()) / "..");
+  };
+  RETURN_IF_ERROR(WithContext(
+      rescue(), fmt::format("{} was deleted or replaced, and the files that {} has open could not "
+                            "be saved. It is left paused, since it may have the last copy",
+                            dir().string(), options_.name)));
+  daemon_.Kill();
+  return absl::OkStatus();
 }
 
 void LocalEtcd::Stop() const {

@@ -8,6 +8,7 @@
 
 #include "base/units.h"
 #include "etcd_supervisor/etcd_audit.h"
+#include "etcd_supervisor/etcd_files.h"
 #include "etcd_supervisor/etcd_progress.h"
 #include "etcd_supervisor/standing.h"
 #include "tls/credentials.h"
@@ -23,7 +24,8 @@ class Etcd;
 // that the disk has not been rolled back. So a member that starts while the others have a quorum
 // does not use its disk at all: it rejoins as a learner, and gets its vote once it has caught up.
 // If they have none, it compares its log with theirs first (standing.h). A log that may hold a
-// write which the others lack is set aside in its folder, and never erased.
+// write which the others lack is set aside in its folder, and never erased. Any other is kept until
+// the database that replaces it has passed an audit.
 class LocalEtcd {
  public:
   static constexpr uint64_t kDefaultQuotaBytes = 8_GiB;
@@ -74,7 +76,7 @@ class LocalEtcd {
     // those disks are gone for good (journal/one-disk-left.md).
     bool accept_loss = false;
     // A member resumes with no roll call, and hosts do not wait for each other to check a lone one
-    // (witness.h). That can lose writes too.
+    // (rollback_detector.h). That can lose writes too.
     // Gain: it ends a wait for a machine that will not come back. The time was not measured. Off
     // because nothing then detects an old disk. Turn it on only if you know that this disk was not
     // restored (journal/resuming-without-a-quorum.md, bug-l18-an-old-disk-under-one-member.md).
@@ -83,7 +85,9 @@ class LocalEtcd {
 
   // Starts those that are not running, in the safest way, and returns once they serve. They must be
   // all the members that there are. It waits for as long as any makes progress, and `say`s so.
-  // An etcd of one member is given no more unless it passes `check_lone`.
+  // An etcd of one member is given no more unless it passes `check_lone` and an audit. The error
+  // then has the words kNoneAdded.
+  static constexpr char kNoneAdded[] = "No member was added";
   using Say = std::function<void(std::string_view)>;
   using Check = std::function<absl::Status(Etcd&)>;
   static absl::Status StartAll(
@@ -95,6 +99,10 @@ class LocalEtcd {
   // `stop` says so.
   absl::Status Supervise(Leave leave, const std::function<bool()>& stop);
   void Stop() const;
+  // If it runs on files that are no longer in its folder, puts those back and ends it. Whatever had
+  // taken their place is set aside. After an error it is left paused, and must not be ended.
+  absl::Status RescueFiles() const;
+  EtcdFiles files() const { return {daemon_, data()}; }
 
   const Daemon& daemon() const { return daemon_; }
   const std::string& address() const { return options_.address; }
@@ -133,6 +141,8 @@ class LocalEtcd {
   absl::StatusOr<std::vector<std::string>> ReadEntries(uint64_t after, EtcdLogEnd last) const;
   // Appends the next entries of a plan, and moves that on. It must not be running.
   absl::Status TakeEntries(std::span<const std::string> entries, CatchUp& plan) const;
+  // Likewise for a snapshot that has been fetched. Its own database is retired.
+  absl::Status TakeSnapshot(EtcdLogEnd last) const;
   std::filesystem::path data() const;  // etcd's own folder.
   // Starts it on what its disk holds.
   absl::Status Resume(Daemon::Lifetime lifetime);
@@ -141,12 +151,14 @@ class LocalEtcd {
     std::function<std::vector<Standing>()> standings;
     // Whether nobody is bringing the learner at this peer address up to date.
     std::function<bool(const std::string&)> is_abandoned;
-    // Its database differs from theirs. They may share their damage, if one was copied from
-    // another.
-    bool have_outvoted_it = false;
+    Damage::Kind found = Damage::Kind::kNone;  // In its database, by comparing it with theirs.
+    std::function<bool()> stop = [] { return false; };
   };
-  // Has the others forget it, gives up its log, and starts it as a learner.
+  // Has the others forget it, gives up its log, and starts it as a learner. Aborted, with nothing
+  // changed, if its database may be sounder than theirs, so that it must resume on that.
   absl::Status Rejoin(const Credentials& tls, Daemon::Lifetime lifetime, const Peers& peers);
+  // Audits the database that it would be sent, which is the leader's.
+  absl::Status AuditLeader(Etcd& others, const Credentials& tls, const Peers& peers) const;
   // Waits until it votes and serves, promoting it if it is a learner, unless `stop` says so first.
   absl::Status AwaitVote(const Credentials& tls, const std::function<bool()>& stop) const;
   // Takes the next steps to give every member's disk the fleet's mark. It must be running. True
@@ -156,10 +168,10 @@ class LocalEtcd {
   // says so, and the caller must stop it and have it do that.
   absl::StatusOr<Damage> Audit(const Credentials& tls, const std::function<bool()>& stop) const;
   std::string Describe(const Damage& damage) const;
-  // Erases its log, or sets it aside if it may hold a write that the others lack.
+  // Retires its log, or sets it aside if it may hold a write that the others lack.
   absl::Status GiveUpLog(std::span<const Standing> others) const;
   absl::Status SetLogAside(std::string_view reason) const;
-  absl::Status Erase() const;
+  absl::Status RetireData() const;  // Until an audit finds no damage.
   absl::Status RemoveFounderMark() const;
   absl::Status Launch(const std::vector<std::string>& peer_urls, bool is_new,
                       Daemon::Lifetime lifetime);

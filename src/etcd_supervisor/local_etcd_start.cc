@@ -5,7 +5,6 @@
 #include <thread>
 
 #include "base/fault_point.h"
-#include "etcd_supervisor/etcd_files.h"
 #include "etcd_supervisor/etcd_snapshot.h"
 #include "etcd_supervisor/local_etcd.h"
 #include "tree/etcd.h"
@@ -19,6 +18,11 @@ using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 
 bool Runs(const LocalEtcd& member) { return member.daemon().pid().has_value(); }
+
+// That cluster says so, and the others can be served.
+bool CostsOneCluster(const Damage& damage) {
+  return damage.kind == Damage::Kind::kEverywhere && damage.key.starts_with(keys::kInputs);
+}
 
 absl::Status NoQuorumError(std::span<const LocalEtcd> members) {
   std::vector<std::string> folders;
@@ -52,24 +56,24 @@ class LocalEtcd::Starter {
   }
 
   absl::Status Run(const Check& check_lone) {
-    RETURN_IF_ERROR(StopThoseWithoutFolders());
+    RETURN_IF_ERROR(RescueLostFiles());
     const bool all_ran = CountRunning() == members_.size();
-    RETURN_IF_ERROR(RegainQuorum(/*wants_all=*/false));
-    // Those that rejoin would copy the leader, and so second its damage. Their own databases can
-    // tell who is right.
-    if (CountRunning() < members_.size() && RunningMembersDisagree()) {
-      for (LocalEtcd& member : members_) member.Stop();
-      RETURN_IF_ERROR(RegainQuorum(/*wants_all=*/true));
-    }
+    RETURN_IF_ERROR(RegainQuorum());
     // The port of a member may have been edited. One of several rejoins under the new one.
     const std::vector<std::string> urls = PeerUrls();
     if (Runs(members_[0]) && CountRunning() == 1) {
       RETURN_IF_ERROR(Patiently([&] { return etcd_.MoveOnlyMember(urls[0]); }));
     }
     if (check_lone && members_.size() > 1 && CountRunning() == 1) {
-      RETURN_IF_ERROR(Patiently([&] { return check_lone(etcd_); }));
+      RETURN_IF_ERROR(WithContext(Patiently([&] { return CheckLone(check_lone); }), kNoneAdded));
     }
-    RETURN_IF_ERROR(GiveAllVotes());
+    absl::Status joined = GiveAllVotes();
+    if (absl::IsAborted(joined)) {  // Only the databases of those that are stopped can be trusted.
+      for (LocalEtcd& member : members_) member.daemon().Kill();
+      RETURN_IF_ERROR(RegainQuorum());
+      joined = GiveAllVotes();
+    }
+    RETURN_IF_ERROR(joined);
     if (!all_ran) RETURN_IF_ERROR(Patiently([&] { return etcd_.RemoveOtherVoters(urls); }));
     MarkDisks();
     if (leave_.trust_disk) RETURN_IF_ERROR(ExcuseAbsentHosts(etcd_));
@@ -78,21 +82,25 @@ class LocalEtcd::Starter {
   }
 
  private:
-  // A minority is as if it had lost its disks. More may hold the last copy of some write.
-  absl::Status StopThoseWithoutFolders() {
-    std::vector<const LocalEtcd*> lost;
-    for (const LocalEtcd& member : members_) {
-      if (HasLostItsFolder(member.daemon(), member.data())) lost.push_back(&member);
+  // This comes before any member rejoins, since a leader sends whatever file has its database's
+  // name.
+  absl::Status RescueLostFiles() {
+    for (LocalEtcd& member : members_) {
+      if (!member.files().AreLost()) continue;
+      say_(fmt::format("{} was deleted or replaced while etcd ran. Saving what {} holds.",
+                       member.dir().string(), member.daemon().name()));
+      RETURN_IF_ERROR(member.RescueFiles());
     }
-    if (2 * lost.size() >= members_.size()) {
-      return absl::FailedPreconditionError(fmt::format(
-          "{} was deleted or replaced while etcd ran, so nothing that etcd confirms now would be "
-          "kept. To go on from what is in the folder, which lacks any later write, run `coppice "
-          "down` and then `coppice up`.",
-          lost[0]->dir().string()));
-    }
-    for (const LocalEtcd* member : lost) member->daemon().Kill();
     return absl::OkStatus();
+  }
+
+  // New members would copy its damage, and then vouch for it.
+  absl::Status CheckLone(const Check& check_lone) {
+    const LocalEtcd& lone = members_[0];
+    ASSIGN_OR_RETURN(const Damage damage,
+                     AuditMember(lone.address(), {}, lone.data(), tls_, [] { return false; }));
+    if (damage.kind == Damage::Kind::kNone || CostsOneCluster(damage)) return check_lone(etcd_);
+    return absl::DataLossError(lone.Describe(damage));
   }
 
   std::vector<std::string> PeerUrls() const {
@@ -198,8 +206,7 @@ class LocalEtcd::Starter {
         const absl::StatusOr<Damage> damage = member.Audit(tls_, [] { return false; });
         unsettled.Update(damage.status());
         if (!damage.ok() || damage->kind == Damage::Kind::kNone) continue;
-        // That costs one cluster, which says so. The others can be served.
-        if (damage->kind == Damage::Kind::kEverywhere && damage->key.starts_with(keys::kInputs)) {
+        if (CostsOneCluster(*damage)) {
           say_(member.Describe(*damage));
           continue;
         }
@@ -211,7 +218,7 @@ class LocalEtcd::Starter {
         }
         say_(member.Describe(*damage));
         member.Stop();
-        RETURN_IF_ERROR(Rejoin(member, damage->kind == Damage::Kind::kOutvoted));
+        RETURN_IF_ERROR(Rejoin(member, damage->kind));
         RETURN_IF_ERROR(AwaitVote(member));
         deadline = Clock::now() + kPatience;
       }
@@ -219,9 +226,10 @@ class LocalEtcd::Starter {
     }
   }
 
-  absl::Status RegainQuorum(bool wants_all) {
-    wants_all |= std::ranges::all_of(members_, &LocalEtcd::is_founder);
-    const size_t wanted = wants_all ? members_.size() : members_.size() / 2 + 1;
+  // If there is none, every member that may resumes on its own disk, so that no copy is given up.
+  absl::Status RegainQuorum() {
+    const bool is_new = std::ranges::all_of(members_, &LocalEtcd::is_founder);
+    const size_t wanted = is_new ? members_.size() : members_.size() / 2 + 1;
     const auto enough_run = [&] {
       return CountRunning() >= wanted &&
              AwaitQuorum(4 * kElectionTime, [&] { return CountRunning() >= wanted; });
@@ -240,8 +248,11 @@ class LocalEtcd::Starter {
     if (!BugPlanted("etcd.any_majority")) std::ranges::sort(in_turn, std::greater());
     std::vector<LocalEtcd*> resumed;
     for (const auto& [end, member] : in_turn) {
-      if (enough_run()) return absl::OkStatus();
       Standing& own = standings_[member];
+      const bool had_better_rejoin = !MayResume(own, AllBut(*member)) ||
+                                     FindSnapshotHolder(own, AllBut(*member)) ||
+                                     BugPlanted("etcd.any_majority");
+      if (had_better_rejoin && enough_run()) return absl::OkStatus();
       const absl::Status status = member->StandInIfNeeded(own.log, AllBut(*member), leave_);
       if (!status.ok()) {
         if (!absl::IsDataLoss(status)) return WithContext(status, member->dir().string());
@@ -300,7 +311,7 @@ class LocalEtcd::Starter {
       }
       if (absl::IsAborted(last.status())) return absl::OkStatus();  // There is a leader to send it.
       RETURN_IF_ERROR(last.status());
-      RETURN_IF_ERROR(AppendEtcdSnapshot(member.data(), *last));
+      RETURN_IF_ERROR(member.TakeSnapshot(*last));
       ASSIGN_OR_RETURN(own.log, member.ReadLog());
     }
     std::optional<CatchUp> plan = PlanCatchUp(own, AllBut(member));
@@ -327,7 +338,7 @@ class LocalEtcd::Starter {
     return absl::OkStatus();
   }
 
-  absl::Status Rejoin(LocalEtcd& member, bool is_outvoted = false) {
+  absl::Status Rejoin(LocalEtcd& member, Damage::Kind found = Damage::Kind::kNone) {
     const auto standings = [&] {
       std::vector<Standing> running;
       for (const LocalEtcd& other : members_) {
@@ -341,7 +352,9 @@ class LocalEtcd::Starter {
       });
     };
     const size_t before = member.ListSetAside().size();
-    absl::Status status = member.Rejoin(tls_, lifetime_, {standings, is_abandoned, is_outvoted});
+    absl::Status status = Patiently([&] {
+      return member.Rejoin(tls_, lifetime_, {standings, is_abandoned, found});
+    });
     if (member.ListSetAside().size() > before) {
       say_(fmt::format("The log of {} may hold writes that etcd lacks, so it is kept in {}.",
                        member.daemon().name(), fmt::join(member.ListSetAside(), " or ")));

@@ -1,6 +1,5 @@
 // Running a member of etcd whose peers are on other machines.
 
-#include <absl/random/random.h>
 #include <spdlog/spdlog.h>
 #include <sys/wait.h>
 
@@ -12,7 +11,6 @@
 #include "base/fault_point.h"
 #include "base/mutex.h"
 #include "etcd_supervisor/disk_watch.h"
-#include "etcd_supervisor/etcd_files.h"
 #include "etcd_supervisor/local_etcd.h"
 #include "etcd_supervisor/roll_call.h"
 #include "tree/etcd.h"
@@ -69,7 +67,7 @@ class LocalEtcd::Supervisor {
 
   absl::Status Run() {
     RollCall::Answers answers{
-        .standing = [&] { return ReadStanding(); },
+        .standing = [&] { return AnswerRollCall(); },
         .reserve = std::bind_front(&Supervisor::ReserveForAnother, this),
         .interrupt = [&](uint64_t term) { return Interrupt(term); },
         .copy = std::bind_front(&LocalEtcd::ReadEntries, &member_),
@@ -93,13 +91,7 @@ class LocalEtcd::Supervisor {
     std::optional<pid_t> voter;  // Its etcd, while that votes.
     bool excuses_hosts = leave_.trust_disk;
     for (absl::Status last; !stop_(); std::this_thread::sleep_for(200ms)) {
-      // The file that names the process is in that folder too.
-      const bool is_unnamed = voter && !runs() && waitpid(*voter, nullptr, WNOHANG) == 0;
-      if (is_unnamed && kill(*voter, SIGKILL) == 0) waitpid(*voter, nullptr, 0);
-      if (is_unnamed || (votes && HasLostItsFolder(member_.daemon(), member_.data()))) {
-        member_.daemon().Kill();
-        spdlog::error("Restarting etcd, since {} was deleted or replaced.", member_.dir().string());
-      }
+      if (voter) RescueLostFiles(*voter);
       if (runs() && votes) {
         if (excuses_hosts) excuses_hosts = !ExcuseAbsentHosts(own_etcd).ok();
         continue;
@@ -128,7 +120,7 @@ class LocalEtcd::Supervisor {
       voter = status.ok() ? member_.daemon().pid() : std::nullopt;
       serves_ = votes = status.ok();
       if (votes) {
-        has_interrupted_everyone_ = false;
+        has_interrupted_everyone_ = is_disk_needed_ = false;
         silent_since_.reset();
         resumptions_ = times_made_way_ = 0;
       }
@@ -148,11 +140,29 @@ class LocalEtcd::Supervisor {
       }
       last = status;
     }
+    if (voter) RescueLostFiles(*voter);
     member_.Stop();
     return absl::OkStatus();
   }
 
  private:
+  // Its etcd would end with this process, so not even a request to stop interrupts this.
+  void RescueLostFiles(pid_t etcd) {
+    // The file that names the process is in that folder too.
+    const bool is_unnamed = !member_.daemon().pid() && waitpid(etcd, nullptr, WNOHANG) == 0;
+    if (!is_unnamed && !files_.AreLost()) return;
+    kill(etcd, SIGSTOP);
+    spdlog::error("Restarting etcd, since {} was deleted or replaced.", member_.dir().string());
+    for (absl::Status last;;) {
+      std::this_thread::sleep_for(2s);  // Whoever is changing the folder may not have finished.
+      absl::Status status = member_.daemon().Record(etcd);
+      if (status.ok()) status = member_.RescueFiles();
+      if (status.ok()) return member_.daemon().Kill();
+      if (std::exchange(last, status) != status) spdlog::error("{}", std::string(status.message()));
+      SayWaitsFor(std::string(status.message()));
+    }
+  }
+
   absl::Status Start() {
     absl::Status status = Launch();
     started_at_ = others_progressed_at_ = Clock::now();
@@ -162,14 +172,23 @@ class LocalEtcd::Supervisor {
   }
 
   absl::Status Launch() {
+    const Clock::time_point began = Clock::now();
     const absl::StatusOr<std::optional<EtcdLog>> log = member_.ReadLog();
+    claim_takes_ = std::max(claim_takes_, Clock::now() - began);
     // Its disk has been in use all along, so it has forgotten nothing.
     if (Lock lock(mutex_); std::exchange(interrupted_, false) && log.ok() && *log) {
       return member_.Resume(kLifetime);
     }
     takes_part_ = false;
     const bool is_founder = member_.is_founder();
-    if (OthersHaveQuorum(is_founder ? 0s : kElectionTime)) return Rejoin();
+    // If its disk is needed, it calls the roll while the others, which it interrupted, are
+    // starting.
+    if (OthersHaveQuorum(is_founder || is_disk_needed_ ? 0s : kElectionTime)) {
+      absl::Status rejoined = Rejoin();
+      is_disk_needed_ = absl::IsAborted(rejoined);
+      if (!is_disk_needed_) return rejoined;
+      spdlog::error("{}", std::string(rejoined.message()));
+    }
     RETURN_IF_ERROR(log.status());
     const bool is_trusted = leave_.trust_disk && *log && !is_founder;
     RETURN_IF_ERROR(is_trusted ? BeginEraAlone(**log) : TakePlace());
@@ -197,8 +216,9 @@ class LocalEtcd::Supervisor {
         tls_, kLifetime,
         {.standings = [&] { return roll_call_->Ask(member_.Others()).standings; },
          .is_abandoned = [&](const std::string& learner) { return IsAbandoned(learner); },
-         .have_outvoted_it = is_outvoted_});
-    if (status.ok()) is_outvoted_ = false;
+         .found = found_,
+         .stop = stop_});
+    if (status.ok()) found_ = Damage::Kind::kNone;
     if (status.ok()) TakeMarkOfOthers();
     has_rejoined_ |= status.ok();
     if (status.ok()) spdlog::info("The others have a quorum. Rejoining them as a learner.");
@@ -247,7 +267,7 @@ class LocalEtcd::Supervisor {
     if (damage.ok() && damage->kind == Damage::Kind::kNone) return;
     audit_due_at_ = Clock::now() + 2 * kElectionTime;
     if (!damage.ok() || !damage->can_rejoin || member_.daemon().pid() != audited) return;
-    is_outvoted_ = damage->kind == Damage::Kind::kOutvoted;
+    found_ = damage->kind;
     member_.daemon().Kill();
   }
 
@@ -268,17 +288,31 @@ class LocalEtcd::Supervisor {
     return DisregardOtherClusters(all, member_.options_.members.size());
   }
 
+  // A member says that it takes part before it calls the roll, so two that want the last place
+  // refuse each other if their calls overlap. Each waits longer than the one before it, by more
+  // than a call.
+  void AwaitTurn() {
+    const auto rank = std::ranges::count_if(
+        member_.options_.members, [&](const std::string& it) { return it < member_.address(); });
+    const Clock::time_point turn =
+        Clock::now() + rank * (100ms + 2 * std::exchange(claim_takes_, {}));
+    while (!is_disk_needed_ && !stop_() && Clock::now() < turn) std::this_thread::sleep_for(10ms);
+  }
+
   // An error that says what it waits for, unless it may vote on what its disk now holds.
   absl::Status TakePlace() {
-    // Or two members that want the last place could keep each other out for ever.
-    std::this_thread::sleep_for(1ms * absl::Uniform(absl::BitGen(), 0, 500));
+    AwaitTurn();
     takes_part_ = true;
+    const Clock::time_point claimed_at = Clock::now();
     Standing own;
     RollCall::Roll roll;
     RETURN_IF_ERROR(CallRoll(member_.Others(), own, roll));
+    if (HasVote(own, roll.standings) && !MayResume(own, roll.standings)) {
+      claim_takes_ = Clock::now() - claimed_at;
+    }
     if (own.is_founder() && HasHadLeader(roll.standings)) {
       Lock lock(mutex_);
-      RETURN_IF_ERROR(member_.Erase());
+      RETURN_IF_ERROR(member_.RetireData());
       own.log.reset();
     }
     const bool heard_all = roll.silence.empty();
@@ -345,7 +379,7 @@ class LocalEtcd::Supervisor {
     }
     RETURN_IF_ERROR(last.status());
     Lock lock(mutex_);
-    return AppendEtcdSnapshot(member_.data(), *last);
+    return member_.TakeSnapshot(*last);
   }
 
   // It doubles, so that the others' etcd can start between two interruptions even if that is slow.
@@ -456,6 +490,13 @@ class LocalEtcd::Supervisor {
 
   // The answers to other members.
 
+  // Whoever asks has restarted, or is looking for a fault, so the next audit does not wait its
+  // hour.
+  absl::StatusOr<Standing> AnswerRollCall() {
+    audit_due_at_ = std::min(audit_due_at_.load(), Clock::now() + kElectionTime);
+    return ReadStanding();
+  }
+
   absl::StatusOr<Standing> ReadStanding() {
     ASSIGN_OR_RETURN(Standing own, member_.ReadStanding());
     own.makes_progress = takes_part_ && Clock::now() < progressed_at_.load() + 2 * kElectionTime;
@@ -472,8 +513,8 @@ class LocalEtcd::Supervisor {
   }
 
   // No member goes on without the fifth until all that it has heard have done this.
-  absl::Status ReserveForAnother(uint64_t term, bool is_chosen) {
-    if (is_chosen || member_.options_.resume_without_one) return Reserve(term);
+  absl::Status ReserveForAnother(uint64_t term) {
+    if (member_.options_.resume_without_one) return Reserve(term);
     return absl::FailedPreconditionError("it was not started with --resume-without-one");
   }
 
@@ -503,6 +544,7 @@ class LocalEtcd::Supervisor {
   }
 
   LocalEtcd& member_;
+  EtcdFiles files_ = member_.files();
   const Credentials tls_;
   const std::function<bool()> stop_;
   Leave leave_;
@@ -516,13 +558,15 @@ class LocalEtcd::Supervisor {
   std::set<std::string> reported_;         // Folders that are set aside.
   bool has_interrupted_everyone_ = false;  // Since it last served.
   bool has_rejoined_ = false;              // Likewise.
-  int resumptions_ = 0;  // Since then, for each of which it interrupted the others.
+  bool is_disk_needed_ = false;    // Likewise: it was not let rejoin, since the others have damage.
+  Clock::duration claim_takes_{};  // How long a roll call may show it as taking part, in vain.
+  int resumptions_ = 0;            // Since then, for each of which it interrupted the others.
   Clock::time_point resumed_at_;
   std::optional<Clock::time_point> silent_since_;
   std::atomic<bool> takes_part_ = false;
   std::atomic<bool> serves_ = false;
   std::atomic<bool> needs_mark_ = true;
-  std::atomic<bool> is_outvoted_ = false;
+  std::atomic<Damage::Kind> found_ = Damage::Kind::kNone;  // If that is why it is to rejoin.
   std::atomic<Clock::time_point> audit_due_at_ = Clock::time_point();
   std::atomic<Clock::time_point> progressed_at_ = Clock::time_point::min();
   Mutex mutex_;  // Held to start etcd on the disk, and to write to the disk in its place.

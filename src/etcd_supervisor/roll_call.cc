@@ -68,7 +68,6 @@ grpc::Status ToReply(const absl::Status& status) {
 roll_call::Question About(uint64_t term) {
   roll_call::Question question;
   question.set_term(term);
-  question.set_is_chosen(true);
   return question;
 }
 
@@ -82,15 +81,9 @@ absl::StatusOr<Reply> Call(const Credentials& tls, const std::string& member, Me
   const auto stub = roll_call::Member::NewStub(tls.Connect(address));
   const grpc::Status status = (*stub.*method)(&context, question, &reply);
   if (status.ok()) return reply;
-  switch (status.error_code()) {
-    case grpc::StatusCode::FAILED_PRECONDITION:
-      return absl::UnavailableError(fmt::format("{} says: {}", member, status.error_message()));
-    case grpc::StatusCode::UNIMPLEMENTED:
-      return absl::UnavailableError(
-          fmt::format("{} runs a build that must hear from every member", member));
-    default:
-      return absl::UnavailableError(fmt::format("{} does not answer at {}", member, address));
-  }
+  return absl::UnavailableError(status.error_code() == grpc::StatusCode::FAILED_PRECONDITION
+                                    ? fmt::format("{} says: {}", member, status.error_message())
+                                    : fmt::format("{} does not answer at {}", member, address));
 }
 
 class Service : public roll_call::Member::Service {
@@ -109,7 +102,7 @@ class Service : public roll_call::Member::Service {
   grpc::Status Reserve(grpc::ServerContext* context, const roll_call::Question* question,
                        roll_call::Done*) override {
     listener_.NoteCallFrom(context->peer());
-    return ToReply(answers_.reserve(question->term(), question->is_chosen()));
+    return ToReply(answers_.reserve(question->term()));
   }
 
   grpc::Status Interrupt(grpc::ServerContext* context, const roll_call::Question* question,

@@ -19,8 +19,7 @@ class RollCall {
   // What this member does when it is asked, on other threads.
   struct Answers {
     std::function<absl::StatusOr<Standing>()> standing;
-    // `is_chosen` is false if the member that asks may be going on without an operator's leave.
-    std::function<absl::Status(uint64_t term, bool is_chosen)> reserve;
+    std::function<absl::Status(uint64_t term)> reserve;
     std::function<absl::Status(uint64_t term)> interrupt;
     std::function<absl::StatusOr<std::vector<std::string>>(uint64_t after, EtcdLogEnd last)> copy;
     FetchSnapshotPart copy_snapshot;

@@ -58,7 +58,7 @@ bool HasVote(const EtcdLog& log, const EtcdLog& longest) {
   return log.identity.member == 0 || longest.rosters.empty() || VotesIn(log, longest);
 }
 
-// The lack of a mark says nothing if the member runs an earlier build, which tells no terms either.
+// The lack of a mark says nothing of a log with no entries, such as a founder's.
 bool TellsFleet(const EtcdLog& log, bool expects_marks) {
   return log.fleet.token != 0 || (expects_marks && !log.terms.empty());
 }
@@ -129,8 +129,7 @@ bool HasVote(const Standing& member, std::span<const Standing> others) {
   const EtcdLog longest = Longest(AllLogs(member, others));
   const bool was_left_out =
       member.log->current_term / kTermsInAnEra < longest.end.term / kTermsInAnEra;
-  // An earlier build does not say which entries it has.
-  if (was_left_out && !longest.terms.empty() && MayHoldLostWrite(*member.log, others)) return false;
+  if (was_left_out && MayHoldLostWrite(*member.log, others)) return false;
   return HasVote(*member.log, longest);
 }
 

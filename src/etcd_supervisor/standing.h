@@ -37,7 +37,7 @@ bool HasHadLeader(std::span<const Standing> members);
 
 // What etcd makes the ids of a new cluster and its members from, so that they are not those of an
 // earlier one at the same addresses. Each founder draws one, and all come to the same choice. Zero
-// stands for etcd's default, which is all that an earlier build knows.
+// stands for etcd's default, which a folder that an earlier release founded has.
 uint64_t ChooseFoundingToken(const Standing& founder, std::span<const Standing> others);
 
 // Takes the log from each of `heard` whose cluster, or whose FleetMark, is not that of most of the

@@ -149,7 +149,17 @@ absl::Status Host::Stop() {
     const auto turn = last_checkpoints_.Take("stop");
     absl::Status taken = checkpointer.StopAndTakeAll();
     // What is in RAM may be the last copy of a checkpoint that seemed to need no writing.
-    taken.Update(keeper.RepairBeforeStopping());
+    absl::Status repaired = keeper.RepairBeforeStopping();
+    for (int tries = 0; absl::IsUnavailable(repaired); ++tries) {
+      if (tries % 10 == 0) {
+        spdlog::error("process {} {}, and stops once that is saved. If it is killed, {}", getpid(),
+                      kHasLastCopy, std::string(repaired.message()));
+      }
+      Sleep(std::chrono::seconds(1));
+      repaired = keeper.RepairBeforeStopping();
+      if (repaired.ok()) taken = checkpointer.StopAndTakeAll();
+    }
+    taken.Update(repaired);
     return taken;
   }();
   // If the whole fleet is stopping, the hosts before this one still need it for their copies.

@@ -147,11 +147,11 @@ bool AwaitStopSignal(const sigset_t& stop_signals, std::chrono::seconds limit) {
 // report.
 void AwaitOtherHosts(const HostOptions& options, const Credentials& credentials,
                      const sigset_t& stop_signals) {
-  if (options.etcd.size() != 1) return;
+  tree::Etcd etcd(options.etcd, credentials);
+  if (const auto voters = etcd.ListVoters(); !voters.ok() || voters->size() > 1) return;
   const auto witness =
       tree::RollbackDetector::Open(options.dir / kWitness, options.name, /*has_one_member=*/true);
   if (!witness.ok()) return;
-  tree::Etcd etcd(options.etcd, credentials);
   for (absl::Status last;;) {
     const absl::Status verdict = (*witness)->Check(etcd);
     if (!tree::WaitsForOtherHosts(verdict)) return;
@@ -176,6 +176,7 @@ absl::Status CheckFleet(const HostOptions& options, const Credentials& credentia
   tree::Etcd etcd(options.etcd, credentials);
   while (true) {
     absl::Status status = tree::CheckFleetId(etcd, options.dir, IsStoreEmpty(options));
+    if (status.ok()) status = tree::CheckHostMayJoin(etcd, options.name);
     if (!absl::IsUnavailable(status)) return status;
     if (AwaitStopSignal(stop_signals, 1s)) Exit(EXIT_SUCCESS);
   }
@@ -309,6 +310,7 @@ absl::StatusOr<std::unique_ptr<tree::Journal>> OpenJournal(const HostOptions& op
   const std::unique_ptr<Host>& host = daemon.host;
   tree::JournalOptions journal{.etcd = options.etcd, .credentials = credentials};
   journal.witness_file = options.dir / kWitness;
+  journal.check_etcd = options.check_etcd;
   journal.host.set_name(options.name);
   journal.host.set_address(
       fmt::format("{}:{}", options.listen.substr(0, options.listen.rfind(':')), port));
@@ -433,7 +435,6 @@ absl::Status RunHost(const HostOptions& options) {
     daemon.server.Close();
     return daemon.host->Stop();
   });
-  daemon.journal->Leave().IgnoreError();  // Then the other hosts do it, once its lease has lapsed.
   if (!stopped.ok()) spdlog::error("the next start will need a replay: {}", stopped.ToString());
   if (std::error_code ignored; stopped.ok())
     std::filesystem::remove(options.dir / kRunningMark, ignored);

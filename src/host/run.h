@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -16,6 +17,8 @@ struct HostOptions {
   std::string listen;             // "address:port".
   std::string advertise;          // What others call, if it is not `listen`.
   std::vector<std::string> etcd;  // Likewise.
+  // See tree::JournalOptions. One thread calls it.
+  std::function<absl::Status()> check_etcd = [] { return absl::OkStatus(); };
   // Where to serve its pages over HTTPS too, if anywhere.
   // Gain: Prometheus, which speaks only HTTP, can scrape it. That is not a matter of speed, and
   // nothing was measured. Off because it costs each host a thread and an open port, and `coppice
@@ -48,6 +51,9 @@ struct HostOptions {
 inline constexpr char kRunningMark[] = "running";
 // Another: what it has seen etcd confirm, by which it can tell a rollback.
 inline constexpr char kWitness[] = "etcd-revision";
+
+// What a host that was told to stop logs, after its pid, for as long as it cannot.
+inline constexpr char kHasLastCopy[] = "has the last copy of a cluster in its memory";
 
 // Makes this process a host. On SIGTERM or SIGINT it checkpoints every cluster and exits, so this
 // returns only if the host cannot start. Call it before starting any thread.

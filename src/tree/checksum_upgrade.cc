@@ -33,10 +33,6 @@ absl::StatusOr<Etcd::Page> ReadStored(Etcd& etcd, const KeyRange& range, int64_t
 
 bool IsBare(const KeyValue& record) { return LacksChecksum(record.key(), record.value()); }
 
-bool AreAlike(const KeyValue& a, const KeyValue& b) {
-  return a.key() == b.key() && a.value() == b.value();
-}
-
 }  // namespace
 
 ChecksumUpgrade::ChecksumUpgrade(const std::vector<std::string>& addresses,

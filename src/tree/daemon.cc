@@ -7,6 +7,7 @@
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <csignal>
 #include <fstream>
 #include <random>
@@ -85,10 +86,23 @@ absl::StatusOr<Resolved> Resolve(const std::string& address) {
   return Resolved(found, freeaddrinfo);
 }
 
+// As execve takes it.
+std::vector<char*> SelectEnvironment(const std::vector<std::string_view>& names) {
+  std::vector<char*> selected;
+  for (char** each = environ; *each != nullptr; ++each) {
+    const std::string_view variable = *each;
+    if (names.empty() || std::ranges::count(names, variable.substr(0, variable.find('='))) > 0) {
+      selected.push_back(*each);
+    }
+  }
+  selected.push_back(nullptr);
+  return selected;
+}
+
 }  // namespace
 
 absl::Status Daemon::Start(const std::vector<std::string>& command, Lifetime lifetime,
-                           Priority priority) {
+                           Priority priority, const std::vector<std::string_view>& inherited) {
   std::error_code ignored;
   fs::create_directories(log_file_.parent_path(), ignored);
   if (fs::exists(log_file_, ignored) && fs::file_size(log_file_, ignored) > kMaxLogBytes) {
@@ -103,6 +117,7 @@ absl::Status Daemon::Start(const std::vector<std::string>& command, Lifetime lif
   argv.reserve(command.size() + 1);
   for (const std::string& word : command) argv.push_back(const_cast<char*>(word.c_str()));
   argv.push_back(nullptr);
+  const std::vector<char*> environment = SelectEnvironment(inherited);
   const std::string not_found = fmt::format("Cannot run {}. Is it installed?\n", command[0]);
 
   // The child waits for its pid to be on record, so that no crash of ours can leave a stray.
@@ -126,14 +141,18 @@ absl::Status Daemon::Start(const std::vector<std::string>& command, Lifetime lif
     dup2(log.get(), STDOUT_FILENO);
     dup2(log.get(), STDERR_FILENO);
     close_range(STDERR_FILENO + 1, ~0U, 0);
-    execvp(argv[0], argv.data());
+    execvpe(argv[0], argv.data(), environment.data());
     _exit(write(STDERR_FILENO, not_found.data(), not_found.size()) > 0 ? 127 : 126);
   }
-  RETURN_IF_ERROR(WriteFileAtomically(
-      pid_file_,
-      fmt::format("{}\n{}\n", Identify(child), fs::absolute(pid_file_, ignored).string())));
+  RETURN_IF_ERROR(Record(child));
   if (write(recorded.get(), "y", 1) != 1) return absl::ErrnoToStatus(errno, "pipe");
   return absl::OkStatus();
+}
+
+absl::Status Daemon::Record(pid_t pid) const {
+  std::error_code ignored;
+  return WriteFileAtomically(
+      pid_file_, fmt::format("{}\n{}\n", Identify(pid), fs::absolute(pid_file_, ignored).string()));
 }
 
 absl::Status Daemon::AwaitServing(const std::function<bool()>& serves,

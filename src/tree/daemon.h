@@ -22,8 +22,12 @@ class Daemon {
 
   enum class Lifetime { kIndependent, kDiesWithThisThread };
   enum class Priority { kOrdinary, kPrompt };  // kPrompt goes ahead of guests, where it may.
+  // It inherits the environment, or only the variables that `inherited` names, if there are any.
   absl::Status Start(const std::vector<std::string>& command, Lifetime lifetime,
-                     Priority priority = Priority::kOrdinary);
+                     Priority priority = Priority::kOrdinary,
+                     const std::vector<std::string_view>& inherited = {});
+  // Writes the file by which the process is found.
+  absl::Status Record(pid_t pid) const;
   // Waits until `serves` is true. If it exits first, the error quotes what it last logged.
   absl::Status AwaitServing(const std::function<bool()>& serves,
                             std::chrono::seconds timeout) const;

@@ -224,7 +224,9 @@ absl::StatusOr<Etcd::Snapshot> Etcd::Read(std::span<const KeyRange> ranges) {
 absl::StatusOr<Etcd::Snapshot> Etcd::ReadOnce(const pb::TxnRequest& request, bool small,
                                               std::set<std::string>& damaged_members) {
   absl::Status damage;
+  std::string address;
   const auto send = [&](const Member& member, auto context, auto reply) {
+    address = member.address;
     grpc::Status status = member.store->Txn(context, request, reply);
     for (pb::ResponseOp& response : *reply->mutable_responses()) {
       for (KeyValue& record : *response.mutable_range()->mutable_kvs()) {
@@ -243,12 +245,47 @@ absl::StatusOr<Etcd::Snapshot> Etcd::ReadOnce(const pb::TxnRequest& request, boo
   RETURN_IF_ERROR(damage);
   RETURN_IF_ERROR(reply.status());
   NoteRevision(reply->header().revision());
-  Snapshot snapshot{.revision = reply->header().revision(), .term = reply->header().raft_term()};
+  Snapshot snapshot{.revision = reply->header().revision(),
+                    .term = reply->header().raft_term(),
+                    .address = address};
   for (pb::ResponseOp& response : *reply->mutable_responses()) {
     auto& records = *response.mutable_range()->mutable_kvs();
     std::move(records.begin(), records.end(), std::back_inserter(snapshot.records));
   }
   return snapshot;
+}
+
+absl::StatusOr<Etcd::Snapshot> Etcd::ReadAndCompare(const KeyRange& range) {
+  ASSIGN_OR_RETURN(Snapshot snapshot, Read(range));
+  pb::TxnRequest request;
+  pb::RangeRequest& read = *request.add_success()->mutable_range();
+  read.set_key(range.begin);
+  read.set_range_end(range.end);
+  read.set_revision(snapshot.revision);
+  const auto are_alike = [](const KeyValue& first, KeyValue second) {
+    return !RemoveChecksum(second.key(), *second.mutable_value()) || AreAlike(first, second);
+  };
+  const auto members = [&] {
+    Lock lock(mutex_);
+    return members_;
+  }();
+  absl::Status verdict;  // If nobody else answers, there is nothing to compare.
+  for (const auto& other : members) {
+    if (other->address == snapshot.address) continue;
+    grpc::ClientContext context;
+    context.set_deadline(std::chrono::system_clock::now() + kTimeout);
+    RequireLeader(context);
+    pb::TxnResponse reply;
+    if (!other->store->Txn(&context, request, &reply).ok()) continue;
+    if (std::ranges::equal(snapshot.records, reply.responses(0).range().kvs(), are_alike)) {
+      return snapshot;
+    }
+    verdict = absl::UnavailableError(fmt::format(
+        "etcd's members at {} and {} have different records", snapshot.address, other->address));
+  }
+  if (verdict.ok()) return snapshot;
+  MoveOnFrom(**std::ranges::find(members, snapshot.address, &Member::address), /*silent=*/false);
+  return verdict;
 }
 
 absl::StatusOr<Etcd::Page> Etcd::ReadPage(const KeyRange& range, int64_t revision) {
@@ -463,6 +500,15 @@ absl::StatusOr<pb::MemberListResponse> Etcd::Members() {
   return CallCluster(&pb::Cluster::Stub::MemberList, {});
 }
 
+absl::StatusOr<std::map<uint64_t, std::string>> Etcd::ListVoters() {
+  ASSIGN_OR_RETURN(const pb::MemberListResponse list, Members());
+  std::map<uint64_t, std::string> voters;
+  for (const pb::Member& member : list.members()) {
+    if (!member.is_learner()) voters[member.id()] = PortsAbove(AddressIn(member.peer_urls(0)), -1);
+  }
+  return voters;
+}
+
 absl::StatusOr<bool> Etcd::StepToReadmit(const std::string& peer_url, size_t count,
                                          absl::FunctionRef<bool(const std::string&)> is_abandoned) {
   const auto remove = [&](const pb::Member& member) -> absl::StatusOr<bool> {
@@ -578,6 +624,11 @@ absl::StatusOr<bool> Etcd::GiveUpLead() {
   // It may well go through after the call has timed out.
   Call<pb::MoveLeaderResponse>(kReadTimeout, send).IgnoreError();
   return true;
+}
+
+bool AreAlike(const KeyValue& a, const KeyValue& b) {
+  return a.key() == b.key() && a.mod_revision() == b.mod_revision() && a.value() == b.value() &&
+         a.lease() == b.lease();
 }
 
 bool HasSpaceAlarm(const pb::StatusResponse& status) {

@@ -57,13 +57,17 @@ class Etcd {
   struct Snapshot {
     int64_t revision = 0;
     std::vector<KeyValue> records;  // In the order of the ranges, and of the keys within each.
-    uint64_t term = 0;  // Raft's. A lone member begins a new one each time that it starts.
+    uint64_t term = 0;    // Raft's. A lone member begins a new one each time that it starts.
+    std::string address;  // Of the member that answered a Read.
   };
   static constexpr size_t kMaxRanges = 128;
   // Linearizable, and all at one revision. A record that fails its checksum (checksum.h) is read
   // from another member, and is DataLoss if it fails on all.
   absl::StatusOr<Snapshot> Read(std::span<const KeyRange> ranges);
   absl::StatusOr<Snapshot> Read(const KeyRange& range) { return Read({&range, 1}); }
+  // The same, but Unavailable if a second member has other records. No checksum shows that a record
+  // is missing, or that an earlier version has taken its place.
+  absl::StatusOr<Snapshot> ReadAndCompare(const KeyRange& range);
   // The first records of a range as one member stores them, at its latest revision unless told.
   struct Page : Snapshot {
     bool has_more = false;
@@ -99,6 +103,8 @@ class Etcd {
 
   absl::StatusOr<etcdserverpb::StatusResponse> Status();
   absl::StatusOr<etcdserverpb::MemberListResponse> Members();
+  // The address for clients of each member that votes, by its id.
+  absl::StatusOr<std::map<uint64_t, std::string>> ListVoters();
   // Whether any member can answer a linearizable read just now.
   bool HasQuorum();
   // Whether that comes to be so within `limit`, and while `hopeful` holds.
@@ -161,6 +167,8 @@ class Etcd {
   std::chrono::steady_clock::time_point stay_until_ ABSL_GUARDED_BY(mutex_);
   grpc::ClientContext* watch_ ABSL_GUARDED_BY(mutex_) = nullptr;
 };
+
+bool AreAlike(const KeyValue& a, const KeyValue& b);
 
 // Whether some member has reached its quota, so that all refuse puts.
 bool HasSpaceAlarm(const etcdserverpb::StatusResponse& status);

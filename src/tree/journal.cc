@@ -45,14 +45,6 @@ uint64_t LabelBytes(const Settings& settings) {
   return bytes;
 }
 
-std::vector<std::string> HostsDownAndEmpty(const Tree& tree) {
-  std::vector<std::string> names;
-  for (const auto& [name, host] : tree.hosts()) {
-    if (!tree.IsAlive(name) && tree.OwnedBy(name).empty()) names.push_back(name);
-  }
-  return names;
-}
-
 }  // namespace
 
 // Sixty bits, in letters that are hard to misread.
@@ -86,8 +78,9 @@ struct Journal::Parts {
   }
 
   absl::Status Start() {
+    ASSIGN_OR_RETURN(const auto voters, etcd.ListVoters());
     ASSIGN_OR_RETURN(witness, RollbackDetector::Open(options.witness_file, name(),
-                                                     /*has_one_member=*/options.etcd.size() == 1));
+                                                     /*has_one_member=*/voters.size() == 1));
     absl::Status verdict = witness->Check(etcd);
     if (IsRollback(verdict)) return verdict;
     RETURN_IF_ERROR(MakeRoomToRegister());  // A check may need room too.
@@ -96,14 +89,13 @@ struct Journal::Parts {
     // Registering comes first: once it has moved the fence, what we load can no longer change.
     ASSIGN_OR_RETURN(registration, Registration::Claim(etcd, options.host, options.lease));
     FaultPoint("journal.registered");
-    RETURN_IF_ERROR(witness->Enlist(etcd));
     ASSIGN_OR_RETURN(mirror, Mirror::Open(etcd, *witness, std::bind_front(&Parts::OnChange, this),
                                           options.on_gap));
     logs.emplace(etcd, *mirror, name());
     RETURN_IF_ERROR(logs->Load());
     started = true;
     writer.emplace(etcd, *mirror, *logs, *witness, registration->host(), options.patience,
-                   options.on_deposed);
+                   options.check_etcd, options.on_deposed);
     registration->Keep(options.is_stuck, [this] {
       if (!witness->Check(etcd).ok()) return;  // An old etcd has an earlier process's record.
       // The writer logs before it tells, and the log may be what the host is stuck on.
@@ -118,7 +110,6 @@ struct Journal::Parts {
       if (!IsJanitor()) return;
       // The next round tries again.
       disuse->ForgetOverdue().IgnoreError();
-      witness->Excuse(etcd, mirror->Read(HostsDownAndEmpty)).IgnoreError();
       collector->Collect().IgnoreError();
     });
     compacting = Periodically(std::min(options.compact_every, kCompactWhenTightEvery),
@@ -302,14 +293,6 @@ Mutex& Journal::tree_mutex() const { return parts_->mirror->mutex(); }
 const Tree& Journal::tree() const { return parts_->mirror->tree(); }
 const Host& Journal::host() const { return parts_->registration->host(); }
 absl::Status Journal::Health() const { return parts_->writer->Health(); }
-
-absl::Status Journal::Leave() {
-  RETURN_IF_ERROR(Health());
-  const std::string& name = host().name();
-  const bool is_retired =
-      Read([&](const Tree& tree) { return tree.IsDrained(name) && tree.OwnedBy(name).empty(); });
-  return is_retired ? parts_->witness->Leave(parts_->etcd) : absl::OkStatus();
-}
 
 EtcdSpace Journal::space() const { return parts_->space.space(); }
 

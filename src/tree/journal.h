@@ -47,6 +47,8 @@ struct JournalOptions {
   std::chrono::milliseconds forget_after = std::chrono::days(3);
   // Where the host notes what it has seen etcd confirm, so as to refuse an etcd that lacks it.
   std::filesystem::path witness_file;
+  // An error while etcd is known not to keep what it confirms. No write is then sent or confirmed.
+  std::function<absl::Status()> check_etcd = [] { return absl::OkStatus(); };
 
   // Whether clients can reach this host, to renew times to live. Only then does it move the clock
   // by which they run out. Any thread.
@@ -165,8 +167,6 @@ class Journal {
   // Those of Writer, by which a moment of this process is set against clients' revisions.
   uint64_t transactions() const;
   std::optional<int64_t> RevisionAfter(uint64_t transactions) const;
-  // The last call of a host that stops. If it is drained, no other will wait for it (witness.h).
-  absl::Status Leave();
   // Waits until Read shows, and on_change has told of, every change that was committed before the
   // call. Without it, what other hosts have done may be missing, in reads and in refusals alike.
   absl::Status CatchUp();

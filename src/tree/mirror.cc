@@ -101,7 +101,7 @@ void Mirror::NoteHealth(const absl::Status& status) {
 }
 
 absl::Status Mirror::Load() {
-  ASSIGN_OR_RETURN(const auto snapshot, etcd_.Read(KeyRange::Under(keys::kMirrored)));
+  ASSIGN_OR_RETURN(const auto snapshot, etcd_.ReadAndCompare(KeyRange::Under(keys::kMirrored)));
   std::unordered_set<std::string_view> present;
   for (const KeyValue& record : snapshot.records) present.insert(record.key());
   bool has_changed = false;

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
@@ -11,6 +12,7 @@
 #include <cstdlib>
 #include <optional>
 
+#include "base/fault_point.h"
 #include "base/file.h"
 #include "base/open_file.h"
 #include "base/watchdog.h"
@@ -21,8 +23,10 @@
 namespace coppice::tree {
 namespace {
 
-// One sector, written in place. So a power cut leaves it old or new, and a full disk takes it.
-constexpr size_t kFileBytes = 512;
+// The file has its text twice, a sector each, and is written in place. So a power cut leaves each
+// copy old or new, a full disk takes it, and damage to one copy costs nothing.
+constexpr size_t kSectorBytes = 512;
+constexpr size_t kMaxCopyBytes = 8 * kSectorBytes;
 
 // The value of a check that does not count. Not zero, which a host that has yet to check compares.
 constexpr char kNoTerm[] = "none";
@@ -57,35 +61,18 @@ void RequireSignature(const std::string& host, int64_t revision,
 absl::StatusOr<Etcd::Snapshot> ReadChecks(Etcd& etcd) {
   KeyRange hosts = KeyRange::Under(keys::kHosts);
   hosts.keys_only = true;
-  const KeyRange ranges[] = {KeyRange::Under(keys::kChecked),
-                             KeyRange::Under(keys::kFences),
-                             hosts,
-                             {keys::kCheckedIndex}};
+  const KeyRange ranges[] = {KeyRange::Under(keys::kChecked), hosts, {keys::kCheckedIndex}};
   return etcd.Read(ranges);
 }
 
-// The check of some other host in the snapshot's term.
-const KeyValue* FindOtherCheck(const Etcd::Snapshot& now, const std::string& host) {
-  const auto found = std::ranges::find_if(now.records, [&](const KeyValue& it) {
-    return it.key().starts_with(keys::kChecked) && it.key() != keys::Of(keys::kChecked, host) &&
-           it.value() == std::to_string(now.term);
-  });
-  return found != now.records.end() ? &*found : nullptr;
-}
-
-// The hosts that have yet to check in the snapshot's term. Not one that has been removed, or whose
-// clusters have been adopted, or that has since registered under an earlier build, which never
-// would.
+// The hosts that have yet to check in the snapshot's term, but for any that has been removed.
 std::vector<std::string> HostsYetToCheck(const Etcd::Snapshot& now) {
   std::vector<std::string> hosts;
   for (const KeyValue& check : now.records) {
     if (!check.key().starts_with(keys::kChecked) || check.value() == std::to_string(now.term))
       continue;
     const std::string name = check.key().substr(keys::kChecked.size());
-    const KeyValue* host = FindIn(now, keys::Of(keys::kHosts, name));
-    const KeyValue* fence = FindIn(now, keys::Of(keys::kFences, name));
-    if (host == nullptr || host->mod_revision() > check.mod_revision()) continue;
-    if (fence == nullptr || fence->value() != keys::kDeposed) hosts.push_back(name);
+    if (FindIn(now, keys::Of(keys::kHosts, name)) != nullptr) hosts.push_back(name);
   }
   return hosts;
 }
@@ -109,38 +96,44 @@ std::optional<std::string> FindCheckBeforeRestore(Etcd::Snapshot now, int64_t co
 
 }  // namespace
 
-// Earlier builds read the first line, and write no other. The last is a checksum.
+// The last line is a checksum.
 std::string RollbackDetector::Memory::ToText() const {
-  std::string text = fmt::format("{}\n{}\n{}\n{}\n{}\n", revision, own.revision, seen.revision,
-                                 absl::CEscape(own.host), absl::CEscape(seen.host));
-  text += fmt::format("{:08x}\n", Crc32c(0, text));
-  text.resize(std::max(text.size(), kFileBytes), '\n');
-  return text;
+  const std::string text =
+      fmt::format("{}\n{}\n{}\n{}\n{}\n", revision, own.revision, seen.revision,
+                  absl::CEscape(own.host), absl::CEscape(seen.host));
+  return text + fmt::format("{:08x}\n", Crc32c(0, text));
 }
 
-RollbackDetector::Memory RollbackDetector::Memory::FromText(const std::string& text) {
-  std::vector<std::string> lines = absl::StrSplit(text, '\n');
-  lines.resize(5);
-  Memory memory{.revision = std::atoll(lines[0].c_str()),
-                .own = {.revision = std::atoll(lines[1].c_str())},
-                .seen = {.revision = std::atoll(lines[2].c_str())}};
-  absl::CUnescape(lines[3], &memory.own.host);
-  absl::CUnescape(lines[4], &memory.seen.host);
-  if (lines[1].empty() || absl::StripTrailingAsciiWhitespace(text) ==
-                              absl::StripTrailingAsciiWhitespace(memory.ToText())) {
-    return memory;
+// Earlier builds wrote one copy, or only its first line.
+std::optional<RollbackDetector::Memory> RollbackDetector::Memory::FromText(
+    const std::string& text) {
+  if (Memory bare; text.empty() || absl::SimpleAtoi(text, &bare.revision)) return bare;
+  for (size_t at = 0; at < std::min(text.size(), kMaxCopyBytes); ++at) {
+    if (!absl::ascii_isdigit(text[at])) continue;
+    const std::string copy = text.substr(at, kMaxCopyBytes);
+    std::vector<std::string> lines = absl::StrSplit(copy, '\n');
+    lines.resize(5);
+    Memory memory{.revision = std::atoll(lines[0].c_str()),
+                  .own = {.revision = std::atoll(lines[1].c_str())},
+                  .seen = {.revision = std::atoll(lines[2].c_str())}};
+    absl::CUnescape(lines[3], &memory.own.host);
+    absl::CUnescape(lines[4], &memory.seen.host);
+    if (copy.starts_with(memory.ToText())) return memory;
   }
-  // To believe it could stop every host.
-  spdlog::warn("This host's note of how far etcd has come is damaged, and counts as none.");
-  return {};
+  return std::nullopt;
 }
 
 absl::StatusOr<std::unique_ptr<RollbackDetector>> RollbackDetector::Open(
     const std::filesystem::path& path, std::string host, bool has_one_member) {
   const absl::StatusOr<std::string> text = path.empty() ? std::string() : ReadFile(path);
   if (!absl::IsNotFound(text.status())) RETURN_IF_ERROR(text.status());
-  return std::unique_ptr<RollbackDetector>(new RollbackDetector(
-      path, std::move(host), has_one_member, Memory::FromText(text.value_or(""))));
+  std::optional<Memory> memory = Memory::FromText(text.value_or(""));
+  if (!memory) {
+    return absl::DataLossError(path.string() +
+                               " is damaged, so nothing shows whether etcd has lost writes");
+  }
+  return std::unique_ptr<RollbackDetector>(
+      new RollbackDetector(path, std::move(host), has_one_member, *std::move(memory)));
 }
 
 RollbackDetector::Memory RollbackDetector::memory() const {
@@ -168,13 +161,15 @@ void RollbackDetector::Require(etcdserverpb::TxnRequest& request) const {
   compare.set_value(std::to_string(checked_term_));
 }
 
-void RollbackDetector::NoteWrite(int64_t revision) {
+// Beside several members, a host whose disk fails goes on with what it has in memory.
+absl::Status RollbackDetector::NoteWrite(int64_t revision) {
   {
     Lock lock(mutex_);
     memory_.own = {host_, revision};
     memory_.revision = std::max(memory_.revision, revision);
   }
-  Write(has_one_member_);
+  const absl::Status written = Write(/*sync=*/has_one_member_);
+  return has_one_member_ ? written : absl::OkStatus();
 }
 
 void RollbackDetector::NoteRecord(const KeyValue& record) {
@@ -184,11 +179,10 @@ void RollbackDetector::NoteRecord(const KeyValue& record) {
   if (record.key() == keys::kSigner) memory_.seen = {record.value(), record.mod_revision()};
 }
 
-void RollbackDetector::Save() { Write(/*sync=*/true); }
+void RollbackDetector::Save() { Write(/*sync=*/true).IgnoreError(); }
 
-// A host whose disk fails goes on, with what it has in memory.
-void RollbackDetector::Write(bool sync) {
-  if (path_.empty()) return;
+absl::Status RollbackDetector::Write(bool sync) {
+  if (path_.empty()) return absl::OkStatus();
   // A stall here, or behind another thread's, is the disk's. A restart would not end it.
   const OutsideWait wait;
   const DiskCall call;
@@ -198,8 +192,10 @@ void RollbackDetector::Write(bool sync) {
   {
     Lock lock(file_mutex_);
     text = memory().ToText();
+    text.append(-text.size() % kSectorBytes, '\n');
+    text += text;
     // Without a write to remember there is no file, which a user may just have removed.
-    if (text == synced_ || text.starts_with("0\n")) return;
+    if (text == synced_ || text.starts_with("0\n")) return absl::OkStatus();
     if (text != written_) status = WriteText(text);
     file = file_.get();
   }
@@ -211,13 +207,17 @@ void RollbackDetector::Write(bool sync) {
   if (!std::exchange(is_failing_, !status.ok()) && !status.ok()) {
     spdlog::warn("Cannot note how far etcd has come: {}", std::string(status.message()));
   }
+  return status;
 }
 
 absl::Status RollbackDetector::WriteText(const std::string& text) {
   if (!file_.valid()) {
-    FileDescriptor file(open(path_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644));
+    // Or a power cut could leave a file of zeros, which counts as damaged.
+    if (std::error_code unknown; !std::filesystem::exists(path_, unknown)) {
+      RETURN_IF_ERROR(WriteFileAtomically(path_, text));
+    }
+    FileDescriptor file(open(path_.c_str(), O_WRONLY | O_CLOEXEC));
     if (!file.valid()) return FileError(errno, "write", path_);
-    RETURN_IF_ERROR(SyncFolder(std::filesystem::absolute(path_).parent_path()));
     file_ = std::move(file);
   }
   const ssize_t size = pwrite(file_.get(), text.data(), text.size(), 0);
@@ -293,35 +293,25 @@ absl::Status RollbackDetector::CheckWithOtherHosts(Etcd& etcd, const Memory& kno
     return CheckWithOtherHosts(etcd, known, term);
   }
 
-  // The folder of a host that was renamed still has what that one remembered. Once it has been
-  // registered under its new name, it may be a copy, whose original has gone on.
-  const bool is_registered = FindIn(now, keys::Of(keys::kHosts, host_)) != nullptr;
-  const std::string former_name = is_registered ? host_ : known.own.host;
   std::vector<std::string> awaited = HostsYetToCheck(now);
   std::erase(awaited, host_);
-  std::erase(awaited, former_name);
   if (!awaited.empty()) {
-    // This host may have been given one address for several members.
-    ASSIGN_OR_RETURN(const auto list, etcd.Members());
-    if (list.members_size() > 1) awaited.clear();
+    // This host may have been given one address for several members, or etcd may have grown.
+    ASSIGN_OR_RETURN(const auto voters, etcd.ListVoters());
+    if (voters.size() > 1) awaited.clear();
   }
 
   Writes writes;
-  for (const std::string& name : {host_, former_name}) {
-    const KeyValue* check = FindIn(now, keys::Of(keys::kChecked, name));
-    if (check == nullptr) continue;
-    if (check->value() != std::to_string(term) || (must_enlist_ && name == host_)) {
-      writes.puts[check->key()] = std::to_string(term);
-    }
-  }
   const std::string own_key = keys::Of(keys::kChecked, host_);
-  if (FindIn(now, own_key) == nullptr && awaited.empty() && !has_left_) {
+  const KeyValue* own = FindIn(now, own_key);
+  if (own != nullptr ? own->value() != std::to_string(term) : awaited.empty()) {
     writes.puts[own_key] = std::to_string(term);
-    // On a disk from before this, nobody would wait for this host. So the others must miss it.
-    if (FindOtherCheck(now, host_) != nullptr) {
-      Sign(writes, /*changes_mirror=*/true);
-      writes.puts[keys::kChanged];
-    }
+  }
+  // On a disk from before its first check, nobody would wait for this host. So others must miss
+  // that.
+  if (own == nullptr && awaited.empty() && FindIn(now, keys::kCheckedIndex) != nullptr) {
+    Sign(writes, /*changes_mirror=*/true);
+    writes.puts[keys::kChanged];
   }
   if (!writes.puts.empty()) {
     checked_term_ = 0;
@@ -331,7 +321,6 @@ absl::Status RollbackDetector::CheckWithOtherHosts(Etcd& etcd, const Memory& kno
     RequireSignature(known.seen.host, known.seen.revision, request);
     ASSIGN_OR_RETURN(const auto reply, etcd.Transact(request));
     if (!reply.succeeded()) return restarted;
-    must_enlist_ = false;
   }
 
   checked_term_ = awaited.empty() ? term : 0;
@@ -341,33 +330,6 @@ absl::Status RollbackDetector::CheckWithOtherHosts(Etcd& etcd, const Memory& kno
                   "you cannot, and you know that the disk was not restored, give --trust-disk, "
                   "once, to `coppice etcd` or `coppice up`",
                   kHasRestarted, fmt::join(awaited, " and ")));
-}
-
-absl::Status RollbackDetector::Excuse(Etcd& etcd, std::span<const std::string> hosts) {
-  if (!has_one_member_ || hosts.empty()) return absl::OkStatus();
-  ASSIGN_OR_RETURN(const Etcd::Snapshot now, etcd.Read(KeyRange::Under(keys::kChecked)));
-  if (!Trusts(etcd, now.term)) return absl::OkStatus();
-  for (const std::string& name : hosts) {
-    const KeyValue* check = FindIn(now, keys::Of(keys::kChecked, name));
-    const KeyValue* other = FindOtherCheck(now, name);
-    if (check == nullptr || other == nullptr) continue;  // Somebody must be left to check.
-    Writes writes{
-        .expected = {{check->key(), check->mod_revision()}, {other->key(), other->mod_revision()}},
-        .deletes = {{check->key()}}};
-    if (name != host_) writes.expected[keys::Of(keys::kAlive, name)] = 0;
-    RETURN_IF_ERROR(etcd.Transact(writes.ToRequest()).status());
-  }
-  return absl::OkStatus();
-}
-
-absl::Status RollbackDetector::Leave(Etcd& etcd) {
-  has_left_ = true;
-  return Excuse(etcd, {&host_, 1});
-}
-
-absl::Status RollbackDetector::Enlist(Etcd& etcd) {
-  must_enlist_ = true;
-  return has_one_member_ ? Check(etcd) : absl::OkStatus();
 }
 
 absl::StatusOr<Etcd::Snapshot> RollbackDetector::ReadChecked(Etcd& etcd, const std::string& key) {
@@ -384,27 +346,40 @@ absl::StatusOr<Etcd::Snapshot> RollbackDetector::ReadChecked(Etcd& etcd, const s
   return now;
 }
 
+absl::Status CheckHostMayJoin(Etcd& etcd, const std::string& host) {
+  ASSIGN_OR_RETURN(const auto voters, etcd.ListVoters());
+  if (voters.size() > 1) return absl::OkStatus();
+  ASSIGN_OR_RETURN(const Etcd::Snapshot hosts, etcd.Read(KeyRange::Under(keys::kHosts)));
+  if (hosts.records.empty() || FindIn(hosts, keys::Of(keys::kHosts, host)) != nullptr ||
+      BugPlanted("etcd.hosts_join_one_member")) {
+    return absl::OkStatus();
+  }
+  return absl::FailedPreconditionError(fmt::format(
+      "{} cannot join while etcd has one member, since an old disk could then lose its writes "
+      "unseen. Give etcd three: run `coppice up`, or see \"Adding members\" in deployment.md.",
+      host));
+}
+
 bool WaitsForOtherHosts(const absl::Status& status) {
   return std::string(status.message()).starts_with(kHasRestarted);
 }
 
 absl::StatusOr<std::vector<std::string>> ListAwaitedHosts(Etcd& etcd) {
-  ASSIGN_OR_RETURN(const auto list, etcd.Members());
-  if (list.members_size() > 1) return std::vector<std::string>();
+  ASSIGN_OR_RETURN(const auto voters, etcd.ListVoters());
+  if (voters.size() > 1) return std::vector<std::string>();
   ASSIGN_OR_RETURN(const Etcd::Snapshot now, ReadChecks(etcd));
   return HostsYetToCheck(now);
 }
 
+// It checks in their names.
 absl::Status ExcuseAbsentHosts(Etcd& etcd) {
-  while (true) {
-    ASSIGN_OR_RETURN(const Etcd::Snapshot now, etcd.Read(KeyRange::Under(keys::kChecked)));
-    const auto absent = std::ranges::find_if(
-        now.records, [&](const KeyValue& it) { return it.value() != std::to_string(now.term); });
-    if (absent == now.records.end()) return absl::OkStatus();
-    const Writes writes{.expected = {{absent->key(), absent->mod_revision()}},
-                        .deletes = {{absent->key()}}};
-    RETURN_IF_ERROR(etcd.Transact(writes.ToRequest()).status());
+  ASSIGN_OR_RETURN(const Etcd::Snapshot now, ReadChecks(etcd));
+  ASSIGN_OR_RETURN(const auto member, etcd.Status());
+  Writes writes{.puts = {{keys::kCheckedIndex, std::to_string(member.committed_index())}}};
+  for (const std::string& host : HostsYetToCheck(now)) {
+    writes.puts[keys::Of(keys::kChecked, host)] = std::to_string(now.term);
   }
+  return etcd.Transact(writes.ToRequest()).status();
 }
 
 }  // namespace coppice::tree

@@ -3,7 +3,7 @@
 #include <atomic>
 #include <filesystem>
 #include <memory>
-#include <span>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -22,13 +22,15 @@ namespace coppice::tree {
 // missing writes no more of them. The old etcd therefore never comes to look like the right one.
 //
 // Hosts that have seen none of the lost writes could not tell, and would serve the old state. So a
-// host that has lost its own leaves a notice in that etcd, which stops them too. That host may be
-// down, so each time that an etcd of one member has started, every host says there that it misses
-// nothing, and none goes on until all have. Several members guard against an old disk themselves.
+// host that has lost its own leaves a notice in that etcd, which stops them too.
+//
+// Several members guard against an old disk themselves. An etcd that was founded with one cannot,
+// and the host that could tell may be down. So each time that it has started, every host says there
+// that it misses nothing, and none goes on until all have. No host joins them (CheckHostMayJoin).
 class RollbackDetector {
  public:
   // Without a path it is kept only in memory. If etcd `has_one_member`, NoteWrite waits for the
-  // disk.
+  // disk. DataLoss if the file is too damaged to tell what it noted.
   static absl::StatusOr<std::unique_ptr<RollbackDetector>> Open(const std::filesystem::path& path,
                                                                 std::string host,
                                                                 bool has_one_member);
@@ -38,8 +40,9 @@ class RollbackDetector {
   // Makes a transaction fail on an etcd that lacks the latest write that the mirror has shown, or
   // this host's last check.
   void Require(etcdserverpb::TxnRequest& request) const;
-  // A signed transaction was committed. Call it before anyone is told so.
-  void NoteWrite(int64_t revision);
+  // A signed transaction was committed. Call it before anyone is told so, which they must not be
+  // until it succeeds.
+  absl::Status NoteWrite(int64_t revision);
   // The mirror has a new record. It does not touch the disk.
   void NoteRecord(const KeyValue& record);
   // Makes all that was noted durable.
@@ -48,13 +51,6 @@ class RollbackDetector {
   // DataLoss if etcd lacks a write that was noted. FailedPrecondition if another host says so.
   // Unavailable while a host that may know of lost writes has yet to check.
   absl::Status Check(Etcd& etcd);
-  // The same, once this host has registered. From then on others wait for its checks.
-  absl::Status Enlist(Etcd& etcd);
-  // Nobody is to wait for these hosts, which are down and own no cluster. All that they could write
-  // next would be seen by the mirrors of the others.
-  absl::Status Excuse(Etcd& etcd, std::span<const std::string> hosts);
-  // The same for this host, which can then write no more.
-  absl::Status Leave(Etcd& etcd);
   // Whether an answer that etcd has just given, in this term of its own, needs no Check.
   bool Trusts(const Etcd& etcd, uint64_t term) const {
     return !has_one_member_ || (term == checked_term_ && etcd.connection() == checked_connection_);
@@ -72,7 +68,7 @@ class RollbackDetector {
   };
   struct Memory {
     std::string ToText() const;
-    static Memory FromText(const std::string& text);
+    static std::optional<Memory> FromText(const std::string& text);
 
     int64_t revision = 0;  // Of any write that matters. Earlier builds sign none.
     Mark own;
@@ -86,7 +82,7 @@ class RollbackDetector {
         memory_(std::move(memory)) {}
   Memory memory() const;
   absl::Status CheckWithOtherHosts(Etcd& etcd, const Memory& known, uint64_t term);
-  void Write(bool sync);
+  absl::Status Write(bool sync);
   absl::Status WriteText(const std::string& text) ABSL_EXCLUSIVE_LOCKS_REQUIRED(file_mutex_);
 
   const std::filesystem::path path_;
@@ -95,8 +91,6 @@ class RollbackDetector {
   std::atomic<uint64_t> checked_term_ = 0;  // In which every host has checked. Zero if none.
   // Etcd::connection() before the last Check that passed. A restored member may repeat a term.
   std::atomic<uint64_t> checked_connection_ = 0;
-  std::atomic<bool> must_enlist_ = false;
-  std::atomic<bool> has_left_ = false;
 
   Mutex file_mutex_;                                  // Taken before the other.
   FileDescriptor file_ ABSL_GUARDED_BY(file_mutex_);  // Once it is open, it stays so.
@@ -107,6 +101,10 @@ class RollbackDetector {
   mutable Mutex mutex_;
   Memory memory_ ABSL_GUARDED_BY(mutex_);
 };
+
+// FailedPrecondition for a new host, if etcd has one member and knows another host. On a disk from
+// before it joined, nobody would wait for it, and so nobody would miss its writes.
+absl::Status CheckHostMayJoin(Etcd& etcd, const std::string& host);
 
 // Whether RollbackDetector::Check failed only because other hosts have yet to check.
 bool WaitsForOtherHosts(const absl::Status& status);

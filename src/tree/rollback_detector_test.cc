@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <future>
+
 #include "base/file.h"
 #include "tree/journal_fixture.h"
 #include "tree/keys.h"
@@ -119,6 +121,39 @@ TEST_F(OldEtcd, DamageToAHostsFileIsNotTakenForLostWrites) {
   Reopen(Witnessing("a"));
   EXPECT_EQ(CountKeys(keys::kRollbacks), 0);
   EXPECT_EQ(Rebuild(root), "root confirmed");
+}
+
+TEST_F(OldEtcd, DamageToAHostsFileDoesNotHideLostWrites) {
+  ChangeDisk("old");
+  Command("confirmed");
+  journal.reset();
+  ChangeDisk("right", "old");
+  const fs::path file = Witnessing("a").witness_file;
+  std::string text = Ok(ReadFile(file));
+  text[0] ^= 1;
+  Ok(WriteFile(file, text));
+  EXPECT_TRUE(absl::IsDataLoss(Journal::Open(Witnessing("a")).status()));
+
+  Ok(WriteFile(file, std::string(text.size(), '\0')));
+  EXPECT_NE(Journal::Open(Witnessing("a")).status().message().find("is damaged"),
+            std::string::npos);
+}
+
+TEST_F(OldEtcd, AWriteIsNotConfirmedUntilTheHostHasNotedIt) {
+  const fs::path unmounted = disks.path() / "unmounted";
+  fs::create_directory_symlink(unmounted, disks.path() / "link");
+  JournalOptions options = Options("a");
+  options.witness_file = disks.path() / "link/a";
+  Reopen(options);
+  std::future<void> command = std::async(std::launch::async, [&] { Command("late"); });
+  const auto has_ended = [&] {
+    return command.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
+  };
+  EXPECT_TRUE(Eventually([&] { return has_ended() || !journal->Health().ok(); }));
+  EXPECT_FALSE(has_ended());
+  fs::create_directory(unmounted);
+  command.get();
+  EXPECT_EQ(Rebuild(root), "root late");
 }
 
 TEST_F(OldEtcd, RemovingTheFileGivesUpTheLostWritesForAllHosts) {

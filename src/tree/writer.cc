@@ -121,7 +121,7 @@ class Writer::Packer {
 
 Writer::Writer(Etcd& etcd, Mirror& mirror, InputLogs& logs, RollbackDetector& witness,
                const Host& host, std::chrono::milliseconds patience,
-               std::function<void()> on_deposed)
+               std::function<absl::Status()> check_etcd, std::function<void()> on_deposed)
     : etcd_(etcd),
       mirror_(mirror),
       logs_(logs),
@@ -131,6 +131,7 @@ Writer::Writer(Etcd& etcd, Mirror& mirror, InputLogs& logs, RollbackDetector& wi
       fence_key_(keys::Of(keys::kFences, host_)),
       stamp_key_(keys::Of(keys::kStamps, host_)),
       patience_(patience),
+      check_etcd_(std::move(check_etcd)),
       on_deposed_(std::move(on_deposed)),
       fence_(Registration::Fence(epoch_, 0)),
       thread_([this] { Run(); }) {}
@@ -276,12 +277,24 @@ Writer::Batch Writer::Gather(uint64_t drained, Writes& writes) {
 // A strange fence is a successor's, unless etcd has gone back. The right etcd may then return.
 absl::StatusOr<etcdserverpb::TxnResponse> Writer::SendOnce(const etcdserverpb::TxnRequest& request,
                                                            const std::string& next_fence) {
+  RETURN_IF_ERROR(check_etcd_());
   ASSIGN_OR_RETURN(etcdserverpb::TxnResponse reply, etcd_.Transact(request));
+  RETURN_IF_ERROR(check_etcd_());
   if (!witness_.Trusts(etcd_, reply.header().raft_term())) RETURN_IF_ERROR(witness_.Check(etcd_));
   if (reply.succeeded()) return reply;
   const std::string& fence = FenceIn(reply).value();
   if (fence != fence_ && fence != next_fence) RETURN_IF_ERROR(witness_.Check(etcd_));
   return reply;
+}
+
+bool Writer::Persist(absl::FunctionRef<absl::Status()> step) {
+  for (;; std::this_thread::sleep_for(20ms)) {
+    absl::Status status = step();
+    if (status.ok()) return true;
+    Lock lock(mutex_);
+    if (!stopped_.ok()) return false;
+    trouble_ = std::move(status);
+  }
 }
 
 Writer::Outcome Writer::Send(Writes writes) {
@@ -303,16 +316,12 @@ Writer::Outcome Writer::Send(Writes writes) {
 
   // No error from etcd proves that a transaction did not happen, not even "no space".
   FaultPoint("journal.before_commit");
-  auto reply = SendOnce(request, next_fence);
-  while (!reply.ok()) {
-    {
-      Lock lock(mutex_);
-      if (!stopped_.ok()) return Outcome::kStopped;
-      trouble_ = reply.status();
-    }
-    std::this_thread::sleep_for(20ms);
+  absl::StatusOr<etcdserverpb::TxnResponse> reply;
+  const auto send = [&] {
     reply = SendOnce(request, next_fence);
-  }
+    return reply.status();
+  };
+  if (!Persist(send)) return Outcome::kStopped;
   FaultPoint("journal.after_commit");
 
   int64_t revision = reply->header().revision();
@@ -331,7 +340,7 @@ Writer::Outcome Writer::Send(Writes writes) {
     revisions_[transactions_] = revision;
     if (revisions_.size() > kRememberedRevisions) revisions_.erase(revisions_.begin());
   }
-  if (is_signed) witness_.NoteWrite(revision);
+  if (is_signed && !Persist([&] { return witness_.NoteWrite(revision); })) return Outcome::kStopped;
   while (changes_mirror && !mirror_.Await(revision)) {
     if (Stopped()) return Outcome::kStopped;
   }

@@ -42,7 +42,8 @@ class Writer {
   };
 
   Writer(Etcd& etcd, Mirror& mirror, InputLogs& logs, RollbackDetector& witness, const Host& host,
-         std::chrono::milliseconds patience, std::function<void()> on_deposed);
+         std::chrono::milliseconds patience, std::function<absl::Status()> check_etcd,
+         std::function<void()> on_deposed);
   ~Writer();
 
   // Commits the plan's writes, after or with all that the logs have queued.
@@ -93,6 +94,8 @@ class Writer {
   void Finish(const Batch& batch, Outcome outcome);
   bool Stop(absl::Status reason);
   bool Stopped() const;
+  // Repeats a step until it succeeds. False if the writer is stopped first.
+  bool Persist(absl::FunctionRef<absl::Status()> step);
 
   Etcd& etcd_;
   Mirror& mirror_;
@@ -103,6 +106,7 @@ class Writer {
   const std::string fence_key_;
   const std::string stamp_key_;
   const std::chrono::milliseconds patience_;
+  const std::function<absl::Status()> check_etcd_;
   const std::function<void()> on_deposed_;
 
   std::atomic<uint64_t> transactions_ = 0;

@@ -310,6 +310,7 @@ void StoreMaintenance::ReplaceCheckpoint(const tree::ClusterId& id, Findings& fi
   if (status.ok()) {
     findings.repaired.push_back(fmt::format("cluster {} has a new checkpoint", id));
   } else if (!absl::IsNotFound(status)) {
+    findings.has_unsaved_cluster |= !absl::IsDataLoss(status);
     findings.problems.push_back(fmt::format("the checkpoint of cluster {} is damaged: {}", id,
                                             std::string(status.message())));
   }
@@ -401,7 +402,9 @@ absl::Status StoreMaintenance::RepairBeforeStopping() {
   }
   NoteOutcome(findings);
   if (findings.problems.empty()) return absl::OkStatus();
-  return absl::DataLossError("a running cluster may be lost, since " + findings.problems[0]);
+  return {
+      findings.has_unsaved_cluster ? absl::StatusCode::kUnavailable : absl::StatusCode::kDataLoss,
+      "a running cluster may be lost, since " + findings.problems[0]};
 }
 
 bool StoreMaintenance::NeedsRepair() const {
@@ -432,6 +435,7 @@ std::vector<tree::ClusterId> StoreMaintenance::Endangered(Unreachable unreachabl
     if (absl::IsUnavailable(recipe.status())) {
       findings.problems.push_back(fmt::format("the checkpoint of cluster {} was not examined: {}",
                                               id, std::string(recipe.status().message())));
+      findings.has_unsaved_cluster |= storage_.store().usage().damaged_blobs > 0;
       break;  // The others would wait for etcd as long.
     }
     bool whole = recipe.ok() ? !is_lost(recipe->checkpoint.manifest()) &&

@@ -15,6 +15,7 @@ class StoreMaintenance {
   struct Findings {
     std::vector<std::string> problems;
     std::vector<std::string> repaired;
+    bool has_unsaved_cluster = false;  // One that is whole in RAM, and may be nowhere else.
   };
 
   // Replays a cluster up to a position, and writes its state there to the store.
@@ -54,7 +55,8 @@ class StoreMaintenance {
   // Waits for a Repair that is under way, and makes one if the store has met damage since.
   // Otherwise it tries again, now and then, whatever is still owed.
   absl::Status RepairIfNeeded();
-  // The same, with no delay. It fails if a cluster is left that exists only in this host's RAM.
+  // The same, with no delay. It fails if a cluster is left that exists only in this host's RAM:
+  // as Unavailable if another try may save it, and as DataLoss if that copy is not whole either.
   absl::Status RepairBeforeStopping();
   uint64_t repairs_owed() const { return owed_.size(); }
 

@@ -1,0 +1,137 @@
+"""A bit flips in one member's database. It is not served, and no other member copies it."""
+
+import base64
+import os
+import re
+import struct
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from etcd_members import ONE_MEMBER, Members, killed_afterwards, peer_port_taken, put_many
+from outages import ETCD, etcd_addresses, etcdctl, kill
+from waiting import eventually
+
+from coppice.local import LocalFleet
+
+PAGE_BYTES = 4096
+# After so many entries etcd sends a new member its database, and not its log.
+ENOUGH_FOR_A_SNAPSHOT = 11_000
+
+
+def flip_a_bit(member: Path) -> None:
+    """In place, as a disk would: in the word `marker`, and in any copy of it in a free page."""
+    with (member / "member/snap/db").open("r+b") as database:
+        places = [found.start() for found in re.finditer(b"marker", database.read())]
+        assert places
+        for at in places:
+            os.pwrite(database.fileno(), b"j", at + 3)
+
+
+def is_whole_everywhere(folder: Path, key: str) -> bool:
+    replies = [etcdctl(folder, [member], "get", key) for member in etcd_addresses(folder)]
+    return all(it and b"marker" in base64.b64decode(it["kvs"][0]["value"]) for it in replies)
+
+
+def test_followers_that_restart_do_not_copy_damage_that_no_checksum_shows(tmp_path):
+    with killed_afterwards(Members(tmp_path / "fleet")) as three:
+        three.answer(0, "put", "key", "marker")
+        put_many(three.folder, three.addresses[0], ENOUGH_FOR_A_SNAPSHOT)
+        leader = three.leader()
+        flip_a_bit(three.folder / str(leader))
+        for i in {0, 1, 2} - {leader}:
+            three.stop(i)
+            three.start(i)
+            three.answer(i, "get", "key")
+        eventually(lambda: is_whole_everywhere(three.folder, "key"), "the damage is mended")
+
+
+@pytest.mark.parametrize("record", ["has a checksum", "has none"])
+def test_up_does_not_give_a_follower_the_leaders_damage(record):
+    def leads(member: str) -> bool:
+        status = etcdctl(local.dir, [member], "endpoint", "status")[0]["Status"]
+        return bool(status.get("leader") == status["header"]["member_id"])
+
+    with LocalFleet("1GiB", threads=1) as local, local.connect() as fleet:
+        members, key = etcd_addresses(local.dir), "key"
+        if record == "has none":
+            eventually(lambda: etcdctl(local.dir, members, "put", key, "marker"), "it is put")
+        else:
+            cluster = fleet.create("minimal", paused=True, labels={"name": "marker"})
+            key = f"coppice/tree/node/{cluster.id}"
+        put_many(local.dir, members[0], ENOUGH_FOR_A_SNAPSHOT)
+        leader = eventually(lambda: [n for n, it in zip(ETCD, members) if leads(it)], "one leads")[
+            0
+        ]
+        flip_a_bit(local.dir / "etcd" / leader)
+        for follower in set(ETCD) - {leader}:
+            kill(local, follower)
+            local.up()
+        eventually(lambda: is_whole_everywhere(local.dir, key), "the damage is mended")
+
+
+def test_a_member_that_rejoins_keeps_its_database_until_the_new_one_is_audited(tmp_path):
+    with killed_afterwards(Members(tmp_path / "fleet")) as three:
+        three.answer(2, "put", "key", "marker")
+        three.stop(2)
+        retired = three.folder / "2/retired"
+        with peer_port_taken(three.addresses[2]):
+            three.start(2)
+            eventually(lambda: not (three.folder / "2/member").exists(), "it has given up its log")
+            assert any(b"marker" in log.read_bytes() for log in retired.glob("wal/*.wal"))
+        eventually(lambda: not retired.exists(), "the new one has passed")
+        assert three.answer(2, "get", "key")["count"] == 1
+
+
+def leaves(database: bytes, page: int) -> Iterator[tuple[int, list[tuple[bytes, bytes]]]]:
+    """Each leaf below a page of a bbolt file, with its keys and values."""
+    _, flags, count = struct.unpack_from("<QHH", database, page * PAGE_BYTES)
+    elements = [page * PAGE_BYTES + 16 * (i + 1) for i in range(count)]
+    if flags & 1:
+        for at in elements:
+            yield from leaves(database, struct.unpack_from("<IIQ", database, at)[2])
+        return
+    items = []
+    for at in elements:
+        _, offset, key_bytes, value_bytes = struct.unpack_from("<IIII", database, at)
+        middle = at + offset + key_bytes
+        items.append((database[at + offset : middle], database[middle : middle + value_bytes]))
+    yield page, items
+
+
+def hide_a_clusters_record(file: Path) -> None:
+    """Clears one bit of a page's count of records, so that an earlier version is the latest."""
+
+    def name(value: bytes) -> bytes:
+        return value[2 : 2 + value[1]]
+
+    database = file.read_bytes()
+    meta = max((0, PAGE_BYTES), key=lambda at: struct.unpack_from("<Q", database, at + 64))
+    [root] = struct.unpack_from("<Q", database, meta + 32)
+    bucket = next(v for _, items in leaves(database, root) for k, v in items if k == b"key")
+    pages = list(leaves(database, struct.unpack_from("<Q", bucket)[0]))
+    latest = {name(value): key for _, items in pages for key, value in items}
+    bit, page = min(
+        (bit, page)
+        for page, items in pages[:-1]
+        for bit in (1, 2, 4, 8, 16)
+        if len(items) & bit and len(items) > bit
+        if any(b"/node/" in name(v) and latest[name(v)] == k for k, v in items[-bit:])
+    )
+    at = page * PAGE_BYTES + 10
+    file.write_bytes(database[:at] + bytes([database[at] ^ bit]) + database[at + 1 :])
+
+
+@pytest.mark.parametrize("env", [{}, ONE_MEMBER], ids=["by default", "one member would miss it"])
+def test_a_record_that_has_vanished_from_a_database_is_put_back(env):
+    with LocalFleet("2GiB", threads=1, env=env) as local, local.connect() as fleet:
+        base, kept = fleet.create("minimal", paused=True), set()
+        for n in range(30):
+            [copy] = base.fork(1, paused=True, labels={"n": "x" * (n * 37 % 60 + 1)})
+            copy.protect()
+            kept.add(copy.id)
+        local.down()
+        hide_a_clusters_record(local.dir / "etcd/etcd0/member/snap/db")
+        serves = local.run("up").returncode == 0
+        is_whole = serves and {each.id for each in fleet.list() if each.protected} == kept
+        assert is_whole == (env != ONE_MEMBER)

@@ -1,0 +1,94 @@
+"""etcd's folders are deleted or replaced while it runs, and no confirmed write is lost."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+from etcd_members import ONE_MEMBER, Members, killed_afterwards, put_many, replace_folder
+from outages import etcd_addresses, kill, pid_of, stopped
+from waiting import eventually
+
+import coppice
+from coppice.local import LocalFleet
+
+
+def pids_of_members(local: LocalFleet) -> list[int]:
+    return [pid_of(local, each.name) for each in local.dir.glob("etcd/*")]
+
+
+def back_up(local: LocalFleet, copy: Path) -> None:
+    with stopped(*pids_of_members(local)):
+        shutil.copytree(local.dir / "etcd", copy, ignore=shutil.ignore_patterns("*.tmp"))
+
+
+@pytest.mark.parametrize(
+    "env, remedy",
+    [({}, "up"), ({}, "down"), ({}, "down --force"), (ONE_MEMBER, "down")],
+    ids=["up", "down", "down by force", "one member"],
+)
+def test_nothing_is_confirmed_on_deleted_files_and_what_was_is_saved(tmp_path, env, remedy):
+    with LocalFleet("1GiB", threads=1, env=env) as local, local.connect() as fleet:
+        cluster = fleet.create("minimal", paused=True)
+        back_up(local, tmp_path / "copy")
+        cluster.protect()
+        with local.connect(patience=0) as impatient:
+            same = impatient.get(cluster.id)
+            with stopped(*pids_of_members(local)):
+                replace_folder(local.dir / "etcd", tmp_path / "copy")
+            with pytest.raises(coppice.Unavailable, match="deleted or replaced"):
+                same.label({"too": "late"})
+        assert "deleted or replaced" in local.run("doctor").stdout
+        local.json(*remedy.split())
+        local.up()
+        local.json("down", "--force")
+        local.up()
+        assert fleet.get(cluster.id).protected
+
+
+def test_up_saves_members_whose_folders_went_back_to_before_their_snapshots(tmp_path):
+    with LocalFleet("1GiB", threads=1) as local, local.connect() as fleet:
+        back_up(local, tmp_path / "copy")
+        put_many(local.dir, etcd_addresses(local.dir)[0], 6_000)
+        cluster = fleet.create("minimal", paused=True)
+        with stopped(*pids_of_members(local)):
+            replace_folder(local.dir / "etcd", tmp_path / "copy")
+        local.up()
+        local.json("down", "--force")
+        local.up()
+        assert [each.id for each in fleet.list()] == [cluster.id]
+
+
+def test_writes_go_on_while_only_one_member_of_three_is_on_deleted_files(tmp_path):
+    with LocalFleet("1GiB", threads=1) as local, local.connect() as fleet:
+        back_up(local, tmp_path / "copy")
+        with stopped(pid := pid_of(local, "etcd0")):
+            replace_folder(local.dir / "etcd/etcd0", tmp_path / "copy/etcd0")
+        cluster = fleet.create("minimal", paused=True)
+        kill(local, "h0")
+        local.up()
+        assert pid_of(local, "etcd0") != pid
+        assert [each.id for each in fleet.list()] == [cluster.id]
+
+
+@pytest.mark.parametrize("replaced", ["member/wal", "member/snap", ".", "the pid file too"])
+def test_supervisors_save_what_their_members_hold_before_they_restart_them(tmp_path, replaced):
+    part = "." if replaced == "the pid file too" else replaced
+    with killed_afterwards(Members(tmp_path / "fleet")) as three:
+        eventually(lambda: three.log.read_text().count("votes and serves") == 3, "all are watched")
+        for i in range(3):
+            three.back_up(i, tmp_path / f"copy{i}")
+        three.answer(0, "put", "earlier", "value")
+        pids = [three.pid(i) for i in range(3)]
+        with stopped(*pids, *(each.pid for each in three.processes.values())):
+            for i in range(3):
+                replace_folder(three.folder / str(i) / part, tmp_path / f"copy{i}" / part)
+                if replaced == "the pid file too":
+                    (three.folder / f"{i}/etcd.pid").write_text("1 0 another-boot\n")
+        eventually(lambda: three.log.read_text().count("deleted or replaced") == 3, "all notice")
+        three.answer(0, "put", "later", "value")
+        for i in range(3):
+            three.stop(i)
+        for i in range(3):
+            three.start(i)
+        for key in "earlier", "later":
+            assert three.answer(0, "get", key).get("count") == 1
