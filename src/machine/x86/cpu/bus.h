@@ -26,11 +26,10 @@ class Bus {
   virtual bool ProbeWrite(uint64_t address) = 0;
 
   // The host address of the code at `address`, or null after a fault. Its whole page is used until
-  // the run ends, or Read, Write, ProbeWrite or Fetch is called. It needs no watching for stores.
+  // the run ends, or anything but Find is called. It needs no watching for stores.
   virtual const std::byte* Fetch(uint64_t address) = 0;
 
-  // Executes one of the instructions that system.cc lists. It must return kYield if it has changed
-  // what Fetch would give.
+  // Executes one of the instructions that system.cc lists.
   virtual Flow ExecuteSystem(const Instruction& instruction) = 0;
 
  protected:

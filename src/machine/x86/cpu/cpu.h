@@ -24,7 +24,6 @@ class Cpu {
   Cpu(CpuState& state, Bus& bus) : state_(state), bus_(bus) {}
 
   CpuState& state() { return state_; }
-  Bus& bus() { return bus_; }
 
   // Executes until the clock reaches `limit_cycles` (kNext), or an instruction yields (kYield) or
   // faults (kFault). Delivering fault(), interrupts and single-step traps is left to the caller.
@@ -39,6 +38,11 @@ class Cpu {
   void RequestYield() {
     yield_requested_ = true;
     EndBlock();
+  }
+
+  Flow ExecuteSystem(const Instruction& in) {
+    ForgetCodePage();
+    return bus_.ExecuteSystem(in);
   }
 
   // The memory operand's offset in its segment, and its linear address.

@@ -88,7 +88,7 @@ bool IsSystem(const Instruction& in, const Encoding& encoding) {
   }
 }
 
-Flow HandOver(Cpu& cpu, const Instruction& in) { return cpu.bus().ExecuteSystem(in); }
+Flow HandOver(Cpu& cpu, const Instruction& in) { return cpu.ExecuteSystem(in); }
 
 }  // namespace
 
