@@ -22,7 +22,7 @@ ZydisDecoder MakeDecoder() {
   return decoder;
 }
 
-// A mnemonic is not enough: vaesenc, for one, has forms in extensions that the machine lacks.
+// A mnemonic is not enough: popcnt, for one, has a form in an extension that the machine lacks.
 bool IsOffered(ZydisISASet set) {
   switch (set) {
     case ZYDIS_ISA_SET_AES:

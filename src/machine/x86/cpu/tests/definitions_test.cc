@@ -60,6 +60,14 @@ TEST_F(Definitions, AnUnmaskedOverflowIsInexact) {
   EXPECT_EQ(state_.mxcsr, x87::kOverflow | x87::kInexact);
 }
 
+TEST_F(Definitions, AnExactTinyHalfRaisesAnUnmaskedUnderflow) {
+  state_.mxcsr = 0;
+  SetLane(state_.ymm[0], 0, 0x1p-20f);
+  // vcvtps2ph xmm0, xmm0, 0
+  EXPECT_EQ(Execute({0xc4, 0xe3, 0x79, 0x1d, 0xc0, 0}), Exception::kSimdError);
+  EXPECT_EQ(state_.mxcsr, x87::kUnderflow | x87::kInexact);
+}
+
 TEST_F(Definitions, AGatherThatFaultsKeepsTheLanesBelow) {
   machine_.data[0] = 5;
   state_.ymm[0] = {{9, 9, 9, 9}};
