@@ -54,6 +54,7 @@ coppice_fuzzer(mmu DEPS contest)
 coppice_fuzzer(devices DEPS contest)
 coppice_fuzzer(squeeze DEPS contest_squeezed SEEDS 1500)
 coppice_fuzzer(words DEPS machine_trials SEEDS 200)
+coppice_fuzzer(x86 SOURCES x86/program.cc ${trials}/x86/arena.cc DEPS machine_squeezed SEEDS 300)
 coppice_fuzzer(agent DEPS contest cluster)
 coppice_bare_metal(sleepy_guest guests/sleepy_guest.cc)
 coppice_fuzzer(divide DEPS cluster machine_testing sleepy_guest SEEDS 200)
@@ -69,7 +70,7 @@ file(CREATE_LINK ../bin/coppice-engine ${PROJECT_BINARY_DIR}/test/coppice-engine
 if(COPPICE_FUZZ)
   # A guest's operands come from seeds, so watching comparisons would only cost time.
   foreach(library machine machine_devices machine_float machine_jit machine_memory machine_riscv
-                  machine_squeezed machine_trials pages)
+                  machine_squeezed machine_trials machine_x86 machine_x86_cpu pages)
     target_compile_options(${library} PRIVATE -fno-sanitize-coverage=trace-cmp)
   endforeach()
   # The engine's confinement looks for the mark that GCC sets.

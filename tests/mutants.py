@@ -228,6 +228,24 @@ MUTANTS = {
         "kRequestCycles = 201",
         "pinned_test Interpreter",
     ),
+    "x86-skip-dirty-bits": Mutant(
+        "src/machine/x86/system/paging.cc",
+        "!(entry & kDirty))",
+        "!(entry & kAccessed))",
+        "x86_system_test AStoreAfterALoad",
+    ),
+    "x86-forget-upper-rights": Mutant(
+        "src/machine/memory/mmu_impl.h",
+        "is_known ? last.inherited : 0;",
+        "0;",
+        "x86_system_test AnyLevelCanWithholdARight",
+    ),
+    "tag-spaces-by-root": Mutant(
+        "src/machine/memory/mmu_impl.h",
+        "<SpaceId>(spaces_.size())",
+        "<SpaceId>(paging_.root() / kPageBytes)",
+        "x86_system_test AddressSpacesShareNothing",
+    ),
     "load-as-newest": Mutant(
         "src/machine/state.cc",
         " header.version};",

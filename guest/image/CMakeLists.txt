@@ -2,8 +2,8 @@ find_package(LibArchive REQUIRED)
 pkg_check_modules(EXT2FS REQUIRED IMPORTED_TARGET ext2fs com_err)
 
 coppice_library(image
-  SOURCES apt.cc configure.cc embedded.cc ext4.cc files.cc image.cc kernel.cc
-          kubernetes_package.cc packages.cc
+  SOURCES apt.cc cache.cc configure.cc embedded.cc ext4.cc files.cc image.cc kernel.cc
+          kubernetes_package.cc packages.cc shell.cc
   DEPS machine page_files protocol LibArchive::LibArchive PkgConfig::EXT2FS)
 
 add_dependencies(image guest_agent guest_init)

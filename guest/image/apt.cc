@@ -17,7 +17,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr char kKeyring[] = "/usr/share/keyrings/debian-archive-keyring.gpg";
-constexpr char kKernelPackage[] = "linux-image-riscv64";
 
 absl::StatusOr<std::string> FindMirror() {
   if (const char* mirror = std::getenv("COPPICE_MIRROR")) return mirror;
@@ -103,7 +102,7 @@ Acquire::Retries "3";
                                         folder.string(), proxies, sources.architecture),
                             0600));
 
-  Apt apt(folder, std::move(lock));
+  Apt apt(folder, std::move(lock), sources.architecture);
   RETURN_IF_ERROR(apt.RunDurably({"apt-get", "update"}));
   return apt;
 }
@@ -147,9 +146,9 @@ absl::StatusOr<std::vector<fs::path>> Apt::Download(
   std::smatch name;
   if (!std::regex_search(complaint, name, unknown)) return files;
   return absl::NotFoundError(
-      fmt::format("Debian {} has no package \"{}\" for riscv64. Correct the name, or leave it out "
+      fmt::format("Debian {} has no package \"{}\" for {}. Correct the name, or leave it out "
                   "of `packages`",
-                  kSuite, name.str(1) + name.str(2)));
+                  kSuite, name.str(1) + name.str(2), architecture_));
 }
 
 absl::StatusOr<fs::path> Apt::DownloadAlone(const std::string& package) const {
@@ -163,11 +162,12 @@ absl::StatusOr<std::vector<fs::path>> Apt::DownloadSource(const std::string& pac
 }
 
 absl::StatusOr<fs::path> Apt::DownloadKernel() const {
-  ASSIGN_OR_RETURN(const std::string depends, Run({"apt-cache", "depends", kKernelPackage}));
+  const std::string package = "linux-image-" + architecture_;
+  ASSIGN_OR_RETURN(const std::string depends, Run({"apt-cache", "depends", package}));
   if (std::smatch name; std::regex_search(depends, name, std::regex("Depends: (linux-\\S+)"))) {
     return DownloadAlone(name[1]);
   }
-  return absl::NotFoundError(fmt::format("{} names no kernel", kKernelPackage));
+  return absl::NotFoundError(fmt::format("{} names no kernel", package));
 }
 
 }  // namespace coppice::image

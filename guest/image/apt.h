@@ -41,8 +41,10 @@ class Apt {
   absl::StatusOr<std::filesystem::path> DownloadKernel() const;
 
  private:
-  Apt(std::filesystem::path folder, FileDescriptor lock)
-      : folder_(std::move(folder)), lock_(std::move(lock)) {}
+  Apt(std::filesystem::path folder, FileDescriptor lock, std::string architecture)
+      : folder_(std::move(folder)),
+        lock_(std::move(lock)),
+        architecture_(std::move(architecture)) {}
 
   absl::StatusOr<std::string> Run(const std::vector<std::string>& arguments,
                                   std::string_view downloads = "debs") const;
@@ -52,6 +54,7 @@ class Apt {
 
   std::filesystem::path folder_;
   FileDescriptor lock_;
+  std::string architecture_;
 };
 
 }  // namespace coppice::image

@@ -7,16 +7,16 @@
 #include <set>
 
 #include "base/file.h"
-#include "base/run_program.h"
 #include "image/apt.h"
+#include "image/cache.h"
 #include "image/configure.h"
 #include "image/embedded.h"
 #include "image/ext4.h"
 #include "image/kernel.h"
 #include "image/kubernetes_package.h"
 #include "image/packages.h"
+#include "image/shell.h"
 #include "page_files/page_files.h"
-#include "pages/hash.h"
 
 namespace coppice {
 namespace image {
@@ -30,37 +30,6 @@ constexpr std::string_view kRecipeVersion = "1";
 constexpr const char* kBasePackages[] = {"dbus",   "iproute2", "iputils-ping",
                                          "kmod",   "mawk",     "netbase",
                                          "procps", "systemd",  "systemd-sysv"};
-
-std::string KeyOf(std::initializer_list<std::string_view> inputs) {
-  std::string hashes;
-  for (const std::string_view input : inputs) hashes += HashBytes(Sha256(AsBytes(input)));
-  return ToHex(Sha256(AsBytes(hashes))).substr(0, 24);
-}
-
-// Unless `folder` exists, has `build` fill an empty one, which then appears whole or not at all.
-absl::Status BuildOnce(const fs::path& folder, const Progress& progress,
-                       const std::function<absl::Status(const fs::path&)>& build) {
-  std::error_code error;
-  if (fs::exists(folder, error)) return absl::OkStatus();
-  const fs::path lock_path = folder.string() + ".lock";
-  absl::StatusOr<FileDescriptor> lock = LockFile(lock_path, /*wait=*/false);
-  if (absl::IsUnavailable(lock.status())) {
-    progress("waiting for another build of the same image");
-    lock = LockFile(lock_path);
-  }
-  if (!lock.ok() || fs::exists(folder, error)) return lock.status();
-
-  const fs::path partial = folder.string() + ".partial";
-  fs::remove_all(partial, error);
-  fs::create_directory(partial, error);
-  absl::Status status = build(partial);
-  if (status.ok()) status = RunProgram({"sync", "--file-system", partial}).status();
-  if (status.ok() && ::rename(partial.c_str(), folder.c_str()) != 0) {
-    status = absl::ErrnoToStatus(errno, "cannot make " + folder.string());
-  }
-  fs::remove_all(partial, error);
-  return status;
-}
 
 // `extras` appear in the running system under /run/coppice.
 absl::Status WriteInitramfs(const fs::path& path, const fs::path& root, const Files& extras) {
@@ -107,7 +76,8 @@ absl::StatusOr<size_t> WriteUnpackedRoot(std::vector<std::string> names, const f
   }
 
   progress(fmt::format("unpacking {} packages and the kernel", debs.size()));
-  auto reading_kernel = std::async(std::launch::async, ReadKernel, kernel_deb, folder / "scratch");
+  auto reading_kernel = std::async(std::launch::async, ReadKernel, kernel_deb, folder / "scratch",
+                                   Architecture::kRiscv64);
   ASSIGN_OR_RETURN(std::vector<Package> packages, ReadPackages(debs));
   ASSIGN_OR_RETURN(Files files, Unpack(std::move(packages)));
   ASSIGN_OR_RETURN(Kernel kernel, reading_kernel.get());
@@ -134,16 +104,13 @@ absl::Status BuildRoot(const std::vector<std::string>& names, const fs::path& fo
   return FinishExt4(folder / "disk");
 }
 
-// A shell with the usual programs built in, which needs no library from the machine's disk.
+// A shell that needs nothing from the machine's disk.
 absl::StatusOr<std::string> RescueShell(const Progress& progress) {
   const fs::path folder = CacheFolder() / "shells" / kSuite;
   RETURN_IF_ERROR(BuildOnce(folder, progress, [](const fs::path& partial) -> absl::Status {
     ASSIGN_OR_RETURN(const Apt apt, Apt::Open(CacheFolder() / "apt"));
-    ASSIGN_OR_RETURN(const fs::path deb, apt.DownloadAlone("busybox-static"));
-    ASSIGN_OR_RETURN(const Package package, ReadPackage(deb));
-    const auto program = package.data.find("/usr/bin/busybox");
-    if (program == package.data.end()) return absl::DataLossError(deb.string() + " holds no shell");
-    return WriteFile(partial / "busybox", program->second.content);
+    ASSIGN_OR_RETURN(const std::string shell, DownloadShell(apt));
+    return WriteFile(partial / "busybox", shell);
   }));
   return ReadFile(folder / "busybox");
 }
@@ -207,11 +174,12 @@ absl::StatusOr<std::filesystem::path> BuildImage(const ImageSpec& spec, const Pr
       spec, progress ? progress : [](const std::string&) {});
 }
 
-absl::StatusOr<Image> LoadImage(Pool& pool, const std::filesystem::path& folder) {
+absl::StatusOr<Image> LoadImage(Pool& pool, const std::filesystem::path& folder,
+                                Architecture architecture) {
   ASSIGN_OR_RETURN(PageTree kernel, LoadTree(pool, folder / "kernel"));
   ASSIGN_OR_RETURN(PageTree initramfs, LoadTree(pool, folder / "initramfs"));
   ASSIGN_OR_RETURN(PageTree disk, LoadTree(pool, folder / "disk"));
-  return Image{std::move(kernel), std::move(initramfs), std::move(disk)};
+  return Image{std::move(kernel), std::move(initramfs), std::move(disk), architecture};
 }
 
 }  // namespace coppice

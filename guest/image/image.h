@@ -31,6 +31,7 @@ absl::StatusOr<std::filesystem::path> BuildImage(const ImageSpec& spec,
 // The name of that folder, whether or not it has been built.
 std::string ImageName(const ImageSpec& spec);
 
-absl::StatusOr<Image> LoadImage(Pool& pool, const std::filesystem::path& folder);
+absl::StatusOr<Image> LoadImage(Pool& pool, const std::filesystem::path& folder,
+                                Architecture architecture = Architecture::kRiscv64);
 
 }  // namespace coppice

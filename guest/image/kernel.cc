@@ -1,7 +1,10 @@
 #include "image/kernel.h"
 
 #include <absl/strings/str_split.h>
+#include <archive.h>
+#include <asm/bootparam.h>
 
+#include <cstring>
 #include <regex>
 #include <set>
 
@@ -14,7 +17,35 @@ namespace {
 
 namespace fs = std::filesystem;
 
-const std::string kImagePrefix = "/boot/vmlinux-";
+// The ELF file inside a bzImage. The host unpacks it far faster than the guest would.
+absl::StatusOr<std::string> UnpackBzImage(std::string_view image) {
+  constexpr size_t kHeaderOffset = offsetof(boot_params, hdr), kSectorBytes = 512;
+  const absl::Status damaged =
+      absl::DataLossError("the kernel is not a bzImage that can be unpacked");
+  setup_header header = {};
+  if (image.size() < kHeaderOffset + sizeof header) return damaged;
+  std::memcpy(&header, &image[kHeaderOffset], sizeof header);
+  const size_t start = (header.setup_sects + 1) * kSectorBytes + header.payload_offset;
+  uint32_t unpacked_bytes = 0;  // It ends the payload.
+  if (header.payload_length < sizeof unpacked_bytes ||
+      start + header.payload_length > image.size()) {
+    return damaged;
+  }
+  const size_t packed_bytes = header.payload_length - sizeof unpacked_bytes;
+  std::memcpy(&unpacked_bytes, &image[start + packed_bytes], sizeof unpacked_bytes);
+
+  const std::unique_ptr<archive, int (*)(archive*)> reader(archive_read_new(), archive_read_free);
+  archive_read_support_filter_all(reader.get());
+  archive_read_support_format_raw(reader.get());
+  archive_entry* entry = nullptr;
+  std::string elf(unpacked_bytes, '\0');
+  if (archive_read_open_memory(reader.get(), &image[start], packed_bytes) != ARCHIVE_OK ||
+      archive_read_next_header(reader.get(), &entry) != ARCHIVE_OK ||
+      archive_read_data(reader.get(), elf.data(), elf.size()) != std::ssize(elf)) {
+    return damaged;
+  }
+  return elf;
+}
 
 // Drivers for hardware that we don't have are most of the package.
 bool IsUseful(const std::string& path) {
@@ -42,16 +73,16 @@ absl::Status AddIndexes(const fs::path& scratch, const std::string& version, Fil
 
 // Decompressing a module, hashing it for its signature and indexing its symbols and types would
 // take the guest far longer than loading it.
-absl::StatusOr<std::string> Stripped(fs::path module) {
+absl::StatusOr<std::string> Stripped(fs::path module, const char* objcopy) {
   RETURN_IF_ERROR(RunProgram({"xz", "--decompress", module}).status());
   module.replace_extension();
-  RETURN_IF_ERROR(RunProgram({"riscv64-linux-gnu-objcopy", "--strip-unneeded",
-                              "--remove-section=.BTF*", module})
-                      .status());
+  RETURN_IF_ERROR(
+      RunProgram({objcopy, "--strip-unneeded", "--remove-section=.BTF*", module}).status());
   return ReadFile(module);
 }
 
-absl::StatusOr<Files> BootModules(const fs::path& scratch, const std::string& version) {
+absl::StatusOr<Files> BootModules(const fs::path& scratch, const std::string& version,
+                                  const char* objcopy) {
   ASSIGN_OR_RETURN(
       const std::string steps,
       RunProgram({"/sbin/modprobe", "--config=/dev/null", "--dirname", scratch / "usr",
@@ -64,28 +95,35 @@ absl::StatusOr<Files> BootModules(const fs::path& scratch, const std::string& ve
     const fs::path path = std::string(step.substr(0, step.rfind(".xz") + 3));
     if (!seen.insert(path).second) continue;
     const std::string name = fmt::format("/{:02}-{}", seen.size(), path.stem().string());
-    ASSIGN_OR_RETURN(modules[name].content, Stripped(path));
+    ASSIGN_OR_RETURN(modules[name].content, Stripped(path, objcopy));
   }
   return modules;
 }
 
 }  // namespace
 
-absl::StatusOr<Kernel> ReadKernel(const fs::path& deb, const fs::path& scratch) {
+absl::StatusOr<Kernel> ReadKernel(const fs::path& deb, const fs::path& scratch,
+                                  Architecture architecture) {
+  const bool is_amd64 = architecture == Architecture::kAmd64;
+  const std::string image_prefix = is_amd64 ? "/boot/vmlinuz-" : "/boot/vmlinux-";
+  const char* objcopy = is_amd64 ? "x86_64-linux-gnu-objcopy" : "riscv64-linux-gnu-objcopy";
   ASSIGN_OR_RETURN(Package package, ReadPackage(deb));
   Kernel kernel;
   std::string version;
   for (auto& [path, file] : package.data) {
-    if (path.starts_with(kImagePrefix)) {
-      version = path.substr(kImagePrefix.size());
+    if (path.starts_with(image_prefix)) {
+      version = path.substr(image_prefix.size());
       kernel.image = std::move(file.content);
     } else if (S_ISREG(file.mode) && IsUseful(path)) {
       kernel.modules[path] = std::move(file);
     }
   }
   if (version.empty()) return absl::DataLossError(deb.string() + " holds no kernel");
+  if (is_amd64) {
+    ASSIGN_OR_RETURN(kernel.image, UnpackBzImage(kernel.image));
+  }
   RETURN_IF_ERROR(AddIndexes(scratch, version, kernel.modules));
-  ASSIGN_OR_RETURN(kernel.boot_modules, BootModules(scratch, version));
+  ASSIGN_OR_RETURN(kernel.boot_modules, BootModules(scratch, version, objcopy));
   return kernel;
 }
 

@@ -27,5 +27,5 @@ target_link_libraries(cluster_testing PUBLIC cluster machine_testing)
 
 coppice_test(cluster_test SOURCES agent_channel_test.cc byte_queue_test.cc cluster_test.cc
              cpu_speed_test.cc faults_test.cc switch_test.cc
-             DEPS cluster_testing restless_guest SANITIZED)
+             DEPS cluster_testing restless_guest x86_arena SANITIZED)
 coppice_test(exactly_once_test SOURCES exactly_once_test.cc DEPS cluster_testing token_guest SLOW)

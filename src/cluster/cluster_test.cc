@@ -8,6 +8,7 @@
 #include "base/test_seed.h"
 #include "cluster/testing/clusters.h"
 #include "machine/code_cache.h"
+#include "machine/tests/x86/arena.h"
 
 namespace coppice {
 namespace {
@@ -311,6 +312,15 @@ TEST(Cluster, AnOfferIsNotSkippedAfterADeviceHasWrittenToARing) {
   Cluster child(parent.TakeCut().value());
   for (Cluster* each : {&parent, &child}) each->RunUntil(cut.instant + 3 * cut.window);
   EXPECT_EQ(DigestOf(parent), DigestOf(child));
+}
+
+TEST(Cluster, FilesWithAnAmd64MachineAreRefused) {
+  Pool pool;
+  const Image image = {TreeOfBytes(pool, x86::ElfKernelOf("\xf4", 1_MiB)), TreeOfBytes(pool, ""),
+                       TreeOfBytes(pool, ""), Architecture::kAmd64};
+  const StateFiles files = ToStateFiles(PowerOn(image, BareClusterConfig(1, 1, "")).value());
+  EXPECT_THAT(CutFromStateFiles(files).status().ToString(),
+              testing::HasSubstr("m0 is an amd64 machine"));
 }
 
 TEST(Cluster, ARefusedInputChangesNothing) {

@@ -67,6 +67,11 @@ absl::StatusOr<Cut> PowerOn(const Image& image, const ClusterConfig& config) {
 absl::Status CheckConsistent(const Cut& cut) {
   for (size_t i = 0; i < cut.members.size(); ++i) {
     const Cut::Member& member = cut.members[i];
+    if (!std::holds_alternative<riscv::Registers>(member.machine.registers)) {
+      return absl::UnimplementedError(fmt::format(
+          "{} is an amd64 machine, and this build of Coppice runs only clusters of riscv64",
+          member.name));
+    }
     if (member.machine.now() != cut.instant) {
       return absl::InternalError(
           fmt::format("the cut is not consistent: it is at {} ns, but {} is at {} ns",

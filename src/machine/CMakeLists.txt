@@ -2,11 +2,10 @@ pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
 
 # Each is a library, so the build refuses an include from one architecture into another, or from
 # what they share into either.
-set(parts memory devices jit riscv)
+set(parts memory devices jit riscv x86)
 foreach(part ${parts})
   add_subdirectory(${part})
 endforeach()
-add_subdirectory(x86/cpu)
 
 coppice_library(machine
   SOURCES
@@ -16,7 +15,7 @@ coppice_library(machine
     machine.cc
     state.cc
     version.cc
-  DEPS machine_riscv)
+  DEPS machine_riscv machine_x86)
 
 # The same with caches that can be made tiny: see memory/squeeze.h. A program links one or the other.
 list(TRANSFORM parts PREPEND machine_ OUTPUT_VARIABLE libraries)

@@ -26,6 +26,12 @@ Board::Platform Board::MakePlatform(riscv::Registers& registers, CodeCache* code
                   code_cache != nullptr ? &code_cache->riscv_store() : nullptr);
 }
 
+// x86 code is always interpreted.
+Board::Platform Board::MakePlatform(x86::Registers& registers, CodeCache*) {
+  return Platform(std::in_place_type<x86::Platform>, registers, state_.memory, state_.disk, outbox_,
+                  Stalls::Of(state_.version));
+}
+
 template <typename P, typename Work>
 auto Board::WithPages(P& platform, Work work) {
   const Pool::Access access(state_.memory.pool());

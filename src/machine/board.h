@@ -4,6 +4,7 @@
 
 #include "machine/machine.h"
 #include "machine/riscv/platform.h"
+#include "machine/x86/platform.h"
 
 namespace coppice {
 
@@ -28,9 +29,10 @@ class Board final {
   void EmptyTlb();
 
  private:
-  using Platform = std::variant<riscv::Platform>;
+  using Platform = std::variant<riscv::Platform, x86::Platform>;
 
   Platform MakePlatform(riscv::Registers& registers, CodeCache* code_cache);
+  Platform MakePlatform(x86::Registers& registers, CodeCache* code_cache);
 
   // Runs `work` with the TLB's pointers into the pool known to be good.
   template <typename P, typename Work>

@@ -1,6 +1,7 @@
 #include "machine/boot.h"
 
 #include "machine/riscv/boot.h"
+#include "machine/x86/boot.h"
 
 namespace coppice {
 namespace {
@@ -58,6 +59,7 @@ void Append(const PageTree& file, PageTree& disk) {
 
 template <typename Registers>
 absl::StatusOr<MachineState> Assemble(const Image& image, const MachineConfig& config) {
+  RETURN_IF_ERROR(Registers::CheckRunnable(config.version));
   Registers registers{};
   const BootRequest request = {image.kernel, image.initramfs, config.memory_bytes,
                                config.cpu_gigahertz,
@@ -98,7 +100,8 @@ absl::StatusOr<MachineState> PowerOn(const Image& image, const MachineConfig& co
   RETURN_IF_ERROR(CheckMachineVersion(config.version));
   RETURN_IF_ERROR(CheckSizes(image, config));
   RETURN_IF_ERROR(CheckCpuSpeed(config));
-  return Assemble<riscv::Registers>(image, config);
+  return image.architecture == Architecture::kAmd64 ? Assemble<x86::Registers>(image, config)
+                                                    : Assemble<riscv::Registers>(image, config);
 }
 
 void Reboot(MachineState& state) {

@@ -7,11 +7,14 @@
 
 namespace coppice {
 
+enum class Architecture { kRiscv64, kAmd64 };
+
 // What a machine boots. Machines made from one image share its pages.
 struct Image {
-  PageTree kernel;     // A RISC-V Image file.
+  PageTree kernel;     // An Image file for riscv64, and an ELF vmlinux for amd64.
   PageTree initramfs;  // May be empty.
   PageTree disk;       // May be empty.
+  Architecture architecture = Architecture::kRiscv64;
 };
 
 struct MachineConfig {

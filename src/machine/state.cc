@@ -43,6 +43,7 @@ absl::StatusOr<std::string> FindBytes(const StateFiles& files, const std::string
 
 std::optional<AnyRegisters> BlankRegistersOf(uint32_t magic) {
   if (magic == riscv::Registers::kMagic) return riscv::Registers{};
+  if (magic == x86::Registers::kMagic) return x86::Registers{};
   return {};
 }
 
@@ -132,7 +133,10 @@ absl::StatusOr<MachineState> MachineFromStateFiles(const StateFiles& files,
   RegistersHeader header;
   if (bytes.size() >= sizeof header) std::memcpy(&header, bytes.data(), sizeof header);
   const std::optional<AnyRegisters> blank = BlankRegistersOf(header.magic);
-  if (blank) RETURN_IF_ERROR(CheckMachineVersion(header.version));
+  if (blank) {
+    RETURN_IF_ERROR(CheckMachineVersion(header.version));
+    RETURN_IF_ERROR(std::visit([&](auto& it) { return it.CheckRunnable(header.version); }, *blank));
+  }
 
   MachineState state{std::move(memory), std::move(disk), blank.value_or(AnyRegisters()),
                      header.version};

@@ -8,6 +8,7 @@
 #include "machine/devices/limits.h"
 #include "machine/riscv/registers.h"
 #include "machine/version.h"
+#include "machine/x86/registers.h"
 #include "pages/page_tree.h"
 #include "pages/state_files.h"
 
@@ -15,7 +16,7 @@ namespace coppice {
 
 // Each architecture's are saved as they lie in memory, so they share no base. They have the same
 // methods, and the same names for the devices that they share.
-using AnyRegisters = std::variant<riscv::Registers>;
+using AnyRegisters = std::variant<riscv::Registers, x86::Registers>;
 
 // Everything about a machine that its guest can observe. This is the working state, not a saved
 // form of it, so a clone is a copy and no field can be forgotten.

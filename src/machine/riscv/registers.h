@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <type_traits>
 
+#include "base/status.h"
 #include "machine/devices/firmware.h"
 #include "machine/devices/net.h"
 #include "machine/devices/rng.h"
@@ -61,6 +62,8 @@ struct Registers {
   void Halt();
   // Whether all holds that this architecture's code takes for granted.
   bool ArePossible() const;
+  // Whether this host can run such a machine, of a version that CheckMachineVersion accepts.
+  static absl::Status CheckRunnable(uint32_t /*machine_version*/) { return absl::OkStatus(); }
 
   // How many of the struct's leading bytes a version has. A released version's count never changes.
   static constexpr size_t BytesOf(uint32_t machine_version);

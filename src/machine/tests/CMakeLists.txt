@@ -25,3 +25,5 @@ endif()
 coppice_test(qemu_agreement_test SOURCES qemu_agreement_test.cc DEPS machine_trials SLOW)
 target_compile_definitions(qemu_agreement_test PRIVATE COPPICE_FETCH_QEMU="${FETCH_QEMU}")
 set_property(TEST qemu_agreement_test PROPERTY PROCESSORS 10)
+
+add_subdirectory(x86)

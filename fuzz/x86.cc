@@ -1,0 +1,76 @@
+// An x86-64 guest cannot tell what its TLB holds, or where its run was broken off. The input is a
+// seed.
+
+#include "fuzz/any_squeeze.h"
+#include "fuzz/fuzz.h"
+#include "fuzz/x86/program.h"
+#include "machine/board.h"
+
+namespace coppice {
+namespace {
+
+constexpr uint64_t kLegs = 8, kMaxLegCycles = 5000;
+
+StateFiles FilesOf(const MachineState& state) {
+  StateFiles files;
+  AddStateFiles(state, "", files);
+  return files;
+}
+
+void RunWithNoTlb(Board& board, GuestTime limit) {
+  while (board.state().now() < limit) {
+    board.EmptyTlb();
+    const uint64_t next_cycles =
+        std::get<x86::Registers>(board.state().registers).NextActivityCycles();
+    board.RunUntil(std::min<uint64_t>(next_cycles + 1, ToNs(limit)), Machine::kNoPageLimit);
+  }
+}
+
+void RunDisturbed(Machine& machine, GuestTime limit, Dice& dice) {
+  while (machine.now() < limit) {
+    const std::optional<MachineState> held =
+        dice.OneIn(2) ? std::optional(machine.Clone()) : std::nullopt;
+    const GuestTime end = std::min(limit, machine.now() + GuestDuration(dice.Between(1, 1000)));
+    machine.RunUntil(end, dice.Pick<uint64_t>({1, 2, Machine::kNoPageLimit}));
+    if (!dice.OneIn(32)) continue;
+    const auto loaded = MachineFromStateFiles(FilesOf(machine.Clone()), "");
+    Require(loaded.ok(), "a guest has made its checkpoint unusable: {}",
+            loaded.status().ToString());
+    machine = Machine(*loaded);
+  }
+}
+
+void RequireSame(Board& reference, const Machine& machine, std::string_view name) {
+  const std::string_view expected = reference.state().register_bytes();
+  const auto wrong = std::ranges::mismatch(expected, machine.state().register_bytes()).in1;
+  Require(wrong == expected.end(), "at {} ns, byte {} of the {} machine's registers differs",
+          ToNs(machine.now()), wrong - expected.begin(), name);
+}
+
+}  // namespace
+
+void Fuzz(std::string_view input) {
+  static Pool& pool = *new Pool;
+  Dice dice(Tape(input).Number(8));
+  squeeze = dice.OneIn(2) ? AnySqueeze(dice) : Squeeze();
+  const MachineState start = x86::RandomSystemProgram(pool, dice);
+
+  Outbox outbox;
+  const auto reference = std::make_unique<Board>(start, outbox, nullptr);
+  Machine calm(start), disturbed(start);
+  for (uint64_t leg = 0; leg < kLegs; ++leg) {
+    const GuestTime limit = calm.now() + GuestDuration(dice.Between(1, kMaxLegCycles));
+    RunWithNoTlb(*reference, limit);
+    while (calm.now() < limit) calm.RunUntil(limit);
+    RunDisturbed(disturbed, limit, dice);
+    RequireSame(*reference, calm, "calm");
+    RequireSame(*reference, disturbed, "disturbed");
+  }
+  for (Machine* machine : {&calm, &disturbed}) {
+    for (const FileDifference& it : Diff(FilesOf(reference->Clone()), FilesOf(machine->Clone()))) {
+      Require(false, "the {} differs from offset {:#x}", it.name, it.first_offset_bytes);
+    }
+  }
+}
+
+}  // namespace coppice

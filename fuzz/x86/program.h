@@ -1,0 +1,12 @@
+#pragma once
+
+#include "machine/state.h"
+#include "machine/tests/dice.h"
+
+namespace coppice::x86 {
+
+// A machine about to loop over random statements. They rewrite page tables and code, switch address
+// spaces and rings, and take interrupts. After an exception it goes on with the next statement.
+MachineState RandomSystemProgram(Pool& pool, Dice& dice);
+
+}  // namespace coppice::x86

@@ -1,0 +1,12 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+namespace coppice::x86 {
+
+// ACPI tables that describe the board of layout.h, to be loaded at `address`. They begin with the
+// root pointer, and take less than a page.
+std::string MakeAcpiTables(uint64_t address);
+
+}  // namespace coppice::x86

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <utility>
+
+#include "machine/devices/virtio_devices.h"
+#include "machine/x86/system/processor.h"
+
+namespace coppice::x86 {
+
+// The processor and the devices, wired together over a machine's state. A Board runs it.
+class Platform final : private Chipset {
+ public:
+  Platform(Registers& registers, PageTree& memory, PageTree& disk, Outbox& outbox,
+           const Stalls& stalls);
+
+  // The processor, for the length of one Board::RunUntil.
+  class Run {
+   public:
+    Run(Platform& platform, uint64_t page_limit) : processor_(platform.processor_) {
+      processor_.set_page_limit(page_limit);
+    }
+
+    // As in Processor.
+    uint64_t Prepare(uint64_t limit_cycles) { return processor_.Prepare(limit_cycles); }
+    void Execute(uint64_t count) { processor_.Execute(count); }
+
+   private:
+    Processor& processor_;
+  };
+
+  Mmu& mmu() { return processor_.mmu(); }
+  VirtioDevices& virtio() { return virtio_; }
+  uint64_t now_cycles() const { return registers_.now_cycles(); }
+  uint64_t heap_bytes() { return mmu().tlb().heap_bytes(); }
+
+  // Call after anything that may have changed a device's interrupt line.
+  void RouteInterrupts();
+  PowerRequest TakePowerRequest() { return std::exchange(power_request_, PowerRequest::kNone); }
+
+ private:
+  uint64_t Load(uint64_t physical, unsigned bytes) override;
+  void Store(uint64_t physical, unsigned bytes, uint64_t value) override;
+  uint8_t In(uint16_t port) override;
+  void Out(uint16_t port, uint8_t value) override;
+  void EndInterrupt(uint8_t vector) override;
+  void TripleFault() override { power_request_ = PowerRequest::kPanic; }
+
+  bool WantsWarmReset();
+
+  Registers& registers_;
+  Outbox& outbox_;
+  const Stalls stalls_;
+  Processor processor_;
+  VirtioDevices virtio_;
+  PowerRequest power_request_ = PowerRequest::kNone;
+};
+
+}  // namespace coppice::x86

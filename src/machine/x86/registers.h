@@ -1,0 +1,74 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <type_traits>
+
+#include "base/status.h"
+#include "machine/devices/firmware.h"
+#include "machine/devices/net.h"
+#include "machine/devices/power.h"
+#include "machine/devices/rng.h"
+#include "machine/devices/uart.h"
+#include "machine/x86/cpu/cpu_state.h"
+#include "machine/x86/io_apic.h"
+#include "machine/x86/system/system_state.h"
+
+namespace coppice::x86 {
+
+// What the firmware loads at each boot.
+struct BootPlan {
+  BootFile kernel;
+  BootFile initramfs;
+  BootFile tables;  // See boot.cc.
+  uint64_t entry_address;
+
+  std::array<BootFile, 3> files() const { return {kernel, initramfs, tables}; }
+  uint64_t seed_address() const;
+};
+
+// All of an x86-64 machine's state but its memory and disk. No release has offered this machine, so
+// the layout is not yet a stored format.
+struct Registers {
+  static constexpr uint32_t kMagic = 0x3436'3858;  // "X864"
+  static constexpr uint64_t kRamBase = 0;
+
+  // A reset clears these,
+  CpuState cpu;
+  SystemState system;
+  LocalApic local_apic;
+  IoApic io_apic;
+  Uart uart;
+  std::array<VirtioState, kSlotCount> virtio;
+
+  // and keeps these.
+  RandomStream random;
+  BootPlan boot;
+  uint64_t disk_capacity_bytes;
+  MacAddress mac;
+  Power power;
+  uint64_t extra_cycles_per_ns;  // The CPU's speed in GHz, less one.
+
+  uint64_t cycles_per_ns() const { return 1 + extra_cycles_per_ns; }
+  uint64_t now_cycles() const { return cpu.now_cycles; }
+  uint64_t idle_cycles() const { return system.idle_cycles; }
+  // When the processor will next do anything, unless a device interrupts first. It may be kNever.
+  uint64_t NextActivityCycles() const;
+  void IdleUntil(uint64_t time_cycles);
+
+  // Puts the CPU at the kernel's first instruction, and resets the devices.
+  void Reset();
+  // Stops the CPU and the devices until the next Reset.
+  void Halt();
+  // Whether all holds that this architecture's code takes for granted.
+  bool ArePossible() const;
+  // Whether this host can run such a machine, of a version that CheckMachineVersion accepts.
+  static absl::Status CheckRunnable(uint32_t machine_version);
+
+  static constexpr size_t BytesOf(uint32_t /*machine_version*/) { return sizeof(Registers); }
+};
+
+// They are hashed and exported as they lie in memory, so every byte must be a field's.
+static_assert(std::has_unique_object_representations_v<Registers>);
+
+}  // namespace coppice::x86

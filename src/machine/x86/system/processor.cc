@@ -1,0 +1,63 @@
+// Time, and what happens between instructions.
+
+#include "machine/x86/system/processor.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace coppice::x86 {
+
+Processor::Processor(Registers& registers, PageTree& ram, Chipset& chipset, const Stalls& stalls)
+    : registers_(registers),
+      state_(registers.cpu),
+      system_(registers.system),
+      apic_(registers.local_apic),
+      chipset_(chipset),
+      slow_instruction_cycles_(stalls.slow_instruction_cycles),
+      cpu_(state_, *this),
+      mmu_(FourLevelPaging(state_, system_), ram) {}
+
+uint64_t Processor::Prepare(uint64_t limit_cycles) {
+  while (!triple_faulted_) {
+    const uint64_t start_cycles = std::min(registers_.NextActivityCycles(), limit_cycles);
+    registers_.IdleUntil(start_cycles);
+    // Nothing happens at the limit itself, so the state there is the same however it was reached.
+    if (start_cycles == limit_cycles) return 0;
+
+    apic_.FireTimerIfDue(start_cycles);
+    if (InterruptDue()) {
+      if (!system_.halted && system_.interrupt_shadow == instructions_run()) return 1;
+      system_.halted = false;
+      if (Interrupt({apic_.Acknowledge(), Event::kOther}) == Flow::kFault)
+        DeliverException(cpu_.fault());
+      BeginStall();
+    } else if (!system_.halted) {
+      if (state_.rflags & kTrapFlag) return 1;
+      return std::min(apic_.NextTimerCycles(), limit_cycles) - start_cycles;
+    }
+  }
+  return 1;  // Execute runs nothing, and the board then sees the chipset's request.
+}
+
+void Processor::Execute(uint64_t count) {
+  constexpr uint64_t kDr6SingleStep = 1 << 14;
+  if (std::exchange(triple_faulted_, false)) return;
+  single_step_ = state_.rflags & kTrapFlag;
+  if (cpu_.Run(state_.now_cycles + count) == Flow::kFault) {
+    DeliverException(cpu_.fault());
+  } else if (single_step_) {
+    system_.dr6 |= kDr6SingleStep;
+    system_.halted = false;
+    DeliverException({Exception::kDebug});
+  }
+  single_step_ = triple_faulted_ = false;
+  BeginStall();
+}
+
+void Processor::BeginStall() {
+  if (owed_cycles_ == 0) return;
+  system_.stalled_until_cycles =
+      std::max(system_.stalled_until_cycles, state_.now_cycles) + std::exchange(owed_cycles_, 0);
+}
+
+}  // namespace coppice::x86
