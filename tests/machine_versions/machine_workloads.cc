@@ -5,6 +5,9 @@
 #include "fuzz/machine/program.h"
 #include "machine_versions/workloads.h"
 
+// earlier_release.py also builds this file on a machine that has no such namespace.
+namespace coppice::riscv {}
+
 namespace coppice::pins {
 namespace {
 
