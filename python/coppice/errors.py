@@ -80,7 +80,7 @@ class Cancelled(TaskFailed):
 
 
 class ResultLost(Error):
-    """The request ran, once, and its result is no longer kept. A new id would run it again."""
+    """The request ran once, or may have, and no result is kept. A new id would run it again."""
 
 
 class DeadlineExceeded(Error, TimeoutError):
@@ -100,6 +100,7 @@ class Unavailable(Error, ConnectionError):
     """No host answered in time.
 
     The request may have happened or not. Sent again with the same `request_id`, it happens once.
+    Another connection has ten minutes in which to do that.
     """
 
 
@@ -159,6 +160,12 @@ def was_interrupted(call: grpc.RpcError) -> bool:
     """Whether a host says that the request was being served until it failed."""
     answer = _answer(call)
     return answer is not None and answer.interrupted
+
+
+def not_run_by_revision(call: grpc.RpcError) -> int:
+    """Not zero if a host says that the request is only waiting, and had not run by then."""
+    answer = _answer(call)
+    return answer.not_run_by_revision if answer is not None else 0
 
 
 def from_call(call: grpc.RpcError) -> Error:

@@ -106,7 +106,7 @@ struct Create {
     v1::Cluster cluster;
     absl::Status read;
     const Client stoppable = client.Until(stop);
-    const absl::Status sent = stoppable.Retry([&](Stub& stub, grpc::ClientContext& context) {
+    const absl::Status sent = stoppable.RetryChange([&](Stub& stub, grpc::ClientContext& context) {
       const auto stream = stub.Create(&context);
       if (stream->Write(request) && !folder.empty()) {
         read = ReadFolder(folder, [&](const v1::FileChunk& chunk) {
@@ -180,7 +180,7 @@ struct Fork {
     const Interruption interruption;
     v1::ForkReply reply;
     const Client waiting = request.wait_us() > 0 ? client.Until(interruption.token()) : client;
-    absl::Status forked = waiting.Retry([&](Stub& stub, grpc::ClientContext& context) {
+    absl::Status forked = waiting.RetryChange([&](Stub& stub, grpc::ClientContext& context) {
       if (request.wait_us() > 0) {
         // A retry keeps its place in the queue, and waits only for the time that is left.
         const uint64_t wait_us = ToMicroseconds(wait);

@@ -1,5 +1,6 @@
 #include "cli/client.h"
 
+#include <charconv>
 #include <optional>
 #include <thread>
 
@@ -22,6 +23,9 @@ constexpr auto kServed = 1s;
 constexpr auto kConnected = 6s;
 // How often a request that others have overtaken is sent again before that counts as an outage.
 constexpr size_t kMostOvertakings = 32;
+// An older revision is as safe, but would use up much of the time in which a request can be
+// repeated.
+constexpr auto kFreshFor = 10s;
 
 absl::Status WithReason(absl::Status status, v1::Error::Reason reason) {
   status.SetPayload(kErrorTrailer, absl::Cord(v1::Error::Reason_Name(reason)));
@@ -149,15 +153,30 @@ void Client::SendSeen(grpc::ClientContext& context) const {
   context.AddMetadata(kSeenHeader, seen_->header);
 }
 
-void Client::NoteSeen(const grpc::ClientContext& context) const {
+void Client::NoteSeen(const grpc::ClientContext& context, bool is_fresh) const {
   const auto trailer = context.GetServerTrailingMetadata().find(kSeenHeader);
   if (trailer == context.GetServerTrailingMetadata().end()) return;
   Lock lock(seen_->mutex);
   seen_->header.assign(trailer->second.data(), trailer->second.size());
+  if (!is_fresh) return;
+  std::from_chars(trailer->second.begin(), trailer->second.end(), seen_->revision);
+  seen_->revision_at = std::chrono::system_clock::now();
 }
 
-absl::Status Client::Retry(
-    absl::FunctionRef<grpc::Status(Stub&, grpc::ClientContext&)> attempt) const {
+std::optional<int64_t> Client::FreshRevision() const {
+  Lock lock(seen_->mutex);
+  const auto age = std::chrono::abs(std::chrono::system_clock::now() - seen_->revision_at);
+  return age < kFreshFor ? std::optional(seen_->revision) : std::nullopt;
+}
+
+absl::Status Client::RetryChange(Attempt attempt) const {
+  std::optional<int64_t> revision;
+  // This is the smallest request for which a host catches up with etcd.
+  while (!(revision = FreshRevision())) RETURN_IF_ERROR(Call(&Stub::Environments, {}).status());
+  return Repeat(attempt, revision);
+}
+
+absl::Status Client::Repeat(Attempt attempt, std::optional<int64_t> first_sent_revision) const {
   Clock::time_point give_up;
   std::string cause;
   size_t overtakings = 0;
@@ -176,6 +195,9 @@ absl::Status Client::Retry(
       context.AddMetadata(kAttemptHeader, std::to_string(before));
     }
     context.AddMetadata(kClientHeader, fmt::format("{} {}", seen_->client, overtakings));
+    if (first_sent_revision) {
+      context.AddMetadata(kFirstSentHeader, std::to_string(*first_sent_revision));
+    }
     if (deadline_) context.set_deadline(ToGrpc(deadline_->at + deadline_->grace));
     const std::stop_callback cancel(stop_, [&] { context.TryCancel(); });
     const bool connected = endpoint.channel->GetState(false) == GRPC_CHANNEL_READY;
@@ -187,6 +209,11 @@ absl::Status Client::Retry(
     absl::Status status = FromCall(call, answer);
     if (!answered) RETURN_IF_ERROR(CheckLimits(", and " + endpoint.address + " has not answered"));
     if (!absl::IsUnavailable(status)) return status;
+    if (answered && answer->not_run_by_revision() != 0) {
+      first_sent_revision = answer->not_run_by_revision();
+      give_up = Clock::now() + patience_;
+      continue;
+    }
     const bool overtaken = context.GetServerTrailingMetadata().contains(kOvertakenTrailer);
     if (overtaken && ++overtakings <= kMostOvertakings) continue;
 

@@ -28,6 +28,8 @@ std::string ReasonOf(const absl::Status& status);
 // unavailable it tries each host in turn, until its patience runs out. It is thread-safe.
 class Client {
  public:
+  using Attempt = absl::FunctionRef<grpc::Status(Stub&, grpc::ClientContext&)>;
+
   static absl::StatusOr<Client> Open(const std::filesystem::path& folder,
                                      std::chrono::nanoseconds patience);
 
@@ -53,15 +55,18 @@ class Client {
       if (request.request_id().empty()) request.set_request_id(NewRequestId());
     }
     Reply reply;
-    const absl::Status status = Retry([&](Stub& stub, grpc::ClientContext& context) {
+    const auto attempt = [&](Stub& stub, grpc::ClientContext& context) {
       if constexpr (requires { request.deadline(); }) {
         if (deadline_) *request.mutable_deadline() = DeadlineNow();
       }
       SendSeen(context);
       grpc::Status call = (stub.*method)(&context, request, &reply);
-      NoteSeen(context);
+      // A host that is cut off from etcd still answers Hosts.
+      NoteSeen(context, /*is_fresh=*/call.ok() && !std::is_same_v<Request, v1::HostsRequest>);
       return call;
-    });
+    };
+    constexpr bool kHasId = requires { request.request_id(); };
+    const absl::Status status = kHasId ? RetryChange(attempt) : Retry(attempt);
     // A fork leaves no work running in a cluster, and a Receive starts none.
     if constexpr (requires { request.deadline(); } && !std::is_same_v<Request, v1::ForkRequest> &&
                   !std::is_same_v<Request, v1::ReceiveRequest>) {
@@ -77,7 +82,9 @@ class Client {
 
   // For streams. `attempt` makes the whole call, and may be run again. One that gives the call up
   // for reasons of its own must not return CANCELLED, which is how a host that is stopping ends it.
-  absl::Status Retry(absl::FunctionRef<grpc::Status(Stub&, grpc::ClientContext&)> attempt) const;
+  absl::Status Retry(Attempt attempt) const { return Repeat(attempt, std::nullopt); }
+  // The same for a request with an id, which then happens at most once however late an attempt is.
+  absl::Status RetryChange(Attempt attempt) const;
 
   // Users may shorten an id to any prefix that only one cluster has.
   absl::StatusOr<std::string> Resolve(const std::string& prefix) const;
@@ -104,9 +111,14 @@ class Client {
     Mutex mutex;
     const std::string client = NewRequestId();  // For the kClientHeader.
     std::string header ABSL_GUARDED_BY(mutex) = "0 0";
+    // The latest revision from a host that was in touch with etcd. This clock counts a sleep.
+    int64_t revision ABSL_GUARDED_BY(mutex) = 0;
+    std::chrono::system_clock::time_point revision_at ABSL_GUARDED_BY(mutex);
   };
+  std::optional<int64_t> FreshRevision() const;
+  absl::Status Repeat(Attempt attempt, std::optional<int64_t> first_sent_revision) const;
   void SendSeen(grpc::ClientContext& context) const;
-  void NoteSeen(const grpc::ClientContext& context) const;
+  void NoteSeen(const grpc::ClientContext& context, bool is_fresh) const;
 
   template <typename Request>
   static std::vector<std::string> ClustersOf(const Request& request) {

@@ -120,6 +120,10 @@ absl::Status Host::Start() {
     return absl::OkStatus();
   });
   Keep("sweeping tasks", 1s, [this] { return SweepTasks(); });
+  Keep("dating requests", TaskLog::Retention() / 20, [this] {
+    DateRequests();
+    return absl::OkStatus();
+  });
   Keep("garbage collection", 1s, [this] { return keeper.CollectIfDue(std::shared_ptr(engine)); });
   Keep("making room on the disk", 250ms,
        [this] { return keeper.MakeRoom(std::shared_ptr(engine)); });
@@ -299,6 +303,18 @@ void Host::Renew(const WaitingClients::Renewal& renewal) {
       peers.Call(owner, &ApiStub::AsyncExec, reminder, {.limit = kLongestRenewal}).IgnoreError();
     });
   }
+}
+
+// A failure only puts off the time at which those requests can be forgotten.
+void Host::DateRequests() {
+  std::vector<std::pair<LoadedClusterPtr, uint64_t>> undated;
+  for (const LoadedClusterPtr& cluster : residents.AllOpen()) {
+    const TaskLog& log = cluster->tasks();
+    if (log.HasUndatedRequests()) undated.emplace_back(cluster, log.changes());
+  }
+  if (undated.empty() || !journal.Health().ok() || !recorder.Sync().ok()) return;
+  const int64_t revision = journal.latest_revision();
+  for (const auto& [cluster, changes] : undated) cluster->tasks().DateRequests(changes, revision);
 }
 
 absl::Status Host::SweepTasks() {

@@ -115,6 +115,7 @@ class Host {
   // Tells the other owners of a request's clusters that its client is still waiting.
   void Renew(const WaitingClients::Renewal& renewal);
   absl::Status SweepTasks();
+  void DateRequests();
   absl::Status Recompute(const tree::ClusterId& id, const tree::Position& position,
                          const Replayer::StillWanted& still_wanted);
 

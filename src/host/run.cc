@@ -309,6 +309,7 @@ absl::StatusOr<std::unique_ptr<tree::Journal>> OpenJournal(const HostOptions& op
   const int port = daemon.server.port();
   const std::unique_ptr<Host>& host = daemon.host;
   tree::JournalOptions journal{.etcd = options.etcd, .credentials = credentials};
+  journal.remember_requests = TaskLog::Retention();
   journal.witness_file = options.dir / kWitness;
   journal.check_etcd = options.check_etcd;
   journal.host.set_name(options.name);

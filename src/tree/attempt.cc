@@ -11,6 +11,7 @@ namespace coppice::tree {
 namespace {
 
 constexpr char kOvertakenPayload[] = "coppice.overtaken";
+constexpr char kForgottenPayload[] = "coppice.forgotten";
 
 absl::Status Void(std::string_view why) {
   return absl::UnavailableError(
@@ -73,6 +74,25 @@ absl::Status AsOvertaken(absl::Status status) {
 }
 
 absl::Status Overtaken(std::string_view why) { return AsOvertaken(Void(why)); }
+
+absl::Status Forgotten() {
+  absl::Status status = absl::FailedPreconditionError(
+      "this request was first sent too long ago: hosts remember one for ten minutes. It may have "
+      "run then, and has not been run again. See what it did before you repeat it under a new id");
+  status.SetPayload(kForgottenPayload, {});
+  return status;
+}
+
+bool WasForgotten(const absl::Status& status) {
+  return status.GetPayload(kForgottenPayload).has_value();
+}
+
+absl::Status CheckNotForgotten(const Tree& tree, Group::Kind kind, int64_t first_sent_revision) {
+  const auto& revisions = tree.forgotten_requests().revisions();
+  const auto latest = revisions.find(kind);
+  if (latest != revisions.end() && first_sent_revision < latest->second) return Forgotten();
+  return absl::OkStatus();
+}
 
 // The record is a claim, and one on no cluster unless the request had made one. So it keeps the id
 // from nobody, and builds that know no refusals take it for a claim that has lapsed.

@@ -17,6 +17,11 @@
 //   (host/cluster/input_order.h).
 //
 // A void attempt ends as Unavailable, so a client that does still wait sends the request again.
+//
+// A request's record is deleted in the end, so an id that is unknown may be new or forgotten. Every
+// attempt therefore carries a revision from before the first one was sent, and whatever forgets
+// requests keeps a revision by which it had recorded them all. An unknown request that was first
+// sent before that may have run. It is refused for good, and no clock takes part in the decision.
 
 #include <algorithm>
 #include <atomic>
@@ -50,6 +55,8 @@ struct Attempt {
   std::string client;  // An id that it drew. Empty if it gives none.
   // Other clients' inputs after this revision make the attempt void. None does if it is starved.
   int64_t follows_inputs_to_revision = INT64_MAX;
+  // No attempt at this request had taken effect by this revision, if its client says so.
+  int64_t first_sent_revision = INT64_MAX;
 
   // What was written after this revision may have been written after the attempt was sent.
   int64_t sent_revision() const { return std::min(revision, sent_after_revision); }
@@ -72,6 +79,12 @@ bool WasOvertaken(const absl::Status& status);
 absl::Status AsOvertaken(absl::Status status);
 // The error of an attempt that is void for that. `why` is a clause.
 absl::Status Overtaken(std::string_view why);
+
+// The error of a request that may have run and been forgotten.
+absl::Status Forgotten();
+bool WasForgotten(const absl::Status& status);
+// That error, if it applies to a request of this kind that the tree has no record of.
+absl::Status CheckNotForgotten(const Tree& tree, Group::Kind kind, int64_t first_sent_revision);
 
 // Adds the write that makes the request's other attempts void, so that this one may be refused.
 // Unavailable if one of them has been carried out since this one arrived.

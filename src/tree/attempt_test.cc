@@ -68,6 +68,21 @@ TEST_F(LateAttempt, IsKnownByItsClientsRevisionIfItArrivesAfterALaterChange) {
   Ok(Protect(*journal, false, late));
 }
 
+TEST_F(LateAttempt, IsRefusedForGoodOnceItsRecordHasBeenCollected) {
+  Attempt attempt = ArriveAt(*journal, "random:1");
+  attempt.first_sent_revision = attempt.revision;
+  Ok(Protect(*journal, true, attempt));
+  Ok(Protect(*journal, false));
+  Ok(Ok(Journal::Open(Options("forgetful")))->Collect());
+  Ok(journal->CatchUp());
+  EXPECT_TRUE(WasForgotten(Protect(*journal, true, attempt)));
+  EXPECT_FALSE(IsProtected());
+
+  Attempt next = ArriveAt(*journal, "random:2");
+  next.first_sent_revision = next.revision;
+  Ok(Protect(*journal, true, next));
+}
+
 TEST_F(LateAttempt, IsKnownByItsNumberIfItArrivesAfterTheRefusal) {
   Attempt second = ArriveAt(*other, "random:1");
   second.number = 1;

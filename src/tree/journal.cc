@@ -206,7 +206,7 @@ struct Journal::Parts {
     std::invoke_result_t<Plan, Planner> result;
     const absl::Status status = writer->Commit(
         [&](const Tree& tree, Writes& writes) {
-          result = plan(Planner{name(), tree, writes});
+          result = plan(Planner{name(), tree, writes, attempt.first_sent_revision});
           if (!StatusOf(result).ok() || writes.operations() == 0) return StatusOf(result);
           return tree::CheckAttempt(tree, attempt, writes);
         },

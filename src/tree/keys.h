@@ -42,6 +42,8 @@ inline constexpr char kSigner[] = "coppice/tree/signer";
 inline constexpr std::string_view kRollbacks = "coppice/tree/rollback/";
 // While records of an earlier build may lack checksums, the key to go on from (checksum_upgrade.h).
 inline constexpr char kChecksumCursor[] = "coppice/tree/checksum-cursor";
+// A ForgottenRequests. The collector writes it in the transaction that deletes those records.
+inline constexpr char kForgotten[] = "coppice/tree/forgotten";
 // Milliseconds, in decimal (see Ticker).
 inline constexpr char kClock[] = "coppice/tree/clock";
 

@@ -49,6 +49,10 @@ absl::StatusOr<Group> Once(const Planner& planner, const std::string& request_id
     if (IsRetryOf(*first, kind, request_digest) && first->parent_id() == parent) return *first;
     return RequestIdReused(request_id);
   }
+  // A create or a fork is checked when it begins, since it may take longer than records are kept.
+  if (kind != Group::CREATE && kind != Group::FORK) {
+    RETURN_IF_ERROR(CheckNotForgotten(planner.tree, kind, planner.first_sent_revision));
+  }
   Group group;
   group.set_request_id(request_id);
   group.set_request_digest(request_digest);

@@ -61,6 +61,7 @@ struct Planner {
   const std::string& host;
   const Tree& tree;
   Writes& writes;
+  int64_t first_sent_revision = INT64_MAX;  // Of the client's attempt, if the plan is for one.
 };
 
 }  // namespace coppice::tree

@@ -201,6 +201,10 @@ void Sweep::ExamineRequest(const std::string& request_id) {
   const bool has_lapsed = !has_live && group.refused_attempts() == 0;
   if (group.kind() == Group::INPUT ? is_old || has_lapsed : is_old && !has_live) {
     writes_.deletes.push_back({key});
+    if (group.kind() == Group::INPUT) return;  // Its clusters account for it themselves.
+    int64_t& latest = (*forgotten_.mutable_revisions())[group.kind()];
+    latest = std::max(latest, tree_.RevisionOf(key));
+    writes_.Put(keys::kForgotten, forgotten_);
   } else if (has_live) {
     backlog_.PostponeRequest(request_id, *live);
   }

@@ -51,6 +51,7 @@ class Sweep {
   const OldRevisions old_;
 
   Writes writes_;
+  ForgottenRequests forgotten_ = tree_.forgotten_requests();
   size_t visits_ = 0;
   bool leaves_work_ = false;
   std::unordered_set<ClusterId> removed_;

@@ -369,6 +369,8 @@ void Tree::PutRecord(const std::string& key, const std::string& value) {
     blobs_[key] = value;
   } else if (key.starts_with(keys::kRollbacks)) {
     rollback_notices_.insert(key);
+  } else if (key == keys::kForgotten) {
+    Decode(key, value, forgotten_requests_);
   } else if (key == keys::kClock) {
     clock_ms_ = std::atoll(value.c_str());
   }

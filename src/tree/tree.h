@@ -66,6 +66,7 @@ class Tree {
   uint64_t PauseCountOf(const ClusterId& id) const;  // Zero if the cluster is unknown.
   // A claim (Group::INPUT) lapses, and is not found, once none of its clusters is live.
   const Group* FindRequest(const std::string& request_id) const;
+  const ForgottenRequests& forgotten_requests() const { return forgotten_requests_; }
   // What claims and refusals take of etcd: all of them, or those whose first cluster is this one.
   uint64_t claim_bytes() const { return claim_bytes_; }
   uint64_t ClaimBytesOf(const ClusterId& id) const;
@@ -183,6 +184,7 @@ class Tree {
   // By owner, the clusters that have checkpoints or blobs.
   std::unordered_map<std::string, std::unordered_set<ClusterId>> namers_;
   std::unordered_map<std::string, std::unordered_set<const Standby*>> standbys_by_host_;
+  ForgottenRequests forgotten_requests_;
   int64_t clock_ms_ = 0;
   ByDueTime expiring_;
   ByDueTime protected_from_expiry_;

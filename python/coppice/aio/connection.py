@@ -16,6 +16,7 @@ from google.protobuf.message import Message
 
 from .. import deadlines, errors, hedging
 from ..cancellations import PendingCancellations, in_scope
+from ..first_sends import FirstSend, FirstSends
 from ..fleet_folder import (
     CHANNEL_OPTIONS,
     FleetFolder,
@@ -40,7 +41,7 @@ _SERVED_S = 1.0
 # An attempt that has lasted this long had a connection: see CHANNEL_OPTIONS.
 _CONNECTED_S = 6.0
 # These only read or write the journal, and must work while a cluster takes no input.
-_JOURNAL_METHODS = ("List", "Prune", "Update")
+_JOURNAL_METHODS = ("Environments", "List", "Prune", "Update")
 # These give a cluster inputs.
 _INPUT_METHODS = ("Advance", "Exec", "Inject", "Send", "Start")
 # Every reply has this trailer, and requests carry the latest. A host then lets no request overwrite
@@ -48,16 +49,17 @@ _INPUT_METHODS = ("Advance", "Exec", "Inject", "Send", "Start")
 _SEEN = "coppice-seen"
 # With this header, nor does a command or a fault follow one that another client sent later.
 _CLIENT = "coppice-client"
+_FIRST_SENT = "coppice-first-sent"
 _OVERTAKEN = "coppice-overtaken"
 # How often a request is sent again for that before it counts as an outage.
 _MOST_OVERTAKINGS = 32
 
 
-def attempt_headers() -> Iterator[tuple[tuple[str, str], ...]]:
+def attempt_headers(first: FirstSend | None = None) -> Iterator[tuple[tuple[str, str], ...]]:
     """For each attempt at one request. A host that refuses a repeat makes the earlier ones void."""
-    yield ()
-    for number in itertools.count(1):
-        yield (("coppice-attempt", str(number)),)
+    for number in itertools.count():
+        headers = (("coppice-attempt", str(number)),) if number else ()
+        yield (*headers, (_FIRST_SENT, str(first.revision))) if first else headers
 
 
 class Channel:
@@ -109,6 +111,7 @@ class Connection:
         self._channels_lock = threading.Lock()
         self._last_answered: str | None = None
         self._seen = "0 0"
+        self._first_sends = FirstSends()
         self._id = secrets.token_hex(8)
         self._cancellations = PendingCancellations()
         # Requests that were given up with no answer, and so may still be on their way.
@@ -124,18 +127,42 @@ class Connection:
         about: Sequence[api.Cluster] = (),
     ) -> Reply:
         """Makes a unary call, within the current deadline if there is one."""
-        headers = attempt_headers()
+        if not (request_id := getattr(request, "request_id", "")):
+            return await self._call(method, request, reply_type, about, None)
+        async with self.sending(request_id, about) as first:
+            return await self._call(method, request, reply_type, about, first)
+
+    @asynccontextmanager
+    async def sending(
+        self, request_id: str, about: Sequence[api.Cluster] = ()
+    ) -> AsyncIterator[FirstSend]:
+        """For the attempts at a request that must not happen twice: see `attempt_headers`."""
+        with self._first_sends.of(request_id) as first:
+            while not self._first_sends.date(first):
+                # This is the smallest request for which a host catches up with etcd.
+                await self.call("Environments", api.EnvironmentsRequest(), object, about)
+            yield first
+
+    async def _call(
+        self,
+        method: str,
+        request: Message,
+        reply_type: type[Reply],
+        about: Sequence[api.Cluster],
+        first: FirstSend | None,
+    ) -> Reply:
+        headers = attempt_headers(first)
         wait_us = request.wait_us if isinstance(request, api.ForkRequest) else 0
-        first_sent = None
+        began_waiting = None
         is_astray = False  # Whether an attempt may still be on its way, to a host or between two.
 
         async def attempt(channel: Channel) -> Any:
-            nonlocal first_sent, is_astray
+            nonlocal began_waiting, is_astray
             if wait_us and isinstance(request, api.ForkRequest):
                 # A retry keeps its place in the queue, and waits only for the time that is left.
                 now = time.monotonic()
-                first_sent = first_sent or now
-                request.waited_us = round((now - first_sent) * 1e6)
+                began_waiting = began_waiting or now
+                request.waited_us = round((now - began_waiting) * 1e6)
                 request.wait_us = max(wait_us - request.waited_us, 1)
             if method not in _JOURNAL_METHODS:
                 await self._deliver_cancellations(channel, about)
@@ -153,8 +180,17 @@ class Connection:
                 )
                 raise
 
+        async def attempt_while_queued(channel: Channel) -> Any:
+            while True:
+                try:
+                    return await attempt(channel)
+                except grpc.RpcError as call:
+                    if not first or not (revision := errors.not_run_by_revision(call)):
+                        raise
+                    first.revision = revision
+
         try:
-            return await self.retry(attempt, reply_type, about)
+            return await self.retry(attempt_while_queued, reply_type, about)
         except BaseException:
             if is_astray and method in _INPUT_METHODS:
                 self._withdrawals.add(getattr(request, "request_id"), about, 0)
@@ -174,7 +210,7 @@ class Connection:
     ) -> AsyncIterator[None]:
         """Ends the request's work if the block is interrupted, or outlasts its deadline."""
         try:
-            with in_scope(lambda: self.cancel(request_id, about)):
+            with in_scope(lambda: self.cancel(request_id, about)), self._first_sends.of(request_id):
                 yield
         except BaseException as error:
             has_ended = isinstance(error, errors.Error | GeneratorExit)
@@ -350,6 +386,9 @@ class Connection:
                 deadlines.check()
             else:
                 self.note_trailers(trailers)
+                if method != "Hosts":  # A host that is cut off from etcd answers that too.
+                    seen = next((value for key, value in trailers if key == _SEEN), "0")
+                    self._first_sends.note_revision(int(seen.split()[0]))
                 return reply
 
     async def _undo_at(self, address: str, ask_again: Callable[[Channel, float], Any]) -> bool:

@@ -203,7 +203,6 @@ class Fleet(runtime.Awaited):
         undo: bool,
     ) -> Cluster:
         unreadable: builtins.list[Exception] = []
-        headers = attempt_headers()
 
         def requests() -> Iterator[api.CreateRequest]:
             yield first
@@ -240,7 +239,9 @@ class Fleet(runtime.Awaited):
             return [reply.cluster async for reply in stream if reply.HasField("cluster")]
 
         try:
-            return Cluster(self._connection, await self._connection.retry(attempt, api.Cluster))
+            async with self._connection.sending(first.request_id) as first_send:
+                headers = attempt_headers(first_send)
+                return Cluster(self._connection, await self._connection.retry(attempt, api.Cluster))
         except runtime.Interruption:
             if undo:
                 await self._connection.undo(ask_again)

@@ -52,9 +52,11 @@ absl::StatusOr<std::vector<absl::Status>> GiveMarks(Host& host, const OwnersPart
   RETURN_IF_ERROR(part.Admit());
   std::vector<Recorder::Delivery> marks;
   std::vector<size_t> marked;
+  std::vector<absl::Status> outcomes(part.clusters().size());
   for (size_t i = 0; i < part.clusters().size(); ++i) {
     const LoadedClusterPtr& cluster = part.clusters()[i];
-    if (FindCancellation(*cluster, id) != nullptr) continue;
+    outcomes[i] = CheckNotForgotten(*cluster, id, call.attempt());
+    if (!outcomes[i].ok() || FindCancellation(*cluster, id) != nullptr) continue;
     if (cluster->tasks().FindRequest(id) == nullptr && IsPaused(host, cluster->id())) {
       // If it has left, it takes no mark either.
       cluster->NoteAdvanceInPause(id, host.journal.revision()).IgnoreError();
@@ -64,7 +66,6 @@ absl::StatusOr<std::vector<absl::Status>> GiveMarks(Host& host, const OwnersPart
   }
   const auto taken = host.recorder.Give(std::move(marks), DigestOf(request), &call.attempt());
   if (!taken.ok()) return part.Fail(taken.status());
-  std::vector<absl::Status> outcomes(part.clusters().size());
   for (size_t i = 0; i < marked.size(); ++i) outcomes[marked[i]] = (*taken)[i];
   return outcomes;
 }

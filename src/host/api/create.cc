@@ -255,8 +255,8 @@ absl::Status Create(Host& host, const Reader<v1::CreateRequest>& read,
   // A repeat that names no source only asks what the first request made.
   const bool has_source = request.source_case() != v1::CreateRequest::SOURCE_NOT_SET;
   ASSIGN_OR_RETURN(std::optional<tree::Group> group,
-                   FindEarlier(host.journal, request.request_id(), tree::Group::CREATE,
-                               has_source ? DigestOf(request) : 0));
+                   FindEarlier(host.journal, call.attempt(), request.request_id(),
+                               tree::Group::CREATE, has_source ? DigestOf(request) : 0));
   FolderStream folder(read, call);
   if (group && has_source && group->folder_digest() != 0) {
     for (v1::CreateRequest piece; folder.Read(piece);) continue;

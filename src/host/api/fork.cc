@@ -16,6 +16,9 @@
 namespace coppice::api {
 namespace {
 
+// A fork that is told to ask again holds back later ones for this long, while its client does so.
+constexpr std::chrono::seconds kPlaceKeptFor{1};
+
 // Times the steps of a fork, so that the log can say which of them made it slow.
 class StepTimes {
  public:
@@ -163,9 +166,9 @@ absl::StatusOr<v1::ForkReply> Attempt(Host& host, const v1::ForkRequest& request
                                       ForkQueue::Ticket ticket, bool is_last,
                                       const Deadline& deadline, const tree::Attempt& attempt) {
   const auto turn = host.requests.Take(request.request_id());
-  ASSIGN_OR_RETURN(
-      const std::optional<tree::Group> earlier,
-      FindEarlier(host.journal, request.request_id(), tree::Group::FORK, DigestOf(request)));
+  ASSIGN_OR_RETURN(const std::optional<tree::Group> earlier,
+                   FindEarlier(host.journal, attempt, request.request_id(), tree::Group::FORK,
+                               DigestOf(request)));
   if (earlier) return DescribeFork(host.journal, request, *earlier);
   absl::StatusOr<v1::ForkReply> reply = ForkOnce(host, request, ticket, is_last, deadline, attempt);
   // A checkpoint of the parent overtook the cut, and the history before it may be gone.
@@ -189,22 +192,34 @@ absl::StatusOr<v1::ForkReply> Fork(Host& host, const v1::ForkRequest& request, C
   const Deadline deadline(request.deadline(), call);
   // The handler may be run again within one call, and the request may have waited at other hosts.
   const std::chrono::microseconds waited(std::min(request.waited_us(), kLongestWaitUs));
-  ForkQueue::Place place(
+  const auto place = std::make_shared<ForkQueue::Place>(
       host.fork_queue,
-      {.parent = request.cluster(),
-       .hosts = {request.settings().hosts().begin(), request.settings().hosts().end()},
-       .since = request.wait_us() > 0 ? call.began() - waited : WallClock::now(),
-       .until = std::min(call.began() + longest_wait, deadline.at())});
+      ForkQueue::Fork{
+          .parent = request.cluster(),
+          .hosts = {request.settings().hosts().begin(), request.settings().hosts().end()},
+          .since = request.wait_us() > 0 ? call.began() - waited : WallClock::now(),
+          .until = std::min(call.began() + longest_wait, deadline.at())});
+  // Its client learns in time that it has not run, and so can repeat it if this host fails.
+  const WallClock::time_point report_at = call.attempt().first_sent_revision == INT64_MAX
+                                              ? WallClock::time_point::max()
+                                              : call.began() + TaskLog::Retention() / 4;
   absl::StatusOr<v1::ForkReply> reply;
-  do {
+  for (;;) {
+    const int64_t revision = host.journal.revision();
+    const bool is_report_due = WallClock::now() >= report_at;
     reply = WhileJournalAnswers(host.journal,
-                                [&host, request, deadline, ticket = place.ticket(),
-                                 is_last = place.is_last_attempt(), attempt = call.attempt()] {
+                                [&host, request, deadline, ticket = place->ticket(),
+                                 is_last = place->is_last_attempt(), attempt = call.attempt()] {
                                   return Attempt(host, request, ticket, is_last, deadline, attempt);
                                 });
-  } while (place.AwaitNextAttempt(reply.status(), call));
+    if (!place->AwaitNextAttempt(reply.status(), call, report_at)) break;
+    if (is_report_due) {
+      Spawn([place] { Sleep(kPlaceKeptFor); });
+      return NotRunBy(revision);
+    }
+  }
   if (RetryOf(reply.status()) && deadline.passed()) return TooLate(deadline);
-  if (reply.ok()) reply->set_waited_us(place.waited() / std::chrono::microseconds(1));
+  if (reply.ok()) reply->set_waited_us(place->waited() / std::chrono::microseconds(1));
   return reply;
 }
 

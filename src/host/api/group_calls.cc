@@ -48,6 +48,10 @@ absl::Status OwnersPart::OpenEach(std::vector<tree::ClusterId> ids, const Call& 
   for (const absl::StatusOr<LoadedClusterPtr>& cluster : opened) {
     cluster.ok() ? clusters_.push_back(*cluster) : unopened_.push_back(cluster.status());
   }
+  // A refusal would say that nothing has happened, which is no longer known.
+  begun_elsewhere_ |= std::ranges::any_of(clusters_, [&](const LoadedClusterPtr& cluster) {
+    return cluster->tasks().MayHaveForgotten(call.attempt().first_sent_revision);
+  });
   return absl::OkStatus();
 }
 

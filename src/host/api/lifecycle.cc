@@ -88,9 +88,9 @@ absl::Status AskOwners(Host& host, std::span<const tree::ClusterId> ids, bool pa
 // Only then do they end advances, which cannot be undone.
 absl::Status PauseOrResume(Host& host, std::vector<tree::ClusterId> ids,
                            const v1::UpdateRequest& request, const tree::Attempt& attempt) {
-  ASSIGN_OR_RETURN(
-      const std::optional<tree::Group> earlier,
-      FindEarlier(host.journal, request.request_id(), tree::Group::UPDATE, DigestOf(request)));
+  ASSIGN_OR_RETURN(const std::optional<tree::Group> earlier,
+                   FindEarlier(host.journal, attempt, request.request_id(), tree::Group::UPDATE,
+                               DigestOf(request)));
   // A late copy of a pause that has been answered must not end the advances that came after it.
   RETURN_IF_ERROR(host.journal.Read(
       [&](const tree::Tree& tree) { return tree::CheckAttemptOn(tree, attempt, ids); }));
@@ -99,7 +99,9 @@ absl::Status PauseOrResume(Host& host, std::vector<tree::ClusterId> ids,
     status = AskOwners(host, ids, request.paused(), &PeerStub::AsyncPreparePause, PreparePause,
                        Call(attempt));
     FaultPoint("fleet.pause_prepared");
-    if (status.ok()) status = Record(host, ids, request, attempt);
+    tree::Attempt known_new = attempt;  // However long the owners took, such as to recover.
+    known_new.first_sent_revision = INT64_MAX;
+    if (status.ok()) status = Record(host, ids, request, known_new);
     if (status.ok()) FaultPoint("fleet.pause_recorded");
   }
   std::erase_if(ids, [&](const tree::ClusterId& id) { return !host.journal.Get(id).ok(); });

@@ -102,11 +102,15 @@ uint64_t DigestOf(const Message& request) {
 }
 
 absl::StatusOr<std::optional<tree::Group>> FindEarlier(const tree::Journal& journal,
+                                                       const tree::Attempt& attempt,
                                                        const std::string& request_id,
                                                        tree::Group::Kind kind, uint64_t digest) {
   return journal.Read([&](const tree::Tree& tree) -> absl::StatusOr<std::optional<tree::Group>> {
     const tree::Group* group = tree.FindRequest(request_id);
-    if (group == nullptr) return std::nullopt;
+    if (group == nullptr) {
+      RETURN_IF_ERROR(tree::CheckNotForgotten(tree, kind, attempt.first_sent_revision));
+      return std::nullopt;
+    }
     if (!tree::IsRetryOf(*group, kind, digest)) return tree::RequestIdReused(request_id);
     return *group;
   });

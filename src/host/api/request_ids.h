@@ -25,8 +25,10 @@ absl::Status CheckRequestId(const std::string& request_id);
 // change.
 uint64_t DigestOf(const google::protobuf::Message& request);
 
-// What an earlier request with this id recorded in the tree. An error if that was a different one.
+// What an earlier request with this id recorded in the tree. An error if that was a different one,
+// or if its record may have been deleted.
 absl::StatusOr<std::optional<tree::Group>> FindEarlier(const tree::Journal& journal,
+                                                       const tree::Attempt& attempt,
                                                        const std::string& request_id,
                                                        tree::Group::Kind kind, uint64_t digest);
 

@@ -160,7 +160,7 @@ absl::Status WriteInput(Host& host, const Place& place, const TaskLog::Task& str
 }
 
 absl::Status SignalAndResize(Host& host, const Place& place, const TaskRecord& task,
-                             const v1::SendRequest& request) {
+                             const v1::SendRequest& request, const tree::Attempt& attempt) {
   const auto turn = host.requests.Take(request.request_id());
   if (request.rows() != 0 && !task.has_ended()) {
     Input input = InputForTask(task);
@@ -168,6 +168,7 @@ absl::Status SignalAndResize(Host& host, const Place& place, const TaskRecord& t
     input.mutable_resize()->mutable_size()->set_rows(request.rows());
     input.mutable_resize()->mutable_size()->set_columns(request.columns());
     const std::string key = request.request_id().empty() ? "" : request.request_id() + "/resize";
+    RETURN_IF_ERROR(CheckNotForgotten(*place.cluster, key, attempt));
     RETURN_IF_ERROR(host.recorder.Give(place.cluster, key, std::move(input), DigestOf(request)));
   }
   if (request.signal() == 0 || task.has_ended()) return absl::OkStatus();
@@ -175,6 +176,7 @@ absl::Status SignalAndResize(Host& host, const Place& place, const TaskRecord& t
   if (request.signal() == SIGKILL) {
     input.mutable_cancel()->set_command(task.command());
   } else {
+    RETURN_IF_ERROR(CheckNotForgotten(*place.cluster, request.request_id(), attempt));
     input.mutable_signal()->set_command(task.command());
     input.mutable_signal()->set_signal(request.signal());
   }
@@ -285,7 +287,7 @@ absl::StatusOr<v1::SendReply> Send(Host& host, const v1::SendRequest& request, C
   if (!request.stdin().empty() || request.close_stdin()) {
     RETURN_IF_ERROR(WriteInput(host, place, *task, request, call));
   }
-  RETURN_IF_ERROR(SignalAndResize(host, place, task->record, request));
+  RETURN_IF_ERROR(SignalAndResize(host, place, task->record, request, call.attempt()));
   v1::SendReply reply;
   reply.set_stdin_bytes(task->record.input_bytes());
   RETURN_IF_ERROR(host.recorder.Confirm(place.cluster));

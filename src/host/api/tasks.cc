@@ -170,7 +170,12 @@ absl::StatusOr<std::vector<absl::StatusOr<TaskPtr>>> StartOnce(
     RETURN_IF_ERROR(CancelWork(host, ClustersOf(places), request_id, deadline.cancellation()));
   }
   const auto turn = host.requests.Take(request_id);
-  const bool begun = HasBegun(request_id, places) || (rest.has_begun && rest.has_begun());
+  const auto may_have_forgotten = [&](const Place& place) {
+    return place.cluster->tasks().MayHaveForgotten(call.attempt().first_sent_revision);
+  };
+  const bool begun = HasBegun(request_id, places) ||
+                     std::ranges::any_of(places, may_have_forgotten) ||
+                     (rest.has_begun && rest.has_begun());
   if (!begun && rest.check) RETURN_IF_ERROR(rest.check());
 
   std::map<std::pair<LoadedCluster*, uint32_t>, int> repeats;
@@ -180,7 +185,9 @@ absl::StatusOr<std::vector<absl::StatusOr<TaskPtr>>> StartOnce(
   for (const Place& place : places) {
     keys.push_back(
         KeyOf(request_id, place.machine, repeats[{place.cluster.get(), place.machine}]++));
-    if (!withheld.emplace_back(CheckNotCancelled(place, request_id, keys.back())).ok()) continue;
+    withheld.push_back(CheckNotForgotten(*place.cluster, keys.back(), call.attempt()));
+    withheld.back().Update(CheckNotCancelled(place, request_id, keys.back()));
+    if (!withheld.back().ok()) continue;
     if (place.paused && place.cluster->tasks().FindRequest(keys.back()) == nullptr) {
       if (!begun) return Paused(place.cluster->id());
       withheld.back() = Paused(place.cluster->id());
@@ -204,7 +211,7 @@ absl::StatusOr<std::vector<absl::StatusOr<TaskPtr>>> StartOnce(
     const size_t i = given++;
     if (taken[i].ok()) {
       tasks.push_back(AwaitStarted(places[place], keys[place]));
-    } else if (absl::IsFailedPrecondition(taken[i])) {
+    } else if (absl::IsFailedPrecondition(taken[i]) && !tree::WasForgotten(taken[i])) {
       tasks.emplace_back(Refusal(v1::Error::MACHINE_DOWN, std::string(taken[i].message())));
     } else if (absl::IsResourceExhausted(taken[i])) {
       tasks.emplace_back(Refusal(v1::Error::TASK_FAILED, std::string(taken[i].message())));

@@ -28,6 +28,14 @@ void ChargeForLarge(std::span<const Recorder::Delivery> deliveries,
 
 }  // namespace
 
+absl::Status CheckNotForgotten(LoadedCluster& cluster, const std::string& request_id,
+                               const tree::Attempt& attempt) {
+  const TaskLog& log = cluster.tasks();
+  const bool is_unknown = !request_id.empty() && log.FindRequest(request_id) == nullptr;
+  if (is_unknown && log.MayHaveForgotten(attempt.first_sent_revision)) return tree::Forgotten();
+  return absl::OkStatus();
+}
+
 absl::StatusOr<std::vector<absl::Status>> Recorder::Give(std::vector<Delivery> deliveries,
                                                          uint64_t request_digest,
                                                          const tree::Attempt* attempt,
@@ -59,9 +67,12 @@ absl::StatusOr<std::vector<absl::Status>> Recorder::Give(std::vector<Delivery> d
   engine::Request request;
   std::shared_ptr<EngineLink> engine;
   std::vector<LoadedCluster::Receipt> receipts(deliveries.size());
+  std::vector<absl::Status> outcomes(deliveries.size());
   for (size_t i = 0; i < deliveries.size(); ++i) {
     auto& [to, request_id, input] = deliveries[i];
     if (to->tasks().FindRequest(request_id) != nullptr) continue;
+    if (attempt != nullptr) outcomes[i] = CheckNotForgotten(*to, request_id, *attempt);
+    if (!outcomes[i].ok()) continue;
     receipts[i] = to->Offer(request_id, std::move(input), blobs[i], *request.mutable_submit(),
                             request_digest);
     if (!to->status().ok()) continue;
@@ -71,7 +82,6 @@ absl::StatusOr<std::vector<absl::Status>> Recorder::Give(std::vector<Delivery> d
   }
   if (engine != nullptr) engine->Tell(std::move(request));
 
-  std::vector<absl::Status> outcomes(deliveries.size());
   for (size_t i = 0; i < deliveries.size(); ++i) {
     if (receipts[i] == nullptr) continue;
     deliveries[i].to->changed().Await([&] { return receipts[i]->has_value(); });

@@ -185,6 +185,7 @@ TaskLog::TaskLog(const Snapshot& snapshot) {
     if (request.noted_at <= snapshot.changes_) entries_->requests[id].record = request.record;
   }
   entries_->last_forgotten = snapshot.shared_->last_forgotten;
+  entries_->forgotten_to_revision = snapshot.shared_->forgotten_to_revision;
 }
 
 void TaskLog::Restore(Task task) {
@@ -410,6 +411,20 @@ bool TaskLog::HasForgotten(uint32_t machine, uint64_t command) const {
          FindTask(machine, command) == nullptr;
 }
 
+bool TaskLog::HasUndatedRequests() const {
+  return std::ranges::any_of(entries_->requests, [](const auto& entry) {
+    return entry.second.journaled_by_revision == 0;
+  });
+}
+
+void TaskLog::DateRequests(uint64_t changes, int64_t revision) {
+  for (auto& [id, request] : entries_->requests) {
+    if (request.journaled_by_revision == 0 && request.noted_at <= changes) {
+      request.journaled_by_revision = revision;
+    }
+  }
+}
+
 std::string TaskLog::RequestOf(const TaskRecord& task) const {
   for (const auto& [id, request] : entries_->requests) {
     if (request.record.machine() == task.machine() && request.record.command() == task.command()) {
@@ -546,8 +561,13 @@ std::vector<std::shared_ptr<TaskLog::Task>> TaskLog::Sweep(
         entries_->tasks.contains({request.record.machine(), request.record.command()});
     request.unwanted_for = has_task ? 0s : request.unwanted_for + 1s;
   }
-  std::erase_if(entries_->requests,
-                [](const auto& entry) { return entry.second.unwanted_for > Retention(); });
+  std::erase_if(entries_->requests, [&](const auto& entry) {
+    const Request& request = entry.second;
+    if (request.unwanted_for <= Retention() || request.journaled_by_revision == 0) return false;
+    entries_->forgotten_to_revision =
+        std::max(entries_->forgotten_to_revision, request.journaled_by_revision);
+    return true;
+  });
   return abandoned;
 }
 

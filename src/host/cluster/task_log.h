@@ -143,6 +143,15 @@ class TaskLog {
   // Whether the machine had such a task, which has ended and is no longer known.
   bool HasForgotten(uint32_t machine, uint64_t command) const;
 
+  // Whether a request that it does not know, and was first sent then, may have been forgotten.
+  bool MayHaveForgotten(int64_t first_sent_revision) const {
+    return first_sent_revision < entries_->forgotten_to_revision;
+  }
+  // A request can be forgotten only once it has been dated.
+  bool HasUndatedRequests() const;
+  // Those that it had when it had that many `changes` were in the journal by `revision`.
+  void DateRequests(uint64_t changes, int64_t revision);
+
   // The request that started a task, or empty. It searches all the requests.
   std::string RequestOf(const TaskRecord& task) const;
 
@@ -182,6 +191,7 @@ class TaskLog {
   struct Request {
     RequestRecord record;
     uint64_t noted_at = 0;
+    int64_t journaled_by_revision = 0;  // Zero until it is dated.
     std::chrono::seconds unwanted_for{0};
   };
   struct Starting {
@@ -195,6 +205,7 @@ class TaskLog {
     std::map<TaskKey, std::shared_ptr<Task>> tasks;
     std::unordered_map<std::string, Request> requests;
     std::map<uint32_t, uint64_t> last_forgotten;  // As in TaskLogRecord.
+    int64_t forgotten_to_revision = 0;            // Likewise.
   };
 
   static std::shared_ptr<const Entries> NoEntries();

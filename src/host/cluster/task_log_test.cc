@@ -252,10 +252,14 @@ TEST_F(TaskLogTest, AResultThatWasSentIsKeptAsLongAsAnyAndItsRequestLonger) {
   EXPECT_EQ(log_.held_bytes(), 0);
   EXPECT_NE(log_.FindRequest("delivered"), nullptr);
 
+  log_.DateRequests(log_.changes(), 7);
+  EXPECT_FALSE(log_.MayHaveForgotten(1));
   SweepFor(TaskLog::kRetention);
   const std::string bytes = log_.Snap().Serialize().ToString().value();
   EXPECT_LT(bytes.size(), 10);
   const TaskLog restored(TaskLog::Snapshot::Parse(bytes).value());
+  EXPECT_TRUE(restored.MayHaveForgotten(6));
+  EXPECT_FALSE(restored.MayHaveForgotten(7));
   EXPECT_EQ(restored.FindRequest("delivered"), nullptr);
   EXPECT_TRUE(restored.HasForgotten(0, 1));
   EXPECT_FALSE(restored.HasForgotten(0, 3));

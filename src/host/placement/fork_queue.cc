@@ -34,7 +34,8 @@ ForkQueue::Place::~Place() {
   if (queue_.waiting_.erase(ticket_) > 0) queue_.changed_.Notify();
 }
 
-bool ForkQueue::Place::AwaitNextAttempt(const absl::Status& outcome, Call& call) {
+bool ForkQueue::Place::AwaitNextAttempt(const absl::Status& outcome, Call& call,
+                                        WallClock::time_point latest) {
   const WallClock::time_point now = WallClock::now();
   const std::optional<Retry> retry = RetryOf(outcome);
   // Its client would send it again, but meanwhile later forks would take the room that it needs.
@@ -61,7 +62,8 @@ bool ForkQueue::Place::AwaitNextAttempt(const absl::Status& outcome, Call& call)
         queue_.changed_, [&] { return parent_has_left_; }, std::min(pause, fork_.until - now));
   } else {
     call.Await(
-        queue_.changed_, [&] { return parent_has_left_ || may_ask(); }, fork_.until - now);
+        queue_.changed_, [&] { return parent_has_left_ || may_ask(); },
+        std::min(fork_.until, latest) - now);
   }
   parent_has_left_ = false;
   attempted_ = WallClock::now();

@@ -38,8 +38,9 @@ class ForkQueue {
 
     Ticket ticket() const { return ticket_; }
     // After an attempt that ended with `outcome`: waits until the next is due. False if there is to
-    // be none, since waiting would not help, the time is up or the client has gone.
-    bool AwaitNextAttempt(const absl::Status& outcome, Call& call);
+    // be none, since waiting would not help, the time is up or the client has gone. A fork that
+    // is held back by earlier ones makes an attempt at `latest` all the same.
+    bool AwaitNextAttempt(const absl::Status& outcome, Call& call, WallClock::time_point latest);
     // Whether its time was up when its latest attempt began, so that a refusal is final.
     bool is_last_attempt() const { return attempted_ >= fork_.until; }
     // From when it began to wait until the start of its latest attempt.

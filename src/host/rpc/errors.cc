@@ -3,6 +3,8 @@
 #include <absl/strings/cord.h>
 #include <absl/strings/numbers.h>
 
+#include "tree/attempt.h"
+
 namespace coppice {
 namespace {
 
@@ -11,6 +13,7 @@ using v1::Error;
 
 constexpr char kReasonPayload[] = "coppice.v1.Error.Reason";
 constexpr char kInterruptedPayload[] = "coppice.v1.Error.interrupted";
+constexpr char kNotRunPayload[] = "coppice.v1.Error.not_run_by_revision";
 constexpr char kRetryAfterPayload[] = "coppice.retry_after_ns";
 constexpr char kCouldFitPayload[] = "coppice.could_fit";
 
@@ -39,6 +42,7 @@ constexpr std::pair<Error::Reason, StatusCode> kCodes[] = {
 };
 
 Error::Reason ReasonOf(const absl::Status& status) {
+  if (tree::WasForgotten(status)) return Error::RESULT_LOST;
   Error::Reason stated = Error::INTERNAL;
   if (const auto name = status.GetPayload(kReasonPayload)) {
     if (Error::Reason_Parse(std::string(*name), &stated)) return stated;
@@ -69,6 +73,12 @@ absl::Status AsInterruption(absl::Status status) {
   return status;
 }
 
+absl::Status NotRunBy(int64_t revision) {
+  absl::Status status = absl::UnavailableError("the request is still waiting. Send it again");
+  status.SetPayload(kNotRunPayload, absl::Cord(std::to_string(revision)));
+  return status;
+}
+
 absl::Status WithRetry(absl::Status refusal, Retry retry) {
   refusal.SetPayload(kRetryAfterPayload, absl::Cord(std::to_string(retry.after.count())));
   if (retry.could_fit) refusal.SetPayload(kCouldFitPayload, absl::Cord());
@@ -93,10 +103,15 @@ Error ToError(const absl::Status& status) {
   error.set_message(PrintableText(std::string(status.message())));
   error.set_interrupted(status.GetPayload(kInterruptedPayload).has_value());
   if (const auto retry = RetryOf(status)) error.set_retry_after_us(retry->after.count() / 1000);
+  const std::string not_run(status.GetPayload(kNotRunPayload).value_or(absl::Cord()));
+  if (int64_t revision = 0; absl::SimpleAtoi(not_run, &revision)) {
+    error.set_not_run_by_revision(revision);
+  }
   return error;
 }
 
 absl::Status FromError(const Error& error) {
+  if (error.not_run_by_revision() != 0) return NotRunBy(error.not_run_by_revision());
   absl::Status status = Refusal(error.reason(), error.message());
   if (error.interrupted()) return AsInterruption(status);
   if (error.retry_after_us() == 0) return status;

@@ -16,6 +16,8 @@ inline constexpr char kAttemptHeader[] = "coppice-attempt";
 // A trailer of every reply: the host's revision and its steady clock. A client sends the latest
 // that it has had as a header, which shows that the request is no older (tree/attempt.h).
 inline constexpr char kSeenHeader[] = "coppice-seen";
+// The same in every attempt at a request: see tree::Attempt::first_sent_revision.
+inline constexpr char kFirstSentHeader[] = "coppice-first-sent";
 // An id that the client drew, and how often this request has been overtaken: "ID COUNT".
 inline constexpr char kClientHeader[] = "coppice-client";
 // A trailer that says that the request may be sent again at once, with this reply's kSeenHeader.
@@ -33,6 +35,9 @@ absl::Status Refuse(v1::Error::Reason reason, fmt::format_string<Arguments...> f
 // Marks Unavailable as the failure of a request that was being served. Any other status is
 // unchanged.
 absl::Status AsInterruption(absl::Status status);
+
+// Unavailable, so that the client sends its request again as first sent at `revision`.
+absl::Status NotRunBy(int64_t revision);
 
 // What a refusal for want of room says about asking again.
 struct Retry {

@@ -237,6 +237,9 @@ void RpcServer::Exchange::NoteAttempt(tree::Attempt attempt) {
   if (uint32_t number = 0; absl::SimpleAtoi(header(kAttemptHeader), &number)) {
     attempt.number = std::min<uint32_t>(number, INT32_MAX);
   }
+  if (int64_t revision = 0; absl::SimpleAtoi(header(kFirstSentHeader), &revision)) {
+    attempt.first_sent_revision = revision;
+  }
   NoteSending(header(kSeenHeader), header(kClientHeader), attempt);
   const std::pair<std::string, std::string> arrival =
       absl::StrSplit(header(kArrivalHeader), absl::MaxSplits(' ', 1));

@@ -1,0 +1,69 @@
+"""When each request was first sent, as a revision of the fleet's journal.
+
+Hosts remember a request for ten minutes. Every attempt carries this revision, so that a host can
+tell a new request from one that it may have forgotten, however long the client stood still.
+"""
+
+import threading
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+
+from . import errors
+
+# An older revision is as safe, but would use up much of the time in which a request can be repeated.
+_FRESH_S = 10.0
+_MOST_UNSETTLED = 10_000
+
+
+@dataclass
+class FirstSend:
+    revision: int | None = None  # None until the first attempt is about to leave.
+    calls: int = 0
+
+
+class FirstSends:
+    """One connection's requests that are under way, or whose outcome was left unknown."""
+
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        self._open: dict[str, FirstSend] = {}
+        self._unsettled: dict[str, FirstSend] = {}
+        self._latest: tuple[int, float] | None = None
+
+    def note_revision(self, revision: int) -> None:
+        self._latest = revision, time.time()  # The monotonic clock stops while a machine sleeps.
+
+    def date(self, first: FirstSend) -> bool:
+        """Gives it a revision, unless it has one. False if a fresh one must be fetched first."""
+        with self._lock:
+            latest = self._latest
+            if first.revision is None and latest and abs(time.time() - latest[1]) < _FRESH_S:
+                first.revision = latest[0]
+            return first.revision is not None
+
+    @contextmanager
+    def of(self, request_id: str) -> Iterator[FirstSend]:
+        """Calls with one id share it if they overlap, or if the earlier left the outcome open."""
+        with self._lock:
+            first = self._open.get(request_id) or self._unsettled.pop(request_id, FirstSend())
+            self._open[request_id] = first
+            first.calls += 1
+        is_settled = True
+        try:
+            yield first
+        except BaseException as error:
+            is_settled = isinstance(error, errors.Error) and not isinstance(
+                error, errors.Unavailable | errors.DeadlineExceeded | errors.ResultLost
+            )
+            raise
+        finally:
+            with self._lock:
+                first.calls -= 1
+                if not first.calls:
+                    del self._open[request_id]
+                    if not is_settled:
+                        self._unsettled[request_id] = first
+                    if len(self._unsettled) > _MOST_UNSETTLED:
+                        del self._unsettled[next(iter(self._unsettled))]

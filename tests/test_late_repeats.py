@@ -1,0 +1,163 @@
+"""A request that is repeated after hosts have forgotten it does not happen again.
+
+Here the ten minutes for which they remember it are twenty seconds.
+"""
+
+import shutil
+import subprocess
+import threading
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from typing import Any
+
+import grpc
+import pytest
+from outages import Wire, kill, stopped
+from test_retention import outlast_retention
+from waiting import eventually
+
+import coppice
+from coppice.blocking import runtime
+from coppice.local import LocalFleet
+
+COUNT = "echo ran >>/run/ran"
+
+
+@pytest.fixture
+def local() -> Iterator[LocalFleet]:
+    env = {"COPPICE_PLANT": "host.short_retention"}
+    with LocalFleet("1GiB", hosts=2, threads=2, env=env, overcommit=100) as local:
+        yield local
+
+
+@pytest.fixture
+def fleet(local: LocalFleet) -> Iterator[coppice.Fleet]:
+    with local.connect() as fleet:
+        yield fleet
+
+
+def outlast_requests(fleet: coppice.Fleet) -> None:
+    """A command's id is kept for as long again as its result."""
+    for host in "h0", "h1", "h0":
+        outlast_retention(fleet, host)
+
+
+class BrokenConnection(grpc.RpcError):
+    def code(self) -> grpc.StatusCode:
+        return grpc.StatusCode.UNAVAILABLE
+
+    def details(self) -> str:
+        return "the connection broke"
+
+    def trailing_metadata(self) -> None:
+        return None
+
+
+def test_no_call_of_a_client_that_stood_still_happens_twice(local, fleet, monkeypatch):
+    base = fleet.create("minimal", clock="stepped", host="h0")
+    a, b, c, d, e, f, g, h, i = base.fork(9, hosts=["h0"])
+    pair = base.fork(2, hosts=["h0", "h1"])
+    sleeper = e["m0"].start("trap '' USR1; sleep 1000")
+    calls: dict[str, Callable[[], object]] = {
+        "exec": lambda: a["m0"].exec(COUNT),
+        "chosen id": lambda: b["m0"].exec(COUNT, request_id="chosen"),
+        "group": lambda: [each.check() for each in pair.exec(COUNT, "m0")],
+        "advance": lambda: c.advance(0.1),
+        "fault": d["m1"].crash,
+        "signal": lambda: sleeper.kill(10),
+        "start": lambda: f["m0"].start(COUNT),
+        "fork": lambda: g.fork(1, labels={"made": "late"}),
+        "protect": h.protect,
+        "pause": i.pause,
+    }
+    send = runtime.call_for_trailers
+    answered: list[object] = []
+    losing_replies, resumed = threading.Event(), threading.Event()
+
+    def stand_still(method: Any, request: Any, **options: Any) -> Any:
+        reply = send(method, request, **options)
+        if not losing_replies.is_set() or not getattr(request, "request_id", ""):
+            return reply
+        answered.append(request)
+        resumed.wait()
+        raise BrokenConnection
+
+    def inputs() -> dict[str, int]:
+        return {each.id: each.status().moment.input_count for each in fleet.list()}
+
+    monkeypatch.setattr(runtime, "call_for_trailers", stand_still)
+    losing_replies.set()
+    with ThreadPoolExecutor(len(calls)) as threads:
+        try:
+            futures = {name: threads.submit(call) for name, call in calls.items()}
+            eventually(lambda: len(answered) == len(calls) + 1, "every request has been answered")
+            losing_replies.clear()
+            assert len(fleet.list({"made": "late"}).prune()) == 1
+            h.unprotect()
+            i.resume()
+            before = inputs()
+            outlast_requests(fleet)
+            # What a cluster has forgotten goes with it, and a refusal must not hide that.
+            a.move("h1")
+            pair[1].pause()
+        finally:
+            resumed.set()
+    assert inputs() == before
+    assert not fleet.get(h.id).protected and not fleet.get(i.id).paused
+    # A process that nobody has waited for is remembered for as long as it takes.
+    assert futures.pop("start").exception() is None
+    outcomes = {name: type(each.exception()) for name, each in futures.items()}
+    assert outcomes == dict.fromkeys(futures, coppice.ResultLost)
+    assert a["m0"].read("/run/ran") == b"ran\n"
+
+
+def test_a_suspended_command_line_does_not_advance_twice(local, fleet, tmp_path):
+    cluster = fleet.create("minimal", clock="stepped", host="h0")
+
+    def marks() -> int:
+        return sum(each.kind == "advance" for each in cluster.history())
+
+    [relay] = [each.address for each in fleet.hosts() if each.name == "h1"]
+    with closing(Wire(relay)) as wire:
+        shutil.copytree(local.dir / "tls/client", tmp_path / "tls/client")
+        (tmp_path / "endpoints").write_text(wire.address)
+        words = [local.program, "advance", f"--dir={tmp_path}", cluster.id, "8000h"]
+        with subprocess.Popen(words, stderr=subprocess.PIPE, text=True) as command:
+            try:
+                eventually(marks, "the advance has begun")
+                with stopped(command.pid):
+                    wire.drop_connections()
+                    outlast_requests(fleet)
+                    local.down()
+                    local.up()
+                eventually(lambda: command.poll() is not None or marks() > 1, "it has asked again")
+                assert marks() == 1
+                assert "has not been run again" in command.communicate()[1]
+                assert command.returncode != 0
+            finally:
+                command.kill()
+
+
+def test_a_fork_that_has_waited_for_longer_than_that_survives_a_crash(local, fleet):
+    base = fleet.create("minimal", clock="stepped", host="h0")
+    in_the_way = base.fork(12, hosts=["h0"])
+    words = [local.program, "fork", f"--dir={local.dir}", base.id, "-n7", "--on=h0", "--wait=20m"]
+    with ThreadPoolExecutor(2) as threads, local.connect() as idle:
+        same = idle.get(base.id)
+        python = threads.submit(base.fork, 7, hosts=["h0"], wait=1200)
+        command = threads.submit(subprocess.check_output, words)
+        try:
+            time.sleep(3)
+            other = fleet.create("minimal", clock="stepped", host="h1")
+            other.fork(1, paused=True, hosts=["h1"]).prune()
+            outlast_requests(fleet)
+            assert not python.done() and not command.done()
+            kill(local, "h0")
+            local.up()
+        finally:
+            in_the_way.prune()
+        assert len(python.result()) == len(command.result().split()) == 7
+        # Nor is the new request of a client that has long been idle taken for an old one.
+        assert len(same.fork(1, paused=True)) == 1
