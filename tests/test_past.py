@@ -2,7 +2,6 @@
 
 import subprocess
 from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import suppress
 from decimal import Decimal
 from pathlib import Path
 
@@ -409,23 +408,21 @@ def test_a_diff_names_what_it_can_though_older_files_take_too_long_to_hash(fleet
     assert any("may differ too" in each for each in diff.caveats)
 
 
-def test_a_fork_at_the_time_of_the_cut_is_a_fork_taken_then_though_a_fault_came_just_before(
-    cluster,
+def test_the_time_of_a_fault_just_before_the_cut_is_ambiguous_and_both_moments_have_names(
+    local, fleet, cluster
 ):
-    """The next test makes the same request, and no answer can satisfy both."""
     cluster.partition(["m0"])
     [child] = cluster.fork(1)
     [line] = [each for each in child.history() if each.kind == "partition"]
     assert seconds(child) == line.moment.seconds
-    assert child.fork(1, at=seconds(child)).digests() == child.fork(1).digests()
+    then = child.fork(1).digests()
+    child.advance(0.1)
+    with pytest.raises(coppice.InvalidRequest, match=f"ambiguous.*ancestor {cluster.id}"):
+        child.fork(1, at=line.moment.seconds)
     with pytest.raises(coppice.InvalidRequest):
         child.fork(1, at=line.moment)
 
-
-@pytest.mark.xfail(reason="the time is also that of the fork", raises=AssertionError, strict=True)
-def test_a_fork_at_the_time_of_a_fault_just_before_the_cut_undoes_it_or_is_refused(cluster):
-    cluster.partition(["m0"])
-    [child] = cluster.fork(1)
-    [line] = [each for each in child.history() if each.kind == "partition"]
-    with suppress(coppice.InvalidRequest):
-        assert not child.fork(1, at=line.moment.seconds)[0].faults()
+    assert child.fork(1, at=child.history().earliest).digests() == then
+    [printed] = local.json("fork", child.id, "--at-earliest")
+    assert [fleet.get(printed["id"]).digest()] == then
+    assert not cluster.fork(1, at=line.moment.seconds)[0].faults()

@@ -149,22 +149,19 @@ def test_a_fork_of_the_past_is_checked_up_to_its_last_result_though_the_rest_is_
         moment = moment_before_a_lost_input(local, cluster)
         if bug:
             with pytest.raises(coppice.DataLoss, match="diverged.*its disks are not"):
-                cluster.fork(1, at=moment)
+                cluster.fork(1, at=moment, allow_unchecked=True)
         else:
-            assert cluster.fork(1, at=moment)[0]["m0"].read("/root/note") == b"saved\n"
+            [child] = cluster.fork(1, at=moment, allow_unchecked=True)
+            assert child["m0"].read("/root/note") == b"saved\n"
 
 
-@pytest.mark.xfail(
-    reason="a fork of the past is not checked since its last result if what came later is damaged",
-    raises=pytest.fail.Exception,
-    strict=True,
-)
-def test_a_fork_of_the_past_is_checked_since_its_last_result_though_the_rest_is_damaged():
+def test_a_fork_of_the_past_that_cannot_be_checked_is_refused():
     with own_fleet("replay.wrong_disk_byte") as (local, fleet, _):
         cluster = fleet.create("minimal", clock="stepped")
         moment = moment_before_a_lost_input(local, cluster)
-        with pytest.raises(coppice.DataLoss, match="diverged"):
+        with pytest.raises(coppice.DataLoss, match="cannot be checked.*allow_unchecked"):
             cluster.fork(1, at=moment)
+        assert len(fleet.list()) == 2
 
 
 def test_a_faithful_replay_passes_however_it_was_cut_and_shared():
@@ -184,6 +181,16 @@ def test_a_faithful_replay_passes_however_it_was_cut_and_shared():
             for cluster in (live, stepped, paused):
                 assert cluster["m0"].exec("md5sum < /root/data").stdout == written
         assert not fleet.check().problems
+
+
+def test_a_result_waits_for_its_digest_however_slow_that_is():
+    with own_fleet("digest.slow,replay.wrong_disk_byte") as (local, _, base):
+        # It is never left alone for long enough to be given a digest in the background.
+        base["m0"].start("while :; do echo busy; sleep 0.2; done")
+        base["m0"].exec("echo saved > /root/note").check()
+        crash(local)
+        with pytest.raises(coppice.DataLoss, match="diverged.*its disks are not"):
+            base["m0"].read("/root/note")
 
 
 def test_a_result_waits_for_its_digest_no_longer_than_its_deadline():

@@ -96,5 +96,9 @@ def test_a_moment_can_be_forked_though_what_came_after_it_no_longer_fits():
         cluster["m0"].exec("true").check()
         assert fleet.check().problems == []  # Which collects the noise.
         fill_up(HostMeter(fleet).store, leaving_bytes=200 * MIB)
-        [child] = cluster.fork(1, at=moment, wait=PATIENCE_S, deadline=2 * PATIENCE_S)
+        with pytest.raises(coppice.BudgetExceeded, match="cannot be checked.*allow_unchecked"):
+            cluster.fork(1, at=moment, wait=PATIENCE_S, deadline=2 * PATIENCE_S)
+        [child] = cluster.fork(
+            1, at=moment, allow_unchecked=True, wait=PATIENCE_S, deadline=2 * PATIENCE_S
+        )
         child["m0"].exec("test ! -e /dev/shm/noise").check()

@@ -163,6 +163,10 @@ struct Fork {
     app.add_flag("--reseed", reseed, "Give each copy fresh entropy, so that they diverge");
     AddDuration(app, "--at", at, "Copy it as it was at this guest time, as `history` shows them")
         ->type_name("TIME");
+    app.add_flag("--at-earliest", at_earliest, "Copy it as it was at the start of what it retains")
+        ->excludes("--at");
+    app.add_flag("--allow-unchecked", allow_unchecked,
+                 "Copy a past moment even if what came after it cannot be replayed to check it");
     AddDuration(app, "--wait", wait, "If there is no room, wait this long for a turn");
     birth.Declare(app);
   }
@@ -176,6 +180,14 @@ struct Fork {
     request.set_reseed(reseed);
     request.set_wait_us(ToMicroseconds(wait));
     if (at.count() >= 0) request.set_at_ns(at.count());
+    if (at_earliest) {
+      v1::HistoryRequest history;
+      history.set_cluster(request.cluster());
+      history.set_before(0);
+      ASSIGN_OR_RETURN(const v1::HistoryReply retained, client.Call(&Stub::History, history));
+      *request.mutable_replay_to() = retained.earliest();
+    }
+    request.set_allow_unchecked(allow_unchecked);
     const Clock::time_point began = Clock::now();
     const Interruption interruption;
     v1::ForkReply reply;
@@ -212,6 +224,8 @@ struct Fork {
   std::string parent;
   uint32_t count = 1;
   bool reseed = false;
+  bool at_earliest = false;
+  bool allow_unchecked = false;
   std::chrono::nanoseconds at{-1};
   std::chrono::nanoseconds wait{};
   Birth birth;

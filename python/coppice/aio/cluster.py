@@ -345,6 +345,7 @@ class Cluster(Clusters):
         request_id: str | None = None,
         *,
         at: float | Moment | None = None,
+        allow_unchecked: bool = False,
         hosts: Sequence[str] = (),
         history: float | None = None,
         idle: float | None = None,
@@ -364,6 +365,8 @@ class Cluster(Clusters):
             request_id: A fork with an id that was used before returns the same group.
             at: A point of this cluster's retained past, to be recomputed by replay and copied: a
                 Moment, or guest seconds, which mean before any input that entered then.
+            allow_unchecked: Forks `at` even if the history after it, by which its replay is
+                checked, is damaged or no longer fits. Otherwise that is refused.
             hosts: Shares them evenly among these, in order, instead of wherever there is room.
             history: How many guest seconds of its past each retains. By default, as this one does.
             idle: Stops each one's live clock after this many wall seconds unused. It goes on from
@@ -386,6 +389,7 @@ class Cluster(Clusters):
             settings=arguments.settings(clock, paused, ttl, labels, hosts, history, idle),
             wait_us=arguments.ticks("wait", wait or None, 10**6),
             reseed=reseed,
+            allow_unchecked=allow_unchecked,
             replay_to=api.Moment(**vars(at)) if isinstance(at, Moment) else None,
             at_ns=None if isinstance(at, Moment) else arguments.guest_ns("at", at),
         )

@@ -210,7 +210,8 @@ absl::StatusOr<v1::AdvanceReply> Advance(Host& host, const v1::AdvanceRequest& s
   // Before Conclude, which passes over that member if it has been pruned since.
   if (to_be_repeated) return *std::ranges::find_if(outcomes, IsOutage);
   if (Combine(outcomes).ok()) {
-    host.digester.AwaitDigests(part.clusters(), Deadline(request.deadline(), call).at());
+    RETURN_IF_ERROR(host.digester.AwaitDigests(part.clusters(), call.still_wanted(),
+                                               Deadline(request.deadline(), call).at()));
   }
   RETURN_IF_ERROR(part.Conclude(outcomes));
   return v1::AdvanceReply();

@@ -115,13 +115,14 @@ absl::Status ConfirmThoseLeft(Host& host, std::span<const Place> places,
 
 // So that a replay can be checked for the effects of each task that ran to its end. One that was
 // cancelled promises none, and its answer is due at once.
-void AwaitDigests(Host& host, std::span<const Place> places,
-                  std::span<const absl::StatusOr<TaskPtr>> tasks, const Deadline& deadline) {
+absl::Status AwaitDigests(Host& host, std::span<const Place> places,
+                          std::span<const absl::StatusOr<TaskPtr>> tasks, const Deadline& deadline,
+                          const Call& call) {
   std::vector<Place> finished;
   for (size_t i = 0; i < places.size(); ++i) {
     if (tasks[i].ok() && !(*tasks[i])->record.has_cancellation()) finished.push_back(places[i]);
   }
-  host.digester.AwaitDigests(ClustersOf(finished), deadline.at());
+  return host.digester.AwaitDigests(ClustersOf(finished), call.still_wanted(), deadline.at());
 }
 
 // While this exists, a running task moves its cluster's stepped clock. Once the last call has left
@@ -286,7 +287,7 @@ absl::StatusOr<v1::ExecReply> RunTasks(Host& host, const v1::ExecRequest& reques
                              Deadline(request.deadline(), call), call, rest));
   RETURN_IF_ERROR(AwaitEnds(host, request.request_id(), places, tasks, call));
   FaultPoint("command.ended");
-  AwaitDigests(host, places, tasks, Deadline(request.deadline(), call));
+  RETURN_IF_ERROR(AwaitDigests(host, places, tasks, Deadline(request.deadline(), call), call));
   RETURN_IF_ERROR(ConfirmThoseLeft(host, places, tasks));
   FaultPoint("command.confirmed");
 

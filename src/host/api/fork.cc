@@ -119,7 +119,8 @@ absl::StatusOr<v1::ForkReply> ForkOnce(Host& host, const v1::ForkRequest& reques
   if (in_the_past) {
     // Only once there is room, which the check's own replay might otherwise take.
     const auto prolonged = seats.Prolong();
-    const absl::Status checked = CheckRecomputed(host, parent, cut, still_wanted);
+    const absl::Status checked =
+        CheckRecomputed(host, parent, cut, request.allow_unchecked(), still_wanted);
     if (deadline.passed()) return TooLate(deadline);
     RETURN_IF_ERROR(checked);
     times.End("checking");

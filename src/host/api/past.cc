@@ -94,9 +94,12 @@ absl::Status CheckAgainstFirstRun(Host& host, const LoadedClusterPtr& cluster, c
                                   const Replayer::StillWanted& still_wanted) {
   const tree::PositionKey moment = tree::KeyOf(cut.position);
   DigestTrail& trail = cluster->digests();
-  if (!trail.FirstFrom(moment)) host.digester.AwaitDigests({&cluster, 1});
+  if (!trail.FirstFrom(moment)) {
+    RETURN_IF_ERROR(host.digester.AwaitDigests({&cluster, 1}, still_wanted));
+  }
   std::optional<tree::PagesDigest> next = trail.FirstFrom(moment);
-  if (!next) return absl::UnavailableError("no digest could be taken of its present");
+  if (!next)
+    return absl::ResourceExhaustedError("the cluster is stalled for want of memory or disk");
   next = DigestOfNextCheckpoint(host, *cluster, moment, tree::KeyOfDigest(*next)).value_or(*next);
   RETURN_IF_ERROR(host.recorder.Sync());
 
@@ -146,6 +149,24 @@ absl::StatusOr<tree::Position> Past::Find(uint64_t instant_ns) const {
   return tree::KeyOf(found) == tree::KeyOf(now_) ? now_ : found;  // That has a fingerprint.
 }
 
+absl::Status Past::CheckUnambiguous(uint64_t instant_ns) const {
+  const uint64_t inputs = earliest_.inputs();
+  if (instant_ns != earliest_.instant_ns() || inputs == 0) return absl::OkStatus();
+  ASSIGN_OR_RETURN(const std::vector<tree::GivenInput> last, Blocking([&] {
+                     return host_->journal.ReadInputs(cluster_->id(), inputs - 1, inputs);
+                   }));
+  if (last.empty() || last[0].input.instant_ns() != instant_ns) return absl::OkStatus();
+  const tree::ClusterId& given_to = last[0].cluster;
+  return Refuse(
+      v1::Error::INVALID_REQUEST,
+      "{} s is ambiguous: an input entered then, and what cluster {} retains begins just "
+      "after it. For that beginning, use --at-earliest or at=cluster.history().earliest. {}",
+      FormatInstant(instant_ns), cluster_->id(),
+      given_to == cluster_->id()
+          ? "The moment before the input is no longer retained"
+          : fmt::format("For the moment before the input, fork its ancestor {}", given_to));
+}
+
 absl::StatusOr<LoadedCut> Past::Revisit(uint64_t instant_ns,
                                         const Replayer::StillWanted& still_wanted) const {
   ASSIGN_OR_RETURN(const tree::Position point, Find(instant_ns));
@@ -175,18 +196,26 @@ absl::StatusOr<LoadedCut> Recompute(Host& host, const LoadedClusterPtr& parent,
                                  still_wanted);
   }
   ASSIGN_OR_RETURN(const Past past, Past::Of(host, parent));
+  RETURN_IF_ERROR(past.CheckUnambiguous(request.at_ns()));
   return past.Revisit(request.at_ns(), still_wanted);
 }
 
 absl::Status CheckRecomputed(Host& host, const LoadedClusterPtr& parent, const LoadedCut& cut,
-                             const Replayer::StillWanted& still_wanted) {
+                             bool allow_unchecked, const Replayer::StillWanted& still_wanted) {
   absl::Status checked = CheckAgainstFirstRun(host, parent, cut, still_wanted);
   if (checked.ok() || HasDiverged(checked) || absl::IsCancelled(checked)) return checked;
   RETURN_IF_ERROR(parent->status());
-  // A fork of an earlier moment is the way out when what came after it is damaged.
-  spdlog::warn("a fork of the past of {} is checked by no later digest: {}", parent->id(),
-               std::string(checked.message()));
-  return absl::OkStatus();
+  const std::string why(checked.message());
+  if (allow_unchecked) {
+    spdlog::warn("a fork of the past of {} is checked by no later digest: {}", parent->id(), why);
+    return absl::OkStatus();
+  }
+  // The history that the check needs may have been collected meanwhile, and the caller tries again.
+  if (absl::IsAborted(checked)) return checked;
+  return Refuse(ToError(AsBudgetRefusal(checked)).reason(),
+                "the replay of cluster {} to {} s cannot be checked against its first run: {}. To "
+                "fork it all the same, add --allow-unchecked or allow_unchecked=True",
+                parent->id(), FormatInstant(cut.position.instant_ns()), why);
 }
 
 }  // namespace coppice::api

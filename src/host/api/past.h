@@ -21,6 +21,8 @@ class Past {
   absl::StatusOr<tree::Position> Find(uint64_t instant_ns) const;
   absl::StatusOr<LoadedCut> Revisit(uint64_t instant_ns,
                                     const Replayer::StillWanted& still_wanted) const;
+  // An error if an input entered at that instant, just before the earliest point that is retained.
+  absl::Status CheckUnambiguous(uint64_t instant_ns) const;
   absl::StatusOr<std::vector<tree::Input>> InputsBetween(const tree::Position& from,
                                                          const tree::Position& to) const;
 
@@ -40,7 +42,8 @@ absl::StatusOr<LoadedCut> Recompute(Host& host, const LoadedClusterPtr& parent,
                                     const v1::ForkRequest& request,
                                     const Replayer::StillWanted& still_wanted);
 // DataLoss if that cut does not lead to the memory and disks that the first run had afterwards.
+// If that cannot be found out, it is an error too, unless `allow_unchecked`.
 absl::Status CheckRecomputed(Host& host, const LoadedClusterPtr& parent, const LoadedCut& cut,
-                             const Replayer::StillWanted& still_wanted);
+                             bool allow_unchecked, const Replayer::StillWanted& still_wanted);
 
 }  // namespace coppice::api

@@ -348,7 +348,8 @@ absl::StatusOr<v1::ReceiveReply> Receive(Host& host, const v1::ReceiveRequest& r
   // As for an Exec's result, which has waited already, and may be fetched here after its deadline.
   // Connections come in series, and their ends promise nothing.
   if (reply.has_end() && view->streaming() && !view->has_cancellation() && !view->is_connection()) {
-    host.digester.AwaitDigests({&place.cluster, 1}, Deadline(request.deadline(), call).at());
+    RETURN_IF_ERROR(host.digester.AwaitDigests({&place.cluster, 1}, call.still_wanted(),
+                                               Deadline(request.deadline(), call).at()));
   }
   RETURN_IF_ERROR(host.recorder.Confirm(place.cluster));
   if (reply.has_end()) task->NoteDelivered();

@@ -22,7 +22,17 @@ constexpr size_t kMaxQueuedForks = 16;
 constexpr auto kQuietPeriod = 5s;
 // For a cluster that is never quiet.
 constexpr auto kLongestDelay = 60s;
-constexpr auto kLongestWait = 10s;
+constexpr auto kLookEvery = 500ms;
+constexpr auto kStuckAfter = 10s;
+
+bool IsStalled(LoadedCluster& cluster) {
+  engine::Request request;
+  request.mutable_read_status()->add_clusters(cluster.engine_id());
+  const absl::StatusOr<engine::Reply> reply = cluster.Call(std::move(request));
+  return reply.ok() && std::ranges::any_of(reply->status().clusters(), [](const auto& each) {
+           return !each.stalled().empty();
+         });
+}
 
 }  // namespace
 
@@ -96,8 +106,7 @@ absl::Status PageDigester::RecordDue() {
   absl::Status status;
   RecordDueForks();
   for (const LoadedClusterPtr& cluster : DueClusters()) {
-    const absl::Status taken =
-        IsCovered(*cluster) ? absl::OkStatus() : RecordPresent(*cluster, /*background=*/true);
+    const absl::Status taken = IsCovered(*cluster) ? absl::OkStatus() : RecordPresent(*cluster);
     if (cluster->status().ok()) status.Update(WithContext(taken, "cluster " + cluster->id()));
     RecordDueForks();
   }
@@ -150,40 +159,74 @@ bool PageDigester::IsCovered(const LoadedCluster& cluster) {
   return horizon.ok() && horizon->has_digest() && KeyOfDigest(horizon->digest()) == position;
 }
 
-void PageDigester::AwaitDigests(std::span<const LoadedClusterPtr> clusters,
-                                WallClock::time_point deadline) {
-  if (BugPlanted("host.answer_before_journal")) return;  // A digest would record the position.
-  const WallClock::time_point until = std::min(deadline, WallClock::now() + kLongestWait);
+absl::Status PageDigester::AwaitDigests(std::span<const LoadedClusterPtr> clusters,
+                                        const std::function<bool()>& still_wanted,
+                                        WallClock::time_point deadline) {
+  // A digest would record the position.
+  if (BugPlanted("host.answer_before_journal")) return absl::OkStatus();
   std::vector<tree::PositionKey> positions;
   for (const LoadedClusterPtr& cluster : clusters) positions.push_back(KeyOf(cluster->position()));
-  const auto has_one = [&](size_t i) { return clusters[i]->digests().FirstFrom(positions[i]); };
+  const auto needs_one = [&](size_t i) {
+    return clusters[i]->status().ok() && !clusters[i]->digests().FirstFrom(positions[i]);
+  };
   // One that is under way already may be of an earlier position.
-  for (int round = 0; round < 2; ++round) {
+  for (const bool is_last_round : {false, true}) {
+    std::vector<std::shared_ptr<const Awaited>> digests(clusters.size());
     for (size_t i = 0; i < clusters.size(); ++i) {
-      if (!has_one(i)) BeginDigest(clusters[i]);
+      if (needs_one(i)) digests[i] = BeginDigest(clusters[i]);
     }
     for (size_t i = 0; i < clusters.size(); ++i) {
-      const auto is_over = [&] { return has_one(i) || !being_digested_.contains(&*clusters[i]); };
-      if (!clusters[i]->changed().AwaitFor(until - WallClock::now(), is_over)) return;
+      if (digests[i] == nullptr) continue;
+      const Awaited& digest = *digests[i];
+      const auto is_over = [&] { return !needs_one(i) || digest.outcome || digest.is_stuck; };
+      while (!clusters[i]->changed().AwaitFor(
+          std::min<WallClock::duration>(deadline - WallClock::now(), kLookEvery), is_over)) {
+        if (WallClock::now() >= deadline) return absl::OkStatus();
+        if (!still_wanted()) return absl::CancelledError("the client has gone");
+      }
+      const absl::Status outcome = digest.outcome.value_or(absl::OkStatus());
+      // The journal may learn of a prune before the cluster does.
+      if (!is_last_round || outcome.ok() || !needs_one(i) || !journal_.Get(clusters[i]->id()).ok())
+        continue;
+      return absl::UnavailableError(
+          fmt::format("cannot take a digest of cluster {}: {}. Send the request again",
+                      clusters[i]->id(), std::string(outcome.message())));
     }
+  }
+  return absl::OkStatus();
+}
+
+std::shared_ptr<const PageDigester::Awaited> PageDigester::BeginDigest(
+    const LoadedClusterPtr& cluster) {
+  if (const auto found = awaited_.find(cluster.get()); found != awaited_.end())
+    return found->second;
+  const auto awaited = awaited_[cluster.get()] = std::make_shared<Awaited>();
+  Spawn([this, cluster, awaited] {
+    if (BugPlanted("digest.slow")) Sleep(15s);
+    awaited->outcome = RecordPresent(*cluster, awaited.get());
+    awaited_.erase(cluster.get());
+    cluster->changed().Notify();
+  });
+  Spawn([cluster, awaited] { WatchForStall(*cluster, *awaited); });
+  return awaited;
+}
+
+void PageDigester::WatchForStall(LoadedCluster& cluster, Awaited& awaited) {
+  const auto is_past_cut = [&] { return awaited.is_cut || awaited.outcome; };
+  for (int stalled_looks = 0; !cluster.changed().AwaitFor(kLookEvery, is_past_cut);) {
+    stalled_looks = IsStalled(cluster) ? stalled_looks + 1 : 0;
+    awaited.is_stuck = !awaited.is_cut && stalled_looks * kLookEvery >= kStuckAfter;
+    if (awaited.is_stuck) cluster.changed().Notify();
   }
 }
 
-void PageDigester::BeginDigest(const LoadedClusterPtr& cluster) {
-  if (!being_digested_.insert(cluster.get()).second) return;
-  Spawn([this, cluster] {
-    if (BugPlanted("digest.slow")) Sleep(kLongestWait);
-    RecordPresent(*cluster, /*background=*/false).IgnoreError();
-    being_digested_.erase(cluster.get());
-    cluster->changed().Notify();
-  });
-}
-
-absl::Status PageDigester::RecordPresent(LoadedCluster& cluster, bool background) {
+absl::Status PageDigester::RecordPresent(LoadedCluster& cluster, Awaited* awaited) {
   ASSIGN_OR_RETURN(LoadedCut cut, TakeWaypoint(cluster));
+  if (awaited != nullptr) *awaited = {.is_cut = true};
   cut.tasks = {};  // Or else the log would be copied at its next change.
   progress_[cluster.id()].position = KeyOf(cut.position);
-  ASSIGN_OR_RETURN(const tree::PagesDigest digest, DigestPages(cut, background));
+  ASSIGN_OR_RETURN(const tree::PagesDigest digest,
+                   DigestPages(cut, /*background=*/awaited == nullptr));
   // This fails if the cluster has ended meanwhile. It may then have come back short of the cut, and
   // have taken another path.
   RETURN_IF_ERROR(cluster.Reveal());

@@ -1,7 +1,8 @@
 #pragma once
 
 #include <deque>
-#include <set>
+#include <functional>
+#include <map>
 #include <unordered_map>
 #include <vector>
 
@@ -35,10 +36,13 @@ class PageDigester {
   absl::Status RecordOrigins();
 
   // Waits until each cluster has a digest of its position or of a later one, in its trail and in
-  // the journal's queue. Any that fail are left out, and any that take too long follow later.
-  // The wait has a limit of its own, since a cluster that is stalled within a step cannot be cut.
-  void AwaitDigests(std::span<const LoadedClusterPtr> clusters,
-                    WallClock::time_point deadline = WallClock::time_point::max());
+  // the journal's queue, however long the hashing takes. It does not wait beyond `deadline`, nor
+  // for a cluster that has ended. Nor does it wait for one that stays stalled within a step, since
+  // that cannot be cut until room is made, perhaps by the very client that is waiting. Unavailable
+  // if a digest fails, and Cancelled once it is no longer wanted.
+  absl::Status AwaitDigests(std::span<const LoadedClusterPtr> clusters,
+                            const std::function<bool()>& still_wanted,
+                            WallClock::time_point deadline = WallClock::time_point::max());
 
   uint64_t recorded() const { return recorded_; }
 
@@ -55,18 +59,27 @@ class PageDigester {
     std::optional<WallClock::time_point> undigested_since;
   };
 
+  // A digest that results are waiting for. Their calls share it.
+  struct Awaited {
+    bool is_cut = false;
+    bool is_stuck = false;  // Its cluster has long been stalled, and is yet to be cut.
+    std::optional<absl::Status> outcome;
+  };
+
   void RecordDueForks();
   std::vector<LoadedClusterPtr> DueClusters();
   bool IsCovered(const LoadedCluster& cluster);
-  void BeginDigest(const LoadedClusterPtr& cluster);
-  absl::Status RecordPresent(LoadedCluster& cluster, bool background);
+  // Joins the one that is under way, if there is one.
+  std::shared_ptr<const Awaited> BeginDigest(const LoadedClusterPtr& cluster);
+  absl::Status RecordPresent(LoadedCluster& cluster, Awaited* awaited = nullptr);
+  static void WatchForStall(LoadedCluster& cluster, Awaited& awaited);
 
   tree::Journal& journal_;
   ClusterTable& residents_;
   std::deque<Fork> forks_;
   std::vector<tree::OriginDigest> origins_;  // Of members on other hosts, and yet to be recorded.
   std::unordered_map<tree::ClusterId, Progress> progress_;
-  std::set<const LoadedCluster*> being_digested_;  // For AwaitDigests, whose callers share them.
+  std::map<const LoadedCluster*, std::shared_ptr<Awaited>> awaited_;
   uint64_t recorded_ = 0;
 };
 
