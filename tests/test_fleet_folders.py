@@ -94,7 +94,26 @@ def test_a_host_that_is_named_after_its_folder_does_not_depose_a_namesake(tmp_pa
 
         kill(local, "h0")
         again = subprocess.run(command, env=env, capture_output=True, timeout=PATIENCE_S)
-        assert b"Another host has had the name" in again.stderr
+        assert b"has the name 'h0', which this one has from its folder" in again.stderr
+
+
+def test_a_namesake_that_first_starts_while_a_host_is_down_does_not_get_its_clusters(tmp_path):
+    with LocalFleet("1GiB", threads=1) as local, local.connect() as fleet:
+        cluster = fleet.create("minimal", clock="stepped")
+        kill(local, "h0")
+        command = [str(PROGRAM), "host", f"--dir={tmp_path}/h0", f"--listen={free_address()}"]
+        env = {**os.environ, "COPPICE_DIR": str(local.dir)}
+        with subprocess.Popen(
+            [*command, "--memory=1GiB"], env=env, stdout=PIPE, stderr=STDOUT, text=True
+        ) as second:
+            try:
+                assert second.stdout
+                said = next(line for line in second.stdout if "serves on" in line or "name" in line)
+            finally:
+                second.kill()
+        assert "give this one --name=h0" in said
+        local.up()
+        cluster["m0"].exec("true").check()
 
 
 def test_a_namesake_does_not_get_the_name_of_a_host_that_stops_just_after_it_answered(tmp_path):

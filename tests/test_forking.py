@@ -56,6 +56,21 @@ def test_a_keep_is_refused_for_what_another_handle_protected(fleet, base):
     assert [fleet.get(copy.id).protected for copy in group[:3]] == [False, False, True]
 
 
+def test_a_keep_that_meets_a_loser_protected_at_the_last_moment_changes_nothing(
+    fleet, base, monkeypatch
+):
+    def protect_before_a_prune(method, *arguments):
+        if method == "Prune":
+            fleet.get(group[2].id).protect()
+        return call(method, *arguments)
+
+    group, call = base.fork(3), fleet._connection.call
+    with monkeypatch.context() as patch, pytest.raises(coppice.Protected, match=group[2].id):
+        patch.setattr(fleet._connection, "call", protect_before_a_prune)
+        group.keep(group[:1])
+    assert [fleet.get(copy.id).protected for copy in group] == [False, False, True]
+
+
 def test_no_write_leaks_between_parent_and_siblings(base):
     base.exec("echo before | tee /root/disk /dev/shm/memory; sync")
     family = base.fork(8) + [base]

@@ -26,6 +26,12 @@ constexpr double kMaxHeadroomPart = 0.25;
 // as fast as pages can be spilled. So there is room for a cluster that someone starts to wait for.
 constexpr double kReleasedBytesPerSecond = 512_MiB;
 
+int64_t MostReservable(int64_t limit_bytes, uint64_t other_bytes) {
+  const int64_t for_pages = limit_bytes - static_cast<int64_t>(other_bytes);
+  return static_cast<int64_t>(
+      std::max(for_pages * kReservablePart, limit_bytes * kAlwaysReservablePart));
+}
+
 std::string InMiB(int64_t bytes) { return fmt::format("{:.1f} MiB", bytes / double{1_MiB}); }
 
 }  // namespace
@@ -96,9 +102,7 @@ absl::Status Budget::Admit(size_t count, uint64_t bytes) const {
 
 // Pages in use do not count against a new cluster so long as they can be moved out of its way.
 int64_t Budget::ReservableBySpilling() const {
-  const int64_t for_pages = limit_bytes_ - static_cast<int64_t>(usage_.other_bytes);
-  const double most = std::max(for_pages * kReservablePart, limit_bytes_ * kAlwaysReservablePart);
-  return static_cast<int64_t>(most) - reserved_bytes_;
+  return MostReservable(limit_bytes_, usage_.other_bytes) - reserved_bytes_;
 }
 
 uint64_t Budget::Reservable() const {
@@ -159,6 +163,7 @@ uint64_t Budget::RoomForGuesses() const {
 void Budget::NoteUsage(Usage usage) {
   Lock lock(mutex_);
   usage_ = usage;
+  least_other_bytes_ = std::min(least_other_bytes_, usage.other_bytes);
   // What grows outside the pool while memory is short is charged first to what is kept for buffers.
   // Otherwise a spill's buffers would take the margin of the clusters within their reservation.
   const int64_t other = usage.other_bytes;
@@ -201,6 +206,11 @@ Budget::Usage Budget::usage() const {
 uint64_t Budget::reserved_bytes() const {
   Lock lock(mutex_);
   return reserved_bytes_;
+}
+
+uint64_t Budget::reservable_bytes_if_empty() const {
+  Lock lock(mutex_);
+  return MostReservable(limit_bytes_, std::min(least_other_bytes_, usage_.other_bytes));
 }
 
 uint64_t Budget::reservable_bytes() const {

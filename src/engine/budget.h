@@ -88,6 +88,8 @@ class Budget {
   Usage usage() const;
   uint64_t reserved_bytes() const;
   uint64_t reservable_bytes() const;
+  // The most that could be reserved once every cluster, with its queues and caches, had gone.
+  uint64_t reservable_bytes_if_empty() const;
 
  private:
   absl::Status Admit(size_t count, uint64_t bytes) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -109,6 +111,7 @@ class Budget {
   mutable Mutex mutex_;
   std::condition_variable spent_;
   Usage usage_ ABSL_GUARDED_BY(mutex_);
+  uint64_t least_other_bytes_ ABSL_GUARDED_BY(mutex_) = UINT64_MAX;
   int64_t charged_other_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
   absl::Status stuck_ ABSL_GUARDED_BY(mutex_);
   int64_t reserved_bytes_ ABSL_GUARDED_BY(mutex_) = 0;

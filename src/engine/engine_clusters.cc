@@ -80,7 +80,7 @@ Engine::Reply Engine::SetAside(const engine::Reserve& request) {
   rooms_.erase(request.room());
   engine::Reply reply;
   engine::Reserved& reserved = *reply.mutable_reserved();
-  reserved.set_count_if_empty((budget_.reserved_bytes() + budget_.reservable_bytes()) /
+  reserved.set_count_if_empty(budget_.reservable_bytes_if_empty() /
                               std::max<uint64_t>(each_bytes, 1));
   uint64_t count = request.count();
   if (const uint64_t free_bytes = budget_.reservable_bytes(); request.owed_bytes() > 0) {

@@ -195,26 +195,36 @@ absl::Status AwaitSameProtocol(const HostOptions& options, const Credentials& cr
 }
 
 // This process has locked its folder, so one that answers to its name has another. To depose that
-// would take its clusters from the disk that has them.
+// would take its clusters from the disk that has them, and so would taking its name while it is
+// down.
 absl::Status CheckNameIsFree(const HostOptions& options, const Credentials& credentials,
-                             const Credentials& for_etcd) {
+                             const Credentials& for_etcd, const sigset_t& stop_signals) {
   if (!options.is_named_after_dir) return absl::OkStatus();
-  // Or a supervisor would start it again until the other happened to be down.
-  const std::filesystem::path taken = options.dir / "name-is-taken";
-  if (std::error_code absent; std::filesystem::exists(taken, absent)) {
-    return absl::AlreadyExistsError(
-        fmt::format("Another host has had the name '{}', which this one has from its folder. Give "
-                    "this one a --name, or --advertise. To take that one's place, remove {}.",
-                    options.name, taken.string()));
-  }
   const tree::KeyRange ranges[] = {{tree::keys::Of(tree::keys::kHosts, options.name)},
                                    {tree::keys::Of(tree::keys::kAlive, options.name)}};
-  const auto found = tree::Etcd(options.etcd, for_etcd).Read(ranges);
+  tree::Etcd etcd(options.etcd, for_etcd);
+  auto found = etcd.Read(ranges);
+  for (; absl::IsUnavailable(found.status()); found = etcd.Read(ranges)) {
+    if (AwaitStopSignal(stop_signals, 1s)) Exit(EXIT_SUCCESS);
+  }
   tree::Host other;
-  if (!found.ok() || found->records.size() < 2 ||
-      !other.ParseFromString(found->records[0].value())) {
+  // The journal reports any other error.
+  if (!found.ok() || found->records.empty() || !other.ParseFromString(found->records[0].value())) {
     return absl::OkStatus();
   }
+  absl::Status taken = absl::AlreadyExistsError(fmt::format(
+      "A host at {0}, in {1}, has the name '{2}', which this one has from its folder. Give the "
+      "newer "
+      "of the two a --name, or --advertise. To take that host's place, give this one --name={2}.",
+      other.address(), other.dir(), options.name));
+  // An empty folder is that host's new disk only if it is where the old one was.
+  const bool is_same_folder = other.dir() == PrintableText(options.dir);
+  const std::string_view listen = options.listen;
+  const bool is_same_address =
+      listen.ends_with(":0") ? other.address().starts_with(listen.substr(0, listen.size() - 1))
+                             : other.address() == listen;
+  if (IsStoreEmpty(options) && !(is_same_folder && is_same_address)) return taken;
+  if (found->records.size() < 2) return absl::OkStatus();
   const auto stub = v1::Coppice::NewStub(credentials.ConnectToHost(other.address()));
   const auto is_namesake = [&](const v1::Host& host) {
     return host.name() == options.name && host.serving();
@@ -235,13 +245,7 @@ absl::Status CheckNameIsFree(const HostOptions& options, const Credentials& cred
     if (!may_be_replaced) break;
     std::this_thread::sleep_for(100ms);
   }
-  if (std::error_code absent; !std::filesystem::exists(options.dir / "store", absent)) {
-    WriteFileAtomically(taken, "").IgnoreError();
-  }
-  return absl::AlreadyExistsError(fmt::format(
-      "A host at {} is running under the name '{}', which this one has from its folder. "
-      "Give the newer of the two a --name, or --advertise.",
-      other.address(), options.name));
+  return taken;
 }
 
 // Lets the lease lapse, for as long as another host is alive that could adopt this one's clusters.
@@ -381,7 +385,7 @@ absl::Status RunHost(const HostOptions& options) {
   AwaitEtcd(options, for_etcd, stop_signals);
   RETURN_IF_ERROR(CheckFleet(options, for_etcd, stop_signals));
   RETURN_IF_ERROR(AwaitSameProtocol(options, for_etcd, stop_signals));
-  RETURN_IF_ERROR(CheckNameIsFree(options, credentials, for_etcd));
+  RETURN_IF_ERROR(CheckNameIsFree(options, credentials, for_etcd, stop_signals));
   AwaitOtherHosts(options, for_etcd, stop_signals);
   const ShortLives short_lives(options.dir);
   if (short_lives.are_too_many()) {

@@ -199,9 +199,10 @@ class Journal {
                       const Attempt& attempt = {});
 
   struct PruneOptions {
-    bool force = false;      // Without it, one protected cluster refuses the whole request.
-    bool recursive = false;  // Also their descendants.
-    bool missing_ok = true;  // Whether to pass over ids that are already gone.
+    bool force = false;              // Without it, one protected cluster refuses the whole request.
+    bool recursive = false;          // Also their descendants.
+    bool missing_ok = true;          // Whether to pass over ids that are already gone.
+    std::vector<ClusterId> protect;  // Others, to protect in the same transaction.
     std::string request_id;
     uint64_t request_digest = 0;
     Attempt attempt;

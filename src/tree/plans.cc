@@ -278,6 +278,17 @@ absl::StatusOr<Group> Planner::Prune(std::span<const ClusterId> ids,
         group.add_members(node.id());
       }
     }
+    for (const ClusterId& id : how.protect) {
+      ASSIGN_OR_RETURN(const Node* found, tree.FindLive(id));
+      if (seen.contains(found)) {
+        return absl::InvalidArgumentError(
+            fmt::format("Cluster {} cannot be both pruned and protected.", id));
+      }
+      Stamp(*this, *found);
+      Node node = *found;
+      node.mutable_settings()->set_is_protected(true);
+      PutNode(node, writes);
+    }
     return absl::OkStatus();
   };
   return Once(*this, how.request_id, how.request_digest, Group::PRUNE, "", plan);

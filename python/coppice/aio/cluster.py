@@ -534,40 +534,30 @@ class Group(Clusters, Sequence[Cluster]):
         self._clusters = list(clusters)
 
     async def keep(self, winners: Cluster | Iterable[Cluster]) -> Group:
-        """Protects these and returns them, and prunes the rest."""
+        """Protects these and returns them, and prunes the rest. It does both or neither."""
         if isinstance(winners, int):
             raise errors.InvalidRequest(f"keep takes the winners, such as group[:{winners}]")
         kept = Group(self._connection, [winners] if isinstance(winners, Cluster) else winners)
         if strangers := set(kept) - set(self):
             raise errors.InvalidRequest(f"cannot keep {strangers}: not clusters of this group")
         rest = Group(self._connection, set(self) - set(kept))
-        # The prune would refuse this too, but only after the winners had been protected.
+        if not rest:
+            await kept.protect()
+            return kept
+        request = api.PruneRequest(
+            request_id=arguments.request_id(), missing_ok=True, protect=[each.id for each in kept]
+        )
         try:
-            loser = await rest._find_protected()
+            await rest._call("Prune", request, api.PruneReply)
         except (errors.Error, GeneratorExit):
             raise
         except BaseException:  # It was interrupted, and a `with` block would prune the winners.
             with deadlines.replaced(deadlines.for_clean_up()), suppress(errors.Error):
                 await kept.protect()
             raise
-        if loser:
-            raise errors.Protected(f"{loser} is protected. Unprotect it, or keep it.")
-        await kept.protect()
-        await rest.prune()
+        for winner in kept:
+            winner._record.is_protected = True
         return kept
-
-    async def _find_protected(self) -> Cluster | None:
-        """It asks, since another handle may have protected one. Some may be gone."""
-        if not self:
-            return None
-        request = api.ListRequest(clusters=[each.id for each in self])
-        try:
-            now = (await self._connection.call("List", request, api.ListReply)).clusters
-        except errors.NotFound:
-            if not (half := len(self) // 2):
-                return None
-            return await self[:half]._find_protected() or await self[half:]._find_protected()
-        return next((each for each, record in zip(self, now) if record.is_protected), None)
 
     def best(self, k: int, *, protect: bool = True) -> Best:
         """Keeps the k best, and prunes each of the others as soon as k have beaten it.

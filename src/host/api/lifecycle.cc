@@ -194,14 +194,18 @@ absl::StatusOr<v1::PruneReply> Prune(Host& host, const v1::PruneRequest& request
                                      const tree::Attempt& attempt) {
   RETURN_IF_ERROR(CheckRequestId(request.request_id()));
   const std::vector<tree::ClusterId> ids(request.clusters().begin(), request.clusters().end());
-  const tree::Journal::PruneOptions how{.force = request.force(),
-                                        .recursive = request.recursive(),
-                                        .missing_ok = request.missing_ok(),
-                                        .request_id = request.request_id(),
-                                        .request_digest = DigestOf(request),
-                                        .attempt = attempt};
+  const tree::Journal::PruneOptions how{
+      .force = request.force(),
+      .recursive = request.recursive(),
+      .missing_ok = request.missing_ok(),
+      .protect = {request.protect().begin(), request.protect().end()},
+      .request_id = request.request_id(),
+      .request_digest = DigestOf(request),
+      .attempt = attempt};
   FaultPoint("prune.received");
-  RETURN_IF_ERROR(how.recursive ? host.router.CatchUp() : host.router.CatchUpUnlessOwn(ids));
+  std::vector<tree::ClusterId> named = ids;
+  named.insert(named.end(), how.protect.begin(), how.protect.end());
+  RETURN_IF_ERROR(how.recursive ? host.router.CatchUp() : host.router.CatchUpUnlessOwn(named));
   const auto slot = host.chores.Take();
   ASSIGN_OR_RETURN(const std::vector<tree::ClusterId> pruned,
                    Blocking([&] { return host.journal.Prune(ids, how); }));

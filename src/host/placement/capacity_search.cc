@@ -248,14 +248,20 @@ absl::Status CapacitySearch::Outcome(uint32_t needed) const {
   const auto after =
       std::chrono::round<Duration>(std::chrono::duration<double>(refusal_.retry_after_seconds));
   const bool could_fit = count_if_empty_ >= needed;
+  const bool needs_absent_host =
+      !could_fit && count_if_empty_ + group_.count_on_absent_hosts >= needed;
   // One host's reason may advise waiting or pruning, since it cannot know what the others hold.
-  const std::string_view caveat =
-      !could_fit
-          ? ". But so many would not fit even if the hosts were empty, so waiting cannot help"
-          : "";
+  std::string_view caveat;
+  if (needs_absent_host) {
+    caveat = ". But so many will fit only if a host that is down comes back: see `coppice hosts`";
+  } else if (!could_fit) {
+    caveat = ". But so many would not fit even if the hosts were empty, so waiting cannot help";
+  }
   return WithRetry(Refuse(refusal_.overloaded ? v1::Error::OVERLOADED : v1::Error::BUDGET_EXCEEDED,
                           "{}. On {}, {}{}", found, refusing_host_, refusal_.refusal, caveat),
-                   {.after = std::max<Duration>(after, kSoonestRetry), .could_fit = could_fit});
+                   {.after = std::max<Duration>(after, kSoonestRetry),
+                    .could_fit = could_fit,
+                    .needs_absent_host = needs_absent_host});
 }
 
 }  // namespace coppice

@@ -12,6 +12,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr WallClock::duration kBetweenAttempts = 100ms;
+constexpr std::chrono::seconds kLookForHostEvery{1};
 // A fork of the past replays before it asks for room, so its attempts are spaced by their cost.
 constexpr int kPausePerAttempt = 4;
 
@@ -38,6 +39,14 @@ bool ForkQueue::Place::AwaitNextAttempt(const absl::Status& outcome, Call& call,
                                         WallClock::time_point latest) {
   const WallClock::time_point now = WallClock::now();
   const std::optional<Retry> retry = RetryOf(outcome);
+  if (retry && retry->needs_absent_host && !is_last_attempt()) {
+    // That host may never return, so meanwhile the fork holds nobody back. It keeps its ticket.
+    if (queue_.waiting_.erase(ticket_) > 0) queue_.changed_.Notify();
+    call.Await(
+        queue_.changed_, [] { return false; },
+        std::min<WallClock::duration>(kLookForHostEvery, fork_.until - now));
+    return BeginAttempt(call);
+  }
   // Its client would send it again, but meanwhile later forks would take the room that it needs.
   // One that names a host which has lost its lease may never be served, and holds nobody back.
   const bool has_its_hosts = queue_.journal_.Read([&](const tree::Tree& tree) {
@@ -65,6 +74,10 @@ bool ForkQueue::Place::AwaitNextAttempt(const absl::Status& outcome, Call& call,
         queue_.changed_, [&] { return parent_has_left_ || may_ask(); },
         std::min(fork_.until, latest) - now);
   }
+  return BeginAttempt(call);
+}
+
+bool ForkQueue::Place::BeginAttempt(const Call& call) {
   parent_has_left_ = false;
   attempted_ = WallClock::now();
   waited_ = attempted_ - fork_.since;

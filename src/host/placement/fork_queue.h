@@ -49,6 +49,8 @@ class ForkQueue {
    private:
     friend class ForkQueue;
 
+    bool BeginAttempt(const Call& call);
+
     ForkQueue& queue_;
     const Fork fork_;
     const Ticket ticket_;

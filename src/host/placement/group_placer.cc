@@ -10,6 +10,7 @@
 #include <tuple>
 
 #include "base/fault_point.h"
+#include "engine/reserved_bytes.h"
 #include "host/blobs/holders.h"
 #include "host/placement/load_report.h"
 #include "host/rpc/errors.h"
@@ -66,7 +67,19 @@ absl::Status NoHostFor(const tree::Tree& tree, const GroupPlacer::PlacementReque
                           "{}add one, or use `coppice drain --undo`",
                           wish.count, wish.moving ? "other " : "", down.empty() ? "" : "down or ",
                           down.empty() ? "" : fmt::format("start {}, ", fmt::join(down, " or "))),
-                   {.after = 1s});
+                   {.after = 1s, .needs_absent_host = !down.empty()});
+}
+
+// A host that is down cannot be asked, so this goes by its budget of memory alone.
+uint64_t CountOnAbsentHosts(const tree::Tree& tree, const GroupPlacer::PlacementRequest& wish) {
+  const uint64_t bytes_each =
+      ReservedBytes(wish.like.machines_size(), wish.like.memory_bytes(), wish.paused);
+  uint64_t count = 0;
+  for (const auto& [name, host] : tree.hosts()) {
+    if (tree.IsAlive(name) || tree.IsDrained(name)) continue;
+    count += host.budget_bytes() / std::max<uint64_t>(bytes_each, 1);
+  }
+  return count;
 }
 
 // It changes when a host joins, restarts, dies, is drained or is taken back.
@@ -151,6 +164,10 @@ CapacitySearch::Group GroupPlacer::GroupOf(const PlacementRequest& wish) const {
         journal_.Read([&](const tree::Tree& tree) { return LeastCoresEach(tree, wish); }));
   }
   group.each.set_need_disk(wish.need_disk);
+  if (wish.hosts.empty()) {
+    group.count_on_absent_hosts =
+        journal_.Read([&](const tree::Tree& tree) { return CountOnAbsentHosts(tree, wish); });
+  }
   return group;
 }
 

@@ -15,6 +15,7 @@ constexpr char kReasonPayload[] = "coppice.v1.Error.Reason";
 constexpr char kInterruptedPayload[] = "coppice.v1.Error.interrupted";
 constexpr char kNotRunPayload[] = "coppice.v1.Error.not_run_by_revision";
 constexpr char kRetryAfterPayload[] = "coppice.retry_after_ns";
+constexpr char kAbsentHostPayload[] = "coppice.needs_absent_host";
 constexpr char kCouldFitPayload[] = "coppice.could_fit";
 
 // The first reason with a code is that code's usual reason.
@@ -82,6 +83,7 @@ absl::Status NotRunBy(int64_t revision) {
 absl::Status WithRetry(absl::Status refusal, Retry retry) {
   refusal.SetPayload(kRetryAfterPayload, absl::Cord(std::to_string(retry.after.count())));
   if (retry.could_fit) refusal.SetPayload(kCouldFitPayload, absl::Cord());
+  if (retry.needs_absent_host) refusal.SetPayload(kAbsentHostPayload, absl::Cord());
   return refusal;
 }
 
@@ -89,7 +91,8 @@ std::optional<Retry> RetryOf(const absl::Status& status) {
   const auto after = status.GetPayload(kRetryAfterPayload);
   int64_t after_ns = 0;
   if (!after || !absl::SimpleAtoi(std::string(*after), &after_ns)) return std::nullopt;
-  return Retry{std::chrono::nanoseconds(after_ns), status.GetPayload(kCouldFitPayload).has_value()};
+  return Retry{std::chrono::nanoseconds(after_ns), status.GetPayload(kCouldFitPayload).has_value(),
+               status.GetPayload(kAbsentHostPayload).has_value()};
 }
 
 absl::Status AsBudgetRefusal(const absl::Status& status) {

@@ -42,7 +42,8 @@ absl::Status NotRunBy(int64_t revision);
 // What a refusal for want of room says about asking again.
 struct Retry {
   std::chrono::nanoseconds after = {};
-  bool could_fit = false;  // Once other clusters have gone. Otherwise waiting cannot help.
+  bool could_fit = false;          // Once other clusters have gone.
+  bool needs_absent_host = false;  // It could fit only if a host that is down came back.
 };
 absl::Status WithRetry(absl::Status refusal, Retry retry);
 std::optional<Retry> RetryOf(const absl::Status& status);

@@ -1,0 +1,51 @@
+"""A fork with `wait` is refused early only if it could never fit."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from outages import kill
+from small_disk import fill_up, on_a_small_disk, store_of
+from waiting import PATIENCE_S, eventually
+
+import coppice
+from coppice.local import LocalFleet
+
+LONG_S = 10 * PATIENCE_S
+
+
+def test_a_fork_waits_for_a_host_that_is_down_and_holds_nobody_back():
+    with LocalFleet("1GiB", hosts=2, threads=1, overcommit=100) as local:
+        with ThreadPoolExecutor(1) as thread, local.connect() as fleet:
+            base = fleet.create("minimal", clock="stepped", host="h0")
+            kill(local, "h1")
+            eventually(lambda: sum(each.alive for each in fleet.hosts()) == 1, "its lease lapses")
+            # One host has room for about 16.
+            with pytest.raises(coppice.BudgetExceeded, match="only if a host that is down"):
+                base.fork(22)
+            with pytest.raises(coppice.BudgetExceeded, match="waiting cannot help"):
+                base.fork(200, wait=LONG_S)
+            waiting = thread.submit(base.fork, 22, wait=LONG_S)
+            time.sleep(2)
+            base.fork(1, clock="live").prune()
+            assert not waiting.done(), waiting.exception()
+            local.up()
+            assert len(waiting.result()) == 22
+
+
+def test_a_hog_does_not_make_a_fork_seem_too_large_for_an_empty_host():
+    with on_a_small_disk() as local, ThreadPoolExecutor(1) as thread, local.connect() as fleet:
+        base = fleet.create("minimal", clock="stepped")
+        fill_up(store_of(fleet.hosts()[0]), leaving_bytes=60 << 20)
+        [hog] = base.fork(1, clock="live", paused=True)
+        hog.resume()
+        hog["m0"].exec("head -c 1500M /dev/urandom >/dev/shm/x 2>/dev/null &")
+        eventually(
+            lambda: any("is full: " in each.stalled for each in fleet.activity()),
+            "the hog stalls",
+            LONG_S,
+        )
+        waiting = thread.submit(base.fork, 400, paused=True, wait=LONG_S)
+        time.sleep(5)
+        hog.prune()
+        assert len(waiting.result()) == 400
