@@ -33,7 +33,7 @@ package: all  ## build/coppice.tar.gz, with these environments booted (docs/depl
 docs: testing  ## docs/api.md, from the docstrings.
 	build/testing/bin/python -B scripts/api-reference > build/api.md && mv build/api.md docs/api.md
 
-wheel: all  ## build/coppice-VERSION-py3-none-any.whl, the Python package.
+wheel: setup  ## build/coppice_client-VERSION-py3-none-any.whl, the Python package.
 	@scripts/wheel build
 
 test: testing  ## Every check, or those whose names match TESTS (docs/testing.md).

@@ -151,6 +151,7 @@ What is still open is in the [known issues](../README.md#known-issues). [Stateme
 - [A client that stood still for twenty minutes ran its request twice](bugs/a-suspended-client-ran-its-request-twice.md)
 - [A result left without its digest, and a fork of the past without its check](bugs/a-result-left-without-its-digest.md)
 - [A waiting fork was told that it could never fit, and fitted seconds later](bugs/a-waiting-fork-was-told-it-could-never-fit.md)
+- [pip installed an empty package, and its grpcio waited a minute for a frozen host](bugs/the-client-that-pip-installs.md)
 - W01 [A failure of the fleet was scored, and shown to the agent](bugs/w01-a-failure-of-the-fleet-is-scored.md)
 - W01 [A result was dropped before its client could return](bugs/w01-a-result-is-dropped-before-its-client-returns.md)
 - W02 [A group's call was refused though some members had had it](bugs/w02-group-calls-refused-though-they-ran.md)

@@ -30,4 +30,3 @@ add_custom_command(
 add_custom_target(python_package ALL DEPENDS ${generated} ${package_root}/coppice/v1/coppice_pb2.py)
 
 configure_file(python.sh ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/python COPYONLY)
-configure_file(pyproject.toml.in ${package_root}/pyproject.toml @ONLY)

@@ -16,9 +16,13 @@ REWRITES = {
     r"\bcoppice\.aio\b": "coppice.blocking",
 }
 
-if __name__ == "__main__":
-    source, output = map(Path, sys.argv[1:])
+
+def convert(source: Path, output: Path) -> None:
     text = source.read_text()
     for pattern, replacement in REWRITES.items():
         text = re.sub(pattern, replacement, text)
     output.write_text(f"{text}\n# Generated from coppice/aio/{source.name}. Edit that.\n")
+
+
+if __name__ == "__main__":
+    convert(*map(Path, sys.argv[1:]))

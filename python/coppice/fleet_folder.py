@@ -21,6 +21,7 @@ CHANNEL_OPTIONS = (
     # A host that is frozen or cut off closes no connection. Its clusters move after about 5 s.
     ("grpc.keepalive_time_ms", 1000),
     ("grpc.keepalive_timeout_ms", 3500),
+    ("grpc.http2.ping_timeout_ms", 3500),  # Newer versions of gRPC go by this one.
     ("grpc.min_reconnect_backoff_ms", 5000),  # The time allowed to connect.
     ("grpc.http2.max_pings_without_data", 0),
 )
