@@ -127,7 +127,6 @@ absl::Status RunUnlessPaused(Host& host, const LoadedClusterPtr& cluster, uint64
         cluster->position().instant_ns() < until_ns) {
       return end_by_pause();
     }
-    const bool was_paused = IsPaused(host, cluster->id());
     absl::Status ran = RunUntil(*cluster, until_ns, request_id, deadline, to_be_repeated, call);
     if (!absl::IsAborted(ran)) return ran;
     call.Await(cluster->changed(), is_decided, deadline.left());
@@ -136,8 +135,6 @@ absl::Status RunUnlessPaused(Host& host, const LoadedClusterPtr& cluster, uint64
       return absl::UnavailableError("the host is stopping. Send the request again");
     }
     if (has_ended() || call.abandoned() || deadline.passed()) return absl::OkStatus();
-    // A host of an earlier release does not count its pauses.
-    if (!was_paused && IsPaused(host, cluster->id())) return end_by_pause();
   }
 }
 

@@ -29,10 +29,8 @@ bool IsKnown(const Candidate& candidate) {
 }
 
 Verdict VerdictOf(const peer::ReserveReply& reply) {
-  // A host of an earlier release does not say what it could take.
-  const uint64_t if_empty = reply.has_count_if_empty() ? reply.count_if_empty() : UINT32_MAX;
   return {.count = reply.count(),
-          .count_if_empty = static_cast<uint32_t>(std::min<uint64_t>(if_empty, UINT32_MAX)),
+          .count_if_empty = static_cast<uint32_t>(std::min<uint64_t>(reply.count_if_empty(), UINT32_MAX)),
           .refusal = reply.refusal(),
           .overloaded = reply.overloaded(),
           .retry_after_seconds = reply.retry_after_seconds()};
