@@ -19,7 +19,7 @@ def test_a_fork_waits_for_a_host_that_is_down_and_holds_nobody_back():
         with ThreadPoolExecutor(1) as thread, local.connect() as fleet:
             base = fleet.create("minimal", clock="stepped", host="h0")
             kill(local, "h1")
-            eventually(lambda: sum(each.alive for each in fleet.hosts()) == 1, "its lease lapses")
+            eventually(lambda: sum(each.serving for each in fleet.hosts()) == 1, "its lease lapses")
             # One host has room for about 16.
             with pytest.raises(coppice.BudgetExceeded, match="only if a host that is down"):
                 base.fork(22)

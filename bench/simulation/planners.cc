@@ -90,6 +90,7 @@ void Planners::Reserve(std::span<CapacitySearch::Question> questions, CapacitySe
     host.reserved += static_cast<int>(verdict.count);
     peer::ReserveReply& reply = answer.emplace();
     reply.set_count(verdict.count);
+    reply.set_count_if_empty(verdict.count_if_empty);
     reply.set_refusal(verdict.refusal);
     reply.set_overloaded(verdict.overloaded);
     *reply.mutable_load() = fleet_.ReportOf(host).load();

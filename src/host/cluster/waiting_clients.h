@@ -26,8 +26,10 @@ class WaitingClients {
   // `clusters` are all that a retry may name, on any host.
   [[nodiscard]] auto Add(const std::string& request_id, std::vector<std::string> clusters) {
     Client& client = clients_[request_id];
-    ++client.calls;
-    if (clusters.size() > client.clusters.size()) client.clusters = std::move(clusters);
+    // A reminder names no cluster. Two hosts must not go on reminding each other of it.
+    if (++client.calls == 1 || clusters.size() > client.clusters.size()) {
+      client.clusters = std::move(clusters);
+    }
     return absl::Cleanup([&client] {
       --client.calls;
       client.gone_for = {};

@@ -63,7 +63,7 @@ class RoomSearchTest : public testing::Test, public CapacitySearch::Hosts {
       reply.emplace().set_count(verdict.count);
       reply->set_refusal(verdict.refusal);
       reply->set_overloaded(verdict.overloaded);
-      if (host.lacks_memory) reply->set_count_if_empty(0);
+      reply->set_count_if_empty(host.lacks_memory ? 0 : UINT32_MAX);
       *reply->mutable_load() = LoadOf(host);
     }
   }

@@ -23,7 +23,7 @@ constexpr auto kQuietPeriod = 5s;
 // For a cluster that is never quiet.
 constexpr auto kLongestDelay = 60s;
 constexpr auto kLookEvery = 500ms;
-constexpr auto kStuckAfter = 10s;
+constexpr auto kLongestStall = 10s;
 
 bool IsStalled(LoadedCluster& cluster) {
   engine::Request request;
@@ -215,7 +215,7 @@ void PageDigester::WatchForStall(LoadedCluster& cluster, Awaited& awaited) {
   const auto is_past_cut = [&] { return awaited.is_cut || awaited.outcome; };
   for (int stalled_looks = 0; !cluster.changed().AwaitFor(kLookEvery, is_past_cut);) {
     stalled_looks = IsStalled(cluster) ? stalled_looks + 1 : 0;
-    awaited.is_stuck = !awaited.is_cut && stalled_looks * kLookEvery >= kStuckAfter;
+    awaited.is_stuck = !awaited.is_cut && stalled_looks * kLookEvery >= kLongestStall;
     if (awaited.is_stuck) cluster.changed().Notify();
   }
 }
