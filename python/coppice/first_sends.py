@@ -12,7 +12,7 @@ from dataclasses import dataclass
 
 from . import errors
 
-# An older revision is as safe, but would use up much of the time in which a request can be repeated.
+# An older revision is as safe, but would shorten the time in which a request can be repeated.
 _FRESH_S = 10.0
 _MOST_UNSETTLED = 10_000
 

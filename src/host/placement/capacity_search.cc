@@ -30,7 +30,8 @@ bool IsKnown(const Candidate& candidate) {
 
 Verdict VerdictOf(const peer::ReserveReply& reply) {
   return {.count = reply.count(),
-          .count_if_empty = static_cast<uint32_t>(std::min<uint64_t>(reply.count_if_empty(), UINT32_MAX)),
+          .count_if_empty =
+              static_cast<uint32_t>(std::min<uint64_t>(reply.count_if_empty(), UINT32_MAX)),
           .refusal = reply.refusal(),
           .overloaded = reply.overloaded(),
           .retry_after_seconds = reply.retry_after_seconds()};
