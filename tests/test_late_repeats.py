@@ -147,7 +147,7 @@ def test_a_fork_that_has_waited_for_longer_than_that_survives_a_crash(local, fle
     with ThreadPoolExecutor(2) as threads, local.connect() as idle:
         same = idle.get(base.id)
         python = threads.submit(base.fork, 7, hosts=["h0"], wait=1200)
-        command = threads.submit(subprocess.check_output, words)
+        command = threads.submit(lambda: subprocess.check_output(words))
         try:
             time.sleep(3)
             other = fleet.create("minimal", clock="stepped", host="h1")

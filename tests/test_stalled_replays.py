@@ -89,11 +89,12 @@ def test_a_moment_can_be_forked_though_what_came_after_it_no_longer_fits():
         base = fleet.create("minimal", clock="stepped")
         probe.install(base)
         [cluster] = base.fork(1, history=3600)
-        cluster["m0"].exec("true").check()
-        moment = cluster.status().moment
-        cluster["m0"].exec("probe write /dev/shm/noise 1100 1").check()
-        cluster["m0"].reboot()
-        cluster["m0"].exec("true").check()
+        for result in cluster.exec("test $(hostname) != m4 || probe write /dev/shm/noise 1100 1"):
+            result.check()
+        # It is among the inputs of one request, where the first run cannot have had a digest.
+        moment = [each for each in cluster.history() if each.machine == "m4"][-1].moment
+        cluster["m4"].reboot()
+        cluster["m4"].exec("true").check()
         assert fleet.check().problems == []  # Which collects the noise.
         fill_up(HostMeter(fleet).store, leaving_bytes=200 * MIB)
         with pytest.raises(coppice.BudgetExceeded, match="cannot be checked.*allow_unchecked"):
@@ -101,4 +102,4 @@ def test_a_moment_can_be_forked_though_what_came_after_it_no_longer_fits():
         [child] = cluster.fork(
             1, at=moment, allow_unchecked=True, wait=PATIENCE_S, deadline=2 * PATIENCE_S
         )
-        child["m0"].exec("test ! -e /dev/shm/noise").check()
+        child["m4"].exec("test ! -e /dev/shm/noise").check()

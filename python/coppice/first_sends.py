@@ -47,8 +47,7 @@ class FirstSends:
     def of(self, request_id: str) -> Iterator[FirstSend]:
         """Calls with one id share it if they overlap, or if the earlier left the outcome open."""
         with self._lock:
-            first = self._open.get(request_id) or self._unsettled.pop(request_id, FirstSend())
-            self._open[request_id] = first
+            first = self._open.setdefault(request_id, self._unsettled.pop(request_id, FirstSend()))
             first.calls += 1
         is_settled = True
         try:

@@ -214,8 +214,8 @@ absl::Status CheckNameIsFree(const HostOptions& options, const Credentials& cred
   }
   absl::Status taken = absl::AlreadyExistsError(fmt::format(
       "A host at {0}, in {1}, has the name '{2}', which this one has from its folder. Give the "
-      "newer "
-      "of the two a --name, or --advertise. To take that host's place, give this one --name={2}.",
+      "newer of the two a --name, or --advertise. To take that host's place, give this one "
+      "--name={2}.",
       other.address(), other.dir(), options.name));
   // An empty folder is that host's new disk only if it is where the old one was.
   const bool is_same_folder = other.dir() == PrintableText(options.dir);
@@ -223,7 +223,9 @@ absl::Status CheckNameIsFree(const HostOptions& options, const Credentials& cred
   const bool is_same_address =
       listen.ends_with(":0") ? other.address().starts_with(listen.substr(0, listen.size() - 1))
                              : other.address() == listen;
-  if (IsStoreEmpty(options) && !(is_same_folder && is_same_address)) return taken;
+  std::error_code unreadable;
+  const bool is_empty = !exists(options.dir / "store", unreadable) || IsStoreEmpty(options);
+  if (is_empty && !(is_same_folder && is_same_address)) return taken;
   if (found->records.size() < 2) return absl::OkStatus();
   const auto stub = v1::Coppice::NewStub(credentials.ConnectToHost(other.address()));
   const auto is_namesake = [&](const v1::Host& host) {

@@ -88,6 +88,15 @@ absl::Status PlayOnIfItFits(Host& host, const LoadedClusterPtr& cluster, const L
   return absl::ResourceExhaustedError("what came after it does not fit in memory or on the disk");
 }
 
+// Unlike an outage, a missing input will not be mended by asking again.
+absl::Status CheckInputsAreKept(Host& host, const tree::ClusterId& id, uint64_t first,
+                                uint64_t end) {
+  ASSIGN_OR_RETURN(const std::vector<tree::GivenInput> kept,
+                   Blocking([&] { return host.journal.ReadInputs(id, first, end); }));
+  if (first + kept.size() >= end) return absl::OkStatus();
+  return absl::DataLossError("the journal no longer has all the inputs that came after it");
+}
+
 // The first run has no digest of a moment that was chosen afterwards. So a copy of the replayed cut
 // runs on to the nearest point that has one, which at the latest is the present.
 absl::Status CheckAgainstFirstRun(Host& host, const LoadedClusterPtr& cluster, const LoadedCut& cut,
@@ -105,7 +114,11 @@ absl::Status CheckAgainstFirstRun(Host& host, const LoadedClusterPtr& cluster, c
 
   tree::Position until = PositionAt(next->instant_ns(), next->inputs());
   *until.mutable_digest() = *next;
-  RETURN_IF_ERROR(PlayOnIfItFits(host, cluster, cut, until, still_wanted));
+  const absl::Status played = PlayOnIfItFits(host, cluster, cut, until, still_wanted);
+  if (absl::IsUnavailable(played)) {
+    RETURN_IF_ERROR(CheckInputsAreKept(host, cluster->id(), moment.second, until.inputs()));
+  }
+  RETURN_IF_ERROR(played);
   // A search of the past goes on to earlier moments, which then need run only this far.
   ASSIGN_OR_RETURN(const tree::PagesDigest checked, DigestPages(cut, /*background=*/false));
   trail.Add(checked);
