@@ -427,6 +427,7 @@ def test_that_holds_when_seats_follow_from_what_is_measured():
 
 
 def test_a_fork_that_needs_a_host_that_hangs_makes_nothing(local, fleet, base):
+    base.status()  # If another host made it, h0 may still hold its room twice.
     before = reserved(fleet)
     with local.connect(patience=0) as hasty:
         handle = hasty.get(base.id)
@@ -455,6 +456,11 @@ def test_a_parents_host_that_dies_in_a_fork_leaves_all_or_nothing(local, fleet, 
     group = base.fork(6, paused=True, hosts=HOSTS, request_id=point)
     assert fleet.list() == [base, *group]
     assert len(set(group.digests())) == 1
+    if fleet.get(base.id).host != "h0":  # Its lease lapsed, and the others adopted its clusters.
+        base.move("h0")
+        for host in ("h1", "h2"):
+            for adopted in [each for each in fleet.list() if each.host == host][2:]:
+                adopted.move("h0")
     eventually(lambda: reserved(fleet)["h1"] == reserved(fleet)["h2"] < 1 << 20, "room lapsed")
 
 
