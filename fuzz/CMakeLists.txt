@@ -64,6 +64,7 @@ coppice_fuzzer(environment DEPS environment)
 coppice_fuzzer(api SOURCES api/forger.cc api/fuzzed_host.cc DEPS etcd_supervisor host cluster_testing errand_guest
                DAEMON)
 # A host looks for its engine beside itself.
+add_dependencies(fuzz-api coppice-engine)
 file(MAKE_DIRECTORY ${PROJECT_BINARY_DIR}/test)
 file(CREATE_LINK ../bin/coppice-engine ${PROJECT_BINARY_DIR}/test/coppice-engine SYMBOLIC)
 

@@ -50,6 +50,6 @@ def test_a_check_has_its_environment_and_its_orphans_time_is_counted(tmp_path):
 
 def test_a_check_books_more_than_it_was_seen_to_use_and_plenty_if_it_is_new():
     file = Check("file", ["pytest"], {"LABELS": ["slow"], "PROCESSORS": 2})
-    assert cores_for(file, Timing(wall_s=100, cpu_s=10)) == 2
+    assert cores_for(file, Timing(wall_s=100, cpu_s=10)) == 3
     assert cores_for(file, Timing(wall_s=100, cpu_s=800)) > 8
-    assert cores_for(file, UNMEASURED) > 2
+    assert cores_for(file, UNMEASURED) > 3

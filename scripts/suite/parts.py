@@ -17,6 +17,13 @@ def compiling(name: str, *command: str) -> Check:
     return Check(name, ["nice", "-n19", *command], {**properties, "LABELS": ["compiling"]})
 
 
+def lint(name: str, *files: str) -> Check:
+    """Nothing waits for it, so with a cold cache it can use what the quiet tests leave idle."""
+    check = compiling(name, "scripts/lint", *files)
+    check.add("LABELS", "steady")
+    return check
+
+
 def changed_files() -> list[str]:
     """Since the branch left main, whether or not they are committed."""
     commands = ["diff --name-only --merge-base main", "ls-files --others --exclude-standard"]
@@ -29,7 +36,7 @@ class Parts:
         self._jobs = jobs
         self._testing = listed_in(TESTING)
         self.by_name: dict[str, Callable[[], list[Check]]] = {
-            "lint": lambda: [compiling("lint", "scripts/lint")],
+            "lint": lambda: [lint("lint")],
             "unit": lambda: [check for check in self._testing if not check.has("fleet")],
             "fleet": lambda: [check for check in self._testing if check.has("fleet")],
             "release": self._release,
@@ -86,4 +93,4 @@ class Parts:
         files = changed_files()
         stems = {Path(file).stem for file in files}
         tests = [check for check in self._testing if check.name in stems]
-        return [compiling("lint_changed", "scripts/lint", *files), *tests] if files else []
+        return [lint("lint_changed", *files), *tests] if files else []

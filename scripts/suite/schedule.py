@@ -1,5 +1,6 @@
 """Decides how many cores each check books, which go first, and which are kept apart."""
 
+import re
 from pathlib import Path
 from typing import NamedTuple
 
@@ -9,7 +10,9 @@ from .checks import Check
 HEADROOM = 1.25
 QUIET_HEADROOM = 1.75
 CORES_PER_WORKER = 2
-CORES_IF_UNMEASURED = 6
+CORES_IF_UNMEASURED = 4
+# A boot or a build goes first, since it takes far longer when its cache is cold.
+COST_OF_FIXTURE = 1_000_000
 
 
 class Timing(NamedTuple):
@@ -34,11 +37,11 @@ def cores_for(check: Check, timing: Timing) -> int:
     least: int = check.properties.get("PROCESSORS", 1)
     if check.has("compiling"):
         return least
-    for argument in check.command:
-        if argument.startswith("--numprocesses="):
-            least = max(least, CORES_PER_WORKER * int(argument.split("=")[1]))
-    if timing is UNMEASURED and "pytest" in check.command and check.has("slow"):
-        return max(least, CORES_IF_UNMEASURED)
+    if "pytest" in check.command and check.has("slow"):
+        workers = re.search(r"--numprocesses=(\d+)", " ".join(check.command))
+        least = max(least, 1 + CORES_PER_WORKER * (int(workers[1]) if workers else 1))
+        if timing is UNMEASURED:
+            return max(least, CORES_IF_UNMEASURED)
     headroom = QUIET_HEADROOM if check.has("quiet") else HEADROOM
     return max(least, round(headroom * timing.cpu_s / max(timing.wall_s, 1)))
 
@@ -48,6 +51,7 @@ def schedule(checks: list[Check], timings: dict[str, Timing]) -> None:
     for check in checks:
         timing = timings.get(check.name, UNMEASURED)
         check.properties["PROCESSORS"] = cores = cores_for(check, timing)
-        check.properties["COST"] = cores * timing.wall_s
+        is_fixture = "FIXTURES_SETUP" in check.properties
+        check.properties["COST"] = COST_OF_FIXTURE if is_fixture else cores * timing.wall_s
         if check.has("quiet"):
             check.add("DEPENDS", *hogs)  # Only an order: it runs even if they fail.

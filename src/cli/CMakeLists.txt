@@ -13,5 +13,6 @@ target_compile_definitions(cli PRIVATE COPPICE_VERSION="${PROJECT_VERSION}")
 
 add_executable(coppice main.cc few_grpc_threads.cc steady_waits.cc)
 target_link_libraries(coppice PRIVATE cli heap)
+add_dependencies(coppice coppice-engine coppice-image)
 
 coppice_test(tree_drawing_test SOURCES tree_drawing_test.cc DEPS cli)

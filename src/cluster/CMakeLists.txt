@@ -29,3 +29,4 @@ coppice_test(cluster_test SOURCES agent_channel_test.cc byte_queue_test.cc clust
              cpu_speed_test.cc faults_test.cc switch_test.cc
              DEPS cluster_testing restless_guest x86_arena SANITIZED)
 coppice_test(exactly_once_test SOURCES exactly_once_test.cc DEPS cluster_testing token_guest SLOW)
+set_property(TEST exactly_once_test PROPERTY PROCESSORS 12)

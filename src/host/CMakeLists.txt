@@ -52,7 +52,6 @@ coppice_library(host BATCHES 7
   DEPS host_fleet http PkgConfig::PROMETHEUS)
 target_compile_definitions(host PRIVATE COPPICE_VERSION="${PROJECT_VERSION}")
 file(CREATE_LINK ${PROJECT_SOURCE_DIR}/web ${PROJECT_BINARY_DIR}/share/coppice/web SYMBOLIC)
-add_dependencies(host coppice-engine coppice-image)
 
 coppice_test(host_test
   SOURCES

@@ -9,4 +9,4 @@ add_executable(print-pins print_pins.cc)
 set_target_properties(print-pins PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test)
 target_link_libraries(print-pins PRIVATE machine_versions)
 
-coppice_test(pinned_test SOURCES pinned_test.cc DEPS machine_versions erratic_guest)
+coppice_test(pinned_test SHARDS 3 SOURCES pinned_test.cc DEPS machine_versions erratic_guest)
