@@ -233,6 +233,26 @@ TEST(Cluster, MembersHaveDifferentSeedsAndAReseedChangesThem) {
   EXPECT_NE(plain.machine(1).fingerprint(), reseeded.machine(1).fingerprint());
 }
 
+TEST(Cluster, ASpareJoinsACutOffAndBootsAtAReset) {
+  Pool pool;
+  Cluster founders(PowerOnBareCluster(pool, "restless_guest", 2, 1));
+  founders.RunUntil(GuestTime(5ms));
+  Cut cut = founders.TakeCut().value();
+  EXPECT_TRUE(absl::IsInvalidArgument(AddSpare(cut, cut.members[1].name)));
+  ASSERT_TRUE(AddSpare(cut, "spare").ok());
+
+  Cluster cluster(CutFromStateFiles(ToStateFiles(cut)).value());
+  cluster.RunUntil(GuestTime(10ms));
+  EXPECT_EQ(cluster.machine(2).instructions_retired(), 0);
+  Input reset;
+  reset.set_machine(2);
+  reset.mutable_reset();
+  ASSERT_TRUE(cluster.Apply(reset).ok());
+  cluster.RunUntil(GuestTime(15ms));
+  EXPECT_GT(cluster.machine(2).instructions_retired(), 1000);
+  EXPECT_TRUE(cluster.TakeCut().ok());
+}
+
 TEST(Cluster, SkipsIdleTimeInOneWindow) {
   Pool pool;
   Cluster cluster(PowerOnBareCluster(pool, "restless_guest", kMaxMembers, 1, "then=sleep"));

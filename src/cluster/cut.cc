@@ -6,10 +6,14 @@
 #include <algorithm>
 
 #include "cluster/switch.h"
+#include "machine/machine.h"
 #include "protocol/identity.h"
 
 namespace coppice {
 namespace {
+
+// A boot's time and pages grow with the memory that the kernel must describe.
+constexpr uint64_t kMaxSpareMemoryBytes = 512_MiB;
 
 absl::Status CheckLinksTo(const Cut& cut, size_t to) {
   const Port& port = cut.members[to].port;
@@ -25,6 +29,10 @@ absl::Status CheckLinksTo(const Cut& cut, size_t to) {
         in_flight[from], port.dropped_from[from]));
   }
   return absl::OkStatus();
+}
+
+protocol::Tuning TuningOf(MachineVersion version) {
+  return version >= 4 ? protocol::Tuning::kNewest : protocol::Tuning::kBeforeVersion4;
 }
 
 }  // namespace
@@ -45,8 +53,7 @@ absl::StatusOr<Cut> PowerOn(const Image& image, const ClusterConfig& config) {
   Cut cut{.window = config.window_ns() != 0 ? GuestDuration(config.window_ns()) : kDefaultWindow};
   RETURN_IF_ERROR(CheckWindow(cut.window));
 
-  using protocol::Tuning;
-  const Tuning tuning = VersionOf(config) >= 4 ? Tuning::kNewest : Tuning::kBeforeVersion4;
+  const protocol::Tuning tuning = TuningOf(VersionOf(config));
   for (const ClusterConfig::Member& member : config.members()) {
     identity.index = cut.members.size();
     absl::StatusOr<MachineState> machine = PowerOn(
@@ -62,6 +69,28 @@ absl::StatusOr<Cut> PowerOn(const Image& image, const ClusterConfig& config) {
     cut.members.push_back({.name = member.name(), .machine = *std::move(machine)});
   }
   return cut;
+}
+
+absl::Status AddSpare(Cut& cut, const std::string& name) {
+  protocol::Identity identity{.members = {}, .index = cut.members.size()};
+  for (const Cut::Member& member : cut.members) identity.members.push_back(member.name);
+  identity.members.push_back(name);
+  RETURN_IF_ERROR(CheckMemberNames(identity.members));
+
+  const MachineState& first = cut.members.front().machine;
+  const MachineConfig config = {
+      .memory_bytes = std::min(first.memory.size_bytes(), kMaxSpareMemoryBytes),
+      .cpu_gigahertz = first.cycles_per_ns(),
+      .mac = MemberMac(static_cast<int>(identity.index)),
+      .seed = DeriveSeed(first.random_seed(), identity.index),
+      .kernel_arguments = protocol::KernelArguments(identity, TuningOf(cut.version())),
+      .version = cut.version()};
+  ASSIGN_OR_RETURN(MachineState state, PowerOn(ImageOf(first), config));
+  Machine spare(std::move(state));
+  spare.PowerOff();
+  while (spare.now() < cut.instant) spare.RunUntil(cut.instant);
+  cut.members.push_back({.name = name, .machine = spare.Clone()});
+  return absl::OkStatus();
 }
 
 absl::Status CheckConsistent(const Cut& cut) {

@@ -40,6 +40,10 @@ MachineVersion VersionOf(const ClusterConfig& config);
 // A cluster at guest time zero, with every member about to boot `image`.
 absl::StatusOr<Cut> PowerOn(const Image& image, const ClusterConfig& config);
 
+// Adds a member that is off, and is otherwise like the first, with a copy of its disk. The others
+// cannot tell until it is booted. Requires a cut that no recorded history leads to.
+absl::Status AddSpare(Cut& cut, const std::string& name);
+
 // The `index`th of the unrelated seeds that `seed` gives.
 uint64_t DeriveSeed(uint64_t seed, uint64_t index);
 

@@ -56,6 +56,7 @@ Engine::Reply Engine::Load(const engine::Load& request) {
   ASSIGN_OR_RETURN(const StateFiles files, Open(pager_, request.checkpoint()));
   ASSIGN_OR_RETURN(Cut cut, CutFromStateFiles(files));
   CrashLoaderIfPlantedAndAsked(cut);
+  if (!request.spare().empty()) RETURN_IF_ERROR(AddSpare(cut, request.spare()));
   ReplayCost cost;
   cost.Add(std::chrono::nanoseconds(request.replay_cost_ns()));
   return KeepCut(request.cut(), std::move(cut), request.input_count(), std::move(cost));

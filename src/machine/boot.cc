@@ -104,6 +104,23 @@ absl::StatusOr<MachineState> PowerOn(const Image& image, const MachineConfig& co
                                                     : Assemble<riscv::Registers>(image, config);
 }
 
+Image ImageOf(const MachineState& state) {
+  const auto image_of = [&](const auto& registers) {
+    uint64_t disk_page = PagesFor(registers.disk_capacity_bytes);
+    const auto next_file = [&](uint64_t page_count) {
+      PageTree file(state.disk.pool(), page_count);
+      SharePages(state.disk, disk_page, file, 0, page_count);
+      disk_page += page_count;
+      return file;
+    };
+    // A tree cannot shrink, so the disk keeps these files too, past the end of its file system.
+    return Image{.kernel = next_file(registers.boot.files()[0].page_count),
+                 .initramfs = next_file(registers.boot.files()[1].page_count),
+                 .disk = state.disk};
+  };
+  return std::visit(image_of, state.registers);
+}
+
 void Reboot(MachineState& state) {
   std::visit(
       [&](auto& registers) {

@@ -47,6 +47,7 @@ class Fleet(runtime.Awaited):
         history: float | None = None,
         idle: float | None = None,
         machine_version: int | None = None,
+        spare: str | None = None,
     ) -> Cluster:
         """Starts a cluster from a bundled environment, or from a folder with an environment.toml.
 
@@ -56,9 +57,13 @@ class Fleet(runtime.Awaited):
         `history` guest seconds, 600 by default, for `fork(at=)` and `capture`. They all have its
         `machine_version`, which by default is the newest.
         `idle` is as in `Cluster.fork`.
+
+        `spare` names one more machine, which is off, with a copy of the first machine's disk and
+        512 MiB at most. Start it with `reboot(rescue=True)`, which runs none of its services.
         """
         request = api.CreateRequest(
             machine_version=machine_version,
+            spare=spare,
             request_id=arguments.request_id(request_id),
             settings=arguments.settings(
                 clock, paused, ttl, labels, [host] if host else [], history, idle

@@ -196,6 +196,21 @@ absl::StatusOr<tree::Environment> SourceOf(Host& host, const v1::CreateRequest& 
   return FromFolder(host, upload, request.environment_folder(), version, progress, call);
 }
 
+// The new checkpoint shares nearly all its pages with the old. The caller must have a hold.
+absl::Status AddSpareTo(Host& host, tree::Environment& from, const std::string& name) {
+  LoadedCut cut{.cut = std::make_shared<HeldCut>(host.engine)};
+  engine::Request load;
+  load.mutable_load()->set_cut(cut.cut->id());
+  load.mutable_load()->set_checkpoint(from.checkpoint().manifest());
+  load.mutable_load()->set_input_count(from.checkpoint().position().inputs());
+  load.mutable_load()->set_spare(name);
+  ASSIGN_OR_RETURN(const engine::Reply loaded, cut.cut->engine()->Call(std::move(load)));
+  cut.position = ToRecord(loaded.position());
+  ASSIGN_OR_RETURN(*from.mutable_checkpoint(), Save(cut, /*background=*/false));
+  from.add_machines(name);
+  return absl::OkStatus();
+}
+
 absl::StatusOr<tree::Group> StartRoot(Host& host, const v1::CreateRequest& request,
                                       tree::Environment from, uint64_t folder_digest,
                                       uint64_t contents_digest, const tree::Attempt& attempt) {
@@ -265,8 +280,8 @@ absl::Status Create(Host& host, const Reader<v1::CreateRequest>& read,
     const auto slot = host.creates.Take(call);
     if (call.abandoned()) return absl::CancelledError("the client has gone");
     AsyncStore::Hold hold;
-    ASSIGN_OR_RETURN(const tree::Environment from,
-                     SourceOf(host, request, folder, progress, call, hold));
+    ASSIGN_OR_RETURN(tree::Environment from, SourceOf(host, request, folder, progress, call, hold));
+    if (!request.spare().empty()) RETURN_IF_ERROR(AddSpareTo(host, from, request.spare()));
     if (call.abandoned()) return absl::CancelledError("the client has gone");
     const auto start = [&host, request, from, digest = folder.digest(),
                         all = folder.contents_digest(), attempt = call.attempt()] {
