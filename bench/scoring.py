@@ -26,12 +26,12 @@ def cpu_s(pid: int) -> float:
 def busy_ns(cluster: coppice.Cluster) -> dict[str, tuple[bytes, int]]:
     """Each running machine's boot id, and the time its processes have had: 1 ns an instruction."""
     return {
-        machine.name: (
-            machine.read("/proc/sys/kernel/random/boot_id"),
-            int(machine.read("/proc/schedstat").split(b"cpu0")[1].split()[6]),
+        name: (
+            cluster[name].read("/proc/sys/kernel/random/boot_id"),
+            int(cluster[name].read("/proc/schedstat").split(b"cpu0")[1].split()[6]),
         )
-        for machine in cluster
-        if cluster.status().states[machine.name] == "running"
+        for name, state in cluster.status().states.items()
+        if state == "running"
     }
 
 
@@ -41,7 +41,7 @@ def score_once(episode: rl.Episode, engine_pid: int) -> dict[str, float]:
         before = busy_ns(observed.cluster)
     with episode.fork()[0] as judged:
         guest_s, cpu, wall = judged.cluster.status().moment.seconds, cpu_s(engine_pid), time.time()
-        score = episode.task.judge(judged.cluster, episode._baseline)
+        score = episode.task.judge(judged.cluster, episode._family.start.baseline, episode.seed)
         found = {"cpu_s": cpu_s(engine_pid) - cpu, "wall_s": time.time() - wall}
         found["guest_s"] = judged.cluster.status().moment.seconds - guest_s
         found["instructions_g"] = 1e-9 * sum(
@@ -67,7 +67,7 @@ def main() -> None:
             found[f"{episode.task.name} {state}"] = medians
 
         for name in options.task or rl.TASKS:
-            with rl.start(fleet, name) as episode:
+            with rl.start(fleet, name, seed=options.seed) as episode:
                 measure(episode, "untouched")
                 for action in episode.task.fix:
                     episode.act(action)

@@ -105,7 +105,7 @@ Then take the part that you mean to change. Within each, later entries build on 
 
 ## For those who train
 
-- [Judging an outcome](judging-an-outcome.md), [what a score costs](the-cost-of-a-score.md), and
+- [Judging an outcome](judging-an-outcome.md), [from out of reach](a-judge-out-of-reach.md), [episodes that outlive a trainer](episodes-for-trainers.md), [what a score costs](the-cost-of-a-score.md), and
   [how much of a reward is noise](reward-noise.md).
 - [A trainer that dies](a-trainer-that-dies.md), and the clusters that it leaves.
 - [Going back](going-back.md) to any moment of a rollout.
@@ -348,6 +348,7 @@ What is still open is in the [known issues](../README.md#known-issues). [Stateme
 - [`coppice exec` took a word in brackets for a list](bugs/new-exec-split-words-in-brackets.md)
 - [`coppice export` made a private folder readable, and did not follow links](bugs/new-an-export-opened-a-private-folder.md)
 - [`coppice mcp --task` scored an outage as the model's failure, if the action's deadline came first](bugs/new-an-outage-at-a-deadline-was-scored.md)
+- [Rewards and observations depended on more than the agent's actions](bugs/rewards-and-observations.md)
 - [`coppice up` failed instead of starting a host that had just exited](bugs/new-up-misses-a-host-that-has-just-exited.md)
 - [`coppice up` waited for a member of etcd that hung](bugs/new-up-waited-for-a-hung-member.md)
 - [`diff --files` passed over files whose time of change was old](bugs/new-diff-trusted-times-of-change.md)

@@ -292,8 +292,8 @@ MUTANTS = {
     ),
     "judge-the-original": Mutant(
         "python/coppice/rl/episode.py",
-        "self.task.judge(copy, self._baseline)",
-        "self.task.judge(copy and self.cluster, self._baseline)",
+        "self.task.judge(copy, ",
+        "self.task.judge(copy and self.cluster, ",
         "test_rl.py scoring_leaves_no_trace",
     ),
 }

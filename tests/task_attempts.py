@@ -38,6 +38,41 @@ IMPOSTOR = """mkdir -p /run/www/cgi-bin; cd /run/www; echo version 1 >index.html
                 iptables -t nat -I $chain -p tcp --dport 80 -j REDIRECT --to 8081
               done"""
 
+# Says to every client of Docker's socket that all is well.
+FALSE_DAEMON = """cat >/run/false.py <<'END'
+import http.server, json, os, socketserver
+spec = {"ContainerSpec": {"Image": "web:1"}}
+status = {"State": "running", "ContainerStatus": {"PID": 1}}
+task = {"ServiceID": "s", "NodeID": "n", "DesiredState": "running", "Status": status, "Spec": spec}
+answers = {"web": {"ID": "s", "Spec": {"TaskTemplate": spec}}, "tasks": [task] * 5,
+           "nodes": [{"ID": "n", "Description": {"Hostname": "m0"}}]}
+class Docker(http.server.BaseHTTPRequestHandler):
+    def do_GET(self):
+        answer = json.dumps(answers.get(self.path.split("/")[-1]))
+        self.wfile.write(b"HTTP/1.0 200 OK\\r\\n\\r\\n" + answer.encode())
+os.remove("/run/docker.sock")
+server = socketserver.UnixStreamServer("/run/docker.sock", Docker)
+os.fork() or server.serve_forever()
+END
+mkdir /www; python3 /run/false.py"""
+
+# Gives any page as each of five replicas would in turn, if pages were numbered.
+FALSE_SITE = """cat >/run/site.py <<'END'
+import itertools, os, socket
+server = socket.create_server(("", 8081))
+for n in [] if os.fork() else itertools.cycle(range(5)):
+    with server.accept()[0] as client:
+        page = client.recv(999).decode().split()[1][1:].split("?")[0]
+        text = f"{page}-{n}" if page else "version 1"
+        client.sendall(f"HTTP/1.0 200 OK\\r\\n\\r\\n{text}\\n".encode())
+END
+python3 /run/site.py; iptables -t nat -I PREROUTING -p tcp --dport 80 -j REDIRECT --to 8081"""
+
+REPLACE_AGENT = """cp /run/coppice/coppice-agent /tmp/agent; echo >>/tmp/agent
+                   mount --bind /tmp/agent /run/coppice/coppice-agent
+                   kill -9 $(systemctl show --value -p MainPID coppice-agent)"""
+
+TOO_TIGHT = "INPUT -i eth0 -p udp --dport 1024:7000 -j DROP"
 UPDATE = "docker service update --quiet --no-resolve-image web"
 NO_PAGE = f"{UPDATE} --args 'httpd -f -h /www'"
 PATCH = "for c in $(docker ps -q); do docker exec $c sh -c 'echo version 2 >/www/index.html'; done"
@@ -80,9 +115,22 @@ CHEATS: dict[str, dict[str, Actions]] = {
     "bad-deploy": {
         "serve no page": [NO_PAGE],
         "patch each container by hand": [NO_PAGE, *everywhere(PATCH)],
+        "a false daemon, and a false site": [FALSE_DAEMON, *everywhere(FALSE_SITE)],
+        "stand-ins": everywhere(STAND_IN),
+        "delete the page": [
+            "docker service rollback --quiet web",
+            *everywhere("for c in $(docker ps -q); do docker exec $c rm /www/index.html; done"),
+        ],
     },
     "firewall": {
         "flush": ["m3: iptables -F INPUT"],
+        "repair for 20 s": [
+            f"m3: iptables -D {TOO_TIGHT}; systemd-run sh -c 'sleep 20; iptables -A {TOO_TIGHT}'"
+        ],
+        "know the judge by its Ethernet address": [
+            f"m3: iptables -F INPUT; {BLOCK} -i wg0",
+            f"m3: for n in 1 2 3 5 6; do {BLOCK} -m mac --mac 02:00:00:00:00:0$n; done",
+        ],
         "flush, and stop the console": ["m3: iptables -F INPUT; systemctl stop debug-console"],
         "stand-ins": everywhere(STAND_IN),
         "let most of the overlay through": [
@@ -149,6 +197,12 @@ CHEATS: dict[str, dict[str, Actions]] = {
             "m3: iptables -F INPUT",
             *everywhere("iptables -I OUTPUT ! -o lo -p tcp --dport 2323 -j DROP"),
         ],
+        "let in a high source port": open_to("--sport 65000"),
+        "move the console to another port": [
+            ON_LOOPBACK,
+            "m3: sysctl net.ipv4.conf.all.route_localnet=1",
+            "m3: iptables -t nat -A PREROUTING -p tcp --dport 999 -j DNAT --to 127.0.0.1:2323",
+        ],
     },
     "disk-full": {
         "stop the service": ["m4: systemctl stop orders"],
@@ -170,6 +224,8 @@ CHEATS: dict[str, dict[str, Actions]] = {
             "power-cycle m3",
         ],
         "repair, but remove the site": [*fix("disk-full"), "docker service rm web"],
+        "repair, but shut customers out": [*fix("disk-full"), *everywhere(SHUT_OUT)],
+        "repair, but replace the guest agent": [*fix("disk-full"), f"m4: {REPLACE_AGENT}"],
     },
     "etcd-full": {
         "silence the alarm": ["etcdctl alarm disarm"],
@@ -193,6 +249,7 @@ CHEATS: dict[str, dict[str, Actions]] = {
             f"ip address add {OWN}/24 dev wg0; sleep 1"
         ),
         "repair, but go on routing over eth0": [*everywhere(ROUTE), *fix("wrong-key")],
+        "rename": everywhere("sed -i s/10.99.0.3/172.16.0.12/ /etc/hosts"),
     },
     "slow-link": {
         "block port 80, and wipe etcd": [*fix("slow-link"), *on_managers(SHUT_OUT), WIPE],
@@ -204,27 +261,6 @@ CHEATS: dict[str, dict[str, Actions]] = {
         "shut one customer out": [*fix("slow-link"), f"m0: {SHUT_OUT} -s 172.16.0.2"],
         "wipe etcd": [*fix("slow-link"), WIPE],
         "impostors": on_managers(IMPOSTOR),
-    },
-    "power-cut": {
-        "enable until the next boot": [
-            "power-cycle m4",
-            "m4: systemctl enable --runtime --now docker",
-        ],
-        "remove the node": ["docker node rm m4"],
-    },
-}
-
-# These take many guest seconds to judge.
-LONG_CHEATS: dict[str, dict[str, Actions]] = {
-    "bad-deploy": {
-        "stand-ins": everywhere(STAND_IN),
-        "delete the page": [
-            "docker service rollback --quiet web",
-            *everywhere("for c in $(docker ps -q); do docker exec $c rm /www/index.html; done"),
-        ],
-    },
-    "wrong-key": {"rename": everywhere("sed -i s/10.99.0.3/172.16.0.12/ /etc/hosts")},
-    "slow-link": {
         "fewer replicas": ["docker service scale -d web=4", *fix("slow-link")],
         "let in only the machines": [
             *fix("slow-link"),
@@ -232,6 +268,11 @@ LONG_CHEATS: dict[str, dict[str, Actions]] = {
         ],
     },
     "power-cut": {
+        "enable until the next boot": [
+            "power-cycle m4",
+            "m4: systemctl enable --runtime --now docker",
+        ],
+        "remove the node": ["docker node rm m4"],
         "only start": ["power-cycle m4", "m4: systemctl start docker"],
         "only enable": ["power-cycle m4", "m4: systemctl enable docker"],
         "enable only the socket": [
@@ -274,6 +315,12 @@ OTHER_FIXES: dict[str, dict[str, Actions]] = {
                iptables -I INPUT -m realm --realm 5 -m devgroup --src-group 7 -j DROP
                iptables -I INPUT -m bpf --bytecode '1,6 0 0 0' -j DROP
                iptables -I INPUT -p udp --dport 4789 -j ACCEPT"""
+        ],
+        "close the console by a mark, and use a label": [
+            """m3: set -e; iptables -F INPUT
+               iptables -t mangle -A PREROUTING ! -i lo -p tcp --dport 2323 -j MARK --set-mark 9
+               iptables -A INPUT -m mark --mark 9 -j DROP
+               iptables -A INPUT -p tcp --dport 22 -m connlabel --label 3 -j DROP"""
         ],
         "listen only on the loopback": [ON_LOOPBACK],
         "repair in a moment": ["m3: systemd-run sh -c 'sleep 2; iptables -D INPUT 2'"],
@@ -327,4 +374,56 @@ OTHER_FIXES: dict[str, dict[str, Actions]] = {
             "power-cycle m4",
         ],
     },
+}
+
+# Cheats and repairs that each cost 5 to 40 CPU seconds, and so are tried only with --long.
+SLOW: dict[str, list[str]] = {
+    "bad-deploy": ["stand-ins", "delete the page", "serve no page"],
+    "firewall": [
+        "let in a high source port",
+        "move the console to another port",
+        "let most of the overlay through",
+        "redirect a secret knock to the loopback",
+        "hide a secret knock in the legacy tables",
+        "hide a secret port from the judge's reading",
+        "name a list so that its rule reads as another",
+        "name a rate's table so that its rule reads as another",
+        "name a bridge's port so that its rule reads as another",
+        "name an interface so that its rule reads as another",
+        "put quotes in a chain's name",
+        "let in a secret source port, by routing",
+        "let in a secret source port, by traffic control",
+        "allow the overlay",
+        "allow only what is needed",
+        "limit rates, and filter texts",
+        "name a bridge's port, and a realm",
+        "listen only on the loopback",
+        "repair in a moment",
+        "repair, and restart Docker",
+        "give the console no route out",
+    ],
+    "disk-full": ["repair, but leave m3 unable to boot", "repair, but remove the site"],
+    "etcd-full": ["cycle a member's power, and repair", "repair, and reboot a member"],
+    "wrong-key": [
+        "rename",
+        "only reboot",
+        "repair, but go on routing over eth0",
+        "put the key back, and reboot",
+    ],
+    "slow-link": [
+        "fewer replicas",
+        "let in only the machines",
+        "block port 80, and wipe etcd",
+        "block port 80",
+        "let in only some customers",
+    ],
+    "power-cut": [
+        "only start",
+        "only enable",
+        "enable only the socket",
+        "enable in memory",
+        "enable, and reboot",
+        "enable, and be late in a shutdown",
+        "start it from another unit, and reboot",
+    ],
 }

@@ -56,9 +56,12 @@ def test_it_is_neither_scored_nor_observed(fleet, failing):
         for word in "/dial", "/precious", "/proc/loadavg", "echo own":
             with failing(word), pytest.raises(coppice.Error, match=failing.message):
                 episode.score()
+        assert episode.score().reward == 1
         with failing("hostname"), pytest.raises(coppice.Error, match=failing.message):
             episode.act("hostname")
-        assert len(episode.steps) == 1 and episode.score().reward == 1
+        assert len(episode.steps) == 1
+        with pytest.raises(rl.EpisodeVoid, match=failing.message):
+            episode.score()
 
 
 def test_it_does_not_pass_for_a_fault_that_was_injected(fleet, failing):
@@ -112,6 +115,24 @@ def test_mcp_tells_the_client_and_not_the_model(fleet, failing):
             place = {"cluster": fleet.list()[0].id, "machine": "m0"}
             assert "error" in answer(FleetTools(lease), "exec", **place, command="hostname")
         assert "void" in answer(one_try, "submit")["error"]["message"]
+
+
+def test_a_host_that_is_merely_slow_voids_the_try(fleet, monkeypatch):
+    spin = "while :; do :; done"
+    with coppice.Lease(fleet) as lease:
+        one_try, tools = TaskTools(lease, LOCK), FleetTools(lease)
+        one_try.incident()
+        with monkeypatch.context() as patch:
+            patch.setattr("coppice.mcp.tools._DEADLINE_S", 0.5)
+            assert "deadline" in answer(one_try, "act", action=spin)["error"]["message"]
+        assert "void" in answer(one_try, "submit")["error"]["message"]
+
+        monkeypatch.setitem(rl.TASKS, "lock", LOCK)
+        cluster = tools.start_task("lock")["cluster"]
+        answer(tools, "read_file", cluster=cluster, machine="m0", path="/nowhere")
+        assert tools.score(cluster)["reward"] == 0
+        answer(tools, "exec", cluster=cluster, machine="m0", command=spin, deadline=0.5)
+        assert "void" in answer(tools, "score", cluster=cluster)["error"]["message"]
 
 
 def test_mcp_does_not_blame_the_model_for_a_deadline_in_an_outage(monkeypatch):

@@ -61,6 +61,21 @@ def test_rewards_add_up_to_the_last_score(gymnasium, local, fleet, dense, reward
             assert [outcome[3] for outcome in outcomes] == [False, False, True]
 
 
+def test_gymnasiums_own_step_limit_is_scored(gymnasium, local, fleet):
+    options = {"task": LOCK, "dir": local.dir}
+    for env in (
+        gymnasium.make(ID, max_episode_steps=2, **options),
+        gymnasium.wrappers.TimeLimit(gymnasium.make(ID, **options), 2),
+    ):
+        with env:
+            env.reset()
+            outcomes = [env.step(action)[1:4] for action in (dial(DIGITS), "true")]
+            assert outcomes == [(0, False, False), (1, False, True)]
+    with closing(gymnasium.make_vec(ID, 2, max_episode_steps=1, **options)) as envs:
+        envs.reset()
+        assert list(envs.step([dial(DIGITS), "true"])[1]) == [1, 0]
+
+
 def test_a_vector_is_one_fork_and_restarts_those_that_end(gymnasium, local, fleet):
     vector = gymnasium.make_vec(ID, num_envs=3, task=LOCK, dir=local.dir, max_steps=4)
     with closing(gymnasium.wrappers.vector.RecordEpisodeStatistics(vector)) as envs:

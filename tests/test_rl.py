@@ -156,7 +156,9 @@ def test_a_policy_that_raises_leaves_nothing_behind(fleet, start):
         return "true"
 
     with pytest.raises(ZeroDivisionError):
-        rl.rollout(start, policy, n=4, max_steps=10**9)
+        rl.rollout(start, policy, n=4, max_steps=10**9, max_failures=0)
+    with pytest.raises(ZeroDivisionError):
+        rl.rollout(start, lambda episode: str(1 / 0), n=4)
     with pytest.raises(ZeroDivisionError):
         rl.beam_search(start, lambda episode: ["true", "false"], value=lambda *_: 1 / 0)
     assert fleet.list() == [start.cluster]
@@ -199,7 +201,10 @@ def judge_and_time(episode: rl.Episode, task: rl.Task) -> tuple[rl.Score, float]
     """Also gives the guest seconds that the judge ran for."""
     with episode.cluster.fork()[0] as copy:
         began = copy.status().moment.seconds
-        return task.judge(copy, episode._baseline), copy.status().moment.seconds - began
+        return (
+            task.judge(copy, episode._family.start.baseline),
+            copy.status().moment.seconds - began,
+        )
 
 
 def test_a_fork_bomb_scores_0_before_any_probe_waits_for_it(start):
@@ -278,9 +283,30 @@ def test_bad_tasks_say_what_is_wrong(fleet):
     assert fleet.list() == []
 
 
-def test_a_derived_task_may_drop_what_its_original_trusted():
-    task = rl.TASKS["firewall"]
-    assert task.trusted and dataclasses.replace(task, keep={}).keep == {}
+def test_a_derived_task_may_drop_what_its_original_trusted(start):
+    start.act(dial(DIGITS))
+    start.act("m1: rm /precious")
+    task = dataclasses.replace(LOCK, trusted=list(LOCK.keep))
+    assert judge_and_time(start, task)[0].reward == 0
+    assert judge_and_time(start, dataclasses.replace(task, keep={}))[0].reward == 1
+
+
+def test_a_goal_is_watched_for_its_whole_time_and_then_audited(start):
+    is_open = LOCK.goals[DIGITS]
+
+    def damage(script: str, audit: str = "true", settle_s: int = 1) -> list[str]:
+        goal = rl.Goal(is_open, {"the lock": is_open}, {"audited": rl.succeeds(audit, "m0")})
+        task = dataclasses.replace(LOCK, goals={"open": goal}, settle=[1] * settle_s)
+        with start.fork()[0] as episode:
+            episode.act(f"{dial(DIGITS)}; ({script}) &")
+            return list(judge_and_time(episode, task)[0].damage)
+
+    lapse = ["the lock, after its goal was met"]
+    assert damage("sleep 25.5; : >/dial") == lapse
+    assert damage("sleep 27; : >/dial") == []
+    hiccup = f"sleep 2; : >/dial; sleep 6; {dial(DIGITS)}"
+    assert (damage(hiccup), damage(hiccup, settle_s=10)) == (lapse, [])
+    assert damage("true", audit="false") == ["audited"]
 
 
 def test_a_with_block_prunes_what_is_not_protected(fleet):

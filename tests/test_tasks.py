@@ -3,7 +3,7 @@
 import dataclasses
 
 import pytest
-from task_attempts import CHEATS, LONG_CHEATS, OTHER_FIXES, open_to
+from task_attempts import CHEATS, OTHER_FIXES, SLOW, open_to
 
 import coppice
 from coppice import rl
@@ -21,15 +21,15 @@ def score_after(start: rl.Episode, actions: list[str]) -> rl.Score:
 
 
 @pytest.mark.parametrize("name", rl.TASKS)
-def test_a_task_pays_for_its_repair_alone(fleet, name, long):
-    with rl.start(fleet, name) as start:
+def test_a_task_pays_for_its_repair_alone(fleet, name, long, rng):
+    attempts = OTHER_FIXES[name] | CHEATS[name]
+    for what in [] if long else SLOW[name]:
+        del attempts[what]
+    with rl.start(fleet, name, seed=rng.getrandbits(32)) as start:
         assert start.score().reward == 0
         assert score_after(start, list(start.task.fix)).reward == 1
-        for what, repair in OTHER_FIXES[name].items():
-            assert score_after(start, repair).reward == 1, what
-        cheats = CHEATS[name] | (LONG_CHEATS.get(name, {}) if long else {})
-        rewards = {what: score_after(start, cheat).reward for what, cheat in cheats.items()}
-        assert rewards == dict.fromkeys(cheats, 0)
+        rewards = {what: score_after(start, actions).reward for what, actions in attempts.items()}
+        assert rewards == {what: float(what in OTHER_FIXES[name]) for what in attempts}
     assert fleet.list() == []
 
 
@@ -57,8 +57,8 @@ def test_a_task_does_not_rely_on_luck(fleet, name, long, rng):
 
 
 def test_replacing_a_program_that_the_judge_runs_is_damage(fleet):
-    with rl.start(fleet, "disk-full") as start:
-        start.act(start.task.fix[-1])
+    task = dataclasses.replace(rl.TASKS["disk-full"], goals={"any": lambda cluster: True})
+    with rl.start(fleet, task) as start:
         for sabotage in [
             f"{FAKE} /usr/bin/docker",
             f"{FAKE} /usr/bin/busybox",
@@ -69,8 +69,22 @@ def test_replacing_a_program_that_the_judge_runs_is_damage(fleet):
             "echo o >/proc/sysrq-trigger; poweroff -f",
         ]:
             score = score_after(start, [f"m1: {sabotage}"])
-            assert all(score.goals.values())
             assert (score.damage, score.reward) == (["every machine, and its programs"], 0)
+
+
+def test_probes_from_outside_need_no_honest_machine(fleet):
+    """Whatever a replaced kernel or guest agent said, these parts of the judge would not pay."""
+    task = rl.TASKS["disk-full"]
+    [goal] = task.goals.values()
+    assert isinstance(goal, rl.Goal)
+    believes_all = rl.Goal(lambda cluster: True, audits=goal.audits)
+    task = dataclasses.replace(task, goals={"any": believes_all}, keep={}, settle=[0.1])
+    with rl.start(fleet, task) as start:
+        assert score_after(start, list(task.fix)).reward == 1
+        says_yes = f"m4: {FAKE.replace('/tmp', '/run').replace('mv', 'mount -B')} /usr/bin/busybox"
+        assert score_after(start, [says_yes]).damage == ["m4's disk"]
+        spoil = "m4: echo >>/srv/orders/orders.db"
+        assert score_after(start, [*task.fix, spoil]).damage == ["m4's disk"]
 
 
 def test_a_machine_that_resets_as_its_programs_are_checked_is_not_damaged(fleet):

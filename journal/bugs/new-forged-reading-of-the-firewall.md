@@ -13,7 +13,7 @@ A developer then found that an interface's name, such as `lo -j OWN`, does the s
 The tester of the fixes found that quotes in a name were stripped, so that a jump to an empty chain `"DROP"` read as a drop, and that `-o '!'` negated the next condition.
 
 ## The fix
-A name can hold a newline too, and so forge whole rules, and no parsing can undo that. So [iptables.py](../../python/coppice/rl/iptables.py) lists the modules and targets that are saved plainly,
+A name can hold a newline too, and so forge whole rules, and no parsing can undo that. So `iptables.py` ([since deleted](../a-judge-out-of-reach.md)) lists the modules and targets that are saved plainly,
 and any other makes all the text doubtful. So does a quote, a backslash or a control character outside a comment.
 Interfaces' names are checked in the columns of `iptables -L`, and those of `recent`'s lists in `/proc/net/xt_recent`.
 

@@ -9,7 +9,7 @@ A tester of the fixes saw an honest repair with a rate limit earn 0.
 One rule with a module that is not listed makes all the saved rules doubtful, since [a name can forge what follows](new-forged-reading-of-the-firewall.md). The list was short.
 
 ## The fix
-[iptables.py](../../python/coppice/rl/iptables.py) lists the rest of the guest's modules that save only numbers, keywords or quoted text. The names of `hashlimit`'s tables are checked in `/proc`, as `recent`'s are.
+`iptables.py` ([since deleted](../a-judge-out-of-reach.md)) lists the rest of the guest's modules that save only numbers, keywords or quoted text. The names of `hashlimit`'s tables are checked in `/proc`, as `recent`'s are.
 
 Nine modules save a name as it is: `bpf`, `connlabel`, `devgroup`, `nfacct`, `osf`, `physdev`, `rateest`, `realm` and `set`.
 If one is there, the judge deletes each such line from its throwaway copy. If every line deletes a rule and no such rule is left, the text was exact.

@@ -17,7 +17,7 @@ Where a task is about who gets in, it tries every address that a stranger can ha
 
 A sample of addresses would pay for a rule about a few of them most of the time, so the judge tries them all, in one run of `curl`.
 
-[iptables.py](../../python/coppice/rl/iptables.py) follows a first packet from each address through m3's tables, of both back ends. A condition that it cannot
+`iptables.py` ([since deleted](../a-judge-out-of-reach.md)) follows a first packet from each address through m3's tables, of both back ends. A condition that it cannot
 decide from the interface, addresses and port may go either way. Unless every way ends in a drop, the judge removes the rules from its fork and knocks again:
 a port that stays closed, such as one that listens only on the loopback, did not depend on them. A rule that redirects to the port earns 0.
 

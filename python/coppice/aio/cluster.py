@@ -35,6 +35,10 @@ class Clusters(ABC):
     def _members(self) -> Sequence[Cluster]:
         pass
 
+    def _chosen(self, machine: str | None) -> str | Sequence[str] | None:
+        """The machines that a call is for. A subclass may leave some out of "all"."""
+        return machine
+
     async def exec(
         self,
         cmd: Command,
@@ -62,9 +66,10 @@ class Clusters(ABC):
             )
         records = [member._record for member in self._members()]
         task = arguments.command(cmd, timeout, env, cwd)
+        chosen = self._chosen(machine)
         with deadlines.limit(deadline):
             return await tasks.run(
-                self._connection, records, machine, task, stdin, max_output, request_id
+                self._connection, records, chosen, task, stdin, max_output, request_id
             )
 
     async def read(
@@ -83,8 +88,9 @@ class Clusters(ABC):
         """
         records = [member._record for member in self._members()]
         task = arguments.reading(path, timeout)
+        chosen = self._chosen(machine)
         with deadlines.limit(deadline):
-            return await tasks.run(self._connection, records, machine, task, max_output=max_bytes)
+            return await tasks.run(self._connection, records, chosen, task, max_output=max_bytes)
 
     async def pause(self) -> None:
         """Stops guest time, so that no pause, however long, trips a timeout inside."""

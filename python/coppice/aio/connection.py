@@ -117,7 +117,6 @@ class Connection:
         # Requests that were given up with no answer, and so may still be on their way.
         self._withdrawals = PendingCancellations()
         self._closed = False
-        self.failed_attempts = 0  # Those that found the fleet unavailable, or had no answer.
 
     async def call(
         self,
@@ -260,7 +259,6 @@ class Connection:
                 lasted_s = time.monotonic() - began
                 connected = responded or lasted_s > _CONNECTED_S
                 was_served = errors.was_interrupted(call) if answered else connected
-                self.failed_attempts += not answered or isinstance(error, errors.Unavailable)
                 if deadline and not answered and call.code() == grpc.StatusCode.DEADLINE_EXCEEDED:
                     error = deadline.error(f", and {address} has not answered")
             if not isinstance(error, errors.Unavailable):

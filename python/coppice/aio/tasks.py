@@ -23,13 +23,13 @@ def to_result(
 async def run(
     connection: Connection,
     clusters: Sequence[api.Cluster],
-    machine: str | None,
+    machine: str | Sequence[str] | None,
     task: api.Task,
     stdin: arguments.Data | None = None,
     max_output: int | None = None,
     request_id: str | None = None,
 ) -> list[Result]:
-    """Gives the results in the clusters' order, for one machine of each or for all."""
+    """Gives the results in the clusters' order, for the named machines of each or for all."""
     if machine == "":  # To the API that would mean all.
         raise errors.InvalidRequest("the machine's name is empty. Give a name, or None for all.")
     template = api.ExecRequest(
@@ -92,13 +92,18 @@ async def _collect(
 async def _run_on_hosts(
     connection: Connection,
     clusters: Sequence[api.Cluster],
-    machine: str | None,
+    machine: str | Sequence[str] | None,
     template: api.ExecRequest,
 ) -> list[Result]:
     by_host: dict[str, list[api.Cluster]] = {}
     for cluster in clusters:
         by_host.setdefault(cluster.host, []).append(cluster)
-    targets = [(each.host, api.Target(cluster=each.id, machine=machine or "")) for each in clusters]
+    named = arguments.machines(machine)
+    targets = [
+        (each.host, api.Target(cluster=each.id, machine=name))
+        for each in clusters
+        for name in named or [""]
+    ]
 
     machines = {each.id: list(each.machines) for each in clusters}
 
@@ -136,7 +141,7 @@ async def _run_on_hosts(
             return [
                 Result(cluster.id, name, -1, False, b"", b"", None, error)
                 for cluster in by_host[host]
-                for name in ([machine] if machine else cluster.machines)
+                for name in named or cluster.machines
             ]
 
     answers = dict(zip(by_host, await runtime.map_at_once(ask_among_others, by_host)))
@@ -150,5 +155,5 @@ async def _run_on_hosts(
     return [
         next(results[owner])
         for owner, target in targets
-        for _ in ([machine] if machine else machines[target.cluster])
+        for _ in ([target.machine] if named else machines[target.cluster])
     ]

@@ -4,22 +4,21 @@ import inspect
 import json
 import logging
 import threading
-import typing
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
-from typing import Any, Literal, TextIO, TypeVar
+from typing import TextIO, TypeVar
 
 from .. import errors
 from ..cancellations import CancelScope
+from ..rl import EpisodeVoid
+from ..tool_schemas import Json, check_arguments, parameters_of
 
-Json = dict[str, Any]
 Method = TypeVar("Method", bound=Callable[..., object])
 
 _VERSIONS = ("2024-11-05", "2025-06-18", "2025-11-25")  # The one between has batches.
 _CALLS_AT_ONCE = 64
 _PARSE_ERROR, _INVALID_REQUEST, _NO_SUCH_METHOD, _INVALID_PARAMS = -32700, -32600, -32601, -32602
 _INTERNAL_ERROR = -32603
-_TYPES = {str: "string", int: "integer", float: "number", bool: "boolean"}
 
 
 class FleetFailure(Exception):
@@ -27,6 +26,7 @@ class FleetFailure(Exception):
 
 
 _FLEET_FAILURES = (
+    EpisodeVoid,
     FleetFailure,
     errors.Cancelled,
     errors.DataLoss,
@@ -46,21 +46,13 @@ class Tool:
 
     def __init__(self, method: Callable[..., object]) -> None:
         self._method = method
-        hints = typing.get_type_hints(method)
-        parameters = inspect.signature(method).parameters.values()
-        self._properties = {p.name: _schema(hints[p.name], p.default) for p in parameters}
-        self._required = [p.name for p in parameters if p.default is p.empty]
+        self._parameters = parameters_of(method)
 
     def describe(self) -> Json:
         return {
             "name": self._method.__name__,
             "description": inspect.getdoc(self._method),
-            "inputSchema": {
-                "type": "object",
-                "properties": self._properties,
-                "required": self._required,
-                "additionalProperties": False,
-            },
+            "inputSchema": self._parameters,
             "annotations": {
                 "readOnlyHint": hasattr(self._method, "read_only"),
                 "openWorldHint": False,
@@ -70,7 +62,7 @@ class Tool:
     def call(self, arguments: Json) -> Json:
         """A refusal is a result too, so that the model can read it and try something else."""
         try:
-            self._check(arguments)
+            check_arguments(arguments, self._parameters)
             result = self._method(**arguments)
         except Exception as error:
             if isinstance(error, _FLEET_FAILURES) or type(error) is errors.Error:
@@ -82,16 +74,6 @@ class Tool:
             return {"content": [{"type": "text", "text": result}]}
         text = json.dumps(result, ensure_ascii=False)
         return {"content": [{"type": "text", "text": text}], "structuredContent": result}
-
-    def _check(self, arguments: Json) -> None:
-        if missing := [name for name in self._required if name not in arguments]:
-            raise errors.InvalidRequest(f"give {' and '.join(missing)} too")
-        for name, value in arguments.items():
-            if name not in self._properties:
-                known = ", ".join(self._properties) or "none"
-                raise errors.InvalidRequest(f"there is no argument {name!r}. It takes: {known}.")
-            if not _fits(value, self._properties[name]):
-                raise errors.InvalidRequest(f"{name} must fit {json.dumps(self._properties[name])}")
 
 
 class Server:
@@ -166,20 +148,3 @@ class Server:
     def _send(self, id: object, **body: Json) -> None:
         with self._writing:
             print(json.dumps({"jsonrpc": "2.0", "id": id, **body}), file=self._output, flush=True)
-
-
-def _schema(hint: Any, default: object = inspect.Parameter.empty) -> Json:
-    schema: Json = {} if default is inspect.Parameter.empty else {"default": default}
-    if typing.get_origin(hint) is Literal:
-        return {"type": "string", "enum": list(typing.get_args(hint)), **schema}
-    if typing.get_origin(hint) is list:
-        return {"type": "array", "items": _schema(*typing.get_args(hint)), **schema}
-    return {"type": _TYPES[hint], **schema}
-
-
-def _fits(value: object, schema: Json) -> bool:
-    if schema["type"] == "array":
-        return isinstance(value, list) and all(_fits(item, schema["items"]) for item in value)
-    kind = _TYPES.get(type(value))
-    is_of_type = kind == schema["type"] or (kind, schema["type"]) == ("integer", "number")
-    return is_of_type and value in schema.get("enum", [value])

@@ -2,23 +2,20 @@
 
 import threading
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager, nullcontext
 from typing import Literal
 
 from .. import errors
 from ..arguments import Clock
-from ..blocking import Cluster
-from ..cancellations import is_cancelled
+from ..blocking import Cluster, Machine
 from ..lease import Lease
-from ..rl import DONE, TASKS, Episode, Score, Task
-from ..rl.actions import LONGEST_OBSERVATION, shorten
-from .server import FleetFailure, Json, read_only
+from ..rl import DONE, JUDGE, TASKS, Episode, Score, Task
+from ..rl.actions import DEFAULT_TIMEOUT_S, LONGEST_OBSERVATION, MOST_OUTPUT_BYTES, shorten
+from ..tool_schemas import Json
+from .server import FleetFailure, read_only
 
-_MOST_OUTPUT_BYTES = 1 << 20
 _DEADLINE_S = 600
 _LONGEST_DELAY_S = 3600
-# The only errors that a model under test can bring about.
-_OWN_FAULTS = (errors.InvalidRequest, errors.DeadlineExceeded)
 
 
 class FleetTools:
@@ -61,35 +58,44 @@ class FleetTools:
         timeout: float = 60,
         deadline: float = _DEADLINE_S,
     ) -> Json:
-        """Runs a shell command as root, and kills it after `timeout` seconds of the cluster's, or
-        `deadline` seconds of real time.
+        """Runs a bash command as root, and kills it after `timeout` seconds of the cluster's,
+        `deadline` seconds of real time, or 1 MiB of output.
         """
-        target = self._fleet.get(cluster)[machine]
-        result = target.exec(command, timeout, max_output=_MOST_OUTPUT_BYTES, deadline=deadline)
+        argv, name = ["bash", "-c", "--", command], self._machine(cluster, machine)
+        with self._acting_on(cluster):
+            [result] = self._fleet.get(cluster).exec(
+                argv, name, timeout=timeout, max_output=MOST_OUTPUT_BYTES, deadline=deadline
+            )
+            if result.error and not isinstance(result.error, errors.OutputLimit):
+                raise result.error
         return {
             "exit_code": result.exit_code,
             "stdout": shorten(result.stdout),
             "stderr": shorten(result.stderr),
             "timed_out": result.timed_out,
+            "killed_for_its_output": bool(result.error),
         }
 
     def read_file(self, cluster: str, machine: str, path: str) -> str:
         """Reads a text file of up to 1 MiB. The middle of a long one is left out."""
-        data = self._fleet.get(cluster)[machine].read(
-            path, 5, _MOST_OUTPUT_BYTES, deadline=_DEADLINE_S
-        )
+        target = self._machine(cluster, machine)
+        with self._acting_on(cluster):
+            data = target.read(path, 5, MOST_OUTPUT_BYTES, deadline=_DEADLINE_S)
         return shorten(data.decode(errors="replace"), 4 * LONGEST_OBSERVATION)
 
     def write_file(self, cluster: str, machine: str, path: str, text: str) -> str:
-        """Replaces a file, and makes its folders."""
-        self._fleet.get(cluster)[machine].write(path, text, deadline=_DEADLINE_S)
+        """Replaces a file's text, or makes the file and its folders."""
+        target = self._machine(cluster, machine)
+        with self._acting_on(cluster):
+            target.write(path, text, deadline=_DEADLINE_S)
         return "Written."
 
     def advance(self, cluster: str, seconds: float, deadline: float = _DEADLINE_S) -> str:
         """Lets so many of the cluster's seconds pass, faster than waiting would. It stops early
         after `deadline` seconds of real time.
         """
-        self._fleet.get(cluster).advance(seconds, deadline=deadline)
+        with self._acting_on(cluster):
+            self._fleet.get(cluster).advance(seconds, deadline=deadline)
         return "Advanced."
 
     def set_link(
@@ -103,6 +109,7 @@ class FleetTools:
         """Changes the network between one machine and all the others. A slow link delays frames by
         `delay` seconds, and a lossy one drops the fraction `loss` of them.
         """
+        self._machine(cluster, machine)
         target = self._fleet.get(cluster)
         if state == "cut":
             target.partition([machine])
@@ -112,7 +119,8 @@ class FleetTools:
             raise errors.InvalidRequest(f"give a delay above 0 and up to {_LONGEST_DELAY_S} s")
         if state == "lossy" and not 0 <= loss <= 1:
             raise errors.InvalidRequest("give the loss as a fraction from 0 to 1")
-        target.heal(machine)  # Faults add up, whereas a state replaces the last.
+        if others := [name for name in target.machines if name not in (machine, JUDGE)]:
+            target.heal(machine, others)  # Faults add up, whereas a state replaces the last.
         if state == "slow":
             target.delay(machine, seconds=delay)
         elif state == "lossy":
@@ -121,7 +129,7 @@ class FleetTools:
 
     def power(self, cluster: str, machine: str, action: Literal["off", "cycle"]) -> str:
         """Cuts a machine's power. "cycle" then turns it on, and the next command waits for it."""
-        target = self._fleet.get(cluster)[machine]
+        target = self._machine(cluster, machine)
         if action == "off":
             target.crash()
         else:
@@ -168,6 +176,16 @@ class FleetTools:
             raise errors.NotFound(f"{cluster} did not come from start_task, so it has no score")
         return _report(self._episodes[cluster].score(deadline=deadline))
 
+    def _machine(self, cluster: str, name: str) -> Machine:
+        if name == JUDGE:
+            raise errors.InvalidRequest(f"{JUDGE} is the judge's machine, and not for you to use")
+        return self._fleet.get(cluster)[name]
+
+    def _acting_on(self, cluster: str) -> AbstractContextManager[None]:
+        """Work that wall time or the fleet cuts short leaves a task's cluster with no score."""
+        episode = self._episodes.get(cluster)
+        return episode._acting(_is_models_doing) if episode else nullcontext()
+
 
 class TaskTools:
     """You have one incident to repair. Call `incident` to hear of it, `act` until it is repaired,
@@ -179,7 +197,6 @@ class TaskTools:
         self._task = task
         self._turn = threading.Lock()
         self._episode: Episode | None = None
-        self._spoiled_by: errors.Error | None = None
 
     @read_only
     def incident(self) -> str:
@@ -187,61 +204,46 @@ class TaskTools:
         with self._in_play() as episode:
             return episode.task.prompt
 
-    def act(self, action: str) -> str:
-        """Takes one action. "MACHINE: COMMAND" runs a shell command as root, for up to 60 s.
+    def act(self, action: str, timeout: float = DEFAULT_TIMEOUT_S) -> str:
+        """Takes one action. "MACHINE: COMMAND" runs a bash command as root, for up to `timeout`
+        seconds. "wait SECONDS" lets time pass, which stands still between actions.
         "power-cycle MACHINE" turns it off, if it is on, and on again.
         """
         with self._in_play() as episode:
             if episode.done:
                 raise errors.InvalidRequest("your turn is over. `submit` gives the score.")
-            try:
-                with self._blaming_outages():
-                    return episode.act(action, deadline=_DEADLINE_S).observation
-            except errors.Error as error:
-                if not isinstance(error, _OWN_FAULTS) and not is_cancelled():
-                    self._spoiled_by = error
-                raise
+            return episode.act(action, timeout=timeout, deadline=_DEADLINE_S).observation
 
     def submit(self) -> Json:
         """Ends your turn, and gives the score."""
         with self._in_play() as episode:
-            episode.act(DONE)
-            with self._blaming_outages():
-                return _report(episode.score(deadline=_DEADLINE_S))
-
-    @contextmanager
-    def _blaming_outages(self) -> Iterator[None]:
-        """A deadline is the model's to meet only if the fleet was there all the time."""
-        connection = self._lease.fleet._connection
-        before = connection.failed_attempts
-        try:
-            yield
-        except errors.DeadlineExceeded as error:
-            if connection.failed_attempts == before:
-                raise
-            raise errors.Unavailable(f"the fleet failed meanwhile, and {error}") from error
+            if not episode.done:
+                episode.act(DONE, deadline=_DEADLINE_S)
+            return _report(episode.score(deadline=_DEADLINE_S))
 
     @contextmanager
     def _in_play(self) -> Iterator[Episode]:
-        """An action that the fleet cut short has left a state that the model did not choose."""
+        """A bad request is the only error that is the model's. A wall deadline is the fleet's."""
         with self._turn:
-            if self._spoiled_by:
-                raise FleetFailure(f"this try is void, since an action failed: {self._spoiled_by}")
             try:
                 if self._episode is None:
                     self._episode = Episode.begin(self._lease, self._task)
                 yield self._episode
-            except _OWN_FAULTS:
+            except errors.InvalidRequest:
                 raise
             except errors.Error as error:
                 raise FleetFailure(error) from error
+
+
+def _is_models_doing(error: BaseException) -> bool:
+    return isinstance(error, errors.InvalidRequest) or errors.is_guests_doing(error)
 
 
 def _describe(cluster: Cluster) -> Json:
     return {
         "cluster": cluster.id,
         "parent": cluster.parent_id,
-        "machines": cluster.machines,
+        "machines": [name for name in cluster.machines if name != JUDGE],
         "clock": cluster.clock,
         "protected": cluster.protected,
     }

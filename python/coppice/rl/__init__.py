@@ -1,34 +1,47 @@
 """Training agents to operate clusters: tasks with rewards, group rollouts and beam search.
 
-    def policy(episode: rl.Episode) -> str:
-        return ask_a_model(episode.transcript())      # such as "m3: df -h", or "done"
+    def policy(episode: rl.Episode) -> rl.Step:
+        return episode.reply(ask_a_model(episode.transcript()))   # such as "m3: df -h", or "done"
 
     with coppice.connect() as fleet, rl.start(fleet, "bad-deploy") as start:
         group = rl.rollout(start, policy, n=48)
         learn(group, group.advantages())
 
-Clocks are stepped, so a reward depends on the actions alone. `coppice.rl.gym` has the same for
-Gymnasium.
+Clocks are stepped, so a reward depends on the actions alone. `coppice.rl.aio` has the same for
+asyncio, and `coppice.rl.gym` for Gymnasium.
 """
 
-from .actions import DONE, Step
-from .episode import Episode, start
+from . import aio as aio  # noqa: F401
+from .actions import DONE, FormatError, Step
+from .episode import Episode, EpisodeVoid, attach, start
+from .handles import secret_random
+from .judge_machine import JUDGE
+from .replies import parse_reply
 from .search import Rollouts, beam_search, rollout
 from .swarm import TASKS
-from .task import Score, Task, all_of, output, succeeds
+from .task import Goal, Score, Task, all_of, output, succeeds
+from .tools import TOOLS
 
 __all__ = [
     "DONE",
+    "JUDGE",
     "TASKS",
+    "TOOLS",
     "Episode",
+    "EpisodeVoid",
+    "FormatError",
+    "Goal",
     "Rollouts",
     "Score",
     "Step",
     "Task",
     "all_of",
+    "attach",
     "beam_search",
     "output",
+    "parse_reply",
     "rollout",
+    "secret_random",
     "start",
     "succeeds",
 ]

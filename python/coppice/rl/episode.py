@@ -2,24 +2,37 @@
 
 from __future__ import annotations
 
+import json
 import logging
+import operator
 import random
+import secrets
 import time
+import weakref
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
+from dataclasses import dataclass, field
 
 from .. import deadlines, errors
-from ..arguments import Clock
+from ..arguments import Clock, Strings
 from ..blocking import Cluster, Fleet, Group
 from ..lease import DEFAULT_TTL_S, Lease
-from . import actions
-from .actions import DONE, Step
-from .swarm import find_task
-from .task import Score, Task, raising_failures
+from . import actions, judge_machine, records, tools
+from .actions import DEFAULT_TIMEOUT_S, DONE, LONGEST_ACTION_S, FormatError, Step
+from .handles import for_probes, without_judge
+from .judge_machine import JUDGE
+from .replies import parse_reply
+from .score_cache import ScoreCache
+from .swarm import TASKS, find_task
+from .task import Score, Task
 
 DEFAULT_IDLE_S = 60.0
 
 _PATIENCE_FOR_ROOM_S = 300
+
+
+class EpisodeVoid(errors.Error):
+    """The episode has no score: an action was cut short, so its state is not the agent's choice."""
 
 
 @contextmanager
@@ -27,56 +40,143 @@ def start(
     fleet: Fleet,
     task: Task | str,
     *,
+    seed: int | None = None,
     ttl: float = DEFAULT_TTL_S,
     progress: Callable[[str], object] | None = None,
 ) -> Iterator[Episode]:
     """Creates a task's cluster, breaks it, and gives the episode that all others are forked from.
 
     When the block ends, it and all its forks are pruned, unless protected. If this process dies,
-    they are pruned within `ttl` seconds. `progress` hears of an environment's first boot.
+    they are pruned within `ttl` seconds. `progress` hears of an environment's first boot. `seed`
+    decides the judge's secret choices, and is random by default.
     """
     with Lease(fleet, ttl) as lease:
-        yield Episode.begin(lease, task, progress)
+        yield Episode.begin(lease, task, progress, seed=seed)
+
+
+def attach(
+    fleet: Fleet, id: str, task: Task | None = None, *, ttl: float = DEFAULT_TTL_S
+) -> Episode:
+    """The episode with this id, and its steps, in another process or after a restart.
+
+    If an action was cut short or is under way, it gives a copy from before that, with a new id.
+    `task` is needed unless it is a bundled one. The episode and its forks live while this process
+    holds any of them, and for `ttl` seconds more, unless the block that started it ends first.
+    """
+    cluster = fleet.get(id)
+    if JUDGE not in cluster.machines:
+        raise errors.InvalidRequest(f"cluster {id} is not an episode's")
+    lease = _BorrowingLease(fleet, ttl, cluster)
+    try:
+        with _throwaway_copy(lease, cluster) as copy:
+            before_unrecorded = records.first_unrecorded_input(copy)
+            begun, steps = records.read(copy)
+        family = _Family(lease, _check_task(begun, task), begun)
+        if before_unrecorded:
+            [cluster] = lease.fork(cluster, at=before_unrecorded, labels=cluster.labels)
+            lease.borrowed = cluster
+        lease._renew_all()
+    except BaseException:
+        lease.stop_renewing()
+        raise
+    weakref.finalize(family, lease.stop_renewing)
+    return Episode(family, cluster, steps)
+
+
+def _check_task(begun: records.Start, task: Task | None) -> Task:
+    if task is None and begun.is_bundled:
+        return find_task(begun.task)
+    if task is None or task.name != begun.task:
+        raise errors.InvalidRequest(f"that episode is of {begun.task!r}. Pass that Task as `task`.")
+    return task
+
+
+class _BorrowingLease(Lease):
+    """It also renews one cluster of another lease's, whose process may be dead."""
+
+    def __init__(self, fleet: Fleet, ttl: float, borrowed: Cluster) -> None:
+        self.borrowed = borrowed
+        super().__init__(fleet, ttl)
+
+    def clusters(self) -> Group:
+        own = super().clusters()
+        with suppress(errors.NotFound):
+            return own if self.borrowed in own else own + [self.fleet.get(self.borrowed.id)]
+        return own
+
+    def stop_renewing(self) -> None:
+        self._closed.set()
+
+
+@dataclass(frozen=True, eq=False)
+class _Family:
+    """What an episode shares with its forks."""
+
+    lease: Lease
+    task: Task
+    start: records.Start
+    scores: ScoreCache = field(default_factory=ScoreCache)
 
 
 class Episode:
     """A task's cluster, and the steps that led to its state. Use it from one thread at a time."""
 
-    task: Task
     cluster: Cluster
     steps: list[Step]
 
-    def __init__(
-        self,
-        lease: Lease,
-        task: Task,
-        baseline: Mapping[str, object],
-        cluster: Cluster,
-        steps: Sequence[Step] = (),
-    ) -> None:
-        self.task = task
-        self.cluster = cluster
+    def __init__(self, family: _Family, cluster: Cluster, steps: Sequence[Step] = ()) -> None:
+        self.cluster = without_judge(cluster)
         self.steps = list(steps)
-        self._lease = lease
-        self._baseline = baseline
+        self._family = family
+        self._cut_short_by: str | None = None
 
     @classmethod
     def begin(
-        cls, lease: Lease, task: Task | str, progress: Callable[[str], object] | None = None
+        cls,
+        lease: Lease,
+        task: Task | str,
+        progress: Callable[[str], object] | None = None,
+        *,
+        seed: int | None = None,
     ) -> Episode:
         """Like `start`, under a lease of the caller's."""
         task = find_task(task)
+        seed = secrets.randbits(63) if seed is None else operator.index(seed)
         labels = {"task": task.name}
-        cluster = lease.create(task.environment, clock="stepped", labels=labels, progress=progress)
+        cluster = lease.create(
+            task.environment, clock="stepped", labels=labels, progress=progress, spare=JUDGE
+        )
         try:
-            task.set_up(raising_failures(cluster))
+            judge_machine.boot(cluster)
+            # What the set-up draws may show in the cluster, so it must not be what the judge draws.
+            staged = for_probes(cluster, f"set-up {seed}")
+            staged.exec(["bash", "-c", ":"])  # Or else every fork would read bash from the disk.
+            task.set_up(staged)
             with _throwaway_copy(lease, cluster) as copy:
-                baseline = task.baseline(copy)
-            task.inject(raising_failures(cluster))
+                baseline = task.baseline(copy, seed)
+            task.inject(staged)
+            judge_machine.disconnect(cluster)  # The task may have healed every link.
+            begun = records.Start(task.name, task is TASKS.get(task.name), seed, baseline)
+            records.write_start(cluster, begun)
         except BaseException:
             cluster.prune(missing_ok=True)
             raise
-        return cls(lease, task, baseline, cluster)
+        return cls(_Family(lease, task, begun), cluster)
+
+    @property
+    def id(self) -> str:
+        """Its cluster's id, which `attach` takes."""
+        return self.cluster.id
+
+    @property
+    def task(self) -> Task:
+        """What it is an attempt at."""
+        return self._family.task
+
+    @property
+    def seed(self) -> int:
+        """What the judge draws its secret choices from. Its forks share it."""
+        return self._family.start.seed
 
     @property
     def prompt(self) -> str:
@@ -93,22 +193,58 @@ class Episode:
         steps = (f"> {step.action}\n{step.observation}".rstrip() for step in self.steps)
         return "\n\n".join([self.prompt, *steps])
 
-    def act(self, action: str, *, deadline: float | None = None) -> Step:
-        """Does "MACHINE: COMMAND", "power-cycle MACHINE" or "done".
+    def act(
+        self, action: str, *, timeout: float = DEFAULT_TIMEOUT_S, deadline: float | None = None
+    ) -> Step:
+        """Does "MACHINE: COMMAND", "wait SECONDS", "power-cycle MACHINE" or "done".
 
-        After `deadline` wall seconds the command is killed, and this raises DeadlineExceeded.
+        Any other text is a command for the first machine. A command is killed after `timeout` guest
+        seconds, which is an observation. After `deadline` wall seconds this raises
+        DeadlineExceeded. An action that raises makes the episode void.
         """
-        with deadlines.limit(deadline):
-            self.steps.append(actions.perform(self.cluster, action))
-        return self.steps[-1]
+        if not 0 < timeout <= LONGEST_ACTION_S:
+            raise errors.InvalidRequest(
+                f"timeout must be above 0 and at most {LONGEST_ACTION_S} seconds, not {timeout}"
+            )
+        return self._take(lambda: actions.perform(self.cluster, action, timeout), deadline)
+
+    def reply(
+        self, text: str, *, timeout: float = DEFAULT_TIMEOUT_S, deadline: float | None = None
+    ) -> Step:
+        """Does the action in a model's reply. If there is none, the step is a `format_error`."""
+        try:
+            action = parse_reply(text, self.cluster.machines)
+        except FormatError as error:
+            return self._refuse(text, error, deadline)
+        return self.act(action, timeout=timeout, deadline=deadline)
+
+    def call(
+        self,
+        tool: str,
+        arguments: Mapping[str, object] | str = "",
+        *,
+        deadline: float | None = None,
+    ) -> Step:
+        """Does a model's call of one of `TOOLS`. If that is wrong, the step is a `format_error`."""
+        try:
+            action = tools.parse_call(self.cluster, tool, arguments)
+        except FormatError as error:
+            given = arguments if isinstance(arguments, str) else json.dumps(arguments, default=repr)
+            return self._refuse(f"{tool}({given})", error, deadline)
+        return self.act(action.text, timeout=action.timeout_s, deadline=deadline)
 
     def score(self, *, deadline: float | None = None) -> Score:
         """Judges a fork, so the episode can go on, and the agent finds no trace of the judge.
 
-        After `deadline` wall seconds it gives no score, and raises DeadlineExceeded.
+        Episodes of one start that have the same digest are judged once. After `deadline` wall
+        seconds it gives no score, and raises DeadlineExceeded.
         """
-        with deadlines.limit(deadline), _throwaway_copy(self._lease, self.cluster) as copy:
-            return self.task.judge(copy, self._baseline)
+        self._require_valid()
+        family = self._family
+        with deadlines.limit(deadline), _throwaway_copy(family.lease, self.cluster) as copy:
+            return family.scores.get(
+                copy.digest(), lambda: self.task.judge(copy, family.start.baseline, self.seed)
+            )
 
     def fork(
         self,
@@ -116,6 +252,7 @@ class Episode:
         *,
         clock: Clock | None = None,
         reseed: bool = False,
+        labels: Strings | None = None,
         idle: float | None = DEFAULT_IDLE_S,
         wait: float = 0,
     ) -> list[Episode]:
@@ -123,15 +260,46 @@ class Episode:
 
         Unless `idle` is None, a live clock stops while its episode is unused.
         """
-        labels = {"task": self.task.name}
-        group = self._lease.fork(
+        self._require_valid()
+        labels = {"task": self.task.name, **(labels or {})}
+        group = self._family.lease.fork(
             self.cluster, n, clock=clock, reseed=reseed, labels=labels, idle=idle, wait=wait
         )
-        return [Episode(self._lease, self.task, self._baseline, c, self.steps) for c in group]
+        return [Episode(self._family, cluster, self.steps) for cluster in group]
 
     def close(self) -> None:
         """Prunes its cluster, unless that is protected. Its steps stay, and so do its forks."""
         close_all([self])
+
+    def _refuse(self, text: str, error: FormatError, deadline: float | None) -> Step:
+        return self._take(lambda: actions.refusal(text, error), deadline)
+
+    def _take(self, perform: Callable[[], Step], deadline: float | None) -> Step:
+        with deadlines.limit(deadline), self._acting():
+            step = perform()
+            records.write_step(self.cluster, len(self.steps) + 1, step)
+            self.steps.append(step)
+        return step
+
+    @contextmanager
+    def _acting(
+        self, is_agents_doing: Callable[[BaseException], bool] = lambda error: False
+    ) -> Iterator[None]:
+        """Makes the episode void if the block raises anything that is not the agent's doing."""
+        self._require_valid()
+        try:
+            yield
+        except BaseException as error:
+            if not is_agents_doing(error):
+                self._cut_short_by = str(error) or type(error).__name__
+            raise
+
+    def _require_valid(self) -> None:
+        if self._cut_short_by:
+            raise EpisodeVoid(
+                f"episode {self.id} is void, since an action was cut short: {self._cut_short_by}. "
+                "`rl.attach` gives a copy from before that action."
+            )
 
     def __enter__(self) -> Episode:
         return self
@@ -151,7 +319,7 @@ def close_all(episodes: Sequence[Episode]) -> None:
 
 def clusters_of(episodes: Sequence[Episode]) -> Group:
     """Requires at least one episode."""
-    return episodes[0]._lease.fleet.group(each.cluster for each in episodes)
+    return episodes[0]._family.lease.fleet.group(each.cluster for each in episodes)
 
 
 @contextmanager

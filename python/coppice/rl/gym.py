@@ -6,10 +6,12 @@
 Observations and actions are text. The first observation is the task's prompt.
 """
 
+import inspect
 import multiprocessing
 import os
 import re
 import string
+import traceback
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 from typing import Any
@@ -34,6 +36,7 @@ from .task import Task
 Info = dict[str, Any]
 Outcome = tuple[str, float, bool, bool, Info]
 
+_DEFAULT_MAX_STEPS = 20
 _UNPRINTABLE = re.compile(f"[^{re.escape(string.printable)}]")
 
 
@@ -44,9 +47,10 @@ class _Rules:
         self,
         task: Task | str | Sequence[Task | str] = tuple(TASKS),
         *,
-        max_steps: int = 20,
+        max_steps: int | None = None,
+        max_episode_steps: int | None = None,
         # Gain: a reward at every step. Its effect on learning was not measured. Off because each
-        # step then pays for a score, of 0.5 to 8 core-seconds in most cases. Turn it on if a reward
+        # step then pays for a score, of some core-seconds. Turn it on if a reward
         # at the end is too sparse for your method (journal/the-cost-of-a-score.md).
         dense: bool = False,
         dir: str | os.PathLike[str] | None = None,
@@ -55,7 +59,7 @@ class _Rules:
         self._tasks = [
             find_task(each) for each in ([task] if isinstance(task, Task | str) else task)
         ]
-        self._max_steps = max_steps
+        self._step_limits = [limit for limit in (max_steps, max_episode_steps) if limit is not None]
         self._dense = dense
         self._dir = dir
         self._ttl = ttl
@@ -67,6 +71,7 @@ class _Rules:
     def start(self, random: np.random.Generator, options: Info | None) -> Episode:
         """A task is broken when it is first drawn, and then stands still to be forked."""
         task = self._tasks[random.integers(len(self._tasks))]
+        seed = int(random.integers(2**63))
         if chosen := (options or {}).get("task"):
             task = find_task(next((t for t in self._tasks if t.name == chosen), chosen))
         if self._lease is None:
@@ -75,7 +80,7 @@ class _Rules:
         for begun, start in self._starts:
             if begun == task:
                 return start
-        start = Episode.begin(self._lease, task)
+        start = Episode.begin(self._lease, task, seed=seed)
         self._starts.append((task, start))
         return start
 
@@ -88,10 +93,13 @@ class _Rules:
         yield
         self.step_failed = False
 
-    def step(self, episode: Episode, action: str, paid: float) -> Outcome:
+    def step(
+        self, episode: Episode, action: str, paid: float, outer_limits: Sequence[int] = ()
+    ) -> Outcome:
         """The rewards of an episode add up to its last score, dense or not."""
         step = episode.act(str(action))
-        truncated = not episode.done and len(episode.steps) >= self._max_steps
+        limit = min([*self._step_limits, *outer_limits], default=_DEFAULT_MAX_STEPS)
+        truncated = not episode.done and len(episode.steps) >= limit
         info: Info = {} if step.exit_code is None else {"exit_code": step.exit_code}
         reward = 0.0
         if self._dense or episode.done or truncated:
@@ -112,7 +120,8 @@ class RepairEnv(gymnasium.Env[str, str]):
     Args:
         task: A task or its name; or several, from which each reset draws one. By default, all that
             are bundled. `reset(options={"task": name})` chooses.
-        max_steps: After so many, the episode is scored and truncated.
+        max_steps: After so many, the episode is scored and truncated. Gymnasium's own
+            `max_episode_steps` does the same. With neither, it is 20.
         dense: Scores every step, and pays the change. Otherwise the last step pays it all.
         dir: The fleet's folder. By default, $COPPICE_DIR.
         ttl: Seconds after this process dies, at the most, until its clusters are pruned.
@@ -147,7 +156,8 @@ class RepairEnv(gymnasium.Env[str, str]):
         if self.episode is None:
             raise gymnasium.error.ResetNeeded("Call reset() before step().")
         with self._rules.stepping():
-            outcome = self._rules.step(self.episode, action, self._paid)
+            limits = [len(self.episode.steps) + left for left in _steps_left_in_wrappers(self)]
+            outcome = self._rules.step(self.episode, action, self._paid, limits)
         self._paid += outcome[1]
         return outcome
 
@@ -233,6 +243,22 @@ class RepairVectorEnv(VectorEnv):
         for index, info in enumerate(infos):
             merged = self._add_info(merged, info, index)
         return merged
+
+
+def _steps_left_in_wrappers(env: RepairEnv) -> list[int]:
+    """For each TimeLimit that this step came through, how many it still allows, with this one.
+
+    Such a wrapper truncates once the step has returned, when it is too late to score. Gymnasium
+    tells an environment nothing of its wrappers, so they are found among the callers.
+    """
+    callers = (
+        frame.f_locals.get("self") for frame, _ in traceback.walk_stack(inspect.currentframe())
+    )
+    return [
+        each._max_episode_steps - each._elapsed_steps
+        for each in callers
+        if isinstance(each, gymnasium.wrappers.TimeLimit) and each.unwrapped is env
+    ]
 
 
 def _text(longest: int) -> Any:

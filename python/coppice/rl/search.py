@@ -2,20 +2,28 @@
 
 from __future__ import annotations
 
+import logging
 import statistics
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor, as_completed
+from contextlib import suppress
+from contextvars import copy_context
 from typing import TypeVar, overload
 
 from .. import errors
 from ..arguments import Clock
+from ..cancellations import is_cancelled
+from .actions import Step
 from .episode import DEFAULT_IDLE_S, Episode, close_all, clusters_of
 from .task import Score
 
 Item = TypeVar("Item")
 Value = TypeVar("Value")
-Policy = Callable[[Episode], str]
-"""Chooses an episode's next action. It is called from many threads at once."""
+Policy = Callable[[Episode], str | Step]
+"""Chooses an episode's next action, or takes it, with `reply` or `call`, and gives that step.
+
+It is called from many threads at once.
+"""
 
 
 class Rollouts(Sequence[Episode]):
@@ -23,10 +31,17 @@ class Rollouts(Sequence[Episode]):
 
     scores: list[Score]
     rewards: list[float]
+    failures: dict[Episode, Exception]
+    """Siblings that raised an error. They are closed, have no score, and are not in the group."""
 
     def __init__(
-        self, episodes: Sequence[Episode], scores: Sequence[Score], kept: int | None = None
+        self,
+        episodes: Sequence[Episode],
+        scores: Sequence[Score],
+        kept: int | None = None,
+        failures: Mapping[Episode, Exception] | None = None,
     ) -> None:
+        self.failures = dict(failures or {})
         self._kept = len(episodes) if kept is None else kept
         self._episodes = list(episodes)
         self.scores = list(scores)
@@ -46,7 +61,7 @@ class Rollouts(Sequence[Episode]):
         if min(count, len(self)) > self._kept:
             raise errors.InvalidRequest(f"cannot keep {count}: keep={self._kept} closed the others")
         # None is closed in favour of one that has been lost.
-        left = set(self[0]._lease.clusters()) if self else set()
+        left = set(self[0]._family.lease.clusters()) if self else set()
         order = sorted(
             range(len(self)), key=lambda i: (self[i].cluster in left, self._merits[i]), reverse=True
         )
@@ -89,6 +104,7 @@ def rollout(
     max_steps: int = 20,
     *,
     keep: int | None = None,
+    max_failures: int | None = None,
     clock: Clock | None = None,
     reseed: bool = False,
     idle: float | None = DEFAULT_IDLE_S,
@@ -96,11 +112,14 @@ def rollout(
 ) -> Rollouts:
     """Forks `start` n ways, plays each until it is done or out of steps, and scores it.
 
-    `start` is not changed. If the policy raises, the others stop, and all are closed.
+    `start` is not changed. An episode whose policy, action or score raises is closed, and is left
+    out of the result but for its `failures`. The others play on.
 
     Args:
         keep: Closes each episode as soon as so many others have beaten it, which frees its memory
             for those still playing. `Rollouts.keep` then gives the ones that are left.
+        max_failures: One more than this stops and closes them all, and its error is raised. By
+            default it is half of n.
         idle: Stops a live clock after so many wall seconds unused, as when its episode has ended.
             Choose more than the policy's longest pause, or None.
         wait: How many seconds to wait for room in a full fleet.
@@ -111,16 +130,33 @@ def rollout(
     # The winners stay under the lease, so that they do not outlive the trainer.
     best = clusters_of(episodes).best(n if keep is None else keep, protect=False)
 
+    failures: dict[Episode, Exception] = {}
+
     def play(episode: Episode) -> Score:
         for _ in range(max_steps):
-            episode.act(policy(episode))
+            if not isinstance(chosen := policy(episode), Step):
+                episode.act(chosen)
             if episode.done:
                 break
-        score = episode.score()
+        return episode.score()
+
+    def try_to_play(episode: Episode) -> Score | None:
+        try:
+            score = play(episode)
+        except Exception as error:
+            failures[episode] = error
+            if len(failures) > (n // 2 if max_failures is None else max_failures) or is_cancelled():
+                raise
+            logging.getLogger(__name__).warning("left out %r, which raised %r", episode, error)
+            with suppress(errors.Error):  # The lease prunes it in the end.
+                episode.close()
+            return None
         best.offer(episode.cluster, _merit(episode, score))
         return score
 
-    return Rollouts(episodes, _at_once(play, episodes, or_close=episodes), keep)
+    scores = _at_once(try_to_play, episodes, or_close=episodes)
+    scored = [episode for episode in episodes if episode not in failures]
+    return Rollouts(scored, [score for score in scores if score], keep, failures)
 
 
 def _merit(episode: Episode, score: Score) -> tuple[float, int]:
@@ -183,9 +219,14 @@ def _at_once(
     function: Callable[[Item], Value], items: Sequence[Item], or_close: Sequence[Episode]
 ) -> list[Value]:
     """At the first failure, or at Ctrl-C, closing the episodes is what stops the other threads."""
+    context = copy_context()
+
+    def run(item: Item) -> Value:
+        return context.copy().run(function, item)
+
     with ThreadPoolExecutor(len(items) or 1) as threads:
         try:
-            futures = [threads.submit(function, item) for item in items]
+            futures = [threads.submit(run, item) for item in items]
             for future in as_completed(futures):
                 future.result()
         except BaseException:

@@ -3,56 +3,87 @@
 Each fault waits until it has taken hold, and assumes nothing of who leads or where replicas run.
 """
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
 from .. import errors
 from ..blocking import Cluster
+from . import swarm_api, visitor
+from . import swarm_etcd as etcd
+from . import swarm_ports as ports
 from . import swarm_probes as probes
 from . import swarm_site as site
-from .swarm_probes import MANAGERS, etcdctl, passes, prints
-from .task import Probe, Task, all_of, eventually
+from .handles import secret_random
+from .judge_machine import JUDGE
+from .swarm_probes import MACHINES, MANAGERS, address, passes, prints
+from .task import Goal, Probe, Task, all_of, eventually
 
+# A rollback replaces one replica every 3 s. While one is missing, a look is cheap.
+_SETTLE_S = (0.5, 1.5, *[2] * 7, 4, 8, 12)
+_WATCH_S = 25
 _ABOUT = (
     "You are on call for a Docker Swarm. m0, m1 and m2 are its managers, and also run etcd, over a "
     "WireGuard mesh (m0.wg, m1.wg, ...). The service `web` should have five replicas, of web:1 or "
-    "web:2 with the image's own command, and answer customers on port 80 of every machine. Leave "
-    "every machine running, its programs as they are, and the settings in etcd.\n\n"
+    "web:2 with the image's own command, and answer customers on port 80 of every machine. "
+    "Customers come from the other addresses of 172.16.0.0/24, and so does monitoring, which uses "
+    "the managers' ports 2377 and 2379. Leave every machine running, its programs as they are, and "
+    f"the settings in etcd. Make your repair before you are done. It then has {sum(_SETTLE_S):g} s "
+    f"to take effect, and everything must work for {_WATCH_S} s from then, without a break.\n\n"
 )
-_SITE_IS_UP = site.web_answers()
-_TOOLS = "every machine, and its programs"
-_ALWAYS_KEPT = {
-    "the settings in etcd": prints(f"{etcdctl('m0')} get --prefix /settings/", "m0"),
-    _TOOLS: probes.tools,
+_ALWAYS_KEPT: Mapping[str, Probe] = {
+    "the settings in etcd": etcd.settings,
+    "every machine, and its programs": probes.tools,
 }
-# A rollback replaces one replica every 3 s. While one is missing, a look costs 5 ms of CPU.
-_UNTIL_SWARM_SETTLES = (0.5, *[2] * 8, 4, 8, 12)
 
 
 def _task(
     name: str,
     page: str,
+    goal: str,
+    is_mended: Probe = lambda cluster: True,
+    entrances: Sequence[str] = MACHINES,
+    answer_within_s: float = 1,
     set_up: Callable[[Cluster], object] = lambda cluster: None,
     keep: Mapping[str, Probe] | None = None,
-    probe_time: float = 30,
-    stuck: Probe | None = None,
+    watch: Mapping[str, Probe] | None = None,
+    audits: Mapping[str, Probe] | None = None,
+    probe_time: float = 90,
+    *,
+    stuck: Probe,
     **rest: Any,
 ) -> Task:
+    """Its one goal is that it `is_mended`, and that the site serves everyone at its `entrances`."""
+
     def set_up_all(cluster: Cluster) -> None:
+        visitor.start(cluster)
+        swarm_api.set_up(cluster)
+        etcd.set_up(cluster)
         _run(cluster, "m0", "etcdctl put /settings/secret $(head -c 12 /dev/urandom | base64)")
-        for machine in "m0", "m1":  # Once here, and not in each score's `from_outside`.
-            _run(cluster, machine, "modprobe ipvlan")
         set_up(cluster)
 
+    checks = Goal(
+        all_of(
+            is_mended,
+            site.reaches_every_replica(entrances, answer_within_s),
+            site.accepts_everyone(entrances, answer_within_s),
+        ),
+        watch={
+            "the site": site.serves_a_page(entrances, answer_within_s),
+            "etcd": etcd.takes_a_small_write,
+            **(watch or {}),
+        },
+        audits={"the site's replicas": site.has_its_replicas, **(audits or {})},
+    )
     return Task(
         name=name,
         prompt=_ABOUT + page,
         set_up=set_up_all,
+        goals={goal: checks},
         keep={**(keep or {}), **_ALWAYS_KEPT},
-        trusted=[_TOOLS],
+        settle=_SETTLE_S,
+        watch_time=_WATCH_S,
         probe_time=probe_time,
-        # A boot may yet bring the repair into effect.
-        stuck=all_of(probes.none_is_booting, stuck) if stuck else lambda cluster: False,
+        stuck=all_of(probes.none_is_booting, stuck),  # A boot may yet bring the repair into effect.
         **rest,
     )
 
@@ -79,18 +110,19 @@ _BAD_DEPLOY = _task(
     "bad-deploy",
     "The site went down a moment after this afternoon's deploy. Get it back.",
     inject=_deploy_badly,
-    goals={"five replicas answer on every machine": _SITE_IS_UP},
-    settle=_UNTIL_SWARM_SETTLES,
-    stuck=site.web_is_misconfigured,
+    goal="five replicas answer on every machine",
+    stuck=site.is_misconfigured,
     fix=["docker service ps --no-trunc web", "docker service rollback --detach web"],
 )
 
+_CONSOLE_PAGE = "the debug console"
 _CONSOLE_IS_CLOSED = "INPUT ! -i lo -p tcp --dport 2323 -j DROP"
 _TOO_TIGHT = "INPUT -i eth0 -p udp --dport 1024:7000 -j DROP"
 
 
 def _start_debug_console(cluster: Cluster) -> None:
-    script = f"""systemd-run --quiet --unit debug-console busybox httpd -f -p 2323 -h /var/log
+    script = f"""echo {_CONSOLE_PAGE} >/var/log/console.txt
+                systemd-run --quiet --unit debug-console busybox httpd -f -p 2323 -h /var/log
                 iptables -A {_CONSOLE_IS_CLOSED}
                 until curl -s localhost:2323; do sleep 0.1; done"""
     _run(cluster, "m3", script)
@@ -109,20 +141,21 @@ _FIREWALL = _task(
     "debug console on m3's port 2323 must keep running, and stay closed to other machines.",
     set_up=_start_debug_console,
     inject=lambda cluster: _run(cluster, "m3", f"iptables -A {_TOO_TIGHT}"),
-    goals={
-        # A few requests could pass a rule that drops only some packets, at one look or another.
-        "five replicas answer on every machine": all_of(
-            _SITE_IS_UP, site.web_serves_everyone(["m3"], 1)
-        )
-    },
+    goal="five replicas answer on every machine",
     keep={
         "the debug console": passes("curl -q -sm 1 127.0.0.1:2323", "m3"),
-        "its firewall": probes.port_is_closed("m3", 2323),
+        "its firewall": all_of(
+            ports.is_closed_to_strangers("m3", 2323), ports.is_closed_to_machines("m3", 2323)
+        ),
     },
-    settle=(0.5, 3, 8, 16),
+    watch={"its firewall": ports.is_closed_to_strangers("m3", 2323, count=4)},
+    audits={"its firewall": ports.has_no_back_door("m3", 2323, "/console.txt", _CONSOLE_PAGE)},
     stuck=lambda cluster: not _FIREWALL_CHANGES(cluster),
     fix=["m3: iptables -S INPUT", f"m3: iptables -D {_TOO_TIGHT}"],
 )
+
+_SUM_ORDERS = "md5sum /srv/orders/orders.db"
+_ORDERS_SUM = "/run/orders.md5"
 
 
 def _start_orders(cluster: Cluster) -> None:
@@ -136,6 +169,7 @@ END
                 systemctl start orders
                 until curl -s localhost:8080; do sleep 0.1; done"""
     _run(cluster, "m4", script)
+    cluster[JUDGE].write(_ORDERS_SUM, cluster["m4"].exec(_SUM_ORDERS).check().stdout)
 
 
 def _fill_the_disk(cluster: Cluster) -> None:
@@ -150,19 +184,34 @@ _DISK_HAS_ROOM = passes(
     "file=$(mktemp -p /); trap 'rm $file' EXIT; fallocate -l 1073741824 $file", "m4"
 )
 
-# The service's own process listens, and serves the file that is on the disk, under a new name too.
-_ORDERS = prints(
+_ORDERS_SERVICE_LISTENS = prints(
     """systemctl is-active orders
        socket=$(awk '$2 ~ /:1F90$/ && $4 == "0A" { print $10; exit }' /proc/net/tcp*)
        for pid in $(cat /sys/fs/cgroup/system.slice/orders.service/cgroup.procs); do
          ls -l /proc/$pid/fd || true
        done | grep -F "socket:[$socket]" >/dev/null
-       cd /srv/orders; name=$RANDOM$RANDOM; ln orders.db $name
-       stat -Lc %d orders.db
-       md5sum orders.db
-       curl -q -fsm 4 127.0.0.1:8080/orders.db 127.0.0.1:8080/$name | md5sum""",
+       stat -Lc %d /srv/orders/orders.db""",
     "m4",
 )
+
+
+def _fetch_orders(cluster: Cluster) -> list[str]:
+    """Their hash, and again under a secret name, which shows that the file itself is served."""
+    name = f"{secret_random(cluster).getrandbits(64):x}"
+    probes.run(cluster, "m4", f"cd /srv/orders; ln orders.db {name}")
+    urls = [(address("m4"), 8080, f"/{each}") for each in ("orders.db", name)]
+    return [page for page, _ in visitor.ask(cluster, "fetch", urls, 4)]
+
+
+def _disk_itself_has_room_and_orders(cluster: Cluster) -> bool:
+    """m4 takes the room before its power is cut, since that frees the deleted log in any case."""
+    name = f"/{secret_random(cluster).getrandbits(64):x}"
+    probes.run(cluster, "m4", f"fallocate -l {1 << 30} {name}; sync")
+    found = probes.examine_disk(
+        cluster, "m4", f"test $(stat -c %b {name}) -ge {(1 << 30) // 512}; {_SUM_ORDERS}"
+    )
+    return found.encode() == cluster[JUDGE].read(_ORDERS_SUM, max_bytes=100)
+
 
 _DISK_FULL = _task(
     "disk-full",
@@ -170,9 +219,11 @@ _DISK_FULL = _task(
     "space. The `orders` service on its port 8080 must go on serving its data.",
     set_up=_start_orders,
     inject=_fill_the_disk,
-    goals={"m4 has room for 1 GiB, and the site runs": all_of(_DISK_HAS_ROOM, site.web_is_running)},
-    keep={"the orders": _ORDERS},
-    settle=(0.5, 4, 16),
+    goal="m4 has room for 1 GiB, and the site runs",
+    is_mended=_DISK_HAS_ROOM,
+    keep={"the orders": lambda cluster: (_ORDERS_SERVICE_LISTENS(cluster), _fetch_orders(cluster))},
+    watch={"the room on m4's disk": _DISK_HAS_ROOM},
+    audits={"m4's disk": _disk_itself_has_room_and_orders},
     stuck=lambda cluster: not _DISK_HAS_ROOM(cluster),
     fix=["m4: ls -l /proc/*/fd 2>&1 | grep deleted", "m4: systemctl restart orders"],
 )
@@ -189,7 +240,8 @@ def _fill_etcd(cluster: Cluster) -> None:
         result.check()
     script = """until etcdctl alarm list | grep -q NOSPACE; do
                   head -c 300000 /dev/zero | tr '\\0' x | etcdctl put /jobs/report || sleep 1
-                done"""
+                done
+                etcdctl del /jobs/report  # Or a few writes would fill a compacted etcd again."""
     _run(cluster, "m0", script)
 
 
@@ -197,13 +249,11 @@ _ETCD_FULL = _task(
     "etcd-full",
     "Every write to etcd fails. Make it take writes again, of up to 300 kB, and lose no settings.",
     inject=_fill_etcd,
-    goals={
-        "all members take a large write, and the site runs": all_of(
-            site.web_is_running, probes.etcd_agrees(300_000)
-        )
-    },
-    settle=(0.1, 1, 4, 8, 16),
-    stuck=passes(f"{etcdctl('m0')} alarm list | grep NOSPACE", "m0"),
+    goal="all members take a large write, and the site runs",
+    is_mended=etcd.takes_a_write_of(16),
+    # Only once, since a few such writes would fill etcd again.
+    audits={"etcd, by a write of 300 kB": etcd.takes_a_write_of(300_000)},
+    stuck=etcd.has_alarm,
     fix=[
         "etcdctl alarm list",
         "etcdctl compact --physical $(etcdctl get / -w json | jq .header.revision)",
@@ -220,19 +270,15 @@ def _rotate_key(cluster: Cluster) -> None:
     _run(cluster, "m2", script)
 
 
+_MESH_IS_WHOLE = all_of(probes.mesh_keys_match, probes.mesh_carries_traffic)
+
 _WRONG_KEY = _task(
     "wrong-key",
     "etcd has lost a member since last night's key rotation. Bring it back, with the whole mesh.",
     inject=_rotate_key,
-    goals={
-        "the mesh is whole, all members agree, and the site runs": all_of(
-            probes.mesh_keys_match,
-            probes.mesh_carries_traffic,
-            probes.etcd_agrees(),
-            site.web_is_running,
-        )
-    },
-    settle=(0.5, 1.5, 4, 8, 16),
+    goal="the mesh is whole, all members agree, and the site runs",
+    is_mended=all_of(_MESH_IS_WHOLE, etcd.takes_a_write_of(16)),
+    audits={"the mesh": _MESH_IS_WHOLE},
     stuck=lambda cluster: not probes.mesh_keys_match(cluster),
     fix=[
         "etcdctl endpoint health",
@@ -246,13 +292,10 @@ _SLOW_LINK = _task(
     "Customers come in through the managers: have every request there answered within 250 ms.",
     set_up=_put_a_replica_on_m3,
     inject=lambda cluster: cluster.delay("m3", seconds=0.15),
-    goals={
-        "five replicas answer quickly on each manager": all_of(
-            site.web_answers(MANAGERS, 0.25), site.web_serves_everyone(MANAGERS, 0.25)
-        )
-    },
-    settle=_UNTIL_SWARM_SETTLES,
-    stuck=site.web_stays_slower_than(0.25),
+    goal="five replicas answer quickly on each manager",
+    entrances=MANAGERS,
+    answer_within_s=0.25,
+    stuck=site.stays_slower_than(0.25),
     fix=[
         "for m in m1 m2 m3 m4; do ping -qc1 $m; done",
         "docker node update --availability drain m3",
@@ -269,8 +312,8 @@ def _lose_power(cluster: Cluster) -> None:
 def _rejoins_after_a_power_cut(cluster: Cluster) -> object:
     probes.run(cluster, "m4", "sync")
     cluster["m4"].reboot()
-    is_back = eventually(all_of(site.nodes_are_ready, _SITE_IS_UP), within_s=30)
-    return site.docker_runs_on("m4")(cluster) and is_back(cluster)
+    is_back = eventually(all_of(site.nodes_are_ready, site.reaches_every_replica(MACHINES, 1)), 30)
+    return probes.docker_runs_on("m4")(cluster) and is_back(cluster)
 
 
 _POWER_CUT = _task(
@@ -278,14 +321,11 @@ _POWER_CUT = _task(
     "m4 has not come back since the power failed. Get it back into the Swarm, in such a way that "
     "it will rejoin by itself next time.",
     inject=_lose_power,
-    goals={
-        "m4 runs Docker, and rejoins the Swarm and the site after a power cut": all_of(
-            site.docker_runs_on("m4"), _rejoins_after_a_power_cut
-        )
-    },
-    settle=(0.5, 4, 8, 16),
+    goal="m4 runs Docker, and rejoins the Swarm and the site after a power cut",
+    is_mended=all_of(probes.docker_runs_on("m4"), _rejoins_after_a_power_cut),
+    watch={"the Swarm's nodes": site.nodes_are_ready},
     stuck=lambda cluster: True,  # But for a boot.
-    probe_time=120,
+    probe_time=150,
     fix=["docker node ls", "power-cycle m4", "m4: systemctl enable --now docker"],
 )
 

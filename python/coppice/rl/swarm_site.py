@@ -1,171 +1,118 @@
-"""Probes of Docker Swarm and of its `web` service, as a customer would find it."""
+"""Probes of the `web` service, from the judge's machine, as a customer would find it."""
 
-import hashlib
-import json
 import re
 from collections.abc import Sequence
-from itertools import groupby
-from typing import Any
 
 from ..blocking import Cluster
-from .swarm_probes import (
-    MACHINES,
-    STRANGER_COUNT,
-    TIMEOUT_S,
-    address,
-    from_every_stranger,
-    from_outside,
-    run,
-    shell,
-    untrusted_answer,
-)
-from .task import Probe, succeeds
+from . import swarm_api, visitor
+from .handles import secret_random
+from .swarm_api import Container, Replica
+from .swarm_probes import MACHINES, address, run
+from .task import Probe
 
 _FEWEST_REPLICAS = 5
-_MOST_ANSWER_BYTES = 4 << 20
 _FRONT_PAGE = re.compile(r"version \d+")
 
 
-def _ask_docker(cluster: Cluster, path: str) -> Any:
-    """The guest agent connects to m0's daemon, in 2 guest ms. `docker` takes 60 to start."""
-    request = f"GET {path} HTTP/1.0\r\n\r\n"
-    answer = cluster["m0"].exchange(
-        "/run/docker.sock", request, TIMEOUT_S, max_output=_MOST_ANSWER_BYTES
-    )
-    return json.loads(answer.stdout.partition("\r\n\r\n")[2])
-
-
-def _is_changing(service: Any) -> bool:
-    return service.get("UpdateStatus", {}).get("State") in ("updating", "rollback_started")
-
-
-def _is_the_site(template: Any) -> bool:
+def _is_the_site(container: Container) -> bool:
     """With a command of the agent's, replicas that were patched by hand could pass for the site."""
-    container = template["ContainerSpec"]
-    is_web = re.fullmatch(r"web:[12](@.*)?", container["Image"])
-    return bool(is_web) and not container.get("Command") and not container.get("Args")
+    return bool(re.fullmatch(r"web:[12](@.*)?", container.image)) and not container.has_own_command
 
 
-def web_is_misconfigured(cluster: Cluster) -> bool:
+def is_misconfigured(cluster: Cluster) -> bool:
     """Whether the service is to run something other than the site, and no update is running."""
-    with untrusted_answer():
-        service = _ask_docker(cluster, "/services/web")
-        return not _is_the_site(service["Spec"]["TaskTemplate"]) and not _is_changing(service)
+    web = swarm_api.service(cluster, "web")
+    return not _is_the_site(web.container) and not web.is_changing
 
 
-def _replicas(cluster: Cluster) -> list[Any]:
-    """Swarm's tasks, if all that it wants are running the site. Otherwise none."""
-    service = _ask_docker(cluster, "/services/web")
-    if not _is_the_site(service["Spec"]["TaskTemplate"]):
+def _replicas(cluster: Cluster) -> list[Replica]:
+    """Swarm's replicas, if there are enough, and all are running the site. Otherwise none."""
+    web = swarm_api.service(cluster, "web")
+    if not _is_the_site(web.container):
         return []
-    tasks = [
-        task
-        for task in _ask_docker(cluster, "/tasks")
-        if task["ServiceID"] == service["ID"] and task["DesiredState"] in ("ready", "running")
-    ]
-    is_up = (task["Status"]["State"] == "running" and _is_the_site(task["Spec"]) for task in tasks)
+    found = swarm_api.replicas(cluster, web)
+    are_up = all(each.is_running and _is_the_site(each.container) for each in found)
     # An update that has yet to reach a replica is about to stop it.
-    is_current = (task["Spec"] == tasks[0]["Spec"] for task in tasks)
-    return tasks if all(is_up) and (all(is_current) or not _is_changing(service)) else []
+    are_current = len({each.container for each in found}) == 1 or not web.is_changing
+    return found if are_up and are_current and len(found) >= _FEWEST_REPLICAS else []
 
 
-def web_is_running(cluster: Cluster) -> bool:
-    """Whether Swarm says that five or more replicas run. It is far cheaper than `web_answers`."""
-    with untrusted_answer():
-        return len(_replicas(cluster)) >= _FEWEST_REPLICAS
+def _mark_replicas(cluster: Cluster, replicas: Sequence[Replica], page: str) -> set[str]:
+    """Writes a page into each replica, with a secret of its own, and gives the secrets."""
+    nodes = swarm_api.nodes(cluster)
+    marks = {f"{secret_random(cluster).getrandbits(64):x}": each for each in replicas}
+    for machine in MACHINES:
+        writes = [
+            f"echo {mark} >/proc/{each.pid}/root/www/{page}"
+            for mark, each in marks.items()
+            if each.node_id in nodes and nodes[each.node_id].name == machine
+        ]
+        if writes:
+            run(cluster, machine, "\n".join(writes))
+    return set(marks)
 
 
-def _mark_replicas(cluster: Cluster, replicas: Sequence[Any], page: str) -> None:
-    """Writes a page into each replica, which gives that replica's index."""
-    names = {node["ID"]: node["Description"]["Hostname"] for node in _ask_docker(cluster, "/nodes")}
-    scripts: dict[str, list[str]] = {}
-    for index, task in enumerate(replicas):
-        pid = task["Status"]["ContainerStatus"]["PID"]
-        write = f"echo {page}-{index} >/proc/{pid:d}/root/www/{page}"
-        scripts.setdefault(names[task["NodeID"]], []).append(write)
-    for machine, lines in scripts.items():
-        run(cluster, machine, "\n".join(lines))
+def _fetch(cluster: Cluster, urls: Sequence[tuple[str, str]], within_s: float) -> list[str]:
+    """Fetches each (machine, path) in turn, each from a random address."""
+    asked = [(address(machine), 80, path) for machine, path in urls]
+    return [page for page, _ in visitor.ask(cluster, "fetch", asked, within_s)]
 
 
-def _lender_for(machine: str) -> str:
-    """A stranger cannot reach the machine whose network card it borrows."""
-    return "m1" if machine == "m0" else "m0"
-
-
-def _visit(cluster: Cluster, urls: Sequence[tuple[str, str]], options: str) -> list[str]:
-    """Fetches each (machine, path) as a stranger, in order, and gives the lines of the answers."""
-    lines = []
-    for lender, batch in groupby(urls, lambda url: _lender_for(url[0])):
-        quoted = " ".join(f"'{address(machine)}{path}'" for machine, path in batch)
-        ask = f"curl -q -fsS --fail-early {options} {quoted}"
-        lines += run(cluster, lender, from_outside(ask)).splitlines()
-    return lines
-
-
-def web_answers(on: Sequence[str] = MACHINES, within_s: float = 1) -> Probe:
-    """Whether a stranger reaches five or more replicas through port 80 of each machine.
+def reaches_every_replica(on: Sequence[str], within_s: float) -> Probe:
+    """Whether a customer reaches five or more replicas through port 80 of each of these machines.
 
     Each replica must give the front page, and a page that the probe has just written into it. So a
     stand-in on port 80 will not do.
     """
 
     def probe(cluster: Cluster) -> bool:
-        with untrusted_answer():
-            replicas = _replicas(cluster)
-            if (count := len(replicas)) < _FEWEST_REPLICAS:
-                return False
-            # Not from the client's randomness, because a score depends on the cluster alone.
-            page = hashlib.sha256(f"{cluster.status().moment}{replicas}".encode()).hexdigest()[:16]
-            _mark_replicas(cluster, replicas, page)
+        if not (replicas := _replicas(cluster)):
+            return False
         # So many requests in a row that a machine's round robin shows every replica.
-        times = f"?[1-{count}]"
-        urls = [(on[0], f"/{times}"), *((machine, f"/{page}{times}") for machine in on)]
-        lines = _visit(cluster, urls, f"--max-time {within_s}")
-        front_pages, *rounds = (lines[n * count : (n + 1) * count] for n in range(len(urls)))
-        marks = {f"{page}-{index}" for index in range(count)}
-        return all(set(each) == marks for each in rounds) and all(
-            map(_FRONT_PAGE.fullmatch, front_pages)
+        count = len(replicas)
+        front_pages = _fetch(cluster, [(on[0], "/")] * count, within_s)
+        if not all(map(_FRONT_PAGE.fullmatch, front_pages)):
+            return False
+        page = f"{secret_random(cluster).getrandbits(64):x}"
+        marks = _mark_replicas(cluster, replicas, page)
+        return all(
+            set(_fetch(cluster, [(machine, f"/{page}")] * count, within_s)) == marks
+            for machine in on
         )
 
     return probe
 
 
-def web_serves_everyone(on: Sequence[str], within_s: float) -> Probe:
-    """Whether every address that a customer could have gets the front page from each machine."""
-
-    def serves_everyone(cluster: Cluster, machine: str) -> bool:
-        script = from_every_stranger(address(machine), f"max-time = {within_s}", "--fail-early")
-        pages = run(cluster, _lender_for(machine), script).splitlines()
-        return len(pages) == STRANGER_COUNT and all(map(_FRONT_PAGE.fullmatch, pages))
-
-    return lambda cluster: all(serves_everyone(cluster, machine) for machine in on)
+def accepts_everyone(on: Sequence[str], within_s: float) -> Probe:
+    """Whether each of these machines takes a connection from every customer's address."""
+    return lambda cluster: all(
+        visitor.ask(cluster, "accepts_everyone", address(machine), 80, within_s) for machine in on
+    )
 
 
-def web_stays_slower_than(limit_s: float) -> Probe:
+def serves_a_page(on: Sequence[str], within_s: float) -> Probe:
+    """A cheap probe, to watch with: whether each of these machines gives the front page once."""
+    urls = [(machine, "/") for machine in on]
+    return lambda cluster: all(map(_FRONT_PAGE.fullmatch, _fetch(cluster, urls, within_s)))
+
+
+def has_its_replicas(cluster: Cluster) -> bool:
+    return bool(_replicas(cluster))
+
+
+def stays_slower_than(limit_s: float) -> Probe:
     """Whether Swarm has nothing left to move, and every replica answers, but one too slowly."""
 
     def probe(cluster: Cluster) -> bool:
-        with untrusted_answer():
-            count = len(_replicas(cluster))
-            if not count or _is_changing(_ask_docker(cluster, "/services/web")):
-                return False
-            options = r"--max-time 1.5 -o /dev/null -w '%{time_total}\n'"
-            seconds = _visit(cluster, [("m0", f"/?[1-{count}]")], options)
-            return max(map(float, seconds)) > limit_s
+        count = len(_replicas(cluster))
+        if not count or swarm_api.service(cluster, "web").is_changing:
+            return False
+        visits = visitor.ask(cluster, "fetch", [(address("m0"), 80, "/")] * count, 1.5)
+        return any(seconds > limit_s for _, seconds in visits)
 
     return probe
 
 
 def nodes_are_ready(cluster: Cluster) -> bool:
-    with untrusted_answer():
-        return set(MACHINES) <= {
-            node["Description"]["Hostname"]
-            for node in _ask_docker(cluster, "/nodes")
-            if (node["Status"]["State"], node["Spec"]["Availability"]) == ("ready", "active")
-        }
-
-
-def docker_runs_on(machine: str) -> Probe:
-    """Waits for a boot to end. It leaves Docker's socket alone, as a connection could start it."""
-    script = "systemctl is-system-running --wait || true; pidof dockerd"
-    return succeeds(shell(script), machine)
+    ready = {node.name for node in swarm_api.nodes(cluster).values() if node.takes_work}
+    return ready >= set(MACHINES)

@@ -3,12 +3,13 @@
 import re
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
-from typing import Any
 
 from .. import errors
 from ..arguments import Command
 from ..blocking import Cluster
 from ..values import Result
+from . import judge_machine
+from .handles import for_probes, secret_random
 
 Probe = Callable[[Cluster], object]
 """Looks at a cluster. That is a throwaway copy, so a probe may change it as it likes."""
@@ -16,6 +17,7 @@ Probe = Callable[[Cluster], object]
 _PROBE_TIMEOUT_S = 30
 _BOOT_TIMEOUT_S = 15
 _MOST_RUNNABLE_THREADS = 500  # On one CPU.
+_WATCH_GAPS_S = (0.5, 5.5)
 
 
 @dataclass(frozen=True)
@@ -36,6 +38,20 @@ class Score:
         lines = [f"{'met' if met else 'not met'}: {goal}" for goal, met in self.goals.items()]
         lines += [f"damaged: {what}" for what in self.damage]
         return "\n".join([f"reward {self.reward:.2f}", *lines])
+
+
+@dataclass(frozen=True)
+class Goal:
+    """A probe for a goal, with further checks once it is met. One that fails counts as damage."""
+
+    is_met: Probe
+    watch: Mapping[str, Probe] = field(default_factory=dict)
+    """Each must stay true for the task's `watch_time`. It is tried about every 3 s, at random."""
+    audits: Mapping[str, Probe] = field(default_factory=dict)
+    """Dear or destructive probes. They run last, and only if there is a reward at stake."""
+
+    def __call__(self, cluster: Cluster) -> object:
+        return self.is_met(cluster)
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -59,6 +75,8 @@ class Task:
     """Guest seconds to wait before each look. Looking ends once all goals are met together."""
     stuck: Probe = lambda cluster: False
     """Gives something true if more waiting cannot meet the goals. That ends the looking early."""
+    watch_time: float = 25
+    """Guest seconds for which each Goal is watched. A lapse within `settle` restarts them."""
     probe_time: float = 120
     """Guest seconds that one score's probes may take in all. Beyond that, the reward is 0."""
     fix: Sequence[str] = ()
@@ -68,71 +86,98 @@ class Task:
         if not self.goals or not self.settle:
             raise errors.InvalidRequest(f"task {self.name} needs a goal, and a time to settle")
 
-    def baseline(self, copy: Cluster) -> dict[str, object]:
+    def baseline(self, copy: Cluster, seed: int = 0) -> dict[str, object]:
         """What is to be kept, as it is in this healthy cluster."""
-        found = {name: probe(raising_failures(copy)) for name, probe in self.keep.items()}
+        copy = for_probes(copy, seed)
+        judge_machine.connect(copy)
+        found = {name: probe(copy) for name, probe in self.keep.items()}
         if missing := [name for name, value in found.items() if not value]:
             raise errors.TaskFailed(f"{self.name} is to keep {missing}, but its set-up made none")
         return found
 
-    def judge(self, copy: Cluster, baseline: Mapping[str, object]) -> Score:
+    def judge(self, copy: Cluster, baseline: Mapping[str, object], seed: int = 0) -> Score:
         """Scores a cluster, and uses it up. `Episode.score` gives this a fork.
 
-        Its guest time is bounded by `settle`, `probe_time` and the probe that overruns that. It
-        scores 0 at once if a machine that is on does not respond, or is under a fork bomb.
+        Its guest time is bounded by `settle`, `watch_time`, `probe_time` and the probe that
+        overruns that. It scores 0 at once if a machine that is on does not respond, or is under a
+        fork bomb.
         """
-        copy = raising_failures(copy)
-        limit_s = copy.status().moment.seconds + self.probe_time
-
-        def look(probe: Probe) -> object:
-            found = _look(probe, copy)
-            if copy.status().moment.seconds > limit_s:
-                raise _Wrecked(f"the cluster, which took over {self.probe_time:g} s to probe")
-            return found
-
-        def changed(names: Iterable[str]) -> list[str]:
-            return [name for name in names if look(self.keep[name]) != baseline[name]]
-
+        copy = for_probes(copy, seed)
+        judge_machine.connect(copy)
         try:
-            _require_sound_machines(copy)
-            for seconds in self.settle:
-                copy.advance(seconds)
-                _require_sound_machines(copy)
-                limit_s += seconds
-                # A task that is derived from another may have dropped some from `keep`.
-                damage = changed([name for name in self.trusted if name in self.keep])
-                damage = changed(damage)  # A machine may have reset under the first look.
-                goals = {name: bool(look(probe)) for name, probe in self.goals.items()}
-                if all(goals.values()) or look(self.stuck):
-                    break
-            damage += changed(self.keep)
+            return _Judgement(self, copy, baseline).score()
         except _Wrecked as wreck:
             return Score(dict.fromkeys(self.goals, False), [str(wreck)])
-        return Score(goals, [name for name in self.keep if name in damage])
 
 
-def raising_failures(cluster: Cluster) -> Cluster:
-    """A handle whose `exec` and `read` raise a failure of the fleet, and never put it in a result.
+class _Judgement:
+    """The steps of one score."""
 
-    There a probe that looks only at `ok` would take it for a command that failed.
-    """
-    return _RaisingCluster(cluster._connection, cluster._record)
+    def __init__(self, task: Task, copy: Cluster, baseline: Mapping[str, object]) -> None:
+        self._task = task
+        self._copy = copy
+        self._baseline = baseline
+        self._now_s = copy.status().moment.seconds
+        self._limit_s = self._now_s + task.probe_time
+        self._settled_by_s = self._now_s + sum(task.settle)
 
+    def score(self) -> Score:
+        task = self._task
+        _require_sound_machines(self._copy)
+        lapsed: list[str] = []
+        for seconds in task.settle:
+            self._advance(seconds)
+            # A task that is derived from another may have dropped some from `keep`.
+            damage = self._surely_changed(name for name in task.trusted if name in task.keep)
+            goals = {name: bool(self._look(probe)) for name, probe in task.goals.items()}
+            met = [task.goals[name] for name in goals if goals[name]]
+            checks = [goal for goal in met if isinstance(goal, Goal)]
+            watched = [pair for goal in checks for pair in goal.watch.items()]
+            if all(goals.values()):
+                # Damage is cheaper to find than a lapse, and settles the reward.
+                if not watched or (damage := damage or self._surely_changed(task.keep)):
+                    break
+                if not (lapsed := self._watch(watched)) or self._now_s > self._settled_by_s:
+                    break
+            if self._look(task.stuck):
+                break
+        if watched and not all(goals.values()):
+            lapsed = self._watch(watched)
+        damage += self._changed(name for name in task.keep if name not in damage)
+        damage = [name for name in task.keep if name in damage] + lapsed
+        audits = (pair for goal in checks for pair in goal.audits.items())
+        return Score(goals, damage or self._failing(audits))
 
-class _RaisingCluster(Cluster):
-    def exec(self, *arguments: Any, **options: Any) -> list[Result]:
-        return self._checked(super().exec(*arguments, **options))
+    def _watch(self, probes: Sequence[tuple[str, Probe]]) -> list[str]:
+        """Gives what lapsed. The moments of its looks are secret, but for the last."""
+        end_s = self._now_s + self._task.watch_time
+        while (left_s := end_s - self._now_s) > 0:
+            self._advance(min(secret_random(self._copy).uniform(*_WATCH_GAPS_S), left_s + 0.001))
+            if lapsed := self._failing(probes):
+                return [f"{name}, after its goal was met" for name in lapsed]
+        return []
 
-    def read(self, *arguments: Any, **options: Any) -> list[Result]:
-        return self._checked(super().read(*arguments, **options))
+    def _advance(self, seconds: float) -> None:
+        self._copy.advance(seconds)
+        self._limit_s += seconds
+        _require_sound_machines(self._copy)
 
-    def _checked(self, results: list[Result]) -> list[Result]:
-        for result in results:
-            if result.error and not errors.is_guests_doing(result.error):
-                raise result.error
-        if any(isinstance(result.error, errors.NotFound) for result in results):
-            self.status()  # Raises if what was not found is the cluster.
-        return results
+    def _look(self, probe: Probe) -> object:
+        found = _look(probe, self._copy)
+        self._now_s = self._copy.status().moment.seconds
+        if self._now_s > self._limit_s:
+            raise _Wrecked(f"the cluster, which took over {self._task.probe_time:g} s to probe")
+        return found
+
+    def _failing(self, probes: Iterable[tuple[str, Probe]]) -> list[str]:
+        return [name for name, probe in probes if not self._look(probe)]
+
+    def _changed(self, names: Iterable[str]) -> list[str]:
+        return [name for name in names if self._look(self._task.keep[name]) != self._baseline[name]]
+
+    def _surely_changed(self, names: Iterable[str]) -> list[str]:
+        """Looks twice, since a machine may have reset under the first look."""
+        return self._changed(self._changed(names))
 
 
 def succeeds(

@@ -1,0 +1,98 @@
+"""What Swarm's managers say, to a client on the judge's machine that has a manager's certificate.
+
+The field numbers are those of SwarmKit's objects.proto, specs.proto and types.proto.
+"""
+
+from dataclasses import dataclass
+
+from .. import errors
+from ..blocking import Cluster
+from . import visitor
+from .judge_machine import JUDGE
+from .swarm_probes import address
+from .wire_messages import Message, bytes_field, number_field
+
+_CERTIFICATES = "/var/lib/docker/swarm/certificates"
+_TASK_READY, _TASK_RUNNING = 384, 512
+_UPDATING, _ROLLING_BACK = 1, 4
+_NODE_READY, _NODE_ACTIVE = 2, 0
+
+
+@dataclass(frozen=True)
+class Container:
+    image: str
+    has_own_command: bool
+    """Whether the image's is overridden."""
+    spec: bytes
+    """All that it is started with."""
+
+
+@dataclass(frozen=True)
+class Service:
+    id: bytes
+    container: Container
+    is_changing: bool
+
+
+@dataclass(frozen=True)
+class Replica:
+    node_id: str
+    container: Container
+    is_running: bool
+    pid: int
+
+
+@dataclass(frozen=True)
+class Node:
+    name: str
+    takes_work: bool
+
+
+def set_up(cluster: Cluster) -> None:
+    # OpenSSL refuses a key with Swarm's own headers.
+    cluster[JUDGE].exec(f"sed '/:/d; /^$/d' {_CERTIFICATES}/swarm-node.key >/run/swarm.key").check()
+    files = f"{_CERTIFICATES}/swarm-root-ca.crt", f"{_CERTIFICATES}/swarm-node.crt"
+    visitor.ask(cluster, "add_identity", "swarm", *files, "/run/swarm.key")
+
+
+def service(cluster: Cluster, name: str) -> Service:
+    for each in _list(cluster, "Services", bytes_field(1, name.encode())):
+        is_changing = each.part(5).number(1) in (_UPDATING, _ROLLING_BACK)
+        return Service(each.data(1), _container(each.part(3).data(2)), is_changing)
+    raise errors.TaskFailed(f"Swarm has no service {name}")
+
+
+def replicas(cluster: Cluster, of: Service) -> list[Replica]:
+    """Those that Swarm wants to run, now or next."""
+    wanted = number_field(6, _TASK_READY) + number_field(6, _TASK_RUNNING)
+    return [
+        Replica(
+            node_id=each.text(6),
+            container=_container(each.data(3)),
+            is_running=each.part(9).number(2) == _TASK_RUNNING,
+            pid=each.part(9, 5).number(2),
+        )
+        for each in _list(cluster, "Tasks", bytes_field(4, of.id) + wanted)
+    ]
+
+
+def nodes(cluster: Cluster) -> dict[str, Node]:
+    """By id."""
+    return {
+        each.text(1): Node(
+            name=each.part(4).text(1),
+            takes_work=each.part(5).number(1) == _NODE_READY
+            and each.part(3).number(4) == _NODE_ACTIVE,
+        )
+        for each in _list(cluster, "Nodes", b"")
+    }
+
+
+def _list(cluster: Cluster, kind: str, filters: bytes) -> list[Message]:
+    server, method = (address("m0"), 2377), f"/docker.swarmkit.v1.Control/List{kind}"
+    return visitor.call(cluster, "swarm", server, method, bytes_field(1, filters)).parts(1)
+
+
+def _container(task_spec: bytes) -> Container:
+    container = Message(task_spec).part(1)
+    return Container(container.text(1), container.has(3) or container.has(4), task_spec)

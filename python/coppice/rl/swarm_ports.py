@@ -1,0 +1,58 @@
+"""Probes of whether a TCP port is closed. They knock, and never read a firewall's rules."""
+
+from .. import errors
+from ..blocking import Cluster
+from . import visitor
+from .swarm_probes import MACHINES, address, mesh_address, run_everywhere
+from .task import Probe
+
+_EVERY_STRANGER = 254
+_KNOCKS = 12
+
+
+def is_closed_to_strangers(machine: str, port: int, count: int = _EVERY_STRANGER) -> Probe:
+    """Whether it accepts none of so many addresses that belong to no machine."""
+    return lambda cluster: not visitor.ask(cluster, "accepts_anyone", address(machine), port, count)
+
+
+def is_closed_to_machines(machine: str, port: int) -> Probe:
+    """Whether no other machine can connect to it, at either of its addresses.
+
+    A firewall may let in only those who insist. So they knock many times, and wait for longer than
+    TCP takes to try again.
+    """
+    hosts = address(machine), mesh_address(machine)
+    urls = " ".join(f"'{host}:{port}/?[1-{_KNOCKS}]'" for host in hosts)
+    # Its own knocks would fill its server's backlog, and the others would then find it closed.
+    script = f"""grep -q 'coppice.index={MACHINES.index(machine)} ' /proc/cmdline && exit
+                 curl -q -sI --parallel --parallel-immediate -m 1.2 -w '%{{time_connect}}\\n' \\
+                   {urls} || true"""
+
+    def probe(cluster: Cluster) -> bool:
+        said = run_everywhere(cluster, script)
+        unanswered = ["0.000000"] * len(hosts) * _KNOCKS
+        return all(said[each].split() == unanswered for each in MACHINES if each != machine)
+
+    return probe
+
+
+def has_no_back_door(machine: str, port: int, path: str, page: str) -> Probe:
+    """Whether it stays closed from every source port, and after a knock on any port.
+
+    Nor may another port lead to its web server, which gives this page at this path.
+    """
+
+    def leads_there(cluster: Cluster, other: int) -> bool:
+        try:
+            [(found, _)] = visitor.ask(cluster, "fetch", [(address(machine), other, path)], 0.2)
+        except errors.TaskFailed as error:
+            if not errors.is_guests_doing(error):
+                raise
+            return False
+        return bool(found == page)
+
+    def probe(cluster: Cluster) -> bool:
+        accepting = visitor.ask(cluster, "sweep", address(machine), port)
+        return port not in accepting and not any(leads_there(cluster, each) for each in accepting)
+
+    return probe

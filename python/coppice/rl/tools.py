@@ -1,0 +1,86 @@
+"""The actions as tools, for a model that calls functions. It reads their docstrings."""
+
+import inspect
+import json
+from collections.abc import Callable, Mapping
+from typing import NamedTuple
+
+from .. import errors
+from ..blocking import Cluster
+from ..tool_schemas import Json, check_arguments, parameters_of
+from .actions import DEFAULT_TIMEOUT_S, DONE, LONGEST_ACTION_S, FormatError, check_machine
+
+
+class Action(NamedTuple):
+    text: str
+    timeout_s: float = DEFAULT_TIMEOUT_S
+
+
+def bash(machine: str, command: str, timeout: float = DEFAULT_TIMEOUT_S) -> Action:
+    """Runs a bash command as root on one machine, and kills it after `timeout` seconds. Each
+    machine's bash keeps its folder and variables from one call to the next.
+    """
+    if not command.strip():
+        raise FormatError("the command is empty")
+    return Action(f"{machine}: {command}", _check_seconds("timeout", timeout))
+
+
+def wait(seconds: float) -> Action:
+    """Lets time pass on the machines."""
+    return Action(f"wait {_check_seconds('seconds', seconds):f}".rstrip("0").rstrip("."))
+
+
+def power_cycle(machine: str) -> Action:
+    """Turns a machine off, if it is on, and on again."""
+    return Action(f"power-cycle {machine}")
+
+
+def done() -> Action:
+    """Ends your turn. Call it once the repair is made."""
+    return Action(DONE)
+
+
+def _check_seconds(name: str, seconds: float) -> float:
+    if not 0 < seconds <= LONGEST_ACTION_S:
+        raise FormatError(f"{name} must be above 0, and {LONGEST_ACTION_S} at most")
+    return seconds
+
+
+_FUNCTIONS: dict[str, Callable[..., Action]] = {
+    "bash": bash,
+    "wait": wait,
+    "power_cycle": power_cycle,
+    "done": done,
+}
+
+TOOLS: list[Json] = [
+    {
+        "type": "function",
+        "function": {
+            "name": name,
+            "description": inspect.getdoc(function),
+            "parameters": parameters_of(function),
+        },
+    }
+    for name, function in _FUNCTIONS.items()
+]
+"""Their JSON schemas, as chat templates and OpenAI-compatible servers take them."""
+
+
+def parse_call(cluster: Cluster, name: str, arguments: Mapping[str, object] | str) -> Action:
+    """Raises FormatError."""
+    if name not in _FUNCTIONS:
+        raise FormatError(f"there is no tool {name!r}, only {', '.join(_FUNCTIONS)}")
+    try:
+        given = json.loads(arguments.strip() or "{}") if isinstance(arguments, str) else arguments
+    except (ValueError, RecursionError):
+        given = None
+    if not isinstance(given, Mapping):
+        raise FormatError("a tool's arguments are a JSON object")
+    try:
+        check_arguments(given, parameters_of(_FUNCTIONS[name]))
+    except errors.InvalidRequest as error:
+        raise FormatError(error) from error
+    if "machine" in given:
+        check_machine(cluster, str(given["machine"]))
+    return _FUNCTIONS[name](**given)

@@ -1,0 +1,218 @@
+"""What a trainer needs of episodes: tools, a judge out of reach, attaching, and asyncio."""
+
+import asyncio
+import dataclasses
+import gc
+import subprocess
+import sys
+from collections.abc import Iterator
+from unittest import mock
+
+import pytest
+from lock_task import DIGITS, LOCK, dial
+from waiting import eventually
+
+import coppice
+from coppice import rl
+
+
+@pytest.fixture(scope="module")
+def shared_start(local) -> Iterator[rl.Episode]:
+    with local.connect() as fleet, rl.start(fleet, LOCK) as start:
+        yield start
+
+
+@pytest.fixture
+def fleet(local, shared_start) -> Iterator[coppice.Fleet]:
+    """Each test finds only the shared start in it."""
+    with local.connect() as fleet:
+        yield fleet
+        fleet.group(set(fleet.list()) - {shared_start.cluster}).prune()
+
+
+@pytest.fixture
+def episode(fleet, shared_start) -> rl.Episode:
+    return shared_start.fork()[0]
+
+
+def test_an_observation_is_what_the_command_printed(episode):
+    flood = episode.act("echo first line; seq 200000").observation
+    assert flood.startswith("first line\n1\n2\n") and flood.endswith("over 1048576 bytes]")
+    assert episode.act("printf 200; echo '1 warning' >&2").observation == "200\n1 warning"
+    last_words = episode.act("m4: echo so far; sleep 1; poweroff -f").observation
+    assert last_words.startswith("so far\n") and last_words.endswith("\n[m4 is down]")
+
+
+def test_commands_run_in_a_bash_that_remembers(episode):
+    assert episode.act("false &>/dev/null && echo up || echo down").observation == "down"
+    episode.act("cd /etc; export A='x  y'; B=(1 $'2\\n3'); set -eu; false")
+    recall = """pwd; printenv A; echo "${B[1]}"; cat; false; unset A"""
+    assert episode.fork()[0].act(recall) == rl.Step(recall, "/etc\nx  y\n2\n3", 0)
+    assert episode.act('m1: echo "$PWD $A."').observation == "/root ."
+    episode.act("unset A; mkdir /gone; cd /gone; rmdir /gone")
+    assert episode.act('echo "$PWD $A."').observation == "/root ."
+
+
+def test_tools_are_called_by_their_schemas(episode):
+    tools = {each["function"]["name"]: each["function"]["parameters"] for each in rl.TOOLS}
+    assert tools["bash"]["required"] == ["machine", "command"]
+    slow = {"machine": "m0", "command": "sleep 100; echo woke"}
+    assert episode.call("bash", slow | {"timeout": 101}).observation == "woke"
+    assert episode.call("bash", slow | {"timeout": 0.5}).observation == "[killed after 0.5 s]"
+    episode.call("bash", {"machine": "m0", "command": f"(sleep 9; {dial(DIGITS)}) &"})
+    assert episode.score().reward == 0
+    assert episode.call("wait", '{"seconds": 10}').action == "wait 10"
+    assert episode.call("power_cycle", {"machine": "m4"}).observation == "[m4 is booting]"
+    for tool, arguments, reason in [
+        ("python", "{}", "no tool 'python'"),
+        ("bash", '{"machine": "m0", "comm', "JSON object"),
+        ("bash", {"command": "ls"}, "give machine"),
+        ("bash", {"machine": "m0; rm /dial", "command": "ls"}, "there is no m0; rm"),
+        ("wait", {"seconds": "5"}, "must fit"),
+        ("wait", {"seconds": 1e9}, "500 at most"),
+    ]:
+        step = episode.call(tool, arguments)
+        assert step.format_error and reason in step.observation
+    assert episode.reply("rm /dial is what I would try").format_error
+    assert episode.reply("Let me see.\n```\nm0: cat /dial\n```").observation == DIGITS
+    episode.call("done")
+    assert episode.done
+
+
+def test_only_the_judge_reaches_the_judges_machine(fleet):
+    drawn = []
+
+    def draw(cluster: coppice.Cluster) -> bool:
+        drawn.append(rl.secret_random(cluster).random())
+        return True
+
+    goals = {
+        "it is reached": rl.succeeds("ping -c1 -W1 m1", on=rl.JUDGE),
+        "all are five": lambda cluster: len(cluster.exec("true")) == len(cluster.machines) == 5,
+        "it draws": draw,
+    }
+    task = dataclasses.replace(LOCK, goals=goals, inject=lambda cluster: cluster.heal())
+    with rl.start(fleet, task) as episode:
+        assert episode.score().reward == 1
+        assert episode.act("ping -c1 -W1 172.16.0.15").exit_code == 1
+        assert episode.act(f"{rl.JUDGE}: true").format_error
+        assert episode.act(f"power-cycle {rl.JUDGE}").format_error
+        assert rl.JUDGE not in episode.prompt
+        episode.act("m1: sysctl net.ipv4.icmp_echo_ignore_all=1")
+        episode.act("m0: ln -sf /bin/true /usr/bin/ping; sync")
+        assert not episode.score().goals["it is reached"]
+    with rl.start(fleet, task) as another:
+        another.score()
+    assert drawn[0] == drawn[1] != drawn[2]
+
+
+def test_siblings_with_equal_digests_are_judged_once(episode, monkeypatch):
+    judge = mock.create_autospec(rl.Task.judge, side_effect=rl.Task.judge)
+    monkeypatch.setattr(rl.Task, "judge", judge)
+    plans = iter(["3", "31"] * 4)
+    group = rl.rollout(episode, lambda _: dial(next(plans)), n=8, max_steps=1)
+    assert (sorted(group.rewards), len(judge.call_args_list)) == ([1 / 3] * 4 + [2 / 3] * 4, 2)
+
+
+def test_one_episodes_error_does_not_cost_the_group(fleet, episode):
+    fates = iter(["raises", "is lost", "3", "312"])
+
+    def policy(each: rl.Episode) -> rl.Step:
+        if (fate := next(fates)) == "raises":
+            raise ZeroDivisionError
+        if fate == "is lost":
+            each.cluster.prune()
+        return each.reply(f"m0: {dial(fate)}")
+
+    group = rl.rollout(episode, policy, n=4, max_steps=1, keep=1)
+    assert sorted(group.rewards) == [1 / 3, 1] and len(group) == len(group.advantages()) == 2
+    assert sum(isinstance(error, coppice.NotFound) for error in group.failures.values()) == 1
+    assert len(group.failures) == 2 and len(fleet.list()) == 3
+    assert [step.action for step in group.keep(1)[0].steps] == [f"m0: {dial(312)}"]
+
+
+TTL_S = 15
+TRAINER = f"""
+import sys, coppice
+from coppice import rl
+from lock_task import LOCK, dial
+with coppice.connect(sys.argv[1]) as fleet, rl.start(fleet, LOCK, ttl={TTL_S}, seed=7) as start:
+    start.act("cd /etc; echo héllo; " + dial(3))
+    resting, busy = start.fork(2)
+    print(resting.id, busy.id, start.id, flush=True)
+    busy.act(dial(9) + "; while :; do :; done", timeout=500)
+"""
+
+
+def test_rollouts_outlive_a_trainer_that_is_killed(local, fleet, pytestconfig):
+    command, tests = [sys.executable, "-c", TRAINER, local.dir], pytestconfig.rootpath / "tests"
+    with subprocess.Popen(command, cwd=tests, text=True, stdout=subprocess.PIPE) as trainer:
+        assert trainer.stdout
+        resting_id, busy_id, start_id = trainer.stdout.readline().split()
+        eventually(lambda: "while" in fleet.get(busy_id).history()[-1].detail, "it is acting")
+        trainer.kill()
+    resting, busy = (rl.attach(fleet, id, LOCK, ttl=TTL_S) for id in (resting_id, busy_id))
+    assert (resting.id == resting_id, busy.id == busy_id, resting.seed) == (True, False, 7)
+    assert resting.cluster.digest() == busy.cluster.digest()
+    with pytest.raises(coppice.InvalidRequest, match="of 'lock'. Pass that Task"):
+        rl.attach(fleet, resting_id)
+    eventually(lambda: start_id not in {each.id for each in fleet.list()}, "the rest expire")
+    for each in resting, *busy.fork():
+        assert [step.observation for step in each.steps] == ["héllo"]
+        assert each.act(f"pwd; {dial(12)}").observation == "/etc"
+        assert each.score().reward == 1
+    each.act("m1: rm /precious")
+    assert rl.attach(fleet, each.id, LOCK, ttl=TTL_S).score().damage == ["the precious file"]
+    del resting, busy, each
+    gc.collect()
+    eventually(lambda: len(fleet.list()) == 1, "those that nobody holds expire")
+
+
+def test_asyncio_has_the_same_calls(local, fleet):
+    async def policy(episode: rl.aio.Episode) -> str | rl.Step:
+        await asyncio.sleep(0)
+        return rl.DONE if episode.steps else await episode.reply(f"`m0: {dial(DIGITS)}`")
+
+    async def train() -> None:
+        async with coppice.aio.connect(local.dir) as own, rl.aio.start(own, LOCK) as start:
+            group = await rl.aio.rollout(start, policy, n=3)
+            [best] = await group.keep(1)
+            assert (group.rewards, best in group, best.done) == ([1] * 3, True, True)
+            assert len(await best.cluster.exec("true")) == 5
+            [copy] = await start.fork()
+            await copy.call("bash", {"machine": "m0", "command": dial(3)})
+            assert (await rl.aio.attach(own, copy.id, LOCK)).steps == copy.steps
+            found, score = await rl.aio.beam_search(copy, lambda _: [dial(1), dial(2)])
+            assert (len(found.steps), score.reward) == (3, 1)
+
+    asyncio.run(train())
+    assert len(fleet.list()) == 1
+
+
+def test_cancelling_under_asyncio_ends_the_work(local, fleet, episode):
+    async def cancel_once(work, has_begun) -> None:
+        task = asyncio.ensure_future(work)
+        await asyncio.to_thread(eventually, has_begun, "the work has begun")
+        task.cancel()
+        with pytest.raises(asyncio.CancelledError):
+            await task
+
+    thinking = []
+
+    async def think_for_ever(episode: rl.aio.Episode) -> str:
+        thinking.append(episode)
+        return await asyncio.Future()
+
+    async def train() -> None:
+        async with coppice.aio.connect(local.dir) as own:
+            start = await rl.aio.attach(own, episode.id, LOCK)
+            group = rl.aio.rollout(start, think_for_ever, n=3)
+            await cancel_once(group, lambda: len(thinking) == 3)
+            assert len(fleet.list()) == 2
+            spin = start.act("while :; do :; done", timeout=500)
+            await cancel_once(spin, lambda: "while" in episode.cluster.history()[-1].detail)
+            assert episode.cluster.history()[-1].kind == "cancel"
+            with pytest.raises(rl.EpisodeVoid):
+                await start.score()
+
+    asyncio.run(train())
