@@ -339,7 +339,10 @@ What is still open is in the [known issues](../README.md#known-issues). [Stateme
 - [The package lacked the machine version that an upgrade from 2e434e9 needs](bugs/new-the-package-lacked-a-machine-version.md)
 - [Two tasks were judged too soon](bugs/new-the-judge-looked-too-soon.md)
 - [Uploading a folder replaced links to folders, and reset the modes of folders that existed](bugs/new-upload-spoilt-existing-folders.md)
-- [Wrong answers about a guest's processes, sockets and files](bugs/new-open-corners-of-processes-and-files.md)
+- [An enlarged pipe hid an exit, and a Unix socket hid a reset](bugs/new-open-corners-of-processes-and-files.md)
+- [A command that was reported as killed ran on](bugs/a-killed-command-ran-on.md)
+- [A rewritten file lost its mode, and a folder's upload left its container](bugs/a-rewritten-file-lost-its-mode.md)
+- [`NotFound` and exit code 127 each stood for several things](bugs/errors-that-hid-their-cause.md)
 - [`Fleet.events()` missed changes made before its first iteration](bugs/new-events-begin-at-the-first-iteration.md)
 - [`Process.lines()` left a carriage return on each line of a terminal](bugs/new-a-terminals-lines-kept-a-return.md)
 - [`coppice cp` left out the link `./../a`](bugs/new-cp-left-out-a-link-with-a-dot.md)

@@ -106,6 +106,8 @@ def test_transfers_end_at_their_deadline(stepped, tmp_path):
     machine = stepped["m0"]
     machine.exec(SILENT_PIPE).check()
     machine.write("/usr/local/bin/tar", f"#!/bin/sh\n{SLEEP}", 0o755)
+    stalling = f'#!/bin/sh\nif test "$3" = /root/folder; then {SLEEP}; fi; exec /bin/sh "$@"'
+    machine.write("/usr/local/bin/sh", stalling, 0o755)  # An upload begins in a shell.
     (tmp_path / "file").write_bytes(bytes(17 * MIB))
     outlasts(lambda **limit: machine.upload(tmp_path, "/root/folder", **limit))
     outlasts(lambda **limit: machine.download("/etc", tmp_path / "back", **limit))

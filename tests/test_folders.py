@@ -283,8 +283,8 @@ def test_only_a_missing_file_is_not_found(fleet, tmp_path):
     machine = fleet.create("minimal", "stepped")["m0"]
     with pytest.raises(coppice.NotFound):
         machine.download("/missing", tmp_path / "file")
-    machine.exec("rm /usr/bin/stat").check()
-    with pytest.raises(coppice.TaskFailed, match="stat"):
+    machine.exec("rm /usr/bin/sh").check()
+    with pytest.raises(coppice.TaskFailed, match="cannot run sh"):
         machine.download("/etc/hosts", tmp_path / "file")
 
 

@@ -132,7 +132,7 @@ def test_a_running_command_outlasts_a_prune_and_a_move(fleet, base):
         results = told.result()
     named = [(cluster.id, machine.name) for cluster in group for machine in cluster]
     assert [(each.cluster_id, each.machine) for each in results] == named
-    assert [type(each.error) for each in results[:5]] == [coppice.NotFound] * 5
+    assert [type(each.error) for each in results[:5]] == [coppice.ClusterNotFound] * 5
     assert [each.stdout for each in results[5:]] == ["ran\n"] * 10
 
 

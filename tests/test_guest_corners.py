@@ -1,5 +1,6 @@
 """Corners of a guest's processes, sockets and files: full streams, links, mounts and containers."""
 
+import signal
 import socket
 from contextlib import ExitStack
 
@@ -61,8 +62,31 @@ def test_links_in_a_container_do_not_lead_out_of_it(machine):
         assert machine.read(f"{process}/{name}") == name.encode()
 
 
-def test_a_folder_is_not_copied_through_a_link_out_of_a_container(local, cluster, tmp_path):
+@pytest.mark.parametrize("path", ["root/app/out", "cwd/out", "root/absent/../app/out", "cwd/in"])
+def test_a_folder_is_copied_by_a_containers_own_links(local, cluster, machine, tmp_path, path):
+    machine.exec("mkdir /app; echo machine >/app/conf").check()
+    links = "mount -t tmpfs x /app; cd /app; ln -s /app out; ln -s . in"
+    process = start_container(machine, links)
+    remote = f"{process}/{path}"
+    (folder := tmp_path / "folder").mkdir()
+
+    (folder / "conf").write_text("by Python")
+    machine.upload(folder, remote)
+    machine.download(remote, tmp_path / "got")
+    assert (tmp_path / "got/conf").read_text() == "by Python"
+
+    (folder / "conf").write_text("by cp")
+    local.run("cp", f"{folder}/.", f"{cluster.id}:m0:{remote}").check_returncode()
+    local.run("cp", f"{cluster.id}:m0:{remote}/.", tmp_path / "got").check_returncode()
+    assert (tmp_path / "got/conf").read_text() == "by cp"
+    assert machine.read(f"{process}/root/app/conf") == b"by cp"
+    assert machine.exec("ls /app; cat /app/conf").stdout == "conf\nmachine\n"
+
+
+def test_without_the_file_tool_a_folder_is_not_copied_out_of_a_container(local, cluster, tmp_path):
+    """As in a cluster that was saved with an earlier agent."""
     machine = cluster["m0"]
+    machine.exec("mount -o remount,rw /run/coppice && rm /run/coppice/coppice-files").check()
     machine.exec("mkdir /app; echo machine >/app/conf").check()
     root = start_container(machine, "mount -t tmpfs x /app; cd /app; ln -s /app out; ln -s . in")
     out, within = f"{root}/root/app/out", f"{root}/root/app/in/sub"
@@ -77,6 +101,35 @@ def test_a_folder_is_not_copied_through_a_link_out_of_a_container(local, cluster
     assert machine.exec("ls /app; cat /app/conf").stdout == "conf\nmachine\n"
     machine.upload(folder, within)
     assert machine.read(f"{root}/root/app/sub/conf") == b"container"
+
+
+def test_an_upload_does_not_follow_a_link_in_its_folder_out_of_a_container(machine, tmp_path):
+    machine.exec("mkdir /app; echo machine >/app/conf").check()
+    process = start_container(machine, "mount -t tmpfs x /app; ln -s /app /app/out")
+    (tmp_path / "out").mkdir()
+    (tmp_path / "out/conf").write_text("container")
+    machine.upload(tmp_path, f"{process}/root/app")
+    assert machine.read("/app/conf") == b"machine\n"
+    assert machine.read(f"{process}/root/app/conf") == b"container"
+
+
+@pytest.mark.parametrize("folder", ["rw", "ro"])
+def test_a_reader_never_sees_a_mounted_file_half_written(machine, folder):
+    size = 3_000_000
+    machine.write("/source", b"a" * size)
+    machine.exec(
+        f"""mkdir /d; mount -t tmpfs x /d; touch /d/file; mount --bind /source /d/file
+        mount -o remount,{folder} /d"""
+    ).check()
+    reader = r"""until (-e "/stop") { open F, "/source"; $_ = "";
+        select undef, undef, undef, 0.001 while sysread F, $_, 500_000, length; close F;
+        print length, /a/ ? "a" : "", /b/ ? "b" : "", "\n"; select undef, undef, undef, 0.002 }"""
+    process = machine.start(["perl", "-e", reader])
+    for letter in b"bab":
+        machine.write("/d/file", bytes([letter]) * size)
+        machine.exec("sleep 0.2").check()
+    machine.write("/stop", "")
+    assert set(process.wait().stdout.split()) == {f"{size}a", f"{size}b"}
 
 
 def test_a_write_goes_through_a_link_whose_target_is_yet_to_be_made(machine):
@@ -114,6 +167,34 @@ def test_a_forward_to_a_unix_socket_is_reset_when_it_stops(machine, greeting):
     assert server.wait().ok
 
 
+@pytest.mark.parametrize("wait_s", [0, 30])
+def test_a_forward_to_a_unix_socket_is_reset_before_it_is_accepted(cluster, machine, wait_s):
+    script = """$| = 1; $s = IO::Socket::UNIX->new(Local => "/s", Listen => 1); print "up";
+        vec($ready, fileno $s, 1) = 1; select $ready, undef, undef, undef; print "asked"; <STDIN>;
+        $c = $s->accept; 1 while $n = sysread($c, $b, 9); exit !$!{ECONNRESET}"""
+    server = machine.start(["perl", "-MIO::Socket::UNIX", "-e", script], timeout=600)
+    server.read()
+    with socket.socket() as client, machine.forward("/s") as forward:
+        client.connect(("127.0.0.1", forward.port))
+        server.read()
+    cluster.advance(wait_s + 0.1)
+    assert server.wait().ok
+
+
+def test_a_unix_socket_that_cannot_be_reset_shows_no_orderly_end(machine):
+    script = """$| = 1; $s = IO::Socket::UNIX->new(Local => "/s", Listen => 1); print "up";
+        $c = $s->accept; shutdown $c, 1; print "asked"; <STDIN>; alarm 5; sysread $c, $b, 9"""
+    count_sockets = "sleep 1; ls -l /proc/$PPID/fd | grep -c socket:"
+    before = machine.exec(count_sockets).stdout
+    server = machine.start(["perl", "-MIO::Socket::UNIX", "-e", script])
+    server.read()
+    with socket.socket() as client, machine.forward("/s") as forward:
+        client.connect(("127.0.0.1", forward.port))
+        server.read()
+    assert server.wait().exit_code == 128 + signal.SIGALRM
+    assert machine.exec(count_sockets).stdout == before
+
+
 def test_resetting_many_unix_sockets_holds_up_no_command(cluster, machine):
     others = """$| = 1; socketpair $a[$_], $b[$_], AF_UNIX, SOCK_STREAM, 0 or die for 1 .. 2000;
         print "up"; sleep"""
@@ -147,6 +228,25 @@ def test_a_process_that_has_exited_keeps_its_result(cluster, machine, fate):
     result = process.wait()
     assert (result.exit_code, result.timed_out) == (3, False)
     assert (result.stdout, result.stderr) == (lines_up_to(95000), lines_up_to(5000))
+
+
+def test_a_process_that_has_exited_with_enlarged_pipes_keeps_its_result(cluster, machine):
+    script = r"""fcntl $_, 1031, 1 << 20 for STDOUT, STDERR;  # F_SETPIPE_SZ
+        print "$_\n" for 1 .. 200_000; print STDERR join "", map "$_\n", 1 .. 150_000"""
+    process = machine.start(["perl", "-e", script], timeout=8)
+    cluster.advance(10)
+    result = process.wait().check()
+    assert (result.stdout, result.stderr) == (lines_up_to(200_000), lines_up_to(150_000))
+
+
+def test_a_process_that_has_exited_with_too_much_unread_is_not_called_killed(cluster, machine):
+    command = ["perl", "-e", 'fcntl STDOUT, 1031, 4 << 20; print "x" x 4e6; exit 3']
+    late, patient = machine.start(command, timeout=2), machine.start(command)
+    cluster.advance(5)
+    with pytest.raises(coppice.OutputLimit, match="had exited with 3"):
+        late.wait()
+    result = patient.wait()
+    assert (result.exit_code, result.stdout) == (3, "x" * 4_000_000)
 
 
 def test_a_process_that_has_exited_keeps_its_result_in_a_fork(cluster, machine):

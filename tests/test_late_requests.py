@@ -1,5 +1,6 @@
 """A request that was held up somewhere takes no effect once its client has been answered."""
 
+import io
 import asyncio
 import os
 import signal
@@ -18,6 +19,7 @@ from test_fleet import Pinned
 from waiting import PATIENCE_S, eventually, is_stopped
 
 import coppice
+from coppice import archives
 import coppice.aio
 from coppice.fleet_folder import CHANNEL_OPTIONS, FleetFolder
 from coppice.local import LocalFleet
@@ -253,13 +255,22 @@ def test_a_fault_that_was_given_up_on_the_way_does_not_follow_another_clients_he
         assert not cluster.faults()
 
 
-def test_the_end_of_a_streamed_file_that_was_given_up_does_not_follow_a_later_write(local):
+@pytest.mark.parametrize("kind", ["file", "folder"])
+def test_the_end_of_an_upload_that_was_given_up_does_not_follow_a_later_write(
+    local, kind, tmp_path
+):
+    task, content = {"write_file": {"path": "/run/note", "mode": 0o644}}, PADDING.encode()
+    if kind == "folder":
+        (tmp_path / "note").write_text(PADDING)
+        list(archives.pack(tmp_path, archive := io.BytesIO()))
+        task, content = {"write_folder": {"path": "/run"}}, archive.getvalue()
+
     def finish_old(cluster: coppice.aio.Cluster) -> Awaitable[object]:
         request = api.SendRequest(
             request_id="random:end",
             target=start.target,
             task_id=started.task_id,
-            stdin=PADDING.encode(),
+            stdin=content,
             close_stdin=True,
         )
         return cluster._connection.call("Send", request, api.SendReply, [cluster._record])
@@ -269,7 +280,7 @@ def test_the_end_of_a_streamed_file_that_was_given_up_does_not_follow_a_later_wr
         start = api.StartRequest(
             request_id="random:old",
             target=api.Target(cluster=cluster.id, machine="m0"),
-            task={"write_file": {"path": "/run/note", "mode": 0o644}},
+            task=task,
         )
         started = fleet._connection.call("Start", start, api.StartReply, [cluster._record])
         with given_up_on_its_way(local, cluster.id, finish_old):

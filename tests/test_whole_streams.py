@@ -201,7 +201,8 @@ def test_a_very_long_deadline_has_not_passed(local, base):
 def test_a_copy_shows_a_guests_escape_sequences_as_text(local, fleet, tmp_path, clock):
     cluster = fleet.create("minimal", clock)
     attack = r"printf 'caf\303\251 \033]0;a\007 \302\233b \233c\n'"
-    cluster["m0"].write("/usr/local/bin/tar", f"#!/bin/sh\n{attack} >&2; exit 2", 0o755)
+    shell = f'#!/bin/sh\ncase $2 in *tar*) {attack} >&2; exit 2; esac; exec /bin/sh "$@"'
+    cluster["m0"].write("/usr/local/bin/sh", shell, 0o755)
     remote = f"{cluster.id}:m0:/root"
     for source, target in (remote, tmp_path), (tmp_path, remote):
         with spawn(local, "cp", source, target, stderr=subprocess.PIPE) as run:

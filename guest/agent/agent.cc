@@ -56,7 +56,7 @@ void Agent::Serve() {
     link_.Flush();
     link_.Receive(poller_);
     while (const auto frame = link_.NextFrame()) Dispatch(*frame);
-    unix_resets_.Advance();
+    unix_resets_.Advance(poller_);
     std::erase_if(requests_, [&](const auto& entry) {
       entry.second->Advance(poller_);
       return entry.second->done();
@@ -78,6 +78,9 @@ void Agent::Dispatch(const protocol::Frame& frame) {
   if (const auto open = requests_.find(frame.id); open != requests_.end()) {
     open->second->Receive(frame);
     if (open->second->done()) requests_.erase(open);
+  } else if (frame.type == Type::kCancel) {
+    // The host had not heard that the command was done, and has reported it as killed.
+    groups_.Kill(frame.id);
   } else if (frame.type >= Type::kExec) {
     std::unique_ptr<Request> request = Open(frame);
     if (request && !request->done()) requests_.emplace(frame.id, std::move(request));
@@ -93,7 +96,7 @@ std::unique_ptr<Request> Agent::Open(const protocol::Frame& frame) {
     case Type::kExec: {
       const auto command = Decode<protocol::Command>(frame.payload);
       if (!command || command->arguments.empty()) break;
-      return std::make_unique<Command>(link_, frame.id, *command, drain_);
+      return std::make_unique<Command>(link_, frame.id, *command, drain_, groups_);
     }
     case Type::kReadFile: return std::make_unique<FileRead>(link_, frame.id, frame.payload);
     case Type::kWriteFile: {

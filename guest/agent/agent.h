@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 
+#include "agent/control_groups.h"
 #include "agent/drain.h"
 #include "agent/link.h"
 #include "agent/request.h"
@@ -33,6 +34,7 @@ class Agent {
   Link link_;
   Poller poller_;
   Drain drain_;
+  ControlGroups groups_;
   UnixResets unix_resets_;
   std::map<uint64_t, std::unique_ptr<Request>> requests_;
 };

@@ -18,7 +18,7 @@ using protocol::Type;
 // More than a terminal can hold. It cannot say how much it does.
 constexpr int kTerminalBufferBytes = 128 << 10;
 // What one frame has room for. Pipes hold less, unless the command has enlarged them.
-constexpr int64_t kMaxTailBytes = protocol::kMaxPayloadBytes - 1024;
+constexpr size_t kTailBytesPerFrame = protocol::kMaxPayloadBytes - 1024;
 // Longer timeouts are as good as none, and would overflow the clock.
 constexpr uint64_t kMaxTimeoutNs = uint64_t{1} << 62;
 
@@ -56,8 +56,9 @@ std::string ReadAtMost(const FileDescriptor& file, size_t most_bytes) {
 
 }  // namespace
 
-Command::Command(Link& link, uint64_t id, const protocol::Command& command, Drain& drain)
-    : Request(link, id), drain_(drain) {
+Command::Command(Link& link, uint64_t id, const protocol::Command& command, Drain& drain,
+                 ControlGroups& groups)
+    : Request(link, id), drain_(drain), groups_(groups) {
   FarEnds far;
   if (!(command.terminal.rows > 0 ? OpenTerminal(command.terminal, far)
                                   : OpenPipes(command.has_input, far))) {
@@ -71,16 +72,23 @@ Command::Command(Link& link, uint64_t id, const protocol::Command& command, Drai
   }
 
   const int input = far.input.valid() ? far.input.get() : kNoInput.get();
-  const Spawned spawned = Spawn(command, {input, far.output.get(), far.error.get()});
+  const Spawned spawned = Spawn(id, command, {input, far.output.get(), far.error.get()}, groups_);
   pid_ = spawned.pid;
   if (spawned.bad_directory) {
-    Fail("enter", command.directory);
+    RefuseDirectory(command.directory);
   } else if (pid_ < 0) {
     Fail("run", command.arguments[0]);
   }
 }
 
+// As a failure with ENOENT, a missing directory would pass for a missing program.
+void Command::RefuseDirectory(const std::string& directory) {
+  SendPartOf(Complaint("enter", directory) + '\n', Type::kError);
+  Finish({Outcome::kCompleted, protocol::kCannotStartExitCode});
+}
+
 Command::~Command() {
+  groups_.Release(id());
   if (terminal_.valid()) return;  // Closing it hangs up on what is left, as any terminal does.
   for (Output& output : outputs_) {
     if (output.file.valid()) drain_.Adopt(std::move(output.file));
@@ -116,13 +124,15 @@ void Command::Signal(int signal) {
   if (!result_) kill(-pid_, signal);
 }
 
+void Command::Kill() { groups_.Kill(id(), result_ ? std::nullopt : std::optional(pid_)); }
+
 void Command::Receive(const protocol::Frame& frame) {
   if (frame.type == Type::kSignal) {
     Signal(static_cast<int>(protocol::Decode<protocol::Count>(frame.payload).value_or(0)));
   } else if (frame.type == Type::kResize) {
     if (const auto size = protocol::Decode<protocol::TerminalSize>(frame.payload)) Resize(*size);
-  } else if (frame.type == Type::kCancel) {
-    Signal(SIGKILL);
+  } else if (frame.type == Type::kCancel && !told_exit_) {
+    Kill();
   }
   Request::Receive(frame);
 }
@@ -160,7 +170,7 @@ void Command::Watch(Poller& poller) const {
 void Command::Advance(const Poller& poller) {
   if (deadline_ && !result_ && Clock::now() >= *deadline_) {
     // It does not wait for the death, which a process stuck in the kernel can put off for ever.
-    Signal(SIGKILL);
+    Kill();
     End({Outcome::kTimedOut});
   }
   if (quiet_until_ && (result_ || Clock::now() >= *quiet_until_)) quiet_until_.reset();
@@ -181,14 +191,26 @@ void Command::TellExitEarly() {
     return out.file.valid() ? std::max<int64_t>(out.owed_bytes, 0) : 0;
   };
   auto& [output, error] = outputs_;
-  if (owed(output) + owed(error) > kMaxTailBytes) return;
+  told_exit_ = true;
+  has_tails_ = owed(output) + owed(error) <= protocol::kMaxTailBytes;
+  if (!has_tails_) return SendEarlyExit(Type::kEarlyExitPart, {.result = *result_});
   for (Output& each : outputs_) {
     each.tail.bytes = ReadAtMost(each.file, owed(each));
     each.owed_bytes = 0;
   }
-  told_exit_ = true;
-  if (output.tail.bytes.empty() && error.tail.bytes.empty()) return;
-  SendEarlyExit({.result = *result_, .output = output.tail, .error = error.tail});
+  const auto next_part = [](const protocol::Tail& tail, size_t& told, size_t room) {
+    protocol::Tail part{tail.offset + told, tail.bytes.substr(told, room)};
+    told += part.bytes.size();
+    return part;
+  };
+  const size_t total = output.tail.bytes.size() + error.tail.bytes.size();
+  for (size_t output_told = 0, error_told = 0; output_told + error_told < total;) {
+    protocol::EarlyExit exit{.result = *result_};
+    exit.output = next_part(output.tail, output_told, kTailBytesPerFrame);
+    exit.error = next_part(error.tail, error_told, kTailBytesPerFrame - exit.output.bytes.size());
+    const bool is_last = output_told + error_told == total;
+    SendEarlyExit(is_last ? Type::kEarlyExit : Type::kEarlyExitPart, std::move(exit));
+  }
 }
 
 void Command::AdvanceInput() {
@@ -206,7 +228,7 @@ void Command::AdvanceOutput(Output& output, short events) {
   while (!output.tail.bytes.empty() && can_send()) {
     output.tail.bytes.erase(0, SendPartOf(output.tail.bytes, output.type));
   }
-  if (told_exit_) return;
+  if (has_tails_) return;
   bool readable = events != 0;
   while (output.file.valid() && can_send() && (readable || output.owed_bytes > 0)) {
     readable = false;

@@ -3,6 +3,7 @@
 #include <array>
 #include <optional>
 
+#include "agent/control_groups.h"
 #include "agent/drain.h"
 #include "agent/request.h"
 
@@ -11,7 +12,8 @@ namespace coppice::agent {
 // A command, from its start until the last byte that it wrote before it ended has been sent.
 class Command : public Request {
  public:
-  Command(Link& link, uint64_t id, const protocol::Command& command, Drain& drain);
+  Command(Link& link, uint64_t id, const protocol::Command& command, Drain& drain,
+          ControlGroups& groups);
   ~Command() override;
 
   void Receive(const protocol::Frame& frame) override;
@@ -36,12 +38,15 @@ class Command : public Request {
   bool OpenTerminal(protocol::TerminalSize size, FarEnds& far);
   void Resize(protocol::TerminalSize size);
   void Signal(int signal);
+  void Kill();
+  void RefuseDirectory(const std::string& directory);
   void End(protocol::Result result);
   void AdvanceInput();
   void AdvanceOutput(Output& output, short events);
   void TellExitEarly();
 
   Drain& drain_;
+  ControlGroups& groups_;
   FileDescriptor terminal_;
   pid_t pid_ = -1;
   std::optional<Clock::time_point> deadline_;
@@ -50,6 +55,7 @@ class Command : public Request {
   std::array<Output, 2> outputs_ = {{{protocol::Type::kOutput}, {protocol::Type::kError}}};
   std::optional<protocol::Result> result_;  // Set when it ends.
   bool told_exit_ = false;
+  bool has_tails_ = false;  // They hold all of the output that is still to be sent.
 };
 
 }  // namespace coppice::agent

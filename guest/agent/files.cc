@@ -1,8 +1,9 @@
 #include "agent/files.h"
 
 #include <fcntl.h>
-#include <sys/sendfile.h>
+#include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 
 #include "agent/paths.h"
 
@@ -18,10 +19,11 @@ FileDescriptor OpenToRead(const fs::path& path) {
   return FileDescriptor(resolved.empty() ? -1 : open(resolved.c_str(), O_RDONLY | kFlags));
 }
 
-bool IsMounted(const fs::path& path) {
-  struct statx status {};
-  return statx(AT_FDCWD, path.c_str(), 0, 0, &status) == 0 &&
-         (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
+// Whether it keeps what is written to it, as a file of /proc or /sys does not.
+bool IsStored(const fs::path& path) {
+  struct statfs system {};
+  return statfs(path.c_str(), &system) == 0 &&
+         (system.f_blocks > 0 || system.f_type == TMPFS_MAGIC || system.f_type == RAMFS_MAGIC);
 }
 
 }  // namespace
@@ -53,7 +55,7 @@ void FileRead::Advance(const Poller&) {
 }
 
 FileWrite::FileWrite(Link& link, uint64_t id, const protocol::FileTarget& target)
-    : Request(link, id), path_(Resolve(target.path)), mode_(target.mode) {
+    : Request(link, id), path_(Resolve(target.path)) {
   if (path_.empty()) {
     Fail("write", target.path);
     return;
@@ -66,64 +68,30 @@ FileWrite::FileWrite(Link& link, uint64_t id, const protocol::FileTarget& target
 
   struct stat old {};
   const bool exists = !error && stat(path_.c_str(), &old) == 0;
-  if (!error && (!exists || (S_ISREG(old.st_mode) && !fs::is_symlink(path_, error)))) {
-    mounted_ = exists && IsMounted(path_);
-    file_ = FileDescriptor(open(path_.parent_path().c_str(), O_TMPFILE | O_RDWR | kFlags, 0600));
-    in_place_ = !file_.valid() && (mounted_ || errno == EOPNOTSUPP || (exists && errno == EACCES));
-  } else {
-    in_place_ = exists;
+  bool in_place = exists;
+  if (!error &&
+      (!exists || (S_ISREG(old.st_mode) && !fs::is_symlink(path_, error) && IsStored(path_)))) {
+    staged_.emplace(path_, target.mode);
+    in_place = !file().valid() && (errno == EOPNOTSUPP || (exists && errno == EACCES));
   }
-  if (in_place_) {
-    file_ = FileDescriptor(open(path_.c_str(), O_WRONLY | O_CREAT | O_TRUNC | kFlags, mode_));
+  if (in_place) {
+    staged_.reset();
+    in_place_ = FileDescriptor(
+        open(path_.c_str(), O_WRONLY | O_CREAT | O_TRUNC | kFlags, target.mode & ALLPERMS));
   }
-  if (!file_.valid() || (!in_place_ && fchown(file_.get(), old.st_uid, old.st_gid) != 0)) {
-    Fail("write", target.path);
-  }
+  if (!file().valid()) Fail("write", target.path);
 }
 
 void FileWrite::Watch(Poller& poller) const {
-  if (has_input()) poller.Watch(file_, POLLOUT);
+  if (has_input()) poller.Watch(file(), POLLOUT);
+  if (input_complete()) poller.WakeAt(Clock::now() + StagedFile::kRetryAfter);
 }
 
 void FileWrite::Advance(const Poller&) {
-  if (!WriteInputTo(file_) ||
-      (input_complete() && !in_place_ && !(mounted_ ? Overwrite() : Publish()))) {
-    Fail("write", path_.native());
-  } else if (input_complete()) {
-    Finish({});
-  }
-}
-
-// A rename over a mounted file is refused, or from another namespace detaches the mount. The room
-// is reserved first, so that a full disk leaves the old content.
-bool FileWrite::Overwrite() const {
-  const FileDescriptor target(open(path_.c_str(), O_WRONLY | kFlags));
-  const off_t size = lseek(file_.get(), 0, SEEK_CUR);
-  if (!target.valid() ||
-      (fallocate(target.get(), FALLOC_FL_KEEP_SIZE, 0, size) != 0 && errno == ENOSPC)) {
-    return false;
-  }
-  for (off_t copied = 0; copied < size;) {
-    if (sendfile(target.get(), file_.get(), &copied, size - copied) <= 0) return false;
-  }
-  fchmod(target.get(), mode_);
-  return ftruncate(target.get(), size) == 0 && (fdatasync(target.get()) == 0 || errno == EINVAL);
-}
-
-// A link cannot replace a file, and a rename needs a name to start from. The data must reach the
-// disk before the name can, or a crash would leave an empty file.
-bool FileWrite::Publish() const {
-  const fs::path staged = path_.parent_path() / ".coppice-write";
-  unlink(staged.c_str());
-  if (fchmod(file_.get(), mode_) != 0 || fdatasync(file_.get()) != 0 ||
-      linkat(file_.get(), "", AT_FDCWD, staged.c_str(), AT_EMPTY_PATH) != 0) {
-    return false;
-  }
-  if (rename(staged.c_str(), path_.c_str()) == 0) return true;
-  const int error = errno;
-  unlink(staged.c_str());
-  errno = error;
-  return false;
+  if (!WriteInputTo(file())) return Fail("write", path_.native());
+  if (!input_complete()) return;
+  if (!staged_ || staged_->Publish(StagedFile::Durability::kSynced)) return Finish({});
+  if (errno != EAGAIN) Fail("write", path_.native());
 }
 
 }  // namespace coppice::agent

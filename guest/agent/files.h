@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "agent/request.h"
+#include "agent/staged_file.h"
 
 namespace coppice::agent {
 
@@ -20,9 +21,8 @@ class FileRead : public Request {
   bool awaits_writer_ = false;
 };
 
-// Receives a file's content. It has no name until it is whole, so one that is cancelled or doesn't
-// fit leaves nothing behind. Devices and the kernel's own files are written in place. A file that
-// is mounted keeps its identity, and gets the content once all of that has come.
+// Receives a file's content, as a StagedFile. Devices, pipes and the kernel's own files are written
+// in place.
 class FileWrite : public Request {
  public:
   FileWrite(Link& link, uint64_t id, const protocol::FileTarget& target);
@@ -31,14 +31,11 @@ class FileWrite : public Request {
   void Advance(const Poller& poller) override;
 
  private:
-  bool Overwrite() const;
-  bool Publish() const;
+  const FileDescriptor& file() const { return staged_ ? staged_->file() : in_place_; }
 
   const std::filesystem::path path_;
-  const mode_t mode_;
-  FileDescriptor file_;
-  bool in_place_ = false;
-  bool mounted_ = false;
+  std::optional<StagedFile> staged_;
+  FileDescriptor in_place_;
 };
 
 }  // namespace coppice::agent

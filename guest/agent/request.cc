@@ -34,9 +34,9 @@ size_t Request::SendPartOf(std::string_view bytes, Type type) {
   return part.size();
 }
 
-void Request::SendEarlyExit(protocol::EarlyExit exit) {
+void Request::SendEarlyExit(Type type, protocol::EarlyExit exit) {
   exit.id = id_;
-  link_.Send(Type::kEarlyExit, 0, protocol::Encode(exit));
+  link_.Send(type, 0, protocol::Encode(exit));
 }
 
 bool Request::WriteInputTo(const FileDescriptor& file) {
@@ -59,13 +59,17 @@ void Request::Finish(const protocol::Result& result) {
   if (!std::exchange(done_, true)) link_.Send(Type::kDone, id_, protocol::Encode(result));
 }
 
-void Request::Fail(std::string_view verb, std::string_view object) {
+std::string Request::Complaint(std::string_view verb, std::string_view object) {
   constexpr size_t kQuotedBytes = 1024;
   const int error = errno;
   std::string message = "cannot ";
   message.append(verb).append(" ").append(object.substr(0, kQuotedBytes));
   message.append(": ").append(strerror(error));
-  Finish({Outcome::kFailed, static_cast<uint32_t>(error), message});
+  return message;
+}
+
+void Request::Fail(std::string_view verb, std::string_view object) {
+  Finish({Outcome::kFailed, static_cast<uint32_t>(errno), Complaint(verb, object)});
 }
 
 }  // namespace coppice::agent

@@ -27,13 +27,14 @@ class Request {
   bool done() const { return done_; }
 
  protected:
+  uint64_t id() const { return id_; }
   bool can_send() const { return credit_ > 0 && !link_.congested(); }
   // Sends what one read of `file` gives, and returns what that read did. Requires can_send().
   ssize_t SendFrom(const FileDescriptor& file, protocol::Type type);
   // Sends the start of `bytes`, and returns how much that was. Requires can_send().
   size_t SendPartOf(std::string_view bytes, protocol::Type type);
   bool has_credit() const { return credit_ > 0; }
-  void SendEarlyExit(protocol::EarlyExit exit);
+  void SendEarlyExit(protocol::Type type, protocol::EarlyExit exit);
   void SendEnd() { link_.Send(protocol::Type::kOutputEnd, id_); }
 
   bool has_input() const { return !input_.empty(); }
@@ -43,6 +44,8 @@ class Request {
   void DiscardInput() { Consume(input_.size()); }
 
   void Finish(const protocol::Result& result);
+  // Says what errno has prevented.
+  static std::string Complaint(std::string_view verb, std::string_view object);
   // Finishes with errno.
   void Fail(std::string_view verb, std::string_view object);
 

@@ -8,6 +8,7 @@
 #include <cstdlib>
 
 #include "agent/paths.h"
+#include "agent/vfork.h"
 #include "base/file_descriptor.h"
 #include "protocol/boot.h"
 
@@ -51,53 +52,51 @@ std::vector<char*> Environment(const protocol::Command& command) {
   return variables;
 }
 
-// For these files of the kernel's, "0" means no adjustment, or the calling process.
-void WriteZero(const char* path) {
+void BecomeKillable() {
   [[maybe_unused]] const ssize_t best_effort =
-      write(FileDescriptor(open(path, O_WRONLY)).get(), "0", 1);
+      write(FileDescriptor(open("/proc/self/oom_score_adj", O_WRONLY)).get(), "0", 1);
 }
 
 // The child runs in the agent's memory until it execs, which saves copying page tables and then
-// faulting pages back in. So it allocates nothing, and reports a failure by writing to `Failure`.
-struct Failure {
-  volatile int error = 0;
-  volatile bool bad_directory = false;
+// faulting pages back in. So it allocates nothing, and reports a failure by writing here.
+struct Child {
+  const protocol::Command& command;
+  char** arguments;
+  StandardStreams streams;
+  int error = 0;
+  bool bad_directory = false;
 };
 
-void BecomeCommand(const protocol::Command& command, char** arguments, StandardStreams streams,
-                   Failure& failure) {
+[[noreturn]] void BecomeCommand(void* child) {
+  auto& [command, arguments, streams, error, bad_directory] = *static_cast<Child*>(child);
   setsid();
   if (command.terminal.rows > 0) ioctl(streams.input, TIOCSCTTY, 0);
   dup2(streams.input, STDIN_FILENO);
   dup2(streams.output, STDOUT_FILENO);
   dup2(streams.error, STDERR_FILENO);
-  WriteZero("/proc/self/oom_score_adj");
+  BecomeKillable();
   const sigset_t none{};
   sigprocmask(SIG_SETMASK, &none, nullptr);
 
   const std::string& directory = command.directory;
-  failure.bad_directory = (!directory.starts_with('/') && chdir(Home()) != 0) ||
-                          (!directory.empty() && chdir(directory.c_str()) != 0);
-  if (!failure.bad_directory) execvp(arguments[0], arguments);
-  failure.error = errno;
+  bad_directory = (!directory.starts_with('/') && chdir(Home()) != 0) ||
+                  (!directory.empty() && chdir(directory.c_str()) != 0);
+  if (!bad_directory) execvp(arguments[0], arguments);
+  error = errno;
+  _exit(127);
 }
 
-[[gnu::noinline]] Spawned Fork(const protocol::Command& command, char** arguments,
-                               StandardStreams streams) {
-  Failure failure;
-  const pid_t pid = vfork();
-  if (pid == 0) {
-    BecomeCommand(command, arguments, streams, failure);
-    _exit(127);
-  }
-  if (failure.error == 0) return {pid};
-  errno = failure.error;
-  return {-1, failure.bad_directory};
+Spawned Fork(Child child, const FileDescriptor& group) {
+  const pid_t pid = VforkInto(group, BecomeCommand, &child);
+  if (child.error == 0) return {pid};
+  errno = child.error;
+  return {-1, child.bad_directory};
 }
 
 }  // namespace
 
-Spawned Spawn(const protocol::Command& command, StandardStreams streams) {
+Spawned Spawn(uint64_t id, const protocol::Command& command, StandardStreams streams,
+              ControlGroups& groups) {
   std::vector<char*> arguments = Pointers(command.arguments);
   std::vector<char*> environment = Environment(command);
   arguments.push_back(nullptr);
@@ -105,14 +104,11 @@ Spawned Spawn(const protocol::Command& command, StandardStreams streams) {
 
   // So that execvp searches the command's own PATH.
   char** const own_environment = std::exchange(environ, environment.data());
-  Spawned spawned = Fork(command, arguments.data(), streams);
+  const Child child{command, arguments.data(), streams};
+  Spawned spawned = Fork(child, groups.Assign(id, ControlGroups::Parent::kAgent));
   if (spawned.pid < 0 && errno == EAGAIN) {
     // A fork bomb has used up the unit's tasks, and this may be the command that ends it.
-    WriteZero("/sys/fs/cgroup/cgroup.procs");
-    spawned = Fork(command, arguments.data(), streams);
-    const int error = errno;
-    WriteZero("/sys/fs/cgroup/system.slice/coppice-agent.service/cgroup.procs");
-    errno = error;
+    spawned = Fork(child, groups.Assign(id, ControlGroups::Parent::kRoot));
   }
   environ = own_environment;
   return spawned;

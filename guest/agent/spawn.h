@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include "agent/control_groups.h"
 #include "protocol/messages.h"
 
 namespace coppice::agent {
@@ -17,8 +18,9 @@ struct Spawned {
   bool bad_directory = false;
 };
 
-// Starts a command as the leader of a new session, without the privileges that keep the agent
-// alive. Requires at least one argument.
-Spawned Spawn(const protocol::Command& command, StandardStreams streams);
+// Starts a command as the leader of a new session, in the cgroup of its `id`, without the
+// privileges that keep the agent alive. Requires at least one argument.
+Spawned Spawn(uint64_t id, const protocol::Command& command, StandardStreams streams,
+              ControlGroups& groups);
 
 }  // namespace coppice::agent

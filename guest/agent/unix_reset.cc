@@ -9,9 +9,11 @@
 #include <sys/un.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <filesystem>
 #include <string>
-#include <vector>
+
+#include "agent/kernel_files.h"
 
 namespace coppice::agent {
 namespace {
@@ -20,17 +22,13 @@ namespace fs = std::filesystem;
 
 // The agent has top priority. This leaves four fifths of the CPU to commands.
 constexpr int kRestPerSearch = 4;
+// A peer that no process has accepted yet is looked for ever less often, since none may ever.
+constexpr int kAgePerWait = 4;
+constexpr auto kShortestWait = std::chrono::milliseconds(20);
 
-// The names in a folder that are numbers. It may vanish meanwhile.
-std::vector<int> NumbersIn(const fs::path& folder) {
-  std::vector<int> numbers;
-  std::error_code error;
-  for (fs::directory_iterator entry(folder, error), end; !error && entry != end;
-       entry.increment(error)) {
-    const std::string name = entry->path().filename();
-    if (name[0] >= '0' && name[0] <= '9') numbers.push_back(std::stoi(name));
-  }
-  return numbers;
+bool HasUnread(const FileDescriptor& socket) {
+  int unread = 0;
+  return ioctl(socket.get(), FIONREAD, &unread) == 0 && unread > 0;
 }
 
 // `get` is getsockname or getpeername. Empty if that fails.
@@ -44,36 +42,59 @@ std::string Address(decltype(getsockname) get, const FileDescriptor& socket) {
 }  // namespace
 
 void UnixResets::Adopt(FileDescriptor socket) {
-  if (int unread = 0; ioctl(socket.get(), FIONREAD, &unread) != 0 || unread > 0) return;
+  if (HasUnread(socket)) return;
   // The kernel chooses a name, by which to know the peer.
   const sa_family_t nameless = AF_UNIX;
   if (bind(socket.get(), reinterpret_cast<const sockaddr*>(&nameless), sizeof(nameless)) != 0) {
     return;
   }
   std::string address = Address(getsockname, socket);
-  if (!address.empty()) sockets_.emplace(std::move(address), std::move(socket));
+  if (address.empty()) return;
+  sockets_.emplace(std::move(address), Socket{std::move(socket)});
+  last_adopted_ = Clock::now();
+  next_search_ = rested_at_;
 }
 
 void UnixResets::Watch(Poller& poller) const {
-  if (!sockets_.empty()) poller.WakeAt(next_search_);
+  for (const auto& [address, socket] : sockets_) {
+    poller.Watch(socket.file, socket.peer_can_send ? POLLIN | POLLRDHUP : POLLHUP);
+    if (socket.peer_can_send) poller.WakeAt(next_search_);
+  }
+}
+
+void UnixResets::Advance(const Poller& poller) {
+  bool any_to_find = false;
+  for (auto next = sockets_.begin(); next != sockets_.end();) {
+    Socket& socket = next->second;
+    pollfd now = {socket.file.get(), POLLRDHUP};
+    if (poller.Events(socket.file) != 0 && poll(&now, 1, 0) >= 0 &&
+        ((now.revents & POLLHUP) || HasUnread(socket.file))) {
+      next = sockets_.erase(next);
+      continue;
+    }
+    if (now.revents & POLLRDHUP) socket.peer_can_send = false;
+    any_to_find |= socket.peer_can_send;
+    ++next;
+  }
+  if (any_to_find && Clock::now() >= next_search_) Search();
 }
 
 // A search reads every process's files, so one serves all the sockets that are waiting.
-void UnixResets::Advance() {
-  if (sockets_.empty() || Clock::now() < next_search_) return;
+void UnixResets::Search() {
   const Clock::time_point began = Clock::now();
-  for (const int pid : NumbersIn("/proc")) {
+  for (const int pid : NumberedEntries("/proc")) {
     if (!sockets_.empty()) ResetPeersIn(pid);
   }
-  sockets_.clear();
   const Clock::time_point ended = Clock::now();
-  next_search_ = ended + kRestPerSearch * (ended - began);
+  rested_at_ = ended + kRestPerSearch * (ended - began);
+  next_search_ =
+      std::max(rested_at_, ended + kShortestWait + (ended - last_adopted_) / kAgePerWait);
 }
 
 void UnixResets::ResetPeersIn(int pid) {
   const FileDescriptor process(static_cast<int>(syscall(SYS_pidfd_open, pid, 0)));
   const fs::path files = "/proc/" + std::to_string(pid) + "/fd";
-  for (const int number : NumbersIn(files)) {
+  for (const int number : NumberedEntries(files)) {
     // To close a copy of another kind of file could wait for its file system.
     std::error_code error;
     const fs::path kind = fs::read_symlink(files / std::to_string(number), error);
@@ -81,8 +102,7 @@ void UnixResets::ResetPeersIn(int pid) {
     const FileDescriptor copy(static_cast<int>(syscall(SYS_pidfd_getfd, process.get(), number, 0)));
     const auto own = sockets_.find(Address(getpeername, copy));
     if (own == sockets_.end()) continue;
-    send(copy.get(), "", 1, MSG_DONTWAIT | MSG_NOSIGNAL);
-    sockets_.erase(own);
+    if (send(copy.get(), "", 1, MSG_DONTWAIT | MSG_NOSIGNAL) == 1) sockets_.erase(own);
   }
 }
 

@@ -86,6 +86,7 @@ void InstallAgent() {
   Mount("tmpfs", "/root/run", "tmpfs", MS_NOSUID | MS_NODEV, "mode=0755,size=20%");
   Mount("coppice", "/root/run/coppice", "tmpfs", 0, "mode=0755");
   fs::copy("/coppice", "/root/run/coppice");
+  fs::create_symlink(protocol::kAgentProgram, std::string("/root") + protocol::kFileTool);
   Mount("coppice", "/root/run/coppice", nullptr, MS_REMOUNT | MS_RDONLY);
 
   const fs::path units = "/root/run/systemd/system";

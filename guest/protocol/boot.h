@@ -15,6 +15,8 @@ enum class BootMode : uint32_t {
 // Init leaves these in memory, on a read-only mount.
 inline constexpr char kOwnFolder[] = "/run/coppice";
 inline constexpr char kAgentProgram[] = "/run/coppice/coppice-agent";
+// The agent under another name, which clusters that were saved with an earlier agent lack.
+inline constexpr char kFileTool[] = "/run/coppice/coppice-files";
 inline constexpr char kRescueShell[] = "/run/coppice/sh";  // A static BusyBox.
 
 // Set for the agent, and for its commands, unless the boot is normal. Its value says why.

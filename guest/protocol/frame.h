@@ -43,7 +43,7 @@ enum class Type : uint8_t {
   kInputEnd,  // Closes standard input, completes a written file, or half-closes a connection.
   kSignal,    // Count: a signal for the command's process group.
   kResize,    // TerminalSize.
-  kCancel,    // Kills the command's process group, drops the file or resets the connection. kDone
+  kCancel,    // Kills all of the command, drops the file or resets the connection. kDone
               // follows.
 
   // From the host, to open a request.
@@ -61,6 +61,8 @@ enum class Type : uint8_t {
   // From the agent, when a command has ended and the rest of its output waits for credit. That rest
   // and kDone still follow. Its id is 0, so a host that does not know it ignores it.
   kEarlyExit,  // EarlyExit.
+  // The same, but its tails go on in the next. If they are over kMaxTailBytes, no next comes.
+  kEarlyExitPart,
 };
 
 struct Frame {

@@ -24,12 +24,19 @@ struct Command {
   std::vector<std::string> arguments;    // The first is looked up in PATH.
   std::vector<std::string> environment;  // NAME=value, over defaults for PATH, HOME and USER.
   std::string directory;                 // Root's home if empty.
-  uint64_t timeout_ns = 0;               // Guest time until its process group is killed; 0: never.
+  uint64_t timeout_ns = 0;               // Guest time until all of it is killed; 0: never.
   bool has_input = false;                // Else its standard input is empty; send no kInputEnd.
   TerminalSize terminal;                 // With rows, it runs on a terminal, which takes input.
 
   bool operator==(const Command&) const = default;
 };
+
+// As in a shell, for a command whose program was found, or was not looked for.
+inline constexpr uint32_t kCannotStartExitCode = 126;
+
+// A bit of FileTarget::mode: the others apply only if the file is new. It lies above the bits that
+// Linux looks at, so the agents of saved clusters that do not know it still write the file.
+inline constexpr uint32_t kKeepMode = 1 << 16;
 
 // Missing parent directories are made. A regular file appears whole or not at all.
 struct FileTarget {
@@ -54,6 +61,9 @@ struct Result {
 
   bool operator==(const Result&) const = default;
 };
+
+// Of both of a command's tails: two pipes that were enlarged to Linux's usual limit.
+inline constexpr int64_t kMaxTailBytes = 2 << 20;
 
 // What is still to be sent of one of a command's streams.
 struct Tail {

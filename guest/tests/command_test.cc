@@ -35,7 +35,8 @@ TEST_F(Command, ThatCannotStartSaysWhy) {
   EXPECT_THAT(reply, Ended(Outcome::kFailed, ENOENT));
   EXPECT_THAT(reply.result->message, HasSubstr("run no-such-program"));
   reply = guest.Wait(StartScript("true", {.directory = "/nowhere"}));
-  EXPECT_THAT(reply.result->message, HasSubstr("enter /nowhere"));
+  EXPECT_EQ(reply.exit_code(), 126);
+  EXPECT_THAT(reply.error, HasSubstr("enter /nowhere"));
   EXPECT_THAT(guest.Wait(guest.Start({})), Ended(Outcome::kFailed, EINVAL));
   EXPECT_THAT(guest.Wait(agent.Open(Type::kExec, "junk")), Ended(Outcome::kFailed, EINVAL));
 }

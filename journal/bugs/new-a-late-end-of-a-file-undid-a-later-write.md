@@ -9,6 +9,6 @@ The old request then arrived, and replaced it. Found by a developer, by reading.
 
 **Fix.** `WriteInput` in `streams.cc`.
 
-**Test.** `test_late_requests.py: streamed_file`. It fails without the fix.
+**Test.** `test_late_requests.py: end_of_an_upload`. It fails without the fix.
 
-**Cost.** That request is sent again if another client has given the cluster a command or a fault meanwhile. Input to a command, which includes the upload of a folder, is still taken whenever it arrives.
+**Cost.** That request is sent again if another client has given the cluster a command or a fault meanwhile. Input to a command, which includes the upload of a folder, [came later](a-rewritten-file-lost-its-mode.md#a-late-piece).

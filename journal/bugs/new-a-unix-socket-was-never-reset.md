@@ -7,7 +7,7 @@
 **Cause.** Linux ignores `SO_LINGER` on a Unix socket, and resets its peer only if it is closed with data unread.
 
 **Fix.** [unix_reset.cc](../../guest/agent/unix_reset.cc) gives the socket a name, and finds its peer among the processes' files with `pidfd_getfd`.
-`sock_diag` would be quicker, but is a module, and the agent must not depend on the disk. A connection that has not been accepted yet, or whose server can no longer send, [stays open as a bug](new-open-corners-of-processes-and-files.md).
+`sock_diag` would be quicker, but is a module, and the agent must not depend on the disk. A connection that has not been accepted yet, or whose server can no longer send, [was mended later](new-open-corners-of-processes-and-files.md).
 
 **Test.** `test_guest_corners.py: unix_socket`. It fails without the fix.
 

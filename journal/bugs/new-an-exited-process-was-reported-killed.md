@@ -19,4 +19,4 @@ result differs. The frame has the id 0, which earlier builds ignore, so they com
 
 ## What it costs
 A new frame, a new output and a new field of a task's record. The tail, usually under 64 KiB, crosses the agent's port twice.
-It needs a new agent and an upgraded host. A tail of over 255 KiB, which takes an enlarged pipe, [is still lost](new-open-corners-of-processes-and-files.md).
+It needs a new agent and an upgraded host. A tail of over 255 KiB, which takes an enlarged pipe, [was mended later](new-open-corners-of-processes-and-files.md).

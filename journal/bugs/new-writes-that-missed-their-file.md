@@ -24,7 +24,7 @@ A link to a folder that is already inside the destination is still followed as t
 So, as a tester of the fix found, is one in a path that is spelt `/proc/PID/cwd/LINK`, `//proc/...` or `.../MISSING/../LINK`.
 
 ## The tests
-The first seven in `tests/test_guest_corners.py`. All fail without the fix. What is left has expected failures in `test_open_client_bugs.py`.
+The first seven in `tests/test_guest_corners.py`. All fail without the fix. What was left [has been mended since](a-rewritten-file-lost-its-mode.md).
 
 ## What it costs
 A new agent, so each environment boots once more, and a cluster keeps the agent that it was created with. One `lstat` for each part of a path.

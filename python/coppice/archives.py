@@ -21,42 +21,7 @@ _BRIEFLY_S = 0.05
 _LONGEST_EXTENSION = 64 << 10
 _LARGEST_FILE = 1 << 40
 _LONG_TEXTS = {tarfile.GNUTYPE_LONGNAME: "path", tarfile.GNUTYPE_LONGLINK: "linkpath"}
-
-# Linux follows a container's absolute links, and its "..", among the machine's own files.
-_STAY_IN_CONTAINER = """case $0 in /proc/[0-9]*/root/*)
-    r=${0%%/root/*}/root p=$0 out=
-    while test "$p" != "$r"; do case $(readlink -- "$p") in /*) out=1; esac; p=${p%/*}; done
-    p=$0; until test -d "$p" || test "$p" = "$r"; do p=${p%/*}; done
-    while test -d "$p" && ! test "$p" -ef "$r"; do test "$p" -ef "$p/.." && out=1 && break
-      p=$p/..; done
-    test -z "$out" || { echo "A link leads out of $r. Name its target there." >&2; exit 1; }
-    esac
-"""
-# A guest runs these, with the folder as $0. GNU tar would take a backslash in -C for an escape.
-#
-# Folders that exist, and links to them, must stay as they are. GNU tar's --no-overwrite-dir changes
-# their modes while it works. --keep-newer-files does not, and keeps no file, since every entry has
-# _FAR_FUTURE_S. BusyBox has neither option. Nothing reads tar's complaints while the archive is
-# being sent, and too many would block it.
-UNPACK_SCRIPT = _STAY_IN_CONTAINER
-UNPACK_SCRIPT += """e=$(exec 2>&1; mkdir -p -- "$0" && cd -P -- "$0/" || exit
-    case $(tar --version </dev/null 2>&1) in
-    *GNU*) tar -xmf - --keep-directory-symlink --keep-newer-files;;
-    *) umask 0; tar -xmf - --no-same-permissions;;
-    esac) || { s=$?; printf '%.4000s\\n' "$e" >&2; exit $s; }"""
-_FAR_FUTURE_S = 1 << 40
-# tar reads only as much as a file's size says. That is 0 in the file systems with these numbers:
-# proc, cgroup, cgroup2, debugfs, securityfs and tracefs.
-# GNU tar exits with 1 if a file changed as it was read, which logs do all the time.
-PACK_SCRIPT = _STAY_IN_CONTAINER
-PACK_SCRIPT += """cd -P -- "$0/" || exit
-    case $(find . -type d -exec stat -fc '<%t>' {} + 2>/dev/null) in
-    *'<9fa0>'*|*'<27e0eb>'*|*'<63677270>'*|*'<64626720>'*|*'<73636673>'*|*'<74726163>'*)
-      echo "It has files of no stated size, as in /proc. First copy it there, with cp -r." >&2
-      exit 1;;
-    esac
-    case $(tar --version </dev/null 2>&1) in *GNU*) ;; *) exec tar -cf - .;; esac
-    LC_ALL=C tar -cf - --hard-dereference . || test $? = 1"""
+_FAR_FUTURE_S = 1 << 40  # As Task.write_folder asks.
 _SHRANK = re.compile(rb"^\S*tar: (.*): File shrank by (\d{1,19}) bytes?; padding with zeros$", re.M)
 
 
@@ -91,7 +56,7 @@ def unpack(
     in it is made to lead outside, and no link that is there already is followed. Of a file's mode,
     only whether it is a program is kept. After the last step, all is on the disk.
 
-    `complaints` are those of PACK_SCRIPT. They say which files tar has padded with zeros.
+    `complaints` are those of the guest's tar. They say which files it has padded with zeros.
     """
     local_files.make_folders(folder)
     folders = {folder}

@@ -1,7 +1,7 @@
 """One exception for each reason that the API gives for an error."""
 
-import re
 from collections.abc import Sequence
+from errno import ENOENT
 from typing import TYPE_CHECKING
 
 import grpc
@@ -21,7 +21,25 @@ class InvalidRequest(Error, ValueError):
 
 
 class NotFound(Error, LookupError):
-    """There is no such cluster, machine, process or file. A pruned cluster is not found."""
+    """Something that the call names does not exist. A subclass says what, if there is one."""
+
+
+class ClusterNotFound(NotFound):
+    """A NotFound: there is no such cluster, or it was pruned or has expired."""
+
+
+class MachineNotFound(NotFound):
+    """A NotFound: the cluster has no machine of that name."""
+
+
+class ProcessNotFound(NotFound):
+    """A NotFound: the machine has no such Process."""
+
+
+class FileNotFound(NotFound):
+    """A NotFound: the machine has no such file or Unix socket. Its `errno` is ENOENT."""
+
+    errno: int = ENOENT
 
 
 class BudgetExceeded(Error):
@@ -72,7 +90,9 @@ class OutputLimit(Error):
 
 
 class TaskFailed(Error):
-    """The guest refused, such as a write to its full disk."""
+    """The guest refused, such as a write to its full disk. `errno` is Linux's reason, or None."""
+
+    errno: int | None = None
 
 
 class Cancelled(TaskFailed):
@@ -125,23 +145,27 @@ _BY_REASON: dict[int, type[Error]] = {
     api.Error.DATA_LOSS: DataLoss,
     api.Error.FLEET_UNAVAILABLE: Unavailable,
 }
+_BY_MISSING: dict[int, type[Error]] = {
+    api.Error.CLUSTER: ClusterNotFound,
+    api.Error.MACHINE: MachineNotFound,
+    api.Error.TASK: ProcessNotFound,
+    api.Error.GUEST_FILE: FileNotFound,
+}
 
 
 def from_message(error: api.Error) -> Error:
-    exception = _BY_REASON.get(error.reason, Error)(error.message)
+    kind = _BY_MISSING.get(error.missing) or _BY_REASON.get(error.reason, Error)
+    exception = kind(error.message)
+    if isinstance(exception, TaskFailed) and error.error_number:
+        exception.errno = error.error_number
     if isinstance(exception, Overloaded) and error.retry_after_us:
         exception.retry_after = error.retry_after_us / 1e6
     return exception
 
 
 def is_guests_doing(error: BaseException) -> bool:
-    """Whether a guest's root can bring it about, as opposed to a failure of the fleet.
-
-    A NotFound may be either: a file's is the guest's doing, and a cluster's is not.
-    """
-    if re.match(r"\S+ of cluster \w+ has no task ", str(error)):  # Its host has forgotten it.
-        return False
-    return type(error) in (AgentDown, MachineDown, NotFound, OutputLimit, TaskFailed)
+    """Whether a guest's root can bring it about, as opposed to a failure of the fleet."""
+    return type(error) in (AgentDown, FileNotFound, MachineDown, OutputLimit, TaskFailed)
 
 
 def _answer(call: grpc.RpcError) -> api.Error | None:

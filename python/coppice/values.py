@@ -18,7 +18,7 @@ class Result:
     cluster_id: str
     machine: str
     exit_code: int
-    """128 + N if signal N killed it, and 127 if it could not be started."""
+    """128 + N if signal N killed it, 127 if there is no such program, 126 if it cannot start."""
     timed_out: bool
     stdout_bytes: bytes
     stderr_bytes: bytes

@@ -24,39 +24,7 @@ namespace fs = std::filesystem;
 
 constexpr uint64_t kOneInputBytes = 16_MiB;
 constexpr uint64_t kMaxComplaintBytes = 16_MiB;
-// Linux follows a container's absolute links, and its "..", among the machine's own files.
-constexpr char kStayInContainer[] = R"sh(case $0 in /proc/[0-9]*/root/*)
-    r=${0%%/root/*}/root p=$0 out=
-    while test "$p" != "$r"; do case $(readlink -- "$p") in /*) out=1; esac; p=${p%/*}; done
-    p=$0; until test -d "$p" || test "$p" = "$r"; do p=${p%/*}; done
-    while test -d "$p" && ! test "$p" -ef "$r"; do test "$p" -ef "$p/.." && out=1 && break
-      p=$p/..; done
-    test -z "$out" || { echo "A link leads out of $r. Name its target there." >&2; exit 1; }
-    esac
-)sh";
-// GNU tar would take a backslash in -C for an escape.
-//
-// Folders that exist, and links to them, must stay as they are. GNU tar's --no-overwrite-dir
-// changes their modes while it works. --keep-newer-files does not, and keeps no file, since every
-// entry has kFarFuture. BusyBox has neither option. Nothing reads tar's complaints while the
-// archive is being sent, and too many would block it.
-constexpr char kUnpack[] = R"sh(e=$(exec 2>&1; mkdir -p -m "$1" -- "$0" && cd -P -- "$0/" || exit
-    case $(tar --version </dev/null 2>&1) in
-    *GNU*) tar -xmof - --keep-directory-symlink --keep-newer-files;;
-    *) umask 0; tar -xmof - --no-same-permissions;;
-    esac) || { s=$?; printf '%.4000s\n' "$e" >&2; exit $s; })sh";
-constexpr char kFarFuture[] = "--mtime=@1099511627776";
-// tar reads only as much as a file's size says. That is 0 in the file systems with these numbers:
-// proc, cgroup, cgroup2, debugfs, securityfs and tracefs.
-// GNU tar exits with 1 if a file changed as it was read, which logs do all the time.
-constexpr char kPack[] = R"sh(cd -P -- "$0/" || exit
-    case $(find . -type d -exec stat -fc '<%t>' {} + 2>/dev/null) in
-    *'<9fa0>'*|*'<27e0eb>'*|*'<63677270>'*|*'<64626720>'*|*'<73636673>'*|*'<74726163>'*)
-      echo "It has files of no stated size, as in /proc. First copy it there, with cp -r." >&2
-      exit 1;;
-    esac
-    case $(tar --version </dev/null 2>&1) in *GNU*) ;; *) exec tar -cf - .;; esac
-    LC_ALL=C tar -cf - --hard-dereference . || test $? = 1)sh";
+constexpr char kFarFuture[] = "--mtime=@1099511627776";  // As Task.write_folder asks.
 
 // A file with no name. tar reaches it through `path`.
 struct ScratchFile {
@@ -86,8 +54,9 @@ class Copier {
                      {.watch = [&](const auto&) { return client_.CheckLimits().ok(); }});
       RETURN_IF_ERROR(client_.CheckLimits());
       RETURN_IF_ERROR(packed.status());
-      v1::Task task = Script(kStayInContainer + std::string(kUnpack), to);
-      task.mutable_command()->add_argv(fmt::format("{:o}", info.st_mode & 07777));
+      v1::Task task;
+      task.mutable_write_folder()->set_path(to);
+      task.mutable_write_folder()->set_mode(info.st_mode & 07777);
       return Send(task, archive.path, archive.fd.get());
     }
     // The wait for a pipe's writer must end at the deadline, as the wait for its data does.
@@ -96,6 +65,7 @@ class Copier {
     v1::Task task;
     task.mutable_write_file()->set_path(to);
     task.mutable_write_file()->set_mode(info.st_mode & 0777);
+    task.mutable_write_file()->set_keep_mode(true);
     return Send(task, from, file.get());
   }
 
@@ -110,7 +80,8 @@ class Copier {
     if (kind == "folder") {
       const ScratchFile archive;
       const ScratchFile errors;
-      const v1::Task pack = Script(kStayInContainer + std::string(kPack), from);
+      v1::Task pack;
+      pack.set_read_folder(from);
       const absl::Status fetched = Fetch(pack, archive.fd.get(), errors.fd.get());
       if (fs::file_size(errors.path, error) > kMaxComplaintBytes) {
         return absl::AbortedError("Too many files changed as the folder was copied.");
@@ -143,14 +114,6 @@ class Copier {
     return name == ".." ? "." : name;
   }
 
-  static v1::Task Script(const std::string& script, const fs::path& argument) {
-    v1::Task task;
-    for (const char* word : {"sh", "-c", script.c_str(), argument.c_str()}) {
-      task.mutable_command()->add_argv(word);
-    }
-    return task;
-  }
-
   // While the result is open, the reader sees no end.
   absl::StatusOr<FileDescriptor> AwaitReaderIfPipe(const fs::path& path) const {
     for (std::error_code ignored; fs::is_fifo(path, ignored);) {
@@ -165,10 +128,8 @@ class Copier {
   // "folder", "program", "file", or empty if there is nothing there.
   absl::StatusOr<std::string> RemoteKind(const fs::path& path) const {
     RETURN_IF_ERROR(CheckUtf8(path.string()));
-    const v1::Task task = Script(R"(if [ -d "$0" ]; then printf folder
-                                        elif [ -x "$0" ]; then printf program
-                                        elif [ -e "$0" ]; then printf file; fi)",
-                                 path);
+    v1::Task task;
+    task.set_describe_path(path);
     ASSIGN_OR_RETURN(const v1::ExecReply::Result result, RunWhole(task));
     RETURN_IF_ERROR(Check(task, result.end()));
     return result.stdout();
@@ -219,7 +180,7 @@ class Copier {
 
   absl::Status Check(const v1::Task& task, const v1::TaskEnd& end) const {
     if (end.has_error()) return ToStatus(end.error());
-    if (!task.has_command() || end.exit_code() == 0) return absl::OkStatus();
+    if (task.has_read_file() || end.exit_code() == 0) return absl::OkStatus();
     return absl::AbortedError(fmt::format("The copy failed in {}, with exit code {}.",
                                           target_.machine(), end.exit_code()));
   }

@@ -18,6 +18,9 @@ constexpr uint64_t kUnlimited = uint64_t{1} << 61;
 // Until this many outputs wait to be taken, they keep the order in which the guest spoke.
 constexpr size_t kMaxOrderedOutputs = 64;
 
+// Of all of a machine's commands together. The host holds each, of up to 256 KiB.
+constexpr size_t kMaxEarlyExitParts = 128;
+
 uint64_t Sum(uint64_t a, uint64_t b) { return std::min(a + std::min(b, kUnlimited), kUnlimited); }
 
 bool IsOpened(const AgentState::Command& command) { return command.progress.request().empty(); }
@@ -134,8 +137,8 @@ void AgentChannel::Receive(std::string_view bytes, std::optional<GuestTime> answ
       Greet(*frame);
     } else if (Command* command = Find(frame->id); command && IsOpened(*command)) {
       Receive(*std::move(frame), *command);
-    } else if (frame->type == Type::kEarlyExit) {
-      ReceiveEarlyExit(frame->payload);
+    } else if (frame->type == Type::kEarlyExit || frame->type == Type::kEarlyExitPart) {
+      ReceiveEarlyExit(*frame);
     }
     if (answered_at && state_.greeted) NoteAnswer(*answered_at);
   }
@@ -236,17 +239,26 @@ void AgentChannel::ReceiveOutput(protocol::Frame frame, Command& command) {
 }
 
 // It must leave the state alone, since earlier builds run the same machine versions and ignore it.
-void AgentChannel::ReceiveEarlyExit(std::string_view payload) {
-  const auto exit = protocol::Decode<protocol::EarlyExit>(payload);
+void AgentChannel::ReceiveEarlyExit(const protocol::Frame& frame) {
+  const auto exit = protocol::Decode<protocol::EarlyExit>(frame.payload);
   const Command* command = exit ? Find(exit->id) : nullptr;
   if (!exit || !command || !IsOpened(*command) || !command->progress.streaming()) return;
-  if (!exited_early_.insert(exit->id).second) return;
+  const bool partial = frame.type == Type::kEarlyExitPart;
+  if (partial) {
+    // A command's first is always taken, since that tells of its exit.
+    if (early_exit_parts_.size() >= kMaxEarlyExitParts && early_exit_parts_.contains(exit->id))
+      return;
+    early_exit_parts_.insert(exit->id);
+  } else if (!exited_early_.insert(exit->id).second) {
+    return;
+  }
   const auto copy = [](const protocol::Tail& from, Output::EarlyExit::Tail& to) {
     to.set_offset(from.offset);
     to.set_bytes(from.bytes);
   };
   Output::EarlyExit& output = *AddOutput(exit->id).mutable_early_exit();
   *output.mutable_ended() = EndedBy(exit->result);
+  output.set_partial(partial);
   copy(exit->output, *output.mutable_output());
   copy(exit->error, *output.mutable_error());
 }
@@ -388,6 +400,7 @@ void AgentChannel::End(uint64_t number, Ended ended) {
   *AddOutput(number).mutable_ended() = std::move(ended);
   state_.commands.erase(number);
   exited_early_.erase(number);
+  early_exit_parts_.erase(number);
 }
 
 void AgentChannel::Abort(uint64_t number, Ended::Reason reason, std::string_view why) {

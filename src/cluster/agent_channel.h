@@ -78,7 +78,7 @@ class AgentChannel {
   void Greet(const protocol::Frame& hello);
   void Receive(protocol::Frame frame, Command& command);
   void ReceiveOutput(protocol::Frame frame, Command& command);
-  void ReceiveEarlyExit(std::string_view payload);
+  void ReceiveEarlyExit(const protocol::Frame& frame);
 
   // Sends the agent whatever it may now have for this command: the request, input and credit.
   void Advance(uint64_t number, Command& command);
@@ -93,7 +93,8 @@ class AgentChannel {
   AgentState state_;
   std::vector<Output> outputs_;
   std::map<std::pair<uint64_t, protocol::Type>, size_t> latest_outputs_;  // Indexes in outputs_.
-  std::set<uint64_t> exited_early_;  // So that a guest cannot repeat that without end.
+  std::set<uint64_t> exited_early_;           // So that a guest cannot repeat that without end.
+  std::multiset<uint64_t> early_exit_parts_;  // A command's number for each. They are limited too.
 };
 
 }  // namespace coppice

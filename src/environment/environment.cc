@@ -57,12 +57,15 @@ constexpr char kAwaitBoot[] = R"(
   systemctl is-system-running --wait || true
   find /usr/bin /usr/sbin -type f -size -1024k -exec cat {} + >/dev/null || true)";
 
+// To capture a check's output would wait for all that it leaves in the background. So only the last
+// attempt, once the time is up, shows any.
 constexpr char kAwaitReady[] = R"(
-  end=$(($(date +%s) + {}))
-  until output=$(sh -ec {} 2>&1); do
-    test $(date +%s) -lt $end || {{ echo "$output"; exit 1; }}
+  end=$(($(date +%s) + {})) check={}
+  while test $(date +%s) -lt $end; do
+    sh -ec "$check" >/dev/null 2>&1 && exit
     sleep 0.5
-  done)";
+  done
+  exec sh -ec "$check" 2>&1)";
 
 fs::path BundledFolder() { return ShareFolder() / "environments"; }
 

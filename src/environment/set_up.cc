@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <fstream>
 
+#include "cluster/long_script.h"
 #include "cluster/request.h"
 
 namespace coppice {
@@ -15,7 +16,7 @@ constexpr size_t kQuotedBytes = 8_KiB;
 
 Input::Start Shell(const std::string& command, const std::string& argument = "") {
   Input::Start start;
-  for (const std::string& word : {std::string("sh"), std::string("-ec"), command}) {
+  for (const std::string& word : SplitLongScript({"sh", "-ec", command})) {
     start.mutable_run()->add_arguments(word);
   }
   if (!argument.empty()) start.mutable_run()->add_arguments(argument);

@@ -27,6 +27,7 @@ coppice_library(host BATCHES 7
     api/forgetting.cc
     api/fork.cc
     api/group_calls.cc
+    api/guest_commands.cc
     api/guest_files.cc
     api/history.cc
     api/input_text.cc

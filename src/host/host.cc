@@ -4,6 +4,7 @@
 
 #include "base/fault_point.h"
 #include "base/file.h"
+#include "base/not_found.h"
 #include "base/watchdog.h"
 #include "host/api/api.h"
 #include "host/api/cancel.h"
@@ -222,7 +223,7 @@ void Host::OnChange(const std::optional<tree::Node>& before,
   }
   if (!before || before->pruned() || (after && !after->pruned())) return;
   residents.Remove(before->id(),
-                   absl::NotFoundError(fmt::format("cluster {} was pruned", before->id())));
+                   ClusterNotFound(fmt::format("cluster {} was pruned", before->id())));
   keeper.NoteGarbage();
 }
 

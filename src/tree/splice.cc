@@ -5,6 +5,7 @@
 #include <unordered_map>
 
 #include "base/fault_point.h"
+#include "base/not_found.h"
 #include "tree/keys.h"
 
 namespace coppice::tree {
@@ -67,7 +68,7 @@ absl::StatusOr<std::vector<ClusterId>> ResolveSpliced(const Tree& tree,
     if (const auto stub = stubs.find(id); stub != stubs.end()) {
       id = stub->second->id();
     } else if (!lists_all) {
-      return absl::NotFoundError(fmt::format(
+      return ClusterNotFound(fmt::format(
           "Cluster '{}' is unknown, or was pruned so long ago that its descendants, if it has any, "
           "cannot be told. Leave it out, or name a cluster that `coppice tree` shows.",
           id.substr(0, 64)));

@@ -8,6 +8,7 @@
 #include <cstdlib>
 #include <ranges>
 
+#include "base/not_found.h"
 #include "tree/keys.h"
 
 namespace coppice::tree {
@@ -86,9 +87,9 @@ const Node* Tree::Find(const ClusterId& id) const { return FindOrNull(nodes_, id
 absl::StatusOr<const Node*> Tree::FindLive(const ClusterId& id) const {
   const Node* node = Find(id);
   if (node != nullptr && !node->pruned()) return node;
-  return absl::NotFoundError(
-      fmt::format("Cluster '{}' {}. `coppice tree` shows those that exist.", id.substr(0, 64),
-                  node != nullptr ? "was pruned" : "is unknown, or was pruned"));
+  return ClusterNotFound(fmt::format("Cluster '{}' {}. `coppice tree` shows those that exist.",
+                                     id.substr(0, 64),
+                                     node != nullptr ? "was pruned" : "is unknown, or was pruned"));
 }
 
 const Group* Tree::FindRequest(const std::string& request_id) const {

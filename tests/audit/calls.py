@@ -12,6 +12,8 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any
 
+from error_names import reason_name
+
 import coppice
 
 from .record import Recorder
@@ -92,8 +94,8 @@ class Calls:
         try:
             out = do()
         except Exception as error:
-            self.recorder.end(n, error=type(error).__name__, message=str(error))
-            raise Refused(type(error).__name__) from None
+            self.recorder.end(n, error=reason_name(error), message=str(error))
+            raise Refused(reason_name(error)) from None
         self.recorder.end(n, show(out))
         return out
 
@@ -183,7 +185,7 @@ class Calls:
         def show_one(result: coppice.Result) -> dict[str, Any]:
             shown = {"cluster": result.cluster_id, "machine": result.machine}
             if result.error:
-                return {**shown, "error": type(result.error).__name__, "message": str(result.error)}
+                return {**shown, "error": reason_name(result.error), "message": str(result.error)}
             words = result.stdout.split()
             if result.exit_code != 0 or not words or not words[0].isdigit():
                 return {**shown, "error": "Garbled", "message": repr(result)[:400]}

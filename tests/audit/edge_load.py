@@ -6,6 +6,8 @@ from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from typing import Any
 
+from error_names import reason_name
+
 import coppice
 from coppice import rl
 from coppice.local import BUILD
@@ -40,7 +42,7 @@ ATTACKS = [
 def counted(result: coppice.Result) -> Any:
     """How often the command has run, and how many zeros it wrote."""
     if result.error:
-        return {"error": type(result.error).__name__, "message": str(result.error)}
+        return {"error": reason_name(result.error), "message": str(result.error)}
     count, _, rest = result.stdout_bytes.partition(b"\n")
     return [result.exit_code, count[:20].decode(errors="replace"), len(rest), rest.count(0)]
 
@@ -218,7 +220,7 @@ class EdgeClient(Client):
             try:
                 result = cluster["m1"].exec(attack, timeout=0.5)
             except (coppice.AgentDown, coppice.MachineDown) as error:
-                return type(error).__name__
+                return reason_name(error)
             return [result.exit_code, result.timed_out, len(result.stdout_bytes), result.ended_ns]
 
         for each in group:

@@ -4,6 +4,7 @@ from collections.abc import Callable
 from typing import Any
 
 import clock_spread
+from error_names import reason_name
 
 import coppice
 from coppice.v1 import coppice_pb2 as api
@@ -50,7 +51,7 @@ class Client:
             self._no_answer(kind, arguments)
             return None
         except coppice.Error as error:
-            self._recorder.end(began, {"message": str(error)}, type(error).__name__)
+            self._recorder.end(began, {"message": str(error)}, reason_name(error))
             return None
         self._recorder.end(began, answer)
         return answer

@@ -325,7 +325,9 @@ class Cluster(Clusters):
         """Its machine of that name, or its twin of another cluster's machine."""
         if (name := str(machine)) not in self._record.machines:
             known = ", ".join(self._record.machines)
-            raise errors.NotFound(f"cluster {self.id} has no machine {name!r}. It has {known}.")
+            raise errors.MachineNotFound(
+                f"cluster {self.id} has no machine {name!r}. It has {known}."
+            )
         return Machine(self._connection, self._record, name)
 
     def __iter__(self) -> Iterator[Machine]:

@@ -103,7 +103,7 @@ class Fleet(runtime.Awaited):
         return await self._create(request, folder, None, undo=not request_id)
 
     async def get(self, id: str) -> Cluster:
-        """Raises NotFound if there is no such cluster, or it was pruned."""
+        """Raises ClusterNotFound if there is no such cluster, or it was pruned."""
         return (await self._list(api.ListRequest(clusters=[id])))[0]
 
     async def list(self, labels: Strings | None = None) -> Group:

@@ -27,12 +27,9 @@ _ONE_CALL_BYTES = 16 << 20
 _TRIAL_BYTES = 2 << 20
 
 
-def _writing(path: GuestPath, mode: int) -> api.Task:
-    return api.Task(write_file=api.Task.WriteFile(path=arguments.utf8(path), mode=mode))
-
-
-def _script(text: str, path: GuestPath) -> api.Task:
-    return api.Task(command=api.Task.Command(argv=["sh", "-c", text, arguments.utf8(path)]))
+def _writing(path: GuestPath, mode: int, keep_mode: bool) -> api.Task:
+    target = api.Task.WriteFile(path=arguments.utf8(path), mode=mode, keep_mode=keep_mode)
+    return api.Task(write_file=target)
 
 
 async def _work_through(steps: Generator[None, None, None]) -> None:
@@ -69,7 +66,8 @@ class Machine(str):
         """Runs a command as root, and waits for it. What it leaves in the background lives on.
 
         A non-zero exit is a result, not an exception, and so is a timeout. If the call is
-        interrupted, by Ctrl-C or by cancelling its task, the command is killed.
+        interrupted, by Ctrl-C or by cancelling its task, the command is killed. To kill it is to
+        kill every process that it has started.
 
         Args:
             cmd: A string goes to `sh -c`. A list is a program and its arguments.
@@ -102,14 +100,16 @@ class Machine(str):
             return await self._start(request)
 
     async def write(
-        self, path: GuestPath, data: Data, mode: int = 0o644, *, deadline: float | None = None
+        self, path: GuestPath, data: Data, mode: int | None = None, *, deadline: float | None = None
     ) -> None:
         """Replaces a file, whole or not at all, and makes its folders.
 
+        A file that exists keeps its owner, and its mode unless one is given. A new one has 0o644.
         Like every transfer, it raises DeadlineExceeded after `deadline` wall seconds.
         """
+        task = _writing(path, 0o644 if mode is None else mode, keep_mode=mode is None)
         with deadlines.limit(deadline):
-            await self._send(_writing(path, mode), io.BytesIO(arguments.to_bytes(data)))
+            await self._send(task, io.BytesIO(arguments.to_bytes(data)))
 
     async def read(
         self,
@@ -119,7 +119,7 @@ class Machine(str):
         *,
         deadline: float | None = None,
     ) -> bytes:
-        """Raises NotFound if there is no such file.
+        """Raises FileNotFound if there is no such file.
 
         A file may be a pipe or a device that never ends. This raises TaskFailed after `timeout`
         guest seconds, and OutputLimit beyond `max_bytes`.
@@ -139,7 +139,10 @@ class Machine(str):
     async def upload(
         self, local: str | os.PathLike[str], remote: GuestPath, *, deadline: float | None = None
     ) -> None:
-        """Copies a file to this path in the machine, or all that is in a folder into this one."""
+        """Copies a file to this path in the machine, or all that is in a folder into this one.
+
+        As with cp, a file that exists keeps its mode and owner. A new one has its source's mode.
+        """
         with deadlines.limit(deadline):
             await self._upload(Path(local), remote)
 
@@ -191,20 +194,23 @@ class Machine(str):
     async def _upload(self, source: Path, remote: GuestPath) -> None:
         if not source.is_dir():
             with pipes.open_to_read(source) as file:
-                await self._send(_writing(remote, stat.S_IMODE(source.stat().st_mode)), file)
+                mode = stat.S_IMODE(source.stat().st_mode)
+                await self._send(_writing(remote, mode, keep_mode=True), file)
             return
+        folder = api.Task.WriteFolder(path=arguments.utf8(remote), mode=0o755)
         with tempfile.TemporaryFile() as archive:
             await _work_through(archives.pack(source, archive))
             archive.seek(0)
-            await self._send(_script(archives.UNPACK_SCRIPT, remote), archive)
+            await self._send(api.Task(write_folder=folder), archive)
 
     async def _download(self, remote: GuestPath, target: Path) -> None:
-        found = await self._run(_script('test ! -e "$0" || stat -Lc %A -- "$0"', remote))
+        path = arguments.utf8(remote)
+        found = await self._run(api.Task(describe_path=path))
         if not found.check().stdout:
-            raise errors.NotFound(f"cannot download {remote}: No such file or directory")
-        if found.stdout.startswith("d"):
+            raise errors.FileNotFound(f"cannot download {remote}: No such file or directory")
+        if found.stdout == "folder":
             with tempfile.TemporaryFile() as archive:
-                packed = await self._fetch(_script(archives.PACK_SCRIPT, remote), archive)
+                packed = await self._fetch(api.Task(read_folder=path), archive)
                 if len(packed.check().stderr_bytes) >= _TRIAL_BYTES:  # Some may have been dropped.
                     raise errors.TaskFailed(f"too many files changed as {remote} was downloaded")
                 archive.seek(0)
@@ -213,10 +219,10 @@ class Machine(str):
         if target.is_dir():
             raise errors.InvalidRequest(f"{target} is a folder. Give the name for the file in it.")
         local_files.make_folders(target.parent)
-        mode = 0o777 if "x" in found.stdout else 0o666
+        mode = 0o777 if found.stdout == "program" else 0o666
         stream = await pipes.open_to_write(target) if local_files.is_stream(target) else None
         with local_files.OutputFile(target, mode, stream) as output:
-            await self._stream(api.Task(read_file=arguments.utf8(remote)), output.file)
+            await self._stream(api.Task(read_file=path), output.file)
             await runtime.off_loop(output.finish)
 
     @asynccontextmanager

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "base/not_found.h"
 #include "host/rpc/errors.h"
 
 namespace coppice {
@@ -17,7 +18,7 @@ PendingGroup::PendingGroup(ClusterTable& residents, GroupPlacer::GroupReservatio
 
 PendingGroup::~PendingGroup() {
   for (const LoadedClusterPtr& member : own_) {
-    residents_.Remove(member->id(), absl::NotFoundError("the fork was refused"));
+    residents_.Remove(member->id(), ClusterNotFound("the fork was refused"));
   }
 }
 

@@ -3,6 +3,7 @@
 
 #include <csignal>
 
+#include "base/not_found.h"
 #include "host/api/api.h"
 #include "host/api/request_ids.h"
 #include "host/api/tasks.h"
@@ -32,8 +33,8 @@ absl::StatusOr<TaskPtr> FindStream(const Place& place, uint64_t task_id) {
     return task;
   }
   if (place.cluster->tasks().HasForgotten(place.machine, task_id)) return ResultLost();
-  return Refuse(v1::Error::NOT_FOUND, "{} of cluster {} has no task {}", place.machine_name,
-                place.cluster->id(), task_id);
+  return TaskNotFound(fmt::format("{} of cluster {} has no task {}", place.machine_name,
+                                  place.cluster->id(), task_id));
 }
 
 Input InputForTask(const TaskRecord& task) {
@@ -126,6 +127,7 @@ absl::Status WriteInput(Host& host, const Place& place, const TaskLog::Task& str
     return done() || task.input_bytes() >= end ||
            task.input_bytes() - task.consumed_bytes() <= window_bytes;
   };
+  const uint64_t had_bytes = task.input_bytes();
   uint64_t piece_bytes = window_bytes;
   while (!call.abandoned()) {
     // A stepped cluster stops where there is first room, so each piece enters siblings alike.
@@ -147,8 +149,11 @@ absl::Status WriteInput(Host& host, const Place& place, const TaskLog::Task& str
     write.set_bytes(request.stdin().substr(from, piece_bytes));
     write.set_close(request.close_stdin() && from + write.bytes().size() == request.stdin().size());
     const bool needs_store = write.bytes().size() > kInlineWriteBytes;
-    // The last piece of a file replaces it, so that must not follow another client's later write.
-    const tree::Attempt* attempt = is_file && write.close() ? &call.attempt() : nullptr;
+    // What takes effect must not follow another client's later input: the last piece of a file,
+    // which replaces it, and whatever begins to reach a command, such as a folder's archive.
+    const bool takes_effect =
+        is_file ? write.close() : task.is_command() && task.input_bytes() == had_bytes;
+    const tree::Attempt* attempt = takes_effect ? &call.attempt() : nullptr;
     absl::Status given = GiveInOrder(host, place.cluster, std::move(input), attempt);
     if (given.ok()) continue;
     // An error would reset a connection, and it may be another cluster that has filled the disks.

@@ -1,37 +1,30 @@
 #include "host/api/tasks.h"
 
+#include <sys/stat.h>
+
 #include <algorithm>
 #include <cerrno>
 #include <csignal>
 
 #include "base/size.h"
 #include "cluster/shape.h"
+#include "host/api/guest_commands.h"
 #include "host/api/request_ids.h"
 #include "host/api/views.h"
 #include "host/rpc/errors.h"
+#include "protocol/messages.h"
 
 namespace coppice::api {
 namespace {
 
 constexpr int kKilledExitCode = 128 + SIGKILL;
-constexpr int kNotStartedExitCode = 127;
+constexpr int kNoSuchProgramExitCode = 127;
 constexpr auto kLongestCatchUp = std::chrono::seconds(3);
 
-absl::StatusOr<Input::Start::Run> RunOf(const v1::Task::Command& command) {
-  if (command.argv().empty()) return Refuse(v1::Error::INVALID_REQUEST, "the command is empty");
-  Input::Start::Run run;
-  *run.mutable_arguments() = command.argv();
-  for (const auto& [name, value] : command.env()) {
-    run.add_environment(fmt::format("{}={}", name, value));
-  }
-  // A map has no order, and siblings must be given the same bytes.
-  std::sort(run.mutable_environment()->begin(), run.mutable_environment()->end());
-  run.set_directory(command.cwd());
-  if (command.terminal()) {
-    run.mutable_terminal()->set_rows(command.rows() == 0 ? 24 : command.rows());
-    run.mutable_terminal()->set_columns(command.columns() == 0 ? 80 : command.columns());
-  }
-  return run;
+// A mode may come straight from stat(), with the kind of its file.
+absl::StatusOr<uint32_t> PermissionsOf(uint32_t mode) {
+  if ((mode & ~(S_IFMT | ALLPERMS)) == 0) return mode & ALLPERMS;
+  return Refuse(v1::Error::INVALID_REQUEST, "0o{:o} is not a file's mode", mode);
 }
 
 // How long a command may wait for its cluster to catch up with the wall clock. Transfers and
@@ -51,6 +44,15 @@ v1::Error AgentDown(std::string_view what) {
                         "{}. Power-cycle the machine with `coppice reboot` or reboot(). If the "
                         "agent is lost again at every boot, add --rescue or rescue=True",
                         what));
+}
+
+v1::Error GuestsRefusal(const Output::Ended& ended) {
+  const bool is_missing = ended.error_number() == ENOENT;
+  v1::Error error =
+      ToError(Refusal(is_missing ? v1::Error::NOT_FOUND : v1::Error::TASK_FAILED, ended.message()));
+  if (is_missing) error.set_missing(v1::Error::GUEST_FILE);
+  error.set_error_number(ended.error_number());
+  return error;
 }
 
 absl::Status Paused(const tree::ClusterId& id) {
@@ -147,10 +149,22 @@ absl::StatusOr<Input::Start> StartOf(const v1::Task& task) {
       return start;
     }
     case v1::Task::kReadFile: start.mutable_read_file()->set_path(task.read_file()); return start;
-    case v1::Task::kWriteFile:
-      start.mutable_write_file()->set_path(task.write_file().path());
-      start.mutable_write_file()->set_mode(task.write_file().mode());
+    case v1::Task::kWriteFile: {
+      const v1::Task::WriteFile& file = task.write_file();
+      ASSIGN_OR_RETURN(const uint32_t mode, PermissionsOf(file.mode()));
+      start.mutable_write_file()->set_path(file.path());
+      start.mutable_write_file()->set_mode(file.keep_mode() ? mode | protocol::kKeepMode : mode);
       return start;
+    }
+    case v1::Task::kDescribePath:
+      *start.mutable_run() = DescribePath(task.describe_path());
+      return start;
+    case v1::Task::kReadFolder: *start.mutable_run() = PackFolder(task.read_folder()); return start;
+    case v1::Task::kWriteFolder: {
+      ASSIGN_OR_RETURN(const uint32_t mode, PermissionsOf(task.write_folder().mode()));
+      *start.mutable_run() = UnpackFolder(task.write_folder().path(), mode);
+      return start;
+    }
     case v1::Task::kConnectPort:
       start.mutable_connect()->set_port(task.connect_port());
       return start;
@@ -291,9 +305,10 @@ v1::TaskEnd DescribeEnd(const TaskRecord& task) {
       break;
     case Output::Ended::FAILED:
       if (task.is_command()) {
-        end.set_exit_code(kNotStartedExitCode);
+        const bool is_missing = ended.error_number() == ENOENT || ended.error_number() == ENOTDIR;
+        end.set_exit_code(is_missing ? kNoSuchProgramExitCode : protocol::kCannotStartExitCode);
       } else {
-        fail(ended.error_number() == ENOENT ? v1::Error::NOT_FOUND : v1::Error::TASK_FAILED);
+        *end.mutable_error() = GuestsRefusal(ended);
       }
       break;
     case Output::Ended::OUTPUT_LIMIT: fail(v1::Error::OUTPUT_LIMIT); break;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/not_found.h"
 #include "cluster/shape.h"
 #include "host/rpc/errors.h"
 #include "tree/versions.h"
@@ -69,8 +70,8 @@ GroupPlacer::PlacementRequest PlacementRequestFor(tree::Node like, uint32_t coun
 absl::StatusOr<uint32_t> MachineIndex(const tree::Node& node, const std::string& machine) {
   const auto found = std::ranges::find(node.machines(), machine);
   if (found != node.machines().end()) return found - node.machines().begin();
-  return Refuse(v1::Error::NOT_FOUND, "cluster {} has no machine '{}'. Its machines are {}",
-                node.id(), machine, fmt::join(node.machines(), ", "));
+  return MachineNotFound(fmt::format("cluster {} has no machine '{}'. Its machines are {}",
+                                     node.id(), machine, fmt::join(node.machines(), ", ")));
 }
 
 v1::Cluster Describe(const tree::Tree& tree, const tree::Node& node) {

@@ -89,6 +89,24 @@ uint64_t TaskLog::TailBytes(const TaskRecord& task) {
   return task.early_exit().output().bytes().size() + task.early_exit().error().bytes().size();
 }
 
+// A part that does not go on from the last is dropped, which leaves the whole partial.
+void AddEarlyExit(TaskRecord& task, Output::EarlyExit part) {
+  if (!task.has_early_exit()) {
+    *task.mutable_early_exit() = std::move(part);
+    return;
+  }
+  Output::EarlyExit& whole = *task.mutable_early_exit();
+  const auto goes_on = [](const Output::EarlyExit::Tail& had, const Output::EarlyExit::Tail& next) {
+    return had.offset() + had.bytes().size() == next.offset();
+  };
+  if (!whole.partial() || !goes_on(whole.output(), part.output()) ||
+      !goes_on(whole.error(), part.error()))
+    return;
+  whole.mutable_output()->mutable_bytes()->append(part.output().bytes());
+  whole.mutable_error()->mutable_bytes()->append(part.error().bytes());
+  whole.set_partial(part.partial());
+}
+
 std::chrono::seconds TaskLog::Retention() {
   return BugPlanted("host.short_retention") ? 20s : kRetention;
 }
@@ -275,9 +293,10 @@ void TaskLog::Note(Output& output) {
   if (task == nullptr || task->record.has_ended()) return;
   TaskRecord& record = task->record;
   if (output.has_early_exit()) {
-    if (!record.streaming() || record.has_early_exit()) return;
-    *record.mutable_early_exit() = std::move(*output.mutable_early_exit());
-    return Charge(*task, TailBytes(record));
+    if (!record.streaming()) return;
+    const uint64_t bytes_before = TailBytes(record);
+    AddEarlyExit(record, std::move(*output.mutable_early_exit()));
+    return Charge(*task, TailBytes(record) - bytes_before);
   }
   ++task->outputs_noted;
   if (output.has_data()) {
@@ -309,6 +328,16 @@ void TaskLog::UseEarlyExit(Task& task) {
   Charge(task, -static_cast<int64_t>(TailBytes(record)));
   const Output::EarlyExit exit = std::move(*record.mutable_early_exit());
   record.clear_early_exit();
+  if (exit.partial()) {
+    Output::Ended& ended = *record.mutable_ended();
+    if (ended.reason() != Output::Ended::TIMED_OUT && ended.reason() != Output::Ended::CANCELLED)
+      return;
+    ended.set_reason(Output::Ended::OUTPUT_LIMIT);
+    return ended.set_message(
+        fmt::format("the command had exited with {}, but left more unread in its enlarged pipes "
+                    "than can be kept past its timeout or a kill: read as it runs",
+                    exit.ended().exit_code()));
+  }
 
   const std::array tails = {&exit.output(), &exit.error()};
   std::array<uint64_t, 2> had = {record.forgotten_stdout_bytes(), record.forgotten_stderr_bytes()};

@@ -3,6 +3,7 @@
 #include <absl/strings/cord.h>
 #include <absl/strings/numbers.h>
 
+#include "base/not_found.h"
 #include "tree/attempt.h"
 
 namespace coppice {
@@ -104,6 +105,10 @@ Error ToError(const absl::Status& status) {
   Error error;
   error.set_reason(ReasonOf(status));
   error.set_message(PrintableText(std::string(status.message())));
+  if (const auto name = status.GetPayload(kMissingPayload)) {
+    if (Error::Missing what{}; Error::Missing_Parse(std::string(*name), &what))
+      error.set_missing(what);
+  }
   error.set_interrupted(status.GetPayload(kInterruptedPayload).has_value());
   if (const auto retry = RetryOf(status)) error.set_retry_after_us(retry->after.count() / 1000);
   const std::string not_run(status.GetPayload(kNotRunPayload).value_or(absl::Cord()));
@@ -116,6 +121,8 @@ Error ToError(const absl::Status& status) {
 absl::Status FromError(const Error& error) {
   if (error.not_run_by_revision() != 0) return NotRunBy(error.not_run_by_revision());
   absl::Status status = Refusal(error.reason(), error.message());
+  if (error.missing() != Error::OTHER)
+    return WithMissing(status, Error::Missing_Name(error.missing()));
   if (error.interrupted()) return AsInterruption(status);
   if (error.retry_after_us() == 0) return status;
   return WithRetry(status, {.after = std::chrono::microseconds(error.retry_after_us())});

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "base/status.h"
+#include "cluster/messages.pb.h"
+#include "coppice/v1/coppice.pb.h"
+
+// What a guest is to run for those of the API's tasks that are processes there.
+namespace coppice::api {
+
+// Refuses a command that Linux could not be given as it is.
+absl::StatusOr<Input::Start::Run> RunOf(const v1::Task::Command& command);
+
+Input::Start::Run DescribePath(const std::string& path);
+Input::Start::Run PackFolder(const std::string& path);
+Input::Start::Run UnpackFolder(const std::string& path, uint32_t mode);
+
+}  // namespace coppice::api
