@@ -86,6 +86,7 @@ Then take the part that you mean to change. Within each, later entries build on 
   [the two holes that it left](one-disk-left.md).
 - [Four of five](four-of-five.md): etcd comes back from a power cut without one of its machines.
 - [Upgrades that keep exactness](machine-versions.md): a cluster keeps its machine version.
+- [Stored folders of earlier releases](stored-fixtures.md), made small by a guest of a few pages.
 - [An hour of faults](an-hour-of-faults.md) on real machines, and what it did not find.
 
 ## Many hosts

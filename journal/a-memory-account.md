@@ -42,6 +42,7 @@ Stalling the hog first, at the same margin as before, does not help: by the time
 and none of it can be taken back. We use the dynamic threshold of shared-memory switches (Choudhury and Hahne): a cluster must leave as much
 free as it is over its equal share. With the accounts and without that headroom, `test_swarms_run_docker` still hung. That variant is the
 mutant `no-headroom`. That test has since come to pass with it, for a reason that we have not found, so it is `budget_test` that catches it.
+The Swarms do hang if no cluster ever counts as heavy, which also lifts the hog's limit on the disk: that is the mutant `no-one-is-heavy`.
 
 The price is that a cluster with neighbours cannot keep the whole budget in RAM. The headroom is capped at a quarter of the budget, and a cluster
 that is alone has none.

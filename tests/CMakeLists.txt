@@ -110,6 +110,7 @@ foreach(file ${files})
 endforeach()
 
 add_subdirectory(linux)
+add_subdirectory(stored_data)
 if(COPPICE_TEST_HOOKS)
   add_subdirectory(machine_versions)  # It uses the fuzzers' programs.
 endif()

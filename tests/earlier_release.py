@@ -1,6 +1,6 @@
-"""Builds commit 2e434e9 from git's history into the user's cache, for the tests of upgrades.
+"""Builds earlier commits from git's history into the user's cache.
 
-As a program, it also boots the environments that those tests need.
+As a program, it builds 2e434e9, and boots the environments that the tests of upgrades need.
 """
 
 import fcntl
@@ -8,6 +8,8 @@ import filecmp
 import os
 import shutil
 import subprocess
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 from coppice.local import LocalFleet
@@ -17,7 +19,8 @@ MACHINE_VERSION = 2
 REPOSITORY = Path(__file__).resolve().parents[1]
 
 _CACHE = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "coppice"
-_SOURCE = Path(os.environ.get("COPPICE_CACHE") or _CACHE) / "releases" / COMMIT
+_RELEASES = Path(os.environ.get("COPPICE_CACHE") or _CACHE) / "releases"
+_SOURCE = _RELEASES / COMMIT
 PROGRAM = _SOURCE / "build/bin/coppice"
 PRINT_PINS = _SOURCE / "build/test/print-pins"
 
@@ -30,15 +33,35 @@ def why_unavailable() -> str:
     return f"it needs a git clone whose history reaches {COMMIT}"
 
 
-def _unpack() -> None:
-    draft = _SOURCE.with_suffix(".partial")
-    shutil.rmtree(draft, ignore_errors=True)
-    draft.mkdir()
-    archive = subprocess.check_output(["git", "-C", REPOSITORY, "archive", COMMIT])
-    subprocess.run(["tar", "-xC", draft], input=archive, check=True)
-    with open(draft / "tests/CMakeLists.txt", "a") as tests:
-        tests.write("add_subdirectory(machine_versions)\n")
-    draft.rename(_SOURCE)
+@contextmanager
+def _source_of(commit: str) -> Iterator[Path]:
+    """Nobody else builds it meanwhile."""
+    source = _RELEASES / commit
+    _RELEASES.mkdir(parents=True, exist_ok=True)
+    with open(source.with_suffix(".lock"), "w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        if not source.exists():
+            draft = source.with_suffix(".partial")
+            shutil.rmtree(draft, ignore_errors=True)
+            draft.mkdir()
+            archive = subprocess.check_output(["git", "-C", REPOSITORY, "archive", commit])
+            subprocess.run(["tar", "-xC", draft], input=archive, check=True)
+            draft.rename(source)
+        yield source
+
+
+def _compile(source: Path, *targets: str) -> None:
+    if not (source / "build/build.ninja").exists():
+        subprocess.run(["cmake", "--preset", "release"], cwd=source, check=True)
+    subprocess.run(["ninja", "-C", source / "build", *targets], check=True)
+
+
+def build_commit(commit: str, *targets: str) -> Path:
+    """Returns the folder of its release build."""
+    whole = subprocess.check_output(["git", "-C", REPOSITORY, "rev-parse", commit], text=True)
+    with _source_of(whole.strip()) as source:
+        _compile(source, *targets)
+    return source / "build"
 
 
 def _update(source: str, copy: str) -> None:
@@ -49,18 +72,15 @@ def _update(source: str, copy: str) -> None:
 
 def build() -> None:
     """The commit's own `coppice`, and today's `print-pins` on the commit's machine."""
-    _SOURCE.parent.mkdir(parents=True, exist_ok=True)
-    with open(_SOURCE.with_suffix(".lock"), "w") as lock:
-        fcntl.flock(lock, fcntl.LOCK_EX)
-        if not _SOURCE.exists():
-            _unpack()
+    with _source_of(COMMIT) as source:
         workloads = "tests/machine_versions"
         shutil.copytree(
-            REPOSITORY / workloads, _SOURCE / workloads, copy_function=_update, dirs_exist_ok=True
+            REPOSITORY / workloads, source / workloads, copy_function=_update, dirs_exist_ok=True
         )
-        if not (_SOURCE / "build/build.ninja").exists():
-            subprocess.run(["cmake", "--preset", "release"], cwd=_SOURCE, check=True)
-        subprocess.run(["ninja", "-C", _SOURCE / "build", "coppice", "print-pins"], check=True)
+        tests, line = source / "tests/CMakeLists.txt", "add_subdirectory(machine_versions)\n"
+        if line not in tests.read_text():
+            tests.write_text(tests.read_text() + line)
+        _compile(source, "coppice", "print-pins")
 
 
 def boot() -> None:

@@ -137,6 +137,20 @@ MUTANTS = {
         "kMaxHeadroomPart = 0",
         "budget_test AHogLeavesHeadroomForNeighboursThatRest",
     ),
+    "no-one-is-heavy": Mutant(
+        "src/engine/budget.cc",
+        "share_bytes_.load(kRelaxed)) &&\n         IsAmongLargest(use);",
+        "INT64_MAX);",
+        "test_isolation.py swarms_run_docker",
+    ),
+    "refusals-last": Mutant(
+        "src/host/api/scatter.cc",
+        "  fetched->mutable_results()->Swap(",
+        "  std::ranges::stable_partition(*first.mutable_results(),\n"
+        "                                [](const auto& it) { return it.ended_ns() != 0; });\n"
+        "  fetched->mutable_results()->Swap(",
+        "test_open_result_limits.py refusals_in_order",
+    ),
     "spare-no-one": Mutant(
         "src/engine/reclaimer.cc",
         "  any_heavy_ = !heavy.empty();",
@@ -251,6 +265,12 @@ MUTANTS = {
         " header.version};",
         " kNewestMachineVersion};",
         "test_upgrade.py old_fleet_folder",
+    ),
+    "another-checksum": Mutant(
+        "src/tree/checksum.cc",
+        "Crc32c(Crc32c(0, key), value)",
+        "Crc32c(Crc32c(0, value), key)",
+        "test_stored_data.py 207145a-1-host",
     ),
     "join-an-earlier-build": Mutant(
         "src/tree/protocol.cc",

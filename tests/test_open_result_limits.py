@@ -259,19 +259,25 @@ def test_a_relay_gives_large_results_and_refusals_in_order(spans_hosts):
         with local.connect() as fleet:
             first = fleet.create("minimal", clock="stepped", host="h0")
             [last] = first.fork(1, hosts=["h1" if spans_hosts else "h0"])
+            # Only a paused cluster's refusal is left out of the relay's second request.
+            [paused] = first.fork(1, paused=True, hosts=["h0"])
+            clusters = first, paused, last, paused, first
             first["m1"].crash()
             last["m3"].crash()
             with coppice.Fleet(Pinned(local, host_named(fleet, "h1").address)) as through:
                 request = api.ExecRequest(
                     request_id="once",
-                    targets=[api.Target(cluster=each.id) for each in (first, last, first)],
+                    targets=[api.Target(cluster=each.id) for each in clusters],
                     task=arguments.command("hostname; head -c 40000 /dev/zero", None, None, None),
+                    begun=True,
                 )
                 results = through._connection.call("Exec", request, api.ExecReply).results
-    places = [(each.id, f"m{i}") for each in (first, last, first) for i in range(5)]
+    places = [(each.id, f"m{i}") for each in clusters for i in range(5)]
     assert [(each.target.cluster, each.target.machine) for each in results] == places
     for place, result in zip(places, results):
-        if place in [(first.id, "m1"), (last.id, "m3")]:
+        if place[0] == paused.id:
+            assert result.end.error.reason == api.Error.PAUSED
+        elif place in [(first.id, "m1"), (last.id, "m3")]:
             assert result.end.error.reason == api.Error.MACHINE_DOWN
         else:
             assert result.stdout == f"{place[1]}\n".encode() + bytes(40000)

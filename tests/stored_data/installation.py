@@ -1,0 +1,75 @@
+"""A build of Coppice, run on a fleet's folder in a network of its own."""
+
+import fcntl
+import json
+import os
+import signal
+import subprocess
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from history.testbed import IP, why_not_isolated
+from outages import running
+from waiting import eventually
+
+
+@contextmanager
+def own_ports() -> Iterator[list[str]]:
+    """Gives the words that run a command where a stored folder's ports are free.
+
+    etcd's log names its ports, so they cannot be changed. Where a user may make no network
+    namespace, the folders take turns on this machine's ports.
+    """
+    if why_not_isolated():
+        with open(__file__) as lock:
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            yield []
+        return
+    hold = ["unshare", "--map-root-user", "--net", "sh", "-c", f"{IP} link set lo up; echo; cat"]
+    with subprocess.Popen(hold, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder:
+        assert holder.stdout and holder.stdout.readline()
+        yield ["nsenter", f"--target={holder.pid}", "--user", "--net", "--preserve-credentials"]
+
+
+@dataclass
+class Installation:
+    build: Path
+    folder: Path
+    """It holds `fleet`, and `exports`."""
+    prefix: list[str]
+
+    def _run(self, program: str, *arguments: object) -> Any:
+        command = [*self.prefix, str(self.build / "bin" / program), *map(str, arguments)]
+        variables = {**os.environ, "COPPICE_DIR": str(self.folder / "fleet")}
+        variables["COPPICE_CACHE"] = str(self.folder / "cache")  # Nothing is restored from ours.
+        done = subprocess.run(command, env=variables, capture_output=True, text=True)
+        assert done.returncode == 0, f"{command} failed: {done.stderr}{done.stdout}"
+        return json.loads(done.stdout or "null")
+
+    def coppice(self, command: str, *arguments: object) -> Any:
+        return self._run("coppice", command, "--json", *arguments)
+
+    def client(self, step: str, *arguments: object) -> Any:
+        """Runs a function of client.py."""
+        program = Path(__file__).with_name("client.py")
+        return self._run("python", "-B", program, step, self.folder, *arguments)
+
+    def crash(self) -> None:
+        """Every process stops before any is killed, so that none sees another die."""
+        files = (self.folder / "fleet/run").glob("*.pid")
+        pids = [int(file.read_text().split()[0]) for file in files]
+        for number in signal.SIGSTOP, signal.SIGKILL:
+            for pid in pids:
+                os.kill(pid, number)
+        eventually(lambda: not any(map(running, pids)), "the fleet has gone")
+
+    @contextmanager
+    def up(self, *options: object) -> Iterator[None]:
+        try:
+            self.coppice("up", *options)
+            yield
+        finally:
+            self.coppice("down", "--force")

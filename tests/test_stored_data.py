@@ -1,0 +1,90 @@
+"""The fleet folders and exports of earlier releases open whole.
+
+Each archive in stored_data/ holds what a release wrote, and what that release told its client.
+"""
+
+import hashlib
+import json
+import subprocess
+from collections.abc import Iterator
+from typing import Any
+
+import pytest
+from stored_data.client import LARGE_FILE
+from stored_data.installation import Installation, own_ports
+from stored_data.make import RECIPES, archive_of
+
+from coppice.local import BUILD
+
+DRAFT = "3fa088c-1-host"
+CHANGED_SINCE = pytest.mark.xfail(
+    reason="machine version 3 changed between 3fa088c and 853fde8, and kept its number",
+    raises=AssertionError,
+    strict=True,
+)
+NAMES = [pytest.param(name, marks=[CHANGED_SINCE] * (name == DRAFT)) for name in RECIPES]
+
+
+@pytest.fixture
+def today(tmp_path) -> Iterator[Installation]:
+    with own_ports() as prefix:
+        yield Installation(BUILD, tmp_path, prefix)
+
+
+def unpack(name: str, part: str, today: Installation) -> Any:
+    """Returns what the release told its client, by the step of client.py."""
+    unpack = ["tar", "--no-same-owner", "-xf", str(archive_of(name)), "told.json", part]
+    subprocess.run(unpack, cwd=today.folder, check=True)
+    return json.loads((today.folder / "told.json").read_text())
+
+
+def families_in(name: str) -> dict[str, int]:
+    """Each one's machine version."""
+    return {
+        f"{release}-v{version}": version
+        for release, versions in RECIPES[name].versions.items()
+        for version in versions
+    }
+
+
+@pytest.mark.parametrize("state", ["stopped", "crashed"])
+@pytest.mark.parametrize("name", NAMES)
+def test_a_fleet_folder_opens_whole(today, name, state):
+    told = unpack(name, state, today)
+    clusters = told["look"]["clusters"].values()
+    versions = {each["labels"]["family"]: each["machine_version"] for each in clusters}
+    assert versions == families_in(name)
+    assert told["use"]["problems"] == []
+
+    (today.folder / state).rename(today.folder / "fleet")
+    with today.up():
+        for step in "look", "work", "use":
+            assert today.client(step) == told[step]
+        roots = range(len(versions))
+        assert today.client("compare") == [[a != b for b in roots] for a in roots]
+        today.crash()
+    with today.up():  # With whatever this build has rewritten.
+        assert today.client("look") == told["look"]
+
+
+@pytest.mark.parametrize("name", NAMES)
+def test_an_export_has_its_digest_files_and_future(today, name):
+    told = unpack(name, "exports", today)
+    with today.up("--memory=1GiB", "--threads=1"):
+        imported = today.client("import_all")
+    assert imported == told["import_all"]
+    assert {family: seen[0] for family, seen in imported.items()} == families_in(name)
+    for family, (_, _, large, small, *_) in imported.items():
+        assert (large, small) == (hashlib.sha256(LARGE_FILE).hexdigest(), family)
+
+
+def test_cuts_of_the_draft_of_version_3_keep_their_digests_and_files(today):
+    told = unpack(DRAFT, "stopped", today)
+    unpack(DRAFT, "exports", today)
+    (today.folder / "stopped").rename(today.folder / "fleet")
+    with today.up():
+        for step in "look", "work":
+            assert today.client(step) == told[step]
+        imported = today.client("import_all")
+    assert imported["3fa088c-v2"] == told["import_all"]["3fa088c-v2"]
+    assert imported["3fa088c-v3"][:4] == told["import_all"]["3fa088c-v3"][:4]
