@@ -14,14 +14,15 @@ from history.testbed import ISOLATE, Testbed
 
 from . import check, faults
 from .calls import Load, Refused
-from .detail_load import DetailClient
 from .load import Client
+from .program_load import SECRET, ProgramClient
 from .record import Recorder
 
 STORIES = ["crowd"] * 8
 STORIES += "twins twins mover exporter racer streamer caller sleeper lineage hog flood".split()
 STORIES += "gauge events talker guardian lessee trainer contest feller vandal".split()
 STORIES += "timekeeper heir packer stranger convict janitor".split()
+STORIES += "learner idler typist absentee deserter steward".split()
 CRASHES = ".*(?:invariant broken|ended by SIG(?!KILL)|terminate called|Segmentation).*"
 SETTLE_S = 300
 
@@ -36,7 +37,7 @@ def go(bed: Testbed, disks, recorder: Recorder, options: argparse.Namespace) -> 
     nemesis.until(lambda: sum(each.serving for each in first.fleet.hosts()) == len(bed.hosts), 60)
     first.offer([first.new_root(clock) for clock in ("stepped", "stepped", "live")])
     for story in options.stories or STORIES:
-        load.start(story, DetailClient(load).tell)
+        load.start(story, ProgramClient(load).tell)
     nemesis.start(options.faults)
     time.sleep(60 * options.minutes)
 
@@ -97,7 +98,9 @@ def main() -> int:
             recorder.note("recovered", False, what=f"the run comes to its end: {error!r}")
     for machine in bed.machines:
         faults.empty(machine.disk)
-        for line in re.findall(CRASHES, machine.log.read_text(errors="replace")):
+        log = machine.log.read_text(errors="replace")
+        recorder.note("secret", SECRET in log, node=machine.name, expect=False)
+        for line in re.findall(CRASHES, log):
             recorder.note("exit", line, node=machine.name)
     return check.judge(folder / "record")
 
