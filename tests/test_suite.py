@@ -3,13 +3,14 @@
 import sys
 
 import pytest
-from suite.checks import Check
-from suite.run import run
-from suite.schedule import UNMEASURED, Timing, cores_for, read_timings
+from suite.checks import Check, from_ctest, listed_in
+from suite.run import run, with_fixtures
+from suite.schedule import UNMEASURED, Schedule, cores_for
+from suite.timings import Timing, read_timings
 
 
 def shell(name: str, script: str, **properties: object) -> Check:
-    return Check(name, ["sh", "-ec", script], properties)
+    return from_ctest(name, ["sh", "-ec", script], {"WORKING_DIRECTORY": ".", **properties})
 
 
 @pytest.fixture(autouse=True)
@@ -20,7 +21,7 @@ def keep_no_evidence(tmp_path, monkeypatch):
 def test_a_quiet_check_waits_for_a_hog_and_runs_though_that_fails(tmp_path, capfd):
     hog = shell("hog", f"sleep 1; touch {tmp_path}/ended; echo 'FAILED a_case - why'; false")
     quiet = shell("quiet", f"cp {tmp_path}/ended {tmp_path}/ran", LABELS=["quiet"])
-    assert not run([quiet, hog], [], {}, tmp_path / "suite", jobs=8)
+    assert not run([quiet, hog], {}, tmp_path / "suite", cores=8)
     assert (tmp_path / "ran").exists()
     log = tmp_path / "suite/logs/hog.log"
     assert capfd.readouterr().out.endswith(f"FAILED hog: {log}\n    FAILED a_case - why\n")
@@ -29,27 +30,45 @@ def test_a_quiet_check_waits_for_a_hog_and_runs_though_that_fails(tmp_path, capf
 
 def test_a_fixture_runs_only_if_it_is_needed_and_its_failure_counts(tmp_path, capfd):
     build = shell("build", "false", FIXTURES_SETUP=["built"])
-    assert run([shell("test", "true")], [build], {}, tmp_path / "suite", jobs=2)
+    assert run(with_fixtures([shell("test", "true")], [build]), {}, tmp_path / "suite", cores=2)
     test = shell("test", "true", FIXTURES_REQUIRED=["built"])
-    assert not run([test], [build], {}, tmp_path / "suite", jobs=2)
+    assert not run(with_fixtures([test], [build]), {}, tmp_path / "suite", cores=2)
     output = capfd.readouterr().out
-    assert "FAILED build: " in output and "NOT RUN test: " in output
+    assert "FAILED build: " in output and "not run, because it needs build" in output
 
 
 @pytest.mark.parametrize("script", ["kill -SEGV $$", "exec sleep 600"])
 def test_a_crash_or_a_hang_is_a_failure(tmp_path, script):
-    assert not run([shell("test", script, TIMEOUT=1)], [], {}, tmp_path / "suite", jobs=1)
+    assert not run(
+        [shell("test", script, TIMEOUT=1, ENVIRONMENT=["A=1"])], {}, tmp_path / "suite", cores=1
+    )
 
 
 def test_a_check_has_its_environment_and_its_orphans_time_is_counted(tmp_path):
     spin = "import time\nwhile time.process_time() < 1: pass"
     script = f"""test "$A $B" = '1 2'; ({sys.executable} -c '{spin}' &) | cat"""
-    assert run([shell("test", script, ENVIRONMENT=["A=1", "B=2"])], [], {}, tmp_path / "s", jobs=1)
+    assert run([shell("test", script, ENVIRONMENT=["A=1", "B=2"])], {}, tmp_path / "s", cores=1)
     assert read_timings(tmp_path / "s/timings.tsv")["test"].cpu_s >= 1
 
 
 def test_a_check_books_more_than_it_was_seen_to_use_and_plenty_if_it_is_new():
-    file = Check("file", ["pytest"], {"LABELS": ["slow"], "PROCESSORS": 2})
+    file = Check("file", ["pytest"], ["slow"])
     assert cores_for(file, Timing(wall_s=100, cpu_s=10)) == 3
     assert cores_for(file, Timing(wall_s=100, cpu_s=800)) > 8
     assert cores_for(file, UNMEASURED) > 3
+
+
+def test_small_checks_do_not_keep_a_longer_and_larger_one_waiting():
+    first, large, small = Check("a", []), Check("b", [], least_cores=99), Check("c", [])
+    timings = {"a": Timing(30, 0), "b": Timing(20, 0), "c": Timing(10, 0)}
+    schedule = Schedule([small, large, first], timings, cores=4)
+    for check in (first, large, small):
+        assert [schedule.start_next(), schedule.start_next()] == [check, None]
+        schedule.running.remove(check)
+
+
+def test_a_property_that_would_be_ignored_is_refused(tmp_path):
+    listing = "add_test(a /bin/true)\nset_tests_properties(a PROPERTIES WILL_FAIL ON)\n"
+    (tmp_path / "CTestTestfile.cmake").write_text(listing)
+    with pytest.raises(SystemExit, match="WILL_FAIL"):
+        listed_in(tmp_path)

@@ -4,8 +4,8 @@ import sys
 
 from .checks import ROOT
 from .parts import Parts
-from .run import run
-from .schedule import read_timings
+from .run import run, with_fixtures
+from .timings import read_timings
 
 
 def main() -> bool:
@@ -21,7 +21,8 @@ def main() -> bool:
     if not (wanted := [check for check in checks if re.search(arguments.only, check.name)]):
         parser.error(f"no check's name matches {arguments.only!r}")
     timings = read_timings(ROOT / "tests/timings.tsv")
-    return run(wanted, parts.fixtures(), timings, ROOT / "build/suite", arguments.jobs)
+    checks = with_fixtures(wanted, parts.fixtures())
+    return run(checks, timings, ROOT / "build/suite", arguments.jobs)
 
 
 sys.exit(0 if main() else 1)

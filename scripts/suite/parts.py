@@ -11,17 +11,15 @@ SANITIZERS = ["asan", "tsan"]
 SANITIZED_JOBS = 6
 
 
-def compiling(name: str, *command: str) -> Check:
-    """It takes whatever cores the tests leave idle. One runs at a time, to bound their memory."""
-    properties = {"PROCESSORS": 4, "RESOURCE_LOCK": "compiler", "FIXTURES_SETUP": [name]}
-    return Check(name, ["nice", "-n19", *command], {**properties, "LABELS": ["compiling"]})
+def build(name: str, target: str, jobs: int) -> Check:
+    """It takes whatever cores the tests leave idle."""
+    command = ["nice", "-n19", "make", target, f"JOBS={jobs}"]
+    return Check(f"build_{name}", command, ["compiling"], least_cores=4, provides=[name])
 
 
 def lint(name: str, *files: str) -> Check:
-    """Nothing waits for it, so with a cold cache it can use what the quiet tests leave idle."""
-    check = compiling(name, "scripts/lint", *files)
-    check.add("LABELS", "steady")
-    return check
+    """Nothing waits for it, so with a cold cache it can use what the quiet tests leave idle too."""
+    return Check(name, ["nice", "-n19", "scripts/lint", *files], ["compiling", "steady"])
 
 
 def changed_files() -> list[str]:
@@ -37,11 +35,11 @@ class Parts:
         self._testing = listed_in(TESTING)
         self.by_name: dict[str, Callable[[], list[Check]]] = {
             "lint": lambda: [lint("lint")],
-            "unit": lambda: [check for check in self._testing if not check.has("fleet")],
-            "fleet": lambda: [check for check in self._testing if check.has("fleet")],
+            "unit": lambda: [check for check in self._testing if "fleet" not in check.labels],
+            "fleet": lambda: [check for check in self._testing if "fleet" in check.labels],
             "release": self._release,
             "sanitize": self._sanitize,
-            "quick": lambda: [check for check in self._testing if not check.has("slow")],
+            "quick": lambda: [check for check in self._testing if "slow" not in check.labels],
             "smoke": self._smoke,
             "changed": self._changed,
         }
@@ -49,10 +47,8 @@ class Parts:
     def fixtures(self) -> list[Check]:
         """The builds share the user's cache, so the testing build boots environments for all."""
         targets = {"release": "all", **{preset: preset for preset in SANITIZERS}}
-        return [check for check in self._testing if "FIXTURES_SETUP" in check.properties] + [
-            compiling(f"build_{name}", "make", target, f"JOBS={self._jobs}")
-            for name, target in targets.items()
-        ]
+        builds = [build(name, target, self._jobs) for name, target in targets.items()]
+        return builds + [check for check in self._testing if check.provides]
 
     def _release(self) -> list[Check]:
         configure = ["cmake", "--preset", "release"]
@@ -60,8 +56,8 @@ class Parts:
         checks = listed_in(ROOT / "build", "--label-regex", "^release$")
         for check in checks:
             check.name = f"release.{check.name}"
-            check.add("FIXTURES_REQUIRED", "build_release")
-        return [check for check in checks if "FIXTURES_SETUP" not in check.properties]
+            check.requires = [*check.requires, "release"]
+        return [check for check in checks if not check.provides]
 
     def _sanitize(self) -> list[Check]:
         """CTest lists no command for a program that is yet to be built, so each is one check."""
@@ -71,7 +67,8 @@ class Parts:
             Check(
                 f"{preset}_tests",
                 [*ctest, "--test-dir", f"build/{preset}", "--label-regex", "sanitized"],
-                {"PROCESSORS": jobs, "FIXTURES_REQUIRED": [f"build_{preset}"]},
+                least_cores=jobs,
+                requires=[preset],
             )
             for preset in SANITIZERS
         ]
@@ -83,7 +80,8 @@ class Parts:
             Check(
                 f"smoke.{case.split('::')[1].split('[')[0]}",
                 [*pytest, f"tests/{case}"],
-                {"PROCESSORS": 2, "FIXTURES_REQUIRED": ["minimal"]},
+                least_cores=2,
+                requires=["minimal"],
             )
             for case in lines
             if case and not case.startswith("#")

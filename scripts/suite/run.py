@@ -1,67 +1,81 @@
-"""Has CTest run a graph of checks, and keeps each one's log and times."""
+"""Runs a graph of checks, and keeps each one's log and times."""
 
 import re
 import shutil
 import subprocess
 import sys
+import time
+from concurrent.futures import Future, ThreadPoolExecutor, as_completed
 from pathlib import Path
-from xml.etree import ElementTree
 
 from .checks import ROOT, Check
-from .schedule import Timing, schedule, write_timings
+from .schedule import Schedule
+from .timings import Timing, write_timings
 
 CONTAIN = ROOT / "tests/contain.py"
-LARGEST_LOG_BYTES = str(16 << 20)
+TIMES = re.compile(r"It took ([\d.]+) s, and ([\d.]+) s of CPU")
+FAILED_CASE = re.compile(r"^(?:FAILED|ERROR|\[  FAILED  ]) .*", re.MULTILINE)
 
 
-def in_cmake(check: Check) -> str:
+def with_fixtures(wanted: list[Check], fixtures: list[Check]) -> list[Check]:
+    providers = {name: check for check in fixtures for name in check.provides}
+    checks = list(wanted)
+    for check in checks:  # It grows, since a fixture may need another.
+        checks += [providers[name] for name in check.requires]
+    return list({check.name: check for check in checks}.values())
+
+
+def passes(check: Check, log: Path, failed: list[Check]) -> bool:
+    if missing := [each.name for each in failed if {*each.provides} & {*check.requires}]:
+        log.write_text(f"ERROR not run, because it needs {' and '.join(missing)}\n")
+        return False
     command = check.command
-    properties: dict[str, object] = {"WORKING_DIRECTORY": ROOT, **check.properties}
     if not any(word.endswith(CONTAIN.name) for word in command):
-        limit_s = int(check.properties.get("TIMEOUT", 0))
-        command = [sys.executable, "-B", str(CONTAIN), str(limit_s), *command]
-        properties["TIMEOUT"] = limit_s and limit_s + 60
-
-    def quoted(*values: object) -> str:
-        return " ".join(f"[==[{';'.join(v) if isinstance(v, list) else v}]==]" for v in values)
-
-    pairs = " ".join(quoted(*pair) for pair in properties.items())
-    name = quoted(check.name)
-    return f"add_test({name} {quoted(*command)})\nset_tests_properties({name} PROPERTIES {pairs})\n"
+        command = [sys.executable, "-B", str(CONTAIN), str(check.timeout_s), *command]
+    command = ["cmake", "-E", "env", *check.env, *command]
+    with open(log, "w") as output:
+        done = subprocess.run(
+            command, cwd=check.folder, stdin=subprocess.DEVNULL, stdout=output, stderr=output
+        )
+    return done.returncode == 0
 
 
-def report(folder: Path, timings: dict[str, Timing]) -> None:
-    (folder / "logs").mkdir()
-    for case in ElementTree.parse(folder / "results.xml").iter("testcase"):
-        name, output = case.attrib["name"], case.findtext("system-out", "")
-        log = folder / f"logs/{name}.log"
-        log.write_text(output)
-        if case.attrib["status"] != "run":
-            print(f"{'FAILED' if case.attrib['status'] == 'fail' else 'NOT RUN'} {name}: {log}")
-            for line in dict.fromkeys(
-                re.findall(r"(?m)^(?:FAILED|ERROR|\[  FAILED  ]) .*", output)
-            ):
-                print(f"    {line}")
-        elif times := re.findall(r"It took ([\d.]+) s, and ([\d.]+) s of CPU", output):
-            timings[name] = Timing(*map(float, times[-1]))
-    write_timings(folder / "timings.tsv", timings)
-
-
-def run(
-    wanted: list[Check], fixtures: list[Check], timings: dict[str, Timing], folder: Path, jobs: int
-) -> bool:
-    """Of the fixtures, it runs those that are needed."""
-    for check in wanted:
-        check.add("LABELS", "wanted")
-    checks = list({check.name: check for check in fixtures + wanted}.values())
-    schedule(checks, timings)
+def run(checks: list[Check], timings: dict[str, Timing], folder: Path, cores: int) -> bool:
     shutil.rmtree(folder, ignore_errors=True)
-    folder.mkdir(parents=True)
-    (folder / "CTestTestfile.cmake").write_text("".join(map(in_cmake, checks)))
-    command = ["ctest", f"-j{jobs}", "--label-regex", "wanted", "--no-tests=error"]
-    command += ["--output-on-failure", "--no-label-summary", "--output-junit", "results.xml"]
-    command += ["--test-output-size-passed", LARGEST_LOG_BYTES]
-    command += ["--test-output-size-failed", LARGEST_LOG_BYTES]
-    status = subprocess.run(command, cwd=folder).returncode
-    report(folder, timings)
-    return status == 0
+    (folder / "logs").mkdir(parents=True)
+    logs = {check.name: folder / f"logs/{check.name}.log" for check in checks}
+    schedule = Schedule(checks, timings, cores)
+    results: dict[Future[bool], Check] = {}
+    failed: list[Check] = []
+    began_s = time.monotonic()
+
+    def say(text: str) -> None:
+        minutes, seconds = divmod(int(time.monotonic() - began_s), 60)
+        print(f"{minutes:3}:{seconds:02} {text}", flush=True)
+
+    with ThreadPoolExecutor(cores) as pool:
+        for ended in range(1, len(checks) + 1):
+            while check := schedule.start_next():
+                say(f"started {check.name}")
+                results[pool.submit(passes, check, logs[check.name], list(failed))] = check
+            assert results, "the checks that are left wait for each other"
+            result = next(as_completed(results))
+            check = results.pop(result)
+            schedule.running.remove(check)
+            output = logs[check.name].read_text(errors="replace")
+            if result.result():
+                timings[check.name] = took = Timing(*map(float, TIMES.findall(output)[-1]))
+                say(f"passed  {check.name} in {took.wall_s:.0f} s ({ended}/{len(checks)})")
+            else:
+                failed.append(check)
+                say(f"*** FAILED {check.name} ({ended}/{len(checks)})\n{output}")
+
+    write_timings(folder / "timings.tsv", timings)
+    say(f"{len(checks) - len(failed)} passed, {len(failed)} failed")
+    for check in failed:
+        print(f"FAILED {check.name}: {logs[check.name]}")
+        for line in dict.fromkeys(
+            FAILED_CASE.findall(logs[check.name].read_text(errors="replace"))
+        ):
+            print(f"    {line}")
+    return not failed
