@@ -154,7 +154,7 @@ _BY_MISSING: dict[int, type[Error]] = {
 
 
 def from_message(error: api.Error) -> Error:
-    kind = _BY_MISSING.get(error.missing) or _BY_REASON.get(error.reason, Error)
+    kind = _BY_MISSING.get(error.missing, _BY_REASON.get(error.reason, Error))
     exception = kind(error.message)
     if isinstance(exception, TaskFailed) and error.error_number:
         exception.errno = error.error_number
