@@ -86,6 +86,7 @@ Then take the part that you mean to change. Within each, later entries build on 
 - [Resuming etcd without a quorum](resuming-without-a-quorum.md), and
   [the two holes that it left](one-disk-left.md).
 - [Four of five](four-of-five.md): etcd comes back from a power cut without one of its machines.
+- [Three members](three-members.md) of etcd, even on one machine, and what that costs.
 - [Upgrades that keep exactness](machine-versions.md): a cluster keeps its machine version.
 - [Stored folders of earlier releases](stored-fixtures.md), made small by a guest of a few pages.
 - [An hour of faults](an-hour-of-faults.md) on real machines, and what it did not find.
@@ -372,5 +373,9 @@ What is still open is in the [known issues](../README.md#known-issues). [Stateme
 - [`up` grew etcd from an old disk, and then erased the right one](bugs/new-a-grown-etcd-erased-the-right-disk.md)
 - [`up` never started three members if one could not open its database](bugs/new-one-bad-database-stopped-up.md)
 - [`up` went on with an etcd whose files had been deleted](bugs/new-etcd-ran-on-deleted-files.md)
+- [Writes were confirmed by an etcd whose files were gone](bugs/writes-were-confirmed-on-deleted-files.md)
+- [One flipped bit in the leader's database reached every member](bugs/a-damaged-leader-was-copied.md)
+- [A host stopped though its memory had the last copy](bugs/a-host-stopped-with-the-last-copy.md)
+- [Three ways in which a sound fleet did not start](bugs/three-starts-that-failed.md)
 - [`write` missed the file that its path names: mounts, links and a renamed home](bugs/new-writes-that-missed-their-file.md)
 - [`wrong-key` paid for a bare power cycle](bugs/new-a-power-cycle-undid-the-wrong-key.md)

@@ -53,6 +53,10 @@ def pid_of(local: LocalFleet, name: str) -> int:
     return int((local.dir / f"run/{name}.pid").read_text().split()[0])
 
 
+def command_of(local: LocalFleet, name: str) -> list[str]:
+    return Path(f"/proc/{pid_of(local, name)}/cmdline").read_text().split("\0")[:-1]
+
+
 def kill(local: LocalFleet, *names: str) -> None:
     pids = [pid_of(local, name) for name in names]
     for pid in pids:

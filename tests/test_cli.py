@@ -16,6 +16,7 @@ from typing import Any
 
 import pytest
 from command import output, spawn
+from failing_disk import FailingDisk
 from waiting import eventually
 
 import coppice
@@ -104,17 +105,16 @@ def test_up_starts_a_host_that_has_exited_but_is_not_yet_gone():
         assert pids(local)["h0"] not in (None, dying)
 
 
-def test_down_says_so_if_it_could_not_checkpoint():
-    with LocalFleet("4GiB") as local:
+def test_down_says_so_if_it_could_not_checkpoint(tmp_path):
+    disk = FailingDisk(tmp_path)
+    with LocalFleet("4GiB", env=disk.env) as local:
         cluster = output(local, "create", "minimal").strip()
         output(local, "exec", cluster, "m0", "--", "echo kept > /run/note")
-        store = local.dir / "hosts/h0/store"
-        store.rename(local.dir / "elsewhere")
-        done = local.run("down")
+        with disk.failing("write", "error", local.dir / "hosts/h0/store"):
+            done = local.run("down")
         assert done.returncode == 1 and "will need a replay" in done.stderr
         assert processes_using(local.dir) == ""
 
-        (local.dir / "elsewhere").rename(store)
         local.up()
         assert output(local, "exec", cluster, "m0", "--", "cat", "/run/note") == "kept\n"
 

@@ -4,12 +4,14 @@ import base64
 import os
 import re
 import struct
+import subprocess
 from collections.abc import Iterator
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
 from etcd_members import ONE_MEMBER, Members, killed_afterwards, peer_port_taken, put_many
-from outages import ETCD, etcd_addresses, etcdctl, kill
+from outages import ETCD, command_of, etcd_addresses, etcdctl, kill
 from waiting import eventually
 
 from coppice.local import LocalFleet
@@ -99,13 +101,13 @@ def leaves(database: bytes, page: int) -> Iterator[tuple[int, list[tuple[bytes, 
     yield page, items
 
 
-def hide_a_clusters_record(file: Path) -> None:
+def hide_a_record(file: Path, clusters: set[str]) -> None:
     """Clears one bit of a page's count of records, so that an earlier version is the latest."""
 
     def name(value: bytes) -> bytes:
         return value[2 : 2 + value[1]]
 
-    database = file.read_bytes()
+    database, keys = file.read_bytes(), {f"coppice/tree/node/{id}".encode() for id in clusters}
     meta = max((0, PAGE_BYTES), key=lambda at: struct.unpack_from("<Q", database, at + 64))
     [root] = struct.unpack_from("<Q", database, meta + 32)
     bucket = next(v for _, items in leaves(database, root) for k, v in items if k == b"key")
@@ -116,22 +118,47 @@ def hide_a_clusters_record(file: Path) -> None:
         for page, items in pages[:-1]
         for bit in (1, 2, 4, 8, 16)
         if len(items) & bit and len(items) > bit
-        if any(b"/node/" in name(v) and latest[name(v)] == k for k, v in items[-bit:])
+        if any(name(v) in keys and latest[name(v)] == k for k, v in items[-bit:])
     )
     at = page * PAGE_BYTES + 10
     file.write_bytes(database[:at] + bytes([database[at] ^ bit]) + database[at + 1 :])
 
 
-@pytest.mark.parametrize("env", [{}, ONE_MEMBER], ids=["by default", "one member would miss it"])
-def test_a_record_that_has_vanished_from_a_database_is_put_back(env):
-    with LocalFleet("2GiB", threads=1, env=env) as local, local.connect() as fleet:
+def protect_clusters(local: LocalFleet) -> set[str]:
+    with local.connect() as fleet:
         base, kept = fleet.create("minimal", paused=True), set()
         for n in range(30):
             [copy] = base.fork(1, paused=True, labels={"n": "x" * (n * 37 % 60 + 1)})
             copy.protect()
             kept.add(copy.id)
+        return kept
+
+
+def list_protected(local: LocalFleet) -> set[str]:
+    with local.connect() as fleet:
+        return {each.id for each in fleet.list() if each.protected}
+
+
+@pytest.mark.parametrize("env", [{}, ONE_MEMBER], ids=["by default", "one member would miss it"])
+def test_a_record_that_has_vanished_from_a_database_is_put_back(env):
+    with LocalFleet("2GiB", threads=1, env=env) as local:
+        kept = protect_clusters(local)
         local.down()
-        hide_a_clusters_record(local.dir / "etcd/etcd0/member/snap/db")
-        serves = local.run("up").returncode == 0
-        is_whole = serves and {each.id for each in fleet.list() if each.protected} == kept
+        hide_a_record(local.dir / "etcd/etcd0/member/snap/db", kept)
+        is_whole = local.run("up").returncode == 0 and list_protected(local) == kept
         assert is_whole == (env != ONE_MEMBER)
+
+
+def test_a_host_that_starts_before_any_audit_does_not_load_a_tree_that_lacks_a_record():
+    with LocalFleet("2GiB", threads=1) as local, ExitStack() as processes:
+        kept, members = protect_clusters(local), etcd_addresses(local.dir)
+        commands = [command_of(local, name) for name in (*ETCD, "h0")]
+        local.down()
+        hide_a_record(local.dir / "etcd/etcd0/member/snap/db", kept)
+        commands[-1] += [f"--etcd={members[0]}"] * 50  # It begins with one at random.
+        for command in commands:
+            processes.callback(processes.enter_context(subprocess.Popen(command)).kill)
+            if command is commands[2]:
+                for member in members:
+                    eventually(lambda: etcdctl(local.dir, [member], "get", "key"), "it serves")
+        assert list_protected(local) == kept

@@ -18,7 +18,17 @@ import outages
 import pytest
 from etcd_members import ONE_MEMBER, peer_port_taken, replace_folder
 from etcd_relay import EtcdRelay
-from outages import Wire, connect_to, etcd_addresses, etcdctl, kill, log_of, pid_of, stopped
+from outages import (
+    Wire,
+    command_of,
+    connect_to,
+    etcd_addresses,
+    etcdctl,
+    kill,
+    log_of,
+    pid_of,
+    stopped,
+)
 from waiting import PATIENCE_S, eventually
 
 import coppice
@@ -80,10 +90,6 @@ def test_up_adds_no_member_to_an_old_disk_so_that_the_right_one_can_be_put_back(
     local.up()
     with local.connect() as fleet:
         assert fleet.get(kept).protected
-
-
-def command_of(local: LocalFleet, name: str) -> list[str]:
-    return Path(f"/proc/{pid_of(local, name)}/cmdline").read_text().split("\0")[:-1]
 
 
 @contextmanager

@@ -1,8 +1,8 @@
 """A host deletes only what it has proof is not needed, and owes a repair until that is done."""
 
 import os
-import subprocess
 import shutil
+import subprocess
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -20,6 +20,8 @@ from outages import (
     joined,
     kill,
     log_of,
+    pid_of,
+    running,
     stopped,
 )
 from test_copies import MIB, Treasure, checkpoint, damage, holders, store_of, total, wipe
@@ -238,6 +240,26 @@ def test_a_repair_that_fails_stays_owed(disk, rng, ending):
             kill(local, "h0")
         else:
             local.down()
+        local.up()
+        assert cluster["m0"].read("/root/file") == data
+
+
+@pytest.mark.parametrize("damage", ["a pack is cut short", "the store is deleted"])
+def test_a_lone_host_finds_damage_that_nothing_has_read_before_it_gives_up_its_memory(rng, damage):
+    with own_fleet(1) as (local, fleet):
+        [cluster] = without_past(fleet)
+        cluster["m0"].write("/root/file", data := rng.randbytes(MIB))
+        checkpoint(fleet, cluster)
+        assert fleet.check().problems == []
+        pack = pack_of(local, cluster.digest())
+        if damage == "a pack is cut short":
+            os.truncate(pack, 4096)
+        else:
+            shutil.rmtree(pack.parent)
+            assert "still running" in local.run("down").stderr
+            pack.parent.mkdir()
+            eventually(lambda: not running(pid_of(local, "h0")), "it has saved all and stopped")
+        local.down()
         local.up()
         assert cluster["m0"].read("/root/file") == data
 

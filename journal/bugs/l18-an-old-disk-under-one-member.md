@@ -45,8 +45,8 @@ Hosts do not wait for one that was removed, whose clusters were adopted, or that
 No host can tell if its own folder went back along with etcd's, or cannot be written and the host restarts. Nor can any wait for a host that the old disk has never heard of, or has given up for lost.
 That matters only if no other host saw it join, since those are waited for.
 
-## Still open
+## What was left
 
 So a host that joins, or comes back, while all the others are down can confirm writes that nobody misses on an older disk, if it is then down itself. The tester of etcd showed that.
 The disks of those that are up are then exactly those of a fleet that never made the writes, so no code can tell. To forbid such a join would forbid replacing a fleet's dead hosts.
-`test_old_etcd.py::test_a_host_that_was_down_while_another_came_and_went_does_not_serve_the_old_state` is expected to fail.
+It has since been forbidden: such a fleet first [gets three members](../three-members.md).

@@ -190,13 +190,6 @@ class LocalEtcd::Starter {
            etcd_.Promote("https://" + member.peer_address(), [] { return false; }).ok();
   }
 
-  bool RunningMembersDisagree() {
-    const auto first = std::ranges::find_if(members_, Runs);
-    if (CountRunning() < 2) return false;
-    const absl::StatusOr<Damage> damage = first->Audit(tls_, [] { return false; });
-    return damage.ok() && damage->kind == Damage::Kind::kDisputed;
-  }
-
   absl::Status ReplaceDamagedDatabases() {
     for (Clock::time_point deadline = Clock::now() + kPatience;;
          std::this_thread::sleep_for(200ms)) {

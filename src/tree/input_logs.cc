@@ -38,7 +38,7 @@ absl::Status InputLogs::Log::Restore(const KeyValue& record) {
 }
 
 absl::Status InputLogs::Load() {
-  ASSIGN_OR_RETURN(const auto snapshot, etcd_.Read(KeyRange::Under(keys::kHorizons)));
+  ASSIGN_OR_RETURN(const auto snapshot, etcd_.ReadAndCompare(KeyRange::Under(keys::kHorizons)));
   Lock lock(mutex_);
   Lock tree_lock(mirror_.mutex());
   for (const KeyValue& record : snapshot.records) {

@@ -390,7 +390,23 @@ void StoreMaintenance::RetryRepair() {
   NoteOutcome(findings);
 }
 
+absl::Status StoreMaintenance::ScrubBeforeStopping() {
+  if (has_scrubbed_to_stop_ || residents_.AllOpen().empty() || !journal_.Read(IsAlone)) {
+    return absl::OkStatus();
+  }
+  if (const absl::Status read = Blocking([&] { return storage_.store().Scrub(); }).status();
+      !read.ok()) {
+    return absl::UnavailableError(
+        fmt::format("its clusters may be lost, since its store cannot be read: {}",
+                    std::string(read.message())));
+  }
+  has_scrubbed_to_stop_ = true;
+  is_retry_due_ |= !storage_.store().Doubt().ok();
+  return absl::OkStatus();
+}
+
 absl::Status StoreMaintenance::RepairBeforeStopping() {
+  RETURN_IF_ERROR(ScrubBeforeStopping());
   { const auto wait = turns_.Take("repair"); }
   if (NeedsRepair()) RETURN_IF_ERROR(Repair().status());
   if (!IsRepairOwed()) return absl::OkStatus();

@@ -86,6 +86,8 @@ class StoreMaintenance {
   void MendHistory(Findings& findings);
   absl::StatusOr<Findings> ScrubAndRepair();
   bool IsRepairOwed() const;
+  // If no other host has copies, reads the whole store, once, while RAM can still mend it.
+  absl::Status ScrubBeforeStopping();
   void RetryRepair();
   // Logs them, and keeps the problems as what is owed.
   void NoteOutcome(const Findings& findings);
@@ -121,6 +123,7 @@ class StoreMaintenance {
   uint64_t repaired_damage_ = 0;
   std::vector<std::string> owed_;  // The problems that the last attempt at a repair left.
   bool is_retry_due_ = false;      // Even though it left none.
+  bool has_scrubbed_to_stop_ = false;
   WallClock::time_point next_retry_;
   WallClock::duration retry_rest_{};
   KeyedMutex turns_;
