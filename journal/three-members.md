@@ -16,7 +16,8 @@ A review of 207145a found two faults of the default, which was one member for on
 **One member, and a check of its database.** bbolt writes a page's keys just after its elements, so a wrong count shows. [The patch](experiments/one-checked-member.patch) walks the file at each start, in 45 lines,
 and found the review's bit. But the fleet then stays down, since nothing has the record. And it reads no value, so it cannot see damage to a revision, or to a key that has no checksum.
 
-**Three members.** The audit that several members already had finds any difference, and the odd one rejoins. This added no mechanism.
+**Three members.** The audit that several members already had finds the difference, and the odd one rejoins.
+We took it to find any, but it compared at the audited member's own revision, so one that had lost its last writes whole passed. It now compares revisions too.
 
 `bench/local_etcd.py`, on 32 idle cores of an AMD EPYC with ext4, three runs of each in turn. A run is 5 fleets and 300 rounds on a stepped `minimal`. Each cell is the median of the runs' medians, and their range.
 

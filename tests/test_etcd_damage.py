@@ -101,27 +101,55 @@ def leaves(database: bytes, page: int) -> Iterator[tuple[int, list[tuple[bytes, 
     yield page, items
 
 
-def hide_a_record(file: Path, clusters: set[str]) -> None:
-    """Clears one bit of a page's count of records, so that an earlier version is the latest."""
-
-    def name(value: bytes) -> bytes:
-        return value[2 : 2 + value[1]]
-
-    database, keys = file.read_bytes(), {f"coppice/tree/node/{id}".encode() for id in clusters}
+def pages_of_records(file: Path) -> list[tuple[int, list[tuple[bytes, bytes]]]]:
+    """Their keys are revisions, in order, and each value begins with etcd's own key."""
+    database = file.read_bytes()
     meta = max((0, PAGE_BYTES), key=lambda at: struct.unpack_from("<Q", database, at + 64))
     [root] = struct.unpack_from("<Q", database, meta + 32)
     bucket = next(v for _, items in leaves(database, root) for k, v in items if k == b"key")
-    pages = list(leaves(database, struct.unpack_from("<Q", bucket)[0]))
-    latest = {name(value): key for _, items in pages for key, value in items}
-    bit, page = min(
-        (bit, page)
-        for page, items in pages[:-1]
-        for bit in (1, 2, 4, 8, 16)
-        if len(items) & bit and len(items) > bit
-        if any(name(v) in keys and latest[name(v)] == k for k, v in items[-bit:])
-    )
-    at = page * PAGE_BYTES + 10
-    file.write_bytes(database[:at] + bytes([database[at] ^ bit]) + database[at + 1 :])
+    return list(leaves(database, struct.unpack_from("<Q", bucket)[0]))
+
+
+def set_count(file: Path, page: int, count: int) -> None:
+    with file.open("r+b") as database:
+        os.pwrite(database.fileno(), struct.pack("<H", count), page * PAGE_BYTES + 10)
+
+
+def hide_a_record(file: Path, clusters: set[str]) -> None:
+    """Lowers a page's count of records, so that a cluster's earlier one is its latest."""
+    pages, keys = pages_of_records(file), {f"coppice/tree/node/{id}".encode() for id in clusters}
+    latest = {
+        value[2 : 2 + value[1]]: (len(items) - i, page, i)
+        for page, items in pages
+        for i, (_, value) in enumerate(items)
+    }
+    _, page, count = min(latest[key] for key in keys if latest[key][2] > 0)
+    set_count(file, page, count)
+
+
+def test_a_database_that_has_lost_just_its_last_write_is_replaced():
+    with LocalFleet("1GiB", threads=1) as local:
+        members, file = etcd_addresses(local.dir), local.dir / "etcd/etcd0/member/snap/db"
+
+        def count(key: str, asked: list[str]) -> int:
+            return int(
+                eventually(lambda: etcdctl(local.dir, asked, "get", key), key).get("count", 0)
+            )
+
+        kill(local, "h0")
+        eventually(lambda: count("coppice/tree/alive/h0", members) == 0, "nothing else will write")
+        put_many(local.dir, members[0], 100)  # For a page of their own.
+        eventually(lambda: etcdctl(local.dir, members, "put", "last", "marker"), "it is put")
+        eventually(lambda: b"marker" in file.read_bytes(), "it is being stored")
+        eventually(
+            lambda: b"marker" in b"".join(v for _, v in pages_of_records(file)[-1][1]),
+            "it is stored",
+        )
+        local.json("down", "--force")
+        page, items = pages_of_records(file)[-1]
+        set_count(file, page, len(items) - 1)
+        local.up()
+        assert count("last", members[:1]) == 1
 
 
 def protect_clusters(local: LocalFleet) -> set[str]:

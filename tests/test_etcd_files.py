@@ -45,6 +45,26 @@ def test_nothing_is_confirmed_on_deleted_files_and_what_was_is_saved(tmp_path, e
         assert fleet.get(cluster.id).protected
 
 
+def test_members_are_found_and_saved_though_their_pid_files_went_back_too(tmp_path):
+    with LocalFleet("1GiB", threads=1) as local, local.connect() as fleet:
+        cluster = fleet.create("minimal", paused=True)
+        local.json("down", "--force")
+        for part in "etcd", "run":
+            shutil.copytree(local.dir / part, tmp_path / part)
+        local.up()
+        cluster.protect()
+        with local.connect(patience=0) as impatient:
+            same = impatient.get(cluster.id)
+            with stopped(*pids_of_members(local)):
+                for part in "run", "etcd":
+                    replace_folder(local.dir / part, tmp_path / part)
+            with pytest.raises(coppice.Unavailable):
+                same.label({"too": "late"})
+        local.down()
+        local.up()
+        assert fleet.get(cluster.id).protected
+
+
 def test_up_saves_members_whose_folders_went_back_to_before_their_snapshots(tmp_path):
     with LocalFleet("1GiB", threads=1) as local, local.connect() as fleet:
         back_up(local, tmp_path / "copy")

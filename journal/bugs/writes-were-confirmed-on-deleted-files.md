@@ -10,6 +10,8 @@ Before `up`, `down` or `coppice etcd` ends such a member, it pauses it and copie
 **What failed.** We first had the members rejoin one at a time, each from the others, which needs no file to be saved. But bbolt opens its database by name to send a snapshot.
 So the leader sent the file that had taken its place: 20 kB of 54 MB in the test, and an old database had the sizes been alike. All are now saved before any rejoins.
 
+A tester of the fix put back `run/` too. With no pid file a member seemed to be down, and so to have lost nothing. Hosts now remember the process, and `up` and `down` find it again by its command line.
+
 **What is left.** etcd does not keep its `.snap` files open, which list the members. They are taken from whatever is in the folder. If that is empty or much older, and the log has been cut since it began,
 the saved database is whole but the member cannot resume on it. And etcd ends within 30 s of its folder vanishing, which under `up` nothing prevents. That is the loss of every disk.
 

@@ -226,6 +226,7 @@ absl::StatusOr<LocalFleet> LocalFleet::Launch(const fs::path& folder, const Wish
   absl::StatusOr<LocalFleet> fleet = Load(folder);
   if (absl::IsUnavailable(fleet.status())) fleet = LocalFleet(folder);
   RETURN_IF_ERROR(fleet.status());
+  RETURN_IF_ERROR(fleet->RediscoverProcesses());
   RETURN_IF_ERROR(Credentials::Issue(folder / "tls"));
   RETURN_IF_ERROR(fleet->Grant(wishes));
   RETURN_IF_ERROR(fleet->GrantEtcd(wishes));
@@ -412,6 +413,15 @@ absl::Status LocalFleet::StartHost(const Host& host, Daemon& daemon) const {
   return daemon.Start(command, Daemon::Lifetime::kIndependent);
 }
 
+absl::Status LocalFleet::RediscoverProcesses() const {
+  for (const tree::LocalEtcd& member : EtcdMembers()) RETURN_IF_ERROR(member.Rediscover());
+  for (const Host& host : hosts_) {
+    RETURN_IF_ERROR(DaemonOf(host).Rediscover(
+        {"--listen=" + host.address, "--dir=" + (folder_ / "hosts" / host.name).string()}));
+  }
+  return absl::OkStatus();
+}
+
 absl::Status LocalFleet::AwaitHost(const Host& host, const Daemon& daemon) const {
   ASSIGN_OR_RETURN(const auto credentials, Credentials::Load(folder_ / "tls", Role::kClient));
   const auto channel = credentials.Connect(host.address);
@@ -436,6 +446,7 @@ absl::StatusOr<std::vector<std::string>> LocalFleet::Down(const fs::path& folder
   if (absl::IsUnavailable(Load(folder).status())) return names;
   ASSIGN_OR_RETURN(const FileDescriptor lock, LockFile(folder / kLock));
   ASSIGN_OR_RETURN(LocalFleet fleet, Load(folder));
+  RETURN_IF_ERROR(fleet.RediscoverProcesses());
 
   std::vector<Daemon> running;
   std::vector<std::string> dead;  // Since the last `down`, and without their checkpoints.

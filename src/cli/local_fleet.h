@@ -81,6 +81,7 @@ class LocalFleet {
   absl::Status StartEtcd(std::span<tree::LocalEtcd> members, tree::LocalEtcd::Leave leave) const;
   absl::Status StartHost(const Host& host, Daemon& daemon) const;
   absl::Status AwaitHost(const Host& host, const Daemon& daemon) const;
+  absl::Status RediscoverProcesses() const;
   absl::Status Save() const;
   std::vector<tree::LocalEtcd> EtcdMembers() const;
   Daemon DaemonOf(const Host& host) const;

@@ -33,7 +33,8 @@ std::optional<std::string> FindWrongChecksum(const Page& page) {
 
 std::string FirstDifference(const Page& a, const Page& b) {
   const auto [in_a, in_b] = std::ranges::mismatch(a.records, b.records, AreAlike);
-  return in_a != a.records.end() ? in_a->key() : in_b->key();
+  if (in_a != a.records.end()) return in_a->key();
+  return in_b != b.records.end() ? in_b->key() : "that was written last";
 }
 
 // A member's log has checksums, and until it is first cut it has every value that was ever put.
@@ -102,7 +103,9 @@ class Audit {
     for (size_t i = 0; i < others_.size(); ++i) {
       absl::StatusOr<Page> page = others_[i]->ReadPage(range, own.revision);
       if (!page.ok()) continue;
-      if (!wrong && Agree(own, *page)) {
+      // A database that has lost its last writes whole still agrees, as of its own revision.
+      ASSIGN_OR_RETURN(const Page later, own_.ReadPage({keys::kChanged}));
+      if (!wrong && later.revision >= page->revision && Agree(own, *page)) {
         std::swap(others_[0], others_[i]);  // So that no later page waits for one that is silent.
         return Damage();
       }

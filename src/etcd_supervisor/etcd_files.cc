@@ -50,10 +50,13 @@ bool EtcdFiles::File::IsAt(const fs::path& path) const {
 
 void EtcdFiles::List() {
   constexpr std::string_view kDeleted = " (deleted)";
+  // The file that names the process may have gone with the others.
+  const auto is_open = [](const File& file) { return file.IsAt(file.descriptor); };
+  pid_ = etcd_.pid().value_or(std::ranges::any_of(files_, is_open) ? pid_ : 0);
   files_.clear();
   listed_at_ = Clock::now();
   std::error_code gone;
-  for (fs::directory_iterator each(fmt::format("/proc/{}/fd", etcd_.pid().value_or(0)), gone), end;
+  for (fs::directory_iterator each(fmt::format("/proc/{}/fd", pid_), gone), end;
        !gone && each != end; each.increment(gone)) {
     std::error_code closed;
     const fs::path target = fs::read_symlink(*each, closed);

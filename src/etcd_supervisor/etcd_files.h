@@ -38,6 +38,7 @@ class EtcdFiles {
 
   Daemon etcd_;
   std::filesystem::path data_;
+  pid_t pid_ = 0;
   std::vector<File> files_;  // By name, so the log's newest file is last.
   std::chrono::steady_clock::time_point listed_at_;
 };

@@ -512,6 +512,11 @@ absl::Status LocalEtcd::Launch(const std::vector<std::string>& peer_urls, bool i
                        {"PATH", "LD_LIBRARY_PATH", "HOSTALIASES", "LOCALDOMAIN", "RES_OPTIONS"});
 }
 
+absl::Status LocalEtcd::Rediscover() const {
+  return daemon_.Rediscover(
+      {"--name=" + NameOf(PeerUrlOf(address())), "--data-dir=" + dir().string()});
+}
+
 absl::Status LocalEtcd::RescueFiles() const {
   if (!files().AreLost()) return absl::OkStatus();
   const auto rescue = [&]() -> absl::Status {

@@ -99,6 +99,7 @@ class LocalEtcd {
   // `stop` says so.
   absl::Status Supervise(Leave leave, const std::function<bool()>& stop);
   void Stop() const;
+  absl::Status Rediscover() const;  // See Daemon.
   // If it runs on files that are no longer in its folder, puts those back and ends it. Whatever had
   // taken their place is set aside. After an error it is left paused, and must not be ended.
   absl::Status RescueFiles() const;

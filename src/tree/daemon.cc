@@ -155,6 +155,23 @@ absl::Status Daemon::Record(pid_t pid) const {
       pid_file_, fmt::format("{}\n{}\n", Identify(pid), fs::absolute(pid_file_, ignored).string()));
 }
 
+absl::Status Daemon::Rediscover(const std::vector<std::string>& words) const {
+  if (pid()) return absl::OkStatus();
+  std::error_code error;
+  for (fs::directory_iterator each("/proc", error), end; !error && each != end;
+       each.increment(error)) {
+    const pid_t other = std::atoi(each->path().filename().c_str());
+    if (other <= 0 || kill(other, 0) != 0) continue;
+    const std::vector<std::string> command =
+        absl::StrSplit(FirstLine(each->path() / "cmdline"), '\0');
+    const auto is_in_command = [&](const std::string& it) {
+      return std::ranges::count(command, it) > 0;
+    };
+    if (std::ranges::all_of(words, is_in_command)) return Record(other);
+  }
+  return absl::OkStatus();
+}
+
 absl::Status Daemon::AwaitServing(const std::function<bool()>& serves,
                                   std::chrono::seconds timeout) const {
   const auto deadline = std::chrono::steady_clock::now() + timeout;

@@ -28,6 +28,8 @@ class Daemon {
                      const std::vector<std::string_view>& inherited = {});
   // Writes the file by which the process is found.
   absl::Status Record(pid_t pid) const;
+  // If that file was deleted or replaced, records the process whose command has all these words.
+  absl::Status Rediscover(const std::vector<std::string>& words) const;
   // Waits until `serves` is true. If it exits first, the error quotes what it last logged.
   absl::Status AwaitServing(const std::function<bool()>& serves,
                             std::chrono::seconds timeout) const;
