@@ -38,24 +38,26 @@ joined = partial(outages.joined, env=ONE_MEMBER)
 
 
 @pytest.fixture
-def local() -> Iterator[LocalFleet]:
-    with LocalFleet("2GiB", threads=2, env=ONE_MEMBER) as local:
+def local(request) -> Iterator[LocalFleet]:
+    with LocalFleet("2GiB", threads=2, env=getattr(request, "param", ONE_MEMBER)) as local:
         yield local
 
 
+@pytest.mark.parametrize("local", [ONE_MEMBER, {}], ids=["one member", "all three"], indirect=True)
 @pytest.mark.parametrize("host", ["runs on", "restarts"])
 def test_a_host_refuses_an_etcd_without_its_commands_until_the_right_one_is_back(
     local, tmp_path, host
 ):
-    disk = local.dir / "etcd/etcd0"
+    disk = local.dir / "etcd"
+    members = os.listdir(disk)
     with local.connect() as fleet:
         cluster = fleet.create("minimal", clock="stepped")
-        kill(local, "etcd0")
+        kill(local, *members)
         shutil.copytree(disk, tmp_path / "old")
         local.up()
         cluster["m0"].exec("echo confirmed > /run/note").check()
 
-        kill(local, "etcd0", *["h0"] * (host == "restarts"))
+        kill(local, *members, *["h0"] * (host == "restarts"))
         shutil.copytree(disk, tmp_path / "right")
         replace_folder(disk, tmp_path / "old")
         if host == "restarts":
@@ -67,7 +69,7 @@ def test_a_host_refuses_an_etcd_without_its_commands_until_the_right_one_is_back
             eventually(lambda: "lost writes" in log_of(local, "h0"), "h0 has noticed")
             with local.connect(patience=0) as impatient, pytest.raises(coppice.Unavailable):
                 impatient.get(cluster.id)["m0"].exec("cat /run/note")
-            kill(local, "etcd0")
+            kill(local, *members)
 
         replace_folder(disk, tmp_path / "right")
         local.up()
