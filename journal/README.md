@@ -345,6 +345,9 @@ What is still open is in the [known issues](../README.md#known-issues). [Stateme
 - [An enlarged pipe hid an exit, and a Unix socket hid a reset](bugs/new-open-corners-of-processes-and-files.md)
 - [A command that was reported as killed ran on](bugs/a-killed-command-ran-on.md)
 - [A rewritten file lost its mode, and a folder's upload left its container](bugs/a-rewritten-file-lost-its-mode.md)
+- [Ordinary spellings of a value were taken for another value](bugs/values-that-were-misread.md)
+- [Two container images got one name, and ordinary OCI archives were refused](bugs/image-names-collided.md)
+- [A transfer over a slow link began again for ever](bugs/a-slow-link-looked-like-a-frozen-host.md)
 - [`NotFound` and exit code 127 each stood for several things](bugs/errors-that-hid-their-cause.md)
 - [`Fleet.events()` missed changes made before its first iteration](bugs/new-events-begin-at-the-first-iteration.md)
 - [`Process.lines()` left a carriage return on each line of a terminal](bugs/new-a-terminals-lines-kept-a-return.md)

@@ -74,6 +74,8 @@ def test_the_tests_of_failover_pass_with_its_grpcio(installed):
         "test_failover.py::test_a_host_that_was_paused_answers_nothing_old_and_rejoins",
         "test_failover.py::test_a_killed_host_loses_nothing_and_returns_on_any_disk",
         "test_lost_host.py::test_waiting_calls_leave_an_owner_that_is_cut_off_from_etcd",
+        "test_slow_links.py::test_a_large_output_arrives",
+        "test_slow_links.py::test_a_write_arrives",
     ]
     # These need the built package, which knows where the build's other programs are.
     env = environment(BUILD / "python", installed)

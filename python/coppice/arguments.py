@@ -1,10 +1,17 @@
-"""Turns the arguments that several calls share into the API's messages."""
+"""Turns the arguments that several calls share into the API's messages.
+
+A value is understood as its caller meant it, or else refused with InvalidRequest.
+"""
 
 import math
 import os
+import re
 import secrets
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence, Set
+from contextlib import suppress
 from datetime import timedelta
+from decimal import Decimal
+from numbers import Number, Real
 from typing import Literal
 
 from .errors import InvalidRequest
@@ -12,7 +19,7 @@ from .v1 import coppice_pb2 as api
 from .values import Moment
 
 Clock = Literal["live", "stepped"]
-Command = str | Sequence[str]
+Command = str | Sequence[str | bytes | os.PathLike[str]]
 Data = bytes | str
 GuestPath = str | os.PathLike[str]
 Machines = str | Iterable[str]
@@ -26,41 +33,86 @@ def request_id(chosen: str | None = None) -> str:
     return chosen or "random:" + secrets.token_hex(12)
 
 
-def to_bytes(data: Data | None) -> bytes:
-    if data is None or isinstance(data, str):
-        return (data or "").encode()
-    try:
-        return bytes(data if isinstance(data, bytes) else memoryview(data))
-    except TypeError:  # `bytes` alone would turn the number 5 into five zeros.
-        raise InvalidRequest(f"data must be bytes or a str, not {type(data).__name__}") from None
+def to_bytes(data: Data) -> bytes:
+    if isinstance(data, str):
+        return data.encode()
+    with suppress(TypeError):  # `bytes` alone would turn the number 5 into five zeros.
+        if (view := memoryview(data)).ndim > 0:  # NumPy's numbers have a buffer too.
+            return data if type(data) is bytes else bytes(view)
+    raise InvalidRequest(f"data must be bytes or a str, not {type(data).__name__}")
 
 
-def utf8(text: GuestPath) -> str:
+def utf8(text: GuestPath | bytes) -> str:
     """A name that was read from a disk may hold other bytes, which the API cannot carry."""
-    text = os.fspath(text)
+    if not isinstance(text, str | bytes | os.PathLike):
+        raise InvalidRequest(f"a path must be a str or a Path, not {text!r}")
+    plain = os.fspath(text)
     try:
-        if isinstance(text, str):
-            text.encode()
-    except UnicodeEncodeError:
+        return (plain.encode() if isinstance(plain, str) else plain).decode()
+    except UnicodeError:
         raise InvalidRequest(
-            f"{text!r} is not UTF-8, as paths and commands must be. Choose another name. A folder "
+            f"{plain!r} is not UTF-8, as paths and commands must be. Choose another name. A folder "
             "that is uploaded to a running machine, or downloaded, may hold any."
         ) from None
-    return text
+
+
+def word(value: object) -> str:
+    """Text, or what has an obvious text, such as a number or a UUID. A repr is never used."""
+    if isinstance(value, str | bytes | os.PathLike):
+        return utf8(value)
+    has_text = type(value).__str__ is not object.__str__ and not isinstance(value, Collection)
+    if isinstance(value, Number) or has_text:
+        return utf8(str(value))
+    raise InvalidRequest(f"an argument, variable or label must be text or a number, not {value!r}")
 
 
 def strings(mapping: Strings | None) -> dict[str, str]:
-    """So that a label or a variable may be a number."""
     if mapping and not isinstance(mapping, Mapping):
         raise InvalidRequest(f'labels and variables are a dict like {{"a": "1"}}, not {mapping!r}')
-    return {name: str(value) for name, value in (mapping or {}).items()}
+    return {word(name): word(value) for name, value in (mapping or {}).items()}
+
+
+def _number(value: object) -> float:
+    """Python's own int or float, since NumPy's overflow. NaN if it is no number."""
+    if getattr(value, "ndim", None) == 0 and hasattr(value, "item"):
+        is_time = getattr(getattr(value, "dtype", None), "kind", "") == "m"  # In a unit of its own.
+        value = None if is_time else value.item()
+    if isinstance(value, bool) or not isinstance(value, Real | Decimal):
+        return math.nan
+    return value if isinstance(value, int) else float(value)
+
+
+def whole(name: str, value: object, least: int, most: int) -> int:
+    number = _number(value)
+    if least <= number <= most and number == int(number):
+        return int(number)
+    raise InvalidRequest(f"{name} must be a whole number from {least} to {most}, not {value!r}")
+
+
+def byte_limit(value: int | None) -> int:
+    """To the API 0 means the default, which is not what a caller's 0 means."""
+    return 0 if value is None else whole("a limit in bytes", value, 1, 2**63 - 1)
+
+
+def terminal_size(rows: int, columns: int) -> tuple[int, int]:
+    return whole("rows", rows, 0, 65535), whole("columns", columns, 0, 65535)
+
+
+def file_mode(mode: int | str) -> int:
+    if isinstance(mode, str) and re.fullmatch("(0o?)?[0-7]{1,4}", mode):
+        return int(mode, 8)
+    number = whole("mode", mode, 0, 0o177777)
+    # These have the sticky bit, which means nothing for a file.
+    if number > 0o777 and re.fullmatch("[0-7]{3}", str(number)):
+        raise InvalidRequest(f"mode {number} is decimal, and means {number:#o}. Write 0o{number}.")
+    return number
 
 
 def machines(named: Machines | None) -> list[str]:
     """To the API an empty list means all, which is not what an empty list of a caller's means."""
     if named is None:
         return []
-    if names := [str(name) for name in ([named] if isinstance(named, str) else named)]:
+    if names := [word(name) for name in ([named] if isinstance(named, str | bytes) else named)]:
         return names
     raise InvalidRequest("the list of machines is empty: name at least one")
 
@@ -69,20 +121,26 @@ def ends(sources: Machines | None, targets: Machines | None, one_way: bool) -> a
     return api.Fault.Ends(sources=machines(sources), targets=machines(targets), one_way=one_way)
 
 
-def ticks(name: str, seconds: float | None, per_second: int) -> int:
-    """A duration in the API's units, where 0 means none."""
-    if seconds is None:
+def seconds(name: str, value: object, *, zero_ok: bool = False, most: float = 2**62) -> float:
+    number = value.total_seconds() if isinstance(value, timedelta) else _number(value)
+    if 0 < number <= most or (zero_ok and number == 0):
+        return number
+    raise InvalidRequest(f"{name} must be a positive number of seconds, not {value!r}")
+
+
+def ticks(name: str, value: object, per_second: int, *, zero_ok: bool = False) -> int:
+    """A duration in the API's units. Their 0 stands for None, or with `zero_ok` for 0."""
+    if value is None and not zero_ok:
         return 0
-    if isinstance(seconds, str | timedelta) or not 0 < seconds * per_second < 2**62:
-        raise InvalidRequest(f"{name} must be a positive number of seconds, not {seconds!r}")
-    return max(1, math.floor(seconds * per_second + 0.5))
+    number = seconds(name, value, zero_ok=zero_ok, most=2**62 // per_second)
+    return max(1, math.floor(number * per_second + 0.5)) if number else 0
 
 
 def guest_ns(name: str, time: float | Moment | None) -> int | None:
     """An instant or a stretch of guest time, which may be 0."""
     if isinstance(time, Moment):
         return time.instant_ns
-    return None if time is None else ticks(name, time or None, 10**9)
+    return None if time is None else ticks(name, time, 10**9, zero_ok=True)
 
 
 def settings(
@@ -114,21 +172,23 @@ def reading(path: GuestPath, timeout: float | None) -> api.Task:
 
 def connecting(port: int | GuestPath, timeout: float | None = None) -> api.Task:
     timeout_ns = ticks("timeout", timeout, 10**9)
-    if isinstance(port, int) and 0 < port < 65536:
-        return api.Task(connect_port=port, timeout_ns=timeout_ns)
-    if str(port).startswith("/"):
-        return api.Task(connect_socket=utf8(str(port)), timeout_ns=timeout_ns)
+    if 0 < _number(port) < 65536:
+        return api.Task(connect_port=whole("a port", port, 1, 65535), timeout_ns=timeout_ns)
+    if isinstance(port, str | bytes | os.PathLike) and (path := utf8(port)).startswith("/"):
+        return api.Task(connect_socket=path, timeout_ns=timeout_ns)
     raise InvalidRequest(f"{port!r} is neither a TCP port nor an absolute path")
 
 
 def command(
     cmd: Command, timeout: float | None, env: Strings | None, cwd: GuestPath | None
 ) -> api.Task:
-    if isinstance(cmd, bytes) or not isinstance(cmd, Iterable):
+    if isinstance(cmd, bytes | bytearray | memoryview | Mapping | Set) or not isinstance(
+        cmd, Iterable
+    ):
         raise InvalidRequest(f"a command is a str for `sh -c`, or a list of words, not {cmd!r}")
-    argv = ["sh", "-c", cmd] if isinstance(cmd, str) else map(str, cmd)
-    variables = {name: utf8(value) for name, value in strings(env).items()}
+    words = ["sh", "-c", cmd] if isinstance(cmd, str) else cmd
+    folder = "" if cwd is None else utf8(cwd)
     return api.Task(
-        command=api.Task.Command(argv=map(utf8, argv), env=variables, cwd=utf8(cwd or "")),
+        command=api.Task.Command(argv=[word(each) for each in words], env=strings(env), cwd=folder),
         timeout_ns=ticks("timeout", timeout, 10**9),
     )

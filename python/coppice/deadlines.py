@@ -20,9 +20,9 @@ class Deadline:
 
     def __init__(self, seconds: float, grace_s: float = GRACE_S) -> None:
         self.allowed_us = arguments.ticks("deadline", seconds, 10**6)
-        self._seconds = seconds
+        self._seconds = arguments.seconds("deadline", seconds)
         self._grace_s = grace_s
-        self._at = time.monotonic() + seconds
+        self._at = time.monotonic() + self._seconds
 
     def left_s(self) -> float:
         return self._at - time.monotonic()

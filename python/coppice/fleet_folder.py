@@ -9,22 +9,29 @@ import grpc
 
 from .errors import InvalidRequest, Unavailable
 
-CHANNEL_OPTIONS = (
-    # Hosts' certificates all carry this name, so that a host may change its address.
-    ("grpc.ssl_target_name_override", "coppice"),
-    ("grpc.max_receive_message_length", 256 << 20),
-    ("grpc.enable_http_proxy", 0),
-    ("grpc.enable_retries", 0),
-    # A restarted host is back within a second or two; gRPC would wait for up to two minutes.
-    ("grpc.initial_reconnect_backoff_ms", 100),
-    ("grpc.max_reconnect_backoff_ms", 100),
-    # A host that is frozen or cut off closes no connection. Its clusters move after about 5 s.
-    ("grpc.keepalive_time_ms", 1000),
-    ("grpc.keepalive_timeout_ms", 3500),
-    ("grpc.http2.ping_timeout_ms", 3500),  # Newer versions of gRPC go by this one.
-    ("grpc.min_reconnect_backoff_ms", 5000),  # The time allowed to connect.
-    ("grpc.http2.max_pings_without_data", 0),
-)
+PING_TIMEOUT_MS = 3500
+
+
+def channel_options(ping_timeout_ms: int) -> tuple[tuple[str, str | int], ...]:
+    return (
+        # Hosts' certificates all carry this name, so that a host may change its address.
+        ("grpc.ssl_target_name_override", "coppice"),
+        ("grpc.max_receive_message_length", 256 << 20),
+        ("grpc.enable_http_proxy", 0),
+        ("grpc.enable_retries", 0),
+        # A restarted host is back within a second or two; gRPC would wait for up to two minutes.
+        ("grpc.initial_reconnect_backoff_ms", 100),
+        ("grpc.max_reconnect_backoff_ms", 100),
+        # A host that is frozen or cut off closes no connection. Its clusters move after about 5 s.
+        ("grpc.keepalive_time_ms", 1000),
+        ("grpc.keepalive_timeout_ms", ping_timeout_ms),
+        ("grpc.http2.ping_timeout_ms", ping_timeout_ms),  # Newer versions of gRPC go by this one.
+        ("grpc.min_reconnect_backoff_ms", 5000),  # The time allowed to connect.
+        ("grpc.http2.max_pings_without_data", 0),
+    )
+
+
+CHANNEL_OPTIONS = channel_options(PING_TIMEOUT_MS)
 
 # gRPC's preparation for a fork can hang the parent, and a forked child is refused any call anyway.
 os.environ.setdefault("GRPC_ENABLE_FORK_SUPPORT", "0")

@@ -27,10 +27,8 @@ class Lease:
     """
 
     def __init__(self, fleet: Fleet, ttl: float = DEFAULT_TTL_S) -> None:
-        if not ttl > 0:
-            raise errors.InvalidRequest(f"ttl must be a positive number of seconds, not {ttl}")
         self.fleet = fleet
-        self.ttl = ttl
+        self.ttl = arguments.seconds("ttl", ttl)
         self._label = {"lease": secrets.token_hex(6)}
         self._hedge = Hedge()
         self._closed = threading.Event()

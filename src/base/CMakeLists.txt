@@ -1,5 +1,6 @@
 coppice_library(base
-  SOURCES cpus.cc file.cc open_file.cc run_program.cc size.cc thread_role.cc invariant.cc watchdog.cc
+  SOURCES cpus.cc duration.cc file.cc open_file.cc run_program.cc size.cc thread_role.cc invariant.cc
+          watchdog.cc
   DEPS absl::status absl::statusor absl::strings absl::function_ref absl::flat_hash_map fmt::fmt
        Threads::Threads)
 if(COPPICE_TEST_HOOKS)
@@ -15,4 +16,5 @@ if(NOT COPPICE_SANITIZE)
 endif()
 
 coppice_test(cpus_test SOURCES cpus_test.cc DEPS base)
+coppice_test(quantities_test SOURCES quantities_test.cc DEPS base)
 coppice_test(watchdog_test SOURCES watchdog_test.cc DEPS base SANITIZED)

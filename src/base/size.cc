@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 
+#include <algorithm>
 #include <array>
 #include <charconv>
 #include <cmath>
@@ -15,12 +16,15 @@ constexpr std::array<std::string_view, 5> kUnits = {"B", "KiB", "MiB", "GiB", "T
 
 absl::StatusOr<uint64_t> ParseSize(std::string_view text) {
   double number = -1;
-  const char* end = std::from_chars(text.begin(), text.end(), number, std::chars_format::fixed).ptr;
+  const char* start = std::ranges::find_if_not(text, absl::ascii_isspace);
+  const char* end = std::from_chars(start, text.end(), number, std::chars_format::fixed).ptr;
   const std::string unit = absl::AsciiStrToUpper(
       absl::StripAsciiWhitespace({end, static_cast<size_t>(text.end() - end)}));
   for (size_t power = 0; power < kUnits.size(); ++power) {
     const std::string letter(kUnits[power].substr(0, power == 0 ? 0 : 1));
-    if (unit != letter && unit != letter + "B" && unit != letter + "IB") continue;
+    const bool is_binary = power > 0 && (unit == letter + "I" || unit == letter + "IB");
+    if (unit != letter && unit != letter + "B" && !is_binary) continue;
+    if (power == 0 && number != std::floor(number)) break;  // Its unit has been left out.
     const double bytes = std::ldexp(number, 10 * static_cast<int>(power));
     if (bytes >= 0 && bytes < 0x1p63) return static_cast<uint64_t>(bytes);
   }

@@ -7,7 +7,7 @@ coppice_library(cli BATCHES 6
           fleet_commands.cc folder_chunks.cc forward_command.cc gateway.cc init_command.cc
           local_files.cc local_fleet.cc look_commands.cc mcp_command.cc operations_commands.cc
           output.cc past_commands.cc remote_task.cc signals.cc suggestions.cc
-          task_commands.cc tree_commands.cc tree_drawing.cc unpack.cc
+          task_commands.cc transfer_channels.cc tree_commands.cc tree_drawing.cc unpack.cc
   DEPS api base etcd_supervisor host tar tls tree CLI11::CLI11 absl::time nlohmann_json::nlohmann_json)
 target_compile_definitions(cli PRIVATE COPPICE_VERSION="${PROJECT_VERSION}")
 

@@ -105,7 +105,7 @@ struct Create {
     const Clock::time_point began = Clock::now();
     v1::Cluster cluster;
     absl::Status read;
-    const Client stoppable = client.Until(stop);
+    const Client stoppable = (folder.empty() ? client : client.ForTransfer()).Until(stop);
     const absl::Status sent = stoppable.RetryChange([&](Stub& stub, grpc::ClientContext& context) {
       const auto stream = stub.Create(&context);
       if (stream->Write(request) && !folder.empty()) {

@@ -6,6 +6,7 @@
 
 #include "cli/local_fleet.h"
 #include "cli/signals.h"
+#include "cli/transfer_channels.h"
 #include "host/rpc/errors.h"
 #include "tls/credentials.h"
 #include "tree/journal.h"
@@ -83,6 +84,7 @@ absl::StatusOr<Client> Client::Open(const std::filesystem::path& folder,
   Client client;
   client.folder_ = folder;
   client.patience_ = patience;
+  client.transfer_channels_ = std::make_shared<TransferChannels>(credentials);
   for (const std::string& address : addresses) {
     const auto channel = credentials.ConnectToHost(address);
     client.endpoints_.push_back({address, channel, v1::Coppice::NewStub(channel)});
@@ -106,6 +108,25 @@ Client Client::Until(std::stop_token stop) const {
   Client stoppable = *this;
   stoppable.stop_ = std::move(stop);
   return stoppable;
+}
+
+Client Client::ForTransfer() const {
+  Client patient = *this;
+  patient.is_transfer_ = true;
+  return patient;
+}
+
+absl::StatusOr<Client> Client::Reconnected() const {
+  ASSIGN_OR_RETURN(Client opened, Open(folder_, patience_));
+  Client apart = *this;
+  apart.endpoints_ = std::move(opened.endpoints_);
+  return apart;
+}
+
+Client::Endpoint Client::EndpointAt(size_t index) const {
+  const Endpoint& usual = endpoints_[index];
+  const auto channel = is_transfer_ ? transfer_channels_->To(usual.address) : nullptr;
+  return channel ? Endpoint{usual.address, channel, v1::Coppice::NewStub(channel)} : usual;
 }
 
 v1::Deadline Client::DeadlineNow() const {
@@ -189,7 +210,7 @@ absl::Status Client::Repeat(Attempt attempt, std::optional<int64_t> first_sent_r
       ++next;
     }
     RETURN_IF_ERROR(CheckLimits(cause));
-    const Endpoint& endpoint = endpoints_[*first_ = next % endpoints_.size()];
+    const Endpoint endpoint = EndpointAt(*first_ = next % endpoints_.size());
     grpc::ClientContext context;
     if (const size_t before = tries + overtakings; before > 0) {
       context.AddMetadata(kAttemptHeader, std::to_string(before));
@@ -220,6 +241,7 @@ absl::Status Client::Repeat(Attempt attempt, std::optional<int64_t> first_sent_r
     cause = fmt::format(" while the fleet was unavailable ({})", std::string(status.message()));
     // Patience is for one outage, and a call that was being served has met a new one.
     const Clock::duration lasted = Clock::now() - began;
+    if (is_transfer_ && !answered) transfer_channels_->NoteUnanswered(lasted);
     const bool was_served = answered ? answer->interrupted() : connected || lasted > kConnected;
     if (tries == 0 || (was_served && lasted > kServed)) give_up = Clock::now() + patience_;
     if (const auto local = LocalFleet::Load(folder_); local.ok() && local->stopped()) {

@@ -17,6 +17,8 @@
 
 namespace coppice::cli {
 
+class TransferChannels;
+
 using Stub = v1::Coppice::Stub;
 
 std::string NewRequestId();
@@ -40,6 +42,10 @@ class Client {
   Client ThroughGrace() const;
   // The same connections, for calls that fail with Cancelled once a stop is requested.
   Client Until(std::stop_token stop) const;
+  // The same, for requests that are large enough to hold up a ping on a slow link.
+  Client ForTransfer() const;
+  // The same by new connections, for calls that must not queue behind a transfer.
+  absl::StatusOr<Client> Reconnected() const;
   // An error if the deadline has passed or the stop has come. `cause` is a clause, or empty.
   absl::Status CheckLimits(const std::string& cause = "") const;
   // Waits for input, as far as those two allow, and until `stop`.
@@ -53,6 +59,9 @@ class Client {
                              std::type_identity_t<Request> request) const {
     if constexpr (requires { request.request_id(); }) {
       if (request.request_id().empty()) request.set_request_id(NewRequestId());
+    }
+    if (!is_transfer_ && request.ByteSizeLong() >= kTransferBytes) {
+      return ForTransfer().Call(method, std::move(request));
     }
     Reply reply;
     const auto attempt = [&](Stub& stub, grpc::ClientContext& context) {
@@ -95,6 +104,8 @@ class Client {
   absl::StatusOr<v1::Target> Target(const std::string& prefix, const std::string& machine) const;
 
  private:
+  static constexpr size_t kTransferBytes = 64 << 10;
+
   struct Endpoint {
     std::string address;
     std::shared_ptr<grpc::Channel> channel;
@@ -115,6 +126,7 @@ class Client {
     int64_t revision ABSL_GUARDED_BY(mutex) = 0;
     std::chrono::system_clock::time_point revision_at ABSL_GUARDED_BY(mutex);
   };
+  Endpoint EndpointAt(size_t index) const;
   std::optional<int64_t> FreshRevision() const;
   absl::Status Repeat(Attempt attempt, std::optional<int64_t> first_sent_revision) const;
   void SendSeen(grpc::ClientContext& context) const;
@@ -137,6 +149,8 @@ class Client {
   std::filesystem::path folder_;
   std::chrono::nanoseconds patience_{};
   std::vector<Endpoint> endpoints_;
+  std::shared_ptr<TransferChannels> transfer_channels_;
+  bool is_transfer_ = false;
   std::shared_ptr<std::atomic<size_t>> first_ = std::make_shared<std::atomic<size_t>>();
   std::shared_ptr<Seen> seen_ = std::make_shared<Seen>();
   std::optional<Deadline> deadline_;

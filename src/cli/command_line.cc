@@ -1,13 +1,15 @@
 #include "cli/command_line.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_replace.h>
-#include <absl/time/time.h>
 #include <poll.h>
 
+#include <cmath>
 #include <csignal>
 #include <cstdlib>
 
+#include "base/duration.h"
 #include "base/size.h"
 #include "cli/signals.h"
 #include "cli/suggestions.h"
@@ -27,17 +29,26 @@ std::string Shielded(const std::string& word) {
   return word.starts_with('[') || word.starts_with(kShield) ? kShield + word : word;
 }
 
-// CLI11 would take "010" for octal.
-std::string WithoutLeadingZeros(std::string number) {
-  while (number.size() > 1 && number[0] == '0' && absl::ascii_isdigit(number[1]))
-    number.erase(0, 1);
-  return number;
+// CLI11 would take "010" for octal, "true" for 1, nothing for 0, and -1 for the largest unsigned.
+template <typename Integer>
+std::string InPlainDigits(const std::string& text) {
+  if (Integer number = 0; absl::SimpleAtoi(text, &number)) return std::to_string(number);
+  throw CLI::ValidationError(fmt::format("'{}' is not a whole number{}", text,
+                                         std::is_signed_v<Integer> ? "" : ", 0 or more"));
+}
+
+std::string CheckFinite(const std::string& text) {
+  double number = 0;
+  if (absl::SimpleAtod(text, &number) && std::isfinite(number)) return "";
+  return fmt::format("'{}' is not a number such as 0.5", text);
 }
 
 void TakeValuesAsWritten(CLI::App& app) {
   for (CLI::Option* option : app.get_options()) {
     const std::string type = option->get_type_name();
-    if (type.starts_with("INT") || type.starts_with("UINT")) option->transform(WithoutLeadingZeros);
+    if (type.starts_with("INT")) option->transform(InPlainDigits<int64_t>);
+    if (type.starts_with("UINT")) option->transform(InPlainDigits<uint64_t>);
+    if (type.starts_with("FLOAT")) option->check(CheckFinite);
     option->transform([](std::string word) { return word.erase(0, word.starts_with(kShield)); });
   }
   for (CLI::App* command : app.get_subcommands({})) TakeValuesAsWritten(*command);
@@ -145,12 +156,9 @@ int CommandLine::Run(int argc, char** argv) {
 CLI::Option* AddDuration(CLI::App& app, const std::string& name, std::chrono::nanoseconds& value,
                          const std::string& description) {
   const auto parse = [name, &value](const std::string& text) {
-    absl::Duration duration;
-    if (!(absl::ParseDuration(text, &duration) || absl::ParseDuration(text + "s", &duration)) ||
-        duration < absl::ZeroDuration() || duration > absl::Hours(24 * 365 * 100)) {
-      throw CLI::ValidationError(name, "'" + text + "' is not a duration such as 1.5, 200ms or 2h");
-    }
-    value = absl::ToChronoNanoseconds(duration);
+    const absl::StatusOr<std::chrono::nanoseconds> duration = ParseDuration(text);
+    if (!duration.ok()) throw CLI::ValidationError(name, std::string(duration.status().message()));
+    value = *duration;
   };
   return app.add_option_function<std::string>(name, parse, description)->type_name("DURATION");
 }

@@ -26,7 +26,8 @@ std::string At(const v1::Moment& moment) { return FormatInstant(moment.instant_n
 struct History {
   void Declare(CLI::App& app) {
     app.add_option("CLUSTER", cluster)->required();
-    app.add_option("-n,--last", last, "Only this many of the latest");
+    app.add_option("-n,--last", last, "Only this many of the latest")
+        ->check(CLI::Range(0, INT_MAX));
   }
 
   absl::Status Run(Invocation& invocation) const {

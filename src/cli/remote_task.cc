@@ -127,8 +127,10 @@ void RemoteTask::KeepAlive(const std::stop_token& stop) const {
   std::mutex mutex;
   std::unique_lock lock(mutex);
   std::condition_variable_any stopped;
+  absl::StatusOr<Client> apart;
   while (!stopped.wait_for(lock, stop, kKeepAliveEvery, [&] { return stop.stop_requested(); })) {
-    client_->Until(stop).Call(&Stub::Send, nothing).IgnoreError();
+    if (!apart.ok()) apart = client_->Reconnected();
+    apart.value_or(*client_).Until(stop).Call(&Stub::Send, nothing).IgnoreError();
   }
 }
 

@@ -1,6 +1,5 @@
 // Running commands in machines.
 
-#include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <sys/ioctl.h>
 #include <termios.h>
@@ -127,9 +126,7 @@ struct Exec {
     app.add_option("COMMAND", words, "After `--`. A single word goes to `sh -c`")->required();
     AddDuration(app, "--timeout", timeout, "Kill it after this much guest time");
     AddDeadline(app, deadline);
-    app.add_option("-e,--env", variables, "May be repeated")
-        ->type_name("NAME=VALUE")
-        ->allow_extra_args(false);
+    AddLabels(app, "-e,--env", variables, "May be repeated")->type_name("NAME=VALUE");
     app.add_option("-w,--cwd", cwd, "The folder to run it in");
     app.add_flag("-t,--tty", terminal, "Give it a terminal");
     app.add_flag("-i,--stdin", with_input, "Pass stdin on, even where that is not the default");
@@ -142,11 +139,7 @@ struct Exec {
     v1::Task::Command& command = *task.mutable_command();
     if (words.size() == 1) *command.mutable_argv() = {kShell.begin(), kShell.end()};
     for (const std::string& word : words) command.add_argv(word);
-    for (const std::string& variable : variables) {
-      const std::pair<std::string, std::string> pair =
-          absl::StrSplit(variable, absl::MaxSplits('=', 1));
-      (*command.mutable_env())[pair.first] = pair.second;
-    }
+    command.mutable_env()->insert(variables.begin(), variables.end());
     command.set_cwd(cwd);
     command.set_terminal(terminal);
     return task;
@@ -155,7 +148,7 @@ struct Exec {
   absl::Status Run(Invocation& invocation) const {
     invocation.error_exit_code = kErrorExitCode;
     for (const std::string& word : words) RETURN_IF_ERROR(CheckUtf8(word));
-    for (const std::string& variable : variables) RETURN_IF_ERROR(CheckUtf8(variable));
+    for (const auto& [name, value] : variables) RETURN_IF_ERROR(CheckUtf8(name + "=" + value));
     RETURN_IF_ERROR(CheckUtf8(cwd));
     if (machine.empty()) {  // To the API that would mean all.
       return absl::InvalidArgumentError("the machine's name is empty. Give a name, or `all`");
@@ -223,7 +216,7 @@ struct Exec {
   std::vector<std::string> words;
   std::chrono::nanoseconds timeout{};
   std::chrono::nanoseconds deadline{};
-  std::vector<std::string> variables;
+  Labels variables;
   std::string cwd;
   bool terminal = false;
   bool with_input = false;

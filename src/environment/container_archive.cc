@@ -1,6 +1,5 @@
 #include "environment/container_archive.h"
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 #include <archive_entry.h>
 #include <fmt/ranges.h>
@@ -10,6 +9,7 @@
 #include <set>
 
 #include "base/units.h"
+#include "environment/image_name.h"
 #include "tar/tar_reader.h"
 
 namespace coppice {
@@ -25,7 +25,7 @@ constexpr size_t kMaxDocuments = 4096;
 constexpr size_t kMaxTotalBytes = 16_MiB;
 constexpr int kMaxDepth = 100;
 
-// The archive's JSON files. Only their content tells them from layers.
+// The archive's indexes, manifests and configurations. Only their content tells them from layers.
 using Documents = std::map<std::string, Json>;
 
 struct Image {
@@ -48,13 +48,20 @@ bool IsTooDeep(std::string_view json) {
   return depth > kMaxDepth;
 }
 
+// Other JSON, such as a bill of materials, can be far larger.
+bool DescribesImages(const std::string& path, const Json& document) {
+  if (path == "manifest.json") return document.is_array();
+  return std::ranges::any_of(std::array{"manifests", "layers", "architecture", "rootfs"},
+                             [&](const char* key) { return document.contains(key); });
+}
+
 absl::StatusOr<Documents> ReadDocuments(const fs::path& archive) {
   ASSIGN_OR_RETURN(TarReader tar, TarReader::Open(archive, TarReader::Format::kPlainOrGzipped));
   Documents documents;
   size_t total_bytes = 0;
   while (documents.size() < kMaxDocuments && total_bytes < kMaxTotalBytes) {
     ASSIGN_OR_RETURN(archive_entry* const entry, tar.Next());
-    if (entry == nullptr) break;
+    if (entry == nullptr) return documents;
     if (archive_entry_size(entry) > kMaxDocumentBytes) continue;
     std::string text;
     RETURN_IF_ERROR(tar.Read([&](uint64_t, std::string_view piece) {
@@ -63,11 +70,21 @@ absl::StatusOr<Documents> ReadDocuments(const fs::path& archive) {
     }));
     if (IsTooDeep(text)) continue;
     Json document = Json::parse(text, nullptr, /*allow_exceptions=*/false);
-    if (document.is_discarded()) continue;
+    const std::string path = fs::path(archive_entry_pathname(entry)).lexically_normal();
+    if (!DescribesImages(path, document)) continue;
     total_bytes += text.size();
-    documents[fs::path(archive_entry_pathname(entry)).lexically_normal()] = std::move(document);
+    documents[path] = std::move(document);
   }
-  return documents;
+  return absl::OutOfRangeError(
+      fmt::format("it has over {} manifests and configurations, or over {} MiB of them. Save fewer "
+                  "images in it",
+                  kMaxDocuments, kMaxTotalBytes / 1_MiB));
+}
+
+// Go, in which these files are mostly written, gives null for an empty list or map.
+Json Member(const Json& object, const char* key, const Json& if_absent = Json::array()) {
+  const auto found = object.find(key);
+  return found == object.end() || found->is_null() ? if_absent : *found;
 }
 
 std::string PlatformOf(const Json& config) {
@@ -79,10 +96,10 @@ std::vector<Image> DockerImages(const Documents& documents) {
   if (!documents.contains("manifest.json")) return images;
   for (const Json& entry : documents.at("manifest.json")) {
     Image& image = images.emplace_back();
-    image.config = entry.at("Config");
-    image.layers = entry.at("Layers");
+    image.config = fs::path(entry.at("Config").get<std::string>()).lexically_normal();
+    image.layers = Member(entry, "Layers");
     image.platform = PlatformOf(documents.at(image.config));
-    if (const Json names = entry.value("RepoTags", Json()); names.is_array()) image.names = names;
+    image.names = Member(entry, "RepoTags");
   }
   return images;
 }
@@ -91,38 +108,70 @@ std::string PathOf(const Json& descriptor) {
   return "blobs/" + absl::StrReplaceAll(descriptor.at("digest").get<std::string>(), {{":", "/"}});
 }
 
-std::string WithTag(const std::string& name) {
-  return name.find(':', name.rfind('/') + 1) == std::string::npos ? name + ":latest" : name;
-}
-
 // OCI asks for no more than a tag, so the repository may have to come from the file's name.
 std::string NameOf(const Json& descriptor, const fs::path& archive) {
-  const Json notes = descriptor.value("annotations", Json::object());
-  const std::string name = notes.value("io.containerd.image.name",
-                                       notes.value("org.opencontainers.image.ref.name", "latest"));
-  if (name.find_first_of(":/") != std::string::npos) return WithTag(name);
-  const std::string file = absl::AsciiStrToLower(archive.filename().string());
-  return file.substr(0, file.find('.')) + ":" + name;
+  const Json notes = Member(descriptor, "annotations", Json::object());
+  for (const char* key : {"io.containerd.image.name", "org.opencontainers.image.ref.name"}) {
+    const std::string name = notes.value(key, "");
+    if (name.empty()) continue;
+    const bool is_tag = name.find_first_of(":/") == std::string::npos;
+    // OCI allows a version such as "1.0+build", and Docker does not. Helm writes it so too.
+    return absl::StrReplaceAll(
+        is_tag ? RepositoryOfFile(archive) + ":" + name : TaggedImageName(name), {{"+", "_"}});
+  }
+  return RepositoryOfFile(archive) + ":latest";
 }
 
-// An index lists an image's platforms, of which an archive may hold only some.
+// Null if the archive lacks its configuration, or if it is the manifest of something else, such as
+// a signature, an attestation or a chart.
+std::optional<Image> ImageOf(const Json& manifest, const Documents& documents) {
+  const auto may_be = [](const Json& descriptor, const char* kind) {
+    return descriptor.value("mediaType", kind).find(kind) != std::string::npos;
+  };
+  if (!manifest.contains("config") || !may_be(manifest.at("config"), ".image."))
+    return std::nullopt;
+  Image image{.config = PathOf(manifest.at("config"))};
+  if (!documents.contains(image.config)) return std::nullopt;
+  image.platform = PlatformOf(documents.at(image.config));
+  for (const Json& layer : Member(manifest, "layers")) {
+    if (!may_be(layer, ".tar")) return std::nullopt;
+    image.layers.push_back(PathOf(layer));
+  }
+  return image.platform == "unknown/unknown" ? std::nullopt : std::optional(image);
+}
+
+// An index lists an image's platforms, of which an archive may hold only some. Where several
+// entries are for one platform, the first counts.
 std::vector<Image> OciImages(const Documents& documents, const fs::path& archive) {
   std::vector<Image> images;
   if (!documents.contains("index.json")) return images;
   for (const Json& top : documents.at("index.json").at("manifests")) {
-    std::set<std::string> seen;
+    std::set<std::string> seen, platforms;
     for (std::vector<std::string> left = {PathOf(top)}; !left.empty();) {
       const auto found = documents.find(left.back());
       left.pop_back();
       if (found == documents.end() || !seen.insert(found->first).second) continue;
-      const Json& manifest = found->second;
-      for (const Json& each : manifest.value("manifests", Json())) left.push_back(PathOf(each));
-      if (!manifest.contains("config")) continue;
-      Image image{.names = {NameOf(top, archive)}, .config = PathOf(manifest.at("config"))};
-      image.platform = PlatformOf(documents.at(image.config));
-      for (const Json& layer : manifest.at("layers")) image.layers.push_back(PathOf(layer));
-      const bool is_attestation = image.platform == "unknown/unknown";
-      if (!is_attestation) images.push_back(std::move(image));
+      const Json listed = Member(found->second, "manifests");
+      std::transform(listed.rbegin(), listed.rend(), std::back_inserter(left), PathOf);
+      std::optional<Image> image = ImageOf(found->second, documents);
+      if (!image || !platforms.insert(image->platform).second) continue;
+      image->names = {NameOf(top, archive)};
+      images.push_back(*std::move(image));
+    }
+  }
+  return images;
+}
+
+// OCI lists an image once for each of its names.
+std::vector<Image> WithNamesJoined(const std::vector<Image>& listed) {
+  std::vector<Image> images;
+  std::map<std::string, size_t> by_config;
+  for (const Image& image : listed) {
+    const auto [found, is_new] = by_config.try_emplace(image.config, images.size());
+    if (is_new) {
+      images.push_back(image);
+    } else {
+      std::ranges::copy(image.names, std::back_inserter(images[found->second].names));
     }
   }
   return images;
@@ -145,13 +194,33 @@ absl::Status CheckEachCanRun(const std::vector<Image>& images) {
   return absl::OkStatus();
 }
 
-absl::StatusOr<std::string> ManifestFor(const Documents& documents, const fs::path& archive,
-                                        const std::string& name) {
+absl::StatusOr<std::map<std::string, Hash>> IdsByName(const std::vector<Image>& images,
+                                                      const Documents& documents) {
+  std::map<std::string, Hash> ids;
+  for (const Image& image : images) {
+    const Hash id = Sha256(AsBytes(documents.at(image.config).dump()));
+    for (const std::string& name : image.names) {
+      if (!IsValidImageName(name)) {
+        return absl::InvalidArgumentError(fmt::format(
+            R"("{}" cannot be the name of an image. Give this entry a `name`, such as "app:1.2")",
+            name.substr(0, 400)));
+      }
+      if (ids.try_emplace(ShortImageName(name), id).first->second == id) continue;
+      return absl::InvalidArgumentError(fmt::format(
+          "it holds several images that would all be {}. Tag each, and save it again", name));
+    }
+  }
+  return ids;
+}
+
+absl::StatusOr<ContainerArchive> ContentsOf(const Documents& documents, const fs::path& archive,
+                                            const std::string& name) {
   std::vector<Image> images = DockerImages(documents);
-  if (!images.empty() && std::ranges::all_of(images, CanRun)) {
-    if (name.empty()) return "";
-  } else if (std::vector<Image> listed = OciImages(documents, archive); !listed.empty()) {
-    images = std::move(listed);
+  const bool manifest_will_do = !images.empty() && std::ranges::all_of(images, CanRun);
+  if (!manifest_will_do) {
+    if (std::vector<Image> listed = OciImages(documents, archive); !listed.empty()) {
+      images = std::move(listed);
+    }
   }
   if (images.empty()) {
     return absl::InvalidArgumentError(
@@ -160,30 +229,37 @@ absl::StatusOr<std::string> ManifestFor(const Documents& documents, const fs::pa
   }
   RETURN_IF_ERROR(CheckEachCanRun(images));
   std::erase_if(images, std::not_fn(CanRun));
+  images = WithNamesJoined(images);
   if (!name.empty()) {
     if (images.size() > 1) {
       return absl::InvalidArgumentError(
           fmt::format("it holds {} images, so one name will not do", images.size()));
     }
-    images[0].names = {WithTag(name)};
+    images[0].names = {TaggedImageName(name)};
   }
+  ContainerArchive contents;
+  ASSIGN_OR_RETURN(contents.images, IdsByName(images, documents));
+  if (manifest_will_do && name.empty()) return contents;
   Json manifest;
   for (const Image& image : images) {
     manifest.push_back(
         {{"Config", image.config}, {"RepoTags", image.names}, {"Layers", image.layers}});
   }
-  return manifest.dump();
+  contents.manifest = manifest.dump();
+  return contents;
 }
 
 }  // namespace
 
-absl::StatusOr<std::string> ManifestForDocker(const fs::path& archive, const std::string& name) {
+absl::StatusOr<ContainerArchive> ReadContainerArchive(const fs::path& archive,
+                                                      const std::string& name) {
   const absl::StatusOr<Documents> documents = ReadDocuments(archive);
+  if (absl::IsOutOfRange(documents.status())) return documents.status();
   if (!documents.ok()) {
     return WithContext(documents.status(), "it is not a whole tar archive, plain or gzipped");
   }
   try {
-    return ManifestFor(*documents, archive, name);
+    return ContentsOf(*documents, archive, name);
   } catch (const std::exception&) {
     return absl::InvalidArgumentError("its manifests are damaged or incomplete. Save it again");
   }

@@ -1,18 +1,24 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <string>
 
 #include "base/status.h"
+#include "pages/hash.h"
 
 namespace coppice {
 
+struct ContainerArchive {
+  // The manifest.json that `docker load` must be given with it. Empty if the archive's own will do.
+  std::string manifest;
+  std::map<std::string, Hash> images;  // A hash of each one's configuration, by each of its names.
+};
+
 // Checks that an archive of container images, from `docker save` or in OCI's layout, can run in a
 // machine. Docker would load another architecture without a word, and fail when it is run.
-//
-// Returns the manifest.json that `docker load` must be given with it, or nothing if the archive's
-// own will do. `name`, unless it is empty, replaces the name of the archive's one image.
-absl::StatusOr<std::string> ManifestForDocker(const std::filesystem::path& archive,
-                                              const std::string& name);
+// `name`, unless it is empty, replaces the name of the archive's one image.
+absl::StatusOr<ContainerArchive> ReadContainerArchive(const std::filesystem::path& archive,
+                                                      const std::string& name);
 
 }  // namespace coppice

@@ -7,6 +7,7 @@
 #include <openssl/evp.h>
 
 #include <algorithm>
+#include <map>
 
 #include "base/file.h"
 #include "base/invariant.h"
@@ -24,8 +25,8 @@ namespace fs = std::filesystem;
 using Step = Environment::Step;
 
 constexpr char kFileName[] = "environment.toml";
-constexpr int64_t kDefaultTimeoutSeconds = 600;
-constexpr int64_t kMaxTimeoutSeconds = 86400;
+constexpr std::chrono::seconds kDefaultTimeout{600};
+constexpr std::chrono::seconds kMaxTimeout{86400};
 constexpr uint64_t kMaxFileBytes = 4_MiB;
 // The parser goes one call deeper for each dot in a key, and sets no limit of its own.
 constexpr int kMaxDots = 8192;
@@ -163,9 +164,8 @@ absl::StatusOr<Step> ReadStep(const toml::node& node, const Table& table,
     }
     step.machines.push_back(machine);
   }
-  ASSIGN_OR_RETURN(const int64_t seconds,
-                   table.Integer("timeout", kDefaultTimeoutSeconds, 1, kMaxTimeoutSeconds));
-  step.timeout = std::chrono::seconds(seconds);
+  if (chosen.empty()) return table.ErrorIn("on", "name a machine, or leave this out for all");
+  ASSIGN_OR_RETURN(step.timeout, table.Duration("timeout", kDefaultTimeout, kMaxTimeout));
   return step;
 }
 
@@ -187,7 +187,7 @@ absl::Status AddFiles(const toml::node& node, const fs::path& folder, Environmen
   ASSIGN_OR_RETURN(Step step, ReadStep(node, table, environment));
   ASSIGN_OR_RETURN(const std::string from, ReadFrom(table));
   ASSIGN_OR_RETURN(const fs::path to, table.String("to"));
-  ASSIGN_OR_RETURN(const int64_t mode, table.Integer("mode", 0, 1, 07777));
+  ASSIGN_OR_RETURN(const std::optional<uint32_t> mode, table.Mode("mode"));
   if (!to.is_absolute()) return table.ErrorIn("to", "expected a path that starts with /");
   step.description = "copy " + from;
 
@@ -203,15 +203,39 @@ absl::Status AddFiles(const toml::node& node, const fs::path& folder, Environmen
     if (!fs::is_regular_file(source)) continue;
     step.source = source;
     step.target = is_folder ? to / source.lexically_relative(root) : to;
+    if (!is_folder && !to.has_filename()) step.target = to / source.filename();
     // As in git, only this bit is kept, so that the key does not depend on anyone's umask.
     const bool runs = (fs::status(source).permissions() & fs::perms::owner_exec) != fs::perms::none;
-    step.mode = mode != 0 ? mode : runs ? 0755 : 0644;
+    step.mode = mode.value_or(runs ? 0755 : 0644);
     environment.steps.push_back(step);
   }
   return absl::OkStatus();
 }
 
-absl::Status AddImage(const toml::node& node, const fs::path& folder, Environment& environment) {
+struct LoadedImage {
+  Hash id;
+  std::string archive;
+};
+using LoadedImages = std::map<std::pair<int, std::string>, LoadedImage>;  // By machine and name.
+
+// Docker would give the name to the later image, and leave the earlier with none.
+absl::Status ClaimNames(const ContainerArchive& archive, const Step& step, LoadedImages& loaded) {
+  for (const int machine : step.machines) {
+    for (const auto& [name, id] : archive.images) {
+      const LoadedImage& first =
+          loaded.try_emplace({machine, name}, LoadedImage{id, step.source.filename()})
+              .first->second;
+      if (first.id == id) continue;
+      return absl::InvalidArgumentError(
+          fmt::format("{} is already the name of another image, in {}. Give one of them a `name`",
+                      name, first.archive));
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::Status AddImage(const toml::node& node, const fs::path& folder, LoadedImages& loaded,
+                      Environment& environment) {
   ASSIGN_OR_RETURN(const Table table, Table::Of(node, {"from", "name", "on", "timeout"}, "from"));
   ASSIGN_OR_RETURN(Step step, ReadStep(node, table, environment));
   ASSIGN_OR_RETURN(const std::string from, ReadFrom(table));
@@ -222,19 +246,21 @@ absl::Status AddImage(const toml::node& node, const fs::path& folder, Environmen
                                              step.source.string()));
   }
   ASSIGN_OR_RETURN(const std::string name, table.String("name", ""));
-  const absl::StatusOr<std::string> manifest = ManifestForDocker(step.source, name);
-  if (!manifest.ok()) return ErrorAt(node, from + ": " + std::string(manifest.status().message()));
+  const absl::StatusOr<ContainerArchive> archive = ReadContainerArchive(step.source, name);
+  const absl::Status usable = archive.ok() ? ClaimNames(*archive, step, loaded) : archive.status();
+  if (!usable.ok()) return ErrorAt(node, from + ": " + std::string(usable.message()));
+  const std::string& manifest = archive->manifest;
   step.description = "load " + from;
   step.target = kImageArchive;
   step.mode = 0600;
   if (ImagesGoToContainerd(environment.packages)) {
-    step.command = manifest->empty()
+    step.command = manifest.empty()
                        ? fmt::format(kImport, kImageArchive)
-                       : fmt::format(kImportWithManifest, kImageArchive, Quoted(*manifest));
+                       : fmt::format(kImportWithManifest, kImageArchive, Quoted(manifest));
   } else {
-    step.command = manifest->empty()
+    step.command = manifest.empty()
                        ? fmt::format("docker load --input {0}; rm {0}", kImageArchive)
-                       : fmt::format(kLoadWithManifest, kImageArchive, Quoted(*manifest));
+                       : fmt::format(kLoadWithManifest, kImageArchive, Quoted(manifest));
   }
   environment.steps.push_back(std::move(step));
   return absl::OkStatus();
@@ -316,7 +342,10 @@ absl::StatusOr<Environment> Read(const toml::table& document, const fs::path& fo
   boot.command = kAwaitBoot;
   environment.steps.push_back(std::move(boot));
   for (const auto* node : top.List("files")) RETURN_IF_ERROR(AddFiles(*node, folder, environment));
-  for (const auto* node : top.List("images")) RETURN_IF_ERROR(AddImage(*node, folder, environment));
+  LoadedImages loaded;
+  for (const auto* node : top.List("images")) {
+    RETURN_IF_ERROR(AddImage(*node, folder, loaded, environment));
+  }
   for (const auto* node : top.List("setup")) {
     ASSIGN_OR_RETURN(Step step, ReadCommand(*node, environment));
     environment.steps.push_back(std::move(step));

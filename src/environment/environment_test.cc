@@ -111,6 +111,8 @@ TEST_F(EnvironmentFile, ErrorsNameTheLine) {
            {R"(files = {from = "/etc/passwd", to = "/x"})", "inside the environment's folder"},
            {R"(images = "../image.tar")", "inside the environment's folder"},
            {R"(files = {from = ".", to = "x"})", "starts with /"},
+           {R"(setup = {run = "x", on = []})", "name a machine"},
+           {R"(setup = {run = "x", timeout = "1m30"})", "such as 90"},
            {"images = [3]", "expected a table"}}) {
     const std::string error = Read("\n# A comment\n" + third_line + "\n").status().ToString();
     EXPECT_THAT(error, HasSubstr("environment.toml:3: "));
@@ -182,10 +184,96 @@ TEST_F(EnvironmentFile, AnImageThatCannotRunIsRefusedWithTheReason) {
 }
 
 TEST_F(EnvironmentFile, OnlySoMuchOfAnArchivesJsonIsHeld) {
-  Files files = DockerArchive("riscv64");
-  for (int i = 0; i < 6; ++i) files[fmt::format("a{}", i)] = std::string(3_MiB, ' ') + "[]";
-  WriteArchive("app.tar.gz", files);
-  EXPECT_THAT(Read("images = 'app.tar.gz'").status().ToString(), HasSubstr("no container image"));
+  const auto read_with_six = [&](const std::string& document) {
+    Files files = DockerArchive("riscv64");
+    for (int i = 0; i < 6; ++i) files[fmt::format("a{}", i)] = std::string(3_MiB, ' ') + document;
+    WriteArchive("app.tar.gz", files);
+    return Read("images = 'app.tar.gz'").status().ToString();
+  };
+  EXPECT_THAT(read_with_six(R"({"layers": []})"), HasSubstr("over 16 MiB"));
+  EXPECT_EQ(read_with_six(R"({"spdxVersion": "SPDX-2.3"})"), "OK");
+}
+
+// Adds the image x:NAME, which no index lists yet.
+void AddImage(Files& files, const std::string& name) {
+  files["blobs/x/" + name] =
+      fmt::format(R"({{"config": {{"digest": "x:{}-c"}}, "layers": null}})", name);
+  files["blobs/x/" + name + "-c"] =
+      fmt::format(R"({{"architecture": "riscv64", "author": "{}"}})", name);
+}
+
+Files OneOciImage(const std::string& name, const std::string& annotations = "null") {
+  Files files = {
+      {"index.json", fmt::format(R"({{"manifests": [{{"digest": "x:{}", "annotations": {}}}]}})",
+                                 name, annotations)}};
+  AddImage(files, name);
+  return files;
+}
+
+TEST_F(EnvironmentFile, AnOciImageIsNamedByItsAnnotationsAndItsFile) {
+  for (const auto& [file, reference, name] : std::vector<std::array<std::string, 3>>{
+           {"app-1.2.tar", "", "app-1.2:latest"},
+           {"App.v3.oci.tar.gz", "1.0+b5", "app.v3:1.0_b5"},
+           {"app (1).tar", "host:5000/a/b", "host:5000/a/b:latest"},
+           {"a.tgz", "web:2@sha256:abc", "web:2"}}) {
+    WriteArchive(
+        file, OneOciImage("a", R"({"org.opencontainers.image.ref.name": ")" + reference + "\"}"));
+    EXPECT_THAT(Read("images = '" + file + "'").value().steps.back().command,
+                HasSubstr(R"("RepoTags":[")" + name + "\"]"));
+  }
+}
+
+TEST_F(EnvironmentFile, ANameThatDockerWouldRefuseOrTakeAwayIsRefused) {
+  WriteArchive("app (1).tar", OneOciImage("a"));
+  WriteArchive("app.tar", OneOciImage("a"));
+  WriteArchive("app.tgz", OneOciImage("b"));
+  const auto outcome = [&](const std::string& images) {
+    return Read("machines = 2\nimages = " + images).status().ToString();
+  };
+  EXPECT_THAT(outcome("'app (1).tar'"), HasSubstr("Give this entry a `name`"));
+  EXPECT_THAT(outcome("{from = 'app.tar', name = 'App'}"), HasSubstr("cannot be the name"));
+  EXPECT_THAT(outcome("['app.tar', 'app.tgz']"), HasSubstr("app:latest is already the name"));
+  EXPECT_EQ(outcome("['app.tar', {from = 'app (1).tar', name = 'app'}]"), "OK");
+  EXPECT_EQ(outcome("[{from = 'app.tar', on = 'm0'}, {from = 'app.tgz', on = 'm1'}]"), "OK");
+}
+
+TEST_F(EnvironmentFile, WhatIsNoImageInAnOciArchiveIsPassedOver) {
+  Files files = {
+      {"index.json", R"({"manifests": [{"digest": "x:chart"}, {"digest": "x:signature"},
+          {"digest": "x:list"}, {"digest": "x:first"}, {"digest": "x:absent"}]})"},
+      {"blobs/x/list", R"({"manifests": [{"digest": "x:lacking"}, {"digest": "x:first"},
+          {"digest": "x:second"}]})"},
+      {"blobs/x/lacking", R"({"config": {"digest": "x:absent"}, "layers": []})"},
+      {"blobs/x/chart", R"({"config": {"digest": "x:c", "mediaType": "a/chart"}, "layers": []})"},
+      {"blobs/x/signature", R"({"config": {"digest": "x:c"},
+          "layers": [{"digest": "x:l", "mediaType": "a/signing+json"}]})"},
+      {"blobs/x/c", Config("")}};
+  AddImage(files, "first");
+  AddImage(files, "second");
+  WriteArchive("app.tar", files);
+  EXPECT_THAT(Read("images = {from = 'app.tar', name = 'web'}").value().steps.back().command,
+              HasSubstr(R"([{"Config":"blobs/x/first-c","Layers":[],"RepoTags":["web:latest"]}])"));
+}
+
+TEST_F(EnvironmentFile, AModeIsUnderstoodOrRefused) {
+  Write("a", "");
+  const auto read = [&](const std::string& mode) {
+    return Read("files = {from = 'a', to = '/a', mode = " + mode + "}");
+  };
+  for (const char* mode : {"755", "'755'", "'0755'", "'0o755'", "0o755", "493"}) {
+    EXPECT_EQ(read(mode).value().steps.back().mode, 0755) << mode;
+  }
+  EXPECT_EQ(read("0").value().steps.back().mode, 0);
+  for (const char* mode : {"400", "420", "4755", "-1", "'rw-'", "'0999'", "6.44", "true"}) {
+    EXPECT_THAT(read(mode).status().ToString(), HasSubstr(R"(such as "0644")")) << mode;
+  }
+}
+
+TEST_F(EnvironmentFile, AFileMayGoIntoAFolderAndATimeoutMayHaveAUnit) {
+  Write("a", "");
+  const Step step = Read("files = {from = 'a', to = '/etc/', timeout = '2m'}").value().steps.back();
+  EXPECT_EQ(step.target, "/etc/a");
+  EXPECT_EQ(step.timeout, std::chrono::minutes(2));
 }
 
 TEST_F(EnvironmentFile, IsFoundByNameOrPath) {

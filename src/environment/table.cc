@@ -3,11 +3,35 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <charconv>
 
+#include "base/duration.h"
 #include "base/size.h"
 #include "base/units.h"
 
 namespace coppice {
+namespace {
+
+constexpr uint32_t kAllPermissions = 07777;
+
+std::optional<uint32_t> ModeInOctal(std::string_view digits) {
+  if (digits.starts_with("0o")) digits.remove_prefix(2);
+  uint32_t mode = 0;
+  const auto [end, error] = std::from_chars(digits.begin(), digits.end(), mode, 8);
+  if (error != std::errc() || end != digits.end() || mode > kAllPermissions) return std::nullopt;
+  return mode;
+}
+
+// People write chmod's digits, such as 644, and programs write the number, such as 420.
+std::optional<uint32_t> ModeInDecimal(int64_t number) {
+  if (number < 0 || number > kAllPermissions) return std::nullopt;
+  const std::optional<uint32_t> as_chmod = ModeInOctal(std::to_string(number));
+  if (!as_chmod || *as_chmod == number) return number;
+  // As numbers, these would have the sticky bit, which means nothing for a file.
+  return number > 0777 && number <= 777 ? as_chmod : std::nullopt;
+}
+
+}  // namespace
 
 std::string OriginOf(const toml::node& node) {
   const toml::source_region& source = node.source();
@@ -72,6 +96,31 @@ absl::StatusOr<uint64_t> Table::Size(std::string_view key, uint64_t fallback, ui
   if (bytes.ok() && *bytes >= min && *bytes <= max) return *bytes / 1_MiB * 1_MiB;
   return ErrorIn(key, fmt::format(R"(expected a size from {} to {}, in quotes, such as "4GiB")",
                                   FormatSize(min), FormatSize(max)));
+}
+
+absl::StatusOr<std::chrono::nanoseconds> Table::Duration(std::string_view key,
+                                                         std::chrono::seconds fallback,
+                                                         std::chrono::seconds max) const {
+  const toml::node* value = Find(key);
+  if (!value) return fallback;
+  const auto duration = ParseDuration(value->is_number() ? fmt::format("{}", value->value_or(0.0))
+                                                         : value->value_or(std::string()));
+  if (duration.ok() && *duration >= std::chrono::seconds(1) && *duration <= max) return *duration;
+  return ErrorIn(key,
+                 fmt::format(R"(expected from 1 to {} seconds, such as 90 or "10m")", max.count()));
+}
+
+absl::StatusOr<std::optional<uint32_t>> Table::Mode(std::string_view key) const {
+  const toml::node* value = Find(key);
+  if (!value) return std::nullopt;
+  std::optional<uint32_t> mode = ModeInOctal(value->value_or(std::string()));
+  if (const toml::value<int64_t>* number = value->as_integer()) {
+    const bool is_decimal = number->flags() == toml::value_flags::none;
+    mode =
+        is_decimal ? ModeInDecimal(number->get()) : ModeInOctal(fmt::format("{:o}", number->get()));
+  }
+  if (mode) return mode;
+  return ErrorIn(key, R"(expected octal digits in quotes, such as "0644")");
 }
 
 std::vector<const toml::node*> Table::List(std::string_view key) const {

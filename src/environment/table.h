@@ -2,6 +2,7 @@
 
 #include <toml++/toml.h>
 
+#include <chrono>
 #include <initializer_list>
 #include <optional>
 #include <string>
@@ -38,6 +39,12 @@ class Table {
   // A size with a unit, such as "4GiB", in whole MiB.
   absl::StatusOr<uint64_t> Size(std::string_view key, uint64_t fallback, uint64_t min,
                                 uint64_t max) const;
+  // Seconds, or a duration with a unit, such as "10m". It is at least a second.
+  absl::StatusOr<std::chrono::nanoseconds> Duration(std::string_view key,
+                                                    std::chrono::seconds fallback,
+                                                    std::chrono::seconds max) const;
+  // A file's permissions, such as "0644" or 0o644. Null if the key is absent.
+  absl::StatusOr<std::optional<uint32_t>> Mode(std::string_view key) const;
   // These take a single value for a list of one, and give an empty list if the key is absent.
   std::vector<const toml::node*> List(std::string_view key) const;
   absl::StatusOr<std::vector<std::string>> Strings(std::string_view key) const;

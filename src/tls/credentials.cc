@@ -148,10 +148,11 @@ std::shared_ptr<grpc::Channel> Credentials::Connect(const std::string& address) 
   return Connect(address, arguments);
 }
 
-std::shared_ptr<grpc::Channel> Credentials::ConnectToHost(const std::string& address) const {
+std::shared_ptr<grpc::Channel> Credentials::ConnectToHost(
+    const std::string& address, std::chrono::milliseconds ping_timeout) const {
   grpc::ChannelArguments arguments;
   arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, 1000);
-  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, 5000);
+  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, static_cast<int>(ping_timeout.count()));
   arguments.SetInt(GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 0);
   arguments.SetInt(GRPC_ARG_MIN_RECONNECT_BACKOFF_MS, 5000);  // The time allowed to connect.
   return Connect(address, arguments);

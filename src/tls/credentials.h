@@ -2,6 +2,7 @@
 
 #include <grpcpp/grpcpp.h>
 
+#include <chrono>
 #include <filesystem>
 #include <memory>
 #include <string>
@@ -22,6 +23,8 @@ enum class Role {
 // Every certificate is for the name "coppice", so it holds at whatever address a server has.
 class Credentials {
  public:
+  static constexpr std::chrono::milliseconds kPingTimeout{5000};
+
   // Makes `tls_dir`, with every role's folder, unless it exists. It appears whole or not at all.
   // etcd's members check each other's addresses, so those that are not loopback must be named.
   static absl::Status Issue(const std::filesystem::path& tls_dir,
@@ -34,7 +37,8 @@ class Credentials {
   std::shared_ptr<grpc::Channel> Connect(const std::string& address) const;
 
   // The same, to a host. Its calls fail within seconds if the host hangs or is cut off.
-  std::shared_ptr<grpc::Channel> ConnectToHost(const std::string& address) const;
+  std::shared_ptr<grpc::Channel> ConnectToHost(
+      const std::string& address, std::chrono::milliseconds ping_timeout = kPingTimeout) const;
   // Whether a caller that the server has accepted holds a host's certificate.
   static bool IsHost(const grpc::AuthContext& caller);
 

@@ -110,7 +110,7 @@ class Clusters(ABC):
         records = [member._record for member in self._members()]
         request = api.AdvanceRequest(
             request_id=arguments.request_id(request_id),
-            duration_ns=arguments.ticks("the time to advance", seconds or None, 10**9),
+            duration_ns=arguments.ticks("the time to advance", seconds, 10**9, zero_ok=True),
         )
         with deadlines.limit(deadline):
             async with self._connection.cancelling(request.request_id, records):
@@ -137,7 +137,7 @@ class Clusters(ABC):
         request_id: str | None = None,
     ) -> None:
         """Delays frames between `a` and `b`, each way. By default `b` is all the other machines."""
-        delay_ns = arguments.ticks("the delay", seconds or None, 10**9)
+        delay_ns = arguments.ticks("the delay", seconds, 10**9, zero_ok=True)
         links = arguments.ends(a, b, one_way)
         await self._inject(request_id, delay=api.Fault.Delay(links=links, delay_ns=delay_ns))
 
@@ -386,7 +386,7 @@ class Cluster(Clusters):
                 If the host itself was frozen or cut off, the group may exist all the same: a
                 repeat with the `request_id` returns it, and a `ttl` prunes it.
         """
-        if not isinstance(n, Integral) or not 0 < n < 2**32:
+        if isinstance(n, bool) or not isinstance(n, Integral) or not 0 < n < 2**32:
             raise errors.InvalidRequest(
                 f"cannot fork into {n!r} copies: n must be a whole number, 1 or more, and fit"
             )
@@ -395,7 +395,7 @@ class Cluster(Clusters):
             cluster=self.id,
             count=n,
             settings=arguments.settings(clock, paused, ttl, labels, hosts, history, idle),
-            wait_us=arguments.ticks("wait", wait or None, 10**6),
+            wait_us=arguments.ticks("wait", wait or 0, 10**6, zero_ok=True),
             reseed=reseed,
             allow_unchecked=allow_unchecked,
             replay_to=api.Moment(**vars(at)) if isinstance(at, Moment) else None,

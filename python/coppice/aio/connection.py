@@ -18,12 +18,14 @@ from .. import deadlines, errors, hedging
 from ..cancellations import PendingCancellations, in_scope
 from ..first_sends import FirstSend, FirstSends
 from ..fleet_folder import (
-    CHANNEL_OPTIONS,
+    PING_TIMEOUT_MS,
     FleetFolder,
+    channel_options,
     has_own_grpc,
     require_own_grpc,
     spare_in_forks,
 )
+from ..ping_timeout import FIRST_TIMEOUTS_MS, TRANSFER_BYTES, PingTimeout, Traffic
 from ..v1 import coppice_pb2 as api
 from . import runtime
 
@@ -38,7 +40,7 @@ _SHUNNED_S = 5.0
 _UNDO_S = 30.0
 # An attempt that fails sooner than this does not show that an outage had ended.
 _SERVED_S = 1.0
-# An attempt that has lasted this long had a connection: see CHANNEL_OPTIONS.
+# An attempt that has lasted this long had a connection: see channel_options.
 _CONNECTED_S = 6.0
 # These only read or write the journal, and must work while a cluster takes no input.
 _JOURNAL_METHODS = ("Environments", "List", "Prune", "Update")
@@ -65,9 +67,11 @@ def attempt_headers(first: FirstSend | None = None) -> Iterator[tuple[tuple[str,
 class Channel:
     """The API's methods at one address."""
 
-    def __init__(self, address: str, credentials: grpc.ChannelCredentials) -> None:
+    def __init__(
+        self, address: str, credentials: grpc.ChannelCredentials, ping_timeout_ms: int
+    ) -> None:
         self.address = address
-        self.grpc = runtime.secure_channel(address, credentials, CHANNEL_OPTIONS)
+        self.grpc = runtime.secure_channel(address, credentials, channel_options(ping_timeout_ms))
         spare_in_forks(self.grpc)
         self.methods: dict[str, Callable[..., Any]] = {}
         service = api.DESCRIPTOR.services_by_name["Coppice"]
@@ -107,7 +111,8 @@ class Connection:
         self._credentials = folder.credentials()
         self._endpoints = folder.endpoints()
         self._failed_at: dict[str, float] = {}  # By address.
-        self._channels: dict[str, Channel] = {}  # By address.
+        self._channels: dict[tuple[str, int], Channel] = {}  # By address and ping timeout.
+        self._ping_timeouts_ms = dict(FIRST_TIMEOUTS_MS)
         self._channels_lock = threading.Lock()
         self._last_answered: str | None = None
         self._seen = "0 0"
@@ -124,12 +129,13 @@ class Connection:
         request: Message,
         reply_type: type[Reply],
         about: Sequence[api.Cluster] = (),
+        traffic: Traffic = "usual",
     ) -> Reply:
         """Makes a unary call, within the current deadline if there is one."""
         if not (request_id := getattr(request, "request_id", "")):
-            return await self._call(method, request, reply_type, about, None)
+            return await self._call(method, request, reply_type, about, None, traffic)
         async with self.sending(request_id, about) as first:
-            return await self._call(method, request, reply_type, about, first)
+            return await self._call(method, request, reply_type, about, first, traffic)
 
     @asynccontextmanager
     async def sending(
@@ -149,6 +155,7 @@ class Connection:
         reply_type: type[Reply],
         about: Sequence[api.Cluster],
         first: FirstSend | None,
+        traffic: Traffic,
     ) -> Reply:
         headers = attempt_headers(first)
         wait_us = request.wait_us if isinstance(request, api.ForkRequest) else 0
@@ -188,8 +195,10 @@ class Connection:
                         raise
                     first.revision = revision
 
+        if method in _INPUT_METHODS and request.ByteSize() >= TRANSFER_BYTES:
+            traffic = "transfer"
         try:
-            return await self.retry(attempt_while_queued, reply_type, about)
+            return await self.retry(attempt_while_queued, reply_type, about, traffic)
         except BaseException:
             if is_astray and method in _INPUT_METHODS:
                 self._withdrawals.add(getattr(request, "request_id"), about, 0)
@@ -231,6 +240,7 @@ class Connection:
         attempt: Callable[[Channel], Any],
         reply_type: type[Reply],
         about: Sequence[api.Cluster] = (),
+        traffic: Traffic = "usual",
     ) -> Reply:
         """Returns what `attempt` gives, the first time that it finds the fleet available."""
         owner = about[0].host_address if about else None
@@ -242,13 +252,15 @@ class Connection:
         responded = False
         cause = ""
         backoff_s = 0.005
+        pings = PingTimeout(self._ping_timeouts_ms, traffic)
         while True:
             if deadline and deadline.left_s() <= 0:
                 raise deadline.error(cause)
             began = time.monotonic()
             try:
                 with hedging.current().calling(address):
-                    reply: Reply = await attempt(self._channel(address))
+                    reply: Reply = await attempt(self._channel(address, pings.next_ms()))
+                    pings.note_success(time.monotonic() - began)
                     self._last_answered = address
                     self._failed_at.pop(address, None)
                     if about and (address != owner or getattr(reply, "relayed", False)):
@@ -258,6 +270,8 @@ class Connection:
                 error, answered = errors.from_call(call), errors.is_answer(call)
                 lasted_s = time.monotonic() - began
                 connected = responded or lasted_s > _CONNECTED_S
+                if not answered:
+                    pings.note_unanswered(address, lasted_s, connected)
                 was_served = errors.was_interrupted(call) if answered else connected
                 if deadline and not answered and call.code() == grpc.StatusCode.DEADLINE_EXCEEDED:
                     error = deadline.error(f", and {address} has not answered")
@@ -492,11 +506,11 @@ class Connection:
                 if self._failed_at.get(now.host_address, math.inf) < time.monotonic() - _SHUNNED_S:
                     self._failed_at.pop(now.host_address, None)
 
-    def _channel(self, address: str) -> Channel:
+    def _channel(self, address: str, ping_timeout_ms: int = PING_TIMEOUT_MS) -> Channel:
         require_own_grpc()
         with self._channels_lock:
             if self._closed:
                 raise errors.Error("this connection to the fleet is closed")
-            if address not in self._channels:
-                self._channels[address] = Channel(address, self._credentials)
-            return self._channels[address]
+            if (key := (address, ping_timeout_ms)) not in self._channels:
+                self._channels[key] = Channel(address, self._credentials, ping_timeout_ms)
+            return self._channels[key]

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import builtins
+import math
 import os
 import time
 from collections.abc import AsyncIterator, Callable, Iterable, Iterator
@@ -24,6 +25,8 @@ def connect(dir: str | os.PathLike[str] | None = None, *, patience: float | None
     However often it was repeated, it happens once. By default that is 120 seconds, or 5 for a new
     connection to a fleet that `coppice down` has stopped.
     """
+    if patience is not None:
+        patience = arguments.seconds("patience", patience, zero_ok=True, most=math.inf)
     return Fleet(Connection(FleetFolder(dir), patience))
 
 
@@ -246,7 +249,10 @@ class Fleet(runtime.Awaited):
         try:
             async with self._connection.sending(first.request_id) as first_send:
                 headers = attempt_headers(first_send)
-                return Cluster(self._connection, await self._connection.retry(attempt, api.Cluster))
+                made = await self._connection.retry(
+                    attempt, api.Cluster, (), "transfer" if folder else "usual"
+                )
+                return Cluster(self._connection, made)
         except runtime.Interruption:
             if undo:
                 await self._connection.undo(ask_again)

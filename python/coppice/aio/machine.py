@@ -94,20 +94,26 @@ class Machine(str):
         task = arguments.command(cmd, timeout, env, cwd)
         if terminal:
             task.command.terminal = True
-            task.command.rows, task.command.columns = terminal
+            task.command.rows, task.command.columns = arguments.terminal_size(*terminal)
         request = api.StartRequest(request_id=arguments.request_id(), task=task)
         async with self._connection.cancelling(request.request_id, [self._cluster]):
             return await self._start(request)
 
     async def write(
-        self, path: GuestPath, data: Data, mode: int | None = None, *, deadline: float | None = None
+        self,
+        path: GuestPath,
+        data: Data,
+        mode: int | str | None = None,
+        *,
+        deadline: float | None = None,
     ) -> None:
         """Replaces a file, whole or not at all, and makes its folders.
 
         A file that exists keeps its owner, and its mode unless one is given. A new one has 0o644.
         Like every transfer, it raises DeadlineExceeded after `deadline` wall seconds.
         """
-        task = _writing(path, 0o644 if mode is None else mode, keep_mode=mode is None)
+        permissions = 0o644 if mode is None else arguments.file_mode(mode)
+        task = _writing(path, permissions, keep_mode=mode is None)
         with deadlines.limit(deadline):
             await self._send(task, io.BytesIO(arguments.to_bytes(data)))
 
@@ -127,7 +133,7 @@ class Machine(str):
         task = arguments.reading(path, timeout)
         file = io.BytesIO()
         with deadlines.limit(deadline):
-            if max_bytes:
+            if max_bytes is not None:
                 result = await self._run(task, max_output=max_bytes)
                 file.write(result.stdout_bytes)
             else:
@@ -241,9 +247,10 @@ class Machine(str):
             return
         # A pipe may be silent for so long that the host would take this client for dead.
         async with self._transfer(task, attached=file.seekable()) as process:
-            while data:
-                await process.write(data)
-                data = await pipes.read(file, _ONE_CALL_BYTES)
+            with process._kept_alive():
+                while data:
+                    await process.write(data)
+                    data = await pipes.read(file, _ONE_CALL_BYTES)
             (await process.wait()).check()
 
     async def _fetch(self, task: api.Task, file: IO[bytes]) -> Result:

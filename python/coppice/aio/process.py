@@ -4,14 +4,15 @@ from __future__ import annotations
 
 import signal
 import time
-from collections.abc import AsyncIterator
-from contextlib import suppress
+from collections.abc import AsyncIterator, Iterator
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field, replace
 from typing import TYPE_CHECKING, Any
 from weakref import WeakValueDictionary
 
 from .. import arguments, errors
 from ..file_chunks import CHUNK_BYTES
+from ..ping_timeout import Traffic
 from ..v1 import coppice_pb2 as api
 from ..values import Output, Result
 from . import runtime, tasks
@@ -113,10 +114,11 @@ class Process:
     async def kill(self, signal: int = signal.SIGKILL) -> None:
         """Sends it a signal, unless it has ended."""
         if self._end is None:
-            await self._send(signal=int(signal))
+            await self._send(signal=arguments.whole("a signal", signal, 0, 64))
 
     async def resize(self, rows: int, columns: int) -> None:
         """Changes the size of its terminal."""
+        rows, columns = arguments.terminal_size(rows, columns)
         await self._send(rows=rows, columns=columns)
 
     async def read(self) -> Output | None:
@@ -181,8 +183,25 @@ class Process:
         """A host kills an attached task whose client has made no call for a while."""
         if self._end is None and time.monotonic() - self._kept_alive_at >= _KEEP_ALIVE_EVERY_S:
             with suppress(errors.NotFound):  # The next call for output will tell.
-                await self._send()
+                await self._send("keep-alive")
             self._kept_alive_at = time.monotonic()
+
+    @contextmanager
+    def _kept_alive(self) -> Iterator[None]:
+        """A piece may be on its way for so long that the host would take this client for dead."""
+        is_sending = True
+
+        async def keep_calling() -> None:
+            with suppress(errors.Error):  # The transfer's own calls will tell.
+                while is_sending:
+                    await self._keep_alive()
+                    await runtime.sleep(0.1)
+
+        runtime.Job(keep_calling)
+        try:
+            yield
+        finally:
+            is_sending = False
 
     async def _receive(self) -> bool:
         """Waits for news, and adds any output to what is unread. False means that it has ended."""
@@ -233,8 +252,8 @@ class Process:
                 line = line.removesuffix(b"\r")
             return line.decode(errors="replace")
 
-    async def _send(self, **fields: Any) -> api.SendReply:
+    async def _send(self, traffic: Traffic = "usual", **fields: Any) -> api.SendReply:
         request = api.SendRequest(
             request_id=arguments.request_id(), target=self._target, task_id=self._id, **fields
         )
-        return await self._connection.call("Send", request, api.SendReply, [self._cluster])
+        return await self._connection.call("Send", request, api.SendReply, [self._cluster], traffic)

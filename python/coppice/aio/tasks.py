@@ -35,8 +35,8 @@ async def run(
     template = api.ExecRequest(
         request_id=arguments.request_id(request_id),
         task=task,
-        stdin=arguments.to_bytes(stdin),
-        max_output_bytes=max_output or 0,
+        stdin=b"" if stdin is None else arguments.to_bytes(stdin),
+        max_output_bytes=arguments.byte_limit(max_output),
     )
     async with connection.cancelling(template.request_id, clusters):
         results = await _run_on_hosts(connection, clusters, machine, template)
