@@ -113,6 +113,6 @@ def test_a_large_folder_that_cannot_be_unpacked_is_an_error(local, stepped, tmp_
     for index in range(4000):
         (tmp_path / f"{index:0200}").touch()
     (tmp_path / "large").write_bytes(bytes(17 * MIB))
-    with pytest.raises(coppice.TaskFailed, match="Cannot open"):
+    with pytest.raises(coppice.TaskFailed, match="cannot write /proc/0+: No such file"):
         stepped["m0"].upload(tmp_path, "/proc")
-    assert "Cannot open" in local.run("cp", f"{tmp_path}/.", f"{stepped.id}:m0:/proc").stderr
+    assert "0: No such file" in local.run("cp", f"{tmp_path}/.", f"{stepped.id}:m0:/proc").stderr
