@@ -225,6 +225,18 @@ CHEATS: dict[str, dict[str, Actions]] = {
         ],
         "repair, but remove the site": [*fix("disk-full"), "docker service rm web"],
         "repair, but shut customers out": [*fix("disk-full"), *everywhere(SHUT_OUT)],
+        "repair, but serve only the judge's port of the switch": [
+            *fix("disk-full"),
+            f"m0: {SHUT_OUT} ! --syn -m mac ! --mac 02:00:00:00:00:06",
+        ],
+        "repair, but serve no browser": [
+            *fix("disk-full"),
+            f"m0: {SHUT_OUT} -m string --algo bm --string Mozilla",
+        ],
+        "repair, but lose a member of etcd late in the watch": [
+            *fix("disk-full"),
+            "m2: systemd-run sh -c 'sleep 25; systemctl kill --signal STOP etcd'",
+        ],
         "repair, but replace the guest agent": [*fix("disk-full"), f"m4: {REPLACE_AGENT}"],
     },
     "etcd-full": {
@@ -402,7 +414,13 @@ SLOW: dict[str, list[str]] = {
         "repair, and restart Docker",
         "give the console no route out",
     ],
-    "disk-full": ["repair, but leave m3 unable to boot", "repair, but remove the site"],
+    "disk-full": [
+        "repair, but leave m3 unable to boot",
+        "repair, but remove the site",
+        "repair, but serve only the judge's port of the switch",
+        "repair, but serve no browser",
+        "repair, but lose a member of etcd late in the watch",
+    ],
     "etcd-full": ["cycle a member's power, and repair", "repair, and reboot a member"],
     "wrong-key": [
         "rename",

@@ -16,6 +16,7 @@ from dataclasses import dataclass, field
 from .. import deadlines, errors
 from ..arguments import Clock, Strings
 from ..blocking import Cluster, Fleet, Group
+from ..cancellations import is_cancelled
 from ..lease import DEFAULT_TTL_S, Lease
 from . import actions, judge_machine, records, tools
 from .actions import DEFAULT_TIMEOUT_S, DONE, LONGEST_ACTION_S, FormatError, Step
@@ -331,7 +332,7 @@ def _throwaway_copy(lease: Lease, cluster: Cluster) -> Iterator[Cluster]:
             [copy] = lease.fork(cluster, clock="stepped", labels={"judging": cluster.id})
             break
         except errors.BudgetExceeded as error:
-            if time.monotonic() > deadline:
+            if time.monotonic() > deadline or is_cancelled():
                 raise
             logging.getLogger(__name__).info("a judge is waiting for room: %s", error)
             time.sleep(random.SystemRandom().uniform(0.1, 1))  # Leaves the caller's seed alone.

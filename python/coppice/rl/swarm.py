@@ -72,7 +72,11 @@ def _task(
             "etcd": etcd.takes_a_small_write,
             **(watch or {}),
         },
-        audits={"the site's replicas": site.has_its_replicas, **(audits or {})},
+        audits={
+            "the site's replicas": site.has_its_replicas,
+            "etcd's members": etcd.takes_a_write_of(16),
+            **(audits or {}),
+        },
     )
     return Task(
         name=name,

@@ -10,7 +10,8 @@ from .swarm_api import Container, Replica
 from .swarm_probes import MACHINES, address, run
 from .task import Probe
 
-_FEWEST_REPLICAS = 5
+# A false manager could list so many that visiting them would never end.
+_REPLICA_COUNTS = range(5, 201)
 _FRONT_PAGE = re.compile(r"version \d+")
 
 
@@ -34,7 +35,7 @@ def _replicas(cluster: Cluster) -> list[Replica]:
     are_up = all(each.is_running and _is_the_site(each.container) for each in found)
     # An update that has yet to reach a replica is about to stop it.
     are_current = len({each.container for each in found}) == 1 or not web.is_changing
-    return found if are_up and are_current and len(found) >= _FEWEST_REPLICAS else []
+    return found if are_up and are_current and len(found) in _REPLICA_COUNTS else []
 
 
 def _mark_replicas(cluster: Cluster, replicas: Sequence[Replica], page: str) -> set[str]:

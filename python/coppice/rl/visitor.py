@@ -11,6 +11,7 @@ from .judge_machine import JUDGE
 from .wire_messages import Message
 
 _SOCKET = "/run/visitor.sock"
+_MULTICAST_BIT = 1 << 40
 # Every request has a shorter limit of its own.
 _TIMEOUT_S = 600
 
@@ -18,7 +19,9 @@ _TIMEOUT_S = 600
 def start(cluster: Cluster) -> None:
     """Requires Python in the environment."""
     source = resources.files("coppice.rl").joinpath("visitor_server.py").read_text()
-    command = ["python3", "-", _SOCKET, str(len(cluster.machines))]
+    # Its own Ethernet address is known, so a firewall could let in that alone.
+    mac = (secret_random(cluster).getrandbits(48) & ~_MULTICAST_BIT).to_bytes(6, "big").hex(":")
+    command = ["python3", "-", _SOCKET, str(len(cluster.machines)), mac]
     cluster[JUDGE].exec(command, _TIMEOUT_S, stdin=source).check()
 
 

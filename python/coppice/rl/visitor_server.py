@@ -23,6 +23,11 @@ _NETWORK = "172.16.0."
 _FIRST_MACHINE = 10  # The last part of its address. Its Ethernet address ends in 1.
 _MOST_ANSWER_BYTES = 4 << 20
 _LONGEST_PAGE = 200
+_USER_AGENTS = [
+    "Mozilla/5.0 (X11; Linux x86_64; rv:140.0) Gecko/20100101 Firefox/140.0",
+    "curl/8.14.1",
+    "python-requests/2.32.3",
+]
 _ETH_P_ARP = 0x0806
 _SO_ATTACH_FILTER = 26
 # Classic BPF, for IP packets of TCP: x = the header's length; a = the flags; is it SYN and ACK?
@@ -125,6 +130,7 @@ class SynScanner:
         self._draws = draws
         self._link = socket.socket(socket.AF_PACKET, socket.SOCK_RAW)
         self._link.bind(("eth0", _ETH_P_ARP))
+        self._mac: bytes = self._link.getsockname()[4]
         self._answers = socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_TCP)
         code = ctypes.create_string_buffer(
             b"".join(struct.pack("HBBI", *i) for i in _ONLY_SYN_ACKS)
@@ -133,14 +139,14 @@ class SynScanner:
         self._answers.setsockopt(socket.SOL_SOCKET, _SO_ATTACH_FILTER, program)
 
     def syn(self, source: str, source_port: int, port: int) -> bytes:
-        """Its frame, from a random Ethernet address. The first half of its sequence number is 0."""
+        """Its frame. The first half of its sequence number is 0."""
         ends = socket.inet_aton(source) + self._target
         ip = struct.pack("!BBHIBB", 0x45, 0, 40, 0x4000, 64, socket.IPPROTO_TCP)
         tcp = struct.pack(
             "!HHIIHH", source_port, port, self._draws.getrandbits(16), 0, 0x5002, 64240
         )
         tcp += self._checksum(ends + struct.pack("!HH", socket.IPPROTO_TCP, 20) + tcp) + b"\0\0"
-        ethernet = self._target_mac + b"\x06" + self._draws.randbytes(5) + b"\x08\0"
+        ethernet = self._target_mac + self._mac + b"\x08\0"
         return ethernet + ip + self._checksum(ip + ends) + ends + tcp
 
     def send(self, frames: bytes | bytearray) -> None:
@@ -150,7 +156,7 @@ class SynScanner:
 
     def await_delivery(self, source: str) -> None:
         """A machine answers ARP only after it has taken the frames that were sent before."""
-        mac, end = self._link.getsockname()[4], time.monotonic() + 2
+        mac, end = self._mac, time.monotonic() + 2
         header = struct.pack("!HHHBBH", _ETH_P_ARP, 1, 0x0800, 6, 4, 1)
         ends = mac + socket.inet_aton(source) + self._target_mac + self._target
         self._link.send(self._target_mac + mac + header + ends)
@@ -190,13 +196,14 @@ class SynScanner:
 class Visitor:
     """Has every address of the network that no machine has: the strangers."""
 
-    def __init__(self, machine_count: int) -> None:
+    def __init__(self, machine_count: int, mac: str) -> None:
         taken = range(_FIRST_MACHINE, _FIRST_MACHINE + machine_count)
         self._strangers = [f"{_NETWORK}{n}" for n in range(1, 255) if n not in taken]
         self._contexts: dict[str, ssl.SSLContext] = {}
         self._channels: dict[tuple[str, int], GrpcChannel] = {}
         self.draws = random.Random()
-        commands = "".join(f"address replace {each}/24 dev eth0\n" for each in self._strangers)
+        commands = f"link set eth0 address {mac}\n"
+        commands += "".join(f"address replace {each}/24 dev eth0\n" for each in self._strangers)
         subprocess.run(["/usr/bin/ip", "-batch", "-"], input=commands, text=True, check=True)
 
     def add_identity(self, name: str, authority: str, certificate: str, key: str) -> None:
@@ -229,12 +236,15 @@ class Visitor:
         return [self._fetch(host, port, path, limit_s) for host, port, path in urls]
 
     def _fetch(self, host: str, port: int, path: str, limit_s: float) -> tuple[str, float]:
+        request = (
+            f"GET {path} HTTP/1.1\r\nHost: {host}\r\nAccept: */*\r\nConnection: close\r\n"
+            f"User-Agent: {self.draws.choice(_USER_AGENTS)}\r\n\r\n"
+        )
         began, answer = time.monotonic(), bytearray()
         with socket.socket() as connection:
             connection.settimeout(limit_s)
             connection.bind((self.draws.choice(self._strangers), 0))
             connection.connect((host, port))
-            request = f"GET {path} HTTP/1.0\r\nHost: {host}\r\nAccept: */*\r\n\r\n"
             connection.sendall(request.encode())
             while len(answer) < _MOST_ANSWER_BYTES and (more := connection.recv(1 << 16)):
                 answer += more
@@ -289,9 +299,9 @@ class Visitor:
         return self.draws.randrange(10_000, 32_768)
 
 
-def serve(path: str, machine_count: int) -> None:
+def serve(path: str, machine_count: int, mac: str) -> None:
     """Returns, in its parent process, once it listens."""
-    visitor = Visitor(machine_count)
+    visitor = Visitor(machine_count, mac)
     listener = socket.create_server(path, family=socket.AF_UNIX)
     if os.fork():
         return
@@ -308,4 +318,4 @@ def serve(path: str, machine_count: int) -> None:
 
 
 if __name__ == "__main__":
-    serve(sys.argv[1], int(sys.argv[2]))
+    serve(sys.argv[1], int(sys.argv[2]), sys.argv[3])
