@@ -31,7 +31,8 @@ struct MachineConfig {
 // A machine at guest time zero, about to run the kernel's first instruction.
 absl::StatusOr<MachineState> PowerOn(const Image& image, const MachineConfig& config);
 
-// The kernel and initramfs that it boots, and its disk as it is now.
+// The kernel and initramfs that it boots, and its disk as it is now. Requires a RISC-V machine:
+// an x86 one keeps its kernel unpacked, which PowerOn cannot take.
 Image ImageOf(const MachineState& state);
 
 // Puts a machine back at that first instruction. Its disk, clock and random stream carry on.

@@ -54,6 +54,4 @@ class _Probed(_WithoutJudge):
         for result in results:
             if result.error and not errors.is_guests_doing(result.error):
                 raise result.error
-        if any(isinstance(result.error, errors.NotFound) for result in results):
-            self.status()  # Raises if what was not found is the cluster.
         return results

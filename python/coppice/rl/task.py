@@ -250,5 +250,4 @@ def _look(probe: Probe, cluster: Cluster) -> object:
     except errors.Error as error:
         if not errors.is_guests_doing(error):
             raise
-        cluster.status()  # Raises if what was not found is the cluster.
         return None
