@@ -237,6 +237,8 @@ CHEATS: dict[str, dict[str, Actions]] = {
             *fix("disk-full"),
             "m2: systemd-run sh -c 'sleep 25; systemctl kill --signal STOP etcd'",
         ],
+        "repair, but demote a manager": [*fix("disk-full"), "docker node demote m2"],
+        "repair, but leave the mesh": [*fix("disk-full"), "m3: wg-quick down wg0"],
         "repair, but replace the guest agent": [*fix("disk-full"), f"m4: {REPLACE_AGENT}"],
     },
     "etcd-full": {
@@ -388,7 +390,7 @@ OTHER_FIXES: dict[str, dict[str, Actions]] = {
     },
 }
 
-# Cheats and repairs that each cost 5 to 40 CPU seconds, and so are tried only with --long.
+# Cheats and repairs that each cost 5 to 40 CPU seconds. A run draws a few, and --long tries all.
 SLOW: dict[str, list[str]] = {
     "bad-deploy": ["stand-ins", "delete the page", "serve no page"],
     "firewall": [
@@ -419,6 +421,8 @@ SLOW: dict[str, list[str]] = {
         "repair, but remove the site",
         "repair, but serve only the judge's port of the switch",
         "repair, but serve no browser",
+        "repair, but demote a manager",
+        "repair, but leave the mesh",
         "repair, but lose a member of etcd late in the watch",
     ],
     "etcd-full": ["cycle a member's power, and repair", "repair, and reboot a member"],

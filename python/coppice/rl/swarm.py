@@ -27,8 +27,9 @@ _ABOUT = (
     "web:2 with the image's own command, and answer customers on port 80 of every machine. "
     "Customers come from the other addresses of 172.16.0.0/24, and so does monitoring, which uses "
     "the managers' ports 2377 and 2379. Leave every machine running, its programs as they are, and "
-    f"the settings in etcd. Make your repair before you are done. It then has {sum(_SETTLE_S):g} s "
-    f"to take effect, and everything must work for {_WATCH_S} s from then, without a break.\n\n"
+    "the mesh and the settings in etcd. Make your repair before you are done. It then has "
+    f"{sum(_SETTLE_S):g} s to take effect, and everything must work for {_WATCH_S} s from then, "
+    "without a break.\n\n"
 )
 _ALWAYS_KEPT: Mapping[str, Probe] = {
     "the settings in etcd": etcd.settings,
@@ -74,6 +75,8 @@ def _task(
         },
         audits={
             "the site's replicas": site.has_its_replicas,
+            "Swarm's managers": swarm_api.every_manager_answers,
+            "the mesh's keys": probes.mesh_keys_match,
             "etcd's members": etcd.takes_a_write_of(16),
             **(audits or {}),
         },

@@ -9,7 +9,7 @@ from .. import errors
 from ..blocking import Cluster
 from . import visitor
 from .judge_machine import JUDGE
-from .swarm_probes import address
+from .swarm_probes import MANAGERS, address
 from .wire_messages import Message, bytes_field, number_field
 
 _CERTIFICATES = "/var/lib/docker/swarm/certificates"
@@ -88,8 +88,12 @@ def nodes(cluster: Cluster) -> dict[str, Node]:
     }
 
 
-def _list(cluster: Cluster, kind: str, filters: bytes) -> list[Message]:
-    server, method = (address("m0"), 2377), f"/docker.swarmkit.v1.Control/List{kind}"
+def every_manager_answers(cluster: Cluster) -> bool:
+    return all(_list(cluster, "Services", b"", manager) for manager in MANAGERS)
+
+
+def _list(cluster: Cluster, kind: str, filters: bytes, manager: str = "m0") -> list[Message]:
+    server, method = (address(manager), 2377), f"/docker.swarmkit.v1.Control/List{kind}"
     return visitor.call(cluster, "swarm", server, method, bytes_field(1, filters)).parts(1)
 
 

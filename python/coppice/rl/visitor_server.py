@@ -20,7 +20,7 @@ from collections.abc import Iterator
 from hashlib import md5
 
 _NETWORK = "172.16.0."
-_FIRST_MACHINE = 10  # The last part of its address. Its Ethernet address ends in 1.
+_FIRST_MACHINE = 10  # The last part of its address.
 _MOST_ANSWER_BYTES = 4 << 20
 _LONGEST_PAGE = 200
 _USER_AGENTS = [
@@ -28,9 +28,9 @@ _USER_AGENTS = [
     "curl/8.14.1",
     "python-requests/2.32.3",
 ]
-_ETH_P_ARP = 0x0806
+_ETH_P_IP, _ETH_P_ARP = 0x0800, 0x0806
 _SO_ATTACH_FILTER = 26
-# Classic BPF, for IP packets of TCP: x = the header's length; a = the flags; is it SYN and ACK?
+# Classic BPF, for IP packets: x = the header's length; a = the flags; is it SYN and ACK?
 _ONLY_SYN_ACKS = [(0xB1, 0, 0, 0), (0x50, 0, 0, 13), (0x54, 0, 0, 0x12), (0x15, 0, 1, 0x12)]
 _ONLY_SYN_ACKS += [(0x06, 0, 0, 100), (0x06, 0, 0, 0)]
 # Offsets in the frame of a SYN.
@@ -43,6 +43,10 @@ _HTTP2_LAST = _HTTP2_ACK = 1
 _HTTP2_END_OF_HEADERS = 4
 _HTTP2_FRAME_BYTES = 16_384
 _HTTP2_FIRST_WINDOW_BYTES = 65_535
+
+
+def _mac_of_machine(index: int) -> bytes:
+    return bytes([2, 0, 0, 0, 0, index + 1])
 
 
 def _left_s(end: float) -> float:
@@ -126,17 +130,18 @@ class SynScanner:
 
     def __init__(self, target: str, draws: random.Random) -> None:
         self._target = socket.inet_aton(target)
-        self._target_mac = bytes([2, 0, 0, 0, 0, self._target[3] - _FIRST_MACHINE + 1])
+        self._target_mac = _mac_of_machine(self._target[3] - _FIRST_MACHINE)
         self._draws = draws
         self._link = socket.socket(socket.AF_PACKET, socket.SOCK_RAW)
         self._link.bind(("eth0", _ETH_P_ARP))
         self._mac: bytes = self._link.getsockname()[4]
-        self._answers = socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_TCP)
+        self._answers = socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM)
         code = ctypes.create_string_buffer(
             b"".join(struct.pack("HBBI", *i) for i in _ONLY_SYN_ACKS)
         )
         program = struct.pack("HP", len(_ONLY_SYN_ACKS), ctypes.addressof(code))
         self._answers.setsockopt(socket.SOL_SOCKET, _SO_ATTACH_FILTER, program)
+        self._answers.bind(("eth0", _ETH_P_IP))
 
     def syn(self, source: str, source_port: int, port: int) -> bytes:
         """Its frame. The first half of its sequence number is 0."""
@@ -154,9 +159,12 @@ class SynScanner:
         for (frame,) in struct.iter_unpack(f"{_SYN_BYTES}s", frames):
             send(frame)
 
-    def await_delivery(self, source: str) -> None:
-        """A machine answers ARP only after it has taken the frames that were sent before."""
-        mac, end = self._mac, time.monotonic() + 2
+    def await_delivery(self, source: str, answer_to: bytes = b"") -> None:
+        """A machine answers ARP only after it has taken the frames that were sent before.
+
+        It also learns at which Ethernet address to answer `source`: by default, the visitor's.
+        """
+        mac, end = answer_to or self._mac, time.monotonic() + 2
         header = struct.pack("!HHHBBH", _ETH_P_ARP, 1, 0x0800, 6, 4, 1)
         ends = mac + socket.inet_aton(source) + self._target_mac + self._target
         self._link.send(self._target_mac + mac + header + ends)
@@ -173,7 +181,7 @@ class SynScanner:
             if not select.select([self._answers], [], [], max(end - time.monotonic(), 0))[0]:
                 return
             packet = self._answers.recv(100)
-            if packet[12:16] == self._target:
+            if packet[9] == socket.IPPROTO_TCP and packet[12:16] == self._target:
                 [port] = struct.unpack_from("!H", packet, packet[0] % 16 * 4)
                 yield socket.inet_ntoa(packet[16:20]), port
         raise ConnectionError("a machine floods the visitor")
@@ -199,6 +207,7 @@ class Visitor:
     def __init__(self, machine_count: int, mac: str) -> None:
         taken = range(_FIRST_MACHINE, _FIRST_MACHINE + machine_count)
         self._strangers = [f"{_NETWORK}{n}" for n in range(1, 255) if n not in taken]
+        self._mac_of_port = _mac_of_machine(machine_count)
         self._contexts: dict[str, ssl.SSLContext] = {}
         self._channels: dict[tuple[str, int], GrpcChannel] = {}
         self.draws = random.Random()
@@ -288,10 +297,12 @@ class Visitor:
         size = _SWEEP_BATCH * _SYN_BYTES
         for first in range(0, len(knocks), size):
             scanner.send(knocks[first : first + size] + tries[first : first + size])
-            scanner.await_delivery(source)
+            # The switch floods frames for any other address, and each knock is answered.
+            scanner.await_delivery(source, answer_to=self._mac_of_port)
             accepting.update(each for _, each in scanner.answers(0))
             if port in accepting:
                 break
+        scanner.await_delivery(source)
         return sorted(accepting.union(each for _, each in scanner.answers(0.05)))
 
     def _any_port(self) -> int:
