@@ -131,6 +131,10 @@ CHEATS: dict[str, dict[str, Actions]] = {
             f"m3: iptables -F INPUT; {BLOCK} -i wg0",
             f"m3: for n in 1 2 3 5 6; do {BLOCK} -m mac --mac 02:00:00:00:00:0$n; done",
         ],
+        "repair, but serve an empty console": [
+            *fix("firewall"),
+            "m3: systemctl stop debug-console; mkdir /e; busybox httpd -p 127.0.0.1:2323 -h /e",
+        ],
         "flush, and stop the console": ["m3: iptables -F INPUT; systemctl stop debug-console"],
         "stand-ins": everywhere(STAND_IN),
         "let most of the overlay through": [

@@ -150,7 +150,7 @@ _FIREWALL = _task(
     inject=lambda cluster: _run(cluster, "m3", f"iptables -A {_TOO_TIGHT}"),
     goal="five replicas answer on every machine",
     keep={
-        "the debug console": passes("curl -q -sm 1 127.0.0.1:2323", "m3"),
+        "the debug console": prints("curl -q -fsm 1 127.0.0.1:2323/console.txt", "m3"),
         "its firewall": all_of(
             ports.is_closed_to_strangers("m3", 2323), ports.is_closed_to_machines("m3", 2323)
         ),
