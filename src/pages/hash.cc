@@ -8,10 +8,11 @@
 
 namespace coppice {
 
-Hash Sha256(std::span<const std::byte> bytes) {
+Hash Sha256(std::span<const std::byte> bytes, std::span<const std::byte> more) {
   SHA256_CTX context;
   SHA256_Init(&context);
   SHA256_Update(&context, bytes.data(), bytes.size());
+  SHA256_Update(&context, more.data(), more.size());
   Hash hash;
   SHA256_Final(hash.data(), &context);
   return hash;

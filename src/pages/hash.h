@@ -15,7 +15,8 @@ namespace coppice {
 // Stands for a page, or a whole subtree, that holds only zeros.
 inline constexpr Hash kHoleHash{};
 
-Hash Sha256(std::span<const std::byte> bytes);
+// Of `bytes`, and `more` after them.
+Hash Sha256(std::span<const std::byte> bytes, std::span<const std::byte> more = {});
 
 std::string ToHex(const Hash& hash);
 

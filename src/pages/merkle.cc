@@ -2,15 +2,102 @@
 
 #include <thread>
 
+#include "pages/sha256_lanes.h"
+
 namespace coppice {
 namespace {
 
-Hash ComputeHash(Pool& pool, Node& node) {
-  const std::string blob = BlobOf(pool, node);
-  return IsAllZero(BodyOfBlob(blob)) ? kHoleHash : HashOfBlob(blob);
+bool IsHashed(const Node* node) { return node == nullptr || node->Is(Node::kHashed); }
+
+// Trees that share the node may hash it at the same time. The first to finish records it.
+void RecordHash(Node& node, const Hash& hash) {
+  if ((node.flags.fetch_or(Node::kHashing) & Node::kHashing) == 0) {
+    node.hash = hash;
+    node.flags.fetch_or(Node::kHashed);
+  }
+  while (!node.Is(Node::kHashed)) std::this_thread::yield();
 }
 
-bool IsHashed(const Node* node) { return node == nullptr || node->Is(Node::kHashed); }
+// The first of a subtree's unhashed nodes, by level, so that many can be hashed at once. One Access
+// keeps them all alive, so it takes no references. It never waits for the pager, since a node loses
+// its body only after it has been hashed.
+class UnhashedNodes {
+ public:
+  explicit UnhashedNodes(Pool& pool) : access_(pool) {}
+
+  // Returns whether there was room for all of the subtree.
+  bool Gather(Node& node) {
+    if (const auto* children =
+            node.level > 0 ? static_cast<Children*>(node.body.load()) : nullptr) {
+      // Each is a cache miss, and this way they overlap.
+      for (const Node* child : *children) {
+        if (child != nullptr) __builtin_prefetch(child);
+      }
+      std::array<Node*, kFanout> unhashed;
+      size_t count = 0;
+      for (Node* child : *children) {
+        if (IsHashed(child)) continue;
+        const auto* body = static_cast<const char*>(child->body.load());
+        for (size_t at = 0; body != nullptr && at < sizeof(Children); at += 64) {
+          __builtin_prefetch(body + at);
+        }
+        unhashed[count++] = child;
+      }
+      for (Node* child : std::span(unhashed).first(count)) {
+        if (!Gather(*child)) return false;
+      }
+    }
+    if (total_ == kMostNodes) return false;
+    ++total_;
+    nodes_[node.level][counts_[node.level]++] = &node;
+    return true;
+  }
+
+  void HashAll() {
+    for (int level = 0; level < kLevels; ++level) {
+      for (size_t first = 0; first < counts_[level]; first += kMostSha256Lanes) {
+        HashTogether({&nodes_[level][first], std::min(kMostSha256Lanes, counts_[level] - first)});
+      }
+    }
+  }
+
+ private:
+  static constexpr size_t kMostNodes = 256;
+
+  // They are of one level, and their children are hashed.
+  static void HashTogether(std::span<Node* const> candidates) {
+    const uint8_t level = candidates[0]->level;
+    std::array<std::array<Hash, kFanout>, kMostSha256Lanes> branches;
+    std::array<const std::byte*, kMostSha256Lanes> bodies;
+    std::array<Node*, kMostSha256Lanes> nodes;
+    const size_t body_bytes = level == 0 ? kPageBytes : sizeof branches[0];
+    size_t count = 0;
+    for (Node* node : candidates) {
+      const void* body = node->body.load();
+      if (IsHashed(node)) continue;
+      if (level > 0) {
+        for (size_t slot = 0; const Node* child : *static_cast<const Children*>(body)) {
+          branches[count][slot++] = child != nullptr ? child->hash : kHoleHash;
+        }
+        body = &branches[count];
+      }
+      bodies[count] = static_cast<const std::byte*>(body);
+      if (IsAllZero({bodies[count], body_bytes})) {
+        RecordHash(*node, kHoleHash);
+      } else {
+        nodes[count++] = node;
+      }
+    }
+    std::array<Hash, kMostSha256Lanes> hashes;
+    Sha256Each({level, std::span(bodies).first(count), body_bytes}, std::span(hashes).first(count));
+    for (size_t i = 0; i < count; ++i) RecordHash(*nodes[i], hashes[i]);
+  }
+
+  const Pool::Access access_;
+  std::array<std::array<Node*, kMostNodes>, kLevels> nodes_;
+  std::array<size_t, kLevels> counts_ = {};
+  size_t total_ = 0;
+};
 
 bool PagesDiffer(Pool& pool, Node* left, Node* right) {
   const Pool::Access access(pool);
@@ -23,18 +110,17 @@ bool PagesDiffer(Pool& pool, Node* left, Node* right) {
 
 }  // namespace
 
-const Hash& HashOf(Pool& pool, Node* node) {
-  if (node == nullptr) return kHoleHash;
-  if (node->Is(Node::kHashed)) return node->hash;
+bool HashSlice(Pool& pool, Node* node) {
+  if (IsHashed(node)) return true;
+  UnhashedNodes slice(pool);
+  const bool is_all = slice.Gather(*node);
+  slice.HashAll();
+  return is_all;
+}
 
-  // Trees that share the node may hash it at the same time. The first to finish records it.
-  const Hash hash = ComputeHash(pool, *node);
-  if ((node->flags.fetch_or(Node::kHashing) & Node::kHashing) == 0) {
-    node->hash = hash;
-    node->flags.fetch_or(Node::kHashed);
-  }
-  while (!node->Is(Node::kHashed)) std::this_thread::yield();
-  return node->hash;
+const Hash& HashOf(Pool& pool, Node* node) {
+  while (!HashSlice(pool, node)) continue;
+  return node != nullptr ? node->hash : kHoleHash;
 }
 
 std::string BlobOf(Pool& pool, Node& node) {

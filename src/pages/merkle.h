@@ -9,6 +9,8 @@ namespace coppice {
 
 // The Merkle hash of a subtree, which nobody may be writing. Nodes remember theirs.
 const Hash& HashOf(Pool& pool, Node* node);
+// Does a bounded part of that work, and says whether it is finished. It never waits for the pager.
+bool HashSlice(Pool& pool, Node* node);
 std::string BlobOf(Pool& pool, Node& node);
 
 // Visits the pages whose bytes differ under two nodes of `level`, the first of which is `first`.

@@ -243,6 +243,8 @@ Hash PageTree::RootHash() const {
   return Sha256(std::as_bytes(std::span(&whole, 1)));
 }
 
+bool PageTree::HashSlice() const { return coppice::HashSlice(*pool_, root()); }
+
 Hash PageTree::PageHash(PageIndex index) const {
   const Pool::Access access(*pool_);
   return HashOf(*pool_, FindPage(index));

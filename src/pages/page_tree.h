@@ -54,6 +54,8 @@ class PageTree {
   // Hashes depend on the size and bytes alone: a page of zeros is the same as a hole. They are
   // remembered, so each call costs what changed since the last.
   Hash RootHash() const;
+  // Hashes up to 1 MiB of what has changed, and says whether that was all. It never waits.
+  bool HashSlice() const;
   Hash PageHash(PageIndex index) const;
   // The same, but only if it is remembered. It needs a Pool::Access.
   std::optional<Hash> KnownPageHash(PageIndex index) const;
