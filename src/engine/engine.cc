@@ -7,6 +7,7 @@
 #include "base/fault_point.h"
 #include "base/watchdog.h"
 #include "engine/blame.h"
+#include "engine/digest_task.h"
 #include "engine/wire.h"
 #include "machine/code_cache.h"
 #include "pages/recount.h"
@@ -155,8 +156,13 @@ absl::Status Engine::Dispatch(engine::Request& request, Responder& responder) {
     }
     case Request::kDigestPages: {
       ASSIGN_OR_RETURN(const auto cut, cuts_.Find(request.digest_pages().cut()));
-      WorkQueue& queue = request.digest_pages().background() ? digests_ : awaited_digests_;
-      return Later(queue, subject, responder, [cut] { return DigestPages(*cut); });
+      if (request.digest_pages().background()) {
+        return Later(digests_, subject, responder, [cut] { return DigestOfPages(cut->cut); });
+      }
+      scheduler_.Wake(std::make_shared<DigestTask>(scheduler_, cut, subject, std::move(responder),
+                                                   unfinished_digests_),
+                      {Urgency::kRequest});
+      return absl::OkStatus();
     }
     case Request::kDiffCuts: {
       ASSIGN_OR_RETURN(const auto cut, cuts_.Find(request.diff_cuts().cut()));
@@ -172,6 +178,7 @@ absl::Status Engine::Dispatch(engine::Request& request, Responder& responder) {
     case Request::kReadStatus: return Now(responder, ReadStatus(request.read_status()));
     case Request::kRecount:
       for (WorkQueue* queue : request_queues_) queue->Drain();
+      while (unfinished_digests_ > 0) std::this_thread::sleep_for(std::chrono::microseconds(100));
       RETURN_IF_ERROR(Later(recounts_, subject, responder, [this] { return Recount(); }));
       recounts_.Drain();
       return absl::OkStatus();

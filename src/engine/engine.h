@@ -74,7 +74,6 @@ class Engine {
   Reply ListHot(const HeldCut& held, const engine::ListHot& request);
   Reply Peek(const engine::Peek& request);
   static Reply Digest(const HeldCut& held);
-  static Reply DigestPages(const HeldCut& held);
   static Reply Diff(const HeldCut& left, const HeldCut& right);
 
   Reply ReadStatus(const engine::ReadStatus& request);
@@ -85,13 +84,12 @@ class Engine {
   Pool pool_;
   Pager pager_;
   Budget budget_;
+  std::atomic<int> unfinished_digests_ = 0;
   Scheduler scheduler_;
 
   // Each shares a CPU with a guest. Two fell behind a client that pruned nine groups a second.
   WorkQueue reaper_{6, ThreadRole::kBackground};
   WorkQueue errands_{4, ThreadRole::kGuests};  // A client is waiting for these.
-  // Every result waits for one of these, so they must not queue behind an export's or a diff's I/O.
-  WorkQueue awaited_digests_{4, ThreadRole::kGuests};
   WorkQueue urgent_shares_{2, ThreadRole::kUrgentWork};
   WorkQueue loads_{4, ThreadRole::kPrompt};  // A client waits for these, which are short.
   WorkQueue peeks_{2, ThreadRole::kPrompt};  // Apart, since a load may wait for a peer's peek.

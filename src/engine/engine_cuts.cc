@@ -182,21 +182,6 @@ Engine::Reply Engine::Digest(const HeldCut& held) {
 }
 
 // The journal keeps these, so what is hashed here can never change.
-Engine::Reply Engine::DigestPages(const HeldCut& held) {
-  const auto hash_of_all = [&](PageTree MachineState::*tree) {
-    std::vector<Hash> roots;
-    roots.reserve(held.cut.members.size());
-    for (const Cut::Member& member : held.cut.members) {
-      roots.push_back((member.machine.*tree).RootHash());
-    }
-    return std::string(HashBytes(Sha256(std::as_bytes(std::span(roots)))));
-  };
-  engine::Reply reply;
-  reply.mutable_pages_digest()->set_memory(hash_of_all(&MachineState::memory));
-  reply.mutable_pages_digest()->set_disks(hash_of_all(&MachineState::disk));
-  return reply;
-}
-
 Engine::Reply Engine::Diff(const HeldCut& left, const HeldCut& right) {
   engine::Reply reply;
   engine::Differences& differences = *reply.mutable_differences();

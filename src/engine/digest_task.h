@@ -1,0 +1,46 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "engine/held_cut.h"
+#include "engine/responder.h"
+#include "engine/scheduler.h"
+
+namespace coppice {
+
+// The reply to a DigestPages. It hashes whatever has been written since the trees last were.
+engine::Reply DigestOfPages(const Cut& cut);
+
+// Takes a digest that a result is waiting for, in the slots that run guests. So it neither queues
+// for threads of its own nor fights the guests for CPUs, and free slots share its trees among them.
+// It works in slices of 1 MiB at most, and gives way after each to any request, such as a fork's
+// cut.
+class DigestTask : public Scheduler::Task, public std::enable_shared_from_this<DigestTask> {
+ public:
+  // A crash is blamed on `subject`. It counts in `unfinished_digests` while it holds the cut.
+  DigestTask(Scheduler& scheduler, std::shared_ptr<const HeldCut> held, uint64_t subject,
+             Responder responder, std::atomic<int>& unfinished_digests);
+
+  std::optional<Scheduler::Wakeup> Run(const Scheduler::Turn& turn) override;
+
+ private:
+  const PageTree* Claim();
+  // Gives up the claim, and sends the reply if that was the last work.
+  void Release(const PageTree& tree, bool is_hashed);
+  Urgency urgency() const { return boosted() ? Urgency::kRequest : Urgency::kCommand; }
+
+  Scheduler& scheduler_;
+  const uint64_t subject_;
+  std::atomic<int>& unfinished_digests_;
+  // These two belong to the thread that finishes the last tree.
+  std::shared_ptr<const HeldCut> held_;
+  Responder responder_;
+
+  Mutex mutex_;
+  std::vector<const PageTree*> unclaimed_ ABSL_GUARDED_BY(mutex_);
+  size_t unfinished_ ABSL_GUARDED_BY(mutex_);
+  int slices_ ABSL_GUARDED_BY(mutex_) = 0;
+};
+
+}  // namespace coppice
