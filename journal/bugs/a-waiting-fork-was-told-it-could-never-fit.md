@@ -14,4 +14,4 @@ Both err towards waiting: a fork within a few per cent of the fleet's size may n
 To treat a fork that needs an absent host like any other would let one dead machine close the fleet, as [a fork that could never fit](new-a-fork-that-could-never-fit-closed-the-fleet.md) once did.
 So it leaves the queue, asks once a second, and comes back with its first ticket.
 
-**Tests.** `test_waiting_for_room.py`.
+**Tests.** `test_waiting_for_room.py`. Its hog shows the bug only in some runs, so `budget_test.cc: WithAFullDiskOnlyTheHog` asks the engine itself.

@@ -233,6 +233,12 @@ TEST_F(BudgetTest, WithAFullDiskOnlyTheHogStallsAndItGoesOnWhenThereIsRoom) {
   EXPECT_THAT(std::string(refused.message()), HasSubstr("the disk is full"));
   EXPECT_GT(engine_.ClockOf(hog[0]).count(), 0);
 
+  // That fork must not be told that waiting cannot help.
+  engine::Request ask;
+  ask.mutable_reserve()->set_machines(2);
+  ask.mutable_reserve()->set_memory_bytes(2_GiB);
+  EXPECT_GE(OrDie(engine_.process().Call(ask)).reserved().count_if_empty(), 8 + 4);
+
   FailWrites(absl::OkStatus());
   EXPECT_TRUE(engine_.Await(filling).ok());
   EXPECT_TRUE(engine_.Run(hog, "verify 0"));
