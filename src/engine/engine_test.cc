@@ -378,6 +378,45 @@ TEST(Engine, SavesThatWaitForTheStoreHoldUpNoDigestOfPages) {
   EXPECT_EQ(engine.Recount(), absl::OkStatus());
 }
 
+TEST(Engine, ACutDoesNotWaitForADigestThatHasTheOnlyThread) {
+  TestEngine engine({.threads = 1});
+  const uint64_t origin = engine.BootBareMetal("errand_guest", 2, "", 128_MiB);
+  const Ids cluster = engine.Start(origin, 1, CLOCK_STEPPED);
+  const Ids others = engine.Start(origin, 3, CLOCK_STEPPED);
+  engine::Request digest;
+  // The requests race, so on a busy machine the digest may have ended before the cuts are read.
+  EXPECT_TRUE(Eventually([&] {
+    engine.Drop({}, {digest.digest_pages().cut()});
+    EXPECT_TRUE(engine.Run(cluster, "fill 32", 2));
+    digest.mutable_digest_pages()->set_cut(engine.TakeCut(cluster[0]));
+    const auto digested = std::make_shared<std::promise<bool>>();
+    std::future<bool> outcome = digested->get_future();
+    engine.process().Call(digest,
+                          [digested](const auto& reply) { digested->set_value(reply.ok()); });
+    for (const uint64_t other : others) engine.Drop({}, {engine.TakeCut(other)});
+    const bool was_overtaken = outcome.wait_for(0s) == std::future_status::timeout;
+    EXPECT_TRUE(outcome.get());
+    return was_overtaken;
+  }));
+}
+
+TEST(Engine, ADigestThatManyThreadsShareIsThatOfTheBackground) {
+  TestEngine engine({});
+  const Ids twins = engine.Start(engine.BootBareMetal("errand_guest", 5), 2, CLOCK_STEPPED);
+  ASSERT_TRUE(engine.Run(twins, "fill 3", 5));
+  const auto digest_of = [&](uint64_t cluster, bool background) {
+    engine::Request request;
+    request.mutable_digest_pages()->set_cut(engine.TakeCut(cluster));
+    request.mutable_digest_pages()->set_background(background);
+    return OrDie(engine.process().Call(request)).pages_digest().SerializeAsString();
+  };
+  const std::string expected = digest_of(twins[0], /*background=*/true);
+  EXPECT_EQ(digest_of(twins[1], /*background=*/false), expected);
+  ASSERT_TRUE(engine.Run({twins[1]}, "fill 4"));
+  EXPECT_NE(digest_of(twins[1], /*background=*/false), expected);
+  EXPECT_EQ(engine.Recount(), absl::OkStatus());
+}
+
 TEST(Engine, ALongWaitForTheStoreIsNotAHang) {
   TestEngine engine({});
   const uint64_t origin = engine.BootBareMetal("errand_guest", 1);

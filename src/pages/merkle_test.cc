@@ -5,6 +5,7 @@
 #include <random>
 #include <thread>
 
+#include "base/test_seed.h"
 #include "pages/page_tree.h"
 #include "pages/sha256_lanes.h"
 
@@ -33,7 +34,7 @@ Hash DefinedHash(Pool& pool, Node* node) {
 }
 
 TEST(Sha256Lanes, EveryMethodAgreesWithOpenSslForAnyNumberOfMessages) {
-  std::mt19937_64 random(testing::UnitTest::GetInstance()->random_seed());
+  std::mt19937_64 random(TestSeed());
   for (const size_t body_bytes : {64, 128, 1024, 4096}) {
     std::vector<std::vector<std::byte>> contents;
     std::vector<const std::byte*> bodies;
@@ -54,7 +55,7 @@ TEST(Sha256Lanes, EveryMethodAgreesWithOpenSslForAnyNumberOfMessages) {
 }
 
 TEST(Merkle, TreesThatShareUnhashedNodesGetTheirDefinedHashesOnSeveralThreads) {
-  std::mt19937_64 random(testing::UnitTest::GetInstance()->random_seed());
+  std::mt19937_64 random(TestSeed());
   Pool pool;
   for (const uint64_t span_pages : {1, 40, 1000, 1 << 20}) {
     PageTree tree(pool, span_pages);
