@@ -14,7 +14,7 @@ A new folder that was refused keeps the file `name-is-taken`. The tester of etcd
 The namesake must go on answering for 3 s, since one whose folder has just been replaced by this one is about to stop. `test_failover.py: a_second_process` failed by chance without that.
 Its tester showed that a real host which stopped within those 3 s lost its name. So they are now given only to a process on this machine whose folder had the same path. Any other keeps its name by one answer.
 
-**The second fix.** A namesake that first started while the real host was down still took its clusters. Now an empty store gets a name from its folder only at the address and the path that the name last had,
+**The second fix.** A namesake that first started while the real host was down still took its clusters. Now an empty store gets a name from its folder only on the machine and at the path that the name last had, on any port,
 which is where a replaced disk is. Anywhere else it needs `--name`. That made the file `name-is-taken` needless, so it is gone. A failed read of etcd, which used to pass the check, is now repeated.
 
 **The test.** `test_fleet_folders.py: namesake`, three cases.

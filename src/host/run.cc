@@ -219,13 +219,11 @@ absl::Status CheckNameIsFree(const HostOptions& options, const Credentials& cred
       other.address(), other.dir(), options.name));
   // An empty folder is that host's new disk only if it is where the old one was.
   const bool is_same_folder = other.dir() == PrintableText(options.dir);
-  const std::string_view listen = options.listen;
-  const bool is_same_address =
-      listen.ends_with(":0") ? other.address().starts_with(listen.substr(0, listen.size() - 1))
-                             : other.address() == listen;
+  const bool is_same_machine =
+      other.address().starts_with(options.listen.substr(0, options.listen.rfind(':') + 1));
   std::error_code unreadable;
   const bool is_empty = !exists(options.dir / "store", unreadable) || IsStoreEmpty(options);
-  if (is_empty && !(is_same_folder && is_same_address)) return taken;
+  if (is_empty && !(is_same_folder && is_same_machine)) return taken;
   if (found->records.size() < 2) return absl::OkStatus();
   const auto stub = v1::Coppice::NewStub(credentials.ConnectToHost(other.address()));
   const auto is_namesake = [&](const v1::Host& host) {
