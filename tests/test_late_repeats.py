@@ -113,6 +113,22 @@ def test_no_call_of_a_client_that_stood_still_happens_twice(local, fleet, monkey
     assert a["m0"].read("/run/ran") == b"ran\n"
 
 
+def test_a_reply_that_is_read_late_does_not_age_the_next_request(local, fleet, monkeypatch):
+    def read_late(method: Any, request: Any, **options: Any) -> Any:
+        monkeypatch.undo()
+        reply = runtime.call_for_trailers(method, request, **options)
+        cluster["m0"].exec("true").check()
+        outlast_requests(fleet)
+        return reply
+
+    cluster = fleet.create("minimal", clock="stepped", host="h0")
+    with local.connect() as suspended:
+        machine = suspended.get(cluster.id)["m0"]
+        monkeypatch.setattr(runtime, "call_for_trailers", read_late)
+        machine.exec("true").check()
+        assert machine.exec("echo new").stdout == "new\n"
+
+
 def test_a_suspended_command_line_does_not_advance_twice(local, fleet, tmp_path):
     cluster = fleet.create("minimal", clock="stepped", host="h0")
 

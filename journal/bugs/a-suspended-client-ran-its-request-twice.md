@@ -19,10 +19,11 @@ repeated the request, which ran again and returned 0. Advances, faults, signals,
 **What the simple form got wrong.** It refuses any old request, including those that never ran. Four ordinary cases would have met that.
 
 - An idle client's latest revision is old. It now fetches one if its own is over 10 s old, or if it has none.
+  At first that age counted from when the reply was read. The tester of this fix left one waiting in a suspended client's socket, and the next request was refused. It now counts from the call's start.
 - A fork can wait for an hour, and then lose its host. The host now ends such a call every 150 s with a revision by which the fork had not been made. Its place in the queue is held for a second meanwhile.
 - A create can boot, and a pause can wait for a recovery, for longer than records are kept. They are checked when they begin. The tree keeps a revision for each kind of request, so other clients' forks and renewals do not age a create.
 - A cluster that had been paused since would have answered `Paused`, which says that nothing happened. A request that may have been forgotten now counts as begun.
 
 **Limits.** A new connection that reuses a chosen id after ten minutes makes a new request. A create whose host fails over ten minutes into a boot is refused if another create has been pruned and forgotten since it began.
 
-**Tests.** `test_late_repeats.py`, whose first two cases fail on 207145a. The third guards the long wait and the idle client.
+**Tests.** `test_late_repeats.py`, whose cases `stood_still` and `suspended_command_line` fail on 207145a. The others guard against needless refusals.

@@ -32,16 +32,24 @@ class FirstSends:
         self._unsettled: dict[str, FirstSend] = {}
         self._latest: tuple[int, float] | None = None
 
-    def note_revision(self, revision: int) -> None:
-        self._latest = revision, time.time()  # The monotonic clock stops while a machine sleeps.
+    def note_revision(self, revision: int, asked_at: float) -> None:
+        """A reply may have waited long in its socket, so its age counts from its call's start.
 
-    def date(self, first: FirstSend) -> bool:
-        """Gives it a revision, unless it has one. False if a fresh one must be fetched first."""
+        That is a `time.time()`, since the monotonic clock stops while a machine sleeps.
+        """
         with self._lock:
-            latest = self._latest
-            if first.revision is None and latest and abs(time.time() - latest[1]) < _FRESH_S:
-                first.revision = latest[0]
-            return first.revision is not None
+            if not self._latest or not asked_at < self._latest[1] <= time.time():
+                self._latest = revision, asked_at
+
+    def has_fresh_revision(self) -> bool:
+        latest = self._latest
+        return latest is not None and abs(time.time() - latest[1]) < _FRESH_S
+
+    def date(self, first: FirstSend) -> None:
+        """Gives it the latest revision, unless it has one."""
+        with self._lock:
+            if first.revision is None and self._latest:
+                first.revision = self._latest[0]
 
     @contextmanager
     def of(self, request_id: str) -> Iterator[FirstSend]:

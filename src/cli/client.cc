@@ -174,27 +174,38 @@ void Client::SendSeen(grpc::ClientContext& context) const {
   context.AddMetadata(kSeenHeader, seen_->header);
 }
 
-void Client::NoteSeen(const grpc::ClientContext& context, bool is_fresh) const {
+void Client::NoteSeen(const grpc::ClientContext& context) const {
   const auto trailer = context.GetServerTrailingMetadata().find(kSeenHeader);
   if (trailer == context.GetServerTrailingMetadata().end()) return;
   Lock lock(seen_->mutex);
   seen_->header.assign(trailer->second.data(), trailer->second.size());
-  if (!is_fresh) return;
-  std::from_chars(trailer->second.begin(), trailer->second.end(), seen_->revision);
-  seen_->revision_at = std::chrono::system_clock::now();
 }
 
-std::optional<int64_t> Client::FreshRevision() const {
+void Client::NoteRevision(const grpc::ClientContext& context,
+                          std::chrono::system_clock::time_point asked_at) const {
+  const auto trailer = context.GetServerTrailingMetadata().find(kSeenHeader);
+  if (trailer == context.GetServerTrailingMetadata().end()) return;
   Lock lock(seen_->mutex);
-  const auto age = std::chrono::abs(std::chrono::system_clock::now() - seen_->revision_at);
-  return age < kFreshFor ? std::optional(seen_->revision) : std::nullopt;
+  if (asked_at < seen_->revision_at && seen_->revision_at <= std::chrono::system_clock::now())
+    return;
+  std::from_chars(trailer->second.begin(), trailer->second.end(), seen_->revision);
+  seen_->revision_at = asked_at;
+}
+
+bool Client::HasFreshRevision() const {
+  Lock lock(seen_->mutex);
+  return std::chrono::abs(std::chrono::system_clock::now() - seen_->revision_at) < kFreshFor;
+}
+
+int64_t Client::LatestRevision() const {
+  Lock lock(seen_->mutex);
+  return seen_->revision;
 }
 
 absl::Status Client::RetryChange(Attempt attempt) const {
-  std::optional<int64_t> revision;
   // This is the smallest request for which a host catches up with etcd.
-  while (!(revision = FreshRevision())) RETURN_IF_ERROR(Call(&Stub::Environments, {}).status());
-  return Repeat(attempt, revision);
+  if (!HasFreshRevision()) RETURN_IF_ERROR(Call(&Stub::Environments, {}).status());
+  return Repeat(attempt, LatestRevision());
 }
 
 absl::Status Client::Repeat(Attempt attempt, std::optional<int64_t> first_sent_revision) const {

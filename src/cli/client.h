@@ -69,9 +69,11 @@ class Client {
         if (deadline_) *request.mutable_deadline() = DeadlineNow();
       }
       SendSeen(context);
+      const auto asked_at = std::chrono::system_clock::now();
       grpc::Status call = (stub.*method)(&context, request, &reply);
+      NoteSeen(context);
       // A host that is cut off from etcd still answers Hosts.
-      NoteSeen(context, /*is_fresh=*/call.ok() && !std::is_same_v<Request, v1::HostsRequest>);
+      if (call.ok() && !std::is_same_v<Request, v1::HostsRequest>) NoteRevision(context, asked_at);
       return call;
     };
     constexpr bool kHasId = requires { request.request_id(); };
@@ -127,10 +129,14 @@ class Client {
     std::chrono::system_clock::time_point revision_at ABSL_GUARDED_BY(mutex);
   };
   Endpoint EndpointAt(size_t index) const;
-  std::optional<int64_t> FreshRevision() const;
+  bool HasFreshRevision() const;
+  int64_t LatestRevision() const;
   absl::Status Repeat(Attempt attempt, std::optional<int64_t> first_sent_revision) const;
   void SendSeen(grpc::ClientContext& context) const;
-  void NoteSeen(const grpc::ClientContext& context, bool is_fresh) const;
+  void NoteSeen(const grpc::ClientContext& context) const;
+  // A reply may have waited long in its socket, so its age counts from its call's start.
+  void NoteRevision(const grpc::ClientContext& context,
+                    std::chrono::system_clock::time_point asked_at) const;
 
   template <typename Request>
   static std::vector<std::string> ClustersOf(const Request& request) {

@@ -143,9 +143,10 @@ class Connection:
     ) -> AsyncIterator[FirstSend]:
         """For the attempts at a request that must not happen twice: see `attempt_headers`."""
         with self._first_sends.of(request_id) as first:
-            while not self._first_sends.date(first):
+            if first.revision is None and not self._first_sends.has_fresh_revision():
                 # This is the smallest request for which a host catches up with etcd.
                 await self.call("Environments", api.EnvironmentsRequest(), object, about)
+            self._first_sends.date(first)
             yield first
 
     async def _call(
@@ -384,6 +385,7 @@ class Connection:
         for overtakings in itertools.count(1):
             metadata = next(headers) + (() if is_renewal else ((_SEEN, self._seen),))
             metadata += ((_CLIENT, f"{self._id} {overtakings - 1}"),)
+            asked_at = time.time()
             try:
                 reply, trailers = await runtime.call_for_trailers(
                     channel.methods[method],
@@ -400,7 +402,7 @@ class Connection:
                 self.note_trailers(trailers)
                 if method != "Hosts":  # A host that is cut off from etcd answers that too.
                     seen = next((value for key, value in trailers if key == _SEEN), "0")
-                    self._first_sends.note_revision(int(seen.split()[0]))
+                    self._first_sends.note_revision(int(seen.split()[0]), asked_at)
                 return reply
 
     async def _undo_at(self, address: str, ask_again: Callable[[Channel, float], Any]) -> bool:
