@@ -32,4 +32,9 @@ does not own. Under `Restart=always` it comes back and is evicted again, until s
 
 Nothing stops an old build from opening an upgraded fleet in which no new host runs. That is the rollback that the changelog withdraws.
 
-The test of an upgrade under load drives 2e434e9 with today's client. That works only because its load uses calls that both have.
+## A wrong guess about clients
+
+At first, only the manual said to upgrade hosts before clients. An independent check then ran today's `keep` against 207145a. That host
+ignored the new field that names the winners, pruned the losers, and reported success, so the winners were left to expire.
+Every reply now states its protocol, and clients send no change until they have seen that. It costs no call, since a client
+already needs one reply before its first change, to date it. The tests of upgrades turn off that dating, and so send what an old client would.

@@ -11,7 +11,9 @@ import subprocess
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
+from unittest.mock import patch
 
+from coppice.first_sends import FirstSend, FirstSends
 from coppice.local import LocalFleet
 
 COMMIT = "2e434e92fe05fa82b85f20d6eb24d19ce6b2e4c2"
@@ -81,6 +83,17 @@ def build() -> None:
         if line not in tests.read_text():
             tests.write_text(tests.read_text() + line)
         _compile(source, "coppice", "print-pins")
+
+
+@contextmanager
+def earlier_clients() -> Iterator[None]:
+    """This process's clients send requests as that commit's did: undated, and to any build."""
+
+    def leave_undated(_: FirstSends, first: FirstSend) -> None:
+        first.revision = 2**63 - 1  # To a host, this is the same as none.
+
+    with patch.multiple(FirstSends, has_fresh_revision=lambda _: True, date=leave_undated):
+        yield
 
 
 def boot() -> None:

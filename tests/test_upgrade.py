@@ -45,7 +45,8 @@ def built():
 def local(request) -> Iterator[LocalFleet]:
     hosts = getattr(request, "param", 1)
     with LocalFleet("4GiB", hosts=hosts, threads=2, program=OLD) as local:
-        yield local
+        with earlier_release.earlier_clients():
+            yield local
 
 
 three_hosts = pytest.mark.parametrize("local", [3], indirect=True, scope="function")
@@ -224,6 +225,32 @@ def test_a_host_that_goes_back_to_an_earlier_build_is_evicted_and_loses_nothing(
         local.up()
         assert root.fork(1, hosts=["h0"]).digests() == digests[:1]
         assert {result.stdout for result in group.exec("cat /run/note", "m0")} == {"root\n"}
+
+
+def test_clients_change_nothing_in_an_earlier_builds_fleet_until_up_has_upgraded_it():
+    with LocalFleet("4GiB", hosts=2, threads=2, program=OLD) as local, local.connect() as fleet:
+        local.json("create", "minimal", "--paused")
+        [root] = fleet.list()
+        local.program = NEW
+        with pytest.raises(coppice.Error):
+            root.prune()
+        assert local.run("prune", root.id).returncode != 0
+
+        local.up()
+        assert all(max(host.machine_versions) > 2 for host in fleet.hosts())
+        assert set(root.fork(2, hosts=["h0", "h1"], paused=True).digests()) == {root.digest()}
+
+
+def test_a_client_asks_for_no_change_of_hosts_that_state_no_protocol(monkeypatch):
+    """Those of 207145a know every call, and would `keep` without protecting the winners."""
+    with LocalFleet("4GiB", threads=2) as local:
+        local.json("create", "minimal", "--paused")
+        for kind in "aio", "blocking":
+            monkeypatch.setattr(f"coppice.{kind}.connection._PROTOCOL", "no-such-trailer")
+        with local.connect() as fleet:
+            with pytest.raises(coppice.InvalidRequest, match="Upgrade its hosts first"):
+                fleet.list().prune()
+            assert len(fleet.list()) == 1
 
 
 def test_a_host_refuses_a_fleet_that_has_a_later_protocol():

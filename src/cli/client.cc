@@ -183,6 +183,7 @@ void Client::NoteSeen(const grpc::ClientContext& context) const {
 
 void Client::NoteRevision(const grpc::ClientContext& context,
                           std::chrono::system_clock::time_point asked_at) const {
+  if (!context.GetServerTrailingMetadata().contains(kProtocolTrailer)) return;
   const auto trailer = context.GetServerTrailingMetadata().find(kSeenHeader);
   if (trailer == context.GetServerTrailingMetadata().end()) return;
   Lock lock(seen_->mutex);
@@ -205,6 +206,13 @@ int64_t Client::LatestRevision() const {
 absl::Status Client::RetryChange(Attempt attempt) const {
   // This is the smallest request for which a host catches up with etcd.
   if (!HasFreshRevision()) RETURN_IF_ERROR(Call(&Stub::Environments, {}).status());
+  // An earlier build would carry out the request without the fields that it does not know.
+  if (LatestRevision() == 0) {
+    return WithReason(absl::FailedPreconditionError(
+                          "The fleet runs an earlier build than this command. Upgrade its hosts "
+                          "first: for a fleet on this machine, run `coppice up`."),
+                      v1::Error::INVALID_REQUEST);
+  }
   return Repeat(attempt, LatestRevision());
 }
 

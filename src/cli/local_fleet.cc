@@ -18,6 +18,7 @@
 #include "host/run.h"
 #include "tree/etcd.h"
 #include "tree/keys.h"
+#include "tree/protocol.h"
 #include "tree/rollback_detector.h"
 
 namespace coppice::cli {
@@ -74,7 +75,8 @@ absl::Status AskOtherHosts(tree::Etcd& etcd, const std::vector<std::string>& own
   }
 }
 
-// A host learns etcd's members only from its command line.
+// A host learns etcd's members only from its command line. The loss of those that it knows would
+// stop it, though the rest had a quorum.
 bool KnowsFewerMembers(const Daemon& host, size_t count) {
   std::ifstream words(fmt::format("/proc/{}/cmdline", host.pid().value_or(0)));
   for (std::string word; std::getline(words, word, '\0');) {
@@ -103,9 +105,20 @@ absl::Status AwaitCheckpoints(const Daemon& host) {
   }
 }
 
-// Otherwise the loss of the members that it knows would stop it, though the rest have a quorum.
-absl::Status StopToLearnOfMembers(const Daemon& host) {
-  Progress(fmt::format("Restarting {}, so that it knows etcd's new members.", host.name()));
+bool RunsEarlierProtocol(const Daemon& host, const std::vector<std::string>& members,
+                         const fs::path& folder) {
+  const absl::StatusOr<Credentials> tls = Credentials::Load(folder / "tls", Role::kEtcd);
+  if (!tls.ok()) return false;
+  const auto found =
+      tree::Etcd(members, *tls).Read({tree::keys::Of(tree::keys::kHosts, host.name())});
+  tree::Host record;
+  return found.ok() && !found->records.empty() &&
+         record.ParseFromString(found->records[0].value()) && record.protocol() < tree::kProtocol &&
+         static_cast<pid_t>(record.pid()) == host.pid();
+}
+
+absl::Status StopToRestart(const Daemon& host, std::string_view why) {
+  Progress(fmt::format("Restarting {}, {}.", host.name(), why));
   host.Signal(SIGTERM);
   host.Signal(SIGCONT);
   return AwaitCheckpoints(host);
@@ -381,7 +394,9 @@ absl::Status LocalFleet::Start(tree::LocalEtcd::Leave leave, Attempt& attempt) {
     if (!daemon.pid()) {
       attempt.started_hosts.push_back(daemon);
     } else if (KnowsFewerMembers(daemon, etcd_.size())) {
-      RETURN_IF_ERROR(StopToLearnOfMembers(daemon));
+      RETURN_IF_ERROR(StopToRestart(daemon, "so that it knows etcd's new members"));
+    } else if (RunsEarlierProtocol(daemon, etcd_, folder_)) {
+      RETURN_IF_ERROR(StopToRestart(daemon, "which runs an earlier build"));
     }
     was_running.push_back(daemon.pid().has_value());
     if (!was_running.back()) RETURN_IF_ERROR(StartHost(host, daemon));

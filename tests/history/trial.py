@@ -14,8 +14,10 @@ import re
 import threading
 import time
 from collections.abc import Iterable, Iterator
+from contextlib import nullcontext
 from pathlib import Path
 
+from earlier_release import earlier_clients
 from waiting import eventually
 
 import coppice
@@ -142,7 +144,8 @@ def main() -> None:
     history = options.folder / "history"
     shape = options.hosts, options.members, options.memory
     with Testbed(options.folder.resolve(), *shape, options.program, options.threads) as bed:
-        run(bed, history, options)
+        with nullcontext() if options.program == PROGRAM else earlier_clients():
+            run(bed, history, options)
 
 
 if __name__ == "__main__":

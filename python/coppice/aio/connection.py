@@ -52,6 +52,8 @@ _SEEN = "coppice-seen"
 # With this header, nor does a command or a fault follow one that another client sent later.
 _CLIENT = "coppice-client"
 _FIRST_SENT = "coppice-first-sent"
+# A host without this trailer would carry out a request without the fields that it does not know.
+_PROTOCOL = "coppice-protocol"
 _OVERTAKEN = "coppice-overtaken"
 # How often a request is sent again for that before it counts as an outage.
 _MOST_OVERTAKINGS = 32
@@ -147,6 +149,10 @@ class Connection:
                 # This is the smallest request for which a host catches up with etcd.
                 await self.call("Environments", api.EnvironmentsRequest(), object, about)
             self._first_sends.date(first)
+            if first.revision is None:
+                raise errors.InvalidRequest(
+                    "the fleet runs an earlier build than this client. Upgrade its hosts first"
+                )
             yield first
 
     async def _call(
@@ -399,8 +405,8 @@ class Connection:
                     raise
                 deadlines.check()
             else:
-                self.note_trailers(trailers)
-                if method != "Hosts":  # A host that is cut off from etcd answers that too.
+                # A host that is cut off from etcd answers Hosts too.
+                if _PROTOCOL in self.note_trailers(trailers) and method != "Hosts":
                     seen = next((value for key, value in trailers if key == _SEEN), "0")
                     self._first_sends.note_revision(int(seen.split()[0]), asked_at)
                 return reply

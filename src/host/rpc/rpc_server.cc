@@ -281,6 +281,7 @@ void RpcServer::Exchange::Finish(const absl::Status& status, Operation send_stat
   served_.forwarded = call.forwarded_;
   served_.seconds = SecondsSince(call.began_);
   served_.status = status;
+  context.AddTrailingMetadata(kProtocolTrailer, std::to_string(tree::kProtocol));
   if (observed_by_ != nullptr && !observed_by_->closed_ && observed_by_->arrive_) {
     context.AddTrailingMetadata(kSeenHeader,
                                 fmt::format("{} {}", observed_by_->latest_revision_(), SteadyMs()));
