@@ -22,6 +22,7 @@ from waiting import PATIENCE_S, eventually
 import coppice
 from coppice.fleet_folder import CHANNEL_OPTIONS, FleetFolder
 from coppice.local import LocalFleet
+from coppice.v1 import coppice_pb2 as api
 
 
 @pytest.fixture
@@ -125,22 +126,28 @@ def test_a_stream_that_breaks_before_its_first_event_skips_nothing(local, fleet,
     base = fleet.create("minimal", paused=True)
     folder = FleetFolder(local.dir)
     host = grpc.secure_channel(folder.endpoints()[0], folder.credentials(), CHANNEL_OPTIONS)
-    streams = count()
+    streams = count(-1 if client == "python" else 0)  # Python first asks only for the start.
 
     def relay_events(request: bytes, context: grpc.ServicerContext) -> Iterator[bytes]:
         events = host.unary_stream("/coppice.v1.Coppice/Events")(request, timeout=PATIENCE_S)
-        if next(streams) > 0:
+        if (number := next(streams)) < 0:
+            yield next(events)
+            return
+        if number > 0:
             time.sleep(0.5)  # For the host to see the call, which matters only if this test fails.
             base.unprotect()
             yield next(events)
             return
-        if request:  # It asks where the stream starts.
+        if not api.EventsRequest.FromString(request).after_revision:  # It asks for the start.
             yield next(events)
         base.protect()
         context.abort(grpc.StatusCode.UNAVAILABLE, "the connection broke")
 
     handlers = {
         "Hosts": grpc.unary_unary_rpc_method_handler(lambda *_: b""),
+        "List": grpc.unary_unary_rpc_method_handler(
+            lambda request, _: host.unary_unary("/coppice.v1.Coppice/List")(request)
+        ),
         "Events": grpc.unary_stream_rpc_method_handler(relay_events),
     }
     relay = grpc.server(
