@@ -8,6 +8,7 @@ import sys
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 
 from history.testbed import ISOLATE, Testbed
@@ -97,7 +98,8 @@ def main() -> int:
         except (Refused, TimeoutError) as error:
             recorder.note("recovered", False, what=f"the run comes to its end: {error!r}")
     for machine in bed.machines:
-        faults.empty(machine.disk)
+        with suppress(OSError):  # After a timeout, a fault may have started its node again.
+            faults.empty(machine.disk)
         log = machine.log.read_text(errors="replace")
         recorder.note("secret", SECRET in log, node=machine.name, expect=False)
         for line in re.findall(CRASHES, log):
