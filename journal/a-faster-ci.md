@@ -34,9 +34,8 @@ So nothing waits for lint, and it runs at the lowest priority on what the tests 
 ## One graph
 
 Five phases ran in turn. A file with one host booked 6 cores and one with several booked 8. Measured, 26 files with several hosts used 4,240 CPU seconds in 4,380 s: one core each.
-That was on a machine with a load of 100 to 200, which stretches wall time and so understates the cores. Hence the floor of three cores a file, and two for each further process.
-
-Two a file would be faster. We did not risk it: a fleet writes 750 MB as it starts, all of them share one disk with etcd, and one chance failure costs more than five minutes.
+That was on a machine with a load of 100 to 200, which stretches wall time and so understates the cores. Hence the floor of two cores for each process of a file, and one more among the hogs.
+The checks with one host took 14,300 CPU seconds in all. One core a file would be faster, but all fleets share one disk with etcd, and a chance failure costs more than five minutes.
 
 | scheduler | result |
 |---|---|

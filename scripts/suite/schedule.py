@@ -13,7 +13,6 @@ from .timings import Timing
 HEADROOM = 1.25
 QUIET_HEADROOM = 1.75
 CORES_PER_WORKER = 2
-CORES_IF_UNMEASURED = 4
 UNMEASURED = Timing(wall_s=120, cpu_s=0)
 
 
@@ -23,9 +22,10 @@ def cores_for(check: Check, timing: Timing) -> int:
         return least
     if "pytest" in check.command and "slow" in check.labels:
         workers = re.search(r"--numprocesses=(\d+)", " ".join(check.command))
-        least = max(least, 1 + CORES_PER_WORKER * (int(workers[1]) if workers else 1))
+        spare = 0 if "quiet" in check.labels else 1  # Quiet tests mostly wait.
+        least = max(least, spare + CORES_PER_WORKER * (int(workers[1]) if workers else 1))
         if timing is UNMEASURED:
-            return max(least, CORES_IF_UNMEASURED)
+            return least + 1
     headroom = QUIET_HEADROOM if "quiet" in check.labels else HEADROOM
     return max(least, round(headroom * timing.cpu_s / max(timing.wall_s, 1)))
 
