@@ -52,6 +52,9 @@ Two cases of `test_fleet.py` failed at that load, on the code from before these 
 - `leaves_all_or_nothing` assumed that a crashed host is back before its lease lapses. It took 6 s, so the parent was adopted, and two hosts that should have held the same did not.
   The test now moves adopted clusters back. We forced the adoption to check that.
 
+`test_pages_between_hosts.py` then failed once, with every answer right: its case of a lender that is lost with pages unsent had none unsent. The borrower had fetched 27 MB "for first commands".
+A scout that misses its 500 ms is replaced by the parent's last pages, which here hold the whole hoard. The case now sends nothing ahead.
+
 ## Not done: seeded stores
 
 Starting three hosts, creating `minimal` and running a command takes 9.1 CPU seconds, of which 5.7 copy and check the environment's 129 MB three times. The mean case takes 11, so seeding could save

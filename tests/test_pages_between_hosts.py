@@ -110,7 +110,9 @@ def killed(local: LocalFleet, name: str) -> Iterator[None]:
 
 @pytest.mark.parametrize("outage", [killed, paused])
 def test_a_sibling_whose_lender_is_lost_with_pages_unsent_is_rebuilt(outage):
-    with own_fleet("data.fetch_only_on_demand") as (local, fleet, parent, checksum):
+    # If the scout were slow, the parent's last pages would be sent ahead, and the hoard with them.
+    bugs = "data.fetch_only_on_demand,data.nothing_is_hot"
+    with own_fleet(bugs) as (local, fleet, parent, checksum):
         assert_siblings_outlive_their_lender(fleet, parent, checksum, outage(local, "h0"))
         assert "lost a page" in (local.dir / "logs/h1.log").read_text()
 
