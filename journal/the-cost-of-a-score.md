@@ -1,5 +1,7 @@
 # The cost of a score
 
+This is the judge of 207145a. [The present one](a-judge-out-of-reach.md) builds on it.
+
 The judge looks early and often, and stops once the goals are met or the fault is plainly still there. An untouched
 task costs 0.5 core-seconds to score instead of 2.6, and a fork bomb 0.7 instead of 75. A repair whose consequences have yet
 to run costs about what it did, and a repaired `power-cut` costs 8 instead of 1.4 to 2.8, because the judge now reboots m4.

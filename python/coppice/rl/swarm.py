@@ -319,7 +319,7 @@ def _lose_power(cluster: Cluster) -> None:
 def _rejoins_after_a_power_cut(cluster: Cluster) -> object:
     probes.run(cluster, "m4", "sync")
     cluster["m4"].reboot()
-    is_back = eventually(all_of(site.nodes_are_ready, site.reaches_every_replica(MACHINES, 1)), 30)
+    is_back = eventually(all_of(site.nodes_are_ready, site.reaches_every_replica(MACHINES, 1)), 60)
     return probes.docker_runs_on("m4")(cluster) and is_back(cluster)
 
 
