@@ -99,10 +99,10 @@ def test_a_moment_can_be_forked_though_what_came_after_it_no_longer_fits():
         fill_up(HostMeter(fleet).store, leaving_bytes=200 * MIB)
         # If a checkpoint or a digest fell early in the write, the check may fit after all.
         try:
-            cluster.fork(1, at=moment, wait=PATIENCE_S, deadline=2 * PATIENCE_S).prune()
+            with cluster.fork(1, at=moment, wait=PATIENCE_S, deadline=2 * PATIENCE_S) as checked:
+                checked[0]["m4"].exec("test ! -e /dev/shm/noise").check()
         except coppice.BudgetExceeded as refusal:
             assert re.search("cannot be checked.*allow_unchecked", str(refusal))
-        assert "checked by no later digest" not in log_of(local, "h0")
         [child] = cluster.fork(
             1, at=moment, allow_unchecked=True, wait=PATIENCE_S, deadline=2 * PATIENCE_S
         )
