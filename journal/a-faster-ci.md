@@ -35,7 +35,11 @@ So nothing waits for lint, and it runs at the lowest priority on what the tests 
 
 Five phases ran in turn. A file with one host booked 6 cores and one with several booked 8. Measured, 26 files with several hosts used 4,240 CPU seconds in 4,380 s: one core each.
 That was on a machine with a load of 100 to 200, which stretches wall time and so understates the cores. Hence the floor of two cores for each process of a file, and one more among the hogs.
-The checks with one host took 14,300 CPU seconds in all. One core a file would be faster, but all fleets share one disk with etcd, and a chance failure costs more than five minutes.
+The checks with one host took 14,300 CPU seconds in all.
+
+We guessed that wall times would halve on a quieter machine. With one host they fell by a fifth, and often 15 to 50% of the cores stood idle.
+[Booking one core for each process, and one more](experiments/tighter-test-bookings.patch) takes a fifth less time when the measured times are replayed through the scheduler: about 26 minutes for 33.
+It has never been run, so it is not in force. About twenty fleets would share one disk with their etcds, and a chance failure costs more than seven minutes. Run it ten times on an idle machine first.
 
 | scheduler | result |
 |---|---|
