@@ -78,7 +78,7 @@ def test_a_retry_finishes_what_one_owner_began_before_a_prune(fleet, base, call,
     doomed.prune()
     for _ in range(2):
         told = send(fleet, call, [far, doomed, near], f"random:{base.id}")
-        assert told == (["ran\n", coppice.NotFound, "ran\n"] if "exec" in call else [])
+        assert told == (["ran\n", coppice.ClusterNotFound, "ran\n"] if "exec" in call else [])
         assert [times_had(each, call) for each in (near, far)] == [1, 1]
         assert near.digest() == far.digest()
 
@@ -93,7 +93,7 @@ def test_a_retry_finishes_what_only_a_pruned_member_had_begun(fleet, base, call)
     with pytest.raises(coppice.NotFound, match=doomed.id):
         send(fleet, call, group, f"random:not {base.id}")
     told = send(fleet, call, group, f"random:{base.id}")
-    assert told == ([coppice.NotFound, "ran\n"] if "exec" in call else [])
+    assert told == ([coppice.ClusterNotFound, "ran\n"] if "exec" in call else [])
     assert times_had(other, call) == 1
     assert other.digest() == heir.digest()
 

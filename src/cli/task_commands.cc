@@ -148,7 +148,8 @@ struct Exec {
   absl::Status Run(Invocation& invocation) const {
     invocation.error_exit_code = kErrorExitCode;
     for (const std::string& word : words) RETURN_IF_ERROR(CheckUtf8(word));
-    for (const auto& [name, value] : variables) RETURN_IF_ERROR(CheckUtf8(name + "=" + value));
+    for (const auto& [name, value] : variables)
+      RETURN_IF_ERROR(CheckUtf8(fmt::format("{}={}", name, value)));
     RETURN_IF_ERROR(CheckUtf8(cwd));
     if (machine.empty()) {  // To the API that would mean all.
       return absl::InvalidArgumentError("the machine's name is empty. Give a name, or `all`");
