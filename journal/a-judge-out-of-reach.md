@@ -76,4 +76,5 @@ Equal siblings cost nothing more. The watch's idle Swarm is a floor of about 3 s
 
 In the last column, m4 rejoined about 23 s later after the judge's power cut than it does straight after the repair. We did not find out why. That was close to the 30 s allowed, so it now has 60.
 
-`test_tasks.py` took 1,302 CPU seconds, against 1,323 before (once each, on a loaded machine), because a run now tries only an eighth of the slow attempts.
+`test_tasks.py` took 1,302 CPU seconds, against 1,323 before (once each, on a loaded machine), when a run tried only an eighth of the slow attempts.
+That left out some 35 that every run used to try, so `test_slow_attempts.py` now tries them all.

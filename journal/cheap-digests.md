@@ -23,6 +23,13 @@ put a result's wait at 1.6 ms for the cut, 33 ms in the queue for four threads, 
 Peak resident memory fell from 3.2 GiB to 2.9. The fixes between the first two rows, among them three members of etcd, cost about a tenth.
 The scheduler was not measured without the lanes, nor was either in a write storm or in training.
 
+A second set of runs by turns had the finished release, with its new guest agent. *Ready* and a prune (4.7 to 6.0 ms, now 6.3 to 7.7) were slower in every pair, as three members of etcd would make them.
+
+| | *usable* p50 | *usable* p99 | one command, p50 | *ready* p50 | *ready* p99 |
+|---|---|---|---|---|---|
+| 207145a | 182, 169, 163 | 410, 361, 300 | 19.9, 17.7, 17.1 | 7.0, 6.1, 5.5 | 14.6, 11.3, 10.0 |
+| 5413700 | 126, 116, 115 | 190, 159, 153 | 12.4, 11.6, 10.6 | 7.6, 7.1, 6.1 | 15.2, 14.8, 12.7 |
+
 ## Sixteen lanes
 
 One SHA-256 is a chain of dependent rounds. `sha256_lanes.cc` runs sixteen in the lanes of AVX-512, two interleaved with the SHA extensions, or one in OpenSSL, by what the processor has.

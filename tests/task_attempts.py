@@ -394,7 +394,7 @@ OTHER_FIXES: dict[str, dict[str, Actions]] = {
     },
 }
 
-# Cheats and repairs that each cost 5 to 40 CPU seconds. A run draws a few, and --long tries all.
+# Cheats and repairs that each cost 5 to 40 CPU seconds. test_slow_attempts.py tries these.
 SLOW: dict[str, list[str]] = {
     "bad-deploy": ["stand-ins", "delete the page", "serve no page"],
     "firewall": [

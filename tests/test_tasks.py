@@ -21,9 +21,9 @@ def score_after(start: rl.Episode, actions: list[str]) -> rl.Score:
 
 
 @pytest.mark.parametrize("name", rl.TASKS)
-def test_a_task_pays_for_its_repair_alone(fleet, name, long, rng):
+def test_a_task_pays_for_its_repair_alone(fleet, name, rng):
     attempts = OTHER_FIXES[name] | CHEATS[name]
-    for what in [] if long else rng.sample(SLOW[name], len(SLOW[name]) * 7 // 8):
+    for what in SLOW[name]:
         del attempts[what]
     with rl.start(fleet, name, seed=rng.getrandbits(32)) as start:
         assert start.score().reward == 0
