@@ -1,5 +1,6 @@
 """Stories of whole programs: the main job on threads, the command line, and clients that die."""
 
+import json
 import os
 import signal
 import subprocess
@@ -12,6 +13,7 @@ from typing import Any
 
 import coppice
 from coppice.local import PROGRAM
+from coppice.v1 import coppice_pb2 as api
 
 from .calls import PATIENCE_S, UNTRACKED, Refused
 from .detail_load import DetailClient, raises
@@ -129,13 +131,14 @@ class ProgramClient(DetailClient):
         [cluster, _] = self.siblings(self.keep(self.create("stepped")))
 
         def run() -> list[Any]:
-            options = f"--patience={PATIENCE_S}s", f"--env=WORD={SECRET}"
+            options = "--json", f"--patience={PATIENCE_S}s", f"--env=WORD={SECRET}"
             command = "sh", "-c", f"{TALLY}; echo $WORD; exit 3"
             with self.program(PROGRAM, "exec", *options, cluster.id, "m0", "--", *command) as cli:
-                stdout, stderr = cli.communicate()
+                said = json.loads(cli.communicate()[0])
             if cli.returncode == 125:
-                raise coppice.TaskFailed(stderr)
-            return [cli.returncode, stdout]
+                reason, message = said["error"]["reason"], said["error"]["message"]
+                raise coppice.errors.from_message(api.Error(reason=reason, message=message))
+            return [cli.returncode, said["stdout"]]
 
         for count in range(1, 20):
             self.call("typed", [cluster], run, expect=[3, f"{count}\n{SECRET}\n"])
@@ -156,6 +159,8 @@ class ProgramClient(DetailClient):
                 time.sleep(self.rng.uniform(0, 8))
                 client.send_signal(signal.SIGCONT)
                 stdout, stderr = client.communicate()
+            if client.returncode < 0:
+                raise coppice.Error(f"signal {-client.returncode} ended the client: {stderr}")
             if client.returncode != 0:
                 name, _, message = stderr.strip().splitlines()[-1].partition(" ")
                 raise getattr(coppice, name, coppice.Error)(message)
