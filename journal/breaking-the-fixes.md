@@ -41,4 +41,14 @@ That run also found a mistake of the audit's own. After its timeout a fault rest
 - `swarms_run_docker` fails under the new mutant `no-one-is-heavy`, and passes without it on the same cores.
 - `of_an_earlier_build` now requires a failed `up` to name the damaged record.
 
-We read each check that the fixes changed. One change was weaker: about 35 attempts on the bundled tasks ran only with `--long`. Each run now draws an eighth of the slow ones, which is still less than before.
+We read each check that the fixes changed. One change was weaker: about 35 attempts on the bundled tasks ran only with `--long`. Every run now tries them all again.
+
+## The last audit
+
+On e242d80, with seed 9102 and eight shared cores, it made 26,251 calls under 50 faults of 37 kinds, with 54 training steps. No data was lost, every call ended,
+and the final reading after a restart of everything was right. Two of its 25 rules broke:
+
+- No fault began for 308 s, against a limit of 300, and three commands took about 510 s. The machine's load was near 100, but we did not show that this was the cause.
+- Two errors had no cause in the record. One story had mislabelled a right refusal, which is mended. The other was a suspended client that was very likely killed as its shell exited.
+
+It also saw `check` call a host down, for about 80 clusters, after that host had rejoined and taken forks. The next `check` was clean. That is not mended.
