@@ -1,8 +1,8 @@
 # A faster CI
 
 We compile in unity batches, remember clang-tidy's passes, and run all checks as one graph. A cold build of the product fell from 3,480 CPU seconds to 1,390,
-clang-tidy on an unchanged tree from about 12,600 to 35, and a fresh `make demo` takes 214 s.
-The whole of `make test`, which took 42 minutes on 32 cores, has not yet been timed on an idle machine.
+clang-tidy on an unchanged tree from about 13,000 to 35, and a fresh `make demo` takes 214 s.
+`make test` took 42 minutes on 32 cores, and **the goal of 25 is missed**: a run took 32 with warm caches, and 39 with cold ones and beside other work.
 
 ## Unity builds
 
@@ -45,6 +45,9 @@ It has never been run, so it is not in force. About twenty fleets would share on
 |---|---|
 | CTest, on a generated file with `PROCESSORS` and `COST` (commit 40a617e) | It starts whatever fits, so cores that came free one at a time went to small tests. `exactly_once_test` had nearly the highest cost and books 12 cores. It ended last of the 174 checks before the quiet ones, which all waited for it. |
 | Our own loop: longest first, and nothing overtakes a check that lacks only cores | Kept. It is about as long as the code that wrote CTest's file and read its XML. It refuses a CTest property that it would ignore. |
+
+The first whole run, of 242 checks at 8342642, took 39 minutes and 49,100 CPU seconds: 1.7 minutes to build, 18.5 until the hogs had ended, and 19.2 for the quiet tests.
+clang-tidy took 13,200 of those CPU seconds, and the three other builds 4,900. An audit ran beside it on eight of the cores for most of that time. No check failed by chance.
 
 `pinned_test` and `journal_test` are in three shards each, for `make check`. That took 123 s on six crowded cores, with warm caches.
 
