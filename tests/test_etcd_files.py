@@ -65,6 +65,18 @@ def test_members_are_found_and_saved_though_their_pid_files_went_back_too(tmp_pa
         assert fleet.get(cluster.id).protected
 
 
+def test_doctor_does_not_call_a_running_fleet_down_for_its_pid_files(tmp_path):
+    with LocalFleet("1GiB", threads=1) as local:
+        local.json("down", "--force")
+        assert "is down" in local.run("doctor").stdout
+        shutil.copytree(local.dir / "run", tmp_path / "run")
+        local.up()
+        replace_folder(local.dir / "run", tmp_path / "run")
+        assert "1 host serving" in local.run("doctor").stdout
+        shutil.rmtree(local.dir / "run")
+        assert "1 host serving" in local.run("doctor").stdout
+
+
 def test_up_saves_members_whose_folders_went_back_to_before_their_snapshots(tmp_path):
     with LocalFleet("1GiB", threads=1) as local, local.connect() as fleet:
         back_up(local, tmp_path / "copy")

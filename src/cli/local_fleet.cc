@@ -532,7 +532,11 @@ std::function<absl::Status()> LocalFleet::WatchEtcdFiles() const {
 
 bool LocalFleet::stopped() const {
   std::error_code ignored;
-  return fs::exists(folder_ / kStoppedMark, ignored) && !EtcdMembers()[0].daemon().pid();
+  if (!fs::exists(folder_ / kStoppedMark, ignored)) return false;
+  // The mark may have been put back with an old copy of the folder, which has no pid of today's.
+  return std::ranges::none_of(EtcdMembers(), [](const tree::LocalEtcd& member) {
+    return !member.Rediscover().ok() || member.daemon().pid();
+  });
 }
 
 std::vector<tree::LocalEtcd> LocalFleet::EtcdMembers() const {
