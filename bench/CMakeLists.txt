@@ -16,6 +16,7 @@ coppice_benchmark(generations SOURCES generations.cc DEPS etcd_supervisor)
 coppice_benchmark(fleet-simulation DEPS host SOURCES simulation/failures.cc simulation/fleet.cc
   simulation/main.cc simulation/planners.cc simulation/training.cc)
 coppice_benchmark(journal SOURCES journal.cc DEPS etcd_supervisor)
+coppice_benchmark(links SOURCES links.cc DEPS absl::strings)
 coppice_benchmark(paging SOURCES pages/paging.cc DEPS store)
 coppice_benchmark(eviction SOURCES pages/eviction.cc DEPS store)
 coppice_benchmark(slow-loops SOURCES machine/slow_loops.cc DEPS machine_testing slow_loops)

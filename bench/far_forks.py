@@ -1,29 +1,21 @@
 """Forks that span hosts, from a parent that is far from its environment.
 
-Unless --dir names a real fleet, the hosts are on this machine, each behind a relay that gives it a
-link of --link-mb-s and --round-trip-ms. Each round makes a new parent, so no host has its pages.
+Unless --dir names a real fleet, the hosts are on this machine, as pinned_fleet.py starts them. Each
+round makes a new parent, so no host has its pages.
 """
 
-import argparse
-import multiprocessing
-import os
-import queue
 import random
-import socket
-import subprocess
-import threading
 import time
 from collections import Counter
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager, suppress
-from pathlib import Path
+from contextlib import ExitStack, contextmanager
 from typing import Any
 
+import pinned_fleet
 from figures import command_line, milliseconds, note, report
 from rollout import Operator, SwarmState
 
 import coppice
-from coppice.local import PROGRAM, LocalFleet
 
 # Random digits compress to a little over half, and random bytes not at all.
 FILL = {
@@ -40,82 +32,6 @@ PHASE_COUNTERS = (
     "checkpoint_sent",
     "standby_sent",
 )
-
-
-class Direction:
-    """One way of a link, which all of its connections share."""
-
-    def __init__(self, bytes_per_s: float, delay_s: float) -> None:
-        self._bytes_per_s, self._delay_s = bytes_per_s, delay_s
-        self._free_at = 0.0
-        self._lock = threading.Lock()
-
-    def carry(self, source: socket.socket, sink: socket.socket) -> None:
-        on_the_wire: queue.Queue[tuple[float, bytes]] = queue.Queue(8)
-
-        def deliver() -> None:
-            with suppress(OSError):
-                while (piece := on_the_wire.get())[1]:
-                    time.sleep(max(0, piece[0] - time.monotonic()))
-                    sink.sendall(piece[1])
-                sink.shutdown(socket.SHUT_WR)
-
-        threading.Thread(target=deliver, daemon=True).start()
-        with suppress(OSError):
-            while data := source.recv(1 << 16):
-                with self._lock:
-                    self._free_at = max(self._free_at, time.monotonic())
-                    self._free_at += len(data) / self._bytes_per_s
-                    due = self._free_at + self._delay_s
-                on_the_wire.put((due, data))
-        on_the_wire.put((0, b""))
-
-
-def relay(listener: socket.socket, port: int, options: argparse.Namespace) -> None:
-    with suppress(PermissionError):
-        os.nice(-10)  # A wire does not wait for a CPU.
-    inward, outward = (
-        Direction(options.link_mb_s * 1e6, options.round_trip_ms / 2000) for _ in range(2)
-    )
-    while True:
-        caller = listener.accept()[0]
-        with suppress(OSError):
-            host = socket.create_connection(("127.0.0.1", port))
-            for way, source, sink in [(inward, caller, host), (outward, host, caller)]:
-                sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-                threading.Thread(target=way.carry, args=[source, sink], daemon=True).start()
-
-
-@contextmanager
-def relayed_fleet(options: argparse.Namespace) -> Iterator[Path]:
-    """The host that `up` starts is drained, and only there for clients to find the others."""
-    with LocalFleet("1GiB", threads=1) as local, ExitStack() as stack:
-        for number in range(options.hosts):
-            listener = stack.enter_context(socket.create_server(("127.0.0.1", 0)))
-            with socket.create_server(("127.0.0.1", 0)) as probe:
-                port = probe.getsockname()[1]
-            link = multiprocessing.Process(target=relay, args=[listener, port, options])
-            link.start()
-            stack.callback(link.kill)
-            command = [
-                str(PROGRAM),
-                "host",
-                f"--name=far{number}",
-                f"--dir={local.dir}/far{number}",
-            ]
-            command += [f"--memory={options.memory}", f"--threads={options.threads}"]
-            command += [f"--listen=127.0.0.1:{port}", f"--overcommit={options.overcommit}"]
-            command += [f"--advertise=127.0.0.1:{listener.getsockname()[1]}"]
-            log = stack.enter_context(open(local.dir / f"logs/far{number}.log", "w"))
-            variables = {**os.environ, "COPPICE_DIR": str(local.dir)}
-            host = subprocess.Popen(command, env=variables, stdout=log, stderr=log)
-            stack.callback(host.wait)
-            stack.callback(host.kill)
-        with local.connect() as fleet:
-            while sum(host.serving for host in fleet.hosts()) <= options.hosts:
-                time.sleep(0.1)
-            fleet.drain("h0")
-        yield local.dir
 
 
 def totals(fleet: coppice.Fleet) -> Counter[str]:
@@ -194,6 +110,7 @@ def one_round(fleet: coppice.Fleet, parent: coppice.Cluster, hosts: list[str], o
 
 def main() -> None:
     parser = command_line(__doc__)
+    pinned_fleet.add_options(parser)
     parser.set_defaults(hosts=4, threads=4)
     parser.add_argument("--rounds", type=int, default=5)
     parser.add_argument("--dirty-mib", type=int, default=1024, help="written by each parent")
@@ -210,12 +127,10 @@ def main() -> None:
     parser.add_argument("--idle", type=float, default=3, help="seconds from then until its fork")
     parser.add_argument("--command", default="docker node ls", help="run once they are usable")
     parser.add_argument("--hurry", action="store_true", help="don't wait for the background fetch")
-    parser.add_argument("--link-mb-s", type=float, default=112)
-    parser.add_argument("--round-trip-ms", type=float, default=1.3)
     options = parser.parse_args()
 
     with ExitStack() as stack:
-        folder = options.dir or stack.enter_context(relayed_fleet(options))
+        folder = options.dir or stack.enter_context(pinned_fleet.start(options)).dir
         fleet = stack.enter_context(coppice.connect(folder))
         hosts = [host.name for host in fleet.hosts() if host.serving and not host.drained]
         began = time.monotonic()

@@ -15,6 +15,9 @@
 namespace coppice::api {
 namespace {
 
+// The log shows the steps of a command that takes longer.
+constexpr std::chrono::seconds kSlowCommand{3};
+
 constexpr std::chrono::milliseconds kCheckAllEvery{100};
 constexpr uint64_t kDefaultOutputBytes = 16_MiB;
 // For all the targets together, each way, so that the answer fits in a message.
@@ -275,7 +278,7 @@ v1::ExecReply Withhold(const Targets& targets, std::span<const absl::StatusOr<Ta
 
 // The reply has a result for each place, or none if they are all withheld.
 absl::StatusOr<v1::ExecReply> RunTasks(Host& host, const v1::ExecRequest& request,
-                                       const Targets& targets, Call& call) {
+                                       const Targets& targets, Call& call, StepTimes& times) {
   const std::vector<Place>& places = targets.places;
   const RestOfRequest rest{.has_begun = [&] { return HasBegunElsewhere(host, request); },
                            .check = [&] { return CheckTargets(host, request, targets); }};
@@ -285,10 +288,14 @@ absl::StatusOr<v1::ExecReply> RunTasks(Host& host, const v1::ExecRequest& reques
   ASSIGN_OR_RETURN(std::vector<absl::StatusOr<TaskPtr>> tasks,
                    StartOnce(host, request.request_id(), DigestOf(request), places, start,
                              Deadline(request.deadline(), call), call, rest));
+  times.End("catch_up");
   RETURN_IF_ERROR(AwaitEnds(host, request.request_id(), places, tasks, call));
+  times.End("run");
   FaultPoint("command.ended");
   RETURN_IF_ERROR(AwaitDigests(host, places, tasks, Deadline(request.deadline(), call), call));
+  times.End("digest");
   RETURN_IF_ERROR(ConfirmThoseLeft(host, places, tasks));
+  times.End("record");
   FaultPoint("command.confirmed");
 
   const uint64_t share_bytes = kMaxTotalBytes / all_places;
@@ -309,6 +316,8 @@ absl::StatusOr<v1::ExecReply> RunTasks(Host& host, const v1::ExecRequest& reques
                      Describe(host, places[i], tasks[i], share_bytes, reader, call));
   }
   call.KeepReplyMemory(std::move(room));
+  times.End("read_output");
+  host.calls.NoteSteps("Exec", request.targets(0).cluster(), times, kSlowCommand);
   return reply;
 }
 
@@ -316,8 +325,10 @@ absl::StatusOr<v1::ExecReply> RunTasks(Host& host, const v1::ExecRequest& reques
 
 absl::StatusOr<v1::ExecReply> Exec(Host& host, const v1::ExecRequest& request, Call& call) {
   if (request.targets().empty()) return v1::ExecReply();
+  StepTimes times;
   ASSIGN_OR_RETURN(const Targets targets, LocateEach(host, request, call));
-  absl::StatusOr<v1::ExecReply> of_places = RunTasks(host, request, targets, call);
+  times.End("open");
+  absl::StatusOr<v1::ExecReply> of_places = RunTasks(host, request, targets, call, times);
   if (const absl::Status& status = of_places.status(); !status.ok()) {
     // What a cluster has had under an id that is being reused was another request.
     const bool begun =

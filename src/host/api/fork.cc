@@ -1,8 +1,6 @@
 // A fork is: reserve; cut; one journal transaction; start. Nothing is visible before the
 // transaction, and nothing can be refused after it.
 
-#include <spdlog/spdlog.h>
-
 #include "base/fault_point.h"
 #include "host/api/api.h"
 #include "host/api/cancel.h"
@@ -18,28 +16,8 @@ namespace {
 
 // A fork that is told to ask again holds back later ones for this long, while its client does so.
 constexpr std::chrono::seconds kPlaceKeptFor{1};
-
-// Times the steps of a fork, so that the log can say which of them made it slow.
-class StepTimes {
- public:
-  void End(std::string_view step) {
-    const WallClock::time_point now = WallClock::now();
-    text_ += fmt::format("{}{} {:.1f}", text_.empty() ? "" : ", ", step,
-                         Milliseconds(now - std::exchange(latest_, now)).count());
-  }
-
-  void LogIfSlow(const tree::ClusterId& parent) const {
-    if (latest_ - began_ > kSlow) spdlog::info("a fork of {} was slow, in ms: {}", parent, text_);
-  }
-
- private:
-  using Milliseconds = std::chrono::duration<double, std::milli>;
-  static constexpr std::chrono::milliseconds kSlow{25};
-
-  const WallClock::time_point began_ = WallClock::now();
-  WallClock::time_point latest_ = began_;
-  std::string text_;
-};
+// The log shows the steps of a fork that takes longer.
+constexpr std::chrono::milliseconds kSlowFork{25};
 
 absl::Status TooLate(const Deadline& deadline) {
   return Refuse(v1::Error::DEADLINE_EXCEEDED,
@@ -113,9 +91,9 @@ absl::StatusOr<v1::ForkReply> ForkOnce(Host& host, const v1::ForkRequest& reques
     if (deadline.passed()) return TooLate(deadline);
     ASSIGN_OR_RETURN(cut, std::move(past));
   }
-  times.End("preparing");
+  times.End("prepare");
   ASSIGN_OR_RETURN(GroupPlacer::GroupReservation seats, FindRoom(host, wish, ticket, heard));
-  times.End("reserving");
+  times.End("reserve");
   if (in_the_past) {
     // Only once there is room, which the check's own replay might otherwise take.
     const auto prolonged = seats.Prolong();
@@ -123,7 +101,7 @@ absl::StatusOr<v1::ForkReply> ForkOnce(Host& host, const v1::ForkRequest& reques
         CheckRecomputed(host, parent, cut, request.allow_unchecked(), still_wanted);
     if (deadline.passed()) return TooLate(deadline);
     RETURN_IF_ERROR(checked);
-    times.End("checking");
+    times.End("check");
   }
   PendingGroup children(host.residents, std::move(seats), settings);
   if (in_the_past) {
@@ -132,7 +110,7 @@ absl::StatusOr<v1::ForkReply> ForkOnce(Host& host, const v1::ForkRequest& reques
     ASSIGN_OR_RETURN(cut, children.StartFrom(*parent));
   }
   FaultPoint("fork.reserved");
-  times.End("cutting");
+  times.End("cut");
   if (deadline.passed()) return TooLate(deadline);
   const bool to_be_checkpointed = Checkpointer::IsWorthOne(
       cut.taken.replay_cost_ns(), settings.paused(), children.CountHosts());
@@ -149,7 +127,7 @@ absl::StatusOr<v1::ForkReply> ForkOnce(Host& host, const v1::ForkRequest& reques
   ASSIGN_OR_RETURN(const tree::Group group, Blocking([&] { return host.journal.Fork(record); }));
   FaultPoint("fork.recorded");
   parent->NoteFork(changes);
-  times.End("recording");
+  times.End("record");
 
   children.Launch(group);
   FaultPoint("fork.started");
@@ -158,8 +136,8 @@ absl::StatusOr<v1::ForkReply> ForkOnce(Host& host, const v1::ForkRequest& reques
 
   ASSIGN_OR_RETURN(v1::ForkReply reply, DescribeFork(host.journal, request, group));
   reply.set_parent_pause_us(cut.taken.pause_wall_ns() / 1000);
-  times.End("starting");
-  times.LogIfSlow(parent->id());
+  times.End("start");
+  host.calls.NoteSteps("Fork", parent->id(), times, kSlowFork);
   return reply;
 }
 

@@ -1,5 +1,7 @@
 #include "host/operations/calls.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <cmath>
 
@@ -35,6 +37,10 @@ Calls::Calls()
       time_family_(prometheus::BuildHistogram()
                        .Name("coppice_request_duration_seconds")
                        .Help("How long calls from clients took to succeed. For Fork, until ready.")
+                       .Register(registry_)),
+      step_family_(prometheus::BuildHistogram()
+                       .Name("coppice_step_duration_seconds")
+                       .Help("The steps of the forks and commands that this host carried out.")
                        .Register(registry_)) {
   // A rate cannot see a series' first increase unless it has seen it at zero.
   TimesOf("Fork");
@@ -58,6 +64,26 @@ void Calls::Note(const Served& call) {
   if (call.forwarded || call.method.empty()) return;
   CountOf(call.method, result).Increment();
   if (call.status.ok()) TimesOf(call.method).Observe(call.seconds);
+}
+
+void Calls::NoteSteps(std::string_view method, std::string_view cluster, const StepTimes& times,
+                      WallClock::duration slow) {
+  for (const auto& [step, seconds] : times.steps()) {
+    prometheus::Histogram*& histogram = steps_[{method, step}];
+    if (histogram == nullptr) {
+      histogram = &step_family_.Add(
+          {{"method", std::string(method)}, {"step", std::string(step)}},
+          prometheus::Histogram::BucketBoundaries{.001, .003, .01, .03, .1, .3, 1, 3, 10});
+    }
+    histogram->Observe(seconds);
+  }
+  const auto level = times.total() > slow ? spdlog::level::info : spdlog::level::debug;
+  if (!spdlog::should_log(level)) return;
+  std::string text;
+  for (const auto& [step, seconds] : times.steps()) {
+    text += fmt::format("{}{} {:.2f}", text.empty() ? "" : ", ", step, 1000 * seconds);
+  }
+  Log(level, "steps", {{"method", method}, {"cluster", cluster}, {"ms", text}});
 }
 
 google::protobuf::RepeatedPtrField<v1::Bucket> Calls::ForkTimes() const {

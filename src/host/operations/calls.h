@@ -7,6 +7,7 @@
 #include <map>
 #include <string_view>
 
+#include "host/operations/step_times.h"
 #include "host/rpc/rpc_server.h"
 
 namespace coppice {
@@ -18,6 +19,10 @@ class Calls {
   Calls();
 
   void Note(const Served& call);
+  // Records where the time went in a request that this host has carried out for `cluster`. The log
+  // has it at the level `info` if it took longer than `slow`, and otherwise at `debug`.
+  void NoteSteps(std::string_view method, std::string_view cluster, const StepTimes& times,
+                 WallClock::duration slow);
 
   google::protobuf::RepeatedPtrField<v1::Bucket> ForkTimes() const;
   // For any thread.
@@ -30,9 +35,11 @@ class Calls {
   prometheus::Registry registry_;
   prometheus::Family<prometheus::Counter>& count_family_;
   prometheus::Family<prometheus::Histogram>& time_family_;
-  // The names are protobuf's, and last for ever.
+  prometheus::Family<prometheus::Histogram>& step_family_;
+  // The names are protobuf's or literals, and last for ever.
   std::map<std::pair<std::string_view, std::string_view>, prometheus::Counter*> counts_;
   std::map<std::string_view, prometheus::Histogram*> times_;
+  std::map<std::pair<std::string_view, std::string_view>, prometheus::Histogram*> steps_;
 };
 
 }  // namespace coppice
