@@ -65,6 +65,8 @@ bool IsOrdinary(const Disassembly& instruction) {
   if (instruction.IsOneOf("pcmpestri pcmpestrm pcmpistri pcmpistrm") &&
       instruction.info.operand_width == 64)
     return false;
+  // AMD's processors take this for an exchange of rax and r8.
+  if (instruction.IsOneOf("pause") && instruction.info.raw.rex.B) return false;
   if (instruction.IsOneOf("cmpxchg") && instruction.info.operand_width == 32) return false;
   if (instruction.IsString() && HasPrefix(instruction, 0xf2) &&
       !(instruction.info.cpu_flags->modified & kZeroFlag))
