@@ -23,7 +23,7 @@ Board::Board(MachineState state, Outbox& outbox, CodeCache* code_cache)
 Board::Platform Board::MakePlatform(riscv::Registers& registers, CodeCache* code_cache) {
   return Platform(std::in_place_type<riscv::Platform>, registers, state_.memory, state_.disk,
                   outbox_, Stalls::Of(state_.version),
-                  code_cache != nullptr ? &code_cache->riscv_store() : nullptr);
+                  code_cache != nullptr ? &code_cache->store() : nullptr);
 }
 
 // x86 code is always interpreted.

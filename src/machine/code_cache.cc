@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "machine/riscv/translator/code_store.h"
+#include "machine/jit/code_store.h"
 
 namespace coppice {
 
@@ -11,13 +11,12 @@ std::unique_ptr<CodeCache> CodeCache::Create(const Options& options) {
       !__builtin_cpu_supports("fma")) {
     return nullptr;
   }
-  auto store = riscv::translator::CodeStore::Create(
-      std::clamp(options.capacity_bytes, 4_MiB, 1_GiB), options.eager);
+  auto store =
+      jit::CodeStore::Create(std::clamp(options.capacity_bytes, 4_MiB, 1_GiB), options.eager);
   return std::unique_ptr<CodeCache>(store ? new CodeCache(std::move(store)) : nullptr);
 }
 
-CodeCache::CodeCache(std::unique_ptr<riscv::translator::CodeStore> store)
-    : store_(std::move(store)) {}
+CodeCache::CodeCache(std::unique_ptr<jit::CodeStore> store) : store_(std::move(store)) {}
 CodeCache::~CodeCache() = default;
 
 uint64_t CodeCache::used_bytes() const { return store_->used_bytes(); }

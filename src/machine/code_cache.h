@@ -7,7 +7,7 @@
 
 namespace coppice {
 
-namespace riscv::translator {
+namespace jit {
 class CodeStore;
 }
 
@@ -35,12 +35,12 @@ class CodeCache {
   uint64_t used_bytes() const;
   uint64_t flush_count() const;
 
-  riscv::translator::CodeStore& riscv_store() { return *store_; }
+  jit::CodeStore& store() { return *store_; }
 
  private:
-  explicit CodeCache(std::unique_ptr<riscv::translator::CodeStore> store);
+  explicit CodeCache(std::unique_ptr<jit::CodeStore> store);
 
-  std::unique_ptr<riscv::translator::CodeStore> store_;
+  std::unique_ptr<jit::CodeStore> store_;
 };
 
 }  // namespace coppice

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <atomic>
 #include <cstdint>
 
@@ -16,12 +15,31 @@ using CodeOffset = uint32_t;
 // it.
 enum class Age : uint8_t { kYoung, kOld };
 
-// What is known about one page of guest code, run at one privilege. It starts as zeros.
-// It has room only for instructions that start at even offsets.
-struct CodePage {
-  // An entry below this counts how often the interpreter has started there. The store begins with
-  // as many bytes that lead back to the interpreter, so translated code need not tell the two
-  // apart.
+enum class Isa : uint8_t { kRiscv, kX86 };
+inline constexpr unsigned kIsaCount = 2;
+
+// Instructions start at multiples of two to this power.
+constexpr unsigned AlignmentShift(Isa isa) { return isa == Isa::kRiscv ? 1 : 0; }
+
+// All that a translation depends on.
+struct CodeKey {
+  Hash hash;
+  Privilege privilege;
+  Isa isa;
+  uint8_t mode = 0;  // Any other state of the CPU. Its meaning is the architecture's.
+
+  bool operator==(const CodeKey&) const = default;
+};
+
+// What is known about one page of guest code. It starts as zeros, and is followed in memory by an
+// entry for each offset at which an instruction can start, and then by a bit for each.
+struct alignas(64) CodePage {
+  static constexpr uint64_t EntriesOf(Isa isa) { return kPageBytes >> AlignmentShift(isa); }
+  static constexpr uint64_t BytesOf(Isa isa) {
+    return sizeof(CodePage) + EntriesOf(isa) * sizeof(CodeOffset) + EntriesOf(isa) / 8;
+  }
+
+  // An entry below this counts how often the interpreter has started there.
   static constexpr CodeOffset kFirstCode = 64;
   // Low, since every sibling profits from a translation, but enough to leave out what runs once.
   static constexpr CodeOffset kHot = 4;
@@ -30,15 +48,18 @@ struct CodePage {
   static constexpr CodeOffset kInsideTrace = kHot + 1;
   static constexpr bool IsDue(CodeOffset count) { return count == kHot || count == kFirstCode - 1; }
 
-  std::atomic<CodeOffset>& EntryAt(uint64_t offset) { return entries[offset / 2]; }
+  std::atomic<CodeOffset>& EntryAt(uint64_t offset) { return entries()[IndexOf(offset)]; }
   CodeOffset ValueAt(uint64_t offset) { return EntryAt(offset).load(std::memory_order_acquire); }
   bool IsTranslated(uint64_t offset) { return ValueAt(offset) >= kFirstCode; }
 
-  // A door is kDoorBytes of code just before an entry, through which other pages can jump straight
-  // to it. It checks that the address which they want is this one.
-  static constexpr CodeOffset kDoorBytes = 56;
-  bool HasDoor(uint64_t offset) const { return doors[offset / 128] >> offset / 2 % 64 & 1; }
-  void NoteDoor(uint64_t offset) { doors[offset / 128] |= uint64_t{1} << offset / 2 % 64; }
+  // A door is the code just before an entry, through which other pages can jump straight to it. It
+  // checks that the address which they want is this one.
+  bool HasDoor(uint64_t offset) {
+    return doors()[IndexOf(offset) / 64] >> IndexOf(offset) % 64 & 1;
+  }
+  void NoteDoor(uint64_t offset) {
+    doors()[IndexOf(offset) / 64] |= uint64_t{1} << IndexOf(offset) % 64;
+  }
 
   // `user` tells one machine from another, and is above zero.
   void NoteUser(uint64_t user) {
@@ -49,13 +70,19 @@ struct CodePage {
   bool IsShared() const { return users.load(std::memory_order_relaxed) == kManyUsers; }
   static constexpr uint64_t kManyUsers = UINT64_MAX;
 
-  std::array<std::atomic<CodeOffset>, kPageBytes / 2> entries;
-  std::array<std::atomic<uint64_t>, kPageBytes / 128> doors;
-  Hash hash;
-  Privilege privilege;
+  CodeKey key;
   std::atomic<uint64_t> users;  // The only one so far, or kManyUsers.
   Age age;                      // Of the page, and of all its code.
   std::atomic<bool> being_translated;
+
+ private:
+  uint64_t IndexOf(uint64_t offset) const { return offset >> AlignmentShift(key.isa); }
+  std::atomic<CodeOffset>* entries() {
+    return reinterpret_cast<std::atomic<CodeOffset>*>(this + 1);
+  }
+  std::atomic<uint64_t>* doors() {
+    return reinterpret_cast<std::atomic<uint64_t>*>(entries() + EntriesOf(key.isa));
+  }
 };
 
 }  // namespace coppice::jit

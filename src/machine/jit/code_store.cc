@@ -19,10 +19,11 @@ constexpr uint64_t RoundUp(uint64_t value, uint64_t unit) {
   return (value + unit - 1) / unit * unit;
 }
 
-uint64_t KeyOf(const Hash& hash, Privilege privilege) {
-  uint64_t key;
-  std::memcpy(&key, hash.data(), sizeof key);
-  return key + static_cast<uint64_t>(privilege);
+uint64_t NumberFor(const CodeKey& key) {
+  uint64_t number;
+  std::memcpy(&number, key.hash.data(), sizeof number);
+  return number + static_cast<uint64_t>(key.privilege) + 2 * static_cast<uint64_t>(key.isa) +
+         2 * kIsaCount * key.mode;
 }
 
 // Zeroes the end of a private mapping, and gives its whole pages back to the kernel.
@@ -36,11 +37,20 @@ constinit thread_local uint64_t bytes_added = 0;
 
 }  // namespace
 
+std::unique_ptr<CodeStore> CodeStore::Create(uint64_t capacity_bytes, bool eager) {
+  std::unique_ptr<CodeStore> store(new CodeStore(capacity_bytes, eager));
+  return store->Map() ? std::move(store) : nullptr;
+}
+
 CodeStore::CodeStore(uint64_t capacity_bytes, bool eager)
     : capacity_bytes_(std::min(RoundUp(capacity_bytes, kMaxChunkBytes), squeeze.store_bytes)),
       chunk_bytes_(std::min(kMaxChunkBytes, std::bit_floor(capacity_bytes_ / kMinChunks))),
       eager_(eager),
-      index_(std::bit_ceil(2 * capacity_bytes_ / sizeof(CodePage))) {}
+      index_(std::bit_ceil(2 * capacity_bytes_ / CodePage::BytesOf(Isa::kRiscv))) {
+  const Lock lock(mutex_);
+  DropOldCode();
+  used_bytes_ = SpaceOf(Age::kOld).bytes();
+}
 
 bool CodeStore::Map() {
   const uint64_t bytes = capacity_bytes_;
@@ -75,49 +85,66 @@ CodeStore::Visit::~Visit() {
   if (admitted() && store_->visitors_.fetch_sub(1) == (kFull | 1)) store_->Flush();
 }
 
-void CodeStore::KeepRoutines(uint64_t bytes) {
-  const Lock lock(mutex_);
-  routines_end_ = bytes;
-  DropOldCode();
-  used_bytes_ = chunk_bytes_;
+void CodeStore::PrepareRoutines(const Convention& convention, RoutineWriting* write) {
+  Prelude& prelude = preludes_[static_cast<int>(convention.isa)];
+  std::call_once(prelude.written, [&] {
+    prelude.convention = convention;
+    const CodeOffset start = static_cast<int>(convention.isa) * kPageBytes;
+    CodeOffset position = start;
+    for (Routines& routines : prelude.routines) routines = write(*this, convention, position);
+    INVARIANT(position <= start + kPageBytes);
+  });
+  INVARIANT(convention == prelude.convention);
 }
 
 uint64_t CodeStore::TakeBytesAdded() { return std::exchange(bytes_added, 0); }
 
-CodePage* CodeStore::FindOrAdd(const Hash& hash, Privilege privilege, bool may_add) {
-  CodePage* page = SlotFor(hash, privilege).load(std::memory_order_acquire);
+CodePage* CodeStore::FindOrAdd(const CodeKey& key, bool may_add) {
+  CodePage* page = SlotFor(key).load(std::memory_order_acquire);
   // Another thread may have filled an empty slot with another page.
-  if (page != nullptr && page->hash == hash && page->privilege == privilege) return page;
+  if (page != nullptr && page->key == key) return page;
   if (!may_add) return nullptr;
   const Lock lock(mutex_);
-  std::atomic<CodePage*>& slot = SlotFor(hash, privilege);
-  if (slot == nullptr) slot.store(AddPage(hash, privilege), std::memory_order_release);
+  std::atomic<CodePage*>& slot = SlotFor(key);
+  if (slot == nullptr) slot.store(AddPage(key), std::memory_order_release);
   return slot;
 }
 
 // The slot of the index that holds that page, or else the empty one in which it belongs.
-std::atomic<CodePage*>& CodeStore::SlotFor(const Hash& hash, Privilege privilege) {
-  for (uint64_t probe = KeyOf(hash, privilege);; ++probe) {
+std::atomic<CodePage*>& CodeStore::SlotFor(const CodeKey& key) {
+  for (uint64_t probe = NumberFor(key);; ++probe) {
     std::atomic<CodePage*>& slot = index_[probe & (index_.size() - 1)];
     const CodePage* page = slot.load(std::memory_order_acquire);
-    if (page == nullptr || (page->hash == hash && page->privilege == privilege)) return slot;
+    if (page == nullptr || page->key == key) return slot;
   }
 }
 
-CodePage* CodeStore::AddPage(const Hash& hash, Privilege privilege) {
-  if (!Charge(sizeof(CodePage))) return nullptr;
-  bytes_added += sizeof(CodePage);
-  const Age age = promoted_.erase(KeyOf(hash, privilege)) != 0 ? Age::kOld : Age::kYoung;
-  CodePage& page = PageAt(age, SpaceOf(age).page_count++);
-  page.hash = hash;
-  page.privilege = privilege;
-  page.age = age;
-  return &page;
+CodePage* CodeStore::AddPage(const CodeKey& key) {
+  const uint64_t bytes = CodePage::BytesOf(key.isa);
+  if (!Charge(bytes)) return nullptr;
+  bytes_added += bytes;
+  const Age age = promoted_.erase(NumberFor(key)) != 0 ? Age::kOld : Age::kYoung;
+  const uint64_t old_end = SpaceOf(Age::kOld).page_bytes;
+  SpaceOf(age).page_bytes += bytes;
+  auto* page =
+      reinterpret_cast<CodePage*>(pages_.get() + (age == Age::kOld ? old_end : FirstPageOf(age)));
+  page->key = key;
+  page->age = age;
+  return page;
 }
 
-CodePage& CodeStore::PageAt(Age age, uint64_t number) {
-  const uint64_t last = capacity_bytes_ / sizeof(CodePage) - 1;
-  return reinterpret_cast<CodePage*>(pages_.get())[age == Age::kOld ? number : last - number];
+uint64_t CodeStore::FirstPageOf(Age age) {
+  return age == Age::kOld ? 0 : capacity_bytes_ - SpaceOf(age).page_bytes;
+}
+
+template <typename Function>
+void CodeStore::ForEachPage(Age age, Function function) {
+  std::byte* next = pages_.get() + FirstPageOf(age);
+  for (const std::byte* end = next + SpaceOf(age).page_bytes; next != end;) {
+    CodePage& page = *reinterpret_cast<CodePage*>(next);
+    function(page);
+    next += CodePage::BytesOf(page.key.isa);
+  }
 }
 
 std::optional<CodeOffset> CodeStore::Allocate(Age age, Warmth warmth, uint64_t bytes) {
@@ -150,7 +177,7 @@ void CodeStore::Redirect(CodeOffset end, CodeOffset target) {
 }
 
 void CodeStore::WriteJump(CodeOffset end, CodeOffset target) {
-  INVARIANT(end > routines_end_ && end <= capacity_bytes_ && target < capacity_bytes_);
+  INVARIANT(end > kRoutinesEnd && end <= capacity_bytes_ && target < capacity_bytes_);
   // One store, so that a CPU which fetches the jump meanwhile has the old target or the new.
   asm volatile("movl %1, (%0)" : : "r"(writable(end - 4)), "r"(target - end) : "memory");
 }
@@ -172,11 +199,10 @@ void CodeStore::Flush() {
     const Space& old = SpaceOf(Age::kOld);
     if (old.bytes() > capacity_bytes_ / 4 * 3) DropOldCode();
     for (std::atomic<CodePage*>& slot : index_) slot.store(nullptr, std::memory_order_relaxed);
-    for (uint64_t number = 0; number < old.page_count; ++number) {
-      CodePage& page = PageAt(Age::kOld, number);
-      SlotFor(page.hash, page.privilege).store(&page, std::memory_order_relaxed);
-    }
-    Clear(pages_.get(), old.page_count * sizeof(CodePage), capacity_bytes_);
+    ForEachPage(Age::kOld, [this](CodePage& page) {
+      SlotFor(page.key).store(&page, std::memory_order_relaxed);
+    });
+    Clear(pages_.get(), old.page_bytes, capacity_bytes_);
     madvise(writable(old.chunk_bytes), capacity_bytes_ - old.chunk_bytes, MADV_REMOVE);
     used_bytes_ = old.bytes();
     refusals_ = 0;
@@ -187,10 +213,9 @@ void CodeStore::Flush() {
 
 void CodeStore::DropYoungCode() {
   if (promoted_.size() > index_.size()) promoted_.clear();
-  for (uint64_t number = 0; number < SpaceOf(Age::kYoung).page_count; ++number) {
-    const CodePage& page = PageAt(Age::kYoung, number);
-    if (page.IsShared()) promoted_.insert(KeyOf(page.hash, page.privilege));
-  }
+  ForEachPage(Age::kYoung, [&promoted = promoted_](const CodePage& page) {
+    if (page.IsShared()) promoted.insert(NumberFor(page.key));
+  });
   for (const LinkToYoung& link : links_to_young_) WriteJump(link.end, link.former_target);
   links_to_young_.clear();
   SpaceOf(Age::kYoung) = {};
@@ -198,8 +223,8 @@ void CodeStore::DropYoungCode() {
 
 // The routines stay.
 void CodeStore::DropOldCode() {
-  SpaceOf(Age::kOld) = {.rooms = {Room{RoundUp(routines_end_, kAlignment), chunk_bytes_}, Room{}},
-                        .chunk_bytes = chunk_bytes_};
+  const uint64_t end = RoundUp(kRoutinesEnd, chunk_bytes_);
+  SpaceOf(Age::kOld) = {.rooms = {Room{kRoutinesEnd, end}, Room{}}, .chunk_bytes = end};
 }
 
 }  // namespace coppice::jit

@@ -5,16 +5,19 @@
 
 #include <atomic>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <vector>
 
 #include "base/mutex.h"
 #include "machine/jit/code_page.h"
+#include "machine/jit/frame.h"
 
 namespace coppice::jit {
 
-// The memory of translated code, and the CodePages that lead into it. Code is written through one
-// mapping, and run through another: no address is both writable and executable.
+// The memory of translated code, of every architecture, and the CodePages that lead into it. Code
+// is written through one mapping, and run through another: no address is both writable and
+// executable.
 //
 // When the store fills, it drops all young code. A page that several machines had run is old when
 // it is next added, so code that one guest generates for itself does not push out what all of them
@@ -28,11 +31,18 @@ class CodeStore {
   // Code that seldom runs is kept apart, so that the rest takes fewer of the host's pages.
   enum Warmth { kHot, kCold };
 
-  // A store is ready after these three steps. Map fails if the kernel refuses. KeepRoutines is told
-  // how many bytes at the start, which all translations share, outlast every flush.
-  CodeStore(uint64_t capacity_bytes, bool eager);
-  bool Map();
-  void KeepRoutines(uint64_t bytes);
+  // Null if the kernel refuses the mappings.
+  static std::unique_ptr<CodeStore> Create(uint64_t capacity_bytes, bool eager);
+
+  // Each architecture has a page at the start of the store for the routines that its translations
+  // share, which outlasts every flush. The first call has `write` fill it, and the others must give
+  // the same convention.
+  using RoutineWriting = Routines(CodeStore&, const Convention&, CodeOffset& position);
+  void PrepareRoutines(const Convention& convention, RoutineWriting* write);
+  const Convention& convention(Isa isa) const { return preludes_[int(isa)].convention; }
+  const Routines& routines(Isa isa, Privilege privilege) const {
+    return preludes_[int(isa)].routines[int(privilege)];
+  }
 
   // Keeps the store from being flushed. Everything below needs one that is admitted.
   class Visit {
@@ -57,7 +67,7 @@ class CodeStore {
 
   // A number that no other page of this generation has.
   uint32_t NumberOf(const CodePage& page) const {
-    return &page - reinterpret_cast<const CodePage*>(pages_.get());
+    return (reinterpret_cast<const std::byte*>(&page) - pages_.get()) / alignof(CodePage);
   }
 
   // A number for CodePage::NoteUser that no other machine has.
@@ -67,7 +77,7 @@ class CodeStore {
   static uint64_t TakeBytesAdded();
 
   // These two fail when the store is full.
-  CodePage* FindOrAdd(const Hash& hash, Privilege privilege, bool may_add);
+  CodePage* FindOrAdd(const CodeKey& key, bool may_add);
   std::optional<CodeOffset> Allocate(Age age, Warmth warmth, uint64_t bytes);
 
   // Points the jump that ends at `end` elsewhere, while other threads may be running it. Its last
@@ -100,20 +110,33 @@ class CodeStore {
   struct Space {
     std::array<Room, 2> rooms;  // By Warmth.
     uint64_t chunk_bytes = 0;
-    uint64_t page_count = 0;
+    uint64_t page_bytes = 0;
 
-    uint64_t bytes() const { return chunk_bytes + page_count * sizeof(CodePage); }
+    uint64_t bytes() const { return chunk_bytes + page_bytes; }
+  };
+
+  struct Prelude {
+    std::once_flag written;
+    Convention convention = {};
+    std::array<Routines, 2> routines = {};  // By Privilege, so that each has its own predictions.
   };
 
   static constexpr uint64_t kFull = uint64_t{1} << 63;
+  static constexpr uint64_t kRoutinesEnd = kIsaCount * kPageBytes;
+
+  CodeStore(uint64_t capacity_bytes, bool eager);
+  bool Map();
 
   bool Charge(uint64_t bytes) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   Space& SpaceOf(Age age) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     return spaces_[static_cast<int>(age)];
   }
-  CodePage& PageAt(Age age, uint64_t number);
-  CodePage* AddPage(const Hash& hash, Privilege privilege) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  std::atomic<CodePage*>& SlotFor(const Hash& hash, Privilege privilege);
+  // The offset in pages_ of the page of this age that lies lowest.
+  uint64_t FirstPageOf(Age age) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  template <typename Function>
+  void ForEachPage(Age age, Function function) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  CodePage* AddPage(const CodeKey& key) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  std::atomic<CodePage*>& SlotFor(const CodeKey& key);
   bool IsYoung(CodeOffset offset) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void WriteJump(CodeOffset end, CodeOffset target);
   void Flush();
@@ -128,7 +151,7 @@ class CodeStore {
   Mapping pages_;
   std::vector<std::atomic<CodePage*>> index_;  // Open addressing, never over half full.
 
-  uint64_t routines_end_ = 0;
+  std::array<Prelude, kIsaCount> preludes_;
 
   Mutex mutex_;
   std::array<Space, 2> spaces_ ABSL_GUARDED_BY(mutex_);  // By Age.

@@ -12,8 +12,7 @@ namespace {
 class CodeStoreTest : public testing::Test {
  protected:
   void SetUp() override {
-    if (!store_->Map()) GTEST_SKIP() << "this host forbids making code";
-    store_->KeepRoutines(CodePage::kFirstCode);
+    if (store_ == nullptr) GTEST_SKIP() << "this host forbids making code";
   }
 
   CodeOffset NewCode(Age age) { return store_->Allocate(age, CodeStore::kHot, 16).value_or(0); }
@@ -29,7 +28,7 @@ class CodeStoreTest : public testing::Test {
     while (store_->Allocate(age, CodeStore::kCold, 64_KiB)) continue;
   }
 
-  const std::unique_ptr<CodeStore> store_ = std::make_unique<CodeStore>(4_MiB, /*eager=*/false);
+  const std::unique_ptr<CodeStore> store_ = CodeStore::Create(4_MiB, /*eager=*/false);
 };
 
 TEST_F(CodeStoreTest, AJumpToDroppedCodeLeadsWhereItDidBefore) {
@@ -48,7 +47,7 @@ TEST_F(CodeStoreTest, ASharedPageIsKeptUntilOldCodeFillsTheStore) {
   const auto find = [&](uint8_t name, bool may_add) {
     Hash hash = {};
     std::memcpy(hash.data(), &name, sizeof name);
-    return store_->FindOrAdd(hash, Privilege::kUser, may_add);
+    return store_->FindOrAdd({hash, Privilege::kUser, Isa::kRiscv}, may_add);
   };
   for (int flush = 0; flush < 2; ++flush) {
     for (const uint64_t user : {1, 2}) {
@@ -64,6 +63,28 @@ TEST_F(CodeStoreTest, ASharedPageIsKeptUntilOldCodeFillsTheStore) {
   EXPECT_EQ(find('s', false), nullptr);
   EXPECT_FALSE(find('s', true)->IsShared());
   EXPECT_LT(store_->used_bytes(), 1_MiB);
+}
+
+TEST_F(CodeStoreTest, ArchitecturesShareItsCapacityAndNoPage) {
+  std::vector<CodeKey> keys;
+  for (const Isa isa : {Isa::kRiscv, Isa::kX86}) {
+    for (const uint8_t mode : {0, 1}) keys.push_back({{}, Privilege::kUser, isa, mode});
+  }
+  for (int flush = 0; flush < 2; ++flush) {
+    for (CodeOffset i = 0; i < keys.size(); ++i) {
+      CodePage& page = *store_->FindOrAdd(keys[i], true);
+      for (const uint64_t user : {1, 2}) page.NoteUser(user);
+      page.EntryAt(kPageBytes - 1) = i;
+      page.NoteDoor(kPageBytes - 1);
+    }
+    FillWith(Age::kYoung);
+  }
+  for (CodeOffset i = 0; i < keys.size(); ++i) {
+    CodePage* page = store_->FindOrAdd(keys[i], false);
+    ASSERT_NE(page, nullptr);
+    EXPECT_EQ(page->ValueAt(kPageBytes - 1), i);
+    EXPECT_EQ(page->HasDoor(kPageBytes - 2), keys[i].isa == Isa::kRiscv);
+  }
 }
 
 }  // namespace

@@ -17,7 +17,6 @@ coppice_library(machine/riscv
     registers.cc
     sbi.cc
     translator/assembler.cc
-    translator/code_store.cc
     translator/emit_bits.cc
     translator/emit_float.cc
     translator/emit_integer.cc

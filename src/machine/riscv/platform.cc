@@ -6,7 +6,7 @@
 namespace coppice::riscv {
 
 Platform::Platform(Registers& registers, PageTree& memory, PageTree& disk, Outbox& outbox,
-                   const Stalls& stalls, translator::CodeStore* store)
+                   const Stalls& stalls, jit::CodeStore* store)
     : registers_(registers),
       outbox_(outbox),
       stalls_(stalls),

@@ -15,7 +15,7 @@ class Platform final : private Bus {
  public:
   // With no `store`, all code is interpreted.
   Platform(Registers& registers, PageTree& memory, PageTree& disk, Outbox& outbox,
-           const Stalls& stalls, translator::CodeStore* store);
+           const Stalls& stalls, jit::CodeStore* store);
 
   // The hart, for the length of one Board::RunUntil. It keeps translated code from being flushed.
   class Run {
@@ -54,7 +54,7 @@ class Platform final : private Bus {
   Registers& registers_;
   Outbox& outbox_;
   const Stalls stalls_;
-  translator::CodeStore* const store_;
+  jit::CodeStore* const store_;
   Hart hart_;
   std::optional<translator::Runner> runner_;
   VirtioDevices virtio_;

@@ -6,12 +6,16 @@
 
 #include "base/fault_point.h"
 #include "machine/code_cache.h"
+#include "machine/jit/translate.h"
 #include "machine/machine.h"
 #include "machine/riscv/translator/emitter.h"
 #include "pages/blob.h"
 
 namespace coppice::riscv::translator {
 namespace {
+
+using jit::CodePage;
+using jit::CodeStore;
 
 constexpr uint32_t kNop = 0x00000013;
 constexpr uint32_t kSpin = 0x0000006f;     // j .
@@ -158,12 +162,13 @@ TEST_F(RunnerTest, StaleCodeIsStoppedBeforeItIsLinkedToAnotherPage) {
 TEST_F(RunnerTest, APageIsTranslatedOnlyFromBytesWithItsHash) {
   const auto hart = NewHart();
   std::array<std::byte, kPageBytes> code = {std::byte{kSpin}};
-  CodePage& page = *store_->FindOrAdd(HashOfBlob(NodeBlob(0, code)), Privilege::kUser, true);
-  Translate(*store_, page, code, 0);
+  CodePage& page =
+      *store_->FindOrAdd({HashOfBlob(NodeBlob(0, code)), Privilege::kUser, jit::Isa::kRiscv}, true);
+  jit::Translate<Emitter>(*store_, page, code, 0);
   EXPECT_TRUE(page.IsTranslated(0));
   code.back() = std::byte{1};
-  EXPECT_DEATH(Translate(*store_, page, code, 4), "page.hash");
-  EXPECT_DEATH(TranslateApart(*store_, page, code, 0), "page.hash");
+  EXPECT_DEATH(jit::Translate<Emitter>(*store_, page, code, 4), "page.key.hash");
+  EXPECT_DEATH(jit::TranslateApart<Emitter>(*store_, page, code, 0), "page.key.hash");
 }
 
 // A store is flushed only when its last visitor leaves, and a translation can take a millisecond.

@@ -19,9 +19,6 @@ constexpr Home kHomes[] = {
     {8, Operand::R13},   {9, Operand::R12},                                            // s0, s1
 };
 
-constexpr uint8_t kGsPrefix = 0x65;
-constexpr int kEntryShift = 4;
-static_assert(sizeof(Tlb::Entry) == 1 << kEntryShift);
 static_assert(offsetof(HartState, x) == 0);
 
 // An Operand is used by reference, as the base of a register or an address, so both are kept here.
@@ -93,38 +90,12 @@ void Assembler::Set(unsigned index, const Reg64& value) {
   if (value == rax && !InRegister(index)) stored_ = {index, begin, getSize()};
 }
 
-void Assembler::PageRelative(const Reg64& to, int64_t offset) {
-  const Address page_address = qword[InFrame(offsetof(Frame, page_address))];
-  mov(to, offset);
-  add(to, page_address);
+void Assembler::LoadGuestRegisters(Xbyak::CodeGenerator& code) {
+  for (const Home& home : kHomes) code.mov(Reg64(home.host), code.qword[InState(8 * home.guest)]);
 }
 
-void Assembler::LoadGuestRegisters() {
-  for (const Home& home : kHomes) mov(Reg64(home.host), qword[InState(8 * home.guest)]);
-}
-
-void Assembler::StoreGuestRegisters() {
-  for (const Home& home : kHomes) mov(qword[InState(8 * home.guest)], Reg64(home.host));
-}
-
-// The table for writes lies below gs and is indexed from its end, so that it needs no more than a
-// one-byte displacement either.
-void Assembler::FindSlot(Access access, const Reg64& address, const Reg64& slot) {
-  rorx(slot.cvt32(), address.cvt32(), kPageShift - kEntryShift);
-  const uint32_t mask = Tlb::SlotMask(access) << kEntryShift;
-  access == Access::kWrite ? or_(slot, ~mask) : and_(slot.cvt32(), mask);
-}
-
-void Assembler::ProbeTlb(Access access, const Reg64& address, const Reg64& slot) {
-  FindSlot(access, address, slot);
-  sub(address, qword[InTlb(access, slot, offsetof(Tlb::Entry, address))]);
-}
-
-Xbyak::RegExp Assembler::InTlb(Access access, const Reg64& slot, int32_t field) {
-  constexpr int32_t kFirstWriteSlot = ~((Tlb::SlotsFor(Access::kWrite) - 1) << kEntryShift);
-  db(kGsPrefix);
-  return slot +
-         (Tlb::OffsetOfTable(access) + field - (access == Access::kWrite ? kFirstWriteSlot : 0));
+void Assembler::StoreGuestRegisters(Xbyak::CodeGenerator& code) {
+  for (const Home& home : kHomes) code.mov(code.qword[InState(8 * home.guest)], Reg64(home.host));
 }
 
 }  // namespace coppice::riscv::translator

@@ -141,7 +141,7 @@ void Emitter::RequireFloatDirty() {
 }
 
 void Emitter::RequireHostFloat() {
-  cmp(byte[InFrame(offsetof(Frame, host_float))], 0);
+  cmp(byte[InLocals(offsetof(Locals, host_float))], 0);
   StepIf(Condition::kEqual);
 }
 

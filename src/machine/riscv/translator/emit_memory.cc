@@ -134,10 +134,7 @@ void Emitter::FindInTlb(Access access, unsigned base, int64_t begin, int64_t end
   near_.reset();
   const uint32_t retry = Landing();
   CopyPlus(rdx, base, begin);
-  ProbeTlb(access, rdx, rax);
-  cmp(rdx, kPageBytes - (end - begin));
-  detour_.miss = {JumpIf(Condition::kAbove), access, retry};
-  add(rdx, qword[InTlb(access, rax, offsetof(Tlb::Entry, host))]);
+  FindPointer(access, end - begin, retry);
 }
 
 void Emitter::EmitAccess(const Instruction& instruction, const Xbyak::RegExp& host) {

@@ -62,7 +62,7 @@ bool Emitter::EmitStatusChange(Word word) {
   test(rdx, ~static_cast<uint32_t>(kStatusSie | (sets ? kStatusSum : 0)));
   StepIf(Condition::kNotEqual);
   if (sets) {
-    cmp(byte[InFrame(offsetof(Frame, interrupt_pending))], 0);
+    cmp(byte[InLocals(offsetof(Locals, interrupt_pending))], 0);
     StepIf(Condition::kNotEqual);
   }
   mov(rax, status);

@@ -1,15 +1,9 @@
 #pragma once
 
-#include <array>
-#include <span>
-
-#include "machine/riscv/translator/frame.h"
+#include "machine/jit/code_store.h"
 
 namespace coppice::riscv::translator {
 
-// Writes the start of a code store, which will run at `executable`, and returns its length. It
-// fills in the routines of each privilege.
-uint64_t WriteRoutines(const Layout& layout, std::span<std::byte> buffer,
-                       const std::byte* executable, std::array<Routines, 2>& routines);
+jit::CodeStore::RoutineWriting WriteRoutines;
 
 }  // namespace coppice::riscv::translator
