@@ -240,6 +240,16 @@ def test_a_move_may_take_longer_than_a_standby_may(local, fleet):
         assert counter(fleet, "moves_failed") == failed
 
 
+def test_a_drain_that_is_not_converging_stops_the_cluster_and_copies_it(rng):
+    """Each replay on the other host takes three times as long as the cluster's own run did."""
+    env = {"COPPICE_PLANT": f"{LENIENT},move.slow_replay"}
+    with LocalFleet("2GiB", hosts=2, threads=2, env=env) as local, local.connect() as fleet:
+        cluster = fleet.create("minimal", host="h0")
+        with Clients(cluster, rng).running():
+            fleet.drain("h0")
+        assert (fleet.get(cluster.id).host, counter(fleet, "moves_stopped_and_copied")) == ("h1", 1)
+
+
 def test_asking_for_the_present_host_outlasts_a_move_that_is_under_way(local, fleet):
     with restarted(local, "h0", COPPICE_PLANT=LATE), ThreadPoolExecutor() as threads:
         cluster = fleet.create("minimal", "stepped", host="h0")

@@ -29,7 +29,7 @@ absl::StatusOr<v1::DrainReply> MoveAll(Host& host, const Call& call) {
         const tree::ClusterId id = std::move(ids.back());
         ids.pop_back();
         const absl::Status moved =
-            WhileJournalAnswers(host.journal, [&host, id] { return host.mover.Move(id); });
+            WhileJournalAnswers(host.journal, [&host, id] { return host.mover.Move(id, {}); });
         if (moved.ok()) reply.add_moved(id);
         if (!absl::IsNotFound(moved)) status.Update(moved);
       }

@@ -125,6 +125,7 @@ absl::Status AddOwnFigures(Host& host, const v1::HostsRequest& request, v1::Host
   counters["moves_to_rebalance"] = host.rebalancer.moved();
   counters["moves_in"] = host.arrivals.arrived();
   counters["moves_failed"] = host.mover.counts().failed;
+  counters["moves_stopped_and_copied"] = host.mover.counts().stopped_and_copied;
   counters["move_stopped_us"] = host.mover.counts().stopped_us;
   counters["speculative_replays"] = host.speculation.replayed();
   counters["store_collections"] = host.keeper.collections();

@@ -16,6 +16,8 @@ using namespace std::chrono_literals;
 // replay with a cluster that computes all the time, but a round of them is tens of megabytes.
 constexpr auto kShortRoundOfPages = 4s;
 constexpr auto kShortRoundOfReplay = 40ms;
+// After a longer last round, a stop would be too long for a replay.
+constexpr auto kLongestLastRound = 500ms;
 constexpr int kMostRounds = 8;
 // A round that takes this part of the time of the last shows that the other host is not gaining.
 constexpr double kStalemate = 0.8;
@@ -64,7 +66,7 @@ absl::Status MigrationSource::MoveClaimed(const tree::ClusterId& id,
   if (!destination.host.empty()) wish.hosts = {destination.host};
   wish.ceiling = destination.ceiling;
   ASSIGN_OR_RETURN(GroupPlacer::GroupReservation room, seating_.Find(wish));
-  return MoveTo(id, room);
+  return MoveTo(id, room, destination.is_optional);
 }
 
 std::shared_ptr<const void> MigrationSource::Claim(const tree::ClusterId& id) {
@@ -85,8 +87,8 @@ std::shared_ptr<const void> MigrationSource::Detain(const tree::ClusterId& id) {
           }};
 }
 
-absl::Status MigrationSource::MoveTo(const tree::ClusterId& id,
-                                     GroupPlacer::GroupReservation& room) {
+absl::Status MigrationSource::MoveTo(const tree::ClusterId& id, GroupPlacer::GroupReservation& room,
+                                     bool is_optional) {
   const WallClock::time_point began = WallClock::now();
   const std::string host = room.members()[0].owner;
   const auto prolonged = room.Prolong();
@@ -108,7 +110,16 @@ absl::Status MigrationSource::MoveTo(const tree::ClusterId& id,
     // One that is quarantined cannot be run, so it moves as its history stands.
     status = cluster.status();
   }
-  if (status.ok()) status = HandOver(id, host);
+  const bool has_converged =
+      rounds.replays_ms.empty() || rounds.replays_ms.back() * 1ms <= kLongestLastRound;
+  if (status.ok() && !has_converged && is_optional) {
+    status = absl::AbortedError(fmt::format("{} does not gain on it: its replays took [{}] ms",
+                                            host, fmt::join(rounds.replays_ms, ", ")));
+  }
+  if (status.ok()) {
+    status = has_converged || !departure.can_send_cuts ? HandOver(id, host)
+                                                       : StopAndCopy(departure, host);
+  }
   RETURN_IF_ERROR(journal_.Get(id).status());  // It may have been pruned meanwhile.
   if (!status.ok()) {
     ++counts_.failed;
@@ -134,6 +145,7 @@ absl::Status MigrationSource::Prepare(Departure& departure, const std::string& h
     if (!departure.cluster->status().ok()) return sent;
     spdlog::warn("{} is to replay {}, since no standby could be sent: {}", host,
                  departure.cluster->id(), std::string(sent.message()));
+    departure.can_send_cuts = false;
     departure.request.clear_standby();
     departure.request.set_from_journal(true);
     if (!HaveFollowed(departure, host).ok()) return sent;
@@ -149,6 +161,11 @@ absl::Status MigrationSource::SendStandby(Departure& departure, const std::strin
 }
 
 absl::Status MigrationSource::HaveFollowed(Departure& departure, const std::string& host) {
+  RETURN_IF_ERROR(CutForFollower(departure));
+  return CallFollow(departure, host, [&] { return departure.cluster->status().ok(); });
+}
+
+absl::Status MigrationSource::CutForFollower(Departure& departure) {
   const tree::ClusterId& id = departure.cluster->id();
   ASSIGN_OR_RETURN(const LoadedCut cut, TakeWaypoint(*departure.cluster));
   const WallClock::time_point taken = WallClock::now();
@@ -156,7 +173,7 @@ absl::Status MigrationSource::HaveFollowed(Departure& departure, const std::stri
   departure.cut = replayer_.SetBookmark(id, cut);
   ASSIGN_OR_RETURN(const tree::Position horizon, Blocking([&] { return journal_.Horizon(id); }));
 
-  peer::FollowRequest request = std::exchange(departure.request, {});
+  peer::FollowRequest& request = departure.request;
   request.set_cluster(id);
   *request.mutable_until() = cut.position;
   if (horizon.has_digest()) *request.mutable_until()->mutable_digest() = horizon.digest();
@@ -166,18 +183,43 @@ absl::Status MigrationSource::HaveFollowed(Departure& departure, const std::stri
   if (const uint64_t due_ns = cut.taken.due_instant_ns(); due_ns != 0) {
     request.set_due_instant_ns(due_ns + (WallClock::now() - taken) / 1ns);
   }
-  const auto still_wanted = [&] {
-    return departure.cluster->status().ok() &&
+  return absl::OkStatus();
+}
+
+absl::Status MigrationSource::CallFollow(Departure& departure, const std::string& host,
+                                         const std::function<bool()>& still_wanted) {
+  const peer::FollowRequest request = std::exchange(departure.request, {});
+  const auto may_go_on = [&] {
+    return still_wanted() &&
            journal_.Read([&](const tree::Tree& tree) { return tree.IsAlive(host); });
   };
   RETURN_IF_ERROR(WithContext(
-      peers_.Call(host, &PeerStub::AsyncFollow, request, {.still_wanted = still_wanted}).status(),
-      fmt::format("cluster {} cannot move to {}", id, host)));
+      peers_.Call(host, &PeerStub::AsyncFollow, request, {.still_wanted = may_go_on}).status(),
+      fmt::format("cluster {} cannot move to {}", request.cluster(), host)));
   FaultPoint("fleet.move_followed");
   return absl::OkStatus();
 }
 
-absl::Status MigrationSource::HandOver(const tree::ClusterId& id, const std::string& host) {
+// The cut that is sent while the cluster still runs leaves few pages for the stop. If the last cut
+// cannot be sent, the other host replays from the one that it has.
+absl::Status MigrationSource::StopAndCopy(Departure& departure, const std::string& host) {
+  const tree::ClusterId id = departure.cluster->id();
+  RETURN_IF_ERROR(SendStandby(departure, host));
+  RETURN_IF_ERROR(CutForFollower(departure));
+  return HandOver(id, host, [&] {
+    const WallClock::time_point stopped = WallClock::now();
+    const absl::StatusOr<tree::Standby> last = standbys_.SendCut(id, *departure.cut, host);
+    if (last.ok()) *departure.request.mutable_standby() = *last;
+    if (const uint64_t due_ns = departure.request.due_instant_ns(); due_ns != 0) {
+      departure.request.set_due_instant_ns(due_ns + (WallClock::now() - stopped) / 1ns);
+    }
+    const absl::Status opened = CallFollow(departure, host, [&] { return journal_.Get(id).ok(); });
+    counts_.stopped_and_copied += last.ok() && opened.ok();
+  });
+}
+
+absl::Status MigrationSource::HandOver(const tree::ClusterId& id, const std::string& host,
+                                       const std::function<void()>& while_stopped) {
   const auto has_left = [&] {
     const absl::StatusOr<tree::Node> node = journal_.Get(id);
     return !node.ok() || node->owner() != journal_.host().name();
@@ -188,6 +230,7 @@ absl::Status MigrationSource::HandOver(const tree::ClusterId& id, const std::str
   residents_.Remove(id, Moving(id));
   const LoadedClusterPtr place = residents_.Add(id);
   FaultPoint("fleet.move_stopped");
+  if (while_stopped) while_stopped();
 
   const absl::Status status = Blocking([&] { return journal_.HandOver({&id, 1}, host); });
   if (place->status().ok()) residents_.Remove(id, Moving(id));

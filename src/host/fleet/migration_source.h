@@ -17,6 +17,9 @@ namespace coppice {
 // 3. The cluster stops here, and one transaction hands it over. The other host replays the last
 //    few milliseconds, and requests that were under way go on there.
 //
+// The stop lasts for one more round. So if the rounds do not get short, the move is given up, or
+// the cluster stops at once and the other host is sent its last cut (stop-and-copy).
+//
 // Only the transaction changes who may answer, and the other host replays nothing that the journal
 // lacks. So a move that fails at any step leaves nothing to finish or undo.
 class MigrationSource {
@@ -36,9 +39,10 @@ class MigrationSource {
   struct Destination {
     std::string host;               // If it is empty, placement chooses.
     std::optional<double> ceiling;  // As in GroupPlacer::PlacementRequest.
+    bool is_optional = false;       // It is ABORTED rather than stop the cluster for long.
   };
   // OK once the cluster is another host's, also if a concurrent move took it somewhere else.
-  absl::Status Move(const tree::ClusterId& id, const Destination& destination = {});
+  absl::Status Move(const tree::ClusterId& id, const Destination& destination);
   // Moves the cluster unless `host` is this one, and records that rebalancing must leave it alone.
   // A move that is under way ends first, so that it cannot take the cluster away afterwards.
   absl::Status MoveAndPin(const tree::ClusterId& id, const std::string& host);
@@ -51,6 +55,7 @@ class MigrationSource {
   struct Counts {
     uint64_t moved = 0;
     uint64_t failed = 0;
+    uint64_t stopped_and_copied = 0;
     uint64_t stopped_us = 0;  // From each stop until the journal had the new owner.
   };
   const Counts& counts() const { return counts_; }
@@ -60,6 +65,7 @@ class MigrationSource {
     LoadedClusterPtr cluster;
     peer::FollowRequest request;  // The next.
     Replayer::Bookmark cut;       // To go on from here, if the transaction fails.
+    bool can_send_cuts = true;
   };
 
   struct Rounds {
@@ -70,11 +76,19 @@ class MigrationSource {
   // Waits until the cluster is not moving, and marks it as moving while the result lasts.
   std::shared_ptr<const void> Claim(const tree::ClusterId& id);
   absl::Status MoveClaimed(const tree::ClusterId& id, const Destination& destination);
-  absl::Status MoveTo(const tree::ClusterId& id, GroupPlacer::GroupReservation& room);
+  absl::Status MoveTo(const tree::ClusterId& id, GroupPlacer::GroupReservation& room,
+                      bool is_optional);
   absl::Status Prepare(Departure& departure, const std::string& host, Rounds& rounds);
   absl::Status SendStandby(Departure& departure, const std::string& host);
   absl::Status HaveFollowed(Departure& departure, const std::string& host);
-  absl::Status HandOver(const tree::ClusterId& id, const std::string& host);
+  // Cuts the cluster, and has the journal record that cut, which becomes `departure.cut`.
+  absl::Status CutForFollower(Departure& departure);
+  absl::Status CallFollow(Departure& departure, const std::string& host,
+                          const std::function<bool()>& still_wanted);
+  absl::Status StopAndCopy(Departure& departure, const std::string& host);
+  // `while_stopped` runs before the transaction.
+  absl::Status HandOver(const tree::ClusterId& id, const std::string& host,
+                        const std::function<void()>& while_stopped = {});
 
   tree::Journal& journal_;
   Peers& peers_;

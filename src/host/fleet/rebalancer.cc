@@ -83,7 +83,7 @@ std::vector<Receiver> Rebalancer::Receivers() const {
 void Rebalancer::Move(const PlannedMove& move, double pressure) {
   spdlog::info("moving {} to {}, at a pressure of {:.2f}", move.id, move.host, pressure);
   const absl::Status status =
-      mover_.Move(move.id, {.host = move.host, .ceiling = kBalancedPressure});
+      mover_.Move(move.id, {.host = move.host, .ceiling = kBalancedPressure, .is_optional = true});
   under_way_.erase(move.id);
   moved_ += status.ok();
   if (status.ok() || absl::IsNotFound(status)) return;

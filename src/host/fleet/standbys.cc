@@ -96,14 +96,23 @@ std::vector<Standbys::Errand> Standbys::MostDue(const engine::Status& status,
 absl::StatusOr<tree::Standby> Standbys::Send(const Errand& errand, WallClock::duration limit) {
   const auto& [cluster, heir] = errand;
   RETURN_IF_ERROR(checkpointer_.MendOutput(cluster));
-  const WallClock::time_point began = WallClock::now();
   ASSIGN_OR_RETURN(const LoadedCut cut, TakeWaypoint(*cluster));
   RETURN_IF_ERROR(recorder_.Confirm(cluster));
+  absl::StatusOr<tree::Standby> standby = SendCut(cluster->id(), cut, heir, limit);
+  // The cluster may rest on pages that only a lost host had. A save of its own finds that out, and
+  // then has it replayed.
+  if (absl::IsDataLoss(standby.status()) || IsBlobUnheld(standby.status())) {
+    RETURN_IF_ERROR(checkpointer_.TakeForReading(cluster).status());
+  }
+  return standby;
+}
 
+absl::StatusOr<tree::Standby> Standbys::SendCut(const tree::ClusterId& id, const LoadedCut& cut,
+                                                const std::string& heir,
+                                                WallClock::duration limit) {
+  const WallClock::time_point began = WallClock::now();
   const AsyncStore::Hold hold = storage_.TakeHold();
-  absl::StatusOr<CutServer::Exhibit> shown = lender_.Show(cut);
-  if (absl::IsDataLoss(shown.status())) return cluster->LosePage(shown.status().message());
-  ASSIGN_OR_RETURN(const CutServer::Exhibit exhibit, std::move(shown));
+  ASSIGN_OR_RETURN(const CutServer::Exhibit exhibit, lender_.Show(cut));
   tree::Standby standby;
   standby.set_host(heir);
   standby.set_replay_cost_ns(exhibit.replay_cost_ns);
@@ -113,22 +122,18 @@ absl::StatusOr<tree::Standby> Standbys::Send(const Errand& errand, WallClock::du
   record.set_machine_version(tree::VersionTag(exhibit.machine_version));
   RETURN_IF_ERROR(SaveTasks(storage_, cut, record));
 
-  absl::StatusOr<Replicator::Spread> copied = replicator_.CopyOnce(
-      tree::RootsOf(record), heir, limit, checkpointer_.BasesFor(cluster->id(), cut.position));
-  // The cluster may rest on pages that only a lost host had. A save of its own finds that out, and
-  // then has it replayed.
-  if (IsBlobUnheld(copied.status()))
-    RETURN_IF_ERROR(checkpointer_.TakeForReading(cluster).status());
-  ASSIGN_OR_RETURN(const Replicator::Spread copy, std::move(copied));
+  ASSIGN_OR_RETURN(const Replicator::Spread copy,
+                   replicator_.CopyOnce(tree::RootsOf(record), heir, limit,
+                                        checkpointer_.BasesFor(id, cut.position)));
   sent_bytes_ += copy.sent_bytes;
-  cluster->NoteCopied(copy.sent_bytes);
+  if (const LoadedClusterPtr cluster = residents_.Find(id)) cluster->NoteCopied(copy.sent_bytes);
   rest_until_ = std::max(rest_until_, began) + std::chrono::duration_cast<WallClock::duration>(
                                                    1s * (copy.sent_bytes / kMaxSentBytesPerSecond));
   FaultPoint("fleet.standby_stored");
-  RETURN_IF_ERROR(Blocking([&] { return journal_.RecordStandby(cluster->id(), standby); }));
+  RETURN_IF_ERROR(Blocking([&] { return journal_.RecordStandby(id, standby); }));
   ++sent_;
-  spdlog::info("sent {} a standby of {}, {} bytes in {:.3f} s", heir, cluster->id(),
-               copy.sent_bytes, SecondsSince(began));
+  spdlog::info("sent {} a standby of {}, {} bytes in {:.3f} s", heir, id, copy.sent_bytes,
+               SecondsSince(began));
   return standby;
 }
 

@@ -45,6 +45,10 @@ class Standbys {
   absl::StatusOr<tree::Standby> SendNow(const LoadedClusterPtr& cluster, const std::string& host) {
     return Send({cluster, host}, /*limit=*/{});
   }
+  // The same for a given cut of the cluster, which may have stopped. The journal must have the
+  // cut's position. DATA_LOSS if this host has lost one of its pages.
+  absl::StatusOr<tree::Standby> SendCut(const tree::ClusterId& id, const LoadedCut& cut,
+                                        const std::string& heir, WallClock::duration limit = {});
 
   uint64_t sent() const { return sent_; }
   uint64_t sent_bytes() const { return sent_bytes_; }

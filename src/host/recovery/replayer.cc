@@ -462,6 +462,7 @@ absl::StatusOr<LoadedCut> Replayer::Play(const Segment& segment, LoadedCut from,
       RETURN_IF_ERROR(RunInTurns(scratch, segment, from.position, stop, goal, end_ns));
     } else {
       engine::Replay manner;
+      manner.set_overdue(goal.overdue);
       manner.set_roughly(goal.roughly && stop.fingerprint().empty());
       RETURN_IF_ERROR(
           RunTo(scratch, InputsBetween(segment, from.position, stop), stop, manner).status());

@@ -34,6 +34,7 @@ class Replayer {
     tree::ClusterId cluster;
     std::optional<tree::Position> until;  // By default, as far as the journal goes.
     bool background = false;              // It can wait, unless a client asks for the cluster.
+    bool overdue = false;                 // As in engine::Replay.
     bool roughly = false;                 // As in engine::Replay.
     // If set, the replay is to recover the cluster, and takes turns in the ReplayQueue.
     StillWanted recovery;

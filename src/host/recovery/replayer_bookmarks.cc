@@ -32,8 +32,14 @@ absl::StatusOr<LoadedCut> Replayer::PlayOn(const tree::ClusterId& id, LoadedCut 
     }
     for (tree::GivenInput& given : inputs) segment.inputs.push_back(std::move(given.input));
   }
-  return Play(segment, std::move(from), {.cluster = id, .still_wanted = still_wanted},
-              until.instant_ns());
+  if (BugPlanted("move.slow_replay")) {
+    Sleep(3 * std::chrono::nanoseconds(until.instant_ns() - from.position.instant_ns()) +
+          std::chrono::milliseconds(600));
+  }
+  // It chases a cluster that runs, or has stopped for it, so neighbours that lag must not outrank
+  // it.
+  return Play(segment, std::move(from),
+              {.cluster = id, .overdue = true, .still_wanted = still_wanted}, until.instant_ns());
 }
 
 // Any failure only means that the caller must replay from a checkpoint.
