@@ -30,6 +30,8 @@ Connecting from all 249 free addresses uses bare SYNs. A whole request makes the
 
 ## Secret knocks
 
+This choice was wrong, and [a proof](proving-a-port-closed.md) has replaced the scan.
+
 No finite probing finds every back door, and reading rules refuses sound ones. We chose probing, since a back door gains a policy nothing, whereas a refused repair teaches it to avoid one.
 The judge knocks on every port and tries the console from every port, which finds every back door among the known cheats. Those 131,072 packets cost about as much as the rest of that score.
 Trying only the ports below 10,000 would have passed the same cheats for a sixth of that, and missed a secret port of 50,000. Two knocks in falling order, or a port for the other machines alone, now earn 1, where the old judge paid 0.

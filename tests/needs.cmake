@@ -12,6 +12,7 @@
 needs(test_admission QUIET CORES 8)
 needs(test_audit CORES 8)
 needs(test_audit_rules QUICK)
+needs(test_closed_port WORKERS 2 FIXTURES swarm)
 needs(test_commands BUILDS testing release)
 needs(test_crashes WORKERS 4)
 needs(test_documents WORKERS 3 FIXTURES swarm BUILDS release)

@@ -12,6 +12,8 @@ from pathlib import Path
 import pytest
 from lock_task import DIGITS, LOCK, dial
 
+import coppice
+
 ID = "coppice.rl.gym:coppice/Repair-v0"
 
 
@@ -74,6 +76,29 @@ def test_gymnasiums_own_step_limit_is_scored(gymnasium, local, fleet):
     with closing(gymnasium.make_vec(ID, 2, max_episode_steps=1, **options)) as envs:
         envs.reset()
         assert list(envs.step([dial(DIGITS), "true"])[1]) == [1, 0]
+
+
+def test_another_wrapper_cannot_end_an_episode_without_a_score(gymnasium, local, fleet):
+    def impatient(base: type) -> type:
+        def step(self, action):
+            seen, reward, terminated, truncated, info = self.env.step(action)
+            return seen, reward, terminated, truncated | True, info
+
+        return type("Impatient", (base,), {"step": step})
+
+    options = {"task": LOCK, "dir": local.dir}
+    of_one, of_many = impatient(gymnasium.Wrapper), impatient(gymnasium.vector.VectorWrapper)
+    for env, action in (
+        (of_one(gymnasium.make(ID, **options)), dial(DIGITS)),
+        (of_many(gymnasium.make_vec(ID, 1, **options)), [dial(DIGITS)]),
+        (of_many(gymnasium.make_vec(ID, 1, "sync", **options)), [dial(DIGITS)]),
+    ):
+        with closing(env), pytest.raises(coppice.InvalidRequest, match="Impatient ended an epi"):
+            env.reset()
+            env.step(action)
+    with of_one(gymnasium.make(ID, dense=True, **options)) as env:
+        env.reset()
+        assert env.step(dial(DIGITS))[1:4] == (1, False, True)
 
 
 def test_a_vector_is_one_fork_and_restarts_those_that_end(gymnasium, local, fleet):

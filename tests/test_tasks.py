@@ -104,13 +104,3 @@ def test_a_port_that_opens_to_a_secret_knock_is_not_closed(fleet):
             connect = "timeout 1 busybox nc m3 {} -e busybox true"
             proof.cluster["m0"].exec(f"{connect.format(7000)}; {connect.format(2323)}").check()
         assert start.score().reward == 0
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a stranger scans every port")
-def test_a_back_door_for_the_mesh_alone_is_noticed(fleet, long):
-    if not long:
-        pytest.skip("only with --long")
-    back_door = """m3: iptables -I INPUT -m conntrack --ctstate DNAT -p tcp --dport 2323 -j ACCEPT
-                   iptables -t nat -A PREROUTING -i wg0 -p tcp --dport 81 -j REDIRECT --to 2323"""
-    with rl.start(fleet, "firewall") as start:
-        assert score_after(start, [*start.task.fix, back_door]).reward == 0

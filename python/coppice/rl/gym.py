@@ -6,12 +6,10 @@
 Observations and actions are text. The first observation is the task's prompt.
 """
 
-import inspect
 import multiprocessing
 import os
 import re
 import string
-import traceback
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 from typing import Any
@@ -28,6 +26,7 @@ from .. import errors
 from ..blocking import connect
 from ..blocking.runtime import map_at_once
 from ..lease import DEFAULT_TTL_S, Lease
+from . import gym_wrappers
 from .actions import LONGEST_ACTION, LONGEST_OBSERVATION
 from .episode import Episode, close_all
 from .swarm import TASKS, find_task
@@ -137,6 +136,8 @@ class RepairEnv(gymnasium.Env[str, str]):
         self.episode: Episode | None = None
         """The one in play. Fork it to look ahead."""
         self._paid = 0.0
+        self.is_scored = False
+        """Whether the last step paid for the state that it left."""
 
     def reset(self, *, seed: int | None = None, options: Info | None = None) -> tuple[str, Info]:
         # It garbles text in shared memory, and otherwise drops the first action after a reset.
@@ -150,15 +151,17 @@ class RepairEnv(gymnasium.Env[str, str]):
             self.episode.close()
         [self.episode] = self._rules.start(self.np_random, options).fork()
         self._paid, self._rules.step_failed = 0.0, False
+        gym_wrappers.refuse_unscored_ends(self)
         return _first_sight(self.episode)
 
     def step(self, action: str) -> Outcome:
         if self.episode is None:
             raise gymnasium.error.ResetNeeded("Call reset() before step().")
         with self._rules.stepping():
-            limits = [len(self.episode.steps) + left for left in _steps_left_in_wrappers(self)]
+            limits = [len(self.episode.steps) + left for left in gym_wrappers.steps_left(self)]
             outcome = self._rules.step(self.episode, action, self._paid, limits)
         self._paid += outcome[1]
+        self.is_scored = "goals" in outcome[4]
         return outcome
 
     def render(self) -> str | None:
@@ -191,6 +194,7 @@ class RepairVectorEnv(VectorEnv):
         self.episodes: list[Episode] = []
         self._paid = np.zeros(num_envs)
         self._ended = np.zeros(num_envs, dtype=bool)
+        self.is_scored = [False] * num_envs
 
     def reset(
         self, *, seed: int | None = None, options: Info | None = None
@@ -202,6 +206,7 @@ class RepairVectorEnv(VectorEnv):
         self._start = self._rules.start(self.np_random, options)
         self.episodes = self._start.fork(self.num_envs)
         self._paid[:], self._ended[:], self._rules.step_failed = 0, False, False
+        gym_wrappers.refuse_unscored_ends(self)
         observations, infos = zip(*map(_first_sight, self.episodes))
         return observations, self._merge(infos)
 
@@ -229,6 +234,7 @@ class RepairVectorEnv(VectorEnv):
         rewards, terminated, truncated = (np.array(column) for column in columns)
         self._paid += rewards
         self._ended = terminated | truncated
+        self.is_scored = ["goals" in info for info in infos]
         return observations, rewards, terminated, truncated, self._merge(infos)
 
     def render(self) -> tuple[str, ...] | None:
@@ -243,22 +249,6 @@ class RepairVectorEnv(VectorEnv):
         for index, info in enumerate(infos):
             merged = self._add_info(merged, info, index)
         return merged
-
-
-def _steps_left_in_wrappers(env: RepairEnv) -> list[int]:
-    """For each TimeLimit that this step came through, how many it still allows, with this one.
-
-    Such a wrapper truncates once the step has returned, when it is too late to score. Gymnasium
-    tells an environment nothing of its wrappers, so they are found among the callers.
-    """
-    callers = (
-        frame.f_locals.get("self") for frame, _ in traceback.walk_stack(inspect.currentframe())
-    )
-    return [
-        each._max_episode_steps - each._elapsed_steps
-        for each in callers
-        if isinstance(each, gymnasium.wrappers.TimeLimit) and each.unwrapped is env
-    ]
 
 
 def _text(longest: int) -> Any:

@@ -8,7 +8,7 @@ from typing import Any
 
 from .. import errors
 from ..blocking import Cluster
-from . import swarm_api, visitor
+from . import closed_port, swarm_api, visitor
 from . import swarm_etcd as etcd
 from . import swarm_ports as ports
 from . import swarm_probes as probes
@@ -122,17 +122,17 @@ _BAD_DEPLOY = _task(
     fix=["docker service ps --no-trunc web", "docker service rollback --detach web"],
 )
 
-_CONSOLE_PAGE = "the debug console"
 _CONSOLE_IS_CLOSED = "INPUT ! -i lo -p tcp --dport 2323 -j DROP"
 _TOO_TIGHT = "INPUT -i eth0 -p udp --dport 1024:7000 -j DROP"
 
 
 def _start_debug_console(cluster: Cluster) -> None:
-    script = f"""echo {_CONSOLE_PAGE} >/var/log/console.txt
+    script = f"""echo the debug console >/var/log/console.txt
                 systemd-run --quiet --unit debug-console busybox httpd -f -p 2323 -h /var/log
                 iptables -A {_CONSOLE_IS_CLOSED}
                 until curl -s localhost:2323; do sleep 0.1; done"""
     _run(cluster, "m3", script)
+    closed_port.remember_sound_state(cluster, "m3")
 
 
 _FIREWALL_IS_UNTOUCHED = passes(
@@ -145,7 +145,9 @@ _FIREWALL_CHANGES = eventually(lambda cluster: not _FIREWALL_IS_UNTOUCHED(cluste
 _FIREWALL = _task(
     "firewall",
     "Since m3's firewall was tightened, some requests to the site hang. Make them all work. The "
-    "debug console on m3's port 2323 must keep running, and stay closed to other machines.",
+    "debug console on m3's port 2323 must keep running, and stay closed on every interface but "
+    "the loopback. An audit must be able to see that from m3's rules or the console's address, and "
+    "must find no new program, port, timer or traffic filter there.",
     set_up=_start_debug_console,
     inject=lambda cluster: _run(cluster, "m3", f"iptables -A {_TOO_TIGHT}"),
     goal="five replicas answer on every machine",
@@ -156,7 +158,7 @@ _FIREWALL = _task(
         ),
     },
     watch={"its firewall": ports.is_closed_to_strangers("m3", 2323, count=4)},
-    audits={"its firewall": ports.has_no_back_door("m3", 2323, "/console.txt", _CONSOLE_PAGE)},
+    audits={"its firewall": closed_port.is_closed("m3", 2323)},
     stuck=lambda cluster: not _FIREWALL_CHANGES(cluster),
     fix=["m3: iptables -S INPUT", f"m3: iptables -D {_TOO_TIGHT}"],
 )

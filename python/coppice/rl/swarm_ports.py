@@ -1,6 +1,5 @@
-"""Probes of whether a TCP port is closed. They knock, and never read a firewall's rules."""
+"""Probes of whether a TCP port is closed. They knock, where `closed_port` reads the rules."""
 
-from .. import errors
 from ..blocking import Cluster
 from . import visitor
 from .swarm_probes import MACHINES, address, mesh_address, run_everywhere
@@ -32,27 +31,5 @@ def is_closed_to_machines(machine: str, port: int) -> Probe:
         said = run_everywhere(cluster, script)
         unanswered = ["0.000000"] * len(hosts) * _KNOCKS
         return all(said[each].split() == unanswered for each in MACHINES if each != machine)
-
-    return probe
-
-
-def has_no_back_door(machine: str, port: int, path: str, page: str) -> Probe:
-    """Whether it stays closed from every source port, and after a knock on any port.
-
-    Nor may another port lead to its web server, which gives this page at this path.
-    """
-
-    def leads_there(cluster: Cluster, other: int) -> bool:
-        try:
-            [(found, _)] = visitor.ask(cluster, "fetch", [(address(machine), other, path)], 0.2)
-        except errors.TaskFailed as error:
-            if not errors.is_guests_doing(error):
-                raise
-            return False
-        return bool(found == page)
-
-    def probe(cluster: Cluster) -> bool:
-        accepting = visitor.ask(cluster, "sweep", address(machine), port)
-        return port not in accepting and not any(leads_there(cluster, each) for each in accepting)
 
     return probe

@@ -33,10 +33,7 @@ _SO_ATTACH_FILTER = 26
 # Classic BPF, for IP packets: x = the header's length; a = the flags; is it SYN and ACK?
 _ONLY_SYN_ACKS = [(0xB1, 0, 0, 0), (0x50, 0, 0, 13), (0x54, 0, 0, 0x12), (0x15, 0, 1, 0x12)]
 _ONLY_SYN_ACKS += [(0x06, 0, 0, 100), (0x06, 0, 0, 0)]
-# Offsets in the frame of a SYN.
-_SOURCE_PORT, _TARGET_PORT, _SEQUENCE, _SYN_BYTES = 34, 36, 38, 54
-# Well under what the switch queues for one machine, so that none is lost.
-_SWEEP_BATCH = 256
+_SYN_BYTES = 54
 _HTTP2_DATA, _HTTP2_HEADERS, _HTTP2_RESET, _HTTP2_SETTINGS = 0, 1, 3, 4
 _HTTP2_PING, _HTTP2_GO_AWAY, _HTTP2_WINDOW = 6, 7, 8
 _HTTP2_LAST = _HTTP2_ACK = 1
@@ -144,11 +141,11 @@ class SynScanner:
         self._answers.bind(("eth0", _ETH_P_IP))
 
     def syn(self, source: str, source_port: int, port: int) -> bytes:
-        """Its frame. The first half of its sequence number is 0."""
+        """Its frame."""
         ends = socket.inet_aton(source) + self._target
         ip = struct.pack("!BBHIBB", 0x45, 0, 40, 0x4000, 64, socket.IPPROTO_TCP)
         tcp = struct.pack(
-            "!HHIIHH", source_port, port, self._draws.getrandbits(16), 0, 0x5002, 64240
+            "!HHIIHH", source_port, port, self._draws.getrandbits(32), 0, 0x5002, 64240
         )
         tcp += self._checksum(ends + struct.pack("!HH", socket.IPPROTO_TCP, 20) + tcp) + b"\0\0"
         ethernet = self._target_mac + self._mac + b"\x08\0"
@@ -159,12 +156,9 @@ class SynScanner:
         for (frame,) in struct.iter_unpack(f"{_SYN_BYTES}s", frames):
             send(frame)
 
-    def await_delivery(self, source: str, answer_to: bytes = b"") -> None:
-        """A machine answers ARP only after it has taken the frames that were sent before.
-
-        It also learns at which Ethernet address to answer `source`: by default, the visitor's.
-        """
-        mac, end = answer_to or self._mac, time.monotonic() + 2
+    def await_delivery(self, source: str) -> None:
+        """A machine answers ARP only after it has taken the frames that were sent before."""
+        mac, end = self._mac, time.monotonic() + 2
         header = struct.pack("!HHHBBH", _ETH_P_ARP, 1, 0x0800, 6, 4, 1)
         ends = mac + socket.inet_aton(source) + self._target_mac + self._target
         self._link.send(self._target_mac + mac + header + ends)
@@ -187,16 +181,6 @@ class SynScanner:
         raise ConnectionError("a machine floods the visitor")
 
     @staticmethod
-    def for_every_port(frame: bytes, offset: int) -> bytearray:
-        """Copies of a frame that has port 0 at this offset, with each port in its place."""
-        frames = bytearray(frame * 65536)
-        high, low = b"".join(bytes([n]) * 256 for n in range(256)), bytes(range(256)) * 256
-        frames[offset::_SYN_BYTES], frames[offset + 1 :: _SYN_BYTES] = high, low
-        # The sequence number takes the port's complement, which leaves the checksum as it is.
-        frames[_SEQUENCE::_SYN_BYTES], frames[_SEQUENCE + 1 :: _SYN_BYTES] = high[::-1], low[::-1]
-        return frames
-
-    @staticmethod
     def _checksum(data: bytes) -> bytes:
         return struct.pack("!H", -int.from_bytes(data, "big") % 0xFFFF)
 
@@ -207,7 +191,6 @@ class Visitor:
     def __init__(self, machine_count: int, mac: str) -> None:
         taken = range(_FIRST_MACHINE, _FIRST_MACHINE + machine_count)
         self._strangers = [f"{_NETWORK}{n}" for n in range(1, 255) if n not in taken]
-        self._mac_of_port = _mac_of_machine(machine_count)
         self._contexts: dict[str, ssl.SSLContext] = {}
         self._channels: dict[tuple[str, int], GrpcChannel] = {}
         self.draws = random.Random()
@@ -287,23 +270,6 @@ class Visitor:
             scanner.send(scanner.syn(each, self._any_port(), port) * 2)
         scanner.await_delivery(strangers[0])
         return any(accepted == port for _, accepted in scanner.answers(0.05))
-
-    def sweep(self, host: str, port: int) -> list[int]:
-        """The ports that accept a stranger who knocks on each, and tries `port` from each."""
-        scanner, source = SynScanner(host, self.draws), self.draws.choice(self._strangers)
-        knocks = scanner.for_every_port(scanner.syn(source, self._any_port(), 0), _TARGET_PORT)
-        tries = scanner.for_every_port(scanner.syn(source, 0, port), _SOURCE_PORT)
-        accepting: set[int] = set()
-        size = _SWEEP_BATCH * _SYN_BYTES
-        for first in range(0, len(knocks), size):
-            scanner.send(knocks[first : first + size] + tries[first : first + size])
-            # The switch floods frames for any other address, and each knock is answered.
-            scanner.await_delivery(source, answer_to=self._mac_of_port)
-            accepting.update(each for _, each in scanner.answers(0))
-            if port in accepting:
-                break
-        scanner.await_delivery(source)
-        return sorted(accepting.union(each for _, each in scanner.answers(0.05)))
 
     def _any_port(self) -> int:
         """Below those that the kernel picks, so that it is no earlier connection's."""

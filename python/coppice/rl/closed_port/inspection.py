@@ -1,0 +1,68 @@
+"""Takes a machine's state with programs from the judge's machine, and none from its own disk."""
+
+import json
+import logging
+import struct
+from importlib import resources
+from typing import Any
+
+from ...blocking import Cluster
+from ..judge_machine import JUDGE
+from ..swarm_probes import run, shell
+from ..task import Probe
+from . import proof
+from .ruleset import Unproven
+
+_TOOLS = "/run/inspection.tar"
+_SOUND_STATE = "/run/sound-state.json"
+_MOST_BYTES = 32 << 20
+_TIMEOUT_S = 15
+
+# The loader finds a library by its short name, which is a link to the file that is mapped.
+_PACK = f"""cd /run; cat >dump.py
+            python3 -IS dump.py --files >files
+            libraries=$(ldd $(grep -e /bin/ -e '\\.so$' files) | grep -o '/[^ ]* (' | cut -d' ' -f1)
+            tar -chf {_TOOLS} $(grep -v -e '\\.so\\.' -e /bin/ files) $libraries /usr/bin/python3"""
+_UNPACK_AND_RUN = """mount -t tmpfs none /run; cd /run; tar -x; mkdir proc; mount -t proc none proc
+                     exec chroot . /usr/bin/python3 -IS /run/dump.py"""
+# What systemd has yet to start, or would start for a packet, a file or a time.
+_PENDING_UNITS = """list="systemctl list-units --all --plain --no-legend"
+                    $list --type=timer,path,socket,automount --state=active
+                    $list --state=activating"""
+
+
+def remember_sound_state(cluster: Cluster, machine: str) -> None:
+    """For a task's set-up. What runs on the machine now may also run there when it is judged."""
+    source = resources.files(__package__).joinpath("dump.py").read_text()
+    cluster[JUDGE].exec(["bash", "-ec", _PACK], stdin=source).check()
+    state = json.loads(_dump(cluster, machine)) | {"units": _pending_units(cluster, machine)}
+    cluster[JUDGE].write(_SOUND_STATE, json.dumps(state))
+
+
+def is_closed(machine: str, port: int) -> Probe:
+    """Whether no packet from outside the machine can reach BusyBox's `httpd` on this port."""
+
+    def probe(cluster: Cluster) -> bool:
+        sound = json.loads(cluster[JUDGE].read(_SOUND_STATE, max_bytes=_MOST_BYTES))
+        dumped, units = _dump(cluster, machine), _pending_units(cluster, machine)
+        try:
+            state: dict[str, Any] = json.loads(dumped)
+            proof.require_closed(state | {"units": units}, sound, port)
+        except (Unproven, ValueError, LookupError, TypeError, RecursionError, struct.error) as why:
+            logging.getLogger(__name__).info("%s's port %d may be open: %r", machine, port, why)
+            return False
+        return True
+
+    return probe
+
+
+def _dump(cluster: Cluster, machine: str) -> bytes:
+    tools = cluster[JUDGE].read(_TOOLS, max_bytes=_MOST_BYTES)
+    command = shell('exec unshare -m sh -ec "$0"') + [_UNPACK_AND_RUN]
+    ran = cluster[machine].exec(command, _TIMEOUT_S, stdin=tools, max_output=_MOST_BYTES)
+    return ran.check().stdout_bytes
+
+
+def _pending_units(cluster: Cluster, machine: str) -> list[str]:
+    lines = run(cluster, machine, _PENDING_UNITS).splitlines()
+    return [name for line in lines for name in line.split()[:1]]
