@@ -181,6 +181,12 @@ MUTANTS = {
         "if (same_memory || same_disks)",
         "test_replay_checks.py a_wrong_byte",
     ),
+    "fork-unchecked": Mutant(
+        "src/host/api/past.cc",
+        "if (allow_unchecked) {",
+        "if (allow_unchecked || absl::IsResourceExhausted(checked)) {",
+        "test_stalled_replays.py no_longer_fits",
+    ),
     "believe-any-blob": Mutant(
         "src/store/pack.cc",
         "if (HashOfBlob(blob) != entry.hash) {",

@@ -1,18 +1,21 @@
 """A replay that nobody wants any more is ended, even if the engine has stalled it."""
 
 import re
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import probe
 import pytest
 from host_meter import MIB, HostMeter
 from outages import Wire, free_address, joined, kill, log_of
 from small_disk import fill_up, on_a_small_disk
+from test_recovery import counter
 from waiting import PATIENCE_S, eventually
 
 import coppice
 from coppice.local import LocalFleet
 
 STALLING = {"COPPICE_PLANT": "replay.stall,failover.patient_heirs"}
+NOISE = "test $(hostname) != m4 || probe write /dev/shm/noise 600 1"
 
 
 def reserved_bytes(fleet: coppice.Fleet) -> int:
@@ -84,25 +87,47 @@ def test_an_heir_drops_its_early_replays_when_the_owner_answers_again():
     wire.close()
 
 
-def test_a_moment_can_be_forked_though_what_came_after_it_no_longer_fits():
-    with on_a_small_disk() as local, local.connect() as fleet:
+def moment_before_much_noise(
+    fleet: coppice.Fleet, base: coppice.Cluster
+) -> tuple[coppice.Cluster, coppice.Moment] | None:
+    """None if a digest or a checkpoint fell amid the noise, since a check could end there."""
+
+    def count_stops() -> int:
+        return counter(fleet, "digests_recorded") + counter(fleet, "checkpoints_taken")
+
+    before = count_stops()
+    [cluster] = base.fork(1, history=3600)
+    eventually(lambda: count_stops() > before, "the fork has its digest")
+    cluster.advance(0.01)
+    before = count_stops()
+    with ThreadPoolExecutor(1) as thread:
+        writing = thread.submit(cluster.exec, NOISE)
+        while not wait([writing], 0.5).done:
+            cluster.status()  # One that clients leave alone gets a digest.
+    assert all(each.ok for each in writing.result())
+    if count_stops() > before + 1:
+        cluster.prune()
+        return None
+    # It is among the inputs of one request, where the first run cannot have had a digest.
+    return cluster, [each for each in cluster.history() if each.machine == "m4"][-1].moment
+
+
+def test_a_moment_whose_sequel_no_longer_fits_is_refused_unless_it_may_be_unchecked():
+    with on_a_small_disk("512MiB") as local, local.connect() as fleet:
         base = fleet.create("minimal", clock="stepped")
         probe.install(base)
-        [cluster] = base.fork(1, history=3600)
-        for result in cluster.exec("test $(hostname) != m4 || probe write /dev/shm/noise 1100 1"):
-            result.check()
-        # It is among the inputs of one request, where the first run cannot have had a digest.
-        moment = [each for each in cluster.history() if each.machine == "m4"][-1].moment
+        found = eventually(
+            lambda: moment_before_much_noise(fleet, base), "nothing is saved amid it"
+        )
+        assert found
+        cluster, moment = found
         cluster["m4"].reboot()
         cluster["m4"].exec("true").check()
         assert fleet.check().problems == []  # Which collects the noise.
-        fill_up(HostMeter(fleet).store, leaving_bytes=200 * MIB)
-        # If a checkpoint or a digest fell early in the write, the check may fit after all.
-        try:
-            with cluster.fork(1, at=moment, wait=PATIENCE_S, deadline=2 * PATIENCE_S) as checked:
-                checked[0]["m4"].exec("test ! -e /dev/shm/noise").check()
-        except coppice.BudgetExceeded as refusal:
-            assert re.search("cannot be checked.*allow_unchecked", str(refusal))
+        fill_up(HostMeter(fleet).store, leaving_bytes=100 * MIB)
+        with pytest.raises(coppice.BudgetExceeded, match="cannot be checked.*allow_unchecked"):
+            cluster.fork(1, at=moment, wait=PATIENCE_S, deadline=2 * PATIENCE_S)
+        assert len(fleet.list()) == 2
         [child] = cluster.fork(
             1, at=moment, allow_unchecked=True, wait=PATIENCE_S, deadline=2 * PATIENCE_S
         )

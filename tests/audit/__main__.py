@@ -15,8 +15,10 @@ from history.testbed import ISOLATE, Testbed
 
 from . import check, faults
 from .calls import Load, Refused
+from .etcd_faults import AllFaults
+from .guard_load import GuardClient
 from .load import Client
-from .program_load import SECRET, ProgramClient
+from .program_load import SECRET
 from .record import Recorder
 
 STORIES = ["crowd"] * 8
@@ -24,7 +26,10 @@ STORIES += "twins twins mover exporter racer streamer caller sleeper lineage hog
 STORIES += "gauge events talker guardian lessee trainer contest feller vandal".split()
 STORIES += "timekeeper heir packer stranger convict janitor".split()
 STORIES += "learner idler typist absentee deserter steward".split()
-CRASHES = ".*(?:invariant broken|ended by SIG(?!KILL)|terminate called|Segmentation).*"
+STORIES += "miser operator founder antiquary spinner".split()
+STORIES += "warden gatecrasher smuggler visitor model cheat".split()
+SIGNALS = "(?:the engine stopped.*|(?<!the engine was ))ended by SIG(?!KILL)"
+CRASHES = f".*(?:invariant broken|{SIGNALS}|terminate called|Segmentation).*"
 SETTLE_S = 300
 
 
@@ -34,11 +39,11 @@ def go(bed: Testbed, disks, recorder: Recorder, options: argparse.Namespace) -> 
         time.sleep(0.5)
     time.sleep(3)
     first = Client(load)
-    nemesis = faults.Faults(bed, disks, Client(load), recorder, options.seed)
+    nemesis = AllFaults(bed, disks, Client(load), recorder, options.seed)
     nemesis.until(lambda: sum(each.serving for each in first.fleet.hosts()) == len(bed.hosts), 60)
     first.offer([first.new_root(clock) for clock in ("stepped", "stepped", "live")])
     for story in options.stories or STORIES:
-        load.start(story, ProgramClient(load).tell)
+        load.start(story, GuardClient(load).tell)
     nemesis.start(options.faults)
     time.sleep(60 * options.minutes)
 
@@ -80,6 +85,7 @@ def main() -> int:
     parser.add_argument("--stories", nargs="*", default=[], help="only these")
     options = parser.parse_args()
     if os.getpid() != 1:
+        os.environ["GRPC_VERBOSITY"] = "NONE"  # It would log each handshake that must fail.
         os.execvp(ISOLATE[0], [*ISOLATE, sys.executable, "-B", "-m", "audit", *sys.argv[1:]])
     signal.signal(signal.SIGTERM, lambda *_: os._exit(2))  # Every node ends with this process.
 

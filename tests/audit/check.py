@@ -23,7 +23,7 @@ LATE_S = 2 + 3  # What the documents allow a deadline, and some for a busy machi
 STALL_S = 300  # Longer than any fault is meant to last.
 OVER_BUDGET_BYTES = (48 + 128) << 20  # engine.md, The budget.
 OF_OTHER_RULES = {"act", "score", "rollout", "best", "leased", "saved"}
-FORKING = {"fork", "create", "lease", "begin", "score", "rollout"}
+FORKING = {"fork", "create", "lease", "begin", "score", "rollout", "revive"}
 RULES: list[tuple[str, Callable[["Facts"], Iterator[Any]]]] = []
 
 
@@ -221,7 +221,7 @@ def logs_by_machine(facts: Facts) -> dict[tuple[str, str], list[tuple[Call, tupl
     return found
 
 
-@rule("P8 P10 P63 P79 P90")
+@rule("P8 P10 P63 P79 P85 P90 P141")
 def a_cluster_has_one_history_and_never_loses_any(facts: Facts):
     for (id, machine), seen in logs_by_machine(facts).items():
         witness, longest = max(seen, key=lambda each: len(each[1]))
@@ -463,7 +463,8 @@ def clocks_agree_and_never_go_back(facts: Facts):
 
 @rule(
     "P1 P6 P15 P16 P17 P18 P20 P21 P22 P23 P25 P26 P29 P31 P33 P42 P43 P44 P45 P50 P57 P59 P90 "
-    "P104 P122 P123 P124 P125 P127 P130 P24 P61 P110 P119 P135 P139 P140"
+    "P104 P122 P123 P124 P125 P127 P130 P24 P61 P110 P119 P135 P139 P140 P11 P13 P97 P101 "
+    "P103 P105 P106 P107 P108 P109 P115 P118 P128 P137 P138"
 )
 def what_must_be_identical_is(facts: Facts):
     first: dict[str, tuple[Call, Any]] = {}
@@ -500,7 +501,7 @@ def a_large_output_comes_whole_and_once(facts: Facts):
             yield None if right else f"{call} gave {call.out}"
 
 
-@rule("P51 P60 P112 P114")
+@rule("P51 P60 P112 P114 P144")
 def a_reward_is_earned_and_the_winners_are_kept(facts: Facts):
     for call in facts.ok("act", "score", "rollout", "best"):
         yield None if call.out == call.args["expect"] else f"{call} gave {call.out!r}"
@@ -545,6 +546,7 @@ def every_error_has_a_cause(facts: Facts):
                 "create",
                 "begin",
                 "import",
+                "revive",
                 "export",
                 "hasty_export",
                 "move",
@@ -635,7 +637,7 @@ def a_host_keeps_to_its_budget(facts: Facts):
             yield f"at {call.t1:.0f} s: {each}" if over else None
 
 
-@rule("P49 P73 P76 P81 P82 P86 P89 P93 P94")
+@rule("P49 P58 P73 P76 P81 P82 P84 P86 P89 P92 P93 P94 P133 P136")
 def every_call_ends_and_the_fleet_recovers(facts: Facts):
     finished = bool(facts.of["calm"])
     for call in facts.calls:
@@ -644,7 +646,10 @@ def every_call_ends_and_the_fleet_recovers(facts: Facts):
         yield str(call) if stuck else None
     for call in facts.ok("recovered"):
         yield None if call.out else f"at {call.t0:.0f} s it was untrue that {call.args['what']}"
+    poisoned = [f"while running {each.out}:" for each in facts.of["poisoned"]]
     for call in facts.ok("exit"):
+        if "SIGSEGV" in call.out and any(words in call.out for words in poisoned):
+            continue
         full = facts.during(call, {"full_host_disk", "failing_host_disk", "full_member_disk"}, 20)
         yield None if full else f"{call.args['node']} ended at {call.t0:.0f} s: {call.out[-300:]}"
     yield from (f"a mistake of the audit's own: {call.out}" for call in facts.of["mistake"])
@@ -688,7 +693,8 @@ def judge(path: Path, examples: int = 1) -> int:
     print("errors:", dict(Counter(each.error for each in asked if each.error)))
     print("faults:", dict(Counter(each.args["name"] for each in calls if each.op == "fault")))
     for call in sorted((c for c in asked if c.t1 < math.inf), key=lambda c: c.t0 - c.t1)[:3]:
-        print("slowest:", call)
+        loads = [c.out for c in calls if c.op == "machine_load" and c.t0 < call.t1]
+        print(f"slowest, at a load average of {loads[-1] if loads else math.nan:.0f}:", call)
     broken = 0
     for name, (promises, count, wrong) in verdicts(calls, logs).items():
         verdict = f"BROKEN {len(wrong)} times" if wrong else "held"

@@ -20,7 +20,7 @@ COUNTER = """$s = IO::Socket::INET->new(LocalPort => 9, Listen => 5); fork and e
              while ($c = $s->accept) { print $c ++$n . " " . <$c>; close $c }"""
 
 
-def raises(error: type[coppice.Error], call: Callable[[], object]) -> bool:
+def raises(error: type[Exception] | tuple[type[Exception], ...], call: Callable[[], Any]) -> bool:
     try:
         call()
     except error:

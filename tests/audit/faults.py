@@ -14,13 +14,11 @@ from contextlib import ExitStack, contextmanager, suppress
 from itertools import product
 from pathlib import Path
 
-import grpc
 from failing_disk import FailingDisk
 from history.testbed import WRONG_CLOCK, Machine, Testbed, ip
-from outages import etcdctl
+from outages import running
 
 import coppice
-from coppice.fleet_folder import CHANNEL_OPTIONS
 from coppice.local import BUILD, PROGRAM
 
 from .calls import Refused
@@ -31,13 +29,15 @@ from .record import Recorder
 HOSTS = """kill_host restart_host pause_host_past_its_lease pause_host_briefly kill_engine
     pause_engine cut_off_host cut_host_from_etcd cut_host_from_peers lose_replies lose_replies
     crash_at_point crash_at_point stop_host cut_off_clients cut_off_clients_for_long
-    pause_host_amid_requests pause_host_amid_requests jump_clocks""".split()
+    pause_host_amid_requests pause_host_amid_requests jump_clocks kill_daemon_alone""".split()
 OTHERS = """full_host_disk full_host_disk failing_host_disk failing_host_disk full_etcd
     full_member_disk wipe_host roll_back_host drain_during_failover drain_during_failover
     kill_leader pause_leader cut_off_leader wipe_member roll_back_member lose_quorum
     slow_lagging_member kill_everything restart_holders kill_host_during_drain hung_host_disk
     replace_disks_in_turn slow_clean_restart stuttering_leader hide_packs retire_host
-    restart_all_with_old_member restart_all_with_founder restart_all_with_damaged_member""".split()
+    restart_all_with_old_member restart_all_with_founder restart_all_with_damaged_member
+    damage_member_log restart_all_but_one roll_back_all_members replace_folders_under_members
+    probe_health update_without_owner poison_a_cluster""".split()
 POINTS = """fork.reserved fork.recorded fork.started command.stamped command.ended
     command.confirmed command.stored prune.recorded checkpoint.stored checkpoint.recorded
     journal.after_commit fleet.pause_prepared fleet.move_stopped fleet.move_recorded
@@ -58,6 +58,7 @@ FILE_FAULTS = [
 DISK = "4g"
 HUNG_DISK_S = 75
 QUOTA = "256MiB"
+POISON = "echo crash the engine >/dev/console; sleep 1"  # With the planted "fragile-console".
 SLOW_ETCD = '#!/bin/sh\ntest -e "$SLOW_START" && sleep 25\nexec {etcd} "$@"\n'
 
 
@@ -72,13 +73,14 @@ def prepare(bed: Testbed, folder: Path, plant: str) -> dict[Machine, FailingDisk
         machine.disk.mkdir()
         if machine.role == "host" or machine is bed.etcd[0]:
             subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={DISK}", "disk", machine.disk])
-        machine.variables |= {"COPPICE_PLANT": plant} if plant else {}
+        machine.variables["COPPICE_PLANT"] = f"fragile-console,{plant}"
+        machine.variables["GRPC_VERBOSITY"] = "ERROR"
         if machine.role == "host":
             (orders := folder / f"{machine.name}.orders").mkdir()
             disks[machine] = FailingDisk(orders)
             machine.variables |= {**disks[machine].env, "LD_PRELOAD": f"{library} {WRONG_CLOCK}"}
         else:
-            machine.options = [f"--quota={QUOTA}"]
+            machine.options = [f"--quota={QUOTA}"] + ["--resume-without-one"] * (len(bed.etcd) == 5)
             machine.variables["PATH"] = f"{folder}/bin:{os.environ['PATH']}"
             machine.variables["SLOW_START"] = f"{machine.disk}.slow"
     return disks
@@ -87,6 +89,17 @@ def prepare(bed: Testbed, folder: Path, plant: str) -> dict[Machine, FailingDisk
 def empty(folder: Path) -> None:
     for each in folder.iterdir():
         shutil.rmtree(each) if each.is_dir() else each.unlink()
+
+
+def copy(machine: Machine, name: str) -> Path:
+    subprocess.run(["cp", "-a", machine.disk, path := Path(f"{machine.disk}.{name}")])
+    return path
+
+
+def put_back(machine: Machine, disk: Path) -> None:
+    empty(machine.disk)
+    subprocess.run(["cp", "-a", f"{disk}/.", machine.disk])
+    shutil.rmtree(disk)
 
 
 class Faults:
@@ -309,6 +322,48 @@ class Faults:
         with self.victims(self.bed.hosts) as [host]:
             self.signal_engine(host, signal.SIGKILL)
 
+    def kill_daemon_alone(self) -> None:
+        with self.victims(self.bed.hosts) as [host]:
+            assert host._process
+            engines = host.children()
+            host._process.kill()
+            host._process.wait()
+            gone = self.until(lambda: not any(map(running, engines)), 30)
+            self.recorder.note("recovered", gone, what="an engine dies with its daemon")
+            host.start()
+
+    def poison_a_cluster(self) -> None:
+        """It crashes engines until it is quarantined, and is released as it was last shown."""
+        client, story = self.client, self.client.mark()
+        with self.alone(), suppress(Refused):
+            [cluster] = client.fork(client.pick(), 1, clock="stepped")
+            try:
+                client.advance([cluster], 4_000_000_000)
+                client.status(cluster, story)
+                self.recorder.note("poisoned", cluster.id)
+                if client.call(
+                    "poison",
+                    [cluster],
+                    lambda: raises(coppice.Quarantined, lambda: cluster["m0"].exec(POISON)),
+                ):
+                    client.call("update", [cluster], cluster.release, key="paused", value=True)
+                    client.status(cluster, story)
+            finally:
+                client.prune([cluster])
+
+    def update_without_owner(self) -> None:
+        """Either it is prompt, or no other host has adopted the cluster by its end."""
+        client = self.client
+        with self.alone(), self.victims(self.bed.hosts) as [host], suppress(Refused):
+            [cluster] = client.fork(client.pick(), 1, paused=True, hosts=[host.address])
+            with self.off([host]):
+                began = time.monotonic()
+                client.update([cluster], "note", client.mark())
+                is_prompt = time.monotonic() - began < 4
+                right = is_prompt or client.get(cluster.id).host == host.address
+                self.recorder.note("recovered", right, what="an update waits for no owner")
+                client.prune([cluster])
+
     def pause_engine(self) -> None:
         with self.victims(self.bed.hosts) as [host]:
             self.signal_engine(host, signal.SIGSTOP)
@@ -386,16 +441,14 @@ class Faults:
             )
 
     def replace_disks(self, machines: list[Machine], roll_back: bool) -> None:
+        old = {}
         for machine in machines if roll_back else []:
             with self.paused([machine]):
-                subprocess.run(["cp", "-a", machine.disk, f"{machine.disk}.old"])
+                old[machine] = copy(machine, "old")
             self.wait(6, 12)
         with self.off(machines):
             for machine in machines:
-                empty(machine.disk)
-                if roll_back:
-                    subprocess.run(["cp", "-a", f"{machine.disk}.old/.", machine.disk])
-                    shutil.rmtree(f"{machine.disk}.old")
+                put_back(machine, old[machine]) if roll_back else empty(machine.disk)
             self.wait(0, self.rng.choice([0, 8]))
 
     def lose_host_disk(self, roll_back: bool) -> None:
@@ -530,135 +583,3 @@ class Faults:
             self.until(lambda: not any(each.runs for each in hosts), 20)
             with self.off(hosts):
                 pass
-
-    # etcd.
-
-    def leader(self):
-        self.all_vote()
-        return self.victims([self.bed.leader() or self.bed.etcd[0]])
-
-    def kill_leader(self) -> None:
-        with self.leader() as members, self.off(members):
-            self.wait(0, 8)
-
-    def pause_leader(self) -> None:
-        with self.leader() as members, self.paused(members):
-            self.wait(3, 10)
-
-    def stuttering_leader(self) -> None:
-        """It runs for a tenth of the time, and never stops for long enough to be replaced."""
-        with self.leader() as members:
-            for _ in range(25):
-                with self.paused(members):
-                    self.wait(0.4, 0.7)
-                self.wait(0.04, 0.08)
-
-    def cut_off_leader(self) -> None:
-        with self.leader() as members, self.cut(members, self.bed.etcd):
-            self.wait(3, 10)
-
-    def wipe_member(self) -> None:
-        with self.leader() as members:
-            self.replace_disks(members, roll_back=False)
-
-    def roll_back_member(self) -> None:
-        with self.leader() as members:
-            self.replace_disks(members, roll_back=True)
-
-    def full_member_disk(self) -> None:
-        self.all_vote()
-        with self.full(self.bed.etcd[0]):
-            self.wait(15, 25)
-
-    def lose_quorum(self) -> None:
-        self.all_vote()
-        with self.victims(self.bed.etcd, len(self.bed.etcd) // 2 + 1) as members:
-            with self.rng.choice([self.off, self.paused])(members):
-                self.wait(4, 10)
-
-    def slow_lagging_member(self) -> None:
-        """One misses some writes. Then all restart, and its etcd takes 25 s to start."""
-        self.all_vote()
-        with self.victims(self.bed.etcd, len(self.bed.etcd)) as [late, *others]:
-            slow = Path(late.variables["SLOW_START"])
-            slow.touch()
-            with self.off([late]):
-                self.wait(2, 5)
-                with self.off(others):
-                    pass
-        self.all_vote()
-        slow.unlink()
-
-    def kill_everything(self) -> None:
-        self.all_vote()
-        with self.host_lane, self.victims(self.bed.machines, 99) as machines, self.off(machines):
-            self.wait(0, 2)
-
-    def restart_all_spoiling(self, member: Machine, spoil: Callable[[], object]) -> None:
-        """No quorum is left to replace its disk. If it refuses that, it is given an empty one."""
-        with self.host_lane, self.victims(self.bed.machines, 99) as machines:
-            with self.off(machines):
-                spoil()
-            refused = not self.until(lambda: self.bed.votes(member), 45)
-            self.recorder.note("refused_its_disk", refused)
-            with self.off([member] if refused else []):
-                if refused:
-                    empty(member.disk)
-        self.all_vote()
-
-    def restart_all_with_old_member(self) -> None:
-        self.all_vote()
-        member = self.rng.choice(self.bed.etcd)
-        old = Path(f"{member.disk}.old")
-        with self.paused([member]):
-            subprocess.run(["cp", "-a", member.disk, old])
-        self.wait(4, 10)
-
-        def roll_back() -> None:
-            empty(member.disk)
-            subprocess.run(["cp", "-a", f"{old}/.", member.disk])
-            shutil.rmtree(old)
-
-        self.restart_all_spoiling(member, roll_back)
-
-    def restart_all_with_founder(self) -> None:
-        """One member's disk is as it was before the fleet first started."""
-        self.all_vote()
-        member = self.rng.choice(self.bed.etcd)
-
-        def found_again() -> None:
-            empty(member.disk)
-            subprocess.run([PROGRAM, "etcd", "--dir", member.disk, "--found"], check=True)
-
-        self.restart_all_spoiling(member, found_again)
-
-    def restart_all_with_damaged_member(self) -> None:
-        """In one member's database or log, a bit is flipped in the name of a label."""
-        self.all_vote()
-        member, pattern = self.rng.choice(self.bed.etcd), self.rng.choice(["db", "*.wal"])
-
-        def flip() -> None:
-            for path in member.disk.rglob(pattern):
-                path.write_bytes(path.read_bytes().replace(b"\x04note", b"\x04notd"))
-
-        self.restart_all_spoiling(member, flip)
-
-    def full_etcd(self) -> None:
-        """Another program fills it, to where hosts refuse inputs or else to its quota."""
-        self.all_vote()
-        tls = [(self.bed.fleet / f"tls/etcd/{n}.pem").read_bytes() for n in ("ca", "key", "cert")]
-        addresses = [each.address for each in self.bed.etcd]
-        most = self.rng.choice([800, 1200])
-        credentials = grpc.ssl_channel_credentials(*tls)
-        with grpc.secure_channel(addresses[1], credentials, CHANNEL_OPTIONS) as etcd:
-            with suppress(grpc.RpcError):
-                for count in range(most):
-                    # A PutRequest, with a key of 10 bytes and a value of 256 KiB.
-                    put = b"\x0a\x0aother/%04d\x12\x80\x80\x10" % count + bytes(1 << 18)
-                    etcd.unary_unary("/etcdserverpb.KV/Put")(put, timeout=10)
-        self.recorder.note("filled", count)
-        self.wait(12, 25)
-        freed = self.until(
-            lambda: etcdctl(self.bed.fleet, addresses, "del", "--prefix", "other/"), 90
-        )
-        self.recorder.note("recovered", freed, what="the other program's keys can be deleted")

@@ -1,6 +1,7 @@
 """The clients' stories: a crowd on shared clusters, and others with clusters of their own."""
 
 import hashlib
+import os
 import shutil
 import socket
 import threading
@@ -508,6 +509,7 @@ class Client(Calls):
         def show(hosts):
             return [{name: getattr(each, name) for name in names} for each in hosts]
 
+        self.recorder.note("machine_load", os.getloadavg()[0])
         self.call("hosts", [], self.fleet.hosts, show)
 
     def events(self) -> None:

@@ -67,7 +67,7 @@ class Call:
         on = ",".join(self.on[:6]) + ("..." if len(self.on) > 6 else "")
         end = f"{self.error}: {self.message[:240]}" if self.error else "ok"
         when = f"{self.t0:.2f}-{self.t1:.2f} s"
-        return f"#{self.n} {self.op}({on}) {self.args} at {when} -> {end}"
+        return f"#{self.n} {self.op}({on}) {str(self.args)[:300]} at {when} -> {end}"
 
 
 def read(path: Path) -> tuple[list[Call], dict[int, tuple[int, str]]]:
