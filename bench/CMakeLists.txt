@@ -32,7 +32,7 @@ coppice_benchmark(qemu-fork SOURCES qemu/fork.cc DEPS qemu_peer)
 # The floating-point workload, for the guest and for the host.
 set(nbody ${CMAKE_CURRENT_BINARY_DIR}/nbody)
 add_custom_command(OUTPUT ${nbody} DEPENDS machine/nbody.cc
-  COMMAND ${GUEST_CXX} -O2 -static -s ${CMAKE_CURRENT_SOURCE_DIR}/machine/nbody.cc -o ${nbody})
+  COMMAND ${GUEST_CXX_riscv64} -O2 -static -s ${CMAKE_CURRENT_SOURCE_DIR}/machine/nbody.cc -o ${nbody})
 add_executable(native-nbody machine/nbody.cc)
 set_target_properties(native-nbody PROPERTIES OUTPUT_NAME nbody RUNTIME_OUTPUT_DIRECTORY native)
 

@@ -50,7 +50,8 @@ if(MOLD)
   add_link_options(-fuse-ld=mold)
 endif()
 
-find_program(GUEST_CXX riscv64-linux-gnu-g++ REQUIRED)
+find_program(GUEST_CXX_amd64 x86_64-linux-gnu-g++ REQUIRED)
+find_program(GUEST_CXX_riscv64 riscv64-linux-gnu-g++ REQUIRED)
 find_program(GUEST_OBJCOPY riscv64-linux-gnu-objcopy REQUIRED)
 set(FETCH_QEMU ${PROJECT_SOURCE_DIR}/scripts/fetch-qemu)
 

@@ -1,16 +1,20 @@
 # End-to-end tests: pytest, through the public API, on real hosts with real Linux guests.
 
-set(probe ${PROJECT_BINARY_DIR}/test/probe)
 set(probe_sources probe/code.cc probe/frames.cc probe/main.cc probe/noise.cc probe/packets.cc
                   probe/storms.cc)
-add_custom_command(
-  OUTPUT ${probe}
-  COMMAND ${CMAKE_COMMAND} -E make_directory ${PROJECT_BINARY_DIR}/test
-  COMMAND ${GUEST_CXX} -std=c++20 -O2 -Wall -Werror -static -s -ffunction-sections -Wl,--gc-sections
-          ${probe_sources} -o ${probe}
-  WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR}
-  DEPENDS ${probe_sources} probe/probe.h)
-add_custom_target(probe ALL DEPENDS ${probe})
+foreach(architecture amd64 riscv64)
+  string(REPLACE -riscv64 "" name probe-${architecture})
+  set(probe ${PROJECT_BINARY_DIR}/test/${name})
+  add_custom_command(
+    OUTPUT ${probe}
+    COMMAND ${CMAKE_COMMAND} -E make_directory ${PROJECT_BINARY_DIR}/test
+    COMMAND ${GUEST_CXX_${architecture}} -std=c++20 -O2 -Wall -Werror -static -s -ffunction-sections
+            -Wl,--gc-sections ${probe_sources} -o ${probe}
+    WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR}
+    DEPENDS ${probe_sources} probe/probe.h)
+  list(APPEND probes ${probe})
+endforeach()
+add_custom_target(probe ALL DEPENDS ${probes})
 
 add_library(wrong_clock MODULE wrong_clock.cc)
 set_target_properties(wrong_clock PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test)
@@ -45,6 +49,9 @@ foreach(environment minimal swarm)
   python_test(boot_${environment} ${CMAKE_CURRENT_SOURCE_DIR}/boot.py ${environment})
   set_tests_properties(boot_${environment} PROPERTIES FIXTURES_SETUP ${environment} PROCESSORS 4)
 endforeach()
+
+python_test(boot_minimal_amd64 ${CMAKE_CURRENT_SOURCE_DIR}/boot.py minimal --arch=amd64)
+set_tests_properties(boot_minimal_amd64 PROPERTIES FIXTURES_SETUP minimal_amd64 PROCESSORS 4)
 
 # This compiles Kubernetes and boots it, which takes about eight minutes.
 block()

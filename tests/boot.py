@@ -6,4 +6,4 @@ from coppice.local import LocalFleet
 
 if __name__ == "__main__":
     with LocalFleet("8GiB") as local:
-        local.json("create", sys.argv[1], "--paused")
+        local.json("create", *sys.argv[1:], "--paused")

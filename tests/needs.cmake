@@ -1,7 +1,7 @@
 # What a file of tests needs, if that is more than `minimal`, the testing build and one process.
 #
 #   WORKERS n      Its cases are shared among n processes, each with fleets of its own.
-#   FIXTURES ...   It also waits for these: swarm, kubernetes, earlier_release.
+#   FIXTURES ...   It also waits for these: swarm, kubernetes, minimal_amd64, earlier_release.
 #   BUILDS ...     It runs on these: testing, release. The release skips cases that plant bugs.
 #   QUIET          It judges by deadlines or pace, so it runs once the hogs have ended. A file that
 #                  imports outages or history.testbed has several hosts, and is quiet anyway.
@@ -10,6 +10,8 @@
 #   QUICK          It starts no fleet, and takes seconds.
 
 needs(test_admission QUIET CORES 8)
+needs(test_amd64 FIXTURES minimal_amd64)
+needs(test_amd64_hosts FIXTURES minimal_amd64)
 needs(test_audit CORES 8)
 needs(test_audit_rules QUICK)
 needs(test_closed_port WORKERS 2 FIXTURES swarm)

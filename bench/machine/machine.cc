@@ -191,7 +191,7 @@ class Benchmark {
       BuildImage({ReadEnvironment(FindEnvironment("swarm").value()).value().packages}).value();
   const MachineConfig config_ = Guest::DefaultConfig();
   Pool pool_;
-  const Image image_ = LoadImage(pool_, folder_).value();
+  const Image image_ = LoadImage(pool_, folder_, Architecture::kRiscv64).value();
 };
 
 void Measure(const std::vector<std::string>& contenders, int repeats) {

@@ -4,6 +4,7 @@
 
 #include "protocol/messages.h"
 #include "protocol/port.h"
+#include "protocol/processor.h"
 
 namespace coppice::agent {
 namespace {
@@ -28,7 +29,7 @@ FileDescriptor OpenPort() {
 
 Link::Link() : port_(OpenPort()) {
   // Unlike the kernel's clocks, this register never shows the same time in two boots.
-  asm volatile("rdtime %0" : "=r"(hello_id_));
+  protocol::ReadTimeRegister(hello_id_);
   Send(Type::kHello, hello_id_, protocol::Encode(protocol::kVersion));
 }
 

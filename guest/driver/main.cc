@@ -12,7 +12,8 @@ namespace coppice {
 namespace {
 
 struct Options {
-  ImageSpec spec;
+  std::vector<std::string> packages;
+  std::string architecture = "riscv64";
   std::string kernel_arguments;
   std::vector<std::string> commands;
 };
@@ -35,8 +36,9 @@ void Measure(std::string_view name, Guest& guest, absl::FunctionRef<void()> work
 absl::Status Run(const Options& options) {
   const auto show = [](const std::string& line) { fmt::print(stderr, "{}\n", line); };
   Pool pool;
-  ASSIGN_OR_RETURN(const auto folder, BuildImage(options.spec, show));
-  ASSIGN_OR_RETURN(const Image image, LoadImage(pool, folder));
+  ASSIGN_OR_RETURN(const Architecture architecture, ParseArchitecture(options.architecture));
+  ASSIGN_OR_RETURN(const Image image,
+                   LoadImage(pool, ImageSpec{options.packages, architecture}, show));
   MachineConfig config = Guest::DefaultConfig();
   config.kernel_arguments += " " + options.kernel_arguments;
   ASSIGN_OR_RETURN(MachineState state, PowerOn(image, config));
@@ -63,7 +65,8 @@ int main(int argc, char** argv) {
   coppice::Options options;
   CLI::App app("Runs commands in a lone machine, and says what each cost.");
   app.add_option("commands", options.commands, "For sh, one after another");
-  app.add_option("--packages", options.spec.packages)->delimiter(',')->allow_extra_args(false);
+  app.add_option("--packages", options.packages)->delimiter(',')->allow_extra_args(false);
+  app.add_option("--arch", options.architecture)->capture_default_str();
   app.add_option("--kernel-arguments", options.kernel_arguments);
   CLI11_PARSE(app, argc, argv);
   const absl::Status status = coppice::Run(options);

@@ -3,15 +3,15 @@ pkg_check_modules(EXT2FS REQUIRED IMPORTED_TARGET ext2fs com_err)
 
 coppice_library(image
   SOURCES apt.cc cache.cc configure.cc embedded.cc ext4.cc files.cc image.cc kernel.cc
-          kubernetes_package.cc packages.cc shell.cc
+          kubernetes_package.cc packages.cc port.cc shell.cc
   DEPS machine page_files protocol LibArchive::LibArchive PkgConfig::EXT2FS)
 
-add_dependencies(image guest_agent guest_init)
+add_dependencies(image guest_programs)
 set(built ${PROJECT_BINARY_DIR}/guest)
 set(source ${PROJECT_SOURCE_DIR}/guest)
 set_property(SOURCE embedded.cc PROPERTY COMPILE_OPTIONS -Wa,-I${built} -Wa,-I${source})
 set_property(SOURCE embedded.cc PROPERTY OBJECT_DEPENDS
-  ${built}/coppice-agent ${built}/coppice-init
+  ${guest_programs}
   ${source}/agent/coppice-agent.service ${source}/agent/coppice-spare.service
   ${source}/image/configure.sh ${source}/kubernetes/build.sh
   ${source}/kubernetes/kubernetes.patch ${source}/kubernetes/cluster_dns.go)

@@ -10,21 +10,19 @@
 namespace coppice::image {
 
 inline constexpr std::string_view kSuite = "trixie";
-inline constexpr char kArchitecture[] = "riscv64";  // The guests', as Debian names it.
 
 struct AptSources {
-  std::string architecture = kArchitecture;  // Of the binary packages, which are kSuite's.
-  std::string source_suite;                  // Of the source packages, if any are wanted.
+  std::string architecture;  // Of the binary packages, which are kSuite's.
+  std::string source_suite;  // Of the source packages, if any are wanted.
 };
 
-// The host's apt, pointed at a folder of its own and by default at the guests' architecture. It
+// The host's apt, pointed at a folder of its own, and at one architecture. It
 // resolves dependencies, checks signatures, and keeps what it has downloaded. It installs nothing.
 class Apt {
  public:
   // Locks `folder` for as long as the result lives, and brings its package lists up to date. The
   // mirror is $COPPICE_MIRROR, or else the one that the host takes Debian from.
-  static absl::StatusOr<Apt> Open(const std::filesystem::path& folder,
-                                  const AptSources& sources = {});
+  static absl::StatusOr<Apt> Open(const std::filesystem::path& folder, const AptSources& sources);
 
   // The files of Debian's essential packages, of these, and of all that they depend on.
   absl::StatusOr<std::vector<std::filesystem::path>> Download(

@@ -1,5 +1,8 @@
 #include "image/configure.h"
 
+#include <absl/strings/str_replace.h>
+
+#include "image/embedded.h"
 #include "machine/code_cache.h"
 #include "machine/machine.h"
 #include "page_files/page_files.h"
@@ -71,10 +74,15 @@ absl::Status RunToPowerOff(Machine& machine, Console console) {
 
 }  // namespace
 
-absl::Status Configure(const std::filesystem::path& folder, size_t package_count,
-                       const Progress& progress) {
+std::string ConfigureScript(Architecture architecture) {
+  return absl::StrReplaceAll(std::string(ConfigureTemplate()),
+                             {{"@ARCH@", std::string(NameOf(architecture))}});
+}
+
+absl::Status Configure(const std::filesystem::path& folder, Architecture architecture,
+                       size_t package_count, const Progress& progress) {
   Pool pool;
-  ASSIGN_OR_RETURN(Image image, LoadImage(pool, folder));
+  ASSIGN_OR_RETURN(Image image, LoadImage(pool, folder, architecture));
   // A day before any member boots, so that none finds a file or certificate from its future.
   protocol::Identity identity{.members = {"localhost"}};
   identity.epoch_seconds -= 24 * 60 * 60;

@@ -12,7 +12,7 @@ chmod +x /usr/sbin/policy-rc.d
 
 preinst() {
   name=${1##*/}
-  DPKG_MAINTSCRIPT_PACKAGE=${name%%:*} DPKG_MAINTSCRIPT_ARCH=riscv64 DPKG_MAINTSCRIPT_NAME=preinst \
+  DPKG_MAINTSCRIPT_PACKAGE=${name%%:*} DPKG_MAINTSCRIPT_ARCH=@ARCH@ DPKG_MAINTSCRIPT_NAME=preinst \
     DPKG_MAINTSCRIPT_PACKAGE_REFCOUNT=1 DPKG_ADMINDIR=/var/lib/dpkg DPKG_ROOT='' \
     "/var/lib/dpkg/info/$name.preinst" install
 }

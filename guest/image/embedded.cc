@@ -10,11 +10,14 @@
 
 namespace coppice::image {
 
-EMBED(InitProgram, "coppice-init")
-EMBED(AgentProgram, "coppice-agent")
+EMBED(Amd64Init, "coppice-init-amd64")
+EMBED(Amd64Agent, "coppice-agent-amd64")
+EMBED(Amd64Foreign, "coppice-foreign-amd64")
+EMBED(Riscv64Init, "coppice-init-riscv64")
+EMBED(Riscv64Agent, "coppice-agent-riscv64")
 EMBED(AgentUnit, "agent/coppice-agent.service")
 EMBED(SpareUnit, "agent/coppice-spare.service")
-EMBED(ConfigureScript, "image/configure.sh")
+EMBED(ConfigureTemplate, "image/configure.sh")
 EMBED(KubernetesBuildScript, "kubernetes/build.sh")
 EMBED(KubernetesPatch, "kubernetes/kubernetes.patch")
 EMBED(ClusterDnsSource, "kubernetes/cluster_dns.go")

@@ -15,6 +15,7 @@
 #include "image/kernel.h"
 #include "image/kubernetes_package.h"
 #include "image/packages.h"
+#include "image/port.h"
 #include "image/shell.h"
 #include "page_files/page_files.h"
 
@@ -31,10 +32,22 @@ constexpr const char* kBasePackages[] = {"dbus",   "iproute2", "iputils-ping",
                                          "kmod",   "mawk",     "netbase",
                                          "procps", "systemd",  "systemd-sysv"};
 
+// Each architecture has a folder of its own for `name`, since one build can hold it for minutes.
+// That of riscv64 has no suffix, which keeps existing caches in use.
+fs::path CachedFor(Architecture architecture, const std::string& name) {
+  const bool has_suffix = architecture != Architecture::kRiscv64;
+  return CacheFolder() / (has_suffix ? fmt::format("{}-{}", name, NameOf(architecture)) : name);
+}
+
+absl::StatusOr<Apt> OpenApt(Architecture architecture) {
+  return Apt::Open(CachedFor(architecture, "apt"), {std::string(NameOf(architecture))});
+}
+
 // `extras` appear in the running system under /run/coppice.
-absl::Status WriteInitramfs(const fs::path& path, const fs::path& root, const Files& extras) {
+absl::Status WriteInitramfs(const fs::path& path, const fs::path& root, Architecture architecture,
+                            const Files& extras) {
   const File folder{.mode = S_IFDIR | 0755};
-  Files files = {{"/init", {std::string(InitProgram()), S_IFREG | 0755}},
+  Files files = {{"/init", {std::string(PortOf(architecture).init), S_IFREG | 0755}},
                  {"/coppice", folder},
                  {"/modules", folder}};
   for (const auto& [name, file] : extras) files["/coppice/" + name] = file;
@@ -47,11 +60,12 @@ absl::Status WriteInitramfs(const fs::path& path, const fs::path& root, const Fi
 }
 
 // It is cached apart from the roots, so that other lists of packages reuse it.
-absl::StatusOr<fs::path> KubernetesDeb(const Progress& progress) {
+absl::StatusOr<fs::path> KubernetesDeb(Architecture architecture, const Progress& progress) {
   constexpr char kFile[] = "package.deb";
-  const fs::path folder = CacheFolder() / "kubernetes" / KeyOf({KubernetesRecipe()});
+  const fs::path folder = CacheFolder() / "kubernetes" / KeyOf({KubernetesRecipe(architecture)});
   RETURN_IF_ERROR(BuildOnce(folder, progress, [&](const fs::path& partial) {
-    absl::Status built = BuildKubernetesPackage(partial / kFile, partial / "scratch", progress);
+    absl::Status built =
+        BuildKubernetesPackage(architecture, partial / kFile, partial / "scratch", progress);
     std::error_code only_wastes_space;
     fs::remove_all(partial / "scratch", only_wastes_space);
     return built;
@@ -60,24 +74,24 @@ absl::StatusOr<fs::path> KubernetesDeb(const Progress& progress) {
 }
 
 // Writes "kernel", "modules" and an unconfigured "disk". Returns the number of packages.
-absl::StatusOr<size_t> WriteUnpackedRoot(std::vector<std::string> names, const fs::path& folder,
-                                         const Progress& progress) {
+absl::StatusOr<size_t> WriteUnpackedRoot(std::vector<std::string> names, Architecture architecture,
+                                         const fs::path& folder, const Progress& progress) {
   const bool has_kubernetes = std::erase(names, kKubernetesPackage) != 0;
   progress("downloading packages");
   std::vector<fs::path> debs;
   fs::path kernel_deb;
   {
-    ASSIGN_OR_RETURN(const Apt apt, Apt::Open(CacheFolder() / "apt"));
+    ASSIGN_OR_RETURN(const Apt apt, OpenApt(architecture));
     ASSIGN_OR_RETURN(debs, apt.Download(names));
     ASSIGN_OR_RETURN(kernel_deb, apt.DownloadKernel());
   }
   if (has_kubernetes) {
-    ASSIGN_OR_RETURN(debs.emplace_back(), KubernetesDeb(progress));
+    ASSIGN_OR_RETURN(debs.emplace_back(), KubernetesDeb(architecture, progress));
   }
 
   progress(fmt::format("unpacking {} packages and the kernel", debs.size()));
-  auto reading_kernel = std::async(std::launch::async, ReadKernel, kernel_deb, folder / "scratch",
-                                   Architecture::kRiscv64);
+  auto reading_kernel =
+      std::async(std::launch::async, ReadKernel, kernel_deb, folder / "scratch", architecture);
   ASSIGN_OR_RETURN(std::vector<Package> packages, ReadPackages(debs));
   ASSIGN_OR_RETURN(Files files, Unpack(std::move(packages)));
   ASSIGN_OR_RETURN(Kernel kernel, reading_kernel.get());
@@ -91,13 +105,14 @@ absl::StatusOr<size_t> WriteUnpackedRoot(std::vector<std::string> names, const f
   return debs.size();
 }
 
-absl::Status BuildRoot(const std::vector<std::string>& names, const fs::path& folder,
-                       const Progress& progress) {
-  ASSIGN_OR_RETURN(const size_t package_count, WriteUnpackedRoot(names, folder, progress));
+absl::Status BuildRoot(const std::vector<std::string>& names, Architecture architecture,
+                       const fs::path& folder, const Progress& progress) {
+  ASSIGN_OR_RETURN(const size_t package_count,
+                   WriteUnpackedRoot(names, architecture, folder, progress));
   RETURN_IF_ERROR(
-      WriteInitramfs(folder / "initramfs", folder,
-                     {{"configure.sh", {std::string(ConfigureScript()), S_IFREG | 0755}}}));
-  RETURN_IF_ERROR(Configure(folder, package_count, progress));
+      WriteInitramfs(folder / "initramfs", folder, architecture,
+                     {{"configure.sh", {ConfigureScript(architecture), S_IFREG | 0755}}}));
+  RETURN_IF_ERROR(Configure(folder, architecture, package_count, progress));
   std::error_code only_wastes_space;
   for (const char* name : {"initramfs", "scratch"})
     fs::remove_all(folder / name, only_wastes_space);
@@ -105,28 +120,31 @@ absl::Status BuildRoot(const std::vector<std::string>& names, const fs::path& fo
 }
 
 // A shell that needs nothing from the machine's disk.
-absl::StatusOr<std::string> RescueShell(const Progress& progress) {
-  const fs::path folder = CacheFolder() / "shells" / kSuite;
-  RETURN_IF_ERROR(BuildOnce(folder, progress, [](const fs::path& partial) -> absl::Status {
-    ASSIGN_OR_RETURN(const Apt apt, Apt::Open(CacheFolder() / "apt"));
+absl::StatusOr<std::string> RescueShell(Architecture architecture, const Progress& progress) {
+  const fs::path folder = CachedFor(architecture, "shells") / kSuite;
+  RETURN_IF_ERROR(BuildOnce(folder, progress, [&](const fs::path& partial) -> absl::Status {
+    ASSIGN_OR_RETURN(const Apt apt, OpenApt(architecture));
     ASSIGN_OR_RETURN(const std::string shell, DownloadShell(apt));
     return WriteFile(partial / "busybox", shell);
   }));
   return ReadFile(folder / "busybox");
 }
 
-absl::Status AssembleImage(const fs::path& root, const fs::path& folder, const Progress& progress) {
-  ASSIGN_OR_RETURN(std::string shell, RescueShell(progress));
+absl::Status AssembleImage(const fs::path& root, Architecture architecture, const fs::path& folder,
+                           const Progress& progress) {
+  ASSIGN_OR_RETURN(std::string shell, RescueShell(architecture, progress));
   for (const char* name : {"kernel", "disk"}) {
     if (::link((root / name).c_str(), (folder / name).c_str()) != 0) {
       return absl::ErrnoToStatus(errno, "cannot link to " + (root / name).string());
     }
   }
-  return WriteInitramfs(folder / "initramfs", root,
-                        {{"coppice-agent", {std::string(AgentProgram()), S_IFREG | 0755}},
-                         {"sh", {std::move(shell), S_IFREG | 0755}},
-                         {"coppice-agent.service", {std::string(AgentUnit())}},
-                         {"coppice-spare.service", {std::string(SpareUnit())}}});
+  Files extras = {{"sh", {std::move(shell), S_IFREG | 0755}},
+                  {"coppice-agent.service", {std::string(AgentUnit())}},
+                  {"coppice-spare.service", {std::string(SpareUnit())}}};
+  for (const auto& [name, content] : PortOf(architecture).programs) {
+    extras[std::string(name)] = {std::string(content), S_IFREG | 0755};
+  }
+  return WriteInitramfs(folder / "initramfs", root, architecture, extras);
 }
 
 std::set<std::string> AllPackages(const ImageSpec& spec) {
@@ -135,12 +153,13 @@ std::set<std::string> AllPackages(const ImageSpec& spec) {
   return names;
 }
 
-// The root takes minutes and the rest a moment, so a new agent or init reuses the root.
+// The root takes minutes and the rest a moment, so a new agent or init reuses the root. The script
+// names the architecture.
 std::string RootName(const ImageSpec& spec) {
   const std::set<std::string> names = AllPackages(spec);
   std::string contents = absl::StrJoin(names, " ");
-  if (names.contains(kKubernetesPackage)) contents += "\n" + KubernetesRecipe();
-  return KeyOf({kRecipeVersion, kSuite, ConfigureScript(), contents});
+  if (names.contains(kKubernetesPackage)) contents += "\n" + KubernetesRecipe(spec.architecture);
+  return KeyOf({kRecipeVersion, kSuite, ConfigureScript(spec.architecture), contents});
 }
 
 absl::StatusOr<fs::path> Build(const ImageSpec& spec, const Progress& progress) {
@@ -154,9 +173,9 @@ absl::StatusOr<fs::path> Build(const ImageSpec& spec, const Progress& progress) 
   const fs::path folder = CacheFolder() / "images" / ImageName(spec);
   RETURN_IF_ERROR(BuildOnce(folder, progress, [&](const fs::path& partial) {
     RETURN_IF_ERROR(BuildOnce(root, progress, [&](const fs::path& partial_root) {
-      return BuildRoot({names.begin(), names.end()}, partial_root, progress);
+      return BuildRoot({names.begin(), names.end()}, spec.architecture, partial_root, progress);
     }));
-    return AssembleImage(root, partial, progress);
+    return AssembleImage(root, spec.architecture, partial, progress);
   }));
   return folder;
 }
@@ -166,7 +185,10 @@ absl::StatusOr<fs::path> Build(const ImageSpec& spec, const Progress& progress) 
 
 std::string ImageName(const ImageSpec& spec) {
   using namespace image;
-  return KeyOf({RootName(spec), InitProgram(), AgentProgram(), AgentUnit(), SpareUnit()});
+  const Port& port = PortOf(spec.architecture);
+  std::string programs;
+  for (const Port::Program& program : port.programs) programs += program.content;
+  return KeyOf({RootName(spec), port.init, programs, AgentUnit(), SpareUnit()});
 }
 
 absl::StatusOr<std::filesystem::path> BuildImage(const ImageSpec& spec, const Progress& progress) {
@@ -180,6 +202,11 @@ absl::StatusOr<Image> LoadImage(Pool& pool, const std::filesystem::path& folder,
   ASSIGN_OR_RETURN(PageTree initramfs, LoadTree(pool, folder / "initramfs"));
   ASSIGN_OR_RETURN(PageTree disk, LoadTree(pool, folder / "disk"));
   return Image{std::move(kernel), std::move(initramfs), std::move(disk), architecture};
+}
+
+absl::StatusOr<Image> LoadImage(Pool& pool, const ImageSpec& spec, const Progress& progress) {
+  ASSIGN_OR_RETURN(const std::filesystem::path folder, BuildImage(spec, progress));
+  return LoadImage(pool, folder, spec.architecture);
 }
 
 }  // namespace coppice

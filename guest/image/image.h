@@ -15,6 +15,7 @@ struct ImageSpec {
   // ping and procps. Services that they enable start at boot. One more name is known,
   // "coppice-kubernetes", which is compiled here (kubernetes_package.h).
   std::vector<std::string> packages;
+  Architecture architecture = Architecture::kRiscv64;
 };
 
 // Is given one line at a time, for a person who waits.
@@ -32,6 +33,10 @@ absl::StatusOr<std::filesystem::path> BuildImage(const ImageSpec& spec,
 std::string ImageName(const ImageSpec& spec);
 
 absl::StatusOr<Image> LoadImage(Pool& pool, const std::filesystem::path& folder,
-                                Architecture architecture = Architecture::kRiscv64);
+                                Architecture architecture);
+
+// Builds it if need be, and loads it.
+absl::StatusOr<Image> LoadImage(Pool& pool, const ImageSpec& spec,
+                                const Progress& progress = nullptr);
 
 }  // namespace coppice

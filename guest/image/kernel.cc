@@ -11,6 +11,7 @@
 #include "base/file.h"
 #include "base/run_program.h"
 #include "image/packages.h"
+#include "image/port.h"
 
 namespace coppice::image {
 namespace {
@@ -73,21 +74,23 @@ absl::Status AddIndexes(const fs::path& scratch, const std::string& version, Fil
 
 // Decompressing a module, hashing it for its signature and indexing its symbols and types would
 // take the guest far longer than loading it.
-absl::StatusOr<std::string> Stripped(fs::path module, const char* objcopy) {
+absl::StatusOr<std::string> Stripped(fs::path module, const Port& port) {
   RETURN_IF_ERROR(RunProgram({"xz", "--decompress", module}).status());
   module.replace_extension();
   RETURN_IF_ERROR(
-      RunProgram({objcopy, "--strip-unneeded", "--remove-section=.BTF*", module}).status());
+      RunProgram({std::string(port.objcopy), "--strip-unneeded", "--remove-section=.BTF*", module})
+          .status());
   return ReadFile(module);
 }
 
 absl::StatusOr<Files> BootModules(const fs::path& scratch, const std::string& version,
-                                  const char* objcopy) {
-  ASSIGN_OR_RETURN(
-      const std::string steps,
-      RunProgram({"/sbin/modprobe", "--config=/dev/null", "--dirname", scratch / "usr",
-                  "--set-version", version, "--show-depends", "--all", "virtio_mmio", "virtio-rng",
-                  "virtio_blk", "virtio_net", "virtio_balloon", "ext4"}));
+                                  const Port& port) {
+  std::vector<std::string> modprobe = {
+      "/sbin/modprobe", "--config=/dev/null", "--dirname",      scratch / "usr", "--set-version",
+      version,          "--show-depends",     "--all",          "virtio_mmio",   "virtio-rng",
+      "virtio_blk",     "virtio_net",         "virtio_balloon", "ext4"};
+  modprobe.insert(modprobe.end(), port.boot_modules.begin(), port.boot_modules.end());
+  ASSIGN_OR_RETURN(const std::string steps, RunProgram(modprobe));
   Files modules;
   std::set<fs::path> seen;
   for (auto step : absl::StrSplit(steps, '\n')) {
@@ -95,7 +98,7 @@ absl::StatusOr<Files> BootModules(const fs::path& scratch, const std::string& ve
     const fs::path path = std::string(step.substr(0, step.rfind(".xz") + 3));
     if (!seen.insert(path).second) continue;
     const std::string name = fmt::format("/{:02}-{}", seen.size(), path.stem().string());
-    ASSIGN_OR_RETURN(modules[name].content, Stripped(path, objcopy));
+    ASSIGN_OR_RETURN(modules[name].content, Stripped(path, port));
   }
   return modules;
 }
@@ -104,26 +107,24 @@ absl::StatusOr<Files> BootModules(const fs::path& scratch, const std::string& ve
 
 absl::StatusOr<Kernel> ReadKernel(const fs::path& deb, const fs::path& scratch,
                                   Architecture architecture) {
-  const bool is_amd64 = architecture == Architecture::kAmd64;
-  const std::string image_prefix = is_amd64 ? "/boot/vmlinuz-" : "/boot/vmlinux-";
-  const char* objcopy = is_amd64 ? "x86_64-linux-gnu-objcopy" : "riscv64-linux-gnu-objcopy";
+  const Port& port = PortOf(architecture);
   ASSIGN_OR_RETURN(Package package, ReadPackage(deb));
   Kernel kernel;
   std::string version;
   for (auto& [path, file] : package.data) {
-    if (path.starts_with(image_prefix)) {
-      version = path.substr(image_prefix.size());
+    if (path.starts_with(port.kernel_prefix)) {
+      version = path.substr(port.kernel_prefix.size());
       kernel.image = std::move(file.content);
     } else if (S_ISREG(file.mode) && IsUseful(path)) {
       kernel.modules[path] = std::move(file);
     }
   }
   if (version.empty()) return absl::DataLossError(deb.string() + " holds no kernel");
-  if (is_amd64) {
+  if (port.kernel_is_packed) {
     ASSIGN_OR_RETURN(kernel.image, UnpackBzImage(kernel.image));
   }
   RETURN_IF_ERROR(AddIndexes(scratch, version, kernel.modules));
-  ASSIGN_OR_RETURN(kernel.boot_modules, BootModules(scratch, version, objcopy));
+  ASSIGN_OR_RETURN(kernel.boot_modules, BootModules(scratch, version, port));
   return kernel;
 }
 

@@ -38,14 +38,14 @@ absl::Status Download(const fs::path& folder) {
 
 }  // namespace
 
-std::string KubernetesRecipe() {
-  return fmt::format("{} {} {}\n{}{}{}", kArchitecture, kSourceSuite,
+std::string KubernetesRecipe(Architecture architecture) {
+  return fmt::format("{} {} {}\n{}{}{}", NameOf(architecture), kSourceSuite,
                      fmt::join(kBuildPackages, " "), KubernetesBuildScript(), KubernetesPatch(),
                      ClusterDnsSource());
 }
 
-absl::Status BuildKubernetesPackage(const fs::path& deb, const fs::path& scratch,
-                                    const Progress& progress) {
+absl::Status BuildKubernetesPackage(Architecture architecture, const fs::path& deb,
+                                    const fs::path& scratch, const Progress& progress) {
   progress("downloading Debian's source of Kubernetes 1.20, and a Go compiler");
   RETURN_IF_ERROR(Download(scratch));
   RETURN_IF_ERROR(WriteFile(scratch / "build.sh", KubernetesBuildScript()));
@@ -56,7 +56,7 @@ absl::Status BuildKubernetesPackage(const fs::path& deb, const fs::path& scratch
   // A host kills this process when its client leaves. The compilers must then stop too.
   // `env` unblocks SIGTERM, which a host's children inherit blocked.
   return RunProgram({"env", "--default-signal=TERM", "setpriv", "--pdeathsig=TERM", "setsid",
-                     "bash", "build.sh", kArchitecture, fs::absolute(deb)},
+                     "bash", "build.sh", std::string(NameOf(architecture)), fs::absolute(deb)},
                     {.directory = scratch})
       .status();
 }

@@ -15,11 +15,11 @@ namespace coppice::image {
 inline constexpr char kKubernetesPackage[] = "coppice-kubernetes";
 
 // Changes whenever the recipe does.
-std::string KubernetesRecipe();
+std::string KubernetesRecipe(Architecture architecture);
 
 // Downloads the source and a Go compiler, and compiles for some minutes. `scratch` is a new folder,
 // which grows to about 2.5 GB and is the caller's to remove.
-absl::Status BuildKubernetesPackage(const std::filesystem::path& deb,
+absl::Status BuildKubernetesPackage(Architecture architecture, const std::filesystem::path& deb,
                                     const std::filesystem::path& scratch, const Progress& progress);
 
 }  // namespace coppice::image

@@ -10,13 +10,14 @@
 #include <ctime>
 
 #include "init/system.h"
+#include "protocol/processor.h"
 
 namespace coppice::init {
 namespace {
 
 uint64_t TimeRegister() {
   uint64_t ticks = 0;
-  asm volatile("rdtime %0" : "=r"(ticks));
+  protocol::ReadTimeRegister(ticks);
   return ticks;
 }
 
@@ -35,10 +36,16 @@ ifreq Address(const std::string& text) {
 }  // namespace
 
 void SetClock(const protocol::Identity& identity) {
+#if defined(__riscv)
   uint32_t big_endian = 0;
   ReadFile("/sys/firmware/devicetree/base/cpus/timebase-frequency")
       .copy(reinterpret_cast<char*>(&big_endian), sizeof(big_endian));
   const uint64_t hertz = be32toh(big_endian);
+#else
+  uint32_t denominator = 0, numerator = 0, crystal_hertz = 0, unused = 0;
+  asm("cpuid" : "=a"(denominator), "=b"(numerator), "=c"(crystal_hertz), "=d"(unused) : "a"(0x15));
+  const uint64_t hertz = uint64_t{crystal_hertz} * numerator / denominator;
+#endif
 
   // The error is at most the time that the call took, so try again if something interrupted it.
   for (int attempt = 0; attempt < 100; ++attempt) {

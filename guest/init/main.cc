@@ -7,6 +7,7 @@
 #include <sys/mount.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -20,6 +21,7 @@
 #include "init/identity.h"
 #include "init/rescue.h"
 #include "init/system.h"
+#include "protocol/processor.h"
 
 namespace coppice::init {
 namespace {
@@ -149,6 +151,9 @@ void Boot() {
   }
   InstallAgent();
   SwitchRoot();
+  if constexpr (protocol::kIsAmd64) {
+    waitpid(Start({protocol::kForeignProgram, protocol::kForeignProgram}), nullptr, 0);
+  }
 
   if (why_diskless) {
     FurnishEmptyRoot();

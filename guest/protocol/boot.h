@@ -18,6 +18,8 @@ inline constexpr char kAgentProgram[] = "/run/coppice/coppice-agent";
 // The agent under another name, which clusters that were saved with an earlier agent lack.
 inline constexpr char kFileTool[] = "/run/coppice/coppice-files";
 inline constexpr char kRescueShell[] = "/run/coppice/sh";  // A static BusyBox.
+// On amd64, it runs in place of a program for another architecture.
+inline constexpr char kForeignProgram[] = "/run/coppice/coppice-foreign";
 
 // Set for the agent, and for its commands, unless the boot is normal. Its value says why.
 inline constexpr char kRescueVariable[] = "COPPICE_RESCUE";

@@ -32,7 +32,7 @@ Guest& Parent() {
 
 Guest BootTestImage(const MachineConfig& config) {
   static Pool pool;
-  static const Image image = OrDie(LoadImage(pool, OrDie(BuildImage({{"nftables"}}))));
+  static const Image image = OrDie(LoadImage(pool, ImageSpec{{"nftables"}}));
   static const auto code_cache = CodeCache::Create({});
   return OrDie(Guest::Boot(image, config, code_cache.get()));
 }

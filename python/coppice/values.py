@@ -251,6 +251,10 @@ class Host:
     """Those that it can run."""
     rack: str
     """Empty unless it has named one."""
+    amd64_signature: str
+    """An amd64 cluster and its forks stay on hosts with the same one. Empty if it runs none."""
+    amd64_refusal: str
+    """Why it runs none."""
 
 
 @dataclass(frozen=True)
@@ -274,6 +278,7 @@ class Environment:
     machine_version: int
     cluster_count: int
     """How many clusters come from any environment of this name."""
+    arch: str
 
 
 @dataclass(frozen=True)

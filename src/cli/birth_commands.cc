@@ -72,6 +72,8 @@ struct Create {
                                   : "minimal, swarm, kubernetes, or a folder with environment.toml";
     app.add_option(from_export ? "FOLDER" : "ENVIRONMENT", source, description)->required();
     if (!from_export) {
+      app.add_option("--arch", arch, "amd64 or riscv64 [default: the environment's own]")
+          ->envname("COPPICE_ARCH");
       app.add_option("--machine-version", machine_version, "[default: the newest]");
     }
     birth.Declare(app);
@@ -133,6 +135,7 @@ struct Create {
   absl::Status Run(Invocation& invocation) const {
     v1::CreateRequest request;
     birth.Fill(request);
+    request.set_arch(arch);
     request.set_machine_version(machine_version);
     ASSIGN_OR_RETURN(const fs::path folder, NameSource(request));
     ASSIGN_OR_RETURN(const Client client, invocation.Connect());
@@ -152,6 +155,7 @@ struct Create {
 
   bool from_export = false;
   std::string source;
+  std::string arch;
   uint32_t machine_version = 0;
   Birth birth;
 };

@@ -282,12 +282,18 @@ struct Host {
 struct Cached {
   void Declare(CLI::App& app) {
     app.add_option("environment", environment)->required();
+    app.add_option("--arch", arch, "amd64 or riscv64 [default: the environment's own]")
+        ->envname("COPPICE_ARCH");
     app.add_option("--machine-version", machine_version, "[default: the newest]");
   }
 
   absl::Status Run(Invocation& invocation) const {
     ASSIGN_OR_RETURN(const fs::path source, FindEnvironment(environment));
-    ASSIGN_OR_RETURN(Environment read, ReadEnvironment(source));
+    std::optional<Architecture> architecture;
+    if (!arch.empty()) {
+      ASSIGN_OR_RETURN(architecture, ParseArchitecture(arch));
+    }
+    ASSIGN_OR_RETURN(Environment read, ReadEnvironment(source, architecture));
     read.config.set_machine_version(machine_version);
     ASSIGN_OR_RETURN(const std::string key, environment_cache::KeyOf(read));
     const std::optional<fs::path> folder = environment_cache::Find(key);
@@ -300,6 +306,7 @@ struct Cached {
   }
 
   std::string environment;
+  std::string arch;
   uint32_t machine_version = 0;
 };
 

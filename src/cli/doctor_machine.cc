@@ -5,12 +5,14 @@
 
 #include <fstream>
 
+#include "base/architecture.h"
 #include "base/cpus.h"
 #include "base/file.h"
 #include "base/size.h"
 #include "base/units.h"
 #include "cli/doctor.h"
 #include "cli/local_fleet.h"
+#include "machine/self_check.h"
 
 namespace coppice::cli {
 namespace {
@@ -43,6 +45,13 @@ void ExamineHardware(Findings& findings) {
   } else {
     findings.Warning("cpu", "Without AVX2, BMI2 and FMA, guests are interpreted, and very slow",
                      "Use a newer CPU. In a virtual machine, pass the host's CPU model through.");
+  }
+  if (const absl::StatusOr<std::string> signature = CheckAmd64Host(); signature.ok()) {
+    findings.Ok("amd64", "This machine runs amd64 clusters, with the signature " + *signature);
+  } else if (kOffersAmd64) {
+    findings.Warning("amd64",
+                     "No amd64 cluster can run here: " + std::string(signature.status().message()),
+                     "Use riscv64 on this machine.");
   }
   const std::string budget = "A host's default budget here is " + FormatSize(DefaultBudget());
   if (DefaultBudget() >= kSmallestUsefulBudget) return findings.Ok("memory", budget);

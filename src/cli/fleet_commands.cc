@@ -15,7 +15,7 @@ std::string MachineVersionsOf(const v1::Host& host) {
 
 std::string HostTable(const v1::HostsReply& reply) {
   Table rows = {{"HOST", "ADDRESS", "STATE", "PID", "CLUSTERS", "MEMORY", "BUDGET", "DISK",
-                 "MACHINE VERSIONS"}};
+                 "MACHINE VERSIONS", "AMD64"}};
   for (const v1::Host& host : reply.hosts()) {
     if (!host.serving()) {
       rows.push_back({host.name(), host.address(), "down"});
@@ -27,7 +27,8 @@ std::string HostTable(const v1::HostsReply& reply) {
                                             : "serving",
                     std::to_string(host.pid()), std::to_string(host.cluster_count()),
                     FormatSize(host.used_bytes()), FormatSize(host.budget_bytes()),
-                    FormatSize(host.store_bytes()), MachineVersionsOf(host)});
+                    FormatSize(host.store_bytes()), MachineVersionsOf(host),
+                    host.amd64_signature().empty() ? "no" : host.amd64_signature()});
   }
   return Align(rows);
 }
@@ -195,11 +196,11 @@ struct Environments {
       return absl::OkStatus();
     }
     ASSIGN_OR_RETURN(const v1::EnvironmentsReply reply, client.Call(&Stub::Environments, {}));
-    Table rows = {{"ENVIRONMENT", "MACHINES", "MACHINE VERSION", "CLUSTERS"}};
+    Table rows = {{"ENVIRONMENT", "MACHINES", "MACHINE VERSION", "CLUSTERS", "ARCH"}};
     for (const v1::Environment& each : reply.environments()) {
       rows.push_back({each.name(), std::to_string(each.machines_size()),
-                      std::to_string(each.machine_version()),
-                      std::to_string(each.cluster_count())});
+                      std::to_string(each.machine_version()), std::to_string(each.cluster_count()),
+                      each.arch()});
     }
     invocation.Report(ToJson(reply.environments()), Align(rows));
     return absl::OkStatus();

@@ -27,6 +27,7 @@ struct Inspect {
         {"parent", found.parent_id()},
         {"generation", std::to_string(found.generation())},
         {"environment", found.environment()},
+        {"arch", found.arch()},
         {"machine version", std::to_string(found.machine_version())},
         {"host", found.host()},
         {"state", DescribeState(found)},

@@ -334,13 +334,20 @@ TEST(Cluster, AnOfferIsNotSkippedAfterADeviceHasWrittenToARing) {
   EXPECT_EQ(DigestOf(parent), DigestOf(child));
 }
 
-TEST(Cluster, FilesWithAnAmd64MachineAreRefused) {
+TEST(Cluster, AllMembersHaveOneArchitecture) {
   Pool pool;
   const Image image = {TreeOfBytes(pool, x86::ElfKernelOf("\xf4", 1_MiB)), TreeOfBytes(pool, ""),
                        TreeOfBytes(pool, ""), Architecture::kAmd64};
-  const StateFiles files = ToStateFiles(PowerOn(image, BareClusterConfig(1, 1, "")).value());
-  EXPECT_THAT(CutFromStateFiles(files).status().ToString(),
-              testing::HasSubstr("m0 is an amd64 machine"));
+  Cut cut = PowerOn(image, BareClusterConfig(1, 1, "")).value();
+  ASSERT_TRUE(AddSpare(cut, "spare").ok());
+  EXPECT_EQ(CutFromStateFiles(ToStateFiles(cut)).value().architecture(), Architecture::kAmd64);
+  EXPECT_TRUE(Diff({{"memory", ImageOf(cut.members[0].machine).kernel}},
+                   {{"memory", ImageOf(cut.members[1].machine).kernel}})
+                  .empty());
+
+  cut.members[1].machine = PowerOnBareCluster(pool, "restless_guest", 2, 1).members[1].machine;
+  EXPECT_THAT(CutFromStateFiles(ToStateFiles(cut)).status().ToString(),
+              testing::HasSubstr("its first member is amd64, but spare is riscv64"));
 }
 
 TEST(Cluster, ARefusedInputChangesNothing) {

@@ -46,6 +46,10 @@ MachineVersion VersionOf(const ClusterConfig& config) {
   return config.machine_version() != 0 ? config.machine_version() : kNewestMachineVersion;
 }
 
+Architecture ArchitectureOf(const ClusterConfig& config) {
+  return static_cast<Architecture>(config.architecture());
+}
+
 absl::StatusOr<Cut> PowerOn(const Image& image, const ClusterConfig& config) {
   protocol::Identity identity{.members = {}};
   for (const auto& member : config.members()) identity.members.push_back(member.name());
@@ -96,10 +100,10 @@ absl::Status AddSpare(Cut& cut, const std::string& name) {
 absl::Status CheckConsistent(const Cut& cut) {
   for (size_t i = 0; i < cut.members.size(); ++i) {
     const Cut::Member& member = cut.members[i];
-    if (!std::holds_alternative<riscv::Registers>(member.machine.registers)) {
-      return absl::UnimplementedError(fmt::format(
-          "{} is an amd64 machine, and this build of Coppice runs only clusters of riscv64",
-          member.name));
+    if (ArchitectureOf(member.machine) != cut.architecture()) {
+      return absl::InternalError(fmt::format(
+          "the cut is not consistent: its first member is {}, but {} is {}",
+          NameOf(cut.architecture()), member.name, NameOf(ArchitectureOf(member.machine))));
     }
     if (member.machine.now() != cut.instant) {
       return absl::InternalError(

@@ -32,10 +32,14 @@ struct Cut {
   std::vector<Member> members;
 
   MachineVersion version() const { return members.front().machine.version; }  // Every member's.
+  Architecture architecture() const {
+    return ArchitectureOf(members.front().machine);
+  }  // Likewise.
 };
 
 // The version that `config` gives a cluster.
 MachineVersion VersionOf(const ClusterConfig& config);
+Architecture ArchitectureOf(const ClusterConfig& config);
 
 // A cluster at guest time zero, with every member about to boot `image`.
 absl::StatusOr<Cut> PowerOn(const Image& image, const ClusterConfig& config);
@@ -47,8 +51,8 @@ absl::Status AddSpare(Cut& cut, const std::string& name);
 // The `index`th of the unrelated seeds that `seed` gives.
 uint64_t DeriveSeed(uint64_t seed, uint64_t index);
 
-// The members have one version, each one's clock reads the cut's instant, and on every link, sent =
-// delivered + in flight + dropped.
+// The members have one version and architecture, each one's clock reads the cut's instant, and on
+// every link, sent = delivered + in flight + dropped.
 absl::Status CheckConsistent(const Cut& cut);
 
 // For each member NAME/memory, disk, clock, registers, network, agent and console; and

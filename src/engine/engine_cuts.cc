@@ -47,7 +47,8 @@ Engine::Reply Engine::Boot(const engine::Boot& request) {
   ASSIGN_OR_RETURN(const StateFiles files, Open(pager_, request.image()));
   const Image image = {.kernel = TreeNamed(pool_, files, "kernel"),
                        .initramfs = TreeNamed(pool_, files, "initramfs"),
-                       .disk = TreeNamed(pool_, files, "disk")};
+                       .disk = TreeNamed(pool_, files, "disk"),
+                       .architecture = ArchitectureOf(request.config())};
   ASSIGN_OR_RETURN(Cut cut, PowerOn(image, request.config()));
   return KeepCut(request.cut(), std::move(cut), 0);
 }
@@ -68,6 +69,7 @@ Engine::Reply Engine::KeepCut(uint64_t id, Cut cut, uint64_t input_count, Replay
   for (const Cut::Member& member : cut.members) reply.add_machines(member.name);
   reply.set_memory_bytes(MemoryBytes(cut));
   reply.set_machine_version(cut.version());
+  reply.set_architecture(static_cast<uint32_t>(cut.architecture()));
   engine::Position& position = *reply.mutable_position();
   position.set_instant_ns(ToNs(cut.instant));
   position.set_input_count(input_count);
@@ -138,6 +140,7 @@ Engine::Reply Engine::Save(const HeldCut& held) {
   held.replay_cost.NoteSaved();
   engine::Reply reply;
   reply.set_machine_version(held.cut.version());
+  reply.set_architecture(static_cast<uint32_t>(held.cut.architecture()));
   reply.mutable_saved()->set_checkpoint(std::string(HashBytes(checkpoint)));
   return reply;
 }

@@ -18,7 +18,6 @@ namespace {
 namespace fs = std::filesystem;
 using Json = nlohmann::json;
 
-constexpr char kOurPlatform[] = "linux/riscv64";
 constexpr int64_t kMaxDocumentBytes = 4_MiB;
 constexpr size_t kMaxDocuments = 4096;
 // A host holds them all at once, at many times their size, and they compress to next to nothing.
@@ -28,7 +27,7 @@ constexpr int kMaxDepth = 100;
 // The archive's indexes, manifests and configurations. Only their content tells them from layers.
 using Documents = std::map<std::string, Json>;
 
-struct Image {
+struct ContainerImage {
   std::string platform;
   std::vector<std::string> names;
   std::string config;
@@ -91,11 +90,11 @@ std::string PlatformOf(const Json& config) {
   return config.value("os", "linux") + "/" + config.value("architecture", "unknown");
 }
 
-std::vector<Image> DockerImages(const Documents& documents) {
-  std::vector<Image> images;
+std::vector<ContainerImage> DockerImages(const Documents& documents) {
+  std::vector<ContainerImage> images;
   if (!documents.contains("manifest.json")) return images;
   for (const Json& entry : documents.at("manifest.json")) {
-    Image& image = images.emplace_back();
+    ContainerImage& image = images.emplace_back();
     image.config = fs::path(entry.at("Config").get<std::string>()).lexically_normal();
     image.layers = Member(entry, "Layers");
     image.platform = PlatformOf(documents.at(image.config));
@@ -124,13 +123,13 @@ std::string NameOf(const Json& descriptor, const fs::path& archive) {
 
 // Null if the archive lacks its configuration, or if it is the manifest of something else, such as
 // a signature, an attestation or a chart.
-std::optional<Image> ImageOf(const Json& manifest, const Documents& documents) {
+std::optional<ContainerImage> ImageInManifest(const Json& manifest, const Documents& documents) {
   const auto may_be = [](const Json& descriptor, const char* kind) {
     return descriptor.value("mediaType", kind).find(kind) != std::string::npos;
   };
   if (!manifest.contains("config") || !may_be(manifest.at("config"), ".image."))
     return std::nullopt;
-  Image image{.config = PathOf(manifest.at("config"))};
+  ContainerImage image{.config = PathOf(manifest.at("config"))};
   if (!documents.contains(image.config)) return std::nullopt;
   image.platform = PlatformOf(documents.at(image.config));
   for (const Json& layer : Member(manifest, "layers")) {
@@ -142,8 +141,8 @@ std::optional<Image> ImageOf(const Json& manifest, const Documents& documents) {
 
 // An index lists an image's platforms, of which an archive may hold only some. Where several
 // entries are for one platform, the first counts.
-std::vector<Image> OciImages(const Documents& documents, const fs::path& archive) {
-  std::vector<Image> images;
+std::vector<ContainerImage> OciImages(const Documents& documents, const fs::path& archive) {
+  std::vector<ContainerImage> images;
   if (!documents.contains("index.json")) return images;
   for (const Json& top : documents.at("index.json").at("manifests")) {
     std::set<std::string> seen, platforms;
@@ -153,7 +152,7 @@ std::vector<Image> OciImages(const Documents& documents, const fs::path& archive
       if (found == documents.end() || !seen.insert(found->first).second) continue;
       const Json listed = Member(found->second, "manifests");
       std::transform(listed.rbegin(), listed.rend(), std::back_inserter(left), PathOf);
-      std::optional<Image> image = ImageOf(found->second, documents);
+      std::optional<ContainerImage> image = ImageInManifest(found->second, documents);
       if (!image || !platforms.insert(image->platform).second) continue;
       image->names = {NameOf(top, archive)};
       images.push_back(*std::move(image));
@@ -163,10 +162,10 @@ std::vector<Image> OciImages(const Documents& documents, const fs::path& archive
 }
 
 // OCI lists an image once for each of its names.
-std::vector<Image> WithNamesJoined(const std::vector<Image>& listed) {
-  std::vector<Image> images;
+std::vector<ContainerImage> WithNamesJoined(const std::vector<ContainerImage>& listed) {
+  std::vector<ContainerImage> images;
   std::map<std::string, size_t> by_config;
-  for (const Image& image : listed) {
+  for (const ContainerImage& image : listed) {
     const auto [found, is_new] = by_config.try_emplace(image.config, images.size());
     if (is_new) {
       images.push_back(image);
@@ -177,27 +176,36 @@ std::vector<Image> WithNamesJoined(const std::vector<Image>& listed) {
   return images;
 }
 
-bool CanRun(const Image& image) { return image.platform == kOurPlatform; }
+// Advice to change the machines instead of the image, if that would do.
+std::string OtherMachinesFor(const std::set<std::string>& platforms) {
+  for (const std::string& platform : platforms) {
+    const absl::StatusOr<Architecture> other = ParseArchitecture(platform);
+    if (!other.ok() || (*other == Architecture::kAmd64 && !kOffersAmd64)) continue;
+    return fmt::format(R"(. Or set `arch = "{}"`)", NameOf(*other));
+  }
+  return "";
+}
 
-absl::Status CheckEachCanRun(const std::vector<Image>& images) {
+absl::Status CheckEachCanRun(const std::vector<ContainerImage>& images,
+                             const std::string& our_platform) {
   std::map<std::string, std::set<std::string>> platforms;
-  for (const Image& image : images) {
+  for (const ContainerImage& image : images) {
     platforms[image.names.empty() ? "its image" : image.names[0]].insert(image.platform);
   }
   for (const auto& [name, offered] : platforms) {
-    if (offered.contains(kOurPlatform)) continue;
+    if (offered.contains(our_platform)) continue;
     return absl::InvalidArgumentError(fmt::format(
         "{0} is for {1}, but machines are {2}. Get it with `docker pull --platform {2}`, or build "
-        "it with `docker buildx build --platform {2}`, and save it again",
-        name, fmt::join(offered, " and "), kOurPlatform));
+        "it with `docker buildx build --platform {2}`, and save it again{3}",
+        name, fmt::join(offered, " and "), our_platform, OtherMachinesFor(offered)));
   }
   return absl::OkStatus();
 }
 
-absl::StatusOr<std::map<std::string, Hash>> IdsByName(const std::vector<Image>& images,
+absl::StatusOr<std::map<std::string, Hash>> IdsByName(const std::vector<ContainerImage>& images,
                                                       const Documents& documents) {
   std::map<std::string, Hash> ids;
-  for (const Image& image : images) {
+  for (const ContainerImage& image : images) {
     const Hash id = Sha256(AsBytes(documents.at(image.config).dump()));
     for (const std::string& name : image.names) {
       if (!IsValidImageName(name)) {
@@ -214,11 +222,13 @@ absl::StatusOr<std::map<std::string, Hash>> IdsByName(const std::vector<Image>& 
 }
 
 absl::StatusOr<ContainerArchive> ContentsOf(const Documents& documents, const fs::path& archive,
-                                            const std::string& name) {
-  std::vector<Image> images = DockerImages(documents);
-  const bool manifest_will_do = !images.empty() && std::ranges::all_of(images, CanRun);
+                                            const std::string& name, Architecture architecture) {
+  const std::string our_platform = fmt::format("linux/{}", NameOf(architecture));
+  const auto can_run = [&](const ContainerImage& image) { return image.platform == our_platform; };
+  std::vector<ContainerImage> images = DockerImages(documents);
+  const bool manifest_will_do = !images.empty() && std::ranges::all_of(images, can_run);
   if (!manifest_will_do) {
-    if (std::vector<Image> listed = OciImages(documents, archive); !listed.empty()) {
+    if (std::vector<ContainerImage> listed = OciImages(documents, archive); !listed.empty()) {
       images = std::move(listed);
     }
   }
@@ -227,8 +237,8 @@ absl::StatusOr<ContainerArchive> ContentsOf(const Documents& documents, const fs
         "it holds no container image. Make it with `docker save`, not `docker export`, or as an "
         "OCI archive");
   }
-  RETURN_IF_ERROR(CheckEachCanRun(images));
-  std::erase_if(images, std::not_fn(CanRun));
+  RETURN_IF_ERROR(CheckEachCanRun(images, our_platform));
+  std::erase_if(images, std::not_fn(can_run));
   images = WithNamesJoined(images);
   if (!name.empty()) {
     if (images.size() > 1) {
@@ -241,7 +251,7 @@ absl::StatusOr<ContainerArchive> ContentsOf(const Documents& documents, const fs
   ASSIGN_OR_RETURN(contents.images, IdsByName(images, documents));
   if (manifest_will_do && name.empty()) return contents;
   Json manifest;
-  for (const Image& image : images) {
+  for (const ContainerImage& image : images) {
     manifest.push_back(
         {{"Config", image.config}, {"RepoTags", image.names}, {"Layers", image.layers}});
   }
@@ -252,14 +262,15 @@ absl::StatusOr<ContainerArchive> ContentsOf(const Documents& documents, const fs
 }  // namespace
 
 absl::StatusOr<ContainerArchive> ReadContainerArchive(const fs::path& archive,
-                                                      const std::string& name) {
+                                                      const std::string& name,
+                                                      Architecture architecture) {
   const absl::StatusOr<Documents> documents = ReadDocuments(archive);
   if (absl::IsOutOfRange(documents.status())) return documents.status();
   if (!documents.ok()) {
     return WithContext(documents.status(), "it is not a whole tar archive, plain or gzipped");
   }
   try {
-    return ContentsOf(*documents, archive, name);
+    return ContentsOf(*documents, archive, name, architecture);
   } catch (const std::exception&) {
     return absl::InvalidArgumentError("its manifests are damaged or incomplete. Save it again");
   }

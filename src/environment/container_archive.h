@@ -4,6 +4,7 @@
 #include <map>
 #include <string>
 
+#include "base/architecture.h"
 #include "base/status.h"
 #include "pages/hash.h"
 
@@ -19,6 +20,7 @@ struct ContainerArchive {
 // machine. Docker would load another architecture without a word, and fail when it is run.
 // `name`, unless it is empty, replaces the name of the archive's one image.
 absl::StatusOr<ContainerArchive> ReadContainerArchive(const std::filesystem::path& archive,
-                                                      const std::string& name);
+                                                      const std::string& name,
+                                                      Architecture architecture);
 
 }  // namespace coppice

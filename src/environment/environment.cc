@@ -12,6 +12,7 @@
 #include "base/file.h"
 #include "base/invariant.h"
 #include "base/open_file.h"
+#include "cluster/cut.h"
 #include "cluster/shape.h"
 #include "environment/container_archive.h"
 #include "environment/table.h"
@@ -91,6 +92,13 @@ absl::Status ReadCpuSpeed(const Table& top, ClusterConfig& config) {
   return top.ErrorIn(
       "cpu_speed",
       fmt::format(R"(expected a whole number of GHz from "1GHz" to "{}GHz")", kMaxCpuGigahertz));
+}
+
+absl::StatusOr<Architecture> ReadArchitecture(const Table& top) {
+  ASSIGN_OR_RETURN(const std::string name, top.String("arch", "riscv64"));
+  absl::StatusOr<Architecture> architecture = ParseArchitecture(name);
+  if (architecture.ok()) return architecture;
+  return top.ErrorIn("arch", std::string(architecture.status().message()));
 }
 
 absl::Status ReadMachines(const Table& top, ClusterConfig& config) {
@@ -246,7 +254,8 @@ absl::Status AddImage(const toml::node& node, const fs::path& folder, LoadedImag
                                              step.source.string()));
   }
   ASSIGN_OR_RETURN(const std::string name, table.String("name", ""));
-  const absl::StatusOr<ContainerArchive> archive = ReadContainerArchive(step.source, name);
+  const absl::StatusOr<ContainerArchive> archive =
+      ReadContainerArchive(step.source, name, ArchitectureOf(environment.config));
   const absl::Status usable = archive.ok() ? ClaimNames(*archive, step, loaded) : archive.status();
   if (!usable.ok()) return ErrorAt(node, from + ": " + std::string(usable.message()));
   const std::string& manifest = archive->manifest;
@@ -327,12 +336,15 @@ absl::Status SetKeys(Environment& environment, const std::function<bool()>& is_w
 }
 
 absl::StatusOr<Environment> Read(const toml::table& document, const fs::path& folder,
+                                 std::optional<Architecture> architecture,
                                  const std::function<bool()>& is_wanted) {
-  ASSIGN_OR_RETURN(
-      const Table top,
-      Table::Of(document, {"machines", "memory", "disk", "cpu_speed", "link_latency_us", "seed",
-                           "kernel_arguments", "packages", "files", "images", "setup", "ready"}));
+  ASSIGN_OR_RETURN(const Table top,
+                   Table::Of(document, {"arch", "machines", "memory", "disk", "cpu_speed",
+                                        "link_latency_us", "seed", "kernel_arguments", "packages",
+                                        "files", "images", "setup", "ready"}));
   Environment environment{.name = fs::canonical(folder).filename()};
+  ASSIGN_OR_RETURN(const Architecture stated, ReadArchitecture(top));
+  environment.config.set_architecture(static_cast<uint32_t>(architecture.value_or(stated)));
   RETURN_IF_ERROR(ReadMachines(top, environment.config));
   RETURN_IF_ERROR(ReadCpuSpeed(top, environment.config));
   ASSIGN_OR_RETURN(environment.packages, ReadPackages(top));
@@ -391,6 +403,7 @@ absl::StatusOr<fs::path> FindEnvironment(const std::string& name_or_path) {
 }
 
 absl::StatusOr<Environment> ReadEnvironment(const fs::path& folder,
+                                            std::optional<Architecture> architecture,
                                             const std::function<bool()>& is_wanted) {
   const std::string path = folder / kFileName;
   std::error_code reported_below;
@@ -405,7 +418,7 @@ absl::StatusOr<Environment> ReadEnvironment(const fs::path& folder,
         "{} has more than {} dots. Put long scripts in files of their own", path, kMaxDots));
   }
   try {
-    return Read(toml::parse(text, path), folder, is_wanted);
+    return Read(toml::parse(text, path), folder, architecture, is_wanted);
   } catch (const toml::parse_error& error) {
     return absl::InvalidArgumentError(
         fmt::format("{}:{}: {}", path, error.source().begin.line, error.description()));

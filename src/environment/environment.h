@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/architecture.h"
 #include "base/status.h"
 #include "base/units.h"
 #include "cluster/messages.pb.h"
@@ -48,10 +49,11 @@ absl::StatusOr<std::filesystem::path> FindBundledEnvironment(const std::string& 
 // The folder of a bundled environment, or else the path itself: a folder or its environment.toml.
 absl::StatusOr<std::filesystem::path> FindEnvironment(const std::string& name_or_path);
 
-// An error names the line at fault. Hashing its files can take long, so it asks now and then
-// whether the result `is_wanted`, and is Cancelled if not.
+// `architecture` takes the place of the file's own. An error names the line at fault. Hashing its
+// files can take long, so it asks now and then whether the result `is_wanted`, and is Cancelled if
+// not.
 absl::StatusOr<Environment> ReadEnvironment(
-    const std::filesystem::path& folder,
+    const std::filesystem::path& folder, std::optional<Architecture> architecture = {},
     const std::function<bool()>& is_wanted = [] { return true; });
 
 }  // namespace coppice

@@ -18,6 +18,7 @@
 #include "host/rpc/errors.h"
 #include "host/rpc/restart.h"
 #include "host/short_lives.h"
+#include "machine/self_check.h"
 #include "machine/version.h"
 #include "tree/etcd.h"
 #include "tree/fleet_id.h"
@@ -328,6 +329,11 @@ absl::StatusOr<std::unique_ptr<tree::Journal>> OpenJournal(const HostOptions& op
   journal.host.set_rack(options.rack);
   journal.host.set_pid(getpid());
   journal.host.set_newest_machine_version(kNewestMachineVersion);
+  if (const absl::StatusOr<std::string> signature = CheckAmd64Host(); signature.ok()) {
+    journal.host.set_amd64_signature(*signature);
+  } else {
+    journal.host.set_amd64_refusal(std::string(signature.status().message()));
+  }
   journal.host.set_dir(PrintableText(options.dir));
   journal.host.set_budget_bytes(options.memory_bytes);
   journal.host.set_cores(options.threads != 0 ? options.threads : UsableCpus());

@@ -13,6 +13,7 @@ coppice_library(machine
     boot.cc
     code_cache.cc
     machine.cc
+    self_check.cc
     state.cc
     version.cc
   DEPS machine_riscv machine_x86)

@@ -105,18 +105,26 @@ absl::StatusOr<MachineState> PowerOn(const Image& image, const MachineConfig& co
 }
 
 Image ImageOf(const MachineState& state) {
-  const riscv::Registers& registers = state.riscv();
-  uint64_t disk_page = PagesFor(registers.disk_capacity_bytes);
-  const auto next_file = [&](uint64_t page_count) {
-    PageTree file(state.disk.pool(), page_count);
-    SharePages(state.disk, disk_page, file, 0, page_count);
-    disk_page += page_count;
-    return file;
+  const auto image_of = [&](const auto& registers) -> Image {
+    uint64_t disk_page = PagesFor(registers.disk_capacity_bytes);
+    const auto next_file = [&](uint64_t page_count) {
+      PageTree file(state.disk.pool(), page_count);
+      SharePages(state.disk, disk_page, file, 0, page_count);
+      disk_page += page_count;
+      return file;
+    };
+    // A tree cannot shrink, so the disk keeps these files too, past the end of its file system.
+    return {.kernel = KernelFileOf(registers.boot, next_file(registers.boot.kernel.page_count)),
+            .initramfs = next_file(registers.boot.initramfs.page_count),
+            .disk = state.disk,
+            .architecture = ArchitectureOf(state)};
   };
-  // A tree cannot shrink, so the disk keeps these files too, past the end of its file system.
-  return {.kernel = next_file(registers.boot.kernel.page_count),
-          .initramfs = next_file(registers.boot.initramfs.page_count),
-          .disk = state.disk};
+  return std::visit(image_of, state.registers);
+}
+
+Architecture ArchitectureOf(const MachineState& state) {
+  return std::holds_alternative<x86::Registers>(state.registers) ? Architecture::kAmd64
+                                                                 : Architecture::kRiscv64;
 }
 
 void Reboot(MachineState& state) {

@@ -2,12 +2,11 @@
 
 #include <string>
 
+#include "base/architecture.h"
 #include "base/status.h"
 #include "machine/state.h"
 
 namespace coppice {
-
-enum class Architecture { kRiscv64, kAmd64 };
 
 // What a machine boots. Machines made from one image share its pages.
 struct Image {
@@ -31,9 +30,10 @@ struct MachineConfig {
 // A machine at guest time zero, about to run the kernel's first instruction.
 absl::StatusOr<MachineState> PowerOn(const Image& image, const MachineConfig& config);
 
-// The kernel and initramfs that it boots, and its disk as it is now. Requires a RISC-V machine:
-// an x86 one keeps its kernel unpacked, which PowerOn cannot take.
+// The kernel and initramfs that it boots, and its disk as it is now.
 Image ImageOf(const MachineState& state);
+
+Architecture ArchitectureOf(const MachineState& state);
 
 // Puts a machine back at that first instruction. Its disk, clock and random stream carry on.
 void Reboot(MachineState& state);

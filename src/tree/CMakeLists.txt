@@ -18,6 +18,7 @@ coppice_library(tree BATCHES 4
     mirror.cc
     needs.cc
     plans.cc
+    processors.cc
     protocol.cc
     registration.cc
     replay_plan.cc

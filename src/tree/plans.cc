@@ -6,6 +6,7 @@
 #include "base/fault_point.h"
 #include "tree/keys.h"
 #include "tree/needs.h"
+#include "tree/processors.h"
 #include "tree/registration.h"
 #include "tree/splice.h"
 #include "tree/ticker.h"
@@ -101,6 +102,16 @@ absl::Status ExpectNotDrained(const Planner& planner, const std::string& name) {
   return absl::UnavailableError(fmt::format("Host {} has just been drained. Ask again.", name));
 }
 
+// Placement has asked already, but the host may have started again on another machine since.
+absl::Status ExpectCanRun(const Planner& planner, const std::string& name, const Node& node) {
+  if (ArchitectureOf(node) != Architecture::kAmd64) return absl::OkStatus();
+  const auto host = planner.tree.hosts().find(name);
+  if (host == planner.tree.hosts().end()) {
+    return absl::UnavailableError(fmt::format("Host {} has just been removed. Ask again.", name));
+  }
+  return CheckCanRun(host->second, node);
+}
+
 // Adds `node`, which has what its siblings share, to the group.
 absl::Status AddMember(const Planner& planner, Node& node, const ClusterId& id,
                        const std::string& owner, Group& group) {
@@ -116,6 +127,10 @@ absl::Status AddMember(const Planner& planner, Node& node, const ClusterId& id,
   node.set_owner(owner.empty() ? planner.host : owner);
   node.set_epoch(1);
   RETURN_IF_ERROR(ExpectNotDrained(planner, node.owner()));
+  RETURN_IF_ERROR(ExpectCanRun(planner, node.owner(), node));
+  if (ArchitectureOf(node) == Architecture::kAmd64) {
+    node.set_amd64_signature(planner.tree.hosts().at(node.owner()).amd64_signature());
+  }
   PutNode(node, planner.writes);
   return absl::OkStatus();
 }
@@ -158,6 +173,7 @@ absl::Status CheckRemovable(const Tree& tree, const std::string& name) {
 
 absl::Status Transfer(const Planner& planner, Node node, const std::string& owner) {
   RETURN_IF_ERROR(ExpectNotDrained(planner, owner));
+  RETURN_IF_ERROR(ExpectCanRun(planner, owner, node));
   node.set_owner(owner);
   node.set_epoch(node.epoch() + 1);
   PutNode(node, planner.writes);
@@ -205,6 +221,7 @@ absl::StatusOr<Group> Planner::Create(const CreateRequest& request) {
     *node.mutable_machines() = request.from.machines();
     node.set_memory_bytes(request.memory_bytes);
     node.set_machine_version(checkpoint.machine_version());
+    node.set_architecture(checkpoint.architecture());
     *node.mutable_settings() = Timed(tree, request.settings);
     writes.Put(keys::Checkpoint(request.id, KeyOf(checkpoint.position())), checkpoint);
     return AddMember(*this, node, request.id, request.owner, group);

@@ -35,7 +35,7 @@ class LinuxTest : public testing::Test {
   // The Swarm's image, since other tests need that one anyway.
   static Image ImageIn(Pool& pool) {
     const Environment swarm = ReadEnvironment(FindEnvironment("swarm").value()).value();
-    return LoadImage(pool, BuildImage({.packages = swarm.packages}).value()).value();
+    return LoadImage(pool, ImageSpec{swarm.packages}).value();
   }
 
   MachineState PoweredOn() { return PowerOn(image_, Guest::DefaultConfig()).value(); }

@@ -7,9 +7,11 @@ from dataclasses import dataclass
 import coppice
 from coppice.local import BUILD
 
+PROGRAMS = {"amd64": BUILD / "test/probe-amd64", "riscv64": BUILD / "test/probe"}
+
 
 def install(cluster: coppice.Cluster) -> None:
-    program = (BUILD / "test/probe").read_bytes()
+    program = PROGRAMS[cluster.arch].read_bytes()
     for machine in cluster.machines:
         machine.write("/usr/local/bin/probe", program, mode=0o755)
 

@@ -13,10 +13,18 @@ constexpr size_t kPages = 4096;
 constexpr size_t kPageWords = 1024;
 constexpr int kRuns = 100;
 
-// addi a0, a0, amount; ret
 void WriteAddition(uint32_t* code, uint32_t amount) {
+#if defined(__riscv)
+  // addi a0, a0, amount; ret
   code[0] = amount << 20 | 0x00050513;
   code[1] = 0x00008067;
+  asm volatile("fence.i" ::: "memory");
+#else
+  // lea rax, [rdi + amount]; ret
+  code[0] = amount << 24 | 0x878d48;
+  code[1] = amount >> 8 | 0xc3000000;
+  asm volatile("" ::: "memory");
+#endif
 }
 
 }  // namespace
@@ -32,9 +40,8 @@ int RewriteCode() {
   for (;; ++version) {
     uint32_t* code = static_cast<uint32_t*>(memory) + version % kPages * kPageWords;
     const uint32_t amount = version % 2039;
-    WriteAddition(code, amount);
     code[2] = version;  // So that no page is ever as another was.
-    asm volatile("fence.i" ::: "memory");
+    WriteAddition(code, amount);
     for (int run = 0; run < kRuns; ++run) {
       if (reinterpret_cast<uint64_t (*)(uint64_t)>(code)(run) != run + amount) return 1;
     }

@@ -282,6 +282,11 @@ class Cluster(Clusters):
         return self._record.generation
 
     @property
+    def arch(self) -> str:
+        """Of its machines: "amd64" or "riscv64"."""
+        return self._record.arch
+
+    @property
     def machine_version(self) -> int:
         """How its machines behave, bit for bit. Its forks and exports keep it, across upgrades."""
         return self._record.machine_version

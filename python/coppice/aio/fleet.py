@@ -51,6 +51,7 @@ class Fleet(runtime.Awaited):
         idle: float | None = None,
         machine_version: int | None = None,
         spare: str | None = None,
+        arch: str | None = None,
     ) -> Cluster:
         """Starts a cluster from a bundled environment, or from a folder with an environment.toml.
 
@@ -59,6 +60,7 @@ class Fleet(runtime.Awaited):
         emptiest hosts, unless `host` names one. It and its descendants each retain their last
         `history` guest seconds, 600 by default, for `fork(at=)` and `capture`. They all have its
         `machine_version`, which by default is the newest.
+        `arch`, "amd64" or "riscv64", takes the place of the environment's own, as does $COPPICE_ARCH.
         `idle` is as in `Cluster.fork`.
 
         `spare` names one more machine, which is off, with a copy of the first machine's disk and
@@ -67,6 +69,7 @@ class Fleet(runtime.Awaited):
         request = api.CreateRequest(
             machine_version=machine_version,
             spare=spare,
+            arch=arch or os.environ.get("COPPICE_ARCH"),
             request_id=arguments.request_id(request_id),
             settings=arguments.settings(
                 clock, paused, ttl, labels, [host] if host else [], history, idle

@@ -30,8 +30,8 @@ absl::StatusOr<std::vector<CommandResult>> RunToEnd(Cluster& cluster,
 
 absl::StatusOr<Cut> SetUpInProcess(Pool& pool, const Environment& environment) {
   const auto print = [](const std::string& line) { fmt::print(stderr, "{}\n", line); };
-  ASSIGN_OR_RETURN(const auto folder, BuildImage({.packages = environment.packages}, print));
-  ASSIGN_OR_RETURN(const Image image, LoadImage(pool, folder));
+  const ImageSpec spec = {environment.packages, ArchitectureOf(environment.config)};
+  ASSIGN_OR_RETURN(const Image image, LoadImage(pool, spec, print));
   ASSIGN_OR_RETURN(const Cut powered_on, PowerOn(image, environment.config));
 
   const auto code_cache = CodeCache::Create({});

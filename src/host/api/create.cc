@@ -28,31 +28,41 @@ absl::Status AsClientsError(const absl::Status& status, v1::Error::Reason reason
   return Refusal(reason, absl::StrReplaceAll(status.message(), {{upload.folder().string(), name}}));
 }
 
-absl::StatusOr<MachineVersion> VersionFor(const v1::CreateRequest& request) {
-  const MachineVersion version =
+// What a request chooses about an environment.
+struct Variant {
+  MachineVersion version = 0;
+  std::optional<Architecture> architecture;
+};
+
+absl::StatusOr<Variant> VariantFor(const v1::CreateRequest& request) {
+  Variant variant;
+  variant.version =
       request.machine_version() != 0 ? request.machine_version() : kNewestMachineVersion;
-  RETURN_IF_ERROR(WithContext(CheckMachineVersion(version), "cannot create the cluster"));
-  return version;
+  RETURN_IF_ERROR(WithContext(CheckMachineVersion(variant.version), "cannot create the cluster"));
+  if (!request.arch().empty()) {
+    ASSIGN_OR_RETURN(variant.architecture, ParseArchitecture(request.arch()));
+  }
+  return variant;
 }
 
 absl::StatusOr<tree::Environment> FromBundled(Host& host, const std::string& name,
-                                              MachineVersion version,
+                                              const Variant& variant,
                                               const Environments::Progress& progress, Call& call) {
   ASSIGN_OR_RETURN(Environment environment, Blocking([&]() -> absl::StatusOr<Environment> {
                      ASSIGN_OR_RETURN(const fs::path folder, FindBundledEnvironment(name));
-                     return ReadEnvironment(folder);
+                     return ReadEnvironment(folder, variant.architecture);
                    }));
-  environment.config.set_machine_version(version);
+  environment.config.set_machine_version(variant.version);
   return host.environments.Prepare(std::shared_ptr(host.engine), environment,
                                    /*cache_stages=*/false, progress, call);
 }
 
 absl::StatusOr<tree::Environment> FromFolder(Host& host, const Upload& upload,
-                                             const std::string& name, MachineVersion version,
+                                             const std::string& name, const Variant& variant,
                                              const Environments::Progress& progress, Call& call) {
   const auto is_wanted = [&] { return OnLoop([&] { return !call.abandoned(); }); };
   absl::StatusOr<Environment> environment =
-      Blocking([&] { return ReadEnvironment(upload.folder(), is_wanted); });
+      Blocking([&] { return ReadEnvironment(upload.folder(), variant.architecture, is_wanted); });
   if (absl::IsUnavailable(environment.status()) || absl::IsCancelled(environment.status())) {
     return environment.status();
   }
@@ -60,7 +70,7 @@ absl::StatusOr<tree::Environment> FromFolder(Host& host, const Upload& upload,
     return AsClientsError(environment.status(), v1::Error::BAD_ENVIRONMENT, upload, name);
   }
   environment->name = fs::path(name).filename();
-  environment->config.set_machine_version(version);
+  environment->config.set_machine_version(variant.version);
   absl::StatusOr<tree::Environment> prepared = host.environments.Prepare(
       std::shared_ptr(host.engine), *environment, /*cache_stages=*/true, progress, call);
   if (!prepared.ok()) {
@@ -133,6 +143,7 @@ absl::StatusOr<tree::Environment> FromExport(Host& host, const Upload& upload,
   }
   *checkpoint.mutable_position() = ToRecord(loaded->position());
   checkpoint.set_machine_version(tree::VersionTag(loaded->machine_version()));
+  checkpoint.set_architecture(loaded->architecture());
   *imported.mutable_machines() = loaded->machines();
   return imported;
 }
@@ -180,10 +191,10 @@ absl::StatusOr<tree::Environment> SourceOf(Host& host, const v1::CreateRequest& 
                                            FolderStream& folder,
                                            const Environments::Progress& progress, Call& call,
                                            AsyncStore::Hold& hold) {
-  ASSIGN_OR_RETURN(const MachineVersion version, VersionFor(request));
+  ASSIGN_OR_RETURN(const Variant variant, VariantFor(request));
   if (request.has_bundled()) {
     hold = host.storage.TakeHoldToWrite();
-    return FromBundled(host, request.bundled(), version, progress, call);
+    return FromBundled(host, request.bundled(), variant, progress, call);
   }
   if (request.source_case() == v1::CreateRequest::SOURCE_NOT_SET) {
     return Refuse(v1::Error::INVALID_REQUEST, "name an environment to create");
@@ -193,7 +204,7 @@ absl::StatusOr<tree::Environment> SourceOf(Host& host, const v1::CreateRequest& 
   RETURN_IF_ERROR(folder.CheckWhole());
   hold = host.storage.TakeHoldToWrite();
   if (request.has_export_folder()) return FromExport(host, upload, request.export_folder());
-  return FromFolder(host, upload, request.environment_folder(), version, progress, call);
+  return FromFolder(host, upload, request.environment_folder(), variant, progress, call);
 }
 
 // The new checkpoint shares nearly all its pages with the old. The caller must have a hold.
@@ -229,6 +240,7 @@ absl::StatusOr<tree::Group> StartRoot(Host& host, const v1::CreateRequest& reque
   *like.mutable_machines() = from.machines();
   like.set_memory_bytes(cut.memory_bytes);
   like.set_machine_version(from.checkpoint().machine_version());
+  like.set_architecture(from.checkpoint().architecture());
   ASSIGN_OR_RETURN(GroupPlacer::GroupReservation seat,
                    host.seating.Find(PlacementRequestFor(like, 1, request.settings(), settings)));
   PendingGroup root(host.residents, std::move(seat), settings);

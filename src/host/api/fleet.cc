@@ -19,6 +19,8 @@ v1::Host DescribeHost(const tree::Tree& tree, const tree::Host& record) {
   host.set_drain_unfinished(host.drained() && !tree.IsEvacuated(record.name()));
   host.set_web_address(record.web_address());
   host.set_rack(record.rack());
+  host.set_amd64_signature(record.amd64_signature());
+  host.set_amd64_refusal(record.amd64_refusal());
   host.set_pid(record.pid());
   host.set_dir(record.dir());
   host.set_budget_bytes(record.budget_bytes());

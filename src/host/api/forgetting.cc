@@ -4,6 +4,7 @@
 
 #include "host/api/api.h"
 #include "host/api/request_ids.h"
+#include "tree/processors.h"
 #include "tree/versions.h"
 
 namespace coppice::api {
@@ -17,11 +18,12 @@ absl::StatusOr<v1::EnvironmentsReply> ListEnvironments(Host& host, const v1::Env
       environment.set_name(record.name());
       *environment.mutable_machines() = record.machines();
       environment.set_machine_version(tree::MachineVersionOf(record.checkpoint()));
+      environment.set_arch(std::string(NameOf(tree::ArchitectureOf(record.checkpoint()))));
       environment.set_cluster_count(tree.UseOf(record.name()).clusters);
     }
   });
   std::ranges::sort(*reply.mutable_environments(), {}, [](const v1::Environment& it) {
-    return std::pair(it.name(), it.machine_version());
+    return std::tuple(it.name(), it.arch(), it.machine_version());
   });
   return reply;
 }

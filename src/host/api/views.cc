@@ -7,6 +7,7 @@
 #include "base/not_found.h"
 #include "cluster/shape.h"
 #include "host/rpc/errors.h"
+#include "tree/processors.h"
 #include "tree/versions.h"
 
 namespace coppice::api {
@@ -87,6 +88,7 @@ v1::Cluster Describe(const tree::Tree& tree, const tree::Node& node) {
   }
   cluster.set_epoch(node.epoch());
   cluster.set_machine_version(tree::MachineVersionOf(node));
+  cluster.set_arch(std::string(NameOf(tree::ArchitectureOf(node))));
   cluster.set_clock(node.settings().stepped() ? v1::CLOCK_STEPPED : v1::CLOCK_LIVE);
   cluster.set_paused(node.settings().paused());
   cluster.set_is_protected(node.settings().is_protected());

@@ -60,7 +60,9 @@ absl::Status CopyCut(Store& from, Store& to, const tree::Checkpoint& cut) {
 }  // namespace
 
 std::vector<std::string> ImageCommand(const Environment& environment) {
-  std::vector<std::string> command = {ProgramFolder() / "coppice-image", "--"};
+  std::vector<std::string> command = {ProgramFolder() / "coppice-image", "--arch",
+                                      std::string(NameOf(ArchitectureOf(environment.config))),
+                                      "--"};
   command.insert(command.end(), environment.packages.begin(), environment.packages.end());
   return command;
 }

@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "host/blobs/racks.h"
+#include "tree/processors.h"
 
 namespace coppice {
 
@@ -36,7 +37,7 @@ FailoverTargets::FailoverTargets(const tree::Tree& tree, const std::string& owne
 
 const tree::Standby* FailoverTargets::StandbyOf(const tree::Node& node) const {
   const tree::Standby* standby = tree_.FindStandby(node.id());
-  if (standby == nullptr || !heirs_.contains(standby->host())) return nullptr;
+  if (standby == nullptr || !CanInherit(standby->host(), node)) return nullptr;
   const tree::Checkpoint* latest = tree_.LatestCheckpoint(node.id());
   const bool is_overtaken = latest != nullptr && tree::KeyOf(latest->position()) >=
                                                      tree::KeyOf(standby->cut().position());
@@ -46,7 +47,7 @@ const tree::Standby* FailoverTargets::StandbyOf(const tree::Node& node) const {
 std::optional<std::string> FailoverTargets::Choose(const tree::Node& node,
                                                    const std::string& replaying) {
   const tree::Standby* standby = StandbyOf(node);
-  if (heirs_.contains(replaying)) {
+  if (CanInherit(replaying, node)) {
     if (standby == nullptr) Give(node, heirs_[replaying]);
     return replaying;
   }
@@ -58,14 +59,19 @@ std::optional<std::string> FailoverTargets::Choose(const tree::Node& node,
     const tree::Host& host = tree_.hosts().at(name);
     // A replay keeps about one core busy, and the heir's own clusters need some too.
     const size_t at_once = std::max<size_t>(host.cores() / 2, even_share_);
-    return std::tuple(heir.clusters < at_once, !heir.shares_rack,
+    return std::tuple(tree::CanRun(host, node), heir.clusters < at_once, !heir.shares_rack,
                       heir.origins.contains(OriginOf(node)), !heir.busy,
                       -static_cast<int64_t>(heir.clusters),
                       std::hash<std::string>()(node.parent_id() + name));
   };
   auto& [name, heir] = *std::ranges::max_element(heirs_, {}, merit);
+  if (!CanInherit(name, node)) return std::nullopt;
   Give(node, heir);
   return name;
+}
+
+bool FailoverTargets::CanInherit(const std::string& host, const tree::Node& node) const {
+  return heirs_.contains(host) && tree::CanRun(tree_.hosts().at(host), node);
 }
 
 FailoverTargets::Origin FailoverTargets::OriginOf(const tree::Node& node) {

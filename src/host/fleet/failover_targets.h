@@ -38,6 +38,7 @@ class FailoverTargets {
     std::set<Origin> origins;  // Of its own clusters, and of those that it has been given.
   };
 
+  bool CanInherit(const std::string& host, const tree::Node& node) const;
   static Origin OriginOf(const tree::Node& node);
   static void Give(const tree::Node& node, Heir& heir);
 

@@ -14,6 +14,7 @@
 #include "host/blobs/holders.h"
 #include "host/placement/load_report.h"
 #include "host/rpc/errors.h"
+#include "tree/processors.h"
 
 namespace coppice {
 namespace {
@@ -39,6 +40,7 @@ absl::Status CheckNamedHosts(const tree::Tree& tree, const GroupPlacer::Placemen
       return Refuse(v1::Error::NOT_FOUND, "there is no host '{}'. `coppice hosts` lists them",
                     name);
     }
+    RETURN_IF_ERROR(tree::CheckCanRun(tree.hosts().at(name), wish.like));
   }
   return absl::OkStatus();
 }
@@ -50,7 +52,7 @@ double LeastCoresEach(const tree::Tree& tree, const GroupPlacer::PlacementReques
     const bool may_be_asked = wish.hosts.empty()
                                   ? tree.IsAlive(name) && !tree.IsDrained(name)
                                   : std::ranges::find(wish.hosts, name) != wish.hosts.end();
-    if (!may_be_asked) continue;
+    if (!may_be_asked || !tree::CanRun(host, wish.like)) continue;
     ++hosts;
     least_cores = std::min(least_cores, CapacityOf(host).cores());
   }
@@ -59,13 +61,20 @@ double LeastCoresEach(const tree::Tree& tree, const GroupPlacer::PlacementReques
 
 absl::Status NoHostFor(const tree::Tree& tree, const GroupPlacer::PlacementRequest& wish) {
   std::vector<std::string> down;
+  bool some_cannot = false;
   for (const auto& [name, host] : tree.hosts()) {
-    if (!tree.IsAlive(name) && !tree.IsDrained(name)) down.push_back(name);
+    if (!tree::CanRun(host, wish.like)) {
+      some_cannot = true;
+    } else if (!tree.IsAlive(name) && !tree.IsDrained(name)) {
+      down.push_back(name);
+    }
   }
   return WithRetry(Refuse(v1::Error::BUDGET_EXCEEDED,
-                          "there is room for only 0 of {} clusters. Every {}host is {}drained: "
+                          "there is room for only 0 of {} clusters. Every {}host {}is {}drained: "
                           "{}add one, or use `coppice drain --undo`",
-                          wish.count, wish.moving ? "other " : "", down.empty() ? "" : "down or ",
+                          wish.count, wish.moving ? "other " : "",
+                          some_cannot ? "with a processor that suits this amd64 cluster " : "",
+                          down.empty() ? "" : "down or ",
                           down.empty() ? "" : fmt::format("start {}, ", fmt::join(down, " or "))),
                    {.after = 1s, .needs_absent_host = !down.empty()});
 }
@@ -76,7 +85,7 @@ uint64_t CountOnAbsentHosts(const tree::Tree& tree, const GroupPlacer::Placement
       ReservedBytes(wish.like.machines_size(), wish.like.memory_bytes(), wish.paused);
   uint64_t count = 0;
   for (const auto& [name, host] : tree.hosts()) {
-    if (tree.IsAlive(name) || tree.IsDrained(name)) continue;
+    if (tree.IsAlive(name) || tree.IsDrained(name) || !tree::CanRun(host, wish.like)) continue;
     count += host.budget_bytes() / std::max<uint64_t>(bytes_each, 1);
   }
   return count;
@@ -186,7 +195,7 @@ std::vector<Candidate> GroupPlacer::Survey(const PlacementRequest& wish,
     NoteKin(tree, wish.like.parent_id(), Candidate::kGrandparent, kin);
     for (const auto& [name, host] : tree.hosts()) {
       if (tree.IsDrained(name) || (name == self ? wish.moving : !tree.IsAlive(name))) continue;
-      if (wish.avoided_hosts.contains(name)) continue;
+      if (wish.avoided_hosts.contains(name) || !tree::CanRun(host, wish.like)) continue;
       peer::Load load = name == self ? gauge_.load() : neighbours_.LoadOf(tree, host, per_machine);
       candidates.push_back({name, std::move(load), kin[name]});
       candidates.back().is_guessed = name != self && !neighbours_.ReportOf(name, kReportLasts);

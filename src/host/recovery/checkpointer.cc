@@ -46,6 +46,7 @@ absl::StatusOr<tree::Checkpoint> Save(const LoadedCut& cut, bool background) {
   *checkpoint.mutable_position() = cut.position;
   checkpoint.set_manifest(reply.saved().checkpoint());
   checkpoint.set_machine_version(tree::VersionTag(reply.machine_version()));
+  checkpoint.set_architecture(reply.architecture());
   return checkpoint;
 }
 

@@ -5,6 +5,7 @@
 #include "host/blobs/environment_cache.h"
 #include "host/rpc/patience.h"
 #include "pages/hash.h"
+#include "tree/processors.h"
 #include "tree/versions.h"
 
 namespace coppice {
@@ -30,6 +31,9 @@ absl::StatusOr<tree::Environment> Environments::Prepare(const std::shared_ptr<En
                                                         const Environment& environment,
                                                         bool cache_stages, const Progress& progress,
                                                         Call& call) {
+  tree::Node root;
+  root.set_architecture(environment.config.architecture());
+  RETURN_IF_ERROR(tree::CheckCanRun(journal_.host(), root));
   ASSIGN_OR_RETURN(const std::string key,
                    Blocking([&] { return environment_cache::KeyOf(environment); }));
   const auto turn = turns_.Take(key);
@@ -65,8 +69,9 @@ absl::StatusOr<tree::Environment> Environments::Prepare(const std::shared_ptr<En
     for (const auto& [old_key, old] : known) {
       const bool is_newer =
           tree::MachineVersionOf(old.checkpoint()) > tree::MachineVersionOf(record.checkpoint());
-      if (old.name() == record.name() && !is_newer)
-        RETURN_IF_ERROR(journal_.ForgetEnvironment(old_key));
+      const bool is_alike = old.name() == record.name() &&
+                            old.checkpoint().architecture() == record.checkpoint().architecture();
+      if (is_alike && !is_newer) RETURN_IF_ERROR(journal_.ForgetEnvironment(old_key));
     }
     return journal_.RecordEnvironment(record);
   };

@@ -10,6 +10,7 @@
 #include "host/recovery/page_digests.h"
 #include "machine/version.h"
 #include "tree/needs.h"
+#include "tree/processors.h"
 #include "tree/versions.h"
 
 namespace coppice {
@@ -182,6 +183,10 @@ absl::StatusOr<LoadedCut> Replayer::Replay(const std::shared_ptr<EngineLink>& en
   if (!sound.ok() && shortcuts.allowed) sound = RecipeDespiteLoss(goal, sound.status());
   ASSIGN_OR_RETURN(tree::ReplayPlan recipe, std::move(sound));
   RETURN_IF_ERROR(CheckMachineVersion(tree::MachineVersionOf(recipe.checkpoint)));
+  RETURN_IF_ERROR(journal_.Read([&](const tree::Tree& tree) {
+    const tree::Node* node = tree.Find(goal.cluster);
+    return node == nullptr ? absl::OkStatus() : tree::CheckCanRun(journal_.host(), *node);
+  }));
   const tree::PositionKey recorded = KeyOf(recipe.checkpoint.position());
   const uint64_t skipped_cost_ns = shortcuts.allowed ? SkipToStandby(recipe) : 0;
   shortcuts.taken = KeyOf(recipe.checkpoint.position()) != recorded;

@@ -17,12 +17,12 @@ function(coppice_bare_metal name)
     cmake_path(GET source FILENAME file)
     set(object ${stem}.d/${file}.o)
     add_custom_command(OUTPUT ${object} DEPENDS ${source} DEPFILE ${object}.d
-      COMMAND ${CMAKE_CXX_COMPILER_LAUNCHER} ${GUEST_CXX} ${flags} -MD -MF ${object}.d
+      COMMAND ${CMAKE_CXX_COMPILER_LAUNCHER} ${GUEST_CXX_riscv64} ${flags} -MD -MF ${object}.d
               -c ${source} -o ${object})
     list(APPEND objects ${object})
   endforeach()
   add_custom_command(OUTPUT ${stem}.bin BYPRODUCTS ${stem}.elf DEPENDS ${objects} ${runtime}/link.ld
-    COMMAND ${GUEST_CXX} -static -nostdlib -T ${runtime}/link.ld
+    COMMAND ${GUEST_CXX_riscv64} -static -nostdlib -T ${runtime}/link.ld
             -Wl,--build-id=none,--no-warn-rwx-segments ${objects} -lgcc -o ${stem}.elf
     COMMAND ${GUEST_OBJCOPY} -O binary ${stem}.elf ${stem}.bin)
   add_custom_target(${name}_kernel DEPENDS ${stem}.bin)

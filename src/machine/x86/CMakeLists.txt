@@ -4,6 +4,7 @@ coppice_library(machine/x86
   SOURCES
     acpi.cc
     boot.cc
+    check_program.cc
     elf_kernel.cc
     io_apic.cc
     platform.cc

@@ -104,6 +104,10 @@ absl::StatusOr<std::vector<PageTree>> PlanBoot(const BootRequest& request, BootP
   return std::vector{kernel.pages, request.initramfs, MakeTables(request, plan.initramfs)};
 }
 
+PageTree KernelFileOf(const BootPlan& plan, const PageTree& pages) {
+  return WriteElfKernel({pages, plan.kernel.address, plan.entry_address});
+}
+
 bool HasWholeTables(const BootPlan& plan) {
   return plan.tables.address == kFirmwareAddress &&
          plan.tables.page_count == PagesFor(sizeof(Tables));

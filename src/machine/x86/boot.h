@@ -12,6 +12,9 @@ namespace coppice::x86 {
 // Fills in `plan`, and returns the contents of its files, in order.
 absl::StatusOr<std::vector<PageTree>> PlanBoot(const BootRequest& request, BootPlan& plan);
 
+// A kernel that PlanBoot would load as `plan` loads `pages`.
+PageTree KernelFileOf(const BootPlan& plan, const PageTree& pages);
+
 // Whether a plan that was loaded has the firmware's tables where PlanBoot puts them.
 bool HasWholeTables(const BootPlan& plan);
 

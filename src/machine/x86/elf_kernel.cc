@@ -77,4 +77,26 @@ absl::StatusOr<ElfKernel> ReadElfKernel(const PageTree& file) {
   return kernel;
 }
 
+PageTree WriteElfKernel(const ElfKernel& kernel) {
+  const struct {
+    Elf64_Ehdr file;
+    Elf64_Phdr segment;
+  } headers = {.file = {.e_ident = {ELFMAG0, ELFMAG1, ELFMAG2, ELFMAG3, ELFCLASS64, ELFDATA2LSB},
+                        .e_machine = EM_X86_64,
+                        .e_entry = kernel.entry_address,
+                        .e_phoff = sizeof(Elf64_Ehdr),
+                        .e_phnum = 1},
+               .segment = {.p_type = PT_LOAD,
+                           .p_offset = kPageBytes,
+                           .p_paddr = kernel.address,
+                           .p_filesz = kernel.pages.size_bytes(),
+                           .p_memsz = kernel.pages.size_bytes()}};
+  PageTree file(kernel.pages.pool(), 1 + kernel.pages.page_count());
+  file.Write(0, std::as_bytes(std::span(&headers, 1)));
+  for (uint64_t page = 0; page < kernel.pages.page_count(); ++page) {
+    file.ShareFrom(kernel.pages, PageIndex{page}, PageIndex{1 + page});
+  }
+  return file;
+}
+
 }  // namespace coppice::x86

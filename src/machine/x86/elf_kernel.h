@@ -16,4 +16,7 @@ struct ElfKernel {
 // the devices. Nothing in the file is trusted.
 absl::StatusOr<ElfKernel> ReadElfKernel(const PageTree& file);
 
+// The reverse: a file of one segment, which shares the kernel's pages.
+PageTree WriteElfKernel(const ElfKernel& kernel);
+
 }  // namespace coppice::x86

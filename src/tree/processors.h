@@ -1,0 +1,24 @@
+#pragma once
+
+// Which hosts may run a cluster. Any runs riscv64. An amd64 guest's instructions run on the host's
+// own processor, so its whole lineage stays on hosts with the signature of its root's first one
+// (machine/self_check.h).
+
+#include "base/architecture.h"
+#include "base/status.h"
+#include "coppice/tree.pb.h"
+
+namespace coppice::tree {
+
+// For a Node or a Checkpoint.
+template <typename Record>
+Architecture ArchitectureOf(const Record& record) {
+  return static_cast<Architecture>(record.architecture());
+}
+
+// A node with no signature stands for a new root, which any host that runs amd64 may take.
+bool CanRun(const Host& host, const Node& node);
+// The same, as FailedPrecondition with the reason.
+absl::Status CheckCanRun(const Host& host, const Node& node);
+
+}  // namespace coppice::tree

@@ -1,0 +1,78 @@
+"""An amd64 cluster and its descendants run only on hosts whose processors are known to agree."""
+
+from collections.abc import Iterator
+from contextlib import ExitStack
+
+import pytest
+from outages import connect_to, joined, kill
+from waiting import eventually
+
+import coppice
+from coppice.local import LocalFleet
+
+ODD_HOSTS = {"other": "other_vendor", "faulty": "disagrees", "old": "lacks_extension"}
+REFUSALS = {
+    "other": "stays on hosts whose processor is .* and that of host other is OtherVendor/",
+    "faulty": "host faulty runs no amd64 cluster: .* does not give the results",
+    "old": "host old runs no amd64 cluster: its processor lacks AES-NI",
+}
+
+
+def odd(name: str) -> dict[str, str]:
+    return {"COPPICE_PLANT": f"amd64.{ODD_HOSTS[name]}"}
+
+
+@pytest.fixture
+def local() -> Iterator[LocalFleet]:
+    with LocalFleet("4GiB", hosts=2, threads=2) as local, ExitStack() as hosts:
+        for name in ODD_HOSTS:
+            hosts.enter_context(joined(local, name, env=odd(name)))
+        yield local
+
+
+def test_forks_moves_and_failovers_keep_to_like_hosts(local):
+    with connect_to(local, "h1", patience=120) as fleet:
+        root = fleet.create("minimal", clock="stepped", arch="amd64", host="h0")
+        root["m0"].exec("echo kept >/run/note")
+        for name, refusal in REFUSALS.items():
+            with pytest.raises(coppice.InvalidRequest, match=refusal):
+                root.fork(1, hosts=[name])
+            with pytest.raises(coppice.InvalidRequest, match=refusal):
+                root.move(name)
+        group = root.fork(12)
+        assert {each.host for each in group} <= {"h0", "h1"}
+        group[2:].prune()
+        digest = root.digest()
+
+        kill(local, "h0")
+        eventually(lambda: {each.host for each in fleet.list()} == {"h1"}, "h1 has them all")
+        assert set(fleet.list().digests()) == {digest}
+        with pytest.raises(coppice.Error, match="suits this amd64 cluster"):
+            fleet.drain("h1")
+        assert root["m0"].exec("cat /run/note").stdout == "kept\n"
+
+
+def test_each_host_takes_the_roots_that_it_can_run(local):
+    with connect_to(local, "old") as fleet:
+        with pytest.raises(coppice.InvalidRequest, match=REFUSALS["old"]):
+            fleet.create("minimal", arch="amd64")
+        assert fleet.create("minimal", clock="stepped", arch="riscv64", host="old").host == "old"
+    with connect_to(local, "h0") as fleet:
+        root = fleet.create("minimal", clock="stepped", arch="amd64", host="other")
+        assert {each.host for each in root.fork(3)} == {"other"}
+        with pytest.raises(coppice.InvalidRequest, match="processor is OtherVendor/"):
+            root.move("h0")
+
+
+def test_a_host_that_returns_on_another_processor_replays_nothing():
+    with LocalFleet("4GiB", threads=2) as local, local.connect(patience=20) as fleet:
+        root = fleet.create("minimal", clock="stepped", arch="amd64")
+        root["m0"].exec("echo kept >/run/note")
+        digest = root.digest()
+        kill(local, "h0")
+        local.up(env=odd("other"))
+        with pytest.raises(coppice.Error, match="that of host h0 is OtherVendor/"):
+            root["m0"].exec("true")
+        kill(local, "h0")
+        local.up()
+        assert root.digest() == digest
