@@ -11,10 +11,10 @@ bool CanRun(const Host& host, const Node& node) {
 absl::Status CheckCanRun(const Host& host, const Node& node) {
   if (CanRun(host, node)) return absl::OkStatus();
   if (host.amd64_signature().empty()) {
-    return absl::FailedPreconditionError(
+    return absl::InvalidArgumentError(
         fmt::format("host {} runs no amd64 cluster: {}", host.name(), host.amd64_refusal()));
   }
-  return absl::FailedPreconditionError(fmt::format(
+  return absl::InvalidArgumentError(fmt::format(
       "this amd64 cluster stays on hosts whose processor is {}, so that its copies stay identical, "
       "and that of host {} is {}. `coppice hosts` lists them",
       node.amd64_signature(), host.name(), host.amd64_signature()));

@@ -18,7 +18,7 @@ Architecture ArchitectureOf(const Record& record) {
 
 // A node with no signature stands for a new root, which any host that runs amd64 may take.
 bool CanRun(const Host& host, const Node& node);
-// The same, as FailedPrecondition with the reason.
+// The same, as InvalidArgument with the reason.
 absl::Status CheckCanRun(const Host& host, const Node& node);
 
 }  // namespace coppice::tree

@@ -60,7 +60,7 @@ class Fleet(runtime.Awaited):
         emptiest hosts, unless `host` names one. It and its descendants each retain their last
         `history` guest seconds, 600 by default, for `fork(at=)` and `capture`. They all have its
         `machine_version`, which by default is the newest.
-        `arch`, "amd64" or "riscv64", takes the place of the environment's own, as does $COPPICE_ARCH.
+        `arch`, "amd64" or "riscv64", or else $COPPICE_ARCH, overrides the environment's own.
         `idle` is as in `Cluster.fork`.
 
         `spare` names one more machine, which is off, with a copy of the first machine's disk and
