@@ -4,6 +4,7 @@
   loaded       of the same, on a host that also runs training.py's light load at --rate
   storm        of one whose machines all rewrite memory as fast as they can. Unless --paused, the
                last group is still storming while the next is forked
+  bursts       the same, but each machine rewrites --burst-mib once after every --quiet-ms
   spilling     of an idle one, by turns alone and beside a hog that spills; use --memory 4GiB
   far          of one that is --dirty-mib from its environment, over --spread hosts; "fresh" forks
                are the first since all of that was written anew, and "again" are the rest
@@ -206,8 +207,11 @@ def storm(setting: Setting, parent: coppice.Cluster) -> dict[str, Any]:
     options = setting.options
     for machine in parent.machines:
         machine.upload(BUILD / "test/probe", "/usr/local/bin/probe")
-    note(f"dirtying {options.storm_mib} MiB on each machine")
-    assert all(result.check() for result in parent.exec(f"probe memory {options.storm_mib}"))
+    command = f"probe memory {options.storm_mib}"
+    if options.scenario == "bursts":
+        command = f"probe bursts {options.burst_mib} {options.quiet_ms}"
+    note(f"starting `{command}` on each machine")
+    assert all(result.check() for result in parent.exec(command))
     if options.paused:
         return idle(setting, parent)
 
@@ -319,6 +323,7 @@ def main() -> None:
         "idle": idle,
         "loaded": loaded,
         "storm": storm,
+        "bursts": storm,
         "far": far,
         "spilling": spilling,
         "commands": commands,
@@ -337,6 +342,8 @@ def main() -> None:
     parser.add_argument("--dirty-mib", type=int, default=1024)
     parser.add_argument("--fresh-every", type=int, default=10, help="forks between writings")
     parser.add_argument("--storm-mib", type=int, default=2048)
+    parser.add_argument("--burst-mib", type=int, default=256)
+    parser.add_argument("--quiet-ms", type=int, default=20, help="guest time between bursts")
     parser.add_argument("--generations", type=int, default=500)
     parser.add_argument("--clusters", type=int, default=60, help="how many to recover")
     parser.add_argument("--crashes", type=int, default=3)

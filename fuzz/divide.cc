@@ -1,6 +1,6 @@
 // A cluster that runs in whole windows on the interpreter, against one whose run is broken off in
-// every way that a host can: short steps, page allowances, cuts, reloads and dropped caches. The
-// input is a seed.
+// every way that a host can: short and shortened steps, page allowances, cuts, reloads and dropped
+// caches. The input is a seed.
 
 #include <deque>
 
@@ -146,13 +146,15 @@ class Sibling {
   void Step(GuestTime limit) {
     GuestDuration longest = cluster_.window();
     if (dice_ && !OneIn(4)) longest = GuestDuration(100 + dice_->Below(OneIn(2) ? 3000 : 100'000));
+    const GuestDuration shared = OneIn(3) ? GuestDuration(100 + dice_->Below(40'000)) : longest;
     if (OneIn(10)) {
       const GuestDuration most(1 + dice_->Below(OneIn(2) ? 400'000 : 1'000'000'000));
       limit = std::min(limit, now() + most);
     }
-    for (const int member : cluster_.BeginStep(limit, longest)) {
+    for (const int member : cluster_.BeginStep(limit, longest, shared)) {
       while (!cluster_.RunMember(member, dice_ ? 1 + dice_->Below(3) : Machine::kNoPageLimit)) {
         if (OneIn(20)) cluster_.ClonePages();
+        if (OneIn(3)) cluster_.ShortenStep();
       }
     }
     cluster_.EndWindow();

@@ -179,3 +179,39 @@ def test_a_quarantined_member_refuses_all_or_leaves_the_outcome_open():
         for call in "advance", "partition":
             send(fleet, call, group, f"random:{call}")
             assert times_had(healthy, call) == 1
+
+
+def test_each_member_runs_its_own_command_once(base):
+    group = base.fork(6, hosts=["h0", "h1", "h2"])
+    assert len({each.host for each in group}) == 3
+    commands = [f"echo {index} >> /run/tally; cat /run/tally" for index in range(6)]
+    for _ in range(2):
+        results = group.exec_each(commands, request_id="each")
+        assert [(each.cluster_id, each.stdout) for each in results] == [
+            (cluster.id, f"{index}\n") for index, cluster in enumerate(group) for _ in base.machines
+        ]
+    with pytest.raises(errors.InvalidRequest):
+        group.exec_each(commands[::-1], request_id="each")
+    with pytest.raises(errors.InvalidRequest):
+        group.exec_each([*commands[:5], []])
+    with pytest.raises(errors.InvalidRequest, match="5 commands for 6 clusters"):
+        group.exec_each(commands[:5])
+    assert [each.stdout for each in group.exec("wc -l < /run/tally", "m0")] == ["1\n"] * 6
+
+
+def test_one_host_passes_on_each_members_own_command(fleet, base):
+    group = base.fork(3, hosts=["h0", "h1", "h2"])
+    request = api.ExecRequest(
+        targets=[api.Target(cluster=each.id, machine="m0") for each in group],
+        task=arguments.command("echo common", None, None, None),
+        cluster_tasks={
+            each.id: arguments.command(["echo", each.id], None, None, None) for each in group[1:]
+        },
+        request_id="passed on",
+    )
+    results = fleet._connection.call("Exec", request, api.ExecReply).results
+    assert [each.stdout.decode().strip() for each in results] == [
+        "common",
+        group[1].id,
+        group[2].id,
+    ]

@@ -48,7 +48,8 @@ std::span<const int> Cluster::BeginWindow(GuestTime limit) {
   return BeginStep(GridInstantAtOrBefore(limit), window_);
 }
 
-std::span<const int> Cluster::BeginStep(GuestTime limit, GuestDuration longest) {
+std::span<const int> Cluster::BeginStep(GuestTime limit, GuestDuration longest,
+                                        GuestDuration longest_shared) {
   INVARIANT(!in_window_);
   in_window_ = true;
   busy_.clear();
@@ -63,13 +64,29 @@ std::span<const int> Cluster::BeginStep(GuestTime limit, GuestDuration longest) 
   }
   const GuestTime grid = GridInstantAtOrBefore(work);
   const GuestTime start = std::max(now_, grid);
-  window_end_ = std::min({grid + window_, work + longest, limit});
+  std::array<GuestTime, kMaxMembers> next_work;
+  GuestTime first = GuestTime::max(), second = GuestTime::max();
   for (int i = 0; i < size(); ++i) {
-    if (members_[i]->NextWork(now_) >= window_end_) continue;
+    next_work[i] = members_[i]->NextWork(now_);
+    second = std::min(second, std::max(first, next_work[i]));
+    first = std::min(first, next_work[i]);
+  }
+  window_end_ = std::min({grid + window_, work + longest, limit});
+  window_end_ = std::min(window_end_, std::max(second, work + longest_shared));
+  for (int i = 0; i < size(); ++i) {
+    if (next_work[i] >= window_end_) continue;
     members_[i]->BeginStep(start, window_end_);
     busy_.push_back(i);
   }
   return busy_;
+}
+
+void Cluster::ShortenStep() {
+  INVARIANT(in_window_);
+  if (busy_.empty()) return;
+  window_end_ = now_;
+  for (const int i : busy_) window_end_ = std::max(window_end_, members_[i]->EarliestStepEnd());
+  for (const int i : busy_) members_[i]->EndStepAt(window_end_);
 }
 
 bool Cluster::RunMember(int member, uint64_t page_allowance) {

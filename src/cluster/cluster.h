@@ -10,6 +10,7 @@
 #include "base/units.h"
 #include "cluster/cut.h"
 #include "cluster/messages.pb.h"
+#include "cluster/shape.h"
 #include "machine/machine.h"
 
 namespace coppice {
@@ -38,8 +39,12 @@ class Cluster {
   std::span<const int> BeginWindow(GuestTime limit);
   // The same for a part of a window: it ends at `limit` exactly, or after `longest` of work. How
   // windows are divided changes nothing, so one that is slow to run need not keep a cut or an input
-  // waiting.
-  std::span<const int> BeginStep(GuestTime limit, GuestDuration longest);
+  // waiting. A step in which several members have work takes no more than `longest_shared` either.
+  std::span<const int> BeginStep(GuestTime limit, GuestDuration longest,
+                                 GuestDuration longest_shared = kMaxWindow);
+  // Brings the open step's end forward to just after the member that has run furthest. No member
+  // may be running. Each that has yet to finish must still be run.
+  void ShortenStep();
   // False if it broke off, having allocated `page_allowance` pages. Call it again to carry on.
   bool RunMember(int member, uint64_t page_allowance = Machine::kNoPageLimit);
   // Requires that RunMember has returned true for each. Switches the frames and gathers outputs.

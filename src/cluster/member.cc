@@ -51,6 +51,11 @@ void Member::BeginStep(GuestTime start, GuestTime end) {
   offered_ = false;
 }
 
+// The offers at `reached_` may have been made, and the next step would make them again.
+GuestTime Member::EarliestStepEnd() const {
+  return std::min(std::max(reached_, machine_.now()) + GuestDuration(1), step_end_);
+}
+
 bool Member::Run(uint64_t page_allowance) {
   const uint64_t pages_before = machine_.pages_allocated();
   if (!std::exchange(offered_, true)) {

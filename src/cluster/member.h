@@ -26,6 +26,9 @@ class Member {
   void BeginStep(GuestTime start, GuestTime end);
   // False if it broke off before the step's end.
   bool Run(uint64_t page_allowance);
+  // The open step may be made to end at any instant from this one to its present end.
+  GuestTime EarliestStepEnd() const;
+  void EndStepAt(GuestTime end) { step_end_ = end; }
   bool finished_step() const { return reached_ == step_end_; }
   // Whether it holds something that is not in a cut, and that must wait for the window's end.
   bool has_spoken() { return agent_bytes_ != 0 || !agent_.outputs().empty(); }

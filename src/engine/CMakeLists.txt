@@ -9,7 +9,7 @@ add_library(engine_core STATIC
   blame.cc blob_client.cc budget.cc cold_page_scanner.cc compressor.cc confinement.cc
   digest_task.cc engine.cc engine_clusters.cc
   engine_cuts.cc event_window.cc meter.cc pacer.cc cluster_driver.cc cluster_driver_replay.cc privileges.cc page_prefetcher.cc recency.cc
-  reclaimer.cc scheduler.cc stalled_agents.cc cluster_task.cc thread_spreader.cc work_queue.cc)
+  reclaimer.cc scheduler.cc stalled_agents.cc step_sizer.cc cluster_task.cc thread_spreader.cc work_queue.cc)
 target_link_libraries(engine_core PUBLIC engine cluster absl::any_invocable absl::flat_hash_set
                       absl::cleanup PkgConfig::SECCOMP)
 coppice_unity(engine_core 3)
@@ -28,7 +28,7 @@ coppice_test(engine_test SOURCES engine_test.cc
              DEPS engine_testing restless_guest token_guest SANITIZED)
 coppice_test(engine_parts_test
              SOURCES channel_test.cc event_window_test.cc pacer_test.cc cluster_driver_test.cc scheduler_test.cc
-                     silent_agent_test.cc thread_spreader_test.cc
+                     silent_agent_test.cc step_sizer_test.cc thread_spreader_test.cc
              DEPS engine_core cluster_testing errand_guest SANITIZED)
 coppice_test(confinement_test SOURCES confinement_test.cc DEPS engine_core engine_testing)
 coppice_test(budget_test SOURCES budget_test.cc DEPS engine_core engine_testing SLOW)

@@ -16,9 +16,14 @@ engine::BlobCall About(engine::BlobCall::Kind kind, std::span<const Hash> hashes
   return call;
 }
 
+thread_local uint64_t reads_waited_for = 0;
+
 }  // namespace
 
-BlobClient::BlobClient(std::vector<FileDescriptor> sockets) {
+uint64_t BlobClient::reads_by_this_thread() { return reads_waited_for; }
+
+BlobClient::BlobClient(std::vector<FileDescriptor> sockets, WallDuration keep_slot)
+    : keep_slot_(keep_slot) {
   for (size_t i = 0; i < sockets.size(); ++i) {
     (i % 4 == 0 ? writes_ : reads_).Add(std::make_unique<Channel>(std::move(sockets[i])));
   }
@@ -32,9 +37,9 @@ absl::StatusOr<std::vector<std::string>> BlobClient::GetNear(std::span<const Has
                                                              std::span<const Hash> neighbours) {
   engine::BlobCall call = About(engine::BlobCall::GET, hashes);
   call.set_neighbours(std::string(HashesBytes(neighbours)));
-  const Scheduler::Blocked blocked;
-  call.set_eager(blocked.slots_are_idle());
-  ASSIGN_OR_RETURN(engine::BlobAnswer answer, reads_.Call(call));
+  call.set_eager(Scheduler::CallerMaySpin());
+  ++reads_waited_for;
+  ASSIGN_OR_RETURN(engine::BlobAnswer answer, reads_.Call(call, WallClock::now() + keep_slot_));
   return TakeBlobs(*answer.mutable_blobs());
 }
 
@@ -75,19 +80,29 @@ void BlobClient::Lines::Add(std::unique_ptr<Channel> channel) {
   added_.notify_one();
 }
 
-std::unique_ptr<Channel> BlobClient::Lines::Take() {
+std::unique_ptr<Channel> BlobClient::Lines::Take(std::optional<WallTime> deadline) {
   Lock lock(mutex_);
-  while (free_.empty()) lock.Wait(added_);
+  while (free_.empty()) {
+    if (deadline && WallClock::now() >= *deadline) return nullptr;
+    deadline ? void(lock.WaitUntil(added_, *deadline)) : lock.Wait(added_);
+  }
   std::unique_ptr<Channel> channel = std::move(free_.back());
   free_.pop_back();
   return channel;
 }
 
-absl::StatusOr<engine::BlobAnswer> BlobClient::Lines::Call(const engine::BlobCall& call) {
+absl::StatusOr<engine::BlobAnswer> BlobClient::Lines::Call(const engine::BlobCall& call,
+                                                           WallTime lend_at) {
   const OutsideWait for_the_daemon;
-  std::unique_ptr<Channel> channel = Take();
+  std::optional<Scheduler::Blocked> blocked;
+  std::unique_ptr<Channel> channel = Take(lend_at);
+  if (channel == nullptr) {
+    blocked.emplace();
+    channel = Take(std::nullopt);
+  }
   channel->SendAndWait(call);
   if (call.eager()) channel->Expect();
+  if (!blocked && !channel->AwaitMessage(lend_at)) blocked.emplace();
   engine::BlobAnswer answer;
   const absl::Status received = channel->Receive(answer);
   Add(std::move(channel));

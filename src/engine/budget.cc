@@ -26,6 +26,13 @@ constexpr double kMaxHeadroomPart = 0.25;
 // as fast as pages can be spilled. So there is room for a cluster that someone starts to wait for.
 constexpr double kReleasedBytesPerSecond = 512_MiB;
 
+// Five members that each touch as many pages as they can in a step, after a long quiet.
+constexpr uint64_t kLeastSpareBytes = 192_MiB;
+// Loans take at most this part of what could still be reserved. But a few are always granted, so
+// that a host which is fully reserved can advance paused clusters too.
+constexpr double kLendablePart = 0.25;
+constexpr int64_t kLeastLoans = 4;
+
 int64_t MostReservable(int64_t limit_bytes, uint64_t other_bytes) {
   const int64_t for_pages = limit_bytes - static_cast<int64_t>(other_bytes);
   return static_cast<int64_t>(
@@ -163,6 +170,7 @@ uint64_t Budget::RoomForGuesses() const {
 void Budget::NoteUsage(Usage usage) {
   Lock lock(mutex_);
   usage_ = usage;
+  least_spare_bytes_.store(std::min(kLeastSpareBytes, RoomForSpares(usage) / 4), kRelaxed);
   least_other_bytes_ = std::min(least_other_bytes_, usage.other_bytes);
   // What grows outside the pool while memory is short is charged first to what is kept for buffers.
   // Otherwise a spill's buffers would take the margin of the clusters within their reservation.
@@ -242,7 +250,43 @@ void Budget::Reservation::ShrinkWhileResting(uint64_t held_bytes) {
   budget_.Resize(*this, std::clamp(held_bytes, least_bytes, need_.running_bytes), true);
 }
 
+void Budget::GrantLoans() {
+  for (; !borrowers_.empty(); borrowers_.pop_front()) {
+    Reservation& next = *borrowers_.front();
+    const int64_t bytes = next.need_.running_bytes;
+    if (loan_count_ >= kLeastLoans && lent_bytes_ + bytes > Reservable() * kLendablePart) break;
+    ++loan_count_;
+    lent_bytes_ += bytes;
+    next.loan_ = Reservation::Loan::kHeld;
+  }
+  loans_are_wanted_ = !borrowers_.empty();
+}
+
+bool Budget::Reservation::Borrow() {
+  if (loan_ == Loan::kHeld) return true;
+  Lock lock(budget_.mutex_);
+  if (loan_ == Loan::kNone) {
+    loan_ = Loan::kWanted;
+    budget_.borrowers_.push_back(this);
+  }
+  budget_.GrantLoans();
+  return loan_ == Loan::kHeld;
+}
+
+void Budget::Reservation::Repay() {
+  if (loan_ == Loan::kNone) return;
+  Lock lock(budget_.mutex_);
+  const Loan loan = loan_.exchange(Loan::kNone);
+  if (loan == Loan::kWanted) std::erase(budget_.borrowers_, this);
+  if (loan == Loan::kHeld) {
+    --budget_.loan_count_;
+    budget_.lent_bytes_ -= need_.running_bytes;
+  }
+  budget_.GrantLoans();
+}
+
 void Budget::Reservation::Release() {
+  Repay();
   Lock lock(budget_.mutex_);
   budget_.Resize(*this, 0);
 }
@@ -259,7 +303,7 @@ uint64_t Budget::Reservation::Allowance(Errand errand, const MemoryUse& use) con
     floor = std::max(floor, budget_.held_back_bytes_.load(kRelaxed));
   }
   if (budget_.unpromised_bytes() > floor) return kAllowancePages;
-  const uint64_t entitled = errand == Errand::kReplay ? need_.running_bytes : entitled_bytes();
+  const uint64_t entitled = errand == Errand::kReplay ? need_.running_bytes : usable_bytes();
   const bool within = errand == Errand::kRequest || use.private_bytes() < entitled;
   return within && budget_.room_bytes_.load(kRelaxed) > 0 ? kAllowancePages : 0;
 }
@@ -289,7 +333,7 @@ void Budget::Reservation::Spend(uint64_t pages) {
 
 bool Budget::Reservation::IsLivingOnCrumbs(const MemoryUse& use) const {
   Lock lock(budget_.mutex_);
-  return !budget_.stuck_.ok() && use.private_bytes() >= entitled_bytes();
+  return !budget_.stuck_.ok() && use.private_bytes() >= usable_bytes();
 }
 
 std::string Budget::Reservation::WhyStalled(const MemoryUse& use) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <memory>
 #include <span>
 #include <vector>
@@ -85,6 +86,8 @@ class Budget {
   uint64_t limit_bytes() const { return limit_bytes_; }
   // How much free memory the pool may keep for reuse.
   uint64_t RoomForSpares(const Usage& usage) const;
+  // How much of that is kept faulted in, for steps that requests wait for.
+  uint64_t least_spare_bytes() const { return least_spare_bytes_.load(std::memory_order_relaxed); }
   Usage usage() const;
   uint64_t reserved_bytes() const;
   uint64_t reservable_bytes() const;
@@ -95,6 +98,7 @@ class Budget {
   absl::Status Admit(size_t count, uint64_t bytes) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void Resize(Reservation& reservation, int64_t bytes, bool resting = false)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void GrantLoans() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   int64_t ReservableBySpilling() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   uint64_t Reservable() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   int64_t unpromised_bytes() const;
@@ -117,7 +121,12 @@ class Budget {
   int64_t reserved_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
   int64_t running_count_ ABSL_GUARDED_BY(mutex_) = 0;  // Reservations with room to run.
   int64_t resting_bytes_ ABSL_GUARDED_BY(mutex_) = 0;  // Those that have shrunk for a rest.
+  std::deque<Reservation*> borrowers_ ABSL_GUARDED_BY(mutex_);  // Those that wait, in order.
+  int64_t loan_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  int64_t lent_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::atomic<bool> loans_are_wanted_ = false;  // Whether any borrower waits.
   std::atomic<int64_t> share_bytes_;
+  std::atomic<uint64_t> least_spare_bytes_ = 0;
   std::atomic<int64_t> largest_bytes_ = 0;
   std::atomic<uint64_t> heavy_private_bytes_ = 0;
   std::atomic<uint64_t> heavy_spilled_bytes_ = 0;
@@ -143,6 +152,13 @@ class Budget::Reservation {
   void ShrinkWhileResting(uint64_t held_bytes);
   void Release();
 
+  // A paused cluster has reserved too little to run, so it borrows room while it is advanced. Loans
+  // refuse no fork, and are granted in order. Borrow joins the queue, and says whether it has one.
+  bool Borrow();
+  // Gives up the loan, or the place in the queue.
+  void Repay();
+  bool OthersWaitToBorrow() const { return budget_.loans_are_wanted_.load(); }
+
   // How many pages a member may allocate before it must ask again. Zero stalls it.
   uint64_t Allowance(Errand errand, const MemoryUse& use) const;
   void Spend(uint64_t pages);
@@ -150,6 +166,7 @@ class Budget::Reservation {
   bool IsLivingOnCrumbs(const MemoryUse& use) const;
   std::string WhyStalled(const MemoryUse& use) const;
 
+  const Budget& budget() const { return budget_; }
   uint64_t bytes() const { return bytes_.load(std::memory_order_relaxed); }
   uint64_t allocated_bytes() const { return allocated_bytes_.load(std::memory_order_relaxed); }
 
@@ -157,10 +174,17 @@ class Budget::Reservation {
   friend class Budget;
 
   uint64_t entitled_bytes() const { return resting_ ? need_.running_bytes : bytes(); }
+  // The same, with any loan.
+  uint64_t usable_bytes() const {
+    return loan_ == Loan::kHeld ? need_.running_bytes : entitled_bytes();
+  }
+
+  enum class Loan { kNone, kWanted, kHeld };
 
   Budget& budget_;
   const Need need_;
-  std::atomic<bool> resting_ = false;  // Changed only under the budget's lock.
+  std::atomic<bool> resting_ = false;     // Changed only under the budget's lock.
+  std::atomic<Loan> loan_ = Loan::kNone;  // Likewise.
   std::atomic<int64_t> bytes_ = 0;
   std::atomic<int64_t> promised_bytes_ = 0;
   std::atomic<int64_t> allocated_bytes_ = 0;

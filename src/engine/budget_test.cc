@@ -130,6 +130,41 @@ TEST(BudgetAccountsTest, ARestingClusterReservesWhatItHoldsUntilItAllocatesAgain
   EXPECT_EQ(two[0]->bytes(), 10_MiB);
 }
 
+TEST(BudgetAccountsTest, LoansAreLimitedAndGoInOrderAndRefuseNoFork) {
+  Budget budget(1_GiB);
+  budget.NoteUsage({});
+  const Budget::Reservations paused =
+      OrDie(budget.Reserve(100, Budget::Need::Of(5, 20_GiB), false));
+  const uint64_t reservable_bytes = budget.reservable_bytes();
+  const auto count_loans = [&] {
+    return std::ranges::count_if(paused, [](const auto& each) { return each->Borrow(); });
+  };
+  const auto loans = count_loans();
+  ASSERT_THAT(loans, testing::AllOf(testing::Gt(1), testing::Lt(10)));
+  EXPECT_EQ(budget.reservable_bytes(), reservable_bytes);
+  EXPECT_TRUE(paused[0]->OthersWaitToBorrow());
+  paused[0]->Repay();
+  EXPECT_FALSE(paused[0]->Borrow());
+  EXPECT_TRUE(paused[loans]->Borrow());
+  EXPECT_EQ(count_loans(), loans);
+}
+
+// Their TLBs together would take twice the budget.
+TEST_F(BudgetTest, MorePausedClustersThanCouldRunAreAdvancedInTurn) {
+  const uint64_t parent = StartErrands(1)[0];
+  ASSERT_TRUE(engine_.Run({parent}, "churn 1", 2));
+  const Ids paused = OrDie(engine_.Fork(parent, 600)).siblings;
+  engine_.Drop({parent});
+  const GuestDuration until = engine_.ClockOf(paused[0]) + std::chrono::milliseconds(5);
+  std::atomic<size_t> arrived = 0;
+  std::vector<std::jthread> callers;
+  for (const uint64_t cluster : paused) {
+    callers.emplace_back([&, cluster] { arrived += engine_.Advance(cluster, until).ok(); });
+  }
+  EXPECT_TRUE(Eventually([&] { return arrived == paused.size(); }));
+  engine_.Drop(paused);
+}
+
 TEST_F(BudgetTest, AForkThatDoesNotFitIsRefusedWhole) {
   const uint64_t parent = StartErrands(1)[0];
   const engine::Status before = engine_.status();

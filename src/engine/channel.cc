@@ -1,7 +1,9 @@
 #include "engine/channel.h"
 
+#include <absl/time/time.h>
 #include <google/protobuf/io/coded_stream.h>
 #include <google/protobuf/io/zero_copy_stream_impl_lite.h>
+#include <poll.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -163,6 +165,13 @@ void Channel::Expect() {
     return;
   }
   back_off_ = 0;
+}
+
+bool Channel::AwaitMessage(WallTime deadline) {
+  const timespec left = absl::ToTimespec(
+      absl::FromChrono(std::max<WallDuration>(deadline - WallClock::now(), WallDuration())));
+  pollfd readable = {.fd = socket_.get(), .events = POLLIN};
+  return end_ > begin_ || ::ppoll(&readable, 1, &left, nullptr) > 0;
 }
 
 // Reads until the buffer holds this many bytes, which are few.

@@ -10,6 +10,7 @@
 #include "base/mutex.h"
 #include "base/status.h"
 #include "base/units.h"
+#include "engine/wall_clock.h"
 
 namespace coppice {
 
@@ -31,6 +32,8 @@ class Channel {
   // Before a Receive: spins for a moment in case the message is about to come, since waking an idle
   // CPU can take longer than that. It does so less and less often while that is in vain.
   void Expect();
+  // Before a Receive: waits for the message to begin. False if the deadline came first.
+  bool AwaitMessage(WallTime deadline);
   void Shutdown();
 
   // What the socket has not taken yet. A sender that could go on for ever must watch this.

@@ -4,6 +4,7 @@
 
 #include "cluster/planted_bugs.h"
 #include "engine/blame.h"
+#include "engine/blob_client.h"
 #include "pages/pager.h"
 
 namespace coppice {
@@ -15,15 +16,16 @@ using std::chrono::microseconds;
 constexpr WallDuration kHeavy = microseconds(20);
 // A thread that has finished its member spins this long for the next window, if no one needs it.
 constexpr WallDuration kLinger = microseconds(150);
-// A request waits for the slowest member to finish its step. One that touches a new page with every
-// few instructions takes a thousand times as long as one that computes, so its steps are shortened.
-constexpr WallDuration kSlowStep = microseconds(1000);
-constexpr GuestDuration kShortestStep = GuestDuration(100);
-constexpr GuestDuration kStepAfterVisit = microseconds(2);
+// A member that is waiting for the store comes back after this many pages, in case of a request.
+constexpr uint64_t kFetchAllowancePages = 4;
 // A member that waits for this many pages after a rest this long was probably spilled meanwhile.
 constexpr int kColdWaits = 200;
 constexpr WallDuration kLongRest = std::chrono::seconds(2);
 constexpr WallDuration kStallRetry = std::chrono::milliseconds(5);
+// A paused cluster's loan passes to the next in line after this long, so a long advance does not
+// hold up a short one.
+constexpr WallDuration kLongestLoan = std::chrono::seconds(1);
+constexpr WallDuration kLoanRetry = std::chrono::milliseconds(20);
 constexpr WallDuration kWeighQueuesEvery = std::chrono::milliseconds(10);
 
 Budget::Errand ErrandFor(Urgency urgency, bool replaying) {
@@ -47,9 +49,10 @@ ClusterTask::ClusterTask(uint64_t id, const std::shared_ptr<const HeldCut>& orig
     : id_(id),
       size_(origin->cut.members.size()),
       need_(Budget::Need::Of(origin->cut)),
+      pool_(origin->cut.members.front().machine.memory.pool()),
       surroundings_(surroundings),
       reservation_(std::move(reservation)),
-      account_(origin->cut.members.front().machine.memory.pool().ledger(), origin->accounts),
+      account_(pool_.ledger(), origin->accounts),
       pilot_(id, origin, timing, surroundings.channel, surroundings.code_cache),
       gauges_(pilot_.gauges()),
       replay_cost_(origin->replay_cost.ForSibling()) {}
@@ -182,7 +185,7 @@ bool ClusterTask::Work(const Scheduler::Turn& turn, Stay& stay) {
   const WallTime now = WallClock::now();
   int member = -1;
   uint64_t allowance = 0;
-  bool turns = false;
+  bool turns = false, leaves_spares = false;
   WallDuration cpu = {};
   std::optional<Urgency> recruit;
   {
@@ -208,6 +211,8 @@ bool ClusterTask::Work(const Scheduler::Turn& turn, Stay& stay) {
         waits_left_.fill(kColdWaits);
       }
       member = ClaimMember(stay);
+      if (fetching_ >> member & 1) allowance = std::min(allowance, kFetchAllowancePages);
+      leaves_spares = steps_.is_stormy() && urgency() != Urgency::kRequest;
       if (WantsAnotherThread(turn)) recruit = urgency();
     } else if (has_work) {
       turns = turning_ = true;
@@ -215,6 +220,8 @@ bool ClusterTask::Work(const Scheduler::Turn& turn, Stay& stay) {
     }
   }
   if (recruit) surroundings_.scheduler.Wake(shared_from_this(), {*recruit});
+  // A storm faults in its own memory, and leaves what is ready to a step that a request waits for.
+  if (leaves_spares) pool_.KeepSpareFrames(reservation_->budget().least_spare_bytes());
   try {
     if (member >= 0) return RunMember(member, allowance, stay);
     if (turns) return TurnWindow(cpu, stay);
@@ -264,10 +271,12 @@ bool ClusterTask::RunMember(int member, uint64_t allowance, Stay& stay) {
   Cluster& cluster = pilot_.cluster();
   const uint64_t pages_before = cluster.machine(member).pages_allocated();
   const WallTime began = WallClock::now();
-  const uint64_t waits_before = Scheduler::Blocked::count();
+  const GuestTime from = std::max(cluster.now(), cluster.machine(member).now());
+  const uint64_t waits_before = BlobClient::reads_by_this_thread();
   const bool finished = cluster.RunMember(member, allowance);
   CrashIfPlantedAndAsked(cluster, member);
-  if (const int waits = Scheduler::Blocked::count() - waits_before) NoteWaits(member, waits);
+  const int waits = BlobClient::reads_by_this_thread() - waits_before;
+  if (waits > 0) NoteWaits(member, waits);
   stay.last_member = member;
   const WallDuration cost = WallClock::now() - began;
   stay.last_was_heavy = cost > kHeavy;
@@ -278,8 +287,12 @@ bool ClusterTask::RunMember(int member, uint64_t allowance, Stay& stay) {
   Lock lock(mutex_);
   --claimed_;
   Vacate();
-  step_cost_[member] += cost;
+  steps_.Note(member, {from, std::max(from, cluster.machine(member).now()), cost,
+                       pages_after - pages_before});
+  fetching_ = waits > 0 ? fetching_ | bit : fetching_ & ~bit;
   if (!finished) unclaimed_ |= bit;
+  if (!finished && claimed_ == 0 && !visits_.empty() && !visits_held_ && !finishes_window_)
+    cluster.ShortenStep();
   heavy_ = stay.last_was_heavy || !finished ? heavy_ | bit : heavy_ & ~bit;
   return true;
 }
@@ -307,6 +320,9 @@ bool ClusterTask::TurnWindow(WallDuration cpu, Stay& stay) {
   const ClusterDriver::Claim claim = pilot_.ClaimAt(wall);
   ClusterDriver::Plan plan = pilot_.Decide(WallClock::now());
   const bool at_rest = pilot_.at_rest();
+  if (at_rest && WaitsForLoan(plan.run_until.has_value(), wall)) {
+    plan = {.ask_again = wall + kLoanRetry, .urgency = plan.urgency};
+  }
   const bool has_first_command = pilot_.HasFirstCommand(cpu);
   // Between windows if it can, where it answers requests without allocating another page.
   const Budget::Errand errand = ErrandFor(plan.urgency, pilot_.replaying());
@@ -325,14 +341,17 @@ bool ClusterTask::TurnWindow(WallDuration cpu, Stay& stay) {
   }
   uint32_t busy = 0;
   if (plan.run_until) {
-    for (const int member : pilot_.cluster().BeginStep(*plan.run_until, ChooseStep()))
+    const auto [alone, shared] = ChooseStep();
+    for (const int member : pilot_.cluster().BeginStep(*plan.run_until, alone, shared)) {
       busy |= 1 << member;
+    }
   }
 
   Lock lock(mutex_);
   turning_ = false;
   Vacate();
   unclaimed_ = busy;
+  finishes_window_ = !at_rest;
   if (at_rest) gauges_ = pilot_.gauges();  // A replay could not stop anywhere else.
   if (tries_agent) last_run_ = wall;
   planned_urgency_ = plan.urgency;
@@ -350,21 +369,33 @@ bool ClusterTask::TurnWindow(WallDuration cpu, Stay& stay) {
   return false;
 }
 
+bool ClusterTask::WaitsForLoan(bool wants_to_run, WallTime now) {
+  const bool needs_loan = wants_to_run && pilot_.gauges().paused && !pilot_.replaying();
+  if (borrowed_at_) {
+    const bool is_wanted = reservation_->OthersWaitToBorrow();
+    if (needs_loan && !(is_wanted && now - *borrowed_at_ > kLongestLoan)) return false;
+    // The caches are most of what it borrowed for. They are kept in case it is advanced again.
+    if (is_wanted && pilot_.gauges().paused && !pilot_.replaying()) pilot_.Hibernate();
+    borrowed_at_.reset();
+    reservation_->Repay();
+  }
+  if (!needs_loan) {
+    reservation_->Repay();
+    return false;
+  }
+  if (!reservation_->Borrow()) return true;
+  borrowed_at_ = now;
+  return false;
+}
+
 bool ClusterTask::IsHeldUp() const {
   Lock lock(mutex_);
   return held_up_;
 }
 
-GuestDuration ClusterTask::ChooseStep() {
+StepSizer::Limits ClusterTask::ChooseStep() {
   Lock lock(mutex_);
-  const WallDuration cost = std::ranges::max(std::exchange(step_cost_, {}));
-  const GuestDuration last = std::min(longest_step_, pilot_.cluster().window());
-  if (cost > kSlowStep) {
-    longest_step_ = std::max(last * kSlowStep.count() / (2 * cost.count()), kShortestStep);
-  } else if (cost > WallDuration() && cost < kSlowStep / 4) {
-    longest_step_ = last * (cost < kSlowStep / 16 ? 8 : 2);
-  }
-  return longest_step_;
+  return steps_.Next(pilot_.cluster().window());
 }
 
 void ClusterTask::NoteStalled(bool stalled, WallTime now) {
@@ -382,8 +413,7 @@ void ClusterTask::ReceiveVisits(WallTime wall) {
       if (visits_.empty()) return;
       visit = std::move(visits_.front());
       visits_.pop_front();
-      // If it is a cut, then every page will have to be copied before it is next written.
-      longest_step_ = std::min(longest_step_, kStepAfterVisit);
+      steps_.NoteVisit();
     }
     pilot_.SkipIdleTime(wall);
     pilot_.ApplyWaitingInputs();

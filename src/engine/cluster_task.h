@@ -8,6 +8,7 @@
 #include "engine/budget.h"
 #include "engine/cluster_driver.h"
 #include "engine/scheduler.h"
+#include "engine/step_sizer.h"
 
 namespace coppice {
 
@@ -101,8 +102,10 @@ class ClusterTask : public Scheduler::Task, public std::enable_shared_from_this<
   bool TurnWindow(WallDuration cpu, Stay& stay);
   void Linger(const Scheduler::Turn& turn, Stay& stay);
 
+  // Whether a paused cluster has to wait for room before it is advanced any further.
+  bool WaitsForLoan(bool wants_to_run, WallTime now);
   bool IsHeldUp() const;
-  GuestDuration ChooseStep();
+  StepSizer::Limits ChooseStep();
   void ReceiveVisits(WallTime wall);
   int ClaimMember(const Stay& stay) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   bool WantsAnotherThread(const Scheduler::Turn& turn) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -118,17 +121,21 @@ class ClusterTask : public Scheduler::Task, public std::enable_shared_from_this<
   const int size_;
   const WallTime started_ = WallClock::now();
   const Budget::Need need_;
+  Pool& pool_;
   const Surroundings surroundings_;
   const std::unique_ptr<Budget::Reservation> reservation_;
   MemoryAccount account_;
   // Belongs to the thread that is `turning_`, but for the members that others have claimed.
   ClusterDriver pilot_;
-  WallTime queues_weighed_;  // Belongs to the same thread.
+  // These belong to the same thread.
+  WallTime queues_weighed_;
+  std::optional<WallTime> borrowed_at_;
 
   mutable Mutex mutex_;
   std::deque<Visit> visits_ ABSL_GUARDED_BY(mutex_);
   bool visits_held_ ABSL_GUARDED_BY(mutex_) = false;  // Until a replay is over.
   bool inputs_wait_ ABSL_GUARDED_BY(mutex_) = false;  // In the pilot, for the cluster to catch up.
+  bool finishes_window_ ABSL_GUARDED_BY(mutex_) = false;  // It cannot be at rest any sooner.
   bool closed_ ABSL_GUARDED_BY(mutex_) = false;
   bool turning_ ABSL_GUARDED_BY(mutex_) = false;
   int holds_waiting_ ABSL_GUARDED_BY(mutex_) = 0;
@@ -139,10 +146,10 @@ class ClusterTask : public Scheduler::Task, public std::enable_shared_from_this<
   uint32_t heavy_ ABSL_GUARDED_BY(mutex_) = 0;  // Members whose last run took long.
   std::atomic<int> throttles_ = 0;
   std::atomic<int> threads_ = 0;  // That are in it.
-  std::array<WallDuration, kMaxMembers> step_cost_ ABSL_GUARDED_BY(mutex_) = {};
+  StepSizer steps_ ABSL_GUARDED_BY(mutex_);
+  uint32_t fetching_ ABSL_GUARDED_BY(mutex_) = 0;  // Members whose last run waited for the store.
   // How many more waits for pages show that a member is cold. Zero unless it has just rested.
   std::array<int, kMaxMembers> waits_left_ ABSL_GUARDED_BY(mutex_) = {};
-  GuestDuration longest_step_ ABSL_GUARDED_BY(mutex_) = kMaxWindow;
   Urgency planned_urgency_ ABSL_GUARDED_BY(mutex_) = Urgency::kBackground;
 
   ClusterDriver::Gauges gauges_ ABSL_GUARDED_BY(mutex_);

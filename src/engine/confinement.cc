@@ -18,7 +18,7 @@ namespace {
 // clang-format off
 constexpr int kAllowed[] = {
     SCMP_SYS(read), SCMP_SYS(pread64), SCMP_SYS(write), SCMP_SYS(writev), SCMP_SYS(recvfrom),
-    SCMP_SYS(sendto), SCMP_SYS(shutdown), SCMP_SYS(close),
+    SCMP_SYS(sendto), SCMP_SYS(ppoll), SCMP_SYS(shutdown), SCMP_SYS(close),
 
     SCMP_SYS(brk), SCMP_SYS(mremap), SCMP_SYS(munmap), SCMP_SYS(madvise),
 

@@ -26,7 +26,6 @@ constexpr WallDuration StarvedRank(int priority) {
 }
 
 thread_local Scheduler::Turn* current_turn = nullptr;
-thread_local uint64_t times_blocked = 0;
 
 }  // namespace
 
@@ -63,7 +62,8 @@ std::optional<WallDuration> Scheduler::RankIfStarved(const Task& task, WallTime 
   const int priority = task.queued_priority_;
   const WallDuration waited = now - task.queued_at_;
   const WallDuration patience = 2 * active_[priority] * kLongestTurn / slots_;
-  if (waited < patience) return std::nullopt;
+  if (waited < patience && !task.interrupted_) return std::nullopt;
+  if (task.interrupted_ && task.interrupted_->rank == kPastBoostedRank) return kPastBoostedRank;
   const bool passes_boosted =
       priority == 0 && waited >= kPatienceWithBoosted * std::max(patience, 4 * kLongestTurn);
   return passes_boosted ? kPastBoostedRank : StarvedRank(priority);
@@ -129,6 +129,22 @@ void Scheduler::Add(const std::shared_ptr<Task>& task, Wakeup wakeup) {
   ++active_[priority];
 }
 
+// A starved task that gave way, to a request or to a thread that was Blocked, goes on next.
+// Otherwise frequent interruptions would leave it only the first moment of each turn.
+void Scheduler::AddAgain(const std::shared_ptr<Task>& task, Wakeup wakeup,
+                         std::optional<StarvedTurn> left) {
+  const int priority = task->queued_priority_;
+  Add(task, wakeup);
+  if (!left || left->left <= WallDuration() || !task->queued_ ||
+      task->queued_priority_ != priority) {
+    return;
+  }
+  task->interrupted_ = left;
+  auto entry = queue_.extract(*task->queued_);
+  entry.key() = std::min(entry.key(), left->rank);
+  task->queued_ = queue_.insert(std::move(entry));
+}
+
 void Scheduler::CallWorkers() {
   while (!stopping_ && used_slots_ < slots_ && called_ < std::ssize(queue_)) {
     Worker* worker = nullptr;
@@ -171,15 +187,16 @@ void Scheduler::Work(Worker& worker) {
   std::optional<Wakeup> again;
   int priority = 0;
   WallDuration spent = {};
+  std::optional<StarvedTurn> starved;
   while (true) {
     std::shared_ptr<Task> last = std::move(task);  // If this ends it, that is outside the lock.
     WallDuration had;
-    std::optional<WallDuration> starved_rank;
     {
       Lock lock(mutex_);
       if (last) {
         Charge(*last, priority, spent);
-        if (again) Add(last, *again);
+        if (starved) starved->left -= spent;
+        if (again) AddAgain(last, *again, starved);
       }
       if (idle) {
         while (!worker.has_slot && !stopping_) WaitIdle(lock, worker.called);
@@ -203,8 +220,9 @@ void Scheduler::Work(Worker& worker) {
       task->waited_.store(task->waited() + (now - task->queued_at_), std::memory_order_relaxed);
       had = task->had_;
       priority = task->queued_priority_;
+      starved = std::exchange(task->interrupted_, std::nullopt);
       if (next.key() == StarvedRank(priority) || next.key() == kPastBoostedRank) {
-        starved_rank = next.key();
+        if (!starved || starved->rank != next.key()) starved = {next.key(), kLongestTurn};
       }
       if (next.key() > kBoostedRank) {
         level_[priority] = std::max(level_[priority], next.key() - priority * kPriorityStep);
@@ -213,7 +231,7 @@ void Scheduler::Work(Worker& worker) {
     }
     last.reset();
     cpu.Renew();
-    Turn turn(*this, *task, priority, had, starved_rank, cpu);
+    Turn turn(*this, *task, priority, had, starved, cpu);
     current_turn = &turn;
     again = task->Run(turn);
     current_turn = nullptr;
@@ -246,12 +264,11 @@ void Scheduler::RingAlarms() {
 
 bool Scheduler::Turn::Over(Urgency urgency, WallTime now) const {
   const WallDuration spent = now - began_;
-  if (spent > kLongestTurn) return true;
+  if (spent > (starved_ ? starved_->left : kLongestTurn)) return true;
   if (urgency == Urgency::kRequest) return false;
   if (task_.priority() != priority_) return true;
-  const WallDuration rank = starved_rank_
-                                ? *starved_rank_
-                                : scheduler_.Rank(task_, priority_, had_ + spent, urgency, now);
+  const WallDuration rank =
+      starved_ ? starved_->rank : scheduler_.Rank(task_, priority_, had_ + spent, urgency, now);
   return scheduler_.best_waiting_.load(std::memory_order_relaxed) < rank - kSlice;
 }
 
@@ -264,10 +281,12 @@ bool Scheduler::Turn::IsBoostedPastAll() const {
   return task_.boosted() && scheduler_.best_waiting_.load(std::memory_order_relaxed) > kBoostedRank;
 }
 
-uint64_t Scheduler::Blocked::count() { return times_blocked; }
+bool Scheduler::CallerMaySpin() {
+  return current_turn != nullptr &&
+         2 * current_turn->scheduler_.demand() <= current_turn->scheduler_.slots_;
+}
 
 Scheduler::Blocked::Blocked() : since_(WallClock::now()) {
-  ++times_blocked;
   if (current_turn == nullptr) return;
   current_turn->cpu_.Release();
   Scheduler& scheduler = current_turn->scheduler_;
@@ -275,7 +294,6 @@ Scheduler::Blocked::Blocked() : since_(WallClock::now()) {
   --scheduler.used_slots_;
   --scheduler.active_[current_turn->priority_];
   scheduler.CallWorkers();
-  slots_are_idle_ = scheduler.used_slots_ + 2 * ++scheduler.blocked_ <= scheduler.slots_;
 }
 
 // The thread goes on at once. If that makes too many, the first to finish a step gives up its slot.
@@ -286,7 +304,6 @@ Scheduler::Blocked::~Blocked() {
   Lock lock(scheduler.mutex_);
   ++scheduler.used_slots_;
   ++scheduler.active_[current_turn->priority_];
-  --scheduler.blocked_;
   scheduler.Publish();
 }
 

@@ -56,15 +56,13 @@ class Scheduler {
     Blocked(const Blocked&) = delete;
     Blocked& operator=(const Blocked&) = delete;
 
-    // Whether there is a slot to spare for each thread that is Blocked, and one for its server.
-    bool slots_are_idle() const { return slots_are_idle_; }
-    // How many the calling thread has made.
-    static uint64_t count();
-
    private:
     WallTime since_;
-    bool slots_are_idle_ = false;
   };
+
+  // Whether the calling thread is in a turn, and half of the slots or more are free. It may then
+  // spin while it waits for another thread, and that one may too.
+  static bool CallerMaySpin();
 
   // While one exists, a thread that holds no slot counts as using a CPU, in SpareCpusFor.
   class OutsideWork {
@@ -101,6 +99,11 @@ class Scheduler {
   using Queue = std::multimap<WallDuration, std::shared_ptr<Task>>;
   template <typename T>
   using ByPriority = std::array<T, kPriorities>;
+  // The turn that a starved task is owed, or what is left of it after it has had to give way.
+  struct StarvedTurn {
+    WallDuration rank;
+    WallDuration left;
+  };
   struct Worker {
     std::condition_variable called;
     bool has_slot = false;
@@ -115,6 +118,9 @@ class Scheduler {
   // Tasks gain credit or become starved while they wait, which changes their order.
   void RankAgainIfDue(WallTime now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void Work(Worker& worker);
+  // Queues a task whose turn has ended.
+  void AddAgain(const std::shared_ptr<Task>& task, Wakeup wakeup, std::optional<StarvedTurn> left)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void RingAlarms();
   void Charge(Task& task, int priority, WallDuration spent) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void Add(const std::shared_ptr<Task>& task, Wakeup wakeup) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -133,7 +139,6 @@ class Scheduler {
   ByPriority<WallDuration> level_ ABSL_GUARDED_BY(mutex_) = {};
   ByPriority<int> active_ ABSL_GUARDED_BY(mutex_) = {};  // Queued tasks, and turns not Blocked.
   int used_slots_ ABSL_GUARDED_BY(mutex_) = 0;
-  int blocked_ ABSL_GUARDED_BY(mutex_) = 0;
   int called_ ABSL_GUARDED_BY(mutex_) = 0;  // Workers that have a slot, and have yet to wake.
   bool stopping_ ABSL_GUARDED_BY(mutex_) = false;
   std::vector<Worker*> idle_ ABSL_GUARDED_BY(mutex_);  // The last one's caches are the warmest.
@@ -163,19 +168,19 @@ class Scheduler::Turn {
  private:
   friend class Scheduler;
   Turn(Scheduler& scheduler, const Task& task, int priority, WallDuration had,
-       std::optional<WallDuration> starved_rank, ThreadSpreader::Claim& cpu)
+       std::optional<StarvedTurn> starved, ThreadSpreader::Claim& cpu)
       : scheduler_(scheduler),
         task_(task),
         priority_(priority),
         had_(had),
-        starved_rank_(starved_rank),
+        starved_(starved),
         cpu_(cpu) {}
 
   Scheduler& scheduler_;
   const Task& task_;
   const int priority_;
   const WallDuration had_;
-  const std::optional<WallDuration> starved_rank_;  // It keeps this for the whole turn.
+  const std::optional<StarvedTurn> starved_;
   ThreadSpreader::Claim& cpu_;
   WallTime began_ = WallClock::now();  // Moved on by time spent Blocked, which is not counted.
 };
@@ -227,6 +232,7 @@ class Scheduler::Task {
   Urgency queued_urgency_ = Urgency::kBackground;
   std::optional<Queue::iterator> queued_;
   WallTime queued_at_;
+  std::optional<StarvedTurn> interrupted_;  // Only while it is queued.
   std::optional<Wakeup> alarm_;
 };
 

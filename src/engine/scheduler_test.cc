@@ -134,6 +134,31 @@ TEST(Scheduler, AnAssuredCommandGetsWholeTurnsBesideAnyCreditAndABorrowerKeepsTh
   EXPECT_GT(WallDuration(borrower_ns), 20 * Scheduler::kLongestTurn);
 }
 
+// Requests stand for anything that makes a running task give way, such as a page fault's end.
+TEST(Scheduler, AnAssuredCommandThatIsInterruptedGetsTheRestOfItsTurn) {
+  std::atomic<int64_t> borrower_ns = 0;
+  Scheduler scheduler(1);
+  const auto borrower = Endless(Urgency::kBackground, borrower_ns);
+  borrower->set_credit(1h, WallClock::now() - 1h);
+  scheduler.Wake(borrower, {Urgency::kBackground});
+  std::promise<int> turns_of_borrower;
+  int turns = 0, waits = 0;
+  int64_t borrower_before_ns = 0;
+  const auto command = std::make_shared<FunctionTask>([&](const Scheduler::Turn& turn) {
+    waits += std::exchange(borrower_before_ns, borrower_ns) != borrower_ns;
+    if (++turns == 200) {
+      turns_of_borrower.set_value(waits);
+      return std::optional<Wakeup>();
+    }
+    scheduler.Wake(Once([] {}), {Urgency::kRequest});
+    EXPECT_TRUE(turn.Over(Urgency::kCommand, WallClock::now()));
+    return std::optional(Wakeup{Urgency::kCommand});
+  });
+  command->set_assured(true);
+  scheduler.Wake(command, {Urgency::kCommand});
+  EXPECT_LT(turns_of_borrower.get_future().get(), 100);
+}
+
 // One that stays boosted stands for the first commands of new clusters that keep coming.
 TEST(Scheduler, AnAssuredCommandGetsTurnsBesideBoostedTasksThatNeverEnd) {
   std::atomic<int64_t> boosted_ns = 0, command_ns = 0;

@@ -39,6 +39,10 @@ void Pool::Prefault(uint64_t spare_bytes) {
   children_.Prefault(spare_bytes / kPageBytes * sizeof(Children) / 8);
 }
 
+void Pool::KeepSpareFrames(uint64_t spare_bytes) {
+  frames_.Prefault(std::min(spare_bytes, frames_.spare_bytes() + 1));
+}
+
 void Pool::Trim(uint64_t spare_bytes) {
   frames_.Trim(spare_bytes);
   nodes_.Trim(spare_bytes / 32);

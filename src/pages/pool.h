@@ -50,6 +50,8 @@ class Pool {
 
   // Faults memory in until `spare_bytes` of pages can be written without waiting for the kernel.
   void Prefault(uint64_t spare_bytes);
+  // The same for one huge page at most, so it takes no longer than an allocation may.
+  void KeepSpareFrames(uint64_t spare_bytes);
   // Returns spare memory beyond about `spare_bytes` to the kernel.
   void Trim(uint64_t spare_bytes);
 

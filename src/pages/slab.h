@@ -34,6 +34,7 @@ class Slab {
   // Exact whenever no other thread is allocating or freeing.
   uint64_t used_blocks() const;
   uint64_t used_bytes() const { return used_blocks() * block_bytes_; }
+  uint64_t spare_bytes() const { return spare_blocks_ * block_bytes_; }
   // What the kernel charges the process for, free blocks included.
   uint64_t resident_bytes() const { return resident_bytes_.load(std::memory_order_relaxed); }
 

@@ -9,6 +9,7 @@ constexpr const char* kUsage = R"(Each of these but `settle` goes on in the back
   probe packets INDEX ADDRESS...  trade numbered packets, as member INDEX of those
   probe settle                    end the trade, and print what was counted
   probe memory MIB                rewrite memory, flat out
+  probe bursts MIB QUIET_MS       rewrite memory once after each quiet
   probe disk PATH MIB             rewrite a file with O_DIRECT, flat out
   probe flood ADDRESS             send packets, flat out
   probe code                      write new code and run it until it is hot, flat out
@@ -26,6 +27,9 @@ int main(int argc, char** argv) {
   if (mode == "packets" && argc > 4) return probe::ExchangePackets({argv + 2, argv + argc});
   if (mode == "settle" && argc == 2) return probe::SettlePackets();
   if (mode == "memory" && argc == 3) return probe::RewriteMemory(std::stoul(argv[2]));
+  if (mode == "bursts" && argc == 4) {
+    return probe::RewriteMemoryInBursts(std::stoul(argv[2]), std::stoul(argv[3]));
+  }
   if (mode == "disk" && argc == 4) return probe::RewriteDisk(argv[2], std::stoul(argv[3]));
   if (mode == "code" && argc == 2) return probe::RewriteCode();
   if (mode == "flood" && argc == 3) return probe::Flood(argv[2]);

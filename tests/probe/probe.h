@@ -27,6 +27,7 @@ int SettlePackets();
 
 // storms.cc
 int RewriteMemory(size_t mebibytes);
+int RewriteMemoryInBursts(size_t mebibytes, unsigned quiet_ms);
 int RewriteDisk(const char* path, size_t mebibytes);
 int Flood(const char* peer);
 

@@ -43,6 +43,14 @@ int RewriteMemory(size_t mebibytes) {
   for (;;) Dirty(words, counter);
 }
 
+int RewriteMemoryInBursts(size_t mebibytes, unsigned quiet_ms) {
+  const std::span<volatile uint64_t> words = Allocate(mebibytes << 20);
+  uint64_t counter = FreshSeed();
+  Dirty(words, counter);
+  Require(daemon(0, 0) == 0, "daemon");
+  for (;; Dirty(words, counter)) usleep(1000 * quiet_ms);
+}
+
 int RewriteDisk(const char* path, size_t mebibytes) {
   constexpr size_t kWriteBytes = 64 << 10;
   const int file = open(path, O_WRONLY | O_CREAT | O_DIRECT, 0600);

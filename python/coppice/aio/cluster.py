@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import os
 from abc import ABC, abstractmethod
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
 from contextlib import suppress
 from numbers import Integral
 from pathlib import Path
@@ -59,18 +59,27 @@ class Clusters(ABC):
         still running at the `deadline`, this raises DeadlineExceeded, whose `results` has them all.
         Otherwise this is like `Machine.exec`.
         """
+        task = arguments.command(cmd, timeout, env, cwd)
+        with deadlines.limit(deadline):
+            return await self._exec(task, machine, stdin, max_output, request_id)
+
+    async def _exec(
+        self,
+        task: api.Task | Mapping[str, api.Task],
+        machine: str | None,
+        stdin: Data | None,
+        max_output: int | None,
+        request_id: str | None,
+    ) -> list[Result]:
         if not isinstance(machine, str | None):
             raise errors.InvalidRequest(
                 f"machine must be one name, or None for all, not {machine!r}. "
                 "Other options go by keyword, such as timeout=60."
             )
         records = [member._record for member in self._members()]
-        task = arguments.command(cmd, timeout, env, cwd)
-        chosen = self._chosen(machine)
-        with deadlines.limit(deadline):
-            return await tasks.run(
-                self._connection, records, chosen, task, stdin, max_output, request_id
-            )
+        return await tasks.run(
+            self._connection, records, self._chosen(machine), task, stdin, max_output, request_id
+        )
 
     async def read(
         self,
@@ -545,6 +554,36 @@ class Group(Clusters, Sequence[Cluster]):
     def __init__(self, connection: Connection, clusters: Iterable[Cluster]) -> None:
         self._connection = connection
         self._clusters = list(clusters)
+
+    async def exec_each(
+        self,
+        cmds: Iterable[Command],
+        machine: str | None = None,
+        *,
+        timeout: float | None = None,
+        stdin: Data | None = None,
+        env: Strings | None = None,
+        cwd: GuestPath | None = None,
+        max_output: int | None = None,
+        deadline: float | None = None,
+        request_id: str | None = None,
+    ) -> list[Result]:
+        """Runs the first command in the first cluster, the second in the second, and so on.
+
+        Otherwise this is like `exec`, and it too takes one request to each host.
+        """
+        if isinstance(cmds, str | bytes | Mapping | Set) or not isinstance(cmds, Iterable):
+            raise errors.InvalidRequest(
+                f"give a list of one command for each cluster, not {cmds!r}"
+            )
+        each = [arguments.command(cmd, timeout, env, cwd) for cmd in cmds]
+        if len(each) != len(self):
+            raise errors.InvalidRequest(f"there are {len(each)} commands for {len(self)} clusters")
+        by_id = {cluster.id: task for cluster, task in zip(self, each)}
+        if len(by_id) != len(self):
+            raise errors.InvalidRequest("a cluster is in the group twice, and can take one command")
+        with deadlines.limit(deadline):
+            return await self._exec(by_id, machine, stdin, max_output, request_id)
 
     async def keep(self, winners: Cluster | Iterable[Cluster]) -> Group:
         """Protects these and returns them, and prunes the rest. It does both or neither."""

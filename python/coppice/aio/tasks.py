@@ -1,6 +1,6 @@
-"""Runs one task to its end on many machines, in one request per host."""
+"""Runs a task to its end on each of many machines, in one request per host."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import replace
 
 from .. import arguments, deadlines, errors
@@ -24,23 +24,27 @@ async def run(
     connection: Connection,
     clusters: Sequence[api.Cluster],
     machine: str | Sequence[str] | None,
-    task: api.Task,
+    task: api.Task | Mapping[str, api.Task],
     stdin: arguments.Data | None = None,
     max_output: int | None = None,
     request_id: str | None = None,
 ) -> list[Result]:
-    """Gives the results in the clusters' order, for the named machines of each or for all."""
+    """Gives the results in the clusters' order, for the named machines of each or for all.
+
+    A mapping has a task for each cluster's id.
+    """
     if machine == "":  # To the API that would mean all.
         raise errors.InvalidRequest("the machine's name is empty. Give a name, or None for all.")
     template = api.ExecRequest(
         request_id=arguments.request_id(request_id),
-        task=task,
+        task=task if isinstance(task, api.Task) else None,
+        cluster_tasks=None if isinstance(task, api.Task) else task,
         stdin=b"" if stdin is None else arguments.to_bytes(stdin),
         max_output_bytes=arguments.byte_limit(max_output),
     )
     async with connection.cancelling(template.request_id, clusters):
         results = await _run_on_hosts(connection, clusters, machine, template)
-    if task.HasField("read_file"):  # Its code is the file's mode.
+    if template.task.HasField("read_file"):  # Its code is the file's mode.
         results = [
             each if each.error or each.timed_out else replace(each, exit_code=0) for each in results
         ]

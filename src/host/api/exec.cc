@@ -1,8 +1,9 @@
-// Runs one task to its end on any number of machines: one request to the engine, and one write to
-// the journal.
+// Runs a task to its end on each of any number of machines: one request to the engine, and one
+// write to the journal.
 
 #include <algorithm>
 #include <deque>
+#include <map>
 
 #include "base/fault_point.h"
 #include "cluster/request.h"
@@ -27,10 +28,12 @@ constexpr uint64_t kMaxOutputBytes = 192_MiB;  // Of one task, which the daemon 
 constexpr size_t kMaxPlaces = 65'536;
 constexpr uint64_t kMaxTotalTaskBytes = 768_MiB;
 
-absl::StatusOr<Input::Start> StartOf(const v1::ExecRequest& request, size_t places) {
-  ASSIGN_OR_RETURN(Input::Start start, api::StartOf(request.task()));
+absl::StatusOr<Input::Start> StartOf(const v1::ExecRequest& request, const v1::Task& task,
+                                     size_t places) {
+  ASSIGN_OR_RETURN(Input::Start start, api::StartOf(task));
   RETURN_IF_ERROR(RequestFrame(start, /*command=*/0).status());  // As the engine would, for each.
-  if (request.ByteSizeLong() > kMaxTotalBytes / places && !request.stdin().empty()) {
+  if (request.stdin().size() + task.ByteSizeLong() > kMaxTotalBytes / places &&
+      !request.stdin().empty()) {
     return Refuse(
         v1::Error::INVALID_REQUEST,
         "{} bytes of input for each of {} machines is over the limit of {} in all. Stream "
@@ -48,6 +51,36 @@ absl::StatusOr<Input::Start> StartOf(const v1::ExecRequest& request, size_t plac
   start.set_output_bytes(wanted == 0 ? kDefaultOutputBytes : std::min(wanted, kMaxOutputBytes));
   return start;
 }
+
+// What a request starts in each cluster.
+class Starts {
+ public:
+  // Other hosts' tasks are checked too, so that what refuses one part refuses them all.
+  static absl::StatusOr<Starts> Of(const v1::ExecRequest& request, size_t places) {
+    Starts starts;
+    const auto lacks_own = [&](const v1::Target& target) {
+      return !request.cluster_tasks().contains(target.cluster());
+    };
+    if (std::ranges::any_of(request.targets(), lacks_own) ||
+        std::ranges::any_of(request.alongside(), lacks_own)) {
+      ASSIGN_OR_RETURN(starts.common_, StartOf(request, request.task(), places));
+    }
+    const size_t copies = std::max(places, request.cluster_tasks().size());
+    for (const auto& [cluster, task] : request.cluster_tasks()) {
+      ASSIGN_OR_RETURN(starts.own_[cluster], StartOf(request, task, copies));
+    }
+    return starts;
+  }
+
+  const Input::Start& operator()(const Place& place) const {
+    const auto own = own_.find(place.cluster->id());
+    return own != own_.end() ? own->second : common_;
+  }
+
+ private:
+  Input::Start common_;
+  std::map<tree::ClusterId, Input::Start> own_;
+};
 
 // A request's targets, as this host finds them.
 struct Targets {
@@ -283,10 +316,10 @@ absl::StatusOr<v1::ExecReply> RunTasks(Host& host, const v1::ExecRequest& reques
   const RestOfRequest rest{.has_begun = [&] { return HasBegunElsewhere(host, request); },
                            .check = [&] { return CheckTargets(host, request, targets); }};
   const size_t all_places = CountPlaces(host, request, places);
-  ASSIGN_OR_RETURN(const Input::Start start, StartOf(request, all_places));
+  ASSIGN_OR_RETURN(const Starts starts, Starts::Of(request, all_places));
   if (call.abandoned()) return absl::CancelledError("the client has gone");
   ASSIGN_OR_RETURN(std::vector<absl::StatusOr<TaskPtr>> tasks,
-                   StartOnce(host, request.request_id(), DigestOf(request), places, start,
+                   StartOnce(host, request.request_id(), DigestOf(request), places, starts,
                              Deadline(request.deadline(), call), call, rest));
   times.End("catch_up");
   RETURN_IF_ERROR(AwaitEnds(host, request.request_id(), places, tasks, call));

@@ -271,8 +271,9 @@ absl::StatusOr<v1::StartReply> Start(Host& host, const v1::StartRequest& request
   start.set_more_input(!start.has_read_file());
   start.set_output_bytes(TaskLog::kWindowBytes);
   const Deadline deadline(request.deadline(), call);
+  const auto start_at = [&](const Place&) -> const Input::Start& { return start; };
   ASSIGN_OR_RETURN(const auto tasks, StartOnce(host, request.request_id(), DigestOf(request),
-                                               {&place, 1}, start, deadline, call));
+                                               {&place, 1}, start_at, deadline, call));
   if (tasks[0].ok())
     RETURN_IF_ERROR(KeepStreamDeadline(*place.cluster, (*tasks[0])->record, deadline));
   RETURN_IF_ERROR(host.recorder.Confirm(place.cluster));

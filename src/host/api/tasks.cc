@@ -177,8 +177,8 @@ absl::StatusOr<Input::Start> StartOf(const v1::Task& task) {
 
 absl::StatusOr<std::vector<absl::StatusOr<TaskPtr>>> StartOnce(
     Host& host, const std::string& request_id, uint64_t request_digest,
-    std::span<const Place> places, const Input::Start& start, const Deadline& deadline,
-    const Call& call, const RestOfRequest& rest) {
+    std::span<const Place> places, StartAt start_at, const Deadline& deadline, const Call& call,
+    const RestOfRequest& rest) {
   RETURN_IF_ERROR(CheckRequestId(request_id));
   if (deadline.passed()) {
     RETURN_IF_ERROR(CancelWork(host, ClustersOf(places), request_id, deadline.cancellation()));
@@ -196,6 +196,7 @@ absl::StatusOr<std::vector<absl::StatusOr<TaskPtr>>> StartOnce(
   std::vector<std::string> keys;
   std::vector<Recorder::Delivery> deliveries;
   std::vector<absl::Status> withheld;
+  WallClock::duration catch_up = {};
   for (const Place& place : places) {
     keys.push_back(
         KeyOf(request_id, place.machine, repeats[{place.cluster.get(), place.machine}]++));
@@ -209,12 +210,13 @@ absl::StatusOr<std::vector<absl::StatusOr<TaskPtr>>> StartOnce(
     }
     Input input;
     input.set_machine(place.machine);
-    *input.mutable_start() = start;
+    *input.mutable_start() = start_at(place);
+    catch_up = std::max(catch_up, TimeToCatchUp(input.start(), deadline));
     deliveries.push_back({place.cluster, keys.back(), std::move(input)});
   }
-  ASSIGN_OR_RETURN(const std::vector<absl::Status> taken,
-                   host.recorder.Give(std::move(deliveries), request_digest, &call.attempt(),
-                                      TimeToCatchUp(start, deadline)));
+  ASSIGN_OR_RETURN(
+      const std::vector<absl::Status> taken,
+      host.recorder.Give(std::move(deliveries), request_digest, &call.attempt(), catch_up));
 
   std::vector<absl::StatusOr<TaskPtr>> tasks;
   for (size_t place = 0, given = 0; place < places.size(); ++place) {
@@ -229,8 +231,9 @@ absl::StatusOr<std::vector<absl::StatusOr<TaskPtr>>> StartOnce(
       tasks.emplace_back(Refusal(v1::Error::MACHINE_DOWN, std::string(taken[i].message())));
     } else if (absl::IsResourceExhausted(taken[i])) {
       tasks.emplace_back(Refusal(v1::Error::TASK_FAILED, std::string(taken[i].message())));
-    } else if (absl::IsInvalidArgument(taken[i])) {
-      return taken[i];  // It is the same task everywhere, so none has started.
+    } else if (absl::IsInvalidArgument(taken[i]) &&
+               std::ranges::none_of(taken, &absl::Status::ok)) {
+      return taken[i];
     } else {
       tasks.emplace_back(taken[i]);
     }

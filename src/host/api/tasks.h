@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <functional>
 #include <span>
 #include <vector>
@@ -47,10 +49,11 @@ struct RestOfRequest {
 // paused or the rest fails its check. Those that are still running at the deadline are cancelled
 // then, whether or not a call waits for them.
 using TaskPtr = std::shared_ptr<TaskLog::Task>;
+using StartAt = absl::FunctionRef<const Input::Start&(const Place&)>;
 absl::StatusOr<std::vector<absl::StatusOr<TaskPtr>>> StartOnce(
     Host& host, const std::string& request_id, uint64_t request_digest,
-    std::span<const Place> places, const Input::Start& start, const Deadline& deadline,
-    const Call& call, const RestOfRequest& rest = {});
+    std::span<const Place> places, StartAt start_at, const Deadline& deadline, const Call& call,
+    const RestOfRequest& rest = {});
 
 // The tasks that a request has started in a cluster, and that are still known.
 std::vector<TaskPtr> TasksOf(LoadedCluster& cluster, const std::string& request_id);
