@@ -16,7 +16,8 @@ ATTACKS = {
 
 
 def arm(cluster: coppice.Cluster) -> None:
-    program = (BUILD / "test/probe").read_bytes()
+    name = "probe-amd64" if cluster.arch == "amd64" else "probe"
+    program = (BUILD / "test" / name).read_bytes()
     for machine in cluster.machines:
         machine.write("/usr/local/bin/probe", program, mode=0o755)
 

@@ -3,6 +3,7 @@
 #include <random>
 
 #include "base/invariant.h"
+#include "base/test_architecture.h"
 #include "image/image.h"
 #include "machine/code_cache.h"
 
@@ -32,7 +33,7 @@ Guest& Parent() {
 
 Guest BootTestImage(const MachineConfig& config) {
   static Pool pool;
-  static const Image image = OrDie(LoadImage(pool, ImageSpec{{"nftables"}}));
+  static const Image image = OrDie(LoadImage(pool, ImageSpec{{"nftables"}, TestArchitecture()}));
   static const auto code_cache = CodeCache::Create({});
   return OrDie(Guest::Boot(image, config, code_cache.get()));
 }

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "base/temporary_folder.h"
+#include "base/test_architecture.h"
 #include "base/test_seed.h"
 #include "driver/guest.h"
 #include "environment/environment.h"
@@ -35,7 +36,7 @@ class LinuxTest : public testing::Test {
   // The Swarm's image, since other tests need that one anyway.
   static Image ImageIn(Pool& pool) {
     const Environment swarm = ReadEnvironment(FindEnvironment("swarm").value()).value();
-    return LoadImage(pool, ImageSpec{swarm.packages}).value();
+    return LoadImage(pool, ImageSpec{swarm.packages, TestArchitecture()}).value();
   }
 
   MachineState PoweredOn() { return PowerOn(image_, Guest::DefaultConfig()).value(); }

@@ -4,7 +4,8 @@ add_library(x86_cpu_trials STATIC
   host_cpu.cc
   open_results.cc
   ordinary_cases.cc
-  random_state.cc)
+  random_state.cc
+  sweep.cc)
 set_property(TARGET x86_cpu_trials PROPERTY EXCLUDE_FROM_ALL ON)
 target_link_libraries(x86_cpu_trials PUBLIC machine_x86_cpu)
 # For Dice, which is a header alone.
@@ -16,4 +17,11 @@ coppice_test(x86_cpu_test
     cpu_test.cc
     decode_test.cc
     definitions_test.cc
+    scramble_test.cc
   DEPS x86_cpu_trials)
+
+if(COPPICE_TEST_HOOKS)
+  add_executable(x86-digests print_digests.cc)
+  set_target_properties(x86-digests PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test)
+  target_link_libraries(x86-digests PRIVATE x86_cpu_trials)
+endif()

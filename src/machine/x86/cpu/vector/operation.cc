@@ -7,6 +7,7 @@
 
 #include "machine/x86/cpu/flags.h"
 #include "machine/x86/cpu/handlers.h"
+#include "machine/x86/cpu/scramble.h"
 #include "machine/x86/cpu/vector/table.h"
 #include "machine/x86/cpu/vector/unit.h"
 
@@ -121,6 +122,11 @@ void ChooseFusedNans(const VectorRow& row, unsigned bytes, Call& call) {
   using Order = std::array<uint8_t, 3>;
   for (unsigned lane = 0; lane < (row.traits & kOneLane ? 1 : bytes / sizeof(T)); ++lane) {
     if (!is_nan(Lane<T>(call.result, lane))) continue;
+    if (IsScrambling()) {
+      const T other = Lane<T>(*call.inputs[ScrambledBits() % 3], lane);
+      if (is_nan(other)) SetLane<T>(call.result, lane, other | kQuiet);
+    }
+    if (BugPlanted("x86.borrow_fused_nans")) continue;
     for (const unsigned input : row.traits& kFused132   ? Order{0, 2, 1}
                                 : row.traits& kFused213 ? Order{1, 0, 2}
                                                         : Order{1, 2, 0}) {
