@@ -1,10 +1,12 @@
-// An x86-64 guest cannot tell what its TLB holds, or where its run was broken off. The input is a
-// seed.
+// An x86-64 guest cannot tell what its TLB holds, whether it is translated, or where its run was
+// broken off. The input is a seed.
 
 #include "fuzz/any_squeeze.h"
 #include "fuzz/fuzz.h"
+#include "fuzz/x86/computation.h"
 #include "fuzz/x86/program.h"
 #include "machine/board.h"
+#include "machine/code_cache.h"
 
 namespace coppice {
 namespace {
@@ -26,7 +28,7 @@ void RunWithNoTlb(Board& board, GuestTime limit) {
   }
 }
 
-void RunDisturbed(Machine& machine, GuestTime limit, Dice& dice) {
+void RunDisturbed(Machine& machine, GuestTime limit, Dice& dice, CodeCache* cache) {
   while (machine.now() < limit) {
     const std::optional<MachineState> held =
         dice.OneIn(2) ? std::optional(machine.Clone()) : std::nullopt;
@@ -36,7 +38,7 @@ void RunDisturbed(Machine& machine, GuestTime limit, Dice& dice) {
     const auto loaded = MachineFromStateFiles(FilesOf(machine.Clone()), "");
     Require(loaded.ok(), "a guest has made its checkpoint unusable: {}",
             loaded.status().ToString());
-    machine = Machine(*loaded);
+    machine = Machine(*loaded, cache);
   }
 }
 
@@ -53,16 +55,18 @@ void Fuzz(std::string_view input) {
   static Pool& pool = *new Pool;
   Dice dice(Tape(input).Number(8));
   squeeze = dice.OneIn(2) ? AnySqueeze(dice) : Squeeze();
-  const MachineState start = x86::RandomSystemProgram(pool, dice);
+  const MachineState start =
+      dice.OneIn(3) ? x86::RandomSystemProgram(pool, dice) : x86::RandomComputation(pool, dice);
+  const auto cache = CodeCache::Create({.capacity_bytes = 16_MiB, .eager = !dice.OneIn(3)});
 
   Outbox outbox;
   const auto reference = std::make_unique<Board>(start, outbox, nullptr);
-  Machine calm(start), disturbed(start);
+  Machine calm(start, cache.get()), disturbed(start, cache.get());
   for (uint64_t leg = 0; leg < kLegs; ++leg) {
     const GuestTime limit = calm.now() + GuestDuration(dice.Between(1, kMaxLegCycles));
     RunWithNoTlb(*reference, limit);
     while (calm.now() < limit) calm.RunUntil(limit);
-    RunDisturbed(disturbed, limit, dice);
+    RunDisturbed(disturbed, limit, dice, cache.get());
     RequireSame(*reference, calm, "calm");
     RequireSame(*reference, disturbed, "disturbed");
   }

@@ -26,10 +26,10 @@ Board::Platform Board::MakePlatform(riscv::Registers& registers, CodeCache* code
                   code_cache != nullptr ? &code_cache->store() : nullptr);
 }
 
-// x86 code is always interpreted.
-Board::Platform Board::MakePlatform(x86::Registers& registers, CodeCache*) {
+Board::Platform Board::MakePlatform(x86::Registers& registers, CodeCache* code_cache) {
   return Platform(std::in_place_type<x86::Platform>, registers, state_.memory, state_.disk, outbox_,
-                  Stalls::Of(state_.version));
+                  Stalls::Of(state_.version),
+                  code_cache != nullptr ? &code_cache->store() : nullptr);
 }
 
 template <typename P, typename Work>

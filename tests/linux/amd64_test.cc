@@ -9,6 +9,7 @@
 #include "base/test_seed.h"
 #include "image/image.h"
 #include "image/shell.h"
+#include "machine/code_cache.h"
 #include "machine/machine.h"
 #include "pages/hash.h"
 #include "protocol/identity.h"
@@ -26,10 +27,16 @@ StateFiles FilesOf(Machine& machine) {
   return files;
 }
 
+CodeCache* SharedCodeCache() {
+  static CodeCache* const cache = CodeCache::Create({}).release();
+  return cache;
+}
+
 // A machine, driven through the shell on its agent's port.
 class Shell {
  public:
-  explicit Shell(MachineState state) : machine(std::move(state)) {}
+  explicit Shell(MachineState state, CodeCache* code_cache = SharedCodeCache())
+      : machine(std::move(state), code_cache), code_cache_(code_cache) {}
 
   // From now on its runs are broken off at random, and it is cloned, or saved and loaded.
   void Disturb(uint64_t seed) { dice_.emplace(seed); }
@@ -76,9 +83,11 @@ class Shell {
     RunOnce(std::min(end, machine.now() + 1ns + GuestDuration(dice() % longest.count())),
             dice() % 2 == 0 ? 1 : Machine::kNoPageLimit);
     if (dice() % 4 == 0) clone_ = machine.Clone();
-    if (dice() % 16 == 0) machine = Machine(MachineFromStateFiles(FilesOf(machine), "").value());
+    if (dice() % 16 == 0)
+      machine = Machine(MachineFromStateFiles(FilesOf(machine), "").value(), code_cache_);
   }
 
+  CodeCache* code_cache_;
   std::string input_, output_;
   std::optional<std::mt19937_64> dice_;
   std::optional<MachineState> clone_;  // While it is held, each first store copies a page.
@@ -177,18 +186,25 @@ TEST_F(Amd64, ClonesAgreeWhereverTheirRunsAreBroken) {
       "wait; sleep 0.02; cat /proc/uptime /proc/interrupts";
   Shell parent = Fork();
   parent.Run(kWork);
-  Shell clone(parent.machine.Clone()), broken(parent.machine.Clone()),
-      other(parent.machine.Clone());
+  Shell clone(parent.machine.Clone()), interpreted(parent.machine.Clone(), nullptr),
+      broken(parent.machine.Clone()), other(parent.machine.Clone());
   const std::string output = parent.Run(kWork);
   ASSERT_THAT(output, HasSubstr("Local timer interrupts"));
 
   broken.Disturb(TestSeed());
-  for (Shell* sibling : {&clone, &broken}) {
+  for (Shell* sibling : {&clone, &interpreted, &broken}) {
     EXPECT_EQ(sibling->Run(kWork), output);
     EXPECT_EQ(sibling->Digest(), parent.Digest());
   }
   other.Run(std::string(" ") + kWork);
   EXPECT_NE(other.Digest(), parent.Digest());
+}
+
+TEST_F(Amd64, AWholeBootIsTheSameOnTheInterpreter) {
+  Shell interpreted(booted().at_power_on, nullptr);
+  interpreted.Disturb(TestSeed());
+  EXPECT_EQ(interpreted.Run("echo hello"), booted().greeting);
+  EXPECT_EQ(interpreted.Digest(), booted().shell.Digest());
 }
 
 TEST_F(Amd64, AWholeBootIsTheSameWhereverItIsBroken) {

@@ -19,4 +19,15 @@ coppice_library(machine/x86
     system/ports.cc
     system/processor.cc
     system/segments.cc
-  DEPS machine_devices machine_x86_cpu)
+    translator/emit_bits.cc
+    translator/emit_flags.cc
+    translator/emit_integer.cc
+    translator/emit_memory.cc
+    translator/emit_operands.cc
+    translator/emit_system.cc
+    translator/emit_vector.cc
+    translator/emitter.cc
+    translator/region.cc
+    translator/routines.cc
+    translator/runner.cc
+  DEPS machine_devices machine_jit machine_x86_cpu)

@@ -3,12 +3,30 @@
 namespace coppice::x86 {
 
 Platform::Platform(Registers& registers, PageTree& memory, PageTree& disk, Outbox& outbox,
-                   const Stalls& stalls)
+                   const Stalls& stalls, jit::CodeStore* store)
     : registers_(registers),
       outbox_(outbox),
       stalls_(stalls),
+      store_(store),
       processor_(registers, memory, *this, stalls),
-      virtio_(registers, registers.cpu.now_cycles, processor_.mmu(), disk, outbox) {}
+      virtio_(registers, registers.cpu.now_cycles, processor_.mmu(), disk, outbox) {
+  if (store != nullptr && translator::Runner::HostIsAble())
+    runner_.emplace(processor_, registers, *store);
+}
+
+Platform::Run::Run(Platform& platform, uint64_t page_limit) : processor_(platform.processor_) {
+  processor_.set_page_limit(page_limit);
+  if (!platform.runner_ || !visit_.emplace(*platform.store_).admitted()) return;
+  runner_ = &*platform.runner_;
+  runner_->Synchronize();
+}
+
+void Platform::Run::Execute(uint64_t count) {
+  Cpu& cpu = processor_.cpu();
+  processor_.Execute([&] {
+    return runner_ != nullptr ? runner_->Execute(count) : cpu.Run(cpu.state().now_cycles + count);
+  });
+}
 
 void Platform::RouteInterrupts() {
   registers_.io_apic.Route(registers_.uart.interrupting() << kUartInterrupt |

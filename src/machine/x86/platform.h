@@ -1,31 +1,36 @@
 #pragma once
 
+#include <optional>
 #include <utility>
 
 #include "machine/devices/virtio_devices.h"
 #include "machine/x86/system/processor.h"
+#include "machine/x86/translator/runner.h"
 
 namespace coppice::x86 {
 
 // The processor and the devices, wired together over a machine's state. A Board runs it.
 class Platform final : private Chipset {
  public:
+  // With no `store`, all code is interpreted.
   Platform(Registers& registers, PageTree& memory, PageTree& disk, Outbox& outbox,
-           const Stalls& stalls);
+           const Stalls& stalls, jit::CodeStore* store);
 
-  // The processor, for the length of one Board::RunUntil.
+  // The processor, for the length of one Board::RunUntil. It keeps translated code from being
+  // flushed.
   class Run {
    public:
-    Run(Platform& platform, uint64_t page_limit) : processor_(platform.processor_) {
-      processor_.set_page_limit(page_limit);
-    }
+    Run(Platform& platform, uint64_t page_limit);
 
     // As in Processor.
     uint64_t Prepare(uint64_t limit_cycles) { return processor_.Prepare(limit_cycles); }
-    void Execute(uint64_t count) { processor_.Execute(count); }
+    // Runs at most what Prepare allowed.
+    void Execute(uint64_t count);
 
    private:
     Processor& processor_;
+    std::optional<jit::CodeStore::Visit> visit_;
+    translator::Runner* runner_ = nullptr;  // If the visit was admitted.
   };
 
   Mmu& mmu() { return processor_.mmu(); }
@@ -50,7 +55,9 @@ class Platform final : private Chipset {
   Registers& registers_;
   Outbox& outbox_;
   const Stalls stalls_;
+  jit::CodeStore* const store_;
   Processor processor_;
+  std::optional<translator::Runner> runner_;
   VirtioDevices virtio_;
   PowerRequest power_request_ = PowerRequest::kNone;
 };

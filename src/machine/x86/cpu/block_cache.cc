@@ -15,7 +15,7 @@ bool FallsThrough(const Instruction& in) {
     case ZYDIS_MNEMONIC_JMP:
     case ZYDIS_MNEMONIC_RET:
     case ZYDIS_MNEMONIC_UD2: return false;
-    default: return true;
+    default: return !IsConditionalJump(in);
   }
 }
 

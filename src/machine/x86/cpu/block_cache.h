@@ -18,9 +18,9 @@ class BlockCache {
   static BlockCache& ForThisThread();
 
   // The instructions that `code` begins with; none if the first does not end within it. They last
-  // until the next call.
-  std::span<const Instruction> Find(std::span<const std::byte> code) {
-    Block& block = blocks_[uintptr_t(code.data()) * 0x9e3779b97f4a7c15 >> (64 - kIndexBits)];
+  // until the next call. `place` only chooses where they are kept.
+  std::span<const Instruction> Find(std::span<const std::byte> code, uint64_t place) {
+    Block& block = blocks_[place * 0x9e3779b97f4a7c15 >> (64 - kIndexBits)];
     if (block.count == 0 || !block.Matches(code)) [[unlikely]]
       Fill(block, code);
     return {block.first, block.count};

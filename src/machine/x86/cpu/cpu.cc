@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "machine/x86/cpu/block_cache.h"
-#include "machine/x86/cpu/decode.h"
 
 namespace coppice::x86 {
 
@@ -24,7 +23,13 @@ namespace coppice::x86 {
   return Flow::kNext;
 }
 
-Flow Cpu::Run(uint64_t limit_cycles) {
+Flow Cpu::Run(uint64_t limit_cycles) { return RunFor<Extent::kRun>(limit_cycles); }
+Flow Cpu::RunBlock(uint64_t limit_cycles) { return RunFor<Extent::kBlock>(limit_cycles); }
+Flow Cpu::Step(uint64_t limit_cycles) { return RunFor<Extent::kInstruction>(limit_cycles); }
+
+template <Cpu::Extent kExtent>
+Flow Cpu::RunFor(uint64_t limit_cycles) {
+  const uint64_t start = state_.rip;
   BlockCache& cache = BlockCache::ForThisThread();
   limit_cycles_ = limit_cycles;
   yield_requested_ = false;
@@ -41,11 +46,17 @@ Flow Cpu::Run(uint64_t limit_cycles) {
       page_address = state_.rip - offset;
       code_page_ = code - offset;
     }
-    const auto block = cache.Find({code_page_ + offset, kPageBytes - offset});
-    const size_t count = std::min(block.size(), limit_cycles_ - state_.now_cycles);
+    const auto block =
+        cache.Find({code_page_ + offset, kPageBytes - offset}, uintptr_t(code_page_ + offset));
+    const size_t count = std::min(
+        block.size(), kExtent == Extent::kInstruction ? 1 : limit_cycles_ - state_.now_cycles);
     const Flow flow = count == 0 ? ExecuteAcrossPages() : Execute(block.first(count));
     if (flow == Flow::kYield || flow == Flow::kFault) return flow;
     if (yield_requested_) return Flow::kYield;
+    if (kExtent == Extent::kInstruction && state_.rip != start) break;
+    if (kExtent == Extent::kBlock &&
+        (flow == Flow::kJump || state_.rip - page_address >= kPageBytes))
+      break;
   }
   return Flow::kNext;
 }
@@ -58,8 +69,7 @@ Flow Cpu::ExecuteAcrossPages() {
   const std::byte* rest = Fetch(state_.rip + first_bytes);
   if (rest == nullptr) return Flow::kFault;
   std::memcpy(code + first_bytes, rest, sizeof code - first_bytes);
-  const Instruction in = *Decode(code);
-  return Execute({&in, 1});
+  return Execute(BlockCache::ForThisThread().Find(code, state_.rip).first(1));
 }
 
 // A fetch that faults takes a cycle too, so that time cannot stand still.

@@ -28,6 +28,10 @@ class Cpu {
   // Executes until the clock reaches `limit_cycles` (kNext), or an instruction yields (kYield) or
   // faults (kFault). Delivering fault(), interrupts and single-step traps is left to the caller.
   Flow Run(uint64_t limit_cycles);
+  // Likewise, but it also returns after the first jump, taken or not, and at the end of the page.
+  Flow RunBlock(uint64_t limit_cycles);
+  // Likewise, but it also returns once rip has left the instruction that it is at.
+  Flow Step(uint64_t limit_cycles);
   const Fault& fault() const { return fault_; }
 
   Flow Raise(Exception exception, uint32_t error_code = 0, uint64_t address = 0) {
@@ -118,6 +122,10 @@ class Cpu {
   uint64_t CyclesLeft() const { return code_page_ ? limit_cycles_ - state_.now_cycles : 1; }
 
  private:
+  enum class Extent { kRun, kBlock, kInstruction };
+
+  template <Extent kExtent>
+  Flow RunFor(uint64_t limit_cycles);
   Flow Execute(std::span<const Instruction> block);
   Flow ExecuteAcrossPages();
   const std::byte* Fetch(uint64_t address);

@@ -13,4 +13,9 @@ namespace coppice::x86 {
 // always need all 15, so that no fault depends on which extensions Zydis knows.
 std::optional<Instruction> Decode(std::span<const std::byte> code);
 
+// Of a decoded instruction.
+bool IsConditionalJump(const Instruction& in);  // On the flags. Its `variant` is the condition.
+bool IsString(const Instruction& in);
+bool IsSystem(const Instruction& in);  // The system level executes it.
+
 }  // namespace coppice::x86

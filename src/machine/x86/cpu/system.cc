@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "machine/x86/cpu/cpu.h"
+#include "machine/x86/cpu/decode.h"
 #include "machine/x86/cpu/handlers.h"
 
 namespace coppice::x86 {
@@ -13,7 +14,7 @@ bool IsSystemRegister(Operand operand) {
          operand.kind == Operand::Kind::kDebug;
 }
 
-bool IsSystem(const Instruction& in, const Encoding& encoding) {
+bool IsForSystem(const Instruction& in, const Encoding& encoding) {
   switch (in.mnemonic) {
     case ZYDIS_MNEMONIC_MOV:
     case ZYDIS_MNEMONIC_POP:
@@ -92,8 +93,10 @@ Flow HandOver(Cpu& cpu, const Instruction& in) { return cpu.ExecuteSystem(in); }
 
 }  // namespace
 
+bool IsSystem(const Instruction& in) { return in.handler == HandOver; }
+
 Handler ChooseSystem(Instruction& in, const Encoding& encoding) {
-  return IsSystem(in, encoding) ? HandOver : nullptr;
+  return IsForSystem(in, encoding) ? HandOver : nullptr;
 }
 
 }  // namespace coppice::x86

@@ -115,7 +115,7 @@ void Processor::RaisePageFault(uint64_t address, Access access, Paging::Fault fa
 }
 
 void Processor::CheckPageLimit() {
-  if (mmu_.ram().pages_allocated() >= page_limit_) cpu_.RequestYield();
+  if (OverPageLimit()) cpu_.RequestYield();
 }
 
 }  // namespace coppice::x86

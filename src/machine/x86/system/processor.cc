@@ -39,11 +39,11 @@ uint64_t Processor::Prepare(uint64_t limit_cycles) {
   return 1;  // Execute runs nothing, and the board then sees the chipset's request.
 }
 
-void Processor::Execute(uint64_t count) {
+void Processor::Execute(absl::FunctionRef<Flow()> run) {
   constexpr uint64_t kDr6SingleStep = 1 << 14;
   if (std::exchange(triple_faulted_, false)) return;
   single_step_ = state_.rflags & kTrapFlag;
-  if (cpu_.Run(state_.now_cycles + count) == Flow::kFault) {
+  if (run() == Flow::kFault) {
     DeliverException(cpu_.fault());
   } else if (single_step_) {
     system_.dr6 |= kDr6SingleStep;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <optional>
 #include <utility>
 
@@ -32,16 +34,21 @@ class Processor final : private Bus {
  public:
   Processor(Registers& registers, PageTree& ram, Chipset& chipset, const Stalls& stalls);
 
+  Cpu& cpu() { return cpu_; }
   Mmu& mmu() { return mmu_; }
+  // The host address of the code at rip. A walk to it must neither fault nor set a bit.
+  const std::byte* FetchCode() { return Fetch(state_.rip); }
 
   // The instruction after which RAM's pages_allocated() has reached this ends the run.
   void set_page_limit(uint64_t limit) { page_limit_ = limit; }
+  bool OverPageLimit() const { return mmu_.ram().pages_allocated() >= page_limit_; }
 
   // Skips idle time and takes a pending interrupt. Returns how many instructions may then run
   // without another look, which is zero only if the clock has reached `limit_cycles`.
   uint64_t Prepare(uint64_t limit_cycles);
-  // Runs at most what Prepare allowed, and delivers the exception that ends it, if one does.
-  void Execute(uint64_t count);
+  // Has `run` do at most what Prepare allowed, as Cpu::Run would, and delivers the exception that
+  // ends it, if one does.
+  void Execute(absl::FunctionRef<Flow()> run);
 
  private:
   // While it lives, memory is reached with another privilege than the running code's.

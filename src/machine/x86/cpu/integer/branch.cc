@@ -1,6 +1,7 @@
 // Near jumps, calls and returns, and the opcodes that are meant to be invalid. As on Intel's
 // processors, a 0x66 prefix does not narrow a branch.
 
+#include "machine/x86/cpu/decode.h"
 #include "machine/x86/cpu/flags.h"
 #include "machine/x86/cpu/handlers.h"
 #include "machine/x86/cpu/operands.h"
@@ -14,7 +15,7 @@ Flow Jump(Cpu& cpu, const Instruction& in) {
 }
 
 Flow JumpIf(Cpu& cpu, const Instruction& in) {
-  return Holds(in.variant, cpu.state().rflags) ? Jump(cpu, in) : Flow::kNext;
+  return Holds(in.variant, cpu.state().rflags) ? Jump(cpu, in) : Flow::kJump;
 }
 
 template <typename Count>
@@ -72,6 +73,8 @@ Handler ChooseByTarget(Operand target) {
 }
 
 }  // namespace
+
+bool IsConditionalJump(const Instruction& in) { return in.handler == JumpIf; }
 
 Handler ChooseBranch(Instruction& in, const Encoding& encoding) {
   switch (in.mnemonic) {

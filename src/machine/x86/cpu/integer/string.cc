@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "machine/x86/cpu/decode.h"
 #include "machine/x86/cpu/flags.h"
 #include "machine/x86/cpu/handlers.h"
 #include "machine/x86/cpu/operands.h"
@@ -134,9 +135,7 @@ Handler Choose(const Instruction& in) {
                 []<typename T>() -> Handler { return StringOperation<T, kKind>::Execute; });
 }
 
-}  // namespace
-
-Handler ChooseString(Instruction& in, const Encoding&) {
+Handler HandlerFor(const Instruction& in) {
   if (in.operands[0].kind != Operand::Kind::kNone) return nullptr;  // SSE2 has a movsd and a cmpsd.
   switch (in.mnemonic) {
     case ZYDIS_MNEMONIC_MOVSB:
@@ -162,5 +161,11 @@ Handler ChooseString(Instruction& in, const Encoding&) {
     default: return nullptr;
   }
 }
+
+}  // namespace
+
+bool IsString(const Instruction& in) { return HandlerFor(in) != nullptr; }
+
+Handler ChooseString(Instruction& in, const Encoding&) { return HandlerFor(in); }
 
 }  // namespace coppice::x86

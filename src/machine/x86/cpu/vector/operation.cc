@@ -214,7 +214,49 @@ int Fit(const VectorRow& row, const Instruction& in) {
   return HasOperand(in, Operand::Kind::kImmediate) ? 2 : 0;
 }
 
+// Tries every mix of a number, a zero, an infinity and the two kinds of NaN.
+template <typename T>
+bool HostChoosesFusedNans(const VectorRow& row) {
+  constexpr T kQuiet = T{1} << (sizeof(T) == 8 ? 51 : 22), kSign = ~(T(-1) >> 1);
+  constexpr T kInfinity = ~kSign & -(2 * kQuiet);
+  constexpr T kKinds[] = {kSign / 2, 0, kInfinity, kInfinity | 8, kInfinity | kQuiet};
+  for (unsigned mix = 0; mix < 5 * 5 * 5; ++mix) {
+    Vector inputs[3];
+    for (unsigned i = 0, kinds = mix; i < 3; ++i, kinds /= 5) {
+      const T value = kKinds[kinds % 5] | (kinds % 5 >= 3 ? i + 1 : 0) | (i == 1 ? kSign : 0);
+      for (unsigned lane = 0; lane < sizeof(Vector) / sizeof(T); ++lane)
+        SetLane(inputs[i], lane, value);
+    }
+    Call call = {row.stub.code, {&inputs[0], &inputs[1], &inputs[2], &inputs[0]}};
+    RunStubUnder(kInitialMxcsr, call);
+    const Vector own = call.result;
+    ChooseFusedNans<T>(row, row.width == VectorRow::Width::kWide ? 32 : 16, call);
+    if (call.result != own) return false;
+  }
+  return true;
+}
+
+bool IsFused(const VectorRow& row) { return row.traits & (kFused132 | kFused213 | kFused231); }
+
 }  // namespace
+
+const VectorRow* VectorRowOf(const Instruction& in) {
+  const Table& table = GetTable();
+  const bool has_row = in.mnemonic != ZYDIS_MNEMONIC_INVALID &&
+                       std::ranges::count(table.by_mnemonic[in.mnemonic], in.variant) != 0;
+  return has_row ? &table.rows[in.variant] : nullptr;
+}
+
+bool IsHostsOwn(const VectorRow& row) {
+  if (row.vex_mnemonic == ZYDIS_MNEMONIC_INVALID || (row.traits & (kApproximation | kComposed)))
+    return false;
+  if (!IsFused(row)) return true;
+  static const bool chooses_nans = std::ranges::all_of(GetTable().rows, [](const VectorRow& it) {
+    return !IsFused(it) || (it.traits & kDoubleLanes ? HostChoosesFusedNans<uint64_t>(it)
+                                                     : HostChoosesFusedNans<uint32_t>(it));
+  });
+  return chooses_nans;
+}
 
 Handler ChooseVectorOperation(Instruction& in, const Encoding&) {
   const Table& table = GetTable();

@@ -34,6 +34,7 @@ struct VectorRow {
     kFused231 = 1 << 9,
     kDoubleLanes = 1 << 10,
     kOneLane = 1 << 11,
+    kComposed = 1 << 12,  // Of other instructions, so as to choose its NaNs.
   };
 
   // An instruction that needs an immediate has 256 stubs, `stride` bytes apart.
@@ -50,5 +51,10 @@ struct VectorRow {
 };
 
 std::vector<VectorRow> MakeVectorRows();
+
+// That of a decoded instruction, if it has one.
+const VectorRow* VectorRowOf(const Instruction& in);
+// Whether this host's own VEX instruction gives the row's results, while exceptions are masked.
+bool IsHostsOwn(const VectorRow& row);
 
 }  // namespace coppice::x86

@@ -1,0 +1,134 @@
+// Traces, the jumps between them, and steps.
+
+#include "machine/x86/translator/emitter.h"
+
+#include <bit>
+
+namespace coppice::x86::translator {
+
+void Emitter::EmitRegion(const std::vector<Trace>& traces) {
+  EmitTraces(traces, [this](const Trace& trace, std::optional<uint64_t> next_start) {
+    EmitTrace(trace, next_start);
+  });
+}
+
+// It starts only if there is time for all of it, and each block pays for itself.
+void Emitter::EmitTrace(const Trace& trace, std::optional<uint64_t> next_start) {
+  SettleForGuard();
+  stack_ = near_ = std::nullopt;
+  vectors_ = {};
+  has_guest_mxcsr_ = false;
+  const bool one_block = trace.front().unfinished == trace.size();
+  CheckBudget(trace.front().offset, trace.size(), /*pays=*/one_block);
+
+  for (size_t i = 0; i < trace.size(); ++i) {
+    const Placed& in = trace[i];
+    if (i == 0 ? !one_block : trace[i - 1].unfinished == 1)
+      lea(budget, ptr[budget - in.unfinished]);
+    rest_ = std::span(trace).subspan(i);
+    const bool is_last = i + 1 == trace.size();
+    EmitInstruction(in, is_last ? next_start : trace[i + 1].offset);
+    if (HasDetour() && !detour_.shared) near_.reset();  // A step does not keep rsi.
+    EndDetour(StepOf(in), unmoved_bytes_);
+    if (is_last && (in.kind == Placed::Kind::kPlain || in.kind == Placed::Kind::kRepeated)) {
+      Settle();
+      GoTo(in.end(), next_start);
+    }
+  }
+}
+
+void Emitter::EmitInstruction(const Placed& in, std::optional<uint64_t> next) {
+  switch (in.kind) {
+    case Placed::Kind::kPlain:
+      if (EmitStackOperation(in) || EmitInteger(in) || EmitBits(in) || EmitFlagMove(in) ||
+          EmitVector(in) || EmitSystem(in)) {
+        return;
+      }
+      return EmitWholeStep(in);
+    case Placed::Kind::kBranch:
+      Settle();
+      RestoreFlags(FlagsOf(in.variant));
+      return Branch(static_cast<Condition>(in.variant), in.target(), in.end(), next);
+    case Placed::Kind::kJump:
+      if (rest_.size() > 1) return;  // The trace goes on at its target.
+      Settle();
+      if (in.is_direct()) return GoTo(in.target(), next);
+      LoadTarget(in);
+      return GoToScratch();
+    case Placed::Kind::kCall: return EmitCall(in, next);
+    case Placed::Kind::kReturn: return EmitReturn(in);
+    default: return EmitWholeStep(in);
+  }
+}
+
+void Emitter::EmitCall(const Placed& in, std::optional<uint64_t> next) {
+  SettleForGuard();
+  const HostAddress top = OnStack(-8, 0);
+  const std::optional<int64_t> target = in.is_direct() ? std::optional(in.target()) : std::nullopt;
+  if (!target) LoadTarget(in);
+  const Reg64 link = target ? scratch : pointer;
+  PageRelative(link, in.end());
+  mov(qword[top.exp()], link);
+  sub(r14, 8);
+  if (!IsOnPage(in.end())) return target ? GoTo(*target, next) : GoToScratch();
+  push(link);
+  CallGuest(target, in.end(), next);
+}
+
+void Emitter::EmitReturn(const Placed& in) {
+  Settle();
+  mov(scratch, qword[OnStack(0, 8).exp()]);
+  mov(pointer.cvt32(), std::bit_cast<uint32_t>(StepOf(in)));
+  JumpTo(routines_.own[kReturn]);
+}
+
+// Into `scratch`, if it is canonical.
+void Emitter::LoadTarget(const Placed& in) {
+  const Reg64 target = Read(in, 0, /*may_use_stack=*/in.kind != Placed::Kind::kCall);
+  if (target != scratch) mov(scratch, target);
+  rorx(pointer, scratch, 47);
+  inc(pointer.cvt32());
+  test(pointer.cvt32(), 0x1fffe);
+  StepIf(Condition::kNotEqual);
+}
+
+// A Step of no bytes may end anywhere.
+jit::Step Emitter::StepOf(const Placed& in) {
+  jit::Step step = jit::Step::Of(in);
+  if (in.kind != Placed::Kind::kPlain && in.kind != Placed::Kind::kRepeated) step.bytes = 0;
+  return step;
+}
+
+void Emitter::EmitWholeStep(const Placed& in) {
+  Settle();
+  if (in.kind == Placed::Kind::kRepeated) {
+    mov(pointer.cvt32(), 1);
+    CallWith(routines_.step_with_argument, StepOf(in));
+  } else {
+    EmitStep(StepOf(in), 0);
+  }
+  stack_ = near_ = std::nullopt;
+  flags_in_host_ = kStatusFlags;
+  vectors_.fill({.loaded = sizeof(Vector)});
+  has_guest_mxcsr_ = false;
+}
+
+// A step comes back with the flags and the vector registers in both of their places.
+void Emitter::EmitStep(jit::Step step, uint32_t unmoved_bytes) {
+  CallWith(routines_.step, step);
+  if (step.bytes == 0) return JumpTo(routines_.own[kGoOn]);
+  if (unmoved_bytes != 0) lea(r14, ptr[r14 - static_cast<int32_t>(unmoved_bytes)]);
+}
+
+void Emitter::Settle() {
+  SaveFlags();
+  if (unmoved_bytes_ != 0) lea(r14, ptr[r14 + std::exchange(unmoved_bytes_, 0)]);
+  for (unsigned number = 0; number < vectors_.size(); ++number) StoreVector(number);
+}
+
+void Emitter::SettleForGuard() {
+  Settle();
+  flags_in_host_ = 0;
+}
+
+}  // namespace coppice::x86::translator

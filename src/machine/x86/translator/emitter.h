@@ -1,0 +1,166 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <span>
+
+#include "machine/jit/emitter.h"
+#include "machine/x86/translator/frame.h"
+#include "machine/x86/translator/homes.h"
+#include "machine/x86/translator/region.h"
+
+namespace coppice::x86::translator {
+
+// Writes the host code for one region. No byte of the guest's is copied: an instruction that is on
+// a list here is encoded afresh from its decoded operands, and any other is left to a step.
+//
+// Along a trace the flags, rsp and the vector registers are brought up to date lazily. Settle does
+// that before any guard or jump, so all cold code and every trace begins with them in their places.
+class Emitter final : public jit::Emitter {
+ public:
+  using Decoder = PageDecoder;
+  static constexpr size_t kMaxBytesPerInstruction = 512;  // With its share of cold code.
+
+  using jit::Emitter::Emitter;
+
+  void EmitRegion(const std::vector<Trace>& traces);
+
+ private:
+  using Operand = x86::Operand;
+  using Kind = Operand::Kind;
+  using Reg = Xbyak::Reg;
+
+  enum Use : uint8_t { kRead = 1, kWrite, kModify };
+  // Of the status flags. Those that it writes and does not define are 0, whatever the host leaves.
+  struct FlagUse {
+    uint16_t reads;
+    uint16_t writes;
+    uint16_t defines;
+  };
+  // How an instruction treats its operands. Those after the second are only read.
+  struct Form {
+    Use first = kModify;
+    uint8_t may_be_memory = 0;  // A bit for each operand that can be used where it lies in a slot.
+    FlagUse flags = {};
+    Use second = kRead;
+  };
+  struct HostAddress {
+    Reg64 base;
+    int32_t displacement = 0;
+
+    Xbyak::RegExp exp() const { return base + displacement; }
+  };
+  // Bytes around a guest register's value that are known to be on one page.
+  struct Window {
+    uint8_t base;
+    Access access;
+    int64_t begin;  // From the register's present value.
+    int64_t end;
+
+    bool Shows(const Window& other) const {
+      return other.base == base && other.access <= access && other.begin >= begin &&
+             other.end <= end;
+    }
+  };
+  // How many bytes of a guest's vector register the host's has, and how many of those the state
+  // lacks.
+  struct VectorCache {
+    uint8_t loaded = 0;
+    uint8_t dirty = 0;
+  };
+  struct HostInstruction;
+
+  // emitter.cc: traces, jumps and steps. Any call named Emit that returns false has changed nothing
+  // of the guest's. `next` is the offset on the page whose code comes next, if any does.
+  void EmitTrace(const Trace& trace, std::optional<uint64_t> next_start);
+  void EmitInstruction(const Placed& in, std::optional<uint64_t> next);
+  void EmitCall(const Placed& in, std::optional<uint64_t> next);
+  void EmitReturn(const Placed& in);
+  void LoadTarget(const Placed& in);
+  void EmitWholeStep(const Placed& in);
+  void EmitStep(jit::Step step, uint32_t unmoved_bytes) override;
+  static jit::Step StepOf(const Placed& in);
+  void Settle();
+  // For code that changes the host's flags.
+  void SettleForGuard();
+
+  // emit_flags.cc
+  static uint16_t FlagsOf(unsigned condition);
+  void SaveFlags();
+  void SaveFlagsToChangeThem();
+  void RestoreFlags(uint16_t needed);
+  void BeforeUsing(FlagUse flags);
+  void AfterUsing(FlagUse flags);
+  bool EmitFlagMove(const Placed& in);
+
+  // emit_operands.cc
+  Xbyak::RegExp InState(int32_t offset) const { return rbp + (convention_.state + offset); }
+  Address Slot(unsigned guest) const {
+    return qword[InLocals(offsetof(Locals, slots) + 8 * guest)];
+  }
+  // A host register that holds all of a guest's, which is `temporary` if it has no home.
+  Reg64 Get(unsigned guest, const Reg64& temporary);
+  void Set(unsigned guest, const Reg64& value);
+  // Likewise for an operand, of 4 or 8 bytes if it is in memory. It may use both scratch registers.
+  Reg64 Read(const Placed& in, unsigned index, bool may_use_stack = true);
+  void NoteWritten(unsigned guest);
+  void UsePointer() { near_.reset(); }
+  // Runs `in` itself on the host, after finding its memory operand or with that at `memory`.
+  bool EmitAsItIs(const Instruction& in, const Form& form);
+  bool Reencode(const Instruction& in, const Form& form, std::optional<HostAddress> memory);
+  static bool CanEncode(const Instruction& in);
+
+  // emit_memory.cc
+  std::optional<HostAddress> LocateOperand(const Instruction& in, Access access,
+                                           unsigned alignment = 1);
+  HostAddress Locate(Access access, unsigned bytes, bool may_use_stack = true);
+  HostAddress OpenNearWindow(const Window& first);
+  HostAddress OnStack(int64_t begin, int64_t end);
+  void Probe(Access access, unsigned bytes, uint32_t retry);
+  void EffectiveAddress(const Reg& to, int64_t addend, const Reg64& first, const Reg64& second);
+  void AddSegmentBase(const Reg64& address);
+  void MoveRsp(int64_t bytes);
+  bool EmitStackOperation(const Placed& in);
+  static std::optional<Window> ReachOf(const Placed& in);
+
+  // emit_integer.cc
+  bool EmitInteger(const Placed& in);
+  bool EmitMove(const Placed& in);
+  bool EmitLoadAddress(const Placed& in);
+  bool EmitLogic(const Placed& in);
+  bool EmitExchange(const Placed& in);
+  bool EmitCompareExchange(const Placed& in);
+  bool EmitCompareExchangePair(const Placed& in);
+  bool EmitMultiply(const Placed& in);
+  bool EmitDivide(const Placed& in);
+  void SpreadSign(unsigned bytes, const Reg64& to);
+
+  // emit_bits.cc
+  bool EmitBits(const Placed& in);
+  bool EmitShift(const Placed& in);
+  bool EmitBitTest(const Placed& in);
+  bool EmitBitScan(const Placed& in);
+
+  // emit_vector.cc
+  bool EmitVector(const Placed& in);
+  void RequireGuestMxcsr();
+  void LoadVector(Operand operand);
+  void StoreVector(unsigned number);
+
+  // emit_system.cc
+  bool EmitSystem(const Placed& in);
+  void ReadClock(const Reg64& to, const Placed& in);
+
+  std::span<const Placed> rest_;  // Of the trace, from the instruction being emitted.
+
+  // What is known there.
+  bool flags_saved_ = true;      // ax has them. If not, those that the host lacks are 0.
+  uint16_t flags_in_host_ = 0;   // Those that are the same in the host's.
+  int32_t unmoved_bytes_ = 0;    // By which rsp has moved and r14 has not.
+  std::optional<Window> stack_;  // On Locals::stack_page.
+  std::optional<Window> near_;   // Its first byte is at rsi.
+  std::array<VectorCache, 16> vectors_;
+  bool has_guest_mxcsr_ = false;
+};
+
+}  // namespace coppice::x86::translator

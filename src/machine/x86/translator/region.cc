@@ -1,0 +1,58 @@
+#include "machine/x86/translator/region.h"
+
+#include "machine/x86/cpu/decode.h"
+
+namespace coppice::x86::translator {
+namespace {
+
+Placed::Kind KindOf(const Instruction& in) {
+  using enum Placed::Kind;
+  if (IsConditionalJump(in)) return kBranch;
+  if (IsString(in)) return in.repeat == Repeat::kNone ? kPlain : kRepeated;
+  switch (in.mnemonic) {
+    case ZYDIS_MNEMONIC_JMP: return IsSystem(in) ? kElsewhere : kJump;
+    case ZYDIS_MNEMONIC_CALL: return IsSystem(in) ? kElsewhere : kCall;
+    case ZYDIS_MNEMONIC_RET: return IsSystem(in) || in.immediate != 0 ? kElsewhere : kReturn;
+    case ZYDIS_MNEMONIC_HLT:
+    case ZYDIS_MNEMONIC_INT:
+    case ZYDIS_MNEMONIC_INT3:
+    case ZYDIS_MNEMONIC_INVALID:
+    case ZYDIS_MNEMONIC_IRETQ:
+    case ZYDIS_MNEMONIC_JECXZ:
+    case ZYDIS_MNEMONIC_JRCXZ:
+    case ZYDIS_MNEMONIC_LOOP:
+    case ZYDIS_MNEMONIC_LOOPE:
+    case ZYDIS_MNEMONIC_LOOPNE:
+    case ZYDIS_MNEMONIC_SYSCALL:
+    case ZYDIS_MNEMONIC_SYSRET:
+    case ZYDIS_MNEMONIC_UD2: return kElsewhere;
+    default: return kPlain;
+  }
+}
+
+}  // namespace
+
+jit::Ways Placed::ways() const {
+  using enum jit::Ways::Likelihood;
+  switch (kind) {
+    case Kind::kPlain: return {};
+    case Kind::kBranch: return {kMaybe, kMaybe, true, false, target()};
+    case Kind::kJump: return {kNever, is_direct() ? kSurely : kNever, true, false, target()};
+    case Kind::kCall: return {kMaybe, kNever, true, true};
+    case Kind::kRepeated: return {kSurely, kNever, true, true};
+    default: return {kNever, kNever, true, true};
+  }
+}
+
+Placed PageDecoder::At(uint64_t offset) {
+  const auto [found, is_new] = decoded_.try_emplace(offset);
+  Placed& placed = found->second;
+  if (!is_new) return placed;
+  if (const std::optional<x86::Instruction> in = Decode(code_.subspan(offset)))
+    placed = {*in, KindOf(*in)};
+  placed.offset = offset;
+  placed.bytes = placed.length != 0 ? placed.length : kPageBytes - offset;
+  return placed;
+}
+
+}  // namespace coppice::x86::translator

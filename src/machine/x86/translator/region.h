@@ -1,0 +1,52 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <span>
+#include <vector>
+
+#include "machine/jit/region.h"
+#include "machine/x86/cpu/instruction.h"
+
+namespace coppice::x86::translator {
+
+// An instruction, at its place on a page.
+struct Placed : Instruction {
+  enum class Kind : uint8_t {
+    kPlain,
+    kBranch,  // These four are near, and the translator has a way to run them.
+    kJump,
+    kCall,
+    kReturn,
+    kRepeated,   // A string instruction with rep, which can take any number of cycles.
+    kElsewhere,  // It may go anywhere, and so may one that ends on the next page.
+  };
+
+  Kind kind = Kind::kElsewhere;
+  uint16_t offset = 0;
+  uint16_t bytes = 0;
+  // With the instructions after it in its block. Only a block's last can jump.
+  uint16_t unfinished = 0;
+
+  int64_t end() const { return offset + bytes; }
+  bool is_direct() const { return operands[0].kind == Operand::Kind::kImmediate; }
+  int64_t target() const { return end() + static_cast<int64_t>(immediate); }
+  jit::Ways ways() const;
+};
+
+using Trace = std::vector<Placed>;
+
+// What a jit::RegionFinder reads a page with.
+class PageDecoder {
+ public:
+  using Instruction = Placed;
+
+  explicit PageDecoder(std::span<const std::byte, kPageBytes> code) : code_(code) {}
+  Placed At(uint64_t offset);
+
+ private:
+  const std::span<const std::byte, kPageBytes> code_;
+  absl::flat_hash_map<uint16_t, Placed> decoded_;
+};
+
+}  // namespace coppice::x86::translator

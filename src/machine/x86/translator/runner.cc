@@ -1,0 +1,113 @@
+#include "machine/x86/translator/runner.h"
+
+#include <cpuid.h>
+#include <xmmintrin.h>
+
+#include "machine/jit/runner_impl.h"
+#include "machine/x86/translator/emitter.h"
+#include "machine/x86/translator/routines.h"
+
+template class coppice::jit::Runner<coppice::x86::translator::Runner>;
+
+namespace coppice::x86::translator {
+namespace {
+
+constexpr int32_t kFrameFromRbp = 64;
+
+// Only instructions that end a run change it.
+Mode ModeOf(const CpuState& state) {
+  constexpr uint64_t kEnabled = kCr4OsFxsr | kCr4OsXsave;
+  const bool on = (state.cr4 & kEnabled) == kEnabled && (state.xcr0 & kXcr0Avx) &&
+                  !(state.cr0 & (kCr0Emulation | kCr0TaskSwitched));
+  return on ? kVectorsOn : kVectorsOff;
+}
+
+}  // namespace
+
+// Beyond what the interpreter and the CodeCache need.
+bool Runner::HostIsAble() {
+  static const bool is_able = [] {
+    unsigned eax = 0, ebx = 0, basic = 0, extended = 0, edx = 0;
+    __get_cpuid(1, &eax, &ebx, &basic, &edx);
+    __get_cpuid(0x8000'0001, &eax, &ebx, &extended, &edx);
+    constexpr unsigned kBasic = bit_MOVBE | bit_POPCNT | bit_SSE4_2;
+    constexpr unsigned kExtended = bit_LAHF_LM | bit_LZCNT;
+    return (basic & kBasic) == kBasic && (extended & kExtended) == kExtended &&
+           __builtin_cpu_supports("bmi");
+  }();
+  return is_able;
+}
+
+Runner::Runner(Processor& processor, Registers& registers, jit::CodeStore& store)
+    : Locals{},
+      jit::Runner<Runner>(store),
+      processor_(processor),
+      cpu_(processor.cpu()),
+      registers_(registers),
+      state_(registers.cpu) {
+  for (unsigned count = 0; count < shift_flags.size(); ++count) {
+    rotate_flags[count] = InAx(count > 1 ? ~kOverflowFlag : kStatusFlags);
+    shift_flags[count] = rotate_flags[count] & InAx(count > 0 ? ~kAuxiliaryFlag : kStatusFlags);
+  }
+  const auto from_rbp = [this](const void* to) {
+    return jit::Distance(static_cast<Frame*>(this), to) + kFrameFromRbp;
+  };
+  store.PrepareRoutines({.isa = kIsa,
+                         .scratch = Xbyak::Operand::RDI,
+                         .pointer = Xbyak::Operand::RSI,
+                         .frame = kFrameFromRbp,
+                         .locals = from_rbp(static_cast<Locals*>(this)),
+                         .state = from_rbp(&state_),
+                         .pc = from_rbp(&state_.rip),
+                         .door_bytes = 54},
+                        WriteRoutines);
+}
+
+Flow Runner::Execute(uint64_t count) {
+  if (std::exchange(mode_, ModeOf(state_)) != mode_) mmu().ForgetAll();
+  flow_ = Flow::kNext;
+  Run(count);
+  return flow_;
+}
+
+void Runner::RefreshConditions() {
+  interrupt_pending = registers_.local_apic.Interrupting();
+  has_guest_mxcsr = false;
+  FindStackPage();
+}
+
+void Runner::FindStackPage() {
+  const uint64_t rsp = state_.gpr[kRsp], address = rsp - rsp % kPageBytes;
+  const std::byte* host = mmu().tlb().Find(privilege(), Access::kWrite, address, 1);
+  has_stack_page = host != nullptr;
+  // Pushes and small sums cannot carry r14 that far in one visit to translated code.
+  stack_page = has_stack_page ? reinterpret_cast<uintptr_t>(host) : rsp ^ uint64_t { 1 } << 63;
+  stack_shift = has_stack_page ? address - stack_page : 0;
+}
+
+void Runner::SuspendGuest() {
+  if (!has_guest_mxcsr) return;
+  state_.mxcsr = _mm_getcsr();
+  _mm_setcsr(host_mxcsr);
+}
+
+void Runner::ResumeGuest() {
+  has_guest_mxcsr &= (state_.mxcsr & kMxcsrExceptionMasks) == kMxcsrExceptionMasks;
+  if (has_guest_mxcsr) _mm_setcsr(state_.mxcsr);
+}
+
+// An instruction that repeats ends its trace, so it may use all the budget.
+jit::Exit Runner::TakeStep(jit::Step it, bool repeats) {
+  const uint64_t resume_pc = state_.rip + it.bytes;
+  bool interrupted = true;
+  Watched(
+      [&] { interrupted = Ends(cpu_.Step(repeats ? deadline_cycles : state_.now_cycles + 1)); });
+  if (interrupted) return jit::Exit::kInterrupted;
+  if (disturbed || (it.bytes != 0 && state_.rip != resume_pc)) return jit::Exit::kStepped;
+  budget = deadline_cycles - state_.now_cycles - (it.unfinished - 1);
+  interrupt_pending = registers_.local_apic.Interrupting();
+  if (!has_stack_page) FindStackPage();
+  return jit::Exit::kNone;
+}
+
+}  // namespace coppice::x86::translator
