@@ -3,25 +3,18 @@
 COPPICE_ARCH=amd64 runs any other file of tests on them (docs/testing.md).
 """
 
+import os
+import signal
 import struct
-from collections.abc import Iterator
 
 import probe
 import pytest
 from command import output
-from outages import kill
 from test_own_environment import docker_archive
 
 import coppice
-from coppice.local import LocalFleet
 
 WORK = "head -c 64K /dev/urandom | gzip | tee /root/work | sha256sum; sync; cat /proc/uptime"
-
-
-@pytest.fixture(scope="module")
-def local() -> Iterator[LocalFleet]:
-    with LocalFleet(memory="8GiB") as local:
-        yield local
 
 
 @pytest.fixture
@@ -66,7 +59,7 @@ def test_a_crash_of_the_host_changes_nothing(local, fleet, base):
     group.exec(WORK, machine="m2")
     digests = group.digests()
     [host] = fleet.hosts()
-    kill(local, host.name)
+    os.kill(host.pid, signal.SIGKILL)
     local.up()
     assert fleet.hosts()[0].pid != host.pid
     assert group.digests() == digests

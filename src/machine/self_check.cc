@@ -14,7 +14,7 @@
 namespace coppice {
 namespace {
 
-constexpr GuestDuration kLongestCheck = std::chrono::milliseconds(10);
+constexpr GuestDuration kLongestCheck = std::chrono::seconds(1);
 constexpr size_t kDigestDigits = 12;
 
 std::string HostVendor() {
