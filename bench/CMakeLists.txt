@@ -29,14 +29,20 @@ target_link_libraries(qemu_peer PUBLIC driver environment nlohmann_json::nlohman
 target_compile_definitions(qemu_peer PRIVATE COPPICE_FETCH_QEMU="${FETCH_QEMU}")
 coppice_benchmark(qemu-fork SOURCES qemu/fork.cc DEPS qemu_peer)
 
-# The floating-point workload, for the guest and for the host.
+# The workloads that are compiled, for the guests and for the host.
 set(nbody ${CMAKE_CURRENT_BINARY_DIR}/nbody)
-add_custom_command(OUTPUT ${nbody} DEPENDS machine/nbody.cc
-  COMMAND ${GUEST_CXX_riscv64} -O2 -static -s ${CMAKE_CURRENT_SOURCE_DIR}/machine/nbody.cc -o ${nbody})
+foreach(architecture amd64 riscv64)
+  add_custom_command(OUTPUT ${nbody}-${architecture} DEPENDS machine/nbody.cc
+    COMMAND ${GUEST_CXX_${architecture}} -O2 -static -s ${CMAKE_CURRENT_SOURCE_DIR}/machine/nbody.cc
+            -o ${nbody}-${architecture})
+endforeach()
+add_executable(native-crypto machine/crypto.cc)
+target_link_libraries(native-crypto PRIVATE crypto)
+set_target_properties(native-crypto PROPERTIES OUTPUT_NAME crypto RUNTIME_OUTPUT_DIRECTORY native)
 add_executable(native-nbody machine/nbody.cc)
 set_target_properties(native-nbody PROPERTIES OUTPUT_NAME nbody RUNTIME_OUTPUT_DIRECTORY native)
 
-coppice_benchmark(machine SOURCES machine/machine.cc ${nbody} DEPS qemu_peer)
-add_dependencies(bench-machine native-nbody)
+coppice_benchmark(machine SOURCES machine/machine.cc ${nbody}-amd64 ${nbody}-riscv64 DEPS qemu_peer)
+add_dependencies(bench-machine native-crypto native-nbody)
 target_compile_definitions(bench-machine PRIVATE
   COPPICE_NBODY="${nbody}" COPPICE_NATIVE="$<TARGET_FILE_DIR:native-nbody>")

@@ -11,10 +11,12 @@ namespace coppice {
 struct ReadyCutOptions {
   void AddTo(CLI::App& app) {
     app.add_option("--environment", environment);
+    app.add_option("--arch", architecture)->check(CLI::IsMember({"amd64", "riscv64"}));
     app.add_option("--keep", keep, "A folder that keeps the ready cluster between runs");
   }
 
   std::string environment = "swarm";
+  std::string architecture = "riscv64";
   std::filesystem::path keep;
 };
 
@@ -40,7 +42,8 @@ inline absl::StatusOr<Cut> ReadCut(Pool& pool, const std::filesystem::path& fold
 inline absl::StatusOr<Cut> ReadyCut(Pool& pool, const ReadyCutOptions& options) {
   if (std::filesystem::exists(options.keep)) return ReadCut(pool, options.keep);
   ASSIGN_OR_RETURN(const auto folder, FindEnvironment(options.environment));
-  ASSIGN_OR_RETURN(const Environment environment, ReadEnvironment(folder));
+  ASSIGN_OR_RETURN(const Environment environment,
+                   ReadEnvironment(folder, ParseArchitecture(options.architecture).value()));
   ASSIGN_OR_RETURN(Cut cut, SetUpInProcess(pool, environment));
   if (!options.keep.empty()) RETURN_IF_ERROR(WriteStateFiles(ToStateFiles(cut), options.keep));
   Digest(ToStateFiles(cut));

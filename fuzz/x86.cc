@@ -1,6 +1,7 @@
 // An x86-64 guest cannot tell what its TLB holds, whether it is translated, or where its run was
 // broken off. The input is a seed.
 
+#include "base/fault_point.h"
 #include "fuzz/any_squeeze.h"
 #include "fuzz/fuzz.h"
 #include "fuzz/x86/computation.h"
@@ -55,6 +56,8 @@ void Fuzz(std::string_view input) {
   static Pool& pool = *new Pool;
   Dice dice(Tape(input).Number(8));
   squeeze = dice.OneIn(2) ? AnySqueeze(dice) : Squeeze();
+  std::optional<PlantedBug> scrambling;
+  if (dice.OneIn(4)) scrambling.emplace("x86.scramble");
   const MachineState start =
       dice.OneIn(3) ? x86::RandomSystemProgram(pool, dice) : x86::RandomComputation(pool, dice);
   const auto cache = CodeCache::Create({.capacity_bytes = 16_MiB, .eager = !dice.OneIn(3)});

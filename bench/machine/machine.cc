@@ -38,6 +38,14 @@ constexpr std::pair<const char*, const char*> kWorkloads[] = {
     {"500 processes (s)", "for i in $(seq 500); do /bin/true; done"},
 };
 
+// Only for amd64, since the guest runs the host's own binary.
+constexpr std::pair<const char*, const char*> kCryptography[] = {
+    {"OpenSSL's SHA-256 of 256 MiB (s)", "crypto sha256"},
+    {"OpenSSL's AES-GCM of 1 GiB (s)", "crypto aes"},
+};
+// It keeps the host's OpenSSL from using SHA, ADX, AVX-512 and VAES, which guests lack.
+constexpr char kGuestsExtensions[] = "export OPENSSL_ia32cap=':~0x600e02b0000'; ";
+
 // A table with a column for each contender, and the samples of each figure.
 class Figures {
  public:
@@ -89,6 +97,11 @@ class Figures {
 
 class Benchmark {
  public:
+  explicit Benchmark(Architecture architecture) : architecture_(architecture) {
+    if (architecture == Architecture::kAmd64)
+      workloads_.insert(workloads_.end(), std::begin(kCryptography), std::end(kCryptography));
+  }
+
   void Ours(CodeCache* code_cache) {
     Stopwatch stopwatch;
     Guest guest = Guest::Boot(image_, config_, code_cache).value();
@@ -115,7 +128,8 @@ class Benchmark {
     qemu::Guest guest({.image = folder_,
                        .kernel_arguments = config_.kernel_arguments,
                        .memory_bytes = config_.memory_bytes,
-                       .drive = "format=raw,file=" + scratch / "disk"});
+                       .drive = "format=raw,file=" + scratch / "disk",
+                       .architecture = architecture_});
     guest.AwaitAgent();
     Boot(guest, stopwatch);
     std::this_thread::sleep_for(kSettling);
@@ -125,9 +139,10 @@ class Benchmark {
 
   // The host has its own builds of these programs, so its answers are not compared.
   void Native() {
-    for (const auto& [name, script] : kWorkloads) {
+    for (const auto& [name, script] : workloads_) {
       Stopwatch stopwatch;
-      (void)RunProgram({"sh", "-ec", fmt::format("PATH=$0:$PATH; {}", script), COPPICE_NATIVE})
+      (void)RunProgram({"sh", "-ec", fmt::format("PATH=$0:$PATH; {}{}", kGuestsExtensions, script),
+                        COPPICE_NATIVE})
           .value();
       figures.Add(name, stopwatch.Lap());
     }
@@ -171,11 +186,17 @@ class Benchmark {
   }
 
   template <typename AnyGuest>
-  void Work(AnyGuest& guest) {
-    const protocol::FileTarget target = {"/usr/local/bin/nbody", 0755};
+  void Install(AnyGuest& guest, const std::string& name, const std::string& program) {
+    const protocol::FileTarget target = {"/usr/local/bin/" + name, 0755};
     const uint64_t id = guest.agent().Open(protocol::Type::kWriteFile, protocol::Encode(target));
-    guest.agent().Write(id, ReadFile(COPPICE_NBODY).value(), /*last=*/true);
+    guest.agent().Write(id, ReadFile(program).value(), /*last=*/true);
     guest.Wait(id);
+  }
+
+  template <typename AnyGuest>
+  void Work(AnyGuest& guest) {
+    Install(guest, "nbody", fmt::format("{}-{}", COPPICE_NBODY, NameOf(architecture_)));
+    if (architecture_ == Architecture::kAmd64) Install(guest, "crypto", COPPICE_NATIVE "/crypto");
     Exec(guest, kImportImage);
     const auto time = [&](const char* name, const char* script) {
       Stopwatch stopwatch;
@@ -184,18 +205,23 @@ class Benchmark {
     };
     time("docker run, first (s)", kDockerRun);
     time("docker run, again (s)", kDockerRun);
-    for (const auto& [name, script] : kWorkloads) time(name, script);
+    for (const auto& [name, script] : workloads_) time(name, script);
   }
 
+  const Architecture architecture_;
+  std::vector<std::pair<const char*, const char*>> workloads_{std::begin(kWorkloads),
+                                                              std::end(kWorkloads)};
   const std::filesystem::path folder_ =
-      BuildImage({ReadEnvironment(FindEnvironment("swarm").value()).value().packages}).value();
+      BuildImage(
+          {ReadEnvironment(FindEnvironment("swarm").value()).value().packages, architecture_})
+          .value();
   const MachineConfig config_ = Guest::DefaultConfig();
   Pool pool_;
-  const Image image_ = LoadImage(pool_, folder_, Architecture::kRiscv64).value();
+  const Image image_ = LoadImage(pool_, folder_, architecture_).value();
 };
 
-void Measure(const std::vector<std::string>& contenders, int repeats) {
-  Benchmark benchmark;
+void Measure(const std::vector<std::string>& contenders, int repeats, Architecture architecture) {
+  Benchmark benchmark(architecture);
   std::unique_ptr<CodeCache> code_cache;
   for (int i = 0; i < repeats; ++i) {
     for (const std::string& name : contenders) {
@@ -222,12 +248,14 @@ int main(int argc, char** argv) {
   const std::vector<std::string> all = {"interpreter", "translator", "warm", "qemu", "native"};
   std::vector<std::string> contenders = all;
   int repeats = 3;
+  std::string architecture = "riscv64";
   CLI::App app("Times one machine beside stock QEMU. `warm` reuses the translator's code.");
   app.add_option("contenders", contenders)->check(CLI::IsMember(all))->capture_default_str();
   app.add_option("--repeats", repeats)->capture_default_str();
+  app.add_option("--arch", architecture)->check(CLI::IsMember({"amd64", "riscv64"}));
   CLI11_PARSE(app, argc, argv);
   try {
-    coppice::Measure(contenders, repeats);
+    coppice::Measure(contenders, repeats, coppice::ParseArchitecture(architecture).value());
   } catch (const std::exception& error) {
     fmt::print(stderr, "error: {}\n", error.what());
     return 1;

@@ -49,16 +49,19 @@ std::string Receive(const FileDescriptor& socket) {
 }
 
 std::vector<std::string> CommandLine(const Guest::Options& options, int monitor, int port) {
-  const fs::path firmware = Programs() / "../root/usr/lib/riscv64-linux-gnu/opensbi/generic";
+  const bool is_x86 = options.architecture == Architecture::kAmd64;
+  const fs::path usr = Programs() / "../root/usr";
   // A file that siblings share must not have holes punched in it.
   const bool anonymous = options.memory_file.empty();
   const std::pair<const char*, std::string> flags[] = {
-      {"-machine", "virt,memory-backend=ram"},
+      {"-machine", format("{},memory-backend=ram", is_x86 ? "microvm" : "virt")},
+      {"-L", usr / "share/qemu"},
       {"-object", anonymous ? format("memory-backend-ram,id=ram,size={}", options.memory_bytes)
                             : format("memory-backend-file,id=ram,size={},mem-path={}",
                                      options.memory_bytes, options.memory_file)},
       {"-m", format("{}B", options.memory_bytes)},
-      {"-bios", firmware / "fw_dynamic.bin"},
+      {"-bios", usr / (is_x86 ? "share/seabios/bios-microvm.bin"
+                              : "lib/riscv64-linux-gnu/opensbi/generic/fw_dynamic.bin")},
       {"-kernel", options.image / "kernel"},
       {"-initrd", options.image / "initramfs"},
       {"-append", "console=ttyS0 panic=-1 " + options.kernel_arguments},
@@ -78,9 +81,11 @@ std::vector<std::string> CommandLine(const Guest::Options& options, int monitor,
       {"-chardev", format("socket,id=agent,fd={}", port)},
       {"-device", format("virtserialport,chardev=agent,name={}", protocol::kPortName)},
   };
-  std::vector<std::string> words = {Programs() / "qemu-system-riscv64", "-nodefaults",
-                                    "-no-reboot"};
+  std::vector<std::string> words = {
+      Programs() / (is_x86 ? "qemu-system-x86_64" : "qemu-system-riscv64"), "-nodefaults",
+      "-no-reboot"};
   for (const auto& [flag, value] : flags) words.insert(words.end(), {flag, value});
+  if (is_x86) words.insert(words.end(), {"-cpu", "Haswell-v4,check=off"});  // As ours is.
   if (options.incoming) words.insert(words.end(), {"-S", "-incoming", "defer"});
   return words;
 }

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "base/architecture.h"
 #include "base/file_descriptor.h"
 #include "driver/agent_client.h"
 
@@ -52,6 +53,7 @@ class Guest {
     int member = 0;           // The last byte of its MAC address.
     FileDescriptor cable;     // A datagram socket for its frames.
     bool incoming = false;    // It waits for a migration, and does not boot.
+    Architecture architecture = Architecture::kRiscv64;
   };
 
   explicit Guest(Options options);

@@ -113,5 +113,27 @@ TEST_F(Interrupts, AnInterruptThatCannotBeDeliveredIsAPanic) {
   EXPECT_EQ(cpu().gpr[kRbx], 0);
 }
 
+using Stalling = ArenaTest;
+
+TEST_F(Stalling, SlowX87InstructionsTakeGuestTime) {
+  const auto time_into = [this](const Xbyak::Reg32& result, auto write) {
+    rdtsc();
+    mov(result, eax);
+    write();
+    rdtsc();
+    sub(eax, result);
+    lea(result, ptr[eax - 2]);
+  };
+  time_into(r8d, [this] { fld1(); });
+  time_into(r9d, [this] { fsin(); });
+  time_into(r10d, [this] { fstp(qword[rsp - 8]); });
+  time_into(r11d, [this] { addsd(xmm0, xmm1); });
+  ASSERT_EQ(Finish(), kDone);
+  EXPECT_EQ(cpu().gpr[kR8], 1 + 16);
+  EXPECT_EQ(cpu().gpr[kR9], 1 + 1024);
+  EXPECT_EQ(cpu().gpr[kR10], 1 + 16);
+  EXPECT_EQ(cpu().gpr[kR11], 1);
+}
+
 }  // namespace
 }  // namespace coppice::x86

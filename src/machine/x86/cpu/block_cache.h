@@ -27,8 +27,8 @@ class BlockCache {
   }
 
  private:
-  static constexpr unsigned kIndexBits = 16;
-  static constexpr size_t kMaxInstructions = 1 << 18;
+  static constexpr unsigned kIndexBits = 12;
+  static constexpr size_t kMaxInstructions = 1 << 14;
   static constexpr size_t kMaxBlockInstructions = 16;
   static constexpr size_t kMaxBlockBytes = 48;
 

@@ -29,6 +29,9 @@ class Bus {
   // the run ends, or anything but Find is called. It needs no watching for stores.
   virtual const std::byte* Fetch(uint64_t address) = 0;
 
+  // The instruction is slow on the host, so this many idle cycles should follow it.
+  virtual void Stall(uint64_t cycles) = 0;
+
   // Executes one of the instructions that system.cc lists.
   virtual Flow ExecuteSystem(const Instruction& instruction) = 0;
 

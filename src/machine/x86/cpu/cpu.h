@@ -44,6 +44,7 @@ class Cpu {
     EndBlock();
   }
 
+  void Stall(uint64_t cycles) { bus_.Stall(cycles); }
   Flow ExecuteSystem(const Instruction& in) {
     ForgetCodePage();
     return bus_.ExecuteSystem(in);

@@ -186,6 +186,10 @@ class Processor final : private Bus {
     owed_cycles_ = slow_instruction_cycles_;
     return Flow::kYield;
   }
+  void Stall(uint64_t cycles) override {
+    owed_cycles_ += cycles;
+    cpu_.RequestYield();
+  }
   void BeginStall();
 
   Registers& registers_;

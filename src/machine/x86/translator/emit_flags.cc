@@ -1,6 +1,7 @@
 // The status flags. An instruction leaves them in the host's, and they are saved in ax before
 // anything else changes those. Whatever the manuals leave undefined is cleared on the way.
 
+#include "machine/x86/cpu/scramble.h"
 #include "machine/x86/translator/emitter.h"
 
 namespace coppice::x86::translator {
@@ -43,6 +44,11 @@ void Emitter::BeforeUsing(FlagUse flags) {
 
 void Emitter::AfterUsing(FlagUse flags) {
   if (flags.writes == 0) return;
+  if (const uint16_t undefined = flags.writes & ~flags.defines; undefined != 0 && IsScrambling()) {
+    pushf();
+    xor_(dword[rsp], ScrambledBits() & undefined);
+    popf();
+  }
   flags_in_host_ = (flags_in_host_ & ~flags.writes) | flags.defines;
   flags_saved_ = false;
 }

@@ -42,6 +42,7 @@ class FlatMachine final : public Bus {
   bool Write(uint64_t address, std::span<const std::byte> bytes) override;
   bool ProbeWrite(uint64_t address) override { return Walk(address, 1) != nullptr; }
   const std::byte* Fetch(uint64_t address) override;
+  void Stall(uint64_t) override {}
   Flow ExecuteSystem(const Instruction& in) override;
 
   CpuState state = EnabledState();
