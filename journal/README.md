@@ -101,6 +101,7 @@ Then take the part that you mean to change. Within each, later entries build on 
 - [Moving a running cluster](moving.md), and [rebalancing](rebalancing.md).
 - [Three copies](three-copies.md), [losing a host](failover.md), and the [standbys](standbys.md) that
   shorten its replays. [Replaying before the lease lapses](speculative-replay.md).
+- [Failing over on suspicion](failing-over-on-suspicion.md), [replaying members in parallel](parallel-replay.md), and [handing over before a stop](handing-over.md).
 - [An heir starts from the fork's cut, and a standby always has a base](the-cut-on-the-heir.md).
 - [A scout foresees a far sibling's first pages, and likely parents are kept warm](warm-hosts.md), which beat [starting beside the parent](start-here-or-warm.md).
 - [A pull takes scattered pages first, and a disk is read ahead](reading-at-link-speed.md).
@@ -385,3 +386,4 @@ What is still open is in the [known issues](../README.md#known-issues). [Stateme
 - [Three ways in which a sound fleet did not start](bugs/three-starts-that-failed.md)
 - [`write` missed the file that its path names: mounts, links and a renamed home](bugs/new-writes-that-missed-their-file.md)
 - [`wrong-key` paid for a bare power cycle](bugs/new-a-power-cycle-undid-the-wrong-key.md)
+- [Three faults around a lost host: `check`, an overfull heir, and replays that began again](bugs/three-faults-around-a-lost-host.md)

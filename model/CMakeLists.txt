@@ -17,6 +17,12 @@ foreach(bug owner_does_not_compare others_do_not_compare owner_does_not_stamp ot
   model_test(stamp_${bug} stamp.pml --planted ${bug})
 endforeach()
 
+model_test(suspicion suspicion.pml)
+foreach(bug accuser_is_not_checked refutation_is_not_checked adopt_from_the_living
+            adopt_without_fence)
+  model_test(suspicion_${bug} suspicion.pml --planted ${bug})
+endforeach()
+
 model_test(splice splice.pml)
 foreach(bug splice_needed_inputs splice_needed_checkpoint stub_keeps_the_id no_guard)
   model_test(splice_${bug} splice.pml --planted ${bug})

@@ -1,6 +1,9 @@
 """What the other hosts go on doing, and take on, while one is lost."""
 
 import os
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from threading import Thread
 
@@ -88,6 +91,38 @@ def test_an_heir_adopts_only_what_its_memory_has_room_for():
 
         fleet.group(map(fleet.get, adopted())).prune()
         eventually(adopted, "the rest are adopted when there is room")
+
+
+def test_an_heir_counts_the_stepped_clusters_that_it_has_yet_to_recover():
+    """Each keeps 10 MiB at rest, and none is recovered here, so the engine knows of none."""
+    stalls = {"COPPICE_PLANT": "replay.stall"}
+    with LocalFleet("256MiB", threads=1, env=stalls) as local, local.connect() as fleet:
+        with joined(local, "large"):
+            base = fleet.create("minimal", clock="stepped", host="large")
+            base.fork(40, hosts=["large"]).exec("true", "m0")
+
+        def count_adopted() -> int:
+            return sum(each.host == "h0" for each in fleet.list())
+
+        eventually(count_adopted, "some are adopted")
+        time.sleep(8)  # A reservation lapses after 5 s.
+        assert count_adopted() * 10 <= 0.7 * 256
+
+
+def test_check_asks_a_host_that_joins_while_it_waits_for_another():
+    stalls = {"COPPICE_PLANT": "recovery.stalls"}
+    with LocalFleet("1GiB", threads=1, env=stalls) as local, local.connect() as fleet:
+        stalled = fleet.create("minimal", clock="stepped")
+        os.kill(fleet.hosts()[0].engine_pid, signal.SIGKILL)
+        eventually(lambda: "the engine stopped" in log_of(local, "h0"), "h0 has noticed")
+        with ThreadPoolExecutor() as pool:
+            check = pool.submit(fleet.check)
+            time.sleep(1)
+            with joined(local, "late"):
+                fleet.create("minimal", clock="stepped", host="late")
+                assert not check.done()
+                stalled.prune()
+                assert check.result().problems == []
 
 
 def test_waiting_calls_leave_an_owner_that_is_cut_off_from_etcd():

@@ -264,6 +264,24 @@ def test_a_lone_host_finds_damage_that_nothing_has_read_before_it_gives_up_its_m
         assert cluster["m0"].read("/root/file") == data
 
 
+@pytest.mark.parametrize("neighbour", ["is drained", "has the same damage"])
+def test_so_does_a_host_whose_neighbour_has_no_sound_copy(rng, neighbour):
+    with own_fleet(2) as (local, fleet):
+        if neighbour == "is drained":
+            fleet.drain("h1")
+        [cluster] = without_past(fleet)
+        cluster["m0"].write("/root/file", data := rng.randbytes(MIB))
+        checkpoint(fleet, cluster)
+        assert fleet.check().problems == []
+        manifest = bytes.fromhex(cluster.digest())
+        for pack in local.dir.glob("hosts/*/store/*.pack"):
+            if manifest in pack.read_bytes():
+                os.truncate(pack, 4096)
+        local.down()
+        local.up()
+        assert cluster["m0"].read("/root/file") == data
+
+
 def test_doctor_reports_a_lone_host_that_has_started_without_its_store(rng):
     with own_fleet(1) as (local, fleet):
         [cluster] = without_past(fleet)

@@ -153,3 +153,26 @@ def test_a_standby_that_goes_just_after_it_was_found_loses_nothing():
 def test_that_fails_if_the_record_is_trusted():
     with pytest.raises(coppice.DataLoss):
         lose_the_owner_and_the_standby(EAGER + ",standby.seen_too_early,standby.trust_the_record")
+
+
+def test_a_recovery_that_is_interrupted_goes_on_from_where_it_had_got_to():
+    """The first heir never opens the cluster, so only its replay can give a standby."""
+    with LocalFleet("4GiB", 3, 2) as local, local.connect() as fleet:
+        kill(local, "h1", "h2")
+        local.up(env={"COPPICE_PLANT": "recovery.saves_often,recovery.stalls"})
+        cluster = fleet.create("minimal", clock="stepped", host="h0")
+        began_ns = cluster.clock_ns()["m0"]
+        cluster["m0"].exec("head -c 400M /dev/zero | md5sum").check()
+        digest, length_s = cluster.digest(), (cluster.clock_ns()["m0"] - began_ns) / 1e9
+        cluster.pause()  # Or it would be replayed before its adoption.
+        kill(local, "h0")
+        eventually(lambda: fleet.get(cluster.id).host != "h0", "it has an heir")
+        first = fleet.get(cluster.id).host
+        eventually(lambda: f"a standby of {cluster.id}" in log_of(local, first), "it has saved")
+        kill(local, "h1", "h2")
+        logs = {name: len(log_of(local, name)) for name in ("h0", "h1", "h2")}
+        local.up()
+        assert cluster.digest() == digest
+        since = "".join(log_of(local, name)[seen:] for name, seen in logs.items())
+        replayed_s = min(map(float, re.findall(r"replayed ([\d.]+) s", since)))
+        assert replayed_s < length_s - 0.15

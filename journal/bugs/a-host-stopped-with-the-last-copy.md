@@ -15,3 +15,9 @@ A host still stops if only a new checkpoint fails, since a replay makes that goo
 **The tests.** `test_repairs.py: stays_owed` and `nothing_has_read`.
 
 **What it costs.** A lone host's stop grows with its store. A host whose disk stays broken must be killed.
+
+## It was not only lone hosts
+
+The guess that "a host among others" need not read its store was wrong twice. A drained host counted as another, though it holds nothing. And the hosts of `coppice up --hosts N` share a disk, so one accident reaches all copies.
+In both cases `down` succeeded and the cluster was lost, though memory had it. Now every host that has a cluster in memory reads its store before it stops, and before it hands clusters over.
+Asking the others to vouch for their copies would need them to read theirs, which costs the same. `test_repairs.py: no_sound_copy`.

@@ -22,7 +22,7 @@ def channel_options(ping_timeout_ms: int) -> tuple[tuple[str, str | int], ...]:
         # A restarted host is back within a second or two; gRPC would wait for up to two minutes.
         ("grpc.initial_reconnect_backoff_ms", 100),
         ("grpc.max_reconnect_backoff_ms", 100),
-        # A host that is frozen or cut off closes no connection. Its clusters move after about 5 s.
+        # A host that is frozen or cut off closes no connection. HostWatch is usually quicker.
         ("grpc.keepalive_time_ms", 1000),
         ("grpc.keepalive_timeout_ms", ping_timeout_ms),
         ("grpc.http2.ping_timeout_ms", ping_timeout_ms),  # Newer versions of gRPC go by this one.

@@ -487,7 +487,7 @@ absl::StatusOr<std::vector<std::string>> LocalFleet::Down(const fs::path& folder
   std::map<std::string, pid_t> pids;
   for (const Daemon& host : running) {
     pids[host.name()] = host.pid().value_or(0);
-    host.Signal(force ? SIGKILL : SIGTERM);
+    host.Signal(force ? SIGKILL : SIGINT);  // On SIGTERM it would hand its clusters to the others.
     host.Signal(SIGCONT);
   }
   for (const Daemon& host : running) {

@@ -1,6 +1,7 @@
 #include "cluster/cluster.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "base/invariant.h"
 #include "cluster/input_versions.h"
@@ -82,14 +83,25 @@ std::span<const int> Cluster::BeginStep(GuestTime limit, GuestDuration longest,
 }
 
 void Cluster::ShortenStep() {
-  INVARIANT(in_window_);
+  INVARIANT(in_window_ && !parallel_);
   if (busy_.empty()) return;
   window_end_ = now_;
   for (const int i : busy_) window_end_ = std::max(window_end_, members_[i]->EarliestStepEnd());
   for (const int i : busy_) members_[i]->EndStepAt(window_end_);
 }
 
+std::span<const int> Cluster::BeginParallelReplay(ParallelReplay::Script script) {
+  INVARIANT(!in_window_ && scheduled_.empty() && script.end > now_ && script.end <= end_of_time_);
+  in_window_ = true;
+  window_end_ = script.end;
+  parallel_ = std::make_unique<ParallelReplay>(members_, now_, window_, std::move(script));
+  busy_.resize(members_.size());
+  std::iota(busy_.begin(), busy_.end(), 0);
+  return busy_;
+}
+
 bool Cluster::RunMember(int member, uint64_t page_allowance) {
+  if (parallel_) return parallel_->Run(member, page_allowance);
   return members_[member]->Run(page_allowance);
 }
 
@@ -97,6 +109,7 @@ void Cluster::EndWindow() {
   INVARIANT(in_window_);
   in_window_ = false;
   now_ = window_end_;
+  if (parallel_) return replay_status_.Update(std::exchange(parallel_, nullptr)->Finish(outputs_));
 
   for (const int i : busy_) INVARIANT(members_[i]->finished_step());
   if (on_grid()) CloseWindow();
@@ -110,9 +123,16 @@ bool Cluster::at_rest() const {
 
 void Cluster::CloseWindow() {
   std::vector<Frame> frames;
+  size_t output_bytes = 0;
   for (int i = 0; i < size(); ++i) {
     members_[i]->TakeSent(i, frames);
+    for (const Output& output : members_[i]->agent().outputs()) {
+      output_bytes += output.data().bytes().size();
+    }
     GatherOutputs(i);
+  }
+  if (recorder_ != nullptr && (!frames.empty() || output_bytes > 0)) {
+    recorder_->Add(now_, frames, output_bytes);
   }
   // A reseed changes this seed, and no guest's drawing on it does.
   if (!frames.empty()) SwitchFrames(frames, ports_, machine(0).state().random_seed());

@@ -10,6 +10,7 @@
 #include "base/units.h"
 #include "cluster/cut.h"
 #include "cluster/messages.pb.h"
+#include "cluster/parallel_replay.h"
 #include "cluster/shape.h"
 #include "machine/machine.h"
 
@@ -45,6 +46,9 @@ class Cluster {
   // Brings the open step's end forward to just after the member that has run furthest. No member
   // may be running. Each that has yet to finish must still be run.
   void ShortenStep();
+  // The same for a whole stretch of recorded history, which counts as one window. RunMember then
+  // also breaks off every few windows. If replay_status() is not OK after it, drop the cluster.
+  std::span<const int> BeginParallelReplay(ParallelReplay::Script script);
   // False if it broke off, having allocated `page_allowance` pages. Call it again to carry on.
   bool RunMember(int member, uint64_t page_allowance = Machine::kNoPageLimit);
   // Requires that RunMember has returned true for each. Switches the frames and gathers outputs.
@@ -70,6 +74,8 @@ class Cluster {
   std::vector<Output> TakeOutputs();
   bool has_outputs() const { return !outputs_.empty(); }
 
+  // The recorder, if not null, must outlast its use here.
+  void RecordFramesIn(FrameRecorder* recorder) { recorder_ = recorder; }
   // Keeps copies of the frames that `member` sends and receives, or else of those that each sends.
   void Tap(std::optional<int> member);
   void StopTapping();
@@ -84,12 +90,13 @@ class Cluster {
   // A hash of the registers, clocks and counters, in some microseconds, to check a replay with.
   uint64_t Fingerprint();
 
-  // These six may be called within a window, too.
+  // These may be called within a window, too.
   MachineVersion version() const { return machine(0).version(); }
   GuestTime now() const { return now_; }
   GuestTime end_of_time() const { return end_of_time_; }
   GuestDuration window() const { return window_; }
   bool in_window() const { return in_window_; }
+  const ParallelReplay* parallel_replay() const { return parallel_.get(); }  // If one is open.
   int size() const { return static_cast<int>(members_.size()); }
 
   // The end of the first window with work in it, if no input comes; else GuestTime::max().
@@ -132,6 +139,8 @@ class Cluster {
   bool in_window_ = false;
   GuestTime window_end_;
   std::vector<int> busy_;
+  std::unique_ptr<ParallelReplay> parallel_;
+  FrameRecorder* recorder_ = nullptr;
 
   std::deque<Input> scheduled_;
   absl::Status replay_status_;

@@ -18,8 +18,6 @@ constexpr int64_t kBufferBytes = 48_MiB;
 constexpr double kReservablePart = 0.7;
 // Buffers and caches come and go, and must not decide whether a modest load is admitted.
 constexpr double kAlwaysReservablePart = 0.5;
-// A resting cluster keeps this part of its reservation, which bounds what waking them all can ask.
-constexpr double kLeastRestingPart = 0.25;
 // However far a cluster is over its share, it need leave no more than this part of the budget free.
 constexpr double kMaxHeadroomPart = 0.25;
 // A burst by unattended clusters takes half of the room at most, and the rest comes to them about
@@ -246,7 +244,7 @@ void Budget::Reservation::ShrinkToPaused() {
 void Budget::Reservation::ShrinkWhileResting(uint64_t held_bytes) {
   Lock lock(budget_.mutex_);
   if (entitled_bytes() != need_.running_bytes) return;
-  const uint64_t least_bytes = need_.running_bytes * kLeastRestingPart;
+  const uint64_t least_bytes = LeastRestingBytes(need_.running_bytes);
   budget_.Resize(*this, std::clamp(held_bytes, least_bytes, need_.running_bytes), true);
 }
 

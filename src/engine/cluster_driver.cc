@@ -64,7 +64,8 @@ ClusterDriver::ClusterDriver(uint64_t id, std::shared_ptr<const HeldCut> origin,
       idle_limit_(timing.idle_limit),
       channel_(channel),
       code_cache_(code_cache),
-      origin_(std::move(origin)) {
+      origin_(std::move(origin)),
+      frame_recorder_(origin_->cut.instant) {
   gauges_.now = gauges_.done = origin_->cut.instant;
   gauges_.input_count = origin_->position.input_count();
   if (timing.clock != engine::CLOCK_UNSPECIFIED) gauges_.clock = timing.clock;
@@ -77,6 +78,7 @@ ClusterDriver::ClusterDriver(uint64_t id, std::shared_ptr<const HeldCut> origin,
 Cluster& ClusterDriver::cluster() {
   if (!cluster_) {
     cluster_.emplace(origin_->cut, code_cache_);
+    if (!has_replayed_) cluster_->RecordFramesIn(&frame_recorder_);
     origin_.reset();
     gauges_.has_caches = true;
     ReadGauges();

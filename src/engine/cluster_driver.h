@@ -80,6 +80,12 @@ class ClusterDriver {
   engine::Reply ReadLinks();
   bool replaying() const { return replay_.has_value(); }
 
+  // Opens a parallel replay of all that it has frames for, if it has any for this instant, and
+  // returns the members. Otherwise it returns none.
+  std::span<const int> BeginParallelReplay();
+  // Any thread may use it.
+  FrameRecorder& frame_recorder() { return frame_recorder_; }
+
   // Reports what the last window brought, and answers those who waited for this instant.
   void FinishWindow();
   // Brings a live cluster's clock up to date, if it has only been idle.
@@ -129,6 +135,8 @@ class ClusterDriver {
     engine::Reply reply;
     size_t tapped_bytes = 0;
     WallTime began = WallClock::now();
+    std::vector<SentWindow> windows;
+    std::map<GuestTime, GuestTime> recorded;  // The start of each stretch of those, by its end.
   };
 
   struct Advancing {
@@ -147,6 +155,7 @@ class ClusterDriver {
   // Pacer::Limit, with as much lag as the cluster may now keep.
   GuestTime PacedLimit(WallTime wall);
   void StopAdvance(uint64_t tag);
+  void ParseFrames();
   void ContinueReplay();
   void GatherTapped();
   absl::Status ApplyRecordedInputs();
@@ -175,6 +184,7 @@ class ClusterDriver {
   std::optional<Cluster> cluster_;
 
   Gauges gauges_;
+  FrameRecorder frame_recorder_;
   EventWindow events_;
   std::multimap<GuestTime, Advancing> advances_;
   std::vector<engine::Attend> attended_;

@@ -1,7 +1,10 @@
 // A replay takes the same path as the first run did: each input is applied when the clock reaches
-// it.
+// it. Where it has the recorded frames, it takes a shorter one (cluster/parallel_replay.h).
+
+#include <ranges>
 
 #include "base/fault_point.h"
+#include "cluster/input_versions.h"
 #include "engine/cluster_driver.h"
 
 namespace coppice {
@@ -41,12 +44,63 @@ void ClusterDriver::Replay(engine::Replay replay, Responder responder) {
     for (const PageTree* tree : trees()) tree->TakeTrace();
   }
   replay_.emplace(Replaying{std::move(replay), std::move(responder)});
+  if (!replay_->request.has_tap()) ParseFrames();
   StopPacing();
   ContinueReplay();
 }
 
+// A malformed chunk only leaves a gap.
+void ClusterDriver::ParseFrames() {
+  std::map<GuestTime, GuestTime>& recorded = replay_->recorded;
+  for (engine::RecordedFrames& frames : *replay_->request.mutable_frames()) {
+    if (frames.from_ns() >= frames.to_ns() || frames.to_ns() > ToNs(cluster().end_of_time()))
+      continue;
+    const FrameRecorder::Chunk chunk{GuestTimeFromNs(frames.from_ns()),
+                                     GuestTimeFromNs(frames.to_ns()),
+                                     std::move(*frames.mutable_log())};
+    if (!recorded.empty() && chunk.from < recorded.rbegin()->first) continue;
+    if (!ParseFrameLog(chunk, window(), cluster().size(), replay_->windows)) continue;
+    const auto earlier = recorded.extract(chunk.from);
+    recorded[chunk.to] = earlier.empty() ? chunk.from : earlier.mapped();
+  }
+}
+
+std::span<const int> ClusterDriver::BeginParallelReplay() {
+  if (!replay_ || replay_->recorded.empty()) return {};
+  const GuestTime now = cluster().now();
+  const auto stretch = replay_->recorded.upper_bound(now);
+  if (stretch == replay_->recorded.end() || stretch->second > now) return {};
+
+  const engine::Replay& request = replay_->request;
+  uint64_t end_ns = std::min(ToNs(stretch->first), request.until().instant_ns());
+  // It ends at an input that is not local, or that ApplyRecordedInputs would refuse.
+  ParallelReplay::Script script;
+  uint64_t last_ns = ToNs(now);
+  for (const Input& input : request.inputs() | std::views::drop(replay_->next_input)) {
+    const bool fits = ParallelReplay::IsLocal(input) && input.instant_ns() >= last_ns &&
+                      input.sequence() == gauges_.input_count + script.inputs.size() &&
+                      std::cmp_less(input.machine(), cluster().size()) &&
+                      FirstVersionWith(input) <= cluster().version();
+    if (!fits) end_ns = std::min(end_ns, input.instant_ns());
+    if (input.instant_ns() >= end_ns) break;
+    last_ns = input.instant_ns();
+    script.inputs.push_back(&input);
+  }
+  if (end_ns <= ToNs(now)) return {};
+  std::erase_if(script.inputs, [&](const Input* input) { return input->instant_ns() >= end_ns; });
+  script.end = GuestTimeFromNs(end_ns);
+  const std::vector<SentWindow>& windows = replay_->windows;
+  script.windows = {std::ranges::upper_bound(windows, now, {}, &SentWindow::end),
+                    std::ranges::upper_bound(windows, script.end, {}, &SentWindow::end)};
+  replay_->next_input += static_cast<int>(script.inputs.size());
+  gauges_.input_count += script.inputs.size();
+  replay_->reply.set_parallel_ns(replay_->reply.parallel_ns() + end_ns - ToNs(now));
+  return cluster().BeginParallelReplay(std::move(script));
+}
+
 void ClusterDriver::ContinueReplay() {
-  absl::Status status = ApplyRecordedInputs();
+  absl::Status status = cluster().replay_status();
+  if (status.ok()) status = ApplyRecordedInputs();
   Report({});
   ReadGauges();
   if (replay_->request.has_tap()) GatherTapped();

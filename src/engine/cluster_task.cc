@@ -148,6 +148,27 @@ void ClusterTask::Charge(const engine::Charge& charge) {
   pilot_.Acknowledge(charge.acknowledged());
 }
 
+std::optional<engine::RecordedFrames> ClusterTask::TakeFrames() {
+  // What is left behind is replayed in lockstep, which is then no slower than this.
+  constexpr WallDuration kWorthSending = std::chrono::milliseconds(20);
+  engine::RecordedFrames frames;
+  GuestTime reached;
+  {
+    Lock lock(mutex_);
+    const WallDuration cpu = cpu_ - spun_;
+    if (cpu < cpu_at_last_frames_ + kWorthSending) return std::nullopt;
+    frames.set_cpu_ns((cpu - std::exchange(cpu_at_last_frames_, cpu)).count());
+    reached = gauges_.now;
+  }
+  std::optional<FrameRecorder::Chunk> chunk = pilot_.frame_recorder().Take(reached);
+  if (!chunk) return std::nullopt;
+  frames.set_cluster(id_);
+  frames.set_from_ns(ToNs(chunk->from));
+  frames.set_to_ns(ToNs(chunk->to));
+  frames.set_log(std::move(chunk->log));
+  return frames;
+}
+
 void ClusterTask::Lose(const absl::Status& why) {
   engine::Report report;
   report.mutable_event()->set_cluster(id_);
@@ -245,7 +266,11 @@ int ClusterTask::ClaimMember(const Stay& stay) {
   if (stay.last_member >= 0 && (choice >> stay.last_member & 1) != 0)
     choice = 1 << stay.last_member;
   if ((choice & heavy_) != 0) choice &= heavy_;
-  const int member = std::countr_zero(choice);
+  int member = std::countr_zero(choice);
+  // A parallel replay ends with its last member, so the one that is furthest behind goes first.
+  for (int other = member + 1; reached_ && other < size_; ++other) {
+    if ((choice >> other & 1) != 0 && (*reached_)[other] < (*reached_)[member]) member = other;
+  }
   unclaimed_.store(unclaimed_ & ~(1 << member), std::memory_order_relaxed);
   ++claimed_;
   return member;
@@ -257,7 +282,7 @@ bool ClusterTask::WantsAnotherThread(const Scheduler::Turn& turn) const {
   if (IsThrottled() && surroundings_.scheduler.SpareCpusFor(priority()) <= 0) return false;
   return std::popcount(unclaimed_ & heavy_) > threads_ - claimed_ &&
          (urgency() == Urgency::kRequest || surroundings_.scheduler.HasSlotFor(priority()) ||
-          turn.IsBoostedPastAll());
+          turn.IsBoostedPastAll() || takes_threads_);
 }
 
 // A head start or a loan puts a cluster ahead on one thread only. Otherwise one whose members all
@@ -290,6 +315,7 @@ bool ClusterTask::RunMember(int member, uint64_t allowance, Stay& stay) {
   steps_.Note(member, {from, std::max(from, cluster.machine(member).now()), cost,
                        pages_after - pages_before});
   fetching_ = waits > 0 ? fetching_ | bit : fetching_ & ~bit;
+  if (reached_) (*reached_)[member] = cluster.parallel_replay()->reached(member);
   if (!finished) unclaimed_ |= bit;
   if (!finished && claimed_ == 0 && !visits_.empty() && !visits_held_ && !finishes_window_)
     cluster.ShortenStep();
@@ -341,6 +367,10 @@ bool ClusterTask::TurnWindow(WallDuration cpu, Stay& stay) {
   }
   uint32_t busy = 0;
   if (plan.run_until) {
+    for (const int member : pilot_.BeginParallelReplay()) busy |= 1 << member;
+  }
+  const bool is_parallel = busy != 0;
+  if (plan.run_until && !is_parallel) {
     const auto [alone, shared] = ChooseStep();
     for (const int member : pilot_.cluster().BeginStep(*plan.run_until, alone, shared)) {
       busy |= 1 << member;
@@ -352,6 +382,12 @@ bool ClusterTask::TurnWindow(WallDuration cpu, Stay& stay) {
   Vacate();
   unclaimed_ = busy;
   finishes_window_ = !at_rest;
+  reached_.reset();
+  if (is_parallel) {
+    reached_.emplace();
+    heavy_ = busy;
+  }
+  takes_threads_ = is_parallel && claim.most_credit > WallDuration();
   if (at_rest) gauges_ = pilot_.gauges();  // A replay could not stop anywhere else.
   if (tries_agent) last_run_ = wall;
   planned_urgency_ = plan.urgency;

@@ -78,6 +78,9 @@ class ClusterTask : public Scheduler::Task, public std::enable_shared_from_this<
   void Close();
   void Charge(const engine::Charge& charge);
 
+  // As engine::TakeFrames says.
+  std::optional<engine::RecordedFrames> TakeFrames();
+
   uint64_t id() const { return id_; }
   engine::ClusterStatus status() const;
   ReplayCost replay_cost() const;
@@ -144,6 +147,10 @@ class ClusterTask : public Scheduler::Task, public std::enable_shared_from_this<
   // A bit for each member with work in the window and no thread. Changed only under the lock.
   std::atomic<uint32_t> unclaimed_ = 0;
   uint32_t heavy_ ABSL_GUARDED_BY(mutex_) = 0;  // Members whose last run took long.
+  // While a parallel replay is open: how far each member has got, and whether the replay takes
+  // threads from other clusters.
+  std::optional<std::array<GuestTime, kMaxMembers>> reached_ ABSL_GUARDED_BY(mutex_);
+  bool takes_threads_ ABSL_GUARDED_BY(mutex_) = false;
   std::atomic<int> throttles_ = 0;
   std::atomic<int> threads_ = 0;  // That are in it.
   StepSizer steps_ ABSL_GUARDED_BY(mutex_);
@@ -156,6 +163,7 @@ class ClusterTask : public Scheduler::Task, public std::enable_shared_from_this<
   ReplayCost replay_cost_ ABSL_GUARDED_BY(mutex_);
   WallDuration cpu_ ABSL_GUARDED_BY(mutex_) = {};
   WallDuration spun_ ABSL_GUARDED_BY(mutex_) = {};  // The part of `cpu_` that did no work.
+  WallDuration cpu_at_last_frames_ ABSL_GUARDED_BY(mutex_) = {};
   WallTime last_run_ ABSL_GUARDED_BY(mutex_);
   std::optional<WallTime> stalled_since_ ABSL_GUARDED_BY(mutex_);
   bool held_up_ ABSL_GUARDED_BY(mutex_) = false;  // It has stalled since it last ran out of work.

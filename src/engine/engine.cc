@@ -73,6 +73,7 @@ absl::Status Engine::Dispatch(engine::Request& request, Responder& responder) {
         (*tenant)->Charge(request.charge());
       }
       return Now(responder, engine::Reply());
+    case Request::kTakeFrames: return Now(responder, TakeFrames(request.take_frames()));
     case Request::kAdvance:
       return Visit(request.advance().cluster(), responder,
                    [advance = request.advance()](ClusterDriver& pilot, Responder responder) {

@@ -57,6 +57,7 @@ class Engine {
   absl::Status Control(const engine::Control& request, Responder& responder);
   void Submit(engine::Submit request);
   void Drop(const engine::Drop& request);
+  Reply TakeFrames(const engine::TakeFrames& request);
   Reply Weigh(uint64_t cluster);
   absl::Status Visit(uint64_t cluster, Responder& responder,
                      absl::AnyInvocable<void(ClusterDriver&, Responder)> visit);

@@ -197,6 +197,16 @@ void Engine::Drop(const engine::Drop& request) {
   for (const uint64_t id : request.cuts()) cuts_.Remove(id);
 }
 
+Engine::Reply Engine::TakeFrames(const engine::TakeFrames& request) {
+  engine::Reply reply;
+  for (const uint64_t id : request.clusters()) {
+    const auto task = tenants_.Find(id);
+    if (!task.ok()) continue;
+    if (auto frames = (*task)->TakeFrames()) *reply.add_recorded_frames() = *std::move(frames);
+  }
+  return reply;
+}
+
 Engine::Reply Engine::Weigh(uint64_t cluster) {
   ASSIGN_OR_RETURN(const std::shared_ptr<ClusterTask> tenant, tenants_.Find(cluster));
   engine::Reply reply;

@@ -10,6 +10,7 @@
 #include "host/api/cancel.h"
 #include "host/api/tasks.h"
 #include "host/blobs/holders.h"
+#include "host/fleet/handover.h"
 #include "host/recovery/unloader.h"
 #include "tree/protocol.h"
 
@@ -24,6 +25,8 @@ constexpr auto kSignalsApart = 300ms;  // When all the hosts are told to stop.
 constexpr auto kShortestEngineLife = 200ms;
 constexpr auto kSpillOutputEvery = 100ms;
 constexpr auto kLongestRenewal = 30s;
+// On a host that always has a replay, each later one would otherwise be longer than the last.
+constexpr auto kStandbysYieldFor = 10s;
 
 }  // namespace
 
@@ -36,7 +39,7 @@ Host::Host(HostOptions host_options, tree::Journal& tree_journal, Peers& host_pe
       storage(std::move(store), journal, peers, [this] { keeper.AwaitRoom(engine); }),
       borrower(journal, peers, storage, preloads, std::bind_front(&Host::Recompute, this)),
       recorder(journal, storage, replicator),
-      replayer(journal, storage, borrower, recorder),
+      replayer(journal, storage, borrower, recorder, frames),
       residents(journal, replayer, quarantine, engine, [this] { return keeper.Scrub().ok(); }),
       checkpointer(journal, storage, replicator, recorder, replayer, residents, borrower),
       environments(journal, storage, copies, replicator, recorder),
@@ -73,6 +76,10 @@ absl::Status Host::Start() {
     failure_detector.Look();
     return absl::OkStatus();
   });
+  Keep("expelling silent hosts", Suspicions::kLookEvery, [this] {
+    failure_detector.ExpelOverdue();
+    return absl::OkStatus();
+  });
   Keep("failover", 100ms, [this] { return failover.AdoptOrphans(); });
   Keep("evicting outdated hosts", 100ms, [this] {
     if (journal.Read(tree::OutdatedHosts).empty()) return absl::OkStatus();
@@ -90,10 +97,19 @@ absl::Status Host::Start() {
   Keep("unloading", 5s, [this] { return UnloadUnused(journal, residents, checkpointer, storage); });
   Keep("digesting pages", 250ms, [this] { return digester.RecordDue(); });
   Keep("recording digests of forks", 100ms, [this] { return digester.RecordOrigins(); });
-  Keep("sending standbys", 500ms, [this] {
+  replayer.OnProgress(std::bind_front(&Standbys::SaveProgress, &standbys));
+  Keep("sending standbys", 500ms, [this, no_replay_at = WallClock::now()]() mutable {
     // Each cluster that is adopted needs a new one, but those still being replayed come first.
-    if (!replayer.queue().empty()) return absl::OkStatus();
+    if (replayer.queue().empty()) {
+      no_replay_at = WallClock::now();
+    } else if (WallClock::now() < no_replay_at + kStandbysYieldFor) {
+      return absl::OkStatus();
+    }
     return standbys.SendDue(*std::shared_ptr(engine), options.standby_every_cpu_seconds);
+  });
+  Keep("sending frames", 500ms, [this] {
+    frames.Sweep();
+    return frames.Send(*std::shared_ptr(engine), residents.AllOpen());
   });
   Keep("warming", 250ms, [this] { return warmer.SendDue(*std::shared_ptr(engine)); });
   if (!BugPlanted("host.no_settling_of_pauses")) {
@@ -147,8 +163,18 @@ absl::Status Host::Start() {
   return absl::OkStatus();
 }
 
+void Host::HandOver() {
+  if (peers.Others().empty()) return;
+  reservations.Close();
+  Sleep(kSignalsApart);  // Hosts that were told to stop at the same time are then refusing too.
+  // A cluster's memory here may be the only whole copy of its checkpoint.
+  if (!keeper.RepairBeforeStopping().ok()) return;
+  HandOverClusters(journal, router, residents, gauge, mover);
+}
+
 absl::Status Host::Stop() {
   stopping_ = true;
+  reservations.Close();
   const WallClock::time_point began = WallClock::now();
   absl::Status status = [&] {
     const auto turn = last_checkpoints_.Take("stop");

@@ -35,6 +35,8 @@ class Host {
   absl::Status Start();
   // Follows the journal.
   void OnChanges(std::span<const tree::NodeChange> changes);
+  // Takes no more clusters, and moves those that it has to other hosts, as far as they have room.
+  void HandOver();
   // Checkpoints every cluster, so that the next start needs no replay.
   absl::Status Stop();
   bool is_stopping() const { return stopping_; }
@@ -57,6 +59,7 @@ class Host {
   PreloadCache preloads{journal, peers, storage, options.memory_bytes};
   CutFetcher borrower;
   Recorder recorder;
+  RecordedFrames frames{journal, peers, options.memory_bytes / 64};
   Replayer replayer;
   Quarantine quarantine{journal, options.dir / "crashes"};
   ClusterTable residents;
@@ -78,7 +81,7 @@ class Host {
   MigrationSource mover{journal, peers, recorder, replayer, residents, gauge, seating, standbys};
   Rebalancer rebalancer{journal, peers, gauge, neighbours, mover};
   SpeculativeReplay speculation{journal, peers, replayer, residents, engine};
-  FailureDetector failure_detector{journal, peers, neighbours, speculation};
+  FailureDetector failure_detector{journal, peers, router, neighbours, speculation};
   Failover failover{journal, peers, seating, speculation};
   EventLog events{journal.revision()};
   Calls calls;

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "base/cpus.h"
+#include "base/fault_point.h"
 #include "base/file.h"
 #include "base/thread_role.h"
 #include "base/units.h"
@@ -134,14 +135,14 @@ void AwaitEtcd(const HostOptions& options, const Credentials& credentials,
   }
 }
 
-// False if the time passes first.
-bool AwaitStopSignal(const sigset_t& stop_signals, std::chrono::seconds limit) {
+// The signal, or zero if the time passes first.
+int AwaitStopSignal(const sigset_t& stop_signals, std::chrono::seconds limit) {
   const WallClock::time_point end = WallClock::now() + limit;
   const timespec pause{.tv_nsec = std::chrono::nanoseconds(500ms).count()};
   while (WallClock::now() < end) {
-    if (sigtimedwait(&stop_signals, nullptr, &pause) > 0) return true;
+    if (const int signal = sigtimedwait(&stop_signals, nullptr, &pause); signal > 0) return signal;
   }
-  return false;
+  return 0;
 }
 
 // The journal would wait too, but with clients' calls waiting behind it. Any other error is its to
@@ -179,7 +180,7 @@ absl::Status CheckFleet(const HostOptions& options, const Credentials& credentia
     absl::Status status = tree::CheckFleetId(etcd, options.dir, IsStoreEmpty(options));
     if (status.ok()) status = tree::CheckHostMayJoin(etcd, options.name);
     if (!absl::IsUnavailable(status)) return status;
-    if (AwaitStopSignal(stop_signals, 1s)) Exit(EXIT_SUCCESS);
+    if (AwaitStopSignal(stop_signals, 1s) != 0) Exit(EXIT_SUCCESS);
   }
 }
 
@@ -191,7 +192,7 @@ absl::Status AwaitSameProtocol(const HostOptions& options, const Credentials& cr
     absl::Status status = tree::CheckMayJoin(etcd, options.name);
     if (!absl::IsUnavailable(status)) return status;
     if (std::exchange(last, status) != status) spdlog::warn("{}", std::string(status.message()));
-    if (AwaitStopSignal(stop_signals, 1s)) Exit(EXIT_SUCCESS);
+    if (AwaitStopSignal(stop_signals, 1s) != 0) Exit(EXIT_SUCCESS);
   }
 }
 
@@ -206,7 +207,7 @@ absl::Status CheckNameIsFree(const HostOptions& options, const Credentials& cred
   tree::Etcd etcd(options.etcd, for_etcd);
   auto found = etcd.Read(ranges);
   for (; absl::IsUnavailable(found.status()); found = etcd.Read(ranges)) {
-    if (AwaitStopSignal(stop_signals, 1s)) Exit(EXIT_SUCCESS);
+    if (AwaitStopSignal(stop_signals, 1s) != 0) Exit(EXIT_SUCCESS);
   }
   tree::Host other;
   // The journal reports any other error.
@@ -264,7 +265,7 @@ void StayAway(const HostOptions& options, const Credentials& credentials,
                ShortLives::kStayAwayFor.count());
   const WallClock::time_point end = WallClock::now() + ShortLives::kStayAwayFor;
   while (WallClock::now() < end && !is_alone()) {
-    if (AwaitStopSignal(stop_signals, 1s)) Exit(EXIT_SUCCESS);
+    if (AwaitStopSignal(stop_signals, 1s) != 0) Exit(EXIT_SUCCESS);
   }
 }
 
@@ -315,6 +316,7 @@ absl::StatusOr<std::unique_ptr<tree::Journal>> OpenJournal(const HostOptions& op
   const std::unique_ptr<Host>& host = daemon.host;
   tree::JournalOptions journal{.etcd = options.etcd, .credentials = credentials};
   journal.remember_requests = TaskLog::Retention();
+  if (BugPlanted("journal.long_lease")) journal.lease = 1h;
   journal.witness_file = options.dir / kWitness;
   journal.check_etcd = options.check_etcd;
   journal.host.set_name(options.name);
@@ -434,12 +436,16 @@ absl::Status RunHost(const HostOptions& options) {
   spdlog::info("{} serves on {} after {:.3f} s", options.name, daemon.journal->host().address(),
                SecondsSince(began));
 
-  if (int signal = 0; !AwaitStopSignal(stop_signals, ShortLives::kShorterThan)) {
-    short_lives.Clear();
-    sigwait(&stop_signals, &signal);
+  int signal = AwaitStopSignal(stop_signals, ShortLives::kShorterThan);
+  short_lives.Clear();
+  if (signal == 0) sigwait(&stop_signals, &signal);
+  if (signal == SIGTERM) {
+    OnLoop([] {
+      daemon.stopping = true;
+      daemon.host->HandOver();
+    });
   }
   daemon.serving = false;
-  short_lives.Clear();
   spdlog::info("checkpointing every cluster before stopping");
   const absl::Status stopped = OnLoop([] {
     daemon.stopping = true;

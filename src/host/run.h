@@ -55,8 +55,9 @@ inline constexpr char kWitness[] = "etcd-revision";
 // What a host that was told to stop logs, after its pid, for as long as it cannot.
 inline constexpr char kHasLastCopy[] = "has the last copy of a cluster in its memory";
 
-// Makes this process a host. On SIGTERM or SIGINT it checkpoints every cluster and exits, so this
-// returns only if the host cannot start. Call it before starting any thread.
+// Makes this process a host. On SIGINT it checkpoints every cluster and exits. On SIGTERM it first
+// hands over those that other hosts have room for. So this returns only if the host cannot start.
+// Call it before starting any thread.
 absl::Status RunHost(const HostOptions& options);
 
 }  // namespace coppice

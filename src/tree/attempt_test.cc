@@ -132,6 +132,15 @@ TEST_F(LateAttempt, DoesNotOutliveItsHostsLease) {
   EXPECT_TRUE(absl::IsUnavailable(Protect(*other, true, attempt)));
 }
 
+TEST_F(LateAttempt, OutlivesAnAccusationThatItsHostRefutes) {
+  const Attempt attempt = ArriveAt(*other, "step");
+  ASSERT_TRUE(Ok(journal->Accuse("b")));
+  const int64_t accused_at = journal->latest_revision();
+  EXPECT_TRUE(Eventually([&] { return CountKeys(keys::kAccused) == 0; }));
+  EXPECT_FALSE(Ok(journal->Expel("b", accused_at)));
+  EXPECT_EQ(Protect(*other, true, attempt), absl::OkStatus());
+}
+
 TEST_F(LateAttempt, ARefusalIsForgottenWhenItIsOld) {
   Reopen(Options("a"));
   Ok(journal->RecordRefusal(ArriveAt(*journal, "step")));

@@ -71,7 +71,7 @@ struct Journal::Parts {
     ticking = {};
     upgrading = {};
     witnessing = {};
-    registration.reset();
+    if (registration) registration->Resign();
     writer.reset();
     mirror.reset();
     if (started) witness->Save();
@@ -89,8 +89,11 @@ struct Journal::Parts {
     // Registering comes first: once it has moved the fence, what we load can no longer change.
     ASSIGN_OR_RETURN(registration, Registration::Claim(etcd, options.host, options.lease));
     FaultPoint("journal.registered");
+    const auto refute = [this](std::string_view host) {
+      if (host == name()) registration->RenewNow();
+    };
     ASSIGN_OR_RETURN(mirror, Mirror::Open(etcd, *witness, std::bind_front(&Parts::OnChange, this),
-                                          options.on_gap));
+                                          options.on_gap, refute));
     logs.emplace(etcd, *mirror, name());
     RETURN_IF_ERROR(logs->Load());
     started = true;
@@ -241,6 +244,12 @@ struct Journal::Parts {
       if (!absl::IsUnavailable(StatusOf(result))) return result;
       if (std::chrono::steady_clock::now() > deadline) return result;
     }
+  }
+
+  // Zero if this host's lease has lapsed.
+  int64_t AliveRevision() const {
+    const std::string key = keys::Of(keys::kAlive, name());
+    return mirror->Read([&](const Tree& tree) { return tree.RevisionOf(key); });
   }
 
   const std::string& name() const { return options.host.name(); }
@@ -576,6 +585,18 @@ absl::Status Journal::RemoveHost(const std::string& name, const std::string& req
     return planner.RemoveHost(name, request_id, request_digest).status();
   };
   return parts_->Commit(plan, Company::kAlone, attempt);
+}
+
+absl::StatusOr<bool> Journal::Accuse(const std::string& host) {
+  RETURN_IF_ERROR(Health());
+  const int64_t own_revision = parts_->AliveRevision();
+  return own_revision != 0 ? parts_->registration->Accuse(host, own_revision) : false;
+}
+
+absl::StatusOr<bool> Journal::Expel(const std::string& host, int64_t revision) {
+  RETURN_IF_ERROR(Health());
+  const int64_t own_revision = parts_->AliveRevision();
+  return own_revision != 0 ? parts_->registration->Expel(host, revision, own_revision) : false;
 }
 
 absl::Status Journal::Adopt(const std::string& from_host, std::span<const Reassignment> bequests) {

@@ -269,6 +269,11 @@ class Journal {
 
   // Ownership.
 
+  // Marks a living host as silent. If it still runs and reaches etcd, it refutes that at once.
+  // This and Expel return whether they took effect, which they do not while this host is accused.
+  absl::StatusOr<bool> Accuse(const std::string& host);
+  // Ends a host's lease, unless it has refuted the accusation that was made at `revision`.
+  absl::StatusOr<bool> Expel(const std::string& host, int64_t revision);
   // Deposes a host whose lease has lapsed, and gives its clusters to others. If they need several
   // transactions, those before a failure stand.
   // FailedPrecondition if the host is alive, or if someone else was first.

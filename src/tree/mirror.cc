@@ -17,11 +17,13 @@ using namespace std::chrono_literals;
 constexpr auto kRetryEvery = 50ms;
 
 absl::StatusOr<std::unique_ptr<Mirror>> Mirror::Open(Etcd& etcd, RollbackDetector& witness,
-                                                     OnChange on_change, OnGap on_gap) {
+                                                     OnChange on_change, OnGap on_gap,
+                                                     OnAccusation on_accusation) {
   std::unique_ptr<Mirror> mirror(new Mirror(etcd, witness));
   RETURN_IF_ERROR(mirror->Load());
   mirror->on_change_ = std::move(on_change);
   mirror->on_gap_ = std::move(on_gap);
+  mirror->on_accusation_ = std::move(on_accusation);
   mirror->thread_ = std::jthread(std::bind_front(&Mirror::Run, mirror.get()));
   return mirror;
 }
@@ -165,6 +167,9 @@ void Mirror::Apply(const KeyValue& record, bool deleted) {
   backlog_.BeforeChange(tree_, key);
   deleted ? tree_.Delete(key) : tree_.Put(key, record.value(), record.mod_revision());
   backlog_.AfterChange(tree_, key);
+  if (on_accusation_ && !deleted && key.starts_with(keys::kAccused)) {
+    on_accusation_(std::string_view(key).substr(keys::kAccused.size()));
+  }
   if (!announced) return;
   unannounced_.back().after = current();
   unannounced_.back().revision = record.mod_revision();

@@ -22,11 +22,13 @@ class Mirror {
  public:
   using OnChange = std::function<void(std::vector<NodeChange> changes)>;
   using OnGap = std::function<void(int64_t revision)>;
+  using OnAccusation = std::function<void(std::string_view host)>;
 
   // Loads the tree. `on_change` is called for later changes, in order and with no lock held.
-  // `on_gap` is as in JournalOptions.
+  // `on_gap` is as in JournalOptions. `on_accusation` is called with the mutex held.
   static absl::StatusOr<std::unique_ptr<Mirror>> Open(Etcd& etcd, RollbackDetector& witness,
-                                                      OnChange on_change, OnGap on_gap);
+                                                      OnChange on_change, OnGap on_gap,
+                                                      OnAccusation on_accusation);
 
   Mutex& mutex() const { return mutex_; }
   const Tree& tree() const { return tree_; }  // Requires mutex().
@@ -60,6 +62,7 @@ class Mirror {
   RollbackDetector& witness_;
   OnChange on_change_;
   OnGap on_gap_;
+  OnAccusation on_accusation_;
   std::vector<NodeChange> unannounced_;  // Only the thread touches it.
 
   mutable Mutex mutex_;

@@ -3,8 +3,8 @@
 #include <cstdlib>
 
 #include "base/fault_point.h"
+#include "base/thread_role.h"
 #include "tree/keys.h"
-#include "tree/periodic.h"
 #include "tree/protocol.h"
 
 namespace coppice::tree {
@@ -47,24 +47,74 @@ absl::StatusOr<std::unique_ptr<Registration>> Registration::Claim(Etcd& etcd, Ho
   return self;
 }
 
-Registration::~Registration() {
+void Registration::Resign() {
   thread_ = {};
-  if (lease_ != 0) etcd_.RevokeLease(lease_).IgnoreError();  // It lapses anyway.
+  if (lease_ != 0) etcd_.RevokeLease(std::exchange(lease_, 0)).IgnoreError();  // It lapses anyway.
 }
 
 void Registration::Keep(std::function<bool()> is_stuck, std::function<void()> on_deposed) {
-  const auto pause = std::chrono::milliseconds(duration_) / 5;
-  thread_ = Periodically(
-      pause, [this, is_stuck = std::move(is_stuck), on_deposed = std::move(on_deposed)] {
-        if (is_stuck()) {
-          if (!ReadStanding().value_or(Standing()).is_name_ours) on_deposed();
-          return;
-        }
-        // A member that has failed is passed over at once, while the lease still holds.
-        absl::StatusOr<bool> ours = Renew();
-        for (int retries = 2; !ours.ok() && retries > 0; --retries) ours = Renew();
-        if (!ours.value_or(true) && !BugPlanted("journal.no_fence")) on_deposed();
-      });
+  thread_ = std::jthread([this, is_stuck = std::move(is_stuck),
+                          on_deposed = std::move(on_deposed)](const std::stop_token& stop) {
+    pthread_setname_np(pthread_self(), "lease");
+    TakeRole(ThreadRole::kPrompt);
+    while (AwaitRenewal(stop)) {
+      if (is_stuck()) {
+        if (!ReadStanding().value_or(Standing()).is_name_ours) on_deposed();
+        continue;
+      }
+      // A member that has failed is passed over at once, while the lease still holds.
+      absl::StatusOr<bool> ours = Renew();
+      for (int retries = 2; !ours.ok() && retries > 0; --retries) ours = Renew();
+      if (!ours.value_or(true) && !BugPlanted("journal.no_fence")) on_deposed();
+    }
+  });
+}
+
+bool Registration::AwaitRenewal(const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  hurried_.wait_for(lock, stop, std::chrono::milliseconds(duration_) / 5,
+                    [this] { return is_hurried_; });
+  is_hurried_ = false;
+  return !stop.stop_requested();
+}
+
+void Registration::RenewNow() {
+  const std::scoped_lock lock(mutex_);
+  is_hurried_ = true;
+  hurried_.notify_one();
+}
+
+Writes Registration::WhileSound(int64_t own_revision) const {
+  Writes writes;
+  writes.expected[keys::Of(keys::kAlive, host_.name())] = own_revision;
+  writes.expected[keys::Of(keys::kAccused, host_.name())] = 0;
+  return writes;
+}
+
+// It must leave the host's own key as it is, since writing that makes the host's requests void.
+absl::StatusOr<bool> Registration::Accuse(const std::string& silent, int64_t own_revision) const {
+  ASSIGN_OR_RETURN(const auto snapshot, etcd_.Read(KeyRange{keys::Of(keys::kAlive, silent)}));
+  if (snapshot.records.empty()) return false;
+  const KeyValue& alive = snapshot.records[0];
+  const std::string key = keys::Of(keys::kAccused, silent);
+  Writes writes = WhileSound(own_revision);
+  writes.expected[alive.key()] = alive.mod_revision();
+  writes.expected[key] = 0;
+  etcdserverpb::TxnRequest request = writes.ToRequest();
+  etcdserverpb::PutRequest& put = *request.add_success()->mutable_put();
+  put.set_key(key);
+  put.set_lease(alive.lease());
+  ASSIGN_OR_RETURN(const auto reply, etcd_.Transact(request));
+  return reply.succeeded();
+}
+
+absl::StatusOr<bool> Registration::Expel(const std::string& accused, int64_t accusation_revision,
+                                         int64_t own_revision) const {
+  Writes writes = WhileSound(own_revision);
+  writes.expected[keys::Of(keys::kAccused, accused)] = accusation_revision;
+  writes.deletes = {{keys::Of(keys::kAccused, accused)}, {keys::Of(keys::kAlive, accused)}};
+  ASSIGN_OR_RETURN(const auto reply, etcd_.Transact(writes.ToRequest()));
+  return reply.succeeded();
 }
 
 // Returns whether the name is still ours.
@@ -74,8 +124,12 @@ absl::StatusOr<bool> Registration::Renew() {
     if (!held) lease_ = 0;
   }
   ASSIGN_OR_RETURN(const Standing standing, ReadStanding());
-  if (!standing.is_name_ours || (lease_ != 0 && standing.lease == lease_)) {
-    return standing.is_name_ours;
+  if (!standing.is_name_ours) return false;
+  if (lease_ != 0 && standing.lease == lease_) {
+    if (standing.is_accused) {
+      RETURN_IF_ERROR(etcd_.Delete({keys::Of(keys::kAccused, host_.name())}).status());
+    }
+    return true;
   }
   // The lease has lapsed, or an attempt that was given up has moved the key to one of its own.
   ASSIGN_OR_RETURN(const auto reply, Lease({}));
@@ -84,18 +138,21 @@ absl::StatusOr<bool> Registration::Renew() {
 
 absl::StatusOr<Registration::Standing> Registration::ReadStanding() {
   const KeyRange ranges[] = {{keys::Of(keys::kHosts, host_.name())},
-                             {keys::Of(keys::kAlive, host_.name())}};
+                             {keys::Of(keys::kAlive, host_.name())},
+                             {keys::Of(keys::kAccused, host_.name())}};
   ASSIGN_OR_RETURN(const auto snapshot, etcd_.Read(ranges));
   Standing standing{.is_name_ours = false};
   for (const KeyValue& record : snapshot.records) {
     if (record.key() == ranges[0].begin) standing.is_name_ours = record.mod_revision() == revision_;
     if (record.key() == ranges[1].begin) standing.lease = record.lease();
+    if (record.key() == ranges[2].begin) standing.is_accused = true;
   }
   return standing;
 }
 
 absl::StatusOr<etcdserverpb::TxnResponse> Registration::Lease(Writes writes) {
   ASSIGN_OR_RETURN(const int64_t lease, etcd_.GrantLease(duration_));
+  writes.deletes.push_back({keys::Of(keys::kAccused, host_.name())});
   writes.expected[keys::Of(keys::kHosts, host_.name())] = revision_;
   etcdserverpb::TxnRequest request = writes.ToRequest();
   etcdserverpb::PutRequest& alive = *request.add_success()->mutable_put();

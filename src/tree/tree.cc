@@ -364,6 +364,8 @@ void Tree::PutRecord(const std::string& key, const std::string& value) {
     Decode(key, value, hosts_[key.substr(keys::kHosts.size())]);
   } else if (key.starts_with(keys::kAlive)) {
     alive_.insert(key.substr(keys::kAlive.size()));
+  } else if (key.starts_with(keys::kAccused)) {
+    accused_.insert(key.substr(keys::kAccused.size()));
   } else if (key.starts_with(keys::kDrained)) {
     drain_states_[key.substr(keys::kDrained.size())] = value;
   } else if (key.starts_with(keys::kBlobs)) {
@@ -396,6 +398,8 @@ void Tree::DeleteRecord(const std::string& key) {
     hosts_.erase(key.substr(keys::kHosts.size()));
   } else if (key.starts_with(keys::kAlive)) {
     alive_.erase(key.substr(keys::kAlive.size()));
+  } else if (key.starts_with(keys::kAccused)) {
+    accused_.erase(key.substr(keys::kAccused.size()));
   } else if (key.starts_with(keys::kDrained)) {
     drain_states_.erase(key.substr(keys::kDrained.size()));
   } else if (key.starts_with(keys::kBlobs)) {

@@ -95,6 +95,8 @@ class Tree {
   const std::unordered_set<const Standby*>& StandbysOn(const std::string& host) const;
 
   bool IsAlive(const std::string& host) const { return alive_.contains(host); }
+  // The hosts that have yet to refute an accusation of silence.
+  const std::set<std::string>& accused() const { return accused_; }
   // Whether a host has found that this etcd has lost writes.
   bool has_rollback_notice() const { return !rollback_notices_.empty(); }
   // It is to be given nothing new.
@@ -178,6 +180,7 @@ class Tree {
   std::map<std::string, std::string> blobs_;
   std::map<std::string, Host> hosts_;
   std::set<std::string> alive_;
+  std::set<std::string> accused_;
   std::set<std::string> rollback_notices_;
   std::map<std::string, std::string> drain_states_;  // By host.
   StoreRoots store_roots_;

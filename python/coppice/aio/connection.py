@@ -25,6 +25,7 @@ from ..fleet_folder import (
     require_own_grpc,
     spare_in_forks,
 )
+from ..host_watch import HostWatch
 from ..ping_timeout import FIRST_TIMEOUTS_MS, TRANSFER_BYTES, PingTimeout, Traffic
 from ..v1 import coppice_pb2 as api
 from . import runtime
@@ -73,6 +74,7 @@ class Channel:
         self, address: str, credentials: grpc.ChannelCredentials, ping_timeout_ms: int
     ) -> None:
         self.address = address
+        self.closed = threading.Event()  # See runtime.abandonable.
         self.grpc = runtime.secure_channel(address, credentials, channel_options(ping_timeout_ms))
         spare_in_forks(self.grpc)
         self.methods: dict[str, Callable[..., Any]] = {}
@@ -84,11 +86,12 @@ class Channel:
                 "Capture": "unary_stream",
                 "Events": "unary_stream",
             }
-            self.methods[method.name] = getattr(self.grpc, shape.get(method.name, "unary_unary"))(
+            stub = getattr(self.grpc, shape.get(method.name, "unary_unary"))(
                 f"/{service.full_name}/{method.name}",
                 getattr(api, method.input_type.name).SerializeToString,
                 getattr(api, method.output_type.name).FromString,
             )
+            self.methods[method.name] = runtime.bind(self, stub)
 
     async def responds(self) -> bool:
         """gRPC moves a handshake along only while a call waits for it, or else every 5 s."""
@@ -116,6 +119,7 @@ class Connection:
         self._channels: dict[tuple[str, int], Channel] = {}  # By address and ping timeout.
         self._ping_timeouts_ms = dict(FIRST_TIMEOUTS_MS)
         self._channels_lock = threading.Lock()
+        self._watch = HostWatch(self._credentials)
         self._last_answered: str | None = None
         self._seen = "0 0"
         self._first_sends = FirstSends()
@@ -378,6 +382,7 @@ class Connection:
             channels, self._channels = self._channels, {}
         for channel in channels.values():
             await channel.grpc.close()
+        self._watch.close()
 
     async def _send(
         self,
@@ -393,12 +398,16 @@ class Connection:
             metadata += ((_CLIENT, f"{self._id} {overtakings - 1}"),)
             asked_at = time.time()
             try:
-                reply, trailers = await runtime.call_for_trailers(
-                    channel.methods[method],
-                    request,
-                    timeout=deadlines.timeout_s(),
-                    metadata=metadata,
-                )
+                with (
+                    runtime.abandonable(channel) as abandon,
+                    self._watch.calling(channel.address, self._endpoints, abandon),
+                ):
+                    reply, trailers = await runtime.call_for_trailers(
+                        channel.methods[method],
+                        request,
+                        timeout=deadlines.timeout_s(),
+                        metadata=metadata,
+                    )
             except grpc.RpcError as call:
                 was_overtaken = _OVERTAKEN in self.note_trailers(call.trailing_metadata())
                 if not was_overtaken or overtakings > _MOST_OVERTAKINGS:
@@ -519,6 +528,7 @@ class Connection:
         with self._channels_lock:
             if self._closed:
                 raise errors.Error("this connection to the fleet is closed")
-            if (key := (address, ping_timeout_ms)) not in self._channels:
+            key = address, ping_timeout_ms
+            if key not in self._channels or self._channels[key].closed.is_set():
                 self._channels[key] = Channel(address, self._credentials, ping_timeout_ms)
             return self._channels[key]

@@ -2,14 +2,15 @@
 
 import asyncio
 import socket
-from collections.abc import Awaitable, Callable, Coroutine, Generator, Iterable
-from contextlib import closing, suppress
+from collections.abc import Awaitable, Callable, Coroutine, Generator, Iterable, Iterator
+from contextlib import closing, contextmanager, suppress
 from typing import Any, TypeVar
 
 import grpc
 
 from .. import deadlines, errors
 from ..blocking.connection import Connection as BlockingConnection
+from ..host_watch import Abandoned
 
 Item = TypeVar("Item")
 Value = TypeVar("Value")
@@ -55,6 +56,37 @@ async def call_for_trailers(method: Any, request: Any, **options: Any) -> tuple[
     """Makes a unary gRPC call, and gives its reply and its trailers."""
     call = method(request, **options)
     return await call, await call.trailing_metadata()
+
+
+def bind(channel: Any, method: Any) -> Any:
+    """One of the channel's methods, ready to call."""
+    return method
+
+
+@contextmanager
+def abandonable(channel: Any) -> Iterator[Callable[[], None]]:
+    """Gives a function with which another thread ends the block's call."""
+    task: Any = asyncio.current_task()
+    is_inside, is_abandoned = True, False
+
+    def cancel() -> None:
+        nonlocal is_abandoned
+        if is_inside and not is_abandoned:
+            is_abandoned = task.cancel()
+
+    def abandon() -> None:
+        with suppress(RuntimeError):  # The loop has been closed.
+            task.get_loop().call_soon_threadsafe(cancel)
+
+    try:
+        yield abandon
+    except asyncio.CancelledError:
+        # Since Python 3.11, a task can tell whether someone else has cancelled it too.
+        if not is_abandoned or (hasattr(task, "uncancel") and task.uncancel() > 0):
+            raise
+        raise Abandoned from None
+    finally:
+        is_inside = False
 
 
 def latest_revision(connection: Any) -> int | None:

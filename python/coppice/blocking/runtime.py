@@ -3,12 +3,15 @@
 import socket
 import threading
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future, wait
+from contextlib import contextmanager
 from contextvars import copy_context
 from typing import Any, TypeVar
 
 import grpc
+
+from ..host_watch import Abandoned
 
 Item = TypeVar("Item")
 Value = TypeVar("Value")
@@ -59,6 +62,46 @@ def map_at_once(function: Callable[[Item], Value], items: Iterable[Item]) -> lis
 def call_for_trailers(method: Any, request: Any, **options: Any) -> tuple[Any, Any]:
     reply, call = method.with_call(request, **options)
     return reply, call.trailing_metadata()
+
+
+class _Method:
+    """One of a channel's methods, which another thread may close at any moment."""
+
+    def __init__(self, channel: Any, method: Any) -> None:
+        self._is_closed: threading.Event = channel.closed
+        self._method = method
+
+    def __call__(self, *args: Any, **options: Any) -> Any:
+        return self._call(self._method, args, options)
+
+    def with_call(self, *args: Any, **options: Any) -> Any:
+        return self._call(self._method.with_call, args, options)
+
+    def _call(self, function: Any, args: Any, options: Any) -> Any:
+        try:
+            return function(*args, **options)
+        except ValueError:  # gRPC's answer to a call on a closed channel.
+            if not self._is_closed.is_set():
+                raise
+            raise Abandoned from None
+
+
+def bind(channel: Any, method: Any) -> Any:
+    return _Method(channel, method)
+
+
+@contextmanager
+def abandonable(channel: Any) -> Iterator[Callable[[], None]]:
+    """Gives a function with which another thread ends the block's call.
+
+    A blocking call can be ended only with its channel, and so with the others at that address.
+    """
+
+    def abandon() -> None:
+        channel.closed.set()
+        channel.grpc.close()
+
+    yield abandon
 
 
 def latest_revision(connection: Any) -> int | None:

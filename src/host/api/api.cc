@@ -155,6 +155,13 @@ void ServePeers(Host& host, RpcServer& server) {
                  host.speculation.Begin(warning);
                  return peer::Done();
                });
+  server.Serve(&Service::RequestHoldFrames, [&host](const peer::FrameBatch& batch, Call&) {
+    host.frames.Hold(batch);
+    return peer::Done();
+  });
+  server.Serve(&Service::RequestReadFrames, [&host](const peer::ReadFramesRequest& request, Call&) {
+    return host.frames.Read(request);
+  });
   server.Serve(&Service::RequestReserve, [&host](const peer::ReserveRequest& request, Call&) {
     return host.reservations.Reserve(request);
   });

@@ -175,6 +175,10 @@ absl::Status AddOwnFigures(Host& host, const v1::HostsRequest& request, v1::Host
   counters["journal_reachable"] = host.journal.Health().ok() ? 1 : 0;
   counters["etcd_used_bytes"] = host.journal.space().used_bytes;
   counters["etcd_quota_bytes"] = host.journal.space().quota_bytes;
+  counters["frame_sent_bytes"] = host.frames.sent_bytes();
+  counters["frame_held_bytes"] = host.frames.held_bytes();
+  counters["hosts_accused"] = host.failure_detector.accusations();
+  counters["hosts_expelled"] = host.failure_detector.expulsions();
   counters["engine_exits"] = host.engine_exits;
   if (request.with_activity()) {
     AddActivity(host, reply.status(), request.with_weights(), self);
@@ -244,10 +248,40 @@ void AddToCheck(const std::string& prefix, const v1::CheckReply& part, v1::Check
   for (const auto& [name, count] : part.counters()) (*whole.mutable_counters())[name] += count;
 }
 
+// One whose address another host has taken is left out, since clients go by addresses.
+absl::StatusOr<v1::HostsReply> SilentHosts(Host& host) {
+  RETURN_IF_ERROR(host.journal.Health());
+  v1::HostsReply reply;
+  host.journal.Read([&](const tree::Tree& tree) {
+    const auto is_silent = [&](const std::string& name) {
+      return name != host.options.name &&
+             (!tree.IsAlive(name) || host.failure_detector.IsInDoubt(name));
+    };
+    for (const auto& [name, record] : tree.hosts()) {
+      const auto has_its_address = [&address = record.address(), &is_silent](const auto& other) {
+        return other.second.address() == address && !is_silent(other.first);
+      };
+      if (!is_silent(name) || std::ranges::any_of(tree.hosts(), has_its_address)) continue;
+      (*reply.add_hosts() = DescribeHost(tree, record)).set_serving(false);
+    }
+  });
+  return reply;
+}
+
+// Every host that is up must be among the `checked`.
+void ReportOrphans(const tree::Tree& tree, const std::set<std::string>& checked,
+                   v1::CheckReply& reply) {
+  for (const auto& [id, node] : tree.nodes()) {
+    if (node.pruned() || checked.contains(node.owner())) continue;
+    reply.add_problems(fmt::format("Cluster {} is on {}, which is down.", id, node.owner()));
+  }
+}
+
 }  // namespace
 
 // It answers without etcd too, since that is when people most want to know.
 absl::StatusOr<v1::HostsReply> Hosts(Host& host, const v1::HostsRequest& request, Call& call) {
+  if (request.silent_only()) return SilentHosts(host);
   const bool alone = request.this_host_only() || call.forwarded();
   if (!alone) {
     if (absl::Status caught_up = host.router.CatchUp(); tree::IsBehind(caught_up)) return caught_up;
@@ -278,28 +312,34 @@ absl::StatusOr<v1::CheckReply> Check(Host& host, const v1::CheckRequest& request
   };
   if (call.forwarded()) return check_here();
 
-  std::vector<std::string> names = host.peers.Others();
-  names.push_back(host.options.name);
   v1::CheckReply reply;
-  absl::Status status;
-  InParallel(names.size(), [&](size_t i) {
-    const absl::StatusOr<v1::CheckReply> part =
-        names[i] == host.options.name
-            ? check_here()
-            : host.peers.Call(names[i], &ApiStub::AsyncCheck, request, {});
-    status.Update(part.status());
-    if (part.ok()) AddToCheck(names.size() > 1 ? names[i] + ": " : "", *part, reply);
-  });
-  RETURN_IF_ERROR(status);
+  std::set<std::string> asked;
+  // A host may join, and take clusters, while the others are being checked.
+  while (true) {
+    std::vector<std::string> names;
+    host.journal.Read([&](const tree::Tree& tree) {
+      for (const auto& [name, record] : tree.hosts()) {
+        const bool is_up = name == host.options.name || tree.IsAlive(name);
+        if (is_up && asked.insert(name).second) names.push_back(name);
+      }
+      if (names.empty()) ReportOrphans(tree, asked, reply);
+    });
+    if (names.empty()) break;
+    absl::Status status;
+    InParallel(names.size(), [&](size_t i) {
+      const absl::StatusOr<v1::CheckReply> part =
+          names[i] == host.options.name
+              ? check_here()
+              : host.peers.Call(names[i], &ApiStub::AsyncCheck, request, {});
+      status.Update(part.status());
+      if (part.ok()) AddToCheck(asked.size() > 1 ? names[i] + ": " : "", *part, reply);
+    });
+    RETURN_IF_ERROR(status);
+    RETURN_IF_ERROR(host.router.CatchUp());
+  }
 
   ASSIGN_OR_RETURN(const auto problems, Blocking([&] { return host.journal.Check(); }));
   for (const std::string& problem : problems) reply.add_problems(problem);
-  host.journal.Read([&](const tree::Tree& tree) {
-    for (const auto& [id, node] : tree.nodes()) {
-      if (node.pruned() || std::ranges::count(names, node.owner()) > 0) continue;
-      reply.add_problems(fmt::format("Cluster {} is on {}, which is down.", id, node.owner()));
-    }
-  });
   return reply;
 }
 

@@ -13,6 +13,8 @@ namespace {
 // A rack may fail as a whole, and its hosts may have adjacent names.
 constexpr size_t kMaxWatched = 4;
 constexpr std::chrono::seconds kWarnLimit{1};
+// A host that has refuted an accusation, and is still silent, may fail later.
+constexpr int kMissesBetweenAccusations = 5;
 
 }  // namespace
 
@@ -25,11 +27,33 @@ void FailureDetector::Look() {
     const std::string& host = watched[i];
     if (peers_.Answers(host, kCallEvery)) {
       misses_.erase(host);
-    } else if (++misses_[host] == kMissesUntilSilent) {
-      Spawn([this, host] { Warn(host); });
+      return;
+    }
+    const int silent_for = ++misses_[host] - kMissesUntilSilent;
+    if (silent_for == 0) Spawn([this, host] { Warn(host); });
+    if (silent_for >= 0 && silent_for % kMissesBetweenAccusations == 0) {
+      Spawn([this, host] { Accuse(host); });
     }
   });
   Sleep(began + kCallEvery - WallClock::now());
+}
+
+// If this or an expulsion fails, the lease still runs out.
+void FailureDetector::Accuse(const std::string& silent) {
+  if (Blocking([&] { return journal_.Accuse(silent); }).value_or(false)) ++accusations_;
+}
+
+void FailureDetector::ExpelOverdue() {
+  if (!journal_.Health().ok()) return;
+  const std::vector<Suspicions::Accusation> overdue = journal_.Read(
+      [&](const tree::Tree& tree) { return suspicions_.Look(tree, WallClock::now()); });
+  for (const Suspicions::Accusation& each : overdue) {
+    if (!router_.IsWaitingFor(each.host)) continue;
+    if (!Blocking([&] { return journal_.Expel(each.host, each.revision); }).value_or(false))
+      continue;
+    ++expulsions_;
+    spdlog::warn("{} answers neither its peers nor etcd, so its lease was ended", each.host);
+  }
 }
 
 std::vector<std::string> FailureDetector::Watched() const {

@@ -66,7 +66,10 @@ absl::Status MigrationSource::MoveClaimed(const tree::ClusterId& id,
   if (!destination.host.empty()) wish.hosts = {destination.host};
   wish.ceiling = destination.ceiling;
   ASSIGN_OR_RETURN(GroupPlacer::GroupReservation room, seating_.Find(wish));
-  return MoveTo(id, room, destination.is_optional);
+  if (!destination.is_cold) return MoveTo(id, room, destination.is_optional);
+  RETURN_IF_ERROR(HandOver(id, room.members()[0].owner));
+  room.Keep();
+  return absl::OkStatus();
 }
 
 std::shared_ptr<const void> MigrationSource::Claim(const tree::ClusterId& id) {

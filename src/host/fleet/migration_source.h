@@ -40,6 +40,8 @@ class MigrationSource {
     std::string host;               // If it is empty, placement chooses.
     std::optional<double> ceiling;  // As in GroupPlacer::PlacementRequest.
     bool is_optional = false;       // It is ABORTED rather than stop the cluster for long.
+    // Only the owner changes, and the new one recovers the cluster from the journal.
+    bool is_cold = false;
   };
   // OK once the cluster is another host's, also if a concurrent move took it somewhere else.
   absl::Status Move(const tree::ClusterId& id, const Destination& destination);

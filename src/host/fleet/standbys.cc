@@ -31,7 +31,7 @@ double StandbyUrgency(const tree::ClusterId& id, double cpu_seconds, bool in_use
 }
 
 absl::Status Standbys::SendDue(EngineLink& engine, double limit_seconds) {
-  if (under_way_.size() == kMaxUnderWay || WallClock::now() < rest_until_) return {};
+  if (under_way_.size() >= kMaxUnderWay || WallClock::now() < rest_until_) return {};
   if (journal_.Read([](const tree::Tree& tree) { return tree.hosts().size() == 1; })) return {};
   engine::Request request;
   request.mutable_read_status()->set_all_clusters(true);
@@ -50,6 +50,24 @@ absl::Status Standbys::SendDue(EngineLink& engine, double limit_seconds) {
     });
   }
   return absl::OkStatus();
+}
+
+void Standbys::SaveProgress(const tree::ClusterId& id, LoadedCut cut) {
+  const std::optional<std::string> heir = journal_.Read([&](const tree::Tree& tree) {
+    const tree::Node* node = tree.Find(id);
+    const bool is_own =
+        node != nullptr && !node->pruned() && node->owner() == journal_.host().name();
+    return is_own ? FailoverTargets(tree, node->owner(), {}, neighbours_.Busy()).Choose(*node)
+                  : std::nullopt;
+  });
+  // One that is open is past this cut, and the replay is for a descendant.
+  if (!heir || residents_.Find(id) != nullptr || !under_way_.insert(id).second) return;
+  Spawn([this, id, cut = std::move(cut), heir = *heir] {
+    const absl::Status status = SendCut(id, cut, heir, LongestCopy()).status();
+    under_way_.erase(id);
+    if (status.ok()) return;
+    spdlog::warn("{} did not take the progress of {}: {}", heir, id, std::string(status.message()));
+  });
 }
 
 std::vector<Standbys::Errand> Standbys::MostDue(const engine::Status& status,
@@ -86,7 +104,7 @@ std::vector<Standbys::Errand> Standbys::MostDue(const engine::Status& status,
     }
     std::vector<Errand> errands;
     for (const auto& [urgency, cluster] : due) {
-      if (errands.size() + under_way_.size() == kMaxUnderWay) break;
+      if (errands.size() + under_way_.size() >= kMaxUnderWay) break;
       if (auto heir = heirs->Choose(*tree.Find(cluster->id()))) errands.push_back({cluster, *heir});
     }
     return errands;

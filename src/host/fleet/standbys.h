@@ -50,6 +50,10 @@ class Standbys {
   absl::StatusOr<tree::Standby> SendCut(const tree::ClusterId& id, const LoadedCut& cut,
                                         const std::string& heir, WallClock::duration limit = {});
 
+  // Starts sending a cut that a recovery has reached, if the cluster is this host's and none of its
+  // standbys is under way. It does not wait.
+  void SaveProgress(const tree::ClusterId& id, LoadedCut cut);
+
   uint64_t sent() const { return sent_; }
   uint64_t sent_bytes() const { return sent_bytes_; }
 

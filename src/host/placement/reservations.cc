@@ -86,6 +86,7 @@ absl::StatusOr<peer::ReserveReply> Reservations::OutlastRivals(
 
 absl::StatusOr<peer::ReserveReply> Reservations::TryToReserve(const peer::ReserveRequest& request) {
   RETURN_IF_ERROR(journal_.Health());
+  if (closed_) return absl::UnavailableError(journal_.host().name() + " is stopping");
   peer::ReserveReply reply;
   const std::string& self = journal_.host().name();
   if (journal_.Read([&](const tree::Tree& tree) { return tree.IsDrained(self); })) {
@@ -149,13 +150,14 @@ uint64_t Reservations::OwedBytes() const {
       const tree::ClusterId& id = node->id();
       if (residents_.Find(id) != nullptr || covered_.contains(id)) continue;
       if (residents_.IsUnloaded(id) || absl::IsDataLoss(residents_.LastFailure(id))) continue;
-      // A stepped cluster gives back its room when it rests, and an old kept one may never be
-      // loaded.
+      // An old kept cluster may never be loaded.
       const tree::Settings& settings = node->settings();
       const bool rests = settings.paused() || settings.stepped();
       if (!settings.quarantined().empty() || (rests && ClusterTable::MayStayUnloaded(tree, *node)))
         continue;
-      bytes += ReservedBytes(node->machines_size(), node->memory_bytes(), rests);
+      const uint64_t room_bytes =
+          ReservedBytes(node->machines_size(), node->memory_bytes(), settings.paused());
+      bytes += rests && !settings.paused() ? LeastRestingBytes(room_bytes) : room_bytes;
     }
     return bytes;
   });

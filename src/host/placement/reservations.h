@@ -27,6 +27,8 @@ class Reservations {
   // Starts the time after which the reservation lapses afresh.
   void Prolong(const tree::ClusterId& first);
   bool Awaits(const tree::ClusterId& id) const;
+  // The host is stopping, so later requests are Unavailable.
+  void Close() { closed_ = true; }
   // The journal has given this host a cluster.
   void NoteArrival() { changed_.Notify(); }
 
@@ -49,6 +51,7 @@ class Reservations {
   std::map<tree::ClusterId, std::shared_ptr<Reservation>> awaited_;  // By the first cluster.
   std::unordered_multiset<tree::ClusterId> covered_;  // By reservations, until they have started.
   uint64_t releases_ = 0;
+  bool closed_ = false;
   Condition changed_;
 };
 

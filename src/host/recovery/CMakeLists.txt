@@ -5,9 +5,11 @@ coppice_library(host/recovery BATCHES 2
     cluster_table.cc
     environments.cc
     first_boot.cc
+    frame_chunks.cc
     page_digests.cc
     pauses.cc
     quarantine.cc
+    recorded_frames.cc
     replay_queue.cc
     replayer.cc
     replayer_bookmarks.cc
@@ -18,5 +20,6 @@ coppice_library(host/recovery BATCHES 2
 coppice_test(host_recovery_test
   SOURCES
     checkpoint_policy_test.cc
+    frame_chunks_test.cc
     replay_queue_test.cc
   DEPS host_recovery)

@@ -26,6 +26,14 @@ constexpr uint64_t kRecentReplays = 32;
 constexpr uint64_t kFirstTurnNs = 250'000'000;
 constexpr uint64_t kShortestTurnNs = 1'000'000;
 constexpr std::chrono::milliseconds kTurn{100};
+// Members that replay in parallel wait for each other at the end of a turn, and their bursts even
+// out only over seconds. So such a turn has this much CPU time, on all its threads.
+uint64_t ParallelTurnCpuNs() { return BugPlanted("recovery.saves_often") ? 0 : 8'000'000'000; }
+
+// Most recoveries have ended by then, and so pay nothing.
+WallClock::duration SaveProgressEvery() {
+  return BugPlanted("recovery.saves_often") ? kTurn : std::chrono::seconds(8);
+}
 
 std::span<const tree::Input> InputsBetween(const tree::ReplayPlan::Segment& segment,
                                            const tree::Position& from, const tree::Position& to) {
@@ -33,6 +41,15 @@ std::span<const tree::Input> InputsBetween(const tree::ReplayPlan::Segment& segm
     return std::ranges::lower_bound(segment.inputs, position.inputs(), {}, &tree::Input::sequence);
   };
   return {before(from), before(to)};
+}
+
+void AddFrames(std::span<const peer::FrameChunk* const> chunks, engine::Replay& replay) {
+  for (const peer::FrameChunk* chunk : chunks) {
+    engine::RecordedFrames& frames = *replay.add_frames();
+    frames.set_from_ns(chunk->from_ns());
+    frames.set_to_ns(chunk->to_ns());
+    frames.set_log(chunk->log());
+  }
 }
 
 // Paused, or the room that it reserved would be denied to clients just after a crash.
@@ -143,11 +160,12 @@ std::optional<tree::Checkpoint> LatestCheckpoint(const tree::Journal& journal,
 }
 
 Replayer::Replayer(tree::Journal& journal, AsyncStore& storage, CutFetcher& borrower,
-                   Recorder& recorder)
+                   Recorder& recorder, RecordedFrames& frames)
     : journal_(journal),
       storage_(storage),
       borrower_(borrower),
       recorder_(recorder),
+      frames_(frames),
       queue_(std::min<int>(journal.host().cores(), UsableCpus())) {}
 
 absl::StatusOr<LoadedCut> Replayer::Reach(const std::shared_ptr<EngineLink>& engine,
@@ -456,6 +474,22 @@ absl::StatusOr<LoadedCut> Replayer::Play(const Segment& segment, LoadedCut from,
                                          uint64_t end_ns) {
   RETURN_IF_ERROR(CheckPagesIfRecorded(segment, from));
   if (KeyOf(from.position) == KeyOf(segment.end)) return from;
+  FrameChunks frames;
+  if (goal.recovery && segment.end.instant_ns() > from.position.instant_ns() + kFirstTurnNs) {
+    frames = frames_.Fetch(segment.cluster, from.position.instant_ns(), segment.end.instant_ns());
+  }
+  if (!frames.empty()) {
+    absl::StatusOr<LoadedCut> reached = PlayWith(frames, segment, from, goal, end_ns);
+    if (!absl::IsDataLoss(reached.status())) return reached;
+    spdlog::warn("replaying {} in lockstep, since with its frames {}", segment.cluster,
+                 std::string(reached.status().message()));
+  }
+  return PlayWith({}, segment, std::move(from), goal, end_ns);
+}
+
+absl::StatusOr<LoadedCut> Replayer::PlayWith(const FrameChunks& frames, const Segment& segment,
+                                             LoadedCut from, const Goal& goal, uint64_t end_ns) {
+  uint64_t parallel_ns = 0;
   const WallClock::time_point began = WallClock::now();
   const uint64_t began_ns = from.position.instant_ns();
   const uint64_t cost_ns = from.taken.replay_cost_ns();
@@ -464,7 +498,9 @@ absl::StatusOr<LoadedCut> Replayer::Play(const Segment& segment, LoadedCut from,
   RETURN_IF_ERROR(StartScratch(scratch, from));
   for (const tree::Position& stop : Stops(segment, from.position)) {
     if (goal.recovery) {
-      RETURN_IF_ERROR(RunInTurns(scratch, segment, from.position, stop, goal, end_ns));
+      ASSIGN_OR_RETURN(const uint64_t ns,
+                       RunInTurns(scratch, segment, frames, from.position, stop, goal, end_ns));
+      parallel_ns += ns;
     } else {
       engine::Replay manner;
       manner.set_overdue(goal.overdue);
@@ -482,15 +518,18 @@ absl::StatusOr<LoadedCut> Replayer::Play(const Segment& segment, LoadedCut from,
     }
   }
   if (goal.recovery) {
-    spdlog::info("replayed {:.1f} s of {} in {:.3f} s, with {:.3f} s of CPU time",
-                 (segment.end.instant_ns() - began_ns) / 1e9, segment.cluster, SecondsSince(began),
-                 (std::max(from.taken.replay_cost_ns(), cost_ns) - cost_ns) / 1e9);
+    spdlog::info(
+        "replayed {:.1f} s of {} in {:.3f} s, with {:.3f} s of CPU time, {:.1f} s in parallel",
+        (segment.end.instant_ns() - began_ns) / 1e9, segment.cluster, SecondsSince(began),
+        (std::max(from.taken.replay_cost_ns(), cost_ns) - cost_ns) / 1e9, parallel_ns / 1e9);
   }
   return from;
 }
 
-absl::Status Replayer::RunInTurns(LoadedCluster& scratch, const Segment& segment, tree::Position at,
-                                  const tree::Position& stop, const Goal& goal, uint64_t end_ns) {
+absl::StatusOr<uint64_t> Replayer::RunInTurns(LoadedCluster& scratch, const Segment& segment,
+                                              const FrameChunks& frames, tree::Position at,
+                                              const tree::Position& stop, const Goal& goal,
+                                              uint64_t end_ns) {
   ReplayQueue::Place place(queue_, goal.cluster, end_ns - at.instant_ns(), segment.cluster);
   while (BugPlanted("replay.starve_unasked") && !place.is_asked_for()) {
     RETURN_IF_ERROR(CheckWanted(journal_, goal));
@@ -499,30 +538,49 @@ absl::Status Replayer::RunInTurns(LoadedCluster& scratch, const Segment& segment
   // A part that nobody waits for gets little time on a busy host, and a client that comes meanwhile
   // hastens only the next one.
   const bool began_unasked = !place.is_asked_for();
+  WallClock::duration unsaved = {};
+  uint64_t saved_ns = at.instant_ns();
+  uint64_t parallel_ns = 0;
   for (uint64_t turn_ns = began_unasked ? kShortestTurnNs : kFirstTurnNs, parts = 1;; ++parts) {
     place.Await(end_ns - at.instant_ns());
     RETURN_IF_ERROR(CheckWanted(journal_, goal));
-    const bool is_last = stop.instant_ns() <= at.instant_ns() + turn_ns;
-    tree::Position until = stop;
-    std::span inputs = InputsBetween(segment, at, stop);
-    if (!is_last) {
-      until.Clear();
-      until.set_instant_ns(at.instant_ns() + turn_ns);
-      inputs = {inputs.begin(),
-                std::ranges::lower_bound(inputs, until.instant_ns(), {}, &tree::Input::instant_ns)};
-      until.set_inputs(at.inputs() + inputs.size());
-    }
     engine::Replay manner;
     manner.set_background(goal.background && !place.is_asked_for());
     manner.set_overdue(!manner.background() && place.is_in_front());
     manner.set_shares_only_core(place.shares_only_core());
+    uint64_t until_ns = at.instant_ns() + turn_ns;
+    // Only a part that has all the haste that it can get may be long.
+    if (manner.overdue() && !manner.shares_only_core()) {
+      until_ns = std::max(until_ns, frames.ReachFrom(at.instant_ns(), ParallelTurnCpuNs()));
+    }
+    const bool is_last = stop.instant_ns() <= until_ns;
+    tree::Position until = stop;
+    std::span inputs = InputsBetween(segment, at, stop);
+    if (!is_last) {
+      until.Clear();
+      until.set_instant_ns(until_ns);
+      inputs = {inputs.begin(),
+                std::ranges::lower_bound(inputs, until.instant_ns(), {}, &tree::Input::instant_ns)};
+      until.set_inputs(at.inputs() + inputs.size());
+    }
     manner.set_roughly(!is_last);
+    AddFrames(frames.Between(at.instant_ns(), until.instant_ns()), manner);
+    const auto count = [&](const engine::Reply& reply) {
+      parallel_ns += reply.parallel_ns();
+      return absl::OkStatus();
+    };
     const WallClock::time_point began = WallClock::now();
-    ASSIGN_OR_RETURN(at, RunTo(scratch, inputs, until, manner));
+    ASSIGN_OR_RETURN(at, RunTo(scratch, inputs, until, manner, count));
     if (is_last && began_unasked) spdlog::info("ran {} unasked in {} parts", goal.cluster, parts);
-    if (is_last) return absl::OkStatus();
-    turn_ns =
-        WallClock::now() - began < kTurn ? 2 * turn_ns : std::max(turn_ns / 2, kShortestTurnNs);
+    if (is_last) return parallel_ns;
+    const WallClock::duration took = WallClock::now() - began;
+    turn_ns = took < kTurn ? 2 * turn_ns : std::max(turn_ns / 2, kShortestTurnNs);
+    unsaved += took;
+    if (unsaved < SaveProgressEvery() || at.instant_ns() < saved_ns + kFirstTurnNs) continue;
+    unsaved = {};
+    saved_ns = at.instant_ns();
+    ASSIGN_OR_RETURN(LoadedCut progress, TakeWaypoint(scratch));
+    save_progress_(segment.cluster, std::move(progress));
   }
 }
 

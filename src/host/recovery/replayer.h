@@ -9,6 +9,7 @@
 
 #include "host/cluster/loaded_cut.h"
 #include "host/cluster/recorder.h"
+#include "host/recovery/recorded_frames.h"
 #include "host/recovery/replay_queue.h"
 #include "host/rpc/fiber_locks.h"
 #include "host/transfer/cut_fetcher.h"
@@ -47,7 +48,8 @@ class Replayer {
     std::optional<tree::PagesDigest> digest;
   };
 
-  Replayer(tree::Journal& journal, AsyncStore& storage, CutFetcher& borrower, Recorder& recorder);
+  Replayer(tree::Journal& journal, AsyncStore& storage, CutFetcher& borrower, Recorder& recorder,
+           RecordedFrames& frames);
 
   // DataLoss if the store is damaged, or if the replay differs from what was recorded.
   absl::StatusOr<LoadedCut> Reach(const std::shared_ptr<EngineLink>& engine, const Goal& goal);
@@ -83,6 +85,10 @@ class Replayer {
   [[nodiscard]] Bookmark SetBookmark(const tree::ClusterId& id, LoadedCut cut);
 
   ReplayQueue& queue() { return queue_; }
+  // A recovery that takes long passes `save` a cut every few seconds, with the cluster whose
+  // history it is in, so that the next need not begin again. `save` must not wait.
+  using SaveProgress = std::function<void(const tree::ClusterId&, LoadedCut)>;
+  void OnProgress(SaveProgress save) { save_progress_ = std::move(save); }
 
   // While the result lasts, Forget spares the cuts that replays reach from now on.
   [[nodiscard]] auto Retain() {
@@ -133,9 +139,15 @@ class Replayer {
   // `end_ns` is the instant at which the last segment ends.
   absl::StatusOr<LoadedCut> Play(const Segment& segment, LoadedCut from, const Goal& goal,
                                  uint64_t end_ns);
-  // Runs to `stop` in parts that each take a moment, and waits for its turn before each.
-  absl::Status RunInTurns(LoadedCluster& scratch, const Segment& segment, tree::Position at,
-                          const tree::Position& stop, const Goal& goal, uint64_t end_ns);
+  // The same, with the members in parallel wherever a recovery has `frames`.
+  absl::StatusOr<LoadedCut> PlayWith(const FrameChunks& frames, const Segment& segment,
+                                     LoadedCut from, const Goal& goal, uint64_t end_ns);
+  // Runs to `stop` in parts that each take a moment, and waits for its turn before each. Returns
+  // the guest time that was replayed in parallel.
+  absl::StatusOr<uint64_t> RunInTurns(LoadedCluster& scratch, const Segment& segment,
+                                      const FrameChunks& frames, tree::Position at,
+                                      const tree::Position& stop, const Goal& goal,
+                                      uint64_t end_ns);
   std::vector<tree::Position> Stops(const Segment& segment, const tree::Position& from) const;
   // `manner` is the engine's request, less its cluster, inputs and end.
   absl::StatusOr<tree::Position> RunTo(LoadedCluster& cluster, std::span<const tree::Input> inputs,
@@ -146,12 +158,14 @@ class Replayer {
   AsyncStore& storage_;
   CutFetcher& borrower_;
   Recorder& recorder_;
+  RecordedFrames& frames_;
 
   std::unordered_map<tree::ClusterId, Waypoints> reached_;
   std::unordered_map<tree::ClusterId, std::weak_ptr<const LoadedCut>> bookmarks_;
   KeyedMutex turns_;    // By cluster.
   KeyedMutex mending_;  // Likewise.
   ReplayQueue queue_;
+  SaveProgress save_progress_;
   uint64_t begun_ = 0;
   std::set<uint64_t> under_way_;  // Each one's value of `begun_`.
 };

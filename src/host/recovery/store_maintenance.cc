@@ -390,10 +390,9 @@ void StoreMaintenance::RetryRepair() {
   NoteOutcome(findings);
 }
 
+// Also among other hosts, since those may be drained or down, or have had the same accident.
 absl::Status StoreMaintenance::ScrubBeforeStopping() {
-  if (has_scrubbed_to_stop_ || residents_.AllOpen().empty() || !journal_.Read(IsAlone)) {
-    return absl::OkStatus();
-  }
+  if (has_scrubbed_to_stop_ || residents_.AllOpen().empty()) return absl::OkStatus();
   if (const absl::Status read = Blocking([&] { return storage_.store().Scrub(); }).status();
       !read.ok()) {
     return absl::UnavailableError(

@@ -12,6 +12,7 @@ namespace {
 
 // At one owner. After that the client is told to send the request again.
 constexpr int kMaxAttempts = 4;
+constexpr std::chrono::milliseconds kClientRetriesWithin{500};
 
 constexpr char kMovingPayload[] = "coppice.moving";
 
@@ -94,8 +95,10 @@ absl::Status Router::Follow(
     const std::string owner = OwnerOf(ids);
     if (owner.empty() || (owner != self && call.forwarded())) return Moving(ids[0]);
     if (!call.attempt().request_id.empty()) RETURN_IF_ERROR(journal_.CheckAttempt(call.attempt()));
+    last_awaited_[owner] = WallClock::now();
     // A prune is for the owner to report, since it may have an answer on its way.
     const auto still_wanted = [&] {
+      last_awaited_[owner] = WallClock::now();
       const auto all_pruned = [&](const tree::Tree& tree) { return !FirstUnpruned(tree, ids); };
       return !call.abandoned() && (OwnerOf(ids) == owner || journal_.Read(all_pruned));
     };
@@ -148,6 +151,11 @@ size_t Router::CountPaused(Ids ids) const {
       return node != nullptr && node->settings().paused();
     });
   });
+}
+
+bool Router::IsWaitingFor(const std::string& host) const {
+  const auto found = last_awaited_.find(host);
+  return found != last_awaited_.end() && WallClock::now() < found->second + kClientRetriesWithin;
 }
 
 bool Router::OwnsAll(Ids ids) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <span>
 #include <vector>
@@ -72,6 +73,8 @@ class Router {
       absl::FunctionRef<absl::Status(const std::string& owner, const Peers::Terms&)> there);
 
   bool OwnsAll(Ids ids) const;
+  // Whether a request here is waiting for that host, or was passed on to it a moment ago.
+  bool IsWaitingFor(const std::string& host) const;
 
  private:
   template <typename Request>
@@ -105,6 +108,7 @@ class Router {
   tree::Journal& journal_;
   Peers& peers_;
   CoalescedCall catching_up_;
+  std::map<std::string, WallClock::time_point> last_awaited_;  // By host.
 };
 
 }  // namespace coppice

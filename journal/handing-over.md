@@ -1,0 +1,23 @@
+# Handing over before a stop
+
+**Decision:** on SIGTERM a host moves its clusters away while it still serves, by the ordinary move. On SIGINT, which `coppice down` sends, it stops in place.
+
+## The problem
+
+A stopping host closed its port, and then replayed and checkpointed every cluster while it kept its lease. So a cluster with nothing to save waited for all the others, for up to 90 s, where `kill -9` would have cost it 5 s.
+
+## Options
+
+| | |
+|---|---|
+| Give up the lease first, and let the others fail over. | Each cluster is dark for its replay, of up to 12 s of CPU time. |
+| Drain. | A drain is recorded, outlasts the restart, and moves the disk's copies too. |
+| **Move each cluster, eight at a time.** | A cluster stops only for its move's last round. The host takes longer to stop. |
+
+A cluster that is not in memory, because it is unloaded or still being recovered, only changes owner: recovering it here first would be wasted.
+One in memory is always sent, even if its checkpoint is current, because its memory may be the last sound copy.
+
+## When all hosts stop
+
+They must not pass clusters round. A stopping host refuses every reservation, and waits 0.3 s before it asks for any. That is a race, so `down` does not rely on it and sends SIGINT, which hosts of every release take as a stop.
+If a fleet's hosts get SIGTERM seconds apart, the later ones take what they have room for, and checkpoint it when their turn comes.

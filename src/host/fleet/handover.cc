@@ -1,0 +1,52 @@
+#include "host/fleet/handover.h"
+
+#include <spdlog/spdlog.h>
+
+#include "host/rpc/patience.h"
+
+namespace coppice {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr size_t kHandedOverAtOnce = 8;
+// Whoever told the host to stop is waiting.
+constexpr auto kLongestHandover = 60s;
+constexpr auto kAwaitArrivalsEvery = 50ms;
+
+}  // namespace
+
+void HandOverClusters(tree::Journal& journal, Router& router, const ClusterTable& clusters,
+                      const LoadMonitor& load, MigrationSource& mover) {
+  const WallClock::time_point began = WallClock::now();
+  const auto has_time = [&] { return WallClock::now() < began + kLongestHandover; };
+  size_t moved = 0;
+  absl::Status refusal;
+  // Forks and moves that have room here already may still add clusters.
+  for (bool may_move_more = true; may_move_more && has_time();) {
+    const bool awaits_arrivals = load.promised_clusters() > 0;
+    if (!router.CatchUp().ok()) break;
+    const std::vector<tree::ClusterId> ids = clusters.Hosted();
+    const size_t moved_before = moved;
+    size_t next = 0;
+    InParallel(kHandedOverAtOnce, [&](size_t) {
+      while (next < ids.size() && has_time() && journal.Health().ok()) {
+        const tree::ClusterId& id = ids[next++];
+        // To recover it here first would only keep its clients waiting.
+        const MigrationSource::Destination anywhere{.is_cold = clusters.Find(id) == nullptr};
+        const absl::Status status = WhileJournalAnswers(
+            journal, [&mover, id, anywhere] { return mover.Move(id, anywhere); });
+        if (status.ok()) ++moved;
+        if (!status.ok() && !absl::IsNotFound(status)) refusal = status;
+      }
+    });
+    may_move_more = moved > moved_before || awaits_arrivals;
+    if (moved == moved_before && awaits_arrivals) Sleep(kAwaitArrivalsEvery);
+  }
+  spdlog::info("handed over {} clusters in {:.3f} s", moved, SecondsSince(began));
+  if (const size_t left = clusters.Hosted().size(); left > 0) {
+    spdlog::warn("{} clusters stay here. {}", left, std::string(refusal.message()));
+  }
+}
+
+}  // namespace coppice

@@ -1,0 +1,77 @@
+"""A host that is told to stop first gives its clusters to the others."""
+
+import os
+import signal
+from concurrent.futures import ThreadPoolExecutor
+from threading import Event
+
+from outages import log_of, pid_of, running
+from test_failover import note, notes, root_on
+from waiting import eventually
+
+import coppice
+from coppice.local import LocalFleet
+
+
+def terminate(local: LocalFleet, *names: str) -> None:
+    pids = [pid_of(local, name) for name in names]
+    for pid in pids:
+        os.kill(pid, signal.SIGTERM)
+    eventually(lambda: not any(map(running, pids)), f"{names} have stopped")
+
+
+def owners(fleet: coppice.Fleet) -> dict[str, str]:
+    return {cluster.id: cluster.host for cluster in fleet.list()}
+
+
+def test_clusters_in_use_move_and_each_command_happens_once():
+    with LocalFleet("2GiB", 3, 2) as local, local.connect() as fleet, ThreadPoolExecutor() as pool:
+        root = root_on(fleet, "h0")
+        resting = root.fork(2, paused=True, hosts=["h0"])
+        busy = [*root.fork(2, hosts=["h0"]), *root.fork(1, clock="live", hosts=["h0"])]
+        digests = resting.digests()
+        stopped = Event()
+
+        def count(cluster: coppice.Cluster) -> list[str]:
+            written = ["root"]
+            while not stopped.is_set():
+                written.append(str(len(written)))
+                note(cluster, written[-1])
+            return written
+
+        counts = [pool.submit(count, cluster) for cluster in busy]
+        try:
+            terminate(local, "h0")
+        finally:
+            stopped.set()
+        assert "h0" not in owners(fleet).values()
+        assert [notes(cluster) for cluster in busy] == [each.result() for each in counts]
+        assert resting.digests() == digests
+        assert "handed over 6 clusters" in log_of(local, "h0")
+        assert "is lost" not in log_of(local, "h1") + log_of(local, "h2")
+
+
+def test_a_cluster_that_is_still_being_recovered_is_not_waited_for():
+    with LocalFleet("2GiB", 2, 2) as local, local.connect() as fleet:
+        root = root_on(fleet, "h0")
+        local.down()
+        local.up(env={"COPPICE_PLANT": "recovery.stalls"})
+        os.kill(stalling := pid_of(local, "h1"), signal.SIGINT)
+        eventually(lambda: not running(stalling), "h1 has stopped")
+        local.up()
+        assert owners(fleet) == {root.id: "h0"}
+        terminate(local, "h0")
+        assert owners(fleet) == {root.id: "h1"}
+        assert notes(root) == ["root"]
+
+
+def test_clusters_stay_where_they_are_when_the_whole_fleet_stops():
+    with LocalFleet("2GiB", 3, 2) as local, local.connect() as fleet:
+        group = root_on(fleet, "h0").fork(3, hosts=["h0", "h1", "h2"])
+        before = owners(fleet), group.digests()
+        local.down()
+        local.up()
+        assert (owners(fleet), group.digests()) == before
+        terminate(local, "h0", "h1", "h2")
+        local.up()
+        assert group.digests() == before[1]
