@@ -66,11 +66,13 @@ def test_a_crash_of_the_host_changes_nothing(local, fleet, base):
     probe.assert_packets_arrived_exactly_once(group[0])
 
 
-def test_an_export_keeps_its_architecture(fleet, base, tmp_path):
+def test_a_file_names_the_architecture_and_an_export_keeps_it(fleet, tmp_path):
+    (tmp_path / "environment.toml").write_text('arch = "amd64"\nmemory = "256MiB"\ndisk = "1GiB"\n')
+    base = fleet.create(tmp_path, clock="stepped")
     imported = fleet.import_(base.export(tmp_path / "export"), clock="stepped")
     assert imported.arch == "amd64"
     both = fleet.group([base, imported])
-    assert len({r.check().stdout for r in both.exec(WORK, machine="m3")}) == 1
+    assert len({r.check().stdout for r in both.exec(WORK, machine="m0")}) == 1
     assert imported.digest() == base.digest()
 
 
