@@ -29,8 +29,8 @@ print(np.allclose(a @ np.linalg.inv(a), np.eye(150)), np.allclose(np.fft.ifft2(n
 PROGRAMS = {
     "stress-ng": (
         f"""for name in {" ".join(STRESSORS)}; do
-              stress-ng --verify --$name 1 --$name-ops 100 --timeout 1 >/run/log 2>&1 &&
-                grep -q 'passed: 1:' /run/log || cat /run/log
+              stress-ng --verify --$name 1 --$name-ops 100 --timeout 1 >/run/said 2>&1 &&
+                grep -q 'passed: 1:' /run/said || cat /run/said
             done""",
         "",
     ),
